@@ -12,5 +12,5 @@
 
 **Cost.** One small frame for each connection. A server of 1.0 ignores it.
 
-**Attacked.** On real processes. The first case passes, and so do restarts one by one, with the moved founder first or last. But the fix caused TM1: a founder that was restarted with
-wrong addresses in `--peers` gave them to every running server. They kept them after it was switched off, and one with a single address in `--stores` answered nothing. Before the fix that did no harm.
+**Attacked.** On real processes. The first case passes, and so do restarts one by one, with the moved founder first or last. But the fix caused [TM1](TM1-one-founders-wrong-peers-misled-the-servers.md): a founder that was restarted with
+wrong addresses in `--peers` gave them to every running server. They kept them after it was switched off, and one with a single address in `--stores` answered nothing. Before the fix that did no harm. Now only addresses that most nodes agree on are taken.

@@ -163,3 +163,32 @@ func TestARunningClientLearnsAFoundersNewAddress(t *testing.T) {
 		t.Errorf("the client has %v, and the founders are at %v", layout.Nodes, moved)
 	}
 }
+
+func TestAFounderWithWrongAddressesMisleadsNoClient(t *testing.T) {
+	t.Parallel()
+	for _, wrong := range []int{1, 2} { // with one, it can still lead
+		secret, ctx := auth.NewSecret(), patient(t)
+		dirs, addrs := []string{t.TempDir(), t.TempDir(), t.TempDir()}, []string{freeAddr(t), freeAddr(t), freeAddr(t)}
+		var nodes []*Node
+		for i, dir := range dirs {
+			nodes = append(nodes, startNode(t, Config{Dir: dir, Peers: addrs, Index: i, Secret: secret, Partitions: 3}))
+		}
+		client := raftstore.NewClient(&env{tls: secret.NodeTLS()}, addrs, "")
+		defer client.Close()
+		must(client.List(ctx, store.Manuscript))
+		nodes[2].Close()
+
+		mistyped := slices.Clone(addrs)
+		for i := range wrong {
+			mistyped[i] = freeAddr(t)
+		}
+		startNode(t, Config{Dir: dirs[2], Peers: mistyped, Index: 2, Secret: secret, Partitions: 3})
+		for range 20 {
+			must(client.Status(ctx, addrs[2]))
+			if layout := must(client.Layout(ctx)); layout.Addr(1) != addrs[0] || layout.Addr(2) != addrs[1] {
+				t.Fatalf("the client has %v, and the founders are at %v", layout.Nodes, addrs)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+}

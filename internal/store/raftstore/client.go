@@ -274,8 +274,8 @@ func (l *link) Receive(msg []byte) time.Duration {
 	l.node.shunned = 0
 	eachFrame(msg, func(kind byte, r *wire.Reader) {
 		switch kind {
-		case frameLayout:
-			l.hearLayout(r)
+		case frameLayout, frameAgreedLayout:
+			l.hearLayout(r, kind == frameAgreedLayout)
 		case frameUpgraded:
 			l.upgraded, l.node.wasUpgraded = true, true
 		case frameAnnounce:
@@ -296,14 +296,15 @@ func (l *link) Receive(msg []byte) time.Duration {
 	return 0
 }
 
-// hearLayout takes a layout that is not older than its own. The first decides which cluster the client belongs to, for good.
-func (l *link) hearLayout(r *wire.Reader) {
+// hearLayout takes a newer layout, or one of the same version whose addresses most nodes agree on.
+// The first decides which cluster the client belongs to, for good.
+func (l *link) hearLayout(r *wire.Reader, agreed bool) {
 	c, layout := l.client, readLayout(r)
 	if r.Err != nil {
 		return
 	}
 	l.foreign = c.layout != nil && !layout.SameCluster(c.layout)
-	if c.layout == nil || !l.foreign && layout.Version >= c.layout.Version {
+	if c.layout == nil || !l.foreign && (layout.Version > c.layout.Version || agreed && layout.Version == c.layout.Version) {
 		c.layout = layout
 	}
 }

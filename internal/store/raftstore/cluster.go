@@ -136,6 +136,7 @@ func (c *inbound) greet(h hello) {
 	}
 	n.adopt(theirs) // this node may not even know the sender's address
 	c.peer = n.peer(h.from)
+	c.peer.founders = theirs.founderAddrs()
 }
 
 // hearStranger notes that a node of another cluster runs in a member's place.

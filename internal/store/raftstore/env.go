@@ -97,6 +97,8 @@ const (
 	frameLayout // to a node or a client that has an older one
 
 	frameUpgraded // to a client, before the first reply; see upgrade.go
+
+	frameAgreedLayout // to a client, once for each version; see checkLayout
 )
 
 func frame(kind byte, parts ...[]byte) []byte {

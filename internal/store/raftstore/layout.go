@@ -86,6 +86,13 @@ func (l *Layout) Addr(id uint64) string {
 	return l.Nodes[id-1].Addr
 }
 
+func (l *Layout) founderAddrs() (addrs []string) {
+	for id := range l.Founders {
+		addrs = append(addrs, l.Addr(uint64(id+1)))
+	}
+	return addrs
+}
+
 // groups is the number of Raft groups. The urgent ones come first.
 func (l *Layout) groups() int { return Lanes * len(l.Homes) }
 

@@ -31,6 +31,8 @@ type peer struct {
 
 	upgraded  bool // as of its last status; see upgrade.go
 	displaced int  // the tick at which a node of another cluster was last heard in its place
+
+	founders []string // their addresses, as of its last hello
 }
 
 type outbound struct {
@@ -176,14 +178,15 @@ func (p *peer) hearStatus(h heartbeat) {
 
 // An inbound is a connection that a peer or a client has opened.
 type inbound struct {
-	n         *Node
-	conn      transport.Conn
-	peer      *peer    // nil for a client
-	stranger  *hello   // that of a node which was refused; it is empty if the node is not even of this shape
-	topics    []string // that a client listens to
-	served    bool     // a client has made a request on it
-	hasLayout bool     // it has been sent one
-	copy      *copyOut // what a peer is copying
+	n        *Node
+	conn     transport.Conn
+	peer     *peer    // nil for a client
+	stranger *hello   // that of a node which was refused; it is empty if the node is not even of this shape
+	topics   []string // that a client listens to
+	served   bool     // a client has made a request on it
+	copy     *copyOut // what a peer is copying
+
+	agreedVersion uint64 // of the last frameAgreedLayout that a client was sent
 }
 
 // Accept takes a new connection.

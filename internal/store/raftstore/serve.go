@@ -51,19 +51,41 @@ func (q *request) reply(outcome byte, leader uint64, result ...[]byte) {
 }
 
 // checkLayout sends a client the layout if it has an older one, and fails the reader if it has another cluster's.
-// Every connection gets it once, since a founder's address can change at a restart without a new version.
 // It reports whether the client may be served.
+//
+// A founder's address can change at a restart without a new version. So each connection also gets each version once,
+// to replace the client's own; but only when most nodes have the same addresses, since this node's may be mistyped.
 func (c *inbound) checkLayout(r *wire.Reader) bool {
 	version, identity := r.Uint(), r.Uint()
 	if version == 0 && !c.n.established() {
 		return false
 	}
 	r.Require(version == 0 || identity == c.n.layout.identity())
-	if r.Err == nil && (version < c.n.layout.Version || !c.hasLayout) {
-		c.hasLayout = true
+	if r.Err != nil {
+		return false
+	}
+	if version < c.n.layout.Version {
 		c.conn.Send(frame(frameLayout, c.n.layout.encode()))
 	}
-	return r.Err == nil
+	if c.agreedVersion < c.n.layout.Version && c.n.mostAgreeOnAddresses() {
+		c.agreedVersion = c.n.layout.Version
+		c.conn.Send(frame(frameAgreedLayout, c.n.layout.encode()))
+	}
+	return true
+}
+
+// mostAgreeOnAddresses reports whether a majority of the nodes is running with the founders' addresses that this one has.
+func (n *Node) mostAgreeOnAddresses() bool {
+	active, agreeing := n.layout.Active(), 0
+	if slices.Contains(active, n.ID) {
+		agreeing++
+	}
+	for _, p := range n.peers {
+		if p.id != n.ID && p.alive() && slices.Contains(active, p.id) && slices.Equal(p.founders, n.layout.founderAddrs()) {
+			agreeing++
+		}
+	}
+	return agreeing > len(active)/2
 }
 
 func (c *inbound) serve(r *wire.Reader) {
