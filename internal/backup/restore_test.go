@@ -12,6 +12,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -175,6 +176,46 @@ func TestTypingUnderANameThatTheBackupHasAsDeletedDoesNotSpoilItsRecovery(t *tes
 	text := p.comeBack(ann, ben)
 	if !strings.Contains(text, typed) || strings.Replace(text, typed, "", 1) != want || len(ann.told())+len(ben.told()) > 0 {
 		t.Errorf("the novel reads %q, with the notices %v and %v. It should be %q, and what Cy typed", text, ann.told(), ben.told(), want)
+	}
+}
+
+// The cluster's first backup lacks the novel, which is made afterwards. Its owner may have been there since before.
+func TestEveryWayOfMakingAManuscriptGivesTheBackupItsPin(t *testing.T) {
+	checkPin := func(t *testing.T, p *restorablePress) {
+		l := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)).Ledger
+		if !l.Exists() || !slices.ContainsFunc(l.Members, func(m manuscriptlog.Member) bool { return m.IsBackup() && !m.Gone() }) {
+			t.Errorf("the novel exists: %v. No backup is among %v", l.Exists(), l.Members)
+		}
+	}
+	t.Run("a late laptop", func(t *testing.T) {
+		p := startPress(t)
+		p.Do(201, p.Admin, "PUT", "manuscripts/novel", "")
+		p.Do(204, p.Admin, "DELETE", "manuscripts/novel", "")
+		b := p.backUp()
+		p.Do(201, p.Admin, "PUT", "manuscripts/novel", "")
+		dan := p.person("dan", auth.Write)
+		p.add(dan, "Dan was here.")
+		dan.SetOffline(true)
+		p.restore(b)
+		p.Do(200, p.Admin, "DELETE", "recovery", "")
+		p.Eventually("the recovery has ended", func() bool {
+			return !apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Farewell, 0)).Done
+		})
+		p.backUp()
+		p.comeBack(dan)
+		checkPin(t, p)
+	})
+	for way, create := range map[string]func(*restorablePress){
+		"a call":   func(p *restorablePress) { p.Do(201, p.Admin, "PUT", "manuscripts/novel", "") },
+		"a writer": func(p *restorablePress) { p.add(p.person("ann", auth.Write), "Hello.") },
+	} {
+		t.Run(way, func(t *testing.T) {
+			p := startPress(t)
+			apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0))
+			p.backUp()
+			create(p)
+			checkPin(t, p)
+		})
 	}
 }
 

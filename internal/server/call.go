@@ -69,7 +69,7 @@ type call struct {
 	early  bool   // it has not been carried out, and will be after that wait
 	ledger []byte // for its Report; see takeCalls
 
-	knowsBackups bool // see lookForBackups
+	knowsBackups bool // see createAfterLooking
 }
 
 // Ask sends a request to a manuscript's owner, and calls reply once. The id is a laptop's for Retire, and a cut for
@@ -153,8 +153,8 @@ func (m *manuscript) call(c call) {
 		c.refuse(protocol.Refuse(protocol.AskAgain, "%v", ErrIncomplete))
 		return
 	}
-	if c.op == Create && l.Erased && !c.knowsBackups {
-		m.lookForBackups(c)
+	if c.op == Create && !c.knowsBackups && m.mustLookForBackups() {
+		m.createAfterLooking(c)
 		return
 	}
 	switch {

@@ -9,6 +9,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -45,23 +46,41 @@ func (m *manuscript) create(c *call) {
 	}
 }
 
-// lookForBackups goes on with a call to make a deleted name again, once the owner knows whether the cluster makes backups.
-// The newest lacks this manuscript, and so needs a pin on it from the start.
-func (m *manuscript) lookForBackups(c call) {
+// The newest backup lacks a manuscript that is made now, and so needs a pin on it from the start. So whatever may make one is
+// preceded by a look at whether the cluster makes backups: loading it, a call, a writer's ask and a laptop's offer.
+
+// mustLookForBackups reports whether the manuscript does not exist, and its owner knows of no backup.
+func (m *manuscript) mustLookForBackups() bool {
+	return !m.owner.Ledger().Exists() && m.owner.BackedUp == 0
+}
+
+// lookForBackups reads the store if it is needed, without the lock. The function that it returns tells the owner, with the lock.
+func (m *manuscript) lookForBackups(ctx context.Context, needed bool) (tell func(), err error) {
+	var backups store.Record
+	if needed {
+		backups, err = m.file.store.Last(ctx, BackupsLog)
+	}
+	return func() {
+		if backups.Number > 0 {
+			m.owner.BackedUp = uint64(m.partition.server.env.Wall().Unix())
+		}
+	}, err
+}
+
+// createAfterLooking goes on with a call to make the manuscript.
+func (m *manuscript) createAfterLooking(c call) {
 	p, owner := m.partition, m.owner
 	p.server.env.Go(func() {
 		ctx, cancel := p.server.env.Timeout(storeTimeout)
 		defer cancel()
-		backups, err := m.file.store.Last(ctx, BackupsLog)
+		tell, err := m.lookForBackups(ctx, true)
 		p.mu.Lock()
 		defer p.unlock()
 		if err != nil || m.owner != owner || p.phase == stopped {
 			c.refuse(refuseMoved)
 			return
 		}
-		if backups.Number > 0 {
-			owner.BackedUp = uint64(p.server.env.Wall().Unix())
-		}
+		tell()
 		c.knowsBackups = true
 		m.call(c)
 	})
@@ -105,47 +124,62 @@ func (m *manuscript) logErase() {
 	m.cuts.eraseBy, m.cuts.requested = 0, false
 }
 
-// A bookState is what the owner of NAME/comments knows of NAME.
-type bookState int
+// A lookState is how far an owner is with what it must know before an ask makes its manuscript.
+type lookState int
 
 const (
-	bookUnknown bookState = iota
-	bookAwaited
-	bookDeleted // this and the next hold only for the messages that have waited
-	bookNotDeleted
+	notLooked lookState = iota
+	looking
+	looked      // this and the next hold only for the messages that have waited
+	bookDeleted // it is NAME/comments, and NAME has been deleted
 )
+
+// wouldMake returns the ask in a message, if that is one to write a manuscript that has never existed.
+func (m *manuscript) wouldMake(msg []byte) (ask protocol.Ask, ok bool) {
+	if m.owner.Ledger().Index > 0 || protocol.KindOf(msg) != protocol.MsgAsk {
+		return ask, false
+	}
+	ask, err := protocol.DecodeAsk(msg)
+	return ask, err == nil && ask.Write
+}
 
 // wouldMakeComments reports whether a message is a new laptop's ask to write comments that have never existed.
 func (m *manuscript) wouldMakeComments(msg []byte) bool {
-	if m.owner.Ledger().Index > 0 || protocol.KindOf(msg) != protocol.MsgAsk || !strings.HasSuffix(m.name, auth.CommentsSuffix) {
-		return false
-	}
-	ask, err := protocol.DecodeAsk(msg)
-	return err == nil && ask.Write && ask.At.Index == 0 && !m.owner.Recovering()
+	ask, ok := m.wouldMake(msg)
+	return ok && ask.At.Index == 0 && strings.HasSuffix(m.name, auth.CommentsSuffix) && !m.owner.Recovering()
 }
 
-// awaitsBook reports whether a message must wait. A laptop may make any name that has never existed, but not the comments of
-// a deleted manuscript, which the next of that name would inherit. Release 1.0 left those open, so the owner looks.
-func (m *manuscript) awaitsBook(msg []byte) bool {
-	if m.book != bookUnknown || !m.wouldMakeComments(msg) {
-		return m.book == bookAwaited
+// awaitsLook reports whether a message must wait while the owner looks for backups, or at the book. A laptop may make any name that
+// has never existed, but not the comments of a deleted manuscript, which the next of that name would inherit. Release 1.0 left those open.
+func (m *manuscript) awaitsLook(msg []byte) bool {
+	if _, ok := m.wouldMake(msg); m.look != notLooked || !ok {
+		return m.look == looking
 	}
-	m.book = bookAwaited
+	forBackups, atBook := m.mustLookForBackups(), strings.HasSuffix(m.name, auth.CommentsSuffix) && !m.owner.Recovering()
+	if !forBackups && !m.wouldMakeComments(msg) {
+		return false
+	}
+	m.look = looking
 	s := m.partition.server
 	m.background(func() func() {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
-		report, err := s.Call(ctx, strings.TrimSuffix(m.name, auth.CommentsSuffix), Stat, 0)
+		tell, err := m.lookForBackups(ctx, forBackups)
+		var book Report
+		if err == nil && atBook {
+			book, err = s.Call(ctx, strings.TrimSuffix(m.name, auth.CommentsSuffix), Stat, 0)
+		}
 		return func() {
-			defer func() { m.book = bookUnknown }()
+			defer func() { m.look = notLooked }()
 			if err != nil {
 				for _, session := range slices.Clone(m.sessions) {
-					session.close(protocol.Refuse(protocol.AskAgain, "the manuscript of these comments cannot be read just now"))
+					session.close(protocol.Refuse(protocol.AskAgain, "the manuscript cannot be made just now"))
 				}
 			}
-			m.book = bookNotDeleted
-			if err == nil && report.Ledger.Erased {
-				m.book = bookDeleted
+			tell()
+			m.look = looked
+			if err == nil && atBook && book.Ledger.Erased {
+				m.look = bookDeleted
 			}
 			m.resume()
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/protocol"
-	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
 
@@ -20,7 +19,7 @@ type manuscript struct {
 	file      file
 	owner     *owner.Owner // nil until the ledger is read, and once discarded
 	loading   bool         // the ledger is being read; only while owner is nil
-	book      bookState    // if it is the comments of another; see awaitsBook
+	look      lookState    // see awaitsLook
 	early     []func()     // what came meanwhile
 
 	sessions         []*session
@@ -68,7 +67,7 @@ func (m *manuscript) leave(s *session) {
 }
 
 func (m *manuscript) receive(s *session, msg []byte) {
-	if m.owner == nil || m.awaitsBook(msg) {
+	if m.owner == nil || m.awaitsLook(msg) {
 		size := len(msg) + protocol.QueueOverhead
 		if s.early+size > protocol.MaxQueued || s.Meter.Hold(limits.Pushes, size) != nil {
 			s.close(protocol.Refuse(protocol.AskAgain, "too much was sent at once"))
@@ -85,7 +84,7 @@ func (m *manuscript) receive(s *session, msg []byte) {
 		})
 		return
 	}
-	if m.book == bookDeleted && m.wouldMakeComments(msg) {
+	if m.look == bookDeleted && m.wouldMakeComments(msg) {
 		s.close(protocol.Refuse(protocol.Deleted, "the manuscript has been deleted"))
 		return
 	}
@@ -139,9 +138,9 @@ func (m *manuscript) load() {
 		ctx, cancel := m.partition.server.env.Timeout(storeTimeout)
 		defer cancel()
 		h, err := m.file.head(ctx)
-		var backups store.Record
-		if err == nil && h.ledger.Index == 0 {
-			backups, err = m.file.store.Last(ctx, BackupsLog)
+		var tellOfBackups func()
+		if err == nil {
+			tellOfBackups, err = m.lookForBackups(ctx, h.ledger.Index == 0)
 		}
 		return func() {
 			m.loading = false
@@ -153,9 +152,7 @@ func (m *manuscript) load() {
 				m.evict(protocol.Refuse(protocol.AskAgain, "the manuscript cannot be read just now"))
 				return
 			}
-			if backups.Number > 0 {
-				m.owner.BackedUp = uint64(m.partition.server.env.Wall().Unix())
-			}
+			tellOfBackups()
 			m.head, m.flushed = &h, m.saved
 			m.resume()
 		}

@@ -177,11 +177,15 @@ func (m *manuscript) adopt() {
 		return
 	}
 	m.adopting = true
-	base := m.owner.Tail(0).After
+	base, mustLook := m.owner.Tail(0).After, m.mustLookForBackups()
 	m.background(func() func() {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
 		h, archive, err := m.file.read(ctx)
+		var tellOfBackups func()
+		if err == nil {
+			tellOfBackups, err = m.lookForBackups(ctx, mustLook)
+		}
 		if err == nil {
 			offer.Past = h.past
 			offer.Bases, err = s.Versions(m.name).Bases(ctx, s.surelyNow())
@@ -210,6 +214,7 @@ func (m *manuscript) adopt() {
 				m.adopting = true // the laptop offers again to the next owner
 				m.partition.reportLoss(m.name, "a laptop has read entries that the store lacks")
 			default:
+				tellOfBackups()
 				if wasMerging := offer.Merging(); m.owner.Adopt(offer) {
 					s.log.Info("adopted a laptop's state", "manuscript", m.name, "reached", m.owner.Ledger().Recovery.Reached.Index)
 				} else if offer.Merging() && !wasMerging {

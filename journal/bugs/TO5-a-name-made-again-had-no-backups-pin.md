@@ -14,4 +14,4 @@ All the book's laptops then fell back, and a paragraph was there twice.
 **Cost.** One more read of the store, and two small entries.
 
 **Attacked.** On real processes. The first case is exact. So it is with a restart before the name is made, with an import that makes it, for its comments, for a name that was deleted twice,
-and with laptops of 1.0. One way was left, TM2: a name that a late laptop makes again, after an earlier restore's recovery, got no pin.
+and with laptops of 1.0. One way was left, [TM2](TM2-a-late-laptop-made-a-name-without-the-backups-pin.md): a name that a late laptop makes again, after an earlier restore's recovery, got no pin.
