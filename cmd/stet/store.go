@@ -57,9 +57,11 @@ func init() {
 				level = slog.LevelDebug
 			}
 			o.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-			if err := o.run(cmd.Context()); !errors.Is(err, context.Canceled) {
+			ctx := cmd.Context()
+			if err := o.run(ctx); ctx.Err() == nil || err != nil && !errors.Is(err, context.Canceled) {
 				return err
 			}
+			o.Logger.Info("stopped", "why", context.Cause(ctx))
 			return nil
 		},
 	}

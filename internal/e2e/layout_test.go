@@ -40,3 +40,14 @@ func TestAStoreNodeWithAnotherLayoutTakesNoPart(t *testing.T) {
 	r.Start(p)
 	check(t, r.Ready(r.Stores...))
 }
+
+func TestAStoreNodeThatIsStoppedBeforeItIsReadySaysWhy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.Stores = r.NewStore(3)
+	alone := r.Stores[0]
+	r.Start(alone)
+	eventually(t, "it runs", func() bool { return alone.Metric("go_goroutines") > 0 })
+	rig.Terminate(alone)
+	awaitLog(t, r, alone, `msg=stopped why="terminated`)
+}
