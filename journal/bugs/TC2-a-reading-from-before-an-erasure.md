@@ -17,3 +17,5 @@ Comparing positions in the log was considered. A restored log may never reach th
 **Test.** `TestAReadingFromBeforeAnErasureIsNotStoredAfterIt`, in internal/api.
 
 **Cost.** One more read of the versions for each request that handles their text. A server of 1.0 does not look.
+
+**Attacked.** A tester reran both cases on real processes, the long import and the paused server. No version had the sentence.

@@ -12,3 +12,5 @@ Images, and what 1.0 has left of deleted manuscripts, are still swept hourly.
 **Test.** `TestAnExpiredVersionIsErasedAsSoonAsDeletedTextIs`, in internal/api.
 
 **Cost.** A small read for each manuscript that has versions, every five minutes by default. A manuscript whose versions keep expiring has them rewritten that often.
+
+**Attacked.** A tester reran the case on real processes, and the text had left the files. Sweeps under load, or while a partition changes hands, were not tried.

@@ -14,3 +14,5 @@ no erased text back.
 **Test.** `TestDeletionsAddUpOverRestartsAndErasures`, in internal/api.
 
 **Cost.** A few more versions. The search applies the log to a ledger as it goes. Two large deletions with only a restart between them share one version, which has both.
+
+**Attacked.** A tester made six random runs on real processes, with two writers, restarts, cuts, erasures of all versions, restores and adoptions. Whenever a writer's deletions had added up to 2,000 characters, some version had the last of them. Counts that go on across an erasure were not checked.

@@ -13,3 +13,5 @@ back to the last adoption. That covers fallbacks, and runs that are divided othe
 **Test.** `TestErasedTextDoesNotComeBackWhenAnAdoptionLogsItsDeletionAgain`, in internal/backup.
 
 **Cost.** 8 bytes for each writer since the last cut, until the notes are thinned out. An owner of 1.0 ignores them.
+
+**Attacked.** A tester reran the case on real processes, and made six random runs of deletions, restarts, cuts, erasures, restores and adoptions. No erased text came back in a listed version.

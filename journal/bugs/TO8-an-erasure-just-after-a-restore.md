@@ -19,3 +19,5 @@ paragraphs that deletes them. The guide says to erase again in that case.
 **Tests.** `TestAnErasureJustAfterARestoreCoversTheLostLog`, in internal/backup, and `TestAnErasedVersionOfAFallbackStaysAwayIfThatIsLoggedAgain`, in internal/versions.
 
 **Cost.** After an erasure, a large deletion in the lost log has no version. An owner of 1.0 does not log the restore early.
+
+**Attacked.** A tester reran the case on real processes, with a short and a long libel, and it held. It does not cover old disks (TV3): if the erasure comes before the loss is noticed, the adoption keeps the erased text in hidden bases, and so in backups. That was so before the fix. A second erasure removes it.
