@@ -99,6 +99,16 @@ func (o *Owner) awaited() (n int) {
 	return n
 }
 
+// grantTime dates a grant. One that follows a loss must show that to the next owner, though it falls in the same second,
+// or the loss was dated by a clock that is a little ahead. A date that is far ahead is not passed on: it would hide later losses.
+func (o *Owner) grantTime(now uint64) uint64 {
+	const mostAhead = 10 // seconds
+	if r := o.LastRestore; r.Loss && o.Recovering() && r.Began <= now+mostAhead {
+		return max(now, r.Began+1)
+	}
+	return now
+}
+
 // waitsForLaptops reports whether a writer's ask must wait for other laptops.
 //
 // The wait ends when a state is adopted, or a laptop is back that holds the newest cut and has read no further than

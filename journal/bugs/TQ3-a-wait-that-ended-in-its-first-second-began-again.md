@@ -1,0 +1,21 @@
+# TQ3: a wait that had ended in its first second began again under the next owner
+
+**Found by** a tester of the fix for [TO7](TO7-a-loss-within-a-recovery-kept-its-date.md), on real processes. That fix caused it.
+
+**How it showed.** The disks came back old. Ann's laptop showed the loss, her state was adopted, and she went away. After a rolling restart, a new writer's
+edits were never saved, and `stet status` waited for Ann too.
+
+**Cause.** Since TO7, only a grant that is dated after the recovery's start tells the next owner that the wait is over. Dates are in whole seconds, and the
+proof, the adoption and the grant usually fall in one.
+
+**Fix.** An owner that knows of a loss dates its grants at least a second after it, also if the loss was dated by a clock up to 10 s ahead.
+`stet recovery` now counts a laptop as back by the same test as the owner.
+
+Counting an equal date as back would have been shorter, but a grant from just before the loss was noticed would then end the wait.
+
+**Test.** `TestTheNextOwnerKnowsThatAWaitEndedInItsFirstSecond`, in internal/owner.
+
+**Cost.** A laptop's `since` can be up to 11 s ahead.
+
+**What it does not change.** The next owner still waits if no grant followed the adoption, as the laptop went away in that instant and nobody else wrote; or
+if the only grants were made before a date that a clock further ahead gave the loss. `stet recovery` then lists that laptop as away.
