@@ -143,7 +143,7 @@ paths:
         an If-Match that makes them again. So does a body whose version is older than an import that release 1.0 made.
         A body that names a version never makes a manuscript that was deleted.
 
-        Imports of one manuscript take turns. One that has held up another for 10 s is retired, and may get 503. Those that queue behind it go with it if their server has died.
+        Imports of one manuscript take turns. One that has held up another for 10 s is retired, and may get 503. Those that queue behind it go with it if their server has died, or has been silent for 10 s.
         If both are on one server, that is only once the other has used half of its own time: a minute, or more on a small machine.
 
         The export's limit on marks applies to the manuscript (409) and to the body (413). So does another: the marks

@@ -88,6 +88,9 @@ func (a *API) canWait(ctx context.Context) bool {
 // would both add what it lacks. One that does not leave, say because its server has died, is retired.
 // A turn starts only once the pin is confirmed in the log, so that no edit made in it fits after a retirement.
 func (v *virtualLaptop) takeTurn(ctx context.Context) error {
+	queued, done := context.WithCancel(ctx)
+	defer done()
+	go v.showLife(queued, v.ID())
 	for seen := uint64(0); ; {
 		err := v.until(ctx, func(s replica.Status) bool { return s.Settled && v.Ledger().Index >= seen || v.outgrown() })
 		if err != nil {
@@ -126,7 +129,19 @@ func (v *virtualLaptop) takeTurn(ctx context.Context) error {
 	}
 }
 
-// retireAbsent is for the imports that queue behind one which is to be retired. Those that have died with it would each hold up the next for
+// showLife keeps retireAbsent from taking a waiting import for dead.
+func (v *virtualLaptop) showLife(ctx context.Context, id uint64) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+			v.server.Call(ctx, v.request.name, server.StillHere, id)
+		}
+	}
+}
+
+// retireAbsent is for the imports that queue behind one which is to be retired. Those that have died or paused with it would each hold up the next for
 // another turn. One that is only reconnecting starts again, as the last.
 func (a *API) retireAbsent(ctx context.Context, name string, ids []uint64) error {
 	for _, id := range ids {

@@ -13,6 +13,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -73,6 +74,46 @@ func TestDeadImportsHoldUpTheNextForOneTurnAltogether(t *testing.T) {
 	}
 }
 
+// Their server is paused, so they stay connected.
+func TestSilentImportsDoNotTakeATurnEach(t *testing.T) {
+	t.Parallel()
+	for name, large := range map[string]bool{"small": false, "large": true} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, 1)
+			s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "A draft.")
+			for range 40 {
+				silent := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
+				apitest.Must(0, silent.Until(s.Ctx, func(s replica.Status) bool { return s.Settled }))
+			}
+			ctx, cancel := context.WithTimeout(s.Ctx, 50*time.Second)
+			defer cancel()
+			if _, err := api.StartImport(ctx, s.Servers[0], s.Admin, "book", large); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+func TestAnImportThatHasQueuedForLongIsNotTakenForSilent(t *testing.T) {
+	s := start(t, 1)
+	slow := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
+	apitest.Must(0, slow.TakeTurn(s.Ctx))
+	ctx, cancel := context.WithCancel(context.Background()) // with no deadline, it never retires the slow one
+	var next sync.WaitGroup
+	defer next.Wait()
+	defer cancel()
+	next.Go(func() { slow.StartNext(ctx, false) })
+	var members []manuscriptlog.Member
+	s.Eventually("it has queued", func() bool {
+		members = apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Stat, 0)).Ledger.Members
+		return len(members) == 2
+	})
+	time.Sleep(11 * time.Second)
+	if apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.RetireAbsent, members[1].ID)).Done {
+		t.Error("it was retired")
+	}
+}
+
 func TestAnImportThatQueuesBehindADeadOneKeepsItsPlace(t *testing.T) {
 	s := start(t, 1)
 	dead, alive := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book")), apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
@@ -84,6 +125,7 @@ func TestAnImportThatQueuesBehindADeadOneKeepsItsPlace(t *testing.T) {
 		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.RetireAbsent, i.ID())).Done
 	}
 	s.Eventually("the dead one is retired", func() bool { return retire(dead) })
+	apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.StillHere, alive.ID()))
 	if retire(alive) {
 		t.Error("so is the one that is connected")
 	}

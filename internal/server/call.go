@@ -38,8 +38,14 @@ const MayHaveSeenMarks Op = 12
 // there, since the manuscript still adopts states. An owner of release 1.0 does nothing, and always says so.
 const Farewell Op = 13
 
-// RetireAbsent is Retire unless the laptop is connected. An owner of release 1.0 does nothing.
+// RetireAbsent is Retire unless the laptop is connected, and has been heard from within absentAfter. A paused or dead
+// machine closes no connection. An owner of release 1.0 does nothing.
 const RetireAbsent Op = 14
+
+const absentAfter = 10 * time.Second
+
+// StillHere lets a laptop that has nothing to send be heard from. An owner of release 1.0 does nothing.
+const StillHere Op = 17
 
 // LogRestore puts a manuscript on the branch of the cluster's last restore, which otherwise waits until it has something to log.
 // An owner of release 1.0 does nothing.
@@ -195,7 +201,9 @@ func (m *manuscript) call(c call) {
 	case c.op == Retire:
 		c.done = m.owner.Retire(c.id)
 	case c.op == RetireAbsent:
-		c.done = !m.isConnected(c.id) && m.owner.Retire(c.id)
+		c.done = m.isAbsent(c.id) && m.owner.Retire(c.id)
+	case c.op == StillHere:
+		m.hearFrom(c.id)
 	case c.op == Discard || c.op == Reset:
 		m.discardText(&c)
 	default:
@@ -207,6 +215,19 @@ func (m *manuscript) call(c call) {
 
 func (m *manuscript) isConnected(laptop uint64) bool {
 	return slices.ContainsFunc(m.sessions, func(s *session) bool { return s.Laptop() == laptop })
+}
+
+func (m *manuscript) isAbsent(laptop uint64) bool {
+	now := m.partition.server.env.Now()
+	return !slices.ContainsFunc(m.sessions, func(s *session) bool { return s.Laptop() == laptop && now-s.heard < absentAfter })
+}
+
+func (m *manuscript) hearFrom(laptop uint64) {
+	for _, s := range m.sessions {
+		if s.Laptop() == laptop {
+			s.heard = m.partition.server.env.Now()
+		}
+	}
 }
 
 // takeCalls has the next commit answer the calls that wait for no cut. Their ledger is noted now, when that commit has all of it.

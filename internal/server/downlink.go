@@ -29,7 +29,8 @@ type session struct {
 	owner.Session
 	link       *downlink
 	number     uint64
-	manuscript *manuscript // nil once it is closed
+	manuscript *manuscript   // nil once it is closed
+	heard      time.Duration // from its laptop; see RetireAbsent
 
 	parts    [][]byte // frames of a long answer, which wait in link.bulk
 	early    int      // bytes that wait for the manuscript to load
@@ -127,6 +128,7 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 	case kind == linkData && protocol.IsPresence(data):
 		s.announce(data)
 	case kind == linkData:
+		s.heard = p.server.env.Now()
 		p.admit(s, data)
 	}
 }
