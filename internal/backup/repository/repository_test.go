@@ -180,3 +180,24 @@ func TestRetentionGoesOnAfterABackupThatIsDatedInTheFuture(t *testing.T) {
 		}
 	})
 }
+
+func TestBackupsFromBeforeOneThatIsDatedInTheFutureAreDeletedInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, r := t.Context(), must(At(t.TempDir()))
+		for _, day := range []string{"19991230", "19991231", "29990101"} {
+			r.files.put(ctx, "stet-"+day+"T000000.000Z.backup", writing("old", nil))
+		}
+		for range 3 {
+			must(r.Add(ctx, false, writing("new", nil)))
+			must(r.Prune(ctx, Retention{Last: 3}))
+			time.Sleep(24 * time.Hour)
+		}
+		var kept []string
+		for _, entry := range must(r.List(ctx)) {
+			kept = append(kept, string(must(os.ReadFile(r.Location(entry)))))
+		}
+		if !slices.Equal(kept, []string{"new", "new", "new"}) {
+			t.Errorf("it keeps %q", kept)
+		}
+	})
+}
