@@ -49,7 +49,11 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlie
 	_, hidden := blocks.WithoutDropped(base)
 	m.hidden = hiddenChars(hidden, len(m.base))
 	current, rejected := withoutRejected(base, current)
-	my, their := textdiff.Diff(base, withOwnNotes(base, mine, current)), textdiff.Diff(base, current)
+	mine = withOwnNotes(base, mine, current)
+	if err := checkNotes(base, mine, current); err != nil {
+		return nil, err
+	}
+	my, their := textdiff.Diff(base, mine), textdiff.Diff(base, current)
 	myChanges, theirChanges := changesIn(my.Patch, true), changesIn(their.Patch, false)
 	old := map[*change]bool{}
 	for _, text := range earlier {

@@ -42,11 +42,26 @@ func withOwnNotes(base, mine, current delta.Delta) delta.Delta {
 	return out.Delta()
 }
 
+// checkNotes refuses their change to a footnote, if two of mine may as well be that one.
+func checkNotes(base, mine, current delta.Delta) error {
+	if !hasNotes(base) {
+		return nil
+	}
+	if note := document.DisputedNote(blocks.Read(base), blocks.Read(mine), blocks.Read(current)); note != nil {
+		return &Conflict{Near: excerpt([]rune(note.PlainText()), 0)}
+	}
+	return nil
+}
+
+func hasNotes(text delta.Delta) bool {
+	return slices.ContainsFunc(text, func(op delta.Op) bool { return isNoteReference(op.Attributes) })
+}
+
 // A noteIdentity tells a footnote from another with the same id: by its text, and by the words that refer to it.
 type noteIdentity struct{ text, after string }
 
 func notesIn(text delta.Delta) map[string]noteIdentity {
-	if !slices.ContainsFunc(text, func(op delta.Op) bool { return isNoteReference(op.Attributes) }) {
+	if !hasNotes(text) {
 		return nil
 	}
 	notes := map[string]noteIdentity{}

@@ -97,6 +97,48 @@ func TestAChangeToOneOfManyEqualNotesStaysWithItsSentence(t *testing.T) {
 	}
 }
 
+func TestANoteWhoseWordsGoToAnotherKeepsItsEditOrIsRefused(t *testing.T) {
+	const end = "\n\nThe end.\n\n"
+	base := parse(t, Markdown, "Goths rode.\n\nRome fell.[^rome]\n\nHuns came.[^huns]"+end+"[^rome]: Source to come.\n\n[^huns]: Bury.")
+	before, _, _ := strings.Cut(base.Text(), " come")
+	typed := new(delta.Builder).Retain(len([]rune(before)), nil).Insert(" BEN", nil).Delta()
+	current := delta.Compose(base, typed)
+	for _, c := range []struct {
+		body, notes, want string
+		needsLabels       bool // to place an offline edit
+		merges            bool
+	}{
+		{"Goths rode.[^new]\n\nRome fell.[^rome]\n\nHuns came.[^huns]", "[^new]: Source to come.\n\n[^rome]: Gibbon. Source to come.", "fell.(Gibbon. Source to BEN come.)", false, false},
+		{"Goths rode.[^new]\n\nRome fell at last.[^rome]\n\nHuns came.[^huns]", "[^new]: Source to come.\n\n[^rome]: Gibbon. Source to come.", "last.(Gibbon. Source to BEN come.)", true, false},
+		{"Goths rode.[^new]\n\nRome fell.[^rome]\n\nHuns came.[^huns]", "[^new]: Ask.\n\n[^rome]: Gibbon. Source to come.", "fell.(Gibbon. Source to BEN come.)", false, true},
+		{"Goths rode.\n\nRome fell.[^huns]\n\nHuns came.[^rome]", "[^rome]: Source to come.", "came.(Source to BEN come.)", true, false},
+		{"Goths rode.\n\nRome fell.[^new][^rome]\n\nHuns came.[^huns]", "[^new]: Ask.\n\n[^rome]: Source to come.", "fell.(Ask.)(Source to BEN come.)", false, false},
+		{"Goths rode.[^rome]\n\nRome fell.\n\nHuns came.[^huns]", "[^rome]: Source to come.", "rode.(Source to BEN come.)", false, true},
+	} {
+		for _, f := range []*Format{Markdown, HTML, Word} {
+			wanted := parse(t, Markdown, c.body+end+c.notes+"\n\n[^huns]: Bury.")
+			file := must(f.Parse(f.Render(&document.Document{Text: wanted})))
+			patch := must(f.Patch(base, nil, file))
+			mine := delta.Compose(base, patch)
+			if f.Check(mine, nil, file); len(file.Lost) > 0 || withNotesInPlace(mine) != withNotesInPlace(wanted) {
+				t.Errorf("%s, %q: got %q, and %q", f.Name, c.body, withNotesInPlace(mine), file.Lost.Lines())
+			}
+			offline := withNotesInPlace(delta.Compose(current, delta.Transform(typed, patch, true)))
+			if !strings.Contains(offline, c.want) && (f != Word || !c.needsLabels) {
+				t.Errorf("%s, %q: an offline edit gives %q", f.Name, c.body, offline)
+			}
+			if merged, err := Merge(base, mine, current); err != nil && c.merges {
+				t.Errorf("%s, %q: %v", f.Name, c.body, err)
+			} else if got := withNotesInPlace(delta.Compose(current, merged)); err == nil && !strings.Contains(got, c.want) {
+				t.Errorf("%s, %q: a merge gives %q", f.Name, c.body, got)
+			}
+			if again, err := Merge(base, mine, mine); err != nil || len(again) > 0 {
+				t.Errorf("%s, %q: a repeat gives %v, %v", f.Name, c.body, again, err)
+			}
+		}
+	}
+}
+
 func TestTwoNotesWithOneIDAreExportedWithTheirOwnReferences(t *testing.T) {
 	passage := func(people, page string) string {
 		return `{"insert":"\nThe ` + people + ` came."},{"insert":"\ufffc","attributes":{"atom":"footnoteReference","atom.id":"a"}},` +

@@ -188,7 +188,19 @@ func pairByText(a, b []unit) (pairs []pair) {
 			textsB[best] = ""
 		}
 	}
-	return pairs
+	return withinNotes(a, b, pairs)
+}
+
+// withinNotes drops the pairs that go from a footnote which both sides have to another footnote.
+func withinNotes(a, b []unit, pairs []pair) []pair {
+	kept := map[string]bool{}
+	for _, u := range b {
+		kept[u.note()] = true
+	}
+	return slices.DeleteFunc(pairs, func(p pair) bool {
+		from, to := a[p.a].note(), b[p.b].note()
+		return from != to && from != "" && to != "" && kept[from]
+	})
 }
 
 // pairNeighbours adds to some pairs the units whose text does not say which they are, such as a "To be written." under each

@@ -16,4 +16,4 @@ Renumbering the labels in Markdown or HTML did the same.
 **Tried first.** Doubting labels only where notes recur. Renumbering then still made a note move, away from an offline edit.
 
 **Attacked.** Of 240 random Word and Markdown imports against a saved edit of a note, 222 merged rightly and 18 were refused; before the fix, 9 went wrong.
-A file that rewords a note and gives its old words to a new one still sends the edit to the other sentence (TT1). The fix made that worse in Markdown and HTML, where it had been refused.
+A file that rewords a note and gives its old words to a new one still sent the edit to the other sentence ([TT1](TT1-a-note-was-known-by-its-old-words.md)). The fix made that worse in Markdown and HTML, where it had been refused.

@@ -1,7 +1,9 @@
 package document
 
 import (
+	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/stetsync/stet/blocks"
@@ -191,16 +193,92 @@ func MatchNotes(tree, earlier *blocks.Node) {
 // Renumbered reports whether an id has passed from one footnote of an earlier tree to another footnote.
 func Renumbered(tree, earlier *blocks.Node) bool {
 	renamed, oldIDs := matchNotes(tree, earlier)
+	var believed map[string]bool
 	for id, old := range renamed {
-		if id != old && oldIDs[old] && (oldIDs[id] || renamed[old] != "") {
+		if id == old || !oldIDs[old] || !oldIDs[id] && renamed[old] == "" {
+			continue
+		}
+		if believed == nil {
+			believed = believableLabels(tree, earlier)
+		}
+		if !believed[id] && !believed[old] {
 			return true
 		}
 	}
 	return false
 }
 
-// matchNotes returns the id that each footnote of a tree is to have. Two match if no other has their text, or else if their
-// references are in the same place: many may say "Ibid.".
+// believableLabels returns the ids that are not just their notes' numbers, and have kept their own text or their place.
+func believableLabels(tree, earlier *blocks.Node) map[string]bool {
+	body, notes := SplitNotes(tree)
+	oldBody, old := SplitNotes(earlier)
+	byText, byPlace := solePairs(notes, old, Note.PlainText, Note.PlainText), placesOf(body, notes).keptFrom(placesOf(oldBody, old))
+	believed := map[string]bool{}
+	for i, note := range notes {
+		isNumber := strings.TrimLeft(note.ID, "fnote-_") == strconv.Itoa(i+1) // such as 1, fn1 or note-1
+		believed[note.ID] = !isNumber && (byText[note.ID] == note.ID || byPlace[note.ID] == note.ID)
+	}
+	return believed
+}
+
+// DisputedNote returns a footnote that has changed from the base to their tree, and of which mine leaves it open which it
+// has become: another note now has its text, or a new one has its place. It returns nil if there is none.
+func DisputedNote(base, mine, theirs *blocks.Node) *blocks.Node {
+	oldBody, old := SplitNotes(base)
+	myBody, myNotes := SplitNotes(mine)
+	_, theirNotes := SplitNotes(theirs)
+	was, my, their := notesByID(old), notesByID(myNotes), notesByID(theirNotes)
+	rivals := map[string]string{} // by the note that each may be
+	for id, oldID := range solePairs(myNotes, old, Note.PlainText, Note.PlainText) {
+		if id != oldID && (their[id] == nil || was[id] != nil && their[id].PlainText() != my[id].PlainText()) { // or both have done it
+			rivals[oldID] = id
+		}
+	}
+	isNew := func(id string) bool { return was[id] == nil && their[id] == nil }
+	if slices.ContainsFunc(myNotes, func(n Note) bool { return isNew(n.ID) }) {
+		for id, oldID := range placesOf(myBody, myNotes).keptFrom(placesOf(oldBody, old)) {
+			if isNew(id) {
+				rivals[oldID] = id
+			}
+		}
+	}
+	for _, note := range old {
+		differs := func(a, b *blocks.Node) bool { return a != nil && b != nil && !reflect.DeepEqual(a.Content, b.Content) }
+		if rivals[note.ID] != "" && differs(their[note.ID], note.Node) && differs(their[note.ID], my[note.ID]) {
+			return note.Node
+		}
+	}
+	return nil
+}
+
+func notesByID(notes []Note) map[string]*blocks.Node {
+	byID := map[string]*blocks.Node{}
+	for _, note := range notes {
+		byID[note.ID] = note.Node
+	}
+	return byID
+}
+
+// solePairs returns, by a note's id, that of the old one with the same key, where no other has that key.
+func solePairs(notes, old []Note, key, oldKey func(Note) string) map[string]string {
+	byKey, oldByKey := map[string][]string{}, map[string][]string{}
+	for _, note := range notes {
+		byKey[key(note)] = append(byKey[key(note)], note.ID)
+	}
+	for _, note := range old {
+		oldByKey[oldKey(note)] = append(oldByKey[oldKey(note)], note.ID)
+	}
+	pairs := map[string]string{}
+	for k, ids := range byKey {
+		if k != "" && len(ids) == 1 && len(oldByKey[k]) == 1 {
+			pairs[ids[0]] = oldByKey[k][0]
+		}
+	}
+	return pairs
+}
+
+// matchNotes returns the id that each footnote of a tree is to have. One whose reference follows the same words is the same
+// note, whatever it says now. Others match if no other has their text, or else by where their references are: many may say "Ibid.".
 func matchNotes(tree, earlier *blocks.Node) (renamed map[string]string, oldIDs map[string]bool) {
 	body, notes := SplitNotes(tree)
 	oldBody, old := SplitNotes(earlier)
@@ -209,48 +287,32 @@ func matchNotes(tree, earlier *blocks.Node) (renamed map[string]string, oldIDs m
 		oldIDs[note.ID] = true
 	}
 	renamed, taken := map[string]string{}, map[string]bool{}
-	match := func(id, oldID string) { renamed[id], taken[oldID] = oldID, true }
+	match := func(pairs map[string]string) {
+		for id, oldID := range pairs {
+			renamed[id], taken[oldID] = oldID, true
+		}
+	}
 	// left forgets the notes that have been matched, and reports whether both trees have others.
 	left := func() bool {
 		notes = slices.DeleteFunc(notes, func(n Note) bool { return renamed[n.ID] != "" })
 		old = slices.DeleteFunc(old, func(n Note) bool { return taken[n.ID] })
 		return len(notes) > 0 && len(old) > 0
 	}
-	matchSole := func(key, oldKey func(Note) string) {
-		byKey, oldByKey := map[string][]string{}, map[string][]string{}
-		for _, note := range notes {
-			byKey[key(note)] = append(byKey[key(note)], note.ID)
-		}
-		for _, note := range old {
-			oldByKey[oldKey(note)] = append(oldByKey[oldKey(note)], note.ID)
-		}
-		for k, ids := range byKey {
-			if len(ids) == 1 && len(oldByKey[k]) == 1 {
-				match(ids[0], oldByKey[k][0])
-			}
-		}
+	match(solePairs(notes, old, placesOf(body, notes).wordsBefore, placesOf(oldBody, old).wordsBefore))
+	if left() {
+		match(solePairs(notes, old, Note.PlainText, Note.PlainText))
 	}
-	matchSole(Note.PlainText, Note.PlainText)
-	if left() { // by the words before each, which may have moved
-		is, was := placesOf(body, notes), placesOf(oldBody, old)
-		matchSole(is.keyOf, was.keyOf)
+	if left() { // by both, where each alone recurs
+		match(solePairs(notes, old, placesOf(body, notes).keyOf, placesOf(oldBody, old).keyOf))
 	}
 	if left() {
 		is, was := placesOf(body, notes), placesOf(oldBody, old)
-		from, to := 0, 0
-		for _, op := range append(blocks.DiffTexts(was.delta(), is.delta()), delta.Op{Retain: len(was.text)}) {
-			for i := range op.Retain {
-				if oldID, id := was.idAt[from+i], is.idAt[to+i]; oldID != "" && id != "" {
-					match(id, oldID)
-				}
-			}
-			from, to = from+op.Retain+op.Delete, to+op.Len()-op.Delete
-		}
+		match(is.keptFrom(was))
 		left()
 		isReferredTo := func(p places) func(Note) bool { return func(n Note) bool { return p.endOf[n.ID] > 0 } }
 		loose, oldLoose := slices.DeleteFunc(slices.Clone(notes), isReferredTo(is)), slices.DeleteFunc(slices.Clone(old), isReferredTo(was))
 		for i := range min(len(loose), len(oldLoose)) {
-			match(loose[i].ID, oldLoose[i].ID)
+			match(map[string]string{loose[i].ID: oldLoose[i].ID})
 		}
 	}
 	left()
@@ -294,9 +356,32 @@ func placesOf(body *blocks.Node, notes []Note) places {
 
 func (p places) delta() delta.Delta { return delta.Delta{{Insert: string(p.text)}} }
 
-// keyOf returns a note's text, with the last words that its block has before the reference.
-func (p places) keyOf(n Note) string {
-	const enough = 30
-	before := string(p.text[max(p.endOf[n.ID]-enough, 0):p.endOf[n.ID]])
-	return before[strings.LastIndexByte(before, '\n')+1:] + "\n" + n.PlainText()
+// keptFrom returns, by a note's id, that of the one whose reference had its place in an earlier body.
+func (p places) keptFrom(was places) map[string]string {
+	pairs := map[string]string{}
+	from, to := 0, 0
+	for _, op := range append(blocks.DiffTexts(was.delta(), p.delta()), delta.Op{Retain: len(was.text)}) {
+		for i := range op.Retain {
+			if oldID, id := was.idAt[from+i], p.idAt[to+i]; oldID != "" && id != "" {
+				pairs[id] = oldID
+			}
+		}
+		from, to = from+op.Retain+op.Delete, to+op.Len()-op.Delete
+	}
+	return pairs
 }
+
+// wordsBefore returns the last words that a block has before a note's reference. References that stand together have the same.
+func (p places) wordsBefore(n Note) string {
+	const enough = 30
+	var before []rune
+	for at := p.endOf[n.ID] - 1; at >= 0 && p.text[at] != '\n' && len(before) < enough; at-- {
+		if p.idAt[at] == "" {
+			before = append(before, p.text[at])
+		}
+	}
+	slices.Reverse(before)
+	return string(before)
+}
+
+func (p places) keyOf(n Note) string { return p.wordsBefore(n) + "\n" + n.PlainText() }
