@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 )
@@ -25,6 +26,12 @@ func TestDeletionsAddUpOverRestartsAndErasures(t *testing.T) {
 		{"erase-all", 0, 1},
 		{"erase cut", 0, 1},
 		{"cut erase restart", 0, 1},
+		{"cut format cut", 0, 1},
+		{"cut key cut", 0, 1},
+		{"cut format cut key cut", 0, 1},
+		{"erase format cut", 0, 1},
+		{"cut format erase", 0, 1},
+		{"cut format type cut", 0, 0},
 		{"restart type", 0, 0},
 		{"type restart", 0, 0},
 		{"erase type", 0, 0},
@@ -55,6 +62,10 @@ func TestDeletionsAddUpOverRestartsAndErasures(t *testing.T) {
 					n.Do(204, n.Admin, "DELETE", fmt.Sprint("manuscripts/book/versions/", unrelated.ID), "")
 				case "erase-all":
 					n.Do(204, n.Admin, "DELETE", "manuscripts/book/versions", "")
+				case "format":
+					n.saved(n.doc.Mark(n.doc.Len()-5, 3, delta.Attribute{Type: "bold", Value: "true"}))
+				case "key":
+					n.saved(n.doc.Insert(n.doc.Len(), "x"))
 				case "type":
 					n.saved(n.doc.Insert(n.doc.Len(), "o"))
 					n.saved(n.doc.Insert(n.doc.Len(), "k"))

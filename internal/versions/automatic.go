@@ -308,6 +308,14 @@ func (s *search) endWindow(f *finder, ledger *manuscriptlog.Ledger) {
 			s.ends[r] = ledger.Members[writer].Last
 		}
 	}
+	for writer := range ledger.Members {
+		// A count is noted under its writer's last edit. So if that one has neither deleted nor typed, an empty run passes it on.
+		before, last := f.before[writer], ledger.Members[writer].Last
+		if f.open[writer] == nil && f.keys[writer] < typing && before != (text.Stamp{}) && before != last {
+			r := &run{follows: before}
+			s.runs, s.ends[r] = append(s.runs, r), last
+		}
+	}
 }
 
 // judgeRuns makes a moment of each run that is large.
@@ -317,6 +325,9 @@ func (s *search) judgeRuns(a manuscriptlog.Archive) error {
 		if r.follows != (text.Stamp{}) {
 			s.crossesCut = true
 			r.carried = s.deletedBefore(r.follows)
+		}
+		if r.carried+r.deleted == 0 {
+			continue
 		}
 		if r.carried+r.deleted < largeDeletion && r.large(s.start.length) {
 			if err := s.start.makeExact(a); err != nil {

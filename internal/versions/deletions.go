@@ -257,5 +257,5 @@ func (f *finder) insertionOf(span text.Span) *insertion {
 // Characters that two writers both delete count twice, which errs towards keeping a version.
 func (r *run) large(startLength int) bool {
 	all := r.carried + r.deleted
-	return all >= largeDeletion || all >= leastDeletion && 2*all >= r.carried+startLength+r.growth
+	return r.deleted > 0 && (all >= largeDeletion || all >= leastDeletion && 2*all >= r.carried+startLength+r.growth)
 }

@@ -16,3 +16,6 @@ no erased text back.
 **Cost.** A few more versions. The search applies the log to a ledger as it goes. Two large deletions with only a restart between them share one version, which has both.
 
 **Attacked.** A tester made six random runs on real processes, with two writers, restarts, cuts, erasures of all versions, restores and adoptions. Whenever a writer's deletions had added up to 2,000 characters, some version had the last of them. Counts that go on across an erasure were not checked.
+
+**What was left.** A count is noted under its writer's last edit. So it was lost if, between two cuts or erasures, that writer only formatted or typed one key.
+Such a window now passes the count on, in an empty run. The same test has those cases. The cut that ends it reads the versions once more.
