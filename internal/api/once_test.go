@@ -18,6 +18,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -205,6 +206,51 @@ func TestAWordFileThatIsEditedFurtherUndoesNoNewerWorkOnComments(t *testing.T) {
 	file = editWordPart(t, file, "comments", `</w:comment><w:comment w:id="90"`, `</w:comment><w:comment w:id="92"`,
 		`</w:comment><w:comment w:id="90"`, `</w:comment><w:comment w:id="91"`, `w:id="92"`, `w:id="90"`)
 	expect(file, 2, "dawnold man")
+}
+
+// An anonymised file has no dates, so only its place tells a comment from the same remark on other words.
+func TestADeletedCommentWithoutADateStaysDeletedIfTheFileChangesItsWords(t *testing.T) {
+	const comment = `</w:t></w:r><w:commentRangeStart w:id="90"/><w:r><w:t xml:space="preserve">sea</w:t></w:r>` +
+		`<w:commentRangeEnd w:id="90"/><w:r><w:commentReference w:id="90"/></w:r><w:r><w:t xml:space="preserve">`
+	for name, c := range map[string]struct {
+		edits   []string
+		threads int
+	}{
+		"its words":                   {[]string{">sea<", ">ocean<"}, 1},
+		"and those before":            {[]string{">sea<", ">ocean<", "slept", "dozed"}, 1},
+		"and those after":             {[]string{">sea<", ">ocean<", "noon", "dusk"}, 1},
+		"the same remark, made again": {[]string{comment, "sea", "dawn", strings.Replace(comment, "sea", "dawn", 1)}, 2},
+	} {
+		t.Run(name, func(t *testing.T) { importAfterAnUndatedCommentIsDeleted(t, c.threads, c.edits...) })
+	}
+}
+
+func TestADeletedCommentWithoutADateStaysDeletedInARewrittenSentence(t *testing.T) {
+	knownbug.Open(t, "TL11")
+	importAfterAnUndatedCommentIsDeleted(t, 1, ">sea<", ">ocean<", "slept", "dozed", "noon", "dusk")
+}
+
+// importAfterAnUndatedCommentIsDeleted imports the file that had brought it again, with some replacements in its text.
+func importAfterAnUndatedCommentIsDeleted(t *testing.T, wantThreads int, edits ...string) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"html", `At dawn the <span data-comment="c1">old man</span> slept by the sea until noon.`)
+	addCommentLines(s, `{"thread":"c1","id":"a","at":1600000000000,"by":"Ann","text":"How old?"}`)
+	file := commentInWord(t, exportAs(s, "docx"), "sea", "Author", "Libellous")
+	file = editWordPart(t, file, "comments", ` w:date="2027-03-01T10:00:00Z"`, "")
+	s.Do(200, s.Admin, "PUT", content+"docx&with_version=true", file)
+	id := bookThreads(s)[1].ID
+	changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Mark(0, m.Len(), delta.Attribute{Type: "comment", Name: id}) })
+	changeOnLaptop(s, "book/comments", func(m *client.Manuscript) {
+		at := strings.Index(m.Text(), "\n") + 1
+		m.Delete(at, m.Len()-at)
+	})
+
+	file = editWordPart(t, file, "document", edits...)
+	lost := apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", content+"docx&with_version=true", file)).Lost
+	isListed := strings.Contains(strings.Join(lost, "\n"), "was imported before")
+	if threads := bookThreads(s); len(threads) != wantThreads || isListed != (wantThreads == 1) {
+		t.Errorf("the threads are %+v, and it lists %q", threads, lost)
+	}
 }
 
 // The ledger forgets old attempts, and then any of them may have saved its text. That says nothing of its comments.

@@ -194,6 +194,11 @@ func MatchThreads(file *document.Document, current delta.Delta, threads []docume
 		return err
 	}
 	file.MatchThreads(threads, blocks.Read(current))
+	if len(file.Earlier) > 0 { // those are looked for in the text
+		if file.Text, err = blocks.Write(file.Tree); err != nil {
+			return err
+		}
+	}
 	file.MatchEarlier(threads)
 	file.Text, err = blocks.Write(file.Tree)
 	return err

@@ -14,8 +14,11 @@ now come before it in the file, so its anchor is not made again either.
 
 **Test.** `TestAWordFileThatIsEditedFurtherUndoesNoNewerWorkOnComments`, in internal/api.
 
-**Cost.** 16 bytes for each reply or resolving, and 48 for each new thread, for good. A deleted comment that has no date, and whose words the file
-has changed too, counts as a new one: it looks just like the same remark made somewhere else, which must not be dropped.
+**Cost.** 16 bytes for each reply or resolving, and 48 for each new thread, for good. A thread without a date takes 16 more.
+
+**Without a date,** a deleted comment at first came back if the file had changed its words too. It is now also known by the 40 bytes of text before it, or by those after it:
+`TestADeletedCommentWithoutADateStaysDeletedIfTheFileChangesItsWords`. If a file changes its words and both sides at once, it counts as a new comment, and nothing is lost. Word keeps no id,
+so that is the very file that a reader makes by rewriting the sentence and making the remark again, which must not be dropped. `TestADeletedCommentWithoutADateStaysDeletedInARewrittenSentence` is marked for it.
 
 **Attacked.** It held for dated and undated comments with equal ones added before and after, for a thread that the file reopens, and after a kill of every process or a restore.
 A comment that a restore had lost was stored again, and `If-Match: *` still brings a deleted one back.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+
+	"github.com/stetsync/stet/delta"
 )
 
 // A file that is edited further after its import may still have the Base of its export. Its earlier changes to the comments
@@ -16,6 +18,8 @@ import (
 //	Key is a hash of                            Value
 //	a new thread's first remark, and its quote  the thread's id
 //	that remark alone, if it has a date         the same
+//	if not, it and the text before its quote    the same
+//	and it and the text after that              the same
 //	a thread's id and a remark                  how often the thread has that remark
 //	a thread's id and whether it is resolved    1
 type Trace struct{ Key, Value uint64 }
@@ -27,13 +31,44 @@ func (d *Document) traceKey(of ...any) uint64 {
 }
 
 // threadKeys returns the keys that a thread is known by, the surest first.
-func (d *Document) threadKeys(t Thread) []uint64 {
+func (d *Document) threadKeys(t Thread, around surroundings) []uint64 {
 	first := t.Remarks[0]
 	keys := []uint64{d.traceKey("thread", first.key(), first.At.Unix()/60, t.Quote)}
 	if !first.At.IsZero() {
 		keys = append(keys, d.traceKey("thread", first.key(), first.At.Unix()/60))
+	} else if around != (surroundings{}) {
+		keys = append(keys, d.traceKey("before", first.key(), around.before), d.traceKey("after", first.key(), around.after))
 	}
 	return keys
+}
+
+// Surroundings are the characters on either side of a thread's anchor. They tell a comment whose words have been changed from
+// the same remark in another place.
+type surroundings struct{ before, after string }
+
+// surroundingsIn returns those of each anchor in a text, by its thread's id.
+func surroundingsIn(text delta.Delta) map[string]surroundings {
+	const length = 40 // in bytes; about a clause, which few places share
+	type span struct{ from, to int }
+	spans, at := map[string]span{}, 0
+	for _, op := range text {
+		for _, a := range op.Attributes {
+			if a.Type == "comment" {
+				s, known := spans[a.Name]
+				if !known {
+					s.from = at
+				}
+				s.to = at + len(op.Insert)
+				spans[a.Name] = s
+			}
+		}
+		at += len(op.Insert)
+	}
+	all, around := text.Text(), map[string]surroundings{}
+	for id, s := range spans {
+		around[id] = surroundings{all[max(0, s.from-length):s.from], all[s.to:min(len(all), s.to+length)]}
+	}
+	return around
 }
 
 func (d *Document) earlierValues() map[uint64][]uint64 {
@@ -56,11 +91,11 @@ func (d *Document) NewTraces(base Base) (traces []Trace) {
 			traces = append(traces, trace)
 		}
 	}
-	before := byID(base.Threads)
+	before, around := byID(base.Threads), surroundingsIn(d.Text)
 	for i, is := range statesOf(d.Threads) {
 		was, wasExported := before[is.ID]
 		if id, err := strconv.ParseUint(is.ID, 16, 48); err == nil && idOf(id) == is.ID && !wasExported {
-			for _, key := range d.threadKeys(d.Threads[i]) {
+			for _, key := range d.threadKeys(d.Threads[i], around[is.ID]) {
 				leave(key, id)
 			}
 		}
@@ -81,7 +116,7 @@ func (d *Document) NewTraces(base Base) (traces []Trace) {
 func idOf(number uint64) string { return fmt.Sprintf("%012x", number) }
 
 // MatchEarlier gives the threads that an earlier file has added, and that have been deleted since, the ids that they had.
-// Call MatchThreads first.
+// Call MatchThreads first, and bring the Text up to date.
 func (d *Document) MatchEarlier(known []Thread) {
 	values := d.earlierValues()
 	taken := map[string]bool{}
@@ -89,10 +124,10 @@ func (d *Document) MatchEarlier(known []Thread) {
 		taken[t.ID] = true
 	}
 	unmatched := slices.DeleteFunc(slices.Clone(d.Threads), func(t Thread) bool { return taken[t.ID] })
-	renamed := map[string]string{}
-	for rank := range 2 {
+	renamed, around := map[string]string{}, surroundingsIn(d.Text)
+	for rank := range 3 {
 		for _, t := range unmatched {
-			keys := d.threadKeys(t)
+			keys := d.threadKeys(t, around[t.ID])
 			for rank < len(keys) && renamed[t.ID] == "" && len(values[keys[rank]]) > 0 {
 				id := idOf(values[keys[rank]][0])
 				values[keys[rank]] = values[keys[rank]][1:]
