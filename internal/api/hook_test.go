@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -231,4 +232,43 @@ func TestWebhooksTellOfWhatComesBackAfterARestore(t *testing.T) {
 	}
 	expectEventAfter("the adoption", func() { ann.SetOffline(false) })
 	expectEventAfter("an edit", func() { allSucceed(t, book.Insert(0, "Zero. ")) })
+}
+
+// A recordingOutbox counts the deletions that it is told of, each of which a webhook could report.
+type recordingOutbox struct {
+	server.Outbox
+	deletions *atomic.Int32
+}
+
+func (o recordingOutbox) Changed(name string, revision uint64, deleted bool) {
+	if deleted {
+		o.deletions.Add(1)
+	}
+	o.Outbox.Changed(name, revision, deleted)
+}
+
+// A discard is logged as a deletion and a creation. A backend that heard of the first might drop its own records of the book.
+func TestNoWebhookCallsADiscardADeletion(t *testing.T) {
+	s, b := startWithHook(t, time.Hour)
+	var deletions atomic.Int32
+	prepare, cfg := s.Prepare, server.Config{Store: new(store.Memory), Partitions: 1, KeepVersions: time.Hour}
+	s.Prepare = func(cfg *server.Config, access *api.Access) {
+		prepare(cfg, access)
+		outbox := cfg.Outbox
+		cfg.Outbox = func(savedIn store.Log) server.Outbox { return recordingOutbox{outbox(savedIn), &deletions} }
+	}
+	s.Stop()
+	s.Start(cfg)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Words.")
+	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "First"}`)
+	for range 3 {
+		s.Do(200, s.Admin, "POST", "manuscripts/book/versions/1/restore", `{"discard": true}`)
+		s.Stop() // the next owner reports what is in the log again
+		s.Start(cfg)
+	}
+	if n := deletions.Load(); n > 0 {
+		t.Fatalf("%d deletions were reported", n)
+	}
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
+	s.Eventually("a real one is reported", func() bool { return deletions.Load() > 0 && b.Latest("book").Type == hooks.ManuscriptDeleted })
 }
