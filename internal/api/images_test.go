@@ -151,6 +151,40 @@ func TestAnAbsentLaptopKeepsTheImagesThatItHasSeen(t *testing.T) {
 	})
 }
 
+// abandonImport leaves an import's pin in the book, as a server that dies does. It returns the import's id.
+func (g *gallery) abandonImport() uint64 {
+	dead := apitest.Must(api.NewImport(g.Servers[0], g.Admin, "book"))
+	apitest.Must(0, dead.TakeTurn(g.Ctx))
+	dead.Reconnect()
+	return dead.ID()
+}
+
+func TestADeadImportKeepsNoImageForGood(t *testing.T) {
+	g := newGallery(t)
+	id := g.abandonImport()
+	l := g.Laptop(client.Options{})
+	m := g.Synced(l, "book")
+	allSucceed(t, m.Delete(0, m.Len()))
+	allSucceed(t, m.Leave(g.Ctx))
+	g.Do(200, g.Admin, "POST", "manuscripts/book/cut", "")
+	g.Servers[0].SweepImages(g.now, func(string) bool { return true })
+	if apitest.Must(g.Servers[0].Call(g.Ctx, "book", server.Stat, 0)).Ledger.Member(id).Gone() {
+		t.Fatal("an import that may be reconnecting was retired")
+	}
+	g.expectAfterWeeks(3, false, "only a dead import has seen it")
+}
+
+func TestARecoveryDoesNotListADeadImportAsAway(t *testing.T) {
+	g := newGallery(t)
+	g.abandonImport()
+	g.Stop()
+	allSucceed(t, server.ReportLoss(g.Ctx, g.store, 7, time.Now()))
+	g.Start(server.Config{Store: g.store, Partitions: 1})
+	if r := apitest.JSON[api.Recovery](g.Do(200, g.Admin, "GET", "recovery", "")); r.Manuscripts != 1 || r.Waiting > 0 || len(r.LaptopsAway) > 0 {
+		t.Errorf("the recovery is %+v", r)
+	}
+}
+
 func TestNoImageIsRemovedDuringARecovery(t *testing.T) {
 	g := newGallery(t)
 	g.setText("")

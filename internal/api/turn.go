@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"path"
 	"slices"
 	"time"
 
@@ -22,7 +21,7 @@ const importer = owner.Importer
 
 // hasImported reports whether a member is an import that has edited the manuscript since that was last erased.
 func hasImported(m manuscriptlog.Member) bool {
-	return path.Base(m.Name) == importer && m.Last != text.Stamp{}
+	return m.IsImporter() && m.Last != text.Stamp{}
 }
 
 // turn is how long an import waits for the one before it.
@@ -191,7 +190,7 @@ func queueOf(l *manuscriptlog.Ledger) (ids []uint64) {
 	return ids
 }
 
-func isQueued(m manuscriptlog.Member) bool { return path.Base(m.Name) == importer && !m.Gone() }
+func isQueued(m manuscriptlog.Member) bool { return m.IsImporter() && !m.Gone() }
 
 // imports returns the imports that hold a pin, and this one, in the order in which they began.
 func (v *virtualLaptop) imports() (ids []uint64) {

@@ -1,6 +1,9 @@
 package backup_test
 
 import (
+	"context"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
 )
 
 // reportLoss does what a store node does, in a later second than all that came before.
@@ -58,4 +62,89 @@ func TestALossWithinARecoveryWaitsForEveryLaptopAgain(t *testing.T) {
 	if last, _, err := server.ReadRecovery(p.Ctx, p.store); err != nil || last.ID != first.ID {
 		t.Errorf("the recovery's id has changed, which shuts out the restore's laptops (%v)", err)
 	}
+}
+
+// A mirroredStore also appends to a second store, until that is set aside as an old disk.
+type mirroredStore struct {
+	store.Memory
+	mu     sync.Mutex
+	mirror *store.Memory
+}
+
+func (s *mirroredStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pos, err := s.Memory.Append(ctx, log, after, data)
+	if err == nil && s.mirror != nil {
+		_, err = s.mirror.Append(context.WithoutCancel(ctx), log, after, data)
+	}
+	return pos, err
+}
+
+func (s *mirroredStore) setMirrorAside() (old *store.Memory) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old, s.mirror = s.mirror, nil
+	return old
+}
+
+// Ann's last edit is lost, and Ben writes on before she is back. A cut then would keep her state from being adopted.
+func TestALossTakesAManuscriptBackIntoARecoveryThatWasEndedForIt(t *testing.T) {
+	t.Parallel()
+	disks := &mirroredStore{mirror: new(store.Memory)}
+	p := &restorablePress{t: t, store: disks}
+	p.Site = apitest.New(t, 1).Start(server.Config{Store: p.store, Partitions: 2})
+	ann, ben := p.person("ann", auth.Write), p.person("ben", auth.Write)
+	p.Stop()
+	p.reportLoss()
+	p.Start(server.Config{Store: p.store, Partitions: 2})
+	p.add(ben, "\nOne.")
+	isOpen := func(method string) bool {
+		return apitest.JSON[api.Recovery](p.Do(200, p.Admin, method, "manuscripts/novel/recovery", "")).Open
+	}
+	if isOpen("DELETE") {
+		t.Fatal("the manuscript's recovery has not ended")
+	}
+	p.comeBack(ann, ben)
+	ben.SetOffline(true)
+	old := disks.setMirrorAside()
+	p.add(ann, " Ann.")
+	ann.SetOffline(true)
+
+	p.Stop()
+	p.store = old
+	p.reportLoss()
+	p.Start(server.Config{Store: p.store, Partitions: 2})
+	if r := p.recovery(); r.Waiting != 1 || len(r.LaptopsAway) != 2 {
+		t.Errorf("after the loss, the recovery is %+v", r)
+	}
+	p.comeBack(ben)
+	p.add(ben, " Ben.")
+	if apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Cut, 0)).Done {
+		t.Error("it was cut")
+	}
+	if got := p.comeBack(ann, ben); strings.Count(got, "One.") != 1 || !strings.Contains(got, "Ann.") || !strings.Contains(got, "Ben.") {
+		t.Errorf("it reads %q", got)
+	}
+	if r := p.recovery(); r.Adopted != 1 {
+		t.Errorf("once Ann is back, the recovery is %+v", r)
+	}
+
+	isOpen("DELETE")
+	p.Stop()
+	p.Start(server.Config{Store: p.store, Partitions: 2})
+	if isOpen("GET") || !apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Cut, 0)).Done {
+		t.Error("ending it again does not last")
+	}
+}
+
+// The loss is dated ahead, so that Ann's grant is not later, as if both were in one second.
+func TestNobodyWaitsForAWriterWhoHasJoinedSinceALoss(t *testing.T) {
+	t.Parallel()
+	p := startPress(t)
+	p.Stop()
+	p.ok(server.ReportLoss(p.Ctx, p.store, 7, time.Now().Add(time.Hour)))
+	p.Start(server.Config{Store: p.store, Partitions: 2})
+	p.add(p.person("ann", auth.Write), "Ann.")
+	p.add(p.person("ben", auth.Write), "Ben.")
 }

@@ -5,6 +5,12 @@ import "path"
 // Importer is the name of each laptop with which the API makes an import, after its token's subject.
 const Importer = "(import)"
 
+// ImportSilence is the seconds after which an import that is not connected is taken for dead. None runs for nearly so long.
+const ImportSilence = 24 * 60 * 60
+
+// IsImporter reports whether a member is one of those laptops, whatever its errand.
+func (m *Member) IsImporter() bool { return path.Base(m.Name) == Importer }
+
 // An import's Errand is a hash of its text, or one of these.
 const (
 	UnknownErrand = 0 // release 1.0 made it
@@ -12,7 +18,7 @@ const (
 )
 
 // IsImport reports whether the member is an import that could be made twice.
-func (m *Member) IsImport() bool { return path.Base(m.Name) == Importer && m.Errand() != ThreadsErrand }
+func (m *Member) IsImport() bool { return m.IsImporter() && m.Errand() != ThreadsErrand }
 
 // LostImports returns the imports that have edited another log's text, with edits that this log lacks.
 func (l *Ledger) LostImports(other *Ledger) (lost []Member) {

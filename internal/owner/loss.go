@@ -2,7 +2,6 @@ package owner
 
 import (
 	"errors"
-	"path"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -92,7 +91,7 @@ func (o *Owner) awaited() (n int) {
 		case !m.IsLaptop():
 		case lost && begun && m.Seen > o.LastRestore.Began:
 			return 0 // an earlier owner has ended the wait
-		case !m.Gone() && m.Expiry == 0 && path.Base(m.Name) != Importer && !o.wait.back[m.ID]:
+		case !m.Gone() && m.Expiry == 0 && !m.IsImporter() && !o.wait.back[m.ID]:
 			n++
 		}
 	}
@@ -116,6 +115,7 @@ func (o *Owner) grantTime(now uint64) uint64 {
 // laptops are back that the ledger lists, or an operator has retired them, or has ended the recovery.
 func (o *Owner) waitsForLaptops(m *manuscriptlog.Member, a protocol.Ask) bool {
 	if o.awaited() == 0 {
+		o.wait.over = o.wait.over || o.LastRestore.Loss && o.Recovering() // a grant in the second of the loss does not show that
 		return false
 	}
 	if o.wait.back == nil {

@@ -27,7 +27,7 @@ func TestOneWrongClockEndsNoRecoveryAndDatesNoPinEarly(t *testing.T) {
 		return s
 	}
 	recovering := func(s *Server, until time.Duration) bool {
-		return (&partition{server: s, recovery: Recovery{ID: 1, Until: time.Now().Add(until)}}).lastRestore().Recovering
+		return (&partition{server: s, recovery: Recovery{ID: 1, Until: time.Now().Add(until)}}).lastRestore("book").Recovering
 	}
 	eventually := func(what string, ok func() bool) {
 		for end := time.Now().Add(time.Minute); !ok(); time.Sleep(10 * time.Millisecond) {
@@ -71,7 +71,7 @@ func TestOneWrongClockRemovesNoImageEarly(t *testing.T) {
 			s.clocks.mu.Unlock()
 			logs, err := images.List(ctx, st)
 			if err == nil {
-				_, err = s.Images("book").Sweep(ctx, logs["book"], s.Date(), func() (images.Uses, error) { return s.imageUses(ctx, "book") })
+				_, err = s.Images("book").Sweep(ctx, logs["book"], s.Date(), func() (images.Uses, error) { return s.imageUses(ctx, "book", time.Now()) })
 			}
 			if s.Stop(); err != nil {
 				t.Fatal(err)

@@ -93,7 +93,7 @@ func (s *Server) SweepImages(now time.Time, due func(manuscript string) bool) {
 func (s *Server) sweepImagesOf(name string, logs []store.Log, now time.Time) error {
 	ctx, cancel := s.env.Timeout(10 * time.Minute)
 	defer cancel()
-	needsCut, err := s.Images(name).Sweep(ctx, logs, now, func() (images.Uses, error) { return s.imageUses(ctx, name) })
+	needsCut, err := s.Images(name).Sweep(ctx, logs, now, func() (images.Uses, error) { return s.imageUses(ctx, name, now) })
 	if err == nil && needsCut {
 		_, err = s.Call(ctx, name, Cut, 0)
 	}
@@ -101,7 +101,7 @@ func (s *Server) sweepImagesOf(name string, logs []store.Log, now time.Time) err
 }
 
 // imageUses reads the text before the versions, since a cut moves references from the one to the other.
-func (s *Server) imageUses(ctx context.Context, name string) (u images.Uses, err error) {
+func (s *Server) imageUses(ctx context.Context, name string, now time.Time) (u images.Uses, err error) {
 	recovery, _, err := ReadRecovery(ctx, s.cfg.Store)
 	if err != nil || recovery.Open(s.surelyNow()) {
 		return images.Uses{Recovering: true}, err
@@ -112,6 +112,9 @@ func (s *Server) imageUses(ctx context.Context, name string) (u images.Uses, err
 	}
 	if c.Ledger.Erased {
 		return images.Uses{Deleted: true}, nil
+	}
+	if err := s.retireDeadImports(ctx, name, c.Ledger, now); err != nil {
+		return u, err
 	}
 	release, err := s.reserveMemory(ctx, c.Archive, caught)
 	if err != nil {
@@ -146,6 +149,18 @@ func (s *Server) imageUses(ctx context.Context, name string) (u images.Uses, err
 		return u, err
 	}
 	return u, versions.EachAttribute(collect)
+}
+
+// retireDeadImports frees the images for the next sweep. Otherwise only a cut would, and a finished book takes none.
+func (s *Server) retireDeadImports(ctx context.Context, name string, l *manuscriptlog.Ledger, now time.Time) error {
+	for _, m := range l.Members {
+		if m.IsImporter() && !m.Gone() && now.Unix() > int64(m.Seen+manuscriptlog.ImportSilence) {
+			if _, err := s.Call(ctx, name, RetireAbsent, m.ID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func imagesIn(a delta.Attribute) []string {

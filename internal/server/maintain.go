@@ -269,7 +269,7 @@ func (m *manuscript) reload(err error) {
 	delete(p.manuscripts, m.name)
 	p.list = slices.DeleteFunc(p.list, func(other *manuscript) bool { return other == m })
 	p.manuscript(m.name).load()
-	if !p.lastRestore().Recovering {
+	if !p.lastRestore(m.name).Recovering {
 		p.reportLoss(m.name, err.Error())
 	}
 }

@@ -61,8 +61,9 @@ type partition struct {
 	toRead, toPush line          // laptops with a backlog
 	held           int           // bytes that wait in those
 
-	recovery        Recovery      // the cluster's setting
-	recoveryRead    time.Duration // when that was last read again
+	recovery        Recovery          // the cluster's setting
+	ownIDs          map[string]uint32 // see endings.go
+	recoveryRead    time.Duration     // when that was last read again
 	readingRecovery bool
 	claims          owner.Claims
 	outageEnded     time.Duration // at the takeover, if most of the store had just returned; or 0
@@ -126,11 +127,15 @@ func (p *partition) takeOver() {
 	if err == nil {
 		found, err = p.dropDiverged(ctx, found, recovery)
 	}
+	var ownIDs map[string]uint32
+	if err == nil {
+		ownIDs, err = ReadOwnIDs(ctx, p.store, recovery)
+	}
 
 	afterOutage := s.cfg.MostJustReturned != nil && s.cfg.MostJustReturned()
 
 	p.mu.Lock()
-	p.recovery = recovery
+	p.recovery, p.ownIDs = recovery, ownIDs
 	for _, r := range records {
 		p.inherited += len(r.Data)
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -116,9 +117,10 @@ func (s *Server) readOrInitRecovery(ctx context.Context) (Recovery, error) {
 // recoveryEvery is how often owners look whether a recovery has begun or ended.
 const recoveryEvery = time.Second
 
-func (p *partition) lastRestore() owner.Restore {
+func (p *partition) lastRestore(manuscript string) owner.Restore {
 	r := p.recovery
-	return owner.Restore{ID: r.ID, Recovering: r.Open(p.server.surelyNow()), Loss: r.Loss, Began: uint64(max(0, r.Began.Unix()))}
+	id := cmp.Or(p.ownIDs[manuscript], r.ID)
+	return owner.Restore{ID: id, Recovering: r.Open(p.server.surelyNow()), Loss: r.Loss, Began: uint64(max(0, r.Began.Unix()))}
 }
 
 // watchRecovery tells the manuscripts when the cluster's recovery is over, and gives the partition up when one begins.
@@ -127,10 +129,10 @@ func (p *partition) watchRecovery(now time.Duration) {
 		return
 	}
 	p.recoveryRead = now
-	restore, s := p.lastRestore(), p.server
+	s := p.server
 	for _, m := range p.list {
 		if m.owner != nil {
-			m.owner.LastRestore = restore
+			m.owner.LastRestore = p.lastRestore(m.name)
 		}
 	}
 	if p.readingRecovery {

@@ -18,7 +18,11 @@ Only store nodes report in this way. A laptop's proof goes through `ProvesLoss`,
 
 **Cost.** One more takeover for each node that reports the loss in a later second. A node that is always started with `--trust-disk` prolongs the recovery each time.
 
-**What it does not change.** A manuscript whose recovery an operator has ended by name is not taken back in, since only a new id could do that. It has one when a laptop proves the loss.
+**A manuscript whose recovery had been ended by name** at first stayed out. Its writers did not wait, its laptops were not listed, and a cut could keep the lost edits from being adopted.
+Only a new id takes it back in, and one for the whole cluster would shut out other books' laptops. So each ending is noted with the recovery's date, and once that has moved on,
+the manuscript gets an id of its own (`internal/server/endings.go`). `TestALossTakesAManuscriptBackIntoARecoveryThatWasEndedForIt`, in internal/backup, shows it.
+That costs a small record for each ending, and a read at each takeover after a loss. A server of 1.0 notes no ending. Such a manuscript, or one whose note is lost
+while its ending is not, gets its recovery when a laptop proves the loss.
 
 **Attacked.** On three real store nodes. After a restore and then two lost disks, the absent laptop was listed and the merge was exact, also with the server left running, and for a book made in between.
 A node that returned late, and plain restarts, did not move the date. Two faults were found. A name that was deleted and used again in the first recovery stays out of the second, like one

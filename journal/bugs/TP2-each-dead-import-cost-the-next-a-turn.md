@@ -13,7 +13,7 @@ A live one keeps its place, and gets its whole turn. One that is just reconnecti
 
 **Cost.** A call for each import in between. An owner of 1.0 ignores it.
 
-**What it does not change.** The pins of dead imports stay until the manuscript's next import, or until an operator retires them.
+If no import follows, see [TU3](TU3-a-dead-imports-pin-stayed.md).
 
 **Attacked.** On real processes. With 15 imports queued on a killed server, the next took 10 s. Twelve clients made 573 imports of one book through eight kills and pauses of servers and owners;
 each of 902 reads was just one import's text. But a server that is paused still counts as connected, so its imports cost 10 s each, and the next got 503 after 120 s (TQ2; so it was before).
