@@ -403,6 +403,9 @@ func (a *API) delete(r *request) error {
 	}
 	var last server.Report
 	for _, t := range targets {
+		if err := server.NoteEnding(r.ctx, a.store, t.name); err != nil {
+			return err
+		}
 		if last, err = a.server.Call(r.ctx, t.name, server.Erase, t.life); err != nil {
 			return err
 		}

@@ -450,6 +450,9 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if err := a.server.Versions(r.name).CarryOver(ctx, versions.AnyOrigin); err != nil {
 		return Restored{}, err
 	}
+	if err := server.NoteEnding(ctx, a.store, r.name); err != nil {
+		return Restored{}, err
+	}
 	life := h.stored.Ledger.Life()
 	report, err := a.server.Call(ctx, r.name, server.Discard, life)
 	switch {

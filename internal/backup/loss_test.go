@@ -148,3 +148,37 @@ func TestNobodyWaitsForAWriterWhoHasJoinedSinceALoss(t *testing.T) {
 	p.add(p.person("ann", auth.Write), "Ann.")
 	p.add(p.person("ben", auth.Write), "Ben.")
 }
+
+func TestALossTakesInABookWhoseTextWasErasedInTheRecovery(t *testing.T) {
+	for name, erase := range map[string]func(*restorablePress){
+		"deleted": func(p *restorablePress) {
+			p.Do(204, p.Admin, "DELETE", "manuscripts/novel", "")
+			p.Do(201, p.Admin, "PUT", "manuscripts/novel", "")
+		},
+		"discarded": func(p *restorablePress) {
+			p.Do(201, p.Admin, "POST", "manuscripts/novel/versions", `{"name": "First"}`)
+			p.Do(200, p.Admin, "POST", "manuscripts/novel/versions/1/restore", `{"discard": true}`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := startPress(t)
+			p.Do(200, p.Admin, "PUT", "manuscripts/novel/content", "One.")
+			p.restore(p.backUp())
+			erase(p)
+			ann := p.person("ann", auth.Write)
+			p.add(ann, " Ann.")
+			ann.SetOffline(true)
+
+			p.Stop()
+			p.reportLoss()
+			p.Start(server.Config{Store: p.store, Partitions: 2})
+			if r := p.recovery(); r.Waiting != 1 || len(r.LaptopsAway) != 1 {
+				t.Errorf("after the loss, the recovery is %+v", r)
+			}
+			if apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Cut, 0)).Done {
+				t.Error("it was cut")
+			}
+		})
+	}
+}

@@ -9,13 +9,13 @@ import (
 	"github.com/stetsync/stet/internal/wire"
 )
 
-// An operator may end one manuscript's recovery. If a loss is reported afterwards, that manuscript needs a recovery again, and so a new
+// An operator may end one manuscript's recovery, and so does deleting it. If a loss is reported afterwards, that manuscript needs a recovery again, and so a new
 // branch. The cluster's recovery must keep its id, for the sake of the others: see ReportLoss. So each ending is noted with the date that the
 // recovery had then. Once that date has moved on, the manuscript has an id of its own.
 
 var endingsLog = store.Log{Kind: store.Setting, Name: "ended recoveries"}
 
-// NoteEnding comes before an EndRecovery.
+// NoteEnding comes before an EndRecovery, an Erase or a Discard.
 func NoteEnding(ctx context.Context, s store.Store, name string) error {
 	setting, _, err := ReadRecovery(ctx, s)
 	if err != nil || !setting.Until.After(setting.Began) {

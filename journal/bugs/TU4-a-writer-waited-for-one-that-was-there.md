@@ -7,6 +7,7 @@
 **Cause.** Nobody was awaited, so her ask was not noted. Her grant was not dated after the loss, so it did not show that the wait was over either.
 
 **Fix.** An owner that lets a writer in because nobody is awaited remembers that the wait is over.
+The fix for TQ3, made meanwhile, covers that second too, but not a loss that is dated far ahead.
 
 **Test.** `TestNobodyWaitsForAWriterWhoHasJoinedSinceALoss`, in internal/backup.
 
