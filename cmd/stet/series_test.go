@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -748,4 +749,42 @@ func TestABackupThatDoesNotReadBackIsNotReplacedAfterALoss(t *testing.T) {
 		t.Fatalf("%v have been set aside", kept)
 	}
 	d.expect("extract "+kept[0]+" other", "Tuesday")
+}
+
+// A backup that is taken for damaged is passed over, and then pruned, whatever only it holds.
+func TestADownloadThatBreaksOffIsNotTakenForADamagedBackup(t *testing.T) {
+	d := newDesk(t)
+	key := strings.TrimSpace(operate("backup-key key"))
+	d.expect("backup plain.stet", "Backed up 1")
+	d.expect("backup sealed.stet --encrypt-to "+key, "Backed up 1")
+	var object atomic.Pointer[[]byte]
+	var promised atomic.Int64
+	s3 := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		w.Header().Set("Content-Length", strconv.FormatInt(promised.Load(), 10))
+		w.Write(*object.Load())
+	}))
+	defer s3.Close()
+	t.Setenv("AWS_ENDPOINT_URL_S3", s3.URL)
+	t.Setenv("AWS_REGION", "us-east-1")
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	identifyFrom := func(sent []byte, size int) (backup.Identity, error) {
+		object.Store(&sent)
+		promised.Store(int64(size))
+		return identify(t.Context(), "s3://books/last")
+	}
+	for _, file := range []string{"plain.stet", "sealed.stet"} {
+		whole := apitest.Must(os.ReadFile(file))
+		want := apitest.Must(identifyFrom(whole, len(whole)))
+		for n := range min(len(whole), 400) {
+			got, err := identifyFrom(whole[:n], len(whole))
+			if errors.Is(err, backup.ErrDamaged) || errors.Is(err, errAnonymous) || err == nil && got.Cluster != want.Cluster {
+				t.Fatalf("%s, broken off after %d bytes: %+v, %v", file, n, got, err)
+			}
+		}
+	}
+	if _, err := identifyFrom(apitest.Must(os.ReadFile("plain.stet"))[:30], 30); !errors.Is(err, backup.ErrDamaged) {
+		t.Errorf("an object that does end early: %v", err)
+	}
 }

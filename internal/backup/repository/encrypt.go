@@ -90,7 +90,7 @@ func ReadNote(in *bufio.Reader) (words []string, encrypted bool, err error) {
 	lines := bufio.NewScanner(in)
 	for lines.Scan() && !strings.HasPrefix(lines.Text(), "---") {
 		if note, found := strings.CutPrefix(lines.Text(), "-> "+noteType+" "); found {
-			return strings.Fields(note), true, nil
+			return strings.Fields(note), true, lines.Err() // a failed read may have cut the line short
 		}
 	}
 	return nil, true, lines.Err()
