@@ -2,7 +2,7 @@
 // only once, so those are kept here.
 
 import { useEffect, useState } from "preact/hooks";
-import type { Copy, Manuscript } from "../src/browser.js";
+import type { Copy, Manuscript, Stet } from "../src/browser.js";
 import { commentsOf } from "./threads.js";
 
 interface Kept {
@@ -50,7 +50,8 @@ export function useFallbacks(subject: string, manuscript: Manuscript): Fallbacks
   };
 }
 
-/** The notices quote the text, so they leave the laptop with it. */
-export function forgetFallbacks(subject: string, name: string) {
-  for (const each of [name, commentsOf(name)]) localStorage.removeItem(keyOf(subject, each));
+/** The notices quote the text, so they leave the laptop with it. They stay if it has been opened again meanwhile. */
+export async function forgetFallbacks(stet: Stet, subject: string, name: string) {
+  const held = new Set((await stet.list()).map(({ name }) => name));
+  for (const each of [name, commentsOf(name)]) if (!held.has(each)) localStorage.removeItem(keyOf(subject, each));
 }

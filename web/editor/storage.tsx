@@ -18,10 +18,9 @@ export function StoragePanel({ stet, account, doc, notes, onClose }: Props) {
   const remove = async () => {
     await Promise.all([doc.close(), notes.close()]);
     location.hash = linkTo(account);
-    await Promise.all([stet.leave(doc.name), stet.leave(commentsOf(doc.name))]).then(
-      () => forgetFallbacks(account.subject, doc.name),
-      (error) => alert(error.message),
-    );
+    await Promise.all([stet.leave(doc.name), stet.leave(commentsOf(doc.name))])
+      .then(() => forgetFallbacks(stet, account.subject, doc.name))
+      .catch((error) => alert(error.message));
   };
   const [storage, setStorage] = useState<Storage>();
   const [problem, setProblem] = useState("");

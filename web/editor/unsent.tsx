@@ -105,7 +105,7 @@ async function discard({ subject, name }: Unsent) {
   try {
     await stet.discard(name);
     await stet.discard(commentsOf(name));
-    forgetFallbacks(subject, name);
+    await forgetFallbacks(stet, subject, name);
   } finally {
     await stet.close();
   }

@@ -4,9 +4,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Editor } from "@tiptap/core";
 import type { Page } from "playwright-core";
-import { eventually, GoLaptop, Laptop, seeded, sleep } from "./harness.js";
+import { eventually, GoLaptop, Laptop, Network, seeded, sleep } from "./harness.js";
 import { acknowledged, agree, comment, lookOf, onScreen, paste, select, shows, textOf } from "./page.js";
 import { ann, begin, ben, go, server, typeAfter } from "./stage.js";
+import { withoutSeals } from "./without-seals.js";
 
 async function cut(name: string, page: Page) {
   await page.evaluate(() => doc.saved());
@@ -387,6 +388,43 @@ test("a retired laptop's edits take the fallback, and its writer is told", async
     (await b.evaluate(() => doc.copies())).map((copy) => copy.delta),
     [[{ insert: "alpha beta gamma delta\n" }]],
   );
+});
+
+test("a fallback's notice leaves with its manuscript, unless that is opened again before the leaving ends", async (t) => {
+  const cat = await new Laptop(await Network.to(await withoutSeals(server)), server.token("cat")).boot();
+  t.after(cat.kill);
+  const [page] = await begin("returned", "Words\n", cat);
+  const key = `stet.fallbacks.${JSON.stringify(["cat", "returned"])}`;
+  const notices = () => page.evaluate((key) => localStorage.getItem(key), key);
+  const countWrites = `(async () => {
+    const resultOf = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+    let count = 0;
+    for (const { name } of await indexedDB.databases()) {
+      const db = await resultOf(indexedDB.open(name));
+      if (db.objectStoreNames.contains("writes")) count += await resultOf(db.transaction("writes").objectStore("writes").count());
+      db.close();
+    }
+    return count;
+  })()`;
+  const remove = async () => {
+    await page.getByLabel("Storage").click();
+    await page.getByRole("button", { name: "Remove from this laptop" }).click();
+    await page.locator(".ProseMirror").waitFor({ state: "detached" });
+    await eventually(async () => assert.equal(await page.evaluate(countWrites), 0), 60_000);
+  };
+  await eventually(async () => assert.match(await server.api("GET", "returned", ""), /cat"/));
+  await remove();
+
+  await page.evaluate(() => history.back());
+  await shows(page, ".ProseMirror", /Words/);
+  await page.evaluate((key) => localStorage.setItem(key, JSON.stringify({ messages: ["Not made."] })), key);
+  cat.network.online = false; // which ends the wait
+  await sleep(1000);
+  assert.ok(await notices());
+
+  cat.network.online = true;
+  await remove();
+  await eventually(async () => assert.equal(await notices(), null), 60_000);
 });
 
 test("the editor says what each fallback has left undone, also of the comments, until that is dismissed", async () => {

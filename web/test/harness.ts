@@ -139,7 +139,7 @@ export class Network {
   #up = true;
   readonly #sockets = new Set<net.Socket>();
 
-  static async to(server: Server): Promise<Network> {
+  static async to(server: { url: string }): Promise<Network> {
     const network = new Network();
     const proxy = net.createServer({ noDelay: true }, (near) => {
       if (!network.#up || !server.url) return void near.destroy();

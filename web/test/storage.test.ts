@@ -13,6 +13,7 @@ import { addNote, readThreads } from "../editor/threads.js";
 import { eventually, Network, newDir, Server, sleep } from "./harness.js";
 import { knownBug } from "./known-bug.js";
 import { connect, imageOp, imagePath, run } from "./package.js";
+import { withoutSeals } from "./without-seals.js";
 
 let server: Server;
 before(async () => void (server = await new Server().start()));
@@ -414,6 +415,28 @@ test("the unsent image of a deleted manuscript stays until that is discarded", a
   assert.deepEqual(await stet.list(), [{ name: "withdrawn", waiting: 1 }]);
   await stet.discard("withdrawn");
   await eventually(async () => assert.deepEqual([await stet.list(), stet.unsent], [[], []]));
+});
+
+test("a leaving that ends after the manuscript was opened again removes none of its images", async (t) => {
+  const network = await Network.to(await withoutSeals(server));
+  const stet = connect({ url: network.url, token: server.admin, database: newDir() });
+  t.after(() => stet.close());
+  let doc = await stet.open("reopened");
+  const early = await doc.addImage(new Blob(["GIF89a early"]));
+  await doc.insert(0, "See ");
+  await doc.saved();
+  await doc.close();
+  const leaving = stet.leave("reopened");
+  await eventually(async () => assert.deepEqual(await stet.list(), []));
+
+  doc = await stet.open("reopened");
+  const late = await doc.addImage(new Blob(["GIF89a late"]));
+  await doc.edit([imageOp(early), imageOp(late)]);
+  await doc.saved();
+  await doc.image(early);
+  network.online = false;
+  await leaving;
+  for (const src of [late, early]) await doc.image(src, AbortSignal.timeout(10_000));
 });
 
 test("a closed manuscript gives back the images that it shows, and no others", async (t) => {

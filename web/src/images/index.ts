@@ -189,13 +189,11 @@ export class Images {
   /**
    * Has the engine leave a manuscript, and then removes its images. Those that the text showed go only once the service
    * is known to have them, which may be later, even after a restart. It rejects if the service will not take some.
+   * The engine may answer long after it has removed the text. If that has been opened again by then, all is left alone.
    */
   async leave<T>(name: string, leaveText: () => Promise<T>): Promise<T> {
-    const [summary, result] = await Promise.all([this.#summaryOf(name).catch(() => {}), leaveText()]);
-    await this.ready;
-    const shown = summary?.images;
-    for (const image of this.#heldFor(name))
-      if (shown && !shown.includes(image.src) && !image.unsent) await this.#remove(image);
+    const [unshown, result] = await Promise.all([this.#unshown(name), leaveText()]);
+    if (!(await this.#removeIfLeft(name, unshown))) return result;
     await this.#visit(name).catch((error) => {
       this.sync(name);
       if (error instanceof Refusal || error instanceof Absent)
@@ -218,6 +216,19 @@ export class Images {
     this.retry();
     for (const name of new Set([...this.#placed.values()].map(({ name }) => name))) await this.#filePlaced(name);
     await this.#store.then((store) => store.close()).catch(() => {});
+  }
+
+  /** The images that are held for a manuscript, and that its text is known not to show. */
+  async #unshown(name: string): Promise<Held[]> {
+    const [summary] = await Promise.all([this.#summaryOf(name).catch(() => {}), this.ready]);
+    return this.#heldFor(name).filter(({ src }) => summary?.images?.includes(src) === false);
+  }
+
+  /** Removes those of some images that are sent, unless the laptop holds their manuscript again. Says whether it is left. */
+  async #removeIfLeft(name: string, images: Held[]): Promise<boolean> {
+    if (await this.#summaryOf(name).catch(() => true)) return false;
+    for (const image of images) if (this.#held.get(keyOf(image))?.unsent === false) await this.#remove(image);
+    return true;
   }
 
   /** Takes up the images of manuscripts that were left just before the laptop last stopped. */
@@ -275,7 +286,7 @@ export class Images {
       if (!(error instanceof Absent)) throw error;
       absent = error;
     });
-    for (const image of held) if (this.#held.get(keyOf(image))?.unsent === false) await this.#remove(image);
+    await this.#removeIfLeft(name, held);
     if (absent && this.unsent.has(name)) throw absent;
   }
 
