@@ -2,10 +2,9 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/ncruces/go-sqlite3"
-
-	"github.com/stetsync/stet/internal/replica"
 )
 
 // A laptop's notes of the manuscripts that it has left are one value; see replica.Laptop.Farewells. The table is made when
@@ -27,13 +26,15 @@ func (d *db) farewells(laptop string) (notes []byte, err error) {
 	return notes, err
 }
 
-// awaitSeal waits a little for the service to seal the note of a leaving; see replica.Laptop.AwaitsSeal.
+// awaitSeal waits for the service to seal the note of a leaving; see replica.Laptop.AwaitsSeal.
 func (l *Laptop) awaitSeal(ctx context.Context, id uint64) {
-	ctx, cancel := context.WithTimeout(ctx, replica.SealPatience)
-	defer cancel()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for l.replica.AwaitsSeal(id) && ctx.Err() == nil {
+	for leftAt := clock(); ctx.Err() == nil && !l.closed; {
+		until, awaits := l.replica.AwaitsSeal(id, leftAt, clock())
+		if !awaits {
+			return
+		}
 		if l.polled == nil {
 			l.polled = make(chan struct{})
 		}
@@ -41,6 +42,7 @@ func (l *Laptop) awaitSeal(ctx context.Context, id uint64) {
 		l.mu.Unlock()
 		select {
 		case <-polled:
+		case <-time.After(until - clock()):
 		case <-ctx.Done():
 		}
 		l.mu.Lock()

@@ -307,8 +307,8 @@ func (m *Manuscript) KeepOffline() error {
 }
 
 // Leave waits until every edit is saved, tells the service to keep nothing more for this laptop's sake, and deletes
-// the manuscript from the disk. If ctx ends first it goes on all the same, even after a restart. It then waits, for at most
-// 10 s and only while online, for the service to answer the note that the laptop keeps of its leaving.
+// the manuscript from the disk. If ctx ends first it goes on all the same, even after a restart. It then waits for the
+// service to answer the note that the laptop keeps of its leaving, unless it is offline or no note has been answered for 10 s.
 //
 // A manuscript that the service has deleted can be left too, unless it has unsent edits or images. Then Leave fails with
 // the *Refusal, and only [Manuscript.Discard] removes it.

@@ -287,10 +287,19 @@ func loseBothLeavers(s *novelSite, ann *novelLaptop, leave func(ann *novelLaptop
 }
 
 func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftAndLostAccess(t *testing.T) {
-	s, ann := writtenNovel(t)
-	ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { check(t, ann.Leave(s.Ctx), ann.laptop.Close()) })
-	s.open(ann.dir, client.Options{Token: s.Token("ann", map[string]auth.Level{"other": auth.Read})}).laptop.SetOffline(false)
-	ben.expectToSync(sevenParagraphs)
+	for name, readable := range map[string]string{"she may only read it": "*", "she may not even read it": "other"} {
+		t.Run(name, func(t *testing.T) {
+			s, ann := writtenNovel(t)
+			ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { check(t, ann.Leave(s.Ctx), ann.laptop.Close()) })
+			s.open(ann.dir, client.Options{Token: s.Token("ann", map[string]auth.Level{readable: auth.Read})}).laptop.SetOffline(false)
+			ctx, cancel := context.WithTimeout(s.Ctx, 2*time.Second)
+			defer cancel()
+			if err := ben.WaitSynced(ctx); err != nil {
+				t.Fatalf("Ben has not synced: %v; he awaits his own edits: %v", err, ben.Status().AwaitsOwnEdits)
+			}
+			ben.expectToSync(sevenParagraphs)
+		})
+	}
 }
 
 // A slowLine takes its time over each write.

@@ -31,12 +31,12 @@ type note struct {
 type farewells struct {
 	notes   []note // oldest first, each with the epoch in which it was last answered
 	changed bool   // since the host was last told to store them
+	sealed  bool   // one's very bytes have, so they are stored at once
 
-	epoch  uint64        // as the server last said on this connection, or 0
-	cursor int           // the note to look at next; one that gets no answer does not hold up the others
-	sendAt time.Duration // when to send the next
-
-	isIgnored bool // this connection's server is of release 1.0
+	epoch      uint64        // as the server last said on this connection, or 0
+	cursor     int           // the note to look at next; one that gets no answer does not hold up the others
+	sendAt     time.Duration // when to send the next
+	answeredAt time.Duration // when a note last got an answer
 
 	repeated uint64        // the laptop of the note that was last repeated
 	repeatAt time.Duration // when to repeat another, or 0
@@ -62,15 +62,15 @@ func (r *Laptop) Farewells() []byte {
 	return w.Sum()
 }
 
-// SealPatience is how long a host lets a leaving wait while AwaitsSeal.
-const SealPatience = 10 * time.Second
-
-// AwaitsSeal reports whether the note of a leaving is about to be sealed and stored. A host waits for that before it reports the
-// leaving, since the laptop may then be closed, and only a note that was sealed while it had access counts as a writer's.
-func (r *Laptop) AwaitsSeal(laptop uint64) bool {
+// AwaitsSeal reports whether the note of a leaving is about to be sealed and stored, and until when that holds if nothing
+// happens. A host waits for that before it reports the leaving, since the laptop may then be closed, and only a note that was
+// sealed while it had access counts as a writer's. Notes go one at a time, so the wait lasts while others are being answered.
+func (r *Laptop) AwaitsSeal(laptop uint64, leftAt, now time.Duration) (until time.Duration, awaits bool) {
 	f := &r.farewells
 	i := f.find(laptop)
-	return i >= 0 && r.conn.Online() && !f.isIgnored && (f.changed || f.notes[i].Epoch == 0 && f.notes[i].putOff == 0)
+	until = max(leftAt, f.answeredAt) + farewellPause
+	isUnanswered := i >= 0 && f.notes[i].Epoch == 0 && f.notes[i].putOff == 0
+	return until, f.sealed || isUnanswered && now < until && r.conn.Online() && !r.conn.ignoresFarewells()
 }
 
 // LoadFarewells gives a new laptop what Farewells has returned. If that is damaged, it is ignored, since no edit
@@ -134,7 +134,6 @@ func (f *farewells) nextDue(now time.Duration) int {
 }
 
 func (f *farewells) receive(answer protocol.Farewell, now time.Duration) {
-	f.isIgnored = false
 	if answer.Epoch != f.epoch {
 		f.epoch = answer.Epoch
 		f.sendAt = 0
@@ -146,11 +145,12 @@ func (f *farewells) receive(answer protocol.Farewell, now time.Duration) {
 	if i < 0 {
 		return
 	}
-	f.sendAt = 0
+	f.sendAt, f.answeredAt = 0, now
 	if n := &f.notes[i]; len(answer.Note) == 0 {
 		n.putOff = max(2*n.putOff, farewellPause)
 		n.notBefore = now + n.putOff
 	} else {
+		f.sealed = f.sealed || !slices.Equal(n.Note, answer.Note)
 		n.Epoch, n.Note = answer.Epoch, slices.Clone(answer.Note)
 		f.changed = true
 	}
@@ -177,13 +177,22 @@ func (r *Laptop) noteGivenUpKey(d *openManuscript) {
 	if d.givenUp != nil {
 		d.givenUp.Manuscript = d.name
 		r.farewells.add(*d.givenUp, nil)
-		d.givenUp, r.ready.Farewells = nil, r.Farewells()
+		d.givenUp = nil
+		r.storeFarewells()
 	}
+}
+
+func (r *Laptop) storeFarewells() {
+	r.ready.Farewells = r.Farewells()
+	r.farewells.changed, r.farewells.sealed = false, false
 }
 
 // sayFarewell sends the next note that is due, or else asks now and then whether any is.
 func (r *Laptop) sayFarewell(now time.Duration) {
 	f := &r.farewells
+	if f.sealed {
+		r.storeFarewells()
+	}
 	if len(f.notes) == 0 || !r.conn.Online() {
 		return
 	}
@@ -195,8 +204,7 @@ func (r *Laptop) sayFarewell(now time.Duration) {
 			next = f.notes[i].Farewell
 		}
 		if wentRound := i < f.cursor; wentRound && f.changed {
-			r.ready.Farewells = r.Farewells()
-			f.changed = false
+			r.storeFarewells()
 		}
 		f.cursor = i + 1
 		f.sendAt = now + farewellPause

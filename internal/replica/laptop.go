@@ -224,7 +224,7 @@ func (r *Laptop) Refusal() *protocol.Refusal { return r.refusal }
 func (r *Laptop) Connected(now time.Duration) {
 	r.conn.Connected(now)
 	r.channel = 0
-	r.farewells.epoch, r.farewells.isIgnored = 0, false
+	r.farewells.epoch = 0
 	r.farewells.sendAt = 0
 	for _, d := range r.order {
 		d.retryAt = 0
@@ -275,7 +275,7 @@ func (r *Laptop) Receive(msg []byte, now time.Duration) {
 				r.farewells.receive(answer, now)
 			}
 		case f.Kind == protocol.FramePong:
-			r.farewells.isIgnored = len(r.farewells.notes) > 0 && r.farewells.epoch == 0 // it has asked, and is told no epoch
+			r.conn.pongsOwed--
 		case f.Kind == protocol.FrameClose && (f.Channel == 0 || d != nil):
 			r.handleClose(d, protocol.DecodeRefusal(f.Data), now)
 		case f.Kind == protocol.FrameData && d != nil:

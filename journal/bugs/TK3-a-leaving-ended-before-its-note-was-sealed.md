@@ -18,3 +18,5 @@ just leaves and closes again.
 A tester found two holes and a new bug. On a line of 250 to 300 ms, a keep-alive's Pong is taken for a server of 1.0, so nothing waits (TR1). A laptop that leaves 100 manuscripts at 150 ms and closes stores
 no sealed note (TR2). In JavaScript, a `leave` that still waits removes an image that was saved after the manuscript was opened again (TR3).
 `TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftAndLostAccess` allowed 20 s then, where it had allowed 2 s. Its old body, with 2 s, passed 40 runs of 40.
+It has its 2 s and its read-only token again, beside the case without any access. [TR1](TR1-a-pong-was-taken-for-release-1.md), [TR2](TR2-many-leavings-kept-no-sealed-note.md) and
+[TR3](TR3-a-late-leaving-removed-new-images.md) are fixed, and the 10 s now count from the last answer to any note.

@@ -115,8 +115,8 @@ type removal struct {
 	summary    Summary
 	keptCopies bool
 	leavers    []leaver
-	id         uint64        // under which the laptop has left, or 0
-	sealBy     time.Duration // when its leavers stop waiting for its note to be sealed
+	id         uint64 // under which the laptop has left, or 0
+	leftAt     time.Duration
 }
 
 func (m *manuscript) leave(discard bool, done leaver) {
@@ -172,7 +172,7 @@ func (m *manuscript) remove() {
 		e.Close(m.name)
 		if m.laptop.Status().Left {
 			e.host.KeepFarewells(e.Farewells())
-			r.id, r.sealBy = m.laptop.ID(), e.now+replica.SealPatience
+			r.id, r.leftAt = m.laptop.ID(), e.now
 		}
 	}
 	delete(e.docs, m.name)
@@ -193,7 +193,7 @@ func (e *Engine) Removed(name, failure string) {
 		if e.stored(name) < 0 {
 			e.config.Stored = append(e.config.Stored, r.summary)
 		}
-	} else if e.AwaitsSeal(r.id) {
+	} else if _, awaits := e.AwaitsSeal(r.id, r.leftAt, e.now); awaits {
 		e.sealing = append(e.sealing, r)
 		return
 	}
@@ -209,8 +209,8 @@ func (r removal) report(err error) {
 // reportSealed ends the leavings that no longer wait for their notes, and returns when to look again, at the latest.
 func (e *Engine) reportSealed(wake time.Duration) time.Duration {
 	e.sealing = slices.DeleteFunc(e.sealing, func(r removal) bool {
-		if e.AwaitsSeal(r.id) && e.now < r.sealBy {
-			wake = min(wake, r.sealBy)
+		if until, awaits := e.AwaitsSeal(r.id, r.leftAt, e.now); awaits {
+			wake = min(wake, until)
 			return false
 		}
 		r.report(nil)
