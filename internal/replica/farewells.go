@@ -23,7 +23,8 @@ type note struct {
 	protocol.Farewell
 	bookmark *bookmark // only in the last note of a manuscript that followed edits
 
-	// While a recovering service lacks the manuscript, it puts the note off, each time for twice as long.
+	// While a recovering service lacks the manuscript, or the access hook is down, it puts the note off: each time for twice
+	// as long, up to RepeatPause.
 	notBefore, putOff time.Duration
 }
 
@@ -147,7 +148,7 @@ func (f *farewells) receive(answer protocol.Farewell, now time.Duration) {
 	}
 	f.sendAt, f.answeredAt = 0, now
 	if n := &f.notes[i]; len(answer.Note) == 0 {
-		n.putOff = max(2*n.putOff, farewellPause)
+		n.putOff = min(max(2*n.putOff, farewellPause), RepeatPause)
 		n.notBefore = now + n.putOff
 	} else {
 		f.sealed = f.sealed || !slices.Equal(n.Note, answer.Note)

@@ -75,7 +75,12 @@ func TestANoteThatIsPutOffIsSentAgainEverLessOften(t *testing.T) {
 			t.Fatalf("it is not due after just %v", pause)
 		}
 	}
-	f.receive(notYet, now)
+	for range 40 {
+		f.receive(notYet, now)
+	}
+	if f.nextDue(now+RepeatPause-1) >= 0 || f.nextDue(now+RepeatPause) < 0 {
+		t.Errorf("the longest pause is not %v", RepeatPause)
+	}
 	if f.receive(protocol.Farewell{Epoch: 3}, now); f.nextDue(now) < 0 {
 		t.Error("it is not due when the recovery has ended")
 	}

@@ -38,6 +38,7 @@ func (l *laptop) handleFarewell(data []byte) {
 		now := s.surelyNow()
 		f.Epoch = setting.epoch(now)
 		answer := func(f protocol.Farewell) { l.deliver(f.Frame(protocol.FramePong).Append(nil)) }
+		putOff := func(f protocol.Farewell) { answer(protocol.Farewell{Laptop: f.Laptop, Epoch: f.Epoch}) }
 		d, ok := protocol.OpenNote(setting.Key, f.Note)
 		if !ok {
 			answer(f)
@@ -51,9 +52,10 @@ func (l *laptop) handleFarewell(data []byte) {
 		s.env.Go(func() {
 			level, _, err := s.cfg.AskHook(claims.Hook.Subject, d.Manuscript)
 			if err != nil {
-				answer = func(protocol.Farewell) {} // the pin can go all the same
+				s.passOnFarewell(setting, now, f, d, putOff) // the pin can go all the same
+				return
 			}
-			d.Vouched = err == nil && claims.LevelGiven(d.Manuscript, level) >= auth.Comment
+			d.Vouched = claims.LevelGiven(d.Manuscript, level) >= auth.Comment
 			s.passOnFarewell(setting, now, f, d, answer)
 		})
 	})

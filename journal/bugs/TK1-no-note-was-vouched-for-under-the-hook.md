@@ -13,4 +13,4 @@
 **Cost.** A question to the hook for each such note, unless a recent answer is at hand. While the backend is down, the manuscript's name stays on the laptop.
 
 **Attacked.** On real processes the case passes, also with the hook down after the restore. A plain note is vouched for within 5 s of the hook's return. But while the hook is down,
-each unanswered note holds up the next, so a laptop's pins go at one in 10 s (TR4).
+each unanswered note holds up the next, so a laptop's pins go at one in 10 s ([TR4](TR4-one-pin-in-ten-seconds-while-the-hook-was-down.md)). Such a note is now put off instead.
