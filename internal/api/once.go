@@ -381,7 +381,7 @@ func (a *API) planRest(ctx context.Context, name string, u upload, current delta
 			if saved, err = u.format.SavedPart(start, p.patch, now, steps, last.ticks); err != nil {
 				return nil, err
 			}
-			p.merged = true
+			p.merged = p.merged || saved.Digest() != now.Digest()
 		}
 		patch, err := u.format.Merge(saved, delta.Compose(start, p.patch), now, u.Document)
 		if isVerdict(err) {

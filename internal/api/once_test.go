@@ -472,7 +472,9 @@ func TestARepeatKeepsTheWordsOfALaterEditorWhoIsForgotten(t *testing.T) {
 	visitOften(t, s)
 	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
 	release()
-	s.Do(200, s.Admin, "PUT", content+"markdown", file)
+	if !apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", content+"markdown", file)).Merged {
+		t.Error("it does not say that there were newer changes")
+	}
 	if got := readBook(s).Text(); !strings.HasSuffix(got, " Typed.") || strings.Count(got, "added") != 40 {
 		t.Errorf("it reads %q", got)
 	}
@@ -494,7 +496,9 @@ func TestAHalfMadeImportIsFinishedInACrowdedBook(t *testing.T) {
 			if keep > 0 {
 				s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
 			}
-			s.Do(200, s.Admin, "PUT", content+"markdown", file)
+			if apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", content+"markdown", file)).Merged {
+				t.Error("it says that there were newer changes")
+			}
 			if got := exportAs(s, "markdown"); strings.Count(got, "added") != 40 || !strings.Contains(got, strings.TrimSpace(revised)) {
 				t.Errorf("it reads %q", got)
 			}

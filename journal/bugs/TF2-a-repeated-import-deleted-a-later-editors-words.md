@@ -16,4 +16,4 @@ the attempt. Otherwise the repeat merges, as when somebody has typed. Counting t
 If the attempt's own row has been forgotten too, the repeat gets 412, as it did before.
 
 **Attacked.** A tester broke real imports off with kill -9 in a crowded book, once or twice, with and without a cut or a co-editor. The text was right each time.
-But the repeat says that it was merged with newer changes even if nobody has typed (TR5).
+But the repeat says that it was merged with newer changes even if nobody has typed. That was [TR5](TR5-a-repeat-claimed-newer-changes.md), and is fixed.
