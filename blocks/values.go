@@ -65,7 +65,11 @@ func isStructure(typ string) bool { return textdiff.IsStructure(typ) }
 const markPrefix = "mark:"
 
 // storedMarkType renames a schema's mark if its name would be mistaken for something else.
+// The binding has done so itself for a schema's own comments and tracked changes, which only it can tell from Stet's.
 func storedMarkType(name string) string {
+	if own, renamed := strings.CutPrefix(name, markPrefix); renamed && (overlapping[own] || own == "dropped") {
+		return name
+	}
 	if isStructure(name) || strings.Contains(name, ".") || strings.HasPrefix(name, markPrefix) {
 		return markPrefix + strings.ReplaceAll(name, ".", "%2E")
 	}

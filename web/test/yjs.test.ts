@@ -15,6 +15,7 @@ import { Codec } from "../src/prosemirror/codec.js";
 import { TreeReader } from "../src/prosemirror/read.js";
 import { importYjs } from "../src/yjs/index.js";
 import { newDir, seeded, Server } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { Generator, seeds } from "./random.js";
 import { fullSchema } from "./schemas.js";
 
@@ -119,6 +120,40 @@ test("a link that could run a script is not shown, even inside an inline node or
   const spec = { ...fullSchema.spec, nodes: fullSchema.spec.nodes.update("doc", { content: "block+", marks: "_" }) };
   const shown = await shownWith(new Schema(spec), "citation");
   assert.equal(String(shown), 'doc(paragraph("See ", citation("Run")), paragraph)');
+});
+
+test("a schema's own marks show after an import, whatever they are called", async () => {
+  const withId = { attrs: { id: {} } };
+  const own = { comment: withId, insertion: { ...withId, excludes: "" }, deletion: withId, dropped: {}, bold: {} };
+  const marks = basic.spec.marks.append({ ...own, highlight: { excludes: "" } });
+  const schema = new Schema({ nodes: basic.spec.nodes, marks });
+  const words = [...Object.keys(own), "highlight", "strong"].map((name) =>
+    schema.text(name, [schema.mark(name, { id: "a" })]),
+  );
+  const doc = schema.node("doc", null, schema.node("paragraph", null, words));
+  const { lost } = await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("own marks"));
+  assert.deepEqual(lost, []);
+  assert.deepEqual((await shownWith(schema, "own marks")).toJSON(), doc.toJSON());
+});
+
+knownBug("TW3", "an image that is alone in a schema's own text block shows after an import", async () => {
+  const nodes = basic.spec.nodes.append({ banner: { group: "block", content: "inline*" } });
+  const schema = new Schema({ nodes, marks: basic.spec.marks });
+  const image = schema.node("image", { src: "https://example.org/a.png" });
+  const doc = schema.node("doc", null, schema.node("banner", null, image));
+  await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("banner"));
+  assert.equal(String(await shownWith(schema, "banner")), "doc(banner(image))");
+});
+
+test("items that Quill has indented alike stay side by side, however many levels they skip", async () => {
+  const text = new Y.Doc().getText("quill");
+  const items = Object.entries({ a: 1, b: 1, c: 3, d: 3, e: 2, f: 0 });
+  text.applyDelta(
+    items.flatMap(([insert, indent]) => [{ insert }, { insert: "\n", attributes: { list: "bullet", indent } }]),
+  );
+  await importYjs(text, into("indented"));
+  const shape = String(await shownWith(fullSchema, "indented")).replace(/doc|listItem|paragraph|[", ]/g, "");
+  assert.equal(shape.replaceAll("bulletList", "L"), "(L(((a))((b)L(((c))((d))((e))))((f))))");
 });
 
 test("Quill's lines become headings, lists, quotations, code and tables", async () => {

@@ -29,7 +29,12 @@ export function storedMarkName(type: MarkType): string {
 }
 
 function meansSomethingElse(name: string, type: MarkType): boolean {
-  if (name === "comment") return !overlaps(type);
-  if (name === "insertion" || name === "deletion") return !overlaps(type) || !type.spec.attrs!.author;
-  return /^(block|in|end|atom|dropped)$|\./.test(name);
+  return isOwnAnnotation(name, overlaps(type), !!type.spec.attrs?.author) || /^(block|in|end|atom)$|\./.test(name);
+}
+
+/** Reports whether a mark has the name of Stet's comments or tracked changes, but is a schema's own. */
+export function isOwnAnnotation(name: string, canOverlap: boolean, hasAuthor: boolean): boolean {
+  if (name === "comment") return !canOverlap;
+  if (name === "insertion" || name === "deletion") return !canOverlap || !hasAuthor;
+  return name === "dropped";
 }

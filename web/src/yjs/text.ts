@@ -11,10 +11,13 @@ interface Line {
 export function readText(text: Y.Text, lost: Losses): TreeNode {
   const doc = { type: "doc", content: [] };
   let lastRow: unknown;
+  let indents: number[] = []; // of the last list item, and of those that it is in
   for (const line of readLines(text, lost)) {
     const { list, indent, blockquote, table: row, "code-block": code } = line.style;
+    const own = Number(indent ?? 0);
+    indents = list && !code ? [...indents.filter((outer) => outer < own), own] : [];
     if (code) addCode(doc, line, lost);
-    else if (list) addListItem(doc, blockOf(line), list, Number(indent ?? 0));
+    else if (list) addListItem(doc, blockOf(line), list, indents.length - 1);
     else if (row) addCell(doc, blockOf(line), row !== lastRow);
     else if (blockquote) continued(doc, "blockquote").content!.push(blockOf(line));
     else append(doc, blockOf(line));
@@ -91,12 +94,10 @@ function addCode(doc: TreeNode, { content, style }: Line, lost: Losses) {
   }
 }
 
-/** An item goes into the item before it, as many levels deep as it is indented and as there are items. */
-function addListItem(doc: TreeNode, block: TreeNode, kind: unknown, indent: number) {
+/** An item goes into the last item that is `depth` levels deep. */
+function addListItem(doc: TreeNode, block: TreeNode, kind: unknown, depth: number) {
   let parent = doc;
-  for (let level = 0; level < indent && parent.content!.at(-1)?.type.endsWith("List"); level++) {
-    parent = parent.content!.at(-1)!.content!.at(-1)!;
-  }
+  for (let level = 0; level < depth; level++) parent = parent.content!.at(-1)!.content!.at(-1)!;
   if (kind === "checked" || kind === "unchecked") {
     append(continued(parent, "taskList"), {
       type: "taskItem",

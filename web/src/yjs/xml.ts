@@ -1,7 +1,7 @@
 // Reads the XML fragment in which y-prosemirror and Tiptap's Collaboration extension keep a document. No schema is needed.
 
 import * as Y from "yjs";
-import { storedNames } from "../prosemirror/names.js";
+import { isOwnAnnotation, storedNames } from "../prosemirror/names.js";
 import { attributesFrom, descendants, type Losses, type Run, type TreeMark, type TreeNode } from "./tree.js";
 
 /** y-prosemirror tells apart the marks that can overlap by a hash after their name. */
@@ -14,7 +14,8 @@ export function readFragment(fragment: Y.XmlFragment, lost: Losses): TreeNode {
   });
   const doc = { type: "doc", content };
   flagInlineNodes(doc);
-  content.forEach(useStoredNames);
+  const used = new Set([...descendants(doc)].flatMap((node) => [node, ...(node.marks ?? [])].map(({ type }) => type)));
+  for (const node of content) useStoredNames(node, used);
   return doc;
 }
 
@@ -34,7 +35,9 @@ function readRun({ insert, attributes = {} }: Run, lost: Losses): TreeNode[] {
     return [];
   }
   const marks = Object.entries(attributes).map(([key, value]): TreeMark => {
-    return { type: key.replace(overlapSuffix, ""), attrs: attributesFrom(value), overlaps: overlapSuffix.test(key) };
+    const attrs = attributesFrom(value);
+    const overlaps = overlapSuffix.test(key) && Object.keys(attrs).length > 0;
+    return { type: key.replace(overlapSuffix, ""), attrs, overlaps };
   });
   return [{ type: "text", text: insert, marks }];
 }
@@ -57,12 +60,19 @@ function flagInlineNodes(doc: TreeNode) {
   for (const node of nodes) if (node.type !== "text" && inline.has(node.type)) node.inline = true;
 }
 
-function useStoredNames(node: TreeNode) {
+/** Names types as the binding would. `used` has every name in the document. */
+function useStoredNames(node: TreeNode, used: Set<string>) {
   if (node.type === "ordered_list") {
     const { order, ...others } = node.attrs!;
     node.attrs = { start: order, ...others };
   }
-  for (const named of [node, ...(node.marks ?? [])]) named.type = storedNames.get(named.type) ?? named.type;
+  for (const named of [node, ...(node.marks ?? [])]) {
+    const alias = storedNames.get(named.type);
+    if (alias && !used.has(alias)) named.type = alias;
+  }
+  for (const mark of node.marks ?? []) {
+    if (isOwnAnnotation(mark.type, !!mark.overlaps, "author" in mark.attrs!)) mark.type = `mark:${mark.type}`;
+  }
   // An inline node's content is stored as one value, in its schema's own words.
-  if (!node.inline) node.content?.forEach(useStoredNames);
+  if (!node.inline) for (const child of node.content ?? []) useStoredNames(child, used);
 }

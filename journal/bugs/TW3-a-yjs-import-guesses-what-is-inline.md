@@ -1,0 +1,14 @@
+# TW3 (open): after a Yjs import, an image that is alone in a schema's own text block does not show
+
+**Found by** a tester of the clients and connectors, on real processes.
+
+**How it shows.** `banner(image)` is imported, where a banner holds inline nodes, and the editor shows an empty paragraph. The image is stored, and exports have it.
+
+**Cause.** Yjs does not record the schema. A type counts as holding inline nodes if it holds text anywhere in the document, or a node that stands beside text somewhere.
+
+**Why the importer cannot be right.** A banner with an inline image and a figure with a block image are the same bytes but for their names, and must be stored differently.
+Asking for the schema, or having the binding show a block as an inline node, would be new features. Neither was built.
+
+**A failed attempt.** The import listed each type that it had had to guess. It then reported losses for documents that it had kept exactly, and the random test of imports failed. That was undone.
+
+**Test.** "an image that is alone in a schema's own text block shows after an import", in web/test/yjs.test.ts. It is expected to fail.
