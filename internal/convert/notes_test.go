@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
@@ -158,6 +159,69 @@ func TestTwoNotesWithOneIDAreExportedWithTheirOwnReferences(t *testing.T) {
 				t.Errorf("%s: importing it gives %v", f.Name, got)
 			}
 		}
+	}
+}
+
+func TestANoteWithTwoReferencesKeepsThemBesideItsCopy(t *testing.T) {
+	const reference = `{"insert":"\ufffc","attributes":{"atom":"footnoteReference","atom.id":"a"}}`
+	text := func(second string) delta.Delta {
+		return doc(`[{"insert":"\nOne."},` + reference + `,{"insert":" Again."},` + reference +
+			`,{"insert":"\n","attributes":{"in":"footnote:x","in.x.id":"a"}},{"insert":"Gibbon.\nTwo."},` + reference +
+			`,{"insert":"\n","attributes":{"in":"footnote:y","in.y.id":"a"}},{"insert":"` + second + `\nThe end."}]`)
+	}
+	for _, f := range []*Format{Markdown, HTML, Word} {
+		for _, second := range []string{"Bury.", "See Bury."} {
+			file := must(f.Parse(f.Render(&document.Document{Text: text(second)})))
+			if got := withNotesInPlace(file.Text); !strings.HasPrefix(got, "One.(Gibbon.) Again.(Gibbon.)Two.("+second+")The end.") {
+				t.Errorf("%s: got %q", f.Name, got)
+			}
+			if got := delta.Compose(text("Bury."), must(f.Patch(text("Bury."), nil, file))); !got.Equal(text(second)) {
+				t.Errorf("%s: importing it gives %v", f.Name, got)
+			}
+		}
+	}
+}
+
+func TestACommentWithoutADateIsKnownByItsPlace(t *testing.T) {
+	fileOf := func(html string) *document.Document {
+		export := &document.Document{Text: parse(t, HTML, strings.NewReplacer(
+			"[", `<span data-comment="Source">`, "{", `<span data-comment="Why">`, "]", "</span>").Replace(html))}
+		for _, id := range []string{"Why", "Source"} {
+			if document.CommentsIn(export.Text)[id] {
+				export.Threads = append(export.Threads, document.Thread{ID: id, Remarks: []document.Remark{{By: "Author", Text: id}}})
+			}
+		}
+		return must(Word.Parse(Word.Render(export)))
+	}
+	first := fileOf("Rome fell. [Huns came.] Goths rode.")
+	known := document.ReadThreads(document.NewLines(nil, first.Threads, "ann", time.Unix(1e9, 0)))
+	for _, c := range []struct {
+		current, file string
+		same          bool
+	}{
+		{"", "[Rome fell.] Huns came. Goths rode.", false},
+		{"", "Rome fell. Huns came. [Goths rode.]", false},
+		{"", "Rome fell. Huns came.[ Goths rode.]", false},
+		{"", "Rome fell. [Huns soon came.] Goths rode.", true},
+		{"", "Rome fell. [Attila left!] Goths rode.", true},
+		{"", "{Rome fell.] [Huns soon came.] Goths rode.", true},
+		{"Rome fell. Goths rode.", "{Rome fell.] [Huns came.] Goths rode.", true},
+		{"Rome fell. Goths rode.", "Rome fell. Huns came. [Goths rode.]", false},
+	} {
+		current, file := first.Text, fileOf(c.file)
+		if c.current != "" {
+			current = parse(t, HTML, c.current)
+		}
+		must(0, MatchThreads(file, current, known))
+		if same := file.Threads[len(file.Threads)-1].ID == known[0].ID; same != c.same {
+			t.Errorf("%+v: it is the same thread: %v", c, same)
+		}
+	}
+
+	known[0].Remarks = []document.Remark{{By: "Ben", Text: "A reply, whose question has been deleted."}}
+	file := fileOf("Rome fell. [Huns came.] Goths rode.")
+	if must(0, MatchThreads(file, first.Text, known)); file.Threads[0].ID != known[0].ID {
+		t.Error("a thread that has lost its first remark is not known")
 	}
 }
 

@@ -13,4 +13,4 @@
 **Cost.** None.
 
 **Attacked.** It held for new comments before and after an equal one in the same file. A second file from the same export, with the same undated remark on other words,
-still joined the first one's thread (TT2). An undated comment is doubled if a file changes its words and adds a comment before it. The fix caused neither.
+still joined the first one's thread ([TT2](TT2-two-reviewers-comments-became-one.md)). An undated comment was doubled if a file changed its words and added a comment before it. The fix caused neither.

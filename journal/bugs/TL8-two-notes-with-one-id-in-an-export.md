@@ -12,5 +12,5 @@
 
 **Cost.** None.
 
-**Attacked.** Equal and unequal copies came back rightly from Word, Markdown and HTML, untouched or edited. If the first note has two references, the export gives the second
-of those the copy's note, and the copy's reference the first note (TT3).
+**Attacked.** Equal and unequal copies came back rightly from Word, Markdown and HTML, untouched or edited. If the first note has two references, the export gave the second
+of those the copy's note, and the copy's reference the first note ([TT3](TT3-an-export-swapped-two-citations.md)).

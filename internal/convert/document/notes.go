@@ -161,21 +161,28 @@ func insertNotes(n *blocks.Node, depth int, pending []Note, following map[*block
 	return pending
 }
 
-// SeparateNotes gives each footnote that has an earlier one's id, as a pasted copy can, an id of its own. The second note
-// of an id goes with the second reference to it, and so on.
+// SeparateNotes gives each footnote that has an earlier one's id, as a pasted copy can, an id of its own. If there are as many
+// references as notes, they go together in order. Otherwise a note has those between it and the one before.
 func SeparateNotes(tree *blocks.Node) {
 	notes, references := map[string][]*blocks.Node{}, map[string][]*blocks.Node{}
+	notesBefore := map[*blocks.Node]int{} // each reference, of its id
 	for n := range tree.All() {
 		if id := n.Attrs.String("id"); n.Type == "footnote" && id != "" {
 			notes[id] = append(notes[id], n)
 		} else if n.Type == "footnoteReference" {
 			references[id] = append(references[id], n)
+			notesBefore[n] = len(notes[id])
 		}
 	}
 	for id, same := range notes {
-		for i := 1; i < min(len(same), len(references[id])); i++ {
-			same[i].Set("id", NewID(id, "copy", i))
-			references[id][i].Set("id", NewID(id, "copy", i))
+		for i, reference := range references[id] {
+			if len(references[id]) != len(same) {
+				i = notesBefore[reference]
+			}
+			if 0 < i && i < len(same) {
+				same[i].Set("id", NewID(id, "copy", i))
+				reference.Set("id", NewID(id, "copy", i))
+			}
 		}
 	}
 }

@@ -8,9 +8,11 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
 )
 
 // A Thread is what people have said about some text. The text has a comment mark with its ID.
@@ -156,15 +158,20 @@ type anchor struct {
 	words string // that it starts with
 }
 
-func anchorsIn(tree *blocks.Node) map[string]anchor {
-	const longest = 200
+// storiesOf returns a tree with the footnotes after the body.
+func storiesOf(tree *blocks.Node) *blocks.Node {
 	body, notes := SplitNotes(tree)
 	stories := blocks.New("doc", body)
 	for _, note := range notes {
 		stories.Content = append(stories.Content, note.Node)
 	}
+	return stories
+}
+
+func anchorsIn(tree *blocks.Node) map[string]anchor {
+	const longest = 200
 	anchors, seen := map[string]anchor{}, 0
-	for n := range stories.All() {
+	for n := range storiesOf(tree).All() {
 		seen++
 		for _, m := range n.Marks {
 			if m.Type == "comment" {
@@ -177,6 +184,41 @@ func anchorsIn(tree *blocks.Node) map[string]anchor {
 	return anchors
 }
 
+// A span is from a thread's first character in a plain text to after its last.
+type span struct{ from, to int }
+
+func spansIn(tree *blocks.Node) (plain delta.Delta, spans map[string]span) {
+	var text []rune
+	spans = map[string]span{}
+	for n := range storiesOf(tree).All() {
+		from := len(text)
+		if len(n.Content) > 0 {
+			text = append(text, '\n')
+			continue
+		}
+		text = append(text, []rune(cmp.Or(n.Text, blocks.Placeholder))...)
+		for _, m := range n.Marks {
+			if m.Type == "comment" {
+				id := m.Attrs.String("id")
+				spans[id] = span{cmp.Or(spans[id].from, from), len(text)}
+			}
+		}
+	}
+	return delta.Delta{{Insert: string(text)}}, spans
+}
+
+// overlapsIn returns a test of whether a thread of a tree is on any of the words that one of an earlier tree was, or on
+// what has replaced them.
+func overlapsIn(tree, earlier *blocks.Node) func(id, oldID string) bool {
+	oldText, oldSpans := spansIn(earlier)
+	text, spans := spansIn(tree)
+	patch := blocks.DiffTexts(oldText, text)
+	return func(id, oldID string) bool {
+		was, is := oldSpans[oldID], spans[id]
+		return max(is.from, delta.TransformPosition(patch, was.from, true)) < min(is.to, delta.TransformPosition(patch, was.to, true))
+	}
+}
+
 // inOrderOfText sorts threads by their anchors. Those with none come last.
 func inOrderOfText(threads []ThreadState, anchors map[string]anchor) []ThreadState {
 	return slices.SortedStableFunc(slices.Values(threads), func(a, b ThreadState) int {
@@ -186,7 +228,8 @@ func inOrderOfText(threads []ThreadState, anchors map[string]anchor) []ThreadSta
 
 // MatchThreads gives the threads of a file the ids of those in its Base or in a manuscript that start with the same
 // remark, since a word processor does not keep ids. Several that start alike are told apart by the words that they are
-// on, and then by their order. It changes the Threads and the Tree.
+// on, and then by their order. One with no date is new unless it is in a known one's place.
+// It changes the Threads and the Tree.
 func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 	theirAnchors, myAnchors := anchorsIn(manuscript), anchorsIn(d.Tree)
 	theirs := inOrderOfText(withoutRepeats(slices.Concat(d.Base.Threads, statesOf(known))), theirAnchors)
@@ -225,15 +268,41 @@ func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 	match(byTime, first)
 	match(byTime, func(t ThreadState) []RemarkState { return t.Remarks[1:] }) // some programs make each reply a comment of its own
 	match(byPlace, first)                                                     // and some change the dates
-	for _, thread := range mine {                                             // a new one's id follows from its place in the file, which an older one may have had
+	d.matchUndated(known, manuscript, renamed, taken)
+	present := byID(statesOf(known))
+	for _, thread := range d.Threads { // a new one's id follows from its place in the file, which an older one may have had
 		if id := thread.ID; renamed[id] == "" {
-			for taken[id] {
+			for taken[id] || thread.Remarks[0].At.IsZero() && present[id].ID != "" {
 				id = NewID(id)
 			}
 			renamed[thread.ID], taken[id] = id, true
 		}
 	}
 	d.renameThreads(renamed)
+}
+
+// matchUndated matches the threads that have no date, and whose words the file or the manuscript has changed.
+func (d *Document) matchUndated(known []Thread, manuscript *blocks.Node, renamed map[string]string, taken map[string]bool) {
+	left := map[string][]Thread{} // by their first remarks, and by their ids, since that remark may have been deleted
+	for _, t := range known {
+		if !taken[t.ID] {
+			left[t.Remarks[0].key()] = append(left[t.Remarks[0].key()], t)
+			left[t.ID] = append(left[t.ID], t)
+		}
+	}
+	overlaps := sync.OnceValue(func() func(id, oldID string) bool { return overlapsIn(d.Tree, manuscript) })
+	for _, same := range []func(mine, theirs Thread) bool{
+		func(mine, theirs Thread) bool { return overlaps()(mine.ID, theirs.ID) },
+		func(mine, theirs Thread) bool { return mine.Quote == theirs.Quote },
+	} {
+		for _, mine := range d.Threads {
+			for _, theirs := range slices.Concat(left[mine.ID], left[mine.Remarks[0].key()]) {
+				if mine.Remarks[0].At.IsZero() && renamed[mine.ID] == "" && !taken[theirs.ID] && same(mine, theirs) {
+					renamed[mine.ID], taken[theirs.ID] = theirs.ID, true
+				}
+			}
+		}
+	}
 }
 
 func (d *Document) renameThreads(renamed map[string]string) {
