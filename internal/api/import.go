@@ -251,11 +251,17 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 		if p.replaces || base.Manuscript != "" && !base.IsOf(r.name) {
 			base = document.Base{}
 		}
-		if err := a.storeThreads(ctx, r, u.Document, base, u.stillMeant); err != nil {
+		leaveTraces := func(sender *virtualLaptop) error {
+			if !noted {
+				return nil
+			}
+			return a.noteTraces(ctx, v, rec, u.Version, sender, u.NewTraces(base))
+		}
+		if err := a.storeThreads(ctx, r, u.Document, base, u.stillMeant, leaveTraces); err != nil {
 			return err
 		}
 		if noted && r.mayWriteThreads() {
-			if err := a.noteComments(ctx, v, rec, u.Version, u.NewTraces(base)); err != nil {
+			if err := a.noteComments(ctx, v, rec); err != nil {
 				return err
 			}
 		}

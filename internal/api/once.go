@@ -37,7 +37,7 @@ const (
 	factBody = "body" // the digest of what a file with that stamp stood for
 
 	factThreads = "threads" // the nth file with that stamp has changed the comments
-	factTraces  = "traces"  // of those changes
+	factTraces  = "traces"  // of those changes, which are noted before they are sent, with factBegun and factLast
 
 	factSaved    = "saved"    // all of it
 	factComments = "comments" // they have been stored
@@ -77,7 +77,8 @@ type importRecord struct {
 	made    bool      // one saved all of them, or may have
 	unknown bool      // it counts as made only because release 1.0 may have made it
 
-	commented bool // its comments have been stored
+	commented bool  // its comments have been stored
+	traced    []any // the fact that will say so of this attempt's traces
 }
 
 type attempt struct {
@@ -233,43 +234,57 @@ func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importReco
 	})
 }
 
-// noteComments follows the storing of an import's comments. Its place is in their log.
-func (a *API) noteComments(ctx context.Context, v *virtualLaptop, rec *importRecord, stamp string, traces []document.Trace) error {
-	threads, err := a.ledger(ctx, v.request.name+comments)
-	if err != nil {
-		return err
+// noteTraces comes before a laptop sends an import's comments, so that they are never saved without their traces.
+func (a *API) noteTraces(ctx context.Context, v *virtualLaptop, rec *importRecord, stamp string, sender *virtualLaptop, traces []document.Trace) error {
+	if stamp == "" || len(traces) == 0 {
+		return nil
 	}
 	var numbers []uint64
 	for _, trace := range traces {
 		numbers = append(numbers, trace.Key, trace.Value)
 	}
 	return a.note(ctx, v, rec, func(s *versions.Set) {
-		s.NoteAt(threads.Place(), rec.key, factComments)
-		if stamp == "" || len(numbers) == 0 {
-			return
-		}
 		n := 0
-		for s.Noted(stamp, n, factThreads) {
+		for s.Noted(stamp, n, factBegun) {
 			n++
 		}
-		s.NoteAt(threads.Place(), stamp, n, factThreads)
+		s.Note(stamp, n, factBegun)
+		s.Note(stamp, n, factLast, sender.ID(), sender.made.last)
 		s.NoteNumbers(numbers, stamp, n, factTraces)
+		rec.traced = []any{stamp, n, factThreads}
 	})
 }
 
-// earlierTraces returns what the files with a stamp have changed in the comments, unless a restore has lost that.
+// noteComments follows the storing of an import's comments. Its place is in their log.
+func (a *API) noteComments(ctx context.Context, v *virtualLaptop, rec *importRecord) error {
+	threads, err := a.ledger(ctx, v.request.name+comments)
+	if err != nil {
+		return err
+	}
+	return a.note(ctx, v, rec, func(s *versions.Set) {
+		s.NoteAt(threads.Place(), rec.key, factComments)
+		if rec.traced != nil {
+			s.NoteAt(threads.Place(), rec.traced...)
+		}
+	})
+}
+
+// earlierTraces returns what the files with a stamp have changed in the comments, unless that was not saved or a restore has lost it.
 func (a *API) earlierTraces(ctx context.Context, name, stamp string, set *versions.Set) (traces []document.Trace, _ error) {
-	if !set.Noted(stamp, 0, factThreads) {
+	if !set.Noted(stamp, 0, factBegun) {
 		return nil, nil
 	}
 	threads, err := a.ledger(ctx, name+comments)
 	if err != nil {
 		return nil, err
 	}
-	for n := 0; set.Noted(stamp, n, factThreads); n++ {
+	for n := 0; set.Noted(stamp, n, factBegun); n++ {
+		sentAll := func(m manuscriptlog.Member) bool {
+			return m.Last.Tick > 0 && set.Noted(stamp, n, factLast, m.ID, m.Last)
+		}
 		if made, err := a.holds(ctx, name+comments, threads, set, stamp, n, factThreads); err != nil {
 			return nil, err
-		} else if !made {
+		} else if !made && !slices.ContainsFunc(threads.Members, sentAll) {
 			continue
 		}
 		for pair := set.Numbers(stamp, n, factTraces); len(pair) >= 2; pair = pair[2:] {

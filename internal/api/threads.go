@@ -81,8 +81,8 @@ func (a *API) watchErasures(ctx context.Context, r *request, book *manuscriptlog
 }
 
 // storeThreads adds to the manuscript's comments what a file's have gained since a base. A deletion may overtake it, so it
-// asks stillMeant before it makes the comments, and again once it has joined them.
-func (a *API) storeThreads(ctx context.Context, r *request, file *document.Document, base document.Base, stillMeant func() error) error {
+// asks stillMeant before it makes the comments, and again once it has joined them. It calls beforeSending with the laptop that has made the edit.
+func (a *API) storeThreads(ctx context.Context, r *request, file *document.Document, base document.Base, stillMeant func() error, beforeSending func(*virtualLaptop) error) error {
 	if !r.mayWriteThreads() {
 		file.Lost.Add("what the comments say was left out, since the token may not write " + comments[1:])
 		return nil
@@ -110,6 +110,9 @@ func (a *API) storeThreads(ctx context.Context, r *request, file *document.Docum
 		lines = "\n" + lines
 	}
 	if err := v.edit(ctx, new(delta.Builder).Retain(v.Doc().Len(), nil).Insert(lines, nil).Delta()); err != nil {
+		return err
+	}
+	if err := beforeSending(v); err != nil {
 		return err
 	}
 	v.Leave()

@@ -1,0 +1,80 @@
+package api_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// A dyingStore ends an import at its first note after a record that has some words.
+type dyingStore struct {
+	store.Store
+	words       string
+	noteLands   bool
+	armed, dead atomic.Bool
+}
+
+func (s *dyingStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if !s.armed.Load() {
+		return s.Store.Append(ctx, log, after, data)
+	} else if log.Kind == store.Partition && bytes.Contains(data, []byte(s.words)) {
+		s.dead.Store(true)
+	} else if log.Kind == store.Version && log.Name == "book" && s.dead.Load() {
+		if s.noteLands {
+			_, _ = s.Store.Append(ctx, log, after, data)
+		}
+		return store.Pos{}, io.ErrClosedPipe
+	}
+	return s.Store.Append(ctx, log, after, data)
+}
+
+// failToImportComment returns the file of an import that the store has ended.
+func failToImportComment(t *testing.T, st *dyingStore) (s *apitest.Site, file string) {
+	t.Parallel()
+	st.Store = new(store.Memory)
+	s = apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1, KeepVersions: time.Hour})
+	s.Do(200, s.Admin, "PUT", content+"html", `At dawn the <span data-comment="c1">old man</span> slept by the sea.`)
+	addCommentLines(s, `{"thread":"c1","id":"a","at":1600000000000,"by":"Ann","text":"How old?"}`)
+	file = commentInWord(t, exportAs(s, "docx"), "sea", "Carl", "Libellous")
+	st.armed.Store(true)
+	s.Do(503, s.Admin, "PUT", content+"docx", file)
+	st.armed.Store(false)
+	return s, file
+}
+
+func TestAnImportThatDiesAfterSavingACommentDoesNotReviveIt(t *testing.T) {
+	s, file := failToImportComment(t, &dyingStore{words: "Libellous"})
+	if threads := bookThreads(s); len(threads) != 2 {
+		t.Fatalf("the threads are %+v", threads)
+	}
+	changeOnLaptop(s, "book/comments", func(m *client.Manuscript) {
+		at := strings.Index(m.Text(), "\n") + 1
+		m.Delete(at, m.Len()-at)
+	})
+	for _, file := range []string{file, editWordPart(t, file, "document", "slept", "dozed")} {
+		s.Do(200, s.Admin, "PUT", content+"docx", file)
+		if threads := bookThreads(s); len(threads) != 1 {
+			t.Fatalf("the threads are %+v", threads)
+		}
+	}
+}
+
+func TestTheTracesOfACommentThatWasNeverSavedDoNotCount(t *testing.T) {
+	s, file := failToImportComment(t, &dyingStore{words: "book/comments", noteLands: true})
+	if threads := bookThreads(s); len(threads) != 1 {
+		t.Fatalf("the threads are %+v", threads)
+	}
+	s.Do(200, s.Admin, "PUT", content+"docx", file)
+	if threads := bookThreads(s); len(threads) != 2 {
+		t.Errorf("the threads are %+v", threads)
+	}
+}

@@ -1,0 +1,14 @@
+# TT4: an import that died just after saving its comments could revive one later
+
+**Found by** a tester of the fixes to footnotes and Word comments, who suspected it; a test with a failing store then showed it.
+
+**How it showed.** An import saved a new comment, and died. A co-editor deleted the comment. The file was imported again, and the comment was back.
+
+**Cause.** The traces that [TL11](TL11-a-file-edited-further-revived-a-thread.md) added were noted only after the comments were saved.
+
+**Fix.** They are noted before the comments are sent, with the laptop that sends them and the stamp of its last edit. They count once a later note says that the comments were saved,
+or if the comments' ledger has that edit. So the traces of a comment that was never saved keep nothing out.
+
+**Test.** `TestAnImportThatDiesAfterSavingACommentDoesNotReviveIt` and `TestTheTracesOfACommentThatWasNeverSavedDoNotCount`, in internal/api.
+
+**Cost.** One more write to the versions for an import that changes comments. If it dies just then, and the ledger later forgets its laptop, as it does after 128 others, its comments count as new again.
