@@ -10,8 +10,8 @@ import (
 // idSpace holds the ids of five letters or digits.
 const idSpace = 36 * 36 * 36 * 36 * 36
 
-// An idMaker makes ids that look random. Unless it is given a state, they follow from the document's text, so that writing
-// the same tree twice gives the same result.
+// An idMaker makes ids that look random. Unless it is given a state, they follow from the document's text and the
+// places of its empty cells, so that writing the same tree twice gives the same result.
 type idMaker struct {
 	doc   *Node
 	state uint64
@@ -21,6 +21,12 @@ func (m *idMaker) next() string {
 	if m.state == 0 {
 		hash := fnv.New64a()
 		hash.Write([]byte(m.doc.PlainText()))
+		place := 0
+		for n := range m.doc.All() {
+			if place++; isCell(n) && len(n.Content) == 1 && len(n.Content[0].Content) == 0 {
+				hash.Write([]byte(" " + strconv.Itoa(place)))
+			}
+		}
 		m.state = hash.Sum64()
 	}
 	m.state = m.state*6364136223846793005 + 1442695040888963407 // Knuth's linear congruential generator

@@ -555,6 +555,29 @@ func TestASuggestionOfTheSameWordDoesNotStandForAnImports(t *testing.T) {
 	}
 }
 
+func TestAFilesFormatDoesNotLandOnWordsThatAVerdictHasHidden(t *testing.T) {
+	const path = "manuscripts/book/content?format=markdown"
+	for _, c := range []struct {
+		at                        int
+		typed, kind, hidden, want string
+	}{
+		{len("The storm came at night"), "At dawn the storm broke", "deletion", "The storm came at night", "At dawn the *storm* broke.\n"},
+		{len("The "), "storm, ", "insertion", "storm, ", "The *storm* came at night.\n"},
+	} {
+		t.Run(c.kind, func(t *testing.T) {
+			n := newVersionedNovel(t, "The storm came at night.")
+			file := strings.Replace(n.Do(200, n.Admin, "GET", path+"&with_version=true", ""), "storm", "*storm*", 1)
+			n.saved(n.doc.Insert(c.at, c.typed))
+			n.suggest(c.kind, c.hidden, "true")
+			n.drop(c.kind, c.hidden)
+			n.Do(200, n.Admin, "PUT", path, file)
+			if got := n.Do(200, n.Admin, "GET", path, ""); got != c.want {
+				t.Errorf("got %q", got)
+			}
+		})
+	}
+}
+
 // An overtakenStore calls a function, once it has been given one, before the next write to any manuscript's versions.
 type overtakenStore struct {
 	store.Store

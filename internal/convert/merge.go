@@ -48,7 +48,7 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlie
 	m := merger{base: []rune(base.Text()), ends: textdiff.EndsIn(base), lost: lost}
 	_, hidden := blocks.WithoutDropped(base)
 	m.hidden = hiddenChars(hidden, len(m.base))
-	current, rejected := withoutRejected(base, current)
+	current, putBack := m.withoutHidden(base, current)
 	mine = withOwnNotes(base, mine, current)
 	if err := checkNotes(base, mine, current); err != nil {
 		return nil, err
@@ -106,22 +106,22 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlie
 			steps = append(steps, c.Step)
 		}
 	}
-	return delta.Transform(rejected, delta.Transform(their.Patch, textdiff.PatchOf(steps), true), false), nil
+	return delta.Transform(putBack, delta.Transform(their.Patch, textdiff.PatchOf(steps), true), false), nil
 }
 
-// withoutRejected returns the current text without what has been added since the base and is hidden by a verdict, and the
-// patch that puts that back. Nobody sees those words, so they are no change.
-func withoutRejected(base, current delta.Delta) (shown, restore delta.Delta) {
+// withoutHidden returns the current text without what a verdict has hidden since the base, and the patch that puts that
+// back. Nobody sees those words: if they were added since, they are no change, and otherwise they have been deleted.
+func (m merger) withoutHidden(base, current delta.Delta) (shown, restore delta.Delta) {
 	if !blocks.HasDropped(current) {
 		return current, nil
 	}
 	_, restore = blocks.WithoutDropped(current)
 	hidden := hiddenChars(restore, current.Len())
 	var takeOut delta.Builder
-	for _, op := range blocks.DiffTexts(base, current) {
-		n := op.Len() - op.Delete
-		for _, isHidden := range hidden[:n] {
-			if isHidden && op.Insert != "" {
+	at := 0 // in the base
+	take := func(n int, inBase bool) {
+		for i, isHidden := range hidden[:n] {
+			if isHidden && !(inBase && m.hidden[at+i]) {
 				takeOut.Delete(1)
 			} else {
 				takeOut.Retain(1, nil)
@@ -129,6 +129,11 @@ func withoutRejected(base, current delta.Delta) (shown, restore delta.Delta) {
 		}
 		hidden = hidden[n:]
 	}
+	for _, op := range blocks.DiffTexts(base, current) {
+		take(op.Len()-op.Delete, op.Insert == "")
+		at += op.Retain + op.Delete
+	}
+	take(len(hidden), true)
 	patch := takeOut.Delta()
 	return delta.Compose(current, patch), delta.Invert(patch, current)
 }
@@ -277,7 +282,7 @@ func (m merger) checkMoves(changes []*change, moves []textdiff.Move) error {
 }
 
 // checkDoubts refuses the other side's change in a row or block, if one side's changes leave it open which that has become.
-func (m merger) checkDoubts(doubtful []textdiff.Block, one, other []*change) error {
+func (m merger) checkDoubts(doubtful []textdiff.Doubt, one, other []*change) error {
 	// changed reports whether a change that only one side has made reaches from, and starts at to or before.
 	changed := func(changes []*change, from, to int) bool {
 		for i := sort.Search(len(changes), func(i int) bool { return changes[i].To >= from }); i < len(changes) && changes[i].From <= to; i++ {
@@ -288,7 +293,7 @@ func (m merger) checkDoubts(doubtful []textdiff.Block, one, other []*change) err
 		return false
 	}
 	for _, b := range doubtful {
-		if changed(one, b.Start, b.End) && changed(other, b.Start+1, b.End) {
+		if changed(other, b.Start+1, b.End) && changed(one, b.Cause.Start, b.Cause.End) {
 			return m.conflict(b.Start)
 		}
 	}

@@ -111,10 +111,15 @@ type Change struct {
 	Patch delta.Delta
 	Moves []Move // in the order of the first text; the Patch deletes and inserts each whole
 
-	// Doubtful has the bounds of the rows and blocks of the first text that may as well have become others than the Patch says.
-	Doubtful []Block
+	Doubtful []Doubt
 
 	from, to delta.Delta
+}
+
+// A Doubt has the bounds of a block, table, row or cell of the first text that may as well have become another than the Patch says.
+type Doubt struct {
+	Block
+	Cause Block // the changes that leave it open are within these bounds
 }
 
 // A Move is a block that stands elsewhere in the second text, perhaps with other changes.

@@ -52,8 +52,8 @@ func (d *differ) keepIfEqual(a, b []Block) bool {
 	return equal
 }
 
-func (d *differ) doubt(all []Block) {
-	d.Doubtful = append(d.Doubtful, Block{Start: all[0].Start, End: all[len(all)-1].End})
+func (d *differ) doubt(all []Block, cause Block) {
+	d.Doubtful = append(d.Doubtful, Doubt{Block{Start: all[0].Start, End: all[len(all)-1].End}, cause})
 }
 
 // blocks compares a text, or the content of a cell that is within so many tables.
@@ -71,17 +71,19 @@ func (d *differ) blocks(was, is []Block, outer int) {
 	for _, m := range matchUnits(a, b) {
 		x, y := a[m.a], b[m.b]
 		if m.doubtful {
-			d.doubt(x.blocks)
+			d.doubt(x.blocks, spanOf(a))
 		}
 		switch {
 		case m.moved && x.isTable:
-			d.tables(x.blocks, y.blocks, outer, true)
+			d.tables([]unit{x}, []unit{y}, outer, true)
 		case m.moved:
 			d.Moves = append(d.Moves, Move{x.blocks[0], y.blocks[0]})
 		case x.isTable:
-			d.prose(a[from.a:m.a], b[from.b:m.b], anchors)
-			d.tables(x.blocks, y.blocks, outer, false)
-			from, anchors = pair{m.a + 1, m.b + 1}, nil
+			startA, endA := pieces(a, from.a, m.a, y, outer)
+			startB, endB := pieces(b, from.b, m.b, x, outer)
+			d.prose(a[from.a:startA], b[from.b:startB], anchors)
+			d.tables(a[startA:endA], b[startB:endB], outer, false)
+			from, anchors = pair{endA, endB}, nil
 		case x.text == y.text:
 			anchors = append(anchors, pair{m.a - from.a, m.b - from.b})
 		}

@@ -1,10 +1,8 @@
 package textdiff
 
 import (
-	"cmp"
 	"slices"
 	"strings"
-	"unicode"
 )
 
 // An item is one of a list that is compared with another: a table's row or column, or a cell's block.
@@ -17,18 +15,7 @@ type item struct {
 // A name is the text of one of an item's cells.
 type name struct {
 	text string
-	rank int // the lower, the more it is trusted
-}
-
-// rankOf trusts words more than "Chapter 2", and that more than "2", since numbers change when a row is added.
-func rankOf(text string) int {
-	switch {
-	case !strings.ContainsFunc(text, unicode.IsLetter):
-		return 2
-	case strings.ContainsFunc(text, unicode.IsDigit):
-		return 1
-	}
-	return 0
+	at   int // the column of a row's cell, or the row of a column's
 }
 
 // A match is a pair of items that are the same.
@@ -38,10 +25,10 @@ type match struct {
 	doubtful bool // another pairing is as likely
 }
 
-// matchItems pairs the items of two lists, in the order of a. An item is known by its whole text, or else by its first
+// matchItems pairs the items of two lists, in the order of a. An item is known by its whole text, or else by a
 // name that no other has, or else by its place between those that are known.
 func matchItems(a, b []item) []match {
-	known := matchByName(a, b)
+	known, doubtful, proven := matchByName(a, b)
 	pairs := make([]pair, len(known))
 	for i, m := range known {
 		pairs[i] = m.pair
@@ -58,7 +45,7 @@ func matchItems(a, b []item) []match {
 	for i, m := range known {
 		// A deleted row and a new one elsewhere may well have one cell in common.
 		x, y := a[m.a], b[m.b]
-		if !stays[i] && x.text != y.text && !slices.Contains(y.names, x.names[0]) && !alike(x.text, y.text) {
+		if !stays[i] && x.text != y.text && !y.has(x.names[0].text) && !alike(x.text, y.text) {
 			continue
 		}
 		if m.moved = !stays[i]; stays[i] {
@@ -74,51 +61,37 @@ func matchItems(a, b []item) []match {
 			all = append(all, m)
 		}
 	})
+	if !proven {
+		all = inPlaceIfBetter(a, b, all)
+	}
+	for i, m := range all {
+		all[i].doubtful = m.doubtful || doubtful[m.a]
+	}
 	slices.SortFunc(all, func(x, y match) int { return x.a - y.a })
 	return all
 }
 
-// matchByName pairs, in the order of a, the items that share their text or a name, and are alone in that.
-func matchByName(a, b []item) (known []match) {
-	type claim struct {
-		pair
-		rank, place int // of the name, or -1 for the whole text
+// inPlaceIfBetter returns some matches, unless it keeps more cells to leave every item where it stands. Those about which
+// the two differ are doubtful if it does, or if the matches are not in order.
+func inPlaceIfBetter(a, b []item, matches []match) []match {
+	gain, agreed := 0, map[int]bool{}
+	for _, m := range matches {
+		gain -= cellsInCommon(a[m.a], b[m.b])
+		agreed[m.a] = m.a == m.b && !m.doubtful
 	}
-	whole := func(it item) []string { return []string{it.text} }
-	names := func(it item) []name { return it.names }
-	textsA, textsB := soleHolders(a, whole), soleHolders(b, whole)
-	namesA, namesB := soleHolders(a, names), soleHolders(b, names)
-	var claims []claim
-	for i, it := range a {
-		if j, ok := textsB[it.text]; ok && j != several && textsA[it.text] == i && len(it.names) > 0 {
-			claims = append(claims, claim{pair{i, j}, -1, -1})
-			continue
-		}
-		for place, n := range it.names {
-			if j, ok := namesB[n]; ok && j != several && namesA[n] == i {
-				claims = append(claims, claim{pair{i, j}, n.rank, place})
-			}
-		}
+	inPlace := make([]match, min(len(a), len(b)))
+	for i := range inPlace {
+		gain += cellsInCommon(a[i], b[i])
+		inPlace[i] = match{pair: pair{i, i}, doubtful: !agreed[i]}
 	}
-	slices.SortStableFunc(claims, func(x, y claim) int { return cmp.Or(x.rank-y.rank, x.place-y.place) })
-	granted, takenB := map[int]claim{}, map[int]bool{}
-	for _, c := range claims {
-		if _, taken := granted[c.a]; !taken && !takenB[c.b] {
-			granted[c.a], takenB[c.b] = c, true
-		}
+	reordered := slices.ContainsFunc(matches, func(m match) bool { return m.moved })
+	if gain > 0 || gain == 0 && reordered {
+		return inPlace
 	}
-	doubtful := map[int]bool{}
-	for _, c := range claims {
-		if g, ok := granted[c.a]; ok && g.b != c.b && c.rank <= g.rank {
-			doubtful[c.a] = true
-		}
+	for i, m := range matches {
+		matches[i].doubtful = m.doubtful || reordered && m.a != m.b
 	}
-	for i := range a {
-		if c, ok := granted[i]; ok {
-			known = append(known, match{pair: c.pair, doubtful: doubtful[i]})
-		}
-	}
-	return known
+	return matches
 }
 
 // eachGap calls f with the wanted indexes between each two of some pairs that are in order, if both sides have any.
@@ -166,9 +139,12 @@ func matchByPlace(a, b []item) (pairs []pair) {
 		}
 		return pairs
 	}
-	lettersA, lettersB := letterPairsOf(a), letterPairsOf(b)
+	text := func(it item) string { return it.text }
+	textsA, textsB := letterPairsOf(a, text), letterPairsOf(b, text)
+	headsA, headsB := letterPairsOf(a, item.head), letterPairsOf(b, item.head)
+	likeness := func(x, y []uint16) int { return 250 * shared(x, y) / max(len(x), len(y), 1) }
 	worth := func(i, j int) int { // of a pair: 1,000 for being one, as much again for being equal, and 1 for an id
-		n := 1000 + 500*shared(lettersA[i], lettersB[j])/max(len(lettersA[i]), len(lettersB[j]), 1)
+		n := 1000 + likeness(textsA[i], textsB[j]) + likeness(headsA[i], headsB[j])
 		if a[i].text == b[j].text {
 			n = 2000
 		}
@@ -199,13 +175,15 @@ func matchByPlace(a, b []item) (pairs []pair) {
 	return pairs
 }
 
-// letterPairsOf returns, sorted, each two neighbouring bytes near the start of each item.
-func letterPairsOf(items []item) [][]uint16 {
+// letterPairsOf returns, sorted, each two neighbouring bytes near the start of some text of each item, in lower case.
+func letterPairsOf(items []item, textOf func(item) string) [][]uint16 {
 	const enough = 200
 	all := make([][]uint16, len(items))
 	for i, it := range items {
-		for at := 1; at < min(len(it.text), enough); at++ {
-			all[i] = append(all[i], uint16(it.text[at-1])<<8|uint16(it.text[at]))
+		text := textOf(it)
+		text = strings.ToLower(text[:min(len(text), enough)])
+		for at := 1; at < len(text); at++ {
+			all[i] = append(all[i], uint16(text[at-1])<<8|uint16(text[at]))
 		}
 		slices.Sort(all[i])
 	}

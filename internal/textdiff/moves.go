@@ -1,6 +1,7 @@
 package textdiff
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -57,6 +58,7 @@ type unit struct {
 	text     string
 	isTable  bool
 	repeated bool // another unit of its text reads the same
+	paired   bool // with a unit of the other text
 	apart    bool // it takes no part in the comparison of words
 }
 
@@ -66,6 +68,11 @@ func (u unit) end() int   { return u.blocks[len(u.blocks)-1].End }
 func (u unit) isHeading() bool {
 	return !u.isTable && u.blocks[0].Text[0].Attributes.Get("block", "") == `"heading"`
 }
+
+// numbering matches what changes in a heading or a caption when another is added before it.
+var numbering = regexp.MustCompile(`\d|\b[IVXL]+\b|^(?i:chapter|part|book|act|scene) `)
+
+func (u unit) isNumbered() bool { return numbering.MatchString(u.text) }
 
 // note returns the id of the footnote that a unit is in, or "".
 func (u unit) note() string {
@@ -114,14 +121,14 @@ type pair struct{ a, b int }
 // matchUnits pairs the units of two texts, in the order of a. As little has moved as must for the rest to be in order, and
 // it sets that apart.
 func matchUnits(a, b []unit) []match {
-	pairs, doubtful := pairNeighbours(a, b, pairByText(a, b))
+	doubtful := map[int]bool{}
+	pairs := pairNeighbours(a, b, keepTablesInPlace(a, b, pairByText(a, b), doubtful), doubtful)
 	stays := heaviestChain(pairs, len(b), func(p pair) int64 { return int64(lengthOf(a[p.a].blocks)) })
 	var all []match
 	var staying []pair
-	pairedA, pairedB := make([]bool, len(a)), make([]bool, len(b))
 	add := func(m match) {
 		all = append(all, m)
-		pairedA[m.a], pairedB[m.b] = true, true
+		a[m.a].paired, b[m.b].paired = true, true
 		a[m.a].apart, b[m.b].apart = m.moved, m.moved
 	}
 	for i, p := range pairs {
@@ -132,8 +139,8 @@ func matchUnits(a, b []unit) []match {
 	}
 
 	// A table that has changed too much to be known by its text is known by its place.
-	leftInA := func(i int) bool { return a[i].isTable && !pairedA[i] }
-	leftInB := func(j int) bool { return b[j].isTable && !pairedB[j] }
+	leftInA := func(i int) bool { return a[i].isTable && !a[i].paired }
+	leftInB := func(j int) bool { return b[j].isTable && !b[j].paired }
 	items := func(tables []unit) (items []item) {
 		for _, t := range tables {
 			items = append(items, item{id: pathOf(t.blocks[len(t.blocks)-1].Text[0].Attributes), text: t.text})
@@ -203,26 +210,98 @@ func withinNotes(a, b []unit, pairs []pair) []pair {
 	})
 }
 
+// keepTablesInPlace corrects some pairs. Tables with the same labels differ in few words, so their text says little about
+// which is which. One that stands alone under the same heading as before, or between the same two blocks, is the same if it is alike.
+func keepTablesInPlace(a, b []unit, pairs []pair, doubtful map[int]bool) []pair {
+	toB, toA := map[int]int{-1: -1, len(a): len(b)}, map[int]int{-1: -1, len(b): len(a)}
+	for _, p := range pairs {
+		toB[p.a], toA[p.b] = p.b, p.a
+	}
+	// tablesAfter returns the tables up to the next paired block, and that block.
+	tablesAfter := func(units []unit, at int, partners map[int]int) (tables []int, next int) {
+		for next = at + 1; next < len(units); next++ {
+			if _, paired := partners[next]; units[next].isTable {
+				tables = append(tables, next)
+			} else if paired {
+				break
+			}
+		}
+		return tables, next
+	}
+	allInA, _ := tablesAfter(a, -1, nil)
+	allInB, _ := tablesAfter(b, -1, nil)
+	var inPlace []pair
+	placedA, placedB := map[int]bool{}, map[int]bool{}
+	for _, p := range append([]pair{{-1, -1}}, pairs...) {
+		if p.a >= 0 && a[p.a].isTable {
+			continue
+		}
+		inA, nextA := tablesAfter(a, p.a, toB)
+		inB, nextB := tablesAfter(b, p.b, toA)
+		if len(inA) != 1 || len(inB) != 1 || toB[nextA] != nextB && (p.a < 0 || !a[p.a].isHeading()) || !alike(a[inA[0]].text, b[inB[0]].text) {
+			continue
+		}
+		i, j := inA[0], inB[0]
+		otherJ, gone := toB[i]
+		otherI, come := toA[j]
+		if gone && otherJ == j {
+			continue
+		}
+		if (gone || come) && len(allInA) != len(allInB) { // so it may as well have shifted
+			doubtful[i] = true
+			if come {
+				doubtful[otherI] = true
+			}
+			if p.a < 0 || a[p.a].isNumbered() {
+				continue
+			}
+		} else if gone && come && a[i].text == b[otherJ].text && a[otherI].text == b[j].text { // or have been swapped
+			doubtful[i] = true
+		}
+		inPlace = append(inPlace, pair{i, j})
+		placedA[i], placedB[j] = true, true
+	}
+	return append(slices.DeleteFunc(pairs, func(p pair) bool { return placedA[p.a] || placedB[p.b] }), inPlace...)
+}
+
 // pairNeighbours adds to some pairs the units whose text does not say which they are, such as a "To be written." under each
 // heading, and returns all in the order of a. Such a unit goes with the one before it, or with the one after it if that
 // accounts for more of those that read the same. It is doubtful if the two disagree, unless a heading settles it.
-func pairNeighbours(a, b []unit, known []pair) (pairs []pair, doubtful map[int]bool) {
+// If the rest of its section is now under another heading, and headings are numbered, it goes with that rest. That is
+// doubtful too, unless a section has come or gone, which explains the new numbers.
+func pairNeighbours(a, b []unit, known []pair, doubtful map[int]bool) (pairs []pair) {
 	toB, toA := slices.Repeat([]int{-1}, len(a)), slices.Repeat([]int{-1}, len(b))
 	for _, p := range known {
 		toB[p.a], toA[p.b] = p.b, p.a
 	}
+	// parted reports whether the rests of two sections, from i and from j, have nothing in common, since one is now elsewhere.
+	parted := func(i, j int) bool {
+		endA, endB := sectionEnd(a, i), sectionEnd(b, j)
+		isPaired := func(k int) bool { return k >= 0 }
+		return i < endA && j < endB && !slices.ContainsFunc(toB[i:endA], func(k int) bool { return k >= j && k < endB }) &&
+			(slices.ContainsFunc(toB[i:endA], isPaired) || slices.ContainsFunc(toA[j:endB], isPaired))
+	}
+	shifted := headingsIn(a) != headingsIn(b)
+	unsettled, renumbered := map[int]bool{}, map[int]bool{}
 	follow := func(step int) (found map[int]int, times map[string]int) {
 		found, times = map[int]int{}, map[string]int{}
 		for _, p := range known {
 			if step < 0 && a[p.a].isHeading() {
 				continue
 			}
-			for i, j := p.a+step, p.b+step; min(i, j) >= 0 && i < len(a) && j < len(b) && toB[i] < 0 && toA[j] < 0; i, j = i+step, j+step {
+			i, j := p.a+step, p.b+step
+			for ; min(i, j) >= 0 && i < len(a) && j < len(b) && toB[i] < 0 && toA[j] < 0; i, j = i+step, j+step {
 				if !a[i].isLike(b[j]) || a[i].note() != b[j].note() || a[i].text != b[j].text && !(a[i].repeated && alike(a[i].text, b[j].text)) {
 					break
 				}
 				found[i] = j
 				times[a[i].text]++
+			}
+			if a[p.a].isHeading() && i > p.a+1 && parted(i, j) {
+				for k := p.a + 1; k < i; k++ {
+					renumbered[k] = a[p.a].isNumbered()
+					unsettled[k] = !renumbered[k] || !shifted
+				}
 			}
 		}
 		return found, times
@@ -233,7 +312,9 @@ func pairNeighbours(a, b []unit, known []pair) (pairs []pair, doubtful map[int]b
 		_, found := forward[i]
 		return found && a[i-1].isHeading()
 	}
-	prefersForward := func(i int) bool { return underHeading(i) || timesForward[a[i].text] >= timesBackward[a[i].text] }
+	prefersForward := func(i int) bool {
+		return !renumbered[i] && (underHeading(i) || timesForward[a[i].text] >= timesBackward[a[i].text])
+	}
 	take := func(found map[int]int, wanted func(i int) bool) {
 		for i := range a {
 			if j, ok := found[i]; ok && toB[i] < 0 && toA[j] < 0 && wanted(i) {
@@ -245,18 +326,38 @@ func pairNeighbours(a, b []unit, known []pair) (pairs []pair, doubtful map[int]b
 	take(backward, func(int) bool { return true })
 	take(forward, func(int) bool { return true })
 
-	doubtful = map[int]bool{}
+	wanted := map[int]bool{} // by the unit after it
+	for _, j := range backward {
+		wanted[j] = true
+	}
 	for i, j := range toB {
 		if j >= 0 {
 			pairs = append(pairs, pair{i, j})
 		}
 		after, ok1 := forward[i]
 		before, ok2 := backward[i]
-		if ok1 && ok2 && after != before && !underHeading(i) {
+		if ok1 && ok2 && after != before && (unsettled[i] || !underHeading(i) && !renumbered[i]) || unsettled[i] && !ok2 && wanted[after] {
 			doubtful[i] = true
 		}
 	}
-	return pairs, doubtful
+	return pairs
+}
+
+// sectionEnd returns the index of the first heading from some unit on, or the number of units.
+func sectionEnd(all []unit, from int) int {
+	for from < len(all) && !all[from].isHeading() {
+		from++
+	}
+	return from
+}
+
+func headingsIn(all []unit) (n int) {
+	for _, u := range all {
+		if u.isHeading() {
+			n++
+		}
+	}
+	return n
 }
 
 func textsOf(all []unit) []string {

@@ -156,7 +156,7 @@ func (t table) rowItems() []item {
 		items[i] = item{id: r.id, text: wordsOf(r.body)}
 		for _, c := range r.cells {
 			if c.text != "" {
-				items[i].names = append(items[i].names, name{c.text, rankOf(c.text)})
+				items[i].names = append(items[i].names, name{c.text, c.column})
 			}
 		}
 	}
@@ -171,7 +171,7 @@ func (t table) columnItems(rows []int) []item {
 		for _, c := range t.rows[i].cells {
 			if items[c.column].id = c.id; c.text != "" {
 				text := strconv.Itoa(n) + ":" + c.text
-				items[c.column].names = append(items[c.column].names, name{text: text})
+				items[c.column].names = append(items[c.column].names, name{text, n})
 				texts[c.column].WriteString(text + marker)
 			}
 		}
@@ -182,13 +182,63 @@ func (t table) columnItems(rows []int) []item {
 	return items
 }
 
+// joined returns the tables among some units as one.
+func joined(units []unit, outer int) (all table) {
+	for _, u := range units {
+		if u.isTable {
+			t := tableOf(u.blocks, outer)
+			all = table{t.part, append(all.rows, t.rows...), max(all.columns, t.columns)}
+		}
+	}
+	return all
+}
+
+// pieces returns the bounds of the units that one table has been split into, or joined from. Those are units[at], which is
+// paired with the whole, and as many of the unpaired tables beside it as the whole has more rows for. It looks no further
+// back than first.
+func pieces(units []unit, first, at int, whole unit, outer int) (from, to int) {
+	rowsIn := func(u unit) int {
+		return len(divide(partOf(u.blocks, u.blocks[0].container(outer, tableLevel)).body, outer, rowLevel))
+	}
+	missing := rowsIn(whole) - rowsIn(units[at])
+	reach := func(step int) int {
+		last := at
+		for i := at + step; missing > 0 && i >= first && i < len(units) && !units[i].paired; i += step {
+			if units[i].isTable {
+				last, missing = i, missing-max(rowsIn(units[i])-1, 1) // a piece may repeat the headings
+			}
+		}
+		return last
+	}
+	to = reach(+1) + 1
+	return reach(-1), to
+}
+
+// regrouped reports whether some of a row's cells have been merged or split, so that their columns do not say which is which.
+func regrouped(x, y row) bool {
+	shape := func(r row) (wide, filled int) {
+		for _, c := range r.cells {
+			wide += c.span("colspan") - 1
+			if c.text != "" {
+				filled++
+			}
+		}
+		return wide, filled
+	}
+	wideX, filledX := shape(x)
+	wideY, filledY := shape(y)
+	return len(x.cells) != len(y.cells) &&
+		(wideX != wideY || filledX != filledY && slices.Equal(strings.Fields(wordsOf(x.body)), strings.Fields(wordsOf(y.body))))
+}
+
 // tables compares two tables. It pairs their rows and their columns, and compares each cell only with the one in the same
 // row and column. Any other row or cell is deleted or inserted whole, and so is all of a table that has moved.
-func (d *differ) tables(was, is []Block, outer int, moved bool) {
-	if !moved && d.keepIfEqual(was, is) {
+// Either may be in several pieces.
+func (d *differ) tables(was, is []unit, outer int, moved bool) {
+	if !moved && len(was) == 1 && len(is) == 1 && d.keepIfEqual(was[0].blocks, is[0].blocks) {
 		return
 	}
-	a, b := tableOf(was, outer), tableOf(is, outer)
+	a, b := joined(was, outer), joined(is, outer)
 	rows := matchItems(a.rowItems(), b.rowItems())
 	var rowsA, rowsB []int
 	for _, m := range rows {
@@ -200,23 +250,28 @@ func (d *differ) tables(was, is []Block, outer int, moved bool) {
 	}
 	for _, m := range rows {
 		x, y := a.rows[m.a], b.rows[m.b]
-		rewritten := false
+		if m.doubtful {
+			d.doubt(x.all, spanOf(was))
+		}
+		if !moved && !m.moved && regrouped(x, y) {
+			d.keep(x.all, y.all)
+			continue
+		}
 		for _, c := range x.cells {
 			column, kept := columns[c.column]
 			j, found := slices.BinarySearchFunc(y.cells, column.b, func(c cell, column int) int { return c.column - column })
 			if !kept || !found {
 				continue
 			}
-			rewritten = rewritten || c.text != y.cells[j].text
+			if column.doubtful {
+				d.doubt(c.all, spanOf(was))
+			}
 			if moved || m.moved || column.moved {
 				d.moveCell(c.body, y.cells[j].body)
 			} else {
 				d.blocks(c.body, y.cells[j].body, outer+1)
 				d.keep(c.end, y.cells[j].end)
 			}
-		}
-		if m.doubtful && rewritten {
-			d.doubt(x.all)
 		}
 		if !moved && !m.moved {
 			d.keep(x.end, y.end)

@@ -8,7 +8,7 @@ A comment went the same way with nobody offline. Adding or deleting any row or c
 **Cause.** Tables were compared as flat text, in which one cell that reads "due", or nothing, is as good as the next. The markers that were kept were then reformatted into other rows.
 
 **Fix.** `textdiff.Diff` pairs the tables, then their rows, then their columns, and compares a cell only with the one in its row and column.
-A row is known by its whole text, or by its first cell that no other row has (words before numbers, which get renumbered), or by its place. Restores use this comparison too.
+A row is known by its whole text, or by its first cell that no other row has (words before numbers, which get renumbered), or by its place; [TS1](TS1-a-change-followed-a-value.md) has since made that stricter. Restores use this comparison too.
 
 **Test.** `TestAChangeInACellStaysInItsRowAndColumn` in convert, and `TestRestoringARowLeavesTheCellsOfTheOthers` in api. Of 3,000 random tables:
 

@@ -1,0 +1,14 @@
+# TS5: a recurring paragraph stayed with its chapter's number
+
+**Found by** a tester of the fixes of [TL1](TL1-a-merge-changed-the-wrong-row.md) and [TL2](TL2-a-cell-went-to-another-row.md), on real processes.
+
+**How it showed.** Each chapter began with "Epigraph to come." A file inserted a chapter and renumbered the rest. Ben's epigraph ended up in the new chapter. Before the fix of TL1 that merge was refused.
+
+**Cause.** A recurring paragraph always went with its heading, and that was never in doubt.
+
+**Fix.** If the rest of its section is now under another heading, and the heading is numbered, the paragraph goes with that rest. It is in doubt unless a section has come or gone.
+Under a heading that does not look numbered ("Two"), it stays, and is in doubt.
+
+**Test.** `TestWhatHasNotMovedKeepsACoEditorsWork` and `TestRandomRevisionsInPlaceKeepACoEditorsWork`, in convert. [TS1](TS1-a-change-followed-a-value.md) has the counts.
+
+**Cost.** Those refusals. Under headings such as "Two", an offline edit still stays with the heading.
