@@ -50,6 +50,7 @@ type Options struct {
 	Types   text.Types  // the marks that may be used; nil means text.DefaultTypes
 
 	// Token grants access. Renew, if set, is asked for another when there is none or the service turns it away.
+	// Such a refusal ends a wait only once Renew has been asked twice in vain.
 	Token string
 	Renew func(context.Context) (token string, err error)
 
@@ -109,6 +110,7 @@ type Laptop struct {
 	doublings int          // of the patience for their calls; see progress.go
 	offline   bool         // see SetOffline
 	renewing  bool         // Options.Renew is running, or has just run
+	renewals  int          // how often it has returned since a manuscript last caught up
 
 	timer   *time.Timer   // calls poll when the replica wants that
 	timerAt time.Duration // when it fires, or 0 if it has fired
@@ -486,6 +488,9 @@ func (l *Laptop) poll() {
 	}
 }
 
+// renewalsToWaitFor is two, because a refusal of the old token may still be on its way after the first.
+const renewalsToWaitFor = 2
+
 // renew gets a token, and then pauses, so that one that is always refused is not asked for in a tight loop.
 func (l *Laptop) renew() {
 	if token, err := l.options.Renew(l.ctx); err == nil {
@@ -493,5 +498,12 @@ func (l *Laptop) renew() {
 	} else {
 		l.do(func() { l.linkErr = fmt.Errorf("renewing the token: %w", err) })
 	}
+	l.do(func() {
+		if l.renewals++; l.renewals == renewalsToWaitFor {
+			for _, m := range l.manuscripts {
+				m.changed() // a refusal may now end a wait
+			}
+		}
+	})
 	time.AfterFunc(time.Second, func() { l.do(func() { l.renewing = false }) })
 }

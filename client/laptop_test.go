@@ -206,3 +206,29 @@ func TestUnsentEditsToADeletedManuscriptStayUntilTheyAreDiscarded(t *testing.T) 
 		t.Errorf("the laptop still holds %v", held)
 	}
 }
+
+func TestAWaitOutlastsTheRefusalOfATokenThatIsBeingRenewed(t *testing.T) {
+	s := startNovelSite(t)
+	good := s.token("ann", auth.Write)
+	for name, c := range map[string]struct {
+		token string
+		err   error
+	}{"good": {good, nil}, "bad": {"nonsense", nil}, "failing": {"", errors.New("the backend is down")}} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			answer := make(chan struct{})
+			l := apitest.Must(client.Open(t.TempDir(), client.Options{Servers: s.URLs,
+				Renew: func(context.Context) (string, error) { <-answer; return c.token, c.err }}))
+			defer l.Close()
+			m := apitest.Must(l.Manuscript(name))
+			m.Insert(0, "Tea")
+			s.Eventually("the empty token is refused", func() bool { return m.Status().Refusal != nil })
+			time.AfterFunc(50*time.Millisecond, func() { close(answer) })
+			err := m.WaitSaved(ctx)
+			if refusal := new(*client.Refusal); name == "good" && err != nil || name != "good" && (!errors.As(err, refusal) || ctx.Err() != nil) {
+				t.Errorf("WaitSaved: %v", err)
+			}
+		})
+	}
+}

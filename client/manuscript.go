@@ -394,7 +394,9 @@ func (m *Manuscript) wait(ctx context.Context, network bool, done func(Status) b
 
 // retrying reports whether a refusal was for a token that has been, or is about to be, replaced.
 func (m *Manuscript) retrying(r *protocol.Refusal) bool {
-	return r == m.staleRefusal || m.laptop.options.Renew != nil && r.Code == protocol.Expired
+	l := m.laptop
+	isBeingRenewed := r.Code == protocol.Unauthorized && l.replica.Refusal() != nil && l.renewals < renewalsToWaitFor
+	return r == m.staleRefusal || l.options.Renew != nil && (r.Code == protocol.Expired || isBeingRenewed)
 }
 
 // changed tells all who want to know that the status has changed.
@@ -405,6 +407,9 @@ func (m *Manuscript) changed() {
 	}
 	l, s := m.laptop, m.status()
 	m.refusal = m.core.Status().Refusal
+	if s.Following {
+		l.renewals = 0
+	}
 	m.checkImages(s)
 	if (m.discarded || s.Left && !m.owesImages(s)) && m.removed == nil && !l.closed {
 		l.replica.Close(m.name)
