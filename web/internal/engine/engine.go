@@ -217,6 +217,7 @@ type manuscript struct {
 	onKept       []func(error)     // those who wait until the disk says that its pin is permanent
 	dropped      droppedAges       // as it was last given
 	staleRefusal *protocol.Refusal // a refusal that was for an earlier token or access, and is no longer reported
+	demotion     demotion
 
 	busy         bool // it has a task, and must be left alone
 	afterTask    []func()
@@ -503,6 +504,7 @@ func (m *manuscript) advance() {
 		m.reportKept()
 		m.closeAbandoned()
 		m.fallBackToReading()
+		m.askToWriteAgain()
 		m.publish(nil)
 		m.trackAbsence()
 		m.exchangePresence()

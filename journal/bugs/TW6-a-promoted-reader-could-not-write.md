@@ -1,0 +1,19 @@
+# TW6: a reader whom the access hook promoted could not write
+
+**Found by** a tester of the clients and connectors, on real processes.
+
+**How it showed.** Once the hook had answered `read` or `none`, a later `write` had no effect in the JavaScript client until that was restarted.
+
+**Cause.** A refusal made the laptop a reader, and only a change in what its tokens say undid that. A hook's tokens say nothing.
+
+**Fix.** The service ends a session when the hook changes its answer. So such a reader asks for a grant once in each later session
+(`askToWriteAgain`, in web/internal/engine/access.go). Nothing can be typed until the grant comes.
+
+**Test.** `web/test/promotion.test.ts`. On real processes, a reader that stayed one through four restarts of the server was never editable,
+showed no error, and had each new text within 0.2 s.
+
+**Cost.** Such a reader makes one refused request, and catches up once more, each time that it connects.
+
+**Still open.** A laptop that is refused altogether, by `none` or because it has unsent edits, has no session for the service to end.
+It tries again every 30 s, so it can be that much later than `--access-ttl`. The same file has the marked test. Asking more often was not tried:
+it would multiply the load of every refused laptop.
