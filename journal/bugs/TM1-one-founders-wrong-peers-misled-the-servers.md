@@ -13,3 +13,6 @@ is running with the same founders' addresses, which it knows from their hellos. 
 **Tests.** `TestAFounderWithWrongAddressesMisleadsNoClient`, with one wrong address and with two, and TO3's, both in internal/store/datanode.
 
 **Cost.** One small frame for each connection and layout, which 1.0 ignores. Servers learn a new address only once most nodes have it.
+
+**Attacked.** On real processes; nothing was found. The first case passes, and so does TO3's, also with restarts one by one. Servers kept answering beside a wrong founder when one restarted with that founder first in `--stores`,
+when a node was added, when the two other founders were of 1.0, and when a server was.

@@ -14,3 +14,6 @@ the book's laptops fell back, and a paragraph was there twice. A new name had no
 **Test.** `TestEveryWayOfMakingAManuscriptGivesTheBackupItsPin`, in internal/backup.
 
 **Cost.** Until a cluster's first backup, one more read of the store for each new manuscript.
+
+**Attacked.** On real processes; nothing was found. The first case is exact. So is a restore of six names that were loaded before the first backup, and then made by a call, an import or a writer, also one of 1.0.
+Before the fix none had the pin. All of 2,300 names that were made around a first backup had it. Laptops that raced to make 600 names, under kills and pauses, also beside 1.0, lost and repeated nothing.

@@ -13,3 +13,6 @@ JavaScript lets go of none whose record has changed since it read the text, as i
 **Tests.** `TestAnImageThatIsShownWhileItIsRefusedStaysUnsent`, in client, and "an image that is put in the text while the service refuses it is not called saved", in web/test/storage.test.ts.
 
 **Cost.** In Go, one more pass over the marks after a refusal.
+
+**Attacked.** On real processes; nothing was found. In Go (30 runs) and under Node (20), with the edit at various times around the refusal, no refused image was called saved. Before the fix, 14 of those 20 were.
+Taking the image out of the text ends the wait, and it arrives once the refusal ends. Two tabs were not tried.

@@ -10,3 +10,5 @@ Every other error is printed, and so is a panic. Whether this is what the tester
 **Test.** `TestAStoreNodeThatIsStoppedBeforeItIsReadySaysWhy`, in internal/e2e.
 
 **Cost.** One line in the log.
+
+**Attacked.** On real processes; nothing was found. SIGTERM and SIGINT are logged, with the status 0, before and after the node serves. So is SIGTERM while it waits to join. A folder that is in use still gives an error and the status 1.

@@ -9,3 +9,6 @@
 **Fix.** What is copied from inside a note is pasted without it, unless a reference in the book has lost that note. A pasted note gets a new id only if a reference comes with it.
 
 **Test.** "a word that is copied from a footnote makes no note of the paragraph that it is pasted in", in web/test/editing.test.ts.
+
+**Attacked.** In Chromium with a real server. Words that are copied or cut from one note are pasted as words, also into another note. But the fix caused TX1: a range over two notes brings the second along with its id,
+and if that is pasted earlier in the book, exports cite the copy and put the real note in the body. TX2 is older: a paste that ends inside a note takes the rest of the paragraph into it.
