@@ -145,6 +145,11 @@ func importInPart(ctx context.Context, s *server.Server, keepVersions time.Durat
 	if _, err := a.keepVersion(ctx, r, versions.Import, v.reading.Pack(), r.source(v.Ledger())); err != nil {
 		return err
 	}
+	body := r.source(v.Ledger())
+	body.Planned = true
+	if _, err := a.keepVersion(ctx, r, versions.Export, p.body, body); err != nil {
+		return err
+	}
 	edits, err := saves(v, p.patch)
 	if err != nil {
 		return err
@@ -152,7 +157,7 @@ func importInPart(ctx context.Context, s *server.Server, keepVersions time.Durat
 	stop := v.made.record(v.Doc(), v.reading)
 	err = v.edit(ctx, p.patch)
 	stop()
-	if err := errors.Join(err, a.noteAttempt(ctx, v, rec, u, p.patch)); err != nil {
+	if err := errors.Join(err, a.noteAttempt(ctx, v, rec, u, p)); err != nil {
 		return err
 	}
 	if edits == 0 {
@@ -211,5 +216,5 @@ func FailToImportWord(ctx context.Context, s *server.Server, token, name, file s
 	if err != nil {
 		return err
 	}
-	return a.noteAttempt(ctx, v, rec, u, nil)
+	return a.noteAttempt(ctx, v, rec, u, plan{})
 }

@@ -164,6 +164,9 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 	if err == nil {
 		err = a.recallLost(ctx, v, u, rec)
 	}
+	if err == nil {
+		err = a.noteSavedBodies(ctx, v, u, rec)
+	}
 	if err != nil {
 		return result, err
 	}
@@ -239,7 +242,7 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 		return err
 	}
 	if noted {
-		if err := a.noteAttempt(ctx, v, rec, u, p.patch); err != nil {
+		if err := a.noteAttempt(ctx, v, rec, u, p); err != nil {
 			return err
 		}
 	}

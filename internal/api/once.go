@@ -31,7 +31,7 @@ import (
 // and so on. Release 1.0 kept no record, so any of its imports counts as one of each plain stamp that there was by then.
 
 // The facts that are noted. The first four are about a stamp. The others follow an import's key, and those of one attempt its
-// number too.
+// number too. An attempt that keeps its body is also noted under its stamp, where a file that was edited further finds it.
 const (
 	factUsed = "used"
 	factBody = "body" // the digest of what a file with that stamp stood for
@@ -49,6 +49,7 @@ const (
 	factCheckpoint = "checkpoint" // the ledger's then
 	factAlone      = "alone"      // nobody else had edited since the last attempt that saved a part
 	factLast       = "last"       // the stamp of its last edit
+	factPlanned    = "planned"    // the ID of its body's version
 	factText       = "text"       // the digest of all that it inserts
 )
 
@@ -112,27 +113,52 @@ func (a *API) recordOf(ctx context.Context, name string, u upload, l *manuscript
 		}
 	}
 	for n := 0; set.Noted(rec.key, n, factBegun); n++ {
-		i := slices.IndexFunc(l.Members, func(m manuscriptlog.Member) bool {
-			return path.Base(m.Name) == importer && set.Noted(rec.key, n, factLaptop, m.ID)
-		})
-		if i < 0 {
-			forgotten, err := a.holds(ctx, name, l, set, rec.key, n, factBegun) // or else the log has never had it
-			if err != nil {
-				return nil, err
-			}
-			rec.laptops = append(rec.laptops, 0)
-			rec.made = rec.made || forgotten
-			continue
+		m, made, err := a.outcomeOf(ctx, name, l, set, rec.key, n)
+		if err != nil {
+			return nil, err
 		}
-		m := l.Members[i]
 		rec.laptops = append(rec.laptops, m.ID)
-		if m.Last.Tick > 0 && set.Noted(rec.key, n, factLast, m.Last) {
+		if made {
 			rec.made = true
 		} else if m.Last.Tick > 0 {
 			rec.partial = append(rec.partial, attempt{n, m.Last.Tick})
 		}
 	}
 	return rec, nil
+}
+
+// outcomeOf returns the row of the nth attempt under a key, if the ledger has it, and whether all its edits were saved, or may have been.
+func (a *API) outcomeOf(ctx context.Context, name string, l *manuscriptlog.Ledger, set *versions.Set, key string, n int) (_ manuscriptlog.Member, made bool, err error) {
+	for _, m := range l.Members {
+		if path.Base(m.Name) == importer && set.Noted(key, n, factLaptop, m.ID) {
+			return m, m.Last.Tick > 0 && set.Noted(key, n, factLast, m.Last), nil
+		}
+	}
+	made, err = a.holds(ctx, name, l, set, key, n, factBegun) // it is forgotten, or else the log has never had it
+	return manuscriptlog.Member{}, made, err
+}
+
+// noteSavedBodies makes up for servers that died between saving a file with an upload's stamp, and noting that they had.
+func (a *API) noteSavedBodies(ctx context.Context, v *virtualLaptop, u upload, rec *importRecord) error {
+	for n := 0; rec.set.Noted(u.Version, n, factBegun); n++ {
+		for _, id := range rec.set.Numbers(u.Version, n, factPlanned) {
+			body, kept := rec.set.Get(int(id))
+			if !kept || rec.set.Noted(u.Version, factBody, body.Digest) {
+				continue
+			}
+			_, made, err := a.outcomeOf(ctx, v.request.name, v.Ledger(), rec.set, u.Version, n)
+			if err == nil && made {
+				err = a.note(ctx, v, rec, func(s *versions.Set) {
+					s.Reached(body.Digest, v.Ledger())
+					s.NoteAt(v.Ledger().Place(), u.Version, factBody, body.Digest)
+				})
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // holds reports whether a fact is noted, at a place whose effect a manuscript has.
@@ -209,7 +235,7 @@ func (rec *importRecord) alone(l *manuscriptlog.Ledger) bool {
 }
 
 // noteAttempt saves all that a repeat needs to know of edits that a laptop has made to a text, and not yet sent.
-func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importRecord, u upload, patch delta.Delta) error {
+func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importRecord, u upload, p plan) error {
 	a.keepSteps(ctx, v)
 	n := len(rec.laptops)
 	facts := [][]any{
@@ -221,7 +247,7 @@ func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importReco
 		{rec.key, n, factOthers, rec.othersEdits(v.Ledger())},
 		{rec.key, n, factCheckpoint, v.Ledger().Checkpoint},
 		{rec.key, n, factLast, v.made.last},
-		{rec.key, n, factText, insertedBy(patch)},
+		{rec.key, n, factText, insertedBy(p.patch)},
 	}
 	if rec.alone(v.Ledger()) {
 		facts = append(facts, []any{rec.key, n, factAlone})
@@ -230,6 +256,16 @@ func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importReco
 		s.NoteAt(v.Ledger().Place(), rec.key, n, factBegun)
 		for _, fact := range facts {
 			s.Note(fact...)
+		}
+		if body, kept := s.Find(p.body.Digest()); kept && u.Version != "" && len(p.patch) > 0 {
+			nth := 0
+			for s.Noted(u.Version, nth, factBegun) {
+				nth++
+			}
+			s.NoteAt(v.Ledger().Place(), u.Version, nth, factBegun)
+			s.Note(u.Version, nth, factLaptop, v.ID())
+			s.Note(u.Version, nth, factLast, v.made.last)
+			s.NoteNumbers([]uint64{uint64(body.ID)}, u.Version, nth, factPlanned)
 		}
 	})
 }

@@ -505,3 +505,36 @@ func TestAHalfMadeImportIsFinishedInACrowdedBook(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatGivesABaseThoughTheServerDiedOnceAllWasSaved(t *testing.T) {
+	for name, last := range map[string]string{"at once": "listened", "after other edits": "heard"} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, 1)
+			s.Do(200, s.Admin, "PUT", content+"markdown", "The minister spoke.\n\nNobody listened.")
+			export := exportAs(s, "markdown")
+			file := replaceEach(t, export, "The ", "The corrupt ")
+			allSucceed(t, api.ImportInPart(s.Ctx, s.Servers[0], time.Hour, s.Admin, "book", file, 1))
+			s.Do(200, s.Admin, "PUT", content+"markdown", strings.Replace(export, "listened", last, 1))
+			stamp := apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", content+"markdown", file)).Version
+			removeWords(s, "corrupt ")
+
+			restamped := string(apitest.Must(convert.Markdown.Restamp([]byte(file), stamp, "")))
+			s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, restamped, "Nobody", "Somebody"))
+			if got := readBook(s).Text(); got != "\nThe minister spoke.\nSomebody "+last+"." {
+				t.Errorf("it reads %q", got)
+			}
+		})
+	}
+}
+
+func TestAFileIsEditedFurtherAfterItsServerDiedOnceAllWasSaved(t *testing.T) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"markdown", "The minister spoke.\n\nNobody listened.")
+	file := replaceEach(t, exportAs(s, "markdown"), "The ", "The corrupt ")
+	allSucceed(t, api.ImportInPart(s.Ctx, s.Servers[0], time.Hour, s.Admin, "book", file, 1))
+	removeWords(s, "corrupt ")
+	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, file, "Nobody", "Somebody"))
+	if got := readBook(s).Text(); got != "\nThe minister spoke.\nSomebody listened." {
+		t.Errorf("it reads %q", got)
+	}
+}
