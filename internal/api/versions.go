@@ -134,7 +134,14 @@ func (a *API) findVersion(ctx context.Context, name string, l *manuscriptlog.Led
 }
 
 func (a *API) hasEffectOf(ctx context.Context, name string, l *manuscriptlog.Ledger, at manuscriptlog.Place) (bool, error) {
-	return a.server.Versions(name).HasEffectOf(ctx, l, at, a.now())
+	readPast := func() (manuscriptlog.Past, error) {
+		c, err := a.server.Read(ctx, name)
+		if err != nil {
+			return manuscriptlog.Past{}, err
+		}
+		return c.Past.Extend(c.Archive, c.Archive.Last())
+	}
+	return a.server.Versions(name).HasEffectOf(ctx, l, readPast, at, a.now())
 }
 
 // countErasures comes before a request reads a text that it may keep as a version. A failure stops only the keeping.

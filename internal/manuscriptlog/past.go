@@ -92,6 +92,9 @@ func (p Past) ShowsLost(l *Ledger, at Place) bool {
 // Has is Ledger.Has, but also for a position that the ledger has forgotten.
 func (p Past) Has(at Position) bool { return p.find(at) == present }
 
+// Lacks is Ledger.Lacks, likewise.
+func (p Past) Lacks(at Position) bool { return p.find(at) == absent }
+
 func (p Past) find(at Position) presence {
 	if at.Index > p.last {
 		return unknown

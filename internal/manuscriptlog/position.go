@@ -132,6 +132,13 @@ func (l *Ledger) Descends(p Place) bool { return l.find(p) != absent }
 // Forgets reports whether the ledger can no longer tell if its log has had a place.
 func (l *Ledger) Forgets(p Place) bool { return l.find(p) == unknown }
 
+// ForgetsFork reports whether a place that Descends denies may yet be one of its own entries. After a loss, those can
+// go on beyond what a branch shares with the lost log, and only their terms say how far. Past.Lacks may still know.
+func (l *Ledger) ForgetsFork(p Place) bool {
+	mayHaveBranch := l.HasBranch(p.Branch) || len(l.ended) == keptBranches
+	return !l.Descends(p) && mayHaveBranch && !l.Lacks(p.Position)
+}
+
 // find looks for a place among this log's own entries and in the states that it has adopted.
 func (l *Ledger) find(p Place) presence {
 	b := l.endedBranch(p.Branch)

@@ -104,7 +104,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	if err != nil {
 		return err
 	}
-	bases = append(bases, manuscriptlog.InEffect(f.Bases, m.ledger)...)
+	bases = append(bases, manuscriptlog.InEffect(f.Bases, m.ledger.Descends)...)
 	if earlier, err := m.restored.Bases(); err == nil {
 		bases = append(bases, earlier...)
 	}

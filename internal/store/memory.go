@@ -20,6 +20,17 @@ type Memory struct {
 
 var _ Store = (*Memory)(nil)
 
+// Clone returns a store with the same records, as a copy of a disk would be.
+func (m *Memory) Clone() *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	clone := &Memory{logs: map[Log][]Record{}}
+	for log, records := range m.logs {
+		clone.logs[log] = slices.Clone(records)
+	}
+	return clone
+}
+
 // from returns the records numbered number or more.
 func (m *Memory) from(log Log, number uint64) []Record {
 	i, _ := slices.BinarySearchFunc(m.logs[log], number, func(r Record, n uint64) int { return cmp.Compare(r.Number, n) })

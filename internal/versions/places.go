@@ -1,8 +1,10 @@
 package versions
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/stetsync/stet/delta"
@@ -112,14 +114,24 @@ func (s *Set) Reached(digest string, l *manuscriptlog.Ledger) {
 }
 
 // HasEffectOf reports whether a manuscript with the given ledger has what was logged up to a place: as its own entries, or
-// through a state that it has adopted or merged by paragraphs.
-func (l Log) HasEffectOf(ctx context.Context, ledger *manuscriptlog.Ledger, at manuscriptlog.Place, now time.Time) (bool, error) {
-	if ledger.Descends(at) {
-		return true, nil
-	} else if at == nowhere {
-		return false, nil
+// through a state that it has adopted or merged by paragraphs. It reads the log's whole Past only if the ledger has forgotten
+// the answer. If that has too, the place counts.
+func (l Log) HasEffectOf(ctx context.Context, ledger *manuscriptlog.Ledger, readPast func() (manuscriptlog.Past, error), at manuscriptlog.Place, now time.Time) (bool, error) {
+	var unread error
+	readPast = sync.OnceValues(readPast)
+	descends := func(p manuscriptlog.Place) bool {
+		if !ledger.ForgetsFork(p) {
+			return ledger.Descends(p)
+		}
+		var past manuscriptlog.Past
+		past, unread = readPast()
+		return !past.Lacks(p.Position)
+	}
+	if had := descends(at); had || at == nowhere {
+		return had, unread
 	}
 	bases, err := l.Bases(ctx, now)
 	brings := func(b manuscriptlog.Base) bool { return b.Ledger.Descends(at) }
-	return slices.ContainsFunc(manuscriptlog.InEffect(bases, ledger), brings), err
+	had := slices.ContainsFunc(manuscriptlog.InEffect(bases, descends), brings)
+	return had, cmp.Or(err, unread)
 }
