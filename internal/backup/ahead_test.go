@@ -13,8 +13,10 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/versions"
 )
 
 // slowToVersions calls a function before the versions of the novel are read.
@@ -143,4 +145,26 @@ func TestAnImportThatWasAheadOfABackupCountsOnceALaptopBringsItBack(t *testing.T
 			p.expectNovel("One week is here. Two is here. Three is here.")
 		})
 	}
+}
+
+// The version is stored as release 1.0 stores the body of an import: with no place.
+func TestAVersionOfReleaseOneThatIsAheadOfItsTextIsNoBase(t *testing.T) {
+	knownbug.Open(t, "TV4")
+	p, file := startNovel(t)
+	p.restoreKeepingVersions(p.backUpDuring(func() {
+		ann := p.person("ann", auth.Write)
+		p.replace(ann, "One", "One week")
+		p.ok(ann.Close())
+		file = p.export()
+		log := p.Servers[0].Versions("novel")
+		set := apitest.Must(log.Load(p.Ctx))
+		newest := set.List()[len(set.List())-1]
+		body := apitest.Must(set.Read(newest.ID))
+		p.ok(log.Clear(p.Ctx))
+		p.ok(log.Update(p.Ctx, func(s *versions.Set) error {
+			_, err := s.Add(newest, body)
+			return err
+		}))
+	}))
+	p.put(412, file)
 }

@@ -31,13 +31,15 @@ func (p *restorablePress) copyDisks() (putBack func()) {
 func (p *restorablePress) forgetTerms() {
 	p.Do(200, p.Admin, "DELETE", "recovery", "")
 	first := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)).Ledger.Position()
-	p.Eventually("the ledger forgets", func() bool {
+	swap := func() { p.put(200, strings.NewReplacer("Two", "Deux", "Deux", "Two").Replace(p.export())) }
+	for range 18 {
 		p.Stop()
 		p.startOn(p.store)
-		visitor := p.person("visitor", auth.Write)
-		p.add(visitor, "#")
-		p.replace(visitor, "#", "")
-		p.leave(visitor)
+		swap()
+	}
+	p.Eventually("the ledger forgets", func() bool {
+		swap()
+		swap()
 		p.cut(0)
 		p.backUp() // the last one's pin would keep its terms
 		return !apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)).Ledger.Has(first)

@@ -13,6 +13,7 @@ import (
 
 // The bases of a restored manuscript are kept as automatic versions in a second log, which nobody lists. So they are
 // backed up, expire and are erased as the others are. A base's Since and its ledger are in its version's Name, and its note in Author.
+// The one named version there has no text. Its Name is the manuscript's ledger at the last erasure.
 
 const (
 	basesSuffix = "\x00bases"
@@ -31,6 +32,9 @@ func (l Log) Bases(ctx context.Context, now time.Time) (bases []manuscriptlog.Ba
 		return nil, err
 	}
 	for _, v := range s.versions {
+		if isErasure(v) {
+			continue
+		}
 		r := &wire.Reader{Rest: []byte(v.Name)}
 		base := manuscriptlog.Base{Since: manuscriptlog.ReadPlace(r), Note: v.Author, Text: func() (delta.Delta, error) { return s.Read(v.ID) }}
 		if base.Ledger, err = manuscriptlog.DecodeLedger(r.Rest); err != nil {
@@ -77,8 +81,11 @@ func (l Log) KeepBases(ctx context.Context, bases []manuscriptlog.Base, now time
 
 func (s *Set) addBase(base manuscriptlog.Base, v Version) error {
 	id := baseID(base)
-	if slices.Contains(s.handled, id) || s.predatesErasure(base) {
+	if slices.Contains(s.handled, id) {
 		return nil
+	}
+	if erased, err := s.predatesErasure(base.Ledger); err != nil || erased {
+		return err
 	}
 	s.handled = append(s.handled, id)
 	reading, err := base.Text()
@@ -86,11 +93,15 @@ func (s *Set) addBase(base manuscriptlog.Base, v Version) error {
 		return nil // nor could it be merged
 	}
 	if err == nil {
-		err = s.Remove(func(old Version) bool { return old.ID <= s.lastID+1-maxBases })
+		err = s.Remove(func(old Version) bool { return !isErasure(old) && old.ID <= s.lastID+1-maxBases })
 	}
 	if err != nil {
 		return err
 	}
+	return s.appendBase(v, reading)
+}
+
+func (s *Set) appendBase(v Version, reading delta.Delta) error {
 	v.ID, v.Length, v.Digest = s.lastID+1, reading.Len(), reading.Digest()
 	if err := s.encode(&v, reading, s.versions); err != nil {
 		return err
@@ -100,28 +111,31 @@ func (s *Set) addBase(base manuscriptlog.Base, v Version) error {
 	return nil
 }
 
-// eraseBases erases the bases, and notes the branch on which the manuscript is. A state of a log that was lost before then
-// may have the erased text, so none is stored later, whether the archive has it already or a laptop has yet to offer it.
+// eraseBases erases the bases, and keeps the manuscript's ledger in their place. A state that has not grown from that one may have
+// the erased text, so none is stored later, whether the archive has it already or a laptop has yet to offer it.
 func (l Log) eraseBases(ctx context.Context, a manuscriptlog.Archive) error {
 	ledger, err := a.LedgerAt(a.Last())
-	if err != nil || ledger.Branch == 0 {
+	if err != nil {
 		return err
 	}
-	return l.bases().clear(ctx, func(s *Set) error {
-		s.handled = append(s.handled, momentID(branchNote), uint64(ledger.Branch))
-		return nil
-	})
+	return l.bases().clear(ctx, func(s *Set) error { return s.appendBase(Version{Reason: Named, Name: string(ledger.Encode())}, nil) })
 }
 
-// predatesErasure reports whether a base is of a log that had been lost when the bases were last erased.
-func (s *Set) predatesErasure(base manuscriptlog.Base) bool {
-	for i, id := range slices.Backward(s.handled) {
-		if id == momentID(branchNote) && i+1 < len(s.handled) {
-			return !base.Ledger.HasBranch(uint32(s.handled[i+1]))
-		}
+// predatesErasure reports whether a state is from before the bases were last erased, or of a log that had been lost by then.
+func (s *Set) predatesErasure(state *manuscriptlog.Ledger) (bool, error) {
+	if len(s.versions) == 0 || !isErasure(s.versions[0]) {
+		return false, nil
 	}
-	return false
+	erased, err := manuscriptlog.DecodeLedger([]byte(s.versions[0].Name))
+	if err != nil {
+		return false, err
+	} else if state.ForgetsFork(erased.Place()) {
+		return state.LacksEditsOf(erased), nil
+	}
+	return !state.MayContain(erased), nil
 }
+
+func isErasure(v Version) bool { return v.Reason == Named }
 
 func baseID(base manuscriptlog.Base) uint64 {
 	at := base.Ledger.Place()

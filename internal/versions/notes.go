@@ -16,7 +16,7 @@ import (
 const (
 	erasureNote = iota + 1
 	openRunNote
-	branchNote  // only among the bases
+	_           // no longer used
 	discardNote // see NoteDiscard; it is never forgotten
 	erasedEditNote
 	fallbackNote

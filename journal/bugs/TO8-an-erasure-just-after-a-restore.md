@@ -14,10 +14,10 @@ The tester had also seen, by reading, that a fallback's version which is erased 
 its number in its laptop's stream.
 
 While the first laptop's state is the text, the words are not deleted, and nothing tells them from any others. A version that is made just then has them, as does one from before a merge by
-paragraphs that deletes them. The guide says to erase again in that case.
+paragraphs that deletes them. The guide says to erase again in that case. That is open, as [TV5](TV5-a-version-while-erased-words-are-back.md).
 
 **Tests.** `TestAnErasureJustAfterARestoreCoversTheLostLog`, in internal/backup, and `TestAnErasedVersionOfAFallbackStaysAwayIfThatIsLoggedAgain`, in internal/versions.
 
 **Cost.** After an erasure, a large deletion in the lost log has no version. An owner of 1.0 does not log the restore early.
 
-**Attacked.** A tester reran the case on real processes, with a short and a long libel, and it held. It does not cover old disks (TV3): if the erasure comes before the loss is noticed, the adoption keeps the erased text in hidden bases, and so in backups. That was so before the fix. A second erasure removes it.
+**Attacked.** A tester reran the case on real processes, with a short and a long libel, and it held. It did not cover old disks ([TV3](TV3-an-erasure-on-old-disks.md), now fixed): if the erasure came before the loss was noticed, the adoption kept the erased text in hidden bases, and so in backups. That was so before the fix.

@@ -1,0 +1,65 @@
+package backup_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
+)
+
+func TestAnErasureHoldsThoughTheDisksWereOld(t *testing.T) {
+	p, _ := startNovel(t)
+	ann, ben := p.person("ann", auth.Write), p.person("ben", auth.Write)
+	p.add(ann, " A libel.")
+	ann.SetOffline(true)
+	putBack := p.copyDisks()
+	p.Eventually("Ben has it", func() bool { return strings.Contains(ben.novel.Text(), "libel") })
+	p.add(ben, " Ben.")
+	ben.SetOffline(true)
+	putBack()
+	p.comeBackAlone(ann)
+	p.replace(ann, " A libel.", "")
+	p.Do(204, p.Admin, "DELETE", "manuscripts/novel/versions", "")
+	p.comeBackAlone(ben)
+	p.expectNovel("One is here. Two is here. Three is here. Ben.")
+
+	p.expectNoVersionWith("libel")
+	for _, base := range apitest.Must(p.Servers[0].Versions("novel").Bases(p.Ctx, time.Now())) {
+		if text := apitest.Must(base.Text()).Text(); strings.Contains(text, "libel") {
+			t.Errorf("the store keeps %q", text)
+		}
+	}
+}
+
+func (p *restorablePress) expectNoVersionWith(words string) {
+	for _, v := range apitest.JSON[api.Versions](p.Do(200, p.Admin, "GET", "manuscripts/novel/versions", "")).Versions {
+		if strings.Contains(p.Do(200, p.Admin, "GET", fmt.Sprintf("manuscripts/novel/versions/%d/content?format=markdown", v.ID), ""), words) {
+			p.t.Errorf("version %d has %q", v.ID, words)
+		}
+	}
+}
+
+func TestNoVersionHasErasedWordsThatALaptopBroughtBackForAWhile(t *testing.T) {
+	knownbug.Open(t, "TV5")
+	p, _ := startNovel(t)
+	ann, ben := p.person("ann", auth.Write), p.person("ben", auth.Write)
+	monday := p.backUp()
+	p.add(ben, " A libel.")
+	ben.SetOffline(true)
+	p.Eventually("Ann has it", func() bool { return strings.Contains(ann.novel.Text(), "libel") })
+	p.replace(ann, " A libel.", "")
+	ann.SetOffline(true)
+
+	p.restoreWithRecovery(monday, time.Hour)
+	p.Do(204, p.Admin, "DELETE", "manuscripts/novel/versions", "")
+	p.comeBack(ben)
+	p.export()
+	p.comeBack(ann)
+	p.expectNovel("One is here. Two is here. Three is here.")
+	p.expectNoVersionWith("libel")
+}
