@@ -13,3 +13,13 @@ Where there are none, the run fails as before. The guess only builds the replay,
 
 **Second reader.** Without a gap nothing changes. After one, a grant of too high a cut is now believed, for at most one cut in each unseen entry. The judge could not know
 how many cuts those held before either, and took it to be none. Every reading is still compared with the replay.
+
+**A third wrong guess, in the same record.** In `rough1`, a gap took in 15 edits that had been pushed four minutes earlier, and that fallbacks had replaced.
+The judge put into a gap whatever was pushed and is nowhere else. But pushes are numbered, and the log has each of a laptop's numbers once and in order. So a gap can hold only
+the numbers between that laptop's last item before it and its first after it (`streams.go`). It now takes no other. That is stricter: an edit that the log has lost
+can no longer hide in a later gap. `TestAGapHoldsOnlyTheItemsThatAStreamSkips` shows it.
+
+What is still a guess is the end of a stream that never goes on, and which of two pushes with one number a gap holds. There the judge takes all, and a wrong guess fails the run.
+
+Only `two` and `rough1` were kept of that record. They are the two that had violations. Judged again together, they break no rule but that of coverage, and the 18 planted errors that apply
+to them are caught. The whole record of [TP1](TP1-the-audit-guessed-a-destroyed-laptops-edits.md) still passes, with its planted errors.

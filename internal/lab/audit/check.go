@@ -179,8 +179,9 @@ func (m *manuscript) assemble() {
 			}
 		}
 	}
-	// After an outage a snapshot can come before anybody has heard of the entries behind it. Those can only hold what
-	// had been pushed by then and is nowhere else in the log. If that guess were wrong, the readings would differ.
+	// After an outage a snapshot can come before anybody has heard of the entries behind it. Those can only hold what had been
+	// pushed by then, is nowhere else in the log, and fits its laptop's stream. If that were too much, the readings would differ.
+	streams := streamsOf(m.events["push"], m.log)
 	for _, s := range m.events["snapshot"] {
 		if s.N < uint64(len(m.log)) && m.log[s.N].Text != "gap" {
 			if m.log[s.N].Entry.Kind != kindCut {
@@ -196,8 +197,8 @@ func (m *manuscript) assemble() {
 			s.Entry.Kind = kindTerm
 		}
 		for _, p := range m.events["push"] {
-			for _, edit := range p.Entry.Edits {
-				if s.Restored && destroyed[edit.Stamp] {
+			for i, edit := range p.Entry.Edits {
+				if s.Restored && destroyed[edit.Stamp] || !streams[p.Entry.Laptop].skips(p.Entry.Rest[0]+uint64(i), s.N) {
 					continue
 				}
 				if p.T < s.T && !sent[edit.Stamp] && s.N > 0 && m.log[min(s.N, uint64(len(m.log)))-1].Text == "gap" {

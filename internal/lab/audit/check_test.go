@@ -2,7 +2,10 @@
 
 package audit
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // Each story goes on from a laptop that holds cut 1 and has been granted cut 2.
 func TestGrants(t *testing.T) {
@@ -88,6 +91,44 @@ func TestCutsThatNobodyWasSentAreInferredOnlyInAGap(t *testing.T) {
 		m.findHiddenCuts()
 		if m.play(); m.tested["cuts"] != c.cuts {
 			t.Errorf("%s: %d cuts, want %d", c.what, m.tested["cuts"], c.cuts)
+		}
+	}
+}
+
+// Nobody was sent entries 2 and 3, but somebody was sent a snapshot of the second. The laptop's first item is at index 1.
+func TestAGapHoldsOnlyTheItemsThatAStreamSkips(t *testing.T) {
+	edit := func(writer, number uint64) *Entry {
+		return &Entry{Laptop: 9, Writer: writer, Rest: []uint64{number}, Edits: []Edit{{Stamp: Stamp{Replica: writer, Tick: number}}}}
+	}
+	fallback := func(number uint64) *Entry {
+		return &Entry{Kind: kindFallback, Laptop: 9, Writer: 8, Rest: []uint64{number}}
+	}
+	for _, c := range []struct {
+		what          string
+		before, after *Entry
+		want          []uint64 // of items 11 and 12, which were pushed and which nobody was sent
+	}{
+		{"both", edit(7, 10), edit(7, 13), []uint64{11, 12}},
+		{"both, if it writes no more", edit(7, 10), &Entry{Kind: kindTerm}, []uint64{11, 12}},
+		{"a fallback has replaced them before", edit(8, 20), edit(8, 21), nil},
+		{"a fallback replaces them afterwards", edit(7, 10), fallback(11), nil},
+		{"it replaces only the second", edit(7, 10), fallback(12), []uint64{11}},
+		{"the log has lost them before", edit(7, 13), edit(7, 14), nil},
+	} {
+		events := map[string][]Event{"entry": {{N: 1, Entry: c.before}, {N: 4, Entry: c.after}}, "snapshot": {{N: 3, T: 1}}}
+		for _, e := range []*Entry{edit(7, 11), edit(7, 12), c.before, c.after} {
+			if e.Laptop != 0 {
+				events["push"] = append(events["push"], Event{Entry: e})
+			}
+		}
+		m := newManuscript(&verdict{map[string][]string{}, map[string]int{}}, "rough", events)
+		m.assemble()
+		var got []uint64
+		for _, e := range m.log[3].Entry.Edits {
+			got = append(got, e.Stamp.Tick)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: the gap holds %v, want %v", c.what, got, c.want)
 		}
 	}
 }
