@@ -23,3 +23,5 @@ What is still a guess is the end of a stream that never goes on, and which of tw
 
 Only `two` and `rough1` were kept of that record. They are the two that had violations. Judged again together, they break no rule but that of coverage, and the 18 planted errors that apply
 to them are caught. The whole record of [TP1](TP1-the-audit-guessed-a-destroyed-laptops-edits.md) still passes, with its planted errors.
+
+A second reader found that change only narrower: each edit that it puts in a gap was put there before.
