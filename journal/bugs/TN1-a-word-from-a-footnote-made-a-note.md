@@ -6,7 +6,7 @@
 
 **Cause.** Copied words bring the note around them along. TL8's fix then gave that note a new id, which nothing referred to. Before, exports had at least kept it in the body.
 
-**Fix.** What is copied from inside a note is pasted without it, unless a reference in the book has lost that note. A pasted note gets a new id only if a reference comes with it.
+**Fix.** What is copied from inside a note is pasted without it, unless a reference in the book has lost that note. [TX1](TX1-TX2-pasted-pieces-of-footnotes.md) has since widened that rule.
 
 **Test.** "a word that is copied from a footnote makes no note of the paragraph that it is pasted in", in web/test/editing.test.ts.
 

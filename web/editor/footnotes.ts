@@ -1,7 +1,7 @@
 // A footnote is a reference in the text, and a container with the same id. Its text is ordinary text, so it merges as any does.
 
 import { Node, type Editor } from "@tiptap/core";
-import { Slice, type Node as DocNode } from "prosemirror-model";
+import { Fragment, Slice, type Node as DocNode } from "prosemirror-model";
 import { Plugin, TextSelection, type Transaction } from "prosemirror-state";
 import { Mapping } from "prosemirror-transform";
 import { Decoration, DecorationSet } from "prosemirror-view";
@@ -42,7 +42,7 @@ export const Footnote = Node.create({
       },
       appendTransaction: (transactions, _old, state) => renameCopies(transactions, state.tr),
       props: {
-        transformPasted: (slice, view) => withoutOpenNote(slice, view.state.doc),
+        transformPasted: (slice, view) => withNeededNotes(slice, view.state.doc, !!view.dragging?.move),
         decorations(state) {
           return this.getState(state);
         },
@@ -80,18 +80,32 @@ export function addFootnote(editor: Editor): boolean {
   return true;
 }
 
-/** Words that are copied from inside a note are pasted as words. They stay a note only for a reference that has lost its own. */
-function withoutOpenNote(slice: Slice, doc: DocNode): Slice {
-  const { content, openStart, openEnd } = slice;
-  const note = content.firstChild;
-  if (note?.type.name !== "footnote" || openStart === 0) return slice;
-  const namesakes = partsOf(doc).filter(({ node }) => node.attrs.id === note.attrs.id);
-  if (namesakes.length > 0 && namesakes.every(({ node }) => node.isInline)) return slice;
-  const rest = content.cut(note.nodeSize);
-  return new Slice(note.content.append(rest), openStart - 1, rest.size > 0 ? openEnd : Math.max(0, openEnd - 1));
+/**
+ * A pasted note stays one only if a reference needs it: one that comes with it, or one in the book that has lost its note.
+ * It is then closed, so that it takes in nothing around the cursor. Of any other note, only the content is pasted.
+ */
+function withNeededNotes(slice: Slice, doc: DocNode, isMoved: boolean): Slice {
+  const idsOf = (parts: Part[], isBlock: boolean) =>
+    parts.filter(({ node }) => node.isBlock === isBlock).map(({ node }) => node.attrs.id);
+  const parts = partsOf(doc);
+  const present = new Set(idsOf(parts, true));
+  const needed = new Set(idsOf(parts, false).filter((id) => !present.has(id)));
+  for (const id of idsOf(partsOf(doc.copy(slice.content)), false)) needed.add(id);
+
+  let { openStart, openEnd } = slice;
+  const nodes = slice.content.content.flatMap((node, i) => {
+    if (node.type.name !== "footnote") return node;
+    const isOpenAtStart = i === 0 && slice.openStart > 0;
+    const isOpenAtEnd = i === slice.content.childCount - 1 && slice.openEnd > 0;
+    const stays = needed.has(node.attrs.id) || (isMoved && !isOpenAtStart && !isOpenAtEnd);
+    if (isOpenAtStart) openStart = stays ? 0 : openStart - 1;
+    if (isOpenAtEnd) openEnd = stays ? 0 : openEnd - 1;
+    return stays ? node : node.children;
+  });
+  return new Slice(Fragment.from(nodes), openStart, openEnd);
 }
 
-/** Gives a new id to each pasted or dropped note that comes with a reference, and to that, if another note has its id. */
+/** Gives a new id to each pasted or dropped note whose id another note has, and to the references that came with it. */
 function renameCopies(transactions: readonly Transaction[], tr: Transaction): Transaction | null {
   if (!transactions.some((made) => ["paste", "drop"].includes(made.getMeta("uiEvent")))) return null;
   const back = new Mapping(transactions.flatMap((made) => made.mapping.maps)).invert();
@@ -99,8 +113,7 @@ function renameCopies(transactions: readonly Transaction[], tr: Transaction): Tr
   const parts = partsOf(tr.doc);
   const taken = new Set(parts.filter((part) => part.node.isBlock && !isNew(part)).map(({ node }) => node.attrs.id));
   const added = parts.filter(isNew);
-  const referred = new Set(added.filter(({ node }) => node.isInline).map(({ node }) => node.attrs.id));
-  const copies = added.filter(({ node }) => node.isBlock && taken.has(node.attrs.id) && referred.has(node.attrs.id));
+  const copies = added.filter(({ node }) => node.isBlock && taken.has(node.attrs.id));
   const ids = new Map(copies.map(({ node }) => [node.attrs.id, newId()]));
   for (const { node, pos } of added) {
     if (ids.has(node.attrs.id)) tr.setNodeAttribute(pos, "id", ids.get(node.attrs.id));

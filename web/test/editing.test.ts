@@ -305,6 +305,34 @@ test("a word that is copied from a footnote makes no note of the paragraph that 
   );
 });
 
+for (const [what, from, wanted] of [
+  ["from one footnote into the next makes no note", "Gibbon", ["Gibbon", "JordanesBury disagrees."]],
+  [
+    "that ends in a footnote takes nothing into it",
+    "Goths",
+    ["Goths came. They stayed.", "(Gibbon)", "(Jordanes)", "Bury disagrees."],
+  ],
+] as const)
+  test(`pasting a passage ${what}`, async () => {
+    const [ann] = await begin("\nBury disagrees.\nGoths came. They stayed.");
+    const editor = editorOn(ann);
+    for (const [place, words] of Object.entries({ "came.": "Gibbon", "stayed.": "Jordanes" })) {
+      select(editor, place, true);
+      addFootnote(editor);
+      type(editor, words);
+    }
+    const end = editor.state.selection.to;
+    select(editor, from);
+    editor.commands.setTextSelection({ from: editor.state.selection.from, to: end });
+    const { dom } = editor.view.serializeForClipboard(editor.state.selection.content());
+    editor.commands.setTextSelection(1);
+    editor.view.pasteHTML(dom.innerHTML, new Event("paste") as ClipboardEvent);
+    const shown = editor.state.doc.children.map((node) =>
+      node.isTextblock ? node.textContent : `(${node.textContent})`,
+    );
+    assert.deepEqual(shown, [...wanted, "Goths came. They stayed.", "(Gibbon)", "(Jordanes)"]);
+  });
+
 for (const how of ["copied", "moved"])
   test(`a footnote that is ${how} with its reference is the only one of its id`, async () => {
     const [ann] = await begin("\nThe Goths came.\nEnd.");
