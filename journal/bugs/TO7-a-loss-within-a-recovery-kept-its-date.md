@@ -27,3 +27,5 @@ while its ending is not, gets its recovery when a laptop proves the loss.
 **Attacked.** On three real store nodes. After a restore and then two lost disks, the absent laptop was listed and the merge was exact, also with the server left running, and for a book made in between.
 A node that returned late, and plain restarts, did not move the date. Two faults were found. A name that was deleted and used again in the first recovery stays out of the second, like one
 that was ended by name, and a paragraph doubled (TQ1; so it was before). And the fix caused one: if the adoption and its grant fall in the recovery's first second, the next owner makes new writers wait again (TQ3).
+
+A second attack found that a book which was ended by name and taken back in is merged by paragraphs if a laptop of another book returns first. It was exact before it had an id of its own (UB1).

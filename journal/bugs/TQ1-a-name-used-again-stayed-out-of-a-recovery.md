@@ -11,3 +11,7 @@
 **Test.** `TestALossTakesInABookWhoseTextWasErasedInTheRecovery`, in internal/backup. The tester's case on real processes now lists Ann, and is exact.
 
 **Cost.** A deletion reads the recovery's setting, and during a recovery writes a small record.
+
+**Attacked.** On three real store nodes. Of ten books that were deleted or discarded in a recovery, each read the same after a later loss as without one, also when laptops returned late.
+The fix caused two faults. If a laptop of another book returns first, it proves the loss and the cluster gets a new id. A book that has logged its own id by then can no longer adopt its laptops' states:
+they were merged by paragraphs, and one doubled, where the build before was exact (UB1). And parallel deletions compete for the one log of endings: of 750 by 250 clients on a busy machine, 106 got 503 (UB2).

@@ -13,3 +13,6 @@ Retiring all in between would have needed no call. But the waiting imports time 
 **Tests.** `TestSilentImportsDoNotTakeATurnEach` and `TestAnImportThatHasQueuedForLongIsNotTakenForSilent`, in internal/api.
 
 **Cost.** That call. An import whose server wakes after it was retired starts again, as the last.
+
+**Attacked.** On real processes. With 15 imports queued on a paused server, the next took 11 s. Twelve clients made 937 imports of one book through thirteen rounds of kills and pauses of servers and owners;
+each of 1,528 reads was just one import's text, and none took over 24 s. Nothing was found.

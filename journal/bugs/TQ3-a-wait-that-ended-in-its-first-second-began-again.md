@@ -19,3 +19,5 @@ Counting an equal date as back would have been shorter, but a grant from just be
 
 **What it does not change.** The next owner still waits if no grant followed the adoption, as the laptop went away in that instant and nobody else wrote; or
 if the only grants were made before a date that a clock further ahead gave the loss. `stet recovery` then lists that laptop as away.
+
+**Attacked.** The case that showed it passed three times of three on real processes. A laptop that was away at the loss was still listed and awaited. Nothing was found. Wrong clocks were not tried.

@@ -12,3 +12,5 @@ Deleted text was erased all the same, apart from what any pin keeps: a link's ad
 **Tests.** `TestADeadImportKeepsNoImageForGood` and `TestARecoveryDoesNotListADeadImportAsAway`, in internal/api; `TestOnlyAnImportsPinExpiresUnasked`, in internal/owner.
 
 **Cost.** A ledger can forget a retired import once 128 others have come. A repeat that late is then treated as after any attempt that it has forgotten.
+
+**Attacked.** On real processes, a recovery neither listed nor awaited seven dead imports. A laptop that called itself `(import)` was not taken for one. Nothing was found. The expiry after a day was only read, not run.

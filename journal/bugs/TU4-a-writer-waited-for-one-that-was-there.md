@@ -12,3 +12,6 @@ The fix for TQ3, made meanwhile, covers that second too, but not a loss that is 
 **Test.** `TestNobodyWaitsForAWriterWhoHasJoinedSinceALoss`, in internal/backup.
 
 **Cost.** None.
+
+**Attacked.** On real processes, after two lost disks. In a new book and in two that only imports had written, a second writer saved after a restart, with the first away. A book whose laptop was away still waited.
+Nothing was found. A grant in the very second of the loss was not forced.
