@@ -11,3 +11,5 @@
 **Test.** `TestOnlyAPongThatNoPingAccountsForEndsTheWaitForASeal`, in replica.
 
 **Cost.** None, beyond TK3's.
+
+**Attacked.** On real processes the note is sealed at 210, 250 and 300 ms in Go, and at 250 and 300 ms in JavaScript. At a server of 1.0, 30 leavings end within a second. Nothing was found.

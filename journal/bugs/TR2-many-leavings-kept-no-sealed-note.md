@@ -12,3 +12,6 @@ Answers that only bring a new epoch are still stored together.
 **Test.** `TestEachOfManyLeavingsWaitsUntilItsOwnNoteIsSealedAndStored`, in replica.
 
 **Cost.** A leaving can take more than 10 s: one round trip for each note before its own, of at most 1,000. Each first answer writes all the notes, as each removal does.
+
+**Attacked.** On real processes, 100 leavings at 150 ms take 16 s and leave no name on the disk, in Go and in JavaScript. Nor do 30 at 600 ms (Go) or 400 at 10 ms (JavaScript).
+A server that is paused for a second ends all the waits: 50 of 60 notes were still plain when the laptop then closed. That is what is left of SX6.

@@ -15,3 +15,6 @@ when the leaving begins, so a later one is safe even if the manuscript has been 
 "a fallback's notice leaves with its manuscript, unless…" in `web/test/editor.test.ts`. Both go through a proxy that loses the note's answer.
 
 **Cost.** A manuscript that is opened again so soon keeps its old images and notices, as if it had not been left.
+
+**Attacked.** Under Node, 50 manuscripts were left, opened again and given images at random, over lines of 40 to 300 ms that kept dropping. In three runs there were 747 leavings, and 418 openings while one still waited.
+No image was lost on the laptop or the service, none stayed after its manuscript was left, and no leaving hung. The editor's notices were not tried.

@@ -11,3 +11,6 @@
 **Tests.** `TestANoteIsPutOffWhileTheAccessHookIsDown` in server, and `TestANoteThatIsPutOffIsSentAgainEverLessOften` in replica.
 
 **Cost.** Once the hook is back, a laptop that has stayed connected sends the note within about as long as the outage lasted, and at most 10 minutes. That used to be 10 s for the first note.
+
+**Attacked.** On real processes all six pins go within 5 s while the hook is down, and Ben syncs 5 s after its return. A leaving whose note is put off ends at once:
+with the hook down for 4 s during 60 leavings, 26 notes were still plain when the laptop closed. That is what is left of SX6.

@@ -9,3 +9,5 @@
 **Fix.** An item's depth is the number of open items that are indented less.
 
 **Test.** "items that Quill has indented alike stay side by side, however many levels they skip", in web/test/yjs.test.ts.
+
+**Attacked.** 300 random Quill documents, with mixed kinds of list, skipped levels and other lines in between, were imported into a real server. Each item had the parent that its indent gives it. Nothing was found.

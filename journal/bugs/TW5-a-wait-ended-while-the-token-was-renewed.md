@@ -13,3 +13,6 @@ Once would not do, because a refusal of the old token may still be on its way.
 **Test.** `TestAWaitOutlastsTheRefusalOfATokenThatIsBeingRenewed`, in client. It also checks that a `Renew` which fails, or gives bad tokens, still ends the wait.
 
 **Cost.** Such a wait ends a second and two calls of `Renew` later.
+
+**Attacked.** On real processes a wait outlasts a missing or revoked first token, and a later revocation. But calls of `Renew` that fail while there is no network count too.
+So a laptop that starts like that, without a token, still gets the false refusal when the network returns (UD4).

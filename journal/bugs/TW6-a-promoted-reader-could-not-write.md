@@ -17,3 +17,6 @@ showed no error, and had each new text within 0.2 s.
 **Still open.** A laptop that is refused altogether, by `none` or because it has unsent edits, has no session for the service to end.
 It tries again every 30 s, so it can be that much later than `--access-ttl`. The same file has the marked test. Asking more often was not tried:
 it would multiply the load of every refused laptop.
+
+**Attacked.** On real processes a promotion takes effect within 2 s, also after one while offline or closed, after five reconnections, and after a leaving. A tester found two holes.
+A manuscript without text never asks again, so a promoted reader cannot write a book's first comment (UD1). And a reader whose line drops just after its refusal misses a promotion that comes while it is away (UD3).
