@@ -12,3 +12,7 @@ TX2: a passage that ended inside a note was pasted, and the rest of the paragrap
 **Tests.** The two "pasting a passage…", in web/test/editing.test.ts.
 
 **Cost.** A note that is copied without its reference is pasted as ordinary paragraphs.
+
+**Attacked.** A tester tried about 40 ways to paste and drag in Chromium: with *Suggest* on, in lists and tables, from another book, and over a selection. Both first cases are right now. There were three finds.
+UE1, which this fix caused: a note that is about to go counts as present, so its copy becomes body text and its reference loses it. That takes a suggested move, a paste over the same passage, or a drag that ends at a note's end.
+UE2: the rule misses notes inside a quote, list or table. UE3, which is older: a reference that is pasted from another book cites this book's note of the same label.
