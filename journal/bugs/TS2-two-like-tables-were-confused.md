@@ -12,3 +12,6 @@ or if its text points elsewhere and a table has come or gone.
 **Test.** `TestWhatHasNotMovedKeepsACoEditorsWork` and `TestRandomRevisionsInPlaceKeepACoEditorsWork`, in convert. [TS1](TS1-a-change-followed-a-value.md) has the counts.
 
 **Cost.** A merge with a change in a table that is in doubt is refused.
+
+**Attacked.** If a file changes one table and adds a like one under a new heading, a saved change goes to the new one (UA1), as it did before.
+Under numbered headings, tables that a file reorders, or of which it cuts one and adds one, stay with their numbers, so an edit can land in another (UA2). The fix caused that.

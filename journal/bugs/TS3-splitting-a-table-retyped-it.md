@@ -13,3 +13,5 @@
 **Test.** `TestWhatHasNotMovedKeepsACoEditorsWork` and `TestRandomRevisionsInPlaceKeepACoEditorsWork`, in convert. [TS1](TS1-a-change-followed-a-value.md) has the counts.
 
 **Cost.** A file that deletes rows, and adds a table beside theirs, is taken to have rewritten those rows.
+
+**Attacked.** The cost also holds the other way round: if a file adds a row and deletes the next table, an offline edit in that table lands in the new row. In both cases a saved change was refused.

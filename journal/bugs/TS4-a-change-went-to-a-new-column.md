@@ -11,3 +11,5 @@
 **Test.** `TestWhatHasNotMovedKeepsACoEditorsWork`, in convert.
 
 **Cost.** That merge is refused, as it was before TL2's fix.
+
+**Attacked.** Only by reading the change, and by random merges that left the columns alone.

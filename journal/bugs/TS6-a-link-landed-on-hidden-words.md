@@ -11,3 +11,5 @@
 **Test.** `TestAFilesFormatDoesNotLandOnWordsThatAVerdictHasHidden`, in api.
 
 **Cost.** A file that changes words whose deletion has been accepted is refused, as if they had been deleted outright.
+
+**Attacked.** Of 166 random merges after accepted and rejected suggestions, on real processes, 164 were right and 2 were refused. A format is still lost if it lands on a twin word that is suggested, and only rejected after the import.

@@ -11,3 +11,5 @@
 **Test.** `TestEmptyRowsThatImportsAddStayApart`, in convert.
 
 **Cost.** In a document with empty cells, `blocks.Write` picks other ids for new containers than 1.0 did.
+
+**Attacked.** After an upgrade, repeating an import of 1.0 that added a row or a list is refused, if the text has an empty cell and somebody has edited elsewhere (UA4). The fix caused that. Nothing is changed.

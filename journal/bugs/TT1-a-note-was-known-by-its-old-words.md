@@ -17,3 +17,6 @@ whose text another now has, or whose place a new one has.
 if two references have changed places, and follows the note's old words if the file has given those to another note and also changed the words before the reference.
 
 **Tried first.** Pairing by place alone. The ids were right, but the comparison of texts still turned the old note into the new one.
+
+**Attacked.** In ten kinds of edit to Markdown and Word files, no saved change went to another note. Four kinds that had merged rightly are now refused, such as a new note just before the one that a co-editor changed.
+An offline edit goes to the other citation if two references have changed places, as the cost says. It had been right.

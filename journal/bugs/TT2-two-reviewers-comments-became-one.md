@@ -13,3 +13,5 @@ Otherwise it is new, and gets an id that no thread has.
 **Test.** `TestACommentWithoutADateIsKnownByItsPlace`, in convert.
 
 **Cost.** Such a comment that a file moves to other words counts as a new one. Two with the same author, words and minute still count as one that has moved.
+
+**Attacked.** The earlier cases now pass. Two such comments on the same word in different paragraphs still become one thread (UA3), as they did before.

@@ -11,3 +11,5 @@
 **Test.** `TestANoteWithTwoReferencesKeepsThemBesideItsCopy`, in convert.
 
 **Cost.** If the numbers differ, a copy with no reference there stays in the export's body, as it did before TL8.
+
+**Attacked.** A note with two references and a copy came back rightly from Word, Markdown and HTML, untouched or edited.

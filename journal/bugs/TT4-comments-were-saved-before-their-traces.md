@@ -12,3 +12,5 @@ or if the comments' ledger has that edit. So the traces of a comment that was ne
 **Test.** `TestAnImportThatDiesAfterSavingACommentDoesNotReviveIt` and `TestTheTracesOfACommentThatWasNeverSavedDoNotCount`, in internal/api.
 
 **Cost.** One more write to the versions for an import that changes comments. If it dies just then, and the ledger later forgets its laptop, as it does after 128 others, its comments count as new again.
+
+**Attacked.** Deleted comments stayed deleted when their files were imported again, on real processes. No server was killed between the two writes.
