@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { Editor, type EditorEvents } from "@tiptap/core";
+import { Image } from "@tiptap/extension-image";
 import { joinBackward, splitBlock } from "prosemirror-commands";
 import type { Node } from "prosemirror-model";
 import { schema as basic } from "prosemirror-schema-basic";
@@ -380,6 +381,44 @@ test("struck words stay struck when their paragraph is made a code block", async
   editor.commands.toggleCodeBlock();
   await accept(doc, all(doc));
   assert.equal(await team.reading(), "ef");
+  await team.close();
+});
+
+test("rejecting a paste over a selected block gives back its style, even if nothing else has changed", async () => {
+  const team = await Team.open("pasted over", 1);
+  const [doc] = team.docs;
+  // Unlike Stet's images, Tiptap's are blocks.
+  const extensions = [...content().filter(({ name }) => name !== "image"), Image];
+  team.editors.pop()!.destroy();
+  const editor = new Editor({ extensions: [...extensions, StetExtension.configure({ manuscript: doc })] });
+  team.editors.push(editor);
+  const image = { src: "https://example.org/a.png", alt: "old" };
+  await doc.edit([
+    { insert: "\n", attributes: { "block.textAlign": "center" } },
+    { insert: "\n", attributes: { block: "image", "block.src": image.src, "block.alt": image.alt } },
+    { insert: "\nEnd" },
+  ]);
+  await eventually(async () => assert.equal(editor.state.doc.maybeChild(1)?.type.name, "image"));
+  const original = editor.state.doc;
+  const { nodes } = editor.schema;
+  editor.commands.suggestAs("Ann");
+  for (const [pos, node, uiEvent] of [
+    [0, nodes.paragraph.create(), undefined],
+    [0, nodes.heading.create(), "paste"],
+    [2, nodes.image.create({ ...image, alt: "new" }), "paste"],
+  ] as const) {
+    editor.commands.setNodeSelection(pos);
+    editor.view.dispatch(editor.state.tr.replaceSelectionWith(node).setMeta("uiEvent", uiEvent));
+    assert.equal(all(doc).length, 1, node.type.name);
+    await reject(doc, all(doc));
+    assertSame(editor.state.doc, original, node.type.name);
+  }
+
+  // To set an attribute is still a change of format, which is not tracked.
+  editor.commands.setNodeSelection(2);
+  editor.commands.updateAttributes("image", { alt: "set" });
+  assert.equal(editor.state.doc.child(1).attrs.alt, "set");
+  assert.deepEqual(all(doc), []);
   await team.close();
 });
 

@@ -267,9 +267,11 @@ export class Binding {
       maps: transactions.flatMap((tr) => tr.mapping.maps),
       intent: { from: selected.from, to: selected.to, isPasted, isSuggested: author !== undefined },
     });
-    // Emptying a cell replaces its block, which may leave only a change of style. A node is replaced to set its attributes.
+    // Emptying a cell replaces its block, which may leave only a change of style. So may replacing a selected block.
+    // But ProseMirror also replaces a leaf, such as an image, just to set its attributes.
     const replaces = transactions.some((tr) => tr.steps.some((step) => step instanceof ReplaceStep));
-    const isTyped = this.#isInKey || (replaces && !(selected instanceof NodeSelection));
+    const setsAttributes = selected instanceof NodeSelection && selected.node.isLeaf && !isPasted;
+    const isTyped = this.#isInKey || (replaces && !setsAttributes);
     const manner = { isPasted: isPasted && this.#clipboard === "html", isTyped };
     const patch = author === undefined ? untracked(lines, plain, manner) : tracked(lines, plain, author, manner);
     if (patch.length > 0) this.#send(patch, author !== undefined ? plain : patch);

@@ -21,7 +21,7 @@ import { markerSuggestion, suggestionsOn, textSuggestion, without, type Kind, ty
 export interface Manner {
   /** The suggestions on what it inserts were pasted with that. */
   isPasted?: boolean;
-  /** It comes from a key or a deletion, so it is tracked even if it only restyles a block or moves it in a list. */
+  /** It comes from a key, a paste or a deletion, so it is tracked even if it only restyles a block or moves it in a list. */
   isTyped?: boolean;
 }
 
