@@ -28,5 +28,5 @@ misplaced offline edits / wrong merges / refused merges:
 **Still open.** If rows are only numbered, a file that appends a row with the values of another, and changes those, is the very file that inserts a row and renumbers the rest. It is taken for that.
 No comparison can tell, and refusing would refuse every such insertion. `TestARowAppendedToANumberedTableIsToldFromOneInserted` shows it.
 
-**Attacked.** Of about 1,200 random merges of one table in one process, with rows added, deleted, moved and renamed, none that was right or refused before the fix of TL2 is wrong now, and 10 that were right are refused.
+**Attacked.** Of 1,122 random merges of one table in one process, with rows added, deleted, moved and renamed, none that was right or refused before the fix of TL2 is wrong now, and 10 that were right are refused.
 If a numbered list loses its first row and gains a last one, an offline edit still stays with the number, as it did before. A table of 5,000 rows took 2.8 s of processor time to import and 2.4 s to merge, against 3.0 and 2.1 before the fix of TL2.

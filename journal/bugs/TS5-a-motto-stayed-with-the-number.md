@@ -13,5 +13,5 @@ Under a heading that does not look numbered ("Two"), it stays, and is in doubt.
 
 **Cost.** Those refusals. Under headings such as "Two", an offline edit still stays with the heading.
 
-**Attacked.** Of about 1,500 random merges of prose in one process, with chapters added, cut, split and joined, none that was right or refused before the fix of TL1 is wrong now, and 4 that were right are refused.
+**Attacked.** Of 1,070 random merges of prose in one process, with chapters added, cut, split and joined, none that was right or refused before the fix of TL1 is wrong now, and 3 that were right are refused.
 Of 386 offline edits, one that was right is now misplaced, among equal neighbouring paragraphs.
