@@ -19,3 +19,6 @@ no erased text back.
 
 **What was left.** A count is noted under its writer's last edit. So it was lost if, between two cuts or erasures, that writer only formatted or typed one key.
 Such a window now passes the count on, in an empty run. The same test has those cases. The cut that ends it reads the versions once more.
+
+**Attacked.** On real processes, a tester put seven random steps between two deletions of 1,200 characters: formatting, one key, cuts, erasures, restarts and a co-editor.
+All 50 runs kept a version, and none had erased text. Before this last change, 16 of 25 failed.

@@ -11,3 +11,5 @@
 **Tests.** `TestAHalfMadeImportIsFinishedInACrowdedBook`, in api. `TestARepeatKeepsTheWordsOfALaterEditorWhoIsForgotten` checks that it still says so when somebody has typed.
 
 **Cost.** Two more digests of the text in such a repeat.
+
+**Attacked.** A tester reran the case on real processes. The text was right, and the repeat no longer spoke of newer changes.

@@ -14,3 +14,5 @@ Trusting whatever is forgotten would have been shorter, but brings TO4 back afte
 **Tests.** `TestWhatWasSavedOnOldDisksCountsThoughItsTermIsForgotten` and `TestAnImportThatWasAheadOfABackupDoesNotCountOnceTermsAreForgotten`, in internal/backup.
 
 **Cost.** A read of the manuscript for each such place. If a cut, backup or restore by 1.0 has dropped the old terms, nothing proves the place lost, and it is trusted.
+
+**Attacked.** A tester reran the case on real processes. The export merged, and the repeat was refused. An import that was ahead of a restored backup still did not count.

@@ -15,3 +15,6 @@ was saved, and writes the missing note. An attempt whose row is forgotten counts
 **Tests.** `TestARepeatGivesABaseThoughTheServerDiedOnceAllWasSaved` and `TestAFileIsEditedFurtherAfterItsServerDiedOnceAllWasSaved`, in internal/api.
 
 **Cost.** 80 bytes more for each import, for good.
+
+**Attacked.** A tester reran the case on real processes, and none of 12 files was refused. But this fix caused UC1. An attempt that saved nothing counts as saved once its row is
+forgotten, so the file, edited further, got 200 without its earlier changes, which were listed as imported before.

@@ -14,3 +14,6 @@ The listed version from before such an adoption needs no change. It is this log'
 **Test.** `TestAnErasureHoldsThoughTheDisksWereOld`, in internal/backup.
 
 **Cost.** One ledger for each manuscript whose versions have been erased. A laptop that returns too late to be adopted may then merge without a base, as after a restore.
+
+**Attacked.** A tester reran the case on real processes, and the words were on no disk and in no backup. Late laptops merged to the same text with and without an erasure, and 1.0 restored
+such a backup. But if old disks had lost the deletion, the adoption that brought it back made a listed version with the words (UC3). This fix did not cause that.

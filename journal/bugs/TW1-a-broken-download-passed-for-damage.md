@@ -13,3 +13,6 @@ set nothing aside, and pruned the only backup of work that the cluster had lost.
 **Test.** `TestADownloadThatBreaksOffIsNotTakenForADamagedBackup`, in cmd/stet, breaks off at each of the first 400 bytes, with and without encryption.
 
 **Cost.** That run of `stet backup` fails, and must be repeated.
+
+**Attacked.** A tester broke downloads off on real processes, by closing and by resetting the connection. With a Content-Length the command failed, and nothing was lost.
+But the S3 library takes a broken chunked download for a whole one, so the bug remained there, also for encrypted backups (UC2).
