@@ -76,6 +76,7 @@ Before → after, run side by side. `open` is the worst of three.
 
 Opening with visible marks gained from not collecting garbage in the worker while it loads (370 ms of write barriers in
 one profile), and a little from making common sets of marks once. Opening with ordinary marks did not change.
+That pause was later taken out, since it could [fill the memory](bugs/SG2-garbage-filled-the-engine.md).
 
 The benchmark was checked too. It adds no frame of its own, as it waits for the one that the key causes. It could have
 flattered by counting a frame that came before the key's change; it now waits for the change. Its main figure stops before

@@ -9,7 +9,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"runtime/debug"
 	"strings"
 	"syscall/js"
 	"time"
@@ -68,11 +67,9 @@ func random() uint64 {
 	return binary.LittleEndian.Uint64(b[:])
 }
 
-// Collecting has no sessionState of its own here, so it is rare, and waits while a manuscript is opened.
-const gcPercent = 250
-
+// The collector keeps Go's defaults. Making it rarer, or pausing it, opens books faster, but WebAssembly's memory has a
+// ceiling that the collector does not know of, and reaching that kills the engine.
 func main() {
-	debug.SetGCPercent(gcPercent)
 	h := host{js.Global().Get("stetHost")}
 	var config engine.Config
 	if err := json.Unmarshal([]byte(h.Get("config").String()), &config); err != nil {
@@ -82,14 +79,9 @@ func main() {
 	e, start := engine.New(h, config, random), time.Now()
 	now := func() time.Duration { return time.Since(start) }
 
-	opening := false
 	methods := map[string]any{
 		"poll": js.FuncOf(func(js.Value, []js.Value) any {
 			wake := e.Poll(now())
-			if opening && !e.Loading() {
-				opening = false
-				debug.SetGCPercent(gcPercent)
-			}
 			return (wake - now()).Milliseconds() + 1
 		}),
 	}
@@ -101,8 +93,6 @@ func main() {
 		},
 		"drop": func(a []js.Value) { e.Drop(a[0].String()) },
 		"loaded": func(a []js.Value) {
-			opening = true
-			debug.SetGCPercent(-1)
 			writes := make([][]byte, a[1].Length())
 			for i := range writes {
 				writes[i] = fromJS(a[1].Index(i))

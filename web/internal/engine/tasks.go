@@ -105,8 +105,3 @@ func (e *Engine) stepCut() bool {
 	}
 	return true
 }
-
-// Loading reports whether some manuscript is being read from the disk.
-func (e *Engine) Loading() bool {
-	return slices.ContainsFunc(e.tasks, func(t task) bool { return !t.manuscript.ready })
-}

@@ -132,7 +132,15 @@ func (e *Engine) mustLoadToList(name string) bool {
 }
 
 // loadNext starts a visit, if one is due. Manuscripts with unsent edits come first, and sooner.
+//
+// None starts while another is still being read. Its size is not known yet, so on a slow machine they would pile up uncounted.
 func (e *Engine) loadNext() {
+	for _, m := range e.docs {
+		if m.laptop == nil && m.isClosed() {
+			e.nextLoad = e.now + backgroundPause/8
+			return
+		}
+	}
 	e.nextLoad = e.now + backgroundPause
 	if !e.hasRoom() {
 		return

@@ -180,6 +180,22 @@ func TestManuscriptsAreUnloadedWhileTheDiskIsFull(t *testing.T) {
 	}
 }
 
+func TestVisitsDoNotPileUpOnASlowMachine(t *testing.T) {
+	h, names := shelve(t)
+	h.goOffline()
+	for ; h.now < time.Minute; h.now += time.Second {
+		h.Poll(h.now) // and nothing is answered yet
+	}
+	h.expectLoadedAtMost(1)
+
+	h.run(20 * time.Minute)
+	for _, name := range names {
+		if _, visited := h.visits[name]; !visited && h.docs[name] == nil {
+			t.Fatalf("%s has had no turn", name)
+		}
+	}
+}
+
 // At a start, a page asks for the images of each manuscript that has unsent ones.
 func TestManuscriptsWhoseImagesAreAskedForAreLoadedInTurn(t *testing.T) {
 	h, names := shelve(t)

@@ -87,6 +87,27 @@ test("the engine survives many manuscripts while the disk is full", { timeout: 6
   await eventually(async () => assert.match(await server.api("GET", "desk", "/content"), /During. Before./));
 });
 
+// The open books take about a third of the engine's memory, so it dies if garbage may grow to twice their size.
+test("garbage does not fill an engine that has many manuscripts open", { timeout: 600_000 }, async (t) => {
+  const word = (i: number) => ({ insert: `${i % 50 ? " " : "\n"}word${i}`, attributes: i % 2 ? { bold: true } : {} });
+  const book = JSON.stringify(Array.from({ length: 60_000 }, (_, i) => word(i)));
+  const names = Array.from({ length: 12 }, (_, i) => `pile ${i}`);
+  for (const name of names) await server.api("PUT", name, "/content?format=delta", book);
+  const { child, until } = run(
+    `const stet = connect(${JSON.stringify({ url: server.url, token: server.admin, database: newDir() })});
+    try {
+      for (const name of ${JSON.stringify(names)}) await (await stet.open(name)).saved();
+      for (let i = 0; i < 50; i++) await (await stet.open("pile 0")).close();
+      console.log("done");
+    } catch (error) {
+      console.log(error.message);
+    }`,
+    ["--wasm-max-mem-pages=4096"],
+  );
+  t.after(() => child.kill());
+  assert.equal(await until(/./), "done");
+});
+
 test("manuscripts that do not fit in memory still send their edits, and move their pins", async (t) => {
   const network = await Network.to(server);
   const stet = connect({ url: network.url, token: server.admin, database: newDir() });
