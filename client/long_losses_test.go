@@ -659,6 +659,25 @@ func TestALongerStreamOnOldDisksDoesNotHideTheWordsOfALostOne(t *testing.T) {
 	s.expectWords("Seven!!!!!!!!! nuts.", 1)
 }
 
+// The two histories are played in the other order, so the old disks get the earlier dates, as if the clock had gone back with them.
+func TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWentBack(t *testing.T) {
+	knownbug.Open(t, "NB1")
+	s, ben := copyBenAndTheStore(t)
+	lost, lostDir := s.store, ben.dir
+	ben.rewind()
+	ben.typeInRuns(1, "Two", " ripe")
+	s.cut()
+	time.Sleep(time.Second) // dates are in whole seconds
+
+	s.restartOn(lost)
+	ben.dir = lostDir
+	ben.typeInRuns(manuscriptlog.KeptWriters+3, "Seven", "!")
+	ben.rewind()
+	ben.allReturn()
+	s.expectWords("Two ripe pears.", 1)
+	s.expectWords("Seven!!!!!!!!!!! nuts.", 1)
+}
+
 func TestALongerStreamInALostLogDoesNotHideTheWordsOfOldDisks(t *testing.T) {
 	s, ben := copyBenAndTheStore(t)
 	ben.typeInRuns(manuscriptlog.KeptWriters+3, "Seven", "!")

@@ -18,7 +18,8 @@ And a base that has parted from an offered state contains it only by writers tha
 **A second way.** An adoption took items whose writer its state had forgotten for repeats, and dropped them. It now does so only if the state remembers the writer of a later entry.
 Otherwise the state is merged. The test is `TestAnAdoptionKeepsTheWordsOfAStreamThatItsStateHasOutgrown`.
 
-**What is left.** A clock that went back with the disks defeats the dates.
+**What is left.** A clock that went back with the disks defeats the dates. `TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWentBack` shows it, and is expected to fail.
+No fix without dates has been built.
 
 **Attacked.** A tester repeated the second way on a real server: the word is lost without the fix, and kept with it. At first the fix refused an honest state too:
 [TF1](TF1-an-honest-state-was-not-adopted.md).
