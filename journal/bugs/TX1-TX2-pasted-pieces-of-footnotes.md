@@ -14,5 +14,5 @@ TX2: a passage that ended inside a note was pasted, and the rest of the paragrap
 **Cost.** A note that is copied without its reference is pasted as ordinary paragraphs.
 
 **Attacked.** A tester tried about 40 ways to paste and drag in Chromium: with *Suggest* on, in lists and tables, from another book, and over a selection. Both first cases are right now. There were three finds.
-UE1, which this fix caused: a note that is about to go counts as present, so its copy becomes body text and its reference loses it. That takes a suggested move, a paste over the same passage, or a drag that ends at a note's end.
-UE2: the rule misses notes inside a quote, list or table. UE3, which is older: a reference that is pasted from another book cites this book's note of the same label.
+[UE1](UE1-moved-footnotes-became-body-text.md), which this fix caused: a note that is about to go counts as present, so its copy becomes body text and its reference loses it. That takes a suggested move, a paste over the same passage, or a drag that ends at a note's end.
+[UE2](UE2-pieces-of-nested-footnotes.md): the rule misses notes inside a quote, list or table. [UE3](UE3-a-reference-from-another-book.md), which is older: a reference that is pasted from another book cites this book's note of the same label.

@@ -19,6 +19,7 @@ import { load, stetPlugin } from "../src/prosemirror/index.js";
 import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
 import { starterKit, StetExtension, Suggestions } from "../src/tiptap.js";
 import { eventually, newDir, Server, sleep } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { installDOM } from "./schemas.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
@@ -332,6 +333,84 @@ for (const [what, from, wanted] of [
     );
     assert.deepEqual(shown, [...wanted, "Goths came. They stayed.", "(Gibbon)", "(Jordanes)"]);
   });
+
+/** An editor on a book in which "Goths came." has the note "Gibbon". */
+async function bookWithNote() {
+  const [ann] = await begin("\nGoths came. They stayed.\nBury disagrees.\nLast words.");
+  const editor = editorOn(ann);
+  select(editor, "came.", true);
+  addFootnote(editor);
+  type(editor, "Gibbon");
+  return { ann, editor };
+}
+
+/** Selects from some words to the end of others, and returns what copying puts on the clipboard. */
+function copy(editor: Editor, first: string, last: string): string {
+  select(editor, first);
+  const { from } = editor.state.selection;
+  select(editor, last);
+  editor.commands.setTextSelection({ from, to: editor.state.selection.to });
+  return editor.view.serializeForClipboard(editor.state.selection.content()).dom.innerHTML;
+}
+
+const paste = (editor: Editor, html: string) => editor.view.pasteHTML(html, new Event("paste") as ClipboardEvent);
+
+/** Each note's number and text. */
+const notesIn = (editor: Editor) =>
+  [...editor.view.dom.querySelectorAll("aside")].map((note) => `${note.dataset.number} ${note.textContent}`);
+
+test("a footnote that is pasted over itself without its reference stays that reference's note", async () => {
+  const { editor } = await bookWithNote();
+  paste(editor, copy(editor, "stayed", "Bury"));
+  assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
+});
+
+test("a footnote whose move is suggested without its reference stays that reference's note", async () => {
+  const { ann, editor } = await bookWithNote();
+  const html = copy(editor, "stayed", "Bury");
+  const from = ann.text().indexOf("stayed");
+  await suggest(ann, [{ retain: from }, { delete: ann.text().indexOf(" disagrees") - from }], "Cy");
+  select(editor, "Last", true);
+  paste(editor, html);
+  await accept(ann, suggestionsIn(ann));
+  assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
+});
+
+for (const [where, first, last] of [
+  ["starts", "bon", "Bury"],
+  ["ends", "stayed", "Gib"],
+])
+  knownBug("UE1", `a passage that ${where} inside a footnote is unchanged when pasted over itself`, async () => {
+    const { editor } = await bookWithNote();
+    paste(editor, copy(editor, first, last));
+    assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
+  });
+
+knownBug("UE2", "a word that is copied from a footnote in a quote makes no note where it is pasted", async () => {
+  const { editor } = await bookWithNote();
+  copy(editor, "Goths", "Bury");
+  editor.commands.wrapIn("blockquote");
+  const html = copy(editor, "Gibbon", "Gibbon");
+  select(editor, "Last");
+  editor.commands.setTextSelection(editor.state.selection.from);
+  paste(editor, html);
+  assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
+});
+
+knownBug("UE3", "a reference from another book does not cite this book's note of the same label", async () => {
+  const [source, target] = await Promise.all([begin("\nA"), begin("\nB")]).then((books) =>
+    books.map(([ann], i) => {
+      const editor = editorOn(ann);
+      const note = `<aside data-footnote-text="a"><p>Note ${i}</p></aside>`;
+      editor.commands.setContent(`<p>Goths<sup data-footnote-id="a"></sup> came.</p>${note}<p>End</p>`);
+      return editor;
+    }),
+  );
+  select(target, "End", true);
+  paste(target, copy(source, "Goths", "came."));
+  const numbers = [...target.view.dom.querySelectorAll("sup")].map((reference) => reference.dataset.number);
+  assert.notDeepEqual(numbers, ["1", "1"]);
+});
 
 for (const how of ["copied", "moved"])
   test(`a footnote that is ${how} with its reference is the only one of its id`, async () => {
