@@ -139,6 +139,7 @@ func (a *API) outcomeOf(ctx context.Context, name string, l *manuscriptlog.Ledge
 }
 
 // noteSavedBodies makes up for servers that died between saving a file with an upload's stamp, and noting that they had.
+// If the ledger has forgotten whether one did, either guess could give a wrong text, so the upload is refused.
 func (a *API) noteSavedBodies(ctx context.Context, v *virtualLaptop, u upload, rec *importRecord) error {
 	for n := 0; rec.set.Noted(u.Version, n, factBegun); n++ {
 		for _, id := range rec.set.Numbers(u.Version, n, factPlanned) {
@@ -146,7 +147,14 @@ func (a *API) noteSavedBodies(ctx context.Context, v *virtualLaptop, u upload, r
 			if !kept || rec.set.Noted(u.Version, factBody, body.Digest) {
 				continue
 			}
-			_, made, err := a.outcomeOf(ctx, v.request.name, v.Ledger(), rec.set, u.Version, n)
+			m, made, err := a.outcomeOf(ctx, v.request.name, v.Ledger(), rec.set, u.Version, n)
+			if forgotten := err == nil && made && m.ID == 0; forgotten {
+				if rec.made {
+					continue // planOnce lets a repeat change nothing
+				}
+				return fail(http.StatusPreconditionFailed, "an earlier import of a file of this version broke off, and it is no longer known how much of it "+
+					"was saved; nothing was changed: to make all of this file's changes, use --base %s (If-Match)", freshStamp(rec.set, digestIn(u.Version)))
+			}
 			if err == nil && made {
 				err = a.note(ctx, v, rec, func(s *versions.Set) {
 					s.Reached(body.Digest, v.Ledger())

@@ -538,3 +538,21 @@ func TestAFileIsEditedFurtherAfterItsServerDiedOnceAllWasSaved(t *testing.T) {
 		t.Errorf("it reads %q", got)
 	}
 }
+
+func TestAForgottenAttemptDoesNotCountAsSavedForAFileThatIsEditedFurther(t *testing.T) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"markdown", "The minister spoke.\n\nNobody listened.")
+	file := replaceEach(t, exportAs(s, "markdown"), "The ", "The corrupt ")
+	allSucceed(t, api.ImportSomeEdits(s.Ctx, s.Servers[0], s.Admin, "book", file, 0))
+	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, exportAs(s, "markdown"), "listened", "heard"))
+	visitOften(t, s)
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+
+	file = replaceEach(t, file, "Nobody", "Somebody")
+	_, advice, _ := strings.Cut(s.Do(412, s.Admin, "PUT", content+"markdown", file), "--base ")
+	stamp, _, _ := strings.Cut(advice, " ")
+	s.Do(200, s.Admin, "PUT", content+"markdown", string(apitest.Must(convert.Markdown.Restamp([]byte(file), stamp, ""))))
+	if got := readBook(s).Text(); got != "\nThe corrupt minister spoke.\nSomebody heard." {
+		t.Errorf("it reads %q", got)
+	}
+}

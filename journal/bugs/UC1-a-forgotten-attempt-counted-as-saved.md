@@ -1,0 +1,16 @@
+# UC1: an import that saved nothing counted as saved once it was forgotten
+
+**Found by** a tester of the fixes to versions, on real processes. [TV2](TV2-a-repeat-gave-a-version-that-was-no-base.md)'s fix caused it.
+
+**How it showed.** A server was killed before an import had sent an edit. After 135 other imports and a cut, the file was edited further and imported.
+It got 200 without its earlier changes and images.
+
+**Cause.** An attempt whose row the ledger has forgotten may have been saved. `noteSavedBodies` wrote that doubt down as a fact.
+
+**Fix.** It notes only what a row shows. In doubt, a changed file gets 412 with a base that makes all its changes, as a repeat does.
+Guessing "not saved" could bring back words that a co-editor has deleted. Nobody has attacked this fix.
+
+**Test.** `TestAForgottenAttemptDoesNotCountAsSavedForAFileThatIsEditedFurther`, in internal/api.
+
+**Cost.** That refusal, for any changed file with that stamp while the attempt's body is kept, even if the attempt was saved.
+In such a book, the version that a repeat answers with may again be refused as a base.
