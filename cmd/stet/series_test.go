@@ -759,10 +759,18 @@ func TestADownloadThatBreaksOffIsNotTakenForADamagedBackup(t *testing.T) {
 	d.expect("backup sealed.stet --encrypt-to "+key, "Backed up 1")
 	var object atomic.Pointer[[]byte]
 	var promised atomic.Int64
+	const noLength = -1 // the object comes in chunks, and the last is missing
 	s3 := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
-		w.Header().Set("Content-Length", strconv.FormatInt(promised.Load(), 10))
+		size := promised.Load()
+		if size != noLength {
+			w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+		}
 		w.Write(*object.Load())
+		if size == noLength {
+			w.(http.Flusher).Flush()
+			panic(http.ErrAbortHandler)
+		}
 	}))
 	defer s3.Close()
 	t.Setenv("AWS_ENDPOINT_URL_S3", s3.URL)
@@ -778,9 +786,11 @@ func TestADownloadThatBreaksOffIsNotTakenForADamagedBackup(t *testing.T) {
 		whole := apitest.Must(os.ReadFile(file))
 		want := apitest.Must(identifyFrom(whole, len(whole)))
 		for n := range min(len(whole), 400) {
-			got, err := identifyFrom(whole[:n], len(whole))
-			if errors.Is(err, backup.ErrDamaged) || errors.Is(err, errAnonymous) || err == nil && got.Cluster != want.Cluster {
-				t.Fatalf("%s, broken off after %d bytes: %+v, %v", file, n, got, err)
+			for _, size := range []int{len(whole), noLength} {
+				got, err := identifyFrom(whole[:n], size)
+				if errors.Is(err, backup.ErrDamaged) || errors.Is(err, errAnonymous) || err == nil && got.Cluster != want.Cluster {
+					t.Fatalf("%s, broken off after %d bytes of %d: %+v, %v", file, n, size, got, err)
+				}
 			}
 		}
 	}

@@ -69,7 +69,8 @@ func failure(err error) error {
 }
 
 func (b *bucket) open(ctx context.Context, name string) (io.ReadCloser, error) {
-	object, err := b.client.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+	// Core gives the raw body. The client's own reader takes a break for the end, unless a length was sent.
+	object, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
 	if err != nil {
 		return nil, err
 	}
