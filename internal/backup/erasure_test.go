@@ -63,3 +63,21 @@ func TestNoVersionHasErasedWordsThatALaptopBroughtBackForAWhile(t *testing.T) {
 	p.expectNovel("One is here. Two is here. Three is here.")
 	p.expectNoVersionWith("libel")
 }
+
+func TestNoVersionHasErasedWordsWhoseDeletionOldDisksHadLost(t *testing.T) {
+	knownbug.Open(t, "UC3")
+	libel := strings.Repeat(" A libel.", 400)
+	p, _ := startNovel(t)
+	ann := p.person("ann", auth.Write)
+	p.add(ann, libel)
+	p.cut(0)
+	putBack := p.copyDisks()
+	p.replace(ann, libel, "")
+	p.add(ann, " Ann.")
+	ann.SetOffline(true)
+	putBack()
+	p.Do(204, p.Admin, "DELETE", "manuscripts/novel/versions", "")
+	p.comeBackAlone(ann)
+	p.expectNovel("One is here. Two is here. Three is here. Ann.")
+	p.expectNoVersionWith("libel")
+}
