@@ -110,7 +110,7 @@ type Laptop struct {
 	doublings int          // of the patience for their calls; see progress.go
 	offline   bool         // see SetOffline
 	renewing  bool         // Options.Renew is running, or has just run
-	renewals  int          // how often it has returned since a manuscript last caught up
+	renewals  int          // how often it has answered a refusal since a manuscript last caught up
 
 	timer   *time.Timer   // calls poll when the replica wants that
 	timerAt time.Duration // when it fires, or 0 if it has fired
@@ -478,7 +478,7 @@ func (l *Laptop) poll() {
 	}
 	if l.options.Renew != nil && !l.renewing && (l.options.Token == "" || l.replica.Refusal() != nil) {
 		l.renewing = true
-		go l.renew()
+		go l.renew(l.replica.Refusal() != nil)
 	}
 
 	// A timer that fires early only costs a poll, so it is never moved later.
@@ -492,13 +492,16 @@ func (l *Laptop) poll() {
 const renewalsToWaitFor = 2
 
 // renew gets a token, and then pauses, so that one that is always refused is not asked for in a tight loop.
-func (l *Laptop) renew() {
+func (l *Laptop) renew(wasRefused bool) {
 	if token, err := l.options.Renew(l.ctx); err == nil {
 		l.SetToken(token)
 	} else {
 		l.do(func() { l.linkErr = fmt.Errorf("renewing the token: %w", err) })
 	}
 	l.do(func() {
+		if !wasRefused {
+			return
+		}
 		if l.renewals++; l.renewals == renewalsToWaitFor {
 			for _, m := range l.manuscripts {
 				m.changed() // a refusal may now end a wait

@@ -232,3 +232,38 @@ func TestAWaitOutlastsTheRefusalOfATokenThatIsBeingRenewed(t *testing.T) {
 		})
 	}
 }
+
+func TestRenewalsThatFailedOffTheNetworkDoNotEndAWait(t *testing.T) {
+	s := startNovelSite(t)
+	good := s.token("ann", auth.Write)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	calls, start, third, answer := 0, make(chan struct{}), make(chan struct{}), make(chan struct{})
+	l := apitest.Must(client.Open(t.TempDir(), client.Options{Servers: s.URLs,
+		Renew: func(context.Context) (string, error) {
+			<-start
+			if calls++; calls < 3 {
+				return "", errors.New("no network")
+			} else if calls == 3 {
+				close(third)
+			}
+			<-answer
+			return good, nil
+		}}))
+	defer l.Close()
+	l.SetOffline(true)
+	close(start)
+	m := apitest.Must(l.Manuscript("tea"))
+	m.Insert(0, "Tea")
+	select {
+	case <-third:
+	case <-ctx.Done():
+		t.Fatal("Renew was not asked again")
+	}
+	l.SetOffline(false)
+	s.Eventually("the empty token is refused", func() bool { return m.Status().Refusal != nil })
+	time.AfterFunc(50*time.Millisecond, func() { close(answer) })
+	if err := m.WaitSaved(ctx); err != nil {
+		t.Errorf("WaitSaved: %v", err)
+	}
+}

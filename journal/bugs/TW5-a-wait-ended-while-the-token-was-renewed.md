@@ -15,4 +15,4 @@ Once would not do, because a refusal of the old token may still be on its way.
 **Cost.** Such a wait ends a second and two calls of `Renew` later.
 
 **Attacked.** On real processes a wait outlasts a missing or revoked first token, and a later revocation. But calls of `Renew` that fail while there is no network count too.
-So a laptop that starts like that, without a token, still gets the false refusal when the network returns (UD4).
+So a laptop that starts like that, without a token, still got the false refusal when the network returned (UD4, since fixed).
