@@ -403,7 +403,7 @@ func (a *API) delete(r *request) error {
 	}
 	var last server.Report
 	for _, t := range targets {
-		if err := server.NoteEnding(r.ctx, a.store, t.name); err != nil {
+		if err := a.server.NoteEnding(r.ctx, t.name); err != nil {
 			return err
 		}
 		if last, err = a.server.Call(r.ctx, t.name, server.Erase, t.life); err != nil {

@@ -457,7 +457,7 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if err := a.server.Versions(r.name).CarryOver(ctx, versions.AnyOrigin); err != nil {
 		return Restored{}, err
 	}
-	if err := server.NoteEnding(ctx, a.store, r.name); err != nil {
+	if err := a.server.NoteEnding(ctx, r.name); err != nil {
 		return Restored{}, err
 	}
 	life := h.stored.Ledger.Life()

@@ -2,8 +2,11 @@ package backup_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -180,5 +184,78 @@ func TestALossTakesInABookWhoseTextWasErasedInTheRecovery(t *testing.T) {
 				t.Error("it was cut")
 			}
 		})
+	}
+}
+
+// Carl's state proves the loss, which gives the cluster a new id. The novel has logged its own id by then.
+func TestABookThatWasTakenBackInIsExactThoughAnotherBooksLaptopReturnsFirst(t *testing.T) {
+	knownbug.Open(t, "UB1")
+	disks := &mirroredStore{mirror: new(store.Memory)}
+	p := &restorablePress{t: t, store: disks}
+	p.Site = apitest.New(t, 1)
+	p.reportLoss()
+	p.Start(server.Config{Store: p.store, Partitions: 2})
+	ann, ben := p.person("ann", auth.Write), p.person("ben", auth.Write)
+	carl := &pressPerson{Laptop: p.Laptop(client.Options{Name: "carl"})}
+	carl.novel = p.Synced(carl.Laptop, "other")
+	p.add(carl, "Other.")
+	p.add(ben, "One.")
+	p.Do(200, p.Admin, "DELETE", "manuscripts/novel/recovery", "")
+	p.comeBack(ann, ben)
+	ben.SetOffline(true)
+	old := disks.setMirrorAside()
+	p.add(ann, " Ann.")
+	p.add(carl, " Carl.")
+	ann.SetOffline(true)
+	carl.SetOffline(true)
+
+	p.Stop()
+	p.store = old
+	p.reportLoss()
+	p.Start(server.Config{Store: p.store, Partitions: 2})
+	p.comeBack(ben)
+	p.add(ben, " Ben.")
+	p.comeBack(carl)
+	if got := p.comeBack(ann, ben); len(ann.told()) > 0 || strings.Count(got, "One.") != 1 {
+		t.Errorf("it reads %q, and Ann is told %v", got, ann.told())
+	}
+}
+
+// A contendedStore appends slowly to the log of endings, and counts the appends that another has overtaken.
+type contendedStore struct {
+	store.Memory
+	overtaken atomic.Int32
+}
+
+func (s *contendedStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if log.Name != "ended recoveries" {
+		return s.Memory.Append(ctx, log, after, data)
+	}
+	time.Sleep(10 * time.Millisecond)
+	pos, err := s.Memory.Append(ctx, log, after, data)
+	if errors.Is(err, store.ErrConflict) {
+		s.overtaken.Add(1)
+	}
+	return pos, err
+}
+
+func TestAServersDeletionsInARecoveryDoNotCompete(t *testing.T) {
+	t.Parallel()
+	disks := new(contendedStore)
+	p := &restorablePress{t: t, store: disks}
+	p.Site = apitest.New(t, 1)
+	p.reportLoss()
+	p.Start(server.Config{Store: p.store, Partitions: 2})
+	var deleting sync.WaitGroup
+	for i := range 16 {
+		deleting.Go(func() {
+			book := fmt.Sprint("manuscripts/book", i)
+			p.Do(201, p.Admin, "PUT", book, "")
+			p.Do(204, p.Admin, "DELETE", book, "")
+		})
+	}
+	deleting.Wait()
+	if n := disks.overtaken.Load(); n > 0 {
+		t.Errorf("%d notes of endings were overtaken", n)
 	}
 }

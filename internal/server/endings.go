@@ -16,8 +16,8 @@ import (
 var endingsLog = store.Log{Kind: store.Setting, Name: "ended recoveries"}
 
 // NoteEnding comes before an EndRecovery, an Erase or a Discard.
-func NoteEnding(ctx context.Context, s store.Store, name string) error {
-	setting, _, err := ReadRecovery(ctx, s)
+func (s *Server) NoteEnding(ctx context.Context, name string) error {
+	setting, _, err := ReadRecovery(ctx, s.cfg.Store)
 	if err != nil || !setting.Until.After(setting.Began) {
 		return err
 	}
@@ -25,12 +25,17 @@ func NoteEnding(ctx context.Context, s store.Store, name string) error {
 	record.Uint32(setting.ID)
 	record.Uint(uint64(setting.Began.Unix()))
 	record.Text(name)
+	// Only one of those who append at once succeeds, so a server's requests take turns.
+	if err := s.endingTurn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.endingTurn.Release(1)
 	for {
-		last, err := s.Last(ctx, endingsLog)
+		last, err := s.cfg.Store.Last(ctx, endingsLog)
 		if err != nil || string(last.Data) == string(record) {
 			return err
 		}
-		if _, err = s.Append(ctx, endingsLog, last.Pos, record); !errors.Is(err, store.ErrConflict) {
+		if _, err = s.cfg.Store.Append(ctx, endingsLog, last.Pos, record); !errors.Is(err, store.ErrConflict) {
 			return err
 		}
 	}

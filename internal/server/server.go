@@ -139,6 +139,8 @@ type Server struct {
 	linkHeard atomic.Int64 // when an owner here last heard from any relay
 	stopped   atomic.Bool
 
+	endingTurn *semaphore.Weighted // see NoteEnding
+
 	startedAt     time.Duration
 	firstTakeover atomic.Int64 // when it ended
 
@@ -176,6 +178,7 @@ func New(env Env, cfg Config) *Server {
 	s.metrics = newMetrics(s)
 	s.accounts = newAccounts(s)
 	s.makeLanes()
+	s.endingTurn = semaphore.NewWeighted(1)
 	s.cutMemory = semaphore.NewWeighted(cfg.CutMemory)
 	s.loadMemory = semaphore.NewWeighted(cfg.CutMemory)
 	for n := range cfg.Partitions {
