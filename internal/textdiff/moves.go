@@ -238,6 +238,9 @@ func keepTablesInPlace(a, b []unit, pairs []pair, doubtful map[int]bool) []pair 
 		}
 		inA, nextA := tablesAfter(a, p.a, toB)
 		inB, nextB := tablesAfter(b, p.b, toA)
+		if p.a >= 0 && a[p.a].isHeading() {
+			inA, inB = ownTables(a, p.a, inA), ownTables(b, p.b, inB)
+		}
 		if len(inA) != 1 || len(inB) != 1 || toB[nextA] != nextB && (p.a < 0 || !a[p.a].isHeading()) || !alike(a[inA[0]].text, b[inB[0]].text) {
 			continue
 		}
@@ -247,7 +250,8 @@ func keepTablesInPlace(a, b []unit, pairs []pair, doubtful map[int]bool) []pair 
 		if gone && otherJ == j {
 			continue
 		}
-		if (gone || come) && len(allInA) != len(allInB) { // so it may as well have shifted
+		renumbered := p.a >= 0 && a[p.a].isNumbered() && (gone && a[i].text == b[otherJ].text || come && a[otherI].text == b[j].text)
+		if renumbered || (gone || come) && len(allInA) != len(allInB) { // so it may as well have shifted
 			doubtful[i] = true
 			if come {
 				doubtful[otherI] = true
@@ -262,6 +266,15 @@ func keepTablesInPlace(a, b []unit, pairs []pair, doubtful map[int]bool) []pair 
 		placedA[i], placedB[j] = true, true
 	}
 	return append(slices.DeleteFunc(pairs, func(p pair) bool { return placedA[p.a] || placedB[p.b] }), inPlace...)
+}
+
+// ownTables leaves out, of several tables after a heading, those that are under a later one.
+func ownTables(all []unit, heading int, tables []int) []int {
+	if len(tables) < 2 {
+		return tables
+	}
+	end := sectionEnd(all, heading+1)
+	return slices.DeleteFunc(tables, func(i int) bool { return i > end })
 }
 
 // pairNeighbours adds to some pairs the units whose text does not say which they are, such as a "To be written." under each

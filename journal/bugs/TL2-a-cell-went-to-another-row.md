@@ -27,3 +27,6 @@ Importing a table of 5,000 rows takes 3.3 s of processor time, not 2.3. A full-s
 **Attacked.** A tester found three faults on real processes, in cases that the build before the fix gets right. If a value passes from one row to the next ("editing", from Chapter 2 to Chapter 3), so does a
 co-editor's change or comment (TS1). Two like tables can be paired crosswise (TS2). Splitting or joining tables, or merging cells, retypes text that has not moved (TS3). For 10,000 random pairs of texts with
 disordered markers, the patch always gave the second text.
+
+**Still open.** An offline edit does not follow what a file has moved, renumbered or swapped. `TestAnOfflineEditFollowsWhatAFileHasMoved`, in convert, shows it and is expected to fail.
+Nothing further was tried: a patch has no way to say that text has moved.

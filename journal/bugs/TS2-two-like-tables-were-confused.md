@@ -15,3 +15,4 @@ or if its text points elsewhere and a table has come or gone.
 
 **Attacked.** If a file changes one table and adds a like one under a new heading, a saved change goes to the new one (UA1), as it did before.
 Under numbered headings, tables that a file reorders, or of which it cuts one and adds one, stay with their numbers, so an edit can land in another (UA2). The fix caused that.
+[UA1](UA1-a-change-went-to-next-months-table.md) and [UA2](UA2-a-table-stayed-with-its-number.md) say what was done.

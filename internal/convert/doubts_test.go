@@ -1,0 +1,103 @@
+package convert
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/lab/knownbug"
+)
+
+func TestLikeTablesAreToldApart(t *testing.T) {
+	const (
+		storm  = "Who|Stage|Fee/Anna|draft|due/Boris|done|due/Carl|done|due"
+		calm   = "Who|Stage|Fee/Anna|held|due/Boris|proofs|due/Carl|done|@due"
+		wreck  = "Who|Stage|Fee/Anna|done|due/Boris|waiting|due/Carl|done|due"
+		rescue = "Who|Stage|Fee/Anna|editing|due/Boris|draft|due/Carl|done|due"
+	)
+	numbered := func(x, y, z string) string { return "#Table 1," + x + ",#Table 2," + y + ",#Table 3," + z + ",End." }
+	for name, r := range map[string]rework{
+		"the last is moved to the front": {numbered(storm, calm, wreck), numbered(wreck, storm, calm)},
+		"one is cut and one added":       {numbered(storm, calm, wreck), numbered(calm, wreck, rescue)},
+		"next month's is added":          {"#May,Who|Fee/Anna|due/Boris|@due,End.", "#May,Who|Fee/Anna|paid/Boris|@due,#June,Who|Fee/Anna|due/Boris|due,End."},
+	} {
+		if offline, merged, comment := r.outcomes(t); offline != "right" || merged == "wrong" || comment != "right" {
+			t.Errorf("%s: the offline edit is %s, the merge %s, the comment %s", name, offline, merged, comment)
+		}
+	}
+}
+
+func TestAnOfflineEditFollowsWhatAFileHasMoved(t *testing.T) {
+	knownbug.Open(t, "TL2")
+	for name, r := range map[string]rework{
+		"a row":     {"Anna|@paid/Boris|due/Carl|held", "Boris|due/Carl|held/Anna|@paid"},
+		"a column":  {"Fee|Who|Stage/@paid|Anna|draft", "Who|Stage|Fee/Anna|draft|@paid"},
+		"a section": {"#Calm,All @quiet.,#Storm,The wind rose in the night.", "#Storm,The wind rose in the night.,#Calm,All @quiet."},
+		"headings":  {"#One,To @come.,The storm.,#Two,To come.,The calm.", "#One,To come.,New one.,#Two,To @come.,The storm.,#Three,To come.,The calm."},
+	} {
+		if offline, _, _ := r.outcomes(t); offline != "right" {
+			t.Errorf("%s: the offline edit is %s", name, offline)
+		}
+	}
+
+	base := parse(t, Markdown, "Rome fell.[^1] Huns came.[^2]\n\n[^1]: Gibbon.\n\n[^2]: Priscus.\n")
+	file := must(Markdown.Parse([]byte("Rome fell.[^1] Huns came.[^2]\n\n[^1]: Priscus.\n\n[^2]: Gibbon.\n")))
+	before, _, _ := strings.Cut(base.Text(), "bon.")
+	typed := delta.Delta{{Retain: len([]rune(before))}, {Insert: "zz"}}
+	got := delta.Compose(delta.Compose(base, typed), delta.Transform(typed, must(Markdown.Patch(base, nil, file)), true))
+	if !strings.Contains(got.Text(), "Gibzzbon.") {
+		t.Errorf("footnotes: %q", got.Text())
+	}
+}
+
+func TestANumberedTableThatNowReadsAsAnotherDidIsToldFromOneRenumbered(t *testing.T) {
+	knownbug.Open(t, "UA2")
+	const base = "#Week 1,Who|Fee/Anna|paid/Boris|@due,#Week 2,Who|Fee/Anna|due/Boris|due"
+	expectBothReadings(t,
+		rework{base, "#Week 1,Who|Fee/Anna|closed/Boris|@due,#Week 2,Who|Fee/Anna|paid/Boris|due"},
+		rework{base, "#Week 1,Who|Fee/Anna|closed/Boris|due,#Week 2,Who|Fee/Anna|paid/Boris|@due"})
+}
+
+func TestRepeatingAnImportThatPickedOtherIDsChangesNothing(t *testing.T) {
+	knownbug.Open(t, "UA4")
+	base := sketch(t, "Intro.,A|B/one|,End.")
+	patch, _ := edit(HTML, base, blocks.Read(sketch(t, "Intro.,A|B/one|/two|2,End.")))
+	mine := delta.Compose(base, patch)
+
+	// 1.0 made the same change, with another id for the new row.
+	var earlier delta.Delta
+	for _, op := range patch {
+		if path := strings.Split(op.Attributes.Get("in", ""), "/"); len(path) > 1 {
+			path[1] = path[1][:strings.Index(path[1], ":")+1] + "old10"
+			op.Attributes = append(delta.Attributes(nil), op.Attributes...)
+			for i, a := range op.Attributes {
+				if a.Type == "in" {
+					op.Attributes[i].Value = strings.Join(path, "/")
+				}
+			}
+		}
+		earlier = append(earlier, op)
+	}
+	current := delta.Compose(delta.Compose(base, earlier), delta.Delta{{Retain: 2}, {Insert: "zz"}})
+	if patch, err := Merge(base, mine, current); err != nil || len(patch) > 0 {
+		t.Errorf("the repeat gives %v, %v", patch, err)
+	}
+}
+
+func TestUndatedCommentsOnOneWordInTwoPlacesAreTwoThreads(t *testing.T) {
+	knownbug.Open(t, "UA3")
+	fileOf := func(html string) *document.Document {
+		return must(Word.Parse(Word.Render(&document.Document{
+			Text:    parse(t, HTML, strings.Replace(html, "@Jon", `<span data-comment="c">Jon</span>`, 1)),
+			Threads: []document.Thread{{ID: "c", Remarks: []document.Remark{{By: "Author", Text: "Who is this?"}}}},
+		})))
+	}
+	first, second := fileOf("<p>First came @Jon.<p>Last left Jon."), fileOf("<p>First came Jon.<p>Last left @Jon.")
+	known := document.ReadThreads(document.NewLines(nil, first.Threads, "ann", time.Unix(1e9, 0)))
+	if must(0, MatchThreads(second, first.Text, known)); second.Threads[0].ID == known[0].ID {
+		t.Error("they are one thread")
+	}
+}

@@ -1,0 +1,16 @@
+# UA2: a table stayed with its number
+
+**Found by** a tester of the fixes to imports, on real processes.
+
+**How it showed.** A file reordered like tables under "Table 1" to "Table 3", or cut one and added one, and renumbered them. Ben's offline edit, his comment and once his saved change landed in the table that now had his number.
+
+**Cause.** The fix of [TS2](TS2-two-like-tables-were-confused.md) distrusted numbered headings only if the number of tables had changed.
+
+**Fix.** It also does if a table's whole text is now elsewhere. The table follows its text, as before that fix, and is in doubt. This has not been attacked.
+
+**Test.** `TestLikeTablesAreToldApart`, in convert.
+
+**Cost.** A merge with a change in such a table is refused.
+
+**Still open.** A file that changes cells in place, so that "Week 2" reads just as "Week 1" did, is the very file that renumbers them. An offline edit or a comment then goes to the wrong table,
+which the fix of TS2 had put right. Any heading with a digit counts as numbered. No comparison can tell, as `TestANumberedTableThatNowReadsAsAnotherDidIsToldFromOneRenumbered` shows.

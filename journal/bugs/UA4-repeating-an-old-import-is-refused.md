@@ -1,0 +1,11 @@
+# UA4: repeating an import of 1.0 is refused if the book has an empty cell
+
+**Found by** a tester of the fixes to imports, on real processes.
+
+**How it showed.** Under 1.0, a file added a row or a list, and Ben changed another paragraph. After the upgrade the same import got 412, for a conflict that there was not. Nothing was changed.
+
+**Cause.** Since the fix of [TS8](TS8-two-imported-rows-had-one-id.md), the repeat picks other ids than 1.0 did, so the merge takes the two insertions for different ones.
+
+**Still open.** No fix was tried, for lack of time. The fix of TS8 stays, since the old bug was worse: it could silently make one row of two.
+
+**Test.** `TestRepeatingAnImportThatPickedOtherIDsChangesNothing`, in convert, is expected to fail. It stands in for 1.0 by changing the new row's id.
