@@ -328,3 +328,33 @@ Files were in memory, and no run was repeated with the same seed. It found TP2 (
 
 **Tales** is a checker that is not in the project, and has no planted errors. It repeats each unclear call, and judges imports in all five formats, Word comments, renamed, compared and partly restored versions,
 revoked subjects and their links, pins, pages of lists, and a backend that follows webhooks. Its laptops use `Watch`, `Undo` and `EditTree`, with tokens that last 12 s.
+
+## The sixth audit
+
+Somebody who wrote none of the product repeated the check with new seeds, and with files in memory. The Go code is the same in all three commits, and browsers ran the package of b85685b.
+Later changes, such as SG1 and SG2, were not audited. The load is the machine's, on 32 cores. No run that reached a verdict lost an acknowledged edit or left replicas that differed.
+
+| commit | run | seed | load | result |
+| --- | --- | --: | --: | --- |
+| 127bd61 | the outside audit: `faults`, `members` | 42000 | 50 to 400 | **failed,** both: no violation, but no place for 12 and 6 errors (AG1) |
+| 127bd61 | the outside audit: `retire` | 42000 | 50 to 400 | **failed:** recovered paragraphs in 324 readings (SV2), and no place for 6 |
+| 127bd61 | `audit-restore`; `audit-publisher`; `audit-members` | 42001; 42003; 42005 | 50 to 500 | passed, all three |
+| 127bd61 | `audit-recovery` | 42002 | 50 to 225 | **stopped by hand:** the auditor had left Chromium off the `PATH` |
+| 127bd61 | `audit-recovery`, with Chromium | 42002 | 225 to 500 | **failed:** UP2. No other rule was broken |
+| 127bd61 | `audit-operate` | 42004 | 40 to 500 | **not finished:** no rule was broken, but it was stopped for lack of time after 6 planted errors, all caught |
+| b85685b | the outside audit: `restore`, `restore-leavers`, `two-empty`, `two-old` | 42006 | 320 to 500 | passed, all four |
+| b85685b | the outside audit: `trust-disk` | 42006 | 320 to 500 | **failed:** "a confirmed version is missing". A call that spanned the disaster had erased it, which is the old judge's error (change 2 above). `stetlab calls judge` finds no violation in that record |
+| b85685b | `audit-browser` | 42007 | 40 to 500 | **failed:** UP3. No other rule was broken |
+| 127bd61 | `audit-calls` | 42008 | 40 to 500 | six runs passed, `faults` among them. **Failed:** `members`, with no violation but no place for 3; `retire`, with only recovered paragraphs, in 267 readings |
+| 127bd61 | tales, with all faults | 42009 | 120 to 430 | no violation in 11,093 calls |
+| 127bd61 | `audit` | 42010 | 70 to 430 | passed |
+| b85685b | `audit-recovery`, to see whether UP2 needs the load | 42011 | 40 to 120 | passed, in three minutes |
+| 4a9f660 | the outside audit: `faults`, once the load had fallen | 42012 | 30 to 120 | **failed:** no violation in 32,795 calls, but no place for 3 |
+
+The `audit…` runs were made by their targets' `stetlab` commands. A run that breaks a rule plants no errors. These are the findings:
+
+- **UP1.** What is left of NB1 was the only known issue with no test that is expected to fail. That was found by reading. It has one now.
+- **UP2.** The first cut of one manuscript after the recovery ended after four minutes, and the audit waits 90 s. Later cuts took 0.2 s. The busiest store node had had under 40 s of processor time in all.
+  So the likely cause is a long log on a starved machine, but no stacks were taken.
+- **UP3.** Before any fault, a tab took 123 s to get through `open` and `saved()`, until another tab that typed into the same manuscript was closed. The laptop kept sending, but that other tab never reported `saved`.
+  As in 1.0, `saved()` also waits for other tabs' later edits. That is the likely cause; the record does not say which of the two calls waited.
