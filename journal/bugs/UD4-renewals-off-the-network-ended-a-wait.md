@@ -6,8 +6,11 @@
 
 **Cause.** TW5's fix counted the calls of `Renew` that had failed before there was any refusal.
 
-**Fix.** Only calls that begin after a refusal count. The fix was not attacked.
+**Fix.** Only calls that begin after a refusal count.
 
 **Test.** `TestRenewalsThatFailedOffTheNetworkDoNotEndAWait`, in client.
 
 **Cost.** Where `Renew` keeps failing, such a wait can end one call later.
+
+**Attacked.** On real processes the first case is right now, and a wait still ends if `Renew` keeps failing or returns a revoked or empty token. Nothing new was found.
+If the manuscript is opened after the refusal, and `Renew` keeps failing, the wait took 26 s to end, as it did before the fix.
