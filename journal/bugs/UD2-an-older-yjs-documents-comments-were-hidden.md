@@ -1,4 +1,4 @@
-# UD2: an import from an older y-prosemirror hid comments and tracked changes
+# UD2 (open): an import from an older y-prosemirror hid comments and tracked changes
 
 **Found by** a tester of the fixes to the clients and connectors, on real processes. TW2's fix caused it.
 
@@ -7,12 +7,9 @@
 **Cause.** That version puts no hash after the name of a mark that may overlap. The importer took such marks for ones that cannot, and stored them
 without a name, and as `mark:comment` and so on. The binding did not read those for a type that overlaps.
 
-**Fix.** The importer cannot tell, so the binding reads both spellings. Taking such a mark off in the editor clears the spelling that is stored.
+**A failed attempt.** The importer cannot tell, so the binding was made to read both spellings. The marks then showed, but were written back under Stet's names, so moving a sentence in Stet's editor
+turned its tracked changes into real suggestions ([UI1](UI1-the-editor-rewrites-a-schemas-own-marks.md)). That changes what is stored, where this bug only hides it, so the attempt was undone.
 
-**Test.** "marks that may overlap show after an import, though an older y-prosemirror put no hash on them", in web/test/yjs.test.ts,
-and "marks that overlap, but are stored without a name, can be taken off", in web/test/marks.test.ts.
+**Why TW2's fix stays.** Without it, the same happens to every schema's own comments and tracked changes that do not overlap, from any version of y-prosemirror.
 
-**Cost.** These marks show, in Stet's own editor too, but exports and verdicts do not take them for comments or suggestions.
-
-**Attacked.** Documents of 1.2.12 and 1.3.7 now show these marks. In 778 random steps on such marks, by one laptop or two at once, the laptops always agreed.
-But the binding writes the marks back under Stet's names. So Stet's editor now turns a schema's own tracked changes into real suggestions when they are moved ([UI1](UI1-the-editor-rewrites-a-schemas-own-marks.md), which this fix caused).
+**Test.** "marks that may overlap show after an import, though an older y-prosemirror put no hash on them", in web/test/yjs.test.ts. It is expected to fail.

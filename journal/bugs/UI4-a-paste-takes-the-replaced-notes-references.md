@@ -1,10 +1,10 @@
-# UI4: a paste takes the references of the footnotes that it replaces (open)
+# UI4: a paste takes the references of the footnotes that it replaces
 
 **Found by** a tester of UE1's fix, in Chromium with a real server. That fix caused it.
 
-**How it shows.** A passage has notes, but not their references. A passage from another book with the same labels is pasted over it, and the references cite that book's notes. Nothing warns of it, as in UE3.
+**How it showed.** A passage has notes, but not their references. A passage from another book with the same labels is pasted over it, and the references cite that book's notes. Nothing warns of it, as in UE3.
 Or one word from a replaced note is pasted over it, and becomes that note. Before the fix both were body text, and the references showed "?".
 
 **Cause.** The paste is judged as if the passage had been cut first (web/editor/footnotes.ts), so any piece with a replaced note's id is needed.
 
-**Tried.** No fix was tried, and it has no test yet. It was found after the code was frozen.
+**Fix.** The change that caused it was undone, so UE1 is open again. The tester's script showed that; there is no test of its own.

@@ -42,17 +42,7 @@ export const Footnote = Node.create({
       },
       appendTransaction: (transactions, _old, state) => renameCopies(transactions, state.tr),
       props: {
-        transformPasted(slice, { state, dragging }) {
-          if (!slice.content.content.some((node) => node.type.name === "footnote")) return slice;
-          // What a paste replaces, or a drag moves, is judged as if it had been cut first.
-          // A paste that starts in a note is not, since it would put notes inside that one.
-          const { $from } = state.selection;
-          const startsInNote = partsOf(state.doc).some(
-            ({ node, pos }) => pos < $from.pos && $from.pos < pos + node.nodeSize,
-          );
-          const { doc } = (dragging ? dragging.move : !startsInNote) ? state.tr.deleteSelection() : state;
-          return withNeededNotes(slice, doc, !!dragging?.move);
-        },
+        transformPasted: (slice, view) => withNeededNotes(slice, view.state.doc, !!view.dragging?.move),
         decorations(state) {
           return this.getState(state);
         },
@@ -98,12 +88,7 @@ function withNeededNotes(slice: Slice, doc: DocNode, isMoved: boolean): Slice {
   const idsOf = (parts: Part[], isBlock: boolean) =>
     parts.filter(({ node }) => node.isBlock === isBlock).map(({ node }) => node.attrs.id);
   const parts = partsOf(doc);
-  const present = new Set(
-    idsOf(
-      parts.filter(({ node }) => !isStruck(node)),
-      true,
-    ),
-  );
+  const present = new Set(idsOf(parts, true));
   const needed = new Set(idsOf(parts, false).filter((id) => !present.has(id)));
   for (const id of idsOf(partsOf(doc.copy(slice.content)), false)) needed.add(id);
 
@@ -126,11 +111,8 @@ function renameCopies(transactions: readonly Transaction[], tr: Transaction): Tr
   const back = new Mapping(transactions.flatMap((made) => made.mapping.maps)).invert();
   const isNew = ({ pos }: Part) => back.mapResult(pos, 1).deletedAfter;
   const parts = partsOf(tr.doc);
+  const taken = new Set(parts.filter((part) => part.node.isBlock && !isNew(part)).map(({ node }) => node.attrs.id));
   const added = parts.filter(isNew);
-  const referred = new Set(added.filter(({ node }) => node.isInline).map(({ node }) => node.attrs.id));
-  // A note that is struck out leaves its id to a copy that comes without a reference.
-  const keepsId = ({ node }: Part) => node.isBlock && (!isStruck(node) || referred.has(node.attrs.id));
-  const taken = new Set(parts.filter((part) => keepsId(part) && !isNew(part)).map(({ node }) => node.attrs.id));
   const copies = added.filter(({ node }) => node.isBlock && taken.has(node.attrs.id));
   const ids = new Map(copies.map(({ node }) => [node.attrs.id, newId()]));
   for (const { node, pos } of added) {
@@ -138,10 +120,6 @@ function renameCopies(transactions: readonly Transaction[], tr: Transaction): Tr
   }
   return tr.docChanged ? tr : null;
 }
-
-/** Whether it is suggested that a block be deleted, with every block in it. */
-const isStruck = (node: DocNode): boolean =>
-  node.isTextblock || node.isLeaf ? !!node.attrs.deletion : node.children.every(isStruck);
 
 interface Part {
   node: DocNode;

@@ -359,13 +359,13 @@ const paste = (editor: Editor, html: string) => editor.view.pasteHTML(html, new 
 const notesIn = (editor: Editor) =>
   [...editor.view.dom.querySelectorAll("aside")].map((note) => `${note.dataset.number} ${note.textContent}`);
 
-test("a footnote that is pasted over itself without its reference stays that reference's note", async () => {
+knownBug("UE1", "a footnote that is pasted over itself without its reference stays that reference's note", async () => {
   const { editor } = await bookWithNote();
   paste(editor, copy(editor, "stayed", "Bury"));
   assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
 });
 
-test("a footnote whose move is suggested without its reference stays that reference's note", async () => {
+knownBug("UE1", "a footnote whose move is suggested without its reference stays that reference's note", async () => {
   const { ann, editor } = await bookWithNote();
   const html = copy(editor, "stayed", "Bury");
   const from = ann.text().indexOf("stayed");

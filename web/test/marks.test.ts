@@ -88,27 +88,3 @@ test("an import leaves alone the items and cells that hold text directly", async
   assert.equal(view.state.doc.toString(), book("The very end.").toString());
   assert.ok(schema.nodeFromJSON(JSON.parse(exported)).eq(book("The end.")), `the export is ${exported}`);
 });
-
-// A Yjs import stores them so, where it cannot tell that they overlap.
-test("marks that overlap, but are stored without a name, can be taken off", async (t) => {
-  await installDOM();
-  const spec = { attrs: { id: {} }, excludes: "", toDOM: () => ["span", 0] as const };
-  const schema = new Schema({
-    nodes: { doc: { content: "paragraph+" }, paragraph: { content: "text*", toDOM: () => ["p", 0] }, text: {} },
-    marks: { comment: spec, remark: spec },
-  });
-  const stet = laptop();
-  t.after(() => stet.close());
-  const doc = await stet.open("unnamed");
-  await doc.insert(0, "Tea");
-  await doc.format(0, 3, { "mark:comment": true, "mark:comment.id": "a", remark: true, "remark.id": "b" });
-  const state = EditorState.create({ schema, plugins: [stetPlugin(doc)] });
-  const view = new EditorView(document.createElement("div"), { state });
-  await eventually(() => assert.equal(String(view.state.doc), 'doc(paragraph(comment(remark("Tea"))))'));
-  view.dispatch(view.state.tr.addMark(1, 4, schema.mark("comment", { id: "c" })));
-  await eventually(() => assert.deepEqual(doc.delta()[0].attributes?.comment, ["c"]));
-  assert.equal(doc.delta()[0].attributes?.["mark:comment"], true);
-  view.dispatch(view.state.tr.removeMark(1, 4));
-  await eventually(() => assert.deepEqual(doc.delta(), [{ insert: "Tea" }]));
-  view.destroy();
-});

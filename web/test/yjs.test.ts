@@ -136,22 +136,26 @@ test("a schema's own marks show after an import, whatever they are called", asyn
   assert.deepEqual((await shownWith(schema, "own marks")).toJSON(), doc.toJSON());
 });
 
-test("marks that may overlap show after an import, though an older y-prosemirror put no hash on them", async () => {
-  const names = ["comment", "insertion", "deletion", "remark"];
-  const attrs = { id: "a", author: "ann" };
-  const schemaWith = (excludes?: string) => {
-    const marks = Object.fromEntries(names.map((name) => [name, { attrs: { id: {}, author: {} }, excludes }]));
-    return new Schema({ nodes: basic.spec.nodes, marks });
-  };
-  // Marks that cannot overlap get no hash from any version.
-  const plain = schemaWith();
-  const words = names.map((name) => plain.text(name, [plain.mark(name, attrs)]));
-  const doc = plain.node("doc", null, plain.node("paragraph", null, words));
-  await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("no hash"));
-  for (const schema of [plain, schemaWith("")]) {
-    assert.deepEqual((await shownWith(schema, "no hash")).toJSON(), doc.toJSON());
-  }
-});
+knownBug(
+  "UD2",
+  "marks that may overlap show after an import, though an older y-prosemirror put no hash on them",
+  async () => {
+    const names = ["comment", "insertion", "deletion", "remark"];
+    const attrs = { id: "a", author: "ann" };
+    const schemaWith = (excludes?: string) => {
+      const marks = Object.fromEntries(names.map((name) => [name, { attrs: { id: {}, author: {} }, excludes }]));
+      return new Schema({ nodes: basic.spec.nodes, marks });
+    };
+    // Marks that cannot overlap get no hash from any version.
+    const plain = schemaWith();
+    const words = names.map((name) => plain.text(name, [plain.mark(name, attrs)]));
+    const doc = plain.node("doc", null, plain.node("paragraph", null, words));
+    await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("no hash"));
+    for (const schema of [plain, schemaWith("")]) {
+      assert.deepEqual((await shownWith(schema, "no hash")).toJSON(), doc.toJSON());
+    }
+  },
+);
 
 knownBug("TW3", "an image that is alone in a schema's own text block shows after an import", async () => {
   const nodes = basic.spec.nodes.append({ banner: { group: "block", content: "inline*" } });

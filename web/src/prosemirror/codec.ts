@@ -166,10 +166,6 @@ export class Codec {
       this.#marks.set(name, type);
       // Release 1.0 stored these under their own names.
       if (/^mark:(insertion|deletion|dropped)$/.test(name) && !overlaps(type)) this.#marks.set(type.name, type);
-      // A Yjs import cannot always tell that a mark may overlap, and then takes these for a schema's own.
-      if (/^(comment|insertion|deletion)$/.test(name) && !schema.marks[`mark:${name}`]) {
-        this.#marks.set(`mark:${name}`, type);
-      }
       if (type.spec.inclusive === false && !overlaps(type) && name !== "link") this.behaviours[name] = { grows: false };
     }
     const textblocks = [...this.#nodes.values()].filter((type) => type.isTextblock && !type.hasRequiredAttrs());
@@ -403,8 +399,7 @@ export class Codec {
 
   #readMark(type: MarkType, name: string, stored: Attributes): Mark | undefined {
     if (!type.spec.attrs) return type.create();
-    // An unnamed mark of a type that overlaps comes from a Yjs import. Stet's comments and suggestions need their names.
-    if (overlaps(type) && /^(comment|insertion|deletion)$/.test(name)) return undefined;
+    if (overlaps(type)) return undefined;
     if (name === "link" && type.spec.attrs.href) {
       if (mayRunScript(decodeValue(stored.link))) return undefined;
       stored = { ...stored, "link.href": stored.link };

@@ -5,7 +5,7 @@
 
 import type { Node } from "prosemirror-model";
 import { StepMap } from "prosemirror-transform";
-import { applyFormat, diffFormat, namesIn, Reader, textOf, type Attributes, type Delta } from "../delta.js";
+import { applyFormat, diffFormat, Reader, textOf, type Attributes, type Delta } from "../delta.js";
 import type { Lines } from "../lines.js";
 import { formatPath, type Step } from "./blocks.js";
 import type { Codec } from "./codec.js";
@@ -339,18 +339,6 @@ function markChange(before: Attributes = {}, after: Attributes = {}, stored: Att
     if (dot < 0 || key in after) continue;
     const type = key.slice(0, dot);
     if (type in before !== type in after) (stale ??= {})[key] = null;
-  }
-  // A mark that overlaps is shown under a name that is not stored if a Yjs import gave it none.
-  for (const type in change) {
-    const shown = before[type];
-    if (!Array.isArray(shown)) continue;
-    const has = (format: Attributes, key: string, name: string) => !!format[key] && namesIn(format[key]).includes(name);
-    if (shown.every((name) => has(stored, type, name) || has(after, type, name))) continue;
-    for (const key of [type, `mark:${type}`]) {
-      if (!has(stored, key, "") || before[key] === true) continue;
-      (stale ??= {})[key] = null;
-      for (const each in stored) if (each.startsWith(`${key}.`) && !(each in after)) stale[each] = null;
-    }
   }
   return applyFormat(change, stale, "retain");
 }
