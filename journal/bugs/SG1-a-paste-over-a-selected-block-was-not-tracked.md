@@ -14,3 +14,8 @@ replaces a node to set its attributes. But ProseMirror does that only to a leaf,
 **Test.** "rejecting a paste over a selected block gives back its style, even if nothing else has changed", in `web/test/suggestions.test.ts`.
 
 **Cost.** Such an edit now waits for a verdict. No format changes.
+
+**Attacked.** In Chromium, 14 kinds of selected node met 14 actions (keys, a cut, pastes, a new rule and changes of format), and a second laptop gave the verdicts.
+In all 196 cases accepting gave what the plain edit gives, and rejecting gave back the original, except for changes of format that are not tracked.
+The build before failed one case, this bug. Three changes of format on a selected block are now tracked: two that join it to a neighbouring list,
+and making a code block of a paragraph with a line break. Both verdicts are right for them. No existing test was changed.

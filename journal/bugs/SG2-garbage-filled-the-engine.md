@@ -32,3 +32,10 @@ it failed 3 times of 3 before, and passed 10 of 10 after. `TestVisitsDoNotPileUp
 opening a full-size book takes 1.8 s of it, and took 1.6; with visible marks 3.2 s, and took 3.0 to 3.2.
 A book that is slow to load holds up the visits to the others.
 The browser's benchmark was not run again.
+
+**Attacked.** Full-size books, with ordinary and with visible marks, opened under Node and in Chromium (0.9 s and about 3 s).
+Unsent edits in 16 closed manuscripts, four of them full-size, all arrived while another was typed in and two more were damaged: in 18 s, and in 11 before.
+The fix caused one bug, UG1, which is open. Manuscripts with unsent edits go first and are due again after 30 s, so once a round of those
+that cannot be sent takes longer, the others get no visit. With ten full-size books whose edits were refused, and somebody typing, an idle manuscript's pin
+did not move in 150 s, in two runs. It moved after 6 s before the fix, after 32 s with nobody typing, and after 59 s with the edits allowed.
+An unsent edit behind those books arrived after 36 s. No existing test was changed.
