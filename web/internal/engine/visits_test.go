@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 )
@@ -193,6 +194,16 @@ func TestVisitsDoNotPileUpOnASlowMachine(t *testing.T) {
 		if _, visited := h.visits[name]; !visited && h.docs[name] == nil {
 			t.Fatalf("%s has had no turn", name)
 		}
+	}
+}
+
+func TestAnIdleManuscriptHasItsTurnAmongManyWhoseEditsCannotBeSent(t *testing.T) {
+	knownbug.Open(t, "UG1")
+	h, _ := shelve(t)
+	h.Engine = New(h, Config{Stored: append(h.list(), Summary{Name: "idle"})}, rand.New(rand.NewPCG(5, 6)).Uint64)
+	h.run(2 * revisitAfter)
+	if _, visited := h.visits["idle"]; !visited && h.docs["idle"] == nil {
+		t.Error("it has had no turn")
 	}
 }
 
