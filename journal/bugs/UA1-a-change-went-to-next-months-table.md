@@ -6,8 +6,11 @@
 
 **Cause.** The fix of [TS2](TS2-two-like-tables-were-confused.md) counted a heading's tables up to the next paired block. June's heading was new, so May seemed to have two, and text alone decided.
 
-**Fix.** Of several tables after a heading, those under a later heading do not count. The fix has not been attacked.
+**Fix.** Of several tables after a heading, those under a later heading do not count.
 
 **Test.** `TestLikeTablesAreToldApart`, in convert.
 
 **Cost.** That merge is refused. If a file instead puts a like table under the old heading, and the old table under a new one, an offline edit or a comment stays with the heading.
+
+**Attacked.** On real processes the case is fixed, but only if the table stands directly under a heading ([UH2](UH2-next-months-table-after-a-sentence.md)).
+The fix caused [UH3](UH3-a-changed-table-stayed-with-its-number.md): a table that is renumbered and has a cell changed now stays with its number, and takes a saved change with it.

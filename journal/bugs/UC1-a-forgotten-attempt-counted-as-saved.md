@@ -8,9 +8,12 @@ It got 200 without its earlier changes and images.
 **Cause.** An attempt whose row the ledger has forgotten may have been saved. `noteSavedBodies` wrote that doubt down as a fact.
 
 **Fix.** It notes only what a row shows. In doubt, a changed file gets 412 with a base that makes all its changes, as a repeat does.
-Guessing "not saved" could bring back words that a co-editor has deleted. Nobody has attacked this fix.
+Guessing "not saved" could bring back words that a co-editor has deleted.
 
 **Test.** `TestAForgottenAttemptDoesNotCountAsSavedForAFileThatIsEditedFurther`, in internal/api.
 
 **Cost.** That refusal, for any changed file with that stamp while the attempt's body is kept, even if the attempt was saved.
 In such a book, the version that a repeat answers with may again be refused as a base.
+
+**Attacked.** On real processes the case now gets 412, and the base that it names brings all the changes and images. The file can then be edited further.
+A colleague's file of the same version is refused too, as the cost says, and its base works. If the broken import had been repeated, or none broke off, files got through. Nothing was found.
