@@ -798,3 +798,22 @@ func TestADownloadThatBreaksOffIsNotTakenForADamagedBackup(t *testing.T) {
 		t.Errorf("an object that does end early: %v", err)
 	}
 }
+
+func TestADownloadThatEndsOnlyByClosingIsNotTakenForADamagedBackup(t *testing.T) {
+	knownbug.Open(t, "UH1")
+	newDesk(t).expect("backup plain.stet", "Backed up 1")
+	whole := apitest.Must(os.ReadFile("plain.stet"))
+	s3 := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		w.Header().Set("Transfer-Encoding", "identity") // neither a length nor chunks
+		w.Write(whole[:30])
+	}))
+	defer s3.Close()
+	t.Setenv("AWS_ENDPOINT_URL_S3", s3.URL)
+	t.Setenv("AWS_REGION", "us-east-1")
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	if _, err := identify(t.Context(), "s3://books/last"); errors.Is(err, backup.ErrDamaged) {
+		t.Errorf("it would be passed over, and then pruned: %v", err)
+	}
+}

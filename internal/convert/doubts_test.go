@@ -30,6 +30,30 @@ func TestLikeTablesAreToldApart(t *testing.T) {
 	}
 }
 
+func TestNextMonthsTableIsToldApartAfterASentence(t *testing.T) {
+	knownbug.Open(t, "UH2")
+	r := rework{
+		"#May,The fees.,Who|Fee/Anna|due/Boris|@due,End.",
+		"#May,The fees.,Who|Fee/Anna|paid/Boris|@due,#June,Who|Fee/Anna|due/Boris|due,End.",
+	}
+	if _, merged, _ := r.outcomes(t); merged == "wrong" {
+		t.Error("the co-editor's change has gone to June")
+	}
+}
+
+func TestARenumberedTableWithAChangedCellIsToldFromANewOne(t *testing.T) {
+	knownbug.Open(t, "UH3")
+	const (
+		old     = "Who|Fee|Note/Anna|due|open/Boris|due|@open/Carl|due|open/Dora|due|open/Emil|due|open"
+		changed = "Who|Fee|Note/Anna|due|open/Boris|due|@open/Carl|paid|open/Dora|due|open/Emil|due|open"
+		added   = "Who|Fee|Note/Anna|due|open/Boris|due|open/Carl|paid|open/Dora|due|open/Emil|paid|open"
+	)
+	r := rework{"#Table 1," + old, "#Table 1," + added + ",#Table 2," + changed}
+	if _, merged, _ := r.outcomes(t); merged == "wrong" {
+		t.Error("the co-editor's change has gone to the new table")
+	}
+}
+
 func TestAnOfflineEditFollowsWhatAFileHasMoved(t *testing.T) {
 	knownbug.Open(t, "TL2")
 	for name, r := range map[string]rework{

@@ -9,3 +9,5 @@
 **Cause.** Such a break is a plain end of the data, so the backup is taken for damaged and passed over.
 
 **Not tried.** Setting aside any backup that is passed over, or comparing what came with the listed size.
+
+**Test.** `TestADownloadThatEndsOnlyByClosingIsNotTakenForADamagedBackup`, in cmd/stet. It is expected to fail.

@@ -10,3 +10,5 @@ Ben's saved change or offline edit in May goes to June. The import succeeds, and
 **Cause.** `keepTablesInPlace` leaves out a later section's tables only if the block before the table is a heading. Otherwise it sees two, notes no doubt, and text alone decides.
 
 **Not tried.** Noting a doubt there, so that the merge is refused.
+
+**Test.** `TestNextMonthsTableIsToldApartAfterASentence`, in internal/convert. It is expected to fail.

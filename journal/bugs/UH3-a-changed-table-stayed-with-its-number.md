@@ -13,3 +13,7 @@ If the file cuts Table 1 instead, his saved change in it lands in the table that
 
 **Tried,** in a scratch copy: a doubt whenever the heading is numbered, the number of tables has changed, and neither table has a partner by its text. The merges above are then refused, and 160 of the 1,453 stay wrong.
 Most merges with the new table after the old one are refused too, and offline edits go wrong as they do now. It was not kept, and the full tests were not run with it.
+
+**Test.** `TestARenumberedTableWithAChangedCellIsToldFromANewOne`, in internal/convert. It is expected to fail.
+
+**Why UA1's fix stays.** In those random merges it mended 412 and spoiled 365.
