@@ -358,3 +358,27 @@ The `audit…` runs were made by their targets' `stetlab` commands. A run that b
   So the likely cause is a long log on a starved machine, but no stacks were taken.
 - **UP3.** Before any fault, a tab took 123 s to get through `open` and `saved()`, until another tab that typed into the same manuscript was closed. The laptop kept sending, but that other tab never reported `saved`.
   As in 1.0, `saved()` also waits for other tabs' later edits. That is the likely cause; the record does not say which of the two calls waited.
+
+## The seventh audit
+
+Somebody who wrote none of the product repeated the check on a1cee68, after the sixth audit's fixes, with new seeds and with files in memory.
+Three runs at most went at a time, beside CI, and the load was from about 15 to 90 on 32 cores. Neither the product nor a checker was changed.
+Every run that was started is here. All finished, none was repeated, and nothing was found.
+
+| commit | command | result |
+| --- | --- | --- |
+| a1cee68 | `stetlab audit --web web --seed 43000` (`audit-browser`) | passed: 250,630 edits, 5,480 actions in browsers and 228 faults. All 27 planted errors were caught |
+| a1cee68 | `stetlab audit --recovery --web web --seed 43001` (`audit-recovery`) | passed: 118,266 edits and 93 faults. All 7 were caught |
+| a1cee68 | `stetlab audit --restores 6 --seed 43002` (`audit-restore`) | passed: 2,877 letters and 227 faults. All 6 were caught |
+| a1cee68 | `stetlab audit --seed 43003` (`audit`) | passed: 176,566 edits and 124 faults. All 16 were caught |
+| a1cee68 | the outside audit: `audit.sh -seed 43004 two-old` | passed |
+| a1cee68 | the outside audit: `audit.sh -seed 43005 restore` | passed |
+| a1cee68 | `stetlab audit --publisher --seed 43006` (`audit-publisher`) | passed: 1,187 probes |
+| a1cee68 | `stetlab chaos --rounds 2 --seed 43007` (`chaos`) | passed: of 698,979 edits none was lost, wrong, doubled or refused |
+| a1cee68 | `stetlab audit --operate --seed 43008` (`audit-operate`) | passed: 484,579 edits and 178 faults. All 19 were caught |
+| a1cee68 | `stetlab calls standard -seed 43009 faults` | passed: 37,865 calls. All 29 were caught |
+| a1cee68 | `stetlab calls standard -seed 43010 restore-leavers` | passed |
+| a1cee68 | `stetlab calls standard -seed 43011 two-empty` | passed |
+
+Each has one seed only. `audit-members`, tales, and the calls of `members`, `retire` and `trust-disk` were not run.
+UP2 and UP3 did not show, but they first did at a load of up to 500, so these runs do not show that they are gone.
