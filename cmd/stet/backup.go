@@ -264,7 +264,7 @@ func (j *backupJob) onceMore() error {
 
 // once stores a backup. Only then does it release the older pins, and only after that does it delete older backups.
 func (j *backupJob) once() error {
-	previous, err := j.previous()
+	previous, passedOver, err := j.previous()
 	if err != nil {
 		return err
 	}
@@ -278,7 +278,7 @@ func (j *backupJob) once() error {
 			return err
 		}
 	}
-	stored, err := j.store(previous)
+	stored, err := j.store(previous, passedOver)
 	if err != nil {
 		return err
 	}
@@ -336,13 +336,13 @@ func (b earlierBackup) ofAnotherCluster(evidence string) error {
 }
 
 // previous returns the newest backup at the destination that says whose it is. Failing that, it returns only the location of
-// one that release 1.0 encrypted, or the zero value.
-func (j *backupJob) previous() (anonymous earlierBackup, _ error) {
+// one that release 1.0 encrypted, or the zero value. It also returns those that it has passed over, for whatever reason.
+func (j *backupJob) previous() (anonymous earlierBackup, passedOver []string, _ error) {
 	var locations []string
 	if j.repository != nil {
 		entries, err := j.repository.List(j.Context())
 		if err != nil {
-			return earlierBackup{}, err
+			return earlierBackup{}, nil, err
 		}
 		for _, entry := range slices.Backward(entries) {
 			locations = append(locations, j.repository.Location(entry))
@@ -355,13 +355,14 @@ func (j *backupJob) previous() (anonymous earlierBackup, _ error) {
 		if errors.Is(err, errAnonymous) {
 			anonymous.location = cmp.Or(anonymous.location, location)
 		} else if err != nil && !errors.Is(err, backup.ErrDamaged) {
-			return earlierBackup{}, fmt.Errorf("cannot tell which cluster %s is of: %w", location, err)
+			return earlierBackup{}, nil, fmt.Errorf("cannot tell which cluster %s is of: %w", location, err)
 		}
 		if identity.Cluster != "" {
-			return earlierBackup{identity, location}, nil
+			return earlierBackup{identity, location}, passedOver, nil
 		}
+		passedOver = append(passedOver, location)
 	}
-	return anonymous, nil
+	return anonymous, passedOver, nil
 }
 
 func (j *backupJob) replacesFile() bool {
@@ -389,11 +390,6 @@ func identify(ctx context.Context, location string) (backup.Identity, error) {
 		return backup.Identity{}, err
 	}
 	return backup.ParseNote(note)
-}
-
-// mayHaveMore reports whether an earlier backup may have the only copy of something, beside a new one.
-func (b earlierBackup) mayHaveMore(next backup.Identity) bool {
-	return b.location != "" && (b.Cluster == "" || !next.Covers(b.Identity))
 }
 
 // setAside sees to it that no later backup deletes or replaces one.
@@ -442,8 +438,9 @@ func (j *backupJob) spareUnreadable(next backup.Identity) error {
 	return os.RemoveAll(path) // or it would be set aside each time
 }
 
-// store makes a backup, unless it would follow one of another cluster.
-func (j *backupJob) store(previous earlierBackup) (b storedBackup, err error) {
+// store makes a backup, unless it would follow one of another cluster. First it sets aside each backup that was looked at,
+// unless the new one is shown to cover it. One that seems damaged may only have been read badly.
+func (j *backupJob) store(previous earlierBackup, passedOver []string) (b storedBackup, err error) {
 	update, stop := showProgress(j.Command, "backing up")
 	defer stop()
 	source, err := j.openSource()
@@ -459,8 +456,12 @@ func (j *backupJob) store(previous earlierBackup) (b storedBackup, err error) {
 	if previous.Cluster != "" && identity.Cluster != previous.Cluster {
 		return b, previous.ofAnotherCluster("")
 	}
-	if previous.mayHaveMore(identity) {
-		if err := j.setAside(previous.location); err != nil {
+	uncovered := passedOver
+	if previous.Cluster != "" && !identity.Covers(previous.Identity) {
+		uncovered = append(uncovered, previous.location)
+	}
+	for _, location := range uncovered {
+		if err := j.setAside(location); err != nil {
 			return b, err
 		}
 	}

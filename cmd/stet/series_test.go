@@ -21,6 +21,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/spf13/cobra"
 
 	"github.com/stetsync/stet/internal/api/apitest"
@@ -751,7 +753,6 @@ func TestABackupThatDoesNotReadBackIsNotReplacedAfterALoss(t *testing.T) {
 	d.expect("extract "+kept[0]+" other", "Tuesday")
 }
 
-// A backup that is taken for damaged is passed over, and then pruned, whatever only it holds.
 func TestADownloadThatBreaksOffIsNotTakenForADamagedBackup(t *testing.T) {
 	d := newDesk(t)
 	key := strings.TrimSpace(operate("backup-key key"))
@@ -799,21 +800,46 @@ func TestADownloadThatBreaksOffIsNotTakenForADamagedBackup(t *testing.T) {
 	}
 }
 
-func TestADownloadThatEndsOnlyByClosingIsNotTakenForADamagedBackup(t *testing.T) {
-	knownbug.Open(t, "UH1")
-	newDesk(t).expect("backup plain.stet", "Backed up 1")
-	whole := apitest.Must(os.ReadFile("plain.stet"))
-	s3 := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+// A download that is framed only by closing the connection can end anywhere, and look just like a damaged backup.
+func TestABackupThatIsPassedOverIsNeverPruned(t *testing.T) {
+	d := newDesk(t)
+	backend := s3mem.New()
+	if err := backend.CreateBucket("books"); err != nil {
+		t.Fatal(err)
+	}
+	bucket := gofakes3.New(backend).Server()
+	var sent atomic.Int64
+	s3 := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet || !strings.Contains(r.URL.Path, ".backup") {
+			bucket.ServeHTTP(w, r)
+			return
+		}
+		whole := httptest.NewRecorder()
+		bucket.ServeHTTP(whole, r)
 		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 		w.Header().Set("Transfer-Encoding", "identity") // neither a length nor chunks
-		w.Write(whole[:30])
+		w.Write(whole.Body.Next(int(sent.Load())))
 	}))
 	defer s3.Close()
 	t.Setenv("AWS_ENDPOINT_URL_S3", s3.URL)
 	t.Setenv("AWS_REGION", "us-east-1")
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	if _, err := identify(t.Context(), "s3://books/last"); errors.Is(err, backup.ErrDamaged) {
-		t.Errorf("it would be passed over, and then pruned: %v", err)
+	for prefix, flags := range map[string]string{"plain": "", "sealed": " --encrypt-to " + strings.TrimSpace(operate("backup-key key"))} {
+		series := apitest.Must(repository.At("s3://books/" + prefix))
+		backUp := func(length int64) []repository.Entry {
+			sent.Store(length)
+			d.expect("backup s3://books/"+prefix+" --keep 1"+flags, "Backed up 1")
+			return apitest.Must(series.List(t.Context()))
+		}
+		backUp(0)
+		for n, length := range []int64{0, 10, 30, 100} {
+			if entries := backUp(length); len(entries) != n+2 {
+				t.Fatalf("after a download of %d bytes, the backups are %v", length, entries)
+			}
+		}
+		if entries := backUp(1 << 20); len(entries) != 5 {
+			t.Errorf("a backup that was read whole is not pruned: %v", entries)
+		}
 	}
 }
