@@ -3,6 +3,7 @@ package backup_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -147,24 +148,74 @@ func TestAnImportThatWasAheadOfABackupCountsOnceALaptopBringsItBack(t *testing.T
 	}
 }
 
-// The version is stored as release 1.0 stores the body of an import: with no place.
-func TestAVersionOfReleaseOneThatIsAheadOfItsTextIsNoBase(t *testing.T) {
-	knownbug.Open(t, "TV4")
+// exportAsReleaseOne stores the version with no place, dated by a clock that is slow by so much.
+func (p *restorablePress) exportAsReleaseOne(slow time.Duration) (file string) {
+	file = p.export()
+	log := p.Servers[0].Versions("novel")
+	set := apitest.Must(log.Load(p.Ctx))
+	newest := set.List()[len(set.List())-1]
+	newest.Time = newest.Time.Add(-slow)
+	body := apitest.Must(set.Read(newest.ID))
+	p.ok(log.Clear(p.Ctx))
+	p.ok(log.Update(p.Ctx, func(s *versions.Set) error {
+		_, err := s.Add(newest, body)
+		return err
+	}))
+	return file
+}
+
+func expectNoBaseAhead(t *testing.T, slow time.Duration) {
 	p, file := startNovel(t)
 	p.restoreKeepingVersions(p.backUpDuring(func() {
 		ann := p.person("ann", auth.Write)
 		p.replace(ann, "One", "One week")
 		p.ok(ann.Close())
-		file = p.export()
-		log := p.Servers[0].Versions("novel")
-		set := apitest.Must(log.Load(p.Ctx))
-		newest := set.List()[len(set.List())-1]
-		body := apitest.Must(set.Read(newest.ID))
-		p.ok(log.Clear(p.Ctx))
-		p.ok(log.Update(p.Ctx, func(s *versions.Set) error {
-			_, err := s.Add(newest, body)
-			return err
-		}))
+		file = p.exportAsReleaseOne(slow)
 	}))
 	p.put(412, file)
+}
+
+func TestAVersionOfReleaseOneThatIsAheadOfItsTextIsNoBase(t *testing.T) { expectNoBaseAhead(t, 0) }
+
+func TestAVersionOfReleaseOneThatIsAheadIsNoBaseThoughItsClockWasSlow(t *testing.T) {
+	knownbug.Open(t, "TV4")
+	expectNoBaseAhead(t, 20*time.Minute)
+}
+
+// unfinishing takes no second record of the store's layout, so a restore fails at its very end.
+type unfinishing struct{ store.Store }
+
+func (s unfinishing) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if log == (store.Log{Kind: store.Setting, Name: "layout"}) && after.Number > 0 {
+		return store.Pos{}, errors.New("no room")
+	}
+	return s.Store.Append(ctx, log, after, data)
+}
+
+func TestASoundVersionOfReleaseOneIsABaseAfterARestore(t *testing.T) {
+	for name, age := range map[string]time.Duration{"the log shows it": 0, "it is older than the backup": 20 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			p, _ := startNovel(t)
+			ann := p.person("ann", auth.Write)
+			p.replace(ann, "One", "One week")
+			file := p.exportAsReleaseOne(age)
+			p.replace(ann, " week", " day")
+			p.ok(ann.Close())
+			if age > 0 {
+				p.cut(0)
+			}
+			b := p.backUp()
+			p.Stop()
+			p.store = new(store.Memory)
+			for _, st := range []store.Store{unfinishing{p.store}, p.store} {
+				_, err := backup.Restore(p.Ctx, bytes.NewReader(b), backup.Target{Store: st, Partitions: 2}, func(int, int) {})
+				if (err == nil) != (st == p.store) {
+					t.Fatal("the restore:", err)
+				}
+			}
+			p.Start(server.Config{Store: p.store, Partitions: 2, KeepVersions: time.Hour})
+			p.put(200, strings.Replace(file, "Three", "Thirty", 1))
+			p.expectNovel("One day is here. Two is here. Thirty is here.")
+		})
+	}
 }

@@ -6,13 +6,17 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/versions"
 )
 
 // DefaultRecovery is how long a restored cluster waits for laptops that are ahead of its backup.
@@ -34,9 +38,13 @@ type Target struct {
 func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) (Summary, error) {
 	var restore *server.Restore
 	var key []byte // under which the lost cluster attested laptops' positions
+	var began time.Time
+	var mu sync.Mutex
+	var unplaced []string // manuscripts
 	summary, err := visitor{
 		workers: writers,
 		begin: func(ctx context.Context, summary Summary) (err error) {
+			began = summary.Time
 			restore, err = server.BeginRestore(ctx, pacedStore{to.Store, semaphore.NewWeighted(maxAppending)}, to.Partitions, summary.ID)
 			return err
 		},
@@ -48,6 +56,10 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 				old, err := server.DecodeRecovery(log.Records[len(log.Records)-1])
 				key = old.Key
 				return err
+			case versions.NeedsPlaces(log.Log, log.Records, began):
+				mu.Lock()
+				unplaced = append(unplaced, log.Name)
+				mu.Unlock()
 			}
 			return restore.PutLog(ctx, log.Log, log.Records)
 		},
@@ -58,6 +70,11 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 			return restore.Put(ctx, c)
 		},
 	}.visit(ctx, from, progress)
+	if err == nil {
+		err = forEach(ctx, runtime.GOMAXPROCS(0), unplaced, func(ctx context.Context, name string) error {
+			return placeVersions(ctx, restore, versions.Of(to.Store, name), name, began)
+		})
+	}
 	if err != nil {
 		return summary, err
 	}
@@ -76,6 +93,19 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 		}
 		return restore.Finish(ctx)
 	})
+}
+
+func placeVersions(ctx context.Context, restore *server.Restore, log versions.Log, name string, began time.Time) error {
+	inStep := func(do func(context.Context) error) error { return step(ctx, do) }
+	var archive manuscriptlog.Archive
+	err := inStep(func(ctx context.Context) (err error) {
+		archive, err = restore.Read(ctx, name)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return log.PlaceRestored(archive, began, inStep)
 }
 
 func addRevocations(ctx context.Context, to store.Store, revocations []auth.Revocation) error {

@@ -14,6 +14,7 @@
 //	work.go       what that costs, and how much a cut may spend
 //	notes.go      what one search for them leaves for the next
 //	places.go     where in the manuscript's log each version, and each fact about an import, belongs
+//	unplaced.go   finding that place, in a restore, for the versions of release 1.0
 //	bases.go      the texts with which a late laptop's is compared after a restore
 //	compare.go    comparing two readings, and restoring a passage
 package versions

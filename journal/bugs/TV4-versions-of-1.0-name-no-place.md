@@ -1,13 +1,19 @@
-# TV4: a version in a backup by 1.0 can be ahead of its text (open)
+# TV4: a version in a backup by 1.0 could be ahead of its text (partly open)
 
 **Found by** the developer who fixed [TO4](TO4-an-import-that-was-ahead-of-its-text.md), by reading.
 
-**How it shows.** A file is exported, or imported with its version kept, while 1.0 makes a backup. The backup has the version, and a text from before it. After a restore, importing the file answers 200
-and leaves out the words that the text lacks. The file still has them.
+**How it showed.** A file was exported, or imported with its version kept, while 1.0 made a backup. The backup had the version, and a text from before it. After a restore, importing the file answered 200
+and left out the words that the text lacked.
 
-**Cause.** 1.0's versions name no place in the log. The backup holds just what it would if a co-editor had typed those words and deleted them before a cut.
+**Cause.** 1.0's versions name no place in the log. But for their dates, the backup holds just what it would if a co-editor had typed those words and deleted them before a cut.
 
-**What was weighed, and not built.** Distrusting all such versions after a restore refuses every file that was out at the upgrade. Distrusting those dated near the backup's start rests on
-clocks and a margin, and refuses sound files without proof, which is what [TV1](TV1-a-sound-record-was-disowned.md) was. That one is left to try. A new backup after the upgrade ends the risk.
+**Fix.** A restore gives a place to each such version that is dated from five minutes before the backup's start on (`internal/versions/unplaced.go`). Two of those minutes are 1.0's limit on an import, and three are for clocks.
+The date only raises the doubt. If the restored log shows the version's text at some entry, that is its place. Otherwise it is no base, and its file gets 412, until the manuscript is exported with that text again.
+It can still be listed, read and restored.
 
-**Test.** `TestAVersionOfReleaseOneThatIsAheadOfItsTextIsNoBase`, in internal/backup, which is expected to fail.
+**Tests.** `TestAVersionOfReleaseOneThatIsAheadOfItsTextIsNoBase`, and `TestASoundVersionOfReleaseOneIsABaseAfterARestore`, which also repeats a restore that broke off; in internal/backup.
+
+**Cost.** A replay of each such manuscript in the restore. A sound file from those minutes is refused if the log cannot show its version: a cut came between, or it is the body of an import that was merged.
+
+**What is left.** A restore that 1.0 makes, and a version whose date is wrong by more than the margin. Without the date nothing tells it from a sound one, and doubting every version from before the last cut would refuse nearly every file
+that was out at the upgrade. `TestAVersionOfReleaseOneThatIsAheadIsNoBaseThoughItsClockWasSlow` is expected to fail. A new backup after the upgrade ends the risk.
