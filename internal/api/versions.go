@@ -544,7 +544,7 @@ func (a *API) eraseVersions(r *request) error {
 		if protocol.CheckName(name) != nil {
 			continue
 		}
-		// The erasure notes the manuscript's branch, which must tell it from any log that has been lost.
+		// The erasure notes the manuscript's place, which must tell it from any log that has been lost.
 		if _, err := a.server.Call(r.ctx, name, server.LogRestore, 0); err != nil {
 			return err
 		}

@@ -65,7 +65,6 @@ func TestNoVersionHasErasedWordsThatALaptopBroughtBackForAWhile(t *testing.T) {
 }
 
 func TestNoVersionHasErasedWordsWhoseDeletionOldDisksHadLost(t *testing.T) {
-	knownbug.Open(t, "UC3")
 	libel := strings.Repeat(" A libel.", 400)
 	p, _ := startNovel(t)
 	ann := p.person("ann", auth.Write)
@@ -80,4 +79,24 @@ func TestNoVersionHasErasedWordsWhoseDeletionOldDisksHadLost(t *testing.T) {
 	p.comeBackAlone(ann)
 	p.expectNovel("One is here. Two is here. Three is here. Ann.")
 	p.expectNoVersionWith("libel")
+}
+
+func TestALargeDeletionThatOldDisksHadLostKeepsItsVersionIfTheErasureWasEarlier(t *testing.T) {
+	chapter := strings.Repeat(" A chapter.", 400)
+	p, _ := startNovel(t)
+	ann := p.person("ann", auth.Write)
+	p.add(ann, chapter)
+	p.cut(0)
+	p.Do(204, p.Admin, "DELETE", "manuscripts/novel/versions", "")
+	putBack := p.copyDisks()
+	p.replace(ann, chapter, "")
+	p.add(ann, " Ann.")
+	ann.SetOffline(true)
+	putBack()
+	p.comeBackAlone(ann)
+	p.expectNovel("One is here. Two is here. Three is here. Ann.")
+	kept := apitest.JSON[api.Versions](p.Do(200, p.Admin, "GET", "manuscripts/novel/versions", "")).Versions
+	if len(kept) != 1 || kept[0].Length < len(chapter) {
+		t.Errorf("the versions are %+v", kept)
+	}
 }

@@ -47,7 +47,7 @@ const absentAfter = 10 * time.Second
 // StillHere lets a laptop that has nothing to send be heard from. An owner of release 1.0 does nothing.
 const StillHere Op = 17
 
-// LogRestore puts a manuscript on the branch of the cluster's last restore, which otherwise waits until it has something to log.
+// LogRestore puts a manuscript in its owner's term, and on the branch of the cluster's last restore. Those otherwise wait until it has something to log.
 // An owner of release 1.0 does nothing.
 const LogRestore Op = 15
 

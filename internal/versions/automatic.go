@@ -24,6 +24,8 @@ type moment struct {
 	size   int // characters that the change deletes
 
 	relogged uint64 // a second id, which stays the same if an adoption logs the entry again; 0 if id does
+
+	adopted *manuscriptlog.Ledger // that of the state whose adoption is the change, if any
 }
 
 const nobody = -1
@@ -150,8 +152,31 @@ func (k keeper) search() (found *search, due []moment, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	due = slices.DeleteFunc(found.thatFit(), known.hasHandled)
-	return found, mostNeeded(due, k.most), nil
+	due, err = k.withoutErased(slices.DeleteFunc(found.thatFit(), known.hasHandled))
+	return found, mostNeeded(due, k.most), err
+}
+
+// withoutErased leaves out the adoptions of states whose log had been lost when all the versions were last erased. Whatever such a
+// state has deleted was deleted before that, though old disks may have hidden it.
+func (k keeper) withoutErased(moments []moment) ([]moment, error) {
+	if !slices.ContainsFunc(moments, func(m moment) bool { return m.adopted != nil }) {
+		return moments, nil
+	}
+	var bases *Set
+	err := k.step(func(ctx context.Context) (err error) {
+		bases, err = k.log.bases().Load(ctx)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(moments, func(m moment) bool {
+		if m.adopted == nil {
+			return false
+		}
+		erased, err := bases.predatesErasure(m.adopted)
+		return erased && err == nil
+	}), nil
 }
 
 // thatFit returns the moments in order, less those whose versions would only push out each other. There is room for few
@@ -261,7 +286,7 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 			f.entry(index, e.Member, e.Edits)
 		case manuscriptlog.Fallback:
 			id, relogged := momentID(e.Replica, index, 0), momentID(fallbackNote, e.Replica, ledger.Members[e.Member].Count, 0)
-			s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Fallback, e.Member, largeDeletion, relogged})
+			s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Fallback, e.Member, largeDeletion, relogged, nil})
 		case manuscriptlog.Cut: // the next cut's search starts here, and must find the same runs
 			f = newFinder(f.growth, ledger.Members)
 		case manuscriptlog.Adopt:
@@ -275,7 +300,7 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 			loss := run{state: state{growth: f.growth}, deleted: f.growth - growth}
 			if loss.large(s.start.length) && !known.Noted(factErasedOn, ledger.Branch) {
 				id := momentID(adopted.Ledger.Index, adopted.Ledger.Position().Term, index)
-				s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Deletion, nobody, loss.deleted, 0})
+				s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Deletion, nobody, loss.deleted, 0, adopted.Ledger})
 			}
 			s.runs = append(s.runs, f.runs...)
 			f = newFinder(growth, nil)
@@ -335,7 +360,7 @@ func (s *search) judgeRuns(a manuscriptlog.Archive) error {
 			}
 		}
 		if large := r.large(s.start.length); large && !r.erased {
-			s.moments = append(s.moments, moment{stampID(r.stamp), r.state, Deletion, r.member, r.carried + r.deleted, 0})
+			s.moments = append(s.moments, moment{stampID(r.stamp), r.state, Deletion, r.member, r.carried + r.deleted, 0, nil})
 		} else if !large && isOpen {
 			s.crossesCut = true
 			s.open = append(s.open, openRun{last, r.carried + r.deleted})
