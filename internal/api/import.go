@@ -273,7 +273,8 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 		u.Base = document.BaseOf(r.name, u.Threads)
 	}
 	v.Leave()
-	if err := v.until(ctx, func(s replica.Status) bool { return s.Left }); err != nil || !noted && !p.keepsBody {
+	// A repeat has found all of its body's changes in the text, even if the ledger has forgotten the attempt that made them.
+	if err := v.until(ctx, func(s replica.Status) bool { return s.Left }); err != nil || !noted && !p.keepsBody && !rec.made {
 		return err
 	}
 	err = a.note(ctx, v, rec, func(s *versions.Set) {

@@ -539,6 +539,25 @@ func TestAFileIsEditedFurtherAfterItsServerDiedOnceAllWasSaved(t *testing.T) {
 	}
 }
 
+func TestARepeatGivesABaseThoughItsAttemptIsForgotten(t *testing.T) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"markdown", "The minister spoke.\n\nNobody listened.")
+	file := replaceEach(t, exportAs(s, "markdown"), "The ", "The corrupt ")
+	allSucceed(t, api.ImportInPart(s.Ctx, s.Servers[0], time.Hour, s.Admin, "book", file, 1))
+	bens := s.Synced(s.Laptop(client.Options{}), "book")
+	allSucceed(t, cmp.Or(bens.Insert(bens.Len(), " Typed."), bens.Leave(s.Ctx)))
+	visitOften(t, s)
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+	stamp := apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", content+"markdown", file)).Version
+	removeWords(s, "corrupt ")
+
+	restamped := string(apitest.Must(convert.Markdown.Restamp([]byte(file), stamp, "")))
+	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, restamped, "Nobody", "Somebody"))
+	if got := readBook(s).Text(); got != "\nThe minister spoke.\nSomebody listened. Typed." {
+		t.Errorf("it reads %q", got)
+	}
+}
+
 func TestAForgottenAttemptDoesNotCountAsSavedForAFileThatIsEditedFurther(t *testing.T) {
 	s := start(t, 1)
 	s.Do(200, s.Admin, "PUT", content+"markdown", "The minister spoke.\n\nNobody listened.")

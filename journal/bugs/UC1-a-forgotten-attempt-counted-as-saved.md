@@ -13,7 +13,9 @@ Guessing "not saved" could bring back words that a co-editor has deleted.
 **Test.** `TestAForgottenAttemptDoesNotCountAsSavedForAFileThatIsEditedFurther`, in internal/api.
 
 **Cost.** That refusal, for any changed file with that stamp while the attempt's body is kept, even if the attempt was saved.
-In such a book, the version that a repeat answers with may again be refused as a base.
+
+In such a book, the version that a repeat answered with was at first refused as a base again. But a repeat succeeds only if the text has all of the body's changes, so it now notes
+that the body has been reached. `TestARepeatGivesABaseThoughItsAttemptIsForgotten` shows it. That costs a repeat one more read of the versions.
 
 **Attacked.** On real processes the case now gets 412, and the base that it names brings all the changes and images. The file can then be edited further.
 A colleague's file of the same version is refused too, as the cost says, and its base works. If the broken import had been repeated, or none broke off, files got through. Nothing was found.
