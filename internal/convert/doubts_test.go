@@ -86,7 +86,6 @@ func TestANumberedTableThatNowReadsAsAnotherDidIsToldFromOneRenumbered(t *testin
 }
 
 func TestRepeatingAnImportThatPickedOtherIDsChangesNothing(t *testing.T) {
-	knownbug.Open(t, "UA4")
 	base := sketch(t, "Intro.,A|B/one|,End.")
 	patch, _ := edit(HTML, base, blocks.Read(sketch(t, "Intro.,A|B/one|/two|2,End.")))
 	mine := delta.Compose(base, patch)
@@ -94,12 +93,12 @@ func TestRepeatingAnImportThatPickedOtherIDsChangesNothing(t *testing.T) {
 	// 1.0 made the same change, with another id for the new row.
 	var earlier delta.Delta
 	for _, op := range patch {
-		if path := strings.Split(op.Attributes.Get("in", ""), "/"); len(path) > 1 {
+		if path := strings.Split(stringOf(op.Attributes.Get("in", "")), "/"); len(path) > 1 {
 			path[1] = path[1][:strings.Index(path[1], ":")+1] + "old10"
 			op.Attributes = append(delta.Attributes(nil), op.Attributes...)
 			for i, a := range op.Attributes {
 				if a.Type == "in" {
-					op.Attributes[i].Value = strings.Join(path, "/")
+					op.Attributes[i].Value = delta.Quote(strings.Join(path, "/"))
 				}
 			}
 		}
@@ -108,6 +107,31 @@ func TestRepeatingAnImportThatPickedOtherIDsChangesNothing(t *testing.T) {
 	current := delta.Compose(delta.Compose(base, earlier), delta.Delta{{Retain: 2}, {Insert: "zz"}})
 	if patch, err := Merge(base, mine, current); err != nil || len(patch) > 0 {
 		t.Errorf("the repeat gives %v, %v", patch, err)
+	}
+}
+
+func TestContainersThatBothHaveAddedAreTheSameOnlyIfNothingElseDiffers(t *testing.T) {
+	const start = "<p>Intro.<p>Milk<p>End."
+	base := parse(t, HTML, start)
+	imported := func(html string) delta.Delta {
+		return delta.Compose(base, must(HTML.Patch(base, nil, must(HTML.Parse([]byte(html))))))
+	}
+	for _, c := range []struct {
+		mine, theirs string
+		isRepeat     bool
+	}{
+		{start + "<ol start=3><li>a<li>b</ol>", start + "<ol start=3><li>a<li>b</ol>", true},
+		{"<p>Intro.<ul><li>Milk</ul><p>End.", "<p>Intro.<ul><li>Milk</ul><p>End.", true},
+		{start + "<ol start=3><li>a<li>b</ol>", start + "<ol start=4><li>a<li>b</ol>", false},
+		{start + "<ol><li>a<li>b</ol>", start + "<ul><li>a<li>b</ul>", false},
+		{start + "<ul><li>a<li>b</ul>", start + "<ul><li><p>a<p>b</ul>", false},
+		{start + "<ul><li><p>a<p>b</ul>", start + "<ul><li>a<li>b</ul>", false},
+		{"<p>Intro.<p>Tea<p>End.<ul><li>a</ul>", start + "<ul><li>a</ul>", false},
+	} {
+		patch, err := Merge(base, imported(c.mine), imported(strings.Replace(c.theirs, "Intro", "Preface", 1))) // so the ids differ
+		if len(patch) > 0 || (err == nil) != c.isRepeat {
+			t.Errorf("%s into %s gives %v, %v", c.mine, c.theirs, patch, err)
+		}
 	}
 }
 
