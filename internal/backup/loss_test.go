@@ -239,6 +239,53 @@ func (s *contendedStore) Append(ctx context.Context, log store.Log, after store.
 	return pos, err
 }
 
+// overtakenOnce calls a function in place of the first note of an ending, which then fails as if another server had been quicker.
+type overtakenOnce struct {
+	store.Store
+	meanwhile func()
+	done      atomic.Bool
+}
+
+func (s *overtakenOnce) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if log.Name == "ended recoveries" && !s.done.Swap(true) {
+		s.meanwhile()
+		return store.Pos{}, store.ErrConflict
+	}
+	return s.Store.Append(ctx, log, after, data)
+}
+
+func TestAnEndingThatWaitedThroughALossIsNotUndoneByIt(t *testing.T) {
+	t.Parallel()
+	p := &restorablePress{t: t, store: new(store.Memory)}
+	p.Site = apitest.New(t, 1)
+	p.reportLoss()
+	p.Start(server.Config{Store: &overtakenOnce{Store: p.store, meanwhile: p.reportLoss}, Partitions: 2})
+	p.ok(p.Servers[0].NoteEnding(p.Ctx, "novel"))
+	setting, _, err := server.ReadRecovery(p.Ctx, p.store)
+	p.ok(err)
+	if ids := apitest.Must(server.ReadOwnIDs(p.Ctx, p.store, setting)); len(ids) > 0 {
+		t.Errorf("the next owner would begin another recovery: %v", ids)
+	}
+}
+
+// A server of release 1.0 asks the owner, and notes nothing.
+func TestALossTakesInAManuscriptWhoseRecoveryReleaseOneHasEnded(t *testing.T) {
+	knownbug.Open(t, "TO7")
+	t.Parallel()
+	p := startPress(t)
+	ann := p.person("ann", auth.Write)
+	p.restore(p.backUp())
+	p.add(ann, " Ann.")
+	apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.EndRecovery, 0))
+	ann.SetOffline(true)
+	p.Stop()
+	p.reportLoss()
+	p.Start(server.Config{Store: p.store, Partitions: 2})
+	if r := p.recovery(); len(r.LaptopsAway) != 1 {
+		t.Errorf("after the loss, the recovery is %+v", r)
+	}
+}
+
 func TestAServersDeletionsInARecoveryDoNotCompete(t *testing.T) {
 	t.Parallel()
 	disks := new(contendedStore)

@@ -21,16 +21,19 @@ func (s *Server) NoteEnding(ctx context.Context, name string) error {
 	if err != nil || !setting.Until.After(setting.Began) {
 		return err
 	}
-	record := wire.Writer{wire.Version}
-	record.Uint32(setting.ID)
-	record.Uint(uint64(setting.Began.Unix()))
-	record.Text(name)
 	// Only one of those who append at once succeeds, so a server's requests take turns.
 	if err := s.endingTurn.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.endingTurn.Release(1)
 	for {
+		if setting, _, err = ReadRecovery(ctx, s.cfg.Store); err != nil { // a loss may have moved its date meanwhile
+			return err
+		}
+		record := wire.Writer{wire.Version}
+		record.Uint32(setting.ID)
+		record.Uint(uint64(setting.Began.Unix()))
+		record.Text(name)
 		last, err := s.cfg.Store.Last(ctx, endingsLog)
 		if err != nil || string(last.Data) == string(record) {
 			return err

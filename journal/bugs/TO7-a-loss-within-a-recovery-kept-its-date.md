@@ -24,6 +24,12 @@ the manuscript gets an id of its own (`internal/server/endings.go`). `TestALossT
 That costs a small record for each ending, and a read at each takeover after a loss. A server of 1.0 notes no ending. Such a manuscript, or one whose note is lost
 while its ending is not, gets its recovery when a laptop proves the loss.
 
+That much is **open**, and `TestALossTakesInAManuscriptWhoseRecoveryReleaseOneHasEnded` is expected to fail. Taking back in every ended manuscript that has no note was weighed, and not built: an owner reads the notes
+only when it takes over, so it would reopen what has been ended since, and each id of a manuscript's own brings UB1 with it.
+
+An ending that waited for its turn while a loss was reported was noted with the earlier date, so the next owner reopened that recovery. The date is now read at each try
+(`TestAnEndingThatWaitedThroughALossIsNotUndoneByIt`). A loss between the note and the ending itself still reopens it, and it must then be ended again.
+
 **Attacked.** On three real store nodes. After a restore and then two lost disks, the absent laptop was listed and the merge was exact, also with the server left running, and for a book made in between.
 A node that returned late, and plain restarts, did not move the date. Two faults were found. A name that was deleted and used again in the first recovery stays out of the second, like one
 that was ended by name, and a paragraph doubled (TQ1; so it was before). And the fix caused one: if the adoption and its grant fall in the recovery's first second, the next owner makes new writers wait again (TQ3).
