@@ -7,7 +7,12 @@ brings the deletion. The export's version keeps the words, though no later versi
 
 **Cause.** When the version is made, the service has never heard of the deletion. All is as if the first laptop had the whole of the lost log, and then the version must have those words.
 
-**What was weighed, and not built.** So they can only be removed afterwards. Erasing the versions again at each later adoption would destroy named ones, which cannot be replaced, and the bases
-of files that are out, for deletions that may be harmless. Making no version during a recovery refuses the same work for two weeks. The guide says to erase once more.
+**No fix is whole.** Take two histories that differ only in whether the second laptop holds that deletion. Until it returns, the service sees the same in both, and so does the same. In one, the version must have
+the words, and in the other it must not. So either it can be read with them for a while, or no version is made from an erasure until every laptop is back, which refuses exports and named versions for two weeks.
+On old disks that nobody has noticed, the service does not even know when to refuse.
+
+**Tried.** Removing them afterwards: when a state from before the erasure is adopted and deletes anything, the versions from before that adoption go. The marked test passed. But where the second laptop had only mended
+a typing slip, a version that had been named meanwhile was destroyed, which nothing can replace. The service cannot tell that deletion from the libel's. Removing only exports' versions would pass the test too,
+refuse the files that are out, and leave the words in all the other versions. So it was not kept, and the guide says to erase once more.
 
 **Test.** `TestNoVersionHasErasedWordsThatALaptopBroughtBackForAWhile`, in internal/backup, which is expected to fail.
