@@ -89,12 +89,71 @@ func agrees(regions []region, base, got version) bool {
 	return len(got) == 0
 }
 
-// asWords makes each paragraph one word, since Merge doubts a paragraph that shares a word with a deleted neighbour.
-func asWords(v version) (words version) {
-	for _, line := range v {
-		words = append(words, strings.ReplaceAll(line, " ", "_"))
+// promised returns the one result that the fallback may give for unique paragraphs, also within diff3's conflicts. It takes
+// each run that the laptop has changed between two paragraphs that it kept. What the laptop deleted there goes. What it wrote
+// is unmarked only if others have left the run alone. If not, it is marked, and follows what they have made of the run.
+func promised(base, mine, current version) (want version) {
+	// place returns where a version has the base's paragraph i, or -1 if it lacks it. Before the first is 0.
+	place := func(v version, i int) int {
+		switch {
+		case i < 0:
+			return 0
+		case i == len(base):
+			return len(v) + 1
+		case slices.Contains(v, base[i]):
+			return slices.Index(v, base[i]) + 1
+		}
+		return -1
 	}
-	return words
+	added := map[int]version{} // by the place in current that they go before
+	for from, to := 0, 0; to <= len(base); to++ {
+		if place(mine, to) < 0 {
+			continue
+		}
+		wrote := mine[place(mine, from-1) : place(mine, to)-1]
+		missing := slices.DeleteFunc(slices.Clone(wrote), func(line string) bool { return slices.Contains(current, line) })
+		first, last := from, to-1
+		if from == to { // it has only inserted, so the neighbours count
+			first, last = from-1, to
+		}
+		alone := len(missing) == len(wrote)
+		for i := first; i <= last; i++ {
+			alone = alone && place(current, i) >= 0 && place(current, i) == place(current, first)+i-first
+		}
+		next := to
+		for place(current, next) < 0 {
+			next++
+		}
+		at := place(current, next)
+		if place(current, to-1) >= 0 && (alone || next > to) {
+			at = place(current, to-1) + 1
+		}
+		for _, line := range missing {
+			if !alone {
+				line = "+" + line
+			}
+			added[at] = append(added[at], line)
+		}
+		from = to + 1
+	}
+	for i, line := range current {
+		want = append(want, added[i+1]...)
+		if count(base, line) <= count(mine, line) {
+			want = append(want, line)
+		}
+	}
+	return append(want, added[len(current)+1]...)
+}
+
+// withOwnEdges makes each paragraph start with its serial number, as it ends. Merge doubts one that starts or ends with the
+// same word as a deleted neighbour.
+func withOwnEdges(v version) (out version) {
+	for _, line := range v {
+		words := strings.TrimPrefix(line, "#")
+		serial := line[strings.LastIndex(line, " ")+1:]
+		out = append(out, strings.TrimSuffix(line, words)+serial+" "+words)
+	}
+	return out
 }
 
 // Paragraphs are not moved in these cases, since two diffs may differ, both rightly, on which of two swapped ones has moved.
@@ -112,12 +171,15 @@ func TestMergeAgreesWithDiff3(t *testing.T) {
 			length = 1500 // more differences than the library's diff looks for
 		}
 		base, mine, current := w.versions(length, false)
-		base, mine, current = asWords(base), asWords(mine), asWords(current)
+		base, mine, current = withOwnEdges(base), withOwnEdges(mine), withOwnEdges(current)
 		c := current.delta(w.plain)
 		patch := merged(base.delta(w.plain), mine.delta(w.plain), c)
 		got, want := spell(t, delta.Compose(c, patch)), diff3(t, dir, base, mine, current)
 		if !agrees(want, base, got) {
 			t.Fatalf("seed %d\nbase    %q\nmine    %q\ncurrent %q\nresult  %q\ndiff3   %v", seed, base, mine, current, got, want)
+		}
+		if want := promised(base, mine, current); !slices.Equal(got, want) {
+			t.Fatalf("seed %d\nbase    %q\nmine    %q\ncurrent %q\nresult  %q\nwant    %q", seed, base, mine, current, got, want)
 		}
 		conflicts += min(Count(patch), 1)
 	}

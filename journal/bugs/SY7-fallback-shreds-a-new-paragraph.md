@@ -28,5 +28,5 @@ No fallback may add a letter more often than its laptop showed it, which bounds 
 disasters, which now judge deletions and formats.
 
 **Cost.** The result is no longer `diff3`'s where that sees a conflict. `TestMergeAgreesWithDiff3` demands the same result elsewhere, and
-in a conflict all that either side wrote, once and in order. The list errs towards naming a deletion that a co-editor
+in a conflict just the one that is promised, with each mark and place. The list errs towards naming a deletion that a co-editor
 has made too.
