@@ -163,15 +163,19 @@ var parsing = defineStep("parsing", http.StatusRequestEntityTooLarge, func(w wor
 	if err := toPaste.affords(versions.PiecesOf(file.Text)); err != nil {
 		return outcome{}, fail(http.StatusRequestEntityTooLarge, "the body is too heavily marked: %v", err)
 	}
-	if _, err := text.New().Edit(text.Author{Replica: 1}, file.Text); err != nil {
-		return outcome{}, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", w.Format, err)
-	}
 	for _, op := range file.Text {
 		for _, mark := range op.Attributes {
+			if mark.Type == "atom.$content" && len(mark.Value) > text.MaxValue {
+				return outcome{}, fail(http.StatusBadRequest, "the body cannot be imported as %s: the content of an inline node of type %s is over 16 kB; "+
+					"shorten it, or move its text into blocks", w.Format, op.Attributes.Get("atom", ""))
+			}
 			if mark.Name != "" && text.DefaultTypes[mark.Type].Grows {
 				return outcome{}, fail(http.StatusBadRequest, "the body cannot be imported as %s: a %s mark has no name", w.Format, mark.Type)
 			}
 		}
+	}
+	if _, err := text.New().Edit(text.Author{Replica: 1}, file.Text); err != nil {
+		return outcome{}, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", w.Format, err)
 	}
 	return outcome{File: pack(file), Blank: convert.IsBlank(file.Tree)}, nil
 })

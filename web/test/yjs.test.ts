@@ -122,6 +122,15 @@ test("a link that could run a script is not shown, even inside an inline node or
   assert.equal(String(shown), 'doc(paragraph("See ", citation("Run")), paragraph)');
 });
 
+test("an inline node that is too long to store refuses the import, and is named", async () => {
+  const citation = fullSchema.node("citation", null, fullSchema.text("Run ".repeat(5000)));
+  const doc = fullSchema.node("doc", null, fullSchema.node("paragraph", null, citation));
+  await assert.rejects(
+    importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("long citation")),
+    /inline node of type "citation" is over 16 kB/,
+  );
+});
+
 test("a schema's own marks show after an import, whatever they are called", async () => {
   const withId = { attrs: { id: {} } };
   const own = { comment: withId, insertion: { ...withId, excludes: "" }, deletion: withId, dropped: {}, bold: {} };
