@@ -3,7 +3,9 @@ package api_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +13,9 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -76,5 +81,26 @@ func TestTheTracesOfACommentThatWasNeverSavedDoNotCount(t *testing.T) {
 	s.Do(200, s.Admin, "PUT", content+"docx", file)
 	if threads := bookThreads(s); len(threads) != 2 {
 		t.Errorf("the threads are %+v", threads)
+	}
+}
+
+func TestAnImportThatDiedLongAgoAfterSavingACommentDoesNotReviveIt(t *testing.T) {
+	slow.Test(t)
+	knownbug.Open(t, "TT4")
+	s, file := failToImportComment(t, &dyingStore{words: "Libellous"})
+	changeOnLaptop(s, "book/comments", func(m *client.Manuscript) {
+		at := strings.Index(m.Text(), "\n") + 1
+		m.Delete(at, m.Len()-at)
+	})
+	for _, pin := range pins(s, "book/comments") {
+		s.Do(200, s.Admin, "DELETE", "manuscripts/book%2Fcomments/laptops/"+pin.Laptop, "")
+	}
+	for i := range 130 { // the ledger keeps 128 members that have left
+		s.Do(200, s.Admin, "PUT", content+"docx", editWordPart(t, exportAs(s, "docx"), "comments", "How old", fmt.Sprint("How old", i)))
+	}
+	s.Do(200, s.Admin, "POST", "manuscripts/book%2Fcomments/cut", "")
+	s.Do(200, s.Admin, "PUT", content+"docx", file)
+	if threads := bookThreads(s); slices.ContainsFunc(threads, func(th document.Thread) bool { return th.Quote == "sea" }) {
+		t.Error("the deleted comment is back")
 	}
 }

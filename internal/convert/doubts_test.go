@@ -31,7 +31,6 @@ func TestLikeTablesAreToldApart(t *testing.T) {
 }
 
 func TestNextMonthsTableIsToldApartAfterASentence(t *testing.T) {
-	knownbug.Open(t, "UH2")
 	r := rework{
 		"#May,The fees.,Who|Fee/Anna|due/Boris|@due,End.",
 		"#May,The fees.,Who|Fee/Anna|paid/Boris|@due,#June,Who|Fee/Anna|due/Boris|due,End.",
@@ -42,16 +41,58 @@ func TestNextMonthsTableIsToldApartAfterASentence(t *testing.T) {
 }
 
 func TestARenumberedTableWithAChangedCellIsToldFromANewOne(t *testing.T) {
-	knownbug.Open(t, "UH3")
 	const (
 		old     = "Who|Fee|Note/Anna|due|open/Boris|due|@open/Carl|due|open/Dora|due|open/Emil|due|open"
 		changed = "Who|Fee|Note/Anna|due|open/Boris|due|@open/Carl|paid|open/Dora|due|open/Emil|due|open"
 		added   = "Who|Fee|Note/Anna|due|open/Boris|due|open/Carl|paid|open/Dora|due|open/Emil|paid|open"
 	)
 	r := rework{"#Table 1," + old, "#Table 1," + added + ",#Table 2," + changed}
-	if _, merged, _ := r.outcomes(t); merged == "wrong" {
-		t.Error("the co-editor's change has gone to the new table")
+	if offline, merged, comment := r.outcomes(t); offline != "right" || merged == "wrong" || comment != "right" {
+		t.Errorf("the offline edit is %s, the merge %s, the comment %s", offline, merged, comment)
 	}
+}
+
+func TestAMergeIsRefusedOnlyIfALikeTableLeavesADoubt(t *testing.T) {
+	const (
+		old     = "Who|Fee/Anna|due/Boris|@due/Carl|due/Dora|due"
+		changed = "Who|Fee/Anna|paid/Boris|@due/Carl|due/Dora|due"
+		copied  = "Who|Fee/Anna|due/Boris|due/Carl|due/Dora|due"
+		other   = "Who|Fee/Anna|held/Boris|due/Carl|held/Dora|held"
+	)
+	tables := strings.NewReplacer("<old>", old, "<changed>", changed, "<copied>", copied, "<other>", other)
+	for _, c := range []struct{ base, file, merged string }{
+		{"May,<old>", "May,<changed>,June,<copied>", "refused"},
+		{"#Fees,<old>", "#Fees,<changed>,And next month:,<copied>", "refused"},
+		{"#Table 1,<old>", "#Table 1,<other>,#Table 2,<changed>", "refused"},
+		{"#Table 1,<other>,#Table 2,<old>", "#Table 1,<changed>", "refused"},
+		{"#Table 1: May,<old>", "#Table 1: June,<copied>,#Table 2: May,<changed>", "refused"},
+		{"#Table 1: May,<old>", "#Table 1: April,<other>,#Table 2: May,<changed>", "right"},
+		{"#Table 1,<old>", "#Table 1,<changed>,#Table 2,<other>", "right"},
+		{"#Table 1,<old>", "#Table 1,<old>,#Table 2,<other>", "right"},
+		{"#Table 1,<old>,#Table 2,<copied>", "#Table 1,<changed>,#Table 2,<copied>", "right"},
+		{"#May 2026,<old>", "#April 2026,<other>,#May 2026,<changed>", "right"},
+	} {
+		r := rework{tables.Replace(c.base) + ",End.", tables.Replace(c.file) + ",End."}
+		if _, merged, _ := r.outcomes(t); merged != c.merged {
+			t.Errorf("%s to %s: the merge is %s", c.base, c.file, merged)
+		}
+	}
+}
+
+func TestACopyInATablesPlaceIsToldFromTheTable(t *testing.T) {
+	knownbug.Open(t, "UH3")
+	const base = "#Table 1,Who|Fee/Anna|due/Boris|@due"
+	expectBothReadings(t,
+		rework{base, "#Table 1,Who|Fee/Anna|due/Boris|@due,#Table 2,Who|Fee/Anna|paid/Boris|due"},
+		rework{base, "#Table 1,Who|Fee/Anna|due/Boris|due,#Table 2,Who|Fee/Anna|paid/Boris|@due"})
+}
+
+func TestAnOfflineEditStaysInItsTableWhenALikeOneIsAdded(t *testing.T) {
+	knownbug.Open(t, "UH2")
+	const base = "#Fees,See below.,Who|Fee/Anna|due/Boris|@due,End."
+	expectBothReadings(t,
+		rework{base, "#Fees,See below.,Who|Fee/Anna|paid/Boris|@due,#More,Who|Fee/Anna|due/Boris|due,End."},
+		rework{base, "#Fees,See below.,Who|Fee/Anna|paid/Boris|due,#More,Who|Fee/Anna|due/Boris|@due,End."})
 }
 
 func TestAnOfflineEditFollowsWhatAFileHasMoved(t *testing.T) {
@@ -135,17 +176,29 @@ func TestContainersThatBothHaveAddedAreTheSameOnlyIfNothingElseDiffers(t *testin
 	}
 }
 
-func TestUndatedCommentsOnOneWordInTwoPlacesAreTwoThreads(t *testing.T) {
-	knownbug.Open(t, "UA3")
-	fileOf := func(html string) *document.Document {
-		return must(Word.Parse(Word.Render(&document.Document{
-			Text:    parse(t, HTML, strings.Replace(html, "@Jon", `<span data-comment="c">Jon</span>`, 1)),
-			Threads: []document.Thread{{ID: "c", Remarks: []document.Remark{{By: "Author", Text: "Who is this?"}}}},
-		})))
-	}
-	first, second := fileOf("<p>First came @Jon.<p>Last left Jon."), fileOf("<p>First came Jon.<p>Last left @Jon.")
-	known := document.ReadThreads(document.NewLines(nil, first.Threads, "ann", time.Unix(1e9, 0)))
-	if must(0, MatchThreads(second, first.Text, known)); second.Threads[0].ID == known[0].ID {
-		t.Error("they are one thread")
+func TestLikeCommentsInTwoPlacesAreTwoThreads(t *testing.T) {
+	for _, date := range []time.Time{{}, time.Unix(1e9, 0)} {
+		fileOf := func(html string) *document.Document {
+			html = strings.NewReplacer("[", `<span data-comment="c">`, "]", "</span>").Replace(html)
+			return must(Word.Parse(Word.Render(&document.Document{
+				Text:    parse(t, HTML, html),
+				Threads: []document.Thread{{ID: "c", Remarks: []document.Remark{{By: "Author", At: date, Text: "Who is this?"}}}},
+			})))
+		}
+		first := fileOf("<p>First came [Jon].<p>A long time passed.<p>Last left Jon.")
+		known := document.ReadThreads(document.NewLines(nil, first.Threads, "ann", time.Unix(2e9, 0)))
+		for html, same := range map[string]bool{
+			"<p>First came Jon.<p>A long time passed.<p>Last left [Jon].":        false,
+			"<p>First came Jon.<p>A [long] time passed.<p>Last left Jon.":        false,
+			"<p>Now.<p>First came old [Jon].<p>A long time passed.<p>Jon left.":  true,
+			"<p>A long time passed.<p>Last left Jon.<p>First came [Jon].":        true,
+			"<p>Last left Jon.<p>A long time passed.<p>First came [Jon].":        true,
+			"<p>A long time passed.<p>Last left Jon.<p>And then came our [Jon].": true,
+		} {
+			file := fileOf(html)
+			if must(0, MatchThreads(file, first.Text, known)); (file.Threads[0].ID == known[0].ID) != same {
+				t.Errorf("%s, dated %v: it is the same thread: %v", html, date, !same)
+			}
+		}
 	}
 }

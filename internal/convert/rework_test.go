@@ -69,7 +69,7 @@ func TestWhatHasNotMovedKeepsACoEditorsWork(t *testing.T) {
 		"a key of two columns":              {"Ann|One|done|due/Ann|Two|editing|@due/Bob|One|waiting|due/Bob|Two|waiting|due", "Ann|One|done|due/Ann|Two|done|@due/Bob|One|editing|due/Bob|Two|waiting|due", "right"},
 		"a table reads as the other did":    {"#May,Who|Fee/Anna|paid/Boris|@due,#June,Who|Fee/Anna|due/Boris|due", "#May,Who|Fee/Anna|closed/Boris|@due,#June,Who|Fee/Anna|paid/Boris|due", "right"},
 		"each table reads as the other did": {"#May,Who|Fee/Anna|paid/Boris|@due,#June,Who|Fee/Anna|due/Boris|due", "#May,Who|Fee/Anna|due/Boris|@due,#June,Who|Fee/Anna|paid/Boris|due", "refused"},
-		"a numbered table is added":         {"Table 1,Who|Fee/Anna|paid/Boris|@due,End.", "Table 1,Who|Fee/Anna|due/Boris|due,Table 2,Who|Fee/Anna|paid/Boris|@due,End.", "right"},
+		"a numbered table is added":         {"Table 1,Who|Fee/Anna|paid/Boris|@due,End.", "Table 1,Who|Fee/Anna|due/Boris|due,Table 2,Who|Fee/Anna|paid/Boris|@due,End.", "refused"},
 		"a table is split":                  {long + "/Dora|due/Emil|@due", long + ",Reserves.,Who|Fee/Dora|due/Emil|@due", "right"},
 		"tables are joined":                 {long + ",Reserves.,Who|Fee/Dora|due/Emil|@due", long + "/Dora|due/Emil|@due", "right"},
 		"cells are merged":                  {"A|B|C/z|left part|right @part here", "A|B|C/z|2>left part¶right @part here", "right"},

@@ -68,7 +68,9 @@ func (d *differ) blocks(was, is []Block, outer int) {
 	}
 	var from pair      // the first units after the last table
 	var anchors []pair // the unchanged blocks since, counted from there
-	for _, m := range matchUnits(a, b) {
+	matches := matchUnits(a, b)
+	doubtRivals(a, b, matches, outer)
+	for _, m := range matches {
 		x, y := a[m.a], b[m.b]
 		if m.doubtful {
 			d.doubt(x.blocks, spanOf(a))

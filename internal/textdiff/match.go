@@ -1,6 +1,7 @@
 package textdiff
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -191,7 +192,7 @@ func letterPairsOf(items []item, textOf func(item) string) [][]uint16 {
 }
 
 // shared counts what two sorted lists have in common.
-func shared(a, b []uint16) (n int) {
+func shared[T cmp.Ordered](a, b []T) (n int) {
 	for len(a) > 0 && len(b) > 0 {
 		switch {
 		case a[0] < b[0]:

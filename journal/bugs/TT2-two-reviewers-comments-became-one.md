@@ -12,6 +12,7 @@ Otherwise it is new, and gets an id that no thread has.
 
 **Test.** `TestACommentWithoutADateIsKnownByItsPlace`, in convert.
 
-**Cost.** Such a comment that a file moves to other words counts as a new one. Two with the same author, words and minute still count as one that has moved.
+**Cost.** Such a comment that a file moves to other words counts as a new one.
 
-**Attacked.** The earlier cases now pass. Two such comments on the same word in different paragraphs still become one thread (UA3), as they did before.
+**Attacked.** The earlier cases now pass. Two such comments on the same word in different paragraphs still became one thread, as did two with the same author, words and minute.
+[UA3](UA3-two-comments-on-one-word.md) fixed both.

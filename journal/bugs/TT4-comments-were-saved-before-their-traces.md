@@ -11,6 +11,10 @@ or if the comments' ledger has that edit. So the traces of a comment that was ne
 
 **Test.** `TestAnImportThatDiesAfterSavingACommentDoesNotReviveIt` and `TestTheTracesOfACommentThatWasNeverSavedDoNotCount`, in internal/api.
 
-**Cost.** One more write to the versions for an import that changes comments. If it dies just then, and the ledger later forgets its laptop, as it does after 128 others, its comments count as new again.
+**Cost.** One more write to the versions for an import that changes comments.
+
+**Still open.** If it dies just then, and a cut makes the ledger forget its laptop, as it does after 128 others, its comments count as new again.
+`TestAnImportThatDiedLongAgoAfterSavingACommentDoesNotReviveIt` shows it, and is expected to fail. An import that died just before saving leaves the same notes and the same ledger.
+Counting the traces then would keep out a comment that nobody has ever seen, which is worse.
 
 **Attacked.** Deleted comments stayed deleted when their files were imported again, on real processes. No server was killed between the two writes.

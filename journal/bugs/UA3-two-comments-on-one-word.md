@@ -6,6 +6,10 @@
 
 **Cause.** Since [TT2](TT2-two-reviewers-comments-became-one.md), an undated comment is known by the words under it, even if the known thread's anchor is still there, elsewhere. It failed before that fix too.
 
-**Still open.** No fix was tried, for lack of time. One would have to compare the anchors' places, and still know a comment whose paragraph has moved.
+**Fix.** A file's comment is not a known thread if the file still has that thread's words, unchanged, where a comparison of the texts expects them, and the comment is elsewhere.
+A paragraph that has moved is not where it is expected, so its comment is still known. A thread that the file was exported with is known wherever it is.
+The rule holds for dated comments too, which settles what was left of TT2: two with the same author, words and minute.
 
-**Test.** `TestUndatedCommentsOnOneWordInTwoPlacesAreTwoThreads`, in convert, is expected to fail.
+**Test.** `TestLikeCommentsInTwoPlacesAreTwoThreads`, in convert.
+
+**Cost.** If a file that is imported again has put its own new comment on other words, there are two threads. A Word import with such comments compares the texts once more.

@@ -1,7 +1,5 @@
 # UH3: a renumbered table with a changed cell stays with its number
 
-**Open.**
-
 **Found by** a tester of [UA1](UA1-a-change-went-to-next-months-table.md)'s fix, on real processes. That fix caused these cases.
 
 **How it shows.** A file adds a like "Table 1", makes the old one "Table 2", and changes one of its cells. Ben's saved change or offline edit lands in the new table. The import succeeds, and lists nothing.
@@ -14,6 +12,21 @@ If the file cuts Table 1 instead, his saved change in it lands in the table that
 **Tried,** in a scratch copy: a doubt whenever the heading is numbered, the number of tables has changed, and neither table has a partner by its text. The merges above are then refused, and 160 of the 1,453 stay wrong.
 Most merges with the new table after the old one are refused too, and offline edits go wrong as they do now. It was not kept, and the full tests were not run with it.
 
-**Test.** `TestARenumberedTableWithAChangedCellIsToldFromANewOne`, in internal/convert. It is expected to fail.
+**Fix.** `doubtRivals` checks each pair of tables, however it was found. A pair is settled by a name: a heading, or the blocks on both sides, that differ from all others by more than a number.
+Otherwise it is in doubt if another table is as close in content, or if the partner is elsewhere and a like one has its place or has come or gone. A merge with a change in such a table is refused.
+An offline edit cannot be refused. So where a number has one table on one side and several on the other, the closest in content is taken, not the first.
 
-**Why UA1's fix stays.** In those random merges it mended 412 and spoiled 365.
+| random merges | wrong before | wrong now | right before, and refused now | offline edits mended, and spoiled |
+| --- | --: | --: | --: | --: |
+| 3,000 that change, add, cut and swap like tables | 37 | 7 | 35 | 1 and 0 |
+| 4,380 that change a numbered table, and add or cut a like one | 875 | 0 | 358 | 1,181 and 0 |
+| 2,774 with up to four edits, and ten kinds of caption | 98 | 13 | 98 | 9 and 1 |
+
+No merge that was right or refused is wrong now. A stricter rule, which doubted a changed table whenever a like one had come or gone, refused every merge of the second kind, and caught about two more of the third.
+
+**Test.** `TestARenumberedTableWithAChangedCellIsToldFromANewOne` and `TestAMergeIsRefusedOnlyIfALikeTableLeavesADoubt`, in internal/convert.
+
+**Cost.** The refusals above. One case of `TestWhatHasNotMovedKeepsACoEditorsWork`, "a numbered table is added", is now refused: its file is also the one of [UH2](UH2-next-months-table-after-a-sentence.md), with numbers for captions.
+
+**Still open.** If both place and content point to the new table, it is taken for the old one. That is the very file that leaves a table alone and adds a like one after it, which must get through.
+`TestACopyInATablesPlaceIsToldFromTheTable` has both readings, and is expected to fail.

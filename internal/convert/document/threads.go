@@ -207,16 +207,37 @@ func spansIn(tree *blocks.Node) (plain delta.Delta, spans map[string]span) {
 	return delta.Delta{{Insert: string(text)}}, spans
 }
 
-// overlapsIn returns a test of whether a thread of a tree is on any of the words that one of an earlier tree was, or on
-// what has replaced them.
-func overlapsIn(tree, earlier *blocks.Node) func(id, oldID string) bool {
-	oldText, oldSpans := spansIn(earlier)
-	text, spans := spansIn(tree)
+// A placing compares where the threads of a file are with where those of a manuscript are.
+type placing struct {
+	spans    map[string]span // the file's
+	expected map[string]span // where the file has the words of each of the manuscript's, or what has replaced them
+	intact   map[string]bool // those words are unchanged there
+}
+
+func placingOf(file, manuscript *blocks.Node) placing {
+	oldText, oldSpans := spansIn(manuscript)
+	text, spans := spansIn(file)
 	patch := blocks.DiffTexts(oldText, text)
-	return func(id, oldID string) bool {
-		was, is := oldSpans[oldID], spans[id]
-		return max(is.from, delta.TransformPosition(patch, was.from, true)) < min(is.to, delta.TransformPosition(patch, was.to, true))
+	old, chars := []rune(oldText.Text()), []rune(text.Text())
+	p := placing{spans, map[string]span{}, map[string]bool{}}
+	for id, was := range oldSpans {
+		is := span{delta.TransformPosition(patch, was.from, true), delta.TransformPosition(patch, was.to, true)}
+		p.expected[id] = is
+		p.intact[id] = slices.Equal(old[was.from:was.to], chars[is.from:is.to])
 	}
+	return p
+}
+
+// overlap reports whether a thread of the file is on any of the words that one of the manuscript is, or on what has replaced them.
+func (p placing) overlap(id, oldID string) bool {
+	is, expected := p.spans[id], p.expected[oldID]
+	return max(is.from, expected.from) < min(is.to, expected.to)
+}
+
+// apart reports whether the file still has the words that a thread of the manuscript is on, and its own thread is on others.
+func (p placing) apart(id, oldID string) bool {
+	_, anchored := p.spans[id]
+	return anchored && p.intact[oldID] && !p.overlap(id, oldID)
 }
 
 // inOrderOfText sorts threads by their anchors. Those with none come last.
@@ -228,13 +249,17 @@ func inOrderOfText(threads []ThreadState, anchors map[string]anchor) []ThreadSta
 
 // MatchThreads gives the threads of a file the ids of those in its Base or in a manuscript that start with the same
 // remark, since a word processor does not keep ids. Several that start alike are told apart by the words that they are
-// on, and then by their order. One with no date is new unless it is in a known one's place.
+// on, and then by their order. One with no date is new unless it is in a known one's place. So is any whose like was
+// not in the file's Base, and is on words that the file still has elsewhere: two readers may well make one remark.
 // It changes the Threads and the Tree.
 func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 	theirAnchors, myAnchors := anchorsIn(manuscript), anchorsIn(d.Tree)
 	theirs := inOrderOfText(withoutRepeats(slices.Concat(d.Base.Threads, statesOf(known))), theirAnchors)
 	mine := inOrderOfText(statesOf(d.Threads), myAnchors)
 	renamed, taken := map[string]string{}, map[string]bool{}
+	where := sync.OnceValue(func() placing { return placingOf(d.Tree, manuscript) })
+	exported := byID(d.Base.Threads)
+	mayBe := func(id, oldID string) bool { return exported[oldID].ID != "" || !where().apart(id, oldID) }
 	type likeness struct {
 		RemarkState
 		words string
@@ -249,9 +274,13 @@ func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 		}
 		for _, thread := range mine {
 			k := like(thread.Remarks[0], myAnchors[thread.ID])
-			if ids := candidates[k]; len(ids) > 0 && renamed[thread.ID] == "" {
-				renamed[thread.ID], taken[ids[0]] = ids[0], true
-				candidates[k] = ids[1:]
+			if renamed[thread.ID] != "" {
+				continue
+			}
+			ids := candidates[k]
+			if i := slices.IndexFunc(ids, func(id string) bool { return mayBe(thread.ID, id) }); i >= 0 {
+				renamed[thread.ID], taken[ids[i]] = ids[i], true
+				candidates[k] = slices.Delete(ids, i, i+1)
 			}
 		}
 	}
@@ -268,11 +297,13 @@ func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 	match(byTime, first)
 	match(byTime, func(t ThreadState) []RemarkState { return t.Remarks[1:] }) // some programs make each reply a comment of its own
 	match(byPlace, first)                                                     // and some change the dates
-	d.matchUndated(known, manuscript, renamed, taken)
+	d.matchUndated(known, renamed, taken,
+		func(mine, theirs Thread) bool { return where().overlap(mine.ID, theirs.ID) },
+		func(mine, theirs Thread) bool { return mine.Quote == theirs.Quote && mayBe(mine.ID, theirs.ID) })
 	present := byID(statesOf(known))
 	for _, thread := range d.Threads { // a new one's id follows from its place in the file, which an older one may have had
 		if id := thread.ID; renamed[id] == "" {
-			for taken[id] || thread.Remarks[0].At.IsZero() && present[id].ID != "" {
+			for taken[id] || present[id].ID != "" && (thread.Remarks[0].At.IsZero() || !mayBe(thread.ID, id)) {
 				id = NewID(id)
 			}
 			renamed[thread.ID], taken[id] = id, true
@@ -282,7 +313,8 @@ func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 }
 
 // matchUndated matches the threads that have no date, and whose words the file or the manuscript has changed.
-func (d *Document) matchUndated(known []Thread, manuscript *blocks.Node, renamed map[string]string, taken map[string]bool) {
+// It tries each of some tests in turn.
+func (d *Document) matchUndated(known []Thread, renamed map[string]string, taken map[string]bool, tests ...func(mine, theirs Thread) bool) {
 	left := map[string][]Thread{} // by their first remarks, and by their ids, since that remark may have been deleted
 	for _, t := range known {
 		if !taken[t.ID] {
@@ -290,11 +322,7 @@ func (d *Document) matchUndated(known []Thread, manuscript *blocks.Node, renamed
 			left[t.ID] = append(left[t.ID], t)
 		}
 	}
-	overlaps := sync.OnceValue(func() func(id, oldID string) bool { return overlapsIn(d.Tree, manuscript) })
-	for _, same := range []func(mine, theirs Thread) bool{
-		func(mine, theirs Thread) bool { return overlaps()(mine.ID, theirs.ID) },
-		func(mine, theirs Thread) bool { return mine.Quote == theirs.Quote },
-	} {
+	for _, same := range tests {
 		for _, mine := range d.Threads {
 			for _, theirs := range slices.Concat(left[mine.ID], left[mine.Remarks[0].key()]) {
 				if mine.Remarks[0].At.IsZero() && renamed[mine.ID] == "" && !taken[theirs.ID] && same(mine, theirs) {
