@@ -14,4 +14,4 @@ It also took a mark without attributes for one that overlaps, and gave `strong` 
 **Cost.** Stet's own editor no longer shows such marks as its comments or suggestions. A server of 1.0 stores them under a name that no editor shows.
 
 **Attacked.** Documents of y-prosemirror 1.3.7 show their own and Stet's kinds of comments and tracked changes. But 1.2.12 puts no hash after the name of a mark that overlaps, so this fix takes its comments and
-tracked changes for a schema's own, and they no longer showed (UD2, since fixed). Its other marks that overlap did not show before either. A schema with `bold` and `strong` still shows the first for the second, if the document uses only that.
+tracked changes for a schema's own, and they no longer showed (UD2). Its other marks that overlap did not show before either. A schema with `bold` and `strong` still shows the first for the second, if the document uses only that.

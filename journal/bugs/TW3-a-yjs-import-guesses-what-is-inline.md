@@ -7,8 +7,10 @@
 **Cause.** Yjs does not record the schema. A type counts as holding inline nodes if it holds text anywhere in the document, or a node that stands beside text somewhere.
 
 **Why the importer cannot be right.** A banner with an inline image and a figure with a block image are the same bytes but for their names, and must be stored differently.
-Asking for the schema, or having the binding show a block as an inline node, would be new features. Neither was built.
 
 **A failed attempt.** The import listed each type that it had had to guess. It then reported losses for documents that it had kept exactly, and the random test of imports failed. That was undone.
+
+**A partial fix.** The importer names the nodes that it is unsure of, apart from its losses, and `--inline` settles them. The test is "the command names what it had to guess…", in web/test/yjs.test.ts.
+The bug stays open because an import without that flag still hides the image.
 
 **Test.** "an image that is alone in a schema's own text block shows after an import", in web/test/yjs.test.ts. It is expected to fail.

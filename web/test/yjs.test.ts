@@ -175,6 +175,37 @@ knownBug("TW3", "an image that is alone in a schema's own text block shows after
   assert.equal(String(await shownWith(schema, "banner")), "doc(banner(image))");
 });
 
+test("the command names what it had to guess of a schema, and is exact once it is told", async () => {
+  const names = ["comment", "insertion", "deletion", "remark"];
+  const nodes = basic.spec.nodes.append({ banner: { group: "block", content: "inline*" } });
+  const schemaWith = (excludes?: string) => {
+    const marks = Object.fromEntries(names.map((name) => [name, { attrs: { id: {}, author: {} }, excludes }]));
+    return new Schema({ nodes, marks });
+  };
+  const plain = schemaWith(); // whose marks get no hash, as none do from an older y-prosemirror
+  const words = names.map((name) => plain.text(name, [plain.mark(name, { id: "a", author: "ann" })]));
+  const image = plain.node("image", { src: "https://example.org/a.png" });
+  const doc = plain.node("doc", null, [plain.node("paragraph", null, words), plain.node("banner", null, image)]);
+  const updates = [Y.encodeStateAsUpdate(prosemirrorToYDoc(doc))];
+
+  const advised = runCommand("told", updates).stderr.match(/--(overlapping|inline) \w+$/gm)!;
+  assert.deepEqual(advised, [...names.map((name) => `--overlapping ${name}`), "--inline image"]);
+  const { status, stderr } = runCommand("told", updates, "--force", ...advised.flatMap((flag) => flag.split(" ")));
+  assert.deepEqual([status, stderr], [0, ""]);
+  assert.deepEqual((await shownWith(schemaWith(""), "told")).toJSON(), doc.toJSON());
+});
+
+test("a mark that has a hash in one place may overlap in all, as after an upgrade of y-prosemirror", async () => {
+  const schema = new Schema({ nodes: basic.spec.nodes, marks: { comment: { attrs: { id: {} }, excludes: "" } } });
+  const commented = (id: string) => schema.text(id, [schema.mark("comment", { id })]);
+  const docOf = (...words: Node[]) => schema.node("doc", null, schema.node("paragraph", null, words));
+  const fragment = prosemirrorToYDoc(docOf(commented("new"))).getXmlFragment("prosemirror");
+  ((fragment.get(0) as Y.XmlElement).get(0) as Y.XmlText).insert(0, "old", { comment: { id: "old" } });
+  const { guessed } = await importYjs(fragment, into("upgraded"));
+  assert.deepEqual(guessed, { overlapping: [], inline: [] });
+  assert.deepEqual((await shownWith(schema, "upgraded")).toJSON(), docOf(commented("old"), commented("new")).toJSON());
+});
+
 test("items that Quill has indented alike stay side by side, however many levels they skip", async () => {
   const text = new Y.Doc().getText("quill");
   const items = Object.entries({ a: 1, b: 1, c: 3, d: 3, e: 2, f: 0 });

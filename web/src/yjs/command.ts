@@ -11,10 +11,12 @@ const usage = `Usage: stet-import-yjs NAME FILE...
 Makes the manuscript NAME from a Yjs document, and lists what it could not keep. Each FILE is an update, such as
 Y.encodeStateAsUpdate returns and Hocuspocus stores.
 
-  --field FIELD   the shared type to take, if several have text
-  --server URL    default: $STET_SERVER, or http://127.0.0.1:7380
-  --token TOKEN   default: $STET_TOKEN
-  --force         replace the manuscript's text if it has some`;
+  --field FIELD       the shared type to take, if several have text
+  --overlapping MARK  a mark that may overlap in your schema; repeat it for each
+  --inline NODE       a node that is inline in your schema; repeat it for each
+  --server URL        default: $STET_SERVER, or http://127.0.0.1:7380
+  --token TOKEN       default: $STET_TOKEN
+  --force             replace the manuscript's text if it has some`;
 
 function load(files: string[]): Y.Doc {
   const doc = new Y.Doc();
@@ -58,6 +60,9 @@ async function main() {
     allowPositionals: true,
     options: {
       field: { type: "string" },
+      // Empty by default; see SchemaFacts.
+      overlapping: { type: "string", multiple: true },
+      inline: { type: "string", multiple: true },
       server: { type: "string", default: process.env.STET_SERVER ?? "http://127.0.0.1:7380" },
       token: { type: "string", default: process.env.STET_TOKEN ?? "" },
       // Off by default; see `force` in ImportOptions.
@@ -78,9 +83,14 @@ async function main() {
   if (!source) throw new Error(`choose one of ${JSON.stringify(withText)} with --field`);
 
   const url = values.server.includes("://") ? values.server : `http://${values.server}`;
-  const { length, lost } = await importYjs(source, { url, token: values.token, name, force: values.force });
+  const { token, force, overlapping, inline } = values;
+  const { length, lost, guessed } = await importYjs(source, { url, token, name, force, overlapping, inline });
   for (const other of fields.keys()) if (other !== field) lost.push(`the shared type "${other}" was left out`);
   for (const line of lost) console.error(`Not kept: ${line}`);
+  const again = "in your schema, your editor will not show it until you import again with --force";
+  for (const mark of guessed.overlapping)
+    console.error(`Check: if "${mark}" may overlap ${again} --overlapping ${mark}`);
+  for (const node of guessed.inline) console.error(`Check: if "${node}" is inline ${again} --inline ${node}`);
   console.log(`Imported "${field}" as ${name}: ${length} characters.`);
 }
 

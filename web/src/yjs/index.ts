@@ -11,9 +11,11 @@ import { maxImageBytes, prefix, sourceOf, typeOf } from "../images/source.js";
 import { pathOf } from "../paths.js";
 import { readText } from "./text.js";
 import { descendants, Losses, type TreeNode } from "./tree.js";
-import { readFragment } from "./xml.js";
+import { readFragment, type Guesses, type SchemaFacts } from "./xml.js";
 
-export interface ImportOptions {
+export type { Guesses, SchemaFacts };
+
+export interface ImportOptions extends SchemaFacts {
   /** The server, such as `https://stet.example.org`. */
   url: string;
   /** An access token that may write the manuscript. */
@@ -34,6 +36,8 @@ export interface Imported {
   length: number;
   /** What the document had that could not be kept. Show it to somebody. */
   lost: string[];
+  /** If your schema says otherwise of one of these, import again with `force` and the option of the same name. */
+  guessed: Guesses;
 }
 
 /** Imports the XML fragment of y-prosemirror or Tiptap, or a Y.Text that is plain or Quill's. Repeating it is safe. */
@@ -45,7 +49,10 @@ export async function importYjs(source: Y.XmlFragment | Y.Text, options: ImportO
     throw new Error("stet: the Yjs document has updates that depend on missing ones, so some of its text is unknown");
 
   const lost = new Losses();
-  const doc = source instanceof Y.Text ? readText(source, lost) : readFragment(source, lost);
+  const [doc, guessed] =
+    source instanceof Y.Text
+      ? [readText(source, lost), { overlapping: [], inline: [] }]
+      : readFragment(source, options, lost);
   const images = await takeOutImages(doc);
   dropOversizedAttributes(doc, lost);
 
@@ -53,7 +60,7 @@ export async function importYjs(source: Y.XmlFragment | Y.Text, options: ImportO
   for (const [src, bytes] of images) await put(options, `/images/${src.slice(prefix.length)}`, bytes);
   const response = await put(options, `/content?format=prosemirror&force=${!!options.force}`, JSON.stringify(doc));
   const result: Imported = await response.json();
-  return { length: result.length, lost: [...lost.lines(), ...result.lost] };
+  return { length: result.length, lost: [...lost.lines(), ...result.lost], guessed };
 }
 
 const alreadyExists = 409;
