@@ -1,4 +1,4 @@
-# UE1 (open): moved or replaced footnotes became body text
+# UE1: moved or replaced footnotes became body text
 
 **Found by** a tester of TX1's fix, in Chromium with a real server.
 
@@ -12,4 +12,17 @@ A passage that starts inside a note and runs past it, pasted over itself, goes w
 became a second note ([UI2](UI2-a-word-from-a-struck-footnote.md)), that Word exports left moved notes out ([UI3](UI3-word-leaves-out-notes-whose-move-is-suggested.md)), and that a paste took over the references of
 the notes that it replaced ([UI4](UI4-a-paste-takes-the-replaced-notes-references.md)). Those hide or miscite words, where this bug leaves them in sight, so the attempt was undone.
 
-**Tests.** The two "…stays that reference's note" and the two "…is unchanged when pasted over itself", in web/test/editing.test.ts. They are expected to fail.
+**Fix.** The rule is still that a note stays one only if a reference needs it (web/editor/footnote-pastes.ts). What the attempt lacked is that a note which is about to go gives way only to a *whole* copy,
+from the same book. So a word is never a note (UI2, UI4). And no two notes get one id: in a suggested move the copy gets a new one, and its references are suggested anew, which is how Word tracks a note (UI3).
+A passage with notes that is pasted over itself changes nothing.
+
+**Attacked.** By its author. About 1,500 random pastes and drags, with notes in quotes, lists and cells, were made with the old code and the new, and references without notes, notes without references and shared ids were counted.
+References without notes were fewer in 90 cases and more in 4; notes without references, in 101 and 1; shared ids, in 18 and 1. Most of the worse ones have a note in a quote or list, which now behaves as one outside does:
+a piece of it is words, and what is pasted inside it goes into it.
+Rejecting all never gave back less than before. One fault was found and fixed: after a suggested move to an earlier place, the cursor went to the reference.
+
+**Cost.** A suggested move of a note has one more part, at its reference. If that gets another verdict than the rest, the note has no reference: it shows "?", and a Word export lists it as left out.
+If the cut is suggested but the paste is not, the original may come back, so the paste is a copy, and is body text as before.
+
+**Tests.** The two "…stays that reference's note", the two "…is unchanged when pasted over itself", "…a passage that ends with it is dragged" and "…brings its footnote back", in web/test/editing.test.ts.
+The test of the suggested move pasted with *Suggest* off. It now has it on, as the tester had.

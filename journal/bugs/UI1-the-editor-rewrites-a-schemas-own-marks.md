@@ -8,4 +8,6 @@ Nothing warns of it. Before the fix the editor hid these marks, and kept them th
 
 **Cause.** The `Codec` (web/src/prosemirror/codec.ts) reads `mark:NAME` as the overlapping mark NAME, but writes that as Stet's NAME. As the mark now counts as shown, new text no longer inherits the stored one.
 
-**Fix.** The change that caused it was undone, so UD2 is open again. The tester's script showed that; there is no test of its own.
+**Fix.** The change that caused it was undone, so UD2 is open again.
+
+**Test.** "a schema's own comments and tracked changes stay its own when Stet's editor types in them or moves them", in web/test/editing.test.ts.

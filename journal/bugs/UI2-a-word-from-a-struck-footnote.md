@@ -7,4 +7,6 @@ It stays one when the suggestion is rejected. If it comes earlier in the book, a
 
 **Cause.** `isStruck` (web/editor/footnotes.ts) looks only at a note's markers, and any piece of such a note counts as its moved copy.
 
-**Fix.** The change that caused it was undone, so UE1 is open again. The tester's script showed that; there is no test of its own.
+**Fix.** The change that caused it was undone, which opened UE1 again. [Its later fix](UE1-moved-footnotes-became-body-text.md) avoids this.
+
+**Tests.** The four "…from a footnote that is struck out…", in web/test/editing.test.ts.

@@ -7,4 +7,6 @@ Accepting all in that file loses the notes' words. The manuscript keeps them. Be
 
 **Cause.** Both copies have the note's id while the move is only suggested, and the export keeps one.
 
-**Fix.** The change that caused it was undone, so UE1 is open again. The tester's script showed that; there is no test of its own.
+**Fix.** The change that caused it was undone, which opened UE1 again. [Its later fix](UE1-moved-footnotes-became-body-text.md) avoids this.
+
+**Tests.** The four "…is kept by a Word file…", in web/test/editing.test.ts.

@@ -7,4 +7,6 @@ Or one word from a replaced note is pasted over it, and becomes that note. Befor
 
 **Cause.** The paste is judged as if the passage had been cut first (web/editor/footnotes.ts), so any piece with a replaced note's id is needed.
 
-**Fix.** The change that caused it was undone, so UE1 is open again. The tester's script showed that; there is no test of its own.
+**Fix.** The change that caused it was undone, which opened UE1 again. [Its later fix](UE1-moved-footnotes-became-body-text.md) avoids this.
+
+**Tests.** The two "pasting … over a footnote does not take its reference", in web/test/editing.test.ts.

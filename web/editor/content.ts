@@ -162,6 +162,7 @@ export function content(manuscript?: Manuscript): Extensions {
     // An item may start with any block, so that one writer's heading and another's list can both show.
     ...[ListItem, TaskItem.configure({ nested: true })].map((item) => item.extend({ content: "block+" })),
     ...[Table, TableRow, withCheckedWidths(TableCell), withCheckedWidths(TableHeader)],
-    ...[StoredImage.configure({ manuscript }), Mention, FootnoteReference, Footnote, Suggestions, ParagraphEnds],
+    ...[StoredImage.configure({ manuscript }), Mention, FootnoteReference, Footnote.configure({ manuscript })],
+    ...[Suggestions, ParagraphEnds],
   ];
 }

@@ -19,7 +19,6 @@ import { load, stetPlugin } from "../src/prosemirror/index.js";
 import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
 import { starterKit, StetExtension, Suggestions } from "../src/tiptap.js";
 import { eventually, newDir, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { installDOM } from "./schemas.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
@@ -359,17 +358,18 @@ const paste = (editor: Editor, html: string) => editor.view.pasteHTML(html, new 
 const notesIn = (editor: Editor) =>
   [...editor.view.dom.querySelectorAll("aside")].map((note) => `${note.dataset.number} ${note.textContent}`);
 
-knownBug("UE1", "a footnote that is pasted over itself without its reference stays that reference's note", async () => {
+test("a footnote that is pasted over itself without its reference stays that reference's note", async () => {
   const { editor } = await bookWithNote();
   paste(editor, copy(editor, "stayed", "Bury"));
   assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
 });
 
-knownBug("UE1", "a footnote whose move is suggested without its reference stays that reference's note", async () => {
+test("a footnote whose move is suggested without its reference stays that reference's note", async () => {
   const { ann, editor } = await bookWithNote();
   const html = copy(editor, "stayed", "Bury");
   const from = ann.text().indexOf("stayed");
   await suggest(ann, [{ retain: from }, { delete: ann.text().indexOf(" disagrees") - from }], "Cy");
+  editor.commands.suggestAs("Cy");
   select(editor, "Last", true);
   paste(editor, html);
   await accept(ann, suggestionsIn(ann));
@@ -380,13 +380,13 @@ for (const [where, first, last] of [
   ["starts", "bon", "Bury"],
   ["ends", "stayed", "Gib"],
 ])
-  knownBug("UE1", `a passage that ${where} inside a footnote is unchanged when pasted over itself`, async () => {
+  test(`a passage that ${where} inside a footnote is unchanged when pasted over itself`, async () => {
     const { editor } = await bookWithNote();
     paste(editor, copy(editor, first, last));
     assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
   });
 
-knownBug("UE2", "a word that is copied from a footnote in a quote makes no note where it is pasted", async () => {
+test("a word that is copied from a footnote in a quote makes no note where it is pasted", async () => {
   const { editor } = await bookWithNote();
   copy(editor, "Goths", "Bury");
   editor.commands.wrapIn("blockquote");
@@ -397,19 +397,158 @@ knownBug("UE2", "a word that is copied from a footnote in a quote makes no note 
   assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
 });
 
-knownBug("UE3", "a reference from another book does not cite this book's note of the same label", async () => {
-  const [source, target] = await Promise.all([begin("\nA"), begin("\nB")]).then((books) =>
-    books.map(([ann], i) => {
-      const editor = editorOn(ann);
-      const note = `<aside data-footnote-text="a"><p>Note ${i}</p></aside>`;
-      editor.commands.setContent(`<p>Goths<sup data-footnote-id="a"></sup> came.</p>${note}<p>End</p>`);
-      return editor;
-    }),
-  );
+/** Drags the selection to the place before some words. */
+function drag(editor: Editor, words: string, keys = {}) {
+  const { view, state } = editor;
+  const { slice } = view.serializeForClipboard(state.selection.content());
+  select(editor, words);
+  const pos = editor.state.selection.from;
+  editor.commands.setTextSelection(state.selection);
+  view.dragging = { slice, move: true };
+  view.posAtCoords = () => ({ pos, inside: -1, affinity: 0 }); // there is no layout under Node
+  const dataTransfer = { getData: () => "", files: [] };
+  view.dom.dispatchEvent(Object.assign(new window.Event("drop"), { dataTransfer }, keys));
+}
+
+test("a footnote stays one when a passage that ends with it is dragged", async () => {
+  const { editor } = await bookWithNote();
+  copy(editor, "stayed", "Gibbon");
+  drag(editor, "Last");
+  assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
+});
+
+test("a drag that turns into a copy makes no footnote without a reference", async () => {
+  const { editor } = await bookWithNote();
+  copy(editor, "stayed", "Bury");
+  drag(editor, "Last", { ctrlKey: true, altKey: true });
+  assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
+  assert.equal(editor.state.doc.textContent.match(/Gibbon/g)!.length, 2);
+});
+
+for (const author of [undefined, "Ann"])
+  for (const words of ["Gib", "Gibbon"])
+    test(`"${words}" from a footnote that is struck out is ${author ? "suggested" : "pasted"} as a word`, async () => {
+      const { ann, editor } = await bookWithNote();
+      const html = copy(editor, words, words);
+      editor.commands.suggestAs("Ann");
+      copy(editor, "stayed", "Bury");
+      editor.commands.deleteSelection();
+      editor.commands.suggestAs(author);
+      select(editor, "Last", true);
+      paste(editor, html);
+      assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
+      assert.match(ann.text(), new RegExp(`Last${words} words`));
+    });
+
+for (const how of ["cut", "dragged"])
+  for (const verdict of [accept, reject])
+    test(`a footnote that is ${how} as a suggestion is kept by a Word file, and by ${verdict.name}ing all`, async () => {
+      const { ann, editor } = await bookWithNote();
+      editor.commands.suggestAs("Ann");
+      const html = copy(editor, "stayed", "Bury");
+      if (how === "dragged") drag(editor, "came");
+      else {
+        editor.commands.deleteSelection();
+        select(editor, "Goths ", true);
+        paste(editor, html);
+      }
+      await eventually(() => assert.equal(ann.status.state, "saved"), 20_000);
+      const address = (name: string) => `${server.url}/v1/manuscripts/${name}/content?format=docx`;
+      const headers = { Authorization: `Bearer ${server.admin}` };
+      const file = await fetch(address(ann.name), { headers });
+      assert.equal(file.headers.get("Stet-Lost"), null);
+      await fetch(address(`${ann.name}-word`), { method: "PUT", headers, body: await file.arrayBuffer() });
+
+      for (const book of [ann, await laptops[0].open(`${ann.name}-word`)]) {
+        await eventually(() => assert.notEqual(suggestionsIn(book).length, 0), 20_000);
+        const shown = book === ann ? editor : editorOn(book);
+        await verdict(book, suggestionsIn(book));
+        assert.deepEqual(notesIn(shown), ["1 Gibbon"]);
+        assert.equal(shown.view.dom.querySelectorAll("sup").length, 1);
+      }
+    });
+
+for (const place of ["Goths ", "Last"])
+  test(`typing goes on after a footnote whose move to "${place}" is suggested, not at its reference`, async () => {
+    const { ann, editor } = await bookWithNote();
+    editor.commands.suggestAs("Ann");
+    const html = copy(editor, "stayed", "Bury");
+    editor.commands.deleteSelection();
+    select(editor, place, true);
+    paste(editor, html);
+    type(editor, "!");
+    assert.match(ann.text(), /Bury!(came| words)/);
+  });
+
+/** Editors on two books that use the same label for different notes. */
+async function booksWithOneLabel() {
+  const books = await Promise.all([begin("\nA"), begin("\nB")]);
+  return books.map(([ann], i) => {
+    const editor = editorOn(ann);
+    const note = `<aside data-footnote-text="a"><p>Note ${i}</p></aside>`;
+    editor.commands.setContent(`<p>Goths<sup data-footnote-id="a"></sup> came.</p>${note}<p>End</p>`);
+    return { ann, editor };
+  });
+}
+
+test("a reference from another book does not cite this book's note of the same label", async () => {
+  const [{ editor: source }, { editor: target, ann }] = await booksWithOneLabel();
+  const notices: string[] = [];
+  ann.on("notice", ({ message }) => notices.push(message));
   select(target, "End", true);
   paste(target, copy(source, "Goths", "came."));
   const numbers = [...target.view.dom.querySelectorAll("sup")].map((reference) => reference.dataset.number);
-  assert.notDeepEqual(numbers, ["1", "1"]);
+  assert.deepEqual(numbers, ["1", "2"]);
+  await eventually(() => assert.match(notices.join(), /from another book without its note/));
+
+  paste(target, copy(source, "Note 0", "Note 0"));
+  assert.deepEqual(notesIn(target), ["1 Note 1", "2 Note 0"], "its note can follow it");
+  assert.doesNotMatch(JSON.stringify(ann.delta()), /\.book/);
+});
+
+test("a reference that is copied within its book cites the same note", async () => {
+  const [{ editor }] = await booksWithOneLabel();
+  const html = copy(editor, "Goths", "came.");
+  select(editor, "End", true);
+  paste(editor, html);
+  const numbers = [...editor.view.dom.querySelectorAll("sup")].map((reference) => reference.dataset.number);
+  assert.deepEqual(numbers, ["1", "1"]);
+});
+
+for (const what of ["a note from another book", "the words of the note"])
+  test(`pasting ${what} over a footnote does not take its reference`, async () => {
+    const [{ editor: other }, { editor }] = await booksWithOneLabel();
+    const html = what.includes("book") ? copy(other, "came", "End") : copy(editor, "Note 1", "Note 1");
+    copy(editor, "came", "End");
+    paste(editor, html);
+    assert.deepEqual(notesIn(editor), []);
+    assert.match(editor.state.doc.textContent, /Note/);
+  });
+
+test("a passage that is pasted over a later wording of itself brings its footnote back", async () => {
+  const { editor } = await bookWithNote();
+  const html = copy(editor, "stayed", "Bury");
+  select(editor, "Gibbon", true);
+  type(editor, " errs");
+  copy(editor, "stayed", "Bury");
+  paste(editor, html);
+  assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
+});
+
+test("a schema's own comments and tracked changes stay its own when Stet's editor types in them or moves them", async () => {
+  const own = (name: string) => ({ [`mark:${name}`]: true, [`mark:${name}.id`]: "1" });
+  const marked = ["comment", "deletion", "insertion"].map((name) => ({ insert: name, attributes: own(name) }));
+  const [ann] = await begin([{ insert: "\nSee " }, ...marked, { insert: " here.\nLast words." }]);
+  const editor = editorOn(ann);
+  select(editor, "com", true);
+  type(editor, "X");
+  copy(editor, "See", "here.");
+  drag(editor, "words");
+  assert.match(ann.text(), /Last See/);
+  assert.deepEqual(
+    ann.delta().filter((op) => op.attributes),
+    [{ ...marked[0], insert: "comXment" }, ...marked.slice(1)],
+  );
 });
 
 for (const how of ["copied", "moved"])
