@@ -30,6 +30,8 @@ import (
 //   - In a group of four or more, all but one report, once they have fenced that one off. See mayDoWithout.
 //
 // The first serves when all start at once. The second serves when one of five is dead, and the third when both happen.
+//
+// The members that it knows of may all have left the group since. Usually they then say so; see elsewhere for when they cannot.
 type guard struct {
 	floor   position
 	inquiry *inquiry
@@ -275,6 +277,7 @@ type tally struct {
 	blank     int // voters
 	steady    bool
 	missing   []uint64 // those that may have led, and have not reported
+	moved     bool     // some of those are no members, so the group may have gone on without its blank voters
 }
 
 func (g *replica) tally() tally {
@@ -307,14 +310,35 @@ func (g *replica) tally() tally {
 	if t.steady {
 		t.missing = g.unheard(t.members.voters)
 	}
+	for _, id := range g.unheard(g.elsewhere(t)) {
+		if !slices.Contains(t.missing, id) {
+			t.missing, t.moved = append(t.missing, id), true
+		}
+	}
 	return t
+}
+
+// elsewhere returns the nodes that must be asked whether the group has moved to them. A node that leaves a group keeps a
+// tombstone which says where it went, but an emptied disk has none. So beside a blank voter, an old disk could start the group
+// again next to the real one. If most voters are blank nobody may be left who knows, and the group may be on its way to its homes.
+func (g *replica) elsewhere(t tally) []uint64 {
+	switch layout := g.n.layout; {
+	case layout.Version == 1 || t.blank == 0 || t.proof.index > 0:
+		return nil
+	case t.blank > len(t.members.voters)/2:
+		return layout.Active()
+	default:
+		return layout.homesOf(g.group)
+	}
 }
 
 // showsLoss reports whether confirmed writes may be gone. If most of the voters have empty disks, in a group that has had
 // entries, they may have been the only ones with the last of those.
 func (t tally) showsLoss() bool { return t.confirms(t) }
 
-func (t tally) mostAreBlank() bool { return t.blank > len(t.members.voters)/2 && t.furthest.index > 1 }
+func (t tally) mostAreBlank() bool {
+	return t.blank > len(t.members.voters)/2 && t.furthest.index > 1 && !t.moved
+}
 
 // confirms reports whether a tally shows the same loss as an earlier one. One tally cannot be sure, since its reports are from
 // different times. Every disk was empty once, and a log may have grown since its report, to an entry that another already owes.

@@ -219,8 +219,8 @@ func (n *Node) loadGroup(group int, v View) error {
 		return fmt.Errorf("%w: group %d has lost its base", store.ErrDamaged, group)
 	}
 	// A founder starts each of its groups in the same state as the others do. If the cluster is not new after all, this
-	// is just the oldest disk that there can be, and the guard deals with it.
-	founding := n.Layout.Version == 1 && n.Layout.Shape() == n.layout.Shape() && !n.Repairing
+	// is just the oldest disk that there can be, and the guard deals with it. Once the nodes have changed, no group is new.
+	founding := n.layout.Version == 1 && n.Layout.Shape() == n.layout.Shape() && !n.Repairing
 	if founding && tombstone == nil && slices.Contains(n.Layout.homesOf(group), n.ID) {
 		n.createReplica(group, base{position: position{1, 1}, members: members{index: 1, voters: n.Layout.homesOf(group)}})
 	}

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/store/raftstore"
+)
+
+// These tests are about groups that have moved wholly off the founders.
+
+// A growth is a cluster that has doubled, so that some groups have none of their first members.
+type growth struct {
+	*cluster
+	founders, added []*host
+	early           map[*host][raftstore.Lanes]contents // the founders' disks from before
+}
+
+// runGrowth grows a cluster under load, and strikes. No record may be lost, and no loss reported.
+func runGrowth(t *testing.T, strike func(growth)) {
+	for seed := range uint64(5) {
+		w := newWorld(seed, Options{})
+		err := w.run(func() {
+			w.latency = oneOf(w, time.Millisecond, 5*time.Millisecond)
+			c := w.newCluster(3, 3, 6)
+			w.cluster, c.mayFork = c, true
+			startAll(c.nodes...)
+			c.settle()
+			s := w.startScribe()
+			w.pass(time.Second)
+			g := growth{cluster: c, founders: slices.Clone(c.nodes), early: map[*host][raftstore.Lanes]contents{}}
+			var fresh []string
+			for _, h := range g.founders {
+				g.early[h] = h.data.disks
+				g.added = append(g.added, c.addHost())
+				fresh = append(fresh, c.nodes[len(c.nodes)-1].name)
+			}
+			c.change(fresh, nil)
+			c.settle()
+			if !slices.ContainsFunc(c.layout.Homes, func(homes []uint64) bool { return slices.Min(homes) > 3 }) {
+				w.fail("no group has left all the founders")
+			}
+			strike(g)
+			c.settle()
+			s.stopped = true
+			if w.pass(5 * time.Second); s.lost() {
+				w.fail("a confirmed record is gone")
+			}
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// replaceDisks empties some disks in turn, and lets each catch up.
+func (g growth) replaceDisks(hosts ...*host) {
+	for _, h := range hosts {
+		wipe(h)
+		h.start()
+		g.settle()
+		g.w.pass(time.Second)
+	}
+}
+
+// startWithoutTheAdded starts the founders well before the others.
+func (g growth) startWithoutTheAdded() {
+	g.w.stop(g.added...)
+	startAll(g.founders...)
+	g.w.pass(10 * time.Second)
+	for _, h := range g.founders {
+		for _, group := range h.data.node.Status().Groups {
+			if slices.Min(g.layout.Homes[group.Group%len(g.layout.Homes)]) > 3 && h.data.node.Leads(group.Group) {
+				g.w.fail("%s leads group %d, which has moved", h.name, group.Group)
+			}
+		}
+	}
+	startAll(g.added...)
+}
+
+func TestFoundersWithReplacedDisksDoNotFoundAMovedGroupAgain(t *testing.T) {
+	runGrowth(t, func(g growth) {
+		g.replaceDisks(g.founders...)
+		g.w.stop(g.nodes...)
+		g.startWithoutTheAdded()
+	})
+}
+
+func TestAnOldDiskDoesNotReviveAMovedGroupWithMembersThatHaveForgottenIt(t *testing.T) {
+	runGrowth(t, func(g growth) {
+		old := g.founders[2]
+		g.replaceDisks(g.founders[:2]...)
+		g.w.stop(old)
+		old.data.disks = g.early[old]
+		g.startWithoutTheAdded()
+	})
+}
+
+// A founder that was down while its groups moved has the same disk as one that went back to before that.
+func TestAnOldDiskDoesNotReviveAMovedGroupWithAMemberThatMissedTheMove(t *testing.T) {
+	runGrowth(t, func(g growth) {
+		g.replaceDisks(g.founders[0])
+		g.w.stop(g.founders[1:]...)
+		for _, h := range g.founders[1:] {
+			h.data.disks = g.early[h]
+		}
+		g.startWithoutTheAdded()
+	})
+}
