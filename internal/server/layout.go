@@ -64,8 +64,20 @@ func CheckUsed(ctx context.Context, s store.Store) error {
 // AwaitLayout waits until a server has put a store to use. Until then it must stay empty, as a restore may be meant
 // for it, so its nodes own nothing.
 func AwaitLayout(ctx context.Context, s store.Store, partitions int) error {
-	for errors.Is(CheckUsed(ctx, s), errUnused) {
+	for errors.Is(CheckUsed(ctx, s), errUnused) && !hasLostLayout(ctx, s) {
 		time.Sleep(tick)
 	}
 	return CheckLayout(ctx, s, partitions)
+}
+
+// hasLostLayout reports whether a store has been in use, and has lost the record of that. A restore writes the record
+// before anything else, so it is read last here.
+func hasLostLayout(ctx context.Context, s store.Store) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if owned, err := s.List(ctx, store.Partition); err != nil || len(owned) == 0 {
+		return false
+	}
+	last, err := s.Last(ctx, layoutLog)
+	return err == nil && last.Number == 0
 }

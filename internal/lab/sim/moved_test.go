@@ -108,3 +108,46 @@ func TestAnOldDiskDoesNotReviveAMovedGroupWithAMemberThatMissedTheMove(t *testin
 		g.startWithoutTheAdded()
 	})
 }
+
+// All three disks of a group are lost, so nobody can bring it back.
+func TestATrustedDiskStartsAWhollyLostGroupAgain(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(seed, Options{})
+		err := w.run(func() {
+			w.latency = oneOf(w, time.Millisecond, 5*time.Millisecond)
+			c := w.newCluster(3, 3, 4)
+			w.cluster, c.mayFork, c.mayLose = c, true, true
+			startAll(c.nodes...)
+			c.settle()
+			s := w.startScribe()
+			c.change([]string{c.addHost().name}, nil)
+			c.settle()
+			spared := oneOf(w, c.nodes...)
+			lost := slices.DeleteFunc(slices.Clone(c.nodes), func(h *host) bool { return h == spared })
+			wipe(lost...)
+			startAll(lost...)
+			if w.pass(15 * time.Second); c.unsettled() == nil {
+				w.fail("a lost group has started without the operator's word")
+			}
+			for _, h := range lost[:1+w.IntN(len(lost))] {
+				w.stop(h)
+				h.data.trusted = true
+				h.start()
+				h.data.trusted = false
+			}
+			c.settle()
+			clear(s.confirmed)
+			w.pass(10 * time.Second)
+			w.stop(c.nodes...)
+			startAll(c.nodes...)
+			c.settle()
+			s.stopped = true
+			if w.pass(5 * time.Second); s.lost() || len(s.confirmed) < len(s.logs) {
+				w.fail("the store does not keep what is written afterwards")
+			}
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

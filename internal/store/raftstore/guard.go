@@ -36,6 +36,7 @@ type guard struct {
 	floor   position
 	inquiry *inquiry
 
+	sought       bool // see askAfterGroups
 	lossReported bool // since the group last had a leader
 	blankOnDisk  bool // it has refilled, but a crash would undo that, so the node is not ready for another to be replaced
 }
@@ -351,6 +352,10 @@ func (g *replica) trusted() bool { return g.n.TrustDisk && g.n.ticks-g.inquiry.b
 // conclude acts on the reports, if there are enough of them.
 func (g *replica) conclude() {
 	n, t := g.n, g.tally()
+	if g.isWhollyLost(t) {
+		g.beginAgain(t)
+		return
+	}
 	if t.members.index == 0 {
 		return // nobody has heard of the group
 	}

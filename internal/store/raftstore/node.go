@@ -269,6 +269,9 @@ func (n *Node) tick() {
 		n.env.After(tick, n.tick)
 		n.ticks++
 		n.sendStatus()
+		if n.TrustDisk && n.ticks == trustAfter {
+			n.askAfterGroups()
+		}
 		for _, g := range n.replicas {
 			if g != nil {
 				g.tick()

@@ -1,0 +1,19 @@
+# WA2 (also WC2): one old disk revived a moved group, with members whose disks had been replaced
+
+**Found by** a tester of the core and a tester of the operator's tools, independently, on real processes.
+
+**How it showed.** A cluster grew to six nodes, and two founders' disks were replaced in turn. Later the third came back on a disk from before the growth, while the new nodes
+were paused for 5 s. Old text was served, versions were gone, a false recovery began, and confirmed imports were lost. Only one disk was ever bad at a time.
+
+**Cause.** Only a tombstone tells an old replica that its group has moved, and an emptied node never gets its tombstones back. The guard heard from all
+the old voters, took two blank ones for a loss, and went on.
+
+**Fix.** Once the nodes have changed, a blank voter's word is not enough. The guard also waits for the group's present homes, and for every node if most voters are blank.
+It reports no loss until then. A leader's proof still ends it at once. See `elsewhere` in `guard.go`.
+
+Giving tombstones back to emptied nodes was the other way. That would not have mended the nodes that have already lost theirs.
+
+**Test.** `TestAnOldDiskDoesNotReviveAMovedGroupWithMembersThatHaveForgottenIt` and `TestAnOldDiskDoesNotReviveAMovedGroupWithAMemberThatMissedTheMove`
+fail on all five seeds without it. Both testers' scripts pass.
+
+**Cost.** A leaderless group with an emptied disk can wait for a node that is not its member. `stet status` names that node, and `--trust-disk` ends the wait.

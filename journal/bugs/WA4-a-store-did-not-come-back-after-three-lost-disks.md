@@ -1,0 +1,19 @@
+# WA4: a store with more nodes than replicas did not come back after three disks were lost
+
+**Found by** a tester of the core, on real processes.
+
+**How it showed.** Three of four disks were lost. No answer was wrong, but exports timed out for good.
+
+**Cause.** There were two.
+
+- If the nodes had ever changed, nobody started a group again that had had all its replicas there.
+- If the setting that says the store is in use was among the lost, restarted nodes waited for a server to write it. A running server never does.
+
+**Fix.** A node that is started with `--trust-disk` asks after each group that has not reached it. If every node answers and none has an entry, it starts that group
+empty, in a new history. That cannot be automatic: a removed node that is only paused may hold the whole group, and looks just like a dead one.
+
+A node that finds partitions' logs in a store without the setting writes it again. A restore writes the setting before anything else, so that never takes a store from one.
+
+**Test.** `TestATrustedDiskStartsAWhollyLostGroupAgain` and `TestANodeDoesNotWaitForAStoreThatHasLostItsLayout`.
+
+**Cost.** The first case needs the operator.
