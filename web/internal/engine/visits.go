@@ -33,6 +33,7 @@ type visitor struct {
 	visits   map[string]visit // the last, of each manuscript that has been unloaded
 	round    int              // rises with each new connection or token, after which all are due for a visit
 	lists    []listCall       // that wait for their manuscript's turn to be loaded
+	idleNext bool             // the last visit was for unsent edits; see rank
 }
 
 type listCall struct {
@@ -46,6 +47,7 @@ type visit struct {
 	round      int
 	problem    string // why it could not be read, or the service refused it
 	needsToken bool
+	inVain     bool     // it ended online, with edits still unsent
 	images     []string // nil if it could not be read
 	onLeft     []leaver // who still wait
 }
@@ -150,12 +152,26 @@ func (e *Engine) loadNext() {
 		return
 	}
 	next := slices.MinFunc(due, func(a, b Summary) int {
-		return cmp.Or(min(b.Waiting, 1)-min(a.Waiting, 1), cmp.Compare(e.visits[a.Name].at, e.visits[b.Name].at), b.Waiting-a.Waiting)
+		return cmp.Or(e.rank(a)-e.rank(b), cmp.Compare(e.visits[a.Name].at, e.visits[b.Name].at), b.Waiting-a.Waiting)
 	})
 	e.manuscript(next.Name)
-	if next.Waiting > 0 {
+	e.idleNext = next.Waiting > 0
+	if slices.ContainsFunc(due, func(s Summary) bool { return s.Waiting > 0 }) {
 		e.nextLoad = e.now + backgroundPause/8
 	}
+}
+
+// rank orders the manuscripts that are due, the lowest first. Those whose edits have been tried in vain take turns with
+// those that have none, since with enough of them one is always due.
+func (e *Engine) rank(s Summary) int {
+	isIdle := s.Waiting == 0
+	switch {
+	case !isIdle && !e.visits[s.Name].inVain:
+		return 0
+	case isIdle == e.idleNext:
+		return 1
+	}
+	return 2
 }
 
 func (e *Engine) isDue(s Summary) bool {
@@ -236,6 +252,7 @@ func (m *manuscript) unload() {
 		if why := m.refusal(); why != nil {
 			last.problem = why.Reason
 		}
+		last.inVain = e.Online() && m.laptop.Status().Unsaved > 0
 		last.images = m.images()
 		e.config.Stored[e.stored(m.name)] = m.summary()
 		e.Close(m.name)

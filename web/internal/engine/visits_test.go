@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 )
@@ -198,7 +197,6 @@ func TestVisitsDoNotPileUpOnASlowMachine(t *testing.T) {
 }
 
 func TestAnIdleManuscriptHasItsTurnAmongManyWhoseEditsCannotBeSent(t *testing.T) {
-	knownbug.Open(t, "UG1")
 	h, _ := shelve(t)
 	h.Engine = New(h, Config{Stored: append(h.list(), Summary{Name: "idle"})}, rand.New(rand.NewPCG(5, 6)).Uint64)
 	h.run(2 * revisitAfter)
