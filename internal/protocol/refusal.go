@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/wire"
@@ -41,6 +42,7 @@ type Refusal struct {
 	// Number is, with StaleAsk, the number to beat, and with CannotFollow an item that is no cause for alarm if it is saved.
 	// With OfferFirst it is the service's newest cut plus 1, or 0 if the laptop's cut does not matter.
 	// With NotAdopted it is 0, unless the service has merged the state; see Merged.
+	// With Denied it is 0, or the milliseconds after which the access hook should be asked again.
 	Number uint64
 
 	// MergedAt is then a place at which the log has that state's changes. It is sent in hexadecimal as the first word of the
@@ -50,6 +52,14 @@ type Refusal struct {
 
 // IsMerge reports whether the refusal says that an offered state has been merged.
 func (e *Refusal) IsMerge() bool { return e.Code == NotAdopted && e.Number > 0 }
+
+// RetryWithin returns how long to wait before trying again: the usual time, or less if a denial says so.
+func (e *Refusal) RetryWithin(usual time.Duration) time.Duration {
+	if e.Code == Denied && e.Number > 0 && e.Number < uint64(usual.Milliseconds()) {
+		return time.Duration(e.Number) * time.Millisecond
+	}
+	return usual
+}
 
 // Unattested is the reason with which a state is turned down whose MAC is not the cluster's.
 const Unattested = "the offered state is damaged: the service has not attested it"

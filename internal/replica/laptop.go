@@ -34,6 +34,7 @@ type Laptop struct {
 
 	byChannel map[uint32]*openManuscript // those with a channel on this connection
 	channel   uint32                     // the last that was opened on it
+	sessions  uint64                     // counts the channels that were opened on any connection
 	uses      uint64                     // counts the uses of manuscripts, to tell which was last
 	pacing
 	farewells farewells
@@ -50,7 +51,9 @@ type openManuscript struct {
 	place
 	name    string
 	channel uint32 // or 0 if it has none
+	session uint64 // Laptop.sessions, when that was opened
 	touched bool   // it is in Laptop.touched
+	listens bool   // it has been denied, and keeps its channel only to hear that end; see pauseAfterRefusal
 
 	// When things are due, or 0 if they are not.
 	retryAt      time.Duration // it sends nothing before this
@@ -137,7 +140,7 @@ func (r *Laptop) closeChannel(d *openManuscript) {
 	if d.channel != 0 {
 		r.conn.Send(protocol.Frame{Kind: protocol.FrameClose, Channel: d.channel, Data: []byte(protocol.DeclinesNothing)})
 		delete(r.byChannel, d.channel)
-		d.channel = 0
+		d.channel, d.listens = 0, false
 	}
 	r.endTurn(d)
 }
@@ -217,6 +220,15 @@ func (r *Laptop) InOrder() { r.conn.InOrder() }
 // Online reports whether the laptop is connected.
 func (r *Laptop) Online() bool { return r.conn.Online() }
 
+// Session returns a number for a manuscript's present channel, which no other has had, or 0 if it has none. What the service
+// allows on a channel never changes: it ends the channel instead.
+func (r *Laptop) Session(name string) uint64 {
+	if d := r.byName[name]; d != nil && d.channel != 0 {
+		return d.session
+	}
+	return 0
+}
+
 // Refusal returns why the service last turned the whole connection away, until a manuscript catches up again.
 func (r *Laptop) Refusal() *protocol.Refusal { return r.refusal }
 
@@ -278,7 +290,7 @@ func (r *Laptop) Receive(msg []byte, now time.Duration) {
 			r.conn.pongsOwed--
 		case f.Kind == protocol.FrameClose && (f.Channel == 0 || d != nil):
 			r.handleClose(d, protocol.DecodeRefusal(f.Data), now)
-		case f.Kind == protocol.FrameData && d != nil:
+		case f.Kind == protocol.FrameData && d != nil && !d.listens:
 			r.conn.HeardNews(now)
 			if r.pace(d, f.Data, now) {
 				r.deliver(d, f.Data)
@@ -304,6 +316,9 @@ func (r *Laptop) handleClose(d *openManuscript, why *protocol.Refusal, now time.
 			}
 		}
 		return
+	}
+	if d.listens {
+		d.retryAt = 0 // its access may have changed
 	}
 	r.endSession(d)
 	d.whenIdle(func() { d.receiveRefusal(why) })
@@ -430,8 +445,7 @@ func (r *Laptop) sendMessages(d *openManuscript, now time.Duration) {
 	case d.retryAt != 0:
 		// A pause has been set already.
 	case d.phase == stopped:
-		r.closeChannel(d)
-		d.retryAt = now + retryRefused
+		r.pauseAfterRefusal(d, now)
 	case d.needsToAsk() && keepsAsking && !d.queued && !d.called:
 		doublings := min(d.recentAsks-asksWithoutPause, 10)
 		d.retryAt = now + r.conn.jitter(min(backoff<<doublings, maxBackoff))
@@ -441,6 +455,9 @@ func (r *Laptop) sendMessages(d *openManuscript, now time.Duration) {
 	}
 	d.retryAt = 0
 	d.resting = false
+	if d.listens {
+		r.closeChannel(d)
+	}
 	if d.phase == stopped {
 		d.Reset()
 	}
@@ -471,9 +488,22 @@ func (r *Laptop) sendMessages(d *openManuscript, now time.Duration) {
 	}
 }
 
+// pauseAfterRefusal sets when a manuscript that has stopped tries again. One that was denied must not miss a change of its
+// access. So it keeps its channel, which the service then ends. If it was denied even that, the refusal says when to ask.
+func (r *Laptop) pauseAfterRefusal(d *openManuscript, now time.Duration) {
+	d.retryAt = now + d.refusal.RetryWithin(retryRefused)
+	if d.refusal.Code == protocol.Denied && d.channel != 0 {
+		d.listens = true
+		r.endTurn(d)
+	} else {
+		r.closeChannel(d)
+	}
+}
+
 func (r *Laptop) openChannel(d *openManuscript) {
 	r.channel++
-	d.channel = r.channel
+	r.sessions++
+	d.channel, d.session = r.channel, r.sessions
 	r.byChannel[d.channel] = d
 	r.markUsed(d)
 	r.conn.Send(protocol.Frame{Kind: protocol.FrameOpen, Channel: d.channel, Data: []byte(d.name)})

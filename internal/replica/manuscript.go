@@ -154,6 +154,8 @@ type Manuscript struct {
 	heldCut uint32
 	made    uint64 // how many actions; see Status
 
+	needsGrant bool // even a blank manuscript takes no edit without a grant; see TryWriting
+
 	outbox outbox
 	disk   disk
 	conversation
@@ -229,6 +231,7 @@ func (m *Manuscript) CanEdit() bool { return m.refuseEdit() == nil }
 func (m *Manuscript) SetReadOnly(readOnly bool) (changed bool) {
 	wrote := m.isWriter()
 	m.options.ReadOnly = readOnly
+	m.needsGrant = false
 	if readOnly && m.heldCut != manuscriptlog.NoCut && m.outbox.edits == 0 && m.membership == staying {
 		m.newKey()
 		m.useWriter(m.options.Random())
@@ -245,6 +248,17 @@ func (m *Manuscript) SetReadOnly(readOnly bool) (changed bool) {
 		return false
 	}
 	m.Reset()
+	return true
+}
+
+// TryWriting is SetReadOnly(false) for a reader that does not know whether it may write. It takes no edit until it has a
+// grant, not even in a blank manuscript, since that edit might never be saved. A writer is left as it is.
+func (m *Manuscript) TryWriting() (changed bool) {
+	if m.isWriter() {
+		return false
+	}
+	m.SetReadOnly(false)
+	m.needsGrant = true
 	return true
 }
 
@@ -299,7 +313,7 @@ func (m *Manuscript) refuseEdit() error {
 		return ErrLeft
 	case !m.isWriter():
 		return ErrReadOnly
-	case m.heldCut == manuscriptlog.NoCut && m.state.Ledger.Index > 0:
+	case m.heldCut == manuscriptlog.NoCut && (m.state.Ledger.Index > 0 || m.needsGrant):
 		return ErrNoGrant
 	}
 	return nil

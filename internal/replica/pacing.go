@@ -154,9 +154,12 @@ func (r *Laptop) findChannel(d *openManuscript, now time.Duration) bool {
 	return true
 }
 
-// isSilent reports whether a manuscript has nothing to say: it is settled, watches, or pauses as it keeps being put off.
+// isSilent reports whether a manuscript has nothing to say: it is settled, watches, listens, or pauses as it keeps being put off.
 func (d *openManuscript) isSilent() bool {
-	return !d.busy && len(d.inbox) == 0 && (d.lastStatus.Settled || d.phase == watching || d.phase == mustAsk && d.retryAt != 0)
+	if d.busy || len(d.inbox) > 0 {
+		return false
+	}
+	return d.lastStatus.Settled || d.phase == watching || d.listens || d.phase == mustAsk && d.retryAt != 0
 }
 
 // IsTransferring reports whether a manuscript's long answer or offer is under way. Closing it would waste that.

@@ -87,7 +87,7 @@ func (d *openManuscript) whenIdle(call func()) {
 func (r *Laptop) endSession(d *openManuscript) {
 	delete(r.byChannel, d.channel)
 	r.endTurn(d)
-	d.channel = 0
+	d.channel, d.listens = 0, false
 	d.inbox = nil
 	d.inboxBytes = 0
 	d.whenIdle(d.Reset)

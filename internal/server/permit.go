@@ -54,7 +54,7 @@ func (l *laptop) askHook(p *permit) {
 			}
 			p.answer = answer
 			l.keep(p, goodFor)
-			l.use(p)
+			l.use(p, goodFor)
 		})
 	})
 }
@@ -80,7 +80,7 @@ func (l *laptop) keep(p *permit, goodFor time.Duration) {
 }
 
 // use opens a permit's channel, or closes it if the level has changed.
-func (l *laptop) use(p *permit) {
+func (l *laptop) use(p *permit, goodFor time.Duration) {
 	level := l.claims.LevelGiven(p.name, p.answer)
 	if c := l.channels[p.number]; c != nil {
 		if level != c.level {
@@ -89,6 +89,9 @@ func (l *laptop) use(p *permit) {
 		return
 	}
 	if why := l.connect(p.number, p.name, level); why != nil {
+		if why.Code == protocol.Denied { // no permit will be renewed, so the laptop must ask as soon as one would be
+			why.Number = uint64(max(goodFor/2, tick).Milliseconds())
+		}
 		l.withdraw(p, why)
 		return
 	}

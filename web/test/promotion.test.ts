@@ -4,8 +4,7 @@ import assert from "node:assert/strict";
 import { createConnection, createServer, type AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import type * as Package from "../src/node.js";
-import { eventually, newDir, Server } from "./harness.js";
-import { knownBug } from "./known-bug.js";
+import { eventually, Network, newDir, Server, sleep } from "./harness.js";
 import { startBackend } from "./provider.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
@@ -32,23 +31,66 @@ test("a reader whom the backend promotes can write, also after a demotion", asyn
   }
 });
 
-// It passes only if the laptop's next attempt happens to be due.
-knownBug.sometimes("TW6", "a laptop that the backend lets in can write within --access-ttl", async (t) => {
+// The server's --access-ttl is 2 s. A laptop that is refused for another reason tries again after 30.
+const beforeTheUsualRetry = 25_000;
+
+test("a laptop that the backend lets in does not wait for the usual retry", async (t) => {
   const { levels, novel } = await openAs("none", t);
   await eventually(() => assert.ok(novel.status.error));
   levels.ann.novel = "write";
-  await eventually(() => assert.ok(novel.length > 0 && novel.editable), 5000);
+  await eventually(() => assert.ok(novel.length > 0 && novel.editable), beforeTheUsualRetry);
 });
 
-knownBug("UD1", "a reader whom the backend promotes can write the first words", async (t) => {
-  const { levels, novel } = await openAs("read", t, { isBlank: true });
+for (const level of ["none", "read", "comment"])
+  test(`nor does one whose edits were refused at the level ${level}`, async (t) => {
+    let network!: Network;
+    const via = async (url: string) => (network = await Network.to({ url })).url;
+    const { levels, server, novel } = await openAs("write", t, { via });
+    await novel.saved();
+    network.online = false;
+    await novel.insert(0, "More. ");
+    levels.ann.novel = level;
+    await sleep(2500); // the service forgets the hook's answer
+    network.online = true;
+    await eventually(() => assert.ok(novel.status.error));
+    levels.ann.novel = "write";
+    await eventually(() => assert.equal(novel.status.state, "saved"), beforeTheUsualRetry);
+    assert.match(await server.api("GET", "novel", "/content?format=markdown"), /More/);
+  });
+
+test("a reader whom the backend promotes can write the first words", async (t) => {
+  const { levels, server, novel } = await openAs("read", t, { isBlank: true });
   await eventually(() => assert.ok(novel.readOnly && novel.status.state === "saved"));
   levels.ann.novel = "write";
-  await eventually(() => assert.ok(!novel.readOnly), 5000);
+  await eventually(() => assert.ok(!novel.readOnly));
+  await novel.insert(0, "First");
+  await novel.saved();
+  assert.match(await server.api("GET", "novel", "/content?format=markdown"), /First/);
 });
 
-// It passes if the laptop sees the refusal only after the line has dropped.
-knownBug.sometimes("UD3", "a reader whose line drops just after its refusal can be promoted", async (t) => {
+test("a reader of a blank manuscript can type nothing while it asks again", async (t) => {
+  let network!: Network;
+  const via = async (url: string) => (network = await Network.to({ url })).url;
+  const { novel } = await openAs("read", t, { isBlank: true, via });
+  const isReading = () => assert.ok(novel.readOnly && novel.status.state === "saved");
+  await eventually(isReading);
+  let wasWritable = false;
+  novel.on("status", ({ readOnly }) => (wasWritable ||= !readOnly));
+  for (let i = 0; i < 2; i++) {
+    network.online = false;
+    await eventually(() => assert.equal(novel.status.state, "offline"));
+    network.online = true;
+    await eventually(isReading);
+  }
+  await eventually(async () => {
+    const before = network.sent;
+    await sleep(6000); // longer than any pause between asks
+    assert.ok(network.sent - before < 50, "it keeps asking");
+  });
+  assert.ok(!wasWritable);
+});
+
+test("a reader whose line drops just after its refusal can be promoted", async (t) => {
   let isDown = false;
   let hasDropped = false;
   const via = async (url: string) => {
@@ -72,7 +114,7 @@ knownBug.sometimes("UD3", "a reader whose line drops just after its refusal can 
   const { levels, novel } = await openAs("read", t, { via });
   await eventually(() => assert.ok(hasDropped && novel.readOnly));
   levels.ann.novel = "write";
-  await new Promise((resolve) => setTimeout(resolve, 3000)); // the service forgets the hook's answer
+  await sleep(3000); // the service forgets the hook's answer
   isDown = false;
-  await eventually(() => assert.ok(novel.length > 0 && novel.editable), 8000);
+  await eventually(() => assert.ok(novel.length > 0 && novel.editable));
 });

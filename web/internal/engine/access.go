@@ -21,7 +21,6 @@ func (e *Engine) SetAccess(name string, access Access) {
 	m.access = access
 	if !access.ReadOnly {
 		m.laptop.SetReadOnly(false)
-		m.demotion = notDemoted
 		e.Touch(name)
 	}
 }
@@ -34,34 +33,20 @@ func (m *manuscript) fallBackToReading() {
 		return
 	}
 	if m.laptop.SetReadOnly(true) {
-		m.staleRefusal, m.demotion = why, demoted
+		m.staleRefusal = why
+		m.demotedIn = m.engine.Session(m.name)
 		m.engine.Touch(m.name)
 	}
 }
 
-// A demotion says how far a writer has come that the service has made a reader.
-type demotion int
-
-const (
-	notDemoted  demotion = iota
-	demoted              // it has yet to catch up as a reader
-	reading              // it has caught up
-	interrupted          // its session has ended or been refused since, so its access may have changed
-)
-
-// askToWriteAgain lets such a reader ask for a grant once in each later session. The service ends a session when the access
-// hook changes its answer. Nothing can be typed until the grant comes, and a refusal makes it a reader again.
+// askToWriteAgain lets a writer that the service has made a reader ask for a grant once in each later session. The service
+// ends a session when the access hook changes its answer. Nothing can be typed until the grant comes, and a refusal makes it
+// a reader again.
 func (m *manuscript) askToWriteAgain() {
-	s := m.laptop.Status()
-	switch {
-	case m.demotion == demoted && s.Following:
-		m.demotion = reading
-	case m.demotion == demoted && m.refusal() != nil, m.demotion == reading && !s.Following:
-		m.demotion = interrupted
-	case m.demotion == interrupted && s.Following:
-		isBlank := m.laptop.Ledger().Index == 0 // which takes edits without a grant
-		if m.hasPage() && !m.access.ReadOnly && !isBlank && len(m.onLeft) == 0 {
-			m.engine.SetAccess(m.name, m.access)
-		}
+	if m.access.ReadOnly || !m.hasPage() || len(m.onLeft) > 0 {
+		return
+	}
+	if m.laptop.Status().Following && m.engine.Session(m.name) != m.demotedIn && m.laptop.TryWriting() {
+		m.engine.Touch(m.name)
 	}
 }

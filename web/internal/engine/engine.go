@@ -217,7 +217,7 @@ type manuscript struct {
 	onKept       []func(error)     // those who wait until the disk says that its pin is permanent
 	dropped      droppedAges       // as it was last given
 	staleRefusal *protocol.Refusal // a refusal that was for an earlier token or access, and is no longer reported
-	demotion     demotion
+	demotedIn    uint64            // the Laptop.Session in which the service last made it a reader
 
 	busy         bool // it has a task, and must be left alone
 	afterTask    []func()
