@@ -14,9 +14,14 @@ showed no error, and had each new text within 0.2 s.
 
 **Cost.** Such a reader makes one refused request, and catches up once more, each time that it connects.
 
-**Still open.** A laptop that is refused altogether, by `none` or because it has unsent edits, has no session for the service to end.
-It tries again every 30 s, so it can be that much later than `--access-ttl`. The same file has the marked test. Asking more often was not tried:
-it would multiply the load of every refused laptop.
-
 **Attacked.** On real processes a promotion takes effect within 2 s, also after one while offline or closed, after five reconnections, and after a leaving. A tester found two holes.
-A manuscript without text never asks again, so a promoted reader cannot write a book's first comment (UD1). And a reader whose line drops just after its refusal misses a promotion that comes while it is away (UD3).
+A manuscript without text never asks again, so a promoted reader cannot write a book's first comment (UD1). And a reader whose line drops just after its refusal misses a promotion that comes while it is away (UD3). Both are fixed.
+
+**The rest of it.** A laptop that was refused altogether, by `none` or because it had unsent edits, had no session for the service to end.
+It tried again every 30 s, so it could be that much later than `--access-ttl`. Now (`pauseAfterRefusal`, in internal/replica/laptop.go):
+
+- If it has a channel, it keeps that during the pause and ignores all that comes on it. When the server ends the channel, it asks at once.
+- With `none` it gets no channel. The refusal then says when to ask again: after half of the time for which the hook's answer holds.
+
+So a refused laptop costs the hook about as much as an open manuscript does, and with the default of two minutes no more than before. It holds a channel, as a reader does.
+The same file has the tests. On real processes with `--access-ttl 2s`, eighteen stories of promotions each took effect within 1.4 s.

@@ -1,12 +1,13 @@
-# UD3: a reader whose line drops just after its refusal misses a promotion (open)
+# UD3: a reader whose line drops just after its refusal misses a promotion
 
 **Found by** a tester of the fixes to the clients and connectors, on real processes.
 
 **How it shows.** The line drops between the refusal of a grant and catching up as a reader, and the access hook then says `write`. The JavaScript client comes back
 read-only. By the code, its next connection mends that. Nothing is lost.
 
-**Cause.** `askToWriteAgain` (web/internal/engine/access.go) goes from `demoted` to `interrupted` only on a refusal, not when the session ends.
+**Cause.** `askToWriteAgain` (web/internal/engine/access.go) guessed from the laptop's phases whether a session had ended, and missed one that ended before it had caught up.
 
-**What was tried.** No fix. It must tell a dropped line from the laptop's own change to reading, or readers would ask without end. It was found too late for anybody to attack that.
+**Fix.** What the service allows on a channel never changes. So the engine notes on which channel it was refused (`Laptop.Session`), and a reader
+that follows on any other asks for a grant. That replaces the four states.
 
-**Test.** Marked UD3, in web/test/promotion.test.ts.
+**Test.** "a reader whose line drops just after its refusal can be promoted", in web/test/promotion.test.ts.

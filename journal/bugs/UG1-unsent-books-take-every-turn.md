@@ -1,4 +1,4 @@
-# UG1 (open): books whose edits cannot be sent take every background turn
+# UG1: books whose edits cannot be sent take every background turn
 
 **Found by** a tester of SG2's fix, on real processes. That fix made it easy to reach.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Manuscripts with unsent edits are loaded first, and are due again after 30 s. Loads now go one at a time, so one of them is always due.
 
-**Tried.** No fix yet. Giving an overdue idle manuscript every other turn should do. SG2's fix stays, since that bug stopped the engine.
+**Fix.** A manuscript whose last visit ended online with its edits still unsent takes turns with the idle ones (`rank`, in
+web/internal/engine/visits.go). Edits that have not been tried yet still go first. Loads go one at a time, as SG2 needs.
 
-**Test.** `TestAnIdleManuscriptHasItsTurnAmongManyWhoseEditsCannotBeSent`, in web/internal/engine. It is expected to fail. It shows the same order of turns with many small books and a silent service.
+**Cost.** While idle manuscripts are due, refused edits are tried half as often.
+
+**Test.** `TestAnIdleManuscriptHasItsTurnAmongManyWhoseEditsCannotBeSent`, in web/internal/engine. It has the same order of turns, with many small books and a silent service.

@@ -22,9 +22,11 @@ test("a reader whom the backend promotes can write, also after a demotion", asyn
   const { levels, server, novel } = await openAs("read", t);
   for (const word of ["One", "Two"]) {
     levels.ann.novel = "read";
-    await eventually(() => assert.ok(novel.readOnly && novel.length > 0 && novel.status.state === "saved"));
+    await eventually(() =>
+      assert.ok(novel.readOnly && novel.length > 0 && novel.status.state === "saved", "it is no reader"),
+    );
     levels.ann.novel = "write";
-    await eventually(() => assert.ok(novel.editable));
+    await eventually(() => assert.ok(novel.editable, "it cannot write"));
     await novel.insert(novel.length, word);
     await novel.saved();
     assert.match(await server.api("GET", "novel", "/content?format=markdown"), new RegExp(word));
@@ -36,9 +38,9 @@ const beforeTheUsualRetry = 25_000;
 
 test("a laptop that the backend lets in does not wait for the usual retry", async (t) => {
   const { levels, novel } = await openAs("none", t);
-  await eventually(() => assert.ok(novel.status.error));
+  await eventually(() => assert.ok(novel.status.error, "it is not refused"));
   levels.ann.novel = "write";
-  await eventually(() => assert.ok(novel.length > 0 && novel.editable), beforeTheUsualRetry);
+  await eventually(() => assert.ok(novel.length > 0 && novel.editable, "it cannot write"), beforeTheUsualRetry);
 });
 
 for (const level of ["none", "read", "comment"])
@@ -52,7 +54,7 @@ for (const level of ["none", "read", "comment"])
     levels.ann.novel = level;
     await sleep(2500); // the service forgets the hook's answer
     network.online = true;
-    await eventually(() => assert.ok(novel.status.error));
+    await eventually(() => assert.ok(novel.status.error, "it is not refused"));
     levels.ann.novel = "write";
     await eventually(() => assert.equal(novel.status.state, "saved"), beforeTheUsualRetry);
     assert.match(await server.api("GET", "novel", "/content?format=markdown"), /More/);
@@ -60,9 +62,9 @@ for (const level of ["none", "read", "comment"])
 
 test("a reader whom the backend promotes can write the first words", async (t) => {
   const { levels, server, novel } = await openAs("read", t, { isBlank: true });
-  await eventually(() => assert.ok(novel.readOnly && novel.status.state === "saved"));
+  await eventually(() => assert.ok(novel.readOnly && novel.status.state === "saved", "it is no reader"));
   levels.ann.novel = "write";
-  await eventually(() => assert.ok(!novel.readOnly));
+  await eventually(() => assert.ok(!novel.readOnly, "it cannot write"));
   await novel.insert(0, "First");
   await novel.saved();
   assert.match(await server.api("GET", "novel", "/content?format=markdown"), /First/);
@@ -72,7 +74,7 @@ test("a reader of a blank manuscript can type nothing while it asks again", asyn
   let network!: Network;
   const via = async (url: string) => (network = await Network.to({ url })).url;
   const { novel } = await openAs("read", t, { isBlank: true, via });
-  const isReading = () => assert.ok(novel.readOnly && novel.status.state === "saved");
+  const isReading = () => assert.ok(novel.readOnly && novel.status.state === "saved", "it is no reader");
   await eventually(isReading);
   let wasWritable = false;
   novel.on("status", ({ readOnly }) => (wasWritable ||= !readOnly));
@@ -87,7 +89,7 @@ test("a reader of a blank manuscript can type nothing while it asks again", asyn
     await sleep(6000); // longer than any pause between asks
     assert.ok(network.sent - before < 50, "it keeps asking");
   });
-  assert.ok(!wasWritable);
+  assert.ok(!wasWritable, "it could write");
 });
 
 test("a reader whose line drops just after its refusal can be promoted", async (t) => {
@@ -112,9 +114,9 @@ test("a reader whose line drops just after its refusal can be promoted", async (
     return `http://127.0.0.1:${(line.address() as AddressInfo).port}`;
   };
   const { levels, novel } = await openAs("read", t, { via });
-  await eventually(() => assert.ok(hasDropped && novel.readOnly));
+  await eventually(() => assert.ok(hasDropped && novel.readOnly, "the line has not dropped"));
   levels.ann.novel = "write";
   await sleep(3000); // the service forgets the hook's answer
   isDown = false;
-  await eventually(() => assert.ok(novel.length > 0 && novel.editable));
+  await eventually(() => assert.ok(novel.length > 0 && novel.editable, "it cannot write"));
 });
