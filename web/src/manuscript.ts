@@ -3,7 +3,18 @@ import { normalize, textOf, transform, transformPosition, type Attributes, type 
 import type { Images } from "./images/index.js";
 import { imagesIn, isStoredImage } from "./images/source.js";
 import { Lines } from "./lines.js";
-import type { Copy, DroppedAges, EngineStatus, Event, MarkType, Notice, Peer, Request, Storage } from "./messages.js";
+import type {
+  Copy,
+  DroppedAges,
+  EngineStatus,
+  Event,
+  MarkType,
+  Notice,
+  Peer,
+  Request,
+  SessionStatus,
+  Storage,
+} from "./messages.js";
 
 export interface Change {
   patch: Delta;
@@ -71,6 +82,9 @@ export class Manuscript {
   /** Patches and acknowledgements received, from any engine. */
   #seen = 0;
   #acknowledged = 0;
+  /** How many calls of `saved` there have been, and the last that the engine has answered. */
+  #savedCalls = 0;
+  #savedCall = 0;
   #engine: EngineStatus = {
     connected: false,
     caughtUp: false,
@@ -220,14 +234,18 @@ export class Manuscript {
 
   /**
    * Resolves when the service has all of this laptop's edits, and this laptop has caught up. Offline, it waits.
+   * It need not wait for edits that other tabs make after the call.
    * It rejects if the service refuses, as for an expired token; the edits stay on the laptop.
    * It also rejects if this object is closed first, though the laptop goes on to send them.
    */
   saved(): Promise<void> {
     return new Promise((resolve, reject) => {
-      const check = ({ state, error }: Status) => {
-        if (state !== "saved" && this.#detached) error ??= `${this.name} was closed before it was saved`;
-        if (state !== "saved" && !error) return;
+      const call = ++this.#savedCalls;
+      const check = (status: Status) => {
+        const isSaved = status.state === "saved" || this.#isSavedUpTo(call, status);
+        let { error } = status;
+        if (!isSaved && this.#detached) error ??= `${this.name} was closed before it was saved`;
+        if (!isSaved && !error) return;
         stop();
         this.#awaitingSaved.delete(check);
         if (error) reject(new Error(`stet: ${error}`));
@@ -236,7 +254,18 @@ export class Manuscript {
       const stop = this.on("status", check);
       this.#awaitingSaved.add(check);
       check(this.status);
+      this.#askIfSaved();
     });
+  }
+
+  #askIfSaved() {
+    if (this.#awaitingSaved.size > 0) this.#client.send({ op: "saved", ...this.#header(), call: this.#savedCalls });
+  }
+
+  /** Whether all that is unsaved was made by other tabs, after a call of `saved`. */
+  #isSavedUpTo(call: number, { connected, caughtUp, images }: Status): boolean {
+    const isBusy = this.hasPending || images > 0 || this.#client.images.isAdding(this.name);
+    return call <= this.#savedCall && connected && caughtUp && !isBusy;
   }
 
   storage(): Promise<Storage> {
@@ -317,10 +346,11 @@ export class Manuscript {
       base: this.#pending.length > 0 ? this.#durable.slice() : undefined,
       pending: this.#pending.map(({ patch }) => patch),
     });
+    this.#askIfSaved();
   }
 
   /** @internal */
-  receive(events: Event[], status: EngineStatus): void {
+  receive(events: Event[], { savedCall = 0, ...status }: SessionStatus): void {
     if (this.#failed) return;
     if (events.some(({ type }) => type === "patch" || type === "peers")) this.#emit("incoming", undefined);
     // A service that this laptop has just caught up with may be a restored one, which lacks some images.
@@ -328,9 +358,11 @@ export class Manuscript {
       this.#client.images.sync(this.name);
     if (status.connected && !this.#engine.connected) this.#client.images.reconnected();
     this.#engine = status;
+    this.#savedCall = savedCall;
     for (const event of events) this.#handle(event);
     if (events.some(({ type }) => type === "patch")) this.#client.send({ op: "seen", ...this.#header() });
     this.announce();
+    for (const check of [...this.#awaitingSaved]) check(this.status);
     if (!this.hasPending && events.some(({ type }) => type === "ack")) this.#client.pendingChanged();
   }
 

@@ -22,6 +22,8 @@ export type Request =
     }
   | { op: "select"; session: string; seen: number; selection: [number, number] }
   | { op: "seen" | "undo" | "redo" | "close"; session: string; seen: number }
+  // The status answers this. The engine of 1.0 does not, so the page then waits until all is saved.
+  | { op: "saved"; session: string; seen: number; call: number }
   | { op: "heard"; session: string; seen: number; notice: Notice }
   | { op: "carry"; session: string; seen: number; stray: number; to?: number }
   | { op: "dismiss"; session: string; seen: number; changes: boolean; strays: number[] }
@@ -52,11 +54,16 @@ export type Event =
   | { type: "failed"; error: string };
 
 export type Reply =
-  | { session: string; events: Event[]; status: EngineStatus }
+  | { session: string; events: Event[]; status: SessionStatus }
   | { call: number; value?: unknown; error?: string }
   | { unsent: Summary[]; needsToken: boolean }
   /** A manuscript that no page has open has caught up with the service. */
   | { caughtUp: string };
+
+export interface SessionStatus extends EngineStatus {
+  /** The last `saved` call for which the service has the laptop's earlier edits, and all of this session's. */
+  savedCall?: number;
+}
 
 export interface EngineStatus {
   /** Whether the service is reachable, and has accepted the token for this manuscript. */

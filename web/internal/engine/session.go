@@ -21,6 +21,7 @@ type session struct {
 	undo     delta.Undo
 	dropped  map[string]delta.Delta // the text that each verdict in undo has hidden, by the name of its mark
 
+	saves      saves
 	events     []event
 	lastStatus status
 	followed   bool   // the laptop had caught up at the last delivery
@@ -52,6 +53,7 @@ type status struct {
 	Cut            uint32 `json:"cut"`
 	Away           int    `json:"away"`
 	Error          string `json:"error,omitempty"`
+	SavedCall      int    `json:"savedCall,omitempty"`
 }
 
 func (s *session) startOpening(r request) {
@@ -149,6 +151,8 @@ func (s *session) handle(r request) {
 		s.dismiss(r)
 	case "heard":
 		s.forgetNotices(func(n notice) bool { return n == r.Notice })
+	case "saved":
+		s.saves.waiting = append(s.saves.waiting, saveCall{r.Call, s.laptop.Status().Made})
 	case "select":
 		for _, patch := range s.Unseen {
 			r.Selection = moved(r.Selection, patch)
@@ -313,6 +317,7 @@ func (s *session) acknowledge(err error) {
 }
 
 func (s *session) answer(refusal string) {
+	s.saves.awaited = s.laptop.Status().Made
 	s.hold(s.laptop.Status().Made, marshal(map[string]string{"type": "ack", "error": refusal}))
 }
 
@@ -351,6 +356,7 @@ func (s *session) deliver() {
 	}
 	if now.Following && !s.followed {
 		s.caughtUpAt = max(s.caughtUpAt, s.awaitedCheckpoint())
+		s.saves.awaited = now.Made // a restored service may have lost what it had saved
 	}
 	s.followed = now.Following
 	s.blank = s.missing() || s.blank && len(s.events) > 0
@@ -359,6 +365,7 @@ func (s *session) deliver() {
 		Waiting: now.Unsaved, ReadOnly: s.access.ReadOnly || !s.laptop.CanEdit(), Missing: s.blank, AwaitsOwnEdits: now.AwaitsOwnEdits,
 		Unwritten: s.unwritten(), PinExpires: now.PinExpires, CommentOnly: now.CommentOnly, MarksHidden: s.laptop.Doc().MarksHidden(),
 		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(), Away: s.reportRevision(),
+		SavedCall: s.saves.lastSaved(now),
 	}
 	if why := s.refusal(); why != nil {
 		status.Error = why.Reason
