@@ -4,6 +4,7 @@
 import { Fragment, type Node } from "prosemirror-model";
 import { SearchQuery, type SearchResult } from "prosemirror-search";
 import { EditorState, type Transaction } from "prosemirror-state";
+import { Transform, type Mapping } from "prosemirror-transform";
 
 export interface Options {
   caseSensitive: boolean;
@@ -14,22 +15,34 @@ export interface Options {
 export interface Match {
   from: number;
   to: number;
-  /** The top-level block that it is in, and where it is in that. */
-  block: Node;
+  /** Where the content of its top-level block starts. */
+  start: number;
+  searched: Searched;
   result: SearchResult;
+}
+
+/** A top-level block without its tracked deletions, which are not part of the text, and what was found in that. */
+interface Searched {
+  block: Node;
+  /** From there to the whole block. */
+  back: Mapping;
+  results: SearchResult[];
 }
 
 export class Search {
   readonly #options: Options;
   readonly #query: SearchQuery;
-  readonly #results = new WeakMap<Node, SearchResult[]>();
+  readonly #searched = new WeakMap<Node, Searched>();
 
   constructor(text: string, options: Options) {
     // Plain text is searched as a pattern too. The library's own way lowers the text's case, and as that lengthens some
     // letters, such as İ, its matches can be off by one.
     const search = options.regexp ? text : text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
     this.#options = options;
-    this.#query = new SearchQuery({ ...options, search, regexp: true });
+    // Nor are digits and combining marks part of a word there.
+    const filter = ({ doc }: EditorState, { from, to }: SearchResult) =>
+      !options.wholeWord || !(isInWord(doc, from) || isInWord(doc, to));
+    this.#query = new SearchQuery({ caseSensitive: options.caseSensitive, search, regexp: true, filter });
   }
 
   get isValid(): boolean {
@@ -41,24 +54,24 @@ export class Search {
     const matches: Match[] = [];
     if (!this.isValid) return matches;
     doc.forEach((block, pos) => {
-      for (const result of this.#resultsIn(block))
-        matches.push({ from: pos + 1 + result.from, to: pos + 1 + result.to, block, result });
+      const [start, searched] = [pos + 1, this.#search(block)];
+      for (const result of searched.results)
+        matches.push({ ...placeOf(result, searched.back, start), start, searched, result });
     });
     return matches;
   }
 
-  #resultsIn(block: Node): SearchResult[] {
-    let results = this.#results.get(block);
-    if (results) return results;
-    this.#results.set(block, (results = []));
+  #search(whole: Node): Searched {
+    let searched = this.#searched.get(whole);
+    if (searched) return searched;
+    const { doc: block, mapping } = withoutDeletions(whole);
+    this.#searched.set(whole, (searched = { block, back: mapping.invert(), results: [] }));
     const state = EditorState.create({ doc: block });
-    const { deletion } = block.type.schema.marks; // a tracked deletion is not part of the text
     for (let from = 0, result; (result = this.#query.findNext(state, from));) {
-      const isDeleted = deletion && block.rangeHasMark(result.from, result.to, deletion);
-      if (result.to > result.from && !isDeleted) results.push(result);
+      if (result.to > result.from) searched.results.push(result);
       from = result.to > result.from ? result.to : result.to + 2; // one character may be two code units
     }
-    return results;
+    return searched;
   }
 
   /**
@@ -66,17 +79,40 @@ export class Search {
    * After a pattern, `$1` stands for its first group.
    */
   replace(tr: Transaction, matches: Match[], text: string): Transaction {
-    for (const { from, to, block, result } of matches.toReversed()) {
+    for (const { from, to, start, searched, result } of matches.toReversed()) {
+      const { block, back } = searched;
       if (this.#options.regexp) {
-        const start = from - result.from;
-        for (const part of replacementsOf(block, result, text).toReversed())
-          tr.replaceWith(start + part.from, start + part.to, part.content);
+        for (const part of replacementsOf(block, result, text).toReversed()) {
+          const place = placeOf(part, back, start);
+          tr.replaceWith(place.from, place.to, part.content);
+        }
       } else {
         tr.replaceWith(from, to, text ? block.type.schema.text(text, block.nodeAt(result.from)!.marks) : []);
       }
     }
     return tr.setMeta("preventAutolink", true);
   }
+}
+
+function withoutDeletions(block: Node): Transform {
+  const struck: [from: number, to: number][] = [];
+  block.descendants((node, pos) => {
+    const isStruck = node.isInline && node.marks.some(({ type }) => type.name === "deletion");
+    if (isStruck) struck.push([pos, pos + node.nodeSize]);
+    return !isStruck;
+  });
+  return struck.reduceRight((tr, [from, to]) => tr.delete(from, to), new Transform(block));
+}
+
+/** Where a range of a searched block is in the document. It takes in no tracked deletion at either end. */
+function placeOf({ from, to }: { from: number; to: number }, back: Mapping, start: number) {
+  const end = start + back.map(to, -1);
+  return { from: Math.min(start + back.map(from, 1), end), to: end };
+}
+
+function isInWord(block: Node, pos: number): boolean {
+  const { nodeBefore, nodeAfter } = block.resolve(pos);
+  return /[\p{L}\p{Nd}]\p{M}*$/u.test(nodeBefore?.text ?? "") && /^[\p{L}\p{Nd}\p{M}]/u.test(nodeAfter?.text ?? "");
 }
 
 /**

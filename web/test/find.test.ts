@@ -69,6 +69,28 @@ test("in suggesting mode, replacements are suggestions, and what they strike out
   await shows(b, ".foot .words", /^4 words$/);
 });
 
+test("words are found across what is struck out, and whole words include digits and combining marks", async () => {
+  const [a] = await begin("struck", "Tom, John, 1 and 12, राम and रामायण.", ann);
+  const replace = async (text: string, replacement: string, count: number) => {
+    await find(a, text, replacement);
+    await shows(a, ".find output", new RegExp(`^(\\d of ${count}|${count} found)$`));
+    await a.getByRole("button", { name: "Replace all" }).click();
+  };
+  await a.getByRole("button", { name: "Suggest", exact: true }).click();
+  await replace("h", "", 1);
+  await a.getByLabel("Whole words").click();
+  await replace("Tom", "Tim", 1);
+  await replace("Tim", "Jim", 1);
+  await replace("1", "2", 1);
+  await replace("राम", "श्याम", 1);
+  await a.getByLabel("Regular expression").click();
+  await replace("J(on)", "D$1s", 1);
+  await eventually(async () => {
+    const unstruck = await a.evaluate(() => doc.delta().flatMap((op) => (op.attributes?.deletion ? [] : [op.insert])));
+    assert.equal(unstruck.join("").trim(), "Jim, Dons, 2 and 12, श्याम and रामायण.");
+  });
+});
+
 test("in a long book, far matches and chapters are brought to the screen, and words are counted", async () => {
   const [a] = await begin("long", "Preface", ann);
   const paragraph = { insert: `\n${"It's a well-known tale—ten words of it – no more. ".repeat(10)}` };
