@@ -21,7 +21,34 @@ type absence struct {
 	unseen   bool          // others' changes are going unseen,
 	plain    []rune        // and this is the text before the next of them
 	merging  bool          // the laptop is in the middle of taking entries that may tie, or of catching up
-	seenTill time.Duration // the last time that a page showed the manuscript live; 0 for never
+	seenTill time.Duration // the last time that a page showed the manuscript live; 0 for never, or before a sleep
+}
+
+// A sleeper notices that the laptop has slept. It then still believes that it is following, over a connection that is likely dead.
+type sleeper struct {
+	polledAt  time.Time // by the wall clock, since the other may stand still in a sleep
+	wokeAt    time.Duration
+	justWoken bool // nothing has shown since then that it is in touch
+}
+
+// noteSleep must be called before each poll, which is due at least every backgroundPause.
+func (e *Engine) noteSleep(now time.Duration) {
+	wall := time.Now().Round(0)
+	if now-e.now > briefBreak || wall.Sub(e.polledAt) > briefBreak && !e.polledAt.IsZero() {
+		e.wokeAt, e.justWoken = now, true
+		for _, m := range e.docs {
+			m.seenTill = 0
+		}
+	}
+	e.polledAt = wall
+}
+
+// Receive is Laptop.Receive.
+func (e *Engine) Receive(message []byte, now time.Duration) {
+	if now > e.wokeAt+briefBreak { // an earlier one may have come before the sleep
+		e.justWoken = false
+	}
+	e.Laptop.Receive(message, now)
 }
 
 // hasPage reports whether the writer has the manuscript open.
@@ -54,7 +81,7 @@ func (m *manuscript) setUnseen(unseen bool) {
 // trackAbsence follows others' changes while the laptop is online and no page has the manuscript open.
 func (m *manuscript) trackAbsence() {
 	following := m.laptop.Status().Following
-	if following && m.hasPage() {
+	if following && m.hasPage() && !m.engine.justWoken {
 		m.seenTill = m.engine.now
 	}
 	m.setUnseen(m.report != nil && following && !m.hasPage())

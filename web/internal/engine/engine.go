@@ -58,6 +58,7 @@ type Engine struct {
 	offline  bool      // the last connection, or attempt at one, has ended
 	visitor
 	reporter
+	sleeper
 }
 
 type sessionKey struct{ tab, id string }
@@ -384,7 +385,7 @@ func laptopID(id uint64) string { return strconv.FormatUint(id, 16) }
 
 // Connected reports that dialing has succeeded.
 func (e *Engine) Connected(now time.Duration) {
-	e.offline = false
+	e.offline, e.justWoken = false, false
 	e.round++
 	e.Laptop.Connected(now)
 }
@@ -397,6 +398,7 @@ func (e *Engine) Disconnected(now time.Duration) {
 
 // Poll has the host do all that is due, and returns when to call it again at the latest.
 func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
+	e.noteSleep(now)
 	e.now = now
 	wake = e.poll(now)
 	// Most tasks end within their first slice, and what follows from one need not wait for the host to call again.

@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/lab/service"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// servedHost returns an engine that has the manuscript "book" open, and gets answers from a service.
+func servedHost(t *testing.T, s *service.Service, seed uint64) *stalledHost {
+	h := newStalledHost(t)
+	h.Engine = New(h, Config{}, rand.New(rand.NewPCG(seed, 0)).Uint64)
+	var link *service.Link
+	h.onFrame = func(f protocol.Frame) {
+		switch f.Kind {
+		case protocol.FrameOpen:
+			link = s.Connect(true)
+		case protocol.FrameData:
+			link.Send(f.Data)
+			for _, answer := range link.Inbox {
+				h.later(func() { h.Receive(protocol.Frame{Channel: f.Channel, Data: answer}.Append(nil), h.now) })
+			}
+			link.Inbox = nil
+		}
+	}
+	h.ask(`{"op":"open","session":"1","name":"book"}`)
+	return h
+}
+
+func (h *stalledHost) ask(request string) {
+	if err := h.Request("", []byte(request)); err != nil {
+		h.t.Fatal(err)
+	}
+	h.run(3 * time.Second)
+}
+
+func TestWhatChangesDuringASleepIsReported(t *testing.T) {
+	for name, c := range map[string]struct {
+		steady, wall time.Duration // how far each clock jumps
+		isReported   bool
+	}{
+		"a brief break":                    {0, 0, false},
+		"a pause":                          {time.Minute, time.Minute, true},
+		"a sleep that stops steady clocks": {0, time.Minute, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, err := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+			if err != nil {
+				t.Fatal(err)
+			}
+			const insert = `{"op":"edit","session":"1","patch":[{"insert":%q}]}`
+			ann := servedHost(t, s, 1)
+			ann.ask(fmt.Sprintf(insert, "guilty"))
+			ann.ask(`{"op":"away","call":1,"name":"book"}`)
+			servedHost(t, s, 2).ask(fmt.Sprintf(insert, "not "))
+
+			ann.now += c.steady
+			ann.polledAt = time.Now().Add(-c.wall)
+			ann.Poll(ann.now)
+			ann.Disconnected(ann.now)
+			ann.run(3 * time.Second)
+			book := ann.docs["book"]
+			if got := book.laptop.Doc().Text(); got != "not guilty" || book.report.Empty() == c.isReported {
+				t.Errorf("it reads %q, and its report is %+v", got, book.report)
+			}
+		})
+	}
+}
