@@ -243,6 +243,30 @@ test("a verdict is undone in place, or by one copy once its text may be going", 
   }
 });
 
+test("an undo or redo that shows the text under a co-editor's verdict keeps it from the sweep", async () => {
+  for (const cuts of [0, 1, 2, 3]) {
+    for (const step of ["undo", "redo"] as const) {
+      const team = await Team.open(`${step} under a verdict after ${cuts}`, 2, "He was not guilty.");
+      const [ann, ben] = team.docs;
+      for (const editor of team.editors.splice(0)) editor.destroy(); // they would sweep by themselves
+      await suggest(ann, [{ retain: 7 }, { delete: 4 }], "Ann");
+      if (step === "redo") await reject(ann, all(ann)).then(() => ann.undo());
+      await team.meet();
+      await accept(ben, all(ben));
+      await ben.saved().then(() => sweep(ben));
+      for (let i = 0; i < cuts; i++) await team.cutAndSweep(team.docs, i < 1 ? [ben] : []);
+      await team.meet();
+      offline(0);
+      await ann[step]();
+      for (let i = 0; i < 3; i++) await team.cutAndSweep([ben]);
+      await team.meet();
+      await team.sweepClean();
+      assert.equal(ben.text(), "He was not guilty.", team.name);
+      await team.close();
+    }
+  }
+});
+
 test("a verdict that both have given and undone, or that is redone while another keeps, leaves the text once", async () => {
   const team = await Team.open("undone twice", 2, "a day");
   const [ann, ben] = team.docs;
