@@ -301,3 +301,38 @@ func TestAnAdoptionErasesNoVersions(t *testing.T) {
 		})
 	}
 }
+
+// Ben writes the name's second book, which no backup has. After the restore the name is deleted, and used again, so many times.
+func deleteAfterLosingASecondBook(t *testing.T, secondIsDeleted bool, repeats int) *novelSite {
+	s, ann := writtenNovel(t)
+	ann.goOffline()
+	monday := s.backUp()
+	s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+	s.importText("\nThe second book.")
+	ben := s.join("ben")
+	ben.typeAfter("second", " ripe")
+	ben.sync()
+	if ben.goOffline(); secondIsDeleted {
+		s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+	}
+	s.restore(monday)
+	for range repeats {
+		s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+		s.importText("\nThe next book.")
+	}
+	ben.sync()
+	return s
+}
+
+func TestRepeatingTheDeletionOfABookSparesTheNextOfItsName(t *testing.T) {
+	deleteAfterLosingASecondBook(t, false, 1).expectWords("The second ripe book.", 1)
+}
+
+func TestTwoLostDeletionsHoldIfBothAreRepeated(t *testing.T) {
+	deleteAfterLosingASecondBook(t, true, 2).expectText("\nThe next book.")
+}
+
+func TestOneDeletionAfterARestoreStandsForTwoThatWereLost(t *testing.T) {
+	knownbug.Open(t, "WC3")
+	deleteAfterLosingASecondBook(t, true, 1).expectText("\nThe next book.")
+}

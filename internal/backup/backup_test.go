@@ -346,3 +346,22 @@ func TestARecoveryThatAFastClockHasDatedCanBeEnded(t *testing.T) {
 		t.Errorf("it goes on until %v (%v)", recovery.Until, err)
 	}
 }
+
+func TestRevocationsThatAreRestoredLateSpareTheTokensIssuedSince(t *testing.T) {
+	s, b, _ := small(t)
+	st := memory()
+	restore(t, b, st, 1)
+	s.Start(server.Config{Store: st, Partitions: 1})
+	now, grants := time.Now(), map[string]auth.Level{"*": auth.Read}
+	old := s.Secret.Mint(auth.Claims{Subject: "ben", IssuedAt: now.Add(-time.Hour), Expires: now.Add(time.Hour), Grants: grants})
+	fresh := s.Token("ben", grants)
+	s.Do(200, fresh, "GET", "manuscripts", "")
+	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"cyd"}`) // so that the server has read them since
+
+	target := into(st, 1)
+	target.Revoke = []auth.Revocation{{Subject: "ben", Time: now.Add(-10 * time.Minute)}}
+	apitest.Must(backup.Restore(s.Ctx, bytes.NewReader(b), target, quiet))
+	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"dee"}`)
+	s.Do(401, old, "GET", "manuscripts", "")
+	s.Do(200, fresh, "GET", "manuscripts", "")
+}

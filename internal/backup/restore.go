@@ -80,7 +80,7 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 	}
 	summary.Repeated = restore.Filled
 	return summary, step(ctx, func(ctx context.Context) error {
-		if err := addRevocations(ctx, to.Store, to.Revoke); err != nil {
+		if err := addRevocations(ctx, to.Store, to.Revoke, restore.Filled); err != nil {
 			return err
 		}
 		if !restore.Filled {
@@ -108,7 +108,9 @@ func placeVersions(ctx context.Context, restore *server.Restore, log versions.Lo
 	return log.PlaceRestored(archive, began, inStep)
 }
 
-func addRevocations(ctx context.Context, to store.Store, revocations []auth.Revocation) error {
+// addRevocations stores those that are missing. Servers that are running would take them for new ones, and so for the
+// tokens that have been issued since, unless they come as amendments.
+func addRevocations(ctx context.Context, to store.Store, revocations []auth.Revocation, isInUse bool) error {
 	records, err := to.Read(ctx, Revocations, 0)
 	if err != nil {
 		return err
@@ -120,8 +122,10 @@ func addRevocations(ctx context.Context, to store.Store, revocations []auth.Revo
 		end = r.Pos
 	}
 	for _, r := range revocations {
+		original, _ := json.Marshal(r)
+		r.Amends = r.Amends || isInUse && r.Subject != ""
 		data, _ := json.Marshal(r)
-		if stored[string(data)] {
+		if stored[string(original)] || stored[string(data)] {
 			continue
 		}
 		if end, err = to.Append(ctx, Revocations, end, data); err != nil {
