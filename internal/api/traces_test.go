@@ -104,3 +104,25 @@ func TestAnImportThatDiedLongAgoAfterSavingACommentDoesNotReviveIt(t *testing.T)
 		t.Error("the deleted comment is back")
 	}
 }
+
+func TestAWordFileDoesNotDeleteACommentThatHasANewReply(t *testing.T) {
+	for _, replied := range []bool{false, true} {
+		t.Run(fmt.Sprint(replied), func(t *testing.T) {
+			s := start(t, 1)
+			s.Do(200, s.Admin, "PUT", content+"html", `Born in <span data-comment="c1">1984</span> in <span data-comment="c2">Leeds</span>.`)
+			addCommentLines(s, `{"thread":"c1","id":"a","at":1600000000000,"by":"Ann","text":"Check"}`,
+				`{"thread":"c2","id":"b","at":1600000000000,"by":"Ann","text":"Source?"}`)
+			file := editWordPart(t, exportAs(s, "docx"), "document",
+				`<w:commentRangeStart w:id="0"/>`, "", `<w:commentRangeEnd w:id="0"/>`, "", `<w:commentReference w:id="0"/>`, "")
+			file = editWordPart(t, file, "comments", `<w:comment w:id="0"`, `<!-- `, `</w:comment>`, ` -->`)
+			if replied {
+				addCommentLines(s, `{"thread":"c1","id":"c","at":1700000000000,"by":"Ben","text":"It is wrong"}`)
+			}
+			answer := s.Do(200, s.Admin, "PUT", content+"docx", file)
+			anchored, listed := textUnder(readBook(s), "comment", "c1") == "1984", strings.Contains(answer, "has deleted was kept")
+			if anchored != replied || listed != replied {
+				t.Errorf("anchored: %v; the import answered %s", anchored, answer)
+			}
+		})
+	}
+}

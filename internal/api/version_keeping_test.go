@@ -98,8 +98,9 @@ func (n *versionedNovel) drop(kind, words string) {
 		a, b = (a^uint32(r))*0x01000193, (b^uint32(r))*0x01000193
 	}
 	verdict := "v:" + strconv.FormatUint(uint64(a), 36) + strconv.FormatUint(uint64(b), 36)
+	before, _ := blocks.WithoutDropped(n.doc.Delta())
 	n.saved(n.doc.Mark(strings.Index(n.doc.Text(), words), len(words), delta.Attribute{Type: blocks.Dropped, Name: verdict, Value: "true"}))
-	if shown, _ := blocks.WithoutDropped(n.doc.Delta()); strings.Contains(shown.Text(), words) {
+	if shown, _ := blocks.WithoutDropped(n.doc.Delta()); shown.Len() != before.Len()-len(words) {
 		n.t.Fatal("the test is out of date: the verdict does not hide the text")
 	}
 }
@@ -575,6 +576,39 @@ func TestAFilesFormatDoesNotLandOnWordsThatAVerdictHasHidden(t *testing.T) {
 				t.Errorf("got %q", got)
 			}
 		})
+	}
+}
+
+func TestDeletingHiddenWordsIsNoChangeToAnImport(t *testing.T) {
+	const path = "manuscripts/book/content?format=markdown"
+	for _, c := range []struct{ text, hidden, from, to, want string }{
+		{"It was very very cold.", "very ", "very ", "", "It was cold.\n"},
+		{"She wore redgreen today.", "red", "green", "blue", "She wore blue today.\n"},
+	} {
+		t.Run(c.hidden, func(t *testing.T) {
+			n := newVersionedNovel(t, c.text)
+			n.suggest("deletion", c.hidden, "true")
+			n.drop("deletion", c.hidden)
+			file := replaceEach(t, n.Do(200, n.Admin, "GET", path+"&with_version=true", ""), c.from, c.to)
+			n.saved(n.doc.Delete(strings.Index(c.text, c.hidden), len(c.hidden))) // as an editor does by itself
+			n.Do(200, n.Admin, "PUT", path, file)
+			if got := n.Do(200, n.Admin, "GET", path, ""); got != c.want {
+				t.Errorf("got %q", got)
+			}
+		})
+	}
+}
+
+func TestAnImportKeepsWordsThatShowAgainSinceItsExport(t *testing.T) {
+	const path = "manuscripts/book/content?format=markdown"
+	n := newVersionedNovel(t, "He was not guilty. They all went home.")
+	n.suggest("deletion", "not ", "true")
+	n.drop("deletion", "not ")
+	file := replaceEach(t, n.Do(200, n.Admin, "GET", path+"&with_version=true", ""), "home", "away")
+	n.suggest("deletion", "not ", "")
+	n.Do(200, n.Admin, "PUT", path, file)
+	if got := n.Do(200, n.Admin, "GET", path, ""); got != "He was not guilty. They all went away.\n" {
+		t.Errorf("got %q", got)
 	}
 }
 

@@ -59,10 +59,12 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlie
 }
 
 func merge(base, mine, current delta.Delta, lost *document.Losses, earlier ...delta.Delta) (delta.Delta, error) {
+	// Nobody sees the words that a verdict hides, and an editor may delete them at any time. So only what shows is merged.
+	verdicts := verdictsIn(base)
+	base, _ = blocks.WithoutDropped(base)
+	mine = withoutVerdicts(mine, verdicts)
+	current, putBack := blocks.WithoutDropped(current)
 	m := merger{base: []rune(base.Text()), ends: textdiff.EndsIn(base), lost: lost}
-	_, hidden := blocks.WithoutDropped(base)
-	m.hidden = hiddenChars(hidden, len(m.base))
-	current, putBack := m.withoutHidden(base, current)
 	mine = withOwnNotes(base, mine, current)
 	if err := checkNotes(base, mine, current); err != nil {
 		return nil, err
@@ -71,7 +73,7 @@ func merge(base, mine, current delta.Delta, lost *document.Losses, earlier ...de
 	myChanges, theirChanges := changesIn(my.Patch, true), changesIn(their.Patch, false)
 	old := map[*change]bool{}
 	for _, text := range earlier {
-		maps.Copy(old, m.madeBy(myChanges, blocks.DiffTexts(base, text)))
+		maps.Copy(old, m.madeBy(myChanges, blocks.DiffTexts(base, withoutVerdicts(text, verdicts))))
 	}
 	if len(old) > 0 {
 		stillThere := m.madeBy(myChanges, their.Patch)
@@ -123,33 +125,26 @@ func merge(base, mine, current delta.Delta, lost *document.Losses, earlier ...de
 	return delta.Transform(putBack, delta.Transform(their.Patch, textdiff.PatchOf(steps), true), false), nil
 }
 
-// withoutHidden returns the current text without what a verdict has hidden since the base, and the patch that puts that
-// back. Nobody sees those words: if they were added since, they are no change, and otherwise they have been deleted.
-func (m merger) withoutHidden(base, current delta.Delta) (shown, restore delta.Delta) {
-	if !blocks.HasDropped(current) {
-		return current, nil
-	}
-	_, restore = blocks.WithoutDropped(current)
-	hidden := hiddenChars(restore, current.Len())
-	var takeOut delta.Builder
-	at := 0 // in the base
-	take := func(n int, inBase bool) {
-		for i, isHidden := range hidden[:n] {
-			if isHidden && !(inBase && m.hidden[at+i]) {
-				takeOut.Delete(1)
-			} else {
-				takeOut.Retain(1, nil)
+// verdictsIn returns the marks Dropped that a text has.
+func verdictsIn(text delta.Delta) map[delta.Attribute]bool {
+	verdicts := map[delta.Attribute]bool{}
+	for _, op := range text {
+		for _, a := range op.Attributes {
+			if a.Type == blocks.Dropped {
+				verdicts[a] = true
 			}
 		}
-		hidden = hidden[n:]
 	}
-	for _, op := range blocks.DiffTexts(base, current) {
-		take(op.Len()-op.Delete, op.Insert == "")
-		at += op.Retain + op.Delete
-	}
-	take(len(hidden), true)
-	patch := takeOut.Delta()
-	return delta.Compose(current, patch), delta.Invert(patch, current)
+	return verdicts
+}
+
+// withoutVerdicts returns a text without what some verdicts hide. Any other is the text's own change, as a Delta's can be.
+func withoutVerdicts(text delta.Delta, verdicts map[delta.Attribute]bool) delta.Delta {
+	shown, restore := blocks.WithoutDropped(text)
+	own := slices.DeleteFunc(restore, func(op delta.Op) bool {
+		return slices.ContainsFunc(op.Attributes, func(a delta.Attribute) bool { return verdicts[a] })
+	})
+	return delta.Compose(shown, own)
 }
 
 // A change is one step of either side's patch to the base.
@@ -168,20 +163,10 @@ func changesIn(patch delta.Delta, mine bool) (changes []*change) {
 	return changes
 }
 
-// hiddenChars says which characters of a text a verdict hides, given the patch that puts those back.
-func hiddenChars(restore delta.Delta, length int) []bool {
-	hidden := make([]bool, 0, length)
-	for _, op := range restore {
-		hidden = append(hidden, slices.Repeat([]bool{op.Insert != ""}, op.Len())...)
-	}
-	return hidden[:length]
-}
-
 type merger struct {
-	base   []rune
-	ends   []textdiff.End // of its rows and cells
-	hidden []bool         // for each character of the base
-	lost   *document.Losses
+	base []rune
+	ends []textdiff.End // of its rows and cells
+	lost *document.Losses
 }
 
 func (m merger) conflict(at int) error { return &Conflict{Near: excerpt(m.base, at)} }
@@ -236,9 +221,7 @@ func (m merger) checkFormats(mine, theirs []*change) error {
 			switch {
 			case from == to:
 			case their.Format == nil && my.Format != nil:
-				if slices.Contains(m.hidden[from:to], false) {
-					gone += to - from
-				}
+				gone += to - from
 			case their.Format != nil && (my.Format == nil || disagree(my.Format, their.Format)):
 				return m.conflict(from)
 			}

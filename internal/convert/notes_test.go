@@ -242,3 +242,25 @@ func TestANewCommentWithoutADateIsNotTakenForAnEarlierOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileWithoutABaseDoesNotDeleteACommentThatHasANewReply(t *testing.T) {
+	const rest = ` in <span data-comment="b">Leeds</span>`
+	exportedAt := time.Unix(1e9, 0)
+	remark := func(text string, after time.Duration) document.Remark {
+		return document.Remark{By: "Ann", Text: text, At: exportedAt.Add(after)}
+	}
+	current := parse(t, HTML, `<span data-comment="a">1984</span>`+rest)
+	for _, after := range []time.Duration{-time.Minute, time.Minute} {
+		known := []document.Thread{
+			{ID: "a", Remarks: []document.Remark{remark("Check", -time.Hour), remark("It is wrong", after)}},
+			{ID: "b", Remarks: []document.Remark{remark("Source?", -time.Hour)}},
+		}
+		file := must(Word.Parse(Word.Render(&document.Document{Text: parse(t, HTML, "1984"+rest), Threads: known[1:]})))
+		must(0, MatchThreads(file, current, known))
+		must(0, RecallBase(file, current, current, exportedAt, known))
+		got := delta.Compose(current, must(Word.Patch(current, known, file)))
+		if kept := document.CommentsIn(got)["a"]; kept != (after > 0) {
+			t.Errorf("with a reply %v after the export, the anchor is kept: %v", after, kept)
+		}
+	}
+}

@@ -29,6 +29,14 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	if c.renumbered {
 		file.Lost.Add(labelsKept)
 	}
+	if f == Word {
+		anchored := document.CommentsIn(current)
+		for id := range file.DeletedUnseen(threads) {
+			if anchored[id] {
+				file.Lost.Add(commentKept)
+			}
+		}
+	}
 	if err != nil || len(c.change.Patch) == 0 {
 		return nil, err
 	}
@@ -52,7 +60,10 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	return delta.Transform(restore, patch, false), nil
 }
 
-const labelsKept = "the file has renumbered footnotes, which keep their earlier labels"
+const (
+	labelsKept  = "the file has renumbered footnotes, which keep their earlier labels"
+	commentKept = "a comment that the file has deleted was kept, since it has had a reply or been reopened since the export"
+)
 
 // withLevels makes a patch store level 1 on the headings that it makes or changes. Write leaves that out, but the schema
 // that the file is from may have another default.

@@ -90,8 +90,8 @@ func Anchored(threads []Thread, text delta.Delta) []Thread {
 }
 
 // RecallBase gives a file that has no Base, such as one from release 1.0 or from another program, the part of one that can
-// be worked out from the tree that it stood for at some time: the threads that have been deleted or reopened since. A deleted
-// thread is known by an anchor in that tree which the current text lacks. Since that is less sure, it is listed.
+// be worked out from the tree that it stood for at some time: the threads that have been deleted, answered or reopened since.
+// A deleted thread is known by an anchor in that tree which the current text lacks. Since that is less sure, it is listed.
 // Call MatchThreads first.
 func (d *Document) RecallBase(known []Thread, exported *blocks.Node, current delta.Delta, at time.Time) {
 	present := map[string]Thread{}
@@ -127,6 +127,15 @@ func (d *Document) RecallBase(known []Thread, exported *blocks.Node, current del
 		d.Lost.Add(fmt.Sprintf("a comment on %.40q was left out, since it has been deleted in the manuscript", words))
 	}
 	d.renameThreads(renamed)
+
+	inFile := byID(statesOf(d.Threads))
+	for _, t := range known { // see DeletedUnseen
+		then := Thread{ID: t.ID, Resolved: t.Reopened.After(at)}
+		then.Remarks = slices.DeleteFunc(slices.Clone(t.Remarks), func(r Remark) bool { return r.At.After(at) })
+		if inFile[t.ID].ID == "" && len(then.Remarks) > 0 && (then.Resolved || len(then.Remarks) < len(t.Remarks)) {
+			d.Base.Threads = append(d.Base.Threads, statesOf([]Thread{then})...)
+		}
+	}
 }
 
 // Shown returns a stand-in for each thread that the file has or had, given those that the manuscript has now. If the
@@ -143,10 +152,33 @@ func (d *Document) Shown(known []Thread) (threads []Thread) {
 			had = statesOf(known)
 		}
 	}
+	kept := d.DeletedUnseen(known)
 	for _, t := range withoutRepeats(slices.Concat(had, statesOf(d.Threads))) {
-		threads = append(threads, Thread{ID: t.ID, Remarks: []Remark{{By: "stand-in", Text: NewID(t.ID)}}})
+		if !kept[t.ID] {
+			threads = append(threads, Thread{ID: t.ID, Remarks: []Remark{{By: "stand-in", Text: NewID(t.ID)}}})
+		}
 	}
 	return threads
+}
+
+// DeletedUnseen returns the threads that the file has deleted, though they have had a reply or been reopened since its export.
+// They keep their anchors. Call MatchThreads first.
+func (d *Document) DeletedUnseen(known []Thread) map[string]bool {
+	inFile, present := byID(statesOf(d.Threads)), byID(statesOf(known))
+	ids := map[string]bool{}
+	for _, was := range d.Base.Threads {
+		is, exists := present[was.ID]
+		if _, kept := inFile[was.ID]; kept || !exists {
+			continue
+		}
+		seen := countsOf(was)
+		for key, n := range countsOf(is) {
+			if n > seen[key] || was.Resolved && !is.Resolved {
+				ids[was.ID] = true
+			}
+		}
+	}
+	return ids
 }
 
 // withoutRepeats keeps the first thread with each id.
