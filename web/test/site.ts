@@ -16,10 +16,11 @@ function read(path: string): Buffer {
 }
 
 /** Resolves with the address of an empty page, which can import `/browser.js` or `/1.0.0/browser.js`. */
-export async function startSite(): Promise<string> {
+export async function startSite(breaks = (_url: string) => false): Promise<string> {
   const site = http.createServer(({ url = "/" }, response) => {
     response.setHeader("Connection", "close");
-    if (url.endsWith(".js")) response.setHeader("Content-Type", "text/javascript").end(read(url));
+    if (breaks(url)) response.destroy();
+    else if (url.endsWith(".js")) response.setHeader("Content-Type", "text/javascript").end(read(url));
     else if (url.endsWith(".wasm")) response.setHeader("Content-Type", "application/wasm").end(read(url));
     else response.setHeader("Content-Type", "text/html").end("<!doctype html>");
   });

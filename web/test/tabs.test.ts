@@ -6,7 +6,7 @@ import type { Page } from "playwright-core";
 import { eventually, sleep } from "./harness.js";
 import { acknowledged, agree, select, textOf } from "./page.js";
 import { startSite } from "./site.js";
-import { ann, begin, go, typeAfter } from "./stage.js";
+import { ann, begin, go, server, typeAfter } from "./stage.js";
 
 test("tabs share one laptop offline, and nothing is lost or doubled when the leading tab closes", async () => {
   const [first] = await begin("tabs", "left\nright\n", ann);
@@ -208,4 +208,28 @@ test("keepOffline() holds though the client is closed as soon as it resolves", a
   await open();
   await eventually(async () => assert.equal(await page.evaluate("book.status.pinExpires"), false));
   await page.close();
+});
+
+test("a tab whose download of the engine broke takes over once it has that", async () => {
+  await begin("broken", "text\n");
+  let [isFlaky, broken] = [false, 0];
+  const site = await startSite((url) => isFlaky && url.endsWith(".wasm") && ++broken > 0);
+  const options = JSON.stringify({ url: ann.network.url, token: ann.token });
+  const open = async () => {
+    const page = await ann.newPage();
+    await page.goto(site);
+    await page.evaluate(`(async () => {
+      globalThis.book = await (await import("/browser.js")).connect(${options}).open("broken");
+    })()`);
+    return page;
+  };
+  const first = await open();
+  isFlaky = true;
+  const second = await open();
+  await eventually(() => assert.ok(broken > 0, "no download has broken"));
+  await first.close();
+  await second.evaluate(`void book.insert(0, "more ")`);
+  isFlaky = false;
+  await second.evaluate("book.saved()");
+  await eventually(async () => assert.match(await server.api("GET", "broken", "/content"), /more text/));
 });

@@ -13,11 +13,26 @@ function fail(error: unknown) {
 
 async function fetchWasm(url: string): Promise<WebAssembly.Module> {
   const response = await fetch(url);
+  if (response.status >= 500) throw new TypeError(`the engine could not be fetched from ${url} (${response.status})`);
   // A browser keeps the optimised code only of a module that was streamed.
   if (response.headers.get("Content-Type") === "application/wasm") return WebAssembly.compileStreaming(response);
   return WebAssembly.compile(await response.arrayBuffer()).catch(() => {
     throw new Error(`the engine is not at ${url}; set wasmUrl`);
   });
+}
+
+const refetchAfter = 2000;
+
+/** Tries again for as long as the network or the server is at fault. Fetching reports that as a TypeError. */
+async function keepFetching(url: string, attempt: Promise<WebAssembly.Module>): Promise<WebAssembly.Module> {
+  for (; ; attempt = fetchWasm(url)) {
+    try {
+      return await attempt;
+    } catch (error) {
+      if (!(error instanceof TypeError)) throw error;
+    }
+    await new Promise((resolve) => setTimeout(resolve, refetchAfter));
+  }
 }
 
 /** Every tab holds a lock, even while it is frozen. */
@@ -60,11 +75,21 @@ async function lead(setup: Setup, wasm: Promise<WebAssembly.Module>) {
   await new Promise(() => {}); // the lock is held for as long as the worker lives
 }
 
-onmessage = ({ data: setup }: MessageEvent<Setup>) => {
+/** Leads when this tab's turn comes. Leading never ends, so each later step is for a tab that has not led. */
+async function awaitTurn(setup: Setup) {
+  const lock = channelName(setup.database, "engine");
   // Every tab fetches the engine at once, as it may be offline by the time that it has to lead.
-  const wasm = fetchWasm(setup.wasm);
+  const first = fetchWasm(setup.wasm);
+  const wasm = keepFetching(setup.wasm, first);
   wasm.catch(() => {});
-  navigator.locks.request(channelName(setup.database, "engine"), () => lead(setup, wasm)).catch(fail);
-};
+  // A laptop that cannot start at all says so.
+  await navigator.locks.request(lock, { ifAvailable: true }, (held) => held && lead(setup, first));
+  // But one that runs has edits to keep. If this tab's download broke, it lets the others go first until it has the engine.
+  await navigator.locks.request(lock, async () => (await first.catch(() => {})) && lead(setup, first));
+  await wasm;
+  await navigator.locks.request(lock, () => lead(setup, wasm));
+}
+
+onmessage = ({ data: setup }: MessageEvent<Setup>) => void awaitTurn(setup).catch(fail);
 addEventListener("error", (event) => fail(event.message));
 addEventListener("unhandledrejection", (event) => fail(event.reason));
