@@ -67,7 +67,7 @@ func (r *rewindable) copy() store.Store {
 func (s *novelSite) restartOn(st store.Store) {
 	s.Stop()
 	s.store = st
-	s.Start(server.Config{Store: st, Partitions: 1, EraseWithin: 400 * time.Millisecond})
+	s.Start(server.Config{Store: st, Partitions: 1, EraseWithin: 400 * time.Millisecond, KeepVersions: s.keepVersions})
 }
 
 // rewindableNovel starts a site whose novel Ann has written.
@@ -659,23 +659,98 @@ func TestALongerStreamOnOldDisksDoesNotHideTheWordsOfALostOne(t *testing.T) {
 	s.expectWords("Seven!!!!!!!!! nuts.", 1)
 }
 
-// The two histories are played in the other order, so the old disks get the earlier dates, as if the clock had gone back with them.
-func TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWentBack(t *testing.T) {
-	knownbug.Open(t, "NB1")
-	s, ben := copyBenAndTheStore(t)
-	lost, lostDir := s.store, ben.dir
-	ben.rewind()
-	ben.typeInRuns(1, "Two", " ripe")
-	s.cut()
+// rewindWithClock has Ben type a word on the old disks, and more often in the lost log. The two histories are played in the other
+// order, so the old disks get the earlier dates, as if the clock had gone back with them.
+func (b *rewoundBen) rewindWithClock(onOldDisks, inLostLog func()) {
+	lost, lostDir := b.site.store, b.dir
+	b.rewind()
+	b.typeInRuns(1, "Two", " ripe")
+	onOldDisks()
 	time.Sleep(time.Second) // dates are in whole seconds
 
-	s.restartOn(lost)
-	ben.dir = lostDir
-	ben.typeInRuns(manuscriptlog.KeptWriters+3, "Seven", "!")
-	ben.rewind()
+	b.site.restartOn(lost)
+	b.dir = lostDir
+	b.typeInRuns(manuscriptlog.KeptWriters+3, "Seven", "!")
+	inLostLog()
+	b.rewind()
+}
+
+func TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWentBack(t *testing.T) {
+	s, ben := copyBenAndTheStore(t)
+	ben.rewindWithClock(func() { s.cut() }, func() {})
 	ben.allReturn()
 	s.expectWords("Two ripe pears.", 1)
 	s.expectWords("Seven!!!!!!!!!!! nuts.", 1)
+}
+
+// outliveTerms leaves no pin that would keep the terms of the log so far, and lets days pass.
+func (b *rewoundBen) outliveTerms() {
+	b.site.retire(b.ann)
+	b.site.restartOn(b.site.store)
+	b.novelLaptop = b.site.open(b.dir, client.Options{Token: b.site.token("ben", auth.Write)})
+	b.dee.sync()
+	b.site.cut(b.novelLaptop, b.dee)
+	b.goOffline()
+	b.site.passDays(b.dee)
+	check(b.site.t, b.laptop.Close())
+}
+
+func TestALostLogOfManyDaysDoesNotHideTheWordsOfOldDisksWhoseClockWentBack(t *testing.T) {
+	knownbug.Open(t, "NB1")
+	s, ben := copyBenAndTheStore(t)
+	ben.rewindWithClock(func() {}, ben.outliveTerms)
+	ben.allReturn()
+	s.expectWords("Two ripe pears.", 1)
+}
+
+func TestAnOldCopyOfALaptopKeepsWordsThatAnAdoptedStateMayLack(t *testing.T) {
+	s, ben := copyBenAndTheStore(t)
+	ben.rewindWithClock(func() {}, ben.outliveTerms)
+	s.proveLoss(ben.dee)
+	ben.dee.sync()
+	back := s.open(ben.dir, client.Options{Token: s.token("ben", auth.Write)})
+	back.sync()
+	back.mu.Lock()
+	defer back.mu.Unlock()
+	if !slices.ContainsFunc(back.notices, func(n client.Notice) bool { return strings.Contains(n.Copy.Text(), "Two ripe pears.") }) {
+		t.Errorf("Ben is told %v", back.notices)
+	}
+}
+
+// The ledgers are like those of the last two stories. But here the lost log has had Ben's word, and Dee has deleted it.
+func TestALostLogOfManyDaysIsAdoptedThoughItHasForgottenAWriter(t *testing.T) {
+	s, ben := copyBenAndTheStore(t)
+	ben.typeInRuns(1, "Two", " ripe")
+	ben.oldStore = s.store.(*rewindable).copy()
+	ben.typeInRuns(manuscriptlog.KeptWriters+1, "Seven", "!")
+	ben.dee.sync()
+	ben.dee.remove(" ripe")
+	ben.outliveTerms()
+	ben.dee.goOffline()
+	s.restartOn(ben.oldStore)
+	s.proveLoss(ben.dee)
+	ben.ann.laptop.SetOffline(false)
+	ben.dee.sync()
+	s.expectText(paragraphsWith("Seven", "Seven!!!!!!!!!"))
+}
+
+// Ben has started too often for the lost log to know his stream. But the old disks show that nobody has written on them.
+func TestOldDisksThatWereOnlyCutAreTheBaseForALongerStream(t *testing.T) {
+	s, ben := copyBenAndTheStore(t)
+	ben.typeInRuns(1, "Two", " ripe")
+	ben.oldStore = s.store.(*rewindable).copy()
+	ben.typeInRuns(manuscriptlog.KeptWriters+1, "Seven", "!")
+	ben.dee.sync()
+	ben.dee.remove("\nFour figs.")
+	ben.dee.sync()
+	ben.dee.goOffline()
+	s.restartOn(ben.oldStore)
+	s.cut()
+	s.proveLoss(ben.dee)
+	ben.ann.laptop.SetOffline(false)
+
+	ben.dee.sync()
+	s.expectText(paragraphsWith("Two", "Two ripe", "\nFour figs.", "", "Seven", "Seven!!!!!!!!!"))
 }
 
 func TestALongerStreamInALostLogDoesNotHideTheWordsOfOldDisks(t *testing.T) {

@@ -33,6 +33,8 @@ type novelSite struct {
 	*apitest.Site
 	t     *testing.T
 	store store.Store // after a restore
+
+	keepVersions time.Duration // for restartOn
 }
 
 func startNovelSite(t *testing.T) *novelSite {
@@ -50,10 +52,12 @@ func (s *novelSite) backUp() []byte {
 }
 
 // restore loses the cluster, and starts a new one from a backup, with a recovery of an hour.
-func (s *novelSite) restore(b []byte) {
+func (s *novelSite) restore(b []byte) { s.restoreOn(new(store.Memory), b) }
+
+func (s *novelSite) restoreOn(empty store.Store, b []byte) {
 	s.t.Helper()
 	s.Stop()
-	s.store = new(store.Memory)
+	s.store = empty
 	_, err := backup.Restore(s.Ctx, bytes.NewReader(b), backup.Target{Store: s.store, Partitions: 1, Recovery: time.Hour}, func(int, int) {})
 	check(s.t, err)
 	s.Start(server.Config{Store: s.store, Partitions: 1})

@@ -14,7 +14,6 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -189,35 +188,98 @@ func TestALossTakesInABookWhoseTextWasErasedInTheRecovery(t *testing.T) {
 
 // Carl's state proves the loss, which gives the cluster a new id. The novel has logged its own id by then.
 func TestABookThatWasTakenBackInIsExactThoughAnotherBooksLaptopReturnsFirst(t *testing.T) {
-	knownbug.Open(t, "UB1")
-	disks := &mirroredStore{mirror: new(store.Memory)}
-	p := &restorablePress{t: t, store: disks}
-	p.Site = apitest.New(t, 1)
-	p.reportLoss()
-	p.Start(server.Config{Store: p.store, Partitions: 2})
-	ann, ben := p.person("ann", auth.Write), p.person("ben", auth.Write)
-	carl := &pressPerson{Laptop: p.Laptop(client.Options{Name: "carl"})}
-	carl.novel = p.Synced(carl.Laptop, "other")
-	p.add(carl, "Other.")
-	p.add(ben, "One.")
-	p.Do(200, p.Admin, "DELETE", "manuscripts/novel/recovery", "")
-	p.comeBack(ann, ben)
-	ben.SetOffline(true)
-	old := disks.setMirrorAside()
-	p.add(ann, " Ann.")
-	p.add(carl, " Carl.")
-	ann.SetOffline(true)
-	carl.SetOffline(true)
+	for name, saved := range map[string]bool{"with saved edits": true, "with unsent ones": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			disks := &mirroredStore{mirror: new(store.Memory)}
+			p := &restorablePress{t: t, store: disks}
+			p.Site = apitest.New(t, 1)
+			p.reportLoss()
+			p.Start(server.Config{Store: p.store, Partitions: 2})
+			ann, ben, dee := p.person("ann", auth.Write), p.person("ben", auth.Write), p.person("dee", auth.Write)
+			carl := &pressPerson{Laptop: p.Laptop(client.Options{Name: "carl"})}
+			carl.novel = p.Synced(carl.Laptop, "other")
+			p.add(carl, "Other.")
+			p.add(ben, "One brown fox.")
+			p.Do(200, p.Admin, "DELETE", "manuscripts/novel/recovery", "")
+			for _, who := range []*pressPerson{ann, ben, dee} {
+				p.visit(who)
+			}
+			old := disks.setMirrorAside()
+			p.visit(ann)
+			p.ok(ann.novel.Insert(ann.novel.Len(), " Ann."))
+			if saved {
+				p.visit(ann)
+			}
+			p.visit(dee) // so her state is further still
+			p.ok(dee.novel.Insert(1, "ld o"))
+			p.visit(dee)
+			p.add(carl, " Carl.")
+			carl.SetOffline(true)
 
-	p.Stop()
-	p.store = old
-	p.reportLoss()
-	p.Start(server.Config{Store: p.store, Partitions: 2})
-	p.comeBack(ben)
-	p.add(ben, " Ben.")
-	p.comeBack(carl)
-	if got := p.comeBack(ann, ben); len(ann.told()) > 0 || strings.Count(got, "One.") != 1 {
-		t.Errorf("it reads %q, and Ann is told %v", got, ann.told())
+			p.Stop()
+			p.store = old
+			p.reportLoss()
+			p.Start(server.Config{Store: p.store, Partitions: 2})
+			p.comeBack(ben)
+			p.replace(ben, " brown", "")
+			p.comeBack(carl)
+			if got := p.comeBack(ann, dee, ben); len(ann.told())+len(dee.told()) > 0 || got != "Old one fox. Ann." {
+				t.Errorf("it reads %q, Ann is told %v, and Dee %v", got, ann.told(), dee.told())
+			}
+		})
+	}
+}
+
+// visit has a laptop connect afresh, sync, and go away.
+func (p *restorablePress) visit(who *pressPerson) {
+	who.SetOffline(true)
+	p.comeBackAlone(who)
+	who.SetOffline(true)
+}
+
+// Ben's state was lost by a restore, whose recovery is over. Ann's is lost later, and Ben returns first.
+func TestAStateOfAnEarlierRecoveryDoesNotSpoilALaterOne(t *testing.T) {
+	for name, deleted := range map[string]bool{"that has no edits": false, "in which the book was deleted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := startPress(t)
+			ann := p.person("ann", auth.Write)
+			p.add(ann, "One brown fox.")
+			ann.SetOffline(true)
+			b := p.backUp()
+			if deleted {
+				p.Do(204, p.Admin, "DELETE", "manuscripts/novel", "")
+				p.Do(201, p.Admin, "PUT", "manuscripts/novel", "")
+			}
+			ben := p.person("ben", auth.Write)
+			if deleted {
+				p.add(ben, "Another book.")
+			}
+			ben.SetOffline(true)
+			p.restore(b)
+			p.Do(200, p.Admin, "DELETE", "recovery", "")
+			cyd := p.person("cyd", auth.Write)
+			cyd.SetOffline(true)
+			putBack := p.copyDisks()
+			if !deleted {
+				p.ok(ann.novel.Insert(ann.novel.Len(), " Ann."))
+				p.visit(ann)
+			}
+			putBack()
+			p.Stop()
+			p.reportLoss()
+			p.startOn(p.store)
+			p.comeBack(cyd)
+			want := "One brown fox.\nAnother book." // which Ben adds by the fallback
+			if !deleted {
+				p.replace(cyd, " brown", "")
+				want = "One fox. Ann."
+			}
+			if got := p.comeBack(ben, ann); got != want || len(ann.told()) > 0 {
+				t.Errorf("it reads %q, and Ann is told %v", got, ann.told())
+			}
+		})
 	}
 }
 

@@ -89,3 +89,20 @@ func TestAnImportThatWasAheadOfABackupDoesNotCountOnceTermsAreForgotten(t *testi
 	p.put(200, file)
 	p.expectNovel("One week is here. Two is here. Three is here.")
 }
+
+func TestAnImportThatIsAheadOfOldDisksDoesNotCountOnceTermsAreForgotten(t *testing.T) {
+	p, file := startNovel(t)
+	p.Stop()
+	old := p.store.(*store.Memory).Clone()
+	p.startOn(p.store)
+	file = strings.Replace(file, "One", "One week", 1)
+	p.put(200, file)
+	p.Stop()
+	p.startOn(apitest.Split(old, p.store, func(log store.Log) bool { return log.Kind == store.Version }))
+	for range 3 { // so that this log passes the lost one in its first term
+		p.leave(p.person("ann", auth.Write))
+	}
+	p.forgetTerms()
+	p.put(200, file)
+	p.expectNovel("One week is here. Two is here. Three is here.")
+}

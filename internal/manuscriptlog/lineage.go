@@ -1,5 +1,7 @@
 package manuscriptlog
 
+import "slices"
+
 // A ledger forgets old terms, within days if the manuscript is often taken up anew. A Place then no longer tells whether one
 // state has grown from another, or the two logs have parted, as they do when a store goes back in time unnoticed. But whoever
 // has both ledgers can compare their members, whose rows last far longer.
@@ -7,12 +9,6 @@ package manuscriptlog
 // Contains reports whether this state certainly holds all the edits of another, though their logs may differ in other entries.
 func (l *Ledger) Contains(other *Ledger) bool {
 	return l.Includes(other.Place()) || l.Erasures == other.Erasures && l.CountsEditsOf(other)
-}
-
-// ContainsLost is Contains for the state of a log that ended before this one. If the two have parted, an old copy of a laptop may
-// have gone on here, with higher asks and later. So only a writer that is remembered shows that a stream is the same.
-func (l *Ledger) ContainsLost(lost *Ledger) bool {
-	return l.Contains(lost) && (l.Descends(lost.Place()) || len(l.withForgottenWriters(lost)) == 0)
 }
 
 // MayContain is Descends for a whole ledger. If it is false, the other has entries of a log that was lost.
@@ -24,12 +20,34 @@ func (l *Ledger) MayContain(other *Ledger) bool {
 // CountsEditsOf reports whether the members' rows alone show that this state holds all the edits of another.
 func (l *Ledger) CountsEditsOf(other *Ledger) bool {
 	for _, m := range l.withForgottenWriters(other) {
-		if m.Seen > l.Member(m.ID).Seen {
-			return false // an old copy of the laptop has gone on there, with lower asks
+		if l.mayBeOtherStream(other, m) {
+			return false
 		}
 	}
 	found := l.findEdits(other)
 	return found == present || found == unknown && l.forgotOnlySharedEdits(other)
+}
+
+// mayBeOtherStream is for a member of another ledger whose writer this one has forgotten. An old copy of the laptop may have gone
+// on there, with lower asks. If the two logs have parted, that is ruled out only if its edits came before. Where the terms are
+// forgotten too, only dates are left.
+func (l *Ledger) mayBeOtherStream(other *Ledger, m *Member) bool {
+	if l.Descends(other.Place()) {
+		return m.Seen > l.Member(m.ID).Seen
+	}
+	return !l.Has(other.afterEditsOf(m))
+}
+
+// afterEditsOf returns a position up to which the log has all of a member's edits, as early a one as the ledger shows.
+func (l *Ledger) afterEditsOf(m *Member) Position {
+	window, index := min(l.WindowOf(m, m.Count), l.Edited), l.Index
+	if i := slices.IndexFunc(l.Pins, func(p Pin) bool { return p.Cut > window }); i >= 0 && l.Pins[i].Index > l.Adopted {
+		index = l.Pins[i].Index - 1
+	}
+	if at := l.PositionAt(index); slices.Contains(l.terms, at) && at.Term != 0 {
+		index-- // that entry only starts a term
+	}
+	return l.PositionAt(index)
 }
 
 // LacksEditsOf reports whether they show that it does not. Where a row may have been forgotten, they show neither.

@@ -89,6 +89,14 @@ func (p Past) ShowsLost(l *Ledger, at Place) bool {
 	return l.Forgets(at) && onlyOwnEntries && at.Erasures == l.Erasures && p.find(at.Position) == absent
 }
 
+// Descends is l.Descends, but with the terms that the ledger has forgotten.
+func (p Past) Descends(l *Ledger, at Place) bool {
+	if l.ForgetsFork(at) {
+		return p.Has(at.Position)
+	}
+	return l.Descends(at) && !p.ShowsLost(l, at)
+}
+
 // Has is Ledger.Has, but also for a position that the ledger has forgotten.
 func (p Past) Has(at Position) bool { return p.find(at) == present }
 

@@ -98,6 +98,15 @@ func (o *Owner) awaited() (n int) {
 	return n
 }
 
+// endWait follows the adoption of a laptop's state. It renews that laptop's pin, since only a grant tells the next owner that the
+// wait is over, and the laptop may be gone before it asks for one.
+func (o *Owner) endWait(laptop uint64) {
+	o.wait.over = true
+	if m := o.ledger.Member(laptop); o.LastRestore.Loss && !m.Gone() {
+		o.renewPin(m, min(m.Held, m.Granted), o.grantTime(o.now))
+	}
+}
+
 // grantTime dates a grant. One that follows a loss must show that to the next owner, though it falls in the same second,
 // or the loss was dated by a clock that is a little ahead. A date that is far ahead is not passed on: it would hide later losses.
 func (o *Owner) grantTime(now uint64) uint64 {
@@ -152,12 +161,19 @@ func (o *Owner) Awaited() int {
 func (o *Owner) checkFork(f *Offer, reached manuscriptlog.Place) error {
 	own, fork := o.ledger, f.since.fork
 	switch {
-	case !o.LastRestore.Loss || f.ledger.Branch != reached.Branch:
+	case !o.LastRestore.Loss || f.ledger.Branch != reached.Branch && !o.mayAdoptEarlierBranch(f):
 		return errors.New("the offered state lacks some of what the service has")
 	case !f.since.meets:
 		return errors.New("the service has taken a cut that the offered state lacks")
-	case fork.Branch != reached.Branch || fork.Index < max(own.Origin, own.Adopted):
+	case fork.Branch != f.ledger.Branch || fork.Index < max(own.Origin, own.Adopted):
 		return errors.New("the offered state lacks a deletion or an adoption")
 	}
 	return nil
+}
+
+// mayAdoptEarlierBranch is for a state that was lost before the last branch began, as when one loss begins two recoveries. It would
+// shut out any state that was lost from that last branch. So it is adopted only if it has edits that must otherwise be merged.
+func (o *Owner) mayAdoptEarlierBranch(f *Offer) bool {
+	bringsEdits := f.from.ask.Backlog > 0 || !o.ledger.CountsEditsOf(f.ledger)
+	return bringsEdits && o.mayMerge(f)
 }

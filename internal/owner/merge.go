@@ -104,7 +104,12 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	if err != nil {
 		return err
 	}
-	bases = append(bases, manuscriptlog.InEffect(f.Bases, m.ledger.Descends)...)
+	past, err := f.Past.Extend(stored, stored.Last())
+	if err != nil {
+		return err
+	}
+	descends := func(at manuscriptlog.Place) bool { return past.Descends(m.ledger, at) }
+	bases = append(bases, manuscriptlog.InEffect(f.Bases, descends)...)
 	if earlier, err := m.restored.Bases(); err == nil {
 		bases = append(bases, earlier...)
 	}
@@ -119,7 +124,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	var from *manuscriptlog.Base
 	for i := range bases {
 		switch base := &bases[i]; {
-		case base.Ledger.ContainsLost(f.ledger):
+		case base.Ledger.Contains(f.ledger):
 			m.base = base
 			return nil
 		case f.ledger.Contains(base.Ledger) && (from == nil || isFurther(base.Ledger, from.Ledger)):

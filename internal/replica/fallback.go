@@ -211,9 +211,7 @@ func (m *Manuscript) mayHaveArrived(next *manuscriptlog.Ledger, check outboxChec
 func (m *Manuscript) noticeOfLoss(next manuscriptlog.State) *Notice {
 	old, reason := m.state.Ledger, diverged.String()
 	if next.Ledger.MayContain(old) {
-		was, row := m.member(old), m.member(next.Ledger)
-		isSaved := m.isDeclinedAs(protocol.SavedLongAgo) || next.Ledger.Contains(old)
-		if was.Last.Tick == 0 || row.Count >= was.Count || next.Ledger.Erasures != old.Erasures || isSaved {
+		if !m.mayLackOwnEdits(next.Ledger) {
 			return nil
 		}
 		reason = "the service has forgotten this laptop, and cannot tell whether it has its edits"
@@ -223,6 +221,20 @@ func (m *Manuscript) noticeOfLoss(next manuscriptlog.State) *Notice {
 		return nil
 	}
 	return &Notice{Kind: FellBack, Reason: reason, Copy: read.mine}
+}
+
+// mayLackOwnEdits is for a log that may have grown from the laptop's. It reports whether that has forgotten the laptop's stream,
+// and nothing else shows that it has those edits.
+func (m *Manuscript) mayLackOwnEdits(next *manuscriptlog.Ledger) bool {
+	old := m.state.Ledger
+	was, row := m.member(old), m.member(next)
+	if was.Last.Tick == 0 || next.Erasures != old.Erasures {
+		return false
+	}
+	if _, remembered := row.OldestWriter(); remembered > was.Count && next.Adopted > old.Index {
+		return true // this disk is an old copy, and the adopted state may have another's stream in place of its own
+	}
+	return row.Count < was.Count && !m.isDeclinedAs(protocol.SavedLongAgo) && !next.Contains(old)
 }
 
 // noticeOfMissingWords is for an old copy of a disk, whose edits have all been logged as far as it can tell. But the laptop

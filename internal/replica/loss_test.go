@@ -70,6 +70,26 @@ func TestALostLogIsAdoptedThoughItIsTheShorter(t *testing.T) {
 	s.checkExact("lost ", "early ", "late ", "again ")
 }
 
+// Ann never returns, and Bob is gone again before he has asked for a grant.
+func TestTheNextOwnerKnowsThatAnAdoptionHasEndedTheWait(t *testing.T) {
+	s, old := beforeLoss(t)
+	s.save(s.bob, "lost ")
+	s.startUnaware(old, 2)
+	s.startAfterLoss(3)
+	hello, offer := s.bobsOffer()
+	s.bob.link.Send(hello, offer.Encode())
+	if s.service.Ledger().Recovery.Adoptions != 1 {
+		t.Fatal("his state is not adopted")
+	}
+
+	s.startAfterLoss(4)
+	carl := s.open(3, nil)
+	if s.save(carl, "new "); !carl.Status().Settled {
+		t.Errorf("Carl waits: %+v", carl.Status())
+	}
+	s.checkExact("lost ", "new ")
+}
+
 // Ann is behind even the old disks, and asks just before Bob, whose state has dropped their newest cut.
 func TestJustAfterAStartALaptopThatIsBehindWaitsForTheOthers(t *testing.T) {
 	cut := func(s *restored) {

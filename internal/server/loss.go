@@ -78,11 +78,14 @@ func (p *partition) dropDiverged(ctx context.Context, found []*recent, recovery 
 		return found, nil
 	}
 	found = slices.DeleteFunc(found, func(r *recent) bool {
-		if err != nil || r.ledger == nil || r.ledger.HasBranch(recovery.ID) {
+		if err != nil || r.ledger == nil {
 			return false
 		}
 		var h head
-		if h, err = fileOf(p.store, r.name).head(ctx); err != nil || r.continues(h) {
+		if h, err = fileOf(p.store, r.name).head(ctx); errors.Is(err, ErrDamagedFile) {
+			err = nil // which must not stop the rest of the partition
+			return false
+		} else if err != nil || r.continues(h) {
 			return false
 		}
 		p.server.metrics.diverged.Inc()

@@ -120,11 +120,15 @@ func (l Log) HasEffectOf(ctx context.Context, ledger *manuscriptlog.Ledger, read
 	var unread error
 	readPast = sync.OnceValues(readPast)
 	descends := func(p manuscriptlog.Place) bool {
-		if !ledger.ForgetsFork(p) {
+		if !ledger.ForgetsFork(p) && !ledger.Forgets(p) {
 			return ledger.Descends(p)
 		}
 		var past manuscriptlog.Past
 		past, unread = readPast()
+		if ledger.Forgets(p) {
+			p.Erasures = ledger.Erasures // the facts do not keep those
+			return !past.ShowsLost(ledger, p)
+		}
 		return !past.Lacks(p.Position)
 	}
 	if had := descends(at); had || at == nowhere {

@@ -9,7 +9,7 @@ each time. Dee, who had read the lost log, returned and was told that her state 
 than the lost log saw, and passes them in time.
 
 **Fix.** Where the writer is forgotten, `CountsEditsOf` says no if the shorter stream's laptop was seen later. The dates only ever turn a yes into a doubt.
-And a base that has parted from an offered state contains it only by writers that it remembers (`ContainsLost`).
+And a base that has parted from an offered state contains it only by writers that it remembers (then `ContainsLost`).
 
 **Tests.** `TestALongerStreamOnOldDisksDoesNotHideTheWordsOfALostOne` and `TestALongerStreamInALostLogDoesNotHideTheWordsOfOldDisks`, in client.
 
@@ -18,8 +18,19 @@ And a base that has parted from an offered state contains it only by writers tha
 **A second way.** An adoption took items whose writer its state had forgotten for repeats, and dropped them. It now does so only if the state remembers the writer of a later entry.
 Otherwise the state is merged. The test is `TestAnAdoptionKeepsTheWordsOfAStreamThatItsStateHasOutgrown`.
 
-**What is left.** A clock that went back with the disks defeats the dates. `TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWentBack` shows it, and is expected to fail.
-No fix without dates has been built.
+**A third way,** found by the independent audit. A clock that went back with the disks defeated the dates, so a merge took the old disks for its base, and deleted the word.
+Now, if the terms show that two logs have parted, dates count for nothing. A forgotten writer's edits must lie before the fork, which the other ledger's cuts and terms can show
+(`afterEditsOf`). That replaces `ContainsLost`. The tests are `TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWentBack` and, for the honest case, `TestOldDisksThatWereOnlyCutAreTheBaseForALongerStream`.
+It costs the base where laptops have only read or joined on the old disks, as a ledger does not tell that from writing.
+
+**What is left.** If the lost log has forgotten its terms too, after 16 owners and with no pin from that time, only dates remain. With wrong ones the state is adopted, and the word is gone.
+`TestALostLogOfManyDaysDoesNotHideTheWordsOfOldDisksWhoseClockWentBack` is expected to fail. Ben is now told, and keeps a copy: `TestAnOldCopyOfALaptopKeepsWordsThatAnAdoptedStateMayLack`.
+
+**Tried for that, and not kept:** doubting every forgotten writer. The marked test then passes, but `TestALostLogOfManyDaysIsAdoptedThoughItHasForgottenAWriter` fails: a deleted word is back, and each
+changed paragraph is there twice. That would follow most losses of a week or more, in which no clock or laptop went back at all.
+
+**No rule is right in both.** Let the disks be copied just before Ben's word, or just after it, and in the second case let the lost log delete it. The old disks then hold the same. The lost log's state has
+the same text, and neither the term nor the writer. A longer memory would only move the limit, and laptops of 1.0 must read the ledger as it is.
 
 **Attacked.** A tester repeated the second way on a real server: the word is lost without the fix, and kept with it. At first the fix refused an honest state too:
 [TF1](TF1-an-honest-state-was-not-adopted.md).

@@ -20,6 +20,9 @@ The seed passes on d23a6b9 with the fix, but plays differently. With the first h
 **Cost.** Seven bytes in each acknowledgement from a blank disk, and a promotion may wait for the entries that were under way. Release 1.0 neither marks nor reads the mark,
 so a group whose leader or learner is of 1.0 promotes as before.
 
+**What is left** is that case. `TestANewVoterIsNotTakenForAnEmptiedDiskBesideRelease1` hides the mark, and is expected to fail. It cannot be mended from this side:
+a leader of 1.0 promotes whoever acknowledges, a learner gets entries only by acknowledging, and one of 1.0 does not say when its note has gone. It costs a needless recovery, and no data.
+
 **Attacked.** On real processes, a node was replaced 168 times: idle, under load, and with nodes of 1.0. The newcomer was often killed as it joined, and about half the time another disk
 was emptied too. No loss was reported, and no saved word was lost. One change beside 1.0 did not finish: the leaving node, of 1.0, stopped answering and logged nothing, and a group waited for it.
 Why is not known, and 80 more such changes did not repeat it. No run shows that it met the narrow moment that the fix closes.

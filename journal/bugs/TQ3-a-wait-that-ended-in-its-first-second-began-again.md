@@ -17,7 +17,10 @@ Counting an equal date as back would have been shorter, but a grant from just be
 
 **Cost.** A laptop's `since` can be up to 11 s ahead.
 
-**What it does not change.** The next owner still waits if no grant followed the adoption, as the laptop went away in that instant and nobody else wrote; or
-if the only grants were made before a date that a clock further ahead gave the loss. `stet recovery` then lists that laptop as away.
+**A second way.** No grant followed the adoption if the laptop went away in that instant. Now the adoption's own commit renews that laptop's pin, with such a date.
+The test is `TestTheNextOwnerKnowsThatAnAdoptionHasEndedTheWait`, in internal/replica.
+
+**What is left.** The next owner still waits if the only grants were made before a date that a clock further ahead gave the loss. `stet recovery` then lists that laptop as away.
+Passing such a date on would hide every loss until then. `TestTheNextOwnerKnowsThatAWaitEndedThoughTheLossIsDatedFarAhead` is expected to fail.
 
 **Attacked.** The case that showed it passed three times of three on real processes. A laptop that was away at the loss was still listed and awaited. Nothing was found. Wrong clocks were not tried.

@@ -8,4 +8,8 @@ it was probably starved. No stacks were taken. Seed 42011 passed at a lower load
 **UP3.** In `make audit-browser SEED=42007`, a tab waited 123 s for `saved()`. That also waited for what other tabs of the laptop typed later, as it did in 1.0.
 [That is fixed](UP3-saved-waited-for-other-tabs.md).
 
-**Tried.** Nothing yet for UP2, which has no test.
+**UP2's cause.** Seed 42002 was run again at a load of about 300, with each cut timed and profiled, and the audit waited in vain again. The six slowest cuts took 85 to 195 s, but only
+4.5 to 8.3 s on the processor. Over nine tenths of their work was making versions for the large deletions of the whole recovery. A cut bounds that work by sizes and not by a clock, so that a slow server
+keeps the same versions. Nothing waited for a timer. Stopping by the clock would drop versions that cannot be made again (LD4), so it is left as it is.
+
+UP2 has no test: it takes a starved machine.

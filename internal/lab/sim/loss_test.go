@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/flaw"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
@@ -477,6 +479,18 @@ func TestANewVoterIsNotTakenForAnEmptiedDisk(t *testing.T) {
 			if err := w.run(func() { interruptNewcomer(w, test.followersSync, test.afterCopy) }); err != nil {
 				t.Errorf("%s, seed %d: %v", test.name, seed, err)
 			}
+		}
+	}
+}
+
+// Release 1.0 neither marks the acknowledgements of a blank disk nor reads that mark, so here the network spoils it.
+func TestANewVoterIsNotTakenForAnEmptiedDiskBesideRelease1(t *testing.T) {
+	knownbug.Open(t, "SX7")
+	for seed := range uint64(10) {
+		w := newWorld(seed, Options{})
+		w.rewrite = func(msg []byte) []byte { return bytes.ReplaceAll(msg, []byte("blank"), []byte("other")) }
+		if err := w.run(func() { interruptNewcomer(w, 2*time.Second, time.Millisecond) }); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }

@@ -95,7 +95,8 @@ type world struct {
 
 	disaster  Disaster
 	config    server.Config
-	latency   time.Duration // the usual most for one hop
+	latency   time.Duration       // the usual most for one hop
+	rewrite   func([]byte) []byte // changes every message, if it is set
 	luck      luck
 	words     bool          // edits keep to whole words, each of which is typed only once
 	typed     int           // words so far
