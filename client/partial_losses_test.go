@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -86,4 +87,39 @@ func TestASecondLossTakesNoWordsThatAreSavedAfterIt(t *testing.T) {
 			s.expectText(paragraphsWith("Two", "Two ripe", "Seven", "Seven salted"))
 		})
 	}
+}
+
+// The group that holds the cluster's setting is lost, and so are the novel's. Another has kept a copy of the key.
+func TestALossThatTakesTheClustersKeyIsStillRecoveredExactly(t *testing.T) {
+	t.Parallel()
+	const partitions = 4
+	s, disks := &novelSite{Site: apitest.New(t, 1), t: t}, new(store.Memory)
+	s.Start(server.Config{Store: disks, Partitions: partitions})
+	ann, ben := s.join("ann"), s.join("ben")
+	check(t, ann.Insert(0, sevenParagraphs))
+	ann.sync()
+	ben.sync()
+	ben.goOffline()
+	ben.typeAfter("Two", " ripe")
+	ann.remove(" figs")
+	ann.sync()
+	ann.goOffline()
+
+	lostHomes := []int{
+		server.RecoveryLog.Group(partitions) % partitions,
+		store.Log{Kind: store.Manuscript, Name: "novel"}.Group(partitions) % partitions,
+		server.PartitionOf("novel", partitions),
+	}
+	isLost := func(log store.Log) bool { return slices.Contains(lostHomes, log.Group(partitions)%partitions) }
+	s.Eventually("each partition has a copy", func() bool {
+		names := apitest.Must(disks.List(s.Ctx, store.Setting))
+		return len(slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, "key") })) == partitions
+	})
+	s.Stop()
+	left := apitest.Split(disks, new(store.Memory), isLost)
+	check(t, server.ReportLoss(s.Ctx, left, 7, time.Now()))
+	s.Start(server.Config{Store: left, Partitions: partitions})
+	ann.sync()
+	ben.sync()
+	s.expectText(paragraphsWith("Two", "Two ripe", " figs", ""))
 }

@@ -65,6 +65,7 @@ type partition struct {
 	ownIDs          map[string]uint32 // see endings.go
 	recoveryRead    time.Duration     // when that was last read again
 	readingRecovery bool
+	keyCopied       bool // or that is under way
 	claims          owner.Claims
 	outageEnded     time.Duration // at the takeover, if most of the store had just returned; or 0
 	reportingLoss   bool

@@ -100,20 +100,6 @@ func ChangeRecovery(ctx context.Context, s store.Store, change func(*Recovery)) 
 	}
 }
 
-// readOrInitRecovery makes the cluster's key if there is none yet.
-func (s *Server) readOrInitRecovery(ctx context.Context) (Recovery, error) {
-	return ChangeRecovery(ctx, s.cfg.Store, func(r *Recovery) {
-		if len(r.Key) > 0 {
-			return
-		}
-		var key wire.Writer
-		for range 4 {
-			key.Fixed(s.env.Random())
-		}
-		r.Key = key
-	})
-}
-
 // recoveryEvery is how often owners look whether a recovery has begun or ended.
 const recoveryEvery = time.Second
 
@@ -135,6 +121,7 @@ func (p *partition) watchRecovery(now time.Duration) {
 			m.owner.LastRestore = p.lastRestore(m.name)
 		}
 	}
+	p.copyKey()
 	if p.readingRecovery {
 		return
 	}

@@ -2,6 +2,7 @@ package apitest
 
 import (
 	"context"
+	"slices"
 
 	"github.com/stetsync/stet/internal/store"
 )
@@ -42,4 +43,16 @@ func (s splitStore) Peek(ctx context.Context, log store.Log) ([]byte, error) {
 
 func (s splitStore) Trim(ctx context.Context, log store.Log, keep uint64, end store.Pos) error {
 	return s.of(log).Trim(ctx, log, keep, end)
+}
+
+func (s splitStore) List(ctx context.Context, kind store.Kind) (names []string, err error) {
+	for _, part := range []store.Store{s.Store, s.other} {
+		all, err := part.List(ctx, kind)
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, slices.DeleteFunc(all, func(name string) bool { return s.of(store.Log{Kind: kind, Name: name}) != part })...)
+	}
+	slices.Sort(names)
+	return names, nil
 }
