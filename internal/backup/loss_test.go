@@ -189,7 +189,11 @@ func TestALossTakesInABookWhoseTextWasErasedInTheRecovery(t *testing.T) {
 
 // Carl's state proves the loss, which gives the cluster a new id. The novel has logged its own id by then.
 func TestABookThatWasTakenBackInIsExactThoughAnotherBooksLaptopReturnsFirst(t *testing.T) {
-	for name, saved := range map[string]bool{"with saved edits": true, "with unsent ones": false} {
+	for name, c := range map[string]struct{ saved, annFirst bool }{
+		"with saved edits":  {saved: true},
+		"with unsent ones":  {},
+		"after an adoption": {saved: true, annFirst: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			disks := &mirroredStore{mirror: new(store.Memory)}
@@ -209,7 +213,7 @@ func TestABookThatWasTakenBackInIsExactThoughAnotherBooksLaptopReturnsFirst(t *t
 			old := disks.setMirrorAside()
 			p.visit(ann)
 			p.ok(ann.novel.Insert(ann.novel.Len(), " Ann."))
-			if saved {
+			if c.saved {
 				p.visit(ann)
 			}
 			p.visit(dee) // so her state is further still
@@ -224,7 +228,12 @@ func TestABookThatWasTakenBackInIsExactThoughAnotherBooksLaptopReturnsFirst(t *t
 			p.Start(server.Config{Store: p.store, Partitions: 2})
 			p.comeBack(ben)
 			p.replace(ben, " brown", "")
+			if c.annFirst {
+				p.comeBack(ann)
+			}
 			p.comeBack(carl)
+			p.Stop() // so that the novel's owner knows the new id at once
+			p.Start(server.Config{Store: p.store, Partitions: 2})
 			if got := p.comeBack(ann, dee, ben); len(ann.told())+len(dee.told()) > 0 || got != "Old one fox. Ann." {
 				t.Errorf("it reads %q, Ann is told %v, and Dee %v", got, ann.told(), dee.told())
 			}

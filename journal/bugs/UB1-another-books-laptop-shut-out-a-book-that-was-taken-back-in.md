@@ -9,6 +9,8 @@ and then Ann does. Her saved edits take the fallback: the paragraph is there twi
 
 **Fix.** `checkFork` accepts a fork on an earlier branch, if the laptop brings edits, saved or unsent, and its state has no deletion of the book.
 
+An adoption under the book's own id counts as such a fork for a state that has grown from the adopted one. Without that, the test failed once in ten runs.
+
 **Tried first:** accepting every such fork. An attack broke that in two ways. A state with no edits, left over from an earlier restore, was adopted, and shut out the laptop that held the new loss.
 And a deletion that a restore had undone came back in a later recovery, and took the book.
 
