@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 )
 
@@ -17,8 +18,32 @@ const (
 // A Side is one way from the text that two writers shared to the merged text.
 type Side struct {
 	Mine bool
-	Made delta.Delta // what this side did to the shared text
-	Then delta.Delta // what the merge did to the result: the other side's edits
+	Made delta.Delta  // what this side did to the shared text
+	Text delta.Source // the result
+	Then delta.Delta  // what the merge did to that: the other side's edits
+}
+
+// hidden tells which characters verdicts hide, in the side's own text of some length and in the merged text.
+// It looks only if the other side has given a verdict.
+func (s Side) hidden(length int) (own, merged []bool) {
+	own, merged = make([]bool, length), make([]bool, length+s.Then.Len())
+	if blocks.HasDropped(s.Then) {
+		text := s.Text.Slice(0, length)
+		markHidden(own, text)
+		markHidden(merged, delta.Compose(text, s.Then))
+	}
+	return own, merged
+}
+
+func markHidden(hidden []bool, text delta.Delta) {
+	_, restore := blocks.WithoutDropped(text)
+	at := 0
+	for _, op := range restore {
+		for range op.Len() {
+			hidden[at] = op.Insert != ""
+			at++
+		}
+	}
 }
 
 // FindStrays adds the edits of one side that the other has left without their surroundings.
@@ -68,10 +93,10 @@ type fate uint8
 const (
 	kept     fate = iota
 	replaced      // by the side in question
-	gone          // the other side deleted it
+	gone          // the other side deleted it, or hid it by a verdict
 )
 
-// An insertion is text that the other side added, at a position in the merged text.
+// An insertion is text that the other side added and that shows, at a position in the merged text.
 type insertion struct {
 	at   int
 	text []rune
@@ -89,10 +114,14 @@ type merge struct {
 func newMerge(shared []rune, side Side) *merge {
 	m := &merge{shared: shared, then: side.Then, fates: make([]fate, len(shared))}
 	deleted := make([]bool, len(shared)+side.Made.Len()) // by position in the side's own text
+	wasHidden, isHidden := side.hidden(len(deleted))
 	own, merged := 0, 0
 	for _, op := range side.Then {
-		if op.Insert != "" {
+		if op.Insert != "" && !isHidden[merged] {
 			m.insertions = append(m.insertions, insertion{merged, []rune(op.Insert)})
+		}
+		for i := range op.Retain {
+			deleted[own+i] = isHidden[merged+i] && !wasHidden[own+i]
 		}
 		for i := range op.Delete {
 			deleted[own+i] = true

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
 	"github.com/stetsync/stet/web/internal/away"
@@ -119,8 +120,10 @@ func (m *manuscript) catchingUp(exactly bool) (done func()) {
 	m.setUnseen(m.report != nil && (m.seenTill == 0 || m.engine.now-m.seenTill > briefBreak || !m.hasPage() || mergesEdits))
 	m.watch()
 	return func() {
-		theirs := m.publish(nil)
-		if mine != nil && len(theirs) > 0 {
+		showsNothingNew := len(delta.ComposeAll(m.changes)) == 0
+		theirs := m.publish(nil) // empty too if it is too bulky to show
+		// Though nothing new shows, others may have deleted or formatted words that this writer has moved.
+		if mine != nil && (showsNothingNew || len(theirs) > 0) {
 			m.findStrays(mine, theirs)
 		}
 		m.merging = false
@@ -138,12 +141,12 @@ func (m *manuscript) findStrays(mine *text.Doc, theirs delta.Delta) {
 	plain := []rune(shared.Text())
 	// If the log turned out to have some of the writer's own edits, they would pass for somebody else's.
 	onlyOthers := merged.Unsent() == mine.Unsent()
-	made := patchBetween(shared.Clone(), mine)
-	m.report.FindStrays(plain, away.Side{Mine: true, Made: made, Then: theirs})
-	if onlyOthers && slices.ContainsFunc(made, func(op delta.Op) bool { return op.Delete > 0 }) {
+	made := patchBetween(shared.Clone(), mine.Clone())
+	m.report.FindStrays(plain, away.Side{Mine: true, Made: made, Text: mine, Then: theirs})
+	if onlyOthers && (blocks.HasDropped(made) || slices.ContainsFunc(made, func(op delta.Op) bool { return op.Delete > 0 })) {
 		logged := merged.Logged()
 		then := patchBetween(logged.Clone(), merged.Clone())
-		m.report.FindStrays(plain, away.Side{Made: patchBetween(shared, logged), Then: then})
+		m.report.FindStrays(plain, away.Side{Made: patchBetween(shared, logged.Clone()), Text: logged, Then: then})
 	}
 }
 

@@ -1,0 +1,101 @@
+// Edits that a move leaves behind, on real laptops.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import type * as Package from "../src/node.js";
+import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
+import { eventually, Network, newDir, Server } from "./harness.js";
+
+const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
+
+let server: Server;
+let network: Network;
+let stays: Package.Stet;
+let travels: Package.Stet;
+
+before(async () => {
+  server = await new Server().start();
+  network = await Network.to(server);
+  stays = connect({ url: server.url, token: server.admin, database: newDir() });
+  travels = connect({ url: network.url, token: server.admin, database: newDir() });
+});
+
+after(async () => {
+  await Promise.all([stays.close(), travels.close()]);
+  await server.kill();
+});
+
+type Work = (book: Package.Manuscript) => Promise<unknown>;
+
+const [start, passage, end] = ["\nTom stayed at home.", "\nThe minister, who took bribes, left.", "\nThe end."];
+const moving = [{ retain: start.length }, { delete: passage.length }, { retain: end.length }, { insert: passage }];
+const clause = start.length + passage.indexOf(",");
+
+const move: Work = (book) => book.edit(moving);
+const suggestMove =
+  (verdict: typeof accept): Work =>
+  async (book) => {
+    await suggest(book, moving, "Ann");
+    await verdict(book, suggestionsIn(book));
+  };
+const cut: Work = (book) => book.delete(clause, ", who took bribes,".length);
+const comment: Work = (book) => book.format(clause + 2, 3, { comment: { c1: true } });
+const add: Work = (book) => book.insert(start.length + passage.length, " He hid.");
+
+/** Resolves with the manuscript of the writer who was offline, once it is back. */
+async function meet(name: string, online: Work, offline: Work) {
+  const here = await stays.open(name);
+  await here.insert(0, start + passage + end);
+  await here.saved();
+  const there = await travels.open(name);
+  await eventually(async () => assert.equal(there.text(), here.text()));
+  await there.saved();
+  await there.away();
+  network.online = false;
+  await eventually(async () => assert.equal(there.status.connected, false));
+  await offline(there);
+  await online(here);
+  await here.saved();
+  network.online = true;
+  await there.saved();
+  await eventually(async () => assert.equal(here.text(), there.text()));
+  return there;
+}
+
+/** What follows the last paragraph of the original, with commented words in brackets. */
+const copyIn = (book: Package.Manuscript) =>
+  book
+    .delta()
+    .map(({ insert, attributes }) => (attributes?.comment ? `[${insert}]` : insert))
+    .join("")
+    .split(end)[1];
+
+const commented = passage.replace("who", "[who]");
+
+for (const [name, mover, edit, carried] of [
+  ["a deletion in a moved passage", move, cut, "\nThe minister left."],
+  ["a comment in a moved passage", move, comment, commented],
+  ["typing after a passage whose move is accepted", suggestMove(accept), add, `${passage} He hid.`],
+  ["a comment in a passage whose move is accepted", suggestMove(accept), comment, commented],
+] as const)
+  for (const mine of [true, false])
+    test(`${name} is offered to the ${mine ? "editor" : "mover"} who returns`, async () => {
+      const book = await (mine ? meet(`${name} 1`, mover, edit) : meet(`${name} 2`, edit, mover));
+      const { strays } = await book.away();
+      assert.deepEqual(
+        strays.map((stray) => stray.mine),
+        [mine],
+      );
+      await book.carry(strays[0].id);
+      assert.equal(copyIn(book), carried);
+    });
+
+for (const [name, online, offline] of [
+  ["a deletion in a passage whose move is rejected", suggestMove(reject), cut],
+  ["a move that meets no edit", async () => {}, move],
+  ["a move that both have accepted", suggestMove(accept), suggestMove(accept)],
+] as const)
+  test(`${name} is no stray`, async () => {
+    const { strays } = await (await meet(name, online, offline)).away();
+    assert.deepEqual(strays, []);
+  });
