@@ -386,3 +386,32 @@ func TestAMoveThatAnEarlierFileMadeStillCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestWordsOtherSpellingsOfListsChangesAndLinksAreKept(t *testing.T) {
+	const (
+		item      = `<w:p><w:pPr><w:numPr><w:numId w:val="2"/></w:numPr></w:pPr><w:r><w:t>one</w:t></w:r></w:p>`
+		numbering = `<all><abstractNum abstractNumId="1"><numStyleLink val="House"/></abstractNum>` +
+			`<abstractNum abstractNumId="0"><styleLink val="House"/><lvl ilvl="0"><numFmt val="decimal"/></lvl></abstractNum>` +
+			`<num numId="2"><abstractNumId val="1"/></num></all>`
+		changed = `<w:p><w:r><w:t>x=</w:t></w:r><w:del w:author="Ed"><w:r><w:delText>2</w:delText></w:r></w:del>` +
+			`<w:ins w:author="Ed"><w:r><w:t>3</w:t></w:r></w:ins></w:p>`
+	)
+	read := func(body string) string {
+		file := rezip(withBody(body), "word/numbering.xml", func(_ string, w io.Writer) { io.WriteString(w, numbering) })
+		return string(Markdown.Render(must(Word.Parse(file))))
+	}
+	link := func(switches string) string {
+		return `<w:p><w:fldSimple w:instr='HYPERLINK "https://example.org/x" ` + switches + `'><w:r><w:t>a</w:t></w:r></w:fldSimple></w:p>`
+	}
+	for _, c := range [][2]string{
+		{item, "1. one"},
+		{`<w:p><oMath><r><t>x=</t></r><del author="Ed"><r><t>2</t></r></del><r><ins author="Ed"><t>3</t></ins></r></oMath></w:p>`, read(changed)},
+		{link(`\l "sec"`), "[a](https://example.org/x#sec)"},
+		{link(`\o "not \l this" \l sec \h`), "[a](https://example.org/x#sec)"},
+		{link(`\o "not \l this"`), "[a](https://example.org/x)"},
+	} {
+		if got := read(c[0]); !strings.HasPrefix(got, c[1]) {
+			t.Errorf("%s reads %q, not %q", c[0], got, c[1])
+		}
+	}
+}

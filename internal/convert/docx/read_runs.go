@@ -45,11 +45,29 @@ func (s *story) runs(parent *element, in *inline) {
 			s.Lost.Add(lostEntries)
 		case e.name == "oMath":
 			s.Lost.Add("formulas became plain text")
-			s.add(blocks.Text(e.plainText()), in, nil)
+			s.formula(e, in)
 		case e.name == "AlternateContent":
 			s.runs(alternative(e), in)
 		default:
 			s.runs(e, in)
+		}
+	}
+}
+
+// formula reads a formula's text, with its tracked changes. Those may be around its runs or within them.
+func (s *story) formula(parent *element, in *inline) {
+	for _, e := range parent.all() {
+		switch {
+		case changeTypes[e.name] != "":
+			s.formula(e, in.with(blocks.Mark{Type: changeTypes[e.name], Attrs: changeAttrs(e)}))
+		case e.name == "t", e.name == "delText":
+			s.add(blocks.Text(strings.ReplaceAll(e.text, "\n", " ")), in, nil)
+		case e.name == "br", e.name == "cr":
+			s.add(blocks.New("hardBreak"), in, nil)
+		case specialCharacters[e.name] != "":
+			s.add(blocks.Text(specialCharacters[e.name]), in, nil)
+		default:
+			s.formula(e, in)
 		}
 	}
 }
@@ -82,13 +100,18 @@ const (
 	lostEntries   = "fields that show no text, such as entries for an index, were left out"
 )
 
-var linkField = regexp.MustCompile(`^\s*HYPERLINK\s+"([^"]+)"`)
+// linkField matches a link's address and, after any other switches, the place in the page that \l names.
+var linkField = regexp.MustCompile(`^\s*HYPERLINK\s+"([^"]+)"(?:(?:[^"]|"[^"]*")*?\\l\s*(?:"([^"]*)"|([^\s"\\]+)))?`)
 
 func linkIn(instruction string) string {
-	if found := linkField.FindStringSubmatch(instruction); found != nil {
-		return found[1]
+	found := linkField.FindStringSubmatch(instruction)
+	if found == nil {
+		return ""
 	}
-	return ""
+	if anchor := cmp.Or(found[2], found[3]); anchor != "" {
+		return found[1] + "#" + anchor
+	}
+	return found[1]
 }
 
 func (s *story) fieldChar(e *element) {

@@ -127,6 +127,8 @@ type list struct {
 func readNumbering(root *element) *numbering {
 	n := &numbering{lists: map[string]*list{}, counters: map[string]*[bodyLevel]int{}}
 	definitions := map[string][bodyLevel]*element{}
+	// A list style has one definition. Others may hold nothing but that style's name.
+	ofStyle, styleUsed := map[string]string{}, map[string]string{}
 	for _, e := range root.all() {
 		if e.name == "abstractNum" {
 			var levels [bodyLevel]*element
@@ -135,14 +137,19 @@ func readNumbering(root *element) *numbering {
 					levels[levelOf(level, "ilvl")] = level
 				}
 			}
-			definitions[e.attr("abstractNumId")] = levels
+			id := e.attr("abstractNumId")
+			definitions[id], styleUsed[id] = levels, e.child("numStyleLink").val()
+			if style := e.child("styleLink").val(); style != "" {
+				ofStyle[style] = id
+			}
 		}
 	}
 	for _, e := range root.all() {
 		if e.name != "num" {
 			continue
 		}
-		l := &list{definition: e.child("abstractNumId").val()}
+		id := e.child("abstractNumId").val()
+		l := &list{definition: cmp.Or(ofStyle[styleUsed[id]], id)}
 		l.levels = definitions[l.definition]
 		for _, override := range e.children {
 			if i := levelOf(override, "ilvl"); override.name == "lvlOverride" {
