@@ -13,3 +13,6 @@ At its next start it founded them again, since it went by the layout on its comm
 **Test.** `TestFoundersWithReplacedDisksDoNotFoundAMovedGroupAgain` fails on all five seeds without the two fixes. Both testers' scripts pass.
 
 **Cost.** A restart no longer starts a wholly lost group by accident; see [WA4](WA4-a-store-did-not-come-back-after-three-lost-disks.md).
+
+**Attacked.** A tester who did not write the fix read it and ran the first script again on six real nodes. It passed, and no run of the attacks on WA2 and WA4 showed a founder starting a moved group
+by itself. Clusters that 1.0 founded were not tried.

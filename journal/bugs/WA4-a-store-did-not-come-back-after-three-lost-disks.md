@@ -17,3 +17,10 @@ A node that finds partitions' logs in a store without the setting writes it agai
 **Test.** `TestATrustedDiskStartsAWhollyLostGroupAgain` and `TestANodeDoesNotWaitForAStoreThatHasLostItsLayout`.
 
 **Cost.** The first case needs the operator.
+
+**Attacked.** On real processes, by a tester who did not write the fix. With one trusted start at a time the store comes back, survives the return of each lost disk, and restarts. A restore still
+gets its stores after three interruptions with restarts, and owners start after the setting is lost. Three things broke:
+
+- XA2, which the fix caused. `--trust-disk`, while nodes that are being removed are paused, starts their live groups again. Both copies then run for good, and saved books read 404. The guide warns of such nodes, but the flag was harmless there before.
+- XA3. Nodes that are trusted within a second or two can start one group in different histories. It then elects for ever.
+- XA4. A node that has asked after a group in vain keeps an empty replica, and never asks again after a restart. If all three homes have, only emptying their disks helps.
