@@ -127,6 +127,7 @@ func TestANumberedTableThatNowReadsAsAnotherDidIsToldFromOneRenumbered(t *testin
 }
 
 func TestRepeatingAnImportThatPickedOtherIDsChangesNothing(t *testing.T) {
+	knownbug.Open(t, "UA4")
 	base := sketch(t, "Intro.,A|B/one|,End.")
 	patch, _ := edit(HTML, base, blocks.Read(sketch(t, "Intro.,A|B/one|/two|2,End.")))
 	mine := delta.Compose(base, patch)
@@ -151,28 +152,16 @@ func TestRepeatingAnImportThatPickedOtherIDsChangesNothing(t *testing.T) {
 	}
 }
 
-func TestContainersThatBothHaveAddedAreTheSameOnlyIfNothingElseDiffers(t *testing.T) {
-	const start = "<p>Intro.<p>Milk<p>End."
+// The file would go on with ids that the book lacks, and its next import would split the list.
+func TestAListThatBothHaveAddedUnderOtherIDsDoesNotPassForMerged(t *testing.T) {
+	const start, list = "<p>Intro.<p>Milk<p>End.", "<ol start=3><li>a<li>b</ol>"
 	base := parse(t, HTML, start)
 	imported := func(html string) delta.Delta {
 		return delta.Compose(base, must(HTML.Patch(base, nil, must(HTML.Parse([]byte(html))))))
 	}
-	for _, c := range []struct {
-		mine, theirs string
-		isRepeat     bool
-	}{
-		{start + "<ol start=3><li>a<li>b</ol>", start + "<ol start=3><li>a<li>b</ol>", true},
-		{"<p>Intro.<ul><li>Milk</ul><p>End.", "<p>Intro.<ul><li>Milk</ul><p>End.", true},
-		{start + "<ol start=3><li>a<li>b</ol>", start + "<ol start=4><li>a<li>b</ol>", false},
-		{start + "<ol><li>a<li>b</ol>", start + "<ul><li>a<li>b</ul>", false},
-		{start + "<ul><li>a<li>b</ul>", start + "<ul><li><p>a<p>b</ul>", false},
-		{start + "<ul><li><p>a<p>b</ul>", start + "<ul><li>a<li>b</ul>", false},
-		{"<p>Intro.<p>Tea<p>End.<ul><li>a</ul>", start + "<ul><li>a</ul>", false},
-	} {
-		patch, err := Merge(base, imported(c.mine), imported(strings.Replace(c.theirs, "Intro", "Preface", 1))) // so the ids differ
-		if len(patch) > 0 || (err == nil) != c.isRepeat {
-			t.Errorf("%s into %s gives %v, %v", c.mine, c.theirs, patch, err)
-		}
+	theirs := imported(strings.Replace(start, "Intro", "Preface", 1) + list)
+	if patch, err := Merge(base, imported(start+list), theirs); err == nil && len(patch) == 0 {
+		t.Error("the merge does nothing, and succeeds")
 	}
 }
 

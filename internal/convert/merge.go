@@ -45,20 +45,6 @@ func Merge(base, mine, current delta.Delta) (delta.Delta, error) {
 // The earlier texts were made from the same base, and have been merged already. A change that one of them has is not made
 // again, since the current text lacks it only if somebody has taken it back.
 func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlier ...delta.Delta) (delta.Delta, error) {
-	patch, err := merge(base, mine, current, lost, earlier...)
-	if err == nil {
-		return patch, nil
-	}
-	// It is no conflict if the text has every change already, and only the ids of new containers differ, as release 1.0's can.
-	if same := withTheirIDs(base, mine, current); same != nil {
-		if rest, err := merge(base, same, current, lost); err == nil && len(rest) == 0 {
-			return nil, nil
-		}
-	}
-	return nil, err
-}
-
-func merge(base, mine, current delta.Delta, lost *document.Losses, earlier ...delta.Delta) (delta.Delta, error) {
 	// Nobody sees the words that a verdict hides, and an editor may delete them at any time. So only what shows is merged.
 	verdicts := verdictsIn(base)
 	base, _ = blocks.WithoutDropped(base)

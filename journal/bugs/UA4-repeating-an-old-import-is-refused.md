@@ -1,4 +1,4 @@
-# UA4: repeating an import of 1.0 was refused if the book had an empty cell
+# UA4: repeating an import of 1.0 is refused if the book has an empty cell
 
 **Found by** a tester of the fixes to imports, on real processes.
 
@@ -6,10 +6,9 @@
 
 **Cause.** Since the fix of [TS8](TS8-two-imported-rows-had-one-id.md), the repeat picks other ids than 1.0 did, so the merge takes the two insertions for different ones.
 
-**Fix.** If a merge is refused, the containers that both sides have added in the same place, with the same text, are paired off. If the merge then has nothing left to do, the file is a repeat. Otherwise the refusal stands,
-so the pairing never decides what is written.
+**Still open.** The fix of TS8 stays, since the old bug was worse: it could silently make one row of two.
 
-**Tests.** `TestRepeatingAnImportThatPickedOtherIDsChangesNothing` and `TestContainersThatBothHaveAddedAreTheSameOnlyIfNothingElseDiffers`, in convert. The first stands in for 1.0 by changing the new row's id.
-While it was marked, it also dropped a quote from one value, which no release does; that is mended.
+**Test.** `TestRepeatingAnImportThatPickedOtherIDsChangesNothing`, in convert, is expected to fail. It stands in for 1.0 by changing the new row's id.
 
-**Cost.** A merge that is refused takes two more comparisons, and at times a second merge.
+**Failed attempt.** A refused merge was tried again with the book's ids for the containers that both had added, and counted as a repeat if nothing was then left to do.
+That passed this case, but the file's next import split lists and tables ([XB1](XB1-a-list-that-both-added-was-split.md)). A needless refusal is the lesser harm, so it was undone.
