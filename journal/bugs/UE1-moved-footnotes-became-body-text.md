@@ -26,3 +26,8 @@ If the cut is suggested but the paste is not, the original may come back, so the
 
 **Tests.** The two "…stays that reference's note", the two "…is unchanged when pasted over itself", "…a passage that ends with it is dragged" and "…brings its footnote back", in web/test/editing.test.ts.
 The test of the suggested move pasted with *Suggest* off. It now has it on, as the tester had.
+
+**Attacked.** By a tester who did not write it: about 50 pastes, drags and suggestions in Chromium with a real server, on this build and the one before. No words were lost, and rejecting all gave back the original wherever it was tried.
+The fix caused three faults. A suggested drag of a note now parts it from a reference that a co-editor has moved offline, even if all is accepted, and the reference's own card reads only "▣ ▣" (XC1).
+A mere copy of a note that somebody else has struck out takes its reference (XC2). A drag that starts at a note's first word lands at the paragraph's edge, and typing after a suggested paste just before its reference goes before the paste (XC3).
+The changed test has the same assertion, and fails on the build before. The case that it had, a suggested cut with a plain paste, still makes body text, and has no test.

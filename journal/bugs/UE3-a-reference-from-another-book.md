@@ -13,3 +13,5 @@ so they never meet that book's own, and a note that is pasted later still finds 
 HTML that does not come from this editor names no book, and is taken as this book's, as before. So is that of a book with the same name on another service.
 
 **Tests.** "a reference from another book does not cite this book's note of the same label" and "a reference that is copied within its book cites the same note", in web/test/editing.test.ts.
+
+**Attacked.** By a tester who did not write it, in Chromium, with two pastes between books that had the same text. A passage with its notes kept them. A sentence pasted over its twin lost its note, as the cost says.
