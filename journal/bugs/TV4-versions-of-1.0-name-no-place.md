@@ -17,3 +17,7 @@ It can still be listed, read and restored.
 
 **What is left.** A restore that 1.0 makes, and a version whose date is wrong by more than the margin. Without the date nothing tells it from a sound one, and doubting every version from before the last cut would refuse nearly every file
 that was out at the upgrade. `TestAVersionOfReleaseOneThatIsAheadIsNoBaseThoughItsClockWasSlow` is expected to fail. A new backup after the upgrade ends the risk.
+
+**Attacked.** On real processes, with backups by 1.0. The version that was ahead gets 412, sound ones merge, and a restore that was killed again and again finished. One case remains with right clocks (XB3): if the words had been
+typed, deleted, and put back during the backup, the log shows the version's text from before the deletion, and the import succeeds without them. The fix also refuses a file whose words a laptop has brought back, which merged before.
+And 1,200 formatting edits in a book of 100,000 marks made a restore take a minute, not 2 s, on a busy machine; in one run of two the search timed out, and a sound file was refused.

@@ -19,3 +19,5 @@ that the body has been reached. `TestARepeatGivesABaseThoughItsAttemptIsForgotte
 
 **Attacked.** On real processes the case now gets 412, and the base that it names brings all the changes and images. The file can then be edited further.
 A colleague's file of the same version is refused too, as the cost says, and its base works. If the broken import had been repeated, or none broke off, files got through. Nothing was found.
+
+The later fix was attacked too, with servers killed once an import was saved. The repeat's version was a base each time (before, never), and words that a co-editor had deleted stayed deleted. Nothing was found.

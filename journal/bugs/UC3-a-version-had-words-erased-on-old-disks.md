@@ -14,3 +14,6 @@ And the erasure first has the owner log its term. Otherwise the old disks' log e
 
 **Cost.** After an erasure on old disks, a large deletion in the lost log has no version, as after a restore. An owner of 1.0 does not log its term early.
 A version that somebody makes before the laptop returns still has the words, which is [TV5](TV5-a-version-while-erased-words-are-back.md).
+
+**Attacked.** On real processes. No version had the words, also if somebody wrote before or after the erasure, or the cluster restarted. In seven histories with an earlier erasure, a later large deletion kept its version.
+But if the book is cut on the old disks before the laptop returns, that laptop takes the fallback, whose version has the words (XB2). So it was before the fix.
