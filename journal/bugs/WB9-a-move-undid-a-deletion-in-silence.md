@@ -12,3 +12,9 @@ had no anchor. That is the exact merge, but she got no banner and no *Carry it t
 **Test.** In `web/test/strays.test.ts`, "a deletion in a moved passage is offered to the mover who returns" and its twin for a comment fail without the fix.
 
 **Cost.** A laptop that returns with edits compares states of the text also when nothing new shows.
+
+**What is left.** `findStrays` does not look for a co-editor's edits in a passage that the returning writer has moved if catching up changes the number of that
+writer's unsent edits, as when the log has some already. They would pass for the co-editor's. 1.0 has this rule too. The merge is exact, but nothing is offered.
+With 300 manuscripts returning at once on a busy machine, the tester's random cases missed 0 to 12 in a run (47 to 58 before the fix), and 5 and 11 over a line that kept dropping.
+The one miss that was traced was due to this rule. `TestAMoveWhoseAnswerWasLostIsToldOfAStray`, which is marked, shows it with a move whose answer is lost.
+No fix has been tried. One needs the log's text without this writer's edits, which `text.Doc` does not give.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/service"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -70,5 +71,34 @@ func TestWhatChangesDuringASleepIsReported(t *testing.T) {
 				t.Errorf("it reads %q, and its report is %+v", got, book.report)
 			}
 		})
+	}
+}
+
+func TestAMoveWhoseAnswerWasLostIsToldOfAStray(t *testing.T) {
+	knownbug.Open(t, "WB9")
+	s, err := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const edit = `{"op":"edit","session":"1","patch":[%s]}`
+	ann := servedHost(t, s, 1)
+	ann.ask(fmt.Sprintf(edit, `{"insert":"The old cat sat. It rained."}`))
+	ann.ask(`{"op":"away","call":1,"name":"book"}`)
+	servedHost(t, s, 2).ask(fmt.Sprintf(edit, `{"retain":8},{"insert":"grey "}`))
+
+	// Her move reaches the service, but she hears nothing back.
+	relay := ann.onFrame
+	ann.onFrame = func(f protocol.Frame) {
+		due := ann.due
+		relay(f)
+		ann.due = due
+	}
+	ann.ask(fmt.Sprintf(edit, `{"delete":17},{"retain":10},{"insert":" The old cat sat."}`))
+	ann.onFrame = relay
+	ann.Disconnected(ann.now)
+	ann.run(3 * time.Second)
+	book := ann.docs["book"]
+	if got := book.laptop.Doc().Text(); got != "grey It rained. The old cat sat." || len(book.report.Strays) != 1 {
+		t.Errorf("it reads %q, and its report is %+v", got, book.report)
 	}
 }
