@@ -13,3 +13,6 @@ The rule holds for dated comments too, which settles what was left of TT2: two w
 **Test.** `TestLikeCommentsInTwoPlacesAreTwoThreads`, in convert.
 
 **Cost.** If a file that is imported again has put its own new comment on other words, there are two threads. A Word import with such comments compares the texts once more.
+
+**Attacked.** On real processes, a file was imported again with new words around its own dated comment. Four cases of five kept one thread.
+Where the commented word was written once more just before it, there were two, and the reply was on the wrong word (XD2). This fix caused that.

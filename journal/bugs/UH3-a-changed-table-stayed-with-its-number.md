@@ -30,3 +30,6 @@ No merge that was right or refused is wrong now. A stricter rule, which doubted 
 
 **Still open.** If both place and content point to the new table, it is taken for the old one. That is the very file that leaves a table alone and adds a like one after it, which must get through.
 `TestACopyInATablesPlaceIsToldFromTheTable` has both readings, and is expected to fail.
+
+**Attacked.** On real processes, two kinds of file were right before this fix and were not after it. If one changes the table under "Week 1" and appends a "Week 2" that is closer to its former text, an offline edit goes to Week 2 (XD3).
+A merge is refused if a numbered table grows or shrinks a lot, and a small one with no word in common is changed or added (XD4). Tables under named headings were right.

@@ -12,3 +12,6 @@ If it deleted words that read as the hidden ones, the import succeeded without d
 **Test.** `TestDeletingHiddenWordsIsNoChangeToAnImport` and `TestAnImportKeepsWordsThatShowAgainSinceItsExport`, in internal/api.
 
 **Cost.** Hidden words that somebody has kept since the export count as newly typed, so a file's change just beside them is refused.
+
+**Attacked.** 200 random merges around hidden words, in four formats on real processes, lost no word. About as many were refused as before, though not the same ones.
+But where a verdict had lapsed at the export, and the file took out what had made it lapse, the merge deleted the words under it (XD1). This fix caused that.

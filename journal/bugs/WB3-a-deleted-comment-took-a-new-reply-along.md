@@ -11,3 +11,6 @@
 **Test.** `TestAWordFileDoesNotDeleteACommentThatHasANewReply`, in internal/api, and `TestAFileWithoutABaseDoesNotDeleteACommentThatHasANewReply`, in convert.
 
 **Cost.** A reply that an earlier file from the same export has brought counts as new too. For a file that does not say which comments it was exported with, as one of 1.0, the dates of the replies decide.
+
+**Attacked.** On real processes the anchor stayed, also if the file corrected its words, deleted every comment, or was imported twice. An HTML file still takes it off, and lists nothing.
+A Word file that deletes the words too is told both that the comment was kept and that it has lost its text (XD5).
