@@ -34,3 +34,6 @@ the same text, and neither the term nor the writer. A longer memory would only m
 
 **Attacked.** A tester repeated the second way on a real server: the word is lost without the fix, and kept with it. At first the fix refused an honest state too:
 [TF1](TF1-an-honest-state-was-not-adopted.md).
+
+**Attacked** again, after the third way. Its cost is a regression in a far more ordinary case (XF1). All disks go back unnoticed, a co-editor merely opens the book, and it is cut.
+A writer with nine lost sessions then has no base: her deletions are undone, and changed paragraphs are there twice. She is told. The build before was exact. No wrong clocks were tried.

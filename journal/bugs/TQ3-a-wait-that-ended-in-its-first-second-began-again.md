@@ -24,3 +24,5 @@ The test is `TestTheNextOwnerKnowsThatAnAdoptionHasEndedTheWait`, in internal/re
 Passing such a date on would hide every loss until then. `TestTheNextOwnerKnowsThatAWaitEndedThoughTheLossIsDatedFarAhead` is expected to fail.
 
 **Attacked.** The case that showed it passed three times of three on real processes. A laptop that was away at the loss was still listed and awaited. Nothing was found. Wrong clocks were not tried.
+
+**Attacked** again, after the second way, only by random stories with adoptions, restarts and some laptops of 1.0. No laptop hung at the end. None was timed to leave in the instant of its adoption.

@@ -18,3 +18,6 @@ And a deletion that a restore had undone came back in a later recovery, and took
 The tester's two cases on real processes are exact again.
 
 **Cost.** If both branches have lost edits, only one can be adopted. That was always the later one, and is now the one whose laptop returns first.
+
+**Attacked.** On real processes, 17 random stories of restores and losses, with 16 books each, were played on this build and the one before. No typed word was lost, no laptop hung, and seven more books were exact.
+But the cost is wider than it says above (XF2). One unsent edit from before a restore whose recovery has ended is enough to shut out the laptop that holds a later loss's saved edits. The build before was exact there.

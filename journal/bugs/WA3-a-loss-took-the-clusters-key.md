@@ -13,3 +13,6 @@ The users were told, and nothing that was typed was lost.
 
 **Cost.** A small log for each partition, and a read at each takeover. While the setting has no key, a takeover needs every group to answer. If no partition's disks survive, the store
 is a new one, and needs a backup.
+
+**Attacked.** On real processes, three of four disks were lost: with the fourth node down for 25 s; after an upgrade from 1.0; with one node still of 1.0; after restoring a backup that 1.0 had made; and twice in a row.
+All 16 books were exact each time. The backups of both releases had no copy in them. Nothing was found.

@@ -9,3 +9,5 @@
 **Fix.** Into stores that are already filled, they go as amendments, just as when a server gives lost ones back.
 
 **Test.** `TestRevocationsThatAreRestoredLateSpareTheTokensIssuedSince`. The tester's script passes.
+
+**Attacked.** The case was run again on real processes: the stolen token is refused and the new one works, also after a restart. Reading the change found nothing. Wrong clocks were not tried.

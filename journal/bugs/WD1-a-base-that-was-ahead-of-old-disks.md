@@ -13,3 +13,6 @@ were looked up further, and only for imports.
 **Tests.** `TestABaseThatIsAheadOfOldDisksHidesNoWords`, in client; `TestAnImportThatIsAheadOfOldDisksDoesNotCountOnceTermsAreForgotten`, in internal/backup.
 
 **Cost.** A merge makes one more pass over the log. An import reads the manuscript once more for each place that is forgotten. If 1.0 has dropped the old terms, the place is still trusted.
+
+**Attacked,** for honest users only. After 22 restarts of the owner, a repeated import, a further one and a late laptop gave the same results as on the build before: with no restore,
+after an adoption, and after a merge. Disks whose groups go back unequally were not tried.

@@ -13,3 +13,6 @@ and went on from that, without his word. Only his laptop could bring it back.
 **Test.** `TestASecondLossTakesNoWordsThatAreSavedAfterIt`, in client.
 
 **Cost.** One read for each manuscript in the partition's log, at each of those takeovers.
+
+**Attacked,** for honest users only. In random stories on real processes, with second losses and with store nodes killed during a recovery, no manuscript was reloaded needlessly.
+A log that goes back without its file, and partitions with thousands of books, were not tried.
