@@ -25,3 +25,7 @@ It tried again every 30 s, so it could be that much later than `--access-ttl`. N
 
 So a refused laptop costs the hook about as much as an open manuscript does, and with the default of two minutes no more than before. It holds a channel, as a reader does.
 The same file has the tests. On real processes with `--access-ttl 2s`, eighteen stories of promotions each took effect within 1.4 s.
+
+**Attacked.** With `--access-ttl 6s`, 18 stories of JavaScript and Go laptops, with and without unsent edits, each took effect within 4 s, and no laptop kept asking.
+With a server of 1.0 only `none` is late, by under 30 s. A JavaScript laptop of 1.0 sends its refused edits within 30 s, but one that has become a reader stays one.
+The tests fail without the fix. But they allow 25 s where `--access-ttl` is 2 s, so they do not hold it to that. They passed twice with the earlier limit of 5 s.

@@ -10,3 +10,6 @@ A true reader could then have typed words that can never be saved.
 **Fix.** It asks by `Manuscript.TryWriting`, after which even a blank manuscript takes no edit until the grant has come.
 
 **Tests.** In web/test/promotion.test.ts: "a reader whom the backend promotes can write the first words", and "a reader of a blank manuscript can type nothing while it asks again".
+
+**Attacked.** On real processes, blank manuscripts became writable within `--access-ttl` after `none`, `read` and both. The test fails without the fix.
+Its limit rose from 5 s to 60 s, so it no longer checks how soon. It passed twice with 5 s.

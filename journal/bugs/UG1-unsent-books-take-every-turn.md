@@ -14,3 +14,5 @@ On real processes, at a load of 160, the idle pin then moved after 92 s, once ea
 **Cost.** While idle manuscripts are due, refused edits are tried half as often.
 
 **Test.** `TestAnIdleManuscriptHasItsTurnAmongManyWhoseEditsCannotBeSent`, in web/internal/engine. It has the same order of turns, with many small books and a silent service.
+
+**Attacked.** A tester read the order of turns, found no way to starve either kind, and ran the first case again on real processes: beside ten refused books, the idle pin moved after 70 s.

@@ -14,3 +14,6 @@ that was made before that. An engine of 1.0, in another tab, ignores the message
 **Cost.** One small message for each call that must wait. While another tab types, `status.state` need not be `saved` when the call resolves.
 
 **Tests.** web/test/saved.test.ts.
+
+**Attacked.** A tester called `saved()` 240 times on real processes while another tab typed, and cut the line as each call resolved. The service always had all that was due.
+Under Node that was with dropped lines, cuts and restarts of the client. In a browser the leading tab, at times one of 1.0, was closed during the wait. Restores and fallbacks were only read.

@@ -11,3 +11,6 @@ It also found "Table 1" in "Table 12", and राम in रामायण.
 Replacing a match that has struck text inside it does what selecting it and typing would.
 
 **Test.** "words are found across what is struck out, and whole words include digits and combining marks", in web/test/find.test.ts.
+
+**Attacked.** The first case passes in a real browser. Outside one, 40,000 random searches and replacements across struck text agreed with plain strings. With combining marks, 23 of as many did not:
+in those that were read, "Whole words" sees a word begin after an accent that is formatted apart from its letter.

@@ -13,3 +13,6 @@ is still shown as it arrives, like any live change.
 **Cost.** If the clock is set forward or the engine is held up for as long, a reconnection just afterwards gives a report too.
 
 **Test.** `TestWhatChangesDuringASleepIsReported`, in web/internal/engine.
+
+**Attacked.** On real processes, a paused laptop whose connection was reset reported the change after 12 s and 20 s, and not after 3 s. If the change had reached its socket
+there was no report, even after 100 s, as is said above. A clock that stands still was not tried.

@@ -15,3 +15,6 @@ By reading, an import also took off the notes of the sweep's rounds, by which th
 
 **Tests.** "an undo or redo that shows the text under a co-editor's verdict keeps it from the sweep", in web/test/suggestions.test.ts,
 and `TestClearLapsedKeepsTheSweepsNotesWhileTheirVerdictFits`.
+
+**Attacked.** The first case passes on real processes, but a tester found two regressions. The copy is made even while an offline co-editor's pin holds the sweep up,
+and that co-editor's deletions and formats in the passage are then lost (XE1). And the copying is quadratic: in a full-size book, 2,000 characters stopped the engine for four minutes (XE2).

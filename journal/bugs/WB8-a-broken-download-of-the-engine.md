@@ -13,3 +13,6 @@ A first tab that cannot fetch it still says so at once, as does one whose addres
 **Cost.** If no tab has the engine, edits wait in the page, and its state is `writing`.
 
 **Test.** "a tab whose download of the engine broke takes over once it has that", in web/test/tabs.test.ts.
+
+**Attacked.** In a real browser, the tab took over after a 503, and after four kinds of download that broke halfway. Two gaps are left (XE3). A tab whose download only stalls
+takes its turn all the same, and other tabs cannot write meanwhile. And a 429, or a page in place of the engine, is taken for a wrong address.
