@@ -357,6 +357,9 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 	if patch, err = u.patchTo(base); err != nil {
 		return plan{}, err
 	}
+	if patch, err = u.format.clearingLapsed(base, patch); err != nil {
+		return plan{}, err
+	}
 	mine := delta.Compose(base, patch)
 	if patch, err = u.format.Merge(base, mine, current, u.Document, u.earlier...); isVerdict(err) {
 		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since this was exported, and %v; "+advice, name, err)

@@ -612,6 +612,20 @@ func TestAnImportKeepsWordsThatShowAgainSinceItsExport(t *testing.T) {
 	}
 }
 
+func TestAMergeDoesNotReviveALapsedVerdict(t *testing.T) {
+	const path = "manuscripts/book/content?format=markdown"
+	n := newVersionedNovel(t, "He was not at all guilty. They all went home.")
+	n.suggest("deletion", "not at all ", "true")
+	n.drop("deletion", "not at all ")
+	n.saved(n.doc.Insert(len("He was not "), "really "))
+	file := replaceEach(t, n.Do(200, n.Admin, "GET", path+"&with_version=true", ""), "really ", "")
+	n.remove(" home")
+	n.Do(200, n.Admin, "PUT", path, file)
+	if shown, _ := blocks.WithoutDropped(readBook(n.Site)); shown.Text() != "He was not at all guilty. They all went." {
+		t.Errorf("got %q", shown.Text())
+	}
+}
+
 // An overtakenStore calls a function, once it has been given one, before the next write to any manuscript's versions.
 type overtakenStore struct {
 	store.Store
