@@ -18,6 +18,6 @@ fail on all five seeds without it. Both testers' scripts pass.
 
 **Cost.** A leaderless group with an emptied disk can wait for a node that is not its member. `stet status` names that node, and `--trust-disk` ends the wait.
 
-**Attacked.** On real processes, by a tester who did not write the fix. The first script passes, but the bug remains during a removal (XA1). The guard waits only for active nodes, and those that are being removed
+**Attacked.** On real processes, by a tester who did not write the fix. The first script passes, but the bug remains during a removal ([XA1](XA1-an-old-disk-revived-a-group-during-a-removal.md), since fixed). The guard waits only for active nodes, and those that are being removed
 may still hold the whole group. If they are paused then, one old disk beside two replaced ones serves old text, and confirmed imports are lost. The build before does the same.
 Without the removal, or without the old disk, nothing goes wrong. Five replicas were not tried.

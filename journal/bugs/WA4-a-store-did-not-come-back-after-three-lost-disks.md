@@ -9,18 +9,13 @@
 - If the nodes had ever changed, nobody started a group again that had had all its replicas there.
 - If the setting that says the store is in use was among the lost, restarted nodes waited for a server to write it. A running server never does.
 
-**Fix.** A node that is started with `--trust-disk` asks after each group that has not reached it. If every node answers and none has an entry, it starts that group
-empty, in a new history. That cannot be automatic: a removed node that is only paused may hold the whole group, and looks just like a dead one.
+**Fix of the second.** A node that finds partitions' logs in a store without the setting writes it again. A restore writes the setting before anything else, so that never takes a store from one.
 
-A node that finds partitions' logs in a store without the setting writes it again. A restore writes the setting before anything else, so that never takes a store from one.
+**The first is open.** No fix can be automatic: a removed node that is only paused may hold the whole group, and looks just like a dead one. The way out is to restore a backup.
 
-**Test.** `TestATrustedDiskStartsAWhollyLostGroupAgain` and `TestANodeDoesNotWaitForAStoreThatHasLostItsLayout`.
+**Failed attempt.** A node that was started with `--trust-disk` asked after each group that had not reached it. If no active node had an entry, it started that group empty, in a new history.
+The tester's case then came back exactly. But it caused [three new bugs](XA2-a-trusted-disk-started-a-live-group-again.md), one of which lost data, so it was undone.
 
-**Cost.** The first case needs the operator.
+**Tests.** `TestANodeDoesNotWaitForAStoreThatHasLostItsLayout`. `TestAWhollyLostGroupStartsAgain` is expected to fail.
 
-**Attacked.** On real processes, by a tester who did not write the fix. With one trusted start at a time the store comes back, survives the return of each lost disk, and restarts. A restore still
-gets its stores after three interruptions with restarts, and owners start after the setting is lost. Three things broke:
-
-- XA2, which the fix caused. `--trust-disk`, while nodes that are being removed are paused, starts their live groups again. Both copies then run for good, and saved books read 404. The guide warns of such nodes, but the flag was harmless there before.
-- XA3. Nodes that are trusted within a second or two can start one group in different histories. It then elects for ever.
-- XA4. A node that has asked after a group in vain keeps an empty replica, and never asks again after a restart. If all three homes have, only emptying their disks helps.
+**Attacked.** On real processes, by a tester who did not write it. The second fix held, also with a restore that was interrupted three times.

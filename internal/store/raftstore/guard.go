@@ -36,7 +36,6 @@ type guard struct {
 	floor   position
 	inquiry *inquiry
 
-	sought       bool // see askAfterGroups
 	lossReported bool // since the group last had a leader
 	blankOnDisk  bool // it has refilled, but a crash would undo that, so the node is not ready for another to be replaced
 }
@@ -322,12 +321,16 @@ func (g *replica) tally() tally {
 // elsewhere returns the nodes that must be asked whether the group has moved to them. A node that leaves a group keeps a
 // tombstone which says where it went, but an emptied disk has none. So beside a blank voter, an old disk could start the group
 // again next to the real one. If most voters are blank nobody may be left who knows, and the group may be on its way to its homes.
+// It may then be on any node that has been active since this disk was written, and the layout on the disk tells which those are.
 func (g *replica) elsewhere(t tally) []uint64 {
 	switch layout := g.n.layout; {
 	case layout.Version == 1 || t.blank == 0 || t.proof.index > 0:
 		return nil
 	case t.blank > len(t.members.voters)/2:
-		return layout.Active()
+		if g.blank() {
+			return layout.Active()
+		}
+		return layout.activeSince(g.n.saved)
 	default:
 		return layout.homesOf(g.group)
 	}
@@ -352,10 +355,6 @@ func (g *replica) trusted() bool { return g.n.TrustDisk && g.n.ticks-g.inquiry.b
 // conclude acts on the reports, if there are enough of them.
 func (g *replica) conclude() {
 	n, t := g.n, g.tally()
-	if g.isWhollyLost(t) {
-		g.beginAgain(t)
-		return
-	}
 	if t.members.index == 0 {
 		return // nobody has heard of the group
 	}

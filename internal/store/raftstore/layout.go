@@ -73,6 +73,16 @@ func (l *Layout) Active() (ids []uint64) {
 	return ids
 }
 
+// activeSince returns the ids of the nodes that an earlier layout does not have as removed.
+func (l *Layout) activeSince(earlier *Layout) (ids []uint64) {
+	for i := range l.Nodes {
+		if i >= len(earlier.Nodes) || !earlier.Nodes[i].Removed {
+			ids = append(ids, uint64(i+1))
+		}
+	}
+	return ids
+}
+
 // Find returns the id of the active node at an address, or 0.
 func (l *Layout) Find(addr string) uint64 {
 	return uint64(slices.Index(l.Nodes, Member{Addr: addr}) + 1)

@@ -1,8 +1,6 @@
 package raftstore
 
 import (
-	"slices"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/stetsync/stet/internal/wire"
@@ -103,31 +101,6 @@ func firstTermOf(history uint64) uint64 { return history << historyShift }
 // disk does not know which the absent members have used.
 func (n *Node) newHistory(after uint64) uint64 {
 	return firstTermOf(max(historyOf(after), upgradedHistory, historyOf(n.NewCluster)) + 1)
-}
-
-// askAfterGroups makes an empty replica of each group that has not reached the node, so that its guard asks the others.
-// Once the nodes have changed, no founder starts a lost group again. A removed node that is silent may still have all of it,
-// so only a trusted disk does.
-func (n *Node) askAfterGroups() {
-	for group, g := range n.replicas {
-		if g == nil && n.layout.Version > 1 && slices.Contains(n.layout.homesOf(group), n.ID) {
-			n.createReplica(group, base{}).sought = true
-		}
-	}
-}
-
-// isWhollyLost reports whether no node has anything of a group that askAfterGroups seeks.
-func (g *replica) isWhollyLost(t tally) bool {
-	return g.sought && t.furthest.index == 0 && len(g.unheard(g.n.others())) == 0
-}
-
-// beginAgain starts a group empty, in a new history. Its members are newer than any tombstone's, and its guard goes on.
-func (g *replica) beginAgain(t tally) {
-	n := g.n
-	n.Logger.Warn("no node has anything of a group; starting it again, empty", "group", g.group)
-	at := position{n.newHistory(max(t.term, g.term)), t.members.index + 1}
-	g.drop(t.members)
-	n.createReplica(g.group, base{position: at, members: members{index: at.index, voters: n.layout.homesOf(g.group)}})
 }
 
 // mayHaveDiverged reports whether a leader of a later history sends what may differ from entries that the replica has

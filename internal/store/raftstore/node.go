@@ -72,6 +72,7 @@ type Node struct {
 	asideUntil    int  // the tick before which it should lead nothing
 	ticks         int
 	layout        *Layout
+	saved         *Layout // the one on the disk; see saveLayout
 	lanes         [Lanes]lane
 	replicas      []*replica  // by group; nil where it has none
 	tombstones    []tombstone // by group
@@ -151,6 +152,7 @@ func (n *Node) loadLayout(v View) error {
 		} else if id != n.ID || layout.Founders != n.Layout.Founders {
 			return fmt.Errorf("the disk belongs to node %d of a cluster with %s, but this would be node %d of one with %s", id, layout.Shape(), n.ID, n.Layout.Shape())
 		}
+		n.saved = layout
 		n.adopt(layout)
 		n.adopt(n.Layout)
 	}
@@ -182,7 +184,18 @@ func (n *Node) encodeNode() []byte {
 	return w
 }
 
-func (n *Node) saveNode() { n.lanes[Urgent].put(Change{Key: nodeKey, Value: n.encodeNode()}) }
+func (n *Node) saveNode() {
+	n.saved = n.layout
+	n.lanes[Urgent].put(Change{Key: nodeKey, Value: n.encodeNode()})
+}
+
+// saveLayout puts a newer layout on the disk, once no guard needs to know how old the disk was; see elsewhere.
+func (n *Node) saveLayout() {
+	needsOld := func(g *replica) bool { return g != nil && g.raft == nil && !g.blank() }
+	if !n.unsettled && n.saved != n.layout && n.replicas != nil && !slices.ContainsFunc(n.replicas, needsOld) {
+		n.saveNode()
+	}
+}
 
 // Identity returns the node's id and layout, for Salvage. It is nil until the node knows its cluster.
 func (n *Node) Identity() (identity []byte) {
@@ -236,9 +249,7 @@ func (n *Node) adopt(l *Layout) {
 	for i, addr := range n.Founders {
 		n.layout.Nodes[i].Addr = addr
 	}
-	if !n.unsettled {
-		n.saveNode()
-	}
+	n.saveLayout()
 }
 
 // do runs f with the lock, unless the node has stopped. Then it starts all the sending and writing that f has caused.
@@ -269,9 +280,7 @@ func (n *Node) tick() {
 		n.env.After(tick, n.tick)
 		n.ticks++
 		n.sendStatus()
-		if n.TrustDisk && n.ticks == trustAfter {
-			n.askAfterGroups()
-		}
+		n.saveLayout()
 		for _, g := range n.replicas {
 			if g != nil {
 				g.tick()
