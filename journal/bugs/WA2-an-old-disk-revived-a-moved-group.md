@@ -9,7 +9,7 @@ were paused for 5 s. Old text was served, versions were gone, a false recovery b
 the old voters, took two blank ones for a loss, and went on.
 
 **Fix.** Once the nodes have changed, a blank voter's word is not enough. The guard also waits for the group's present homes, and for every node if most voters are blank.
-It reports no loss until then. A leader's proof still ends it at once. See `elsewhere` in `guard.go`.
+One of them may stay silent; see [XA5](XA5-a-move-that-only-an-absent-node-knows-of.md). It reports no loss until then. A leader's proof still ends it at once. See `elsewhere` in `guard.go`.
 
 Giving tombstones back to emptied nodes was the other way. That would not have mended the nodes that have already lost theirs.
 

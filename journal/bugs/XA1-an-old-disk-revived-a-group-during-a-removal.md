@@ -12,4 +12,4 @@ two lost disks in any cluster that has ever replaced a node.
 
 **Tests.** `TestAnOldDiskDoesNotReviveAGroupThatRemovedNodesStillHold` fails on all five seeds without it. `TestAGroupComesBackFromTwoEmptyDisksThoughARemovedNodeIsGone` is the honest case.
 
-**Cost.** If a node was down all through another's removal, and the other two disks of a group are then lost, it waits for the removed one, or for `--trust-disk`.
+**Cost.** If a node was down all through the removal of two others, and the other two disks of a group are then lost, it waits for a removed one, or for `--trust-disk`.

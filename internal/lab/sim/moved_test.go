@@ -110,6 +110,45 @@ func TestAnOldDiskDoesNotReviveAMovedGroupWithAMemberThatMissedTheMove(t *testin
 	})
 }
 
+// A group moves from A to X while B is down. A's disk is replaced. Then B returns, with C on an old disk, while X is away.
+func TestAnOldDiskDoesNotUndoAMoveThatOnlyAnAbsentNodeKnowsOf(t *testing.T) {
+	knownbug.Open(t, "XA5")
+	w := newWorld(1, Options{})
+	err := w.run(func() {
+		w.latency = time.Millisecond
+		c := w.newCluster(3, 3, 4)
+		w.cluster, c.mayFork, c.mayLose = c, true, true
+		startAll(c.nodes...)
+		c.settle()
+		w.startScribe()
+		w.pass(time.Second)
+		early := map[*host][raftstore.Lanes]contents{}
+		for _, h := range c.nodes {
+			early[h] = h.data.disks
+		}
+		x := c.addHost()
+		c.change([]string{x.name}, nil)
+		c.settle()
+		stays := func(h *host) bool { return slices.Contains(c.layout.Homes[0], h.data.id) }
+		left := c.nodes[slices.IndexFunc(c.nodes, func(h *host) bool { return !stays(h) })]
+		growth{cluster: c}.replaceDisks(left)
+		w.stop(c.nodes...)
+		for h, disks := range early { // B's is what it would have had
+			if h != left {
+				h.data.disks = disks
+			}
+		}
+		startAll(c.nodes[:3]...)
+		w.pass(10 * time.Second)
+		if slices.ContainsFunc(c.nodes[:3], func(h *host) bool { return h.data.node.Leads(0) }) {
+			w.fail("the group goes on without what only %s has", x.name)
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 // beginRemoval removes the added nodes, and stops them before they have given much back.
 func (g growth) beginRemoval() {
 	g.change(nil, g.addrs()[len(g.founders):])

@@ -310,15 +310,14 @@ func (g *replica) tally() tally {
 	if t.steady {
 		t.missing = g.unheard(t.members.voters)
 	}
-	for _, id := range g.unheard(g.elsewhere(t)) {
-		if !slices.Contains(t.missing, id) {
-			t.missing, t.moved = append(t.missing, id), true
-		}
+	// One node cannot run the group by itself, and may be a new one that has yet to be started.
+	if silent := slices.DeleteFunc(g.unheard(g.elsewhere(t)), t.members.votes); len(silent) > 1 {
+		t.missing, t.moved = slices.Compact(slices.Sorted(slices.Values(append(t.missing, silent...)))), true
 	}
 	return t
 }
 
-// elsewhere returns the nodes that must be asked whether the group has moved to them. A node that leaves a group keeps a
+// elsewhere returns the nodes that the group may have moved to. A node that leaves a group keeps a
 // tombstone which says where it went, but an emptied disk has none. So beside a blank voter, an old disk could start the group
 // again next to the real one. If most voters are blank nobody may be left who knows, and the group may be on its way to its homes.
 // It may then be on any node that has been active since this disk was written, and the layout on the disk tells which those are.
