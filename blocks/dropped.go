@@ -42,8 +42,7 @@ func Undropped(text delta.Delta) delta.Delta {
 }
 
 // ClearLapsed returns the patch that takes off the marks Dropped whose fingerprints no longer fit. An edit that puts back
-// an earlier text must come with it, or it could make one fit again. The sweep's notes on a verdict that still fits stay,
-// since an undo goes by them.
+// an earlier text must come with it, or it could make one fit again.
 func ClearLapsed(text delta.Delta) delta.Delta {
 	if !HasDropped(text) {
 		return nil
@@ -51,17 +50,8 @@ func ClearLapsed(text delta.Delta) delta.Delta {
 	var patch delta.Builder
 	for _, block := range splitBlocks(text) {
 		lapsed := make([]delta.Attributes, len(block))
-		holds := map[string]bool{} // by the verdict's id
-		eachVerdict(block, func(name string, _, _ int, fits bool) {
-			if id, _, _ := strings.Cut(name, ":"); fits {
-				holds[id] = true
-			}
-		})
 		eachVerdict(block, func(name string, from, to int, fits bool) {
-			if id, _, isNote := strings.Cut(name, "@"); fits || isNote && holds[id] {
-				return
-			}
-			for i := from; i < to; i++ {
+			for i := from; i < to && !fits; i++ {
 				lapsed[i] = append(lapsed[i], delta.Attribute{Type: Dropped, Name: name})
 			}
 		})

@@ -16,4 +16,4 @@ The bug stays open because an import without that flag still hides the image.
 **Test.** "an image that is alone in a schema's own text block shows after an import", in web/test/yjs.test.ts. It is expected to fail.
 
 **Attacked.** By a tester who did not write it, with six documents. Nothing was worse than before, and the advice worked where it was given.
-None is given for an inline node with text, such as a formula, that is alone in its block, nor then for an image in a block of the same type (XC4).
+None is given for an inline node with text, such as a formula, that is alone in its block, nor then for an image in a block of the same type ([XC4](XC4-a-yjs-import-does-not-name-all-its-guesses.md)).

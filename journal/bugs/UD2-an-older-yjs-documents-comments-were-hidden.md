@@ -19,4 +19,4 @@ The bug stays open because an import without that flag still hides the marks. Th
 **Test.** "marks that may overlap show after an import, though an older y-prosemirror put no hash on them", in web/test/yjs.test.ts. It is expected to fail.
 
 **Attacked.** By a tester who did not write it: seven schemas, each written by y-prosemirror 1.2.12 and 1.3.7, were imported with the command, and again with the advice that was true. Nothing was worse than before.
-All showed exactly, except an overlapping `highlight` from 1.2.12, which the command does not name (XC4).
+All showed exactly, except an overlapping `highlight` from 1.2.12, which the command does not name ([XC4](XC4-a-yjs-import-does-not-name-all-its-guesses.md)).

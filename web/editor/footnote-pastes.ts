@@ -2,7 +2,7 @@
 //
 // - An id holds only in its own book. What comes from another book gets other ids.
 // - A note stays one only if a reference needs it. Of any other note, only the content is pasted.
-// - No two notes get one id. A copy takes a new one, with the references that need it.
+// - A copy of a note takes a new id, with the references that come with it. A note that is moved keeps its id.
 
 import { Fragment, NodeRange, Slice, type Attrs, type Node as DocNode } from "prosemirror-model";
 import { Plugin, Selection, type EditorState, type Transaction } from "prosemirror-state";
@@ -53,13 +53,6 @@ const idsOf = (parts: Part[]) => new Set(parts.map(({ node }) => node.attrs.id))
 const partsIn = (slice: Slice, { doc }: EditorState) => partsOf(doc.copy(slice.content));
 const isSelected = (slice: Slice, { selection }: EditorState) => slice.eq(selection.content());
 
-/** Whether it is suggested that all of a node be deleted. */
-function isStruck(node: DocNode): boolean {
-  if (node.isInline) return node.marks.some(({ type }) => type.name === "deletion");
-  const hasMarker = node.isTextblock || node.isLeaf;
-  return (!hasMarker || !!node.attrs.deletion) && node.children.every(isStruck);
-}
-
 /** Changes the attributes of each note and reference. */
 function withAttributes({ content, openStart, openEnd }: Slice, change: (attrs: Attrs) => Attrs): Slice {
   const changed = (node: DocNode): DocNode => {
@@ -72,17 +65,16 @@ function withAttributes({ content, openStart, openEnd }: Slice, change: (attrs: 
 
 /**
  * A reference needs a pasted note if it comes with it, or has lost its note. It also needs a whole copy of a note that is
- * about to go: one that this edit replaces or moves, or that was cut as a suggestion.
+ * about to go: one that this edit replaces or moves. A suggestion takes no note away, since it may be rejected.
  */
 function withNeededNotes(slice: Slice, { state, dragging }: EditorView): Slice {
   const arriving = idsOf(partsIn(slice, state).filter(isReference));
-  const left = partsOf(dragging && !dragging.move ? state.doc : state.tr.deleteSelection().doc);
+  const selectionStays = suggestingAs(state) !== undefined || (dragging && !dragging.move);
+  const left = partsOf(selectionStays ? state.doc : state.tr.deleteSelection().doc);
   // A drag is a cut and a paste. But what is on the clipboard need not have come from the selection.
   const originals = (dragging ? left : partsOf(state.doc)).filter(isNote);
-  const isSuggested = suggestingAs(state) !== undefined;
-  const staying = left.filter(({ node }) => !(isSuggested && isStruck(node)));
-  const waiting = idsOf(staying.filter(isReference));
-  for (const id of idsOf(staying.filter(isNote))) waiting.delete(id);
+  const waiting = idsOf(left.filter(isReference));
+  for (const id of idsOf(left.filter(isNote))) waiting.delete(id);
 
   return keepingNotes(slice, (copy, openEnds) => {
     const { id } = copy.attrs;
@@ -117,30 +109,21 @@ function keepingNotes(slice: Slice, stays: (note: DocNode, openEnds: number) => 
 function separateCopies(transactions: readonly Transaction[], old: EditorState, state: EditorState) {
   const back = new Mapping(transactions.flatMap((made) => made.mapping.maps)).invert();
   const isNew = ({ pos }: Part) => back.mapResult(pos, 1).deletedAfter;
-  // What is left of a note whose start was replaced has a new start, but its old end.
-  const hasNewEnd = ({ node, pos }: Part) => back.mapResult(pos + node.nodeSize, -1).deletedBefore;
   const { tr } = state;
   const parts = partsOf(state.doc);
   const [added, others] = [parts.filter(isNew), parts.filter((part) => !isNew(part))];
-  const isSuggested = suggestingAs(state) !== undefined;
   const unneeded: Part[] = [];
 
   for (const id of idsOf(added.filter(isNote))) {
     const hasId = ({ node }: Part) => node.attrs.id === id;
     const copies = added.filter(hasId);
-    const originals = others.filter(isNote).filter(hasId);
-    const fresh = newId();
-    const rename = () => copies.forEach(({ pos }) => tr.setNodeAttribute(pos, "id", fresh));
+    if (!others.filter(isNote).some(hasId)) continue;
+    const count = (among: Part[]) => among.filter(isNote).filter(hasId).length;
     if (copies.some(isReference)) {
-      if (originals.length > 0) rename();
-    } else if (originals.some(({ node }) => !(isSuggested && isStruck(node)))) {
+      const fresh = newId();
+      for (const { pos } of copies) tr.setNodeAttribute(pos, "id", fresh);
+    } else if (count(parts) > count(partsOf(old.doc))) {
       unneeded.push(...copies);
-    } else if (isSuggested && copies.every(hasNewEnd) && partsOf(old.doc).filter(isNote).some(hasId)) {
-      // The original stays until the verdict, and Word can track a note only with its reference. So that is suggested anew.
-      rename();
-      for (const { node, pos } of others.filter(isReference).filter(hasId)) {
-        if (!isStruck(node)) tr.replaceWith(pos, pos + 1, node.type.create({ id: fresh }, null, node.marks));
-      }
     }
   }
   // The original was expected to go, but has stayed, as when a drag turns into a copy on its way.

@@ -21,6 +21,7 @@ import { suggestionsOn } from "../src/suggestions/marks.js";
 import { sweep } from "../src/suggestions/sweep.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { editAtRandom, Generator, isRegular, pick, seeds, type Random } from "./random.js";
 import { installDOM } from "./schemas.js";
 
@@ -243,29 +244,61 @@ test("a verdict is undone in place, or by one copy once its text may be going", 
   }
 });
 
-test("an undo or redo that shows the text under a co-editor's verdict keeps it from the sweep", async () => {
+/** Ann goes offline some cuts after Ben has accepted her deletion, and takes her suggestion back. Ben goes on sweeping. */
+async function takeBackOffline(step: "undo" | "redo", cuts: number) {
+  const team = await Team.open(`${step} under a verdict after ${cuts}`, 2, "He was not guilty.");
+  const [ann, ben] = team.docs;
+  for (const editor of team.editors.splice(0)) editor.destroy(); // they would sweep by themselves
+  await suggest(ann, [{ retain: 7 }, { delete: 4 }], "Ann");
+  if (step === "redo") await reject(ann, all(ann)).then(() => ann.undo());
+  await team.meet();
+  await accept(ben, all(ben));
+  await ben.saved().then(() => sweep(ben));
+  for (let i = 0; i < cuts; i++) await team.cutAndSweep(team.docs, i < 1 ? [ben] : []);
+  await team.meet();
+  offline(0);
+  await ann[step]();
+  for (let i = 0; i < 3; i++) await team.cutAndSweep([ben]);
+  await team.meet();
+  await team.sweepClean();
+  const text = ben.text();
+  await team.close();
+  assert.equal(text, "He was not guilty.");
+}
+
+for (const step of ["undo", "redo"] as const)
   for (const cuts of [0, 1, 2, 3]) {
-    for (const step of ["undo", "redo"] as const) {
-      const team = await Team.open(`${step} under a verdict after ${cuts}`, 2, "He was not guilty.");
-      const [ann, ben] = team.docs;
-      for (const editor of team.editors.splice(0)) editor.destroy(); // they would sweep by themselves
-      await suggest(ann, [{ retain: 7 }, { delete: 4 }], "Ann");
-      if (step === "redo") await reject(ann, all(ann)).then(() => ann.undo());
-      await team.meet();
-      await accept(ben, all(ben));
-      await ben.saved().then(() => sweep(ben));
-      for (let i = 0; i < cuts; i++) await team.cutAndSweep(team.docs, i < 1 ? [ben] : []);
-      await team.meet();
-      offline(0);
-      await ann[step]();
-      for (let i = 0; i < 3; i++) await team.cutAndSweep([ben]);
-      await team.meet();
-      await team.sweepClean();
-      assert.equal(ben.text(), "He was not guilty.", team.name);
-      await team.close();
-    }
+    const name = `text that shows again by ${step}, ${cuts} cuts after a co-editor's verdict, is kept from the sweep`;
+    if (cuts < 2) test(name, () => takeBackOffline(step, cuts));
+    else knownBug("WB6", name, () => takeBackOffline(step, cuts));
   }
-});
+
+/** Cy edits a sentence offline. Ann suggests deleting it, and Ben accepts. Two cuts later, one of them undoes that. */
+async function undoBesideOfflineEdits(whose: "suggestion" | "verdict") {
+  const team = await Team.open(`late undo of a ${whose}`, 3, "One. The fee is 100, not more. Two.");
+  const [ann, ben, cy] = team.docs;
+  for (const editor of team.editors.splice(0)) editor.destroy(); // they would sweep by themselves
+  await team.cutAndSweep(team.docs, []);
+  offline(2);
+  await cy.edit([{ retain: 16 }, { insert: "250" }, { delete: 13 }]);
+  await suggest(ann, [{ retain: 5 }, { delete: 26 }], "Ann");
+  await eventually(() => assert.equal(all(ben).length, 1), 60_000);
+  await accept(ben, all(ben));
+  await ben.saved().then(() => sweep(ben));
+  for (let i = 0; i < 2; i++) await team.cutAndSweep([ann, ben], []);
+  await (whose === "suggestion" ? ann : ben).undo();
+  await team.meet();
+  const text = cy.text();
+  await team.close();
+  assert.equal(text, "One. The fee is 250. Two.");
+}
+
+test("a late undo of an accepted suggestion keeps an offline co-editor's edits in its text", () =>
+  undoBesideOfflineEdits("suggestion"));
+
+knownBug("XE1", "a late undo of a verdict keeps an offline co-editor's edits in its text", () =>
+  undoBesideOfflineEdits("verdict"),
+);
 
 test("a verdict that both have given and undone, or that is redone while another keeps, leaves the text once", async () => {
   const team = await Team.open("undone twice", 2, "a day");

@@ -175,6 +175,25 @@ knownBug("TW3", "an image that is alone in a schema's own text block shows after
   assert.equal(String(await shownWith(schema, "banner")), "doc(banner(image))");
 });
 
+knownBug("TW3", "an import names an inline node with text that is alone in a schema's own text block", async () => {
+  const nodes = basic.spec.nodes.append({
+    banner: { group: "block", content: "inline*" },
+    math: { group: "inline", inline: true, content: "text*" },
+  });
+  const schema = new Schema({ nodes });
+  const doc = schema.node("doc", null, schema.node("banner", null, schema.node("math", null, schema.text("E=mc2"))));
+  const { guessed } = await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("formula"));
+  assert.deepEqual(guessed.inline, ["math"]);
+});
+
+knownBug("UD2", "an import names a highlight that has no hash, since it may overlap", async () => {
+  const schema = new Schema({ nodes: basic.spec.nodes, marks: { highlight: { attrs: { id: {} } } } });
+  const words = schema.text("a", [schema.mark("highlight", { id: "1" })]);
+  const doc = schema.node("doc", null, schema.node("paragraph", null, words));
+  const { guessed } = await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("highlight"));
+  assert.deepEqual(guessed.overlapping, ["highlight"]);
+});
+
 test("the command names what it had to guess of a schema, and is exact once it is told", async () => {
   const names = ["comment", "insertion", "deletion", "remark"];
   const nodes = basic.spec.nodes.append({ banner: { group: "block", content: "inline*" } });

@@ -144,7 +144,7 @@ func (s *session) handle(r request) {
 	case "undo":
 		s.applyStep(s.undoStep)
 	case "redo":
-		s.applyStep(s.redoStep)
+		s.applyStep(s.undo.Redo)
 	case "carry":
 		s.carryStray(r)
 	case "dismiss":

@@ -2,7 +2,7 @@ package engine
 
 // A verdict on a suggestion only hides the text that it drops (see web/src/suggestions/dropped.ts). So to undo it is to
 // take the mark off again, and whatever co-editors have done to that text meanwhile stays as it is. But an editor
-// deletes hidden text in the end, and this file sees to the cases in which the undo must type it again.
+// deletes hidden text in the end, and this file sees to the two cases in which the undo must type it again.
 
 import (
 	"slices"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/text"
 )
 
 // record puts an edit that has just been made on the undo stack.
@@ -91,85 +90,15 @@ func (s *session) undoStep(doc delta.Source) delta.Delta {
 		}
 		out.Delete(op.Retain)
 	}
-	return s.copyingRevealed(out.Delta(), doc)
-}
-
-func (s *session) redoStep(doc delta.Source) delta.Delta {
-	return s.copyingRevealed(s.undo.Redo(doc), doc)
-}
-
-// copyingRevealed makes a step replace by a copy the hidden text that it shows again, if a co-editor may be deleting that by now.
-// Any change that spoils a verdict's fingerprint shows all of its text, as when a writer takes back the suggestion under it.
-func (s *session) copyingRevealed(step delta.Delta, exact delta.Source) delta.Delta {
-	doc := s.laptop.Doc()
-	isGoing := func(op delta.Op) bool { return mayBeSwept(op, "", doc.Cut()) }
-	if !touches(step, doc, isGoing) {
-		return step
-	}
-	before := exact.Slice(0, doc.Len())
-	after := delta.Compose(before, step)
-	wasHidden, isHidden := hiddenIn(before), hiddenIn(after)
-
-	var copies delta.Builder
-	from, to := 0, 0 // in before and in after
-	for _, op := range append(slices.Clone(step), delta.Op{Retain: len(wasHidden)}) {
-		for range min(op.Retain, len(wasHidden)-from) {
-			if wasHidden[from] && !isHidden[to] && isGoing(before.Slice(from, from+1)[0]) {
-				char := after.Slice(to, to+1)[0]
-				copies.Insert(char.Insert, slices.DeleteFunc(slices.Clone(char.Attributes), isRoundNote)).Delete(1)
-			} else {
-				copies.Retain(1, nil)
-			}
-			from, to = from+1, to+1
-		}
-		if op.Insert != "" {
-			copies.Retain(op.Len(), nil)
-			to += op.Len()
-		}
-		from += op.Delete
-	}
-	return delta.Compose(step, copies.Delta())
-}
-
-// touches reports whether some text that a patch changes, or that is next to a change, passes a test.
-func touches(patch delta.Delta, doc *text.Doc, test func(delta.Op) bool) bool {
-	at := 0
-	for _, op := range patch {
-		end := at + op.Retain + op.Delete
-		from, to := max(at-1, 0), min(end+1, doc.Len())
-		isChange := op.Retain == 0 || len(op.Attributes) > 0
-		if isChange && slices.ContainsFunc(doc.Range(from, to-from), test) {
-			return true
-		}
-		at = end
-	}
-	return false
-}
-
-// hiddenIn reports for each character whether a verdict hides it.
-func hiddenIn(doc delta.Delta) []bool {
-	hidden, at := make([]bool, doc.Len()), 0
-	_, restore := blocks.WithoutDropped(doc)
-	for _, op := range restore {
-		for range op.Len() {
-			hidden[at] = op.Insert != ""
-			at++
-		}
-	}
-	return hidden
-}
-
-func isRoundNote(a delta.Attribute) bool {
-	return a.Type == blocks.Dropped && strings.Contains(a.Name, "@")
+	return out.Delta()
 }
 
 // mayBeSwept reports whether a verdict's text may be deleted before an edit under some cut arrives. Each of the sweep's
 // two rounds waits until this laptop has confirmed a cut after the one that the round notes, as ID@ROUND.CUT.
-// An empty id stands for any verdict.
-func mayBeSwept(op delta.Op, id string, cut uint32) bool {
-	return slices.ContainsFunc(op.Attributes, func(a delta.Attribute) bool {
-		verdict, note, _ := strings.Cut(a.Name, "@")
-		if !isRoundNote(a) || id != "" && verdict != id {
+func mayBeSwept(text delta.Op, id string, cut uint32) bool {
+	return slices.ContainsFunc(text.Attributes, func(a delta.Attribute) bool {
+		note, ok := strings.CutPrefix(a.Name, id+"@")
+		if a.Type != blocks.Dropped || !ok {
 			return false
 		}
 		began, err := strconv.ParseUint(strings.TrimPrefix(note, "1."), 10, 32)

@@ -278,11 +278,7 @@ export class Binding {
     for (const loss of this.#codec.losses) manuscript.report(`${loss} could not be kept`);
     this.#codec.losses.clear();
     if (refused) manuscript.report("this editor cannot show all that is there, so it has left that as it was");
-    if (author === undefined) return undefined;
-    const cursor = cursorAfter(plain, patch, before.toOffset(selected.from), selected.empty);
-    // A plugin may answer a paste with a change further on, as at a footnote's reference. The cursor stays with the paste.
-    const isAnswered = cursor !== undefined && isPaste(transactions[0]) && transactions.length > 1;
-    return isAnswered ? transformPosition(patch, before.toOffset(selected.to), false) : cursor;
+    return author === undefined ? undefined : cursorAfter(plain, patch, before.toOffset(selected.from), selected.empty);
   }
 
   /** `plain` is the edit as the writer made it, which is not the patch if it is a suggestion. */
