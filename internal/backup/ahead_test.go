@@ -219,3 +219,25 @@ func TestASoundVersionOfReleaseOneIsABaseAfterARestore(t *testing.T) {
 		})
 	}
 }
+
+func TestAVersionOfReleaseOneIsNoBaseJustBecauseItsTextWasThereBefore(t *testing.T) {
+	for name, status := range map[string]int{"deleted before the backup": 412, "never deleted": 200} {
+		t.Run(name, func(t *testing.T) {
+			p, file := startNovel(t)
+			ann := p.person("ann", auth.Write)
+			p.replace(ann, "One", "One week")
+			if status != 200 {
+				p.replace(ann, " week", "")
+			}
+			b := p.backUpDuring(func() {
+				if status != 200 {
+					p.replace(ann, "One", "One week")
+				}
+				p.ok(ann.Close())
+				file = p.exportAsReleaseOne(-2 * time.Second) // dates are in whole seconds
+			})
+			p.restoreKeepingVersions(b)
+			p.put(status, strings.Replace(file, "Three", "Thirty", 1))
+		})
+	}
+}

@@ -228,3 +228,48 @@ func TestEditsAfterUnreadableEntriesWereGivenUpAreKept(t *testing.T) {
 		t.Errorf("it reads %q", got)
 	}
 }
+
+// The novel's file knows nothing of the cluster's recovery, and a loss gives it an id of its own.
+func TestGapsGoByAManuscriptsOwnRecoveryID(t *testing.T) {
+	t.Parallel()
+	p := &restorablePress{t: t, store: new(store.Memory)}
+	files := &frozenFiles{Store: p.store}
+	p.Site = apitest.New(t, 1).Start(server.Config{Store: files, Partitions: 1})
+	ann := p.person("ann", auth.Write)
+	p.add(ann, "In the file.")
+	p.cut(1)
+	files.frozen.Store(true)
+	p.Stop()
+	p.reportLoss()
+	p.Start(server.Config{Store: files, Partitions: 1})
+	p.Do(200, p.Admin, "DELETE", "manuscripts/novel/recovery", "")
+	p.add(ann, " Given up.")
+	last := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)).Ledger.Index
+	p.ok(ann.Close())
+	p.Stop()
+	p.spoilNotes("novel", last)
+	p.reportLoss()
+	files.frozen.Store(false)
+	p.Start(server.Config{Store: files, Partitions: 1})
+
+	p.Do(200, p.Admin, "DELETE", "manuscripts/novel/recovery", "")
+	if _, err := p.Servers[0].Read(p.Ctx, "novel"); err != nil {
+		t.Error("with its gap given up, reading it gives:", err)
+	}
+
+	ben := p.person("ben", auth.Write)
+	for range last { // so that the next gap ends later than the first
+		p.add(ben, "!")
+	}
+	p.cut(0)
+	files.frozen.Store(true)
+	p.loseEdit(ben, files)
+	files.frozen.Store(false)
+	p.Eventually("the status names it", func() bool {
+		loss := apitest.JSON[api.Cluster](p.Do(200, p.Admin, "GET", "cluster", "")).Loss
+		return loss != nil && len(loss.Waiting) == 1
+	})
+	if got := p.comeBack(ben); !strings.HasSuffix(got, "! Only in the log.") || len(ben.told()) > 0 {
+		t.Errorf("it reads %q, and Ben is told %v", got, ben.told())
+	}
+}

@@ -100,3 +100,42 @@ func TestALargeDeletionThatOldDisksHadLostKeepsItsVersionIfTheErasureWasEarlier(
 		t.Errorf("the versions are %+v", kept)
 	}
 }
+
+// fallBackAfterOldDisks has Ann delete a long passage, which old disks bring back. They are cut before she returns. The versions
+// are erased before all that, or else on the old disks.
+func fallBackAfterOldDisks(t *testing.T, passage string, erasedEarlier bool) *restorablePress {
+	p, _ := startNovel(t)
+	erase := func() { p.Do(204, p.Admin, "DELETE", "manuscripts/novel/versions", "") }
+	ann := p.person("ann", auth.Write)
+	p.add(ann, passage)
+	p.cut(0)
+	if erasedEarlier {
+		erase()
+	}
+	putBack := p.copyDisks()
+	p.replace(ann, passage, "")
+	p.add(ann, " Ann.")
+	ann.SetOffline(true)
+	putBack()
+	if !erasedEarlier {
+		erase()
+	}
+	p.cut(0)
+	p.comeBackAlone(ann)
+	p.expectNovel("One is here. Two is here. Three is here. Ann.")
+	return p
+}
+
+func TestNoVersionHasErasedWordsThoughTheOldDisksWereCut(t *testing.T) {
+	knownbug.Open(t, "XB2")
+	fallBackAfterOldDisks(t, strings.Repeat(" A libel.", 400), false).expectNoVersionWith("libel")
+}
+
+func TestAFallbackAfterOldDisksKeepsItsVersionIfTheErasureWasEarlier(t *testing.T) {
+	chapter := strings.Repeat(" A chapter.", 400)
+	p := fallBackAfterOldDisks(t, chapter, true)
+	kept := apitest.JSON[api.Versions](p.Do(200, p.Admin, "GET", "manuscripts/novel/versions", "")).Versions
+	if len(kept) == 0 || kept[0].Length < len(chapter) {
+		t.Errorf("the versions are %+v", kept)
+	}
+}

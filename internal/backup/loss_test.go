@@ -378,3 +378,43 @@ func TestAServersDeletionsInARecoveryDoNotCompete(t *testing.T) {
 		t.Errorf("%d notes of endings were overtaken", n)
 	}
 }
+
+// It shows unless the owner hears of the loss before it is asked.
+func TestALossBetweenAnEndingsNoteAndTheEndingDoesNotUndoIt(t *testing.T) {
+	knownbug.Sometimes(t, "TO7")
+	t.Parallel()
+	p := startPress(t)
+	ann := p.person("ann", auth.Write)
+	p.restore(p.backUp())
+	p.add(ann, " Ann.")
+	ann.SetOffline(true)
+	p.ok(p.Servers[0].NoteEnding(p.Ctx, "novel"))
+	p.reportLoss()
+	apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.EndRecovery, 0))
+	p.Stop()
+	p.Start(server.Config{Store: p.store, Partitions: 2})
+	if r := p.recovery(); len(r.LaptopsAway) > 0 {
+		t.Errorf("after the ending, the recovery is %+v", r)
+	}
+}
+
+// It counts the cut's work and not its time, which is long only on a starved machine.
+func TestTheFirstCutAfterARecoveryNeedNotMakeAllItsVersions(t *testing.T) {
+	knownbug.Sometimes(t, "UP2")
+	const drafts = 40
+	p, _ := startNovel(t)
+	ann := p.person("ann", auth.Write)
+	p.restoreWithRecovery(p.backUp(), time.Hour)
+	for i := range drafts {
+		draft := fmt.Sprint(" Draft ", i, strings.Repeat(" page", 500))
+		p.add(ann, draft)
+		p.replace(ann, draft, "")
+	}
+	count := func() int { return apitest.Must(p.Servers[0].Versions("novel").Summary(p.Ctx)).Count }
+	before := count()
+	p.Do(200, p.Admin, "DELETE", "manuscripts/novel/recovery", "")
+	p.cut(0)
+	if made := count() - before; made >= drafts {
+		t.Errorf("the cut had to make %d versions first", made)
+	}
+}

@@ -95,19 +95,35 @@ func TestAnOfflineEditStaysInItsTableWhenALikeOneIsAdded(t *testing.T) {
 		rework{base, "#Fees,See below.,Who|Fee/Anna|paid/Boris|due,#More,Who|Fee/Anna|due/Boris|@due,End."})
 }
 
-func TestAnOfflineEditFollowsWhatAFileHasMoved(t *testing.T) {
-	knownbug.Open(t, "TL2")
-	for name, r := range map[string]rework{
-		"a row":     {"Anna|@paid/Boris|due/Carl|held", "Boris|due/Carl|held/Anna|@paid"},
-		"a column":  {"Fee|Who|Stage/@paid|Anna|draft", "Who|Stage|Fee/Anna|draft|@paid"},
-		"a section": {"#Calm,All @quiet.,#Storm,The wind rose in the night.", "#Storm,The wind rose in the night.,#Calm,All @quiet."},
-		"headings":  {"#One,To @come.,The storm.,#Two,To come.,The calm.", "#One,To come.,New one.,#Two,To @come.,The storm.,#Three,To come.,The calm."},
-	} {
+func expectOfflineEditsFollow(t *testing.T, reworks ...rework) {
+	for _, r := range reworks {
 		if offline, _, _ := r.outcomes(t); offline != "right" {
-			t.Errorf("%s: the offline edit is %s", name, offline)
+			t.Errorf("%s: the offline edit is %s", r.file, offline)
 		}
 	}
+}
 
+func TestAnOfflineEditFollowsWhatAFileHasMoved(t *testing.T) {
+	knownbug.Open(t, "TL2")
+	expectOfflineEditsFollow(t,
+		rework{"Anna|@paid/Boris|due/Carl|held", "Boris|due/Carl|held/Anna|@paid"},
+		rework{"Fee|Who|Stage/@paid|Anna|draft", "Who|Stage|Fee/Anna|draft|@paid"})
+}
+
+func TestAnOfflineEditFollowsAMovedSection(t *testing.T) {
+	knownbug.Open(t, "TL1")
+	expectOfflineEditsFollow(t,
+		rework{"#Calm,All @quiet.,#Storm,The wind rose in the night.", "#Storm,The wind rose in the night.,#Calm,All @quiet."})
+}
+
+func TestAnOfflineEditFollowsARenumberedChapter(t *testing.T) {
+	knownbug.Open(t, "TS5")
+	expectOfflineEditsFollow(t,
+		rework{"#One,To @come.,The storm.,#Two,To come.,The calm.", "#One,To come.,New one.,#Two,To @come.,The storm.,#Three,To come.,The calm."})
+}
+
+func TestAnOfflineEditFollowsASwappedFootnote(t *testing.T) {
+	knownbug.Open(t, "TT1")
 	base := parse(t, Markdown, "Rome fell.[^1] Huns came.[^2]\n\n[^1]: Gibbon.\n\n[^2]: Priscus.\n")
 	file := must(Markdown.Parse([]byte("Rome fell.[^1] Huns came.[^2]\n\n[^1]: Priscus.\n\n[^2]: Gibbon.\n")))
 	before, _, _ := strings.Cut(base.Text(), "bon.")

@@ -23,6 +23,7 @@ type Catalog struct {
 	files    map[string]file
 	recent   map[string]*recent
 	recovery Recovery
+	ownIDs   map[string]uint32 // read only if there are gaps
 }
 
 // OpenCatalog reads the partitions' logs, and lists the manuscripts.
@@ -40,7 +41,7 @@ func OpenCatalog(ctx context.Context, s store.Store) (*Catalog, error) {
 			return nil, err
 		}
 	}
-	if c.recovery, _, err = ReadRecovery(ctx, s); err != nil {
+	if err := c.readRecovery(ctx, s); err != nil {
 		return nil, err
 	}
 	names, err := s.List(ctx, store.Manuscript)
@@ -93,9 +94,16 @@ func catalogOf(ctx context.Context, s store.Store, partitions int, name string) 
 	c := &Catalog{files: map[string]file{name: fileOf(s, name)}, recent: map[string]*recent{}}
 	err := c.readPartition(ctx, s, partitionLog(PartitionOf(name, partitions)).Name)
 	if err == nil {
-		c.recovery, _, err = ReadRecovery(ctx, s)
+		err = c.readRecovery(ctx, s)
 	}
 	return c, err
+}
+
+func (c *Catalog) readRecovery(ctx context.Context, s store.Store) (err error) {
+	if c.recovery, _, err = ReadRecovery(ctx, s); err == nil && len(c.recovery.Gaps) > 0 {
+		c.ownIDs, err = ReadOwnIDs(ctx, s, c.recovery)
+	}
+	return err
 }
 
 // ahead returns what the partition's log has of a manuscript, if that goes on from its file's head. Where the two

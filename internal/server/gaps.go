@@ -47,10 +47,14 @@ func (p *partition) setAside(ctx context.Context, m *recent, records []store.Rec
 	} else if err != nil || h.ledger.Index >= m.last {
 		return setting, err
 	}
+	ownIDs, err := ReadOwnIDs(ctx, p.store, setting)
+	if err != nil {
+		return setting, err
+	}
 	s.log.Error("saved edits have been lost, so a recovery begins; see stet recovery", "manuscript", m.name, "sign", m.damage)
 	now := time.Unix(int64(s.stamp()), 0)
 	return ChangeRecovery(ctx, p.store, func(r *Recovery) {
-		if !r.Open(now) || h.ledger.HasBranch(r.ID) { // no recovery adopts the states of its own branch
+		if !r.Open(now) || r.hasBegunIn(h.ledger, ownIDs[m.name]) { // no recovery adopts the states of its own branch
 			r.beginAfterLoss(uint32(s.env.Random()), now)
 		}
 		r.Loss = true
@@ -91,20 +95,24 @@ func (p *partition) closedGaps() map[string]manuscriptlog.Gap {
 	closed := maps.Clone(p.recovery.Gaps)
 	maps.DeleteFunc(closed, func(name string, _ manuscriptlog.Gap) bool {
 		m := p.manuscripts[name]
-		return m == nil || m.head == nil || p.recovery.Lacks(name, m.head.ledger)
+		return m == nil || m.head == nil || p.recovery.Lacks(name, m.head.ledger, p.ownIDs[name])
 	})
 	return closed
 }
 
-// Lacks reports whether a manuscript with this ledger has a gap that it has neither filled nor given up.
-func (r Recovery) Lacks(name string, l *manuscriptlog.Ledger) bool {
-	givenUp := l.HasBranch(r.ID) && !l.Recovery.Open
+// Lacks reports whether a manuscript with this ledger has a gap that it has neither filled nor given up. See ReadOwnIDs for ownID, which may be 0.
+func (r Recovery) Lacks(name string, l *manuscriptlog.Ledger, ownID uint32) bool {
+	givenUp := r.hasBegunIn(l, ownID) && !l.Recovery.Open
 	return !l.Fills(r.Gaps[name]) && !givenUp
+}
+
+func (r Recovery) hasBegunIn(l *manuscriptlog.Ledger, ownID uint32) bool {
+	return l.HasBranch(r.ID) || ownID != 0 && l.HasBranch(ownID)
 }
 
 // checkComplete fails if a manuscript with this ledger is known to lack saved entries.
 func (c *Catalog) checkComplete(name string, l *manuscriptlog.Ledger) error {
-	if c.recovery.Lacks(name, l) && c.recovery.Open(time.Now()) {
+	if c.recovery.Lacks(name, l, c.ownIDs[name]) && c.recovery.Open(time.Now()) {
 		return ErrIncomplete
 	}
 	if r := c.recent[name]; r != nil && r.damage != nil && l.Index < r.last {

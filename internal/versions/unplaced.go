@@ -12,7 +12,8 @@ import (
 
 // Release 1.0 stores versions with no place, and those count wherever the log ends. That is wrong for one that was stored while
 // a backup ran, which may be ahead of the backup's text. So a restore gives each of those a place: where the restored log shows
-// its text, or else nowhere.
+// its text, or else nowhere. For one that is dated after the backup's start, only the log's end will do: an earlier entry may have
+// words that were then deleted, and put back too late for the backup.
 
 // unplacedMargin is how long before a backup's start such a version can be dated. An import stores its body up to two minutes
 // before its changes are saved, and the rest allows for the servers' clocks.
@@ -56,10 +57,10 @@ func (l Log) PlaceRestored(a manuscriptlog.Archive, began time.Time, step func(f
 	if len(unplaced) == 0 {
 		return nil
 	}
-	var found map[string]manuscriptlog.Place
+	var found map[int]manuscriptlog.Place
 	step(func(ctx context.Context) error {
-		done := make(chan map[string]manuscriptlog.Place, 1)
-		go func() { done <- findTexts(ctx, a, unplaced) }()
+		done := make(chan map[int]manuscriptlog.Place, 1)
+		go func() { done <- findTexts(ctx, a, unplaced, began) }()
 		select {
 		case found = <-done:
 		case <-ctx.Done(): // one manuscript that cannot be replayed must not stop the restore
@@ -67,7 +68,7 @@ func (l Log) PlaceRestored(a manuscriptlog.Archive, began time.Time, step func(f
 		return nil
 	})
 	for _, v := range unplaced {
-		at, shown := found[v.Digest]
+		at, shown := found[v.ID]
 		if !shown {
 			at = nowhere
 		}
@@ -76,10 +77,10 @@ func (l Log) PlaceRestored(a manuscriptlog.Archive, began time.Time, step func(f
 	return step(func(ctx context.Context) error { return l.write(ctx, records, s) })
 }
 
-// findTexts returns, by their digests, places at which an archive reads as some versions do. It gives up at damage.
-func findTexts(ctx context.Context, a manuscriptlog.Archive, sought []Version) (found map[string]manuscriptlog.Place) {
+// findTexts returns, by their IDs, places at which an archive reads as some versions do. It gives up at damage.
+func findTexts(ctx context.Context, a manuscriptlog.Archive, sought []Version, began time.Time) (found map[int]manuscriptlog.Place) {
 	defer func() { _ = recover() }()
-	found = map[string]manuscriptlog.Place{}
+	found = map[int]manuscriptlog.Place{}
 	replay := replayer{archive: a}
 	defer replay.close()
 	for index := a.Base; index <= a.Last() && ctx.Err() == nil; index++ {
@@ -88,11 +89,17 @@ func findTexts(ctx context.Context, a manuscriptlog.Archive, sought []Version) (
 			break
 		}
 		mayBe := func(v Version) bool {
-			_, known := found[v.Digest]
-			return !known && v.Length == state.Doc.Len()
+			_, known := found[v.ID]
+			return !known && v.Length == state.Doc.Len() && (index == a.Last() || !v.Time.After(began))
 		}
-		if slices.ContainsFunc(sought, mayBe) {
-			found[ReadAnyhow(state.Doc, withinMaxMarkBytes).Pack().Digest()] = state.Ledger.Place()
+		if !slices.ContainsFunc(sought, mayBe) {
+			continue
+		}
+		digest := ReadAnyhow(state.Doc, withinMaxMarkBytes).Pack().Digest()
+		for _, v := range sought {
+			if mayBe(v) && v.Digest == digest {
+				found[v.ID] = state.Ledger.Place()
+			}
 		}
 	}
 	return found

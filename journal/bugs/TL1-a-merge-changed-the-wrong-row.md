@@ -23,5 +23,5 @@ In 3,000 random sets of sections, 228 merges were wrong and 551 comments misplac
 added, a saved change lands under the new heading (TS4). When chapters are renumbered, a recurring first paragraph stays with the number (TS5). In 2,023 random merges of prose, in one process, none
 was wrong. The test that the fix replaced is stricter than it was.
 
-**Still open.** An offline edit does not follow what a file has moved, renumbered or swapped. `TestAnOfflineEditFollowsWhatAFileHasMoved`, in convert, shows it and is expected to fail.
+**Still open.** An offline edit does not follow what a file has moved, renumbered or swapped. `TestAnOfflineEditFollowsAMovedSection`, in convert, shows it and is expected to fail.
 Nothing further was tried: a patch has no way to say that text has moved.

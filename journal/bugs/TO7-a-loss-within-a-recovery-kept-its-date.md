@@ -29,6 +29,7 @@ only when it takes over, so it would reopen what has been ended since, and each 
 
 An ending that waited for its turn while a loss was reported was noted with the earlier date, so the next owner reopened that recovery. The date is now read at each try
 (`TestAnEndingThatWaitedThroughALossIsNotUndoneByIt`). A loss between the note and the ending itself still reopens it, and it must then be ended again.
+That is open too: `TestALossBetweenAnEndingsNoteAndTheEndingDoesNotUndoIt` is expected to fail. The note and the ending are in two logs, and no write covers both. A later note would hide a loss just after the ending, which must reopen the recovery.
 
 **Attacked.** On three real store nodes. After a restore and then two lost disks, the absent laptop was listed and the merge was exact, also with the server left running, and for a book made in between.
 A node that returned late, and plain restarts, did not move the date. Two faults were found. A name that was deleted and used again in the first recovery stays out of the second, like one

@@ -16,5 +16,5 @@ Under a heading that does not look numbered ("Two"), it stays, and is in doubt.
 **Attacked.** Of 1,070 random merges of prose in one process, with chapters added, cut, split and joined, none that was right or refused before the fix of TL1 is wrong now, and 3 that were right are refused.
 Of 386 offline edits, one that was right is now misplaced, among equal neighbouring paragraphs.
 
-**Still open.** An offline edit does not follow what a file has moved, renumbered or swapped. `TestAnOfflineEditFollowsWhatAFileHasMoved`, in convert, shows it and is expected to fail.
+**Still open.** An offline edit does not follow what a file has moved, renumbered or swapped. `TestAnOfflineEditFollowsARenumberedChapter`, in convert, shows it and is expected to fail.
 Nothing further was tried: a patch has no way to say that text has moved.

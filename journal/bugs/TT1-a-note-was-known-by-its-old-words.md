@@ -21,5 +21,5 @@ if two references have changed places, and follows the note's old words if the f
 **Attacked.** In ten kinds of edit to Markdown and Word files, no saved change went to another note. Four kinds that had merged rightly are now refused, such as a new note just before the one that a co-editor changed.
 An offline edit goes to the other citation if two references have changed places, as the cost says. It had been right.
 
-**Still open.** An offline edit does not follow what a file has moved, renumbered or swapped. `TestAnOfflineEditFollowsWhatAFileHasMoved`, in convert, shows it and is expected to fail.
+**Still open.** An offline edit does not follow what a file has moved, renumbered or swapped. `TestAnOfflineEditFollowsASwappedFootnote`, in convert, shows it and is expected to fail.
 Nothing further was tried: a patch has no way to say that text has moved.

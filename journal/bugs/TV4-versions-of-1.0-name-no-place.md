@@ -15,9 +15,14 @@ It can still be listed, read and restored.
 
 **Cost.** A replay of each such manuscript in the restore. A sound file from those minutes is refused if the log cannot show its version: a cut came between, or it is the body of an import that was merged.
 
-**What is left.** A restore that 1.0 makes, and a version whose date is wrong by more than the margin. Without the date nothing tells it from a sound one, and doubting every version from before the last cut would refuse nearly every file
+**What is left.** A restore that 1.0 makes, words that are put back by a version dated just before the backup's start (see below), and a version whose date is wrong by more than the margin. Without the date nothing tells it from a sound one, and doubting every version from before the last cut would refuse nearly every file
 that was out at the upgrade. `TestAVersionOfReleaseOneThatIsAheadIsNoBaseThoughItsClockWasSlow` is expected to fail. A new backup after the upgrade ends the risk.
 
 **Attacked.** On real processes, with backups by 1.0. The version that was ahead gets 412, sound ones merge, and a restore that was killed again and again finished. One case remains with right clocks (XB3): if the words had been
 typed, deleted, and put back during the backup, the log shows the version's text from before the deletion, and the import succeeds without them. The fix also refuses a file whose words a laptop has brought back, which merged before.
 And 1,200 formatting edits in a book of 100,000 marks made a restore take a minute, not 2 s, on a busy machine; in one run of two the search timed out, and a sound file was refused.
+
+**Second fix (XB3).** A version that is dated after the backup's start counts only if the restored log *ends* with its text. `TestAVersionOfReleaseOneIsNoBaseJustBecauseItsTextWasThereBefore` shows it, and the tester's
+case now gets 412 on real processes. It costs a refusal if a sound file was exported during the backup, and the book was edited before the backup read it. A version that is dated up to the backup's first second
+(by a slow clock, or as the body of an import that was under way) is still placed at any entry: otherwise every file from those five minutes would be refused after one edit.
+The refusal after a laptop's return and the slow search are left as costs, in the changelog. The first would take a search of each adopted log, and the second a digest that follows each edit.

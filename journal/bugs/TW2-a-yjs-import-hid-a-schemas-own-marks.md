@@ -1,4 +1,4 @@
-# TW2: after a Yjs import, a schema's own comments and tracked changes did not show
+# TW2: after a Yjs import, a schema's own comments and tracked changes did not show (partly open)
 
 **Found by** a tester of the clients and connectors, on real processes.
 
@@ -15,3 +15,6 @@ It also took a mark without attributes for one that overlaps, and gave `strong` 
 
 **Attacked.** Documents of y-prosemirror 1.3.7 show their own and Stet's kinds of comments and tracked changes. But 1.2.12 puts no hash after the name of a mark that overlaps, so this fix takes its comments and
 tracked changes for a schema's own, and they no longer showed (UD2). Its other marks that overlap did not show before either. A schema with `bold` and `strong` still shows the first for the second, if the document uses only that.
+
+**What is left** is that last case. ProseMirror's basic schema, and the same with `bold` added, make the same Yjs document of a `strong` word. The first needs it stored as `bold` and the second as `strong`,
+so no import that sees only the document is right for both. "a document that uses only strong shows it, though its schema has bold too", in web/test/yjs.test.ts, is expected to fail.

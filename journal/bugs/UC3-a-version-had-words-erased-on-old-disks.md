@@ -16,4 +16,4 @@ And the erasure first has the owner log its term. Otherwise the old disks' log e
 A version that somebody makes before the laptop returns still has the words, which is [TV5](TV5-a-version-while-erased-words-are-back.md).
 
 **Attacked.** On real processes. No version had the words, also if somebody wrote before or after the erasure, or the cluster restarted. In seven histories with an earlier erasure, a later large deletion kept its version.
-But if the book is cut on the old disks before the laptop returns, that laptop takes the fallback, whose version has the words (XB2). So it was before the fix.
+But if the book is cut on the old disks before the laptop returns, that laptop takes the fallback, whose version has the words ([XB2](XB2-a-fallback-after-old-disks-kept-erased-words.md), which is open). So it was before the fix.

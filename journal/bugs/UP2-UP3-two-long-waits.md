@@ -12,4 +12,4 @@ it was probably starved. No stacks were taken. Seed 42011 passed at a lower load
 4.5 to 8.3 s on the processor. Over nine tenths of their work was making versions for the large deletions of the whole recovery. A cut bounds that work by sizes and not by a clock, so that a slow server
 keeps the same versions. Nothing waited for a timer. Stopping by the clock would drop versions that cannot be made again (LD4), so it is left as it is.
 
-UP2 has no test: it takes a starved machine.
+`TestTheFirstCutAfterARecoveryNeedNotMakeAllItsVersions`, in internal/backup, is expected to fail. It counts the versions that the cut must make, since the long wait itself takes a starved machine.

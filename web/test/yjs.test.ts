@@ -194,6 +194,13 @@ knownBug("UD2", "an import names a highlight that has no hash, since it may over
   assert.deepEqual(guessed.overlapping, ["highlight"]);
 });
 
+knownBug("TW2", "a document that uses only strong shows it, though its schema has bold too", async () => {
+  const doc = basic.node("doc", null, basic.node("paragraph", null, basic.text("Tea", [basic.mark("strong")])));
+  await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("strong"));
+  const withBold = new Schema({ nodes: basic.spec.nodes, marks: basic.spec.marks.append({ bold: {} }) });
+  for (const schema of [basic, withBold]) assert.equal(String(await shownWith(schema, "strong")), String(doc));
+});
+
 test("the command names what it had to guess of a schema, and is exact once it is told", async () => {
   const names = ["comment", "insertion", "deletion", "remark"];
   const nodes = basic.spec.nodes.append({ banner: { group: "block", content: "inline*" } });
