@@ -126,3 +126,22 @@ func TestAWordFileDoesNotDeleteACommentThatHasANewReply(t *testing.T) {
 		})
 	}
 }
+
+func TestAnHTMLFileDoesNotTakeOffACommentThatHasANewReply(t *testing.T) {
+	for _, replied := range []bool{false, true} {
+		t.Run(fmt.Sprint(replied), func(t *testing.T) {
+			s := start(t, 1)
+			s.Do(200, s.Admin, "PUT", content+"html", `Born in <span data-comment="c1">1984</span> in <span data-comment="c2">Leeds</span>.`)
+			addCommentLines(s, `{"thread":"c1","id":"a","at":1600000000000,"by":"Ann","text":"Check"}`)
+			file := replaceEach(t, s.Do(200, s.Admin, "GET", content+"html&with_version=true", ""), `<span data-comment="c1">1984</span>`, "1984")
+			if replied {
+				addCommentLines(s, fmt.Sprintf(`{"thread":"c1","id":"c","at":%d,"by":"Ben","text":"It is wrong"}`, time.Now().Add(time.Minute).UnixMilli()))
+			}
+			answer := s.Do(200, s.Admin, "PUT", content+"html", file)
+			anchored, listed := textUnder(readBook(s), "comment", "c1") == "1984", strings.Contains(answer, "has deleted was kept")
+			if anchored != replied || listed != replied {
+				t.Errorf("anchored: %v; the import answered %s", anchored, answer)
+			}
+		})
+	}
+}

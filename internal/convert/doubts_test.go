@@ -47,8 +47,42 @@ func TestARenumberedTableWithAChangedCellIsToldFromANewOne(t *testing.T) {
 		added   = "Who|Fee|Note/Anna|due|open/Boris|due|open/Carl|paid|open/Dora|due|open/Emil|paid|open"
 	)
 	r := rework{"#Table 1," + old, "#Table 1," + added + ",#Table 2," + changed}
+	if _, merged, _ := r.outcomes(t); merged == "wrong" {
+		t.Error("the co-editor's change has gone to the new table")
+	}
+}
+
+// The first reading is the one that is taken: a table stays with its number.
+func TestAnOfflineEditFollowsARenumberedTable(t *testing.T) {
+	knownbug.Open(t, "UH3")
+	const base = "#Table 1,Who|Fee/Anna|due/Boris|@due/Carl|due/Dora|due"
+	expectBothReadings(t,
+		rework{base, "#Table 1,Who|Fee/Anna|paid/Boris|@due/Carl|paid/Dora|due,#Table 2,Who|Fee/Anna|due/Boris|due/Carl|paid/Dora|due"},
+		rework{base, "#Table 1,Who|Fee/Anna|paid/Boris|due/Carl|paid/Dora|due,#Table 2,Who|Fee/Anna|due/Boris|@due/Carl|paid/Dora|due"})
+}
+
+func TestNextWeeksTableDoesNotTakeThisWeeksEdits(t *testing.T) {
+	const (
+		old     = "Who|Fee|Note/Anna|due|open/Boris|due|@open/Carl|due|open/Dora|due|open/Emil|due|open"
+		changed = "Who|Fee|Note/Anna|paid|open/Boris|due|@open/Carl|paid|open/Dora|due|open/Emil|due|open"
+		added   = "Who|Fee|Note/Anna|due|open/Boris|due|open/Carl|due|open/Dora|due|open/Emil|paid|open"
+	)
+	r := rework{"#Week 1," + old + ",End.", "#Week 1," + changed + ",#Week 2," + added + ",End."}
 	if offline, merged, comment := r.outcomes(t); offline != "right" || merged == "wrong" || comment != "right" {
 		t.Errorf("the offline edit is %s, the merge %s, the comment %s", offline, merged, comment)
+	}
+}
+
+func TestAnUnlikeTableLeavesNoDoubt(t *testing.T) {
+	const (
+		short = "#Table 1,Town|People/Leeds|@many/York|few"
+		long  = short + "/Hull|some/Bath|few/Ely|none/Derby|many/Ripon|few/Wells|some/Truro|few/Exeter|many"
+		other = ",#Table 2,Item|Price/Tea|"
+	)
+	for _, r := range []rework{{short + other + "3", long + other + "4"}, {long + other + "3", short + other + "4"}, {short, long + other + "4"}} {
+		if _, merged, _ := r.outcomes(t); merged != "right" {
+			t.Errorf("%s to %s: the merge is %s", r.base, r.file, merged)
+		}
 	}
 }
 
@@ -193,16 +227,25 @@ func TestLikeCommentsInTwoPlacesAreTwoThreads(t *testing.T) {
 		first := fileOf("<p>First came [Jon].<p>A long time passed.<p>Last left Jon.")
 		known := document.ReadThreads(document.NewLines(nil, first.Threads, "ann", time.Unix(2e9, 0)))
 		for html, same := range map[string]bool{
-			"<p>First came Jon.<p>A long time passed.<p>Last left [Jon].":        false,
-			"<p>First came Jon.<p>A [long] time passed.<p>Last left Jon.":        false,
-			"<p>Now.<p>First came old [Jon].<p>A long time passed.<p>Jon left.":  true,
-			"<p>A long time passed.<p>Last left Jon.<p>First came [Jon].":        true,
-			"<p>Last left Jon.<p>A long time passed.<p>First came [Jon].":        true,
-			"<p>A long time passed.<p>Last left Jon.<p>And then came our [Jon].": true,
+			"<p>First came Jon.<p>A long time passed.<p>Last left [Jon].":         false,
+			"<p>First came Jon.<p>A [long] time passed.<p>Last left Jon.":         false,
+			"<p>Now.<p>First came old [Jon].<p>A long time passed.<p>Jon left.":   true,
+			"<p>A long time passed.<p>Last left Jon.<p>First came [Jon].":         true,
+			"<p>Last left Jon.<p>A long time passed.<p>First came [Jon].":         true,
+			"<p>First came Jon.<p>A long time passed for [Jon].<p>Last left Jon.": false,
+			"<p>A long time passed.<p>Last left Jon.<p>And then came our [Jon].":  true,
 		} {
 			file := fileOf(html)
 			if must(0, MatchThreads(file, first.Text, known)); (file.Threads[0].ID == known[0].ID) != same {
 				t.Errorf("%s, dated %v: it is the same thread: %v", html, date, !same)
+			}
+		}
+		first = fileOf("<p>Then [Jon] left the house.")
+		known = document.ReadThreads(document.NewLines(nil, first.Threads, "ann", time.Unix(2e9, 0)))
+		for _, html := range []string{"<p>Then Jon woke, and at noon [Jon] left the house.", "<p>Then [Jon] woke, and at noon Jon left the house."} {
+			file := fileOf(html)
+			if must(0, MatchThreads(file, first.Text, known)); file.Threads[0].ID != known[0].ID {
+				t.Errorf("%s, dated %v: it is a new thread", html, date)
 			}
 		}
 	}

@@ -264,3 +264,23 @@ func TestAFileWithoutABaseDoesNotDeleteACommentThatHasANewReply(t *testing.T) {
 		}
 	}
 }
+
+func TestACommentThatHasLostItsWordsIsNotSaidToBeKept(t *testing.T) {
+	const rest = ` in <span data-comment="b">Leeds</span>`
+	exportedAt := time.Unix(1e9, 0)
+	check := document.Remark{By: "Ann", Text: "Check", At: exportedAt.Add(-time.Hour)}
+	known := []document.Thread{
+		{ID: "a", Remarks: []document.Remark{check, {By: "Ben", Text: "It is wrong", At: exportedAt.Add(time.Hour)}}},
+		{ID: "b", Remarks: []document.Remark{{By: "Ann", Text: "Source?", At: check.At}}},
+	}
+	current := parse(t, HTML, `Born <span data-comment="a">1984</span>`+rest)
+	for text, want := range map[string]bool{"Born 1984": true, "Born 1985": true, "Born": false} {
+		file := must(Word.Parse(Word.Render(&document.Document{Text: parse(t, HTML, text+rest), Threads: known[1:]})))
+		must(0, MatchThreads(file, current, known))
+		must(0, RecallBase(file, current, current, exportedAt, known))
+		kept := document.CommentsIn(delta.Compose(current, must(Word.Patch(current, known, file))))["a"]
+		if listed := file.Lost[commentKept] > 0; kept != want || listed != want {
+			t.Errorf("%q: the anchor is kept: %v; the import lists %v", text, kept, file.Lost)
+		}
+	}
+}

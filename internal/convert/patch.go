@@ -14,7 +14,7 @@ import (
 
 // Patch returns the change that makes a manuscript read like a file. It leaves alone what the format cannot say, and
 // adds to the file's Lost where that has lost its place.
-// The threads are the manuscript's, and matter only if the format holds threads; call MatchThreads first.
+// The threads are the manuscript's, and matter only in Word and HTML; for Word, call MatchThreads first.
 //
 // For that it exports the manuscript and reads it back. What the file has changed is the difference between the two
 // files, so an export that nobody has touched changes nothing, however much it lacks:
@@ -29,16 +29,19 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	if c.renumbered {
 		file.Lost.Add(labelsKept)
 	}
-	if f == Word {
-		anchored := document.CommentsIn(current)
+	if err != nil {
+		return nil, err
+	}
+	noteKept := func(anchored map[string]bool) {
 		for id := range file.DeletedUnseen(threads) {
 			if anchored[id] {
 				file.Lost.Add(commentKept)
 			}
 		}
 	}
-	if err != nil || len(c.change.Patch) == 0 {
-		return nil, err
+	if len(c.change.Patch) == 0 {
+		noteKept(document.CommentsIn(current))
+		return nil, nil
 	}
 	if c.empties {
 		return delta.Transform(restore, delta.Delta{{Delete: current.Len()}}, false), nil
@@ -47,6 +50,7 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	noteStranded(&file.Lost, c.exported, stranded)
 	after := delta.Compose(c.repaired, patch)
 	shown, kept := document.CommentsIn(c.exported), document.CommentsIn(after)
+	noteKept(kept)
 	for id := range document.CommentsIn(c.repaired) {
 		if !shown[id] && !kept[id] {
 			file.Lost.Add("comments that the file does not show have lost their text")
@@ -157,6 +161,10 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 		document.MatchNotes(wantedTree, export.Tree)
 	}
 	c.renumbered = f.endsNotes && f != Word && document.Renumbered(wantedTree, export.Tree)
+	if f == HTML {
+		unseen := file.DeletedUnseen(threads)
+		document.DropMarks(export.Tree, func(m blocks.Mark) bool { return m.Type == "comment" && unseen[m.Attrs.String("id")] })
+	}
 	// A file with no anchors at all, such as one that another program has made, says nothing about comments.
 	if f != ProseMirror && len(document.CommentsIn(file.Text)) == 0 {
 		document.DropMarks(export.Tree, func(m blocks.Mark) bool { return m.Type == "comment" })

@@ -4,7 +4,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
@@ -231,14 +230,6 @@ func keepTablesInPlace(a, b []unit, pairs []pair, doubtful map[int]bool) []pair 
 	}
 	allInA, _ := tablesAfter(a, -1, nil)
 	allInB, _ := tablesAfter(b, -1, nil)
-	// A mere number, such as "Table 1", passes to another table when one comes or goes. Their content then says more.
-	names := sync.OnceValues(func() (inA, inB map[int]string) { return namesIn(a), namesIn(b) })
-	isMereNumber := func(p pair) bool {
-		inA, inB := names()
-		_, namedInA := inA[p.a]
-		_, namedInB := inB[p.b]
-		return a[p.a].isNumbered() && !(namedInA && namedInB)
-	}
 	var inPlace []pair
 	placedA, placedB := map[int]bool{}, map[int]bool{}
 	for _, p := range append([]pair{{-1, -1}}, pairs...) {
@@ -247,13 +238,7 @@ func keepTablesInPlace(a, b []unit, pairs []pair, doubtful map[int]bool) []pair 
 		}
 		inA, nextA := tablesAfter(a, p.a, toB)
 		inB, nextB := tablesAfter(b, p.b, toA)
-		switch {
-		case p.a < 0:
-		case len(inA) == 1 && len(inB) > 1 && isMereNumber(p):
-			inB = []int{closestTo(a[inA[0]], b, inB)}
-		case len(inA) > 1 && len(inB) == 1 && isMereNumber(p):
-			inA = []int{closestTo(b[inB[0]], a, inA)}
-		case a[p.a].isHeading():
+		if p.a >= 0 && a[p.a].isHeading() {
 			inA, inB = ownTables(a, p.a, inA), ownTables(b, p.b, inB)
 		}
 		if len(inA) != 1 || len(inB) != 1 || toB[nextA] != nextB && (p.a < 0 || !a[p.a].isHeading()) || !alike(a[inA[0]].text, b[inB[0]].text) {

@@ -1,7 +1,6 @@
 package textdiff
 
 import (
-	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -105,20 +104,16 @@ func checkNames(a, b []unit, matches []match, toB []int, outer int) (knownA, kno
 	return knownA, knownB
 }
 
-// isContested reports whether a table may as well be one of some rivals as its partner. So it may if one is as close to it in
-// content. If the partner is in another place, it may also be a like one that has its place or, if it has changed, that is unpaired.
+// isContested reports whether a table may as well be one of some rivals as its partner. So it may if a like one is as close to it
+// in content. If the partner is in another place, it may also be a like one that has its place or, if it has changed, that is unpaired.
 func (x *contender) isContested(partner *contender, rivals []*contender) bool {
 	own := x.content.distanceTo(partner.content)
 	return slices.ContainsFunc(rivals, func(r *contender) bool {
-		switch {
-		case r == partner:
-			return false
-		case x.content.distanceTo(r.content) <= own:
-			return true
-		case partner.place == x.place:
+		if r == partner {
 			return false
 		}
-		return (r.place == x.place || own > 0 && r.partner == none) && alike(x.text, r.text)
+		displaced := partner.place != x.place && (r.place == x.place || own > 0 && r.partner == none)
+		return (displaced || x.content.distanceTo(r.content) <= own) && alike(x.text, r.text)
 	})
 }
 
@@ -136,17 +131,6 @@ func contentOf(table unit) (c content) {
 }
 
 func (c content) distanceTo(other content) int { return len(c) + len(other) - 2*shared(c, other) }
-
-// closestTo returns the one of some tables that is closest in content to a given one, or the first of those that are.
-func closestTo(table unit, all []unit, among []int) (closest int) {
-	wanted, least := contentOf(table), math.MaxInt
-	for _, i := range among {
-		if distance := wanted.distanceTo(contentOf(all[i])); distance < least {
-			closest, least = i, distance
-		}
-	}
-	return closest
-}
 
 // contendersIn returns the tables that are not known, by their indexes.
 func contendersIn(all []unit, known map[int]bool, partners []int, inFirstText func(int) int) map[int]*contender {

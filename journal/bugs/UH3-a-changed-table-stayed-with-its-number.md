@@ -33,3 +33,5 @@ No merge that was right or refused is wrong now. A stricter rule, which doubted 
 
 **Attacked.** On real processes, two kinds of file were right before this fix and were not after it. If one changes the table under "Week 1" and appends a "Week 2" that is closer to its former text, an offline edit goes to Week 2 (XD3).
 A merge is refused if a numbered table grows or shrinks a lot, and a small one with no word in common is changed or added (XD4). Tables under named headings were right.
+
+**Undone in part.** The choice by content is gone again, and with it the mended offline edits above: see [XD3](XD3-an-offline-edit-went-to-next-weeks-table.md). The refusals stay.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
@@ -212,6 +213,8 @@ type placing struct {
 	spans    map[string]span // the file's
 	expected map[string]span // where the file has the words of each of the manuscript's, or what has replaced them
 	intact   map[string]bool // those words are unchanged there
+	chars    []rune          // the file's text
+	isNew    []bool          // for each of those characters: the manuscript lacks it
 }
 
 func placingOf(file, manuscript *blocks.Node) placing {
@@ -219,7 +222,11 @@ func placingOf(file, manuscript *blocks.Node) placing {
 	text, spans := spansIn(file)
 	patch := blocks.DiffTexts(oldText, text)
 	old, chars := []rune(oldText.Text()), []rune(text.Text())
-	p := placing{spans, map[string]span{}, map[string]bool{}}
+	p := placing{spans, map[string]span{}, map[string]bool{}, chars, nil}
+	for _, op := range patch {
+		p.isNew = append(p.isNew, slices.Repeat([]bool{op.Insert != ""}, op.Len()-op.Delete)...)
+	}
+	p.isNew = append(p.isNew, make([]bool, len(chars)-len(p.isNew))...)
 	for id, was := range oldSpans {
 		is := span{delta.TransformPosition(patch, was.from, true), delta.TransformPosition(patch, was.to, true)}
 		p.expected[id] = is
@@ -235,9 +242,19 @@ func (p placing) overlap(id, oldID string) bool {
 }
 
 // apart reports whether the file still has the words that a thread of the manuscript is on, and its own thread is on others.
+// Words that were added just beside those do not count, since either "Jon" of "Jon woke, and Jon left" may be the old one.
 func (p placing) apart(id, oldID string) bool {
-	_, anchored := p.spans[id]
-	return anchored && p.intact[oldID] && !p.overlap(id, oldID)
+	is, anchored := p.spans[id]
+	if !anchored || !p.intact[oldID] || p.overlap(id, oldID) {
+		return false
+	}
+	expected := p.expected[oldID]
+	for i := min(is.from, expected.to); i < max(is.to, expected.from); i++ { // its words, and those between
+		if !p.isNew[i] && (unicode.IsLetter(p.chars[i]) || unicode.IsDigit(p.chars[i])) {
+			return true
+		}
+	}
+	return false
 }
 
 // inOrderOfText sorts threads by their anchors. Those with none come last.
