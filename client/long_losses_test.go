@@ -683,6 +683,15 @@ func TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWentBack(t *testing.T) {
 	s.expectWords("Seven!!!!!!!!!!! nuts.", 1)
 }
 
+func TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWasPutRight(t *testing.T) {
+	knownbug.Open(t, "NB1")
+	s, ben := copyBenAndTheStore(t)
+	ben.rewindWithClock(func() {}, func() { time.Sleep(time.Second) })
+	s.cut()
+	ben.allReturn()
+	s.expectWords("Two ripe pears.", 1)
+}
+
 // outliveTerms leaves no pin that would keep the terms of the log so far, and lets days pass.
 func (b *rewoundBen) outliveTerms() {
 	b.site.retire(b.ann)
@@ -747,6 +756,28 @@ func TestOldDisksThatWereOnlyCutAreTheBaseForALongerStream(t *testing.T) {
 	s.restartOn(ben.oldStore)
 	s.cut()
 	s.proveLoss(ben.dee)
+	ben.ann.laptop.SetOffline(false)
+
+	ben.dee.sync()
+	s.expectText(paragraphsWith("Two", "Two ripe", "\nFour figs.", "", "Seven", "Seven!!!!!!!!!"))
+}
+
+func TestOldDisksThatWereOnlyOpenedAndCutAreTheBaseForALongerStream(t *testing.T) {
+	s, ben := copyBenAndTheStore(t)
+	ben.typeInRuns(1, "Two", " ripe")
+	ben.oldStore = s.store.(*rewindable).copy()
+	ben.typeInRuns(manuscriptlog.KeptWriters+1, "Seven", "!")
+	ben.dee.sync()
+	ben.dee.remove("\nFour figs.")
+	ben.dee.sync()
+	ben.dee.goOffline()
+	time.Sleep(time.Second) // dates are in whole seconds
+	s.restartOn(ben.oldStore)
+	eve := s.join("eve")
+	eve.goOffline()
+	s.cut()
+	s.proveLoss(ben.dee)
+	eve.laptop.SetOffline(false)
 	ben.ann.laptop.SetOffline(false)
 
 	ben.dee.sync()

@@ -253,43 +253,54 @@ func TestAStateOfAnEarlierRecoveryDoesNotSpoilALaterOne(t *testing.T) {
 	for name, deleted := range map[string]bool{"that has no edits": false, "in which the book was deleted": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := startPress(t)
-			ann := p.person("ann", auth.Write)
-			p.add(ann, "One brown fox.")
-			ann.SetOffline(true)
-			b := p.backUp()
-			if deleted {
-				p.Do(204, p.Admin, "DELETE", "manuscripts/novel", "")
-				p.Do(201, p.Admin, "PUT", "manuscripts/novel", "")
-			}
-			ben := p.person("ben", auth.Write)
-			if deleted {
-				p.add(ben, "Another book.")
-			}
-			ben.SetOffline(true)
-			p.restore(b)
-			p.Do(200, p.Admin, "DELETE", "recovery", "")
-			cyd := p.person("cyd", auth.Write)
-			cyd.SetOffline(true)
-			putBack := p.copyDisks()
-			if !deleted {
-				p.ok(ann.novel.Insert(ann.novel.Len(), " Ann."))
-				p.visit(ann)
-			}
-			putBack()
-			p.Stop()
-			p.reportLoss()
-			p.startOn(p.store)
-			p.comeBack(cyd)
-			want := "One brown fox.\nAnother book." // which Ben adds by the fallback
-			if !deleted {
-				p.replace(cyd, " brown", "")
-				want = "One fox. Ann."
-			}
-			if got := p.comeBack(ben, ann); got != want || len(ann.told()) > 0 {
-				t.Errorf("it reads %q, and Ann is told %v", got, ann.told())
-			}
+			returnFromAnEarlierRecovery(t, deleted, "")
 		})
+	}
+}
+
+func TestUnsentEditsOfAnEarlierRecoveryDoNotSpoilALaterOne(t *testing.T) {
+	knownbug.Open(t, "XF2")
+	returnFromAnEarlierRecovery(t, false, "Ben. ")
+}
+
+func returnFromAnEarlierRecovery(t *testing.T, deleted bool, unsent string) {
+	p := startPress(t)
+	ann := p.person("ann", auth.Write)
+	p.add(ann, "One brown fox.")
+	ann.SetOffline(true)
+	b := p.backUp()
+	if deleted {
+		p.Do(204, p.Admin, "DELETE", "manuscripts/novel", "")
+		p.Do(201, p.Admin, "PUT", "manuscripts/novel", "")
+	}
+	ben := p.person("ben", auth.Write)
+	if deleted {
+		p.add(ben, "Another book.")
+	}
+	if ben.SetOffline(true); unsent != "" {
+		p.ok(ben.novel.Insert(0, unsent))
+	}
+	p.restore(b)
+	p.Do(200, p.Admin, "DELETE", "recovery", "")
+	cyd := p.person("cyd", auth.Write)
+	cyd.SetOffline(true)
+	putBack := p.copyDisks()
+	if !deleted {
+		p.ok(ann.novel.Insert(ann.novel.Len(), " Ann."))
+		p.visit(ann)
+	}
+	putBack()
+	p.Stop()
+	p.reportLoss()
+	p.startOn(p.store)
+	p.comeBack(cyd)
+	want := "One brown fox.\nAnother book." // which Ben adds by the fallback
+	if !deleted {
+		p.replace(cyd, " brown", "")
+		want = "One fox. Ann."
+	}
+	if got := p.comeBack(ben, ann); unsent == "" && got != want || len(ann.told()) > 0 {
+		t.Errorf("it reads %q, and Ann is told %v", got, ann.told())
 	}
 }
 

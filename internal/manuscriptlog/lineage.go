@@ -11,6 +11,13 @@ func (l *Ledger) Contains(other *Ledger) bool {
 	return l.Includes(other.Place()) || l.Erasures == other.Erasures && l.CountsEditsOf(other)
 }
 
+// ContainsLost is Contains for the state of a log that ended before this one. If the two have parted, an old copy of a laptop may
+// have gone on here, with higher asks and later. So dates never show that a stream is the same.
+func (l *Ledger) ContainsLost(lost *Ledger) bool {
+	inDoubt := func(m *Member) bool { return !l.Has(lost.afterEditsOf(m)) }
+	return l.Contains(lost) && (l.Descends(lost.Place()) || !slices.ContainsFunc(l.withForgottenWriters(lost), inDoubt))
+}
+
 // MayContain is Descends for a whole ledger. If it is false, the other has entries of a log that was lost.
 func (l *Ledger) MayContain(other *Ledger) bool {
 	at := other.Place()
@@ -29,13 +36,15 @@ func (l *Ledger) CountsEditsOf(other *Ledger) bool {
 }
 
 // mayBeOtherStream is for a member of another ledger whose writer this one has forgotten. An old copy of the laptop may have gone
-// on there, with lower asks. If the two logs have parted, that is ruled out only if its edits came before. Where the terms are
-// forgotten too, only dates are left.
+// on there, with lower asks. It would have been seen later, unless the clock went back with the disks. So if the two logs have
+// parted, and the other's last cut does not show a later clock, the member's edits must have come before that.
 func (l *Ledger) mayBeOtherStream(other *Ledger, m *Member) bool {
+	seen := l.Member(m.ID).Seen
 	if l.Descends(other.Place()) {
-		return m.Seen > l.Member(m.ID).Seen
+		return m.Seen > seen
 	}
-	return !l.Has(other.afterEditsOf(m))
+	datesAgree := m.Seen <= seen && seen < other.Newest().Time
+	return !datesAgree && !l.Has(other.afterEditsOf(m))
 }
 
 // afterEditsOf returns a position up to which the log has all of a member's edits, as early a one as the ledger shows.

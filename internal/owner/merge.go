@@ -124,7 +124,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	var from *manuscriptlog.Base
 	for i := range bases {
 		switch base := &bases[i]; {
-		case base.Ledger.Contains(f.ledger):
+		case base.Ledger.ContainsLost(f.ledger):
 			m.base = base
 			return nil
 		case f.ledger.Contains(base.Ledger) && (from == nil || isFurther(base.Ledger, from.Ledger)):

@@ -20,10 +20,12 @@ Otherwise the state is merged. The test is `TestAnAdoptionKeepsTheWordsOfAStream
 
 **A third way,** found by the independent audit. A clock that went back with the disks defeated the dates, so a merge took the old disks for its base, and deleted the word.
 Now, if the terms show that two logs have parted, dates count for nothing. A forgotten writer's edits must lie before the fork, which the other ledger's cuts and terms can show
-(`afterEditsOf`). That replaces `ContainsLost`. The tests are `TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWentBack` and, for the honest case, `TestOldDisksThatWereOnlyCutAreTheBaseForALongerStream`.
-It costs the base where laptops have only read or joined on the old disks, as a ledger does not tell that from writing.
+(`afterEditsOf`). The tests are `TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWentBack` and, for the honest case, `TestOldDisksThatWereOnlyCutAreTheBaseForALongerStream`.
+That cost the base in a far more ordinary case, so dates count again if the old disks' last cut shows a later clock: see [XF1](XF1-a-reader-on-old-disks-cost-the-base.md).
 
-**What is left.** If the lost log has forgotten its terms too, after 16 owners and with no pin from that time, only dates remain. With wrong ones the state is adopted, and the word is gone.
+**What is left.** A clock that goes back, and is put right before the book is next cut, still defeats the dates.
+
+And if the lost log has forgotten its terms too, after 16 owners and with no pin from that time, only dates remain. With wrong ones the state is adopted, and the word is gone.
 `TestALostLogOfManyDaysDoesNotHideTheWordsOfOldDisksWhoseClockWentBack` is expected to fail. Ben is now told, and keeps a copy: `TestAnOldCopyOfALaptopKeepsWordsThatAnAdoptedStateMayLack`.
 
 **Tried for that, and not kept:** doubting every forgotten writer. The marked test then passes, but `TestALostLogOfManyDaysIsAdoptedThoughItHasForgottenAWriter` fails: a deleted word is back, and each

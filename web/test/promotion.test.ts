@@ -34,13 +34,13 @@ test("a reader whom the backend promotes can write, also after a demotion", asyn
 });
 
 // The server's --access-ttl is 2 s. A laptop that is refused for another reason tries again after 30.
-const beforeTheUsualRetry = 25_000;
+const withinTheTTL = 5000;
 
 test("a laptop that the backend lets in does not wait for the usual retry", async (t) => {
   const { levels, novel } = await openAs("none", t);
   await eventually(() => assert.ok(novel.status.error, "it is not refused"));
   levels.ann.novel = "write";
-  await eventually(() => assert.ok(novel.length > 0 && novel.editable, "it cannot write"), beforeTheUsualRetry);
+  await eventually(() => assert.ok(novel.length > 0 && novel.editable, "it cannot write"), withinTheTTL);
 });
 
 for (const level of ["none", "read", "comment"])
@@ -56,7 +56,7 @@ for (const level of ["none", "read", "comment"])
     network.online = true;
     await eventually(() => assert.ok(novel.status.error, "it is not refused"));
     levels.ann.novel = "write";
-    await eventually(() => assert.equal(novel.status.state, "saved"), beforeTheUsualRetry);
+    await eventually(() => assert.equal(novel.status.state, "saved"), withinTheTTL);
     assert.match(await server.api("GET", "novel", "/content?format=markdown"), /More/);
   });
 
@@ -64,7 +64,7 @@ test("a reader whom the backend promotes can write the first words", async (t) =
   const { levels, server, novel } = await openAs("read", t, { isBlank: true });
   await eventually(() => assert.ok(novel.readOnly && novel.status.state === "saved", "it is no reader"));
   levels.ann.novel = "write";
-  await eventually(() => assert.ok(!novel.readOnly, "it cannot write"));
+  await eventually(() => assert.ok(!novel.readOnly, "it cannot write"), withinTheTTL);
   await novel.insert(0, "First");
   await novel.saved();
   assert.match(await server.api("GET", "novel", "/content?format=markdown"), /First/);
@@ -118,5 +118,5 @@ test("a reader whose line drops just after its refusal can be promoted", async (
   levels.ann.novel = "write";
   await sleep(3000); // the service forgets the hook's answer
   isDown = false;
-  await eventually(() => assert.ok(novel.length > 0 && novel.editable, "it cannot write"));
+  await eventually(() => assert.ok(novel.length > 0 && novel.editable, "it cannot write"), 8000);
 });

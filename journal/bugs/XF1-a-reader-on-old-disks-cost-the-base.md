@@ -1,0 +1,14 @@
+# XF1: somebody who only opened a book on old disks left its writer with no base
+
+**Found by** a tester of the fixes, on real processes.
+
+**How it showed.** Ann edits in nine sessions. All disks go back unnoticed, Ben opens the book, and it is cut. When Ann returned, her saved deletions were undone and changed paragraphs doubled. She was told.
+
+**Cause.** The third fix for [NB1](NB1-a-longer-stream-stood-for-another.md) stopped believing dates once two logs had parted. Ben's joining then looked like a possible edit by an old copy of Ann's laptop.
+
+**Fix.** Dates are believed if the old disks' last cut is dated after the laptop was last seen in the lost log, so that their clock is not still behind. They never show that old disks contain a lost log (`ContainsLost`).
+
+**Test.** `TestOldDisksThatWereOnlyOpenedAndCutAreTheBaseForALongerStream`. The tester's script is exact again.
+
+**Cost.** Part of NB1 is open again, as it was before that fix: `TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWasPutRight` is expected to fail. That takes an old laptop disk and a wrong clock as well.
+The two cases leave the same ledgers, so one rule cannot be right in both.
