@@ -16,3 +16,7 @@ as that of a rejected move was. Both hold whichever writer returns later.
 **Test.** In `web/test/strays.test.ts`, the four tests of a move that "is accepted" and the one of a move that "is rejected" fail without the fix.
 
 **Cost.** If a merge brings a verdict, the laptop reads the text once more.
+
+**Attacked.** A tester who had not written the fix carried edits after 300 random accepted moves, all rightly. Two older faults now reach a returning writer who has only given verdicts.
+If both moved one paragraph, carrying both strays deletes both copies (XG2). A co-editor's deletion is offered for the same phrase in an unrelated new sentence (XG3). Rejected typing is now listed as a stray too.
+In a book of 600,000 characters, a return with 1,000 formats in an accepted move of 200,000 took 3.7 s, as after an untracked move. It had taken 1.2 s.

@@ -18,3 +18,7 @@ writer's unsent edits, as when the log has some already. They would pass for the
 With 300 manuscripts returning at once on a busy machine, the tester's random cases missed 0 to 12 in a run (47 to 58 before the fix), and 5 and 11 over a line that kept dropping.
 The one miss that was traced was due to this rule. `TestAMoveWhoseAnswerWasLostIsToldOfAStray`, which is marked, shows it with a move whose answer is lost.
 No fix has been tried. One needs the log's text without this writer's edits, which `text.Doc` does not give.
+
+**Attacked.** A tester who had not written the fix ran 289 pairs of edits on real laptops, on this build and the one before, and 300 random moves, which were all carried rightly.
+One fault is older, but now shows also when nothing else has changed (XG1). The sweep's deletion of hidden text is offered as a co-editor's edit after an offline move or undo, and carrying it deletes words that show.
+A return to a book of 600,000 characters with nothing new to show took 0.5 s, against 0.3 s.
