@@ -24,6 +24,7 @@ type Catalog struct {
 	recent   map[string]*recent
 	recovery Recovery
 	ownIDs   map[string]uint32 // read only if there are gaps
+	logEnd   store.Pos         // of the partition that was read last
 }
 
 // OpenCatalog reads the partitions' logs, and lists the manuscripts.
@@ -60,6 +61,9 @@ func (c *Catalog) readPartition(ctx context.Context, s store.Store, partition st
 	if err != nil {
 		return err
 	}
+	if len(records) > 0 {
+		c.logEnd = records[len(records)-1].Pos
+	}
 	found, err := recoverLog(records)
 	if err != nil {
 		return fmt.Errorf("partition %s: %w", partition, err)
@@ -72,13 +76,30 @@ func (c *Catalog) readPartition(ctx context.Context, s store.Store, partition st
 	return nil
 }
 
+// readAttempts is bounded because a trim also takes records from a log, and may overtake every read of a large file.
+const readAttempts = 3
+
 // Read returns one manuscript as a Catalog would, with every entry that was saved before the call.
+//
+// A store that loses disks can go back between the log and the file, and the old file then needs the old log. So Read
+// starts again unless the log still has the last record that it saw.
 func (s *Server) Read(ctx context.Context, name string) (Copy, error) {
-	c, err := catalogOf(ctx, s.cfg.Store, s.cfg.Partitions, name)
-	if err != nil {
-		return Copy{}, err
+	for attempt := 1; ; attempt++ {
+		c, err := catalogOf(ctx, s.cfg.Store, s.cfg.Partitions, name)
+		if err != nil {
+			return Copy{}, err
+		}
+		whole, err := c.Read(ctx, name)
+		if err != nil || attempt == readAttempts || c.logEnd == (store.Pos{}) {
+			return whole, err
+		}
+		since, err := s.cfg.Store.Read(ctx, partitionLog(PartitionOf(name, s.cfg.Partitions)), c.logEnd.Number)
+		if err != nil {
+			return Copy{}, err
+		} else if len(since) > 0 && since[0].Pos == c.logEnd {
+			return whole, nil
+		}
 	}
-	return c.Read(ctx, name)
 }
 
 // OpenCatalogOf opens a catalog that serves for one manuscript. It lists nothing, so it is quick.
