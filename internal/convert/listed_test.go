@@ -409,6 +409,10 @@ func TestWordsOtherSpellingsOfListsChangesAndLinksAreKept(t *testing.T) {
 		{link(`\l "sec"`), "[a](https://example.org/x#sec)"},
 		{link(`\o "not \l this" \l sec \h`), "[a](https://example.org/x#sec)"},
 		{link(`\o "not \l this"`), "[a](https://example.org/x)"},
+		{link(`\o "say \"C:\\lib\" now"`), "[a](https://example.org/x)"},
+		{strings.Replace(link(`\l "sec"`), "/x", "/x#sec", 1), "[a](https://example.org/x#sec)"},
+		{`<w:p><oMath><r><t>a</t><p><pPr><tabs><tab/></tabs></pPr><t>one</t></p><p><t>two</t></p></r></oMath></w:p>`, "a<br>one<br>two"},
+		{`<oMathPara><oMath><r><t>x=2</t></r></oMath></oMathPara>` + item, "x=2\n\n1. one"},
 	} {
 		if got := read(c[0]); !strings.HasPrefix(got, c[1]) {
 			t.Errorf("%s reads %q, not %q", c[0], got, c[1])

@@ -7,16 +7,13 @@ A comment of his stayed on the hidden original. Neither was listed as a stray.
 
 **Cause.** `web/internal/away` counted a character as gone only if the other side had deleted it. A verdict only hides it, and the sweep waits for Ben.
 
-**Fix.** A character is gone too if it showed in one side's text and a verdict hides it in the merged text. Hidden text is no longer taken for the moved copy,
-as that of a rejected move was. Both hold whichever writer returns later.
+**Failed attempt.** A character counted as gone too if it showed in one side's text and a verdict hid it in the merged text, and a co-editor's edits were also
+looked at if the returning writer had only given verdicts. A tester who had not written it carried edits after 300 random accepted moves, all rightly.
+But if both had moved one paragraph, carrying both strays deleted both copies (XG2). After any offline verdict, a co-editor's deletion was offered for the same phrase
+in an unrelated new sentence, and rejected typing was listed (XG3). In a book of 600,000 characters, one return took 3.7 s in place of 1.2 s.
+A missing offer is the smaller harm, so it was undone. One part stays, as it only takes offers away: hidden text, such as that of a rejected move, is not taken for the moved copy.
 
-**Limits.** As with any move, the copy must have been inserted while the two were apart. If Ben already had the suggestion, his typing is offered only
-*Move to cursor*, and his comment on the struck text is not listed. A verdict that is given after the two have met is not pointed out.
+**Limits of the attempt.** The copy had to be inserted while the two were apart. If Ben already had the suggestion, his typing was offered only
+*Move to cursor*, and his comment on the struck text was not listed. A verdict that was given after the two had met was not pointed out.
 
-**Test.** In `web/test/strays.test.ts`, the four tests of a move that "is accepted" and the one of a move that "is rejected" fail without the fix.
-
-**Cost.** If a merge brings a verdict, the laptop reads the text once more.
-
-**Attacked.** A tester who had not written the fix carried edits after 300 random accepted moves, all rightly. Two older faults now reach a returning writer who has only given verdicts.
-If both moved one paragraph, carrying both strays deletes both copies (XG2). A co-editor's deletion is offered for the same phrase in an unrelated new sentence (XG3). Rejected typing is now listed as a stray too.
-In a book of 600,000 characters, a return with 1,000 formats in an accepted move of 200,000 took 3.7 s, as after an untracked move. It had taken 1.2 s.
+**Still open.** In `web/test/strays.test.ts`, the four tests of a passage "whose move is accepted" are marked.

@@ -11,6 +11,6 @@ A link that was spelled as a field lost its `#fragment`.
 
 **Test.** `TestWordsOtherSpellingsOfListsChangesAndLinksAreKept` fails in each of the three ways without the fix. No file made by Word itself was tried.
 
-**Attacked.** A tester who had not written the fix imported 29 hand-written files on this build and the one before. Three odd ones read worse (XG4): an address that has its fragment already gets it twice,
+**Attacked.** A tester who had not written the fix imported 29 hand-written files on this build and the one before. Three odd ones read worse (XG4, fixed since): an address that has its fragment already gets it twice,
 a `\l` between escaped quotes in a tooltip becomes a fragment, and the paragraphs of a text box in a formula run together. Lists that name one style now share its count, which was not compared with Word.
 A formula of two million pieces within 200 tracked changes is now refused by the converter's limit on memory, as ordinary text of that kind was.

@@ -20,5 +20,5 @@ The one miss that was traced was due to this rule. `TestAMoveWhoseAnswerWasLostI
 No fix has been tried. One needs the log's text without this writer's edits, which `text.Doc` does not give.
 
 **Attacked.** A tester who had not written the fix ran 289 pairs of edits on real laptops, on this build and the one before, and 300 random moves, which were all carried rightly.
-One fault is older, but now shows also when nothing else has changed (XG1). The sweep's deletion of hidden text is offered as a co-editor's edit after an offline move or undo, and carrying it deletes words that show.
+One fault is older, but now shows also when nothing else has changed (XG1). The sweep's deletion of hidden text is offered as a co-editor's edit after an offline move or undo, and carrying it deletes words that show. That has been fixed since.
 A return to a book of 600,000 characters with nothing new to show took 0.5 s, against 0.3 s.

@@ -5,6 +5,7 @@ import { after, before, test } from "node:test";
 import type * as Package from "../src/node.js";
 import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
 import { eventually, Network, newDir, Server } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
 
@@ -43,9 +44,10 @@ const comment: Work = (book) => book.format(clause + 2, 3, { comment: { c1: true
 const add: Work = (book) => book.insert(start.length + passage.length, " He hid.");
 
 /** Resolves with the manuscript of the writer who was offline, once it is back. */
-async function meet(name: string, online: Work, offline: Work) {
+async function meet(name: string, online: Work, offline: Work, before?: Work) {
   const here = await stays.open(name);
   await here.insert(0, start + passage + end);
+  await before?.(here);
   await here.saved();
   const there = await travels.open(name);
   await eventually(async () => assert.equal(there.text(), here.text()));
@@ -72,26 +74,81 @@ const copyIn = (book: Package.Manuscript) =>
 
 const commented = passage.replace("who", "[who]");
 
-for (const [name, mover, edit, carried] of [
-  ["a deletion in a moved passage", move, cut, "\nThe minister left."],
-  ["a comment in a moved passage", move, comment, commented],
-  ["typing after a passage whose move is accepted", suggestMove(accept), add, `${passage} He hid.`],
-  ["a comment in a passage whose move is accepted", suggestMove(accept), comment, commented],
+async function isCarried(name: string, mine: boolean, mover: Work, edit: Work, carried: string) {
+  const book = await (mine ? meet(`${name} 1`, mover, edit) : meet(`${name} 2`, edit, mover));
+  const { strays } = await book.away();
+  assert.deepEqual(
+    strays.map((stray) => stray.mine),
+    [mine],
+  );
+  await book.carry(strays[0].id);
+  assert.equal(copyIn(book), carried);
+}
+
+for (const mine of [true, false]) {
+  const offered = `is offered to the ${mine ? "editor" : "mover"} who returns`;
+  for (const [name, edit, carried] of [
+    ["a deletion in a moved passage", cut, "\nThe minister left."],
+    ["a comment in a moved passage", comment, commented],
+  ] as const)
+    test(`${name} ${offered}`, () => isCarried(name, mine, move, edit, carried));
+  for (const [name, edit, carried] of [
+    ["typing after a passage whose move is accepted", add, `${passage} He hid.`],
+    ["a comment in a passage whose move is accepted", comment, commented],
+  ] as const)
+    knownBug("WB10", `${name} ${offered}`, () => isCarried(name, mine, suggestMove(accept), edit, carried));
+}
+
+const moveToFront: Work = (book) =>
+  book.edit([{ insert: passage }, { retain: start.length }, { delete: passage.length }]);
+
+for (const [name, online, offline] of [
+  ["both have moved", moveToFront, move],
+  ["both have moved, one with Suggest while away", moveToFront, suggestMove(accept)],
+  ["both have moved, one with Suggest while online", suggestMove(accept), moveToFront],
 ] as const)
-  for (const mine of [true, false])
-    test(`${name} is offered to the ${mine ? "editor" : "mover"} who returns`, async () => {
-      const book = await (mine ? meet(`${name} 1`, mover, edit) : meet(`${name} 2`, edit, mover));
-      const { strays } = await book.away();
-      assert.deepEqual(
-        strays.map((stray) => stray.mine),
-        [mine],
-      );
-      await book.carry(strays[0].id);
-      assert.equal(copyIn(book), carried);
-    });
+  test(`carrying leaves one copy of a passage that ${name}`, async () => {
+    const book = await meet(name, online, offline);
+    for (const stray of (await book.away()).strays) await book.carry(stray.id);
+    const shown = book.delta().filter(({ attributes }) => !attributes?.deletion);
+    const text = shown.map(({ insert }) => insert).join("");
+    assert.equal(text.split(passage).length - 1, 1);
+  });
+
+const strike =
+  (at: number, length: number): Work =>
+  async (book) => {
+    await suggest(book, [{ retain: at }, { delete: length }], "Ann");
+    await accept(book, suggestionsIn(book));
+  };
+
+test("the deletion of words that were hidden already is no stray", async () => {
+  const { strays } = await (await meet("swept", cut, move, strike(clause, ", who took bribes,".length))).away();
+  assert.deepEqual(strays, []);
+});
+
+const echo =
+  (also: Work): Work =>
+  async (book) => {
+    await book.insert(book.length, " The judge, who took bribes, stayed.");
+    await also(book);
+  };
+
+const addRejected: Work = async (book) => {
+  await suggest(book, [{ retain: start.length + passage.length }, { insert: " He hid." }], "Ben");
+  await reject(book, suggestionsIn(book));
+};
+
+knownBug("XG3", "a deletion whose words are also in a new sentence is no stray", async () => {
+  const offline = echo((book) => book.delete(1, 4));
+  const { strays } = await (await meet("echo", cut, offline)).away();
+  assert.deepEqual(strays, []);
+});
 
 for (const [name, online, offline] of [
   ["a deletion in a passage whose move is rejected", suggestMove(reject), cut],
+  ["a deletion whose words are typed anew by somebody who gives a verdict", cut, echo(strike(1, 4))],
+  ["rejected typing beside a move that is accepted", suggestMove(accept), addRejected],
   ["a move that meets no edit", async () => {}, move],
   ["a move that both have accepted", suggestMove(accept), suggestMove(accept)],
 ] as const)

@@ -196,6 +196,8 @@ func (s *story) blocks(parent *element, f *flow) {
 		case e.name == "tbl":
 			s.Lost.Add("tables that nest very deeply became paragraphs")
 			s.blocks(e, f)
+		case e.name == "oMath": // outside any paragraph
+			s.paragraph(&element{name: "p", children: []*element{e}}, f)
 		case e.name == "altChunk":
 			s.Lost.Add("embedded documents were left out")
 		case e.name == "AlternateContent":

@@ -62,6 +62,10 @@ func (s *story) formula(parent *element, in *inline) {
 			s.formula(e, in.with(blocks.Mark{Type: changeTypes[e.name], Attrs: changeAttrs(e)}))
 		case e.name == "t", e.name == "delText":
 			s.add(blocks.Text(strings.ReplaceAll(e.text, "\n", " ")), in, nil)
+		case e.name == "pPr":
+		case e.name == "p": // of a text box
+			s.add(blocks.New("hardBreak"), in, nil)
+			s.formula(e, in)
 		case e.name == "br", e.name == "cr":
 			s.add(blocks.New("hardBreak"), in, nil)
 		case specialCharacters[e.name] != "":
@@ -101,14 +105,14 @@ const (
 )
 
 // linkField matches a link's address and, after any other switches, the place in the page that \l names.
-var linkField = regexp.MustCompile(`^\s*HYPERLINK\s+"([^"]+)"(?:(?:[^"]|"[^"]*")*?\\l\s*(?:"([^"]*)"|([^\s"\\]+)))?`)
+var linkField = regexp.MustCompile(`^\s*HYPERLINK\s+"([^"]+)"(?:(?:[^"]|"(?:[^"\\]|\\.)*")*?\\l\s*(?:"([^"]*)"|([^\s"\\]+)))?`)
 
 func linkIn(instruction string) string {
 	found := linkField.FindStringSubmatch(instruction)
 	if found == nil {
 		return ""
 	}
-	if anchor := cmp.Or(found[2], found[3]); anchor != "" {
+	if anchor := cmp.Or(found[2], found[3]); anchor != "" && !strings.Contains(found[1], "#") {
 		return found[1] + "#" + anchor
 	}
 	return found[1]

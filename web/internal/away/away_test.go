@@ -57,7 +57,7 @@ func meet(t *testing.T, mine, theirs string) (*Report, delta.Delta) {
 	own, then := delta.Compose(delta.Delta{{Insert: shared}}, made), delta.Transform(made, their, true)
 	r := &Report{}
 	r.Unseen([]rune(own.Text()), then)
-	r.FindStrays([]rune(shared), Side{Mine: true, Made: made, Text: own, Then: then})
+	r.FindStrays(delta.Delta{{Insert: shared}}, Side{Mine: true, Made: made, Text: own, Then: then})
 	return r, delta.Compose(own, then)
 }
 

@@ -23,16 +23,14 @@ type Side struct {
 	Then delta.Delta  // what the merge did to that: the other side's edits
 }
 
-// hidden tells which characters verdicts hide, in the side's own text of some length and in the merged text.
+// hiddenInMerged tells which characters of the merged text verdicts hide. The side's own text has at most some length.
 // It looks only if the other side has given a verdict.
-func (s Side) hidden(length int) (own, merged []bool) {
-	own, merged = make([]bool, length), make([]bool, length+s.Then.Len())
+func (s Side) hiddenInMerged(length int) []bool {
+	hidden := make([]bool, length+s.Then.Len())
 	if blocks.HasDropped(s.Then) {
-		text := s.Text.Slice(0, length)
-		markHidden(own, text)
-		markHidden(merged, delta.Compose(text, s.Then))
+		markHidden(hidden, delta.Compose(s.Text.Slice(0, length), s.Then))
 	}
-	return own, merged
+	return hidden
 }
 
 func markHidden(hidden []bool, text delta.Delta) {
@@ -46,14 +44,25 @@ func markHidden(hidden []bool, text delta.Delta) {
 	}
 }
 
-// FindStrays adds the edits of one side that the other has left without their surroundings.
+// FindStrays adds the edits of each side that the other has left without their surroundings.
 // The report must have been told of the merge already.
-func (r *Report) FindStrays(shared []rune, side Side) {
-	m := newMerge(shared, side)
+func (r *Report) FindStrays(shared delta.Delta, sides ...Side) {
+	plain := []rune(shared.Text())
+	settled := make([]bool, len(plain))
+	markHidden(settled, shared)
+	for _, side := range sides {
+		r.addStrays(newMerge(plain, settled, side), side.Mine)
+	}
+}
+
+func (r *Report) addStrays(m *merge, mine bool) {
 	var found []strayEdit
 	for _, e := range m.edits {
 		if stray, ok := m.judge(e); ok {
 			found = append(found, stray)
+			for i := e.From; i < e.To && stray.Target != nil; i++ {
+				m.settled[i] = true
+			}
 		}
 	}
 	for _, group := range groupBy(found, m.belongTogether) {
@@ -62,14 +71,14 @@ func (r *Report) FindStrays(shared []rune, side Side) {
 			return
 		}
 		r.Revision++
-		stray := Stray{ID: r.Revision, Mine: side.Mine}
+		stray := Stray{ID: r.Revision, Mine: mine}
 		m.completeWords(group)
 		var spots []spot
 		for _, e := range group {
 			stray.Edits = append(stray.Edits, e.Edit)
 			spots = append(spots, spot{e.Range, e.parts(e.typed)})
 		}
-		stray.Was = quote(plainText(shared), spots)
+		stray.Was = quote(plainText(m.shared), spots)
 		r.Strays = append(r.Strays, stray)
 	}
 }
@@ -93,7 +102,7 @@ type fate uint8
 const (
 	kept     fate = iota
 	replaced      // by the side in question
-	gone          // the other side deleted it, or hid it by a verdict
+	gone          // the other side deleted it
 )
 
 // An insertion is text that the other side added and that shows, at a position in the merged text.
@@ -109,19 +118,20 @@ type merge struct {
 	fates      []fate
 	insertions []insertion
 	searches   int
+
+	// No edit to these characters of the shared text is carried. Either a verdict hid them, so that only the sweep deletes
+	// them, or an edit to them is offered already: if both sides moved them, carrying both would leave no copy.
+	settled []bool
 }
 
-func newMerge(shared []rune, side Side) *merge {
-	m := &merge{shared: shared, then: side.Then, fates: make([]fate, len(shared))}
+func newMerge(shared []rune, settled []bool, side Side) *merge {
+	m := &merge{shared: shared, settled: settled, then: side.Then, fates: make([]fate, len(shared))}
 	deleted := make([]bool, len(shared)+side.Made.Len()) // by position in the side's own text
-	wasHidden, isHidden := side.hidden(len(deleted))
+	isHidden := side.hiddenInMerged(len(deleted))
 	own, merged := 0, 0
 	for _, op := range side.Then {
 		if op.Insert != "" && !isHidden[merged] {
 			m.insertions = append(m.insertions, insertion{merged, []rune(op.Insert)})
-		}
-		for i := range op.Retain {
-			deleted[own+i] = isHidden[merged+i] && !wasHidden[own+i]
 		}
 		for i := range op.Delete {
 			deleted[own+i] = true
@@ -172,7 +182,7 @@ func (m *merge) judge(e edit) (strayEdit, bool) {
 	}
 	stray := strayEdit{e, Edit{Format: e.format, Typed: len(e.typed) > 0}}
 	old := m.shared[e.From:e.To]
-	if stranded || len(old) >= leastMatch {
+	if (stranded || len(old) >= leastMatch) && !slices.Contains(m.settled[e.From:e.To], true) {
 		stray.Target = m.findCopy(left, old, right)
 	}
 	if stray.Target == nil && !(stranded && stray.Typed) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
 	"github.com/stetsync/stet/web/internal/away"
@@ -138,16 +137,17 @@ func (m *manuscript) catchingUp(exactly bool) (done func()) {
 // findStrays looks at a merge from both sides. The writer had the text mine, and the patch theirs has been applied to it.
 func (m *manuscript) findStrays(mine *text.Doc, theirs delta.Delta) {
 	shared, merged := mine.Logged(), m.laptop.Doc()
-	plain := []rune(shared.Text())
+	before := shared.Slice(0, shared.Len())
 	// If the log turned out to have some of the writer's own edits, they would pass for somebody else's.
 	onlyOthers := merged.Unsent() == mine.Unsent()
 	made := patchBetween(shared.Clone(), mine.Clone())
-	m.report.FindStrays(plain, away.Side{Mine: true, Made: made, Text: mine, Then: theirs})
-	if onlyOthers && (blocks.HasDropped(made) || slices.ContainsFunc(made, func(op delta.Op) bool { return op.Delete > 0 })) {
+	sides := []away.Side{{Mine: true, Made: made, Text: mine, Then: theirs}}
+	if onlyOthers && slices.ContainsFunc(made, func(op delta.Op) bool { return op.Delete > 0 }) {
 		logged := merged.Logged()
 		then := patchBetween(logged.Clone(), merged.Clone())
-		m.report.FindStrays(plain, away.Side{Made: patchBetween(shared, logged.Clone()), Text: logged, Then: then})
+		sides = append(sides, away.Side{Made: patchBetween(shared, logged.Clone()), Text: logged, Then: then})
 	}
+	m.report.FindStrays(before, sides...)
 }
 
 // patchBetween follows each character from one state of a text to a later one. It uses up both.
