@@ -1,4 +1,4 @@
-# WB10: an offline edit in a passage that was moved with Suggest was not pointed out
+# WB10 (open): an offline edit in a passage that was moved with Suggest was not pointed out
 
 **Found by** a tester of the clients, on real processes.
 

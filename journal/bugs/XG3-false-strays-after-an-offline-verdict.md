@@ -1,4 +1,4 @@
-# XG3: false strays after any offline verdict
+# XG3 (partly open): false strays after any offline verdict
 
 **Found by** a tester who attacked the fixes of WB7, WB9 and WB10, on real processes.
 
