@@ -14,5 +14,5 @@ A first tab that cannot fetch it still says so at once, as does one whose addres
 
 **Test.** "a tab whose download of the engine broke takes over once it has that", in web/test/tabs.test.ts.
 
-**Attacked.** In a real browser, the tab took over after a 503, and after four kinds of download that broke halfway. Two gaps are left (XE3). A tab whose download only stalls
-takes its turn all the same, and other tabs cannot write meanwhile. And a 429, or a page in place of the engine, is taken for a wrong address.
+**Attacked.** In a real browser, the tab took over after a 503, and after four kinds of download that broke halfway. The tester found gaps with a download that stalls,
+a 429, and a page in place of the engine: see [XE3](XE3-a-download-of-the-engine-that-stalls-or-is-refused.md).

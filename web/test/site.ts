@@ -15,11 +15,15 @@ function read(path: string): Buffer {
   return brotliDecompressSync(readFileSync(join(root, dir, `${basename(path)}.br`)));
 }
 
+/** Answers a request in the site's place. */
+export type Fault = (response: http.ServerResponse) => void;
+
 /** Resolves with the address of an empty page, which can import `/browser.js` or `/1.0.0/browser.js`. */
-export async function startSite(breaks = (_url: string) => false): Promise<string> {
+export async function startSite(faultFor?: (url: string) => Fault | undefined): Promise<string> {
   const site = http.createServer(({ url = "/" }, response) => {
     response.setHeader("Connection", "close");
-    if (breaks(url)) response.destroy();
+    const fault = faultFor?.(url);
+    if (fault) fault(response);
     else if (url.endsWith(".js")) response.setHeader("Content-Type", "text/javascript").end(read(url));
     else if (url.endsWith(".wasm")) response.setHeader("Content-Type", "application/wasm").end(read(url));
     else response.setHeader("Content-Type", "text/html").end("<!doctype html>");

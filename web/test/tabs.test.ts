@@ -5,7 +5,8 @@ import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { eventually, sleep } from "./harness.js";
 import { acknowledged, agree, select, textOf } from "./page.js";
-import { startSite } from "./site.js";
+import { knownBug } from "./known-bug.js";
+import { type Fault, startSite } from "./site.js";
 import { ann, begin, go, server, typeAfter } from "./stage.js";
 
 test("tabs share one laptop offline, and nothing is lost or doubled when the leading tab closes", async () => {
@@ -210,16 +211,17 @@ test("keepOffline() holds though the client is closed as soon as it resolves", a
   await page.close();
 });
 
-test("a tab whose download of the engine broke takes over once it has that", async () => {
-  await begin("broken", "text\n");
+/** Opens a manuscript in two tabs. The second's downloads of the engine meet a fault until `mend` is called. */
+async function openBesideAFault(name: string, fault: Fault) {
+  await begin(name, "text\n");
   let [isFlaky, broken] = [false, 0];
-  const site = await startSite((url) => isFlaky && url.endsWith(".wasm") && ++broken > 0);
+  const site = await startSite((url) => (isFlaky && url.endsWith(".wasm") && ++broken > 0 ? fault : undefined));
   const options = JSON.stringify({ url: ann.network.url, token: ann.token });
   const open = async () => {
     const page = await ann.newPage();
     await page.goto(site);
     await page.evaluate(`(async () => {
-      globalThis.book = await (await import("/browser.js")).connect(${options}).open("broken");
+      globalThis.book = await (await import("/browser.js")).connect(${options}).open("${name}");
     })()`);
     return page;
   };
@@ -227,9 +229,36 @@ test("a tab whose download of the engine broke takes over once it has that", asy
   isFlaky = true;
   const second = await open();
   await eventually(() => assert.ok(broken > 0, "no download has broken"));
+  return { first, second, open, mend: () => (isFlaky = false) };
+}
+
+async function takesOverAfter(name: string, fault: Fault) {
+  const { first, second, mend } = await openBesideAFault(name, fault);
   await first.close();
   await second.evaluate(`void book.insert(0, "more ")`);
-  isFlaky = false;
+  mend();
   await second.evaluate("book.saved()");
-  await eventually(async () => assert.match(await server.api("GET", "broken", "/content"), /more text/));
+  await eventually(async () => assert.match(await server.api("GET", name, "/content"), /more text/));
+}
+
+test("a tab whose download of the engine broke takes over once it has that", () =>
+  takesOverAfter("broken", (response) => response.destroy()));
+
+test("a tab whose download of the engine was put off takes over once it has that", () =>
+  takesOverAfter("put-off", (response) => response.writeHead(429).end()));
+
+knownBug("XE3", "a tab that got a page in place of the engine takes over once it has that", () =>
+  takesOverAfter("portal", (response) => response.writeHead(200, { "Content-Type": "text/html" }).end("<p>Log in")),
+);
+
+test("a tab whose download of the engine stalls lets another take over", async () => {
+  const headers = { "Content-Type": "application/wasm", "Cache-Control": "no-store" };
+  const stall: Fault = (response) => response.writeHead(200, headers).write("\0asm");
+  const { first, second, open, mend } = await openBesideAFault("stalled", stall);
+  mend();
+  const third = await open();
+  await first.close();
+  await third.evaluate(`void book.insert(0, "more ")`);
+  await eventually(async () => assert.match(await server.api("GET", "stalled", "/content"), /more text/));
+  await second.close();
 });

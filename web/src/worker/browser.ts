@@ -13,7 +13,9 @@ function fail(error: unknown) {
 
 async function fetchWasm(url: string): Promise<WebAssembly.Module> {
   const response = await fetch(url);
-  if (response.status >= 500) throw new TypeError(`the engine could not be fetched from ${url} (${response.status})`);
+  const { status } = response;
+  if (status >= 500 || status === 408 || status === 429)
+    throw new TypeError(`the engine could not be fetched from ${url} (${status})`);
   // A browser keeps the optimised code only of a module that was streamed.
   if (response.headers.get("Content-Type") === "application/wasm") return WebAssembly.compileStreaming(response);
   return WebAssembly.compile(await response.arrayBuffer()).catch(() => {
@@ -81,12 +83,13 @@ async function awaitTurn(setup: Setup) {
   // Every tab fetches the engine at once, as it may be offline by the time that it has to lead.
   const first = fetchWasm(setup.wasm);
   const wasm = keepFetching(setup.wasm, first);
-  wasm.catch(() => {});
+  let isFetching = true;
+  const fetched = wasm.catch(() => {}).then(() => (isFetching = false));
   // A laptop that cannot start at all says so.
   await navigator.locks.request(lock, { ifAvailable: true }, (held) => held && lead(setup, first));
-  // But one that runs has edits to keep. If this tab's download broke, it lets the others go first until it has the engine.
-  await navigator.locks.request(lock, async () => (await first.catch(() => {})) && lead(setup, first));
-  await wasm;
+  // But one that runs has edits to keep. If this tab is still fetching at its turn, it lets the others go first.
+  await navigator.locks.request(lock, () => isFetching || lead(setup, wasm));
+  await fetched;
   await navigator.locks.request(lock, () => lead(setup, wasm));
 }
 

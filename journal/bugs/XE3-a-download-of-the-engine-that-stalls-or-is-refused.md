@@ -1,0 +1,19 @@
+# XE3: a download of the engine that stalls, or gets a 429 or a page (partly open)
+
+**Found by** a tester of the fixes to the clients, in a real browser. These are gaps in the fix of WB8.
+
+**How it showed.** A second tab's download of `stet.wasm` went silent. When the first tab closed, a third that had the engine stayed `writing`, and its keys
+reached no disk. And a tab that had once got a 429, or a page in place of the engine, died when it had to take over, with its unacknowledged keys.
+
+**Cause.** A tab waited for its download while it held the lock. And every answer under 500 that was no engine was taken for a wrong address.
+
+**Fix.** A tab that is still fetching at its turn gives the lock back, and asks again once it has the engine (`awaitTurn`, in web/src/worker/browser.ts).
+A 408 or a 429 is tried again, as a 503 is.
+
+**Cost.** A tab that opens while no other leads still takes the lock at once, so that it can say if it cannot start. If its own download stalls, the others wait for it.
+
+**What is left.** A page in place of the engine still ends the tab at its turn, with "the engine is not at". Many sites answer a wrong address in just that way.
+Trying again after every failure was built, and mended this case. But of two clients that started together with a wrong `wasmUrl`, the second
+then got no error and never opened, so it was not kept.
+
+**Tests.** The last three in web/test/tabs.test.ts. Those of a stall and a 429 fail without the fix, and the one of a page is marked.
