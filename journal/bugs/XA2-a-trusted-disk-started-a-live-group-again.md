@@ -13,3 +13,5 @@
 **Fix.** It was undone. An outage after three lost disks is the lesser harm.
 
 **Test.** `TestATrustedDiskDoesNotStartAGroupThatRemovedNodesStillHold`. XA3 and XA4 were only in the code that is gone.
+
+**Attacked.** XA2's script passes on real processes: no split, and nothing lost. Those of XA3 and XA4 were not run again.

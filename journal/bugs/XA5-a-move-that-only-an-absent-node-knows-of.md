@@ -14,3 +14,6 @@ A mistyped address in `stet nodes add` would do the same. That takes one bad dis
 **To avoid it,** replace a disk only while `stet status` succeeds, as far as there is a choice.
 
 **Test.** `TestAnOldDiskDoesNotUndoAMoveThatOnlyAnAbsentNodeKnowsOf` is expected to fail. It ends before X returns; a run that went on did not finish.
+
+**Attacked.** On real processes, the store comes back from a power cut and one lost disk while one added node has not been started. With two or three such nodes no book answers until they are
+removed again (XH2), and with three the founders all say that they are ready. The build before WA2's fix goes on. Nothing was lost.
