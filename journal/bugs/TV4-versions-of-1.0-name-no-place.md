@@ -26,3 +26,6 @@ And 1,200 formatting edits in a book of 100,000 marks made a restore take a minu
 case now gets 412 on real processes. It costs a refusal if a sound file was exported during the backup, and the book was edited before the backup read it. A version that is dated up to the backup's first second
 (by a slow clock, or as the body of an import that was under way) is still placed at any entry: otherwise every file from those five minutes would be refused after one edit.
 The refusal after a laptop's return and the slow search are left as costs, in the changelog. The first would take a search of each adopted log, and the second a digest that follows each edit.
+
+**Attacked again.** On real processes, with backups by 1.0. XB3's case gets 412, and files from before the backup, or of a book that nobody edited afterwards, merge. The refusal named above does happen, to a file that merged before (YB3).
+No import succeeded without its words.

@@ -13,3 +13,5 @@ both to tell that a gap was given up and to tell that a new gap needs a new reco
 **Test.** `TestGapsGoByAManuscriptsOwnRecoveryID`, in internal/backup.
 
 **Cost.** One more read of the store while some manuscript has a gap. A check of a backup knows no such ids, so it may still say, truly, that the edits of a gap that was just given up are missing.
+
+**Attacked** only by reading, which found nothing. A gap takes a malformed note in the partition's log, and that was not made on real processes.

@@ -18,3 +18,6 @@ Lists of pins and of a recovery's manuscripts read their `Catalog` as before, an
 **Cost.** One more read of the store, of the log's last records, for each such read. All is read again if a trim falls within it.
 
 **Test.** `TestAReadThatSpansALossHasAllThatSurvived`. The tester's case gave no wrong answer in three runs, nor in three more with books that had been idle.
+
+**Attacked.** On real processes. The tester's case gave no wrong answer in two more runs. A long book was read 866 times while it was edited and its log was trimmed often, half of the time with store nodes being killed and paused.
+No reading was stale or failed, and the slowest took 1.3 s, as before the fix.

@@ -12,3 +12,7 @@
 
 **Cost.** Part of NB1 is open again, as it was before that fix: `TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWasPutRight` is expected to fail. That takes an old laptop disk and a wrong clock as well.
 The two cases leave the same ledgers, so one rule cannot be right in both.
+
+**Attacked.** On real processes. The first case is exact, and 128 random books through eight series of losses were compared with the build before NB1's third fix. Two differed, both with laptops of 1.0 and two losses; one was run again, and the builds changed places.
+But right clocks do not always give a later cut, so two cases that were exact before that third fix were not after this one. A laptop that only opened the book before an ended restore was adopted in a later loss, if somebody had written in nine sessions,
+and shut out the one with saved edits (YB1, a wider [XF2](XF2-unsent-edits-of-an-earlier-recovery-spoil-a-later-one.md)). And the writer had no base if the disks went to an older copy, and then to a newer one (YB2). Both doubled paragraphs and undid deletions, with a notice.
