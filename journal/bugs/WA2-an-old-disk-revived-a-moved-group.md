@@ -16,7 +16,7 @@ Giving tombstones back to emptied nodes was the other way. That would not have m
 **Test.** `TestAnOldDiskDoesNotReviveAMovedGroupWithMembersThatHaveForgottenIt` and `TestAnOldDiskDoesNotReviveAMovedGroupWithAMemberThatMissedTheMove`
 fail on all five seeds without it. Both testers' scripts pass.
 
-**Cost.** A leaderless group with an emptied disk can wait for a node that is not its member. `stet status` names that node, and `--trust-disk` ends the wait.
+**Cost.** A leaderless group with an emptied disk can wait for a node that is not its member. See [XH2](XH2-unstarted-nodes-and-a-lost-disk.md).
 
 **Attacked.** On real processes, by a tester who did not write the fix. The first script passes, but the bug remains during a removal ([XA1](XA1-an-old-disk-revived-a-group-during-a-removal.md), since fixed). The guard waits only for active nodes, and those that are being removed
 may still hold the whole group. If they are paused then, one old disk beside two replaced ones serves old text, and confirmed imports are lost. The build before does the same.

@@ -10,7 +10,7 @@
 A newer layout is saved only once no such replica is guarded, so another restart forgets nothing. Waiting for all removed nodes would have made an outage of
 two lost disks in any cluster that has ever replaced a node.
 
-**Tests.** `TestAnOldDiskDoesNotReviveAGroupThatRemovedNodesStillHold` fails on all five seeds without it. `TestAGroupComesBackFromTwoEmptyDisksThoughARemovedNodeIsGone` is the honest case.
+**Tests.** `TestAnOldDiskDoesNotReviveAGroupThatRemovedNodesStillHold` fails on all five seeds without it. `TestAGroupComesBackFromTwoEmptyDisksThoughRemovedNodesAreGone` is the honest case.
 
 **Cost.** If a node was down all through the removal of two others, and the other two disks of a group are then lost, it waits for a removed one, or for `--trust-disk`.
 

@@ -19,7 +19,9 @@ type growth struct {
 }
 
 // runGrowth grows a cluster under load, and strikes. No record may be lost, and no loss reported.
-func runGrowth(t *testing.T, strike func(growth)) {
+func runGrowth(t *testing.T, strike func(growth)) { runGrowthAfter(t, func(*cluster) {}, strike) }
+
+func runGrowthAfter(t *testing.T, before func(*cluster), strike func(growth)) {
 	for seed := range uint64(5) {
 		w := newWorld(seed, Options{})
 		err := w.run(func() {
@@ -37,6 +39,7 @@ func runGrowth(t *testing.T, strike func(growth)) {
 				g.added = append(g.added, c.addHost())
 				fresh = append(fresh, c.nodes[len(c.nodes)-1].name)
 			}
+			before(c)
 			c.change(fresh, nil)
 			c.settle()
 			if !slices.ContainsFunc(c.layout.Homes, func(homes []uint64) bool { return slices.Min(homes) > 3 }) {
@@ -149,9 +152,9 @@ func TestAnOldDiskDoesNotUndoAMoveThatOnlyAnAbsentNodeKnowsOf(t *testing.T) {
 	}
 }
 
-// beginRemoval removes the added nodes, and stops them before they have given much back.
-func (g growth) beginRemoval() {
-	g.change(nil, g.addrs()[len(g.founders):])
+// beginRemoval removes some of the added nodes, and stops them all before they have given much back.
+func (g growth) beginRemoval(count int) {
+	g.change(nil, g.addrs()[len(g.founders):][:count])
 	for g.changing {
 		g.w.pass(time.Millisecond)
 	}
@@ -163,7 +166,7 @@ func TestAnOldDiskDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
 	runGrowth(t, func(g growth) {
 		old := g.founders[2]
 		g.replaceDisks(g.founders[:2]...)
-		g.beginRemoval()
+		g.beginRemoval(3)
 		g.w.stop(old)
 		old.data.disks = g.early[old]
 		for range 2 {
@@ -175,11 +178,31 @@ func TestAnOldDiskDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
 	})
 }
 
+// One founder is cut off from before the growth, and removed as dead. It has not restarted, so it has no guard.
+func TestAFrozenNodeDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
+	isolate := func(c *cluster) {
+		for _, other := range c.nodes {
+			c.w.cut(c.nodes[2].machine, other.machine, time.Hour)
+			c.w.cut(other.machine, c.nodes[2].machine, time.Hour)
+		}
+		c.nodes[2].retired = true // so that nobody waits for it
+	}
+	runGrowthAfter(t, isolate, func(g growth) {
+		g.change(nil, []string{g.founders[2].name})
+		g.settle()
+		g.replaceDisks(g.founders[:2]...)
+		g.beginRemoval(2)
+		clear(g.w.network)
+		g.w.pass(15 * time.Second)
+		startAll(g.added...)
+	})
+}
+
 func TestATrustedDiskDoesNotStartAGroupThatRemovedNodesStillHold(t *testing.T) {
 	runGrowth(t, func(g growth) {
 		g.mayLose = true // a trusted disk always reports one
 		trusted := g.founders[0]
-		g.beginRemoval()
+		g.beginRemoval(3)
 		g.w.stop(trusted)
 		trusted.data.trusted = true
 		trusted.start()
@@ -189,7 +212,7 @@ func TestATrustedDiskDoesNotStartAGroupThatRemovedNodesStillHold(t *testing.T) {
 	})
 }
 
-func TestAGroupComesBackFromTwoEmptyDisksThoughARemovedNodeIsGone(t *testing.T) {
+func TestAGroupComesBackFromTwoEmptyDisksThoughRemovedNodesAreGone(t *testing.T) {
 	for seed := range uint64(5) {
 		w := newWorld(seed, Options{})
 		err := w.run(func() {
@@ -199,12 +222,14 @@ func TestAGroupComesBackFromTwoEmptyDisksThoughARemovedNodeIsGone(t *testing.T) 
 			startAll(c.nodes...)
 			c.settle()
 			w.startScribe()
-			gone := c.nodes[0]
-			w.stop(gone)
-			gone.retired = true
-			c.change([]string{c.addHost().name}, []string{gone.name})
-			c.settle()
-			left := slices.Clone(c.nodes[1:])
+			for _, gone := range c.nodes[:2] {
+				w.stop(gone)
+				gone.retired = true
+				c.change([]string{c.addHost().name}, []string{gone.name})
+				c.settle()
+				w.pass(time.Second)
+			}
+			left := slices.Clone(c.nodes[2:])
 			w.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
 			w.stop(left...)
 			wipe(left[1:]...)
@@ -249,5 +274,47 @@ func TestAWhollyLostGroupStartsAgain(t *testing.T) {
 		if err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
+	}
+}
+
+// While one of four nodes is dead, the others restart, so each has groups that wait for it. A node is added, and they restart again.
+func TestAChangeOfNodesOutlastsARestartWhileGroupsWait(t *testing.T) {
+	changes := 0
+	for dead := range 4 {
+		w := newWorld(uint64(dead), Options{})
+		err := w.run(func() {
+			w.latency = time.Millisecond
+			c := w.newCluster(3, 3, 8)
+			w.cluster, c.mayFork = c, true
+			startAll(c.nodes...)
+			c.settle()
+			c.change([]string{c.addHost().name}, nil)
+			c.settle()
+			living := slices.Delete(slices.Clone(c.nodes), dead, dead+1)
+			w.stop(c.nodes...)
+			startAll(living...)
+			w.pass(5 * time.Second)
+			added := c.addHost()
+			added.retired = true // so it does not start
+			c.change([]string{added.name}, nil)
+			if w.pass(15 * time.Second); c.changing {
+				return // the layout's own group waits too
+			}
+			changes++
+			w.stop(c.nodes...)
+			startAll(living...)
+			w.pass(5 * time.Second)
+			for _, h := range living {
+				if version := h.data.node.Status().Layout.Version; version != c.layout.Version {
+					w.fail("%s has layout %d, not %d", h.name, version, c.layout.Version)
+				}
+			}
+		})
+		if err != nil {
+			t.Errorf("without node %d: %v", dead, err)
+		}
+	}
+	if changes == 0 {
+		t.Error("no change was confirmed")
 	}
 }

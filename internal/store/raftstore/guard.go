@@ -325,14 +325,20 @@ func (g *replica) elsewhere(t tally) []uint64 {
 	switch layout := g.n.layout; {
 	case layout.Version == 1 || t.blank == 0 || t.proof.index > 0:
 		return nil
-	case t.blank > len(t.members.voters)/2:
-		if g.blank() {
-			return layout.Active()
-		}
-		return layout.activeSince(g.n.saved)
-	default:
+	case t.blank <= len(t.members.voters)/2:
 		return layout.homesOf(g.group)
+	case !g.blank():
+		return layout.activeSince(g.n.saved)
+	case slices.ContainsFunc(layout.Active(), g.hasReportedData):
+		return layout.Active()
+	default: // only a removed node has anything, which may have been cut off for any time, and so has no guard
+		return layout.activeSince(new(Layout))
 	}
+}
+
+func (g *replica) hasReportedData(id uint64) bool {
+	r, heard := g.inquiry.reports[id]
+	return heard && !r.blank
 }
 
 // showsLoss reports whether confirmed writes may be gone. If most of the voters have empty disks, in a group that has had

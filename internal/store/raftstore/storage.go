@@ -300,7 +300,21 @@ func (g *replica) load(v View, storedBase []byte) error {
 		g.apply(entries)
 	}
 	g.lane.put(deleteGeneration(g.group, generation+1)) // a copy may have been cut short
-	return nil
+	return g.loadLoggedLayout(v)
+}
+
+// loadLoggedLayout adopts the last layout that the group has applied, which the node may not have saved; see saveLayout.
+func (g *replica) loadLoggedLayout(v View) error {
+	held := g.logs.byName[layoutLog]
+	if held == nil {
+		return nil
+	}
+	last := held.records[len(held.records)-1]
+	data, err := fetch(v, entryKey(g.group, g.base.generation, last.index), last.sum)
+	if err == nil {
+		g.n.adopt(readLayout(&wire.Reader{Rest: data}))
+	}
+	return err
 }
 
 // must is for calls into the library that fail only if this package has a bug.
