@@ -12,3 +12,6 @@ and the note was cited from the place that the sentence had left. Each reference
 **Cost.** Parts of [UE1](UE1-moved-footnotes-became-body-text.md) and [UI3](UI3-word-leaves-out-notes-whose-move-is-suggested.md) are open again.
 
 **Tests.** The two "a suggested drag of a footnote leaves its reference alone…", and "…when it is dragged again", in web/test/editing.test.ts.
+
+**Attacked.** About 350 random and 56 chosen pastes and drags in Chromium with a real server, compared with the build before UE1's second attempt. In the random ones no more letters were lost, and no more notes were parted from their references.
+One fault is left of that attempt: a drag that copies, if Ctrl is pressed after the mouse button, lands at the paragraph's edge when it starts at a note's first word, and gains a paragraph break when it ends inside a note (YA4).

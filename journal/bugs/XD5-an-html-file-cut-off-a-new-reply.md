@@ -12,3 +12,7 @@
 
 **Cost.** The dates of the replies and of the version decide, so a reply from before the export can count as new.
 Nothing is kept if the version is not, or if the comments cannot be read. A Delta or ProseMirror file still takes off what it says.
+
+**Attacked.** On real processes. In about 140 random HTML files with comments and replies, the words came out as before the fix. But the version's date is not the export's, and that causes two faults.
+An import stores a newer version of the same text. So repeating one that kept a comment is refused with 412, and the file edited further, or imported twice by the command, takes the anchor off unlisted, as it does if somebody else's import came first (YA1).
+And an export can reuse an older version, so that even a fresh file cannot take off a comment whose reply it has seen (YA2).
