@@ -12,3 +12,6 @@ She was offered that deletion, and carrying it gave "he was guilty". Undoing an 
 **Test.** "the deletion of words that were hidden already is no stray", in `web/test/strays.test.ts`.
 
 **Cost.** A real edit that spans hidden words, or a deletion that adjoins swept ones, is not offered to be carried either.
+
+**Attacked.** A tester who had not written the fix ran its cases again, and 2,000 random pairs of edits on real laptops, many beside hidden text. Carrying every offer lost no word that the build before the fix of WB9 kept.
+In a book of 600,000 characters with one hidden word, a return with edits took about 0.5 s of processor time, against 0.3 s.

@@ -14,3 +14,5 @@ and counted hidden typing as stranded.
 
 **What is left.** The false offer still comes if Ann has deleted anything, or if the deletion is the returning writer's own. That is older than the attempt. Nothing changes unless the offer is taken.
 "a deletion whose words are also in a new sentence is no stray" is marked. No fix has been tried. One must know whether both sides deleted the phrase, as they do when exactly that phrase was moved.
+
+**Attacked.** A tester who had not made the change ran both cases again on real laptops, and neither gave a stray.
