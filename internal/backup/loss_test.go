@@ -15,6 +15,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -189,12 +190,16 @@ func TestALossTakesInABookWhoseTextWasErasedInTheRecovery(t *testing.T) {
 
 // Carl's state proves the loss, which gives the cluster a new id. The novel has logged its own id by then.
 func TestABookThatWasTakenBackInIsExactThoughAnotherBooksLaptopReturnsFirst(t *testing.T) {
-	for name, c := range map[string]struct{ saved, annFirst bool }{
+	for name, c := range map[string]struct{ saved, annFirst, crowded bool }{
 		"with saved edits":  {saved: true},
 		"with unsent ones":  {},
 		"after an adoption": {saved: true, annFirst: true},
+		"after a crowd":     {saved: true, crowded: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if c.crowded {
+				knownbug.Open(t, "UB1")
+			}
 			t.Parallel()
 			disks := &mirroredStore{mirror: new(store.Memory)}
 			p := &restorablePress{t: t, store: disks}
@@ -206,6 +211,9 @@ func TestABookThatWasTakenBackInIsExactThoughAnotherBooksLaptopReturnsFirst(t *t
 			carl.novel = p.Synced(carl.Laptop, "other")
 			p.add(carl, "Other.")
 			p.add(ben, "One brown fox.")
+			for i := 0; c.crowded && i < 130; i++ {
+				p.put(200, p.export())
+			}
 			p.Do(200, p.Admin, "DELETE", "manuscripts/novel/recovery", "")
 			for _, who := range []*pressPerson{ann, ben, dee} {
 				p.visit(who)
@@ -300,6 +308,48 @@ func returnFromAnEarlierRecovery(t *testing.T, deleted bool, unsent string) {
 		want = "One fox. Ann."
 	}
 	if got := p.comeBack(ben, ann); unsent == "" && got != want || len(ann.told()) > 0 {
+		t.Errorf("it reads %q, and Ann is told %v", got, ann.told())
+	}
+}
+
+// Ben has only opened the book, and has missed a restore. Cyd then starts so often that the log forgets the writer that he knows.
+func TestAStateWithNoEditsDoesNotSpoilALaterRecoveryThoughAWriterIsForgotten(t *testing.T) {
+	t.Parallel()
+	p := startPress(t)
+	ann, cyd, dir := p.person("ann", auth.Write), new(pressPerson), t.TempDir()
+	t.Cleanup(func() { cyd.Close() })
+	restartAndType := func() {
+		if cyd.Laptop != nil {
+			p.ok(cyd.Close())
+		}
+		cyd.Laptop = apitest.Must(client.Open(dir, client.Options{Name: "cyd", Servers: p.URLs, Token: p.Admin}))
+		cyd.novel = p.Synced(cyd.Laptop, "novel")
+		p.add(cyd, "!")
+		cyd.SetOffline(true)
+	}
+	p.add(ann, "One brown fox")
+	ann.SetOffline(true)
+	restartAndType()
+	b := p.backUp()
+	ben := p.person("ben", auth.Write)
+	ben.SetOffline(true)
+	p.restore(b)
+	p.Do(200, p.Admin, "DELETE", "recovery", "")
+	for range manuscriptlog.KeptWriters + 1 {
+		restartAndType()
+	}
+	p.visit(ann)
+	putBack := p.copyDisks()
+	p.ok(ann.novel.Insert(ann.novel.Len(), " Ann."))
+	p.visit(ann)
+
+	putBack()
+	p.Stop()
+	p.reportLoss()
+	p.startOn(p.store)
+	p.comeBack(cyd)
+	p.replace(cyd, " brown", "")
+	if got := p.comeBack(ben, ann); got != "One fox!!!!!!!!!! Ann." || len(ann.told()) > 0 {
 		t.Errorf("it reads %q, and Ann is told %v", got, ann.told())
 	}
 }

@@ -174,6 +174,6 @@ func (o *Owner) checkFork(f *Offer, reached manuscriptlog.Place) error {
 // mayAdoptEarlierBranch is for a state that was lost before the last branch began, as when one loss begins two recoveries. It would
 // shut out any state that was lost from that last branch. So it is adopted only if it has edits that must otherwise be merged.
 func (o *Owner) mayAdoptEarlierBranch(f *Offer) bool {
-	bringsEdits := f.from.ask.Backlog > 0 || !o.ledger.CountsEditsOf(f.ledger)
+	bringsEdits := f.from.ask.Backlog > 0 || o.ledger.LacksEditsOf(f.ledger)
 	return bringsEdits && o.mayMerge(f)
 }

@@ -1,4 +1,4 @@
-# UB1: another book's laptop shuts out the laptops of a book that was taken back into a recovery
+# UB1: another book's laptop shuts out the laptops of a book that was taken back into a recovery (partly open)
 
 **Found by** a tester of the fixes for TO7 and TQ1, on real processes.
 
@@ -21,3 +21,6 @@ The tester's two cases on real processes are exact again.
 
 **Attacked.** On real processes, 17 random stories of restores and losses, with 16 books each, were played on this build and the one before. No typed word was lost, no laptop hung, and seven more books were exact.
 But the cost is wider than it says above (XF2). One unsent edit from before a restore whose recovery has ended is enough to shut out the laptop that holds a later loss's saved edits. The build before was exact there.
+
+**What is left.** Since [YB1](YB1-a-state-with-no-edits-spoiled-a-later-recovery.md)'s fix, the ledger must prove that it lacks the saved edits. It does not if 128 laptops and imports have joined after their writer,
+since it may then have forgotten rows. Adopting in doubt, as at first, is exact here, but caused YB1. The test's case "after a crowd" is expected to fail.
