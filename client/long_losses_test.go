@@ -784,6 +784,32 @@ func TestOldDisksThatWereOnlyOpenedAndCutAreTheBaseForALongerStream(t *testing.T
 	s.expectText(paragraphsWith("Two", "Two ripe", "\nFour figs.", "", "Seven", "Seven!!!!!!!!!"))
 }
 
+// The disks go back to an older copy, on which Ben writes, and then to a newer one. So that was cut before he was last seen.
+func TestANewerCopyOfOldDisksIsTheBaseForALongerStreamOnAnOlderOne(t *testing.T) {
+	knownbug.Open(t, "YB2")
+	s, ben := copyBenAndTheStore(t)
+	ben.typeInRuns(1, "Two", " ripe")
+	ben.dee.sync()
+	ben.dee.goOffline()
+	newer := s.store
+	older := newer.(*rewindable).copy()
+	s.restartOn(newer)
+	eve := s.join("eve")
+	eve.goOffline()
+	s.cut()
+
+	s.restartOn(older)
+	ben.typeInRuns(manuscriptlog.KeptWriters+1, "Seven", "!")
+	ben.dee.sync()
+	ben.dee.remove("\nFour figs.")
+	ben.dee.sync()
+	ben.dee.goOffline()
+	s.restartOn(newer)
+	eve.laptop.SetOffline(false)
+	ben.allReturn()
+	s.expectText(paragraphsWith("Two", "Two ripe", "\nFour figs.", "", "Seven", "Seven!!!!!!!!!"))
+}
+
 func TestALongerStreamInALostLogDoesNotHideTheWordsOfOldDisks(t *testing.T) {
 	s, ben := copyBenAndTheStore(t)
 	ben.typeInRuns(manuscriptlog.KeptWriters+3, "Seven", "!")

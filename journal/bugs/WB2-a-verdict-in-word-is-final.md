@@ -1,6 +1,4 @@
-# WB2: a verdict given in Word takes words that somebody offline has kept
-
-**Open.**
+# WB2: a verdict given in Word takes words that somebody offline has kept (open)
 
 **Found by** a tester of the clients, on real processes.
 

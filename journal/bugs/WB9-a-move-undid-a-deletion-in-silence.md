@@ -1,4 +1,4 @@
-# WB9: an offline move undid a co-editor's deletion or comment, and nobody was told
+# WB9: an offline move undid a co-editor's deletion or comment, and nobody was told (partly open)
 
 **Found by** a tester of the clients, in the real editor.
 

@@ -16,7 +16,7 @@ A 408 or a 429 is tried again, as a 503 is.
 Trying again after every failure was built, and mended this case. But of two clients that started together with a wrong `wasmUrl`, the second
 then got no error and never opened, so it was not kept.
 
-**Tests.** The last three in web/test/tabs.test.ts. Those of a stall and a 429 fail without the fix, and the one of a page is marked.
+**Tests.** The last four in web/test/tabs.test.ts. Those of a later tab's stall and a 429 fail without the fix. Those of a page and of the first tab's stall are marked.
 
 **Attacked.** In a real browser, a tester who had not written the fix saw a tab take over after a stall, a 408, a 429 and a 503. With slow downloads and 14 tabs closed in turn, each of 70 words was stored once.
 But if two tabs start together and the engine gets a 429, a reset or a refusal by CORS, only one reports an error, and the other's `open()` goes on waiting (YC2). Before the fix of WB8 both reported it. Nothing is lost.

@@ -251,9 +251,10 @@ knownBug("XE3", "a tab that got a page in place of the engine takes over once it
   takesOverAfter("portal", (response) => response.writeHead(200, { "Content-Type": "text/html" }).end("<p>Log in")),
 );
 
+const stall: Fault = (response) =>
+  response.writeHead(200, { "Content-Type": "application/wasm", "Cache-Control": "no-store" }).write("\0asm");
+
 test("a tab whose download of the engine stalls lets another take over", async () => {
-  const headers = { "Content-Type": "application/wasm", "Cache-Control": "no-store" };
-  const stall: Fault = (response) => response.writeHead(200, headers).write("\0asm");
   const { first, second, open, mend } = await openBesideAFault("stalled", stall);
   mend();
   const third = await open();
@@ -261,4 +262,25 @@ test("a tab whose download of the engine stalls lets another take over", async (
   await third.evaluate(`void book.insert(0, "more ")`);
   await eventually(async () => assert.match(await server.api("GET", "stalled", "/content"), /more text/));
   await second.close();
+});
+
+knownBug("XE3", "the first tab does not hold up the others while its download of the engine stalls", async (t) => {
+  await begin("held-up", "text\n");
+  let downloads = 0;
+  const site = await startSite((url) => (url.endsWith(".wasm") && ++downloads === 1 ? stall : undefined));
+  const options = JSON.stringify({ url: ann.network.url, token: ann.token });
+  const startOpening = async () => {
+    const page = await ann.newPage();
+    t.after(() => page.close());
+    await page.goto(site);
+    await page.evaluate(`void import("/browser.js").then(async ({ connect }) => {
+      globalThis.book = await connect(${options}).open("held-up");
+    })`);
+    return page;
+  };
+  const first = await startOpening();
+  const isLeading = `navigator.locks.query().then(({ held }) => held.some(({ name }) => name.endsWith("engine")))`;
+  await eventually(async () => assert.ok(downloads > 0 && (await first.evaluate(isLeading))));
+  const second = await startOpening();
+  await second.waitForFunction("globalThis.book", null, { timeout: 5000 });
 });
