@@ -9,6 +9,7 @@ import type { Delta } from "../src/delta.js";
 import { imagesIn } from "../src/images/source.js";
 import type * as Package from "../src/node.js";
 import { bin, eventually, Laptop, Network, newDir, Server } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { acknowledged, shows, textOf } from "./page.js";
 import { unpackClient, type Expected, type Storage } from "./samples.js";
 
@@ -136,6 +137,51 @@ for (const release of readdirSync(releases).filter((name) => /^\d/.test(name))) 
     assert.deepEqual([await page.evaluate(() => doc.copies()), ann.errors], [[], []]);
   });
 }
+
+knownBug("WH1", "laptops of 1.0 merge exactly, though one has synced with old disks", async (t) => {
+  const [data, first] = [newDir(), await unpackClient(join(releases, "1.0.0/web/client"))];
+  let server = await new Server(data).start();
+  const address = { url: server.url }; // which the networks follow
+  t.after(() => server.kill());
+  async function startOn(dir: string) {
+    server = await new Server(dir).start();
+    address.url = server.url;
+  }
+  async function writer(name: string, { connect }: typeof Package) {
+    const network = await Network.to(address);
+    const stet = connect({ url: network.url, token: server.token(name), database: newDir() });
+    t.after(() => stet.close());
+    const doc = await stet.open("book");
+    await doc.saved();
+    network.online = false;
+    /** Types at the end, and is online until that is saved. */
+    return async (words: string) => {
+      await doc.insert(doc.length, words);
+      network.online = true;
+      await doc.saved();
+      network.online = false;
+      return doc;
+    };
+  }
+  const ben = await writer("Ben", current);
+  const book = await ben("One fox.\nCut this.\nEnd.");
+  const [ann, cyd] = [await writer("Ann", first), await writer("Cyd", first)];
+  await server.kill();
+  const oldDisks = copyOf(data);
+
+  await startOn(data);
+  await cyd(" Cyd.");
+  await book.delete(9, 10);
+  await ben(" Ben.");
+  await server.kill();
+
+  await startOn(oldDisks);
+  for (const words of [" A", "n", "n", "."]) await ann(words); // further than Cyd has read the lost log
+  await ben("!");
+  await cyd("!");
+  const text = (await ann("!")).text();
+  assert.deepEqual([text.split("\n").length, text.includes("Cut this")], [2, false], text);
+});
 
 test("an editor that its service worker has kept, and the server does not serve, says so and keeps its edits", async (t) => {
   const distant = join(newDir(), "stet");
