@@ -9,3 +9,6 @@
 **Fix.** A node adopts the last logged layout at each start.
 
 **Test.** `TestAChangeOfNodesOutlastsARestartWhileGroupsWait`.
+
+**Attacked.** On real processes, by a tester who did not write the fix. The first script passes, for an addition and a removal. So do repairs of one and two damaged disks after a change of nodes,
+a founder's new address, 1.0's disks, and `restore --data`. Nothing was found.

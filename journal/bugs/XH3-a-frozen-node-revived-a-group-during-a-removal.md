@@ -13,3 +13,7 @@
 **Test.** `TestAFrozenNodeDoesNotReviveAGroupThatRemovedNodesStillHold` fails on all five seeds without it.
 
 **What is left.** By reading, a frozen node that is never removed can still do it, if both disks are replaced while it is away and `stet status` fails. See [XA5](XA5-a-move-that-only-an-absent-node-knows-of.md).
+
+**Attacked.** On real processes, by a tester who did not write the fix. The scripts of XH3, XA1, WA1 and WA2 pass. But the fix as first made caused two outages in a cluster that has ever replaced two nodes.
+If each disk of a group was empty or had lost its last writes, the group waited for those two, and `--trust-disk` is ignored during a repair (YD1).
+And if two disks are lost while the third's node is being removed, it waits until `--trust-disk` is used (YD2). The build before came back in both cases.

@@ -12,3 +12,5 @@ so Ann, who held that loss's saved edit, merged by paragraphs. One was there twi
 **Test.** `TestAStateWithNoEditsDoesNotSpoilALaterRecoveryThoughAWriterIsForgotten`, in internal/backup. The tester's script is exact again.
 
 **Cost.** Part of [UB1](UB1-another-books-laptop-shut-out-a-book-that-was-taken-back-in.md) is open again, as it was before its fix: where 128 laptops and imports have joined after the writer of the lost edits.
+
+**Attacked.** On real processes, by a tester who did not write the fix. The first script and UB1's two cases are exact. So are four more, in which a co-editor had saved an edit after the backup, and brought it back in time or late. Nothing was found.
