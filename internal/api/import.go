@@ -52,7 +52,7 @@ type upload struct {
 	*document.Document // its Version is the one that it started from, anyVersion, or "" if it does not say
 	format             converter
 	force              bool
-	threads            []document.Thread     // the manuscript's, if the import needs them
+	threads            []document.Thread     // the manuscript's, if the format holds threads
 	stillMeant         func() error          // likewise; see storeThreads
 	earlier            []delta.Delta         // what other files with the same stamp stood for, when they were imported
 	ledger             *manuscriptlog.Ledger // the manuscript's, from when it was read
@@ -186,8 +186,6 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 		if err := recallBase(r, u, current, rec.set); err != nil {
 			return result, err
 		}
-	} else if u.threads, err = a.recallAnswered(ctx, r, u, current, rec.set); err != nil {
-		return result, err
 	}
 	p, err := a.planOnce(ctx, r.name, u, current, v.Ledger(), rec)
 	if err != nil {

@@ -2,13 +2,10 @@ package api
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -55,24 +52,6 @@ func recallBase(r *request, u upload, current delta.Delta, set *versions.Set) er
 		return err
 	}
 	return u.format.RecallBase(u.Document, versions.Unpack(reading).Text, current, v.Time, u.threads)
-}
-
-// recallAnswered works out which of the comments that an HTML file has taken off have been answered or reopened since its
-// version. It returns their threads, if it has taken any off.
-func (a *API) recallAnswered(ctx context.Context, r *request, u upload, current delta.Delta, set *versions.Set) ([]document.Thread, error) {
-	v, found := set.Find(digestIn(u.Version))
-	if u.format.Format != convert.HTML || !found || r.threadsTooHeavy != nil {
-		return nil, nil
-	}
-	inFile, lacking := document.CommentsIn(u.Text), document.CommentsIn(current)
-	maps.DeleteFunc(lacking, func(id string, _ bool) bool { return inFile[id] })
-	if len(inFile) == 0 || len(lacking) == 0 { // a file with no anchors takes none off
-		return nil, nil
-	}
-	threads, err := a.readThreads(ctx, r)
-	threads = slices.DeleteFunc(threads, func(t document.Thread) bool { return !lacking[t.ID] })
-	u.RecallAnswered(threads, v.Time)
-	return threads, err
 }
 
 // watchErasures returns a check that fails with server.ErrErased once a manuscript has been erased since it had the given

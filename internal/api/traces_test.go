@@ -13,6 +13,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
@@ -127,21 +128,72 @@ func TestAWordFileDoesNotDeleteACommentThatHasANewReply(t *testing.T) {
 	}
 }
 
+const commentedYear = `<span data-comment="c1">1984</span>`
+
+// withCommentedYear starts a site whose book has two comments, and returns an HTML export of it.
+func withCommentedYear(t *testing.T) (*apitest.Site, string) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"html", `Born in `+commentedYear+` in <span data-comment="c2">Leeds</span>.`)
+	addCommentLines(s, `{"thread":"c1","id":"a","at":1600000000000,"by":"Ann","text":"Check"}`,
+		`{"thread":"c2","id":"b","at":1600000000000,"by":"Ann","text":"Source?"}`)
+	return s, exportAs(s, "html")
+}
+
+// replyOnYear adds a reply that is dated after every version so far, and before any later one.
+func replyOnYear(s *apitest.Site) {
+	time.Sleep(2 * time.Millisecond)
+	addCommentLines(s, fmt.Sprintf(`{"thread":"c1","id":"c","at":%d,"by":"Ben","text":"It is wrong"}`, time.Now().UnixMilli()))
+	time.Sleep(time.Second) // a version's date has whole seconds
+}
+
 func TestAnHTMLFileDoesNotTakeOffACommentThatHasANewReply(t *testing.T) {
+	knownbug.Open(t, "XD5")
+	s, file := withCommentedYear(t)
+	replyOnYear(s)
+	answer := s.Do(200, s.Admin, "PUT", content+"html", replaceEach(t, file, commentedYear, "1984"))
+	if textUnder(readBook(s), "comment", "c1") != "1984" || !strings.Contains(answer, "has deleted was kept") {
+		t.Errorf("the comment was not both kept and listed; the import answered %s", answer)
+	}
+}
+
+func TestAnHTMLImportThatTakesOffAnAnsweredCommentCanBeRepeated(t *testing.T) {
+	s, file := withCommentedYear(t)
+	replyOnYear(s)
+	file = replaceEach(t, file, commentedYear, "1984", "Born", "Baptised")
+	s.Do(200, s.Admin, "PUT", content+"html", file)
+	first := readBook(s)
+	s.Do(200, s.Admin, "PUT", content+"html", file)
+	if second := readBook(s); second.Digest() != first.Digest() {
+		t.Errorf("the repeat has changed %v to %v", first, second)
+	}
+}
+
+func TestAFreshHTMLExportTakesOffAComment(t *testing.T) {
 	for _, replied := range []bool{false, true} {
 		t.Run(fmt.Sprint(replied), func(t *testing.T) {
-			s := start(t, 1)
-			s.Do(200, s.Admin, "PUT", content+"html", `Born in <span data-comment="c1">1984</span> in <span data-comment="c2">Leeds</span>.`)
-			addCommentLines(s, `{"thread":"c1","id":"a","at":1600000000000,"by":"Ann","text":"Check"}`)
-			file := replaceEach(t, s.Do(200, s.Admin, "GET", content+"html&with_version=true", ""), `<span data-comment="c1">1984</span>`, "1984")
+			s, file := withCommentedYear(t)
 			if replied {
-				addCommentLines(s, fmt.Sprintf(`{"thread":"c1","id":"c","at":%d,"by":"Ben","text":"It is wrong"}`, time.Now().Add(time.Minute).UnixMilli()))
+				replyOnYear(s)
+				file = exportAs(s, "html")
 			}
-			answer := s.Do(200, s.Admin, "PUT", content+"html", file)
-			anchored, listed := textUnder(readBook(s), "comment", "c1") == "1984", strings.Contains(answer, "has deleted was kept")
-			if anchored != replied || listed != replied {
-				t.Errorf("anchored: %v; the import answered %s", anchored, answer)
+			answer := s.Do(200, s.Admin, "PUT", content+"html", replaceEach(t, file, commentedYear, "1984"))
+			if textUnder(readBook(s), "comment", "c1") != "" || strings.Contains(answer, "has deleted was kept") {
+				t.Errorf("the comment was kept or listed; the import answered %s", answer)
 			}
 		})
 	}
+}
+
+func TestAWordFileWithoutABaseWhoseCommentWasKeptCanBeRepeated(t *testing.T) {
+	knownbug.Open(t, "YA1")
+	s, _ := withCommentedYear(t)
+	file := editWordPart(t, exportAs(s, "docx"), "document", "Born", "Baptised",
+		`<w:commentRangeStart w:id="0"/>`, "", `<w:commentRangeEnd w:id="0"/>`, "", `<w:commentReference w:id="0"/>`, "")
+	file = editWordPart(t, file, "comments", `<w:comment w:id="0"`, `<!-- `, `</w:comment>`, ` -->`)
+	parsed := apitest.Must(convert.Word.Parse([]byte(file)))
+	parsed.Base = document.Base{}
+	file = string(convert.Word.Render(parsed))
+	replyOnYear(s)
+	s.Do(200, s.Admin, "PUT", content+"docx", file)
+	s.Do(200, s.Admin, "PUT", content+"docx", file)
 }

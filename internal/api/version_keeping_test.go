@@ -20,6 +20,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -623,6 +624,28 @@ func TestAMergeDoesNotReviveALapsedVerdict(t *testing.T) {
 	n.Do(200, n.Admin, "PUT", path, file)
 	if shown, _ := blocks.WithoutDropped(readBook(n.Site)); shown.Text() != "He was not at all guilty. They all went." {
 		t.Errorf("got %q", shown.Text())
+	}
+}
+
+func TestADeltaFileThatIsImportedTwiceDoesNotReviveALapsedVerdict(t *testing.T) {
+	knownbug.Open(t, "YA3")
+	const path = "manuscripts/book/content?format=delta"
+	n := newVersionedNovel(t, "He was not at all guilty. They all went home.")
+	n.suggest("deletion", "not at all ", "true")
+	n.drop("deletion", "not at all ")
+	n.saved(n.doc.Insert(len("He was not "), "really "))
+	file := replaceEach(t, n.Do(200, n.Admin, "GET", path+"&with_version=true", ""), "really ", "")
+	_, ops, _ := strings.Cut(file, `,"ops":`)
+	n.remove(" home")
+	for i := range 2 {
+		var result api.Imported
+		if err := json.Unmarshal([]byte(n.Do(200, n.Admin, "PUT", path, file)), &result); err != nil {
+			t.Fatal(err)
+		}
+		file = fmt.Sprintf(`{"stetVersion":%q,"ops":%s`, result.Version, ops) // as the command stamps it
+		if shown, _ := blocks.WithoutDropped(readBook(n.Site)); shown.Text() != "He was not at all guilty. They all went." {
+			t.Errorf("import %d left %q", i+1, shown.Text())
+		}
 	}
 }
 

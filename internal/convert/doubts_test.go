@@ -40,25 +40,27 @@ func TestNextMonthsTableIsToldApartAfterASentence(t *testing.T) {
 	}
 }
 
-func TestARenumberedTableWithAChangedCellIsToldFromANewOne(t *testing.T) {
+// renumberedWithAChangedCell is a file that adds a like Table 1, makes the old one Table 2, and changes a cell of that.
+func renumberedWithAChangedCell() rework {
 	const (
 		old     = "Who|Fee|Note/Anna|due|open/Boris|due|@open/Carl|due|open/Dora|due|open/Emil|due|open"
 		changed = "Who|Fee|Note/Anna|due|open/Boris|due|@open/Carl|paid|open/Dora|due|open/Emil|due|open"
 		added   = "Who|Fee|Note/Anna|due|open/Boris|due|open/Carl|paid|open/Dora|due|open/Emil|paid|open"
 	)
-	r := rework{"#Table 1," + old, "#Table 1," + added + ",#Table 2," + changed}
-	if _, merged, _ := r.outcomes(t); merged == "wrong" {
+	return rework{"#Table 1," + old, "#Table 1," + added + ",#Table 2," + changed}
+}
+
+func TestARenumberedTableWithAChangedCellIsToldFromANewOne(t *testing.T) {
+	if _, merged, _ := renumberedWithAChangedCell().outcomes(t); merged == "wrong" {
 		t.Error("the co-editor's change has gone to the new table")
 	}
 }
 
-// The first reading is the one that is taken: a table stays with its number.
-func TestAnOfflineEditFollowsARenumberedTable(t *testing.T) {
+func TestAnOfflineEditAndACommentFollowARenumberedTable(t *testing.T) {
 	knownbug.Open(t, "UH3")
-	const base = "#Table 1,Who|Fee/Anna|due/Boris|@due/Carl|due/Dora|due"
-	expectBothReadings(t,
-		rework{base, "#Table 1,Who|Fee/Anna|paid/Boris|@due/Carl|paid/Dora|due,#Table 2,Who|Fee/Anna|due/Boris|due/Carl|paid/Dora|due"},
-		rework{base, "#Table 1,Who|Fee/Anna|paid/Boris|due/Carl|paid/Dora|due,#Table 2,Who|Fee/Anna|due/Boris|@due/Carl|paid/Dora|due"})
+	if offline, merged, comment := renumberedWithAChangedCell().outcomes(t); offline != "right" || merged == "wrong" || comment != "right" {
+		t.Errorf("the offline edit is %s, the merge %s, the comment %s", offline, merged, comment)
+	}
 }
 
 func TestNextWeeksTableDoesNotTakeThisWeeksEdits(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 
 // Patch returns the change that makes a manuscript read like a file. It leaves alone what the format cannot say, and
 // adds to the file's Lost where that has lost its place.
-// The threads are the manuscript's, and matter only in Word and HTML; for Word, call MatchThreads first.
+// The threads are the manuscript's, and matter only if the format holds threads; call MatchThreads first.
 //
 // For that it exports the manuscript and reads it back. What the file has changed is the difference between the two
 // files, so an export that nobody has touched changes nothing, however much it lacks:
@@ -161,10 +161,6 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 		document.MatchNotes(wantedTree, export.Tree)
 	}
 	c.renumbered = f.endsNotes && f != Word && document.Renumbered(wantedTree, export.Tree)
-	if f == HTML {
-		unseen := file.DeletedUnseen(threads)
-		document.DropMarks(export.Tree, func(m blocks.Mark) bool { return m.Type == "comment" && unseen[m.Attrs.String("id")] })
-	}
 	// A file with no anchors at all, such as one that another program has made, says nothing about comments.
 	if f != ProseMirror && len(document.CommentsIn(file.Text)) == 0 {
 		document.DropMarks(export.Tree, func(m blocks.Mark) bool { return m.Type == "comment" })

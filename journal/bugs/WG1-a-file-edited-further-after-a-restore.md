@@ -11,6 +11,6 @@ edited elsewhere, and imported through the API with its old version. The answer 
 
 **Attempt.** Nothing says which export a lost import was of, so let it count as one of each earlier export, as an import of 1.0 does. The file then gets 412 on real processes.
 The price is that every other file that was out is refused once too, with the version that lets it through. It does not help if the file's version is not kept and the text has come back to just that.
-It is not in the release.
+It is not in the release, because it refuses every other file that was exported earlier from that book, and no tester has attacked it.
 
 **Test.** `TestAFileThatIsEditedFurtherAfterARestoreBringsNoDeletedWordBack`, in client, is expected to fail.

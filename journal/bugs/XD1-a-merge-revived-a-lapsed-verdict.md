@@ -13,7 +13,7 @@ The file took Ben's word out again. If anybody had edited elsewhere, the merge d
 
 **Test.** `TestAMergeDoesNotReviveALapsedVerdict`, in internal/api.
 
-**Cost.** None.
+**Cost.** [YA3](YA3-a-delta-file-imported-twice-hides-words.md), below, now shows after a merge too.
 
 **Attacked.** On real processes, about 140 random imports in five formats, around verdicts that fit or had lapsed, lost no word. But if the file is a Delta, and the command imports it a second time, the lapsed verdict hides its words again (YA3).
 Before this round that happened only where there was no merge.

@@ -15,7 +15,7 @@ With the choice by content, 196 of the new merges were wrong that had been right
 
 **Cost.** A saved change in Week 1 is still refused, since the file may as well have renumbered it. Where a file really does renumber a table and change it, an offline edit or a comment goes wrong again, as it did before UH3's fix:
 about 1,500 of UH3's 5,400 random files, and 255 of the new ones. The two files are the same, so one reading must lose, and only the choice by content made saved changes go wrong.
-`TestAnOfflineEditFollowsARenumberedTable` has both readings, and is expected to fail. It takes over what `TestARenumberedTableWithAChangedCellIsToldFromANewOne` asked of offline edits.
+`TestAnOfflineEditAndACommentFollowARenumberedTable` is expected to fail. It has the very checks that `TestARenumberedTableWithAChangedCellIsToldFromANewOne` had with UH3's fix. That test now checks only the merge, as it did before.
 
 **Attacked.** On real processes, with 110 random files that change up to three tables or append one. Every offline edit ended as before UH3's fix. Of the merges, two that were wrong are refused, and so are five that were right; four of those add, cut and move no table.
 The marked test is not quite the old one: it has other tables, and no longer asks where a comment goes.

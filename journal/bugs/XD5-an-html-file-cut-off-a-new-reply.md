@@ -1,4 +1,4 @@
-# XD5: an HTML file cut a newer reply off from its text, and a Word import said "kept" falsely
+# XD5 (partly open): an HTML file cut a newer reply off from its text, and a Word import said "kept" falsely
 
 **Found by** a tester of [WB3](WB3-a-deleted-comment-took-a-new-reply-along.md)'s fix, on real processes. That fix caused the false line.
 
@@ -6,13 +6,12 @@
 
 **Cause.** Only a Word import read the threads. It listed those that had anchors before its patch.
 
-**Fix.** An HTML import that takes a comment off reads the threads too, and keeps the anchor of one that has been answered or reopened since the file's version. Only anchors that outlast the patch are said to be kept.
+**Fix,** of the false line. Only anchors that outlast the patch are said to be kept. It costs nothing.
 
-**Test.** `TestAnHTMLFileDoesNotTakeOffACommentThatHasANewReply`, in internal/api, and `TestACommentThatHasLostItsWordsIsNotSaidToBeKept`, in convert.
+**Attempt,** for HTML. An import that took a comment off read the threads too, and kept the anchor of one that had been answered or reopened since the date of the file's version. The case above was then right, and in about 140 random files the words came out as before.
+But the version's date is not the export's. So such an import could not be repeated ([YA1](YA1-an-import-that-kept-a-comment-could-not-be-repeated.md)), and a fresh file could not take off a comment whose reply it had seen ([YA2](YA2-a-fresh-export-could-not-take-a-comment-off.md)).
+Taking the oldest version with that text would mend the first and make the second worse. The attempt is undone.
 
-**Cost.** The dates of the replies and of the version decide, so a reply from before the export can count as new.
-Nothing is kept if the version is not, or if the comments cannot be read. A Delta or ProseMirror file still takes off what it says.
+**What is open.** An HTML file takes off a comment that has had a reply since its export, and lists nothing. So does a Delta or ProseMirror file. Unlike a Word file, none says which replies it was exported with. The remarks stay stored.
 
-**Attacked.** On real processes. In about 140 random HTML files with comments and replies, the words came out as before the fix. But the version's date is not the export's, and that causes two faults.
-An import stores a newer version of the same text. So repeating one that kept a comment is refused with 412, and the file edited further, or imported twice by the command, takes the anchor off unlisted, as it does if somebody else's import came first (YA1).
-And an export can reuse an older version, so that even a fresh file cannot take off a comment whose reply it has seen (YA2).
+**Tests.** `TestACommentThatHasLostItsWordsIsNotSaidToBeKept`, in internal/convert, passes. `TestAnHTMLFileDoesNotTakeOffACommentThatHasANewReply`, in internal/api, is expected to fail.

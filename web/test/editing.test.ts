@@ -539,6 +539,13 @@ knownBug(
   },
 );
 
+knownBug("YA4", "a drag that ends inside a footnote and turns into a copy splits no paragraph", async () => {
+  const { editor } = await bookWithNote();
+  copy(editor, "stayed", "Gibbon");
+  drag(editor, "words", { ctrlKey: true, altKey: true });
+  assert.equal(editor.state.doc.lastChild?.textContent, "Gibbonwords.");
+});
+
 for (const place of ["Goths ", "came.", "Last"])
   test(`typing goes on after a footnote whose move to "${place}" is suggested, not at its reference`, async () => {
     const { ann, editor } = await bookWithNote();

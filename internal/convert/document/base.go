@@ -127,14 +127,9 @@ func (d *Document) RecallBase(known []Thread, exported *blocks.Node, current del
 		d.Lost.Add(fmt.Sprintf("a comment on %.40q was left out, since it has been deleted in the manuscript", words))
 	}
 	d.renameThreads(renamed)
-	d.RecallAnswered(known, at)
-}
 
-// RecallAnswered adds to the Base each thread that the file lacks, and that has been answered or reopened since some time,
-// as it was then. See DeletedUnseen.
-func (d *Document) RecallAnswered(known []Thread, at time.Time) {
 	inFile := byID(statesOf(d.Threads))
-	for _, t := range known {
+	for _, t := range known { // see DeletedUnseen
 		then := Thread{ID: t.ID, Resolved: t.Reopened.After(at)}
 		then.Remarks = slices.DeleteFunc(slices.Clone(t.Remarks), func(r Remark) bool { return r.At.After(at) })
 		if inFile[t.ID].ID == "" && len(then.Remarks) > 0 && (then.Resolved || len(then.Remarks) < len(t.Remarks)) {
