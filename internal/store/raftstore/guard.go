@@ -329,16 +329,17 @@ func (g *replica) elsewhere(t tally) []uint64 {
 		return layout.homesOf(g.group)
 	case !g.blank():
 		return layout.activeSince(g.n.saved)
-	case slices.ContainsFunc(layout.Active(), g.hasReportedData):
+	case slices.ContainsFunc(layout.Active(), g.hasData):
 		return layout.Active()
 	default: // only a removed node has anything, which may have been cut off for any time, and so has no guard
 		return layout.activeSince(new(Layout))
 	}
 }
 
-func (g *replica) hasReportedData(id uint64) bool {
+// hasData is also true of a replica that counts as blank because it has been salvaged.
+func (g *replica) hasData(id uint64) bool {
 	r, heard := g.inquiry.reports[id]
-	return heard && !r.blank
+	return heard && (!r.blank || r.applied.index > 1) || id == g.n.ID && g.applied.index > 1
 }
 
 // showsLoss reports whether confirmed writes may be gone. If most of the voters have empty disks, in a group that has had

@@ -38,3 +38,17 @@ func TestReportsFromDifferentTimesShowNoLoss(t *testing.T) {
 		t.Error("no loss is reported, though the logs stay short of what is owed")
 	}
 }
+
+// Nodes 1 and 2 were replaced long ago. The others have lost the ends of their logs, and so count as blank.
+func TestSalvagedReplicasDoNotWaitForRemovedNodes(t *testing.T) {
+	all := members{index: 9, voters: []uint64{3, 4, 5}}
+	nodes := []Member{{"a", true}, {"b", true}, {Addr: "c"}, {Addr: "d"}, {Addr: "e"}}
+	n := &Node{layout: &Layout{Version: 3, Nodes: nodes, Homes: [][]uint64{all.voters}}}
+	n.ID, n.replicas, n.tombstones = 3, make([]*replica, 1), make([]tombstone, 1)
+	salvaged := report{members: all, applied: position{3, 20}, end: position{3, 20}, blank: true, steady: true}
+	g := &replica{n: n}
+	g.inquiry = &inquiry{reports: map[uint64]report{4: salvaged, 5: salvaged}}
+	if missing := g.tally().missing; len(missing) > 0 {
+		t.Errorf("the guard waits for %v", missing)
+	}
+}
