@@ -413,6 +413,9 @@ func TestWordsOtherSpellingsOfListsChangesAndLinksAreKept(t *testing.T) {
 		{strings.Replace(link(`\l "sec"`), "/x", "/x#sec", 1), "[a](https://example.org/x#sec)"},
 		{`<w:p><oMath><r><t>a</t><p><pPr><tabs><tab/></tabs></pPr><t>one</t></p><p><t>two</t></p></r></oMath></w:p>`, "a<br>one<br>two"},
 		{`<oMathPara><oMath><r><t>x=2</t></r></oMath></oMathPara>` + item, "x=2\n\n1. one"},
+		{`<del author="Ed"><oMath><t>x=1</t></oMath></del>` + item, `<del data-author="Ed">x=1</del>` + "\n\n1. one"},
+		{`<moveTo author="Ed"><oMathPara><oMath><t>x</t></oMath></oMathPara></moveTo>`, `<ins data-author="Ed">x</ins>`},
+		{`<del author="Ed"><p><del author="Ed"><r><t>a</t></r></del><r><t>b</t></r></p></del>`, `<del data-author="Ed">ab</del>`},
 	} {
 		if got := read(c[0]); !strings.HasPrefix(got, c[1]) {
 			t.Errorf("%s reads %q, not %q", c[0], got, c[1])

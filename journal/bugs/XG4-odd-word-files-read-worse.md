@@ -12,4 +12,4 @@ and the paragraphs of a text box in a formula ran together after a false tab. Al
 **Test.** The last four cases of `TestWordsOtherSpellingsOfListsChangesAndLinksAreKept`.
 
 **Attacked.** A tester who had not written the fix imported 20 more hand-written files. A tracked deletion or move around a formula that is outside any paragraph is read as plain text, and that is not listed (YC3).
-Such a formula was dropped before. Words that follow a text box within a formula still run on from its last line.
+Such a formula was dropped before, and YC3's page has the fix. Words that follow a text box within a formula still run on from its last line.

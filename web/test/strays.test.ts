@@ -115,6 +115,38 @@ for (const [name, online, offline] of [
     assert.equal(text.split(passage).length - 1, 1);
   });
 
+/** Pastes over the passage from its clause on, with more words. */
+const retype: Work = (book) => {
+  const rest = passage.slice(clause - start.length);
+  return book.edit([{ retain: clause }, { delete: rest.length }, { insert: `${rest} He hid.` }]);
+};
+
+test("typing that is carried out of an accepted move is not struck out", async () => {
+  const book = await meet("struck", suggestMove(accept), retype);
+  await book.carry((await book.away()).strays[0].id);
+  const copy = book.delta(book.length - `${passage} He hid.`.length, book.length);
+  assert.deepEqual(copy, [{ insert: `${passage} He hid.` }]);
+});
+
+test("rejected typing does not show again by being carried", async () => {
+  const book = await meet("rejected", move, async (book) => {
+    await suggest(book, [{ retain: clause }, { insert: " himself" }], "Ben");
+    await reject(book, suggestionsIn(book));
+  });
+  for (const stray of (await book.away()).strays) await book.carry(stray.id);
+  assert.ok(book.delta().find(({ insert }) => insert === " himself")?.attributes?.dropped);
+});
+
+test("words that are added to a moved passage which was typed anew can be carried", async () => {
+  const book = await meet(
+    "anew",
+    (book) => book.edit([{ retain: start.length }, { delete: passage.length }, { insert: `${passage} He hid.` }]),
+    move,
+  );
+  await book.carry((await book.away()).strays.at(-1)!.id);
+  assert.equal(copyIn(book), `${passage} He hid.`);
+});
+
 const strike =
   (at: number, length: number): Work =>
   async (book) => {

@@ -284,3 +284,31 @@ knownBug("XE3", "the first tab does not hold up the others while its download of
   const second = await startOpening();
   await second.waitForFunction("globalThis.book", null, { timeout: 5000 });
 });
+
+knownBug("YC2", "two tabs that start together without the engine both say so", async (t) => {
+  await begin("together", "text\n");
+  let refuse = () => {};
+  const refused = new Promise<void>((resolve) => (refuse = resolve));
+  const headers = { "Cache-Control": "no-store" };
+  const site = await startSite((url) =>
+    url.endsWith(".wasm") ? (response) => void refused.then(() => response.writeHead(429, headers).end()) : undefined,
+  );
+  const options = JSON.stringify({ url: ann.network.url, token: ann.token });
+  const pages = [await ann.newPage(), await ann.newPage()];
+  t.after(() => Promise.all(pages.map((page) => page.close())));
+  for (const page of pages) {
+    await page.goto(site);
+    await page.evaluate(`import("/browser.js").then(({ connect }) => {
+      connect(${options}).open("together").catch((error) => (globalThis.failure = error.message));
+    })`);
+  }
+  // One has the engine's lock, and the other waits for it.
+  await eventually(async () => {
+    const waiting = await pages[0].evaluate(async () => (await navigator.locks.query()).pending ?? []);
+    assert.ok(waiting.some(({ name }) => name?.endsWith(" engine")));
+  });
+  refuse();
+  await Promise.all(
+    pages.map((page) => page.waitForFunction("globalThis.failure", null, { timeout: 5000, polling: 100 })),
+  );
+});

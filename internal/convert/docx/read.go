@@ -3,6 +3,7 @@ package docx
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/stetsync/stet/blocks"
@@ -113,8 +114,9 @@ type flow struct {
 	depth   int          // of the tables around it
 	quote   *blocks.Node // the one that is open, outside any list
 	lists   []openList
-	change  blocks.Attrs // tracked, of the break after the last paragraph
-	dropCap *element     // that the next paragraph starts with
+	change  blocks.Attrs  // tracked, of the break after the last paragraph
+	tracked []blocks.Mark // of the changes around the blocks that are being read
+	dropCap *element      // that the next paragraph starts with
 }
 
 type openList struct {
@@ -198,6 +200,11 @@ func (s *story) blocks(parent *element, f *flow) {
 			s.blocks(e, f)
 		case e.name == "oMath": // outside any paragraph
 			s.paragraph(&element{name: "p", children: []*element{e}}, f)
+		case changeTypes[e.name] != "":
+			outer := f.tracked
+			f.tracked = append(slices.Clip(outer), blocks.Mark{Type: changeTypes[e.name], Attrs: changeAttrs(e)})
+			s.blocks(e, f)
+			f.tracked = outer
 		case e.name == "altChunk":
 			s.Lost.Add("embedded documents were left out")
 		case e.name == "AlternateContent":
@@ -230,9 +237,9 @@ func (s *story) paragraph(e *element, f *flow) {
 	case style.role == codeRole:
 		block = blocks.New("codeBlock")
 	}
-	s.runs(f.dropCap, &inline{block: block})
+	s.runs(f.dropCap, &inline{block, f.tracked})
 	f.dropCap = nil
-	s.runs(e, &inline{block: block})
+	s.runs(e, &inline{block, f.tracked})
 	s.trimNoteStart(block, f)
 
 	if len(block.Content) == 0 && (properties.child("pBdr", "bottom").on() || e.find("rect").attr("hr") == "t") {

@@ -50,14 +50,28 @@ func (r *Report) FindStrays(shared delta.Delta, sides ...Side) {
 	plain := []rune(shared.Text())
 	settled := make([]bool, len(plain))
 	markHidden(settled, shared)
-	for _, side := range sides {
-		r.addStrays(newMerge(plain, settled, side), side.Mine)
+	merges, found := make([]*merge, len(sides)), make([][]strayEdit, len(sides))
+	for i, side := range sides {
+		merges[i] = newMerge(plain, settled, side)
+	}
+	// Only one edit to a passage is offered. Those with typing go first, as their words would be left behind.
+	for _, typed := range []bool{true, false} {
+		for i, m := range merges {
+			found[i] = append(found[i], m.find(typed)...)
+		}
+	}
+	for i, side := range sides {
+		slices.SortStableFunc(found[i], func(a, b strayEdit) int { return a.From - b.From })
+		r.addStrays(merges[i], found[i], side.Mine)
 	}
 }
 
-func (r *Report) addStrays(m *merge, mine bool) {
-	var found []strayEdit
+// find returns the strays among the edits with typing, or among those without.
+func (m *merge) find(typed bool) (found []strayEdit) {
 	for _, e := range m.edits {
+		if (len(e.typed) > 0) != typed {
+			continue
+		}
 		if stray, ok := m.judge(e); ok {
 			found = append(found, stray)
 			for i := e.From; i < e.To && stray.Target != nil; i++ {
@@ -65,6 +79,10 @@ func (r *Report) addStrays(m *merge, mine bool) {
 			}
 		}
 	}
+	return found
+}
+
+func (r *Report) addStrays(m *merge, found []strayEdit, mine bool) {
 	for _, group := range groupBy(found, m.belongTogether) {
 		if len(r.Strays) == mostStrays {
 			r.MoreStrays = true
@@ -89,6 +107,7 @@ type edit struct {
 	typed   []rune // in its place
 	typedAt int    // in that side's own text
 	format  delta.Attributes
+	judged  bool // what was typed has a verdict in that side's own text
 }
 
 type strayEdit struct {
@@ -170,6 +189,7 @@ func (m *merge) addEdit(op delta.Op, r Range, own int) {
 	last := &m.edits[len(m.edits)-1]
 	last.To = r.To
 	last.typed = append(last.typed, []rune(op.Insert)...)
+	last.judged = last.judged || blocks.HasDropped(delta.Delta{op})
 }
 
 // judge decides whether an edit is worth pointing out. Typing is, if its surroundings are gone or what it replaced has
@@ -180,7 +200,7 @@ func (m *merge) judge(e edit) (strayEdit, bool) {
 	if e.format != nil && slices.Contains(m.fates[e.From:e.To], kept) {
 		return strayEdit{}, false
 	}
-	stray := strayEdit{e, Edit{Format: e.format, Typed: len(e.typed) > 0}}
+	stray := strayEdit{e, Edit{Format: e.format, Typed: len(e.typed) > 0, Unjudged: !e.judged}}
 	old := m.shared[e.From:e.To]
 	if (stranded || len(old) >= leastMatch) && !slices.Contains(m.settled[e.From:e.To], true) {
 		stray.Target = m.findCopy(left, old, right)

@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 )
 
@@ -38,6 +39,10 @@ type Edit struct {
 	OldSum uint32           // and the checksum of all of it
 	Format delta.Attributes `json:",omitempty"`
 
+	// Unjudged says that what was typed had no verdict before the merge. If it has one now, that was meant for the
+	// passage around it.
+	Unjudged bool `json:",omitempty"`
+
 	// Before and After make the typed text into whole words, for when it is carried alone. Somebody who changes "stool"
 	// to "suitcase" may have typed only "uitcase".
 	Before, After string
@@ -68,6 +73,20 @@ func (e Edit) asItStands(now delta.Source) Edit {
 	return e
 }
 
+// toCarry returns what was typed, without an accepted deletion that it only took on by landing in it.
+func (e Edit) toCarry(now delta.Source) delta.Delta {
+	var typed delta.Builder
+	for _, op := range now.Slice(e.Left.From, e.Left.To) {
+		if e.Unjudged && blocks.HasDropped(delta.Delta{op}) {
+			op.Attributes = slices.DeleteFunc(slices.Clone(op.Attributes), func(a delta.Attribute) bool {
+				return a.Type == blocks.Dropped || a.Type == "deletion"
+			})
+		}
+		typed.Push(op)
+	}
+	return typed.Delta()
+}
+
 func (r *Report) stray(id int) []Edit {
 	if i := slices.IndexFunc(r.Strays, func(s Stray) bool { return s.ID == id }); i >= 0 {
 		return r.Strays[i].unsettled()
@@ -87,7 +106,7 @@ func (r *Report) Carry(id int, now delta.Source) (patch delta.Delta) {
 			patch = together(patch, new(delta.Builder).Retain(e.Target.From, nil).Retain(e.Target.To-e.Target.From, e.Format).Delta())
 			continue
 		}
-		patch = together(patch, replacing(*e.Target, now.Slice(e.Left.From, e.Left.To)))
+		patch = together(patch, replacing(*e.Target, e.toCarry(now)))
 		patch = together(patch, replacing(e.Left, nil))
 	}
 	return patch
@@ -97,7 +116,7 @@ func (r *Report) Carry(id int, now delta.Source) (patch delta.Delta) {
 func (r *Report) CarryTo(id, position int, now delta.Source) (patch delta.Delta) {
 	var typed delta.Delta
 	for _, e := range r.stray(id) {
-		piece := now.Slice(e.Left.From, e.Left.To)
+		piece := e.toCarry(now)
 		if len(piece) == 0 {
 			continue
 		}
