@@ -382,3 +382,39 @@ Every run that was started is here. All finished, none was repeated, and nothing
 
 Each has one seed only. `audit-members`, tales, and the calls of `members`, `retire` and `trust-disk` were not run.
 UP2 and UP3 did not show, but they first did at a load of up to 500, so these runs do not show that they are gone.
+
+## The eighth audit
+
+Others first ran the outside audit's `faults` on 58fdfd6, with seeds 51001 to 51005, side by side at a load of 55 to 90.
+None had a violation, but **all five failed,** since 4 to 6 errors could not be planted ([AG1](bugs/AG1-no-place-to-plant-an-error.md)).
+
+Then somebody who wrote none of the product repeated the check, with new seeds and with files in memory. Up to ten runs went at a time,
+and the load is the machine's, on 32 cores. No checker, limit or seed was changed, and no run was repeated. Every run that was started is here.
+No verdict shows a broken promise, but **`faults` and `members` did not pass on five seeds, and `audit-recovery` and `audit-operate` reached no verdict.**
+Runs of calls were made by `stetlab calls standard`, and the others by their targets' `stetlab` commands.
+
+| commit | run | seed | load | result |
+| --- | --- | --: | --: | --- |
+| b19867f | `faults` | 52001 to 52003 | 50 to 380 | **failed,** all three: no violation in 10,334, 11,098 and 13,734 calls, but no place for 11, 12 and 9 errors |
+| b19867f | `faults` | 52004 | 65 to 190 | **failed:** no violation in 17,405 calls, but no place for 2 |
+| b19867f | `faults` | 52005 | 55 to 190 | passed: 27,470 calls |
+| b19867f | `members` | 52001 to 52003 | 50 to 380 | **failed,** all three: no violation in 7,725, 9,083 and 13,733 calls, but no place for 7, 6 and 1 |
+| b19867f | `members` | 52004, 52005 | 70 to 190 | passed, both: 12,117 and 18,175 calls |
+| b19867f | `two-empty`, `two-old`, `trust-disk`, `restore` | 52006 to 52009 | 50 to 380 | passed, all four |
+| b19867f | `audit-restore` | 52010 | 50 to 380 | passed: 441 faults. All 6 planted errors were caught |
+| b19867f | `audit-recovery` | 52011 | 50 to 380 | **failed:** YP1, three waits of over 90 s. Its checker was stopped by hand at 12 GB, so the other rules were **not judged** |
+| b19867f | `audit-members` | 52012 | 50 to 380 | **failed:** "the run had no tagged letters". No other rule was broken by 450,760 edits and 336 faults |
+| b19867f | `audit-operate` | 52013 | 55 to over 600 | **not finished:** no wait was in vain, but it was stopped for lack of time before its checker gave a verdict |
+| b19867f | `audit-publisher` | 52014 | 150 to 180 | passed: 1,190 probes |
+| 9b49848 | `two-old`, `two-empty`, `trust-disk` | 52015 to 52017 | 80 to over 600 | passed, all three |
+
+The fixes between the two commits, some of them in the store's guard, had only the last row. The causes of the failures:
+
+- **No place to plant** is AG1. In both runs of 52001, the median call on a name that is deleted and made again took over 2 s. So there were only nine names with one client,
+  and seven of them had a call with no clear answer, which rules a name out. The other records were not read, but the misses fell with the load.
+- **No tagged letters.** The run was so slow that the typists typed on for 100 s after their last unique letter, and they themselves deleted all 8,361 that had been tagged.
+  So the rule on comments after a fallback was not exercised.
+- **YP1.** Before any fault, a tab took 135 s to get through `open` and `saved()`. The record does not say which waited. Unlike in UP3, the other tab was not closed.
+  Later, after three adoptions, every laptop of one manuscript stood still for 100 s or more, and then caught up. So the audit killed a leaving laptop before it had left, and in the end
+  waited in vain for the tombstones that its pin kept. Started from copies of the disks, that laptop left in 0.1 s, and the service had each of its 91 unsent unique letters once.
+  The likely cause is the starved machine, but no stacks were taken, and no earlier build was run beside it.
