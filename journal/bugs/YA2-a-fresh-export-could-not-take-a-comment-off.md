@@ -11,3 +11,5 @@
 **Test.** `TestAFreshHTMLExportTakesOffAComment`, in internal/api.
 
 **Cost.** XD5 is open again for HTML.
+
+**Attacked.** On real processes, the cases of YA1 and YA2 for HTML, and 40 new random HTML files with comments and replies, came out just as before that attempt.

@@ -12,3 +12,5 @@ which left his words behind, or his comment without an anchor.
 **Test.** "words that are added to a moved passage which was typed anew can be carried", in `web/test/strays.test.ts`.
 
 **Measured.** It changed the offer in 4 of 2,000 random pairs of edits on real laptops. With the fix of YC4, carrying every offer lost, doubled or revived no more words than before in any pair.
+
+**Attacked.** On real laptops, the cases above come out right. In 500 new random pairs of edits, carrying every offer lost no word. The build before XG2's fix lost some in nine.

@@ -10,3 +10,6 @@ So did a whole paragraph within a `w:del`.
 **Fix.** The text of the paragraphs and formulas within such an element gets its mark. Their breaks do not, nor do the cells of a table there: Word tracks those in other ways.
 
 **Test.** The cases of `TestWordsOtherSpellingsOfListsChangesAndLinksAreKept` that start with `del` or `moveTo`.
+
+**Attacked.** On a real server, with 40 files written by hand that put a tracked change around headings, code, quotes, tables, text boxes and other changes. No words were lost.
+If two authors' changes of one kind are nested, the text gets both, and a Word export keeps one.

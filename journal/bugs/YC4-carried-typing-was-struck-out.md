@@ -15,3 +15,5 @@ Typing that its own writer had rejected or struck out keeps them, as does that o
 **Tests.** "typing that is carried out of an accepted move is not struck out", in `web/test/strays.test.ts`, fails without the fix. The next one guards rejected typing.
 
 **Measured.** It changed the result in 5 of 2,000 random pairs of edits, each time only by taking those marks off carried words.
+
+**Attacked.** On real laptops. The cost is real, and a suggestion that was rejected after the merge shows again too ([YE2](YE2-carrying-takes-off-a-later-verdict.md)).

@@ -178,6 +178,31 @@ func TestAnOldDiskDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
 	})
 }
 
+// The old disk has also lost its last writes. Its replicas then count as blank, and wait only for the active nodes.
+func TestAnOldAndDamagedDiskDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
+	knownbug.Open(t, "YE1")
+	runGrowth(t, func(g growth) {
+		old := g.founders[2]
+		g.replaceDisks(g.founders[:2]...)
+		g.beginRemoval(3)
+		g.w.stop(old)
+		var views [raftstore.Lanes]raftstore.View
+		var short [raftstore.Lanes]bool
+		for lane, early := range g.early[old] {
+			views[lane], short[lane], old.data.disks[lane] = early, true, nil
+		}
+		if _, err := raftstore.Salvage(views, short, nil, func(lane int, changes []raftstore.Change) {
+			old.data.disks[lane] = old.data.disks[lane].changed(changes)
+		}); err != nil {
+			g.w.fail("%v", err)
+		}
+		old.data.repairing = true
+		old.start()
+		g.w.pass(8 * time.Second)
+		startAll(g.added...)
+	})
+}
+
 // One founder is cut off from before the growth, and removed as dead. It has not restarted, so it has no guard.
 func TestAFrozenNodeDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
 	isolate := func(c *cluster) {

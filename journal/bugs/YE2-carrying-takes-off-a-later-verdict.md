@@ -1,0 +1,12 @@
+# YE2 (open): carrying words takes off a verdict that was given after the merge
+
+**Found by** a tester of the fix for [YC4](YC4-carried-typing-was-struck-out.md), on real laptops. That fix caused it.
+
+**How it shows.** Ben, offline, suggested words in a passage that Ann moved. After the merge she rejected them. He then chose *Carry it there*, and they were an open suggestion again.
+Plain words whose deletion she had accepted came back as plain text. Nothing is lost. Before that fix they stayed hidden.
+
+**Cause.** `Unjudged` says only that the typing had no verdict before the merge. `toCarry` then takes off whatever verdict it has when it is carried.
+
+**Not tried.** It was found after the code was final. Setting `Unjudged` only for typing that has a verdict just after the merge should mend both cases. Undoing YC4's fix would too, and bring that bug back.
+
+**Test.** "typing that is rejected after the merge does not show again by being carried", in `web/test/strays.test.ts`, is marked.
