@@ -7,6 +7,7 @@ Plain words whose deletion she had accepted came back as plain text. Nothing is 
 
 **Cause.** `Unjudged` says only that the typing had no verdict before the merge. `toCarry` then takes off whatever verdict it has when it is carried.
 
-**Not tried.** It was found after the code was final. Setting `Unjudged` only for typing that has a verdict just after the merge should mend both cases. Undoing YC4's fix would too, and bring that bug back.
+**Attempt.** Set `Unjudged` only if the merge itself gave the typing a verdict. Both cases are then right on real laptops, and the test below and YC4's pass.
+That is not in the release: it came after the code was final, and neither random pairs of edits nor another tester have tried it.
 
 **Test.** "typing that is rejected after the merge does not show again by being carried", in `web/test/strays.test.ts`, is marked.
