@@ -13,4 +13,4 @@
 **Also found (YD2),** and kept as a cost of XH3's fix: if two disks are lost while the third node is being removed, such a cluster waits until `--trust-disk`. Nothing is lost.
 
 **Attacked.** On real processes, by another tester. Both cases pass, as do XA1's and XH3's. With logs that were short by 2 to 20 kB, the store did as it had before XH3's fix.
-But an old disk that is also damaged can again revive a group during a removal ([YE1](YE1-an-old-and-damaged-disk-revives-a-group.md)).
+But an old disk that is also damaged could again revive a group during a removal ([YE1](YE1-an-old-and-damaged-disk-revives-a-group.md)).

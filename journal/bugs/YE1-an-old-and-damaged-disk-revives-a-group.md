@@ -1,4 +1,4 @@
-# YE1 (open): an old disk that is also damaged revives a group during a removal
+# YE1: an old disk that is also damaged revives a group during a removal
 
 **Found by** a tester of the fix for [YD1](YD1-damaged-disks-waited-for-removed-nodes.md), on real processes. The case failed before XA1's fix too. XH3's fix had closed it, and YD1's opened it again.
 
@@ -8,10 +8,9 @@ With only the urgent lane short, no answer was wrong, but the recovery began. Wi
 
 **Cause.** A salvaged replica counts as blank, so `elsewhere` does not ask how old its disk is. It also counts as having data, so nobody waits for the removed nodes.
 
-**Attempts.** Letting a replica that has applied entries wait as one that is not blank does, in `elsewhere`, changed nothing, since `saveLayout` then forgets the disk's age.
+**Fix.** Letting a replica that has applied entries wait as one that is not blank does, in `elsewhere`, changed nothing, since `saveLayout` then forgets the disk's age.
 With the same condition in its `needsOld` too, the case passes on real processes, as do YD1's two cases and the test below.
-That is not in the release: it came after the code was final, and neither the random tests nor another tester have tried it.
 
 Undoing YD1's fix closes this too, but is worse. A power cut with three short logs then stops, for good, any cluster that has ever replaced two nodes.
 
-**Test.** `TestAnOldAndDamagedDiskDoesNotReviveAGroupThatRemovedNodesStillHold`, in internal/lab/sim, is expected to fail.
+**Test.** `TestAnOldAndDamagedDiskDoesNotReviveAGroupThatRemovedNodesStillHold`, in internal/lab/sim, fails without it.

@@ -1,4 +1,4 @@
-# YE2 (open): carrying words takes off a verdict that was given after the merge
+# YE2: carrying words takes off a verdict that was given after the merge
 
 **Found by** a tester of the fix for [YC4](YC4-carried-typing-was-struck-out.md), on real laptops. That fix caused it.
 
@@ -7,7 +7,6 @@ Plain words whose deletion she had accepted came back as plain text. Nothing is 
 
 **Cause.** `Unjudged` says only that the typing had no verdict before the merge. `toCarry` then takes off whatever verdict it has when it is carried.
 
-**Attempt.** Set `Unjudged` only if the merge itself gave the typing a verdict. Both cases are then right on real laptops, and the test below and YC4's pass.
-That is not in the release: it came after the code was final, and neither random pairs of edits nor another tester have tried it.
+**Fix.** Set `Unjudged` only if the merge itself gave the typing a verdict. Both cases are then right on real laptops, and the test below and YC4's pass.
 
-**Test.** "typing that is rejected after the merge does not show again by being carried", in `web/test/strays.test.ts`, is marked.
+**Test.** "typing that is rejected after the merge does not show again by being carried", in `web/test/strays.test.ts`, fails without it.

@@ -137,7 +137,7 @@ test("rejected typing does not show again by being carried", async () => {
   assert.ok(book.delta().find(({ insert }) => insert === " himself")?.attributes?.dropped);
 });
 
-knownBug("YE2", "typing that is rejected after the merge does not show again by being carried", async () => {
+test("typing that is rejected after the merge does not show again by being carried", async () => {
   const book = await meet("late", move, (book) => suggest(book, [{ retain: clause }, { insert: " himself" }], "Ben"));
   await reject(book, suggestionsIn(book));
   for (const stray of (await book.away()).strays) await book.carry(stray.id);

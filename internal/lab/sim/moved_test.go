@@ -180,7 +180,6 @@ func TestAnOldDiskDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
 
 // The old disk has also lost its last writes. Its replicas then count as blank, and wait only for the active nodes.
 func TestAnOldAndDamagedDiskDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
-	knownbug.Open(t, "YE1")
 	runGrowth(t, func(g growth) {
 		old := g.founders[2]
 		g.replaceDisks(g.founders[:2]...)

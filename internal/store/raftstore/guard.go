@@ -327,7 +327,7 @@ func (g *replica) elsewhere(t tally) []uint64 {
 		return nil
 	case t.blank <= len(t.members.voters)/2:
 		return layout.homesOf(g.group)
-	case !g.blank():
+	case g.remembers():
 		return layout.activeSince(g.n.saved)
 	case slices.ContainsFunc(layout.Active(), g.hasData):
 		return layout.Active()
@@ -336,10 +336,13 @@ func (g *replica) elsewhere(t tally) []uint64 {
 	}
 }
 
-// hasData is also true of a replica that counts as blank because it has been salvaged.
+// remembers reports whether the replica has data. One that has been salvaged does, though it counts as blank.
+func (g *replica) remembers() bool { return !g.blank() || g.applied.index > 1 }
+
+// hasData is remembers for another node, by its report.
 func (g *replica) hasData(id uint64) bool {
 	r, heard := g.inquiry.reports[id]
-	return heard && (!r.blank || r.applied.index > 1) || id == g.n.ID && g.applied.index > 1
+	return heard && (!r.blank || r.applied.index > 1)
 }
 
 // showsLoss reports whether confirmed writes may be gone. If most of the voters have empty disks, in a group that has had

@@ -191,7 +191,7 @@ func (n *Node) saveNode() {
 
 // saveLayout puts a newer layout on the disk, once no guard needs to know how old the disk was; see elsewhere.
 func (n *Node) saveLayout() {
-	needsOld := func(g *replica) bool { return g != nil && g.raft == nil && !g.blank() }
+	needsOld := func(g *replica) bool { return g != nil && g.raft == nil && g.remembers() }
 	if !n.unsettled && n.saved != n.layout && n.replicas != nil && !slices.ContainsFunc(n.replicas, needsOld) {
 		n.saveNode()
 	}

@@ -137,6 +137,7 @@ type merge struct {
 	fates      []fate
 	insertions []insertion
 	searches   int
+	stamped    map[int]bool // by position in the side's own text: the merge gave it a verdict
 
 	// No edit to these characters of the shared text is carried. Either a verdict hid them, so that only the sweep deletes
 	// them, or an edit to them is offered already: if both sides moved them, carrying both would leave no copy.
@@ -148,12 +149,18 @@ func newMerge(shared []rune, settled []bool, side Side) *merge {
 	deleted := make([]bool, len(shared)+side.Made.Len()) // by position in the side's own text
 	isHidden := side.hiddenInMerged(len(deleted))
 	own, merged := 0, 0
+	m.stamped = map[int]bool{}
 	for _, op := range side.Then {
 		if op.Insert != "" && !isHidden[merged] {
 			m.insertions = append(m.insertions, insertion{merged, []rune(op.Insert)})
 		}
 		for i := range op.Delete {
 			deleted[own+i] = true
+		}
+		if blocks.HasDropped(delta.Delta{op}) {
+			for i := range op.Retain {
+				m.stamped[own+i] = true
+			}
 		}
 		own += op.Retain + op.Delete
 		merged += op.Len() - op.Delete
@@ -200,7 +207,7 @@ func (m *merge) judge(e edit) (strayEdit, bool) {
 	if e.format != nil && slices.Contains(m.fates[e.From:e.To], kept) {
 		return strayEdit{}, false
 	}
-	stray := strayEdit{e, Edit{Format: e.format, Typed: len(e.typed) > 0, Unjudged: !e.judged}}
+	stray := strayEdit{e, Edit{Format: e.format, Typed: len(e.typed) > 0, Unjudged: !e.judged && m.stamped[e.typedAt]}}
 	old := m.shared[e.From:e.To]
 	if (stranded || len(old) >= leastMatch) && !slices.Contains(m.settled[e.From:e.To], true) {
 		stray.Target = m.findCopy(left, old, right)
