@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 )
@@ -177,5 +178,13 @@ func TestWhatTheStoreForgetsOfACutIsDoneAgain(t *testing.T) {
 				w.within(2*w.config.EraseWithin, func() error { return first(w.disagreement, w.untidiness) })
 			})
 		})
+	}
+}
+
+// The laptop's note of leaving is sealed with a key that the store has lost. A change to the code may send the seed down another path.
+func TestALeaversPinIsReleasedThoughTheStoreGoesBackToAnotherKey(t *testing.T) {
+	knownbug.Sometimes(t, "ZS2")
+	if r := Run(6562, Options{Raft: true, Disaster: Rollback}); r.Err != nil {
+		t.Error(r.Err)
 	}
 }
