@@ -441,6 +441,28 @@ test("struck words stay struck when their paragraph is made a code block", async
   await team.close();
 });
 
+for (const joins of [false, true]) {
+  const name = `accepted words stay if their author ${joins ? "joins them to a code block and " : ""}rejects them offline`;
+  const body = async () => {
+    const team = await Team.open(`retyped ${joins}`, 2);
+    const [[ann, ben], [editor]] = [team.docs, team.editors];
+    await ann.edit([{ insert: "\n", attributes: { block: "codeBlock" } }, { insert: "x\nday" }]);
+    await suggest(ann, [{ retain: 3 }, { insert: "good ", attributes: { bold: true } }], "Ann");
+    await team.meet();
+    offline(0);
+    await accept(ben, all(ben));
+    editor.commands.suggestAs("Ann");
+    editor.commands.setTextSelection(4);
+    if (joins) editor.commands.joinBackward();
+    await reject(ann, all(ann));
+    const text = await team.reading();
+    await team.close();
+    assert.equal(text, "x|good day");
+  };
+  if (joins) knownBug("ZS1", name, body);
+  else test(name, body);
+}
+
 test("rejecting a paste over a selected block gives back its style, even if nothing else has changed", async () => {
   const team = await Team.open("pasted over", 1);
   const [doc] = team.docs;
