@@ -418,3 +418,40 @@ The fixes between the two commits, some of them in the store's guard, had only t
   Later, after three adoptions, every laptop of one manuscript stood still for 100 s or more, and then caught up. So the audit killed a leaving laptop before it had left, and in the end
   waited in vain for the tombstones that its pin kept. Started from copies of the disks, that laptop left in 0.1 s, and the service had each of its 91 unsent unique letters once.
   The likely cause is the starved machine, but no stacks were taken, and no earlier build was run beside it.
+
+## The ninth audit
+
+Somebody who wrote none of the product repeated the check on 9b49848, after the last fixes, with new seeds and with files in memory.
+All runs began together, each in its own network namespace, so the load was about 400 to 470 on 32 cores for the first minutes.
+No checker, limit or seed was changed, and no run was repeated. Every run that was started is here.
+No record shows a lost edit or a wrong answer, but **six of the fifteen runs failed**, and `audit-operate` did not finish. The targets were run by their `stetlab` commands.
+
+| run | seed | result |
+| --- | --: | --- |
+| `audit` | 53000 | passed: 298,517 edits and 149 faults. All 16 planted errors were caught |
+| `audit-browser` | 53001 | passed: 412,059 edits, 4,558 actions in browsers and 293 faults. All 27 were caught |
+| `audit-recovery` | 53002 | **failed:** no rule was broken by 273,424 edits and 120 faults, but one of 7 planted errors was missed (ZP2) |
+| `audit-restore` | 53003 | **failed:** one paste waited over 90 s (ZP1). No other rule was broken by 3,105 letters and 259 faults |
+| `audit-members` | 53004 | **failed:** "the run had no tagged letters". No other rule was broken by 399,323 edits and 247 faults |
+| `audit-operate` | 53005 | **not finished:** no rule was broken by 742,575 edits and 192 faults, but it was stopped for lack of time after 14 of 19 planted errors, all caught |
+| `audit-publisher` | 53006 | passed: 1,173 probes |
+| `chaos` | 53007 | passed: of 656,089 edits none was lost, wrong, doubled or refused. Its load ran late, so its timings are invalid |
+| `restores` | 53008 | passed: the same, of 504,763 edits |
+| `audit-calls`: `faults`, `members` | 53009 | **failed,** both: no violation in 12,136 and 7,362 calls, but no place for 7 and 6 errors |
+| `audit-calls`: `two-empty`, `restore-leavers` | 53009 | passed, both |
+| the outside audit: `two-old` | 53010 | **failed:** "a confirmed version is missing", 6 times. That is the old judge's error |
+| the outside audit: `restore` | 53011 | passed |
+
+The causes of the failures:
+
+- **ZP1, time only.** A lone node is filled with pastes of 1 MiB. One was neither saved nor refused in 90 s. The 66th was refused, as it should be, and all the text arrived once there was room.
+  Timed apart at a load of about 50, the 65th paste took 11.5 s, with 11.6 s of the server's processor time. By the code it waits for the cut that weighs the manuscript.
+  At 14 times the cores that would be over 90 s, but no stacks were taken in the run. Release 1.0 refuses the 64th at once.
+- **ZP2, a gap in the planting.** "An adopted state that lacks its last edits" is planted only in the adoption that was recorded last. Here that was one which three later ones had replaced,
+  and no laptop's reading was recorded while it stood. So the error changes nothing that the checker compares. Planted by hand in a copy, with all readings kept, it was missed too.
+- **No tagged letters.** As in the eighth audit, the typists themselves deleted all 7,908 that had been tagged, so the rule on comments after a fallback was not exercised in this run.
+- **No place to plant** has the signs of [AG1](bugs/AG1-no-place-to-plant-an-error.md): all 13 are errors on names that are deleted and made again. The two records were not read further.
+- **The missing version** is change 2 above. A call to erase it began 0.4 s before the disaster and got 204 after it, and the six later lists rightly lack it.
+  `stetlab calls judge` finds no violation in that record.
+
+A run that breaks a rule plants no errors. `retire` and `trust-disk` were not run.
