@@ -1,4 +1,4 @@
-# ZS1 (open): accepted words were lost after their author had put them in a code block
+# ZS1: accepted words were lost after their author had put them in a code block
 
 **Found by** a long run of the random test of concurrent suggestions (`STET_SCALE=100`, seed 148).
 
@@ -21,10 +21,10 @@ Ann's acceptance therefore lands on deleted letters. The copy is still a suggest
 
 Seeds 146, 147, 149 and 150 passed twice each on d99948f and on 58fdfd6. The long run stopped at 148, so it did not try the later ones.
 
-**No fix was attempted,** since it was found after the release's code was final. One to try: take the formats off the author's own
-insertions in place. Rejecting only the code block would then not bring those formats back.
-Merging cells also retypes an author's own insertions, and was not examined.
+**Fix.** The author's own insertions lose their formats in place. Seed 148 then passes.
+
+**Cost.** Rejecting only the code block does not bring those formats back. Merging cells also retypes an author's own insertions, and was not examined.
 
 **Test.** "accepted words stay if their author joins them to a code block and rejects them offline", in
-`web/test/suggestions.test.ts`, is expected to fail. Its twin without the join passes.
+`web/test/suggestions.test.ts`, fails without the fix. Its twin without the join passes.
 For the first case, run "concurrent suggestions and verdicts…" with `STET_SEED=148`.

@@ -459,8 +459,7 @@ for (const joins of [false, true]) {
     await team.close();
     assert.equal(text, "x|good day");
   };
-  if (joins) knownBug("ZS1", name, body);
-  else test(name, body);
+  test(name, body);
 }
 
 test("rejecting a paste over a selected block gives back its style, even if nothing else has changed", async () => {

@@ -114,7 +114,8 @@ export function tracked(lines: Lines, patch: Delta, author: string, { isPasted, 
   const now = originNow(author);
   let steps = stepsOf(lines, patch);
   const rebuildsBlocks = steps.some(changesMarkers) && (isTyped || patch.some((op) => !op.retain));
-  if (rebuildsBlocks && patch.some(losesMarks)) steps = stepsOf(lines, replacingWhatLosesMarks(lines, patch));
+  if (rebuildsBlocks && patch.some(losesMarks))
+    steps = stepsOf(lines, replacingWhatLosesMarks(lines, patch, now.author));
   const rows = { insertion: wholeRows(steps, "insert"), deletion: wholeRows(steps, "delete") };
   const isMoved = movedIn(steps);
   const isMine = (op: Op, kind: Kind) => suggestionsOn(op).some((s) => s.kind === kind && s.author === now.author);
@@ -160,9 +161,10 @@ function losesMarks(op: Op): boolean {
 
 /**
  * Text that is joined to a code block loses its marks. It is suggested anew, so that rejecting that brings them back. Text that
- * is struck already just keeps them.
+ * is struck already just keeps them. The author's own insertions lose them in place, since replacing those would really delete
+ * words that somebody may be accepting.
  */
-function replacingWhatLosesMarks(lines: Lines, patch: Delta): Delta {
+function replacingWhatLosesMarks(lines: Lines, patch: Delta, author: string): Delta {
   const out = new Builder();
   let at = 0;
   for (const op of patch) {
@@ -170,6 +172,8 @@ function replacingWhatLosesMarks(lines: Lines, patch: Delta): Delta {
     for (const part of losesMarks(op) ? lines.slice(at, at + op.retain!) : []) {
       const n = length([part]);
       if (namesOf(part.attributes, "deletion").length > 0) out.push({ retain: n });
+      else if (suggestionsOn(part).some((s) => s.kind === "insertion" && s.author === author))
+        out.push({ ...op, retain: n });
       else out.concat(compose([part], [keepSuggestions({ ...op, retain: n })])).push({ delete: n });
     }
     at += op.retain ?? op.delete ?? 0;
