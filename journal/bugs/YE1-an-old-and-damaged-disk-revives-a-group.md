@@ -14,3 +14,7 @@ With the same condition in its `needsOld` too, the case passes on real processes
 Undoing YD1's fix closes this too, but is worse. A power cut with three short logs then stops, for good, any cluster that has ever replaced two nodes.
 
 **Test.** `TestAnOldAndDamagedDiskDoesNotReviveAGroupThatRemovedNodesStillHold`, in internal/lab/sim, fails without it.
+
+**Attacked.** On real processes, by another tester. This case passes, as do XA1's and both of YD1's and XH1's, and damage in mid-log on one node or two.
+The fix has a cost (YF1). If two nodes were added and never started, and a power cut leaves two or three of the founders' logs short, removing those two leaves the store stopped, and `--trust-disk` is ignored during the repair.
+Starting them helps only before they are removed. Before this fix the removal ended the wait, with `--trust-disk` if two logs were short. No answer was wrong.

@@ -10,3 +10,6 @@ Plain words whose deletion she had accepted came back as plain text. Nothing is 
 **Fix.** Set `Unjudged` only if the merge itself gave the typing a verdict. Both cases are then right on real laptops, and the test below and YC4's pass.
 
 **Test.** "typing that is rejected after the merge does not show again by being carried", in `web/test/strays.test.ts`, fails without it.
+
+**Attacked.** On real laptops, by another tester. Both cases and their controls are right. In 600 random pairs of offline histories, 133 of them with an offer, carrying lost no word, and gave the same text and kinds of mark as before this fix.
+Those pairs give no verdict after the merge.
