@@ -1,4 +1,4 @@
-# WA4: a store with more nodes than replicas did not come back after three disks were lost
+# WA4 (partly open): a store with more nodes than replicas did not come back after three disks were lost
 
 **Found by** a tester of the core, on real processes.
 

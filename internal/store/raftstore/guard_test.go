@@ -3,6 +3,8 @@ package raftstore
 import (
 	"log/slog"
 	"testing"
+
+	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // countingEnv has only what an inquiry needs.
@@ -48,6 +50,24 @@ func TestSalvagedReplicasDoNotWaitForRemovedNodes(t *testing.T) {
 	salvaged := report{members: all, applied: position{3, 20}, end: position{3, 20}, blank: true, steady: true}
 	g := &replica{n: n}
 	g.inquiry = &inquiry{reports: map[uint64]report{4: salvaged, 5: salvaged}}
+	if missing := g.tally().missing; len(missing) > 0 {
+		t.Errorf("the guard waits for %v", missing)
+	}
+}
+
+// Nodes 4 and 5 were added and never started. The founders have lost the ends of their logs, and the two have been removed since.
+func TestSalvagedReplicasDoNotWaitForRemovedNodesThatNeverStarted(t *testing.T) {
+	knownbug.Open(t, "YF1")
+	all := members{index: 1, voters: []uint64{1, 2, 3}}
+	layout := func(version uint64, removed bool) *Layout {
+		nodes := []Member{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}, {"d", removed}, {"e", removed}}
+		return &Layout{Version: version, Nodes: nodes, Homes: [][]uint64{all.voters}}
+	}
+	n := &Node{layout: layout(3, true), saved: layout(2, false)}
+	n.ID, n.replicas, n.tombstones = 1, make([]*replica, 1), make([]tombstone, 1)
+	salvaged := report{members: all, applied: position{3, 20}, end: position{3, 20}, blank: true, steady: true}
+	g := &replica{n: n}
+	g.applied, g.inquiry = salvaged.applied, &inquiry{reports: map[uint64]report{2: salvaged, 3: salvaged}}
 	if missing := g.tally().missing; len(missing) > 0 {
 		t.Errorf("the guard waits for %v", missing)
 	}
