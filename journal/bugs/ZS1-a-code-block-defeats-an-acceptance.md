@@ -23,8 +23,13 @@ Seeds 146, 147, 149 and 150 passed twice each on d99948f and on 58fdfd6. The lon
 
 **Fix.** The author's own insertions lose their formats in place. Seed 148 then passes.
 
-**Cost.** Rejecting only the code block does not bring those formats back. Merging cells also retypes an author's own insertions, and was not examined.
+**Cost.** Rejecting only the code block does not bring those formats back. Merging cells also retypes an author's own insertions ([YG1](YG1-merging-cells-defeats-an-acceptance.md)).
 
 **Test.** "accepted words stay if their author joins them to a code block and rejects them offline", in
 `web/test/suggestions.test.ts`, fails without the fix. Its twin without the join passes.
 For the first case, run "concurrent suggestions and verdicts…" with `STET_SEED=148`.
+
+**Attacked.** With two laptops, their editors and a real server. In 41 random cases, formatted suggestions of two authors met a code block by a join or a deletion.
+Undo, redo and *Reject all* gave the exact document, and *Accept all* the exact words. In 32 more, a co-editor accepted words with formats, a link, a line separator or a mention,
+while their author, offline, edited at a code block, undid that or not, and rejected them. No words were lost; the code before the fix lost them in 16.
+Without the undo, words that were put in the code block stay plain, which is the cost above. The one changed test only lost its mark. Merging cells does lose such words (YG1).

@@ -462,6 +462,32 @@ for (const joins of [false, true]) {
   test(name, body);
 }
 
+for (const merges of [false, true]) {
+  const name = `accepted words stay if their author ${merges ? "merges their cell and " : ""}rejects them in a table`;
+  const body = async () => {
+    const team = await Team.open(`merged cells ${merges}`, 2);
+    const [[ann, ben], [editor]] = [team.docs, team.editors];
+    editor.commands.setContent(
+      "<table><tr><td>one</td><td>a rather longer cell of text</td></tr><tr><td>day</td><td>four</td></tr></table>",
+    );
+    const cells: number[] = [];
+    editor.state.doc.descendants((node, at) => void (node.type.name === "tableCell" && cells.push(at)));
+    editor.commands.suggestAs("Ann");
+    editor.view.dispatch(editor.state.tr.insertText("good ", cells[2] + 2));
+    await team.meet();
+    offline(0);
+    await accept(ben, all(ben));
+    editor.commands.setCellSelection({ anchorCell: cells[0], headCell: cells[2] });
+    if (merges) editor.commands.mergeCells();
+    await reject(ann, all(ann));
+    const text = await team.reading();
+    await team.close();
+    assert.match(text, /good day/);
+  };
+  if (merges) knownBug("YG1", name, body);
+  else test(name, body);
+}
+
 test("rejecting a paste over a selected block gives back its style, even if nothing else has changed", async () => {
   const team = await Team.open("pasted over", 1);
   const [doc] = team.docs;
