@@ -188,3 +188,17 @@ func TestALeaversPinIsReleasedThoughTheStoreGoesBackToAnotherKey(t *testing.T) {
 		t.Error(r.Err)
 	}
 }
+
+func TestALaptopThatHasOftenRestartedIsNotToldThatItWasForgotten(t *testing.T) {
+	knownbug.Sometimes(t, "ZS3")
+	if r := Run(68398, Options{}); r.Err != nil {
+		t.Error(r.Err)
+	}
+}
+
+func TestACopyOfALaptopThatTakesANewKeyRaisesNoAlarm(t *testing.T) {
+	knownbug.Sometimes(t, "ZS4")
+	if r := Run(54120, Options{Raft: true}); r.Err != nil {
+		t.Error(r.Err)
+	}
+}
