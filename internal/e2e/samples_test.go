@@ -31,7 +31,7 @@ type expectation struct {
 }
 
 func TestThisReleaseHasSamples(t *testing.T) {
-	if _, err := os.Stat(filepath.Join(releasesDir, release.Version)); err != nil {
+	if _, err := os.Stat(filepath.Join(releasesDir, release.Version)); err != nil && release.Made() {
 		t.Errorf("run `make samples`: %v", err)
 	}
 }

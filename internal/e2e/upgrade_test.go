@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -23,8 +22,6 @@ import (
 	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/release"
 )
-
-var previous = flag.String("previous", "", "the previous release's stet, to upgrade from in TestARollingUpgrade")
 
 // linkRelease builds stet with another number and other ranges of versions. Nothing else about it differs.
 func linkRelease(t *testing.T, version, syncVersions, nodeVersions string) (binary string) {
@@ -50,20 +47,16 @@ func (s *installation) replace(node *rig.Process, binary string) (state api.Clus
 	return state
 }
 
-// Three laptops type all through an upgrade, in the middle of which one store node and one server go back for a while.
+// Three laptops type all through an upgrade to a release that still speaks these protocols,
+// in the middle of which one store node and one server go back for a while.
 // Each step waits until every laptop has had more words saved, so each mixture of releases must really work.
 func TestARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	older, newer, newerVersion := *previous, stet, release.Version
-	if older == "" {
-		older, newerVersion = stet, "next"
-		newer = linkRelease(t, newerVersion, fmt.Sprint("1-", release.Sync.Newest()+1), fmt.Sprint("1-", release.Node.Newest()+1))
-	}
+	const newerVersion = "next"
+	older := stet
+	newer := linkRelease(t, newerVersion, fmt.Sprint("1-", release.Sync.Newest()+1), fmt.Sprint("1-", release.Node.Newest()+1))
 	s := install(t, "cluster")
 	s.Servers = append(s.Servers, s.NewServer("server1", rig.List(s.Stores)))
-	for _, node := range s.Nodes() {
-		node.Command[0] = older
-	}
 	s.start()
 
 	typing, stop := context.WithCancel(t.Context())
@@ -131,15 +124,13 @@ func TestARollingUpgrade(t *testing.T) {
 	}
 	t.Logf("%d words were typed", len(words))
 
-	if *previous == "" {
-		next := fmt.Sprint("stet.v", release.Sync.Newest()+1)
-		dialer := websocket.Dialer{Subprotocols: append(release.Sync.Names(), next)}
-		conn, _, err := dialer.Dial("ws://"+s.Servers[0].HTTP+"/v1/sync", nil)
-		check(t, err)
-		defer conn.Close()
-		if conn.Subprotocol() != next {
-			t.Errorf("a laptop of the next release got %q", conn.Subprotocol())
-		}
+	next := fmt.Sprint("stet.v", release.Sync.Newest()+1)
+	dialer := websocket.Dialer{Subprotocols: append(release.Sync.Names(), next)}
+	conn, _, err := dialer.Dial("ws://"+s.Servers[0].HTTP+"/v1/sync", nil)
+	check(t, err)
+	defer conn.Close()
+	if conn.Subprotocol() != next {
+		t.Errorf("a laptop of the next release got %q", conn.Subprotocol())
 	}
 }
 

@@ -4,36 +4,29 @@
 //
 // # Changing a format
 //
-// What one node writes, the others store and read, and laptops' messages pass through one server to another. So a new
-// stored format, or a new version of the sync protocol, takes two releases:
+// Data outlives programs. Every release reads all that earlier ones have stored, on nodes, in backups and on laptops:
+// testdata/releases holds each build to that. A release that changes what is stored raises the stored format, so that
+// earlier ones refuse the disk rather than misread it. The same goes for the format of Pebble's files.
 //
-//	release   reads     writes   node protocol
-//	N         old       old      1
-//	N+1       old, new  old      1 to 2     2 means "I can read the new format"
-//	N+2       old, new  new      2          so it cannot join a node of N
-//
-// Then any release can share a cluster with the one before, and can be taken back to it. No node needs to know what the
-// whole cluster runs. Reading of the old format is never dropped: testdata/releases holds every build to that.
-//
-// The same goes for the format of Pebble's files, for a laptop's database, and for anything that changes a cut's digest.
-// A laptop of an old release must go on being sent what it can read, and must come to the same digests.
+// What one node writes, the others store and read, and laptops must come to the same digests as the service. So such a
+// release also raises the oldest version of each protocol that the change touches, and the programs that are then
+// refused say what to upgrade. No code is kept only so that they can run.
 package release
 
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // These are strings, so that the tests of upgrading can link a later release with go build -ldflags=-X.
 var (
-	// Version is the release's number. The npm package and the newest heading in CHANGELOG.md have the same.
-	Version = "1.1.0"
+	// Version is the release's number, with "-dev" until it is made. The npm package and the chart have the same.
+	Version = "1.2.0-dev"
 
-	// The oldest never rises, since a laptop may come back with any release and unsent edits.
-	syncVersions = "3-3"
-
-	// The oldest rises in the release that first writes a stored format which the nodes of that version cannot read.
-	nodeVersions = "1-1"
+	// Releases 1.0 and 1.1 speak sync 3 and node 1.
+	syncVersions = "4-4"
+	nodeVersions = "2-2"
 )
 
 var (
@@ -43,6 +36,9 @@ var (
 	// Node is all that servers and store nodes say to each other. They agree on a version through TLS's ALPN.
 	Node = newProtocol("stet.node.v", nodeVersions)
 )
+
+// Made reports whether this build is a release, rather than on the way to one.
+func Made() bool { return !strings.HasSuffix(Version, "-dev") }
 
 // A Protocol is the range of one protocol's versions that a build speaks.
 type Protocol struct {

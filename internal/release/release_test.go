@@ -21,17 +21,15 @@ func TestTheNewestCommonVersionIsChosen(t *testing.T) {
 	}
 }
 
-func TestLaptopsOfTheFirstReleaseAreServed(t *testing.T) {
-	if Sync.Choose([]string{"stet.v3"}) == "" {
-		t.Error("1.0 speaks only stet.v3")
-	}
-}
-
 func TestTheReleaseHasOneNumber(t *testing.T) {
+	heading := "Unreleased"
+	if Made() {
+		heading = Version
+	}
 	for file, want := range map[string]string{
 		"web/package.json":        `"version": "` + Version + `"`,
 		"deploy/chart/Chart.yaml": "appVersion: " + Version + "\n",
-		"CHANGELOG.md":            "\n## " + Version + "\n",
+		"CHANGELOG.md":            "\n## " + heading + "\n",
 	} {
 		if text, err := os.ReadFile("../../" + file); err != nil || !strings.Contains(string(text), want) {
 			t.Errorf("%s lacks %q (%v)", file, want, err)

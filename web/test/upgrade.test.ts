@@ -9,7 +9,6 @@ import type { Delta } from "../src/delta.js";
 import { imagesIn } from "../src/images/source.js";
 import type * as Package from "../src/node.js";
 import { bin, eventually, Laptop, Network, newDir, Server } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { acknowledged, shows, textOf } from "./page.js";
 import { unpackClient, type Expected, type Storage } from "./samples.js";
 
@@ -44,12 +43,10 @@ for (const release of readdirSync(releases).filter((name) => /^\d/.test(name))) 
     return server;
   }
 
-  async function returnUnderNode(t: TestContext, { connect }: typeof Package) {
-    const server = await startServer(t, "node");
+  async function returnUnderNode(t: TestContext, server: Server, database: string) {
     const network = await Network.to(server);
     network.online = false;
-    const database = join(copyOf(join(dir, "node")), "laptop");
-    const stet = connect({ url: network.url, token: server.token("Nora"), database });
+    const stet = current.connect({ url: network.url, token: server.token("Nora"), database });
     t.after(() => stet.close());
     const doc = await stet.open("node");
     const notices: Package.Notice[] = [];
@@ -71,7 +68,7 @@ for (const release of readdirSync(releases).filter((name) => /^\d/.test(name))) 
     await eventually(() => assert.match(coEditor.text(), /^12/));
 
     // With no data, a laptop is sent a snapshot.
-    const newcomer = connect({ url: server.url, token: server.token("Newcomer"), database: newDir() });
+    const newcomer = current.connect({ url: server.url, token: server.token("Newcomer"), database: newDir() });
     t.after(() => newcomer.close());
     const fresh = await newcomer.open("node");
     await fresh.saved();
@@ -79,45 +76,21 @@ for (const release of readdirSync(releases).filter((name) => /^\d/.test(name))) 
     assert.deepEqual([notices, await doc.copies()], [[], []]);
   }
 
-  test(`the package opens a Node database of ${release}, and sends its edits`, (t) => returnUnderNode(t, current));
+  test(`the package opens a Node database of ${release}, and sends its edits`, async (t) =>
+    returnUnderNode(t, await startServer(t, "node"), join(copyOf(join(dir, "node")), "laptop")));
 
-  test(`the server serves the real client of ${release}`, async (t) =>
-    returnUnderNode(t, await unpackClient(join(dir, "client"))));
-
-  test(`a restored server adopts the state of the real client of ${release}`, async (t) => {
-    const [data, restored, backup] = [newDir(), join(newDir(), "data"), join(newDir(), "backup.stet")];
-    const lost = await new Server(data).start();
-    const network = await Network.to(lost);
+  test(`the real client of ${release} is told to update, and its edits are sent once it has been`, async (t) => {
+    const server = await startServer(t, "node");
+    const database = join(copyOf(join(dir, "node")), "laptop");
     const { connect } = await unpackClient(join(dir, "client"));
-    const stet = connect({ url: network.url, token: lost.admin, database: newDir() });
-    t.after(() => Promise.all([stet.close(), lost.kill()]));
-    const doc = await stet.open("book");
-    const notices: Package.Notice[] = [];
-    doc.on("notice", (notice) => notices.push(notice));
-    await doc.saved();
-    await doc.insert(0, "One two three.").then(() => doc.saved());
-    execFileSync(lost.binary, ["backup", backup, "--server", lost.url, "--token", lost.admin], { stdio: "pipe" });
-    await doc.delete(3, 4).then(() => doc.saved());
-    const { cut } = doc.status;
-    await lost.cut("book");
-    await eventually(() => assert.ok(doc.status.cut > cut));
-    await doc.insert(doc.length, " Saved.").then(() => doc.saved());
-    network.online = false;
-    await doc.insert(doc.length, " Unsent.");
-
-    await lost.kill();
-    execFileSync(lost.binary, ["restore", backup, "--data", restored], { stdio: "pipe" });
-    cpSync(join(data, "secret"), join(restored, "secret"));
-    const found = await new Server(restored).start();
-    t.after(() => found.kill());
-    const coEditor = await checkService(t, found, "book", [{ insert: "One two three." }]);
-    await coEditor.insert(0, "Since. ").then(() => coEditor.saved());
-
-    lost.url = found.url; // which the network follows
-    network.online = true;
-    const want = [{ insert: "Since. One three. Saved. Unsent." }];
-    await eventually(() => assert.deepEqual([doc.delta(), coEditor.delta()], [want, want]), 60_000);
-    assert.deepEqual([notices, await doc.copies()], [[], []]);
+    const old = connect({ url: server.url, token: server.token("Nora"), database });
+    t.after(() => old.close());
+    const doc = await old.open("node");
+    await assert.rejects(doc.saved(), /speaks version 3 of the sync protocol.*update the application/);
+    assert.deepEqual(doc.delta(), expected.laptop);
+    await old.close();
+    await checkService(t, server, "node", expected.service);
+    await returnUnderNode(t, server, database);
   });
 
   test(`the editor opens an IndexedDB of ${release}, and sends its edits`, async (t) => {
@@ -137,51 +110,6 @@ for (const release of readdirSync(releases).filter((name) => /^\d/.test(name))) 
     assert.deepEqual([await page.evaluate(() => doc.copies()), ann.errors], [[], []]);
   });
 }
-
-knownBug("WH1", "laptops of 1.0 merge exactly, though one has synced with old disks", async (t) => {
-  const [data, first] = [newDir(), await unpackClient(join(releases, "1.0.0/web/client"))];
-  let server = await new Server(data).start();
-  const address = { url: server.url }; // which the networks follow
-  t.after(() => server.kill());
-  async function startOn(dir: string) {
-    server = await new Server(dir).start();
-    address.url = server.url;
-  }
-  async function writer(name: string, { connect }: typeof Package) {
-    const network = await Network.to(address);
-    const stet = connect({ url: network.url, token: server.token(name), database: newDir() });
-    t.after(() => stet.close());
-    const doc = await stet.open("book");
-    await doc.saved();
-    network.online = false;
-    /** Types at the end, and is online until that is saved. */
-    return async (words: string) => {
-      await doc.insert(doc.length, words);
-      network.online = true;
-      await doc.saved();
-      network.online = false;
-      return doc;
-    };
-  }
-  const ben = await writer("Ben", current);
-  const book = await ben("One fox.\nCut this.\nEnd.");
-  const [ann, cyd] = [await writer("Ann", first), await writer("Cyd", first)];
-  await server.kill();
-  const oldDisks = copyOf(data);
-
-  await startOn(data);
-  await cyd(" Cyd.");
-  await book.delete(9, 10);
-  await ben(" Ben.");
-  await server.kill();
-
-  await startOn(oldDisks);
-  for (const words of [" A", "n", "n", "."]) await ann(words); // further than Cyd has read the lost log
-  await ben("!");
-  await cyd("!");
-  const text = (await ann("!")).text();
-  assert.deepEqual([text.split("\n").length, text.includes("Cut this")], [2, false], text);
-});
 
 test("an editor that its service worker has kept, and the server does not serve, says so and keeps its edits", async (t) => {
   const distant = join(newDir(), "stet");

@@ -256,7 +256,7 @@ func frames(message []byte, each func(channel, kind uint64, r *reader)) {
 }
 
 const (
-	subprotocol = "stet.v3"
+	subprotocol = "stet.v4"
 	macSize     = 6
 )
 

@@ -8,7 +8,6 @@ import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 import type * as Package from "../../src/node.js";
 import { eventually, Laptop, Network, newDir, Server, sleep } from "../harness.js";
-import { unpackClient } from "../samples.js";
 
 const { connect }: typeof Package = await import(new URL("../../lib/node.js", import.meta.url).href);
 
@@ -105,10 +104,9 @@ test("a browser that comes back with unsent words in 60 full-size books saves th
   assert.ok(ann.network.received < 2 * names.length * bookBytes);
 });
 
-test("a laptop of 1.0 that comes back with unsent words in 60 full-size books saves them all", async (t) => {
-  const old = await unpackClient(join(import.meta.dirname, "../../../testdata/releases/1.0.0/web/client"));
+test("a Node laptop that comes back with unsent words in 60 full-size books saves them all", async (t) => {
   const [network, bookBytes] = [await Network.to(server), 700_000];
-  const ann = old.connect({ url: network.url, token: server.token("Old Ann"), database: newDir() });
+  const ann = connect({ url: network.url, token: server.token("Old Ann"), database: newDir() });
   const ben = connect({ url: server.url, token: server.admin, database: newDir() });
   t.after(() => Promise.all([ann.close(), ben.close()]));
   const books = await Promise.all(Array.from({ length: 60 }, (_, i) => ann.open(`old${i}`)));
@@ -131,12 +129,11 @@ test("a laptop of 1.0 that comes back with unsent words in 60 full-size books sa
 });
 
 // The states would pass the link in 75 s, but one window of each takes longer than an owner waits.
-test("a laptop of 1.0 gives ten books back to a restored service on a slow link", async (t) => {
-  const old = await unpackClient(join(import.meta.dirname, "../../../testdata/releases/1.0.0/web/client"));
+test("a Node laptop gives ten books back to a restored service on a slow link", async (t) => {
   const [data, restored, backup] = [newDir(), join(newDir(), "data"), join(newDir(), "backup.stet")];
   const lost = await new Server(data).start();
   const network = await Network.to(lost);
-  const ann = old.connect({ url: network.url, token: lost.admin, database: newDir() });
+  const ann = connect({ url: network.url, token: lost.admin, database: newDir() });
   t.after(() => Promise.all([ann.close(), lost.kill()]));
   const books = await Promise.all(Array.from({ length: 10 }, (_, i) => ann.open(`old${i}`)));
   for (const book of books) await book.insert(0, randomBytes(300_000).toString("base64")).then(() => book.saved());
