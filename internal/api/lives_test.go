@@ -270,26 +270,6 @@ func TestAManuscriptDoesNotInheritTheVersionsUnderADeletedName(t *testing.T) {
 	}
 }
 
-// An owner of release 1.0, which may take over at any time, erases the versions whose Origin is before the ledger's.
-func TestVersionsAreSafeFromRelease1AllThroughADiscard(t *testing.T) {
-	t.Parallel()
-	s, st, _ := watchedSite(t)
-	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "As it went to the publisher.")
-	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "Final"}`)
-	var checked atomic.Bool
-	st.afterwards(func(store.Log, []byte) {
-		origin := apitest.Must(s.Servers[0].Read(s.Ctx, "book")).Ledger.Origin
-		if v, _ := apitest.Must(s.Servers[0].Versions("book").Load(s.Ctx)).Get(1); origin > 0 && !checked.Swap(true) && v.Origin < origin {
-			t.Errorf("the version's origin is %d, and the manuscript's %d", v.Origin, origin)
-		}
-	})
-	s.Do(200, s.Admin, "POST", "manuscripts/book/versions/1/restore", `{"discard": true}`)
-	st.afterwards(func(store.Log, []byte) {})
-	if !checked.Load() {
-		t.Error("no discard was seen")
-	}
-}
-
 // A deletion erases the comments and then the text. This one stops in between, as if its server had been paused.
 func TestAnImportInTheMiddleOfADeletionLeavesNoComments(t *testing.T) {
 	t.Parallel()

@@ -454,9 +454,6 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if err != nil {
 		return Restored{}, err
 	}
-	if err := a.server.Versions(r.name).CarryOver(ctx, versions.AnyOrigin); err != nil {
-		return Restored{}, err
-	}
 	if err := a.server.NoteEnding(ctx, r.name); err != nil {
 		return Restored{}, err
 	}
@@ -467,8 +464,6 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 		return Restored{}, err
 	case !exists(report.Ledger):
 		return Restored{}, r.missing()
-	case report.Ledger.Life() == life:
-		return Restored{}, fail(http.StatusServiceUnavailable, "the node that owns %q is of release 1.0, and could lose its versions; upgrade that first", r.name)
 	case !report.Done:
 		return Restored{}, server.ErrErased
 	}

@@ -27,31 +27,11 @@ func (o *Owner) presentBranch() uint32 {
 // one whose recovery the store may have forgotten too.
 func (o *Owner) claimsLoss(at manuscriptlog.Place) bool {
 	mayBeLater := !o.Recovering() && !o.ledger.HasBranch(at.Branch)
-	return o.Claims != nil && (at.Branch == o.presentBranch() || mayBeLater) && !o.ledger.Descends(at)
+	return o.ReportsLoss && (at.Branch == o.presentBranch() || mayBeLater) && !o.ledger.Descends(at)
 }
-
-// Claims counts, for each laptop, how often it has been asked for proof of a loss and has declined.
-// A leaving laptop of release 1.0 always does, and must not be asked for ever. It outlasts an idle manuscript's owner.
-type Claims map[uint64]int
-
-const (
-	unansweredClaims = 2
-	maxClaims        = 100_000
-)
 
 func askForProof() *protocol.Refusal {
 	return protocol.Refuse(protocol.OfferFirst, "this laptop has read further than the service")
-}
-
-// Decline reports that a laptop has closed a session itself. A connection that breaks says nothing of its will.
-func (o *Owner) Decline(s *Session) {
-	if !s.owesProof {
-		return
-	}
-	if len(o.Claims) >= maxClaims {
-		clear(o.Claims)
-	}
-	o.Claims[s.id]++
 }
 
 // ProvesLoss reports whether a prepared offer shows that the store has lost saved entries, unless another owner has

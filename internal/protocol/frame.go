@@ -18,9 +18,6 @@ const (
 	frameKinds
 )
 
-// DeclinesNothing is the Data of a laptop's FrameClose. Release 1.0 sends none, and also closes a channel to decline an offer.
-const DeclinesNothing = "\x01"
-
 // A Frame is one unit on a laptop's connection. A WebSocket message holds one or more. The laptop numbers its
 // channels from 1, and never reuses a number on one connection.
 type Frame struct {

@@ -138,7 +138,7 @@ func (r *Laptop) Close(name string) {
 
 func (r *Laptop) closeChannel(d *openManuscript) {
 	if d.channel != 0 {
-		r.conn.Send(protocol.Frame{Kind: protocol.FrameClose, Channel: d.channel, Data: []byte(protocol.DeclinesNothing)})
+		r.conn.Send(protocol.Frame{Kind: protocol.FrameClose, Channel: d.channel})
 		delete(r.byChannel, d.channel)
 		d.channel, d.listens = 0, false
 	}

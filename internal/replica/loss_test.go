@@ -157,7 +157,7 @@ func TestAForgottenPositionProvesNoLoss(t *testing.T) {
 		s.ok(forged.Ledger.Apply(&manuscriptlog.Entry{Kind: manuscriptlog.Term, Number: attested.Term}))
 	}
 	o, snapshot, link := s.service.Owner(), forged.Snapshot(), s.service.Connect(true)
-	o.Claims = owner.Claims{}
+	o.ReportsLoss = true
 	ask := protocol.Ask{Number: 1, Write: true, CanOffer: true, At: forged.Ledger.Place(), Holds: manuscriptlog.NoCut}
 	link.Send(protocol.Hello{Key: protocol.Key{9}}.Encode(), ask.Encode())
 	link.Queue(protocol.Offer{

@@ -24,32 +24,26 @@ const (
 	BackupBegin // pin its newest cut for a backup that is about to read it
 	BackupEnd   // the backup that pinned the given cut is complete, so release the pin of the one before
 	EndRecovery // adopt no more states for this manuscript, and cut it again
-	Reset       // Discard, as a server of release 1.0 asks for it; an owner of that release erases the versions too
 	Discard     // erase its text and make it again, empty, in one commit; its versions and images stay
 	HoldCuts    // take no cut unasked for the given seconds, or with 0 go on again; it is forgotten if the owner changes
 	BackupKeep  // keep the given pending pin until a backup is complete, though another begins
+
+	// MayHaveSeenMarks is Done unless the given laptop is known to have read no mark that was logged since the newest cut.
+	MayHaveSeenMarks
+	// Farewell releases the pin of a laptop that has left, if a restore or old disks have brought it back. Done means that
+	// the pin may yet be there, since the manuscript still adopts states.
+	Farewell
+	// RetireAbsent is Retire unless the laptop is connected, and has been heard from lately.
+	RetireAbsent
+	// StillHere lets a laptop that has nothing to send be heard from.
+	StillHere
+	// LogRestore puts a manuscript in its owner's term, and on the branch of the cluster's last restore. Those otherwise
+	// wait until it has something to log.
+	LogRestore
 )
 
-// MayHaveSeenMarks is Done unless the given laptop is known to have read no mark that was logged since the newest cut. An
-// owner of release 1.0 always says that it may have.
-const MayHaveSeenMarks Op = 12
-
-// Farewell releases the pin of a laptop that has left, if a restore or old disks have brought it back. Done means that the pin may yet be
-// there, since the manuscript still adopts states. An owner of release 1.0 does nothing, and always says so.
-const Farewell Op = 13
-
-// RetireAbsent is Retire unless the laptop is connected, and has been heard from within absentAfter. A paused or dead
-// machine closes no connection. An owner of release 1.0 does nothing.
-const RetireAbsent Op = 14
-
+// absentAfter is the silence after which a connected laptop counts as absent. A paused or dead machine closes no connection.
 const absentAfter = 10 * time.Second
-
-// StillHere lets a laptop that has nothing to send be heard from. An owner of release 1.0 does nothing.
-const StillHere Op = 17
-
-// LogRestore puts a manuscript in its owner's term, and on the branch of the cluster's last restore. Those otherwise wait until it has something to log.
-// An owner of release 1.0 does nothing.
-const LogRestore Op = 15
 
 // A Report is the owner's answer, once what was asked is saved.
 type Report struct {
@@ -204,7 +198,7 @@ func (m *manuscript) call(c call) {
 		c.done = m.isAbsent(c.id) && m.owner.Retire(c.id)
 	case c.op == StillHere:
 		m.hearFrom(c.id)
-	case c.op == Discard || c.op == Reset:
+	case c.op == Discard:
 		m.discardText(&c)
 	default:
 		c.done = true

@@ -21,7 +21,7 @@ const (
 	clockLasts     = time.Minute      // then an announcement is forgotten
 	clockTolerance = time.Minute      // clocks this close agree
 
-	// clockWait is how long a node that has just started waits to hear another. Nodes of release 1.0 announce nothing.
+	// clockWait is how long a node that has just started waits to hear another.
 	clockWait = 20 * time.Second
 )
 

@@ -104,24 +104,18 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		s.Subject, s.Person, s.Peer = r.Text(), r.Text(), s
 		l.sessions[number] = s
 		m := p.manuscript(r.Text())
-		s.Meter = m.meter(p.server.accounts.Open(s.Subject, r.More() && r.Bool()))
-		s.Outside = r.More() && r.Bool()
+		s.Meter = m.meter(p.server.accounts.Open(s.Subject, r.Bool()))
+		s.Outside = r.Bool()
 		m.join(s)
 	case kind == linkCall:
 		c := call{link: l, number: number, op: Op(r.Byte()), id: r.Uint()}
 		m := p.manuscript(r.Text())
-		if r.More() {
-			c.ask, c.writer = r.Uint(), r.More() && r.Bool()
-		}
-		if r.More() {
-			c.leftAt = manuscriptlog.ReadPlace(r)
+		if c.op == Farewell {
+			c.ask, c.writer, c.leftAt = r.Uint(), r.Bool(), manuscriptlog.ReadPlace(r)
 		}
 		m.call(c)
 	case s == nil:
 	case kind == linkClose:
-		if o := s.manuscript.owner; o != nil && string(data) == closedByLaptop {
-			o.Decline(&s.Session)
-		}
 		s.close(nil)
 	case kind == linkData && p.backlog > maxBacklog && len(data) > 4<<10:
 		s.close(protocol.Refuse(protocol.AskAgain, "the service is busy"))

@@ -19,8 +19,7 @@ import (
 // counts only if that is there; if it is large, chunks come first. Only saved entries are ever written, so even
 // a stale owner writes nothing wrong, and the conditional append keeps the writes in one line.
 //
-// A snapshot's write may start with one more chunk, which its head does not claim, and which holds its extras. Release 1.0
-// passes over that, and drops it with the snapshot.
+// A snapshot's write may start with one more chunk, which its head does not claim, and which holds its extras.
 type file struct {
 	store store.Store
 	log   store.Log

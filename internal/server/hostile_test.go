@@ -68,12 +68,13 @@ func (g *target) until(what string, done func() bool) {
 // A tap is a connection that keeps what it is sent.
 type tap struct {
 	queued atomic.Int64 // what it claims has not left yet
+	closed atomic.Bool
 	mu     sync.Mutex
 	got    []byte
 }
 
 func (c *tap) Queued() int { return int(c.queued.Load()) }
-func (c *tap) Close()      {}
+func (c *tap) Close()      { c.closed.Store(true) }
 
 func (c *tap) Send(msg []byte) {
 	c.mu.Lock()
@@ -130,6 +131,8 @@ func (g *target) link(c Conn, name string) (send func(msg []byte)) {
 	}
 	open := wire.Writer{0, 0, 0}
 	open.Text(name)
+	open.Bool(false) // it has limits
+	open.Bool(true)  // and is not the API's
 	put(linkHello, 0, []byte(linkVersion))
 	put(linkOpen, 1, open)
 	return func(msg []byte) { put(linkData, 1, msg) }
@@ -257,6 +260,64 @@ func TestAskingAgainAndAgainQueuesOneWindow(t *testing.T) {
 	if _, err = g.Call(t.Context(), "book", Stat, 0); c.size() > 2<<20 {
 		t.Errorf("the owner had queued %d bytes for one laptop (%v)", c.size(), err)
 	}
+}
+
+// An unreadTap is a connection whose laptop reads nothing.
+type unreadTap struct{ tap }
+
+func (c *unreadTap) Queued() int { return c.size() }
+
+func (c *unreadTap) Send(msg []byte) {
+	if !c.closed.Load() {
+		c.tap.Send(msg)
+	}
+}
+
+// Our laptops take one long answer at a time, but nothing makes them.
+func TestALaptopThatTakesManyLongAnswersAtOnceAndReadsNoneIsCutOff(t *testing.T) {
+	const books, bookBytes = 24, 1 << 20
+	s := new(store.Memory)
+	ledger, noise := manuscriptlog.NewLedger(), make([]byte, bookBytes)
+	ledger.Index = 1
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	for i := range books {
+		if _, err := fileOf(s, fmt.Sprint("book", i)).write(t.Context(), head{}, manuscriptlog.Archive{Base: 1, Snapshot: noise}, ledger); err != nil {
+			t.Fatal(err)
+		}
+	}
+	g, c := newTarget(t, s), new(unreadTap)
+	h := g.AcceptLaptop(c)
+	send := func(book int, msg []byte) {
+		h.Receive(protocol.Frame{Channel: uint32(book + 1), Data: msg}.Append(nil))
+	}
+	h.Receive(authFrame)
+	for i := range books {
+		h.Receive(openFrame(i+1, fmt.Sprint("book", i)))
+		send(i, hello(1))
+		send(i, askToRead(1))
+	}
+	g.until("the laptop is cut off", func() bool {
+		for i, received := range c.partsReceived() {
+			send(int(i)-1, protocol.More{Ask: 1, Received: received}.Encode())
+		}
+		return c.closed.Load()
+	})
+	if most := maxLaptopQueue + 2*protocol.PieceBytes; c.size() < maxLaptopQueue || c.size() > most {
+		t.Errorf("it was cut off with %d bytes queued, and not between %d and %d", c.size(), maxLaptopQueue, most)
+	}
+}
+
+// partsReceived returns how much of its answer each channel has been sent.
+func (c *tap) partsReceived() map[uint32]int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	received := map[uint32]int{}
+	for f, rest, err := protocol.NextFrame(c.got); err == nil; f, rest, err = protocol.NextFrame(rest) {
+		if part, err := protocol.DecodePart(f.Data); err == nil && protocol.KindOf(f.Data) == protocol.MsgPart {
+			received[f.Channel] = part.Offset + len(part.Data)
+		}
+	}
+	return received
 }
 
 // A stuckFiles is a store in which manuscripts' files cannot be read.

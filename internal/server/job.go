@@ -104,7 +104,7 @@ func (j *job) run() (err error) {
 		a.Segments = append(slices.Clip(a.Segments), fresh)
 		h, err = j.compact(ctx, h, a)
 		j.written, j.reclaimed = h.stored, max(0, before-h.stored)
-		if err == nil && j.cut == j.ledger.Origin {
+		if err == nil && j.cut == j.ledger.Origin && j.ledger.Erased {
 			err = j.finishErasure()
 		}
 	} else if fresh.After < fresh.Last {

@@ -13,7 +13,7 @@ import (
 // No laptop's state can be adopted without the key that attested it, and a loss can take every replica of the setting that
 // holds that key. So each partition keeps a copy on its own nodes, and any that survives is enough.
 
-const keyPrefix = outboxPrefix + "key " // which keeps the copies out of backups, also those of release 1.0
+const keyPrefix = outboxPrefix + "key " // which keeps the copies out of backups
 
 // readOrInitRecovery gives the setting a key if it has none: that of a copy, or else a new one.
 func (s *Server) readOrInitRecovery(ctx context.Context) (Recovery, error) {

@@ -6,21 +6,18 @@ import "github.com/stetsync/stet/internal/wire"
 const (
 	// From the relay. The number is a session's, except in the first.
 	linkHello = iota // the number is the partition, and the bytes the link's version
-	linkOpen         // what the laptop may do, its token's subject and name, the manuscript, and whether it has no limits
+	linkOpen         // what the laptop may do, its token's subject and name, the manuscript, whether it has no limits, and whether it is outside the API
 	linkCall         // an operator's request, answered by one linkData
 	linkPing
 
 	// From either.
 	linkData  // a protocol message
-	linkClose // from the owner, with a refusal; from the relay, with nothing or closedByLaptop
+	linkClose // from the owner, with a refusal; from the relay, with nothing
 
 	// From the owner.
 	linkAlso // the next linkData goes to this session too
 	linkPong // the number is 1 if its commits are stuck
 )
-
-// closedByLaptop says that a laptop has closed a channel, perhaps to decline an offer. Release 1.0 neither sends nor reads it.
-const closedByLaptop = "\x01"
 
 const linkVersion = "stet.link.v2"
 

@@ -187,15 +187,11 @@ func (m *manuscript) awaitsLook(msg []byte) bool {
 	return true
 }
 
-// finishErasure sees to the versions and images, once an Erase is in the file.
+// finishErasure clears a deleted manuscript's versions and images, once its Erase is in the file.
 func (j *job) finishErasure() error {
 	ctx, cancel := j.server.env.Timeout(jobTimeout)
 	defer cancel()
-	name := j.file.log.Name
-	if j.ledger.Erased {
-		return j.server.ClearAttached(ctx, name, j.ledger)
-	}
-	return j.server.Versions(name).CarryOver(ctx, j.ledger.Origin)
+	return j.server.ClearAttached(ctx, j.file.log.Name, j.ledger)
 }
 
 // ErrErased means that a manuscript was deleted, or its text discarded, while somebody was working on it.

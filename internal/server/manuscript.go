@@ -188,7 +188,7 @@ func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segm
 	}
 	o.Send = m.partition.send
 	o.Attester = protocol.NewAttester(m.partition.recovery.Key, m.name)
-	o.LastRestore, o.Claims = m.partition.lastRestore(m.name), m.partition.claims
+	o.LastRestore, o.ReportsLoss = m.partition.lastRestore(m.name), true
 	o.Gap = m.partition.recovery.Gaps[m.name]
 	m.owner = o
 	m.saved, m.taken = ledger.Index, ledger.Index

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -65,8 +64,7 @@ type partition struct {
 	ownIDs          map[string]uint32 // see endings.go
 	recoveryRead    time.Duration     // when that was last read again
 	readingRecovery bool
-	keyCopied       bool // or that is under way
-	claims          owner.Claims
+	keyCopied       bool          // or that is under way
 	outageEnded     time.Duration // at the takeover, if most of the store had just returned; or 0
 	reportingLoss   bool
 
@@ -83,7 +81,7 @@ type partition struct {
 }
 
 func newPartition(s *Server, number int) *partition {
-	p := &partition{server: s, number: number, store: s.cfg.Store, manuscripts: map[string]*manuscript{}, claims: owner.Claims{},
+	p := &partition{server: s, number: number, store: s.cfg.Store, manuscripts: map[string]*manuscript{},
 		toRead: line{within: readWithin}, toPush: line{within: pushWithin}}
 	if s.cfg.Outbox != nil {
 		p.outbox = s.cfg.Outbox(outboxLog(number))

@@ -49,14 +49,12 @@ type laptop struct {
 	channels map[uint32]*channel
 	named    map[string]*channel // the same
 	permits  map[uint32]*permit  // of the channels, open or not yet, that the access hook decides
-	turns    turns
-	offers   offerTurns
-	debt     time.Duration // the time until which its traffic so far is paid for
-	cancel   func()        // the timer that ends its access
+	debt     time.Duration       // the time until which its traffic so far is paid for
+	cancel   func()              // the timer that ends its access
 	gone     bool
 }
 
-// A channel is one manuscript on a laptop's connection, or one operator's call. Only answerBytes changes.
+// A channel is one manuscript on a laptop's connection, or one operator's call. It never changes.
 type channel struct {
 	laptop  *laptop
 	number  uint32
@@ -66,8 +64,6 @@ type channel struct {
 	route   *route
 	session uint64
 	reply   func([]byte, *protocol.Refusal) // of a call
-
-	answerBytes atomic.Int64 // the length of its latest answer; see turns.go
 }
 
 // AcceptLaptop takes a laptop's new connection.
@@ -180,7 +176,6 @@ func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 	case f.Kind == protocol.FramePing:
 		l.send(protocol.Frame{Kind: protocol.FramePong})
 	case f.Kind == protocol.FramePong:
-		l.offers.unread = max(0, l.offers.unread-1)
 	case f.Kind == protocol.FrameOpen && (c != nil || p != nil || f.Channel == 0):
 		return protocol.Refuse(protocol.Malformed, "channel %d cannot be opened", f.Channel)
 	case f.Kind == protocol.FrameOpen:
@@ -191,15 +186,12 @@ func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 	case c == nil && p != nil:
 		l.handleEarly(p, f)
 	case c == nil: // the channel was closed while this was on its way
-	case f.Kind == protocol.FrameClose && (string(f.Data) == protocol.DeclinesNothing || !l.hasReadRequest(c)):
-		l.close(c)
 	case f.Kind == protocol.FrameClose:
-		l.forget(c)
-		c.route.closeWith(c, []byte(closedByLaptop))
+		l.close(c)
 	case f.Kind == protocol.FrameData && len(f.Data) > protocol.MaxMessage:
 		return TooLarge
 	case f.Kind == protocol.FrameData:
-		l.forward(c, f.Data)
+		c.route.forward(c, f.Data)
 	}
 	return nil
 }
@@ -302,7 +294,7 @@ func (l *laptop) connect(number uint32, name string, level auth.Level) *protocol
 	w.Text(l.claims.DisplayName())
 	w.Text(name)
 	w.Bool(exempt(l.claims))
-	w.Bool(l.outside) // release 1.0 neither sends nor reads this
+	w.Bool(l.outside)
 	l.channels[number], l.named[name] = c, c
 	l.served.Store(0)
 	c.route.open(c, linkOpen, w)
@@ -321,8 +313,6 @@ func (l *laptop) forget(c *channel) {
 	delete(l.channels, c.number)
 	delete(l.named, c.name)
 	l.dropPermit(c.number)
-	l.endTurn(c)
-	l.endOffer(c)
 }
 
 // ended tells the laptop that the owner's side of a channel is gone.

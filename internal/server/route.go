@@ -98,14 +98,12 @@ func (r *route) forward(c *channel, msg []byte) {
 	}
 }
 
-func (r *route) close(c *channel) { r.closeWith(c, nil) }
-
-func (r *route) closeWith(c *channel, data []byte) {
+func (r *route) close(c *channel) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.channels[c.session] == c {
 		delete(r.channels, c.session)
-		r.put(linkClose, c.session, data)
+		r.put(linkClose, c.session, nil)
 	}
 }
 
@@ -342,11 +340,8 @@ func (u *uplink) Receive(msg []byte) time.Duration {
 		case c.reply != nil:
 			c.reply(d.data, nil)
 		default:
-			c.noteDelivery(d.data)
 			u.scratch = protocol.Frame{Channel: c.number, Data: d.data}.Append(u.scratch[:0])
-			if !c.laptop.holdsBack(c, d.data) {
-				c.laptop.deliver(u.scratch)
-			}
+			c.laptop.deliver(u.scratch)
 			if c.laptop.served.Load() == 0 {
 				c.laptop.served.Store(int64(r.server.env.Now()))
 			}

@@ -120,21 +120,6 @@ func requestsOffer(f protocol.Frame) bool {
 	return f.Kind == protocol.FrameData && why != nil && why.Code == protocol.OfferFirst
 }
 
-// A leaving laptop of 1.0 makes no offer. It closes the channel, and asks again later.
-func TestALaptopThatDeclinesToProveALossIsAnsweredInTheEnd(t *testing.T) {
-	s, _ := writtenNovel(t)
-	w := s.dial()
-	w.write(protocol.Frame{Kind: protocol.FrameClose, Channel: 1})
-	for channel := uint32(2); channel <= 4; channel++ {
-		w.askAsIfAhead(channel, "novel")
-		if got, want := requestsOffer(w.nextFrame()), channel < 4; got != want {
-			t.Fatalf("at ask %d, whether it is asked for an offer is %v", channel-1, got)
-		}
-		w.write(protocol.Frame{Kind: protocol.FramePong}) // to the ping that comes with the request
-		w.write(protocol.Frame{Kind: protocol.FrameClose, Channel: channel})
-	}
-}
-
 // closingFrame returns what a laptop of this release sends when a manuscript is closed.
 func closingFrame(t *testing.T) protocol.Frame {
 	l := replica.NewLaptop(1, "token", rand.Uint64)
@@ -171,41 +156,6 @@ func TestALaptopThatOnlyClosesAManuscriptIsStillAskedForProof(t *testing.T) {
 		if !requestsOffer(w.nextFrame()) {
 			t.Fatalf("at ask %d it is not asked for an offer", closing.Channel-1)
 		}
-		w.write(protocol.Frame{Kind: protocol.FramePong})
 		w.write(closing)
-	}
-}
-
-// A laptop of 1.0 closes a channel alike whether it declines or its manuscript is closed. It cannot have declined a request
-// that the relay still holds back, or that is on its way.
-func TestALaptopOfRelease1DeclinesOnlyWhatItHasRead(t *testing.T) {
-	s, _ := writtenNovel(t)
-	w := s.dial()
-	w.write(protocol.Frame{Kind: protocol.FrameClose, Channel: 1})
-	for channel := uint32(2); channel <= 5; channel++ {
-		w.askAsIfAhead(channel, "novel")
-		if !requestsOffer(w.nextFrame()) {
-			t.Fatalf("at ask %d it is not asked for an offer", channel-1)
-		}
-		w.write(protocol.Frame{Kind: protocol.FrameClose, Channel: channel})
-		w.write(protocol.Frame{Kind: protocol.FramePong})
-	}
-}
-
-// A laptop of 1.0 would begin them all at once.
-func TestALaptopIsAskedForOneOfferAtATime(t *testing.T) {
-	s, _ := writtenNovel(t)
-	w, names := s.dial(), bookNames(5)
-	for i, name := range names {
-		w.askAsIfAhead(uint32(2+i), name)
-	}
-	for range names {
-		request := w.nextFrame()
-		time.Sleep(100 * time.Millisecond)
-		w.write(protocol.Frame{Kind: protocol.FramePing})
-		if next := w.nextFrame(); !requestsOffer(request) || next.Kind != protocol.FramePong {
-			t.Fatalf("%+v is followed by %+v", request, next)
-		}
-		w.write(protocol.Frame{Kind: protocol.FrameClose, Channel: request.Channel})
 	}
 }
