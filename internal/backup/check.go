@@ -10,7 +10,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/catalog"
 )
 
 // Findings are the single manuscripts with which something is wrong. They do not spoil the rest of a backup: if they
@@ -24,9 +24,9 @@ type Findings struct {
 func Check(ctx context.Context, from io.Reader, deep bool, progress Progress) (Summary, Findings, error) {
 	var mu sync.Mutex
 	var found Findings
-	var recovery server.Recovery
+	var recovery catalog.Recovery
 	v := visitor{workers: runtime.GOMAXPROCS(0), recovery: &recovery}
-	v.manuscript = func(ctx context.Context, c server.Copy) error {
+	v.manuscript = func(ctx context.Context, c catalog.Copy) error {
 		var unreadable error
 		if deep {
 			unreadable = replayWithin(ctx, c)
@@ -54,7 +54,7 @@ func Check(ctx context.Context, from io.Reader, deep bool, progress Progress) (S
 }
 
 // replayWithin stops waiting when its context ends. The replay itself cannot be stopped.
-func replayWithin(ctx context.Context, c server.Copy) error {
+func replayWithin(ctx context.Context, c catalog.Copy) error {
 	done := make(chan error, 1)
 	go func() { done <- replay(c) }()
 	select {
@@ -65,7 +65,7 @@ func replayWithin(ctx context.Context, c server.Copy) error {
 	}
 }
 
-func replay(c server.Copy) (err error) {
+func replay(c catalog.Copy) (err error) {
 	defer func() {
 		if panicked := recover(); panicked != nil {
 			err = fmt.Errorf("replaying it panics: %v", panicked)

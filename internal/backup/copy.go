@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -26,19 +26,19 @@ type copier struct {
 
 // copyAll writes each manuscript in a state whose newest cut is pinned. The first pass writes those that are so, and pins
 // the others. The second finds those pinned, unless a cut has come between. The few that are left go one by one.
-func (c *copier) copyAll(ctx context.Context, catalog *server.Catalog) (err error) {
+func (c *copier) copyAll(ctx context.Context, stored *catalog.Catalog) (err error) {
 	c.fetching = make(chan struct{}, fetchers)
 	if c.attached, err = listAttached(ctx, c.store); err != nil {
 		return err
 	}
-	all := catalog.Names
-	left, err := c.pass(ctx, catalog, all)
+	all := stored.Names
+	left, err := c.pass(ctx, stored, all)
 	if err == nil && len(left) > 0 {
 		if err := forEach(ctx, callers, left, inSteps(c.pins.pin)); err != nil {
 			return err
 		}
-		if catalog, err = openCatalog(ctx, c.store); err == nil {
-			left, err = c.pass(ctx, catalog, left)
+		if stored, err = openCatalog(ctx, c.store); err == nil {
+			left, err = c.pass(ctx, stored, left)
 		}
 	}
 	if err == nil {
@@ -53,10 +53,10 @@ func (c *copier) copyAll(ctx context.Context, catalog *server.Catalog) (err erro
 var errUnpinned = errors.New("its newest cut is not pinned")
 
 // pass writes those of the manuscripts that are pinned, and returns the others.
-func (c *copier) pass(ctx context.Context, catalog *server.Catalog, names []string) (left []string, err error) {
+func (c *copier) pass(ctx context.Context, stored *catalog.Catalog, names []string) (left []string, err error) {
 	var mu sync.Mutex
 	err = forEach(ctx, readers, names, func(ctx context.Context, name string) error {
-		err := c.copy(ctx, func(ctx context.Context) (server.Copy, error) { return read(ctx, catalog, name, c.pins != nil) })
+		err := c.copy(ctx, func(ctx context.Context) (catalog.Copy, error) { return read(ctx, stored, name, c.pins != nil) })
 		if !errors.Is(err, errUnpinned) {
 			return err
 		}
@@ -69,24 +69,24 @@ func (c *copier) pass(ctx context.Context, catalog *server.Catalog, names []stri
 }
 
 // read returns a manuscript. If its file is damaged, the backup takes that as it is, and Check reports it.
-func read(ctx context.Context, catalog *server.Catalog, name string, needsPin bool) (server.Copy, error) {
-	m, err := readSound(ctx, catalog, name, needsPin)
-	if errors.Is(err, server.ErrDamagedFile) {
-		return catalog.ReadRaw(ctx, name)
+func read(ctx context.Context, stored *catalog.Catalog, name string, needsPin bool) (catalog.Copy, error) {
+	m, err := readSound(ctx, stored, name, needsPin)
+	if errors.Is(err, catalog.ErrDamagedFile) {
+		return stored.ReadRaw(ctx, name)
 	}
 	return m, err
 }
 
-func readSound(ctx context.Context, catalog *server.Catalog, name string, needsPin bool) (server.Copy, error) {
+func readSound(ctx context.Context, stored *catalog.Catalog, name string, needsPin bool) (catalog.Copy, error) {
 	if needsPin { // the ledger alone is cheap to read
-		if ledger, err := catalog.Ledger(ctx, name); err != nil {
-			return server.Copy{}, err
+		if ledger, err := stored.Ledger(ctx, name); err != nil {
+			return catalog.Copy{}, err
 		} else if !isPinned(ledger) {
-			return server.Copy{}, errUnpinned
+			return catalog.Copy{}, errUnpinned
 		}
 	}
-	m, err := catalog.Read(ctx, name)
-	if errors.Is(err, server.ErrIncomplete) { // laptops can bring the rest after a restore too; Check reports it
+	m, err := stored.Read(ctx, name)
+	if errors.Is(err, catalog.ErrIncomplete) { // laptops can bring the rest after a restore too; Check reports it
 		err = nil
 	}
 	if err == nil && needsPin && !isPinned(m.Ledger) {
@@ -101,9 +101,9 @@ const maxTries = 20
 // copyRestless writes a manuscript that is cut often. The last try takes it as it is, and Check reports that.
 func (c *copier) copyRestless(ctx context.Context, name string) error {
 	for try := 1; ; try++ {
-		err := c.copy(ctx, func(ctx context.Context) (m server.Copy, err error) {
-			err = c.pins.pinAndRead(ctx, name, func(catalog *server.Catalog) (err error) {
-				m, err = read(ctx, catalog, name, try < maxTries)
+		err := c.copy(ctx, func(ctx context.Context) (m catalog.Copy, err error) {
+			err = c.pins.pinAndRead(ctx, name, func(stored *catalog.Catalog) (err error) {
+				m, err = read(ctx, stored, name, try < maxTries)
 				return err
 			})
 			return m, err
@@ -116,9 +116,9 @@ func (c *copier) copyRestless(ctx context.Context, name string) error {
 
 // copy writes the manuscript that readText returns, with its attached logs. Those are read after the text, since a cut moves
 // text to the versions. If a deletion has come between, they may have been cleared, so it starts again.
-func (c *copier) copy(ctx context.Context, readText func(context.Context) (server.Copy, error)) error {
+func (c *copier) copy(ctx context.Context, readText func(context.Context) (catalog.Copy, error)) error {
 	for {
-		var m server.Copy
+		var m catalog.Copy
 		err := step(ctx, func(ctx context.Context) (err error) {
 			m, err = readText(ctx)
 			return err
@@ -136,7 +136,7 @@ func (c *copier) copy(ctx context.Context, readText func(context.Context) (serve
 		switch {
 		case err == nil:
 			return errors.Join(logs.flush(), c.w.manuscript(m))
-		case !errors.Is(err, server.ErrErased):
+		case !errors.Is(err, catalog.ErrErased):
 			return err
 		case logs.bytes > maxHeld:
 			return fmt.Errorf("%w, when some of its images were already written; make the backup again", err)

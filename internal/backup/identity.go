@@ -9,20 +9,20 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/store"
 )
 
 // An Identity says which backup one is, and whose. It gives away nothing that the backup holds.
 type Identity struct {
 	ID string
-	// Cluster is a hash of the key in server.Recovery. So a cluster that is restored has that of its backup, and one that is
+	// Cluster is a hash of the key in catalog.Recovery. So a cluster that is restored has that of its backup, and one that is
 	// started empty has another, though its secret is the same. It is "" if no owner has ever started.
 	Cluster string
-	// Branch is the ID and the start of the server.Recovery, one of which changes whenever the cluster goes back in time.
+	// Branch is the ID and the start of the catalog.Recovery, one of which changes whenever the cluster goes back in time.
 	Branch uint64
 	Loss   bool // some recovery has been after a loss
-	// Holds has the ids of the backups since which the cluster had lost nothing; see server.Witnesses. It is nil from release 1.0.
+	// Holds has the ids of the backups since which the cluster had lost nothing; see catalog.Witnesses. It is nil from release 1.0.
 	Holds []string
 }
 
@@ -73,12 +73,12 @@ func Identify(from io.Reader) (Identity, error) {
 		if log, err = decodeLog(payload); err != nil || log.Kind != store.Setting {
 			break
 		}
-		if log.Log == server.RecoveryLog && len(log.Records) > 0 {
-			recovery, err := server.DecodeRecovery(log.Records[len(log.Records)-1])
+		if log.Log == catalog.RecoveryLog && len(log.Records) > 0 {
+			recovery, err := catalog.DecodeRecovery(log.Records[len(log.Records)-1])
 			sum := sha256.Sum256(append([]byte("stet cluster "), recovery.Key...))
 			identity.Cluster, identity.Branch = hex.EncodeToString(sum[:12]), uint64(recovery.Began.Unix())<<32|uint64(recovery.ID)
 			identity.Loss = slices.ContainsFunc(log.Records, func(record []byte) bool { // one that has been ended no longer says so
-				recovery, _ := server.DecodeRecovery(record)
+				recovery, _ := catalog.DecodeRecovery(record)
 				return recovery.Loss
 			})
 			return identity, err

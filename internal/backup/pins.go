@@ -7,8 +7,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -30,7 +31,7 @@ import (
 
 // Owners passes a request to a manuscript's owner, as a server does.
 type Owners interface {
-	Call(ctx context.Context, name string, op server.Op, id uint64) (server.Report, error)
+	Call(ctx context.Context, name string, op link.Op, id uint64) (link.Report, error)
 }
 
 // A Label tells one backup from another.
@@ -49,7 +50,7 @@ type series struct {
 	end store.Pos
 }
 
-var seriesLog = server.BackupsLog
+var seriesLog = catalog.BackupsLog
 
 // ErrSuperseded means that a backup holds no pins, because another has begun since or it was never finished.
 var ErrSuperseded = errors.New("this backup is not the last that was begun and finished, so it holds no pins; make another")
@@ -106,7 +107,7 @@ func beginPinning(ctx context.Context, st store.Store, owners Owners, backup Lab
 			err = s.release(ctx, st, owners)
 		}
 		if err == nil && s.Written {
-			err = s.eachPending(ctx, st, owners, server.BackupKeep)
+			err = s.eachPending(ctx, st, owners, link.BackupKeep)
 		}
 		if err == nil {
 			s.Begun, s.Written = backup, false
@@ -129,7 +130,7 @@ func (p *pinner) pin(ctx context.Context, name string) error {
 	if err := p.series.checkCurrent(ctx, p.store); err != nil {
 		return superseded(err) // this would move the other backup's pin
 	}
-	_, err := p.owners.Call(ctx, name, server.BackupBegin, 0)
+	_, err := p.owners.Call(ctx, name, link.BackupBegin, 0)
 	return err
 }
 
@@ -137,19 +138,19 @@ func (p *pinner) pin(ctx context.Context, name string) error {
 const holdFor = 30
 
 // pinAndRead pins a manuscript, and calls read with a catalog that has the pin. The owner puts off its cuts meanwhile.
-func (p *pinner) pinAndRead(ctx context.Context, name string, read func(*server.Catalog) error) error {
-	if _, err := p.owners.Call(ctx, name, server.HoldCuts, holdFor); err != nil {
+func (p *pinner) pinAndRead(ctx context.Context, name string, read func(*catalog.Catalog) error) error {
+	if _, err := p.owners.Call(ctx, name, link.HoldCuts, holdFor); err != nil {
 		return err
 	}
-	defer p.owners.Call(ctx, name, server.HoldCuts, 0)
+	defer p.owners.Call(ctx, name, link.HoldCuts, 0)
 	if err := p.pin(ctx, name); err != nil {
 		return err
 	}
-	catalog, err := server.OpenCatalogOf(ctx, p.store, name)
+	stored, err := catalog.OpenOf(ctx, p.store, name)
 	if err != nil {
 		return err
 	}
-	return read(catalog)
+	return read(stored)
 }
 
 func (p *pinner) finish(ctx context.Context) error {
@@ -187,7 +188,7 @@ func Confirm(ctx context.Context, st store.Store, owners Owners, id string) erro
 
 // release makes each pending pin the held one.
 func (s *series) release(ctx context.Context, st store.Store, owners Owners) error {
-	if err := s.eachPending(ctx, st, owners, server.BackupEnd); err != nil {
+	if err := s.eachPending(ctx, st, owners, link.BackupEnd); err != nil {
 		return fmt.Errorf("releasing the pins of an earlier backup: %w", err)
 	}
 	s.Releasing = false
@@ -195,13 +196,13 @@ func (s *series) release(ctx context.Context, st store.Store, owners Owners) err
 }
 
 // eachPending makes a request about each pending pin.
-func (s *series) eachPending(ctx context.Context, st store.Store, owners Owners, op server.Op) error {
-	catalog, err := openCatalog(ctx, st)
+func (s *series) eachPending(ctx context.Context, st store.Store, owners Owners, op link.Op) error {
+	stored, err := openCatalog(ctx, st)
 	if err != nil {
 		return err
 	}
-	return forEach(ctx, callers, catalog.Names, inSteps(func(ctx context.Context, name string) error {
-		ledger, err := catalog.Ledger(ctx, name)
+	return forEach(ctx, callers, stored.Names, inSteps(func(ctx context.Context, name string) error {
+		ledger, err := stored.Ledger(ctx, name)
 		if err != nil {
 			return unlessDamaged(err)
 		}
@@ -220,7 +221,7 @@ func (s *series) eachPending(ctx context.Context, st store.Store, owners Owners,
 
 // unlessDamaged lets a backup go on past a manuscript whose file cannot be read, and so holds no pin.
 func unlessDamaged(err error) error {
-	if errors.Is(err, server.ErrDamagedFile) {
+	if errors.Is(err, catalog.ErrDamagedFile) {
 		return nil
 	}
 	return err

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -23,9 +23,9 @@ import (
 type visitor struct {
 	begin      func(context.Context, Summary) error
 	log        func(context.Context, Log) error // it has no deadline, since a log may be of any length
-	manuscript func(context.Context, server.Copy) error
-	recovery   *server.Recovery // if not nil, it gets the cluster's setting, which comes before the manuscripts
-	workers    int              // calls of log and manuscript at a time
+	manuscript func(context.Context, catalog.Copy) error
+	recovery   *catalog.Recovery // if not nil, it gets the cluster's setting, which comes before the manuscripts
+	workers    int               // calls of log and manuscript at a time
 }
 
 // visit reads a backup, and returns nil only if it was whole.
@@ -83,8 +83,8 @@ func (v visitor) noteRecovery(payload []byte) {
 	if v.recovery == nil {
 		return
 	}
-	if log, _ := decodeLog(payload); log.Log == server.RecoveryLog && len(log.Records) > 0 {
-		*v.recovery, _ = server.DecodeRecovery(log.Records[len(log.Records)-1])
+	if log, _ := decodeLog(payload); log.Log == catalog.RecoveryLog && len(log.Records) > 0 {
+		*v.recovery, _ = catalog.DecodeRecovery(log.Records[len(log.Records)-1])
 	}
 }
 
@@ -99,7 +99,7 @@ func (v visitor) visitLog(ctx context.Context, payload []byte) error {
 	return nil
 }
 
-func (v visitor) visitManuscript(ctx context.Context, payload, past []byte) (server.Copy, error) {
+func (v visitor) visitManuscript(ctx context.Context, payload, past []byte) (catalog.Copy, error) {
 	c, err := decodeManuscript(payload, past)
 	if err == nil && v.manuscript != nil {
 		err = step(ctx, func(ctx context.Context) error { return v.manuscript(ctx, c) })
@@ -129,10 +129,10 @@ func (r *reader) header() (h header, err error) {
 }
 
 // Each calls f, from one goroutine, with every manuscript in a backup except the deleted ones.
-func Each(ctx context.Context, from io.Reader, progress Progress, f func(server.Copy)) (Summary, error) {
+func Each(ctx context.Context, from io.Reader, progress Progress, f func(catalog.Copy)) (Summary, error) {
 	return visitor{
 		workers: 1,
-		manuscript: func(_ context.Context, c server.Copy) error {
+		manuscript: func(_ context.Context, c catalog.Copy) error {
 			if c.Ledger.Index > 0 && !c.Ledger.Erased {
 				f(c)
 			}
@@ -143,9 +143,9 @@ func Each(ctx context.Context, from io.Reader, progress Progress, f func(server.
 
 // An Excerpt is one manuscript out of a backup.
 type Excerpt struct {
-	Manuscript *server.Copy // nil if the backup lacks it
-	Comments   *server.Copy // the manuscript with its comment threads, or nil
-	Attached   store.Store  // in memory, with its images and versions
+	Manuscript *catalog.Copy // nil if the backup lacks it
+	Comments   *catalog.Copy // the manuscript with its comment threads, or nil
+	Attached   store.Store   // in memory, with its images and versions
 }
 
 // Extract reads one manuscript out of a backup. If there is damage, it also returns what it found before that.
@@ -153,7 +153,7 @@ func Extract(ctx context.Context, from io.Reader, name string, progress Progress
 	excerpt := Excerpt{Attached: new(store.Memory)}
 	_, err := visitor{
 		workers: 1,
-		manuscript: func(_ context.Context, c server.Copy) error {
+		manuscript: func(_ context.Context, c catalog.Copy) error {
 			switch {
 			case c.Ledger.Index == 0 || c.Ledger.Erased:
 			case c.Name == name:

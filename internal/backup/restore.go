@@ -13,14 +13,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
 )
 
 // DefaultRecovery is how long a restored cluster waits for laptops that are ahead of its backup.
-const DefaultRecovery = server.DefaultRecovery
+const DefaultRecovery = catalog.DefaultRecovery
 
 // A Target is where a backup is restored to. There need not be as many stores or partitions as it was made from.
 type Target struct {
@@ -36,7 +36,7 @@ type Target struct {
 // Restore fills empty stores from a backup, and begins a recovery. No server will use the stores until it has
 // succeeded. After a failure, call it again with the same backup and stores.
 func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) (Summary, error) {
-	var restore *server.Restore
+	var restore *catalog.Restore
 	var key []byte // under which the lost cluster attested laptops' positions
 	var began time.Time
 	var mu sync.Mutex
@@ -45,15 +45,15 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 		workers: writers,
 		begin: func(ctx context.Context, summary Summary) (err error) {
 			began = summary.Time
-			restore, err = server.BeginRestore(ctx, pacedStore{to.Store, semaphore.NewWeighted(maxAppending)}, to.Partitions, summary.ID)
+			restore, err = catalog.BeginRestore(ctx, pacedStore{to.Store, semaphore.NewWeighted(maxAppending)}, to.Partitions, summary.ID)
 			return err
 		},
 		log: func(ctx context.Context, log Log) error {
 			switch {
-			case restore.Filled || len(log.Records) == 0 || log.Kind == store.Setting && !server.IsPortable(log.Log):
+			case restore.Filled || len(log.Records) == 0 || log.Kind == store.Setting && !catalog.IsPortable(log.Log):
 				return nil
-			case log.Log == server.RecoveryLog:
-				old, err := server.DecodeRecovery(log.Records[len(log.Records)-1])
+			case log.Log == catalog.RecoveryLog:
+				old, err := catalog.DecodeRecovery(log.Records[len(log.Records)-1])
 				key = old.Key
 				return err
 			case versions.NeedsPlaces(log.Log, log.Records, began):
@@ -63,7 +63,7 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 			}
 			return restore.PutLog(ctx, log.Log, log.Records)
 		},
-		manuscript: func(ctx context.Context, c server.Copy) error {
+		manuscript: func(ctx context.Context, c catalog.Copy) error {
 			if restore.Filled || c.Ledger.Index == 0 {
 				return nil
 			}
@@ -87,7 +87,7 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 			if err := beginRecovery(ctx, to, summary, key); err != nil {
 				return err
 			}
-			if err := server.NewWitnesses(to.Store, to.Partitions).Add(ctx, summary.ID); err != nil {
+			if err := catalog.NewWitnesses(to.Store, to.Partitions).Add(ctx, summary.ID); err != nil {
 				return err
 			}
 		}
@@ -95,7 +95,7 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 	})
 }
 
-func placeVersions(ctx context.Context, restore *server.Restore, log versions.Log, name string, began time.Time) error {
+func placeVersions(ctx context.Context, restore *catalog.Restore, log versions.Log, name string, began time.Time) error {
 	inStep := func(do func(context.Context) error) error { return step(ctx, do) }
 	var archive manuscriptlog.Archive
 	err := inStep(func(ctx context.Context) (err error) {
@@ -155,8 +155,8 @@ func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) 
 	if now.Before(summary.Time) { // a new machine's clock may not have been set, and the recovery must not be over already
 		now = summary.Time
 	}
-	recovery := server.Recovery{Key: key, ID: 1 + rand.Uint32N(math.MaxUint32), Began: now, Until: now.Add(to.Recovery)}
-	_, err = server.ChangeRecovery(ctx, to.Store, func(r *server.Recovery) { *r = recovery })
+	recovery := catalog.Recovery{Key: key, ID: 1 + rand.Uint32N(math.MaxUint32), Began: now, Until: now.Add(to.Recovery)}
+	_, err = catalog.ChangeRecovery(ctx, to.Store, func(r *catalog.Recovery) { *r = recovery })
 	return err
 }
 

@@ -10,9 +10,9 @@ import (
 	"io"
 	"sync"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -134,7 +134,7 @@ func decodeLog(payload []byte) (l Log, err error) {
 	return l, nil
 }
 
-func encodeManuscript(c server.Copy) []byte {
+func encodeManuscript(c catalog.Copy) []byte {
 	var w wire.Writer
 	w.Text(c.Name)
 	w.Bytes(c.Ledger.Encode())
@@ -143,7 +143,7 @@ func encodeManuscript(c server.Copy) []byte {
 }
 
 // manuscript writes a manuscript's frames.
-func (w *writer) manuscript(c server.Copy) error {
+func (w *writer) manuscript(c catalog.Copy) error {
 	if !c.Past.IsEmpty() {
 		var payload wire.Writer
 		payload.Text(c.Name)
@@ -159,7 +159,7 @@ func (w *writer) manuscript(c server.Copy) error {
 func nameIn(payload []byte) string { return (&wire.Reader{Rest: payload}).Text() }
 
 // decodeManuscript takes the payloads of a frameManuscript, and of its framePast or nil.
-func decodeManuscript(payload, past []byte) (c server.Copy, err error) {
+func decodeManuscript(payload, past []byte) (c catalog.Copy, err error) {
 	r := wire.Reader{Rest: payload}
 	c.Name = r.Text()
 	if c.Ledger, err = manuscriptlog.DecodeLedger(r.Bytes()); err == nil {

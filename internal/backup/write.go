@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -28,12 +28,12 @@ const touchWithin = 10 * time.Second
 func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) error {
 	summary := Summary{Label: Label{rand.Text(), time.Now().UTC().Truncate(time.Second)}, Pinned: owners != nil}
 	var settings []Log
-	var witnesses server.Witnesses
-	var watch *server.Watch
+	var witnesses catalog.Witnesses
+	var watch *catalog.Watch
 	var touched bool
 	err := step(ctx, func(ctx context.Context) (err error) {
-		if err = server.CheckUsed(ctx, st); err == nil {
-			witnesses, err = server.ReadWitnesses(ctx, st)
+		if err = catalog.CheckUsed(ctx, st); err == nil {
+			witnesses, err = catalog.ReadWitnesses(ctx, st)
 		}
 		if err == nil {
 			touching, cancel := context.WithTimeout(ctx, touchWithin)
@@ -56,14 +56,14 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 				return err
 			}
 		}
-		catalog, err := openCatalog(ctx, watch)
+		stored, err := openCatalog(ctx, watch)
 		if err != nil {
 			return err
 		}
-		summary.Manuscripts = len(catalog.Names)
+		summary.Manuscripts = len(stored.Names)
 		w = beginStream(to, header{summary, witnesses.Held()}, settings)
 		stopPadding = w.pad()
-		return (&copier{w: w, store: watch, pins: pins}).copyAll(ctx, catalog)
+		return (&copier{w: w, store: watch, pins: pins}).copyAll(ctx, stored)
 	}
 	var checked bool
 	if touched {
@@ -106,8 +106,8 @@ func beginStream(to io.Writer, h header, settings []Log) *writer {
 	return w
 }
 
-// checkDuring checks what some work reads, and reports whether all could be checked. It fails as the work does, or with server.ErrWentBack.
-func checkDuring(ctx context.Context, watch *server.Watch, work func(context.Context) error) (checked bool, err error) {
+// checkDuring checks what some work reads, and reports whether all could be checked. It fails as the work does, or with catalog.ErrWentBack.
+func checkDuring(ctx context.Context, watch *catalog.Watch, work func(context.Context) error) (checked bool, err error) {
 	group, working := errgroup.WithContext(ctx)
 	done := make(chan struct{})
 	group.Go(func() error {
@@ -124,11 +124,11 @@ func checkDuring(ctx context.Context, watch *server.Watch, work func(context.Con
 				return working.Err()
 			case <-done:
 				isLast = true
-			case <-time.After(server.CheckEvery):
+			case <-time.After(catalog.CheckEvery):
 			}
 			err := step(working, watch.Check)
-			if errors.Is(err, server.ErrWentBack) {
-				return server.ErrWentBack
+			if errors.Is(err, catalog.ErrWentBack) {
+				return catalog.ErrWentBack
 			}
 			checked = err == nil
 		}
@@ -141,19 +141,19 @@ func checkDuring(ctx context.Context, watch *server.Watch, work func(context.Con
 // witness fails only if the backup may lack what its header says that it holds, or its id may be on disks that lack what it has read.
 // A store that takes no writes can still be backed up. Its reads are then not checked, so it leaves no id, and the next backup cannot
 // show that it holds this one.
-func witness(ctx context.Context, witnesses server.Witnesses, watch *server.Watch, id string, checked bool) error {
+func witness(ctx context.Context, witnesses catalog.Witnesses, watch *catalog.Watch, id string, checked bool) error {
 	if !checked {
 		id = ""
 	}
 	err := step(ctx, func(ctx context.Context) error { return witnesses.Add(ctx, id) })
-	if !errors.Is(err, server.ErrWentBack) {
+	if !errors.Is(err, catalog.ErrWentBack) {
 		if !checked {
 			return nil
 		}
 		err = step(ctx, watch.FindMarks)
 	}
-	if errors.Is(err, server.ErrWentBack) {
-		return server.ErrWentBack // once, and not for each group
+	if errors.Is(err, catalog.ErrWentBack) {
+		return catalog.ErrWentBack // once, and not for each group
 	}
 	return err
 }
@@ -181,12 +181,12 @@ func (w *writer) pad() (stop func()) {
 	}
 }
 
-func openCatalog(ctx context.Context, st store.Store) (catalog *server.Catalog, err error) {
+func openCatalog(ctx context.Context, st store.Store) (stored *catalog.Catalog, err error) {
 	err = step(ctx, func(ctx context.Context) (err error) {
-		catalog, err = server.OpenCatalog(ctx, st)
+		stored, err = catalog.Open(ctx, st)
 		return err
 	})
-	return catalog, err
+	return stored, err
 }
 
 func readSettings(ctx context.Context, s store.Store) (settings []Log, err error) {
@@ -196,7 +196,7 @@ func readSettings(ctx context.Context, s store.Store) (settings []Log, err error
 	}
 	for _, name := range names {
 		address := store.Log{Kind: store.Setting, Name: name}
-		if !server.IsPortable(address) || address == seriesLog {
+		if !catalog.IsPortable(address) || address == seriesLog {
 			continue
 		}
 		setting, err := readLog(ctx, s, address)

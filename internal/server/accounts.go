@@ -2,14 +2,12 @@ package server
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"strings"
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -54,11 +52,6 @@ func (s *Server) PaceBytes(ctx context.Context, account *limits.Account, n int) 
 	}
 }
 
-// usagePrefix starts the name of the setting that holds one subject's usage. Only subjects that use much have one.
-const usagePrefix = "usage/"
-
-func isUsage(log store.Log) bool { return strings.HasPrefix(log.Name, usagePrefix) }
-
 // A usageRecord is a subject's total at some time. Only the last in its log counts.
 type usageRecord struct {
 	limits.Usage
@@ -69,7 +62,7 @@ func (s *Server) reportUsage(subject string, added limits.Usage, done func(limit
 	s.env.Go(func() {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
-		log := store.Log{Kind: store.Setting, Name: fmt.Sprintf("%s%x", usagePrefix, sha256.Sum256([]byte(subject)))}
+		log := catalog.UsageLog(subject)
 		total, err := s.addUsage(ctx, log, added)
 		for errors.Is(err, store.ErrConflict) {
 			total, err = s.addUsage(ctx, log, added)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/inside"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -92,7 +93,7 @@ func TestACrowdOfNewLaptopsGetsAShortcutUntilTheNextCut(t *testing.T) {
 		g.ok(author.WaitSynced(t.Context()))
 	}
 	cut := func() {
-		_, err := g.Call(t.Context(), "book", Cut, 0)
+		_, err := g.Call(t.Context(), "book", link.Cut, 0)
 		g.ok(err)
 	}
 	check := func() {

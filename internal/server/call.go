@@ -6,60 +6,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
 )
 
-// An Op is something that an operator asks of a manuscript's owner.
-type Op uint8
-
-const (
-	Stat   Op = iota
-	Create    // make it, empty
-	Cut       // take a cut now, and answer when its snapshot is saved
-	Retire    // release a laptop's pins
-	Erase     // delete it, and answer when its file, versions and images are gone
-
-	BackupBegin // pin its newest cut for a backup that is about to read it
-	BackupEnd   // the backup that pinned the given cut is complete, so release the pin of the one before
-	EndRecovery // adopt no more states for this manuscript, and cut it again
-	Discard     // erase its text and make it again, empty, in one commit; its versions and images stay
-	HoldCuts    // take no cut unasked for the given seconds, or with 0 go on again; it is forgotten if the owner changes
-	BackupKeep  // keep the given pending pin until a backup is complete, though another begins
-
-	// MayHaveSeenMarks is Done unless the given laptop is known to have read no mark that was logged since the newest cut.
-	MayHaveSeenMarks
-	// Farewell releases the pin of a laptop that has left, if a restore or old disks have brought it back. Done means that
-	// the pin may yet be there, since the manuscript still adopts states.
-	Farewell
-	// RetireAbsent is Retire unless the laptop is connected, and has been heard from lately.
-	RetireAbsent
-	// StillHere lets a laptop that has nothing to send be heard from.
-	StillHere
-	// LogRestore puts a manuscript in its owner's term, and on the branch of the cluster's last restore. Those otherwise
-	// wait until it has something to log.
-	LogRestore
-)
-
 // absentAfter is the silence after which a connected laptop counts as absent. A paused or dead machine closes no connection.
 const absentAfter = 10 * time.Second
-
-// A Report is the owner's answer, once what was asked is saved.
-type Report struct {
-	Done      bool // false if there was nothing to do: it exists already, is not there, the laptop or backup holds no pin, or a recovery forbids cuts
-	Ledger    *manuscriptlog.Ledger
-	Stored    int // bytes in its file, and in the partition's log beyond that
-	Connected int // laptops
-
-	// Repeated means that Call sent the request more than once. So it may have been done, though Done is false.
-	Repeated bool
-}
 
 type call struct {
 	link   *downlink
 	number uint64
-	op     Op
+	op     link.Op
 	id     uint64
 	ask    uint64 // of a Farewell
 	writer bool   // its note is Vouched
@@ -75,25 +35,25 @@ type call struct {
 // Ask sends a request to a manuscript's owner, and calls reply once. The id is a laptop's for Retire, and a cut for
 // BackupEnd and BackupKeep. For Create, Erase and Discard it is the Ledger.Life that is meant,
 // or 0 for any; see lives.go.
-func (s *Server) Ask(name string, op Op, id uint64, reply func(Report, error)) {
+func (s *Server) Ask(name string, op link.Op, id uint64, reply func(link.Report, error)) {
 	s.send(name, callOf(name, op, id), reply)
 }
 
-func callOf(name string, op Op, id uint64) wire.Writer {
+func callOf(name string, op link.Op, id uint64) wire.Writer {
 	w := wire.Writer{byte(op)}
 	w.Uint(id)
 	w.Text(name)
 	return w
 }
 
-func (s *Server) send(name string, request []byte, reply func(Report, error)) {
+func (s *Server) send(name string, request []byte, reply func(link.Report, error)) {
 	c := &channel{route: s.routeOf(name), reply: func(data []byte, why *protocol.Refusal) {
 		if why != nil {
-			reply(Report{}, why)
+			reply(link.Report{}, why)
 			return
 		}
 		r := &wire.Reader{Rest: data}
-		report := Report{Done: r.Bool(), Stored: int(r.Uint()), Connected: r.Int()}
+		report := link.Report{Done: r.Bool(), Stored: int(r.Uint()), Connected: r.Int()}
 		var err error
 		report.Ledger, err = manuscriptlog.DecodeLedger(r.Rest)
 		reply(report, err)
@@ -102,17 +62,17 @@ func (s *Server) send(name string, request []byte, reply func(Report, error)) {
 }
 
 // Call is Ask for real goroutines. It waits, and tries again while the owner is changing.
-func (s *Server) Call(ctx context.Context, name string, op Op, id uint64) (Report, error) {
+func (s *Server) Call(ctx context.Context, name string, op link.Op, id uint64) (link.Report, error) {
 	type result struct {
-		Report
+		link.Report
 		err error
 	}
 	for repeated := false; ; repeated = true {
 		if err := s.awaitTrust(ctx); err != nil {
-			return Report{}, err
+			return link.Report{}, err
 		}
 		done := make(chan result, 1)
-		s.Ask(name, op, id, func(r Report, err error) { done <- result{r, err} })
+		s.Ask(name, op, id, func(r link.Report, err error) { done <- result{r, err} })
 		select {
 		case r := <-done:
 			if why := new(protocol.Refusal); !errors.As(r.err, &why) || s.stopped.Load() {
@@ -121,7 +81,7 @@ func (s *Server) Call(ctx context.Context, name string, op Op, id uint64) (Repor
 			}
 			time.Sleep(tick)
 		case <-ctx.Done():
-			return Report{}, ctx.Err()
+			return link.Report{}, ctx.Err()
 		}
 	}
 }
@@ -149,56 +109,56 @@ func (m *manuscript) call(c call) {
 		return
 	}
 	l := m.owner.Ledger()
-	if m.owner.Incomplete() && !l.Exists() && (c.op == Stat || c.op == Create) { // the lost entries may have made it
-		c.refuse(protocol.Refuse(protocol.AskAgain, "%v", ErrIncomplete))
+	if m.owner.Incomplete() && !l.Exists() && (c.op == link.Stat || c.op == link.Create) { // the lost entries may have made it
+		c.refuse(protocol.Refuse(protocol.AskAgain, "%v", catalog.ErrIncomplete))
 		return
 	}
-	if c.op == Create && !c.knowsBackups && m.mustLookForBackups() {
+	if c.op == link.Create && !c.knowsBackups && m.mustLookForBackups() {
 		m.createAfterLooking(c)
 		return
 	}
 	switch {
-	case c.op == Create:
+	case c.op == link.Create:
 		m.create(&c)
-	case c.op == Erase:
+	case c.op == link.Erase:
 		m.erase(&c)
-	case c.op == EndRecovery:
+	case c.op == link.EndRecovery:
 		c.done = m.owner.EndRecovery()
-	case c.op == Farewell:
+	case c.op == link.Farewell:
 		if m.owner.Farewell(c.id, c.ask); c.writer {
 			m.owner.NoteLeaver(c.id, c.ask, c.leftAt)
 		}
 		c.done = m.owner.Recovering()
 	case !l.Exists():
-	case c.op == BackupBegin:
+	case c.op == link.BackupBegin:
 		m.owner.BeginBackup(uint64(m.partition.server.env.Wall().Unix()))
 		c.done = true
-	case c.op == BackupKeep:
+	case c.op == link.BackupKeep:
 		m.owner.KeepBackup(uint32(c.id))
 		c.done = true
-	case c.op == LogRestore:
+	case c.op == link.LogRestore:
 		c.done = m.owner.LogRestore()
-	case c.op == HoldCuts:
+	case c.op == link.HoldCuts:
 		m.cuts.heldUntil = m.partition.server.env.Now() + time.Duration(c.id)*time.Second
 		c.done = true
-	case c.op == BackupEnd:
+	case c.op == link.BackupEnd:
 		c.done = m.owner.EndBackup(uint32(c.id))
-	case c.op == Cut && m.owner.Recovering():
-	case c.op == Cut:
+	case c.op == link.Cut && m.owner.Recovering():
+	case c.op == link.Cut:
 		c.done, c.seal = true, l.Index+1
 		m.cuts.requested, m.clean = true, false
 		if m.cuts.trouble == "" {
 			m.cuts.notBefore = 0 // somebody is waiting, so a book that is merely slow does not rest first
 		}
-	case c.op == MayHaveSeenMarks:
+	case c.op == link.MayHaveSeenMarks:
 		c.done = !m.owner.LeftBeforeMarks(c.id) || m.isConnected(c.id)
-	case c.op == Retire:
+	case c.op == link.Retire:
 		c.done = m.owner.Retire(c.id)
-	case c.op == RetireAbsent:
+	case c.op == link.RetireAbsent:
 		c.done = m.isAbsent(c.id) && m.owner.Retire(c.id)
-	case c.op == StillHere:
+	case c.op == link.StillHere:
 		m.hearFrom(c.id)
-	case c.op == Discard:
+	case c.op == link.Discard:
 		m.discardText(&c)
 	default:
 		c.done = true
@@ -235,7 +195,7 @@ func (m *manuscript) takeCalls() {
 			waiting = append(waiting, c)
 			continue
 		}
-		if c.op == Cut && !c.done && l.Exists() && !m.owner.Recovering() {
+		if c.op == link.Cut && !c.done && l.Exists() && !m.owner.Recovering() {
 			c.early = true // it has been made since, and its caller would take the refusal for a recovery's
 		}
 		if ledger == nil {
@@ -259,7 +219,7 @@ func (m *manuscript) answer() {
 		}
 		stored := m.unflushedBytes()
 		if m.head != nil {
-			stored += m.head.stored
+			stored += m.head.Stored
 		} else if n := len(l.Samples); n > 0 {
 			stored += int(l.Samples[n-1].Stored)
 		}

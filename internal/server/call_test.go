@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -25,11 +26,11 @@ func TestAReportTellsOnlyOfWhatIsSaved(t *testing.T) {
 	s, _ := ownEverything(t, st, time.Minute)
 	for round := range 5 {
 		name := fmt.Sprint("novel", round)
-		must(s.Call(ctx, name, server.Create, 0))
-		time.AfterFunc(20*time.Millisecond, func() { s.Call(ctx, name, server.Erase, 0) })
-		for must(s.Call(ctx, name, server.Stat, 0)).Ledger.Exists() {
+		must(s.Call(ctx, name, link.Create, 0))
+		time.AfterFunc(20*time.Millisecond, func() { s.Call(ctx, name, link.Erase, 0) })
+		for must(s.Call(ctx, name, link.Stat, 0)).Ledger.Exists() {
 		}
-		if must(must(server.OpenCatalog(ctx, st)).Ledger(ctx, name)).Exists() {
+		if must(must(catalog.Open(ctx, st)).Ledger(ctx, name)).Exists() {
 			t.Fatalf("%s is said to be deleted, and a crash now would bring it back", name)
 		}
 	}
@@ -38,12 +39,12 @@ func TestAReportTellsOnlyOfWhatIsSaved(t *testing.T) {
 func TestACutIsNotRefusedForAManuscriptThatIsMadeJustAfterIt(t *testing.T) {
 	ctx := t.Context()
 	s, _ := ownEverything(t, new(slowCommitStore), time.Minute)
-	must(s.Call(ctx, "novel", server.Stat, 0))
-	ignore := func(server.Report, error) {}
-	s.Ask("novel", server.Stat, 0, ignore) // while its commit is under way, the next two gather for one
+	must(s.Call(ctx, "novel", link.Stat, 0))
+	ignore := func(link.Report, error) {}
+	s.Ask("novel", link.Stat, 0, ignore) // while its commit is under way, the next two gather for one
 	time.Sleep(10 * time.Millisecond)
-	time.AfterFunc(10*time.Millisecond, func() { s.Ask("novel", server.Create, 0, ignore) })
-	if report := must(s.Call(ctx, "novel", server.Cut, 0)); report.Ledger.Exists() && !report.Done {
+	time.AfterFunc(10*time.Millisecond, func() { s.Ask("novel", link.Create, 0, ignore) })
+	if report := must(s.Call(ctx, "novel", link.Cut, 0)); report.Ledger.Exists() && !report.Done {
 		t.Error("the manuscript exists and is in no recovery, but the cut was refused")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
@@ -49,7 +50,7 @@ func (m *manuscript) serveArchive() {
 	m.background(func() func() {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
-		h, a, err := m.file.read(ctx)
+		h, a, err := m.file.Read(ctx)
 		p.endReading()
 		return func() {
 			m.catchUp.reading = false
@@ -83,8 +84,8 @@ func (p *partition) endReading() {
 }
 
 // fileDiverged reports whether a file is of another history than the owner's log. It had reached base when it was read.
-func (m *manuscript) fileDiverged(h head, base uint64) bool {
-	return h.ledger.Index < base || h.ledger.Index > m.saved || m.owner.Ledger().Lacks(h.ledger.Position())
+func (m *manuscript) fileDiverged(h catalog.Head, base uint64) bool {
+	return h.Ledger.Index < base || h.Ledger.Index > m.saved || m.owner.Ledger().Lacks(h.Ledger.Position())
 }
 
 func (m *manuscript) sendArchive(a manuscriptlog.Archive) {

@@ -3,9 +3,8 @@ package server
 import (
 	"context"
 	"slices"
-	"strconv"
-	"strings"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
@@ -23,14 +22,6 @@ type Outbox interface {
 	Stop()
 }
 
-const outboxPrefix = "outbox "
-
-func outboxLog(partition int) store.Log {
-	return store.Log{Kind: store.Setting, Name: outboxPrefix + strconv.Itoa(partition)}
-}
-
-func isOutbox(setting store.Log) bool { return strings.HasPrefix(setting.Name, outboxPrefix) }
-
 // startOutbox tells the outbox of every change in the log, since the last owner may have died before delivering any.
 // Edits do not wait for this, but trims do. It is called under the lock.
 func (p *partition) startOutbox(records []store.Record) {
@@ -39,8 +30,8 @@ func (p *partition) startOutbox(records []store.Record) {
 	}
 	p.round.ending = true
 	p.server.env.Go(func() {
-		var notes []Note
-		EachNote(records, func(_ uint64, n Note) error { // the takeover has read these without an error
+		var notes []catalog.Note
+		catalog.EachNote(records, func(_ uint64, n catalog.Note) error { // the takeover has read these without an error
 			notes = append(notes, n)
 			return nil
 		})
@@ -58,12 +49,12 @@ func (p *partition) startOutbox(records []store.Record) {
 // reportCommit tells the outbox of the changes in a commit that has just been saved.
 func (p *partition) reportCommit(notes []byte) {
 	for r := (wire.Reader{Rest: notes}); p.outbox != nil && r.More(); {
-		p.reportChange(readNote(&r))
+		p.reportChange(catalog.ReadNote(&r))
 	}
 }
 
 // reportChange tells the outbox of a note if that changes a manuscript. Grants, confirmations and cuts do not.
-func (p *partition) reportChange(n Note) (changed bool) {
+func (p *partition) reportChange(n catalog.Note) (changed bool) {
 	deleted := false
 	err := n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {
 		switch e.Kind {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/images"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -27,7 +28,7 @@ func TestOneWrongClockEndsNoRecoveryAndDatesNoPinEarly(t *testing.T) {
 		return s
 	}
 	recovering := func(s *Server, until time.Duration) bool {
-		return (&partition{server: s, recovery: Recovery{ID: 1, Until: time.Now().Add(until)}}).lastRestore("book").Recovering
+		return (&partition{server: s, recovery: catalog.Recovery{ID: 1, Until: time.Now().Add(until)}}).lastRestore("book").Recovering
 	}
 	eventually := func(what string, ok func() bool) {
 		for end := time.Now().Add(time.Minute); !ok(); time.Sleep(10 * time.Millisecond) {
@@ -56,7 +57,7 @@ func TestOneWrongClockRemovesNoImageEarly(t *testing.T) {
 	const month = 30 * 24 * time.Hour
 	for _, skews := range [][2]time.Duration{{0, month}, {-month, 0}} { // of the owner that finds it unused, and of the next
 		ctx, st := t.Context(), new(store.Memory)
-		if err := CheckLayout(ctx, st, 1); err != nil {
+		if err := catalog.CheckLayout(ctx, st, 1); err != nil {
 			t.Fatal(err)
 		}
 		picture := []byte("GIF89a")
@@ -99,15 +100,15 @@ func TestANodeWithAWrongClockDatesARecoveryByTheOthers(t *testing.T) {
 }
 
 func TestARecoveryThatOneOwnerSeesExpireIsOverForASlowerClockToo(t *testing.T) {
-	ctx, st, began := t.Context(), new(store.Memory), time.Now().Add(-DefaultRecovery-time.Second)
-	if err := ReportLoss(ctx, st, 7, began); err != nil {
+	ctx, st, began := t.Context(), new(store.Memory), time.Now().Add(-catalog.DefaultRecovery-time.Second)
+	if err := catalog.ReportLoss(ctx, st, 7, began); err != nil {
 		t.Fatal(err)
 	}
 	s := New(&Net{origin: time.Now()}, Config{Addr: "owner", Store: st, Partitions: 1, OwnerOnly: true, Alone: true})
 	defer s.Stop()
 	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-		if setting, _, err := ReadRecovery(ctx, st); err == nil && !setting.Loss {
-			if setting.Open(began.Add(DefaultRecovery - time.Minute)) {
+		if setting, _, err := catalog.ReadRecovery(ctx, st); err == nil && !setting.Loss {
+			if setting.Open(began.Add(catalog.DefaultRecovery - time.Minute)) {
 				t.Error("by a slower clock it goes on, as if after a restore")
 			}
 			return

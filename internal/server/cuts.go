@@ -3,8 +3,6 @@ package server
 import (
 	"cmp"
 	"time"
-
-	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
 // This file decides when to cut. It affects only what is stored and what that costs, never how a manuscript reads.
@@ -36,9 +34,6 @@ type cutState struct {
 	trouble   string        // why its last cut failed, if that was not the store's fault
 	roots     int           // at its last cut here, for the metrics
 }
-
-// erasable reports whether the log since the cut may hold words that no longer show.
-func erasable(l *manuscriptlog.Ledger) bool { return l.Window.Deleted+l.Window.Marks > 0 }
 
 // wantsCut reports whether a cut is due. If none will be until there are more entries, it marks the manuscript clean.
 func (m *manuscript) wantsCut(now time.Duration) bool {
@@ -84,13 +79,13 @@ func (m *manuscript) estimateCut() (frees, snapshot float64) {
 	if n := len(l.Samples); n > 0 {
 		snapshot = float64(l.Samples[n-1].Stored)
 	}
-	if l.Window.Edits == 0 && (m.head == nil || m.head.end.Number < m.head.start+manyWrites) {
+	if l.Window.Edits == 0 && (m.head == nil || m.head.End.Number < m.head.Start+manyWrites) {
 		return 0, snapshot // the confirmations that follow a cut must not cause the next
 	}
 	typed, deleted := float64(l.Window.Typed)/3, float64(l.Window.Deleted)/3
 	log := typed + 3*float64(l.Window.Edits+l.Index-l.Checkpoint)
 	if m.head != nil && l.Sealed == l.Checkpoint {
-		log = max(log, float64(m.head.stored)-snapshot)
+		log = max(log, float64(m.head.Stored)-snapshot)
 	}
 	return log - (typed - deleted), snapshot
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/protocol"
@@ -108,9 +109,9 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		s.Outside = r.Bool()
 		m.join(s)
 	case kind == linkCall:
-		c := call{link: l, number: number, op: Op(r.Byte()), id: r.Uint()}
+		c := call{link: l, number: number, op: link.Op(r.Byte()), id: r.Uint()}
 		m := p.manuscript(r.Text())
-		if c.op == Farewell {
+		if c.op == link.Farewell {
 			c.ask, c.writer, c.leftAt = r.Uint(), r.Bool(), manuscriptlog.ReadPlace(r)
 		}
 		m.call(c)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/protocol"
 )
 
@@ -16,8 +18,8 @@ import (
 // costOfFarewell is for the manuscript that an owner may have to take up.
 const costOfFarewell = 10 * costOfOpen
 
-// epoch returns a protocol.Farewell's.
-func (r Recovery) epoch(now time.Time) uint64 {
+// epochOf returns a protocol.Farewell's.
+func epochOf(r catalog.Recovery, now time.Time) uint64 {
 	if r.Open(now) {
 		return 2*uint64(r.ID) + 2
 	}
@@ -34,9 +36,9 @@ func (l *laptop) handleFarewell(data []byte) {
 		l.debt += costOfFarewell
 	}
 	s, claims := l.server, l.claims
-	s.withRecovery(func(setting Recovery) {
+	s.withRecovery(func(setting catalog.Recovery) {
 		now := s.surelyNow()
-		f.Epoch = setting.epoch(now)
+		f.Epoch = epochOf(setting, now)
 		answer := func(f protocol.Farewell) { l.deliver(f.Frame(protocol.FramePong).Append(nil)) }
 		putOff := func(f protocol.Farewell) { answer(protocol.Farewell{Laptop: f.Laptop, Epoch: f.Epoch}) }
 		d, ok := protocol.OpenNote(setting.Key, f.Note)
@@ -62,18 +64,18 @@ func (l *laptop) handleFarewell(data []byte) {
 }
 
 // passOnFarewell tells the owner of a departure, if it may not know, and answers with the sealed note.
-func (s *Server) passOnFarewell(setting Recovery, now time.Time, f protocol.Farewell, d protocol.Departure, answer func(protocol.Farewell)) {
+func (s *Server) passOnFarewell(setting catalog.Recovery, now time.Time, f protocol.Farewell, d protocol.Departure, answer func(protocol.Farewell)) {
 	isFirst := slices.Equal(f.Note, d.Note()) // it follows the Leave itself
 	f.Note = d.Seal(setting.Key)
 	if isFirst && setting.ID == 0 {
 		answer(f)
 		return
 	}
-	request := callOf(d.Manuscript, Farewell, d.Key.ID())
+	request := callOf(d.Manuscript, link.Farewell, d.Key.ID())
 	request.Uint(d.Ask)
 	request.Bool(d.Vouched)
 	d.At.Write(&request)
-	s.send(d.Manuscript, request, func(r Report, err error) {
+	s.send(d.Manuscript, request, func(r link.Report, err error) {
 		if mayComeBack := r.Done; err != nil || mayComeBack && !setting.Open(now) {
 			return
 		}
@@ -87,13 +89,13 @@ func (s *Server) passOnFarewell(setting Recovery, now time.Time, f protocol.Fare
 // A recoveryCache lets all of a relay's laptops share one reading of the setting.
 type recoveryCache struct {
 	mu      sync.Mutex
-	setting Recovery
-	until   time.Duration    // it may be used before this
-	waiting []func(Recovery) // for the reading that is under way
+	setting catalog.Recovery
+	until   time.Duration            // it may be used before this
+	waiting []func(catalog.Recovery) // for the reading that is under way
 }
 
 // withRecovery calls use with a recent setting, now or later. It never does if that cannot be read, or has no key yet.
-func (s *Server) withRecovery(use func(Recovery)) {
+func (s *Server) withRecovery(use func(catalog.Recovery)) {
 	c := &s.recovery
 	c.mu.Lock()
 	setting, isFresh := c.setting, s.env.Now() < c.until
@@ -112,7 +114,7 @@ func (s *Server) withRecovery(use func(Recovery)) {
 func (s *Server) refreshRecovery() {
 	ctx, cancel := s.env.Timeout(storeTimeout)
 	defer cancel()
-	setting, _, err := ReadRecovery(ctx, s.cfg.Store)
+	setting, _, err := catalog.ReadRecovery(ctx, s.cfg.Store)
 	isRead := err == nil && len(setting.Key) > 0
 
 	c := &s.recovery

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -81,7 +82,7 @@ func TestCutsWaitForLaptopsAfterAStart(t *testing.T) {
 	second, _ := ownEverything(t, st, 8*hold)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if report := must(second.Call(ctx, "book", server.Cut, 0)); report.Ledger.Newest().Cut == 0 {
+	if report := must(second.Call(ctx, "book", link.Cut, 0)); report.Ledger.Newest().Cut == 0 {
 		t.Error("it was not cut")
 	} else if took := time.Since(started); took < hold {
 		t.Errorf("it was cut %v after the start", took)

@@ -19,7 +19,9 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/release"
@@ -176,7 +178,7 @@ func TestAConnectionHasOneSessionForEachManuscript(t *testing.T) {
 	for channel := 2; channel < 100; channel++ {
 		h.Receive(openFrame(channel, "book"))
 	}
-	report, err := g.Call(t.Context(), "book", Stat, 0)
+	report, err := g.Call(t.Context(), "book", link.Stat, 0)
 	if g.ok(err); report.Connected != 1 {
 		t.Errorf("one connection has %d sessions, and is sent each edit so many times", report.Connected)
 	}
@@ -248,7 +250,7 @@ func TestAskingAgainAndAgainQueuesOneWindow(t *testing.T) {
 	send(hello(1))
 	for number := 1; number <= 20; number++ {
 		send(askToRead(number))
-		_, err := g.Call(t.Context(), "book", Stat, 0) // so that it is answered
+		_, err := g.Call(t.Context(), "book", link.Stat, 0) // so that it is answered
 		g.ok(err)
 		send(protocol.More{Ask: uint64(number), Received: 1 << 10}.Encode()) // which opens the answer's window
 	}
@@ -257,7 +259,7 @@ func TestAskingAgainAndAgainQueuesOneWindow(t *testing.T) {
 		send(protocol.More{Ask: 20, Received: 1 << 10}.Encode()) // in case the last answer had not begun
 		return c.size() > 500<<10
 	})
-	if _, err = g.Call(t.Context(), "book", Stat, 0); c.size() > 2<<20 {
+	if _, err = g.Call(t.Context(), "book", link.Stat, 0); c.size() > 2<<20 {
 		t.Errorf("the owner had queued %d bytes for one laptop (%v)", c.size(), err)
 	}
 }
@@ -281,7 +283,7 @@ func TestALaptopThatTakesManyLongAnswersAtOnceAndReadsNoneIsCutOff(t *testing.T)
 	ledger.Index = 1
 	rand.NewChaCha8([32]byte{}).Read(noise)
 	for i := range books {
-		if _, err := fileOf(s, fmt.Sprint("book", i)).write(t.Context(), head{}, manuscriptlog.Archive{Base: 1, Snapshot: noise}, ledger); err != nil {
+		if _, err := catalog.FileOf(s, fmt.Sprint("book", i)).Write(t.Context(), catalog.Head{}, manuscriptlog.Archive{Base: 1, Snapshot: noise}, ledger); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -349,16 +351,16 @@ func TestAManuscriptThatCannotBeCutHoldsUpNoOtherAndCanBeDeleted(t *testing.T) {
 	snapshot.Bytes(ledger.Encode())
 	snapshot.Bytes(nil) // no aliases
 	snapshot.Text("not a text")
-	_, err := fileOf(s, "book").write(ctx, head{}, manuscriptlog.Archive{Base: 1, Snapshot: snapshot.Sum()}, ledger)
+	_, err := catalog.FileOf(s, "book").Write(ctx, catalog.Head{}, manuscriptlog.Archive{Base: 1, Snapshot: snapshot.Sum()}, ledger)
 	g := newTarget(t, s)
 	g.ok(err)
-	g.Ask("book", Cut, 0, func(Report, error) {})
+	g.Ask("book", link.Cut, 0, func(link.Report, error) {})
 	g.until("the cut is logged and moved to the file, so that the partition's log can be trimmed", func() bool {
-		h, err := fileOf(s, "book").head(ctx)
-		return err == nil && h.ledger.Newest().Cut == 1
+		h, err := catalog.FileOf(s, "book").Head(ctx)
+		return err == nil && h.Ledger.Newest().Cut == 1
 	})
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	_, err = g.Call(ctx, "book", Erase, 0)
+	_, err = g.Call(ctx, "book", link.Erase, 0)
 	g.ok(err)
 }

@@ -10,7 +10,9 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/images"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/text"
@@ -28,7 +30,7 @@ const maxMissed = 8
 
 // AgeOfUpload returns the age of an image that is about to be stored in a manuscript.
 func (s *Server) AgeOfUpload(ctx context.Context, name string) (images.Age, error) {
-	report, err := s.Call(ctx, name, Stat, 0)
+	report, err := s.Call(ctx, name, link.Stat, 0)
 	if err != nil || report.Ledger.Recovery.Open { // laptops may have seen it in the lost log
 		return images.Age{}, err
 	}
@@ -37,7 +39,7 @@ func (s *Server) AgeOfUpload(ctx context.Context, name string) (images.Age, erro
 		return g.Cut != age.First || !report.Ledger.Member(g.Laptop).IsLaptop()
 	})
 	for _, g := range grants[:min(len(grants), maxMissed)] {
-		seen, err := s.Call(ctx, name, MayHaveSeenMarks, g.Laptop)
+		seen, err := s.Call(ctx, name, link.MayHaveSeenMarks, g.Laptop)
 		if err != nil {
 			return age, err
 		}
@@ -80,7 +82,7 @@ func (s *Server) SweepImages(now time.Time, due func(manuscript string) bool) {
 		s.log.Warn("cannot list the images", "error", err)
 	}
 	for name, logs := range all {
-		if _, mine := owned[PartitionOf(name, s.cfg.Partitions)]; !mine || !due(name) || s.stopped.Load() {
+		if _, mine := owned[catalog.PartitionOf(name, s.cfg.Partitions)]; !mine || !due(name) || s.stopped.Load() {
 			continue
 		}
 		if err := s.sweepImagesOf(name, logs, now); err != nil {
@@ -95,14 +97,14 @@ func (s *Server) sweepImagesOf(name string, logs []store.Log, now time.Time) err
 	defer cancel()
 	needsCut, err := s.Images(name).Sweep(ctx, logs, now, func() (images.Uses, error) { return s.imageUses(ctx, name, now) })
 	if err == nil && needsCut {
-		_, err = s.Call(ctx, name, Cut, 0)
+		_, err = s.Call(ctx, name, link.Cut, 0)
 	}
 	return err
 }
 
 // imageUses reads the text before the versions, since a cut moves references from the one to the other.
 func (s *Server) imageUses(ctx context.Context, name string, now time.Time) (u images.Uses, err error) {
-	recovery, _, err := ReadRecovery(ctx, s.cfg.Store)
+	recovery, _, err := catalog.ReadRecovery(ctx, s.cfg.Store)
 	if err != nil || recovery.Open(s.surelyNow()) {
 		return images.Uses{Recovering: true}, err
 	}
@@ -126,7 +128,7 @@ func (s *Server) imageUses(ctx context.Context, name string, now time.Time) (u i
 		return u, err
 	}
 	u = images.Uses{Newest: c.Ledger.Newest().Cut, Granted: unconfirmed(c.Ledger), History: historyOf(c.Ledger), Shown: ever}
-	h, file, err := fileOf(s.cfg.Store, name).read(ctx)
+	h, file, err := catalog.FileOf(s.cfg.Store, name).Read(ctx)
 	if err != nil {
 		return u, err
 	}
@@ -155,7 +157,7 @@ func (s *Server) imageUses(ctx context.Context, name string, now time.Time) (u i
 func (s *Server) retireDeadImports(ctx context.Context, name string, l *manuscriptlog.Ledger, now time.Time) error {
 	for _, m := range l.Members {
 		if m.IsImporter() && !m.Gone() && now.Unix() > int64(m.Seen+manuscriptlog.ImportSilence) {
-			if _, err := s.Call(ctx, name, RetireAbsent, m.ID); err != nil {
+			if _, err := s.Call(ctx, name, link.RetireAbsent, m.ID); err != nil {
 				return err
 			}
 		}
@@ -255,7 +257,7 @@ func droppedImages(a manuscriptlog.Archive, checkpoint uint64) (references, erro
 
 // noteDroppedImages runs before a cut replaces the file. If it fails, so does the cut, which is tried again.
 func (j *job) noteDroppedImages(dropped references) (all bool, _ error) {
-	set := j.server.Images(j.file.log.Name)
+	set := j.server.Images(j.file.Name())
 	for _, src := range slices.Sorted(maps.Keys(dropped)) {
 		if j.abandoned.Load() {
 			return false, errAbandoned
@@ -263,7 +265,7 @@ func (j *job) noteDroppedImages(dropped references) (all bool, _ error) {
 		ctx, cancel := j.server.env.Timeout(jobTimeout)
 		err := set.NoteDropped(ctx, src, images.Age{First: dropped[src], History: historyOf(j.ledger)})
 		if cancel(); errors.Is(err, images.ErrFull) {
-			j.server.log.Warn("a text has referred to very many images that do not exist", "manuscript", j.file.log.Name)
+			j.server.log.Warn("a text has referred to very many images that do not exist", "manuscript", j.file.Name())
 			return false, nil
 		} else if err != nil {
 			return false, err
@@ -273,9 +275,9 @@ func (j *job) noteDroppedImages(dropped references) (all bool, _ error) {
 }
 
 // firstNoted returns the oldest cut of whose holders it is known which images they can have seen, given a whole file.
-func firstNoted(h head, a manuscriptlog.Archive) (uint32, error) {
-	if h.notedFrom != nil {
-		return *h.notedFrom, nil
+func firstNoted(h catalog.Head, a manuscriptlog.Archive) (uint32, error) {
+	if h.NotedFrom != nil {
+		return *h.NotedFrom, nil
 	}
 	l, err := a.LedgerAt(a.Base)
 	if err != nil {

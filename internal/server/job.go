@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
 )
@@ -16,8 +17,8 @@ import (
 type job struct {
 	server *Server
 	lane   *lane
-	file   file
-	head   *head // the file's, if known; the job leaves the new one here
+	file   catalog.File
+	head   *catalog.Head // the file's, if known; the job leaves the new one here
 	ledger *manuscriptlog.Ledger
 	tail   manuscriptlog.Segment // ends where the ledger does
 	cut    uint64                // the index of a cut to compact at; or 0
@@ -71,61 +72,61 @@ const jobTimeout = 6 * storeTimeout
 func (j *job) run() (err error) {
 	ctx, cancel := j.server.env.Timeout(jobTimeout)
 	defer cancel()
-	var h head
+	var h catalog.Head
 	var a manuscriptlog.Archive
 	switch {
 	case j.cut > 0:
-		h, a, err = j.file.read(ctx)
+		h, a, err = j.file.Read(ctx)
 	case j.head == nil:
-		h, err = j.file.head(ctx)
+		h, err = j.file.Head(ctx)
 	default:
 		h = *j.head
 	}
 	if err != nil {
 		return err
 	}
-	if h.ledger.Index < j.tail.After || j.ledger.Lacks(h.ledger.Position()) {
+	if h.Ledger.Index < j.tail.After || j.ledger.Lacks(h.Ledger.Position()) {
 		return errDiverged
 	}
-	fresh, err := j.tail.From(h.ledger.Index)
+	fresh, err := j.tail.From(h.Ledger.Index)
 	if err != nil {
 		return err
 	}
 
-	if j.head == nil && j.cut == 0 && h.start > 1 && h.base <= j.ledger.Sealed {
+	if j.head == nil && j.cut == 0 && h.Start > 1 && h.Base <= j.ledger.Sealed {
 		// The last trim is undone if the file has gone back in time. If not, this writes nothing.
-		if err := j.file.store.Trim(ctx, j.file.log, h.start, h.end); err != nil {
+		if err := j.file.Trim(ctx, h); err != nil {
 			return err
 		}
 	}
 
-	before := h.stored
+	before := h.Stored
 	if j.cut > 0 {
 		a.Segments = append(slices.Clip(a.Segments), fresh)
 		h, err = j.compact(ctx, h, a)
-		j.written, j.reclaimed = h.stored, max(0, before-h.stored)
+		j.written, j.reclaimed = h.Stored, max(0, before-h.Stored)
 		if err == nil && j.cut == j.ledger.Origin && j.ledger.Erased {
 			err = j.finishErasure()
 		}
 	} else if fresh.After < fresh.Last {
 		if fresh, err = fresh.Pack(); err == nil {
-			h, err = j.file.write(ctx, h, manuscriptlog.Archive{Segments: []manuscriptlog.Segment{fresh}}, j.ledger)
+			h, err = j.file.Write(ctx, h, manuscriptlog.Archive{Segments: []manuscriptlog.Segment{fresh}}, j.ledger)
 		}
-		j.written = h.stored - before
+		j.written = h.Stored - before
 	}
 	j.head = &h
 	return err
 }
 
 // compact does the cut's work on the whole archive, and replaces the file with the result.
-func (j *job) compact(ctx context.Context, h head, a manuscriptlog.Archive) (head, error) {
+func (j *job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.Archive) (catalog.Head, error) {
 	var from uint32
 	var past manuscriptlog.Past
 	if j.ledger.Origin <= a.Base { // or else the cuts' numbers have started again
 		var err error
 		if from, err = firstNoted(h, a); err == nil && j.ledger.NeedsPast() {
 			err = j.compute(func() (err error) {
-				past, err = h.past.Extend(a, j.cut)
+				past, err = h.Past.Extend(a, j.cut)
 				return err
 			})
 		}
@@ -142,18 +143,18 @@ func (j *job) compact(ctx context.Context, h head, a manuscriptlog.Archive) (hea
 	if err != nil {
 		return h, err
 	}
-	h.extras = extras{past: past}
+	h.Extras = catalog.Extras{Past: past}
 	if noted && !adopts && holdsOlderCut(j.ledger) {
-		h.notedFrom = &from
+		h.NotedFrom = &from
 	}
 	ctx, cancel := j.server.env.Timeout(jobTimeout)
 	defer cancel()
-	if h.base < j.ledger.Origin && j.ledger.Exists() {
-		if err := j.server.Versions(j.file.log.Name).NoteDiscard(ctx); err != nil {
+	if h.Base < j.ledger.Origin && j.ledger.Exists() {
+		if err := j.server.Versions(j.file.Name()).NoteDiscard(ctx); err != nil {
 			return h, err
 		}
 	}
-	return j.file.replace(ctx, h, a, j.ledger)
+	return j.file.Replace(ctx, h, a, j.ledger)
 }
 
 // compacted is the part of a cut that needs the text in memory.

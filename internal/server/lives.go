@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/store"
@@ -58,7 +60,7 @@ func (m *manuscript) mustLookForBackups() bool {
 func (m *manuscript) lookForBackups(ctx context.Context, needed bool) (tell func(), err error) {
 	var backups store.Record
 	if needed {
-		backups, err = m.file.store.Last(ctx, BackupsLog)
+		backups, err = m.partition.store.Last(ctx, catalog.BackupsLog)
 	}
 	return func() {
 		if backups.Number > 0 {
@@ -165,9 +167,9 @@ func (m *manuscript) awaitsLook(msg []byte) bool {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
 		tell, err := m.lookForBackups(ctx, forBackups)
-		var book Report
+		var book link.Report
 		if err == nil && atBook {
-			book, err = s.Call(ctx, strings.TrimSuffix(m.name, auth.CommentsSuffix), Stat, 0)
+			book, err = s.Call(ctx, strings.TrimSuffix(m.name, auth.CommentsSuffix), link.Stat, 0)
 		}
 		return func() {
 			defer func() { m.look = notLooked }()
@@ -191,18 +193,15 @@ func (m *manuscript) awaitsLook(msg []byte) bool {
 func (j *job) finishErasure() error {
 	ctx, cancel := j.server.env.Timeout(jobTimeout)
 	defer cancel()
-	return j.server.ClearAttached(ctx, j.file.log.Name, j.ledger)
+	return j.server.ClearAttached(ctx, j.file.Name(), j.ledger)
 }
-
-// ErrErased means that a manuscript was deleted, or its text discarded, while somebody was working on it.
-var ErrErased = errors.New("the manuscript has been deleted, or its text discarded, meanwhile")
 
 var errNameTaken = errors.New("the name is in use again")
 
 // ClearAttached erases the versions and images of a deleted manuscript, given its ledger. It erases nothing of a later one.
 func (s *Server) ClearAttached(ctx context.Context, name string, deleted *manuscriptlog.Ledger) error {
 	stillDeleted := func(ctx context.Context) error {
-		c, err := catalogOf(ctx, s.cfg.Store, s.cfg.Partitions, name)
+		c, err := catalog.OpenIn(ctx, s.cfg.Store, s.cfg.Partitions, name)
 		if err != nil {
 			return err
 		}
@@ -212,7 +211,7 @@ func (s *Server) ClearAttached(ctx context.Context, name string, deleted *manusc
 		} else if l.Life() != deleted.Life() {
 			return errNameTaken
 		}
-		return c.checkComplete(name, l)
+		return c.CheckComplete(name, l)
 	}
 	err := s.Versions(name).Guarded(stillDeleted).Clear(ctx)
 	if err == nil {
@@ -228,15 +227,5 @@ func (s *Server) ClearAttached(ctx context.Context, name string, deleted *manusc
 // a change fails with ErrErased, or else is erased with it.
 func (s *Server) VersionsOf(name string, l *manuscriptlog.Ledger) versions.Log {
 	origin := l.Origin
-	return s.Versions(name).Guarded(func(ctx context.Context) error { return fileOf(s.cfg.Store, name).checkOrigin(ctx, origin) })
-}
-
-// checkOrigin fails with ErrErased if the file has an Erase after the given one. If it has none, no versions or images
-// have been cleared since then.
-func (f file) checkOrigin(ctx context.Context, origin uint64) error {
-	h, err := f.head(ctx)
-	if err == nil && h.ledger.Origin > origin {
-		return ErrErased
-	}
-	return err
+	return s.Versions(name).Guarded(func(ctx context.Context) error { return catalog.FileOf(s.cfg.Store, name).CheckOrigin(ctx, origin) })
 }

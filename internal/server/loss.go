@@ -6,43 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/catalog"
 )
 
 // A loss of saved edits is noticed by the store, by an owner whose log and file disagree, or through a laptop: see
 // loss.go in package owner. Whoever notices begins a recovery. Every owner then gives its partitions up and takes them
 // over again, which checks each manuscript against its file and makes each laptop ask anew.
 
-// DefaultRecovery is how long a cluster waits for the laptops that hold what it has lost.
-const DefaultRecovery = 14 * 24 * time.Hour
-
 var errNewRecovery = errors.New("a recovery has begun")
-
-func (r *Recovery) beginAfterLoss(random uint32, now time.Time) {
-	if !r.Open(now) {
-		r.Gaps = nil
-	}
-	r.ID, r.Began, r.Until, r.Loss = random|1, now, now.Add(DefaultRecovery), true
-}
-
-// ReportLoss begins a recovery, for a store that may have lost confirmed writes. Each of its nodes may report the same
-// loss, at each start. So a recovery that is under way keeps its id: another would shut its laptops out. But the loss may
-// as well be a new one, and then whoever was back before may hold lost edits again. So the recovery counts from now.
-func ReportLoss(ctx context.Context, s store.Store, random uint32, now time.Time) error {
-	_, err := ChangeRecovery(ctx, s, func(r *Recovery) {
-		if !r.Open(now) {
-			r.beginAfterLoss(random, now)
-		}
-		r.Loss = true
-		if now.After(r.Began) {
-			r.Began = now
-		}
-		if until := now.Add(DefaultRecovery); until.After(r.Until) {
-			r.Until = until
-		}
-	})
-	return err
-}
 
 // reportLoss begins a recovery, unless another has begun since the takeover, and gives the partition up. An owner that
 // has been replaced sees the same signs as after a loss, so it first makes sure that it has not.
@@ -55,15 +26,15 @@ func (p *partition) reportLoss(manuscript, sign string) {
 	s.env.Go(func() {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
-		last, err := p.store.Peek(ctx, partitionLog(p.number))
-		if owner, _ := readRecord(last); err == nil && (owner.epoch != p.epoch.Load() || owner.addr != s.cfg.Addr) {
+		last, err := p.store.Peek(ctx, catalog.PartitionLog(p.number))
+		if owner, _ := catalog.ReadRecord(last); err == nil && (owner.Epoch != p.epoch.Load() || owner.Addr != s.cfg.Addr) {
 			err = errDeposed
 		}
 		if err == nil {
 			s.log.Error("saved edits have been lost, so a recovery begins; see stet recovery", "manuscript", manuscript, "sign", sign)
-			_, err = ChangeRecovery(ctx, p.store, func(r *Recovery) {
+			_, err = catalog.ChangeRecovery(ctx, p.store, func(r *catalog.Recovery) {
 				if r.ID == known {
-					r.beginAfterLoss(uint32(s.env.Random()), time.Unix(int64(s.stamp()), 0))
+					r.BeginAfterLoss(uint32(s.env.Random()), time.Unix(int64(s.stamp()), 0))
 				}
 			})
 		}
@@ -73,31 +44,26 @@ func (p *partition) reportLoss(manuscript, sign string) {
 
 // dropDiverged leaves out the manuscripts whose files do not match the partition's log, since one of the two has gone
 // back. Edits that were saved on top of such a log could never reach the file.
-func (p *partition) dropDiverged(ctx context.Context, found []*recent, recovery Recovery) (_ []*recent, err error) {
+func (p *partition) dropDiverged(ctx context.Context, found []*catalog.Recent, recovery catalog.Recovery) (_ []*catalog.Recent, err error) {
 	if !recovery.Loss || !recovery.Open(p.server.surelyNow()) {
 		return found, nil
 	}
-	found = slices.DeleteFunc(found, func(r *recent) bool {
-		if err != nil || r.ledger == nil {
+	found = slices.DeleteFunc(found, func(r *catalog.Recent) bool {
+		if err != nil || r.Ledger == nil {
 			return false
 		}
-		var h head
-		if h, err = fileOf(p.store, r.name).head(ctx); errors.Is(err, ErrDamagedFile) {
+		var h catalog.Head
+		if h, err = catalog.FileOf(p.store, r.Name).Head(ctx); errors.Is(err, catalog.ErrDamagedFile) {
 			err = nil // which must not stop the rest of the partition
 			return false
-		} else if err != nil || r.continues(h) {
+		} else if err != nil || r.Continues(h) {
 			return false
 		}
 		p.server.metrics.diverged.Inc()
-		p.server.log.Error("reloading a manuscript from its file", "manuscript", r.name, "error", errDiverged)
+		p.server.log.Error("reloading a manuscript from its file", "manuscript", r.Name, "error", errDiverged)
 		return true
 	})
 	return found, err
-}
-
-// continues reports whether what a partition's log has of a manuscript goes on from its file.
-func (r *recent) continues(h head) bool {
-	return h.ledger.Index >= r.tail.After && !r.ledger.Lacks(h.ledger.Position())
 }
 
 // The disks may be old if the server has only just started, or most of the store has just returned. Only a laptop can show

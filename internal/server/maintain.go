@@ -140,7 +140,7 @@ func (m *manuscript) nextTask(now time.Duration) task {
 // cutToCompact returns the index of the Cut entry whose snapshot the file lacks, or 0.
 func (m *manuscript) cutToCompact() uint64 {
 	l := m.owner.Ledger()
-	if m.head != nil && m.head.base < l.Sealed && l.Sealed == l.Checkpoint {
+	if m.head != nil && m.head.Base < l.Sealed && l.Sealed == l.Checkpoint {
 		return l.Sealed // the file has gone back in time, to before that snapshot
 	}
 	mayHaveLost := m.owner.LastRestore.Loss && m.owner.Recovering() || m.holdsCuts(m.partition.server.env.Now())
@@ -157,7 +157,7 @@ func (m *manuscript) needsFlush(now time.Duration) bool {
 	holdsUpRound := m.hasTurn(now) && m.flushed < m.round.mustFlush
 	// Lists of manuscripts go by the files, so a file must soon show that its manuscript exists.
 	l := m.owner.Ledger()
-	mayShowDeleted := l.Erasures > 0 && (m.head == nil || m.head.ledger.Erased)
+	mayShowDeleted := l.Erasures > 0 && (m.head == nil || m.head.Ledger.Erased)
 	unlisted := m.flushed == 0 || mayShowDeleted && !l.Erased
 	return holdsUpRound || unlisted || m.unflushedBytes() > flushBytes
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
@@ -16,7 +17,7 @@ import (
 type manuscript struct {
 	partition *partition
 	name      string
-	file      file
+	file      catalog.File
 	owner     *owner.Owner // nil until the ledger is read, and once discarded
 	loading   bool         // the ledger is being read; only while owner is nil
 	look      lookState    // see awaitsLook
@@ -40,7 +41,7 @@ type manuscript struct {
 	dirty bool // it is in partition.dirty
 	clean bool // all is in the file, and no cut will be due until there are more entries
 
-	head       *head               // the file's, if known
+	head       *catalog.Head       // the file's, if known
 	job        *job                // that is writing the file, if any
 	adopting   bool                // a laptop's offer is being prepared
 	notedMerge *manuscriptlog.Base // the owner's Merged, if that is seen to and stays in memory
@@ -137,15 +138,15 @@ func (m *manuscript) load() {
 	m.background(func() func() {
 		ctx, cancel := m.partition.server.env.Timeout(storeTimeout)
 		defer cancel()
-		h, err := m.file.head(ctx)
+		h, err := m.file.Head(ctx)
 		var tellOfBackups func()
 		if err == nil {
-			tellOfBackups, err = m.lookForBackups(ctx, h.ledger.Index == 0)
+			tellOfBackups, err = m.lookForBackups(ctx, h.Ledger.Index == 0)
 		}
 		return func() {
 			m.loading = false
 			if err == nil {
-				err = m.start(h.ledger.Clone(), manuscriptlog.Segment{}, 0) // anything deleted in it is overdue
+				err = m.start(h.Ledger.Clone(), manuscriptlog.Segment{}, 0) // anything deleted in it is overdue
 			}
 			if err != nil {
 				m.fileFailed("read", err)
@@ -170,14 +171,14 @@ func (m *manuscript) resume() {
 }
 
 // recover takes up a manuscript that the last owner left in the partition's log.
-func (m *manuscript) recover(r *recent) error {
+func (m *manuscript) recover(r *catalog.Recent) error {
 	// What was deleted may have waited two rounds more than the log says.
 	left := m.partition.server.cfg.EraseWithin / 2
-	if r.eraseIn > 0 {
-		left = r.eraseIn
+	if r.EraseIn > 0 {
+		left = r.EraseIn
 	}
-	m.flushed, m.round.used = r.tail.After, true
-	return m.start(r.ledger, r.tail, max(1, left-2*m.partition.roundLength()))
+	m.flushed, m.round.used = r.Tail.After, true
+	return m.start(r.Ledger, r.Tail, max(1, left-2*m.partition.roundLength()))
 }
 
 func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segment, eraseIn time.Duration) error {
@@ -194,7 +195,7 @@ func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segm
 	m.saved, m.taken = ledger.Index, ledger.Index
 	m.cuts.windowEdits, m.cuts.lastChange = ledger.Window.Edits, env.Now()
 	m.cuts.inherited = ledger.Index > 0
-	if erasable(ledger) {
+	if catalog.Erasable(ledger) {
 		m.cuts.eraseBy = env.Now() + eraseIn
 	}
 	return nil
@@ -229,7 +230,7 @@ func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
 		budget = 0
 	}
 	m.owner.JustStarted = m.holdsEdits(p.server.env.Now())
-	n := Note{Name: m.name, Entries: m.owner.Take(budget, now)}
+	n := catalog.Note{Name: m.name, Entries: m.owner.Take(budget, now)}
 	m.count()
 	m.takeCalls()
 	ledger, clock := m.owner.Ledger(), p.server.env.Now()
@@ -239,20 +240,20 @@ func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
 		p.server.lingering.count(added)
 		m.cuts.windowEdits, m.cuts.lastChange = edits, clock
 	}
-	if m.cuts.eraseBy == 0 && erasable(ledger) {
+	if m.cuts.eraseBy == 0 && catalog.Erasable(ledger) {
 		m.cuts.eraseBy = clock + p.server.cfg.EraseWithin/2
 	}
 	m.clean = m.clean && len(n.Entries.Data) == 0
 	m.round.ledgerAfter -= len(n.Entries.Data)
 	if (m.round.ledgerTaken != p.round.number || m.round.ledgerAfter < 0) && !m.clean {
-		n.Ledger, n.repeats = ledger.Encode(), m.round.ledgerTaken >= 0
+		n.Ledger, n.Repeats = ledger.Encode(), m.round.ledgerTaken >= 0
 		m.round.ledgerTaken, m.round.ledgerAfter = p.round.number, ledgerSpacing*len(n.Ledger)
 		if m.cuts.eraseBy > 0 {
-			n.eraseIn = max(1, m.cuts.eraseBy-clock)
+			n.EraseIn = max(1, m.cuts.eraseBy-clock)
 		}
 	}
 	if len(n.Entries.Data)+len(n.Ledger) > 0 {
-		n.write(notes)
+		n.Write(notes)
 	}
 	m.taken = n.Entries.Last
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/text"
@@ -102,7 +103,7 @@ func (s *Server) ReserveLoad(ctx context.Context, names ...string) (release func
 	var least int64
 	doubtful := map[string]manuscriptlog.Archive{}
 	for _, name := range names {
-		report, err := s.Call(ctx, name, Stat, 0)
+		report, err := s.Call(ctx, name, link.Stat, 0)
 		if err != nil {
 			return nil, err
 		} else if !report.Ledger.Exists() || report.Ledger.LoadsWithin(budget/lightLoad) {

@@ -127,7 +127,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		for _, d := range p.list {
 			roots += d.cuts.roots
 			if d.head != nil {
-				stored += d.head.stored
+				stored += d.head.Stored
 			}
 			if d.owner == nil {
 				continue

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/stetsync/stet/internal/catalog"
 )
 
 // A partition's owner runs on the store node that leads its Raft group, so a commit never crosses the network twice.
@@ -110,9 +112,9 @@ func (s *Server) handOff() bool {
 func (s *Server) awaitOwners() {
 	for n := 0; n < s.cfg.Partitions && !s.stopped.Load(); {
 		ctx, cancel := s.env.Timeout(storeTimeout)
-		head, _ := s.cfg.Store.Peek(ctx, partitionLog(n))
+		head, _ := s.cfg.Store.Peek(ctx, catalog.PartitionLog(n))
 		cancel()
-		if owner, _ := readRecord(head); owner.addr != "" {
+		if owner, _ := catalog.ReadRecord(head); owner.Addr != "" {
 			n++
 		} else {
 			s.env.Sleep(tick / 2)

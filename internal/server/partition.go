@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -60,7 +61,7 @@ type partition struct {
 	toRead, toPush line          // laptops with a backlog
 	held           int           // bytes that wait in those
 
-	recovery        Recovery          // the cluster's setting
+	recovery        catalog.Recovery  // the cluster's setting
 	ownIDs          map[string]uint32 // see endings.go
 	recoveryRead    time.Duration     // when that was last read again
 	readingRecovery bool
@@ -84,14 +85,14 @@ func newPartition(s *Server, number int) *partition {
 	p := &partition{server: s, number: number, store: s.cfg.Store, manuscripts: map[string]*manuscript{},
 		toRead: line{within: readWithin}, toPush: line{within: pushWithin}}
 	if s.cfg.Outbox != nil {
-		p.outbox = s.cfg.Outbox(outboxLog(number))
+		p.outbox = s.cfg.Outbox(catalog.OutboxLog(number))
 	}
 	return p
 }
 
 // takeOver fences the last owner and reads what it left.
 func (p *partition) takeOver() {
-	s, log := p.server, partitionLog(p.number)
+	s, log := p.server, catalog.PartitionLog(p.number)
 	started := s.env.Now()
 	ctx, cancel := s.env.Timeout(storeTimeout)
 	defer cancel()
@@ -110,16 +111,16 @@ func (p *partition) takeOver() {
 	if err == nil && (len(records) == 0 || records[len(records)-1].Pos != end) {
 		err = errDeposed
 	}
-	var recovery Recovery
+	var recovery catalog.Recovery
 	if err == nil {
-		recovery, err = s.readOrInitRecovery(ctx)
+		recovery, err = catalog.ReadOrInitRecovery(ctx, p.store, s.env.Random)
 	}
-	var found []*recent
+	var found []*catalog.Recent
 	if err == nil {
-		found, err = recoverLog(records)
+		found, err = catalog.FoldLog(records)
 	}
 	for _, r := range found {
-		if err == nil && r.damage != nil {
+		if err == nil && r.Damage != nil {
 			recovery, err = p.setAside(ctx, r, records, recovery)
 		}
 	}
@@ -128,7 +129,7 @@ func (p *partition) takeOver() {
 	}
 	var ownIDs map[string]uint32
 	if err == nil {
-		ownIDs, err = ReadOwnIDs(ctx, p.store, recovery)
+		ownIDs, err = catalog.ReadOwnIDs(ctx, p.store, recovery)
 	}
 
 	afterOutage := s.cfg.MostJustReturned != nil && s.cfg.MostJustReturned()
@@ -139,8 +140,8 @@ func (p *partition) takeOver() {
 		p.inherited += len(r.Data)
 	}
 	for _, r := range found {
-		if err == nil && r.ledger != nil {
-			err = p.manuscript(r.name).recover(r)
+		if err == nil && r.Ledger != nil {
+			err = p.manuscript(r.Name).recover(r)
 		}
 	}
 	if err == nil && p.phase == takingOver {
@@ -178,15 +179,15 @@ func notePatience(extra *atomic.Int64, err error) {
 
 // fence appends an empty record that names this server as the owner.
 func (p *partition) fence(ctx context.Context) (store.Pos, error) {
-	s, log := p.server, partitionLog(p.number)
+	s, log := p.server, catalog.PartitionLog(p.number)
 	last, err := p.store.Last(ctx, log)
 	if err == nil {
-		err = checkVersion(last.Data) // before its owner is fenced
+		err = catalog.CheckVersion(last.Data) // before its owner is fenced
 	}
 	if err != nil {
 		return store.Pos{}, err
 	}
-	return p.store.Append(ctx, log, last.Pos, record{addr: s.cfg.Addr, epoch: last.Number + 1, nonce: s.env.Random()}.encode())
+	return p.store.Append(ctx, log, last.Pos, catalog.Record{Addr: s.cfg.Addr, Epoch: last.Number + 1, Nonce: s.env.Random()}.Encode())
 }
 
 // unlock sends what has been said while the lock was held, and releases it.
@@ -239,7 +240,7 @@ func (p *partition) stop(err error) {
 func (p *partition) manuscript(name string) *manuscript {
 	m := p.manuscripts[name]
 	if m == nil {
-		m = &manuscript{partition: p, name: name, file: fileOf(p.store, name), round: roundState{ledgerTaken: -1}}
+		m = &manuscript{partition: p, name: name, file: catalog.FileOf(p.store, name), round: roundState{ledgerTaken: -1}}
 		p.manuscripts[name] = m
 		p.list = append(p.list, m)
 	}
@@ -356,20 +357,7 @@ func (p *partition) take(taken []*manuscript, notes wire.Writer) ([]*manuscript,
 func (p *partition) append(end store.Pos, notes []byte) (first, _ store.Pos, err error) {
 	ctx, cancel := p.server.env.Timeout(storeTimeout)
 	defer cancel()
-	return appendCommit(ctx, p.store, p.number, record{addr: p.server.cfg.Addr, epoch: p.epoch.Load()}, end, notes)
-}
-
-// appendCommit splits notes over as many records as they need, each with the address and epoch of c.
-func appendCommit(ctx context.Context, s store.Store, partition int, c record, end store.Pos, notes []byte) (first, _ store.Pos, err error) {
-	for c.more = true; c.more && err == nil; {
-		n := min(len(notes), store.MaxRecord-1024)
-		c.data, c.more, notes = notes[:n], n < len(notes), notes[n:]
-		end, err = s.Append(ctx, partitionLog(partition), end, c.encode())
-		if first.Number == 0 {
-			first = end
-		}
-	}
-	return first, end, err
+	return catalog.AppendCommit(ctx, p.store, p.number, catalog.Record{Addr: p.server.cfg.Addr, Epoch: p.epoch.Load()}, end, notes)
 }
 
 // nextTick returns the first tick after t. All of a server's partitions tick together, so the files that they then
@@ -410,7 +398,7 @@ func (p *partition) checkEnd() {
 	env.Go(func() {
 		ctx, cancel := env.Timeout(storeTimeout)
 		defer cancel()
-		last, err := p.store.Last(ctx, partitionLog(p.number))
+		last, err := p.store.Last(ctx, catalog.PartitionLog(p.number))
 		p.mu.Lock()
 		moved := err == nil && last.Pos != end && p.end == end && !p.committer
 		p.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -142,7 +143,7 @@ func (p *partition) endRound() {
 		defer cancel()
 		err := p.saveOutbox(ctx)
 		if err == nil {
-			err = p.store.Trim(ctx, partitionLog(p.number), keep.Number, end)
+			err = p.store.Trim(ctx, catalog.PartitionLog(p.number), keep.Number, end)
 		}
 		p.mu.Lock()
 		defer p.unlock()

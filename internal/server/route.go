@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -77,7 +78,9 @@ type delivery struct {
 	data []byte
 }
 
-func (s *Server) routeOf(name string) *route { return s.routes[PartitionOf(name, len(s.routes))] }
+func (s *Server) routeOf(name string) *route {
+	return s.routes[catalog.PartitionOf(name, len(s.routes))]
+}
 
 func (r *route) open(c *channel, kind byte, data []byte) {
 	r.mu.Lock()
@@ -222,30 +225,30 @@ func (r *route) look() {
 	env.Go(func() {
 		ctx, cancel := env.Timeout(storeTimeout)
 		defer cancel()
-		head, err := r.server.cfg.Store.Peek(ctx, partitionLog(r.partition))
-		owner, _ := readRecord(head)
+		head, err := r.server.cfg.Store.Peek(ctx, catalog.PartitionLog(r.partition))
+		owner, _ := catalog.ReadRecord(head)
 		r.found(owner, err)
 	})
 }
 
 // found acts on the outcome of a look. The record is empty if that failed, or the partition has never had an owner.
-func (r *route) found(owner record, err error) {
+func (r *route) found(owner catalog.Record, err error) {
 	s := r.server
 	r.mu.Lock()
 	r.looking = false
 	if err == nil {
 		r.looked = s.env.Now()
-		if r.epoch != 0 && r.epoch != owner.epoch {
+		if r.epoch != 0 && r.epoch != owner.Epoch {
 			s.newOwner.Store(int64(r.looked))
 		}
-		r.epoch = owner.epoch
+		r.epoch = owner.Epoch
 	}
-	if owner.addr != "" && r.silence(s.env.Now()) >= 2*suspectAfter {
-		s.cfg.Store.Announce(unreachableTopic+owner.addr, nil)
+	if owner.Addr != "" && r.silence(s.env.Now()) >= 2*suspectAfter {
+		s.cfg.Store.Announce(unreachableTopic+owner.Addr, nil)
 	}
-	inUse := r.link != nil && r.link.epoch == owner.epoch
+	inUse := r.link != nil && r.link.epoch == owner.Epoch
 	switch {
-	case owner.addr == "" || inUse || s.stopped.Load():
+	case owner.Addr == "" || inUse || s.stopped.Load():
 	case r.state == connected:
 		r.reset(refuseMoved)
 		return
@@ -271,13 +274,13 @@ func (r *route) lookAgain() {
 	}
 }
 
-func (r *route) dial(owner record) {
+func (r *route) dial(owner catalog.Record) {
 	if r.link != nil {
 		r.link.conn.Close()
 	}
 	r.state = dialing
-	r.link = &uplink{route: r, epoch: owner.epoch}
-	r.link.conn = r.server.env.Dial(owner.addr, r.link)
+	r.link = &uplink{route: r, epoch: owner.Epoch}
+	r.link.conn = r.server.env.Dial(owner.Addr, r.link)
 	var hello wire.Writer
 	putFrame(&hello, linkHello, uint64(r.partition), []byte(linkVersion))
 	r.link.conn.Send(hello)

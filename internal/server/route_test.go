@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -47,7 +48,7 @@ func TestOneRouteInDoubtLooksAtEveryTick(t *testing.T) {
 		for _, f := range o.pending {
 			f()
 		}
-		if i == 0 && len(o.looks) != len(lost) || i > 0 && (len(o.looks) != 1 || o.looks[0] != partitionLog(4+(i-1)%len(lost))) {
+		if i == 0 && len(o.looks) != len(lost) || i > 0 && (len(o.looks) != 1 || o.looks[0] != catalog.PartitionLog(4+(i-1)%len(lost))) {
 			t.Fatalf("at tick %d it looked at %v", i, o.looks)
 		}
 		o.now, o.pending, o.looks = o.now+tick, nil, nil

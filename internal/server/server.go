@@ -30,10 +30,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"hash/fnv"
 	"log/slog"
 	"runtime/debug"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +39,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/transport"
@@ -139,7 +138,7 @@ type Server struct {
 	linkHeard atomic.Int64 // when an owner here last heard from any relay
 	stopped   atomic.Bool
 
-	endingTurn *semaphore.Weighted // see NoteEnding
+	endings *catalog.Endings
 
 	startedAt     time.Duration
 	firstTakeover atomic.Int64 // when it ended
@@ -178,7 +177,7 @@ func New(env Env, cfg Config) *Server {
 	s.metrics = newMetrics(s)
 	s.accounts = newAccounts(s)
 	s.makeLanes()
-	s.endingTurn = semaphore.NewWeighted(1)
+	s.endings = catalog.NewEndings(cfg.Store)
 	s.cutMemory = semaphore.NewWeighted(cfg.CutMemory)
 	s.loadMemory = semaphore.NewWeighted(cfg.CutMemory)
 	for n := range cfg.Partitions {
@@ -220,18 +219,6 @@ func (s *Server) every(d time.Duration, f func()) {
 		}
 	})
 }
-
-// slots is the fixed number of parts into which names hash.
-const slots = 4096
-
-// PartitionOf returns the partition of a manuscript.
-func PartitionOf(name string, partitions int) int {
-	h := fnv.New64a()
-	h.Write([]byte(name))
-	return int(h.Sum64()*0x9e3779b97f4a7c15>>32) % slots % partitions
-}
-
-func partitionLog(n int) store.Log { return store.Log{Kind: store.Partition, Name: strconv.Itoa(n)} }
 
 // Drain lets the server's partitions finish their commits, sends its laptops elsewhere, and stops it. It blocks.
 func (s *Server) Drain() {

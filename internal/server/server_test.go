@@ -12,6 +12,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -106,7 +107,7 @@ func TestEditsSurviveCutsAStopAndADrain(t *testing.T) {
 	}
 	for i, copies := range open {
 		name := fmt.Sprint("book", i)
-		if report := must(f.servers[2].Call(f.ctx, name, server.Cut, 0)); report.Ledger.Newest().Cut == 0 {
+		if report := must(f.servers[2].Call(f.ctx, name, link.Cut, 0)); report.Ledger.Newest().Cut == 0 {
 			t.Errorf("%s was never cut", name)
 		}
 		for _, m := range append(copies, must(f.laptop().Manuscript(name))) {
@@ -133,14 +134,14 @@ func TestAnErasedManuscriptLeavesTheStoreButNotTheLaptop(t *testing.T) {
 	}
 	l.SetOffline(true)
 	m.Insert(5, "\nunsent")
-	must(f.servers[0].Call(f.ctx, "book", server.Erase, 0))
+	must(f.servers[0].Call(f.ctx, "book", link.Erase, 0))
 	l.SetOffline(false)
 	f.eventually("the laptop is told", func() bool { return m.Status().Refusal != nil })
 	if got := m.Text(); got != "saved\nunsent" {
 		t.Errorf("the laptop shows %q", got)
 	}
 
-	must(f.servers[0].Call(f.ctx, "book", server.Create, 0))
+	must(f.servers[0].Call(f.ctx, "book", link.Create, 0))
 	l.SetOffline(true)
 	l.SetOffline(false)
 	other := must(f.laptop().Manuscript("book"))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -94,22 +95,22 @@ func TestAPartitionWithALongLogIsTakenOver(t *testing.T) {
 func TestANameThatIsMadeAgainAfterATakeoverIsSoonInItsFile(t *testing.T) {
 	st, ctx := new(store.Memory), t.Context()
 	const names = 8
-	forEachName := func(s *server.Server, op server.Op) {
+	forEachName := func(s *server.Server, op link.Op) {
 		for i := range names {
 			must(s.Call(ctx, fmt.Sprint("novel", i), op, 0))
 		}
 	}
 	first, _ := ownEverything(t, st, time.Second)
-	forEachName(first, server.Create)
+	forEachName(first, link.Create)
 	time.Sleep(time.Second) // for some rounds
 	first.Stop()
 
 	second, _ := ownEverything(t, st, time.Hour)
-	forEachName(second, server.Erase)
+	forEachName(second, link.Erase)
 	second.Stop()
 
 	third, _ := ownEverything(t, st, time.Hour)
-	forEachName(third, server.Create)
+	forEachName(third, link.Create)
 	deadline := time.Now().Add(8 * time.Second)
 	for i := 0; i < names; time.Sleep(10 * time.Millisecond) {
 		if listed, _, _ := third.Peek(ctx, fmt.Sprint("novel", i)); listed {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/store"
@@ -15,7 +17,7 @@ import (
 // keepVersions runs before a cut discards an archive's log. If it fails, so does the cut, which is tried again.
 func (j *job) keepVersions(a manuscriptlog.Archive) error {
 	s := j.server
-	log := s.VersionsOf(j.file.log.Name, j.ledger).Computing(j.compute)
+	log := s.VersionsOf(j.file.Name(), j.ledger).Computing(j.compute)
 	timeout := func() (context.Context, context.CancelFunc) { return s.env.Timeout(jobTimeout) }
 	ctx, cancel := timeout()
 	defer cancel()
@@ -97,7 +99,7 @@ func (s *Server) sweepEach(sweep func(ctx context.Context, name string) error) {
 		return err
 	})
 	for _, name := range names {
-		if _, mine := owned[PartitionOf(name, s.cfg.Partitions)]; !mine || s.stopped.Load() {
+		if _, mine := owned[catalog.PartitionOf(name, s.cfg.Partitions)]; !mine || s.stopped.Load() {
 			continue
 		}
 		try(name, func(ctx context.Context) error { return sweep(ctx, name) })
@@ -109,17 +111,17 @@ func (s *Server) sweepLeftovers(ctx context.Context, name string) error {
 	if sum, err := s.Versions(name).Summary(ctx); err != nil || sum.Count == 0 || protocol.CheckName(name) != nil {
 		return err
 	}
-	h, err := fileOf(s.cfg.Store, name).head(ctx)
+	h, err := catalog.FileOf(s.cfg.Store, name).Head(ctx)
 	if err != nil {
 		return err
-	} else if !h.ledger.Erased {
+	} else if !h.Ledger.Erased {
 		return s.dropLeftovers(ctx, name, h)
 	}
-	recovery, _, err := ReadRecovery(ctx, s.cfg.Store)
+	recovery, _, err := catalog.ReadRecovery(ctx, s.cfg.Store)
 	if err != nil || recovery.Open(s.surelyNow()) { // a laptop may bring back the manuscript that they are of
 		return err
 	}
-	report, err := s.Call(ctx, name, Stat, 0)
+	report, err := s.Call(ctx, name, link.Stat, 0)
 	if err != nil || !report.Ledger.Erased {
 		return err
 	}
@@ -128,22 +130,22 @@ func (s *Server) sweepLeftovers(ctx context.Context, name string) error {
 
 // DropLeftovers erases the versions that release 1.0 has left of an earlier manuscript with a living one's name.
 func (s *Server) DropLeftovers(ctx context.Context, name string) error {
-	h, err := fileOf(s.cfg.Store, name).head(ctx)
+	h, err := catalog.FileOf(s.cfg.Store, name).Head(ctx)
 	if err != nil {
 		return err
 	}
 	return s.dropLeftovers(ctx, name, h)
 }
 
-func (s *Server) dropLeftovers(ctx context.Context, name string, h head) error {
-	origin := h.ledger.Origin
-	if h.base < origin {
+func (s *Server) dropLeftovers(ctx context.Context, name string, h catalog.Head) error {
+	origin := h.Ledger.Origin
+	if h.Base < origin {
 		return nil // if that was a discard, it has yet to be noted
 	}
 	unchanged := func(ctx context.Context) error {
-		h, err := fileOf(s.cfg.Store, name).head(ctx)
-		if err == nil && (h.ledger.Origin != origin || h.base < origin) {
-			return ErrErased
+		h, err := catalog.FileOf(s.cfg.Store, name).Head(ctx)
+		if err == nil && (h.Ledger.Origin != origin || h.Base < origin) {
+			return catalog.ErrErased
 		}
 		return err
 	}

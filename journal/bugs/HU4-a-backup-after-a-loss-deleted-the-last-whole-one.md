@@ -13,7 +13,7 @@ recovery since. A loss can spare that memory, and a recovery begins only later.
 That left backups without pins, a second destination, and old disks that spare the group with the settings.
 
 **Fix.** A backup replaces only what it provably holds. When it has read everything, it writes its id to a *witness*, a log in each Raft group
-(`internal/server/witness.go`). A group keeps its writes in one order, so one that still has the id has all that the backup read from it. The next backup
+(`internal/catalog/witness.go`). A group keeps its writes in one order, so one that still has the id has all that the backup read from it. The next backup
 lists the ids that all witnesses have, and the command sets the earlier one aside unless it is listed. A restore witnesses its backup. A backup fails if a
 witness goes back while it runs. `FILE.unreadable` is guarded in the same way. No clock takes part. The rule for a noticed loss stays, since damage can spare the witnesses.
 

@@ -20,7 +20,7 @@ Only store nodes report in this way. A laptop's proof goes through `ProvesLoss`,
 
 **A manuscript whose recovery had been ended by name** at first stayed out. Its writers did not wait, its laptops were not listed, and a cut could keep the lost edits from being adopted.
 Only a new id takes it back in, and one for the whole cluster would shut out other books' laptops. So each ending is noted with the recovery's date, and once that has moved on,
-the manuscript gets an id of its own (`internal/server/endings.go`). `TestALossTakesAManuscriptBackIntoARecoveryThatWasEndedForIt`, in internal/backup, shows it.
+the manuscript gets an id of its own (`internal/catalog/endings.go`). `TestALossTakesAManuscriptBackIntoARecoveryThatWasEndedForIt`, in internal/backup, shows it.
 That costs a small record for each ending, and a read at each takeover after a loss. A server of 1.0 notes no ending. Such a manuscript, or one whose note is lost
 while its ending is not, gets its recovery when a laptop proves the loss.
 

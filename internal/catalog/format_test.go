@@ -1,4 +1,4 @@
-package server
+package catalog
 
 import (
 	"errors"
@@ -14,21 +14,21 @@ import (
 
 func TestFormatOfAPartition(t *testing.T) {
 	var notes wire.Writer
-	Note{Name: "a", Entries: manuscriptlog.Segment{After: 1, Last: 4, Data: []byte("rows")}, Ledger: []byte("ledger"), eraseIn: 5}.write(&notes)
-	Note{Name: "b", Entries: manuscriptlog.Segment{After: 6, Last: 6}}.write(&notes)
-	golden.Same(t, "record", record{addr: "host:1", epoch: 7, nonce: 8, more: true, data: notes}.encode())
+	Note{Name: "a", Entries: manuscriptlog.Segment{After: 1, Last: 4, Data: []byte("rows")}, Ledger: []byte("ledger"), EraseIn: 5}.Write(&notes)
+	Note{Name: "b", Entries: manuscriptlog.Segment{After: 6, Last: 6}}.Write(&notes)
+	golden.Same(t, "record", Record{Addr: "host:1", Epoch: 7, Nonce: 8, more: true, data: notes}.Encode())
 
 	var names []string
 	for _, name := range []string{"", "a", "book/1", "é😀"} { // where a manuscript is kept is part of the format too
-		names = append(names, fmt.Sprint(name, " is in ", partitionLog(PartitionOf(name, 48)).Name, "\n"))
+		names = append(names, fmt.Sprint(name, " is in ", PartitionLog(PartitionOf(name, 48)).Name, "\n"))
 	}
 	golden.Same(t, "layout", []byte(layout(48)+"\n"+strings.Join(names, "")))
 }
 
 func TestFormatOfAFile(t *testing.T) {
-	f := fileOf(new(store.Memory), "a")
-	h, err := f.write(t.Context(), head{}, manuscriptlog.Archive{Base: 3, Snapshot: make([]byte, inlineBytes)}, manuscriptlog.NewLedger())
-	_, err2 := f.write(t.Context(), h, manuscriptlog.Archive{Segments: []manuscriptlog.Segment{{After: 3, Last: 5, Data: []byte("rows")}}}, h.ledger)
+	f := FileOf(new(store.Memory), "a")
+	h, err := f.Write(t.Context(), Head{}, manuscriptlog.Archive{Base: 3, Snapshot: make([]byte, inlineBytes)}, manuscriptlog.NewLedger())
+	_, err2 := f.Write(t.Context(), h, manuscriptlog.Archive{Segments: []manuscriptlog.Segment{{After: 3, Last: 5, Data: []byte("rows")}}}, h.Ledger)
 	records, err3 := f.store.Read(t.Context(), f.log, 0)
 	if err := errors.Join(err, err2, err3); err != nil {
 		t.Fatal(err)
@@ -43,15 +43,15 @@ func TestFormatOfAFile(t *testing.T) {
 
 func TestAnotherVersionIsRefused(t *testing.T) {
 	ctx, s := t.Context(), new(store.Memory)
-	f, newer := fileOf(s, "a"), []byte{wire.Version + 1}
-	for _, log := range []store.Log{f.log, partitionLog(0)} {
+	f, newer := FileOf(s, "a"), []byte{wire.Version + 1}
+	for _, log := range []store.Log{f.log, PartitionLog(0)} {
 		if _, err := s.Append(ctx, log, store.Pos{}, newer); err != nil {
 			t.Fatal(err)
 		}
 	}
-	_, errHead := f.head(ctx)
-	_, _, errFile := f.read(ctx)
-	_, errLog := recoverLog([]store.Record{{Data: newer}})
+	_, errHead := f.Head(ctx)
+	_, _, errFile := f.Read(ctx)
+	_, errLog := FoldLog([]store.Record{{Data: newer}})
 	for what, err := range map[string]error{"a head": errHead, "a file": errFile, "a log": errLog, "a store": CheckLayout(ctx, s, 1)} {
 		if !errors.Is(err, wire.ErrVersion) {
 			t.Errorf("%s: %v", what, err)

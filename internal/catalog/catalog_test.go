@@ -1,4 +1,4 @@
-package server
+package catalog
 
 import (
 	"context"
@@ -27,12 +27,12 @@ func (s *relapsingStore) Read(ctx context.Context, log store.Log, from uint64) (
 func storeWith(t *testing.T, filed, logged uint64) store.Store {
 	st, ledger := new(store.Memory), manuscriptlog.NewLedger()
 	ledger.Index = filed
-	_, errFile := fileOf(st, "a").write(t.Context(), head{}, manuscriptlog.Archive{Base: filed, Snapshot: []byte("a snapshot")}, ledger)
+	_, errFile := FileOf(st, "a").Write(t.Context(), Head{}, manuscriptlog.Archive{Base: filed, Snapshot: []byte("a snapshot")}, ledger)
 	var notes wire.Writer
 	if ledger.Index = logged; logged > filed {
-		Note{Name: "a", Entries: manuscriptlog.Segment{After: filed, Last: logged, Data: []byte("rows")}, Ledger: ledger.Encode()}.write(&notes)
+		Note{Name: "a", Entries: manuscriptlog.Segment{After: filed, Last: logged, Data: []byte("rows")}, Ledger: ledger.Encode()}.Write(&notes)
 	}
-	_, errLog := st.Append(t.Context(), partitionLog(0), store.Pos{}, record{addr: "host:1", epoch: 1, data: notes}.encode())
+	_, errLog := st.Append(t.Context(), PartitionLog(0), store.Pos{}, Record{Addr: "host:1", Epoch: 1, data: notes}.Encode())
 	if err := errors.Join(errFile, errLog); err != nil {
 		t.Fatal(err)
 	}
@@ -41,8 +41,8 @@ func storeWith(t *testing.T, filed, logged uint64) store.Store {
 
 func TestAReadThatSpansALossHasAllThatSurvived(t *testing.T) {
 	for name, logged := range map[string]uint64{"the lost log had later entries": 9, "the lost log had filed them all": 7} {
-		s := &Server{cfg: Config{Partitions: 1, Store: &relapsingStore{storeWith(t, 7, logged), storeWith(t, 3, 5)}}}
-		if c, err := s.Read(t.Context(), "a"); err != nil {
+		s := &relapsingStore{storeWith(t, 7, logged), storeWith(t, 3, 5)}
+		if c, err := Read(t.Context(), s, 1, "a"); err != nil {
 			t.Errorf("%s: %v", name, err)
 		} else if c.Archive.Last() != 5 {
 			t.Errorf("%s: the copy ends at entry %d, but 5 survived", name, c.Archive.Last())

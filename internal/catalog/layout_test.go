@@ -1,4 +1,4 @@
-package server
+package catalog
 
 import (
 	"testing"
@@ -12,7 +12,7 @@ func TestANodeDoesNotWaitForAStoreThatHasLostItsLayout(t *testing.T) {
 	if hasLostLayout(t.Context(), s) {
 		t.Fatal("an empty store counts as used, so nothing could be restored to it")
 	}
-	if _, err := s.Append(t.Context(), partitionLog(1), store.Pos{}, []byte("a batch")); err != nil {
+	if _, err := s.Append(t.Context(), PartitionLog(1), store.Pos{}, []byte("a batch")); err != nil {
 		t.Fatal(err)
 	}
 	done := make(chan error, 1)

@@ -1,4 +1,4 @@
-package server
+package catalog
 
 import (
 	"context"
@@ -30,6 +30,9 @@ type Restore struct {
 
 const restoring = "being restored from backup "
 
+// restoredCommit is about how many bytes of notes a restore puts in one commit.
+const restoredCommit = 256 << 10
+
 // ErrNotEmpty means that a store already holds something else.
 var ErrNotEmpty = errors.New("restore only into new, empty stores, before any server has used them")
 
@@ -60,18 +63,18 @@ func BeginRestore(ctx context.Context, s store.Store, partitions int, id string)
 
 // Put writes a manuscript's file. It may be called from many goroutines.
 func (r *Restore) Put(ctx context.Context, c Copy) error {
-	if l := c.Ledger; erasable(l) || l.Sealed < l.Checkpoint {
+	if l := c.Ledger; Erasable(l) || l.Sealed < l.Checkpoint {
 		r.mu.Lock()
 		r.due[c.Name] = l
 		r.mu.Unlock()
 	}
-	_, err := fileOf(r.store, c.Name).write(ctx, head{extras: extras{past: c.Past}}, c.Archive, c.Ledger)
+	_, err := FileOf(r.store, c.Name).Write(ctx, Head{Extras: Extras{Past: c.Past}}, c.Archive, c.Ledger)
 	return err
 }
 
 // Read returns what Put has written, or an empty archive.
 func (r *Restore) Read(ctx context.Context, name string) (manuscriptlog.Archive, error) {
-	_, a, err := fileOf(r.store, name).read(ctx)
+	_, a, err := FileOf(r.store, name).Read(ctx)
 	return a, err
 }
 
@@ -86,11 +89,6 @@ func (r *Restore) PutLog(ctx context.Context, log store.Log, records [][]byte) (
 	return nil
 }
 
-// IsPortable reports whether a setting belongs in a backup. The others describe one store.
-func IsPortable(setting store.Log) bool {
-	return setting != layoutLog && !isUsage(setting) && !isOutbox(setting) && !isWitness(setting)
-}
-
 // Finish lets servers use the store.
 func (r *Restore) Finish(ctx context.Context) error {
 	// An owner tends only the manuscripts that its log mentions, and deleted text must go though nobody opens them.
@@ -98,15 +96,15 @@ func (r *Restore) Finish(ctx context.Context) error {
 	notes := make([]wire.Writer, r.partitions)
 	flush := func(p int) (err error) {
 		if len(notes[p]) > 0 {
-			_, ends[p], err = appendCommit(ctx, r.store, p, record{epoch: 1}, ends[p], notes[p])
+			_, ends[p], err = AppendCommit(ctx, r.store, p, Record{Epoch: 1}, ends[p], notes[p])
 		}
 		notes[p] = nil
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.due)) {
 		l, p := r.due[name], PartitionOf(name, r.partitions)
-		Note{Name: name, Entries: manuscriptlog.Segment{After: l.Index, Last: l.Index}, Ledger: l.Encode()}.write(&notes[p])
-		if len(notes[p]) > commitBudget {
+		Note{Name: name, Entries: manuscriptlog.Segment{After: l.Index, Last: l.Index}, Ledger: l.Encode()}.Write(&notes[p])
+		if len(notes[p]) > restoredCommit {
 			if err := flush(p); err != nil {
 				return err
 			}

@@ -1,4 +1,4 @@
-package server
+package catalog
 
 import (
 	"context"
@@ -105,8 +105,8 @@ func (w *witness) read(ctx context.Context, s store.Store) error {
 	if err != nil {
 		return err
 	}
-	list, _ := readRecord(last.Data)
-	w.end, w.backups = last.Pos, strings.Fields(list.addr)
+	list, _ := ReadRecord(last.Data)
+	w.end, w.backups = last.Pos, strings.Fields(list.Addr)
 	return nil
 }
 
@@ -121,7 +121,7 @@ func (w *witness) add(ctx context.Context, s store.Store, id string) error {
 		return nil
 	}
 	kept := w.backups[max(0, len(w.backups)+1-maxWitnessed):]
-	end, err := s.Append(ctx, w.log, w.end, record{addr: strings.Join(kept, " ") + " " + id}.encode())
+	end, err := s.Append(ctx, w.log, w.end, Record{Addr: strings.Join(kept, " ") + " " + id}.Encode())
 	if err != nil {
 		return err
 	}

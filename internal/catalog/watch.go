@@ -1,4 +1,4 @@
-package server
+package catalog
 
 import (
 	"context"
@@ -108,7 +108,7 @@ func (w *Watch) renew(ctx context.Context, m *logEnd) error {
 	for {
 		end, err := endAfter(ctx, w.Store, m.log, m.end)
 		if err == nil {
-			end, err = w.Append(ctx, m.log, end, record{addr: rand.Text()}.encode()) // see witness.read
+			end, err = w.Append(ctx, m.log, end, Record{Addr: rand.Text()}.Encode()) // see witness.read
 		}
 		if errors.Is(err, store.ErrConflict) {
 			continue

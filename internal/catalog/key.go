@@ -1,4 +1,4 @@
-package server
+package catalog
 
 import (
 	"bytes"
@@ -15,24 +15,24 @@ import (
 
 const keyPrefix = outboxPrefix + "key " // which keeps the copies out of backups
 
-// readOrInitRecovery gives the setting a key if it has none: that of a copy, or else a new one.
-func (s *Server) readOrInitRecovery(ctx context.Context) (Recovery, error) {
-	setting, _, err := ReadRecovery(ctx, s.cfg.Store)
+// ReadOrInitRecovery gives the setting a key if it has none: that of a copy, or else a new one.
+func ReadOrInitRecovery(ctx context.Context, s store.Store, random func() uint64) (Recovery, error) {
+	setting, _, err := ReadRecovery(ctx, s)
 	if err != nil || len(setting.Key) > 0 {
 		return setting, err
 	}
-	key, err := findKey(ctx, s.cfg.Store)
+	key, err := findKey(ctx, s)
 	if err != nil {
 		return setting, err
 	}
 	if key == nil {
 		var w wire.Writer
 		for range 4 {
-			w.Fixed(s.env.Random())
+			w.Fixed(random())
 		}
 		key = w
 	}
-	return ChangeRecovery(ctx, s.cfg.Store, func(r *Recovery) {
+	return ChangeRecovery(ctx, s, func(r *Recovery) {
 		if len(r.Key) == 0 {
 			r.Key = key
 		}
@@ -50,23 +50,12 @@ func findKey(ctx context.Context, s store.Store) ([]byte, error) {
 	return last.Data, err
 }
 
-// copyKey sees to the partition's copy, unless that has been done. Nothing waits for it.
-func (p *partition) copyKey() {
-	if p.keyCopied {
-		return
+// CopyKey gives a partition its copy of the key, if it has none.
+func CopyKey(ctx context.Context, s store.Store, partitions, partition int, key []byte) error {
+	log := store.OnePerGroup(keyPrefix, partitions)[partitions+partition]
+	last, err := s.Last(ctx, log)
+	if err == nil && !bytes.Equal(last.Data, key) {
+		_, err = s.Append(ctx, log, last.Pos, key)
 	}
-	p.keyCopied = true
-	s, key := p.server, p.recovery.Key
-	s.env.Go(func() {
-		ctx, cancel := s.env.Timeout(storeTimeout)
-		defer cancel()
-		log := store.OnePerGroup(keyPrefix, s.cfg.Partitions)[s.cfg.Partitions+p.number]
-		last, err := s.cfg.Store.Last(ctx, log)
-		if err == nil && !bytes.Equal(last.Data, key) {
-			_, err = s.cfg.Store.Append(ctx, log, last.Pos, key)
-		}
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.keyCopied = err == nil
-	})
+	return err
 }

@@ -1,4 +1,4 @@
-package server
+package catalog
 
 import (
 	"bytes"
@@ -23,20 +23,20 @@ func hugeLedger() *manuscriptlog.Ledger {
 // Ten thousand laptops that choose their names and numbers at random can make a ledger larger than a record.
 // Until the file is written, its partition's log cannot be trimmed.
 func TestAFileTakesALedgerThatIsLargerThanARecord(t *testing.T) {
-	ctx, f, ledger := t.Context(), fileOf(new(store.Memory), "a"), hugeLedger()
+	ctx, f, ledger := t.Context(), FileOf(new(store.Memory), "a"), hugeLedger()
 	want := manuscriptlog.Archive{Base: 3, Snapshot: []byte("a snapshot")}
-	h, err := f.replace(ctx, head{}, want, ledger)
+	h, err := f.Replace(ctx, Head{}, want, ledger)
 	if err != nil {
 		t.Fatal(err)
 	}
 	want.Segments = []manuscriptlog.Segment{{After: 3, Last: 5, Data: []byte("rows")}}
-	if _, err := f.write(ctx, h, manuscriptlog.Archive{Segments: want.Segments}, ledger); err != nil {
+	if _, err := f.Write(ctx, h, manuscriptlog.Archive{Segments: want.Segments}, ledger); err != nil {
 		t.Fatal(err)
 	}
-	if h, err := f.head(ctx); err != nil || !bytes.Equal(h.ledger.Encode(), ledger.Encode()) {
+	if h, err := f.Head(ctx); err != nil || !bytes.Equal(h.Ledger.Encode(), ledger.Encode()) {
 		t.Errorf("the ledger reads back changed (%v)", err)
 	}
-	if _, got, err := f.read(ctx); err != nil || !bytes.Equal(got.Encode(), want.Encode()) {
+	if _, got, err := f.Read(ctx); err != nil || !bytes.Equal(got.Encode(), want.Encode()) {
 		t.Errorf("the archive reads back changed (%v)", err)
 	}
 }
@@ -55,8 +55,8 @@ func TestARestoreTakesALedgerThatIsLargerThanARecord(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c, err := OpenCatalog(ctx, st)
-	if err != nil || c.recent["a"] == nil || !bytes.Equal(c.recent["a"].ledger.Encode(), ledger.Encode()) {
+	c, err := Open(ctx, st)
+	if err != nil || c.recent["a"] == nil || !bytes.Equal(c.recent["a"].Ledger.Encode(), ledger.Encode()) {
 		t.Errorf("the partition's log does not have the ledger (%v)", err)
 	}
 }

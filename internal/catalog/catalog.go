@@ -1,4 +1,10 @@
-package server
+// Package catalog knows how manuscripts lie in the store, and reads and writes them there. It needs no running server, so
+// backups and restores use it directly.
+//
+// A manuscript's newest entries are in its partition's log, which all of that partition's manuscripts share (record.go).
+// Its owner later moves them to the manuscript's own file (file.go). A Catalog puts the two together. The cluster's
+// settings are logs as well: its layout, its recovery, and what each subject has used.
+package catalog
 
 import (
 	"context"
@@ -6,7 +12,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
@@ -20,16 +25,16 @@ import (
 type Catalog struct {
 	Names []string // sorted; deleted manuscripts too
 
-	files    map[string]file
-	recent   map[string]*recent
+	files    map[string]File
+	recent   map[string]*Recent
 	recovery Recovery
 	ownIDs   map[string]uint32 // read only if there are gaps
 	logEnd   store.Pos         // of the partition that was read last
 }
 
-// OpenCatalog reads the partitions' logs, and lists the manuscripts.
-func OpenCatalog(ctx context.Context, s store.Store) (*Catalog, error) {
-	c := &Catalog{files: map[string]file{}, recent: map[string]*recent{}}
+// Open reads the partitions' logs, and lists the manuscripts.
+func Open(ctx context.Context, s store.Store) (*Catalog, error) {
+	c := &Catalog{files: map[string]File{}, recent: map[string]*Recent{}}
 	partitions, err := s.List(ctx, store.Partition)
 	if err != nil {
 		return nil, err
@@ -50,7 +55,7 @@ func OpenCatalog(ctx context.Context, s store.Store) (*Catalog, error) {
 		return nil, err
 	}
 	for _, name := range slices.AppendSeq(names, maps.Keys(c.recovery.Gaps)) {
-		c.files[name] = fileOf(s, name)
+		c.files[name] = FileOf(s, name)
 	}
 	c.Names = slices.Sorted(maps.Keys(c.files))
 	return c, nil
@@ -64,13 +69,13 @@ func (c *Catalog) readPartition(ctx context.Context, s store.Store, partition st
 	if len(records) > 0 {
 		c.logEnd = records[len(records)-1].Pos
 	}
-	found, err := recoverLog(records)
+	found, err := FoldLog(records)
 	if err != nil {
 		return fmt.Errorf("partition %s: %w", partition, err)
 	}
 	for _, r := range found {
-		if r.ledger != nil && r.ledger.Index > 0 || r.damage != nil && r.last > 0 { // or it was only asked about
-			c.recent[r.name], c.files[r.name] = r, fileOf(s, r.name)
+		if r.Ledger != nil && r.Ledger.Index > 0 || r.Damage != nil && r.Last > 0 { // or it was only asked about
+			c.recent[r.Name], c.files[r.Name] = r, FileOf(s, r.Name)
 		}
 	}
 	return nil
@@ -83,9 +88,9 @@ const readAttempts = 3
 //
 // A store that loses disks can go back between the log and the file, and the old file then needs the old log. So Read
 // starts again unless the log still has the last record that it saw.
-func (s *Server) Read(ctx context.Context, name string) (Copy, error) {
+func Read(ctx context.Context, s store.Store, partitions int, name string) (Copy, error) {
 	for attempt := 1; ; attempt++ {
-		c, err := catalogOf(ctx, s.cfg.Store, s.cfg.Partitions, name)
+		c, err := OpenIn(ctx, s, partitions, name)
 		if err != nil {
 			return Copy{}, err
 		}
@@ -93,7 +98,7 @@ func (s *Server) Read(ctx context.Context, name string) (Copy, error) {
 		if err != nil || attempt == readAttempts || c.logEnd == (store.Pos{}) {
 			return whole, err
 		}
-		since, err := s.cfg.Store.Read(ctx, partitionLog(PartitionOf(name, s.cfg.Partitions)), c.logEnd.Number)
+		since, err := s.Read(ctx, PartitionLog(PartitionOf(name, partitions)), c.logEnd.Number)
 		if err != nil {
 			return Copy{}, err
 		} else if len(since) > 0 && since[0].Pos == c.logEnd {
@@ -102,18 +107,19 @@ func (s *Server) Read(ctx context.Context, name string) (Copy, error) {
 	}
 }
 
-// OpenCatalogOf opens a catalog that serves for one manuscript. It lists nothing, so it is quick.
-func OpenCatalogOf(ctx context.Context, s store.Store, name string) (*Catalog, error) {
+// OpenOf opens a catalog that serves for one manuscript. It lists nothing, so it is quick.
+func OpenOf(ctx context.Context, s store.Store, name string) (*Catalog, error) {
 	partitions, err := partitionsOf(ctx, s)
 	if err != nil {
 		return nil, err
 	}
-	return catalogOf(ctx, s, partitions, name)
+	return OpenIn(ctx, s, partitions, name)
 }
 
-func catalogOf(ctx context.Context, s store.Store, partitions int, name string) (*Catalog, error) {
-	c := &Catalog{files: map[string]file{name: fileOf(s, name)}, recent: map[string]*recent{}}
-	err := c.readPartition(ctx, s, partitionLog(PartitionOf(name, partitions)).Name)
+// OpenIn is OpenOf for a caller that knows the number of partitions.
+func OpenIn(ctx context.Context, s store.Store, partitions int, name string) (*Catalog, error) {
+	c := &Catalog{files: map[string]File{name: FileOf(s, name)}, recent: map[string]*Recent{}}
+	err := c.readPartition(ctx, s, PartitionLog(PartitionOf(name, partitions)).Name)
 	if err == nil {
 		err = c.readRecovery(ctx, s)
 	}
@@ -129,9 +135,9 @@ func (c *Catalog) readRecovery(ctx context.Context, s store.Store) (err error) {
 
 // ahead returns what the partition's log has of a manuscript, if that goes on from its file's head. Where the two
 // disagree it believes the file, as an owner does.
-func (c *Catalog) ahead(name string, h head) *recent {
+func (c *Catalog) ahead(name string, h Head) *Recent {
 	r := c.recent[name]
-	if r == nil || r.damage != nil || !r.continues(h) || h.ledger.Index == r.ledger.Index {
+	if r == nil || r.Damage != nil || !r.Continues(h) || h.Ledger.Index == r.Ledger.Index {
 		return nil
 	}
 	return r
@@ -139,14 +145,14 @@ func (c *Catalog) ahead(name string, h head) *recent {
 
 // Ledger returns the ledger of one of the Names. Do not change it.
 func (c *Catalog) Ledger(ctx context.Context, name string) (*manuscriptlog.Ledger, error) {
-	h, err := c.files[name].head(ctx)
+	h, err := c.files[name].Head(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if r := c.ahead(name, h); r != nil {
-		return r.ledger, nil
+		return r.Ledger, nil
 	}
-	return h.ledger, nil
+	return h.Ledger, nil
 }
 
 // A Copy is all that is stored of a manuscript.
@@ -159,24 +165,24 @@ type Copy struct {
 
 // CheckAttached fails with ErrErased if the manuscript's versions and images may have been cleared since it was copied.
 func (c Copy) CheckAttached(ctx context.Context, s store.Store) error {
-	return fileOf(s, c.Name).checkOrigin(ctx, c.Ledger.Origin)
+	return FileOf(s, c.Name).CheckOrigin(ctx, c.Ledger.Origin)
 }
 
 // Read returns one of the Names. With ErrIncomplete, it still returns what there is.
 func (c *Catalog) Read(ctx context.Context, name string) (Copy, error) {
-	h, a, err := c.files[name].read(ctx)
+	h, a, err := c.files[name].Read(ctx)
 	if err != nil {
 		return Copy{}, err
 	}
-	whole := Copy{name, h.ledger, a, h.past}
+	whole := Copy{name, h.Ledger, a, h.Past}
 	if r := c.ahead(name, h); r != nil {
-		rest, err := r.tail.From(h.ledger.Index)
+		rest, err := r.Tail.From(h.Ledger.Index)
 		if err != nil {
 			return Copy{}, err
 		}
-		whole.Ledger, whole.Archive.Segments = r.ledger, append(slices.Clip(a.Segments), rest)
+		whole.Ledger, whole.Archive.Segments = r.Ledger, append(slices.Clip(a.Segments), rest)
 	}
-	return whole, c.checkComplete(name, whole.Ledger)
+	return whole, c.CheckComplete(name, whole.Ledger)
 }
 
 // ReadRaw stands in for Read if that has failed with ErrDamagedFile. It returns the file's bytes as a snapshot that cannot be
@@ -189,50 +195,4 @@ func (c *Catalog) ReadRaw(ctx context.Context, name string) (Copy, error) {
 		raw.Bytes(r.Data)
 	}
 	return Copy{Name: name, Ledger: manuscriptlog.NewLedger(), Archive: manuscriptlog.Archive{Snapshot: raw}}, err
-}
-
-// Peek reads only the head of a manuscript's file, which may lag its log by some seconds.
-func (s *Server) Peek(ctx context.Context, name string) (exists bool, stored int, err error) {
-	h, err := fileOf(s.cfg.Store, name).head(ctx)
-	if err != nil {
-		return false, 0, err
-	}
-	return h.ledger.Index > 0 && !h.ledger.Erased, h.stored, nil
-}
-
-// A State is what a server is doing.
-type State struct {
-	Addr      string
-	Laptops   int
-	Draining  bool
-	OwnerOnly bool
-	Epochs    map[int]uint64 // of the partitions that it owns; of two claims, the higher is the newer
-
-	Stuck   []Stuck            // the first few
-	Waiting []Wait             // likewise
-	Limited []limits.Encounter // the latest few
-}
-
-// listedInState keeps a State short enough to announce.
-const listedInState = 10
-
-// State returns what the server is doing.
-func (s *Server) State() State {
-	state, stuck := s.basicState(), s.Stuck()
-	state.Stuck = stuck[:min(len(stuck), listedInState)]
-	state.Waiting = s.waits()
-	state.Limited = s.accounts.Encounters(listedInState)
-	return state
-}
-
-func (s *Server) basicState() State {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	state := State{Addr: s.cfg.Addr, Laptops: len(s.laptops), Draining: s.draining, OwnerOnly: s.cfg.OwnerOnly, Epochs: map[int]uint64{}}
-	for _, p := range s.owned {
-		if p != nil && p.epoch.Load() > 0 {
-			state.Epochs[p.number] = p.epoch.Load()
-		}
-	}
-	return state
 }

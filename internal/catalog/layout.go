@@ -1,9 +1,11 @@
-package server
+package catalog
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/fnv"
+	"strconv"
 	"strings"
 	"time"
 
@@ -44,10 +46,10 @@ func CheckLayout(ctx context.Context, s store.Store, partitions int) error {
 	case string(last.Data) != want:
 		return fmt.Errorf("this server would use %s, but it was set up as %s", want, last.Data)
 	}
-	if last, err = s.Last(ctx, partitionLog(0)); err != nil {
+	if last, err = s.Last(ctx, PartitionLog(0)); err != nil {
 		return err
 	}
-	return checkVersion(last.Data)
+	return CheckVersion(last.Data)
 }
 
 var errUnused = errors.New("no server has ever used this store; is it the right one?")
@@ -65,7 +67,7 @@ func CheckUsed(ctx context.Context, s store.Store) error {
 // for it, so its nodes own nothing.
 func AwaitLayout(ctx context.Context, s store.Store, partitions int) error {
 	for errors.Is(CheckUsed(ctx, s), errUnused) && !hasLostLayout(ctx, s) {
-		time.Sleep(tick)
+		time.Sleep(100 * time.Millisecond)
 	}
 	return CheckLayout(ctx, s, partitions)
 }
@@ -81,3 +83,16 @@ func hasLostLayout(ctx context.Context, s store.Store) bool {
 	last, err := s.Last(ctx, layoutLog)
 	return err == nil && last.Number == 0
 }
+
+// slots is the fixed number of parts into which names hash.
+const slots = 4096
+
+// PartitionOf returns the partition of a manuscript.
+func PartitionOf(name string, partitions int) int {
+	h := fnv.New64a()
+	h.Write([]byte(name))
+	return int(h.Sum64()*0x9e3779b97f4a7c15>>32) % slots % partitions
+}
+
+// PartitionLog is where a partition's owner commits.
+func PartitionLog(n int) store.Log { return store.Log{Kind: store.Partition, Name: strconv.Itoa(n)} }

@@ -1,4 +1,4 @@
-package server
+package catalog
 
 import (
 	"bytes"
@@ -14,13 +14,13 @@ import (
 	"github.com/stetsync/stet/internal/wire"
 )
 
-// A manuscript's file is a log in the store. Each write to it is a manuscriptlog.Archive: the entries since the write
+// A File is a manuscript's own log in the store. Each write to it is a manuscriptlog.Archive: the entries since the write
 // before, or else a snapshot and all since, which makes the earlier writes needless. A write ends with a head, and
 // counts only if that is there; if it is large, chunks come first. Only saved entries are ever written, so even
 // a stale owner writes nothing wrong, and the conditional append keeps the writes in one line.
 //
 // A snapshot's write may start with one more chunk, which its head does not claim, and which holds its extras.
-type file struct {
+type File struct {
 	store store.Store
 	log   store.Log
 }
@@ -36,52 +36,56 @@ const (
 	maxHeadLedger = store.MaxRecord - inlineBytes - 64
 )
 
-// A head describes a file.
-type head struct {
-	end    store.Pos // of the file; chunks of an unfinished write may lie between the head and this
-	start  uint64    // the first record that is needed
-	stored int       // bytes from there on
-	base   uint64    // the index of its snapshot
-	ledger *manuscriptlog.Ledger
-	extras // only reading the whole file finds them
+// A Head describes a file.
+type Head struct {
+	End    store.Pos // of the file; chunks of an unfinished write may lie between the head and this
+	Start  uint64    // the first record that is needed
+	Stored int       // bytes from there on
+	Base   uint64    // the index of its snapshot
+	Ledger *manuscriptlog.Ledger
+	Extras // only reading the whole file finds them
 
 	chunks int // before it, that hold its write
 	inline []byte
 }
 
-// The extras of a snapshot are what the service knows beyond its ledger. It can do without them.
-type extras struct {
-	// notedFrom is nil, or an older cut than the snapshot's. The cuts since have noted every reference to an image that they dropped.
-	notedFrom *uint32
-	past      manuscriptlog.Past // empty until the ledger NeedsPast
+// The Extras of a snapshot are what the service knows beyond its ledger. It can do without them.
+type Extras struct {
+	// NotedFrom is nil, or an older cut than the snapshot's. The cuts since have noted every reference to an image that they dropped.
+	NotedFrom *uint32
+	Past      manuscriptlog.Past // empty until the ledger NeedsPast
 }
 
 // encode returns their chunk, or nil if there are none.
-func (x extras) encode() []byte {
-	if x.notedFrom == nil && x.past.IsEmpty() {
+func (x Extras) encode() []byte {
+	if x.NotedFrom == nil && x.Past.IsEmpty() {
 		return nil
 	}
 	w := wire.Writer{kindChunk}
-	w.Uint32(*cmp.Or(x.notedFrom, new(uint32(manuscriptlog.NoCut))))
-	if !x.past.IsEmpty() {
-		x.past.Write(&w)
+	w.Uint32(*cmp.Or(x.NotedFrom, new(uint32(manuscriptlog.NoCut))))
+	if !x.Past.IsEmpty() {
+		x.Past.Write(&w)
 	}
 	return w
 }
 
-func fileOf(s store.Store, name string) file {
-	return file{s, store.Log{Kind: store.Manuscript, Name: name}}
+// FileOf returns the file of a manuscript.
+func FileOf(s store.Store, name string) File {
+	return File{s, store.Log{Kind: store.Manuscript, Name: name}}
 }
+
+// Name returns the name of the file's manuscript.
+func (f File) Name() string { return f.log.Name }
 
 // ErrDamagedFile means that a manuscript's file makes no sense, so that trying again will not help.
 var ErrDamagedFile = errors.New("the manuscript's file is damaged")
 
-func decodeHead(b []byte) (h head, err error) {
+func decodeHead(b []byte) (h Head, err error) {
 	r := wire.Reader{Rest: b}
 	r.Require(r.Byte() == kindHead)
-	h.start, h.base, h.stored, h.chunks = r.Uint(), r.Uint(), int(r.Upto(1<<50))+len(b), r.Int()
+	h.Start, h.Base, h.Stored, h.chunks = r.Uint(), r.Uint(), int(r.Upto(1<<50))+len(b), r.Int()
 	if ledger := r.Bytes(); len(ledger) > 0 || h.chunks == 0 || r.Err != nil {
-		h.ledger, err = manuscriptlog.DecodeLedger(ledger)
+		h.Ledger, err = manuscriptlog.DecodeLedger(ledger)
 	}
 	h.inline = r.Rest
 	if err != nil {
@@ -92,27 +96,27 @@ func decodeHead(b []byte) (h head, err error) {
 
 func isHead(r store.Record) bool { return len(r.Data) > 0 && r.Data[0] == kindHead }
 
-// head reads the file's last head.
-func (f file) head(ctx context.Context) (head, error) {
+// Head reads the file's last head.
+func (f File) Head(ctx context.Context) (Head, error) {
 	last, err := f.store.Last(ctx, f.log)
 	if err != nil || last.Number == 0 {
-		return head{ledger: manuscriptlog.NewLedger()}, err
+		return Head{Ledger: manuscriptlog.NewLedger()}, err
 	}
 	if isHead(last) {
-		if h, err := decodeHead(last.Data); err != nil || h.ledger != nil {
-			h.end, h.inline = last.Pos, nil
+		if h, err := decodeHead(last.Data); err != nil || h.Ledger != nil {
+			h.End, h.inline = last.Pos, nil
 			return h, err
 		}
 	}
-	h, _, err := f.read(ctx)
+	h, _, err := f.Read(ctx)
 	return h, err
 }
 
-// read returns the whole manuscript.
-func (f file) read(ctx context.Context) (head, manuscriptlog.Archive, error) {
+// Read returns the whole manuscript.
+func (f File) Read(ctx context.Context) (Head, manuscriptlog.Archive, error) {
 	records, err := f.store.Read(ctx, f.log, 0)
 	if err != nil {
-		return head{}, manuscriptlog.Archive{}, err
+		return Head{}, manuscriptlog.Archive{}, err
 	}
 	return decodeFile(records)
 }
@@ -123,30 +127,30 @@ func ReadFile(records []store.Record) (manuscriptlog.Archive, error) {
 	return a, err
 }
 
-func decodeFile(records []store.Record) (h head, a manuscriptlog.Archive, err error) {
-	h.ledger = manuscriptlog.NewLedger()
+func decodeFile(records []store.Record) (h Head, a manuscriptlog.Archive, err error) {
+	h.Ledger = manuscriptlog.NewLedger()
 	if len(records) == 0 {
 		return h, a, nil
 	}
 	for _, r := range records {
-		if err := checkVersion(r.Data); err != nil {
+		if err := CheckVersion(r.Data); err != nil {
 			return h, a, fmt.Errorf("record %d: %w", r.Number, err)
 		}
 	}
 	for i, r := range slices.Backward(records) {
 		if isHead(r) {
-			if h, err = decodeHead(r.Data); err == nil && h.ledger == nil {
+			if h, err = decodeHead(r.Data); err == nil && h.Ledger == nil {
 				h, err = gather(records[:i+1])
 			}
 			break
 		}
 	}
-	h.end, h.inline = records[len(records)-1].Pos, nil
-	if err != nil || records[0].Number > max(h.start, 1) {
+	h.End, h.inline = records[len(records)-1].Pos, nil
+	if err != nil || records[0].Number > max(h.Start, 1) {
 		return h, a, cmp.Or(err, fmt.Errorf("%w: its start is missing", ErrDamagedFile))
 	}
 	for i, r := range records {
-		if r.Number < h.start || !isHead(r) {
+		if r.Number < h.Start || !isHead(r) {
 			continue
 		}
 		write, err := assemble(records[:i+1])
@@ -154,7 +158,7 @@ func decodeFile(records []store.Record) (h head, a manuscriptlog.Archive, err er
 			return h, a, fmt.Errorf("%w: record %d: %w", ErrDamagedFile, r.Number, err)
 		}
 		if len(write.Snapshot) > 0 {
-			a, h.extras = write, readExtras(records[:i+1], h.start)
+			a, h.Extras = write, readExtras(records[:i+1], h.Start)
 		} else {
 			a.Segments = append(a.Segments, write.Segments...)
 		}
@@ -163,22 +167,22 @@ func decodeFile(records []store.Record) (h head, a manuscriptlog.Archive, err er
 }
 
 // readExtras returns what the file's first record says, if the snapshot whose head is the last record has not claimed it.
-func readExtras(records []store.Record, start uint64) (x extras) {
+func readExtras(records []store.Record, start uint64) (x Extras) {
 	h, _ := decodeHead(records[len(records)-1].Data)
 	i := len(records) - 2 - h.chunks
 	if i < 0 || records[i].Number != start {
-		return extras{}
+		return Extras{}
 	}
 	r := wire.Reader{Rest: records[i].Data}
 	r.Require(r.Byte() == kindChunk)
 	if cut := r.Uint32(); cut != manuscriptlog.NoCut {
-		x.notedFrom = &cut
+		x.NotedFrom = &cut
 	}
 	if r.More() {
-		x.past = manuscriptlog.ReadPast(&r)
+		x.Past = manuscriptlog.ReadPast(&r)
 	}
 	if r.Done() != nil {
-		return extras{}
+		return Extras{}
 	}
 	return x
 }
@@ -193,7 +197,7 @@ func assemble(records []store.Record) (manuscriptlog.Archive, error) {
 }
 
 // gather returns the head that is the last record, with its ledger, and with all of its write inline.
-func gather(records []store.Record) (head, error) {
+func gather(records []store.Record) (Head, error) {
 	last := len(records) - 1
 	h, err := decodeHead(records[last].Data)
 	if err != nil || h.chunks > last {
@@ -202,9 +206,9 @@ func gather(records []store.Record) (head, error) {
 	for _, chunk := range records[last-h.chunks : last] {
 		h.inline = append(slices.Clip(h.inline), chunk.Data[min(1, len(chunk.Data)):]...)
 	}
-	if h.ledger == nil {
+	if h.Ledger == nil {
 		r := wire.Reader{Rest: h.inline}
-		if h.ledger, err = manuscriptlog.DecodeLedger(r.Bytes()); err != nil {
+		if h.Ledger, err = manuscriptlog.DecodeLedger(r.Bytes()); err != nil {
 			return h, fmt.Errorf("%w: %w", ErrDamagedFile, err)
 		}
 		h.inline = r.Rest
@@ -212,18 +216,18 @@ func gather(records []store.Record) (head, error) {
 	return h, nil
 }
 
-// write adds an archive that ends where the ledger does.
-func (f file) write(ctx context.Context, h head, a manuscriptlog.Archive, ledger *manuscriptlog.Ledger) (_ head, err error) {
+// Write adds an archive that ends where the ledger does.
+func (f File) Write(ctx context.Context, h Head, a manuscriptlog.Archive, ledger *manuscriptlog.Ledger) (_ Head, err error) {
 	if len(a.Snapshot) > 0 {
-		chunk := h.extras.encode()
-		h.start, h.base, h.stored = h.end.Number+1, a.Base, len(chunk)
+		chunk := h.Extras.encode()
+		h.Start, h.Base, h.Stored = h.End.Number+1, a.Base, len(chunk)
 		if chunk != nil {
-			if h.end, err = f.store.Append(ctx, f.log, h.end, chunk); err != nil {
+			if h.End, err = f.store.Append(ctx, f.log, h.End, chunk); err != nil {
 				return h, err
 			}
 		}
 	}
-	h.extras = extras{} // a head stays in memory
+	h.Extras = Extras{} // a head stays in memory
 	inline, chunks := a.Encode(), 0
 	headLedger := ledger.Encode()
 	if len(headLedger) > maxHeadLedger {
@@ -233,43 +237,61 @@ func (f file) write(ctx context.Context, h head, a manuscriptlog.Archive, ledger
 	}
 	if len(inline) > inlineBytes {
 		for chunk := range slices.Chunk(inline, chunkBytes) {
-			if h.end, err = f.store.Append(ctx, f.log, h.end, append([]byte{kindChunk}, chunk...)); err != nil {
+			if h.End, err = f.store.Append(ctx, f.log, h.End, append([]byte{kindChunk}, chunk...)); err != nil {
 				return h, err
 			}
-			h.stored = h.stored + len(chunk) + 1
+			h.Stored = h.Stored + len(chunk) + 1
 			chunks++
 		}
 		inline = nil
 	}
 	w := wire.Writer{kindHead}
-	w.Uint(h.start)
-	w.Uint(h.base)
-	w.Int(h.stored)
+	w.Uint(h.Start)
+	w.Uint(h.Base)
+	w.Int(h.Stored)
 	w.Int(chunks)
 	w.Bytes(headLedger)
 	w.Raw(inline)
-	h.stored += len(w)
-	h.ledger = ledger
-	h.end, err = f.store.Append(ctx, f.log, h.end, w)
+	h.Stored += len(w)
+	h.Ledger = ledger
+	h.End, err = f.store.Append(ctx, f.log, h.End, w)
 	return h, err
 }
 
-// replace writes a snapshot, reads it back, and only then discards what came before.
-func (f file) replace(ctx context.Context, old head, a manuscriptlog.Archive, ledger *manuscriptlog.Ledger) (head, error) {
+// Replace writes a snapshot, reads it back, and only then discards what came before.
+func (f File) Replace(ctx context.Context, old Head, a manuscriptlog.Archive, ledger *manuscriptlog.Ledger) (Head, error) {
 	if flaw.Planted(flaw.EarlyTrim) {
-		_ = f.store.Trim(ctx, f.log, old.end.Number, old.end)
+		_ = f.store.Trim(ctx, f.log, old.End.Number, old.End)
 	}
-	h, err := f.write(ctx, old, a, ledger)
+	h, err := f.Write(ctx, old, a, ledger)
 	if err != nil {
 		return h, err
 	}
-	records, err := f.store.Read(ctx, f.log, h.start)
-	n := int(h.end.Number - h.start + 1)
-	if err != nil || len(records) < n || records[n-1].Pos != h.end {
+	records, err := f.store.Read(ctx, f.log, h.Start)
+	n := int(h.End.Number - h.Start + 1)
+	if err != nil || len(records) < n || records[n-1].Pos != h.End {
 		return h, errors.Join(errors.New("the new snapshot cannot be read back"), err)
 	}
 	if back, err := assemble(records[:n]); err != nil || !bytes.Equal(back.Encode(), a.Encode()) {
 		return h, errors.Join(errors.New("the new snapshot reads back changed"), err)
 	}
-	return h, f.store.Trim(ctx, f.log, h.start, h.end)
+	return h, f.Trim(ctx, h)
+}
+
+// Trim discards the records that a head no longer needs.
+func (f File) Trim(ctx context.Context, h Head) error {
+	return f.store.Trim(ctx, f.log, h.Start, h.End)
+}
+
+// ErrErased means that a manuscript was deleted, or its text discarded, while somebody was working on it.
+var ErrErased = errors.New("the manuscript has been deleted, or its text discarded, meanwhile")
+
+// CheckOrigin fails with ErrErased if the file has an Erase after the given one. If it has none, no versions or images
+// have been cleared since then.
+func (f File) CheckOrigin(ctx context.Context, origin uint64) error {
+	h, err := f.Head(ctx)
+	if err == nil && h.Ledger.Origin > origin {
+		return ErrErased
+	}
+	return err
 }

@@ -1,9 +1,11 @@
-package server
+package catalog
 
 import (
 	"context"
 	"errors"
 	"hash/crc32"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
@@ -15,30 +17,39 @@ import (
 
 var endingsLog = store.Log{Kind: store.Setting, Name: "ended recoveries"}
 
-// NoteEnding comes before an EndRecovery, an Erase or a Discard.
-func (s *Server) NoteEnding(ctx context.Context, name string) error {
-	setting, _, err := ReadRecovery(ctx, s.cfg.Store)
+// Endings writes those notes for one server.
+type Endings struct {
+	store store.Store
+	turn  *semaphore.Weighted
+}
+
+// NewEndings returns those of a store.
+func NewEndings(s store.Store) *Endings { return &Endings{s, semaphore.NewWeighted(1)} }
+
+// Note comes before a manuscript's recovery is ended, or it is erased or discarded.
+func (e *Endings) Note(ctx context.Context, name string) error {
+	setting, _, err := ReadRecovery(ctx, e.store)
 	if err != nil || !setting.Until.After(setting.Began) {
 		return err
 	}
 	// Only one of those who append at once succeeds, so a server's requests take turns.
-	if err := s.endingTurn.Acquire(ctx, 1); err != nil {
+	if err := e.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.endingTurn.Release(1)
+	defer e.turn.Release(1)
 	for {
-		if setting, _, err = ReadRecovery(ctx, s.cfg.Store); err != nil { // a loss may have moved its date meanwhile
+		if setting, _, err = ReadRecovery(ctx, e.store); err != nil { // a loss may have moved its date meanwhile
 			return err
 		}
 		record := wire.Writer{wire.Version}
 		record.Uint32(setting.ID)
 		record.Uint(uint64(setting.Began.Unix()))
 		record.Text(name)
-		last, err := s.cfg.Store.Last(ctx, endingsLog)
+		last, err := e.store.Last(ctx, endingsLog)
 		if err != nil || string(last.Data) == string(record) {
 			return err
 		}
-		if _, err = s.cfg.Store.Append(ctx, endingsLog, last.Pos, record); !errors.Is(err, store.ErrConflict) {
+		if _, err = e.store.Append(ctx, endingsLog, last.Pos, record); !errors.Is(err, store.ErrConflict) {
 			return err
 		}
 	}

@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// ErrIncomplete is for a manuscript whose gap is open.
+var ErrIncomplete = fmt.Errorf("%w: it lacks saved edits, and waits for the laptops that hold them", ErrDamagedFile)
+
+// unreadableLog keeps the notes of a manuscript that could not be folded.
+func unreadableLog(manuscript string) store.Log {
+	return store.Log{Kind: store.Setting, Name: "unreadable " + manuscript}
+}
+
+// AddGap records a manuscript's gap.
+func (r *Recovery) AddGap(name string, gap manuscriptlog.Gap) {
+	if r.Gaps == nil {
+		r.Gaps = map[string]manuscriptlog.Gap{}
+	}
+	r.Gaps[name] = gap
+}
+
+// SetNotesAside copies a manuscript's notes out of the records of its partition's log, which FoldLog must have read.
+func SetNotesAside(ctx context.Context, s store.Store, name string, records []store.Record) error {
+	var notes wire.Writer
+	_ = EachNote(records, func(_ uint64, n Note) error {
+		if n.Name == name {
+			n.Write(&notes)
+		}
+		return nil
+	})
+	log := unreadableLog(name)
+	end, err := s.Last(ctx, log)
+	for chunk := range slices.Chunk(notes, chunkBytes) {
+		if err == nil {
+			end.Pos, err = s.Append(ctx, log, end.Pos, chunk)
+		}
+	}
+	return err
+}
+
+// Lacks reports whether a manuscript with this ledger has a gap that it has neither filled nor given up. See ReadOwnIDs for ownID, which may be 0.
+func (r Recovery) Lacks(name string, l *manuscriptlog.Ledger, ownID uint32) bool {
+	givenUp := r.HasBegunIn(l, ownID) && !l.Recovery.Open
+	return !l.Fills(r.Gaps[name]) && !givenUp
+}
+
+// HasBegunIn reports whether a manuscript with this ledger has logged the recovery.
+func (r Recovery) HasBegunIn(l *manuscriptlog.Ledger, ownID uint32) bool {
+	return l.HasBranch(r.ID) || ownID != 0 && l.HasBranch(ownID)
+}
+
+// CheckComplete fails if a manuscript with this ledger is known to lack saved entries.
+func (c *Catalog) CheckComplete(name string, l *manuscriptlog.Ledger) error {
+	if c.recovery.Lacks(name, l, c.ownIDs[name]) && c.recovery.Open(time.Now()) {
+		return ErrIncomplete
+	}
+	if r := c.recent[name]; r != nil && r.Damage != nil && l.Index < r.Last {
+		return fmt.Errorf("%w: its latest entries: %w", ErrDamagedFile, r.Damage)
+	}
+	return nil
+}

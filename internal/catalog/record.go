@@ -1,0 +1,225 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A Record is one append to a partition's log. A new owner's first is empty, and fences the old owner.
+type Record struct {
+	Addr  string // the owner's
+	Epoch uint64 // the number of its first record
+	Nonce uint64 // in that one, so that no two takeovers look like one append repeated
+	more  bool   // the commit goes on in the next record, and counts only if that follows
+	data  []byte // notes
+}
+
+// Encode returns the record as it is stored.
+func (c Record) Encode() []byte {
+	w := append(make(wire.Writer, 0, len(c.data)+len(c.Addr)+16), wire.Version)
+	w.Text(c.Addr)
+	w.Uint(c.Epoch)
+	w.Uint(c.Nonce)
+	w.Bool(c.more)
+	w.Raw(c.data)
+	return w
+}
+
+// ReadRecord is the inverse of Encode.
+func ReadRecord(b []byte) (Record, error) {
+	r := wire.Reader{Rest: b}
+	if err := r.Version(); err != nil {
+		return Record{}, err
+	}
+	c := Record{Addr: r.Text(), Epoch: r.Uint(), Nonce: r.Uint(), more: r.Bool()}
+	c.data = r.Rest
+	return c, r.Err
+}
+
+// CheckVersion fails if a record of a partition's log or of a file is of another version. Only a chunk has none.
+func CheckVersion(data []byte) error {
+	if len(data) == 0 || data[0] == kindChunk {
+		return nil
+	}
+	return wire.CheckVersion(int(data[0]))
+}
+
+// A Note is one manuscript's part of a commit. Its first note in each round also has its ledger, so a new owner can
+// go on ordering edits after reading only the partition's log. A busy manuscript repeats its ledger every few seconds,
+// as a new owner must apply the entries after the last one.
+type Note struct {
+	Name    string
+	Entries manuscriptlog.Segment
+	Ledger  []byte        // after the entries
+	EraseIn time.Duration // with a ledger: how long its deleted text may still stay; or 0
+	Repeats bool          // with a ledger: the same owner wrote the one before, so it is certainly the same history
+}
+
+// Write appends the note to a commit.
+func (n Note) Write(w *wire.Writer) {
+	w.Text(n.Name)
+	*w = n.Entries.Append(*w)
+	w.Bytes(n.Ledger)
+	if len(n.Ledger) > 0 {
+		w.Uint(uint64(n.EraseIn))
+		w.Bool(n.Repeats)
+	}
+}
+
+// ReadNote reads what Write wrote.
+func ReadNote(r *wire.Reader) Note {
+	n := Note{Name: r.Text(), Entries: manuscriptlog.ReadSegment(r), Ledger: r.Bytes()}
+	if len(n.Ledger) > 0 {
+		n.EraseIn, n.Repeats = time.Duration(r.Upto(1<<62)), r.Bool()
+	}
+	return n
+}
+
+// A Recent manuscript is one that a partition's log tells of.
+type Recent struct {
+	Name    string
+	Ledger  *manuscriptlog.Ledger // nil if its first note has been trimmed; then its file has all of it
+	Tail    manuscriptlog.Segment
+	EraseIn time.Duration
+	Damage  error  // why its notes cannot be folded; its ledger is then nil
+	Last    uint64 // the entry at which they end
+
+	pieces     [][]byte // entries that have yet to be joined to the tail; one copy at the end is far quicker than many
+	tailBytes  int      // with those
+	noted      []byte   // its last ledger in the log so far
+	notedUpTo  uint64   // the last entry that that has
+	notedBytes int      // where the entries after it start in the tail
+}
+
+// EachNote calls f on the notes of each whole commit in a partition's log, until it fails. The number is that of the
+// commit's last record.
+func EachNote(records []store.Record, f func(number uint64, n Note) error) error {
+	var commit Record
+	for _, stored := range records {
+		c, err := ReadRecord(stored.Data)
+		if err != nil {
+			return fmt.Errorf("record %d: %w", stored.Number, err)
+		}
+		if commit.more && commit.Epoch == c.Epoch {
+			c.data = append(commit.data[:len(commit.data):len(commit.data)], c.data...)
+		}
+		commit = c
+		for r := (wire.Reader{Rest: c.data}); !c.more && r.More(); {
+			n := ReadNote(&r)
+			if err = r.Err; err == nil {
+				err = f(stored.Number, n)
+			}
+			if err != nil {
+				return fmt.Errorf("record %d, manuscript %q: %w", stored.Number, n.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// FoldLog folds a partition's log into the ledgers and the last entries of its manuscripts. One whose notes make no
+// sense is marked, and does not stop the others.
+func FoldLog(records []store.Record) (list []*Recent, err error) {
+	byName := map[string]*Recent{}
+	err = EachNote(records, func(_ uint64, n Note) error {
+		m := byName[n.Name]
+		if m == nil {
+			m = &Recent{Name: n.Name}
+			byName[n.Name], list = m, append(list, m)
+		}
+		if m.Damage != nil && len(n.Ledger) > 0 && !n.Repeats && !errors.Is(m.Damage, wire.ErrVersion) {
+			*m = Recent{Name: n.Name} // a later owner has set the earlier notes aside, and has gone on from the file
+		}
+		if m.Last = n.Entries.Last; m.Damage == nil {
+			m.Damage = m.add(n)
+		}
+		return nil
+	})
+	for _, m := range list {
+		if err == nil && m.Damage == nil {
+			m.Ledger, m.Damage = m.fold()
+		}
+		if errors.Is(m.Damage, wire.ErrVersion) { // a later release can read it
+			err = fmt.Errorf("manuscript %q: %w", m.Name, m.Damage)
+		}
+		if m.Damage != nil {
+			m.Ledger = nil
+		}
+	}
+	return list, err
+}
+
+func (m *Recent) add(n Note) error {
+	continues := n.Entries.After == m.Tail.Last
+	switch {
+	case m.noted == nil:
+	case len(n.Ledger) == 0 && !continues:
+		return fmt.Errorf("entry %d is missing", m.Tail.Last+1)
+	case len(n.Ledger) > 0 && continues && !n.Repeats:
+		after, err := manuscriptlog.DecodeLedger(n.Ledger)
+		if err != nil {
+			return err
+		}
+		before, err := m.fold()
+		if errors.Is(err, wire.ErrVersion) {
+			return err
+		}
+		continues = err == nil && after.Has(before.Position())
+	}
+	if !continues {
+		m.Tail, m.pieces, m.tailBytes = manuscriptlog.Segment{After: n.Entries.After}, nil, 0
+	}
+	m.Tail.Last = n.Entries.Last
+	m.pieces = append(m.pieces, n.Entries.Data)
+	m.tailBytes += len(n.Entries.Data)
+	if len(n.Ledger) > 0 {
+		m.noted, m.notedUpTo, m.notedBytes, m.EraseIn = n.Ledger, m.Tail.Last, m.tailBytes, n.EraseIn
+	}
+	return nil
+}
+
+// fold returns the ledger at the end of the tail, or nil if none has been noted.
+func (m *Recent) fold() (*manuscriptlog.Ledger, error) {
+	if m.noted == nil {
+		return nil, nil
+	}
+	m.Tail.Data = slices.Grow(m.Tail.Data, m.tailBytes-len(m.Tail.Data))
+	for _, piece := range m.pieces {
+		m.Tail.Data = append(m.Tail.Data, piece...)
+	}
+	m.pieces = nil
+	ledger, err := manuscriptlog.DecodeLedger(m.noted)
+	if err != nil {
+		return nil, err
+	}
+	since := manuscriptlog.Segment{After: m.notedUpTo, Last: m.Tail.Last, Data: m.Tail.Data[m.notedBytes:]}
+	return ledger, since.Each(0, func(_ uint64, e *manuscriptlog.Entry) error { return ledger.Apply(e) })
+}
+
+// AppendCommit splits notes over as many records as they need, each with the address and epoch of c.
+func AppendCommit(ctx context.Context, s store.Store, partition int, c Record, end store.Pos, notes []byte) (first, _ store.Pos, err error) {
+	for c.more = true; c.more && err == nil; {
+		n := min(len(notes), store.MaxRecord-1024)
+		c.data, c.more, notes = notes[:n], n < len(notes), notes[n:]
+		end, err = s.Append(ctx, PartitionLog(partition), end, c.Encode())
+		if first.Number == 0 {
+			first = end
+		}
+	}
+	return first, end, err
+}
+
+// Continues reports whether what a partition's log has of a manuscript goes on from its file.
+func (m *Recent) Continues(h Head) bool {
+	return h.Ledger.Index >= m.Tail.After && !m.Ledger.Lacks(h.Ledger.Position())
+}
+
+// Erasable reports whether the log since the cut may hold words that no longer show.
+func Erasable(l *manuscriptlog.Ledger) bool { return l.Window.Deleted+l.Window.Marks > 0 }

@@ -1,0 +1,34 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/stetsync/stet/internal/store"
+)
+
+const outboxPrefix = "outbox "
+
+// OutboxLog is where a partition's undelivered webhooks are saved.
+func OutboxLog(partition int) store.Log {
+	return store.Log{Kind: store.Setting, Name: outboxPrefix + strconv.Itoa(partition)}
+}
+
+func isOutbox(setting store.Log) bool { return strings.HasPrefix(setting.Name, outboxPrefix) }
+
+// usagePrefix starts the name of the setting that holds one subject's usage. Only subjects that use much have one.
+const usagePrefix = "usage/"
+
+// UsageLog holds what a subject has used.
+func UsageLog(subject string) store.Log {
+	return store.Log{Kind: store.Setting, Name: fmt.Sprintf("%s%x", usagePrefix, sha256.Sum256([]byte(subject)))}
+}
+
+func isUsage(log store.Log) bool { return strings.HasPrefix(log.Name, usagePrefix) }
+
+// IsPortable reports whether a setting belongs in a backup. The others describe one store.
+func IsPortable(setting store.Log) bool {
+	return setting != layoutLog && !isUsage(setting) && !isOutbox(setting) && !isWitness(setting)
+}

@@ -1,0 +1,47 @@
+// Package link is the protocol between a relay and the owner of a partition: its frames, and the calls that an operator
+// makes of a manuscript's owner.
+package link
+
+import "github.com/stetsync/stet/internal/manuscriptlog"
+
+// An Op is something that an operator asks of a manuscript's owner.
+type Op uint8
+
+const (
+	Stat   Op = iota
+	Create    // make it, empty
+	Cut       // take a cut now, and answer when its snapshot is saved
+	Retire    // release a laptop's pins
+	Erase     // delete it, and answer when its file, versions and images are gone
+
+	BackupBegin // pin its newest cut for a backup that is about to read it
+	BackupEnd   // the backup that pinned the given cut is complete, so release the pin of the one before
+	EndRecovery // adopt no more states for this manuscript, and cut it again
+	Discard     // erase its text and make it again, empty, in one commit; its versions and images stay
+	HoldCuts    // take no cut unasked for the given seconds, or with 0 go on again; it is forgotten if the owner changes
+	BackupKeep  // keep the given pending pin until a backup is complete, though another begins
+
+	// MayHaveSeenMarks is Done unless the given laptop is known to have read no mark that was logged since the newest cut.
+	MayHaveSeenMarks
+	// Farewell releases the pin of a laptop that has left, if a restore or old disks have brought it back. Done means that
+	// the pin may yet be there, since the manuscript still adopts states.
+	Farewell
+	// RetireAbsent is Retire unless the laptop is connected, and has been heard from lately.
+	RetireAbsent
+	// StillHere lets a laptop that has nothing to send be heard from.
+	StillHere
+	// LogRestore puts a manuscript in its owner's term, and on the branch of the cluster's last restore. Those otherwise
+	// wait until it has something to log.
+	LogRestore
+)
+
+// A Report is the owner's answer, once what was asked is saved.
+type Report struct {
+	Done      bool // false if there was nothing to do: it exists already, is not there, the laptop or backup holds no pin, or a recovery forbids cuts
+	Ledger    *manuscriptlog.Ledger
+	Stored    int // bytes in its file, and in the partition's log beyond that
+	Connected int // laptops
+
+	// Repeated means that Call sent the request more than once. So it may have been done, though Done is false.
+	Repeated bool
+}

@@ -1,0 +1,24 @@
+package server
+
+import (
+	"context"
+
+	"github.com/stetsync/stet/internal/catalog"
+)
+
+// Read returns one manuscript, with every entry that was saved before the call.
+func (s *Server) Read(ctx context.Context, name string) (catalog.Copy, error) {
+	return catalog.Read(ctx, s.cfg.Store, s.cfg.Partitions, name)
+}
+
+// Peek reads only the head of a manuscript's file, which may lag its log by some seconds.
+func (s *Server) Peek(ctx context.Context, name string) (exists bool, stored int, err error) {
+	h, err := catalog.FileOf(s.cfg.Store, name).Head(ctx)
+	if err != nil {
+		return false, 0, err
+	}
+	return h.Ledger.Index > 0 && !h.Ledger.Erased, h.Stored, nil
+}
+
+// NoteEnding comes before an EndRecovery, an Erase or a Discard.
+func (s *Server) NoteEnding(ctx context.Context, name string) error { return s.endings.Note(ctx, name) }
