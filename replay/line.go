@@ -14,10 +14,10 @@ import (
 	"github.com/stetsync/stet/internal/jsonl"
 )
 
-// A Line is one line of a history: an edit or a cut. bench/workloads.md describes the format.
+// A Line is one line of a history: an edit or a cut. docs/formats.md describes the format.
 type Line struct {
 	Doc string `json:"doc"`
-	Op  string `json:"op"` // insert, delete, mark or cut
+	Op  string `json:"op"` // insert, delete, mark, slot, move, hide, keep or cut
 	Cut uint64 `json:"cut,omitzero"`
 	By  string `json:"by,omitzero"`
 	ID  Stamp  `json:"id,omitzero"`
@@ -34,6 +34,12 @@ type Line struct {
 	From    Name           `json:"from,omitzero"`
 	Before  Name           `json:"before,omitzero"`
 	Through Name           `json:"through,omitzero"`
+
+	Slot    Stamp   `json:"slot,omitzero"`    // where a move shows its characters; its Value numbers the piece
+	Size    int64   `json:"size,omitzero"`    // of the whole passage that is moved or hidden
+	Verdict bool    `json:"verdict,omitzero"` // the Hide or Keep settles a suggestion
+	Undoes  Stamp   `json:"undoes,omitzero"`  // the Hide that a Keep takes back
+	Seen    []Stamp `json:"seen,omitzero"`    // Keeps that a Hide's author had seen since its cut
 }
 
 // A Stamp is an edit's id and its rank: cut, era, replica and tick, compared in that order.
@@ -49,7 +55,7 @@ func (a Stamp) compare(b Stamp) int { return slices.Compare(a[:], b[:]) }
 // plus returns the stamp n ticks later.
 func (a Stamp) plus(n uint64) Stamp { return Stamp{a.cut(), a.era(), a.replica(), a.tick() + n} }
 
-// A Span is Len characters with consecutive numbers, or with consecutive ticks in one era.
+// A Span is Len characters with consecutive numbers, consecutive ticks in one era, or consecutive places in one Keep.
 type Span struct {
 	From Name  `json:"from"`
 	Len  int64 `json:"len"`
@@ -69,6 +75,7 @@ const (
 	edge
 	numbered
 	stamped
+	kept
 )
 
 // Edge names the start of the text, or as a mark's Before, its end.
@@ -80,27 +87,41 @@ func Numbered(n int64) Name { return Name{kind: numbered, number: n} }
 // Stamped names a character by its stamp.
 func Stamped(s Stamp) Name { return Name{kind: stamped, stamp: s} }
 
+// Kept names a character by a Keep's stamp and its place, from 0, in that Keep.
+func Kept(keep Stamp, nth int64) Name { return Name{kind: kept, stamp: keep, number: nth} }
+
+// keptName is how JSON has such a name.
+type keptName struct {
+	Keep Stamp `json:"keep"`
+	Nth  int64 `json:"nth"`
+}
+
 func (n Name) isEdge() bool { return n.kind == absent || n.kind == edge }
 
 // plus names the i-th character of the span that starts at n.
 func (n Name) plus(i int64) Name {
-	n.number += i
-	n.stamp = n.stamp.plus(uint64(i))
+	if n.kind == stamped {
+		n.stamp = n.stamp.plus(uint64(i))
+	} else {
+		n.number += i
+	}
 	return n
 }
 
-// MarshalJSON writes null, a number or a stamp.
+// MarshalJSON writes null, a number, a stamp or a place in a Keep.
 func (n Name) MarshalJSON() ([]byte, error) {
 	switch n.kind {
 	case numbered:
 		return strconv.AppendInt(nil, n.number, 10), nil
 	case stamped:
 		return json.Marshal(n.stamp)
+	case kept:
+		return json.Marshal(keptName{n.stamp, n.number})
 	}
 	return []byte("null"), nil
 }
 
-// UnmarshalJSON reads null, a number or a stamp.
+// UnmarshalJSON reads what MarshalJSON writes.
 func (n *Name) UnmarshalJSON(b []byte) (err error) {
 	switch {
 	case string(b) == "null":
@@ -108,6 +129,10 @@ func (n *Name) UnmarshalJSON(b []byte) (err error) {
 	case bytes.HasPrefix(b, []byte("[")):
 		*n = Name{kind: stamped}
 		err = json.Unmarshal(b, &n.stamp)
+	case bytes.HasPrefix(b, []byte("{")):
+		var k keptName
+		err = json.Unmarshal(b, &k)
+		*n = Kept(k.Keep, k.Nth)
 	default:
 		*n = Name{kind: numbered}
 		n.number, err = strconv.ParseInt(string(b), 10, 64)

@@ -1,9 +1,13 @@
 // Package replay is Stet's specification: what a set of edits reads as when nothing is ever compacted.
 //
 // It is Peritext over an RGA tree. Each character is a child of the one it was typed after, siblings stand highest
-// stamp first, and the text is the tree read depth first. A deleted character stays in the tree. A mark covers a
-// stretch of that order, and on each character the highest stamp wins for each key. A cut changes nothing here: it
-// only notes the visible text, so that later edits can name characters by their place in it.
+// stamp first, and the stored order is the tree read depth first. A deleted character stays in the tree. A mark covers a
+// stretch of that order, and on each character the highest stamp wins for each key.
+//
+// Two things come on top of that. Moves make the reading order differ from the stored order (move.go), and a character
+// does not show while it has a Hide that no Keep cancels (hide.go).
+//
+// A cut drops nothing here. It numbers the text, so that later edits can name characters by their place in it.
 //
 // The package shares no logic with the engine, so that each can judge the other.
 package replay
@@ -20,12 +24,13 @@ import (
 // A Doc is the whole history of one manuscript.
 type Doc struct {
 	tree    tree
-	cuts    []numbering // the visible text at each cut so far; cut 0 is empty
+	cuts    []numbering // what each cut so far numbers; cut 0 is empty
 	edits   []edit      // in the order of the log
 	laptops map[string]*laptop
 	typed   map[author][]int32 // each author's inserts, as indexes into edits, by rising tick
 	deletes []deletion
 	marks   []mark
+	hiding
 	invalid []error
 }
 
@@ -50,19 +55,24 @@ type deletion struct {
 type key struct {
 	typ, name string
 	since     uint64
+	move      // instead of the rest, if the mark is a move's
 }
 
 type mark struct {
 	edit     int32
 	key      key
 	value    string // JSON; empty removes
+	piece    int64  // a move's value
 	from, to char   // to is root for the end of the text
 	through  bool
 }
 
 // New returns a manuscript with no history.
 func New() *Doc {
-	return &Doc{tree: newTree(), cuts: []numbering{{}}, laptops: map[string]*laptop{}, typed: map[author][]int32{}}
+	return &Doc{
+		tree: newTree(), cuts: []numbering{{}}, laptops: map[string]*laptop{}, typed: map[author][]int32{},
+		hiding: newHiding(),
+	}
 }
 
 // Add takes the next line of the manuscript's history, and keeps no reference to it. Edits that never reached the
@@ -75,7 +85,8 @@ func (d *Doc) Add(l *Line) error {
 		if l.Cut != uint64(len(d.cuts)) {
 			return fmt.Errorf("cut %d follows cut %d", l.Cut, len(d.cuts)-1)
 		}
-		d.cuts = append(d.cuts, d.tree.visible())
+		d.closeHidden(int32(l.Cut))
+		d.cuts = append(d.cuts, d.tree.number())
 		return nil
 	case "insert":
 		apply = d.insert
@@ -83,10 +94,18 @@ func (d *Doc) Add(l *Line) error {
 		apply = d.delete
 	case "mark":
 		apply = d.mark
+	case "slot":
+		apply = d.slot
+	case "move":
+		apply = d.move
+	case "hide":
+		apply = d.hide
+	case "keep":
+		apply = d.keep
 	default:
 		return fmt.Errorf("unknown op %q", l.Op)
 	}
-	if len(d.tree.nodes)+len(d.edits)+len(l.Text) >= math.MaxInt32 {
+	if len(d.tree.nodes)+len(d.edits)+len(d.pleas)+len(l.Text) >= math.MaxInt32 {
 		return errors.New("the history is too long")
 	}
 
@@ -151,40 +170,45 @@ func (d *Doc) insert(l *Line, index int32) error {
 	return nil
 }
 
-// delete kills every character of every span or, if one name is bad, none.
+// delete kills every character of every span or, if one name is bad, none. It passes over slots.
 func (d *Doc) delete(l *Line, index int32) error {
-	if len(l.Spans) == 0 {
-		return errors.New("it has no spans")
+	chars, err := d.findAll(l)
+	for _, c := range chars {
+		if d.tree.nodes[c].slot {
+			continue
+		}
+		d.tree.kill(c)
+		if n := len(d.deletes); n > 0 && d.deletes[n-1].edit == index && d.deletes[n-1].first+d.deletes[n-1].len == c {
+			d.deletes[n-1].len++
+		} else {
+			d.deletes = append(d.deletes, deletion{index, c, 1})
+		}
 	}
-	var runs []deletion
+	return err
+}
+
+// findAll returns the characters of an edit's spans.
+func (d *Doc) findAll(l *Line) (chars []char, err error) {
+	if len(l.Spans) == 0 {
+		return nil, errors.New("it has no spans")
+	}
 	for _, span := range l.Spans {
 		if span.Len <= 0 {
-			return errors.New("a span is empty")
+			return nil, errors.New("a span is empty")
 		}
 		for i := range span.Len {
 			c, err := d.find(span.From.plus(i), l.ID)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			if last := len(runs) - 1; last >= 0 && runs[last].first+runs[last].len == c {
-				runs[last].len++
-			} else {
-				runs = append(runs, deletion{index, c, 1})
-			}
+			chars = append(chars, c)
 		}
 	}
-	for _, run := range runs {
-		for i := range run.len {
-			d.tree.kill(run.first + i)
-		}
-	}
-	d.deletes = append(d.deletes, runs...)
-	return nil
+	return chars, nil
 }
 
-// mark notes a mark for later readings. A reversed range needs no check, because it covers nothing.
 func (d *Doc) mark(l *Line, index int32) error {
-	m := mark{edit: index, key: key{typ: l.Type, name: l.Name}, through: l.Through.kind != absent}
+	m := mark{edit: index, key: key{typ: l.Type, name: l.Name}}
 	if l.Since != nil {
 		m.key.since = *l.Since
 	}
@@ -196,7 +220,13 @@ func (d *Doc) mark(l *Line, index int32) error {
 		return errors.New("it has no type")
 	case m.key.since > l.ID.cut() || m.key.since != 0 && l.Name == "":
 		return fmt.Errorf("it cannot date from cut %d", m.key.since)
-	case m.through && l.Before.kind != absent:
+	}
+	return d.cover(l, m)
+}
+
+// cover notes a mark, with the line's range, for later readings. A reversed range needs no check, because it covers nothing.
+func (d *Doc) cover(l *Line, m mark) error {
+	if m.through = l.Through.kind != absent; m.through && l.Before.kind != absent {
 		return errors.New("it has two ends")
 	}
 	var errFrom, errTo error
@@ -213,8 +243,8 @@ func (d *Doc) mark(l *Line, index int32) error {
 	return nil
 }
 
-// find returns the character that an edit names. The edit may name by number what its own cut shows, and by stamp
-// what was logged since that cut and ranks below the edit.
+// find returns the character that an edit names. The edit may name by number what its own cut numbers, and by stamp
+// what was logged since that cut and ranks below the edit. What has neither name may have one from a Keep.
 func (d *Doc) find(n Name, by Stamp) (char, error) {
 	switch n.kind {
 	case numbered:
@@ -236,6 +266,8 @@ func (d *Doc) find(n Name, by Stamp) (char, error) {
 			return 0, fmt.Errorf("it does not outrank %v", n.stamp)
 		}
 		return e.first + char(n.stamp.tick()-e.id.tick()), nil
+	case kept:
+		return d.findKept(n, by)
 	}
 	return 0, errors.New("it names the edge of the text where it needs a character")
 }

@@ -71,7 +71,7 @@ func TestAReplicaInsertsInOrder(t *testing.T) {
 }
 
 func TestALineThatNoHistoryCouldHoldIsAnError(t *testing.T) {
-	for _, line := range []string{`{"op":"cut","cut":3}`, `{"op":"move"}`, `{"op":"insert","id":[1,2]}`, `[`, "\xff"} {
+	for _, line := range []string{`{"op":"cut","cut":3}`, `{"op":"swap"}`, `{"op":"insert","id":[1,2]}`, `[`, "\xff"} {
 		if _, err := Load(strings.NewReader(prelude + line)); err == nil || !strings.HasPrefix(err.Error(), "line 5: ") {
 			t.Errorf("%s: got %v", line, err)
 		}

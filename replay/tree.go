@@ -12,12 +12,16 @@ type char = int32
 // means "none".
 const root char = 0
 
+// A node is a character or a slot.
 type node struct {
 	letter rune
 	edit   int32 // the insert that made it
 	lowest char  // its child with the lowest stamp
 	page   int32
-	dead   bool
+	plea   int32 // the last Hide or Keep of it, or 0
+	slot   bool
+
+	dead, closed bool // no cut numbers it while either is so
 }
 
 // A tree holds every character ever typed. Walking it at each cut would be too slow for a book, so it also keeps
@@ -31,7 +35,7 @@ type tree struct {
 type page struct {
 	chars []char
 	next  int32  // the page that follows, or 0
-	live  []char // the live ones among chars, unless stale; replaced and never changed, because cuts share it
+	live  []char // those of chars that a cut would number, unless stale; replaced and never changed, because cuts share it
 	stale bool
 }
 
@@ -98,26 +102,33 @@ func (t *tree) kill(c char) {
 	t.pages[t.nodes[c].page].stale = true
 }
 
-// inOrder yields the pages in reading order.
+func (t *tree) setClosed(c char, closed bool) {
+	t.nodes[c].closed = closed
+	t.pages[t.nodes[c].page].stale = true
+}
+
+// inOrder yields the pages in stored order.
 func (t *tree) inOrder(yield func(*page) bool) {
 	for p := &t.pages[0]; yield(p) && p.next != 0; {
 		p = &t.pages[p.next]
 	}
 }
 
-// A numbering is the visible text at a cut, in parts.
+// A numbering is what a cut numbers, in stored order and in parts.
 type numbering struct {
 	parts [][]char
 	ends  []int32 // the number that follows each part
+
+	sorted []char // all of the parts, made when has first needs it
 }
 
-func (t *tree) visible() (n numbering) {
+func (t *tree) number() (n numbering) {
 	length := 0
 	for p := range t.inOrder {
 		if p.stale {
 			p.live, p.stale = nil, false
 			for _, c := range p.chars {
-				if !t.nodes[c].dead {
+				if !t.nodes[c].dead && !t.nodes[c].closed {
 					p.live = append(p.live, c)
 				}
 			}
@@ -130,7 +141,16 @@ func (t *tree) visible() (n numbering) {
 	return n
 }
 
-func (n numbering) at(number int64) (char, bool) {
+func (n *numbering) has(c char) bool {
+	if n.sorted == nil {
+		n.sorted = slices.Concat(n.parts...)
+		slices.Sort(n.sorted)
+	}
+	_, found := slices.BinarySearch(n.sorted, c)
+	return found
+}
+
+func (n *numbering) at(number int64) (char, bool) {
 	i := sort.Search(len(n.ends), func(i int) bool { return int64(n.ends[i]) > number })
 	if number < 0 || i == len(n.ends) {
 		return 0, false

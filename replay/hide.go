@@ -1,0 +1,185 @@
+package replay
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"unicode/utf8"
+)
+
+// A character shows unless it is deleted, or has a Hide that no Keep cancels.
+//
+// A cut erases the letter of a hidden character, so each Keep brings its letters along. Cuts go on numbering the character
+// for a while, so that its Hide can be undone, and then close it. A Keep that was written under an earlier cut opens it again.
+
+// grace is how many cuts number a hidden character after the window that logged its last Hide.
+const grace = 3
+
+// hiding is the part of a Doc that holds its Hides and Keeps.
+type hiding struct {
+	pleas   []plea           // pleas[0] stands for none
+	keeps   map[Stamp][]char // the characters of each Keep
+	keptIn  map[Stamp]int32  // and the window that logged it
+	watched map[char]bool    // those that the next cut may have to close
+}
+
+func newHiding() hiding {
+	return hiding{pleas: make([]plea, 1), keeps: map[Stamp][]char{}, keptIn: map[Stamp]int32{}, watched: map[char]bool{}}
+}
+
+// A claim is a Hide or a Keep.
+type claim struct {
+	edit, window int32
+	id           Stamp
+	keep         bool
+	size         int64
+	verdict      bool
+	undoes       Stamp
+	seen         []Stamp
+}
+
+// A plea is a claim on one character.
+type plea struct {
+	*claim
+	letter   rune  // for a Keep
+	previous int32 // the character's plea before this one
+}
+
+// cancels reports whether a Keep cancels a Hide. It cancels the one that it undoes. It cancels any that has not seen it,
+// if both are verdicts, or if it is a move no larger than the Hide. A stamp counts only if that edit is earlier in the log.
+func cancels(keep, hide *claim) bool {
+	undoes := keep.undoes == hide.id && hide.edit < keep.edit
+	seen := uint64(keep.window) < hide.id.cut() || slices.Contains(hide.seen, keep.id) && keep.edit < hide.edit
+	verdicts := keep.verdict && hide.verdict
+	rescues := 0 < keep.size && keep.size <= hide.size
+	return undoes || !seen && (verdicts || rescues)
+}
+
+// hidden reports whether, among some of the edits, a character has a Hide that no Keep cancels.
+func (d *Doc) hidden(c char, among func(edit int32) bool) bool {
+hides:
+	for hide := range d.pleasOf(c) {
+		if hide.keep || !among(hide.edit) {
+			continue
+		}
+		for keep := range d.pleasOf(c) {
+			if keep.keep && among(keep.edit) && cancels(keep.claim, hide.claim) {
+				continue hides
+			}
+		}
+		return true
+	}
+	return false
+}
+
+// pleasOf yields a character's Hides and Keeps, the last in the log first.
+func (d *Doc) pleasOf(c char) iter.Seq[plea] {
+	return func(yield func(plea) bool) {
+		for i := d.tree.nodes[c].plea; i != 0 && yield(d.pleas[i]); i = d.pleas[i].previous {
+		}
+	}
+}
+
+// letter returns a shown character's letter. If a cut has ever erased it, it is what the Keeps after the last such cut
+// brought along. Honest ones agree; of forged ones, the greatest wins.
+func (d *Doc) letter(c char, r reader) rune {
+	letter, erasedBy := d.tree.nodes[c].letter, int32(-1)
+	for p := range d.pleasOf(c) {
+		cut := min(p.window, r.cut) // to a reader, its own unsent edits follow its own cut
+		switch {
+		case !p.keep || !r.holds(p.edit):
+		case cut == erasedBy:
+			letter = max(letter, p.letter)
+		case erasedBy < 0 && d.hidden(c, func(edit int32) bool { return d.edits[edit].window < cut }):
+			letter, erasedBy = p.letter, cut
+		}
+	}
+	return letter
+}
+
+func (d *Doc) hide(l *Line, index int32) error {
+	chars, err := d.findAll(l)
+	switch {
+	case err != nil:
+		return err
+	case l.Size <= 0:
+		return errors.New("it has no size")
+	case slices.ContainsFunc(l.Seen, func(keep Stamp) bool { return keep.compare(l.ID) >= 0 }):
+		return errors.New("it does not outrank a Keep that it has seen")
+	}
+	hide := &claim{edit: index, window: d.edits[index].window, id: l.ID, size: l.Size, verdict: l.Verdict, seen: slices.Clone(l.Seen)}
+	for _, c := range chars {
+		d.plead(c, plea{claim: hide})
+	}
+	return nil
+}
+
+func (d *Doc) keep(l *Line, index int32) error {
+	chars, err := d.findAll(l)
+	letters := []rune(l.Text)
+	switch {
+	case err != nil:
+		return err
+	case len(letters) != len(chars) || !utf8.ValidString(l.Text):
+		return errors.New("it needs one letter for each character")
+	case l.Size < 0:
+		return errors.New("its size is negative")
+	case l.Undoes.compare(l.ID) >= 0:
+		return errors.New("it does not outrank the Hide that it undoes")
+	}
+	keep := &claim{edit: index, window: d.edits[index].window, id: l.ID, keep: true, size: l.Size, verdict: l.Verdict, undoes: l.Undoes}
+	d.keeps[l.ID], d.keptIn[l.ID] = chars, keep.window
+	for i, c := range chars {
+		d.plead(c, plea{claim: keep, letter: letters[i]})
+		d.tree.setClosed(c, false) // even if the Keep loses: its author may have seen the character show
+	}
+	return nil
+}
+
+// plead notes a Hide or a Keep of a character. Neither does anything to a slot.
+func (d *Doc) plead(c char, p plea) {
+	if n := &d.tree.nodes[c]; !n.slot {
+		p.previous, n.plea = n.plea, int32(len(d.pleas))
+		d.pleas, d.watched[c] = append(d.pleas, p), true
+	}
+}
+
+// closeHidden closes each hidden character whose grace is over at a cut. No cut numbers it then, until a Keep comes.
+func (d *Doc) closeHidden(cut int32) {
+	for c := range d.watched {
+		if !d.hidden(c, func(int32) bool { return true }) {
+			delete(d.watched, c)
+		} else if cut > d.lastHidden(c)+grace {
+			d.tree.setClosed(c, true)
+			delete(d.watched, c)
+		}
+	}
+}
+
+// lastHidden returns the window that logged a hidden character's last Hide, whether or not that stands.
+func (d *Doc) lastHidden(c char) (window int32) {
+	for p := range d.pleasOf(c) {
+		if !p.keep {
+			return p.window
+		}
+	}
+	return 0
+}
+
+// findKept returns a character that is named by its place in a Keep. To the cuts that the Keep was too late for, it is
+// like a late insertion, and so it names those of its characters that have no other name under such a cut.
+func (d *Doc) findKept(n Name, by Stamp) (char, error) {
+	chars := d.keeps[n.stamp]
+	if n.number < 0 || n.number >= int64(len(chars)) {
+		return 0, fmt.Errorf("no Keep %v with a character %d is logged before it", n.stamp, n.number)
+	}
+	if by.cut() <= n.stamp.cut() || by.cut() > uint64(d.keptIn[n.stamp]) {
+		return 0, fmt.Errorf("the Keep %v was not late for cut %d", n.stamp, by.cut())
+	}
+	c := chars[n.number]
+	if typed := d.edits[d.tree.nodes[c].edit]; uint64(typed.window) >= by.cut() || d.cuts[by.cut()].has(c) {
+		return 0, fmt.Errorf("character %d of the Keep %v has another name under cut %d", n.number, n.stamp, by.cut())
+	}
+	return c, nil
+}
