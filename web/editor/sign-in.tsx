@@ -87,6 +87,20 @@ const sessionEnded = "stet.session-ended";
 export const renewerFor = ({ subject, tokens }: Account) =>
   tokens.some((token) => readToken(token)?.isFromProvider) ? () => renew(subject) : undefined;
 
+/**
+ * Runs `work` under a lock that tabs share. A page that is left gives up its place in the queue: the browser may keep it
+ * frozen for the Back button, and would then grant it a lock that it cannot release.
+ */
+async function inTurn<T>(lock: string, work: () => Promise<T>): Promise<T> {
+  const left = new AbortController();
+  const stopListening = listen(window, "pagehide", () => left.abort());
+  try {
+    return await navigator.locks.request(lock, { signal: left.signal }, work);
+  } finally {
+    stopListening();
+  }
+}
+
 // Tabs take turns, since a provider may take a refresh token that is used twice for a stolen one.
 function renew(subject: string): Promise<string> {
   const current = () =>
@@ -94,7 +108,7 @@ function renew(subject: string): Promise<string> {
       .find((account) => account.subject === subject)
       ?.tokens.find((token) => readToken(token)?.isFromProvider);
   const old = current();
-  return navigator.locks.request("stet.renewal", async () => {
+  return inTurn("stet.renewal", async () => {
     const renewed = current();
     if (renewed && renewed !== old && !hasExpired(renewed)) return renewed;
     const users = await manager();
