@@ -113,7 +113,7 @@ func TestAWriterKeepsACopyOfABookThatABackupHasDeleted(t *testing.T) {
 }
 
 func TestADeletionInABackupTakesNoLaterWords(t *testing.T) {
-	knownbug.Open(t, "HV5")
+	knownbug.Open(t, "HV5", `should have "Two ripe pears." 1 times`)
 	s, _ := writeInABookThatABackupHasDeleted(t)
 	s.expectWords("Two ripe pears.", 1)
 }
@@ -333,6 +333,6 @@ func TestTwoLostDeletionsHoldIfBothAreRepeated(t *testing.T) {
 }
 
 func TestOneDeletionAfterARestoreStandsForTwoThatWereLost(t *testing.T) {
-	knownbug.Open(t, "WC3")
+	knownbug.Open(t, "WC3", `"\nThe next book.\nThe second ripe book."`)
 	deleteAfterLosingASecondBook(t, true, 1).expectText("\nThe next book.")
 }

@@ -8,7 +8,7 @@ import (
 
 // Ann returns after the recovery, and is merged by paragraphs. Ben has edited the same paragraph offline.
 func TestALateMergeLeavesAnOfflineCoEditorsEditsInPlace(t *testing.T) {
-	knownbug.Open(t, "WG2")
+	knownbug.Open(t, "WG2", "Two pears today.ripe")
 	s, ann := writtenNovel(t)
 	ben := s.join("ben")
 	ben.goOffline()

@@ -185,7 +185,7 @@ func TestALateLaptopFindsTheBaseOfAnOlderBackupOfAnOldBook(t *testing.T) {
 
 // The lost log has forgotten the last editors that the backup lists.
 func TestALateLaptopFindsTheBaseOfABackupThatACrowdHasFollowed(t *testing.T) {
-	knownbug.Open(t, "HD2")
+	knownbug.Open(t, "HD2", `Three plums.\nFour figs.\nFive limes.`)
 	s, ann, _ := rewindableNovel(t)
 	s.importText(sevenParagraphs + "!")
 	s.importText(sevenParagraphs)
@@ -204,7 +204,7 @@ func TestALateLaptopFindsTheBaseOfABackupThatACrowdHasFollowed(t *testing.T) {
 
 // Nobody has taken up the backup's newest cut, so nothing shows that the lost log had it.
 func TestALateLaptopFindsTheBaseOfAnOldBookThatWasCutWhileAllWereAway(t *testing.T) {
-	knownbug.Open(t, "HD2")
+	knownbug.Open(t, "HD2", `Three plums.\nFour figs.\nFive limes.`)
 	s, ann, _ := rewindableNovel(t)
 	s.age(ann)
 	ann.typeAfter("Six", " sour")
@@ -465,7 +465,7 @@ func TestAForgottenLaptopBringsNoDeletedTextBackAfterARestore(t *testing.T) {
 }
 
 func TestAForgottenLaptopBringsItsWordsBackAfterRelease1HasDroppedTheTerms(t *testing.T) {
-	knownbug.Open(t, "HA7")
+	knownbug.Open(t, "HA7", `should have "Two ripe pears." 1 times`)
 	s, ben := loseBensWordForDays(t)
 	s.crowd()
 	s.cut()
@@ -684,7 +684,7 @@ func TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWentBack(t *testing.T) {
 }
 
 func TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWasPutRight(t *testing.T) {
-	knownbug.Open(t, "NB1")
+	knownbug.Open(t, "NB1", `should have "Two ripe pears." 1 times`)
 	s, ben := copyBenAndTheStore(t)
 	ben.rewindWithClock(func() {}, func() { time.Sleep(time.Second) })
 	s.cut()
@@ -705,7 +705,7 @@ func (b *rewoundBen) outliveTerms() {
 }
 
 func TestALostLogOfManyDaysDoesNotHideTheWordsOfOldDisksWhoseClockWentBack(t *testing.T) {
-	knownbug.Open(t, "NB1")
+	knownbug.Open(t, "NB1", `should have "Two ripe pears." 1 times`)
 	s, ben := copyBenAndTheStore(t)
 	ben.rewindWithClock(func() {}, ben.outliveTerms)
 	ben.allReturn()
@@ -786,7 +786,7 @@ func TestOldDisksThatWereOnlyOpenedAndCutAreTheBaseForALongerStream(t *testing.T
 
 // The disks go back to an older copy, on which Ben writes, and then to a newer one. So that was cut before he was last seen.
 func TestANewerCopyOfOldDisksIsTheBaseForALongerStreamOnAnOlderOne(t *testing.T) {
-	knownbug.Open(t, "YB2")
+	knownbug.Open(t, "YB2", `Seven!!!!!!!!! nuts.\nSeven!!!!!!!!! nuts.`)
 	s, ben := copyBenAndTheStore(t)
 	ben.typeInRuns(1, "Two", " ripe")
 	ben.dee.sync()

@@ -171,7 +171,7 @@ func TestAnImportOfRelease1DoesNotRefillAnEmptiedBook(t *testing.T) {
 
 // The export is lost with the cluster too. So the request is just that of somebody who has read the present text's ETag.
 func TestAnImportOfRelease1IsNotMadeAgainIfItsVersionIsNotKept(t *testing.T) {
-	knownbug.Open(t, "HV4")
+	knownbug.Open(t, "HV4", "200 OK, not 412")
 	s := versionedNovel(t)
 	monday := s.backUp()
 	file := s.exportWith("Two", " rotten")

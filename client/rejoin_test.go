@@ -223,7 +223,7 @@ func TestASoleAuthorDoesNotWaitForItsOwnEdits(t *testing.T) {
 
 // Cy joins after Ben has left, and alone holds his last word.
 func TestALaptopThatHasLeftWaitsForALaterJoiner(t *testing.T) {
-	knownbug.Open(t, "BH2")
+	knownbug.Open(t, "BH2", `has synced without "Two ripe"`)
 	s, ann := writtenNovel(t)
 	ben := s.join("ben")
 	ann.goOffline()
@@ -242,7 +242,7 @@ func TestALaptopThatHasLeftWaitsForALaterJoiner(t *testing.T) {
 
 // Release 1.0 kept nothing of a manuscript that it had left, so Ben's laptop is then as good as new.
 func TestALaptopThatLeftUnderRelease1DoesNotSyncWithoutItsOwnEdits(t *testing.T) {
-	knownbug.Open(t, "BH2")
+	knownbug.Open(t, "BH2", `has synced without "Two ripe"`)
 	s, ann := writtenNovel(t)
 	ben := s.join("ben")
 	monday := s.backUp()
@@ -361,7 +361,7 @@ func TestALaptopThatHasLeftACrowdedBookDoesNotWaitForACoEditorWhoHasLeftToo(t *t
 
 // Release 1.0 keeps no note of its leaving, so Ann's laptop is then as good as new. Ben waits until the recovery is ended.
 func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoLeftUnderRelease1(t *testing.T) {
-	knownbug.Open(t, "SX6")
+	knownbug.Open(t, "SX6", "he awaits his own edits: true")
 	s, ann := writtenNovel(t)
 	ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { check(t, ann.Leave(s.Ctx), ann.laptop.Close()) })
 	s.join("ann")

@@ -15,7 +15,7 @@ import (
 
 // Ben types between two equal words, and his pin is released. Ann deletes one of them, and only the pin knew which.
 func TestARetiredLaptopsEditBesideADeletionIsMergedExactly(t *testing.T) {
-	knownbug.Open(t, "SV2")
+	knownbug.Open(t, "SV2", `"\nvery good.\nvery so very good."`)
 	for at, want := range map[int]string{0: "\nso very good.", 5: "\nvery so good."} {
 		s := startNovelSite(t)
 		ann := s.join("ann")
@@ -35,7 +35,7 @@ func TestARetiredLaptopsEditBesideADeletionIsMergedExactly(t *testing.T) {
 
 // Ann returns after the recovery, with an edit that the backup lacks. Cy has deleted a paragraph since, and no base is kept.
 func TestALateLaptopWithoutABaseBringsNoDeletedTextBack(t *testing.T) {
-	knownbug.Open(t, "SV3")
+	knownbug.Open(t, "SV3", `Three plums.\nFour figs.\nFive limes.`)
 	s, ann := writtenNovel(t)
 	monday := s.backUp()
 	ann.typeAfter("Seven nuts.", "\nEight.")

@@ -541,7 +541,7 @@ func TestABackupFailsIfTheDisksAreCopiedAndPutBackWhileItRuns(t *testing.T) {
 
 // The log goes on past the place that was read, and is trimmed, before the backup can look again.
 func TestABackupFailsIfALogGoesBackAndIsTrimmedAtOnce(t *testing.T) {
-	knownbug.Open(t, "CA2")
+	knownbug.Open(t, "CA2", "the backup ended with <nil>")
 	failing := copiedInMidRun(t, func(st store.Store, versions store.Log) {
 		appendTo(t, st, versions, "Wednesday")
 		end := appendTo(t, st, versions, "Thursday")

@@ -226,7 +226,7 @@ func TestADeletedCommentWithoutADateStaysDeletedIfTheFileChangesItsWords(t *test
 }
 
 func TestADeletedCommentWithoutADateStaysDeletedInARewrittenSentence(t *testing.T) {
-	knownbug.Open(t, "TL11")
+	knownbug.Open(t, "TL11", "Quote:ocean")
 	importAfterAnUndatedCommentIsDeleted(t, 1, ">sea<", ">ocean<", "slept", "dozed", "noon", "dusk")
 }
 

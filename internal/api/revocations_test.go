@@ -177,7 +177,7 @@ func TestATokenFromASlightlyFastClockIsRevokedWithItsSubject(t *testing.T) {
 
 func TestATokenFromAFastClockIsRevokedThoughItLiesUnusedUntilItsDate(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AX1")
+	knownbug.Open(t, "AX1", "200 OK, not 401")
 	expectUnusedEarlyTokenRevoked(t, "revocations")
 }
 

@@ -87,7 +87,7 @@ func TestTheTracesOfACommentThatWasNeverSavedDoNotCount(t *testing.T) {
 
 func TestAnImportThatDiedLongAgoAfterSavingACommentDoesNotReviveIt(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "TT4")
+	knownbug.Open(t, "TT4", "the deleted comment is back")
 	s, file := failToImportComment(t, &dyingStore{words: "Libellous"})
 	changeOnLaptop(s, "book/comments", func(m *client.Manuscript) {
 		at := strings.Index(m.Text(), "\n") + 1
@@ -147,7 +147,7 @@ func replyOnYear(s *apitest.Site) {
 }
 
 func TestAnHTMLFileDoesNotTakeOffACommentThatHasANewReply(t *testing.T) {
-	knownbug.Open(t, "XD5")
+	knownbug.Open(t, "XD5", "the comment was not both kept and listed")
 	s, file := withCommentedYear(t)
 	replyOnYear(s)
 	answer := s.Do(200, s.Admin, "PUT", content+"html", replaceEach(t, file, commentedYear, "1984"))
@@ -185,7 +185,7 @@ func TestAFreshHTMLExportTakesOffAComment(t *testing.T) {
 }
 
 func TestAWordFileWithoutABaseWhoseCommentWasKeptCanBeRepeated(t *testing.T) {
-	knownbug.Open(t, "YA1")
+	knownbug.Open(t, "YA1", "this file was imported before")
 	s, _ := withCommentedYear(t)
 	file := editWordPart(t, exportAs(s, "docx"), "document", "Born", "Baptised",
 		`<w:commentRangeStart w:id="0"/>`, "", `<w:commentRangeEnd w:id="0"/>`, "", `<w:commentReference w:id="0"/>`, "")

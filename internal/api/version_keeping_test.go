@@ -628,7 +628,7 @@ func TestAMergeDoesNotReviveALapsedVerdict(t *testing.T) {
 }
 
 func TestADeltaFileThatIsImportedTwiceDoesNotReviveALapsedVerdict(t *testing.T) {
-	knownbug.Open(t, "YA3")
+	knownbug.Open(t, "YA3", `import 2 left "He was guilty.`)
 	const path = "manuscripts/book/content?format=delta"
 	n := newVersionedNovel(t, "He was not at all guilty. They all went home.")
 	n.suggest("deletion", "not at all ", "true")

@@ -178,7 +178,7 @@ func expectNoBaseAhead(t *testing.T, slow time.Duration) {
 func TestAVersionOfReleaseOneThatIsAheadOfItsTextIsNoBase(t *testing.T) { expectNoBaseAhead(t, 0) }
 
 func TestAVersionOfReleaseOneThatIsAheadIsNoBaseThoughItsClockWasSlow(t *testing.T) {
-	knownbug.Open(t, "TV4")
+	knownbug.Open(t, "TV4", "200 OK, not 412")
 	expectNoBaseAhead(t, 20*time.Minute)
 }
 

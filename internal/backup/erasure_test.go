@@ -45,7 +45,7 @@ func (p *restorablePress) expectNoVersionWith(words string) {
 }
 
 func TestNoVersionHasErasedWordsThatALaptopBroughtBackForAWhile(t *testing.T) {
-	knownbug.Open(t, "TV5")
+	knownbug.Open(t, "TV5", `has "libel"`)
 	p, _ := startNovel(t)
 	ann, ben := p.person("ann", auth.Write), p.person("ben", auth.Write)
 	monday := p.backUp()
@@ -127,7 +127,7 @@ func fallBackAfterOldDisks(t *testing.T, passage string, erasedEarlier bool) *re
 }
 
 func TestNoVersionHasErasedWordsThoughTheOldDisksWereCut(t *testing.T) {
-	knownbug.Open(t, "XB2")
+	knownbug.Open(t, "XB2", `has "libel"`)
 	fallBackAfterOldDisks(t, strings.Repeat(" A libel.", 400), false).expectNoVersionWith("libel")
 }
 

@@ -198,7 +198,7 @@ func TestABookThatWasTakenBackInIsExactThoughAnotherBooksLaptopReturnsFirst(t *t
 	} {
 		t.Run(name, func(t *testing.T) {
 			if c.crowded {
-				knownbug.Open(t, "UB1")
+				knownbug.Open(t, "UB1", "have been merged by paragraphs")
 			}
 			t.Parallel()
 			disks := &mirroredStore{mirror: new(store.Memory)}
@@ -267,7 +267,7 @@ func TestAStateOfAnEarlierRecoveryDoesNotSpoilALaterOne(t *testing.T) {
 }
 
 func TestUnsentEditsOfAnEarlierRecoveryDoNotSpoilALaterOne(t *testing.T) {
-	knownbug.Open(t, "XF2")
+	knownbug.Open(t, "XF2", `Ben. One fox.\nOne brown fox. Ann.`)
 	returnFromAnEarlierRecovery(t, false, "Ben. ")
 }
 
@@ -403,7 +403,7 @@ func TestAnEndingThatWaitedThroughALossIsNotUndoneByIt(t *testing.T) {
 
 // A server of release 1.0 asks the owner, and notes nothing.
 func TestALossTakesInAManuscriptWhoseRecoveryReleaseOneHasEnded(t *testing.T) {
-	knownbug.Open(t, "TO7")
+	knownbug.Open(t, "TO7", ", the recovery is {Open:true")
 	t.Parallel()
 	p := startPress(t)
 	ann := p.person("ann", auth.Write)
@@ -442,7 +442,7 @@ func TestAServersDeletionsInARecoveryDoNotCompete(t *testing.T) {
 
 // It shows unless the owner hears of the loss before it is asked.
 func TestALossBetweenAnEndingsNoteAndTheEndingDoesNotUndoIt(t *testing.T) {
-	knownbug.Sometimes(t, "TO7")
+	knownbug.Sometimes(t, "TO7", ", the recovery is {Open:true")
 	t.Parallel()
 	p := startPress(t)
 	ann := p.person("ann", auth.Write)
@@ -461,7 +461,7 @@ func TestALossBetweenAnEndingsNoteAndTheEndingDoesNotUndoIt(t *testing.T) {
 
 // It counts the cut's work and not its time, which is long only on a starved machine.
 func TestTheFirstCutAfterARecoveryNeedNotMakeAllItsVersions(t *testing.T) {
-	knownbug.Sometimes(t, "UP2")
+	knownbug.Sometimes(t, "UP2", "versions first")
 	const drafts = 40
 	p, _ := startNovel(t)
 	ann := p.person("ann", auth.Write)

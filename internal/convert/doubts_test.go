@@ -57,7 +57,7 @@ func TestARenumberedTableWithAChangedCellIsToldFromANewOne(t *testing.T) {
 }
 
 func TestAnOfflineEditAndACommentFollowARenumberedTable(t *testing.T) {
-	knownbug.Open(t, "UH3")
+	knownbug.Open(t, "UH3", "the offline edit is wrong")
 	if offline, merged, comment := renumberedWithAChangedCell().outcomes(t); offline != "right" || merged == "wrong" || comment != "right" {
 		t.Errorf("the offline edit is %s, the merge %s, the comment %s", offline, merged, comment)
 	}
@@ -116,7 +116,7 @@ func TestAMergeIsRefusedOnlyIfALikeTableLeavesADoubt(t *testing.T) {
 }
 
 func TestACopyInATablesPlaceIsToldFromTheTable(t *testing.T) {
-	knownbug.Open(t, "UH3")
+	knownbug.Open(t, "UH3", "the offline edit is wrong")
 	const base = "#Table 1,Who|Fee/Anna|due/Boris|@due"
 	expectBothReadings(t,
 		rework{base, "#Table 1,Who|Fee/Anna|due/Boris|@due,#Table 2,Who|Fee/Anna|paid/Boris|due"},
@@ -124,7 +124,7 @@ func TestACopyInATablesPlaceIsToldFromTheTable(t *testing.T) {
 }
 
 func TestAnOfflineEditStaysInItsTableWhenALikeOneIsAdded(t *testing.T) {
-	knownbug.Open(t, "UH2")
+	knownbug.Open(t, "UH2", "the offline edit is wrong")
 	const base = "#Fees,See below.,Who|Fee/Anna|due/Boris|@due,End."
 	expectBothReadings(t,
 		rework{base, "#Fees,See below.,Who|Fee/Anna|paid/Boris|@due,#More,Who|Fee/Anna|due/Boris|due,End."},
@@ -140,26 +140,26 @@ func expectOfflineEditsFollow(t *testing.T, reworks ...rework) {
 }
 
 func TestAnOfflineEditFollowsWhatAFileHasMoved(t *testing.T) {
-	knownbug.Open(t, "TL2")
+	knownbug.Open(t, "TL2", "the offline edit is wrong")
 	expectOfflineEditsFollow(t,
 		rework{"Anna|@paid/Boris|due/Carl|held", "Boris|due/Carl|held/Anna|@paid"},
 		rework{"Fee|Who|Stage/@paid|Anna|draft", "Who|Stage|Fee/Anna|draft|@paid"})
 }
 
 func TestAnOfflineEditFollowsAMovedSection(t *testing.T) {
-	knownbug.Open(t, "TL1")
+	knownbug.Open(t, "TL1", "the offline edit is wrong")
 	expectOfflineEditsFollow(t,
 		rework{"#Calm,All @quiet.,#Storm,The wind rose in the night.", "#Storm,The wind rose in the night.,#Calm,All @quiet."})
 }
 
 func TestAnOfflineEditFollowsARenumberedChapter(t *testing.T) {
-	knownbug.Open(t, "TS5")
+	knownbug.Open(t, "TS5", "the offline edit is wrong")
 	expectOfflineEditsFollow(t,
 		rework{"#One,To @come.,The storm.,#Two,To come.,The calm.", "#One,To come.,New one.,#Two,To @come.,The storm.,#Three,To come.,The calm."})
 }
 
 func TestAnOfflineEditFollowsASwappedFootnote(t *testing.T) {
-	knownbug.Open(t, "TT1")
+	knownbug.Open(t, "TT1", "the offline edit is wrong")
 	base := parse(t, Markdown, "Rome fell.[^1] Huns came.[^2]\n\n[^1]: Gibbon.\n\n[^2]: Priscus.\n")
 	file := must(Markdown.Parse([]byte("Rome fell.[^1] Huns came.[^2]\n\n[^1]: Priscus.\n\n[^2]: Gibbon.\n")))
 	before, _, _ := strings.Cut(base.Text(), "bon.")
@@ -171,7 +171,7 @@ func TestAnOfflineEditFollowsASwappedFootnote(t *testing.T) {
 }
 
 func TestANumberedTableThatNowReadsAsAnotherDidIsToldFromOneRenumbered(t *testing.T) {
-	knownbug.Open(t, "UA2")
+	knownbug.Open(t, "UA2", "Priscuszz")
 	const base = "#Week 1,Who|Fee/Anna|paid/Boris|@due,#Week 2,Who|Fee/Anna|due/Boris|due"
 	expectBothReadings(t,
 		rework{base, "#Week 1,Who|Fee/Anna|closed/Boris|@due,#Week 2,Who|Fee/Anna|paid/Boris|due"},
@@ -179,7 +179,7 @@ func TestANumberedTableThatNowReadsAsAnotherDidIsToldFromOneRenumbered(t *testin
 }
 
 func TestRepeatingAnImportThatPickedOtherIDsChangesNothing(t *testing.T) {
-	knownbug.Open(t, "UA4")
+	knownbug.Open(t, "UA4", "both have changed the text near")
 	base := sketch(t, "Intro.,A|B/one|,End.")
 	patch, _ := edit(HTML, base, blocks.Read(sketch(t, "Intro.,A|B/one|/two|2,End.")))
 	mine := delta.Compose(base, patch)
@@ -254,7 +254,7 @@ func TestLikeCommentsInTwoPlacesAreTwoThreads(t *testing.T) {
 }
 
 func TestWordsThatAWordFileDropsAreKeptIfSomebodyOfflineKeepsThem(t *testing.T) {
-	knownbug.Open(t, "WB2")
+	knownbug.Open(t, "WB2", `He was guilty."`)
 	suggested := delta.Attribute{Type: "deletion", Name: `{"author":"Cy"}`, Value: "true"}
 	onWord := func(a delta.Attribute) delta.Delta {
 		return delta.Delta{{Retain: len("\nHe was ")}, {Retain: len("not "), Attributes: delta.Attributes{a}}}

@@ -95,13 +95,13 @@ func expectBothReadings(t *testing.T, readings ...rework) {
 }
 
 func TestARowAppendedToANumberedTableIsToldFromOneInserted(t *testing.T) {
-	knownbug.Open(t, "TS1")
+	knownbug.Open(t, "TS1", "the offline edit is wrong")
 	const base = "1|done|due/2|waiting|@due"
 	expectBothReadings(t, rework{base, "1|done|due/2|draft|@due/3|waiting|due"}, rework{base, "1|done|due/2|draft|due/3|waiting|@due"})
 }
 
 func TestAnOfflineEditStaysInTheOneOfTwoEqualParagraphsThatIsKept(t *testing.T) {
-	knownbug.Open(t, "TS7")
+	knownbug.Open(t, "TS7", "the offline edit is wrong")
 	const file = "He @nodded.,The end."
 	expectBothReadings(t, rework{"He @nodded.,He nodded.,The end.", file}, rework{"He nodded.,He @nodded.,The end.", file})
 }

@@ -77,7 +77,7 @@ func TestTwoOldDisksBringNoDeletedTextBack(t *testing.T) {
 
 // Two disks are old, and Ben's laptop, which is behind even those, returns a moment before the one that can show it.
 func TestALaptopThatCatchesUpFromOldDisksDoesNotFallBack(t *testing.T) {
-	knownbug.Open(t, "AD3")
+	knownbug.Open(t, "AD3", "there were 1 fallbacks")
 	t.Parallel()
 	s, book := startTwoServers(t, 3, 3), manuscriptPath("novel")
 	ann := s.open("ann", "novel")

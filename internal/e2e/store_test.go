@@ -106,7 +106,7 @@ func TestRemovedFoundersThatReturnEmptyDoNoHarm(t *testing.T) {
 
 // The only disk is old, and the laptop that could show that stays away.
 func TestOldDisksDoNotServeTheOldText(t *testing.T) {
-	knownbug.Open(t, "SV1")
+	knownbug.Open(t, "SV1", `a new laptop reads "One.\nTwo.\nA libel.`)
 	s := startLoneStore(t)
 	ann := s.writer("novel")
 	ann.add(firstDraft)

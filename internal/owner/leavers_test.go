@@ -21,7 +21,7 @@ func TestALeaversPinIsReleasedThoughAnotherBackupDatesItsGrantLater(t *testing.T
 
 // Ann has left after five starts, and then the store has gone back in time unnoticed. A copy of her disk is at its second start.
 func TestALeaversCopyKeepsItsPinAfterAnUnnoticedLoss(t *testing.T) {
-	knownbug.Open(t, "BB1")
+	knownbug.Open(t, "BB1", "the copy has lost its pin")
 	d, key := newDesk(t, 0), protocol.Key{7}
 	d.converse(key)(2*manuscriptlog.AsksPerStart + 1)
 	if d.Farewell(key.ID(), 5*manuscriptlog.AsksPerStart+1); d.ledger.Member(key.ID()).Gone() {

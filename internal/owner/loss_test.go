@@ -14,7 +14,7 @@ func TestTheNextOwnerKnowsThatAWaitEndedInItsFirstSecond(t *testing.T) {
 }
 
 func TestTheNextOwnerKnowsThatAWaitEndedThoughTheLossIsDatedFarAhead(t *testing.T) {
-	knownbug.Open(t, "TQ3")
+	knownbug.Open(t, "TQ3", "Carl waits again")
 	checkWaitStaysOver(t, 3600)
 }
 

@@ -38,6 +38,6 @@ func takeReplicaID(t *testing.T, restartsSince uint64) {
 }
 
 func TestAReplicaIDIsRefusedThoughItsLaptopHasRestartedOftenSince(t *testing.T) {
-	knownbug.Open(t, "AX2")
+	knownbug.Open(t, "AX2", "the refusal is <nil>")
 	takeReplicaID(t, manuscriptlog.KeptWriters)
 }

@@ -282,7 +282,7 @@ func TestMergeWarnsOfTypingThatItCannotSee(t *testing.T) {
 
 // Another history has the same three inputs, and deserves the result that this one gets: the co-editor has done nothing.
 func TestReplayTellsACoEditorsWordsFromEqualOnes(t *testing.T) {
-	knownbug.Open(t, "BR5")
+	knownbug.Open(t, "BR5", "the word that the co-editor has typed again is not in")
 	base, mine := edit("|a<|Yes.>|b")
 	_, theirs := edit("|a(|Yes.)<|Yes.>|b")
 	current := delta.Compose(base, theirs)

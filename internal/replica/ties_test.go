@@ -276,7 +276,7 @@ func TestABackupKeepsAPassageThatWasSwappedAndNeverSent(t *testing.T) {
 }
 
 func TestABackupSendsAPassageThatWasSwappedAndNeverSent(t *testing.T) {
-	knownbug.Open(t, "BG2")
+	knownbug.Open(t, "BG2", "the passage is there 0 times")
 	eachRestoredBackup(t, func(when, text, _ string) {
 		if n := strings.Count(text, "BOB"); n != 1 {
 			t.Errorf("%s: the passage is there %d times", when, n)
@@ -356,7 +356,7 @@ func TestTwinsOfWhichOneHasSwappedKeepThePassage(t *testing.T) {
 }
 
 func TestTwinsOfWhichOneHasSwappedSendThePassageOnce(t *testing.T) {
-	knownbug.Open(t, "BG5")
+	knownbug.Open(t, "BG5", "the passage is there 2 times")
 	eachRaceOfTwins(t, func(when string, times int, _ bool) {
 		if times != 1 {
 			t.Errorf("%s: the passage is there %d times", when, times)

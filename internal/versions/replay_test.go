@@ -161,7 +161,7 @@ func TestACutThatHasSpentItsWorkEndsSoonAndSparesOtherWriters(t *testing.T) {
 
 // This cut affords little. With a text that is heavy enough, a real one comes to the same.
 func TestEachLargeDeletionGetsAVersionHoweverMuchWorkThatIs(t *testing.T) {
-	knownbug.Open(t, "LD4")
+	knownbug.Open(t, "LD4", "40 drafts were deleted, and")
 	const drafts = 40
 	l, log := newDraftedLog("ann"), Of(new(store.Memory), "novel")
 	for i := range drafts {
@@ -174,7 +174,7 @@ func TestEachLargeDeletionGetsAVersionHoweverMuchWorkThatIs(t *testing.T) {
 }
 
 func TestEveryAutomaticVersionLastsItsTimeThoughTheRoomIsFull(t *testing.T) {
-	knownbug.Open(t, "BB3")
+	knownbug.Open(t, "BB3", "has been pushed out")
 	set := new(Set)
 	for i := range maxAutomatic + 1 {
 		must(set.Add(madeAt(Deletion, time.Duration(i)*time.Minute), delta.Delta{{Insert: fmt.Sprint("Draft ", i)}}))

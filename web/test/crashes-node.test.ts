@@ -135,6 +135,11 @@ test("a laptop of 1.0 that could not start on a full disk has lost nothing", { s
 });
 
 if (canMount)
-  knownBug("RS9", "a laptop that release 1.0 last ran starts on a disk that is full", async (t) => {
-    await (await fullDiskOfRelease1(t)).start();
-  });
+  knownBug(
+    "RS9",
+    "No space left on device",
+    "a laptop that release 1.0 last ran starts on a disk that is full",
+    async (t) => {
+      await (await fullDiskOfRelease1(t)).start();
+    },
+  );

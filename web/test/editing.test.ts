@@ -368,6 +368,7 @@ test("a footnote that is pasted over itself without its reference stays that ref
 for (const author of [undefined, "Cy"])
   knownBug(
     "UE1",
+    "-   '1 Gibbon'",
     `a footnote whose cut is suggested stays its reference's note when ${author ? "suggested" : "pasted"} elsewhere`,
     async () => {
       const { ann, editor } = await bookWithNote();
@@ -494,7 +495,7 @@ for (const verdict of [accept, reject]) {
   });
 }
 
-knownBug("UI3", "a footnote that is dragged as a suggestion is kept by a Word file", async () => {
+knownBug("UI3", "were left out (1)", "a footnote that is dragged as a suggestion is kept by a Word file", async () => {
   const { ann } = await bookWithSuggestedMove("dragged", "came");
   const book = await throughWord(ann);
   const shown = editorOn(book);
@@ -530,6 +531,7 @@ test("a copy of a footnote that a co-editor has struck out does not take its ref
 
 knownBug(
   "XC3",
+  "disagrees.GibbonBuryLast words.",
   "a passage that starts at a footnote's first word is dragged to the very place of the drop",
   async () => {
     const { editor } = await bookWithNote();
@@ -539,12 +541,17 @@ knownBug(
   },
 );
 
-knownBug("YA4", "a drag that ends inside a footnote and turns into a copy splits no paragraph", async () => {
-  const { editor } = await bookWithNote();
-  copy(editor, "stayed", "Gibbon");
-  drag(editor, "words", { ctrlKey: true, altKey: true });
-  assert.equal(editor.state.doc.lastChild?.textContent, "Gibbonwords.");
-});
+knownBug(
+  "YA4",
+  "+ 'words.'",
+  "a drag that ends inside a footnote and turns into a copy splits no paragraph",
+  async () => {
+    const { editor } = await bookWithNote();
+    copy(editor, "stayed", "Gibbon");
+    drag(editor, "words", { ctrlKey: true, altKey: true });
+    assert.equal(editor.state.doc.lastChild?.textContent, "Gibbonwords.");
+  },
+);
 
 for (const place of ["Goths ", "came.", "Last"])
   test(`typing goes on after a footnote whose move to "${place}" is suggested, not at its reference`, async () => {

@@ -176,7 +176,7 @@ async function assertStaysWhenSentInVain(name: string, meanwhile = async () => {
 
 test("it stays there when it was sent just as the network went silent", () => assertStaysWhenSentInVain("sent"));
 
-knownBug.sometimes("BE4", "it stays there when it was sent in vain, and the server has restarted since", () =>
+knownBug.sometimes("BE4", "XYZb", "it stays there when it was sent in vain, and the server has restarted since", () =>
   assertStaysWhenSentInVain("sent before a restart", () => server.kill().then(async () => void (await server.start()))),
 );
 
@@ -313,7 +313,7 @@ test("typing at a paragraph's end stays there in any editor that has ParagraphEn
   assert.equal(text, "\nOneabc\nXYZ");
 });
 
-knownBug("BE4", "typing at a paragraph's end stays there in an editor without ParagraphEnds", async () => {
+knownBug("BE4", "XYZabc", "typing at a paragraph's end stays there in an editor without ParagraphEnds", async () => {
   const [ann, ben] = writers;
   await begin("without", "\nOne\nTwo", [StarterKit.configure(starterKit)]);
   await ben.goOffline();

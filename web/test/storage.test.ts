@@ -330,10 +330,15 @@ test("a default directory of 1.0 stays with the first service that uses it", asy
   assert.deepEqual(await textsAfterRelease1(["/one", "/two/", "/", "/one/"]), ["Unsent.", "", "", "Unsent."]);
 });
 
-knownBug("EC1", "a default directory that 1.0 filled for one service is not given to another", async () => {
-  const [other, own] = ["/two/", "/one/"];
-  assert.deepEqual(await textsAfterRelease1([other, own]), ["", "Unsent."]);
-});
+knownBug(
+  "EC1",
+  "+   'Unsent.'",
+  "a default directory that 1.0 filled for one service is not given to another",
+  async () => {
+    const [other, own] = ["/two/", "/one/"];
+    assert.deepEqual(await textsAfterRelease1([other, own]), ["", "Unsent."]);
+  },
+);
 
 test("promises settle when the client is closed, or the service refuses", async () => {
   const stet = connect({ url: server.url, token: server.admin, database: newDir() });

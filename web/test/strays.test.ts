@@ -96,7 +96,7 @@ for (const mine of [true, false]) {
     ["typing after a passage whose move is accepted", add, `${passage} He hid.`],
     ["a comment in a passage whose move is accepted", comment, commented],
   ] as const)
-    knownBug("WB10", `${name} ${offered}`, () => isCarried(name, mine, suggestMove(accept), edit, carried));
+    knownBug("WB10", "+ []", `${name} ${offered}`, () => isCarried(name, mine, suggestMove(accept), edit, carried));
 }
 
 const moveToFront: Work = (book) =>
@@ -178,7 +178,7 @@ const addRejected: Work = async (book) => {
   await reject(book, suggestionsIn(book));
 };
 
-knownBug("XG3", "a deletion whose words are also in a new sentence is no stray", async () => {
+knownBug("XG3", "moved: {", "a deletion whose words are also in a new sentence is no stray", async () => {
   const offline = echo((book) => book.delete(1, 4));
   const { strays } = await (await meet("echo", cut, offline)).away();
   assert.deepEqual(strays, []);

@@ -270,7 +270,7 @@ for (const step of ["undo", "redo"] as const)
   for (const cuts of [0, 1, 2, 3]) {
     const name = `text that shows again by ${step}, ${cuts} cuts after a co-editor's verdict, is kept from the sweep`;
     if (cuts < 2) test(name, () => takeBackOffline(step, cuts));
-    else knownBug("WB6", name, () => takeBackOffline(step, cuts));
+    else knownBug("WB6", "+ 'He was guilty.'", name, () => takeBackOffline(step, cuts));
   }
 
 /** Cy edits a sentence offline. Ann suggests deleting it, and Ben accepts. Two cuts later, one of them undoes that. */
@@ -296,7 +296,7 @@ async function undoBesideOfflineEdits(whose: "suggestion" | "verdict") {
 test("a late undo of an accepted suggestion keeps an offline co-editor's edits in its text", () =>
   undoBesideOfflineEdits("suggestion"));
 
-knownBug("XE1", "a late undo of a verdict keeps an offline co-editor's edits in its text", () =>
+knownBug("XE1", "not more. 250Two.", "a late undo of a verdict keeps an offline co-editor's edits in its text", () =>
   undoBesideOfflineEdits("verdict"),
 );
 
@@ -484,7 +484,7 @@ for (const merges of [false, true]) {
     await team.close();
     assert.match(text, /good day/);
   };
-  if (merges) knownBug("YG1", name, body);
+  if (merges) knownBug("YG1", "text|day|four", name, body);
   else test(name, body);
 }
 

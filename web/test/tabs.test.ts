@@ -247,8 +247,12 @@ test("a tab whose download of the engine broke takes over once it has that", () 
 test("a tab whose download of the engine was put off takes over once it has that", () =>
   takesOverAfter("put-off", (response) => response.writeHead(429).end()));
 
-knownBug("XE3", "a tab that got a page in place of the engine takes over once it has that", () =>
-  takesOverAfter("portal", (response) => response.writeHead(200, { "Content-Type": "text/html" }).end("<p>Log in")),
+knownBug(
+  "XE3",
+  "the engine is not at",
+  "a tab that got a page in place of the engine takes over once it has that",
+  () =>
+    takesOverAfter("portal", (response) => response.writeHead(200, { "Content-Type": "text/html" }).end("<p>Log in")),
 );
 
 const stall: Fault = (response) =>
@@ -264,28 +268,33 @@ test("a tab whose download of the engine stalls lets another take over", async (
   await second.close();
 });
 
-knownBug("XE3", "the first tab does not hold up the others while its download of the engine stalls", async (t) => {
-  await begin("held-up", "text\n");
-  let downloads = 0;
-  const site = await startSite((url) => (url.endsWith(".wasm") && ++downloads === 1 ? stall : undefined));
-  const options = JSON.stringify({ url: ann.network.url, token: ann.token });
-  const startOpening = async () => {
-    const page = await ann.newPage();
-    t.after(() => page.close());
-    await page.goto(site);
-    await page.evaluate(`void import("/browser.js").then(async ({ connect }) => {
+knownBug(
+  "XE3",
+  "Timeout 5000ms exceeded",
+  "the first tab does not hold up the others while its download of the engine stalls",
+  async (t) => {
+    await begin("held-up", "text\n");
+    let downloads = 0;
+    const site = await startSite((url) => (url.endsWith(".wasm") && ++downloads === 1 ? stall : undefined));
+    const options = JSON.stringify({ url: ann.network.url, token: ann.token });
+    const startOpening = async () => {
+      const page = await ann.newPage();
+      t.after(() => page.close());
+      await page.goto(site);
+      await page.evaluate(`void import("/browser.js").then(async ({ connect }) => {
       globalThis.book = await connect(${options}).open("held-up");
     })`);
-    return page;
-  };
-  const first = await startOpening();
-  const isLeading = `navigator.locks.query().then(({ held }) => held.some(({ name }) => name.endsWith("engine")))`;
-  await eventually(async () => assert.ok(downloads > 0 && (await first.evaluate(isLeading))));
-  const second = await startOpening();
-  await second.waitForFunction("globalThis.book", null, { timeout: 5000 });
-});
+      return page;
+    };
+    const first = await startOpening();
+    const isLeading = `navigator.locks.query().then(({ held }) => held.some(({ name }) => name.endsWith("engine")))`;
+    await eventually(async () => assert.ok(downloads > 0 && (await first.evaluate(isLeading))));
+    const second = await startOpening();
+    await second.waitForFunction("globalThis.book", null, { timeout: 5000 });
+  },
+);
 
-knownBug("YC2", "two tabs that start together without the engine both say so", async (t) => {
+knownBug("YC2", "Timeout 5000ms exceeded", "two tabs that start together without the engine both say so", async (t) => {
   await begin("together", "text\n");
   let refuse = () => {};
   const refused = new Promise<void>((resolve) => (refuse = resolve));

@@ -147,6 +147,7 @@ test("a schema's own marks show after an import, whatever they are called", asyn
 
 knownBug(
   "UD2",
+  "type: 'comment'",
   "marks that may overlap show after an import, though an older y-prosemirror put no hash on them",
   async () => {
     const names = ["comment", "insertion", "deletion", "remark"];
@@ -166,27 +167,37 @@ knownBug(
   },
 );
 
-knownBug("TW3", "an image that is alone in a schema's own text block shows after an import", async () => {
-  const nodes = basic.spec.nodes.append({ banner: { group: "block", content: "inline*" } });
-  const schema = new Schema({ nodes, marks: basic.spec.marks });
-  const image = schema.node("image", { src: "https://example.org/a.png" });
-  const doc = schema.node("doc", null, schema.node("banner", null, image));
-  await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("banner"));
-  assert.equal(String(await shownWith(schema, "banner")), "doc(banner(image))");
-});
+knownBug(
+  "TW3",
+  "+ 'doc(paragraph)'",
+  "an image that is alone in a schema's own text block shows after an import",
+  async () => {
+    const nodes = basic.spec.nodes.append({ banner: { group: "block", content: "inline*" } });
+    const schema = new Schema({ nodes, marks: basic.spec.marks });
+    const image = schema.node("image", { src: "https://example.org/a.png" });
+    const doc = schema.node("doc", null, schema.node("banner", null, image));
+    await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("banner"));
+    assert.equal(String(await shownWith(schema, "banner")), "doc(banner(image))");
+  },
+);
 
-knownBug("TW3", "an import names an inline node with text that is alone in a schema's own text block", async () => {
-  const nodes = basic.spec.nodes.append({
-    banner: { group: "block", content: "inline*" },
-    math: { group: "inline", inline: true, content: "text*" },
-  });
-  const schema = new Schema({ nodes });
-  const doc = schema.node("doc", null, schema.node("banner", null, schema.node("math", null, schema.text("E=mc2"))));
-  const { guessed } = await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("formula"));
-  assert.deepEqual(guessed.inline, ["math"]);
-});
+knownBug(
+  "TW3",
+  "-   'math'",
+  "an import names an inline node with text that is alone in a schema's own text block",
+  async () => {
+    const nodes = basic.spec.nodes.append({
+      banner: { group: "block", content: "inline*" },
+      math: { group: "inline", inline: true, content: "text*" },
+    });
+    const schema = new Schema({ nodes });
+    const doc = schema.node("doc", null, schema.node("banner", null, schema.node("math", null, schema.text("E=mc2"))));
+    const { guessed } = await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("formula"));
+    assert.deepEqual(guessed.inline, ["math"]);
+  },
+);
 
-knownBug("UD2", "an import names a highlight that has no hash, since it may overlap", async () => {
+knownBug("UD2", "-   'highlight'", "an import names a highlight that has no hash, since it may overlap", async () => {
   const schema = new Schema({ nodes: basic.spec.nodes, marks: { highlight: { attrs: { id: {} } } } });
   const words = schema.text("a", [schema.mark("highlight", { id: "1" })]);
   const doc = schema.node("doc", null, schema.node("paragraph", null, words));
@@ -194,12 +205,17 @@ knownBug("UD2", "an import names a highlight that has no hash, since it may over
   assert.deepEqual(guessed.overlapping, ["highlight"]);
 });
 
-knownBug("TW2", "a document that uses only strong shows it, though its schema has bold too", async () => {
-  const doc = basic.node("doc", null, basic.node("paragraph", null, basic.text("Tea", [basic.mark("strong")])));
-  await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("strong"));
-  const withBold = new Schema({ nodes: basic.spec.nodes, marks: basic.spec.marks.append({ bold: {} }) });
-  for (const schema of [basic, withBold]) assert.equal(String(await shownWith(schema, "strong")), String(doc));
-});
+knownBug(
+  "TW2",
+  "paragraph(bold(",
+  "a document that uses only strong shows it, though its schema has bold too",
+  async () => {
+    const doc = basic.node("doc", null, basic.node("paragraph", null, basic.text("Tea", [basic.mark("strong")])));
+    await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("strong"));
+    const withBold = new Schema({ nodes: basic.spec.nodes, marks: basic.spec.marks.append({ bold: {} }) });
+    for (const schema of [basic, withBold]) assert.equal(String(await shownWith(schema, "strong")), String(doc));
+  },
+);
 
 test("the command names what it had to guess of a schema, and is exact once it is told", async () => {
   const names = ["comment", "insertion", "deletion", "remark"];

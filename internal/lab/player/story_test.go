@@ -109,7 +109,7 @@ func TestStories(t *testing.T) {
 // As in the story of that name, but later cuts have made Ann's state forget which of its words are new. It is then the same as
 // if she had typed "Yes." after the old one and deleted that again, and there Cyd's deletion must stand.
 func TestALateMergeKeepsWordsThatWereTypedAgainLongAgo(t *testing.T) {
-	knownbug.Open(t, "BB2")
+	knownbug.Open(t, "BB2", `all read "\nKept.\nEnd."`)
 	story, err := os.ReadFile("testdata/recovery-merges-words-that-were-typed-again.txt")
 	if err != nil {
 		t.Fatal(err)

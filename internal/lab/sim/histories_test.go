@@ -451,7 +451,7 @@ func TestReinstalledFoundersThatTheirClusterCanReachNeverServe(t *testing.T) {
 }
 
 func TestANewServerThatReachesOnlyReinstalledFoundersGetsNoAnswer(t *testing.T) {
-	knownbug.Open(t, "BD2")
+	knownbug.Open(t, "BD2", "the log reads as empty")
 	w := newWorld(1, Options{})
 	err := w.run(func() {
 		if n, err := reinstallFounder(w, time.Hour)(); err == nil && n == 0 {
@@ -465,7 +465,7 @@ func TestANewServerThatReachesOnlyReinstalledFoundersGetsNoAnswer(t *testing.T) 
 
 // The earlier cluster had removed a founder, whose disk therefore has nothing but tombstones of release 1.0.
 func TestADiskWithoutReplicasFromBeforeARestoreOfRelease1StopsNoGroup(t *testing.T) {
-	knownbug.Open(t, "BD3")
+	knownbug.Open(t, "BD3", "nothing is saved")
 	w := newWorld(1, Options{})
 	err := w.run(func() {
 		w.latency = time.Millisecond

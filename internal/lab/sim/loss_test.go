@@ -485,7 +485,7 @@ func TestANewVoterIsNotTakenForAnEmptiedDisk(t *testing.T) {
 
 // Release 1.0 neither marks the acknowledgements of a blank disk nor reads that mark, so here the network spoils it.
 func TestANewVoterIsNotTakenForAnEmptiedDiskBesideRelease1(t *testing.T) {
-	knownbug.Open(t, "SX7")
+	knownbug.Open(t, "SX7", "reports a loss, and there was none")
 	for seed := range uint64(10) {
 		w := newWorld(seed, Options{})
 		w.rewrite = func(msg []byte) []byte { return bytes.ReplaceAll(msg, []byte("blank"), []byte("other")) }

@@ -115,7 +115,7 @@ func TestAnOldDiskDoesNotReviveAMovedGroupWithAMemberThatMissedTheMove(t *testin
 
 // A group moves from A to X while B is down. A's disk is replaced. Then B returns, with C on an old disk, while X is away.
 func TestAnOldDiskDoesNotUndoAMoveThatOnlyAnAbsentNodeKnowsOf(t *testing.T) {
-	knownbug.Open(t, "XA5")
+	knownbug.Open(t, "XA5", "the group goes on without what only")
 	w := newWorld(1, Options{})
 	err := w.run(func() {
 		w.latency = time.Millisecond
@@ -268,7 +268,7 @@ func TestAGroupComesBackFromTwoEmptyDisksThoughRemovedNodesAreGone(t *testing.T)
 
 // All three disks of a group are lost, so nobody can bring it back.
 func TestAWhollyLostGroupStartsAgain(t *testing.T) {
-	knownbug.Open(t, "WA4")
+	knownbug.Open(t, "WA4", "has not reached this node yet")
 	for seed := range uint64(2) {
 		w := newWorld(seed, Options{})
 		err := w.run(func() {

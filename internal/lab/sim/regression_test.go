@@ -183,21 +183,21 @@ func TestWhatTheStoreForgetsOfACutIsDoneAgain(t *testing.T) {
 
 // The laptop's note of leaving is sealed with a key that the store has lost. A change to the code may send the seed down another path.
 func TestALeaversPinIsReleasedThoughTheStoreGoesBackToAnotherKey(t *testing.T) {
-	knownbug.Sometimes(t, "ZS2")
+	knownbug.Sometimes(t, "ZS2", "keeps a pin for a copy")
 	if r := Run(6562, Options{Raft: true, Disaster: Rollback}); r.Err != nil {
 		t.Error(r.Err)
 	}
 }
 
 func TestALaptopThatHasOftenRestartedIsNotToldThatItWasForgotten(t *testing.T) {
-	knownbug.Sometimes(t, "ZS3")
+	knownbug.Sometimes(t, "ZS3", "falls back without cause: the service has forgotten")
 	if r := Run(68398, Options{}); r.Err != nil {
 		t.Error(r.Err)
 	}
 }
 
 func TestACopyOfALaptopThatTakesANewKeyRaisesNoAlarm(t *testing.T) {
-	knownbug.Sometimes(t, "ZS4")
+	knownbug.Sometimes(t, "ZS4", "does not belong to this laptop")
 	if r := Run(54120, Options{Raft: true}); r.Err != nil {
 		t.Error(r.Err)
 	}

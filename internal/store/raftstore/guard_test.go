@@ -57,7 +57,7 @@ func TestSalvagedReplicasDoNotWaitForRemovedNodes(t *testing.T) {
 
 // Nodes 4 and 5 were added and never started. The founders have lost the ends of their logs, and the two have been removed since.
 func TestSalvagedReplicasDoNotWaitForRemovedNodesThatNeverStarted(t *testing.T) {
-	knownbug.Open(t, "YF1")
+	knownbug.Open(t, "YF1", "the guard waits for [4 5]")
 	all := members{index: 1, voters: []uint64{1, 2, 3}}
 	layout := func(version uint64, removed bool) *Layout {
 		nodes := []Member{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}, {"d", removed}, {"e", removed}}

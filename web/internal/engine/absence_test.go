@@ -75,7 +75,7 @@ func TestWhatChangesDuringASleepIsReported(t *testing.T) {
 }
 
 func TestAMoveWhoseAnswerWasLostIsToldOfAStray(t *testing.T) {
-	knownbug.Open(t, "WB9")
+	knownbug.Open(t, "WB9", "Strays:[]")
 	s, err := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
 	if err != nil {
 		t.Fatal(err)
