@@ -17,17 +17,24 @@ web/node_modules: web/package-lock.json
 
 # The tag lets tests plant flaws (internal/flaw). The binaries that tests start are built without it.
 # Some packages start a whole cluster, so each is given two cores.
-test:
-	go test -p $$((($$(nproc) + 1) / 2)) -tags flaws -timeout 60m ./...
-	$(MAKE) test-browser
+.PHONY: test-go
+test: test-go test-browser
+test-go: browser-tools
+	go test -p $$((($$(nproc) + 1) / 2)) -tags flaws -timeout 20m ./...
+
+# These packages are left out because they test other processes, which the race detector does not see into.
+.PHONY: test-race
+test-race:
+	go test -p $$((($$(nproc) + 3) / 4)) -race -short -timeout 30m $$(go list ./... | grep -vE '/internal/(e2e|lab/chaos)$$')
 
 # The tests that take long or take gigabytes: in Go they call slow.Test, and the others are in web/test/slow.
-.PHONY: test-slow
-test-slow:
+.PHONY: test-slow test-slow-go test-slow-browser
+test-slow: test-slow-go test-slow-browser
+test-slow-go: browser-tools
 	@files=$$(grep -rl --include='*_test.go' 'slow\.Test(t)' .); \
 	tests=$$(awk -F '[ (]' '/^func / { name = $$2 } /slow\.Test\(t\)/ { print name }' $$files | paste -sd '|'); \
-	STET_SLOW=1 go test -p $$((($$(nproc) + 7) / 8)) -tags flaws -timeout 60m -run "^($$tests)$$" $$(dirname $$files | sort -u)
-	$(MAKE) browser-tools
+	STET_SLOW=1 go test -p $$((($$(nproc) + 7) / 8)) -tags flaws -timeout 30m -run "^($$tests)$$" $$(dirname $$files | sort -u)
+test-slow-browser: browser-tools
 	cd web && npm run --silent test-files -- test/slow/*.test.ts
 
 # The slow test of random imports, at its full length. It takes about a quarter of an hour of processor time.
@@ -39,7 +46,6 @@ soak-imports:
 export PATH := $(PATH):$(CURDIR)/bin/browser
 
 test-browser: browser-tools
-	cd web && npm run --silent lint
 	@if [ -n "$$CHROMIUM$$(command -v chromium || command -v chromium-browser || command -v google-chrome)" ]; then \
 		cd web && npm test; \
 	else \
@@ -62,10 +68,14 @@ test-chart:
 bench-browser: browser-tools
 	cd web && npm run --silent bench
 
-browser-tools: web
+# BUILT=1 says that they are there, so that commands which run side by side do not build them under each other.
+browser-tools:
+ifndef BUILT
+	$(MAKE) web
 	$(MAKE) build
 	go build -o bin/test-peer ./web/test/peer
 	node web/test/chromium/provide.js
+endif
 
 # Binaries for Linux, macOS and Windows, the npm package and their checksums, in out/release.
 .PHONY: release
@@ -87,7 +97,8 @@ samples: browser-tools
 	go test ./internal/e2e -count 1 -run Sample
 	cd web && node --import tsx --test --test-reporter=spec test/upgrade.test.ts
 
-lint:
+lint: web/node_modules
+	cd web && npm run --silent lint
 	test -z "$$(gofmt -l .)"
 	go vet ./...
 	go vet -tags flaws ./internal/flaw

@@ -103,7 +103,9 @@ async function tryTokens(subject: string, tokens: string[], waiting?: string | n
     noteAnswer(token, response.status);
     return response.ok;
   };
-  const answers = await Promise.all(tokens.map((token) => !hasExpired(token) && isTaken(token).catch(() => false)));
+  const answers = await Promise.all(
+    tokens.map(async (token) => !hasExpired(token) && isTaken(token).catch(() => false)),
+  );
   const stored = storedTokens(); // they may have been renewed or signed out meanwhile
   const theirs = stored.filter((token) => readToken(token)?.subject === subject);
   const newer = theirs.filter((token) => !tokens.includes(token));

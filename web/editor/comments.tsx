@@ -220,7 +220,7 @@ function Card({
   const isBare = thread.remarks.length === 0;
   const submit = (event: Event) => {
     event.preventDefault();
-    if (text.trim()) comments.add(thread, { text: text.trim() });
+    if (text.trim()) void comments.add(thread, { text: text.trim() });
     setText("");
   };
   const cancel = () => {

@@ -26,7 +26,7 @@ export function Share({ doc, account, onClose }: { doc: Manuscript; account: Acc
   const result: Answer = answer?.level === level ? answer : { level };
   useEffect(() => {
     let current = true; // a late answer must not replace that for the chosen level
-    api(account, "POST", pathOf(doc.name, "/share"), { level })
+    void api(account, "POST", pathOf(doc.name, "/share"), { level })
       .then((response) => response.json())
       .then(({ token, expires }) => ({
         link: new URL(`#${new URLSearchParams({ token, doc: doc.name })}`, location.href).href,

@@ -162,7 +162,7 @@ function Comparison(props: ComparisonProps) {
   useEffect(() => listen(document, "selectionchange", () => setSelected(selectedPassage())), []);
   useEffect(() => {
     let current = true;
-    call(props, "GET", `/${version.id}/changes?with=${against}`)
+    void call(props, "GET", `/${version.id}/changes?with=${against}`)
       .then(async (response) => (await response.json()).changes)
       .catch((error) => error)
       .then((answer) => current && setChanges(answer));

@@ -51,7 +51,7 @@ export function lookOf(delta: Delta): Look[] {
   const blocks: { marker?: Attributes; text: string[][] }[] = [{ text: [] }];
   for (const { insert, attributes: a = {} } of delta) {
     const flags = ["bold", "italic", "underline", "strike", "code"].filter((type) => a[type]);
-    const link = /^https:/.test(String(a.link)) ? [`link=${a.link}`] : [];
+    const link = String(a.link).startsWith("https:") ? [`link=${a.link}`] : [];
     const marks = [...flags, ...link, ...((a.comment as string[]) ?? []).map((id) => `comment=${id}`)].sort();
     for (const char of insert!) {
       if (char === "\n") blocks.push({ marker: a, text: [] });

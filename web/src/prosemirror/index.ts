@@ -40,7 +40,7 @@ export const redo: Command = (state, dispatch) => undoOrRedo(state, "redo", !!di
 function undoOrRedo(state: EditorState, way: "undo" | "redo", perform: boolean): boolean {
   const manuscript = key.getState(state)?.manuscript;
   if (!manuscript || manuscript.readOnly) return false;
-  if (perform) manuscript[way]();
+  if (perform) void manuscript[way]();
   return perform || manuscript.status[way === "undo" ? "canUndo" : "canRedo"];
 }
 

@@ -44,7 +44,16 @@ export function leavesOf(nodes: readonly Node[], pos: number, shown?: readonly S
     for (let index = 0; index < nodes.length; index++) {
       const node = nodes[index];
       if (node.isTextblock || node.childCount === 0) {
-        leaves.push({ node, pos, parent, top: top ?? index, shown: shown?.[index]!, start: 0, textStart: 0, end: 0 });
+        leaves.push({
+          node,
+          pos,
+          parent,
+          top: top ?? index,
+          shown: shown?.[index] as Shown,
+          start: 0,
+          textStart: 0,
+          end: 0,
+        });
         previous = undefined;
       } else {
         previous = { node, parent, index, previous, frames: [], shown: shown?.[index] };

@@ -86,15 +86,15 @@ function signIn(token) {
   const { signal } = session;
   sessionStorage.setItem(tokenKey, token);
   showSignedIn(true);
-  poll(signal, async () => {
+  void poll(signal, async () => {
     await loadCluster(signal);
     return clusterEvery;
   });
-  poll(signal, async () => {
+  void poll(signal, async () => {
     const worked = await load("recovery", "recovery", views.recovery, signal);
     return worked ? recoveryEvery : clusterEvery;
   });
-  loadPins(signal);
+  void loadPins(signal);
 }
 
 function signOut(reason = "") {

@@ -117,7 +117,7 @@ test("a Node laptop that comes back with unsent words in 60 full-size books save
     await theirs.saved();
     await theirs.insert(theirs.length, randomBytes(bookBytes).toString("base64"));
     await theirs.saved();
-    theirs.close();
+    void theirs.close();
     await ben.leave(book.name);
     await server.cut(book.name);
     await book.insert(0, "unsent!");

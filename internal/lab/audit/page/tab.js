@@ -188,8 +188,8 @@ async function write() {
   }
 }
 
-if (job.Doc) write();
+if (job.Doc) void write();
 else
-  probes({ ask, sleep, files }, (Text, got, Want) => say({ What: "probe", Text, Got: String(got), Want }))
+  void probes({ ask, sleep, files }, (Text, got, Want) => say({ What: "probe", Text, Got: String(got), Want }))
     .catch(fail)
     .then(() => say({ What: "probed" }));
