@@ -13,7 +13,7 @@ import (
 // A cut erases the letter of a hidden character, so each Keep brings its letters along. Cuts go on numbering the character
 // for a while, so that its Hide can be undone, and then close it. A Keep that was written under an earlier cut opens it again.
 
-// grace is how many cuts number a hidden character after the window that logged its last Hide.
+// grace is how many cuts number a hidden character after its last Hide. Early cuts do not count.
 const grace = 3
 
 // hiding is the part of a Doc that holds its Hides and Keeps.
@@ -22,10 +22,11 @@ type hiding struct {
 	keeps   map[Stamp][]char // the characters of each Keep
 	keptIn  map[Stamp]int32  // and the window that logged it
 	watched map[char]bool    // those that the next cut may have to close
+	age     []int            // by window: how many cuts before it were not early
 }
 
 func newHiding() hiding {
-	return hiding{pleas: make([]plea, 1), keeps: map[Stamp][]char{}, keptIn: map[Stamp]int32{}, watched: map[char]bool{}}
+	return hiding{pleas: make([]plea, 1), keeps: map[Stamp][]char{}, keptIn: map[Stamp]int32{}, watched: map[char]bool{}, age: []int{0}}
 }
 
 // A claim is a Hide or a Keep.
@@ -35,7 +36,7 @@ type claim struct {
 	keep         bool
 	size         int64
 	verdict      bool
-	undoes       Stamp
+	undoes       uint64
 	seen         []Stamp
 }
 
@@ -46,11 +47,14 @@ type plea struct {
 	previous int32 // the character's plea before this one
 }
 
-// cancels reports whether a Keep cancels a Hide. It cancels the one that it undoes. It cancels any that has not seen it,
-// if both are verdicts, or if it is a move no larger than the Hide. A stamp counts only if that edit is earlier in the log.
+// cancels reports whether a Keep cancels a Hide. It cancels the earlier ones of the replica that it undoes. It cancels any
+// that has not seen it, if both are verdicts, or if it is a move no larger than the Hide.
 func cancels(keep, hide *claim) bool {
-	undoes := keep.undoes == hide.id && hide.edit < keep.edit
-	seen := uint64(keep.window) < hide.id.cut() || slices.Contains(hide.seen, keep.id) && keep.edit < hide.edit
+	undoes := keep.undoes != 0 && keep.undoes == hide.id.replica() && hide.edit < keep.edit
+	listed := slices.ContainsFunc(hide.seen, func(last Stamp) bool {
+		return last.cut() == keep.id.cut() && last.replica() == keep.id.replica() && last.tick() >= keep.id.tick()
+	})
+	seen := uint64(keep.window) < hide.id.cut() || listed && keep.edit < hide.edit
 	verdicts := keep.verdict && hide.verdict
 	rescues := 0 < keep.size && keep.size <= hide.size
 	return undoes || !seen && (verdicts || rescues)
@@ -81,8 +85,8 @@ func (d *Doc) pleasOf(c char) iter.Seq[plea] {
 	}
 }
 
-// letter returns a shown character's letter. If a cut has ever erased it, it is what the Keeps after the last such cut
-// brought along. Honest ones agree; of forged ones, the greatest wins.
+// letter returns a shown character's letter. If a cut has ever erased it, it is what the first Keep after the last such
+// cut brought along. Honest Keeps agree, and a forged one cannot alter text that shows.
 func (d *Doc) letter(c char, r reader) rune {
 	letter, erasedBy := d.tree.nodes[c].letter, int32(-1)
 	for p := range d.pleasOf(c) {
@@ -90,7 +94,7 @@ func (d *Doc) letter(c char, r reader) rune {
 		switch {
 		case !p.keep || !r.holds(p.edit):
 		case cut == erasedBy:
-			letter = max(letter, p.letter)
+			letter = p.letter
 		case erasedBy < 0 && d.hidden(c, func(edit int32) bool { return d.edits[edit].window < cut }):
 			letter, erasedBy = p.letter, cut
 		}
@@ -125,8 +129,6 @@ func (d *Doc) keep(l *Line, index int32) error {
 		return errors.New("it needs one letter for each character")
 	case l.Size < 0:
 		return errors.New("its size is negative")
-	case l.Undoes.compare(l.ID) >= 0:
-		return errors.New("it does not outrank the Hide that it undoes")
 	}
 	keep := &claim{edit: index, window: d.edits[index].window, id: l.ID, keep: true, size: l.Size, verdict: l.Verdict, undoes: l.Undoes}
 	d.keeps[l.ID], d.keptIn[l.ID] = chars, keep.window
@@ -145,12 +147,18 @@ func (d *Doc) plead(c char, p plea) {
 	}
 }
 
-// closeHidden closes each hidden character whose grace is over at a cut. No cut numbers it then, until a Keep comes.
-func (d *Doc) closeHidden(cut int32) {
+// takeCut closes each hidden character whose grace is over. No cut numbers it then, until a Keep comes.
+func (d *Doc) takeCut(early bool) {
+	now := d.age[len(d.age)-1]
+	if early {
+		d.age = append(d.age, now)
+		return
+	}
+	d.age = append(d.age, now+1)
 	for c := range d.watched {
 		if !d.hidden(c, func(int32) bool { return true }) {
 			delete(d.watched, c)
-		} else if cut > d.lastHidden(c)+grace {
+		} else if now-d.age[d.lastHidden(c)] >= grace {
 			d.tree.setClosed(c, true)
 			delete(d.watched, c)
 		}

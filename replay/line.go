@@ -16,11 +16,13 @@ import (
 
 // A Line is one line of a history: an edit or a cut. docs/formats.md describes the format.
 type Line struct {
-	Doc string `json:"doc"`
-	Op  string `json:"op"` // insert, delete, mark, slot, move, hide, keep or cut
-	Cut uint64 `json:"cut,omitzero"`
-	By  string `json:"by,omitzero"`
-	ID  Stamp  `json:"id,omitzero"`
+	Doc   string `json:"doc"`
+	Op    string `json:"op"` // insert, delete, mark, move, hide, keep or cut
+	Cut   uint64 `json:"cut,omitzero"`
+	Early bool   `json:"early,omitzero"` // the cut closes no hidden text, and does not count towards its grace
+
+	By string `json:"by,omitzero"`
+	ID Stamp  `json:"id,omitzero"`
 
 	After Name   `json:"after,omitzero"`
 	Text  string `json:"text,omitzero"`
@@ -35,11 +37,18 @@ type Line struct {
 	Before  Name           `json:"before,omitzero"`
 	Through Name           `json:"through,omitzero"`
 
-	Slot    Stamp   `json:"slot,omitzero"`    // where a move shows its characters; its Value numbers the piece
+	Ranges  []Range `json:"ranges,omitzero"`
 	Size    int64   `json:"size,omitzero"`    // of the whole passage that is moved or hidden
 	Verdict bool    `json:"verdict,omitzero"` // the Hide or Keep settles a suggestion
-	Undoes  Stamp   `json:"undoes,omitzero"`  // the Hide that a Keep takes back
-	Seen    []Stamp `json:"seen,omitzero"`    // Keeps that a Hide's author had seen since its cut
+	Undoes  uint64  `json:"undoes,omitzero"`  // the replica whose Hides a Keep takes back
+	Seen    []Stamp `json:"seen,omitzero"`    // for each writer, the last Keep that a Hide's author had seen
+}
+
+// A Range is a stretch of the stored order that a move takes, or that it releases from an earlier move.
+type Range struct {
+	From    Name `json:"from"`
+	Before  Name `json:"before"`
+	Release Name `json:"release,omitzero"` // the slot that loses the range
 }
 
 // A Stamp is an edit's id and its rank: cut, era, replica and tick, compared in that order.

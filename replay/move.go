@@ -3,54 +3,51 @@ package replay
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
-	"strconv"
 )
 
 // A move is a slot, which is typed at the destination as a character would be, and a mark on each piece of the passage.
 // Nothing changes its stored place. In "ab·c" with the slot at the dot, a mark on "a" makes the text read "bac".
 
-// A move is the key of one move's marks.
-type move struct {
-	slot Stamp
-	size int64
-}
-
-func (d *Doc) slot(l *Line, index int32) error {
-	err := d.insert(&Line{ID: l.ID, After: l.After, Text: "·"}, index)
-	if e := d.edits[index]; e.len > 0 {
-		d.tree.nodes[e.first].slot = true
+// move inserts a slot, and marks each of its ranges. The key of the mark is the slot. A range that is released from an
+// earlier move is a removal of that one's mark, and always wins, since an edit outranks all that it names.
+func (d *Doc) move(l *Line, index int32) error {
+	if l.Size <= 0 || len(l.Ranges) == 0 {
+		return errors.New("it needs a size and a range")
 	}
-	return err
-}
-
-func (d *Doc) move(l *Line, index int32) (err error) {
-	m := mark{edit: index, key: key{move: move{l.Slot, l.Size}}}
-	if string(l.Value) != "null" {
-		m.value = string(l.Value)
-		if m.piece, err = strconv.ParseInt(m.value, 10, 64); err != nil || m.piece < 0 {
-			return fmt.Errorf("%q does not number a piece", m.value)
+	slot := char(len(d.tree.nodes))
+	var marks []mark
+	for i, r := range l.Ranges {
+		from, errFrom := d.find(r.From, l.ID)
+		to, errTo := d.findOrEdge(r.Before, l.ID)
+		loser, errLoser := d.findOrEdge(r.Release, l.ID)
+		if err := cmp.Or(errFrom, errTo, errLoser); err != nil {
+			return err
+		}
+		if loser == root {
+			marks = append(marks, mark{edit: index, key: key{slot: slot}, value: "true", piece: int64(i), from: from, to: to})
+		} else if d.tree.nodes[loser].slot {
+			justASlot := from == to && d.tree.nodes[from].slot
+			marks = append(marks, mark{edit: index, key: key{slot: loser}, from: from, to: to, through: justASlot})
 		}
 	}
-	if l.Size <= 0 {
-		return errors.New("it has no size")
+	if err := d.insert(&Line{ID: l.ID, After: l.After, Text: "·"}, index); err != nil || d.edits[index].len == 0 {
+		return err // it is invalid, or a repeat
 	}
-	return d.cover(l, m)
+	d.tree.nodes[slot].slot, d.sizes[slot], d.marks = true, l.Size, append(d.marks, marks...)
+	return nil
 }
 
 // holder returns where a character shows, given the moves that are marked on it. The smallest of them holds it, so that
-// a sentence which is moved leaves a chapter which is moved. Of equals, the one whose slot has the highest stamp does.
-// A move counts only for a reader who has its slot.
-func holder(moves []*mark, slots map[Stamp]char) (slot char, piece int64) {
-	moves = slices.DeleteFunc(moves, func(m *mark) bool { return slots[m.key.slot] == root })
+// a sentence which is moved leaves a chapter which is moved. Of equals, the one with the highest stamp does.
+func (d *Doc) holder(moves []*mark) (slot char, piece int64) {
 	if len(moves) == 0 {
 		return root, 0
 	}
 	m := slices.MinFunc(moves, func(a, b *mark) int {
-		return cmp.Or(cmp.Compare(a.key.size, b.key.size), b.key.slot.compare(a.key.slot))
+		return cmp.Or(cmp.Compare(d.sizes[a.key.slot], d.sizes[b.key.slot]), d.stamp(b.key.slot).compare(d.stamp(a.key.slot)))
 	})
-	return slots[m.key.slot], m.piece
+	return m.key.slot, m.piece
 }
 
 // arrange puts parts from stored order into reading order, and leaves the slots out. A slot shows what it holds, by piece

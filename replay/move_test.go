@@ -6,14 +6,14 @@ import (
 	"testing"
 )
 
-// history returns the lines that follow a start which is typed under cut 0 and numbered by cut 1. "cut" takes the next cut.
+// history returns the lines that follow a start which is typed under cut 0 and numbered by cut 1. "cut" or "early" takes the next cut.
 // Any other line is a laptop's name, a stamp, an op and its other fields.
 func history(start string, lines ...string) string {
 	out, cuts := fmt.Sprintf(`{"op":"insert","by":"start","id":[0,1,9,1],"text":%q}`, start), 0
 	for _, line := range append([]string{"cut"}, lines...) {
-		if line == "cut" {
+		if line == "cut" || line == "early" {
 			cuts++
-			out += fmt.Sprintf("\n"+`{"op":"cut","cut":%d}`, cuts)
+			out += fmt.Sprintf("\n"+`{"op":"cut","cut":%d,"early":%t}`, cuts, line == "early")
 			continue
 		}
 		f := strings.SplitN(line, " ", 4)
@@ -39,33 +39,35 @@ func checkExamples(t *testing.T, invalid int, examples map[string]example) {
 }
 
 func TestMoves(t *testing.T) {
-	const (
-		annSlot = `ann 1,1,1,1 slot "after":4`
-		annMove = `ann 1,1,1,2 move "slot":[1,1,1,1],"size":3,"value":0,"from":0,"before":3`
-	)
+	const abc = `ann 1,1,1,1 move "after":4,"size":3,"ranges":[{"from":0,"before":3}]`
 	checkExamples(t, 0, map[string]example{
-		"typing follows the move": {"abcde", []string{annSlot, annMove, "cut", `ben 1,1,2,1 insert "after":2,"text":"X"`}, "deabcX"},
-		"the smaller move holds": {"abcde", []string{
-			`ben 1,1,0,1 slot "after":3`, `ben 1,1,0,2 move "slot":[1,1,0,1],"size":1,"value":0,"from":1,"before":2`, annSlot, annMove,
+		"typing follows the move":    {"abcde", []string{abc, "cut", `ben 1,1,2,1 insert "after":2,"text":"X"`}, "deabcX"},
+		"the smaller move holds":     {"abcde", []string{`ben 1,1,0,1 move "after":3,"size":1,"ranges":[{"from":1,"before":2}]`, abc}, "dbeac"},
+		"of equals, the higher does": {"abcde", []string{`ben 1,1,2,1 move "after":3,"size":3,"ranges":[{"from":0,"before":3}]`, abc}, "dabce"},
+		"a repeat does nothing":      {"abcde", []string{abc, `ann 1,1,1,1 move "after":4,"size":1,"ranges":[{"from":3,"before":4}]`}, "deabc"},
+		"pieces show as they are listed, and the first wins": {"abcde", []string{
+			`ann 1,1,1,1 move "after":4,"size":3,"ranges":[{"from":2,"before":3},{"from":0,"before":3}]`,
+		}, "decab"},
+		"a larger move takes what it releases": {"abcde", []string{
+			abc, `ann 1,1,1,2 move "after":3,"size":9,"ranges":[{"from":1,"before":2},{"from":1,"before":2,"release":[1,1,1,1]}]`,
 		}, "dbeac"},
-		"of equals, the higher slot does": {"abcde", []string{
-			`ben 1,1,2,1 slot "after":3`, `ben 1,1,2,2 move "slot":[1,1,2,1],"size":3,"value":0,"from":0,"before":3`, annSlot, annMove,
-		}, "dabce"},
-		"pieces show by their numbers": {"abcde", []string{
-			annSlot, `ann 1,1,1,2 move "slot":[1,1,1,1],"size":2,"value":10,"from":0,"through":0`,
-			`ann 1,1,1,3 move "slot":[1,1,1,1],"size":2,"value":9,"from":2,"through":2`,
-		}, "bdeca"},
-		"a move's mark can be removed": {"abcde", []string{
-			annSlot, annMove, `ann 1,1,1,3 move "slot":[1,1,1,1],"size":3,"value":null,"from":1,"before":2`,
-		}, "bdeac"},
+		"a slot is released alone": {"abcde", []string{
+			`ann 1,1,1,1 move "after":0,"size":1,"ranges":[{"from":3,"before":4}]`,
+			`ann 1,1,1,2 move "after":4,"size":3,"ranges":[{"from":0,"before":2}]`,
+			`ann 1,1,1,3 move "after":4,"size":1,"ranges":[{"from":[1,1,1,1],"before":[1,1,1,1],"release":[1,1,1,2]}]`,
+		}, "dceab"},
 		"the first slot of a cycle is freed": {"ab-cd", []string{
-			`ann 1,1,1,1 slot "after":3`, `ann 1,1,1,2 move "slot":[1,1,1,1],"size":2,"value":0,"from":0,"before":2`,
-			`ben 1,1,2,1 slot "after":0`, `ben 1,1,2,2 move "slot":[1,1,2,1],"size":2,"value":0,"from":3,"before":null`,
+			`ann 1,1,1,1 move "after":3,"size":2,"ranges":[{"from":0,"before":2}]`,
+			`ben 1,1,2,1 move "after":0,"size":2,"ranges":[{"from":3,"before":null}]`,
 		}, "cabd-"},
 		"a slot has a number, and is neither deleted nor hidden": {"abcde", []string{
-			annSlot, annMove, "cut", `ben 2,1,2,1 delete "spans":[{"from":4,"len":2}]`, `ben 2,1,2,2 hide "size":1,"spans":[{"from":5,"len":1}]`,
+			abc, "cut", `ben 2,1,2,1 delete "spans":[{"from":4,"len":2}]`, `ben 2,1,2,2 hide "size":1,"spans":[{"from":5,"len":1}]`,
 			"cut", `ben 3,1,2,1 insert "after":4,"text":"X"`,
 		}, "dabcX"},
+	})
+	checkExamples(t, 1, map[string]example{
+		"one bad name": {"abcde", []string{`ann 1,1,1,1 move "after":4,"size":3,"ranges":[{"from":0,"before":3},{"from":7,"before":null}]`}, "abcde"},
+		"no size":      {"abcde", []string{`ann 1,1,1,1 move "after":4,"ranges":[{"from":0,"before":3}]`}, "abcde"},
 	})
 }
 
@@ -79,9 +81,9 @@ func TestHidesAndKeeps(t *testing.T) {
 	)
 	checkExamples(t, 0, map[string]example{
 		"a Hide":                         {"abcd", []string{hide}, "ad"},
-		"its undo":                       {"abcd", []string{hide, "cut", keep + `,"undoes":[1,1,1,1]`}, "abcd"},
-		"an undo before it does nothing": {"abcd", []string{keep + `,"undoes":[1,1,1,1]`, hide}, "ad"},
-		"another's Hide stands":          {"abcd", []string{hide, `cy 1,1,3,1 hide "size":1,"spans":[{"from":1,"len":1}]`, keep + `,"undoes":[1,1,1,1]`}, "acd"},
+		"its undo":                       {"abcd", []string{hide, "cut", keep + `,"undoes":1`}, "abcd"},
+		"an undo before it does nothing": {"abcd", []string{keep + `,"undoes":1`, hide}, "ad"},
+		"another's Hide stands":          {"abcd", []string{hide, `cy 1,1,3,1 hide "size":1,"spans":[{"from":1,"len":1}]`, keep + `,"undoes":1`}, "acd"},
 		"a move as large rescues":        {"abcd", []string{moved, "cut", hide}, "abcd"},
 		"a larger one does not":          {"abcd", []string{hide, keep + `,"size":3`}, "ad"},
 		"a verdict beats a verdict":      {"abcd", []string{drop, keep + `,"verdict":true`}, "abcd"},
@@ -92,10 +94,11 @@ func TestHidesAndKeeps(t *testing.T) {
 		"unless that is logged later":    {"abcd", []string{`ann 1,2,1,1 hide "size":2,"seen":[[1,1,2,1]],` + bc, moved}, "abcd"},
 
 		"a Keep cannot alter what no cut has erased": {"abcd", []string{hide, `ben 1,1,2,1 keep "size":2,"text":"XY",` + bc}, "abcd"},
-		"after an erasure, the greatest letter wins": {"abcd", []string{hide, "cut", `cy 1,1,3,1 keep "text":"Az",` + bc, moved}, "abzd"},
+		"after an erasure, the first letter wins":    {"abcd", []string{hide, "cut", `cy 1,1,3,1 keep "text":"Az",` + bc, moved}, "aAzd"},
 		"but only until the next cut":                {"abcd", []string{hide, "cut", moved, "cut", `cy 1,1,3,1 keep "text":"zz",` + bc}, "abcd"},
 
-		"three cuts number hidden text": {"abcd", []string{hide, "cut", "cut", "cut", `ann 4,1,1,1 keep "undoes":[1,1,1,1],"text":"bc",` + bc}, "abcd"},
+		"three cuts number hidden text": {"abcd", []string{hide, "cut", "cut", "cut", `ann 4,1,1,1 keep "undoes":1,"text":"bc",` + bc}, "abcd"},
+		"early ones do not count":       {"abcd", []string{hide, "cut", "early", "cut", "cut", "early", `ann 6,1,1,1 keep "undoes":1,"text":"bc",` + bc}, "abcd"},
 		"the fourth closes it":          {"abcd", []string{hide, "cut", "cut", "cut", "cut", `ann 5,1,1,1 insert "after":1,"text":"X"`}, "adX"},
 		"a Keep opens it again":         {"abcd", []string{hide, "cut", "cut", "cut", "cut", moved, "cut", `ann 6,1,1,1 insert "after":1,"text":"X"`}, "abXcd"},
 		"and names it until then":       {"abcd", []string{hide, "cut", "cut", "cut", "cut", moved, `ann 5,1,1,1 delete "spans":[{"from":{"keep":[1,1,2,1],"nth":0},"len":2}]`}, "ad"},
@@ -103,7 +106,6 @@ func TestHidesAndKeeps(t *testing.T) {
 	const byKeep = ` delete "spans":[{"from":{"keep":[1,1,2,1],"nth":1},"len":1}]`
 	checkExamples(t, 1, map[string]example{
 		"too few letters":              {"abcd", []string{hide, `ben 1,1,2,1 keep "size":2,"text":"b",` + bc}, "ad"},
-		"an undo that is outranked":    {"abcd", []string{hide, `ben 1,1,0,1 keep "undoes":[1,1,1,1],"text":"bc",` + bc}, "ad"},
 		"a Hide that is outranked":     {"abcd", []string{hide + `,"seen":[[1,1,2,1]]`}, "abcd"},
 		"a Keep's name for a numbered": {"abcd", []string{hide, "cut", moved, `ann 2,1,1,1` + byKeep}, "abcd"},
 		"a Keep's name under its cut":  {"abcd", []string{moved, `ann 1,2,1,1` + byKeep}, "abcd"},
@@ -115,8 +117,8 @@ func TestAReaderHoldsOnlySomeMovesAndKeeps(t *testing.T) {
 	doc := load(t, history("abcd",
 		`ann 1,1,1,1 hide "size":3,"spans":[{"from":0,"len":3}]`, "cut",
 		`ben 1,1,2,1 keep "size":1,"text":"a","spans":[{"from":0,"len":1}]`,
-		`ben 1,1,2,2 slot "after":3`, `ben 1,1,2,3 move "slot":[1,1,2,2],"size":1,"value":0,"from":0,"before":1`)).Doc("")
-	for want, has := range map[string][2]int{"abcd": {0, 2}, "d": {1, 0}, "ad": {1, 2}, "bcda": {0, 3}, "da": {1, 3}} {
+		`ben 1,1,2,2 move "after":3,"size":1,"ranges":[{"from":0,"before":1}]`)).Doc("")
+	for want, has := range map[string][2]int{"abcd": {0, 1}, "d": {1, 0}, "ad": {1, 1}, "bcda": {0, 2}, "da": {1, 2}} {
 		got, err := doc.ReadHaving(map[string]int{"start": 1, "ann": has[0], "ben": has[1]})
 		if got.Text() != want || err != nil {
 			t.Errorf("with %v it reads %q, not %q: %v", has, got.Text(), want, err)

@@ -111,8 +111,10 @@ func endOp(out delta.Delta, text []rune) delta.Delta {
 }
 
 // rank orders marks from the weakest to the strongest. Only a hostile laptop gives two the same stamp, and then the one
-// that the log has first wins.
-func (a cover) rank(b cover) int { return cmp.Or(a.id.compare(b.id), cmp.Compare(b.edit, a.edit)) }
+// that the log has first wins. Of one move's pieces, the first does.
+func (a cover) rank(b cover) int {
+	return cmp.Or(a.id.compare(b.id), cmp.Compare(b.edit, a.edit), cmp.Compare(b.piece, a.piece))
+}
 
 // A part is one slot, or some characters that are neighbours in stored order and have the same marks.
 type part struct {
@@ -124,10 +126,10 @@ type part struct {
 
 // divide splits the stored order at each mark's boundary, and around each slot.
 func (d *Doc) divide(stored []char, covers []cover) (parts []part) {
-	bounds, slots := []int32{0, int32(len(stored))}, map[Stamp]char{}
+	bounds := []int32{0, int32(len(stored))}
 	for i, c := range stored {
 		if d.tree.nodes[c].slot {
-			bounds, slots[d.stamp(c)] = append(bounds, int32(i), int32(i+1)), c
+			bounds = append(bounds, int32(i), int32(i+1))
 		}
 	}
 	for _, c := range covers {
@@ -146,7 +148,7 @@ func (d *Doc) divide(stored []char, covers []cover) (parts []part) {
 		}
 		formats, moves := winners(open, at)
 		p := part{chars: stored[at:bounds[n+1]], attributes: format(formats)}
-		p.heldBy, p.piece = holder(moves, slots)
+		p.heldBy, p.piece = d.holder(moves)
 		parts = append(parts, p)
 	}
 	return parts

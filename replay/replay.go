@@ -30,6 +30,7 @@ type Doc struct {
 	typed   map[author][]int32 // each author's inserts, as indexes into edits, by rising tick
 	deletes []deletion
 	marks   []mark
+	sizes   map[char]int64 // of each slot's move
 	hiding
 	invalid []error
 }
@@ -55,14 +56,14 @@ type deletion struct {
 type key struct {
 	typ, name string
 	since     uint64
-	move      // instead of the rest, if the mark is a move's
+	slot      char // instead of the rest, if the mark is a move's
 }
 
 type mark struct {
 	edit     int32
 	key      key
 	value    string // JSON; empty removes
-	piece    int64  // a move's value
+	piece    int64  // for a move: which of its ranges this is
 	from, to char   // to is root for the end of the text
 	through  bool
 }
@@ -71,7 +72,7 @@ type mark struct {
 func New() *Doc {
 	return &Doc{
 		tree: newTree(), cuts: []numbering{{}}, laptops: map[string]*laptop{}, typed: map[author][]int32{},
-		hiding: newHiding(),
+		sizes: map[char]int64{}, hiding: newHiding(),
 	}
 }
 
@@ -85,7 +86,7 @@ func (d *Doc) Add(l *Line) error {
 		if l.Cut != uint64(len(d.cuts)) {
 			return fmt.Errorf("cut %d follows cut %d", l.Cut, len(d.cuts)-1)
 		}
-		d.closeHidden(int32(l.Cut))
+		d.takeCut(l.Early)
 		d.cuts = append(d.cuts, d.tree.number())
 		return nil
 	case "insert":
@@ -94,8 +95,6 @@ func (d *Doc) Add(l *Line) error {
 		apply = d.delete
 	case "mark":
 		apply = d.mark
-	case "slot":
-		apply = d.slot
 	case "move":
 		apply = d.move
 	case "hide":
@@ -207,8 +206,9 @@ func (d *Doc) findAll(l *Line) (chars []char, err error) {
 	return chars, nil
 }
 
+// mark notes a mark for later readings. A reversed range needs no check, because it covers nothing.
 func (d *Doc) mark(l *Line, index int32) error {
-	m := mark{edit: index, key: key{typ: l.Type, name: l.Name}}
+	m := mark{edit: index, key: key{typ: l.Type, name: l.Name}, through: l.Through.kind != absent}
 	if l.Since != nil {
 		m.key.since = *l.Since
 	}
@@ -220,13 +220,7 @@ func (d *Doc) mark(l *Line, index int32) error {
 		return errors.New("it has no type")
 	case m.key.since > l.ID.cut() || m.key.since != 0 && l.Name == "":
 		return fmt.Errorf("it cannot date from cut %d", m.key.since)
-	}
-	return d.cover(l, m)
-}
-
-// cover notes a mark, with the line's range, for later readings. A reversed range needs no check, because it covers nothing.
-func (d *Doc) cover(l *Line, m mark) error {
-	if m.through = l.Through.kind != absent; m.through && l.Before.kind != absent {
+	case m.through && l.Before.kind != absent:
 		return errors.New("it has two ends")
 	}
 	var errFrom, errTo error
