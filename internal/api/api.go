@@ -15,7 +15,9 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/problem"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -23,7 +25,7 @@ import (
 
 // Bounds on a request.
 const (
-	MaxImport           = 16 << 20
+	MaxImport           = conversion.MaxText
 	MaxImportWithImages = 128 << 20
 	maxJSON             = 16 << 10
 	stepTimeout         = 30 * time.Second // for one step in the cluster
@@ -32,29 +34,25 @@ const (
 
 // An API answers requests on behalf of one server.
 type API struct {
-	server                   *server.Server
-	store                    store.Store
-	partitions               int
-	access                   *Access
-	log                      *slog.Logger
-	converting, transferring *semaphore
-	holdingLarge, imaging    *semaphore
-	convertingSmall          *semaphore
-	steppingSmall            *semaphore
-	childMemory              childMemory
-	importing                sync.Map // the places of the imports that are under way here, by their laptops' ids
-	names                    nameCache
-	keepVersions             time.Duration
+	server                *server.Server
+	store                 store.Store
+	partitions            int
+	access                *Access
+	log                   *slog.Logger
+	pool                  *conversion.Pool
+	transferring          *limits.Semaphore
+	holdingLarge, imaging *limits.Semaphore
+	importing             sync.Map // the places of the imports that are under way here, by their laptops' ids
+	names                 nameCache
+	keepVersions          time.Duration
 }
 
 // Mount adds the API to a mux. The config is the one that the server was started with. It works until ctx ends.
 func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server.Config, access *Access) {
 	a := &API{
 		server: s, store: cfg.Store, partitions: cfg.Partitions, access: access, log: cfg.Logger,
-		converting: newSemaphore(conversions), transferring: newSemaphore(transfers), keepVersions: cfg.KeepVersions,
-		holdingLarge: newSemaphore(conversions), imaging: newSemaphore(imageTransfers),
-		convertingSmall: newSemaphore(smallConversions), steppingSmall: newSemaphore(smallSteps),
-		childMemory: newChildMemory(cfg.CutMemory),
+		pool: conversion.NewPool(s, cfg.Logger, cfg.CutMemory), transferring: limits.NewSemaphore(transfers), keepVersions: cfg.KeepVersions,
+		holdingLarge: limits.NewSemaphore(conversion.LargeSlots), imaging: limits.NewSemaphore(imageTransfers),
 	}
 	s.TrustTokensFor(0) // until the revocations have been read again
 	go access.follow(ctx, s, a.log)
@@ -143,14 +141,11 @@ type request struct {
 	claims auth.Claims
 	name   string // of the manuscript
 
-	place  *place // while it converts
-	brings string // the digest of the text that an import or a restore is to put in the manuscript
+	slot   *conversion.Slot // while it converts
+	brings string           // the digest of the text that an import or a restore is to put in the manuscript
 
 	erasures  int   // of all its versions, before the request read the manuscript; see countErasures
 	uncounted error // why that is not known
-
-	tooHeavy        error // why the manuscript's text must not be loaded; see place.enlarge
-	threadsTooHeavy error // and why its comments must not
 
 	*permission
 }
@@ -170,16 +165,9 @@ func (r *request) outlasting(timeout time.Duration) (context.Context, context.Ca
 }
 
 // An Error is the body of every answer that is not a success.
-type Error struct {
-	Status  int    `json:"-"`
-	Message string `json:"error"`
-}
+type Error = problem.Error
 
-func (e *Error) Error() string { return e.Message }
-
-func fail(status int, format string, args ...any) error {
-	return &Error{status, fmt.Sprintf(format, args...)}
-}
+func fail(status int, format string, args ...any) error { return problem.New(status, format, args...) }
 
 // MarkHeader is on every answer to a call, so that a client can tell it from a proxy's page.
 const MarkHeader = "Stet-Api"
@@ -228,16 +216,16 @@ func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
 // errorFor returns the answer to a request that has failed.
 func (a *API) errorFor(r *request, err error) *Error {
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return &Error{http.StatusRequestEntityTooLarge, fmt.Sprintf("the body may be at most %d bytes; send less", tooLarge.Limit)}
+		return &Error{Status: http.StatusRequestEntityTooLarge, Message: fmt.Sprintf("the body may be at most %d bytes; send less", tooLarge.Limit)}
 	}
 	if limit, ok := errors.AsType[*limits.Error](err); ok {
-		return &Error{http.StatusTooManyRequests, limit.Error()}
+		return &Error{Status: http.StatusTooManyRequests, Message: limit.Error()}
 	}
 	if e, ok := errors.AsType[*Error](err); ok {
 		return e
 	}
 	a.log.Warn("api", "method", r.Method, "path", r.URL.Path, "error", err)
-	return &Error{http.StatusServiceUnavailable, fmt.Sprintf("the cluster did not finish this (%v); it is safe to try again, and `stet status` shows what is down", err)}
+	return &Error{Status: http.StatusServiceUnavailable, Message: fmt.Sprintf("the cluster did not finish this (%v); it is safe to try again, and `stet status` shows what is down", err)}
 }
 
 func (a *API) authenticate(r *request) (err error) {

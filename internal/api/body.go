@@ -13,6 +13,7 @@ import (
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/images"
+	"github.com/stetsync/stet/internal/limits"
 )
 
 // silentFor is how long a body, in either direction, may stand still. It may take any time in all, so that a slow link gets through.
@@ -66,7 +67,7 @@ func (b *body) Read(p []byte) (int, error) {
 	stop := context.AfterFunc(r.allowed, func() { control.SetReadDeadline(time.Now()) })
 	n, err := b.ReadCloser.Read(p)
 	stop()
-	if paced := b.api.server.PaceBytes(r.Context(), accountOf(r.Context()), n); err == nil {
+	if paced := b.api.server.PaceBytes(r.Context(), limits.AccountOf(r.Context()), n); err == nil {
 		err = paced
 	}
 	switch {

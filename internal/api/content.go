@@ -12,6 +12,7 @@ import (
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/images"
@@ -39,8 +40,40 @@ func (r *request) format(header string) (*convert.Format, error) {
 // transfer wraps a handler that holds a whole text while its client takes its time.
 func transfer(handle func(*API, *request) error) func(*API, *request) error {
 	return func(a *API, r *request) error {
-		return a.transferring.do(r.ctx, func() error { return handle(a, r) })
+		return a.transferring.Do(r.ctx, func() error { return handle(a, r) })
 	}
+}
+
+// needs says what a request uses besides its manuscript and the comments.
+type needs struct {
+	body     int // bytes
+	versions bool
+	turn     bool // among the manuscript's imports
+}
+
+// converting wraps a handler that holds a manuscript and its versions while it works.
+func converting(handle func(*API, *request) error) func(*API, *request) error {
+	return func(a *API, r *request) error {
+		return a.convert(r.ctx, r, needs{versions: true}, func() error { return handle(a, r) })
+	}
+}
+
+// convert runs f in a slot.
+func (a *API) convert(ctx context.Context, r *request, n needs, f func() error) error {
+	wanted := conversion.Needs{Texts: []string{r.name}, Body: n.body, Versions: n.versions}
+	if r.mayUseThreads(auth.Read) {
+		wanted.Texts = append(wanted.Texts, r.name+comments)
+	}
+	if n.turn { // it takes no large slot only to wait in it
+		wanted.BeforeLarge = func(ctx context.Context) error { return a.awaitImports(ctx, r.name) }
+	}
+	return a.pool.Do(ctx, wanted, func(slot *conversion.Slot) error {
+		r.slot = slot
+		if n.versions {
+			a.countErasures(ctx, r)
+		}
+		return f()
+	})
 }
 
 func (a *API) export(r *request) error {
@@ -63,12 +96,12 @@ func (a *API) export(r *request) error {
 		} else if !exists(v.Ledger()) {
 			return nil, r.missing()
 		}
-		reading, err := read(v.Doc(), toRender)
+		reading, err := conversion.Read(v.Doc(), conversion.ToRender)
 		if err != nil {
 			return nil, err
 		}
 		v.hangUp()
-		current, file := reading.Text, fileOf(reading, format)
+		current, file := reading.Text, conversion.FileOf(reading, format)
 		r.w.Header().Set("ETag", `"`+current.Digest()+`"`)
 		if r.flag("with_version") {
 			file.Version = a.stampFor(r, current.Digest())
@@ -90,7 +123,7 @@ func (a *API) sendFile(r *request, n needs, build func() ([]byte, error)) error 
 		}
 		briefly, cancel := context.WithTimeout(r.Context(), 5*time.Second)
 		defer cancel()
-		release, err = a.holdingLarge.acquire(briefly)
+		release, err = a.holdingLarge.Acquire(briefly)
 		return err
 	})
 	if err != nil {
@@ -132,12 +165,6 @@ const versionNotStored = "the file's version could not be stored, so it cannot b
 // LostHeader is on an export once for each kind of thing that its format could not keep.
 const LostHeader = "Stet-Lost"
 
-// The images in one export are bounded, and more tightly on a small machine. The child copies them several times.
-const (
-	maxExportedImages = 256 << 20
-	copiesOfImages    = 8
-)
-
 // render writes a manuscript's text as a file, with its images, and sets the answer's headers.
 func (a *API) render(r *request, format *convert.Format, file *document.Document) ([]byte, error) {
 	if err := convert.CheckSize(file.Text); err != nil && format != convert.Delta {
@@ -158,7 +185,7 @@ func (a *API) render(r *request, format *convert.Format, file *document.Document
 			file.Lost.Add("the comments were left out, since the token may not read them")
 		}
 	}
-	body, err := a.converter(r.Context(), r, format).Render(file)
+	body, err := r.slot.Converter(r.Context(), format).Render(file)
 	if err != nil {
 		return nil, err
 	}
@@ -174,13 +201,13 @@ func (a *API) render(r *request, format *convert.Format, file *document.Document
 
 func (a *API) loadImages(r *request, file *document.Document) error {
 	file.Images = map[string][]byte{}
-	loaded, most := 0, int(min(maxExportedImages, a.childMemory.all/copiesOfImages))
+	loaded, most := 0, a.pool.ImageBytes()
 	for _, src := range blocks.Images(file.Text) {
 		if loaded > most {
 			file.Lost.Add(fmt.Sprintf("images beyond %d MiB are only referred to", most>>20))
 			continue
 		}
-		if err := r.place.enlarge(r.ctx); err != nil {
+		if err := r.slot.Enlarge(r.ctx); err != nil {
 			return err
 		}
 		data, err := a.server.Images(r.name).Get(r.ctx, src)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
@@ -19,6 +20,8 @@ import (
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
 )
+
+var testPool = conversion.NewPool(nil, slog.Default(), 0)
 
 func init() { turn = 2 * time.Second }
 
@@ -33,20 +36,20 @@ func SetTurn(t interface{ Cleanup(func()) }, to time.Duration) {
 type Import struct{ *virtualLaptop }
 
 func NewImport(s *server.Server, token, name string) (Import, error) {
-	v, err := (&API{server: s}).newVirtualLaptop(&request{token: token, name: name}, replica.Options{Name: importer, NoFallback: true})
+	v, err := (&API{server: s, pool: testPool}).newVirtualLaptop(&request{slot: testPool.Unbounded(), token: token, name: name}, replica.Options{Name: importer, NoFallback: true})
 	return Import{v}, err
 }
 
 // StartNext starts another import on the same server as this one, and returns when its turn has come. A large one first
 // waits outside the queue.
 func (i Import) StartNext(ctx context.Context, large bool) (Import, error) {
-	i.api.importing.Store(i.ID(), i.request.place)
+	i.api.importing.Store(i.ID(), i.request.slot)
 	return i.api.startOne(ctx, i.request.token, i.request.name, large)
 }
 
 // StartImport is StartNext on a server that knows of no other.
 func StartImport(ctx context.Context, s *server.Server, token, name string, large bool) (Import, error) {
-	return (&API{server: s}).startOne(ctx, token, name, large)
+	return (&API{server: s, pool: testPool}).startOne(ctx, token, name, large)
 }
 
 func (a *API) startOne(ctx context.Context, token, name string, large bool) (Import, error) {
@@ -55,7 +58,7 @@ func (a *API) startOne(ctx context.Context, token, name string, large bool) (Imp
 			return Import{}, err
 		}
 	}
-	v, err := a.startImport(ctx, &request{token: token, name: name})
+	v, err := a.startImport(ctx, &request{slot: testPool.Unbounded(), token: token, name: name})
 	return Import{v}, err
 }
 
@@ -119,9 +122,9 @@ func ImportSomeEdits(ctx context.Context, s *server.Server, token, name, file st
 
 func importInPart(ctx context.Context, s *server.Server, keepVersions time.Duration, token, name, file string,
 	saves func(*virtualLaptop, delta.Delta) (edits int, _ error), end func(*virtualLaptop)) error {
-	a := &API{server: s, keepVersions: keepVersions, log: slog.Default(), childMemory: newChildMemory(0)}
-	r := &request{token: token, name: name, Request: httptest.NewRequest("PUT", "/", nil)}
-	u, err := r.parseUpload(a.converter(ctx, r, convert.Markdown), []byte(file))
+	a := &API{server: s, keepVersions: keepVersions, log: slog.Default(), pool: testPool}
+	r := &request{slot: testPool.Unbounded(), token: token, name: name, Request: httptest.NewRequest("PUT", "/", nil)}
+	u, err := r.parseUpload(r.slot.Converter(ctx, convert.Markdown), []byte(file))
 	if err != nil {
 		return err
 	}
@@ -200,10 +203,10 @@ func (c *cutShort) Receive(msg []byte) time.Duration {
 
 // FailToImportWord makes an attempt at a Word file that changes only comments, and ends it just before those are stored.
 func FailToImportWord(ctx context.Context, s *server.Server, token, name, file string) error {
-	a := &API{server: s, log: slog.Default(), childMemory: newChildMemory(0)}
-	r := &request{token: token, name: name, Request: httptest.NewRequest("PUT", "/", nil)}
+	a := &API{server: s, log: slog.Default(), pool: testPool}
+	r := &request{slot: testPool.Unbounded(), token: token, name: name, Request: httptest.NewRequest("PUT", "/", nil)}
 	r.claims.Grants = map[string]auth.Level{name + comments: auth.Write}
-	u, err := r.parseUpload(a.converter(ctx, r, convert.Word), []byte(file))
+	u, err := r.parseUpload(r.slot.Converter(ctx, convert.Word), []byte(file))
 	if err != nil {
 		return err
 	}

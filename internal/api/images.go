@@ -24,7 +24,7 @@ func imageTransfer(handle func(a *API, r *request, src string) error) func(*API,
 		if !blocks.IsStoredImage(src) {
 			return fail(http.StatusBadRequest, "an image is named by its SHA-256, in 64 lower-case hexadecimal digits")
 		}
-		return imageError(a.imaging.do(r.ctx, func() error { return handle(a, r, src) }))
+		return imageError(a.imaging.Do(r.ctx, func() error { return handle(a, r, src) }))
 	}
 }
 

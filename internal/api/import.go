@@ -11,6 +11,7 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -41,7 +42,7 @@ type Imported struct {
 // importTimeout bounds an import from when its body has arrived.
 func (a *API) importTimeout() time.Duration {
 	const steps = 7 // of a Word file that is merged
-	return 2*time.Minute + steps*a.childMemory.wait()
+	return 2*time.Minute + steps*a.pool.Wait()
 }
 
 // anyVersion, as in "If-Match: *", asks to replace whatever the manuscript has now.
@@ -50,7 +51,7 @@ const anyVersion = "*"
 // An upload is the parsed body of an import, with what the request says about it.
 type upload struct {
 	*document.Document // its Version is the one that it started from, anyVersion, or "" if it does not say
-	format             converter
+	format             conversion.Converter
 	force              bool
 	threads            []document.Thread     // the manuscript's, if the format holds threads
 	stillMeant         func() error          // likewise; see storeThreads
@@ -80,7 +81,7 @@ func (a *API) importText(r *request) error {
 	}
 	waiting, cancel := context.WithTimeout(r.Context(), stepTimeout)
 	defer cancel()
-	return a.holdingLarge.do(waiting, func() error {
+	return a.holdingLarge.Do(waiting, func() error {
 		whole := bytes.NewBuffer(body)
 		whole.Grow(int(min(max(r.ContentLength, 0), limit))) // or it would double again and again
 		if _, err := whole.ReadFrom(in); err != nil {
@@ -96,7 +97,7 @@ func (a *API) importBody(r *request, format *convert.Format, body []byte) error 
 	defer cancel()
 	var result Imported
 	err := a.convert(ctx, r, needs{versions: true, turn: true, body: len(body)}, func() error {
-		u, err := r.parseUpload(a.converter(ctx, r, format), body)
+		u, err := r.parseUpload(r.slot.Converter(ctx, format), body)
 		if err != nil {
 			return err
 		}
@@ -110,7 +111,7 @@ func (a *API) importBody(r *request, format *convert.Format, body []byte) error 
 }
 
 // parseUpload makes every check that does not need the manuscript, so that a bad body creates nothing.
-func (r *request) parseUpload(format converter, body []byte) (u upload, err error) {
+func (r *request) parseUpload(format conversion.Converter, body []byte) (u upload, err error) {
 	// "force" lets through an import that looks like a mistake; the gain was not measured. It is off because an empty
 	// or cut body would delete text. Turn it on when you mean that. See journal/imports-and-files.md.
 	u = upload{format: format, force: r.flag("force")}
@@ -131,11 +132,6 @@ func (r *request) parseUpload(format converter, body []byte) (u upload, err erro
 }
 
 const withForce = "repeat this with --force (force=true in the API)"
-
-// isBlank reports whether a manuscript has only white space, so that replacing it loses nothing.
-func (c converter) isBlank(d delta.Delta) bool {
-	return strings.TrimSpace(d.Text()) == "" && convert.CheckSize(d) == nil && c.showsNothing(d)
-}
 
 // rewrite edits a manuscript as any laptop would, and then leaves it. So whatever co-editors save after it has read
 // the text is concurrent with its edits, and is kept: an edit deletes only characters that its author has seen.
@@ -193,7 +189,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 	}
 	result = Imported{Created: report.Done, Merged: p.merged}
 	result.Inserted, result.Deleted, result.Formatted = measurePatch(p.patch)
-	if length := current.Len(); 2*result.Deleted > length && !u.format.isBlank(current) && !u.force && len(rec.partial) == 0 {
+	if length := current.Len(); 2*result.Deleted > length && !u.format.IsBlank(current) && !u.force && len(rec.partial) == 0 {
 		return result, fail(http.StatusUnprocessableEntity,
 			"the import would delete %d of the manuscript's %d characters; if it should, "+withForce, result.Deleted, length)
 	}
@@ -202,7 +198,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 			return result, err
 		}
 	}
-	if len(p.patch) > 0 && !u.format.isBlank(current) {
+	if len(p.patch) > 0 && !u.format.IsBlank(current) {
 		if err := u.format.Check(p.body, u.threads, u.Document); err != nil {
 			return result, err
 		}
@@ -329,14 +325,14 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 	if err != nil {
 		return plan{}, err
 	}
-	if patch, err = u.format.clearingLapsed(current, patch); err != nil {
+	if patch, err = u.format.ClearingLapsed(current, patch); err != nil {
 		return plan{}, err
 	}
 	p := plan{patch: patch, body: delta.Compose(current, patch)}
 	switch {
 	case !u.replacesAnything() && (len(patch) == 0 || digestIn(u.Version) == current.Digest() && len(u.earlier) == 0):
 		return p, nil
-	case u.replacesAnything(), (u.Version == "" || !hadText) && u.format.isBlank(current):
+	case u.replacesAnything(), (u.Version == "" || !hadText) && u.format.IsBlank(current):
 		p.replaces = true
 		return p, nil
 	case u.Version == "":
@@ -357,21 +353,21 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 	if patch, err = u.patchTo(base); err != nil {
 		return plan{}, err
 	}
-	if patch, err = u.format.clearingLapsed(base, patch); err != nil {
+	if patch, err = u.format.ClearingLapsed(base, patch); err != nil {
 		return plan{}, err
 	}
 	mine := delta.Compose(base, patch)
-	if patch, err = u.format.Merge(base, mine, current, u.Document, u.earlier...); isVerdict(err) {
+	if patch, err = u.format.Merge(base, mine, current, u.Document, u.earlier...); conversion.IsVerdict(err) {
 		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since this was exported, and %v; "+advice, name, err)
 	} else if err == nil {
-		patch, err = u.format.clearingLapsed(current, patch)
+		patch, err = u.format.ClearingLapsed(current, patch)
 	}
 	return plan{patch: patch, body: mine, merged: true}, err
 }
 
 func (u upload) patchTo(text delta.Delta) (delta.Delta, error) {
 	patch, err := u.format.Patch(text, u.threads, u.Document)
-	if isVerdict(err) {
+	if conversion.IsVerdict(err) {
 		return nil, fail(http.StatusConflict, "%v; export and import it as a Delta instead", err)
 	}
 	return patch, err
@@ -405,6 +401,9 @@ func measurePatch(patch delta.Delta) (inserted, deleted, formatted int) {
 	}
 	return inserted, deleted, formatted
 }
+
+// maxRewrites is the edits after which an import gives up.
+const maxRewrites = 1 << 20
 
 // edit applies a patch one change at a time, so that it can give up: text that is put under many marks takes an edit
 // to remove each. Nothing is sent meanwhile.

@@ -7,8 +7,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/convert"
-	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
@@ -16,51 +15,15 @@ import (
 
 // This file keeps long or numerous comments from stopping anything. See versions.Reading for how they are set aside.
 
-// read returns a manuscript's formatted text, if the server can afford to.
-func read(doc *text.Doc, p purpose) (versions.Reading, error) {
-	reading, err := within(p, func(budget versions.Budget) (versions.Reading, error) { return versions.Read(doc, budget) })
-	if err != nil {
-		return reading, fail(http.StatusConflict,
-			"the manuscript is too heavily marked for a server to convert: %v; remove some marks, or the text under them", err)
-	}
-	return reading, nil
-}
-
-// within reads a text as an import would if it can, whatever the purpose, so that an export can come back.
-func within(p purpose, read func(versions.Budget) (versions.Reading, error)) (versions.Reading, error) {
-	reading, err := read(toCompare.affords)
-	if err != nil && p == toRender {
-		return read(toRender.affords)
-	}
-	return reading, err
-}
-
 // read returns the text to which edit will take a patch.
 func (v *virtualLaptop) read() (_ delta.Delta, err error) {
-	v.reading, err = read(v.Doc(), toCompare)
+	v.reading, err = conversion.Read(v.Doc(), conversion.ToCompare)
 	return v.reading.Text, err
-}
-
-// fileOf returns a reading for export. Only a Delta is worth the cost of writing long comments out in full.
-func fileOf(reading versions.Reading, format *convert.Format) *document.Document {
-	if len(reading.Long) == 0 {
-		return &document.Document{Text: reading.Text}
-	}
-	if format == convert.Delta {
-		if whole, err := reading.Whole(toRender.affords); err == nil {
-			return &document.Document{Text: whole}
-		}
-	}
-	file := &document.Document{Text: reading.Text}
-	if format != convert.Markdown {
-		file.Lost.Add("so many long marks overlap that each is shown only where it starts; importing this file leaves them as they are")
-	}
-	return file
 }
 
 // restoreLongMarks completes a restore that has brought back the Text of a version, or a passage of that. It sets the
 // marks that either reading had set aside.
-func (v *virtualLaptop) restoreLongMarks(c converter, version versions.Reading, passage Restoring) error {
+func (v *virtualLaptop) restoreLongMarks(c conversion.Converter, version versions.Reading, passage Restoring) error {
 	long := versions.Keys(slices.Concat(v.reading.Long, version.Long))
 	if len(long) == 0 {
 		return nil
@@ -134,7 +97,7 @@ func (a *API) uncomment(r *request) error {
 			return err
 		}
 		if len(unwanted) > 0 {
-			before, err := a.keepVersion(ctx, r, versions.Restore, versions.ReadAnyhow(v.Doc(), toCompare.affords).Pack(), r.source(v.Ledger()))
+			before, err := a.keepVersion(ctx, r, versions.Restore, versions.ReadAnyhow(v.Doc(), conversion.ToCompare.Affords).Pack(), r.source(v.Ledger()))
 			if err != nil {
 				return err
 			}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
@@ -238,7 +239,7 @@ func (a *API) ensure(ctx context.Context, name string) (server.Report, error) {
 	if err != nil || exists(report.Ledger) {
 		return server.Report{Ledger: report.Ledger}, err
 	}
-	account := accountOf(ctx)
+	account := limits.AccountOf(ctx)
 	if err := account.MayCreate(); err != nil {
 		return server.Report{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/versions"
@@ -443,12 +444,12 @@ func (a *API) planRest(ctx context.Context, name string, u upload, current delta
 			p.merged = p.merged || saved.Digest() != now.Digest()
 		}
 		patch, err := u.format.Merge(saved, delta.Compose(start, p.patch), now, u.Document)
-		if isVerdict(err) {
+		if conversion.IsVerdict(err) {
 			return nil, stuck
 		} else if err != nil {
 			return nil, err
 		}
-		return u.format.clearingLapsed(now, patch)
+		return u.format.ClearingLapsed(now, patch)
 	}
 	for i, try := range rec.partial {
 		text, found, err := a.startOf(ctx, name, u.ledger, rec, try)

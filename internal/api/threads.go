@@ -27,8 +27,8 @@ func (r *request) mayWriteThreads() bool { return r.mayUseThreads(auth.Write) }
 func (a *API) readThreads(ctx context.Context, r *request) ([]document.Thread, error) {
 	if !r.mayUseThreads(auth.Read) {
 		return nil, nil
-	} else if r.threadsTooHeavy != nil {
-		return nil, r.threadsTooHeavy
+	} else if r.slot.ThreadsTooHeavy != nil {
+		return nil, r.slot.ThreadsTooHeavy
 	}
 	stored, err := a.server.Read(ctx, r.name+comments)
 	if err != nil || !exists(stored.Ledger) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/replica"
@@ -44,13 +45,13 @@ func (a *API) startImport(ctx context.Context, r *request) (*virtualLaptop, erro
 		if err != nil {
 			return nil, err
 		}
-		a.importing.Store(v.ID(), r.place)
+		a.importing.Store(v.ID(), r.slot)
 		if err = v.takeTurn(ctx); err == nil {
 			return v, nil
 		}
 		v.quit()
 		if errors.Is(err, errOutgrown) {
-			err = r.place.enlargeForTurn(ctx, r.name)
+			err = a.enlargeForTurn(ctx, r)
 		}
 		if err != nil && !errors.Is(err, errOvertaken) {
 			return nil, err
@@ -73,7 +74,7 @@ func (v *virtualLaptop) quit() {
 // does not count, since those that wait for it may hold them all.
 func (a *API) isAtWork(id uint64) bool {
 	p, own := a.importing.Load(id)
-	return own && (p.(*place) == nil || !p.(*place).enlarging.Load())
+	return own && !p.(*conversion.Slot).Enlarging.Load()
 }
 
 // canWait reports whether an import has over half of its time left. Until then it waits for this server's own imports,
@@ -152,7 +153,7 @@ func (a *API) retireAbsent(ctx context.Context, name string, ids []uint64) error
 }
 
 func (v *virtualLaptop) outgrown() bool {
-	return v.request.place.isSmall() && !isSmall(v.Ledger())
+	return !v.request.slot.Holds(v.Ledger())
 }
 
 // awaitImports waits for the imports that are in a manuscript's queue now, as takeTurn would, but without its text.
@@ -203,4 +204,12 @@ func (v *virtualLaptop) imports() (ids []uint64) {
 		ids = append(ids, v.ID())
 	}
 	return ids
+}
+
+// enlargeForTurn is Enlarge for an import that has yet to queue at a manuscript.
+func (a *API) enlargeForTurn(ctx context.Context, r *request) error {
+	if err := a.awaitImports(ctx, r.name); err != nil {
+		return err
+	}
+	return r.slot.Enlarge(ctx)
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/conversion"
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
@@ -165,7 +167,7 @@ type history struct {
 }
 
 func (a *API) history(r *request) (h history, err error) {
-	if r.tooHeavy != nil {
+	if r.slot.TooHeavy != nil {
 		return a.storedHistory(r.ctx, r)
 	}
 	if h.stored, err = a.catchUp(r.ctx, r.name); err != nil {
@@ -205,7 +207,7 @@ func noVersion(id string) error {
 }
 
 // reading returns the text of a version, or of the Present.
-func (h history) reading(c converter, id string, p purpose) (none versions.Reading, _ error) {
+func (h history) reading(c conversion.Converter, id string, p conversion.Purpose) (none versions.Reading, _ error) {
 	if id == Present {
 		if h.tooHeavy != nil {
 			return none, h.tooHeavy
@@ -214,7 +216,7 @@ func (h history) reading(c converter, id string, p purpose) (none versions.Readi
 		if err != nil {
 			return none, err
 		}
-		reading, err := read(state.Doc, p)
+		reading, err := conversion.Read(state.Doc, p)
 		if err != nil {
 			return none, err
 		}
@@ -228,7 +230,7 @@ func (h history) reading(c converter, id string, p purpose) (none versions.Readi
 	if err != nil {
 		return none, err
 	}
-	reading, err := within(p, versions.Unpack(packed).Within)
+	reading, err := conversion.Within(p, versions.Unpack(packed).Within)
 	if err != nil {
 		return none, fail(http.StatusConflict, "the version is too heavily marked for a server to convert: %v", err)
 	}
@@ -240,7 +242,7 @@ func (h history) reading(c converter, id string, p purpose) (none versions.Readi
 
 // storedHistory is history without the versions that the next cut would keep. It never loads the text.
 func (a *API) storedHistory(ctx context.Context, r *request) (h history, err error) {
-	h.tooHeavy = r.tooHeavy
+	h.tooHeavy = r.slot.TooHeavy
 	if h.stored, err = a.server.Read(ctx, r.name); err != nil {
 		return h, err
 	}
@@ -291,7 +293,7 @@ func (r *request) versionName() (string, error) {
 
 // changeVersions makes a change that yields one version, and answers with that.
 func (a *API) changeVersions(r *request, h history, status int, change func(*versions.Set) (versions.Version, error)) error {
-	account := accountOf(r.ctx)
+	account := limits.AccountOf(r.ctx)
 	if err := account.MayStore(); err != nil {
 		return err
 	}
@@ -322,7 +324,7 @@ func (a *API) saveVersion(r *request) error {
 		if err = cmp.Or(err, r.uncounted); err != nil {
 			return err
 		}
-		reading, err := h.reading(a.converter(r.Context(), r, nil), Present, toCompare)
+		reading, err := h.reading(r.slot.Converter(r.Context(), nil), Present, conversion.ToCompare)
 		if err != nil {
 			return err
 		}
@@ -366,11 +368,11 @@ func (a *API) exportVersion(r *request) error {
 		if err != nil {
 			return nil, err
 		}
-		reading, err := h.reading(a.converter(r.Context(), r, nil), r.PathValue("id"), toRender)
+		reading, err := h.reading(r.slot.Converter(r.Context(), nil), r.PathValue("id"), conversion.ToRender)
 		if err != nil {
 			return nil, err
 		}
-		return a.render(r, format, fileOf(reading, format))
+		return a.render(r, format, conversion.FileOf(reading, format))
 	})
 }
 
@@ -382,16 +384,16 @@ func (a *API) compareVersions(r *request) error {
 		if err != nil {
 			return err
 		}
-		first, err := h.reading(a.converter(r.Context(), r, nil), r.PathValue("id"), toCompare)
+		first, err := h.reading(r.slot.Converter(r.Context(), nil), r.PathValue("id"), conversion.ToCompare)
 		if err != nil {
 			return err
 		}
-		second, err := h.reading(a.converter(r.Context(), r, nil), other, toCompare)
+		second, err := h.reading(r.slot.Converter(r.Context(), nil), other, conversion.ToCompare)
 		if err != nil {
 			return err
 		}
 		long := versions.Keys(slices.Concat(first.Long, second.Long))
-		comparison.Changes, err = a.converter(r.Context(), r, nil).Compare(versions.Without(first.Text, long), versions.Without(second.Text, long))
+		comparison.Changes, err = r.slot.Converter(r.Context(), nil).Compare(versions.Without(first.Text, long), versions.Without(second.Text, long))
 		return err
 	})
 	if err != nil {
@@ -418,7 +420,7 @@ func (a *API) restoreVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		version, err := h.reading(a.converter(ctx, r, nil), r.PathValue("id"), toCompare)
+		version, err := h.reading(r.slot.Converter(ctx, nil), r.PathValue("id"), conversion.ToCompare)
 		if err != nil {
 			return err
 		}
@@ -450,7 +452,7 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if _, err := h.version(r.PathValue("id")); err != nil {
 		return Restored{}, err
 	}
-	version, err := h.reading(a.converter(ctx, r, nil), r.PathValue("id"), toCompare)
+	version, err := h.reading(r.slot.Converter(ctx, nil), r.PathValue("id"), conversion.ToCompare)
 	if err != nil {
 		return Restored{}, err
 	}
@@ -467,7 +469,7 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	case !report.Done:
 		return Restored{}, server.ErrErased
 	}
-	r.tooHeavy = nil // that text is gone
+	r.slot.TooHeavy = nil // that text is gone
 	return a.restore(ctx, r, manuscriptlog.NextLife(life), version, body)
 }
 
@@ -489,9 +491,9 @@ func (a *API) restore(ctx context.Context, r *request, life uint64, version vers
 	}
 	// After a discard, whatever co-editors have sent meanwhile stays, after the version. But if another restore has had its
 	// turn, that may have been of this very version.
-	c, patch := a.converter(ctx, r, nil), version.Text
+	c, patch := r.slot.Converter(ctx, nil), version.Text
 	if !body.Discard || slices.ContainsFunc(v.Ledger().Members, hasImported) {
-		if patch, err = c.Restore(present, version.Text, body); err != nil {
+		if patch, err = c.Restore(present, version.Text, body.From, body.To); err != nil {
 			return result, err
 		}
 	}

@@ -30,8 +30,8 @@ type virtualLaptop struct {
 }
 
 func (a *API) newVirtualLaptop(r *request, o replica.Options) (_ *virtualLaptop, err error) {
-	if r.tooHeavy != nil {
-		return nil, r.tooHeavy
+	if r.slot.TooHeavy != nil {
+		return nil, r.slot.TooHeavy
 	}
 	v := &virtualLaptop{api: a, request: r, server: a.server, replica: replica.NewLaptop(1, r.token, rand.Uint64), born: time.Now()}
 	v.Manuscript, err = v.replica.Open(r.name, nil, o)

@@ -1,4 +1,4 @@
-package api
+package conversion
 
 import (
 	"slices"

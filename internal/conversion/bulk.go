@@ -1,4 +1,4 @@
-package api
+package conversion
 
 import (
 	"fmt"
@@ -12,25 +12,24 @@ import (
 // and an import compares it on each character. So a small manuscript can cost any amount to convert, and is measured
 // first. docs/openapi.yaml gives these limits.
 const (
-	maxBulk     = 256 << 20 // bytes of marks, so repeated
-	markBulk    = 32        // what each counts for besides its strings
-	freeMarks   = 4         // on each character
-	maxOverlap  = 8 << 20   // marks beyond those, summed over the characters
-	maxDepth    = 1000      // marks on one character of a body
-	maxRewrites = 1 << 20   // edits after which an import gives up
+	maxBulk    = 256 << 20 // bytes of marks, so repeated
+	markBulk   = 32        // what each counts for besides its strings
+	freeMarks  = 4         // on each character
+	maxOverlap = 8 << 20   // marks beyond those, summed over the characters
+	maxDepth   = 1000      // marks on one character of a body
 )
 
-// A purpose says which limits apply to a text. Each has those of the ones before it too.
-type purpose int
+// A Purpose says which limits apply to a text. Each has those of the ones before it too.
+type Purpose int
 
 const (
-	toRender purpose = iota
-	toCompare
+	ToRender Purpose = iota
+	ToCompare
 	toPaste
 )
 
-// affords reports why a text's marks would cost too much. It stops at the first piece that is over a limit.
-func (p purpose) affords(pieces versions.Pieces) error {
+// Affords reports why a text's marks would cost too much. It stops at the first piece that is over a limit.
+func (p Purpose) Affords(pieces versions.Pieces) error {
 	var bulk, overlap int64
 	for piece := range pieces(weigh) {
 		bulk += piece.Weight*int64(1+piece.Breaks) + int64(piece.Removals)
@@ -38,7 +37,7 @@ func (p purpose) affords(pieces versions.Pieces) error {
 		switch {
 		case bulk > maxBulk:
 			return fmt.Errorf("written out on all the text that they cover, its marks would take over %d MiB", maxBulk>>20)
-		case p >= toCompare && overlap > maxOverlap:
+		case p >= ToCompare && overlap > maxOverlap:
 			return fmt.Errorf("too much of it is under more than %d marks at once", freeMarks)
 		case p >= toPaste && piece.Marks > maxDepth:
 			return fmt.Errorf("some of it is under more than %d marks at once", maxDepth)

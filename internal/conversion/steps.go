@@ -1,4 +1,11 @@
-package api
+// Package conversion runs the costly work of imports, exports and comparisons within bounds on time and memory.
+//
+//	slots.go    the memory that a request may hold in the server
+//	steps.go    the steps that run in child processes
+//	packed.go   how texts cross to those
+//	bulk.go     what a text's marks may cost
+//	reading.go  reading a text within that
+package conversion
 
 import (
 	"context"
@@ -7,6 +14,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stetsync/stet/blocks"
@@ -15,6 +23,7 @@ import (
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/convert/docx"
+	"github.com/stetsync/stet/internal/problem"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
 )
@@ -22,11 +31,14 @@ import (
 // Whatever parses a file, builds a tree or compares two texts runs in a child process. Those have checks of their own,
 // which give better reasons, but only this bounds them all. docs/openapi.yaml gives the limits.
 const (
-	conversionTime   = 25 * time.Second // less than another request waits for the place
+	conversionTime   = 25 * time.Second // less than another request waits for the slot
 	comparisonTime   = time.Minute      // for an import's step that writes a file, reads it back, and compares the two
 	conversionMemory = 1280 << 20       // of which the full-size manuscript needs about 900; and besides that:
 	copiesOfFile     = 6                // so many times the bytes of the file, or of its images
 )
+
+// MaxText is the most bytes that a file may have, apart from its images.
+const MaxText = 16 << 20
 
 func init() { confine.ServeIfChild() }
 
@@ -44,7 +56,7 @@ type work struct {
 
 // An outcome is what a step gives back.
 type outcome struct {
-	Refusal *Error
+	Refusal *problem.Error
 	Bytes   []byte
 	Text    packedText
 	File    packedDocument
@@ -68,52 +80,52 @@ func (s step) taking(time time.Duration) step {
 func defineStep(name string, tooMuch int, f func(work) (outcome, error)) step {
 	return step{tooMuch: tooMuch, time: conversionTime, Func: confine.Define(name, func(w work) outcome {
 		out, err := f(w)
-		if refusal, ok := errors.AsType[*Error](err); ok {
+		if refusal, ok := errors.AsType[*problem.Error](err); ok {
 			return outcome{Refusal: refusal}
 		} else if err != nil {
-			return outcome{Refusal: &Error{http.StatusConflict, err.Error()}}
+			return outcome{Refusal: &problem.Error{Status: http.StatusConflict, Message: err.Error()}}
 		}
 		return out
 	})}
 }
 
-// A converter converts for one request, in one format if it needs one.
-type converter struct {
+// A Converter converts for one request, in one format if it needs one.
+type Converter struct {
 	*convert.Format
-	ctx   context.Context
-	api   *API
-	place *place
+	ctx  context.Context
+	slot *Slot
 }
 
-func (a *API) converter(ctx context.Context, r *request, format *convert.Format) converter {
-	return converter{format, ctx, a, r.place}
+// Converter returns one that works in the slot.
+func (s *Slot) Converter(ctx context.Context, format *convert.Format) Converter {
+	return Converter{format, ctx, s}
 }
 
-func (c converter) run(s step, w work) (outcome, error) {
+func (c Converter) run(s step, w work) (outcome, error) {
 	if c.Format != nil {
 		w.Format = c.Name
 	}
 	out, err := c.call(s, w)
 	if limit, ok := errors.AsType[*confine.LimitError](err); ok {
-		c.api.log.Warn("a conversion was ended", "why", limit.What, "output", limit.Output)
-		return out, costlyError{&Error{s.tooMuch, "the text cannot be converted, since " + limit.What + "; split it, or simplify its structure and marks"}}
+		c.slot.pool.log.Warn("a conversion was ended", "why", limit.What, "output", limit.Output)
+		return out, costlyError{&problem.Error{Status: s.tooMuch, Message: "the text cannot be converted, since " + limit.What + "; split it, or simplify its structure and marks"}}
 	} else if errors.Is(err, confine.ErrBusy) {
-		return out, costlyError{&Error{http.StatusServiceUnavailable, "this server is too busy, or too short of memory, to convert the text; try again, or another server"}}
+		return out, costlyError{&problem.Error{Status: http.StatusServiceUnavailable, Message: "this server is too busy, or too short of memory, to convert the text; try again, or another server"}}
 	} else if out.Refusal != nil {
 		return out, out.Refusal
 	}
 	return out, err
 }
 
-// call runs a step within the limits of the request's place. One that a small place cannot hold runs again in a large one.
-func (c converter) call(s step, w work) (out outcome, err error) {
-	if c.place.isSmall() {
-		err = c.api.steppingSmall.do(c.ctx, func() (err error) {
+// call runs a step within the limits of the request's slot. One that a small slot cannot hold runs again in a large one.
+func (c Converter) call(s step, w work) (out outcome, err error) {
+	if c.slot.IsSmall() {
+		err = c.slot.pool.steppingSmall.Do(c.ctx, func() (err error) {
 			out, err = s.Call(c.ctx, smallStep, w)
 			return err
 		})
 		if _, ended := errors.AsType[*confine.LimitError](err); ended || errors.Is(err, confine.ErrBusy) {
-			err = c.place.enlarge(c.ctx)
+			err = c.slot.Enlarge(c.ctx)
 		} else if err == nil {
 			return out, nil
 		}
@@ -125,63 +137,63 @@ func (c converter) call(s step, w work) (out outcome, err error) {
 	for _, image := range w.File.Rest.Images {
 		size += len(image)
 	}
-	memory, release, err := c.api.childMemory.reserve(c.ctx, conversionMemory+copiesOfFile*int64(size))
+	memory, release, err := c.slot.pool.childMemory.reserve(c.ctx, conversionMemory+copiesOfFile*int64(size))
 	if err != nil {
 		return out, confine.ErrBusy
 	}
 	defer release()
 	limits := confine.Limits{Time: s.time, Memory: memory}
-	isLong := delta.Delta(w.File.Text).Len() > MaxImport
+	isLong := delta.Delta(w.File.Text).Len() > MaxText
 	if isLong { // this process's copies of such a text, and of its file, may take more than its own half
-		limits.Together = c.api.childMemory.withServer()
+		limits.Together = c.slot.pool.childMemory.withServer()
 	}
-	if size > MaxImport || isLong {
+	if size > MaxText || isLong {
 		debug.FreeOSMemory() // reading so much has left garbage, in memory that the child may need
 	}
 	return s.Call(c.ctx, limits, w)
 }
 
 // A costlyError means that a step was ended for taking too much.
-type costlyError struct{ answer *Error }
+type costlyError struct{ answer *problem.Error }
 
 func (e costlyError) Error() string { return e.answer.Message }
 func (e costlyError) Unwrap() error { return e.answer }
 
-// isVerdict reports whether an error is a step's own word on its texts, and not a failure to finish it.
-func isVerdict(err error) bool {
-	_, ok := err.(*Error)
+// IsVerdict reports whether an error is a step's own word on its texts, and not a failure to finish it.
+func IsVerdict(err error) bool {
+	_, ok := err.(*problem.Error)
 	return ok
 }
 
 var parsing = defineStep("parsing", http.StatusRequestEntityTooLarge, func(w work) (outcome, error) {
 	file, err := convert.Find(w.Format).Parse(w.Bytes)
 	if errors.Is(err, blocks.ErrTooLarge) || errors.Is(err, convert.ErrTooLong) || errors.Is(err, convert.ErrTooHeavy) || errors.Is(err, docx.ErrTooLarge) {
-		return outcome{}, fail(http.StatusRequestEntityTooLarge, "the body is too large: %v", err)
+		return outcome{}, problem.New(http.StatusRequestEntityTooLarge, "the body is too large: %v", err)
 	} else if err != nil {
-		return outcome{}, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", w.Format, err)
+		return outcome{}, problem.New(http.StatusBadRequest, "the body cannot be imported as %s: %v", w.Format, err)
 	}
-	if err := toPaste.affords(versions.PiecesOf(file.Text)); err != nil {
-		return outcome{}, fail(http.StatusRequestEntityTooLarge, "the body is too heavily marked: %v", err)
+	if err := toPaste.Affords(versions.PiecesOf(file.Text)); err != nil {
+		return outcome{}, problem.New(http.StatusRequestEntityTooLarge, "the body is too heavily marked: %v", err)
 	}
 	for _, op := range file.Text {
 		for _, mark := range op.Attributes {
 			if mark.Type == "atom.$content" && len(mark.Value) > text.MaxValue {
-				return outcome{}, fail(http.StatusBadRequest, "the body cannot be imported as %s: the content of an inline node of type %s is over 16 kB; "+
+				return outcome{}, problem.New(http.StatusBadRequest, "the body cannot be imported as %s: the content of an inline node of type %s is over 16 kB; "+
 					"shorten it, or move its text into blocks", w.Format, op.Attributes.Get("atom", ""))
 			}
 			if mark.Name != "" && text.DefaultTypes[mark.Type].Grows {
-				return outcome{}, fail(http.StatusBadRequest, "the body cannot be imported as %s: a %s mark has no name", w.Format, mark.Type)
+				return outcome{}, problem.New(http.StatusBadRequest, "the body cannot be imported as %s: a %s mark has no name", w.Format, mark.Type)
 			}
 		}
 	}
 	if _, err := text.New().Edit(text.Author{Replica: 1}, file.Text); err != nil {
-		return outcome{}, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", w.Format, err)
+		return outcome{}, problem.New(http.StatusBadRequest, "the body cannot be imported as %s: %v", w.Format, err)
 	}
 	return outcome{File: pack(file), Blank: convert.IsBlank(file.Tree)}, nil
 })
 
 // Parse also makes every check of a body that does not need the manuscript. The document has no Tree.
-func (c converter) Parse(body []byte) (_ *document.Document, blank bool, _ error) {
+func (c Converter) Parse(body []byte) (_ *document.Document, blank bool, _ error) {
 	out, err := c.run(parsing, work{Bytes: body})
 	return out.File.unpack(), out.Blank, err
 }
@@ -193,7 +205,7 @@ var rendering = defineStep("rendering", http.StatusConflict, func(w work) (outco
 })
 
 // Render is the format's.
-func (c converter) Render(file *document.Document) ([]byte, error) {
+func (c Converter) Render(file *document.Document) ([]byte, error) {
 	out, err := c.run(rendering, work{File: pack(file)})
 	if err == nil {
 		file.Lost = out.Lost
@@ -208,7 +220,7 @@ var patching = defineStep("patching", http.StatusConflict, func(w work) (outcome
 }).taking(comparisonTime)
 
 // Patch is the format's.
-func (c converter) Patch(current delta.Delta, threads []document.Thread, file *document.Document) (delta.Delta, error) {
+func (c Converter) Patch(current delta.Delta, threads []document.Thread, file *document.Document) (delta.Delta, error) {
 	out, err := c.run(patching, work{Texts: texts(current), Threads: threads, File: pack(file)})
 	if err == nil {
 		file.Lost = out.Lost
@@ -223,7 +235,7 @@ var checking = defineStep("checking", http.StatusConflict, func(w work) (outcome
 }).taking(comparisonTime)
 
 // Check is the format's.
-func (c converter) Check(patched delta.Delta, threads []document.Thread, file *document.Document) error {
+func (c Converter) Check(patched delta.Delta, threads []document.Thread, file *document.Document) error {
 	out, err := c.run(checking, work{Texts: texts(patched), Threads: threads, File: pack(file)})
 	if err == nil {
 		file.Lost = out.Lost
@@ -238,7 +250,7 @@ var matching = defineStep("matching", http.StatusConflict, func(w work) (outcome
 })
 
 // MatchThreads is package convert's.
-func (c converter) MatchThreads(file *document.Document, current delta.Delta, threads []document.Thread) error {
+func (c Converter) MatchThreads(file *document.Document, current delta.Delta, threads []document.Thread) error {
 	return c.rework(file, matching, work{Texts: texts(current), Threads: threads})
 }
 
@@ -249,12 +261,12 @@ var recalling = defineStep("recalling", http.StatusConflict, func(w work) (outco
 })
 
 // RecallBase is package convert's.
-func (c converter) RecallBase(file *document.Document, exported, current delta.Delta, at time.Time, threads []document.Thread) error {
+func (c Converter) RecallBase(file *document.Document, exported, current delta.Delta, at time.Time, threads []document.Thread) error {
 	return c.rework(file, recalling, work{Texts: texts(exported, current), Time: at, Threads: threads})
 }
 
 // rework runs a step that changes a file, apart from its images.
-func (c converter) rework(file *document.Document, s step, w work) error {
+func (c Converter) rework(file *document.Document, s step, w work) error {
 	images := file.Images
 	w.File = pack(file)
 	w.File.Rest.Images = nil
@@ -277,7 +289,7 @@ var merging = defineStep("merging", http.StatusConflict, func(w work) (outcome, 
 })
 
 // Merge is package convert's, and adds to a file's Lost. A conflict is a verdict.
-func (c converter) Merge(base, mine, current delta.Delta, file *document.Document, earlier ...delta.Delta) (delta.Delta, error) {
+func (c Converter) Merge(base, mine, current delta.Delta, file *document.Document, earlier ...delta.Delta) (delta.Delta, error) {
 	all := append(texts(base, mine, current), texts(earlier...)...)
 	out, err := c.run(merging, work{Texts: all, File: pack(&document.Document{Lost: file.Lost})})
 	if err == nil {
@@ -290,8 +302,13 @@ var looking = defineStep("looking", http.StatusConflict, func(w work) (outcome, 
 	return outcome{Blank: convert.IsBlank(blocks.Read(w.text(0)))}, nil
 })
 
+// IsBlank reports whether a manuscript has only white space, so that replacing it loses nothing.
+func (c Converter) IsBlank(d delta.Delta) bool {
+	return strings.TrimSpace(d.Text()) == "" && convert.CheckSize(d) == nil && c.showsNothing(d)
+}
+
 // showsNothing reports whether a text's tree is known to be blank.
-func (c converter) showsNothing(d delta.Delta) bool {
+func (c Converter) showsNothing(d delta.Delta) bool {
 	if len(d) == 0 {
 		return true
 	}
@@ -304,7 +321,7 @@ var comparing = defineStep("comparing", http.StatusConflict, func(w work) (outco
 })
 
 // Compare is package versions'.
-func (c converter) Compare(first, second delta.Delta) ([]versions.Change, error) {
+func (c Converter) Compare(first, second delta.Delta) ([]versions.Change, error) {
 	out, err := c.run(comparing, work{Texts: texts(first, second)})
 	return append([]versions.Change{}, out.Changes...), err
 }
@@ -315,7 +332,7 @@ var showing = defineStep("showing", http.StatusConflict, func(w work) (outcome, 
 })
 
 // WithoutDropped is the reading's.
-func (c converter) WithoutDropped(reading versions.Reading) (versions.Reading, error) {
+func (c Converter) WithoutDropped(reading versions.Reading) (versions.Reading, error) {
 	if !blocks.HasDropped(reading.Text) {
 		return reading, nil
 	}
@@ -327,8 +344,8 @@ var clearing = defineStep("clearing", http.StatusConflict, func(w work) (outcome
 	return outcome{Text: packedText(blocks.ClearLapsed(w.text(0)))}, nil
 })
 
-// clearingLapsed keeps a patch from making a verdict that has lapsed hide some text again.
-func (c converter) clearingLapsed(current, patch delta.Delta) (delta.Delta, error) {
+// ClearingLapsed keeps a patch from making a verdict that has lapsed hide some text again.
+func (c Converter) ClearingLapsed(current, patch delta.Delta) (delta.Delta, error) {
 	if len(patch) == 0 || !blocks.HasDropped(current) {
 		return patch, nil
 	}
@@ -349,15 +366,15 @@ var restoring = defineStep("restoring", http.StatusConflict, func(w work) (outco
 
 // Restore returns the patch that brings back a version, or a passage of it. A text that is too costly to compare is
 // replaced, since a restore is how one gets rid of such a text.
-func (c converter) Restore(present, version delta.Delta, body Restoring) (delta.Delta, error) {
+func (c Converter) Restore(present, version delta.Delta, from, to *int) (delta.Delta, error) {
 	w := work{Texts: texts(present, version)}
-	if body.From != nil {
-		w.Passage = []int{*body.From, *body.To}
+	if from != nil {
+		w.Passage = []int{*from, *to}
 	}
 	out, err := c.run(restoring, w)
 	patch := delta.Delta(out.Text)
 	if err == nil {
-		patch, err = c.clearingLapsed(present, patch)
+		patch, err = c.ClearingLapsed(present, patch)
 	}
 	if costly, ok := err.(costlyError); ok && costly.answer.Status == restoring.tooMuch && w.Passage == nil {
 		return append(slices.Clip(version), delta.Op{Delete: present.Len()}), nil
@@ -370,7 +387,7 @@ var aligning = defineStep("aligning", http.StatusConflict, func(w work) (outcome
 })
 
 // Align returns a patch from one plain text to another.
-func (c converter) Align(from, to string) (delta.Delta, error) {
+func (c Converter) Align(from, to string) (delta.Delta, error) {
 	if from == to {
 		return nil, nil
 	}

@@ -1,0 +1,49 @@
+package conversion
+
+import (
+	"net/http"
+
+	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/problem"
+	"github.com/stetsync/stet/internal/versions"
+	"github.com/stetsync/stet/text"
+)
+
+// This file keeps long or numerous comments from stopping anything. See versions.Reading for how they are set aside.
+
+// Read returns a manuscript's formatted text, if the server can afford to.
+func Read(doc *text.Doc, p Purpose) (versions.Reading, error) {
+	reading, err := Within(p, func(budget versions.Budget) (versions.Reading, error) { return versions.Read(doc, budget) })
+	if err != nil {
+		return reading, problem.New(http.StatusConflict,
+			"the manuscript is too heavily marked for a server to convert: %v; remove some marks, or the text under them", err)
+	}
+	return reading, nil
+}
+
+// Within reads a text as an import would if it can, whatever the Purpose, so that an export can come back.
+func Within(p Purpose, read func(versions.Budget) (versions.Reading, error)) (versions.Reading, error) {
+	reading, err := read(ToCompare.Affords)
+	if err != nil && p == ToRender {
+		return read(ToRender.Affords)
+	}
+	return reading, err
+}
+
+// FileOf returns a reading for export. Only a Delta is worth the cost of writing long comments out in full.
+func FileOf(reading versions.Reading, format *convert.Format) *document.Document {
+	if len(reading.Long) == 0 {
+		return &document.Document{Text: reading.Text}
+	}
+	if format == convert.Delta {
+		if whole, err := reading.Whole(ToRender.Affords); err == nil {
+			return &document.Document{Text: whole}
+		}
+	}
+	file := &document.Document{Text: reading.Text}
+	if format != convert.Markdown {
+		file.Lost.Add("so many long marks overlap that each is shown only where it starts; importing this file leaves them as they are")
+	}
+	return file
+}
