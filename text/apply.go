@@ -127,8 +127,10 @@ func (d *Doc) merge(e arrival) error {
 		return d.insert(e)
 	case e.Kind == Delete:
 		return d.delete(e)
+	case e.Kind == Mark:
+		return d.mark(e)
 	}
-	return d.mark(e)
+	return invalid("unknown kind %d", e.Kind)
 }
 
 // insert is RGA's insert: the text goes after the character that it names, and after all that follows that character

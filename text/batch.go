@@ -36,10 +36,11 @@ const (
 	shapeDelete
 	shapeMark
 	shapeThrough
-	shapeAny // every field: a batch carries even a malformed edit unchanged, for Apply to judge
+	shapeAny // every field of those: a batch carries even a malformed edit unchanged, for Apply to judge
+	shapeAll // and the fields of a Move, a Hide and a Keep
 )
 
-// The forms of a name. One with both a number and a stamp is malformed.
+// The forms of a name.
 const (
 	formEdge     = iota
 	formNumber   // relative to the last number
@@ -51,8 +52,10 @@ const (
 
 // What decoding allocates at most, in bytes, for each thing that a batch counts.
 const (
-	editMemory = 320
-	spanMemory = 40
+	editMemory  = 320
+	spanMemory  = 40
+	rangeMemory = 96
+	stampMemory = 24
 )
 
 // A writer is a replica under one cut.
@@ -94,6 +97,8 @@ func (b *batchContext) following() (_ Stamp, ok bool) {
 func shapeOf(e *Edit) uint64 {
 	marks := e.Through || e.End != (Name{}) || e.Key != (Key{}) || e.Value != ""
 	switch {
+	case e.Claim != (Claim{}) || e.Undoes != 0 || len(e.Ranges) > 0 || len(e.Seen) > 0:
+		return shapeAll
 	case e.Kind == Insert && !marks && len(e.Spans) == 0:
 		return shapeInsert
 	case e.Kind == Delete && !marks && e.Text == "" && e.At == (Name{}):
@@ -137,7 +142,7 @@ func (b *batchEncoder) edit(e *Edit) {
 		b.at(batchShape).uint(2*shape + 1)
 		b.stamp(e.Stamp)
 	}
-	if shape == shapeAny {
+	if shape >= shapeAny {
 		flags := uint64(e.Kind) << 1
 		if e.Through {
 			flags++
@@ -147,11 +152,11 @@ func (b *batchEncoder) edit(e *Edit) {
 	if shape != shapeDelete {
 		b.name(e.At)
 	}
-	if shape == shapeInsert || shape == shapeAny {
+	if shape == shapeInsert || shape >= shapeAny {
 		b.at(batchSize).uint(uint64(len(e.Text)))
 		*b.at(batchText) = append(*b.at(batchText), e.Text...)
 	}
-	if shape == shapeDelete || shape == shapeAny {
+	if shape == shapeDelete || shape >= shapeAny {
 		b.at(batchSpans).uint(uint64(len(e.Spans)))
 		for _, s := range e.Spans {
 			b.name(s.From)
@@ -167,7 +172,39 @@ func (b *batchEncoder) edit(e *Edit) {
 		b.at(batchSince).uint(uint64(e.Key.Since))
 		b.at(batchValue).string(e.Value)
 	}
+	if shape == shapeAll {
+		b.claims(e)
+	}
 	b.last[b.current] = e.LastStamp()
+}
+
+// claims writes the fields that only a Move, a Hide or a Keep uses.
+func (b *batchEncoder) claims(e *Edit) {
+	b.at(batchLength).uint(e.Claim.number())
+	b.replicaIDs.write(b.at(batchWriter), b.at(batchHeader), e.Undoes)
+	b.count(batchSpans, len(e.Ranges), rangeMemory)
+	for _, r := range e.Ranges {
+		b.name(r.At)
+		b.name(r.End)
+		b.name(r.From)
+	}
+	b.count(batchSpans, len(e.Seen), stampMemory)
+	for _, s := range e.Seen {
+		b.name(Name{Stamp: s})
+	}
+}
+
+// number packs a claim.
+func (c Claim) number() uint64 {
+	if c.Verdict {
+		return uint64(c.Size)<<1 | 1
+	}
+	return uint64(c.Size) << 1
+}
+
+func (s *source) claim() Claim {
+	n := s.uint(math.MaxUint32<<1 | 1)
+	return Claim{Size: uint32(n >> 1), Verdict: n&1 == 1}
 }
 
 func (b *batchEncoder) writer(s Stamp) (index int) {
@@ -247,7 +284,7 @@ func DecodeBatch(batch []byte) ([]Edit, error) {
 
 func (b *batchDecoder) edit(e *Edit) {
 	timeslice.Check()
-	head := b.at(batchShape).uint(2*shapeAny + 1)
+	head := b.at(batchShape).uint(2*shapeAll + 1)
 	if head%2 == 1 {
 		b.stamp()
 	}
@@ -261,7 +298,7 @@ func (b *batchDecoder) edit(e *Edit) {
 	e.Stamp = stamp
 	e.Kind = Kind(min(shape, shapeMark))
 	e.Through = shape == shapeThrough
-	if shape == shapeAny {
+	if shape >= shapeAny {
 		flags := b.at(batchShape).uint(2*math.MaxUint8 + 1)
 		e.Kind = Kind(flags >> 1)
 		e.Through = flags&1 == 1
@@ -269,10 +306,10 @@ func (b *batchDecoder) edit(e *Edit) {
 	if shape != shapeDelete {
 		e.At = b.name()
 	}
-	if shape == shapeInsert || shape == shapeAny {
+	if shape == shapeInsert || shape >= shapeAny {
 		e.Text = string(b.at(batchText).bytes(int(b.at(batchSize).uint(math.MaxInt32))))
 	}
-	if shape == shapeDelete || shape == shapeAny {
+	if shape == shapeDelete || shape >= shapeAny {
 		if n := b.at(batchSpans).uint(uint64(len(b.spans))); n > 0 {
 			e.Spans = b.spans[:n:n]
 			b.spans = b.spans[n:]
@@ -288,7 +325,21 @@ func (b *batchDecoder) edit(e *Edit) {
 		e.Key.Since = b.at(batchSince).uint32()
 		e.Value = b.at(batchValue).string()
 	}
+	if shape == shapeAll {
+		b.claims(e)
+	}
 	b.last[b.current] = e.LastStamp()
+}
+
+func (b *batchDecoder) claims(e *Edit) {
+	e.Claim = b.at(batchLength).claim()
+	e.Undoes, _ = b.replicaIDs.read(b.at(batchWriter), b.at(batchHeader))
+	for n := b.count(batchSpans, rangeMemory); n > 0 && b.err == nil; n-- {
+		e.Ranges = append(e.Ranges, Range{b.name(), b.name(), b.name()})
+	}
+	for n := b.count(batchSpans, stampMemory); n > 0 && b.err == nil; n-- {
+		e.Seen = append(e.Seen, b.name().Stamp)
+	}
 }
 
 func (b *batchDecoder) writer() (index int) {

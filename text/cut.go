@@ -179,7 +179,7 @@ func (c *Cut) number(at location) uint32 {
 
 // recordLogged keeps an edit that the log holds after the cut.
 func (c *Cut) recordLogged(e Edit) {
-	e.Spans = slices.Clone(e.Spans)
+	e.unshare()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.loggedSince = append(c.loggedSince, e)

@@ -9,20 +9,27 @@ import (
 	"unicode/utf8"
 )
 
-// A Name says which character an edit means. It has either a Number or a Stamp. The zero Name is the edge of the text:
-// the start for an insert, and the end for a mark's End.
+// A Name says which character an edit means. The zero Name is the edge of the text: the start for an insert, and the end
+// for a mark's End.
 //
-// Each cut numbers its visible characters from 1, and edits under that cut use those numbers however the text changes
+// Each cut numbers its characters from 1, and edits under that cut use those numbers however the text changes
 // afterwards. Characters that came later have no number, and go by their stamps. Suppose that cut 4 reads "ac", and "b"
 // is then typed in the middle:
 //
 //	                a    b            c
 //	under cut 4     1    its stamp    2
 //	under cut 5     1    2            3
+//
+// A cut numbers slots and recently hidden characters too, and counts in stored order, which moves do not change.
+//
+// A Keep may bring back a character that the cuts since its own have not numbered. Under those, the character has an
+// alias: a Name with both fields, which are the Keep's stamp and the character's place in that Keep, from 1.
 type Name struct {
-	Number uint32 // the place, from 1, in the visible text of the edit's own cut
+	Number uint32 // the place, from 1, among the characters that the edit's own cut numbers
 	Stamp  Stamp  // the stamp of a character that was logged after that cut
 }
+
+func (name Name) isAlias() bool { return name.Number != 0 && name.Stamp != (Stamp{}) }
 
 // A Span is Len characters with consecutive numbers, or with consecutive ticks in one era.
 type Span struct {
@@ -47,10 +54,26 @@ const (
 	Insert Kind = iota // inserts Text after At
 	Delete             // deletes Spans
 	Mark               // sets Key to Value, from just before At up to End
+	Move               // inserts a slot after At, at which the pieces among Ranges then show
+	Hide               // hides Spans, unless a Keep cancels that
+	Keep               // cancels some Hides of Spans; Text is their content, which a cut may have erased
 )
 
-// An Edit is one change to a manuscript. Its Kind says which fields it uses. It names only characters that were visible
-// to its author.
+// A Claim says what a Hide, a Keep or a Move is for. A Keep cancels a Hide that has not seen it if both are verdicts, or
+// if it has a size that is no greater than the Hide's. Of two Moves of one character, the smaller holds it.
+type Claim struct {
+	Size    uint32 // the length of the unbroken passage that is hidden or moved; 0 for a Keep that is no part of a move
+	Verdict bool   // it settles a suggestion
+}
+
+// A Range is a part of a Move. It covers all that is stored from just before At to just before End.
+//
+// If From is zero it is a piece, which the Move's slot takes. The pieces show there in order. Otherwise it is a release:
+// the slot that From names loses the range. A release whose At and End are both one slot covers just that slot.
+type Range struct{ At, End, From Name }
+
+// An Edit is one change to a manuscript. Its Kind says which fields it uses. It names only characters that have a name
+// under its cut.
 type Edit struct {
 	Stamp   Stamp
 	Kind    Kind
@@ -60,16 +83,26 @@ type Edit struct {
 	Spans   []Span
 	Key     Key
 	Value   string // JSON, such as true or "https://example.org"; empty removes the mark
+
+	Claim  Claim
+	Ranges []Range
+	Undoes uint64 // of a Keep: if not 0, the replica whose earlier Hides it cancels, whatever their claims
+
+	// A Hide has seen the Keeps that were logged before its cut. Each of these stamps adds those of one replica under one
+	// cut, up to its tick.
+	Seen []Stamp
 }
 
 // Limits on one edit. A longer insertion or a more scattered deletion becomes several edits.
 const (
-	MaxText  = 32 << 10 // bytes of Text
-	MaxSpans = 2048
-	MaxValue = 16 << 10 // bytes of Value
-	MaxLabel = 255      // bytes of a key's Type or Name
-	MaxTick  = math.MaxInt32
-	MaxEra   = math.MaxInt32
+	MaxText   = 32 << 10 // bytes of Text
+	MaxSpans  = 2048     // or ranges
+	MaxHidden = 32 << 10 // characters in a Hide
+	MaxSeen   = 256
+	MaxValue  = 16 << 10 // bytes of Value
+	MaxLabel  = 255      // bytes of a key's Type or Name
+	MaxTick   = math.MaxInt32
+	MaxEra    = math.MaxInt32
 )
 
 // ErrInvalid is wrapped by every error about an edit that can have no effect.
@@ -110,16 +143,22 @@ func (e *Edit) Check() error {
 		}
 		return e.checkName(e.At, 1)
 	case Delete:
-		return e.checkDelete()
+		return e.checkSpans()
 	case Mark:
 		return e.checkMark()
+	case Move:
+		return e.checkMove()
+	case Hide:
+		return cmp.Or(e.checkSpans(), e.checkHide())
+	case Keep:
+		return cmp.Or(e.checkSpans(), e.checkKeep())
 	}
 	return invalid("unknown kind %d", e.Kind)
 }
 
-func (e *Edit) checkDelete() error {
+func (e *Edit) checkSpans() error {
 	if len(e.Spans) == 0 || len(e.Spans) > MaxSpans {
-		return invalid("a deletion must have 1 to %d spans", MaxSpans)
+		return invalid("there must be 1 to %d spans", MaxSpans)
 	}
 	for _, s := range e.Spans {
 		if s.From == (Name{}) || s.Len == 0 {
@@ -128,6 +167,51 @@ func (e *Edit) checkDelete() error {
 		if err := e.checkName(s.From, s.Len); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// spanned returns how many characters the edit's spans name.
+func (e *Edit) spanned() (n uint64) {
+	for _, s := range e.Spans {
+		n += uint64(s.Len)
+	}
+	return n
+}
+
+func (e *Edit) checkMove() error {
+	if e.Claim.Size == 0 || e.Claim.Size > MaxTick || len(e.Ranges) == 0 || len(e.Ranges) > MaxSpans {
+		return invalid("a move must have a size, and 1 to %d ranges", MaxSpans)
+	}
+	for _, r := range e.Ranges {
+		if r.At == (Name{}) {
+			return invalid("a range must start on a character")
+		}
+		if err := cmp.Or(e.checkName(r.At, 1), e.checkName(r.End, 1), e.checkName(r.From, 1)); err != nil {
+			return err
+		}
+	}
+	return e.checkName(e.At, 1)
+}
+
+func (e *Edit) checkHide() error {
+	if e.Claim.Size == 0 || e.Claim.Size > MaxTick || e.spanned() > MaxHidden || len(e.Seen) > MaxSeen {
+		return invalid("a Hide must have a size, at most %d characters, and at most %d stamps of Keeps", MaxHidden, MaxSeen)
+	}
+	for _, keep := range e.Seen {
+		if keep.Compare(e.Stamp) >= 0 {
+			return invalid("%v does not outrank %v, which it has seen", e.Stamp, keep)
+		}
+	}
+	return nil
+}
+
+func (e *Edit) checkKeep() error {
+	if len(e.Text) > MaxText || !utf8.ValidString(e.Text) || uint64(utf8.RuneCountInString(e.Text)) != e.spanned() {
+		return invalid("a Keep must have the text of its spans, in at most %d bytes of UTF-8", MaxText)
+	}
+	if e.Claim.Size > MaxTick {
+		return invalid("size %d is out of range", e.Claim.Size)
 	}
 	return nil
 }

@@ -48,7 +48,7 @@ func (o *outbox) add(e *Edit) {
 	copy(o.edits[i+1:], o.edits[i:])
 	o.edits[i].Edit = *e
 	o.edits[i].done = false
-	o.edits[i].Spans = slices.Clone(e.Spans)
+	o.edits[i].unshare()
 	o.count++
 }
 
@@ -80,5 +80,11 @@ func (o *outbox) all() iter.Seq[*Edit] {
 
 func (e *Edit) equal(o *Edit) bool {
 	return e.Stamp == o.Stamp && e.Kind == o.Kind && e.Through == o.Through && e.At == o.At && e.End == o.End &&
-		e.Text == o.Text && slices.Equal(e.Spans, o.Spans) && e.Key == o.Key && e.Value == o.Value
+		e.Text == o.Text && slices.Equal(e.Spans, o.Spans) && e.Key == o.Key && e.Value == o.Value &&
+		e.Claim == o.Claim && e.Undoes == o.Undoes && slices.Equal(e.Ranges, o.Ranges) && slices.Equal(e.Seen, o.Seen)
+}
+
+// unshare gives the edit its own copies of its lists, so that it can be kept.
+func (e *Edit) unshare() {
+	e.Spans, e.Ranges, e.Seen = slices.Clone(e.Spans), slices.Clone(e.Ranges), slices.Clone(e.Seen)
 }

@@ -42,6 +42,7 @@ func (k Kind) InStream() bool { return k <= Fallback }
 type Entry struct {
 	Kind    Kind
 	Policy  text.Policy // of a Cut
+	Early   bool        // of a Cut: it does not count towards the closing of hidden text; see text.Doc.CompactEarly
 	Cut     uint32      // NoCut in a Grant or a Confirm that an adoption has voided
 	Member  int         // an index in Ledger.Members
 	Replica uint64      // the writer of an entry of a stream
@@ -68,6 +69,9 @@ func (e *Entry) Items() int {
 	}
 	return 0
 }
+
+// flagEarly is added to the policy of a Cut that is early.
+const flagEarly = 4
 
 // maxEdits bounds the edits in one entry.
 const maxEdits = 1 << 16
@@ -115,7 +119,11 @@ func (e *Entry) writeHead(w *wire.Writer) {
 		w.Uint32(e.Cut + 1)
 		w.Uint32(e.Expiry)
 	case Cut:
-		w.Byte(byte(e.Policy))
+		flags := byte(e.Policy)
+		if e.Early {
+			flags |= flagEarly
+		}
+		w.Byte(flags)
 		w.Uint(e.Time)
 		w.Int(len(e.Granted))
 		for _, m := range e.Granted {
@@ -164,7 +172,9 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Cut = r.Uint32() - 1
 		e.Expiry = r.Uint32()
 	case Cut:
-		e.Policy = text.Policy(r.Upto(uint64(text.Off)))
+		flags := r.Upto(flagEarly | uint64(text.Off))
+		e.Policy, e.Early = text.Policy(flags&^flagEarly), flags&flagEarly != 0
+		r.Require(e.Policy <= text.Off)
 		e.Time = r.Uint()
 		e.Granted = wire.List(r, r.Int)
 	case Seal:
