@@ -14,10 +14,24 @@ func EditLine(doc, by string, e *text.Edit) replay.Line {
 	case text.Insert:
 		l.Op, l.After, l.Text = "insert", name(e.At), e.Text
 	case text.Delete:
-		l.Op, l.Spans = "delete", make([]replay.Span, len(e.Spans))
-		for i, s := range e.Spans {
-			l.Spans[i] = replay.Span{From: name(s.From), Len: int64(s.Len)}
+		l.Op, l.Spans = "delete", spans(e.Spans)
+	case text.Move:
+		l.Op, l.After, l.Size = "move", name(e.At), int64(e.Claim.Size)
+		for _, r := range e.Ranges {
+			next := replay.Range{From: name(r.At), Before: name(r.End)}
+			if r.From != (text.Name{}) {
+				next.Release = name(r.From)
+			}
+			l.Ranges = append(l.Ranges, next)
 		}
+	case text.Hide:
+		l.Op, l.Spans, l.Size, l.Verdict = "hide", spans(e.Spans), int64(e.Claim.Size), e.Claim.Verdict
+		for _, s := range e.Seen {
+			l.Seen = append(l.Seen, stamp(s))
+		}
+	case text.Keep:
+		l.Op, l.Spans, l.Size, l.Verdict = "keep", spans(e.Spans), int64(e.Claim.Size), e.Claim.Verdict
+		l.Text, l.Undoes = e.Text, e.Undoes
 	case text.Mark:
 		l.Op, l.Type, l.Name, l.Value, l.From = "mark", e.Key.Type, e.Key.Name, []byte(cmp.Or(e.Value, "null")), name(e.At)
 		if e.Key.Name != "" || e.Key.Since != 0 {
@@ -37,6 +51,14 @@ func CutLine(doc string, cut uint32) replay.Line {
 	return replay.Line{Doc: doc, Op: "cut", Cut: uint64(cut)}
 }
 
+func spans(from []text.Span) []replay.Span {
+	to := make([]replay.Span, len(from))
+	for i, s := range from {
+		to[i] = replay.Span{From: name(s.From), Len: int64(s.Len)}
+	}
+	return to
+}
+
 func stamp(s text.Stamp) replay.Stamp {
 	return replay.Stamp{uint64(s.Cut), uint64(s.Era), s.Replica, uint64(s.Tick)}
 }
@@ -46,6 +68,8 @@ func name(n text.Name) replay.Name {
 	switch {
 	case n == text.Name{}:
 		return replay.Edge()
+	case n.Number > 0 && n.Stamp != text.Stamp{}:
+		return replay.Kept(stamp(n.Stamp), int64(n.Number)-1)
 	case n.Number > 0:
 		return replay.Numbered(int64(n.Number) - 1)
 	}
