@@ -8,7 +8,7 @@ in either order, with no daily sweep in between. A week later the image was remo
 **Cause.** [KN6's fix](KN6-absent-laptop-keeps-every-image.md) dated an image by its upload, and only a sweep that found the reference still visible corrected that.
 It also excused a laptop that had gone by the upload, though it might have read the reference first; and it trusted dates from before a restore.
 
-**Fix.** References leave the store only at a cut. So before a cut replaces the file, it [notes the age of each that it drops](../../internal/server/images.go)
+**Fix.** References leave the store only at a cut. So before a cut replaces the file, it notes the age of each that it drops
 in the image's own log, whether or not the bytes are there. A sweep looks at all that the snapshot and the log have shown. A laptop
 is excused only if it left before the window's first mark. An age from before a restore means "anybody".
 

@@ -5,7 +5,7 @@
 **How it showed.** By reading. Since [KN14](KN14-absent-laptops-fill-a-book.md) a book can take gigabytes. A cut that did not fit waited, but any reader's export loaded
 the same book, on any server, and two at once.
 
-**Fix.** A request that may load a text [first reserves memory](../../internal/server/memory.go) for it and its comments. The ledger alone clears a light book. Heavy
+**Fix.** A request that may load a text first reserves memory for it and its comments. The ledger alone clears a light book. Heavy
 ones take turns, and one of which a single copy exceeds `--cut-memory-mib` is refused with 409. Its versions can still be listed, exported
 and restored with `--discard`. Loads do not share their turns with cuts, since an import may wait for a cut.
 

@@ -7,7 +7,7 @@ them up as stalled. With more books [none arrives](RE2-offers-on-a-slow-uplink.m
 
 **Cause.** Only the new laptop took turns with its offers.
 
-**Fix.** [The relay](../../internal/server/offerturns.go) passes on one request for an offer at a time. The turn ends with the offer's last
+**Fix.** The relay passes on one request for an offer at a time. The turn ends with the offer's last
 part, a refusal, a new ask, the channel's closing, or 30 s without a part.
 
 **Tests.** `TestALaptopIsAskedForOneOfferAtATime` in `client`, and "a laptop of 1.0 gives ten books back…" in `web/test/slow/links.test.ts`.

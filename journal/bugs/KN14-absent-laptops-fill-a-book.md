@@ -13,7 +13,7 @@ Late edits have half as much room again, and deletions and removals have no limi
 
 The owner cannot tell thirty honest pins from a hostile writer's. A bound for each subject was considered and not built: one pin is
 enough for a writer who types and deletes under it, and everybody on one shared link is one subject. So honest books win, and
-[a cut that does not fit in memory](../../internal/server/memory.go) waits and is reported. The snapshot's counts give the usual need. How marks
+a cut that does not fit in memory waits and is reported. The snapshot's counts give the usual need. How marks
 overlap cannot be told beforehand, so a cut that might not fit is first tried with a ceiling on its formats.
 
 A limit on removals (256 MiB) was tried and dropped: a hostile writer could reach it, and then nobody could clear up. Beyond 128 MiB

@@ -12,7 +12,7 @@ relay's 16 MiB, so the relay hung up. No answer was whole by then, and each bega
 acknowledged. The laptop takes one long answer at a time, and puts the others off by closing their channels, which also
 frees the owner's memory. Short answers wait for no long one, so a failover is not slowed by them.
 
-A laptop of 1.0 still asks for everything at once, so [the relay](../../internal/server/turns.go) holds back its
+A laptop of 1.0 still asks for everything at once, so the relay holds back its
 acknowledgements of all long answers but one. Its offers after a restore are paced [likewise](BL6-offers-of-old-laptops.md).
 
 Three at a time, as first suggested, was not built: below about 17 kB/s, two windows stall each other for longer than an
