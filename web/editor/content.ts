@@ -66,7 +66,6 @@ const withCheckedWidths = (cell: typeof TableCell) =>
   });
 
 const CheckedCodeBlock = CodeBlock.extend({
-  marks: "insertion deletion",
   addAttributes() {
     const { language } = this.parent!() as Record<string, Attribute>;
     return { language: checked(language, (value) => typeof value === "string" && !/\s/.test(value)) };

@@ -3,6 +3,7 @@
 import type { Editor } from "@tiptap/core";
 import { ListTree, Search } from "lucide";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { shortcutLetter } from "../src/prosemirror/keys.js";
 import { panelCoversText, reveal } from "./reveal.js";
 import { onEditor } from "./toolbar.js";
 import { Icon, listen, numbers, Panel, plural, useRefresh } from "./ui.js";
@@ -15,7 +16,7 @@ export function Foot({ editor, onOutline, onFind }: { editor: Editor; onOutline(
   useEffect(
     () =>
       listen(window, "keydown", (event: KeyboardEvent) => {
-        const isFind = (event.ctrlKey || event.metaKey) && !event.altKey && !event.shiftKey && event.key === "f";
+        const isFind = !event.altKey && !event.shiftKey && shortcutLetter(event) === "f";
         if (!isFind || document.querySelector("dialog[open], .comparison")) return;
         event.preventDefault();
         onFind();

@@ -5,6 +5,7 @@ import { Check, ChevronDown, ChevronUp, PencilLine, X } from "lucide";
 import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Manuscript } from "../src/browser.js";
 import { colorOf, offsetAt, positionAt } from "../src/prosemirror/index.js";
+import { shortcutLetter } from "../src/prosemirror/keys.js";
 import { accept, reject, suggestionsIn, type Suggestion } from "../src/suggestions/index.js";
 import { reveal } from "./reveal.js";
 import { ago, Avatar, Icon, listen, Panel, plural, Tool, useRefresh } from "./ui.js";
@@ -44,7 +45,7 @@ export function useSuggestions(editor: Editor, doc: Manuscript, writer: () => st
   useEffect(
     () =>
       listen(editor.view.dom, "keydown", (event: KeyboardEvent) => {
-        if (!(event.ctrlKey || event.metaKey) || !event.altKey || event.code !== "KeyS") return;
+        if (!event.altKey || shortcutLetter(event) !== "s") return;
         event.preventDefault();
         setSuggesting((on) => !on);
       }),

@@ -34,6 +34,7 @@ import { useEffect, useState } from "preact/hooks";
 import { NodeSelection } from "prosemirror-state";
 import type { Manuscript } from "../src/browser.js";
 import { isSafeLink } from "../src/prosemirror/index.js";
+import { shortcutLetter } from "../src/prosemirror/keys.js";
 import { addFootnote } from "./footnotes.js";
 import { chooseImages } from "./images.js";
 import { Icon, listen, Prompt, Tool, useRefresh } from "./ui.js";
@@ -130,10 +131,10 @@ export function Toolbar({ editor, doc, onComment, children }: Props) {
   useEffect(
     () =>
       listen(editor.view.dom, "keydown", (event: KeyboardEvent) => {
-        if (!(event.ctrlKey || event.metaKey) || doc.readOnly) return;
-        if (event.code === "KeyK") setLinking(true);
-        else if (event.code === "KeyM" && event.altKey) onComment();
-        else if (event.code !== "KeyS") return; // there is nothing to save, and no need for the browser's dialog
+        const letter = doc.readOnly ? "" : shortcutLetter(event);
+        if (letter === "k" && !event.altKey) setLinking(true);
+        else if (letter === "m" && event.altKey) onComment();
+        else if (letter !== "s") return; // there is nothing to save, and no need for the browser's dialog
         event.preventDefault();
       }),
     [editor],

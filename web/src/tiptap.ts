@@ -9,6 +9,7 @@
 import { commands, Extension, getMarkType, Mark } from "@tiptap/core";
 import { AddMarkStep, RemoveMarkStep } from "prosemirror-transform";
 import type { Manuscript } from "./manuscript.js";
+import { admitAnnotations } from "./prosemirror/annotations.js";
 import { load, longTextPlugin, paragraphEndsPlugin, redo, stetPlugin, undo } from "./prosemirror/index.js";
 import {
   suggestionAttributes,
@@ -47,6 +48,7 @@ export const StetExtension = Extension.create<{ manuscript: Manuscript }>({
   priority: 1000,
   addExtensions: () => [Comment, Recovered],
   onBeforeCreate() {
+    admitAnnotations(this.editor.schema);
     this.editor.on("mount", ({ editor }) => load(editor.view));
   },
   addProseMirrorPlugins() {
@@ -81,6 +83,7 @@ export const StetExtension = Extension.create<{ manuscript: Manuscript }>({
  */
 export const Suggestions = Extension.create<{ types: string[] }>({
   name: "stetSuggestions",
+  priority: 1000, // it sees what is typed before the input rules do
   addOptions: () => ({ types: ["paragraph", "heading", "codeBlock", "horizontalRule", "tableRow"] }),
   addExtensions: () =>
     Object.entries(suggestionMarks).map(([name, spec]) =>

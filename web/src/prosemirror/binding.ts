@@ -15,7 +15,7 @@ import {
 } from "prosemirror-state";
 import { ReplaceStep } from "prosemirror-transform";
 import type { DecorationSet, EditorView } from "prosemirror-view";
-import { compose, opLength, transform, transformPosition, type Delta } from "../delta.js";
+import { Builder, compose, opLength, transform, transformPosition, type Delta } from "../delta.js";
 import { Lines } from "../lines.js";
 import type { Change, Manuscript } from "../manuscript.js";
 import { clearLapsed, keepSwept } from "../suggestions/sweep.js";
@@ -278,7 +278,22 @@ export class Binding {
     for (const loss of this.#codec.losses) manuscript.report(`${loss} could not be kept`);
     this.#codec.losses.clear();
     if (refused) manuscript.report("this editor cannot show all that is there, so it has left that as it was");
-    return author === undefined ? undefined : cursorAfter(plain, patch, before.toOffset(selected.from), selected.empty);
+    if (author === undefined) return undefined;
+    if (!this.#view.composing) return cursorAfter(plain, patch, before.toOffset(selected.from), selected.empty);
+    this.#holdBack(lines.apply(patch), transform(patch, deletionsOf(plain), true));
+    return undefined;
+  }
+
+  /** Text that an input method has replaced must not come back under it, so it is shown struck out only afterwards. */
+  #holdBack(lines: Lines, hiding: Delta) {
+    const back = new Builder();
+    let at = 0;
+    for (const op of hiding) {
+      back.concat(op.delete ? lines.slice(at, at + op.delete) : [op]);
+      at += opLength(op);
+    }
+    this.#lines = lines.apply(hiding);
+    this.#unshown = compose(back.done(), this.#unshown);
   }
 
   /** `plain` is the edit as the writer made it, which is not the patch if it is a suggestion. */
@@ -465,6 +480,9 @@ function moveSelection(
   });
   tr.setSelection(TextSelection.between(anchor, head));
 }
+
+const deletionsOf = (patch: Delta): Delta =>
+  patch.filter((op) => !op.insert).map((op) => (op.delete ? op : { retain: op.retain }));
 
 /** Where a patch's changes start and end, in the text after it. */
 function extent(patch: Delta): [start: number, end: number] {

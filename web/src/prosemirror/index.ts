@@ -13,6 +13,7 @@ import { AddMarkStep, RemoveMarkStep, type Step } from "prosemirror-transform";
 import { DecorationSet, type EditorView } from "prosemirror-view";
 import type { Manuscript } from "../manuscript.js";
 import { Binding, bindings, isRemote, key, paragraphEndsKey, type State } from "./binding.js";
+import { shortcutLetter } from "./keys.js";
 import { storedMarkName } from "./names.js";
 import { keepingLineBreaks, lostInPaste } from "./paste.js";
 
@@ -97,8 +98,8 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
       },
       handleKeyDown(view, event) {
         if (/^(Enter|Backspace|Delete|Tab)$/.test(event.key)) bindings.get(view)?.noteKey();
-        const letter = event.key.toLowerCase();
-        if (!(event.ctrlKey || event.metaKey) || event.altKey || (letter !== "z" && letter !== "y")) return false;
+        const letter = shortcutLetter(event);
+        if (event.altKey || (letter !== "z" && letter !== "y")) return false;
         return (letter === "y" || event.shiftKey ? redo : undo)(view.state, view.dispatch);
       },
       handleDOMEvents: {

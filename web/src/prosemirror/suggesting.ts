@@ -4,11 +4,12 @@
 // (suggestions/track.ts) and then shows the manuscript, in which the deleted text is back.
 
 import { Mark, Schema, type DOMOutputSpec, type MarkSpec, type NodeSpec, type ResolvedPos } from "prosemirror-model";
-import { Plugin, PluginKey, Selection, type Command, type EditorState, type Transaction } from "prosemirror-state";
+import { Plugin, PluginKey, type Command, type EditorState, type Transaction } from "prosemirror-state";
 import { ReplaceStep } from "prosemirror-transform";
 import type { EditorView } from "prosemirror-view";
 import { opLength, type Delta } from "../delta.js";
 import { kinds, originNow, type Kind, type Origin } from "../suggestions/marks.js";
+import { admitAnnotations } from "./annotations.js";
 import { colorOf } from "./cursors.js";
 import { isDrop, isPaste } from "./paste.js";
 
@@ -36,28 +37,19 @@ export function suggestingPlugin(): Plugin {
     key,
     state: { init: () => undefined, apply: (tr, author) => (tr.getMeta(key) ?? { author }).author },
     appendTransaction: markTyping,
-    props: { handleDOMEvents: { compositionstart: prepareComposition } },
+    props: { handleTextInput: prepareTyping },
   });
 }
 
 /**
- * The browser gives up a composition if its text is redrawn. So the selection is deleted before it starts, and it starts
- * with the marks that the binding would give it.
+ * Sets the marks for what is about to be typed. Tiptap drops an input rule if the typed text does not turn out exactly as
+ * it has foreseen, which it would not if the marks came afterwards.
  */
-function prepareComposition(view: EditorView) {
-  const author = suggestingAs(view.state);
-  if (view.composing) return;
-  const { from, empty } = view.state.selection;
-  if (author !== undefined && !empty) {
-    view.dispatch(view.state.tr.deleteSelection());
-    // The browser has already worked out where the text will go, which is before what it replaces.
-    const { doc, tr } = view.state;
-    view.dispatch(tr.setSelection(Selection.near(doc.resolve(Math.min(from, doc.content.size)))));
-  }
-
-  const { selection, storedMarks, tr } = view.state;
-  const inherited = storedMarks ?? selection.$from.marks();
-  const marks = marksForTyping(selection.$from, inherited, author);
+function prepareTyping(view: EditorView, from: number, to: number) {
+  if (view.composing || from !== to) return;
+  const { doc, storedMarks, tr } = view.state;
+  const inherited = storedMarks ?? doc.resolve(from).marks();
+  const marks = marksForTyping(doc.resolve(from), inherited, suggestingAs(view.state));
   if (!Mark.sameSet(marks, inherited)) view.dispatch(tr.setStoredMarks(marks));
 }
 
@@ -162,7 +154,7 @@ export function withSuggestions(schema: Schema): Schema {
     if (opensWithMarker || type.spec.tableRole === "row")
       nodes = nodes.update(type.name, showingSuggestions(type.spec));
   }
-  return new Schema({ ...schema.spec, nodes, marks: schema.spec.marks.append(suggestionMarks) });
+  return admitAnnotations(new Schema({ ...schema.spec, nodes, marks: schema.spec.marks.append(suggestionMarks) }));
 }
 
 function showingSuggestions(spec: NodeSpec): NodeSpec {
@@ -180,7 +172,6 @@ function showingSuggestions(spec: NodeSpec): NodeSpec {
   return {
     ...spec,
     attrs: { ...spec.attrs, insertion: { default: null }, deletion: { default: null } },
-    marks: spec.marks === undefined || spec.marks === "_" ? spec.marks : `${spec.marks} insertion deletion`.trim(),
     toDOM: spec.toDOM && toDOM,
     parseDOM: spec.parseDOM?.map((rule) => ({
       ...rule,

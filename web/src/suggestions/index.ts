@@ -12,6 +12,7 @@
 import { normalize, transformPosition, type Delta } from "../delta.js";
 import type { Manuscript } from "../manuscript.js";
 import { remember } from "../prosemirror/remember.js";
+import { withinContainers } from "./breaks.js";
 import { findSuggestions, type Suggestion } from "./find.js";
 import { settlement, type Verdict } from "./settle.js";
 import { clearLapsed } from "./sweep.js";
@@ -20,9 +21,10 @@ import { tracked } from "./track.js";
 export type { Suggestion };
 export { keepSwept } from "./sweep.js";
 
-/** Makes an edit as a suggestion. Nobody vouches for the author's name. */
+/** Makes an edit as a suggestion. A new paragraph stays in its cell, item or quotation. Nobody vouches for the author's name. */
 export function suggest(manuscript: Manuscript, patch: Delta, author: string): Promise<void> {
-  return manuscript.edit(tracked(manuscript.lines, normalize(patch, manuscript.length), author));
+  const { lines } = manuscript;
+  return manuscript.edit(tracked(lines, withinContainers(lines, normalize(patch, manuscript.length)), author));
 }
 
 /** The suggestions that nobody has settled, in order. */
