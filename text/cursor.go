@@ -191,34 +191,3 @@ func (d *Doc) changesTo(next *Doc, was, now *formatReader) delta.Delta {
 	skipTo(d.Len(), next.Len())
 	return patch.Delta()
 }
-
-// UnsentBeside counts the unsent characters that directly precede position from, and those that directly follow position
-// to. Text that an unsent edit has deleted ends either stretch. Both are 0 unless the range starts and ends with logged text.
-func (d *Doc) UnsentBeside(from, to int) (before, after int) {
-	if from < 0 || from >= to || to > d.Len() {
-		return 0, 0
-	}
-	first, last := d.seek(from), d.seek(to-1)
-	if first.run().born == never || last.run().born == never {
-		return 0, 0
-	}
-	if first.offset == 0 {
-		before = first.unsentTowards(location.preceding)
-	}
-	if last.offset+1 == last.run().length {
-		after = last.unsentTowards(location.following)
-	}
-	return before, after
-}
-
-func (s location) unsentTowards(next func(location) location) (n int) {
-	for s = next(s); s.leaf != nil; s = next(s) {
-		switch r := s.run(); {
-		case r.born != never && !r.deletionLogged():
-			return n
-		case r.visible():
-			n += int(r.length)
-		}
-	}
-	return n
-}

@@ -182,17 +182,12 @@ type Push struct {
 	Nonce    uint64              // from which the writer's replica id derives
 	After    uint64              // the replica id of the writer before, or 0
 	Entry    manuscriptlog.Entry // its Member is ignored
-
-	// Guard, unless it is NoText, makes the push void once the log has one of these beyond At: another laptop's typing that
-	// ties with the guard, a grant for a later ask, an adoption or another term. A void push is never logged.
-	// Release 1.0 refuses a guarded push as Malformed.
-	Guard Typing
 }
 
 // Encode returns the message.
 func (p *Push) Encode() []byte {
 	w := append(make(wire.Writer, 0, 64), MsgPush)
-	w.Flags(p.Starts, p.Detached, p.Guard == Words, p.Guard == Breaks)
+	w.Flags(p.Starts, p.Detached)
 	if p.Detached {
 		p.At.Write(&w)
 	} else {
@@ -216,15 +211,7 @@ func DecodePush(msg []byte) (*Push, error) {
 // Decode is DecodePush into p, reusing the space of its edits.
 func (p *Push) Decode(msg []byte) error {
 	r := open(msg, MsgPush)
-	var words, breaks bool
-	r.Flags(&p.Starts, &p.Detached, &words, &breaks)
-	r.Require(!words || !breaks)
-	switch p.Guard = NoText; {
-	case words:
-		p.Guard = Words
-	case breaks:
-		p.Guard = Breaks
-	}
+	r.Flags(&p.Starts, &p.Detached)
 	if p.Detached {
 		p.At = manuscriptlog.ReadPlace(&r)
 	} else {

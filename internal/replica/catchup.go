@@ -49,10 +49,6 @@ func (m *Manuscript) follow(entries protocol.Entries) error {
 		}
 		return m.apply(e)
 	}
-	if m.options.Crossing != nil && m.yields() && m.outbox.edits > 0 {
-		done := m.options.Crossing()
-		defer done()
-	}
 	err := m.state.Doc.Batch(func() error { return segment.Each(at.Index, pass) })
 	if m.state.Ledger.Index > at.Index {
 		m.attest(segment.Last, entries.MAC)
@@ -79,7 +75,7 @@ func (m *Manuscript) canFollowPast(e *manuscriptlog.Entry) bool {
 	case e.Kind == manuscriptlog.Retire:
 		return !m.isMine(e.Member)
 	case e.Kind.InStream() && m.isMine(e.Member):
-		// A copy of the laptop may have gone on with the writer that was running when the disk was copied, or swapped a passage.
+		// A copy of the laptop may have gone on with the writer that was running when the disk was copied.
 		n, items := e.Items(), m.outbox.items
 		return n > 0 && n <= len(items) && items[0].isIn(e, 0) && items[n-1].isIn(e, n-1)
 	}
@@ -100,8 +96,6 @@ func (m *Manuscript) apply(e *manuscriptlog.Entry) error {
 	m.record(e)
 	if echo {
 		m.dropLogged(min(e.Items(), len(m.outbox.items)), func(int) uint32 { return m.state.Doc.Cut() })
-	} else if len(m.outbox.items) > 0 {
-		m.outbox.voidPushes(m.state.Ledger.Position(), protocol.TypingOf(e))
 	}
 	switch {
 	case e.Kind == manuscriptlog.Cut && m.isWriter():
@@ -190,7 +184,6 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 	}
 
 	exact := check.mismatch == fits
-	isGrantedAnew := next.Ledger.Member(m.id).Ask > old.Member(m.id).Ask && next.Ledger.Adopted == old.Adopted
 	if m.options.CatchingUp != nil && (!exact || m.bringsEdits(answer)) {
 		done := m.options.CatchingUp(exact)
 		defer done()
@@ -202,9 +195,6 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 	}
 	if err != nil {
 		return err
-	}
-	if isGrantedAnew {
-		m.outbox.voidPushes(m.state.Ledger.Position(), protocol.Breaks) // that ties with every guard
 	}
 	if m.isWriter() {
 		m.confirm()

@@ -43,7 +43,6 @@ const (
 type conversation struct {
 	phase   phase
 	greeted bool              // the owner has had its hello in this session
-	guards  guardSupport      // see guard.go
 	asks    uint64            // the number of the latest ask
 	out     [][]byte          // messages for the host to take
 	refusal *protocol.Refusal // why it last stopped, until it has caught up again
@@ -76,7 +75,6 @@ func (c *conversation) needsToAsk() bool { return c.phase == mustAsk || c.phase 
 func (m *Manuscript) Reset() {
 	m.enter(mustAsk)
 	m.greeted = false
-	m.guards = min(m.guards, guardsTried) // the owner may be another; but a refusal of a guard may still be on its way
 	m.out = nil
 	m.outbox.rewind()
 }
@@ -248,10 +246,6 @@ func (m *Manuscript) receiveRefusal(e *protocol.Refusal) {
 		m.pushRefused(e)
 	case protocol.AskAgain, protocol.Moved, protocol.Unavailable:
 		m.Reset()
-	case protocol.Malformed:
-		if !m.takeRefusalOfGuard() {
-			m.stop(e)
-		}
 	case protocol.Denied: // a former writer that may now only read goes on as a reader
 		if !m.options.ReadOnly || !m.SetReadOnly(true) {
 			m.stop(e)

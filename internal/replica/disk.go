@@ -47,9 +47,6 @@ type disk struct {
 	durable    uint64 // the last that the host has synced
 	identityAt uint64 // the last with a changed identity in it
 
-	saysPrivate  bool   // the host may have stored a Private that still holds
-	privateUntil uint64 // the write that ends the last one
-
 	actions      []unsynced // oldest first
 	acknowledged uint64     // the last action that is durable
 
@@ -294,7 +291,6 @@ func (m *Manuscript) load(writes [][]byte) error {
 			m.heldCut = it.cut
 		}
 	}
-	m.markFork()
 	released := m.membership == releasing && m.outbox.last(manuscriptlog.Leave) < 0 && row.Gone()
 	if released || m.membership != staying && !m.isWriter() {
 		m.enter(left)

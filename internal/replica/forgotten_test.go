@@ -4,6 +4,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stetsync/stet/internal/lab/service"
+	"github.com/stetsync/stet/text"
 )
 
 // reconnect gives a laptop a new link to the present owner, and syncs it.
@@ -66,4 +69,12 @@ func TestAForgottenLaptopThatStoppedShortOfItsMACBringsNoDeletedTextBack(t *test
 	if got := copied.Doc().Text(); !copied.Status().Settled || strings.Contains(got, "libel") {
 		t.Errorf("the copy has %+v, and reads %.80q", copied.Status(), got)
 	}
+}
+
+// replaceOwner has another owner take the log up.
+func (s *scene) replaceOwner(term uint64) {
+	archive, err := s.service.Archive()
+	s.ok(err)
+	s.service, err = service.New(text.Pinned, archive, term)
+	s.ok(err)
 }

@@ -6,8 +6,6 @@
 //
 //	manuscript.go    editing, and what the host can ask
 //	outbox.go        the items that the log does not have yet
-//	swap.go          changing the place of text that the log will never get as it is
-//	guard.go         pushes that are logged only if no co-editor's typing has come first
 //	conversation.go  the phases of talking to the owner
 //	catchup.go       taking entries and answers
 //	offer.go         giving the state back to a service that has been restored
@@ -65,13 +63,8 @@ type Options struct {
 	Cutting func(*text.Cut)
 
 	// CatchingUp, if set, is called before the laptop takes in the edits that it has missed, and done afterwards. Its own
-	// unsent edits are merged with those exactly, or else by the fallback. Nothing is pushed before done has returned,
-	// and unlike the other hooks it may call Swap.
+	// unsent edits are merged with those exactly, or else by the fallback.
 	CatchingUp func(exactly bool) (done func())
-
-	// Crossing, if set, is called likewise around the entries that a following laptop takes while it has unsent edits, if
-	// it MendsTies.
-	Crossing func() (done func())
 
 	OnNotice   func(Notice)
 	OnPresence func(protocol.Presence)
@@ -131,12 +124,6 @@ var (
 //	send(m.Poll())       // the host sends the push
 //	m.Receive(echo)      // the edit is saved, and leaves the outbox
 type Manuscript struct {
-	// MendsTies keeps words at a paragraph's end out of a co-editor's new paragraph; the gain was not measured. It is
-	// off because a swap logs edits out of order, and took 20 to 130 ms in a full-size book. A host sets it for an
-	// editor with ParagraphEnds. See journal/bugs/KN10-typing-at-a-paragraphs-end.md and
-	// journal/bugs/BE4-ties-that-are-not-mended.md.
-	MendsTies bool // the host calls Swap, so pushes of text are guarded; it may set this at any time
-
 	identity
 	options Options
 	id      uint64 // the laptop's id in the ledger, which derives from the key

@@ -17,9 +17,6 @@ type item struct {
 	edit           text.Edit // of Edits
 	action         uint64    // the action that made it, or 0; see Status
 	write          uint64    // the number of the Write that stores it; it is not sent until that is durable
-	isFork         bool      // a swap has first changed the stream here, so a copy of the disk may send another item
-
-	guard protocol.Typing // unless it is private, typing that ties with this makes all of its pushes void; see guard.go
 }
 
 // entry returns the entry that logs just this item.
@@ -49,19 +46,12 @@ type outbox struct {
 	saved    int        // falls to 0 when the laptop catches up; see forgetReceipts
 	sent     int        // falls back to saved with each new session
 	edits    int        // how many of the items are edits
-	private  int        // how many of the last items are known to be in no push that could be logged
 	inFlight []inFlight // the pushes from saved to sent, oldest first
-
-	// See guard.go.
-	term     uint64 // of the last push, and so of the items' guards
-	setbacks setbacks
-	insisted int // how many of the first items make way for nobody
 }
 
 // An inFlight is a push that is not yet saved.
 type inFlight struct {
 	items, bytes int
-	guard        protocol.Typing
 }
 
 func (o *outbox) add(it item) {
@@ -102,7 +92,6 @@ func (o *outbox) markSaved(n int) {
 	}
 	o.saved = max(o.saved, n)
 	o.sent = max(o.sent, n)
-	o.private = min(o.private, len(o.items)-o.sent)
 }
 
 // remove drops the first n items, which the log holds.
@@ -124,10 +113,6 @@ func (o *outbox) remove(n int) {
 	}
 	o.saved -= n
 	o.sent -= n
-	o.insisted = max(o.insisted-n, 0)
-	if len(o.items) == 0 {
-		o.setbacks = setbacks{}
-	}
 }
 
 func (o *outbox) bytesInFlight() (n int) {
@@ -155,7 +140,6 @@ func (m *Manuscript) queue(it item) {
 	it.nonce = m.nonce
 	it.write = m.disk.next()
 	m.outbox.add(it)
-	m.outbox.private++
 }
 
 func (m *Manuscript) queueEdits(edits []text.Edit, action uint64) {
@@ -208,31 +192,22 @@ func overlay(doc *text.Doc, items []item) error {
 // window allows. Poll calls it when that is due.
 func (m *Manuscript) Push(n int) [][]byte {
 	o := &m.outbox
-	o.countSetback()
 	// What was read from the disk may not have been synced by the last run. It is once this run's first write is.
-	if m.formerID != 0 || m.disk.durable == 0 || o.sent == len(o.items) || !m.endPrivate() {
+	if m.formerID != 0 || m.disk.durable == 0 || o.sent == len(o.items) {
 		return m.takeMessages()
 	}
 	flying := o.bytesInFlight()
 	end := o.sent + min(n, len(o.items)-o.sent)
 	for o.sent < end && flying < protocol.PushWindow && o.items[o.sent].write <= m.disk.durable {
-		if m.phase == following && o.sent > 0 && o.items[o.sent-1].isFork {
-			break // a receipt does not tell whose item the log has, so the rest waits for its echo
-		}
 		if !m.greeted {
 			m.hello()
 		}
 		p := m.nextPush(end)
 		msg := p.Encode()
-		f := inFlight{items: p.Entry.Items(), bytes: len(msg) + protocol.QueueOverhead, guard: p.Guard}
-		if p.Guard != protocol.NoText {
-			m.guards = guardsTried
-		}
-		o.notePush(&p)
+		f := inFlight{items: p.Entry.Items(), bytes: len(msg) + protocol.QueueOverhead}
 		m.out = append(m.out, msg)
 		o.inFlight = append(o.inFlight, f)
 		o.sent += f.items
-		o.private = min(o.private, len(o.items)-o.sent)
 		flying += f.bytes
 	}
 	return m.takeMessages()
@@ -266,7 +241,6 @@ func (m *Manuscript) nextPush(end int) protocol.Push {
 			room -= pushSize(&it.edit)
 		}
 	}
-	p.Guard = m.guard(&p.Entry)
 	return p
 }
 

@@ -6,7 +6,7 @@
 paragraph. Nothing is lost. The later laptop could move only text that it had never pushed. So the tie stayed if both were online, if both came back
 at the same moment, as in KN10's original case, or if a push had gone into a dead connection.
 
-**Fix.** A push of text now has a [guard](../../docs/protocol.md#guarded-pushes). The owner does not log it once it has logged typing that
+**Fix.** A push of text now has a guard. The owner does not log it once it has logged typing that
 could tie with it and that the laptop had not read, or a later grant to that laptop. Only the owner that made the laptop's grant logs it at all.
 
 - The log only grows, so a void push stays void however late or often it comes. The laptop needs no refusal, which could be lost: it reads the

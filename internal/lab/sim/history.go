@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,9 +51,6 @@ type entry struct {
 type edit struct {
 	text.Edit
 	logged []*entry
-
-	withdrawn bool  // a swap has put others in its place, on some disk and perhaps only until a crash; its stamp is free
-	former    *edit // what had its stamp before a swap
 }
 
 type word struct {
@@ -313,4 +311,12 @@ func (h *history) stored() manuscriptlog.Archive {
 		h.w.fail("the store has lost %s: %v", h.name, err)
 	}
 	return a
+}
+
+// find returns the record of an edit, or nil if nobody has made it.
+func (h *history) find(e text.Edit) *edit {
+	if made := h.edits[e.Stamp]; made != nil && reflect.DeepEqual(made.Edit, e) {
+		return made
+	}
+	return nil
 }

@@ -18,8 +18,6 @@ type account struct {
 	excused             bool     // it has a reason to fall back
 	fellBack            bool     // since it was last judged
 
-	withdrawn map[*edit]bool // its swaps have put others in their place, so only their words are owed
-
 	at        manuscriptlog.Position
 	following bool
 	shown     delta.Delta // when it was last judged, if it was not following
@@ -36,11 +34,10 @@ func (c *book) excuse() { c.excused = true }
 func (c *book) register(edits []text.Edit) (a action) {
 	h := c.history
 	for _, e := range edits {
-		former := h.edits[e.Stamp]
-		if former != nil && !former.withdrawn {
+		if h.edits[e.Stamp] != nil {
 			h.w.fail("%v uses a stamp again: %v", c, e.Stamp)
 		}
-		h.edits[e.Stamp] = &edit{Edit: e, former: former}
+		h.edits[e.Stamp] = &edit{Edit: e}
 		if a.edits = append(a.edits, h.edits[e.Stamp]); h.w.words {
 			a.words = append(a.words, wordsIn(e.Text)...)
 		}
@@ -133,10 +130,6 @@ func (c *book) disown(stays func(word string) bool) {
 func (c *book) opened() {
 	c.actions, c.acknowledged, c.saved = nil, 0, 0
 	c.at = c.Ledger().Position()
-	for e := range c.withdrawn { // the crash may have undone a swap, even one that had brought an earlier edit back
-		c.withdrawn[e] = !e.in(c.log())
-	}
-	c.oweUnsent()
 	if e := c.missing(); e != nil {
 		c.laptop.w.fail("%v has lost an acknowledged edit:%s", c, describeEdits([]text.Edit{e.Edit}))
 	}
@@ -150,7 +143,7 @@ func (c *book) missing() *edit {
 		edits = append(edits, a.edits...)
 	}
 	for _, e := range edits {
-		if !c.withdrawn[e] && !e.in(log) && !slices.ContainsFunc(unsent, func(u text.Edit) bool { return u.Stamp == e.Stamp }) {
+		if !e.in(log) && !slices.ContainsFunc(unsent, func(u text.Edit) bool { return u.Stamp == e.Stamp }) {
 			return e
 		}
 	}
@@ -165,7 +158,7 @@ func (c *book) missing() *edit {
 func (c *book) checkArrived() {
 	leftLostLog := c.Status().Left && !c.history.tip.follows(c.log())
 	for _, e := range c.owed {
-		if !c.withdrawn[e] && !e.in(c.history.tip) && !c.history.inexact && !leftLostLog {
+		if !e.in(c.history.tip) && !c.history.inexact && !leftLostLog {
 			c.laptop.w.fail("an acknowledged edit of %v never arrived:%s", c, describeEdits([]text.Edit{e.Edit}))
 		}
 	}
@@ -193,9 +186,8 @@ func (c *book) judge() {
 		}
 	}
 	for ; c.saved < int(status.Saved); c.saved++ {
-		c.checkWordsSaved(c.actions[c.saved])
 		for _, e := range c.actions[c.saved].edits {
-			if !c.withdrawn[e] && len(e.logged) == 0 {
+			if len(e.logged) == 0 {
 				w.fail("%v says that an edit is saved, but it is not:%s", c, describeEdits([]text.Edit{e.Edit}))
 			}
 		}

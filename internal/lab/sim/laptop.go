@@ -18,7 +18,6 @@ type laptop struct {
 	*machine
 	w         *world
 	reader    bool
-	mendsTies bool
 	books     []*book // one for each manuscript
 	farewells []byte  // on its disk
 	offline   bool
@@ -41,13 +40,12 @@ type book struct {
 	synced   [][]byte
 	unsynced []replica.Write // written, but a power cut may keep only the first few
 	broken   bool            // a write has failed, and none has replaced everything since
-	private  replica.Private // on its disk
 	leaving  bool
 	account
 }
 
 func (w *world) addLaptop(reader bool) *laptop {
-	l := &laptop{machine: w.newMachine(fmt.Sprint("laptop", len(w.laptops))), w: w, reader: reader, mendsTies: w.Ties && w.chance(0.8)}
+	l := &laptop{machine: w.newMachine(fmt.Sprint("laptop", len(w.laptops))), w: w, reader: reader}
 	for _, h := range w.histories {
 		l.books = append(l.books, &book{laptop: l, history: h})
 	}
@@ -85,23 +83,11 @@ func (l *laptop) start() {
 func (c *book) open() {
 	l := c.laptop
 	o := replica.Options{Name: l.name, ReadOnly: l.reader, OnNotice: c.notice, Cutting: c.cutting}
-	if l.mendsTies {
-		o.Crossing = c.swapLater
-		o.CatchingUp = func(exactly bool) func() {
-			if !exactly {
-				return func() {}
-			}
-			return c.swapLater()
-		}
-	}
 	core, err := l.replica.Open(c.history.name, c.stored(), o)
 	if err != nil {
 		l.w.fail("%v cannot be opened: %v", c, err)
 	}
 	c.Manuscript, c.leaving = core, false
-	if c.MendsTies = l.mendsTies; c.MendsTies {
-		c.RestorePrivate(c.private)
-	}
 	c.opened()
 }
 
@@ -222,7 +208,6 @@ func (l *laptop) write() {
 		if l.writes = l.writes[1:]; len(l.writes) > 0 {
 			l.writeSoon()
 		}
-		c.keepPrivate()
 		l.poll()
 	}
 	switch {

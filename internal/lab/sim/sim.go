@@ -7,7 +7,6 @@
 //	datanode.go                      the same for the replicated store, and its own faults
 //	rollback.go                      several old or empty disks in it, under laptops
 //	writer.go, faults.go             what people do, and what goes wrong
-//	ties.go                          laptops that give unsent text another place
 //	backup.go                        backups, restores and recoveries
 //	history.go, judge.go             what must hold throughout
 //	heal.go                          what must hold once the faults stop
@@ -65,14 +64,13 @@ const (
 )
 
 // Options are what a seed does not decide.
-// Raft, Dense and Ties are off by default; their flags in sim_test.go say why, and what they gain.
+// Raft and Dense are off by default; their flags in sim_test.go say why, and what they gain.
 type Options struct {
 	Trace    io.Writer // if set, it is told all that happens
 	Plant    Plant
 	Disaster Disaster // if set, in place of the seed's
 	Raft     bool     // the real store runs, with its own faults, in place of the ideal one; then no disaster goes back in time, unless Disaster is Rollback
 	Dense    bool     // backups are restored again and again, among more laptops and more cuts
-	Ties     bool     // most laptops guard their pushes and swap passages; see ties.go
 }
 
 // A Result is what came of one seed.
@@ -165,7 +163,7 @@ func (w *world) run(story func()) (err error) {
 // build draws the cluster. Its settings are small, so that cuts, rounds and evictions are frequent.
 func (w *world) build(verify func(token string, now time.Time) (auth.Claims, error)) {
 	w.latency = oneOf(w, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond)
-	w.words = w.disaster != None && w.disaster != Restore || w.Ties || w.chance(0.5)
+	w.words = w.disaster != None && w.disaster != Restore || w.chance(0.5)
 	w.config = server.Config{
 		Partitions:  1 + w.IntN(3),
 		Policy:      oneOf(w, text.Pinned, text.Pinned, text.Pinned, text.Settled),

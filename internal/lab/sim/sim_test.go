@@ -22,8 +22,6 @@ import (
 //     (journal/simulator.md). Turn it on after a change to recovery.
 //   - -raft finds faults between the real store and the rest. Its gain was not measured; journal/raft-store.md has its
 //     runs. Turn it on after a change to the store.
-//   - -ties plays ParagraphEnds, and showed a fault in a third of its seeds
-//     (journal/bugs/TG1-TG3-what-guarded-pushes-got-wrong.md). Turn it on after a change to guards or swaps.
 var (
 	seeds = flag.Uint64("seeds", 600, "how many seeds to run")
 	from  = flag.Uint64("from", 1, "the first of them")
@@ -31,7 +29,6 @@ var (
 	only  = flag.String("disaster", "", "the disaster of every seed, such as restore")
 	dense = flag.Bool("dense", false, "restore backups many times in every seed")
 	raft  = flag.Bool("raft", false, "run the real store in them")
-	ties  = flag.Bool("ties", false, "have laptops guard their pushes and swap passages")
 	seed  = flag.Uint64("seed", 0, "the seed that TestSeed traces")
 )
 
@@ -72,7 +69,7 @@ func TestSeeds(t *testing.T) {
 				if d := disasterOf(*from + i); *back && d != Rollback && d != OldLog {
 					continue
 				}
-				r := Run(*from+i, Options{Raft: *raft, Dense: *dense, Ties: *ties, Disaster: Disaster(*only)})
+				r := Run(*from+i, Options{Raft: *raft, Dense: *dense, Disaster: Disaster(*only)})
 				if r.Err != nil {
 					t.Errorf("seed %d (%s): %v", *from+i, r.Disaster, r.Err)
 				}
@@ -91,7 +88,7 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%10d %s", paths[path], path)
 	}
 	for _, path := range rare {
-		if paths[path] == 0 && n >= 600 && !*back && !*dense && !*raft && !*ties && *only == "" {
+		if paths[path] == 0 && n >= 600 && !*back && !*dense && !*raft && *only == "" {
 			t.Errorf("this never happened: %s", path)
 		}
 	}
@@ -125,27 +122,11 @@ func TestSomeSeedsWithOldOrEmptyDisksUnderLaptops(t *testing.T) {
 	}
 }
 
-func TestSomeSeedsWithGuardsAndSwaps(t *testing.T) {
-	swaps := 0
-	for seed := range uint64(2 * len(disasters)) {
-		if testing.Short() && seed > 3 {
-			return
-		}
-		r := Run(seed, Options{Ties: true})
-		if swaps += r.Paths["a passage is swapped"]; r.Err != nil {
-			t.Errorf("%v; to trace it, give TestSeed -ties -seed %d", r.Err, seed)
-		}
-	}
-	if swaps == 0 {
-		t.Error("no passage was swapped")
-	}
-}
-
 func TestSeed(t *testing.T) {
 	if *seed == 0 {
 		t.Skip("give -seed")
 	}
-	if r := Run(*seed, Options{Trace: os.Stdout, Raft: *raft, Dense: *dense, Ties: *ties, Disaster: Disaster(*only)}); r.Err != nil {
+	if r := Run(*seed, Options{Trace: os.Stdout, Raft: *raft, Dense: *dense, Disaster: Disaster(*only)}); r.Err != nil {
 		t.Fatal(r.Err)
 	}
 }

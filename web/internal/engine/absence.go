@@ -20,7 +20,7 @@ type absence struct {
 	report   *away.Report  // nil until a page has asked for one
 	unseen   bool          // others' changes are going unseen,
 	plain    []rune        // and this is the text before the next of them
-	merging  bool          // the laptop is in the middle of taking entries that may tie, or of catching up
+	merging  bool          // the laptop is in the middle of catching up
 	seenTill time.Duration // the last time that a page showed the manuscript live; 0 for never, or before a sleep
 }
 
@@ -106,17 +106,16 @@ func (m *manuscript) noteChange(patch delta.Delta, byOthers bool) {
 func (m *manuscript) catchingUp(exactly bool) (done func()) {
 	doc := m.laptop.Doc()
 	mergesEdits := exactly && doc.Unsent() > 0
-	mayTie := mergesEdits && m.laptop.MendsTies
-	if m.report == nil && !mayTie || m.laptop.Ledger().Index == 0 {
+	if m.report == nil || m.laptop.Ledger().Index == 0 {
 		return func() {}
 	}
 	m.publish(nil)
 	var mine *text.Doc
-	if mergesEdits && m.report != nil {
+	if mergesEdits {
 		mine = doc.Clone()
 	}
 	m.merging = true
-	m.setUnseen(m.report != nil && (m.seenTill == 0 || m.engine.now-m.seenTill > briefBreak || !m.hasPage() || mergesEdits))
+	m.setUnseen(m.seenTill == 0 || m.engine.now-m.seenTill > briefBreak || !m.hasPage() || mergesEdits)
 	m.watch()
 	return func() {
 		showsNothingNew := len(delta.ComposeAll(m.changes)) == 0
@@ -127,9 +126,6 @@ func (m *manuscript) catchingUp(exactly bool) (done func()) {
 		}
 		m.merging = false
 		m.setUnseen(false)
-		if mayTie {
-			m.mendTies(theirs)
-		}
 		m.watch()
 	}
 }

@@ -86,7 +86,7 @@ type request struct {
 	Pending                        []delta.Delta
 	Shown, Base                    *delta.Delta
 	Discard, DroppedAges           bool
-	Group, Irreversible, MendTies  bool
+	Group, Irreversible            bool
 	Types                          text.Types
 	Selection                      [2]int
 	Changes                        bool
@@ -280,7 +280,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Ac
 		opened, err = replica.Open(writes, replica.Options{
 			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.receivePresence,
 			PinExpiry: time.Duration(e.config.PinExpiryDays * 24 * float64(time.Hour)),
-			MarkLimit: e.config.MarkLimit, Cutting: m.cutting, CatchingUp: m.catchingUp, Crossing: m.crossing, Random: e.random,
+			MarkLimit: e.config.MarkLimit, Cutting: m.cutting, CatchingUp: m.catchingUp, Random: e.random,
 		})
 	})
 	m.whenIdle(func() {

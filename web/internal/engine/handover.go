@@ -6,7 +6,6 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/recovered"
-	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/web/internal/away"
 )
 
@@ -29,10 +28,9 @@ type sessionState struct {
 
 // A checkpoint is what is stored beside a manuscript's log, for the next engine.
 type checkpoint struct {
-	Sessions []sessionState  `json:"Threads,omitempty"`
-	Report   *away.Report    `json:",omitempty"`
-	Unheard  []notice        `json:",omitempty"`
-	Private  replica.Private `json:",omitzero"` // an editor's work that may yet be given another place; see ties.go
+	Sessions []sessionState `json:"Threads,omitempty"`
+	Report   *away.Report   `json:",omitempty"`
+	Unheard  []notice       `json:",omitempty"`
 }
 
 // checkpoints tracks a manuscript's checkpoints, which are numbered from 1.
@@ -61,18 +59,14 @@ func (m *manuscript) checkpoint(wrote bool) {
 			states = append(states, s.sessionState)
 		}
 	}
-	var private replica.Private
-	if m.laptop.MendsTies {
-		private = m.laptop.Private()
-	}
-	if len(states) == 0 && !m.storedSessions && !m.checkpointDue && m.report == nil && len(m.unheard) == 0 && private.From == 0 {
+	if len(states) == 0 && !m.storedSessions && !m.checkpointDue && m.report == nil && len(m.unheard) == 0 {
 		return
 	}
 	m.flush()
 	m.lastIssued++
 	m.checkpointDue = false
 	m.storedSessions = len(states) > 0
-	m.engine.host.Checkpoint(m.name, m.lastIssued, marshal(checkpoint{states, m.report, m.unheard, private}))
+	m.engine.host.Checkpoint(m.name, m.lastIssued, marshal(checkpoint{states, m.report, m.unheard}))
 }
 
 // Checkpointed reports that what Host.Checkpoint was given is on disk.
@@ -89,7 +83,6 @@ func (m *manuscript) restore(stored []byte) {
 		return
 	}
 	m.report = last.Report
-	m.laptop.MendsTies = m.laptop.RestorePrivate(last.Private)
 	m.unheard = append(last.Unheard, m.unheard...)
 	m.watch()
 	for _, t := range last.Sessions {

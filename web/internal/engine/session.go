@@ -139,7 +139,6 @@ func (s *session) handle(r request) {
 	switch r.Op {
 	case "edit":
 		s.engine.declare(r.Types)
-		s.laptop.MendsTies = s.laptop.MendsTies || r.MendTies
 		s.receive(r)
 	case "undo":
 		s.applyStep(s.undoStep)
