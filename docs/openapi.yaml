@@ -92,7 +92,7 @@ paths:
       - name: format
         in: query
         description: If absent, it follows from Accept or Content-Type, and is otherwise markdown.
-        schema: { enum: [markdown, html, docx, prosemirror, delta] }
+        schema: { enum: [markdown, text, html, docx, prosemirror, delta] }
     get:
       operationId: export
       summary: Export the text
@@ -256,7 +256,7 @@ paths:
       summary: Export a version
       x-level: read
       parameters:
-        - { name: format, in: query, description: As for an export., schema: { enum: [markdown, html, docx, prosemirror, delta] } }
+        - { name: format, in: query, description: As for an export., schema: { enum: [markdown, text, html, docx, prosemirror, delta] } }
       responses:
         "200": { description: Its text., content: *formats }
         default: { $ref: "#/components/responses/Error" }

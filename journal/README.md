@@ -67,6 +67,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Images](images.md) | Where are they stored, and when may they go? | |
 | [Versions](versions.md) | How does anybody go back, if history is discarded? | |
 | [Imports and files](imports-and-files.md), [taking turns](imports-take-turns.md) | How does an import avoid undoing or doubling work? | |
+| [What is not understood is listed](unknown-is-listed.md) | How does an import avoid changing what a file says? | |
 | [While you were away](while-you-were-away.md) | What is a returning writer told? | |
 | [Tracked changes](tracked-changes.md) | What do a concurrent accept and reject give? | |
 | [A publisher's systems](publishers-systems.md) | Sign-in, permissions and webhooks | |

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 )
 
@@ -55,6 +56,29 @@ func TestPandocAndLibreOfficeReadTheSameBookAfterStet(t *testing.T) {
 	for _, thread := range document.ReadThreads(d.Synced(d.coEditor, "pandoc/comments").Text()) {
 		if len(thread.Remarks) != 2 {
 			t.Fatalf("want a comment and its reply, got %+v", thread)
+		}
+	}
+}
+
+// Pandoc has its own table of the Symbol font, and LibreOffice writes runs in that font in its own way.
+func TestPandocAndLibreOfficeAgreeOnTheSymbolFont(t *testing.T) {
+	if !*office {
+		t.Skip("it needs pandoc and soffice; use `make word`")
+	}
+	t.Chdir(t.TempDir())
+	const codes = "abcdefghijklmnopqrstuvwxyzABCEFGHIJKLMNOPQRSTUVXYZ$@^£¥¬®°±²³´¶¸¹º»ÆÇÈÎÏÑÕÖÙÚÛÞåò"
+	var runs string
+	for _, code := range codes {
+		runs += fmt.Sprintf(`<w:r><w:sym w:font="Symbol" w:char="F0%02X"/></w:r>`, code)
+	}
+	os.WriteFile("symbols.md", []byte("```{=openxml}\n<w:p>"+runs+"</w:p>\n```\n"), 0o600)
+	runProgram(t, "pandoc", "symbols.md", "-o", "symbols.docx")
+	libreOffice(t, "docx", "symbols.docx", "saved")
+	want := strings.TrimSpace(string(runProgram(t, "pandoc", "symbols.docx", "-t", "plain", "--wrap=none")))
+	want = strings.ReplaceAll(want, "\u00b5", "μ") // the micro sign, and the letter
+	for _, file := range []string{"symbols.docx", "saved/symbols.docx"} {
+		if got := apitest.Must(convert.Word.Parse(apitest.Must(os.ReadFile(file)))).Tree.PlainText(); got != want {
+			t.Errorf("%s reads\n%s, and in Pandoc\n%s", file, got, want)
 		}
 	}
 }

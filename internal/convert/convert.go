@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
@@ -35,8 +34,13 @@ type Format struct {
 // The formats.
 var (
 	Markdown = &Format{
-		Name: "markdown", MediaType: "text/markdown", Extensions: []string{".md", ".markdown", ".txt"},
+		Name: "markdown", MediaType: "text/markdown", Extensions: []string{".md", ".markdown"},
 		parse: parseMarkdown, render: renderMarkdown, version: versionInComment, endsNotes: true,
+	}
+	// Text is Markdown in a file that may not be meant as that. It lists what that makes of it.
+	Text = &Format{
+		Name: "text", MediaType: Markdown.MediaType, Extensions: []string{".txt"},
+		parse: parseText, render: renderMarkdown, version: versionInComment, endsNotes: true,
 	}
 	HTML = &Format{
 		Name: "html", MediaType: "text/html", Extensions: []string{".html", ".htm"}, HoldsImages: true,
@@ -59,11 +63,11 @@ var (
 )
 
 // Names lists the formats, for a message.
-const Names = "markdown, html, docx, prosemirror or delta"
+const Names = "markdown, text, html, docx, prosemirror or delta"
 
 // Find returns the format with a name, media type or file extension, or nil.
 func Find(s string) *Format {
-	for _, f := range formats {
+	for _, f := range append(slices.Clip(formats), Text) {
 		if s == f.Name || s == f.MediaType || slices.Contains(f.Extensions, s) {
 			return f
 		}
@@ -73,6 +77,13 @@ func Find(s string) *Format {
 
 // Version returns the version of the manuscript that a file was exported from, or "" if it does not say.
 func (f *Format) Version(file []byte) string {
+	if !f.Binary {
+		file, _ = f.decode(file) // Parse reports that
+	}
+	return f.versionIn(file)
+}
+
+func (f *Format) versionIn(file []byte) string {
 	if version := f.version(file); wellFormedVersion.MatchString(version) {
 		return version
 	}
@@ -100,17 +111,18 @@ func (f *Format) Parse(file []byte) (*document.Document, error) {
 	if f.Binary {
 		return f.read(file)
 	}
-	if !utf8.Valid(file) {
-		return nil, errors.New("it is not UTF-8")
+	file, err := f.decode(file)
+	if err != nil {
+		return nil, err
 	}
 	if len(file) > maxText && len(file)-embeddedBytes(file) > maxText {
 		return nil, ErrTooLong
 	}
-	return f.read(bytes.TrimPrefix(file, []byte("\ufeff")))
+	return f.read(file)
 }
 
 func (f *Format) read(file []byte) (_ *document.Document, err error) {
-	d := &document.Document{Version: f.Version(file)}
+	d := &document.Document{Version: f.versionIn(file)}
 	if err := f.parse(file, d); err != nil {
 		return nil, err
 	}
@@ -170,7 +182,7 @@ func (f *Format) Render(d *document.Document) []byte {
 	if f != Delta {
 		d.Text, _ = blocks.WithoutDropped(d.Text)
 		d.Tree = blocks.Read(d.Text)
-		if f == Markdown || f == Word {
+		if f == Markdown || f == Text || f == Word {
 			for typ := range dropValues(d.Tree) {
 				d.Lost.Add(fmt.Sprintf("the values of %.40q marks were left out", typ))
 			}

@@ -19,6 +19,9 @@ func parseDelta(file []byte, d *document.Document) error {
 	if i := slices.IndexFunc(d.Text, func(op delta.Op) bool { return op.Retain+op.Delete > 0 }); i >= 0 {
 		return fmt.Errorf("op %d does not insert: send a document, not a patch", i)
 	}
+	if d.Version == "" && isQuills(d.Text) {
+		d.Text = fromQuill(d.Text, &d.Lost)
+	}
 	return nil
 }
 
@@ -40,7 +43,53 @@ func parseProseMirror(file []byte, d *document.Document) error {
 		d.Lost.Add("the attributes of the document itself were left out")
 	}
 	d.SaysLevels = saysLevels(d.Tree)
+	strict := json.NewDecoder(bytes.NewReader(file))
+	strict.DisallowUnknownFields()
+	if err := strict.Decode(&stampedTree{Node: new(blocks.Node)}); err != nil {
+		d.Lost.Add(fmt.Sprintf("what ProseMirror's JSON does not have was left out (%.60v)", err))
+	}
+	if hasNull(d.Tree) {
+		return errors.New("a node is null")
+	}
+	useStoredNames(d)
 	return nil
+}
+
+func hasNull(n *blocks.Node) bool { return n == nil || slices.ContainsFunc(n.Content, hasNull) }
+
+// storedNames translates those of ProseMirror's own schemas, as web/src/prosemirror/names.ts does.
+var storedNames = map[string]string{
+	"strong": "bold", "em": "italic", "bullet_list": "bulletList", "ordered_list": "orderedList", "list_item": "listItem",
+	"code_block": "codeBlock", "horizontal_rule": "horizontalRule", "hard_break": "hardBreak",
+	"table_row": "tableRow", "table_cell": "tableCell", "table_header": "tableHeader",
+}
+
+// useStoredNames translates each name, unless the tree also has the other, for which it then cannot stand.
+func useStoredNames(d *document.Document) {
+	var types []*string
+	used := map[string]bool{}
+	for n := range d.Tree.All() {
+		if n.Type != "text" && n.Text != "" || n.Type == "text" && len(n.Content) > 0 {
+			d.Lost.Add("text that is not in a node of the type \"text\" was left out")
+		}
+		if start, ok := n.Attrs["order"]; ok && n.Type == "ordered_list" {
+			delete(n.Set("start", start).Attrs, "order")
+		}
+		types, used[n.Type] = append(types, &n.Type), true
+		for i, m := range n.Marks {
+			types, used[m.Type] = append(types, &n.Marks[i].Type), true
+		}
+	}
+	for _, typ := range types {
+		if stored := storedNames[*typ]; stored != "" && !used[stored] {
+			*typ = stored
+		}
+	}
+}
+
+type stampedTree struct {
+	Version string `json:"stetVersion,omitempty"`
+	*blocks.Node
 }
 
 func saysLevels(n *blocks.Node) bool {
@@ -49,10 +98,7 @@ func saysLevels(n *blocks.Node) bool {
 }
 
 func renderProseMirror(d *document.Document) []byte {
-	return append(marshal(struct {
-		Version string `json:"stetVersion,omitempty"`
-		*blocks.Node
-	}{d.Version, d.Tree}), '\n')
+	return append(marshal(stampedTree{d.Version, d.Tree}), '\n')
 }
 
 // marshal writes what has been read from JSON, and so cannot fail.

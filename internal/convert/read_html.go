@@ -18,7 +18,9 @@ import (
 	"github.com/stetsync/stet/internal/convert/document"
 )
 
-func parseHTML(file []byte, d *document.Document) error { return readHTML(file, anySpace, d) }
+func parseHTML(file []byte, d *document.Document) error {
+	return readHTML(fromXHTML(file, &d.Lost), anySpace, d)
+}
 
 // What counts as one space: in HTML, and in HTML that was made from Markdown, where only line wrapping does.
 var (
@@ -45,13 +47,16 @@ func parseTree(page []byte) (*html.Node, error) {
 }
 
 func readTree(root *html.Node, space *regexp.Regexp, d *document.Document) error {
-	r := htmlReader{Document: d, noteTargets: map[string]bool{}, sheet: styleSheet{looks: map[string]look{}}, fromMarkdown: space == wrappedSpace}
+	r := htmlReader{Document: d, noteTargets: map[string]bool{}, sheet: styleSheet{looks: map[string]look{}, unclear: map[string]string{}}, fromMarkdown: space == wrappedSpace}
 	for element := range root.Descendants() {
 		if target := noteTarget(element); target != "" {
 			r.noteTargets[target] = true
 		}
 		if element.Type == html.TextNode && element.Parent.Data == "style" {
 			r.sheet.read(element.Data)
+		}
+		if element.Data == "link" && strings.EqualFold(attribute(element, "rel"), "stylesheet") {
+			d.Lost.Add("style sheets outside the file were not read, so any italics and the like that they give were left out")
 		}
 	}
 	d.Tree = blocks.New("doc")
@@ -72,6 +77,7 @@ type scope struct {
 	align   string       // of such a paragraph
 	marks   []blocks.Mark
 	space   *regexp.Regexp // nil if spaces are kept
+	font    string         // if it is one of symbols
 	inCode  bool
 	inQuote bool // within an odd number of <q>
 	inEnd   bool // within the list of footnotes
@@ -103,10 +109,11 @@ var (
 		"script": "scripts", "iframe": "frames", "object": "embedded objects", "embed": "embedded objects", "applet": "embedded objects",
 		"svg": "drawings", "canvas": "drawings", "math": "formulas", "audio": "sounds", "video": "videos",
 		"select": "form controls", "textarea": "form controls", "button": "form controls",
+		"meter": "form controls", "progress": "form controls", "rt": "phonetic guides",
 	}
 	// divisions only end the paragraph before them.
 	divisions = setOf("div section article header footer main aside nav address figure figcaption details summary " +
-		"dl dt dd center form fieldset li")
+		"dl dt dd center form fieldset li legend hgroup menu dir dialog search listing xmp")
 	// spans are the other elements that a file is expected to have. Any more may be words in angle brackets.
 	spans          = setOf("html body thead tbody tfoot ol ul span input label q abbr mark dfn samp var time wbr picture source img ruby rt rp bdi bdo")
 	headings       = setOf("h1 h2 h3 h4 h5 h6")
@@ -124,15 +131,23 @@ func (r *htmlReader) walk(n *html.Node, in scope) {
 		r.text(n.Data, in)
 	case skipped[n.Data]:
 		r.noteSkipped(n)
-	case isBacklink(n) && !holdsPhrase(n), n.Data == "hr" && in.inEnd:
+	case n.Data == "rp", isBacklink(n) && !holdsPhrase(n), n.Data == "hr" && in.inEnd:
 	case leftOut[n.Data] != "":
 		r.Lost.Add(leftOut[n.Data] + " were left out")
 	default:
 		r.noteAttributes(n)
-		in = r.styled(n, in)
-		if !r.inlineNode(n, in) && !r.structure(n, in) {
-			r.span(n, r.marked(n, in))
+		in, ownLines := r.styled(n, in)
+		if r.inlineNode(n, in) || r.structure(n, in) {
+			return
 		}
+		breakLine := func() {
+			if ownLines && r.open != nil {
+				r.held = &blocks.Node{Type: "hardBreak"}
+			}
+		}
+		breakLine()
+		r.span(n, r.marked(n, in))
+		breakLine()
 	}
 }
 
@@ -153,12 +168,19 @@ func (r *htmlReader) noteSkipped(n *html.Node) {
 func (r *htmlReader) noteAttributes(n *html.Node) {
 	has := func(key string) bool { _, ok := lookUp(n, key); return ok }
 	if has("hidden") {
-		r.Lost.Add(lostHiding)
+		r.Lost.Add(document.LostHiding)
+	}
+	if strings.EqualFold(attribute(n, "dir"), "rtl") {
+		r.Lost.Add(document.LostDirection)
 	}
 	switch {
 	case n.Data == "ol" && has("reversed"), n.Data == "li" && has("value") && n.Parent.Data == "ol":
 		r.Lost.Add("lists that count down, or whose items have their own numbers, were numbered in order")
-	case n.Data == "input" && attribute(n, "type") != "checkbox":
+	case n.Data == "dl":
+		r.Lost.Add("lists of definitions became paragraphs")
+	case n.Data == "abbr" && has("title"):
+		r.Lost.Add("the meanings of abbreviations were left out")
+	case n.Data == "input" && (attribute(n, "type") != "checkbox" || !startsItem(n)):
 		r.Lost.Add("form controls were left out")
 	}
 }
@@ -504,6 +526,15 @@ func (r *htmlReader) item(n *html.Node, in scope) {
 	r.container(n, item, in)
 }
 
+func startsItem(box *html.Node) bool {
+	for outer := range box.Ancestors() {
+		if outer.Data == "li" {
+			return checkbox(outer) == box
+		}
+	}
+	return false
+}
+
 // checkbox returns the one that an item starts with, if it does.
 func checkbox(item *html.Node) *html.Node {
 	for n := range item.Descendants() {
@@ -519,6 +550,9 @@ func checkbox(item *html.Node) *html.Node {
 }
 
 func (r *htmlReader) text(s string, in scope) {
+	if in.font != "" {
+		s = r.InSymbolFont(in.font, s)
+	}
 	switch {
 	case s == "":
 	case in.inCode:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 
 	"github.com/yuin/goldmark"
 	"github.com/yuin/goldmark/ast"
@@ -144,7 +145,35 @@ func (nesting) Open(parent ast.Node, _ text.Reader, _ parser.Context) (ast.Node,
 
 func parseMarkdown(file []byte, d *document.Document) error {
 	file, _ = cutVersionComment(file)
+	file = []byte(lineEnds.Replace(string(file)))
+	if found := frontMatter.Find(file); found != nil {
+		d.Lost.Add("the front matter, such as a title between two lines of ---, was left out")
+		file = file[len(found):]
+	}
 	return readMarkdown(file, definedNotes(file), d)
+}
+
+var (
+	lineEnds    = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	frontMatter = regexp.MustCompile(`^\s*(?:---[ \t]*\n(?:#.*\n)*[\w"'-][^:\n]*:(?s:.*?)\n(?:---|\.\.\.)|\+\+\+\n(?s:.*?)\n\+\+\+)[ \t]*(?:\n|$)`)
+)
+
+// parseText lists it if a file that was not exported reads otherwise as Markdown than it does line by line.
+func parseText(file []byte, d *document.Document) error {
+	if err := parseMarkdown(file, d); err != nil || d.Version != "" {
+		return err
+	}
+	rest := d.Tree.Content
+	for line := range strings.Lines(lineEnds.Replace(string(file))) {
+		if line = strings.TrimSpace(line); line == "" {
+			continue
+		} else if len(rest) == 0 || rest[0].Type != "paragraph" || strings.TrimSpace(rest[0].PlainText()) != line {
+			d.Lost.Add(fmt.Sprintf("the text was read as Markdown, which joins lines and takes signs such as * for formats, first at %.40q", line))
+			break
+		}
+		rest = rest[1:]
+	}
+	return nil
 }
 
 // readMarkdown reads Markdown in which some footnotes are defined.
@@ -154,7 +183,6 @@ func readMarkdown(b []byte, notes map[string]int, d *document.Document) (err err
 			err = fmt.Errorf("%v", p)
 		}
 	}()
-	b = bytes.ReplaceAll(b, []byte("\r\n"), []byte("\n"))
 	out := boundedBuffer{most: 16<<20 + 16*len(b)}
 	context := parser.NewContext()
 	context.Set(notesKey, notes)

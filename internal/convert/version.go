@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/stetsync/stet/internal/convert/docx"
 )
@@ -19,7 +20,7 @@ const versionPattern = `[0-9a-f]{32}(?:\.[0-9]{1,9})?`
 var wellFormedVersion = regexp.MustCompile(`^` + versionPattern + `$`)
 
 // In Markdown and HTML that is a comment on the last line. A file that was cut short has therefore lost it.
-var versionComment = regexp.MustCompile(`(?m)^<!-- stet version (` + versionPattern + `) -->\r?$\n?`)
+var versionComment = regexp.MustCompile(`(?m)(?:^|\r)[ \t]*<!-- stet version (` + versionPattern + `) -->[ \t]*(?:\r\n?|$\n?)`)
 
 func appendVersionComment(file []byte, version string) []byte {
 	if version == "" {
@@ -51,7 +52,7 @@ func versionInJSON(file []byte) string {
 	var wrapper struct {
 		Version string `json:"stetVersion"`
 	}
-	json.Unmarshal(bytes.TrimPrefix(file, []byte("\ufeff")), &wrapper) // a bare array has none, and Parse reports any real error
+	json.Unmarshal(file, &wrapper) // a bare array has none, and Parse reports any real error
 	return wrapper.Version
 }
 
@@ -62,13 +63,16 @@ func (f *Format) Restamp(file []byte, version, base string) ([]byte, error) {
 		return docx.Restamp(file, version, base)
 	}
 	// The same digits may be in the text too. The stamp is last in Markdown and HTML, and first in JSON as we write it.
-	old := []byte(f.Version(file))
-	for _, at := range []int{bytes.LastIndex(file, old), bytes.Index(file, old)} {
-		if at < 0 || len(old) == 0 {
-			break
-		}
-		if stamped := slices.Concat(file[:at], []byte(version), file[at+len(old):]); f.Version(stamped) == version {
-			return stamped, nil
+	for _, between := range []string{"", "\x00"} { // the second spells it in UTF-16, of either order
+		spell := func(s string) []byte { return []byte(strings.Join(strings.Split(s, ""), between)) }
+		old := spell(f.Version(file))
+		for _, at := range []int{bytes.LastIndex(file, old), bytes.Index(file, old)} {
+			if at < 0 || len(old) == 0 {
+				break
+			}
+			if stamped := slices.Concat(file[:at], spell(version), file[at+len(old):]); f.Version(stamped) == version {
+				return stamped, nil
+			}
 		}
 	}
 	return nil, errors.New("its version cannot be found")

@@ -3,6 +3,8 @@
 //	archive.go     the zip file and its XML, with the limits that stop a bomb
 //	styles.go      styles and list numbering, as far as they bear on structure
 //	read.go        paragraphs and tables, and how flat paragraphs become lists and quotes
+//	properties.go  what each property means, or what its loss is listed as
+//	formula.go     formulas, as one line of text
 //	read_runs.go   text, images, fields, footnotes and tracked changes
 //	comments.go    comments and their replies, both ways
 //	stamp.go       which version and comments the file was exported with
@@ -201,29 +203,6 @@ func (e *element) number(attr string, fallback int) int {
 func (e *element) on() bool {
 	v := e.val()
 	return e != nil && v != "0" && v != "false" && v != "off" && v != "none"
-}
-
-// plainText returns the text in an element, with a line break between its paragraphs.
-func (e *element) plainText() string {
-	var out strings.Builder
-	var walk func(*element)
-	walk = func(e *element) {
-		switch e.name {
-		case "t":
-			out.WriteString(e.text)
-		case "p", "br", "cr":
-			out.WriteString("\n")
-		case "pPr":
-			return
-		case "tab", "noBreakHyphen":
-			out.WriteString(specialCharacters[e.name])
-		}
-		for _, c := range e.children {
-			walk(c)
-		}
-	}
-	walk(e)
-	return strings.TrimSpace(out.String())
 }
 
 // A relation is a part's reference to another part, or to an address outside the file.

@@ -27,21 +27,22 @@ type comments struct {
 	inOrder []*comment
 }
 
-func readComments(root, extended *element, lost *document.Losses) *comments {
+func (r *reader) readComments(root, extended *element) *comments {
 	extras := map[string]*element{}
 	for _, e := range extended.all() {
 		extras[e.attr("paraId")] = e
 	}
 	all := &comments{byID: map[string]*comment{}}
+	r.comments = all
 	byParagraph := map[string]*comment{}
 	for _, e := range root.all() {
 		paragraph := ""
 		for _, p := range e.children {
 			paragraph = cmp.Or(p.attr("paraId"), paragraph)
 		}
-		remark := document.Remark{By: cmp.Or(document.ByAuthor(e.attr("author")), "Unknown"), Text: cmp.Or(e.plainText(), "(empty)"), At: parseTime(e.attr("date"))}
+		remark := document.Remark{By: cmp.Or(document.ByAuthor(e.attr("author")), "Unknown"), Text: cmp.Or(r.plainText(e), "(empty)"), At: parseTime(e.attr("date"))}
 		if len(e.outermost("drawing", "pict", "object", "hyperlink", "instrText")) > 0 {
-			lost.Add("the pictures and the addresses of links within comments were left out")
+			r.Lost.Add("the pictures and the addresses of links within comments were left out")
 		}
 		c := byParagraph[extras[paragraph].attr("paraIdParent")]
 		if c == nil {
@@ -58,6 +59,39 @@ func readComments(root, extended *element, lost *document.Losses) *comments {
 		}
 	}
 	return all
+}
+
+// plainText returns the text of a comment, with a line break between its paragraphs.
+func (r *reader) plainText(comment *element) string {
+	var out strings.Builder
+	var walk func(e *element, font string)
+	walk = func(e *element, font string) {
+		switch e.name {
+		case "p", "br", "cr":
+			out.WriteString("\n")
+		case "pPr", "del", "moveFrom":
+			return
+		case "AlternateContent":
+			e = cmp.Or(alternative(e), e)
+		case "r":
+			l := r.lookOf(e, style{})
+			font = l.font()
+			if l.get("strike").on() || strings.HasSuffix(l.get("vertAlign").val(), "script") {
+				r.Lost.Add("struck, raised and lowered text within comments became plain text")
+			}
+		case "oMath":
+			line := blocks.New("paragraph")
+			(&story{reader: r, inNote: true}).formula(e, &inline{block: line})
+			out.WriteString(line.PlainText())
+			return
+		}
+		out.WriteString(r.characters(e, font))
+		for _, c := range e.children {
+			walk(c, font)
+		}
+	}
+	walk(comment, "")
+	return strings.TrimSpace(out.String())
 }
 
 func parseTime(s string) time.Time {

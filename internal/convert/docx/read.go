@@ -24,8 +24,12 @@ type reader struct {
 	read      []*blocks.Node        // the footnotes so far
 	images    map[string]string     // the src of each part that has been read, or ""
 	sizes     ownSizes
-	copied    int   // marks, from one run to the next
-	err       error // the first
+
+	symbolFonts    map[string]bool
+	ownNoteNumbers bool // some footnotes are not numbered 1, 2, 3
+
+	copied int   // marks, from one run to the next
+	err    error // the first
 }
 
 type unreadNote struct {
@@ -50,7 +54,9 @@ func Read(file []byte, d *document.Document) error {
 	}
 	r.styles = readStyles(r.parseRelated(parts, "styles"))
 	r.numbering = readNumbering(r.parseRelated(parts, "numbering"))
-	r.comments = readComments(r.parseRelated(parts, "comments"), r.parseRelated(parts, "commentsExtended"), &d.Lost)
+	r.symbolFonts = readSymbolFonts(r.parse(parts.part("fontTable")))
+	r.noteNumbering(r.parse(parts.part("settings")))
+	r.comments = r.readComments(r.parseRelated(parts, "comments"), r.parseRelated(parts, "commentsExtended"))
 	for _, kind := range []string{"footnote", "endnote"} {
 		theirs := r.relationsOf(parts.part(kind + "s"))
 		for _, note := range r.parseRelated(parts, kind+"s").all() {
@@ -66,6 +72,14 @@ func Read(file []byte, d *document.Document) error {
 	s := story{reader: r, relations: parts}
 	d.Tree = blocks.New("doc", s.flow(body, 0)...)
 	document.PlaceNotes(d.Tree, r.read)
+	if r.ownNoteNumbers && len(r.read) > 0 {
+		d.Lost.Add(lostNoteNumbers)
+	}
+	for _, note := range r.notes {
+		if note.content.attr("type") == "" && note.content.find("t") != nil {
+			d.Lost.Add("footnotes that the body does not refer to were left out")
+		}
+	}
 	d.Threads = r.comments.threads()
 	d.Base = a.base()
 	return r.err
@@ -198,7 +212,7 @@ func (s *story) blocks(parent *element, f *flow) {
 		case e.name == "tbl":
 			s.Lost.Add("tables that nest very deeply became paragraphs")
 			s.blocks(e, f)
-		case e.name == "oMath": // outside any paragraph
+		case e.name == "oMath", e.name == "oMathPara", e.name == "r": // outside any paragraph
 			s.paragraph(&element{name: "p", children: []*element{e}}, f)
 		case changeTypes[e.name] != "":
 			outer := f.tracked
@@ -209,7 +223,9 @@ func (s *story) blocks(parent *element, f *flow) {
 			s.Lost.Add("embedded documents were left out")
 		case e.name == "AlternateContent":
 			s.blocks(alternative(e), f)
-		default: // such as a content control
+		case e.name == "sectPr":
+			s.section(e)
+		case s.holdsText(e): // such as a content control
 			s.blocks(e, f)
 		}
 	}
@@ -237,9 +253,9 @@ func (s *story) paragraph(e *element, f *flow) {
 	case style.role == codeRole:
 		block = blocks.New("codeBlock")
 	}
-	s.runs(f.dropCap, &inline{block, f.tracked})
+	s.runs(f.dropCap, &inline{block, style, f.tracked})
 	f.dropCap = nil
-	s.runs(e, &inline{block, f.tracked})
+	s.runs(e, &inline{block, style, f.tracked})
 	s.trimNoteStart(block, f)
 
 	if len(block.Content) == 0 && (properties.child("pBdr", "bottom").on() || e.find("rect").attr("hr") == "t") {
@@ -250,8 +266,10 @@ func (s *story) paragraph(e *element, f *flow) {
 	if named && (style.role == customRole || style.role == headingRole && !strings.HasPrefix(strings.ToLower(style.name), "heading ")) {
 		block.Set(StyleAttr, style.name)
 	}
-	if properties.child("pPrChange") != nil {
-		s.Lost.Add(lostFormatChanges)
+	s.noteProperties(properties)
+	s.section(properties.child("sectPr"))
+	if properties.child("bidi") == nil && style.inherit["bidi"].on() {
+		s.Lost.Add(document.LostDirection)
 	}
 
 	// In Word a paragraph's mark ends it. Here that same break is the marker that opens the next block.
@@ -260,12 +278,12 @@ func (s *story) paragraph(e *element, f *flow) {
 	}
 	f.change = changesIn(properties.child("rPr"))
 
-	it := s.numbering.next(cmp.Or(properties.child("numPr"), style.inherit["numPr"]))
+	it, loss := s.numbering.next(properties.child("numPr"), style)
 	if it != nil && block.Type == "heading" && !it.continues {
 		s.Lost.Add("the automatic numbers of headings were left out")
 		it = nil
-	} else if it != nil && it.hasWords {
-		s.Lost.Add("the words in automatic numbers, as in \"Rule 1\", were left out")
+	} else if loss != "" {
+		s.Lost.Add(loss)
 	}
 	f.add(block, it, style.role == quoteRole)
 
@@ -291,8 +309,6 @@ func (s *story) trimNoteStart(block *blocks.Node, f *flow) {
 		block.Content = block.Content[1:]
 	}
 }
-
-const lostFormatChanges = "tracked changes of formatting were accepted"
 
 // changeTypes gives the mark for each of Word's tracked changes. A move is a deletion and an insertion.
 var changeTypes = map[string]string{"ins": "insertion", "moveTo": "insertion", "del": "deletion", "moveFrom": "deletion"}
@@ -388,12 +404,12 @@ func (f *flow) addItem(it item) {
 }
 
 // within returns the children with a name, also those that a content control or the like wraps.
-func within(parent *element, name string) (found []*element) {
+func (r *reader) within(parent *element, name string) (found []*element) {
 	for _, e := range parent.all() {
 		if e.name == name {
 			found = append(found, e)
-		} else if e.name == "sdt" || e.name == "sdtContent" || e.name == "customXml" {
-			found = append(found, within(e, name)...)
+		} else if r.holdsText(e) {
+			found = append(found, r.within(e, name)...)
 		}
 	}
 	return found
@@ -401,14 +417,17 @@ func within(parent *element, name string) (found []*element) {
 
 func (s *story) table(e *element, depth int) *blocks.Node {
 	table := blocks.New("table")
+	s.noteProperties(e.child("tblPr"))
 	above := map[int]*blocks.Node{} // the cell that a merged one in each column continues
-	for _, tr := range within(e, "tr") {
+	for _, tr := range s.within(e, "tr") {
+		s.noteProperties(tr.child("trPr"))
 		row := &blocks.Node{Type: "tableRow", Attrs: changesIn(tr.child("trPr"))}
 		column := max(tr.child("trPr", "gridBefore").number("val", 0), 0)
 		if column > 0 { // or its cells would stand under the wrong headings
 			appendTo(row, blocks.New("tableCell", blocks.New("paragraph")).Set("colspan", float64(column)))
 		}
-		for _, tc := range within(tr, "tc") {
+		for _, tc := range s.within(tr, "tc") {
+			s.noteProperties(tc.child("tcPr"))
 			content := s.flow(tc, depth)
 			columns, merge := max(tc.child("tcPr", "gridSpan").number("val", 1), 1), tc.child("tcPr", "vMerge")
 			if top := above[column]; merge != nil && merge.val() != "restart" && top != nil {

@@ -2,11 +2,13 @@ package docx
 
 import (
 	"cmp"
+	"encoding/xml"
 	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/convert/document"
@@ -15,11 +17,12 @@ import (
 // An inline is where runs go, and the marks that the elements around them give.
 type inline struct {
 	block *blocks.Node
+	style style // of the paragraph
 	marks []blocks.Mark
 }
 
 func (in *inline) with(m blocks.Mark) *inline {
-	return &inline{in.block, append(slices.Clip(in.marks), m)}
+	return &inline{in.block, in.style, append(slices.Clip(in.marks), m)}
 }
 
 func link(address string) blocks.Mark {
@@ -32,7 +35,7 @@ func (s *story) runs(parent *element, in *inline) {
 		switch {
 		case s.err != nil:
 			return
-		case s.commentMark(e), e.name == "pPr", e.name == "sdtPr":
+		case s.commentMark(e):
 		case e.name == "r":
 			s.run(e, in)
 		case changeTypes[e.name] != "":
@@ -42,36 +45,24 @@ func (s *story) runs(parent *element, in *inline) {
 		case e.name == "fldSimple" && linkIn(e.attr("instr")) != "":
 			s.runs(e, in.with(link(linkIn(e.attr("instr")))))
 		case e.name == "fldSimple" && len(e.children) == 0:
-			s.Lost.Add(lostEntries)
+			s.noteBlankField(e.attr("instr"))
+		case e.name == "fldSimple":
+			s.Lost.Add(lostFields)
+			s.runs(e, in)
+		case e.name == "oMathPara":
+			for i, line := range e.outermost("oMath") {
+				if i > 0 {
+					s.add(blocks.New("hardBreak"), in, nil)
+				}
+				s.runs(&element{children: []*element{line}}, in)
+			}
 		case e.name == "oMath":
-			s.Lost.Add("formulas became plain text")
+			s.Lost.Add("formulas became plain text, on one line, such as (1/2)·10^3")
 			s.formula(e, in)
 		case e.name == "AlternateContent":
 			s.runs(alternative(e), in)
-		default:
+		case s.holdsText(e):
 			s.runs(e, in)
-		}
-	}
-}
-
-// formula reads a formula's text, with its tracked changes. Those may be around its runs or within them.
-func (s *story) formula(parent *element, in *inline) {
-	for _, e := range parent.all() {
-		switch {
-		case changeTypes[e.name] != "":
-			s.formula(e, in.with(blocks.Mark{Type: changeTypes[e.name], Attrs: changeAttrs(e)}))
-		case e.name == "t", e.name == "delText":
-			s.add(blocks.Text(strings.ReplaceAll(e.text, "\n", " ")), in, nil)
-		case e.name == "pPr":
-		case e.name == "p": // of a text box
-			s.add(blocks.New("hardBreak"), in, nil)
-			s.formula(e, in)
-		case e.name == "br", e.name == "cr":
-			s.add(blocks.New("hardBreak"), in, nil)
-		case specialCharacters[e.name] != "":
-			s.add(blocks.Text(specialCharacters[e.name]), in, nil)
-		default:
-			s.formula(e, in)
 		}
 	}
 }
@@ -101,8 +92,18 @@ type field struct {
 
 const (
 	maxFieldDepth = 32
-	lostEntries   = "fields that show no text, such as entries for an index, were left out"
+	lostFields    = "fields, such as a table of contents, became plain text"
 )
+
+// noteBlankField lists a field whose result is not in the file. Word may still show one, as it does for SYMBOL and EQ.
+func (s *story) noteBlankField(instruction string) {
+	switch name, _, _ := strings.Cut(strings.TrimSpace(instruction), " "); strings.ToUpper(name) {
+	case "XE", "TC", "TA", "RD", "SET":
+		s.Lost.Add("fields that show no text, such as entries for an index, were left out")
+	default:
+		s.Lost.Add(fmt.Sprintf("fields of type %.40q were left out, with whatever Word shows for them", name))
+	}
+}
 
 // linkField matches a link's address and, after any other switches, the place in the page that \l names.
 var linkField = regexp.MustCompile(`^\s*HYPERLINK\s+"([^"]+)"(?:(?:[^"]|"(?:[^"\\]|\\.)*")*?\\l\s*(?:"([^"]*)"|([^\s"\\]+)))?`)
@@ -126,11 +127,11 @@ func (s *story) fieldChar(e *element) {
 	case e.attr("fldCharType") == "separate":
 		s.fields[last] = field{address: linkIn(string(s.fields[last].instruction))}
 		if s.fields[last].address == "" {
-			s.Lost.Add("fields, such as a table of contents, became plain text")
+			s.Lost.Add(lostFields)
 		}
 	case e.attr("fldCharType") == "end":
 		if len(s.fields[last].instruction) > 0 { // it had no result
-			s.Lost.Add(lostEntries)
+			s.noteBlankField(string(s.fields[last].instruction))
 		}
 		s.fields = s.fields[:last]
 	}
@@ -139,7 +140,25 @@ func (s *story) fieldChar(e *element) {
 var specialCharacters = map[string]string{"tab": "\t", "ptab": "\t", "noBreakHyphen": "\u2011", "softHyphen": "\u00ad"}
 
 func (s *story) run(e *element, in *inline) {
-	s.runParts(e, in, s.format(e.child("rPr"), in.block))
+	l := s.lookOf(e, in.style)
+	s.runParts(e, in, s.format(l, in.block), l.font())
+}
+
+// characters returns the text of one part of a run, or "" if it is not text.
+func (r *reader) characters(part *element, font string) string {
+	code, _ := strconv.ParseUint(part.attr("char"), 16, 21)
+	switch part.name {
+	case "t", "delText":
+		return r.shown(part.text, font)
+	case "sym":
+		if char := rune(code); char&^0xff == 0xf000 { // which only a font of symbols has
+			return r.InSymbolFont(part.attr("font"), string(char))
+		}
+		return r.shown(string(cmp.Or(rune(code), unicode.ReplacementChar)), part.attr("font"))
+	case "symEx":
+		return string(cmp.Or(rune(code), unicode.ReplacementChar))
+	}
+	return specialCharacters[part.name]
 }
 
 // alternative returns the content of an AlternateContent that can be read. The choice is for a drawing or a formula,
@@ -157,26 +176,16 @@ var showNothing = []string{
 	"rPr", "lastRenderedPageBreak", "footnoteRef", "endnoteRef", "annotationRef", "separator", "continuationSeparator",
 }
 
-func (s *story) runParts(parent *element, in *inline, marks []blocks.Mark) {
+func (s *story) runParts(parent *element, in *inline, marks []blocks.Mark, font string) {
 	for _, part := range parent.all() {
 		switch part.name {
 		case "AlternateContent":
-			s.runParts(alternative(part), in, marks)
-		case "symEx":
-			if code, err := strconv.ParseInt(part.attr("char"), 16, 32); err == nil {
-				s.add(blocks.Text(string(rune(code))), in, marks)
-			}
-		case "t", "delText":
-			s.add(blocks.Text(strings.ReplaceAll(part.text, "\n", " ")), in, marks)
-		case "tab", "ptab", "noBreakHyphen", "softHyphen":
-			s.add(blocks.Text(specialCharacters[part.name]), in, marks)
-		case "sym":
-			code, _ := strconv.ParseUint(part.attr("char"), 16, 16)
-			s.Lost.Add("characters from symbol fonts may look different")
-			s.add(blocks.Text(string(rune(code))), in, marks)
+			s.runParts(alternative(part), in, marks, font)
+		case "t", "delText", "sym", "symEx", "tab", "ptab", "noBreakHyphen", "softHyphen":
+			s.add(blocks.Text(s.characters(part, font)), in, marks)
 		case "br", "cr":
 			if typ := part.attr("type"); typ == "page" || typ == "column" {
-				s.Lost.Add("page breaks were left out")
+				s.Lost.Add(lostPageBreaks)
 				if len(in.block.Content) == 0 {
 					continue
 				}
@@ -195,7 +204,7 @@ func (s *story) runParts(parent *element, in *inline, marks []blocks.Mark) {
 		case "drawing", "pict", "object":
 			s.drawing(part, in)
 		case "ruby":
-			s.Lost.Add("phonetic guides were left out")
+			s.Lost.Add(document.LostGuides)
 			s.runs(part.child("rubyBase"), in)
 		default:
 			if !slices.Contains(showNothing, part.name) {
@@ -203,45 +212,6 @@ func (s *story) runParts(parent *element, in *inline, marks []blocks.Mark) {
 			}
 		}
 	}
-}
-
-var switches = []struct{ word, mark string }{
-	{"b", "bold"}, {"i", "italic"}, {"u", "underline"}, {"strike", "strike"}, {"dstrike", "strike"}, {"smallCaps", "smallCaps"},
-}
-
-var looks = []string{"color", "highlight", "shd", "sz", "rFonts", "caps"}
-
-// format returns the marks that a run's properties and its style give.
-func (s *story) format(properties *element, block *blocks.Node) (marks []blocks.Mark) {
-	if properties == nil {
-		return nil
-	}
-	style := s.styles[properties.child("rStyle").val()]
-	if style.role == linkRole || block.Type == "codeBlock" {
-		style.role, style.inherit = customRole, nil // that is only how links and highlighted code look
-	}
-	get := func(name string) *element { return cmp.Or(properties.child(name), style.inherit[name]) }
-	for _, sw := range switches {
-		if get(sw.word).on() {
-			marks = append(marks, blocks.Mark{Type: sw.mark})
-		}
-	}
-	if position := get("vertAlign").val(); position == "superscript" || position == "subscript" {
-		marks = append(marks, blocks.Mark{Type: position})
-	}
-	if style.role == codeRole {
-		marks = append(marks, blocks.Mark{Type: "code"})
-	}
-	if slices.ContainsFunc(properties.children, func(e *element) bool { return slices.Contains(looks, e.name) }) {
-		s.Lost.Add("colours, fonts and sizes were left out")
-	}
-	if properties.child("vanish").on() {
-		s.Lost.Add("hidden text is now shown")
-	}
-	if properties.child("rPrChange") != nil {
-		s.Lost.Add(lostFormatChanges)
-	}
-	return marks
 }
 
 // add appends an inline node to the paragraph, with every mark that covers it.
@@ -273,6 +243,9 @@ func (s *story) note(reference *element, in *inline) {
 		return
 	}
 	delete(s.notes, key)
+	if mark := reference.attr("customMarkFollows"); mark == "1" || mark == "true" {
+		s.ownNoteNumbers = true
+	}
 	if reference.name == "endnoteReference" {
 		s.Lost.Add("endnotes became footnotes")
 	}
@@ -292,6 +265,9 @@ func (s *story) drawing(e *element, in *inline) {
 	if len(parts) == 0 && e.find("rect").attr("hr") != "t" {
 		s.Lost.Add("charts, shapes and embedded objects were left out")
 	}
+	if slices.ContainsFunc(e.outermost("srcRect", "xfrm", "hlinkClick"), altersPicture) {
+		s.Lost.Add("pictures are shown whole, upright and without their links")
+	}
 	for _, part := range parts {
 		switch {
 		case part.name == "txbxContent":
@@ -305,6 +281,11 @@ func (s *story) drawing(e *element, in *inline) {
 			s.picture(part, nil, in)
 		}
 	}
+}
+
+// altersPicture reports whether the attributes of a crop, a turn or a link do anything.
+func altersPicture(e *element) bool {
+	return slices.ContainsFunc(e.attrs, func(a xml.Attr) bool { return a.Name.Space != "xmlns" && a.Value != "0" && a.Value != "false" })
 }
 
 // picture reads one. The frame, if it has one of its own, gives its size and description.

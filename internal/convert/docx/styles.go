@@ -2,13 +2,17 @@ package docx
 
 import (
 	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
-	"unicode"
+	"unicode/utf8"
 )
 
 // A style is a named style, with what it takes from those that it is based on.
 type style struct {
+	id      string
 	name    string
 	role    role
 	level   int                 // of a heading
@@ -47,7 +51,8 @@ var roles = func() map[string]role {
 
 // inherited are the properties that are taken from a style.
 var inherited = []struct{ group, name string }{
-	{"pPr", "numPr"}, {"pPr", "outlineLvl"},
+	{"pPr", "numPr"}, {"pPr", "outlineLvl"}, {"pPr", "bidi"},
+	{"rPr", "bCs"}, {"rPr", "iCs"}, {"rPr", "rtl"}, {"rPr", "cs"}, {"rPr", "position"}, {"rPr", "rFonts"}, {"rPr", "vanish"}, {"rPr", "caps"},
 	{"rPr", "b"}, {"rPr", "i"}, {"rPr", "u"}, {"rPr", "strike"}, {"rPr", "dstrike"}, {"rPr", "smallCaps"}, {"rPr", "vertAlign"},
 }
 
@@ -72,7 +77,7 @@ func readStyles(root *element) map[string]style {
 	}
 	styles := map[string]style{}
 	for id, d := range defined {
-		s := style{name: d.name, inherit: map[string]*element{}}
+		s := style{id: id, name: d.name, inherit: map[string]*element{}}
 		const longestChain = 20 // a chain may be a loop
 		for i, ok := 0, true; ok && i < longestChain; i++ {
 			for name, value := range d.inherit {
@@ -171,45 +176,71 @@ type item struct {
 	level     int
 	number    int
 	format    string // of the number
-	hasWords  bool   // beside the number
 	checked   bool
 	continues bool // it is not the item's first paragraph
 }
 
-// next counts a paragraph with some numbering properties, and returns nil if it is in no list.
-func (n *numbering) next(properties *element) *item {
-	it := &item{list: properties.child("numId").val(), level: levelOf(properties.child("ilvl"), "val"), typ: "bulletList"}
+// plainNumber matches the ways to show a number that say no more than "1." does.
+var plainNumber = regexp.MustCompile(`^[(\[]?%(\d)[.)\]:]?\s*$`)
+
+// next counts a paragraph with some numbering properties and a style. It returns nil if it is in no list, and what to
+// list if a manuscript cannot show its number as Word does.
+func (n *numbering) next(own *element, s style) (it *item, loss string) {
+	get := func(name string) *element { return cmp.Or(own.child(name), s.inherit["numPr"].child(name)) }
+	it = &item{list: get("numId").val(), level: levelOf(get("ilvl"), "val"), typ: "bulletList"}
 	l := n.lists[it.list]
 	if l == nil {
-		return nil
+		return nil, ""
+	}
+	if i := slices.IndexFunc(l.levels[:], func(e *element) bool { return e.child("pStyle").val() == s.id }); own == nil && i >= 0 {
+		it.level = i
 	}
 	level := l.levels[it.level]
-	switch format, bullet := level.child("numFmt").val(), level.child("lvlText").val(); {
+	format, shown := level.find("numFmt").val(), level.child("lvlText").val()
+	it.number = n.count(l, it.level)
+	switch plain := plainNumber.FindStringSubmatch(shown); {
+	case format == "none" && strings.TrimSpace(plainNumber.ReplaceAllString(shown, "")) == "":
+		return nil, ""
 	case format == "none":
-		return nil
-	case format == "bullet" && bullet == blankBullet:
+		return nil, fmt.Sprintf("the words in automatic numbers, as in %.40q, were left out", shown)
+	case format == "bullet" && shown == blankBullet:
 		it.continues = true
-		return it
-	case bullet == uncheckedBullet || bullet == checkedBullet:
-		it.list = ""
-		it.typ = "taskList"
-		it.checked = bullet == checkedBullet
+	case shown == uncheckedBullet || shown == checkedBullet:
+		it.list, it.typ, it.checked = "", "taskList", shown == checkedBullet
+	case format == "bullet" && utf8.RuneCountInString(shown) > 1:
+		loss = fmt.Sprintf("the bullet %.40q became a plain one", shown)
 	case format != "bullet" && level != nil:
 		it.typ, it.format = "orderedList", numberFormats[format]
-		it.hasWords = strings.ContainsFunc(bullet, unicode.IsLetter)
+		const lastLetter = 27 // "aa"; Word goes on with "bb", and HTML with "ab"
+		if it.format == "" && format != "decimal" && format != "" || strings.EqualFold(it.format, "a") && it.number > lastLetter {
+			loss = fmt.Sprintf("automatic numbers of the kind %.40q are counted in another way", format)
+		} else if shown != "" && (plain == nil || plain[1] != strconv.Itoa(it.level+1)) {
+			loss = fmt.Sprintf("automatic numbers of the form %.40q became plain numbers", strings.ReplaceAll(shown, "%", ""))
+		}
 	}
+	return it, loss
+}
+
+// count returns the number of a list's next item at a level.
+func (n *numbering) count(l *list, level int) int {
 	if n.counters[l.definition] == nil {
 		n.counters[l.definition] = new([bodyLevel]int)
 	}
 	next := n.counters[l.definition] // one more than the next number, or 0 before the first
-	if restart := l.restartAt[it.level]; restart != nil {
-		next[it.level] = restart.number("val", 1) + 1
-		l.restartAt[it.level] = nil
-	} else if next[it.level] == 0 {
-		next[it.level] = level.child("start").number("val", 1) + 1
+	if restart := l.restartAt[level]; restart != nil {
+		next[level] = restart.number("val", 1) + 1
+		l.restartAt[level] = nil
+	} else if next[level] == 0 {
+		next[level] = l.levels[level].child("start").number("val", 1) + 1
 	}
-	it.number = next[it.level] - 1
-	next[it.level]++
-	clear(next[it.level+1:])
-	return it
+	for outer := range level { // an item with none above it uses up that one's first number
+		next[outer] = cmp.Or(next[outer], l.levels[outer].child("start").number("val", 1)+2)
+	}
+	for inner := level + 1; inner < bodyLevel; inner++ {
+		if level < l.levels[inner].child("lvlRestart").number("val", inner) {
+			next[inner] = 0
+		}
+	}
+	next[level]++
+	return next[level] - 2
 }

@@ -107,7 +107,8 @@ type runProperty struct{ mark, element, value string }
 // runProperties are in the order that Word requires. Of two with the same element, only the first is written.
 var runProperties = []runProperty{
 	{"code", "rStyle", "VerbatimChar"}, {"link", "rStyle", "Hyperlink"},
-	{"bold", "b", ""}, {"italic", "i", ""}, {"smallCaps", "smallCaps", ""}, {"strike", "strike", ""}, {"underline", "u", "single"},
+	{"bold", "b", ""}, {"bold", "bCs", ""}, {"italic", "i", ""}, {"italic", "iCs", ""},
+	{"smallCaps", "smallCaps", ""}, {"strike", "strike", ""}, {"underline", "u", "single"},
 	{"superscript", "vertAlign", "superscript"}, {"subscript", "vertAlign", "subscript"},
 }
 

@@ -1,0 +1,232 @@
+package convert
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"strings"
+
+	"golang.org/x/net/html"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/internal/convert/document"
+)
+
+// Word processors write formatting as CSS. Each declaration is read, or only lays out the page, or is listed.
+
+var (
+	marksOfStyle = []struct {
+		typ     string
+		on, off *regexp.Regexp
+	}{
+		{"bold", regexp.MustCompile(`^font(-weight)?:(.* )?(bold|[6-9]00\b)`), regexp.MustCompile(`^font-weight:(normal|[1-5]00)`)},
+		{"italic", regexp.MustCompile(`^font(-style)?:.*(italic|oblique)`), regexp.MustCompile(`^font-style:normal`)},
+		{"strike", regexp.MustCompile(`^text-decoration[-a-z]*:.*line-through`), nil},
+		{"underline", regexp.MustCompile(`^text-decoration[-a-z]*:.*underline`), nil},
+		{"superscript", regexp.MustCompile(`^vertical-align:(super|\+?[.0]*[1-9])`), nil},
+		{"subscript", regexp.MustCompile(`^vertical-align:(sub|-[.0]*[1-9])`), nil},
+		{"smallCaps", regexp.MustCompile(`^font(-variant[-a-z]*)?:.*small-caps`), nil},
+	}
+	lossesOfStyle = []struct {
+		loss    string
+		pattern *regexp.Regexp
+	}{
+		{"", regexp.MustCompile(`^(-|mso-|margin|padding|border|(m..-)?(width|height)|line-height|text-(align|indent|decoration|autospace|rendering|justify)|` +
+			`page|break-|orphans|widows|float|clear|overflow|hyphens|(letter|word)-|tab-|box-|flex|grid|gap|align-|justify-|column|table-|outline|cursor|` +
+			`position|top|left|right|bottom|z-index|vertical-align|white-space|font-(weight|style|variant|kerning|stretch)|` +
+			`list-style(-type)?:(disc|circle|square|decimal$)|display:(inline|table|list-item)|[^:]*:(inherit|initial|normal|visible|ltr|auto|transparent)$|` +
+			`text-transform:none)`)},
+		{document.LostHiding, regexp.MustCompile(`^(display:none|visibility:|opacity:0$)`)},
+		{document.LostLooks, regexp.MustCompile(`^(color|background|font|opacity|text-shadow)`)},
+		{document.LostDirection, regexp.MustCompile(`^(direction|unicode-bidi)`)},
+		{document.LostCapitals, regexp.MustCompile(`^text-transform:uppercase`)},
+	}
+	keepsSpaces = regexp.MustCompile(`^white-space:(pre|break-spaces)`)
+	startsLine  = regexp.MustCompile(`^display:(block|flex|grid)`)
+)
+
+// A look has what some CSS turns on or off: types of mark, the keys below, and "lost " with each sentence to list.
+type look map[string]setting
+
+const (
+	spacesKey = "spaces"
+	fontKey   = "font"
+	lineKey   = "line"
+	lossKey   = "lost "
+)
+
+type setting struct {
+	on   bool
+	rank int    // the highest wins
+	font string // if it is one of symbols
+}
+
+// A rule's rank is its place in the page, plus one of these if it applies.
+const (
+	namesElement = 1 << 28
+	isOwnStyle   = 1 << 29
+)
+
+// maxLook bounds the unknown properties that one look lists.
+const maxLook = 32
+
+func lookOf(css string, rank int) look {
+	found := look{}
+declarations:
+	for declaration := range strings.SplitSeq(strings.ToLower(css), ";") {
+		name, value, ok := strings.Cut(declaration, ":")
+		if !ok {
+			continue
+		}
+		name, value = strings.TrimSpace(name), strings.TrimSpace(strings.TrimSuffix(strings.TrimSpace(value), "!important"))
+		declaration = name + ":" + value
+		for _, m := range marksOfStyle {
+			if on := m.on.MatchString(declaration); on || m.off != nil && m.off.MatchString(declaration) {
+				found[m.typ] = setting{on: on, rank: rank}
+			}
+		}
+		switch {
+		case name == "font-family":
+			found[fontKey] = setting{rank: rank, font: symbolFontIn(value)}
+		case keepsSpaces.MatchString(declaration):
+			found[spacesKey] = setting{on: true, rank: rank}
+		case startsLine.MatchString(declaration):
+			found[lineKey] = setting{on: true, rank: rank}
+			continue
+		}
+		for _, l := range lossesOfStyle {
+			if l.pattern.MatchString(declaration) {
+				if l.loss != "" {
+					found[lossKey+l.loss] = setting{on: true, rank: rank}
+				}
+				continue declarations
+			}
+		}
+		if len(found) < maxLook {
+			found[lossKey+fmt.Sprintf("the style %.40q was left out", name)] = setting{on: true, rank: rank}
+		}
+	}
+	return found
+}
+
+// symbolFontIn returns the first of a list of fonts, if that is one of symbols.
+func symbolFontIn(list string) string {
+	first, _, _ := strings.Cut(list, ",")
+	if first = strings.Trim(first, `"' `); document.IsSymbolFont(first) {
+		return first
+	}
+	return ""
+}
+
+func (l look) turnsOff(typ string) bool {
+	s, said := l[typ]
+	return said && !s.on
+}
+
+// changesWords reports whether a look may bear on more than colours, fonts and layout.
+func (l look) changesWords() bool {
+	for key, s := range l {
+		if s.font != "" || s.on && key != lossKey+document.LostLooks && key != spacesKey && key != lineKey {
+			return true
+		}
+	}
+	return false
+}
+
+// and returns two looks together.
+func (l look) and(other look) look {
+	if len(l) == 0 {
+		return other
+	} else if len(other) == 0 {
+		return l
+	}
+	both := maps.Clone(l)
+	for key, s := range other {
+		if s.rank > both[key].rank && (len(both) < 2*maxLook || !strings.HasPrefix(key, lossKey)) {
+			both[key] = s
+		}
+	}
+	return both
+}
+
+// A styleSheet has the look of each class. Google Docs and e-books write their italics so.
+type styleSheet struct {
+	looks   map[string]look   // by ".class" or "tag.class"
+	unclear map[string]string // any other selector that changes words, by the last tag, class or id in it
+	rules   int
+}
+
+var (
+	cssComment  = regexp.MustCompile(`(?s)/\*.*?\*/|<!--|-->`)
+	cssOfPaper  = regexp.MustCompile(`@media\s+(only\s+)?print\s*\{([^{}]*\{[^{}]*\})*`)
+	cssRule     = regexp.MustCompile(`([^{};]*)\{([^{}]*)\}`)
+	cssClass    = regexp.MustCompile(`^\w*\.[\w-]+$`)
+	cssLastName = regexp.MustCompile(`([.#]?[\w-]+|\*)(\[[^\]]*\]|::?[\w-]+(\([^)]*\))?)*$`)
+)
+
+func (s *styleSheet) read(css string) {
+	css = cssOfPaper.ReplaceAllString(cssComment.ReplaceAllString(css, ""), "")
+	for _, rule := range cssRule.FindAllStringSubmatch(css, -1) {
+		s.rules++
+		ofClass, ofElement := lookOf(rule[2], s.rules), lookOf(rule[2], s.rules+namesElement)
+		for selector := range strings.SplitSeq(rule[1], ",") {
+			switch selector = strings.TrimSpace(selector); {
+			case cssClass.MatchString(selector) && selector[0] == '.':
+				s.looks[selector] = s.looks[selector].and(ofClass)
+			case cssClass.MatchString(selector):
+				s.looks[selector] = s.looks[selector].and(ofElement)
+			case ofClass.changesWords() && !strings.HasPrefix(selector, "@"):
+				if last := cssLastName.FindStringSubmatch(selector); last != nil {
+					s.unclear[last[1]] = selector
+				}
+			}
+		}
+	}
+}
+
+// styled returns the scope that an element's classes and style give, and whether it stands on lines of its own.
+func (r *htmlReader) styled(n *html.Node, in scope) (_ scope, ownLines bool) {
+	if in.inCode {
+		return in, false
+	}
+	noteUnclear := func(name string) {
+		if selector := r.sheet.unclear[name]; selector != "" {
+			r.Lost.Add(fmt.Sprintf("the style sheet's rule for %.40q was not applied", selector))
+		}
+	}
+	var all look
+	if !headings[n.Data] { // whose rules say only how headings look
+		for class := range strings.FieldsSeq(attribute(n, "class")) {
+			all = all.and(r.sheet.looks["."+class]).and(r.sheet.looks[n.Data+"."+class])
+			noteUnclear("." + class)
+		}
+		noteUnclear("#" + attribute(n, "id"))
+		if markOfTag[n.Data] == "" && n.Data != "a" && n.Data != "th" && n.Data != "q" { // likewise
+			noteUnclear(n.Data)
+		}
+	}
+	if css := attribute(n, "style"); css != "" {
+		all = all.and(lookOf(css, isOwnStyle))
+	}
+	if face := attribute(n, "face"); n.Data == "font" && face != "" {
+		in.font = symbolFontIn(face)
+	}
+	for _, m := range marksOfStyle {
+		if all[m.typ].on {
+			in = r.with(in, blocks.Mark{Type: m.typ})
+		} else if all.turnsOff(m.typ) {
+			in.marks = withoutMark(in.marks, m.typ)
+			r.copied += len(in.marks)
+		}
+	}
+	for key, s := range all {
+		if loss, ok := strings.CutPrefix(key, lossKey); ok {
+			r.Lost.Add(loss)
+		} else if key == fontKey {
+			in.font = s.font
+		} else if key == spacesKey {
+			in.space = nil
+		}
+	}
+	return in, all[lineKey].on
+}
