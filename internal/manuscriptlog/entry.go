@@ -49,6 +49,8 @@ type Entry struct {
 	Edits   []text.Edit // all by Replica, and under one cut
 	Granted []int       // of a Cut: indexes in Ledger.Members
 
+	Receipts []Receipt // of the imports that the entry makes, or brings back after a restore
+
 	ID, Number    uint64 // their meaning is given with each kind
 	Name          string // of a Grant: see Member.Name
 	Time          uint64 // Unix seconds
@@ -73,8 +75,11 @@ func (e *Entry) Items() int {
 // flagEarly is added to the policy of a Cut that is early.
 const flagEarly = 4
 
-// maxEdits bounds the edits in one entry.
-const maxEdits = 1 << 16
+// The most edits in one entry.
+const (
+	MaxEdits       = 1 << 16
+	MaxImportEdits = 1 << 20 // if it has a receipt
+)
 
 // Write appends the entry to w.
 func (e *Entry) Write(w *wire.Writer) {
@@ -99,7 +104,7 @@ func (e *Entry) Read(r *wire.Reader) {
 
 // writeHead writes all but the edits themselves. A cut is written plus one, so that NoCut is 0.
 func (e *Entry) writeHead(w *wire.Writer) {
-	w.Byte(byte(e.Kind))
+	e.writeKind(w)
 	if e.Kind.InStream() {
 		w.Int(e.Member)
 		w.Uint(e.Replica)
@@ -150,14 +155,17 @@ func (e *Entry) writeHead(w *wire.Writer) {
 
 // readHead is the inverse of writeHead. It returns how many edits follow.
 func (e *Entry) readHead(r *wire.Reader) (edits int) {
-	*e = Entry{Kind: Kind(r.Upto(uint64(kinds - 1)))}
+	e.readKind(r)
 	if e.Kind.InStream() {
 		e.Member = r.Int()
 		e.Replica = r.Uint()
 	}
 	switch e.Kind {
 	case Edits:
-		return int(r.Upto(maxEdits))
+		if len(e.Receipts) > 0 {
+			return int(r.Upto(MaxImportEdits))
+		}
+		return int(r.Upto(MaxEdits))
 	case Confirm, BackupEnd:
 		e.Cut = r.Uint32() - 1
 	case Leave:

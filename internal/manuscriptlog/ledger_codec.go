@@ -102,12 +102,16 @@ func (c *ledgerCodec) text(s *string) {
 	}
 }
 
-func (c *ledgerCodec) flags(a, b *bool) {
-	if c.writing() {
-		c.out[c.column()].Flags(*a, *b)
-	} else {
-		c.in[c.column()].Flags(a, b)
+func (c *ledgerCodec) flags(flags ...*bool) {
+	if !c.writing() {
+		c.in[c.column()].Flags(flags...)
+		return
 	}
+	var set [7]bool
+	for i, flag := range flags {
+		set[i] = *flag
+	}
+	c.out[c.column()].Flags(set[:]...)
 }
 
 // rows stores a list's length, and then calls each with every item and the one before it, or a zero one.

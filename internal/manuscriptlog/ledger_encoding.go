@@ -86,7 +86,11 @@ func (c *ledgerCodec) ledger(l *Ledger) {
 	plain(c, &l.Erasures)
 	offset(c, &l.Edited, NoCut)
 	plain(c, &l.Window.Edits, &l.Window.Typed, &l.Window.Deleted, &l.Window.Marks, &l.Window.Weight)
-	c.flags(&l.Erased, &l.Recovery.Open)
+	hasImports := l.Imports > 0
+	c.flags(&l.Erased, &l.Recovery.Open, &hasImports)
+	if hasImports {
+		c.receipts(l)
+	}
 	rows(c, &l.ended, maxRows, func(b, _ *branch) {
 		plain(c, &b.id, &b.cut)
 		plain(c, &b.shared, &b.last)

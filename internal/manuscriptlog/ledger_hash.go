@@ -18,12 +18,16 @@ const membersPerBlock = 64
 
 // A Hasher hashes one ledger again and again, and skips the members that have not changed.
 type Hasher struct {
-	blocks []LedgerHash // of the members; zero where one is out of date
-	buffer [2]wire.Writer
+	blocks   []LedgerHash // of the members; zero where one is out of date
+	receipts LedgerHash   // likewise
+	buffer   [2]wire.Writer
 }
 
 // Note must be told each entry that the ledger applies.
 func (h *Hasher) Note(e *Entry) {
+	if len(e.Receipts) > 0 || !e.Kind.InStream() {
+		h.receipts = LedgerHash{}
+	}
 	if block := e.Member / membersPerBlock; !e.Kind.InStream() {
 		clear(h.blocks)
 	} else if block < len(h.blocks) {
@@ -31,7 +35,7 @@ func (h *Hasher) Note(e *Entry) {
 	}
 }
 
-// Hash returns the ledger's hash: that of its encoding without the members, followed by the hashes of their blocks.
+// Hash returns the ledger's hash: that of its encoding without the receipts and members, followed by the hashes of those.
 func (h *Hasher) Hash(l *Ledger) LedgerHash {
 	n := (len(l.Members) + membersPerBlock - 1) / membersPerBlock
 	if len(h.blocks) != n {
@@ -43,10 +47,16 @@ func (h *Hasher) Hash(l *Ledger) LedgerHash {
 			h.blocks[i] = h.sum(func(c *ledgerCodec) { rows(c, &block, membersPerBlock, c.member) })
 		}
 	}
+	if len(l.Receipts) > 0 && h.receipts == (LedgerHash{}) {
+		h.receipts = h.sum(func(c *ledgerCodec) { c.receipts(l) })
+	}
 	rest := *l
-	rest.Members = nil
+	rest.Members, rest.Receipts = nil, nil
 	return h.sum(func(c *ledgerCodec) {
 		c.ledger(&rest)
+		if len(l.Receipts) > 0 {
+			c.out[0].Raw(h.receipts[:])
+		}
 		for i := range h.blocks {
 			c.out[0].Raw(h.blocks[i][:])
 		}

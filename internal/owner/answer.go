@@ -148,7 +148,7 @@ func (o *Owner) dropAnswer(s *Session) {
 	s.answerCharged = 0
 }
 
-// DropStalled gives up the answers and offers that have got no further since its last call. The host calls it now and then.
+// DropStalled gives up the answers, offers and long pushes that have got no further since its last call. The host calls it now and then.
 func (o *Owner) DropStalled() {
 	for _, s := range slices.Clone(o.answering) {
 		if s.answerStalled {
@@ -158,6 +158,7 @@ func (o *Owner) DropStalled() {
 		s.answerStalled = true
 	}
 	o.dropStalledOffers()
+	o.dropStalledPushes()
 }
 
 // sendParts sends what fits in the window beyond the acknowledged bytes. When all is there, the laptop follows.

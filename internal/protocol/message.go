@@ -31,6 +31,7 @@ const (
 	MsgSaved               // from the owner
 	MsgRefusal             // from the owner
 	MsgOffer               // from a laptop
+	MsgPushPart            // from a laptop
 )
 
 // Sizes that bound every queue.
@@ -64,7 +65,7 @@ func KindOf(msg []byte) byte {
 func IsPresence(msg []byte) bool { return KindOf(msg) == MsgPresence }
 
 // IsPush reports whether a laptop's message is part of its stream.
-func IsPush(msg []byte) bool { return KindOf(msg) == MsgPush }
+func IsPush(msg []byte) bool { return KindOf(msg) == MsgPush || KindOf(msg) == MsgPushPart }
 
 // open returns a reader of a message's fields, which has failed if the message is of another kind.
 func open(msg []byte, kind byte) wire.Reader {
@@ -182,12 +183,17 @@ type Push struct {
 	Nonce    uint64              // from which the writer's replica id derives
 	After    uint64              // the replica id of the writer before, or 0
 	Entry    manuscriptlog.Entry // its Member is ignored
+
+	// Whole has the entry's edits logged all or none. Otherwise a manuscript that is nearly full may take only the first.
+	Whole bool
+	// Imports is sent if the entry has a receipt. The push is refused as Overtaken unless Ledger.Imports is still that.
+	Imports uint64
 }
 
 // Encode returns the message.
 func (p *Push) Encode() []byte {
 	w := append(make(wire.Writer, 0, 64), MsgPush)
-	w.Flags(p.Starts, p.Detached)
+	w.Flags(p.Starts, p.Detached, p.Whole)
 	if p.Detached {
 		p.At.Write(&w)
 	} else {
@@ -199,6 +205,9 @@ func (p *Push) Encode() []byte {
 		w.Uint(p.After)
 	}
 	p.Entry.Write(&w)
+	if len(p.Entry.Receipts) > 0 {
+		w.Uint(p.Imports)
+	}
 	return w
 }
 
@@ -211,7 +220,7 @@ func DecodePush(msg []byte) (*Push, error) {
 // Decode is DecodePush into p, reusing the space of its edits.
 func (p *Push) Decode(msg []byte) error {
 	r := open(msg, MsgPush)
-	r.Flags(&p.Starts, &p.Detached)
+	r.Flags(&p.Starts, &p.Detached, &p.Whole)
 	if p.Detached {
 		p.At = manuscriptlog.ReadPlace(&r)
 	} else {
@@ -224,6 +233,9 @@ func (p *Push) Decode(msg []byte) error {
 		p.After = r.Uint()
 	}
 	p.Entry.Read(&r)
+	if p.Imports = 0; len(p.Entry.Receipts) > 0 {
+		p.Imports = r.Uint()
+	}
 	r.Require(p.Entry.Items() > 0 && p.Number > 0 && p.Entry.Replica != 0)
 	return r.Done()
 }
@@ -311,7 +323,7 @@ func DecodeOffer(msg []byte) (Offer, error) {
 	return o, r.Err
 }
 
-// A More acknowledges the first bytes of a long answer or offer, and so asks for the next.
+// A More acknowledges the first bytes of a long answer, offer or push, and so asks for the next.
 type More struct {
 	Ask      uint64
 	Received int

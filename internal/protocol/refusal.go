@@ -31,6 +31,7 @@ const (
 	OfferFirst                   // the service is recovering, and the laptop has read further: it must offer its state
 	NotAdopted                   // the laptop's offer is turned down
 	Incompatible                 // the two speak no version of the protocol in common; no version may change this refusal
+	Overtaken                    // another import has been logged since this one read the text
 )
 
 // A Refusal is the service's error.

@@ -27,6 +27,7 @@ const (
 	partRows
 	partItem
 	partAttestation
+	partWhole // items that are logged all or none
 )
 
 // disk tracks what a laptop has stored, and what it still has to.
@@ -179,7 +180,6 @@ func (m *Manuscript) writeOutbox(w *wire.Writer) {
 		from--
 	}
 	for from < len(items) {
-		w.Byte(partItem)
 		from += writeItems(w, m.loggedCount()+uint64(from)+1, items[from:])
 	}
 }
@@ -187,27 +187,31 @@ func (m *Manuscript) writeOutbox(w *wire.Writer) {
 // writeItems writes the first run of some items as one entry, and returns its length.
 func writeItems(w *wire.Writer, number uint64, items []item) int {
 	first := &items[0]
-	e := first.entry()
-	for i := 1; i < min(1024, len(items)) && first.kind == manuscriptlog.Edits; i++ {
-		if items[i].kind != manuscriptlog.Edits || items[i].replica != first.replica {
+	e, part := first.entry(), byte(partItem)
+	if run := wholeRun(items); run != nil {
+		e, part = wholeEntry(run), partWhole
+	}
+	for i := 1; part == partItem && i < min(1024, len(items)) && first.kind == manuscriptlog.Edits; i++ {
+		if items[i].kind != manuscriptlog.Edits || items[i].joined || items[i].replica != first.replica {
 			break
 		}
 		e.Edits = append(e.Edits, items[i].edit)
 	}
+	w.Byte(part)
 	w.Uint(number)
 	w.Fixed(first.nonce)
 	e.Write(w)
 	return e.Items()
 }
 
-func readItems(r *wire.Reader) (number uint64, items []item) {
+func readItems(r *wire.Reader, whole bool) (number uint64, items []item) {
 	number = r.Upto(manuscriptlog.MaxNumber)
 	nonce := r.Fixed()
 	var e manuscriptlog.Entry
 	e.Read(r)
 	r.Require(e.Items() > 0)
 	for i := range e.Items() {
-		it := item{kind: e.Kind, cut: e.Cut, replica: e.Replica, nonce: nonce}
+		it := item{kind: e.Kind, cut: e.Cut, replica: e.Replica, nonce: nonce, joined: whole && i+1 < e.Items()}
 		if e.Kind == manuscriptlog.Edits {
 			it.edit = e.Edits[i]
 		}
@@ -306,7 +310,7 @@ func (m *Manuscript) readWrite(data []byte, stored *storedItems) error {
 	}
 	d.grown += len(data)
 	for r.More() {
-		switch r.Upto(partAttestation) {
+		switch part := r.Upto(partWhole); part {
 		case partIdentity:
 			m.identity.read(&r)
 		case partArchive:
@@ -321,8 +325,8 @@ func (m *Manuscript) readWrite(data []byte, stored *storedItems) error {
 			d.rows.Data = append(d.rows.Data, s.Data...)
 		case partAttestation:
 			m.attestation = protocol.ReadAttestation(&r)
-		case partItem:
-			number, run := readItems(&r)
+		case partItem, partWhole:
+			number, run := readItems(&r, part == partWhole)
 			if number != stored.next {
 				stored.items = nil // those in between were logged before they could be written
 			}

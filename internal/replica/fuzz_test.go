@@ -115,7 +115,12 @@ func FuzzOwnerReceive(f *testing.F) {
 		f.Add(s.up[i], s.up[i+1])
 	}
 	s = newScene(f)
-	f.Add(s.bob.Push(9)[1], []byte{protocol.MsgPresence, 1})
+	push := s.bob.Push(9)[1]
+	f.Add(push, []byte{protocol.MsgPresence, 1})
+	part := func(from, to int) []byte {
+		return protocol.PushPart{Part: protocol.Part{Ask: 7, Offset: from, Total: len(push), Data: push[from:to]}}.Encode()
+	}
+	f.Add(part(0, 9), part(9, len(push)))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		s := newScene(t)
 		if annsHello := s.up[0][:1+len(protocol.Key{})]; bytes.HasPrefix(first, annsHello) {

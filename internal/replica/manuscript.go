@@ -6,6 +6,7 @@
 //
 //	manuscript.go    editing, and what the host can ask
 //	outbox.go        the items that the log does not have yet
+//	whole.go         those that are logged all or none
 //	conversation.go  the phases of talking to the owner
 //	catchup.go       taking entries and answers
 //	offer.go         giving the state back to a service that has been restored

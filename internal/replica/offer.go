@@ -91,6 +91,7 @@ func (m *Manuscript) sendOffer() {
 }
 
 func (m *Manuscript) receiveMore(more protocol.More) {
+	m.outbox.long.acknowledge(more)
 	if m.phase == offering && more.Ask == m.asks {
 		m.offer.received = max(m.offer.received, min(more.Received, m.offer.sent))
 	}

@@ -17,6 +17,9 @@ type item struct {
 	edit           text.Edit // of Edits
 	action         uint64    // the action that made it, or 0; see Status
 	write          uint64    // the number of the Write that stores it; it is not sent until that is durable
+
+	joined  bool // it is logged together with the next; see whole.go
+	receipt *importReceipt
 }
 
 // entry returns the entry that logs just this item.
@@ -47,6 +50,7 @@ type outbox struct {
 	sent     int        // falls back to saved with each new session
 	edits    int        // how many of the items are edits
 	inFlight []inFlight // the pushes from saved to sent, oldest first
+	long     longPush   // the last of those, until all of its parts are sent
 }
 
 // An inFlight is a push that is not yet saved.
@@ -126,6 +130,7 @@ func (o *outbox) bytesInFlight() (n int) {
 func (o *outbox) rewind() {
 	o.sent = o.saved
 	o.inFlight = o.inFlight[:0]
+	o.long = longPush{}
 }
 
 // forgetReceipts has everything sent again. A receipt may be from a log that has since been lost.
@@ -192,20 +197,23 @@ func overlay(doc *text.Doc, items []item) error {
 // window allows. Poll calls it when that is due.
 func (m *Manuscript) Push(n int) [][]byte {
 	o := &m.outbox
+	if m.sendParts() {
+		return m.takeMessages()
+	}
 	// What was read from the disk may not have been synced by the last run. It is once this run's first write is.
 	if m.formerID != 0 || m.disk.durable == 0 || o.sent == len(o.items) {
 		return m.takeMessages()
 	}
 	flying := o.bytesInFlight()
 	end := o.sent + min(n, len(o.items)-o.sent)
-	for o.sent < end && flying < protocol.PushWindow && o.items[o.sent].write <= m.disk.durable {
+	for o.sent < end && flying < protocol.PushWindow && o.long.msg == nil && o.items[o.sent].write <= m.disk.durable {
 		if !m.greeted {
 			m.hello()
 		}
 		p := m.nextPush(end)
 		msg := p.Encode()
 		f := inFlight{items: p.Entry.Items(), bytes: len(msg) + protocol.QueueOverhead}
-		m.out = append(m.out, msg)
+		m.sendPush(msg)
 		o.inFlight = append(o.inFlight, f)
 		o.sent += f.items
 		flying += f.bytes
@@ -227,14 +235,19 @@ func (m *Manuscript) nextPush(end int) protocol.Push {
 	}
 	p.Starts = p.After != first.replica
 
-	switch first.kind {
-	case manuscriptlog.Leave:
+	switch run := wholeRun(o.items[o.sent:]); {
+	case run != nil:
+		p.Entry, p.Whole = wholeEntry(run), true
+		if r := run[len(run)-1].receipt; r != nil {
+			p.Imports = r.after
+		}
+	case first.kind == manuscriptlog.Leave:
 		p.Entry.Number = m.asks // one that is still on its way would take a pin that nobody releases
-	case manuscriptlog.Edits:
+	case first.kind == manuscriptlog.Edits:
 		room := protocol.PushBytes - pushSize(&first.edit)
 		for i := o.sent + 1; i < end && room > 0; i++ {
 			it := &o.items[i]
-			if it.kind != manuscriptlog.Edits || it.replica != first.replica || it.write > m.disk.durable {
+			if it.kind != manuscriptlog.Edits || it.joined || it.replica != first.replica || it.write > m.disk.durable {
 				break
 			}
 			p.Entry.Edits = append(p.Entry.Edits, it.edit)
@@ -246,7 +259,7 @@ func (m *Manuscript) nextPush(end int) protocol.Push {
 
 // pushSize is at least the bytes that an edit takes in a push.
 func pushSize(e *text.Edit) int {
-	size := 24 + len(e.Text) + 24*len(e.Spans)
+	size := 24 + len(e.Text) + 24*(len(e.Spans)+len(e.Seen)+3*len(e.Ranges))
 	if e.Kind == text.Mark {
 		size += 32 + len(e.Key.Type) + len(e.Key.Name) + len(e.Value)
 	}

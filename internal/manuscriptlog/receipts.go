@@ -1,0 +1,100 @@
+package manuscriptlog
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A Receipt says that an import has been made. It is a part of the very entry that has the import's edits. No position lies
+// within an entry, so every state of a log has both or neither: on a laptop, in a backup and after an adoption.
+//
+// It holds no text. A restored version, and any other change that the API makes, has one too.
+type Receipt struct {
+	Laptop  uint64 // the id of the one that made the import; it also names what is stored of the file
+	Stamp   uint64 // a hash of the stamp that the file had
+	File    uint64 // a hash of all that the file says; 0 if that is not known
+	Expires uint64 // in Unix seconds; the first cut after that may forget the receipt
+
+	Harmless bool // if a restore has it made twice, as with comments, which are read once however often they are there
+}
+
+// MaxReceipts is how many a ledger keeps. A manuscript keeps no more automatic versions, and an import needs its file's.
+const MaxReceipts = 1000
+
+// Forgotten returns how many imports came before those whose receipts the ledger has.
+func (l *Ledger) Forgotten() uint64 { return l.Imports - uint64(len(l.Receipts)) }
+
+// HasReceipt reports whether the ledger has the receipt of a laptop's import.
+func (l *Ledger) HasReceipt(laptop uint64) bool {
+	return slices.ContainsFunc(l.Receipts, func(r Receipt) bool { return r.Laptop == laptop })
+}
+
+// addReceipts skips those that it has, since two laptops may bring one import back after a restore.
+func (l *Ledger) addReceipts(receipts []Receipt) {
+	for _, r := range receipts {
+		if !l.HasReceipt(r.Laptop) {
+			l.Imports++
+			l.Receipts = lastOf(append(l.Receipts, r), MaxReceipts)
+		}
+	}
+}
+
+// forgetReceipts drops only the oldest, so that Forgotten says which are gone.
+func (l *Ledger) forgetReceipts(now uint64) {
+	for len(l.Receipts) > 0 && l.Receipts[0].Expires <= now {
+		l.Receipts = l.Receipts[1:]
+	}
+	if len(l.Receipts) == 0 {
+		l.Receipts = nil
+	}
+}
+
+// withReceipts is added to the kind of an entry that has some.
+const withReceipts = 0x80
+
+func (r *Receipt) write(w *wire.Writer) {
+	w.Fixed(r.Laptop)
+	w.Fixed(r.Stamp)
+	w.Fixed(r.File)
+	w.Uint(r.Expires)
+	w.Bool(r.Harmless)
+}
+
+func (e *Entry) writeKind(w *wire.Writer) {
+	if len(e.Receipts) == 0 {
+		w.Byte(byte(e.Kind))
+		return
+	}
+	w.Byte(byte(e.Kind) | withReceipts)
+	w.Int(len(e.Receipts))
+	for i := range e.Receipts {
+		e.Receipts[i].write(w)
+	}
+}
+
+// readKind is the inverse of writeKind, and clears the rest of the entry.
+func (e *Entry) readKind(r *wire.Reader) {
+	first := r.Byte()
+	*e = Entry{Kind: Kind(first &^ withReceipts)}
+	r.Require(e.Kind < kinds)
+	if first&withReceipts != 0 {
+		e.Receipts = wire.List(r, func() Receipt {
+			return Receipt{Laptop: r.Fixed(), Stamp: r.Fixed(), File: r.Fixed(), Expires: r.Uint(), Harmless: r.Bool()}
+		})
+		r.Require(len(e.Receipts) > 0)
+	}
+}
+
+// receipts describes their part of a ledger's format.
+func (c *ledgerCodec) receipts(l *Ledger) {
+	plain(c, &l.Imports)
+	rows(c, &l.Receipts, MaxReceipts, func(r, before *Receipt) {
+		c.random(&r.Laptop, 8)
+		c.random(&r.Stamp, 8)
+		c.random(&r.File, 8)
+		offset(c, &r.Expires, before.Expires)
+		c.flags(&r.Harmless)
+	})
+	c.require(0 < l.Imports && l.Imports <= MaxNumber && uint64(len(l.Receipts)) <= l.Imports)
+}
