@@ -14,7 +14,8 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/backup/repository"
-	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/store/datanode"
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
@@ -150,13 +151,13 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	}
 	to := backup.Target{Store: client, Partitions: len(layout.Homes), Recovery: o.recovery, Revoke: revocations}
 	if o.dir == "" { // the store's nodes tell the time while they wait for a restore
-		to.Now = func(ctx context.Context) time.Time { return server.AgreedNow(ctx, client, "restore", time.Now) }
+		to.Now = func(ctx context.Context) time.Time { return host.AgreedNow(ctx, client, "restore", time.Now) }
 	}
 	s, err := o.source.read(cmd, "restoring", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
 		return backup.Restore(ctx, in, to, update)
 	})
 	switch {
-	case errors.Is(err, server.ErrNotEmpty):
+	case errors.Is(err, catalog.ErrNotEmpty):
 		return err
 	case err != nil:
 		return fmt.Errorf("%w; run the same command again to finish, or empty the stores to use another backup", err)

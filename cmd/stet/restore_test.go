@@ -7,8 +7,9 @@ import (
 
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/ports"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store/datanode"
 )
 
@@ -25,10 +26,10 @@ func TestARestoreDatesItsRecoveryByTheStoresClocks(t *testing.T) {
 	defer node.Close()
 	now := func() time.Time { return time.Now().AddDate(0, 1, 0) }
 	for _, addr := range []string{"one", "another"} {
-		go server.TellTime(t.Context(), node.Client(), addr, now)
+		go host.TellTime(t.Context(), node.Client(), addr, now)
 	}
 	d.expect("restore monday.stet --secret-file secret --stores "+block.Address(0), "Restored 1")
-	if recovery, _, err := server.ReadRecovery(d.Ctx, node.Client()); err != nil || !recovery.Open(now()) {
+	if recovery, _, err := catalog.ReadRecovery(d.Ctx, node.Client()); err != nil || !recovery.Open(now()) {
 		t.Errorf("the recovery is over at %v (%v)", recovery.Until, err)
 	}
 }

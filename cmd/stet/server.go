@@ -22,7 +22,10 @@ import (
 
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/partition"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/socket"
 	"github.com/stetsync/stet/internal/store/datanode"
 	"github.com/stetsync/stet/internal/store/raftstore"
 	"github.com/stetsync/stet/internal/tcp"
@@ -49,23 +52,23 @@ func (o *serverOptions) registerRelay(f *pflag.FlagSet) {
 	// ECDSA, and 300 with RSA (docs/operating.md); the cost for each edit was not measured. See journal/faults.md.
 	f.StringVar(&o.cert, "tls-cert", "", "a PEM certificate, to serve with TLS")
 	f.StringVar(&o.key, "tls-key", "", "its PEM key")
-	f.DurationVar(&o.WriteInterval, "write-interval", server.DefaultWriteInterval, "the time between writes to a laptop that gets many edits; longer costs less")
+	f.DurationVar(&o.WriteInterval, "write-interval", socket.DefaultWriteInterval, "the time between writes to a laptop that gets many edits; longer costs less")
 	o.publisher.registerRelay(f)
 }
 
 func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 	f.IntVar(&o.Partitions, "partitions", 0, "for the cluster's life; each node should lead at least one (default: 4 for each founding node)")
 	f.StringVar(&o.policy, "compaction", "pinned", "which old cuts to honour: pinned, settled or off")
-	f.DurationVar(&o.EraseWithin, "erase-within", server.DefaultEraseWithin, "how long deleted text may stay stored")
-	f.DurationVar(&o.Settle, "settle", server.DefaultSettle, "cut a manuscript that has been quiet this long, if that frees anything")
+	f.DurationVar(&o.EraseWithin, "erase-within", partition.DefaultEraseWithin, "how long deleted text may stay stored")
+	f.DurationVar(&o.Settle, "settle", partition.DefaultSettle, "cut a manuscript that has been quiet this long, if that frees anything")
 	// --pin-limit frees what absent laptops keep stored: a full-size book took 169 kB with none, and 811 kB with 10
 	// (journal/settled-or-pinned.md). The flag's own gain was not measured. It is off because a laptop without its pin
 	// no longer merges exactly. Turn it on if laptops that never return add up. See journal/expiring-pins.md.
 	f.DurationVar(&o.PinLimit, "pin-limit", 0, "release any laptop's pin after this long a silence, so that its edits take the fallback (default: never)")
-	f.Float64Var(&o.CutShare, "cut-share", server.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
-	f.IntVar(&o.CutMin, "cut-min", server.DefaultCutMin, "and at least this many bytes")
+	f.Float64Var(&o.CutShare, "cut-share", partition.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
+	f.IntVar(&o.CutMin, "cut-min", partition.DefaultCutMin, "and at least this many bytes")
 	f.UintVar(&o.cutMemoryMiB, "cut-memory-mib", 0, "what cuts may take together; one that needs more waits, and is reported; the API loads no text that needs more (default: two thirds of the memory)")
-	f.DurationVar(&o.Linger, "linger", server.DefaultLinger, "the least time between a partition's commits; up to three times that while they are small")
+	f.DurationVar(&o.Linger, "linger", partition.DefaultLinger, "the least time between a partition's commits; up to three times that while they are small")
 	// --log-cuts shows for each manuscript what the metrics only sum up. It is off because it logs every cut. Turn it
 	// on to study what compaction keeps. Neither gain nor cost was measured. See journal/roots.md.
 	f.BoolVar(&o.LogCuts, "log-cuts", false, "log what each cut keeps")
@@ -123,7 +126,7 @@ func init() {
 				return err
 			}
 			o.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			client, err := datanode.DialNew(ctx, stores, o.secret, server.CheckUsed, func(silent []string) {
+			client, err := datanode.DialNew(ctx, stores, o.secret, catalog.CheckUsed, func(silent []string) {
 				o.Logger.Warn("the store may be new, and addresses that it does not know may hold the real one; mend the network, or take them out of --stores",
 					"waiting for", silent)
 			})
@@ -164,7 +167,7 @@ func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err er
 	defer listener.Close()
 	o.Addr = cmp.Or(o.Addr, nameOf(listener))
 	var access *api.Access
-	if err = server.CheckLayout(ctx, o.Store, o.Partitions); err == nil {
+	if err = catalog.CheckLayout(ctx, o.Store, o.Partitions); err == nil {
 		access, err = api.LoadAccess(ctx, o.secret, o.Store)
 	}
 	if ctx.Err() != nil {
@@ -182,7 +185,7 @@ func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err er
 	site := &http.Server{
 		Handler: o.routes(ctx, s, access), ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
 		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ConnState: s.ConnState, ConnContext: server.ConnContext,
+		ConnState: s.ConnState, ConnContext: socket.ConnContext,
 	}
 	defer site.Close()
 	go site.Serve(listener)
@@ -205,13 +208,13 @@ func (o *serverOptions) listener() (net.Listener, string, error) {
 		return nil, "", fmt.Errorf("%w; choose another address with --listen", err)
 	}
 	if o.cert == "" && o.key == "" {
-		return server.Listener(plain), "http://" + plain.Addr().String(), nil
+		return socket.Listener(plain), "http://" + plain.Addr().String(), nil
 	}
 	pair, err := tls.LoadX509KeyPair(o.cert, o.key)
 	if err != nil {
 		return nil, "", errors.Join(err, plain.Close())
 	}
-	return server.TLSListener(plain, pair), "https://" + plain.Addr().String(), nil
+	return socket.TLSListener(plain, pair), "https://" + plain.Addr().String(), nil
 }
 
 func (o *serverOptions) routes(ctx context.Context, s *server.Server, access *api.Access) http.Handler {

@@ -20,6 +20,8 @@ import (
 
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
@@ -120,7 +122,7 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 	close(o.named)
 	starting, started := context.WithCancel(ctx)
 	defer started()
-	go server.TellTime(starting, node.Client(), o.Addr, time.Now)
+	go host.TellTime(starting, node.Client(), o.Addr, time.Now)
 	linkAddr, err := nextPort(datanode.ListenAddr(node.Addr(), o.node.Listen))
 	if err != nil {
 		return err
@@ -148,7 +150,7 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 	if err := o.useStore(ctx, node.Client()); err != nil {
 		return err
 	}
-	if err := server.AwaitLayout(ctx, node.Client(), o.Partitions); err != nil {
+	if err := catalog.AwaitLayout(ctx, node.Client(), o.Partitions); err != nil {
 		return err
 	}
 	o.Leads, o.StepAside, o.OwnerOnly = node.Leads, node.StepAside, true
@@ -185,9 +187,9 @@ func (o *storeOptions) beginRecovery(ctx context.Context, s store.Store) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		now = server.AgreedNow(ctx, s, o.Addr, time.Now)
+		now = host.AgreedNow(ctx, s, o.Addr, time.Now)
 	}
-	return server.ReportLoss(ctx, s, rand.Uint32(), now)
+	return catalog.ReportLoss(ctx, s, rand.Uint32(), now)
 }
 
 // nextPort returns the address of a store node's owners, given that of the node.

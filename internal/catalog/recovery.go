@@ -126,3 +126,6 @@ func ReportLoss(ctx context.Context, s store.Store, random uint32, now time.Time
 	})
 	return err
 }
+
+// RecoveryEvery is how often owners look whether a recovery has begun or ended.
+const RecoveryEvery = time.Second

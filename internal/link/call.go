@@ -2,7 +2,11 @@
 // makes of a manuscript's owner.
 package link
 
-import "github.com/stetsync/stet/internal/manuscriptlog"
+import (
+	"context"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+)
 
 // An Op is something that an operator asks of a manuscript's owner.
 type Op uint8
@@ -45,3 +49,6 @@ type Report struct {
 	// Repeated means that Call sent the request more than once. So it may have been done, though Done is false.
 	Repeated bool
 }
+
+// A Caller asks something of a manuscript's owner, and waits for the answer.
+type Caller func(ctx context.Context, name string, op Op, id uint64) (Report, error)

@@ -1,25 +1,24 @@
 package server
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/partition"
+	"github.com/stetsync/stet/internal/relay"
+	"github.com/stetsync/stet/internal/socket"
 )
 
 type metrics struct {
 	server   *Server
 	registry *prometheus.Registry
 
-	edits, deliveries, bytesIn, bytesOut, shed prometheus.Counter
-	logBytes, fileBytes, reclaimed, cuts       prometheus.Counter
-	takeovers, failures, diverged              prometheus.Counter
-	writes                                     prometheus.Counter
-	commitSeconds, cutSeconds                  prometheus.Histogram
-	limited                                    map[limits.Limit]prometheus.Counter
+	relay     relay.Metrics
+	socket    socket.Metrics
+	partition partition.Metrics
+	limited   map[limits.Limit]prometheus.Counter
 }
 
 func (m *metrics) met(limit limits.Limit) { m.limited[limit].Inc() }
@@ -37,19 +36,14 @@ type Work struct {
 // Work is far cheaper than gathering the metrics, which visits every open manuscript.
 func (s *Server) Work() Work {
 	var edits, commits dto.Metric
-	s.metrics.edits.Write(&edits)
-	s.metrics.commitSeconds.Write(&commits)
-	w := Work{
+	s.metrics.partition.Edits.Write(&edits)
+	s.metrics.partition.CommitSeconds.Write(&commits)
+	return Work{
 		Edits:         int(edits.GetCounter().GetValue()),
 		Commits:       int(commits.GetHistogram().GetSampleCount()),
 		CommitSeconds: commits.GetHistogram().GetSampleSum(),
+		BacklogBytes:  s.Backlog(),
 	}
-	for _, p := range s.partitions() {
-		p.mu.Lock()
-		w.BacklogBytes += p.backlog
-		p.mu.Unlock()
-	}
-	return w
 }
 
 func newMetrics(s *Server) *metrics {
@@ -64,25 +58,31 @@ func newMetrics(s *Server) *metrics {
 	}
 	m := &metrics{
 		server: s, registry: registry,
-		edits:         counter("edits", "Edits ordered by this server's partitions."),
-		deliveries:    counter("deliveries", "Messages relayed to laptops."),
-		writes:        counter("laptop_writes", "Writes to laptops' sockets."),
-		bytesIn:       counter("laptop_received_bytes", "Bytes of frames from laptops."),
-		bytesOut:      counter("laptop_sent_bytes", "Bytes of frames relayed to laptops."),
-		shed:          counter("slow_laptops", "Times that a laptop was too far behind to be sent more."),
-		logBytes:      counter("log_written_bytes", "Bytes committed to partitions' logs."),
-		fileBytes:     counter("file_written_bytes", "Bytes of segments and snapshots written."),
-		reclaimed:     counter("reclaimed_bytes", "Bytes by which cuts have shrunk manuscripts' files."),
-		cuts:          counter("cuts", "Cuts whose snapshots were saved."),
-		takeovers:     counter("takeovers", "Partitions taken over."),
-		failures:      counter("file_failures", "Failed reads and writes of manuscripts' files."),
-		diverged:      counter("diverged", "Times that a manuscript's file did not match its log."),
-		commitSeconds: wait("commit", "How long a partition waits for the store to save its edits."),
-		cutSeconds:    wait("cut", "How long a cut's work takes."),
+		relay: relay.Metrics{
+			Deliveries: counter("deliveries", "Messages relayed to laptops."),
+			BytesIn:    counter("laptop_received_bytes", "Bytes of frames from laptops."),
+			BytesOut:   counter("laptop_sent_bytes", "Bytes of frames relayed to laptops."),
+			Shed:       counter("slow_laptops", "Times that a laptop was too far behind to be sent more."),
+		},
+		socket: socket.Metrics{
+			Writes: counter("laptop_writes", "Writes to laptops' sockets."),
+		},
+		partition: partition.Metrics{
+			Edits:         counter("edits", "Edits ordered by this server's partitions."),
+			LogBytes:      counter("log_written_bytes", "Bytes committed to partitions' logs."),
+			FileBytes:     counter("file_written_bytes", "Bytes of segments and snapshots written."),
+			Reclaimed:     counter("reclaimed_bytes", "Bytes by which cuts have shrunk manuscripts' files."),
+			Cuts:          counter("cuts", "Cuts whose snapshots were saved."),
+			Takeovers:     counter("takeovers", "Partitions taken over."),
+			Failures:      counter("file_failures", "Failed reads and writes of manuscripts' files."),
+			Diverged:      counter("diverged", "Times that a manuscript's file did not match its log."),
+			CommitSeconds: wait("commit", "How long a partition waits for the store to save its edits."),
+			CutSeconds:    wait("cut", "How long a cut's work takes."),
+		},
 	}
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stet_write_interval_seconds", Help: "The time between writes to a busy laptop. It rises while the network is congested.",
-	}, func() float64 { return time.Duration(s.courier.congestion.reported.Load()).Seconds() })
+	}, func() float64 { return s.WriteInterval().Seconds() })
 	limited := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "stet_limited_total", Help: "Times that a limit has delayed or refused something.",
 	}, []string{"limit"})
@@ -90,6 +90,7 @@ func newMetrics(s *Server) *metrics {
 	for _, limit := range limits.All {
 		m.limited[limit] = limited.WithLabelValues(string(limit))
 	}
+	m.socket.Crowded = m.limited[limits.Anonymous]
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stet_stuck_manuscripts", Help: "Manuscripts whose cut fails, or has been computing for more than 30 s.",
 	}, func() float64 { return float64(len(s.Stuck())) })
@@ -118,32 +119,11 @@ func (m *metrics) Describe(out chan<- *prometheus.Desc) {
 }
 
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
-	var manuscripts, stored, roots, backlog, oldest int
-	partitions, now := m.server.partitions(), int(m.server.env.Wall().Unix())
-	for _, p := range partitions {
-		p.mu.Lock()
-		manuscripts += len(p.list)
-		backlog += p.backlog
-		for _, d := range p.list {
-			roots += d.cuts.roots
-			if d.head != nil {
-				stored += d.head.Stored
-			}
-			if d.owner == nil {
-				continue
-			}
-			ledger := d.owner.Ledger()
-			for i := range ledger.Members {
-				if member := &ledger.Members[i]; min(member.Held, member.Granted) < ledger.Newest().Cut {
-					oldest = max(oldest, now-int(member.Seen))
-				}
-			}
-		}
-		p.mu.Unlock()
-	}
+	t := m.server.Totals()
+	laptops, _ := m.server.Load()
 	for d, v := range map[*prometheus.Desc]int{
-		gaugeLaptops: len(m.server.connected()), gaugePartitions: len(partitions), gaugeManuscripts: manuscripts,
-		gaugeStored: stored, gaugeRoots: roots, gaugeBacklog: backlog, gaugeOldestPin: oldest,
+		gaugeLaptops: laptops, gaugePartitions: t.Partitions, gaugeManuscripts: t.Manuscripts,
+		gaugeStored: t.Stored, gaugeRoots: t.Roots, gaugeBacklog: t.Backlog, gaugeOldestPin: t.OldestPin,
 	} {
 		out <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, float64(v))
 	}

@@ -2,7 +2,11 @@ package server
 
 import (
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/compactor"
 	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/partition"
+	"github.com/stetsync/stet/internal/socket"
+	"github.com/stetsync/stet/internal/transport"
 )
 
 // These names have moved. They stay until their callers have.
@@ -74,4 +78,18 @@ var (
 var (
 	OpenCatalog   = catalog.Open
 	OpenCatalogOf = catalog.OpenOf
+)
+
+type (
+	Conn    = transport.Conn
+	Handler = transport.Handler
+	Outbox  = partition.Outbox
+	Stuck   = partition.Stuck
+	Wait    = partition.Wait
+)
+
+var ErrTooHeavy = compactor.ErrTooHeavy
+var (
+	Listener    = socket.Listener
+	ConnContext = socket.ConnContext
 )

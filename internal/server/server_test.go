@@ -12,9 +12,12 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/socket"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -55,7 +58,7 @@ func (f *fleet) addServer() {
 		EraseWithin: 2 * time.Second, Settle: 200 * time.Millisecond, CutMin: 200,
 	}, links, f.secret.NodeTLS())
 	web := &http.Server{Handler: http.HandlerFunc(s.ServeSync)}
-	go web.Serve(server.Listener(laptops))
+	go web.Serve(socket.Listener(laptops))
 	f.t.Cleanup(func() { s.Stop(); web.Close(); links.Close() })
 	f.servers, f.urls = append(f.servers, s), append(f.urls, "http://"+laptops.Addr().String())
 }
@@ -180,4 +183,22 @@ func TestAServerOwnsNothingThatItDoesNotLead(t *testing.T) {
 	if err := m.WaitSaved(f.ctx); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestARecoveryThatOneOwnerSeesExpireIsOverForASlowerClockToo(t *testing.T) {
+	ctx, st, began := t.Context(), new(store.Memory), time.Now().Add(-catalog.DefaultRecovery-time.Second)
+	if err := catalog.ReportLoss(ctx, st, 7, began); err != nil {
+		t.Fatal(err)
+	}
+	s := server.New(host.Real(nil), server.Config{Addr: "owner", Store: st, Partitions: 1, OwnerOnly: true, Alone: true})
+	defer s.Stop()
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if setting, _, err := catalog.ReadRecovery(ctx, st); err == nil && !setting.Loss {
+			if setting.Open(began.Add(catalog.DefaultRecovery - time.Minute)) {
+				t.Error("by a slower clock it goes on, as if after a restore")
+			}
+			return
+		}
+	}
+	t.Error("no owner ends it")
 }

@@ -6,14 +6,9 @@ import (
 	"github.com/stetsync/stet/internal/catalog"
 )
 
-// Read returns one manuscript, with every entry that was saved before the call.
-func (s *Server) Read(ctx context.Context, name string) (catalog.Copy, error) {
-	return catalog.Read(ctx, s.cfg.Store, s.cfg.Partitions, name)
-}
-
 // Peek reads only the head of a manuscript's file, which may lag its log by some seconds.
 func (s *Server) Peek(ctx context.Context, name string) (exists bool, stored int, err error) {
-	h, err := catalog.FileOf(s.cfg.Store, name).Head(ctx)
+	h, err := catalog.FileOf(s.Store, name).Head(ctx)
 	if err != nil {
 		return false, 0, err
 	}

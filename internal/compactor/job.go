@@ -1,0 +1,199 @@
+package compactor
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/text"
+)
+
+// A Job brings a manuscript's file up to a saved point of its log, off the path of edits. It may be abandoned at
+// any step and begun again by any owner.
+type Job struct {
+	compactor *Compactor
+	Lane      *Lane
+	File      catalog.File
+	Head      *catalog.Head // the file's, if known; the job leaves the new one here
+	Ledger    *manuscriptlog.Ledger
+	Tail      manuscriptlog.Segment // ends where the ledger does
+	Cut       uint64                // the index of a cut to compact at; or 0
+
+	// Run sets these.
+	Seal               manuscriptlog.Entry
+	Stats              text.Stats
+	Written, Reclaimed int
+	Failed             bool          // in computing, so the store is not to blame
+	Versioning         time.Duration // the part of computed that made versions
+
+	// The manuscript uses these while the job runs.
+	Computed  atomic.Int64 // the time that its finished pieces of work took
+	computing atomic.Int64 // since when it has been at the present one; or 0
+	abandoned atomic.Bool
+}
+
+var errAbandoned = errors.New("the job has been given up")
+
+// ErrDiverged means that a manuscript's file and its owner's log are not the same history.
+var ErrDiverged = errors.New("the manuscript's file does not match its log")
+
+// Abandon has the job stop at its next step.
+func (j *Job) Abandon() { j.abandoned.Store(true) }
+
+// compute does a piece of the job's heavy work.
+func (j *Job) compute(work func() error) error {
+	if j.Cut == j.Ledger.Origin {
+		return host.Caught(work) // erasing waits for no core
+	}
+	took, err := j.compactor.computeIn(j.Lane, func() error {
+		if j.abandoned.Load() {
+			return nil
+		}
+		j.computing.Store(int64(j.compactor.Env.Now()))
+		return work()
+	})
+	j.computing.Store(0)
+	j.Computed.Add(int64(took))
+	j.Failed = err != nil
+	if j.abandoned.Load() {
+		return errAbandoned
+	}
+	return err
+}
+
+// ComputingFor returns for how long the job has computed so far. It may be called while that runs.
+func (j *Job) ComputingFor(now time.Duration) time.Duration {
+	total := time.Duration(j.Computed.Load())
+	if since := time.Duration(j.computing.Load()); since > 0 {
+		total += now - since
+	}
+	return total
+}
+
+// JobTimeout bounds a job's reading, and again its writing.
+const JobTimeout = 6 * host.StoreTimeout
+
+// Run does a job. It blocks.
+func (cp *Compactor) Run(j *Job) error {
+	j.compactor = cp
+	return j.run()
+}
+
+func (j *Job) run() (err error) {
+	ctx, cancel := j.compactor.Env.Timeout(JobTimeout)
+	defer cancel()
+	var h catalog.Head
+	var a manuscriptlog.Archive
+	switch {
+	case j.Cut > 0:
+		h, a, err = j.File.Read(ctx)
+	case j.Head == nil:
+		h, err = j.File.Head(ctx)
+	default:
+		h = *j.Head
+	}
+	if err != nil {
+		return err
+	}
+	if h.Ledger.Index < j.Tail.After || j.Ledger.Lacks(h.Ledger.Position()) {
+		return ErrDiverged
+	}
+	fresh, err := j.Tail.From(h.Ledger.Index)
+	if err != nil {
+		return err
+	}
+
+	if j.Head == nil && j.Cut == 0 && h.Start > 1 && h.Base <= j.Ledger.Sealed {
+		// The last trim is undone if the file has gone back in time. If not, this writes nothing.
+		if err := j.File.Trim(ctx, h); err != nil {
+			return err
+		}
+	}
+
+	before := h.Stored
+	if j.Cut > 0 {
+		a.Segments = append(slices.Clip(a.Segments), fresh)
+		h, err = j.compact(ctx, h, a)
+		j.Written, j.Reclaimed = h.Stored, max(0, before-h.Stored)
+		if err == nil && j.Cut == j.Ledger.Origin && j.Ledger.Erased {
+			err = j.finishErasure()
+		}
+	} else if fresh.After < fresh.Last {
+		if fresh, err = fresh.Pack(); err == nil {
+			h, err = j.File.Write(ctx, h, manuscriptlog.Archive{Segments: []manuscriptlog.Segment{fresh}}, j.Ledger)
+		}
+		j.Written = h.Stored - before
+	}
+	j.Head = &h
+	return err
+}
+
+// compact does the cut's work on the whole archive, and replaces the file with the result.
+func (j *Job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.Archive) (catalog.Head, error) {
+	var from uint32
+	var past manuscriptlog.Past
+	if j.Ledger.Origin <= a.Base { // or else the cuts' numbers have started again
+		var err error
+		if from, err = firstNoted(h, a); err == nil && j.Ledger.NeedsPast() {
+			err = j.compute(func() (err error) {
+				past, err = h.Past.Extend(a, j.Cut)
+				return err
+			})
+		}
+		if err != nil {
+			return h, err
+		}
+	}
+	adopts := j.Ledger.Adopted > a.Base // a state whose cuts' notes were lost with their log
+	a, dropped, err := j.compacted(ctx, a)
+	if err != nil {
+		return h, err
+	}
+	noted, err := j.noteDroppedImages(dropped)
+	if err != nil {
+		return h, err
+	}
+	h.Extras = catalog.Extras{Past: past}
+	if noted && !adopts && holdsOlderCut(j.Ledger) {
+		h.NotedFrom = &from
+	}
+	ctx, cancel := j.compactor.Env.Timeout(JobTimeout)
+	defer cancel()
+	if h.Base < j.Ledger.Origin && j.Ledger.Exists() {
+		if err := j.compactor.Versions(j.File.Name()).NoteDiscard(ctx); err != nil {
+			return h, err
+		}
+	}
+	return j.File.Replace(ctx, h, a, j.Ledger)
+}
+
+// compacted is the part of a cut that needs the text in memory.
+func (j *Job) compacted(ctx context.Context, a manuscriptlog.Archive) (next manuscriptlog.Archive, dropped references, err error) {
+	if j.Cut == j.Ledger.Origin { // erasing loads nothing
+		err = j.compute(func() (err error) {
+			next, j.Seal, j.Stats, err = a.CompactErased(j.Cut)
+			return err
+		})
+		return next, nil, err
+	}
+	release, err := j.compactor.reserveMemory(ctx, a, j.compute)
+	if err != nil {
+		return a, nil, err
+	}
+	defer release()
+	if err := j.keepVersions(a); err != nil {
+		return a, nil, err
+	}
+	err = j.compute(func() (err error) {
+		if dropped, err = droppedImages(a, j.Cut); err == nil {
+			next, j.Seal, j.Stats, err = a.Compact(j.Cut)
+		}
+		return err
+	})
+	return next, dropped, err
+}

@@ -1,0 +1,34 @@
+package host
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/stetsync/stet/internal/transport"
+)
+
+// Real returns the Env of a real process, which reaches other servers over the given trunks.
+func Real(trunks *transport.Trunks) Env {
+	return &realEnv{trunks, time.Now().Add(-time.Minute)}
+}
+
+type realEnv struct {
+	*transport.Trunks
+	origin time.Time
+}
+
+func (e *realEnv) Now() time.Duration    { return time.Since(e.origin) }
+func (e *realEnv) Wall() time.Time       { return time.Now() }
+func (e *realEnv) Random() uint64        { return rand.Uint64() }
+func (e *realEnv) Go(f func())           { go f() }
+func (e *realEnv) Sleep(d time.Duration) { time.Sleep(d) }
+
+func (e *realEnv) After(d time.Duration, f func()) func() {
+	t := time.AfterFunc(d, f)
+	return func() { t.Stop() }
+}
+
+func (e *realEnv) Timeout(d time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), d)
+}

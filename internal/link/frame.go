@@ -1,0 +1,36 @@
+package link
+
+import (
+	"time"
+
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// A link joins a relay to one partition's owner. Its messages hold frames: a kind, a number, and bytes.
+const (
+	// From the relay. The number is a session's, except in the first.
+	FrameHello = iota // the number is the partition, and the bytes the link's version
+	FrameOpen         // what the laptop may do, its token's subject and name, the manuscript, whether it has no limits, and whether it is outside the API
+	FrameCall         // an operator's request, answered by one FrameData
+	FramePing
+
+	// From either.
+	FrameData  // a protocol message
+	FrameClose // from the owner, with a refusal; from the relay, with nothing
+
+	// From the owner.
+	FrameAlso // the next FrameData goes to this session too
+	FramePong // the number is 1 if its commits are stuck
+)
+
+// Version is what a FrameHello carries.
+const Version = "stet.link.v2"
+
+// RefuseMoved ends a channel that will work if it is opened again.
+var RefuseMoved = protocol.Refuse(protocol.Moved, "open the manuscript again")
+
+// GiveUpAfter is the silence of an owner after which a relay sends its laptops elsewhere.
+const GiveUpAfter = 4 * time.Second
+
+// UnreachableTopic, with an owner's address after it, is where relays announce that they cannot reach that owner.
+const UnreachableTopic = "unreachable "

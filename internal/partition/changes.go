@@ -1,0 +1,78 @@
+package partition
+
+import (
+	"context"
+	"slices"
+
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// An Outbox passes on which of a partition's manuscripts have changed. It adds nothing to a commit: the partition's log
+// is the record of a change until that is trimmed, and by then the outbox has delivered the change or saved it.
+type Outbox interface {
+	// Changed is called for saved entries. The revision is the index of the last one. It must not block.
+	Changed(name string, revision uint64, deleted bool)
+	// Start follows the changes that were in the log at the takeover. It may block.
+	Start()
+	// Save makes durable whatever is undelivered. It is called before each trim, and never before Start has returned.
+	Save(ctx context.Context) error
+	Stop()
+}
+
+// startOutbox tells the outbox of every change in the log, since the last owner may have died before delivering any.
+// Edits do not wait for this, but trims do. It is called under the lock.
+func (p *partition) startOutbox(records []store.Record) {
+	if p.outbox == nil {
+		return
+	}
+	p.round.ending = true
+	p.set.Env.Go(func() {
+		var notes []catalog.Note
+		catalog.EachNote(records, func(_ uint64, n catalog.Note) error { // the takeover has read these without an error
+			notes = append(notes, n)
+			return nil
+		})
+		reported := map[string]bool{}
+		for _, n := range slices.Backward(notes) {
+			reported[n.Name] = reported[n.Name] || p.reportChange(n)
+		}
+		p.outbox.Start()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.round.ending = false
+	})
+}
+
+// reportCommit tells the outbox of the changes in a commit that has just been saved.
+func (p *partition) reportCommit(notes []byte) {
+	for r := (wire.Reader{Rest: notes}); p.outbox != nil && r.More(); {
+		p.reportChange(catalog.ReadNote(&r))
+	}
+}
+
+// reportChange tells the outbox of a note if that changes a manuscript. Grants, confirmations and cuts do not.
+func (p *partition) reportChange(n catalog.Note) (changed bool) {
+	deleted := false
+	err := n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {
+		switch e.Kind {
+		case manuscriptlog.Edits, manuscriptlog.Erase, manuscriptlog.Revive, manuscriptlog.Adopt:
+			changed, deleted = true, e.Kind == manuscriptlog.Erase
+		}
+		return nil
+	})
+	if changed = changed || err != nil; changed {
+		p.outbox.Changed(n.Name, n.Entries.Last, deleted)
+	}
+	return changed
+}
+
+// saveOutbox comes before a trim.
+func (p *partition) saveOutbox(ctx context.Context) error {
+	if p.outbox == nil {
+		return nil
+	}
+	return p.outbox.Save(ctx)
+}

@@ -1,0 +1,40 @@
+package partition
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/host/hosttest"
+	"github.com/stetsync/stet/internal/store"
+)
+
+func TestOneWrongClockEndsNoRecoveryAndDatesNoPinEarly(t *testing.T) {
+	const month = 30 * 24 * time.Hour
+	st := new(store.Memory)
+	start := func(addr string, skew time.Duration) *Set { return &Set{Host: hosttest.Skewed(t, st, addr, skew)} }
+	recovering := func(s *Set, until time.Duration) bool {
+		return (&partition{set: s, recovery: catalog.Recovery{ID: 1, Until: time.Now().Add(until)}}).lastRestore("book").Recovering
+	}
+	eventually := func(what string, ok func() bool) {
+		for end := time.Now().Add(time.Minute); !ok(); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatal("never: ", what)
+			}
+		}
+	}
+
+	fast := start("fast", month)
+	if !recovering(fast, time.Hour) {
+		t.Error("a fast clock ends a recovery before it has heard any other")
+	}
+	right, slow := start("right", 0), start("slow", -month)
+	start("right too", 0)
+	for _, s := range []*Set{fast, right} {
+		eventually("a recovery that is over ends", func() bool { return !recovering(s, -time.Second*5) })
+		if !recovering(s, time.Hour) {
+			t.Errorf("%s ends a recovery early", s.Addr)
+		}
+	}
+	eventually("a slow clock dates pins by the others", func() bool { return int64(slow.Stamp()) > time.Now().Add(-time.Hour).Unix() })
+}

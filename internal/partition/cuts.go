@@ -1,0 +1,121 @@
+package partition
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/stetsync/stet/internal/compactor"
+	"github.com/stetsync/stet/internal/host"
+)
+
+// This file decides when to cut. It affects only what is stored and what that costs, never how a manuscript reads.
+//
+// A cut rewrites the whole snapshot, so a busy manuscript waits until one would free a share of that. With the defaults,
+// a book whose snapshot has 200 kB is cut once about 40 kB would go. When it has been quiet for two minutes, 4 kB is
+// enough. And whatever its size, it is cut in time for deleted text to leave the disks.
+
+const (
+	crowdSize  = 64      // laptops; each does a cut's work too, so for more than this a cut must free more in proportion
+	manyWrites = 32      // to a file, of nothing but laptops coming and going, are worth a cut
+	lastEra    = 1 << 30 // a cut restarts the eras long before they run out
+)
+
+// cutState is what a manuscript knows about its cuts. A new owner starts it afresh, except for eraseBy.
+type cutState struct {
+	inherited   bool          // the manuscript was there before this owner, which has not cut it yet
+	requested   bool          // by an operator, and not logged yet
+	eraseBy     time.Duration // when the window's deleted text must be cut; 0 if it has none
+	windowEdits uint64        // the ledger's count, as of the last commit
+	lastChange  time.Duration // the last edit or cut
+	heldUntil   time.Duration // a backup is reading the manuscript, so only an operator's cut is taken until then
+
+	lane      *compactor.Lane // in which it holds a place, from logging a cut until its job ends; or nil
+	queuedAt  time.Duration   // since when it has waited for such a place; or 0
+	notBefore time.Duration   // it rests until then; flushes go on
+	slow      bool            // its last cut was
+	abandoned int             // cuts in a row that were given up
+	trouble   string          // why its last cut failed, if that was not the store's fault
+	roots     int             // at its last cut here, for the metrics
+}
+
+// wantsCut reports whether a cut is due. If none will be until there are more entries, it marks the manuscript clean.
+func (m *manuscript) wantsCut(now time.Duration) bool {
+	cfg, l := &m.partition.set.cfg, m.owner.Ledger()
+	switch {
+	case m.owner.Recovering():
+		m.clean = false // it must still be in memory when the recovery ends, or its deleted text would stay
+		return false
+	case now < m.cuts.heldUntil && !m.cuts.requested:
+		return false
+	case m.holdsCuts(now):
+		return false
+	case m.cuts.requested || m.owner.NeedsCut():
+		return true
+	case m.clean:
+		return false
+	}
+
+	if !l.Erased && l.Index > 0 {
+		frees, snapshot := m.estimateCut()
+		crowd := max(1, float64(len(m.sessions))/crowdSize)
+		worthWhileBusy := frees >= max(float64(cfg.CutMin), cfg.CutShare*snapshot*crowd)
+		mustErase := m.cuts.eraseBy > 0 && now >= m.cuts.eraseBy
+		if worthWhileBusy || mustErase || l.Newest().Era > lastEra {
+			return true
+		}
+		if now-m.cuts.lastChange < cfg.Settle {
+			return false
+		}
+		worthWhileQuiet := frees >= max(float64(cfg.CutMin)/4, snapshot/50)
+		if worthWhileQuiet || l.KeepsReleasedPin(cfg.Policy) {
+			return true
+		}
+	}
+	m.clean = m.cuts.eraseBy == 0 && m.flushed == m.saved
+	return false
+}
+
+// estimateCut returns the bytes that a cut would free, and those of the present snapshot. It has only the ledger's
+// counts to go by. Prose packs to about a third, and an entry or an edit to about three bytes besides.
+func (m *manuscript) estimateCut() (frees, snapshot float64) {
+	l := m.owner.Ledger()
+	if n := len(l.Samples); n > 0 {
+		snapshot = float64(l.Samples[n-1].Stored)
+	}
+	if l.Window.Edits == 0 && (m.head == nil || m.head.End.Number < m.head.Start+manyWrites) {
+		return 0, snapshot // the confirmations that follow a cut must not cause the next
+	}
+	typed, deleted := float64(l.Window.Typed)/3, float64(l.Window.Deleted)/3
+	log := typed + 3*float64(l.Window.Edits+l.Index-l.Checkpoint)
+	if m.head != nil && l.Sealed == l.Checkpoint {
+		log = max(log, float64(m.head.Stored)-snapshot)
+	}
+	return log - (typed - deleted), snapshot
+}
+
+// restAfterCut makes a manuscript whose cut was slow, or failed by its own fault, wait before the next.
+// The part of that rest which is for making versions ends when deleted text must be cut.
+func (m *manuscript) restAfterCut(j *compactor.Job, err error) {
+	s := m.partition.set
+	now, took := s.Env.Now(), time.Duration(j.Computed.Load())
+	m.cuts.slow = took > compactor.QuickPatience
+	restFor := func(took time.Duration) time.Duration {
+		switch {
+		case j.Failed || took > host.StoreTimeout:
+			return host.StoreTimeout + 4*took
+		case took > compactor.QuickPatience:
+			return took
+		}
+		return 0
+	}
+	m.cuts.notBefore = now + restFor(took)
+	if !j.Failed {
+		eraseBy := cmp.Or(m.cuts.eraseBy, now+s.cfg.EraseWithin/2) // or no sooner than this
+		m.cuts.notBefore = max(min(m.cuts.notBefore, eraseBy), now+restFor(took-j.Versioning))
+	}
+	if err == nil {
+		m.cuts.trouble, m.cuts.abandoned = "", 0
+	} else if j.Failed {
+		m.cuts.trouble = "its cut fails: " + firstLine(err)
+	}
+}

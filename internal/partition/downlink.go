@@ -1,0 +1,255 @@
+package partition
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/transport"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A downlink is the owner's end of a link.
+type downlink struct {
+	set       *Set
+	conn      transport.Conn
+	partition *partition // nil until the relay has said which; the rest is under its lock
+	sessions  map[uint64]*session
+	out       wire.Writer
+	bulk      []*session // one for each part that waits until the link is quiet
+	listed    bool       // in partition.unsent
+	pacing    bool       // a timer will call pace again
+	last      *session   // scratch for send
+}
+
+// A session is the owner's end of a channel.
+type session struct {
+	owner.Session
+	link       *downlink
+	number     uint64
+	manuscript *manuscript   // nil once it is closed
+	heard      time.Duration // from its laptop; see RetireAbsent
+
+	parts    [][]byte // frames of a long answer, which wait in link.bulk
+	early    int      // bytes that wait for the manuscript to load
+	presence []byte   // its latest, if that has yet to be passed on
+	muted    bool     // too little time has passed since the last was
+
+	asked     bool     // only its first ask may have to wait for a turn
+	backlog   int      // the edits that it brings, until it starts to push them
+	held      [][]byte // its messages that wait for a turn
+	heldBytes int
+}
+
+// A laptop's presence is passed on at most so often, and more seldom the more laptops there are to tell.
+const (
+	presenceEvery     = 20 * time.Millisecond
+	presencePerLaptop = time.Millisecond
+)
+
+// AcceptLink takes a relay's new link.
+func (s *Set) AcceptLink(c transport.Conn) transport.Handler {
+	return &downlink{set: s, conn: c, sessions: map[uint64]*session{}}
+}
+
+func (l *downlink) Receive(msg []byte) time.Duration {
+	l.set.linkHeard.Store(int64(l.set.Env.Now()))
+	if l.partition == nil {
+		l.hello(msg)
+		return 0
+	}
+	p := l.partition
+	p.mu.Lock()
+	defer p.unlock()
+	if p.phase == takingOver || p.phase == stopped || !transport.EachFrame(msg, l.handle) {
+		l.conn.Close()
+	}
+	return 0
+}
+
+func (l *downlink) hello(msg []byte) {
+	transport.EachFrame(msg, func(kind byte, number uint64, data []byte) {
+		l.set.mu.Lock()
+		defer l.set.mu.Unlock()
+		if kind == link.FrameHello && number < uint64(len(l.set.owned)) && string(data) == link.Version {
+			l.partition = l.set.owned[number]
+		}
+	})
+	p := l.partition
+	if p == nil {
+		l.conn.Close()
+		return
+	}
+	p.mu.Lock()
+	defer p.unlock()
+	p.links = append(p.links, l)
+	if p.phase == stopped {
+		l.conn.Close()
+	} else if p.epoch.Load() > 0 {
+		l.pong()
+	}
+}
+
+func (l *downlink) handle(kind byte, number uint64, data []byte) {
+	p, s := l.partition, l.sessions[number]
+	r := &wire.Reader{Rest: data}
+	switch {
+	case kind == link.FramePing:
+		l.pong()
+	case kind == link.FrameOpen && s == nil:
+		s = &session{link: l, number: number}
+		r.Flags(&s.Write, &s.CommentOnly)
+		s.Subject, s.Person, s.Peer = r.Text(), r.Text(), s
+		l.sessions[number] = s
+		m := p.manuscript(r.Text())
+		s.Meter = m.meter(p.set.accounts.Open(s.Subject, r.Bool()))
+		s.Outside = r.Bool()
+		m.join(s)
+	case kind == link.FrameCall:
+		c := call{link: l, number: number, op: link.Op(r.Byte()), id: r.Uint()}
+		m := p.manuscript(r.Text())
+		if c.op == link.Farewell {
+			c.ask, c.writer, c.leftAt = r.Uint(), r.Bool(), manuscriptlog.ReadPlace(r)
+		}
+		m.call(c)
+	case s == nil:
+	case kind == link.FrameClose:
+		s.close(nil)
+	case kind == link.FrameData && p.backlog > maxBacklog && len(data) > 4<<10:
+		s.close(protocol.Refuse(protocol.AskAgain, "the service is busy"))
+	case kind == link.FrameData && protocol.IsPresence(data):
+		s.announce(data)
+	case kind == link.FrameData:
+		s.heard = p.set.Env.Now()
+		p.admit(s, data)
+	}
+}
+
+// announce passes a laptop's presence on. Of those that follow too soon, only the last counts.
+func (s *session) announce(msg []byte) {
+	m, p := s.manuscript, s.link.partition
+	if m == nil || m.owner == nil || len(msg) > 1+protocol.MaxPresence {
+		return
+	}
+	if s.muted {
+		s.presence = append(s.presence[:0], msg...)
+		return
+	}
+	m.receive(s, msg)
+	s.muted = true
+	p.set.Env.After(presenceEvery+time.Duration(len(m.sessions))*presencePerLaptop, func() {
+		p.mu.Lock()
+		defer p.unlock()
+		latest := s.presence
+		s.muted, s.presence = false, nil
+		if latest != nil {
+			s.announce(latest)
+		}
+	})
+}
+
+func (l *downlink) pong() {
+	p, stuck := l.partition, uint64(0)
+	if p.committing > 0 && l.set.Env.Now()-p.committing > stuckAfter {
+		stuck = 1
+	}
+	l.put(link.FramePong, stuck, nil)
+}
+
+func (l *downlink) Closed() {
+	p := l.partition
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.unlock()
+	p.links = slices.DeleteFunc(p.links, func(other *downlink) bool { return other == l })
+	l.bulk = nil
+	for _, number := range slices.Sorted(maps.Keys(l.sessions)) {
+		l.sessions[number].close(nil)
+	}
+}
+
+// close ends a session, and tells the relay if there is a reason.
+func (s *session) close(why *protocol.Refusal) {
+	delete(s.link.sessions, s.number)
+	s.manuscript.leave(s)
+	s.unhold()
+	s.Meter.Close()
+	s.parts = nil
+	if why != nil {
+		s.link.put(link.FrameClose, s.number, why.Encode())
+	}
+}
+
+func (l *downlink) put(kind byte, number uint64, data []byte) {
+	transport.PutFrame(&l.out, kind, number, data)
+	l.list()
+}
+
+func (l *downlink) list() {
+	if p := l.partition; !l.listed {
+		l.listed = true
+		p.unsent = append(p.unsent, l)
+	}
+}
+
+// send is every owner's Send. Each link carries a message once, however many of its laptops are to have it.
+func (p *partition) send(to []*owner.Session, msg []byte, bulk bool) {
+	for _, t := range to {
+		s := t.Peer.(*session)
+		if l := s.link; bulk {
+			s.queuePart(msg)
+		} else if l.last != nil {
+			transport.PutFrame(&l.out, link.FrameAlso, s.number, nil)
+		} else {
+			l.last = s
+		}
+	}
+	for _, t := range to {
+		if l := t.Peer.(*session).link; l.last != nil {
+			l.put(link.FrameData, l.last.number, msg)
+			l.last = nil
+		}
+	}
+}
+
+// queuePart holds a part back for pace. One beyond the window pushes out the oldest, which is of an earlier answer.
+func (s *session) queuePart(msg []byte) {
+	var w wire.Writer
+	transport.PutFrame(&w, link.FrameData, s.number, msg)
+	if len(s.parts) == protocol.MaxParts {
+		s.parts = slices.Delete(s.parts, 0, 1)
+	} else {
+		s.link.bulk = append(s.link.bulk, s)
+	}
+	s.parts = append(s.parts, w)
+	s.link.list()
+}
+
+// pace sends bulk frames while the link is nearly empty, so that keystrokes never queue behind many of them.
+func (l *downlink) pace() {
+	for len(l.bulk) > 0 && l.conn.Queued() < bulkQueue {
+		if s := l.bulk[0]; len(s.parts) > 0 {
+			l.conn.Send(s.parts[0])
+			s.parts = slices.Delete(s.parts, 0, 1)
+		}
+		l.bulk[0] = nil
+		l.bulk = l.bulk[1:]
+	}
+	if p := l.partition; len(l.bulk) > 0 && !l.pacing {
+		l.pacing = true
+		l.set.Env.After(time.Millisecond, func() {
+			p.mu.Lock()
+			defer p.unlock()
+			l.pacing = false
+			if p.phase != stopped {
+				l.list()
+			}
+		})
+	}
+}

@@ -1,0 +1,33 @@
+package partition
+
+import "testing"
+
+// BoundLogs lowers the bound on a partition's log, for a test that does not run in parallel.
+func BoundLogs(t *testing.T, bytes int) {
+	before := maxLogBytes
+	maxLogBytes = bytes
+	t.Cleanup(func() { maxLogBytes = before })
+}
+
+const (
+	MinBacklog    = minBacklog
+	ShortcutFrom  = shortcutFrom
+	ShortcutCrowd = shortcutCrowd
+	BulkQueue     = bulkQueue
+)
+
+// HeldBytes returns how much waits for its turn in the first partition.
+func (s *Set) HeldBytes() int {
+	p := s.partitions()[0]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.held
+}
+
+// HasShortcut reports whether a manuscript of the first partition has one.
+func (s *Set) HasShortcut(name string) bool {
+	p := s.partitions()[0]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.manuscripts[name].owner.Shortcut.Base > 0
+}

@@ -1,0 +1,67 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// A manuscript whose notes cannot be folded must not stop the rest of its partition. But its file may lack the entries of
+// those notes, which were saved. So the owner begins a recovery, and writes the gap into the cluster's setting. The
+// manuscript then answers nobody until laptops have filled the gap, or its recovery has ended.
+
+// setAside copies a damaged manuscript's notes out of the partition's log, before that is trimmed, and records its gap.
+// It returns the cluster's setting as it is afterwards.
+func (p *partition) setAside(ctx context.Context, m *catalog.Recent, records []store.Record, setting catalog.Recovery) (catalog.Recovery, error) {
+	s := p.set
+	s.metrics.Diverged.Inc()
+	s.Log.Error("a manuscript's latest entries cannot be read, and are set aside", "manuscript", m.Name, "error", m.Damage)
+	if err := catalog.SetNotesAside(ctx, p.store, m.Name, records); err != nil {
+		return setting, err
+	}
+	h, err := catalog.FileOf(p.store, m.Name).Head(ctx)
+	if errors.Is(err, catalog.ErrDamagedFile) {
+		return setting, nil // so nothing of it can be served
+	} else if err != nil || h.Ledger.Index >= m.Last {
+		return setting, err
+	}
+	ownIDs, err := catalog.ReadOwnIDs(ctx, p.store, setting)
+	if err != nil {
+		return setting, err
+	}
+	s.Log.Error("saved edits have been lost, so a recovery begins; see stet recovery", "manuscript", m.Name, "sign", m.Damage)
+	now := time.Unix(int64(s.Stamp()), 0)
+	return catalog.ChangeRecovery(ctx, p.store, func(r *catalog.Recovery) {
+		if !r.Open(now) || r.HasBegunIn(h.Ledger, ownIDs[m.Name]) { // no recovery adopts the states of its own branch
+			r.BeginAfterLoss(uint32(s.Env.Random()), now)
+		}
+		r.Loss = true
+		r.AddGap(m.Name, manuscriptlog.Gap{Branch: h.Ledger.Branch, Last: max(m.Last, r.Gaps[m.Name].Last)})
+	})
+}
+
+// loadIncomplete takes up the partition's manuscripts that have had a gap, so that the server's state names those that wait.
+func (p *partition) loadIncomplete() {
+	for _, name := range slices.Sorted(maps.Keys(p.recovery.Gaps)) {
+		if catalog.PartitionOf(name, p.set.Partitions) == p.number {
+			p.manuscript(name).load()
+		}
+	}
+}
+
+// closedGaps returns those of the partition's that have been filled or given up. The setting must forget them, or the next
+// recovery would wait for them again. It goes by the files, since a Catalog may have read the partition's log earlier.
+func (p *partition) closedGaps() map[string]manuscriptlog.Gap {
+	closed := maps.Clone(p.recovery.Gaps)
+	maps.DeleteFunc(closed, func(name string, _ manuscriptlog.Gap) bool {
+		m := p.manuscripts[name]
+		return m == nil || m.head == nil || p.recovery.Lacks(name, m.head.Ledger, p.ownIDs[name])
+	})
+	return closed
+}

@@ -1,0 +1,163 @@
+package partition
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/internal/compactor"
+)
+
+// This file shares the compactor's lanes among a partition's manuscripts.
+
+const (
+	slowWeight = 8 << 20 // about a second's work; a full-size book weighs a tenth of this
+
+	// A cut that has taken this long is given up, so that the manuscript's file can be written again and the partition's
+	// log trimmed. The next try has twice as long.
+	abandonAfter = 5 * time.Minute
+)
+
+// A laneShare is one partition's use of a lane. The partition may always have one place, even if the lane is full, and
+// its manuscripts take turns. So neither a busy partition nor a busy manuscript keeps the others' deleted text stored.
+type laneShare struct {
+	taken int
+	queue []*manuscript // they wait for a place, the oldest first
+}
+
+func (p *partition) shareOf(l *compactor.Lane) *laneShare {
+	if l == p.set.compactor.Slow {
+		return &p.slow
+	}
+	return &p.quick
+}
+
+// enterLane reports whether the manuscript holds one of the server's places for a cut. If not, it is queued for one.
+func (m *manuscript) enterLane() bool {
+	if m.cuts.lane != nil {
+		return true
+	}
+	p, ledger := m.partition, m.owner.Ledger()
+	l := p.set.compactor.Quick
+	if m.cuts.slow || ledger.Weight+ledger.Window.Weight > slowWeight {
+		l = p.set.compactor.Slow
+	}
+	share := p.shareOf(l)
+	if m.cuts.queuedAt == 0 && (len(share.queue) > 0 || !m.takePlace(l)) {
+		m.cuts.queuedAt = max(p.set.Env.Now(), 1)
+		share.queue = append(share.queue, m)
+	}
+	return m.cuts.lane != nil
+}
+
+func (m *manuscript) takePlace(l *compactor.Lane) bool {
+	share := m.partition.shareOf(l)
+	if !l.Take(share.taken == 0) {
+		return false
+	}
+	share.taken++
+	m.cuts.lane = l
+	return true
+}
+
+// fillLanes gives the places that are free to the manuscripts that have waited longest. One that is writing its file
+// keeps its turn for later.
+func (p *partition) fillLanes(now time.Duration) {
+	for _, l := range [...]*compactor.Lane{p.set.compactor.Quick, p.set.compactor.Slow} {
+		share := p.shareOf(l)
+		share.queue = slices.DeleteFunc(share.queue, func(m *manuscript) bool { return m.owner == nil })
+		for {
+			i := slices.IndexFunc(share.queue, func(m *manuscript) bool { return m.job == nil })
+			if i < 0 || !share.queue[i].takePlace(l) {
+				break
+			}
+			m := share.queue[i]
+			share.queue = slices.Delete(share.queue, i, i+1)
+			m.cuts.queuedAt = 0
+			m.maintain(now)
+		}
+	}
+}
+
+func (m *manuscript) leaveLane() {
+	if m.cuts.lane != nil {
+		m.cuts.lane.Release()
+		m.partition.shareOf(m.cuts.lane).taken--
+		m.cuts.lane = nil
+	}
+}
+
+// watchJob takes its place from a cut that computes for too long, and in the end gives it up.
+func (m *manuscript) watchJob(now time.Duration) {
+	j := m.job
+	if j == nil || j.Cut == 0 {
+		return
+	}
+	computing := j.ComputingFor(now)
+	if m.cuts.lane != nil && computing > m.cuts.lane.Patience {
+		m.leaveLane()
+	}
+	if limit := abandonAfter << m.cuts.abandoned; computing > limit {
+		m.abandonJob()
+		m.cuts.abandoned++
+		m.cuts.slow, m.cuts.notBefore = true, now+limit
+		m.cuts.trouble = fmt.Sprintf("its cut was given up after %v", limit)
+	}
+}
+
+// abandonJob stops waiting for the job. It may still write, but that is as harmless as a stale owner's doing so.
+func (m *manuscript) abandonJob() {
+	if m.job != nil && m.job.Cut > 0 {
+		m.job.Abandon()
+		m.job, m.head = nil, nil
+		m.leaveLane()
+	}
+}
+
+// A Stuck manuscript is one that cannot be cut, so that its deleted text stays stored.
+type Stuck struct {
+	Name   string `json:"name"`
+	Reason string `json:"reason"`
+}
+
+// whyStuck returns "" for a manuscript that is not.
+func (m *manuscript) whyStuck(now time.Duration) string {
+	if m.owner != nil && m.owner.WaitsForRecovery() {
+		return "it has no room for more edits until its recovery ends"
+	}
+	if m.owner != nil && m.owner.Parked() != nil {
+		return m.owner.Parked().Error()
+	}
+	if m.job != nil && m.cuts.trouble == "" {
+		if computing := m.job.ComputingFor(now); computing > compactor.SlowPatience {
+			return fmt.Sprintf("its cut has been computing for %v", computing.Round(time.Second))
+		}
+	}
+	if waited := now - m.cuts.queuedAt; m.cuts.queuedAt > 0 && m.cuts.trouble == "" && waited > abandonAfter {
+		return fmt.Sprintf("its cut has waited %v for those of others", waited.Round(time.Second))
+	}
+	return m.cuts.trouble
+}
+
+// Stuck returns the stuck manuscripts of this server's partitions, by name.
+func (s *Set) Stuck() (stuck []Stuck) {
+	for _, p := range s.partitions() {
+		p.mu.Lock()
+		now := s.Env.Now()
+		for _, m := range p.list {
+			if why := m.whyStuck(now); why != "" {
+				stuck = append(stuck, Stuck{m.name, why})
+			}
+		}
+		p.mu.Unlock()
+	}
+	slices.SortFunc(stuck, func(a, b Stuck) int { return cmp.Compare(a.Name, b.Name) })
+	return stuck
+}
+
+func firstLine(err error) string {
+	line, _, _ := strings.Cut(err.Error(), "\n")
+	return line
+}

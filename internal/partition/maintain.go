@@ -1,0 +1,274 @@
+package partition
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/compactor"
+	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+)
+
+// Maintenance is the work on a manuscript that edits never wait for: writing its file, and cuts.
+//
+// At most one job works on a file at a time. Whenever none does, nextTask chooses what to start. A cut takes two tasks:
+//
+//	           logCut                        compact                     the job ends
+//	sealed  ------------>  cut logged  ----------------->  compacting  ---------------->  sealed
+//	        a Cut entry;      ^        a job writes the        |         a Seal entry
+//	        laptops can       |        snapshot                |
+//	        compact now       +--------------------------------+
+//	                           the job fails or is abandoned, or the owner changes
+//
+// The ledger says whether a cut is logged and not sealed, so a new owner carries on from where the old one stopped.
+type task int
+
+const (
+	noTask     task = iota
+	logCut          // order a Cut entry
+	compact         // replace the file with a snapshot at the logged cut, and the entries since
+	flushFile       // append the saved entries to the file
+	verifyFile      // read the file's head again, in case the store has gone back in time
+)
+
+const (
+	flushBytes   = 1 << 20  // of entries in memory are written to the file without waiting for the round
+	maxUnflushed = 32 << 20 // beyond it, large pushes wait for the file
+	verifyEvery  = 16       // rounds, for a manuscript that is open but idle
+	retryFile    = 500 * time.Millisecond
+	stalledAfter = 30 * time.Second // an answer that gets no further for this long, or at most twice that, is given up
+)
+
+// maintainAll is a tick's work, and edits wait for it. A manuscript that everybody has left stays in memory until its
+// next cut, and after an import those are most. Nobody is waiting for them, so they are visited eight times in a round.
+func (p *partition) maintainAll(now time.Duration) {
+	p.ticks++
+	p.fillLanes(now)
+	oneIn := max(1, int(p.roundLength()/8/p.tickLength()))
+	for i, m := range p.list {
+		deserted := len(m.sessions) == 0 && m.flushed == m.saved && m.cuts.lane == nil
+		if !deserted || (p.ticks+i)%oneIn == 0 {
+			m.maintain(now)
+		}
+	}
+}
+
+// maintain starts whatever is due. It is called at each tick, and after each commit that the manuscript was in.
+func (m *manuscript) maintain(now time.Duration) {
+	if m.owner == nil {
+		return
+	}
+	if m.hasTurn(now) && !m.clean && m.round.ledgerTaken != m.partition.round.number {
+		m.partition.commitSoon(m) // the commit will note its ledger
+	}
+	m.maintainSessions(now)
+	m.watchJob(now)
+
+	switch m.nextTask(now) {
+	case logCut:
+		m.logCut()
+	case compact:
+		m.startJob(m.cutToCompact())
+	case flushFile:
+		m.startJob(0)
+	case verifyFile:
+		m.round.cleanFor = 0
+		m.head = nil
+		m.startJob(0)
+	}
+}
+
+// maintainSessions goes on with what laptops are waiting for.
+func (m *manuscript) maintainSessions(now time.Duration) {
+	if now >= m.nextSessionCheck {
+		m.nextSessionCheck = now + stalledAfter
+		m.owner.DropStalled()
+		m.refreshPins()
+	}
+	if now >= m.catchUp.shortcutEnds {
+		m.owner.Shortcut = manuscriptlog.Archive{}
+	}
+	m.owner.Resume()
+	m.commitIfWaiting()
+	m.serveArchive()
+	m.adopt()
+}
+
+// refreshPins keeps the pins of connected laptops from expiring.
+func (m *manuscript) refreshPins() {
+	s := m.partition.set
+	m.owner.RefreshPins(s.Stamp(), uint64(s.cfg.PinLimit.Seconds()))
+	m.commitIfWaiting()
+}
+
+// nextTask returns the most urgent task that can start. If that needs a place in a lane, the manuscript now holds one.
+func (m *manuscript) nextTask(now time.Duration) task {
+	ledger := m.owner.Ledger()
+	if m.job != nil || now < m.retryAt {
+		return noTask
+	}
+	if ledger.Index != m.saved {
+		return noTask // a file's head holds the ledger, and nothing unsaved may reach a file
+	}
+
+	cut := m.cutToCompact()
+	rested := now >= m.cuts.notBefore
+	switch {
+	case cut > 0 && cut == ledger.Origin:
+		return compact // this cut erases the manuscript, which is cheap, so it waits for nothing
+	case cut > 0 && rested && m.enterLane():
+		return compact
+	case cut == 0 && rested && m.wantsCut(now) && m.enterLane():
+		return logCut
+	}
+
+	m.leaveLane() // in case its turn has come, and it no longer needs it
+	switch {
+	case !m.partition.mayFlush():
+		return noTask
+	case m.needsFlush(now):
+		return flushFile
+	case m.hasTurn(now) && m.round.cleanFor >= verifyEvery && m.flushed > 0:
+		return verifyFile // while laptops are still here that could make up for a loss
+	}
+	return noTask
+}
+
+// cutToCompact returns the index of the Cut entry whose snapshot the file lacks, or 0.
+func (m *manuscript) cutToCompact() uint64 {
+	l := m.owner.Ledger()
+	if m.head != nil && m.head.Base < l.Sealed && l.Sealed == l.Checkpoint {
+		return l.Sealed // the file has gone back in time, to before that snapshot
+	}
+	mayHaveLost := m.owner.LastRestore.Loss && m.owner.Recovering() || m.holdsCuts(m.partition.set.Env.Now())
+	if mayHaveLost && l.Checkpoint != l.Origin && l.Checkpoint != l.Adopted {
+		return 0 // the lost log may never have had this cut, and an adoption would need the entries before it
+	}
+	return m.owner.Unsealed()
+}
+
+func (m *manuscript) needsFlush(now time.Duration) bool {
+	if m.flushed == m.saved {
+		return false
+	}
+	holdsUpRound := m.hasTurn(now) && m.flushed < m.round.mustFlush
+	// Lists of manuscripts go by the files, so a file must soon show that its manuscript exists.
+	l := m.owner.Ledger()
+	mayShowDeleted := l.Erasures > 0 && (m.head == nil || m.head.Ledger.Erased)
+	unlisted := m.flushed == 0 || mayShowDeleted && !l.Erased
+	return holdsUpRound || unlisted || m.unflushedBytes() > flushBytes
+}
+
+func (m *manuscript) unflushedBytes() int { return len(m.owner.Tail(m.flushed).Data) }
+
+func (m *manuscript) logCut() {
+	s := m.partition.set
+	m.cuts.requested = false
+	m.owner.ExpirePins(uint64(s.SurelyNow().Unix()), uint64(s.cfg.PinLimit.Seconds()))
+	if !m.owner.Cut(s.cfg.Policy, s.Stamp()) {
+		m.leaveLane()
+		return
+	}
+	m.cuts.inherited = false
+	m.cuts.windowEdits = 0
+	m.cuts.eraseBy = 0
+	m.cuts.lastChange = s.Env.Now()
+	m.partition.commitSoon(m)
+}
+
+// startJob moves the saved entries to the file. If cut is the index of one, it compacts at that cut on the way.
+func (m *manuscript) startJob(cut uint64) {
+	p, s := m.partition, m.partition.set
+	j := &compactor.Job{
+		Lane: cmp.Or(m.cuts.lane, s.compactor.Quick), File: m.file, Head: m.head,
+		Ledger: m.owner.Ledger().Clone(), Tail: m.owner.Tail(m.flushed), Cut: cut,
+	}
+	m.job = j
+	p.jobs++
+	m.background(func() func() {
+		started := s.Env.Now()
+		err := s.compactor.Run(j)
+		p.mu.Lock()
+		p.jobs--
+		p.mu.Unlock()
+		return func() { m.finishJob(j, s.Env.Now()-started, err) }
+	})
+}
+
+func (m *manuscript) finishJob(j *compactor.Job, took time.Duration, err error) {
+	if m.job != j {
+		return // it has been abandoned
+	}
+	m.job, m.head = nil, nil
+	m.leaveLane()
+	if j.Cut > 0 {
+		m.restAfterCut(j, err)
+	}
+	if errors.Is(err, compactor.ErrDiverged) {
+		m.reload(err)
+		return
+	} else if err != nil {
+		m.fileFailed("write", err)
+		return
+	}
+
+	m.head, m.flushed = j.Head, j.Ledger.Index
+	m.partition.set.metrics.FileBytes.Add(float64(j.Written))
+	if j.Cut > 0 {
+		m.seal(j, took)
+	}
+	if len(m.owner.Tail(0).Data) > 2*flushBytes {
+		m.owner.Forget(m.flushed)
+	}
+	m.partition.maintainSome()
+}
+
+// seal logs that a cut's snapshot is in the file.
+func (m *manuscript) seal(j *compactor.Job, took time.Duration) {
+	s := m.partition.set
+	m.owner.Seal(j.Seal)
+	m.cuts.roots = j.Stats.Roots
+	m.partition.commitSoon(m)
+	if s.cfg.LogCuts {
+		s.Log.Info("cut", "manuscript", m.name, "cut", j.Ledger.Newest().Cut, "pins", len(j.Ledger.Pins), "bytes", j.Seal.Size,
+			"live", j.Stats.Live, "tombstones", j.Stats.Tombstones, "roots", j.Stats.Roots, "mark_runs", j.Stats.MarkRuns)
+	}
+	s.metrics.Cuts.Inc()
+	s.metrics.Reclaimed.Add(float64(j.Reclaimed))
+	s.metrics.CutSeconds.Observe(took.Seconds())
+}
+
+// maintainSome lets another manuscript take the place of a job that has ended, without waiting for the next tick.
+func (p *partition) maintainSome() {
+	now := p.set.Env.Now()
+	p.fillLanes(now)
+	for range min(len(p.list), 64) {
+		p.cursor = (p.cursor + 1) % len(p.list)
+		p.list[p.cursor].maintain(now)
+	}
+}
+
+func (m *manuscript) fileFailed(doing string, err error) {
+	s := m.partition.set
+	m.retryAt = s.Env.Now() + retryFile
+	s.metrics.Failures.Inc()
+	s.Log.Warn("cannot "+doing+" a manuscript's file", "manuscript", m.name, "error", err)
+}
+
+// reload forgets the manuscript and believes its file. Either this owner is stale, and its next commit fails, or part
+// of the store has gone back in time; then a recovery begins.
+func (m *manuscript) reload(err error) {
+	p := m.partition
+	p.set.metrics.Diverged.Inc()
+	p.set.Log.Error("reloading a manuscript from its file", "manuscript", m.name, "error", err)
+	m.evict(link.RefuseMoved)
+	m.discard()
+	delete(p.manuscripts, m.name)
+	p.list = slices.DeleteFunc(p.list, func(other *manuscript) bool { return other == m })
+	p.manuscript(m.name).load()
+	if !p.lastRestore(m.name).Recovering {
+		p.reportLoss(m.name, err.Error())
+	}
+}

@@ -1,0 +1,275 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/compactor"
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A manuscript is what a partition holds of one: its ledger and its last entries, but never its text.
+// It is guarded by the partition's lock.
+type manuscript struct {
+	partition *partition
+	name      string
+	file      catalog.File
+	owner     *owner.Owner // nil until the ledger is read, and once discarded
+	loading   bool         // the ledger is being read; only while owner is nil
+	look      lookState    // see awaitsLook
+	early     []func()     // what came meanwhile
+
+	sessions         []*session
+	nextSessionCheck time.Duration // for stalled answers and for pins that would expire
+	queued           int           // bytes counted in the partition's backlog
+	charges          map[*limits.Account]*limits.Bucket
+	calls            []call // to be answered after the next commit
+	answering        []call // after the one that is under way
+	pastLives        pastLives
+
+	// An entry passes these from right to left: forgettable <= flushed <= saved <= taken <= the ledger's index.
+	// Laptops hear of none beyond saved. The owner has all beyond flushed in memory.
+	taken       uint64 // the last that has gone into a commit
+	saved       uint64 // the last whose commit has succeeded
+	flushed     uint64 // the last that is known to be in the file
+	forgettable uint64 // the last that has been there for a round, so that few laptops still need it
+
+	dirty bool // it is in partition.dirty
+	clean bool // all is in the file, and no cut will be due until there are more entries
+
+	head       *catalog.Head       // the file's, if known
+	job        *compactor.Job      // that is writing the file, if any
+	adopting   bool                // a laptop's offer is being prepared
+	notedMerge *manuscriptlog.Base // the owner's Merged, if that is seen to and stays in memory
+	retryAt    time.Duration       // the file is left alone until then, after a failure
+
+	round   roundState
+	cuts    cutState
+	catchUp catchUpState
+}
+
+func (m *manuscript) join(s *session) {
+	s.manuscript = m
+	m.sessions = append(m.sessions, s)
+	m.load()
+}
+
+func (m *manuscript) leave(s *session) {
+	m.sessions = slices.DeleteFunc(m.sessions, func(other *session) bool { return other == s })
+	s.manuscript = nil
+	if m.owner != nil {
+		m.owner.Close(&s.Session)
+		m.count()
+	}
+}
+
+func (m *manuscript) receive(s *session, msg []byte) {
+	if m.owner == nil || m.awaitsLook(msg) {
+		size := len(msg) + protocol.QueueOverhead
+		if s.early+size > protocol.MaxQueued || s.Meter.Hold(limits.Pushes, size) != nil {
+			s.close(protocol.Refuse(protocol.AskAgain, "too much was sent at once"))
+			return
+		}
+		s.early += size
+		m.queued += size
+		m.partition.backlog += size
+		m.early = append(m.early, func() {
+			s.Meter.Release(limits.Pushes, size)
+			if s.manuscript == m {
+				m.receive(s, msg)
+			}
+		})
+		return
+	}
+	if m.look == bookDeleted && m.wouldMakeComments(msg) {
+		s.close(protocol.Refuse(protocol.Deleted, "the manuscript has been deleted"))
+		return
+	}
+	if protocol.KindOf(msg) == protocol.MsgPush && m.partition.logIsFull() {
+		s.close(protocol.Refuse(protocol.AskAgain, "part of the store is down, and no more edits can wait for it"))
+		return
+	}
+	m.owner.Receive(&s.Session, msg)
+	m.count()
+	m.commitIfWaiting()
+}
+
+func (m *manuscript) commitIfWaiting() {
+	if m.owner.Waiting() {
+		m.partition.commitSoon(m)
+	}
+}
+
+// count keeps the partition's backlog current.
+func (m *manuscript) count() {
+	queued := 0
+	if m.owner != nil {
+		queued = m.owner.Queued()
+	}
+	m.partition.backlog += queued - m.queued
+	m.queued = queued
+}
+
+// background does slow work without the lock, and then calls the function that it returns with the lock, unless the
+// manuscript was discarded meanwhile.
+func (m *manuscript) background(work func() func()) {
+	p, owner := m.partition, m.owner
+	p.set.Env.Go(func() {
+		finish := work()
+		p.mu.Lock()
+		defer p.unlock()
+		if m.owner == owner && p.phase != stopped {
+			finish()
+		}
+	})
+}
+
+// load reads the ledger of a manuscript that the partition's log does not mention, so its file is whole.
+func (m *manuscript) load() {
+	m.round.used = true
+	if m.owner != nil || m.loading {
+		return
+	}
+	m.loading = true
+	m.background(func() func() {
+		ctx, cancel := m.partition.set.Env.Timeout(host.StoreTimeout)
+		defer cancel()
+		h, err := m.file.Head(ctx)
+		var tellOfBackups func()
+		if err == nil {
+			tellOfBackups, err = m.lookForBackups(ctx, h.Ledger.Index == 0)
+		}
+		return func() {
+			m.loading = false
+			if err == nil {
+				err = m.start(h.Ledger.Clone(), manuscriptlog.Segment{}, 0) // anything deleted in it is overdue
+			}
+			if err != nil {
+				m.fileFailed("read", err)
+				m.evict(protocol.Refuse(protocol.AskAgain, "the manuscript cannot be read just now"))
+				return
+			}
+			tellOfBackups()
+			m.head, m.flushed = &h, m.saved
+			m.resume()
+		}
+	})
+}
+
+// resume handles what came before the ledger.
+func (m *manuscript) resume() {
+	early := m.early
+	m.early = nil
+	for _, f := range early {
+		f()
+	}
+	m.count()
+}
+
+// recover takes up a manuscript that the last owner left in the partition's log.
+func (m *manuscript) recover(r *catalog.Recent) error {
+	// What was deleted may have waited two rounds more than the log says.
+	left := m.partition.set.cfg.EraseWithin / 2
+	if r.EraseIn > 0 {
+		left = r.EraseIn
+	}
+	m.flushed, m.round.used = r.Tail.After, true
+	return m.start(r.Ledger, r.Tail, max(1, left-2*m.partition.roundLength()))
+}
+
+func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segment, eraseIn time.Duration) error {
+	env := m.partition.set.Env
+	o, err := owner.New(ledger, tail, env.Random()>>29|1)
+	if err != nil {
+		return err
+	}
+	o.Send = m.partition.send
+	o.Attester = protocol.NewAttester(m.partition.recovery.Key, m.name)
+	o.LastRestore, o.ReportsLoss = m.partition.lastRestore(m.name), true
+	o.Gap = m.partition.recovery.Gaps[m.name]
+	m.owner = o
+	m.saved, m.taken = ledger.Index, ledger.Index
+	m.cuts.windowEdits, m.cuts.lastChange = ledger.Window.Edits, env.Now()
+	m.cuts.inherited = ledger.Index > 0
+	if catalog.Erasable(ledger) {
+		m.cuts.eraseBy = env.Now() + eraseIn
+	}
+	return nil
+}
+
+// evict sends everybody away, to open the manuscript again.
+func (m *manuscript) evict(why *protocol.Refusal) {
+	for _, s := range slices.Clone(m.sessions) {
+		s.close(why)
+	}
+	m.resume() // only calls are left, and they fail
+	for _, c := range slices.Concat(m.calls, m.answering) {
+		c.refuse(why)
+	}
+	m.calls, m.answering = nil, nil
+}
+
+func (m *manuscript) discard() {
+	m.owner = nil
+	m.leaveLane()
+	m.count()
+}
+
+// ledgerSpacing is how many times its own size of entries lie between two notes of a ledger. So ledgers add at most a
+// quarter to a partition's log, and a takeover need apply only a few seconds of it.
+const ledgerSpacing = 4
+
+// take adds the manuscript's note to a commit.
+func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
+	p := m.partition
+	if m.unflushedBytes() > maxUnflushed {
+		budget = 0
+	}
+	m.owner.JustStarted = m.holdsEdits(p.set.Env.Now())
+	n := catalog.Note{Name: m.name, Entries: m.owner.Take(budget, now)}
+	m.count()
+	m.takeCalls()
+	ledger, clock := m.owner.Ledger(), p.set.Env.Now()
+	if edits := ledger.Window.Edits; edits != m.cuts.windowEdits {
+		added := edits - min(edits, m.cuts.windowEdits)
+		p.set.metrics.Edits.Add(float64(added))
+		p.set.lingering.Count(added)
+		m.cuts.windowEdits, m.cuts.lastChange = edits, clock
+	}
+	if m.cuts.eraseBy == 0 && catalog.Erasable(ledger) {
+		m.cuts.eraseBy = clock + p.set.cfg.EraseWithin/2
+	}
+	m.clean = m.clean && len(n.Entries.Data) == 0
+	m.round.ledgerAfter -= len(n.Entries.Data)
+	if (m.round.ledgerTaken != p.round.number || m.round.ledgerAfter < 0) && !m.clean {
+		n.Ledger, n.Repeats = ledger.Encode(), m.round.ledgerTaken >= 0
+		m.round.ledgerTaken, m.round.ledgerAfter = p.round.number, ledgerSpacing*len(n.Ledger)
+		if m.cuts.eraseBy > 0 {
+			n.EraseIn = max(1, m.cuts.eraseBy-clock)
+		}
+	}
+	if len(n.Entries.Data)+len(n.Ledger) > 0 {
+		n.Write(notes)
+	}
+	m.taken = n.Entries.Last
+}
+
+// committed follows a commit that the manuscript was in.
+func (m *manuscript) committed() {
+	if m.owner == nil {
+		return
+	}
+	m.owner.Saved()
+	m.saved, m.round.ledgerSaved = m.taken, m.round.ledgerTaken
+	m.answer()
+	m.serveArchive()
+	m.adopt()
+	m.maintain(m.partition.set.Env.Now())
+	m.commitIfWaiting()
+}

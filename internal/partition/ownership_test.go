@@ -1,0 +1,28 @@
+package partition
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/host"
+)
+
+func TestComplaintsDuringATakeoverDoNotCount(t *testing.T) {
+	o, steppedAside := &stoppedEnv{now: time.Hour}, false
+	s := &Set{Host: &host.Host{Env: o, Log: slog.New(slog.DiscardHandler)}, cfg: Config{StepAside: func(time.Duration) { steppedAside = true }}}
+	s.owned = []*partition{newPartition(s, 0)}
+	complainForASecond := func() {
+		for range time.Second / host.Tick {
+			o.now += host.Tick
+			s.hearComplaint(nil)
+		}
+	}
+	if complainForASecond(); steppedAside {
+		t.Error("it stepped aside before it could have answered")
+	}
+	s.owned[0].epoch.Store(1)
+	if complainForASecond(); !steppedAside {
+		t.Error("it went on leading")
+	}
+}

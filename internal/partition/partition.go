@@ -1,0 +1,413 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/transport"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+const (
+	commitBudget = 256 << 10   // of large pushes in one commit; keystrokes never wait for it
+	commitBytes  = 1 << 20     // a commit takes in no more manuscripts after this
+	maxBacklog   = 64 << 20    // queued in a partition; beyond it, large pushes are told to come again
+	checkEvery   = time.Second // an idle partition looks at its log
+	stuckAfter   = 500 * time.Millisecond
+	bulkQueue    = 128 << 10
+
+	worthCommitting = 64 // edits; a commit takes a sync and two messages on every replica
+)
+
+var errDeposed = errors.New("another server has taken the partition")
+
+// A phase is where one server's ownership of a partition stands. It only moves down this list. To own the partition
+// again, the server makes a new one.
+type phase int
+
+const (
+	takingOver phase = iota // it fences the last owner and reads the log; relays' links wait
+	owning
+	releasing // the server is draining, so it stops after the commit that is under way
+	stopped
+)
+
+// A partition is owned by one server at a time. It commits all that its manuscripts have ordered in one conditional
+// append, and starts on the next as soon as that returns.
+type partition struct {
+	set    *Set
+	number int
+	store  store.Store
+	outbox Outbox        // or nil
+	epoch  atomic.Uint64 // the number of its first record; 0 while it is taking over
+
+	mu             sync.Mutex
+	phase          phase
+	manuscripts    map[string]*manuscript
+	list           []*manuscript // the same, in a fixed order
+	dirty          []*manuscript // those with something to commit
+	links          []*downlink
+	unsent         []*downlink   // those with frames to send
+	backlog        int           // bytes that laptops have sent, and that no commit has taken
+	jobs           int           // under way
+	quick, slow    laneShare     // see lanes.go
+	readings       int           // of files, under way for laptops that are behind
+	readers        []*manuscript // those that wait to begin one
+	cursor         int           // in the list, for maintainSome
+	ticks          int           // so far, for maintainAll
+	toRead, toPush line          // laptops with a backlog
+	held           int           // bytes that wait in those
+
+	recovery        catalog.Recovery  // the cluster's setting
+	ownIDs          map[string]uint32 // see endings.go
+	recoveryRead    time.Duration     // when that was last read again
+	readingRecovery bool
+	keyCopied       bool          // or that is under way
+	outageEnded     time.Duration // at the takeover, if most of the store had just returned; or 0
+	reportingLoss   bool
+
+	end        store.Pos     // of the log, after the last commit that succeeded; the next is conditional on it
+	committer  bool          // the commit loop is running; it is whenever a manuscript is dirty, until the partition stops
+	committing time.Duration // since when the current append has been out; or 0
+	checked    time.Duration // when it last appended, or looked at the end
+	beat       time.Duration // that of its last commit; only for the commit loop
+
+	round            round
+	inherited        int       // bytes that the log had at the takeover, until the first trim
+	trimmed          store.Pos // the first record that the last trim kept
+	onlyEmptyRecords bool      // that trim kept no note
+}
+
+func newPartition(s *Set, number int) *partition {
+	p := &partition{set: s, number: number, store: s.Store, manuscripts: map[string]*manuscript{},
+		toRead: line{within: readWithin}, toPush: line{within: pushWithin}}
+	if s.cfg.Outbox != nil {
+		p.outbox = s.cfg.Outbox(catalog.OutboxLog(number))
+	}
+	return p
+}
+
+// takeOver fences the last owner and reads what it left.
+func (p *partition) takeOver() {
+	s, log := p.set, catalog.PartitionLog(p.number)
+	started := s.Env.Now()
+	ctx, cancel := s.Env.Timeout(host.StoreTimeout)
+	defer cancel()
+	end, err := p.fence(ctx)
+	if errors.Is(err, store.ErrConflict) {
+		end, err = p.fence(ctx) // the last owner's last commit was still on its way
+	}
+	var records []store.Record
+	patience := &s.takeoverPatience[p.number]
+	if err == nil {
+		ctx, cancel = s.Env.Timeout(host.StoreTimeout + time.Duration(patience.Load()))
+		defer cancel()
+		defer func() { notePatience(patience, err) }()
+		records, err = p.store.Read(ctx, log, 0)
+	}
+	if err == nil && (len(records) == 0 || records[len(records)-1].Pos != end) {
+		err = errDeposed
+	}
+	var recovery catalog.Recovery
+	if err == nil {
+		recovery, err = catalog.ReadOrInitRecovery(ctx, p.store, s.Env.Random)
+	}
+	var found []*catalog.Recent
+	if err == nil {
+		found, err = catalog.FoldLog(records)
+	}
+	for _, r := range found {
+		if err == nil && r.Damage != nil {
+			recovery, err = p.setAside(ctx, r, records, recovery)
+		}
+	}
+	if err == nil {
+		found, err = p.dropDiverged(ctx, found, recovery)
+	}
+	var ownIDs map[string]uint32
+	if err == nil {
+		ownIDs, err = catalog.ReadOwnIDs(ctx, p.store, recovery)
+	}
+
+	afterOutage := s.cfg.MostJustReturned != nil && s.cfg.MostJustReturned()
+
+	p.mu.Lock()
+	p.recovery, p.ownIDs = recovery, ownIDs
+	for _, r := range records {
+		p.inherited += len(r.Data)
+	}
+	for _, r := range found {
+		if err == nil && r.Ledger != nil {
+			err = p.manuscript(r.Name).recover(r)
+		}
+	}
+	if err == nil && p.phase == takingOver {
+		p.phase, p.end = owning, end
+		p.epoch.Store(end.Number)
+		s.firstTakeover.CompareAndSwap(0, int64(s.Env.Now()))
+		if afterOutage {
+			p.outageEnded = s.Env.Now()
+		}
+		p.loadIncomplete()
+		p.startRound()
+		p.startOutbox(records)
+		for _, l := range p.links {
+			l.pong()
+		}
+		s.Env.After(host.Tick, p.tick)
+		s.metrics.Takeovers.Inc()
+		s.Log.Info("took over", "partition", p.number, "records", len(records), "manuscripts", len(p.list), "in", s.Env.Now()-started)
+	}
+	p.unlock()
+	if err != nil {
+		p.stop(err)
+	}
+}
+
+// notePatience gives the next takeover twice as long to read, if this one has run out of time. A log can be long, since
+// it is not trimmed while any of its manuscripts' files cannot be written, and only an owner can trim it.
+func notePatience(extra *atomic.Int64, err error) {
+	if errors.Is(err, context.DeadlineExceeded) {
+		extra.Store(min(2*extra.Load()+int64(host.StoreTimeout), int64(time.Hour)))
+	} else if err == nil {
+		extra.Store(0)
+	}
+}
+
+// fence appends an empty record that names this server as the owner.
+func (p *partition) fence(ctx context.Context) (store.Pos, error) {
+	s, log := p.set, catalog.PartitionLog(p.number)
+	last, err := p.store.Last(ctx, log)
+	if err == nil {
+		err = catalog.CheckVersion(last.Data) // before its owner is fenced
+	}
+	if err != nil {
+		return store.Pos{}, err
+	}
+	return p.store.Append(ctx, log, last.Pos, catalog.Record{Addr: s.Addr, Epoch: last.Number + 1, Nonce: s.Env.Random()}.Encode())
+}
+
+// unlock sends what has been said while the lock was held, and releases it.
+func (p *partition) unlock() {
+	for _, l := range p.unsent {
+		l.listed = false
+		transport.Flush(l.conn, &l.out)
+		l.pace()
+		if l.conn.Queued() > transport.MaxQueue {
+			l.conn.Close()
+		}
+	}
+	p.unsent = p.unsent[:0]
+	p.mu.Unlock()
+}
+
+// release stops the partition between two commits.
+func (p *partition) release() {
+	p.mu.Lock()
+	p.phase = max(p.phase, releasing)
+	idle := !p.committer
+	p.mu.Unlock()
+	if idle {
+		p.stop(nil)
+	}
+}
+
+// stop gives the partition up. Laptops send again whatever they have not seen saved.
+func (p *partition) stop(err error) {
+	p.mu.Lock()
+	if p.phase == stopped {
+		p.mu.Unlock()
+		return
+	}
+	p.phase = stopped
+	for _, l := range p.links {
+		l.conn.Close()
+	}
+	for _, m := range p.list {
+		m.discard()
+	}
+	p.mu.Unlock()
+	if p.outbox != nil {
+		p.outbox.Stop()
+	}
+	p.set.Log.Info("gave up", "partition", p.number, "error", err)
+	p.set.lost(p, err != nil)
+}
+
+func (p *partition) manuscript(name string) *manuscript {
+	m := p.manuscripts[name]
+	if m == nil {
+		m = &manuscript{partition: p, name: name, file: catalog.FileOf(p.store, name), round: roundState{ledgerTaken: -1}}
+		p.manuscripts[name] = m
+		p.list = append(p.list, m)
+	}
+	return m
+}
+
+// commitSoon puts a manuscript in the next commit.
+func (p *partition) commitSoon(m *manuscript) {
+	if !m.dirty {
+		m.dirty = true
+		p.dirty = append(p.dirty, m)
+	}
+	if !p.committer {
+		p.committer = true
+		p.set.Env.Go(p.commitLoop)
+	}
+}
+
+func (p *partition) commitLoop() {
+	s := p.set
+	var taken []*manuscript
+	var notes wire.Writer
+	for late := false; ; {
+		linger := s.lingering.Linger(s.Env.Now(), s.cfg.Linger)
+		if wait := s.beat.next(s.Env.Now(), linger, &p.beat, late); wait > 0 {
+			s.Env.Sleep(wait)
+		}
+		p.mu.Lock()
+		if p.phase != owning {
+			break
+		}
+		started, round, end := s.Env.Now(), p.round.number, p.end
+		taken, notes = p.take(taken[:0], notes[:0])
+		p.committing, p.checked = started, started
+		p.unlock()
+
+		first, end, err := p.append(end, notes)
+		if err != nil {
+			p.stop(err)
+			return
+		}
+		p.reportCommit(notes) // before the round can end
+
+		p.mu.Lock()
+		p.end, p.committing = end, 0
+		p.round.written += len(notes)
+		if round == p.round.number && p.round.first.Number == 0 {
+			p.round.first = first
+		}
+		for _, m := range taken {
+			m.committed()
+		}
+		took := s.Env.Now() - started
+		s.metrics.CommitSeconds.Observe(took.Seconds())
+		s.metrics.LogBytes.Add(float64(len(notes)))
+		if late = took >= linger; len(p.dirty) == 0 {
+			break
+		}
+		p.unlock()
+	}
+	p.committer = false
+	released := p.phase == releasing
+	p.unlock()
+	if released {
+		p.stop(nil)
+	}
+}
+
+// A beat has a server's partitions start their commits together, so that they share writes to the store and to laptops.
+type beat struct {
+	mu sync.Mutex
+	at time.Duration // the next, or the last if that has gone
+}
+
+// next returns how long a partition should wait, and notes the beat in last. One whose commit was late waits for none.
+func (b *beat) next(now, linger time.Duration, last *time.Duration, late bool) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if late {
+		b.at, *last = max(b.at, now), now
+		return 0
+	}
+	if b.at <= *last || now > b.at+linger/8 {
+		b.at = max(b.at+linger, now)
+	}
+	*last = b.at
+	return b.at - now
+}
+
+// take orders what the dirty manuscripts have queued. Those that do not fit go first next time.
+func (p *partition) take(taken []*manuscript, notes wire.Writer) ([]*manuscript, wire.Writer) {
+	now := p.set.Stamp()
+	n := 0
+	var starved []*manuscript
+	for ; n < len(p.dirty) && len(notes) < commitBytes; n++ {
+		m := p.dirty[n]
+		m.dirty = false
+		if m.owner == nil {
+			continue
+		}
+		budget := commitBudget - len(notes)
+		m.take(&notes, budget, now)
+		taken = append(taken, m)
+		if budget <= 0 && m.owner.Waiting() {
+			m.dirty = true
+			starved = append(starved, m)
+		}
+	}
+	p.dirty = append(slices.Delete(p.dirty, 0, n), starved...)
+	return taken, notes
+}
+
+// append writes one commit, and returns where its first and last records are.
+func (p *partition) append(end store.Pos, notes []byte) (first, _ store.Pos, err error) {
+	ctx, cancel := p.set.Env.Timeout(host.StoreTimeout)
+	defer cancel()
+	return catalog.AppendCommit(ctx, p.store, p.number, catalog.Record{Addr: p.set.Addr, Epoch: p.epoch.Load()}, end, notes)
+}
+
+// nextTick returns the first tick after t. All of a server's partitions tick together, so the files that they then
+// write share the store's syncs.
+func (p *partition) nextTick(t time.Duration) time.Duration {
+	every := p.tickLength()
+	return t - t%every + every
+}
+
+func (p *partition) tickLength() time.Duration {
+	return max(time.Millisecond, min(2*host.Tick, p.roundLength()/4))
+}
+
+func (p *partition) tick() {
+	p.mu.Lock()
+	defer p.unlock()
+	if p.phase == stopped {
+		return
+	}
+	now := p.set.Env.Now()
+	p.set.Env.After(p.nextTick(now)-now, p.tick)
+	p.watchRecovery(now)
+	p.maintainAll(now)
+	if !p.committer && now-p.checked >= checkEvery {
+		p.checkEnd()
+	}
+	due := now-p.round.started >= p.roundLength() || p.hurried()
+	if due && !p.round.ending && p.doneWithRound() {
+		p.endRound()
+	}
+}
+
+// checkEnd stops an idle partition whose log has moved or gone back. Relays follow the log, so they would never bring
+// it the edit whose append would find that out, and no other server takes it while this one leads.
+func (p *partition) checkEnd() {
+	end, env := p.end, p.set.Env
+	p.checked = env.Now()
+	env.Go(func() {
+		ctx, cancel := env.Timeout(host.StoreTimeout)
+		defer cancel()
+		last, err := p.store.Last(ctx, catalog.PartitionLog(p.number))
+		p.mu.Lock()
+		moved := err == nil && last.Pos != end && p.end == end && !p.committer
+		p.mu.Unlock()
+		if moved {
+			p.stop(errDeposed)
+		}
+	})
+}

@@ -1,0 +1,176 @@
+package partition
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/compactor"
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
+)
+
+func (p *partition) lastRestore(manuscript string) owner.Restore {
+	r := p.recovery
+	id := cmp.Or(p.ownIDs[manuscript], r.ID)
+	return owner.Restore{ID: id, Recovering: r.Open(p.set.SurelyNow()), Loss: r.Loss, Began: uint64(max(0, r.Began.Unix()))}
+}
+
+// watchRecovery tells the manuscripts when the cluster's recovery is over, and gives the partition up when one begins.
+func (p *partition) watchRecovery(now time.Duration) {
+	if now-p.recoveryRead < catalog.RecoveryEvery {
+		return
+	}
+	p.recoveryRead = now
+	s := p.set
+	for _, m := range p.list {
+		if m.owner != nil {
+			m.owner.LastRestore = p.lastRestore(m.name)
+		}
+	}
+	p.copyKey()
+	if p.readingRecovery {
+		return
+	}
+	p.readingRecovery = true
+	closed := p.closedGaps()
+	s.Env.Go(func() {
+		ctx, cancel := s.Env.Timeout(host.StoreTimeout)
+		defer cancel()
+		setting, err := catalog.ChangeRecovery(ctx, s.Store, func(r *catalog.Recovery) {
+			maps.DeleteFunc(r.Gaps, func(name string, gap manuscriptlog.Gap) bool { return closed[name] == gap })
+			if r.Loss && !r.Open(s.SurelyNow()) {
+				r.Loss, r.Until = false, r.Began // see Encode; a slower clock must not take it for a restore's that goes on
+			}
+		})
+		p.mu.Lock()
+		p.readingRecovery = false
+		newLoss := setting.Loss && (!p.recovery.Loss || setting.Began.Unix() != p.recovery.Began.Unix())
+		same := setting.ID == p.recovery.ID && !newLoss && bytes.Equal(setting.Key, p.recovery.Key)
+		if err == nil && same {
+			p.recovery.Until = setting.Until
+			maps.DeleteFunc(p.recovery.Gaps, func(name string, _ manuscriptlog.Gap) bool { return closed[name].Last > 0 })
+		}
+		p.mu.Unlock()
+		if err == nil && !same {
+			p.stop(errNewRecovery)
+		}
+	})
+}
+
+// adopt takes up the furthest state that a laptop has offered, if there is one. The slow part is done without the lock,
+// and the adoption itself is one commit.
+func (m *manuscript) adopt() {
+	s, offer := m.partition.set, m.owner.NextOffer()
+	if m.adopting || s.Env.Now() < m.retryAt {
+		return
+	}
+	if m.owner.Merged != nil && m.owner.Merged != m.notedMerge {
+		m.keepMerged()
+		return
+	}
+	if offer == nil {
+		return
+	}
+	m.adopting = true
+	base, mustLook := m.owner.Tail(0).After, m.mustLookForBackups()
+	m.background(func() func() {
+		ctx, cancel := s.Env.Timeout(host.StoreTimeout)
+		defer cancel()
+		h, archive, err := m.file.Read(ctx)
+		var tellOfBackups func()
+		if err == nil {
+			tellOfBackups, err = m.lookForBackups(ctx, mustLook)
+		}
+		if err == nil {
+			offer.Past = h.Past
+			offer.Bases, err = s.compactor.Versions(m.name).Bases(ctx, s.SurelyNow())
+		}
+		var release func()
+		if err == nil {
+			release, err = s.compactor.ReserveForOffer(offer, archive)
+		}
+		if err == nil {
+			defer release()
+			// An offer that makes this panic stays marked as unsound, and is turned down.
+			_, _ = s.compactor.Compute(func() error { offer.Prepare(archive); return nil })
+		}
+		return func() {
+			m.adopting = false
+			switch {
+			case errors.Is(err, compactor.ErrTooHeavy):
+				m.owner.Park(offer, err)
+				s.Log.Error("a laptop's state must wait for an owner with more memory", "manuscript", m.name, "error", err)
+				m.adopt()
+			case err != nil:
+				m.fileFailed("read", err)
+			case m.fileDiverged(h, base):
+				m.reload(compactor.ErrDiverged)
+			case m.owner.ProvesLoss(offer):
+				m.adopting = true // the laptop offers again to the next owner
+				m.partition.reportLoss(m.name, "a laptop has read entries that the store lacks")
+			default:
+				tellOfBackups()
+				if wasMerging := offer.Merging(); m.owner.Adopt(offer) {
+					s.Log.Info("adopted a laptop's state", "manuscript", m.name, "reached", m.owner.Ledger().Recovery.Reached.Index)
+				} else if offer.Merging() && !wasMerging {
+					s.Log.Warn("a laptop's state cannot be adopted, and is merged by paragraphs", "manuscript", m.name, "why", offer.WhyMerging())
+				}
+				m.partition.commitSoon(m)
+			}
+		}
+	})
+}
+
+// keepMerged stores the state that was last merged as a base, once its edits are saved. If the owner dies in between, the
+// same changes may be merged again, which adds nothing unless somebody has changed those paragraphs meanwhile.
+func (m *manuscript) keepMerged() {
+	if !m.owner.MergedIsSaved() {
+		return
+	}
+	s, base, ledger := m.partition.set, m.owner.Merged, m.owner.Ledger().Clone()
+	log := s.compactor.VersionsOf(m.name, ledger)
+	m.adopting = true
+	m.background(func() func() {
+		ctx, cancel := s.Env.Timeout(compactor.JobTimeout)
+		defer cancel()
+		err := log.NoteLostImports(ctx, ledger, ledger.LostImports(base.Ledger))
+		if err == nil && s.cfg.KeepVersions > 0 {
+			err = log.KeepBases(ctx, []manuscriptlog.Base{*base}, s.Date(), s.cfg.KeepVersions)
+		}
+		return func() {
+			m.adopting = false
+			if err != nil {
+				m.fileFailed("keep a base of", err)
+				return
+			}
+			if s.cfg.KeepVersions > 0 {
+				m.owner.Merged = nil
+			} else {
+				m.notedMerge = base
+			}
+			m.adopt()
+		}
+	})
+}
+
+// copyKey sees to the partition's copy, unless that has been done. Nothing waits for it.
+func (p *partition) copyKey() {
+	if p.keyCopied {
+		return
+	}
+	p.keyCopied = true
+	s, key := p.set, p.recovery.Key
+	s.Env.Go(func() {
+		ctx, cancel := s.Env.Timeout(host.StoreTimeout)
+		defer cancel()
+		err := catalog.CopyKey(ctx, s.Store, s.Partitions, p.number, key)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.keyCopied = err == nil
+	})
+}

@@ -1,0 +1,8 @@
+package relay
+
+const (
+	Allowance      = allowance
+	CostOfData     = costOfData
+	ChannelBytes   = channelBytes
+	MaxLaptopQueue = maxLaptopQueue
+)

@@ -1,0 +1,132 @@
+package relay
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// This file is the relay's part in a protocol.Farewell. The note's key is all the authority that releasing a pin needs, since
+// whoever has left a manuscript has often lost access to it too. Adding a row needs more: a token that may take a pin, or a
+// note that was sealed under one.
+
+// costOfFarewell is for the manuscript that an owner may have to take up.
+const costOfFarewell = 10 * costOfOpen
+
+// epochOf returns a protocol.Farewell's.
+func epochOf(r catalog.Recovery, now time.Time) uint64 {
+	if r.Open(now) {
+		return 2*uint64(r.ID) + 2
+	}
+	return 2*uint64(r.ID) + 1
+}
+
+// handleFarewell answers one, unless it cannot be dealt with just now. The laptop then sends it again.
+func (l *Laptop) handleFarewell(data []byte) {
+	f, err := protocol.DecodeFarewell(slices.Clone(data))
+	if err != nil {
+		return
+	}
+	if len(f.Note) > 0 {
+		l.debt += costOfFarewell
+	}
+	rl, claims := l.relay, l.claims
+	rl.withRecovery(func(setting catalog.Recovery) {
+		now := rl.SurelyNow()
+		f.Epoch = epochOf(setting, now)
+		answer := func(f protocol.Farewell) { l.deliver(f.Frame(protocol.FramePong).Append(nil)) }
+		putOff := func(f protocol.Farewell) { answer(protocol.Farewell{Laptop: f.Laptop, Epoch: f.Epoch}) }
+		d, ok := protocol.OpenNote(setting.Key, f.Note)
+		if !ok {
+			answer(f)
+			return
+		}
+		d.Vouched = d.Vouched || claims.Level(d.Manuscript) >= auth.Comment
+		if d.Vouched || rl.cfg.AskHook == nil || !claims.AsksHook(d.Manuscript) {
+			rl.passOnFarewell(setting, now, f, d, answer)
+			return
+		}
+		rl.Env.Go(func() {
+			level, _, err := rl.cfg.AskHook(claims.Hook.Subject, d.Manuscript)
+			if err != nil {
+				rl.passOnFarewell(setting, now, f, d, putOff) // the pin can go all the same
+				return
+			}
+			d.Vouched = claims.LevelGiven(d.Manuscript, level) >= auth.Comment
+			rl.passOnFarewell(setting, now, f, d, answer)
+		})
+	})
+}
+
+// passOnFarewell tells the owner of a departure, if it may not know, and answers with the sealed note.
+func (rl *Relay) passOnFarewell(setting catalog.Recovery, now time.Time, f protocol.Farewell, d protocol.Departure, answer func(protocol.Farewell)) {
+	isFirst := slices.Equal(f.Note, d.Note()) // it follows the Leave itself
+	f.Note = d.Seal(setting.Key)
+	if isFirst && setting.ID == 0 {
+		answer(f)
+		return
+	}
+	request := callOf(d.Manuscript, link.Farewell, d.Key.ID())
+	request.Uint(d.Ask)
+	request.Bool(d.Vouched)
+	d.At.Write(&request)
+	rl.send(d.Manuscript, request, func(r link.Report, err error) {
+		if mayComeBack := r.Done; err != nil || mayComeBack && !setting.Open(now) {
+			return
+		}
+		if d.Vouched && r.Done && r.Ledger.NeverHad(d.Key.ID()) {
+			f.Note = nil // it must be sent again: the manuscript was not there, and a farewell makes none
+		}
+		answer(f)
+	})
+}
+
+// A recoveryCache lets all of a relay's laptops share one reading of the setting.
+type recoveryCache struct {
+	mu      sync.Mutex
+	setting catalog.Recovery
+	until   time.Duration            // it may be used before this
+	waiting []func(catalog.Recovery) // for the reading that is under way
+}
+
+// withRecovery calls use with a recent setting, now or later. It never does if that cannot be read, or has no key yet.
+func (rl *Relay) withRecovery(use func(catalog.Recovery)) {
+	c := &rl.recovery
+	c.mu.Lock()
+	setting, isFresh := c.setting, rl.Env.Now() < c.until
+	if !isFresh {
+		c.waiting = append(c.waiting, use)
+	}
+	isFirst := len(c.waiting) == 1
+	c.mu.Unlock()
+	if isFresh {
+		use(setting)
+	} else if isFirst {
+		rl.Env.Go(rl.refreshRecovery)
+	}
+}
+
+func (rl *Relay) refreshRecovery() {
+	ctx, cancel := rl.Env.Timeout(host.StoreTimeout)
+	defer cancel()
+	setting, _, err := catalog.ReadRecovery(ctx, rl.Store)
+	isRead := err == nil && len(setting.Key) > 0
+
+	c := &rl.recovery
+	c.mu.Lock()
+	waiting := c.waiting
+	c.waiting = nil
+	if isRead {
+		c.setting, c.until = setting, rl.Env.Now()+catalog.RecoveryEvery
+	}
+	c.mu.Unlock()
+	for i := 0; i < len(waiting) && isRead; i++ {
+		waiting[i](setting)
+	}
+}

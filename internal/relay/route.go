@@ -1,0 +1,362 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/transport"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// How a relay watches an owner.
+const (
+	suspectAfter  = 300 * time.Millisecond  // of silence, it pings; a tick later, it looks for a new owner
+	pingIdle      = 2 * time.Second         // of silence when nothing was sent
+	cutOffAfter   = 1300 * time.Millisecond // without an answer, TCP may be backing off
+	handOverTakes = 20 * time.Millisecond
+)
+
+// A route is a relay's way to one partition. It finds the owner by reading the end of the partition's log, where every
+// record names its writer. That is called a look.
+//
+//	            a look names an owner             the owner answers
+//	searching  ---------------------->  dialing  ------------------>  connected
+//	    ^                                  |                              |
+//	    +-------- the link closes ---------+                              |
+//	    +-------- reset: the link closes, or a look names a newer owner --+
+//
+// Laptops' frames wait until it is connected, so a failed dial costs them nothing. A reset ends their channels, and they
+// open their manuscripts again. A route never concludes that a silent owner is dead: it looks, and the log decides.
+type route struct {
+	relay     *Relay
+	partition int
+
+	mu       sync.Mutex
+	channels map[uint64]*channel
+	sessions uint64 // the last that a channel was given
+	state    routeState
+	link     *uplink     // nil exactly while it is searching
+	out      wire.Writer // frames that wait; empty while it is connected
+
+	heard     time.Duration // from the owner
+	expecting time.Duration // since when the owner should have said something; or 0
+	pinged    time.Duration
+	stuck     bool // the owner says that it cannot commit
+
+	looking bool          // a look is under way, in any state
+	looked  time.Duration // when one last succeeded
+	epoch   uint64        // of the owner that it found
+}
+
+type routeState int
+
+const (
+	searching routeState = iota
+	dialing
+	connected
+)
+
+// An uplink is one attempt to reach one owner.
+type uplink struct {
+	route *route
+	conn  transport.Conn
+	epoch uint64
+
+	batch   []delivery // only for Receive
+	scratch []byte
+}
+
+type delivery struct {
+	to   *channel
+	kind byte
+	data []byte
+}
+
+func (rl *Relay) routeOf(name string) *route {
+	return rl.routes[catalog.PartitionOf(name, len(rl.routes))]
+}
+
+func (r *route) open(c *channel, kind byte, data []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sessions++
+	c.session, r.channels[r.sessions] = r.sessions, c
+	r.put(kind, c.session, data)
+	if r.state == searching {
+		r.look()
+	}
+}
+
+func (r *route) forward(c *channel, msg []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.channels[c.session] == c {
+		r.put(link.FrameData, c.session, msg)
+	}
+}
+
+func (r *route) close(c *channel) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.channels[c.session] == c {
+		delete(r.channels, c.session)
+		r.put(link.FrameClose, c.session, nil)
+	}
+}
+
+func (r *route) put(kind byte, session uint64, data []byte) {
+	transport.PutFrame(&r.out, kind, session, data)
+	if r.expecting == 0 {
+		r.expecting = r.relay.Env.Now()
+	}
+	r.flush()
+}
+
+// flush sends what waits, if the owner has answered.
+func (r *route) flush() {
+	if r.state == connected {
+		transport.Flush(r.link.conn, &r.out)
+	}
+}
+
+// tickRoutes lets one of the routes that are in doubt look, each in turn. When the store is slow, all of them are on every
+// relay, and would make it slower. Once one finds a new owner the others probably have one too, and do not wait.
+func (rl *Relay) tickRoutes() {
+	hurry := rl.Env.Now() < time.Duration(rl.newOwner.Load())+time.Second
+	first, taken := rl.turn, false
+	for i := range rl.routes {
+		n := (first + i) % len(rl.routes)
+		if rl.routes[n].tick(hurry || !taken) && !taken {
+			rl.turn, taken = n+1, true
+		}
+	}
+}
+
+// tick watches the owner, and reports whether it is in doubt.
+func (r *route) tick(mayLook bool) (inDoubt bool) {
+	r.mu.Lock()
+	now := r.relay.Env.Now()
+	if why := r.reasonToReset(now); why != nil {
+		r.reset(why)
+		return false
+	}
+	defer r.mu.Unlock()
+	if len(r.channels) > 0 && r.expecting == 0 && now-r.heard > pingIdle {
+		r.expecting = now - suspectAfter
+	}
+	silence := r.silence(now)
+	if r.expecting == 0 && !r.stuck {
+		return false
+	}
+
+	if r.state == connected && (r.stuck || silence >= suspectAfter) && now-r.pinged >= suspectAfter {
+		r.pinged = now
+		r.put(link.FramePing, 0, nil)
+	}
+	inDoubt = r.state == searching || r.stuck || silence >= suspectAfter+host.Tick
+	firstLook := !r.stuck && r.looked < r.expecting // in this silence, which waits for no turn
+	if inDoubt && (mayLook || firstLook) {
+		r.look()
+	}
+	return inDoubt
+}
+
+// silence returns for how long the owner has owed an answer.
+func (r *route) silence(now time.Duration) time.Duration {
+	if r.expecting == 0 {
+		return 0
+	}
+	return now - r.expecting
+}
+
+// reasonToReset returns what to tell the laptops if the route should start again, or nil.
+func (r *route) reasonToReset(now time.Duration) *protocol.Refusal {
+	unused := len(r.channels) == 0
+	switch {
+	case unused && (r.state != connected || now-r.heard > time.Minute):
+		return link.RefuseMoved
+	case unused && r.silence(now) > cutOffAfter:
+		return link.RefuseMoved // TCP may still be backing off when the link is next needed
+	case len(r.out) > transport.MaxQueue || r.link != nil && r.link.conn.Queued() > transport.MaxQueue:
+		return refuseElsewhere
+	case r.silence(now) > link.GiveUpAfter:
+		r.relay.Log.Warn("cannot reach a partition's owner", "partition", r.partition, "for", r.silence(now))
+		return refuseElsewhere
+	}
+	return nil
+}
+
+// reset drops the link and every channel on it. It releases the lock.
+func (r *route) reset(why *protocol.Refusal) {
+	if r.link != nil {
+		r.link.conn.Close()
+	}
+	var channels []*channel
+	for _, session := range slices.Sorted(maps.Keys(r.channels)) {
+		channels = append(channels, r.channels[session])
+	}
+	clear(r.channels)
+	r.state, r.link, r.out = searching, nil, nil
+	r.expecting, r.stuck = 0, false
+	r.mu.Unlock()
+	for _, c := range channels {
+		c.ended(why)
+	}
+}
+
+func (r *route) stop() {
+	r.mu.Lock()
+	r.reset(refuseElsewhere)
+}
+
+// look finds the owner, and dials it if it is not the one in use.
+func (r *route) look() {
+	if r.looking || r.relay.Stopped() {
+		return
+	}
+	r.looking = true
+	env := r.relay.Env
+	env.Go(func() {
+		ctx, cancel := env.Timeout(host.StoreTimeout)
+		defer cancel()
+		head, err := r.relay.Store.Peek(ctx, catalog.PartitionLog(r.partition))
+		owner, _ := catalog.ReadRecord(head)
+		r.found(owner, err)
+	})
+}
+
+// found acts on the outcome of a look. The record is empty if that failed, or the partition has never had an owner.
+func (r *route) found(owner catalog.Record, err error) {
+	rl := r.relay
+	r.mu.Lock()
+	r.looking = false
+	if err == nil {
+		r.looked = rl.Env.Now()
+		if r.epoch != 0 && r.epoch != owner.Epoch {
+			rl.newOwner.Store(int64(r.looked))
+		}
+		r.epoch = owner.Epoch
+	}
+	if owner.Addr != "" && r.silence(rl.Env.Now()) >= 2*suspectAfter {
+		rl.Store.Announce(link.UnreachableTopic+owner.Addr, nil)
+	}
+	inUse := r.link != nil && r.link.epoch == owner.Epoch
+	switch {
+	case owner.Addr == "" || inUse || rl.Stopped():
+	case r.state == connected:
+		r.reset(link.RefuseMoved)
+		return
+	default:
+		r.dial(owner)
+	}
+	r.mu.Unlock()
+}
+
+// search is look, for a caller without the lock.
+func (r *route) search() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.look()
+}
+
+// lookAgain does not wait for a tick. The log named an owner that has only just given up, so the next is about to write.
+func (r *route) lookAgain() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.state == searching && len(r.channels) > 0 {
+		r.look()
+	}
+}
+
+func (r *route) dial(owner catalog.Record) {
+	if r.link != nil {
+		r.link.conn.Close()
+	}
+	r.state = dialing
+	r.link = &uplink{route: r, epoch: owner.Epoch}
+	r.link.conn = r.relay.Env.Dial(owner.Addr, r.link)
+	var hello wire.Writer
+	transport.PutFrame(&hello, link.FrameHello, uint64(r.partition), []byte(link.Version))
+	r.link.conn.Send(hello)
+}
+
+func (u *uplink) Closed() {
+	r := u.route
+	r.mu.Lock()
+	if r.link == u && r.state == connected {
+		r.reset(link.RefuseMoved)
+		return
+	}
+	if r.link == u {
+		r.state, r.link = searching, nil // nothing was sent yet, so it can wait for the next
+		if env := r.relay.Env; r.expecting != 0 && env.Now()-r.expecting < suspectAfter {
+			env.After(handOverTakes, r.lookAgain)
+		}
+	}
+	r.mu.Unlock()
+}
+
+func (u *uplink) Receive(msg []byte) time.Duration {
+	r := u.route
+	r.mu.Lock()
+	if r.link != u {
+		r.mu.Unlock()
+		return 0
+	}
+	r.heard, r.expecting, r.stuck = r.relay.Env.Now(), 0, false
+	if r.state == dialing {
+		r.state, r.expecting = connected, r.heard
+		r.flush()
+	}
+	// A FrameAlso only names a further receiver of the next frame, so batch[shared:] still waits for its data.
+	batch, shared := u.batch[:0], 0
+	sound := transport.EachFrame(msg, func(kind byte, number uint64, data []byte) {
+		if kind == link.FramePong {
+			r.stuck = number == 1
+			return
+		}
+		if c := r.channels[number]; c != nil {
+			batch = append(batch, delivery{to: c})
+			if kind == link.FrameClose || c.reply != nil {
+				delete(r.channels, number)
+			}
+		}
+		for ; kind != link.FrameAlso && shared < len(batch); shared++ {
+			batch[shared].kind, batch[shared].data = kind, data
+		}
+	})
+	r.mu.Unlock()
+
+	sent := 0
+	for _, d := range batch[:shared] {
+		switch c := d.to; {
+		case d.kind == link.FrameClose:
+			if why := protocol.DecodeRefusal(d.data); why != nil {
+				c.ended(why)
+			}
+		case c.reply != nil:
+			c.reply(d.data, nil)
+		default:
+			u.scratch = protocol.Frame{Channel: c.number, Data: d.data}.Append(u.scratch[:0])
+			c.laptop.deliver(u.scratch)
+			if c.laptop.served.Load() == 0 {
+				c.laptop.served.Store(int64(r.relay.Env.Now()))
+			}
+			sent += len(u.scratch)
+		}
+	}
+	r.relay.metrics.Deliveries.Add(float64(shared))
+	r.relay.metrics.BytesOut.Add(float64(sent))
+	clear(batch)
+	u.batch = batch
+	if !sound {
+		u.conn.Close()
+	}
+	return 0
+}

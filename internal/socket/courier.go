@@ -1,0 +1,135 @@
+package socket
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A write to a socket costs far more than the frames in it, so the courier makes as few as it can:
+//
+//   - It writes in rounds, once to each laptop that has frames waiting. A server that falls behind has longer rounds,
+//     sends more with each write, and so catches up.
+//   - It keeps one laptop's writes an interval apart on average. The first few after a lull go at once, so a laptop in
+//     an ordinary manuscript is not delayed, while one in a crowd gets many keystrokes with each write.
+//   - It lengthens the interval while the network is congested. See congestion.
+type courier struct {
+	congestion congestion
+
+	mu      sync.Mutex
+	waiting []delayedWrite
+	running bool
+	timer   *time.Timer // starts a round when the first of the waiting writes is due
+}
+
+// A delayedWrite is a socket with frames to write, and the earliest time for that.
+type delayedWrite struct {
+	socket *laptopConn
+	due    time.Duration
+}
+
+const (
+	// writeBurst is how far a socket's writes may run ahead of their interval.
+	writeBurst = 20 * time.Millisecond
+	// writeSlack lets a write go a little early, so that those which are due at about the same time share a round.
+	writeSlack = 2 * time.Millisecond
+	// writeChunk is so many writes, or about half a millisecond. A longer round is shared among several goroutines.
+	writeChunk = 64
+)
+
+var clockOrigin = time.Now()
+
+// realNow is the clock of the parts that never run in the simulator.
+func realNow() time.Duration { return time.Since(clockOrigin) }
+
+func newCourier(interval time.Duration) *courier {
+	return &courier{congestion: congestion{least: interval, interval: interval, queueDelay: func() time.Duration { return 0 }}}
+}
+
+// call asks for a socket to be flushed, at the given time or soon after.
+func (k *courier) call(c *laptopConn, due time.Duration) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.waiting = append(k.waiting, delayedWrite{c, due})
+	if !k.running {
+		k.running = true
+		go k.run()
+	}
+}
+
+func (k *courier) wake() {
+	k.mu.Lock()
+	wasRunning := k.running
+	k.running = true
+	k.mu.Unlock()
+	if !wasRunning {
+		k.run()
+	}
+}
+
+// run makes rounds until no write is due.
+func (k *courier) run() {
+	var round []*laptopConn
+	for {
+		now := realNow()
+		round = k.takeDue(round[:0], now)
+		if len(round) == 0 {
+			return
+		}
+		writeRound(round, now, k.congestion.currentInterval(now))
+	}
+}
+
+// takeDue collects the next round. If that is empty, it stops the courier until the next call or the next due write.
+func (k *courier) takeDue(round []*laptopConn, now time.Duration) []*laptopConn {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	later, soonest := k.waiting[:0], time.Duration(0)
+	for _, w := range k.waiting {
+		if w.due <= now+writeSlack {
+			round = append(round, w.socket)
+			continue
+		}
+		if later = append(later, w); soonest == 0 || w.due < soonest {
+			soonest = w.due
+		}
+	}
+	clear(k.waiting[len(later):])
+	k.waiting = later
+
+	k.running = len(round) > 0
+	switch {
+	case k.running || len(later) == 0:
+	case k.timer == nil:
+		k.timer = time.AfterFunc(soonest-now, k.wake)
+	default:
+		k.timer.Reset(soonest - now)
+	}
+	return round
+}
+
+// writeRound flushes the sockets. It leaves a core free for reading and committing.
+func writeRound(round []*laptopConn, now, interval time.Duration) {
+	var taken atomic.Int64
+	write := func() {
+		for {
+			from := int(taken.Add(writeChunk)) - writeChunk
+			if from >= len(round) {
+				return
+			}
+			if from > 0 {
+				runtime.Gosched() // with few cores, commits would otherwise wait for the whole round
+			}
+			for _, c := range round[from:min(from+writeChunk, len(round))] {
+				c.flushPaced(now, interval)
+			}
+		}
+	}
+	var helpers sync.WaitGroup
+	for range min(len(round)/(2*writeChunk), runtime.GOMAXPROCS(0)-2) {
+		helpers.Go(write)
+	}
+	write()
+	helpers.Wait()
+}

@@ -1,0 +1,51 @@
+// Package socket holds laptops' WebSockets for a relay, tens of thousands at a time. It limits TLS handshakes, bounds what
+// a connection can make the server hold, and reads and writes in rounds, since a system call costs more than a keystroke.
+//
+// It uses the real clock and network. The simulator leaves it out, and connects its laptops straight to the relay.
+package socket
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/stetsync/stet/internal/relay"
+	"github.com/stetsync/stet/internal/transport"
+)
+
+// DefaultWriteInterval is the usual Config.WriteInterval.
+const DefaultWriteInterval = 8 * time.Millisecond
+
+// Config is an Endpoint's settings. All must be set.
+type Config struct {
+	Accept        func(transport.Conn) *relay.Laptop
+	WriteInterval time.Duration        // the least between writes to a laptop that gets many edits
+	Anonymous     int                  // connections at a time that have shown no token
+	QueueDelay    func() time.Duration // at this server's own end of the network
+	Metrics       Metrics
+}
+
+// Metrics are what an Endpoint counts.
+type Metrics struct {
+	Writes  prometheus.Counter
+	Crowded prometheus.Counter // connections closed for Config.Anonymous
+}
+
+// An Endpoint is the side of one server that laptops connect to.
+type Endpoint struct {
+	cfg     Config
+	courier *courier
+	lobby   lobby
+}
+
+// New returns an endpoint. It serves through an HTTP server: see ServeSync.
+func New(cfg Config) *Endpoint {
+	e := &Endpoint{cfg: cfg, courier: newCourier(cfg.WriteInterval)}
+	e.courier.congestion.queueDelay = cfg.QueueDelay
+	return e
+}
+
+// WriteInterval returns the present time between writes to a busy laptop.
+func (e *Endpoint) WriteInterval() time.Duration {
+	return time.Duration(e.courier.congestion.reported.Load())
+}

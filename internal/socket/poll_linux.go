@@ -1,0 +1,244 @@
+package socket
+
+import (
+	"io"
+	"iter"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/transport"
+)
+
+// Waking a goroutine for each keystroke costs more than all the work on it. So laptops' sockets are taken away from
+// the runtime, and a poller visits those with input every so often. Each reader is a coroutine of the poller, so the
+// TLS and WebSocket libraries still see an ordinary blocking connection.
+const (
+	pollEvery = 2 * time.Millisecond // at least; see host.Lingering
+	idleAfter = 10                   // empty rounds; then the poller sleeps until there is input
+	turnBytes = 64 << 10             // read from one laptop in one round
+
+	worthPolling = 12 // laptops with input; a round wakes a thread, and sends a message to every owner
+)
+
+type poller struct {
+	fd    int
+	mu    sync.Mutex
+	conns map[int32]*polledConn
+}
+
+var pollers = sync.OnceValue(func() (list []*poller) {
+	for range (runtime.GOMAXPROCS(0) + 7) / 8 {
+		if fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC); err == nil {
+			p := &poller{fd: fd, conns: map[int32]*polledConn{}}
+			list = append(list, p)
+			go p.run()
+		}
+	}
+	return list
+})
+
+func (p *poller) run() {
+	events := make([]unix.EpollEvent, 4096)
+	pace := host.Lingering{Worth: worthPolling}
+	for empty := 0; ; {
+		started := realNow()
+		n, _ := unix.EpollWait(p.fd, events, 0)
+		empty++
+		if n > 0 {
+			p.visit(events[:n])
+			pace.Count(uint64(n))
+			empty = 0
+		}
+		if empty < idleAfter || !p.sleep() {
+			time.Sleep(started + pace.Linger(started, pollEvery) - realNow())
+		}
+	}
+}
+
+func (p *poller) visit(events []unix.EpollEvent) {
+	transport.ReadRounds.Begin()
+	defer transport.ReadRounds.End()
+	for _, e := range events {
+		p.mu.Lock()
+		c := p.conns[e.Fd]
+		p.mu.Unlock()
+		if c != nil {
+			c.turn = turnBytes
+			c.resume()
+		}
+	}
+}
+
+// sleep lends the poller to the runtime until some socket has input.
+func (p *poller) sleep() bool {
+	f, err := borrow(p.fd)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	raw, err := f.SyscallConn()
+	return err == nil && nil == raw.Read(func(uintptr) bool {
+		n, _ := unix.EpollWait(p.fd, make([]unix.EpollEvent, 1), 0)
+		return n > 0
+	})
+}
+
+// borrow returns a copy of a descriptor on which goroutines can wait.
+func borrow(fd int) (*os.File, error) {
+	copied, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	unix.SetNonblock(copied, true)
+	return os.NewFile(uintptr(copied), "socket"), nil
+}
+
+type polledConn struct {
+	poller *poller
+	resume func() (struct{}, bool)
+	yield  func(struct{}) bool
+	turn   int         // bytes that it may still read before it yields
+	wake   *time.Timer // ends the latest pause
+
+	mu sync.Mutex // so that the descriptor is never used after it is closed
+	fd int        // -1 once closed; only the reader changes it
+}
+
+// pollConn moves a connection's socket to a poller, or returns nil if it cannot.
+func pollConn(conn net.Conn) rawConn {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok || len(pollers()) == 0 {
+		return nil
+	}
+	fd := -1
+	if raw, err := tcp.SyscallConn(); err == nil {
+		raw.Control(func(original uintptr) { fd, _ = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	}
+	if fd < 0 {
+		return nil
+	}
+	conn.Close()
+	return &polledConn{poller: pollers()[fd%len(pollers())], fd: fd}
+}
+
+func (c *polledConn) serve(reader func()) {
+	p, fd := c.poller, c.fd
+	c.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
+		c.yield = yield
+		reader()
+		c.watch(unix.EPOLL_CTL_DEL, 0)
+		p.mu.Lock()
+		delete(p.conns, int32(fd))
+		p.mu.Unlock()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.fd = -1
+		unix.Close(fd)
+	})
+	p.mu.Lock()
+	p.conns[int32(fd)] = c
+	err := c.watch(unix.EPOLL_CTL_ADD, unix.EPOLLIN)
+	if err != nil {
+		delete(p.conns, int32(fd))
+	}
+	p.mu.Unlock()
+	if err != nil {
+		c.shut()
+		for more := true; more; {
+			c.turn = turnBytes
+			_, more = c.resume()
+		}
+	}
+}
+
+func (c *polledConn) watch(op int, events uint32) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return unix.EpollCtl(c.poller.fd, op, c.fd, &unix.EpollEvent{Events: events, Fd: int32(c.fd)})
+}
+
+// transfer is a read or a write that cannot block, so the scheduler need not be told of it.
+func transfer(trap uintptr, fd int, b []byte) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(trap, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), unix.MSG_NOSIGNAL, 0, 0)
+	return int(n), errno
+}
+
+func (c *polledConn) read(b []byte) (int, error) {
+	for len(b) > 0 {
+		if c.turn <= 0 {
+			c.yield(struct{}{})
+		}
+		n, errno := transfer(unix.SYS_RECVFROM, c.fd, b)
+		c.turn -= n
+		if n < len(b) {
+			c.turn = 0 // there is no more, so save the call that would say so
+		}
+		switch {
+		case errno == unix.EAGAIN || errno == unix.EINTR:
+		case errno != 0:
+			return 0, errno
+		case n == 0:
+			return 0, io.EOF
+		default:
+			return n, nil
+		}
+	}
+	return 0, nil
+}
+
+func (c *polledConn) pause(d time.Duration) {
+	if d <= 0 {
+		return
+	}
+	if c.wake != nil {
+		c.wake.Stop() // messages that were already buffered have made the pause longer
+	}
+	c.watch(unix.EPOLL_CTL_MOD, 0)
+	c.wake = time.AfterFunc(d, func() { c.watch(unix.EPOLL_CTL_MOD, unix.EPOLLIN) })
+	c.turn = 0
+}
+
+func (c *polledConn) tryWrite(b []byte) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n, errno := transfer(unix.SYS_SENDTO, c.fd, b); errno == 0 {
+		return n
+	}
+	return 0
+}
+
+func (c *polledConn) write(b []byte) error {
+	c.mu.Lock()
+	f, err := borrow(c.fd)
+	c.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	f.SetWriteDeadline(time.Now().Add(unreadFor))
+	_, err = f.Write(b)
+	return err
+}
+
+func (c *polledConn) resent() uint32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	info, err := unix.GetsockoptTCPInfo(c.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return info.Total_retrans
+}
+
+func (c *polledConn) shut() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	unix.Shutdown(c.fd, unix.SHUT_RDWR)
+}
