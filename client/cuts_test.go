@@ -12,7 +12,9 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/lab/slow"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -46,7 +48,7 @@ func TestAPartitionIsCutThoughAnotherHoldsEveryPlace(t *testing.T) {
 	write("letter")
 	var books []string
 	for i := 0; len(books) < places; i++ {
-		if name := fmt.Sprint("book", i); server.PartitionOf(name, partitions) == (server.PartitionOf("letter", partitions)+1)%partitions {
+		if name := fmt.Sprint("book", i); catalog.PartitionOf(name, partitions) == (catalog.PartitionOf("letter", partitions)+1)%partitions {
 			books = append(books, name)
 			write(name)
 		}
@@ -54,7 +56,7 @@ func TestAPartitionIsCutThoughAnotherHoldsEveryPlace(t *testing.T) {
 
 	st.holding.Store(true)
 	for _, name := range books {
-		go s.Servers[0].Call(t.Context(), name, server.Cut, 0)
+		go s.Servers[0].Call(t.Context(), name, link.Cut, 0)
 	}
 	s.Eventually("their cuts have every place", func() bool { return st.held.Load() >= places })
 	write("letter")
@@ -70,7 +72,7 @@ func TestOnePartitionDoesNotKeepEveryPlaceForCuts(t *testing.T) {
 	letter := s.Synced(s.Laptop(client.Options{Token: s.Token("ann", write)}), "letter")
 	check(t, letter.Insert(0, "Dear Sir. A secret."), letter.WaitSaved(s.Ctx))
 	cuts := func(name string) uint32 {
-		return apitest.Must(s.Servers[0].Call(s.Ctx, name, server.Stat, 0)).Ledger.Newest().Cut
+		return apitest.Must(s.Servers[0].Call(s.Ctx, name, link.Stat, 0)).Ledger.Newest().Cut
 	}
 
 	ben, chapter := s.Laptop(client.Options{Token: s.Token("ben", write)}), noiseText(0, fullSizeBytes/3)
@@ -81,7 +83,7 @@ func TestOnePartitionDoesNotKeepEveryPlaceForCuts(t *testing.T) {
 	var books []string
 	for i := 1; len(books) < 24; i++ {
 		name := fmt.Sprint("book", i)
-		if server.PartitionOf(name, partitions) != (server.PartitionOf("letter", partitions)+1)%partitions {
+		if catalog.PartitionOf(name, partitions) != (catalog.PartitionOf("letter", partitions)+1)%partitions {
 			continue
 		}
 		books = append(books, name)

@@ -17,6 +17,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -406,7 +407,7 @@ func TestAForgottenLaptopBringsItsWordsBackWhileAnAdoptionIsUnsealed(t *testing.
 	watched.refusesFiles.Store(true)
 	ann.laptop.SetOffline(false)
 	s.Eventually("Ann's state is adopted", func() bool {
-		report, err := s.Servers[0].Call(s.Ctx, "novel", server.Stat, 0)
+		report, err := s.Servers[0].Call(s.Ctx, "novel", link.Stat, 0)
 		return err == nil && report.Ledger.Adopted > report.Ledger.Sealed
 	})
 	ben.laptop.SetOffline(false)

@@ -18,6 +18,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/release"
@@ -113,7 +114,7 @@ func TestAForgedStateDoesNoMoreThanEditsCould(t *testing.T) {
 			s.offer(state, attestation)
 			if c.endRecovery {
 				s.endRecovery()
-				go s.Servers[0].Call(s.Ctx, "novel", server.Cut, 0)
+				go s.Servers[0].Call(s.Ctx, "novel", link.Cut, 0)
 				time.Sleep(time.Second)
 			}
 
@@ -296,7 +297,7 @@ func TestAnOfferThatDoesNotFitInMemoryWaitsAndIsReported(t *testing.T) {
 	ann.laptop.SetOffline(false)
 	node := s.Servers[0]
 	s.Eventually("the offer is dealt with", func() bool {
-		return len(node.Stuck()) > 0 || apitest.Must(node.Call(s.Ctx, "novel", server.Stat, 0)).Ledger.Recovery.Adoptions > 0
+		return len(node.Stuck()) > 0 || apitest.Must(node.Call(s.Ctx, "novel", link.Stat, 0)).Ledger.Recovery.Adoptions > 0
 	})
 	if stuck := node.Stuck(); len(stuck) != 1 || !strings.Contains(stuck[0].Reason, "a laptop's state is too heavy") {
 		t.Fatalf("it was loaded, and these are stuck: %v", stuck)

@@ -11,9 +11,9 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -193,7 +193,7 @@ func TestAnImportThatWasBroughtBackIsKnownAfterItsLedgerHasForgottenIt(t *testin
 			monday := s.backUp()
 			s.Do(200, s.Admin, "PUT", novelInMarkdown, file)
 			ledger := func() *manuscriptlog.Ledger {
-				return apitest.Must(s.Servers[0].Call(s.Ctx, "novel", server.Stat, 0)).Ledger
+				return apitest.Must(s.Servers[0].Call(s.Ctx, "novel", link.Stat, 0)).Ledger
 			}
 			members := ledger().Members
 			lost := members[len(members)-1].ID

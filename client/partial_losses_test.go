@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
@@ -57,7 +58,7 @@ func TestASecondLossTakesNoWordsThatAreSavedAfterIt(t *testing.T) {
 			end := apitest.Must(disks.Last(s.Ctx, partition)).Number
 			s.Eventually("only the file has the novel's start", func() bool { return apitest.Must(disks.Read(s.Ctx, partition, 0))[0].Number > end })
 			s.Stop()
-			check(t, server.ReportLoss(s.Ctx, disks, 7, time.Now().Add(-time.Hour)))
+			check(t, catalog.ReportLoss(s.Ctx, disks, 7, time.Now().Add(-time.Hour)))
 			s.Start(server.Config{Store: disks, Partitions: 1, EraseWithin: time.Hour})
 			ann.sync()
 			if ended {
@@ -73,12 +74,12 @@ func TestASecondLossTakesNoWordsThatAreSavedAfterIt(t *testing.T) {
 			ann.goOffline()
 			s.retire(ann)
 			s.Eventually("the file has all that", func() bool {
-				a, err := server.ReadFile(apitest.Must(disks.Read(s.Ctx, store.Log{Kind: store.Manuscript, Name: "novel"}, 0)))
+				a, err := catalog.ReadFile(apitest.Must(disks.Read(s.Ctx, store.Log{Kind: store.Manuscript, Name: "novel"}, 0)))
 				return err == nil && apitest.Must(a.LedgerAt(a.Last())).Members[0].Gone()
 			})
 
 			s.Stop()
-			check(t, server.ReportLoss(s.Ctx, disks, 9, time.Now()))
+			check(t, catalog.ReportLoss(s.Ctx, disks, 9, time.Now()))
 			mixed := apitest.Split(disks, old, func(log store.Log) bool { return log.Kind == store.Partition })
 			s.Start(server.Config{Store: mixed, Partitions: 1, EraseWithin: time.Hour})
 			ben.typeAfter("Seven", " salted")
@@ -106,9 +107,9 @@ func TestALossThatTakesTheClustersKeyIsStillRecoveredExactly(t *testing.T) {
 	ann.goOffline()
 
 	lostHomes := []int{
-		server.RecoveryLog.Group(partitions) % partitions,
+		catalog.RecoveryLog.Group(partitions) % partitions,
 		store.Log{Kind: store.Manuscript, Name: "novel"}.Group(partitions) % partitions,
-		server.PartitionOf("novel", partitions),
+		catalog.PartitionOf("novel", partitions),
 	}
 	isLost := func(log store.Log) bool { return slices.Contains(lostHomes, log.Group(partitions)%partitions) }
 	s.Eventually("each partition has a copy", func() bool {
@@ -117,7 +118,7 @@ func TestALossThatTakesTheClustersKeyIsStillRecoveredExactly(t *testing.T) {
 	})
 	s.Stop()
 	left := apitest.Split(disks, new(store.Memory), isLost)
-	check(t, server.ReportLoss(s.Ctx, left, 7, time.Now()))
+	check(t, catalog.ReportLoss(s.Ctx, left, 7, time.Now()))
 	s.Start(server.Config{Store: left, Partitions: partitions})
 	ann.sync()
 	ben.sync()

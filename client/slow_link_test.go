@@ -24,9 +24,12 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/lab/slow"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/socket"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -84,7 +87,7 @@ func simulate(t *testing.T, test func(*testing.T, *simulatedSite)) {
 		s := &simulatedSite{t: t, secret: auth.NewSecret(), conns: make(chan net.Conn), closed: make(chan struct{})}
 		web := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.mux.Load().ServeHTTP(w, r) })}
 		s.start(new(store.Memory))
-		go web.Serve(server.Listener(s))
+		go web.Serve(socket.Listener(s))
 		t.Cleanup(func() {
 			s.stop()
 			web.Close()
@@ -100,7 +103,7 @@ func (s *simulatedSite) start(st store.Store) {
 	ctx, cancel := context.WithCancel(context.Background())
 	cfg := server.Config{Addr: "local", Store: st, Partitions: simulatedPartitions, Logger: slog.New(slog.DiscardHandler)}
 	cfg.Leads = func(partition int) bool { return !s.down[partition].Load() }
-	check(s.t, server.CheckLayout(ctx, st, simulatedPartitions))
+	check(s.t, catalog.CheckLayout(ctx, st, simulatedPartitions))
 	access := apitest.Must(api.LoadAccess(ctx, s.secret, st))
 	cfg.Verify = access.Verify
 	one, mux := server.Start(cfg, nil, s.secret.NodeTLS()), http.NewServeMux()
@@ -124,13 +127,13 @@ func (s *simulatedSite) do(method, path string) (status int, body []byte) {
 }
 
 // laptop opens a new one. If it has no link, its network takes no time.
-func (s *simulatedSite) laptop(subject string, level auth.Level, link *slowLink) *client.Laptop {
+func (s *simulatedSite) laptop(subject string, level auth.Level, slow *slowLink) *client.Laptop {
 	o := client.Options{Servers: []string{"stet.test:80"}, Token: s.token(subject, level), Dial: s.connect}
-	if link != nil {
-		if link.connect == nil {
-			link.connect = s.connect
+	if slow != nil {
+		if slow.connect == nil {
+			slow.connect = s.connect
 		}
-		o.Dial = link.dial
+		o.Dial = slow.dial
 	}
 	l := apitest.Must(client.Open(s.t.TempDir(), o))
 	s.t.Cleanup(func() { l.Close() })
@@ -139,10 +142,10 @@ func (s *simulatedSite) laptop(subject string, level auth.Level, link *slowLink)
 
 // goAway makes a laptop that has missed a cut in each of its books.
 func (s *simulatedSite) goAway(names []string, bytes int) *returningLaptop {
-	link := new(slowLink)
-	r := sendAway(s.t, s.laptop("ann", auth.Write, link), s.laptop("ben", auth.Admin, nil), link, names, bytes)
+	slow := new(slowLink)
+	r := sendAway(s.t, s.laptop("ann", auth.Write, slow), s.laptop("ben", auth.Admin, nil), slow, names, bytes)
 	for _, name := range names {
-		apitest.Must(s.server.Call(s.t.Context(), name, server.Cut, 0))
+		apitest.Must(s.server.Call(s.t.Context(), name, link.Cut, 0))
 	}
 	time.Sleep(5 * time.Minute)
 	return r
@@ -151,8 +154,8 @@ func (s *simulatedSite) goAway(names []string, bytes int) *returningLaptop {
 // recoverBooks has Ann add a word to each of her books after a backup. The cluster is then lost and restored, and she
 // returns at some speed. Only her laptop has the words, which the lost cluster had saved.
 func (s *simulatedSite) recoverBooks(books, size int, bytesASecond int64, patience time.Duration) {
-	t, link, names := s.t, new(slowLink), bookNames(books)
-	ann, ben := s.laptop("ann", auth.Write, link), s.laptop("ben", auth.Admin, nil)
+	t, slow, names := s.t, new(slowLink), bookNames(books)
+	ann, ben := s.laptop("ann", auth.Write, slow), s.laptop("ben", auth.Admin, nil)
 	var held []*client.Manuscript
 	for i, name := range names {
 		m := apitest.Must(ben.Manuscript(name))
@@ -173,14 +176,14 @@ func (s *simulatedSite) recoverBooks(books, size int, bytesASecond int64, patien
 	apitest.Must(backup.Restore(t.Context(), bytes.NewReader(saved), backup.Target{Store: restored, Partitions: simulatedPartitions, Recovery: backup.DefaultRecovery}, func(int, int) {}))
 	s.start(restored)
 
-	link.setRate(bytesASecond)
+	slow.setRate(bytesASecond)
 	ann.SetOffline(false)
 	began, back := time.Now(), 0
 	for back < books && time.Since(began) < patience {
 		time.Sleep(patience / 200)
 		back = 0
 		for _, name := range names {
-			if apitest.Must(s.server.Call(t.Context(), name, server.Stat, 0)).Ledger.Adopted > 0 {
+			if apitest.Must(s.server.Call(t.Context(), name, link.Stat, 0)).Ledger.Adopted > 0 {
 				back++
 			}
 		}
@@ -190,7 +193,7 @@ func (s *simulatedSite) recoverBooks(books, size int, bytesASecond int64, patien
 		report = t.Errorf
 	}
 	report("after %v at %d kB/s, %d of %d books have been recovered; the laptop has connected %d times, and sent %.1f MB",
-		time.Since(began).Round(time.Second), bytesASecond/1000, back, books, link.dials.Load(), float64(link.up.bytes.Load())/1e6)
+		time.Since(began).Round(time.Second), bytesASecond/1000, back, books, slow.dials.Load(), float64(slow.up.bytes.Load())/1e6)
 }
 
 // An editor returns with 24 full-size books, on a link of 400 kbit/s that loses nothing. She reads all the time. What
@@ -217,8 +220,8 @@ func TestALaptopWithManyBooksReceivesEachOnce(t *testing.T) {
 // Ann has 20 books to catch up with, and unsent words only in the one that she opened last.
 func TestABookWithUnsentEditsCatchesUpFirst(t *testing.T) {
 	simulate(t, func(t *testing.T, s *simulatedSite) {
-		link, names := new(slowLink), bookNames(20)
-		ann, ben := s.laptop("ann", auth.Write, link), s.laptop("ben", auth.Admin, nil)
+		slow, names := new(slowLink), bookNames(20)
+		ann, ben := s.laptop("ann", auth.Write, slow), s.laptop("ben", auth.Admin, nil)
 		var last *client.Manuscript
 		for _, name := range names {
 			last = apitest.Must(ann.Manuscript(name))
@@ -230,10 +233,10 @@ func TestABookWithUnsentEditsCatchesUpFirst(t *testing.T) {
 			check(t, m.WaitSynced(t.Context()), m.Insert(0, noiseText(i, 200_000)), m.WaitSaved(t.Context()))
 		}
 		check(t, last.Insert(0, "unsent"), last.WaitAcknowledged(t.Context()))
-		link.setRate(50_000)
+		slow.setRate(50_000)
 		ann.SetOffline(false)
 		check(t, last.WaitSaved(t.Context()))
-		if got := link.down.bytes.Load(); got > 3*270_000 {
+		if got := slow.down.bytes.Load(); got > 3*270_000 {
 			t.Errorf("her words were saved after %d bytes, which is more than that book and two others", got)
 		}
 	})
@@ -287,10 +290,10 @@ func fakePNG(seed byte, size int) []byte {
 // Ann adds an image of the largest size, and then a small one, on a link of 200 kbit/s. They would pass it in 7 minutes.
 func TestALargeImageIsSentOnASlowLink(t *testing.T) {
 	simulate(t, func(t *testing.T, s *simulatedSite) {
-		link := new(slowLink)
-		m := apitest.Must(s.laptop("ann", auth.Write, link).Manuscript("book"))
+		slow := new(slowLink)
+		m := apitest.Must(s.laptop("ann", auth.Write, slow).Manuscript("book"))
 		check(t, m.Insert(0, "Plates"), m.WaitSynced(t.Context()))
-		link.setRate(25_000)
+		slow.setRate(25_000)
 		large, small := apitest.Must(m.AddImage(fakePNG(0, blocks.MaxImage))), fakePNG(1, 1000)
 		for seed := byte(2); blocks.ImageSource(small) < large; seed++ { // they are sent in the order of their hashes
 			small = fakePNG(seed, 1000)
@@ -300,7 +303,7 @@ func TestALargeImageIsSentOnASlowLink(t *testing.T) {
 		if status := m.Status(); status.UnsentImages > 0 {
 			_, err := s.server.Images("book").Get(t.Context(), blocks.ImageSource(small))
 			t.Errorf("after an hour, and %.0f MB sent, %d images are unsent; ImageError is %v, and reading the small one gives the error %v",
-				float64(link.up.bytes.Load())/1e6, status.UnsentImages, status.ImageError, err)
+				float64(slow.up.bytes.Load())/1e6, status.UnsentImages, status.ImageError, err)
 		}
 	})
 }
@@ -308,19 +311,19 @@ func TestALargeImageIsSentOnASlowLink(t *testing.T) {
 // Ben fetches such an image on such a link.
 func TestALargeImageIsFetchedOnASlowLink(t *testing.T) {
 	simulate(t, func(t *testing.T, s *simulatedSite) {
-		m, link := apitest.Must(s.laptop("ann", auth.Write, nil).Manuscript("book")), new(slowLink)
+		m, slow := apitest.Must(s.laptop("ann", auth.Write, nil).Manuscript("book")), new(slowLink)
 		check(t, m.Insert(0, "Plates"), m.WaitSynced(t.Context()))
 		src := apitest.Must(m.AddImage(fakePNG(0, blocks.MaxImage)))
-		theirs := apitest.Must(s.laptop("ben", auth.Write, link).Manuscript("book"))
+		theirs := apitest.Must(s.laptop("ben", auth.Write, slow).Manuscript("book"))
 		check(t, m.WaitSynced(t.Context()), theirs.WaitSynced(t.Context()))
-		link.setRate(25_000)
+		slow.setRate(25_000)
 		var err error
 		for range 5 {
 			if _, err = theirs.Image(t.Context(), src); err == nil {
 				return
 			}
 		}
-		t.Errorf("five tries have received %.0f MB, and not the image: %v", float64(link.down.bytes.Load())/1e6, err)
+		t.Errorf("five tries have received %.0f MB, and not the image: %v", float64(slow.down.bytes.Load())/1e6, err)
 	})
 }
 
@@ -367,8 +370,8 @@ func (c silentConn) Close() error { c.close(); return c.Conn.Close() }
 // A server that is paused or cut off looks the same.
 func TestAnImageIsSentSoonAfterItsConnectionHasGoneSilent(t *testing.T) {
 	simulate(t, func(t *testing.T, s *simulatedSite) {
-		link, cut := new(slowLink), make(chan struct{})
-		link.connect = func(ctx context.Context, network, address string) (net.Conn, error) {
+		slow, cut := new(slowLink), make(chan struct{})
+		slow.connect = func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := s.connect(ctx, network, address)
 			select {
 			case <-cut:
@@ -378,10 +381,10 @@ func TestAnImageIsSentSoonAfterItsConnectionHasGoneSilent(t *testing.T) {
 				return silentConn{conn, cut, closed, sync.OnceFunc(func() { close(closed) })}, err
 			}
 		}
-		ann := s.laptop("ann", auth.Write, link)
+		ann := s.laptop("ann", auth.Write, slow)
 		m := apitest.Must(ann.Manuscript("book"))
 		check(t, m.Insert(0, "Plates"), m.WaitSynced(t.Context()))
-		link.setRate(1_000_000)
+		slow.setRate(1_000_000)
 		apitest.Must(m.AddImage(fakePNG(0, 3_000_000)))
 		time.Sleep(time.Second)
 		close(cut)
@@ -406,11 +409,11 @@ func TestAPartitionThatIsDownHoldsUpNoOther(t *testing.T) {
 	simulate(t, func(t *testing.T, s *simulatedSite) {
 		ann := s.goAway([]string{"book"}, 2_000_000)
 		notes := "notes"
-		for server.PartitionOf(notes, simulatedPartitions) == server.PartitionOf("book", simulatedPartitions) {
+		for catalog.PartitionOf(notes, simulatedPartitions) == catalog.PartitionOf("book", simulatedPartitions) {
 			notes += "s"
 		}
 		apitest.Must(ann.laptop.Manuscript(notes))
-		s.down[server.PartitionOf(notes, simulatedPartitions)].Store(true)
+		s.down[catalog.PartitionOf(notes, simulatedPartitions)].Store(true)
 		time.Sleep(time.Second)
 		ann.comeBack(t, 100_000, 10*time.Minute)
 	})
@@ -432,9 +435,9 @@ func TestLaptopsThatCatchUpHoldABoundedShareOfMemory(t *testing.T) {
 		before := heap()
 		var books []*client.Manuscript
 		for i := range editors {
-			link := new(slowLink)
-			link.setRate(125_000)
-			l := s.laptop(fmt.Sprint("editor", i), auth.Write, link)
+			slow := new(slowLink)
+			slow.setRate(125_000)
+			l := s.laptop(fmt.Sprint("editor", i), auth.Write, slow)
 			for _, name := range names {
 				books = append(books, apitest.Must(l.Manuscript(name)))
 			}

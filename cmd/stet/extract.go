@@ -14,10 +14,10 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/images"
-	"github.com/stetsync/stet/internal/server"
 )
 
 func init() {
@@ -48,7 +48,7 @@ func init() {
 func listBackup(cmd *cobra.Command, source *backupSource) error {
 	sizes := map[string]int{}
 	_, err := source.read(cmd, "reading", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
-		return backup.Each(cmd.Context(), in, update, func(c server.Copy) { sizes[c.Name] = len(c.Archive.Encode()) })
+		return backup.Each(cmd.Context(), in, update, func(c catalog.Copy) { sizes[c.Name] = len(c.Archive.Encode()) })
 	})
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/hooks"
+	"github.com/stetsync/stet/internal/partition"
 	"github.com/stetsync/stet/internal/provider"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -73,7 +74,7 @@ func (p *publisherOptions) prepareWebhooks(cfg *server.Config) error {
 		return err
 	}
 	webhooks := hooks.NewWebhooks(endpoint, p.webhookEvery, cfg.Logger)
-	cfg.Outbox = func(savedIn store.Log) server.Outbox { return webhooks.Outbox(cfg.Store, savedIn) }
+	cfg.Outbox = func(savedIn store.Log) partition.Outbox { return webhooks.Outbox(cfg.Store, savedIn) }
 	p.metrics = append(p.metrics, webhooks.Calls, webhooks.Waiting)
 	return nil
 }

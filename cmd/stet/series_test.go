@@ -28,6 +28,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/backup/repository"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -294,7 +295,7 @@ func TestAClusterThatHasLostDataDoesNotDeleteTheBackupThatHasIt(t *testing.T) {
 	st := new(store.Memory)
 	d, places := deskOn(t, server.Config{Store: st, Partitions: 1})
 	expectTuesdayKept(d, places, func() {
-		if err := server.ReportLoss(d.Ctx, st, 7, time.Now()); err != nil {
+		if err := catalog.ReportLoss(d.Ctx, st, 7, time.Now()); err != nil {
 			t.Fatal(err)
 		}
 		d.Do(200, d.Admin, "DELETE", "recovery", "")
@@ -303,11 +304,11 @@ func TestAClusterThatHasLostDataDoesNotDeleteTheBackupThatHasIt(t *testing.T) {
 
 func TestASecondLossInOneRecoveryDoesNotDeleteTheBackupFromBetweenThem(t *testing.T) {
 	st := new(store.Memory)
-	apitest.Must(0, server.ReportLoss(t.Context(), st, 7, time.Now().Add(-time.Hour)))
+	apitest.Must(0, catalog.ReportLoss(t.Context(), st, 7, time.Now().Add(-time.Hour)))
 	d, places := deskOn(t, server.Config{Store: st, Partitions: 1})
 	expectTuesdayKept(d, places, func() {
 		d.Stop()
-		apitest.Must(0, server.ReportLoss(t.Context(), st, 9, time.Now()))
+		apitest.Must(0, catalog.ReportLoss(t.Context(), st, 9, time.Now()))
 		d.Start(server.Config{Store: st, Partitions: 1})
 	})
 }
@@ -469,7 +470,7 @@ func (s *oldGroupStore) goingBack(then func()) store.Store {
 // If it did not, the old disks would witness a backup that has more than they do, and the next would replace it.
 func TestABackupFailsIfTheStoreGoesBackWhileItRuns(t *testing.T) {
 	failing := tuesdayOnNewDisks(t).goingBack(func() {})
-	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, server.ErrWentBack) {
+	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, catalog.ErrWentBack) {
 		t.Errorf("the backup ended with %v", err)
 	}
 }
@@ -482,7 +483,7 @@ func TestABackupFailsIfTheStoreGoesBackAndAnotherBackupFollows(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, server.ErrWentBack) {
+	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, catalog.ErrWentBack) {
 		t.Errorf("the backup ended with %v", err)
 	}
 }
@@ -532,7 +533,7 @@ func TestABackupFailsIfTheDisksAreCopiedAndPutBackWhileItRuns(t *testing.T) {
 					appendTo(t, st, versions, data)
 				}
 			})
-			if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, server.ErrWentBack) {
+			if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, catalog.ErrWentBack) {
 				t.Errorf("the backup ended with %v", err)
 			}
 		})
@@ -549,7 +550,7 @@ func TestABackupFailsIfALogGoesBackAndIsTrimmedAtOnce(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, server.ErrWentBack) {
+	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, catalog.ErrWentBack) {
 		t.Errorf("the backup ended with %v", err)
 	}
 }
@@ -557,8 +558,8 @@ func TestABackupFailsIfALogGoesBackAndIsTrimmedAtOnce(t *testing.T) {
 // The revocations are read first. The disks go back at once. Pinning or listing then takes long, in which time any log could be trimmed.
 func TestABackupChecksWhatItHasReadBeforeItCopiesAnyManuscript(t *testing.T) {
 	for name, isSlow := range map[string]func(store.Log) bool{
-		"pinning": func(log store.Log) bool { return log == server.BackupsLog },
-		"listing": func(log store.Log) bool { return log == server.RecoveryLog },
+		"pinning": func(log store.Log) bool { return log == catalog.BackupsLog },
+		"listing": func(log store.Log) bool { return log == catalog.RecoveryLog },
 	} {
 		t.Run(name, func(t *testing.T) {
 			st, all := &oldGroupStore{Store: new(store.Memory)}, func(store.Log) bool { return true }
@@ -580,7 +581,7 @@ func TestABackupChecksWhatItHasReadBeforeItCopiesAnyManuscript(t *testing.T) {
 				}
 			}}
 			slow := slowStore{goingBack, isSlow}
-			if err := backup.Write(t.Context(), io.Discard, slow, d.Servers[0]); !errors.Is(err, server.ErrWentBack) {
+			if err := backup.Write(t.Context(), io.Discard, slow, d.Servers[0]); !errors.Is(err, catalog.ErrWentBack) {
 				t.Errorf("the backup ended with %v", err)
 			}
 		})
@@ -637,7 +638,7 @@ func TestABackupFailsIfTheStoreGoesBackJustAsItEnds(t *testing.T) {
 			st.rewound.Store(&all)
 		}
 	}}
-	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, server.ErrWentBack) {
+	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, catalog.ErrWentBack) {
 		t.Errorf("the backup ended with %v", err)
 	}
 }
@@ -667,7 +668,7 @@ func TestBackupsThatOverlapAreBothWitnessed(t *testing.T) {
 	if err := backup.Write(t.Context(), io.Discard, busy, nil); err != nil {
 		t.Fatal(err)
 	}
-	if held := apitest.Must(server.ReadWitnesses(t.Context(), st)).Held(); len(held) != 3 {
+	if held := apitest.Must(catalog.ReadWitnesses(t.Context(), st)).Held(); len(held) != 3 {
 		t.Errorf("the store holds %v, and not Monday's and those two", held)
 	}
 }
@@ -685,7 +686,7 @@ func TestABackupGoesOnIfTheStoreStopsTakingWrites(t *testing.T) {
 	if err := backup.Write(t.Context(), io.Discard, lateStore{emptied, writable}, nil); err != nil {
 		t.Fatal(err)
 	}
-	if held := apitest.Must(server.ReadWitnesses(t.Context(), st)).Held(); len(held) != 1 {
+	if held := apitest.Must(catalog.ReadWitnesses(t.Context(), st)).Held(); len(held) != 1 {
 		t.Errorf("the store claims to hold %d backups, and not just Monday's", len(held))
 	}
 }
@@ -708,7 +709,7 @@ func TestOldDisksDoNotWitnessABackupThatCouldNotWriteAtFirst(t *testing.T) {
 	if err := backup.Write(t.Context(), io.Discard, lateStore{st.goingBack(func() { writable.Store(true) }), writable}, nil); err != nil {
 		t.Fatal(err)
 	}
-	if held := apitest.Must(server.ReadWitnesses(t.Context(), st)).Held(); len(held) != 1 {
+	if held := apitest.Must(catalog.ReadWitnesses(t.Context(), st)).Held(); len(held) != 1 {
 		t.Errorf("the old disks claim to hold %d backups, and not just Monday's", len(held))
 	}
 }

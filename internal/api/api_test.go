@@ -16,6 +16,8 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -140,11 +142,11 @@ func TestALargeImportSurvivesCutsAndANewOwner(t *testing.T) {
 	name, tries := "", 0
 	s.Eventually("the first server owns the manuscript", func() bool {
 		name, tries = fmt.Sprint("book", tries), tries+1
-		return s.Servers[0].State().Epochs[server.PartitionOf(name, 4)] > 0
+		return s.Servers[0].State().Epochs[catalog.PartitionOf(name, 4)] > 0
 	})
 	go func() {
-		for report, err := (server.Report{}), error(nil); err == nil && (report.Ledger == nil || report.Ledger.Edited == manuscriptlog.NoCut); {
-			report, err = s.Servers[1].Call(s.Ctx, name, server.Stat, 0)
+		for report, err := (link.Report{}), error(nil); err == nil && (report.Ledger == nil || report.Ledger.Edited == manuscriptlog.NoCut); {
+			report, err = s.Servers[1].Call(s.Ctx, name, link.Stat, 0)
 		}
 		s.Servers[0].Stop()
 		s.Idle.Store(1)

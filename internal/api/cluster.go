@@ -11,7 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/partition"
 	"github.com/stetsync/stet/internal/release"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -84,7 +86,7 @@ type Cluster struct {
 
 	Releases map[string][]string `json:"releases"` // for each, the addresses of the servers and store nodes that run it
 
-	Stuck   []server.Stuck     `json:"stuck"`   // manuscripts; up to ten of each node
+	Stuck   []partition.Stuck  `json:"stuck"`   // manuscripts; up to ten of each node
 	Limited []limits.Encounter `json:"limited"` // subjects that have met a limit within the last minute, likewise
 
 	Loss *Loss `json:"loss,omitempty"`
@@ -92,8 +94,8 @@ type Cluster struct {
 
 // A Loss says that the store has lost saved edits, and is recovering them from laptops.
 type Loss struct {
-	Noticed time.Time     `json:"noticed"`
-	Waiting []server.Wait `json:"waiting"` // up to ten of each node
+	Noticed time.Time        `json:"noticed"`
+	Waiting []partition.Wait `json:"waiting"` // up to ten of each node
 }
 
 // Saving says how the owners kept up with the edits during the roll call.
@@ -181,7 +183,7 @@ func (a *API) cluster(r *request) error {
 }
 
 func (c *Cluster) addTroubles(heard map[string]presence) {
-	c.Stuck, c.Limited = []server.Stuck{}, []limits.Encounter{}
+	c.Stuck, c.Limited = []partition.Stuck{}, []limits.Encounter{}
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {
 		c.Stuck = append(c.Stuck, heard[addr].Stuck...)
 		if c.Loss != nil {
@@ -201,11 +203,11 @@ func (c *Cluster) addTroubles(heard map[string]presence) {
 func (a *API) loss(ctx context.Context) *Loss {
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
-	setting, _, err := server.ReadRecovery(ctx, a.store)
+	setting, _, err := catalog.ReadRecovery(ctx, a.store)
 	if err != nil || !setting.Loss || !setting.Open(time.Now()) {
 		return nil
 	}
-	return &Loss{Noticed: setting.Began.UTC(), Waiting: []server.Wait{}}
+	return &Loss{Noticed: setting.Began.UTC(), Waiting: []partition.Wait{}}
 }
 
 func probe(ctx context.Context, s store.Store) Store {

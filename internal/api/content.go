@@ -12,12 +12,12 @@ import (
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/images"
 	"github.com/stetsync/stet/internal/replica"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -152,7 +152,7 @@ func (a *API) keepBase(ctx context.Context, r *request, reading delta.Delta, fro
 		return nil
 	}
 	_, err := a.keepVersion(ctx, r, versions.Export, reading, from)
-	if err == nil || ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, server.ErrErased) {
+	if err == nil || ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, catalog.ErrErased) {
 		return err
 	}
 	a.log.Warn("cannot keep the version of an export", "manuscript", r.name, "error", err)

@@ -12,6 +12,7 @@ import (
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/transport"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
@@ -173,7 +174,7 @@ func importInPart(ctx context.Context, s *server.Server, keepVersions time.Durat
 
 // cutShort passes on no edits after a tick.
 type cutShort struct {
-	server.Handler
+	transport.Handler
 	tick uint32
 }
 

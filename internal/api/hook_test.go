@@ -19,6 +19,7 @@ import (
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/hooks"
 	"github.com/stetsync/stet/internal/lab/backend"
+	"github.com/stetsync/stet/internal/partition"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -37,7 +38,7 @@ func startWithHook(t *testing.T, ttl time.Duration) (*apitest.Site, *backend.Bac
 	s.Prepare = func(cfg *server.Config, access *api.Access) {
 		endpoint := apitest.Must(hooks.NewEndpoint(web.URL, secretFile))
 		webhooks := hooks.NewWebhooks(endpoint, 10*time.Millisecond, cfg.Logger)
-		cfg.Outbox = func(savedIn store.Log) server.Outbox { return webhooks.Outbox(cfg.Store, savedIn) }
+		cfg.Outbox = func(savedIn store.Log) partition.Outbox { return webhooks.Outbox(cfg.Store, savedIn) }
 		access.Hook = hooks.NewAccess(endpoint, ttl, cfg.Logger)
 		cfg.AskHook = access.Hook.Level
 	}
@@ -236,7 +237,7 @@ func TestWebhooksTellOfWhatComesBackAfterARestore(t *testing.T) {
 
 // A recordingOutbox counts the deletions that it is told of, each of which a webhook could report.
 type recordingOutbox struct {
-	server.Outbox
+	partition.Outbox
 	deletions *atomic.Int32
 }
 
@@ -255,7 +256,7 @@ func TestNoWebhookCallsADiscardADeletion(t *testing.T) {
 	s.Prepare = func(cfg *server.Config, access *api.Access) {
 		prepare(cfg, access)
 		outbox := cfg.Outbox
-		cfg.Outbox = func(savedIn store.Log) server.Outbox { return recordingOutbox{outbox(savedIn), &deletions} }
+		cfg.Outbox = func(savedIn store.Log) partition.Outbox { return recordingOutbox{outbox(savedIn), &deletions} }
 	}
 	s.Stop()
 	s.Start(cfg)

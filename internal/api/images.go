@@ -11,7 +11,7 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/images"
-	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/link"
 )
 
 // imageTransfers is how many images a server holds in memory at once, on their way in or out.
@@ -73,7 +73,7 @@ func (a *API) putImage(r *request, src string) error {
 }
 
 func (a *API) mustExist(ctx context.Context, name string) error {
-	report, err := a.server.Call(ctx, name, server.Stat, 0)
+	report, err := a.server.Call(ctx, name, link.Stat, 0)
 	if err == nil && !exists(report.Ledger) {
 		return noManuscript(name)
 	}

@@ -14,7 +14,9 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/images"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -168,7 +170,7 @@ func TestADeadImportKeepsNoImageForGood(t *testing.T) {
 	allSucceed(t, m.Leave(g.Ctx))
 	g.Do(200, g.Admin, "POST", "manuscripts/book/cut", "")
 	g.Servers[0].SweepImages(g.now, func(string) bool { return true })
-	if apitest.Must(g.Servers[0].Call(g.Ctx, "book", server.Stat, 0)).Ledger.Member(id).Gone() {
+	if apitest.Must(g.Servers[0].Call(g.Ctx, "book", link.Stat, 0)).Ledger.Member(id).Gone() {
 		t.Fatal("an import that may be reconnecting was retired")
 	}
 	g.expectAfterWeeks(3, false, "only a dead import has seen it")
@@ -178,7 +180,7 @@ func TestARecoveryDoesNotListADeadImportAsAway(t *testing.T) {
 	g := newGallery(t)
 	g.abandonImport()
 	g.Stop()
-	allSucceed(t, server.ReportLoss(g.Ctx, g.store, 7, time.Now()))
+	allSucceed(t, catalog.ReportLoss(g.Ctx, g.store, 7, time.Now()))
 	g.Start(server.Config{Store: g.store, Partitions: 1})
 	if r := apitest.JSON[api.Recovery](g.Do(200, g.Admin, "GET", "recovery", "")); r.Manuscripts != 1 || r.Waiting > 0 || len(r.LaptopsAway) > 0 {
 		t.Errorf("the recovery is %+v", r)
@@ -189,7 +191,7 @@ func TestNoImageIsRemovedDuringARecovery(t *testing.T) {
 	g := newGallery(t)
 	g.setText("")
 	recoverUntil := func(until time.Time) {
-		apitest.Must(server.ChangeRecovery(g.Ctx, g.store, func(r *server.Recovery) { r.ID, r.Until = 7, until }))
+		apitest.Must(catalog.ChangeRecovery(g.Ctx, g.store, func(r *catalog.Recovery) { r.ID, r.Until = 7, until }))
 	}
 	recoverUntil(time.Now().Add(time.Hour))
 	g.expectAfterWeeks(3, true, "a laptop may bring back a text that shows it")

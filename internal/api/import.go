@@ -14,9 +14,9 @@ import (
 	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -295,7 +295,7 @@ func (a *API) checkNotDeleted(ctx context.Context, name string, u upload) error 
 	if u.Version == "" || u.Version == anyVersion {
 		return nil
 	}
-	report, err := a.server.Call(ctx, name, server.Stat, 0)
+	report, err := a.server.Call(ctx, name, link.Stat, 0)
 	if err == nil && report.Ledger.Erased {
 		return fail(http.StatusPreconditionFailed, "%q has been deleted, perhaps since this was exported; to make it again, use --base '*' (If-Match: *)", name)
 	}

@@ -17,6 +17,8 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -27,7 +29,7 @@ import (
 func twoLives(t *testing.T) (s *apitest.Site, first, deleted *manuscriptlog.Ledger) {
 	s = apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
 	ledger := func() *manuscriptlog.Ledger {
-		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Stat, 0)).Ledger
+		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Stat, 0)).Ledger
 	}
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The first.")
 	s.Do(201, s.Admin, "PUT", "manuscripts/book%2Fcomments", "")
@@ -56,17 +58,17 @@ func TestCommentsCanBeMadeAgainAfterTheirManuscript(t *testing.T) {
 
 func TestALateCallDoesNothingToALaterLife(t *testing.T) {
 	s, first, deleted := twoLives(t)
-	if !apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Erase, first.Life())).Done {
+	if !apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Erase, first.Life())).Done {
 		t.Error("a repeated deletion is not told that it is done")
 	}
-	if apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Discard, first.Life())).Done {
+	if apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Discard, first.Life())).Done {
 		t.Error("a late discard is told that it is done")
 	}
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "The second.\n" {
 		t.Errorf("the book reads %q", got)
 	}
 	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
-	apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Create, deleted.Life()))
+	apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Create, deleted.Life()))
 	s.Do(404, s.Admin, "GET", "manuscripts/book", "")
 }
 
@@ -77,7 +79,7 @@ func TestAVersionThatIsSavedLateIsNotTheNextManuscripts(t *testing.T) {
 		return err
 	})
 	kept := apitest.JSON[api.Versions](s.Do(200, s.Admin, "GET", "manuscripts/book/versions", "")).Versions
-	if !errors.Is(err, server.ErrErased) || len(kept) > 0 {
+	if !errors.Is(err, catalog.ErrErased) || len(kept) > 0 {
 		t.Errorf("saving it gave %v, and the versions are %+v", err, kept)
 	}
 }
@@ -161,7 +163,7 @@ func inBackground(s *apitest.Site, method, path, body string) <-chan int {
 }
 
 func ledgerOf(s *apitest.Site, name string) *manuscriptlog.Ledger {
-	return apitest.Must(s.Servers[0].Call(s.Ctx, name, server.Stat, 0)).Ledger
+	return apitest.Must(s.Servers[0].Call(s.Ctx, name, link.Stat, 0)).Ledger
 }
 
 func TestTheNextOwnerFinishesADeletionThatHasReachedTheFile(t *testing.T) {
@@ -189,7 +191,7 @@ func TestARepeatedDeletionSparesTheNextManuscriptsComments(t *testing.T) {
 	s.Do(201, s.Admin, "PUT", "manuscripts/book%2Fcomments", "")
 	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
 	create := func(name string) {
-		apitest.Must(s.Servers[0].Call(s.Ctx, name, server.Create, ledgerOf(s, name).Life()))
+		apitest.Must(s.Servers[0].Call(s.Ctx, name, link.Create, ledgerOf(s, name).Life()))
 	}
 
 	create("book/comments")
@@ -295,8 +297,8 @@ func TestAnImportInTheMiddleOfADeletionLeavesNoComments(t *testing.T) {
 	s.Do(200, s.Admin, "GET", "manuscripts/book", "")
 
 	<-inBackground(s, "PUT", bookContent+"docx", file)
-	book := apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Stat, 0)).Ledger
-	apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Erase, book.Life()))
+	book := apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Stat, 0)).Ledger
+	apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Erase, book.Life()))
 
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The second.")
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); strings.TrimSpace(got) != "" {
@@ -318,7 +320,7 @@ func TestAnImportMakesCommentsAgainThatWereDeletedByThemselves(t *testing.T) {
 func TestANameThatRelease1DeletedGetsNoFirstComment(t *testing.T) {
 	s, _, _ := watchedSite(t)
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The first.")
-	apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Erase, 0))
+	apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Erase, 0))
 	laptop := s.Laptop(client.Options{})
 	if m := apitest.Must(laptop.Manuscript("book/comments")); m.Insert(0, "Confidential.") == nil && m.WaitSaved(s.Ctx) == nil {
 		t.Error("the deleted manuscript has got a comment")
@@ -416,7 +418,7 @@ func TestAVersionThatOverlapsADiscardIsRefusedOrKept(t *testing.T) {
 	st.watch(func(log store.Log) (err error) {
 		if log == versionsOfBook { // the version has passed its check
 			st.unwatch()
-			_, err = s.Servers[0].Call(s.Ctx, "book", server.Discard, life)
+			_, err = s.Servers[0].Call(s.Ctx, "book", link.Discard, life)
 		}
 		return err
 	})
@@ -488,7 +490,7 @@ func leaveComments(t *testing.T) *apitest.Site {
 	s, _, _ := watchedSite(t)
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The first.")
 	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Confidential.")
-	apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Erase, 0))
+	apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Erase, 0))
 	return s
 }
 
@@ -540,7 +542,7 @@ func TestARestoredClusterDeletesTheCommentsOfAManuscriptThatItLacks(t *testing.T
 	s := apitest.New(t, 1).Start(cfg)
 	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Source?")
 	s.Stop()
-	apitest.Must(server.ChangeRecovery(s.Ctx, cfg.Store, func(r *server.Recovery) { r.ID = 1 }))
+	apitest.Must(catalog.ChangeRecovery(s.Ctx, cfg.Store, func(r *catalog.Recovery) { r.ID = 1 }))
 	s.Start(cfg)
 	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
 	s.Do(404, s.Admin, "GET", "manuscripts/book%2Fcomments/content", "")

@@ -19,6 +19,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/slow"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
@@ -334,7 +335,7 @@ func TestAfterACommenterHasFilledABookWritersSaveAndAnAdminClearsUp(t *testing.T
 		refusal = comment(eve, 1024)
 	}
 	noErrors(t, laptop.Close())
-	weight := func() uint64 { return apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Cut, 0)).Ledger.Weight }
+	weight := func() uint64 { return apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Cut, 0)).Ledger.Weight }
 	if w := weight(); w <= manuscriptlog.CommentersWeight || w >= manuscriptlog.MaxWeight {
 		t.Fatalf("Eve is stopped at a weight of %d", w)
 	}
@@ -401,7 +402,7 @@ func theWorstCommenter(t *testing.T, book delta.Delta) {
 		return len(left) == 1 && left[0].Attribute == editorComment(7) && ann.Text() == words
 	})
 	s.Eventually("the removals are forgotten", func() bool {
-		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Cut, 0)).Ledger.Weight < manuscriptlog.CommentersWeight
+		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Cut, 0)).Ledger.Weight < manuscriptlog.CommentersWeight
 	})
 	_, honest = commenter("honest")
 	noErrors(t, honest.Mark(0, 5, editorComment(9999)))

@@ -15,10 +15,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
 )
@@ -170,7 +171,7 @@ func noManuscript(name string) error {
 	return fail(http.StatusNotFound, "there is no manuscript %q; `stet list` shows those there are", name)
 }
 
-func (a *API) describe(r *request, status int, report server.Report, err error) error {
+func (a *API) describe(r *request, status int, report link.Report, err error) error {
 	if err != nil {
 		return err
 	}
@@ -205,12 +206,12 @@ func (a *API) describe(r *request, status int, report server.Report, err error) 
 func unix(seconds uint64) time.Time { return time.Unix(int64(seconds), 0).UTC() }
 
 func (a *API) stat(r *request) error {
-	report, err := a.server.Call(r.ctx, r.name, server.Stat, 0)
+	report, err := a.server.Call(r.ctx, r.name, link.Stat, 0)
 	return a.describe(r, http.StatusOK, report, err)
 }
 
 func (a *API) cut(r *request) error {
-	report, err := a.server.Call(r.ctx, r.name, server.Cut, 0)
+	report, err := a.server.Call(r.ctx, r.name, link.Cut, 0)
 	if err == nil && !report.Done && exists(report.Ledger) {
 		return fail(http.StatusConflict, "%q takes no cut while it recovers from a restore; `stet recovery` shows and ends that", r.name)
 	}
@@ -234,31 +235,31 @@ func (a *API) create(r *request) error {
 
 // ensure creates a manuscript if there is none, and then waits a little for its file, so that lists show it.
 // The report is Done if this call may have made it, and then Repeated if that is not certain.
-func (a *API) ensure(ctx context.Context, name string) (server.Report, error) {
-	report, err := a.server.Call(ctx, name, server.Stat, 0)
+func (a *API) ensure(ctx context.Context, name string) (link.Report, error) {
+	report, err := a.server.Call(ctx, name, link.Stat, 0)
 	if err != nil || exists(report.Ledger) {
-		return server.Report{Ledger: report.Ledger}, err
+		return link.Report{Ledger: report.Ledger}, err
 	}
 	account := limits.AccountOf(ctx)
 	if err := account.MayCreate(); err != nil {
-		return server.Report{}, err
+		return link.Report{}, err
 	}
 	if err := paceCreation(ctx, account); err != nil {
-		return server.Report{}, err
+		return link.Report{}, err
 	}
 	if _, err := a.claimComments(ctx, name); err != nil {
-		return server.Report{}, err
+		return link.Report{}, err
 	}
 	for !exists(report.Ledger) {
 		if report.Ledger.Erased {
 			if err := errors.Join(a.clearLeftovers(ctx, name, report.Ledger), a.reviveComments(ctx, target{name, report.Ledger.Life()})); err != nil {
-				return server.Report{}, err
+				return link.Report{}, err
 			}
 		}
-		if report, err = a.server.Call(ctx, name, server.Create, report.Ledger.Life()); err != nil {
+		if report, err = a.server.Call(ctx, name, link.Create, report.Ledger.Life()); err != nil {
 			return report, err
 		} else if report.Repeated && !exists(report.Ledger) {
-			return report, server.ErrErased
+			return report, catalog.ErrErased
 		}
 	}
 	report.Repeated = report.Repeated && !report.Done
@@ -282,13 +283,13 @@ func (a *API) reviveComments(ctx context.Context, deleted target) error {
 	if protocol.CheckName(name) != nil {
 		return nil
 	}
-	report, err := a.server.Call(ctx, name, server.Stat, 0)
+	report, err := a.server.Call(ctx, name, link.Stat, 0)
 	if err == nil && report.Ledger.Exists() && report.Ledger.Edited != manuscriptlog.NoCut {
 		return a.checkClaimed(ctx, deleted)
 	}
 	for err == nil && report.Ledger.Erased {
 		if err = a.noteClaim(ctx, deleted); err == nil {
-			report, err = a.server.Call(ctx, name, server.Create, report.Ledger.Life())
+			report, err = a.server.Call(ctx, name, link.Create, report.Ledger.Life())
 		}
 	}
 	return err
@@ -373,7 +374,7 @@ func (a *API) targetsOf(ctx context.Context, name string) ([]target, error) {
 		case notes.Life() != seen[0].Life():
 		case book.Exists() && notes.Index == 0 && !strings.HasSuffix(name, comments):
 			// Only what has existed can be erased, and a laptop that is offline may have the first comment.
-			if _, err := a.server.Call(ctx, name+comments, server.Create, notes.Life()); err != nil {
+			if _, err := a.server.Call(ctx, name+comments, link.Create, notes.Life()); err != nil {
 				return nil, err
 			}
 		case book.Erased && notes.Exists() && isRevivedComments(name+comments, notes): // they are the next manuscript's
@@ -385,7 +386,7 @@ func (a *API) targetsOf(ctx context.Context, name string) ([]target, error) {
 }
 
 func (a *API) ledger(ctx context.Context, name string) (*manuscriptlog.Ledger, error) {
-	report, err := a.server.Call(ctx, name, server.Stat, 0)
+	report, err := a.server.Call(ctx, name, link.Stat, 0)
 	return report.Ledger, err
 }
 
@@ -402,12 +403,12 @@ func (a *API) delete(r *request) error {
 	if len(targets) > 1 && manuscriptlog.LifeExists(book.life) && !strings.HasSuffix(r.name, comments) {
 		a.noteDeletion(r.ctx, book)
 	}
-	var last server.Report
+	var last link.Report
 	for _, t := range targets {
 		if err := a.server.NoteEnding(r.ctx, t.name); err != nil {
 			return err
 		}
-		if last, err = a.server.Call(r.ctx, t.name, server.Erase, t.life); err != nil {
+		if last, err = a.server.Call(r.ctx, t.name, link.Erase, t.life); err != nil {
 			return err
 		}
 		if !last.Done && exists(last.Ledger) {
@@ -430,7 +431,7 @@ func (a *API) checkErasable(ctx context.Context, book target) error {
 	if book.life != manuscriptlog.UnusedLife {
 		return nil
 	}
-	recovery, _, err := server.ReadRecovery(ctx, a.store)
+	recovery, _, err := catalog.ReadRecovery(ctx, a.store)
 	if err == nil && recovery.ID == 0 {
 		return noManuscript(book.name)
 	}
@@ -484,7 +485,7 @@ func (a *API) retire(r *request) error {
 	if err != nil {
 		return fail(http.StatusBadRequest, "a laptop's id is hexadecimal; `stet stat` shows them")
 	}
-	report, err := a.server.Call(r.ctx, r.name, server.Retire, id)
+	report, err := a.server.Call(r.ctx, r.name, link.Retire, id)
 	if err == nil && exists(report.Ledger) && report.Ledger.Find(id) < 0 {
 		return fail(http.StatusNotFound, "%q knows no laptop %x; `stet stat` shows those that hold pins", r.name, id)
 	}

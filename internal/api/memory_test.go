@@ -10,6 +10,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 )
 
@@ -40,7 +41,7 @@ func TestACutThatDoesNotFitInMemoryWaitsAndIsReported(t *testing.T) {
 			}
 			briefly, cancel := context.WithTimeout(s.Ctx, time.Second)
 			defer cancel()
-			node.Call(briefly, "book", server.Cut, 0)
+			node.Call(briefly, "book", link.Cut, 0)
 			s.Eventually("the book is reported", func() bool { return len(node.Stuck()) == 1 })
 			if why := node.Stuck()[0].Reason; !strings.Contains(why, c.stuck) || !strings.Contains(why, "--cut-memory-mib is 4") {
 				t.Errorf("it is stuck because %s", why)
@@ -151,7 +152,7 @@ func TestOnlyTheHeaviestLoadsKeepACutWaiting(t *testing.T) {
 		if waits {
 			briefly, cancel := context.WithTimeout(s.Ctx, time.Second)
 			defer cancel()
-			if _, err := node.Call(briefly, "cut", server.Cut, 0); err == nil {
+			if _, err := node.Call(briefly, "cut", link.Cut, 0); err == nil {
 				t.Error("a cut is made beside the heaviest load")
 			}
 			release()

@@ -11,8 +11,9 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/server"
 )
 
 // A Pin is a laptop that may edit, and the oldest cut that it holds.
@@ -70,11 +71,11 @@ func (f pinFilter) matches(l *manuscriptlog.Ledger, m *manuscriptlog.Member) boo
 }
 
 // administered opens the catalog, and lists the manuscripts on which the token has admin.
-func (a *API) administered(r *request) (*server.Catalog, []string, error) {
+func (a *API) administered(r *request) (*catalog.Catalog, []string, error) {
 	if !slices.Contains(slices.Collect(maps.Values(r.claims.Grants)), auth.Admin) {
 		return nil, nil, fail(http.StatusForbidden, "this needs admin access; use a token from `stet token --admin '*'`")
 	}
-	catalog, err := server.OpenCatalog(r.ctx, a.store)
+	catalog, err := catalog.Open(r.ctx, a.store)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -165,7 +166,7 @@ func pinnedManuscript(name string, l *manuscriptlog.Ledger, filter pinFilter) Pi
 	return m
 }
 
-func (a *API) measurePins(ctx context.Context, catalog *server.Catalog, name string, filter pinFilter) (int, error) {
+func (a *API) measurePins(ctx context.Context, catalog *catalog.Catalog, name string, filter pinFilter) (int, error) {
 	stored, err := catalog.Read(ctx, name)
 	if err != nil {
 		return 0, err
@@ -223,7 +224,7 @@ func (a *API) retireEverywhere(r *request) error {
 }
 
 // retireMatching retires laptops in one manuscript, and reports whether there were any.
-func (a *API) retireMatching(ctx context.Context, catalog *server.Catalog, name string, filter pinFilter) (found bool, err error) {
+func (a *API) retireMatching(ctx context.Context, catalog *catalog.Catalog, name string, filter pinFilter) (found bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	ledger, err := catalog.Ledger(ctx, name)
@@ -240,13 +241,13 @@ func (a *API) retireMatching(ctx context.Context, catalog *server.Catalog, name 
 		return false, nil
 	}
 	// The catalog may be minutes old by now, and a laptop may have come back since.
-	report, err := a.server.Call(ctx, name, server.Stat, 0)
+	report, err := a.server.Call(ctx, name, link.Stat, 0)
 	if err != nil {
 		return false, err
 	}
 	ids = slices.DeleteFunc(ids, func(id uint64) bool { return !filter.matches(report.Ledger, report.Ledger.Member(id)) })
 	return len(ids) > 0, parallel(ctx, len(ids), func(ctx context.Context, i int) error {
-		_, err := a.server.Call(ctx, name, server.Retire, ids[i])
+		_, err := a.server.Call(ctx, name, link.Retire, ids[i])
 		return err
 	})
 }

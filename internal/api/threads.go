@@ -6,11 +6,11 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -54,7 +54,7 @@ func recallBase(r *request, u upload, current delta.Delta, set *versions.Set) er
 	return u.format.RecallBase(u.Document, versions.Unpack(reading).Text, current, v.Time, u.threads)
 }
 
-// watchErasures returns a check that fails with server.ErrErased once a manuscript has been erased since it had the given
+// watchErasures returns a check that fails with catalog.ErrErased once a manuscript has been erased since it had the given
 // ledger, or its comments have been since this call.
 func (a *API) watchErasures(ctx context.Context, r *request, book *manuscriptlog.Ledger) (check func() error, _ error) {
 	if !r.mayWriteThreads() {
@@ -73,7 +73,7 @@ func (a *API) watchErasures(ctx context.Context, r *request, book *manuscriptlog
 			if l, err := a.ledger(ctx, name); err != nil {
 				return err
 			} else if l.Erasures != before {
-				return server.ErrErased
+				return catalog.ErrErased
 			}
 		}
 		return nil

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/conversion"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/replica"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/text"
 )
 
@@ -66,7 +66,7 @@ func (v *virtualLaptop) quit() {
 	if !v.Status().Left {
 		ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
 		defer cancel()
-		v.server.Call(ctx, v.request.name, server.Retire, v.ID())
+		v.server.Call(ctx, v.request.name, link.Retire, v.ID())
 	}
 }
 
@@ -119,7 +119,7 @@ func (v *virtualLaptop) takeTurn(ctx context.Context) error {
 		if err := v.api.retireAbsent(ctx, v.request.name, queue[1:slices.Index(queue, v.ID())]); err != nil {
 			return err
 		}
-		for _, op := range []server.Op{server.Retire, server.Cut} { // the cut drops what its pin kept
+		for _, op := range []link.Op{link.Retire, link.Cut} { // the cut drops what its pin kept
 			report, err := v.server.Call(ctx, v.request.name, op, first)
 			if err != nil {
 				return err
@@ -136,7 +136,7 @@ func (v *virtualLaptop) showLife(ctx context.Context, id uint64) {
 		case <-ctx.Done():
 			return
 		case <-time.After(time.Second):
-			v.server.Call(ctx, v.request.name, server.StillHere, id)
+			v.server.Call(ctx, v.request.name, link.StillHere, id)
 		}
 	}
 }
@@ -145,7 +145,7 @@ func (v *virtualLaptop) showLife(ctx context.Context, id uint64) {
 // another turn. One that is only reconnecting starts again, as the last.
 func (a *API) retireAbsent(ctx context.Context, name string, ids []uint64) error {
 	for _, id := range ids {
-		if _, err := a.server.Call(ctx, name, server.RetireAbsent, id); err != nil {
+		if _, err := a.server.Call(ctx, name, link.RetireAbsent, id); err != nil {
 			return err
 		}
 	}
@@ -167,7 +167,7 @@ func (a *API) awaitImports(ctx context.Context, name string) error {
 		for began := time.Now(); err == nil && slices.Contains(queueOf(l), id); {
 			if _, own := a.importing.Load(id); time.Since(began) >= turn && !(own && a.canWait(ctx)) {
 				if err = a.retireAbsent(ctx, name, queue[i+1:]); err == nil {
-					_, err = a.server.Call(ctx, name, server.Retire, id)
+					_, err = a.server.Call(ctx, name, link.Retire, id)
 				}
 				break
 			}

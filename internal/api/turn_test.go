@@ -13,9 +13,9 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -105,11 +105,11 @@ func TestAnImportThatHasQueuedForLongIsNotTakenForSilent(t *testing.T) {
 	next.Go(func() { slow.StartNext(ctx, false) })
 	var members []manuscriptlog.Member
 	s.Eventually("it has queued", func() bool {
-		members = apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Stat, 0)).Ledger.Members
+		members = apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Stat, 0)).Ledger.Members
 		return len(members) == 2
 	})
 	time.Sleep(11 * time.Second)
-	if apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.RetireAbsent, members[1].ID)).Done {
+	if apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.RetireAbsent, members[1].ID)).Done {
 		t.Error("it was retired")
 	}
 }
@@ -122,10 +122,10 @@ func TestAnImportThatQueuesBehindADeadOneKeepsItsPlace(t *testing.T) {
 	}
 	dead.Reconnect()
 	retire := func(i api.Import) bool {
-		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.RetireAbsent, i.ID())).Done
+		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.RetireAbsent, i.ID())).Done
 	}
 	s.Eventually("the dead one is retired", func() bool { return retire(dead) })
-	apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.StillHere, alive.ID()))
+	apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.StillHere, alive.ID()))
 	if retire(alive) {
 		t.Error("so is the one that is connected")
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/lab/slow"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 )
 
@@ -33,7 +34,7 @@ func newTypicalShelf(t *testing.T, random *rand.Rand) *typicalShelf {
 }
 
 func (s *typicalShelf) cut() (weight string) {
-	return fmt.Sprint(apitest.Must(s.Servers[0].Call(s.Ctx, "novel", server.Cut, 0)).Ledger.Weight>>20, " MiB")
+	return fmt.Sprint(apitest.Must(s.Servers[0].Call(s.Ctx, "novel", link.Cut, 0)).Ledger.Weight>>20, " MiB")
 }
 
 // save has a laptop that is refused try again at once, for as long as cuts make room for more of its edits.

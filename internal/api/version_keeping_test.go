@@ -21,6 +21,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -414,7 +415,7 @@ func TestACutSpendsNoMoreOnVersionsThanErasingInTimeAllows(t *testing.T) {
 	s := apitest.New(t, 1).Start(server.Config{Store: new(store.Memory), Partitions: 1, KeepVersions: time.Hour, EraseWithin: 400 * time.Millisecond})
 	n := &versionedNovel{s, t, s.Synced(s.Laptop(client.Options{}), "book")}
 	n.saved(n.doc.Insert(0, "The opening."))
-	apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.HoldCuts, 600))
+	apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.HoldCuts, 600))
 	for i := range drafts {
 		draft := pageOfText(fmt.Sprint("draft", i))
 		allSucceed(t, errors.Join(n.doc.Insert(0, draft), n.doc.Delete(0, len(draft))))

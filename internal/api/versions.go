@@ -13,12 +13,13 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -80,7 +81,7 @@ const Present = "present"
 
 // catchUp returns a manuscript as it is stored now. It first keeps the versions that the next cut would, so that they
 // can be listed a moment after a deletion, and are numbered before any version that is added next.
-func (a *API) catchUp(ctx context.Context, name string) (server.Copy, error) {
+func (a *API) catchUp(ctx context.Context, name string) (catalog.Copy, error) {
 	c, err := a.server.Read(ctx, name)
 	if err != nil || !exists(c.Ledger) || a.keepVersions == 0 {
 		return c, err
@@ -161,7 +162,7 @@ func (r *request) source(l *manuscriptlog.Ledger) versions.Source {
 
 // A history is a manuscript and its versions, as one request found them.
 type history struct {
-	stored   server.Copy
+	stored   catalog.Copy
 	set      *versions.Set
 	tooHeavy error // see request
 }
@@ -181,7 +182,7 @@ func (a *API) history(r *request) (h history, err error) {
 }
 
 // loadVersions returns a manuscript's own versions.
-func (a *API) loadVersions(ctx context.Context, c server.Copy) (*versions.Set, error) {
+func (a *API) loadVersions(ctx context.Context, c catalog.Copy) (*versions.Set, error) {
 	set, err := a.server.Versions(c.Name).Load(ctx)
 	if err != nil || !set.HasLeftovers(c.Ledger.Origin) {
 		return set, err
@@ -460,14 +461,14 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 		return Restored{}, err
 	}
 	life := h.stored.Ledger.Life()
-	report, err := a.server.Call(ctx, r.name, server.Discard, life)
+	report, err := a.server.Call(ctx, r.name, link.Discard, life)
 	switch {
 	case err != nil:
 		return Restored{}, err
 	case !exists(report.Ledger):
 		return Restored{}, r.missing()
 	case !report.Done:
-		return Restored{}, server.ErrErased
+		return Restored{}, catalog.ErrErased
 	}
 	r.slot.TooHeavy = nil // that text is gone
 	return a.restore(ctx, r, manuscriptlog.NextLife(life), version, body)
@@ -483,7 +484,7 @@ func (a *API) restore(ctx context.Context, r *request, life uint64, version vers
 	}
 	defer v.quit()
 	if v.Ledger().Life() != life {
-		return result, server.ErrErased
+		return result, catalog.ErrErased
 	}
 	present, err := v.read()
 	if err != nil {
@@ -542,7 +543,7 @@ func (a *API) eraseVersions(r *request) error {
 			continue
 		}
 		// The erasure notes the manuscript's place, which must tell it from any log that has been lost.
-		if _, err := a.server.Call(r.ctx, name, server.LogRestore, 0); err != nil {
+		if _, err := a.server.Call(r.ctx, name, link.LogRestore, 0); err != nil {
 			return err
 		}
 		c, err := a.server.Read(r.ctx, name)

@@ -14,6 +14,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
@@ -366,7 +367,7 @@ func TestACutIsAnsweredOnceItsSnapshotIsInTheStore(t *testing.T) {
 	for i := range 5 {
 		n.edit(chapters(100*i, 100*i+100)...)
 		cut := apitest.JSON[api.Manuscript](n.call(200, "POST", "/cut", "")).Cut
-		file := apitest.Must(server.ReadFile(apitest.Must(st.Read(n.Ctx, store.Log{Kind: store.Manuscript, Name: "novel"}, 0))))
+		file := apitest.Must(catalog.ReadFile(apitest.Must(st.Read(n.Ctx, store.Log{Kind: store.Manuscript, Name: "novel"}, 0))))
 		if stored := apitest.Must(file.At(file.Base)).Doc; cut == 0 || stored.Cut() < cut || stored.Text() != n.doc.Text() {
 			t.Fatalf("cut %d has been answered, and the store has a snapshot of cut %d", cut, stored.Cut())
 		}

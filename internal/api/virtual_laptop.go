@@ -11,6 +11,7 @@ import (
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/transport"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -24,7 +25,7 @@ type virtualLaptop struct {
 	replica *replica.Laptop
 	born    time.Time
 	pipe    *pipe // nil while it is not connected
-	relay   server.Handler
+	relay   transport.Handler
 	made    madeEdits
 	reading versions.Reading // what read has last found
 }

@@ -18,6 +18,8 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
@@ -41,7 +43,7 @@ func restore(t *testing.T, b []byte, st store.Store, partitions int) backup.Summ
 
 // texts reads every manuscript straight from the stores.
 func texts(ctx context.Context, st store.Store) map[string]string {
-	all, catalog := map[string]string{}, apitest.Must(server.OpenCatalog(ctx, st))
+	all, catalog := map[string]string{}, apitest.Must(catalog.Open(ctx, st))
 	for _, name := range catalog.Names {
 		c := apitest.Must(catalog.Read(ctx, name))
 		all[name] = apitest.Must(c.Archive.At(c.Ledger.Index)).Doc.Text()
@@ -129,7 +131,7 @@ func TestABackupHoldsEveryEditSavedBeforeIt(t *testing.T) {
 			}
 		}
 	}
-	if apitest.Must(s.Servers[0].Call(s.Ctx, "0-0", server.Stat, 0)).Ledger.Sealed == 0 {
+	if apitest.Must(s.Servers[0].Call(s.Ctx, "0-0", link.Stat, 0)).Ledger.Sealed == 0 {
 		t.Error("there were no cuts")
 	}
 }
@@ -176,7 +178,7 @@ func TestRestoreIntoARealStoreWithAnotherLayout(t *testing.T) {
 		"another backup": second(backup.Restore(s.Ctx, bytes.NewReader(take(s)), into(st, 5), quiet)),
 		"another layout": second(backup.Restore(s.Ctx, bytes.NewReader(b), into(st, 6), quiet)),
 	} {
-		if !errors.Is(err, server.ErrNotEmpty) {
+		if !errors.Is(err, catalog.ErrNotEmpty) {
 			t.Errorf("%s: %v", what, err)
 		}
 	}
@@ -188,7 +190,7 @@ func TestRestoreIntoARealStoreWithAnotherLayout(t *testing.T) {
 func TestSettingsAndAttachedLogsAreRestored(t *testing.T) {
 	t.Parallel()
 	ctx, old, restored := t.Context(), memory(), memory()
-	if err := server.CheckLayout(ctx, old, 2); err != nil {
+	if err := catalog.CheckLayout(ctx, old, 2); err != nil {
 		t.Fatal(err)
 	}
 	var logs []store.Log
@@ -234,11 +236,11 @@ func TestARestoreThatFailsAtAnyStepIsNotServedAndCanBeRepeated(t *testing.T) {
 			return
 		}
 		touched := len(apitest.Must(st.List(s.Ctx, store.Setting))) > 0
-		if touched && server.CheckLayout(s.Ctx, st, 4) == nil && fmt.Sprint(texts(s.Ctx, st)) != want {
+		if touched && catalog.CheckLayout(s.Ctx, st, 4) == nil && fmt.Sprint(texts(s.Ctx, st)) != want {
 			t.Fatalf("after %d steps a server would start on half of it", steps)
 		}
 		restore(t, b, st, 4)
-		if err := server.CheckLayout(s.Ctx, st, 4); err != nil || fmt.Sprint(texts(s.Ctx, st)) != want {
+		if err := catalog.CheckLayout(s.Ctx, st, 4); err != nil || fmt.Sprint(texts(s.Ctx, st)) != want {
 			t.Fatalf("after %d steps and a second run: %v, %v", steps, err, texts(s.Ctx, st))
 		}
 	}
@@ -289,7 +291,7 @@ func TestOnceARecoveryEndsDeletedTextLeavesManuscriptsThatNobodyOpens(t *testing
 	time.Sleep(2 * time.Second) // owners may lose interest in a manuscript that they cannot cut
 	s.Do(200, s.Admin, "DELETE", "recovery", "")
 	s.Eventually("each has been cut since its deletion", func() bool {
-		catalog := apitest.Must(server.OpenCatalog(s.Ctx, st))
+		catalog := apitest.Must(catalog.Open(s.Ctx, st))
 		return !slices.ContainsFunc(catalog.Names, func(name string) bool {
 			l := apitest.Must(catalog.Ledger(s.Ctx, name))
 			return l.Window.Deleted > 0 || l.Sealed < l.Newest().Index
@@ -326,11 +328,11 @@ func verify(t *testing.T, b []byte) backup.Summary {
 // The operator's new machine believes that it is the year 2000, as everything in a synctest bubble does.
 func TestARestoreByAClockThatWasNeverSetBeginsARecovery(t *testing.T) {
 	_, b, _ := small(t)
-	var recovery server.Recovery
+	var recovery catalog.Recovery
 	synctest.Test(t, func(t *testing.T) {
 		st := memory()
 		apitest.Must(backup.Restore(t.Context(), bytes.NewReader(b), into(st, 1), quiet))
-		recovery, _, _ = server.ReadRecovery(t.Context(), st)
+		recovery, _, _ = catalog.ReadRecovery(t.Context(), st)
 	})
 	if !recovery.Open(time.Now()) {
 		t.Errorf("the recovery lasts from %v to %v", recovery.Began, recovery.Until)
@@ -340,9 +342,9 @@ func TestARestoreByAClockThatWasNeverSetBeginsARecovery(t *testing.T) {
 func TestARecoveryThatAFastClockHasDatedCanBeEnded(t *testing.T) {
 	st, nextYear := memory(), time.Now().AddDate(1, 0, 0)
 	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1})
-	apitest.Must(0, server.ReportLoss(s.Ctx, st, 1, nextYear))
+	apitest.Must(0, catalog.ReportLoss(s.Ctx, st, 1, nextYear))
 	s.Do(200, s.Admin, "DELETE", "recovery", "")
-	if recovery, _, err := server.ReadRecovery(s.Ctx, st); err != nil || recovery.Open(time.Now()) {
+	if recovery, _, err := catalog.ReadRecovery(s.Ctx, st); err != nil || recovery.Open(time.Now()) {
 		t.Errorf("it goes on until %v (%v)", recovery.Until, err)
 	}
 }

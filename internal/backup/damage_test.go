@@ -15,6 +15,8 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -101,7 +103,7 @@ func loseNotes(t *testing.T) (*restorablePress, *pressPerson, *frozenFiles) {
 
 func (p *restorablePress) loseEdit(ann *pressPerson, files *frozenFiles) {
 	p.add(ann, " Only in the log.")
-	last := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)).Ledger.Index
+	last := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Stat, 0)).Ledger.Index
 	p.ok(ann.novel.WaitSynced(p.Ctx))
 	ann.SetOffline(true)
 	p.Stop()
@@ -113,7 +115,7 @@ func TestAManuscriptWithUnreadableEntriesAnswersNobodyUntilTheyAreBack(t *testin
 	p, ann, files := loseNotes(t)
 	files.frozen.Store(false)
 	for range 2 { // by the second start, only the cluster's setting knows
-		if _, err := p.Servers[0].Read(p.Ctx, "novel"); !errors.Is(err, server.ErrDamagedFile) {
+		if _, err := p.Servers[0].Read(p.Ctx, "novel"); !errors.Is(err, catalog.ErrDamagedFile) {
 			t.Fatalf("reading it from the store gives %v", err)
 		}
 		p.Eventually("the status names it", func() bool {
@@ -179,11 +181,11 @@ func TestAGapThatWasGivenUpStaysSoInTheNextRecovery(t *testing.T) {
 	p.Stop()
 	p.Start(server.Config{Store: p.store, Partitions: 1, EraseWithin: 4 * time.Second}) // so that its file is soon written
 	p.Eventually("the gap is forgotten", func() bool {
-		setting, _, err := server.ReadRecovery(p.Ctx, p.store)
+		setting, _, err := catalog.ReadRecovery(p.Ctx, p.store)
 		return err == nil && len(setting.Gaps) == 0
 	})
 	p.Stop()
-	apitest.Must(server.ChangeRecovery(p.Ctx, p.store, func(r *server.Recovery) { r.ID += 2 })) // as a laptop's proof of a loss does
+	apitest.Must(catalog.ChangeRecovery(p.Ctx, p.store, func(r *catalog.Recovery) { r.ID += 2 })) // as a laptop's proof of a loss does
 	p.Start(server.Config{Store: p.store, Partitions: 1})
 	if got := p.comeBack(); got != "In the file." {
 		t.Errorf("it reads %q", got)
@@ -193,7 +195,7 @@ func TestAGapThatWasGivenUpStaysSoInTheNextRecovery(t *testing.T) {
 func TestABackupHasWhatIsLeftOfAManuscriptWithAGap(t *testing.T) {
 	p, ann, files := loseNotes(t)
 	files.frozen.Store(false)
-	apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)) // so its owner has noted the gap
+	apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Stat, 0)) // so its owner has noted the gap
 	p.restore(p.backUp())
 	if got := p.comeBack(); got != "In the file." {
 		t.Errorf("it is restored as %q", got)
@@ -207,9 +209,9 @@ func TestABackupHasWhatIsLeftOfAManuscriptWithAGap(t *testing.T) {
 func TestARecoveryThatHasRunOutLeavesASettingThatRelease1CanRead(t *testing.T) {
 	p := startPress(t)
 	p.add(p.person("ann", auth.Write), "A book.")
-	p.ok(server.ReportLoss(p.Ctx, p.store, 1, time.Now().Add(-2*server.DefaultRecovery)))
+	p.ok(catalog.ReportLoss(p.Ctx, p.store, 1, time.Now().Add(-2*catalog.DefaultRecovery)))
 	p.Eventually("the setting ends with the recovery's end", func() bool {
-		r := wire.Reader{Rest: apitest.Must(p.store.Last(p.Ctx, server.RecoveryLog)).Data}
+		r := wire.Reader{Rest: apitest.Must(p.store.Last(p.Ctx, catalog.RecoveryLog)).Data}
 		_, _, _, _, _ = r.Version(), r.Bytes(), r.Uint32(), r.Uint(), r.Uint()
 		return r.Done() == nil
 	})
@@ -244,7 +246,7 @@ func TestGapsGoByAManuscriptsOwnRecoveryID(t *testing.T) {
 	p.Start(server.Config{Store: files, Partitions: 1})
 	p.Do(200, p.Admin, "DELETE", "manuscripts/novel/recovery", "")
 	p.add(ann, " Given up.")
-	last := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)).Ledger.Index
+	last := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Stat, 0)).Ledger.Index
 	p.ok(ann.Close())
 	p.Stop()
 	p.spoilNotes("novel", last)

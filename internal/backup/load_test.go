@@ -17,8 +17,10 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/images"
 	"github.com/stetsync/stet/internal/lab/slow"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/ports"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -71,7 +73,7 @@ func TestABackupFetchesEachImageAboutOnce(t *testing.T) {
 	if err := node.Ready(ctx); err != nil {
 		t.Fatal(err)
 	}
-	if err := server.CheckLayout(ctx, node.Client(), 2); err != nil {
+	if err := catalog.CheckLayout(ctx, node.Client(), 2); err != nil {
 		t.Fatal(err)
 	}
 	for range count {
@@ -116,7 +118,7 @@ func TestABackupPinsAManuscriptThatIsCutOftenWithinAFewPasses(t *testing.T) {
 	st := memory()
 	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1, EraseWithin: 200 * time.Millisecond})
 	m := s.Synced(s.Laptop(client.Options{}), "book")
-	sealed := func() uint64 { return apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Stat, 0)).Ledger.Sealed }
+	sealed := func() uint64 { return apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Stat, 0)).Ledger.Sealed }
 	catalogs := 0
 	busy := busyCatalogStore{st, func() {
 		catalogs++
@@ -153,7 +155,7 @@ func (s slowAppendStore) Append(ctx context.Context, log store.Log, after store.
 func TestABackupWithManyRevocationsCanBeRestored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old := memory()
-		if err := server.CheckLayout(t.Context(), old, 1); err != nil {
+		if err := catalog.CheckLayout(t.Context(), old, 1); err != nil {
 			t.Fatal(err)
 		}
 		var end store.Pos

@@ -14,7 +14,9 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -23,7 +25,7 @@ import (
 // reportLoss does what a store node does, in a later second than all that came before.
 func (p *restorablePress) reportLoss() {
 	time.Sleep(time.Second)
-	p.ok(server.ReportLoss(p.Ctx, p.store, 7, time.Now()))
+	p.ok(catalog.ReportLoss(p.Ctx, p.store, 7, time.Now()))
 }
 
 func (p *restorablePress) recovery() api.Recovery {
@@ -42,13 +44,13 @@ func TestALossWithinARecoveryWaitsForEveryLaptopAgain(t *testing.T) {
 	p.add(ben, " Ben.")
 	ann.SetOffline(true)
 	ben.SetOffline(true)
-	first, _, err := server.ReadRecovery(p.Ctx, p.store)
+	first, _, err := catalog.ReadRecovery(p.Ctx, p.store)
 	p.ok(err)
 
 	p.Stop()
 	p.reportLoss()
 	p.Start(server.Config{Store: p.store, Partitions: 2})
-	if r := p.recovery(); len(r.LaptopsAway) != 2 || r.Waiting != 1 || !r.Began.After(first.Began) || r.Until.Sub(r.Began) != server.DefaultRecovery {
+	if r := p.recovery(); len(r.LaptopsAway) != 2 || r.Waiting != 1 || !r.Began.After(first.Began) || r.Until.Sub(r.Began) != catalog.DefaultRecovery {
 		t.Fatalf("after the loss, the recovery is %+v", r)
 	}
 	carl := apitest.Must(p.Laptop(client.Options{Name: "carl"}).Manuscript("novel"))
@@ -64,7 +66,7 @@ func TestALossWithinARecoveryWaitsForEveryLaptopAgain(t *testing.T) {
 		r := p.recovery()
 		return r.LaptopsBack == 2 && len(r.LaptopsAway) == 1 && r.LaptopsAway[0].Name == "ann"
 	})
-	if last, _, err := server.ReadRecovery(p.Ctx, p.store); err != nil || last.ID != first.ID {
+	if last, _, err := catalog.ReadRecovery(p.Ctx, p.store); err != nil || last.ID != first.ID {
 		t.Errorf("the recovery's id has changed, which shuts out the restore's laptops (%v)", err)
 	}
 }
@@ -125,7 +127,7 @@ func TestALossTakesAManuscriptBackIntoARecoveryThatWasEndedForIt(t *testing.T) {
 	}
 	p.comeBack(ben)
 	p.add(ben, " Ben.")
-	if apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Cut, 0)).Done {
+	if apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Cut, 0)).Done {
 		t.Error("it was cut")
 	}
 	if got := p.comeBack(ann, ben); strings.Count(got, "One.") != 1 || !strings.Contains(got, "Ann.") || !strings.Contains(got, "Ben.") {
@@ -138,7 +140,7 @@ func TestALossTakesAManuscriptBackIntoARecoveryThatWasEndedForIt(t *testing.T) {
 	isOpen("DELETE")
 	p.Stop()
 	p.Start(server.Config{Store: p.store, Partitions: 2})
-	if isOpen("GET") || !apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Cut, 0)).Done {
+	if isOpen("GET") || !apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Cut, 0)).Done {
 		t.Error("ending it again does not last")
 	}
 }
@@ -148,7 +150,7 @@ func TestNobodyWaitsForAWriterWhoHasJoinedSinceALoss(t *testing.T) {
 	t.Parallel()
 	p := startPress(t)
 	p.Stop()
-	p.ok(server.ReportLoss(p.Ctx, p.store, 7, time.Now().Add(time.Hour)))
+	p.ok(catalog.ReportLoss(p.Ctx, p.store, 7, time.Now().Add(time.Hour)))
 	p.Start(server.Config{Store: p.store, Partitions: 2})
 	p.add(p.person("ann", auth.Write), "Ann.")
 	p.add(p.person("ben", auth.Write), "Ben.")
@@ -181,7 +183,7 @@ func TestALossTakesInABookWhoseTextWasErasedInTheRecovery(t *testing.T) {
 			if r := p.recovery(); r.Waiting != 1 || len(r.LaptopsAway) != 1 {
 				t.Errorf("after the loss, the recovery is %+v", r)
 			}
-			if apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Cut, 0)).Done {
+			if apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Cut, 0)).Done {
 				t.Error("it was cut")
 			}
 		})
@@ -394,9 +396,9 @@ func TestAnEndingThatWaitedThroughALossIsNotUndoneByIt(t *testing.T) {
 	p.reportLoss()
 	p.Start(server.Config{Store: &overtakenOnce{Store: p.store, meanwhile: p.reportLoss}, Partitions: 2})
 	p.ok(p.Servers[0].NoteEnding(p.Ctx, "novel"))
-	setting, _, err := server.ReadRecovery(p.Ctx, p.store)
+	setting, _, err := catalog.ReadRecovery(p.Ctx, p.store)
 	p.ok(err)
-	if ids := apitest.Must(server.ReadOwnIDs(p.Ctx, p.store, setting)); len(ids) > 0 {
+	if ids := apitest.Must(catalog.ReadOwnIDs(p.Ctx, p.store, setting)); len(ids) > 0 {
 		t.Errorf("the next owner would begin another recovery: %v", ids)
 	}
 }
@@ -409,7 +411,7 @@ func TestALossTakesInAManuscriptWhoseRecoveryReleaseOneHasEnded(t *testing.T) {
 	ann := p.person("ann", auth.Write)
 	p.restore(p.backUp())
 	p.add(ann, " Ann.")
-	apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.EndRecovery, 0))
+	apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.EndRecovery, 0))
 	ann.SetOffline(true)
 	p.Stop()
 	p.reportLoss()
@@ -451,7 +453,7 @@ func TestALossBetweenAnEndingsNoteAndTheEndingDoesNotUndoIt(t *testing.T) {
 	ann.SetOffline(true)
 	p.ok(p.Servers[0].NoteEnding(p.Ctx, "novel"))
 	p.reportLoss()
-	apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.EndRecovery, 0))
+	apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.EndRecovery, 0))
 	p.Stop()
 	p.Start(server.Config{Store: p.store, Partitions: 2})
 	if r := p.recovery(); len(r.LaptopsAway) > 0 {

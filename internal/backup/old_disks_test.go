@@ -7,6 +7,7 @@ import (
 
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -30,7 +31,7 @@ func (p *restorablePress) copyDisks() (putBack func()) {
 // forgetTerms has owners take the novel up so often that its ledger forgets the earlier times. Nobody else may hold a pin.
 func (p *restorablePress) forgetTerms() {
 	p.Do(200, p.Admin, "DELETE", "recovery", "")
-	first := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)).Ledger.Position()
+	first := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Stat, 0)).Ledger.Position()
 	swap := func() { p.put(200, strings.NewReplacer("Two", "Deux", "Deux", "Two").Replace(p.export())) }
 	for range 18 {
 		p.Stop()
@@ -42,7 +43,7 @@ func (p *restorablePress) forgetTerms() {
 		swap()
 		p.cut(0)
 		p.backUp() // the last one's pin would keep its terms
-		return !apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)).Ledger.Has(first)
+		return !apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Stat, 0)).Ledger.Has(first)
 	})
 }
 

@@ -15,6 +15,8 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -26,9 +28,9 @@ type hookedOwners struct {
 	before func() error
 }
 
-func (h hookedOwners) Call(ctx context.Context, name string, op server.Op, id uint64) (server.Report, error) {
+func (h hookedOwners) Call(ctx context.Context, name string, op link.Op, id uint64) (link.Report, error) {
 	if err := h.before(); err != nil {
-		return server.Report{}, err
+		return link.Report{}, err
 	}
 	return h.Owners.Call(ctx, name, op, id)
 }
@@ -77,7 +79,7 @@ func (l *library) expectPins(want string) {
 	}
 	got := ""
 	for _, name := range books {
-		held, pending := apitest.Must(l.Servers[0].Call(l.Ctx, name, server.Stat, 0)).Ledger.Backup()
+		held, pending := apitest.Must(l.Servers[0].Call(l.Ctx, name, link.Stat, 0)).Ledger.Backup()
 		got += fmt.Sprintf(" %v/%v", show(held), show(pending))
 	}
 	if got[1:] != want {
@@ -149,8 +151,8 @@ type afterPin struct {
 	after func()
 }
 
-func (a afterPin) Call(ctx context.Context, name string, op server.Op, id uint64) (server.Report, error) {
-	if op == server.BackupBegin {
+func (a afterPin) Call(ctx context.Context, name string, op link.Op, id uint64) (link.Report, error) {
+	if op == link.BackupBegin {
 		defer a.after()
 	}
 	return a.Owners.Call(ctx, name, op, id)
@@ -158,7 +160,7 @@ func (a afterPin) Call(ctx context.Context, name string, op server.Op, id uint64
 
 func expectPinned(t *testing.T, b []byte) {
 	t.Helper()
-	apitest.Must(backup.Each(t.Context(), bytes.NewReader(b), quiet, func(c server.Copy) {
+	apitest.Must(backup.Each(t.Context(), bytes.NewReader(b), quiet, func(c catalog.Copy) {
 		if newest := c.Ledger.Newest().Cut; !c.Ledger.Member(manuscriptlog.BackupID).Pins(newest) {
 			t.Errorf("the backup has cut %d of %s, but no pin on it", newest, c.Name)
 		}
@@ -171,10 +173,10 @@ type cuttingOwners struct {
 	restless string
 }
 
-func (c cuttingOwners) Call(ctx context.Context, name string, op server.Op, id uint64) (server.Report, error) {
+func (c cuttingOwners) Call(ctx context.Context, name string, op link.Op, id uint64) (link.Report, error) {
 	report, err := c.Owners.Call(ctx, name, op, id)
 	if err == nil && name == c.restless {
-		_, err = c.Owners.Call(ctx, name, server.Cut, 0)
+		_, err = c.Owners.Call(ctx, name, link.Cut, 0)
 	}
 	return report, err
 }
@@ -257,14 +259,14 @@ func TestAnOperatorFollowsAndEndsARecovery(t *testing.T) {
 	expect("GET", "recovery", "open true, 2 manuscripts, 1 adopted, 0 waiting, 2 back")
 
 	expect("DELETE", "recovery", "open false, 0 manuscripts, 0 adopted, 0 waiting, 0 back")
-	l.Eventually("cuts begin again", func() bool { return apitest.Must(l.Servers[0].Call(l.Ctx, "a", server.Cut, 0)).Done })
+	l.Eventually("cuts begin again", func() bool { return apitest.Must(l.Servers[0].Call(l.Ctx, "a", link.Cut, 0)).Done })
 }
 
 func TestEachRestoreBeginsItsOwnRecoveryUnderTheOldKey(t *testing.T) {
 	l := newLibrary(t)
 	_, b := l.write(l.Servers[0])
-	setting := func(st store.Store) server.Recovery {
-		r, _, err := server.ReadRecovery(l.Ctx, st)
+	setting := func(st store.Store) catalog.Recovery {
+		r, _, err := catalog.ReadRecovery(l.Ctx, st)
 		return apitest.Must(r, err)
 	}
 	one, other := memory(), memory()
@@ -284,7 +286,7 @@ func TestThePinsOfUnconfirmedBackupsStayUntilALaterOneIsConfirmed(t *testing.T) 
 	l := newLibrary(t)
 	expectHeld := func(want string) {
 		t.Helper()
-		if got := fmt.Sprint(apitest.Must(l.Servers[0].Call(l.Ctx, "a", server.Stat, 0)).Ledger.Held()); got != want {
+		if got := fmt.Sprint(apitest.Must(l.Servers[0].Call(l.Ctx, "a", link.Stat, 0)).Ledger.Held()); got != want {
 			t.Fatalf("the cuts %s are held, not %s", got, want)
 		}
 	}
@@ -302,11 +304,11 @@ func TestThePinsOfUnconfirmedBackupsStayUntilALaterOneIsConfirmed(t *testing.T) 
 func TestCutsGoOnIfABackupDiesWhileItHoldsThem(t *testing.T) {
 	s := apitest.New(t, 1).Start(server.Config{Partitions: 1, EraseWithin: 200 * time.Millisecond})
 	m := s.Synced(s.Laptop(client.Options{}), "book")
-	before := apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.HoldCuts, 1)).Ledger.Newest().Cut
+	before := apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.HoldCuts, 1)).Ledger.Newest().Cut
 	m.Insert(0, "ab")
 	m.Delete(0, 1)
 	s.Eventually("the book is cut", func() bool {
-		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Stat, 0)).Ledger.Newest().Cut > before
+		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Stat, 0)).Ledger.Newest().Cut > before
 	})
 }
 
@@ -337,7 +339,7 @@ func TestABackupFailsRatherThanPairATextWithClearedVersions(t *testing.T) {
 		l.Do(204, l.Admin, "DELETE", "manuscripts/a", "")
 	})}
 	err := backup.Write(l.Ctx, out, st, l.Servers[0])
-	if _, _, unsound := backup.Check(l.Ctx, &out.written, false, quiet); !errors.Is(err, server.ErrErased) || unsound == nil {
+	if _, _, unsound := backup.Check(l.Ctx, &out.written, false, quiet); !errors.Is(err, catalog.ErrErased) || unsound == nil {
 		t.Errorf("writing gave %v, and checking %v", err, unsound)
 	}
 	_, again := l.write(l.Servers[0])

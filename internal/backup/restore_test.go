@@ -12,6 +12,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -60,7 +61,7 @@ func (p *restorablePress) restore(b []byte) {
 func (p *restorablePress) cut(laptops int) {
 	p.Do(200, p.Admin, "POST", "manuscripts/novel/cut", "")
 	p.Eventually("the cut is confirmed", func() bool {
-		ledger, confirmed := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)).Ledger, 0
+		ledger, confirmed := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Stat, 0)).Ledger, 0
 		for _, m := range ledger.Members {
 			if m.Held == ledger.Newest().Cut {
 				confirmed++
@@ -182,7 +183,7 @@ func TestTypingUnderANameThatTheBackupHasAsDeletedDoesNotSpoilItsRecovery(t *tes
 // The cluster's first backup lacks the novel, which is made afterwards. Its owner may have been there since before.
 func TestEveryWayOfMakingAManuscriptGivesTheBackupItsPin(t *testing.T) {
 	checkPin := func(t *testing.T, p *restorablePress) {
-		l := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)).Ledger
+		l := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Stat, 0)).Ledger
 		if !l.Exists() || !slices.ContainsFunc(l.Members, func(m manuscriptlog.Member) bool { return m.IsBackup() && !m.Gone() }) {
 			t.Errorf("the novel exists: %v. No backup is among %v", l.Exists(), l.Members)
 		}
@@ -199,7 +200,7 @@ func TestEveryWayOfMakingAManuscriptGivesTheBackupItsPin(t *testing.T) {
 		p.restore(b)
 		p.Do(200, p.Admin, "DELETE", "recovery", "")
 		p.Eventually("the recovery has ended", func() bool {
-			return !apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Farewell, 0)).Done
+			return !apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Farewell, 0)).Done
 		})
 		p.backUp()
 		p.comeBack(dan)
@@ -211,7 +212,7 @@ func TestEveryWayOfMakingAManuscriptGivesTheBackupItsPin(t *testing.T) {
 	} {
 		t.Run(way, func(t *testing.T) {
 			p := startPress(t)
-			apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0))
+			apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Stat, 0))
 			p.backUp()
 			create(p)
 			checkPin(t, p)

@@ -10,6 +10,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 )
 
@@ -37,7 +38,7 @@ func TestARestoreKeepsVersionsAndABookThatAnAdoptedStateHasLost(t *testing.T) {
 	restore(t, b, st, 4)
 	s.Start(server.Config{Store: st, Partitions: 4, KeepVersions: time.Hour})
 	s.Eventually("the laptop's state is adopted and stored", func() bool {
-		l := apitest.Must(s.Servers[0].Call(s.Ctx, "novel", server.Stat, 0)).Ledger
+		l := apitest.Must(s.Servers[0].Call(s.Ctx, "novel", link.Stat, 0)).Ledger
 		return l.Adopted > 0 && l.Sealed >= l.Adopted
 	})
 	if list := apitest.JSON[api.Versions](s.Do(200, s.Admin, "GET", "manuscripts/novel/versions", "")); len(list.Versions) != 2 {

@@ -12,8 +12,10 @@ import (
 
 	weighted "golang.org/x/sync/semaphore"
 
+	"github.com/stetsync/stet/internal/compactor"
 	"github.com/stetsync/stet/internal/confine"
 	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/problem"
 	"github.com/stetsync/stet/internal/server"
@@ -154,7 +156,7 @@ func (p *Pool) fitsSmallSlot(ctx context.Context, n Needs) (bool, error) {
 		return false, nil
 	}
 	for _, name := range n.Texts {
-		if report, err := p.server.Call(ctx, name, server.Stat, 0); err != nil || !isSmall(report.Ledger) {
+		if report, err := p.server.Call(ctx, name, link.Stat, 0); err != nil || !isSmall(report.Ledger) {
 			return false, err
 		}
 	}
@@ -181,12 +183,12 @@ func (s *Slot) Enlarge(ctx context.Context) error {
 		return problem.New(http.StatusConflict, "%v; use a server with more memory, or retire its absent laptops", err)
 	}
 	free, err := s.pool.server.ReserveLoad(ctx, s.texts...)
-	if len(s.texts) > 1 && errors.Is(err, server.ErrTooHeavy) {
+	if len(s.texts) > 1 && errors.Is(err, compactor.ErrTooHeavy) {
 		s.ThreadsTooHeavy = refusal(err)
 		free, err = s.pool.server.ReserveLoad(ctx, s.texts[0])
 	}
 	switch {
-	case errors.Is(err, server.ErrTooHeavy):
+	case errors.Is(err, compactor.ErrTooHeavy):
 		s.TooHeavy = refusal(err)
 	case err != nil:
 		return err

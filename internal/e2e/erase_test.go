@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/cluster"
 	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
 )
@@ -50,10 +50,10 @@ func (c *testCluster) stored() (records [][]byte, text string) {
 				records = append(records, r.Data)
 			}
 			if kind == store.Partition {
-				check(c.t, server.EachNote(log, func(_ uint64, n server.Note) error { return typed(n.Entries) }))
+				check(c.t, catalog.EachNote(log, func(_ uint64, n catalog.Note) error { return typed(n.Entries) }))
 				continue
 			}
-			archive := must(server.ReadFile(log))
+			archive := must(catalog.ReadFile(log))
 			text += must(archive.At(archive.Base)).Doc.Text()
 			for _, segment := range archive.Segments {
 				check(c.t, typed(segment))

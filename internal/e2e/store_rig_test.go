@@ -23,8 +23,8 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/lab/rig"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
 	"github.com/stetsync/stet/internal/store/raftstore"
@@ -262,7 +262,7 @@ func (s *storeService) place(n int, suit func(log, file []*rig.Process) bool) (n
 	}
 	for i := 0; len(names) < n && i < 100_000; i++ {
 		name := fmt.Sprint("novel", i)
-		l, f := nodes(server.PartitionOf(name, len(homes))), nodes(bulkGroupOf(name, len(homes)))
+		l, f := nodes(catalog.PartitionOf(name, len(homes))), nodes(bulkGroupOf(name, len(homes)))
 		if names == nil && suit(l, f) || slices.Equal(l, log) && slices.Equal(f, file) {
 			names, log, file = append(names, name), l, f
 		}
@@ -282,16 +282,16 @@ func bulkGroupOf(name string, partitions int) int {
 func (s *storeService) awaitFiled(c *raftstore.Client, name, text string) {
 	s.t.Helper()
 	eventually(s.t, "the file has the text", func() bool {
-		a := must(server.ReadFile(must(c.Read(patient(s.t), store.Log{Kind: store.Manuscript, Name: name}, 0))))
+		a := must(catalog.ReadFile(must(c.Read(patient(s.t), store.Log{Kind: store.Manuscript, Name: name}, 0))))
 		return must(a.At(a.Last())).Doc.Text() == text
 	})
-	log := store.Log{Kind: store.Partition, Name: fmt.Sprint(server.PartitionOf(name, len(must(c.Layout(patient(s.t))).Homes)))}
+	log := store.Log{Kind: store.Partition, Name: fmt.Sprint(catalog.PartitionOf(name, len(must(c.Layout(patient(s.t))).Homes)))}
 	end := must(c.Last(patient(s.t), log)).Number
 	eventually(s.t, "the partition's log is trimmed", func() bool { return must(c.Read(patient(s.t), log, 0))[0].Number >= end })
 }
 
 func (s *storeService) recovering(c *raftstore.Client) bool {
-	setting, _, err := server.ReadRecovery(patient(s.t), c)
+	setting, _, err := catalog.ReadRecovery(patient(s.t), c)
 	check(s.t, err)
 	return setting.Open(time.Now())
 }

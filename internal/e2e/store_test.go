@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
 )
@@ -184,7 +184,7 @@ func TestAServerDoesNotTakeUpAnEmptyStoreWhileAnotherAddressIsSilent(t *testing.
 	eventually(t, "the server serves, or says why not", func() bool {
 		return s.logged(s.server, "msg=ready") || s.logged(s.server, "may hold the real one")
 	})
-	if err := server.CheckUsed(patient(t), s.dial(founder)); err == nil {
+	if err := catalog.CheckUsed(patient(t), s.dial(founder)); err == nil {
 		t.Fatal("the server has put the founder's empty store to use")
 	}
 	rig.Kill(s.server, founder)

@@ -18,7 +18,9 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/socket"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -54,8 +56,8 @@ func New(t *testing.T, servers int) *Site {
 	for i := range servers {
 		s.muxes[i].Store(http.NewServeMux())
 		web := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.muxes[i].Load().ServeHTTP(w, r) }))
-		web.Listener = server.Listener(web.Listener)
-		web.Config.ConnContext = server.ConnContext
+		web.Listener = socket.Listener(web.Listener)
+		web.Config.ConnContext = socket.ConnContext
 		web.Start()
 		t.Cleanup(web.Close)
 		s.URLs = append(s.URLs, web.URL)
@@ -69,7 +71,7 @@ func (s *Site) Start(cfg server.Config) *Site {
 		cfg.Store = new(store.Memory)
 		cfg.Partitions = 4
 	}
-	if err := server.CheckLayout(s.Ctx, cfg.Store, cfg.Partitions); err != nil {
+	if err := catalog.CheckLayout(s.Ctx, cfg.Store, cfg.Partitions); err != nil {
 		s.t.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(s.Ctx)

@@ -15,6 +15,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/siege"
 	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/text"
@@ -151,7 +152,7 @@ func (w *town) expectOpens() {
 		w.t.Error("the book has lost its opening")
 	}
 	// The API stops waiting for a cut after 30 s, which would make this a test of the machine's speed.
-	report, err := w.Servers[0].Call(w.Ctx, book, server.Cut, 0)
+	report, err := w.Servers[0].Call(w.Ctx, book, link.Cut, 0)
 	w.ok(err)
 	if !report.Done {
 		w.t.Error("the book took no cut")
@@ -206,7 +207,7 @@ func TestInventedLaptopsLockNobodyOutAndOneCommandRetiresThem(t *testing.T) {
 	w.expectOpens()
 
 	w.Do(200, w.Admin, "DELETE", "pins?subject=eve", "")
-	ledger := apitest.Must(w.Servers[0].Call(w.Ctx, book, server.Stat, 0)).Ledger
+	ledger := apitest.Must(w.Servers[0].Call(w.Ctx, book, link.Stat, 0)).Ledger
 	for _, m := range ledger.Members {
 		if !m.Gone() && strings.HasPrefix(m.Name, "eve") {
 			t.Fatal("one of Eve's laptops still has its place")

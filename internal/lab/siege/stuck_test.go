@@ -9,9 +9,10 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -32,14 +33,14 @@ func newStuckTown(t *testing.T) *town {
 	}
 
 	st := new(store.Memory)
-	restore := apitest.Must(server.BeginRestore(old.Ctx, st, 1, "copy"))
-	old.ok(restore.Put(old.Ctx, server.Copy{Name: book, Ledger: ledger, Archive: manuscriptlog.Archive{Base: ledger.Index, Snapshot: snapshot.Sum()}}))
+	restore := apitest.Must(catalog.BeginRestore(old.Ctx, st, 1, "copy"))
+	old.ok(restore.Put(old.Ctx, catalog.Copy{Name: book, Ledger: ledger, Archive: manuscriptlog.Archive{Base: ledger.Index, Snapshot: snapshot.Sum()}}))
 	old.ok(restore.PutLog(old.Ctx, versions, records))
 	old.ok(restore.Finish(old.Ctx))
 
 	w := newSite(t, st, limits.Config{})
 	w.own = w.Synced(w.laptopOf("ann"), "own")
-	w.Servers[0].Ask(book, server.Cut, 0, func(server.Report, error) {})
+	w.Servers[0].Ask(book, link.Cut, 0, func(link.Report, error) {})
 	w.Eventually("the metrics show it", func() bool { return w.metric("stet_stuck_manuscripts", "") == 1 })
 	if status := w.status(); status.Healthy || len(status.Stuck) != 1 || status.Stuck[0].Name != book {
 		t.Fatalf("the status is %+v", status)

@@ -5,9 +5,10 @@ import (
 	"maps"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
-	"github.com/stetsync/stet/internal/server"
 )
 
 // A backup is all of the store's logs at one moment.
@@ -49,7 +50,7 @@ func (w *world) backUp(done func()) {
 }
 
 // noteBackup tells owners to give each manuscript that is made from now on the backup's pin.
-func (w *world) noteBackup() { w.store.put(server.BackupsLog, []byte("begun")) }
+func (w *world) noteBackup() { w.store.put(catalog.BackupsLog, []byte("begun")) }
 
 func (w *world) newestCuts() map[*history]uint32 {
 	cuts := map[*history]uint32{}
@@ -67,7 +68,7 @@ func (w *world) releaseOlderPins(read map[*history]uint32) (released, pinLost bo
 	for _, h := range w.histories {
 		held, pending := h.ledger.Backup()
 		if cut, has := read[h]; has && held != cut {
-			w.operate(h.name, server.BackupEnd, uint64(cut), func(server.Report) {})
+			w.operate(h.name, link.BackupEnd, uint64(cut), func(link.Report) {})
 			released, pinLost = false, pinLost || pending != cut
 		}
 	}
@@ -79,7 +80,7 @@ func (w *world) pinAll() bool {
 	pinned := true
 	for _, h := range w.histories {
 		if l := h.ledger; l.Index > 0 && !l.Member(manuscriptlog.BackupID).Pins(l.Newest().Cut) {
-			w.operate(h.name, server.BackupBegin, 0, func(server.Report) {})
+			w.operate(h.name, link.BackupBegin, 0, func(link.Report) {})
 			pinned = false
 		}
 	}
@@ -103,10 +104,10 @@ func (w *world) restore() {
 	for _, h := range w.servers {
 		h.crash()
 	}
-	setting := w.store.logs[server.RecoveryLog] // its key is older than any backup
+	setting := w.store.logs[catalog.RecoveryLog] // its key is older than any backup
 	w.store.restore(from.logs)
-	w.store.logs[server.RecoveryLog] = setting
-	w.recovery = server.Recovery{ID: w.Uint32() | 1, Until: epoch.Add(1000 * week)}
+	w.store.logs[catalog.RecoveryLog] = setting
+	w.recovery = catalog.Recovery{ID: w.Uint32() | 1, Until: epoch.Add(1000 * week)}
 	w.writeRecovery()
 	w.wentBack()
 	for _, h := range w.histories {
@@ -136,12 +137,12 @@ func (w *world) endRecovery() {
 
 // writeRecovery writes the setting as an operator's program would, keeping the cluster's key.
 func (w *world) writeRecovery() {
-	records := w.store.logs[server.RecoveryLog]
+	records := w.store.logs[catalog.RecoveryLog]
 	if n := len(records); n > 0 {
-		old, _ := server.DecodeRecovery(records[n-1].Data)
+		old, _ := catalog.DecodeRecovery(records[n-1].Data)
 		w.recovery.Key = old.Key
 	}
-	w.store.put(server.RecoveryLog, w.recovery.Encode())
+	w.store.put(catalog.RecoveryLog, w.recovery.Encode())
 }
 
 // finishRecovery waits until every laptop that can has been back, and then ends the recovery.
@@ -166,9 +167,9 @@ func (w *world) finishRecovery() {
 }
 
 // storedRecovery returns the setting as the store has it.
-func (w *world) storedRecovery() (setting server.Recovery) {
-	if records := w.store.logs[server.RecoveryLog]; len(records) > 0 {
-		setting, _ = server.DecodeRecovery(records[len(records)-1].Data)
+func (w *world) storedRecovery() (setting catalog.Recovery) {
+	if records := w.store.logs[catalog.RecoveryLog]; len(records) > 0 {
+		setting, _ = catalog.DecodeRecovery(records[len(records)-1].Data)
 	}
 	return setting
 }
@@ -183,9 +184,9 @@ func (w *world) endRecoveriesAfterLosses() {
 			w.count(nil, "a recovery after a loss ends")
 			setting.Until = time.Time{}
 			if w.cluster != nil {
-				w.cluster.put(server.RecoveryLog, w.store.logs.last(server.RecoveryLog).Pos, setting.Encode())
+				w.cluster.put(catalog.RecoveryLog, w.store.logs.last(catalog.RecoveryLog).Pos, setting.Encode())
 			} else {
-				w.store.put(server.RecoveryLog, setting.Encode())
+				w.store.put(catalog.RecoveryLog, setting.Encode())
 			}
 		}
 		w.endRecoveriesAfterLosses()

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/link"
 )
 
 // luck holds the chances of what can go wrong at each step. Each seed switches some off.
@@ -55,7 +55,7 @@ var faults = []func(w *world, h *host, l *laptop){
 	func(w *world, _ *host, l *laptop) { l.goAway(w.while(), 0) },
 	func(w *world, _ *host, l *laptop) { l.goAway(w.between(5*time.Second, 20*time.Second), week) },
 	func(w *world, _ *host, _ *laptop) {
-		w.operate(oneOf(w, w.histories...).name, server.Cut, 0, func(server.Report) { w.count(nil, "an operator's cut is taken") })
+		w.operate(oneOf(w, w.histories...).name, link.Cut, 0, func(link.Report) { w.count(nil, "an operator's cut is taken") })
 	},
 	func(w *world, _ *host, _ *laptop) { oneOf(w, w.hosts()...).skew += w.between(-time.Hour, time.Hour) },
 	func(w *world, _ *host, _ *laptop) {
@@ -110,7 +110,7 @@ func (w *world) thicken(d time.Duration) {
 	}
 	for at := time.Second; at < d; at += w.between(0, 2*time.Second) {
 		w.after(at, nil, func() { oneOf(w, w.laptops...).goAway(w.between(time.Second, 8*time.Second), 0) })
-		w.after(at, nil, func() { w.operate(w.histories[0].name, server.Cut, 0, func(server.Report) {}) })
+		w.after(at, nil, func() { w.operate(w.histories[0].name, link.Cut, 0, func(link.Report) {}) })
 	}
 }
 
@@ -205,7 +205,7 @@ func (w *world) strike(d time.Duration) {
 	switch w.disaster {
 	case Retirement:
 		if c := l.book(h.name); c.Manuscript != nil {
-			w.operate(h.name, server.Retire, c.ID(), func(server.Report) {})
+			w.operate(h.name, link.Retire, c.ID(), func(link.Report) {})
 		}
 	case OldDisk:
 		backup := l.disks()
@@ -223,8 +223,8 @@ func (w *world) strike(d time.Duration) {
 		}
 		w.after(d, nil, twin.start)
 	case Deletion:
-		w.operate(h.name, server.Erase, 0, func(server.Report) {})
-		w.after(d/2, nil, func() { w.operate(h.name, server.Create, 0, func(server.Report) {}) })
+		w.operate(h.name, link.Erase, 0, func(link.Report) {})
+		w.after(d/2, nil, func() { w.operate(h.name, link.Create, 0, func(link.Report) {}) })
 	case Restore, Restores:
 		w.backUp(func() { w.after(d, nil, w.restore) })
 	case Rollback:

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/transport"
 )
 
 // Each fuzz target here feeds its bytes to a running cluster, so they reach all that lies behind the decoder too.
@@ -38,9 +40,9 @@ func calm(tb testing.TB, f func(w *world)) {
 }
 
 // stranger opens a connection from outside, and sends messages a moment apart.
-func (w *world) stranger(accept func(*server.Server, server.Conn) server.Handler, msgs ...[]byte) {
+func (w *world) stranger(accept func(*server.Server, transport.Conn) transport.Handler, msgs ...[]byte) {
 	h := w.servers[0]
-	out := w.connect(&process{machine: new(machine)}, deaf{}, h.machine, func(back *pipe) server.Handler { return accept(h.server, back) })
+	out := w.connect(&process{machine: new(machine)}, deaf{}, h.machine, func(back *pipe) transport.Handler { return accept(h.server, back) })
 	for _, msg := range msgs {
 		out.Send(msg)
 		w.pass(200 * time.Millisecond)
@@ -103,12 +105,12 @@ func addRecords(f *testing.F, kind store.Kind) {
 	})
 }
 
-// catalog reads every manuscript of a store that has one log of two records.
-func catalog(t *testing.T, log store.Log, first, second []byte) {
+// readAsCatalog reads every manuscript of a store that has one log of two records.
+func readAsCatalog(t *testing.T, log store.Log, first, second []byte) {
 	s := new(store.Memory)
 	end, _ := s.Append(t.Context(), log, store.Pos{}, first)
 	_, _ = s.Append(t.Context(), log, end, second)
-	c, err := server.OpenCatalog(t.Context(), s)
+	c, err := catalog.Open(t.Context(), s)
 	for i := 0; err == nil && i < len(c.Names); i++ {
 		if found, err := c.Read(t.Context(), c.Names[i]); err == nil {
 			_, _ = found.Archive.At(found.Archive.Last())
@@ -119,13 +121,13 @@ func catalog(t *testing.T, log store.Log, first, second []byte) {
 func FuzzPartitionRecords(f *testing.F) {
 	addRecords(f, store.Partition)
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		catalog(t, store.Log{Kind: store.Partition, Name: "0"}, first, second)
+		readAsCatalog(t, store.Log{Kind: store.Partition, Name: "0"}, first, second)
 	})
 }
 
 func FuzzFileRecords(f *testing.F) {
 	addRecords(f, store.Manuscript)
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		catalog(t, store.Log{Kind: store.Manuscript, Name: "book"}, first, second)
+		readAsCatalog(t, store.Log{Kind: store.Manuscript, Name: "book"}, first, second)
 	})
 }

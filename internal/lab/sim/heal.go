@@ -6,9 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/text"
 )
@@ -115,7 +116,7 @@ func (w *world) disagreement() error {
 	}
 	for _, h := range w.histories {
 		if h.ledger.Erased {
-			w.operate(h.name, server.Create, 0, func(server.Report) {})
+			w.operate(h.name, link.Create, 0, func(link.Report) {})
 			return fmt.Errorf("%s is deleted", h.name)
 		}
 	}
@@ -147,7 +148,7 @@ func (w *world) strayPin() error {
 				continue
 			}
 			if w.disaster == OldDisk || w.disaster == Clone || m.IsBackup() {
-				w.operate(h.name, server.Retire, m.ID, func(server.Report) {})
+				w.operate(h.name, link.Retire, m.ID, func(link.Report) {})
 			}
 			return fmt.Errorf("%s keeps a pin for a copy of %s's that is gone", h.name, m.Name)
 		}
@@ -158,7 +159,7 @@ func (w *world) strayPin() error {
 // untidiness says what the store holds that it should not.
 func (w *world) untidiness() error {
 	for _, h := range w.histories {
-		err := server.EachNote(w.store.logs[h.partition], func(_ uint64, n server.Note) error {
+		err := catalog.EachNote(w.store.logs[h.partition], func(_ uint64, n catalog.Note) error {
 			return fmt.Errorf("the log of partition %s still tells of %s", h.partition.Name, n.Name)
 		})
 		if n := len(w.store.logs[h.partition]); err == nil && n > 2 {
@@ -184,7 +185,7 @@ func (h *history) untidiness(records []store.Record) error {
 		return fmt.Errorf("ends at entry %d of %d", a.Last(), h.tip.at.Index)
 	}
 	if len(a.Snapshot) > 0 {
-		if _, err := server.ReadFile(records[1:]); err == nil && len(records) > 1 {
+		if _, err := catalog.ReadFile(records[1:]); err == nil && len(records) > 1 {
 			return fmt.Errorf("has record %d, which it does not need", records[0].Number)
 		}
 	}

@@ -7,10 +7,10 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/replay"
 	"github.com/stetsync/stet/text"
@@ -63,7 +63,7 @@ func newHistory(w *world, name string) *history {
 	root := new(entry)
 	return &history{
 		w: w, name: name, file: store.Log{Kind: store.Manuscript, Name: name},
-		partition: store.Log{Kind: store.Partition, Name: strconv.Itoa(server.PartitionOf(name, w.config.Partitions))},
+		partition: store.Log{Kind: store.Partition, Name: strconv.Itoa(catalog.PartitionOf(name, w.config.Partitions))},
 		entries:   map[manuscriptlog.Position]*entry{{}: root}, tip: root, ledger: manuscriptlog.NewLedger(),
 		tips: map[store.Pos]*entry{}, edits: map[text.Stamp]*edit{}, words: map[string]*word{}, copies: map[string]int{},
 	}
@@ -79,7 +79,7 @@ func (h *history) committed(records []store.Record) {
 	for first > 0 && len(records[first-1].Data) > store.MaxRecord/2 {
 		first-- // it may be the start of the same commit
 	}
-	err := server.EachNote(records[first:], func(number uint64, n server.Note) error {
+	err := catalog.EachNote(records[first:], func(number uint64, n catalog.Note) error {
 		if number < last.Number || n.Name != h.name {
 			return nil
 		}
@@ -92,7 +92,7 @@ func (h *history) committed(records []store.Record) {
 }
 
 // add takes a note from the partition's log, given where that log's previous note ended.
-func (h *history) add(n server.Note, previous *entry) error {
+func (h *history) add(n catalog.Note, previous *entry) error {
 	if h.rewound {
 		if err := h.branch(n, previous); err != nil {
 			return err
@@ -128,7 +128,7 @@ func (h *history) checkAdoption() {
 }
 
 // branch moves the tip to the entry that a note continues.
-func (h *history) branch(n server.Note, e *entry) error {
+func (h *history) branch(n catalog.Note, e *entry) error {
 	if len(n.Ledger) > 0 {
 		ledger, err := manuscriptlog.DecodeLedger(n.Ledger)
 		if err != nil {
@@ -298,9 +298,9 @@ func (w *world) trimmed(log store.Log) {
 // stored returns the manuscript as far as it could be recovered from the store.
 func (h *history) stored() manuscriptlog.Archive {
 	logs := h.w.store.logs
-	a, err := server.ReadFile(logs[h.file])
+	a, err := catalog.ReadFile(logs[h.file])
 	if err == nil {
-		err = server.EachNote(logs[h.partition], func(_ uint64, n server.Note) error {
+		err = catalog.EachNote(logs[h.partition], func(_ uint64, n catalog.Note) error {
 			if n.Name == h.name && n.Entries.After <= a.Last() && a.Last() < n.Entries.Last {
 				a.Segments = append(a.Segments, n.Entries)
 			}

@@ -9,7 +9,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
-	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/transport"
 	"github.com/stetsync/stet/text"
 )
 
@@ -247,7 +247,7 @@ type connection struct {
 func (l *laptop) dial(h *host) {
 	l.w.say(l.machine, "dials %s", h.name)
 	c := &connection{laptop: l}
-	l.conn, c.out = c, l.w.connect(l.process, c, h.machine, func(back *pipe) server.Handler {
+	l.conn, c.out = c, l.w.connect(l.process, c, h.machine, func(back *pipe) transport.Handler {
 		back.Send(nil) // the handshake
 		return h.server.AcceptLaptop(back)
 	})
@@ -274,7 +274,7 @@ func (c *connection) repeat(msg []byte, on *pipe) {
 func (c *connection) replay() {
 	w, h := c.laptop.w, oneOf(c.laptop.w, c.laptop.w.servers...)
 	w.count(c.laptop.machine, "a connection is played again")
-	out := w.connect(&process{machine: c.laptop.machine}, deaf{}, h.machine, func(back *pipe) server.Handler { return h.server.AcceptLaptop(back) })
+	out := w.connect(&process{machine: c.laptop.machine}, deaf{}, h.machine, func(back *pipe) transport.Handler { return h.server.AcceptLaptop(back) })
 	for _, msg := range c.sent[:w.IntN(len(c.sent)+1)] {
 		out.Send(msg)
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/transport"
 )
 
 // network knows until when each way between two machines is cut.
@@ -47,13 +47,13 @@ func (w *world) travel(from, to *machine, arrive func()) {
 	w.after(w.hop(), nil, try)
 }
 
-// A pipe is one direction of a connection, and its sender's server.Conn.
+// A pipe is one direction of a connection, and its sender's transport.Conn.
 type pipe struct {
 	w        *world
 	from, to *machine
 	back     *pipe
-	receiver *process       // nil until the connection is accepted, and if it never is
-	handler  server.Handler // the receiver's
+	receiver *process          // nil until the connection is accepted, and if it never is
+	handler  transport.Handler // the receiver's
 
 	queue  [][]byte
 	queued int
@@ -63,7 +63,7 @@ type pipe struct {
 }
 
 // connect opens a connection. Accept is given the far end, if the machine is up by the time that it is reached.
-func (w *world) connect(from *process, h server.Handler, to *machine, accept func(*pipe) server.Handler) *pipe {
+func (w *world) connect(from *process, h transport.Handler, to *machine, accept func(*pipe) transport.Handler) *pipe {
 	out := &pipe{w: w, from: from.machine, to: to, moving: true}
 	out.back = &pipe{w: w, from: to, to: from.machine, back: out, receiver: from, handler: h}
 	from.add(out)

@@ -18,8 +18,9 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/flaw"
-	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -332,7 +333,7 @@ func TestANodeThatNoRelayCanReachHandsItsPartitionsOver(t *testing.T) {
 			w.keepWorking(100 * time.Millisecond)
 			w.pass(5 * time.Second)
 			h := w.histories[0]
-			partition := server.PartitionOf(h.name, w.config.Partitions)
+			partition := catalog.PartitionOf(h.name, w.config.Partitions)
 			owner := w.cluster.host(w.cluster.layout.Addr(w.cluster.layout.Homes[partition][0]))
 			for _, relay := range w.servers {
 				w.cut(relay.machine, owner.machine, time.Hour)
@@ -340,7 +341,7 @@ func TestANodeThatNoRelayCanReachHandsItsPartitionsOver(t *testing.T) {
 			}
 			w.healed = true
 			w.pass(2 * time.Second)
-			w.operate(h.name, server.Cut, 0, func(server.Report) {})
+			w.operate(h.name, link.Cut, 0, func(link.Report) {})
 			w.within(10*time.Second, func() error {
 				if owner.data.node.Leads(partition) {
 					return fmt.Errorf("%s still leads", owner.name)

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/server"
 )
 
 // These seeds have failed; journal/simulator.md says how. Any change to the code sends a seed down another path, and
@@ -79,7 +79,7 @@ func TestAnIdleOwnerNoticesThatItIsFenced(t *testing.T) {
 func TestAnIdleFileThatGoesBackIsNoticed(t *testing.T) {
 	idle(t, func(w *world, h *history) {
 		old := w.store.logs[h.file]
-		w.operate(h.name, server.Cut, 0, func(server.Report) {})
+		w.operate(h.name, link.Cut, 0, func(link.Report) {})
 		w.pass(w.config.EraseWithin)
 		w.within(settleWithin, w.untidiness)
 		w.store.logs[h.file] = old
@@ -138,7 +138,7 @@ func TestWhatTheStoreForgetsOfACutIsDoneAgain(t *testing.T) {
 		t.Run(forgets, func(t *testing.T) {
 			idle(t, func(w *world, h *history) {
 				log, old := h.file, w.store.logs[h.file]
-				w.operate(h.name, server.Cut, 0, func(server.Report) {})
+				w.operate(h.name, link.Cut, 0, func(link.Report) {})
 				for w.store.logs[log][0].Pos == old[0].Pos {
 					old = w.store.logs[log]
 					w.pass(w.latency / 16)

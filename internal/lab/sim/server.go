@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store/raftstore"
+	"github.com/stetsync/stet/internal/transport"
 )
 
 // A host is the machine of an editing server or a store node.
@@ -96,7 +98,7 @@ func (h *host) drain() {
 	})
 }
 
-// env is the server.Env of one process, and its slog.Handler.
+// env is the host.Env of one process, and its slog.Handler.
 type env struct {
 	w       *world
 	host    *host
@@ -131,10 +133,10 @@ func (e *env) Timeout(d time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithValue(context.Background(), deadlineKey{}, e.w.now+e.host.lasts(d)), func() {}
 }
 
-func (e *env) Dial(addr string, h server.Handler) server.Conn {
+func (e *env) Dial(addr string, h transport.Handler) transport.Conn {
 	hosts := e.w.hosts()
 	to := hosts[slices.IndexFunc(hosts, func(h *host) bool { return h.name == addr })]
-	return e.w.connect(e.process, h, to.machine, func(c *pipe) server.Handler { return to.server.AcceptLink(c) })
+	return e.w.connect(e.process, h, to.machine, func(c *pipe) transport.Handler { return to.server.AcceptLink(c) })
 }
 
 func (e *env) Enabled(context.Context, slog.Level) bool { return true }
@@ -168,10 +170,10 @@ func verify(token string, now time.Time) (auth.Claims, error) {
 }
 
 // operate sends an operator's request through any server that is up. It may get no answer.
-func (w *world) operate(name string, op server.Op, id uint64, answered func(server.Report)) {
+func (w *world) operate(name string, op link.Op, id uint64, answered func(link.Report)) {
 	if h := oneOf(w, w.servers...); h.process != nil {
 		w.after(0, h.process, func() {
-			h.server.Ask(name, op, id, func(r server.Report, err error) {
+			h.server.Ask(name, op, id, func(r link.Report, err error) {
 				if err == nil {
 					answered(r)
 				}

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -201,7 +201,7 @@ func (c storeClient) Append(ctx context.Context, log store.Log, after store.Pos,
 }
 
 func grants(record []byte) (found bool) {
-	_ = server.EachNote([]store.Record{{Data: record}}, func(_ uint64, n server.Note) error {
+	_ = catalog.EachNote([]store.Record{{Data: record}}, func(_ uint64, n catalog.Note) error {
 		return n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {
 			found = found || e.Kind == manuscriptlog.Grant
 			return nil
