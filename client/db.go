@@ -117,10 +117,14 @@ func (d *db) prepare() (err error) {
 	case err != nil:
 	case version == 0:
 		err = d.conn.Exec(fmt.Sprintf(`%s BEGIN; %s PRAGMA user_version = %d; COMMIT`, fileSettings+settings, schema, wire.Version))
-	case version == wire.Version:
-		err = d.conn.Exec(settings)
 	default:
-		err = wire.CheckVersion(int(version))
+		if err = wire.CheckVersion(int(version)); err == nil {
+			err = d.conn.Exec(settings)
+		}
+		if err == nil && version < wire.Version {
+			// On a full disk this fails, and the edits can still be sent. Each write names its own format too.
+			_ = d.conn.Exec(fmt.Sprintf(`PRAGMA user_version = %d`, wire.Version))
+		}
 	}
 	if err != nil {
 		return err

@@ -12,26 +12,36 @@ import (
 	"github.com/stetsync/stet/internal/wire/golden"
 )
 
-// sampleDir returns a directory with the sample of a database in it.
-func sampleDir(t *testing.T) string {
-	dir := t.TempDir()
-	l := must(Open(dir, Options{}))
+// sampleDirs returns a directory for each format, with the sample of a database in it. The last is the newest.
+func sampleDirs(t *testing.T) (dirs []string) {
+	fresh := t.TempDir()
+	l := must(Open(fresh, Options{}))
 	m := must(l.Manuscript("a"))
 	check(t, m.Insert(0, "two"), m.WaitAcknowledged(t.Context()), m.Insert(0, "one "), l.Close())
-	file := filepath.Join(dir, "stet.db")
-	check(t, os.WriteFile(file, golden.Sample(t, "db", must(os.ReadFile(file))), 0o600))
-	return dir
+	for _, sample := range golden.All(t, "db", must(os.ReadFile(filepath.Join(fresh, "stet.db")))) {
+		dir := t.TempDir()
+		check(t, os.WriteFile(filepath.Join(dir, "stet.db"), sample, 0o600))
+		dirs = append(dirs, dir)
+	}
+	return dirs
 }
 
 func TestFormatOfTheDatabase(t *testing.T) {
 	golden.Same(t, "schema", []byte(schema+"\n"))
-	l := must(Open(sampleDir(t), Options{}))
-	defer l.Close()
-	shows(t, l, "a", "one two")
+	for _, dir := range sampleDirs(t) {
+		l := must(Open(dir, Options{}))
+		shows(t, l, "a", "one two")
+		check(t, l.Close())
+		d := must(openDB(dir, ""))
+		if format := must(d.queryInt(`PRAGMA user_version`)); format != wire.Version {
+			t.Errorf("the database still says that it is in format %d, so an earlier release would write to it", format)
+		}
+		check(t, d.close())
+	}
 }
 
 func TestAnotherVersionIsRefused(t *testing.T) {
-	dir := sampleDir(t)
+	dir := sampleDirs(t)[0]
 	change := func(sql string, args ...any) {
 		d := must(openDB(dir, ""))
 		check(t, d.query(nil, sql, args...), d.close())

@@ -18,15 +18,17 @@ import (
 // A backup has random ids and the time in it, so the sample is only read.
 func TestFormatOfABackup(t *testing.T) {
 	s, fresh, _ := small(t)
-	b, st := golden.Sample(t, "backup", fresh), memory()
-	restore(t, b, st, 2)
-	s.Start(server.Config{Store: st, Partitions: 2})
-	if got := s.Do(200, s.Admin, "GET", "manuscripts/book0/content", ""); got != "A **first** draft.\n" {
-		t.Errorf("got %q", got)
-	}
-	s.Do(404, s.Admin, "GET", "manuscripts/book5", "")
-	if got := apitest.JSON[map[string][]struct{ Subject string }](s.Do(200, s.Admin, "GET", "revocations", "")); len(got["revocations"]) != 1 || got["revocations"][0].Subject != "ann" {
-		t.Errorf("the revocations are %v", got)
+	for _, b := range golden.All(t, "backup", fresh) {
+		st := memory()
+		restore(t, b, st, 2)
+		s.Start(server.Config{Store: st, Partitions: 2})
+		if got := s.Do(200, s.Admin, "GET", "manuscripts/book0/content", ""); got != "A **first** draft.\n" {
+			t.Errorf("got %q", got)
+		}
+		s.Do(404, s.Admin, "GET", "manuscripts/book5", "")
+		if got := apitest.JSON[map[string][]struct{ Subject string }](s.Do(200, s.Admin, "GET", "revocations", "")); len(got["revocations"]) != 1 || got["revocations"][0].Subject != "ann" {
+			t.Errorf("the revocations are %v", got)
+		}
 	}
 }
 

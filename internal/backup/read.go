@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -116,10 +115,12 @@ func (r *reader) header() (h header, err error) {
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		return h, err
 	}
-	if string(start) != magic {
-		version := wire.Version
-		fmt.Sscanf(string(start), magicFormat, &version)
-		return h, cmp.Or(wire.CheckVersion(version), fmt.Errorf("%w: it does not start like one", ErrDamaged))
+	var version int
+	if _, err := fmt.Sscanf(string(start), magicFormat+"\n", &version); err != nil {
+		return h, fmt.Errorf("%w: it does not start like one", ErrDamaged)
+	}
+	if err := wire.CheckVersion(version); err != nil {
+		return h, err
 	}
 	kind, payload, err := r.frame()
 	if err == nil && (kind != frameHeader || json.Unmarshal(payload, &h) != nil) {

@@ -26,8 +26,7 @@ type File struct {
 }
 
 const (
-	kindChunk = 0
-	kindHead  = wire.Version
+	kindChunk = 0 // the first byte of a record; that of a head is its format
 
 	inlineBytes = 16 << 10 // a larger write goes in chunks, so that reading a head stays cheap
 	chunkBytes  = 256 << 10
@@ -82,7 +81,7 @@ var ErrDamagedFile = errors.New("the manuscript's file is damaged")
 
 func decodeHead(b []byte) (h Head, err error) {
 	r := wire.Reader{Rest: b}
-	r.Require(r.Byte() == kindHead)
+	r.Require(r.Version() == nil)
 	h.Start, h.Base, h.Stored, h.chunks = r.Uint(), r.Uint(), int(r.Upto(1<<50))+len(b), r.Int()
 	if ledger := r.Bytes(); len(ledger) > 0 || h.chunks == 0 || r.Err != nil {
 		h.Ledger, err = manuscriptlog.DecodeLedger(ledger)
@@ -94,7 +93,7 @@ func decodeHead(b []byte) (h Head, err error) {
 	return h, err
 }
 
-func isHead(r store.Record) bool { return len(r.Data) > 0 && r.Data[0] == kindHead }
+func isHead(r store.Record) bool { return len(r.Data) > 0 && wire.CheckVersion(int(r.Data[0])) == nil }
 
 // Head reads the file's last head.
 func (f File) Head(ctx context.Context) (Head, error) {
@@ -245,7 +244,7 @@ func (f File) Write(ctx context.Context, h Head, a manuscriptlog.Archive, ledger
 		}
 		inline = nil
 	}
-	w := wire.Writer{kindHead}
+	w := wire.Writer{wire.Version}
 	w.Uint(h.Start)
 	w.Uint(h.Base)
 	w.Int(h.Stored)

@@ -60,7 +60,7 @@ func TestFormatOfEntries(t *testing.T) {
 
 	// A compressor may change what it writes, so this one is only read.
 	packed, _ := rows.Pack()
-	for _, b := range [][]byte{rows.Append(nil), golden.Sample(t, "packed", packed.Append(nil))} {
+	for _, b := range append(golden.All(t, "rows", rows.Append(nil)), golden.All(t, "packed", packed.Append(nil))...) {
 		var read []Entry
 		err := ReadSegment(&wire.Reader{Rest: b}).Each(0, func(_ uint64, e *Entry) error {
 			read = append(read, *e)
@@ -94,8 +94,10 @@ func sampleLedger() *Ledger {
 func TestFormatOfALedger(t *testing.T) {
 	l := sampleLedger()
 	golden.Same(t, "ledger", l.Encode())
-	if read, err := DecodeLedger(l.Encode()); err != nil || !reflect.DeepEqual(read, l) {
-		t.Errorf("it reads as %+v: %v", read, err)
+	for _, sample := range golden.All(t, "ledger", l.Encode()) {
+		if read, err := DecodeLedger(sample); err != nil || !reflect.DeepEqual(read, l) {
+			t.Errorf("it reads as %+v: %v", read, err)
+		}
 	}
 }
 
@@ -115,7 +117,7 @@ func largeLedger() *Ledger {
 func TestALargeLedgerTakesLittleMoreThanItsIDs(t *testing.T) {
 	l := largeLedger()
 	l.Members = append(l.Members, sampleLedger().Members...)
-	for _, b := range [][]byte{l.Encode(), golden.Sample(t, "large-ledger", l.Encode())} {
+	for _, b := range append(golden.All(t, "large-ledger", l.Encode()), l.Encode()) {
 		if read, err := DecodeLedger(b); err != nil || !reflect.DeepEqual(read, l) || len(b) > 16*len(l.Members) {
 			t.Errorf("%d bytes read differently, or: %v", len(b), err)
 		}

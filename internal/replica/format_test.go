@@ -41,12 +41,14 @@ func TestFormatOfALocalLog(t *testing.T) {
 	golden.Same(t, "write2", second.Data)
 
 	options := Options{Random: func() uint64 { return 9 }}
-	read, err := Open([][]byte{first.Data, second.Data}, options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if read.Doc().Text() != "abc" || len(read.Unsent()) != 1 || read.attestation != m.attestation || read.ID() != m.id {
-		t.Errorf("it reads as %q, with %v unsent", read.Doc().Text(), read.Unsent())
+	for i, write1 := range golden.All(t, "write1", first.Data) {
+		read, err := Open([][]byte{write1, golden.All(t, "write2", second.Data)[i]}, options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if read.Doc().Text() != "abc" || len(read.Unsent()) != 1 || read.attestation != m.attestation || read.ID() != m.id {
+			t.Errorf("it reads as %q, with %v unsent", read.Doc().Text(), read.Unsent())
+		}
 	}
 
 	newer := slices.Clone(unsummed(second.Data))

@@ -250,10 +250,11 @@ func TestFormatOfARecord(t *testing.T) {
 	ctx, disk := t.Context(), new(store.Memory)
 	log, reading := Of(disk, "novel"), revise(rand.New(rand.NewPCG(1, 0)), nil, 40)
 	must(add(ctx, log, Deletion, reading))
-	sample := golden.Sample(t, "record", must(disk.Last(ctx, log.log)).Data)
-	set, _, err := decodeLog([]store.Record{{Data: sample}})
-	if err != nil || !must(set.Read(1)).Equal(reading) || !set.List()[0].Expires.Equal(noon.Add(time.Hour)) {
-		t.Errorf("the sample no longer reads as it did: %v", err)
+	for _, sample := range golden.All(t, "record", must(disk.Last(ctx, log.log)).Data) {
+		set, _, err := decodeLog([]store.Record{{Data: sample}})
+		if err != nil || !must(set.Read(1)).Equal(reading) || !set.List()[0].Expires.Equal(noon.Add(time.Hour)) {
+			t.Errorf("the sample no longer reads as it did: %v", err)
+		}
 	}
 }
 

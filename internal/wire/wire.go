@@ -12,16 +12,20 @@ import (
 // ErrMalformed is what a Reader reports about any bytes that it cannot make sense of.
 var ErrMalformed = errors.New("malformed or damaged bytes")
 
-// Version is that of all that is stored. There is only one, because entries and ledgers are inside nearly everything.
-const Version = 3
+// Version is the format in which all is stored. There is only one, because entries and ledgers are inside nearly everything.
+// Every format since OldestVersion, which is that of releases 1.0 and 1.1, is still read.
+const (
+	Version       = 4
+	OldestVersion = 3
+)
 
 // ErrVersion means that stored data is sound, but not for this version to read.
 var ErrVersion = errors.New("it was written by another version of Stet")
 
-// CheckVersion returns an error unless a version that was read is Version.
+// CheckVersion returns an error unless this build reads a format.
 func CheckVersion(v int) error {
-	if v != Version {
-		return fmt.Errorf("%w: it is in format %d, and this one reads format %d", ErrVersion, v, Version)
+	if v < OldestVersion || v > Version {
+		return fmt.Errorf("%w: it is in format %d, and this one reads formats %d to %d", ErrVersion, v, OldestVersion, Version)
 	}
 	return nil
 }
@@ -66,8 +70,9 @@ func (w Writer) Sum() []byte {
 
 // A Reader takes values off the front of Rest. After the first failure it returns zeros, so check Err once at the end.
 type Reader struct {
-	Rest []byte
-	Err  error
+	Rest   []byte
+	Err    error
+	Format byte // what Version has read, for a decoder that must tell the formats apart
 }
 
 // Checked returns a reader of what Sum returned, already failed if the checksum is wrong.
@@ -112,10 +117,10 @@ func (r *Reader) Byte() byte {
 	return 0
 }
 
-// Version reads a byte. It returns the reader's error, or else one if that is not Version.
+// Version reads a byte. It returns the reader's error, or else CheckVersion's.
 func (r *Reader) Version() error {
-	if v := r.Byte(); r.Err == nil {
-		return CheckVersion(int(v))
+	if r.Format = r.Byte(); r.Err == nil {
+		return CheckVersion(int(r.Format))
 	}
 	return r.Err
 }

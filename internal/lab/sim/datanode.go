@@ -29,7 +29,6 @@ type cluster struct {
 	forgetful *host // has lost data, and not yet made up for it; the store promises nothing if a second does
 	mayLose   bool  // the store may have cause to report a loss
 	mayFork   bool  // an index of a group may be used twice
-	withoutID bool  // nodes that start found and keep the cluster as release 1.0 did
 	changing  bool  // the operator is changing the nodes
 	onCommit  func(by *machine, log store.Log, r store.Record)
 }
@@ -105,9 +104,7 @@ func (c *cluster) open(e *env, onLeadership func()) {
 			repair(err)
 		},
 	}
-	if cfg.TrustDisk = d.trusted; c.withoutID {
-		cfg.NewCluster = 0
-	}
+	cfg.TrustDisk = d.trusted
 	cfg.OnLoss = func() {
 		if c.w.count(h.machine, lossReported); !c.mayLose {
 			c.w.fail("%s reports a loss, and there was none", h.name)

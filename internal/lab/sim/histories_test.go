@@ -1,126 +1,25 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stetsync/stet/internal/lab/knownbug"
-	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
 // strikeOften runs a calamity on a fifth as many seeds as TestLossSeeds has.
-func strikeOften(t *testing.T, event calamity, withoutID bool) {
+func strikeOften(t *testing.T, event calamity) {
 	n := *lossSeeds / 5
 	if testing.Short() {
 		n = 2
 	}
 	for seed := range n {
-		if r := runCalamity(*from+seed, Options{}, event, withoutID); r.Err != nil {
+		if r := runCalamity(*from+seed, Options{}, event); r.Err != nil {
 			t.Errorf("seed %d: %v", *from+seed, r.Err)
 		}
-	}
-}
-
-// upgrade restarts the nodes of a cluster without an id, one by one, as this release. No replica may be given up for that.
-func (c *cluster) upgrade() {
-	c.withoutID = false
-	for _, h := range c.nodes[:c.first.Founders] {
-		c.w.stop(h)
-		h.start()
-		c.settle()
-	}
-	c.w.pass(10 * time.Second)
-	if c.w.paths[leftLostHistory] > 0 {
-		c.w.fail("a sound replica was given up in an upgrade")
-	}
-}
-
-// Release 1.0 has founded a cluster, and restored it into another. Both have the id 0.
-func TestADiskFromBeforeARestoreOfRelease1DoesNotWin(t *testing.T) {
-	strikeOften(t, calamity{"a disk from before a restore without ids returns", true, func(c *cluster, before *scribe) *scribe {
-		w := c.w
-		for range w.IntN(12) { // so that its terms may be the higher
-			w.stop(c.nodes...)
-			startAll(c.nodes...)
-			c.settle()
-		}
-		before.stopped = true
-		w.pass(4 * time.Second)
-		odd := oneOf(w, c.nodes...)
-		old := odd.data.disks
-		wipe(c.nodes...)
-		startAll(c.nodes...)
-		c.settle()
-		s := w.startScribe()
-		c.upgrade()
-		if w.stop(odd); w.chance(0.7) {
-			w.stop(c.nodes...)
-		}
-		odd.data.disks = old
-		startAll(c.nodes...)
-		w.pass(2 * time.Second)
-		return s
-	}}, true)
-}
-
-// The earlier cluster had replaced a node, so its disk names members that the restored one never had. The nodes do take
-// its layout, which is only a wish.
-func TestMembersFromBeforeARestoreOfRelease1DoNotCount(t *testing.T) { otherMembersReturn(t, false) }
-
-func TestTombstonesFromBeforeARestoreOfRelease1DoNotCount(t *testing.T) {
-	otherMembersReturn(t, true)
-}
-
-// otherMembersReturn takes the seeds in which the returning disk had given up a group, or those in which it had not.
-func otherMembersReturn(t *testing.T, tombstones bool) {
-	strikeOften(t, calamity{"a disk with other members returns", true, func(c *cluster, before *scribe) *scribe {
-		w, founders, homes := c.w, slices.Clone(c.nodes), c.layout.Homes[0]
-		added := c.addHost()
-		c.change([]string{added.name}, []string{c.layout.Addr(homes[0])})
-		c.settle()
-		odd, changed, gaveUp := c.host(c.layout.Addr(homes[1])), c.layout, false
-		for p := range changed.Homes {
-			gaveUp = gaveUp || slices.Contains(c.first.Homes[p], homes[1]) && !slices.Contains(changed.Homes[p], homes[1])
-		}
-		if gaveUp != tombstones {
-			return before
-		}
-		before.stopped = true
-		w.pass(4 * time.Second)
-		old := odd.data.disks
-		wipe(c.nodes...)
-		added.retired, c.layout = true, c.first
-		startAll(founders...)
-		c.settle()
-		s := w.startScribe()
-		c.upgrade()
-		w.stop(founders...)
-		odd.data.disks = old
-		startAll(founders...)
-		w.pass(8 * time.Second)
-		saved := len(s.confirmed[s.logs[0]])
-		if w.pass(5 * time.Second); len(s.confirmed[s.logs[0]]) == saved {
-			w.fail("nothing is saved")
-		}
-		added.retired, c.layout = false, changed
-		added.start()
-		return s
-	}}, true)
-}
-
-func TestAClusterOfRelease1SurvivesEachCalamityOnceUpgraded(t *testing.T) {
-	for _, event := range calamities {
-		t.Run(event.name, func(t *testing.T) {
-			t.Parallel()
-			strikeOften(t, calamity{event.name, event.harmless, func(c *cluster, s *scribe) *scribe {
-				c.upgrade()
-				return event.strike(c, s)
-			}}, true)
-		})
 	}
 }
 
@@ -153,7 +52,7 @@ func TestADiskIsTrustedTwice(t *testing.T) {
 			w.pass(w.between(0, 5*time.Second))
 		}
 		return s
-	}}, false)
+	}})
 }
 
 // The operator empties the disk that a node's problem names, so it must not name a sound one.
@@ -183,63 +82,17 @@ func TestADiskFromBeforeARestoreBlamesItself(t *testing.T) {
 	}
 }
 
-// The founders are reinstalled from an image that still has release 1.0, so they make up no id.
-func TestRemovedFoundersThatReturnWithRelease1DoNoHarm(t *testing.T) {
-	event := calamities[slices.IndexFunc(calamities, func(c calamity) bool { return c.name == "removed founders return empty" })]
-	strikeOften(t, calamity{event.name, true, func(c *cluster, s *scribe) *scribe {
-		c.upgrade()
-		c.withoutID = true
-		return event.strike(c, s)
-	}}, true)
-}
-
-// A server that reaches only those founders must get the real records, or no answer.
-func TestRemovedFoundersThatReturnWithRelease1ServeNobody(t *testing.T) {
-	w := newWorld(1, Options{})
-	err := w.run(func() {
-		w.latency = time.Millisecond
-		c := w.newCluster(1, 1, 1)
-		w.cluster, c.mayFork, c.withoutID = c, true, true
-		founder := c.nodes[0]
-		founder.start()
-		c.settle()
-		s := w.startScribe()
-		w.pass(time.Second)
-		s.stopped, c.withoutID = true, false
-		c.change([]string{c.addHost().name}, []string{founder.name})
-		c.settle()
-		wipe(founder)
-		c.withoutID = true
-		founder.start()
-
-		e := w.newClientMachine("server")
-		w.cut(e.host.machine, c.nodes[1].machine, time.Hour)
-		client := raftstore.NewClient(e, c.addrs(), "")
-		client.Expect(c.nodes[1].data.node.Status().Layout)
-		e.Go(func() {
-			ctx, _ := e.Timeout(3 * time.Second)
-			if records, err := client.Read(ctx, s.logs[0], 0); err == nil && len(records) == 0 {
-				w.fail("the log reads as empty")
-			}
-		})
-		w.pass(4 * time.Second)
-	})
-	if err != nil {
-		t.Error(err)
-	}
-}
-
-// replaceFounder makes a cluster of one node with release 1.0, upgrades it, and has a scribe write while it moves to another
+// replaceFounder makes a cluster of one node, and has a scribe write while it moves to another
 // node. The server has read from the founder before that, and then hears nothing until the test lets it.
 func replaceFounder(w *world) (c *cluster, s *scribe, read func() (records int, err error)) {
 	w.latency = time.Millisecond
 	c = w.newCluster(1, 1, 1)
-	w.cluster, c.mayFork, c.withoutID = c, true, true
+	w.cluster, c.mayFork = c, true
 	founder := c.nodes[0]
 	founder.start()
 	c.settle()
 	s = w.startScribe()
-	c.upgrade()
+	w.pass(10 * time.Second)
 
 	e := w.newClientMachine("server")
 	client := raftstore.NewClient(e, c.addrs(), "")
@@ -267,7 +120,7 @@ func TestAServerThatMissedARemovalDoubtsTheReinstalledFounder(t *testing.T) {
 	err := w.run(func() {
 		c, s, read := replaceFounder(w)
 		founder := c.nodes[0]
-		s.stopped, c.withoutID = true, true
+		s.stopped = true
 		w.cut(c.nodes[1].machine, founder.machine, time.Hour)
 		wipe(founder)
 		founder.start()
@@ -286,7 +139,6 @@ func TestAReinstalledFounderDoesNotTakeOverAClusterWithOneReplica(t *testing.T) 
 		err := w.run(func() {
 			c, s, _ := replaceFounder(w)
 			founder := c.nodes[0]
-			c.withoutID = true
 			wipe(founder)
 			founder.start()
 			w.pass(30 * time.Second)
@@ -306,16 +158,16 @@ func TestAReinstalledFounderDoesNotTakeOverAClusterWithOneReplica(t *testing.T) 
 }
 
 // The removed founder holds the group for as long as the node that replaces it cannot write.
-func TestARemovedNodeServesWhileAnotherNamesItAsTheLeader(t *testing.T) {
+func TestARemovedNodeServesUntilItIsReplaced(t *testing.T) {
 	w := newWorld(1, Options{})
 	err := w.run(func() {
 		w.latency = time.Millisecond
 		c := w.newCluster(1, 1, 1)
-		w.cluster, c.mayFork, c.withoutID = c, true, true
+		w.cluster, c.mayFork = c, true
 		c.nodes[0].start()
 		c.settle()
 		s := w.startScribe()
-		c.upgrade()
+		w.pass(10 * time.Second)
 		added := c.addHost()
 		c.change([]string{added.name}, []string{c.nodes[0].name})
 		for added.process == nil || added.data.node.Status().Replicas == 0 {
@@ -330,60 +182,6 @@ func TestARemovedNodeServesWhileAnotherNamesItAsTheLeader(t *testing.T) {
 	})
 	if err != nil {
 		t.Error(err)
-	}
-}
-
-// With more nodes than replicas, all the members of some group are back on 1.0 while the last node still needs it.
-func TestTheLastUpgradedNodeReachesGroupsThatHaveGoneBackToRelease1(t *testing.T) {
-	for _, upgraded := range []int{4, 5} { // of five
-		w := newWorld(1, Options{})
-		err := w.run(func() {
-			w.latency = time.Millisecond
-			c := w.newCluster(5, 3, 5)
-			w.cluster, c.mayFork, c.withoutID = c, true, true
-			startAll(c.nodes...)
-			c.settle()
-			restart := func(withoutID bool, hosts ...*host) {
-				c.withoutID = withoutID
-				for _, h := range hosts {
-					w.stop(h)
-					h.start()
-					c.settle()
-				}
-				w.pass(10 * time.Second)
-			}
-			e, last := w.newClientMachine("owner"), c.nodes[3]
-			client := raftstore.NewClient(e, c.addrs(), last.name)
-			appendToAll := func() {
-				saved := 0
-				for partition := range c.layout.Homes {
-					e.Go(func() {
-						ctx, _ := e.Timeout(3 * time.Second)
-						log := store.Log{Kind: store.Partition, Name: fmt.Sprint(partition)}
-						end, err := client.Last(ctx, log)
-						if _, err2 := client.Append(ctx, log, end.Pos, []byte("record")); err == nil && err2 == nil {
-							saved++
-						}
-					})
-				}
-				if w.pass(4 * time.Second); saved < len(c.layout.Homes) {
-					w.fail("only %d partitions take a record", saved)
-				}
-			}
-			restart(false, c.nodes[:upgraded]...)
-			for _, h := range c.nodes { // so that the client has heard each on this release
-				e.Go(func() {
-					ctx, _ := e.Timeout(time.Second)
-					_, _ = client.Status(ctx, h.name)
-				})
-			}
-			appendToAll()
-			restart(true, c.nodes[:3]...)
-			appendToAll()
-		})
-		if err != nil {
-			t.Errorf("with %d upgraded: %v", upgraded, err)
-		}
 	}
 }
 
@@ -463,57 +261,19 @@ func TestANewServerThatReachesOnlyReinstalledFoundersGetsNoAnswer(t *testing.T) 
 	}
 }
 
-// The earlier cluster had removed a founder, whose disk therefore has nothing but tombstones of release 1.0.
-func TestADiskWithoutReplicasFromBeforeARestoreOfRelease1StopsNoGroup(t *testing.T) {
-	knownbug.Open(t, "BD3", "nothing is saved")
-	w := newWorld(1, Options{})
-	err := w.run(func() {
-		w.latency = time.Millisecond
-		c := w.newCluster(3, 3, 1)
-		w.cluster, c.mayFork, c.withoutID = c, true, true
-		founders, odd := slices.Clone(c.nodes), c.nodes[0]
-		startAll(founders...)
-		c.settle()
-		added := c.addHost()
-		c.change([]string{added.name}, []string{odd.name})
-		c.settle()
-		w.pass(4 * time.Second)
-		old := odd.data.disks
-		wipe(c.nodes...)
-		added.retired, c.layout = true, c.first
-		startAll(founders...)
-		c.settle()
-		s := w.startScribe()
-		c.upgrade()
-
-		w.stop(founders...)
-		odd.data.disks = old
-		startAll(founders...)
-		w.pass(8 * time.Second)
-		saved := len(s.confirmed[s.logs[0]])
-		if w.pass(5 * time.Second); len(s.confirmed[s.logs[0]]) == saved {
-			w.fail("nothing is saved")
-		}
-	})
-	if err != nil {
-		t.Error(err)
-	}
-}
-
-// The three founders have the same kinds of disk as in the test above, but here the tombstones are true: the absent node has
+// One founder has nothing but tombstones, and the absent node has
 // confirmed records that no other has. Only one disk is old, so the store must lose nothing.
-func TestTrueTombstonesOfRelease1AreBelieved(t *testing.T) {
+func TestTombstonesAreBelieved(t *testing.T) {
 	w := newWorld(1, Options{})
 	err := w.run(func() {
 		w.latency = time.Millisecond
 		c := w.newCluster(3, 3, 1)
-		w.cluster, c.mayFork, c.withoutID = c, true, true
+		w.cluster, c.mayFork = c, true
 		removed, forgetful, away := c.nodes[0], c.nodes[1], c.nodes[2]
 		startAll(c.nodes...)
 		c.settle()
 		s := w.startScribe()
-		c.upgrade()
-		c.withoutID = true
+		w.pass(10 * time.Second)
 		wipe(removed)
 		removed.start()
 		c.settle()
@@ -528,7 +288,7 @@ func TestTrueTombstonesOfRelease1AreBelieved(t *testing.T) {
 		}
 		w.pass(3 * time.Second)
 		w.stop(c.nodes...)
-		c.withoutID, forgetful.data.disks = false, old
+		forgetful.data.disks = old
 		startAll(removed, forgetful, away)
 		w.pass(15 * time.Second)
 		added.start()

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/flaw"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
@@ -249,16 +247,16 @@ var calamities = []calamity{
 const leftLostHistory = "server: the others have gone on without this node's replica; copying theirs"
 
 func runLoss(seed uint64, o Options) Result {
-	return runCalamity(seed, o, calamities[seed%uint64(len(calamities))], false)
+	return runCalamity(seed, o, calamities[seed%uint64(len(calamities))])
 }
 
-func runCalamity(seed uint64, o Options, event calamity, withoutID bool) Result {
+func runCalamity(seed uint64, o Options, event calamity) Result {
 	w := newWorld(seed, o)
 	err := w.run(func() {
 		w.latency = oneOf(w, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond)
 		replicas := oneOf(w, 3, 3, 3, 5)
 		c := w.newCluster(replicas+oneOf(w, 0, 0, 1, 3), replicas, oneOf(w, 1, 2, 4))
-		w.cluster, c.mayLose, c.mayFork, c.withoutID = c, !event.harmless, true, withoutID
+		w.cluster, c.mayLose, c.mayFork = c, !event.harmless, true
 		startAll(c.nodes...)
 		c.settle()
 		s := w.startScribe()
@@ -479,18 +477,6 @@ func TestANewVoterIsNotTakenForAnEmptiedDisk(t *testing.T) {
 			if err := w.run(func() { interruptNewcomer(w, test.followersSync, test.afterCopy) }); err != nil {
 				t.Errorf("%s, seed %d: %v", test.name, seed, err)
 			}
-		}
-	}
-}
-
-// Release 1.0 neither marks the acknowledgements of a blank disk nor reads that mark, so here the network spoils it.
-func TestANewVoterIsNotTakenForAnEmptiedDiskBesideRelease1(t *testing.T) {
-	knownbug.Open(t, "SX7", "reports a loss, and there was none")
-	for seed := range uint64(10) {
-		w := newWorld(seed, Options{})
-		w.rewrite = func(msg []byte) []byte { return bytes.ReplaceAll(msg, []byte("blank"), []byte("other")) }
-		if err := w.run(func() { interruptNewcomer(w, 2*time.Second, time.Millisecond) }); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }

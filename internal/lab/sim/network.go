@@ -92,9 +92,6 @@ func (p *pipe) Queued() int { return p.queued }
 func (p *pipe) Send(msg []byte) {
 	if !p.closed {
 		p.w.made++ // messages that travel together are one event, but a storm of them is spinning too
-		if p.w.rewrite != nil {
-			msg = p.w.rewrite(msg)
-		}
 		p.w.mix(msg)
 		p.queue, p.queued = append(p.queue, bytes.Clone(msg)), p.queued+len(msg)
 		p.move()

@@ -94,8 +94,7 @@ type world struct {
 
 	disaster  Disaster
 	config    server.Config
-	latency   time.Duration       // the usual most for one hop
-	rewrite   func([]byte) []byte // changes every message, if it is set
+	latency   time.Duration // the usual most for one hop
 	luck      luck
 	words     bool          // edits keep to whole words, each of which is typed only once
 	typed     int           // words so far

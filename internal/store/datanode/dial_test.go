@@ -39,8 +39,8 @@ func TestDialBelievesMostOfTheAddresses(t *testing.T) {
 		"half are spares":                         {"a b c d e f", []*raftstore.Layout{real, real, real}, real},
 		"they have other names":                   {"x y z", []*raftstore.Layout{real}, real},
 		"most are removed founders":               {"a b c d", []*raftstore.Layout{real, real, real, moved(1)}, nil},
-		"most are removed founders of 1.0":        {"a b c d", []*raftstore.Layout{first, first, first, firstMoved}, firstMoved},
-		"a tie":                                   {"a b c", []*raftstore.Layout{old, real}, nil},
+		"most are removed founders without an id": {"a b c d", []*raftstore.Layout{first, first, first, firstMoved}, firstMoved},
+		"a tie": {"a b c", []*raftstore.Layout{old, real}, nil},
 		"only one that names only itself answers": {"a b c", []*raftstore.Layout{lone}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
@@ -90,6 +92,9 @@ func readDisk(base vfs.FS, dir string, log *slog.Logger) (*disk, error) {
 	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") }) {
 		return nil, classify(d.checkCount())
 	}
+	if err := d.checkFormat(); err != nil {
+		return nil, err
+	}
 	if err := d.openPebble(); err != nil {
 		return nil, classify(err)
 	}
@@ -97,6 +102,15 @@ func readDisk(base vfs.FS, dir string, log *slog.Logger) (*disk, error) {
 		return d, err
 	}
 	return d, classify(d.checkCount())
+}
+
+// checkFormat refuses files that a later Pebble has written. Its own error for those cannot be told from damage.
+func (d *disk) checkFormat() error {
+	marker, _ := atomicfs.ReadMarker(d.files, d.dir, "format-version")
+	if format, _ := strconv.ParseUint(marker, 10, 64); format > uint64(pebble.FormatNewest) {
+		return fmt.Errorf("%s: %w: it is in Pebble's format %d, and this one reads up to %d", d.dir, wire.ErrVersion, format, pebble.FormatNewest)
+	}
+	return nil
 }
 
 // openDisk opens a database that readDisk has found sound, or makes one. It calls damaged if it finds damage later.

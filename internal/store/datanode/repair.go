@@ -59,11 +59,13 @@ func (emptyView) Close()                                           {}
 func (n *Node) inspect(cfg raftstore.Config, everyBlock bool) error {
 	r := n.read()
 	defer r.close()
-	if err := cmp.Or(r.faults[:]...); err != nil {
-		return err
-	}
 	layout, err := raftstore.Check(r.views, cfg)
-	if err != nil {
+	for _, fault := range append(r.faults[:], err) {
+		if errors.Is(fault, wire.ErrVersion) { // what looks like damage may be only the newer format
+			return fault
+		}
+	}
+	if err := cmp.Or(cmp.Or(r.faults[:]...), err); err != nil {
 		return err
 	}
 	if n.cfg.Partitions != 0 && n.cfg.Partitions != len(layout.Homes) || n.cfg.Replicas != 0 && n.cfg.Replicas != layout.Replicas() {

@@ -47,7 +47,7 @@ func (g *replica) lead() {
 	if every := min(truncateEvery, 1+int(g.n.Retain/tick)/2); (g.n.ticks+g.group)%every == 0 {
 		g.truncate(g.needless(progress))
 	}
-	if g.committed > 0 && !g.handOver(keepsUp) && !g.leaveFirstHistory(keepsUp) && g.n.ticks >= g.nextChange {
+	if g.committed > 0 && !g.handOver(keepsUp) && g.n.ticks >= g.nextChange {
 		g.changeMembers(keepsUp)
 	}
 	g.committed = g.applied.index
@@ -167,7 +167,7 @@ func (g *replica) changeMembers(keepsUp func(id uint64) bool) {
 	}
 }
 
-// stillBlank is the context of an acknowledgement from a replica that is refilling. The library, and so release 1.0, ignores it.
+// stillBlank is the context of an acknowledgement from a replica that is refilling. The library ignores it.
 const stillBlank = "blank"
 
 // noteBlank keeps a learner from being made a voter while its disk is blank. It could not be told from a voter whose

@@ -52,16 +52,13 @@ type contact struct {
 	links   [Lanes]*link
 	shunned time.Duration // until when
 	broke   time.Duration // when a link last did
-
-	wasUpgraded bool // some link has been
 }
 
 type link struct {
-	client   *Client
-	node     *contact
-	conn     transport.Conn
-	foreign  bool // it has led to a node of another cluster
-	upgraded bool // its node has said so; see upgrade.go
+	client  *Client
+	node    *contact
+	conn    transport.Conn
+	foreign bool // it has led to a node of another cluster
 }
 
 func (l *link) isOpen() bool { return slices.Contains(l.node.links[:], l) }
@@ -84,9 +81,6 @@ type call struct {
 	outcome byte
 	leader  uint64
 	result  []byte
-
-	anyNode bool   // it is about the nodes themselves, so even one that is in doubt may answer
-	named   string // a leader that is in doubt, and that the answer of another node has named
 }
 
 // NewClient returns a client that finds the cluster through any of the seeds. If one of them is in this process, give
@@ -167,8 +161,8 @@ func (c *Client) writeLayout(w *wire.Writer) {
 }
 
 // choose returns the node to ask next, or "" if all have been tried.
-func (c *Client) choose(group int, named string, tried []string) string {
-	addrs := []string{named, c.near, c.leaders[group]}
+func (c *Client) choose(group int, tried []string) string {
+	addrs := []string{c.near, c.leaders[group]}
 	if c.layout != nil {
 		for _, id := range slices.Concat(c.layout.homesOf(group), c.layout.Active()) {
 			addrs = append(addrs, c.layout.Addr(id))
@@ -189,7 +183,7 @@ func (c *Client) choose(group int, named string, tried []string) string {
 
 // ask carries out a command, at one node if only is set. It goes on until it has an answer or the context ends.
 func (c *Client) ask(ctx context.Context, cmd command, only string) (result []byte, err error) {
-	call := &call{signal: c.env.NewSignal(), anyNode: cmd.op == opStatus || cmd.log == layoutLog}
+	call := &call{signal: c.env.NewSignal()}
 	if err := call.signal.Wait(ctx, 0); err != nil {
 		return nil, err
 	}
@@ -221,7 +215,7 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 			group = c.layout.groupFor(cmd)
 			lane = c.layout.laneOf(group)
 		}
-		addr := cmp.Or(only, c.choose(group, call.named, tried))
+		addr := cmp.Or(only, c.choose(group, tried))
 		call.replied = false
 		if addr == "" || slices.Contains(tried, addr) {
 			call.via, tried = nil, nil
@@ -250,12 +244,7 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 			continue
 		}
 		if call.leader != 0 && c.layout != nil {
-			leader := c.layout.Addr(call.leader)
-			if l := c.contact(leader).links[lane]; c.doubts(leader, l != nil && l.upgraded) {
-				call.named, c.leaders[group] = leader, ""
-			} else {
-				c.leaders[group] = leader
-			}
+			c.leaders[group] = c.layout.Addr(call.leader)
 		}
 		switch call.outcome {
 		case done:
@@ -276,8 +265,6 @@ func (l *link) Receive(msg []byte) time.Duration {
 		switch kind {
 		case frameLayout, frameAgreedLayout:
 			l.hearLayout(r, kind == frameAgreedLayout)
-		case frameUpgraded:
-			l.upgraded, l.node.wasUpgraded = true, true
 		case frameAnnounce:
 			c.hear(r)
 		case frameReply:
@@ -286,9 +273,6 @@ func (l *link) Receive(msg []byte) time.Duration {
 				return
 			}
 			call.replied, call.outcome, call.leader = true, outcome, r.Uint()
-			if c.doubts(l.node.addr, l.upgraded) && !call.anyNode && l.node.addr != call.named {
-				call.outcome, call.leader = elsewhere, 0
-			}
 			call.result = r.Rest
 			call.signal.Wake()
 		}
@@ -467,7 +451,7 @@ func (c *Client) ChangeNodes(ctx context.Context, add, remove []string) (*Layout
 		c.mu.Unlock()
 		if r := (&wire.Reader{Rest: last.Data}); r.More() {
 			if logged := readLayout(r); logged.Version > current.Version {
-				current = logged
+				current, logged.Cluster = logged, current.Cluster // it may have been logged before there was an id
 			}
 		}
 		next, err := current.changed(add, remove)

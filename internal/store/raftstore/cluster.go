@@ -1,6 +1,7 @@
 package raftstore
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/stetsync/stet/internal/wire"
@@ -9,8 +10,7 @@ import (
 // Two clusters can have the same secret, shape and addresses: a restored one and the one before it, or a cluster and
 // the one that its removed founders start when they are reinstalled. Raft would let either overwrite the other. So each
 // has an id, Layout.Cluster, which is on every disk and in every connection. Nodes and clients of different clusters
-// ignore each other. Release 1.0 had no ids, so every cluster that it founded has the id 0; see
-// upgrade.go for how those are told apart.
+// ignore each other. naming.go says how a cluster from before there were ids gets one.
 //
 // A node with an empty disk cannot know whether its cluster is new. It makes up an id, and is unsettled: it writes
 // nothing and runs no Raft. It takes the id of the first settled node that calls it, and until then the highest that
@@ -29,14 +29,22 @@ func (n *Node) takeCluster(id uint64, settled bool) {
 	}
 	if settled {
 		n.settle()
+	} else if n.unnamed() {
+		n.proposed = append(n.proposed, id)
+		n.saveIdentity()
 	}
 	n.reconnect()
 }
 
 // settle puts the cluster's id on the disk.
 func (n *Node) settle() {
-	n.unsettled = false
-	n.saveNode()
+	n.unsettled, n.proposed = false, nil
+	n.saveIdentity()
+}
+
+// saveIdentity writes the format and the cluster's id. At a start, nothing reaches either disk before they do.
+func (n *Node) saveIdentity() {
+	n.saveNode(cmp.Or(n.saved, n.layout))
 	n.lanes[Urgent].held = false
 	n.lanes[Urgent].whenDurable(func() { n.lanes[Bulk].held = false })
 }
@@ -57,9 +65,9 @@ func (n *Node) reconnect() {
 // found settles a new cluster's id, if enough of the founders have reported under it. It reports whether it has.
 func (g *replica) found() bool {
 	n := g.n
-	founders := n.layout.Active()
-	missing := len(g.unheard(founders))
-	if missing > 0 && !(g.trusted() && 2*missing < len(founders)) {
+	electors := n.electors()
+	missing := len(g.unheard(electors))
+	if missing > 0 && !(g.trusted() && 2*missing < len(electors)) {
 		return false
 	}
 	n.settle()
@@ -94,22 +102,23 @@ type hello struct {
 	from, to  uint64
 	layout    *Layout
 	unsettled bool
+
+	proposed, voters []uint64 // of an unnamed node; see naming.go
 }
 
 func (h hello) encode() []byte {
 	var w wire.Writer
 	w.Uint(h.from)
 	w.Uint(h.to)
-	w.Raw(h.layout.encodePlaces())
-	w.Fixed(h.layout.Cluster)
+	w.Raw(h.layout.encode())
 	w.Bool(h.unsettled)
+	writeIDs(&w, h.proposed)
+	writeIDs(&w, h.voters)
 	return w
 }
 
 func readHello(r *wire.Reader) hello {
-	h := hello{from: r.Uint(), to: r.Uint(), layout: readLayout(r)}
-	h.unsettled = r.More() && r.Bool()
-	return h
+	return hello{r.Uint(), r.Uint(), readLayout(r), r.Bool(), readIDs(r), readIDs(r)}
 }
 
 // greet decides whether the node at the other end is a peer. If not, its connection stays open, and is ignored.
@@ -121,10 +130,10 @@ func (c *inbound) greet(h hello) {
 		c.stranger = &hello{}
 		return
 	}
-	if n.unsettled && !h.unsettled && theirs.Version > 1 {
+	if n.unsettled && !n.unnamed() && theirs.Version > 1 {
 		n.unfound()
 	}
-	if n.unsettled && (!h.unsettled || theirs.Cluster > n.layout.Cluster) {
+	if n.unsettled && n.mayTake(h) {
 		n.takeCluster(theirs.Cluster, !h.unsettled)
 	}
 	if theirs.Cluster != n.layout.Cluster {
@@ -136,7 +145,7 @@ func (c *inbound) greet(h hello) {
 	}
 	n.adopt(theirs) // this node may not even know the sender's address
 	c.peer = n.peer(h.from)
-	c.peer.founders = theirs.founderAddrs()
+	c.peer.founders, c.peer.voters = theirs.founderAddrs(), h.voters
 }
 
 // hearStranger notes that a node of another cluster runs in a member's place.
@@ -147,10 +156,12 @@ func (c *inbound) greet(h hello) {
 // An older cluster may also call this node as one that it has removed. Then this one was probably founded by mistake,
 // and takes no new client. If the caller has a leader, and so is no stray old disk, the node stops serving those that it has.
 func (n *Node) hearStranger(h *hello, hasLeader bool) {
-	if h.layout == nil || h.unsettled {
+	leftOut := len(h.proposed) > 0 && !n.unsettled && !slices.Contains(h.proposed, n.layout.Cluster)
+	if h.layout == nil || h.unsettled && !leftOut {
 		return
 	}
-	if h.layout.Cluster < n.layout.Cluster && slices.Contains(h.layout.Nodes, Member{n.layout.Addr(n.ID), true}) {
+	isOlder := leftOut || !n.unnamed() && h.layout.Cluster < n.layout.Cluster
+	if isOlder && slices.Contains(h.layout.Nodes, Member{n.layout.Addr(n.ID), true}) {
 		n.disownedUntil = n.ticks + 3*callRemovedEvery
 		if hasLeader {
 			n.oustedUntil = n.disownedUntil
@@ -160,7 +171,7 @@ func (n *Node) hearStranger(h *hello, hasLeader bool) {
 		return
 	}
 	n.peer(h.from).displaced = n.ticks
-	if h.layout.Cluster > n.layout.Cluster {
+	if !isOlder {
 		return
 	}
 	for _, g := range n.replicas {

@@ -15,6 +15,7 @@
 //	guard.go                  why a node with an old disk does no harm
 //	loss.go                   what happens when more than one has forgotten
 //	cluster.go                why a node of another cluster does none either
+//	naming.go                 how a cluster from before there were ids gets one
 //	layout.go, balance.go     where replicas and leaders should be, and how they get there
 //	copy.go                   filling a replica that the Raft log cannot
 //
@@ -94,10 +95,7 @@ const (
 	frameListen // all the topics that a client listens to
 	frameAnnounce
 
-	frameLayout // to a node or a client that has an older one
-
-	frameUpgraded // to a client, before the first reply; see upgrade.go
-
+	frameLayout       // to a node or a client that has an older one
 	frameAgreedLayout // to a client, once for each version; see checkLayout
 )
 

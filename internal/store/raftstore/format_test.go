@@ -15,6 +15,7 @@ import (
 func sampleChanges() []Change {
 	layout, _ := NewLayout([]string{"a:1", "b:1", "c:1"}, 3, 4)
 	n := &Node{Config: Config{ID: 2}, replicas: make([]*replica, layout.groups())}
+	layout.Cluster = 12
 	n.adopt(layout)
 	g := n.createReplica(1, base{position: position{3, 7}, generation: 2, members: members{5, []uint64{1, 2}, []uint64{3}}, digest: 9})
 	c := command{op: opAppend, log: store.Log{Kind: store.Partition, Name: "1"}, pos: store.Pos{Number: 4, Sum: 6}, data: []byte("data")}
@@ -53,6 +54,8 @@ func FuzzDecoders(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		readLayout(&wire.Reader{Rest: data})
 		readBase(&wire.Reader{Rest: data})
+		_, _, _, _ = readNode(data)
+		readHello(&wire.Reader{Rest: data})
 		readReport(&wire.Reader{Rest: data})
 		_ = newLogs().restore(1, data)
 		eachFrame(data, func(_ byte, body *wire.Reader) { _, _ = readCommand(body.Rest) })

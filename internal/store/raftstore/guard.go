@@ -63,12 +63,9 @@ type report struct {
 	members members
 	blank   bool     // see replica.blank
 	proof   position // from a leader: an entry that it has proposed and committed since the inquiry began
-
-	// Release 1.0 leaves these out.
-	steady bool     // its log has no change of members that is not applied
-	owed   position // see debt
-	fenced bool     // it had synced the inquiry's fence, or a later term, when it made the report
-	early  bool     // its members are those of an early tombstone
+	steady  bool     // its log has no change of members that is not applied
+	owed    position // see debt
+	fenced  bool     // it had synced the inquiry's fence, or a later term, when it made the report
 }
 
 func (r report) write(w *wire.Writer) {
@@ -78,22 +75,13 @@ func (r report) write(w *wire.Writer) {
 	r.members.write(w)
 	w.Bool(r.blank)
 	r.proof.write(w)
-}
-
-func (r report) writeRest(w *wire.Writer) {
 	w.Bool(r.steady)
 	r.owed.write(w)
 	w.Bool(r.fenced)
-	w.Bool(r.early)
 }
 
 func readReport(r *wire.Reader) report {
-	heard := report{term: r.Uint(), end: readPosition(r), applied: readPosition(r), members: readMembers(r), blank: r.Bool(), proof: readPosition(r)}
-	if r.More() {
-		heard.steady, heard.owed, heard.fenced = r.Bool(), readPosition(r), r.Bool()
-		heard.early = r.More() && r.Bool()
-	}
-	return heard
+	return report{r.Uint(), readPosition(r), readPosition(r), readMembers(r), r.Bool(), readPosition(r), r.Bool(), readPosition(r), r.Bool()}
 }
 
 // A proof is the entry that a leader has proposed for one inquiry.
@@ -103,12 +91,12 @@ type proof struct {
 }
 
 func (n *Node) report(group int) report {
-	r := report{members: n.tombstones[group].members, early: n.tombstones[group].early, blank: true, steady: true}
+	r := report{members: n.tombstones[group], blank: true, steady: true}
 	if g := n.replicas[group]; g != nil {
 		r.term, r.end, r.applied = g.term, g.end(), g.applied
 		r.blank, r.steady, r.owed = g.blank(), g.steady(), g.owed
-		if g.members.index > r.members.index || r.early && historyOf(g.applied.term) > 0 {
-			r.members, r.early = g.members, false
+		if g.members.index > r.members.index {
+			r.members = g.members
 		}
 	}
 	return r
@@ -141,13 +129,9 @@ func (g *replica) inquire() {
 }
 
 func (n *Node) answerAsk(from *peer, group int, r *wire.Reader) {
-	nonce, guarded := r.Fixed(), r.Bool()
+	nonce, guarded, fence := r.Fixed(), r.Bool(), r.Uint()
 	if n.awaitsAcceptance(group) {
 		return // or the others would go on before the loss has been allowed for
-	}
-	var fence uint64
-	if r.More() {
-		fence = r.Uint()
 	}
 	g := n.replicas[group]
 	if g != nil && g.raft != nil {
@@ -166,11 +150,14 @@ func (n *Node) answerAsk(from *peer, group int, r *wire.Reader) {
 	w.Int(group)
 	w.Fixed(nonce)
 	report.write(&w)
-	report.writeRest(&w)
-	if report.fenced {
-		g.lane.whenDurable(func() { from.send(Urgent, frameReport, w) })
-	} else {
-		from.send(Urgent, frameReport, w)
+	send := func() { from.send(Urgent, frameReport, w) }
+	switch {
+	case n.unnamed():
+		n.lanes[Urgent].whenDurable(send)
+	case report.fenced:
+		g.lane.whenDurable(send)
+	default:
+		send()
 	}
 }
 
@@ -249,7 +236,7 @@ func (g *replica) newestMembers() (newest members) {
 		history = max(history, historyOf(r.applied.term))
 	}
 	for _, r := range reports {
-		superseded := r.applied.index > 0 && historyOf(r.applied.term) < history || r.early && history > 0
+		superseded := r.applied.index > 0 && historyOf(r.applied.term) < history
 		if !superseded && r.members.index > newest.index {
 			newest = r.members
 		}
@@ -462,12 +449,12 @@ func (g *replica) guardProblem() string {
 	}
 	missing := g.tally().missing
 	if g.n.unsettled {
-		missing = g.unheard(g.n.layout.Active())
+		missing = g.unheard(g.n.electors())
 	}
 	var addrs []string
 	for _, id := range missing {
 		addr := g.n.layout.Addr(id)
-		if at := g.n.peer(id).displaced; at > 0 && g.n.ticks-at <= aliveWithin {
+		if g.n.peer(id).isDisplaced() {
 			return "waits for " + addr + ", which is in a newer cluster; this node's disk may be from before a restore"
 		}
 		addrs = append(addrs, addr)

@@ -20,7 +20,7 @@ func TestReportsFromDifferentTimesShowNoLoss(t *testing.T) {
 	all := members{index: 2, voters: []uint64{1, 2, 3}, learners: []uint64{4}}
 	n := &Node{env: new(countingEnv), layout: &Layout{Homes: [][]uint64{all.voters}}, loss: lossSuspected} // so the guard goes on
 	n.ID, n.Logger = 1, slog.New(slog.DiscardHandler)
-	n.replicas, n.tombstones = make([]*replica, 1), make([]tombstone, 1)
+	n.replicas, n.tombstones = make([]*replica, 1), make([]members, 1)
 	g := &replica{n: n}
 	g.inquiry = new(inquiry)
 	hear := func(end, owed uint64, blank bool) {
@@ -46,7 +46,7 @@ func TestSalvagedReplicasDoNotWaitForRemovedNodes(t *testing.T) {
 	all := members{index: 9, voters: []uint64{3, 4, 5}}
 	nodes := []Member{{"a", true}, {"b", true}, {Addr: "c"}, {Addr: "d"}, {Addr: "e"}}
 	n := &Node{layout: &Layout{Version: 3, Nodes: nodes, Homes: [][]uint64{all.voters}}}
-	n.ID, n.replicas, n.tombstones = 3, make([]*replica, 1), make([]tombstone, 1)
+	n.ID, n.replicas, n.tombstones = 3, make([]*replica, 1), make([]members, 1)
 	salvaged := report{members: all, applied: position{3, 20}, end: position{3, 20}, blank: true, steady: true}
 	g := &replica{n: n}
 	g.inquiry = &inquiry{reports: map[uint64]report{4: salvaged, 5: salvaged}}
@@ -64,7 +64,7 @@ func TestSalvagedReplicasDoNotWaitForRemovedNodesThatNeverStarted(t *testing.T) 
 		return &Layout{Version: version, Nodes: nodes, Homes: [][]uint64{all.voters}}
 	}
 	n := &Node{layout: layout(3, true), saved: layout(2, false)}
-	n.ID, n.replicas, n.tombstones = 1, make([]*replica, 1), make([]tombstone, 1)
+	n.ID, n.replicas, n.tombstones = 1, make([]*replica, 1), make([]members, 1)
 	salvaged := report{members: all, applied: position{3, 20}, end: position{3, 20}, blank: true, steady: true}
 	g := &replica{n: n}
 	g.applied, g.inquiry = salvaged.applied, &inquiry{reports: map[uint64]report{2: salvaged, 3: salvaged}}

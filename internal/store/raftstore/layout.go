@@ -208,16 +208,7 @@ func (l *Layout) moveFollower(active []uint64) (moved bool) {
 	return false
 }
 
-// encode leaves out an id of 0, so release 1.0 can read the layouts of the clusters that it founded.
 func (l *Layout) encode() []byte {
-	w := wire.Writer(l.encodePlaces())
-	if l.Cluster != 0 {
-		w.Fixed(l.Cluster)
-	}
-	return w
-}
-
-func (l *Layout) encodePlaces() []byte {
 	var w wire.Writer
 	w.Uint(l.Version)
 	w.Int(l.Founders)
@@ -230,6 +221,7 @@ func (l *Layout) encodePlaces() []byte {
 	for _, homes := range l.Homes {
 		writeIDs(&w, homes)
 	}
+	w.Fixed(l.Cluster)
 	return w
 }
 
@@ -238,7 +230,7 @@ func readLayout(r *wire.Reader) *Layout {
 	l.Nodes = wire.List(r, func() Member { return Member{r.Text(), r.Bool()} })
 	l.Homes = wire.List(r, func() []uint64 { return readIDs(r) })
 	r.Require(len(l.Homes) > 0)
-	if r.More() {
+	if r.More() { // one that was stored before the cluster had an id ends here
 		l.Cluster = r.Fixed()
 	}
 	return l

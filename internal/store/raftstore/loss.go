@@ -88,10 +88,7 @@ func (n *Node) awaitsAcceptance(group int) bool {
 
 // A term's upper half numbers the group's histories. A replica that goes on without a member, because its disk is
 // trusted, begins a new one. So the absent member's terms are never used again, and its log never wins an election.
-const (
-	historyShift    = 32
-	upgradedHistory = 1 // see leaveFirstHistory; nothing is lost when this one begins
-)
+const historyShift = 32
 
 func historyOf(term uint64) uint64 { return term >> historyShift }
 
@@ -100,7 +97,7 @@ func firstTermOf(history uint64) uint64 { return history << historyShift }
 // newHistory returns the first term of a history after a term's. Their numbers follow the clock, since an old or empty
 // disk does not know which the absent members have used.
 func (n *Node) newHistory(after uint64) uint64 {
-	return firstTermOf(max(historyOf(after), upgradedHistory, historyOf(n.NewCluster)) + 1)
+	return firstTermOf(max(historyOf(after), historyOf(n.NewCluster)) + 1)
 }
 
 // mayHaveDiverged reports whether a leader of a later history sends what may differ from entries that the replica has
@@ -119,10 +116,7 @@ func (g *replica) mayHaveDiverged(m *pb.Message) bool {
 		g.agreesWith = history
 		return false
 	}
-	if isCopy { // a member that was down during an upgrade is merely behind
-		return history > upgradedHistory || m.GetSnapshot().GetMetadata().GetIndex() <= g.applied.index
-	}
-	return m.GetIndex() <= g.applied.index
+	return isCopy || m.GetIndex() <= g.applied.index
 }
 
 // leaveLostHistory empties the replica, so that it copies the leader's. It may hold the only copy of confirmed writes,

@@ -26,7 +26,6 @@ type Config struct {
 	// If it is nil, both it and the id are taken from the disk.
 	Layout *Layout
 	// NewCluster is the id that the cluster gets if it turns out to be new. Its upper half follows the clock.
-	// With 0, the node founds and keeps a cluster as release 1.0 did.
 	NewCluster uint64
 	// Founders, if set, are the founders' addresses now. They take the place of those in any layout.
 	Founders []string
@@ -62,10 +61,11 @@ type Node struct {
 
 	mu            sync.Mutex
 	stopped       bool
-	unsettled     bool // it does not know its cluster's id yet
-	disownedUntil int  // the tick; see hearStranger
-	oustedUntil   int  // likewise
-	mayBeCalled   int  // the tick until which an empty founder takes no client, in case a cluster has removed it
+	unsettled     bool     // it does not know its cluster's id yet
+	proposed      []uint64 // see naming.go
+	disownedUntil int      // the tick; see hearStranger
+	oustedUntil   int      // likewise
+	mayBeCalled   int      // the tick until which an empty founder takes no client, in case a cluster has removed it
 	loss          lossState
 	keeping       bool // KeepFiles is running
 	kept          bool // it has succeeded
@@ -74,11 +74,10 @@ type Node struct {
 	layout        *Layout
 	saved         *Layout // the one on the disk; see saveLayout
 	lanes         [Lanes]lane
-	replicas      []*replica  // by group; nil where it has none
-	tombstones    []tombstone // by group
-	holders       []holder    // by group
-	touched       []*replica  // those that may have work for the Ready loop
-	peers         []*peer     // in the order in which they were met
+	replicas      []*replica // by group; nil where it has none
+	tombstones    []members  // by group, where it went when the node dropped its replica
+	touched       []*replica // those that may have work for the Ready loop
+	peers         []*peer    // in the order in which they were met
 	conns         []*inbound
 	tickets       uint64 // the last that a request was given
 	nextHandOver  int    // the tick before which it hands over no other partition for balance's sake
@@ -102,7 +101,9 @@ func Open(env Env, disks [Lanes]Disk, cfg Config) (*Node, error) {
 	if err := n.load(views); err != nil {
 		return nil, err
 	}
-	n.dateTombstones()
+	if n.unnamed() && !n.Unreachable {
+		n.Logger.Info("waiting for every node to be up, to give the cluster an id")
+	}
 	if cfg.TrustDisk {
 		n.suspectLoss()
 	}
@@ -143,7 +144,7 @@ func (n *Node) loadLayout(v View) error {
 			n.settle()
 		}
 	default:
-		id, layout, err := readNode(stored)
+		id, layout, proposed, err := readNode(stored)
 		if err != nil {
 			return err
 		}
@@ -153,47 +154,64 @@ func (n *Node) loadLayout(v View) error {
 			return fmt.Errorf("the disk belongs to node %d of a cluster with %s, but this would be node %d of one with %s", id, layout.Shape(), n.ID, n.Layout.Shape())
 		}
 		n.saved = layout
-		n.adopt(layout)
+		current := *layout
+		if layout.Cluster == 0 {
+			if len(proposed) == 0 {
+				proposed = []uint64{n.NewCluster}
+			}
+			n.unsettled, n.proposed, current.Cluster = true, proposed, proposed[len(proposed)-1]
+		}
+		n.adopt(&current)
 		n.adopt(n.Layout)
+		if stored[0] < wire.Version { // from here on, earlier releases refuse the disk
+			n.lanes[Bulk].held = true
+			n.saveIdentity()
+		}
 	}
-	n.replicas, n.tombstones = make([]*replica, n.layout.groups()), make([]tombstone, n.layout.groups())
-	n.holders = make([]holder, n.layout.groups())
+	n.replicas, n.tombstones = make([]*replica, n.layout.groups()), make([]members, n.layout.groups())
 	return nil
 }
 
 // readNode decodes the value of nodeKey.
-func readNode(stored []byte) (id uint64, layout *Layout, err error) {
+func readNode(stored []byte) (id uint64, layout *Layout, proposed []uint64, err error) {
 	r := &wire.Reader{Rest: stored}
-	if format := r.Byte(); format != diskFormat && format != formatWithoutID {
-		return 0, nil, fmt.Errorf("%w: the store is in format %d, and this one reads up to format %d", wire.ErrVersion, format, diskFormat)
+	format := int(r.Byte())
+	if format > wire.Version {
+		return 0, nil, nil, wire.CheckVersion(format)
 	}
 	id, layout = r.Uint(), readLayout(r)
-	if r.Done() != nil {
-		return 0, nil, fmt.Errorf("%w: the layout cannot be read", store.ErrDamaged)
+	if format > lastFormatOfNodes {
+		proposed = readIDs(r)
 	}
-	return id, layout, nil
+	if r.Done() != nil {
+		return 0, nil, nil, fmt.Errorf("%w: the layout cannot be read", store.ErrDamaged)
+	}
+	return id, layout, proposed, nil
 }
 
-func (n *Node) encodeNode() []byte {
-	w := wire.Writer{diskFormat}
-	if n.layout.Cluster == 0 {
-		w = wire.Writer{formatWithoutID}
+// encodeNode returns the value of nodeKey, with the nodes and homes of a layout.
+func (n *Node) encodeNode(places *Layout) []byte {
+	layout := *places
+	if layout.Cluster = n.layout.Cluster; n.unsettled {
+		layout.Cluster = 0
 	}
+	w := wire.Writer{wire.Version}
 	w.Uint(n.ID)
-	w.Raw(n.layout.encode())
+	w.Raw(layout.encode())
+	writeIDs(&w, n.proposed)
 	return w
 }
 
-func (n *Node) saveNode() {
-	n.saved = n.layout
-	n.lanes[Urgent].put(Change{Key: nodeKey, Value: n.encodeNode()})
+func (n *Node) saveNode(layout *Layout) {
+	n.saved = layout
+	n.lanes[Urgent].put(Change{Key: nodeKey, Value: n.encodeNode(layout)})
 }
 
 // saveLayout puts a newer layout on the disk, once no guard needs to know how old the disk was; see elsewhere.
 func (n *Node) saveLayout() {
 	needsOld := func(g *replica) bool { return g != nil && g.raft == nil && g.remembers() }
 	if !n.unsettled && n.saved != n.layout && n.replicas != nil && !slices.ContainsFunc(n.replicas, needsOld) {
-		n.saveNode()
+		n.saveNode(n.layout)
 	}
 }
 
@@ -201,7 +219,7 @@ func (n *Node) saveLayout() {
 func (n *Node) Identity() (identity []byte) {
 	n.do(func() {
 		if !n.unsettled {
-			identity = n.encodeNode()
+			identity = n.encodeNode(n.layout)
 		}
 	})
 	return identity
@@ -209,7 +227,7 @@ func (n *Node) Identity() (identity []byte) {
 
 // LayoutOf returns the layout in what Identity has returned, or nil.
 func LayoutOf(identity []byte) *Layout {
-	_, layout, _ := readNode(identity)
+	_, layout, _, _ := readNode(identity)
 	return layout
 }
 
@@ -220,7 +238,7 @@ func (n *Node) loadGroup(group int, v View) error {
 		return err
 	}
 	if tombstone != nil {
-		n.tombstones[group] = readTombstone(&wire.Reader{Rest: tombstone})
+		n.tombstones[group] = readMembers(&wire.Reader{Rest: tombstone})
 	}
 	if storedBase != nil {
 		return n.newReplica(group).load(v, storedBase)
@@ -238,6 +256,13 @@ func (n *Node) loadGroup(group int, v View) error {
 		n.createReplica(group, base{position: position{1, 1}, members: members{index: 1, voters: n.Layout.homesOf(group)}})
 	}
 	return nil
+}
+
+// adoptLogged takes a layout from the cluster's own log, which may be from before the cluster had an id.
+func (n *Node) adoptLogged(data []byte) {
+	layout := readLayout(&wire.Reader{Rest: data})
+	layout.Cluster = n.layout.Cluster
+	n.adopt(layout)
 }
 
 // adopt takes a layout of the node's cluster if it is newer than the node's.
@@ -367,7 +392,7 @@ func (n *Node) readFailed(err error) {
 
 // A Status is what a node says about itself.
 type Status struct {
-	Node      uint64 // its id; release 1.0 leaves it out
+	Node      uint64 // its id
 	Problem   string // why it is not ready, if it is not
 	Replicas  int    // groups that it holds
 	Leads     [Lanes]int
@@ -382,7 +407,7 @@ type GroupStatus struct {
 	Group     int
 	Applied   uint64
 	LiveBytes [store.Kinds]int
-	Voters    []uint64 // release 1.0 leaves them out
+	Voters    []uint64
 }
 
 // Status returns the node's state.
@@ -398,6 +423,8 @@ func (n *Node) status() Status {
 		s.Problem = "its disk is full or stalled"
 	} else if n.disowned() {
 		s.Problem = "it has founded a new cluster, but the one that it was removed from is still running; stop one of them, and keep its disks"
+	} else if n.unnamed() && slices.ContainsFunc(n.peers, (*peer).isDisplaced) {
+		s.Problem = "the cluster has an id that this node's disk lacks, so that is from before a restore or an upgrade; start it with an empty one"
 	} else if now := n.layout.Find(n.layout.Addr(n.ID)); now != 0 && now != n.ID {
 		s.Problem = "it was removed, and its address has been added again; start it with --join and an empty disk"
 	}

@@ -29,10 +29,10 @@ type peer struct {
 	returned int // the tick at which it was last heard after a silence; or 0
 	fitSince int // the tick since which it has been alive and fit; or 0
 
-	upgraded  bool // as of its last status; see upgrade.go
-	displaced int  // the tick at which a node of another cluster was last heard in its place
+	displaced int // the tick at which a node of another cluster was last heard in its place
 
 	founders []string // their addresses, as of its last hello
+	voters   []uint64 // likewise; see naming.go
 }
 
 type outbound struct {
@@ -52,6 +52,8 @@ func (n *Node) peer(id uint64) *peer {
 }
 
 func (p *peer) alive() bool { return p.heard > 0 && p.n.ticks-p.heard <= aliveWithin }
+
+func (p *peer) isDisplaced() bool { return p.displaced > 0 && p.n.ticks-p.displaced <= aliveWithin }
 
 // queue adds a frame, which leaves with the next one that is sent.
 func (p *peer) queue(lane int, kind byte, body []byte) {
@@ -103,7 +105,7 @@ func (n *Node) canDial(id uint64) bool {
 
 func (n *Node) dial(id uint64, h transport.Handler) transport.Conn {
 	conn := n.env.DialStore(n.layout.Addr(id), h)
-	conn.Send(frame(frameHello, hello{n.ID, id, n.layout, n.unsettled}.encode()))
+	conn.Send(frame(frameHello, hello{n.ID, id, n.layout, n.unsettled, n.proposed, n.voters()}.encode()))
 	return conn
 }
 
@@ -139,29 +141,23 @@ func (n *Node) sendStatus() {
 	var w wire.Writer
 	w.Uint(n.layout.Version)
 	w.Bool(n.fit())
-	if n.upgraded() || len(removed) > 0 {
-		w.Bool(n.upgraded())
-	}
-	if len(removed) > 0 {
-		w.Bool(slices.ContainsFunc(n.replicas, func(g *replica) bool { return g != nil && g.leader != 0 }))
-	}
+	w.Bool(slices.ContainsFunc(n.replicas, func(g *replica) bool { return g != nil && g.leader != 0 }))
 	for _, id := range n.others(removed...) {
 		n.peer(id).send(Urgent, frameStatus, w)
 	}
 }
 
-// A heartbeat is what sendStatus sends. Release 1.0 has only the first two fields.
+// A heartbeat is what sendStatus sends.
 type heartbeat struct {
-	version                  uint64
-	fit, upgraded, hasLeader bool
+	version        uint64
+	fit, hasLeader bool
 }
 
 func readHeartbeat(r *wire.Reader) heartbeat {
-	return heartbeat{r.Uint(), r.Bool(), r.More() && r.Bool(), r.More() && r.Bool()}
+	return heartbeat{r.Uint(), r.Bool(), r.Bool()}
 }
 
 func (p *peer) hearStatus(h heartbeat) {
-	p.upgraded = h.upgraded
 	if !h.fit {
 		p.fitSince = 0
 	} else if p.fitSince == 0 || !p.alive() {
@@ -183,7 +179,6 @@ type inbound struct {
 	peer     *peer    // nil for a client
 	stranger *hello   // that of a node which was refused; it is empty if the node is not even of this shape
 	topics   []string // that a client listens to
-	served   bool     // a client has made a request on it
 	copy     *copyOut // what a peer is copying
 
 	agreedVersion uint64 // of the last frameAgreedLayout that a client was sent
@@ -267,8 +262,6 @@ func (c *inbound) handleGroup(kind byte, group int, r *wire.Reader) {
 	case frameReport:
 		if g != nil {
 			g.hearReport(c.peer.id, r)
-		} else {
-			n.hearHolder(c.peer.id, group, r)
 		}
 	case framePull:
 		c.pull(g)

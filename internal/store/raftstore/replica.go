@@ -84,8 +84,10 @@ func (g *replica) drop(now members) {
 	g.n.Logger.Info("dropping a replica", "group", g.group)
 	g.endCopy()
 	g.setLeader(0)
-	g.lane.put(Change{Key: key(g.group, 0), End: key(g.group+1, 0)})
-	g.n.saveTombstone(g.group, tombstone{members: now, dated: g.n.upgraded()})
+	var tombstone wire.Writer
+	now.write(&tombstone)
+	g.lane.put(Change{Key: key(g.group, 0), End: key(g.group+1, 0)}, Change{Key: key(g.group, tagTombstone), Value: tombstone})
+	g.n.tombstones[g.group] = now
 	g.raft, g.n.replicas[g.group] = nil, nil
 }
 
@@ -363,7 +365,7 @@ func (g *replica) applyCommand(e *pb.Entry) (garbage []uint64) {
 	must(err)
 	ok, garbage := g.logs.apply(e.GetIndex(), c, sum)
 	if added := len(garbage) == 0; added && c.log == layoutLog {
-		g.n.adopt(readLayout(&wire.Reader{Rest: c.data}))
+		g.n.adoptLogged(c.data)
 	} else if added && g.n.OnApply != nil {
 		g.n.OnApply(g.group, e.GetIndex(), c.log, store.Record{Pos: store.Pos{Number: c.pos.Number + 1, Sum: sum}, Data: c.data})
 	} else if len(garbage) > 1 && g.n.OnApply != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
 )
 
 // Check reads the disks as Open would, and gives the same errors, but changes nothing. It returns the node's layout.
@@ -26,13 +27,15 @@ func Salvage(views [Lanes]View, short [Lanes]bool, identity []byte, write func(l
 	if stored, err := views[Urgent].Get(nodeKey); err == nil && stored != nil {
 		identity = stored
 	}
-	id, layout, err := readNode(identity)
-	if err != nil {
+	id, layout, _, err := readNode(identity)
+	if errors.Is(err, wire.ErrVersion) {
+		return nil, err
+	} else if err != nil {
 		return nil, nil // the others will have to tell it all
 	}
 	write(Urgent, []Change{{Key: nodeKey, Value: identity}})
 	n := &Node{Config: Config{ID: id, Layout: layout, Repairing: true}, layout: layout}
-	n.replicas, n.tombstones = make([]*replica, layout.groups()), make([]tombstone, layout.groups())
+	n.replicas, n.tombstones = make([]*replica, layout.groups()), make([]members, layout.groups())
 	for group := range layout.groups() {
 		lane := layout.laneOf(group)
 		err := n.salvageGroup(group, views[lane], short[lane], func(changes []Change) { write(lane, changes) })

@@ -91,10 +91,6 @@ func (n *Node) mostAgreeOnAddresses() bool {
 func (c *inbound) serve(r *wire.Reader) {
 	n := c.n
 	q := &request{from: c, id: r.Uint(), arrived: n.ticks}
-	if !c.served && n.upgraded() {
-		c.conn.Send(frame(frameUpgraded))
-	}
-	c.served = true
 	if !c.checkLayout(r) {
 		q.reply(elsewhere, 0)
 		return
@@ -109,13 +105,8 @@ func (c *inbound) serve(r *wire.Reader) {
 		q.reply(done, 0, status)
 		return
 	}
-	group := n.layout.groupFor(q.command)
-	g := n.replicas[group]
-	if g == nil {
-		q.reply(elsewhere, n.findHolder(group))
-		return
-	}
-	if g.leader == 0 || n.ticks < n.oustedUntil || n.loss == lossSuspected && q.command.log.Kind != store.Setting {
+	g := n.replicas[n.layout.groupFor(q.command)]
+	if g == nil || g.leader == 0 || n.ticks < n.oustedUntil || n.loss == lossSuspected && q.command.log.Kind != store.Setting {
 		q.reply(elsewhere, 0)
 		return
 	}

@@ -32,10 +32,8 @@ const (
 // nodeKey holds the format, the node's id and the layout, on the urgent disk.
 var nodeKey = []byte{0xff, 0xff}
 
-const (
-	formatWithoutID = 1 // that of release 1.0, which the clusters that it founded keep
-	diskFormat      = 2 // the layout ends with the cluster's id
-)
+// lastFormatOfNodes is the last that a node's disk had apart from wire.Version. In format 1 a cluster had no id.
+const lastFormatOfNodes = 2
 
 func key(group int, tag byte) []byte { return []byte{byte(group >> 8), byte(group), tag} }
 
@@ -312,7 +310,7 @@ func (g *replica) loadLoggedLayout(v View) error {
 	last := held.records[len(held.records)-1]
 	data, err := fetch(v, entryKey(g.group, g.base.generation, last.index), last.sum)
 	if err == nil {
-		g.n.adopt(readLayout(&wire.Reader{Rest: data}))
+		g.n.adoptLogged(data)
 	}
 	return err
 }

@@ -26,10 +26,23 @@ func Sample(t *testing.T, name string, fresh []byte) []byte {
 	return sample
 }
 
+// All is Sample, but also returns the samples of the earlier formats that are still read, oldest first.
+func All(t *testing.T, name string, fresh []byte) (samples [][]byte) {
+	t.Helper()
+	for version := wire.OldestVersion; version < wire.Version; version++ {
+		sample, err := os.ReadFile(fmt.Sprintf("testdata/v%d.%s", version, name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		samples = append(samples, sample)
+	}
+	return append(samples, Sample(t, name, fresh))
+}
+
 // Same fails unless fresh is the sample, byte for byte.
 func Same(t *testing.T, name string, fresh []byte) {
 	t.Helper()
 	if sample := Sample(t, name, fresh); !bytes.Equal(sample, fresh) {
-		t.Errorf("the format of %s has changed, so wire.Version must; see docs/formats.md\nwas %x\nis  %x", name, sample, fresh)
+		t.Errorf("the format of %s has changed, so wire.Version must, or else the sample if no release has that format; see docs/formats.md\nwas %x\nis  %x", name, sample, fresh)
 	}
 }
