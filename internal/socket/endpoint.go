@@ -34,18 +34,18 @@ type Metrics struct {
 // An Endpoint is the side of one server that laptops connect to.
 type Endpoint struct {
 	cfg     Config
-	courier *courier
+	batcher *writeBatcher
 	lobby   lobby
 }
 
 // New returns an endpoint. It serves through an HTTP server: see ServeSync.
 func New(cfg Config) *Endpoint {
-	e := &Endpoint{cfg: cfg, courier: newCourier(cfg.WriteInterval)}
-	e.courier.congestion.queueDelay = cfg.QueueDelay
+	e := &Endpoint{cfg: cfg, batcher: newWriteBatcher(cfg.WriteInterval)}
+	e.batcher.congestion.queueDelay = cfg.QueueDelay
 	return e
 }
 
 // WriteInterval returns the present time between writes to a busy laptop.
 func (e *Endpoint) WriteInterval() time.Duration {
-	return time.Duration(e.courier.congestion.reported.Load())
+	return time.Duration(e.batcher.congestion.reported.Load())
 }

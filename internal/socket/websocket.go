@@ -81,8 +81,8 @@ type laptopConn struct {
 	known    bool // it has shown a token; only for its reader
 
 	mu      sync.Mutex
-	out     []byte        // frames that wait for the courier
-	called  bool          // the courier will flush it
+	out     []byte        // frames that wait for the batcher
+	called  bool          // the batcher will flush it
 	paidTo  time.Duration // when its writes so far would have ended, had they been an interval apart
 	sampled bool          // its losses are counted
 	resent  uint32        // packets, as of its last write
@@ -96,7 +96,7 @@ func (c *laptopConn) Send(msg []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.sampled {
-		c.endpoint.courier.congestion.messages.Add(1)
+		c.endpoint.batcher.congestion.messages.Add(1)
 	}
 	if len(c.out)+len(msg) > largeWrite {
 		c.flush()
@@ -106,11 +106,11 @@ func (c *laptopConn) Send(msg []byte) {
 	c.out = append(c.out, msg...)
 	if !c.called {
 		c.called = true
-		c.endpoint.courier.call(c, c.paidTo-writeBurst)
+		c.endpoint.batcher.call(c, c.paidTo-writeBurst)
 	}
 }
 
-// flushPaced is the courier's write.
+// flushPaced is the batcher's write.
 func (c *laptopConn) flushPaced(now, interval time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -119,7 +119,7 @@ func (c *laptopConn) flushPaced(now, interval time.Duration) {
 	c.flush()
 	if c.sampled {
 		resent := c.conn.raw.resent()
-		c.endpoint.courier.congestion.observe(resent != c.resent)
+		c.endpoint.batcher.congestion.observe(resent != c.resent)
 		c.resent = resent
 	}
 }

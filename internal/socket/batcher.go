@@ -7,14 +7,14 @@ import (
 	"time"
 )
 
-// A write to a socket costs far more than the frames in it, so the courier makes as few as it can:
+// A write to a socket costs far more than the frames in it, so a writeBatcher makes as few as it can:
 //
 //   - It writes in rounds, once to each laptop that has frames waiting. A server that falls behind has longer rounds,
 //     sends more with each write, and so catches up.
 //   - It keeps one laptop's writes an interval apart on average. The first few after a lull go at once, so a laptop in
 //     an ordinary manuscript is not delayed, while one in a crowd gets many keystrokes with each write.
 //   - It lengthens the interval while the network is congested. See congestion.
-type courier struct {
+type writeBatcher struct {
 	congestion congestion
 
 	mu      sync.Mutex
@@ -43,50 +43,50 @@ var clockOrigin = time.Now()
 // realNow is the clock of the parts that never run in the simulator.
 func realNow() time.Duration { return time.Since(clockOrigin) }
 
-func newCourier(interval time.Duration) *courier {
-	return &courier{congestion: congestion{least: interval, interval: interval, queueDelay: func() time.Duration { return 0 }}}
+func newWriteBatcher(interval time.Duration) *writeBatcher {
+	return &writeBatcher{congestion: congestion{least: interval, interval: interval, queueDelay: func() time.Duration { return 0 }}}
 }
 
 // call asks for a socket to be flushed, at the given time or soon after.
-func (k *courier) call(c *laptopConn, due time.Duration) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.waiting = append(k.waiting, delayedWrite{c, due})
-	if !k.running {
-		k.running = true
-		go k.run()
+func (b *writeBatcher) call(c *laptopConn, due time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.waiting = append(b.waiting, delayedWrite{c, due})
+	if !b.running {
+		b.running = true
+		go b.run()
 	}
 }
 
-func (k *courier) wake() {
-	k.mu.Lock()
-	wasRunning := k.running
-	k.running = true
-	k.mu.Unlock()
+func (b *writeBatcher) wake() {
+	b.mu.Lock()
+	wasRunning := b.running
+	b.running = true
+	b.mu.Unlock()
 	if !wasRunning {
-		k.run()
+		b.run()
 	}
 }
 
 // run makes rounds until no write is due.
-func (k *courier) run() {
+func (b *writeBatcher) run() {
 	var round []*laptopConn
 	for {
 		now := realNow()
-		round = k.takeDue(round[:0], now)
+		round = b.takeDue(round[:0], now)
 		if len(round) == 0 {
 			return
 		}
-		writeRound(round, now, k.congestion.currentInterval(now))
+		writeRound(round, now, b.congestion.currentInterval(now))
 	}
 }
 
-// takeDue collects the next round. If that is empty, it stops the courier until the next call or the next due write.
-func (k *courier) takeDue(round []*laptopConn, now time.Duration) []*laptopConn {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	later, soonest := k.waiting[:0], time.Duration(0)
-	for _, w := range k.waiting {
+// takeDue collects the next round. If that is empty, it stops the batcher until the next call or the next due write.
+func (b *writeBatcher) takeDue(round []*laptopConn, now time.Duration) []*laptopConn {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	later, soonest := b.waiting[:0], time.Duration(0)
+	for _, w := range b.waiting {
 		if w.due <= now+writeSlack {
 			round = append(round, w.socket)
 			continue
@@ -95,16 +95,16 @@ func (k *courier) takeDue(round []*laptopConn, now time.Duration) []*laptopConn 
 			soonest = w.due
 		}
 	}
-	clear(k.waiting[len(later):])
-	k.waiting = later
+	clear(b.waiting[len(later):])
+	b.waiting = later
 
-	k.running = len(round) > 0
+	b.running = len(round) > 0
 	switch {
-	case k.running || len(later) == 0:
-	case k.timer == nil:
-		k.timer = time.AfterFunc(soonest-now, k.wake)
+	case b.running || len(later) == 0:
+	case b.timer == nil:
+		b.timer = time.AfterFunc(soonest-now, b.wake)
 	default:
-		k.timer.Reset(soonest - now)
+		b.timer.Reset(soonest - now)
 	}
 	return round
 }

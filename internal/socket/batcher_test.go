@@ -6,7 +6,7 @@ import (
 )
 
 func TestTheWriteIntervalFollowsCongestion(t *testing.T) {
-	control, now := &newCourier(DefaultWriteInterval).congestion, time.Duration(0)
+	control, now := &newWriteBatcher(DefaultWriteInterval).congestion, time.Duration(0)
 	run := func(length time.Duration, writes, losses int, queued time.Duration) (interval time.Duration) {
 		control.queueDelay = func() time.Duration { return queued }
 		for end := now + length; now < end; {
@@ -38,7 +38,7 @@ func TestTheWriteIntervalFollowsCongestion(t *testing.T) {
 
 // A network that overflows at any interval under 100 ms, unless there is little to send.
 func TestAnOverloadedServerStopsTrying(t *testing.T) {
-	control, now := &newCourier(DefaultWriteInterval).congestion, time.Duration(0)
+	control, now := &newWriteBatcher(DefaultWriteInterval).congestion, time.Duration(0)
 	run := func(length time.Duration, messages int64) (overflows int) {
 		for end := now + length; now < end; {
 			var queued time.Duration
@@ -72,15 +72,15 @@ func TestAnOverloadedServerStopsTrying(t *testing.T) {
 func TestOnlyWritesThatAreDueGoInARound(t *testing.T) {
 	now := realNow()
 	quiet, busy := new(laptopConn), new(laptopConn)
-	k := newCourier(DefaultWriteInterval)
-	k.waiting = []delayedWrite{{busy, now + time.Hour}, {quiet, now - writeBurst}}
-	if round := k.takeDue(nil, now); len(round) != 1 || round[0] != quiet {
+	b := newWriteBatcher(DefaultWriteInterval)
+	b.waiting = []delayedWrite{{busy, now + time.Hour}, {quiet, now - writeBurst}}
+	if round := b.takeDue(nil, now); len(round) != 1 || round[0] != quiet {
 		t.Fatalf("the first round is %v, want only the quiet socket", round)
 	}
-	if round := k.takeDue(nil, now); len(round) != 0 || k.running || !k.timer.Stop() {
-		t.Fatalf("the courier should stop, with a timer for the busy socket; its round is %v", round)
+	if round := b.takeDue(nil, now); len(round) != 0 || b.running || !b.timer.Stop() {
+		t.Fatalf("the batcher should stop, with a timer for the busy socket; its round is %v", round)
 	}
-	if round := k.takeDue(nil, now+time.Hour); len(round) != 1 || round[0] != busy {
+	if round := b.takeDue(nil, now+time.Hour); len(round) != 1 || round[0] != busy {
 		t.Fatalf("the last round is %v, want the busy socket", round)
 	}
 }
