@@ -21,50 +21,50 @@ import (
 // freeMessage is how much of an unfinished message is not counted.
 const freeMessage = 4 << 10
 
-// A lobby holds the connections that have shown no token. When it is full it closes the oldest. Were it to turn away the
-// newest, whoever had filled it could keep everybody out; as it is, a laptop needs its place for only one round trip.
-type lobby struct {
-	mu     sync.Mutex
-	queue  list.List // of guest
-	places map[any]*list.Element
+// unauthenticated holds the connections that have shown no token. When it is full it closes the oldest. Were it to turn away the
+// newest, whoever had filled it could keep everybody out; as it is, a laptop is in it for only one round trip.
+type unauthenticated struct {
+	mu    sync.Mutex
+	queue list.List // of closable
+	byKey map[any]*list.Element
 }
 
-type guest struct {
+type closable struct {
 	key   any
 	close func()
 }
 
 // enter reports whether it has closed another connection.
-func (b *lobby) enter(g guest, room int) (crowded bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.places == nil {
-		b.places = map[any]*list.Element{}
+func (u *unauthenticated) enter(c closable, room int) (crowded bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.byKey == nil {
+		u.byKey = map[any]*list.Element{}
 	}
-	if place := b.places[g.key]; place != nil {
-		b.queue.Remove(place)
+	if element := u.byKey[c.key]; element != nil {
+		u.queue.Remove(element)
 	}
-	b.places[g.key] = b.queue.PushBack(g)
-	if b.queue.Len() <= room {
+	u.byKey[c.key] = u.queue.PushBack(c)
+	if u.queue.Len() <= room {
 		return false
 	}
-	oldest := b.queue.Remove(b.queue.Front()).(guest)
-	delete(b.places, oldest.key)
+	oldest := u.queue.Remove(u.queue.Front()).(closable)
+	delete(u.byKey, oldest.key)
 	go oldest.close()
 	return true
 }
 
-func (b *lobby) leave(key any) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if place := b.places[key]; place != nil {
-		b.queue.Remove(place)
-		delete(b.places, key)
+func (u *unauthenticated) leave(key any) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if element := u.byKey[key]; element != nil {
+		u.queue.Remove(element)
+		delete(u.byKey, key)
 	}
 }
 
-func (e *Endpoint) enterLobby(key any, close func()) {
-	if e.lobby.enter(guest{key, close}, e.cfg.Anonymous) {
+func (e *Endpoint) addUnauthenticated(key any, close func()) {
+	if e.unauthenticated.enter(closable{key, close}, e.cfg.Anonymous) {
 		e.cfg.Metrics.Crowded.Inc()
 	}
 }
@@ -76,9 +76,9 @@ func (e *Endpoint) ConnState(conn net.Conn, state http.ConnState) {
 	if state == http.StateActive {
 		return
 	}
-	e.lobby.leave(conn)
+	e.unauthenticated.leave(conn)
 	if state == http.StateNew || state == http.StateIdle {
-		e.enterLobby(conn, func() { conn.Close() })
+		e.addUnauthenticated(conn, func() { conn.Close() })
 	}
 }
 
@@ -95,13 +95,13 @@ func (e *Endpoint) Admit(r *http.Request) (done func()) {
 	if !known {
 		return func() {}
 	}
-	e.lobby.leave(conn)
+	e.unauthenticated.leave(conn)
 	if raw, ok := conn.(*tls.Conn); ok {
 		keepLittleUnsent(raw.NetConn())
 	} else {
 		keepLittleUnsent(conn)
 	}
-	return func() { e.enterLobby(conn, func() { conn.Close() }) }
+	return func() { e.addUnauthenticated(conn, func() { conn.Close() }) }
 }
 
 // readMessage reads one WebSocket message into an empty buffer, or says why the connection must end.
@@ -132,7 +132,7 @@ func (c *laptopConn) readLongMessage(l *relay.Laptop, r *io.LimitedReader, buf *
 	if account == nil {
 		return relay.RefuseLongToken, nil // it has been told more exactly already
 	}
-	c.leaveLobby()
+	c.markAuthenticated()
 	defer func() { account.Count(limits.Sockets, -held) }()
 	for buf.Len() <= protocol.MaxFrames {
 		more := min(max(buf.Len(), freeMessage), protocol.MaxFrames+1-buf.Len())
@@ -148,9 +148,9 @@ func (c *laptopConn) readLongMessage(l *relay.Laptop, r *io.LimitedReader, buf *
 	return relay.TooLarge, nil
 }
 
-func (c *laptopConn) leaveLobby() {
+func (c *laptopConn) markAuthenticated() {
 	if !c.known {
 		c.known = true
-		c.endpoint.lobby.leave(c)
+		c.endpoint.unauthenticated.leave(c)
 	}
 }

@@ -33,9 +33,9 @@ type Metrics struct {
 
 // An Endpoint is the side of one server that laptops connect to.
 type Endpoint struct {
-	cfg     Config
-	batcher *writeBatcher
-	lobby   lobby
+	cfg             Config
+	batcher         *writeBatcher
+	unauthenticated unauthenticated
 }
 
 // New returns an endpoint. It serves through an HTTP server: see ServeSync.

@@ -41,7 +41,7 @@ func (e *Endpoint) ServeSync(w http.ResponseWriter, r *http.Request) {
 	}
 	c := &laptopConn{ws: ws, conn: conn.(*eagerConn), endpoint: e, sampled: rand.N(sampleOneIn) == 0}
 	c.conn.takeOver()
-	e.enterLobby(c, c.conn.raw.shut)
+	e.addUnauthenticated(c, c.conn.raw.shut)
 	l := e.cfg.Accept(c)
 	if incompatible != nil {
 		l.Dismiss(incompatible)
@@ -154,7 +154,7 @@ func (c *laptopConn) Queued() int { return int(c.conn.queued.Load()) }
 
 func (c *laptopConn) read(l *relay.Laptop) {
 	defer l.Closed()
-	defer c.leaveLobby()
+	defer c.markAuthenticated()
 	// The library answers pings by itself. They must be paid for like any message, and their answers read.
 	pong := c.ws.PingHandler()
 	c.ws.SetPingHandler(func(data string) error {
@@ -188,7 +188,7 @@ func (c *laptopConn) read(l *relay.Laptop) {
 			c.conn.raw.pause(l.Receive(buf.Bytes()))
 		}
 		if !c.known && l.Account() != nil {
-			c.leaveLobby()
+			c.markAuthenticated()
 		}
 		if buf.Cap() > 4<<10 {
 			buf = bytes.Buffer{}
