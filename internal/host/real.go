@@ -8,13 +8,13 @@ import (
 	"github.com/stetsync/stet/internal/transport"
 )
 
-// Real returns the Env of a real process, which reaches other servers over the given trunks.
-func Real(trunks *transport.Trunks) Env {
-	return &realEnv{trunks, time.Now().Add(-time.Minute)}
+// Real returns the Env of a real process, which reaches other servers through the given dialer.
+func Real(dialer *transport.Dialer) Env {
+	return &realEnv{dialer, time.Now().Add(-time.Minute)}
 }
 
 type realEnv struct {
-	*transport.Trunks
+	*transport.Dialer
 	origin time.Time
 }
 

@@ -84,9 +84,9 @@ type Server struct {
 
 // Start starts a real server. It takes links from other servers on the listener, if there is one.
 func Start(cfg Config, links net.Listener, nodeTLS *tls.Config) *Server {
-	trunks := transport.NewTrunks(cfg.Addr, nodeTLS)
-	s := start(host.Real(trunks), cfg, trunks.QueueDelay)
-	trunks.Serve(links, s.AcceptLink)
+	dialer := transport.NewDialer(cfg.Addr, nodeTLS)
+	s := start(host.Real(dialer), cfg, dialer.QueueDelay)
+	dialer.Serve(links, s.AcceptLink)
 	return s
 }
 

@@ -5,7 +5,7 @@ import "github.com/stetsync/stet/internal/wire"
 // MaxQueue is what a link may hold back before it is given up.
 const MaxQueue = 128 << 20
 
-// PutFrame appends a frame of a link or a trunk: one of eight kinds, a number, and bytes.
+// PutFrame appends a frame of a link or a mux: one of eight kinds, a number, and bytes.
 func PutFrame(w *wire.Writer, kind byte, number uint64, data []byte) {
 	w.Uint(number<<3 | uint64(kind))
 	w.Bytes(data)

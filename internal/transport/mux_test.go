@@ -25,15 +25,15 @@ func (r recorder) expect(t *testing.T, events ...string) {
 	}
 }
 
-func TestLinksOnATrunkAreIndependent(t *testing.T) {
+func TestLinksOnAMuxAreIndependent(t *testing.T) {
 	type end struct {
 		Conn
 		recorder
 	}
 	accepted := make(chan end, 2)
 	there, back := NewPipe(nil), NewPipe(nil)
-	near := newTrunk(there, nil)
-	far := newTrunk(back, func(c Conn) Handler {
+	near := newMux(there, nil)
+	far := newMux(back, func(c Conn) Handler {
 		e := end{c, make(recorder, 8)}
 		accepted <- e
 		return e.recorder
@@ -60,18 +60,18 @@ func TestLinksOnATrunkAreIndependent(t *testing.T) {
 	second.expect(t, "closed")
 	farSecond.expect(t, "closed")
 	if near.open(make(recorder, 1)) != nil {
-		t.Error("a broken trunk took a new link")
+		t.Error("a broken mux took a new link")
 	}
 }
 
-func TestATrunkThatDoesNotAnswerTakesNoNewLinks(t *testing.T) {
-	trunk := newTrunk(NewPipe(nil), nil)
-	trunk.open(make(recorder, 1))
-	trunk.unanswered = time.Now().Add(-2 * staleAfter)
-	if trunk.open(make(recorder, 1)) != nil {
+func TestAMuxThatDoesNotAnswerTakesNoNewLinks(t *testing.T) {
+	mux := newMux(NewPipe(nil), nil)
+	mux.open(make(recorder, 1))
+	mux.unanswered = time.Now().Add(-2 * staleAfter)
+	if mux.open(make(recorder, 1)) != nil {
 		t.Error("it took one while it was silent")
 	}
-	if trunk.Receive(nil); trunk.open(make(recorder, 1)) == nil {
+	if mux.Receive(nil); mux.open(make(recorder, 1)) == nil {
 		t.Error("it took none after it had answered")
 	}
 }
