@@ -27,7 +27,7 @@ type call struct {
 	early  bool   // it has not been carried out, and will be after that wait
 	ledger []byte // for its Report; see takeCalls
 
-	knowsBackups bool // see createAfterLooking
+	knowsBackups bool // see createAfterChecking
 }
 
 func (c call) refuse(why *protocol.Refusal) { c.link.put(link.FrameClose, c.number, why.Encode()) }
@@ -50,7 +50,7 @@ func (m *manuscript) call(c call) {
 		return
 	}
 	if c.op == link.Create && !c.knowsBackups && m.mustLookForBackups() {
-		m.createAfterLooking(c)
+		m.createAfterChecking(c)
 		return
 	}
 	switch {

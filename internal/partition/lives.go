@@ -48,7 +48,7 @@ func (m *manuscript) create(c *call) {
 }
 
 // The newest backup lacks a manuscript that is made now, and so needs a pin on it from the start. So whatever may make one is
-// preceded by a look at whether the cluster makes backups: loading it, a call, a writer's ask and a laptop's offer.
+// preceded by a check of whether the cluster makes backups: loading it, a call, a writer's ask and a laptop's offer.
 
 // mustLookForBackups reports whether the manuscript does not exist, and its owner knows of no backup.
 func (m *manuscript) mustLookForBackups() bool {
@@ -68,8 +68,8 @@ func (m *manuscript) lookForBackups(ctx context.Context, needed bool) (tell func
 	}, err
 }
 
-// createAfterLooking goes on with a call to make the manuscript.
-func (m *manuscript) createAfterLooking(c call) {
+// createAfterChecking goes on with a call to make the manuscript.
+func (m *manuscript) createAfterChecking(c call) {
 	p, owner := m.partition, m.owner
 	p.set.Env.Go(func() {
 		ctx, cancel := p.set.Env.Timeout(host.StoreTimeout)
@@ -125,13 +125,13 @@ func (m *manuscript) logErase() {
 	m.cuts.eraseBy, m.cuts.requested = 0, false
 }
 
-// A lookState is how far an owner is with what it must know before an ask makes its manuscript.
-type lookState int
+// A creationCheck is how far an owner is with what it must know before an ask makes its manuscript.
+type creationCheck int
 
 const (
-	notLooked lookState = iota
-	looking
-	looked      // this and the next hold only for the messages that have waited
+	unchecked creationCheck = iota
+	checking
+	checked     // this and the next hold only for the messages that have waited
 	bookDeleted // it is NAME/comments, and NAME has been deleted
 )
 
@@ -150,17 +150,17 @@ func (m *manuscript) wouldMakeComments(msg []byte) bool {
 	return ok && ask.At.Index == 0 && strings.HasSuffix(m.name, auth.CommentsSuffix) && !m.owner.Recovering()
 }
 
-// awaitsLook reports whether a message must wait while the owner looks for backups, or at the book. A laptop may make any name that
+// awaitsCheck reports whether a message must wait while the owner looks for backups, or at the book. A laptop may make any name that
 // has never existed, but not the comments of a deleted manuscript, which the next of that name would inherit. Release 1.0 left those open.
-func (m *manuscript) awaitsLook(msg []byte) bool {
-	if _, ok := m.wouldMake(msg); m.look != notLooked || !ok {
-		return m.look == looking
+func (m *manuscript) awaitsCheck(msg []byte) bool {
+	if _, ok := m.wouldMake(msg); m.creation != unchecked || !ok {
+		return m.creation == checking
 	}
 	forBackups, atBook := m.mustLookForBackups(), strings.HasSuffix(m.name, auth.CommentsSuffix) && !m.owner.Recovering()
 	if !forBackups && !m.wouldMakeComments(msg) {
 		return false
 	}
-	m.look = looking
+	m.creation = checking
 	s := m.partition.set
 	m.background(func() func() {
 		ctx, cancel := s.Env.Timeout(host.StoreTimeout)
@@ -171,16 +171,16 @@ func (m *manuscript) awaitsLook(msg []byte) bool {
 			book, err = s.cfg.Call(ctx, strings.TrimSuffix(m.name, auth.CommentsSuffix), link.Stat, 0)
 		}
 		return func() {
-			defer func() { m.look = notLooked }()
+			defer func() { m.creation = unchecked }()
 			if err != nil {
 				for _, session := range slices.Clone(m.sessions) {
 					session.close(protocol.Refuse(protocol.AskAgain, "the manuscript cannot be made just now"))
 				}
 			}
 			tell()
-			m.look = looked
+			m.creation = checked
 			if err == nil && atBook && book.Ledger.Erased {
-				m.look = bookDeleted
+				m.creation = bookDeleted
 			}
 			m.resume()
 		}

@@ -20,10 +20,10 @@ type manuscript struct {
 	partition *partition
 	name      string
 	file      catalog.File
-	owner     *owner.Owner // nil until the ledger is read, and once discarded
-	loading   bool         // the ledger is being read; only while owner is nil
-	look      lookState    // see awaitsLook
-	early     []func()     // what came meanwhile
+	owner     *owner.Owner  // nil until the ledger is read, and once discarded
+	loading   bool          // the ledger is being read; only while owner is nil
+	creation  creationCheck // see awaitsCheck
+	early     []func()      // what came meanwhile
 
 	sessions         []*session
 	nextSessionCheck time.Duration // for stalled answers and for pins that would expire
@@ -70,7 +70,7 @@ func (m *manuscript) leave(s *session) {
 }
 
 func (m *manuscript) receive(s *session, msg []byte) {
-	if m.owner == nil || m.awaitsLook(msg) {
+	if m.owner == nil || m.awaitsCheck(msg) {
 		size := len(msg) + protocol.QueueOverhead
 		if s.early+size > protocol.MaxQueued || s.Meter.Hold(limits.Pushes, size) != nil {
 			s.close(protocol.Refuse(protocol.AskAgain, "too much was sent at once"))
@@ -87,7 +87,7 @@ func (m *manuscript) receive(s *session, msg []byte) {
 		})
 		return
 	}
-	if m.look == bookDeleted && m.wouldMakeComments(msg) {
+	if m.creation == bookDeleted && m.wouldMakeComments(msg) {
 		s.close(protocol.Refuse(protocol.Deleted, "the manuscript has been deleted"))
 		return
 	}

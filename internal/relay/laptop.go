@@ -26,11 +26,11 @@ const (
 	channelBytes   = 8 << 10 // about what an open manuscript takes, if it is empty
 
 	// A laptop that sends faster than this is read more slowly.
-	allowance  = time.Second // the burst
-	costOfByte = time.Second / (8 << 20)
-	costOfData = time.Second / 5000
-	costOfOpen = time.Second / 500
-	costOfLook = time.Second / 100_000 // at each channel, when a token is renewed
+	allowance     = time.Second // the burst
+	costOfByte    = time.Second / (8 << 20)
+	costOfData    = time.Second / 5000
+	costOfOpen    = time.Second / 500
+	costOfRecheck = time.Second / 100_000 // at each channel, when a token is renewed
 )
 
 var refuseElsewhere = protocol.Refuse(protocol.Unavailable, "this server cannot serve now; try another")
@@ -145,7 +145,7 @@ func (l *Laptop) handle(f protocol.Frame) *protocol.Refusal {
 		return RefuseLongToken
 	case f.Kind == protocol.FrameAuth:
 		tokens := 1 + min(bytes.Count(f.Data, []byte(" ")), auth.MaxTokens)
-		l.debt += time.Duration(tokens)*costOfOpen + time.Duration(len(l.channels))*costOfLook
+		l.debt += time.Duration(tokens)*costOfOpen + time.Duration(len(l.channels))*costOfRecheck
 		return l.authenticate(string(f.Data))
 	case l.token == "":
 		return protocol.Refuse(protocol.Unauthorized, "the first frame must carry a token")

@@ -22,17 +22,17 @@ const (
 	handOverTakes = 20 * time.Millisecond
 )
 
-// A route is a relay's way to one partition. It finds the owner by reading the end of the partition's log, where every
-// record names its writer. That is called a look.
+// A route is a relay's way to one partition. It looks the owner up by reading the end of the partition's log, where every
+// record names its writer.
 //
-//	            a look names an owner             the owner answers
+//	            a lookup names an owner           the owner answers
 //	searching  ---------------------->  dialing  ------------------>  connected
 //	    ^                                  |                              |
 //	    +-------- the link closes ---------+                              |
-//	    +-------- reset: the link closes, or a look names a newer owner --+
+//	    +-------- reset: the link closes, or a lookup names a new owner --+
 //
 // Laptops' frames wait until it is connected, so a failed dial costs them nothing. A reset ends their channels, and they
-// open their manuscripts again. A route never concludes that a silent owner is dead: it looks, and the log decides.
+// open their manuscripts again. A route never concludes that a silent owner is dead: it looks it up, and the log decides.
 type route struct {
 	relay     *Relay
 	partition int
@@ -49,9 +49,9 @@ type route struct {
 	pinged    time.Duration
 	stuck     bool // the owner says that it cannot commit
 
-	looking bool          // a look is under way, in any state
-	looked  time.Duration // when one last succeeded
-	epoch   uint64        // of the owner that it found
+	lookingUp bool          // a lookup is under way, in any state
+	lookedUp  time.Duration // when one last succeeded
+	epoch     uint64        // of the owner that it found
 }
 
 type routeState int
@@ -89,7 +89,7 @@ func (r *route) open(c *channel, kind byte, data []byte) {
 	c.session, r.channels[r.sessions] = r.sessions, c
 	r.put(kind, c.session, data)
 	if r.state == searching {
-		r.look()
+		r.lookUpOwner()
 	}
 }
 
@@ -125,7 +125,7 @@ func (r *route) flush() {
 	}
 }
 
-// tickRoutes lets one of the routes that are in doubt look, each in turn. When the store is slow, all of them are on every
+// tickRoutes lets one of the routes that are in doubt look its owner up, each in turn. When the store is slow, all of them are on every
 // relay, and would make it slower. Once one finds a new owner the others probably have one too, and do not wait.
 func (rl *Relay) tickRoutes() {
 	hurry := rl.Env.Now() < time.Duration(rl.newOwner.Load())+time.Second
@@ -139,7 +139,7 @@ func (rl *Relay) tickRoutes() {
 }
 
 // tick watches the owner, and reports whether it is in doubt.
-func (r *route) tick(mayLook bool) (inDoubt bool) {
+func (r *route) tick(mayLookUp bool) (inDoubt bool) {
 	r.mu.Lock()
 	now := r.relay.Env.Now()
 	if why := r.reasonToReset(now); why != nil {
@@ -160,9 +160,9 @@ func (r *route) tick(mayLook bool) (inDoubt bool) {
 		r.put(link.FramePing, 0, nil)
 	}
 	inDoubt = r.state == searching || r.stuck || silence >= suspectAfter+host.Tick
-	firstLook := !r.stuck && r.looked < r.expecting // in this silence, which waits for no turn
-	if inDoubt && (mayLook || firstLook) {
-		r.look()
+	firstLookup := !r.stuck && r.lookedUp < r.expecting // in this silence, which waits for no turn
+	if inDoubt && (mayLookUp || firstLookup) {
+		r.lookUpOwner()
 	}
 	return inDoubt
 }
@@ -215,12 +215,12 @@ func (r *route) stop() {
 	r.reset(refuseElsewhere)
 }
 
-// look finds the owner, and dials it if it is not the one in use.
-func (r *route) look() {
-	if r.looking || r.relay.Stopped() {
+// lookUpOwner finds the owner, and dials it if it is not the one in use.
+func (r *route) lookUpOwner() {
+	if r.lookingUp || r.relay.Stopped() {
 		return
 	}
-	r.looking = true
+	r.lookingUp = true
 	env := r.relay.Env
 	env.Go(func() {
 		ctx, cancel := env.Timeout(host.StoreTimeout)
@@ -231,15 +231,15 @@ func (r *route) look() {
 	})
 }
 
-// found acts on the outcome of a look. The record is empty if that failed, or the partition has never had an owner.
+// found acts on the outcome of a lookup. The record is empty if that failed, or the partition has never had an owner.
 func (r *route) found(owner catalog.Record, err error) {
 	rl := r.relay
 	r.mu.Lock()
-	r.looking = false
+	r.lookingUp = false
 	if err == nil {
-		r.looked = rl.Env.Now()
+		r.lookedUp = rl.Env.Now()
 		if r.epoch != 0 && r.epoch != owner.Epoch {
-			rl.newOwner.Store(int64(r.looked))
+			rl.newOwner.Store(int64(r.lookedUp))
 		}
 		r.epoch = owner.Epoch
 	}
@@ -258,19 +258,19 @@ func (r *route) found(owner catalog.Record, err error) {
 	r.mu.Unlock()
 }
 
-// search is look, for a caller without the lock.
+// search is lookUpOwner, for a caller without the lock.
 func (r *route) search() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.look()
+	r.lookUpOwner()
 }
 
-// lookAgain does not wait for a tick. The log named an owner that has only just given up, so the next is about to write.
-func (r *route) lookAgain() {
+// lookUpAgain does not wait for a tick. The log named an owner that has only just given up, so the next is about to write.
+func (r *route) lookUpAgain() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.state == searching && len(r.channels) > 0 {
-		r.look()
+		r.lookUpOwner()
 	}
 }
 
@@ -296,7 +296,7 @@ func (u *uplink) Closed() {
 	if r.link == u {
 		r.state, r.link = searching, nil // nothing was sent yet, so it can wait for the next
 		if env := r.relay.Env; r.expecting != 0 && env.Now()-r.expecting < suspectAfter {
-			env.After(handOverTakes, r.lookAgain)
+			env.After(handOverTakes, r.lookUpAgain)
 		}
 	}
 	r.mu.Unlock()

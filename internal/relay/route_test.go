@@ -22,7 +22,7 @@ type orphanage struct {
 	store.Store
 	now     time.Duration
 	pending []func()
-	looks   []store.Log
+	lookups []store.Log
 }
 
 func (o *orphanage) Now() time.Duration { return o.now }
@@ -43,7 +43,7 @@ func (o *orphanage) newRelay() *Relay {
 func (o *orphanage) Announce(string, []byte) {}
 
 func (o *orphanage) Peek(_ context.Context, log store.Log) ([]byte, error) {
-	o.looks = append(o.looks, log)
+	o.lookups = append(o.lookups, log)
 	return nil, nil
 }
 
@@ -62,10 +62,10 @@ func TestOneRouteInDoubtLooksAtEveryTick(t *testing.T) {
 		for _, f := range o.pending {
 			f()
 		}
-		if i == 0 && len(o.looks) != len(lost) || i > 0 && (len(o.looks) != 1 || o.looks[0] != catalog.PartitionLog(4+(i-1)%len(lost))) {
-			t.Fatalf("at tick %d it looked at %v", i, o.looks)
+		if i == 0 && len(o.lookups) != len(lost) || i > 0 && (len(o.lookups) != 1 || o.lookups[0] != catalog.PartitionLog(4+(i-1)%len(lost))) {
+			t.Fatalf("at tick %d it looked at %v", i, o.lookups)
 		}
-		o.now, o.pending, o.looks = o.now+host.Tick, nil, nil
+		o.now, o.pending, o.lookups = o.now+host.Tick, nil, nil
 		rl.tickRoutes()
 	}
 }
