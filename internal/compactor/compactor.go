@@ -37,7 +37,7 @@ type Metrics struct{ Failures prometheus.Counter }
 // A Compactor is one server's.
 type Compactor struct {
 	*host.Host
-	Quick, Slow *Lane
+	Quick, Slow *Pool
 
 	cfg        Config
 	metrics    Metrics
@@ -49,7 +49,7 @@ type Compactor struct {
 func New(h *host.Host, cfg Config, metrics Metrics) *Compactor {
 	cp := &Compactor{Host: h, cfg: cfg, metrics: metrics}
 	cp.cutMemory, cp.loadMemory = semaphore.NewWeighted(cfg.CutMemory), semaphore.NewWeighted(cfg.CutMemory)
-	cp.makeLanes()
+	cp.makePools()
 	return cp
 }
 

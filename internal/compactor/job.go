@@ -17,7 +17,7 @@ import (
 // any step and begun again by any owner.
 type Job struct {
 	compactor *Compactor
-	Lane      *Lane
+	Pool      *Pool
 	File      catalog.File
 	Head      *catalog.Head // the file's, if known; the job leaves the new one here
 	Ledger    *manuscriptlog.Ledger
@@ -50,7 +50,7 @@ func (j *Job) compute(work func() error) error {
 	if j.Cut == j.Ledger.Origin {
 		return host.Caught(work) // erasing waits for no core
 	}
-	took, err := j.compactor.computeIn(j.Lane, func() error {
+	took, err := j.compactor.computeIn(j.Pool, func() error {
 		if j.abandoned.Load() {
 			return nil
 		}

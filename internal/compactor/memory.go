@@ -15,7 +15,7 @@ import (
 // A manuscript with many absent laptops can take gigabytes to cut, and a node that ran out of memory would pass it on to
 // the next. So heavy work takes turns within Config.CutMemory, and a cut that could never fit waits and is reported.
 
-// smallWork is the share of that memory up to which work needs no turn. The lanes bound how much of it runs at once.
+// smallWork is the share of that memory up to which work needs no turn. The pools bound how much of it runs at once.
 const smallWork = 64
 
 // reserveMemory waits until there is room to load and cut an archive's text. It passes its heavy work to compute.

@@ -45,10 +45,10 @@ const (
 // next cut, and after an import those are most. Nobody is waiting for them, so they are visited eight times in a round.
 func (p *partition) maintainAll(now time.Duration) {
 	p.ticks++
-	p.fillLanes(now)
+	p.fillPools(now)
 	oneIn := max(1, int(p.roundLength()/8/p.tickLength()))
 	for i, m := range p.list {
-		deserted := len(m.sessions) == 0 && m.flushed == m.saved && m.cuts.lane == nil
+		deserted := len(m.sessions) == 0 && m.flushed == m.saved && m.cuts.pool == nil
 		if !deserted || (p.ticks+i)%oneIn == 0 {
 			m.maintain(now)
 		}
@@ -103,7 +103,7 @@ func (m *manuscript) refreshPins() {
 	m.commitIfWaiting()
 }
 
-// nextTask returns the most urgent task that can start. If that needs a place in a lane, the manuscript now holds one.
+// nextTask returns the most urgent task that can start. If that needs a place in a pool, the manuscript now holds one.
 func (m *manuscript) nextTask(now time.Duration) task {
 	ledger := m.owner.Ledger()
 	if m.job != nil || now < m.retryAt {
@@ -118,13 +118,13 @@ func (m *manuscript) nextTask(now time.Duration) task {
 	switch {
 	case cut > 0 && cut == ledger.Origin:
 		return compact // this cut erases the manuscript, which is cheap, so it waits for nothing
-	case cut > 0 && rested && m.enterLane():
+	case cut > 0 && rested && m.enterPool():
 		return compact
-	case cut == 0 && rested && m.wantsCut(now) && m.enterLane():
+	case cut == 0 && rested && m.wantsCut(now) && m.enterPool():
 		return logCut
 	}
 
-	m.leaveLane() // in case its turn has come, and it no longer needs it
+	m.leavePool() // in case its turn has come, and it no longer needs it
 	switch {
 	case !m.partition.mayFlush():
 		return noTask
@@ -168,7 +168,7 @@ func (m *manuscript) logCut() {
 	m.cuts.requested = false
 	m.owner.ExpirePins(uint64(s.SurelyNow().Unix()), uint64(s.cfg.PinLimit.Seconds()))
 	if !m.owner.Cut(s.cfg.Policy, s.Stamp()) {
-		m.leaveLane()
+		m.leavePool()
 		return
 	}
 	m.cuts.inherited = false
@@ -182,7 +182,7 @@ func (m *manuscript) logCut() {
 func (m *manuscript) startJob(cut uint64) {
 	p, s := m.partition, m.partition.set
 	j := &compactor.Job{
-		Lane: cmp.Or(m.cuts.lane, s.compactor.Quick), File: m.file, Head: m.head,
+		Pool: cmp.Or(m.cuts.pool, s.compactor.Quick), File: m.file, Head: m.head,
 		Ledger: m.owner.Ledger().Clone(), Tail: m.owner.Tail(m.flushed), Cut: cut,
 	}
 	m.job = j
@@ -202,7 +202,7 @@ func (m *manuscript) finishJob(j *compactor.Job, took time.Duration, err error) 
 		return // it has been abandoned
 	}
 	m.job, m.head = nil, nil
-	m.leaveLane()
+	m.leavePool()
 	if j.Cut > 0 {
 		m.restAfterCut(j, err)
 	}
@@ -243,7 +243,7 @@ func (m *manuscript) seal(j *compactor.Job, took time.Duration) {
 // maintainSome lets another manuscript take the place of a job that has ended, without waiting for the next tick.
 func (p *partition) maintainSome() {
 	now := p.set.Env.Now()
-	p.fillLanes(now)
+	p.fillPools(now)
 	for range min(len(p.list), 64) {
 		p.cursor = (p.cursor + 1) % len(p.list)
 		p.list[p.cursor].maintain(now)

@@ -217,7 +217,7 @@ func (m *manuscript) evict(why *protocol.Refusal) {
 
 func (m *manuscript) discard() {
 	m.owner = nil
-	m.leaveLane()
+	m.leavePool()
 	m.count()
 }
 

@@ -57,7 +57,7 @@ type partition struct {
 	unsent         []*downlink   // those with frames to send
 	backlog        int           // bytes that laptops have sent, and that no commit has taken
 	jobs           int           // under way
-	quick, slow    laneShare     // see lanes.go
+	quick, slow    poolShare     // see pools.go
 	readings       int           // of files, under way for laptops that are behind
 	readers        []*manuscript // those that wait to begin one
 	cursor         int           // in the list, for maintainSome

@@ -10,7 +10,7 @@ import (
 	"github.com/stetsync/stet/internal/compactor"
 )
 
-// This file shares the compactor's lanes among a partition's manuscripts.
+// This file shares the compactor's pools among a partition's manuscripts.
 
 const (
 	slowWeight = 8 << 20 // about a second's work; a full-size book weighs a tenth of this
@@ -20,23 +20,23 @@ const (
 	abandonAfter = 5 * time.Minute
 )
 
-// A laneShare is one partition's use of a lane. The partition may always have one place, even if the lane is full, and
+// A poolShare is one partition's use of a pool. The partition may always have one place, even if the pool is full, and
 // its manuscripts take turns. So neither a busy partition nor a busy manuscript keeps the others' deleted text stored.
-type laneShare struct {
+type poolShare struct {
 	taken int
 	queue []*manuscript // they wait for a place, the oldest first
 }
 
-func (p *partition) shareOf(l *compactor.Lane) *laneShare {
+func (p *partition) shareOf(l *compactor.Pool) *poolShare {
 	if l == p.set.compactor.Slow {
 		return &p.slow
 	}
 	return &p.quick
 }
 
-// enterLane reports whether the manuscript holds one of the server's places for a cut. If not, it is queued for one.
-func (m *manuscript) enterLane() bool {
-	if m.cuts.lane != nil {
+// enterPool reports whether the manuscript holds one of the server's places for a cut. If not, it is queued for one.
+func (m *manuscript) enterPool() bool {
+	if m.cuts.pool != nil {
 		return true
 	}
 	p, ledger := m.partition, m.owner.Ledger()
@@ -49,23 +49,23 @@ func (m *manuscript) enterLane() bool {
 		m.cuts.queuedAt = max(p.set.Env.Now(), 1)
 		share.queue = append(share.queue, m)
 	}
-	return m.cuts.lane != nil
+	return m.cuts.pool != nil
 }
 
-func (m *manuscript) takePlace(l *compactor.Lane) bool {
+func (m *manuscript) takePlace(l *compactor.Pool) bool {
 	share := m.partition.shareOf(l)
 	if !l.Take(share.taken == 0) {
 		return false
 	}
 	share.taken++
-	m.cuts.lane = l
+	m.cuts.pool = l
 	return true
 }
 
-// fillLanes gives the places that are free to the manuscripts that have waited longest. One that is writing its file
+// fillPools gives the places that are free to the manuscripts that have waited longest. One that is writing its file
 // keeps its turn for later.
-func (p *partition) fillLanes(now time.Duration) {
-	for _, l := range [...]*compactor.Lane{p.set.compactor.Quick, p.set.compactor.Slow} {
+func (p *partition) fillPools(now time.Duration) {
+	for _, l := range [...]*compactor.Pool{p.set.compactor.Quick, p.set.compactor.Slow} {
 		share := p.shareOf(l)
 		share.queue = slices.DeleteFunc(share.queue, func(m *manuscript) bool { return m.owner == nil })
 		for {
@@ -81,11 +81,11 @@ func (p *partition) fillLanes(now time.Duration) {
 	}
 }
 
-func (m *manuscript) leaveLane() {
-	if m.cuts.lane != nil {
-		m.cuts.lane.Release()
-		m.partition.shareOf(m.cuts.lane).taken--
-		m.cuts.lane = nil
+func (m *manuscript) leavePool() {
+	if m.cuts.pool != nil {
+		m.cuts.pool.Release()
+		m.partition.shareOf(m.cuts.pool).taken--
+		m.cuts.pool = nil
 	}
 }
 
@@ -96,8 +96,8 @@ func (m *manuscript) watchJob(now time.Duration) {
 		return
 	}
 	computing := j.ComputingFor(now)
-	if m.cuts.lane != nil && computing > m.cuts.lane.Patience {
-		m.leaveLane()
+	if m.cuts.pool != nil && computing > m.cuts.pool.Patience {
+		m.leavePool()
 	}
 	if limit := abandonAfter << m.cuts.abandoned; computing > limit {
 		m.abandonJob()
@@ -112,7 +112,7 @@ func (m *manuscript) abandonJob() {
 	if m.job != nil && m.job.Cut > 0 {
 		m.job.Abandon()
 		m.job, m.head = nil, nil
-		m.leaveLane()
+		m.leavePool()
 	}
 }
 

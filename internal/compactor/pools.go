@@ -9,23 +9,23 @@ import (
 )
 
 // Cuts are kept to a few cores, so that keystrokes always find one free. But then a few manuscripts that take minutes
-// could hold up all the others. So there are two lanes. The quick one is for ordinary books. The slow one is for those
+// could hold up all the others. So there are two pools. The quick one is for ordinary books. The slow one is for those
 // that are very heavy, or whose last cut was slow. Work that overstays in either goes on, but gives up its place.
 const (
 	QuickPatience = 2 * time.Second
 	SlowPatience  = 30 * time.Second
 )
 
-// A Lane bounds how many cuts are under way, and how many of those compute.
-type Lane struct {
+// A Pool bounds how many cuts are under way, and how many of those compute.
+type Pool struct {
 	Patience time.Duration
 	places   int32 // cuts at a time, which mostly wait for the store
 	taken    atomic.Int32
 	cores    chan struct{} // holds one for each piece of work that is computing; nil for no limit
 }
 
-func newLane(patience time.Duration, places, cores int) *Lane {
-	l := &Lane{Patience: patience, places: int32(places)}
+func newPool(patience time.Duration, places, cores int) *Pool {
+	l := &Pool{Patience: patience, places: int32(places)}
 	if cores > 0 {
 		l.cores = make(chan struct{}, cores)
 	}
@@ -33,7 +33,7 @@ func newLane(patience time.Duration, places, cores int) *Lane {
 }
 
 // Take takes a place if one is free, or else if the caller must have one.
-func (l *Lane) Take(must bool) bool {
+func (l *Pool) Take(must bool) bool {
 	if l.taken.Add(1) > l.places && !must {
 		l.taken.Add(-1)
 		return false
@@ -42,12 +42,12 @@ func (l *Lane) Take(must bool) bool {
 }
 
 // Release gives it back.
-func (l *Lane) Release() { l.taken.Add(-1) }
+func (l *Pool) Release() { l.taken.Add(-1) }
 
-func (cp *Compactor) makeLanes() {
+func (cp *Compactor) makePools() {
 	slowCores := (cp.cfg.CutCores + 3) / 4
-	cp.Quick = newLane(QuickPatience, cp.cfg.Cutters, cp.cfg.CutCores)
-	cp.Slow = newLane(SlowPatience, max(1, slowCores), slowCores)
+	cp.Quick = newPool(QuickPatience, cp.cfg.Cutters, cp.cfg.CutCores)
+	cp.Slow = newPool(SlowPatience, max(1, slowCores), slowCores)
 }
 
 // Compute does heavy work that is not a cut's.
@@ -55,7 +55,7 @@ func (cp *Compactor) Compute(f func() error) (took time.Duration, err error) {
 	return cp.computeIn(cp.Quick, f)
 }
 
-func (cp *Compactor) computeIn(l *Lane, f func() error) (took time.Duration, err error) {
+func (cp *Compactor) computeIn(l *Pool, f func() error) (took time.Duration, err error) {
 	if l.cores != nil {
 		l.cores <- struct{}{}
 		free := sync.OnceFunc(func() { <-l.cores })
