@@ -231,7 +231,7 @@ restores: browser-tools
 	bin/stetlab chaos restore --web web --away 10s --seed $(SEED) $(CHAOS)
 
 fallback:
-	go test ./internal/recovered -v -cases 100000
+	go test ./internal/fallback -v -cases 100000
 	go test ./internal/e2e -v -timeout 0 -run TheFallback -fallbacks 100
 
 # The independent audit: real processes under faults, judged by a checker written from the documents alone.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/fallback"
 	"github.com/stetsync/stet/internal/lab/rig"
-	"github.com/stetsync/stet/internal/recovered"
 )
 
 var fallbacks = flag.Int("fallbacks", 2, "random trials of each cause of the fallback")
@@ -204,14 +204,14 @@ func (tr *trial) annReturns() (kills int) {
 
 func (tr *trial) judge(current delta.Delta) {
 	t, result := tr.t, tr.read(tr.ann, true)
-	unmarked := delta.Compose(result, delta.Delta{{Retain: result.Len(), Attributes: delta.Attributes{{Type: recovered.MarkType}}}})
+	unmarked := delta.Compose(result, delta.Delta{{Retain: result.Len(), Attributes: delta.Attributes{{Type: fallback.MarkType}}}})
 	for _, want := range tr.changed {
 		found := slices.DeleteFunc(paragraphsOf(unmarked), func(p delta.Delta) bool { return !p.Equal(want) })
 		if len(found) != 1 {
 			t.Errorf("%s: %v is there %d times", tr.name, want, len(found))
 		}
 	}
-	if patch, _ := recovered.Replay(tr.base, tr.change, current); tr.hasBase && !result.Equal(delta.Compose(current, patch)) {
+	if patch, _ := fallback.Replay(tr.base, tr.change, current); tr.hasBase && !result.Equal(delta.Compose(current, patch)) {
 		t.Errorf("%s: the result is not the replay of her change", tr.name)
 	}
 	if !tr.read(tr.ben, true).Equal(result) || !tr.read(t.TempDir(), true).Equal(result) {

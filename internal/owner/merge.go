@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/fallback"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
-	"github.com/stetsync/stet/internal/recovered"
 	"github.com/stetsync/stet/text"
 )
 
@@ -149,10 +149,10 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	if cmp.Or(err, err2, err3) != nil {
 		return nil // they would be as unreadable next time, so this is left to the laptop
 	}
-	bringIn := recovered.Merge
+	bringIn := fallback.Merge
 	isForeign := func(b manuscriptlog.Base) bool { return !f.ledger.MayContain(b.Ledger) && !f.ledger.Contains(b.Ledger) }
 	if slices.ContainsFunc(bases, isForeign) {
-		bringIn = recovered.MergeMarking // this log has text of another lost one, and the offered state may have merged that too
+		bringIn = fallback.MergeMarking // this log has text of another lost one, and the offered state may have merged that too
 	}
 	var typed []bool
 	if len(repeatsOf(m.ledger, f.ledger)) == 0 { // or else this log has typed some of the same
@@ -161,7 +161,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	patch, skipped := bringIn(baseText, mine, currentText, typed...)
 	if m.edits, err = current.Doc.Edit(text.Author{Replica: protocol.ReplicaID(m.member, 0)}, patch); err == nil {
 		m.base = &manuscriptlog.Base{Ledger: f.ledger, Text: func() (delta.Delta, error) { return mine, nil }}
-		m.base.Note = recovered.DescribeMerge(baseText, currentText, patch, skipped)
+		m.base.Note = fallback.DescribeMerge(baseText, currentText, patch, skipped)
 		m.isNew, m.from = true, from.Ledger
 	}
 	return nil

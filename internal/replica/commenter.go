@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/fallback"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
-	"github.com/stetsync/stet/internal/recovered"
 )
 
 // A commenter is a laptop whose token may only comment. It holds a pin and numbers its edits as any writer does, but the
@@ -52,7 +52,7 @@ func (m *Manuscript) awaitsLostWords(next manuscriptlog.State, check outboxCheck
 // moveAnchors is a commenter's fallback. Mine differs from base only in its anchors. It returns a patch that makes those
 // changes to the same words in current, and with restore also puts back the anchors of base that current lacks. Where the
 // words have gone so has the anchor, as if they had been deleted later; each anchor that has lost words is listed.
-func moveAnchors(base, mine, current delta.Delta, restore bool) (patch delta.Delta, skipped []recovered.Skipped) {
+func moveAnchors(base, mine, current delta.Delta, restore bool) (patch delta.Delta, skipped []fallback.Skipped) {
 	if restore {
 		base = withoutLostAnchors(base, current)
 	}
@@ -67,7 +67,7 @@ func moveAnchors(base, mine, current delta.Delta, restore bool) (patch delta.Del
 	_, got := wordsUnder(patch, current)
 	for _, a := range anchors {
 		if a.Value != "" && !slices.Equal(got[a], wanted[a]) {
-			skipped = append(skipped, recovered.Skipped{Format: true, Text: string(wanted[a])})
+			skipped = append(skipped, fallback.Skipped{Format: true, Text: string(wanted[a])})
 		}
 	}
 	return patch, skipped

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/fallback"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
-	"github.com/stetsync/stet/internal/recovered"
 	"github.com/stetsync/stet/text"
 )
 
@@ -149,7 +149,7 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	base, change, mine, current := read.base, read.change, read.mine, read.current
 	notice := Notice{Kind: FellBack, Reason: check.mismatch.String(), Copy: mine}
 	if check.mismatch == diverged && m.isMerged() {
-		current = recovered.Unmarked(base, current)
+		current = fallback.Unmarked(base, current)
 	}
 	var patch delta.Delta
 	switch {
@@ -159,20 +159,20 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		notice = Notice{Kind: Reinserted, Reason: "the text was written before the manuscript's first sync"}
 		patch = appendTo(current, mine)
 	case m.mayBeLogged(next.Ledger, check):
-		patch, notice.Skipped = recovered.Propose(base, change, current)
+		patch, notice.Skipped = fallback.Propose(base, change, current)
 	case m.mayHaveArrived(next.Ledger, check):
-		patch, notice.Skipped = recovered.Complete(base, change, current)
+		patch, notice.Skipped = fallback.Complete(base, change, current)
 	default:
-		patch, notice.Skipped = recovered.Replay(base, change, current)
+		patch, notice.Skipped = fallback.Replay(base, change, current)
 	}
 	if check.mismatch == diverged && m.isMerged() {
 		notice.Reason += "; " + m.merged.Reason
 	} else if check.mismatch == diverged && !m.onlyComments(check) {
 		// Its unsent edits had a base, but what it has read in the lost log has none.
-		patch = delta.Compose(patch, recovered.AddMissing(mine, delta.Compose(current, patch)))
+		patch = delta.Compose(patch, fallback.AddMissing(mine, delta.Compose(current, patch)))
 		notice.Reason += "; text that has been deleted may be back"
 	}
-	if doubts := recovered.Describe(patch, notice.Skipped); doubts != "" {
+	if doubts := fallback.Describe(patch, notice.Skipped); doubts != "" {
 		notice.Reason += "; " + doubts
 	}
 	if read.leftOut || len(read.aside) > 0 && check.mismatch == diverged {

@@ -29,9 +29,9 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/fallback"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
-	"github.com/stetsync/stet/internal/recovered"
 	"github.com/stetsync/stet/text"
 )
 
@@ -81,7 +81,7 @@ type Notice struct {
 	Edits  []text.Edit // with FellBack and Reinserted, the edits that replace all that were unsent
 
 	// Skipped lists, with FellBack, the laptop's changes that were not made. Reason quotes the first few.
-	Skipped []recovered.Skipped
+	Skipped []fallback.Skipped
 }
 
 // NoticeKind says what a notice is about.

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/recovered"
+	"github.com/stetsync/stet/internal/fallback"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
@@ -54,7 +54,7 @@ func (w *world) checkFallback(d *device, before fallbackWatch, n replica.Notice)
 			change := was[0].Diff(shown[letter][0])
 			made = !slices.ContainsFunc(after[letter], func(has delta.Attributes) bool { return !has.Apply(change).Equal(has) })
 		}
-		listed := slices.ContainsFunc(n.Skipped, func(s recovered.Skipped) bool { return !s.Present && strings.ContainsRune(s.Text, letter) })
+		listed := slices.ContainsFunc(n.Skipped, func(s fallback.Skipped) bool { return !s.Present && strings.ContainsRune(s.Text, letter) })
 		if !made && !listed {
 			w.fail(fmt.Errorf("%s has neither made nor listed its change to %q: from %s to %s, and now %s",
 				d.name, letter, markUp(before.logged), markUp(before.shown), markUp(d.Doc().Delta())))

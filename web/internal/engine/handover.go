@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/recovered"
+	"github.com/stetsync/stet/internal/fallback"
 	"github.com/stetsync/stet/web/internal/away"
 )
 
@@ -167,9 +167,9 @@ func (s *session) mergePending(r request) error {
 		return nil
 	}
 	if now := s.laptop.Doc().Delta(); !now.Equal(*r.Base) {
-		var skipped []recovered.Skipped
-		patch, skipped = recovered.Complete(*r.Base, patch, now)
-		s.Skipped = recovered.Describe(patch, skipped)
+		var skipped []fallback.Skipped
+		patch, skipped = fallback.Complete(*r.Base, patch, now)
+		s.Skipped = fallback.Describe(patch, skipped)
 		s.engine.host.Copy(s.name, r.Shown.AppendJSON(nil))
 		s.Compared = s.Received
 	}

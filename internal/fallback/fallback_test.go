@@ -1,4 +1,4 @@
-package recovered
+package fallback
 
 import (
 	"flag"

@@ -1,4 +1,4 @@
-// Package recovered is the fallback for edits that cannot be merged exactly: the laptop's pin expired or was retired,
+// Package fallback is for edits that cannot be merged exactly: the laptop's pin expired or was retired,
 // its disk was restored or cloned, or its state could not be adopted after a restore.
 //
 // It makes the laptop's own change again, wherever the current text still has what the laptop changed. Two paragraphs
@@ -13,7 +13,7 @@
 //	                                 Three? (recovered)
 //
 // The functions are pure.
-package recovered
+package fallback
 
 import (
 	"fmt"
