@@ -66,7 +66,7 @@ type manuscriptLog struct {
 }
 
 // A job is a write or the removal of a manuscript. One with no manuscript only waits for the jobs before it, or
-// only stores farewells.
+// only stores leave records.
 type job struct {
 	m      *Manuscript
 	write  replica.Write
@@ -75,8 +75,8 @@ type job struct {
 	done   chan error // if somebody waits for it
 	active bool       // it is part of the commit under way
 
-	farewells []byte // if not nil, they replace those of the laptop with this prefix
-	prefix    string
+	leaveRecords []byte // if not nil, they replace those of the laptop with this prefix
+	prefix       string
 }
 
 // OpenDisk opens or creates the database in dir, and locks it. It returns ErrLocked if somebody else has.
@@ -198,7 +198,7 @@ func (d *Disk) commit(db *db, jobs []job) error {
 	var writes, sync, frees bool
 	for i := range jobs {
 		j := &jobs[i]
-		if j.farewells != nil {
+		if j.leaveRecords != nil {
 			writes, frees = true, true
 		}
 		if j.m == nil {
@@ -230,8 +230,8 @@ func (d *Disk) commit(db *db, jobs []job) error {
 	err := db.transact(sync, func() error {
 		for i := range jobs {
 			j := &jobs[i]
-			if j.farewells != nil {
-				if err := db.keepFarewells(j.prefix, j.farewells); err != nil {
+			if j.leaveRecords != nil {
+				if err := db.keepLeaveRecords(j.prefix, j.leaveRecords); err != nil {
 					return err
 				}
 			}

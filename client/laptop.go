@@ -158,7 +158,7 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 	}
 	var ids map[string]int64
 	var images map[string]imageCount
-	var farewells []byte
+	var leaveRecords []byte
 	err := d.use(func(db *db) (err error) {
 		if d.laptops[prefix] {
 			return ErrLocked
@@ -171,7 +171,7 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 			images, err = db.countImages(prefix)
 		}
 		if err == nil {
-			farewells, _ = db.farewells(prefix) // no edit depends on them
+			leaveRecords, _ = db.leaveRecords(prefix) // no edit depends on them
 			d.laptops[prefix] = true
 		}
 		return err
@@ -184,7 +184,7 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 	defer l.mu.Unlock()
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.replica = replica.NewLaptop(len(l.servers), o.Token, random)
-	l.replica.LoadFarewells(farewells)
+	l.replica.LoadLeaveRecords(leaveRecords)
 	if o.InOrder {
 		l.replica.InOrder()
 	}
@@ -438,8 +438,8 @@ func (l *Laptop) poll() {
 			l.disk.submit(job{m: m, write: w.Write, placed: m.images.takePlaced(w.Number)})
 		}
 	}
-	if ready.Farewells != nil {
-		l.disk.submit(job{farewells: ready.Farewells, prefix: l.prefix})
+	if ready.LeaveRecords != nil {
+		l.disk.submit(job{leaveRecords: ready.LeaveRecords, prefix: l.prefix})
 	}
 	if l.polled != nil {
 		close(l.polled)

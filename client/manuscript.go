@@ -417,7 +417,7 @@ func (m *Manuscript) changed() {
 		m.removed = make(chan error, 1)
 		removal := job{m: m, remove: true, done: m.removed, prefix: l.prefix}
 		if s.Left {
-			removal.farewells = l.replica.Farewells()
+			removal.leaveRecords = l.replica.LeaveRecords()
 		}
 		l.disk.submit(removal)
 		go l.do(func() {}) // to close its channel

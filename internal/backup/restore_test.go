@@ -200,7 +200,7 @@ func TestEveryWayOfMakingAManuscriptGivesTheBackupItsPin(t *testing.T) {
 		p.restore(b)
 		p.Do(200, p.Admin, "DELETE", "recovery", "")
 		p.Eventually("the recovery has ended", func() bool {
-			return !apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Farewell, 0)).Done
+			return !apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.RepeatLeave, 0)).Done
 		})
 		p.backUp()
 		p.comeBack(dan)

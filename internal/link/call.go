@@ -27,9 +27,9 @@ const (
 
 	// MayHaveSeenMarks is Done unless the given laptop is known to have read no mark that was logged since the newest cut.
 	MayHaveSeenMarks
-	// Farewell releases the pin of a laptop that has left, if a restore or old disks have brought it back. Done means that
+	// RepeatLeave releases the pin of a laptop that has left, if a restore or old disks have brought it back. Done means that
 	// the pin may yet be there, since the manuscript still adopts states.
-	Farewell
+	RepeatLeave
 	// RetireAbsent is Retire unless the laptop is connected, and has been heard from lately.
 	RetireAbsent
 	// StillHere lets a laptop that has nothing to send be heard from.

@@ -11,7 +11,7 @@ import (
 // A restore or a deletion can leave a log without the Leave of a laptop that has left. Two kinds of ask may then come in its name:
 //
 //	its own, held up somewhere    must take no pin, since nobody would release it
-//	one from a copy of its disk   must keep its pin when the laptop says again that it has left; see Farewell
+//	one from a copy of its disk   must keep its pin when the laptop says again that it has left; see RepeatLeave
 //
 // So a writer that has not read the latest restore or deletion must ask once more, with a number that the owner picks. A held-up
 // ask cannot answer that. A copy does, and the number is above all that the leaver has used.
@@ -28,7 +28,7 @@ func (o *Owner) challenge(s *Session, a protocol.Ask, now uint64) *protocol.Refu
 	switch {
 	case present == stretch{a.At.Branch, a.At.Erasures} || present == s.liveIn:
 		return nil
-	case a.Number < manuscriptlog.AsksPerStart: // a client that counts no starts has no disk, and so no copy and no farewell
+	case a.Number < manuscriptlog.AsksPerStart: // a client that counts no starts has no disk, and so no copy and no leave record
 		return nil
 	case path.Base(s.name) == Importer: // its numbers tell its errand, and the next import retires it
 		return nil

@@ -53,17 +53,17 @@ func (o *Owner) releaseLeaversPins() {
 	}
 }
 
-// Farewell releases the pins of a laptop that says again that it has left, unless a copy of it has asked since. A copy's numbers
+// RepeatLeave releases the pins of a laptop that says again that it has left, unless a copy of it has asked since. A copy's numbers
 // are the higher: either a log that had the Leave has pushed them up, or a challenge has.
 //
 // A grant of no cut comes first. It records the last ask, as the Leave did, and tells an adoption what the Retire is for.
-func (o *Owner) Farewell(id, lastAsk uint64) {
+func (o *Owner) RepeatLeave(id, lastAsk uint64) {
 	if m := o.ledger.Member(id); m.IsLaptop() && !m.Gone() && m.Ask <= lastAsk {
-		o.logFarewell(id, lastAsk, m.Name, m.Seen)
+		o.logRepeatedLeave(id, lastAsk, m.Name, m.Seen)
 	}
 }
 
-// NoteLeaver follows Farewell, if the laptop is known to have had the right to write. During a recovery it lists one that joined after the backup as
+// NoteLeaver follows RepeatLeave, if the laptop is known to have had the right to write. During a recovery it lists one that joined after the backup as
 // gone. Otherwise a co-editor who has left too could wait for it, and an adopted state could bring its pin back.
 //
 // In a long ledger a missing row may be a forgotten one, and adding those would push out rows that show what a log has lost. There
@@ -74,7 +74,7 @@ func (o *Owner) NoteLeaver(id, lastAsk uint64, leftAt manuscriptlog.Place) {
 		return
 	}
 	if l.NeverHad(id) || !l.Descends(leftAt) && o.hasRoomForLeaver() {
-		o.logFarewell(id, lastAsk, leaverName, 0)
+		o.logRepeatedLeave(id, lastAsk, leaverName, 0)
 	}
 }
 
@@ -93,18 +93,18 @@ func (o *Owner) hasRoomForLeaver() bool {
 	return leavers < maxLeavers && len(o.ledger.Members) < manuscriptlog.MaxMembers
 }
 
-func (o *Owner) logFarewell(id, lastAsk uint64, name string, seen uint64) {
+func (o *Owner) logRepeatedLeave(id, lastAsk uint64, name string, seen uint64) {
 	o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: id, Number: lastAsk, Name: name, Time: seen, Cut: manuscriptlog.NoCut})
 	o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Retire, Member: o.ledger.Find(id)})
 }
 
-// isFarewell reports whether two entries in a row are those that Farewell logs.
-func isFarewell(first, second savedEntry) bool {
+// isRepeatedLeave reports whether two entries in a row are those that RepeatLeave logs.
+func isRepeatedLeave(first, second savedEntry) bool {
 	return first.Kind == manuscriptlog.Grant && first.Cut == manuscriptlog.NoCut && second.Kind == manuscriptlog.Retire && second.laptop == first.ID
 }
 
-// relogFarewell is relog for those. The adopted state may show that a copy of the laptop has joined again since it left.
-func (a *adoption) relogFarewell(grant manuscriptlog.Entry) error {
+// relogRepeatedLeave is relog for those. The adopted state may show that a copy of the laptop has joined again since it left.
+func (a *adoption) relogRepeatedLeave(grant manuscriptlog.Entry) error {
 	if m := a.after.Member(grant.ID); m.ID != 0 {
 		if m.Gone() || m.Ask > grant.Number {
 			return nil

@@ -19,7 +19,7 @@ type call struct {
 	number uint64
 	op     link.Op
 	id     uint64
-	ask    uint64 // of a Farewell
+	ask    uint64 // of a RepeatLeave
 	writer bool   // its note is Vouched
 	leftAt manuscriptlog.Place
 	done   bool
@@ -60,8 +60,8 @@ func (m *manuscript) call(c call) {
 		m.erase(&c)
 	case c.op == link.EndRecovery:
 		c.done = m.owner.EndRecovery()
-	case c.op == link.Farewell:
-		if m.owner.Farewell(c.id, c.ask); c.writer {
+	case c.op == link.RepeatLeave:
+		if m.owner.RepeatLeave(c.id, c.ask); c.writer {
 			m.owner.NoteLeaver(c.id, c.ask, c.leftAt)
 		}
 		c.done = m.owner.Recovering()

@@ -112,7 +112,7 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 	case kind == link.FrameCall:
 		c := call{link: l, number: number, op: link.Op(r.Byte()), id: r.Uint()}
 		m := p.manuscript(r.Text())
-		if c.op == link.Farewell {
+		if c.op == link.RepeatLeave {
 			c.ask, c.writer, c.leftAt = r.Uint(), r.Bool(), manuscriptlog.ReadPlace(r)
 		}
 		m.call(c)

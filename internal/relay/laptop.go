@@ -150,7 +150,7 @@ func (l *Laptop) handle(f protocol.Frame) *protocol.Refusal {
 	case l.token == "":
 		return protocol.Refuse(protocol.Unauthorized, "the first frame must carry a token")
 	case f.Kind == protocol.FramePing && len(f.Data) > 0:
-		l.handleFarewell(f.Data)
+		l.handleLeaveRecord(f.Data)
 	case f.Kind == protocol.FramePing:
 		l.send(protocol.Frame{Kind: protocol.FramePong})
 	case f.Kind == protocol.FramePong:

@@ -222,8 +222,8 @@ func (c *Connection) Heard(now time.Duration) {
 	c.rttTimeout = min(c.rttTimeout, max(baseTimeout, 3*(now-c.since))) // a slow dial may have waited for an outage to end
 }
 
-// ignoresFarewells reports whether the server has answered one as if it were a ping, as those of release 1.0 do.
-func (c *Connection) ignoresFarewells() bool { return c.pongsOwed < 0 }
+// ignoresLeaveRecords reports whether the server has answered one as if it were a ping, as those of release 1.0 do.
+func (c *Connection) ignoresLeaveRecords() bool { return c.pongsOwed < 0 }
 
 // HeardNews reports that the message was about a manuscript, so that more are likely.
 func (c *Connection) HeardNews(now time.Duration) {

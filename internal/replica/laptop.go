@@ -37,7 +37,7 @@ type Laptop struct {
 	sessions  uint64                     // counts the channels that were opened on any connection
 	uses      uint64                     // counts the uses of manuscripts, to tell which was last
 	pacing
-	farewells farewells
+	leaveRecords leaveRecords
 
 	due     time.Duration     // before this, only manuscripts that are touched need attention
 	refusal *protocol.Refusal // see Refusal
@@ -75,9 +75,9 @@ type openManuscript struct {
 type Ready struct {
 	Writes []DocWrite
 	Orders
-	Changed   []string // manuscripts whose Status is new
-	Tasks     []Task
-	Farewells []byte // to be stored, unless it is nil; see Laptop.Farewells
+	Changed      []string // manuscripts whose Status is new
+	Tasks        []Task
+	LeaveRecords []byte // to be stored, unless it is nil; see Laptop.LeaveRecords
 }
 
 // A DocWrite is a write to one manuscript's local log.
@@ -109,7 +109,7 @@ func (r *Laptop) Open(name string, writes [][]byte, o Options) (*Manuscript, err
 
 // Add starts syncing a manuscript that the host has opened itself. Its name must be sound, and not in use.
 func (r *Laptop) Add(name string, m *Manuscript) {
-	m.bookmark = r.farewells.bookmark(name)
+	m.bookmark = r.leaveRecords.bookmark(name)
 	d := &openManuscript{Manuscript: m, name: name}
 	r.byName[name] = d
 	r.order = append(r.order, d)
@@ -126,7 +126,7 @@ func (r *Laptop) Close(name string) {
 	r.closeChannel(d)
 	if !d.busy {
 		if departure, ok := d.Departure(name); ok {
-			r.farewells.add(departure, d.newBookmark(name))
+			r.leaveRecords.add(departure, d.newBookmark(name))
 		}
 	}
 	same := func(other *openManuscript) bool { return other == d }
@@ -236,8 +236,8 @@ func (r *Laptop) Refusal() *protocol.Refusal { return r.refusal }
 func (r *Laptop) Connected(now time.Duration) {
 	r.conn.Connected(now)
 	r.channel = 0
-	r.farewells.epoch = 0
-	r.farewells.sendAt = 0
+	r.leaveRecords.epoch = 0
+	r.leaveRecords.sendAt = 0
 	for _, d := range r.order {
 		d.retryAt = 0
 		d.recentAsks = 0
@@ -283,8 +283,8 @@ func (r *Laptop) Receive(msg []byte, now time.Duration) {
 		case f.Kind == protocol.FramePing:
 			r.conn.Send(protocol.Frame{Kind: protocol.FramePong})
 		case f.Kind == protocol.FramePong && len(f.Data) > 0:
-			if answer, err := protocol.DecodeFarewell(f.Data); err == nil {
-				r.farewells.receive(answer, now)
+			if answer, err := protocol.DecodeLeaveRecord(f.Data); err == nil {
+				r.leaveRecords.receive(answer, now)
 			}
 		case f.Kind == protocol.FramePong:
 			r.conn.pongsOwed--
@@ -341,7 +341,7 @@ func (r *Laptop) Poll(now time.Duration) Ready {
 		r.serviceTouched(now) // those that have given up their channels
 		r.conn.Expect(slices.ContainsFunc(r.order, func(d *openManuscript) bool { return d.expecting }), now)
 	}
-	r.sayFarewell(now)
+	r.sendLeaveRecord(now)
 	ready := r.ready
 	ready.Orders = r.conn.Take(r.due)
 	r.ready = Ready{}

@@ -16,7 +16,7 @@
 //	disk.go          the local log
 //	laptop.go        many manuscripts on one connection, and when each writes and retries
 //	pacing.go        the turns that they take in catching up
-//	farewells.go     leaving again after a restore
+//	leave_records.go     leaving again after a restore
 //	rejoin.go        opening again, after a restore, what it had left
 //	connection.go    dialing, pinging, and moving to another server
 //	tasks.go         slow work, which must not hold up other manuscripts

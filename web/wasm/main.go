@@ -39,8 +39,8 @@ func (h host) Remove(name string, copies bool, checkpoint []byte) {
 
 func (h host) Describe(name string, summary []byte) { h.Call("describe", name, string(summary)) }
 
-func (h host) KeepFarewells(notes []byte) {
-	h.Call("keepFarewells", base64.StdEncoding.EncodeToString(notes))
+func (h host) KeepLeaveRecords(notes []byte) {
+	h.Call("keepLeaveRecords", base64.StdEncoding.EncodeToString(notes))
 }
 
 func (h host) Copy(name string, doc []byte) { h.Call("copy", name, string(doc)) }

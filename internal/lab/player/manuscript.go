@@ -192,7 +192,7 @@ func (m *manuscript) sync(l *laptop) error {
 		return err
 	}
 	if departure, ok := l.Departure(m.name); ok {
-		m.service.Farewell(departure)
+		m.service.RepeatLeave(departure)
 	}
 	s := l.Status()
 	waitsForRecovery := s.Refusal != nil && s.Refusal.Code == protocol.OfferFirst

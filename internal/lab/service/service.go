@@ -143,9 +143,9 @@ func (s *Service) Retire(id uint64) {
 	s.Commit()
 }
 
-// Farewell takes the word of a laptop that has left.
-func (s *Service) Farewell(d protocol.Departure) {
-	s.owner.Farewell(d.Key.ID(), d.Ask)
+// RepeatLeave takes the word of a laptop that has left.
+func (s *Service) RepeatLeave(d protocol.Departure) {
+	s.owner.RepeatLeave(d.Key.ID(), d.Ask)
 	s.owner.NoteLeaver(d.Key.ID(), d.Ask, d.At)
 	s.Commit()
 }

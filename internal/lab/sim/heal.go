@@ -43,7 +43,7 @@ func (w *world) heal() {
 		})
 	}
 	w.within(settleWithin, w.disagreement)
-	w.within(settleWithin+w.timeToRepeatFarewells(), w.strayPin)
+	w.within(settleWithin+w.timeToRepeatLeaveRecords(), w.strayPin)
 
 	// A cut may be due for the deleted words, and another once that is confirmed. Each may wait for a clock that is
 	// slow, and the partition's log takes two more rounds to forget it.
@@ -130,9 +130,9 @@ func (w *world) disagreement() error {
 	return nil
 }
 
-// timeToRepeatFarewells is how long laptops take to say once more all that they have left, if the store has gone back in time
+// timeToRepeatLeaveRecords is how long laptops take to say once more all that they have left, if the store has gone back in time
 // and has begun no recovery that would prompt them.
-func (w *world) timeToRepeatFarewells() time.Duration {
+func (w *world) timeToRepeatLeaveRecords() time.Duration {
 	if !w.forgot || w.storedRecovery().ID != w.recoveryAtLoss {
 		return 0
 	}

@@ -16,12 +16,12 @@ import (
 // A laptop hosts a replica.Laptop.
 type laptop struct {
 	*machine
-	w         *world
-	reader    bool
-	books     []*book // one for each manuscript
-	farewells []byte  // on its disk
-	offline   bool
-	full      time.Duration // its disk fails until then
+	w            *world
+	reader       bool
+	books        []*book // one for each manuscript
+	leaveRecords []byte  // on its disk
+	offline      bool
+	full         time.Duration // its disk fails until then
 
 	// These last for one run of its program.
 	replica *replica.Laptop
@@ -70,7 +70,7 @@ func (l *laptop) start() {
 	l.w.say(l.machine, "starts")
 	l.process, l.conn, l.timer, l.writes, l.renewal = &process{machine: l.machine}, nil, nil, nil, nil
 	l.replica = replica.NewLaptop(len(l.w.servers), l.token(), l.w.Uint64)
-	l.replica.LoadFarewells(l.farewells)
+	l.replica.LoadLeaveRecords(l.leaveRecords)
 	l.replica.SetOffline(l.offline, l.now())
 	for _, c := range l.books {
 		if c.Manuscript, c.broken = nil, false; len(c.stored()) > 0 || l.w.chance(0.8) {
@@ -157,8 +157,8 @@ func (l *laptop) poll() {
 			l.writeSoon()
 		}
 	}
-	if ready.Farewells != nil {
-		l.farewells = ready.Farewells
+	if ready.LeaveRecords != nil {
+		l.leaveRecords = ready.LeaveRecords
 	}
 	if ready.Hangup && l.conn != nil {
 		w.say(l.machine, "hangs up")

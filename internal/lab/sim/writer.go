@@ -136,7 +136,7 @@ func (w *world) pickMark() delta.Attribute {
 func (c *book) forget() {
 	c.laptop.w.count(c.laptop.machine, "a laptop has left")
 	c.laptop.replica.Close(c.history.name)
-	c.laptop.farewells = c.laptop.replica.Farewells()
+	c.laptop.leaveRecords = c.laptop.replica.LeaveRecords()
 	c.checkArrived()
 	c.disown(func(string) bool { return true })
 	c.laptop.do(func() {})

@@ -171,7 +171,7 @@ func (m *manuscript) remove() {
 		m.answerKept(replica.ErrLeft)
 		e.Close(m.name)
 		if m.laptop.Status().Left {
-			e.host.KeepFarewells(e.Farewells())
+			e.host.KeepLeaveRecords(e.LeaveRecords())
 			r.id, r.leftAt = m.laptop.ID(), e.now
 		}
 	}

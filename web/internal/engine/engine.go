@@ -24,7 +24,7 @@ type Host interface {
 	Copy(name string, doc []byte)                           // to be kept aside, likewise
 	Describe(name string, summary []byte)                   // to be stored for the next engine's Config, likewise
 	Remove(name string, copies bool, checkpoint []byte)     // with its copies or not, leaving any checkpoint; answered by Removed
-	KeepFarewells(notes []byte)                             // for the next engine's Config
+	KeepLeaveRecords(notes []byte)                          // for the next engine's Config
 	Dial()
 	Hangup()
 	Send(message []byte)
@@ -39,7 +39,7 @@ type Config struct {
 	MarkLimit     int        // on the marks that pages are shown on one character; 0 for none
 	PinExpiryDays float64    // for manuscripts that are only looked at; 0 for never
 	Stored        []Summary  // the manuscripts on the disk
-	Farewells     []byte     // as Host.KeepFarewells was last given
+	LeaveRecords  []byte     // as Host.KeepLeaveRecords was last given
 }
 
 // An Engine is one laptop. After any call, its host calls Poll.
@@ -74,7 +74,7 @@ func New(host Host, c Config, random func() uint64) *Engine {
 		visitor: visitor{nextLoad: backgroundPause, visits: map[string]visit{}},
 	}
 	e.UseTasks()
-	e.LoadFarewells(c.Farewells)
+	e.LoadLeaveRecords(c.LeaveRecords)
 	return e
 }
 
@@ -436,8 +436,8 @@ func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 			e.hurryReport(m)
 		}
 	}
-	if ready.Farewells != nil {
-		e.host.KeepFarewells(ready.Farewells)
+	if ready.LeaveRecords != nil {
+		e.host.KeepLeaveRecords(ready.LeaveRecords)
 	}
 	wake = e.reportSealed(wake)
 	if ready.Hangup {

@@ -77,7 +77,7 @@ func (h *stalledHost) Remove(name string, _ bool, _ []byte) { h.later(func() { h
 
 func (*stalledHost) Copy(string, []byte)     {}
 func (*stalledHost) Describe(string, []byte) {}
-func (*stalledHost) KeepFarewells([]byte)    {}
+func (*stalledHost) KeepLeaveRecords([]byte) {}
 func (*stalledHost) Hangup()                 {}
 
 func (h *stalledHost) run(d time.Duration) {

@@ -68,12 +68,12 @@ export class Host {
   static async start(setup: Setup, platform: Platform): Promise<Host> {
     const host = new Host(setup, platform);
     const go = new Go();
-    const [instance, stored, farewells] = await Promise.all([
+    const [instance, stored, leaveRecords] = await Promise.all([
       WebAssembly.instantiate(await platform.wasm, go.importObject),
       platform.disk.summaries(),
       platform.disk.sessions(noManuscript),
     ]);
-    Object.assign(globalThis, { stetHost: host.#imports(stored, farewells) });
+    Object.assign(globalThis, { stetHost: host.#imports(stored, leaveRecords) });
     void go.run(instance).then(() => platform.fail("the engine has stopped; all acknowledged edits are on disk"));
     host.#call(() => {});
     return host;
@@ -155,7 +155,7 @@ export class Host {
   }
 
   /** What the engine can call: the other side of `Host` in ../../internal/engine/engine.go. */
-  #imports(stored: Summary[], farewells?: string) {
+  #imports(stored: Summary[], leaveRecords?: string) {
     const { name, types, pinExpiryDays, markLimit, tab } = this.#setup;
     const token = this.#tokens.join(" ");
     const { post, fail } = this.#platform;
@@ -169,7 +169,7 @@ export class Host {
         tab,
         awaited: this.#platform.tabs,
         stored,
-        farewells,
+        leaveRecords,
       }),
       started: (engine: Engine) => (this.#engine = engine),
       fail,
@@ -191,7 +191,7 @@ export class Host {
           () => this.#call((engine) => engine.removed(name, "")),
           (error) => this.#call((engine) => engine.removed(name, describe(error))),
         ),
-      keepFarewells: (sessions: string) => this.#disk.write({ name: noManuscript, number: 0, sessions, replace: true }),
+      keepLeaveRecords: (sessions: string) => this.#disk.write({ name: noManuscript, number: 0, sessions, replace: true }),
       dial: (subprotocols: string) => this.#dial(subprotocols.split(" ")),
       hangup: () => this.#hangup(),
       send: (message: Uint8Array<ArrayBuffer>) => this.#socket?.send(message),

@@ -12,14 +12,14 @@ import (
 	"github.com/stetsync/stet/internal/protocol"
 )
 
-// This file is the relay's part in a protocol.Farewell. The note's key is all the authority that releasing a pin needs, since
+// This file is the relay's part in a protocol.LeaveRecord. The record's key is all the authority that releasing a pin needs, since
 // whoever has left a manuscript has often lost access to it too. Adding a row needs more: a token that may take a pin, or a
-// note that was sealed under one.
+// record that was sealed under one.
 
-// costOfFarewell is for the manuscript that an owner may have to take up.
-const costOfFarewell = 10 * costOfOpen
+// costOfLeaveRecord is for the manuscript that an owner may have to take up.
+const costOfLeaveRecord = 10 * costOfOpen
 
-// epochOf returns a protocol.Farewell's.
+// epochOf returns a protocol.LeaveRecord's.
 func epochOf(r catalog.Recovery, now time.Time) uint64 {
 	if r.Open(now) {
 		return 2*uint64(r.ID) + 2
@@ -27,52 +27,52 @@ func epochOf(r catalog.Recovery, now time.Time) uint64 {
 	return 2*uint64(r.ID) + 1
 }
 
-// handleFarewell answers one, unless it cannot be dealt with just now. The laptop then sends it again.
-func (l *Laptop) handleFarewell(data []byte) {
-	f, err := protocol.DecodeFarewell(slices.Clone(data))
+// handleLeaveRecord answers one, unless it cannot be dealt with just now. The laptop then sends it again.
+func (l *Laptop) handleLeaveRecord(data []byte) {
+	f, err := protocol.DecodeLeaveRecord(slices.Clone(data))
 	if err != nil {
 		return
 	}
-	if len(f.Note) > 0 {
-		l.debt += costOfFarewell
+	if len(f.Body) > 0 {
+		l.debt += costOfLeaveRecord
 	}
 	rl, claims := l.relay, l.claims
 	rl.withRecovery(func(setting catalog.Recovery) {
 		now := rl.SurelyNow()
 		f.Epoch = epochOf(setting, now)
-		answer := func(f protocol.Farewell) { l.deliver(f.Frame(protocol.FramePong).Append(nil)) }
-		putOff := func(f protocol.Farewell) { answer(protocol.Farewell{Laptop: f.Laptop, Epoch: f.Epoch}) }
-		d, ok := protocol.OpenNote(setting.Key, f.Note)
+		answer := func(f protocol.LeaveRecord) { l.deliver(f.Frame(protocol.FramePong).Append(nil)) }
+		putOff := func(f protocol.LeaveRecord) { answer(protocol.LeaveRecord{Laptop: f.Laptop, Epoch: f.Epoch}) }
+		d, ok := protocol.OpenDeparture(setting.Key, f.Body)
 		if !ok {
 			answer(f)
 			return
 		}
 		d.Vouched = d.Vouched || claims.Level(d.Manuscript) >= auth.Comment
 		if d.Vouched || rl.cfg.AskHook == nil || !claims.AsksHook(d.Manuscript) {
-			rl.passOnFarewell(setting, now, f, d, answer)
+			rl.passOnLeaveRecord(setting, now, f, d, answer)
 			return
 		}
 		rl.Env.Go(func() {
 			level, _, err := rl.cfg.AskHook(claims.Hook.Subject, d.Manuscript)
 			if err != nil {
-				rl.passOnFarewell(setting, now, f, d, putOff) // the pin can go all the same
+				rl.passOnLeaveRecord(setting, now, f, d, putOff) // the pin can go all the same
 				return
 			}
 			d.Vouched = claims.LevelGiven(d.Manuscript, level) >= auth.Comment
-			rl.passOnFarewell(setting, now, f, d, answer)
+			rl.passOnLeaveRecord(setting, now, f, d, answer)
 		})
 	})
 }
 
-// passOnFarewell tells the owner of a departure, if it may not know, and answers with the sealed note.
-func (rl *Relay) passOnFarewell(setting catalog.Recovery, now time.Time, f protocol.Farewell, d protocol.Departure, answer func(protocol.Farewell)) {
-	isFirst := slices.Equal(f.Note, d.Note()) // it follows the Leave itself
-	f.Note = d.Seal(setting.Key)
+// passOnLeaveRecord tells the owner of a departure, if it may not know, and answers with the sealed record.
+func (rl *Relay) passOnLeaveRecord(setting catalog.Recovery, now time.Time, f protocol.LeaveRecord, d protocol.Departure, answer func(protocol.LeaveRecord)) {
+	isFirst := slices.Equal(f.Body, d.Encode()) // it follows the Leave itself
+	f.Body = d.Seal(setting.Key)
 	if isFirst && setting.ID == 0 {
 		answer(f)
 		return
 	}
-	request := callOf(d.Manuscript, link.Farewell, d.Key.ID())
+	request := callOf(d.Manuscript, link.RepeatLeave, d.Key.ID())
 	request.Uint(d.Ask)
 	request.Bool(d.Vouched)
 	d.At.Write(&request)
@@ -81,7 +81,7 @@ func (rl *Relay) passOnFarewell(setting catalog.Recovery, now time.Time, f proto
 			return
 		}
 		if d.Vouched && r.Done && r.Ledger.NeverHad(d.Key.ID()) {
-			f.Note = nil // it must be sent again: the manuscript was not there, and a farewell makes none
+			f.Body = nil // it must be sent again: the manuscript was not there, and a leave record makes none
 		}
 		answer(f)
 	})

@@ -7,18 +7,18 @@ import (
 	"github.com/ncruces/go-sqlite3"
 )
 
-// A laptop's notes of the manuscripts that it has left are one value; see replica.Laptop.Farewells. The table is made when
+// A laptop's notes of the manuscripts that it has left are one value; see replica.Laptop.LeaveRecords. The table is made when
 // it is first needed, so that a database of release 1.0 can still be opened on a full disk.
 
-// keepFarewells replaces them, within a transaction.
-func (d *db) keepFarewells(laptop string, notes []byte) error {
+// keepLeaveRecords replaces them, within a transaction.
+func (d *db) keepLeaveRecords(laptop string, notes []byte) error {
 	if err := d.conn.Exec(`CREATE TABLE IF NOT EXISTS farewells (laptop TEXT PRIMARY KEY, notes BLOB NOT NULL)`); err != nil {
 		return err
 	}
 	return d.query(nil, `INSERT OR REPLACE INTO farewells VALUES (?, ?)`, laptop, notes)
 }
 
-func (d *db) farewells(laptop string) (notes []byte, err error) {
+func (d *db) leaveRecords(laptop string) (notes []byte, err error) {
 	if tables, err := d.queryInt(`SELECT count(*) FROM sqlite_schema WHERE name = 'farewells'`); tables == 0 || err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ func onlineLaptop() *Laptop {
 // noteLeaving has a laptop note that it has left the novel under the nth key, and returns that key's id.
 func noteLeaving(r *Laptop, n byte) uint64 {
 	d := protocol.Departure{Manuscript: "novel", Key: protocol.Key{n}}
-	r.farewells.add(d, nil)
+	r.leaveRecords.add(d, nil)
 	return d.Key.ID()
 }
 
@@ -48,23 +48,23 @@ func TestEachOfManyLeavingsWaitsUntilItsOwnNoteIsSealedAndStored(t *testing.T) {
 	for n := range byte(101) {
 		ids = append(ids, noteLeaving(r, n))
 	}
-	answer := func(f protocol.Farewell) (stored []byte) {
+	answer := func(f protocol.LeaveRecord) (stored []byte) {
 		now += roundTrip
 		r.Receive(f.Frame(protocol.FramePong).Append(nil), now)
-		return r.Poll(now).Farewells
+		return r.Poll(now).LeaveRecords
 	}
 	r.Poll(now)
-	answer(protocol.Farewell{Epoch: 1})
+	answer(protocol.LeaveRecord{Epoch: 1})
 	for n, id := range ids {
 		if _, awaits := r.AwaitsSeal(id, 0, now); !awaits {
 			t.Fatalf("leaving %d has ended after %v, before its note was answered", n, now)
 		}
-		stored := answer(protocol.Farewell{Laptop: id, Epoch: 1, Note: []byte("sealed")})
+		stored := answer(protocol.LeaveRecord{Laptop: id, Epoch: 1, Body: []byte("sealed")})
 		if _, awaits := r.AwaitsSeal(id, 0, now); awaits || bytes.Count(stored, []byte("sealed")) != n+1 {
 			t.Fatalf("note %d is answered; its leaving waits: %v; stored: %q", n, awaits, stored)
 		}
 	}
-	if _, awaits := r.AwaitsSeal(noteLeaving(r, 200), now, now+farewellPause); awaits {
+	if _, awaits := r.AwaitsSeal(noteLeaving(r, 200), now, now+leaveRecordPause); awaits {
 		t.Error("a leaving goes on waiting though nothing is answered")
 	}
 }
