@@ -252,11 +252,11 @@ func (a *API) ensure(ctx context.Context, name string) (link.Report, error) {
 	}
 	for !exists(report.Ledger) {
 		if report.Ledger.Erased {
-			if err := errors.Join(a.clearLeftovers(ctx, name, report.Ledger), a.reviveComments(ctx, target{name, report.Ledger.Life()})); err != nil {
+			if err := errors.Join(a.clearLeftovers(ctx, name, report.Ledger), a.reviveComments(ctx, target{name, report.Ledger.Incarnation()})); err != nil {
 				return link.Report{}, err
 			}
 		}
-		if report, err = a.server.Call(ctx, name, link.Create, report.Ledger.Life()); err != nil {
+		if report, err = a.server.Call(ctx, name, link.Create, report.Ledger.Incarnation()); err != nil {
 			return report, err
 		} else if report.Repeated && !exists(report.Ledger) {
 			return report, catalog.ErrErased
@@ -289,14 +289,14 @@ func (a *API) reviveComments(ctx context.Context, deleted target) error {
 	}
 	for err == nil && report.Ledger.Erased {
 		if err = a.noteClaim(ctx, deleted); err == nil {
-			report, err = a.server.Call(ctx, name, link.Create, report.Ledger.Life())
+			report, err = a.server.Call(ctx, name, link.Create, report.Ledger.Incarnation())
 		}
 	}
 	return err
 }
 
 // Comments under a deleted name may be its next manuscript's, which somebody has stored ahead of the text. Or they may be the
-// last one's, which release 1.0 or a backup has left. So whoever makes them now notes factClaimed, with the name's life, in their
+// last one's, which release 1.0 or a backup has left. So whoever makes them now notes factClaimed, with the name's incarnation, in their
 // versions. Any others are neither erased nor handed on until somebody says which they are.
 const factClaimed = "claimed"
 
@@ -311,7 +311,7 @@ func (a *API) claimComments(ctx context.Context, name string) (isNew bool, _ err
 	if err != nil || !l.Erased {
 		return false, err
 	}
-	deleted := target{book, l.Life()}
+	deleted := target{book, l.Incarnation()}
 	if claimed, err := a.isClaimed(ctx, deleted); err != nil || claimed {
 		return false, err
 	}
@@ -320,21 +320,21 @@ func (a *API) claimComments(ctx context.Context, name string) (isNew bool, _ err
 
 func (a *API) noteClaim(ctx context.Context, deleted target) error {
 	return a.server.Versions(deleted.name+comments).Update(ctx, func(s *versions.Set) error {
-		s.Note(factClaimed, deleted.life)
+		s.Note(factClaimed, deleted.incarnation)
 		return nil
 	})
 }
 
 func (a *API) isClaimed(ctx context.Context, deleted target) (bool, error) {
 	set, err := a.server.Versions(deleted.name + comments).Load(ctx)
-	return err == nil && set.Noted(factClaimed, deleted.life), err
+	return err == nil && set.Noted(factClaimed, deleted.incarnation), err
 }
 
 func (a *API) checkClaimed(ctx context.Context, deleted target) error {
 	if claimed, err := a.isClaimed(ctx, deleted); err != nil || claimed {
 		return err
 	}
-	if l, err := a.ledger(ctx, deleted.name); err != nil || l.Life() != deleted.life { // somebody else has made it meanwhile
+	if l, err := a.ledger(ctx, deleted.name); err != nil || l.Incarnation() != deleted.incarnation { // somebody else has made it meanwhile
 		return err
 	}
 	return fail(http.StatusConflict, "%q has been deleted, but still has comments; to erase them run `stet delete %[1]s`, "+
@@ -349,8 +349,8 @@ func isRevivedComments(name string, l *manuscriptlog.Ledger) bool {
 
 // A target is a manuscript that a deletion means.
 type target struct {
-	name string
-	life uint64
+	name        string
+	incarnation uint64
 }
 
 // targetsOf returns what deleting a name erases: its comments, and then the manuscript, as both were at one moment.
@@ -360,7 +360,7 @@ func (a *API) targetsOf(ctx context.Context, name string) ([]target, error) {
 		if err != nil {
 			return nil, err
 		}
-		return []target{{name, book.Life()}}, nil
+		return []target{{name, book.Incarnation()}}, nil
 	}
 	for {
 		var seen [3]*manuscriptlog.Ledger
@@ -371,16 +371,16 @@ func (a *API) targetsOf(ctx context.Context, name string) ([]target, error) {
 			}
 		}
 		switch book, notes := seen[1], seen[2]; {
-		case notes.Life() != seen[0].Life():
+		case notes.Incarnation() != seen[0].Incarnation():
 		case book.Exists() && notes.Index == 0 && !strings.HasSuffix(name, comments):
 			// Only what has existed can be erased, and a laptop that is offline may have the first comment.
-			if _, err := a.server.Call(ctx, name+comments, link.Create, notes.Life()); err != nil {
+			if _, err := a.server.Call(ctx, name+comments, link.Create, notes.Incarnation()); err != nil {
 				return nil, err
 			}
 		case book.Erased && notes.Exists() && isRevivedComments(name+comments, notes): // they are the next manuscript's
-			return []target{{name, book.Life()}}, nil
+			return []target{{name, book.Incarnation()}}, nil
 		default:
-			return []target{{name + comments, notes.Life()}, {name, book.Life()}}, nil
+			return []target{{name + comments, notes.Incarnation()}, {name, book.Incarnation()}}, nil
 		}
 	}
 }
@@ -400,7 +400,7 @@ func (a *API) delete(r *request) error {
 	if err := a.checkErasable(r.ctx, book); err != nil {
 		return err
 	}
-	if len(targets) > 1 && manuscriptlog.LifeExists(book.life) && !strings.HasSuffix(r.name, comments) {
+	if len(targets) > 1 && manuscriptlog.IncarnationExists(book.incarnation) && !strings.HasSuffix(r.name, comments) {
 		a.noteDeletion(r.ctx, book)
 	}
 	var last link.Report
@@ -408,7 +408,7 @@ func (a *API) delete(r *request) error {
 		if err := a.server.NoteEnding(r.ctx, t.name); err != nil {
 			return err
 		}
-		if last, err = a.server.Call(r.ctx, t.name, link.Erase, t.life); err != nil {
+		if last, err = a.server.Call(r.ctx, t.name, link.Erase, t.incarnation); err != nil {
 			return err
 		}
 		if !last.Done && exists(last.Ledger) {
@@ -428,7 +428,7 @@ func (a *API) delete(r *request) error {
 // checkErasable fails if a name has never had a manuscript, since any comments under it are then those of one that is to come.
 // In a cluster that has been restored, it may have had one that only laptops know of.
 func (a *API) checkErasable(ctx context.Context, book target) error {
-	if book.life != manuscriptlog.UnusedLife {
+	if book.incarnation != manuscriptlog.UnusedIncarnation {
 		return nil
 	}
 	recovery, _, err := catalog.ReadRecovery(ctx, a.store)
@@ -438,14 +438,14 @@ func (a *API) checkErasable(ctx context.Context, book target) error {
 	return err
 }
 
-// factDeleting is noted, with a manuscript's life, in the versions of its comments. Notes outlast an erasure.
+// factDeleting is noted, with a manuscript's incarnation, in the versions of its comments. Notes outlast an erasure.
 const factDeleting = "deleting"
 
 // noteDeletion lets an import tell comments that are being deleted with their manuscript from those that it may make again.
 // Versions that are damaged must not keep a manuscript from being deleted.
 func (a *API) noteDeletion(ctx context.Context, book target) {
 	err := a.server.Versions(book.name+comments).Update(ctx, func(s *versions.Set) error {
-		s.Note(factDeleting, book.life)
+		s.Note(factDeleting, book.incarnation)
 		return nil
 	})
 	if err != nil {
@@ -456,7 +456,7 @@ func (a *API) noteDeletion(ctx context.Context, book target) {
 // checkNotHalfDeleted is called if a manuscript's comments are erased.
 func (a *API) checkNotHalfDeleted(ctx context.Context, book target) error {
 	set, err := a.server.Versions(book.name + comments).Load(ctx)
-	if err == nil && set.Noted(factDeleting, book.life) {
+	if err == nil && set.Noted(factDeleting, book.incarnation) {
 		return fail(http.StatusConflict, "%q is being deleted, and its comments are gone; if that was broken off, delete it again, "+
 			"or to go on with it run `stet create %s`", book.name, book.name+comments)
 	}

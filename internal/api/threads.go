@@ -62,7 +62,7 @@ func (a *API) watchErasures(ctx context.Context, r *request, book *manuscriptlog
 	}
 	notes, err := a.ledger(ctx, r.name+comments)
 	if err == nil && notes.Erased {
-		err = a.checkNotHalfDeleted(ctx, target{r.name, book.Life()})
+		err = a.checkNotHalfDeleted(ctx, target{r.name, book.Incarnation()})
 	}
 	if err != nil {
 		return nil, err

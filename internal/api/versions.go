@@ -428,7 +428,7 @@ func (a *API) restoreVersion(r *request) error {
 		if from, to := body.From, body.To; (from != nil || to != nil) && (from == nil || to == nil || *from < 0 || *from > *to || *to > version.Text.Len()) {
 			return fail(http.StatusBadRequest, "a passage needs from and to, in order and within the version's %d characters", version.Text.Len())
 		}
-		result, err = a.restore(ctx, r, h.stored.Ledger.Life(), version, body)
+		result, err = a.restore(ctx, r, h.stored.Ledger.Incarnation(), version, body)
 		return err
 	})
 	if err != nil {
@@ -460,8 +460,8 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if err := a.server.NoteEnding(ctx, r.name); err != nil {
 		return Restored{}, err
 	}
-	life := h.stored.Ledger.Life()
-	report, err := a.server.Call(ctx, r.name, link.Discard, life)
+	incarnation := h.stored.Ledger.Incarnation()
+	report, err := a.server.Call(ctx, r.name, link.Discard, incarnation)
 	switch {
 	case err != nil:
 		return Restored{}, err
@@ -471,19 +471,19 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 		return Restored{}, catalog.ErrErased
 	}
 	r.slot.TooHeavy = nil // that text is gone
-	return a.restore(ctx, r, manuscriptlog.NextLife(life), version, body)
+	return a.restore(ctx, r, manuscriptlog.NextIncarnation(incarnation), version, body)
 }
 
 // restore edits the manuscript as an import does, so it merges with whatever others are writing. It changes nothing unless
-// the manuscript still has the given Ledger.Life.
-func (a *API) restore(ctx context.Context, r *request, life uint64, version versions.Reading, body Restoring) (result Restored, err error) {
+// the manuscript still has the given Ledger.Incarnation.
+func (a *API) restore(ctx context.Context, r *request, incarnation uint64, version versions.Reading, body Restoring) (result Restored, err error) {
 	r.brings = version.Text.Digest()
 	v, err := a.startImport(ctx, r)
 	if err != nil {
 		return result, err
 	}
 	defer v.quit()
-	if v.Ledger().Life() != life {
+	if v.Ledger().Incarnation() != incarnation {
 		return result, catalog.ErrErased
 	}
 	present, err := v.read()

@@ -28,7 +28,7 @@ func (cp *Compactor) ClearAttached(ctx context.Context, name string, deleted *ma
 		l, err := c.Ledger(ctx, name)
 		if err != nil {
 			return err
-		} else if l.Life() != deleted.Life() {
+		} else if l.Incarnation() != deleted.Incarnation() {
 			return errNameTaken
 		}
 		return c.CheckComplete(name, l)

@@ -31,7 +31,7 @@ type manuscript struct {
 	charges          map[*limits.Account]*limits.Bucket
 	calls            []call // to be answered after the next commit
 	answering        []call // after the one that is under way
-	pastLives        pastLives
+	pastIncarnations pastIncarnations
 
 	// An entry passes these from right to left: forgettable <= flushed <= saved <= taken <= the ledger's index.
 	// Laptops hear of none beyond saved. The owner has all beyond flushed in memory.

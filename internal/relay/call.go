@@ -13,8 +13,8 @@ import (
 )
 
 // Ask sends a request to a manuscript's owner, and calls reply once. The id is a laptop's for Retire, and a cut for
-// BackupEnd and BackupKeep. For Create, Erase and Discard it is the Ledger.Life that is meant,
-// or 0 for any; see lives.go in package partition.
+// BackupEnd and BackupKeep. For Create, Erase and Discard it is the Ledger.Incarnation that is meant,
+// or 0 for any; see incarnations.go in package partition.
 func (rl *Relay) Ask(name string, op link.Op, id uint64, reply func(link.Report, error)) {
 	rl.send(name, callOf(name, op, id), reply)
 }

@@ -25,8 +25,8 @@ import (
 	"github.com/stetsync/stet/internal/versions"
 )
 
-// twoLives makes a book with comments, deletes it, and makes it again. It returns the ledgers of the first, and of its deletion.
-func twoLives(t *testing.T) (s *apitest.Site, first, deleted *manuscriptlog.Ledger) {
+// twoIncarnations makes a book with comments, deletes it, and makes it again. It returns the ledgers of the first, and of its deletion.
+func twoIncarnations(t *testing.T) (s *apitest.Site, first, deleted *manuscriptlog.Ledger) {
 	s = apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
 	ledger := func() *manuscriptlog.Ledger {
 		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Stat, 0)).Ledger
@@ -41,7 +41,7 @@ func twoLives(t *testing.T) (s *apitest.Site, first, deleted *manuscriptlog.Ledg
 }
 
 func TestTheNextManuscriptOfANameCanHaveComments(t *testing.T) {
-	s, _, _ := twoLives(t)
+	s, _, _ := twoIncarnations(t)
 	s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments", "")
 	m := s.Synced(s.Laptop(client.Options{}), "book/comments")
 	if err := errors.Join(m.Insert(0, "Source?"), m.WaitSaved(s.Ctx)); err != nil {
@@ -50,30 +50,30 @@ func TestTheNextManuscriptOfANameCanHaveComments(t *testing.T) {
 }
 
 func TestCommentsCanBeMadeAgainAfterTheirManuscript(t *testing.T) {
-	s, _, _ := twoLives(t)
+	s, _, _ := twoIncarnations(t)
 	s.Do(201, s.Admin, "PUT", "manuscripts/book%2Fcomments", "")
 	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Source?")
 	s.Do(409, s.Admin, "PUT", "manuscripts/book%2Fcomments", "")
 }
 
-func TestALateCallDoesNothingToALaterLife(t *testing.T) {
-	s, first, deleted := twoLives(t)
-	if !apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Erase, first.Life())).Done {
+func TestALateCallDoesNothingToALaterIncarnation(t *testing.T) {
+	s, first, deleted := twoIncarnations(t)
+	if !apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Erase, first.Incarnation())).Done {
 		t.Error("a repeated deletion is not told that it is done")
 	}
-	if apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Discard, first.Life())).Done {
+	if apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Discard, first.Incarnation())).Done {
 		t.Error("a late discard is told that it is done")
 	}
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "The second.\n" {
 		t.Errorf("the book reads %q", got)
 	}
 	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
-	apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Create, deleted.Life()))
+	apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Create, deleted.Incarnation()))
 	s.Do(404, s.Admin, "GET", "manuscripts/book", "")
 }
 
 func TestAVersionThatIsSavedLateIsNotTheNextManuscripts(t *testing.T) {
-	s, first, _ := twoLives(t)
+	s, first, _ := twoIncarnations(t)
 	err := s.Servers[0].VersionsOf("book", first).Update(s.Ctx, func(set *versions.Set) error {
 		_, err := set.Add(versions.Version{Reason: versions.Named, Name: "Late"}, delta.Delta{{Insert: "The first."}})
 		return err
@@ -86,7 +86,7 @@ func TestAVersionThatIsSavedLateIsNotTheNextManuscripts(t *testing.T) {
 
 // An owner that was paused in the middle of a deletion goes on with it.
 func TestALateClearingSparesTheNextManuscript(t *testing.T) {
-	s, _, deleted := twoLives(t)
+	s, _, deleted := twoIncarnations(t)
 	const picture = "GIF89a\x01\x00\x01\x00\x00\x00\x00"
 	path := "manuscripts/book/images/" + blocks.ImageSource([]byte(picture))[len(blocks.ImagePrefix):]
 	s.Do(204, s.Admin, "PUT", path, picture)
@@ -191,7 +191,7 @@ func TestARepeatedDeletionSparesTheNextManuscriptsComments(t *testing.T) {
 	s.Do(201, s.Admin, "PUT", "manuscripts/book%2Fcomments", "")
 	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
 	create := func(name string) {
-		apitest.Must(s.Servers[0].Call(s.Ctx, name, link.Create, ledgerOf(s, name).Life()))
+		apitest.Must(s.Servers[0].Call(s.Ctx, name, link.Create, ledgerOf(s, name).Incarnation()))
 	}
 
 	create("book/comments")
@@ -298,7 +298,7 @@ func TestAnImportInTheMiddleOfADeletionLeavesNoComments(t *testing.T) {
 
 	<-inBackground(s, "PUT", bookContent+"docx", file)
 	book := apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Stat, 0)).Ledger
-	apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Erase, book.Life()))
+	apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Erase, book.Incarnation()))
 
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The second.")
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); strings.TrimSpace(got) != "" {
@@ -308,7 +308,7 @@ func TestAnImportInTheMiddleOfADeletionLeavesNoComments(t *testing.T) {
 
 func TestAnImportMakesCommentsAgainThatWereDeletedByThemselves(t *testing.T) {
 	t.Parallel()
-	s, _, _ := twoLives(t)
+	s, _, _ := twoIncarnations(t)
 	s.Do(204, s.Admin, "DELETE", "manuscripts/book%2Fcomments", "")
 	s.Do(200, s.Admin, "PUT", bookContent+"docx", commentInWord(t, exportAs(s, "docx"), "second", "Ann", "Source?"))
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); !strings.Contains(got, "Source?") {
@@ -371,7 +371,7 @@ func TestAVersionThatRelease1LeftIsNotTheNextManuscripts(t *testing.T) {
 
 func TestTheSweepErasesOnlyWhatRelease1LeftOfAnEarlierManuscript(t *testing.T) {
 	t.Parallel()
-	s, _, _ := twoLives(t)
+	s, _, _ := twoIncarnations(t)
 	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "Final"}`)
 	leaveAVersion(t, s)
 	s.Servers[0].SweepVersions()
@@ -414,16 +414,16 @@ func TestAVersionThatOverlapsADiscardIsRefusedOrKept(t *testing.T) {
 	s, st, _ := watchedSite(t)
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "A draft.")
 	s.Do(204, s.Admin, "DELETE", "manuscripts/book/versions", "")
-	life := ledgerOf(s, "book").Life()
+	incarnation := ledgerOf(s, "book").Incarnation()
 	st.watch(func(log store.Log) (err error) {
 		if log == versionsOfBook { // the version has passed its check
 			st.unwatch()
-			_, err = s.Servers[0].Call(s.Ctx, "book", link.Discard, life)
+			_, err = s.Servers[0].Call(s.Ctx, "book", link.Discard, incarnation)
 		}
 		return err
 	})
 	status := <-inBackground(s, "POST", "manuscripts/book/versions", `{"name": "Final"}`)
-	if ledgerOf(s, "book").Life() == life {
+	if ledgerOf(s, "book").Incarnation() == incarnation {
 		t.Fatal("there was no discard")
 	}
 	s.Servers[0].SweepVersions()

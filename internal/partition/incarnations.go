@@ -16,7 +16,7 @@ import (
 
 // A name can be used again once its manuscript is deleted. Two rules keep each manuscript apart from the next.
 //
-// A request to make or erase one names the Ledger.Life that it means. So it does nothing if it is repeated or late.
+// A request to make or erase one names the Ledger.Incarnation that it means. So it does nothing if it is repeated or late.
 //
 // A deletion is finished before the name is free:
 //
@@ -28,18 +28,18 @@ import (
 //
 // A discard logs Erase and Revive together, and clears nothing.
 
-// pastLives is what this owner has seen of a manuscript's erasures, which the ledger does not tell apart.
-type pastLives struct {
-	deleted  uint64 // the last life that a deletion has ended
+// pastIncarnations is what this owner has seen of a manuscript's erasures, which the ledger does not tell apart.
+type pastIncarnations struct {
+	deleted  uint64 // the last incarnation that a deletion has ended
 	from, to uint64 // between these, nothing has happened but discards; so they are all one manuscript's
 }
 
-// means reports whether a call is for a life.
-func (c *call) means(life uint64) bool { return c.id == 0 || c.id == life }
+// means reports whether a call is for an incarnation.
+func (c *call) means(incarnation uint64) bool { return c.id == 0 || c.id == incarnation }
 
 func (m *manuscript) create(c *call) {
 	switch l := m.owner.Ledger(); {
-	case !c.means(l.Life()):
+	case !c.means(l.Incarnation()):
 	case l.Erased && l.Sealed < l.Origin:
 		c.early, c.seal = true, l.Origin
 	default:
@@ -88,18 +88,18 @@ func (m *manuscript) createAfterChecking(c call) {
 }
 
 // erase deletes even what does not exist, if the cluster has ever been restored: a laptop could bring it back.
-// A call that names a life is done if nothing of that life is left.
+// A call that names an incarnation is done if nothing of that incarnation is left.
 func (m *manuscript) erase(c *call) {
-	l, past := m.owner.Ledger(), &m.pastLives
+	l, past := m.owner.Ledger(), &m.pastIncarnations
 	restored := m.owner.LastRestore.ID != 0
 	switch {
-	case c.means(l.Life()) || past.to == l.Life() && past.from <= c.id && c.id < past.to:
+	case c.means(l.Incarnation()) || past.to == l.Incarnation() && past.from <= c.id && c.id < past.to:
 		if l.Exists() || restored {
-			past.deleted = l.Life()
+			past.deleted = l.Incarnation()
 			m.logErase()
 			c.done = true
 		}
-	case c.id <= past.deleted, !manuscriptlog.LifeExists(c.id) && !restored:
+	case c.id <= past.deleted, !manuscriptlog.IncarnationExists(c.id) && !restored:
 		c.done = true
 	}
 	c.seal = l.Origin
@@ -107,15 +107,15 @@ func (m *manuscript) erase(c *call) {
 
 func (m *manuscript) discardText(c *call) {
 	l := m.owner.Ledger()
-	if !c.means(l.Life()) {
+	if !c.means(l.Incarnation()) {
 		return
 	}
-	if m.pastLives.to != l.Life() {
-		m.pastLives.from = l.Life()
+	if m.pastIncarnations.to != l.Incarnation() {
+		m.pastIncarnations.from = l.Incarnation()
 	}
 	m.logErase()
 	m.owner.Create()
-	m.pastLives.to = l.Life()
+	m.pastIncarnations.to = l.Incarnation()
 	c.done, c.seal = true, l.Origin
 }
 
