@@ -28,11 +28,11 @@ func storeWith(t *testing.T, filed, logged uint64) store.Store {
 	st, ledger := new(store.Memory), manuscriptlog.NewLedger()
 	ledger.Index = filed
 	_, errFile := FileOf(st, "a").Write(t.Context(), Head{}, manuscriptlog.Archive{Base: filed, Snapshot: []byte("a snapshot")}, ledger)
-	var notes wire.Writer
+	var sections wire.Writer
 	if ledger.Index = logged; logged > filed {
-		Note{Name: "a", Entries: manuscriptlog.Segment{After: filed, Last: logged, Data: []byte("rows")}, Ledger: ledger.Encode()}.Write(&notes)
+		Section{Name: "a", Entries: manuscriptlog.Segment{After: filed, Last: logged, Data: []byte("rows")}, Ledger: ledger.Encode()}.Write(&sections)
 	}
-	_, errLog := st.Append(t.Context(), PartitionLog(0), store.Pos{}, Record{Addr: "host:1", Epoch: 1, data: notes}.Encode())
+	_, errLog := st.Append(t.Context(), PartitionLog(0), store.Pos{}, Record{Addr: "host:1", Epoch: 1, data: sections}.Encode())
 	if err := errors.Join(errFile, errLog); err != nil {
 		t.Fatal(err)
 	}

@@ -13,10 +13,10 @@ import (
 )
 
 func TestFormatOfAPartition(t *testing.T) {
-	var notes wire.Writer
-	Note{Name: "a", Entries: manuscriptlog.Segment{After: 1, Last: 4, Data: []byte("rows")}, Ledger: []byte("ledger"), EraseIn: 5}.Write(&notes)
-	Note{Name: "b", Entries: manuscriptlog.Segment{After: 6, Last: 6}}.Write(&notes)
-	golden.Same(t, "record", Record{Addr: "host:1", Epoch: 7, Nonce: 8, more: true, data: notes}.Encode())
+	var sections wire.Writer
+	Section{Name: "a", Entries: manuscriptlog.Segment{After: 1, Last: 4, Data: []byte("rows")}, Ledger: []byte("ledger"), EraseIn: 5}.Write(&sections)
+	Section{Name: "b", Entries: manuscriptlog.Segment{After: 6, Last: 6}}.Write(&sections)
+	golden.Same(t, "record", Record{Addr: "host:1", Epoch: 7, Nonce: 8, more: true, data: sections}.Encode())
 
 	var names []string
 	for _, name := range []string{"", "a", "book/1", "é😀"} { // where a manuscript is kept is part of the format too

@@ -14,7 +14,7 @@ import (
 // ErrIncomplete is for a manuscript whose gap is open.
 var ErrIncomplete = fmt.Errorf("%w: it lacks saved edits, and waits for the laptops that hold them", ErrDamagedFile)
 
-// unreadableLog keeps the notes of a manuscript that could not be folded.
+// unreadableLog keeps the sections of a manuscript that could not be folded.
 func unreadableLog(manuscript string) store.Log {
 	return store.Log{Kind: store.Setting, Name: "unreadable " + manuscript}
 }
@@ -27,18 +27,18 @@ func (r *Recovery) AddGap(name string, gap manuscriptlog.Gap) {
 	r.Gaps[name] = gap
 }
 
-// SetNotesAside copies a manuscript's notes out of the records of its partition's log, which FoldLog must have read.
-func SetNotesAside(ctx context.Context, s store.Store, name string, records []store.Record) error {
-	var notes wire.Writer
-	_ = EachNote(records, func(_ uint64, n Note) error {
+// SetSectionsAside copies a manuscript's sections out of the records of its partition's log, which FoldLog must have read.
+func SetSectionsAside(ctx context.Context, s store.Store, name string, records []store.Record) error {
+	var sections wire.Writer
+	_ = EachSection(records, func(_ uint64, n Section) error {
 		if n.Name == name {
-			n.Write(&notes)
+			n.Write(&sections)
 		}
 		return nil
 	})
 	log := unreadableLog(name)
 	end, err := s.Last(ctx, log)
-	for chunk := range slices.Chunk(notes, chunkBytes) {
+	for chunk := range slices.Chunk(sections, chunkBytes) {
 		if err == nil {
 			end.Pos, err = s.Append(ctx, log, end.Pos, chunk)
 		}

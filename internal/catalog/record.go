@@ -18,7 +18,7 @@ type Record struct {
 	Epoch uint64 // the number of its first record
 	Nonce uint64 // in that one, so that no two takeovers look like one append repeated
 	more  bool   // the commit goes on in the next record, and counts only if that follows
-	data  []byte // notes
+	data  []byte // sections
 }
 
 // Encode returns the record as it is stored.
@@ -51,10 +51,10 @@ func CheckVersion(data []byte) error {
 	return wire.CheckVersion(int(data[0]))
 }
 
-// A Note is one manuscript's part of a commit. Its first note in each round also has its ledger, so a new owner can
+// A Section is one manuscript's part of a commit. Its first section in each round also has its ledger, so a new owner can
 // go on ordering edits after reading only the partition's log. A busy manuscript repeats its ledger every few seconds,
 // as a new owner must apply the entries after the last one.
-type Note struct {
+type Section struct {
 	Name    string
 	Entries manuscriptlog.Segment
 	Ledger  []byte        // after the entries
@@ -63,7 +63,7 @@ type Note struct {
 }
 
 // Write appends the note to a commit.
-func (n Note) Write(w *wire.Writer) {
+func (n Section) Write(w *wire.Writer) {
 	w.Text(n.Name)
 	*w = n.Entries.Append(*w)
 	w.Bytes(n.Ledger)
@@ -73,9 +73,9 @@ func (n Note) Write(w *wire.Writer) {
 	}
 }
 
-// ReadNote reads what Write wrote.
-func ReadNote(r *wire.Reader) Note {
-	n := Note{Name: r.Text(), Entries: manuscriptlog.ReadSegment(r), Ledger: r.Bytes()}
+// ReadSection reads what Write wrote.
+func ReadSection(r *wire.Reader) Section {
+	n := Section{Name: r.Text(), Entries: manuscriptlog.ReadSegment(r), Ledger: r.Bytes()}
 	if len(n.Ledger) > 0 {
 		n.EraseIn, n.Repeats = time.Duration(r.Upto(1<<62)), r.Bool()
 	}
@@ -85,10 +85,10 @@ func ReadNote(r *wire.Reader) Note {
 // A Recent manuscript is one that a partition's log tells of.
 type Recent struct {
 	Name    string
-	Ledger  *manuscriptlog.Ledger // nil if its first note has been trimmed; then its file has all of it
+	Ledger  *manuscriptlog.Ledger // nil if its first section has been trimmed; then its file has all of it
 	Tail    manuscriptlog.Segment
 	EraseIn time.Duration
-	Damage  error  // why its notes cannot be folded; its ledger is then nil
+	Damage  error  // why its sections cannot be folded; its ledger is then nil
 	Last    uint64 // the entry at which they end
 
 	pieces     [][]byte // entries that have yet to be joined to the tail; one copy at the end is far quicker than many
@@ -98,9 +98,9 @@ type Recent struct {
 	notedBytes int      // where the entries after it start in the tail
 }
 
-// EachNote calls f on the notes of each whole commit in a partition's log, until it fails. The number is that of the
+// EachSection calls f on the sections of each whole commit in a partition's log, until it fails. The number is that of the
 // commit's last record.
-func EachNote(records []store.Record, f func(number uint64, n Note) error) error {
+func EachSection(records []store.Record, f func(number uint64, n Section) error) error {
 	var commit Record
 	for _, stored := range records {
 		c, err := ReadRecord(stored.Data)
@@ -112,7 +112,7 @@ func EachNote(records []store.Record, f func(number uint64, n Note) error) error
 		}
 		commit = c
 		for r := (wire.Reader{Rest: c.data}); !c.more && r.More(); {
-			n := ReadNote(&r)
+			n := ReadSection(&r)
 			if err = r.Err; err == nil {
 				err = f(stored.Number, n)
 			}
@@ -124,18 +124,18 @@ func EachNote(records []store.Record, f func(number uint64, n Note) error) error
 	return nil
 }
 
-// FoldLog folds a partition's log into the ledgers and the last entries of its manuscripts. One whose notes make no
+// FoldLog folds a partition's log into the ledgers and the last entries of its manuscripts. One whose sections make no
 // sense is marked, and does not stop the others.
 func FoldLog(records []store.Record) (list []*Recent, err error) {
 	byName := map[string]*Recent{}
-	err = EachNote(records, func(_ uint64, n Note) error {
+	err = EachSection(records, func(_ uint64, n Section) error {
 		m := byName[n.Name]
 		if m == nil {
 			m = &Recent{Name: n.Name}
 			byName[n.Name], list = m, append(list, m)
 		}
 		if m.Damage != nil && len(n.Ledger) > 0 && !n.Repeats && !errors.Is(m.Damage, wire.ErrVersion) {
-			*m = Recent{Name: n.Name} // a later owner has set the earlier notes aside, and has gone on from the file
+			*m = Recent{Name: n.Name} // a later owner has set the earlier sections aside, and has gone on from the file
 		}
 		if m.Last = n.Entries.Last; m.Damage == nil {
 			m.Damage = m.add(n)
@@ -156,7 +156,7 @@ func FoldLog(records []store.Record) (list []*Recent, err error) {
 	return list, err
 }
 
-func (m *Recent) add(n Note) error {
+func (m *Recent) add(n Section) error {
 	continues := n.Entries.After == m.Tail.Last
 	switch {
 	case m.noted == nil:
@@ -203,11 +203,11 @@ func (m *Recent) fold() (*manuscriptlog.Ledger, error) {
 	return ledger, since.Each(0, func(_ uint64, e *manuscriptlog.Entry) error { return ledger.Apply(e) })
 }
 
-// AppendCommit splits notes over as many records as they need, each with the address and epoch of c.
-func AppendCommit(ctx context.Context, s store.Store, partition int, c Record, end store.Pos, notes []byte) (first, _ store.Pos, err error) {
+// AppendCommit splits sections over as many records as they need, each with the address and epoch of c.
+func AppendCommit(ctx context.Context, s store.Store, partition int, c Record, end store.Pos, sections []byte) (first, _ store.Pos, err error) {
 	for c.more = true; c.more && err == nil; {
-		n := min(len(notes), store.MaxRecord-1024)
-		c.data, c.more, notes = notes[:n], n < len(notes), notes[n:]
+		n := min(len(sections), store.MaxRecord-1024)
+		c.data, c.more, sections = sections[:n], n < len(sections), sections[n:]
 		end, err = s.Append(ctx, PartitionLog(partition), end, c.Encode())
 		if first.Number == 0 {
 			first = end

@@ -93,24 +93,24 @@ func (r *Restore) PutLog(ctx context.Context, log store.Log, records [][]byte) (
 func (r *Restore) Finish(ctx context.Context) error {
 	// An owner tends only the manuscripts that its log mentions, and deleted text must go though nobody opens them.
 	ends := make([]store.Pos, r.partitions)
-	notes := make([]wire.Writer, r.partitions)
+	sections := make([]wire.Writer, r.partitions)
 	flush := func(p int) (err error) {
-		if len(notes[p]) > 0 {
-			_, ends[p], err = AppendCommit(ctx, r.store, p, Record{Epoch: 1}, ends[p], notes[p])
+		if len(sections[p]) > 0 {
+			_, ends[p], err = AppendCommit(ctx, r.store, p, Record{Epoch: 1}, ends[p], sections[p])
 		}
-		notes[p] = nil
+		sections[p] = nil
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.due)) {
 		l, p := r.due[name], PartitionOf(name, r.partitions)
-		Note{Name: name, Entries: manuscriptlog.Segment{After: l.Index, Last: l.Index}, Ledger: l.Encode()}.Write(&notes[p])
-		if len(notes[p]) > restoredCommit {
+		Section{Name: name, Entries: manuscriptlog.Segment{After: l.Index, Last: l.Index}, Ledger: l.Encode()}.Write(&sections[p])
+		if len(sections[p]) > restoredCommit {
 			if err := flush(p); err != nil {
 				return err
 			}
 		}
 	}
-	for p := range notes {
+	for p := range sections {
 		if err := flush(p); err != nil {
 			return err
 		}

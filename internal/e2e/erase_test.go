@@ -50,7 +50,7 @@ func (c *testCluster) stored() (records [][]byte, text string) {
 				records = append(records, r.Data)
 			}
 			if kind == store.Partition {
-				check(c.t, catalog.EachNote(log, func(_ uint64, n catalog.Note) error { return typed(n.Entries) }))
+				check(c.t, catalog.EachSection(log, func(_ uint64, n catalog.Section) error { return typed(n.Entries) }))
 				continue
 			}
 			archive := must(catalog.ReadFile(log))

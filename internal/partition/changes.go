@@ -30,13 +30,13 @@ func (p *partition) startOutbox(records []store.Record) {
 	}
 	p.round.ending = true
 	p.set.Env.Go(func() {
-		var notes []catalog.Note
-		catalog.EachNote(records, func(_ uint64, n catalog.Note) error { // the takeover has read these without an error
-			notes = append(notes, n)
+		var sections []catalog.Section
+		catalog.EachSection(records, func(_ uint64, n catalog.Section) error { // the takeover has read these without an error
+			sections = append(sections, n)
 			return nil
 		})
 		reported := map[string]bool{}
-		for _, n := range slices.Backward(notes) {
+		for _, n := range slices.Backward(sections) {
 			reported[n.Name] = reported[n.Name] || p.reportChange(n)
 		}
 		p.outbox.Start()
@@ -47,14 +47,14 @@ func (p *partition) startOutbox(records []store.Record) {
 }
 
 // reportCommit tells the outbox of the changes in a commit that has just been saved.
-func (p *partition) reportCommit(notes []byte) {
-	for r := (wire.Reader{Rest: notes}); p.outbox != nil && r.More(); {
-		p.reportChange(catalog.ReadNote(&r))
+func (p *partition) reportCommit(sections []byte) {
+	for r := (wire.Reader{Rest: sections}); p.outbox != nil && r.More(); {
+		p.reportChange(catalog.ReadSection(&r))
 	}
 }
 
-// reportChange tells the outbox of a note if that changes a manuscript. Grants, confirmations and cuts do not.
-func (p *partition) reportChange(n catalog.Note) (changed bool) {
+// reportChange tells the outbox of a section if that changes a manuscript. Grants, confirmations and cuts do not.
+func (p *partition) reportChange(n catalog.Section) (changed bool) {
 	deleted := false
 	err := n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {
 		switch e.Kind {

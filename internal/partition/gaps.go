@@ -12,17 +12,17 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
-// A manuscript whose notes cannot be folded must not stop the rest of its partition. But its file may lack the entries of
-// those notes, which were saved. So the owner begins a recovery, and writes the gap into the cluster's setting. The
+// A manuscript whose sections cannot be folded must not stop the rest of its partition. But its file may lack the entries of
+// those sections, which were saved. So the owner begins a recovery, and writes the gap into the cluster's setting. The
 // manuscript then answers nobody until laptops have filled the gap, or its recovery has ended.
 
-// setAside copies a damaged manuscript's notes out of the partition's log, before that is trimmed, and records its gap.
+// setAside copies a damaged manuscript's sections out of the partition's log, before that is trimmed, and records its gap.
 // It returns the cluster's setting as it is afterwards.
 func (p *partition) setAside(ctx context.Context, m *catalog.Recent, records []store.Record, setting catalog.Recovery) (catalog.Recovery, error) {
 	s := p.set
 	s.metrics.Diverged.Inc()
 	s.Log.Error("a manuscript's latest entries cannot be read, and are set aside", "manuscript", m.Name, "error", m.Damage)
-	if err := catalog.SetNotesAside(ctx, p.store, m.Name, records); err != nil {
+	if err := catalog.SetSectionsAside(ctx, p.store, m.Name, records); err != nil {
 		return setting, err
 	}
 	h, err := catalog.FileOf(p.store, m.Name).Head(ctx)

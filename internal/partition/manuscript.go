@@ -221,18 +221,18 @@ func (m *manuscript) discard() {
 	m.count()
 }
 
-// ledgerSpacing is how many times its own size of entries lie between two notes of a ledger. So ledgers add at most a
+// ledgerSpacing is how many times its own size of entries lie between two copies of a ledger. So ledgers add at most a
 // quarter to a partition's log, and a takeover need apply only a few seconds of it.
 const ledgerSpacing = 4
 
-// take adds the manuscript's note to a commit.
-func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
+// take adds the manuscript's section to a commit.
+func (m *manuscript) take(sections *wire.Writer, budget int, now uint64) {
 	p := m.partition
 	if m.unflushedBytes() > maxUnflushed {
 		budget = 0
 	}
 	m.owner.JustStarted = m.holdsEdits(p.set.Env.Now())
-	n := catalog.Note{Name: m.name, Entries: m.owner.Take(budget, now)}
+	n := catalog.Section{Name: m.name, Entries: m.owner.Take(budget, now)}
 	m.count()
 	m.takeCalls()
 	ledger, clock := m.owner.Ledger(), p.set.Env.Now()
@@ -255,7 +255,7 @@ func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
 		}
 	}
 	if len(n.Entries.Data)+len(n.Ledger) > 0 {
-		n.Write(notes)
+		n.Write(sections)
 	}
 	m.taken = n.Entries.Last
 }

@@ -82,7 +82,7 @@ type partition struct {
 	round            round
 	inherited        int       // bytes that the log had at the takeover, until the first trim
 	trimmed          store.Pos // the first record that the last trim kept
-	onlyEmptyRecords bool      // that trim kept no note
+	onlyEmptyRecords bool      // that trim kept no section
 }
 
 func newPartition(s *Set, number int) *partition {
@@ -266,7 +266,7 @@ func (p *partition) commitSoon(m *manuscript) {
 func (p *partition) commitLoop() {
 	s := p.set
 	var taken []*manuscript
-	var notes wire.Writer
+	var sections wire.Writer
 	for late := false; ; {
 		linger := s.lingering.Linger(s.Env.Now(), s.cfg.Linger)
 		if wait := s.beat.next(s.Env.Now(), linger, &p.beat, late); wait > 0 {
@@ -277,20 +277,20 @@ func (p *partition) commitLoop() {
 			break
 		}
 		started, round, end := s.Env.Now(), p.round.number, p.end
-		taken, notes = p.take(taken[:0], notes[:0])
+		taken, sections = p.take(taken[:0], sections[:0])
 		p.committing, p.checked = started, started
 		p.unlock()
 
-		first, end, err := p.append(end, notes)
+		first, end, err := p.append(end, sections)
 		if err != nil {
 			p.stop(err)
 			return
 		}
-		p.reportCommit(notes) // before the round can end
+		p.reportCommit(sections) // before the round can end
 
 		p.mu.Lock()
 		p.end, p.committing = end, 0
-		p.round.written += len(notes)
+		p.round.written += len(sections)
 		if round == p.round.number && p.round.first.Number == 0 {
 			p.round.first = first
 		}
@@ -299,7 +299,7 @@ func (p *partition) commitLoop() {
 		}
 		took := s.Env.Now() - started
 		s.metrics.CommitSeconds.Observe(took.Seconds())
-		s.metrics.LogBytes.Add(float64(len(notes)))
+		s.metrics.LogBytes.Add(float64(len(sections)))
 		if late = took >= linger; len(p.dirty) == 0 {
 			break
 		}
@@ -335,18 +335,18 @@ func (b *beat) next(now, linger time.Duration, last *time.Duration, late bool) t
 }
 
 // take orders what the dirty manuscripts have queued. Those that do not fit go first next time.
-func (p *partition) take(taken []*manuscript, notes wire.Writer) ([]*manuscript, wire.Writer) {
+func (p *partition) take(taken []*manuscript, sections wire.Writer) ([]*manuscript, wire.Writer) {
 	now := p.set.Stamp()
 	n := 0
 	var starved []*manuscript
-	for ; n < len(p.dirty) && len(notes) < commitBytes; n++ {
+	for ; n < len(p.dirty) && len(sections) < commitBytes; n++ {
 		m := p.dirty[n]
 		m.dirty = false
 		if m.owner == nil {
 			continue
 		}
-		budget := commitBudget - len(notes)
-		m.take(&notes, budget, now)
+		budget := commitBudget - len(sections)
+		m.take(&sections, budget, now)
 		taken = append(taken, m)
 		if budget <= 0 && m.owner.Waiting() {
 			m.dirty = true
@@ -354,14 +354,14 @@ func (p *partition) take(taken []*manuscript, notes wire.Writer) ([]*manuscript,
 		}
 	}
 	p.dirty = append(slices.Delete(p.dirty, 0, n), starved...)
-	return taken, notes
+	return taken, sections
 }
 
 // append writes one commit, and returns where its first and last records are.
-func (p *partition) append(end store.Pos, notes []byte) (first, _ store.Pos, err error) {
+func (p *partition) append(end store.Pos, sections []byte) (first, _ store.Pos, err error) {
 	ctx, cancel := p.set.Env.Timeout(host.StoreTimeout)
 	defer cancel()
-	return catalog.AppendCommit(ctx, p.store, p.number, catalog.Record{Addr: p.set.Addr, Epoch: p.epoch.Load()}, end, notes)
+	return catalog.AppendCommit(ctx, p.store, p.number, catalog.Record{Addr: p.set.Addr, Epoch: p.epoch.Load()}, end, sections)
 }
 
 // nextTick returns the first tick after t. All of a server's partitions tick together, so the files that they then

@@ -25,7 +25,7 @@ type round struct {
 	number  int // from 1, for each owner
 	started time.Duration
 	first   store.Pos // the first record of its first commit; zero until there is one
-	written int       // bytes of notes
+	written int       // bytes of sections
 	ending  bool      // the trim is under way
 }
 

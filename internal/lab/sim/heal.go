@@ -159,7 +159,7 @@ func (w *world) strayPin() error {
 // untidiness says what the store holds that it should not.
 func (w *world) untidiness() error {
 	for _, h := range w.histories {
-		err := catalog.EachNote(w.store.logs[h.partition], func(_ uint64, n catalog.Note) error {
+		err := catalog.EachSection(w.store.logs[h.partition], func(_ uint64, n catalog.Section) error {
 			return fmt.Errorf("the log of partition %s still tells of %s", h.partition.Name, n.Name)
 		})
 		if n := len(w.store.logs[h.partition]); err == nil && n > 2 {

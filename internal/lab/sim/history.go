@@ -79,7 +79,7 @@ func (h *history) committed(records []store.Record) {
 	for first > 0 && len(records[first-1].Data) > store.MaxRecord/2 {
 		first-- // it may be the start of the same commit
 	}
-	err := catalog.EachNote(records[first:], func(number uint64, n catalog.Note) error {
+	err := catalog.EachSection(records[first:], func(number uint64, n catalog.Section) error {
 		if number < last.Number || n.Name != h.name {
 			return nil
 		}
@@ -92,7 +92,7 @@ func (h *history) committed(records []store.Record) {
 }
 
 // add takes a note from the partition's log, given where that log's previous note ended.
-func (h *history) add(n catalog.Note, previous *entry) error {
+func (h *history) add(n catalog.Section, previous *entry) error {
 	if h.rewound {
 		if err := h.branch(n, previous); err != nil {
 			return err
@@ -128,7 +128,7 @@ func (h *history) checkAdoption() {
 }
 
 // branch moves the tip to the entry that a note continues.
-func (h *history) branch(n catalog.Note, e *entry) error {
+func (h *history) branch(n catalog.Section, e *entry) error {
 	if len(n.Ledger) > 0 {
 		ledger, err := manuscriptlog.DecodeLedger(n.Ledger)
 		if err != nil {
@@ -300,7 +300,7 @@ func (h *history) stored() manuscriptlog.Archive {
 	logs := h.w.store.logs
 	a, err := catalog.ReadFile(logs[h.file])
 	if err == nil {
-		err = catalog.EachNote(logs[h.partition], func(_ uint64, n catalog.Note) error {
+		err = catalog.EachSection(logs[h.partition], func(_ uint64, n catalog.Section) error {
 			if n.Name == h.name && n.Entries.After <= a.Last() && a.Last() < n.Entries.Last {
 				a.Segments = append(a.Segments, n.Entries)
 			}

@@ -201,7 +201,7 @@ func (c storeClient) Append(ctx context.Context, log store.Log, after store.Pos,
 }
 
 func grants(record []byte) (found bool) {
-	_ = catalog.EachNote([]store.Record{{Data: record}}, func(_ uint64, n catalog.Note) error {
+	_ = catalog.EachSection([]store.Record{{Data: record}}, func(_ uint64, n catalog.Section) error {
 		return n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {
 			found = found || e.Kind == manuscriptlog.Grant
 			return nil
