@@ -10,7 +10,7 @@ import (
 
 // Cuts are kept to a few cores, so that keystrokes always find one free. But then a few manuscripts that take minutes
 // could hold up all the others. So there are two pools. The quick one is for ordinary books. The slow one is for those
-// that are very heavy, or whose last cut was slow. Work that overstays in either goes on, but gives up its place.
+// that are very heavy, or whose last cut was slow. Work that overstays in either goes on, but gives up its slot.
 const (
 	QuickPatience = 2 * time.Second
 	SlowPatience  = 30 * time.Second
@@ -19,22 +19,22 @@ const (
 // A Pool bounds how many cuts are under way, and how many of those compute.
 type Pool struct {
 	Patience time.Duration
-	places   int32 // cuts at a time, which mostly wait for the store
+	slots    int32 // cuts at a time, which mostly wait for the store
 	taken    atomic.Int32
 	cores    chan struct{} // holds one for each piece of work that is computing; nil for no limit
 }
 
-func newPool(patience time.Duration, places, cores int) *Pool {
-	l := &Pool{Patience: patience, places: int32(places)}
+func newPool(patience time.Duration, slots, cores int) *Pool {
+	l := &Pool{Patience: patience, slots: int32(slots)}
 	if cores > 0 {
 		l.cores = make(chan struct{}, cores)
 	}
 	return l
 }
 
-// Take takes a place if one is free, or else if the caller must have one.
+// Take takes a slot if one is free, or else if the caller must have one.
 func (l *Pool) Take(must bool) bool {
-	if l.taken.Add(1) > l.places && !must {
+	if l.taken.Add(1) > l.slots && !must {
 		l.taken.Add(-1)
 		return false
 	}

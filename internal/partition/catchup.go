@@ -70,7 +70,7 @@ func (m *manuscript) serveArchive() {
 	})
 }
 
-// endReading passes a reading's place on. It takes the lock.
+// endReading passes a reading's slot on. It takes the lock.
 func (p *partition) endReading() {
 	p.mu.Lock()
 	defer p.unlock()
@@ -107,7 +107,7 @@ func (m *manuscript) wantsShortcut(a manuscriptlog.Archive) bool {
 	return waiting > 0 && m.catchUp.newcomers >= shortcutCrowd && a.Size() >= shortcutFrom && l.Weight+l.Window.Weight <= shortcutUpTo
 }
 
-// makeShortcut holds the server's one place for this work. If it fails, the laptops get the archive as it is.
+// makeShortcut holds the server's one slot for this work. If it fails, the laptops get the archive as it is.
 func (m *manuscript) makeShortcut(a manuscriptlog.Archive) {
 	s, whole := m.partition.set, a
 	whole.Segments = append(slices.Clip(a.Segments), m.owner.Tail(a.Last()))

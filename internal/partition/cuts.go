@@ -29,8 +29,8 @@ type cutState struct {
 	lastChange  time.Duration // the last edit or cut
 	heldUntil   time.Duration // a backup is reading the manuscript, so only an operator's cut is taken until then
 
-	pool      *compactor.Pool // in which it holds a place, from logging a cut until its job ends; or nil
-	queuedAt  time.Duration   // since when it has waited for such a place; or 0
+	pool      *compactor.Pool // in which it holds a slot, from logging a cut until its job ends; or nil
+	queuedAt  time.Duration   // since when it has waited for such a slot; or 0
 	notBefore time.Duration   // it rests until then; flushes go on
 	slow      bool            // its last cut was
 	abandoned int             // cuts in a row that were given up

@@ -103,7 +103,7 @@ func (m *manuscript) refreshPins() {
 	m.commitIfWaiting()
 }
 
-// nextTask returns the most urgent task that can start. If that needs a place in a pool, the manuscript now holds one.
+// nextTask returns the most urgent task that can start. If that needs a slot in a pool, the manuscript now holds one.
 func (m *manuscript) nextTask(now time.Duration) task {
 	ledger := m.owner.Ledger()
 	if m.job != nil || now < m.retryAt {
@@ -240,7 +240,7 @@ func (m *manuscript) seal(j *compactor.Job, took time.Duration) {
 	s.metrics.CutSeconds.Observe(took.Seconds())
 }
 
-// maintainSome lets another manuscript take the place of a job that has ended, without waiting for the next tick.
+// maintainSome lets another manuscript take the slot of a job that has ended, without waiting for the next tick.
 func (p *partition) maintainSome() {
 	now := p.set.Env.Now()
 	p.fillPools(now)

@@ -20,11 +20,11 @@ const (
 	abandonAfter = 5 * time.Minute
 )
 
-// A poolShare is one partition's use of a pool. The partition may always have one place, even if the pool is full, and
+// A poolShare is one partition's use of a pool. The partition may always have one slot, even if the pool is full, and
 // its manuscripts take turns. So neither a busy partition nor a busy manuscript keeps the others' deleted text stored.
 type poolShare struct {
 	taken int
-	queue []*manuscript // they wait for a place, the oldest first
+	queue []*manuscript // they wait for a slot, the oldest first
 }
 
 func (p *partition) shareOf(l *compactor.Pool) *poolShare {
@@ -34,7 +34,7 @@ func (p *partition) shareOf(l *compactor.Pool) *poolShare {
 	return &p.quick
 }
 
-// enterPool reports whether the manuscript holds one of the server's places for a cut. If not, it is queued for one.
+// enterPool reports whether the manuscript holds one of the server's slots for a cut. If not, it is queued for one.
 func (m *manuscript) enterPool() bool {
 	if m.cuts.pool != nil {
 		return true
@@ -45,14 +45,14 @@ func (m *manuscript) enterPool() bool {
 		l = p.set.compactor.Slow
 	}
 	share := p.shareOf(l)
-	if m.cuts.queuedAt == 0 && (len(share.queue) > 0 || !m.takePlace(l)) {
+	if m.cuts.queuedAt == 0 && (len(share.queue) > 0 || !m.takeSlot(l)) {
 		m.cuts.queuedAt = max(p.set.Env.Now(), 1)
 		share.queue = append(share.queue, m)
 	}
 	return m.cuts.pool != nil
 }
 
-func (m *manuscript) takePlace(l *compactor.Pool) bool {
+func (m *manuscript) takeSlot(l *compactor.Pool) bool {
 	share := m.partition.shareOf(l)
 	if !l.Take(share.taken == 0) {
 		return false
@@ -62,7 +62,7 @@ func (m *manuscript) takePlace(l *compactor.Pool) bool {
 	return true
 }
 
-// fillPools gives the places that are free to the manuscripts that have waited longest. One that is writing its file
+// fillPools gives the slots that are free to the manuscripts that have waited longest. One that is writing its file
 // keeps its turn for later.
 func (p *partition) fillPools(now time.Duration) {
 	for _, l := range [...]*compactor.Pool{p.set.compactor.Quick, p.set.compactor.Slow} {
@@ -70,7 +70,7 @@ func (p *partition) fillPools(now time.Duration) {
 		share.queue = slices.DeleteFunc(share.queue, func(m *manuscript) bool { return m.owner == nil })
 		for {
 			i := slices.IndexFunc(share.queue, func(m *manuscript) bool { return m.job == nil })
-			if i < 0 || !share.queue[i].takePlace(l) {
+			if i < 0 || !share.queue[i].takeSlot(l) {
 				break
 			}
 			m := share.queue[i]
@@ -89,7 +89,7 @@ func (m *manuscript) leavePool() {
 	}
 }
 
-// watchJob takes its place from a cut that computes for too long, and in the end gives it up.
+// watchJob takes its slot from a cut that computes for too long, and in the end gives it up.
 func (m *manuscript) watchJob(now time.Duration) {
 	j := m.job
 	if j == nil || j.Cut == 0 {

@@ -40,7 +40,7 @@ type Laptop struct {
 	relay   *Relay
 	conn    transport.Conn
 	outside bool                           // it is not the API's own
-	place   int                            // in relay.laptops, under the relay's lock; -1 once removed
+	index   int                            // in relay.laptops, under the relay's lock; -1 once removed
 	served  atomic.Int64                   // since when it has waited for no owner; 0 from opening a manuscript until one answers
 	account atomic.Pointer[limits.Account] // its subject's, once it has shown a token; it changes under the lock
 	unread  unread
@@ -79,7 +79,7 @@ func (rl *Relay) AcceptSocket(c transport.Conn) *Laptop { return rl.accept(c, tr
 func (rl *Relay) AcceptOwnLaptop(c transport.Conn) transport.Handler { return rl.accept(c, false) }
 
 func (rl *Relay) accept(c transport.Conn, outside bool) *Laptop {
-	l := &Laptop{relay: rl, conn: c, outside: outside, place: -1, channels: map[uint32]*channel{}, named: map[string]*channel{}}
+	l := &Laptop{relay: rl, conn: c, outside: outside, index: -1, channels: map[uint32]*channel{}, named: map[string]*channel{}}
 	l.served.Store(int64(rl.Env.Now()))
 	l.mu.Lock()
 	l.cancel = rl.Env.After(authWithin, func() { l.Dismiss(protocol.Refuse(protocol.Unavailable, "no token was sent")) })
@@ -87,7 +87,7 @@ func (rl *Relay) accept(c transport.Conn, outside bool) *Laptop {
 	rl.mu.Lock()
 	welcome := !rl.draining && !rl.Stopped() && !rl.isolated
 	if welcome {
-		l.place = len(rl.laptops)
+		l.index = len(rl.laptops)
 		rl.laptops = append(rl.laptops, l)
 	}
 	rl.mu.Unlock()
@@ -371,11 +371,11 @@ func (l *Laptop) release() {
 	rl := l.relay
 	rl.mu.Lock()
 	defer rl.mu.Unlock()
-	if l.place >= 0 { // the last takes its place
+	if l.index >= 0 { // the last takes its place
 		last := len(rl.laptops) - 1
-		rl.laptops[l.place] = rl.laptops[last]
-		rl.laptops[l.place].place = l.place
+		rl.laptops[l.index] = rl.laptops[last]
+		rl.laptops[l.index].index = l.index
 		rl.laptops = slices.Delete(rl.laptops, last, last+1)
-		l.place = -1
+		l.index = -1
 	}
 }

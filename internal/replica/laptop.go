@@ -48,7 +48,7 @@ type Laptop struct {
 type openManuscript struct {
 	*Manuscript
 	taskQueue
-	place
+	queueState
 	name    string
 	channel uint32 // or 0 if it has none
 	session uint64 // Laptop.sessions, when that was opened

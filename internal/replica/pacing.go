@@ -40,8 +40,8 @@ type pacing struct {
 	linkFree time.Duration     // when something last came that had not waited behind an answer
 }
 
-// A place is where one manuscript stands in that. Unlike its phase, it may be read during a task.
-type place struct {
+// A queueState is where one manuscript stands in that. Unlike its phase, it may be read during a task.
+type queueState struct {
 	queued    bool    // it is in pacing.queue
 	urgency   urgency // as of when it was last found to need a turn
 	called    bool    // its turn has come, in this Poll
