@@ -7,7 +7,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 )
 
-// A laptop's notes of the manuscripts that it has left are one value; see replica.Laptop.LeaveRecords. The table is made when
+// A laptop's records of the manuscripts that it has left are one value; see replica.Laptop.LeaveRecords. The table is made when
 // it is first needed, so that a database of release 1.0 can still be opened on a full disk.
 
 // keepLeaveRecords replaces them, within a transaction.
@@ -26,7 +26,7 @@ func (d *db) leaveRecords(laptop string) (notes []byte, err error) {
 	return notes, err
 }
 
-// awaitSeal waits for the service to seal the note of a leaving; see replica.Laptop.AwaitsSeal.
+// awaitSeal waits for the service to seal the record of a leaving; see replica.Laptop.AwaitsSeal.
 func (l *Laptop) awaitSeal(ctx context.Context, id uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -14,7 +14,7 @@ func TestALeaversPinIsReleasedThoughAnotherBackupDatesItsGrantLater(t *testing.T
 	id, leftAt := d.join("ann").session.id, uint64(1000)
 	row := d.ledger.Member(id)
 	d.log(&manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: id, Number: row.Ask, Name: row.Name, Time: leftAt + 2, Cut: row.Held})
-	if d.LeaveRecord(id, row.Ask+3); !row.Gone() {
+	if d.RepeatLeave(id, row.Ask+3); !row.Gone() {
 		t.Error("her pin stays")
 	}
 }
@@ -24,7 +24,7 @@ func TestALeaversCopyKeepsItsPinAfterAnUnnoticedLoss(t *testing.T) {
 	knownbug.Open(t, "BB1", "the copy has lost its pin")
 	d, key := newDesk(t, 0), protocol.Key{7}
 	d.converse(key)(2*manuscriptlog.AsksPerStart + 1)
-	if d.LeaveRecord(key.ID(), 5*manuscriptlog.AsksPerStart+1); d.ledger.Member(key.ID()).Gone() {
+	if d.RepeatLeave(key.ID(), 5*manuscriptlog.AsksPerStart+1); d.ledger.Member(key.ID()).Gone() {
 		t.Error("the copy has lost its pin")
 	}
 }

@@ -191,7 +191,8 @@ export class Host {
           () => this.#call((engine) => engine.removed(name, "")),
           (error) => this.#call((engine) => engine.removed(name, describe(error))),
         ),
-      keepLeaveRecords: (sessions: string) => this.#disk.write({ name: noManuscript, number: 0, sessions, replace: true }),
+      keepLeaveRecords: (sessions: string) =>
+        this.#disk.write({ name: noManuscript, number: 0, sessions, replace: true }),
       dial: (subprotocols: string) => this.#dial(subprotocols.split(" ")),
       hangup: () => this.#hangup(),
       send: (message: Uint8Array<ArrayBuffer>) => this.#socket?.send(message),
