@@ -33,9 +33,9 @@ func (cp *Compactor) ClearAttached(ctx context.Context, name string, deleted *ma
 		}
 		return c.CheckComplete(name, l)
 	}
-	err := cp.Versions(name).Guarded(stillDeleted).Clear(ctx)
+	err := cp.Versions(name).WithCheck(stillDeleted).Clear(ctx)
 	if err == nil {
-		err = cp.Images(name).Guarded(stillDeleted).RemoveAll(ctx)
+		err = cp.Images(name).WithCheck(stillDeleted).RemoveAll(ctx)
 	}
 	if errors.Is(err, errNameTaken) {
 		return nil // which it can be only once somebody else has done this
@@ -47,5 +47,5 @@ func (cp *Compactor) ClearAttached(ctx context.Context, name string, deleted *ma
 // a change fails with ErrErased, or else is erased with it.
 func (cp *Compactor) VersionsOf(name string, l *manuscriptlog.Ledger) versions.Log {
 	origin := l.Origin
-	return cp.Versions(name).Guarded(func(ctx context.Context) error { return catalog.FileOf(cp.Store, name).CheckOrigin(ctx, origin) })
+	return cp.Versions(name).WithCheck(func(ctx context.Context) error { return catalog.FileOf(cp.Store, name).CheckOrigin(ctx, origin) })
 }

@@ -150,5 +150,5 @@ func (cp *Compactor) dropLeftovers(ctx context.Context, name string, h catalog.H
 		}
 		return err
 	}
-	return cp.Versions(name).Guarded(unchanged).DropLeftovers(ctx, origin)
+	return cp.Versions(name).WithCheck(unchanged).DropLeftovers(ctx, origin)
 }

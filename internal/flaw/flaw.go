@@ -37,13 +37,13 @@ const (
 
 // Flaws of the store, for the simulator.
 const (
-	NoGuard        Flaw = "believes its disk at a start"
-	NoFloor        Flaw = "votes for a log that lacks what it may have forgotten"
-	NoFence        Flaw = "ends the guard without a voter that has not been fenced off"
-	GuardByQuorum  Flaw = "ends the guard when most of the members have answered"
-	AckUnsynced    Flaw = "acknowledges entries before they are synced"
-	StaleReads     Flaw = "reads without asking whether it still leads"
-	BelieveCommits Flaw = "commits what its leader thinks that it acknowledged before a restart"
+	NoRestartCheck       Flaw = "believes its disk at a start"
+	NoFloor              Flaw = "votes for a log that lacks what it may have forgotten"
+	NoFence              Flaw = "ends the restart check without a voter that has not been fenced off"
+	RestartCheckByQuorum Flaw = "ends the restart check when most of the members have answered"
+	AckUnsynced          Flaw = "acknowledges entries before they are synced"
+	StaleReads           Flaw = "reads without asking whether it still leads"
+	BelieveCommits       Flaw = "commits what its leader thinks that it acknowledged before a restart"
 )
 
 // All lists the engine's flaws.

@@ -42,19 +42,19 @@ var (
 type Set struct {
 	store      store.Store
 	manuscript string
-	guard      func(context.Context) error
+	check      func(context.Context) error
 	uploadedAt Age // see During
 }
 
 // Of returns a manuscript's images, given the store that holds the manuscript.
 func Of(s store.Store, manuscript string) Set {
-	return Set{store: s, manuscript: manuscript, guard: func(context.Context) error { return nil }}
+	return Set{store: s, manuscript: manuscript, check: func(context.Context) error { return nil }}
 }
 
-// Guarded returns the same set, but has Put and RemoveAll call a function, and give up if that fails. They then change
+// WithCheck returns the same set, but has Put and RemoveAll call a function, and give up if that fails. They then change
 // only logs that nobody else has written to since before that call.
-func (s Set) Guarded(guard func(context.Context) error) Set {
-	s.guard = guard
+func (s Set) WithCheck(check func(context.Context) error) Set {
+	s.check = check
 	return s
 }
 
@@ -164,7 +164,7 @@ func (s Set) Put(ctx context.Context, data []byte) error {
 		if err != nil || im.State == stored {
 			return err
 		}
-		if err := s.guard(ctx); err != nil {
+		if err := s.check(ctx); err != nil {
 			if !im.whole() {
 				s.remove(ctx, im) // or else a sweep will
 			}
@@ -261,7 +261,7 @@ func (s Set) RemoveAll(ctx context.Context) error {
 	return retrying(func() error {
 		_, end, err := s.usage(ctx)
 		if err == nil {
-			err = s.guard(ctx)
+			err = s.check(ctx)
 		}
 		if err != nil {
 			return err
@@ -285,7 +285,7 @@ func (s Set) removeTogether(ctx context.Context, logs []store.Log) error {
 	if err := looking.Wait(); err != nil {
 		return err
 	}
-	if err := s.guard(ctx); err != nil {
+	if err := s.check(ctx); err != nil {
 		return err
 	}
 	for i := range found {

@@ -28,7 +28,7 @@ func (s *Set) HasLeftovers(origin uint64) bool {
 		slices.ContainsFunc(s.versions, func(v Version) bool { return v.Origin < origin })
 }
 
-// DropLeftovers erases those. The origin must be that of the snapshot in the manuscript's file, and the log's guard must
+// DropLeftovers erases those. The origin must be that of the snapshot in the manuscript's file, and the log's check must
 // check that it still is. It usually reads only the last record.
 func (l Log) DropLeftovers(ctx context.Context, origin uint64) error {
 	if sum, err := l.Summary(ctx); err != nil || sum.Count == 0 || sum.origin >= origin {

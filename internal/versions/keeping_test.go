@@ -34,11 +34,11 @@ func TestAnExpiredVersionDoesNotStandInForANewOne(t *testing.T) {
 	}
 }
 
-// The manuscript is deleted just after its first base has passed the guard.
+// The manuscript is deleted just after its first base has passed the check.
 func TestAFirstBaseDoesNotOutliveADeletion(t *testing.T) {
 	ctx, log := t.Context(), Of(new(store.Memory), "novel")
 	errDeleted, deleted := errors.New("deleted"), false
-	guarded := log.Guarded(func(ctx context.Context) error {
+	checked := log.WithCheck(func(ctx context.Context) error {
 		if deleted {
 			return errDeleted
 		}
@@ -46,7 +46,7 @@ func TestAFirstBaseDoesNotOutliveADeletion(t *testing.T) {
 		return log.Clear(ctx)
 	})
 	base := manuscriptlog.Base{Ledger: manuscriptlog.NewLedger(), Text: func() (delta.Delta, error) { return delta.Delta{{Insert: "Confidential."}}, nil }}
-	err := guarded.KeepBases(ctx, []manuscriptlog.Base{base}, noon, time.Hour)
+	err := checked.KeepBases(ctx, []manuscriptlog.Base{base}, noon, time.Hour)
 	if left := must(log.Bases(ctx, noon)); len(left) > 0 || !errors.Is(err, errDeleted) {
 		t.Errorf("keeping it gave %v, and %d bases are left", err, len(left))
 	}

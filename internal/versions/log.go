@@ -21,7 +21,7 @@ type Log struct {
 	store   store.Store
 	log     store.Log
 	compute func(work func() error) error
-	guard   func(context.Context) error // may be nil
+	check   func(context.Context) error // may be nil
 }
 
 // Of returns the log of a manuscript's versions, given the store that holds the manuscript.
@@ -36,10 +36,10 @@ func (l Log) Computing(compute func(work func() error) error) Log {
 	return l
 }
 
-// Guarded returns the same log, but has each change call a function, and give up if that fails. The change is then
+// WithCheck returns the same log, but has each change call a function, and give up if that fails. The change is then
 // saved only if nobody else has written to the log since before that call.
-func (l Log) Guarded(guard func(context.Context) error) Log {
-	l.guard = guard
+func (l Log) WithCheck(check func(context.Context) error) Log {
+	l.check = check
 	return l
 }
 
@@ -244,8 +244,8 @@ func isPart(record store.Record) bool {
 
 // write saves a set, provided that the log still ends with the records from which it was decoded.
 func (l Log) write(ctx context.Context, records []store.Record, s *Set) (err error) {
-	if l.guard != nil {
-		if err := l.guard(ctx); err != nil {
+	if l.check != nil {
+		if err := l.check(ctx); err != nil {
 			return err
 		}
 	}

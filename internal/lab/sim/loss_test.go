@@ -330,7 +330,7 @@ func TestLossSeed(t *testing.T) {
 	}
 }
 
-// pausedLeader tells the story that the guard's fence is for. Of five nodes, only B has acknowledged a write when the
+// pausedLeader tells the story that the restart check's fence is for. Of five nodes, only B has acknowledged a write when the
 // leader pauses. B forgets, and restarts with C and E. Once they have done without the leader, its message reaches D,
 // whose acknowledgement would be the third. Then B, C and E elect one of themselves.
 func pausedLeader(seed uint64) error {
@@ -372,7 +372,7 @@ func pausedLeader(seed uint64) error {
 		for _, h := range restarted {
 			h.start()
 		}
-		for end := w.now + 5*time.Second; slices.ContainsFunc(restarted, guarded); w.pass(time.Millisecond) {
+		for end := w.now + 5*time.Second; slices.ContainsFunc(restarted, checking); w.pass(time.Millisecond) {
 			if w.now > end {
 				w.fail("four nodes of five wait for the fifth: %v", c.unsettled())
 			}
@@ -392,12 +392,12 @@ func pausedLeader(seed uint64) error {
 	})
 }
 
-func guarded(h *host) bool {
+func checking(h *host) bool {
 	problem := h.data.node.Status().Problem
 	return problem == "group 0 is starting" || strings.HasPrefix(problem, "group 0 waits")
 }
 
-func TestTheGuardFencesTheVoterThatItDoesWithout(t *testing.T) {
+func TestTheRestartCheckFencesTheVoterThatItDoesWithout(t *testing.T) {
 	for seed := range uint64(10) {
 		if err := pausedLeader(seed); err != nil {
 			t.Errorf("seed %d: %v", seed, err)

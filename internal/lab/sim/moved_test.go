@@ -202,7 +202,7 @@ func TestAnOldAndDamagedDiskDoesNotReviveAGroupThatRemovedNodesStillHold(t *test
 	})
 }
 
-// One founder is cut off from before the growth, and removed as dead. It has not restarted, so it has no guard.
+// One founder is cut off from before the growth, and removed as dead. It has not restarted, so it has no restart check.
 func TestAFrozenNodeDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
 	isolate := func(c *cluster) {
 		for _, other := range c.nodes {

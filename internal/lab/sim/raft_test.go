@@ -309,7 +309,7 @@ func TestAStoreSeedReplaysExactly(t *testing.T) {
 }
 
 func TestPlantedStoreBugsAreCaught(t *testing.T) {
-	for _, f := range []flaw.Flaw{flaw.NoGuard, flaw.NoFloor, flaw.GuardByQuorum, flaw.AckUnsynced, flaw.StaleReads, flaw.BelieveCommits} {
+	for _, f := range []flaw.Flaw{flaw.NoRestartCheck, flaw.NoFloor, flaw.RestartCheckByQuorum, flaw.AckUnsynced, flaw.StaleReads, flaw.BelieveCommits} {
 		t.Run(string(f), func(t *testing.T) {
 			defer flaw.Plant(t, f)()
 			for seed := range uint64(2000) {

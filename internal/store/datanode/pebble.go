@@ -197,7 +197,7 @@ func (d *disk) Write(changes []raftstore.Change, done func()) {
 				err = errors.Join(err, batch.Set(c.Key, c.Value, nil))
 			}
 		}
-		// Nothing is known about a disk after a failed sync, so the process ends. The guard covers the restart.
+		// Nothing is known about a disk after a failed sync, so the process ends. The restart check covers the restart.
 		if err = errors.Join(err, batch.Commit(pebble.Sync), batch.Close()); err != nil {
 			panic(err)
 		}

@@ -80,7 +80,7 @@ func (n *Node) inspect(cfg raftstore.Config, everyBlock bool) error {
 }
 
 // repair reads the files again after a sign of damage, and sets them aside if it is still there. The node can then
-// start on what was sound. That is safe, as the guard allows for a disk that lacks any of its groups.
+// start on what was sound. That is safe, as the restart check allows for a disk that lacks any of its groups.
 func (n *Node) repair(sign error) error {
 	damage := n.inspect(n.core, true)
 	if damage == nil {

@@ -151,7 +151,7 @@ func (c *inbound) greet(h hello) {
 // hearStranger notes that a node of another cluster runs in a member's place.
 //
 // If that cluster is the older, the member has a disk from before a restore. It then has none of this cluster's data,
-// so the guard need not wait for its report. If that cluster is the newer, it may be this node that has the wrong disk.
+// so the restart check need not wait for its report. If that cluster is the newer, it may be this node that has the wrong disk.
 //
 // An older cluster may also call this node as one that it has removed. Then this one was probably founded by mistake,
 // and takes no new client. If the caller has a leader, and so is no stray old disk, the node stops serving those that it has.

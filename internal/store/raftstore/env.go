@@ -12,7 +12,7 @@
 //	logs.go                   the state machine
 //	storage.go                what is on the disk
 //	salvage.go                what can be saved from a damaged one
-//	guard.go                  why a node with an old disk does no harm
+//	restart_check.go                  why a node with an old disk does no harm
 //	loss.go                   what happens when more than one has forgotten
 //	cluster.go                why a node of another cluster does none either
 //	naming.go                 how a cluster from before there were ids gets one
@@ -84,7 +84,7 @@ const (
 	frameHello  = iota // the first on a connection: the sender and its layout
 	frameStatus        // at every tick
 	frameRaft
-	frameAsk // see guard.go
+	frameAsk // see restart_check.go
 	frameReport
 	framePull // see copy.go
 	frameChunk

@@ -6,7 +6,7 @@ import (
 	"github.com/stetsync/stet/internal/wire"
 )
 
-// This file is about what the guard cannot prevent: a second disk that forgets, and an operator who trusts a disk.
+// This file is about what the restart check cannot prevent: a second disk that forgets, and an operator who trusts a disk.
 // The store then goes on with what is left. But it says so first, and lets no replica of the lost history back in.
 
 // A debt is what a replica knows that its own log lacks. It is on the disk until the log has caught up, since the

@@ -31,7 +31,7 @@ type Config struct {
 	Founders []string
 	// Repairing means that the disks lack groups because they were damaged, so this is certainly no new cluster.
 	Repairing bool
-	// TrustDisk ends the guard without the members that do not answer. It loses writes if the disk has lost any.
+	// TrustDisk ends the restart check without the members that do not answer. It loses writes if the disk has lost any.
 	// So it is off; --trust-disk in cmd/stet says when to set it. See journal/old-disk-guard.md.
 	TrustDisk bool
 	// Unreachable means that the node takes no connections, so no cluster can call it.
@@ -207,7 +207,7 @@ func (n *Node) saveNode(layout *Layout) {
 	n.lanes[Urgent].put(Change{Key: nodeKey, Value: n.encodeNode(layout)})
 }
 
-// saveLayout puts a newer layout on the disk, once no guard needs to know how old the disk was; see elsewhere.
+// saveLayout puts a newer layout on the disk, once no restart check needs to know how old the disk was; see elsewhere.
 func (n *Node) saveLayout() {
 	needsOld := func(g *replica) bool { return g != nil && g.raft == nil && g.remembers() }
 	if !n.unsettled && n.saved != n.layout && n.replicas != nil && !slices.ContainsFunc(n.replicas, needsOld) {
@@ -250,7 +250,7 @@ func (n *Node) loadGroup(group int, v View) error {
 		return fmt.Errorf("%w: group %d has lost its base", store.ErrDamaged, group)
 	}
 	// A founder starts each of its groups in the same state as the others do. If the cluster is not new after all, this
-	// is just the oldest disk that there can be, and the guard deals with it. Once the nodes have changed, no group is new.
+	// is just the oldest disk that there can be, and the restart check deals with it. Once the nodes have changed, no group is new.
 	founding := n.layout.Version == 1 && n.Layout.Shape() == n.layout.Shape() && !n.Repairing
 	if founding && tombstone == nil && slices.Contains(n.Layout.homesOf(group), n.ID) {
 		n.createReplica(group, base{position: position{1, 1}, members: members{index: 1, voters: n.Layout.homesOf(group)}})

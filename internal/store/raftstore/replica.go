@@ -24,7 +24,7 @@ const (
 	behindAfter  = 10 // a follower that takes longer to apply what is committed is not ready
 )
 
-// A replica is one node's part in one group. It is guarded at first (see guard.go), then runs Raft, and ends when it is
+// A replica is one node's part in one group. It is silent at first (see restart_check.go), then runs Raft, and ends when it is
 // dropped. Only in the middle stage is raft set.
 type replica struct {
 	n     *Node
@@ -43,9 +43,9 @@ type replica struct {
 	logs    *logs
 	steps   []step // one for each entry after the base
 
-	raft    *raft.RawNode // nil until the guard has ended
+	raft    *raft.RawNode // nil until the restart check has ended
 	touched bool          // it is in Node.touched
-	guard
+	restartCheck
 	debt
 	requests
 	leading
@@ -381,7 +381,7 @@ func (g *replica) problem() string {
 	case g == nil:
 		return "has not reached this node yet"
 	case g.raft == nil:
-		return g.guardProblem()
+		return g.restartCheckProblem()
 	case g.leader == 0:
 		return "has no leader"
 	case !g.members.votes(g.n.ID) || !g.mayElect(g.end()) || g.applied.term != g.term || g.refilling || g.blankOnDisk:

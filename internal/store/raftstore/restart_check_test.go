@@ -18,7 +18,7 @@ func (e *countingEnv) Random() uint64 { e.drawn++; return e.drawn }
 // Node 1 has just started, and node 4 is a new learner. It has heard of an entry that the voters got after their reports.
 func TestReportsFromDifferentTimesShowNoLoss(t *testing.T) {
 	all := members{index: 2, voters: []uint64{1, 2, 3}, learners: []uint64{4}}
-	n := &Node{env: new(countingEnv), layout: &Layout{Homes: [][]uint64{all.voters}}, loss: lossSuspected} // so the guard goes on
+	n := &Node{env: new(countingEnv), layout: &Layout{Homes: [][]uint64{all.voters}}, loss: lossSuspected} // so the restart check goes on
 	n.ID, n.Logger = 1, slog.New(slog.DiscardHandler)
 	n.replicas, n.tombstones = make([]*replica, 1), make([]members, 1)
 	g := &replica{n: n}
@@ -51,13 +51,13 @@ func TestSalvagedReplicasDoNotWaitForRemovedNodes(t *testing.T) {
 	g := &replica{n: n}
 	g.inquiry = &inquiry{reports: map[uint64]report{4: salvaged, 5: salvaged}}
 	if missing := g.tally().missing; len(missing) > 0 {
-		t.Errorf("the guard waits for %v", missing)
+		t.Errorf("the restart check waits for %v", missing)
 	}
 }
 
 // Nodes 4 and 5 were added and never started. The founders have lost the ends of their logs, and the two have been removed since.
 func TestSalvagedReplicasDoNotWaitForRemovedNodesThatNeverStarted(t *testing.T) {
-	knownbug.Open(t, "YF1", "the guard waits for [4 5]")
+	knownbug.Open(t, "YF1", "the restart check waits for [4 5]")
 	all := members{index: 1, voters: []uint64{1, 2, 3}}
 	layout := func(version uint64, removed bool) *Layout {
 		nodes := []Member{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}, {"d", removed}, {"e", removed}}
@@ -69,6 +69,6 @@ func TestSalvagedReplicasDoNotWaitForRemovedNodesThatNeverStarted(t *testing.T) 
 	g := &replica{n: n}
 	g.applied, g.inquiry = salvaged.applied, &inquiry{reports: map[uint64]report{2: salvaged, 3: salvaged}}
 	if missing := g.tally().missing; len(missing) > 0 {
-		t.Errorf("the guard waits for %v", missing)
+		t.Errorf("the restart check waits for %v", missing)
 	}
 }

@@ -32,7 +32,7 @@ import (
 // The first serves when all start at once. The second serves when one of five is dead, and the third when both happen.
 //
 // The members that it knows of may all have left the group since. Usually they then say so; see elsewhere for when they cannot.
-type guard struct {
+type restartCheck struct {
 	floor   position
 	inquiry *inquiry
 
@@ -129,7 +129,7 @@ func (g *replica) inquire() {
 }
 
 func (n *Node) answerAsk(from *peer, group int, r *wire.Reader) {
-	nonce, guarded, fence := r.Fixed(), r.Bool(), r.Uint()
+	nonce, checking, fence := r.Fixed(), r.Bool(), r.Uint()
 	if n.awaitsAcceptance(group) {
 		return // or the others would go on before the loss has been allowed for
 	}
@@ -143,7 +143,7 @@ func (n *Node) answerAsk(from *peer, group int, r *wire.Reader) {
 	}
 	report := n.report(group)
 	report.fenced = fence > 0 && report.term >= fence
-	if g != nil && guarded && g.leader == n.ID {
+	if g != nil && checking && g.leader == n.ID {
 		report.proof = g.prove(from.id, nonce)
 	}
 	var w wire.Writer
@@ -318,7 +318,7 @@ func (g *replica) elsewhere(t tally) []uint64 {
 		return layout.activeSince(g.n.saved)
 	case slices.ContainsFunc(layout.Active(), g.hasData):
 		return layout.Active()
-	default: // only a removed node has anything, which may have been cut off for any time, and so has no guard
+	default: // only a removed node has anything, which may have been cut off for any time, and so has no restart check
 		return layout.activeSince(new(Layout))
 	}
 }
@@ -375,18 +375,18 @@ func (g *replica) conclude() {
 	}
 	switch {
 	case n.awaitsAcceptance(g.group):
-	case flaw.Planted(flaw.NoGuard):
-		g.endGuard(tally{})
-	case len(t.missing) == 0 || flaw.Planted(flaw.GuardByQuorum) && len(t.missing) <= len(t.members.voters)/2:
-		g.endGuard(t)
+	case flaw.Planted(flaw.NoRestartCheck):
+		g.endRestartCheck(tally{})
+	case len(t.missing) == 0 || flaw.Planted(flaw.RestartCheckByQuorum) && len(t.missing) <= len(t.members.voters)/2:
+		g.endRestartCheck(t)
 	case t.proof.index > 0:
 		t.floor = t.proof
-		g.endGuard(t)
+		g.endRestartCheck(t)
 	case g.mayDoWithout(t):
-		g.endGuard(t)
+		g.endRestartCheck(t)
 	case g.trusted():
 		t.term = n.newHistory(max(t.term, g.term))
-		g.endGuard(t)
+		g.endRestartCheck(t)
 	}
 }
 
@@ -404,7 +404,7 @@ func (g *replica) lowerFloor(t tally) {
 	}
 }
 
-// mayDoWithout reports whether the guard can end without one voter, and takes the steps that lead there.
+// mayDoWithout reports whether the restart check can end without one voter, and takes the steps that lead there.
 //
 // With four or five voters a quorum is three. So besides the absent one and this replica, each quorum has a member
 // that reports, and that has forgotten nothing. Its report covers all that has been committed. That leaves what the
@@ -432,7 +432,7 @@ func (g *replica) mayDoWithout(t tally) bool {
 	})
 }
 
-func (g *replica) endGuard(t tally) {
+func (g *replica) endRestartCheck(t tally) {
 	g.setDebt(debt{refilling: g.blank(), owed: t.committed})
 	if t.term > g.term || g.vote == 0 {
 		g.term, g.vote = max(t.term, g.term), g.n.ID // its vote in this term may have been given already
@@ -443,7 +443,7 @@ func (g *replica) endGuard(t tally) {
 	g.startRaft()
 }
 
-func (g *replica) guardProblem() string {
+func (g *replica) restartCheckProblem() string {
 	if g.inquiry == nil {
 		return "is starting"
 	}

@@ -79,7 +79,7 @@ func TestOldDisk(t *testing.T) {
 	}
 }
 
-// The override does what it says, and shows that the sequence above would lose writes without the guard.
+// The override does what it says, and shows that the sequence above would lose writes without the restart check.
 func TestTrustDisk(t *testing.T) {
 	t.Parallel()
 	c, m := forget(t, false)
