@@ -105,7 +105,7 @@ func (g *replica) tooSoonToHandOver() bool {
 func (g *replica) paceHandOvers() {
 	n := g.n
 	g.nextHandOver = n.ticks + handOverAgain
-	if g.lane == &n.lanes[Urgent] {
+	if g.queue == &n.lanes[Urgent] {
 		n.nextHandOver = n.ticks + handOverEvery + g.logs.bytes[store.Partition]/takeOverRate
 	}
 }

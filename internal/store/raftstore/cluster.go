@@ -80,7 +80,7 @@ func (g *replica) found() bool {
 func (n *Node) unfound() {
 	for group, g := range n.replicas {
 		if g != nil && g.blank() && g.end().index == 1 {
-			g.lane.put(Change{Key: key(group, 0), End: key(group+1, 0)})
+			g.queue.put(Change{Key: key(group, 0), End: key(group+1, 0)})
 			n.replicas[group] = nil
 		}
 	}

@@ -105,9 +105,9 @@ func (c *copyIn) takeChunk(r *wire.Reader) {
 	for r.More() {
 		index, stored := r.Uint(), r.Bytes()
 		r.Require(c.logs.restore(index, stored) == nil)
-		g.lane.put(Change{Key: entryKey(g.group, c.base.generation, index), Value: stored})
+		g.queue.put(Change{Key: entryKey(g.group, c.base.generation, index), Value: stored})
 	}
-	g.lane.whenDurable(c.pull)
+	g.queue.whenDurable(c.pull)
 }
 
 func (c *copyIn) finish() {
@@ -123,7 +123,7 @@ func (c *copyIn) finish() {
 func (g *replica) installCopy() {
 	c := g.copy
 	g.n.Logger.Info("copied a group", "group", g.group, "from", c.offer.GetFrom(), "logs", len(c.logs.byName))
-	g.lane.put(deleteGeneration(g.group, g.base.generation))
+	g.queue.put(deleteGeneration(g.group, g.base.generation))
 	g.startAt(c.base, c.logs)
 	g.agreesWith = historyOf(c.offer.GetTerm())
 	g.saveBase()
@@ -135,7 +135,7 @@ func (g *replica) endCopy() {
 	if g.copy != nil {
 		g.copy.conn.Close()
 		g.copy = nil
-		g.lane.put(deleteGeneration(g.group, g.base.generation+1))
+		g.queue.put(deleteGeneration(g.group, g.base.generation+1))
 	}
 }
 
@@ -171,9 +171,9 @@ func (c *inbound) pull(g *replica) {
 		c.sendChunk(g.group)
 		return
 	}
-	g.lane.whenDurable(func() {
+	g.queue.whenDurable(func() {
 		if !c.copy.closed {
-			c.copy.view = g.lane.disk.View()
+			c.copy.view = g.queue.disk.View()
 			c.sendChunk(g.group)
 		}
 	})

@@ -22,10 +22,10 @@ func (g *replica) setDebt(d debt) {
 	if d != g.debt {
 		refilled := g.refilling && !d.refilling
 		g.debt = d
-		g.lane.put(d.change(g.group))
+		g.queue.put(d.change(g.group))
 		if refilled {
 			g.blankOnDisk = true
-			g.lane.whenDurable(func() { g.blankOnDisk = false })
+			g.queue.whenDurable(func() { g.blankOnDisk = false })
 		}
 	}
 }
@@ -130,7 +130,7 @@ func (g *replica) leaveLostHistory(term uint64) {
 	g.endCopy()
 	g.setLeader(0)
 	g.floor = latest(g.floor, g.end(), position{term: firstTermOf(historyOf(term))})
-	g.lane.put(deleteGeneration(g.group, g.base.generation))
+	g.queue.put(deleteGeneration(g.group, g.base.generation))
 	g.startAt(base{generation: g.base.generation}, newLogs())
 	g.saveBase()
 	g.saveHardState(0)

@@ -73,7 +73,7 @@ type Node struct {
 	ticks         int
 	layout        *Layout
 	saved         *Layout // the one on the disk; see saveLayout
-	lanes         [Lanes]lane
+	lanes         [Lanes]writeQueue
 	replicas      []*replica // by group; nil where it has none
 	tombstones    []members  // by group, where it went when the node dropped its replica
 	touched       []*replica // those that may have work for the Ready loop
@@ -321,7 +321,7 @@ func (n *Node) tick() {
 func (n *Node) fit() bool { return n.ticks >= n.asideUntil && !n.stalled() }
 
 func (n *Node) stalled() bool {
-	return slices.ContainsFunc(n.lanes[:], func(l lane) bool { return l.stalled(n.ticks) })
+	return slices.ContainsFunc(n.lanes[:], func(l writeQueue) bool { return l.stalled(n.ticks) })
 }
 
 // Leads reports whether the node leads a partition.

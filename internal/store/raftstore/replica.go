@@ -29,7 +29,7 @@ const (
 type replica struct {
 	n     *Node
 	group int
-	lane  *lane
+	queue *writeQueue
 
 	// What the disk holds, or soon will. base.index <= applied.index <= end().index. An entry is applied as soon as it is
 	// known to be committed, which on a leader may be before its own disk has it.
@@ -63,7 +63,7 @@ type replica struct {
 }
 
 func (n *Node) newReplica(group int) *replica {
-	g := &replica{n: n, group: group, lane: &n.lanes[n.layout.laneOf(group)]}
+	g := &replica{n: n, group: group, queue: &n.lanes[n.layout.laneOf(group)]}
 	g.log.g = g
 	n.replicas[group] = g
 	return g
@@ -73,7 +73,7 @@ func (n *Node) createReplica(group int, b base) *replica {
 	g := n.newReplica(group)
 	g.startAt(b, newLogs())
 	g.term = b.term
-	g.lane.put(Change{Key: key(group, tagEntry), End: key(group, tagEntry+1)})
+	g.queue.put(Change{Key: key(group, tagEntry), End: key(group, tagEntry+1)})
 	g.saveBase()
 	g.saveHardState(b.index)
 	return g
@@ -86,7 +86,7 @@ func (g *replica) drop(now members) {
 	g.setLeader(0)
 	var tombstone wire.Writer
 	now.write(&tombstone)
-	g.lane.put(Change{Key: key(g.group, 0), End: key(g.group+1, 0)}, Change{Key: key(g.group, tagTombstone), Value: tombstone})
+	g.queue.put(Change{Key: key(g.group, 0), End: key(g.group+1, 0)}, Change{Key: key(g.group, tagTombstone), Value: tombstone})
 	g.n.tombstones[g.group] = now
 	g.raft, g.n.replicas[g.group] = nil, nil
 }
@@ -175,7 +175,7 @@ func (g *replica) stand() {
 // receive takes a message from another member.
 func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
 	bringsData := m.GetType() == pb.MsgSnap || len(m.GetEntries()) > 0 && m.GetType() == pb.MsgApp
-	if bringsData && g.lane.stalled(g.n.ticks) {
+	if bringsData && g.queue.stalled(g.n.ticks) {
 		return // it would only wait in memory, and the leader sends it again
 	}
 	if !g.members.has(m.GetFrom()) && historyOf(m.GetTerm()) < historyOf(g.applied.term) {
@@ -338,7 +338,7 @@ func (g *replica) save(m *pb.Message) {
 			g.send(response) // it only says that raftStorage has the entries
 			continue
 		}
-		g.lane.whenDurable(func() {
+		g.queue.whenDurable(func() {
 			if g.raft != nil {
 				g.send(response)
 			}

@@ -155,7 +155,7 @@ func (n *Node) answerAsk(from *peer, group int, r *wire.Reader) {
 	case n.unnamed():
 		n.lanes[Urgent].whenDurable(send)
 	case report.fenced:
-		g.lane.whenDurable(send)
+		g.queue.whenDurable(send)
 	default:
 		send()
 	}

@@ -229,8 +229,8 @@ func (g *replica) read(q *request) {
 		return
 	}
 	generation := g.base.generation
-	g.lane.whenDurable(func() {
-		view := g.lane.disk.View()
+	g.queue.whenDurable(func() {
+		view := g.queue.disk.View()
 		g.n.env.Go(func() {
 			defer view.Close()
 			var parts [][]byte // a partition's log can be tens of megabytes, so they are joined only once

@@ -133,8 +133,8 @@ func (b base) snapshot() *pb.Snapshot {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: &b.index, Term: &b.term, ConfState: b.members.confState()}}
 }
 
-// A lane gathers all the groups' changes while one write is under way, and makes them the next.
-type lane struct {
+// A writeQueue gathers all the groups' changes while one write is under way, and makes them the next.
+type writeQueue struct {
 	disk    Disk
 	held    bool // nothing may be written yet; see Node.settle
 	changes []Change
@@ -144,12 +144,12 @@ type lane struct {
 	written []func() // waiting for that write
 }
 
-func (l *lane) stalled(now int) bool { return l.writing && now-l.since > stalledDisk }
+func (l *writeQueue) stalled(now int) bool { return l.writing && now-l.since > stalledDisk }
 
-func (l *lane) put(changes ...Change) { l.changes = append(l.changes, changes...) }
+func (l *writeQueue) put(changes ...Change) { l.changes = append(l.changes, changes...) }
 
 // whenDurable calls f, with the node's lock, once all the changes so far are synced.
-func (l *lane) whenDurable(f func()) {
+func (l *writeQueue) whenDurable(f func()) {
 	switch {
 	case len(l.changes) > 0:
 		l.waiting = append(l.waiting, f)
@@ -161,7 +161,7 @@ func (l *lane) whenDurable(f func()) {
 }
 
 // write starts the next write, if it can.
-func (n *Node) write(l *lane) {
+func (n *Node) write(l *writeQueue) {
 	if l.writing || l.held || len(l.changes) == 0 {
 		return
 	}
@@ -209,14 +209,14 @@ func (g *replica) startAt(b base, state *logs) {
 	}
 }
 
-func (g *replica) saveBase() { g.lane.put(Change{Key: key(g.group, tagBase), Value: g.base.encode()}) }
+func (g *replica) saveBase() { g.queue.put(Change{Key: key(g.group, tagBase), Value: g.base.encode()}) }
 
 func (g *replica) saveHardState(commit uint64) {
 	var w wire.Writer
 	w.Uint(g.term)
 	w.Uint(g.vote)
 	w.Uint(commit)
-	g.lane.put(Change{Key: key(g.group, tagHardState), Value: w})
+	g.queue.put(Change{Key: key(g.group, tagHardState), Value: w})
 }
 
 // saveEntries adds entries to the Raft log, in place of any at or after their indexes.
@@ -224,10 +224,10 @@ func (g *replica) saveEntries(entries []*pb.Entry) {
 	before := g.end().index
 	must(g.log.Append(entries))
 	for _, e := range entries {
-		g.lane.put(Change{Key: entryKey(g.group, g.base.generation, e.GetIndex()), Value: encodeEntry(e)})
+		g.queue.put(Change{Key: entryKey(g.group, g.base.generation, e.GetIndex()), Value: encodeEntry(e)})
 	}
 	for index := g.end().index + 1; index <= before; index++ {
-		g.lane.put(Change{Key: entryKey(g.group, g.base.generation, index)})
+		g.queue.put(Change{Key: entryKey(g.group, g.base.generation, index)})
 	}
 }
 
@@ -248,7 +248,7 @@ func (g *replica) truncate(index uint64) {
 	passed := g.steps[:index-g.base.index]
 	for _, s := range passed {
 		for _, needless := range s.garbage {
-			g.lane.put(Change{Key: entryKey(g.group, g.base.generation, needless)})
+			g.queue.put(Change{Key: entryKey(g.group, g.base.generation, needless)})
 		}
 	}
 	last := passed[len(passed)-1]
@@ -297,7 +297,7 @@ func (g *replica) load(v View, storedBase []byte) error {
 		must(err)
 		g.apply(entries)
 	}
-	g.lane.put(deleteGeneration(g.group, generation+1)) // a copy may have been cut short
+	g.queue.put(deleteGeneration(g.group, generation+1)) // a copy may have been cut short
 	return g.loadLoggedLayout(v)
 }
 
