@@ -248,7 +248,7 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 	if addsThreads {
 		base := u.Base
 		if p.replaces || base.Manuscript != "" && !base.IsOf(r.name) {
-			base = document.Base{}
+			base = document.ExportedComments{}
 		}
 		leaveTraces := func(sender *virtualLaptop) error {
 			if !noted {

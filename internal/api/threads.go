@@ -82,7 +82,7 @@ func (a *API) watchErasures(ctx context.Context, r *request, book *manuscriptlog
 
 // storeThreads adds to the manuscript's comments what a file's have gained since a base. A deletion may overtake it, so it
 // asks stillMeant before it makes the comments, and again once it has joined them. It calls beforeSending with the laptop that has made the edit.
-func (a *API) storeThreads(ctx context.Context, r *request, file *document.Document, base document.Base, stillMeant func() error, beforeSending func(*virtualLaptop) error) error {
+func (a *API) storeThreads(ctx context.Context, r *request, file *document.Document, base document.ExportedComments, stillMeant func() error, beforeSending func(*virtualLaptop) error) error {
 	if !r.mayWriteThreads() {
 		file.Lost.Add("what the comments say was left out, since the token may not write " + comments[1:])
 		return nil

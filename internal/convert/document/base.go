@@ -12,9 +12,9 @@ import (
 	"github.com/stetsync/stet/delta"
 )
 
-// A Base says which comments a file had when it was exported, as its Version does for the text. Only what differs from
-// that is the file's own change. It holds none of their words. The zero Base means that the file does not say.
-type Base struct {
+// ExportedComments say which comments a file had when it was exported, as its Version does for the text. Only what differs from
+// that is the file's own change. It holds none of their words. The zero value means that the file does not say.
+type ExportedComments struct {
 	Manuscript string        `json:"of"` // a hash of its name
 	Threads    []ThreadState `json:"threads,omitempty"`
 }
@@ -33,12 +33,12 @@ type RemarkState struct {
 }
 
 // BaseOf returns the Base of a file of a manuscript that has some threads.
-func BaseOf(manuscript string, threads []Thread) Base {
-	return Base{NewID(manuscript), statesOf(threads)}
+func BaseOf(manuscript string, threads []Thread) ExportedComments {
+	return ExportedComments{NewID(manuscript), statesOf(threads)}
 }
 
 // IsOf reports whether the file was exported from a manuscript of some name.
-func (b Base) IsOf(manuscript string) bool { return b.Manuscript == NewID(manuscript) }
+func (b ExportedComments) IsOf(manuscript string) bool { return b.Manuscript == NewID(manuscript) }
 
 func statesOf(threads []Thread) (states []ThreadState) {
 	for _, t := range threads {
@@ -52,7 +52,7 @@ func statesOf(threads []Thread) (states []ThreadState) {
 }
 
 // Encode writes a Base in letters and digits that any file can hold.
-func (b Base) Encode() string {
+func (b ExportedComments) Encode() string {
 	if b.Manuscript == "" {
 		return ""
 	}
@@ -60,11 +60,11 @@ func (b Base) Encode() string {
 	return base64.RawURLEncoding.EncodeToString(written)
 }
 
-// DecodeBase is the inverse of Encode. What is damaged says nothing.
-func DecodeBase(encoded string) (b Base) {
+// DecodeExportedComments is the inverse of Encode. What is damaged says nothing.
+func DecodeExportedComments(encoded string) (b ExportedComments) {
 	written, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err != nil || json.Unmarshal(written, &b) != nil {
-		return Base{}
+		return ExportedComments{}
 	}
 	b.Threads = slices.DeleteFunc(b.Threads, func(t ThreadState) bool { return len(t.Remarks) == 0 })
 	return b

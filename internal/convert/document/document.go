@@ -17,7 +17,7 @@ type Document struct {
 	Version string            // of the manuscript, if the file says
 	Images  map[string][]byte // by src; an image that is not here is only referred to
 	Threads []Thread          // of the comments
-	Base    Base              // of the threads, if the file says
+	Base    ExportedComments  // of the threads, if the file says
 	Earlier []Trace           // of the files with its Version that have been imported
 	Lost    Losses            // in reading or writing the file
 

@@ -80,7 +80,7 @@ func (d *Document) earlierValues() map[uint64][]uint64 {
 }
 
 // NewTraces returns what the file has changed since a base, apart from what Earlier has.
-func (d *Document) NewTraces(base Base) (traces []Trace) {
+func (d *Document) NewTraces(base ExportedComments) (traces []Trace) {
 	left := map[Trace]bool{}
 	for _, trace := range d.Earlier {
 		left[trace] = true
@@ -152,10 +152,10 @@ func (d *Document) MatchEarlier(known []Thread) {
 
 // WithEarlier returns a base that also has those of the file's changes which an earlier file has made. It lists the
 // ones that the known threads have lost since.
-func (d *Document) WithEarlier(base Base, known []Thread) Base {
+func (d *Document) WithEarlier(base ExportedComments, known []Thread) ExportedComments {
 	values := d.earlierValues()
 	before, present := byID(base.Threads), byID(statesOf(known))
-	updated := Base{Manuscript: base.Manuscript}
+	updated := ExportedComments{Manuscript: base.Manuscript}
 	for i, mine := range statesOf(d.Threads) {
 		was, now := before[mine.ID], present[mine.ID]
 		was.ID, was.Remarks = mine.ID, slices.Clone(was.Remarks)

@@ -88,11 +88,11 @@ func (r Remark) key() string { return NewID(r.By, "\x00", strings.Fields(r.Text)
 // NewLines returns the lines to add to a manuscript of comments, so that it has all that some threads from a file say.
 // It takes nothing away, and does not resolve a thread that has a reply which the file lacks.
 func NewLines(known, threads []Thread, importer string, now time.Time) string {
-	return Base{}.NewLines(known, threads, importer, now)
+	return ExportedComments{}.NewLines(known, threads, importer, now)
 }
 
 // NewLines is the function of that name for only what the file has changed since its base.
-func (b Base) NewLines(known, threads []Thread, importer string, now time.Time) string {
+func (b ExportedComments) NewLines(known, threads []Thread, importer string, now time.Time) string {
 	before, present := byID(b.Threads), byID(statesOf(known))
 	var out strings.Builder
 	encoder := json.NewEncoder(&out)

@@ -45,13 +45,13 @@ func Version(file []byte) string {
 	return values[versionProperty]
 }
 
-func (a *archive) base() document.Base {
+func (a *archive) base() document.ExportedComments {
 	values, _ := a.properties()
 	var encoded strings.Builder
 	for n := 1; values[baseProperty+strconv.Itoa(n)] != ""; n++ {
 		encoded.WriteString(values[baseProperty+strconv.Itoa(n)])
 	}
-	return document.DecodeBase(encoded.String())
+	return document.DecodeExportedComments(encoded.String())
 }
 
 // stampXML returns the properties for a version and an encoded base, with ids from some number on.

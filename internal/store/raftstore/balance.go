@@ -117,7 +117,7 @@ func (g *replica) paceHandOvers() {
 func (g *replica) noteRival(m *pb.Message) {
 	homes, from := g.n.layout.homesOf(g.group), m.GetFrom()
 	place := slices.Index(homes, from)
-	keptUp := m.GetIndex() >= g.base.index && m.GetLogTerm() == g.end().term
+	keptUp := m.GetIndex() >= g.snapshotMeta.index && m.GetLogTerm() == g.end().term
 	if from != g.lastLeader && keptUp && place >= 0 && place < slices.Index(homes, g.n.ID) {
 		g.rival = from
 	}

@@ -28,7 +28,7 @@ type copyIn struct {
 	conn  transport.Conn
 	offer *pb.Message // the latest that told it to copy
 	heard int         // the tick
-	base  base
+	base  snapshotMeta
 	logs  *logs
 }
 
@@ -96,8 +96,8 @@ func (c *copyIn) Receive(msg []byte) time.Duration {
 // takeChunk reads the base, and some entries. The last chunk has none.
 func (c *copyIn) takeChunk(r *wire.Reader) {
 	g := c.g
-	c.heard, c.base = g.n.ticks, readBase(r)
-	c.base.generation = g.base.generation + 1
+	c.heard, c.base = g.n.ticks, readSnapshotMeta(r)
+	c.base.generation = g.snapshotMeta.generation + 1
 	if r.Err == nil && !r.More() {
 		c.finish()
 		return
@@ -123,10 +123,10 @@ func (c *copyIn) finish() {
 func (g *replica) installCopy() {
 	c := g.copy
 	g.n.Logger.Info("copied a group", "group", g.group, "from", c.offer.GetFrom(), "logs", len(c.logs.byName))
-	g.queue.put(deleteGeneration(g.group, g.base.generation))
+	g.queue.put(deleteGeneration(g.group, g.snapshotMeta.generation))
 	g.startAt(c.base, c.logs)
 	g.agreesWith = historyOf(c.offer.GetTerm())
-	g.saveBase()
+	g.saveSnapshotMeta()
 	g.saveHardState(c.base.index)
 }
 
@@ -135,13 +135,13 @@ func (g *replica) endCopy() {
 	if g.copy != nil {
 		g.copy.conn.Close()
 		g.copy = nil
-		g.queue.put(deleteGeneration(g.group, g.base.generation+1))
+		g.queue.put(deleteGeneration(g.group, g.snapshotMeta.generation+1))
 	}
 }
 
 // A copyOut is the leader's side.
 type copyOut struct {
-	base   base
+	base   snapshotMeta
 	view   View   // nil until the base is on the disk, while a chunk is being read, and once it is closed
 	next   uint64 // the index to go on from
 	digest uint64 // of the records so far
@@ -151,10 +151,10 @@ type copyOut struct {
 
 func (c *inbound) pull(g *replica) {
 	n := c.n
-	if g != nil && g.leader == n.ID && c.copy == nil && !g.base.members.has(c.peer.id) && n.ticks >= g.keepUntil {
+	if g != nil && g.leader == n.ID && c.copy == nil && !g.snapshotMeta.members.has(c.peer.id) && n.ticks >= g.keepUntil {
 		g.truncate(g.members.index) // the library takes only a snapshot that has the follower as a member
 	}
-	if g == nil || c.copy == nil && !g.base.members.has(c.peer.id) {
+	if g == nil || c.copy == nil && !g.snapshotMeta.members.has(c.peer.id) {
 		c.copy = &copyOut{closed: true}
 		c.conn.Close()
 		return
@@ -164,7 +164,7 @@ func (c *inbound) pull(g *replica) {
 	}
 	c.copy.heard = n.ticks
 	if n.ticks >= g.keepUntil {
-		g.keepFrom = g.base.index
+		g.keepFrom = g.snapshotMeta.index
 	}
 	g.keepUntil = n.ticks + copyPatience/4
 	if c.copy.view != nil {
@@ -206,13 +206,13 @@ func (c *inbound) sendChunk(group int) {
 var errDropped = errors.New("the replica has been dropped")
 
 func (out *copyOut) read(v View, group int) ([]byte, error) {
-	stored, err := v.Get(key(group, tagBase))
+	stored, err := v.Get(key(group, tagSnapshotMeta))
 	if err != nil {
 		return nil, err
 	} else if stored == nil {
 		return nil, errDropped
 	}
-	out.base = readBase(&wire.Reader{Rest: stored})
+	out.base = readSnapshotMeta(&wire.Reader{Rest: stored})
 	chunk := wire.Writer(stored)
 	generation := out.base.generation
 	err = v.Scan(entryKey(group, generation, out.next), entryKey(group, generation, out.base.index+1), func(key, entry []byte) bool {

@@ -17,7 +17,7 @@ func sampleChanges() []Change {
 	n := &Node{Config: Config{ID: 2}, replicas: make([]*replica, layout.groups())}
 	layout.Cluster = 12
 	n.adopt(layout)
-	g := n.createReplica(1, base{position: position{3, 7}, generation: 2, members: members{5, []uint64{1, 2}, []uint64{3}}, digest: 9})
+	g := n.createReplica(1, snapshotMeta{position: position{3, 7}, generation: 2, members: members{5, []uint64{1, 2}, []uint64{3}}, digest: 9})
 	c := command{op: opAppend, log: store.Log{Kind: store.Partition, Name: "1"}, pos: store.Pos{Number: 4, Sum: 6}, data: []byte("data")}
 	proposal := append(binary.LittleEndian.AppendUint64(nil, 11), c.encode()...)
 	g.saveEntries([]*pb.Entry{{Index: new(uint64(8)), Term: new(uint64(3)), Data: proposal}})
@@ -53,7 +53,7 @@ func FuzzDecoders(f *testing.F) {
 	}
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		readLayout(&wire.Reader{Rest: data})
-		readBase(&wire.Reader{Rest: data})
+		readSnapshotMeta(&wire.Reader{Rest: data})
 		_, _, _, _ = readNode(data)
 		readHello(&wire.Reader{Rest: data})
 		readReport(&wire.Reader{Rest: data})

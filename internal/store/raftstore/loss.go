@@ -130,9 +130,9 @@ func (g *replica) leaveLostHistory(term uint64) {
 	g.endCopy()
 	g.setLeader(0)
 	g.floor = latest(g.floor, g.end(), position{term: firstTermOf(historyOf(term))})
-	g.queue.put(deleteGeneration(g.group, g.base.generation))
-	g.startAt(base{generation: g.base.generation}, newLogs())
-	g.saveBase()
+	g.queue.put(deleteGeneration(g.group, g.snapshotMeta.generation))
+	g.startAt(snapshotMeta{generation: g.snapshotMeta.generation}, newLogs())
+	g.saveSnapshotMeta()
 	g.saveHardState(0)
 	g.setDebt(debt{refilling: true})
 	g.acked = position{}

@@ -232,7 +232,7 @@ func LayoutOf(identity []byte) *Layout {
 }
 
 func (n *Node) loadGroup(group int, v View) error {
-	storedBase, err := v.Get(key(group, tagBase))
+	storedBase, err := v.Get(key(group, tagSnapshotMeta))
 	tombstone, err2 := v.Get(key(group, tagTombstone))
 	if err := cmp.Or(err, err2); err != nil {
 		return err
@@ -253,7 +253,7 @@ func (n *Node) loadGroup(group int, v View) error {
 	// is just the oldest disk that there can be, and the restart check deals with it. Once the nodes have changed, no group is new.
 	founding := n.layout.Version == 1 && n.Layout.Shape() == n.layout.Shape() && !n.Repairing
 	if founding && tombstone == nil && slices.Contains(n.Layout.homesOf(group), n.ID) {
-		n.createReplica(group, base{position: position{1, 1}, members: members{index: 1, voters: n.Layout.homesOf(group)}})
+		n.createReplica(group, snapshotMeta{position: position{1, 1}, members: members{index: 1, voters: n.Layout.homesOf(group)}})
 	}
 	return nil
 }

@@ -271,7 +271,7 @@ func (c *inbound) handleGroup(kind byte, group int, r *wire.Reader) {
 			return
 		}
 		if g == nil && (m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgPreVote) {
-			g = n.createReplica(group, base{})
+			g = n.createReplica(group, snapshotMeta{})
 		}
 		if g != nil && g.raft != nil {
 			g.receive(m, senderBase, senderCommit)

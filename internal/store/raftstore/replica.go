@@ -33,9 +33,9 @@ type replica struct {
 
 	// What the disk holds, or soon will. base.index <= applied.index <= end().index. An entry is applied as soon as it is
 	// known to be committed, which on a leader may be before its own disk has it.
-	term, vote uint64
-	log        raftStorage
-	base       base
+	term, vote   uint64
+	log          raftStorage
+	snapshotMeta snapshotMeta
 
 	// The state at the last entry applied.
 	applied position
@@ -69,12 +69,12 @@ func (n *Node) newReplica(group int) *replica {
 	return g
 }
 
-func (n *Node) createReplica(group int, b base) *replica {
+func (n *Node) createReplica(group int, b snapshotMeta) *replica {
 	g := n.newReplica(group)
 	g.startAt(b, newLogs())
 	g.term = b.term
 	g.queue.put(Change{Key: key(group, tagEntry), End: key(group, tagEntry+1)})
-	g.saveBase()
+	g.saveSnapshotMeta()
 	g.saveHardState(b.index)
 	return g
 }
@@ -239,7 +239,7 @@ func (g *replica) send(m *pb.Message) {
 	}
 	var w wire.Writer
 	w.Int(g.group)
-	w.Uint(g.base.index)
+	w.Uint(g.snapshotMeta.index)
 	w.Uint(g.applied.index)
 	w, err := proto.MarshalOptions{}.MarshalAppend(w, m)
 	must(err)

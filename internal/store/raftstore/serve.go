@@ -228,7 +228,7 @@ func (g *replica) read(q *request) {
 		q.reply(done, leader)
 		return
 	}
-	generation := g.base.generation
+	generation := g.snapshotMeta.generation
 	g.queue.whenDurable(func() {
 		view := g.queue.disk.View()
 		g.n.env.Go(func() {
@@ -270,7 +270,7 @@ func fetch(v View, key []byte, want uint64) ([]byte, error) {
 // failRead handles a record that could not be fetched. That is damage, unless it has been trimmed since the read began.
 func (g *replica) failRead(q *request, generation uint32, number uint64, err error) {
 	q.reply(elsewhere, 0)
-	if g.n.replicas[g.group] == g && g.base.generation == generation && g.logs.byName[q.command.log].first <= number {
+	if g.n.replicas[g.group] == g && g.snapshotMeta.generation == generation && g.logs.byName[q.command.log].first <= number {
 		g.n.readFailed(fmt.Errorf("group %d: %w", g.group, err))
 	}
 }

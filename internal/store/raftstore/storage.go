@@ -22,11 +22,11 @@ import (
 //	entry    append x   append y   | no-op    trim x         append z
 //	                             base = 4
 const (
-	tagBase      = 'b'
-	tagEntry     = 'e'
-	tagHardState = 'h'
-	tagDebt      = 'o' // see debt
-	tagTombstone = 't' // the members that were last heard of, when this node dropped its replica
+	tagSnapshotMeta = 'b'
+	tagEntry        = 'e'
+	tagHardState    = 'h'
+	tagDebt         = 'o' // see debt
+	tagTombstone    = 't' // the members that were last heard of, when this node dropped its replica
 )
 
 // nodeKey holds the format, the node's id and the layout, on the urgent disk.
@@ -108,15 +108,15 @@ func (m members) write(w *wire.Writer) {
 
 func readMembers(r *wire.Reader) members { return members{r.Uint(), readIDs(r), readIDs(r)} }
 
-// A base describes a group's state at the point where its Raft log starts.
-type base struct {
+// A snapshotMeta describes a group's state at the point where its Raft log starts.
+type snapshotMeta struct {
 	position
 	generation uint32 // of the entries' keys; a copy from another node is written under the next
 	members    members
 	digest     uint64
 }
 
-func (b base) encode() []byte {
+func (b snapshotMeta) encode() []byte {
 	var w wire.Writer
 	b.position.write(&w)
 	w.Uint32(b.generation)
@@ -125,11 +125,11 @@ func (b base) encode() []byte {
 	return w
 }
 
-func readBase(r *wire.Reader) base {
-	return base{readPosition(r), r.Uint32(), readMembers(r), r.Fixed()}
+func readSnapshotMeta(r *wire.Reader) snapshotMeta {
+	return snapshotMeta{readPosition(r), r.Uint32(), readMembers(r), r.Fixed()}
 }
 
-func (b base) snapshot() *pb.Snapshot {
+func (b snapshotMeta) snapshot() *pb.Snapshot {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: &b.index, Term: &b.term, ConfState: b.members.confState()}}
 }
 
@@ -186,7 +186,7 @@ type raftStorage struct {
 	g *replica
 }
 
-func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.g.base.snapshot(), nil }
+func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.g.snapshotMeta.snapshot(), nil }
 
 func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	g := s.g
@@ -201,15 +201,17 @@ func (g *replica) end() position {
 }
 
 // startAt empties the Raft log, and makes a snapshot the replica's state.
-func (g *replica) startAt(b base, state *logs) {
-	g.base, g.applied, g.members, g.logs, g.steps = b, b.position, b.members, state, nil
+func (g *replica) startAt(b snapshotMeta, state *logs) {
+	g.snapshotMeta, g.applied, g.members, g.logs, g.steps = b, b.position, b.members, state, nil
 	g.log.MemoryStorage = raft.NewMemoryStorage()
 	if b.index > 0 {
 		must(g.log.ApplySnapshot(b.snapshot()))
 	}
 }
 
-func (g *replica) saveBase() { g.queue.put(Change{Key: key(g.group, tagBase), Value: g.base.encode()}) }
+func (g *replica) saveSnapshotMeta() {
+	g.queue.put(Change{Key: key(g.group, tagSnapshotMeta), Value: g.snapshotMeta.encode()})
+}
 
 func (g *replica) saveHardState(commit uint64) {
 	var w wire.Writer
@@ -224,10 +226,10 @@ func (g *replica) saveEntries(entries []*pb.Entry) {
 	before := g.end().index
 	must(g.log.Append(entries))
 	for _, e := range entries {
-		g.queue.put(Change{Key: entryKey(g.group, g.base.generation, e.GetIndex()), Value: encodeEntry(e)})
+		g.queue.put(Change{Key: entryKey(g.group, g.snapshotMeta.generation, e.GetIndex()), Value: encodeEntry(e)})
 	}
 	for index := g.end().index + 1; index <= before; index++ {
-		g.queue.put(Change{Key: entryKey(g.group, g.base.generation, index)})
+		g.queue.put(Change{Key: entryKey(g.group, g.snapshotMeta.generation, index)})
 	}
 }
 
@@ -242,21 +244,21 @@ type step struct {
 
 // truncate moves the base forward to an applied entry, and deletes what was garbage by then.
 func (g *replica) truncate(index uint64) {
-	if index <= g.base.index {
+	if index <= g.snapshotMeta.index {
 		return
 	}
-	passed := g.steps[:index-g.base.index]
+	passed := g.steps[:index-g.snapshotMeta.index]
 	for _, s := range passed {
 		for _, needless := range s.garbage {
-			g.queue.put(Change{Key: entryKey(g.group, g.base.generation, needless)})
+			g.queue.put(Change{Key: entryKey(g.group, g.snapshotMeta.generation, needless)})
 		}
 	}
 	last := passed[len(passed)-1]
 	term, _ := g.log.Term(index)
-	g.base = base{position{term, index}, g.base.generation, last.members, last.digest}
+	g.snapshotMeta = snapshotMeta{position{term, index}, g.snapshotMeta.generation, last.members, last.digest}
 	g.steps = slices.Delete(g.steps, 0, len(passed))
 	must(g.log.Compact(index))
-	g.saveBase()
+	g.saveSnapshotMeta()
 }
 
 // load reads a replica from the disk, and checks that nothing is missing.
@@ -268,14 +270,14 @@ func (g *replica) load(v View, storedBase []byte) error {
 	}
 	g.debt = readDebt(&wire.Reader{Rest: storedDebt})
 	r, h := &wire.Reader{Rest: storedBase}, &wire.Reader{Rest: hardState}
-	g.startAt(readBase(r), newLogs())
+	g.startAt(readSnapshotMeta(r), newLogs())
 	g.term, g.vote = h.Uint(), h.Uint()
 	commit := h.Uint()
 
-	generation, damage := g.base.generation, cmp.Or(r.Done(), h.Done())
+	generation, damage := g.snapshotMeta.generation, cmp.Or(r.Done(), h.Done())
 	err = v.Scan(entryKey(g.group, generation, 0), entryKey(g.group, generation+1, 0), func(key, stored []byte) bool {
 		index := indexOf(key)
-		if index <= g.base.index {
+		if index <= g.snapshotMeta.index {
 			damage = cmp.Or(damage, g.logs.restore(index, stored))
 		} else if e, err := readEntry(index, stored); err != nil || index != g.end().index+1 || e.GetTerm() < g.end().term {
 			damage = fmt.Errorf("entry %d is out of place", index)
@@ -289,11 +291,11 @@ func (g *replica) load(v View, storedBase []byte) error {
 		return err
 	case damage != nil:
 		return fmt.Errorf("%w: group %d: %v", store.ErrDamaged, g.group, damage)
-	case g.logs.digest != g.base.digest || commit > g.end().index:
+	case g.logs.digest != g.snapshotMeta.digest || commit > g.end().index:
 		return fmt.Errorf("%w: group %d lacks some of its entries", store.ErrDamaged, g.group)
 	}
-	if commit > g.base.index {
-		entries, err := g.log.Entries(g.base.index+1, commit+1, 1<<62)
+	if commit > g.snapshotMeta.index {
+		entries, err := g.log.Entries(g.snapshotMeta.index+1, commit+1, 1<<62)
 		must(err)
 		g.apply(entries)
 	}
@@ -308,7 +310,7 @@ func (g *replica) loadLoggedLayout(v View) error {
 		return nil
 	}
 	last := held.records[len(held.records)-1]
-	data, err := fetch(v, entryKey(g.group, g.base.generation, last.index), last.sum)
+	data, err := fetch(v, entryKey(g.group, g.snapshotMeta.generation, last.index), last.sum)
 	if err == nil {
 		g.n.adoptLogged(data)
 	}
