@@ -72,12 +72,12 @@ func Write(d *document.Document) []byte {
 	}
 	w.ranges = findRanges(stories, d)
 	main := &part{}
-	w.flow(main, body.Content, place{})
+	w.flow(main, body.Content, nesting{})
 	return w.pack(main)
 }
 
-// A place is what the containers around a block mean for its paragraph.
-type place struct {
+// A nesting is what the containers around a block mean for its paragraph.
+type nesting struct {
 	quoted bool
 	depth  int    // in lists
 	bullet int    // the list whose bullet or number the next paragraph gets, or 0 if it continues an item
@@ -89,11 +89,11 @@ type place struct {
 // A flat is a block or a table, with its place.
 type flat struct {
 	*blocks.Node
-	place
+	nesting
 }
 
 // flatten lists the paragraphs and tables in some blocks. Word has no other containers.
-func (w *writer) flatten(nodes []*blocks.Node, at *place, out []flat) []flat {
+func (w *writer) flatten(nodes []*blocks.Node, at *nesting, out []flat) []flat {
 	for _, n := range nodes {
 		inner := *at
 		switch {
@@ -129,7 +129,7 @@ func (w *writer) flatten(nodes []*blocks.Node, at *place, out []flat) []flat {
 	return out
 }
 
-func (w *writer) flattenList(list *blocks.Node, at place, out []flat) []flat {
+func (w *writer) flattenList(list *blocks.Node, at nesting, out []flat) []flat {
 	at.depth++
 	if at.depth > bodyLevel {
 		w.Lost.Add("lists that nest more than 9 deep were flattened")
@@ -159,7 +159,7 @@ func blocksIn(n *blocks.Node) []*blocks.Node {
 }
 
 // flow writes the blocks of the body, a footnote or a cell.
-func (w *writer) flow(p *part, nodes []*blocks.Node, at place) {
+func (w *writer) flow(p *part, nodes []*blocks.Node, at nesting) {
 	flats := w.flatten(nodes, &at, nil)
 	isTable := func(i int) bool { return flats[i].Type == "table" && flats[i].IsContainer() }
 	// A whole footnote is tracked on its first block here, and on the mark of its last paragraph in Word.
@@ -352,7 +352,7 @@ func (w *writer) cell(p *part, cell blocks.Cell, inNote bool) {
 	}
 	p.printf("</w:tcPr>")
 	if cell.Node != nil {
-		w.flow(p, blocksIn(cell.Node), place{align: cell.Attrs.String("align"), inNote: inNote})
+		w.flow(p, blocksIn(cell.Node), nesting{align: cell.Attrs.String("align"), inNote: inNote})
 	} else {
 		p.printf("<w:p/>")
 	}

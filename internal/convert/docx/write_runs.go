@@ -180,7 +180,7 @@ func (w *writer) footnote(id string, inNote bool) string {
 	number := w.ids
 	w.footnotes.printf(`<w:footnote w:id="%d">`, number)
 	w.footnotes.opening = `<w:r>` + style + `<w:footnoteRef/></w:r><w:r><w:t xml:space="preserve"> </w:t></w:r>`
-	w.flow(w.footnotes, note.Content, place{inNote: true, isNote: true})
+	w.flow(w.footnotes, note.Content, nesting{inNote: true, isNote: true})
 	w.footnotes.printf("</w:footnote>")
 	return fmt.Sprintf(`<w:r>%s<w:footnoteReference w:id="%d"/></w:r>`, style, number)
 }
