@@ -69,7 +69,7 @@ func (a *API) storeImage(ctx context.Context, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	err = a.server.Images(name).During(age).Guarded(func(ctx context.Context) error { return a.mustExist(ctx, name) }).Put(ctx, data)
+	err = a.server.Images(name).During(age).WithCheck(func(ctx context.Context) error { return a.mustExist(ctx, name) }).Put(ctx, data)
 	if err == nil {
 		account.Store(len(data))
 	}
