@@ -112,6 +112,6 @@ func documentOf(ctx context.Context, excerpt backup.Excerpt) (*document.Document
 		}
 		doc.Threads = document.ReadThreads(state.Doc.Text())
 	}
-	doc.Base = document.BaseOf(manuscript.Name, document.Anchored(doc.Threads, doc.Text))
+	doc.Exported = document.ExportedCommentsOf(manuscript.Name, document.Anchored(doc.Threads, doc.Text))
 	return doc, nil
 }

@@ -180,7 +180,7 @@ func (a *API) render(r *request, format *convert.Format, file *document.Document
 		if file.Threads, err = a.readThreads(r.ctx, r); err != nil {
 			return nil, err
 		}
-		file.Base = document.BaseOf(r.name, document.Anchored(file.Threads, file.Text))
+		file.Exported = document.ExportedCommentsOf(r.name, document.Anchored(file.Threads, file.Text))
 		if !r.mayUseThreads(auth.Read) && len(document.CommentsIn(file.Text)) > 0 {
 			file.Lost.Add("the comments were left out, since the token may not read them")
 		}

@@ -179,7 +179,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 		if err := u.format.MatchThreads(u.Document, current, u.threads); err != nil {
 			return result, err
 		}
-		if err := recallBase(r, u, current, rec.set); err != nil {
+		if err := recallExported(r, u, current, rec.set); err != nil {
 			return result, err
 		}
 	}
@@ -219,7 +219,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 	}
 	result.Length = v.Doc().Len()
 	result.Version = freshStamp(rec.set, p.body.Digest())
-	result.Comments = u.Base.Encode()
+	result.Comments = u.Exported.Encode()
 	result.Lost = u.Lost.Lines()
 	return result, nil
 }
@@ -246,7 +246,7 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 		return imageError(err)
 	}
 	if addsThreads {
-		base := u.Base
+		base := u.Exported
 		if p.replaces || base.Manuscript != "" && !base.IsOf(r.name) {
 			base = document.ExportedComments{}
 		}
@@ -266,7 +266,7 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 		}
 	}
 	if u.format.HoldsThreads && r.mayWriteThreads() {
-		u.Base = document.BaseOf(r.name, u.Threads)
+		u.Exported = document.ExportedCommentsOf(r.name, u.Threads)
 	}
 	v.Leave()
 	// A repeat has found all of its body's changes in the text, even if the ledger has forgotten the attempt that made them.

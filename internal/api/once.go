@@ -94,7 +94,7 @@ func (a *API) recordOf(ctx context.Context, name string, u upload, l *manuscript
 	if err != nil {
 		return nil, err
 	}
-	rec := &importRecord{set: set, key: fmt.Sprintln(u.Version, u.Text.Digest(), hashOf(u.Threads, u.Base))}
+	rec := &importRecord{set: set, key: fmt.Sprintln(u.Version, u.Text.Digest(), hashOf(u.Threads, u.Exported))}
 	if u.Version == "" {
 		rec.key += fmt.Sprint(l.Origin) // the same file may start the next manuscript of this name
 	}

@@ -41,17 +41,17 @@ func (a *API) readThreads(ctx context.Context, r *request) ([]document.Thread, e
 	return document.ReadSignedThreads(r.name+comments, state.Doc.Text(), a.access.signatures()), nil
 }
 
-// recallBase works out, for a file that does not say, which of its comments have been deleted or reopened since its version.
-func recallBase(r *request, u upload, current delta.Delta, set *versions.Set) error {
+// recallExported works out, for a file that does not say, which of its comments have been deleted or reopened since its version.
+func recallExported(r *request, u upload, current delta.Delta, set *versions.Set) error {
 	v, found := set.Find(digestIn(u.Version))
-	if !found || u.Base.Manuscript != "" || len(u.Threads) == 0 || !r.mayWriteThreads() {
+	if !found || u.Exported.Manuscript != "" || len(u.Threads) == 0 || !r.mayWriteThreads() {
 		return nil
 	}
 	reading, err := set.Read(v.ID)
 	if err != nil {
 		return err
 	}
-	return u.format.RecallBase(u.Document, versions.Unpack(reading).Text, current, v.Time, u.threads)
+	return u.format.RecallExported(u.Document, versions.Unpack(reading).Text, current, v.Time, u.threads)
 }
 
 // watchErasures returns a check that fails with catalog.ErrErased once a manuscript has been erased since it had the given

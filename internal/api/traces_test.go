@@ -191,7 +191,7 @@ func TestAWordFileWithoutABaseWhoseCommentWasKeptCanBeRepeated(t *testing.T) {
 		`<w:commentRangeStart w:id="0"/>`, "", `<w:commentRangeEnd w:id="0"/>`, "", `<w:commentReference w:id="0"/>`, "")
 	file = editWordPart(t, file, "comments", `<w:comment w:id="0"`, `<!-- `, `</w:comment>`, ` -->`)
 	parsed := apitest.Must(convert.Word.Parse([]byte(file)))
-	parsed.Base = document.ExportedComments{}
+	parsed.Exported = document.ExportedComments{}
 	file = string(convert.Word.Render(parsed))
 	replyOnYear(s)
 	s.Do(200, s.Admin, "PUT", content+"docx", file)

@@ -256,12 +256,12 @@ func (c Converter) MatchThreads(file *document.Document, current delta.Delta, th
 
 var recalling = defineStep("recalling", http.StatusConflict, func(w work) (outcome, error) {
 	file := w.File.unpackWithTree()
-	err := convert.RecallBase(file, w.text(0), w.text(1), w.Time, w.Threads)
+	err := convert.RecallExported(file, w.text(0), w.text(1), w.Time, w.Threads)
 	return outcome{File: pack(file)}, err
 })
 
-// RecallBase is package convert's.
-func (c Converter) RecallBase(file *document.Document, exported, current delta.Delta, at time.Time, threads []document.Thread) error {
+// RecallExported is package convert's.
+func (c Converter) RecallExported(file *document.Document, exported, current delta.Delta, at time.Time, threads []document.Thread) error {
 	return c.rework(file, recalling, work{Texts: texts(exported, current), Time: at, Threads: threads})
 }
 

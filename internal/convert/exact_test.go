@@ -268,7 +268,7 @@ func revised(d draft, all ...revision) (_ draft, ok bool) {
 func (g *drafter) importDraft(f *Format, base, mine, current delta.Delta) (result delta.Delta, lost document.Losses, err error) {
 	export := &document.Document{Text: mine}
 	if f.HoldsThreads {
-		export.Threads, export.Base = g.threads, document.BaseOf("book", document.Anchored(g.threads, base))
+		export.Threads, export.Exported = g.threads, document.ExportedCommentsOf("book", document.Anchored(g.threads, base))
 	}
 	file := must(f.Parse(f.Render(export)))
 	if f.HoldsThreads {

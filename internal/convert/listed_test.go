@@ -289,9 +289,9 @@ func TestRestampingChangesOnlyTheVersion(t *testing.T) {
 	old, next := strings.Repeat("a", 32), strings.Repeat("b", 32)+".2"
 	d := parse(t, Markdown, "It was version "+old+".")
 	for _, f := range formats {
-		base := document.BaseOf("book", []document.Thread{{ID: strings.Repeat("long", 200), Remarks: []document.Remark{{Text: "Why?"}}}})
+		base := document.ExportedCommentsOf("book", []document.Thread{{ID: strings.Repeat("long", 200), Remarks: []document.Remark{{Text: "Why?"}}}})
 		got := must(f.Parse(must(f.Restamp(f.Render(&document.Document{Text: d, Version: old}), next, base.Encode()))))
-		if got.Version != next || !got.Text.Equal(d) || f == Word && got.Base.Encode() != base.Encode() {
+		if got.Version != next || !got.Text.Equal(d) || f == Word && got.Exported.Encode() != base.Encode() {
 			t.Errorf("%s: got %+v", f.Name, got)
 		}
 	}

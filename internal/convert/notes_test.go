@@ -257,7 +257,7 @@ func TestAFileWithoutABaseDoesNotDeleteACommentThatHasANewReply(t *testing.T) {
 		}
 		file := must(Word.Parse(Word.Render(&document.Document{Text: parse(t, HTML, "1984"+rest), Threads: known[1:]})))
 		must(0, MatchThreads(file, current, known))
-		must(0, RecallBase(file, current, current, exportedAt, known))
+		must(0, RecallExported(file, current, current, exportedAt, known))
 		got := delta.Compose(current, must(Word.Patch(current, known, file)))
 		if kept := document.CommentsIn(got)["a"]; kept != (after > 0) {
 			t.Errorf("with a reply %v after the export, the anchor is kept: %v", after, kept)
@@ -277,7 +277,7 @@ func TestACommentThatHasLostItsWordsIsNotSaidToBeKept(t *testing.T) {
 	for text, want := range map[string]bool{"Born 1984": true, "Born 1985": true, "Born": false} {
 		file := must(Word.Parse(Word.Render(&document.Document{Text: parse(t, HTML, text+rest), Threads: known[1:]})))
 		must(0, MatchThreads(file, current, known))
-		must(0, RecallBase(file, current, current, exportedAt, known))
+		must(0, RecallExported(file, current, current, exportedAt, known))
 		kept := document.CommentsIn(delta.Compose(current, must(Word.Patch(current, known, file))))["a"]
 		if listed := file.Lost[commentKept] > 0; kept != want || listed != want {
 			t.Errorf("%q: the anchor is kept: %v; the import lists %v", text, kept, file.Lost)

@@ -219,12 +219,12 @@ func MatchThreads(file *document.Document, current delta.Delta, threads []docume
 	return err
 }
 
-// RecallBase is the document's, for the text that it was exported from.
-func RecallBase(file *document.Document, exported, current delta.Delta, at time.Time, threads []document.Thread) (err error) {
+// RecallExported is the document's, for the text that it was exported from.
+func RecallExported(file *document.Document, exported, current delta.Delta, at time.Time, threads []document.Thread) (err error) {
 	if err := CheckSize(exported); err != nil {
 		return err
 	}
-	file.RecallBase(threads, blocks.Read(exported), current, at)
+	file.RecallExported(threads, blocks.Read(exported), current, at)
 	file.Text, err = blocks.Write(file.Tree)
 	return err
 }

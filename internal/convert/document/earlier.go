@@ -10,10 +10,10 @@ import (
 	"github.com/stetsync/stet/delta"
 )
 
-// A file that is edited further after its import may still have the Base of its export. Its earlier changes to the comments
-// then look new, though people may have undone them since. So each import leaves Traces, which bring that Base up to date.
+// A file that is edited further after its import may still have the ExportedComments of its export. Its earlier changes to the comments
+// then look new, though people may have undone them since. So each import leaves Traces, which bring those ExportedComments up to date.
 
-// A Trace is one thing that a file has changed in the comments since its Base. Both numbers have 48 bits.
+// A Trace is one thing that a file has changed in the comments since its ExportedComments. Both numbers have 48 bits.
 //
 //	Key is a hash of                            Value
 //	a new thread's first remark, and its quote  the thread's id
@@ -120,7 +120,7 @@ func idOf(number uint64) string { return fmt.Sprintf("%012x", number) }
 func (d *Document) MatchEarlier(known []Thread) {
 	values := d.earlierValues()
 	taken := map[string]bool{}
-	for _, t := range slices.Concat(d.Base.Threads, statesOf(known)) {
+	for _, t := range slices.Concat(d.Exported.Threads, statesOf(known)) {
 		taken[t.ID] = true
 	}
 	unmatched := slices.DeleteFunc(slices.Clone(d.Threads), func(t Thread) bool { return taken[t.ID] })

@@ -264,18 +264,18 @@ func inOrderOfText(threads []ThreadState, anchors map[string]anchor) []ThreadSta
 	})
 }
 
-// MatchThreads gives the threads of a file the ids of those in its Base or in a manuscript that start with the same
+// MatchThreads gives the threads of a file the ids of those in its ExportedComments or in a manuscript that start with the same
 // remark, since a word processor does not keep ids. Several that start alike are told apart by the words that they are
 // on, and then by their order. One with no date is new unless it is in a known one's place. So is any whose like was
-// not in the file's Base, and is on words that the file still has elsewhere: two readers may well make one remark.
+// not in the file's ExportedComments, and is on words that the file still has elsewhere: two readers may well make one remark.
 // It changes the Threads and the Tree.
 func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 	theirAnchors, myAnchors := anchorsIn(manuscript), anchorsIn(d.Tree)
-	theirs := inOrderOfText(withoutRepeats(slices.Concat(d.Base.Threads, statesOf(known))), theirAnchors)
+	theirs := inOrderOfText(withoutRepeats(slices.Concat(d.Exported.Threads, statesOf(known))), theirAnchors)
 	mine := inOrderOfText(statesOf(d.Threads), myAnchors)
 	renamed, taken := map[string]string{}, map[string]bool{}
 	where := sync.OnceValue(func() placing { return placingOf(d.Tree, manuscript) })
-	exported := byID(d.Base.Threads)
+	exported := byID(d.Exported.Threads)
 	mayBe := func(id, oldID string) bool { return exported[oldID].ID != "" || !where().apart(id, oldID) }
 	type likeness struct {
 		RemarkState

@@ -81,7 +81,7 @@ func Read(file []byte, d *document.Document) error {
 		}
 	}
 	d.Threads = r.comments.threads()
-	d.Base = a.base()
+	d.Exported = a.base()
 	return r.err
 }
 

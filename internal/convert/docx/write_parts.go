@@ -94,7 +94,7 @@ func relationsXML(all []relation) string {
 
 func (w *writer) propertiesXML() string {
 	xml := `<Properties xmlns="` + schemas + `officeDocument/2006/custom-properties" xmlns:vt="` + schemas + `officeDocument/2006/docPropsVTypes">`
-	return xml + stampXML(w.Version, w.Base.Encode(), 2) + `</Properties>`
+	return xml + stampXML(w.Version, w.Exported.Encode(), 2) + `</Properties>`
 }
 
 // A styleDefinition is one that every file has.

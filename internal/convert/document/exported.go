@@ -32,8 +32,8 @@ type RemarkState struct {
 	Minute int64  `json:"at"`
 }
 
-// BaseOf returns the Base of a file of a manuscript that has some threads.
-func BaseOf(manuscript string, threads []Thread) ExportedComments {
+// ExportedCommentsOf returns the ExportedComments of a file of a manuscript that has some threads.
+func ExportedCommentsOf(manuscript string, threads []Thread) ExportedComments {
 	return ExportedComments{NewID(manuscript), statesOf(threads)}
 }
 
@@ -51,7 +51,7 @@ func statesOf(threads []Thread) (states []ThreadState) {
 	return states
 }
 
-// Encode writes a Base in letters and digits that any file can hold.
+// Encode writes ExportedComments in letters and digits that any file can hold.
 func (b ExportedComments) Encode() string {
 	if b.Manuscript == "" {
 		return ""
@@ -89,11 +89,11 @@ func Anchored(threads []Thread, text delta.Delta) []Thread {
 	return slices.DeleteFunc(slices.Clone(threads), func(t Thread) bool { return !ids[t.ID] })
 }
 
-// RecallBase gives a file that has no Base, such as one from release 1.0 or from another program, the part of one that can
+// RecallExported gives a file that has no ExportedComments, such as one from release 1.0 or from another program, the part of one that can
 // be worked out from the tree that it stood for at some time: the threads that have been deleted, answered or reopened since.
 // A deleted thread is known by an anchor in that tree which the current text lacks. Since that is less sure, it is listed.
 // Call MatchThreads first.
-func (d *Document) RecallBase(known []Thread, exported *blocks.Node, current delta.Delta, at time.Time) {
+func (d *Document) RecallExported(known []Thread, exported *blocks.Node, current delta.Delta, at time.Time) {
 	present := map[string]Thread{}
 	for _, t := range known {
 		present[t.ID] = t
@@ -112,7 +112,7 @@ func (d *Document) RecallBase(known []Thread, exported *blocks.Node, current del
 		words := myAnchors[t.ID].words
 		if now, ok := present[t.ID]; ok {
 			if t.Resolved && now.Reopened.After(at) {
-				d.Base.Threads = append(d.Base.Threads, statesOf([]Thread{t})...)
+				d.Exported.Threads = append(d.Exported.Threads, statesOf([]Thread{t})...)
 			}
 			continue
 		} else if anchors[t.ID].rank == 0 { // or it was imported under this id
@@ -123,7 +123,7 @@ func (d *Document) RecallBase(known []Thread, exported *blocks.Node, current del
 			deleted[words] = deleted[words][1:]
 		}
 		t.Remarks = slices.Concat(t.Remarks[:1], slices.DeleteFunc(slices.Clone(t.Remarks[1:]), func(r Remark) bool { return r.At.IsZero() || r.At.After(at) }))
-		d.Base.Threads = append(d.Base.Threads, statesOf([]Thread{t})...)
+		d.Exported.Threads = append(d.Exported.Threads, statesOf([]Thread{t})...)
 		d.Lost.Add(fmt.Sprintf("a comment on %.40q was left out, since it has been deleted in the manuscript", words))
 	}
 	d.renameThreads(renamed)
@@ -133,7 +133,7 @@ func (d *Document) RecallBase(known []Thread, exported *blocks.Node, current del
 		then := Thread{ID: t.ID, Resolved: t.Reopened.After(at)}
 		then.Remarks = slices.DeleteFunc(slices.Clone(t.Remarks), func(r Remark) bool { return r.At.After(at) })
 		if inFile[t.ID].ID == "" && len(then.Remarks) > 0 && (then.Resolved || len(then.Remarks) < len(t.Remarks)) {
-			d.Base.Threads = append(d.Base.Threads, statesOf([]Thread{then})...)
+			d.Exported.Threads = append(d.Exported.Threads, statesOf([]Thread{then})...)
 		}
 	}
 }
@@ -141,8 +141,8 @@ func (d *Document) RecallBase(known []Thread, exported *blocks.Node, current del
 // Shown returns a stand-in for each thread that the file has or had, given those that the manuscript has now. If the
 // file lacks the anchor of any other, that is no change. Call MatchThreads first.
 func (d *Document) Shown(known []Thread) (threads []Thread) {
-	had := d.Base.Threads
-	if d.Base.Manuscript == "" {
+	had := d.Exported.Threads
+	if d.Exported.Manuscript == "" {
 		// It is taken to have had them all, unless it has none of them.
 		isKnown := map[string]bool{}
 		for _, t := range known {
@@ -166,7 +166,7 @@ func (d *Document) Shown(known []Thread) (threads []Thread) {
 func (d *Document) DeletedUnseen(known []Thread) map[string]bool {
 	inFile, present := byID(statesOf(d.Threads)), byID(statesOf(known))
 	ids := map[string]bool{}
-	for _, was := range d.Base.Threads {
+	for _, was := range d.Exported.Threads {
 		is, exists := present[was.ID]
 		if _, kept := inFile[was.ID]; kept || !exists {
 			continue
