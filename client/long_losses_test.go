@@ -787,7 +787,7 @@ func TestOldDisksThatWereOnlyOpenedAndCutAreTheBaseForALongerStream(t *testing.T
 
 // The disks go back to an older copy, on which Ben writes, and then to a newer one. So that was cut before he was last seen.
 func TestANewerCopyOfOldDisksIsTheBaseForALongerStreamOnAnOlderOne(t *testing.T) {
-	knownbug.Open(t, "YB2", `Seven!!!!!!!!! nuts.\nSeven!!!!!!!!! nuts.`)
+	knownbug.Open(t, "YB2", `Three plums.\nFour figs.`)
 	s, ben := copyBenAndTheStore(t)
 	ben.typeInRuns(1, "Two", " ripe")
 	ben.dee.sync()

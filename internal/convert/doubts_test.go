@@ -159,7 +159,7 @@ func TestAnOfflineEditFollowsARenumberedChapter(t *testing.T) {
 }
 
 func TestAnOfflineEditFollowsASwappedFootnote(t *testing.T) {
-	knownbug.Open(t, "TT1", "the offline edit is wrong")
+	knownbug.Open(t, "TT1", "Priscuszz")
 	base := parse(t, Markdown, "Rome fell.[^1] Huns came.[^2]\n\n[^1]: Gibbon.\n\n[^2]: Priscus.\n")
 	file := must(Markdown.Parse([]byte("Rome fell.[^1] Huns came.[^2]\n\n[^1]: Priscus.\n\n[^2]: Gibbon.\n")))
 	before, _, _ := strings.Cut(base.Text(), "bon.")
@@ -171,7 +171,7 @@ func TestAnOfflineEditFollowsASwappedFootnote(t *testing.T) {
 }
 
 func TestANumberedTableThatNowReadsAsAnotherDidIsToldFromOneRenumbered(t *testing.T) {
-	knownbug.Open(t, "UA2", "Priscuszz")
+	knownbug.Open(t, "UA2", "the offline edit is wrong")
 	const base = "#Week 1,Who|Fee/Anna|paid/Boris|@due,#Week 2,Who|Fee/Anna|due/Boris|due"
 	expectBothReadings(t,
 		rework{base, "#Week 1,Who|Fee/Anna|closed/Boris|@due,#Week 2,Who|Fee/Anna|paid/Boris|due"},

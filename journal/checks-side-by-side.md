@@ -1,0 +1,17 @@
+# Tests that survive a redesign
+
+**Expected failures.** The 59 marked Go tests, and those in TypeScript, accepted any failure. A redesign that broke a test's setup would have left it green and void.
+Each mark now names a piece of its failure's message. A table of messages in one file was rejected, since the symptom belongs beside the test. A regular expression was not needed.
+The first run found that one test (YB2) fails in two ways, with its paragraph two or three times, so its mark names what both share.
+
+**The linter.** typescript-eslint 8.80 takes TypeScript below 6.1, and the project is on 7. Oxlint's type-aware rules run on TypeScript 7's own checker, in 1.4 s.
+Its default rules gave 177 complaints: 29 dropped promises, of which 21 were the marks above, 26 promises passed as callbacks, and the rest habits that are deliberate here.
+Those rules are off, by name, in `web/.oxlintrc.json`.
+
+**Time limits.** Node 20's `--test-timeout` covers a whole file, and names no test. A module that is loaded first watches each test, and the flag remains for a loop that never yields.
+
+**The race detector** repeated about 100 end-to-end tests whose servers it did not instrument. Instrumented servers would be several times slower in tests that wait on real timeouts, so those two packages are left out.
+The same code runs in one process, instrumented, in the tests of `client`, `api` and `backup`.
+
+**Side by side.** One step after another took 1,851 s on 32 cores. Steps that share a checkout must not build under each other: the web build empties `lib/` and the embedded editor.
+So `.ci/run` builds once, and the guide, which packs the package, gets a copy.
