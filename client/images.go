@@ -404,7 +404,7 @@ func (l *Laptop) httpClient() *http.Client {
 	defer l.mu.Unlock()
 	if l.http == nil {
 		l.http = &http.Client{Transport: &http.Transport{
-			DialContext: l.options.Dial, TLSClientConfig: l.options.TLS,
+			Proxy: http.ProxyFromEnvironment, DialContext: l.options.Dial, TLSClientConfig: l.options.TLS,
 			IdleConnTimeout: 10 * time.Second,
 		}}
 	}

@@ -76,7 +76,7 @@ type Options struct {
 	// Hooks is called as each manuscript is opened.
 	Hooks func(manuscript string) Hooks
 
-	// Dial, if set, makes the connections.
+	// Dial, if set, makes the connections. They go through the proxy that HTTPS_PROXY or HTTP_PROXY names, if any.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 

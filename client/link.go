@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strings"
 	"sync"
@@ -93,7 +94,7 @@ func (l *Laptop) linkBroke(k *link, err error) {
 
 func (l *Laptop) connect(ctx context.Context, k *link, address string) {
 	dialer := websocket.Dialer{
-		NetDialContext: l.options.Dial, TLSClientConfig: l.options.TLS, Subprotocols: release.Sync.Names(),
+		Proxy: http.ProxyFromEnvironment, NetDialContext: l.options.Dial, TLSClientConfig: l.options.TLS, Subprotocols: release.Sync.Names(),
 		HandshakeTimeout: 30 * time.Second, ReadBufferSize: 512, WriteBufferSize: 32 << 10, WriteBufferPool: &writeBuffers,
 	}
 	conn, response, err := dialer.DialContext(ctx, address, nil)
