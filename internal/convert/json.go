@@ -51,7 +51,20 @@ func parseProseMirror(file []byte, d *document.Document) error {
 	if hasNull(d.Tree) {
 		return errors.New("a node is null")
 	}
-	useStoredNames(d)
+	var said struct {
+		HasStoredNames bool `json:"stetNames"`
+	}
+	if err := json.Unmarshal(file, &said); err != nil {
+		return err
+	}
+	for n := range d.Tree.All() {
+		if n.Type != "text" && n.Text != "" || n.Type == "text" && len(n.Content) > 0 {
+			d.Lost.Add("text that is not in a node of the type \"text\" was left out")
+		}
+	}
+	if !said.HasStoredNames {
+		useStoredNames(d.Tree)
+	}
 	return nil
 }
 
@@ -65,20 +78,15 @@ var storedNames = map[string]string{
 }
 
 // useStoredNames translates each name, unless the tree also has the other, for which it then cannot stand.
-func useStoredNames(d *document.Document) {
-	var types []*string
-	used := map[string]bool{}
-	for n := range d.Tree.All() {
-		if n.Type != "text" && n.Text != "" || n.Type == "text" && len(n.Content) > 0 {
-			d.Lost.Add("text that is not in a node of the type \"text\" was left out")
-		}
+func useStoredNames(tree *blocks.Node) {
+	for n := range tree.All() {
 		if start, ok := n.Attrs["order"]; ok && n.Type == "ordered_list" {
 			delete(n.Set("start", start).Attrs, "order")
 		}
-		types, used[n.Type] = append(types, &n.Type), true
-		for i, m := range n.Marks {
-			types, used[m.Type] = append(types, &n.Marks[i].Type), true
-		}
+	}
+	types, used := typesOf(tree), map[string]bool{}
+	for _, typ := range types {
+		used[*typ] = true
 	}
 	for _, typ := range types {
 		if stored := storedNames[*typ]; stored != "" && !used[stored] {
@@ -87,8 +95,21 @@ func useStoredNames(d *document.Document) {
 	}
 }
 
+// typesOf returns the type of each node and mark.
+func typesOf(tree *blocks.Node) (types []*string) {
+	for n := range tree.All() {
+		types = append(types, &n.Type)
+		for i := range n.Marks {
+			types = append(types, &n.Marks[i].Type)
+		}
+	}
+	return types
+}
+
 type stampedTree struct {
 	Version string `json:"stetVersion,omitempty"`
+	// HasStoredNames says that no name is to be translated, as for a schema that has both "strong" and "bold".
+	HasStoredNames bool `json:"stetNames,omitempty"`
 	*blocks.Node
 }
 
@@ -98,7 +119,8 @@ func saysLevels(n *blocks.Node) bool {
 }
 
 func renderProseMirror(d *document.Document) []byte {
-	return append(marshal(stampedTree{d.Version, d.Tree}), '\n')
+	couldBeTranslated := slices.ContainsFunc(typesOf(d.Tree), func(typ *string) bool { return storedNames[*typ] != "" })
+	return append(marshal(stampedTree{d.Version, couldBeTranslated, d.Tree}), '\n')
 }
 
 // marshal writes what has been read from JSON, and so cannot fail.

@@ -1,4 +1,4 @@
-# TW2: after a Yjs import, a schema's own comments and tracked changes did not show (partly open)
+# TW2: after a Yjs import, a schema's own comments and tracked changes did not show
 
 **Found by** a tester of the clients and connectors, on real processes.
 
@@ -18,3 +18,5 @@ tracked changes for a schema's own, and they no longer showed (UD2). Its other m
 
 **What is left** is that last case. ProseMirror's basic schema, and the same with `bold` added, make the same Yjs document of a `strong` word. The first needs it stored as `bold` and the second as `strong`,
 so no import that sees only the document is right for both. "a document that uses only strong shows it, though its schema has bold too", in web/test/yjs.test.ts, is expected to fail.
+
+**Closed in 1.2.** The importer takes the schema, and without one lists each name that it changed.

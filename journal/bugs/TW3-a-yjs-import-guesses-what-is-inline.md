@@ -1,4 +1,4 @@
-# TW3 (open): after a Yjs import, an image that is alone in a schema's own text block does not show
+# TW3: after a Yjs import, an image that is alone in a schema's own text block does not show
 
 **Found by** a tester of the clients and connectors, on real processes.
 
@@ -17,3 +17,5 @@ The bug stays open because an import without that flag still hides the image.
 
 **Attacked.** By a tester who did not write it, with six documents. Nothing was worse than before, and the advice worked where it was given.
 None is given for an inline node with text, such as a formula, that is alone in its block, nor then for an image in a block of the same type ([XC4](XC4-a-yjs-import-does-not-name-all-its-guesses.md)).
+
+**Closed in 1.2.** The importer takes the schema. Without one it lists each type that the document shows to be neither a block nor inline.

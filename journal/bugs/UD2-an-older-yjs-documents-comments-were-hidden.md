@@ -1,4 +1,4 @@
-# UD2 (open): an import from an older y-prosemirror hid comments and tracked changes
+# UD2: an import from an older y-prosemirror hid comments and tracked changes
 
 **Found by** a tester of the fixes to the clients and connectors, on real processes. TW2's fix caused it.
 
@@ -20,3 +20,5 @@ The bug stays open because an import without that flag still hides the marks. Th
 
 **Attacked.** By a tester who did not write it: seven schemas, each written by y-prosemirror 1.2.12 and 1.3.7, were imported with the command, and again with the advice that was true. Nothing was worse than before.
 All showed exactly, except an overlapping `highlight` from 1.2.12, which the command does not name ([XC4](XC4-a-yjs-import-does-not-name-all-its-guesses.md)).
+
+**Closed in 1.2.** The importer takes the schema, and without one lists every guess, `link` included.

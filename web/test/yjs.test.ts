@@ -15,7 +15,6 @@ import { Codec } from "../src/prosemirror/codec.js";
 import { TreeReader } from "../src/prosemirror/read.js";
 import { importYjs } from "../src/yjs/index.js";
 import { newDir, seeded, Server } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { Generator, seeds } from "./random.js";
 import { fullSchema } from "./schemas.js";
 
@@ -55,29 +54,31 @@ function runCommand(name: string, updates: Uint8Array[], ...flags: string[]) {
   return spawnSync(process.execPath, [command, name, ...files, ...flags], { env, encoding: "utf8" });
 }
 
-test("random documents with every Tiptap extension read as y-prosemirror reads them, or the loss is reported", async (t) => {
-  let exact = 0;
-  const todo = seeds(60);
-  for (const seed of todo) {
-    const fragment = prosemirrorToYDoc(new Generator(fullSchema, seeded(seed)).doc(), "default").getXmlFragment(
-      "default",
-    );
-    const { lost } = await importYjs(fragment, { ...into(`random ${seed}`), force: true });
-    const want = yXmlFragmentToProseMirrorRootNode(fragment, fullSchema);
-    const got = await shownWith(fullSchema, `random ${seed}`);
-    // Like every import, this keeps only links to the web, mail and telephones.
-    if (lost.length > 0 && JSON.stringify(want).includes("ftp://")) {
-      assert.match(lost.join(), /^addresses that are unsafe/, `seed ${seed}`);
-      assert.equal(got.textContent, want.textContent, `seed ${seed}`);
-      continue;
+for (const schema of [undefined, fullSchema])
+  test(`random documents with every Tiptap extension read as y-prosemirror reads them, or the loss is reported, ${schema ? "with" : "without"} the schema`, async (t) => {
+    let exact = 0;
+    const todo = seeds(60);
+    for (const seed of todo) {
+      const fragment = prosemirrorToYDoc(new Generator(fullSchema, seeded(seed)).doc(), "default").getXmlFragment(
+        "default",
+      );
+      const name = `random ${seed} ${!!schema}`;
+      const { lost } = await importYjs(fragment, { ...into(name), force: true, schema });
+      const want = yXmlFragmentToProseMirrorRootNode(fragment, fullSchema);
+      const got = await shownWith(fullSchema, name);
+      // Like every import, this keeps only links to the web, mail and telephones.
+      if (lost.length > 0 && JSON.stringify(want).includes("ftp://")) {
+        assert.match(lost.join(), /^addresses that are unsafe/, `seed ${seed}`);
+        assert.equal(got.textContent, want.textContent, `seed ${seed}`);
+        continue;
+      }
+      assert.deepEqual(lost, [], `seed ${seed}`);
+      if (!got.eq(want)) assert.deepEqual(got.toJSON(), want.toJSON(), `seed ${seed}`);
+      exact++;
     }
-    assert.deepEqual(lost, [], `seed ${seed}`);
-    if (!got.eq(want)) assert.deepEqual(got.toJSON(), want.toJSON(), `seed ${seed}`);
-    exact++;
-  }
-  t.diagnostic(`${exact} of ${todo.length} were exact`);
-  assert.ok(exact > todo.length / 2);
-});
+    t.diagnostic(`${exact} of ${todo.length} were exact`);
+    assert.ok(exact > todo.length / 2);
+  });
 
 test("the command takes ProseMirror's own schema, stores images, and says what it leaves out", async () => {
   const schema = new Schema({
@@ -101,7 +102,11 @@ test("the command takes ProseMirror's own schema, stores images, and says what i
 
   const { status, stderr } = runCommand("basic", [Y.encodeStateAsUpdate(ydoc)]);
   assert.equal(status, 0, stderr);
-  assert.match(stderr, /^Not kept: .*"title" of image.*\nNot kept: .*unsafe.*\nNot kept: .*"settings".*\n$/);
+  assert.match(
+    stderr,
+    /^Not kept: .*"title" of image.*\nNot kept: .*unsafe.*\nNot kept: .*"settings".*\n(Check: .*\n){4}$/,
+  );
+  assert.deepEqual(stderr.match(/(?<=^Check: (if )?")\w+/gm), ["link", "ordered_list", "list_item", "strong"]);
   const html = await exported("basic", "html");
   assert.match(html, /<ol start="7">\s*<li>\s*(<p>)?<strong>Tea</);
   assert.ok(html.includes(gif) && !html.includes("javascript"));
@@ -145,59 +150,47 @@ test("a schema's own marks show after an import, whatever they are called", asyn
   assert.deepEqual((await shownWith(schema, "own marks")).toJSON(), doc.toJSON());
 });
 
-knownBug(
-  "UD2",
-  "type: 'comment'",
-  "marks that may overlap show after an import, though an older y-prosemirror put no hash on them",
-  async () => {
-    const names = ["comment", "insertion", "deletion", "remark"];
-    const attrs = { id: "a", author: "ann" };
-    const schemaWith = (excludes?: string) => {
-      const marks = Object.fromEntries(names.map((name) => [name, { attrs: { id: {}, author: {} }, excludes }]));
-      return new Schema({ nodes: basic.spec.nodes, marks });
-    };
-    // Marks that cannot overlap get no hash from any version.
-    const plain = schemaWith();
-    const words = names.map((name) => plain.text(name, [plain.mark(name, attrs)]));
-    const doc = plain.node("doc", null, plain.node("paragraph", null, words));
-    await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("no hash"));
-    for (const schema of [plain, schemaWith("")]) {
-      assert.deepEqual((await shownWith(schema, "no hash")).toJSON(), doc.toJSON());
-    }
-  },
-);
+test("marks that may overlap show after an import, though an older y-prosemirror put no hash on them", async () => {
+  const names = ["comment", "insertion", "deletion", "remark"];
+  const attrs = { id: "a", author: "ann" };
+  const schemaWith = (excludes?: string) => {
+    const marks = Object.fromEntries(names.map((name) => [name, { attrs: { id: {}, author: {} }, excludes }]));
+    return new Schema({ nodes: basic.spec.nodes, marks });
+  };
+  // Marks that cannot overlap get no hash from any version.
+  const plain = schemaWith();
+  const words = names.map((name) => plain.text(name, [plain.mark(name, attrs)]));
+  const doc = plain.node("doc", null, plain.node("paragraph", null, words));
+  const fragment = prosemirrorToYDoc(doc).getXmlFragment("prosemirror");
+  assert.deepEqual((await importYjs(fragment, into("no hash"))).guessed.overlapping, names);
+  for (const schema of [plain, schemaWith("")]) {
+    const name = `no hash, ${schema === plain}`;
+    await importYjs(fragment, { ...into(name), schema });
+    assert.deepEqual((await shownWith(schema, name)).toJSON(), doc.toJSON());
+  }
+});
 
-knownBug(
-  "TW3",
-  "+ 'doc(paragraph)'",
-  "an image that is alone in a schema's own text block shows after an import",
-  async () => {
-    const nodes = basic.spec.nodes.append({ banner: { group: "block", content: "inline*" } });
-    const schema = new Schema({ nodes, marks: basic.spec.marks });
-    const image = schema.node("image", { src: "https://example.org/a.png" });
-    const doc = schema.node("doc", null, schema.node("banner", null, image));
-    await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("banner"));
-    assert.equal(String(await shownWith(schema, "banner")), "doc(banner(image))");
-  },
-);
+test("an image that is alone in a schema's own text block shows after an import", async () => {
+  const nodes = basic.spec.nodes.append({ banner: { group: "block", content: "inline*" } });
+  const schema = new Schema({ nodes, marks: basic.spec.marks });
+  const image = schema.node("image", { src: "https://example.org/a.png" });
+  const doc = schema.node("doc", null, schema.node("banner", null, image));
+  await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), { ...into("banner"), schema });
+  assert.equal(String(await shownWith(schema, "banner")), "doc(banner(image))");
+});
 
-knownBug(
-  "TW3",
-  "-   'math'",
-  "an import names an inline node with text that is alone in a schema's own text block",
-  async () => {
-    const nodes = basic.spec.nodes.append({
-      banner: { group: "block", content: "inline*" },
-      math: { group: "inline", inline: true, content: "text*" },
-    });
-    const schema = new Schema({ nodes });
-    const doc = schema.node("doc", null, schema.node("banner", null, schema.node("math", null, schema.text("E=mc2"))));
-    const { guessed } = await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("formula"));
-    assert.deepEqual(guessed.inline, ["math"]);
-  },
-);
+test("an import names an inline node with text that is alone in a schema's own text block", async () => {
+  const nodes = basic.spec.nodes.append({
+    banner: { group: "block", content: "inline*" },
+    math: { group: "inline", inline: true, content: "text*" },
+  });
+  const schema = new Schema({ nodes });
+  const doc = schema.node("doc", null, schema.node("banner", null, schema.node("math", null, schema.text("E=mc2"))));
+  const { guessed } = await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("formula"));
+  assert.deepEqual(guessed.inline, ["math"]);
+});
 
-knownBug("UD2", "-   'highlight'", "an import names a highlight that has no hash, since it may overlap", async () => {
+test("an import names a highlight that has no hash, since it may overlap", async () => {
   const schema = new Schema({ nodes: basic.spec.nodes, marks: { highlight: { attrs: { id: {} } } } });
   const words = schema.text("a", [schema.mark("highlight", { id: "1" })]);
   const doc = schema.node("doc", null, schema.node("paragraph", null, words));
@@ -205,17 +198,17 @@ knownBug("UD2", "-   'highlight'", "an import names a highlight that has no hash
   assert.deepEqual(guessed.overlapping, ["highlight"]);
 });
 
-knownBug(
-  "TW2",
-  "paragraph(bold(",
-  "a document that uses only strong shows it, though its schema has bold too",
-  async () => {
-    const doc = basic.node("doc", null, basic.node("paragraph", null, basic.text("Tea", [basic.mark("strong")])));
-    await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("strong"));
-    const withBold = new Schema({ nodes: basic.spec.nodes, marks: basic.spec.marks.append({ bold: {} }) });
-    for (const schema of [basic, withBold]) assert.equal(String(await shownWith(schema, "strong")), String(doc));
-  },
-);
+test("a document that uses only strong shows it, though its schema has bold too", async () => {
+  const doc = basic.node("doc", null, basic.node("paragraph", null, basic.text("Tea", [basic.mark("strong")])));
+  const fragment = prosemirrorToYDoc(doc).getXmlFragment("prosemirror");
+  assert.deepEqual((await importYjs(fragment, into("strong"))).guessed.renamed, ["strong"]);
+  assert.equal(String(await shownWith(basic, "strong")), String(doc));
+  const withBold = new Schema({ nodes: basic.spec.nodes, marks: basic.spec.marks.append({ bold: {} }) });
+  await importYjs(fragment, { ...into("strong and bold"), schema: withBold });
+  assert.equal(String(await shownWith(withBold, "strong and bold")), String(doc));
+  await server.api("PUT", "a copy", "/content?format=prosemirror", await exported("strong and bold", "prosemirror"));
+  assert.equal(String(await shownWith(withBold, "a copy")), String(doc));
+});
 
 test("the command names what it had to guess of a schema, and is exact once it is told", async () => {
   const names = ["comment", "insertion", "deletion", "remark"];
@@ -244,7 +237,7 @@ test("a mark that has a hash in one place may overlap in all, as after an upgrad
   const fragment = prosemirrorToYDoc(docOf(commented("new"))).getXmlFragment("prosemirror");
   ((fragment.get(0) as Y.XmlElement).get(0) as Y.XmlText).insert(0, "old", { comment: { id: "old" } });
   const { guessed } = await importYjs(fragment, into("upgraded"));
-  assert.deepEqual(guessed, { overlapping: [], inline: [] });
+  assert.deepEqual(guessed, { overlapping: [], inline: [], renamed: [] });
   assert.deepEqual((await shownWith(schema, "upgraded")).toJSON(), docOf(commented("old"), commented("new")).toJSON());
 });
 
@@ -326,4 +319,28 @@ test("the command reads a series of updates in either encoding, and refuses what
   refused(runCommand("notes", first, "--field", "title"), /has other text already/);
   assert.equal(runCommand("notes", first, "--field", "title", "--force").status, 0);
   assert.equal(await exported("notes", "markdown"), "Other");
+});
+
+test("the command takes a schema from a module, guesses nothing with it, and refuses one that does not fit", async () => {
+  const moduleWith = (source: string) => {
+    const file = join(newDir(), "schema.mjs");
+    writeFileSync(file, source);
+    return file;
+  };
+  const module = moduleWith(
+    `export { schema } from ${JSON.stringify(import.meta.resolve("prosemirror-schema-basic"))};`,
+  );
+  const link = basic.text("Tea", [basic.mark("link", { href: "https://example.org/" }), basic.mark("strong")]);
+  const doc = basic.node("doc", null, basic.node("paragraph", null, link));
+  const updates = [Y.encodeStateAsUpdate(prosemirrorToYDoc(doc))];
+  const { status, stderr } = runCommand("by module", updates, "--schema", module);
+  assert.deepEqual([status, stderr], [0, ""]);
+  assert.deepEqual((await shownWith(basic, "by module")).toJSON(), doc.toJSON());
+
+  assert.match(
+    runCommand("none", updates, "--schema", moduleWith("export {};")).stderr,
+    /exports no ProseMirror schema/,
+  );
+  const other = [Y.encodeStateAsUpdate(prosemirrorToYDoc(fullSchema.node("doc", null, fullSchema.node("codeBlock"))))];
+  assert.match(runCommand("other", other, "--schema", module).stderr, /"codeBlock", which the schema lacks/);
 });

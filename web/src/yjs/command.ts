@@ -2,8 +2,11 @@
 // The command stet-import-yjs.
 
 import { readFileSync } from "node:fs";
+import { pathToFileURL } from "node:url";
 import { parseArgs } from "node:util";
+import type { Schema } from "prosemirror-model";
 import * as Y from "yjs";
+import { storedNames } from "../prosemirror/names.js";
 import { importYjs } from "./index.js";
 
 const usage = `Usage: stet-import-yjs NAME FILE...
@@ -12,8 +15,10 @@ Makes the manuscript NAME from a Yjs document, and lists what it could not keep.
 Y.encodeStateAsUpdate returns and Hocuspocus stores.
 
   --field FIELD       the shared type to take, if several have text
-  --overlapping MARK  a mark that may overlap in your schema; repeat it for each
-  --inline NODE       a node that is inline in your schema; repeat it for each
+  --schema MODULE     a JavaScript module that exports your editor's ProseMirror schema, as "schema" or by
+                      default. Without it, some things are guessed, and each guess is listed
+  --overlapping MARK  without --schema: a mark that may overlap in yours; repeat it for each
+  --inline NODE       without --schema: a node that is inline in yours; repeat it for each
   --server URL        default: $STET_SERVER, or http://127.0.0.1:7380
   --token TOKEN       default: $STET_TOKEN
   --force             replace the manuscript's text if it has some`;
@@ -55,12 +60,19 @@ function fieldsOf(files: string[]): Map<string, Y.XmlFragment | Y.Text | undefin
   return new Map([...asXml.share.keys()].map((field) => [field, typeOf(field)]));
 }
 
+async function loadSchema(file: string): Promise<Schema> {
+  const exported = await import(pathToFileURL(file).href);
+  const schema = exported.schema ?? exported.default;
+  if (!schema?.topNodeType) throw new Error(`${file} exports no ProseMirror schema, as "schema" or by default`);
+  return schema;
+}
+
 async function main() {
   const { values, positionals } = parseArgs({
     allowPositionals: true,
     options: {
       field: { type: "string" },
-      // Empty by default; see SchemaFacts.
+      schema: { type: "string" },
       overlapping: { type: "string", multiple: true },
       inline: { type: "string", multiple: true },
       server: { type: "string", default: process.env.STET_SERVER ?? "http://127.0.0.1:7380" },
@@ -84,13 +96,18 @@ async function main() {
 
   const url = values.server.includes("://") ? values.server : `http://${values.server}`;
   const { token, force, overlapping, inline } = values;
-  const { length, lost, guessed } = await importYjs(source, { url, token, name, force, overlapping, inline });
+  const schema = values.schema === undefined ? undefined : await loadSchema(values.schema);
+  const { length, lost, guessed } = await importYjs(source, { url, token, name, force, schema, overlapping, inline });
   for (const other of fields.keys()) if (other !== field) lost.push(`the shared type "${other}" was left out`);
   for (const line of lost) console.error(`Not kept: ${line}`);
   const again = "in your schema, your editor will not show it until you import again with --force";
   for (const mark of guessed.overlapping)
     console.error(`Check: if "${mark}" may overlap ${again} --overlapping ${mark}`);
   for (const node of guessed.inline) console.error(`Check: if "${node}" is inline ${again} --inline ${node}`);
+  for (const type of guessed.renamed)
+    console.error(
+      `Check: "${type}" is stored as "${storedNames.get(type)}"; if your schema has both, import again with --force --schema`,
+    );
   console.log(`Imported "${field}" as ${name}: ${length} characters.`);
 }
 

@@ -11,7 +11,7 @@ import { maxImageBytes, prefix, sourceOf, typeOf } from "../images/source.js";
 import { pathOf } from "../paths.js";
 import { readText } from "./text.js";
 import { descendants, Losses, type TreeNode } from "./tree.js";
-import { readFragment, type Guesses, type SchemaFacts } from "./xml.js";
+import { noGuesses, readFragment, type Guesses, type SchemaFacts } from "./xml.js";
 
 export type { Guesses, SchemaFacts };
 
@@ -36,7 +36,7 @@ export interface Imported {
   length: number;
   /** What the document had that could not be kept. Show it to somebody. */
   lost: string[];
-  /** If your schema says otherwise of one of these, import again with `force` and the option of the same name. */
+  /** Without `schema`, what had to be guessed. If one is wrong, import again with `schema` and `force`. */
   guessed: Guesses;
 }
 
@@ -50,15 +50,17 @@ export async function importYjs(source: Y.XmlFragment | Y.Text, options: ImportO
 
   const lost = new Losses();
   const [doc, guessed] =
-    source instanceof Y.Text
-      ? [readText(source, lost), { overlapping: [], inline: [] }]
-      : readFragment(source, options, lost);
+    source instanceof Y.Text ? [readText(source, lost), noGuesses()] : readFragment(source, options, lost);
   const images = await takeOutImages(doc);
   dropOversizedAttributes(doc, lost);
 
   if (images.size > 0) await put(options, "", undefined, [alreadyExists]);
   for (const [src, bytes] of images) await put(options, `/images/${src.slice(prefix.length)}`, bytes);
-  const response = await put(options, `/content?format=prosemirror&force=${!!options.force}`, JSON.stringify(doc));
+  const response = await put(
+    options,
+    `/content?format=prosemirror&force=${!!options.force}`,
+    JSON.stringify({ ...doc, stetNames: true }),
+  );
   const result: Imported = await response.json();
   return { length: result.length, lost: [...lost.lines(), ...result.lost], guessed };
 }

@@ -1,32 +1,34 @@
-// Reads the XML fragment in which y-prosemirror and Tiptap's Collaboration extension keep a document. No schema is needed.
+// Reads the XML fragment in which y-prosemirror and Tiptap's Collaboration extension keep a document.
 
+import type { Schema } from "prosemirror-model";
 import * as Y from "yjs";
-import { isOwnAnnotation, storedNames } from "../prosemirror/names.js";
+import { isOwnAnnotation, overlaps, storedName, storedNames } from "../prosemirror/names.js";
 import { attributesFrom, descendants, type Losses, type Run, type TreeMark, type TreeNode } from "./tree.js";
 
 /** y-prosemirror tells apart the marks that can overlap by a hash after their name. */
 const overlapSuffix = /--[a-zA-Z0-9+/=]{8}$/;
 
-/** What Yjs does not always record of a schema, by the schema's own names. */
+/** What Yjs does not record. Give `schema`, or else what you know of it, by its own names. */
 export interface SchemaFacts {
-  /**
-   * The marks that may overlap, which have `excludes: ""`. An older y-prosemirror, such as 1.2.12, does not record that.
-   *
-   * It is empty because only you know the schema. Give it if `guessed` names such a mark, or your editor will not show
-   * that mark. The gain was not measured. See journal/bugs/UD2-an-older-yjs-documents-comments-were-hidden.md.
-   */
+  /** The editor's schema. With it nothing is guessed, and the other two are not needed. In Tiptap it is `getSchema(extensions)`. */
+  schema?: Schema;
+  /** The marks that may overlap, which have `excludes: ""`. An older y-prosemirror, such as 1.2.12, does not record that. */
   overlapping?: string[];
-  /**
-   * The nodes that are inline. The document shows that only of one that stands in a paragraph or beside text.
-   *
-   * It is empty because only you know the schema. Give it if `guessed` names such a node, or your editor will not show
-   * that node. The gain was not measured. See journal/bugs/TW3-a-yjs-import-guesses-what-is-inline.md.
-   */
+  /** The nodes that are inline. The document shows that only of one that stands in a paragraph or beside text. */
   inline?: string[];
 }
 
-/** The types that a document leaves open. They are taken not to overlap, and not to be inline. */
-export type Guesses = Required<SchemaFacts>;
+/** Every type of which the document leaves something open. Your editor will not show one that was guessed wrongly. */
+export interface Guesses {
+  /** Marks that were taken not to overlap. */
+  overlapping: string[];
+  /** Nodes that were taken not to be inline. */
+  inline: string[];
+  /** Types that were stored under Tiptap's name, as `strong` is under `bold`. That is wrong if your schema has both. */
+  renamed: string[];
+}
+
+export const noGuesses = (): Guesses => ({ overlapping: [], inline: [], renamed: [] });
 
 export function readFragment(fragment: Y.XmlFragment, facts: SchemaFacts, lost: Losses): [TreeNode, Guesses] {
   const content = fragment.toArray().flatMap((child) => {
@@ -34,13 +36,43 @@ export function readFragment(fragment: Y.XmlFragment, facts: SchemaFacts, lost: 
     return child instanceof Y.XmlText ? [{ type: "paragraph", content: nodes }] : nodes;
   });
   const doc = { type: "doc", content };
+  if (facts.schema) {
+    for (const node of content) follow(facts.schema, node);
+    return [doc, noGuesses()];
+  }
+  const used = new Set([...descendants(doc)].flatMap((node) => [node, ...(node.marks ?? [])].map(({ type }) => type)));
   const guessed = {
     overlapping: flagOverlappingMarks(doc, facts.overlapping ?? []),
     inline: flagInlineNodes(doc, facts.inline ?? []),
+    renamed: [...used].filter((type) => storedNames.has(type) && !used.has(storedNames.get(type)!)),
   };
-  const used = new Set([...descendants(doc)].flatMap((node) => [node, ...(node.marks ?? [])].map(({ type }) => type)));
-  for (const node of content) useStoredNames(node, used);
+  for (const node of content) guessStoredNames(node, guessed.renamed);
   return [doc, guessed];
+}
+
+/** Flags and names a node's types as the binding would. */
+function follow(schema: Schema, node: TreeNode) {
+  const type = schema.nodes[node.type];
+  if (!type) throw new Error(`stet: the document has a node of type "${node.type}", which the schema lacks`);
+  if (type.isInline && !type.isText) node.inline = true;
+  renameStart(node);
+  node.type = storedName(type, schema.nodes);
+  for (const mark of node.marks ?? []) {
+    const markType = schema.marks[mark.type];
+    if (!markType) throw new Error(`stet: the document has a mark of type "${mark.type}", which the schema lacks`);
+    mark.overlaps = overlaps(markType);
+    // The service escapes any other name that it could mistake.
+    mark.type = storedName(markType, schema.marks);
+    if (isOwnAnnotation(mark.type, mark.overlaps, !!markType.spec.attrs?.author)) mark.type = `mark:${mark.type}`;
+  }
+  // An inline node's content is stored as one value, in its schema's own words.
+  if (!node.inline) for (const child of node.content ?? []) follow(schema, child);
+}
+
+function renameStart(node: TreeNode) {
+  if (node.type !== "ordered_list") return;
+  const { order, ...others } = node.attrs!;
+  node.attrs = { start: order, ...others };
 }
 
 function readChild(child: unknown, lost: Losses): TreeNode[] {
@@ -66,9 +98,6 @@ function readRun({ insert, attributes = {} }: Run, lost: Losses): TreeNode[] {
   return [{ type: "text", text: insert, marks }];
 }
 
-/** Marks with attributes that do not overlap in ProseMirror's own schema, nor in Tiptap's. */
-const usualMarks = ["link", "highlight", "textStyle"];
-
 /** A type that overlaps anywhere does so everywhere. It returns the other types that might. */
 function flagOverlappingMarks(doc: TreeNode, given: string[]): string[] {
   const marks = [...descendants(doc)].flatMap((node) => node.marks ?? []);
@@ -76,13 +105,13 @@ function flagOverlappingMarks(doc: TreeNode, given: string[]): string[] {
   const overlapping = new Set([...given, ...marks.filter((mark) => mark.overlaps).map(({ type }) => type)]);
   for (const mark of withAttributes) mark.overlaps = overlapping.has(mark.type);
   const types = new Set(withAttributes.map(({ type }) => type));
-  return [...types].filter((type) => !overlapping.has(type) && !usualMarks.includes(type));
+  return [...types].filter((type) => !overlapping.has(type));
 }
 
 /**
  * A caption that holds only an emoji looks just like a container that holds one block. So types are judged by the whole
  * document: one that holds text anywhere holds inline nodes everywhere, and those are inline wherever they stand.
- * It returns the other types that might be inline: those in a type that never holds a block of text.
+ * It returns the other types that might be inline: those that never stand at the top, beside a block or around one.
  */
 function flagInlineNodes(doc: TreeNode, given: string[]): string[] {
   const nodes = [...descendants(doc)];
@@ -97,25 +126,25 @@ function flagInlineNodes(doc: TreeNode, given: string[]): string[] {
   }
   for (const node of nodes) if (node.type !== "text" && inline.has(node.type)) node.inline = true;
 
-  const isLeaf = ({ type, content = [] }: TreeNode) => content.length === 0 && !holdsInline.has(type);
-  const containers = new Set(nodes.filter(({ content = [] }) => !content.every(isLeaf)).map(({ type }) => type));
-  const unclear = nodes.filter(({ type }) => !holdsInline.has(type) && !containers.has(type));
-  return [...new Set(unclear.flatMap(({ content = [] }) => content.map(({ type }) => type)))];
+  const blocks = new Set(["paragraph", "heading", doc.type, ...doc.content!.map(({ type }) => type)]);
+  for (let known = 0; known < blocks.size;) {
+    known = blocks.size;
+    for (const node of nodes) {
+      if (node.content?.some(({ type }) => blocks.has(type)))
+        for (const { type } of [node, ...node.content]) blocks.add(type);
+    }
+  }
+  return [...new Set(nodes.map(({ type }) => type))].filter((type) => !inline.has(type) && !blocks.has(type));
 }
 
-/** Names types as the binding would. `used` has every name in the document. */
-function useStoredNames(node: TreeNode, used: Set<string>) {
-  if (node.type === "ordered_list") {
-    const { order, ...others } = node.attrs!;
-    node.attrs = { start: order, ...others };
-  }
+/** Names types as the binding would, if the schema has no others than the document uses. */
+function guessStoredNames(node: TreeNode, renamed: string[]) {
+  renameStart(node);
   for (const named of [node, ...(node.marks ?? [])]) {
-    const alias = storedNames.get(named.type);
-    if (alias && !used.has(alias)) named.type = alias;
+    if (renamed.includes(named.type)) named.type = storedNames.get(named.type)!;
   }
   for (const mark of node.marks ?? []) {
     if (isOwnAnnotation(mark.type, !!mark.overlaps, "author" in mark.attrs!)) mark.type = `mark:${mark.type}`;
   }
-  // An inline node's content is stored as one value, in its schema's own words.
-  if (!node.inline) for (const child of node.content ?? []) useStoredNames(child, used);
+  if (!node.inline) for (const child of node.content ?? []) guessStoredNames(child, renamed);
 }
