@@ -1,4 +1,4 @@
-# XE3: a download of the engine that stalls, or gets a 429 or a page (partly open)
+# XE3: a download of the engine that stalls, or gets a 429 or a page
 
 **Found by** a tester of the fixes to the clients, in a real browser. These are gaps in the fix of WB8.
 
@@ -20,3 +20,5 @@ then got no error and never opened, so it was not kept.
 
 **Attacked.** In a real browser, a tester who had not written the fix saw a tab take over after a stall, a 408, a 429 and a 503. With slow downloads and 14 tabs closed in turn, each of 70 words was stored once.
 But if two tabs start together and the engine gets a 429, a reset or a refusal by CORS, only one reports an error, and the other's `open()` goes on waiting (YC2). Before the fix of WB8 both reported it. Nothing is lost.
+
+**Closed in 1.2.** A tab now asks for the lock only once it has the engine, and tries again after any failure. Its page reports a failure only if no engine has ever served it and none leads. A download that is silent for 30 s counts as failed. That one rule closed this and YC2.

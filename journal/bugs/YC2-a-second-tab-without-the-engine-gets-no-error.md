@@ -1,4 +1,4 @@
-# YC2 (open): of two tabs that start together without the engine, the second gets no error
+# YC2: of two tabs that start together without the engine, the second gets no error
 
 **Found by** a tester of the fixes of WB8 and XE3, in a real browser. Those fixes caused it.
 
@@ -14,3 +14,5 @@ and the second then held the lock. A third, which had the engine, had not opened
 Undoing the two fixes is worse, since a tab then dies at a takeover with edits that are not stored.
 
 **Test.** "two tabs that start together without the engine both say so", in `web/test/tabs.test.ts`, is marked.
+
+**Closed in 1.2.** By the rule on the page of XE3.

@@ -11,7 +11,7 @@
 import { setupFor, Stet, type Options } from "./client.js";
 import { databasePrefix } from "./device.js";
 import { openImageStore } from "./images/indexeddb.js";
-import { channelName, type FromTab, type ToTabs } from "./tabs.js";
+import { channelName, type FromTab, type FromWorker, type ToTabs } from "./tabs.js";
 
 export * from "./client.js";
 export { laptopsOnDevice, type StoredLaptop } from "./device.js";
@@ -25,6 +25,12 @@ export interface BrowserOptions extends Options {
 /** A page that was stopped may have missed the engine's last messages, or a change of engine. So it keeps asking. */
 const askEvery = 2000;
 
+/** Whether some tab runs a database's engine, or is starting it. */
+async function isLed(database: string): Promise<boolean> {
+  const { held = [] } = await navigator.locks.query();
+  return held.some(({ name }) => name === channelName(database, "engine"));
+}
+
 /** Starts a laptop. All tabs of one person at one service are one laptop, also offline. */
 export function connect(options: BrowserOptions): Stet {
   if (!navigator.locks) throw new Error("stet: this page must be served over HTTPS or from localhost");
@@ -35,7 +41,12 @@ export function connect(options: BrowserOptions): Stet {
       ? new Worker(options.workerUrl, { type: "module" })
       : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
     worker.onerror = (event) => listener.fail(event.message || "the worker could not be loaded; set workerUrl");
-    worker.onmessage = (event) => listener.fail(event.data);
+    worker.onmessage = async ({ data }: MessageEvent<FromWorker>) => {
+      // A laptop that cannot start at all says so. But a tab that another has served may have edits to keep.
+      if (data.goesOn && ((await isLed(setup.database)) || engine)) return;
+      worker.terminate();
+      listener.fail(data.error);
+    };
     const tab = crypto.randomUUID();
     worker.postMessage({ ...setup, tab });
 

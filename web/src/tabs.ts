@@ -18,3 +18,10 @@ export interface ToTabs {
   /** Counts this engine's messages to the tab, since Chromium drops those for a page that is stopped in its debugger. */
   count?: number;
 }
+
+/** A worker tells its own tab only of failures. */
+export interface FromWorker {
+  error: string;
+  /** Set if it is the download of the engine that failed. The worker goes on trying that. */
+  goesOn?: boolean;
+}

@@ -5,7 +5,6 @@ import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { eventually, sleep } from "./harness.js";
 import { acknowledged, agree, select, textOf } from "./page.js";
-import { knownBug } from "./known-bug.js";
 import { type Fault, startSite } from "./site.js";
 import { ann, begin, go, server, typeAfter } from "./stage.js";
 
@@ -247,13 +246,8 @@ test("a tab whose download of the engine broke takes over once it has that", () 
 test("a tab whose download of the engine was put off takes over once it has that", () =>
   takesOverAfter("put-off", (response) => response.writeHead(429).end()));
 
-knownBug(
-  "XE3",
-  "the engine is not at",
-  "a tab that got a page in place of the engine takes over once it has that",
-  () =>
-    takesOverAfter("portal", (response) => response.writeHead(200, { "Content-Type": "text/html" }).end("<p>Log in")),
-);
+test("a tab that got a page in place of the engine takes over once it has that", () =>
+  takesOverAfter("portal", (response) => response.writeHead(200, { "Content-Type": "text/html" }).end("<p>Log in")));
 
 const stall: Fault = (response) =>
   response.writeHead(200, { "Content-Type": "application/wasm", "Cache-Control": "no-store" }).write("\0asm");
@@ -268,33 +262,28 @@ test("a tab whose download of the engine stalls lets another take over", async (
   await second.close();
 });
 
-knownBug(
-  "XE3",
-  "Timeout 5000ms exceeded",
-  "the first tab does not hold up the others while its download of the engine stalls",
-  async (t) => {
-    await begin("held-up", "text\n");
-    let downloads = 0;
-    const site = await startSite((url) => (url.endsWith(".wasm") && ++downloads === 1 ? stall : undefined));
-    const options = JSON.stringify({ url: ann.network.url, token: ann.token });
-    const startOpening = async () => {
-      const page = await ann.newPage();
-      t.after(() => page.close());
-      await page.goto(site);
-      await page.evaluate(`void import("/browser.js").then(async ({ connect }) => {
+test("the first tab does not hold up the others while its download of the engine stalls", async (t) => {
+  await begin("held-up", "text\n");
+  let downloads = 0;
+  const site = await startSite((url) => (url.endsWith(".wasm") && ++downloads === 1 ? stall : undefined));
+  const options = JSON.stringify({ url: ann.network.url, token: ann.token });
+  const startOpening = async () => {
+    const page = await ann.newPage();
+    t.after(() => page.close());
+    await page.goto(site);
+    await page.evaluate(`void import("/browser.js").then(async ({ connect }) => {
       globalThis.book = await connect(${options}).open("held-up");
     })`);
-      return page;
-    };
-    const first = await startOpening();
-    const isLeading = `navigator.locks.query().then(({ held }) => held.some(({ name }) => name.endsWith("engine")))`;
-    await eventually(async () => assert.ok(downloads > 0 && (await first.evaluate(isLeading))));
-    const second = await startOpening();
-    await second.waitForFunction("globalThis.book", null, { timeout: 5000 });
-  },
-);
+    return page;
+  };
+  const first = await startOpening();
+  await eventually(() => assert.ok(downloads > 0));
+  const second = await startOpening();
+  for (const page of [second, first])
+    await page.waitForFunction("globalThis.book", null, { timeout: 5000, polling: 100 });
+});
 
-knownBug("YC2", "Timeout 5000ms exceeded", "two tabs that start together without the engine both say so", async (t) => {
+test("two tabs that start together without the engine both say so", async (t) => {
   await begin("together", "text\n");
   let refuse = () => {};
   const refused = new Promise<void>((resolve) => (refuse = resolve));
@@ -311,13 +300,18 @@ knownBug("YC2", "Timeout 5000ms exceeded", "two tabs that start together without
       connect(${options}).open("together").catch((error) => (globalThis.failure = error.message));
     })`);
   }
-  // One has the engine's lock, and the other waits for it.
-  await eventually(async () => {
-    const waiting = await pages[0].evaluate(async () => (await navigator.locks.query()).pending ?? []);
-    assert.ok(waiting.some(({ name }) => name?.endsWith(" engine")));
-  });
+  await eventually(() => assert.ok(pages.every((page) => page.workers().length === 1)));
   refuse();
   await Promise.all(
     pages.map((page) => page.waitForFunction("globalThis.failure", null, { timeout: 5000, polling: 100 })),
   );
+});
+
+test("a tab that is alone says so if its download of the engine stalls", async () => {
+  await begin("alone", "text\n");
+  const page = await ann.newPage();
+  await page.goto(await startSite((url) => (url.endsWith(".wasm") ? stall : undefined)));
+  const options = JSON.stringify({ url: ann.network.url, token: ann.token });
+  const opening = `import("/browser.js").then(({ connect }) => connect(${options}).open("alone"))`;
+  await assert.rejects(page.evaluate(opening), /the download of the engine from \S+ has stalled/);
 });

@@ -1,40 +1,17 @@
 // A tab's worker. See ../tabs.ts.
 
 import type { Setup } from "../messages.js";
-import { channelName, type FromTab, type ToTabs } from "../tabs.js";
+import { channelName, type FromTab, type FromWorker, type ToTabs } from "../tabs.js";
+import { fetchEngine } from "./fetch-engine.js";
 import { describe, Host } from "./host.js";
 import { openIndexedDB } from "./indexeddb.js";
 
+const tell = (failure: FromWorker): undefined => void postMessage(failure);
+
 /** Tells this worker's own tab, and ends, which lets another tab's worker take over. */
 function fail(error: unknown) {
-  postMessage(describe(error));
+  tell({ error: describe(error) });
   close();
-}
-
-async function fetchWasm(url: string): Promise<WebAssembly.Module> {
-  const response = await fetch(url);
-  const { status } = response;
-  if (status >= 500 || status === 408 || status === 429)
-    throw new TypeError(`the engine could not be fetched from ${url} (${status})`);
-  // A browser keeps the optimised code only of a module that was streamed.
-  if (response.headers.get("Content-Type") === "application/wasm") return WebAssembly.compileStreaming(response);
-  return WebAssembly.compile(await response.arrayBuffer()).catch(() => {
-    throw new Error(`the engine is not at ${url}; set wasmUrl`);
-  });
-}
-
-const refetchAfter = 2000;
-
-/** Tries again for as long as the network or the server is at fault. Fetching reports that as a TypeError. */
-async function keepFetching(url: string, attempt: Promise<WebAssembly.Module>): Promise<WebAssembly.Module> {
-  for (; ; attempt = fetchWasm(url)) {
-    try {
-      return await attempt;
-    } catch (error) {
-      if (!(error instanceof TypeError)) throw error;
-    }
-    await new Promise((resolve) => setTimeout(resolve, refetchAfter));
-  }
 }
 
 /** Every tab holds a lock, even while it is frozen. */
@@ -44,7 +21,7 @@ async function openTabs(database: string): Promise<string[]> {
   return ids.filter((id) => /^[\da-f-]{36}$/.test(id));
 }
 
-async function lead(setup: Setup, wasm: Promise<WebAssembly.Module>) {
+async function lead(setup: Setup, wasm: WebAssembly.Module) {
   const engine = crypto.randomUUID();
   const open = (to: string) => new BroadcastChannel(channelName(setup.database, to));
   const tabs = new Map<string, { channel: BroadcastChannel; count: number }>();
@@ -77,20 +54,20 @@ async function lead(setup: Setup, wasm: Promise<WebAssembly.Module>) {
   await new Promise(() => {}); // the lock is held for as long as the worker lives
 }
 
-/** Leads when this tab's turn comes. Leading never ends, so each later step is for a tab that has not led. */
+const refetchAfter = 2000;
+
+/**
+ * Fetches the engine, and only then joins the queue to lead, so that a bad download holds up no other tab.
+ * Every tab fetches it at once, as it may be offline by the time that it has to lead.
+ */
 async function awaitTurn(setup: Setup) {
-  const lock = channelName(setup.database, "engine");
-  // Every tab fetches the engine at once, as it may be offline by the time that it has to lead.
-  const first = fetchWasm(setup.wasm);
-  const wasm = keepFetching(setup.wasm, first);
-  let isFetching = true;
-  const fetched = wasm.catch(() => {}).then(() => (isFetching = false));
-  // A laptop that cannot start at all says so.
-  await navigator.locks.request(lock, { ifAvailable: true }, (held) => held && lead(setup, first));
-  // But one that runs has edits to keep. If this tab is still fetching at its turn, it lets the others go first.
-  await navigator.locks.request(lock, () => isFetching || lead(setup, wasm));
-  await fetched;
-  await navigator.locks.request(lock, () => lead(setup, wasm));
+  for (let isRetry = false; ; isRetry = true) {
+    const wasm = await fetchEngine(setup.wasm, isRetry).catch((error) =>
+      tell({ error: describe(error), goesOn: true }),
+    );
+    if (wasm) return navigator.locks.request(channelName(setup.database, "engine"), () => lead(setup, wasm));
+    await new Promise((resolve) => setTimeout(resolve, refetchAfter));
+  }
 }
 
 onmessage = ({ data: setup }: MessageEvent<Setup>) => void awaitTurn(setup).catch(fail);

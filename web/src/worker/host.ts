@@ -7,7 +7,7 @@ import { DiskQueue, type Disk, type Write } from "./disk.js";
 
 export interface Platform {
   disk: Disk;
-  wasm: Promise<WebAssembly.Module>;
+  wasm: WebAssembly.Module;
   WebSocket: typeof WebSocket;
   /** The tabs that were open when this engine started. Each must speak to it, or be dropped. */
   tabs?: string[];
@@ -69,7 +69,7 @@ export class Host {
     const host = new Host(setup, platform);
     const go = new Go();
     const [instance, stored, leaveRecords] = await Promise.all([
-      WebAssembly.instantiate(await platform.wasm, go.importObject),
+      WebAssembly.instantiate(platform.wasm, go.importObject),
       platform.disk.summaries(),
       platform.disk.sessions(noManuscript),
     ]);

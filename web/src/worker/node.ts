@@ -9,10 +9,10 @@ import { openLevel } from "./level.js";
 
 const setup: Setup = workerData;
 const port = parentPort!;
-const disk = await openLevel(setup.database);
+const [disk, wasm] = await Promise.all([openLevel(setup.database), readFile(setup.wasm).then(WebAssembly.compile)]);
 const host = await Host.start(setup, {
   disk,
-  wasm: readFile(setup.wasm).then(WebAssembly.compile),
+  wasm,
   WebSocket: NodeWebSocket as unknown as typeof WebSocket,
   post: (_, message) => port.postMessage(message),
   fail(error) {
