@@ -20,7 +20,7 @@ mkdirSync(join(repository, "data"));
 const server = await new Server(join(repository, "data")).start();
 const laptop = await Laptop.start(server, server.admin);
 const go = new GoLaptop(server, "novel");
-Object.assign(process.env, { STET: repository, NO_COLOR: "1" });
+Object.assign(process.env, { STET: repository, NO_COLOR: "1", NEXT_TELEMETRY_DISABLED: "1" });
 // `npm run` leaves settings in the environment that a reader of the guide would not have.
 for (const name in process.env) if (/^npm_(?!config_(registry|cache|userconfig)$)/.test(name)) delete process.env[name];
 
@@ -45,7 +45,7 @@ after(() => Promise.all(stops.map((stop) => stop())));
 async function visit(cwd: string, script: string) {
   const vite = start("bash", ["-ec", `cd "$0"\n${script}`, cwd]);
   stops.push(() => kill(vite));
-  const [url] = await awaitOutput(vite, /http:\/\/localhost:\d+\//);
+  const [url] = await awaitOutput(vite, /http:\/\/localhost:\d+(?=[/\s])/);
   const page = await laptop.newPage();
   page.on("console", (message) => {
     if (message.type() === "error" && !/WebSocket|Failed to load resource/.test(message.text()))
@@ -125,6 +125,47 @@ test("examples/react works as its README says", async () => {
   const copy = join(repository, "examples/react");
   cpSync(bin("../examples/react"), copy, { recursive: true, filter: (path) => !path.endsWith("node_modules") });
   await checkReactApp(copy, section("examples/react/README.md", "Stet in React").blocks[0], "in the example");
+});
+
+test("the package builds in Next.js with no configuration, and works there", async () => {
+  const next = newDir();
+  mkdirSync(join(next, "app"));
+  const options = JSON.stringify({ url: laptop.network.url, token: server.admin });
+  const files = {
+    "package.json": `{ "private": true }`,
+    "app/layout.js": "export default ({ children }) => <html><body>{children}</body></html>;",
+    "app/page.js": `"use client";
+      import { connect } from "@stetsync/stet";
+      import { useEffect } from "react";
+      export default function Page() {
+        useEffect(() => void connect(${options}).open("novel").then((novel) => novel.insert(novel.length, "From Next.")), []);
+        return <p>Opening</p>;
+      }`,
+  };
+  for (const [name, text] of Object.entries(files)) writeFileSync(join(next, name), text);
+  await shell(next, `npm install --no-audit --no-fund next@16 react react-dom "${app}"/*.tgz && npx next build`);
+  await visit(next, "npx next start --hostname localhost --port 0");
+  await saved(/From Next\./);
+});
+
+test("the package installs from the repository's git URL", async () => {
+  const [{ description: _, scripts: __, ...outer }, inner] = ["", "web/"].map((dir) =>
+    JSON.parse(read(`${dir}package.json`)),
+  );
+  for (const field in outer) assert.deepEqual(outer[field], inner[field], `the two package.json differ in ${field}`);
+  const project = newDir();
+  writeFileSync(join(project, "package.json"), `{ "private": true }`);
+  writeFileSync(
+    join(project, "write.mjs"),
+    `import { connect } from "@stetsync/stet";
+    const stet = connect(${JSON.stringify({ url: server.url, token: server.admin })});
+    const novel = await stet.open("novel");
+    await novel.insert(novel.length, "From git.");
+    await novel.saved();
+    await stet.close();`,
+  );
+  await shell(project, `npm install --no-audit --no-fund "git+file://${bin("..")}" && node write.mjs`);
+  await saved(/From git\./);
 });
 
 test("the package is fit to publish", async () => {
