@@ -31,6 +31,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | --- | --- | --- |
 | [The protocol](protocol.md) | Where do counts and pins live? | in part, [the fallback](paragraph-fallback.md) |
 | [The laptop's database](laptop-database.md) | Why SQLite? | |
+| [A laptop's disk](a-laptops-disk.md) | What if a browser or a drive does not keep what it was given? | |
 | [Identity](identity.md) | Whose laptop is it? | |
 | [Backup](backup.md) | How is a moving cluster backed up? | in part, [adoption](recovery-by-adoption.md) |
 | [Salvage by name](salvage-by-name.md) | Can lost edits be rebuilt by comparing texts? | [adoption](recovery-by-adoption.md), [the fallback](paragraph-fallback.md) |
@@ -91,6 +92,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [A fresh reader](fresh-reader.md) | Can a stranger use and explain Stet from its documents alone? | |
 | [One rig](one-rig.md), [ports](ports.md) | How do tests start and break processes? | |
 | [Flaky tests](flaky-tests.md) | Why did tests fail only now and then? | |
+| [Checks side by side](checks-side-by-side.md) | How do the tests survive a redesign? | |
 | [The editor's loose ends](editor-loose-ends.md) | Do the things that were seen, but not counted as bugs, break a promise? | |
 
 ## Measurements

@@ -113,4 +113,3 @@ void finishSignIn().then((problem) => render(<App problem={problem} />, document
 void provider
   .then((found) => navigator.serviceWorker?.register(`service-worker.js${found ? `?${found.token_endpoint}` : ""}`))
   .catch((error) => console.warn("The editor will not load offline:", error));
-void navigator.storage?.persist(); // or the browser may clear unsent edits when its disk is full

@@ -5,6 +5,7 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import type { Manuscript, Notice } from "../src/browser.js";
 import { textOf, type Delta } from "../src/delta.js";
 import { markLimit, pinExpiryDays } from "./account.js";
+import { EvictionWarning } from "./eviction.js";
 import { useFallbacks, type Fallbacks } from "./fallbacks.js";
 import { downloadVersion } from "./my-version.js";
 import { download, Icon, plural, Tool, useRefresh } from "./ui.js";
@@ -135,6 +136,7 @@ export function Notices(props: Work & { subject: string; schema: Schema; childre
           "Some comments or formats are not shown.",
           `More than ${markLimit} of them overlap in places. They are all kept, and exports have them.`,
         )}
+      {!doc.status.connected && doc.status.waiting + notes.status.waiting > 0 && <EvictionWarning save={current} />}
       <FallbackBanner save={saveText} fallbacks={ofText} headline="Please look over your offline edits." />
       <FallbackBanner save={saveComments} fallbacks={ofComments} headline="Please look over the comments." />
       {notices

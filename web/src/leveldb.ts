@@ -3,7 +3,7 @@
 import { randomBytes } from "node:crypto";
 import { appendFile, mkdir, open, readdir, realpath, rm, stat, truncate, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
-import { ClassicLevel } from "classic-level";
+import type { ClassicLevel } from "classic-level";
 
 export type Level = ClassicLevel<string, Uint8Array<ArrayBuffer>>;
 
@@ -115,6 +115,8 @@ export class Database {
     this.#failed = true;
     await batch.write({ sync: true });
     await this.#syncNames();
+    // On macOS, LevelDB's fsync leaves the write in the drive's cache. Node's is F_FULLFSYNC, which empties that.
+    if (process.platform === "darwin") await syncDirectory(this.#directory);
     this.#failed = false;
   }
 
@@ -133,6 +135,8 @@ export class Database {
   }
 
   async #open() {
+    // It is native code, and is loaded late so that a server which only renders a page can import this package.
+    const { ClassicLevel } = await import("classic-level");
     const tryOpening = async () => {
       const db: Level = new ClassicLevel(this.#directory, { valueEncoding: "view" });
       await db.open().catch(({ cause }) => {

@@ -114,3 +114,18 @@ export async function follow(t: TestContext, command: (dir: string) => string[])
     return { earlier, file: write.path };
   });
 }
+
+/** Runs a command to its end. For each line that it prints, it returns the paths that it has synced since the last. */
+export async function syncsBeforeEachLine(t: TestContext, command: string[]): Promise<string[][]> {
+  const trace = join(newDir(), "trace");
+  const child = start("strace", ["-f", "-y", "-xx", "-e", "trace=/^(write|f(data)?sync)$", "-o", trace, ...command]);
+  t.after(() => kill(child));
+  child.stderr.pipe(process.stderr);
+  await once(child, "exit");
+  const syncs: string[][] = [[]];
+  for (const { name, descriptor, path } of readTrace(trace)) {
+    if (name !== "write") syncs.at(-1)!.push(path);
+    else if (descriptor === "1") syncs.push([]);
+  }
+  return syncs.slice(0, -1);
+}

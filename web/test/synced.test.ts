@@ -1,9 +1,11 @@
 // SQLite under Go and LevelDB under Node sync an edit in time, as seen from outside.
 
+import assert from "node:assert/strict";
+import { realpathSync } from "node:fs";
 import { after, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { Server } from "./harness.js";
-import { checkNames, follow, skip } from "./strace.js";
+import { newDir, Server } from "./harness.js";
+import { checkNames, follow, skip, syncsBeforeEachLine } from "./strace.js";
 
 let server: Server;
 before(async () => void (server = await new Server().start()));
@@ -37,4 +39,23 @@ test("a Node laptop syncs each edit before it acknowledges or sends it", { skip 
 
 test("a Node laptop syncs its directories before it acknowledges an edit", { skip }, async (t) => {
   for (const { earlier, file } of await follow(t, nodeLaptop)) checkNames(earlier, file);
+});
+
+// Only the platform's name is pretended. On macOS, Node's sync of the directory is the one that reaches the medium.
+test("under Node on macOS, a sync by Node follows each of LevelDB's", { skip }, async (t) => {
+  const pretend = `Object.defineProperty(process, "platform", { value: "darwin" });`;
+  const writer = (directory: string) => [
+    ...[process.execPath, "--input-type=module", "-e"],
+    `const { Database } = await import(${JSON.stringify(new URL("../lib/leveldb.js", import.meta.url).href)});
+    const database = await Database.open(${JSON.stringify(directory)});
+    ${pretend}
+    for (let i = 0; i < 5; i++) await database.write([["key", new Uint8Array(1)]]), console.log("written");`,
+  ];
+  const directory = realpathSync(newDir());
+  const syncs = await syncsBeforeEachLine(t, writer(directory));
+  assert.equal(syncs.length, 5);
+  for (const paths of syncs) {
+    assert.ok(paths.some((path) => path.endsWith(".log")));
+    assert.equal(paths.at(-1), directory);
+  }
 });

@@ -34,8 +34,8 @@ export interface Disk {
    * longer ends where it did when it was last read, or written with success.
    */
   check(): Promise<string[]>;
-  /** Calls back if the database is closed from outside. */
-  onClose?(listener: () => void): void;
+  /** Calls back if the database is closed from outside, with the manuscripts that have been read from it. */
+  onClose?(listener: (names: string[]) => void): void;
 }
 
 /** Hears how each commit has ended. */
@@ -66,7 +66,9 @@ export class DiskQueue {
   constructor(disk: Disk, listener: CommitListener) {
     this.#disk = disk;
     this.#listener = listener;
-    disk.onClose?.(() => void this.#inTurn(() => this.#check()).catch(() => {}));
+    // Nothing can be checked just then, since a browser refuses to reopen a database while it is clearing it. So every
+    // log counts as lost, and the engine goes on trying until it has stored them again.
+    disk.onClose?.((names) => void this.#inTurn(async () => this.#lose(names)));
   }
 
   /** Settles when the disk has done all that it was asked to so far. */
@@ -109,9 +111,12 @@ export class DiskQueue {
   }
 
   async #check() {
-    const lost = await this.#disk.check();
-    for (const name of lost) this.#broken.add(name);
-    if (lost.length > 0) this.#listener.lost?.(lost);
+    this.#lose(await this.#disk.check());
+  }
+
+  #lose(names: string[]) {
+    for (const name of names) this.#broken.add(name);
+    if (names.length > 0) this.#listener.lost?.(names);
   }
 
   async #commit() {

@@ -37,7 +37,7 @@ export async function openIndexedDB(database: string): Promise<Disk> {
   let lastCopyTime = 0;
   return {
     onClose(listener) {
-      closed = listener;
+      closed = () => listener([...ends.keys()]);
     },
     async check() {
       const changed = new Map<string, number>();

@@ -1,0 +1,71 @@
+// A browser that clears a site's storage, or will not promise not to.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { eventually } from "./harness.js";
+import { acknowledged, agree, shows, textOf } from "./page.js";
+import { ann, begin, go, typeAfter } from "./stage.js";
+
+async function typeOffline(page: Page) {
+  ann.network.online = false;
+  await shows(page, ".status", /Offline/);
+  await typeAfter(page, "One.", " Unsent.");
+  await acknowledged(page);
+  await shows(page, ".status", /waiting/);
+}
+
+/** How many writes of a manuscript the browser has. It makes no database that is not there. */
+const storedWrites = (page: Page, name: string) =>
+  page.evaluate(async (name) => {
+    const found = (await indexedDB.databases()).find((database) => database.name!.startsWith("stet:"));
+    if (!found) return 0;
+    const resultOf = <T>(request: IDBRequest<T>) =>
+      new Promise<T>((resolve, reject) => {
+        request.onsuccess = () => resolve(request.result);
+        request.onerror = () => reject(request.error);
+      });
+    const db = await resultOf(indexedDB.open(found.name!));
+    const writes = db.transaction("writes").objectStore("writes");
+    return resultOf(writes.count(IDBKeyRange.bound([name, 0], [name, Infinity]))).finally(() => db.close());
+  }, name);
+
+test("unsent edits are stored again when the site's data is cleared under an idle page", async () => {
+  const [page] = await begin("cleared", "One.\n", ann);
+  await typeOffline(page);
+  const tools = await ann.context.newCDPSession(page);
+  await tools.send("Storage.clearDataForOrigin", { origin: ann.network.url, storageTypes: "indexeddb" });
+  await eventually(async () => assert.ok((await storedWrites(page, "cleared")) > 0));
+  await page.close();
+  ann.network.online = true;
+  const again = await ann.open("cleared");
+  await agree(go, again);
+  assert.equal(await textOf(again), "One. Unsent.\n");
+});
+
+test("a writer with edits that cannot be sent is told that the browser may clear them", async () => {
+  const [page] = await begin("evictable", "One.\n", ann);
+  assert.equal(await page.evaluate(() => navigator.storage.persisted()), false);
+  assert.equal(await page.locator(".eviction").count(), 0);
+  await typeOffline(page);
+  await shows(page, ".eviction", /has not promised to keep your unsent edits/);
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.getByText("Download a copy").last().click(),
+  ]);
+  assert.match(download.suggestedFilename(), /evictable/);
+  ann.network.online = true;
+  await agree(go, page);
+  await shows(page, ".eviction", /^$/);
+});
+
+test("nobody is warned by a browser that has promised", async () => {
+  const [page] = await begin("persistent", "One.\n", ann);
+  const tools = await ann.context.newCDPSession(page);
+  await tools.send("Browser.grantPermissions", { origin: ann.network.url, permissions: ["durableStorage"] });
+  assert.equal(await page.evaluate(() => navigator.storage.persist()), true);
+  await typeOffline(page);
+  await shows(page, ".status", /edits waiting/);
+  await page.evaluate(() => navigator.storage.persisted().then(() => new Promise(requestAnimationFrame)));
+  assert.equal(await page.locator(".eviction").count(), 0);
+});
