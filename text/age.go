@@ -16,10 +16,7 @@ type Ages struct {
 func (d *Doc) Ages() Ages {
 	a := Ages{stretch: map[uint32][][2]int{}}
 	pos := 0
-	for r := range d.all() {
-		if !r.visible() {
-			continue
-		}
+	for r := range d.shown() {
 		end := pos + int(r.length)
 		list := a.stretch[r.stamp.Cut]
 		if list == nil {

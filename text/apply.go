@@ -16,7 +16,8 @@ var ErrReleased = fmt.Errorf("%w: its cut has been released", ErrInvalid)
 var errConflict = errors.New("clash with an unsent edit")
 
 // Apply merges an edit that the log holds in the current window. Any causal order gives the same result, and a
-// duplicate does nothing. If the edit is the echo of an unsent one, that is no longer unsent.
+// duplicate does nothing, except that Hides and Keeps must come in the log's order. If the edit is the echo of an unsent
+// one, that is no longer unsent.
 //
 // An invalid edit returns an error that wraps ErrInvalid, and changes nothing but the clock. Whether an edit is valid
 // depends only on the log and the edit's own cut, so it is the same on every replica, however that has compacted.
@@ -96,7 +97,7 @@ func (d *Doc) overlay(e *Edit) error {
 	if err := d.merge(arrival{Edit: e, ticks: last.Tick - e.Stamp.Tick + 1}); err != nil {
 		return err
 	}
-	alreadyLogged := e.Kind == Insert && d.nextID() == idBefore
+	alreadyLogged := (e.Kind == Insert || e.Kind == Move) && d.nextID() == idBefore
 	if !alreadyLogged {
 		d.outbox.add(e)
 	}
@@ -124,18 +125,20 @@ func (d *Doc) merge(e arrival) error {
 	case cut < d.cut && !d.pins.has(cut):
 		return fmt.Errorf("%w: %v", ErrReleased, e.Stamp)
 	case e.Kind == Insert:
-		return d.insert(e)
+		return d.insert(e, "")
 	case e.Kind == Delete:
 		return d.delete(e)
 	case e.Kind == Mark:
 		return d.mark(e)
+	case e.Kind == Move:
+		return d.move(e)
 	}
-	return invalid("unknown kind %d", e.Kind)
+	return d.plead(e)
 }
 
 // insert is RGA's insert: the text goes after the character that it names, and after all that follows that character
-// and outranks it.
-func (d *Doc) insert(e arrival) (err error) {
+// and outranks it. Given a slot's name, it inserts that slot instead of text.
+func (d *Doc) insert(e arrival, slot slotName) (err error) {
 	var after location
 	if !e.oldest {
 		if after, err = d.resolve(e.At, e.Stamp.Cut, e.logged); err != nil {
@@ -152,15 +155,27 @@ func (d *Doc) insert(e arrival) (err error) {
 	firstID := d.nextID()
 	typed.add(e.Stamp, firstID, e.ticks)
 	r := run{stamp: e.Stamp, born: never, died: never, text: uint32(len(d.text)), format: inherited, gapFormat: inherited}
-	d.text = append(d.text, e.Text...)
+	// Only a forged snapshot can have a character that one move holds, and the gap after it another.
+	left := after.run()
+	strays := d.order != nil && inherited != left.format && !left.isSlot() && d.holder(inherited) != d.holder(left.format)
+	if slot != "" {
+		r.fate = d.internFate(fate{slot: slot})
+		d.slots++
+	} else {
+		d.text = append(d.text, e.Text...)
+	}
 
 	// A long text takes several runs, each after the one before.
 	for done := uint32(0); ; after = d.find(firstID + done - 1) {
 		r.length = min(e.ticks-done, maxRun)
 		size, wide := measure(d.text[r.text:], r.length)
-		r.bytes = uint16(size)
-		r.wide = uint16(wide)
+		if slot == "" {
+			r.bytes, r.wide = uint16(size), uint16(wide)
+		}
 		at := d.insertRun(after, r)
+		if slot == "" {
+			d.countShown(at, 1)
+		}
 		if e.logged {
 			d.logRun(at)
 		}
@@ -172,14 +187,16 @@ func (d *Doc) insert(e arrival) (err error) {
 		r.stamp.Tick += r.length
 		r.text += uint32(size)
 	}
-	d.addVisible(inherited, int(e.ticks))
 
-	if d.watch != nil {
+	if d.watch != nil && slot == "" {
 		reader := d.patchReader()
 		var patch delta.Builder
 		patch.Retain(d.position(d.find(firstID)), nil)
 		patch.Insert(e.Text, reader.attributes(inherited))
 		d.watch(patch.Delta())
+	}
+	if strays {
+		d.rearrange()
 	}
 	return nil
 }
@@ -265,18 +282,27 @@ func (d *Doc) canJoin(a, b *run) bool {
 	if a.id == sentinel.id || b.id == d.base { // ids below base are found in another way than the rest
 		return false
 	}
-	contiguous := a.deletionLogged() || a.text+uint32(a.bytes) == b.text
-	return contiguous && a.continuedBy(b) && a.length+b.length <= maxRun && d.sameFormatAcross(a, b)
+	contiguous := (a.bytes == 0) == (b.bytes == 0) && (a.bytes == 0 || a.text+uint32(a.bytes) == b.text)
+	sameFate := a.fate == b.fate && a.fate&aliasedFate == 0 && a.stretch == b.stretch
+	return contiguous && sameFate && a.continuedBy(b) && a.length+b.length <= maxRun && d.sameFormatAcross(a, b)
+}
+
+// checkSpans makes sure that an edit may name all of its spans.
+func (d *Doc) checkSpans(e arrival) error {
+	for _, span := range e.Spans {
+		if !e.oldest && !d.hasSpan(span, e.Stamp.Cut, e.logged) {
+			return invalid("no %d characters start at %v under cut %d", span.Len, span.From, e.Stamp.Cut)
+		}
+	}
+	return nil
 }
 
 // delete turns characters into tombstones. It checks all of the spans first, so an invalid deletion changes nothing.
 func (d *Doc) delete(e arrival) error {
-	cut := e.Stamp.Cut
-	for _, span := range e.Spans {
-		if !e.oldest && !d.hasSpan(span, cut, e.logged) {
-			return invalid("no %d characters start at %v under cut %d", span.Len, span.From, cut)
-		}
+	if err := d.checkSpans(e); err != nil {
+		return err
 	}
+	cut := e.Stamp.Cut
 	segments := make([]segment, 0, 8)
 	parts := make([]Span, 0, 2)
 	for _, span := range e.Spans {
@@ -299,18 +325,22 @@ func (d *Doc) delete(e arrival) error {
 	for _, seg := range segments {
 		for at, n := range d.locations(seg) {
 			timeslice.Check()
-			if at.run().died <= died { // the first deletion is the one that counts
+			if at.run().died <= died || at.run().isSlot() { // the first deletion is the one that counts
 				continue
 			}
 			at = d.isolate(at, n)
 			r := at.run()
 			if r.visible() {
-				subtractVisible(at)
-				d.addVisible(r.format, -int(n))
+				d.countShown(at, -1)
 			}
 			r.died = died
 			if e.logged {
 				r.bytes, r.wide = 0, 0
+			}
+			if e.logged && r.fate != 0 {
+				var left fate
+				left, r.died = d.fate(r.fate).deleted(died)
+				r.fate = d.internFate(left)
 			}
 			d.joinAndBalance(at)
 		}
@@ -321,24 +351,23 @@ func (d *Doc) delete(e arrival) error {
 
 // deletionPatch returns the patch that deleting some records will amount to. They may be out of order, or repeated.
 func (d *Doc) deletionPatch(segments []segment) delta.Delta {
-	type interval struct{ from, to int }
 	var intervals []interval
 	for _, seg := range segments {
 		for at, n := range d.locations(seg) {
 			if at.run().visible() {
 				pos := d.position(at)
-				intervals = append(intervals, interval{pos, pos + int(n)})
+				intervals = append(intervals, interval{pos, int(n)})
 			}
 		}
 	}
-	slices.SortFunc(intervals, func(a, b interval) int { return a.from - b.from })
+	slices.SortFunc(intervals, func(a, b interval) int { return a.at - b.at })
 	var patch delta.Builder
 	pos := 0
 	for _, next := range intervals {
-		if from := max(next.from, pos); from < next.to {
+		if from := max(next.at, pos); from < next.at+next.n {
 			patch.Retain(from-pos, nil)
-			patch.Delete(next.to - from)
-			pos = next.to
+			pos = next.at + next.n
+			patch.Delete(pos - from)
 		}
 	}
 	return patch.Delta()
@@ -369,25 +398,36 @@ func (d *Doc) mark(e arrival) error {
 		return invalid("the range of %v does not run forwards", e.Stamp)
 	}
 
-	a := attr{e.Key, e.Value}
-	w := newWrite(d.intern(a), a)
+	d.cover(coverage{attr{e.Key, e.Value}, firstID, lastID, e.Through}, e)
+	return nil
+}
+
+// A coverage is an attr, and the ids of the records between which an edit writes it.
+type coverage struct {
+	attr
+	first, last uint32
+	through     bool // as Edit.Through
+}
+
+// cover writes one of an edit's marks, now or at the end of the Batch.
+func (d *Doc) cover(c coverage, e arrival) {
+	w := newWrite(d.intern(c.attr), c.attr)
 	w.stamp = e.Stamp
 	w.unsent = !e.logged
 	if d.visibleCounts != nil && len(d.visibleCounts) < len(d.attrs) {
 		d.visibleCounts = append(d.visibleCounts, 0)
 	}
-	m := rangeMark{w, firstID, lastID, e.Through}
+	m := rangeMark{w, c.first, c.last, c.through}
 	if e.logged && !e.echo && d.deferMark(m) {
-		return nil
+		return
 	}
 
-	d.splitAtEnds(firstID, to, e.Through)
+	d.splitAtEnds(c.first, d.find(c.last), c.through)
 	patch := d.formatRuns(&m, e.echo)
 	if len(d.deferred.marks) == 0 { // otherwise it would free the attrs of the deferred marks
 		d.collectGarbage()
 	}
 	d.notify(patch)
-	return nil
 }
 
 // A rangeMark is a mark whose names have been resolved to ids.
@@ -403,10 +443,7 @@ func (d *Doc) formatRuns(m *rangeMark, echo bool) delta.Delta {
 	reader := d.patchReader()
 	named := d.attrs[m.attr].Name != ""
 	from := d.find(m.first)
-	var patch delta.Builder
-	if d.watch != nil {
-		patch.Retain(d.position(from), nil)
-	}
+	patch := d.restylingFrom(from)
 	next := func(at location) location {
 		after := at.following()
 		if echo && after.leaf != nil && after.run().born == never {
@@ -424,12 +461,12 @@ func (d *Doc) formatRuns(m *rangeMark, echo bool) delta.Delta {
 		r := at.run()
 		old := r.format
 		r.format = writer.apply(old)
-		if r.visible() && !echo {
+		if r.visible() && !echo && !d.isMove(m.attr) {
 			if named {
 				d.moveVisible(old, r.format, m.attr, int(r.length))
 			}
 			if d.watch != nil {
-				patch.Retain(int(r.length), reader.changeOf(old, r.format, m.attr))
+				patch.add(r, reader.changeOf(old, r.format, m.attr))
 			}
 		}
 		if m.through && r.id+r.length-1 == m.last {
@@ -444,7 +481,7 @@ func (d *Doc) formatRuns(m *rangeMark, echo bool) delta.Delta {
 	if d.deferred.batching {
 		d.deferred.effort += max(0, writer.applied+reader.effort-shortMark)
 	}
-	return patch.Delta()
+	return patch.delta()
 }
 
 // splitAtEnds makes a mark begin and end between runs.

@@ -17,6 +17,10 @@ type Author struct {
 
 	// Ignores, if set, says which marks the author has not read. Text that it inserts under one keeps it.
 	Ignores func(delta.Attribute) bool
+
+	// Hides has Edit hide what a patch deletes, unless that is a single character, so that an undo or a co-editor's move can
+	// bring it back. Text that replaces it then goes after its first character, and so moves with it.
+	Hides bool
 }
 
 // ErrRange is wrapped by the error for a position or length that does not fit the text.
@@ -132,7 +136,14 @@ func (d *Doc) Edit(by Author, patch delta.Delta) ([]Edit, error) {
 			for ops < len(patch) && patch[ops].Insert != "" {
 				ops++
 			}
-			n = p.paste(at, patch[:ops])
+			if p.Hides && ops < len(patch) && patch[ops].Delete > 0 {
+				n = p.replace(at, patch[ops].Delete, patch[:ops])
+				ops++
+			} else {
+				n = p.paste(at, patch[:ops])
+			}
+		} else if p.Hides && op.Delete > 1 {
+			p.hide(Claim{}, interval{at, op.Delete})
 		} else {
 			p.delete(at, op.Delete)
 			for _, a := range op.Attributes {
@@ -277,9 +288,16 @@ func (p *editWriter) delete(at, n int) {
 	}
 }
 
-// mark writes one mark. It ends just after its last character if through is set, and otherwise just before the next, so
-// that text typed there joins it.
+// mark writes a mark. It ends just after its last character if through is set, and otherwise just before the next, so
+// that text typed there joins it. Where text has been moved, it takes one edit for each piece.
 func (p *editWriter) mark(at, n int, key Key, value string, through bool) {
+	if p.slots > 0 {
+		pieces := p.pieces(at, n, through)
+		for i, piece := range pieces {
+			p.write(Edit{Kind: Mark, Key: key, Value: value, Through: through && i == len(pieces)-1, At: piece.at, End: piece.end})
+		}
+		return
+	}
 	end := at + n
 	if through {
 		end--

@@ -24,6 +24,7 @@ func corrupt(format string, args ...any) error {
 // The first byte says what follows, and in which version.
 const (
 	snapshotV2 = 0xD2
+	snapshotV3 = 0xD3 // the same with fates; a text that has none is still written as V2
 	batchV2    = 0xB2
 )
 
@@ -138,7 +139,7 @@ func unsealWithin(b []byte, kind byte, columns int, memory int64) (*reader, erro
 		data := in.bytes(int(head / compress.Codecs))
 		r.columns[i] = source{data, int(size), left - len(in.rest), codec, r}
 		r.charge(int64(size))
-		if codec == compress.BlockSorted && kind != snapshotV2 { // too slow to let any laptop ask for
+		if codec == compress.BlockSorted && kind == batchV2 { // too slow to let any laptop ask for
 			r.fail("column %d has the wrong codec", i)
 		}
 	}

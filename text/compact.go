@@ -75,11 +75,19 @@ func (p pins) rankOnly(s Stamp) Stamp {
 type compactor struct {
 	pins     pins          // those to keep, the new cut included
 	formats  *formatCopier // from the old table to the new
+	fates    fateCompactor // likewise; compact_fates.go has their rules
 	*builder               // the new tree
 }
 
 // compacted returns the logged state after the next cut, with its digest. It does not change s.
-func (s *state) compacted(p pins) *Doc {
+func (s *state) compacted(p pins, early bool) *Doc {
+	from := *s
+	from.fateTable = s.expired(s.cut+1, early)
+	return from.restricted(p)
+}
+
+// restricted is compacted for a state whose fates have been through the cut already.
+func (s *state) restricted(p pins) *Doc {
 	c := compactor{pins: p}
 	if flaw.Planted(flaw.ForgetAPin) && len(p) > 2 {
 		c.pins = slices.Delete(slices.Clone(p), 1, 2)
@@ -87,6 +95,7 @@ func (s *state) compacted(p pins) *Doc {
 	c.formats = s.newCopier(s.attrTable, c.compactWrite)
 	c.builder = newBuilder(s.countRuns(), make([]byte, 0, min(len(s.text), int(s.root.visible)*5/4)))
 	c.pause = s.pause
+	c.fates = newFateCompactor(&s.fateTable, &c.fateTable, c.pins)
 
 	// These describe the runs that have been dropped since one was last kept. An insert under any pin below oldestDropped
 	// is outranked by all of them, so it would have passed over them all.
@@ -105,12 +114,12 @@ func (s *state) compacted(p pins) *Doc {
 		if flaw.Planted(flaw.LateArrivals) {
 			neededFrom = r.born
 		}
-		if r.deletionLogged() && !c.pins.anyIn(neededFrom, r.died) {
+		if last := s.lastNamed(r); last < unsent && !c.pins.anyIn(neededFrom, last) {
 			lastDropped = r
 			oldestDropped = min(oldestDropped, typedUnder)
 			continue
 		}
-		c.keep(*r, s.content(r))
+		c.keep(s.withLoggedContent(*r), s.text)
 		lastDropped = nil
 		oldestDropped = math.MaxInt32
 	}
@@ -137,11 +146,16 @@ func (c *compactor) keepRoot(r *run) {
 	root := *r
 	root.stamp = r.stampAt(r.length - 1)
 	root.length = 1
+	root.died = c.fates.copier.from.lastNamed(r) // if it was only closed, nobody can bring it back any more
+	root.fate, root.bytes, root.wide, root.text = 0, 0, 0, 0
 	c.keep(root, nil)
 }
 
 // keep strips a run of all that no pin can tell, and joins it to the one before if they are then alike.
-func (c *compactor) keep(r run, content []byte) {
+func (c *compactor) keep(r run, text []byte) {
+	if r.fate != 0 {
+		r.fate = c.fates.compact(&r)
+	}
 	r.born = c.pins.floor(r.born)
 	if r.born < int32(r.stamp.Cut) {
 		// No pin is between its cut and its birth, so none can name it by stamp or tie with it.
@@ -160,12 +174,12 @@ func (c *compactor) keep(r run, content []byte) {
 	}
 	r.format = c.formats.format(r.format)
 	r.gapFormat = c.formats.format(r.gapFormat)
-	r.text = uint32(len(c.text))
-	c.text = append(c.text, content...)
+	c.text = append(c.text, text[r.text:r.text+uint32(r.bytes)]...)
+	r.text = uint32(len(c.text)) - uint32(r.bytes)
 
 	last := c.last
-	fits := r.deletionLogged() || last.length+r.length <= maxRun
-	if last.continuedBy(&r) && !c.empty() && fits && c.formats.to.sameFormatAcross(last, &r) {
+	fits := r.bytes == 0 || last.length+r.length <= maxRun
+	if last.continuedBy(&r) && !c.empty() && fits && c.sameFateAcross(last, &r) && c.formats.to.sameFormatAcross(last, &r) {
 		last.absorb(&r)
 	} else {
 		c.add(&r)
@@ -176,6 +190,10 @@ func (c *compactor) keep(r run, content []byte) {
 func (c *compactor) compactWrite(w write) (_ write, keep bool) {
 	if w.unsent {
 		return w, false
+	}
+	if c.formats.from.isMove(w.attr) {
+		w.stamp = Stamp{} // only its own Move writes a piece, and every release comes after that and outranks it
+		return w, !w.removal
 	}
 	if w.removal {
 		since := c.formats.from.since[w.attr]

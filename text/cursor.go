@@ -59,11 +59,11 @@ func (c *Cursor) Close() {
 }
 
 // positionAfter returns the position just after a record.
-func (t *tree) positionAfter(s location) int {
-	if s.run().visible() {
-		return t.position(s) + 1
+func (s *state) positionAfter(at location) int {
+	if at.run().visible() {
+		return s.position(at) + 1
 	}
-	return t.position(s)
+	return s.position(at)
 }
 
 // A Selection is a range that stays valid as a Cursor does. Text that arrives at either end stays outside it.
@@ -160,34 +160,25 @@ func (d *Doc) takeState(next *Doc, place func(*Cursor) int) {
 // changesTo returns the patch from d to next, matching characters by their names under d's cut. A match counts only
 // if it is in order and has the same content, so the patch is right even if next comes from another history.
 func (d *Doc) changesTo(next *Doc, was, now *formatReader) delta.Delta {
-	var patch delta.Builder
-	oldDone, newDone := 0, 0
-	skipTo := func(oldPos, newPos int) {
-		for _, op := range next.read(now, newDone, newPos-newDone) {
-			patch.Insert(op.Insert, op.Attributes)
-		}
-		patch.Delete(oldPos - oldDone)
-	}
+	var matches []match
 	pos := 0
 	for s, n := range d.visibleRange(0, d.Len()) {
 		x, first := next.lookup(d.name(s), n, d.cut)
 		for seg := range x.within(first, n) {
 			old := location{s.leaf, s.runIndex, seg.first - first}
 			for to, k := range next.locations(seg) {
-				oldPos := pos + int(old.offset)
-				newPos := next.position(to)
-				inOrder := oldPos >= oldDone && newPos >= newDone
-				if to.run().visible() && inOrder && bytes.Equal(d.contentAt(old, k), next.contentAt(to, k)) {
-					skipTo(oldPos, newPos)
-					patch.Retain(int(k), was.temporaryAttributes(s.run().format).Diff(now.temporaryAttributes(to.run().format)))
-					oldDone = oldPos + int(k)
-					newDone = newPos + int(k)
+				if to.run().visible() && bytes.Equal(d.contentAt(old, k), next.contentAt(to, k)) {
+					newPos := next.position(to)
+					matches = append(matches, match{int32(pos) + int32(old.offset), int32(newPos), int32(k), s.run().format, to.run().format})
 				}
 				old.offset += k
 			}
 		}
 		pos += int(n)
 	}
-	skipTo(d.Len(), next.Len())
-	return patch.Delta()
+	patch := patcher{to: next, reader: now}
+	for _, m := range keptInOrder(matches) {
+		patch.retain(m, was.temporaryAttributes(m.from).Diff(now.temporaryAttributes(m.to)))
+	}
+	return patch.finish(d.Len())
 }

@@ -7,6 +7,8 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+
+	"github.com/stetsync/stet/delta"
 )
 
 // Compact takes the next cut and returns its digest. Edits can afterwards be applied under the new cut and under keep,
@@ -14,13 +16,19 @@ import (
 //
 // The result depends only on the log: unsent edits are taken off, and then laid over again. If keep leaves out the
 // cut of one, Compact changes nothing and returns ErrReleased.
-func (d *Doc) Compact(keep []uint32) (Digest, error) {
+func (d *Doc) Compact(keep []uint32) (Digest, error) { return d.compact(keep, false) }
+
+// CompactEarly is Compact for a cut that follows the one before too soon to count as time passing. A Hide can be undone
+// exactly under the next three cuts that are not early, and under any early ones among them. All cuts erase hidden text.
+func (d *Doc) CompactEarly(keep []uint32) (Digest, error) { return d.compact(keep, true) }
+
+func (d *Doc) compact(keep []uint32, early bool) (Digest, error) {
 	p, err := d.nextPins(keep)
 	if err != nil {
 		return Digest{}, err
 	}
 	d.FinishCut()
-	d.switchTo(d.compacted(p))
+	d.switchTo(d.compacted(p, early))
 	return d.digest, nil
 }
 
@@ -45,7 +53,16 @@ func (d *Doc) nextPins(keep []uint32) (pins, error) {
 // switchTo takes over a logged state that reads as d's does, and lays the unsent edits over it.
 func (d *Doc) switchTo(next *Doc) {
 	d.overlayUnsentOn(next)
+	var patch delta.Delta
+	if d.watch != nil && d.outbox.hasKeep() && d.Text() != next.Text() {
+		// The cut has erased text that an unsent Keep brings back, and the Keep has other words for it. Only a forger's
+		// Keep can cause that.
+		was, now := d.patchReader(), d.patchReader()
+		now.formatTable = &next.formatTable
+		patch = d.changesTo(next, &was, &now)
+	}
 	d.takeState(next, (*Cursor).Pos)
+	d.notify(patch)
 }
 
 func (d *Doc) overlayUnsentOn(next *Doc) {
@@ -66,16 +83,24 @@ func (d *Doc) overlayUnsentOn(next *Doc) {
 //	}
 //
 // Meanwhile the document can be used in every way. Whatever needs the result, such as Digest, Snapshot or the next
-// cut, waits for the work or does it. StartCut itself takes one step for each 16 to 32 runs.
-func (d *Doc) StartCut(keep []uint32) (*Cut, error) {
+// cut, waits for the work or does it. StartCut itself takes one step for each 16 to 32 runs, or for each run
+// if some edits are unsent or some text has been hidden or moved.
+func (d *Doc) StartCut(keep []uint32) (*Cut, error) { return d.startCut(keep, false) }
+
+// StartEarlyCut is CompactEarly without the wait.
+func (d *Doc) StartEarlyCut(keep []uint32) (*Cut, error) { return d.startCut(keep, true) }
+
+func (d *Doc) startCut(keep []uint32, early bool) (*Cut, error) {
 	p, err := d.nextPins(keep)
 	if err != nil {
 		return nil, err
 	}
 	d.FinishCut()
 	c := &Cut{pins: p, attrsIndexed: d.ids != nil, leaves: make([]frozenLeaf, 0, len(d.leaves))}
-	c.from = state{history: d.history, tree: tree{text: d.text}, formatTable: d.share(), collectedAttrs: d.collectedAttrs}
-	c.freeze(d.root, d.outbox.count > 0)
+	d.fateTable = d.expired(d.cut+1, early)
+	c.from = state{history: d.history, formatTable: d.share(), collectedAttrs: d.collectedAttrs}
+	c.from.tree = tree{text: d.text, fateTable: d.shareFates()}
+	c.freeze(d.root, d.outbox.count == 0 && len(d.fates) == 0)
 	d.history = history{cut: d.cut + 1, pins: p}
 	d.seen = clock{}
 	d.cutting = c
@@ -96,8 +121,8 @@ func (d *Doc) FinishCut() {
 type Cut struct {
 	// The document at the cut. These do not change after StartCut. The runs are shared with the live document, which
 	// copies a leaf's runs before it changes them.
-	from         state        // its tree has only the text
-	leaves       []frozenLeaf // in reading order
+	from         state        // its tree has only the text, and the fates as the cut leaves them
+	leaves       []frozenLeaf // in order
 	numbered     uint32       // how many characters the new cut numbers
 	pins         pins         // ends with the new cut
 	attrsIndexed bool         // the index of attrs was in use, so Work should build the new one
@@ -118,11 +143,11 @@ type frozenLeaf struct {
 	first uint32 // the new cut's number for the first of its records that has one
 }
 
-// freeze records the leaves below n, in order, and counts their characters. It need not look at their runs unless some
-// edits are unsent, since otherwise the numbered characters are just the visible ones.
-func (c *Cut) freeze(n *node, unsent bool) {
+// freeze records the leaves below n, in order, and counts their characters. It need not look at their runs if the
+// numbered characters are just the visible ones.
+func (c *Cut) freeze(n *node, justVisible bool) {
 	for _, child := range n.children {
-		c.freeze(child, unsent)
+		c.freeze(child, justVisible)
 	}
 	if n.children != nil {
 		return
@@ -130,18 +155,21 @@ func (c *Cut) freeze(n *node, unsent bool) {
 	n.origin = uint32(len(c.leaves))
 	n.shared = true
 	c.leaves = append(c.leaves, frozenLeaf{n.runs, c.numbered + 1})
-	if !unsent {
+	if justVisible {
 		c.numbered += n.visible
 		return
 	}
 	for i := range n.runs {
-		if r := &n.runs[i]; r.numberedIn(c.cut()) {
+		if r := &n.runs[i]; c.numbers(r) {
 			c.numbered += r.length
 		}
 	}
 }
 
 func (c *Cut) cut() uint32 { return c.pins[len(c.pins)-1] }
+
+// numbers reports whether the new cut numbers one of the frozen runs.
+func (c *Cut) numbers(r *run) bool { return c.from.numberedIn(r, c.cut()) }
 
 // numbering returns the part of the new cut's numbering that has the n numbers from first on.
 func (c *Cut) numbering(first, n uint32) (x index) {
@@ -152,7 +180,7 @@ func (c *Cut) numbering(first, n uint32) (x index) {
 			if number >= first+n {
 				return x
 			}
-			if r := &leaf.runs[i]; r.numberedIn(c.cut()) {
+			if r := &leaf.runs[i]; c.numbers(r) {
 				if number+r.length > first {
 					x = append(x, segment{number, r.id, r.length})
 				}
@@ -171,7 +199,7 @@ func (c *Cut) number(at location) uint32 {
 	for i := 0; ; i++ {
 		if r := &leaf.runs[i]; id-r.id < r.length {
 			return number + id - r.id
-		} else if r.numberedIn(c.cut()) {
+		} else if c.numbers(r) {
 			number += r.length
 		}
 	}
@@ -231,7 +259,7 @@ func (c *Cut) Step() bool {
 // compact sets c.next. If pause is not nil, it is called now and then.
 func (c *Cut) compact(pause func()) {
 	c.from.pause = pause
-	next := c.thaw().compacted(c.pins)
+	next := c.thaw().restricted(c.pins)
 	next.numbering(c.cut()) // or the next keystroke would wait for it
 	if c.attrsIndexed {
 		next.indexAttrs()

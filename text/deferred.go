@@ -4,14 +4,13 @@ import (
 	"container/heap"
 	"slices"
 	"sort"
-
-	"github.com/stetsync/stet/delta"
 )
 
 // Batch calls f, which is to apply several of the log's edits. Marks that cover the same text over and over then cost
 // about as much as short ones: they are deferred, applied together in one pass, and reach the watcher as one patch.
 //
 // That is just another order of delivery. Until f returns, the document may read as if those marks had not arrived.
+// The same goes for moves.
 func (d *Doc) Batch(f func() error) error {
 	if d.deferred.batching {
 		return f()
@@ -28,6 +27,7 @@ type deferredMarks struct {
 	batching bool        // a Batch is running
 	effort   int         // what the marks that it did not defer have cost, beyond shortMark for each
 	marks    []rangeMark // yet to be applied; all are logged, and none is an echo
+	moves    bool        // some of them are those of a Move
 }
 
 // shortMark is how many formats a mark may change without adding to a Batch's effort. Tests lower it.
@@ -46,8 +46,8 @@ func (d *Doc) deferMark(m rangeMark) bool {
 
 // applyDeferred gives each character and gap the format that it would have had from the deferred marks one by one.
 func (d *Doc) applyDeferred() {
-	marks := d.deferred.marks
-	d.deferred.marks = nil
+	marks, moves := d.deferred.marks, d.deferred.moves
+	d.deferred.marks, d.deferred.moves = nil, false
 	d.deferred.effort = 0
 	if len(marks) == 0 {
 		return
@@ -69,7 +69,7 @@ func (d *Doc) applyDeferred() {
 	for _, leaf := range d.leaves {
 		leaf.unshare()
 	}
-	var patch delta.Builder
+	patch := d.restylingFrom(d.find(sentinel.id))
 	reader := d.patchReader()
 	for r := range d.all() {
 		w.end(before[r.id])
@@ -77,14 +77,18 @@ func (d *Doc) applyDeferred() {
 		old := r.format
 		r.format = w.over(old)
 		if d.watch != nil && r.visible() {
-			patch.Retain(int(r.length), reader.change(old, r.format))
+			patch.add(r, reader.change(old, r.format))
 		}
 		w.end(after[r.id+r.length-1])
 		r.gapFormat = w.over(r.gapFormat)
 	}
 	d.visibleCounts = nil
 	d.collectGarbage()
-	d.notify(patch.Delta())
+	d.notify(patch.delta())
+	if moves {
+		d.rearrange()
+		d.deferred.effort = 0
+	}
 }
 
 // A markOverlay applies many marks in one sweep through the text. It is told where each begins and ends, and is given the

@@ -94,6 +94,7 @@ type state struct {
 
 	// The size of the formatTable when it last held nothing unused. See collectGarbage.
 	collectedNodes, collectedAttrs int
+	collectedFates                 int // likewise
 }
 
 // A history is what the log says besides the text.
@@ -119,6 +120,7 @@ func newState(h history, runs *builder, formats formatTable) state {
 		seen:           h.clock.clone(),
 		collectedNodes: len(formats.nodes),
 		collectedAttrs: len(formats.attrs),
+		collectedFates: len(runs.fates),
 	}
 }
 
@@ -171,6 +173,7 @@ func (d *Doc) Clone() *Doc {
 		return c
 	}
 	b := newBuilder(d.countRuns(), slices.Clip(d.text))
+	b.fateTable = d.shareFates()
 	for r := range d.all() {
 		b.add(r)
 	}
@@ -179,6 +182,7 @@ func (d *Doc) Clone() *Doc {
 	c.outbox = outbox{edits: slices.Clone(d.outbox.edits), count: d.outbox.count, staleFormats: d.outbox.staleFormats}
 	c.collectedNodes = d.collectedNodes
 	c.collectedAttrs = d.collectedAttrs
+	c.collectedFates = d.collectedFates
 	return c
 }
 
@@ -192,11 +196,13 @@ func (d *Doc) Logged() *Doc {
 	}
 	c := d.newCopier(d.share().attrTable, func(w write) (write, bool) { return w, !w.unsent })
 	b := newBuilder(d.countRuns(), slices.Clip(d.text))
+	fates := d.newFateCopier(&b.fateTable, fate.logged)
 	for old := range d.all() {
 		if old.born == never {
 			continue
 		}
-		r := *old
+		r := d.withLoggedContent(*old)
+		r.fate = fates.copy(r.fate)
 		r.format = c.format(r.format)
 		r.gapFormat = c.format(r.gapFormat)
 		if r.died == unsent {
@@ -222,7 +228,9 @@ func (d *Doc) logged() *state {
 // Stats counts what the logged state holds.
 type Stats struct {
 	Live       int // visible characters
-	Tombstones int // records of deleted characters that some pin can still name
+	Hidden     int // hidden characters that are not closed yet
+	Slots      int // one for each move
+	Tombstones int // records of deleted or closed characters that some pin can still name
 	Roots      int // further such records, kept only for the format of text that lands after them
 	MarkRuns   int // stretches over which one mark or removal wins
 }
@@ -234,7 +242,11 @@ func (d *Doc) Stats() Stats {
 	for r := range s.all() {
 		switch {
 		case r.visible():
-		case s.pins.anyIn(int32(r.stamp.Cut), r.died):
+		case r.isSlot():
+			stats.Slots++
+		case s.lastNamed(r) == never:
+			stats.Hidden += int(r.length)
+		case s.pins.anyIn(int32(r.stamp.Cut), s.lastNamed(r)):
 			stats.Tombstones += int(r.length)
 		default:
 			stats.Roots += int(r.length)

@@ -258,13 +258,16 @@ func plainString(v string) bool {
 // checkName checks the names of n characters, from the given one on. An edit must outrank all that it names by stamp.
 func (e *Edit) checkName(name Name, n uint32) error {
 	last := name.Stamp
-	switch {
-	case name.Stamp == (Stamp{}):
+	if name.Stamp == (Stamp{}) || name.isAlias() {
 		if uint64(name.Number)+uint64(n) > MaxTick {
 			return invalid("number %d is out of range", name.Number)
 		}
+		n = 1 // it is the number that counts up
+	}
+	switch {
+	case name.Stamp == (Stamp{}):
 		return nil
-	case name.Number != 0 || last.Era == 0 || last.Era > MaxEra || last.Tick == 0 || uint64(last.Tick)+uint64(n) > MaxTick:
+	case last.Era == 0 || last.Era > MaxEra || last.Tick == 0 || uint64(last.Tick)+uint64(n) > MaxTick:
 		return invalid("malformed name %v", name)
 	}
 	last.Tick += n - 1

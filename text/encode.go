@@ -16,12 +16,15 @@ type encoder struct {
 	format    format       // the marks in force
 	last      *run         // the last that has been written, or nil
 	length    uint32       // of the piece that is not finished
+	pieceFate fate         // of that piece's first record
 	numbers   []attrNumber // by attr
 	listSizes []uint32     // by list: its attrs so far
 
 	types        dictionary[string] // of all the attrs, used or not
 	kindOf       []int              // by those: its index among the kinds that have appeared, plus 1
 	classNumbers [][]int            // by class.number: those of the few classes that differ only in their cuts
+
+	bareHides map[list[hide]]list[hide] // see withoutSizes
 
 	// Scratch space:
 	gone, come []write
@@ -60,6 +63,7 @@ func (s *state) encodeBody(t *table, why purpose) counts {
 		*text = append(*text, s.content(r)...)
 		e.text += int(r.bytes)
 		e.counts.records += int(r.length)
+		e.fated = e.fated || r.fate != 0
 	}
 	for r := range s.all() {
 		switch {
@@ -109,13 +113,19 @@ func (e *encoder) event(event int) {
 }
 
 func (e *encoder) finishPiece() {
-	switch {
-	case e.length == 0:
+	if e.length == 0 {
 		return
-	case e.last.visible():
+	}
+	if e.fated {
+		e.fate(&e.pieceFate)
+	}
+	if e.last.visible() {
 		e.at(colLiveLength).uint(uint64(e.length))
-	default:
+	} else {
 		e.at(colDeadLength).uint(uint64(e.length))
+	}
+	if e.fated {
+		e.hideSizes(&e.pieceFate, e.length)
 	}
 	e.advance(e.length)
 	e.length = 0
@@ -132,6 +142,14 @@ func (e *encoder) records(r *run, offset, n uint32, f format) {
 		e.run(r)
 	} else if e.length == 0 {
 		e.event(eventMore)
+	} else if offset == 0 && !e.from.sameFateAcross(e.last, r) {
+		e.event(eventMore)
+		e.fates++
+	}
+	if e.fated && e.length == 0 {
+		if e.pieceFate = *e.from.fate(r.fate); offset > 0 {
+			e.pieceFate = e.pieceFate.shifted(offset)
+		}
 	}
 	e.last = r
 	e.length += n
@@ -337,6 +355,10 @@ func (e *encoder) defineClass(s markClass, kind string) {
 
 func (e *encoder) defineAttr(group int, id uint32) {
 	e.attrs++
+	if e.from.isMove(id) {
+		e.defineMove(group, id)
+		return
+	}
 	if e.why == toDigest {
 		values := e.at(group + colValue)
 		*values = binary.LittleEndian.AppendUint64(*values, e.from.checksums()[id])

@@ -44,6 +44,7 @@ type formatTable struct {
 	attrTable
 
 	summaries []formatSummary // by format, as far as they have been needed
+	holders   []uint32        // by format: its holder plus 1, or 0 if that has not been needed
 	maxNodes  int             // if not 0, growing beyond it panics; see Trial
 }
 
@@ -114,8 +115,8 @@ func (p *formatTable) sameFormatAcross(a, b *run) bool {
 	return p.equal(a.format, b.format) && p.equal(a.format, a.gapFormat)
 }
 
-// order sorts writes by key, and then the logged one first.
-func (p *formatTable) order(a, b *write) int {
+// compareWrites sorts writes by key, and then the logged one first.
+func (p *formatTable) compareWrites(a, b *write) int {
 	switch c := p.compareKeys(a.attr, b.attr); {
 	case c != 0 || a.unsent == b.unsent:
 		return c
@@ -168,7 +169,7 @@ func (p *formatTable) writes(all []write, f format) []write {
 func (p *formatTable) differences(gone, come []write, a, b format) (_, _ []write) {
 	for a != b {
 		x, y := &p.nodes[a], &p.nodes[b]
-		if a == 0 || b == 0 || x.priority != y.priority || p.order(&x.write, &y.write) != 0 {
+		if a == 0 || b == 0 || x.priority != y.priority || p.compareWrites(&x.write, &y.write) != 0 {
 			return p.writes(gone, a), p.writes(come, b)
 		}
 		gone, come = p.differences(gone, come, x.left, y.left)
@@ -181,10 +182,13 @@ func (p *formatTable) differences(gone, come []write, a, b format) (_, _ []write
 	return gone, come
 }
 
-// winners appends the attrs that give a key of the format a value, in order.
+// winners appends the attrs that give a key of the format a value, in order. Moves are not among them.
 func (p *formatTable) winners(ids []uint32, f format) []uint32 {
 	for ; f != 0; f = p.nodes[f].right {
 		n := &p.nodes[f]
+		if p.isMove(n.attr) {
+			continue // and so is all that sorts before it
+		}
 		if n.left != 0 {
 			ids = p.winners(ids, n.left)
 		}
@@ -274,7 +278,7 @@ func (p *formatTable) put(f format, w write, m *memo) format {
 	if f == 0 {
 		return m.note(f, p.node(w, 0, 0))
 	}
-	switch c := p.order(&w, &n.write); {
+	switch c := p.compareWrites(&w, &n.write); {
 	case c == 0:
 		n.write = w
 	case w.priority > n.priority || w.priority == n.priority && c < 0:
@@ -294,7 +298,7 @@ func (p *formatTable) splitAround(f format, w write) (before, after format) {
 		return 0, 0
 	}
 	n := p.nodes[f]
-	if p.order(&w, &n.write) < 0 {
+	if p.compareWrites(&w, &n.write) < 0 {
 		before, after = p.splitAround(n.left, w)
 		if before == 0 {
 			return 0, f
@@ -314,7 +318,7 @@ func (p *formatTable) drop(f format, w write, m *memo) format {
 		return to
 	}
 	n := p.nodes[f]
-	switch c := p.order(&w, &n.write); {
+	switch c := p.compareWrites(&w, &n.write); {
 	case c == 0:
 		return m.note(f, p.join(n.left, n.right))
 	case c < 0:

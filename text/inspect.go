@@ -1,5 +1,10 @@
 package text
 
+import (
+	"cmp"
+	"math"
+)
+
 // A Report explains a snapshot's bytes.
 type Report struct {
 	Version    int            `json:"version"`
@@ -10,6 +15,8 @@ type Report struct {
 	Era        uint32         `json:"era"`
 	Digest     string         `json:"digest"`
 	Live       int            `json:"live"`
+	Hidden     int            `json:"hidden,omitempty"`
+	Slots      int            `json:"slots,omitempty"`
 	Tombstones int            `json:"tombstones"`
 	Roots      int            `json:"roots"`
 	MarkRuns   int            `json:"mark_runs"`
@@ -29,22 +36,25 @@ var (
 		"run replica", "run era", "run tick", "mark replica", "mark era", "mark tick",
 	}
 	groupNames = [groupColumns]string{"cut", "attr", "name", "since", "value"}
+	fateNames  = [snapshotColumns - plainColumns]string{
+		"fate", "fate parts", "hide size", "slot", "slot size", "slot cut", "slot replica", "slot era", "slot tick",
+	}
 )
 
 // Inspect loads a snapshot and says what its bytes are spent on.
 func Inspect(snapshot []byte) (Report, error) {
-	r, err := unseal(snapshot, snapshotV2, snapshotColumns)
+	r, fated, err := unsealSnapshot(snapshot, math.MaxInt64)
 	if err != nil {
 		return Report{}, err
 	}
-	l := loader{reader: r}
+	l := loader{reader: r, fated: fated}
 	d, err := l.load()
 	if err != nil {
 		return Report{}, err
 	}
 	s := d.Stats()
 	report := Report{
-		Version:    2,
+		Version:    int(snapshot[0] & 15),
 		Bytes:      len(snapshot),
 		Framing:    len(snapshot),
 		Cut:        d.cut,
@@ -52,6 +62,8 @@ func Inspect(snapshot []byte) (Report, error) {
 		Era:        d.clock.highest.Era,
 		Digest:     d.digest.String(),
 		Live:       s.Live,
+		Hidden:     s.Hidden,
+		Slots:      s.Slots,
 		Tombstones: s.Tombstones,
 		Roots:      s.Roots,
 		MarkRuns:   s.MarkRuns,
@@ -70,11 +82,13 @@ func (l *loader) columnName(i int) string {
 		return "all"
 	} else if i < colGroups {
 		return columnNames[i]
+	} else if i >= plainColumns {
+		return fateNames[i-plainColumns]
 	}
 	kind := (i - colGroups) / groupColumns
 	name := groupNames[(i-colGroups)%groupColumns]
 	if kind == groups-1 && len(l.kinds) > groups {
 		return "other marks' " + name
 	}
-	return l.kinds[kind] + " " + name
+	return cmp.Or(l.kinds[kind], "move") + " " + name
 }

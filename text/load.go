@@ -15,11 +15,11 @@ func Load(snapshot []byte) (*Doc, error) { return LoadWithin(snapshot, math.MaxI
 
 // LoadWithin is Load, but refuses a snapshot that would take much more than so many bytes of memory.
 func LoadWithin(snapshot []byte, memory int64) (*Doc, error) {
-	r, err := unsealWithin(snapshot, snapshotV2, snapshotColumns, memory)
+	r, fated, err := unsealSnapshot(snapshot, memory)
 	if err != nil {
 		return nil, err
 	}
-	return (&loader{reader: r}).load()
+	return (&loader{reader: r, fated: fated}).load()
 }
 
 // A loader reads what an encoder wrote.
@@ -35,6 +35,8 @@ type loader struct {
 	died    int32  // of the current run
 	records uint32
 	ascii   bool
+	fated   bool // it has the columns of fates
+	shapes  []loadedShape
 	kinds   []string // the types of marks
 	lists   [][]listedAttr
 }
@@ -222,8 +224,12 @@ func (l *loader) checkClock(s Stamp) {
 // piece reads more records of the current run.
 func (l *loader) piece() {
 	r := run{stamp: l.current().next, born: l.current().born, died: l.died, format: l.format, gapFormat: l.format}
+	shape := &plainShape
+	if l.fated {
+		shape = l.readShape()
+	}
 	lengths := l.at(colLiveLength)
-	if !r.visible() {
+	if !r.visible() || shape.hidden() || shape.isSlot {
 		lengths = l.at(colDeadLength)
 	}
 	left := uint32(lengths.uint(maxRecords))
@@ -235,14 +241,22 @@ func (l *loader) piece() {
 	l.records += left
 	l.advance(left)
 	l.checkClock(r.stampAt(left - 1))
+	if shape != &plainShape {
+		r.length = left
+		r.fate = l.readFate(shape, &r)
+	}
 	for ; left > 0 && l.err == nil; left -= r.length {
 		r.length = left
-		if r.visible() {
+		if r.died == never && !shape.blank && !shape.isSlot {
 			r.length = min(left, maxRun)
 			l.takeText(&r)
 		}
 		l.runs.add(&r)
 		r.stamp = r.stampAt(r.length)
+		if r.fate&aliasedFate != 0 && r.length < left {
+			l.charge(aliasMemory(l.runs.fate(r.fate), 1))
+			r.fate = l.runs.internFate(l.runs.fate(r.fate).shifted(r.length))
+		}
 	}
 }
 
@@ -342,6 +356,18 @@ func (l *loader) readClass() {
 }
 
 func (l *loader) readAttr(list uint32) listedAttr {
+	var a attr
+	if l.kinds[list/2] == moveType && l.fated {
+		a = l.readMove(list)
+	} else {
+		a = l.readLabels(list)
+	}
+	w := newWrite(l.add(a), a)
+	l.lists[list] = append(l.lists[list], listedAttr{w.attr, w.priority})
+	return listedAttr{w.attr, w.priority}
+}
+
+func (l *loader) readLabels(list uint32) attr {
 	g := group(list)
 	a := attr{key: Key{Type: l.kinds[list/2], Name: l.at(g + colName).string()}}
 	if a.key.Name != "" {
@@ -356,7 +382,5 @@ func (l *loader) readAttr(list uint32) listedAttr {
 	if err := checkAttr(a); err != nil {
 		l.fail("%v", err)
 	}
-	w := newWrite(l.add(a), a)
-	l.lists[list] = append(l.lists[list], listedAttr{w.attr, w.priority})
-	return listedAttr{w.attr, w.priority}
+	return a
 }

@@ -17,7 +17,7 @@ type Footprint struct {
 
 // FootprintOf reads a snapshot's counts.
 func FootprintOf(snapshot []byte) (Footprint, error) {
-	r, err := unseal(snapshot, snapshotV2, snapshotColumns)
+	r, _, err := unsealSnapshot(snapshot, math.MaxInt64)
 	if err != nil {
 		return Footprint{}, err
 	}
@@ -30,7 +30,7 @@ func FootprintOf(snapshot []byte) (Footprint, error) {
 
 // Mentions reports whether a mark in a snapshot may have s in its name or value. It takes far less than loading it.
 func Mentions(snapshot []byte, s string) (bool, error) {
-	r, err := unseal(snapshot, snapshotV2, snapshotColumns)
+	r, _, err := unsealSnapshot(snapshot, math.MaxInt64)
 	if err != nil {
 		return false, err
 	}
@@ -56,11 +56,11 @@ func Trial(snapshot []byte, formatBytes int64, use func(*Doc) error) (err error)
 		d.maxNodes = maxNodes
 		return use(d)
 	}
-	r, err := unseal(snapshot, snapshotV2, snapshotColumns)
+	r, fated, err := unsealSnapshot(snapshot, math.MaxInt64)
 	if err != nil {
 		return err
 	}
-	d, err := (&loader{reader: r, formatTable: formatTable{maxNodes: maxNodes}}).load()
+	d, err := (&loader{reader: r, fated: fated, formatTable: formatTable{maxNodes: maxNodes}}).load()
 	if err != nil {
 		return err
 	}

@@ -106,6 +106,8 @@ type nameIndexes struct {
 	indexed    []uint32 // the cuts whose writers have been indexed
 	allIndexed bool     // those of every cut have been
 
+	aliases map[Stamp]aliasIndex // by Keep; nil until an edit names one
+
 	deleted deletedBlocks
 
 	// The last used, as one writer's edits tend to come together:
@@ -134,7 +136,7 @@ func (s *state) numbering(cut uint32) index {
 // buildNumbering works out a cut's numbering, and caches it.
 //
 // No cut stores a table of its numbers. The characters of cut k are the records with born < k <= died, in order, and a
-// cut keeps every record that some pin numbers. In this text, "b" was deleted in window 3 and "X" was logged in it:
+// cut keeps every record that some pin numbers. (A record that was hidden for long may skip some cuts; see lapse.) In this text, "b" was deleted in window 3 and "X" was logged in it:
 //
 //	                 a        b    X        c
 //	born             1        1    3        1
@@ -144,7 +146,7 @@ func (s *state) numbering(cut uint32) index {
 func (s *state) buildNumbering(cut uint32) (x index) {
 	number := uint32(1)
 	for r := range s.all() {
-		if !r.numberedIn(cut) {
+		if !s.numberedIn(r, cut) {
 			continue
 		}
 		if last := len(x) - 1; last >= 0 && x[last].id+x[last].n == r.id {
@@ -209,6 +211,9 @@ func (s *state) indexOf(stamp Stamp, create bool) *writerIndex {
 
 // lookup returns an index that has n names issued under a cut, from the given one on, and what to look for there.
 func (s *state) lookup(name Name, n, cut uint32) (x index, first uint32) {
+	if name.isAlias() {
+		return s.aliasesOf(name.Stamp).index, name.Number
+	}
 	if name.Number != 0 && s.cutting != nil && cut == s.cut {
 		return s.cutting.numbering(name.Number, n), name.Number
 	}
@@ -255,6 +260,9 @@ func (s *state) named(name Name, cut uint32, logged bool) (_ location, ok bool) 
 	if name == (Name{}) {
 		return location{leaf: s.leaves[0]}, true
 	}
+	if name.isAlias() && !s.hasAliases(Span{name, 1}, cut, logged) {
+		return location{}, false
+	}
 	x, first := s.lookup(name, 1, cut)
 	for seg := range x.within(first, 1) {
 		if at := s.find(seg.id); name.Number != 0 || at.run().nameableByStamp(name.Stamp.Era, cut, logged) {
@@ -270,6 +278,8 @@ func (s *state) hasSpan(span Span, cut uint32, logged bool) bool {
 	first := span.From
 	last := span.From.Plus(span.Len - 1)
 	switch {
+	case first.isAlias():
+		return s.hasAliases(span, cut, logged)
 	case first.Number != 0 && s.cutting != nil && cut == s.cut:
 		return last.Number <= s.cutting.numbered
 	case first.Number != 0:
@@ -288,22 +298,35 @@ func (s *state) hasSpan(span Span, cut uint32, logged bool) bool {
 	return true
 }
 
-// name returns what an edit under the current cut calls a record.
+// name returns what an edit under the current cut calls a record that has a name, as all visible ones do.
 func (s *state) name(at location) Name {
+	name, _ := s.nameOf(at)
+	return name
+}
+
+// isNamed reports whether a run's records have names under the current cut.
+func (s *state) isNamed(r *run) bool {
+	return r.born >= int32(s.cut) || s.numberedIn(r, s.cut) ||
+		r.fate&aliasedFate != 0 && s.fate(r.fate).aliases.any(func(a alias) bool { return a.serves(s.cut) })
+}
+
+// nameOf returns what an edit under the current cut calls a record, if anything. The sentinel is the edge of the text.
+func (s *state) nameOf(at location) (_ Name, ok bool) {
 	r := at.run()
 	id := at.id()
-	if id == 0 {
-		return Name{}
-	}
-	if !r.numberedIn(s.cut) {
-		return Name{Stamp: r.stampAt(at.offset)}
-	}
-	if s.cutting != nil {
-		return Name{Number: s.cutting.number(at)}
+	switch {
+	case id == 0:
+		return Name{}, true
+	case r.born >= int32(s.cut):
+		return Name{Stamp: r.stampAt(at.offset)}, true
+	case !s.numberedIn(r, s.cut):
+		return s.aliasOf(at)
+	case s.cutting != nil:
+		return Name{Number: s.cutting.number(at)}, true
 	}
 	x := s.numbering(s.cut)
 	seg := x[sort.Search(len(x), func(i int) bool { return x[i].id+x[i].n > id })]
-	return Name{Number: seg.first + id - seg.id}
+	return Name{Number: seg.first + id - seg.id}, true
 }
 
 // Plus returns the name n characters further on in a span.

@@ -78,6 +78,10 @@ func (o *outbox) all() iter.Seq[*Edit] {
 	}
 }
 
+func (o *outbox) hasKeep() bool {
+	return slices.ContainsFunc(o.edits, func(e outgoing) bool { return e.Kind == Keep })
+}
+
 func (e *Edit) equal(o *Edit) bool {
 	return e.Stamp == o.Stamp && e.Kind == o.Kind && e.Through == o.Through && e.At == o.At && e.End == o.End &&
 		e.Text == o.Text && slices.Equal(e.Spans, o.Spans) && e.Key == o.Key && e.Value == o.Value &&

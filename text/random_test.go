@@ -31,11 +31,14 @@ type randomHistory struct {
 	length, burst, comments int
 	away                    map[*laptop]int
 	ended                   []uint64 // replica ids that write no more, and that an attacker has stolen
+	moves                   bool     // laptops also move, hide and keep
 }
 
 func playRandom(seed int) error { return playRandomly(seed, false) }
 
-func playRandomly(seed int, slow bool) (err error) {
+func playRandomly(seed int, slow bool) error { return play(seed, slow, false) }
+
+func play(seed int, slow, moves bool) (err error) {
 	defer func() {
 		if r := recover(); r != nil {
 			if err, _ = r.(failure); err == (failure{}) {
@@ -44,7 +47,7 @@ func playRandomly(seed int, slow bool) (err error) {
 		}
 	}()
 	rnd := rand.New(rand.NewPCG(uint64(seed), 0))
-	h := randomHistory{newWorld(text.Policy(max(0, rnd.IntN(8)-5))), rnd, 2 + rnd.IntN(12), 1 + rnd.IntN(4), []int{2, 3, 40}[seed%3], map[*laptop]int{}, nil}
+	h := randomHistory{newWorld(text.Policy(max(0, rnd.IntN(8)-5))), rnd, 2 + rnd.IntN(12), 1 + rnd.IntN(4), []int{2, 3, 40}[seed%3], map[*laptop]int{}, nil, moves}
 	steps, cutEvery, hostile := 50+h.IntN(300), 2+h.IntN(12), h.IntN(3) == 0
 	if seed%50 == 49 { // a deeper tree, with long runs
 		h.length, h.burst, steps, cutEvery = 4000, 5, 1500, 200
@@ -57,11 +60,14 @@ func playRandomly(seed int, slow bool) (err error) {
 		if h.edit(l); hostile && h.IntN(6) == 0 {
 			h.attack()
 		}
+		if moves {
+			h.moveOrHide(l, hostile)
+		}
 		if step >= h.away[l] {
 			h.connect(l, step)
 		}
 		if h.IntN(cutEvery) == 0 {
-			h.cut()
+			h.takeCut(moves && h.IntN(4) == 0)
 		}
 		if len(h.laptops) < 6 && h.IntN(30) == 0 {
 			h.join()
@@ -71,12 +77,15 @@ func playRandomly(seed int, slow bool) (err error) {
 		}
 	}
 	h.settle()
+	if moves {
+		h.closeHidden()
+	}
 	for _, l := range h.laptops {
 		h.inspect(l)
 	}
 	h.reread()
 	stats := h.doc.Stats()
-	require(h.policy == text.Off || hostile || stats.Tombstones+stats.Roots == 0, "history survives: %+v", stats)
+	require(h.policy == text.Off || hostile || stats.Hidden+stats.Tombstones+stats.Roots == 0, "history survives: %+v", stats)
 	return nil
 }
 
@@ -197,6 +206,9 @@ func (h *randomHistory) inspect(l *laptop) {
 	require(bytes.Equal(loaded.Snapshot(), l.Snapshot()) && loaded.Stats() == l.Stats(), "loading changed the state")
 
 	checkMarks(l)
+	if h.moves {
+		h.checkRestriction()
+	}
 
 	runes := []rune(l.Text())
 	at := h.IntN(len(runes) + 1)
@@ -249,8 +261,8 @@ func (h *randomHistory) reread() {
 		must(d.Batch(func() error {
 			for _, e := range part {
 				if e.by == "" {
-					plain.Compact(e.pins)
-					digest, err := d.Compact(e.pins)
+					e.compact(plain)
+					digest, err := e.compact(d)
 					require(err == nil && digest == e.digest, "in a Batch, the digest of cut %d differs: %v", d.Cut(), err)
 					continue
 				}
@@ -270,11 +282,11 @@ func (h *randomHistory) reread() {
 	}
 }
 
-func TestRandomHistoriesReadAsTheReplayDoes(t *testing.T) { tryHistories(t, *histories, false) }
+func TestRandomHistoriesReadAsTheReplayDoes(t *testing.T) { tryHistories(t, *histories, false, false) }
 
-func TestRandomHistoriesWithUnfinishedCuts(t *testing.T) { tryHistories(t, *histories/2, true) }
+func TestRandomHistoriesWithUnfinishedCuts(t *testing.T) { tryHistories(t, *histories/2, true, false) }
 
-func tryHistories(t *testing.T, n int, slow bool) {
+func tryHistories(t *testing.T, n int, slow, moves bool) {
 	const shards = 8
 	if testing.Short() {
 		n = 16
@@ -283,7 +295,7 @@ func tryHistories(t *testing.T, n int, slow bool) {
 		t.Run(fmt.Sprint(shard), func(t *testing.T) {
 			t.Parallel()
 			for seed := *firstSeed + shard; seed < *firstSeed+n; seed += shards {
-				if err := playRandomly(seed, slow); err != nil {
+				if err := play(seed, slow, moves); err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
 			}

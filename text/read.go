@@ -23,8 +23,8 @@ func (d *Doc) Delta() delta.Delta { return d.Range(0, d.Len()) }
 // point and which stamps came later. A cut forgets as much of a character's age as its pins allow, so some may be missed.
 func (d *Doc) TypedSince(cut uint32, isLater func(Stamp) bool) []bool {
 	typed := make([]bool, 0, d.Len())
-	for r := range d.all() {
-		for i := uint32(0); i < r.length && r.visible(); i++ {
+	for r := range d.shown() {
+		for i := range r.length {
 			typed = append(typed, r.born > int32(cut) || r.stamp.Cut > cut || r.stamp.Tick != 0 && isLater(r.stampAt(i)))
 		}
 	}
@@ -34,7 +34,7 @@ func (d *Doc) TypedSince(cut uint32, isLater func(Stamp) bool) []bool {
 // A Piece is some visible text with one format. Its neighbours may have the same.
 type Piece struct {
 	Len, Breaks     int   // its characters, and the line breaks and inline objects (U+FFFC) among them
-	Marks, Removals int   // on it; removals do not show, but reading passes over them
+	Marks, Removals int   // on it; removals, among which moves are counted, do not show, but reading passes over them
 	Weight          int64 // of the marks together
 }
 
@@ -56,7 +56,7 @@ func (d *Doc) Pieces(weigh func(delta.Attribute) int64) iter.Seq[Piece] {
 			left := totals[n.left]
 			right := totals[n.right]
 			t := total{left.marks + right.marks, left.removals + right.removals, left.weight + right.weight}
-			if n.removal {
+			if n.removal || d.isMove(n.attr) {
 				t.removals++
 			} else {
 				t.marks++
@@ -64,10 +64,7 @@ func (d *Doc) Pieces(weigh func(delta.Attribute) int64) iter.Seq[Piece] {
 			}
 			totals[f] = t
 		}
-		for r := range d.all() {
-			if !r.visible() {
-				continue
-			}
+		for r := range d.shown() {
 			t := totals[r.format]
 			breaks := countBreaks(d.content(r))
 			if !yield(Piece{Len: int(r.length), Breaks: breaks, Marks: int(t.marks), Removals: int(t.removals), Weight: t.weight}) {
@@ -120,11 +117,11 @@ func (d *Doc) Slice(from, to int) delta.Delta { return d.Range(from, d.clamp(to)
 func (d *Doc) clamp(pos int) int { return max(0, min(pos, d.Len())) }
 
 // slice returns the text of a range, and the number of runs that it lies in.
-func (t *tree) slice(at, n int) (text string, runs int) {
+func (s *state) slice(at, n int) (text string, runs int) {
 	var b strings.Builder
 	b.Grow(n)
-	for s, k := range t.visibleRange(at, n) {
-		b.Write(t.contentAt(s, k))
+	for next, k := range s.visibleRange(at, n) {
+		b.Write(s.contentAt(next, k))
 		runs++
 	}
 	return b.String(), runs
@@ -156,6 +153,16 @@ func (d *Doc) FromUTF16(units int) int {
 	if units <= 0 || d.root.wide == 0 || units >= d.Len()+int(d.root.wide) {
 		return d.clamp(units)
 	}
+	o := d.arranged()
+	if o == nil {
+		return d.storedFromUTF16(units)
+	}
+	stored := d.storedFromUTF16(o.toStored(units, 1))
+	return o.toShown(uint32(o.focus), stored)
+}
+
+// storedFromUTF16 is FromUTF16 in stored order, for a position within the text.
+func (d *Doc) storedFromUTF16(units int) int {
 	n, pos := d.root, 0
 	for n.children != nil {
 		i := 0

@@ -102,7 +102,7 @@ func hasWitness(d *Doc, before []run, root *run) bool {
 		insert := Edit{Kind: Insert, Stamp: Stamp{pin, 1 << 20, 2, 1}, Text: "!"}
 		number := uint32(0)
 		for _, r := range before { // its parent is the last record that does not outrank it
-			if r.numberedIn(pin) {
+			if d.numberedIn(&r, pin) {
 				number += r.length
 				insert.At = Name{Number: number}
 			} else if r.stamp.Cut <= pin {

@@ -37,25 +37,27 @@ type run struct {
 	length uint32 // in records; never 0
 
 	text  uint32 // where the content starts in tree.text
-	bytes uint16 // the content's size; 0 once the log has deleted it
+	bytes uint16 // the content's size; 0 once the log has deleted it, or a cut has erased it
 	wide  uint16 // how many of its characters take two UTF-16 units
 
 	// A mark may end just after one character or just before the next, so the gap between two characters has a format of
 	// its own. Text that is inserted takes the format of the gap where it lands.
 	format    format // of every character, and of the gaps between them
 	gapFormat format // of the gap after the last
+
+	fate    fateID // whether it is hidden or a slot; see fate.go
+	stretch uint32 // where it is in the reading order, while the tree has one; see arrange.go
 }
 
 // sentinel is the record before all text. An insert at the start of the text goes after it. Its id is 0.
 var sentinel = run{born: -1, died: -1, length: 1}
 
-func (r *run) visible() bool { return r.died == never }
+func (r *run) visible() bool { return r.died == never && r.fate&unshownFate == 0 }
+
+func (r *run) isSlot() bool { return r.fate&slotFate != 0 }
 
 // deletionLogged reports whether the log holds the run's deletion, so that its content is gone for good.
 func (r *run) deletionLogged() bool { return r.died < unsent }
-
-// numberedIn reports whether the run's characters were visible at a cut, and so have numbers under it.
-func (r *run) numberedIn(cut uint32) bool { return r.born < int32(cut) && int32(cut) <= r.died }
 
 // stampAt returns the stamp of the record at offset i.
 func (r *run) stampAt(i uint32) Stamp {

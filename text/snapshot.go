@@ -84,9 +84,33 @@ const (
 	colValue
 	groupColumns
 
-	groups          = 6
-	snapshotColumns = colGroups + groups*groupColumns
+	groups       = 6
+	plainColumns = colGroups + groups*groupColumns
 )
+
+// The further columns of a text in which some record has a fate.
+const (
+	colFate = plainColumns + iota
+	colFateParts
+	colHideSize
+	colSlot
+	colSlotSize
+	colSlotCut
+	colSlotReplica
+	colSlotEra
+	colSlotTick
+	snapshotColumns
+)
+
+// unsealSnapshot opens a snapshot of either version, and reports whether it has fates.
+func unsealSnapshot(b []byte, memory int64) (_ *reader, fated bool, _ error) {
+	kind, columns := byte(snapshotV2), plainColumns
+	if fated = len(b) > 0 && b[0] == snapshotV3; fated {
+		kind, columns = snapshotV3, snapshotColumns
+	}
+	r, err := unsealWithin(b, kind, columns, memory)
+	return r, fated, err
+}
 
 // group returns the first of the columns that hold a list's attrs.
 func group(list uint32) int { return colGroups + int(min(list/2, groups-1))*groupColumns }
@@ -98,6 +122,7 @@ const (
 	nodeMemory  = 48
 	pinMemory   = 4
 	tickMemory  = 128
+	fateMemory  = 256 // a fate, or an item in one of its lists
 )
 
 // changeMemory is for one mark's start or end. Under many marks, that copies only a path of the format before.
@@ -150,6 +175,8 @@ type snapshotContext struct {
 	open     []openRun
 	lastDied int32
 	left     map[writer]Stamp // where each writer's last run left off
+
+	fateContext
 }
 
 type openRun struct {
@@ -223,7 +250,7 @@ func (c *snapshotContext) ended(attr uint32) {
 }
 
 // Snapshot returns the logged state, at a cut or within a window, as bytes for Load. It leaves out unsent edits, and
-// holds nothing of deleted text's content.
+// holds nothing of the content of deleted text, or of text that a cut has found hidden.
 func (d *Doc) Snapshot() []byte { return d.snapshot(compress.Quickly) }
 
 // SnapshotSmall is Snapshot for what is stored for long. For a book it is about a third smaller, and several times
@@ -239,6 +266,9 @@ func (d *Doc) snapshot(pack compress.Func) []byte {
 		t = &table{columns: []column{t.columns[colText][:0]}}
 		counts.encode(t)
 		s.encodeBody(t, toStore)
+	}
+	if counts.fated {
+		return t.seal(snapshotV3, pack)
 	}
 	return t.seal(snapshotV2, pack)
 }
@@ -275,12 +305,14 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 // counts says how much a snapshot holds.
 type counts struct {
-	runs, pieces int // a piece is as much of a run as has the same marks
-	marks, attrs int // a mark is a longest stretch on which one write wins
-	overlap      int // the weight that marks add by lying under many others
-	depth        int // the most marks that are in force at once
-	records      int // characters, deleted or not
-	text, labels int // bytes of visible text, and of the attrs' strings
+	runs, pieces int  // a piece is as much of a run as has the same marks
+	marks, attrs int  // a mark is a longest stretch on which one write wins
+	overlap      int  // the weight that marks add by lying under many others
+	depth        int  // the most marks that are in force at once
+	records      int  // characters, deleted or not
+	text, labels int  // bytes of text, and of the attrs' strings
+	fates        int  // runs that only their fates set apart, and the items of the fates' lists
+	fated        bool // some record has a fate
 }
 
 func (c *counts) encode(t *table) {
@@ -306,5 +338,8 @@ func (s *state) encode(work *workspace, why purpose) (*table, counts) {
 	}
 	c := s.encodeBody(t, why)
 	c.encode(t)
+	if !c.fated {
+		t.columns = t.columns[:plainColumns]
+	}
 	return t, c
 }

@@ -10,10 +10,11 @@ import (
 // A node starts with up to fanout children or runs, and is halved when it reaches twice that.
 const fanout = 16
 
-// A tree holds the runs in reading order, in a B+tree. It only grows; a cut builds a new one.
+// A tree holds the runs in stored order, in a B+tree. It only grows; a cut builds a new one. The stored order is RGA's,
+// and is the reading order too unless some text has been moved; see order.go.
 //
-// It finds a record by position (seek) or by id (find). The records that it was built from have the ids below base, in
-// reading order, so counting finds them. Each later record takes the next id, and leafOf remembers where it is.
+// It finds a record by position (seekStored) or by id (find). The records that it was built from have the ids below base,
+// in order, so counting finds them. Each later record takes the next id, and leafOf remembers where it is.
 type tree struct {
 	root     *node
 	leaves   []*node  // in order of creation, so the first is the leftmost
@@ -23,6 +24,10 @@ type tree struct {
 	newest   uint32   // the highest cut in the stamps that it was built from
 	lastLeaf *node    // the leaf last visited, where the next edit is likely to be
 	pause    func()   // set only within Cut.Step
+
+	fateTable        // the fates that the runs refer to
+	slots     int    // how many of the runs are slots
+	order     *order // nil until it is needed, and whenever moves have changed; see state.arranged
 }
 
 // nextID returns the id that the next character to be inserted will take.
@@ -110,7 +115,7 @@ func (s location) preceding() location {
 	return location{n, i - 1, 0}
 }
 
-// A builder makes a tree from runs in reading order, and gives them new ids.
+// A builder makes a tree from runs in order, and gives them new ids.
 type builder struct {
 	tree
 	last   *run
@@ -144,7 +149,10 @@ func (b *builder) build() tree {
 	for _, block := range b.blocks {
 		for i := range block {
 			r := &block[i]
-			r.id = t.base
+			r.id, r.stretch = t.base, 0
+			if r.isSlot() {
+				t.slots++
+			}
 			t.base += r.length
 			t.newest = max(t.newest, r.stamp.Cut)
 		}
@@ -281,11 +289,8 @@ func (n *node) find(id uint32) location {
 	return location{}
 }
 
-// seek returns the visible character at a position, or the sentinel if there is none.
-func (t *tree) seek(pos int) location {
-	if pos < 0 || pos >= int(t.root.visible) {
-		return location{leaf: t.leaves[0]}
-	}
+// seekStored returns the visible character that has so many before it in stored order. There must be one.
+func (t *tree) seekStored(pos int) location {
 	n, rest := t.root, uint32(pos)
 	for n.children != nil {
 		i := 0
@@ -304,30 +309,8 @@ func (t *tree) seek(pos int) location {
 	}
 }
 
-// visibleRange yields the visible characters from position at to at+n, as the first of each stretch within one run and the
-// stretch's length.
-func (t *tree) visibleRange(at, n int) iter.Seq2[location, uint32] {
-	return func(yield func(location, uint32) bool) {
-		pos := at
-		end := min(at+n, int(t.root.visible))
-		for s := t.seek(pos); pos < end; {
-			if r := s.run(); r.visible() {
-				k := min(r.length-s.offset, uint32(end-pos))
-				pos += int(k)
-				if !yield(s, k) || pos == end {
-					return
-				}
-			}
-			s = s.following()
-			if s.leaf.visible == 0 {
-				s = t.seek(pos)
-			}
-		}
-	}
-}
-
-// before counts the visible characters before a record, and the wide ones among them.
-func (t *tree) before(s location) (visible, wide int) {
+// storedBefore counts the visible characters that are stored before a record, and the wide ones among them.
+func (t *tree) storedBefore(s location) (visible, wide int) {
 	if r := s.run(); r.visible() {
 		_, wide = t.prefix(r, s.offset)
 		visible = int(s.offset)
@@ -350,12 +333,7 @@ func (t *tree) before(s location) (visible, wide int) {
 	return visible, wide
 }
 
-func (t *tree) position(s location) int {
-	pos, _ := t.before(s)
-	return pos
-}
-
-// earlier reports whether a comes before b.
+// earlier reports whether a is stored before b.
 func earlier(a, b location) bool {
 	if a.leaf == b.leaf {
 		return a.runIndex < b.runIndex || a.runIndex == b.runIndex && a.offset < b.offset
@@ -413,6 +391,9 @@ func (t *tree) split(s location) location {
 		right.text = r.text + uint32(size)
 		right.bytes = r.bytes - uint16(size)
 		right.wide = r.wide - uint16(wide)
+		if r.fate&aliasedFate != 0 {
+			right.fate = t.internFate(t.fate(r.fate).shifted(s.offset))
+		}
 		r.length = s.offset
 		r.bytes = uint16(size)
 		r.wide = uint16(wide)
@@ -431,18 +412,19 @@ func (t *tree) isolate(s location, n uint32) location {
 	return s
 }
 
-// insertRun puts a new, visible, unsent run after the record at s, and gives it the next ids.
+// insertRun puts a new, unsent run after the record at s, and gives it the next ids. It does not count it as visible.
 func (t *tree) insertRun(s location, r run) location {
 	r.id = t.nextID()
 	for range r.length {
 		t.leafOf = append(t.leafOf, s.leaf.index)
 	}
+	if r.stretch = s.run().stretch; t.order != nil && t.order.isSlot(r.stretch) {
+		r.stretch++
+	}
 	s.offset++
 	s = t.split(s)
 	s.leaf.runs = slices.Insert(s.leaf.runs, s.runIndex, r)
 	for n := s.leaf; n != nil; n = n.parent {
-		n.visible += r.length
-		n.wide += uint32(r.wide)
 		if r.stamp.less(n.lowest) {
 			n.lowest = r.stamp
 		}
@@ -483,15 +465,6 @@ func (s location) nearestLogged(step int) location {
 				i = len(n.runs) + len(n.children) - 1
 			}
 		}
-	}
-}
-
-// subtractVisible takes the run at s out of the counts of visible characters.
-func subtractVisible(s location) {
-	r := s.run()
-	for n := s.leaf; n != nil; n = n.parent {
-		n.visible -= r.length
-		n.wide -= uint32(r.wide)
 	}
 }
 

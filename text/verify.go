@@ -36,7 +36,7 @@ func (d *Doc) Verify() error {
 	if len(leaves) != len(d.leaves) || records != d.base+uint32(len(d.leafOf)) {
 		return errors.New("a leaf or a record is missing")
 	}
-	return d.verifyCaches()
+	return errors.Join(d.verifyOrder(), d.verifyCaches())
 }
 
 func (d *Doc) verifyNode(n *node, leaves *[]*node) error {
@@ -66,7 +66,7 @@ func (d *Doc) verifyRun(s location) error {
 		if r.bytes != 0 || r.born > r.died || r.died > int32(d.cut) {
 			return errors.New("it is wrongly deleted")
 		}
-	} else {
+	} else if r.bytes > 0 || r.visible() || !r.isSlot() && !d.fate(r.fate).blank {
 		content := d.content(r)
 		size, wide := measure(content, r.length)
 		if size != int(r.bytes) || wide != int(r.wide) || r.length > maxRun || !utf8.Valid(content) {
@@ -75,6 +75,9 @@ func (d *Doc) verifyRun(s location) error {
 	}
 	if (r.born == never || r.died == unsent) && d.outbox.count == 0 {
 		return errors.New("it is unsent, but no edit is")
+	}
+	if err := d.verifyFate(r); err != nil {
+		return err
 	}
 	if r.stamp.Tick != 0 {
 		x, first := d.lookup(Name{Stamp: r.stamp}, r.length, d.cut)
@@ -87,6 +90,56 @@ func (d *Doc) verifyRun(s location) error {
 		if id != r.id+r.length {
 			return errors.New("its stamps lead elsewhere")
 		}
+	}
+	return nil
+}
+
+func (d *Doc) verifyFate(r *run) error {
+	f := d.fate(r.fate)
+	logged := f.logged()
+	if err := errors.Join(logged.check(), logged.fits(r, d.cut)); err != nil {
+		return err
+	}
+	shown := f.withUnsent()
+	if r.isSlot() != (f.slot != "") || (r.fate&unshownFate != 0) != (r.isSlot() || shown.hidden()) || (r.fate&aliasedFate == 0) != f.aliases.empty() {
+		return errors.New("its fate's id misleads")
+	}
+	if f.unsent.any(func(p *plea) bool { return d.outbox.find(p.stamp) == nil }) ||
+		f.aliases.any(func(a alias) bool { return a.window == never && d.outbox.find(a.Stamp) == nil }) {
+		return errors.New("a Hide or a Keep is unsent, but its edit is not")
+	}
+	if r.visible() && !d.isNamed(r) {
+		return errors.New("it shows, but has no name")
+	}
+	return nil
+}
+
+// verifyOrder compares the reading order that has been kept up with one that is built afresh.
+func (d *Doc) verifyOrder() error {
+	slots := 0
+	for r := range d.all() {
+		if r.isSlot() {
+			slots++
+		}
+	}
+	if slots != d.slots {
+		return fmt.Errorf("there are %d slots, not %d", slots, d.slots)
+	}
+	if d.order == nil {
+		return nil
+	}
+	pos, records := 0, uint32(0)
+	for at := range d.onwards(d.find(sentinel.id)) {
+		if got := d.position(at); got != pos || at.run().visible() && d.seek(pos) != at {
+			return fmt.Errorf("run %+v is read at %d, but found at %d", *at.run(), pos, got)
+		}
+		pos, records = d.positionAfter(location{at.leaf, at.runIndex, at.run().length - 1}), records+at.run().length
+	}
+	if pos != d.Len() || records != d.nextID() {
+		return errors.New("the reading order leaves something out")
+	}
+	if d.cutting == nil && len(d.deferred.marks) == 0 && d.Clone().Text() != d.Text() {
+		return errors.New("the reading order is out of date")
 	}
 	return nil
 }
@@ -140,12 +193,30 @@ func (c *formatCheck) inOrder(first, second format) bool {
 	return order < 0 || order == 0 && !a.unsent && b.unsent && a.stamp.less(b.stamp)
 }
 
+// joined returns the index in as few segments as it takes.
+func (x index) joined() (joined index) {
+	for _, s := range x {
+		if n := len(joined) - 1; n >= 0 && joined[n].first+joined[n].n == s.first && joined[n].id+joined[n].n == s.id {
+			joined[n].n += s.n
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}
+
 // verifyCaches compares what was built when first needed, and kept up since, with what would be built now.
 func (d *Doc) verifyCaches() error {
 	fresh := state{tree: d.tree, formatTable: d.formatTable}
 	for cut, x := range d.numberings {
 		if !slices.Equal(x, fresh.numbering(cut)) {
 			return fmt.Errorf("the numbering of cut %d has changed", cut)
+		}
+	}
+	for keep, x := range d.aliases {
+		want := fresh.aliasesOf(keep)
+		if x.window != want.window || !slices.Equal(x.joined(), want.joined()) {
+			return fmt.Errorf("the aliases from %v are %v, not %v", keep, want, x)
 		}
 	}
 	for id, n := range d.visibleCounts {

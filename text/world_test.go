@@ -32,7 +32,16 @@ type entry struct {
 	edit   text.Edit
 	valid  bool
 	pins   []uint32
+	early  bool
 	digest text.Digest
+}
+
+// compact takes the entry's cut.
+func (e entry) compact(d *text.Doc) (text.Digest, error) {
+	if e.early {
+		return d.CompactEarly(e.pins)
+	}
+	return d.Compact(e.pins)
 }
 
 type laptop struct {
@@ -41,11 +50,12 @@ type laptop struct {
 	name   string
 	author text.Author
 	held   []uint32
-	edits  []text.Edit // all that it wrote
-	pushed int         // of those, how many the log holds
-	seen   int         // how much of the log it has
-	mirror delta.Delta // the sum of the patches that it was told of
-	digest text.Digest // of the last cut that it has started
+	edits  []text.Edit    // all that it wrote
+	pushed int            // of those, how many the log holds
+	seen   int            // how much of the log it has
+	mirror delta.Delta    // the sum of the patches that it was told of
+	digest text.Digest    // of the last cut that it has started
+	hidden []text.Passage // that it may undo or paste
 }
 
 const all = math.MaxInt
@@ -93,15 +103,18 @@ func (w *world) append(by string, e text.Edit) error {
 	return err
 }
 
-func (w *world) cut() {
+func (w *world) cut() { w.takeCut(false) }
+
+func (w *world) takeCut(early bool) {
 	var held []uint32
 	for _, l := range w.laptops {
 		held = append(held, l.held...)
 	}
-	pins := w.policy.Pins(w.doc.Pins(), held)
-	digest, err := w.doc.Compact(pins)
+	e := entry{pins: w.policy.Pins(w.doc.Pins(), held), early: early}
+	digest, err := e.compact(w.doc)
 	must(err)
-	w.log = append(w.log, entry{pins: pins, digest: digest})
+	e.digest = digest
+	w.log = append(w.log, e)
 	if digest[0]%2 == 0 {
 		w.doc = reload(w.doc)
 	}
@@ -150,6 +163,9 @@ func (l *laptop) push(n int) {
 	if n < len(waiting) {
 		confirmed = waiting[n].Stamp.Cut
 	}
+	for i := range l.hidden {
+		l.hidden[i] = l.Renew(l.hidden[i])
+	}
 	l.held = slices.DeleteFunc(l.held, func(cut uint32) bool { return cut < confirmed })
 }
 
@@ -180,7 +196,7 @@ func (l *laptop) take(n int) {
 			l.startCut(e)
 			continue
 		} else if e.by == "" {
-			digest, err := l.Compact(e.pins)
+			digest, err := e.compact(l.Doc)
 			must(err)
 			require(digest == e.digest, "the digests of cut %d differ", l.Cut())
 			continue
@@ -201,7 +217,11 @@ func (l *laptop) take(n int) {
 // startCut has the work of every other cut done on another goroutine, and that of the rest when it is needed.
 func (l *laptop) startCut(e entry) {
 	l.finishCut()
-	cut, err := l.StartCut(e.pins)
+	start := l.StartCut
+	if e.early {
+		start = l.StartEarlyCut
+	}
+	cut, err := start(e.pins)
 	must(err)
 	if l.digest = e.digest; e.digest[2]%2 == 0 {
 		go cut.Work()
@@ -249,7 +269,9 @@ func (l *laptop) check() {
 	for _, e := range l.world.log[:l.seen] {
 		if e.by == "" {
 			cuts++
-			add(script.CutLine("doc", cuts))
+			line := script.CutLine("doc", cuts)
+			line.Early = e.early
+			add(line)
 		} else {
 			add(script.EditLine("doc", e.by, &e.edit))
 		}

@@ -1,0 +1,151 @@
+package text
+
+import (
+	"encoding/binary"
+	"strconv"
+)
+
+// A move changes nothing in the stored order but for its slot, which is inserted as a character is and stays for ever.
+// Its pieces are marks, whose key is the slot's name and whose value is the piece's number. So they merge and compact as
+// any mark does, and text that is typed inside a piece later joins it. arrange.go works out how all that reads.
+
+// moveType is the type of those marks. No edit can give it, and no reader sees it.
+const moveType = ""
+
+// A slotName is a Move's size and stamp. Of a record's moves, the one with the lowest name holds it: the smallest, and
+// of equals the one with the highest stamp.
+type slotName string
+
+func newSlotName(size uint32, s Stamp) slotName {
+	b := binary.BigEndian.AppendUint32(make([]byte, 0, 24), size)
+	b = binary.BigEndian.AppendUint32(b, ^s.Cut)
+	b = binary.BigEndian.AppendUint32(b, ^s.Era)
+	b = binary.BigEndian.AppendUint64(b, ^s.Replica)
+	return slotName(binary.BigEndian.AppendUint32(b, ^s.Tick))
+}
+
+func (n slotName) parts() (size uint32, s Stamp) {
+	b, order := []byte(n), binary.BigEndian
+	return order.Uint32(b), Stamp{^order.Uint32(b[4:]), ^order.Uint32(b[8:]), ^order.Uint64(b[12:]), ^order.Uint32(b[20:])}
+}
+
+// piece returns the attr of one of the slot's pieces.
+func (n slotName) piece(number int) attr {
+	return attr{Key{moveType, string(n), 0}, strconv.Itoa(number)}
+}
+
+// release returns the attr that takes text from the slot.
+func (n slotName) release() attr { return attr{key: Key{moveType, string(n), 0}} }
+
+// isMove reports whether an attr is a piece or a release.
+func (t *attrTable) isMove(id uint32) bool { return t.attrs[id].Type == moveType }
+
+// pieceOf is the inverse of slotName.piece.
+func (t *attrTable) pieceOf(id uint32) (_ slotName, number int) {
+	number, _ = strconv.Atoi(t.attrs[id].Value)
+	return slotName(t.attrs[id].Name), number
+}
+
+// move applies a Move. It finds all that the edit names first, so an invalid one changes nothing.
+func (d *Doc) move(e arrival) error {
+	slot := newSlotName(e.Claim.Size, e.Stamp)
+	marks, err := d.marksOfMove(e, slot)
+	if err != nil {
+		return err
+	}
+	idBefore := d.nextID()
+	if err := d.insert(e, slot); err != nil || !e.echo && d.nextID() == idBefore {
+		return err // or it is a repeat
+	}
+	if d.watch != nil && !e.echo {
+		d.arranged() // the patch starts from the order as it is now
+	}
+	return d.Batch(func() error {
+		for _, m := range marks {
+			d.cover(m, e)
+		}
+		switch {
+		case e.echo || len(marks) == 0:
+		case len(d.deferred.marks) > 0:
+			d.deferred.moves = true
+		default:
+			d.rearrange()
+		}
+		return nil
+	})
+}
+
+// marksOfMove returns the marks for those of a Move's ranges that cover something.
+func (d *Doc) marksOfMove(e arrival, slot slotName) (marks []coverage, _ error) {
+	pieces := 0
+	for _, r := range e.Ranges {
+		var found [3]location
+		for i, name := range []Name{r.At, r.End, r.From} {
+			at, err := d.resolve(name, e.Stamp.Cut, e.logged)
+			if err != nil {
+				return nil, err
+			}
+			found[i] = at
+		}
+		from, to, loser := found[0], found[1], found[2]
+		m := coverage{first: from.id(), last: to.id()}
+		m.through = m.first == m.last && from.run().isSlot() && loser.run().isSlot()
+		switch {
+		case !m.through && m.last != sentinel.id && !earlier(from, to):
+			continue
+		case r.From == Name{}:
+			m.attr = slot.piece(pieces)
+			pieces++
+		case loser.run().isSlot():
+			m.attr = d.fate(loser.run().fate).slot.release()
+		default:
+			continue
+		}
+		marks = append(marks, m)
+	}
+	return marks, nil
+}
+
+// holder returns the attr, plus 1, of the piece that holds the records with a format, or 0 if none does. Moves sort
+// before all other marks, and the one that holds before those that do not.
+func (p *formatTable) holder(f format) uint32 {
+	for f != 0 && !p.isMove(p.nodes[f].attr) {
+		f = p.nodes[f].left
+	}
+	if f == 0 {
+		return 0
+	}
+	if int(f) >= len(p.holders) {
+		p.holders = append(p.holders, make([]uint32, len(p.nodes)-len(p.holders))...)
+	}
+	if p.holders[f] == 0 {
+		n := &p.nodes[f]
+		found := p.holder(n.left)
+		switch {
+		case found != 0:
+		case n.removal || n.right != 0 && p.compareKeys(n.attr, p.first(n.right).attr) == 0: // an unsent release beats it
+			found = p.holder(n.right)
+		default:
+			found = n.attr + 1
+		}
+		p.holders[f] = found + 1
+	}
+	return p.holders[f] - 1
+}
+
+// movesOn appends the slots that have a piece in a format, whether they hold its records or not.
+func (p *formatTable) movesOn(slots []slotName, f format) []slotName {
+	var visit func(g format)
+	visit = func(g format) {
+		for ; g != 0; g = p.nodes[g].left {
+			if n := &p.nodes[g]; p.isMove(n.attr) {
+				if !n.removal && !p.winner(f, n.attr).removal {
+					slots = append(slots, slotName(p.attrs[n.attr].Name))
+				}
+				visit(n.right)
+			}
+		}
+	}
+	visit(f)
+	return slots
+}
