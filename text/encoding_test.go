@@ -21,10 +21,15 @@ import (
 	"github.com/stetsync/stet/internal/compress"
 )
 
-var update = flag.Bool("update", false, "write testdata/v2.*, which must never change once released")
+var update = flag.Bool("update", false, "write testdata/v*, which must never change once released")
 
 // sample makes a document with a laptop away, and so with every kind of record and mark, and the edits that made it.
-func sample(steps int) (d *Doc, log []Edit) {
+func sample(steps int) (*Doc, []Edit) { return sampleOfKinds(steps, 4) }
+
+// movedSample is sample with moves, Hides and Keeps.
+func movedSample(steps int) (*Doc, []Edit) { return sampleOfKinds(steps, 9) }
+
+func sampleOfKinds(steps, kinds int) (d *Doc, log []Edit) {
 	rnd, d := rand.New(rand.NewPCG(1, 2)), New()
 	words := strings.Fields("the light of a prism is refracted and reflected in colours né 世界 🙂")
 	types := []string{"bold", "italic", "underline", "strike", "code", "link", "comment"}
@@ -32,7 +37,15 @@ func sample(steps int) (d *Doc, log []Edit) {
 		by, at := Author{Replica: uint64(1 + i%11)}, rnd.IntN(d.Len()+1)
 		n := min(1+rnd.IntN(6), d.Len()-at)
 		var edits []Edit
-		switch rnd.IntN(4) {
+		switch rnd.IntN(kinds) {
+		case 4:
+			edits, _ = d.Move(by, at, n, rnd.IntN(d.Len()+1))
+		case 5:
+			edits, _ = d.Hide(by, at, n, Claim{Verdict: i%2 == 0})
+		case 6: // from the laptop that is away
+			late := Edit{Kind: Keep, Stamp: Stamp{1, 1, 99, uint32(i + 1)}, Spans: []Span{{Name{Number: uint32(at/5 + 1)}, 2}}, Text: "ok"}
+			late.Claim = Claim{Size: 2, Verdict: true}
+			edits = []Edit{late}
 		case 0:
 			edits, _ = d.Delete(by, at, n)
 		case 1:
@@ -47,7 +60,7 @@ func sample(steps int) (d *Doc, log []Edit) {
 		for _, e := range edits {
 			d.Apply(e)
 		}
-		if log = append(log, edits...); i%(steps/5+1) == steps/5 {
+		if log = append(log, edits...); i%(steps/(kinds+1)+1) == steps/(kinds+1) {
 			d.Compact(Pinned.Pins(d.Pins(), []uint32{1, d.Cut()}))
 		}
 	}
@@ -55,11 +68,15 @@ func sample(steps int) (d *Doc, log []Edit) {
 }
 
 // Stored bytes must stay readable, and digests the same, whatever becomes of the code and of the compressors.
-func TestVersion2StaysReadable(t *testing.T) {
+func TestVersion2StaysReadable(t *testing.T) { checkStaysReadable(t, "v2", sample) }
+
+func TestVersion3StaysReadable(t *testing.T) { checkStaysReadable(t, "v3", movedSample) }
+
+func checkStaysReadable(t *testing.T, version string, sample func(int) (*Doc, []Edit)) {
 	d, log := sample(3000)
 	files := map[string][]byte{"snapshot": d.Snapshot(), "small": d.SnapshotSmall(), "batch": EncodeBatch(log)}
 	for name, b := range files {
-		path := "testdata/v2." + name
+		path := "testdata/" + version + "." + name
 		if *update {
 			os.WriteFile(path, b, 0o644)
 		}
@@ -104,7 +121,7 @@ func allocated(f func()) uint64 {
 
 func TestInspectAccountsForEveryByte(t *testing.T) {
 	for _, steps := range []int{0, 20, 3000} {
-		d, _ := sample(steps)
+		d, _ := movedSample(steps)
 		r, err := Inspect(d.SnapshotSmall())
 		sum := r.Framing
 		for _, c := range r.Columns {
@@ -173,10 +190,14 @@ func TestDecodersAllocateInProportion(t *testing.T) {
 
 // addSeeds adds what is encoded for some samples, less the checksum, which the fuzz targets make good. It is added
 // uncompressed too, so that the fuzzer can change single values.
-func addSeeds(f *testing.F, kind byte, columns int, encode func(*Doc, []Edit) []byte) {
+func addSeeds(f *testing.F, encode func(*Doc, []Edit) []byte) {
+	var all [][]byte
 	for _, steps := range []int{0, 6, 25, 60, 200} {
-		b := encode(sample(steps))
-		r, _ := unseal(b, kind, columns)
+		all = append(all, encode(sample(steps)), encode(movedSample(steps)))
+	}
+	for _, b := range all {
+		kind := b[0]
+		r, _ := unseal(b, kind, int(b[1]))
 		var t table
 		for _, c := range r.columns {
 			t.columns = append(t.columns, c.rest)
@@ -195,6 +216,10 @@ func exercise(t *testing.T, d *Doc) {
 	d.Locate(d.Anchor(d.FromUTF16(d.UTF16(c.Pos()))))
 	edits, _ := d.Edit(me, delta.Delta{{Retain: d.Len() / 3, Attributes: delta.Attributes{{Type: "comment", Name: "c1", Value: "1"}}},
 		{Insert: "x"}, {Delete: d.Len() / 3}})
+	passage := d.Passage(0, d.Len()/2)
+	hid, _ := d.Hide(me, 0, d.Len()/2, Claim{})
+	pasted, _ := d.Paste(me, passage, me.Replica, d.Len()/2)
+	edits = slices.Concat(edits, hid, pasted)
 	d.Compact(d.Pins())
 	for _, e := range edits {
 		d.Apply(e)
@@ -216,7 +241,7 @@ func exercise(t *testing.T, d *Doc) {
 }
 
 func FuzzLoad(f *testing.F) {
-	addSeeds(f, snapshotV2, snapshotColumns, func(d *Doc, _ []Edit) []byte { return d.Snapshot() })
+	addSeeds(f, func(d *Doc, _ []Edit) []byte { return d.Snapshot() })
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if _, err := Inspect(checksummed(b)); err == nil {
 			d, _ := Load(checksummed(b))
@@ -227,7 +252,7 @@ func FuzzLoad(f *testing.F) {
 
 // FuzzDecodeBatch also applies whatever decodes, as logged or as unsent, with cuts between.
 func FuzzDecodeBatch(f *testing.F) {
-	addSeeds(f, batchV2, batchColumns, func(_ *Doc, log []Edit) []byte { return EncodeBatch(log) })
+	addSeeds(f, func(_ *Doc, log []Edit) []byte { return EncodeBatch(log) })
 	f.Fuzz(func(t *testing.T, b []byte) {
 		edits, err := DecodeBatch(checksummed(b))
 		if err != nil {

@@ -32,8 +32,8 @@ func Example() {
 	service.Compact(nil)
 	fmt.Printf("%+v\n%v\n", service.Stats(), service.Delta())
 	// Output:
-	// {Live:5 Tombstones:7 Roots:0 MarkRuns:1}
-	// {Live:10 Tombstones:0 Roots:0 MarkRuns:1}
+	// {Live:5 Hidden:0 Slots:0 Tombstones:7 Roots:0 MarkRuns:1}
+	// {Live:10 Hidden:0 Slots:0 Tombstones:0 Roots:0 MarkRuns:1}
 	// [{"insert":", sly fox","attributes":{"bold":true}},{"insert":"."}]
 }
 

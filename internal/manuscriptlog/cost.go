@@ -21,7 +21,7 @@ const (
 // The worst found so far cost about ten times as much, on text that is under hundreds of marks at once.
 //
 // Most of that is in proportion to the entry's bytes. But three things of a few bytes can make a replica go through the
-// whole text: a long mark, a long deletion, and an edit under an old cut, whose numbering has to be worked out again.
+// whole text: a long mark or a move, a long deletion, and an edit under an old cut, whose numbering has to be worked out again.
 // The ledger cannot tell how far a mark reaches, so it assumes the worst. An entry pays for each of the three only
 // once, however many edits it has, so a laptop that sends a backlog in large entries pays little.
 func (l *Ledger) Cost(e *Entry) time.Duration {
@@ -48,6 +48,8 @@ func (l *Ledger) CostInParts(e *Entry) (own, passes time.Duration) {
 			cost += markCost
 			longMark = longMark || edit.At != edit.End
 		}
+		cost += markCost * time.Duration(len(edit.Ranges))
+		longMark = longMark || edit.Kind == text.Move
 		late = late || edit.Stamp.Cut != l.Newest().Cut
 	}
 

@@ -47,6 +47,7 @@ func (a Archive) footprint() (size text.Footprint, _ error) {
 			if e.Edits[i].Kind == text.Mark {
 				size.Marks++
 			}
+			size.Marks += len(e.Edits[i].Ranges)
 		}
 		return nil
 	})

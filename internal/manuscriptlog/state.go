@@ -33,7 +33,11 @@ func (s State) Apply(e *Entry) error {
 	case Edits:
 		return s.Doc.Batch(func() error { return s.applyEdits(e.Edits) })
 	case Cut:
-		_, err := s.Doc.Compact(s.Ledger.Older())
+		compact := s.Doc.Compact
+		if e.Early {
+			compact = s.Doc.CompactEarly
+		}
+		_, err := compact(s.Ledger.Older())
 		return err
 	case Erase:
 		s.Doc.Replace(text.New())

@@ -120,9 +120,9 @@ const (
 	rejoinsFlag = 1 << 29
 )
 
-// MakesRoom reports whether an edit is a deletion, or the removal of a mark.
+// MakesRoom reports whether an edit is a deletion, a Hide, or the removal of a mark.
 func MakesRoom(e *text.Edit) bool {
-	return e.Kind == text.Delete || e.Kind == text.Mark && e.Value == ""
+	return e.Kind == text.Delete || e.Kind == text.Hide || e.Kind == text.Mark && e.Value == ""
 }
 
 // Encode returns the message.

@@ -31,7 +31,11 @@ func (m *Manuscript) applyToState(e *manuscriptlog.Entry) error {
 	if err := ledger.Apply(e); err != nil {
 		return err
 	}
-	cut, err := m.state.Doc.StartCut(ledger.Older())
+	start := m.state.Doc.StartCut
+	if e.Early {
+		start = m.state.Doc.StartEarlyCut
+	}
+	cut, err := start(ledger.Older())
 	if err == nil {
 		m.cutting = &pendingCut{Cut: cut}
 		m.options.Cutting(cut)

@@ -11,7 +11,7 @@ import (
 )
 
 // This file decides which deletions are large, and what "just before" one means. It sees only the log's edits, so it
-// treats every client alike.
+// treats every client alike. A Hide counts as a deletion, and a Keep that undoes one as an insert.
 //
 // One deletion can take many edits: a key is held down, or a script rewrites the text word by word. So a writer's
 // deletions are gathered into runs, and a run is large when they add up to enough. A writer here is a member of the ledger,
@@ -167,8 +167,14 @@ func (f *finder) entry(index uint64, member int, edits []text.Edit) {
 			if f.insert(e, here, member) == 1 {
 				actionStart, afterLastKey = afterLastKey, state{here.next(), f.growth}
 			}
-		case text.Delete:
+		case text.Delete, text.Hide:
 			f.delete(e, here, actionStart, restyled, member)
+		case text.Keep:
+			if e.Undoes != 0 {
+				f.insert(e, here, member) // other Keeps seldom bring anything back
+			}
+		case text.Move:
+			f.formats++
 		}
 	}
 }
@@ -240,8 +246,8 @@ func (f *finder) forgetIfTiny(ended *run) {
 // insertionOf returns the insert of a span's last character, or nil if that was before the window.
 func (f *finder) insertionOf(span text.Span) *insertion {
 	stamp := span.From.Stamp
-	if stamp.Tick == 0 {
-		return nil // it is named by its number in a cut
+	if span.From.Number != 0 {
+		return nil // it is named by its number in a cut, or in a Keep
 	}
 	list := f.insertions[clock{stamp.Cut, stamp.Replica}]
 	later, _ := slices.BinarySearchFunc(list, stamp.Tick+span.Len, func(in insertion, tick uint32) int {
