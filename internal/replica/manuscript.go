@@ -271,28 +271,28 @@ func (m *Manuscript) Unsent() (edits []text.Edit) {
 
 // Insert types s before a position. Like the other ways to edit, it returns the edits that it made.
 func (m *Manuscript) Insert(at int, s string) ([]text.Edit, error) {
-	return m.act(false, func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Insert(by, at, s) })
+	return m.Act(false, func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Insert(by, at, s) })
 }
 
 // Delete deletes n characters.
 func (m *Manuscript) Delete(at, n int) ([]text.Edit, error) {
-	return m.act(false, func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Delete(by, at, n) })
+	return m.Act(false, func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Delete(by, at, n) })
 }
 
 // Mark sets an attribute on n characters, or removes it if its value is empty.
 func (m *Manuscript) Mark(at, n int, a delta.Attribute) ([]text.Edit, error) {
-	return m.act(protocol.IsAnchor(a), func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Mark(by, at, n, a) })
+	return m.Act(protocol.IsAnchor(a), func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Mark(by, at, n, a) })
 }
 
 // MarkUnseen is text.Doc.MarkUnseen, for a laptop that then only waits until the marks are saved.
 func (m *Manuscript) MarkUnseen(marks []text.Marked) ([]text.Edit, error) {
 	anchors := !slices.ContainsFunc(marks, func(mark text.Marked) bool { return !protocol.IsAnchor(mark.Attribute) })
-	return m.act(anchors, func(by text.Author) ([]text.Edit, error) { return m.state.Doc.MarkUnseen(by, marks) })
+	return m.Act(anchors, func(by text.Author) ([]text.Edit, error) { return m.state.Doc.MarkUnseen(by, marks) })
 }
 
 // Edit applies a patch.
 func (m *Manuscript) Edit(patch delta.Delta) ([]text.Edit, error) {
-	return m.act(onlyAnchors(patch), func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Edit(by, patch) })
+	return m.Act(onlyAnchors(patch), func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Edit(by, patch) })
 }
 
 func (m *Manuscript) refuseEdit() error {
@@ -307,8 +307,9 @@ func (m *Manuscript) refuseEdit() error {
 	return nil
 }
 
-// act makes one action: it runs an edit of the text, and queues the edits that this makes.
-func (m *Manuscript) act(isComment bool, edit func(text.Author) ([]text.Edit, error)) ([]text.Edit, error) {
+// Act makes one action: it runs an edit of the text, and queues the edits that this makes. A laptop that may only comment
+// refuses it unless isComment is set.
+func (m *Manuscript) Act(isComment bool, edit func(text.Author) ([]text.Edit, error)) ([]text.Edit, error) {
 	if err := m.refuseEdit(); err != nil {
 		return nil, err
 	}
