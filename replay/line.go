@@ -105,6 +105,9 @@ type keptName struct {
 	Nth  int64 `json:"nth"`
 }
 
+// IsKept reports whether the name is a place in a Keep.
+func (n Name) IsKept() bool { return n.kind == kept }
+
 func (n Name) isEdge() bool { return n.kind == absent || n.kind == edge }
 
 // plus names the i-th character of the span that starts at n.

@@ -60,7 +60,11 @@ func (w *world) checkLogged(index uint64, l replay.Line) {
 	if l.By == byTheService && !w.disaster {
 		w.fail(errors.New("the service merges a state by paragraphs, for no good reason"))
 	}
+	w.seen.note(earlyCuts, l.Early)
 	d := w.devices[l.By]
+	if d != nil && !d.hostile {
+		w.noteRare(&l)
+	}
 	if d == nil || d.hostile || w.disaster {
 		return
 	}
@@ -182,6 +186,7 @@ func (w *world) checkNotices() {
 }
 
 func (w *world) checkNotice(d *device, n replica.Notice) {
+	d.tokens = nil // their names may be from another history
 	switch {
 	case n.Kind == replica.FellBack && w.mayKeepCopy(d):
 		d.copied += n.Copy.Text()
@@ -252,7 +257,7 @@ func (w *world) checkService() (text.Stats, error) {
 	}
 	s, typed := state.Doc.Stats(), 0
 	for _, l := range w.log {
-		if d := w.devices[l.By]; d != nil && !d.hostile {
+		if d := w.devices[l.By]; d != nil && !d.hostile && l.Op == "insert" {
 			typed += utf8.RuneCountInString(l.Text)
 		}
 	}
@@ -299,9 +304,10 @@ func (w *world) settle() error {
 	if err := w.finishRecovery(honest); err != nil {
 		return err
 	}
-	for round := range 3 {
+	rounds := 3
+	for round := 0; round < rounds; round++ {
 		for _, d := range honest {
-			if d.save(); round == 2 && d.Status().Left {
+			if d.save(); round >= 2 && d.Status().Left {
 				continue
 			}
 			if err := w.sync(d.laptop); err != nil {
@@ -311,7 +317,10 @@ func (w *world) settle() error {
 		w.checkNotices()
 		w.checkProgress()
 		if round > 0 {
-			w.fail(w.service.Cut())
+			w.fail(w.cut())
+		}
+		if round == 1 && slices.ContainsFunc(w.log, func(l loggedLine) bool { return l.Op == "hide" }) {
+			rounds += 3 // of grace
 		}
 	}
 
@@ -337,6 +346,7 @@ func (w *world) settle() error {
 	if invalid := spec.Invalid(); len(invalid) > 0 && !w.forged {
 		err = errors.Join(err, fmt.Errorf("an honest edit is invalid: %w", invalid[0]))
 	}
+	err = errors.Join(err, w.checkLetters(spec.Read().Text()))
 	w.seen[forgedInvalid] += len(spec.Invalid())
 	w.seen[forgedValid] -= len(spec.Invalid())
 	if dead := stats.Tombstones + stats.Roots; w.policy != text.Off && dead > 0 && !w.disaster {

@@ -46,8 +46,8 @@ func (w *world) checkFallback(d *device, before fallbackWatch, n replica.Notice)
 	logged, shown, after := formatsOf(before.logged), formatsOf(before.shown), formatsOf(d.Doc().Delta())
 	current := formatsOf(d.Doc().Logged().Delta())
 	for letter, was := range logged {
-		if len(was) > 1 || len(current[letter]) != 1 || len(shown[letter]) == 1 && shown[letter][0].Equal(was[0]) {
-			continue // an earlier fallback has doubled it, or others have deleted it, or the laptop has left it alone
+		if len(was) > 1 || len(shown[letter]) > 1 || len(current[letter]) != 1 || len(shown[letter]) == 1 && shown[letter][0].Equal(was[0]) {
+			continue // an earlier fallback has doubled it, perhaps in hidden text; or others have deleted it, or the laptop has left it alone
 		}
 		made := len(after[letter]) == 0
 		if len(shown[letter]) > 0 {

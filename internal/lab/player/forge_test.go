@@ -17,7 +17,10 @@ import (
 //	forge insert NAME TEXT
 //	forge delete NAME LEN [NAME LEN]...
 //	forge mark NAME before|through NAME TYPE[:NAME] VALUE|null [SINCE]
+//	forge move AFTER SIZE AT END FROM [AT END FROM]...
+//	forge hide|keep SIZE verdict|plain N|none NAME LEN [NAME LEN]...
 //
+// A Hide says that it has seen the Nth Hide or Keep ever made, and a Keep undoes that one's writer.
 // Its stamp is the highest that the owner allows, unless "cut=N", "era=N" or "tick=N" comes last.
 func (w *world) forge(d *device, s step) error {
 	if !d.hostile {
@@ -60,9 +63,14 @@ func (w *world) forge(d *device, s step) error {
 		e.Kind, e.At, e.Text = text.Insert, w.parseName(s.word(1)), s.word(2)
 	case "delete":
 		e.Kind = text.Delete
-		for pair := range slices.Chunk(s.args[1:], 2) {
-			e.Spans = append(e.Spans, text.Span{From: w.parseName(pair[0]), Len: parse32(pair[1])})
+		e.Spans = w.parseSpans(s.args[1:])
+	case "move":
+		e.Kind, e.At, e.Claim.Size = text.Move, w.parseName(s.word(1)), parse32(s.word(2))
+		for r := range slices.Chunk(s.args[3:], 3) {
+			e.Ranges = append(e.Ranges, text.Range{At: w.parseName(r[0]), End: w.parseName(r[1]), From: w.parseName(r[2])})
 		}
+	case "hide", "keep":
+		w.forgeClaim(&e, s)
 	case "mark":
 		e.Kind, e.At, e.Through, e.End = text.Mark, w.parseName(s.word(1)), s.word(2) == "through", w.parseName(s.word(3))
 		e.Key.Type, e.Key.Name, _ = strings.Cut(s.word(4), ":")
@@ -78,17 +86,50 @@ func (w *world) forge(d *device, s step) error {
 	link.Send(hello, push.Encode())
 	w.seen.note(forgedRefused, len(w.log) == logged)
 	w.seen.note(forgedValid, len(w.log) > logged) // until settle finds otherwise
+	if len(w.log) > logged && e.Kind >= text.Move {
+		w.noteNames(&e)
+	}
 	for _, msg := range link.Inbox {
 		w.overhear(d.laptop, msg, false)
 	}
 	return nil
 }
 
-// parseName reads "edge", "#N" for the number N from 0, or "@N" for the stamp of the Nth character ever typed.
+func (w *world) forgeClaim(e *text.Edit, s step) {
+	e.Kind, e.Spans = text.Hide, w.parseSpans(s.args[4:])
+	e.Claim = text.Claim{Size: parse32(s.word(1)), Verdict: s.word(2) == "verdict"}
+	var other text.Stamp
+	if s.word(3) != "none" && s.number(3) < len(w.claims) {
+		other = w.claims[s.number(3)]
+	}
+	if s.word(0) == "keep" {
+		e.Kind, e.Undoes = text.Keep, other.Replica
+		for _, span := range e.Spans {
+			e.Text += strings.Repeat([]string{"!", "é", "字", "😀"}[(len(w.log)+len(e.Text))%4], int(span.Len))
+		}
+	} else if other != (text.Stamp{}) {
+		e.Seen = []text.Stamp{other}
+	}
+}
+
+func (w *world) parseSpans(args []string) (spans []text.Span) {
+	for pair := range slices.Chunk(args, 2) {
+		spans = append(spans, text.Span{From: w.parseName(pair[0]), Len: parse32(pair[1])})
+	}
+	return spans
+}
+
+// parseName reads "edge", "#N" for the number N from 0, "@N" for the stamp of the Nth character or slot ever made, or
+// "kN.M" for place M, from 0, in the Nth Hide or Keep.
 func (w *world) parseName(s string) text.Name {
 	switch s[0] {
 	case '#':
 		return text.Name{Number: parse32(s[1:]) + 1}
+	case 'k':
+		nth, place, _ := strings.Cut(s[1:], ".")
+		if n := int(parse32(nth)); n < len(w.claims) {
+			return text.Name{Stamp: w.claims[n], Number: parse32(place) + 1}
+		}
 	case '@':
 		if n := int(parse32(s[1:])); n < len(w.typed) {
 			return text.Name{Stamp: w.typed[n]}

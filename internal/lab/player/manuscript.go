@@ -53,7 +53,9 @@ const byTheService = "the service"
 func (m *manuscript) logged(index uint64, e *manuscriptlog.Entry) {
 	ledger := m.service.Ledger()
 	if e.Kind == manuscriptlog.Cut && m.onLine != nil {
-		m.onLine(index, script.CutLine(m.name, ledger.Newest().Cut))
+		line := script.CutLine(m.name, ledger.Newest().Cut)
+		line.Early = e.Early
+		m.onLine(index, line)
 	}
 	if len(e.Edits) == 0 {
 		return
@@ -66,6 +68,12 @@ func (m *manuscript) logged(index uint64, e *manuscriptlog.Entry) {
 	for i := 0; i < len(e.Edits) && m.onLine != nil; i++ {
 		m.onLine(index, script.EditLine(m.name, by, &e.Edits[i]))
 	}
+}
+
+// cut takes a cut, long enough after the last for it to count towards the closing of hidden text.
+func (m *manuscript) cut() error {
+	m.service.Now += 300
+	return m.service.Cut()
 }
 
 // state returns what the service's stored bytes amount to.

@@ -48,6 +48,9 @@ type author struct {
 	flaky, crashes, failovers, hostile, leaving, disastrous bool
 	prompt                                                  bool // laptops that are not away confirm each cut at once, so that pins are far apart
 	types                                                   []string
+
+	moves     []string // the ways in which its writers rearrange text, if they do
+	earlyCuts bool
 }
 
 // newAuthor draws the kinds of trouble that one history will have.
@@ -60,12 +63,11 @@ func newAuthor(seed int, disastrous bool) *author {
 	return a
 }
 
-func ordinaryHistory(seed int) (*world, []step) { return randomHistory(seed, false) }
+func ordinaryHistory(seed int) (*world, []step) { return randomHistory(newAuthor(seed, false)) }
 
-func disastrousHistory(seed int) (*world, []step) { return randomHistory(seed, true) }
+func disastrousHistory(seed int) (*world, []step) { return randomHistory(newAuthor(seed, true)) }
 
-func randomHistory(seed int, disastrous bool) (*world, []step) {
-	a := newAuthor(seed, disastrous)
+func randomHistory(a *author) (*world, []step) {
 	a.join()
 	a.join()
 	if a.oneIn(2) {
@@ -127,7 +129,11 @@ func (a *author) turn(turn int) {
 		}
 	}
 	if a.oneIn(a.cutEvery) {
-		a.do("", "cut")
+		if a.earlyCuts && a.oneIn(2) {
+			a.do("", "cut", "early")
+		} else {
+			a.do("", "cut")
+		}
 		for _, name := range a.names {
 			if a.prompt && turn >= a.away[name] {
 				a.do(name, "live")
@@ -172,6 +178,8 @@ func (a *author) edit(by string) {
 	switch k := a.IntN(10); {
 	case n == 0 || k < 4 && n < a.length:
 		a.do(by, "insert", a.IntN(n+1), a.text())
+	case a.moves != nil && !a.oneIn(3):
+		a.rearrange(by)
 	case k < 6:
 		a.do(by, "delete", a.IntN(n), pick(a, 1, 1, 1, 2, 4))
 	case k < 8:
@@ -245,6 +253,9 @@ func (a *author) network(by string, turn int) {
 
 func (a *author) forge(by string) {
 	name := func() string {
+		if a.moves != nil && a.oneIn(8) {
+			return fmt.Sprint("k", max(0, len(a.w.claims)-1-a.IntN(6)), ".", a.IntN(3))
+		}
 		switch a.IntN(8) {
 		case 0:
 			return pick(a, "edge", "edge", "#2147483640", "#4294967294")
@@ -268,6 +279,9 @@ func (a *author) forge(by string) {
 			since = a.IntN(int(a.w.service.Ledger().Newest().Cut) + 1)
 		}
 		args = []any{"mark", name(), pick(a, "before", "through"), name(), key, pick(a, "true", "true", "null", "null", "7", "{"), since}
+	}
+	if a.moves != nil && !a.oneIn(4) {
+		args = a.forgeMove(name)
 	}
 	if a.oneIn(4) {
 		args = append(args, pick(a, fmt.Sprint("tick=", a.IntN(12)), fmt.Sprint("era=", a.IntN(12)), fmt.Sprint("era=", a.IntN(4)), "tick=2147483647", "era=2147483647", fmt.Sprint("cut=", a.IntN(8))))
@@ -403,7 +417,7 @@ func TestEveryFlawIsCaught(t *testing.T) {
 			defer flaw.Plant(t, f)()
 			misread := func(steps []step) bool { return errors.Is(newWorld(text.Pinned).take(steps...), errMisread) }
 			for seed := range 1000 { // the histories that every run of the tests plays
-				if w, steps := randomHistory(seed, false); errors.Is(w.err, errMisread) {
+				if w, steps := ordinaryHistory(seed); errors.Is(w.err, errMisread) {
 					if !testing.Short() {
 						steps = shrink(steps, misread)
 						t.Logf("seed %d: %v\n%s", seed, newWorld(text.Pinned).take(steps...), formatSteps(steps))

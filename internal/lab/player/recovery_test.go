@@ -11,8 +11,8 @@ import (
 // restoredHistory has laptops write through many cuts, restores a backup from somewhere among them, and has the laptops
 // return in any order while they and newcomers go on writing. Messages are lost and repeated, and laptops and owners
 // crash, throughout. Back says which backup is restored; 1 is the newest.
-func restoredHistory(seed, back int) (*world, []step) {
-	a, turn := newAuthor(seed, false), 0
+func restoredHistory(a *author, back int) (*world, []step) {
+	turn := 0
 	a.hostile = false
 	write := func(turns int) {
 		for end := turn + turns; turn < end && a.w.err == nil; turn++ {
@@ -59,7 +59,7 @@ func restoredHistory(seed, back int) (*world, []step) {
 // falls back, each edit is logged exactly once, and each reading is the never-compacted replay's.
 func TestRandomRestoresAreExact(t *testing.T) {
 	exact := func(seed int) (*world, []step) {
-		w, steps := restoredHistory(seed, 1)
+		w, steps := restoredHistory(newAuthor(seed, false), 1)
 		if w.disaster {
 			w.fail(errors.New("the history was not held to the strict checks"))
 		}
@@ -70,7 +70,7 @@ func TestRandomRestoresAreExact(t *testing.T) {
 
 // An older backup holds no pin, so a state may be turned down. Its laptop falls back, and nothing is misread.
 func TestRandomRestoresOfAnOlderBackupDropNoText(t *testing.T) {
-	older := func(seed int) (*world, []step) { return restoredHistory(seed, 2) }
+	older := func(seed int) (*world, []step) { return restoredHistory(newAuthor(seed, false), 2) }
 	playRandom(t, 150, older, adoptions, mergedEdits, fallbacks)
 }
 
@@ -79,7 +79,7 @@ func TestEveryRuleOfRecoveryIsNeeded(t *testing.T) {
 		t.Run(string(f), func(t *testing.T) {
 			defer flaw.Plant(t, f)()
 			for seed := range 150 { // among the histories that every run of the tests plays
-				if w, _ := restoredHistory(seed, back); w.err != nil {
+				if w, _ := restoredHistory(newAuthor(seed, false), back); w.err != nil {
 					t.Logf("seed %d: %.200v", seed, w.err)
 					return
 				}

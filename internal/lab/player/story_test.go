@@ -21,6 +21,7 @@ var word = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|\S+`)
 // parseStep reads a line such as `ann: insert 0 "The fox"`, or for the service, `cut`.
 func parseStep(line string) (s step) {
 	words := word.FindAllString(line, -1)
+	s.quotes = len(words) > 2 && words[2][0] == '"'
 	for i, w := range words {
 		if unquoted, err := strconv.Unquote(w); err == nil {
 			words[i] = unquoted

@@ -2,7 +2,6 @@ package player
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -26,6 +25,7 @@ import (
 type step struct {
 	by, op string // by is empty for the service
 	args   []string
+	quotes bool // its first argument was in quotes, so it is text even if it is digits
 }
 
 func do(by, op string, args ...any) step {
@@ -66,7 +66,8 @@ type world struct {
 
 	log           []loggedLine
 	logs          map[manuscriptlog.Position][]loggedLine // at every position that any log has had
-	typed         []text.Stamp                            // every character, logged or not
+	typed         []text.Stamp                            // every character and slot, logged or not
+	claims        []text.Stamp                            // every Hide and Keep, likewise
 	deleted       map[rune]bool                           // letters that somebody meant to delete
 	letters       string                                  // all that has been typed
 	lettersRepeat bool                                    // as in a story, so that a letter does not tell which character it is
@@ -101,6 +102,8 @@ type device struct {
 	backup      [][]byte
 
 	wrote       []replay.Line  // every edit that it made and has not lost in a crash
+	deeds       []deed         // what they were meant to do
+	tokens      []*token       // the newest last
 	actions     []int          // len(wrote) after each action of this run, from action 0
 	logged      int            // how many of them the log has
 	peak        int            // the most that any log has had
@@ -159,6 +162,7 @@ func (w *world) take(steps ...step) (err error) {
 			w.fail(w.laptopStep(d, s))
 		}
 		w.checkNotices()
+		w.renewTokens()
 		w.checkMoves()
 		w.checkProgress()
 	}
@@ -168,7 +172,10 @@ func (w *world) take(steps ...step) (err error) {
 func (w *world) serviceStep(s step) (err error) {
 	switch s.op {
 	case "cut":
-		return w.service.Cut()
+		if s.word(0) == "early" {
+			return w.service.Cut()
+		}
+		return w.cut()
 	case "stats":
 		_, err = w.checkService()
 	case "ledger":
@@ -270,7 +277,7 @@ func (w *world) device(s step) *device {
 	l, err := w.add(s.by)
 	d := &device{laptop: l}
 	w.devices[s.by] = d
-	l.options.ReadOnly = s.op == "watch"
+	l.options.ReadOnly, l.options.Types = s.op == "watch", suggestionTypes
 	l.options.OnEntry = func(_ uint64, e *manuscriptlog.Entry) {
 		w.seen.note(cutWithUnsent, e.Kind == manuscriptlog.Cut && d.Status().Following && d.Doc().Unsent() > 0)
 	}
@@ -292,6 +299,9 @@ func (w *world) boot(d *device) error {
 		return err
 	}
 	d.actions, d.patched, d.has = []int{0}, d.Doc().Delta(), nil
+	for _, t := range d.tokens {
+		t.before = nil // the Hide may be lost
+	}
 	d.Doc().Watch(func(patch delta.Delta) { w.checkPatch(d, patch) })
 	return nil
 }
@@ -317,8 +327,10 @@ func (d *device) save() {
 }
 
 func (w *world) laptopStep(d *device, s step) error {
-	switch s.op {
+	switch s = quoted(s, d.Doc().Text()); s.op {
 	case "create", "watch":
+	case "move", "shift", "hide", "unhide", "paste", "replace", "drop", "keep", "note", "revive", "accept", "reject", "type":
+		return w.movingStep(d, s)
 	case "insert", "delete", "mark", "unmark":
 		return w.edit(d, s)
 	case "read":
@@ -367,6 +379,7 @@ func (w *world) diskStep(d *device, s step) error {
 	case "restore":
 		if d.backup != nil {
 			w.disaster, w.forked, d.disk = true, true, slices.Clone(d.backup)
+			d.tokens = nil
 			return w.boot(d)
 		}
 	case "clone":
@@ -394,6 +407,7 @@ func (w *world) crash(d *device, surviving int) error {
 	}
 	w.seen.note(crashLostEdits, kept < len(d.wrote))
 	d.wrote, d.actions[0] = d.wrote[:kept], kept
+	d.deeds = slices.DeleteFunc(d.deeds, func(lost deed) bool { return lost.nth >= kept })
 	return nil
 }
 
@@ -492,33 +506,17 @@ func (w *world) edit(d *device, s step) error {
 		return nil
 	}
 	want := string(before[:e.At]) + e.Text + string(before[e.At:])
+	removed := ""
 	if e.Op == script.Delete {
-		want = string(before[:e.At]) + string(before[e.At+e.Len:])
-		for _, letter := range before[e.At:][:e.Len] {
-			w.deleted[letter] = true
-		}
+		want, removed = string(before[:e.At])+string(before[e.At+e.Len:]), string(before[e.At:][:e.Len])
 	}
-	for _, letter := range strings.ReplaceAll(e.Text, "\n", "") {
-		w.lettersRepeat = w.lettersRepeat || strings.ContainsRune(w.letters, letter)
-		w.letters += string(letter)
-	}
-	edits, err := d.laptop.edit(e)
-	if errors.Is(err, replica.ErrLeft) && d.leaving || errors.Is(err, replica.ErrReadOnly) && d.options.ReadOnly {
+	w.mayGo(removed)
+	w.noteTyped(e.Text)
+	edits, err := e.Edit(d.Manuscript)
+	if d.made += len(edits); !w.noteMade(d, edits, err) {
 		return nil
-	} else if err != nil {
-		return fmt.Errorf("%s's edit is refused: %w", d.name, err)
 	}
-	for i := range edits {
-		d.wrote = append(d.wrote, script.EditLine(w.name, d.name, &edits[i]))
-		for n := range uint32(len([]rune(edits[i].Text))) {
-			stamp := edits[i].Stamp
-			stamp.Tick += n
-			w.typed = append(w.typed, stamp)
-		}
-	}
-	if len(edits) > 0 {
-		d.actions = append(d.actions, len(d.wrote))
-	}
+	w.mean(d, edits, removed)
 	if got := d.Doc().Text(); got != want {
 		return fmt.Errorf("%s shows %q after its own edit, not %q", d.name, got, want)
 	}
