@@ -3,6 +3,7 @@ package player
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,7 +21,11 @@ import (
 // The marks of a suggestion. The engine knows nothing of them.
 const insertion, deletion = "insertion", "deletion"
 
-var suggestionTypes = text.Types{insertion: {}, deletion: {}}
+var suggestionTypes = func() text.Types {
+	types := text.Types{insertion: {}, deletion: {}}
+	maps.Copy(types, text.DefaultTypes)
+	return types
+}()
 
 // A token is what a laptop remembers of some characters, in order to bring them back.
 type token struct {
