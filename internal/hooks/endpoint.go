@@ -120,7 +120,33 @@ func (e *Endpoint) post(ctx context.Context, id string, m Message) ([]byte, erro
 	defer response.Body.Close()
 	answer, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
 	if response.StatusCode/100 != 2 {
-		return nil, fmt.Errorf("the backend answered with status %d", response.StatusCode)
+		return nil, refusal{response.StatusCode, response.Header.Get("Retry-After")}
 	}
 	return answer, err
+}
+
+// A refusal is an answer with any status but 2xx.
+type refusal struct {
+	status     int
+	retryAfter string
+}
+
+func (r refusal) Error() string { return fmt.Sprintf("the backend answered with status %d", r.status) }
+
+// rest returns for how long the backend wants no request at all, by the advice of Standard Webhooks. One that is gone is
+// still asked now and then, since a change is never given up.
+func (r refusal) rest() time.Duration {
+	if seconds, err := strconv.ParseUint(r.retryAfter, 10, 32); err == nil {
+		return min(time.Duration(seconds)*time.Second, longestRetry)
+	}
+	if date, err := http.ParseTime(r.retryAfter); err == nil {
+		return min(time.Until(date), longestRetry)
+	}
+	switch r.status {
+	case http.StatusGone:
+		return longestRetry
+	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusGatewayTimeout:
+		return firstRetry
+	}
+	return 0
 }

@@ -34,6 +34,8 @@ type Webhooks struct {
 	log      *slog.Logger
 	warn     rate.Sometimes
 	sending  chan struct{} // holds one for each request under way
+	resting  sync.Mutex
+	restEnds time.Time // before which the backend wants no request, about any manuscript; under resting
 	Calls    *prometheus.CounterVec
 	Waiting  prometheus.Gauge
 }
@@ -45,6 +47,25 @@ func NewWebhooks(e *Endpoint, every time.Duration, log *slog.Logger) *Webhooks {
 		sending: make(chan struct{}, connections),
 		Calls:   newCalls("stet_webhook_calls_total", "Attempts to deliver a webhook."),
 		Waiting: prometheus.NewGauge(prometheus.GaugeOpts{Name: "stet_webhooks_waiting", Help: "Manuscripts with a change that the backend has yet to hear of."}),
+	}
+}
+
+// restFor holds back all requests for at least so long, and returns what is left of the rest.
+func (w *Webhooks) restFor(atLeast time.Duration) time.Duration {
+	w.resting.Lock()
+	defer w.resting.Unlock()
+	if ends := time.Now().Add(atLeast); ends.After(w.restEnds) {
+		w.restEnds = ends
+	}
+	return time.Until(w.restEnds)
+}
+
+func (w *Webhooks) awaitRest(ctx context.Context) {
+	for left := w.restFor(0); left > 0 && ctx.Err() == nil; left = w.restFor(0) {
+		select {
+		case <-time.After(left):
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -218,6 +239,7 @@ func (o *Outbox) deliverAfter(wait time.Duration, name string) {
 	time.AfterFunc(wait, func() {
 		select {
 		case o.sending <- struct{}{}:
+			o.awaitRest(o.ctx)
 			o.deliver(name)
 			<-o.sending
 		case <-o.ctx.Done():
@@ -266,6 +288,9 @@ func (o *Outbox) send(name string, c change) error {
 	ctx, cancel := context.WithTimeout(o.ctx, deliverWithin)
 	defer cancel()
 	_, err := o.endpoint.post(ctx, c.id, message)
+	if refused, ok := errors.AsType[refusal](err); ok {
+		o.restFor(refused.rest())
+	}
 	if err == nil {
 		o.Calls.WithLabelValues("ok").Inc()
 	} else if o.ctx.Err() == nil {

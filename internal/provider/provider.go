@@ -205,12 +205,15 @@ func (p *Provider) Verify(token string, now time.Time) (auth.Claims, error) {
 	}
 	header, latest := signed.Signatures[0].Header, p.latest.Load()
 	keys := latest.keysFor(header)
-	if len(keys) == 0 && mayBeNewer(signed, latest.at) {
+	if len(keys) == 0 {
 		select {
 		case p.wanted <- struct{}{}:
 		default:
 		}
-		return auth.Claims{}, auth.ErrUnknownKey
+		// A provider may backdate its tokens. So a key counts as unpublished only by keys that have just been fetched.
+		if time.Since(latest.at) > fetchPause || mayBeNewer(signed, latest.at) {
+			return auth.Claims{}, auth.ErrUnknownKey
+		}
 	}
 	verifier := oidc.NewVerifier(p.Issuer, &oidc.StaticKeySet{PublicKeys: keys}, &oidc.Config{
 		ClientID: p.Audience, SupportedSigningAlgs: []string{header.Algorithm}, Now: func() time.Time { return now },

@@ -129,6 +129,22 @@ func TestUnknownKeysAreFetchedButSeldom(t *testing.T) {
 	}
 }
 
+func TestANewKeyIsFetchedThoughItsTokenIsBackdated(t *testing.T) {
+	second := newKey()
+	i, p := startIssuer(t, newKey())
+	aged := *p.latest.Load()
+	aged.at = aged.at.Add(-10 * time.Second)
+	p.latest.Store(&aged)
+	i.published.Store(&jose.JSONWebKey{Key: second.Public(), KeyID: "second"})
+	token := i.sign(jwt.SigningMethodES256, second, map[string]any{"kid": "second"}, jwt.MapClaims{"iat": time.Now().Unix() - 90})
+	fetched := p.Fetched()
+	if _, err := p.Verify(token, time.Now()); !errors.Is(err, auth.ErrUnknownKey) {
+		t.Fatalf("before the fetch: got %v", err)
+	}
+	<-fetched
+	must(p.Verify(token, time.Now()))
+}
+
 func TestPlainHTTPIsOnlyForThisMachine(t *testing.T) {
 	if _, err := Start(t.Context(), Config{Issuer: "http://id.example.org", Audience: "stet"}, nil); err == nil {
 		t.Error("a plain issuer was accepted")
