@@ -236,7 +236,7 @@ func (l *loader) readShape() *loadedShape {
 
 func (l *loader) readNewShape() (s fateShape) {
 	c := l.at(colFateParts)
-	flags := c.uint((grace+1)*shapeAge - 1)
+	flags := c.uint((Grace+1)*shapeAge - 1)
 	s.isSlot, s.blank, s.age = flags&shapeSlot != 0, flags&shapeBlank != 0, uint8(flags/shapeAge)
 	window := func() int32 { return l.pins.nth(len(l.pins) - int(c.uint(uint64(len(l.pins))))) }
 	number := func() uint32 { return uint32(c.uint(MaxTick)) }

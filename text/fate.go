@@ -12,8 +12,8 @@ import "slices"
 // A laptop whose pin has a name for a closed character can still keep it. To the cuts in between, that is like a late
 // insertion of the same record.
 
-// grace is how many cuts that are not early go on numbering a character after its last Hide, whatever the pins.
-const grace = 3
+// Grace is how many cuts that are not early go on numbering a character after its last Hide, whatever the pins.
+const Grace = 3
 
 // A fate is what Hides and Keeps have made of a record, or else the fact that it is a slot. Most records have none.
 // A deleted record has only lapses and aliases.
@@ -24,7 +24,7 @@ type fate struct {
 	aliases list[alias] // of the run's first record
 	unsent  list[*plea] // the latest first
 	slot    slotName
-	age     uint8 // how many cuts that were not early have followed its last Hide, up to grace
+	age     uint8 // how many cuts that were not early have followed its last Hide, up to Grace
 	blank   bool  // the log has no content for it; an unsent Keep may have lent it some
 }
 
@@ -190,7 +190,7 @@ func (f *fate) expire(cut uint32, early bool) {
 	f.blank = true
 	switch _, closed := f.closed(); {
 	case early:
-	case f.age < grace:
+	case f.age < Grace:
 		f.age++
 	case !closed:
 		f.lapses = f.lapses.push(lapse{int32(cut) - 1, never})

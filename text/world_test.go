@@ -269,9 +269,7 @@ func (l *laptop) check() {
 	for _, e := range l.world.log[:l.seen] {
 		if e.by == "" {
 			cuts++
-			line := script.CutLine("doc", cuts)
-			line.Early = e.early
-			add(line)
+			add(script.CutLine("doc", cuts, e.early))
 		} else {
 			add(script.EditLine("doc", e.by, &e.edit))
 		}

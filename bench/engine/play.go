@@ -135,7 +135,7 @@ func verify(got delta.Delta, windows []window) {
 	r := replay.New()
 	for cut, w := range windows {
 		if cut > 0 {
-			check(r.Add(new(script.CutLine("doc", uint32(cut)))))
+			check(r.Add(new(script.CutLine("doc", uint32(cut), false))))
 		}
 		for i := range w.edits {
 			check(r.Add(new(script.EditLine("doc", "anyone", &w.edits[i]))))

@@ -159,7 +159,7 @@ func (s *story) record(by string, e *text.Edit, window uint32) {
 	var lines []replay.Line
 	for s.cut < window {
 		s.cut++
-		lines = append(lines, script.CutLine("novel", s.cut))
+		lines = append(lines, script.CutLine("novel", s.cut, false))
 	}
 	for _, line := range append(lines, script.EditLine("novel", by, e)) {
 		if err := s.history.Add(&line); err != nil {

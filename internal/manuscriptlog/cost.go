@@ -37,23 +37,31 @@ func (l *Ledger) CostInParts(e *Entry) (own, passes time.Duration) {
 		deleted        uint64
 		longMark, late bool
 	)
+	weight := l.Weight + l.Window.Weight + uint64(text.Weight(e.Edits))
+	hiding := l.Hiding
 	for i := range e.Edits {
 		edit := &e.Edits[i]
 		cost += editCost + byteCost*time.Duration(len(edit.Text)+len(edit.Value))
+		deletedBefore, isLate := deleted, edit.Stamp.Cut != l.Newest().Cut
 		for _, span := range edit.Spans {
 			cost += spanCost
 			deleted += uint64(span.Len)
 		}
+		if edit.Kind == text.Hide {
+			// Unlike a deletion, it costs as much again each time that it is repeated.
+			cost += deletedCost*time.Duration(deleted-deletedBefore) + hiding.cost(deleted-deletedBefore, isLate, weight)
+			deleted = deletedBefore
+		}
+		hiding.count(edit, isLate)
 		if edit.Kind == text.Mark {
 			cost += markCost
 			longMark = longMark || edit.At != edit.End
 		}
 		cost += markCost * time.Duration(len(edit.Ranges))
 		longMark = longMark || edit.Kind == text.Move
-		late = late || edit.Stamp.Cut != l.Newest().Cut
+		late = late || isLate
 	}
 
-	weight := l.Weight + l.Window.Weight + uint64(text.Weight(e.Edits))
 	cost += deletedCost * time.Duration(min(deleted, weight))
 	pass := runCost * time.Duration(weight/text.RunWeight)
 	if longMark {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stetsync/stet/internal/compress"
 	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/text"
 )
 
 // A ledger is stored with every write to a manuscript's file, and has a row for each pin and each laptop. Most fields
@@ -86,8 +87,13 @@ func (c *ledgerCodec) ledger(l *Ledger) {
 	plain(c, &l.Erasures)
 	offset(c, &l.Edited, NoCut)
 	plain(c, &l.Window.Edits, &l.Window.Typed, &l.Window.Deleted, &l.Window.Marks, &l.Window.Weight)
-	hasImports := l.Imports > 0
-	c.flags(&l.Erased, &l.Recovery.Open, &hasImports)
+	hasImports, hides := l.Imports > 0, l.Hiding != Hiding{}
+	c.flags(&l.Erased, &l.Recovery.Open, &hasImports, &hides)
+	if hides {
+		plain(c, &l.Hiding.CutsLeft)
+		plain(c, &l.Hiding.LastStep, &l.Hiding.Keeps, &l.Hiding.LateKeeps)
+		c.require(l.Hiding != Hiding{} && l.Hiding.CutsLeft <= text.Grace+1)
+	}
 	if hasImports {
 		c.receipts(l)
 	}

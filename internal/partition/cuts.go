@@ -12,7 +12,8 @@ import (
 //
 // A cut rewrites the whole snapshot, so a busy manuscript waits until one would free a share of that. With the defaults,
 // a book whose snapshot has 200 kB is cut once about 40 kB would go. When it has been quiet for two minutes, 4 kB is
-// enough. And whatever its size, it is cut in time for deleted text to leave the disks.
+// enough. And whatever its size, it is cut in time for deleted text to leave the disks. A quiet one is cut until
+// its hidden text is closed, but no sooner than those cuts count, since that ends the time for an exact undo.
 
 const (
 	crowdSize  = 64      // laptops; each does a cut's work too, so for more than this a cut must free more in proportion
@@ -67,11 +68,12 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 			return false
 		}
 		worthWhileQuiet := frees >= max(float64(cfg.CutMin)/4, snapshot/50)
-		if worthWhileQuiet || l.KeepsReleasedPin(cfg.Policy) {
+		closesHidden := l.Hiding.CutsLeft > 0 && !l.Hiding.WouldBeEarly(m.partition.set.Stamp())
+		if worthWhileQuiet || closesHidden || l.KeepsReleasedPin(cfg.Policy) {
 			return true
 		}
 	}
-	m.clean = m.cuts.eraseBy == 0 && m.flushed == m.saved
+	m.clean = m.cuts.eraseBy == 0 && l.Hiding.CutsLeft == 0 && m.flushed == m.saved
 	return false
 }
 

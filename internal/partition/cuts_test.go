@@ -1,11 +1,15 @@
 package partition
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stetsync/stet/internal/compactor"
 	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
+	"github.com/stetsync/stet/text"
 )
 
 // A stoppedEnv has only a clock, which only the test moves.
@@ -39,5 +43,32 @@ func TestTheRestAfterManyVersionsEndsWhenTextMustBeErased(t *testing.T) {
 		if m.restAfterCut(j, nil); m.cuts.notBefore != c.restsUntil || !m.cuts.slow {
 			t.Errorf("%s: it rests for %v, and not %v; slow: %v", c.name, m.cuts.notBefore-ended, c.restsUntil-ended, m.cuts.slow)
 		}
+	}
+}
+
+func (e *stoppedEnv) Wall() time.Time { return time.Unix(0, 0).Add(e.now) }
+
+// A manuscript in which nothing follows a Hide is cut just as often as it takes to close that, and then rests.
+func TestAQuietManuscriptIsCutUntilItsHiddenTextIsClosed(t *testing.T) {
+	ledger := manuscriptlog.NewLedger()
+	ledger.Index, ledger.Hiding.CutsLeft = 1, text.Grace+1
+	o, err := owner.New(ledger, manuscriptlog.Segment{}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	env := &stoppedEnv{now: time.Hour}
+	s := &Set{cfg: Config{Settle: time.Minute, CutMin: 1 << 20}, Host: &host.Host{Env: env}}
+	m := &manuscript{partition: &partition{set: s}, owner: o}
+	var cuts []time.Duration
+	for ; env.now < 2*time.Hour; env.now += time.Second {
+		if m.wantsCut(env.now) {
+			cuts, m.cuts.lastChange = append(cuts, env.now-time.Hour), env.now
+			o.Cut(text.Pinned, s.Stamp())
+			o.Ledger().Sealed = o.Ledger().Checkpoint
+		}
+	}
+	const step = manuscriptlog.GraceStep * time.Second
+	if want := []time.Duration{0, step, 2 * step, 10 * time.Minute}; !slices.Equal(cuts, want) || !m.clean {
+		t.Errorf("it was cut after %v, and not %v; it rests: %v", cuts, want, m.clean)
 	}
 }

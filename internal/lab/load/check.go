@@ -330,7 +330,7 @@ func (d *doc) replay(edits []recorded, logged int, cuts uint32, history io.Write
 	}
 	cutUpTo := func(window uint32) {
 		for ; cut < min(window, cuts); cut++ {
-			emit(script.CutLine(d.name, cut+1), true)
+			emit(script.CutLine(d.name, cut+1, false), true)
 		}
 	}
 	for i := range edits {

@@ -53,9 +53,7 @@ const byTheService = "the service"
 func (m *manuscript) logged(index uint64, e *manuscriptlog.Entry) {
 	ledger := m.service.Ledger()
 	if e.Kind == manuscriptlog.Cut && m.onLine != nil {
-		line := script.CutLine(m.name, ledger.Newest().Cut)
-		line.Early = e.Early
-		m.onLine(index, line)
+		m.onLine(index, script.CutLine(m.name, ledger.Newest().Cut, e.Early))
 	}
 	if len(e.Edits) == 0 {
 		return

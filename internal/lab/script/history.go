@@ -47,8 +47,8 @@ func EditLine(doc, by string, e *text.Edit) replay.Line {
 }
 
 // CutLine returns a cut as a line of a history.
-func CutLine(doc string, cut uint32) replay.Line {
-	return replay.Line{Doc: doc, Op: "cut", Cut: uint64(cut)}
+func CutLine(doc string, cut uint32, early bool) replay.Line {
+	return replay.Line{Doc: doc, Op: "cut", Cut: uint64(cut), Early: early}
 }
 
 func spans(from []text.Span) []replay.Span {

@@ -66,7 +66,7 @@ func TestEditsBecomeTheDocumentedLines(t *testing.T) {
 	} {
 		new(EditLine("doc", "a", &e)).Write(&got)
 	}
-	new(CutLine("doc", 1)).Write(&got)
+	new(CutLine("doc", 1, false)).Write(&got)
 	const want = `{"doc":"doc","op":"insert","by":"a","id":[0,1,1,1],"after":null,"text":"Hi!"}
 {"doc":"doc","op":"mark","by":"a","id":[1,1,2,4],"type":"bold","value":null,"from":0,"before":null}
 {"doc":"doc","op":"mark","by":"a","id":[0,1,1,4],"type":"comment","name":"c1","since":0,"value":true,"from":[0,1,1,1],"through":[0,1,1,2]}

@@ -109,7 +109,16 @@ func (s *Service) save() {
 }
 
 // Cut takes a cut and compacts. During a recovery it only replaces the archive by the last adopted state.
+// If some text is hidden, it first lets so much time pass that the cut is not early.
 func (s *Service) Cut() error {
+	if hiding := s.Ledger().Hiding; hiding.WouldBeEarly(s.Now) {
+		s.Now = hiding.LastStep + manuscriptlog.GraceStep
+	}
+	return s.CutNow()
+}
+
+// CutNow is Cut without letting any time pass.
+func (s *Service) CutNow() error {
 	if err := s.seal(); err != nil {
 		return err
 	}

@@ -205,7 +205,7 @@ func (h *history) grow(next *manuscriptlog.Entry) {
 	}
 	switch e.Kind {
 	case manuscriptlog.Cut:
-		e.lines = append(e.lines, script.CutLine("", h.ledger.Newest().Cut))
+		e.lines = append(e.lines, script.CutLine("", h.ledger.Newest().Cut, e.Early))
 	case manuscriptlog.Erase:
 		h.erase(e)
 	}
