@@ -6,6 +6,8 @@
 //	go run ./bench/engine [flags] pins    # many laptops, each away since a different cut
 //	go run ./bench/engine [flags] away    # all that the service stores, over the floor, with a laptop away or a backup
 //	go run ./bench/engine visitors        # the same for a real paper, with up to 1,000 laptops that never return
+//	go run ./bench/engine [flags] moves   # bytes, a key and an opening after 750 and 5,000 moves
+//	go run ./bench/engine hides <script   # snapshots at a script's stats steps, with deletions and with Hides
 package main
 
 import (
@@ -19,22 +21,23 @@ import (
 )
 
 var (
-	seed  = flag.Uint64("seed", 1, "of the manuscript")
-	scale = flag.Float64("scale", 1, "of the manuscript: 1 is 600,000 live characters, 9 million typed and 250,000 marks")
-	marks = flag.String("marks", "", "only this mode: history or visible")
-	peers = flag.String("peers", "", "others to run on the same scripts, such as loro,automerge,yjs")
+	seed    = flag.Uint64("seed", 1, "of the manuscript")
+	scale   = flag.Float64("scale", 1, "of the manuscript: 1 is 600,000 live characters, 9 million typed and 250,000 marks")
+	marks   = flag.String("marks", "", "only this mode: history or visible")
+	peers   = flag.String("peers", "", "others to run on the same scripts, such as loro,automerge,yjs")
+	columns = flag.Bool("columns", false, "list each snapshot's columns, for hides")
 )
 
 func main() {
 	log.SetFlags(0)
 	flag.Parse()
-	if flag.Arg(0) == "visitors" {
-		visitors()
+	if measure := map[string]func(){"visitors": visitors, "hides": hides}[flag.Arg(0)]; measure != nil {
+		measure()
 		return
 	}
-	measure := map[string]func(book.Options){"speed": speed, "size": size, "pins": pins, "away": away}[flag.Arg(0)]
+	measure := map[string]func(book.Options){"speed": speed, "size": size, "pins": pins, "away": away, "moves": moves}[flag.Arg(0)]
 	if measure == nil {
-		log.Fatal("usage: engine [flags] speed|size|pins|away|visitors")
+		log.Fatal("usage: engine [flags] speed|size|pins|away|moves|visitors|hides")
 	}
 	for _, mode := range []string{"history", "visible"} {
 		if *marks == "" || *marks == mode {

@@ -30,6 +30,7 @@ type player struct {
 	record  bool     // keep the whole log, and not just its current window
 	windows []window // the last is the current one
 	onStats func()
+	hides   bool // a deletion of over one character is a Hide
 }
 
 type window struct {
@@ -57,6 +58,8 @@ func (p *player) play(steps []script.Step) {
 		switch s := &steps[i]; {
 		case s.By == awayLaptop:
 			p.playAway(s)
+		case p.hides && s.Op == script.Delete && s.Len > 1:
+			p.unsent = append(p.unsent, get(p.doc.Hide(p.author(s.By), s.At, s.Len, text.Claim{}))...)
 		case s.IsEdit():
 			p.unsent = append(p.unsent, edit(p.doc, p.author(s.By), *s)...)
 		case s.Op == script.Sync:
