@@ -24,6 +24,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Cuts without a pause](cuts-without-a-pause.md) | How does typing go on during a cut? | |
 | [Work in proportion](work-in-proportion.md) | Can a few bytes cost a replica seconds? | |
 | [Readable code](readable-code.md) | What are the names in older entries called now? | |
+| [A package for each job](a-package-for-each-job.md) | How was the server split, and what were its names? | |
 
 ## Sync and recovery
 

@@ -53,3 +53,9 @@ So the fairest pair is the last, where p99 is about equal. On one machine there 
 the laptops' own disks take 18 ms at p99. What holds in every pair is 12 to 28% more edits for each core.
 
 For a few hours `make bench` used light laptops, which had become the load tool's default. It now asks for full ones.
+
+## The second baseline: version 1.1
+
+The redesigns of 1.2 start from commit **e42997f6**, which is release 1.1. So each of their figures is compared with that commit as
+well as with ea38c56, by running the same `make bench` on both, alternately. It was not measured again when it was named, since the
+machine was busy.
