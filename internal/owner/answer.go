@@ -97,20 +97,26 @@ func (o *Owner) archiveFor(ask protocol.Ask) (a manuscriptlog.Archive, byLog, ok
 		return a, false, false
 	case mayUseLog && at >= o.archive.Base:
 		a.Base = at
+		a.Segments = o.lentSegments(at)
 		byLog = true
 	default:
 		a.Base = o.archive.Base
 		a.Snapshot = o.archive.Snapshot
-	}
-	if o.archive != nil {
-		for _, segment := range o.archive.Segments {
-			if a.Base < segment.Last && segment.Last <= o.saved {
-				a.Segments = append(a.Segments, segment)
-			}
-		}
+		a.Segments = o.lentSegments(a.Base)
 	}
 	a.Segments = append(a.Segments, o.Tail(a.Last()))
 	return a, byLog, true
+}
+
+// lentSegments returns the lent archive's saved entries after an index. That must not be before its snapshot, or some
+// would be missing.
+func (o *Owner) lentSegments(after uint64) (segments []manuscriptlog.Segment) {
+	for _, segment := range o.archive.Segments {
+		if after < segment.Last && segment.Last <= o.saved {
+			segments = append(segments, segment)
+		}
+	}
+	return segments
 }
 
 // hasRoomFor reports whether another long answer may start. A subject's first always may, so that nobody can keep the others
