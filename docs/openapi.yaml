@@ -514,6 +514,12 @@ paths:
       x-level: any
       parameters:
         - { name: limit, in: query, schema: { type: integer, default: 20, maximum: 200 } }
+        - name: by_cut
+          in: query
+          description: >-
+            Also give each pin `cut_bytes`, which is how much smaller the snapshot would be without the listed pins on its cut.
+            The manuscripts share 200 such measurements, for their oldest cuts.
+          schema: { type: boolean }
       responses:
         "200":
           description: The costliest first. Only the 200 largest manuscripts with such pins are measured.
@@ -808,6 +814,7 @@ components:
                     last_seen: { type: string, format: date-time }
                     manuscripts: { type: integer }
                     example: { type: string, description: One of those manuscripts. }
+                    ids: { type: array, items: { type: string }, description: "In that manuscript, of each such laptop." }
     Manuscript:
       description: The manuscript's storage and pins.
       content:
@@ -853,6 +860,7 @@ components:
               cut: { type: integer, description: The oldest that it holds. }
               since: { type: string, format: date-time, description: When it was last granted a cut. }
               expires: { type: string, format: date-time, description: When it may be released if the laptop stays silent. Absent if it asked for no expiry. }
+              cut_bytes: { type: integer, description: Only from `costlyPins` with `by_cut`. }
         samples:
           type: array
           description: Storage at some of the cuts, the newest last.

@@ -23,6 +23,9 @@ type Pin struct {
 	Cut     uint32    `json:"cut"`
 	Since   time.Time `json:"since"`
 	Expires time.Time `json:"expires,omitzero"` // as the laptop has asked, if it stays silent
+
+	// Cost is how much smaller the snapshot would be without the listed pins on this cut. It is nil unless it was measured.
+	Cost *int `json:"cut_bytes,omitempty"`
 }
 
 func pinOf(m *manuscriptlog.Member) Pin {
@@ -89,7 +92,8 @@ type CostlyPins struct {
 	Unmeasured  int                `json:"unmeasured"` // smaller or stuck ones that might have been among them
 }
 
-// A PinnedManuscript says what is stored for laptops that are behind. Pins share that, so it has no figure for each.
+// A PinnedManuscript says what is stored for laptops that are behind. Their cuts share some of that, so the Pins'
+// own costs may add up to less.
 type PinnedManuscript struct {
 	Name     string `json:"name"`
 	Snapshot int    `json:"snapshot_bytes"`
@@ -140,14 +144,19 @@ func (a *API) costlyPins(r *request) error {
 			costliest.Unmeasured++
 			continue
 		}
-		if m.Cost, err = a.measurePins(r.Context(), catalog, m.Name, filter); err != nil {
+		costs, err := a.measurePins(r.Context(), catalog, m.Name, filter, anyCut)
+		if err != nil {
 			a.log.Warn("cannot measure a manuscript's pins", "manuscript", m.Name, "error", err)
 			costliest.Unmeasured++
 			continue
 		}
+		m.Cost = costs[0]
 		found = append(found, m)
 		slices.SortStableFunc(found, func(x, y PinnedManuscript) int { return y.Cost - x.Cost })
 		costliest.Manuscripts = found[:min(len(found), limit)]
+	}
+	if r.URL.Query().Get("by_cut") == "true" {
+		a.measureCuts(r.Context(), catalog, costliest.Manuscripts, filter)
 	}
 	return r.reply(http.StatusOK, costliest)
 }
@@ -166,15 +175,48 @@ func pinnedManuscript(name string, l *manuscriptlog.Ledger, filter pinFilter) Pi
 	return m
 }
 
-func (a *API) measurePins(ctx context.Context, catalog *catalog.Catalog, name string, filter pinFilter) (int, error) {
+// measureCuts sets the costs of the manuscripts' pins, the oldest cuts first. The manuscripts share maxMeasured evenly.
+func (a *API) measureCuts(ctx context.Context, catalog *catalog.Catalog, manuscripts []PinnedManuscript, filter pinFilter) {
+	for _, m := range manuscripts {
+		var cuts []uint32
+		for _, pin := range m.Pins {
+			cuts = append(cuts, pin.Cut)
+		}
+		cuts = slices.Compact(cuts)
+		costs := []int{m.Cost} // which is right if they all hold one cut
+		if len(cuts) > 1 {
+			cuts = cuts[:min(len(cuts), maxMeasured/len(manuscripts))]
+			var err error
+			if costs, err = a.measurePins(ctx, catalog, m.Name, filter, cuts...); err != nil {
+				a.log.Warn("cannot measure a manuscript's pins", "manuscript", m.Name, "error", err)
+				continue
+			}
+		}
+		for i, pin := range m.Pins {
+			if n := slices.Index(cuts, pin.Cut); n >= 0 {
+				m.Pins[i].Cost = &costs[n]
+			}
+		}
+	}
+}
+
+// anyCut has measurePins take the pins on all old cuts together.
+const anyCut = manuscriptlog.NoCut
+
+// measurePins returns what the matching pins on each of some old cuts cost.
+func (a *API) measurePins(ctx context.Context, catalog *catalog.Catalog, name string, filter pinFilter, cuts ...uint32) ([]int, error) {
 	stored, err := catalog.Read(ctx, name)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return a.server.PinCost(stored.Archive, func(m *manuscriptlog.Member) bool {
-		now := stored.Ledger.Member(m.ID)
-		return isBehind(stored.Ledger, now) && filter.matches(stored.Ledger, now)
-	})
+	var choices []func(*manuscriptlog.Member) bool
+	for _, cut := range cuts {
+		choices = append(choices, func(m *manuscriptlog.Member) bool {
+			now := stored.Ledger.Member(m.ID)
+			return isBehind(stored.Ledger, now) && filter.matches(stored.Ledger, now) && (cut == anyCut || pinOf(now).Cut == cut)
+		})
+	}
+	return a.server.PinCosts(stored.Archive, choices...)
 }
 
 // Retiring is one line of the progress of retiring laptops everywhere.

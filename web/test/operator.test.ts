@@ -47,6 +47,9 @@ async function signIn(page: Page, token: string) {
   await page.getByRole("button", { name: "Sign in" }).click();
 }
 
+/** The page measures pins more seldom the slower the machine is. */
+const pinsPatience = 120_000;
+
 const hostile = "<img src=x onerror=alert(1)>";
 
 /** Ben sees a manuscript and goes away. Ann then deletes every other word, which must be kept for him. */
@@ -92,7 +95,7 @@ test("it shows nodes, lag, stored bytes and pins, and notices a node that stops"
   await shows(page, "#servers tbody", /^(\S+\s+Up\s+\d+\s*){2}$/);
   await shows(page, "#stored", /Manuscripts\s+[\d.]+ kB/);
   await shows(page, "#recovery", /No backup.*No recovery is under way/);
-  await shows(page, "#pins tbody", /^novel[^]*ben\/<img src=x[^]*kB[^]*short story/);
+  await shows(page, "#pins .content", /^novel[^]*kB[^]*ben\/<img src=x[^]*short story/);
   assert.equal(await page.locator("main img").count(), 0);
   assert.equal(page.url(), `${url}/operator/`);
 
@@ -120,6 +123,56 @@ test("it shows nodes, lag, stored bytes and pins, and notices a node that stops"
   await page.close();
 });
 
+test("it lists every laptop that is away, with its id and cost, without being asked again", async () => {
+  const page = await browser.newPage();
+  await page.goto(`${url}/operator/#token=${info.token}`);
+  await shows(page, "#pins", /Measured at/);
+
+  const random = seeded(4);
+  const author = connect({ url, token: tokenOf("ann"), database: newDir() });
+  const saga = await author.open("saga");
+  const visit = async (options: { token: string; database: string }) => {
+    const laptop = connect({ url, name: "laptop", ...options });
+    await (await laptop.open("saga")).saved();
+    await laptop.close();
+  };
+  // Each of these sees a passage of its own, which is then thinned out. Fay and Gus leave at the same cut.
+  const away = [["eve"], ["eve"], ["fay", "gus"]].map((together) =>
+    together.map((who) => ({ token: tokenOf(who), database: newDir() })),
+  );
+  for (const together of away) {
+    await saga.insert(0, Array.from({ length: 1000 }, () => `${1e7 + random(1e7)} `).join(""));
+    await saga.saved();
+    stet("cut", "saga");
+    for (const laptop of together) await visit(laptop);
+    await saga.edit(Array.from({ length: 500 }, () => [{ retain: 1 + random(8) }, { delete: 1 + random(8) }]).flat());
+    await saga.saved();
+    stet("cut", "saga");
+  }
+
+  const { pins }: { pins: { laptop: string; name: string }[] } = JSON.parse(stet("stat", "saga", "--json"));
+  const rows = page.locator("#pins .pinned", { hasText: "saga" }).locator("tbody tr", { hasText: "/laptop" });
+  await eventually(async () => {
+    assert.equal(await rows.count(), 4);
+    const cells = (await rows.allInnerTexts()).map((row) => row.split("\t"));
+    assert.deepEqual(
+      cells.map(([name, id]) => [name, id]).sort(),
+      pins
+        .filter((pin) => pin.name.endsWith("/laptop"))
+        .map((pin) => [pin.name, pin.laptop])
+        .sort(),
+    );
+    for (const [name, , , cost] of cells)
+      assert.match(cost, name === "eve/laptop" ? /^[1-9][\d.]* k?B$/ : /^[1-9][\d.]* k?B, with 1 other$/);
+  }, pinsPatience);
+  await photograph(page, "pins");
+
+  stet("retire", "--subject", "gus");
+  await eventually(async () => assert.equal(await rows.count(), 3), pinsPatience);
+  await author.close();
+  await page.close();
+});
+
 test("it shows a recovery, and says so when its server stops answering", async () => {
   const [backup, restored] = [join(newDir(), "backup.stet"), join(newDir(), "data")];
   stet("backup", backup);
@@ -128,7 +181,9 @@ test("it shows a recovery, and says so when its server stops answering", async (
   const server = await new Server(restored).start();
   const page = await browser.newPage();
   await page.goto(`${server.url}/operator/#token=${info.token}`);
-  await shows(page, "#recovery", /In recovery since[^]*3 manuscripts in recovery[^]*ben\//);
+  await shows(page, "#recovery", /In recovery since[^]*4 manuscripts in recovery[^]*ben\//);
+  // Two laptops have this name, and both are away from the same manuscript.
+  await shows(page, "#recovery tbody", /eve\/laptop\s[^\n]*saga\s+[0-9a-f]+ [0-9a-f]+\s+1(\n|$)/);
   await shows(page, "#health", /Healthy/);
   await page.emulateMedia({ colorScheme: "dark" });
   await photograph(page, "recovery");

@@ -7,9 +7,11 @@ const element = (id) => document.getElementById(id);
 const tokenKey = "stet-operator-token";
 
 // In milliseconds. During a recovery the service reads every manuscript's ledger to answer, so that is asked less often.
-// Measuring the pins costs more still, and is repeated only on request.
+// Measuring the pins can cost more still, so the page rests for many times as long as that took.
 const clusterEvery = 3_000;
 const recoveryEvery = 60_000;
+const pinsEvery = 10_000;
+const pinsRest = 10;
 const clusterPatience = 15_000;
 
 /** Ends all requests and polling, at sign-out. */
@@ -60,10 +62,13 @@ async function load(section, path, view, signal) {
   }
 }
 
+/** Returns how long to wait before the next measurement. */
 async function loadPins(signal) {
+  const began = performance.now();
   element("measure").disabled = true;
-  await load("pins", "pins?limit=10", views.pins, signal);
+  await load("pins", "pins?limit=10&by_cut=true", views.pins, signal);
   element("measure").disabled = false;
+  return Math.max(pinsEvery, pinsRest * (performance.now() - began));
 }
 
 /** Repeats a step, which returns how long to wait after it. A tab that nobody can see asks nothing. */
@@ -94,7 +99,7 @@ function signIn(token) {
     const worked = await load("recovery", "recovery", views.recovery, signal);
     return worked ? recoveryEvery : clusterEvery;
   });
-  void loadPins(signal);
+  void poll(signal, () => loadPins(signal));
 }
 
 function signOut(reason = "") {

@@ -129,23 +129,40 @@ export function stored(cluster) {
   ];
 }
 
-function holders({ pins }) {
-  const shown = pins.slice(0, 3).map((pin) => tag("div", "", pin.name, tag("span", "hint", ` seen ${ago(pin.since)}`)));
-  if (pins.length > shown.length) shown.push(tag("div", "hint", `and ${number(pins.length - shown.length)} more`));
-  return tag("div", "", ...shown);
+/** Laptops that hold one cut keep the same history, so it goes only when the last of them does. */
+function costOf(pin, { pins }) {
+  if (pin.cut_bytes === undefined) return "not measured";
+  const others = pins.filter((other) => other.cut === pin.cut).length - 1;
+  return others > 0 ? `${bytes(pin.cut_bytes)}, with ${counted(others, "other")}` : bytes(pin.cut_bytes);
+}
+
+function pinnedManuscript(m) {
+  return tag(
+    "div",
+    "pinned",
+    tag("h3", "", m.name),
+    tag(
+      "p",
+      "",
+      meter(m.pin_bytes, m.snapshot_bytes, "Share of its snapshot"),
+      ` Pins cost ${bytes(m.pin_bytes)} of its ${bytes(m.snapshot_bytes)}.`,
+    ),
+    table(
+      m.pins,
+      ["Laptop", (pin) => pin.name],
+      ["Id", (pin) => tag("code", "", pin.laptop)],
+      ["Last seen", (pin) => date(pin.since), "optional"],
+      ["Its cut costs", (pin) => costOf(pin, m), "number"],
+    ),
+  );
 }
 
 export function pins({ manuscripts, unmeasured }) {
-  if (manuscripts.length === 0) return [tag("p", "", "No laptop holds an old cut.")];
-  const list = table(
-    manuscripts,
-    ["Manuscript", (m) => m.name],
-    ["Held by", holders],
-    ["Share of its snapshot", (m) => meter(m.pin_bytes, m.snapshot_bytes, "Share of its snapshot"), "optional"],
-    ["Pins cost", (m) => bytes(m.pin_bytes), "number"],
-    ["Snapshot", (m) => bytes(m.snapshot_bytes), "number optional"],
-  );
-  return unmeasured ? [list, hint(`Not measured: ${counted(unmeasured, "smaller manuscript")}.`)] : [list];
+  const parts = manuscripts.map(pinnedManuscript);
+  if (unmeasured > 0)
+    parts.push(hint(`Not measured: ${counted(unmeasured, "smaller or stuck manuscript")} with pins.`));
+  if (parts.length === 0) parts.push(tag("p", "", "No laptop holds an old cut."));
+  return [...parts, hint(`Measured at ${new Date().toLocaleTimeString()}.`)];
 }
 
 const mostAwayShown = 20;
@@ -174,6 +191,7 @@ export function recovery(state) {
         ["Not yet back", (laptop) => laptop.name],
         ["Last seen", (laptop) => ago(laptop.last_seen)],
         ["Such as", (laptop) => laptop.example, "optional"],
+        ["Ids there", (laptop) => tag("code", "", laptop.ids.join(" ")), "optional"],
         ["Manuscripts", (laptop) => number(laptop.manuscripts), "number"],
       ),
     );
