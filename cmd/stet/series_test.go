@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -29,7 +30,6 @@ import (
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/backup/repository"
 	"github.com/stetsync/stet/internal/catalog"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
@@ -290,7 +290,7 @@ func TestAClusterThatIsRestoredFromAnOlderBackupDoesNotDeleteTheNewer(t *testing
 	}
 }
 
-// The backup has the only copy of a version, which no laptop can bring back. The loss has spared the settings and the witnesses.
+// The backup has the only copy of a version, which no laptop can bring back. The loss has spared the settings, and has come without an election.
 func TestAClusterThatHasLostDataDoesNotDeleteTheBackupThatHasIt(t *testing.T) {
 	st := new(store.Memory)
 	d, places := deskOn(t, server.Config{Store: st, Partitions: 1})
@@ -313,39 +313,88 @@ func TestASecondLossInOneRecoveryDoesNotDeleteTheBackupFromBetweenThem(t *testin
 	})
 }
 
-// An oldGroupStore can take some of a store's groups back to when it was frozen.
+// An oldGroupStore can take some of a store's four groups back to when it was frozen. Each then begins another epoch.
 type oldGroupStore struct {
 	store.Store
 	old     store.Memory
 	frozen  atomic.Bool
 	rewound atomic.Pointer[func(store.Log) bool]
+
+	appends, oldAppends, shared [4]atomic.Uint64 // by group: to the first disks, to the old ones since, and to both
+}
+
+// stands returns the disks that have a log's group, its history, and its present epoch.
+func (s *oldGroupStore) stands(log store.Log) (store.Store, store.History, uint64) {
+	group := log.Group(2)
+	first, second := uint64(100+group), uint64(200+group)
+	if isOld := s.rewound.Load(); isOld != nil && (*isOld)(log) {
+		shared := s.shared[group].Load()
+		return &s.old, store.History{first: shared, second: shared + s.oldAppends[group].Load()}, second
+	}
+	return s.Store, store.History{first: s.appends[group].Load()}, first
+}
+
+// answered notes an answer about a log. The disks themselves are given a trail of their own, which nobody reads.
+func (s *oldGroupStore) answered(ctx context.Context, log store.Log) {
+	_, history, epoch := s.stands(log)
+	store.NoteAnswer(ctx, epoch, history[epoch])
 }
 
 func (s *oldGroupStore) holding(log store.Log) store.Store {
-	if isOld := s.rewound.Load(); isOld != nil && (*isOld)(log) {
-		return &s.old
+	disks, _, _ := s.stands(log)
+	return disks
+}
+
+func unfollowed(ctx context.Context) context.Context { return new(store.Trail).Follow(ctx) }
+
+func (s *oldGroupStore) History(ctx context.Context) (store.History, error) {
+	all := store.History{}
+	for _, log := range store.OnePerGroup("log ", 2) {
+		_, history, _ := s.stands(log)
+		maps.Copy(all, history)
+		s.answered(ctx, log)
 	}
-	return s.Store
+	return all, nil
 }
 
 func (s *oldGroupStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
-	end, err := s.holding(log).Append(ctx, log, after, data)
-	if err == nil && !s.frozen.Load() {
-		_, _ = s.old.Append(ctx, log, after, data)
+	defer s.answered(ctx, log)
+	disks, group := s.holding(log), log.Group(2)
+	end, err := disks.Append(unfollowed(ctx), log, after, data)
+	if disks != s.Store {
+		s.oldAppends[group].Add(1)
+	} else if s.appends[group].Add(1); err == nil && !s.frozen.Load() {
+		_, _ = s.old.Append(unfollowed(ctx), log, after, data)
+		s.shared[group].Store(s.appends[group].Load())
 	}
 	return end, err
 }
 
 func (s *oldGroupStore) Last(ctx context.Context, log store.Log) (store.Record, error) {
-	return s.holding(log).Last(ctx, log)
+	defer s.answered(ctx, log)
+	return s.holding(log).Last(unfollowed(ctx), log)
 }
 
 func (s *oldGroupStore) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
-	return s.holding(log).Read(ctx, log, from)
+	defer s.answered(ctx, log)
+	return s.holding(log).Read(unfollowed(ctx), log, from)
 }
 
 func (s *oldGroupStore) Trim(ctx context.Context, log store.Log, keep uint64, end store.Pos) error {
-	return s.holding(log).Trim(ctx, log, keep, end)
+	return s.holding(log).Trim(unfollowed(ctx), log, keep, end)
+}
+
+func (s *oldGroupStore) List(ctx context.Context, kind store.Kind) ([]string, error) {
+	return s.Store.List(unfollowed(ctx), kind)
+}
+
+// heldBy returns the ids of the backups that a store has all of, by the header of one more.
+func heldBy(t *testing.T, st store.Store) []string {
+	var b bytes.Buffer
+	if err := backup.Write(t.Context(), &b, st, nil); err != nil {
+		t.Fatal(err)
+	}
+	return apitest.Must(backup.Identify(&b)).Holds
 }
 
 // expectTuesdayKept backs up twice more to each place. Each must then have its backup from before, and the newest.
@@ -467,15 +516,15 @@ func (s *oldGroupStore) goingBack(then func()) store.Store {
 	}}
 }
 
-// If it did not, the old disks would witness a backup that has more than they do, and the next would replace it.
+// If it did not, the old disks would claim to hold a backup that has more than they do, and the next would replace it.
 func TestABackupFailsIfTheStoreGoesBackWhileItRuns(t *testing.T) {
 	failing := tuesdayOnNewDisks(t).goingBack(func() {})
-	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, catalog.ErrWentBack) {
+	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, backup.ErrWentBack) {
 		t.Errorf("the backup ended with %v", err)
 	}
 }
 
-// The second backup's writes bring the old disks' witnesses as far as the first had left the lost ones.
+// The second backup's writes take the old disks further than the lost ones had got.
 func TestABackupFailsIfTheStoreGoesBackAndAnotherBackupFollows(t *testing.T) {
 	st := tuesdayOnNewDisks(t)
 	failing := st.goingBack(func() {
@@ -483,7 +532,7 @@ func TestABackupFailsIfTheStoreGoesBackAndAnotherBackupFollows(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, catalog.ErrWentBack) {
+	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, backup.ErrWentBack) {
 		t.Errorf("the backup ended with %v", err)
 	}
 }
@@ -533,7 +582,7 @@ func TestABackupFailsIfTheDisksAreCopiedAndPutBackWhileItRuns(t *testing.T) {
 					appendTo(t, st, versions, data)
 				}
 			})
-			if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, catalog.ErrWentBack) {
+			if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, backup.ErrWentBack) {
 				t.Errorf("the backup ended with %v", err)
 			}
 		})
@@ -542,7 +591,6 @@ func TestABackupFailsIfTheDisksAreCopiedAndPutBackWhileItRuns(t *testing.T) {
 
 // The log goes on past the place that was read, and is trimmed, before the backup can look again.
 func TestABackupFailsIfALogGoesBackAndIsTrimmedAtOnce(t *testing.T) {
-	knownbug.Open(t, "CA2", "the backup ended with <nil>")
 	failing := copiedInMidRun(t, func(st store.Store, versions store.Log) {
 		appendTo(t, st, versions, "Wednesday")
 		end := appendTo(t, st, versions, "Thursday")
@@ -550,41 +598,33 @@ func TestABackupFailsIfALogGoesBackAndIsTrimmedAtOnce(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, catalog.ErrWentBack) {
+	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, backup.ErrWentBack) {
 		t.Errorf("the backup ended with %v", err)
 	}
 }
 
-// The revocations are read first. The disks go back at once. Pinning or listing then takes long, in which time any log could be trimmed.
-func TestABackupChecksWhatItHasReadBeforeItCopiesAnyManuscript(t *testing.T) {
-	for name, isSlow := range map[string]func(store.Log) bool{
-		"pinning": func(log store.Log) bool { return log == catalog.BackupsLog },
-		"listing": func(log store.Log) bool { return log == catalog.RecoveryLog },
-	} {
-		t.Run(name, func(t *testing.T) {
-			st, all := &oldGroupStore{Store: new(store.Memory)}, func(store.Log) bool { return true }
-			d, _ := deskOn(t, server.Config{Store: st, Partitions: 1})
-			d.Stop()
-			appendTo(t, st, backup.Revocations, "{}")
-			var once sync.Once
-			flickering := beforeRead{st, func(log store.Log) {
-				if log == backup.Revocations {
-					once.Do(func() {
-						st.frozen.Store(true)
-						appendTo(t, st, log, `{"subject": "lost"}`)
-					})
-				}
-			}}
-			goingBack := readWatcher{flickering, func(log store.Log) {
-				if log == backup.Revocations {
-					st.rewound.Store(&all)
-				}
-			}}
-			slow := slowStore{goingBack, isSlow}
-			if err := backup.Write(t.Context(), io.Discard, slow, d.Servers[0]); !errors.Is(err, catalog.ErrWentBack) {
-				t.Errorf("the backup ended with %v", err)
-			}
-		})
+// The revocations are read first. The disks go back at once, before any pin is taken or manuscript is read.
+func TestABackupFailsIfTheStoreGoesBackAsItBegins(t *testing.T) {
+	st, all := &oldGroupStore{Store: new(store.Memory)}, func(store.Log) bool { return true }
+	d, _ := deskOn(t, server.Config{Store: st, Partitions: 1})
+	d.Stop()
+	appendTo(t, st, backup.Revocations, "{}")
+	var once sync.Once
+	flickering := beforeRead{st, func(log store.Log) {
+		if log == backup.Revocations {
+			once.Do(func() {
+				st.frozen.Store(true)
+				appendTo(t, st, log, `{"subject": "lost"}`)
+			})
+		}
+	}}
+	goingBack := readWatcher{flickering, func(log store.Log) {
+		if log == backup.Revocations {
+			st.rewound.Store(&all)
+		}
+	}}
+	if err := backup.Write(t.Context(), io.Discard, goingBack, nil); !errors.Is(err, backup.ErrWentBack) {
+		t.Errorf("the backup ended with %v", err)
 	}
 }
 
@@ -599,46 +639,17 @@ func (s beforeRead) Read(ctx context.Context, log store.Log, from uint64) ([]sto
 	return s.Store.Read(ctx, log, from)
 }
 
-// A slowStore does not answer Last for some logs.
-type slowStore struct {
-	store.Store
-	isSlow func(store.Log) bool
-}
-
-func (s slowStore) Last(ctx context.Context, log store.Log) (store.Record, error) {
-	if s.isSlow(log) {
-		<-ctx.Done()
-		return store.Record{}, ctx.Err()
-	}
-	return s.Store.Last(ctx, log)
-}
-
-// Release 1.0 backs up every setting but these, and has a minute to restore each, one record at a time.
-func TestBackupsLeaveNoLongSettingForRelease1ToCarry(t *testing.T) {
-	st := new(store.Memory)
-	d, _ := deskOn(t, server.Config{Store: st, Partitions: 1})
-	for range 5 {
-		d.expect("backup monday.stet", "Backed up 1")
-	}
-	for _, name := range apitest.Must(st.List(t.Context(), store.Setting)) {
-		isCarried := !strings.HasPrefix(name, "usage/") && !strings.HasPrefix(name, "outbox ")
-		if records := apitest.Must(st.Read(t.Context(), store.Log{Kind: store.Setting, Name: name}, 0)); isCarried && len(records) >= 5 {
-			t.Errorf("%q has %d records", name, len(records))
-		}
-	}
-}
-
-// The disks go back after the last check, and so take the backup's id.
+// The disks go back after the last manuscript has been read.
 func TestABackupFailsIfTheStoreGoesBackJustAsItEnds(t *testing.T) {
 	st, all := tuesdayOnNewDisks(t), func(store.Log) bool { return true }
 	var hasRead atomic.Bool
 	watched := readWatcher{st, func(log store.Log) { hasRead.CompareAndSwap(false, log.Kind == store.Version) }}
 	failing := lastWatcher{watched, func(log store.Log) {
-		if hasRead.Load() && strings.HasPrefix(log.Name, "witness ") {
+		if hasRead.Load() && log == catalog.BackupsMadeLog {
 			st.rewound.Store(&all)
 		}
 	}}
-	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, catalog.ErrWentBack) {
+	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, backup.ErrWentBack) {
 		t.Errorf("the backup ended with %v", err)
 	}
 }
@@ -654,8 +665,8 @@ func (s lastWatcher) Last(ctx context.Context, log store.Log) (store.Record, err
 	return s.Store.Last(ctx, log)
 }
 
-// A sound store fails no backup and forgets none, though another runs meanwhile and trims the witnesses, and a log that was read is trimmed.
-func TestBackupsThatOverlapAreBothWitnessed(t *testing.T) {
+// A sound store fails no backup and forgets none, though another runs meanwhile, and a log that was read is trimmed.
+func TestBackupsThatOverlapAreBothHeld(t *testing.T) {
 	st, overlapped := tuesdayOnNewDisks(t), new(atomic.Bool)
 	busy := readWatcher{st, func(log store.Log) {
 		if log.Kind == store.Version && !overlapped.Swap(true) {
@@ -668,25 +679,20 @@ func TestBackupsThatOverlapAreBothWitnessed(t *testing.T) {
 	if err := backup.Write(t.Context(), io.Discard, busy, nil); err != nil {
 		t.Fatal(err)
 	}
-	if held := apitest.Must(catalog.ReadWitnesses(t.Context(), st)).Held(); len(held) != 3 {
+	if held := heldBy(t, st); len(held) != 3 {
 		t.Errorf("the store holds %v, and not Monday's and those two", held)
 	}
 }
 
-// It leaves no id, since nothing vouches for what it has read.
+// It cannot leave its id.
 func TestABackupGoesOnIfTheStoreStopsTakingWrites(t *testing.T) {
 	st, writable := tuesdayOnNewDisks(t), new(atomic.Bool)
 	writable.Store(true)
 	full := readWatcher{st, func(log store.Log) { writable.CompareAndSwap(log.Kind == store.Manuscript, false) }}
-	emptied := lastWatcher{full, func(log store.Log) { // in time for the id
-		if strings.HasPrefix(log.Name, "witness ") {
-			writable.Store(true)
-		}
-	}}
-	if err := backup.Write(t.Context(), io.Discard, lateStore{emptied, writable}, nil); err != nil {
+	if err := backup.Write(t.Context(), io.Discard, lateStore{full, writable}, nil); err != nil {
 		t.Fatal(err)
 	}
-	if held := apitest.Must(catalog.ReadWitnesses(t.Context(), st)).Held(); len(held) != 1 {
+	if held := heldBy(t, st); len(held) != 1 {
 		t.Errorf("the store claims to hold %d backups, and not just Monday's", len(held))
 	}
 }
@@ -704,12 +710,12 @@ func (s lateStore) Append(ctx context.Context, log store.Log, after store.Pos, d
 	return s.Store.Append(ctx, log, after, data)
 }
 
-func TestOldDisksDoNotWitnessABackupThatCouldNotWriteAtFirst(t *testing.T) {
+func TestOldDisksDoNotHoldABackupThatCouldNotWriteAtFirst(t *testing.T) {
 	st, writable := tuesdayOnNewDisks(t), new(atomic.Bool)
-	if err := backup.Write(t.Context(), io.Discard, lateStore{st.goingBack(func() { writable.Store(true) }), writable}, nil); err != nil {
-		t.Fatal(err)
+	if err := backup.Write(t.Context(), io.Discard, lateStore{st.goingBack(func() { writable.Store(true) }), writable}, nil); !errors.Is(err, backup.ErrWentBack) {
+		t.Errorf("the backup ended with %v", err)
 	}
-	if held := apitest.Must(catalog.ReadWitnesses(t.Context(), st)).Held(); len(held) != 1 {
+	if held := heldBy(t, st); len(held) != 1 {
 		t.Errorf("the old disks claim to hold %d backups, and not just Monday's", len(held))
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/convert"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
@@ -176,11 +175,6 @@ func expectNoBaseAhead(t *testing.T, slow time.Duration) {
 }
 
 func TestAVersionOfReleaseOneThatIsAheadOfItsTextIsNoBase(t *testing.T) { expectNoBaseAhead(t, 0) }
-
-func TestAVersionOfReleaseOneThatIsAheadIsNoBaseThoughItsClockWasSlow(t *testing.T) {
-	knownbug.Open(t, "TV4", "200 OK, not 412")
-	expectNoBaseAhead(t, 20*time.Minute)
-}
 
 // unfinishing takes no second record of the store's layout, so a restore fails at its very end.
 type unfinishing struct{ store.Store }

@@ -22,19 +22,14 @@ type Identity struct {
 	// Branch is the ID and the start of the catalog.Recovery, one of which changes whenever the cluster goes back in time.
 	Branch uint64
 	Loss   bool // some recovery has been after a loss
-	// Holds has the ids of the backups since which the cluster had lost nothing; see catalog.Witnesses. It is nil from release 1.0.
+	// Holds has the ids of the backups since which the cluster had lost nothing; see held.go. It is nil in a backup by release 1.0.
 	Holds []string
 }
 
 // Covers reports whether a backup has all that an earlier one of its cluster has, but for what was deleted on purpose.
 func (i Identity) Covers(earlier Identity) bool {
-	switch sameBranch := i.Branch == earlier.Branch; {
-	case i.Loss && !(sameBranch && earlier.Loss): // damage can take data and spare the witnesses
-		return false
-	case i.Holds == nil:
-		return sameBranch && earlier.Holds == nil // a cluster that is still of release 1.0 can tell no more
-	}
-	return slices.Contains(i.Holds, earlier.ID)
+	isDamaged := i.Loss && !(i.Branch == earlier.Branch && earlier.Loss) // that can take data without an election
+	return !isDamaged && slices.Contains(i.Holds, earlier.ID)
 }
 
 // Note returns what Covers needs of an earlier backup, as words that can be stored unencrypted.
@@ -50,9 +45,9 @@ func ParseNote(words []string) (i Identity, err error) {
 	if len(words) < 2 {
 		return i, nil
 	}
-	var witnessed bool
-	_, err = fmt.Sscan(strings.Join(words, " "), &i.ID, &i.Cluster, &i.Branch, &i.Loss, &witnessed)
-	if witnessed {
+	var hasHolds bool
+	_, err = fmt.Sscan(strings.Join(words, " "), &i.ID, &i.Cluster, &i.Branch, &i.Loss, &hasHolds)
+	if hasHolds {
 		i.Holds = []string{}
 	}
 	return i, err

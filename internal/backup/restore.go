@@ -87,7 +87,8 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 			if err := beginRecovery(ctx, to, summary, key); err != nil {
 				return err
 			}
-			if err := catalog.NewWitnesses(to.Store, to.Partitions).Add(ctx, summary.ID); err != nil {
+			trail := new(store.Trail)
+			if err := noteMade(trail.Follow(ctx), to.Store, summary.ID, trail); err != nil {
 				return err
 			}
 		}

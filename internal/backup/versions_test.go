@@ -60,6 +60,7 @@ func TestErasedTextDoesNotComeBackWhenAnAdoptionLogsItsDeletionAgain(t *testing.
 			cyd := p.person("cyd", auth.Write)
 			p.replace(cyd, "Title.", "")
 			p.replace(ann, "Subtitle.", "") // a search starts anew here, so the rest of Cyd's run has another stamp
+			p.Eventually("Cyd has that", func() bool { return !strings.Contains(cyd.novel.Text(), "Subtitle.") })
 			p.replace(cyd, page("one"), "")
 			p.replace(cyd, libel, "")
 			p.Eventually("Ann has it", func() bool { return !strings.Contains(ann.novel.Text(), libel) })

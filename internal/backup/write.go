@@ -17,30 +17,23 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
-// touchWithin bounds a wait in which the stream is still silent.
-const touchWithin = 10 * time.Second
-
 // Write writes a backup that holds every edit saved before the call. The cluster may be at work. If it fails
 // half-way, it ends the stream with the reason.
 //
-// It pins what it reads; call Confirm once the backup is stored. With nil for owners it pins nothing, and writes only to
-// the store's witnesses.
+// It pins what it reads; call Confirm once the backup is stored. With nil for owners it pins nothing, and writes only
+// a record that it was made.
 func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) error {
 	summary := Summary{Label: Label{rand.Text(), time.Now().UTC().Truncate(time.Second)}, Pinned: owners != nil}
 	var settings []Log
-	var witnesses catalog.Witnesses
-	var watch *catalog.Watch
-	var touched bool
+	var holds []string
+	trail := new(store.Trail)
+	ctx = trail.Follow(ctx)
 	err := step(ctx, func(ctx context.Context) (err error) {
 		if err = catalog.CheckUsed(ctx, st); err == nil {
-			witnesses, err = catalog.ReadWitnesses(ctx, st)
+			holds, _, err = readHeld(ctx, st)
 		}
 		if err == nil {
-			touching, cancel := context.WithTimeout(ctx, touchWithin)
-			defer cancel()
-			watch = witnesses.Watch()
-			touched = watch.Check(touching) == nil // a store that takes no writes can still be backed up
-			settings, err = readSettings(ctx, watch)
+			settings, err = readSettings(ctx, st)
 		}
 		return err
 	})
@@ -48,34 +41,21 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 		return err
 	}
 	var pins *pinner
-	var w *writer // nil until the stream has begun
-	stopPadding := func() {}
-	copyAll := func(ctx context.Context) (err error) {
-		if summary.Pinned {
-			if pins, err = beginPinning(ctx, watch, owners, summary.Label); err != nil {
-				return err
-			}
-		}
-		stored, err := openCatalog(ctx, watch)
-		if err != nil {
+	if summary.Pinned {
+		if pins, err = beginPinning(ctx, st, owners, summary.Label); err != nil {
 			return err
 		}
-		summary.Manuscripts = len(stored.Names)
-		w = beginStream(to, header{summary, witnesses.Held()}, settings)
-		stopPadding = w.pad()
-		return (&copier{w: w, store: watch, pins: pins}).copyAll(ctx, stored)
 	}
-	var checked bool
-	if touched {
-		checked, err = checkDuring(ctx, watch, copyAll)
-	} else {
-		err = copyAll(ctx)
-	}
-	if w == nil {
+	stored, err := openCatalog(ctx, st)
+	if err != nil {
 		return err
 	}
+	summary.Manuscripts = len(stored.Names)
+	w := beginStream(to, header{summary, holds}, settings)
+	stopPadding := w.pad()
+	err = (&copier{w: w, store: st, pins: pins}).copyAll(ctx, stored)
 	if err == nil {
-		err = witness(ctx, witnesses, watch, summary.ID, checked)
+		err = noteMade(ctx, st, summary.ID, trail)
 	}
 	if err == nil && pins != nil {
 		err = pins.finish(ctx)
@@ -104,58 +84,6 @@ func beginStream(to io.Writer, h header, settings []Log) *writer {
 		w.frame(frameLog, setting.encode())
 	}
 	return w
-}
-
-// checkDuring checks what some work reads, and reports whether all could be checked. It fails as the work does, or with catalog.ErrWentBack.
-func checkDuring(ctx context.Context, watch *catalog.Watch, work func(context.Context) error) (checked bool, err error) {
-	group, working := errgroup.WithContext(ctx)
-	done := make(chan struct{})
-	group.Go(func() error {
-		err := work(working)
-		if err == nil {
-			close(done)
-		}
-		return err
-	})
-	group.Go(func() error {
-		for isLast := false; !isLast; {
-			select {
-			case <-working.Done():
-				return working.Err()
-			case <-done:
-				isLast = true
-			case <-time.After(catalog.CheckEvery):
-			}
-			err := step(working, watch.Check)
-			if errors.Is(err, catalog.ErrWentBack) {
-				return catalog.ErrWentBack
-			}
-			checked = err == nil
-		}
-		return nil
-	})
-	err = group.Wait()
-	return checked, err
-}
-
-// witness fails only if the backup may lack what its header says that it holds, or its id may be on disks that lack what it has read.
-// A store that takes no writes can still be backed up. Its reads are then not checked, so it leaves no id, and the next backup cannot
-// show that it holds this one.
-func witness(ctx context.Context, witnesses catalog.Witnesses, watch *catalog.Watch, id string, checked bool) error {
-	if !checked {
-		id = ""
-	}
-	err := step(ctx, func(ctx context.Context) error { return witnesses.Add(ctx, id) })
-	if !errors.Is(err, catalog.ErrWentBack) {
-		if !checked {
-			return nil
-		}
-		err = step(ctx, watch.FindMarks)
-	}
-	if errors.Is(err, catalog.ErrWentBack) {
-		return catalog.ErrWentBack // once, and not for each group
-	}
-	return err
 }
 
 // pad sends something every few seconds. Pinning can take minutes, and a proxy would give up on a silent stream.

@@ -28,7 +28,15 @@ func UsageLog(subject string) store.Log {
 
 func isUsage(log store.Log) bool { return strings.HasPrefix(log.Name, usagePrefix) }
 
+// BackupsMadeLog is where package backup notes which backups the store has all of.
+var BackupsMadeLog = store.Log{Kind: store.Setting, Name: "backups made"}
+
+// isWitness recognises the logs that release 1.1 left in every group, for the same purpose. Nothing reads them.
+func isWitness(log store.Log) bool {
+	return strings.HasPrefix(strings.TrimPrefix(log.Name, outboxPrefix), "witness ")
+}
+
 // IsPortable reports whether a setting belongs in a backup. The others describe one store.
 func IsPortable(setting store.Log) bool {
-	return setting != layoutLog && !isUsage(setting) && !isOutbox(setting) && !isWitness(setting)
+	return setting != layoutLog && setting != BackupsMadeLog && !isUsage(setting) && !isOutbox(setting) && !isWitness(setting)
 }

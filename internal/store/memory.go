@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -16,19 +18,48 @@ type Memory struct {
 	mu        sync.Mutex
 	logs      map[Log][]Record
 	listeners []*listener
+
+	// It is one group, whose index counts its writes.
+	earlier       History // the epochs before this one
+	epoch, writes uint64
 }
 
 var _ Store = (*Memory)(nil)
 
-// Clone returns a store with the same records, as a copy of a disk would be.
+// Clone returns a store with the same records, as a copy of a disk would be. It goes on in an epoch of its own.
 func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	clone := &Memory{logs: map[Log][]Record{}}
+	clone := &Memory{logs: map[Log][]Record{}, earlier: m.history(), writes: m.writes}
 	for log, records := range m.logs {
 		clone.logs[log] = slices.Clone(records)
 	}
 	return clone
+}
+
+func (m *Memory) history() History {
+	for m.epoch == 0 {
+		m.epoch, m.writes = rand.Uint64(), m.writes+1
+	}
+	h := History{m.epoch: m.writes}
+	maps.Copy(h, m.earlier)
+	return h
+}
+
+// answer notes the answer to a call, and releases the lock.
+func (m *Memory) answer(ctx context.Context) {
+	if m.epoch == 0 {
+		m.history()
+	}
+	NoteAnswer(ctx, m.epoch, m.writes)
+	m.mu.Unlock()
+}
+
+// History implements Store.
+func (m *Memory) History(ctx context.Context) (History, error) {
+	m.mu.Lock()
+	defer m.answer(ctx)
+	return m.history(), ctx.Err()
 }
 
 // from returns the records numbered number or more.
@@ -51,7 +82,7 @@ func (m *Memory) Append(ctx context.Context, log Log, after Pos, data []byte) (P
 	}
 	pos := Pos{after.Number + 1, xxhash.Sum64(data) + 31*after.Sum + 1}
 	m.mu.Lock()
-	defer m.mu.Unlock()
+	defer m.answer(ctx)
 	if held := m.from(log, after.Number+1); len(held) > 0 && held[0].Pos == pos {
 		return held[0].Pos, nil
 	}
@@ -62,6 +93,7 @@ func (m *Memory) Append(ctx context.Context, log Log, after Pos, data []byte) (P
 		m.logs = map[Log][]Record{}
 	}
 	m.logs[log] = append(m.logs[log], Record{pos, bytes.Clone(data)})
+	m.writes++
 	return pos, nil
 }
 
@@ -71,7 +103,7 @@ func (m *Memory) Last(ctx context.Context, log Log) (Record, error) {
 		return Record{}, err
 	}
 	m.mu.Lock()
-	defer m.mu.Unlock()
+	defer m.answer(ctx)
 	last := m.last(log)
 	return Record{last.Pos, bytes.Clone(last.Data)}, nil
 }
@@ -88,7 +120,7 @@ func (m *Memory) Read(ctx context.Context, log Log, from uint64) (records []Reco
 		return nil, err
 	}
 	m.mu.Lock()
-	defer m.mu.Unlock()
+	defer m.answer(ctx)
 	for _, r := range m.from(log, from) {
 		records = append(records, Record{r.Pos, bytes.Clone(r.Data)})
 	}
@@ -101,11 +133,12 @@ func (m *Memory) Trim(ctx context.Context, log Log, keep uint64, end Pos) error 
 		return err
 	}
 	m.mu.Lock()
-	defer m.mu.Unlock()
+	defer m.answer(ctx)
 	if held := m.from(log, end.Number); keep > end.Number || len(held) == 0 || held[0].Number == end.Number && held[0].Sum != end.Sum {
 		return ErrConflict
 	}
 	m.logs[log] = slices.Clone(m.from(log, keep))
+	m.writes++
 	return nil
 }
 
@@ -115,7 +148,7 @@ func (m *Memory) List(ctx context.Context, kind Kind) (names []string, err error
 		return nil, err
 	}
 	m.mu.Lock()
-	defer m.mu.Unlock()
+	defer m.answer(ctx)
 	for log := range m.logs {
 		if log.Kind == kind {
 			names = append(names, log.Name)

@@ -33,6 +33,9 @@ type Store interface {
 	Trim(ctx context.Context, log Log, keep uint64, end Pos) error
 	// List returns the names of the logs of one kind, sorted. It has all that existed when it was called, but is not atomic.
 	List(ctx context.Context, kind Kind) ([]string, error)
+	// History returns every epoch of every group. It includes all that any call had been answered when it was called, unless
+	// the store has gone back in time. A Trail collects those answers.
+	History(ctx context.Context) (History, error)
 
 	// Announce tells those who listen to a topic something, at most once and without storing it. It does not block.
 	Announce(topic string, data []byte)

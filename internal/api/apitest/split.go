@@ -1,6 +1,7 @@
 package apitest
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -23,6 +24,16 @@ func (s splitStore) of(log store.Log) store.Store {
 		return s.other
 	}
 	return s.Store
+}
+
+// History has the epochs of both, since either may have given an answer.
+func (s splitStore) History(ctx context.Context) (store.History, error) {
+	all, err := s.Store.History(ctx)
+	other, err2 := s.other.History(ctx)
+	for epoch, index := range other {
+		all[epoch] = max(all[epoch], index)
+	}
+	return all, cmp.Or(err, err2)
 }
 
 func (s splitStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {

@@ -31,10 +31,11 @@ type scribe struct {
 	logs      []store.Log
 	confirmed map[store.Log][]string
 	stopped   bool
+	trail     *store.Trail
 }
 
 func (w *world) startScribe() *scribe {
-	s := &scribe{w: w, confirmed: map[store.Log][]string{}}
+	s := &scribe{w: w, confirmed: map[store.Log][]string{}, trail: new(store.Trail)}
 	s.logs = []store.Log{{Kind: store.Partition, Name: "0"}, {Kind: store.Partition, Name: "1"}, {Kind: store.Manuscript, Name: "a"}}
 	e := w.newClientMachine("scribe")
 	client := raftstore.NewClient(e, w.cluster.addrs(), "")
@@ -43,6 +44,7 @@ func (w *world) startScribe() *scribe {
 		e.Go(func() {
 			for ; !s.stopped; e.Sleep(w.between(0, 200*time.Millisecond)) {
 				ctx, _ := e.Timeout(3 * time.Second)
+				ctx = s.trail.Follow(ctx)
 				name := fmt.Sprint("record ", w.Uint64())
 				data := append([]byte(name+";"), make([]byte, oneOf(w, 0, 0, 0, 0, 20_000))...)
 				last, err := client.Last(ctx, log)
@@ -78,6 +80,20 @@ func (w *world) readThrough(h *host, log store.Log) (names []string) {
 		w.fail("%s does not answer: %v", h.name, err)
 	}
 	return names
+}
+
+func (c *cluster) history() (h store.History) {
+	e, through := c.w.newClientMachine("historian"), c.layout.Addr(c.layout.Active()[0])
+	client := raftstore.NewClient(e, []string{through}, through)
+	e.Go(func() {
+		ctx, _ := e.Timeout(settleWithin)
+		h, _ = client.History(ctx)
+		client.Close()
+	})
+	for end := c.w.now + settleWithin; h == nil && c.w.now < end; {
+		c.w.pass(100 * time.Millisecond)
+	}
+	return h
 }
 
 // lost reports whether a confirmed record is gone. The nodes must agree on every log.
@@ -267,7 +283,11 @@ func runCalamity(seed uint64, o Options, event calamity) Result {
 		c.settle()
 		s.stopped = true
 		w.pass(10 * time.Second)
-		switch lost, reported := s.lost(), w.paths[lossReported] > 0; {
+		switch lost, reported, included := s.lost(), w.paths[lossReported] > 0, c.history().Includes(s.trail.Seen()); {
+		case lost && included:
+			w.fail("%s: a confirmed record is gone, and the history includes its answer", event.name)
+		case !included && !reported:
+			w.fail("%s: the history lacks an answer, and no loss was reported", event.name)
 		case lost && !reported:
 			w.fail("%s: a confirmed record is gone, and no loss was reported", event.name)
 		case w.paths[leftLostHistory] > len(c.nodes)*raftstore.Lanes*len(c.layout.Homes):

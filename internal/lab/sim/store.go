@@ -166,6 +166,7 @@ func call[T any](ctx context.Context, c storeClient, op func() (T, error)) (resu
 			return
 		}
 		r, e := op()
+		store.NoteAnswer(ctx, uint64(restores)+1, 1)
 		if w.chance(w.luck.crash) && !c.process.ended() {
 			c.host.crash()
 		}
@@ -238,6 +239,11 @@ func (c storeClient) List(ctx context.Context, kind store.Kind) ([]string, error
 		slices.Sort(names)
 		return names, nil
 	})
+}
+
+// History has only the present epoch, since the cellar is replaced whenever it goes back.
+func (c storeClient) History(ctx context.Context) (store.History, error) {
+	return call(ctx, c, func() (store.History, error) { return store.History{uint64(c.w.store.restores) + 1: 1}, nil })
 }
 
 // Announce loses what meets a cut.

@@ -37,7 +37,7 @@ type leading struct {
 // lead does a leader's chores at a tick.
 func (g *replica) lead() {
 	g.yielding = g.yielding && g.raft.BasicStatus().LeadTransferee != 0
-	if g.raft.BasicStatus().Lead != g.n.ID || g.applied.term != g.term {
+	if g.raft.BasicStatus().Lead != g.n.ID || !g.inEpoch() {
 		return
 	}
 	progress := g.progress()

@@ -80,6 +80,7 @@ type call struct {
 	replied bool
 	outcome byte
 	leader  uint64
+	at      point
 	result  []byte
 }
 
@@ -246,6 +247,9 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 		if call.leader != 0 && c.layout != nil {
 			c.leaders[group] = c.layout.Addr(call.leader)
 		}
+		if call.at.epoch != 0 {
+			store.NoteAnswer(ctx, call.at.epoch, call.at.index)
+		}
 		switch call.outcome {
 		case done:
 			return call.result, nil
@@ -272,7 +276,7 @@ func (l *link) Receive(msg []byte) time.Duration {
 			if l.foreign || call == nil || call.replied && call.outcome != elsewhere || outcome == elsewhere && call.via != l {
 				return
 			}
-			call.replied, call.outcome, call.leader = true, outcome, r.Uint()
+			call.replied, call.outcome, call.leader, call.at = true, outcome, r.Uint(), point{r.Fixed(), r.Uint()}
 			call.result = r.Rest
 			call.signal.Wake()
 		}

@@ -10,6 +10,7 @@
 //	node.go, peer.go          the clock, and what nodes say to each other
 //	replica.go                one node's part in one group: the library's Ready loop, and elections
 //	logs.go                   the state machine
+//	epochs.go                 which history it is in
 //	storage.go                what is on the disk
 //	salvage.go                what can be saved from a damaged one
 //	restart_check.go                  why a node with an old disk does no harm

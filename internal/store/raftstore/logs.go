@@ -17,15 +17,17 @@ const (
 	opPeek
 	opRead
 	opList
+	opHistory
 	opStatus
+	opEpoch = 16 // no client may ask for this; see epochs.go
 )
 
 // A command is one request.
 type command struct {
 	op     byte
 	log    store.Log
-	pos    store.Pos // what an append comes after, or what a trim relies on; for a read, its Number is a page's bytes, or 0
-	number uint64    // the first record that a trim keeps or a read returns; the group to list
+	pos    store.Pos // what an append comes after, or what a trim relies on; for a read, its Number is a page's bytes, or 0; for an epoch, its term
+	number uint64    // the first record that a trim keeps or a read returns; the group to ask; where an epoch starts
 	data   []byte
 }
 
@@ -52,7 +54,8 @@ func readCommand(b []byte) (command, error) {
 // simply stays on the disk when the Raft log is truncated. So data is written once, and applying an entry needs no I/O.
 type logs struct {
 	byName map[store.Log]*heldLog
-	digest uint64             // of all the records
+	epochs []epoch            // oldest first
+	digest uint64             // of all the records, and of those
 	bytes  map[store.Kind]int // of their data
 }
 
@@ -93,6 +96,10 @@ func (h *heldLog) from(number uint64) (first uint64, records []record) {
 // apply carries out the append or trim in a Raft entry. It reports whether it succeeded, and returns the entries that
 // it has made needless, perhaps its own.
 func (s *logs) apply(index uint64, c command, sum uint64) (ok bool, garbage []uint64) {
+	if c.op == opEpoch {
+		s.add(index, c, sum)
+		return true, nil
+	}
 	h := s.byName[c.log]
 	if c.op == opAppend {
 		if h.end() == c.pos {
@@ -119,13 +126,17 @@ func (s *logs) apply(index uint64, c command, sum uint64) (ok bool, garbage []ui
 }
 
 func (s *logs) add(index uint64, c command, sum uint64) {
+	s.digest += sum ^ index
+	if c.op == opEpoch {
+		s.epochs = append(s.epochs, epoch{id: sum, start: c.number, term: c.pos.Number})
+		return
+	}
 	h := s.byName[c.log]
 	if h == nil {
 		h = &heldLog{first: c.pos.Number + 1}
 		s.byName[c.log] = h
 	}
 	h.records = append(h.records, record{index, sum, len(c.data)})
-	s.digest += sum ^ index
 	s.bytes[c.log.Kind] += len(c.data)
 }
 

@@ -59,6 +59,7 @@ type replica struct {
 	aim        uint64   // what the leader had committed a moment ago
 	caughtUp   int      // the tick at which it last reached its aim
 	agreesWith uint64   // a history whose leaders have all that it has applied; see loss.go
+	epochTerm  uint64   // the last in which it has proposed an epoch
 	copy       *copyIn
 }
 
@@ -214,6 +215,7 @@ func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
 		}
 	}
 	_ = g.touch().Step(m)
+	g.beginEpoch()
 
 	if s := g.raft.BasicStatus(); s.Lead != m.GetFrom() || s.GetTerm() != m.GetTerm() {
 		return // it was not from the present leader
@@ -235,6 +237,7 @@ func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
 func (g *replica) send(m *pb.Message) {
 	if m.GetTo() == g.n.ID {
 		_ = g.touch().Step(m)
+		g.beginEpoch()
 		return
 	}
 	var w wire.Writer
@@ -364,6 +367,9 @@ func (g *replica) applyCommand(e *pb.Entry) (garbage []uint64) {
 	ticket, c, sum, err := readProposal(e.GetData())
 	must(err)
 	ok, garbage := g.logs.apply(e.GetIndex(), c, sum)
+	if c.op == opEpoch {
+		return nil
+	}
 	if added := len(garbage) == 0; added && c.log == layoutLog {
 		g.n.adoptLogged(c.data)
 	} else if added && g.n.OnApply != nil {
@@ -384,7 +390,7 @@ func (g *replica) problem() string {
 		return g.restartCheckProblem()
 	case g.leader == 0:
 		return "has no leader"
-	case !g.members.votes(g.n.ID) || !g.mayElect(g.end()) || g.applied.term != g.term || g.refilling || g.blankOnDisk:
+	case !g.members.votes(g.n.ID) || !g.mayElect(g.end()) || !g.inEpoch() || g.refilling || g.blankOnDisk:
 		return "is catching up"
 	case g.leader != g.n.ID && (g.caughtUp == 0 || g.n.ticks-g.caughtUp > behindAfter):
 		return "is behind"

@@ -1,6 +1,7 @@
 package raftstore
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -66,6 +67,8 @@ type report struct {
 	steady  bool     // its log has no change of members that is not applied
 	owed    position // see debt
 	fenced  bool     // it had synced the inquiry's fence, or a later term, when it made the report
+
+	since []uint64 // the nodes that have been active since its disk was written; see elsewhere
 }
 
 func (r report) write(w *wire.Writer) {
@@ -78,10 +81,11 @@ func (r report) write(w *wire.Writer) {
 	w.Bool(r.steady)
 	r.owed.write(w)
 	w.Bool(r.fenced)
+	writeIDs(w, r.since)
 }
 
 func readReport(r *wire.Reader) report {
-	return report{r.Uint(), readPosition(r), readPosition(r), readMembers(r), r.Bool(), readPosition(r), r.Bool(), readPosition(r), r.Bool()}
+	return report{r.Uint(), readPosition(r), readPosition(r), readMembers(r), r.Bool(), readPosition(r), r.Bool(), readPosition(r), r.Bool(), readIDs(r)}
 }
 
 // A proof is the entry that a leader has proposed for one inquiry.
@@ -142,6 +146,7 @@ func (n *Node) answerAsk(from *peer, group int, r *wire.Reader) {
 		g.raiseTerm(fence)
 	}
 	report := n.report(group)
+	report.since = n.layout.activeSince(cmp.Or(n.saved, n.layout))
 	report.fenced = fence > 0 && report.term >= fence
 	if g != nil && checking && g.leader == n.ID {
 		report.proof = g.prove(from.id, nonce)
@@ -316,8 +321,12 @@ func (g *replica) elsewhere(t tally) []uint64 {
 		return layout.homesOf(g.group)
 	case g.remembers():
 		return layout.activeSince(g.n.saved)
-	case slices.ContainsFunc(layout.Active(), g.hasData):
-		return layout.Active()
+	case slices.ContainsFunc(layout.Active(), g.hasData): // so those disks tell
+		ids := layout.Active()
+		for _, id := range slices.DeleteFunc(layout.Active(), func(id uint64) bool { return !g.hasData(id) }) {
+			ids = append(ids, g.inquiry.reports[id].since...)
+		}
+		return slices.Compact(slices.Sorted(slices.Values(ids)))
 	default: // only a removed node has anything, which may have been cut off for any time, and so has no restart check
 		return layout.activeSince(new(Layout))
 	}

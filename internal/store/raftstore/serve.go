@@ -40,13 +40,17 @@ type requests struct {
 	reads   []*request          // that know their index
 }
 
-func (q *request) reply(outcome byte, leader uint64, result ...[]byte) {
+func (q *request) redirect(leader uint64) { q.reply(elsewhere, leader, point{}) }
+
+func (q *request) reply(outcome byte, leader uint64, at point, result ...[]byte) {
 	if q.command.op == opRead && q.from.conn.Queued() > maxUnsent {
 		return // the client will ask again
 	}
 	w := wire.Writer{outcome}
 	w.Uint(q.id)
 	w.Uint(leader)
+	w.Fixed(at.epoch)
+	w.Uint(at.index)
 	q.from.conn.Send(frame(frameReply, append([][]byte{w}, result...)...))
 }
 
@@ -92,7 +96,7 @@ func (c *inbound) serve(r *wire.Reader) {
 	n := c.n
 	q := &request{from: c, id: r.Uint(), arrived: n.ticks}
 	if !c.checkLayout(r) {
-		q.reply(elsewhere, 0)
+		q.redirect(0)
 		return
 	}
 	var err error
@@ -102,17 +106,17 @@ func (c *inbound) serve(r *wire.Reader) {
 	}
 	if q.command.op == opStatus {
 		status, _ := json.Marshal(n.status())
-		q.reply(done, 0, status)
+		q.reply(done, 0, point{}, status)
 		return
 	}
 	g := n.replicas[n.layout.groupFor(q.command)]
 	if g == nil || g.leader == 0 || n.ticks < n.oustedUntil || n.loss == lossSuspected && q.command.log.Kind != store.Setting {
-		q.reply(elsewhere, 0)
+		q.redirect(0)
 		return
 	}
 	write := q.command.op == opAppend || q.command.op == opTrim
 	if g.leader != n.ID && g.problem() != "" || !write && n.stalled() {
-		q.reply(elsewhere, g.leader)
+		q.redirect(g.leader)
 		return
 	}
 
@@ -124,7 +128,7 @@ func (c *inbound) serve(r *wire.Reader) {
 	} else if !write {
 		g.touch().ReadIndex(ticket)
 	} else if g.touch().Propose(append(ticket, r.Rest...)) != nil {
-		q.reply(elsewhere, g.leader)
+		q.redirect(g.leader)
 		return
 	}
 	if g.waiting == nil {
@@ -134,7 +138,7 @@ func (c *inbound) serve(r *wire.Reader) {
 }
 
 func (l *Layout) groupFor(c command) int {
-	if c.op == opList {
+	if c.op == opList || c.op == opHistory {
 		return int(c.number % uint64(l.groups()))
 	}
 	return l.groupOf(c.log)
@@ -147,9 +151,9 @@ func (g *replica) answerWrite(ticket uint64, ok bool, sum uint64) {
 	}
 	delete(g.waiting, ticket)
 	if ok {
-		q.reply(done, g.leader, binary.LittleEndian.AppendUint64(nil, sum))
+		q.reply(done, g.leader, g.point(), binary.LittleEndian.AppendUint64(nil, sum))
 	} else {
-		q.reply(conflict, g.leader)
+		q.reply(conflict, g.leader, g.point())
 	}
 }
 
@@ -164,7 +168,7 @@ func (g *replica) answerReads(confirmed []raft.ReadState) {
 		}
 	}
 	// A lone leader confirms a read at once, even before it knows what was committed in earlier terms.
-	if g.applied.term != g.term {
+	if !g.inEpoch() {
 		return
 	}
 	g.reads = slices.DeleteFunc(g.reads, func(q *request) bool {
@@ -179,10 +183,10 @@ func (g *replica) answerReads(confirmed []raft.ReadState) {
 // refuseRequests sends the clients away when the leader changes, since Raft may have dropped what they asked.
 func (g *replica) refuseRequests() {
 	for _, ticket := range slices.Sorted(maps.Keys(g.waiting)) {
-		g.waiting[ticket].reply(elsewhere, g.leader)
+		g.waiting[ticket].redirect(g.leader)
 	}
 	for _, q := range g.reads {
-		q.reply(elsewhere, g.leader)
+		q.redirect(g.leader)
 	}
 	g.requests = requests{}
 }
@@ -195,7 +199,13 @@ func (g *replica) expireRequests() {
 
 // read answers from the state as it is now. It fetches the data from the disk, without the lock.
 func (g *replica) read(q *request) {
-	c, leader := q.command, g.leader
+	c, leader, at := q.command, g.leader, g.point()
+	if c.op == opHistory {
+		var w wire.Writer
+		g.history().Write(&w)
+		q.reply(done, leader, at, w)
+		return
+	}
 	if c.op == opList {
 		var names []string
 		for log := range g.logs.byName {
@@ -209,7 +219,7 @@ func (g *replica) read(q *request) {
 			for _, name := range names {
 				w.Text(name)
 			}
-			q.reply(done, leader, w)
+			q.reply(done, leader, at, w)
 		})
 		return
 	}
@@ -225,7 +235,7 @@ func (g *replica) read(q *request) {
 		}
 	}
 	if len(records) == 0 {
-		q.reply(done, leader)
+		q.reply(done, leader, at)
 		return
 	}
 	generation := g.snapshotMeta.generation
@@ -250,7 +260,7 @@ func (g *replica) read(q *request) {
 				w.Int(len(data))
 				parts = append(parts, w, data)
 			}
-			q.reply(done, leader, parts...)
+			q.reply(done, leader, at, parts...)
 		})
 	})
 }
@@ -269,7 +279,7 @@ func fetch(v View, key []byte, want uint64) ([]byte, error) {
 
 // failRead handles a record that could not be fetched. That is damage, unless it has been trimmed since the read began.
 func (g *replica) failRead(q *request, generation uint32, number uint64, err error) {
-	q.reply(elsewhere, 0)
+	q.redirect(0)
 	if g.n.replicas[g.group] == g && g.snapshotMeta.generation == generation && g.logs.byName[q.command.log].first <= number {
 		g.n.readFailed(fmt.Errorf("group %d: %w", g.group, err))
 	}
