@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 )
 
 // Ann brings an import back, less a word that she has deleted. Its file is then edited further, and still names its export.
 func TestAFileThatIsEditedFurtherAfterARestoreBringsNoDeletedWordBack(t *testing.T) {
-	knownbug.Open(t, "WG1", "200 OK, not 412")
+	t.Parallel()
 	const content = "manuscripts/novel/content?format=markdown"
 	s := &novelSite{Site: apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour}), t: t}
 	s.importText(sevenParagraphs)

@@ -2,15 +2,13 @@ package client_test
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
@@ -21,40 +19,11 @@ import (
 
 const novelInMarkdown = "manuscripts/novel/content?format=markdown"
 
-// An importPipe is a server's end of an import's connection.
-type importPipe chan []byte
-
-func (p importPipe) Send(msg []byte) { p <- slices.Clone(msg) }
-func (p importPipe) Close()          {}
-func (p importPipe) Queued() int     { return 0 }
-
-// importAsRelease1 makes an import as that release does: by a laptop without an errand, after a version, and with no record.
+// importAsRelease1 makes an import as that release does: after a version, and with no receipt or record.
 func (s *novelSite) importAsRelease1(text string) {
 	s.t.Helper()
-	laptop, pipe, born := replica.NewLaptop(1, s.Admin, rand.Uint64), make(importPipe, 1000), time.Now()
-	m := apitest.Must(laptop.Open("novel", nil, replica.Options{Name: manuscriptlog.Importer}))
-	relay := s.Servers[0].AcceptOwnLaptop(pipe)
-	defer relay.Closed()
-	until := func(done func(replica.Status) bool) {
-		for laptop.Touch("novel"); s.Ctx.Err() == nil && !done(m.Status()); {
-			ready := laptop.Poll(time.Since(born))
-			for _, w := range ready.Writes {
-				laptop.Durable(w.Name, w.Number)
-			}
-			if ready.Dial {
-				laptop.Connected(time.Since(born))
-			}
-			for _, msg := range ready.Send {
-				relay.Receive(msg)
-			}
-			select {
-			case msg := <-pipe:
-				laptop.Receive(msg, time.Since(born))
-			case <-time.After(time.Millisecond):
-			}
-		}
-	}
-	until(func(s replica.Status) bool { return s.Settled })
+	m, born := s.Importer("novel"), time.Now()
+	defer m.HangUp()
 	if before := m.Doc().Delta(); len(before) > 0 {
 		check(s.t, s.Servers[0].Versions("novel").Update(s.Ctx, func(set *versions.Set) error {
 			v, err := set.Add(versions.Version{Reason: versions.Import, Time: born, Expires: born.Add(time.Hour)}, before)
@@ -64,7 +33,7 @@ func (s *novelSite) importAsRelease1(text string) {
 	}
 	apitest.Must(m.Edit(delta.Diff(m.Doc().Delta(), delta.Delta{{Insert: text}})))
 	m.Leave()
-	until(func(s replica.Status) bool { return s.Left })
+	m.Until(func(s replica.Status) bool { return s.Left })
 	check(s.t, s.Ctx.Err())
 }
 
@@ -79,6 +48,13 @@ func versionedNovel(t *testing.T) *novelSite {
 
 func (s *novelSite) exportWith(words, more string) string {
 	return strings.Replace(s.Do(200, s.Admin, "GET", novelInMarkdown+"&with_version=true", ""), words, words+more, 1)
+}
+
+// oldExportWith is exportWith, with the stamp that release 1.0 gave.
+func (s *novelSite) oldExportWith(words, more string) string {
+	file := []byte(s.exportWith(words, more))
+	digest, _, _ := strings.Cut(convert.Markdown.Version(file), ".")
+	return string(apitest.Must(convert.Markdown.Restamp(file, digest, "")))
 }
 
 // removeAndLeave has Ann delete some words, and returns her offline.
@@ -133,7 +109,7 @@ func TestAnImportOfRelease1IsNotMadeAgain(t *testing.T) {
 		t.Run(road, func(t *testing.T) {
 			t.Parallel()
 			s := versionedNovel(t)
-			file, other := s.exportWith("Two", " rotten"), s.exportWith("Five", " sour")
+			file, other := s.oldExportWith("Two", " rotten"), s.oldExportWith("Five", " sour")
 			monday := s.backUp()
 			s.importAsRelease1(paragraphsWith("Two", "Two rotten"))
 			ann := s.removeAndLeave(" rotten")
@@ -142,9 +118,6 @@ func TestAnImportOfRelease1IsNotMadeAgain(t *testing.T) {
 					s.endRecovery()
 				}
 				ann.sync()
-				s.Eventually("Ann's state is adopted, or kept as a base", func() bool {
-					return road == "adopted" || apitest.Must(s.Servers[0].Versions("novel").Load(s.Ctx)).PrecedesUnknownImport(s.read().Digest())
-				})
 			}
 			s.Do(412, s.Admin, "PUT", novelInMarkdown, file)
 			s.expectText(sevenParagraphs)
@@ -171,15 +144,21 @@ func TestAnImportOfRelease1DoesNotRefillAnEmptiedBook(t *testing.T) {
 
 // The export is lost with the cluster too. So the request is just that of somebody who has read the present text's ETag.
 func TestAnImportOfRelease1IsNotMadeAgainIfItsVersionIsNotKept(t *testing.T) {
-	knownbug.Open(t, "HV4", "200 OK, not 412")
+	t.Parallel()
 	s := versionedNovel(t)
 	monday := s.backUp()
-	file := s.exportWith("Two", " rotten")
+	file := s.oldExportWith("Two", " rotten")
 	s.importAsRelease1(paragraphsWith("Two", "Two rotten"))
 	ann := s.removeAndLeave(" rotten")
 	s.restoreWatched(monday)
 	ann.sync()
 	s.Do(412, s.Admin, "PUT", novelInMarkdown, file)
+
+	// A program that has just read the ETag is not doubted.
+	body, etag := s.Export("novel")
+	if status, answer := s.Import(0, "novel", "", strings.Replace(body, "Two", "Two rotten", 1), etag); status != 200 {
+		t.Errorf("it gets %d: %s", status, answer)
+	}
 }
 
 // With no versions there are no bases, and a ledger remembers only the last few laptops that have left.
@@ -204,9 +183,6 @@ func TestAnImportThatWasBroughtBackIsKnownAfterItsLedgerHasForgottenIt(t *testin
 			}
 			ann.sync()
 			s.endRecovery()
-			s.Eventually("the import is noted", func() bool {
-				return apitest.Must(s.Servers[0].Versions("novel").Load(s.Ctx)).Noted(versions.FactKnown, lost)
-			})
 			s.backUp()
 			for ledger().Find(lost) >= 0 {
 				for range 130 {

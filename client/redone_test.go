@@ -97,8 +97,10 @@ func TestARepeatedImportThatALaptopOvertakesIsThereOnce(t *testing.T) {
 		}
 	}
 	watched.appending.Store(&annReturns)
-	s.Do(503, s.Admin, "PUT", "manuscripts/novel/content?format=delta&force=true", fmt.Sprintf(`[{"insert":%q}]`, sevenParagraphs))
 	s.importText(sevenParagraphs)
+	if watched.appending.Load() != nil {
+		t.Fatal("Ann has not overtaken it")
+	}
 	s.expectText(sevenParagraphs)
 }
 

@@ -110,14 +110,14 @@ paths:
         - name: with_version
           in: query
           description: |
-            Write the version into the body too. That is the ETag, followed by ".1", ".2" and so on if an earlier export of
-            the same text has been imported. For a writer, also keep this version, so that the file can be merged later.
+            Write a stamp into the body, which names this version and this export. For a writer, also keep the version, and
+            which comments it has seen, so that the file can be merged later.
           schema: { type: boolean }
       responses:
         "200":
           description: The text, with every edit saved before the request.
           headers:
-            ETag: { description: "The version, a digest of the text and its formatting.", schema: { type: string } }
+            ETag: { description: "The version, a digest of the text and its formatting. It has a suffix if an import may have been made under the bare digest already.", schema: { type: string } }
             Stet-Lost: { description: Once for each kind of thing that the file lacks., schema: { type: string } }
           content: &formats
             text/markdown: { schema: { type: string } }
@@ -138,17 +138,18 @@ paths:
         words, or if that version is no longer kept, and 428 if it names none and the manuscript has text. One that is
         empty, or would delete over half of the text, gets 422.
 
-        An import is made once. A repeat of the same body with the same version finishes it if it was cut short, and
-        otherwise changes nothing. That gets 412 if the manuscript no longer has all of the body's changes; the message names
-        an If-Match that makes them again. So does a body whose version is older than an import that release 1.0 made.
+        An import is one commit, so it is made whole or not at all. What a Word file's comments say follows in a second commit,
+        which a repeat makes if it is missing. Otherwise a repeat of the same body with the same version changes nothing. It gets
+        412 if the manuscript no longer has all of the body's changes, and so does a body that may have been imported before
+        in a way that is no longer known. The answer's `base` makes those changes again. A manuscript remembers its imports for 31 days,
+        or as long as its versions, and up to 1,000. After that, a repeat under a bare ETag is taken for a new import.
         A body that names a version never makes a manuscript that was deleted.
 
-        Imports of one manuscript take turns. One that has held up another for 10 s is retired, and may get 503. Those that queue behind it go with it if their server has died, or has been silent for 10 s.
-        If both are on one server, that is only once the other has used half of its own time: a minute, or more on a small machine.
+        If another import of the manuscript is saved first, this one is merged with that.
 
         The export's limit on marks applies to the manuscript (409) and to the body (413). So does another: the marks
         beyond the fourth on each character may add up to 8,388,608. A body may have 1,000 marks on one character, and
-        an import gives up between two changes once it has made 1,048,576 edits (413). Markdown or HTML that would
+        an import may make 1,048,576 edits, of 64 MiB in all (413). Markdown or HTML that would
         swell as it is parsed, through repeated link references, short table rows or unclosed tags, gets 400. A page
         whose formatting tags are all closed and properly nested does not swell; a long one in which any is not may be refused.
         None of these changes the text. If the import's edits stop fitting the manuscript, as after a restore, it gets 503.
@@ -156,10 +157,17 @@ paths:
       parameters:
         - name: If-Match
           in: header
-          description: An export's ETag, the `version` of the last import of this file, or * to replace whatever is there.
+          description: An export's ETag, the `version` of the last import of this file, the `id` of a version that it started from, or * to replace whatever is there.
           schema: { type: string }
         - { name: with_version, in: query, description: "Keep the answer's `version`, so that the file can be merged again. An import that edits the version that it names always does.", schema: { type: boolean } }
         - { name: force, in: query, description: "Go ahead despite 422 and 428, but not 412.", schema: { type: boolean } }
+        - name: ask
+          in: query
+          description: |
+            For a sender that does not know whether this is a file that it has imported before, edited further. If it may be, the
+            answer is 409, and `earlier` lists those imports. Repeat the request with one's `base` as If-Match, or else without `ask`.
+          schema: { type: boolean }
+        - { name: file_name, in: query, description: "Kept with the version, to be shown in `earlier`.", schema: { type: string } }
       requestBody: { required: true, content: *formats }
       responses:
         "200":
@@ -833,6 +841,18 @@ components:
             type: object
             properties:
               error: { type: string, description: What went wrong and what to do next. }
+              code: { enum: [conflict, repeat, deleted, no_version, too_much, which_file], description: Why an import was refused. }
+              reason: { type: string, description: "With a `code`: what went wrong, without the advice." }
+              base: { type: string, description: An If-Match that lets the import through. }
+              earlier:
+                type: array
+                description: "With `which_file`: the caller's imports that may have been of this file, the latest first."
+                items:
+                  type: object
+                  properties:
+                    base: { type: string, description: The If-Match that says so. }
+                    name: { type: string }
+                    time: { type: string, format: date-time }
   schemas:
     Level: { enum: [read, comment, write, admin] }
     Delta:

@@ -10,12 +10,12 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/conversion"
+	"github.com/stetsync/stet/internal/importer"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/problem"
 	"github.com/stetsync/stet/internal/protocol"
@@ -42,18 +42,18 @@ type API struct {
 	pool                  *conversion.Pool
 	transferring          *limits.Semaphore
 	holdingLarge, imaging *limits.Semaphore
-	importing             sync.Map // the places of the imports that are under way here, by their laptops' ids
+	importer              *importer.Importer
 	names                 nameCache
-	keepVersions          time.Duration
 }
 
 // Mount adds the API to a mux. The config is the one that the server was started with. It works until ctx ends.
 func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server.Config, access *Access) {
 	a := &API{
 		server: s, store: cfg.Store, partitions: cfg.Partitions, access: access, log: cfg.Logger,
-		pool: conversion.NewPool(s, cfg.Logger, cfg.CutMemory), transferring: limits.NewSemaphore(transfers), keepVersions: cfg.KeepVersions,
+		pool: conversion.NewPool(s, cfg.Logger, cfg.CutMemory), transferring: limits.NewSemaphore(transfers),
 		holdingLarge: limits.NewSemaphore(conversion.LargeSlots), imaging: limits.NewSemaphore(imageTransfers),
 	}
+	a.importer = &importer.Importer{Server: s, Host: importHost{a}, Log: a.log, KeepVersions: cfg.KeepVersions}
 	s.TrustTokensFor(0) // until the revocations have been read again
 	go access.follow(ctx, s, a.log)
 	// Laptops may be waiting at the port, and would pause for seconds if they were refused.
@@ -141,11 +141,7 @@ type request struct {
 	claims auth.Claims
 	name   string // of the manuscript
 
-	slot   *conversion.Slot // while it converts
-	brings string           // the digest of the text that an import or a restore is to put in the manuscript
-
-	erasures  int   // of all its versions, before the request read the manuscript; see countErasures
-	uncounted error // why that is not known
+	job *importer.Request // while it converts
 
 	*permission
 }

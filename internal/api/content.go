@@ -10,15 +10,12 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/blocks"
-	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/images"
-	"github.com/stetsync/stet/internal/replica"
-	"github.com/stetsync/stet/internal/versions"
+	"github.com/stetsync/stet/internal/importer"
 )
 
 // format returns the one that the query names, or else the first known one in a header.
@@ -60,20 +57,28 @@ func converting(handle func(*API, *request) error) func(*API, *request) error {
 
 // convert runs f in a slot.
 func (a *API) convert(ctx context.Context, r *request, n needs, f func() error) error {
+	r.job = &importer.Request{Name: r.name, Token: r.token, Claims: r.claims}
 	wanted := conversion.Needs{Texts: []string{r.name}, Body: n.body, Versions: n.versions}
-	if r.mayUseThreads(auth.Read) {
+	if r.job.MayUseThreads(auth.Read) {
 		wanted.Texts = append(wanted.Texts, r.name+comments)
 	}
-	if n.turn { // it takes no large slot only to wait in it
-		wanted.BeforeLarge = func(ctx context.Context) error { return a.awaitImports(ctx, r.name) }
+	if n.turn { // first, so that it takes no slot only to wait in it; the other half of its time is for its own work
+		patience, cancel := context.WithTimeout(ctx, a.importTimeout()/2)
+		defer cancel()
+		defer a.importer.AwaitTurn(patience, r.name)()
 	}
 	return a.pool.Do(ctx, wanted, func(slot *conversion.Slot) error {
-		r.slot = slot
+		r.job.Slot = slot
 		if n.versions {
-			a.countErasures(ctx, r)
+			a.importer.CountErasures(ctx, r.job)
 		}
 		return f()
 	})
+}
+
+// mayUseThreads reports whether the token has a level on the comments of the request's manuscript.
+func (r *request) mayUseThreads(level auth.Level) bool {
+	return (&importer.Request{Name: r.name, Claims: r.claims}).MayUseThreads(level)
 }
 
 func (a *API) export(r *request) error {
@@ -86,30 +91,25 @@ func (a *API) export(r *request) error {
 	// stet export does. The gain was not measured. See journal/imports-and-files.md and
 	// journal/bugs/LI3-an-export-lacked-its-version.md.
 	return a.sendFile(r, needs{versions: r.flag("with_version")}, func() ([]byte, error) {
-		v, err := a.newVirtualLaptop(r, replica.Options{ReadOnly: true})
+		e, err := a.importer.Export(r.ctx, r.job, format)
 		if err != nil {
 			return nil, err
 		}
-		defer v.hangUp()
-		if err := v.until(r.ctx, func(s replica.Status) bool { return s.Following }); err != nil {
-			return nil, err
-		} else if !exists(v.Ledger()) {
-			return nil, r.missing()
-		}
-		reading, err := conversion.Read(v.Doc(), conversion.ToRender)
-		if err != nil {
-			return nil, err
-		}
-		v.hangUp()
-		current, file := reading.Text, conversion.FileOf(reading, format)
-		r.w.Header().Set("ETag", `"`+current.Digest()+`"`)
 		if r.flag("with_version") {
-			file.Version = a.stampFor(r, current.Digest())
-			if err := a.keepBase(r.ctx, r, current, r.source(v.Ledger()), file); err != nil {
-				return nil, err
-			}
+			e.Stamp()
 		}
-		return a.render(r, format, file)
+		body, err := a.render(r, format, e.Document)
+		if err == nil && r.flag("with_version") {
+			keeping, cancel := context.WithTimeout(r.Context(), stepTimeout) // rendering may have used up the request's time
+			defer cancel()
+			err = a.importer.Keep(keeping, r.job, e)
+		}
+		if err != nil {
+			return nil, err
+		}
+		r.w.Header().Set("ETag", `"`+e.ETag+`"`)
+		r.describeFile(format, e.Document)
+		return body, nil
 	})
 }
 
@@ -134,38 +134,10 @@ func (a *API) sendFile(r *request, n needs, build func() ([]byte, error)) error 
 	return nil
 }
 
-// stampFor returns what a file that is exported now says its version is.
-func (a *API) stampFor(r *request, digest string) string {
-	set, err := a.server.Versions(r.name).Load(r.ctx)
-	if err != nil { // which only means that the file may be taken for an earlier one, and refused
-		a.log.Warn("cannot read the versions for an export", "manuscript", r.name, "error", err)
-		return digest
-	}
-	return freshStamp(set, digest)
-}
-
-// keepBase keeps a reading as a version, so that a file which names it can be merged when it comes back. Only a writer
-// can make the service store anything. It fails unless the versions are damaged, which must keep nobody from the text, or
-// have just been erased.
-func (a *API) keepBase(ctx context.Context, r *request, reading delta.Delta, from versions.Source, file *document.Document) error {
-	if r.claims.Level(r.name) < auth.Write {
-		return nil
-	}
-	_, err := a.keepVersion(ctx, r, versions.Export, reading, from)
-	if err == nil || ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, catalog.ErrErased) {
-		return err
-	}
-	a.log.Warn("cannot keep the version of an export", "manuscript", r.name, "error", err)
-	file.Lost.Add(versionNotStored)
-	return nil
-}
-
-const versionNotStored = "the file's version could not be stored, so it cannot be merged if others edit meanwhile"
-
 // LostHeader is on an export once for each kind of thing that its format could not keep.
 const LostHeader = "Stet-Lost"
 
-// render writes a manuscript's text as a file, with its images, and sets the answer's headers.
+// render writes a manuscript's text as a file, with its images and comments.
 func (a *API) render(r *request, format *convert.Format, file *document.Document) ([]byte, error) {
 	if err := convert.CheckSize(file.Text); err != nil && format != convert.Delta {
 		return nil, fail(http.StatusConflict, "the manuscript can be exported only as a Delta, since %v", err)
@@ -177,7 +149,7 @@ func (a *API) render(r *request, format *convert.Format, file *document.Document
 	}
 	if format.HoldsThreads {
 		var err error
-		if file.Threads, err = a.readThreads(r.ctx, r); err != nil {
+		if file.Threads, err = a.importer.ReadThreads(r.ctx, r.job); err != nil {
 			return nil, err
 		}
 		file.Exported = document.ExportedCommentsOf(r.name, document.Anchored(file.Threads, file.Text))
@@ -185,10 +157,11 @@ func (a *API) render(r *request, format *convert.Format, file *document.Document
 			file.Lost.Add("the comments were left out, since the token may not read them")
 		}
 	}
-	body, err := r.slot.Converter(r.Context(), format).Render(file)
-	if err != nil {
-		return nil, err
-	}
+	return r.job.Slot.Converter(r.Context(), format).Render(file)
+}
+
+// describeFile sets the headers of an answer that is a file.
+func (r *request) describeFile(format *convert.Format, file *document.Document) {
 	r.w.Header().Set("Content-Type", format.MediaType)
 	if !format.Binary {
 		r.w.Header().Set("Content-Type", format.MediaType+"; charset=utf-8")
@@ -196,7 +169,6 @@ func (a *API) render(r *request, format *convert.Format, file *document.Document
 	for _, line := range file.Lost.Lines() {
 		r.w.Header().Add(LostHeader, line)
 	}
-	return body, nil
 }
 
 func (a *API) loadImages(r *request, file *document.Document) error {
@@ -207,7 +179,7 @@ func (a *API) loadImages(r *request, file *document.Document) error {
 			file.Lost.Add(fmt.Sprintf("images beyond %d MiB are only referred to", most>>20))
 			continue
 		}
-		if err := r.slot.Enlarge(r.ctx); err != nil {
+		if err := r.job.Slot.Enlarge(r.ctx); err != nil {
 			return err
 		}
 		data, err := a.server.Images(r.name).Get(r.ctx, src)

@@ -155,9 +155,8 @@ func TestAnAbsentLaptopKeepsTheImagesThatItHasSeen(t *testing.T) {
 
 // abandonImport leaves an import's pin in the book, as a server that dies does. It returns the import's id.
 func (g *gallery) abandonImport() uint64 {
-	dead := apitest.Must(api.NewImport(g.Servers[0], g.Admin, "book"))
-	apitest.Must(0, dead.TakeTurn(g.Ctx))
-	dead.Reconnect()
+	dead := g.Importer("book")
+	dead.HangUp()
 	return dead.ID()
 }
 

@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -14,28 +13,15 @@ import (
 	"github.com/stetsync/stet/internal/replica"
 )
 
-// exportBook returns the Markdown and its ETag.
-func exportBook(s *apitest.Site) (body, tag string) {
-	req := apitest.Must(http.NewRequest("GET", s.URLs[0]+"/v1/manuscripts/book/content", nil))
-	req.Header.Set("Authorization", "Bearer "+s.Admin)
-	resp := apitest.Must(http.DefaultClient.Do(req))
-	defer resp.Body.Close()
-	return string(apitest.Must(io.ReadAll(resp.Body))), resp.Header.Get("ETag")
-}
-
 func importBook(s *apitest.Site, server int, body, ifMatch string) (status int) {
-	req := apitest.Must(http.NewRequest("PUT", s.URLs[server]+"/v1/manuscripts/book/content", strings.NewReader(body)))
-	req.Header.Set("Authorization", "Bearer "+s.Admin)
-	req.Header.Set("If-Match", ifMatch)
-	resp := apitest.Must(http.DefaultClient.Do(req))
-	resp.Body.Close()
-	return resp.StatusCode
+	status, _ = s.Import(server, "book", "", body, ifMatch)
+	return status
 }
 
 func TestAnImportMustSayWhereItStarted(t *testing.T) {
 	s := start(t, 1)
 	importBook(s, 0, "The old man slept by the sea.", "")
-	_, first := exportBook(s)
+	_, first := s.Export("book")
 	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
 	for _, c := range []struct {
 		body, ifMatch string
@@ -54,7 +40,7 @@ func TestAnImportMustSayWhereItStarted(t *testing.T) {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}
-	if got, _ := exportBook(s); got != "The old man snored by the sea.\n" || len(pins(s, "book")) > 0 {
+	if got, _ := s.Export("book"); got != "The old man snored by the sea.\n" || len(pins(s, "book")) > 0 {
 		t.Errorf("got %q, with pins %v", got, pins(s, "book"))
 	}
 }
@@ -71,7 +57,7 @@ func TestRacingImportsAndTypingLoseNothing(t *testing.T) {
 	for i := range importers {
 		all.Go(func() {
 			for round := 0; round < rounds; {
-				body, tag := exportBook(s)
+				body, tag := s.Export("book")
 				word, place := fmt.Sprintf("i%dr%d", i, round), fmt.Sprint("start", i)
 				switch status := importBook(s, i%2, strings.Replace(body, place, place+" "+word, 1), tag); status {
 				case http.StatusOK:
@@ -95,7 +81,7 @@ func TestRacingImportsAndTypingLoseNothing(t *testing.T) {
 		s.Synced(l, "book")
 	}
 	all.Wait()
-	got, _ := exportBook(s)
+	got, _ := s.Export("book")
 	for word := range words.Range {
 		if strings.Count(got, word.(string)) != 1 {
 			t.Errorf("%s is not there once in %q", word, got)

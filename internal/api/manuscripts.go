@@ -19,6 +19,7 @@ import (
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/problem"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
@@ -165,11 +166,7 @@ type Sample struct {
 
 func exists(l *manuscriptlog.Ledger) bool { return l.Exists() }
 
-func (r *request) missing() error { return noManuscript(r.name) }
-
-func noManuscript(name string) error {
-	return fail(http.StatusNotFound, "there is no manuscript %q; `stet list` shows those there are", name)
-}
+func (r *request) missing() error { return problem.NoManuscript(r.name) }
 
 func (a *API) describe(r *request, status int, report link.Report, err error) error {
 	if err != nil {
@@ -433,7 +430,7 @@ func (a *API) checkErasable(ctx context.Context, book target) error {
 	}
 	recovery, _, err := catalog.ReadRecovery(ctx, a.store)
 	if err == nil && recovery.ID == 0 {
-		return noManuscript(book.name)
+		return problem.NoManuscript(book.name)
 	}
 	return err
 }

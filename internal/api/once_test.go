@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -18,7 +17,6 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/convert"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -75,63 +73,6 @@ func TestAnImportIsRememberedThoughHundredsFollow(t *testing.T) {
 	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, export, "spoke", "sang"))
 	if got := readBook(s).Text(); got != "\nThe minister sang.\nSomebody listened." {
 		t.Errorf("it reads %q", got)
-	}
-}
-
-func TestARepeatAfterAnAttemptWasCutShort(t *testing.T) {
-	var book, revised strings.Builder
-	for i := range 40 {
-		fmt.Fprintf(&book, "Paragraph number%d is here.\n\n", i)
-		fmt.Fprintf(&revised, "Paragraph number%d added%[1]d is *here*.\n\n", i)
-	}
-	typeAtEnd := func(s *apitest.Site) {
-		changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Insert(m.Len(), " Typed.") })
-	}
-	for name, c := range map[string]struct {
-		saves   []int // how many changes each attempt saves before its server dies
-		between func(*apitest.Site)
-		status  int
-		want    func(whole string) string
-	}{
-		"nothing was saved": {saves: []int{0}},
-		"a part":            {saves: []int{21}},
-		"a part, and more":  {saves: []int{21, 0, 10}},
-		"all":               {saves: []int{80}},
-		"a part, and somebody types": {saves: []int{21}, between: typeAtEnd,
-			want: func(whole string) string { return whole + " Typed." }},
-		"two parts, and somebody types after each": {saves: []int{21, 10}, between: typeAtEnd,
-			want: func(whole string) string { return whole + " Typed. Typed." }},
-		"a part, whose last word is deleted": {saves: []int{21}, between: func(s *apitest.Site) { removeWords(s, "added10 ") },
-			want: func(whole string) string { return strings.Replace(whole, "added10 ", "", 1) }},
-		"all, and its last word is deleted": {saves: []int{80}, between: func(s *apitest.Site) { removeWords(s, "added39 ") }, status: 412,
-			want: func(whole string) string { return strings.Replace(whole, "added39 ", "", 1) }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
-			s.Do(200, s.Admin, "PUT", content+"markdown", book.String())
-			s.Do(200, s.Admin, "PUT", "manuscripts/whole/content", revised.String())
-			file := replaceEach(t, exportAs(s, "markdown"), book.String(), revised.String())
-			for _, changes := range c.saves {
-				if err := api.ImportInPart(s.Ctx, s.Servers[0], time.Hour, s.Admin, "book", file, changes); err != nil {
-					t.Fatal(err)
-				}
-				s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
-				if c.between != nil {
-					c.between(s)
-				}
-			}
-			s.Do(max(c.status, 200), s.Admin, "PUT", content+"markdown", file)
-
-			whole := apitest.JSON[delta.Delta](s.Do(200, s.Admin, "GET", "manuscripts/whole/content?format=delta", ""))
-			want, got := whole.Text(), readBook(s)
-			if c.want != nil {
-				want = c.want(want)
-			}
-			if got.Text() != want || textUnder(got, "italic", "") != textUnder(whole, "italic", "") {
-				t.Errorf("it reads %v", got)
-			}
-		})
 	}
 }
 
@@ -226,7 +167,6 @@ func TestADeletedCommentWithoutADateStaysDeletedIfTheFileChangesItsWords(t *test
 }
 
 func TestADeletedCommentWithoutADateStaysDeletedInARewrittenSentence(t *testing.T) {
-	knownbug.Open(t, "TL11", "Quote:ocean")
 	importAfterAnUndatedCommentIsDeleted(t, 1, ">sea<", ">ocean<", "slept", "dozed", "noon", "dusk")
 }
 
@@ -250,28 +190,6 @@ func importAfterAnUndatedCommentIsDeleted(t *testing.T, wantThreads int, edits .
 	isListed := strings.Contains(strings.Join(lost, "\n"), "was imported before")
 	if threads := bookThreads(s); len(threads) != wantThreads || isListed != (wantThreads == 1) {
 		t.Errorf("the threads are %+v, and it lists %q", threads, lost)
-	}
-}
-
-// The ledger forgets old attempts, and then any of them may have saved its text. That says nothing of its comments.
-func TestCommentsArriveLongAfterAnAttemptHasFailed(t *testing.T) {
-	s := start(t, 1)
-	s.Do(200, s.Admin, "PUT", content+"html", `The <span data-comment="c1">old man</span> slept.`)
-	addCommentLines(s, `{"thread":"c1","id":"a","at":1799141400000,"by":"Ann","text":"How old?"}`)
-	file := editWordPart(t, exportAs(s, "docx"), "commentsExtended", `done="0"`, `done="1"`)
-	if err := api.FailToImportWord(s.Ctx, s.Servers[0], s.Admin, "book", file); err != nil {
-		t.Fatal(err)
-	}
-	for range 130 { // more than the ledger keeps
-		later := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
-		if err := errors.Join(later.TakeTurn(s.Ctx), later.Finish(s.Ctx, "")); err != nil {
-			t.Fatal(err)
-		}
-	}
-	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
-	s.Do(200, s.Admin, "PUT", content+"docx", file)
-	if threads := bookThreads(s); len(threads) != 1 || !threads[0].Resolved {
-		t.Errorf("the threads are %+v", threads)
 	}
 }
 
@@ -315,70 +233,6 @@ func TestCommentsThatATokenCouldNotWriteArriveWithABetterOne(t *testing.T) {
 	}
 }
 
-// A word that is put where a link's end was deleted takes one more edit than a replay on the bare text does.
-func TestAHalfMadeImportIsFinishedInABookWithAHistory(t *testing.T) {
-	s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
-	s.Do(200, s.Admin, "PUT", content+"markdown", "See [the old map](/map) now.\n\nThe boy woke.\n\nThe end.")
-	s.Synced(s.Laptop(client.Options{}), "book") // its pin keeps the history
-	removeWords(s, " map")
-	file := replaceEach(t, exportAs(s, "markdown"), "(/map)", "(/map),", "boy", "young boy")
-	if err := api.ImportInPart(s.Ctx, s.Servers[0], time.Hour, s.Admin, "book", file, 1); err != nil {
-		t.Fatal(err)
-	}
-	changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Insert(m.Len(), " Typed.") })
-	s.Do(200, s.Admin, "PUT", content+"markdown", file)
-	if got := readBook(s).Text(); got != "\nSee the old, now.\nThe young boy woke.\nThe end. Typed." {
-		t.Errorf("it reads %q", got)
-	}
-}
-
-// After its first edit the comma is in the link, which the co-editor has not done. The import takes nine edits in all.
-func TestAnImportIsFinishedAfterWhicheverEditItsServerDies(t *testing.T) {
-	const want = "See [the old](/map), now.\n\nThe **brave** *young* boy [slept](/bed).\n\nThe end. Typed.\n"
-	for edits := 1; edits <= 9; edits++ {
-		s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
-		s.Do(200, s.Admin, "PUT", content+"markdown", "See [the old map](/map) now.\n\nThe boy woke.\n\nSome more. The end.")
-		s.Synced(s.Laptop(client.Options{}), "book") // its pin keeps the history
-		removeWords(s, " map")
-		file := replaceEach(t, exportAs(s, "markdown"), "(/map)", "(/map),", "boy woke", "**brave** *young* boy [slept](/bed)", "Some more. ", "")
-		allSucceed(t, api.ImportSomeEdits(s.Ctx, s.Servers[0], s.Admin, "book", file, edits))
-		changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Insert(m.Len(), " Typed.") })
-		s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
-		s.Do(200, s.Admin, "PUT", content+"markdown", file)
-		if got := s.Do(200, s.Admin, "GET", content+"markdown", ""); got != want {
-			t.Errorf("after %d edits it reads %q", edits, got)
-		}
-		s.Stop()
-	}
-}
-
-func TestAHalfMadeImportIsFinishedUnderLongComments(t *testing.T) {
-	s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
-	s.Do(200, s.Admin, "PUT", content+"markdown", "The boy woke.\n\n"+strings.Repeat("It rained on. ", 2000)+"\n\nThe end.")
-	changeOnLaptop(s, "book", func(m *client.Manuscript) {
-		for i := range 400 { // too many to write out on each character
-			m.Mark(0, m.Len(), editorComment(i))
-		}
-	})
-	file := replaceEach(t, exportAs(s, "markdown"), "boy", "young boy", "The end", "The very end")
-	allSucceed(t, api.ImportSomeEdits(s.Ctx, s.Servers[0], s.Admin, "book", file, 1))
-	changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Insert(100, "Typed.") })
-	s.Do(200, s.Admin, "PUT", content+"markdown", file)
-	got := s.Do(200, s.Admin, "GET", content+"markdown", "")
-	if !strings.HasPrefix(got, "The young boy woke.") || !strings.HasSuffix(got, "The very end.\n") || !strings.Contains(got, "Typed.") {
-		t.Errorf("it reads %.200q", got)
-	}
-}
-
-// fortyParagraphs returns a book, and a revision that adds a word to each paragraph.
-func fortyParagraphs() (book, revised string) {
-	for i := range 40 {
-		book += fmt.Sprintf("Paragraph number%d is here.\n\n", i)
-		revised += fmt.Sprintf("Paragraph number%d added%[1]d is here.\n\n", i)
-	}
-	return book, revised
-}
-
 // visitOften has more laptops join and leave than a ledger remembers.
 func visitOften(t *testing.T, s *apitest.Site) {
 	var visits sync.WaitGroup
@@ -392,34 +246,6 @@ func visitOften(t *testing.T, s *apitest.Site) {
 		})
 	}
 	visits.Wait()
-}
-
-// Ben joined so early that the ledger forgets him as soon as he has gone, and then lists the same editors as before his edit.
-func TestARepeatKeepsTheWordsOfAnEditorWhoIsForgotten(t *testing.T) {
-	book, revised := fortyParagraphs()
-	s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
-	s.Do(200, s.Admin, "PUT", content+"markdown", "A draft.")
-	ben := s.Laptop(client.Options{})
-	bens := s.Synced(ben, "book")
-	for range 130 {
-		s.Do(200, s.Admin, "PUT", content+"markdown", exportAs(s, "markdown")) // each joins and leaves
-	}
-	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, exportAs(s, "markdown"), "A draft", book+"A draft"))
-	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
-	file := replaceEach(t, exportAs(s, "markdown"), book, revised)
-	if err := api.ImportInPart(s.Ctx, s.Servers[0], time.Hour, s.Admin, "book", file, 21); err != nil {
-		t.Fatal(err)
-	}
-
-	s.Synced(ben, "book")
-	if err := cmp.Or(bens.Insert(bens.Len(), " Typed."), bens.Leave(s.Ctx)); err != nil {
-		t.Fatal(err)
-	}
-	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
-	s.Do(200, s.Admin, "PUT", content+"markdown", file)
-	if got := readBook(s).Text(); !strings.HasSuffix(got, " Typed.") || strings.Count(got, "added") != 40 {
-		t.Errorf("it reads %q", got)
-	}
 }
 
 // slowToVersions calls a function before any versions are read.
@@ -457,55 +283,6 @@ func TestCommentsThatABackupHasOnlyTheRecordOfAreStoredAgain(t *testing.T) {
 	}
 }
 
-// Ben joins after the attempt, whose laptop still holds its pin. So he is forgotten, and no row before his is.
-func TestARepeatKeepsTheWordsOfALaterEditorWhoIsForgotten(t *testing.T) {
-	book, revised := fortyParagraphs()
-	s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
-	changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Insert(0, "\n"+strings.ReplaceAll(book, "\n\n", "\n")+"The end.") })
-	file := replaceEach(t, exportAs(s, "markdown"), book, revised)
-	release := apitest.Must(api.ImportInPartAndStayPinned(s.Ctx, s.Servers[0], s.Admin, "book", file, 21))
-
-	bens := s.Synced(s.Laptop(client.Options{}), "book")
-	if err := cmp.Or(bens.Insert(bens.Len(), " Typed."), bens.Leave(s.Ctx)); err != nil {
-		t.Fatal(err)
-	}
-	visitOften(t, s)
-	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
-	release()
-	if !apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", content+"markdown", file)).Merged {
-		t.Error("it does not say that there were newer changes")
-	}
-	if got := readBook(s).Text(); !strings.HasSuffix(got, " Typed.") || strings.Count(got, "added") != 40 {
-		t.Errorf("it reads %q", got)
-	}
-}
-
-// With a cut in between, the repeat cannot know that nobody has typed. Without one it can, and then needs no version.
-func TestAHalfMadeImportIsFinishedInACrowdedBook(t *testing.T) {
-	for name, keep := range map[string]time.Duration{"after a cut": time.Hour, "without versions": 0} {
-		t.Run(name, func(t *testing.T) {
-			book, revised := fortyParagraphs()
-			s := apitest.New(t, 1).Start(server.Config{KeepVersions: keep})
-			s.Do(200, s.Admin, "PUT", content+"markdown", book)
-			visitOften(t, s)
-			s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
-			file := replaceEach(t, exportAs(s, "markdown"), strings.TrimSpace(book), strings.TrimSpace(revised))
-			if err := api.ImportInPart(s.Ctx, s.Servers[0], keep, s.Admin, "book", file, 21); err != nil {
-				t.Fatal(err)
-			}
-			if keep > 0 {
-				s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
-			}
-			if apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", content+"markdown", file)).Merged {
-				t.Error("it says that there were newer changes")
-			}
-			if got := exportAs(s, "markdown"); strings.Count(got, "added") != 40 || !strings.Contains(got, strings.TrimSpace(revised)) {
-				t.Errorf("it reads %q", got)
-			}
-		})
-	}
-}
-
 func TestARepeatGivesABaseThoughTheServerDiedOnceAllWasSaved(t *testing.T) {
 	for name, last := range map[string]string{"at once": "listened", "after other edits": "heard"} {
 		t.Run(name, func(t *testing.T) {
@@ -513,7 +290,7 @@ func TestARepeatGivesABaseThoughTheServerDiedOnceAllWasSaved(t *testing.T) {
 			s.Do(200, s.Admin, "PUT", content+"markdown", "The minister spoke.\n\nNobody listened.")
 			export := exportAs(s, "markdown")
 			file := replaceEach(t, export, "The ", "The corrupt ")
-			allSucceed(t, api.ImportInPart(s.Ctx, s.Servers[0], time.Hour, s.Admin, "book", file, 1))
+			s.Do(200, s.Admin, "PUT", content+"markdown", file) // whose answer is lost
 			s.Do(200, s.Admin, "PUT", content+"markdown", strings.Replace(export, "listened", last, 1))
 			stamp := apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", content+"markdown", file)).Version
 			removeWords(s, "corrupt ")
@@ -531,7 +308,7 @@ func TestAFileIsEditedFurtherAfterItsServerDiedOnceAllWasSaved(t *testing.T) {
 	s := start(t, 1)
 	s.Do(200, s.Admin, "PUT", content+"markdown", "The minister spoke.\n\nNobody listened.")
 	file := replaceEach(t, exportAs(s, "markdown"), "The ", "The corrupt ")
-	allSucceed(t, api.ImportInPart(s.Ctx, s.Servers[0], time.Hour, s.Admin, "book", file, 1))
+	s.Do(200, s.Admin, "PUT", content+"markdown", file) // whose answer is lost
 	removeWords(s, "corrupt ")
 	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, file, "Nobody", "Somebody"))
 	if got := readBook(s).Text(); got != "\nThe minister spoke.\nSomebody listened." {
@@ -543,7 +320,7 @@ func TestARepeatGivesABaseThoughItsAttemptIsForgotten(t *testing.T) {
 	s := start(t, 1)
 	s.Do(200, s.Admin, "PUT", content+"markdown", "The minister spoke.\n\nNobody listened.")
 	file := replaceEach(t, exportAs(s, "markdown"), "The ", "The corrupt ")
-	allSucceed(t, api.ImportInPart(s.Ctx, s.Servers[0], time.Hour, s.Admin, "book", file, 1))
+	s.Do(200, s.Admin, "PUT", content+"markdown", file) // whose answer is lost
 	bens := s.Synced(s.Laptop(client.Options{}), "book")
 	allSucceed(t, cmp.Or(bens.Insert(bens.Len(), " Typed."), bens.Leave(s.Ctx)))
 	visitOften(t, s)
@@ -554,24 +331,6 @@ func TestARepeatGivesABaseThoughItsAttemptIsForgotten(t *testing.T) {
 	restamped := string(apitest.Must(convert.Markdown.Restamp([]byte(file), stamp, "")))
 	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, restamped, "Nobody", "Somebody"))
 	if got := readBook(s).Text(); got != "\nThe minister spoke.\nSomebody listened. Typed." {
-		t.Errorf("it reads %q", got)
-	}
-}
-
-func TestAForgottenAttemptDoesNotCountAsSavedForAFileThatIsEditedFurther(t *testing.T) {
-	s := start(t, 1)
-	s.Do(200, s.Admin, "PUT", content+"markdown", "The minister spoke.\n\nNobody listened.")
-	file := replaceEach(t, exportAs(s, "markdown"), "The ", "The corrupt ")
-	allSucceed(t, api.ImportSomeEdits(s.Ctx, s.Servers[0], s.Admin, "book", file, 0))
-	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, exportAs(s, "markdown"), "listened", "heard"))
-	visitOften(t, s)
-	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
-
-	file = replaceEach(t, file, "Nobody", "Somebody")
-	_, advice, _ := strings.Cut(s.Do(412, s.Admin, "PUT", content+"markdown", file), "--base ")
-	stamp, _, _ := strings.Cut(advice, " ")
-	s.Do(200, s.Admin, "PUT", content+"markdown", string(apitest.Must(convert.Markdown.Restamp([]byte(file), stamp, ""))))
-	if got := readBook(s).Text(); got != "\nThe corrupt minister spoke.\nSomebody heard." {
 		t.Errorf("it reads %q", got)
 	}
 }

@@ -1,21 +1,16 @@
 package api_test
 
 import (
-	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/client"
-	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/link"
-	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -38,150 +33,6 @@ func TestAnImportThatIsRepeatedBeforeItsAnswerAddsItsTextOnce(t *testing.T) {
 	}
 }
 
-func TestAnImportRetiresOneThatNeverEndsAndNobodyElse(t *testing.T) {
-	s := start(t, 1)
-	l := s.Laptop(client.Options{Name: "import"})
-	s.Synced(l, "book")
-	l.SetOffline(true)
-	endless := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
-	apitest.Must(0, endless.TakeTurn(s.Ctx))
-	endless.Reconnect()
-	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Text.\n")
-	got := apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/book", ""))
-	if got.Cut == 0 || len(got.Pins) != 1 || !strings.HasSuffix(got.Pins[0].Name, "/import") {
-		t.Errorf("want a cut and one pin, got %+v", got)
-	}
-}
-
-// They are so many that a turn for each would outlast the test's patience.
-func TestDeadImportsHoldUpTheNextForOneTurnAltogether(t *testing.T) {
-	t.Parallel()
-	for name, large := range map[string]bool{"small": false, "large": true} {
-		t.Run(name, func(t *testing.T) {
-			s := start(t, 1)
-			s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "A draft.")
-			for range 40 {
-				dead := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
-				apitest.Must(0, dead.Until(s.Ctx, func(s replica.Status) bool { return s.Settled }))
-				dead.Reconnect()
-			}
-			ctx, cancel := context.WithTimeout(s.Ctx, 40*time.Second)
-			defer cancel()
-			if _, err := api.StartImport(ctx, s.Servers[0], s.Admin, "book", large); err != nil {
-				t.Fatal(err)
-			}
-		})
-	}
-}
-
-// Their server is paused, so they stay connected.
-func TestSilentImportsDoNotTakeATurnEach(t *testing.T) {
-	t.Parallel()
-	for name, large := range map[string]bool{"small": false, "large": true} {
-		t.Run(name, func(t *testing.T) {
-			s := start(t, 1)
-			s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "A draft.")
-			for range 40 {
-				silent := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
-				apitest.Must(0, silent.Until(s.Ctx, func(s replica.Status) bool { return s.Settled }))
-			}
-			ctx, cancel := context.WithTimeout(s.Ctx, 50*time.Second)
-			defer cancel()
-			if _, err := api.StartImport(ctx, s.Servers[0], s.Admin, "book", large); err != nil {
-				t.Fatal(err)
-			}
-		})
-	}
-}
-
-func TestAnImportThatHasQueuedForLongIsNotTakenForSilent(t *testing.T) {
-	s := start(t, 1)
-	slow := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
-	apitest.Must(0, slow.TakeTurn(s.Ctx))
-	ctx, cancel := context.WithCancel(context.Background()) // with no deadline, it never retires the slow one
-	var next sync.WaitGroup
-	defer next.Wait()
-	defer cancel()
-	next.Go(func() { slow.StartNext(ctx, false) })
-	var members []manuscriptlog.Member
-	s.Eventually("it has queued", func() bool {
-		members = apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Stat, 0)).Ledger.Members
-		return len(members) == 2
-	})
-	time.Sleep(11 * time.Second)
-	if apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.RetireAbsent, members[1].ID)).Done {
-		t.Error("it was retired")
-	}
-}
-
-func TestAnImportThatQueuesBehindADeadOneKeepsItsPlace(t *testing.T) {
-	s := start(t, 1)
-	dead, alive := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book")), apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
-	for _, i := range []api.Import{dead, alive} {
-		apitest.Must(0, i.Until(s.Ctx, func(s replica.Status) bool { return s.Settled }))
-	}
-	dead.Reconnect()
-	retire := func(i api.Import) bool {
-		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.RetireAbsent, i.ID())).Done
-	}
-	s.Eventually("the dead one is retired", func() bool { return retire(dead) })
-	apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.StillHere, alive.ID()))
-	if retire(alive) {
-		t.Error("so is the one that is connected")
-	}
-}
-
-func TestAnImportThatWakesAsTheNextComparesAddsNothing(t *testing.T) {
-	s := start(t, 1)
-	slow := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
-	next := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
-	if err := slow.Until(s.Ctx, func(s replica.Status) bool { return s.Following }); err != nil {
-		t.Fatal(err)
-	}
-	if err := next.TakeTurn(s.Ctx); err != nil {
-		t.Fatal(err)
-	}
-	if slow.Reconnect(); slow.TakeTurn(s.Ctx) == nil {
-		slow.Finish(s.Ctx, "Text.\n")
-	}
-	if err := next.Finish(s.Ctx, "Text.\n"); err != nil {
-		t.Fatal(err)
-	}
-	if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "Text.\n" {
-		t.Errorf("got %q", got)
-	}
-}
-
-// A third import, or an operator, may retire it. Then the next one does not wait for a cut.
-func TestAnImportThatIsRetiredInItsTurnAddsNothing(t *testing.T) {
-	s := start(t, 1)
-	slow := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
-	if err := slow.TakeTurn(s.Ctx); err != nil {
-		t.Fatal(err)
-	}
-	s.Do(200, s.Admin, "DELETE", fmt.Sprintf("manuscripts/book/laptops/%x", slow.ID()), "")
-	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Text.\n")
-	if slow.Finish(s.Ctx, "Text.\n") == nil {
-		t.Error("it succeeded")
-	}
-	if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "Text.\n" {
-		t.Errorf("got %q", got)
-	}
-}
-
-func TestAnImportIsKnownHoweverLongItsSubject(t *testing.T) {
-	s := start(t, 1)
-	slow := apitest.Must(api.NewImport(s.Servers[0], s.Token(strings.Repeat("é", 200), grants{"*": auth.Write}), "book"))
-	if err := slow.TakeTurn(s.Ctx); err != nil {
-		t.Fatal(err)
-	}
-	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Text.\n")
-	slow.Finish(s.Ctx, "Text.\n")
-	if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "Text.\n" {
-		t.Errorf("got %q", got)
-	}
-}
-
 func TestASlowImportIsNotOvertakenOnItsOwnServer(t *testing.T) {
 	t.Parallel()
 	s, st, _ := watchedSite(t)
@@ -198,7 +49,7 @@ func TestASlowImportIsNotOvertakenOnItsOwnServer(t *testing.T) {
 	first := inBackground(s, "PUT", "manuscripts/book/content?force=true", "The first.")
 	<-stalled
 	second := inBackground(s, "PUT", "manuscripts/book/content?force=true", "The second.")
-	time.Sleep(3 * time.Second) // longer than a turn
+	s.Do(200, s.Admin, "GET", "manuscripts/book", "") // by which time the second has most likely arrived
 	close(goOn)
 	if a, b := <-first, <-second; a != 200 || b != 200 {
 		t.Errorf("the imports get %d and %d", a, b)
@@ -208,25 +59,115 @@ func TestASlowImportIsNotOvertakenOnItsOwnServer(t *testing.T) {
 	}
 }
 
-func TestASlowImportIsRetiredBeforeTheNextOnItsServerRunsOutOfTime(t *testing.T) {
+// stallImport starts an import on the first server, and returns once that has compared its file with the text, and sent nothing.
+func stallImport(s *apitest.Site, st *watchedStore, query, body string) (goOn func() (status int)) {
+	stalled, resume := make(chan struct{}), make(chan struct{})
+	st.watch(func(log store.Log) error {
+		if log == versionsOfBook {
+			st.unwatch()
+			close(stalled)
+			<-resume
+		}
+		return nil
+	})
+	status := inBackground(s, "PUT", "manuscripts/book/content?"+query, body)
+	<-stalled
+	return func() int {
+		close(resume)
+		return <-status
+	}
+}
+
+func twoWatchedServers(t *testing.T) (*apitest.Site, *watchedStore) {
+	st := &watchedStore{Store: new(store.Memory)}
+	return apitest.New(t, 2).Start(server.Config{Store: st, Partitions: 2, KeepVersions: time.Hour}), st
+}
+
+// The second import neither waits for the first nor retires it.
+func TestAnImportThatAnotherServerOvertakesIsPlannedAgain(t *testing.T) {
 	t.Parallel()
-	for name, large := range map[string]bool{"small": false, "large": true} {
+	for name, c := range map[string]struct {
+		second []string
+		status int
+		want   string
+	}{
+		"the same file":   {[]string{"old", "very old"}, 200, "The very old man slept by the sea."},
+		"the same change": {[]string{"old", "very old", "sea", "lake"}, 200, "The very old man slept by the lake."},
+		"another change":  {[]string{"sea", "lake"}, 200, "The very old man slept by the lake."},
+		"a rival change":  {[]string{"old", "quite old"}, 412, "The quite old man slept by the sea."},
+		"a long chapter":  {[]string{"sea.", "sea." + strings.Repeat(" On.", 100_000)}, 200, "The very old man slept by the sea." + strings.Repeat(" On.", 100_000)},
+	} {
 		t.Run(name, func(t *testing.T) {
-			s := start(t, 1)
-			slow := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
-			apitest.Must(0, slow.TakeTurn(s.Ctx))
-			halfGone, cancel := context.WithTimeout(s.Ctx, time.Minute)
-			defer cancel()
-			next, err := slow.StartNext(halfGone, large)
-			if err != nil {
-				t.Fatal(err)
+			t.Parallel()
+			s, st := twoWatchedServers(t)
+			s.Do(200, s.Admin, "PUT", content+"markdown", "The old man slept by the sea.")
+			file := exportAs(s, "markdown")
+			goOn := stallImport(s, st, "", replaceEach(t, file, "old", "very old"))
+			s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, file, c.second...))
+			if status, got := goOn(), readBook(s).Text(); status != c.status || got != "\n"+c.want || len(pins(s, "book")) > 0 {
+				t.Errorf("it gets %d, and the book reads %.60q, with the pins %v", status, got, pins(s, "book"))
 			}
-			allSucceed(t, next.Finish(s.Ctx, "Next.\n"))
-			if slow.Finish(s.Ctx, "Slow.\n") == nil {
-				t.Error("the slow one succeeded")
+		})
+	}
+}
+
+func TestAnImportThatIsRetiredAddsNothingAndCountsForNothing(t *testing.T) {
+	t.Parallel()
+	for name, last := range map[string]string{"repeated": "listened", "edited further": "heard"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, st := twoWatchedServers(t)
+			s.Do(200, s.Admin, "PUT", content+"markdown", "The minister spoke.\n\nNobody listened.")
+			file := replaceEach(t, exportAs(s, "markdown"), "The ", "The corrupt ")
+			goOn := stallImport(s, st, "", file) // it goes on to store its body
+			s.Do(200, s.Admin, "DELETE", "manuscripts/book/laptops/"+pins(s, "book")[0].Laptop, "")
+			s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+			if status, got := goOn(), readBook(s).Text(); status != 503 || strings.Contains(got, "corrupt") {
+				t.Fatalf("it gets %d, and the book reads %q", status, got)
 			}
-			if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "Next.\n" {
+			visitOften(t, s)
+			s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+			s.Do(200, s.Admin, "PUT", content+"markdown", strings.Replace(file, "listened", last, 1))
+			if got := readBook(s).Text(); got != "\nThe corrupt minister spoke.\nNobody "+last+"." {
 				t.Errorf("it reads %q", got)
+			}
+		})
+	}
+}
+
+func TestDeadImportsHoldUpNobody(t *testing.T) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"markdown", "A draft.")
+	for i := range 10 {
+		if dead := s.Importer("book"); i%2 == 0 { // the others' server is only paused
+			dead.HangUp()
+		}
+	}
+	if status, answer := tryCall(s, 8*time.Second, s.Admin, "PUT", content+"markdown&force=true", "A new draft."); status != 200 {
+		t.Errorf("it gets %d: %s", status, answer)
+	}
+}
+
+func TestImportsThatWaitForTheirTurnHoldUpNoExport(t *testing.T) {
+	t.Parallel()
+	for size, text := range map[string]string{"small": "Text.\n", "large": strings.Repeat("x", 200_000) + "\n"} {
+		t.Run(size, func(t *testing.T) {
+			s, st, _ := watchedSite(t)
+			s.Do(200, s.Admin, "PUT", "manuscripts/other/content", text)
+			s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "A draft.")
+			goOn := stallImport(s, st, "force=true", "First.")
+			var waiting []<-chan int
+			for range 3 {
+				waiting = append(waiting, inBackground(s, "PUT", "manuscripts/book/content?force=true", text))
+			}
+			for range 10 { // by which time the imports have most likely arrived
+				s.Do(200, s.Admin, "GET", "manuscripts/other/content", "")
+			}
+			if got := []int{goOn(), <-waiting[0], <-waiting[1], <-waiting[2]}; !slices.Equal(got, []int{200, 200, 200, 200}) {
+				t.Errorf("the imports get %v", got)
+			}
+			if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != text {
+				t.Errorf("it reads %.40q, with %d bytes", got, len(got))
 			}
 		})
 	}

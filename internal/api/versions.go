@@ -11,15 +11,14 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/conversion"
+	"github.com/stetsync/stet/internal/importer"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
-	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -55,110 +54,14 @@ type Comparison struct {
 	Changes []versions.Change `json:"changes"`
 }
 
-// Restoring is a request to restore a version, or only the passage between two positions in it.
-type Restoring struct {
-	From *int `json:"from,omitempty"`
-	To   *int `json:"to,omitempty"`
-
-	// Discard throws the present text away unread, for a manuscript that is stuck. It needs admin access.
-	// It is off because that text is lost, so set it for nothing else. The gain was not measured. See
-	// journal/limits.md.
-	Discard bool `json:"discard,omitempty"`
-}
-
-// Restored says what restoring did, in characters.
-type Restored struct {
-	Length    int `json:"length"`
-	Inserted  int `json:"inserted"`
-	Deleted   int `json:"deleted"`
-	Formatted int `json:"formatted"`
-	// Before is the ID of a version from just before. Restoring that one takes this back.
-	Before int `json:"before,omitempty"`
-}
+// Restoring and Restored are the body and the answer of a request to restore a version.
+type (
+	Restoring = importer.Restoring
+	Restored  = importer.Restored
+)
 
 // Present stands for the manuscript's current text where a version's ID is expected.
 const Present = "present"
-
-// catchUp returns a manuscript as it is stored now. It first keeps the versions that the next cut would, so that they
-// can be listed a moment after a deletion, and are numbered before any version that is added next.
-func (a *API) catchUp(ctx context.Context, name string) (catalog.Copy, error) {
-	c, err := a.server.Read(ctx, name)
-	if err != nil || !exists(c.Ledger) || a.keepVersions == 0 {
-		return c, err
-	}
-	return c, a.server.VersionsOf(name, c.Ledger).KeepMoments(ctx, c.Archive, a.now(), a.keepVersions)
-}
-
-// now is the time as a version stores it.
-func (a *API) now() time.Time { return unix(uint64(a.server.Date().Unix())) }
-
-// keepVersion keeps an automatic version of a reading, unless those are turned off or it is empty.
-func (a *API) keepVersion(ctx context.Context, r *request, reason versions.Reason, reading delta.Delta, from versions.Source) (kept versions.Version, err error) {
-	if a.keepVersions == 0 || len(reading) == 0 {
-		return kept, nil
-	} else if r.uncounted != nil {
-		return kept, r.uncounted
-	}
-	if reason != versions.Export { // which is too frequent to be worth a search
-		if _, err := a.catchUp(ctx, r.name); err != nil {
-			return kept, err
-		}
-	}
-	v := versions.Version{Reason: reason, Author: r.claims.Subject, Time: a.now()}
-	v.Expires = v.Time.Add(a.keepVersions)
-	err = a.server.VersionsOf(r.name, from.Ledger).Update(ctx, func(s *versions.Set) (err error) {
-		kept, err = s.AddFrom(from, v, reading)
-		return err
-	})
-	if errors.Is(err, versions.ErrErasedMeanwhile) && reason != versions.Export { // for those, keepBase tells the user
-		return kept, nil // it has gone with the others, as if it had been stored a moment sooner
-	}
-	return kept, err
-}
-
-// findVersion returns the stored version of a manuscript that has a digest, provided that the log has had its text.
-func (a *API) findVersion(ctx context.Context, name string, l *manuscriptlog.Ledger, digest string) (_ delta.Delta, found bool, err error) {
-	set, err := a.server.Versions(name).Load(ctx)
-	if err != nil {
-		return nil, false, err
-	}
-	for _, v := range slices.Backward(set.List()) {
-		if v.Digest != digest {
-			continue
-		}
-		if had, err := a.hasEffectOf(ctx, name, l, set.Since(v)); err != nil {
-			return nil, false, err
-		} else if had {
-			reading, err := set.Read(v.ID)
-			return versions.Unpack(reading).Text, err == nil, err
-		}
-	}
-	return nil, false, nil
-}
-
-func (a *API) hasEffectOf(ctx context.Context, name string, l *manuscriptlog.Ledger, at manuscriptlog.Place) (bool, error) {
-	readPast := func() (manuscriptlog.Past, error) {
-		c, err := a.server.Read(ctx, name)
-		if err != nil {
-			return manuscriptlog.Past{}, err
-		}
-		return c.Past.Extend(c.Archive, c.Archive.Last())
-	}
-	return a.server.Versions(name).HasEffectOf(ctx, l, readPast, at, a.now())
-}
-
-// countErasures comes before a request reads a text that it may keep as a version. A failure stops only the keeping.
-func (a *API) countErasures(ctx context.Context, r *request) {
-	set, err := a.server.Versions(r.name).Load(ctx)
-	if r.uncounted = err; err == nil {
-		r.erasures = set.Erasures()
-	}
-}
-
-// source describes what a request has read of a manuscript with the given ledger.
-func (r *request) source(l *manuscriptlog.Ledger) versions.Source {
-	return versions.Source{Ledger: l, Erasures: r.erasures}
-}
 
 // A history is a manuscript and its versions, as one request found them.
 type history struct {
@@ -168,10 +71,10 @@ type history struct {
 }
 
 func (a *API) history(r *request) (h history, err error) {
-	if r.slot.TooHeavy != nil {
+	if r.job.Slot.TooHeavy != nil {
 		return a.storedHistory(r.ctx, r)
 	}
-	if h.stored, err = a.catchUp(r.ctx, r.name); err != nil {
+	if h.stored, err = a.importer.CatchUp(r.ctx, r.name); err != nil {
 		return h, err
 	}
 	if !exists(h.stored.Ledger) {
@@ -243,7 +146,7 @@ func (h history) reading(c conversion.Converter, id string, p conversion.Purpose
 
 // storedHistory is history without the versions that the next cut would keep. It never loads the text.
 func (a *API) storedHistory(ctx context.Context, r *request) (h history, err error) {
-	h.tooHeavy = r.slot.TooHeavy
+	h.tooHeavy = r.job.Slot.TooHeavy
 	if h.stored, err = a.server.Read(ctx, r.name); err != nil {
 		return h, err
 	}
@@ -322,16 +225,20 @@ func (a *API) saveVersion(r *request) error {
 	}
 	save := func() error {
 		h, err := a.history(r)
-		if err = cmp.Or(err, r.uncounted); err != nil {
-			return err
-		}
-		reading, err := h.reading(r.slot.Converter(r.Context(), nil), Present, conversion.ToCompare)
 		if err != nil {
 			return err
 		}
-		v := versions.Version{Reason: versions.Named, Name: name, Author: r.claims.Subject, Time: a.now()}
+		source, err := r.job.Source(h.stored.Ledger)
+		if err != nil {
+			return err
+		}
+		reading, err := h.reading(r.job.Slot.Converter(r.Context(), nil), Present, conversion.ToCompare)
+		if err != nil {
+			return err
+		}
+		v := versions.Version{Reason: versions.Named, Name: name, Author: r.claims.Subject, Time: a.importer.Now()}
 		return a.changeVersions(r, h, http.StatusCreated, func(s *versions.Set) (versions.Version, error) {
-			return s.AddFrom(r.source(h.stored.Ledger), v, reading.Pack())
+			return s.AddFrom(source, v, reading.Pack())
 		})
 	}
 	for {
@@ -369,11 +276,16 @@ func (a *API) exportVersion(r *request) error {
 		if err != nil {
 			return nil, err
 		}
-		reading, err := h.reading(r.slot.Converter(r.Context(), nil), r.PathValue("id"), conversion.ToRender)
+		reading, err := h.reading(r.job.Slot.Converter(r.Context(), nil), r.PathValue("id"), conversion.ToRender)
 		if err != nil {
 			return nil, err
 		}
-		return a.render(r, format, conversion.FileOf(reading, format))
+		file := conversion.FileOf(reading, format)
+		body, err := a.render(r, format, file)
+		if err == nil {
+			r.describeFile(format, file)
+		}
+		return body, err
 	})
 }
 
@@ -385,16 +297,16 @@ func (a *API) compareVersions(r *request) error {
 		if err != nil {
 			return err
 		}
-		first, err := h.reading(r.slot.Converter(r.Context(), nil), r.PathValue("id"), conversion.ToCompare)
+		first, err := h.reading(r.job.Slot.Converter(r.Context(), nil), r.PathValue("id"), conversion.ToCompare)
 		if err != nil {
 			return err
 		}
-		second, err := h.reading(r.slot.Converter(r.Context(), nil), other, conversion.ToCompare)
+		second, err := h.reading(r.job.Slot.Converter(r.Context(), nil), other, conversion.ToCompare)
 		if err != nil {
 			return err
 		}
 		long := versions.Keys(slices.Concat(first.Long, second.Long))
-		comparison.Changes, err = r.slot.Converter(r.Context(), nil).Compare(versions.Without(first.Text, long), versions.Without(second.Text, long))
+		comparison.Changes, err = r.job.Slot.Converter(r.Context(), nil).Compare(versions.Without(first.Text, long), versions.Without(second.Text, long))
 		return err
 	})
 	if err != nil {
@@ -421,14 +333,14 @@ func (a *API) restoreVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		version, err := h.reading(r.slot.Converter(ctx, nil), r.PathValue("id"), conversion.ToCompare)
+		version, err := h.reading(r.job.Slot.Converter(ctx, nil), r.PathValue("id"), conversion.ToCompare)
 		if err != nil {
 			return err
 		}
 		if from, to := body.From, body.To; (from != nil || to != nil) && (from == nil || to == nil || *from < 0 || *from > *to || *to > version.Text.Len()) {
 			return fail(http.StatusBadRequest, "a passage needs from and to, in order and within the version's %d characters", version.Text.Len())
 		}
-		result, err = a.restore(ctx, r, h.stored.Ledger.Incarnation(), version, body)
+		result, err = a.importer.Restore(ctx, r.job, h.stored.Ledger.Incarnation(), version, body)
 		return err
 	})
 	if err != nil {
@@ -453,7 +365,7 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if _, err := h.version(r.PathValue("id")); err != nil {
 		return Restored{}, err
 	}
-	version, err := h.reading(r.slot.Converter(ctx, nil), r.PathValue("id"), conversion.ToCompare)
+	version, err := h.reading(r.job.Slot.Converter(ctx, nil), r.PathValue("id"), conversion.ToCompare)
 	if err != nil {
 		return Restored{}, err
 	}
@@ -470,51 +382,8 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	case !report.Done:
 		return Restored{}, catalog.ErrErased
 	}
-	r.slot.TooHeavy = nil // that text is gone
-	return a.restore(ctx, r, manuscriptlog.NextIncarnation(incarnation), version, body)
-}
-
-// restore edits the manuscript as an import does, so it merges with whatever others are writing. It changes nothing unless
-// the manuscript still has the given Ledger.Incarnation.
-func (a *API) restore(ctx context.Context, r *request, incarnation uint64, version versions.Reading, body Restoring) (result Restored, err error) {
-	r.brings = version.Text.Digest()
-	v, err := a.startImport(ctx, r)
-	if err != nil {
-		return result, err
-	}
-	defer v.quit()
-	if v.Ledger().Incarnation() != incarnation {
-		return result, catalog.ErrErased
-	}
-	present, err := v.read()
-	if err != nil {
-		return result, err
-	}
-	// After a discard, whatever co-editors have sent meanwhile stays, after the version. But if another restore has had its
-	// turn, that may have been of this very version.
-	c, patch := r.slot.Converter(ctx, nil), version.Text
-	if !body.Discard || slices.ContainsFunc(v.Ledger().Members, hasImported) {
-		if patch, err = c.Restore(present, version.Text, body.From, body.To); err != nil {
-			return result, err
-		}
-	}
-	if len(patch) > 0 || !slices.Equal(v.reading.Long, version.Long) {
-		before, err := a.keepVersion(ctx, r, versions.Restore, v.reading.Pack(), r.source(v.Ledger()))
-		if err != nil {
-			return result, err
-		}
-		result.Before = before.ID
-	}
-	if err := v.edit(ctx, patch); err != nil {
-		return result, err
-	}
-	if err := v.restoreLongMarks(c, version, body); err != nil {
-		return result, err
-	}
-	result.Length = v.Doc().Len()
-	result.Inserted, result.Deleted, result.Formatted = measurePatch(patch)
-	v.Leave()
-	return result, v.until(ctx, func(s replica.Status) bool { return s.Left })
+	r.job.Slot.TooHeavy = nil // that text is gone
+	return a.importer.Restore(ctx, r.job, manuscriptlog.NextIncarnation(incarnation), version, body)
 }
 
 func (a *API) eraseVersion(r *request) error {

@@ -158,7 +158,7 @@ func (cp *Compactor) imageUses(ctx context.Context, name string, now time.Time) 
 func (cp *Compactor) retireDeadImports(ctx context.Context, name string, l *manuscriptlog.Ledger, now time.Time) error {
 	for _, m := range l.Members {
 		if m.IsImporter() && !m.Gone() && now.Unix() > int64(m.Seen+manuscriptlog.ImportSilence) {
-			if _, err := cp.cfg.Call(ctx, name, link.RetireAbsent, m.ID); err != nil {
+			if _, err := cp.cfg.Call(ctx, name, link.Retire, m.ID); err != nil {
 				return err
 			}
 		}

@@ -17,13 +17,11 @@ import (
 // keepVersions runs before a cut discards an archive's log. If it fails, so does the cut, which is tried again.
 func (j *Job) keepVersions(a manuscriptlog.Archive) error {
 	cp := j.compactor
+	if cp.cfg.KeepVersions == 0 {
+		return nil
+	}
 	log := cp.VersionsOf(j.File.Name(), j.Ledger).Computing(j.compute)
 	timeout := func() (context.Context, context.CancelFunc) { return cp.Env.Timeout(JobTimeout) }
-	ctx, cancel := timeout()
-	defer cancel()
-	if err := log.NoteAdoptedImports(ctx, j.Ledger, a); err != nil || cp.cfg.KeepVersions == 0 {
-		return err
-	}
 	// Deleted text waits for half of EraseWithin, and the store's sweep takes a quarter. That leaves a quarter for the whole cut.
 	before := j.Computed.Load()
 	err := log.KeepAllMoments(timeout, cp.cfg.EraseWithin/8, a, cp.Date(), cp.cfg.KeepVersions)

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	weighted "golang.org/x/sync/semaphore"
@@ -97,8 +96,6 @@ type Needs struct {
 	Texts    []string // the manuscript's name, and then that of its comments if the request may read them
 	Body     int      // bytes
 	Versions bool
-
-	BeforeLarge func(context.Context) error // if set, it is called before the request waits for a large slot
 }
 
 // A Slot is where one request converts.
@@ -106,16 +103,11 @@ type Slot struct {
 	TooHeavy        error // why the manuscript's text must not be loaded; see Enlarge
 	ThreadsTooHeavy error // and why its comments must not
 
-	Enlarging atomic.Bool // it waits for a large one
-
 	pool    *Pool
 	texts   []string
 	large   bool
 	release func()
 }
-
-// Unbounded returns a large slot that is not counted, for tests.
-func (p *Pool) Unbounded() *Slot { return &Slot{pool: p, large: true} }
 
 // IsSmall reports whether the request must call Enlarge before it loads more than its Needs.
 func (s *Slot) IsSmall() bool { return !s.large }
@@ -139,9 +131,6 @@ func (p *Pool) Do(ctx context.Context, n Needs, f func(*Slot) error) error {
 		return f(s)
 	}
 	release()
-	if err == nil && n.BeforeLarge != nil {
-		err = n.BeforeLarge(ctx)
-	}
 	if err == nil {
 		err = s.Enlarge(ctx)
 	}
@@ -170,8 +159,6 @@ func (s *Slot) Enlarge(ctx context.Context) error {
 	if s.large {
 		return nil
 	}
-	s.Enlarging.Store(true)
-	defer s.Enlarging.Store(false)
 	leave, err := s.pool.large.Acquire(ctx)
 	if err != nil {
 		return err

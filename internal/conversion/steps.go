@@ -49,7 +49,7 @@ type work struct {
 	Texts   []packedText
 	Threads []document.Thread
 	File    packedDocument
-	Ticks   uint32
+	Earlier document.ExportedComments
 	Time    time.Time
 	Passage []int // from and to, if not all of a text is meant
 }
@@ -252,6 +252,17 @@ var matching = defineStep("matching", http.StatusConflict, func(w work) (outcome
 // MatchThreads is package convert's.
 func (c Converter) MatchThreads(file *document.Document, current delta.Delta, threads []document.Thread) error {
 	return c.rework(file, matching, work{Texts: texts(current), Threads: threads})
+}
+
+var matchingEarlier = defineStep("matching earlier", http.StatusConflict, func(w work) (outcome, error) {
+	file := w.File.unpackWithTree()
+	err := convert.MatchEarlier(file, w.Threads, w.Earlier, w.text(0))
+	return outcome{File: pack(file)}, err
+})
+
+// MatchEarlier is package convert's.
+func (c Converter) MatchEarlier(file *document.Document, threads []document.Thread, earlier document.ExportedComments, text delta.Delta) error {
+	return c.rework(file, matchingEarlier, work{Texts: texts(text), Threads: threads, Earlier: earlier})
 }
 
 var recalling = defineStep("recalling", http.StatusConflict, func(w work) (outcome, error) {

@@ -279,7 +279,7 @@ func TestACommentThatHasLostItsWordsIsNotSaidToBeKept(t *testing.T) {
 		must(0, MatchThreads(file, current, known))
 		must(0, RecallExported(file, current, current, exportedAt, known))
 		kept := document.CommentsIn(delta.Compose(current, must(Word.Patch(current, known, file))))["a"]
-		if listed := file.Lost[commentKept] > 0; kept != want || listed != want {
+		if listed := file.Lost[CommentKept] > 0; kept != want || listed != want {
 			t.Errorf("%q: the anchor is kept: %v; the import lists %v", text, kept, file.Lost)
 		}
 	}

@@ -35,7 +35,7 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	noteKept := func(anchored map[string]bool) {
 		for id := range file.DeletedUnseen(threads) {
 			if anchored[id] {
-				file.Lost.Add(commentKept)
+				file.Lost.Add(CommentKept)
 			}
 		}
 	}
@@ -65,8 +65,9 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 }
 
 const (
-	labelsKept  = "the file has renumbered footnotes, which keep their earlier labels"
-	commentKept = "a comment that the file has deleted was kept, since it has had a reply or been reopened since the export"
+	labelsKept = "the file has renumbered footnotes, which keep their earlier labels"
+	// CommentKept is listed for each comment that a file has taken off, and that stays on.
+	CommentKept = "a comment that the file has deleted was kept, since it has had a reply or been reopened since the export"
 )
 
 // withLevels makes a patch store level 1 on the headings that it makes or changes. Write leaves that out, but the schema
@@ -209,12 +210,16 @@ func MatchThreads(file *document.Document, current delta.Delta, threads []docume
 		return err
 	}
 	file.MatchThreads(threads, blocks.Read(current))
-	if len(file.Earlier) > 0 { // those are looked for in the text
-		if file.Text, err = blocks.Write(file.Tree); err != nil {
-			return err
-		}
+	file.Text, err = blocks.Write(file.Tree)
+	return err
+}
+
+// MatchEarlier is the document's, for the text that the earlier file stood for.
+func MatchEarlier(file *document.Document, threads []document.Thread, earlier document.ExportedComments, text delta.Delta) (err error) {
+	if err := CheckSize(text); err != nil {
+		return err
 	}
-	file.MatchEarlier(threads)
+	file.MatchEarlier(threads, earlier, blocks.Read(text))
 	file.Text, err = blocks.Write(file.Tree)
 	return err
 }

@@ -14,8 +14,8 @@ import (
 
 // An exported file can say which version of the manuscript it is, so that importing it later undoes nobody's work.
 
-// That is a digest, and perhaps a number which tells the file from earlier exports of the same text.
-const versionPattern = `[0-9a-f]{32}(?:\.[0-9]{1,9})?`
+// That is a digest, and then what tells the file from other exports of the same text; see package importer.
+const versionPattern = `[0-9a-f]{32}(?:\.[0-9]{1,9}|\.i[0-9]{1,18}(?:\.[0-9a-f]{16})?)?`
 
 var wellFormedVersion = regexp.MustCompile(`^` + versionPattern + `$`)
 

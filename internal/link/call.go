@@ -30,10 +30,6 @@ const (
 	// RepeatLeave releases the pin of a laptop that has left, if a restore or old disks have brought it back. Done means that
 	// the pin may yet be there, since the manuscript still adopts states.
 	RepeatLeave
-	// RetireAbsent is Retire unless the laptop is connected, and has been heard from lately.
-	RetireAbsent
-	// StillHere lets a laptop that has nothing to send be heard from.
-	StillHere
 	// LogRestore puts a manuscript in its owner's term, and on the branch of the cluster's last restore. Those otherwise
 	// wait until it has something to log.
 	LogRestore

@@ -102,12 +102,6 @@ func (m *Member) Subject() string { return SubjectOf(m.Name) }
 // AsksPerStart is how many numbers for its asks each start of a laptop has.
 const AsksPerStart = 1 << 24
 
-// Errands is how many errands a ledger can tell apart.
-const Errands = highestAdoptedAsk / AsksPerStart / 2
-
-// Errand returns what a laptop that runs once has come to do, or 0 if it has not said. It counts its starts from there.
-func (m *Member) Errand() uint64 { return max(m.Ask/AsksPerStart, 1) - 1 }
-
 // Gone reports whether the member holds no pin.
 func (m *Member) Gone() bool { return m.Held == NoCut && m.Granted == NoCut }
 

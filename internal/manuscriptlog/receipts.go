@@ -1,6 +1,7 @@
 package manuscriptlog
 
 import (
+	"path"
 	"slices"
 
 	"github.com/stetsync/stet/internal/wire"
@@ -19,6 +20,19 @@ type Receipt struct {
 	Harmless bool // if a restore has it made twice, as with comments, which are read once however often they are there
 }
 
+// Importer is the name of each laptop with which the API makes an import, after its token's subject.
+const Importer = "(import)"
+
+// ImportSilence is the seconds after which an import that is not connected is taken for dead. One that is not gets no harm
+// from that: it has saved nothing, or all.
+const ImportSilence = 15 * 60
+
+// IsImporter reports whether a member is one of those laptops.
+func (m *Member) IsImporter() bool { return path.Base(m.Name) == Importer }
+
+// ReceiptLifetime is the least seconds for which a receipt is kept.
+const ReceiptLifetime = 31 * 24 * 60 * 60
+
 // MaxReceipts is how many a ledger keeps. A manuscript keeps no more automatic versions, and an import needs its file's.
 const MaxReceipts = 1000
 
@@ -28,6 +42,45 @@ func (l *Ledger) Forgotten() uint64 { return l.Imports - uint64(len(l.Receipts))
 // HasReceipt reports whether the ledger has the receipt of a laptop's import.
 func (l *Ledger) HasReceipt(laptop uint64) bool {
 	return slices.ContainsFunc(l.Receipts, func(r Receipt) bool { return r.Laptop == laptop })
+}
+
+// ReceiptsBeyond returns those of the imports that another ledger lacks. Releases 1.0 and 1.1 logged none, so for an import
+// of theirs it makes one up, with no File.
+func (l *Ledger) ReceiptsBeyond(other *Ledger, now uint64) (beyond []Receipt) {
+	for _, r := range l.Receipts {
+		if !other.HasReceipt(r.Laptop) && r.Expires > now {
+			beyond = append(beyond, r)
+		}
+	}
+	for _, m := range l.unreceipted() {
+		if m.Last != other.Member(m.ID).Last && !other.HasReceipt(m.ID) {
+			beyond = append(beyond, Receipt{Laptop: m.ID, Expires: now + ReceiptLifetime})
+		}
+	}
+	return beyond
+}
+
+// unreceipted returns the importers that have edited, and have no receipt.
+func (l *Ledger) unreceipted() (members []*Member) {
+	for i := range l.Members {
+		if m := &l.Members[i]; m.IsImporter() && m.Last.Tick > 0 && !l.HasReceipt(m.ID) {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+// HasUnknownImport reports whether a laptop has brought back an import of release 1.0 or 1.1, whose record was lost with the
+// cluster. That may have been of any file that those releases exported.
+func (l *Ledger) HasUnknownImport() bool {
+	return slices.ContainsFunc(l.Receipts, func(r Receipt) bool { return r.File == 0 })
+}
+
+// HasImportOfRelease1 reports whether the ledger still lists an import of release 1.0, which kept no record at all. Those of 1.1
+// numbered their asks from far higher up, and those of later releases are accounted for.
+func (l *Ledger) HasImportOfRelease1() bool {
+	recorded := func(m *Member) bool { return m.Ask >= 2*AsksPerStart }
+	return uint64(len(slices.DeleteFunc(l.unreceipted(), recorded))) > l.Forgotten()
 }
 
 // addReceipts skips those that it has, since two laptops may bring one import back after a restore.

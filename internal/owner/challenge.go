@@ -30,7 +30,7 @@ func (o *Owner) challenge(s *Session, a protocol.Ask, now uint64) *protocol.Refu
 		return nil
 	case a.Number < manuscriptlog.AsksPerStart: // a client that counts no starts has no disk, and so no copy and no leave record
 		return nil
-	case path.Base(s.name) == Importer: // its numbers tell its errand, and the next import retires it
+	case path.Base(s.name) == Importer: // it runs once, and its pin soon expires
 		return nil
 	case s.challenge != 0 && a.Number == s.challenge+1:
 		s.liveIn = present

@@ -173,18 +173,25 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 	senders := m.mayResend(f)
 	hasResent := func(id uint64) bool { return o.ledger.Member(id).Count != m.ledger.Member(id).Count }
 	switch {
-	case m.unreadable != nil || o.ledger.Checkpoint != m.ledger.Checkpoint || slices.ContainsFunc(senders, hasResent):
+	case m.unreadable != nil || o.ledger.Checkpoint != m.ledger.Checkpoint || o.ledger.Imports != m.ledger.Imports ||
+		slices.ContainsFunc(senders, hasResent):
 		return protocol.Refuse(protocol.AskAgain, "the manuscript cannot be merged just now")
 	case m.base == nil || o.ledger.Find(m.member) >= 0:
 		return m.why
 	}
-	if len(m.edits) > 0 {
+	var receipts []manuscriptlog.Receipt // they count even if their imports' changes have all been taken back
+	if m.isNew {
+		receipts = f.ledger.ReceiptsBeyond(o.ledger, o.now)
+	}
+	if len(m.edits)+len(receipts) > 0 {
 		if refusal := o.admitMerge(f.from, m.edits); refusal != nil && refusal.Code == protocol.AskAgain {
 			return refusal
 		} else if refusal != nil {
 			return m.why
 		}
-		o.logMerge(f.from, m)
+		o.logMerge(f.from, m, receipts)
+	}
+	if len(m.edits) > 0 {
 		for _, id := range senders {
 			o.Retire(id)
 		}
@@ -238,10 +245,13 @@ func (o *Owner) admitMerge(s *Session, edits []text.Edit) *protocol.Refusal {
 // editsPerEntry keeps a merge's entries about as long as pushes are.
 const editsPerEntry = 256
 
-func (o *Owner) logMerge(s *Session, m *merge) {
+func (o *Owner) logMerge(s *Session, m *merge, receipts []manuscriptlog.Receipt) {
 	cut := o.ledger.Newest().Cut
 	o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: m.member, Number: 1, Name: s.name, Time: o.now, Cut: cut})
-	entries := []manuscriptlog.Entry{{Kind: manuscriptlog.Confirm, Cut: cut}, {Kind: manuscriptlog.Fallback}}
+	entries := []manuscriptlog.Entry{{Kind: manuscriptlog.Confirm, Cut: cut, Receipts: receipts}}
+	if len(m.edits) > 0 {
+		entries = append(entries, manuscriptlog.Entry{Kind: manuscriptlog.Fallback})
+	}
 	for edits := range slices.Chunk(m.edits, editsPerEntry) {
 		entries = append(entries, manuscriptlog.Entry{Kind: manuscriptlog.Edits, Edits: edits})
 	}

@@ -9,39 +9,29 @@ import (
 )
 
 // Whoever misses an import after a restore will make it again, and a laptop may then bring the first one back. An exact
-// merge of the two would have the text twice. Each import's errand stands for its text, so the ledgers show such a repeat.
+// merge of the two would have the text twice. The receipts show such a repeat.
 
-// A repeat is an import of this log that has the errand of one which only an offered state has. An import of release 1.0 does not
-// say what it brings, so it may be the same as any other.
+// A repeat is an import of this log that may have the file of one which only an offered state has.
 type repeat struct {
 	*manuscriptlog.Member
-	same bool // it certainly has that one's text, and its edits are as long, so both are whole
+	same bool // it certainly has, and its edits are as long
 }
 
 func repeatsOf(own, offered *manuscriptlog.Ledger) (repeats []repeat) {
-	const unknown = manuscriptlog.UnknownErrand
-	lost := map[uint64][]uint32{} // by errand, the ticks of each
-	for _, m := range own.LostImports(offered) {
-		lost[m.Errand()] = append(lost[m.Errand()], m.Last.Tick)
-	}
-	for i := range own.Members {
-		m := &own.Members[i]
-		errand := m.Errand()
-		mayMatch := lost[errand] != nil || lost[unknown] != nil || errand == unknown && len(lost) > 0
-		if mayMatch && m.IsImport() && offered.Find(m.ID) < 0 {
-			repeats = append(repeats, repeat{m, errand != unknown && slices.Contains(lost[errand], m.Last.Tick)})
+	lost := offered.ReceiptsBeyond(own, 0)
+	for _, made := range own.ReceiptsBeyond(offered, 0) {
+		m := own.Member(made.Laptop)
+		mayBeSame := func(r manuscriptlog.Receipt) bool {
+			return !r.Harmless && (r.File == made.File || r.File == 0 || made.File == 0)
+		}
+		isSame := func(r manuscriptlog.Receipt) bool {
+			return r.File == made.File && r.File != 0 && offered.Member(r.Laptop).Last.Tick == m.Last.Tick
+		}
+		if !made.Harmless && m.Last.Tick > 0 && slices.ContainsFunc(lost, mayBeSame) {
+			repeats = append(repeats, repeat{m, slices.ContainsFunc(lost, isSame)})
 		}
 	}
 	return repeats
-}
-
-// stopRepeats retires those that are under way, since they have compared their file with a text that lacks the offer.
-func (o *Owner) stopRepeats(f *Offer) {
-	if o.mayMerge(f) {
-		for _, r := range repeatsOf(o.ledger, f.ledger) {
-			o.Retire(r.ID)
-		}
-	}
 }
 
 // repeatsImport reports whether a repeat has added text in some entries. The offered state must then be merged by

@@ -11,9 +11,6 @@ import (
 	"github.com/stetsync/stet/internal/wire"
 )
 
-// absentAfter is the silence after which a connected laptop counts as absent. A paused or dead machine closes no connection.
-const absentAfter = 10 * time.Second
-
 type call struct {
 	link   *downlink
 	number uint64
@@ -90,10 +87,6 @@ func (m *manuscript) call(c call) {
 		c.done = !m.owner.LeftBeforeMarks(c.id) || m.isConnected(c.id)
 	case c.op == link.Retire:
 		c.done = m.owner.Retire(c.id)
-	case c.op == link.RetireAbsent:
-		c.done = m.isAbsent(c.id) && m.owner.Retire(c.id)
-	case c.op == link.StillHere:
-		m.hearFrom(c.id)
 	case c.op == link.Discard:
 		m.discardText(&c)
 	default:
@@ -105,19 +98,6 @@ func (m *manuscript) call(c call) {
 
 func (m *manuscript) isConnected(laptop uint64) bool {
 	return slices.ContainsFunc(m.sessions, func(s *session) bool { return s.Laptop() == laptop })
-}
-
-func (m *manuscript) isAbsent(laptop uint64) bool {
-	now := m.partition.set.Env.Now()
-	return !slices.ContainsFunc(m.sessions, func(s *session) bool { return s.Laptop() == laptop && now-s.heard < absentAfter })
-}
-
-func (m *manuscript) hearFrom(laptop uint64) {
-	for _, s := range m.sessions {
-		if s.Laptop() == laptop {
-			s.heard = m.partition.set.Env.Now()
-		}
-	}
 }
 
 // takeCalls has the next commit answer the calls that wait for no cut. Their ledger is noted now, when that commit has all of it.

@@ -31,8 +31,7 @@ type session struct {
 	owner.Session
 	link       *downlink
 	number     uint64
-	manuscript *manuscript   // nil once it is closed
-	heard      time.Duration // from its laptop; see RetireAbsent
+	manuscript *manuscript // nil once it is closed
 
 	parts    [][]byte // frames of a long answer, which wait in link.bulk
 	early    int      // bytes that wait for the manuscript to load
@@ -124,7 +123,6 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 	case kind == link.FrameData && protocol.IsPresence(data):
 		s.announce(data)
 	case kind == link.FrameData:
-		s.heard = p.set.Env.Now()
 		p.admit(s, data)
 	}
 }

@@ -43,11 +43,11 @@ type manuscript struct {
 	dirty bool // it is in partition.dirty
 	clean bool // all is in the file, and no cut will be due until there are more entries
 
-	head       *catalog.Head       // the file's, if known
-	job        *compactor.Job      // that is writing the file, if any
-	adopting   bool                // a laptop's offer is being prepared
-	notedMerge *manuscriptlog.Base // the owner's Merged, if that is seen to and stays in memory
-	retryAt    time.Duration       // the file is left alone until then, after a failure
+	head     *catalog.Head  // the file's, if known
+	job      *compactor.Job // that is writing the file, if any
+	adopting bool           // a laptop's offer is being prepared
+
+	retryAt time.Duration // the file is left alone until then, after a failure
 
 	round   roundState
 	cuts    cutState
@@ -91,7 +91,7 @@ func (m *manuscript) receive(s *session, msg []byte) {
 		s.close(protocol.Refuse(protocol.Deleted, "the manuscript has been deleted"))
 		return
 	}
-	if protocol.KindOf(msg) == protocol.MsgPush && m.partition.logIsFull() {
+	if protocol.IsPush(msg) && m.partition.logIsFull() {
 		s.close(protocol.Refuse(protocol.AskAgain, "part of the store is down, and no more edits can wait for it"))
 		return
 	}

@@ -359,7 +359,8 @@ func (p *partition) take(taken []*manuscript, sections wire.Writer) ([]*manuscri
 
 // append writes one commit, and returns where its first and last records are.
 func (p *partition) append(end store.Pos, sections []byte) (first, _ store.Pos, err error) {
-	ctx, cancel := p.set.Env.Timeout(host.StoreTimeout)
+	records := 1 + len(sections)/store.MaxRecord // an import or an adoption may take many
+	ctx, cancel := p.set.Env.Timeout(host.StoreTimeout * time.Duration(records))
 	defer cancel()
 	return catalog.AppendCommit(ctx, p.store, p.number, catalog.Record{Addr: p.set.Addr, Epoch: p.epoch.Load()}, end, sections)
 }

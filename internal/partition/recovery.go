@@ -69,7 +69,7 @@ func (m *manuscript) adopt() {
 	if m.adopting || s.Env.Now() < m.retryAt {
 		return
 	}
-	if m.owner.Merged != nil && m.owner.Merged != m.notedMerge {
+	if m.owner.Merged != nil && (s.cfg.KeepVersions > 0 || !m.owner.MergedIsSaved()) {
 		m.keepMerged()
 		return
 	}
@@ -138,21 +138,14 @@ func (m *manuscript) keepMerged() {
 	m.background(func() func() {
 		ctx, cancel := s.Env.Timeout(compactor.JobTimeout)
 		defer cancel()
-		err := log.NoteLostImports(ctx, ledger, ledger.LostImports(base.Ledger))
-		if err == nil && s.cfg.KeepVersions > 0 {
-			err = log.KeepBases(ctx, []manuscriptlog.Base{*base}, s.Date(), s.cfg.KeepVersions)
-		}
+		err := log.KeepBases(ctx, []manuscriptlog.Base{*base}, s.Date(), s.cfg.KeepVersions)
 		return func() {
 			m.adopting = false
 			if err != nil {
 				m.fileFailed("keep a base of", err)
 				return
 			}
-			if s.cfg.KeepVersions > 0 {
-				m.owner.Merged = nil
-			} else {
-				m.notedMerge = base
-			}
+			m.owner.Merged = nil
 			m.adopt()
 		}
 	})

@@ -1,12 +1,41 @@
 // Package problem is how the code behind the HTTP API refuses a request.
 package problem
 
-import "fmt"
+import (
+	"fmt"
+	"net/http"
+	"time"
+)
 
 // An Error is the body of every answer that is not a success.
 type Error struct {
 	Status  int    `json:"-"`
 	Message string `json:"error"`
+
+	// The rest is for a refused import, so that a program can offer the way on in its own words.
+	Code    Code      `json:"code,omitempty"`
+	Reason  string    `json:"reason,omitempty"`  // the Message without its advice
+	Base    string    `json:"base,omitempty"`    // an If-Match that lets the import through
+	Earlier []Earlier `json:"earlier,omitempty"` // with WhichFile
+}
+
+// A Code says why an import was refused.
+type Code string
+
+const (
+	Conflict  Code = "conflict"   // it cannot be merged with newer work
+	Repeat    Code = "repeat"     // it would make changes again that somebody has taken back, or may have
+	Deleted   Code = "deleted"    // the manuscript has been
+	NoVersion Code = "no_version" // it does not say where it started
+	TooMuch   Code = "too_much"   // it is empty, or would delete most of the text
+	WhichFile Code = "which_file" // it may be a file that was imported before, edited further
+)
+
+// An Earlier is an import whose file may be the one that has now come again.
+type Earlier struct {
+	Base string    `json:"base"` // the If-Match that says so
+	Name string    `json:"name"` // of the file
+	Time time.Time `json:"time"`
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -14,4 +43,9 @@ func (e *Error) Error() string { return e.Message }
 // New returns an Error with an HTTP status. Its message says what to do.
 func New(status int, format string, args ...any) error {
 	return &Error{Status: status, Message: fmt.Sprintf(format, args...)}
+}
+
+// NoManuscript is the answer for a name that has none.
+func NoManuscript(name string) error {
+	return New(http.StatusNotFound, "there is no manuscript %q; `stet list` shows those there are", name)
 }

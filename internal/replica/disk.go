@@ -243,7 +243,6 @@ func Open(writes [][]byte, o Options) (*Manuscript, error) {
 	m := &Manuscript{options: o, state: manuscriptlog.NewState(), heldCut: manuscriptlog.NoCut}
 	if len(writes) == 0 {
 		m.newKey()
-		m.starts = uint64(o.Errand % manuscriptlog.Errands)
 	} else if err := m.load(writes); errors.Is(err, ErrVersion) {
 		return nil, err
 	} else if err != nil {

@@ -52,12 +52,9 @@ type Options struct {
 
 	// NoFallback is for a host that can make its edits again. Edits that no longer fit the log then stay unsent, and
 	// Status has a Refusal.
-	// It is off because a person's edits cannot be made again. An import sets it, so that one which was overtaken adds
-	// nothing twice. The gain was not measured. See journal/imports-take-turns.md.
+	// It is off because a person's edits cannot be made again. An import sets it, so that it is logged with its receipt or
+	// not at all. The gain was not measured. See journal/receipts.md.
 	NoFallback bool
-
-	// Errand is for a laptop that runs once. The ledger shows it; see manuscriptlog.Member.Errand.
-	Errand uint32
 
 	// Cutting, if set, is given the work of each cut, so that edits need not wait for it. The host does it when it likes,
 	// on any goroutine and without its lock, and then calls FinishCut, or Touch on a Laptop.

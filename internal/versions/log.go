@@ -135,6 +135,9 @@ func (s *Set) encodeFrom(from extent) []byte {
 		w.Uint(v.Origin)
 		w.Bytes(v.patch)
 	}
+	for _, f := range s.files[from.files:] {
+		f.write(&w)
+	}
 	return w.Sum()
 }
 
@@ -159,6 +162,9 @@ func (s *Set) decodeWrite(body []byte) error {
 		r.Require(v.parent < v.ID)
 		return v
 	})...)
+	for r.More() {
+		s.files = append(s.files, readFile(r))
+	}
 	return r.Done()
 }
 
@@ -191,7 +197,7 @@ func decodeLog(records []store.Record) (s *Set, leftovers bool, err error) {
 		}
 		used += c.parts + 1
 	}
-	s.stored = extent{len(s.versions), len(s.handled)}
+	s.stored = s.extent()
 	return s, used < len(records), nil
 }
 
@@ -225,7 +231,7 @@ func (l Log) Update(ctx context.Context, change func(*Set) error) error {
 		if err := l.compute(func() error { return change(s) }); err != nil {
 			return err
 		}
-		changed := s.rewrite || s.stored != extent{len(s.versions), len(s.handled)}
+		changed := s.rewrite || s.stored != s.extent()
 		// Parts at the end may be those of a write in progress. Overtaking it for nothing could starve it.
 		if !changed && (!leftovers || isPart(records[len(records)-1])) {
 			return nil
@@ -384,8 +390,9 @@ func (l Log) clear(ctx context.Context, note func(*Set) error) error {
 		}
 		for _, v := range s.versions {
 			s.forgetPlace(factVersion, v.ID)
+			s.Forget(factRecorded, v.ID)
 		}
-		s.versions, s.rewrite = nil, true
+		s.versions, s.files, s.rewrite = nil, nil, true
 		if note != nil {
 			if err := l.compute(func() error { return note(s) }); err != nil {
 				return err

@@ -11,7 +11,7 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
-// A version that is the base of a merge, or a fact about an import, says that the manuscript has had some text. But they are stored
+// A version that is the base of a merge says that the manuscript has had some text. But versions are stored
 // apart from its log, so a backup or an old disk can pair them with a log that ends too soon. The missing text would then pass for
 // text that a co-editor has deleted. So each names the place in the log from which it is true, and counts only if the log has that.
 //
@@ -29,18 +29,12 @@ var nowhere = manuscriptlog.Place{Position: manuscriptlog.Position{Index: ^uint6
 
 func placeKey(fact []any) uint64 { return hashOfFact(append(slices.Clip(fact), factPlace)) }
 
-// NoteAt is Note for a fact that is true from a place on.
-func (s *Set) NoteAt(at manuscriptlog.Place, fact ...any) {
-	s.Note(fact...)
-	s.setPlace(at, fact...)
-}
-
 func (s *Set) setPlace(at manuscriptlog.Place, fact ...any) {
 	s.handled = append(s.handled, placeKey(fact),
 		factBits|at.Index, factBits|at.Term, factBits|at.Term>>48<<32|uint64(at.Branch))
 }
 
-// PlaceOf returns what NoteAt was given. Otherwise it returns the start of the log, which every log has.
+// PlaceOf returns the place from which a fact is true. If it has none, it returns the start of the log, which every log has.
 func (s *Set) PlaceOf(fact ...any) (at manuscriptlog.Place) {
 	if i := s.findPlace(fact); i >= 0 {
 		index, low, rest := s.handled[i+1]&^factBits, s.handled[i+2]&^factBits, s.handled[i+3]&^factBits
@@ -73,7 +67,7 @@ func (s *Set) Since(v Version) manuscriptlog.Place { return s.PlaceOf(factVersio
 type Source struct {
 	Ledger   *manuscriptlog.Ledger // the manuscript's, from when it was read
 	Erasures int                   // Set.Erasures, from before that
-	// Planned means that it is an import's body, whose changes are still to be made. Call Reached when they are saved.
+	// Planned means that it is an import's body, whose changes are still to be made. Only its receipt can say that they were.
 	Planned bool
 }
 
@@ -101,13 +95,13 @@ func (s *Set) addFrom(from Source, v Version, reading delta.Delta) (Version, err
 	case isNew:
 		s.setPlace(from.Ledger.Place(), factVersion, v.ID)
 	case !from.Planned:
-		s.Reached(v.Digest, from.Ledger)
+		s.reached(v.Digest, from.Ledger)
 	}
 	return v, nil
 }
 
-// Reached notes that a log has had the text of the newest version with a digest, unless that is known.
-func (s *Set) Reached(digest string, l *manuscriptlog.Ledger) {
+// reached notes that a log has had the text of the newest version with a digest, unless that is known.
+func (s *Set) reached(digest string, l *manuscriptlog.Ledger) {
 	if v, found := s.Find(digest); found && !l.Descends(s.Since(v)) {
 		s.setPlace(l.Place(), factVersion, v.ID)
 	}

@@ -13,7 +13,9 @@
 //	replay.go     reading the text at each of them
 //	work.go       what that costs, and how much a cut may spend
 //	notes.go      what one search for them leaves for the next
-//	places.go     where in the manuscript's log each version, and each fact about an import, belongs
+//	places.go     where in the manuscript's log each version belongs
+//	files.go      what is known of exported and imported files
+//	facts.go      other things to remember, and what earlier releases noted of their imports
 //	unplaced.go   finding that place, in a restore, for the versions of release 1.0
 //	bases.go      the texts with which a late laptop's is compared after a restore
 //	compare.go    comparing two readings, and restoring a passage
@@ -91,6 +93,7 @@ func (v Version) Expired(now time.Time) bool { return v.Reason != Named && !now.
 // A Set is all the versions of one manuscript. Changes to it last only if they are made within Log.Update.
 type Set struct {
 	versions []Version // by ID
+	files    []File    // oldest first
 	lastID   int
 	// handled identifies the moments in the manuscript's log that have already been given a version. The same
 	// window is searched many times, and a version that has been erased must not come back. See also notes.go.
@@ -112,7 +115,9 @@ type knownReading struct {
 
 func (k knownReading) isOf(v Version) bool { return k.id == v.ID && k.digest == v.Digest }
 
-type extent struct{ versions, handled int }
+type extent struct{ versions, handled, files int }
+
+func (s *Set) extent() extent { return extent{len(s.versions), len(s.handled), len(s.files)} }
 
 // List returns the versions, oldest first.
 func (s *Set) List() []Version { return slices.Clone(s.versions) }
@@ -371,9 +376,11 @@ func (s *Set) Remove(match func(Version) bool) error {
 	}
 	if len(gone) > 0 {
 		s.versions, s.rewrite = kept, true
+		s.dropOrphans()
 	}
 	for id := range gone {
 		s.forgetPlace(factVersion, id)
+		s.Forget(factRecorded, id)
 	}
 	return nil
 }

@@ -152,6 +152,25 @@ func (s *Site) Do(want int, token, method, path, body string) string {
 	return answer
 }
 
+// Export returns a manuscript as Markdown that names no version, and its ETag.
+func (s *Site) Export(name string) (body, etag string) {
+	req := Must(http.NewRequestWithContext(s.Ctx, "GET", s.URLs[0]+"/v1/manuscripts/"+name+"/content", nil))
+	req.Header.Set("Authorization", "Bearer "+s.Admin)
+	resp := Must(http.DefaultClient.Do(req))
+	defer resp.Body.Close()
+	return string(Must(io.ReadAll(resp.Body))), resp.Header.Get("ETag")
+}
+
+// Import sends a file to one of the servers, with a query and an If-Match that may be empty.
+func (s *Site) Import(server int, name, query, body, ifMatch string) (status int, answer string) {
+	req := Must(http.NewRequestWithContext(s.Ctx, "PUT", s.URLs[server]+"/v1/manuscripts/"+name+"/content?"+query, strings.NewReader(body)))
+	req.Header.Set("Authorization", "Bearer "+s.Admin)
+	req.Header.Set("If-Match", ifMatch)
+	resp := Must(http.DefaultClient.Do(req))
+	defer resp.Body.Close()
+	return resp.StatusCode, string(Must(io.ReadAll(resp.Body)))
+}
+
 // JSON decodes an answer.
 func JSON[T any](answer string) (v T) {
 	err := json.Unmarshal([]byte(answer), &v)

@@ -18,7 +18,6 @@ type Document struct {
 	Images   map[string][]byte // by src; an image that is not here is only referred to
 	Threads  []Thread          // of the comments
 	Exported ExportedComments  // of the threads, if the file says
-	Earlier  []Trace           // of the files with its Version that have been imported
 	Lost     Losses            // in reading or writing the file
 
 	SaysLevels bool // of all its headings, in the terms of a schema whose default we do not know

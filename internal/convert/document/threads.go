@@ -150,7 +150,7 @@ func countsOf(t ThreadState) map[string]int {
 func NewID(values ...any) string {
 	hash := fnv.New64a()
 	fmt.Fprintln(hash, values...)
-	return idOf(hash.Sum64() >> 16)
+	return fmt.Sprintf("%012x", hash.Sum64()>>16)
 }
 
 // An anchor is where a thread is in a text.

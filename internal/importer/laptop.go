@@ -1,4 +1,4 @@
-package api
+package importer
 
 import (
 	"context"
@@ -8,6 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/conversion"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/problem"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
@@ -15,33 +19,70 @@ import (
 	"github.com/stetsync/stet/internal/versions"
 )
 
-// A virtualLaptop is a laptop without a disk, which lives for one request and connects to its own server with the
+// A Laptop has no disk. It lives for one request and connects to its own server with the
 // caller's token. So imports and exports pass the same checks, and survive the same failovers, as any other sync.
-type virtualLaptop struct {
+type Laptop struct {
 	*replica.Manuscript
-	api     *API
-	request *request
+	request *Request
 	server  *server.Server
 	replica *replica.Laptop
 	born    time.Time
 	pipe    *pipe // nil while it is not connected
 	relay   transport.Handler
-	made    madeEdits
 	reading versions.Reading // what read has last found
+
+	receipt    manuscriptlog.Receipt // that Change logs with its edits
+	logsAnyway bool                  // even if there are none
 }
 
-func (a *API) newVirtualLaptop(r *request, o replica.Options) (_ *virtualLaptop, err error) {
-	if r.slot.TooHeavy != nil {
-		return nil, r.slot.TooHeavy
+func (im *Importer) newLaptop(r *Request, o replica.Options) (_ *Laptop, err error) {
+	if r.Slot.TooHeavy != nil {
+		return nil, r.Slot.TooHeavy
 	}
-	v := &virtualLaptop{api: a, request: r, server: a.server, replica: replica.NewLaptop(1, r.token, rand.Uint64), born: time.Now()}
-	v.Manuscript, err = v.replica.Open(r.name, nil, o)
+	v := &Laptop{request: r, server: im.Server, replica: replica.NewLaptop(1, r.Token, rand.Uint64), born: time.Now()}
+	v.Manuscript, err = v.replica.Open(r.Name, nil, o)
 	return v, err
 }
 
+// read returns the text to which Apply will take a patch.
+func (v *Laptop) read() (_ delta.Delta, err error) {
+	v.reading, err = conversion.Read(v.Doc(), conversion.ToCompare)
+	return v.reading.Text, err
+}
+
+// Apply makes a patch one change at a time, so that it can give up: text that is put under many marks takes an edit to remove
+// each. Nothing is sent meanwhile.
+func (v *Laptop) Apply(ctx context.Context, patch delta.Delta) error {
+	patch, err := v.reading.Widen(patch)
+	if err != nil {
+		return problem.New(http.StatusRequestEntityTooLarge, "%v; change less at a time", err)
+	}
+	for at, made := 0, 0; len(patch) > 0; {
+		if made > manuscriptlog.MaxImportEdits {
+			return problem.New(http.StatusRequestEntityTooLarge, "the import would take over %d edits; change less at a time", manuscriptlog.MaxImportEdits)
+		}
+		n := 1
+		for n < len(patch) && patch[n].Retain == 0 {
+			n++
+		}
+		edits, err := v.Edit(append(delta.Delta{{Retain: at}}, patch[:n]...))
+		if err != nil {
+			return problem.New(http.StatusBadRequest, "the body cannot be imported: %v", err)
+		} else if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		for _, op := range patch[:n] {
+			at += op.Len() - op.Delete
+		}
+		patch = patch[n:]
+		made += len(edits)
+	}
+	return nil
+}
+
 // until syncs until the laptop's status is as wanted.
-func (v *virtualLaptop) until(ctx context.Context, done func(replica.Status) bool) error {
-	v.replica.Touch(v.request.name)
+func (v *Laptop) until(ctx context.Context, done func(replica.Status) bool) error {
+	v.replica.Touch(v.request.Name)
 	for {
 		ready := v.replica.Poll(time.Since(v.born))
 		v.do(ctx, ready)
@@ -70,7 +111,7 @@ func (v *virtualLaptop) until(ctx context.Context, done func(replica.Status) boo
 }
 
 // do carries out what the replica asks for. With no disk, every write counts as durable at once.
-func (v *virtualLaptop) do(ctx context.Context, ready replica.Ready) {
+func (v *Laptop) do(ctx context.Context, ready replica.Ready) {
 	for _, w := range ready.Writes {
 		v.replica.Durable(w.Name, w.Number)
 	}
@@ -97,7 +138,7 @@ func (v *virtualLaptop) do(ctx context.Context, ready replica.Ready) {
 	}
 }
 
-func (v *virtualLaptop) receive(ctx context.Context) {
+func (v *Laptop) receive(ctx context.Context) {
 	inbox, closed := v.pipe.take()
 	for _, msg := range inbox {
 		if ctx.Err() != nil {
@@ -112,25 +153,25 @@ func (v *virtualLaptop) receive(ctx context.Context) {
 	}
 }
 
-func (v *virtualLaptop) hangUp() {
+func (v *Laptop) hangUp() {
 	if v.pipe != nil {
 		v.relay.Closed()
 		v.pipe = nil
 	}
 }
 
-func (v *virtualLaptop) refused(why *protocol.Refusal) error {
+func (v *Laptop) refused(why *protocol.Refusal) error {
 	switch why.Code {
 	case protocol.Deleted:
-		return v.request.missing()
-	case protocol.Unavailable:
+		return problem.NoManuscript(v.request.Name)
+	case protocol.Unavailable, protocol.Overtaken:
 		return why
 	case protocol.TooLarge: // the subject or the manuscript has met a limit
-		return fail(http.StatusTooManyRequests, "%v", why)
+		return problem.New(http.StatusTooManyRequests, "%v", why)
 	case protocol.Unauthorized, protocol.Expired:
-		return fail(http.StatusUnauthorized, "%v", why)
+		return problem.New(http.StatusUnauthorized, "%v", why)
 	}
-	return fail(http.StatusConflict, "%v", why)
+	return problem.New(http.StatusConflict, "%v", why)
 }
 
 // A pipe is the server's end of a virtual laptop's connection.
@@ -149,7 +190,10 @@ func (w *pipe) change(f func()) {
 	if !w.closed {
 		f()
 	}
-	signal(w.news)
+	select {
+	case w.news <- struct{}{}:
+	default:
+	}
 }
 
 func (w *pipe) Send(msg []byte) {

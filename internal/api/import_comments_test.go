@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,32 +12,26 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
 
-// A dyingStore ends an import at its first note after a record that has some words.
+// A dyingStore has an import die just before or after it saves a comment. It does that by revoking the import's token.
 type dyingStore struct {
 	store.Store
-	words       string
-	noteLands   bool
-	armed, dead atomic.Bool
+	words string // of the commit with which it dies
+	die   atomic.Pointer[func()]
 }
 
 func (s *dyingStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
-	if !s.armed.Load() {
-		return s.Store.Append(ctx, log, after, data)
-	} else if log.Kind == store.Partition && bytes.Contains(data, []byte(s.words)) {
-		s.dead.Store(true)
-	} else if log.Kind == store.Version && log.Name == "book" && s.dead.Load() {
-		if s.noteLands {
-			_, _ = s.Store.Append(ctx, log, after, data)
+	if log.Kind == store.Partition && bytes.Contains(data, []byte(s.words)) {
+		if die := s.die.Swap(nil); die != nil {
+			(*die)()
 		}
-		return store.Pos{}, io.ErrClosedPipe
 	}
 	return s.Store.Append(ctx, log, after, data)
 }
@@ -50,10 +43,12 @@ func failToImportComment(t *testing.T, st *dyingStore) (s *apitest.Site, file st
 	s = apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1, KeepVersions: time.Hour})
 	s.Do(200, s.Admin, "PUT", content+"html", `At dawn the <span data-comment="c1">old man</span> slept by the sea.`)
 	addCommentLines(s, `{"thread":"c1","id":"a","at":1600000000000,"by":"Ann","text":"How old?"}`)
-	file = commentInWord(t, exportAs(s, "docx"), "sea", "Carl", "Libellous")
-	st.armed.Store(true)
-	s.Do(503, s.Admin, "PUT", content+"docx", file)
-	st.armed.Store(false)
+	file = editWordPart(t, commentInWord(t, exportAs(s, "docx"), "sea", "Carl", "Libellous"), "document", "dawn", "sunrise")
+	die := func() { tryCall(s, time.Minute, s.Admin, "POST", "revocations", `{"subject": "carl"}`) }
+	st.die.Store(&die)
+	if status, _ := tryCall(s, time.Minute, s.Token("carl", grants{"*": auth.Write}), "PUT", content+"docx", file); status == 200 {
+		t.Fatal("the import has not died")
+	}
 	return s, file
 }
 
@@ -74,20 +69,21 @@ func TestAnImportThatDiesAfterSavingACommentDoesNotReviveIt(t *testing.T) {
 	}
 }
 
-func TestTheTracesOfACommentThatWasNeverSavedDoNotCount(t *testing.T) {
-	s, file := failToImportComment(t, &dyingStore{words: "book/comments", noteLands: true})
+func TestARepeatStoresTheCommentsOfAnImportThatDiedAfterItsText(t *testing.T) {
+	s, file := failToImportComment(t, &dyingStore{words: "sunrise"})
 	if threads := bookThreads(s); len(threads) != 1 {
 		t.Fatalf("the threads are %+v", threads)
 	}
+	visitOften(t, s)
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
 	s.Do(200, s.Admin, "PUT", content+"docx", file)
-	if threads := bookThreads(s); len(threads) != 2 {
+	if threads := bookThreads(s); len(threads) != 2 || textUnder(readBook(s), "comment", threads[1].ID) != "sea" {
 		t.Errorf("the threads are %+v", threads)
 	}
 }
 
 func TestAnImportThatDiedLongAgoAfterSavingACommentDoesNotReviveIt(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "TT4", "the deleted comment is back")
 	s, file := failToImportComment(t, &dyingStore{words: "Libellous"})
 	changeOnLaptop(s, "book/comments", func(m *client.Manuscript) {
 		at := strings.Index(m.Text(), "\n") + 1
@@ -147,7 +143,6 @@ func replyOnYear(s *apitest.Site) {
 }
 
 func TestAnHTMLFileDoesNotTakeOffACommentThatHasANewReply(t *testing.T) {
-	knownbug.Open(t, "XD5", "the comment was not both kept and listed")
 	s, file := withCommentedYear(t)
 	replyOnYear(s)
 	answer := s.Do(200, s.Admin, "PUT", content+"html", replaceEach(t, file, commentedYear, "1984"))
@@ -185,7 +180,6 @@ func TestAFreshHTMLExportTakesOffAComment(t *testing.T) {
 }
 
 func TestAWordFileWithoutABaseWhoseCommentWasKeptCanBeRepeated(t *testing.T) {
-	knownbug.Open(t, "YA1", "this file was imported before")
 	s, _ := withCommentedYear(t)
 	file := editWordPart(t, exportAs(s, "docx"), "document", "Born", "Baptised",
 		`<w:commentRangeStart w:id="0"/>`, "", `<w:commentRangeEnd w:id="0"/>`, "", `<w:commentReference w:id="0"/>`, "")

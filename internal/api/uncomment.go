@@ -5,66 +5,11 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/conversion"
-	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/importer"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
 )
-
-// This file keeps long or numerous comments from stopping anything. See versions.Reading for how they are set aside.
-
-// read returns the text to which edit will take a patch.
-func (v *virtualLaptop) read() (_ delta.Delta, err error) {
-	v.reading, err = conversion.Read(v.Doc(), conversion.ToCompare)
-	return v.reading.Text, err
-}
-
-// restoreLongMarks completes a restore that has brought back the Text of a version, or a passage of that. It sets the
-// marks that either reading had set aside.
-func (v *virtualLaptop) restoreLongMarks(c conversion.Converter, version versions.Reading, passage Restoring) error {
-	long := versions.Keys(slices.Concat(v.reading.Long, version.Long))
-	if len(long) == 0 {
-		return nil
-	}
-	other := func(m text.Marked) bool { return !long[versions.KeyOf(m.Attribute)] }
-	wanted := slices.DeleteFunc(version.Marks(), other)
-	present := slices.DeleteFunc(v.Doc().Marks(), other)
-	if passage.From != nil {
-		for i := range wanted {
-			m := &wanted[i]
-			from, to := max(m.At, *passage.From), min(m.At+m.Len, *passage.To)
-			m.At, m.Len = from, to-from
-		}
-		wanted = slices.DeleteFunc(wanted, func(m text.Marked) bool { return m.Len <= 0 })
-		present = nil // what is there already stays
-	}
-	moved, err := c.Align(version.Text.Text(), v.Doc().Text())
-	if err != nil {
-		return err
-	}
-	wanted = versions.MoveMarks(wanted, moved)
-	_, err = v.MarkUnseen(slices.Concat(removals(except(present, wanted)), except(wanted, present)))
-	return err
-}
-
-// except returns those of some marks that are not among others.
-func except(marks, others []text.Marked) []text.Marked {
-	isOther := map[text.Marked]bool{}
-	for _, m := range others {
-		isOther[m] = true
-	}
-	return slices.DeleteFunc(slices.Clone(marks), func(m text.Marked) bool { return isOther[m] })
-}
-
-// removals turns marks into their removals.
-func removals(marks []text.Marked) []text.Marked {
-	for i := range marks {
-		marks[i].Value = ""
-	}
-	return marks
-}
 
 // Uncommented says how many stretches of comments a request has taken off, and how many it has left for the next.
 type Uncommented struct {
@@ -87,29 +32,18 @@ func (a *API) uncomment(r *request) error {
 	}
 	var result Uncommented
 	err := a.convert(ctx, r, needs{versions: true, turn: true}, func() error {
-		v, err := a.startImport(ctx, r)
-		if err != nil {
-			return err
-		}
-		defer v.quit()
-		unwanted, err := a.unwantedComments(ctx, r, v.Doc())
-		if err != nil {
-			return err
-		}
-		if len(unwanted) > 0 {
-			before, err := a.keepVersion(ctx, r, versions.Restore, versions.ReadAnyhow(v.Doc(), conversion.ToCompare.Affords).Pack(), r.source(v.Ledger()))
-			if err != nil {
+		return a.importer.Change(ctx, r.job, func(v *importer.Laptop) error {
+			unwanted, err := a.unwantedComments(ctx, r, v.Doc())
+			result = Uncommented{Removed: min(len(unwanted), uncommentMost), Left: max(len(unwanted)-uncommentMost, 0)}
+			if err != nil || len(unwanted) == 0 {
 				return err
 			}
-			result.Before = before.ID
-		}
-		result.Removed = min(len(unwanted), uncommentMost)
-		if _, err := v.MarkUnseen(removals(unwanted[:result.Removed])); err != nil {
+			if result.Before, err = a.importer.KeepBefore(ctx, v, versions.Restore); err != nil {
+				return err
+			}
+			_, err = v.MarkUnseen(importer.Removals(unwanted[:result.Removed]))
 			return err
-		}
-		result.Left = len(unwanted) - result.Removed
-		v.Leave()
-		return v.until(ctx, func(s replica.Status) bool { return s.Left })
+		})
 	})
 	if err != nil {
 		return err
@@ -129,7 +63,7 @@ func (a *API) unwantedComments(ctx context.Context, r *request, doc *text.Doc) (
 		if err := a.checkThreadsAreBack(ctx, r.name); err != nil {
 			return nil, err
 		}
-		threads, err := a.readThreads(ctx, r)
+		threads, err := a.importer.ReadThreads(ctx, r.job)
 		if err != nil {
 			return nil, err
 		}

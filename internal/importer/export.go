@@ -1,0 +1,70 @@
+package importer
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/stetsync/stet/internal/conversion"
+	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/problem"
+	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/versions"
+)
+
+// An Export is a manuscript on its way to a file.
+type Export struct {
+	*document.Document
+	ETag string
+
+	reading versions.Reading
+	ledger  *manuscriptlog.Ledger
+	file    versions.File
+}
+
+// Export reads a manuscript, with every edit that has been saved.
+func (im *Importer) Export(ctx context.Context, r *Request, format *convert.Format) (*Export, error) {
+	v, err := im.newLaptop(r, replica.Options{ReadOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	defer v.hangUp()
+	if err := v.until(ctx, func(s replica.Status) bool { return s.Following }); err != nil {
+		return nil, err
+	}
+	l := v.Ledger()
+	if !l.Exists() {
+		return nil, problem.NoManuscript(r.Name)
+	}
+	reading, err := conversion.Read(v.Doc(), conversion.ToRender)
+	if err != nil {
+		return nil, err
+	}
+	e := &Export{Document: conversion.FileOf(reading, format), ETag: reading.Text.Digest(), reading: reading, ledger: l}
+	e.file = versions.File{ID: rand.Uint64() | 1, Digest: e.ETag, Imports: l.Imports}
+	if bare := stamp(e.ETag); len(bare.receipts(l)) > 0 || l.HasUnknownImport() || l.HasImportOfRelease1() {
+		e.ETag = string(bare.afresh(e.ETag, l))
+	}
+	return e, nil
+}
+
+// Stamp has the file say where it started. Call Keep once it has been rendered.
+func (e *Export) Stamp() { e.Version = string(stampOf(e.file)) }
+
+// Keep stores what an import of the file will need. It adds to the file's Lost if it cannot.
+func (im *Importer) Keep(ctx context.Context, r *Request, e *Export) error {
+	// A Word file says itself which comments it has seen. One that has no record counts as having seen none.
+	if e.Exported.Manuscript == "" && len(document.CommentsIn(e.reading.Text)) > 0 && r.Slot.ThreadsTooHeavy == nil {
+		threads, err := im.ReadThreads(ctx, r)
+		if err != nil {
+			return err
+		}
+		e.file.Comments = document.ExportedCommentsOf(r.Name, document.Anchored(threads, e.reading.Text)).Encode()
+	}
+	var file []versions.File
+	if e.file.Comments != "" || len(e.file.Labels) > 0 {
+		file = append(file, e.file)
+	}
+	return im.keepBase(ctx, r, e.reading.Text, r.source(e.ledger), &e.Lost, file...)
+}

@@ -1,0 +1,158 @@
+// Package importer makes the changes that come through the API: imports of files, and restores of versions. It also reads the
+// text for an export, and gives that the stamp by which it is known when it comes back. docs/features.md has the outcomes.
+//
+// A change is planned on a laptop without a disk, and is saved as one entry with a receipt. So a log has all of an import and its
+// receipt, or neither. What else is known of a file is stored beforehand, as a versions.File, and counts only with the receipt.
+//
+//	importer.go  the cycle of reading, planning and committing
+//	laptop.go    the laptop
+//	stamp.go     what a file says of where it started
+//	export.go    giving it that
+//	import.go    the steps of an import
+//	earlier.go   the files that were imported before it
+//	plan.go      what it changes, or why it is refused
+//	threads.go   what a Word file's comments say
+//	restore.go   restoring a version
+//	keeping.go   the versions that all of these keep and look up
+package importer
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/conversion"
+	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/problem"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/server"
+)
+
+// An Importer works for one server.
+type Importer struct {
+	Server       *server.Server
+	Host         Host
+	Log          *slog.Logger
+	KeepVersions time.Duration // for how long automatic ones last, or 0 to keep none
+
+	mu    sync.Mutex
+	turns map[string]chan struct{} // by manuscript; each is closed when the change that has its turn ends
+}
+
+// A Host does for an import what the API also does on request.
+type Host interface {
+	// Ensure creates a manuscript if there is none, and reports whether this call may have.
+	Ensure(ctx context.Context, name string) (created bool, _ error)
+	// StoreImages stores those that came in a file, and claims those that it only names.
+	StoreImages(ctx context.Context, name string, file *document.Document) error
+	// CheckNotHalfDeleted fails if a manuscript's comments are erased because it is being deleted too.
+	CheckNotHalfDeleted(ctx context.Context, name string, incarnation uint64) error
+	// Vouch checks the signatures on comments.
+	Vouch() document.Vouch
+}
+
+// A Request is who wants something done to which manuscript.
+type Request struct {
+	Name   string
+	Token  string
+	Claims auth.Claims
+	Slot   *conversion.Slot
+
+	erasures  int   // of all its versions, before the request read the manuscript; see CountErasures
+	uncounted error // why that is not known
+}
+
+// Change calls edit with a laptop that has caught up, and saves all that it does as one entry. Whatever co-editors save meanwhile
+// is concurrent with that, and is kept. But if another Change is saved first, on any server, it starts again with a new laptop.
+func (im *Importer) Change(ctx context.Context, r *Request, edit func(*Laptop) error) error {
+	for {
+		err := im.tryChange(ctx, r, edit)
+		if errors.Is(err, errOutgrown) {
+			if err := r.Slot.Enlarge(ctx); err != nil {
+				return err
+			}
+		} else if why, ok := errors.AsType[*protocol.Refusal](err); !ok || why.Code != protocol.Overtaken {
+			return err
+		}
+	}
+}
+
+var errOutgrown = errors.New("the manuscript has grown, and needs a large slot")
+
+func (im *Importer) tryChange(ctx context.Context, r *Request, edit func(*Laptop) error) error {
+	v, err := im.newLaptop(r, replica.Options{Name: manuscriptlog.Importer, NoFallback: true})
+	if err != nil {
+		return err
+	}
+	defer v.quit()
+	if err := v.until(ctx, func(s replica.Status) bool { return s.Settled || !r.Slot.Holds(v.Ledger()) }); err != nil {
+		return err
+	} else if !r.Slot.Holds(v.Ledger()) {
+		return errOutgrown
+	}
+	v.receipt = manuscriptlog.Receipt{File: v.ID(), Harmless: true}
+	if err := edit(v); err != nil {
+		return err
+	}
+	if v.logsAnyway || v.Status().Unsaved > 0 {
+		lifetime := max(manuscriptlog.ReceiptLifetime, uint64(im.KeepVersions.Seconds())*31/30) // as versions are prolonged
+		v.receipt.Expires = uint64(im.Now().Unix()) + lifetime
+		if err := v.EndImport(v.receipt); err != nil {
+			return problem.New(http.StatusRequestEntityTooLarge, "the change is too large, since %v; change less at a time", err)
+		}
+	}
+	v.Leave()
+	return v.until(ctx, func(s replica.Status) bool { return s.Left })
+}
+
+// quit hangs up, and leaves no pin.
+func (v *Laptop) quit() {
+	v.hangUp()
+	if !v.Status().Left {
+		ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+		defer cancel()
+		v.server.Call(ctx, v.request.Name, link.Retire, v.ID()) // or else it expires
+	}
+}
+
+// AwaitTurn waits until this server's other changes to a manuscript have ended, or its patience has. It only saves
+// work: of changes that are planned together, all but one have to be planned again.
+func (im *Importer) AwaitTurn(patience context.Context, name string) (end func()) {
+	for {
+		im.mu.Lock()
+		ended, taken := im.turns[name]
+		if !taken {
+			if im.turns == nil {
+				im.turns = map[string]chan struct{}{}
+			}
+			ended = make(chan struct{})
+			im.turns[name] = ended
+		}
+		im.mu.Unlock()
+		if !taken {
+			return func() {
+				im.mu.Lock()
+				defer im.mu.Unlock()
+				delete(im.turns, name)
+				close(ended)
+			}
+		}
+		select {
+		case <-ended:
+		case <-patience.Done():
+			return func() {}
+		}
+	}
+}
+
+func (im *Importer) ledger(ctx context.Context, name string) (*manuscriptlog.Ledger, error) {
+	report, err := im.Server.Call(ctx, name, link.Stat, 0)
+	return report.Ledger, err
+}

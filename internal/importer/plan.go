@@ -1,0 +1,156 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/conversion"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/problem"
+)
+
+// A plan is what an import will do.
+type plan struct {
+	patch    delta.Delta // to the current text
+	body     delta.Delta // the text that the file stands for, with the marks that its format cannot show
+	merged   bool
+	replaces bool // a text that the file was not exported from
+
+	takenBack error // the answer to a repeat whose changes the text no longer has; its comments may still be due
+}
+
+const withForce = "repeat this with --force (force=true in the API)"
+
+// refuse returns a refusal whose reason can be shown without its advice, which is for the command and the API.
+func refuse(status int, code problem.Code, base stamp, advice, format string, args ...any) *problem.Error {
+	reason := fmt.Sprintf(format, args...)
+	return &problem.Error{Status: status, Message: reason + "; " + advice, Code: code, Reason: reason, Base: string(base)}
+}
+
+// plan refuses an import that might undo changes which its author has not seen, make its own once more, or be a mistake.
+func (a *attempt) plan(ctx context.Context) (plan, error) {
+	p, err := a.merge(ctx)
+	if a.repeats != nil && len(a.bodies) > 0 && (err != nil || len(p.patch) > 0) {
+		p, err = a.mergeAsBefore(ctx) // reading a file takes the comments into account, and those may have changed since
+	}
+	if err == nil {
+		p.patch, err = a.keepAnswered(ctx, p.patch)
+	}
+	refusal, _ := errors.AsType[*problem.Error](err)
+	if a.repeats != nil && (len(p.patch) > 0 && err == nil || refusal != nil && refusal.Code != "") {
+		return plan{takenBack: a.refuseRepeat("this file was imported before")}, nil
+	} else if err != nil {
+		return p, err
+	} else if a.repeats == nil && a.doubt != "" && (len(p.patch) > 0 || a.addsRemarks(p)) {
+		return p, a.refuseRepeat(a.doubt)
+	}
+	if _, deleted, _ := measure(p.patch); 2*deleted > a.current.Len() && !a.Force && !a.Format.IsBlank(a.current) {
+		return p, refuse(http.StatusUnprocessableEntity, problem.TooMuch, "", "if it should, "+withForce,
+			"the import would delete %d of the manuscript's %d characters", deleted, a.current.Len())
+	}
+	return p, nil
+}
+
+func (a *attempt) refuseRepeat(evidence string) error {
+	const reason = "%s, and %q has changed since"
+	if a.from == "" {
+		return refuse(http.StatusPreconditionRequired, problem.NoVersion, "", "to import it again, "+withForce, reason, evidence, a.request.Name)
+	}
+	fresh := a.from.afresh(a.digest, a.ledger)
+	return refuse(http.StatusPreconditionFailed, problem.Repeat, fresh,
+		fmt.Sprintf("nothing was changed: to make its changes once more, use --base %s (If-Match)", fresh), reason, evidence, a.request.Name)
+}
+
+// merge works out what the file has changed since its version, and how to make that in the current text. Emptying a manuscript is
+// a change like any other, so one that is blank takes a file from elsewhere only if it never had text.
+func (a *attempt) merge(ctx context.Context) (plan, error) {
+	lost := maps.Clone(a.file.Lost)
+	patch, err := a.patchTo(a.current)
+	if err != nil {
+		return plan{}, err
+	}
+	p := plan{patch: patch, body: delta.Compose(a.current, patch)}
+	hadText := a.ledger.Edited != manuscriptlog.NoCut || a.ledger.Erasures > 0
+	var others []delta.Delta
+	for _, b := range a.bodies {
+		if a.repeats == nil {
+			others = append(others, b.text)
+		}
+	}
+	switch {
+	case !a.replacesAnything() && (len(patch) == 0 || a.digest == a.current.Digest() && len(others) == 0):
+		return p, nil
+	case a.replacesAnything(), (a.from == "" || !hadText) && a.Format.IsBlank(a.current):
+		p.replaces = true
+		return p, nil
+	}
+	base, err := a.base(ctx)
+	if err != nil {
+		return plan{}, err
+	}
+	a.file.Lost = lost // that patch is not the one that will be made
+	if patch, err = a.patchTo(base); err != nil {
+		return plan{}, err
+	}
+	return a.mergeBody(base, delta.Compose(base, patch), others...)
+}
+
+// mergeAsBefore is merge for a repeat, with the text that the file stood for the first time.
+func (a *attempt) mergeAsBefore(ctx context.Context) (plan, error) {
+	mine := a.bodies[0].text
+	if mine.Digest() == a.current.Digest() {
+		return plan{body: mine}, nil
+	}
+	base, err := a.base(ctx)
+	if err != nil {
+		return plan{}, err
+	}
+	return a.mergeBody(base, mine)
+}
+
+// base returns the text that the file started from.
+func (a *attempt) base(ctx context.Context) (delta.Delta, error) {
+	switch {
+	case a.from == "":
+		return nil, refuse(http.StatusPreconditionRequired, problem.NoVersion, "",
+			"edit a fresh export instead, or give --base and a version's id, or to replace the text as it is now, "+withForce,
+			"the import does not say which version of %q it started from, so it might undo somebody's work", a.request.Name)
+	case a.digest == a.current.Digest():
+		return a.current, nil
+	}
+	base, found, err := a.findVersion(ctx, a.request.Name, a.ledger, a.set, a.digest)
+	if err == nil && !found {
+		err = a.conflict("version %.32s, which is not kept", a.digest)
+	}
+	return base, err
+}
+
+func (a *attempt) conflict(since string, args ...any) error {
+	return refuse(http.StatusPreconditionFailed, problem.Conflict, anyVersion,
+		"nothing was changed: export it again and redo your changes there, or to discard the newer work use --base '*' (If-Match: *)",
+		"%q has changed since %s", a.request.Name, fmt.Sprintf(since, args...))
+}
+
+func (a *attempt) mergeBody(base, mine delta.Delta, others ...delta.Delta) (plan, error) {
+	patch, err := a.Format.Merge(base, mine, a.current, a.file, others...)
+	if conversion.IsVerdict(err) {
+		return plan{}, a.conflict("this was exported, and %v", err)
+	} else if err == nil {
+		patch, err = a.Format.ClearingLapsed(a.current, patch)
+	}
+	return plan{patch: patch, body: mine, merged: true}, err
+}
+
+func (a *attempt) patchTo(text delta.Delta) (delta.Delta, error) {
+	patch, err := a.Format.Patch(text, a.threads, a.file)
+	if conversion.IsVerdict(err) {
+		return nil, problem.New(http.StatusConflict, "%v; export and import it as a Delta instead", err)
+	} else if err != nil {
+		return nil, err
+	}
+	return a.Format.ClearingLapsed(text, patch)
+}

@@ -1,0 +1,215 @@
+package importer
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/versions"
+)
+
+// A Word file holds what comments say, which Stet keeps in a second manuscript, NAME/comments.
+
+// MayUseThreads reports whether the token has a level on the comments of the request's manuscript.
+func (r *Request) MayUseThreads(level auth.Level) bool {
+	return protocol.CheckName(r.threads()) == nil && r.Claims.Level(r.threads()) >= level
+}
+
+func (r *Request) threads() string { return r.Name + auth.CommentsSuffix }
+
+// ReadThreads returns the comments of the request's manuscript, or none if the token may not read them.
+func (im *Importer) ReadThreads(ctx context.Context, r *Request) ([]document.Thread, error) {
+	if !r.MayUseThreads(auth.Read) {
+		return nil, nil
+	} else if r.Slot.ThreadsTooHeavy != nil {
+		return nil, r.Slot.ThreadsTooHeavy
+	}
+	stored, err := im.Server.Read(ctx, r.threads())
+	if err != nil || !stored.Ledger.Exists() {
+		return nil, err
+	}
+	state, err := stored.Archive.At(stored.Ledger.Index)
+	if err != nil {
+		return nil, err
+	}
+	return document.ReadSignedThreads(r.threads(), state.Doc.Text(), im.Host.Vouch()), nil
+}
+
+// comments is what an attempt has read of the manuscript's, if its format holds threads.
+type comments struct {
+	threads        []document.Thread
+	threadImports  uint64 // these two are from their ledger
+	threadErasures uint32
+}
+
+// hasStored reports whether the comments with some ledger have what an imported file said. If that has forgotten, they count as
+// having it.
+func hasStored(l *manuscriptlog.Ledger, f versions.File) bool {
+	return f.Import == nil || !f.Import.HasThreads || f.Import.ThreadImports < l.Forgotten() ||
+		slices.ContainsFunc(l.Receipts, func(r manuscriptlog.Receipt) bool { return r.File == f.ID })
+}
+
+// matchThreads gives the file's threads the ids that they have, or had, in the manuscript.
+func (a *attempt) matchThreads(ctx context.Context) error {
+	r, file := a.request, a.file
+	if !a.Format.HoldsThreads {
+		return nil
+	}
+	if r.MayUseThreads(auth.Write) {
+		l, err := a.Importer.ledger(ctx, r.threads())
+		if err == nil && l.Erased {
+			err = a.Host.CheckNotHalfDeleted(ctx, r.Name, a.ledger.Incarnation())
+		}
+		if err != nil {
+			return err
+		}
+		a.threadImports, a.threadErasures = l.Imports, l.Erasures
+		if a.origin.Import != nil && file.Version != string(a.from) && hasStored(l, a.origin) {
+			file.Exported = document.DecodeExportedComments(a.origin.Comments) // its sender could not write this into it
+		}
+	}
+	var err error
+	if a.threads, err = a.ReadThreads(ctx, r); err != nil {
+		return err
+	}
+	if err := a.Format.MatchThreads(file, a.current, a.threads); err != nil {
+		return err
+	}
+	if len(file.Threads) == 0 {
+		return nil
+	}
+	if err := a.matchEarlier(); err != nil {
+		return err
+	}
+	// For a file that does not say, its version tells which of its comments have been deleted or reopened since.
+	v, found := a.set.Find(a.digest)
+	if !found || file.Exported.Manuscript != "" || !r.MayUseThreads(auth.Write) {
+		return nil
+	}
+	exported, err := a.set.Read(v.ID)
+	if err != nil {
+		return err
+	}
+	return a.Format.RecallExported(file, versions.Unpack(exported).Text, a.current, v.Time, a.threads)
+}
+
+// matchEarlier compares the file with the earlier ones, the latest first. A thread that one of them has named is settled.
+func (a *attempt) matchEarlier() error {
+	settled := slices.Clone(a.threads)
+	for _, b := range slices.Backward(a.bodies) {
+		base := document.DecodeExportedComments(b.Comments)
+		if len(base.Threads) == 0 {
+			continue
+		}
+		if err := a.Format.MatchEarlier(a.file, settled, base, b.text); err != nil {
+			return err
+		}
+		for _, t := range base.Threads {
+			settled = append(settled, document.Thread{ID: t.ID})
+		}
+	}
+	return nil
+}
+
+// newLines returns what to add to the manuscript's comments, which have some threads and some ledger.
+func (a *attempt) newLines(p plan, known []document.Thread, l *manuscriptlog.Ledger) string {
+	base := a.file.Exported
+	if p.replaces || base.Manuscript != "" && !base.IsOf(a.request.Name) {
+		base = document.ExportedComments{}
+	}
+	var earlier []document.ExportedComments
+	for _, b := range a.bodies {
+		if l != nil && hasStored(l, b.File) {
+			earlier = append(earlier, document.DecodeExportedComments(b.Comments))
+		}
+	}
+	return a.file.WithEarlier(base, known, earlier).NewLines(known, a.file.Threads, a.request.Claims.Subject, time.Now())
+}
+
+// addsRemarks reports whether the import would change what the comments say, were it the first of its file.
+func (a *attempt) addsRemarks(p plan) bool {
+	return a.request.MayUseThreads(auth.Write) && a.newLines(p, a.threads, nil) != ""
+}
+
+// storeThreads adds to the manuscript's comments what the file's have gained since its base. A deletion may overtake it, so it
+// looks for one before it makes the comments, and again once it has joined them.
+func (a *attempt) storeThreads(ctx context.Context, p plan) error {
+	r := a.request
+	if !a.Format.HoldsThreads {
+		return nil
+	} else if !r.MayUseThreads(auth.Write) {
+		if len(a.file.Threads) > 0 {
+			a.file.Lost.Add("what the comments say was left out, since the token may not write comments")
+		}
+		return nil
+	}
+	defer func() { a.file.Exported = document.ExportedCommentsOf(r.Name, a.file.Threads) }()
+	if len(a.file.Threads) == 0 {
+		return nil
+	}
+	if err := a.checkNotErased(ctx); err != nil {
+		return err
+	}
+	if _, err := a.Host.Ensure(ctx, r.threads()); err != nil {
+		return err
+	}
+	onThreads := *r
+	onThreads.Name = r.threads()
+	return a.Change(ctx, &onThreads, func(v *Laptop) error {
+		if err := a.checkNotErased(ctx); err != nil || hasStored(v.Ledger(), a.stands) {
+			return err
+		}
+		text := v.Doc().Text()
+		lines := a.newLines(p, document.ReadThreads(text), v.Ledger())
+		if lines != "" && text != "" && text[len(text)-1] != '\n' {
+			lines = "\n" + lines
+		}
+		v.receipt.File, v.logsAnyway = a.stands.ID, true
+		return v.Apply(ctx, new(delta.Builder).Retain(v.Doc().Len(), nil).Insert(lines, nil).Delta())
+	})
+}
+
+// checkNotErased fails if the manuscript or its comments have been erased since the attempt read them.
+func (a *attempt) checkNotErased(ctx context.Context) error {
+	for name, before := range map[string]uint32{a.request.Name: a.ledger.Erasures, a.request.threads(): a.threadErasures} {
+		if l, err := a.Importer.ledger(ctx, name); err != nil {
+			return err
+		} else if l.Erasures != before {
+			return catalog.ErrErased
+		}
+	}
+	return nil
+}
+
+// keepAnswered leaves a comment on its words if a patch takes it off, though somebody has replied since the file was made. A Word
+// file says itself which replies it has seen, and that is dealt with as it is read. For the others the record of the export does.
+func (a *attempt) keepAnswered(ctx context.Context, patch delta.Delta) (delta.Delta, error) {
+	if a.Format.HoldsThreads || a.from.file() == 0 || len(document.CommentsIn(patch)) == 0 {
+		return patch, nil
+	}
+	threads, err := a.ReadThreads(ctx, a.request)
+	if err != nil {
+		return nil, err
+	}
+	unseen, left := document.DecodeExportedComments(a.origin.Comments).Unseen(threads), document.CommentsIn(delta.Compose(a.current, patch))
+	spared := func(m delta.Attribute) bool { return m.Type == "comment" && unseen[m.Name] && !left[m.Name] }
+	var kept delta.Builder
+	for _, op := range patch {
+		op.Attributes = slices.DeleteFunc(slices.Clone(op.Attributes), spared)
+		kept.Push(op)
+	}
+	patch = kept.Delta()
+	for id := range document.CommentsIn(delta.Compose(a.current, patch)) {
+		if !left[id] {
+			a.file.Lost.Add(convert.CommentKept)
+		}
+	}
+	return patch, nil
+}
