@@ -279,7 +279,7 @@ paths:
         - { name: with, in: query, description: "Another version's `id`.", schema: { type: string, default: present } }
       responses:
         "200":
-          description: The passages that differ, in order. Each is one or more whole paragraphs.
+          description: The passages that differ, in order. Each is one or more whole paragraphs. Those that only one side has are a passage of their own.
           content:
             application/json:
               schema:
@@ -290,6 +290,7 @@ paths:
                     items:
                       type: object
                       properties:
+                        id: { type: string, description: "For a restore. It changes if either side does, other than by comments." }
                         from: { type: integer, description: "Where it starts in this version, in characters." }
                         to: { type: integer }
                         parts:
@@ -297,7 +298,11 @@ paths:
                           items:
                             type: object
                             properties:
-                              kind: { enum: [same, formatted, removed, added], description: "`removed` text is only in this version." }
+                              kind:
+                                enum: [same, commented, suggested, formatted, removed, added]
+                                description: "`removed` text is only in this version. `commented` and `suggested` text is in both, with different comments or tracked changes."
+                              suggested: { enum: [insertion, deletion], description: "What the other side only suggests of the text, or this version if it is `removed`." }
+                              author: { type: string, description: Of that suggestion. }
                               text: { type: string }
         default: { $ref: "#/components/responses/Error" }
 
@@ -306,7 +311,9 @@ paths:
     post:
       operationId: restoreVersion
       summary: Make the manuscript, or one passage, read as it does in a version
-      description: It makes ordinary edits, which merge with what others are writing, and has the limits of an import.
+      description: |
+        It makes ordinary edits, which merge with what others are writing. Like an import it is one commit, and has the same limits.
+        Comments that were made since the version stay on the words that stay.
       x-level: write
       requestBody:
         required: true
@@ -316,8 +323,12 @@ paths:
               type: object
               description: "`{}` restores the whole version."
               properties:
+                changes:
+                  type: array
+                  items: { type: string }
+                  description: "Undo only the changes with these ids. If one is no longer a change against the present, the answer is 409, and nothing is restored."
                 from: { type: integer, description: "Where the passage starts in the version, in characters." }
-                to: { type: integer, description: "Text added since then between the two, or right at either, is removed." }
+                to: { type: integer, description: "Text added since then between the two, or right at either, is removed. If the two are those of a change, just that is undone." }
                 discard: { type: boolean, description: "For a stuck manuscript: throw the present text away unread, keeping no version of it. Needs admin." }
       responses:
         "200":

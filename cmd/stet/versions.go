@@ -23,7 +23,7 @@ func init() {
 		Long: "A version is a stored reading of a manuscript. Named ones are kept until they are erased. The service also\n" +
 			"keeps one for 30 days from just before each large deletion, import, restore or merge by paragraphs.",
 		Example: "  stet versions save novel 'Sent to the publisher'\n  stet versions list novel\n" +
-			"  stet versions diff novel 3\n  stet versions restore novel 3 --passage 1200-1850",
+			"  stet versions diff novel 3\n  stet versions restore novel 3 --change 5f0c2a9e41d7b836",
 	}
 	root.AddCommand(group)
 	add := func(cmd *cobra.Command, run func(r *remote, args []string) error) *cobra.Command {
@@ -72,12 +72,13 @@ func init() {
 	add(&cobra.Command{
 		Use:   "diff NAME VERSION [OTHER]",
 		Short: "Compare a version with another, or with the present",
-		Long: "Show each passage that differs, with [-removed-], {+added+} and {~reformatted~} text. The numbers above a\n" +
-			"passage are what \"stet versions restore --passage\" takes.",
+		Long: "Show each passage that differs, with [-removed-], {+added+} and {~reformatted~} text, and text whose {#comments#}\n" +
+			"or {?suggestions?} differ. Above each are its place and its id, for \"stet versions restore\" with --passage or --change.",
 		Args: cobra.RangeArgs(2, 3),
 	}, compareVersions)
 
 	var passage string
+	var changes []string
 	var discard bool
 	restore := add(&cobra.Command{
 		Use:   "restore NAME VERSION",
@@ -85,8 +86,9 @@ func init() {
 		Long:  "Restore by ordinary edits, which merge with what others are writing. A version from just before is kept.",
 		Args:  cobra.ExactArgs(2),
 	}, func(r *remote, args []string) error {
-		return restoreVersion(r, args[0], args[1], passage, discard)
+		return restoreVersion(r, args[0], args[1], passage, changes, discard)
 	})
+	restore.Flags().StringSliceVar(&changes, "change", nil, "only the changes with these ids, as \"stet versions diff\" shows them; refused if one has changed since")
 	restore.Flags().StringVar(&passage, "passage", "", "only the characters FROM-TO of the version, as \"stet versions diff\" shows them")
 	// --discard frees a stuck manuscript, since it never loads the text; the gain was not measured. It is off because
 	// the present text is lost. Turn it on only for a stuck manuscript. See journal/limits.md.
@@ -187,6 +189,8 @@ var partBrackets = map[versions.PartKind][2]string{
 	versions.Removed:   {"[-", "-]"},
 	versions.Added:     {"{+", "+}"},
 	versions.Formatted: {"{~", "~}"},
+	versions.Commented: {"{#", "#}"},
+	versions.Suggested: {"{?", "?}"},
 }
 
 func compareVersions(r *remote, args []string) error {
@@ -206,9 +210,12 @@ func compareVersions(r *remote, args []string) error {
 			fmt.Fprintln(w, "They read the same.")
 		}
 		for _, change := range comparison.Changes {
-			fmt.Fprintf(w, "@@ %d-%d\n", change.From, change.To)
+			fmt.Fprintf(w, "@@ %d-%d %s\n", change.From, change.To, change.ID)
 			for _, part := range change.Parts {
 				brackets := partBrackets[part.Kind]
+				if part.Suggested != "" && part.Kind != versions.Same {
+					part.Text += fmt.Sprintf(" (%s suggested by %s)", part.Suggested, part.Author)
+				}
 				fmt.Fprint(w, brackets[0], strings.Map(printable, part.Text), brackets[1])
 			}
 			fmt.Fprint(w, "\n\n")
@@ -216,8 +223,9 @@ func compareVersions(r *remote, args []string) error {
 	})
 }
 
-func restoreVersion(r *remote, name, version, passage string, discard bool) error {
+func restoreVersion(r *remote, name, version, passage string, changes []string, discard bool) error {
 	body := api.Restoring{Discard: discard}
+	body.Changes = changes
 	if passage != "" {
 		body.From, body.To = new(int), new(int)
 		if _, err := fmt.Sscanf(passage+"\n", "%d-%d\n", body.From, body.To); err != nil {

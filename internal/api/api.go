@@ -28,6 +28,7 @@ const (
 	MaxImport           = conversion.MaxText
 	MaxImportWithImages = 128 << 20
 	maxJSON             = 16 << 10
+	maxChoice           = 2 << 20          // of a restore, which names up to 100,000 changes
 	stepTimeout         = 30 * time.Second // for one step in the cluster
 	transfers           = 16               // those whose bodies are in memory, on their way in or out
 )

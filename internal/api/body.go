@@ -26,6 +26,8 @@ func smallBody(route route) (limit int64, ok bool) {
 		return 0, false
 	case route.pattern == "POST /v1/manuscripts/{name}/images":
 		return 100 * images.MaxCount, true
+	case strings.HasSuffix(route.pattern, "/restore"):
+		return maxChoice, true
 	}
 	return maxJSON, true
 }

@@ -287,7 +287,7 @@ func TestLongCommentsSurviveImportsAndVersions(t *testing.T) {
 	noErrors(t, m.Mark(0, m.Len(), editorComment(61)))
 	noErrors(t, m.WaitSaved(s.Ctx))
 	s.Do(200, s.Admin, "POST", versionPath+"/restore", "{}")
-	expect("after a restore", original)
+	expect("after a restore, which leaves the newer comment,", append([]text.Marked{{Len: version.Length, Attribute: editorComment(61)}}, original...))
 
 	noErrors(t, m.Delete(0, m.Len()))
 	noErrors(t, m.WaitSaved(s.Ctx))

@@ -73,8 +73,8 @@ func TestTheOpenAPIFileHasExactlyTheFields(t *testing.T) {
 			compare(at(spec, schema, "items"), typ.Elem())
 		} else if typ.Kind() == reflect.Struct && !typ.Implements(reflect.TypeFor[json.Marshaler]()) {
 			left := maps.Clone(at(spec, schema, "properties"))
-			for field := range typ.Fields() {
-				if !field.IsExported() {
+			for _, field := range reflect.VisibleFields(typ) {
+				if !field.IsExported() || field.Anonymous {
 					continue
 				}
 				if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "-" && left[name] == nil {

@@ -355,7 +355,7 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if r.claims.Level(r.name) < auth.Admin {
 		return Restored{}, fail(http.StatusForbidden, "discarding the present text needs admin access to %q", r.name)
 	}
-	if body.From != nil || body.To != nil {
+	if !body.IsWhole() {
 		return Restored{}, fail(http.StatusBadRequest, "only a whole version can take the place of a discarded text")
 	}
 	h, err := a.storedHistory(ctx, r)

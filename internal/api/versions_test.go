@@ -246,8 +246,8 @@ func TestNamingComparingAndRestoringAPassage(t *testing.T) {
 	n.call(201, "POST", "/versions", `{"name":"Final"}`)
 
 	want := `{"changes":[` +
-		`{"from":0,"to":12,"parts":[{"kind":"same","text":"The "},{"kind":"removed","text":"cat"},{"kind":"added","text":"cot"},{"kind":"same","text":" sat."}]},` +
-		`{"from":26,"to":34,"parts":[{"kind":"same","text":"The end"},{"kind":"added","text":", at last"},{"kind":"same","text":"."}]}]}` + "\n"
+		`{"id":"3aed054dccbce778","from":0,"to":12,"parts":[{"kind":"same","text":"The "},{"kind":"removed","text":"cat"},{"kind":"added","text":"cot"},{"kind":"same","text":" sat."}]},` +
+		`{"id":"8420e6cb8103f7dc","from":26,"to":34,"parts":[{"kind":"same","text":"The end"},{"kind":"added","text":", at last"},{"kind":"same","text":"."}]}]}` + "\n"
 	for _, query := range []string{"", "?with=2"} {
 		if got := n.call(200, "GET", "/versions/1/changes"+query, ""); got != want {
 			t.Errorf("got %s", got)
@@ -255,6 +255,15 @@ func TestNamingComparingAndRestoringAPassage(t *testing.T) {
 	}
 	n.call(200, "POST", "/versions/1/restore", `{"from":0,"to":12}`)
 	if got := n.read("").Text(); got != "The cat sat.\nThe dog ran.\nThe end, at last." {
+		t.Errorf("got %q", got)
+	}
+	n.call(409, "POST", "/versions/1/restore", `{"changes":["8420e6cb8103f7dc","3aed054dccbce778"]}`) // the second is no longer a change
+	n.call(200, "POST", "/versions/1/restore", `{"changes":[]}`)
+	if got := n.read("").Text(); !strings.HasSuffix(got, ", at last.") {
+		t.Errorf("got %q", got)
+	}
+	n.call(200, "POST", "/versions/1/restore", `{"changes":[`+strings.Repeat(`"8420e6cb8103f7dc",`, 5000)+`"8420e6cb8103f7dc"]}`)
+	if got := n.read("").Text(); got != "The cat sat.\nThe dog ran.\nThe end." {
 		t.Errorf("got %q", got)
 	}
 	n.call(400, "POST", "/versions/1/restore", `{"from":0,"to":35}`)

@@ -9,6 +9,7 @@ package conversion
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -51,7 +52,8 @@ type work struct {
 	File    packedDocument
 	Earlier document.ExportedComments
 	Time    time.Time
-	Passage []int // from and to, if not all of a text is meant
+	Choice  []byte // a versions.Choice as JSON, since gob takes 0 and an empty list for missing
+	Ignored map[versions.Key]bool
 }
 
 // An outcome is what a step gives back.
@@ -366,28 +368,28 @@ func (c Converter) ClearingLapsed(current, patch delta.Delta) (delta.Delta, erro
 
 var restoring = defineStep("restoring", http.StatusConflict, func(w work) (outcome, error) {
 	shown, hidden := blocks.WithoutDropped(w.text(0))
-	var patch delta.Delta
-	if w.Passage == nil {
-		patch = blocks.DiffTexts(shown, w.text(1))
-	} else {
-		patch = versions.RestorePassage(w.text(1), shown, w.Passage[0], w.Passage[1])
+	var choice versions.Choice
+	if err := json.Unmarshal(w.Choice, &choice); err != nil {
+		return outcome{}, err
+	}
+	patch, err := versions.PatchBack(w.text(1), shown, w.Ignored, choice)
+	if err != nil {
+		return outcome{}, problem.New(http.StatusConflict, "%v, so nothing was restored; compare it again", err)
 	}
 	return outcome{Text: packedText(delta.Transform(hidden, patch, false))}, nil
 })
 
-// Restore returns the patch that brings back a version, or a passage of it. A text that is too costly to compare is
+// Restore returns the patch that brings back a version, or a part of it. A text that is too costly to compare is
 // replaced, since a restore is how one gets rid of such a text.
-func (c Converter) Restore(present, version delta.Delta, from, to *int) (delta.Delta, error) {
-	w := work{Texts: texts(present, version)}
-	if from != nil {
-		w.Passage = []int{*from, *to}
-	}
+func (c Converter) Restore(present, version delta.Delta, ignored map[versions.Key]bool, choice versions.Choice) (delta.Delta, error) {
+	w := work{Texts: texts(present, version), Ignored: ignored}
+	w.Choice, _ = json.Marshal(choice)
 	out, err := c.run(restoring, w)
 	patch := delta.Delta(out.Text)
 	if err == nil {
 		patch, err = c.ClearingLapsed(present, patch)
 	}
-	if costly, ok := err.(costlyError); ok && costly.answer.Status == restoring.tooMuch && w.Passage == nil {
+	if costly, ok := err.(costlyError); ok && costly.answer.Status == restoring.tooMuch && choice.IsWhole() {
 		return append(slices.Clip(version), delta.Op{Delete: present.Len()}), nil
 	}
 	return patch, err

@@ -11,10 +11,9 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// Restoring is a request to restore a version, or only the passage between two positions in it.
+// Restoring is a request to restore a version, or a part of it.
 type Restoring struct {
-	From *int `json:"from,omitempty"`
-	To   *int `json:"to,omitempty"`
+	versions.Choice
 
 	// Discard throws the present text away unread, for a manuscript that is stuck. It needs admin access.
 	// It is off because that text is lost, so set it for nothing else. The gain was not measured. See
@@ -48,7 +47,7 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 		c, patch := r.Slot.Converter(ctx, nil), version.Text
 		hasImported := func(m manuscriptlog.Member) bool { return m.IsImporter() && m.Last != text.Stamp{} }
 		if !body.Discard || slices.ContainsFunc(v.Ledger().Members, hasImported) {
-			if patch, err = c.Restore(present, version.Text, body.From, body.To); err != nil {
+			if patch, err = c.Restore(present, version.Text, versions.Keys(slices.Concat(v.reading.Long, version.Long)), body.Choice); err != nil {
 				return err
 			}
 		}
@@ -88,8 +87,12 @@ func (v *Laptop) restoreLongMarks(c conversion.Converter, version versions.Readi
 			m.At, m.Len = from, to-from
 		}
 		wanted = slices.DeleteFunc(wanted, func(m text.Marked) bool { return m.Len <= 0 })
-		present = nil // what is there already stays
 	}
+	inVersion := versions.Keys(wanted)
+	stays := func(m text.Marked) bool {
+		return !passage.IsWhole() || m.Type == "comment" && !inVersion[versions.KeyOf(m.Attribute)]
+	}
+	present = slices.DeleteFunc(present, stays)
 	moved, err := c.Align(version.Text.Text(), v.Doc().Text())
 	if err != nil {
 		return err

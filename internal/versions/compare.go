@@ -1,16 +1,22 @@
 package versions
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
+	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 )
 
-// A Change is some neighbouring paragraphs in which two readings differ.
+// A Change is some neighbouring paragraphs in which two readings differ. Paragraphs that only one has are a Change of their own.
 type Change struct {
-	// From and To are the paragraphs' positions in the first reading. Passing them to RestorePassage undoes the change.
+	// ID stands for its place, and for all that either reading has there apart from comments. A Choice takes it.
+	ID string `json:"id"`
+	// From and To are the paragraphs' positions in the first reading.
 	From  int    `json:"from"`
 	To    int    `json:"to"`
 	Parts []Part `json:"parts"`
@@ -20,6 +26,10 @@ type Change struct {
 type Part struct {
 	Kind PartKind `json:"kind"`
 	Text string   `json:"text"`
+
+	// Suggested is "insertion" or "deletion" if the second reading only suggests that of the text, or the first if it is Removed.
+	Suggested string `json:"suggested,omitempty"`
+	Author    string `json:"author,omitempty"` // of that suggestion
 }
 
 // A PartKind says what became of some text.
@@ -27,68 +37,171 @@ type PartKind string
 
 const (
 	Same      PartKind = "same"
-	Formatted PartKind = "formatted" // in both readings, with different marks
+	Commented PartKind = "commented" // in both readings, with different comments
+	Suggested PartKind = "suggested" // with different suggestions, and perhaps comments
+	Formatted PartKind = "formatted" // with other marks that differ
 	Removed   PartKind = "removed"   // only in the first
 	Added     PartKind = "added"     // only in the second
 )
 
-// A difference is a place where a patch does something.
-type difference struct {
-	from, to int    // in the first reading
-	added    []rune // what replaces that, unless it is only formatted
-	format   bool
-}
-
 // Compare returns the differences between two readings, for people to read.
 func Compare(first, second delta.Delta) []Change {
-	letters := []rune(first.Text())
 	changes := []Change{}
-	for rest := wholeWords(letters, differences(delta.Diff(first, second))); len(rest) > 0; {
-		at := paragraphStart(letters, rest[0].from)
-		if d := rest[0]; len(d.added) == 0 && letters[d.from] == '\n' {
-			at = d.from // a line break opens the next block, so the block before has not changed
+	for _, p := range pairParagraphs(first, second) {
+		if !p.first.Equal(p.second) {
+			changes = append(changes, Change{ID: p.id(), From: p.from(), To: p.to(), Parts: p.parts()})
 		}
-		change := Change{From: at, To: paragraphEnd(letters, rest[0].to)}
-		// A change takes in every difference that touches it, so that each belongs to exactly one.
-		for len(rest) > 0 && rest[0].from <= change.To {
-			d := rest[0]
-			change.add(Same, letters[at:d.from])
-			if d.format {
-				change.add(Formatted, letters[d.from:d.to])
-			} else {
-				change.add(Removed, letters[d.from:d.to])
-				change.add(Added, d.added)
-			}
-			at, rest = d.to, rest[1:]
-			change.To = paragraphEnd(letters, max(at, change.To))
-		}
-		change.add(Same, letters[at:change.To])
-		changes = append(changes, change)
 	}
 	return changes
 }
 
-func (c *Change) add(kind PartKind, letters []rune) {
-	if len(letters) > 0 {
-		c.Parts = append(c.Parts, Part{kind, string(letters)})
+// from leaves out the line break that opens the first block, if that has not changed.
+func (p pair) from() int {
+	if len(p.first) == 0 || len(p.second) == 0 {
+		return p.at
 	}
+	a, b := p.first[0], p.second[0]
+	if a.Insert[0] == '\n' && b.Insert[0] == '\n' && len(withoutComments(a.Attributes).Diff(withoutComments(b.Attributes))) == 0 {
+		return p.at + 1
+	}
+	return p.at
+}
+
+func (p pair) to() int { return p.at + p.first.Len() }
+
+func (p pair) id() string {
+	comments := commentsIn(slices.Concat(p.first, p.second))
+	sum := sha256.Sum256(fmt.Appendln(nil, p.at, Without(p.first, comments).Digest(), Without(p.second, comments).Digest()))
+	return fmt.Sprintf("%x", sum[:8])
+}
+
+func isComment(a delta.Attribute) bool {
+	return a.Type == "comment" || strings.HasPrefix(a.Type, "comment.")
+}
+
+func withoutComments(marks delta.Attributes) delta.Attributes {
+	return slices.DeleteFunc(slices.Clone(marks), isComment)
+}
+
+func commentsIn(text delta.Delta) map[Key]bool {
+	keys := map[Key]bool{}
+	for _, op := range text {
+		for _, a := range op.Attributes {
+			if isComment(a) {
+				keys[KeyOf(a)] = true
+			}
+		}
+	}
+	return keys
+}
+
+// isSuggestion reports whether a mark is part of a tracked change: on text, on a block, or on a table's row.
+func isSuggestion(a delta.Attribute) bool {
+	steps := strings.Split(a.Type, ".")
+	name := steps[0]
+	if name == "block" || name == "in" {
+		name = steps[len(steps)-1]
+	}
+	return name == "insertion" || name == "deletion" || a.Type == "block.restyle"
+}
+
+// parts lays the two sides over each other.
+func (p pair) parts() (parts []Part) {
+	skip := p.from() - p.at
+	first, second := newCursor(p.first), newCursor(p.second)
+	first.take(skip)
+	second.take(skip)
+	add := func(kind PartKind, op delta.Op) {
+		part := Part{Kind: kind}
+		part.Suggested, part.Author = suggestionOn(op)
+		if n := len(parts) - 1; n < 0 || (Part{parts[n].Kind, "", parts[n].Suggested, parts[n].Author}) != part {
+			parts = append(parts, part)
+		}
+		parts[len(parts)-1].Text += op.Insert
+	}
+	keep := func(n int) {
+		was := newCursor(first.take(n))
+		for _, is := range second.take(n) {
+			for _, op := range was.take(is.Len()) {
+				add(kindOf(op.Attributes.Diff(is.Attributes)), delta.Op{Insert: op.Insert, Attributes: is.Attributes})
+			}
+		}
+	}
+	letters, at := []rune(first.rest().Text()), 0
+	for _, d := range wholeWords(letters, differences(delta.Diff(plain(first.rest()), plain(second.rest())))) {
+		keep(d.from - at)
+		for _, op := range first.take(d.to - d.from) {
+			add(Removed, op)
+		}
+		for _, op := range second.take(len(d.added)) {
+			add(Added, op)
+		}
+		at = d.to
+	}
+	keep(len(letters) - at)
+	return parts
+}
+
+func plain(text delta.Delta) delta.Delta { return new(delta.Builder).Insert(text.Text(), nil).Delta() }
+
+// kindOf returns that of text which both readings have, given the marks that differ.
+func kindOf(differ delta.Attributes) PartKind {
+	switch others := withoutComments(differ); {
+	case len(differ) == 0:
+		return Same
+	case len(others) == 0:
+		return Commented
+	case len(slices.DeleteFunc(others, isSuggestion)) == 0:
+		return Suggested
+	}
+	return Formatted
+}
+
+// suggestionOn says what is suggested of some text, and by whom. A deletion goes before the insertion that it takes back.
+func suggestionOn(op delta.Op) (kind, author string) {
+	if !slices.ContainsFunc(op.Attributes, isSuggestion) {
+		return "", ""
+	}
+	note := func(name string, attrs blocks.Attrs) {
+		if name == "deletion" || name == "insertion" && kind == "" {
+			kind, author = name, attrs.String("author")
+		}
+	}
+	first, _ := utf8.DecodeRuneInString(op.Insert)
+	for n := range blocks.Read(delta.Delta{{Insert: string(first), Attributes: op.Attributes}}).All() {
+		for _, m := range n.Marks {
+			note(m.Type, m.Attrs)
+		}
+		for name, value := range n.Attrs {
+			if attrs, is := value.(map[string]any); is {
+				note(name, attrs)
+			}
+		}
+	}
+	return kind, author
+}
+
+// A difference is a place where a patch replaces some text.
+type difference struct {
+	from, to int    // in the first reading
+	added    []rune // in its place
 }
 
 func differences(patch delta.Delta) (list []difference) {
 	at := 0
 	for _, op := range patch {
-		d := difference{from: at, to: at + op.Retain + op.Delete, added: []rune(op.Insert), format: op.Retain > 0}
+		d := difference{from: at, to: at + op.Retain + op.Delete, added: []rune(op.Insert)}
 		at = d.to
-		if op.Retain == 0 || len(op.Attributes) > 0 {
+		if op.Retain == 0 {
 			list = join(list, d)
 		}
 	}
 	return list
 }
 
-// join adds a difference to a list, as part of the last one if it follows that and is of the same sort.
+// join adds a difference to a list, as part of the last one if it follows that.
 func join(list []difference, d difference) []difference {
-	if n := len(list); n > 0 && list[n-1].to == d.from && list[n-1].format == d.format {
+	if n := len(list); n > 0 && list[n-1].to == d.from {
 		list[n-1].to = d.to
 		list[n-1].added = append(list[n-1].added, d.added...)
 		return list
@@ -109,10 +222,10 @@ func wholeWords(letters []rune, list []difference) (widened []difference) {
 		from, to, removed := d.from, d.to, letters[d.from:d.to]
 		startsInWord := len(removed) > 0 && inWord(removed[0]) || len(d.added) > 0 && inWord(d.added[0])
 		endsInWord := len(removed) > 0 && inWord(removed[len(removed)-1]) || len(d.added) > 0 && inWord(d.added[len(d.added)-1])
-		for !d.format && startsInWord && from > done && inWord(letters[from-1]) {
+		for startsInWord && from > done && inWord(letters[from-1]) {
 			from--
 		}
-		for !d.format && endsInWord && to < limit && inWord(letters[to]) {
+		for endsInWord && to < limit && inWord(letters[to]) {
 			to++
 		}
 		d.added = slices.Concat(letters[from:d.from], d.added, letters[d.to:to])
@@ -121,54 +234,4 @@ func wholeWords(letters []rune, list []difference) (widened []difference) {
 		done = to
 	}
 	return widened
-}
-
-// paragraphStart returns the position after the last line break that is before a position.
-func paragraphStart(letters []rune, at int) int {
-	for at > 0 && letters[at-1] != '\n' {
-		at--
-	}
-	return at
-}
-
-// paragraphEnd returns the position of the first line break that is at or after a position.
-func paragraphEnd(letters []rune, at int) int {
-	for at < len(letters) && letters[at] != '\n' {
-		at++
-	}
-	return at
-}
-
-// RestorePassage returns a patch to the present text that makes one passage of it read as it does in a version, and
-// leaves the rest alone. The passage is given by its positions in the version. Text that has since been added within
-// it, or right at either end of it, is removed.
-func RestorePassage(version, present delta.Delta, from, to int) delta.Delta {
-	// Of the changes made since the version, keep those outside the passage. The result is the text that is wanted.
-	since := delta.Diff(version, present)
-	var kept delta.Builder
-	at := 0
-	for _, op := range since {
-		if op.Insert != "" {
-			if at < from || at > to {
-				kept.Push(op)
-			}
-			continue
-		}
-		end := at + op.Len()
-		before := max(0, min(end, from)-at)
-		after := max(0, end-max(at, to))
-		kept.Push(resized(op, before))
-		kept.Retain(op.Len()-before-after, nil)
-		kept.Push(resized(op, after))
-		at = end
-	}
-	return blocks.DiffTexts(present, delta.Compose(version, kept.Delta()))
-}
-
-// resized returns a retain or a delete with another length.
-func resized(op delta.Op, n int) delta.Op {
-	if op.Delete > 0 {
-		return delta.Op{Delete: n}
-	}
-	return delta.Op{Retain: n, Attributes: op.Attributes}
 }

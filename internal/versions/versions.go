@@ -18,7 +18,9 @@
 //	facts.go      other things to remember, and what earlier releases noted of their imports
 //	unplaced.go   finding that place, in a restore, for the versions of release 1.0
 //	bases.go      the texts with which a late laptop's is compared after a restore
-//	compare.go    comparing two readings, and restoring a passage
+//	compare.go    comparing two readings
+//	pairs.go      which paragraphs of the two belong together
+//	restore.go    the patch that undoes some of their differences
 package versions
 
 import (

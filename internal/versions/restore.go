@@ -1,0 +1,113 @@
+package versions
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/textdiff"
+)
+
+// A Choice says what to restore of a version. The zero Choice is all of it.
+type Choice struct {
+	// Changes, if it is not nil, has the IDs of the only Changes to undo. Those are what a person has been shown.
+	Changes []string `json:"changes,omitzero"`
+
+	// From and To are a passage's positions in the version. Text that has since been added within it, or right at either end
+	// of it, is removed. But if they are those of a Change, just that is undone.
+	From *int `json:"from,omitempty"`
+	To   *int `json:"to,omitempty"`
+}
+
+// IsWhole reports whether the choice is all of the version.
+func (c Choice) IsWhole() bool { return c.Changes == nil && c.From == nil && c.To == nil }
+
+// ErrChanged means that a chosen Change is no longer how the present differs from the version.
+var ErrChanged = errors.New("the text has changed there since it was compared")
+
+// PatchBack returns the patch that makes the present text read as a version does, as far as that is chosen. Comments that have been
+// made since stay on the words that stay. It ignores some marks, as the comparison has.
+func PatchBack(version, present delta.Delta, ignored map[Key]bool, c Choice) (delta.Delta, error) {
+	wanted := Without(version, ignored)
+	if !c.IsWhole() {
+		var err error
+		if wanted, err = c.pick(wanted, Without(present, ignored)); err != nil {
+			return nil, err
+		}
+	}
+	stay := commentsIn(present)
+	for key := range commentsIn(version) {
+		delete(stay, key)
+	}
+	maps.Copy(stay, ignored)
+	if len(stay) == 0 {
+		return blocks.DiffTexts(present, wanted), nil
+	}
+	patch, _ := textdiff.Diff(Without(present, stay), Without(wanted, stay)).Carry(present)
+	return patch, nil
+}
+
+// pick returns the present text with the chosen parts of the version.
+func (c Choice) pick(version, present delta.Delta) (delta.Delta, error) {
+	pairs := pairParagraphs(version, present)
+	chosen, found := map[string]bool{}, map[string]bool{}
+	for _, id := range c.Changes {
+		chosen[id] = true
+	}
+	isPassage := func(p pair) bool { return p.from() == *c.From && p.to() == *c.To && !p.first.Equal(p.second) }
+	oneChange := c.Changes == nil && *c.To-*c.From < version.Len() && slices.ContainsFunc(pairs, isPassage)
+	var texts []delta.Delta
+	for _, p := range pairs {
+		text := p.second
+		if c.Changes != nil && chosen[p.id()] {
+			found[p.id()] = true
+		} else if c.Changes != nil || oneChange && !isPassage(p) {
+			texts = append(texts, text)
+			continue
+		}
+		switch {
+		case c.From == nil || *c.From <= p.from() && p.to() <= *c.To:
+			text = p.first
+		case *c.From <= p.to() && p.from() <= *c.To:
+			text = withPassage(p.first, p.second, *c.From-p.at, *c.To-p.at)
+		}
+		texts = append(texts, text)
+	}
+	if len(found) < len(chosen) {
+		return nil, ErrChanged
+	}
+	return joined(texts), nil
+}
+
+// withPassage returns the present text with one passage as it is in a version.
+func withPassage(version, present delta.Delta, from, to int) delta.Delta {
+	// Of the changes made since the version, keep those outside the passage.
+	var kept delta.Builder
+	at := 0
+	for _, op := range delta.Diff(version, present) {
+		if op.Insert != "" {
+			if at < from || at > to {
+				kept.Push(op)
+			}
+			continue
+		}
+		end := at + op.Len()
+		before := max(0, min(end, from)-at)
+		after := max(0, end-max(at, to))
+		kept.Push(resized(op, before))
+		kept.Retain(op.Len()-before-after, nil)
+		kept.Push(resized(op, after))
+		at = end
+	}
+	return delta.Compose(version, kept.Delta())
+}
+
+// resized returns a retain or a delete with another length.
+func resized(op delta.Op, n int) delta.Op {
+	if op.Delete > 0 {
+		return delta.Op{Delete: n}
+	}
+	return delta.Op{Retain: n, Attributes: op.Attributes}
+}
