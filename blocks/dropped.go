@@ -149,4 +149,12 @@ func spellSuggestions(op delta.Op) (spelled string) {
 	return spelled
 }
 
+// IsSuggestion reports whether a mark, whatever its value, is one that suggests inserting or deleting its text or its block.
+func IsSuggestion(a delta.Attribute) bool {
+	if a.Name != "" {
+		return a.Type == "insertion" || a.Type == "deletion"
+	}
+	return strings.HasSuffix(a.Type, "tion") && suggestedBlock.MatchString(a.Type)
+}
+
 var suggestedBlock = regexp.MustCompile(`^(block|in\.\w+)\.(insertion|deletion)$`)

@@ -11,15 +11,12 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/text"
 )
 
 // undoGroup is the longest pause within one step of Undo.
 const undoGroup = time.Second
-
-// maxUnrebased is how many of others' changes are gathered before undo is rebased over them, unless it is needed sooner.
-// Rebasing copies every step, and one that would bring back a deleted book is as long as the book.
-const maxUnrebased = 16 << 10
 
 // A Manuscript is one formatted text on a laptop. Positions and lengths count Unicode code points.
 type Manuscript struct {
@@ -45,10 +42,9 @@ type Manuscript struct {
 	task   taskState
 
 	watchers  []*func(delta.Delta)
-	undo      delta.Undo
-	unrebased []delta.Delta // others' changes that undo has yet to hear of
-	ownChange bool          // the change under way is this laptop's, so undo is not rebased over it
-	editedAt  time.Duration // when undo last recorded an edit
+	writer    *view.Writer  // nil until the first edit
+	ownChange bool          // the change under way is this laptop's
+	editedAt  time.Duration // when it last made an edit
 }
 
 // Name returns the manuscript's name.
@@ -93,72 +89,72 @@ func (m *Manuscript) do(f func(*replica.Manuscript) error) error {
 
 // Insert types s before a position. It takes the formatting of where it lands.
 func (m *Manuscript) Insert(at int, s string) error {
-	patch := new(delta.Builder).Retain(at, nil).Insert(s, nil).Delta()
-	return m.edit(patch, func() ([]text.Edit, error) { return m.core.Insert(at, s) })
+	return m.edit(func(how view.Manner) ([]text.Edit, error) { return m.writer.Insert(at, s, how) })
 }
 
-// Delete deletes n characters.
+// Move puts the n characters from position at before position to. Both are positions before the move. They stay the same
+// characters, so what co-editors do to them meanwhile, even offline, goes with them.
+func (m *Manuscript) Move(at, n, to int) error {
+	return m.edit(func(how view.Manner) ([]text.Edit, error) { return m.writer.Move(at, n, to, how) })
+}
+
+// Delete deletes n characters. If they are several, a co-editor who moves some of them meanwhile keeps those.
 func (m *Manuscript) Delete(at, n int) error {
-	patch := new(delta.Builder).Retain(at, nil).Delete(n).Delta()
-	return m.edit(patch, func() ([]text.Edit, error) { return m.core.Delete(at, n) })
+	return m.edit(func(how view.Manner) ([]text.Edit, error) { return m.writer.Delete(at, n, how) })
 }
 
 // Mark sets an attribute on n characters, or removes it if its Value is empty.
 func (m *Manuscript) Mark(at, n int, a delta.Attribute) error {
-	patch := new(delta.Builder).Retain(at, nil).Retain(n, delta.Attributes{a}).Delta()
-	return m.edit(patch, func() ([]text.Edit, error) { return m.core.Mark(at, n, a) })
+	return m.edit(func(how view.Manner) ([]text.Edit, error) { return m.writer.Mark(at, n, a, how) })
 }
 
 // Edit applies a whole patch, or none of it.
 func (m *Manuscript) Edit(patch delta.Delta) error {
-	return m.edit(patch, func() ([]text.Edit, error) { return m.core.Edit(patch) })
+	return m.edit(func(how view.Manner) ([]text.Edit, error) { return m.writer.Edit(view.Change{Patch: patch}, how) })
 }
 
 // Update reads and edits in one step, so that no co-editor's edit can move the text in between. It calls f with the
 // whole text, and applies the patch that f returns. Like a hook, f must not call the laptop's methods.
 func (m *Manuscript) Update(f func(current delta.Delta) (patch delta.Delta)) error {
-	return m.do(func(c *replica.Manuscript) error {
-		patch := f(c.Doc().Delta())
-		return m.undoable(patch, func() ([]text.Edit, error) { return c.Edit(patch) })
+	return m.edit(func(how view.Manner) ([]text.Edit, error) {
+		return m.writer.Edit(view.Change{Patch: f(m.doc.Delta())}, how)
 	})
 }
 
-func (m *Manuscript) edit(patch delta.Delta, apply func() ([]text.Edit, error)) error {
-	return m.do(func(*replica.Manuscript) error { return m.undoable(patch, apply) })
-}
-
-// undoable calls apply, which touches the characters that patch does, and notes how to take it back.
-func (m *Manuscript) undoable(patch delta.Delta, apply func() ([]text.Edit, error)) error {
-	m.rebaseUndo()
-	before := m.core.Doc().Exact()
-	inverse := delta.Invert(patch, before)
-	made, err := m.asOwn(apply)
-	if made && before.GaveUp() {
-		m.undo = delta.Undo{} // it could bring back only some of the marks
-	} else if made {
+// edit makes an edit that can be undone, together with those just before it.
+func (m *Manuscript) edit(apply func(view.Manner) ([]text.Edit, error)) error {
+	_, err := m.write(func() ([]text.Edit, error) {
 		now := clock()
-		m.undo.Record(inverse, now-m.editedAt < undoGroup)
-		m.editedAt = now
-	}
+		edits, err := apply(view.Manner{Group: now-m.editedAt < undoGroup})
+		if len(edits) > 0 {
+			m.editedAt = now
+		}
+		return edits, err
+	})
 	return err
 }
 
-// asOwn calls apply as a change of this laptop's own, and reports whether it made any edit.
-func (m *Manuscript) asOwn(apply func() ([]text.Edit, error)) (made bool, err error) {
-	if len(m.watchers) == 0 { // undo has to follow the text, but need not know every mark
-		m.core.Doc().WatchLimited(text.UsualMarkLimit, m.patched)
-	}
-	m.ownChange = true
-	edits, err := apply()
-	m.ownChange = false
-	return len(edits) > 0, err
+// write calls apply, which uses the writer, and reports whether that made any edit.
+func (m *Manuscript) write(apply func() ([]text.Edit, error)) (made bool, err error) {
+	err = m.do(func(c *replica.Manuscript) error {
+		if m.writer == nil {
+			m.writer = view.NewWriter(c)
+		}
+		if len(m.watchers) == 0 { // the images have to hear of this change, but need not know every mark
+			m.doc.WatchLimited(text.UsualMarkLimit, m.patched)
+			defer m.doc.Watch(nil)
+		}
+		m.ownChange = true
+		edits, err := apply()
+		m.ownChange, made = false, len(edits) > 0
+		return err
+	})
+	return made, err
 }
 
-// patched is the text's watcher. It gets every change, local or remote.
+// patched is the text's watcher.
 func (m *Manuscript) patched(patch delta.Delta) {
-	if !m.ownChange {
-		m.noteOthers(patch)
-	} else {
+	if m.ownChange {
 		m.images.noteEdit(patch)
 	}
 	m.callback(func() {
@@ -168,47 +164,16 @@ func (m *Manuscript) patched(patch delta.Delta) {
 	})
 }
 
-func (m *Manuscript) noteOthers(patch delta.Delta) {
-	if m.undo.CanUndo() || m.undo.CanRedo() {
-		m.unrebased = append(m.unrebased, patch)
-	}
-	if len(m.unrebased) >= maxUnrebased {
-		m.rebaseUndo()
-	}
-}
-
-// rebaseUndo makes undo's steps fit the text as it is now.
-func (m *Manuscript) rebaseUndo() {
-	m.undo.Rebase(delta.ComposeAll(m.unrebased))
-	m.unrebased = nil
-}
-
 // Undo takes back this laptop's last burst of edits, and nobody else's. It reports whether there was one.
-func (m *Manuscript) Undo() (bool, error) { return m.undoOrRedo(m.undo.Undo) }
+// A passage that was deleted comes back as the same characters, with what co-editors have done to them offline, for at least
+// ten minutes. Later it is typed again.
+func (m *Manuscript) Undo() (bool, error) {
+	return m.write(func() ([]text.Edit, error) { return m.writer.Undo() })
+}
 
 // Redo makes again what Undo last took back.
-func (m *Manuscript) Redo() (bool, error) { return m.undoOrRedo(m.undo.Redo) }
-
-// undoOrRedo applies the patch that take returns, if there is one.
-func (m *Manuscript) undoOrRedo(take func(delta.Source) delta.Delta) (done bool, err error) {
-	err = m.do(func(c *replica.Manuscript) error {
-		m.rebaseUndo()
-		before := c.Doc().Exact()
-		patch := take(before)
-		done = patch != nil
-		if !done {
-			return nil
-		}
-		_, err = m.asOwn(func() ([]text.Edit, error) { return c.Edit(patch) })
-		if err != nil {
-			done = false
-			m.undo = delta.Undo{} // its steps no longer fit the text
-		} else if before.GaveUp() {
-			m.undo = delta.Undo{}
-		}
-		return err
-	})
-	return done, err
+func (m *Manuscript) Redo() (bool, error) {
+	return m.write(func() ([]text.Edit, error) { return m.writer.Redo() })
 }
 
 // Watch calls f with the whole text, and then with a patch for each change, local or remote, until stop is called.

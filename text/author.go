@@ -21,6 +21,10 @@ type Author struct {
 	// Hides has Edit hide what a patch deletes, unless that is a single character, so that an undo or a co-editor's move can
 	// bring it back. Text that replaces it then goes after its first character, and so moves with it.
 	Hides bool
+
+	// SparesHidden has marks leave out the hidden text that they span, so that an undo or a paste brings it back as it was.
+	// They then take an edit for each stretch in between.
+	SparesHidden bool
 }
 
 // ErrRange is wrapped by the error for a position or length that does not fit the text.
@@ -160,6 +164,12 @@ func (d *Doc) Edit(by Author, patch delta.Delta) ([]Edit, error) {
 // each mark would reach to the end of the passage, over all that was still to come, and cost every replica that much.
 func (p *editWriter) paste(at int, passage delta.Delta) int {
 	n := p.insert(at, passage.Text())
+	p.markPasted(at, n, passage)
+	return n
+}
+
+// markPasted gives the n characters that have just been inserted at a position the marks of a passage.
+func (p *editWriter) markPasted(at, n int, passage delta.Delta) {
 	throughout := passage[0].Attributes
 	for _, op := range passage[1:] {
 		throughout = slices.DeleteFunc(slices.Clone(throughout), func(a delta.Attribute) bool { return !holds(op.Attributes, a) })
@@ -182,7 +192,6 @@ func (p *editWriter) paste(at int, passage delta.Delta) int {
 		}
 		at = end
 	}
-	return n
 }
 
 // fits checks a range, and that the clock has room for about the given number of ticks.
@@ -291,8 +300,8 @@ func (p *editWriter) delete(at, n int) {
 // mark writes a mark. It ends just after its last character if through is set, and otherwise just before the next, so
 // that text typed there joins it. Where text has been moved, it takes one edit for each piece.
 func (p *editWriter) mark(at, n int, key Key, value string, through bool) {
-	if p.slots > 0 {
-		pieces := p.pieces(at, n, through)
+	if p.slots > 0 || p.SparesHidden && len(p.fates) > 0 {
+		pieces := p.pieces(at, n, through, !p.SparesHidden)
 		for i, piece := range pieces {
 			p.write(Edit{Kind: Mark, Key: key, Value: value, Through: through && i == len(pieces)-1, At: piece.at, End: piece.end})
 		}

@@ -105,7 +105,7 @@ func (d *Doc) rangesOfMove(at, n int) (ranges []Range) {
 			}
 		}
 	}
-	for _, piece := range d.pieces(at, n, false) {
+	for _, piece := range d.pieces(at, n, false, true) {
 		ranges = append(ranges, Range{At: piece.at, End: piece.end})
 		if o != nil {
 			release(piece.at, piece.end, d.movesOnPiece(piece))
@@ -165,7 +165,8 @@ type piece struct {
 // pieces divides the n characters from position at. Unless through is set, the passage reaches up to the next visible
 // character; otherwise the last piece's end names its last character. The passage includes the records that have names
 // but do not show, among them each slot that shows nothing outside it.
-func (d *Doc) pieces(at, n int, through bool) (all []piece) {
+// It includes hidden characters only if withHidden is set.
+func (d *Doc) pieces(at, n int, through, withHidden bool) (all []piece) {
 	o := d.arranged()
 	beyond := int32(-1) // the place of the stretch with the next visible character, if there is one
 	if o != nil && at+n < d.Len() {
@@ -182,6 +183,8 @@ func (d *Doc) pieces(at, n int, through bool) (all []piece) {
 			last.offset = min(last.offset, from.offset+rest-1)
 			rest -= last.offset + 1 - from.offset
 		} else if !d.isNamed(r) || r.isSlot() && beyond >= 0 && beyond < o.stretches[r.stretch].end {
+			continue
+		} else if !withHidden && r.died == never && !r.isSlot() {
 			continue
 		}
 		if len(all) == 0 || d.nextNamed(all[len(all)-1].last) != from {

@@ -120,19 +120,20 @@ func (d *Doc) Replace(next *Doc) {
 	was := d.patchReader()
 	now := d.patchReader()
 	now.formatTable = &next.formatTable
-	if d.watch == nil { // only the cursors need the patch
+	if d.watch == nil { // only the cursors and the IDs need the patch
 		was = formatReader{formatTable: &d.formatTable, limit: UsualMarkLimit}
 		now = formatReader{formatTable: &next.formatTable, limit: UsualMarkLimit}
 	}
 	var patch delta.Delta
 	exact := d.cut <= next.cut && next.pins.has(d.cut)
 	switch {
-	case d.watch == nil && len(d.cursors) == 0:
+	case d.watch == nil && len(d.cursors) == 0 && d.localIDs == nil:
 	case exact:
 		patch = d.changesTo(next, &was, &now)
 	default:
 		patch = delta.Diff(d.read(&was, 0, d.Len()), next.read(&now, 0, next.Len()))
 	}
+	d.carryIDs(next, patch)
 	d.takeState(next, func(c *Cursor) int {
 		if exact {
 			if s, err := next.resolve(d.name(c.neighbour(c.Pos())), d.cut, false); err == nil {

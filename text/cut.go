@@ -23,6 +23,14 @@ func (d *Doc) Compact(keep []uint32) (Digest, error) { return d.compact(keep, fa
 func (d *Doc) CompactEarly(keep []uint32) (Digest, error) { return d.compact(keep, true) }
 
 func (d *Doc) compact(keep []uint32, early bool) (Digest, error) {
+	if d.localIDs != nil { // they are carried over by the names that the old tree has under the new cut
+		_, err := d.startCut(keep, early)
+		if err != nil {
+			return Digest{}, err
+		}
+		d.FinishCut()
+		return d.digest, nil
+	}
 	p, err := d.nextPins(keep)
 	if err != nil {
 		return Digest{}, err
@@ -61,6 +69,7 @@ func (d *Doc) switchTo(next *Doc) {
 		now.formatTable = &next.formatTable
 		patch = d.changesTo(next, &was, &now)
 	}
+	d.carryIDs(next, patch)
 	d.takeState(next, (*Cursor).Pos)
 	d.notify(patch)
 }

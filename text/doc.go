@@ -64,6 +64,7 @@ type Doc struct {
 	state
 	watch    func(delta.Delta) // nil if nobody watches
 	cursors  []*Cursor         // those that are open
+	localIDs *idTable          // nil until an ID is asked for
 	deferred deferredMarks     // empty outside a Batch
 
 	markLimit      int  // see LimitMarks

@@ -1,0 +1,369 @@
+package view
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
+)
+
+type kind uint8
+
+const (
+	insert  kind = iota // type new characters
+	restore             // bring back ones that were removed
+	remove
+	move
+	format
+)
+
+// An action names its characters by ID, so it stays valid whatever else happens to the text.
+type action struct {
+	kind kind
+	ids  []text.IDSpan
+
+	// The characters, with their marks. A remove has none, and a format only if it may have to bring them back.
+	text delta.Delta
+
+	// hider is the replica whose Hide a restore undoes, or a move that pastes what was cut. It is 0 if they were deleted.
+	hider uint64
+
+	// A remove hides, unless it is final. A verdict's yields to a co-editor's verdict that keeps.
+	final, verdict bool
+	size           int  // of the unbroken passage, if this is only a part of that
+	typed          bool // it takes back an insert
+
+	// Where they go, in an insert, a restore or a move: after a character. If that ended a block and they start one, they go
+	// after whatever co-editors have added to that block since.
+	after      text.ID
+	atBlockEnd bool
+
+	// A move takes along what co-editors have typed in the passage or at its end. That has higher IDs than newest, and comes
+	// before next, which followed the passage. A restore has both too.
+	newest, next text.ID
+	stays        []text.IDSpan // what the writer has typed since cutting the passage
+
+	// A format sets some marks. If it has was, it sets each only where that still has the value there, so that an undo does
+	// not take back what a co-editor has set since.
+	set, was delta.Attributes
+
+	// plain makes an insert take the marks of where it lands, and has a format written even where it changes nothing.
+	plain bool
+}
+
+// A step is an edit, an undo or a redo.
+type step []action
+
+// A doing is the making of one step.
+type doing struct {
+	doc   *text.Doc
+	by    text.Author
+	exact *text.ExactReader // for what is removed; nil if that will never be brought back
+
+	edits []text.Edit
+	err   error // the first; nothing is written after it
+	back  step  // takes back what has been done, if its actions are made from the last to the first
+	typed []text.IDSpan
+	ends  []text.ID // for each change that shows, the character before its end
+}
+
+func (d *doing) do(a action) {
+	if d.err != nil {
+		return
+	}
+	switch a.kind {
+	case insert:
+		d.insert(a)
+	case restore:
+		d.restore(a)
+	case remove:
+		d.remove(a)
+	case move:
+		d.move(a)
+	case format:
+		d.format(a)
+	}
+}
+
+// wrote takes the result of a call that edits the text, and reports whether all is well.
+func (d *doing) wrote(edits []text.Edit, err error) bool {
+	d.edits = append(d.edits, edits...)
+	d.err = cmp.Or(d.err, err)
+	return d.err == nil
+}
+
+// changed notes a change that ends at a position, and what takes it back.
+func (d *doing) changed(end int, back action) {
+	d.ends = append(d.ends, d.doc.IDBefore(end))
+	d.back = append(d.back, back)
+}
+
+// landing returns the position at which an action puts its characters.
+func (d *doing) landing(a action, startsBlock bool) int {
+	pos, _ := d.doc.PositionAfter(a.after)
+	if a.atBlockEnd && startsBlock {
+		return blockEnd(d.doc, pos, d.doc.Len())
+	}
+	return pos
+}
+
+// placeOf returns an action that puts characters back where a stretch is now.
+func (d *doing) placeOf(k kind, s stretch) action {
+	end := s.at + s.n
+	return action{kind: k, ids: s.ids, after: d.doc.IDBefore(s.at), atBlockEnd: blockEnd(d.doc, end, min(end+1, d.doc.Len())) == end}
+}
+
+func (d *doing) insert(a action) {
+	pos := d.landing(a, startsBlock(a.text))
+	d.keepSuggestionAround(pos)
+	switch anchor := d.doc.Place(text.IDSpan{First: a.after, Len: 1}); {
+	case d.err != nil:
+	case a.plain:
+		d.wrote(d.doc.Insert(d.by, pos, a.text.Text()))
+	case anchor.Hidden && anchor.At == pos:
+		d.wrote(d.doc.InsertAfter(d.by, a.after, a.text))
+	default:
+		d.wrote(d.doc.Edit(d.by, at(pos, a.text...)))
+	}
+	if d.err == nil {
+		d.doc.Relabel(pos, a.ids...)
+		d.typed = appendAll(d.typed, a.ids)
+		d.changed(pos+count(a.ids), action{kind: remove, ids: a.ids, verdict: a.verdict, typed: true})
+	}
+}
+
+// restore brings back the same characters if it can. It types again those that this writer has deleted, and those that have
+// been hidden for too long. What a co-editor has hidden or deleted too stays away.
+func (d *doing) restore(a action) {
+	if a.hider != 0 {
+		d.putInPlace(a, d.unhide(a, text.Claim{}))
+	}
+	rest := reader{rest: a.text}
+	missing := action{after: a.after, atBlockEnd: a.atBlockEnd, verdict: a.verdict}
+	retype := func() {
+		if len(missing.ids) > 0 && d.err == nil {
+			d.insert(missing)
+		}
+	}
+	for _, place := range slices.Collect(places(d.doc, a.ids)) {
+		switch part := rest.read(place.Len); {
+		case place.Shown || place.Hidden:
+			retype()
+			missing = action{after: place.Last(), verdict: a.verdict}
+		case !place.Deleted || a.hider == 0:
+			missing.ids = text.AppendIDs(missing.ids, place.IDSpan)
+			missing.text = append(missing.text, part...)
+		}
+	}
+	retype()
+}
+
+// putInPlace moves characters that have just come back to their old place, if they are beside neither of their old neighbours.
+// They keep their place among the stored characters, but a neighbour that was typed again has not.
+func (d *doing) putInPlace(a action, revived []text.IDSpan) {
+	isBeside := func(left, right int) bool {
+		return left <= right && !slices.ContainsFunc(d.doc.IDs(left, right-left), func(span text.IDSpan) bool { return span.First <= a.newest })
+	}
+	own, after := newView(revived), a.after
+	list := stretches(d.doc, a.ids)
+	for i, s := range list {
+		s.at = d.doc.Place(s.ids[0]).At
+		place, _ := d.doc.PositionAfter(after)
+		next := d.doc.Len()
+		if a.next != 0 {
+			next = d.doc.Place(text.IDSpan{First: a.next, Len: 1}).At
+		}
+		_, isRevived := own.positionAfter(s.ids[0].First)
+		if !isRevived {
+			continue // a co-editor has moved them
+		}
+		if d.err == nil && !isBeside(place, s.at) && (i+1 < len(list) || !isBeside(s.at+s.n, next)) {
+			d.wrote(d.doc.Shift(d.by, s.at, s.n, d.landing(action{after: after, atBlockEnd: a.atBlockEnd}, isMarker(d.doc, s.ids[0].First))))
+		}
+		after = s.ids[len(s.ids)-1].Last()
+	}
+}
+
+// unhide writes a Keep of an action's characters, if any of them is hidden or the Keep has a claim. It returns those that were.
+func (d *doing) unhide(a action, claim text.Claim) (hidden []text.IDSpan) {
+	for place := range places(d.doc, a.ids) {
+		if place.Hidden {
+			hidden = text.AppendIDs(hidden, place.IDSpan)
+		}
+	}
+	if d.err != nil || len(hidden) == 0 && claim == (text.Claim{}) {
+		return nil
+	}
+	if d.wrote(d.doc.Unhide(d.by, d.doc.PassageOf(a.ids, a.text.Text()), a.hider, claim)) {
+		if back := stretches(d.doc, hidden); len(back) > 0 {
+			last := back[len(back)-1]
+			d.changed(last.at+last.n, action{kind: remove, ids: hidden, verdict: a.verdict || claim.Verdict})
+		}
+	}
+	return hidden
+}
+
+func (d *doing) remove(a action) {
+	var back step
+	for _, s := range inReadingOrder(stretches(d.doc, a.ids)) {
+		b := d.placeOf(restore, s)
+		if b.verdict = a.verdict; !a.final {
+			b.hider, b.newest, b.next = d.by.Replica, d.doc.NewestID(), idAt(d.doc, s.at+s.n)
+		}
+		if d.exact != nil {
+			b.text = d.exact.Slice(s.at, s.at+s.n)
+		}
+		back = append(back, b)
+	}
+	if a.final {
+		d.wrote(d.doc.DeleteID(d.by, a.ids[0].First))
+	} else {
+		d.wrote(d.doc.HideIDs(d.by, a.ids, text.Claim{Size: uint32(a.size), Verdict: a.verdict}))
+	}
+	for _, b := range back {
+		if d.err == nil {
+			d.back, d.ends = append(d.back, b), append(d.ends, b.after)
+		}
+	}
+}
+
+// move moves each part of a passage that co-editors have left in one piece, in order.
+func (d *doing) move(a action) {
+	relocate := d.doc.Move
+	if a.hider != 0 { // one Keep does for all the parts
+		d.unhide(a, text.Claim{Size: uint32(count(a.ids))})
+		relocate = d.doc.Shift
+	}
+	for _, part := range d.parts(a) {
+		from, _ := d.doc.PositionAfter(part.first)
+		end, _ := d.doc.PositionAfter(part.last)
+		s := stretch{from - 1, d.doc.IDs(from-1, end-from+1), end - from + 1}
+		to := d.landing(a, isMarker(d.doc, part.first))
+		if d.err == nil && (to < s.at || to > end) {
+			back := d.placeOf(move, s)
+			d.wrote(relocate(d.by, s.at, s.n, to))
+			end, _ = d.doc.PositionAfter(part.last)
+			back.newest, back.next = d.doc.NewestID(), idAt(d.doc, end)
+			d.changed(end, back)
+		}
+		a.after, a.atBlockEnd = part.last, false
+	}
+}
+
+// A part is the characters that show from one to another.
+type part struct{ first, last text.ID }
+
+// parts finds the parts of a move's passage.
+func (d *doing) parts(a action) (parts []part) {
+	// added counts the characters from a position on, up to a limit, that go along with the passage.
+	own := newView(slices.Concat(a.ids, a.stays))
+	added := func(pos, limit int) (n int) {
+		for pos+n < limit {
+			id := idAt(d.doc, pos+n)
+			if _, isOwn := own.positionAfter(id); isOwn || id <= a.newest || id == a.after {
+				break
+			}
+			n++
+		}
+		return n
+	}
+	end := 0
+	finish := func() {
+		limit := d.doc.Len()
+		if next := d.doc.Place(text.IDSpan{First: a.next, Len: 1}); next.At >= end {
+			limit = next.At // even if it does not show
+		}
+		if n := added(end, limit); len(parts) > 0 && n > 0 {
+			parts[len(parts)-1].last = d.doc.IDBefore(blockEnd(d.doc, end, end+n))
+		}
+	}
+	for _, s := range stretches(d.doc, a.ids) {
+		if len(parts) == 0 || end+added(end, s.at) != s.at {
+			finish()
+			parts = append(parts, part{first: s.ids[0].First})
+		}
+		parts[len(parts)-1].last, end = s.ids[len(s.ids)-1].Last(), s.at+s.n
+	}
+	finish()
+	return parts
+}
+
+func (d *doing) format(a action) {
+	if a.text != nil && removesSuggestion(a.set) { // a co-editor's verdict may have hidden them
+		d.unhide(a, text.Claim{Verdict: true})
+	}
+	for _, s := range stretches(d.doc, a.ids) {
+		patch := new(delta.Builder).Retain(s.at, nil)
+		ids, done := newView(s.ids), 0
+		var back step
+		var kept []interval
+		for _, op := range d.doc.Exact().SliceOfKeys(s.at, s.at+s.n, a.set) {
+			n, set := op.Len(), a.settable(op.Attributes)
+			patch.Retain(n, set)
+			if now := op.Attributes.Apply(set); !now.Equal(op.Attributes) {
+				b := action{kind: format, ids: ids.IDs(done, n), set: now.Diff(op.Attributes), was: op.Attributes.Diff(now)}
+				if removesSuggestion(b.set) {
+					b.text = delta.Delta{{Insert: op.Insert}}
+				}
+				if a.text == nil && removesSuggestion(b.was) {
+					kept = appendInterval(kept, interval{s.at + done, s.at + done + n})
+				}
+				back = back.with(b)
+			}
+			done += n
+		}
+		for _, in := range kept {
+			d.keep(in)
+		}
+		switch {
+		case d.err != nil:
+		case a.plain:
+			d.wrote(d.doc.Mark(d.by, s.at, s.n, a.set[0]))
+		default:
+			d.wrote(d.doc.Edit(d.by, patch.Delta()))
+		}
+		if d.err == nil && len(back) > 0 {
+			d.back = append(d.back, back...)
+			d.ends = append(d.ends, s.ids[len(s.ids)-1].Last())
+		}
+	}
+}
+
+// settable returns the marks that a format sets on a character that has the given ones.
+func (a action) settable(has delta.Attributes) (set delta.Attributes) {
+	if a.was == nil {
+		return a.set
+	}
+	for i, mark := range a.set {
+		if has.Get(mark.Type, mark.Name) == a.was[i].Value {
+			set = append(set, mark)
+		}
+	}
+	return set
+}
+
+// with appends an action to a step that takes something back. It joins the two where that saves edits: a word that was
+// typed key by key is taken back as one, and a letter that was typed and erased again needs nothing at all.
+func (s step) with(a action) step {
+	a.ids = slices.Clone(a.ids) // they may be changed in place
+	if len(s) == 0 {
+		return append(s, a)
+	}
+	last := &s[len(s)-1]
+	tail := &last.ids[len(last.ids)-1]
+	switch {
+	case a.kind == remove && last.kind == remove && a.typed && last.typed && !a.verdict && !last.verdict, a.kind == format && last.kind == format && a.set.Equal(last.set) && a.was.Equal(last.was):
+		last.ids, last.text = appendAll(last.ids, a.ids), append(last.text, a.text...)
+	case a.kind == restore && last.kind == remove && last.typed && len(a.ids) == 1 && a.ids[0].Last() == tail.Last() && a.ids[0].Len <= tail.Len:
+		if tail.Len -= a.ids[0].Len; tail.Len == 0 {
+			last.ids = last.ids[:len(last.ids)-1]
+		}
+		if len(last.ids) == 0 {
+			return s[:len(s)-1]
+		}
+	default:
+		return append(s, a)
+	}
+	return s
+}

@@ -1,0 +1,98 @@
+package text
+
+import (
+	"strings"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// CheckContent reports what is wrong with a patch's text and marks, whatever document it is for.
+func CheckContent(patch delta.Delta) error {
+	p := new(Doc).writerFor(Author{})
+	p.root = new(node)
+	for _, op := range patch {
+		if err := p.checkPatch(delta.Delta{{Insert: op.Insert, Attributes: op.Attributes}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// InsertAfter is Edit for a patch that only inserts a passage, directly after a character that is hidden. So the passage is
+// inside that text if it comes back, and goes wherever that is moved.
+func (d *Doc) InsertAfter(by Author, hidden ID, passage delta.Delta) ([]Edit, error) {
+	p := d.writerFor(by)
+	place, text := d.Place(IDSpan{hidden, 1}), passage.Text()
+	if !place.Hidden || text == "" {
+		return nil, invalid("character %d is not hidden, or there is nothing to insert after it", hidden)
+	}
+	if err := p.checkPatch(passage); err != nil {
+		return nil, err
+	}
+	after, _ := d.record(place.IDSpan)
+	first := Edit{Kind: Insert, At: d.name(after), Text: text[:firstPart(text)]}
+	p.write(first)
+	n := int(first.Ticks())
+	n += p.insert(place.At+n, text[len(first.Text):])
+	p.markPasted(place.At, n, passage)
+	return p.edits, p.err
+}
+
+// HideIDs hides those of some characters that show, as one passage.
+func (d *Doc) HideIDs(by Author, ids []IDSpan, claim Claim) ([]Edit, error) {
+	var shown []interval
+	size := 0
+	for _, span := range ids {
+		for place := range d.Places(span) {
+			if place.Shown {
+				shown, size = append(shown, interval{place.At, place.Len}), size+place.Len
+			}
+		}
+	}
+	if err := d.fitsClaim(by, 0, min(size, d.Len()), claim); err != nil {
+		return nil, err
+	}
+	p := d.writerFor(by)
+	p.hide(claim, shown...)
+	return p.edits, p.err
+}
+
+// DeleteID deletes one character, whether it shows or is hidden.
+func (d *Doc) DeleteID(by Author, id ID) ([]Edit, error) {
+	place := d.Place(IDSpan{id, 1})
+	if err := d.fits(by, 0, 0, 1); err != nil || !place.Shown && !place.Hidden {
+		return nil, err
+	}
+	at, _ := d.record(place.IDSpan)
+	p := d.writerFor(by)
+	p.write(Edit{Kind: Delete, Spans: []Span{{d.name(at), 1}}})
+	return p.edits, p.err
+}
+
+// PassageOf returns those of some characters that show or are hidden, given the content of them all.
+func (d *Doc) PassageOf(ids []IDSpan, content string) Passage {
+	var spans []Span
+	var text strings.Builder
+	rest := []byte(content)
+	for _, span := range ids {
+		for span.Len > 0 {
+			at, n := d.record(span)
+			size, _ := measure(rest, uint32(n))
+			if size < 0 {
+				return Passage{d.cut, spans, text.String()}
+			}
+			if at.leaf != nil && at.run().died == never && d.isNamed(at.run()) {
+				spans = appendSpan(spans, Span{d.name(at), uint32(n)})
+				text.Write(rest[:size])
+			}
+			span, rest = span.From(n), rest[size:]
+		}
+	}
+	return Passage{d.cut, spans, text.String()}
+}
+
+// HasUnsentVerdict reports whether the newest unsent Hide or Keep of the character at a position is a verdict that keeps it.
+func (d *Doc) HasUnsentVerdict(pos int) bool {
+	newest, _ := d.fate(d.seek(pos).run().fate).unsent.pop()
+	return newest != nil && newest.kind == Keep && newest.claim.Verdict
+}
