@@ -38,6 +38,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Salvage by name](salvage-by-name.md) | Can lost edits be rebuilt by comparing texts? | [adoption](recovery-by-adoption.md), [the fallback](paragraph-fallback.md) |
 | [Recovery by adoption](recovery-by-adoption.md) | How does a restore become exact? | |
 | [A backup's pins](backup-pins.md) | How does a backup pin what it reads? | |
+| [Pins for an archive](archive-pins.md) | How can a backup that never stops hold a pin, and load no idle manuscript? | modelled, not built |
 | [The paragraph fallback](paragraph-fallback.md) | What if an edit cannot be placed? | |
 | [Upgrades](upgrades.md) | How does a new release strand no laptop? | |
 
