@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"unicode/utf8"
 )
@@ -38,6 +39,7 @@ type claim struct {
 	verdict      bool
 	undoes       uint64
 	seen         []Stamp
+	generation   uint64
 }
 
 // A plea is a claim on one character.
@@ -45,6 +47,9 @@ type plea struct {
 	*claim
 	letter   rune  // for a Keep
 	previous int32 // the character's plea before this one
+
+	// For a Hide, what cuts have made of its generation.
+	superseded, forgotten bool
 }
 
 // cancels reports whether a Keep cancels a Hide. It cancels the earlier ones of the replica that it undoes. It cancels any
@@ -113,6 +118,7 @@ func (d *Doc) hide(l *Line, index int32) error {
 		return errors.New("it does not outrank a Keep that it has seen")
 	}
 	hide := &claim{edit: index, window: d.edits[index].window, id: l.ID, size: l.Size, verdict: l.Verdict, seen: slices.Clone(l.Seen)}
+	hide.generation = l.Generation
 	for _, c := range chars {
 		d.plead(c, plea{claim: hide})
 	}
@@ -149,30 +155,40 @@ func (d *Doc) plead(c char, p plea) {
 
 // takeCut closes each hidden character whose grace is over. No cut numbers it then, until a Keep comes.
 func (d *Doc) takeCut(early bool) {
-	now := d.age[len(d.age)-1]
-	if early {
-		d.age = append(d.age, now)
-		return
-	}
-	d.age = append(d.age, now+1)
+	maps.DeleteFunc(d.watched, func(c char, _ bool) bool {
+		return d.tree.nodes[c].dead || !d.hidden(c, func(int32) bool { return true })
+	})
+	newest := map[uint64]uint64{} // each replica's highest generation
 	for c := range d.watched {
-		if !d.hidden(c, func(int32) bool { return true }) {
-			delete(d.watched, c)
-		} else if now-d.age[d.lastHidden(c)] >= grace {
+		if h := d.lastHide(c); !h.forgotten {
+			newest[h.id.replica()] = max(newest[h.id.replica()], h.generation)
+		}
+	}
+	now := d.age[len(d.age)-1]
+	for c := range d.watched {
+		h := d.lastHide(c)
+		if !h.forgotten && h.generation != 0 && newest[h.id.replica()]-h.generation >= 2 {
+			h.superseded = true // its writer can no longer undo it, so it needs no grace
+		}
+		if !early && (h.superseded || now-d.age[h.window] >= grace) {
 			d.tree.setClosed(c, true)
 			delete(d.watched, c)
 		}
+		h.forgotten = h.forgotten || h.superseded || d.tree.nodes[c].closed
 	}
+	if !early {
+		now++
+	}
+	d.age = append(d.age, now)
 }
 
-// lastHidden returns the window that logged a hidden character's last Hide, whether or not that stands.
-func (d *Doc) lastHidden(c char) (window int32) {
-	for p := range d.pleasOf(c) {
-		if !p.keep {
-			return p.window
-		}
+// lastHide returns a hidden character's last Hide in the log, whether or not that stands.
+func (d *Doc) lastHide(c char) *plea {
+	p := &d.pleas[d.tree.nodes[c].plea]
+	for p.keep {
+		p = &d.pleas[p.previous]
 	}
-	return 0
+	return p
 }
 
 // findKept returns a character that is named by its place in a Keep. To the cuts that the Keep was too late for, it is

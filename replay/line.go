@@ -42,6 +42,8 @@ type Line struct {
 	Verdict bool    `json:"verdict,omitzero"` // the Hide or Keep settles a suggestion
 	Undoes  uint64  `json:"undoes,omitzero"`  // the replica whose Hides a Keep takes back
 	Seen    []Stamp `json:"seen,omitzero"`    // for each writer, the last Keep that a Hide's author had seen
+
+	Generation uint64 `json:"generation,omitzero"` // of a Hide: its writer can undo only those of its last two generations
 }
 
 // A Range is a stretch of the stored order that a move takes, or that it releases from an earlier move.

@@ -99,9 +99,15 @@ func TestHidesAndKeeps(t *testing.T) {
 
 		"three cuts number hidden text": {"abcd", []string{hide, "cut", "cut", "cut", `ann 4,1,1,1 keep "undoes":1,"text":"bc",` + bc}, "abcd"},
 		"early ones do not count":       {"abcd", []string{hide, "cut", "early", "cut", "cut", "early", `ann 6,1,1,1 keep "undoes":1,"text":"bc",` + bc}, "abcd"},
-		"the fourth closes it":          {"abcd", []string{hide, "cut", "cut", "cut", "cut", `ann 5,1,1,1 insert "after":1,"text":"X"`}, "adX"},
-		"a Keep opens it again":         {"abcd", []string{hide, "cut", "cut", "cut", "cut", moved, "cut", `ann 6,1,1,1 insert "after":1,"text":"X"`}, "abXcd"},
-		"and names it until then":       {"abcd", []string{hide, "cut", "cut", "cut", "cut", moved, `ann 5,1,1,1 delete "spans":[{"from":{"keep":[1,1,2,1],"nth":0},"len":2}]`}, "ad"},
+		"two generations later it is over": {"abcd", []string{
+			hide + `,"generation":1`, `ann 1,1,1,2 hide "size":1,"generation":3,"spans":[{"from":0,"len":1}]`, "cut", `ann 2,1,1,1 insert "after":1,"text":"X"`,
+		}, "dX"},
+		"but not one": {"abcd", []string{
+			hide + `,"generation":2`, `ann 1,1,1,2 hide "size":1,"generation":3,"spans":[{"from":0,"len":1}]`, "cut", `ann 2,1,1,1 insert "after":1,"text":"X"`,
+		}, "Xd"},
+		"the fourth closes it":    {"abcd", []string{hide, "cut", "cut", "cut", "cut", `ann 5,1,1,1 insert "after":1,"text":"X"`}, "adX"},
+		"a Keep opens it again":   {"abcd", []string{hide, "cut", "cut", "cut", "cut", moved, "cut", `ann 6,1,1,1 insert "after":1,"text":"X"`}, "abXcd"},
+		"and names it until then": {"abcd", []string{hide, "cut", "cut", "cut", "cut", moved, `ann 5,1,1,1 delete "spans":[{"from":{"keep":[1,1,2,1],"nth":0},"len":2}]`}, "ad"},
 	})
 	const byKeep = ` delete "spans":[{"from":{"keep":[1,1,2,1],"nth":1},"len":1}]`
 	checkExamples(t, 1, map[string]example{
