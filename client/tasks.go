@@ -79,6 +79,9 @@ func (m *Manuscript) attachHooks(o *replica.Options) {
 	if h.inside.Entry != nil {
 		o.OnEntry = func(index uint64, e *manuscriptlog.Entry) { m.callback(func() { h.inside.Entry(index, e) }) }
 	}
+	if h.inside.Mended != nil {
+		o.OnMended = func(edits []text.Edit) { m.callback(func() { h.inside.Mended(edits) }) }
+	}
 	if h.inside.Logged != nil {
 		o.OnLogged = func(e *text.Edit, window uint32) { m.callback(func() { h.inside.Logged(e, window) }) }
 	}

@@ -40,6 +40,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [A backup's pins](backup-pins.md) | How does a backup pin what it reads? | |
 | [Pins for an archive](archive-pins.md) | How can a backup that never stops hold a pin, and load no idle manuscript? | modelled, not built |
 | [The paragraph fallback](paragraph-fallback.md) | What if an edit cannot be placed? | |
+| [Mending ties by a move](mending-ties.md) | How do words at a paragraph's end stay out of a co-editor's new paragraph? | |
 | [Upgrades](upgrades.md) | How does a new release strand no laptop? | |
 
 ## The cluster

@@ -105,6 +105,7 @@ func (o *order) breakCycles() {
 		o.stretches[first].holder, o.stretches[first].piece = 0, 0
 		o.freed = append(o.freed, first)
 	}
+	slices.Sort(o.freed) // the order in which they were found depends on which tombstones are kept
 }
 
 // placeAll puts the stretches in reading order. Slots may be nested to any depth, so it does not recurse.

@@ -13,6 +13,7 @@ type Hooks struct {
 	Opened func(*replica.Manuscript)                  // what it is given may be read within any later hook
 	Entry  func(index uint64, e *manuscriptlog.Entry) // see replica.Options.OnEntry
 	Logged func(e *text.Edit, window uint32)          // see replica.Options.OnLogged
+	Mended func([]text.Edit)                          // see replica.Options.OnMended; the laptop has yet to store them
 }
 
 // Package client sets these functions. This package cannot import it, and so cannot name the types that they take.

@@ -49,7 +49,7 @@ func (m *Manuscript) follow(entries protocol.Entries) error {
 		}
 		return m.apply(e)
 	}
-	err := m.state.Doc.Batch(func() error { return segment.Each(at.Index, pass) })
+	err := m.takeEntries(func() error { return segment.Each(at.Index, pass) })
 	if m.state.Ledger.Index > at.Index {
 		m.attest(segment.Last, entries.MAC)
 	}
@@ -87,15 +87,30 @@ func (m *Manuscript) isMine(member int) bool {
 	return member < len(members) && members[member].ID == m.id
 }
 
+// takeEntries calls a function that applies entries, and then mends the ties that those have made.
+func (m *Manuscript) takeEntries(applyAll func() error) error {
+	err := m.state.Doc.Batch(applyAll)
+	if err == nil || err == errMustAsk {
+		m.mendArrivals()
+	}
+	m.arrivals = arrivals{}
+	return err
+}
+
 // apply folds the log's next entry into the laptop's own state.
 func (m *Manuscript) apply(e *manuscriptlog.Entry) error {
 	echo := e.Kind.InStream() && m.isMine(e.Member)
+	if echo || e.Kind == manuscriptlog.Cut { // after an echo, the laptop could not tell that its text was the later
+		m.mendArrivals()
+	}
 	if err := m.applyToState(e); err != nil {
 		return err
 	}
 	m.record(e)
 	if echo {
 		m.dropLogged(min(e.Items(), len(m.outbox.items)), func(int) uint32 { return m.state.Doc.Cut() })
+	} else {
+		m.noteArrival(e)
 	}
 	switch {
 	case e.Kind == manuscriptlog.Cut && m.isWriter():
@@ -189,7 +204,7 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 		defer done()
 	}
 	if answer.ByLog && exact && next.Ledger.Checkpoint <= old.Index {
-		err = m.state.Doc.Batch(func() error { return archive.Each(old.Index, archive.Last(), m.apply) })
+		err = m.takeEntries(func() error { return archive.Each(old.Index, archive.Last(), m.apply) })
 	} else {
 		err = m.replace(next, answer, check)
 	}
@@ -279,6 +294,10 @@ func (m *Manuscript) replace(next manuscriptlog.State, answer protocol.Answer, c
 		remade.notice = m.noticeOfLoss(next) // only a reader's outbox fits a log that lacks what it has read
 	}
 
+	mend := func() {}
+	if check.mismatch == fits {
+		mend = m.prepareToMend(answer, check.logged)
+	}
 	first := m.loggedCount() + 1
 	row := m.member(next.Ledger)
 	m.dropLogged(check.logged, func(i int) uint32 { return next.Ledger.WindowOf(row, first+uint64(i)) })
@@ -288,6 +307,7 @@ func (m *Manuscript) replace(next manuscriptlog.State, answer protocol.Answer, c
 	if check.mismatch != fits {
 		m.swapOutbox(remade, check)
 	}
+	mend()
 	m.tell(remade.notice)
 	return nil
 }

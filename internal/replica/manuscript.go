@@ -7,6 +7,7 @@
 //	manuscript.go    editing, and what the host can ask
 //	outbox.go        the items that the log does not have yet
 //	whole.go         those that are logged all or none
+//	ties.go          moving words that have landed in a co-editor's new block
 //	conversation.go  the phases of talking to the owner
 //	catchup.go       taking entries and answers
 //	offer.go         giving the state back to a service that has been restored
@@ -64,6 +65,7 @@ type Options struct {
 	// unsent edits are merged with those exactly, or else by the fallback.
 	CatchingUp func(exactly bool) (done func())
 
+	OnMended   func([]text.Edit) // each action by which the laptop itself mends a tie; see ties.go
 	OnNotice   func(Notice)
 	OnPresence func(protocol.Presence)
 	OnEntry    func(index uint64, e *manuscriptlog.Entry) // each entry received; a snapshot skips some
@@ -141,8 +143,9 @@ type Manuscript struct {
 
 	needsGrant bool // even a blank manuscript takes no edit without a grant; see TryWriting
 
-	outbox outbox
-	disk   disk
+	outbox   outbox
+	arrivals arrivals
+	disk     disk
 	conversation
 }
 

@@ -1,5 +1,7 @@
 # BE4 (partly open): some ties at a paragraph's end are not mended
 
+Guards and swaps have since been replaced: see [mending ties by a move](../mending-ties.md), which also says what is still open.
+
 **Found by** somebody attacking the fix for KN10.
 
 **How it showed.** As [KN10](KN10-typing-at-a-paragraphs-end.md): words that are typed at a paragraph's end follow a co-editor's new

@@ -13,7 +13,7 @@ import { TextAlign } from "@tiptap/extension-text-align";
 import { StarterKit } from "@tiptap/starter-kit";
 import type { Manuscript } from "../src/browser.js";
 import { isSafeLink } from "../src/prosemirror/index.js";
-import { ParagraphEnds, starterKit, Suggestions } from "../src/tiptap.js";
+import { starterKit, Suggestions } from "../src/tiptap.js";
 import { Footnote, FootnoteReference } from "./footnotes.js";
 import { StoredImage } from "./images.js";
 
@@ -162,6 +162,6 @@ export function content(manuscript?: Manuscript): Extensions {
     ...[ListItem, TaskItem.configure({ nested: true })].map((item) => item.extend({ content: "block+" })),
     ...[Table, TableRow, withCheckedWidths(TableCell), withCheckedWidths(TableHeader)],
     ...[StoredImage.configure({ manuscript }), Mention, FootnoteReference, Footnote.configure({ manuscript })],
-    ...[Suggestions, ParagraphEnds],
+    Suggestions,
   ];
 }

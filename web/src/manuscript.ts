@@ -168,8 +168,7 @@ export class Manuscript {
   /**
    * Applies a patch. It shows at once, and the promise resolves when it is on this laptop's disk.
    * With `group` set, it is undone together with the edit before it, and with `undoable: false`, never. `types`
-   * declares types of mark, as the option of `connect` does. `mendTies` does for this manuscript, from now on, what
-   * `paragraphEndsPlugin` describes.
+   * declares types of mark, as the option of `connect` does.
    */
   edit(
     patch: Delta,
@@ -177,16 +176,11 @@ export class Manuscript {
       group = false,
       undoable = true,
       types,
-      // Off by default; `paragraphEndsPlugin` says what it gains, why it is off and when to turn it on.
-      mendTies,
-    }: { group?: boolean; mendTies?: boolean; undoable?: boolean; types?: Record<string, MarkType> } = {},
+    }: { group?: boolean; undoable?: boolean; types?: Record<string, MarkType> } = {},
   ): Promise<void> {
     patch = normalize(patch, this.length);
     if (patch.length === 0) return Promise.resolve();
-    return this.#submit(
-      { op: "edit", ...this.#header(), patch, group, irreversible: !undoable, types, mendTies },
-      patch,
-    );
+    return this.#submit({ op: "edit", ...this.#header(), patch, group, irreversible: !undoable, types }, patch);
   }
 
   /** Inserts text with exactly the given format. */

@@ -15,7 +15,6 @@ export type Request =
       session: string;
       seen: number;
       patch: Delta;
-      mendTies?: boolean;
       group: boolean;
       irreversible: boolean;
       types?: Record<string, MarkType>;

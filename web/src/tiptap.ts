@@ -10,7 +10,7 @@ import { commands, Extension, getMarkType, Mark } from "@tiptap/core";
 import { AddMarkStep, RemoveMarkStep } from "prosemirror-transform";
 import type { Manuscript } from "./manuscript.js";
 import { admitAnnotations } from "./prosemirror/annotations.js";
-import { load, longTextPlugin, paragraphEndsPlugin, redo, stetPlugin, undo } from "./prosemirror/index.js";
+import { load, longTextPlugin, redo, stetPlugin, undo } from "./prosemirror/index.js";
 import {
   suggestionAttributes,
   suggestionMarks,
@@ -117,12 +117,6 @@ export const Suggestions = Extension.create<{ types: string[] }>({
       ({ state, dispatch }) =>
         suggestAs(author)(state, dispatch),
   }),
-});
-
-/** Keeps typing at a paragraph's end out of a co-editor's new paragraph. See `paragraphEndsPlugin`. */
-export const ParagraphEnds = Extension.create({
-  name: "stetParagraphEnds",
-  addProseMirrorPlugins: () => [paragraphEndsPlugin()],
 });
 
 /**

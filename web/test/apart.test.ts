@@ -9,7 +9,6 @@ import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index
 import { sweep } from "../src/suggestions/sweep.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { installDOM } from "./schemas.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
@@ -165,32 +164,27 @@ test("a laptop that has returned, and cannot send its edits yet, keeps dropped t
 });
 
 // Both laptops send at the same moment. paragraph-ends.test.ts has them return one after the other.
-knownBug.sometimes(
-  "BE4",
-  "",
-  "typing at a paragraph's end stays there while a co-editor starts a new one",
-  async () => {
-    for (const swapped of [false, true]) {
-      // The result depends on which of the two ranks higher, so each takes both parts.
-      const [a, b] = await openBoth("tie", swapped ? [] : [{ insert: "\nOne\nTwo" }]);
-      const [typist, splitter] = (swapped ? [b, a] : [a, b]).map(editorOf);
-      await sleep(0);
-      const word = swapped ? "Two" : "One";
-      const endOfWord = ({ state }: Editor) => {
-        let end = 0;
-        state.doc.descendants((node, at) => void (node.text === word && (end = at + word.length)));
-        return end;
-      };
-      ann.network.online = ben.network.online = false;
-      typist.chain().setTextSelection(endOfWord(typist)).insertContent("ANN").run();
-      splitter.chain().setTextSelection(endOfWord(splitter)).splitBlock().insertContent("BEN").run();
-      await meet(a, b);
-      const blocks = blocksOf(typist);
-      for (const editor of [typist, splitter]) editor.destroy();
-      assert.ok(blocks.includes(`paragraph(${word}ANN)`), `it reads ${blocks.join(" ")}`);
-    }
-  },
-);
+test("typing at a paragraph's end stays there while a co-editor starts a new one", async () => {
+  for (const swapped of [false, true]) {
+    // The result depends on which of the two ranks higher, so each takes both parts.
+    const [a, b] = await openBoth("tie", swapped ? [] : [{ insert: "\nOne\nTwo" }]);
+    const [typist, splitter] = (swapped ? [b, a] : [a, b]).map(editorOf);
+    await sleep(0);
+    const word = swapped ? "Two" : "One";
+    const endOfWord = ({ state }: Editor) => {
+      let end = 0;
+      state.doc.descendants((node, at) => void (node.text === word && (end = at + word.length)));
+      return end;
+    };
+    ann.network.online = ben.network.online = false;
+    typist.chain().setTextSelection(endOfWord(typist)).insertContent("ANN").run();
+    splitter.chain().setTextSelection(endOfWord(splitter)).splitBlock().insertContent("BEN").run();
+    await meet(a, b);
+    const blocks = blocksOf(typist);
+    for (const editor of [typist, splitter]) editor.destroy();
+    assert.ok(blocks.includes(`paragraph(${word}ANN)`), `it reads ${blocks.join(" ")}`);
+  }
+});
 
 test("a heading whose deletion one person accepts and another rejects is still a heading", async () => {
   const heading = { insert: "\n", attributes: { block: "heading" } };

@@ -8,7 +8,7 @@ import { StarterKit } from "@tiptap/starter-kit";
 import { content } from "../editor/content.js";
 import { addFootnote } from "../editor/footnotes.js";
 import type * as Package from "../src/node.js";
-import { ParagraphEnds, starterKit, StetExtension } from "../src/tiptap.js";
+import { starterKit, StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server } from "./harness.js";
 import { knownBug } from "./known-bug.js";
 import { seeds } from "./random.js";
@@ -49,7 +49,7 @@ class Writer {
     this.stet = this.#connect();
   }
 
-  /** Resolves once the laptop has noticed. What it sent before then may be on its way, and is never moved. */
+  /** Resolves once the laptop has noticed. */
   async goOffline() {
     this.network.online = false;
     await eventually(() => assert.equal(this.doc.status.state, "offline"));
@@ -86,9 +86,10 @@ async function begin(name: string, text: string, extensions = content()) {
   await meet();
 }
 
+// Words that are moved must take their writer's caret along, which the binding does not do yet.
 knownBug.sometimes(
   "BE4",
-  "",
+  "XYZd",
   "typing at a paragraph's end stays there, whoever was offline, across cuts, and undo takes back one's own",
   async () => {
     for (const seed of seeds(12)) {
@@ -154,13 +155,10 @@ async function assertStaysInEachPart(title: string, meanwhile: (late: Writer) =>
   assert.deepEqual(new Set(texts), new Set(["\nOneabc\nXYZ\nTwo"]));
 }
 
-knownBug.sometimes("BE4", "", "it stays there when the manuscript is closed", () =>
-  assertStaysInEachPart("closed", (late) => late.close()),
-);
+test("it stays there when the manuscript is closed", () => assertStaysInEachPart("closed", (late) => late.close()));
 
-knownBug.sometimes("BE4", "", "it stays there when the laptop has restarted", () =>
-  assertStaysInEachPart("restarted", (late) => late.restart()),
-);
+test("it stays there when the laptop has restarted", () =>
+  assertStaysInEachPart("restarted", (late) => late.restart()));
 
 async function assertStaysWhenSentInVain(name: string, meanwhile = async () => {}) {
   const [ann, ben] = writers;
@@ -182,41 +180,53 @@ async function assertStaysWhenSentInVain(name: string, meanwhile = async () => {
   assert.equal(text, "\nOneab\nXYZ\nTwo");
 }
 
-knownBug.sometimes("BE4", "", "it stays there when it was sent just as the network went silent", () =>
-  assertStaysWhenSentInVain("sent"),
-);
+test("it stays there when it was sent just as the network went silent", () => assertStaysWhenSentInVain("sent"));
 
-knownBug.sometimes("BE4", "XYZb", "it stays there when it was sent in vain, and the server has restarted since", () =>
-  assertStaysWhenSentInVain("sent before a restart", () => server.kill().then(async () => void (await server.start()))),
-);
+test("it stays there when it was sent in vain, and the server has restarted since", () =>
+  assertStaysWhenSentInVain("sent before a restart", () =>
+    server.kill().then(async () => void (await server.start())),
+  ));
 
-knownBug.sometimes(
-  "BE4",
-  "",
-  "it stays there when both are online, and press their keys at the same moment",
-  async () => {
-    for (const [i, [typist, splitter]] of [writers, writers.toReversed()].entries()) {
-      await begin(`online ${i}`, "\nOne\nTwo");
-      for (const writer of writers) writer.goToEndOf(0);
-      const release = writers.map(({ network }) => network.hold());
-      typist.press("a");
-      splitter.press("\n");
-      await eventually(() => assert.ok(writers.every(({ doc }) => doc.status.state !== "writing")));
-      for (const go of release) go();
-      await eventually(() => assert.equal(typist.doc.length, "\nOnea\n\nTwo".length));
-      await meet();
-      const text = typist.doc.text();
-      for (const writer of writers) await writer.close();
-      assert.equal(text, "\nOnea\n\nTwo");
-    }
-  },
-);
+test("it stays there when both are online, and press their keys at the same moment", async () => {
+  for (const [i, [typist, splitter]] of [writers, writers.toReversed()].entries()) {
+    await begin(`online ${i}`, "\nOne\nTwo");
+    for (const writer of writers) writer.goToEndOf(0);
+    const release = writers.map(({ network }) => network.hold());
+    typist.press("a");
+    splitter.press("\n");
+    await eventually(() => assert.ok(writers.every(({ doc }) => doc.status.state !== "writing")));
+    for (const go of release) go();
+    await eventually(() => assert.equal(typist.doc.length, "\nOnea\n\nTwo".length));
+    await meet();
+    const text = typist.doc.text();
+    for (const writer of writers) await writer.close();
+    assert.equal(text, "\nOnea\n\nTwo");
+  }
+});
 
-test("words that lose a tie to a new footnote stay in the body", async () => {
+test("a returning writer is told of the blocks that tied with their words", async () => {
+  for (const [i, [late, early]] of [writers, writers.toReversed()].entries()) {
+    await begin(`told ${i}`, "\nOne\nTwo");
+    await late.doc.away();
+    await late.goOffline();
+    await cutWithout(late);
+    await late.doc.insert("\nOne".length, " and on");
+    await early.doc.insert("\nOne".length, "\nA new chapter");
+    await early.doc.saved();
+    await meet();
+    const [text, { changes }] = [late.doc.text(), await late.doc.away()];
+    for (const writer of writers) await writer.close();
+    assert.equal(text, "\nOne and on\nA new chapter\nTwo");
+    const added = changes.flatMap(({ parts }) => parts).filter(({ kind }) => kind === "added");
+    assert.match(added.map(({ text }) => text).join(), /A new chapter/);
+  }
+});
+
+test("words that lose a tie to a new footnote stay in their paragraph", async () => {
   const [ann, ben] = writers;
   await begin("footnote", "\nOne\nTwo");
   await ben.goOffline();
-  await ben.doc.insert("\nOne".length, "abc"); // not through his editor, which would mend the tie
+  await ben.doc.insert("\nOne".length, "abc");
   await cutWithout(ben);
   ann.editor.commands.setTextSelection(2);
   addFootnote(ann.editor);
@@ -224,7 +234,7 @@ test("words that lose a tie to a new footnote stay in the body", async () => {
   await meet();
   const blocks = ann.editor.state.doc.children.map((node) => `${node.type.name}(${node.textContent})`);
   for (const writer of writers) await writer.close();
-  assert.deepEqual(blocks, ["paragraph(One)", "footnote(N)", "paragraph(abc)", "paragraph(Two)"]);
+  assert.deepEqual(blocks, ["paragraph(Oneabc)", "footnote(N)", "paragraph(Two)"]);
 });
 
 test("a paragraph that is started before a co-editor's words on purpose stays before them", async () => {
@@ -301,7 +311,7 @@ test("a comment and a deletion hold, if both left while the paragraph's writer w
   await assertAnnotated(ann);
 });
 
-knownBug.sometimes("BE4", "", "both may type on while the later laptop is still sending", async () => {
+test("both may type on while the later laptop is still sending", async () => {
   const [ann, ben] = await tie("typing on");
   await returnSlowly(ben, ann);
   ben.press("!");
@@ -320,20 +330,15 @@ test("a comment and a deletion hold, if their writer left as soon as the paragra
   await assertAnnotated(ann);
 });
 
-knownBug.sometimes(
-  "BE4",
-  "",
-  "typing at a paragraph's end stays there in any editor that has ParagraphEnds",
-  async () => {
-    const [ann] = await tie("plain", [StarterKit.configure(starterKit), ParagraphEnds]);
-    await meet();
-    const text = start(ann);
-    for (const writer of writers) await writer.close();
-    assert.equal(text, "\nOneabc\nXYZ");
-  },
-);
+test("typing at a paragraph's end stays there in any editor", async () => {
+  const [ann] = await tie("plain", [StarterKit.configure(starterKit)]);
+  await meet();
+  const text = start(ann);
+  for (const writer of writers) await writer.close();
+  assert.equal(text, "\nOneabc\nXYZ");
+});
 
-knownBug("BE4", "XYZabc", "typing at a paragraph's end stays there in an editor without ParagraphEnds", async () => {
+test("it stays there when the words are the later, in any editor", async () => {
   const [ann, ben] = writers;
   await begin("without", "\nOne\nTwo", [StarterKit.configure(starterKit)]);
   await ben.goOffline();

@@ -187,6 +187,7 @@ func (d *docCopy) hooks() client.Hooks {
 		},
 	}
 	log := inside.Hooks{
+		Mended: func(edits []text.Edit) { d.noteAction(edits, time.Now()) },
 		Logged: func(e *text.Edit, window uint32) {
 			d.note(event{Is: logged, Time: time.Now().UnixMilli(), IDs: []replay.Stamp{stampOf(e.Stamp)}, Window: window})
 		},

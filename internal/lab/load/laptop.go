@@ -378,6 +378,7 @@ func (s *seat) hooks() client.Hooks {
 		Opened: func(c *replica.Manuscript) { s.core, s.typist.cursor = c, nil; s.doc.reached(s, false, false) },
 		Entry:  func(index uint64, e *manuscriptlog.Entry) { s.doc.received(s, index, e) },
 		Logged: func(e *text.Edit, window uint32) { s.doc.logged(e, window) },
+		Mended: func(edits []text.Edit) { s.edits += len(edits); s.doc.made(s, edits, unmeasured) },
 	})
 	return h
 }

@@ -317,7 +317,7 @@ func (w *world) settle() error {
 		w.checkNotices()
 		w.checkProgress()
 		if round > 0 {
-			w.fail(w.cut())
+			w.fail(w.service.Cut())
 		}
 		if round == 1 && slices.ContainsFunc(w.log, func(l loggedLine) bool { return l.Op == "hide" }) {
 			rounds += 3 // of grace

@@ -68,12 +68,6 @@ func (m *manuscript) logged(index uint64, e *manuscriptlog.Entry) {
 	}
 }
 
-// cut takes a cut, long enough after the last for it to count towards the closing of hidden text.
-func (m *manuscript) cut() error {
-	m.service.Now += 300
-	return m.service.Cut()
-}
-
 // state returns what the service's stored bytes amount to.
 func (m *manuscript) state() (manuscriptlog.State, error) {
 	archive, err := m.service.Archive()
@@ -122,6 +116,7 @@ type progress struct {
 func (m *manuscript) add(name string) (*laptop, error) {
 	l := &laptop{name: name}
 	l.options = replica.Options{Name: name, Random: m.random, OnNotice: func(n replica.Notice) { l.notices = append(l.notices, n) }}
+	l.options.OnMended = func(edits []text.Edit) { l.made += len(edits) }
 	m.laptops[name], m.order = l, append(m.order, l)
 	return l, l.start()
 }

@@ -43,7 +43,7 @@ func (p *Player) Do(s script.Step) error {
 	}
 	switch s.Op {
 	case script.Cut:
-		err = m.cut()
+		err = m.service.Cut()
 	case script.Stats:
 		err = p.stats(m)
 	default:

@@ -39,7 +39,7 @@ func (a *author) startMoving() {
 		a.moves = append(a.moves, some...)
 	}
 	a.length += 4
-	a.earlyCuts = a.oneIn(3)
+	a.earlyCuts, a.breaks = a.oneIn(3), a.oneIn(2)
 	if a.oneIn(2) { // so that hidden text closes while a laptop is away
 		a.cutEvery, a.absence = 1+a.IntN(2), 10+a.IntN(30)
 	}
@@ -69,7 +69,7 @@ func (a *author) forgeMove(name func() string) []any {
 
 var rareInMoving = []string{
 	lettersRescued, undosAfterCuts, pastesAfterCuts, movesInPieces, movesReleasing, cyclesWritten, hidesListing, verdictsKeeping,
-	lateKeeps, aliasesUsed,
+	lateKeeps, aliasesUsed, earlyCuts, tiesMended,
 }
 
 func TestRandomMovesReadAsTheReplay(t *testing.T) {

@@ -25,6 +25,9 @@ var (
 )
 
 func init() {
+	// Off by default, as the other policies show whether an edit depends on what cuts have kept. With it, a long run plays
+	// about three times as many histories. See journal/attacking-moves.md.
+	flag.BoolFunc("pinned", "play under the pinned policy only", func(string) error { policies = policies[:1]; return nil })
 	// Off by default; manuscriptlog.ForgetSoon says why, and when to turn it on.
 	flag.BoolFunc("aged", "have ledgers forget terms and laptops almost at once", func(string) error { manuscriptlog.ForgetSoon(); return nil })
 }
@@ -51,6 +54,7 @@ type author struct {
 
 	moves     []string // the ways in which its writers rearrange text, if they do
 	earlyCuts bool
+	breaks    bool // they type line breaks, and so have ties to mend
 }
 
 // newAuthor draws the kinds of trouble that one history will have.
@@ -166,8 +170,11 @@ func (a *author) text() string {
 			letters = append(letters, pick(a, 'Ā', '一', '𠀀')+rune(a.letters))
 		}
 	}
-	if a.disastrous && a.oneIn(2) {
+	if (a.disastrous || a.breaks) && a.oneIn(2) {
 		letters = append(letters, '\n') // the fallback compares paragraphs
+	}
+	if a.breaks && a.oneIn(2) {
+		slices.Reverse(letters)
 	}
 	return string(letters)
 }
@@ -306,10 +313,21 @@ func underEveryPolicy(steps []step, first *world) error {
 		}
 		// A laptop whose grant is voided starts a new writer, and a policy that keeps more cuts voids fewer.
 		if !w.disaster && !first.disaster && first.seen[voidedGrants] == 0 && !reflect.DeepEqual(w.log, first.log) {
-			return fmt.Errorf("the same steps make other edits under the %v policy than under %v", policy, first.policy)
+			return fmt.Errorf("the same steps make other edits under the %v policy than under %v:\n%s", policy, first.policy, firstDifference(w.log, first.log))
 		}
 	}
 	return nil
+}
+
+func firstDifference(a, b []loggedLine) string {
+	var out strings.Builder
+	for i := range min(len(a), len(b)) {
+		if !reflect.DeepEqual(a[i], b[i]) {
+			check(errors.Join(a[i].Write(&out), b[i].Write(&out)))
+			break
+		}
+	}
+	return out.String()
 }
 
 // shrink removes steps, and shortens what they type, for as long as the history still fails.

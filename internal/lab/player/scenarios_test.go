@@ -51,7 +51,7 @@ var scenarios = []struct{ name, start, ann, ben, want string }{
 	{"delete, three cuts, undo", "The fee is 100 now. ", `hide "The fee is 100 now. "; cuts 3 ann; unhide`, `replace "100" 250`, "The fee is 250 now. "},
 	{"an ending is cut, a paragraph is moved there, undo", "¶a end¶b¶c", `hide " end"; move ¶c a; unhide`, `read`, "¶a end¶c¶b"},
 
-	{"typing at the destination ties", "¶a¶b¶c", `move ¶c a`, `insert a X`, "¶a¶cX¶b"},
+	{"typing at the destination ties, and is mended", "¶a¶b¶c", `move ¶c a`, `insert a X`, "¶aX¶c¶b"},
 	{"a tie moves with its chapter", "¶I¶a¶b¶II¶c", `move ¶c a; move ¶I¶a¶c¶b II`, `insert a X`, "¶II¶I¶aX¶c¶b"},
 
 	// A small deletion inside a moved passage must stand, and so these three are not what both writers would want.
@@ -91,6 +91,8 @@ var verdictScenarios = []struct{ name, start, steps, want, lateSteps, lateWant s
 	{name: "an undo meets an offline keep", start: "is [-not -]so", want: "is not so",
 		steps: `cy: reject; ben: accept; cuts N ann ben; ben: unhide`, lateSteps: `ben: insert "is " "not "`, lateWant: "is not not so"},
 	{name: "an undo with all online", start: "is [-not -]so", want: "is [-not -]so", steps: `ben: accept; cuts N3 ann ben cy; ben: unhide`},
+	{name: "early cuts do not shorten the time for an undo", start: "is [-not -]so", want: "is [-not -]so",
+		steps: `ben: accept; cuts 1 ann ben cy; cut early; ben: sync; cut early; ben: sync; cut early; ben: sync; cut early; ben: sync; ben: unhide`},
 	{name: "a word is typed in a dropped passage, and taken out again", start: "was [-not at all -]guilty", want: "was [-not at all -]guilty",
 		steps: `ann: accept; ben: type "not " "really "; cuts N ann cy; cuts N ann ben cy; cy: delete "really "`},
 	{name: "an import drops what somebody offline keeps", start: "is [-not -]so very", want: "is not so",

@@ -173,9 +173,9 @@ func (w *world) serviceStep(s step) (err error) {
 	switch s.op {
 	case "cut":
 		if s.word(0) == "early" {
-			return w.service.Cut()
+			return w.service.CutNow()
 		}
-		return w.cut()
+		return w.service.Cut()
 	case "stats":
 		_, err = w.checkService()
 	case "ledger":
@@ -281,6 +281,7 @@ func (w *world) device(s step) *device {
 	l.options.OnEntry = func(_ uint64, e *manuscriptlog.Entry) {
 		w.seen.note(cutWithUnsent, e.Kind == manuscriptlog.Cut && d.Status().Following && d.Doc().Unsent() > 0)
 	}
+	l.options.OnMended = func(edits []text.Edit) { w.noteMended(d, edits) }
 	l.options.CatchingUp = func(exactly bool) func() { return w.watchFallback(d, exactly) }
 	w.fail(cmp.Or(err, w.boot(d)))
 	if s.op == "create" {

@@ -60,6 +60,11 @@ func (c *book) made(edits []text.Edit, deleted []string) {
 	}
 }
 
+func (c *book) mended(edits []text.Edit) {
+	c.laptop.w.count(c.laptop.machine, "a tie is mended")
+	c.made(edits, nil)
+}
+
 func (c *book) notice(n replica.Notice) {
 	w := c.laptop.w
 	switch n.Kind {

@@ -82,7 +82,7 @@ func (l *laptop) start() {
 
 func (c *book) open() {
 	l := c.laptop
-	o := replica.Options{Name: l.name, ReadOnly: l.reader, OnNotice: c.notice, Cutting: c.cutting}
+	o := replica.Options{Name: l.name, ReadOnly: l.reader, OnNotice: c.notice, OnMended: c.mended, Cutting: c.cutting}
 	core, err := l.replica.Open(c.history.name, c.stored(), o)
 	if err != nil {
 		l.w.fail("%v cannot be opened: %v", c, err)

@@ -49,8 +49,6 @@ export interface State {
 
 export const key = new PluginKey<State>("stet");
 
-export const paragraphEndsKey = new PluginKey("stet-paragraph-ends");
-
 /** Reports whether a transaction shows a change of the manuscript's, rather than one made in this editor. */
 export const isRemote = (tr: Transaction): boolean => tr.getMeta(key) !== undefined;
 
@@ -307,12 +305,11 @@ export class Binding {
     this.#lastEdit = { time: typing ? Date.now() : 0, end };
 
     const [manuscript, unshown] = [this.#manuscript, this.#unshown];
-    const mendTies = paragraphEndsKey.get(this.#view.state) !== undefined;
     this.#sending = true;
     try {
       if (unshown.length === 0 && this.#layout!.reading.hidden.hasLapsed && manuscript.editable)
         clearLapsed(manuscript);
-      void manuscript.edit(transform(unshown, patch, false), { group, types: this.#codec.behaviours, mendTies });
+      void manuscript.edit(transform(unshown, patch, false), { group, types: this.#codec.behaviours });
     } finally {
       this.#sending = false;
     }

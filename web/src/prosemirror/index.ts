@@ -12,7 +12,7 @@ import { Plugin, type Command, type EditorState, type Transaction } from "prosem
 import { AddMarkStep, RemoveMarkStep, type Step } from "prosemirror-transform";
 import { DecorationSet, type EditorView } from "prosemirror-view";
 import type { Manuscript } from "../manuscript.js";
-import { Binding, bindings, isRemote, key, paragraphEndsKey, type State } from "./binding.js";
+import { Binding, bindings, isRemote, key, type State } from "./binding.js";
 import { shortcutLetter } from "./keys.js";
 import { storedMarkName } from "./names.js";
 import { keepingLineBreaks, lostInPaste } from "./paste.js";
@@ -113,16 +113,6 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
     view: (view) => Binding.start(view, manuscript),
   });
 }
-
-/**
- * Keeps words that are typed at a paragraph's end there, when a co-editor starts a new paragraph at the same place. The
- * laptop that syncs later moves its own text before that is saved, so the log then has it after edits that were made later.
- *
- * That change of order is why it is off unless you add it: as the default, it failed the audit on one reading of 7,341.
- * Add it to an editor in which people write together. The gain was not measured; a move took 20 to 130 ms in a
- * full-size book. See journal/bugs/KN10-typing-at-a-paragraphs-end.md and journal/bugs/BE4-ties-that-are-not-mended.md.
- */
-export const paragraphEndsPlugin = (): Plugin => new Plugin({ key: paragraphEndsKey });
 
 /** Fills a new view now. Otherwise that happens in a microtask, and replaces whatever was put in the view before then. */
 export const load = (view: EditorView): void => bindings.get(view)?.load();

@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// Ann types "ANN" at the end of "One" while Ben presses Enter there and types "BEN". Both insert after the same character,
+// so their stamps decide, and the text may read "One¶BENANN". No choice of neighbour avoids that tie.
+//
+// Exactly one of the two laptops reads the other's text while its own is still in its outbox: the later in the log. So it
+// knows that neither saw the other, and it moves the words: "OneANN¶BEN". Only words move, and only towards the start. Whatever
+// anybody has done to them goes along, and if two laptops move the same words, one of the moves holds.
+//
+// A tie stays if the later laptop may not edit, or learns that its text is logged only from a snapshot, which has no order.
+// journal/mending-ties.md has the figures.
+
+// marker starts a block.
+const marker = '\n'
+
+// arrivals is the text that a laptop has read in the log since it last looked for ties, if it had edits of its own to send.
+type arrivals struct {
+	cut      uint32
+	inserted []text.Span
+	first    map[writerUnderCut]uint32 // the tick at which each writer's text starts
+}
+
+type writerUnderCut struct {
+	replica uint64
+	cut     uint32
+}
+
+// insertedBy adds the characters or the slot that an edit inserts.
+func insertedBy(e *text.Edit, spans []text.Span) []text.Span {
+	if e.Kind != text.Insert && e.Kind != text.Move {
+		return spans
+	}
+	return append(spans, text.Span{From: text.Name{Stamp: e.Stamp}, Len: e.Ticks()})
+}
+
+// noteArrival is given a co-editor's entry.
+func (m *Manuscript) noteArrival(e *manuscriptlog.Entry) {
+	a := &m.arrivals
+	for i := 0; i < len(e.Edits) && m.outbox.edits > 0; i++ {
+		if a.first == nil {
+			a.cut, a.first = m.state.Doc.Cut(), map[writerUnderCut]uint32{}
+		}
+		s := e.Edits[i].Stamp
+		if w := (writerUnderCut{s.Replica, s.Cut}); a.first[w] == 0 {
+			a.first[w] = s.Tick
+		}
+		a.inserted = insertedBy(&e.Edits[i], a.inserted)
+	}
+}
+
+// mendArrivals mends the ties with all that noteArrival has been given.
+func (m *Manuscript) mendArrivals() {
+	a := m.arrivals
+	m.arrivals = arrivals{}
+	m.mendTies(m.state.Doc, text.Arrival{Cut: a.cut, IsNew: func(s text.Stamp) bool {
+		first := a.first[writerUnderCut{s.Replica, s.Cut}]
+		return first != 0 && s.Tick >= first
+	}}, a.inserted)
+}
+
+// prepareToMend is given an answer that will replace the text, and has so many of the outbox's items. It returns what to do
+// once it has.
+func (m *Manuscript) prepareToMend(answer protocol.Answer, logged int) (mend func()) {
+	var inserted []text.Span
+	for i := range m.outbox.items {
+		if it := &m.outbox.items[i]; it.kind == manuscriptlog.Edits {
+			inserted = insertedBy(&it.edit, inserted)
+		}
+	}
+	if len(inserted) == 0 {
+		return func() {}
+	}
+	arrival, earlier := m.state.Doc.NextArrival(), m.beforeOwnEdits(answer, logged)
+	return func() {
+		// The laptop can write under the cut that it holds, and under the newest.
+		if earlier != nil && (earlier.Cut() == m.heldCut || earlier.Cut() == m.state.Doc.Cut()) {
+			m.mendTies(earlier, arrival, inserted)
+		}
+		m.mendTies(m.state.Doc, arrival, inserted)
+	}
+}
+
+// beforeOwnEdits returns what the laptop would have shown just before the first of its own edits among an answer's entries,
+// had it been following. It returns nil if there is none.
+func (m *Manuscript) beforeOwnEdits(answer protocol.Answer, logged int) *text.Doc {
+	writers := map[uint64]bool{}
+	for i := range m.outbox.items[:logged] {
+		writers[m.outbox.items[i].replica] = true
+	}
+	archive, read := answer.Archive, m.state.Ledger.Index
+	last, found := min(max(read, archive.Base), archive.Last()), false
+	_ = archive.Each(last, archive.Last(), func(e *manuscriptlog.Entry) error { // they have been read once already
+		if found = found || e.Kind == manuscriptlog.Edits && writers[e.Replica]; !found {
+			last++
+		}
+		return nil
+	})
+	if !found {
+		return nil
+	}
+	var state manuscriptlog.State
+	var err error
+	if answer.ByLog {
+		state = manuscriptlog.State{Ledger: m.state.Ledger.Clone(), Doc: m.state.Doc.Logged()}
+		err = state.Doc.Batch(func() error { return archive.Each(read, last, state.Apply) })
+	} else {
+		state, err = archive.At(last)
+	}
+	if err != nil {
+		return nil
+	}
+	if n := m.member(state.Ledger).Count - m.loggedCount(); n > uint64(logged) || overlay(state.Doc, m.outbox.items[n:]) != nil {
+		return nil // the log has come to these items by another way, through a recovery
+	}
+	return state.Doc
+}
+
+// mendTies moves words out of the blocks that they have landed in, until no crossing with some inserted text has any.
+// Each move takes words past a marker and changes nothing else, so that comes to an end.
+func (m *Manuscript) mendTies(doc *text.Doc, a text.Arrival, inserted []text.Span) {
+	for again := len(inserted) > 0 && m.CanEdit() && !m.commentOnly; again; {
+		again = false
+		settled := 0 // a move leaves the positions from here on as they were
+		for _, c := range doc.Crossings(a, inserted) {
+			at, n, to := 0, 0, 0
+			if c.From >= settled {
+				at, n, to = strayWords(doc, c)
+			}
+			if n == 0 {
+				continue
+			}
+			move := m.shift(doc, at, n, to)
+			if move == nil {
+				return // a tie does no other harm
+			}
+			inserted, again, settled = insertedBy(move, inserted), true, at+n
+		}
+	}
+}
+
+// shift moves words in the laptop's text, or in an earlier state of that, as an action of its own. It returns the last edit.
+func (m *Manuscript) shift(doc *text.Doc, at, n, to int) *text.Edit {
+	edits, _ := doc.Shift(text.Author{Replica: m.replica}, at, n, to)
+	for i := 0; i < len(edits) && doc != m.state.Doc; i++ {
+		if m.state.Doc.Overlay(edits[i]) != nil {
+			edits = edits[:i]
+		}
+	}
+	if len(edits) == 0 {
+		return nil
+	}
+	if doc.Cut() != m.heldCut {
+		m.confirm()
+	}
+	m.made++
+	m.queueEdits(edits, m.made)
+	if m.options.OnMended != nil {
+		m.options.OnMended(edits)
+	}
+	return &edits[len(edits)-1]
+}
+
+// strayWords returns the first words in a crossing that were meant for the end of the block in which it starts, and that end.
+// They start a turn, after a marker. If the crossing does not end its block, it is no such tie. Nor is it if it starts its
+// block with words, since both sides may then have written whole lines.
+func strayWords(doc *text.Doc, c text.Crossing) (at, n, to int) {
+	isEdge := func(pos int) bool { return pos < 0 || pos >= doc.Len() || doc.Range(pos, 1).Text() == string(marker) }
+	if !isEdge(c.Ends[len(c.Ends)-1]) || isEdge(c.From-1) && !isEdge(c.From) {
+		return 0, 0, 0
+	}
+	at, to = c.From, -1
+	for _, end := range c.Ends {
+		words := slices.Index(lettersOf(doc, at, end), marker)
+		switch {
+		case to >= 0 && words < 0:
+			return at, end - at, to
+		case to >= 0 && words > 0:
+			return at, words, to
+		case to < 0 && words >= 0:
+			to = at + words
+		}
+		at = end
+	}
+	return 0, 0, 0
+}
+
+func lettersOf(doc *text.Doc, from, to int) []rune { return []rune(doc.Slice(from, to).Text()) }

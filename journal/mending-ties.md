@@ -1,0 +1,49 @@
+# Mending ties by a move
+
+## The problem
+
+Ann types at the end of "One" while Ben presses Enter there and types. Both insert after the same character, so their stamps decide, and half of
+the time her words end his paragraph ([KN10](bugs/KN10-typing-at-a-paragraphs-end.md)).
+
+Release 1.1 had the later laptop take its passage out of its outbox and type it again elsewhere: a *swap*. That is safe only for edits that the log
+will never get, so pushes had *guards*, by which the owner dropped one that a co-editor had overtaken. Together they took about 700 lines in five packages. They were off by default,
+did not run in Go, held back saving, and caused bugs of their own. Two were still open. A restored disk lost the passage (BG2), and a copied one doubled it (BG5),
+because one number in a laptop's stream could stand for two edits. In 5 runs of 10, a swap also emptied the returning writer's report of what had changed.
+
+## The choice
+
+Moving logged text had been tried first, and it [left co-editors' work behind](bugs/BE2-a-move-leaves-an-absent-editors-work-behind.md), since a move was then a copy.
+Now characters keep their identity through a move, so that objection is gone. No edit ever changes, and the owner knows nothing of ties.
+
+Of two concurrent insertions, exactly one laptop reads the other's while its own is in its outbox. It looks after each delivery, and before each of its own
+entries. `text.Doc.Crossings` finds where new text lies beside unsent text, and `internal/replica/ties.go` decides which words to move.
+
+| option | outcome |
+| --- | --- |
+| A rule in the engine: a new block names the character that it goes *before* | In a model it misplaced no word. But it took nine rules in the core, and the marks of late moves stopped at such a block. Not built. |
+| Finding crossings in the plain reading order | Rejected on paper. A moved paragraph then counts as new text, and words that were typed at its end would be moved out of it. So a crossing lies within what one slot holds. |
+| Mending only while the laptop's own edits are unlogged | Built first. It missed a laptop that sends before it reads, as it must when it has an unconfirmed grant. See the middle columns. |
+| Also rebuilding the text as it was just before the laptop's own first entry, when an answer has both that and a cut | **Chosen.** It costs one more rebuilding of the text, only then. |
+
+## Figures
+
+Writers add letters and blocks at the ends of a few blocks, and do nothing else, so ties are as frequent as they can be. A letter is misplaced if it ends
+in another block than the character that it was typed after. Each row has 2,000 histories, and 21,000 to 25,000 letters.
+
+| misplaced letters | two writers: no mending | first version | now | three writers: no mending | first version | now |
+| --- | --: | --: | --: | --: | --: | --: |
+| syncs only | 5,309 | 37 | 37 | 7,923 | 81 | 81 |
+| with cuts | 5,324 | 305 | 25 | 7,948 | 445 | 79 |
+| with laptops that send and hang up | 5,367 | 105 | 105 | 7,933 | 206 | 206 |
+| with cuts and moves of blocks | 5,196 | 410 | 144 | 7,713 | 575 | 250 |
+| with cuts, and laptops that send and hang up | 5,334 | 1,226 | 418 | 7,959 | 1,617 | 608 |
+
+    go test ./internal/lab/player -run WrongBlock -v -ties 2000
+
+## What is left (BE4)
+
+- The later laptop learns that its text is logged only from a snapshot, which has no order. That takes a lost echo and then two cuts. It is most of the last row.
+- The later laptop may not edit: it is leaving, or its token may now only comment.
+- Text that a laptop has read earlier, or has had acknowledged, lies between the two sides, so they make no crossing. That is a guess at the first row, whose cases were not sorted.
+
+A mend costs a slot, which stays for ever. Words that are moved keep any format that they had from the other paragraph's marks, which a swap took off.

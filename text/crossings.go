@@ -1,0 +1,133 @@
+package text
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// An Arrival says which of the log's text has only just come: all that was logged since a cut, but for what was known.
+type Arrival struct {
+	Cut   uint32
+	IsNew func(Stamp) bool // is asked about stamps of that cut or older; of one writer's, it is true of the latest
+}
+
+// NextArrival returns the Arrival of all that the text lacks now. It takes one pass over the runs.
+func (d *Doc) NextArrival() Arrival {
+	known := map[writer]uint32{}
+	for r := range d.all() {
+		if w := (writer{r.stamp.Cut, r.stamp.Replica}); r.born >= int32(d.cut) {
+			known[w] = max(known[w], r.stampAt(r.length-1).Tick)
+		}
+	}
+	return Arrival{d.cut, func(s Stamp) bool { return s.Tick > known[writer{s.Cut, s.Replica}] }}
+}
+
+// A Crossing is a stretch in which text that has just arrived lies beside unsent text, so neither writer had seen the
+// other's. The two take turns: each turn ends at the next of Ends, and the first starts at From.
+type Crossing struct {
+	From int
+	Ends []int
+}
+
+// Crossings returns the crossings that have any of some inserted characters or slots in them, in order of their starts.
+//
+// A crossing lies within what one slot holds, or what none does. A slot there counts as the text that it shows. So words
+// that are typed in a paragraph do not cross the move of that paragraph, but words at its destination do.
+func (d *Doc) Crossings(a Arrival, inserted []Span) (found []Crossing) {
+	d.applyDeferred()
+	c := crossingFinder{Doc: d, arrival: a, met: map[uint32]bool{}}
+	for _, span := range inserted {
+		x, first := d.lookup(span.From, span.Len, span.From.Stamp.Cut)
+		for seg := range x.within(first, span.Len) {
+			for at := range d.locations(seg) {
+				if r := at.run(); !c.met[r.id] && (r.visible() || r.isSlot()) {
+					found = c.around(at, found)
+				}
+			}
+		}
+	}
+	slices.SortFunc(found, func(a, b Crossing) int { return cmp.Compare(a.From, b.From) })
+	return found
+}
+
+type crossingFinder struct {
+	*Doc
+	arrival Arrival
+	met     map[uint32]bool // the runs that are in some stretch already
+}
+
+// A turn is some unsent or new text that one run or one slot shows.
+type turn struct {
+	from, to int
+	unsent   bool
+}
+
+// around adds the crossing that a record is in, if there is one.
+func (c *crossingFinder) around(at location, found []Crossing) []Crossing {
+	level := int32(0)
+	if o := c.arranged(); o != nil {
+		level = o.stretches[at.run().stretch].holder
+	}
+	start := c.position(at)
+	var turns []turn
+	for t, ok := c.turnAt(start, level); ok; t, ok = c.turnAt(t.to, level) {
+		turns = append(turns, t)
+	}
+	if len(turns) == 0 {
+		return found
+	}
+	slices.Reverse(turns)
+	for t, ok := c.turnAt(turns[len(turns)-1].from-1, level); ok; t, ok = c.turnAt(t.from-1, level) {
+		turns = append(turns, t)
+	}
+	slices.Reverse(turns)
+
+	next := Crossing{From: turns[0].from}
+	for i, t := range turns {
+		if i == len(turns)-1 || t.unsent != turns[i+1].unsent {
+			next.Ends = append(next.Ends, t.to)
+		}
+	}
+	if len(next.Ends) > 1 {
+		found = append(found, next)
+	}
+	return found
+}
+
+// turnAt returns the turn at a position, among what the slot with a given stretch holds. There is none if the text there
+// is old, or is not that slot's, or has been met before.
+func (c *crossingFinder) turnAt(pos int, level int32) (t turn, ok bool) {
+	if pos < 0 || pos >= c.Len() {
+		return t, false
+	}
+	at := c.seek(pos)
+	r := at.run()
+	t.from = pos - int(at.offset)
+	t.to = t.from + int(r.length)
+	if o := c.arranged(); o != nil && o.stretches[r.stretch].holder != level {
+		slot := o.stretches[r.stretch].holder
+		for slot != 0 && o.stretches[slot].holder != level {
+			slot = o.stretches[slot].holder
+		}
+		if slot == 0 {
+			return t, false
+		}
+		o.flush()
+		s := o.stretches[slot]
+		r, t.from, t.to = c.find(s.first).run(), int(o.shown.before(s.place).visible), int(o.shown.before(s.end).visible)
+	}
+	if t.unsent = r.born == never; !t.unsent {
+		old := sort.Search(int(r.length), func(i int) bool { return c.isNew(r, uint32(i)) })
+		if t.from += old; old == int(r.length) || pos < t.from {
+			return t, false
+		}
+	}
+	ok, c.met[r.id] = !c.met[r.id], true
+	return t, ok
+}
+
+func (c *crossingFinder) isNew(r *run, offset uint32) bool {
+	cut := c.arrival.Cut
+	return r.born >= int32(cut) && (r.stamp.Cut > cut || r.stamp.Tick != 0 && c.arrival.IsNew(r.stampAt(offset)))
+}
