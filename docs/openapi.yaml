@@ -493,6 +493,7 @@ paths:
               properties:
                 level: { enum: [read, comment, write] }
                 seconds: { type: integer, minimum: 1, default: 2592000, description: How long it should last. }
+                guest: { type: string, description: "Whom it is for: up to 60 bytes, with no parentheses. They show as `GUEST (guest of SHARER)`." }
       responses:
         "200":
           description: The editor opens it at `/#token=TOKEN&doc=NAME`.
@@ -505,6 +506,62 @@ paths:
                   id: { type: string, description: By which it can be revoked. }
                   level: { $ref: "#/components/schemas/Level" }
                   expires: { type: string, format: date-time }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/unshare:
+    post:
+      operationId: unshare
+      summary: Revoke a link that came from the caller, and those made from it
+      description: One person and their guests may withdraw 200 links in 30 days.
+      x-level: any
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [token], properties: { token: { type: string } } }
+      responses:
+        "204": { description: It no longer works. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/guest:
+    post:
+      operationId: nameGuest
+      summary: Get the caller's own link under another name
+      x-level: any
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [name], properties: { name: { type: string, description: As for `share`. } } }
+      responses:
+        "200":
+          description: It has the same id, rights and expiry.
+          content:
+            application/json:
+              schema: { type: object, properties: { token: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/retract:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: retract
+      summary: Delete a thread that the caller started, or delete or replace a remark of theirs
+      description: A commenter's laptop can only add to `NAME/comments`. A version of that is kept from before the change.
+      x-level: comment
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [thread, signature]
+              properties:
+                thread: { type: string }
+                note: { type: string, description: "The remark's id, or else the whole thread goes." }
+                replacement: { type: string, description: The line that takes the remark's place. }
+                signature: { type: string, description: 'By `Signatures`, of the JSON `["stet retraction","NAME/comments",THREAD,NOTE]`, in which NOTE may be `""`.' }
+      responses:
+        "204": { description: It is saved. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/manuscripts/{name}/laptops/{id}:
@@ -919,4 +976,5 @@ components:
         id: { type: string, description: A token's `jti`. }
         subject: { type: string }
         time: { type: string, format: date-time, readOnly: true }
+        sharer: { type: string, readOnly: true, description: "Whose link it was, if it was withdrawn by `unshare`." }
         amends: { type: boolean, readOnly: true, description: "A server has added this one, for a token that a wrong clock had let escape an earlier one." }

@@ -76,6 +76,9 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Tracked changes](tracked-changes.md) | What do a concurrent accept and reject give? | |
 | [A publisher's systems](publishers-systems.md) | Sign-in, permissions and webhooks | |
 | [The first day](adoption.md) | The operator's page, importing from Yjs, and deploying | |
+| [Guests](guests.md) | Who is the holder of a shared link? | |
+| [Deleting threads](deleting-threads.md) | How does a service that reads no text protect others' comments? | |
+| [Drafts](drafts.md) | Where does a half-written comment live? | |
 
 ## Testing
 

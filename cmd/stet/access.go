@@ -19,6 +19,7 @@ import (
 func init() {
 	var comment, write bool
 	var ttl time.Duration
+	var guest string
 	share := remoteCommand(&cobra.Command{
 		Use:   "share NAME",
 		Short: "Make a link to one manuscript",
@@ -30,7 +31,7 @@ func init() {
 		if ttl < time.Second {
 			return errors.New("--ttl must be at least 1s")
 		}
-		ask := api.Sharing{Level: auth.Read, Seconds: int64(ttl.Seconds())}
+		ask := api.Sharing{Level: auth.Read, Seconds: int64(ttl.Seconds()), Guest: guest}
 		if comment {
 			ask.Level = auth.Comment
 		}
@@ -51,6 +52,7 @@ func init() {
 	// docs/access.md.
 	share.Flags().BoolVar(&comment, "comment", false, "allow commenting, not only reading")
 	share.Flags().BoolVar(&write, "write", false, "allow editing, not only reading")
+	share.Flags().StringVar(&guest, "guest", "", "the name of the person whom it is for")
 	share.Flags().DurationVar(&ttl, "ttl", 30*24*time.Hour, "how long the link lasts")
 
 	var what auth.Revocation

@@ -27,7 +27,7 @@ func (c Claims) AsksHook(doc string) bool { return highest(c.Hook.Most, doc) > h
 // LevelGiven returns the level on a manuscript, given the backend's answer about it.
 func (c Claims) LevelGiven(doc string, answer Level) Level {
 	allowed := min(answer, highest(c.Hook.Most, doc))
-	return onComments(doc, max(allowed, highest(c.Grants, doc)))
+	return max(allowed, highest(c.Grants, doc))
 }
 
 // add joins another token's Hook to this one.

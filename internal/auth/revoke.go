@@ -35,6 +35,9 @@ type Revocation struct {
 	Subject string    `json:"subject,omitempty"`
 	Time    time.Time `json:"time,omitzero"`
 
+	// Sharer is set if a link was withdrawn by its own side, and is the subject from whom it came.
+	Sharer string `json:"sharer,omitempty"`
+
 	// Amends is set on one that a server has added by itself, to move the time of an earlier one. See Sightings.
 	Amends bool `json:"amends,omitempty"`
 }

@@ -17,7 +17,7 @@ type Level uint8
 const (
 	None Level = iota
 	Read
-	Comment // anchors comments in the text, and changes nothing else there
+	Comment // anchors comments in the text, and adds to NAME/comments
 	Write
 	Admin
 )
@@ -70,14 +70,6 @@ const CommentsSuffix = "/comments"
 
 // Level returns the highest level that any grant, or an answer of the hook, gives on a manuscript.
 func (c Claims) Level(doc string) Level { return c.LevelGiven(doc, c.Hook.Answers[doc]) }
-
-// onComments applies the rule that on NAME/comments, to comment is to write.
-func onComments(doc string, level Level) Level {
-	if level == Comment && strings.HasSuffix(doc, CommentsSuffix) {
-		return Write
-	}
-	return level
-}
 
 func highest(grants map[string]Level, doc string) Level {
 	level := grants[doc]

@@ -62,7 +62,7 @@ func (a *attempt) matchThreads(ctx context.Context) error {
 	if !a.Format.HoldsThreads {
 		return nil
 	}
-	if r.MayUseThreads(auth.Write) {
+	if r.MayUseThreads(auth.Comment) {
 		l, err := a.Importer.ledger(ctx, r.threads())
 		if err == nil && l.Erased {
 			err = a.Host.CheckNotHalfDeleted(ctx, r.Name, a.ledger.Incarnation())
@@ -90,7 +90,7 @@ func (a *attempt) matchThreads(ctx context.Context) error {
 	}
 	// For a file that does not say, its version tells which of its comments have been deleted or reopened since.
 	v, found := a.set.Find(a.digest)
-	if !found || file.Exported.Manuscript != "" || !r.MayUseThreads(auth.Write) {
+	if !found || file.Exported.Manuscript != "" || !r.MayUseThreads(auth.Comment) {
 		return nil
 	}
 	exported, err := a.set.Read(v.ID)
@@ -135,7 +135,7 @@ func (a *attempt) newLines(p plan, known []document.Thread, l *manuscriptlog.Led
 
 // addsRemarks reports whether the import would change what the comments say, were it the first of its file.
 func (a *attempt) addsRemarks(p plan) bool {
-	return a.request.MayUseThreads(auth.Write) && a.newLines(p, a.threads, nil) != ""
+	return a.request.MayUseThreads(auth.Comment) && a.newLines(p, a.threads, nil) != ""
 }
 
 // storeThreads adds to the manuscript's comments what the file's have gained since its base. A deletion may overtake it, so it
@@ -144,7 +144,7 @@ func (a *attempt) storeThreads(ctx context.Context, p plan) error {
 	r := a.request
 	if !a.Format.HoldsThreads {
 		return nil
-	} else if !r.MayUseThreads(auth.Write) {
+	} else if !r.MayUseThreads(auth.Comment) {
 		if len(a.file.Threads) > 0 {
 			a.file.Lost.Add("what the comments say was left out, since the token may not write comments")
 		}

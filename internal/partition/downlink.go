@@ -3,8 +3,10 @@ package partition
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
@@ -105,6 +107,9 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		s.Subject, s.Person, s.Peer = r.Text(), r.Text(), s
 		l.sessions[number] = s
 		m := p.manuscript(r.Text())
+		if strings.HasSuffix(m.name, auth.CommentsSuffix) {
+			s.CommentOnly, s.AddsOnly = false, s.CommentOnly
+		}
 		s.Meter = m.meter(p.set.accounts.Open(s.Subject, r.Bool()))
 		s.Outside = r.Bool()
 		m.join(s)

@@ -127,7 +127,24 @@ export function replaceProviderToken(token: string | undefined, subject = readTo
   store(token ? [token, ...kept] : kept);
 }
 
-export const writerName = (account: Account) => readToken(account.token)?.name || "Anonymous";
+/** Stores a token in the place of another, if that is still there. */
+export const replaceToken = (old: string, fresh: string) =>
+  store([...new Set(storedTokens().map((token) => (token === old ? fresh : token)))]);
+
+/** The key in localStorage of the name that a guest goes by. See guest.tsx. */
+export const guestNameKey = ({ subject }: Account) => `stet.guest.${JSON.stringify(subject)}`;
+
+/** Takes "Maria (guest of Ann)" apart. A link of release 1.0 or 1.1 has only the host's part. */
+export function parseGuestName(name: string): { own: string; host: string } {
+  const [, own = "", host = name] = /^([^()]+) \((guest of .*)\)$/s.exec(name) ?? [];
+  return { own, host };
+}
+
+export function writerName(account: Account): string {
+  const { name = "", isGuest } = readToken(account.token) ?? {};
+  const own = isGuest && localStorage.getItem(guestNameKey(account));
+  return own ? `${own} (${parseGuestName(name).host})` : name || "Anonymous";
+}
 
 const newKey = (account: Account, doc: string) => `stet.new.${JSON.stringify([account.subject, doc])}`;
 

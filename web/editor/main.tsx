@@ -6,7 +6,9 @@ import { Menu } from "lucide";
 import { render } from "preact";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { connect, Signatures } from "../src/browser.js";
+import { readToken } from "../src/token.js";
 import { accounts, route, serviceUrl, tokensKey, type Account, pinExpiryDays, markLimit } from "./account.js";
+import { useGuestName } from "./guest.js";
 import { Sidebar } from "./sidebar.js";
 import { findProvider, finishSignIn, renewerFor, SignInButton } from "./sign-in.js";
 import { listen, Tool } from "./ui.js";
@@ -62,13 +64,14 @@ function Desk({ account, doc }: { account: Account; doc?: string }) {
     () => connect({ url: serviceUrl, token: account.tokens, getToken: renewerFor(account), pinExpiryDays, markLimit }),
     [],
   );
+  useGuestName(account);
   const latest = useRef(account);
   latest.current = account;
   const signatures = useMemo(
     () => new Signatures({ url: serviceUrl, token: () => latest.current.token, storage: localStorage }),
-    [],
+    [readToken(account.token)?.name], // a new name needs a new certificate
   );
-  useEffect(() => () => signatures.close(), []);
+  useEffect(() => () => signatures.close(), [signatures]);
   const unsent = useUnsent(stet, account);
   const [listed, setListed] = useState(!doc);
   useEffect(() => {

@@ -1,8 +1,9 @@
-import { Cloud, Plus } from "lucide";
+import { Cloud, Pencil, Plus } from "lucide";
 import { useEffect, useState } from "preact/hooks";
 import type { Stet, Summary } from "../src/browser.js";
 import { levelOn } from "../src/token.js";
 import { accounts, linkTo, listOnServer, setNew, writerName, type Account } from "./account.js";
+import { GuestNamePrompt, isGuest } from "./guest.js";
 import { SignOut } from "./sign-in.js";
 import { isComments } from "./threads.js";
 import { Avatar, Icon, listen, plural, Prompt, Tool } from "./ui.js";
@@ -23,7 +24,7 @@ export function Sidebar({
 }) {
   const [held, setHeld] = useState<Summary[]>([]);
   const [remote, setRemote] = useState<string[]>([]);
-  const [asking, setAsking] = useState<"new">();
+  const [asking, setAsking] = useState<"new" | "name">();
   useEffect(() => {
     const refresh = () => void stet.list().then(setHeld, () => {});
     const timer = setInterval(refresh, 2000);
@@ -112,8 +113,10 @@ export function Sidebar({
       </ul>
       <div class="writer" title={`Signed in as ${account.subject}`}>
         <Avatar name={writerName(account)} /> <span>{writerName(account)}</span>
+        {isGuest(account) && <Tool icon={Pencil} label="Change your name" onClick={() => setAsking("name")} />}
         <SignOut account={account} />
       </div>
+      {asking === "name" && <GuestNamePrompt account={account} onClose={() => setAsking(undefined)} />}
       {asking === "new" && (
         <Prompt
           title="New manuscript"

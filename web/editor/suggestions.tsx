@@ -7,13 +7,14 @@ import type { Manuscript } from "../src/browser.js";
 import { colorOf, offsetAt, positionAt } from "../src/prosemirror/index.js";
 import { shortcutLetter } from "../src/prosemirror/keys.js";
 import { accept, reject, suggestionsIn, type Suggestion } from "../src/suggestions/index.js";
+import { parseGuestName } from "./account.js";
 import { reveal } from "./reveal.js";
 import { ago, Avatar, Icon, listen, Panel, plural, Tool, useRefresh } from "./ui.js";
 
 export type Review = ReturnType<typeof useSuggestions>;
 
 /** A manuscript's suggestions a moment ago, and what can be done with them. While there are none, typing reads nothing. */
-export function useSuggestions(editor: Editor, doc: Manuscript, writer: () => string) {
+export function useSuggestions(editor: Editor, doc: Manuscript, writer: string) {
   const seen = useMemo(() => ({ any: false }), [doc]);
   const version = useRefresh(
     (refresh) => {
@@ -35,13 +36,13 @@ export function useSuggestions(editor: Editor, doc: Manuscript, writer: () => st
   const current = all.findLast(({ from, to }) => from <= cursor && cursor <= to);
 
   // The mode outlasts a reload, or a copy editor would go on typing into the text without noticing.
-  const storageKey = `stet.suggesting.${JSON.stringify([writer(), doc.name])}`;
+  const storageKey = `stet.suggesting.${JSON.stringify([parseGuestName(writer).host, doc.name])}`;
   const [suggesting, setSuggesting] = useState(() => localStorage.getItem(storageKey) !== null);
   useLayoutEffect(() => {
-    editor.commands.suggestAs(suggesting ? writer() : undefined);
+    editor.commands.suggestAs(suggesting ? writer : undefined);
     if (suggesting) localStorage.setItem(storageKey, "");
     else localStorage.removeItem(storageKey);
-  }, [suggesting]);
+  }, [suggesting, writer]);
   useEffect(
     () =>
       listen(editor.view.dom, "keydown", (event: KeyboardEvent) => {

@@ -1,9 +1,9 @@
 // Comment threads. A thread's anchor is a comment mark in the manuscript. What people said is in a second manuscript,
 // NAME/comments, one line of JSON for each note, so it is stored, synced and merged like any other text.
-// Any writer can change such a line, so its `by` counts only if its signature holds.
+// Any writer can change such a line, so its `by` counts only if its signature holds. A commenter can only add lines.
 
-import type { Manuscript, Signatures, Signer } from "../src/browser.js";
-import { count, textOf } from "../src/delta.js";
+import type { Manuscript, Signatures } from "../src/browser.js";
+import { count, textOf, type Delta } from "../src/delta.js";
 
 export const commentsOf = (doc: string) => `${doc}/comments`;
 export const isComments = (doc: string) => doc.endsWith("/comments");
@@ -21,6 +21,8 @@ export interface Note {
   quote?: string;
   /** The author's, of all the above. Imported notes have none. */
   signature?: string;
+  /** Set if its author has reworded it. */
+  edited?: boolean;
 }
 
 export interface Thread {
@@ -71,10 +73,13 @@ export function readThreads(comments: Manuscript): Map<string, Thread> {
 
 type NewNote = Omit<Note, "id" | "at"> & Partial<Note>;
 
-export function addNote(comments: Manuscript, { thread, ...rest }: NewNote): Promise<void> {
+export const lineOf = ({ thread, ...rest }: NewNote) =>
+  JSON.stringify({ thread, id: newId(), at: Date.now(), ...rest });
+
+export function addNote(comments: Manuscript, note: NewNote): Promise<void> {
   const { length } = comments;
   const start = length > 0 && comments.text(length - 1) !== "\n" ? "\n" : "";
-  return comments.insert(length, `${start}${JSON.stringify({ thread, id: newId(), at: Date.now(), ...rest })}\n`);
+  return comments.insert(length, `${start}${lineOf(note)}\n`);
 }
 
 /** What a note's signature covers. It names the manuscript and the thread, so that the note cannot be moved. */
@@ -89,14 +94,19 @@ export async function signNote(comments: Manuscript, signatures: Signatures, uns
 }
 
 /** Returns the author of a note, if the service vouches that they wrote exactly this. */
-export async function authorOf(comments: Manuscript, signatures: Signatures, note: Note): Promise<Signer | undefined> {
+export async function authorOf(comments: Manuscript, signatures: Signatures, note: Note) {
   const signer = await signatures.verify(messageOf(comments, note), note.signature ?? "");
-  return signer?.name === note.by ? signer : undefined;
+  return signer?.name === note.by ? { ...signer, isOwn: signatures.isOwn(note.signature!) } : undefined;
 }
 
-export function deleteThread(comments: Manuscript, id: string): Promise<void> {
-  const lines = notesAsWritten(comments);
-  return comments.edit(
-    lines.map((line) => (parse(line)?.thread === id ? { delete: count(line) } : { retain: count(line) })),
-  );
+/** Deletes the notes that pass a test. A replacement takes the place of the first. */
+export function replaceNotes(comments: Manuscript, test: (note: Note) => boolean, replacement?: Note): Promise<void> {
+  const patch: Delta = notesAsWritten(comments).map((line) => {
+    const note = parse(line);
+    return note && test(note) ? { delete: count(line) } : { retain: count(line) };
+  });
+  const first = patch.findIndex((op) => op.delete);
+  if (replacement && first < 0) return addNote(comments, replacement);
+  if (replacement) patch.splice(first, 0, { insert: `${lineOf(replacement)}\n` });
+  return comments.edit(patch);
 }

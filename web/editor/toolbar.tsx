@@ -30,7 +30,7 @@ import {
   type IconNode,
 } from "lucide";
 import type { ComponentChildren } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 import { NodeSelection } from "prosemirror-state";
 import type { Manuscript } from "../src/browser.js";
 import { isSafeLink } from "../src/prosemirror/index.js";
@@ -116,6 +116,10 @@ export function onEditor(editor: Editor, listener: () => void): () => void {
   return () => void editor.off("transaction", listener);
 }
 
+/** Text that cannot be edited never has the focus, so the keys for it come to the page, unless a field or dialog has them. */
+export const isForText = ({ target }: KeyboardEvent) =>
+  !(target instanceof Element && target.closest("input, textarea, select, dialog, .comparison"));
+
 interface Props {
   editor: Editor;
   doc: Manuscript;
@@ -128,16 +132,16 @@ export function Toolbar({ editor, doc, onComment, children }: Props) {
   useRefresh((refresh) => [onEditor(editor, refresh), doc.on("status", refresh)], [editor], 150);
   const [linking, setLinking] = useState(false);
   const [describing, setDescribing] = useState(false);
-  useEffect(
+  useLayoutEffect(
     () =>
-      listen(editor.view.dom, "keydown", (event: KeyboardEvent) => {
-        const letter = doc.readOnly ? "" : shortcutLetter(event);
-        if (letter === "k" && !event.altKey) setLinking(true);
+      listen(window, "keydown", (event: KeyboardEvent) => {
+        const letter = doc.readOnly || !isForText(event) ? "" : shortcutLetter(event);
+        if (letter === "k" && !event.altKey && doc.editable) setLinking(true);
         else if (letter === "m" && event.altKey) onComment();
         else if (letter !== "s") return; // there is nothing to save, and no need for the browser's dialog
         event.preventDefault();
       }),
-    [editor],
+    [editor, onComment],
   );
   if (doc.readOnly) return null;
   const commentTool = (

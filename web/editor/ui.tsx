@@ -78,13 +78,28 @@ export const Panel = ({ title, onClose, children }: Closable) => (
   </aside>
 );
 
-/** A dialog that asks for one line. `onSubmit` returns what is wrong with it, if anything. */
+/** Asks before something that cannot be undone. Enter and Escape both say no. */
+export function Confirm(props: Closable & { action: string; onConfirm(): void }) {
+  return (
+    <Dialog title={props.title} onClose={props.onClose}>
+      <p>{props.children}</p>
+      <footer>
+        <button class="primary" onClick={props.onClose}>
+          Keep it
+        </button>
+        <button onClick={() => (props.onClose(), props.onConfirm())}>{props.action}</button>
+      </footer>
+    </Dialog>
+  );
+}
+
+/** A dialog that asks for one line. `onSubmit` returns what is wrong with it, if anything, or a promise that may fail. */
 export function Prompt(
   props: Omit<Closable, "children"> & {
     label: string;
     value?: string;
     action: string;
-    onSubmit(value: string): string | void;
+    onSubmit(value: string): string | void | Promise<void>;
   },
 ) {
   const [value, setValue] = useState(props.value ?? "");
@@ -92,7 +107,8 @@ export function Prompt(
   const submit = (event: Event) => {
     event.preventDefault();
     const wrong = props.onSubmit(value.trim());
-    if (wrong) setProblem(wrong);
+    if (wrong instanceof Promise) wrong.then(props.onClose, (error) => setProblem(error.message));
+    else if (wrong) setProblem(wrong);
     else props.onClose();
   };
   return (

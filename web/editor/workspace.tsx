@@ -9,10 +9,13 @@ import { LongText, StetExtension } from "../src/tiptap.js";
 
 import { isNew, setNew, writerName, type Account } from "./account.js";
 import { AwayBanner, AwayPanel, useAwayReport } from "./away.js";
-import { CommentsPanel, Margin, useComments } from "./comments.js";
+import { useComments } from "./commenting.js";
+import { CommentsPanel, Margin } from "./comments.js";
 import { content, rules } from "./content.js";
+import { DraftHighlights } from "./drafts.js";
 import { Files } from "./files.js";
 import { FindBar } from "./find.js";
+import { GuestBanner } from "./guest.js";
 import { Foot, OutlinePanel } from "./outline.js";
 import { RecoveredBanner, RecoveredPanel, useRecovered } from "./recovered.js";
 import { panelCoversText } from "./reveal.js";
@@ -23,7 +26,7 @@ import { StoragePanel } from "./storage.js";
 import { SuggestingSwitch, SuggestionBar, SuggestionsPanel, useSuggestions } from "./suggestions.js";
 import { commentsOf } from "./threads.js";
 import { Toolbar } from "./toolbar.js";
-import { Avatar, Icon, Tool, useRefresh } from "./ui.js";
+import { Avatar, Icon, plural, Tool, useRefresh } from "./ui.js";
 import { UnsentBanners, type Unsent } from "./unsent.js";
 import { Versions } from "./versions.js";
 
@@ -102,7 +105,7 @@ function Missing({ doc }: { doc: Manuscript }) {
 
 function makeEditor(manuscript: Manuscript): Editor {
   return new Editor({
-    extensions: [...content(manuscript), StetExtension.configure({ manuscript }), LongText],
+    extensions: [...content(manuscript), StetExtension.configure({ manuscript }), LongText, DraftHighlights],
     ...rules,
     injectCSS: false,
     enableCoreExtensions: { delete: false }, // nothing uses its events, which take half a minute after a large "Replace all"
@@ -129,11 +132,12 @@ function Open({
   const [panel, setPanel] = useState<
     "comments" | "storage" | "share" | "files" | "versions" | "recovered" | "away" | "outline" | "suggestions"
   >();
-  const comments = useComments(editor, notes, signatures, () => writerName(account));
+  const comments = useComments({ editor, doc, notes, signatures, account });
+  const unposted = comments.drafts.all().filter(({ text }) => text).length;
   const recovered = useRecovered(doc);
   const [finding, setFinding] = useState(0);
   const missed = useAwayReport(doc);
-  const review = useSuggestions(editor, doc, () => writerName(account));
+  const review = useSuggestions(editor, doc, writerName(account));
   useLayoutEffect(() => {
     page.current!.append(editor.view.dom);
     if (!matchMedia("(pointer: coarse)").matches) editor.view.focus();
@@ -161,7 +165,14 @@ function Open({
           <Tool icon={FileDiff} label="Suggestions" on={panel === "suggestions"} onClick={toggle("suggestions")} />
           {review.all.length > 0 && <i>{review.all.length}</i>}
         </span>
-        <Tool icon={MessagesSquare} label="Comments" on={panel === "comments"} onClick={toggle("comments")} />
+        <span class="with-count">
+          <Tool icon={MessagesSquare} label="Comments" on={panel === "comments"} onClick={toggle("comments")} />
+          {unposted > 0 && (
+            <i class="unposted" aria-label={plural(unposted, "half-written comment")}>
+              {unposted}
+            </i>
+          )}
+        </span>
         <Tool icon={History} label="Versions" on={panel === "versions"} onClick={toggle("versions")} />
         <Tool icon={FileUp} label="Export and import" onClick={toggle("files")} />
         <Tool icon={ChartLine} label="Storage" on={panel === "storage"} onClick={toggle("storage")} />
@@ -174,6 +185,7 @@ function Open({
       </Toolbar>
       <Notices subject={account.subject} schema={editor.schema} doc={doc} notes={notes}>
         <UnsentBanners account={account} unsent={elsewhere} />
+        {!notes.readOnly && <GuestBanner account={account} />}
         <RecoveredBanner paragraphs={recovered} onReview={toggle("recovered")} />
         {panel !== "away" && <AwayBanner doc={doc} report={missed} onReview={toggle("away")} />}
         {finding > 0 && <FindBar editor={editor} doc={doc} summons={finding} onClose={() => setFinding(0)} />}

@@ -94,6 +94,14 @@ export class Signatures {
     }
   }
 
+  /** Reports whether a signature that `verify` has accepted is this user's. Guests share a subject, so their keys tell. */
+  isOwn(signature: string): boolean {
+    const own = this.#stored()?.certificate;
+    if (!own) return false;
+    const [mine, theirs] = [payloadOf(own), payloadOf(signature)];
+    return mine.sub === theirs.sub && (mine.key === theirs.key || !mine.sub?.startsWith("guest of "));
+  }
+
   /** Adds a listener for a new certificate or revocation, after which `verify` may answer differently. Returns a function that removes it. */
   onChange(listener: () => void): () => void {
     this.#listeners.add(listener);

@@ -15,6 +15,8 @@ export interface Claims {
   hookDecides: boolean;
   /** It is from the publisher's identity provider. The service puts "oidc:" before such a subject, and so does this. */
   isFromProvider: boolean;
+  /** It is a shared link. */
+  isGuest: boolean;
   /** Unix milliseconds, by the clock of whoever minted the token. */
   issued?: number;
   expires: number;
@@ -33,13 +35,14 @@ const [mostTokens, mostLength] = [32, 30_000];
 export function readToken(token: string): Claims | undefined {
   if (token.length >= mostLength || !/^[\w-]+\.[\w-]+\.[\w-]*$/.test(token)) return undefined;
   try {
-    const { iss, hook, sub = "", name, preferred_username, email, grants, iat, exp } = payloadOf(token);
+    const { iss, hook, sub = "", name, preferred_username, email, grants, from, iat, exp } = payloadOf(token);
     return {
       subject: (iss ? "oidc:" : "") + sub,
       name: String(name || preferred_username || email || sub),
       grants: { ...(grants ?? { "*": "write" }) },
       hookDecides: !grants || !!hook,
       isFromProvider: !!iss,
+      isGuest: !iss && !!from,
       issued: iat && iat * 1000,
       expires: exp * 1000,
     };

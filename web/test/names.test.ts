@@ -139,7 +139,8 @@ test("a link to comment anchors comments, also offline and after its pin is reti
   ben.network.online = true;
 
   await a.getByLabel("Comments", { exact: true }).click();
-  await remarks(a, ["guest of Ann: Which one"]);
+  await remarks(a, [`${await guest.locator(".writer > span:last-of-type").textContent()}: Which one`]);
+  await shows(a, ".panel .verified b", /^Visitor \w{4} \(guest of Ann\)$/);
   await shows(a, ".page [data-comment]", /^One\s?$/);
   await agree(go, a, guest);
   assert.equal(await a.evaluate(() => doc.text()), "One two three four.\n");

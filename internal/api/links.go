@@ -1,0 +1,150 @@
+package api
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+)
+
+const (
+	defaultShare = 30 * 24 * time.Hour
+	maxLineage   = 8
+
+	// maxUnshared bounds the links that one person and their guests withdraw within defaultShare. Every server and
+	// laptop keeps each revocation, and whoever may read can make links.
+	maxUnshared = 200
+)
+
+// Sharing asks for a token to give away.
+type Sharing struct {
+	Level   auth.Level `json:"level"`
+	Seconds int64      `json:"seconds,omitempty"`
+	Guest   string     `json:"guest,omitempty"` // whom it is for
+}
+
+// Shared is that token.
+type Shared struct {
+	Token   string     `json:"token"`
+	ID      string     `json:"id"`
+	Level   auth.Level `json:"level"`
+	Expires time.Time  `json:"expires"`
+}
+
+// share mints a guest's token for one manuscript and its comments. It allows no more than the caller's token, and
+// names that one as an origin, so that revoking a token also revokes every link that was made from it.
+func (a *API) share(r *request) error {
+	var body Sharing
+	if err := r.decode(&body); err != nil {
+		return err
+	}
+	lineage, has := r.claims.Lineage(), r.claims.Level(r.name)
+	if has == auth.Comment && body.Level == auth.Write && strings.HasSuffix(r.name, comments) {
+		body.Level = has // which is how a commenter writes there
+	}
+	switch {
+	case body.Level < auth.Read || body.Level > auth.Write || body.Seconds < 0:
+		return fail(http.StatusBadRequest, "level must be read, comment or write, and seconds must be positive")
+	case body.Level > has:
+		return fail(http.StatusForbidden, "the token has only %v access to %q, so share it at that level", has, r.name)
+	case strings.HasSuffix(r.name, "*"):
+		return fail(http.StatusBadRequest, "a name that ends in * cannot be shared, since a token would take it for a prefix")
+	case len(lineage) > maxLineage:
+		return fail(http.StatusForbidden, "this link has been passed on too often; ask its first owner for one")
+	}
+	now, lasts := time.Now(), defaultShare
+	if body.Seconds > 0 {
+		lasts = time.Duration(min(body.Seconds, 1<<32)) * time.Second
+	}
+	c := auth.Claims{
+		Subject: auth.GuestOf + lineage[0].Subject, ID: rand.Text(), IssuedAt: now, Origins: lineage,
+		Expires: time.Unix(min(now.Add(lasts).Unix(), r.claims.Expires.Unix()), 0).UTC(),
+		Grants:  map[string]auth.Level{r.name: body.Level},
+	}
+	var err error
+	if c.Name, err = r.claims.GuestName(cmp.Or(body.Guest, "Visitor "+c.ID[:4])); err != nil {
+		return fail(http.StatusBadRequest, "%v", err)
+	}
+	if level := min(body.Level, r.claims.Level(r.name+comments)); level > auth.None {
+		c.Grants[r.name+comments] = level
+	}
+	if r.claims.Hook.Most != nil {
+		c.Hook, c.Grants = auth.Hook{Subject: r.claims.Hook.Subject, Most: c.Grants}, nil
+	}
+	if r.claims.Hook.IsUnbounded() { // a provider's token lasts minutes; what ends this link is the backend's word
+		c.Expires = now.Add(min(lasts, defaultShare)).UTC().Truncate(time.Second)
+	}
+	return r.reply(http.StatusOK, Shared{a.access.secret.Mint(c), c.ID, body.Level, c.Expires})
+}
+
+// A Guest gives their name.
+type Guest struct {
+	Name string `json:"name"`
+}
+
+// A Link is a token that has been shared.
+type Link struct {
+	Token string `json:"token"`
+}
+
+// nameGuest returns the caller's link under another name. It has the same id, so the two are withdrawn together.
+func (a *API) nameGuest(r *request) (err error) {
+	var body Guest
+	if err := r.decode(&body); err != nil {
+		return err
+	}
+	c := r.claims
+	if !c.IsGuest() {
+		return fail(http.StatusForbidden, "only the holder of a shared link chooses their own name")
+	} else if c.Name, err = c.GuestName(body.Name); err != nil {
+		return fail(http.StatusBadRequest, "%v", err)
+	}
+	return r.reply(http.StatusOK, Link{a.access.secret.Mint(c)})
+}
+
+// unshare revokes a link, for somebody who has made it or one that it was made from.
+func (a *API) unshare(r *request) error {
+	var body Link
+	if err := r.decode(&body); err != nil {
+		return err
+	}
+	link, err := a.access.secret.Verify(body.Token, time.Now())
+	// Guests share a subject, so a guest must have the very token. Others may have had theirs renewed.
+	isCallers := func(o auth.Origin) bool {
+		return o.Subject == r.claims.Subject && (!r.claims.IsGuest() || o.ID == r.claims.ID)
+	}
+	switch {
+	case errors.Is(err, auth.ErrExpired):
+	case err != nil || !link.IsGuest():
+		return fail(http.StatusBadRequest, "that is not the token of a shared link")
+	case !slices.ContainsFunc(link.Origins, isCallers):
+		return fail(http.StatusForbidden, "only whoever has shared a link can withdraw it; an operator can use `stet revoke`")
+	case !a.access.isRevoked(link):
+		if err := a.revokeLink(r, link); err != nil {
+			return err
+		}
+	}
+	r.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *API) revokeLink(r *request, link auth.Claims) error {
+	sharer, now, recent := link.Origins[0].Subject, time.Now().UTC().Truncate(time.Second), 0
+	for _, earlier := range a.access.all() {
+		if earlier.Sharer == sharer && now.Sub(earlier.Time) < defaultShare {
+			recent++
+		}
+	}
+	if recent >= maxUnshared {
+		return fail(http.StatusTooManyRequests, "%d of this person's links have been withdrawn within 30 days; an operator can use `stet revoke`", recent)
+	}
+	if err := a.access.record(r.ctx, auth.Revocation{ID: link.ID, Time: now, Sharer: sharer}, &r.claims); err != nil {
+		return err
+	}
+	return a.access.awaitRevocations(r.ctx)
+}
