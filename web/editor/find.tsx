@@ -8,7 +8,7 @@ import type { Manuscript } from "../src/browser.js";
 import { visibleBlocks } from "../src/prosemirror/long-text.js";
 import { Search, type Match, type Options } from "./matches.js";
 import { reveal } from "./reveal.js";
-import { onEditor } from "./toolbar.js";
+import { onEditor, undoByKey } from "./toolbar.js";
 import { listen, numbers, Tool, useRefresh } from "./ui.js";
 
 const toggles: [keyof Options, IconNode, string][] = [
@@ -31,6 +31,8 @@ export function FindBar({ editor, doc, summons, onClose }: Props) {
   const [options, setOptions] = useState<Options>({ caseSensitive: false, wholeWord: false, regexp: false });
   const [replaced, setReplaced] = useState<number>();
   const input = useRef<HTMLInputElement>(null);
+  /** From a replacement until a field is typed in again, undo is for the text and not for the field. */
+  const hasJustReplaced = useRef(false);
   const search = useMemo(() => new Search(text, options), [text, options]);
   const scroller = editor.view.dom.closest(".scroller")!;
   useRefresh((refresh) => [onEditor(editor, refresh), listen(scroller, "scroll", refresh)], [editor], 100);
@@ -66,13 +68,19 @@ export function FindBar({ editor, doc, summons, onClose }: Props) {
     const { selection, tr } = editor.state;
     const match = all().find(({ from, to }) => from === selection.from && to === selection.to);
     if (match) editor.view.dispatch(search.replace(tr, [match], replacement));
+    if (match) hasJustReplaced.current = true;
     setReplaced(undefined);
     goFrom(match ? editor.state.selection.to : selection.from);
   };
   const replaceAll = () => {
     const matches = all();
     editor.view.dispatch(search.replace(editor.state.tr, matches, replacement));
+    hasJustReplaced.current = true;
     setReplaced(matches.length);
+  };
+  const keys = (event: KeyboardEvent) => {
+    if (event.key === "Escape") close();
+    else if (hasJustReplaced.current && undoByKey(doc, event)) setReplaced(undefined);
   };
   const close = () => {
     onClose();
@@ -91,7 +99,7 @@ export function FindBar({ editor, doc, summons, onClose }: Props) {
   };
   const none = matches.length === 0;
   return (
-    <div class="find" role="search" onKeyDown={(event) => event.key === "Escape" && close()}>
+    <div class="find" role="search" onKeyDown={keys} onInput={() => (hasJustReplaced.current = false)}>
       <div class="field">
         <input
           ref={input}
@@ -102,8 +110,8 @@ export function FindBar({ editor, doc, summons, onClose }: Props) {
           onKeyDown={onEnter((event) => (event.shiftKey ? previous() : next()))}
         />
         <output>{tally()}</output>
-        <Tool icon={ChevronUp} label="Previous match" disabled={none} onClick={previous} />
-        <Tool icon={ChevronDown} label="Next match" disabled={none} onClick={next} />
+        <Tool icon={ChevronUp} label="Previous match" class="repeats" disabled={none} onClick={previous} />
+        <Tool icon={ChevronDown} label="Next match" class="repeats" disabled={none} onClick={next} />
         {toggles.map(([option, icon, label]) => (
           <Tool
             icon={icon}

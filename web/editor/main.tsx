@@ -7,8 +7,20 @@ import { render } from "preact";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { connect, Signatures } from "../src/browser.js";
 import { readToken } from "../src/token.js";
-import { accounts, route, serviceUrl, tokensKey, type Account, pinExpiryDays, markLimit } from "./account.js";
+import {
+  accounts,
+  linkTo,
+  route,
+  serviceUrl,
+  tokensKey,
+  type Account,
+  type Route,
+  pinExpiryDays,
+  markLimit,
+} from "./account.js";
 import { useGuestName } from "./guest.js";
+import { useLibrary } from "./library.js";
+import { ignoreRepeatedPresses } from "./repeats.js";
 import { Sidebar } from "./sidebar.js";
 import { findProvider, finishSignIn, renewerFor, SignInButton } from "./sign-in.js";
 import { listen, Tool } from "./ui.js";
@@ -21,14 +33,15 @@ function App({ problem }: { problem?: string }) {
   const [{ account, doc, broken }, setRoute] = useState(route);
   useEffect(() => listen(window, "hashchange", () => setRoute(route())), []);
   useEffect(() => {
-    // A link that is opened in another tab renews this one too.
-    const renew = () => {
-      const stored = accounts(doc).find(({ subject }) => subject === account?.subject);
-      const signedOut = !stored && renewerFor(account!);
-      setRoute({ doc, account: signedOut ? undefined : (stored ?? account) });
+    // A link that is opened in another tab renews this one too. The route may have changed since the page was last drawn.
+    const renewed = (now: Route): Route => {
+      const { account, doc } = now;
+      if (!account) return now;
+      const stored = accounts(doc).find(({ subject }) => subject === account.subject);
+      return { doc, account: stored ?? (renewerFor(account) ? undefined : account) };
     };
-    return listen(window, "storage", (event: StorageEvent) => event.key === tokensKey && account && renew());
-  }, [account, doc]);
+    return listen(window, "storage", (event: StorageEvent) => event.key === tokensKey && setRoute(renewed));
+  }, []);
   if (account && navigator.locks) return <Desk key={account.subject} account={account} doc={doc} />;
   if (hasProvider === undefined) return null;
   if (hasProvider && navigator.locks && !broken) return <SignInPage problem={problem} />;
@@ -83,10 +96,15 @@ function Desk({ account, doc }: { account: Account; doc?: string }) {
     document.title = doc ? `${doc} · Stet` : "Stet";
     setListed(!doc);
   }, [doc]);
+  const onClosed = useRef<() => void>(undefined);
+  const library = useLibrary(stet, account, doc, () => {
+    location.hash = linkTo(account);
+    return new Promise((resolve) => (onClosed.current = resolve));
+  });
   const menu = <Tool icon={Menu} label="Manuscripts" class="menu" onClick={() => setListed(true)} />;
   return (
     <div class={listed ? "desk listed" : "desk"}>
-      <Sidebar stet={stet} account={account} unsent={unsent} current={doc} onChoose={() => setListed(false)} />
+      <Sidebar library={library} unsent={unsent} onChoose={() => setListed(false)} />
       <div class="scrim" onClick={() => setListed(!doc)} />
       {doc ? (
         <Workspace
@@ -97,6 +115,7 @@ function Desk({ account, doc }: { account: Account; doc?: string }) {
           name={doc}
           menu={menu}
           unsent={unsent}
+          onClosed={() => onClosed.current?.()}
         />
       ) : (
         <main class="blank">
@@ -109,6 +128,7 @@ function Desk({ account, doc }: { account: Account; doc?: string }) {
   );
 }
 
+ignoreRepeatedPresses();
 const provider = findProvider().catch(() => undefined);
 void finishSignIn().then((problem) => render(<App problem={problem} />, document.body));
 

@@ -37,7 +37,7 @@ export class Search {
   constructor(text: string, options: Options) {
     // Plain text is searched as a pattern too. The library's own way lowers the text's case, and as that lengthens some
     // letters, such as İ, its matches can be off by one.
-    const search = options.regexp ? text : text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
+    const search = options.regexp ? text : patternFor(text);
     this.#options = options;
     // Nor are digits and combining marks part of a word there.
     const filter = ({ doc }: EditorState, { from, to }: SearchResult) =>
@@ -92,6 +92,25 @@ export class Search {
     }
     return tr.setMeta("preventAutolink", true);
   }
+}
+
+/** What a keyboard types finds what a typesetter, or Word, has made of it. A curly quotation mark finds only itself. */
+const lookalikes: Record<string, string> = {
+  "'": "['‘’‚‛ʼ]",
+  '"': '["“”„‟]',
+  " ": "\\p{Zs}",
+  "-": "[\\-\u2010\u2011]",
+};
+
+function patternFor(text: string): string {
+  // A phone curls an apostrophe as it is typed. And an accent may be stored with its letter, or after it.
+  const typed = text.normalize().replace(/(?<=\p{L})’(?=\p{L})/gu, "'");
+  const escaped = (part: string) => part.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
+  const parts = [...typed].map((char) => {
+    const decomposed = char.normalize("NFD");
+    return lookalikes[char] ?? (decomposed === char ? escaped(char) : `(?:${char}|${escaped(decomposed)})`);
+  });
+  return text === text.normalize() ? parts.join("") : `${parts.join("")}|${escaped(text)}`;
 }
 
 function withoutDeletions(block: Node): Transform {

@@ -1,47 +1,18 @@
-import { Cloud, Pencil, Plus } from "lucide";
-import { useEffect, useState } from "preact/hooks";
-import type { Stet, Summary } from "../src/browser.js";
+import { Cloud, Pencil, Plus, Trash2 } from "lucide";
+import { useState } from "preact/hooks";
 import { levelOn } from "../src/token.js";
-import { accounts, linkTo, listOnServer, setNew, writerName, type Account } from "./account.js";
+import { accounts, linkTo, writerName, type Account } from "./account.js";
 import { GuestNamePrompt, isGuest } from "./guest.js";
+import { grantedByName, NewManuscript, prefixFor, RemoveManuscript, type Library } from "./library.js";
 import { SignOut } from "./sign-in.js";
-import { isComments } from "./threads.js";
-import { Avatar, Icon, listen, plural, Prompt, Tool } from "./ui.js";
+import { Avatar, Icon, plural, Tool } from "./ui.js";
 import type { Unsent } from "./unsent.js";
 
-export function Sidebar({
-  stet,
-  account,
-  unsent = [],
-  current,
-  onChoose,
-}: {
-  stet: Stet;
-  account: Account;
-  unsent?: Unsent[];
-  current?: string;
-  onChoose(): void;
-}) {
-  const [held, setHeld] = useState<Summary[]>([]);
-  const [remote, setRemote] = useState<string[]>([]);
+export function Sidebar({ library, unsent = [], onChoose }: { library: Library; unsent?: Unsent[]; onChoose(): void }) {
+  const { account, current } = library;
   const [asking, setAsking] = useState<"new" | "name">();
-  useEffect(() => {
-    const refresh = () => void stet.list().then(setHeld, () => {});
-    const timer = setInterval(refresh, 2000);
-    refresh();
-    const ask = () => void listOnServer(account).then(setRemote, () => {}); // offline, the list is what this laptop holds
-    const stop = listen(window, "focus", ask); // the writer may be back from importing one
-    ask();
-    return () => (clearInterval(timer), stop());
-  }, [current, account.tokens[0]]);
-
-  const named = (a: Account) => Object.keys(a.grants).filter((name) => !name.endsWith("*") && !isComments(name));
-  const names = [
-    ...new Set([...held.map(({ name }) => name), ...remote, ...named(account), ...(current ? [current] : [])]),
-  ];
-  const prefix = Object.entries(account.grants)
-    .find(([name, level]) => name.endsWith("*") && ["write", "admin"].includes(level))?.[0]
-    .slice(0, -1);
+  const [doomed, setDoomed] = useState<string>();
+  const [problem, setProblem] = useState("");
   const others = accounts().filter(({ subject }) => subject !== account.subject);
   const badge = (subject: string, name: string) => {
     const waiting = unsent.find((entry) => entry.subject === subject && entry.name === name)?.waiting;
@@ -56,16 +27,32 @@ export function Sidebar({
   /** Another account's manuscripts, as far as they are known without starting its laptop. */
   const namesOf = (other: Account) => {
     const waiting = unsent.filter(({ subject }) => subject === other.subject).map(({ name }) => name);
-    const all = [...new Set([...named(other), ...waiting])];
+    const all = [...new Set([...grantedByName(other), ...waiting])];
     return all.length > 0 ? all : [""];
   };
 
-  const create = (name: string) => {
-    if (!name || isComments(name)) return "Give it a name that does not end in “/comments”.";
-    if (!["write", "admin"].includes(levelOn(account, name)))
-      return `Your link lets you make only names that start with “${prefix}”.`;
-    if (!names.includes(name)) setNew(account, name, true);
-    location.hash = linkTo(account, name);
+  const entry = (name: string) => {
+    const isDeleted = library.deleted.includes(name);
+    return (
+      <li key={name}>
+        <a href={linkTo(account, name)} aria-current={name === current} onClick={onChoose}>
+          <span>{name}</span>
+          {name !== current && !library.isHeld(name) && (
+            <i title="Not on this laptop yet">
+              <Icon of={Cloud} />
+            </i>
+          )}
+          {name !== current && badge(account.subject, name)}
+        </a>
+        {(isDeleted || levelOn(account, name) === "admin") && (
+          <Tool
+            icon={Trash2}
+            label={`${isDeleted ? "Remove" : "Delete"} “${name}”`}
+            onClick={() => (setProblem(""), setDoomed(name))}
+          />
+        )}
+      </li>
+    );
   };
 
   return (
@@ -75,29 +62,22 @@ export function Sidebar({
       </a>
       <h2>
         Manuscripts
-        {prefix !== undefined && <Tool icon={Plus} label="New manuscript" onClick={() => setAsking("new")} />}
+        {prefixFor(account) !== undefined && (
+          <Tool icon={Plus} label="New manuscript" onClick={() => setAsking("new")} />
+        )}
       </h2>
-      <ul>
-        {names
-          .filter((name) => !isComments(name))
-          .sort((a, b) => a.localeCompare(b))
-          .map((name) => {
-            const local = held.find((summary) => summary.name === name && !summary.missing);
-            return (
-              <li key={name}>
-                <a href={linkTo(account, name)} aria-current={name === current} onClick={onChoose}>
-                  <span>{name}</span>
-                  {name !== current && !local && (
-                    <i title="Not on this laptop yet">
-                      <Icon of={Cloud} />
-                    </i>
-                  )}
-                  {name !== current && badge(account.subject, name)}
-                </a>
-              </li>
-            );
-          })}
-      </ul>
+      <ul>{library.names.map(entry)}</ul>
+      {problem && (
+        <p class="problem" role="alert">
+          {problem}
+        </p>
+      )}
+      {library.deleted.length > 0 && (
+        <details>
+          <summary>Deleted, but on this laptop</summary>
+          <ul>{library.deleted.map(entry)}</ul>
+        </details>
+      )}
       {others.length > 0 && <h2>Through other links</h2>}
       <ul>
         {others.flatMap((other) =>
@@ -117,15 +97,9 @@ export function Sidebar({
         <SignOut account={account} />
       </div>
       {asking === "name" && <GuestNamePrompt account={account} onClose={() => setAsking(undefined)} />}
-      {asking === "new" && (
-        <Prompt
-          title="New manuscript"
-          label="Name"
-          value={prefix}
-          action="Create"
-          onSubmit={create}
-          onClose={() => setAsking(undefined)}
-        />
+      {asking === "new" && <NewManuscript library={library} onClose={() => setAsking(undefined)} />}
+      {doomed !== undefined && (
+        <RemoveManuscript library={library} name={doomed} onProblem={setProblem} onClose={() => setDoomed(undefined)} />
       )}
     </nav>
   );

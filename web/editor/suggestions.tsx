@@ -6,8 +6,9 @@ import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/ho
 import type { Manuscript } from "../src/browser.js";
 import { colorOf, offsetAt, positionAt } from "../src/prosemirror/index.js";
 import { shortcutLetter } from "../src/prosemirror/keys.js";
-import { accept, reject, suggestionsIn, type Suggestion } from "../src/suggestions/index.js";
+import { accept, reject, type Suggestion } from "../src/suggestions/index.js";
 import { parseGuestName } from "./account.js";
+import { proposalsIn, type Proposal } from "./columns.js";
 import { reveal } from "./reveal.js";
 import { ago, Avatar, Icon, listen, Panel, plural, Tool, useRefresh } from "./ui.js";
 
@@ -29,11 +30,11 @@ export function useSuggestions(editor: Editor, doc: Manuscript, writer: string) 
     [doc],
     200,
   );
-  const all = useMemo(() => suggestionsIn(doc), [doc, version]);
+  const all = useMemo(() => proposalsIn(doc), [doc, version]);
   seen.any = all.length > 0;
   const cursorNow = () => offsetAt(editor.view, editor.state.selection.head);
   const cursor = useMemo(cursorNow, [version]);
-  const current = all.findLast(({ from, to }) => from <= cursor && cursor <= to);
+  const current = all.findLast(({ parts }) => parts.some(({ from, to }) => from <= cursor && cursor <= to));
 
   // The mode outlasts a reload, or a copy editor would go on typing into the text without noticing.
   const storageKey = `stet.suggesting.${JSON.stringify([parseGuestName(writer).host, doc.name])}`;
@@ -67,11 +68,11 @@ export function useSuggestions(editor: Editor, doc: Manuscript, writer: string) 
     toggle: () => setSuggesting(!suggesting),
     show,
     showNext() {
-      const [now, cursor] = [suggestionsIn(doc), cursorNow()];
+      const [now, cursor] = [proposalsIn(doc), cursorNow()];
       show(now.find(({ from }) => from > cursor) ?? now[0]);
     },
     showPrevious() {
-      const [now, cursor] = [suggestionsIn(doc), cursorNow()];
+      const [now, cursor] = [proposalsIn(doc), cursorNow()];
       show(now.findLast(({ to }) => to < cursor) ?? now.at(-1));
     },
   };
@@ -91,10 +92,10 @@ export function SuggestingSwitch({ review }: { review: Review }) {
   );
 }
 
-function Verdicts({ doc, suggestion, then }: { doc: Manuscript; suggestion: Suggestion; then?(): void }) {
+function Verdicts({ doc, suggestion, then }: { doc: Manuscript; suggestion: Proposal; then?(): void }) {
   if (!doc.editable) return null;
   const give = (verdict: typeof accept) => () => {
-    void verdict(doc, [suggestion]);
+    void verdict(doc, suggestion.parts);
     then?.();
   };
   return (
@@ -112,7 +113,13 @@ function excerpt(text: string): string {
   return (shown.trim() === "" ? shown.replaceAll(" ", "␣") : shown) + (text.length > longest ? "…" : "");
 }
 
-function Wording({ suggestion: { author, inserted, deleted } }: { suggestion: Suggestion }) {
+function Wording({ suggestion: { author, parts } }: { suggestion: Proposal }) {
+  const [inserted, deleted] = (["inserted", "deleted"] as const).map((kind) => {
+    const texts = parts.map((part) => part[kind]);
+    if (parts.length === 1 || !texts[0]) return texts[0];
+    const cells = texts.map((text) => text.trim()).filter(Boolean);
+    return cells.length > 0 ? `A column: ${cells.join(" | ")}` : "A column";
+  });
   return (
     <p class="wording" style={{ "--author": colorOf({ name: author }) }}>
       {deleted && <del>{excerpt(deleted)}</del>} {inserted && <ins>{excerpt(inserted)}</ins>}
@@ -134,8 +141,8 @@ export function SuggestionBar({ review }: { review: Review }) {
       <small>
         {all.indexOf(current) + 1} of {all.length}
       </small>
-      <Tool icon={ChevronUp} label="Previous suggestion" onClick={review.showPrevious} />
-      <Tool icon={ChevronDown} label="Next suggestion" onClick={review.showNext} />
+      <Tool icon={ChevronUp} label="Previous suggestion" class="repeats" onClick={review.showPrevious} />
+      <Tool icon={ChevronDown} label="Next suggestion" class="repeats" onClick={review.showNext} />
     </div>
   );
 }
@@ -169,8 +176,26 @@ export function SuggestionsPanel({ review, onClose }: { review: Review; onClose(
       )}
       {listed.length > 0 && doc.editable && (
         <p class="choices">
-          <button onClick={() => void accept(doc, listed)}>Accept all {listed.length}</button>
-          <button onClick={() => void reject(doc, listed)}>Reject all {listed.length}</button>
+          <button
+            onClick={() =>
+              void accept(
+                doc,
+                listed.flatMap(({ parts }) => parts),
+              )
+            }
+          >
+            Accept all {listed.length}
+          </button>
+          <button
+            onClick={() =>
+              void reject(
+                doc,
+                listed.flatMap(({ parts }) => parts),
+              )
+            }
+          >
+            Reject all {listed.length}
+          </button>
         </p>
       )}
       {first > 0 && <p class="hint">{plural(first, "earlier suggestion")} not listed.</p>}

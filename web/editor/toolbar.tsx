@@ -8,6 +8,7 @@ import {
   Asterisk,
   Bold,
   Code,
+  Ellipsis,
   ExternalLink,
   Heading1,
   Heading2,
@@ -117,8 +118,24 @@ export function onEditor(editor: Editor, listener: () => void): () => void {
 }
 
 /** Text that cannot be edited never has the focus, so the keys for it come to the page, unless a field or dialog has them. */
-export const isForText = ({ target }: KeyboardEvent) =>
+const isForText = ({ target }: KeyboardEvent) =>
   !(target instanceof Element && target.closest("input, textarea, select, dialog, .comparison"));
+
+/** Undoes or redoes, if a key asks for that and nothing has answered it yet. */
+export function undoByKey(doc: Manuscript, event: KeyboardEvent): boolean {
+  const letter = event.altKey || event.defaultPrevented ? "" : shortcutLetter(event);
+  if (letter !== "z" && letter !== "y") return false;
+  event.preventDefault();
+  void (letter === "y" || event.shiftKey ? doc.redo() : doc.undo());
+  return true;
+}
+
+/** What people mean by an address that they type without its scheme. */
+function addressFor(typed: string): string {
+  if (/^([a-z][a-z0-9+.-]*:(?!\d)|(mailto|tel):|[#/]|$)/i.test(typed)) return typed;
+  if (/^[^\s/:@]+@[^\s/:@]+$/.test(typed)) return `mailto:${typed}`;
+  return /^\+[\d ()-]{6,}$/.test(typed) ? `tel:${typed.replace(/[ ()]/g, "")}` : `https://${typed}`;
+}
 
 interface Props {
   editor: Editor;
@@ -131,11 +148,13 @@ interface Props {
 export function Toolbar({ editor, doc, onComment, children }: Props) {
   useRefresh((refresh) => [onEditor(editor, refresh), doc.on("status", refresh)], [editor], 150);
   const [linking, setLinking] = useState(false);
+  const [unfolded, setUnfolded] = useState(false);
   const [describing, setDescribing] = useState(false);
   useLayoutEffect(
     () =>
       listen(window, "keydown", (event: KeyboardEvent) => {
-        const letter = doc.readOnly || !isForText(event) ? "" : shortcutLetter(event);
+        if (doc.readOnly || !isForText(event) || undoByKey(doc, event)) return;
+        const letter = shortcutLetter(event);
         if (letter === "k" && !event.altKey && doc.editable) setLinking(true);
         else if (letter === "m" && event.altKey) onComment();
         else if (letter !== "s") return; // there is nothing to save, and no need for the browser's dialog
@@ -166,7 +185,7 @@ export function Toolbar({ editor, doc, onComment, children }: Props) {
   const alignment = editor.state.selection.$head.parent.attrs.textAlign;
   const image = editor.state.selection instanceof NodeSelection && editor.isActive("image");
   const setLink = (typed: string) => {
-    const url = /^([a-z][a-z0-9+.-]*:(?!\d)|[#/]|$)/i.test(typed) ? typed : `https://${typed}`;
+    const url = addressFor(typed);
     if (url && !isSafeLink(url)) return "A link must start with https:, http:, mailto: or tel:.";
     const chain = editor.chain().focus();
     if (!url) chain.unsetLink().run();
@@ -175,7 +194,7 @@ export function Toolbar({ editor, doc, onComment, children }: Props) {
     else chain.extendMarkRange("link").setLink({ href: url }).run();
   };
   return (
-    <div class="toolbar" role="toolbar" aria-label="Formatting">
+    <div class={`toolbar ${unfolded ? "unfolded" : ""}`} role="toolbar" aria-label="Formatting">
       {children}
       <hr />
       <Tool icon={Undo2} label="Undo" keys="Z" disabled={!doc.status.canUndo} onClick={() => doc.undo()} />
@@ -211,6 +230,7 @@ export function Toolbar({ editor, doc, onComment, children }: Props) {
       <Tool icon={Table} label="Table" onClick={() => editor.chain().focus().insertTable().run()} />
       <Tool icon={ImagePlus} label="Image" onClick={() => chooseImages(editor, doc)} />
       <Tool icon={Asterisk} label="Footnote" keys="Alt+F" onClick={() => addFootnote(editor)} />
+      <Tool icon={Ellipsis} label="All tools" class="more" on={unfolded} onClick={() => setUnfolded(!unfolded)} />
       {image ? (
         <div class="actions">
           <button onClick={() => setDescribing(true)}>Describe this image</button>

@@ -142,9 +142,14 @@ export function useRefresh(subscribe: (refresh: () => void) => (() => void)[], d
   return version;
 }
 
-export function listen(target: EventTarget, type: string, listener: (event: never) => void): () => void {
-  target.addEventListener(type, listener as EventListener);
-  return () => target.removeEventListener(type, listener as EventListener);
+export function listen(
+  target: EventTarget,
+  type: string,
+  listener: (event: never) => void,
+  capture = false,
+): () => void {
+  target.addEventListener(type, listener as EventListener, capture);
+  return () => target.removeEventListener(type, listener as EventListener, capture);
 }
 
 export const numbers = new Intl.NumberFormat("en");

@@ -37,6 +37,8 @@ interface Props {
   name: string;
   menu: ComponentChildren;
   unsent?: Unsent[];
+  /** It is called once the manuscript has been closed. */
+  onClosed(): void;
 }
 
 export function Workspace(props: Props) {
@@ -46,7 +48,11 @@ export function Workspace(props: Props) {
   useLayoutEffect(() => {
     opening.then(setOpened, setOpened);
     if (name === sampleName) fillSample(stet, props.signatures).catch(() => {});
-    return () => void opening.then((both) => both.forEach((manuscript) => manuscript.close())).catch(() => {});
+    return () =>
+      void opening
+        .then((both) => Promise.all(both.map((manuscript) => manuscript.close())))
+        .catch(() => {})
+        .then(props.onClosed);
   }, []);
   const [doc, notes] = Array.isArray(opened) ? opened : [];
   // Once the text has been shown it stays, so that a blank page does not vanish when the connection does.

@@ -1,0 +1,63 @@
+// The list of manuscripts.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { eventually, Laptop } from "./harness.js";
+import { select, shows } from "./page.js";
+import { ann, begin, ben, server } from "./stage.js";
+
+const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).press("Enter");
+
+test("a manuscript is deleted from the list, and another laptop sets its copy apart", async () => {
+  const [a, b] = await begin("doomed", "Words.", ann, ben);
+  await press(a, "Delete “doomed”");
+  await press(a, "Delete for good");
+  await shows(a, ".blank h1", /Choose a manuscript/);
+  await eventually(async () => assert.doesNotMatch((await a.locator(".sidebar").textContent())!, /doomed/));
+  await assert.rejects(server.api("GET", "doomed", ""), /404/);
+
+  await b.reload();
+  await b.getByText("Deleted, but on this laptop").click();
+  assert.doesNotMatch(await b.locator(".sidebar > ul").first().innerText(), /doomed/);
+  await shows(b, ".ProseMirror", /Words/);
+  await press(b, "Remove “doomed”");
+  await press(b, "Remove for good");
+  await eventually(async () => assert.doesNotMatch((await b.locator(".sidebar").textContent())!, /doomed/));
+});
+
+test("a name that the service would refuse is explained in the dialog", async () => {
+  const [a] = await begin("naming", "Words.", ann);
+  await press(a, "New manuscript");
+  for (const [name, problem] of [
+    [" ", /Give it a name\./],
+    ["é".repeat(96), /too long/],
+    ["a\tb", /control characters/],
+    ["a/comments", /does not end/],
+  ] as const) {
+    await a.locator("dialog input").fill(name);
+    await a.keyboard.press("Enter");
+    await shows(a, "dialog .problem", problem);
+  }
+});
+
+test("a browser that holds 32 links opens another in the same tab", async (t) => {
+  await begin("book0", "First.");
+  await server.api("PUT", "book32", "/content?format=markdown", "Last.");
+  const tokens = Array.from({ length: 33 }, (_, i) => server.token("many", "write", `book${i}`, `book${i}/comments`));
+  const laptop = await Laptop.start(server, tokens[0]);
+  t.after(laptop.kill);
+  const page = await laptop.open("book0");
+  await page.evaluate((tokens) => localStorage.setItem("stet.tokens", JSON.stringify(tokens)), tokens.slice(0, 32));
+  await page.reload();
+  await shows(page, ".ProseMirror", /First/);
+  // The answers about the tokens may come before the page has been drawn again. Here one is sure to.
+  await page.evaluate(() =>
+    addEventListener("hashchange", () => dispatchEvent(new StorageEvent("storage", { key: "stet.tokens" }))),
+  );
+  await page.evaluate((link) => (location.href = link), laptop.link("book32", tokens[32]));
+  await select(page, "Last.", true);
+  await page.keyboard.type(" Typed.");
+  await eventually(async () => assert.match(await server.api("GET", "book32", "/content"), /Last\. Typed\./), 20_000);
+  assert.deepEqual(laptop.errors, []);
+});
