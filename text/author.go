@@ -25,6 +25,10 @@ type Author struct {
 	// SparesHidden has marks leave out the hidden text that they span, so that an undo or a paste brings it back as it was.
 	// They then take an edit for each stretch in between.
 	SparesHidden bool
+
+	// Generation is given to Hides that are not verdicts; see Edit. An author that can undo n steps may raise it after every
+	// n, so that cuts keep less for it. At 0, every Hide can be undone until its grace is over.
+	Generation uint32
 }
 
 // ErrRange is wrapped by the error for a position or length that does not fit the text.
@@ -43,6 +47,7 @@ func (d *Doc) writerFor(by Author) editWriter {
 	if by.Types == nil {
 		by.Types = DefaultTypes
 	}
+	by.Generation = min(by.Generation, MaxTick)
 	return editWriter{Doc: d, Author: by}
 }
 

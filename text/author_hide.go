@@ -167,12 +167,15 @@ func (p *editWriter) hide(claim Claim, intervals ...interval) {
 	if claim.Size == 0 {
 		claim.Size = uint32(utf8.RuneCountInString(passage.Text))
 	}
-	seen := p.keepsSeen(claim, intervals)
+	seen, generation := p.keepsSeen(claim, intervals), p.Generation
+	if claim.Verdict {
+		generation = 0 // co-editors may undo it too
+	}
 	for _, part := range passage.parts() {
 		if len(seen) > MaxSeen { // so many writers' Keeps cannot be listed, and any one would cancel a Hide
 			p.write(Edit{Kind: Delete, Spans: part.Spans})
 		} else {
-			p.write(Edit{Kind: Hide, Spans: part.Spans, Claim: claim, Seen: seen})
+			p.write(Edit{Kind: Hide, Spans: part.Spans, Claim: claim, Seen: seen, Generation: generation})
 		}
 	}
 }

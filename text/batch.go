@@ -97,7 +97,7 @@ func (b *batchContext) following() (_ Stamp, ok bool) {
 func shapeOf(e *Edit) uint64 {
 	marks := e.Through || e.End != (Name{}) || e.Key != (Key{}) || e.Value != ""
 	switch {
-	case e.Claim != (Claim{}) || e.Undoes != 0 || len(e.Ranges) > 0 || len(e.Seen) > 0:
+	case e.Claim != (Claim{}) || e.Undoes != 0 || e.Generation != 0 || len(e.Ranges) > 0 || len(e.Seen) > 0:
 		return shapeAll
 	case e.Kind == Insert && !marks && len(e.Spans) == 0:
 		return shapeInsert
@@ -181,6 +181,7 @@ func (b *batchEncoder) edit(e *Edit) {
 // claims writes the fields that only a Move, a Hide or a Keep uses.
 func (b *batchEncoder) claims(e *Edit) {
 	b.at(batchLength).uint(e.Claim.number())
+	b.at(batchSince).uint(uint64(e.Generation))
 	b.replicaIDs.write(b.at(batchWriter), b.at(batchHeader), e.Undoes)
 	b.count(batchSpans, len(e.Ranges), rangeMemory)
 	for _, r := range e.Ranges {
@@ -333,6 +334,7 @@ func (b *batchDecoder) edit(e *Edit) {
 
 func (b *batchDecoder) claims(e *Edit) {
 	e.Claim = b.at(batchLength).claim()
+	e.Generation = b.at(batchSince).uint32()
 	e.Undoes, _ = b.replicaIDs.read(b.at(batchWriter), b.at(batchHeader))
 	for n := b.count(batchSpans, rangeMemory); n > 0 && b.err == nil; n-- {
 		e.Ranges = append(e.Ranges, Range{b.name(), b.name(), b.name()})

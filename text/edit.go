@@ -86,6 +86,11 @@ type Edit struct {
 
 	Claim  Claim
 	Ranges []Range
+
+	// Generation, if it is not 0, dates a Hide among its replica's. By giving one, the replica says that it will not undo
+	// those of two or more generations before, so cuts need not go on numbering their characters.
+	Generation uint32
+
 	Undoes uint64 // of a Keep: if not 0, the replica whose earlier Hides it cancels, whatever their claims
 
 	// A Hide has seen the Keeps that were logged before its cut. Each of these stamps adds those of one replica under one
@@ -197,6 +202,9 @@ func (e *Edit) checkMove() error {
 func (e *Edit) checkHide() error {
 	if e.Claim.Size == 0 || e.Claim.Size > MaxTick || e.spanned() > MaxHidden || len(e.Seen) > MaxSeen {
 		return invalid("a Hide must have a size, at most %d characters, and at most %d stamps of Keeps", MaxHidden, MaxSeen)
+	}
+	if e.Generation > MaxTick {
+		return invalid("generation %d is out of range", e.Generation)
 	}
 	for _, keep := range e.Seen {
 		if keep.Compare(e.Stamp) >= 0 {

@@ -16,6 +16,7 @@ type encoder struct {
 	format    format       // the marks in force
 	last      *run         // the last that has been written, or nil
 	length    uint32       // of the piece that is not finished
+	died      int32        // of that piece, for which a closing counts as a death
 	pieceFate fate         // of that piece's first record
 	numbers   []attrNumber // by attr
 	listSizes []uint32     // by list: its attrs so far
@@ -128,6 +129,7 @@ func (e *encoder) finishPiece() {
 		e.hideSizes(&e.pieceFate, e.length)
 	}
 	e.advance(e.length)
+	e.sameRun = true
 	e.length = 0
 	e.pieces++
 }
@@ -138,8 +140,9 @@ func (e *encoder) records(r *run, offset, n uint32, f format) {
 		return
 	}
 	e.moveTo(f)
-	if offset == 0 && (e.last == nil || !e.last.continuedBy(r)) {
-		e.run(r)
+	died := e.from.lastNamed(r)
+	if offset == 0 && (e.last == nil || !e.last.continuedBy(r) || died != e.died) {
+		e.run(r, died)
 	} else if e.length == 0 {
 		e.event(eventMore)
 	} else if offset == 0 && !e.from.sameFateAcross(e.last, r) {
@@ -156,8 +159,9 @@ func (e *encoder) records(r *run, offset, n uint32, f format) {
 }
 
 // run starts a run.
-func (e *encoder) run(r *run) {
+func (e *encoder) run(r *run, died int32) {
 	e.finishPiece()
+	e.died = died
 	origin := e.origin(r)
 	death := e.death(r)
 	pins := e.from.pins
@@ -176,8 +180,8 @@ func (e *encoder) run(r *run) {
 		e.at(colNearEra).int(int64(r.stamp.Era) - int64(e.open[len(e.open)-1-(origin-originResumed)].next.Era))
 	}
 	if death == deathGiven {
-		e.at(colDied).int(int64(pins.countUpTo(r.died) - pins.countUpTo(max(r.born, e.lastDied))))
-		e.lastDied = r.died
+		e.at(colDied).int(int64(pins.countUpTo(died) - pins.countUpTo(max(r.born, e.lastDied))))
+		e.lastDied = died
 	}
 	e.begin(r.stamp, r.born, origin)
 	e.runs++
@@ -202,7 +206,7 @@ func (e *encoder) origin(r *run) int {
 }
 
 func (e *encoder) death(r *run) int {
-	switch r.died {
+	switch e.died {
 	case never:
 		return deathNone
 	case r.born:
@@ -217,6 +221,13 @@ func (e *encoder) death(r *run) int {
 func (e *encoder) stamp(first int, s Stamp) {
 	e.replicaIDs.write(e.at(first), e.at(colHeader), s.Replica)
 	expected := e.expected(writer{s.Cut, s.Replica})
+	if e.fated {
+		t := e.trailsOf(writer{s.Cut, s.Replica}, expected)
+		i := t.nearest(s)
+		e.at(trailColumn(first)).uint(uint64(i))
+		expected = t[i]
+		t.follow(s)
+	}
 	e.at(first + 1).int(int64(s.Era) - int64(expected.Era))
 	e.at(first + 2).int(int64(s.Tick) - int64(expected.Tick))
 }

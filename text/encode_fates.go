@@ -2,18 +2,19 @@ package text
 
 import (
 	"errors"
-	"math"
 	"slices"
 )
 
 // A snapshot gives each piece's fate in two parts. Its shape is all but the sizes of its Hides and the name of its slot,
-// so that there are few, and each is spelled out only once. docs/formats.md has the details.
+// so that there are few, and each is spelled out only once. A closing is no part of either: it is told as the run's death.
+// docs/formats.md has the details.
 
 // A fateContext is what both the encoder and the loader know of the fates so far.
 type fateContext struct {
 	shapeNumbers dictionary[fateShape] // only the encoder uses it
 	slotNames    dictionary[slotName]
-	lastSize     uint32 // of a Hide
+	sameRun      bool       // the piece is not the first of its run
+	openHides    []openHide // the latest last
 }
 
 type fateShape struct {
@@ -21,12 +22,51 @@ type fateShape struct {
 	isSlot bool
 }
 
-// How a Hide's size is given.
-const (
-	sizeAsLast   = iota
-	sizeAsPiece  // it is the piece's length
-	sizeExplicit // plus how much more than that it is, less 1, times 2; or how much less, times 2, less 1
-)
+// fateColumn returns the column for the shape of a piece's fate. Likely shapes differ by column, so each packs better.
+func (c *fateContext) fateColumn(died int32) int {
+	switch {
+	case died == never:
+		return colLiveFate
+	case c.sameRun:
+		return colSameRunFate
+	}
+	return colDeadFate
+}
+
+// A Hide is seldom one piece: marks divide it, and text that was hidden before it lies within it. So Hides nest like
+// brackets, and both ends keep a stack of the last few that have not yet had as many records as their size.
+type openHide struct{ size, room uint32 }
+
+const maxOpenHides = 4
+
+// closeHides takes off the top of the stack the Hides that have no room for a piece.
+func (c *fateContext) closeHides(length uint32) {
+	for n := len(c.openHides); n > 0 && c.openHides[n-1].room < length; n-- {
+		c.openHides = c.openHides[:n-1]
+	}
+}
+
+// hideColumn returns the column that says which open Hide a piece belongs to. Some must be open.
+func (c *fateContext) hideColumn(length uint32) int {
+	switch {
+	case c.openHides[len(c.openHides)-1].room == length:
+		return colHide + 2
+	case c.sameRun:
+		return colHide + 1
+	}
+	return colHide
+}
+
+// enterHide counts a piece towards the Hide at a depth in the stack, from 1, or towards a new one if that is 0.
+func (c *fateContext) enterHide(depth int, size, length uint32) {
+	if depth == 0 {
+		c.openHides = append(slices.Delete(c.openHides, 0, max(0, len(c.openHides)+1-maxOpenHides)), openHide{size, size})
+	} else {
+		c.openHides = c.openHides[:len(c.openHides)+1-depth]
+	}
+	top := &c.openHides[len(c.openHides)-1]
+	top.room -= min(top.room, length)
+}
 
 // The flags of a shape. Its age is stored above them.
 const (
@@ -37,18 +77,22 @@ const (
 
 // fate writes the shape of a piece's fate, and the name of its slot if it is one.
 func (e *encoder) fate(f *fate) {
+	shapes := e.at(e.fateColumn(e.died))
 	if *f == noFate {
-		e.at(colFate).uint(0)
+		shapes.uint(0)
 		return
 	}
 	shape := fateShape{*f, f.slot != ""}
+	if _, closed := f.closed(); closed {
+		_, shape.lapses = f.lapses.pop()
+	}
 	shape.slot, shape.hides = "", e.withoutSizes(f.hides)
 	number := e.shapeNumbers.index(shape)
 	if number < len(e.shapeNumbers.values) {
-		e.at(colFate).uint(uint64(number + 2))
+		shapes.uint(uint64(number + 2))
 	} else {
 		e.shapeNumbers.add(shape)
-		e.at(colFate).uint(1)
+		shapes.uint(1)
 		e.defineShape(&shape)
 	}
 	if shape.isSlot {
@@ -85,6 +129,9 @@ func (e *encoder) defineShape(s *fateShape) {
 	c.uint(flags)
 	window := func(w int32) { c.uint(uint64(len(pins) - pins.countUpTo(w))) }
 	replica := func(id uint64) { e.replicaIDs.write(c, e.at(colHeader), id) }
+	if c.uint(uint64(s.hidIn.number)); s.hidIn.number != 0 {
+		replica(s.hidIn.replica)
+	}
 	writeList(e, s.hides, func(h hide) {
 		c.uint(h.number())
 		replica(h.replica)
@@ -99,11 +146,7 @@ func (e *encoder) defineShape(s *fateShape) {
 	})
 	writeList(e, s.lapses, func(l lapse) {
 		window(l.from)
-		if l.to == never {
-			c.uint(0)
-		} else {
-			c.uint(uint64(pins.countUpTo(l.to) - pins.countUpTo(l.from)))
-		}
+		window(l.to)
 	})
 	writeList(e, s.aliases, func(a alias) {
 		window(a.window)
@@ -131,17 +174,20 @@ func (e *encoder) hideSizes(f *fate, length uint32) {
 	e.memory += fateMemory + aliasMemory(f, 1+length/maxRun)
 	for h := range f.hides.all() {
 		e.memory += hideMemory
-		switch c := e.at(colHideSize); {
-		case h.Size == length:
-			c.uint(sizeAsPiece)
-		case h.Size == e.lastSize:
-			c.uint(sizeAsLast)
-		case h.Size > length:
-			c.uint(sizeExplicit + 2*uint64(h.Size-length-1))
-		default:
-			c.uint(sizeExplicit + 2*uint64(length-h.Size) - 1)
+		e.closeHides(length)
+		depth := 0
+		for i, open := range e.openHides {
+			if open.size == h.Size && open.room >= length {
+				depth = len(e.openHides) - i
+			}
 		}
-		e.lastSize = h.Size
+		if len(e.openHides) > 0 {
+			e.at(e.hideColumn(length)).uint(uint64(depth))
+		}
+		if depth == 0 {
+			e.at(colHideSize).int(int64(h.Size) - int64(length))
+		}
+		e.enterHide(depth, h.Size, length)
 	}
 }
 
@@ -210,7 +256,8 @@ type loadedShape struct {
 	fateShape
 	bare    []hide // its Hides, with the sizes that they had then
 	id      fateID
-	checked bool // it has passed check
+	died    int32 // likewise
+	checked bool  // it has passed check
 }
 
 // plainShape is that of a record without a fate.
@@ -218,7 +265,7 @@ var plainShape loadedShape
 
 // readShape reads what encoder.fate wrote.
 func (l *loader) readShape() *loadedShape {
-	number := int(l.at(colFate).uint(uint64(len(l.shapes) + 1)))
+	number := int(l.at(l.fateColumn(l.died)).uint(uint64(len(l.shapes) + 1)))
 	switch number {
 	case 0:
 		return &plainShape
@@ -244,6 +291,9 @@ func (l *loader) readNewShape() (s fateShape) {
 		id, _ := l.replicaIDs.read(c, l.at(colHeader))
 		return id
 	}
+	if s.hidIn.number = number(); s.hidIn.number != 0 {
+		s.hidIn.replica = replica()
+	}
 	s.hides = readList(l, func() hide { return hide{c.claim(), replica()} })
 	s.keeps = readList(l, func() keep {
 		k := keep{Claim: c.claim(), window: window(), tick: number()}
@@ -252,14 +302,7 @@ func (l *loader) readNewShape() (s fateShape) {
 		}
 		return k
 	})
-	s.lapses = readList(l, func() lapse {
-		from := window()
-		place := l.pins.countUpTo(from)
-		if n := int(c.uint(uint64(len(l.pins) - place))); n > 0 {
-			return lapse{from, l.pins.nth(place + n)}
-		}
-		return lapse{from, never}
-	})
+	s.lapses = readList(l, func() lapse { return lapse{window(), window()} })
 	s.aliases = readList(l, func() alias {
 		a := alias{window: window()}
 		a.Name = Name{number(), Stamp{Cut: number(), Era: number(), Tick: number(), Replica: replica()}}
@@ -276,45 +319,59 @@ func readList[T comparable](l *loader, read func() T) list[T] {
 	return listOf(items)
 }
 
-// readFate reads what encoder.hideSizes wrote for a piece, and returns the piece's fate.
-func (l *loader) readFate(shape *loadedShape, piece *run) fateID {
+// readFate reads what encoder.hideSizes wrote for a piece, and gives the piece its fate.
+func (l *loader) readFate(shape *loadedShape, piece *run) {
 	l.charge(fateMemory + hideMemory*int64(len(shape.bare)) + aliasMemory(&shape.fate, 1))
-	changed := shape.id == 0 || shape.isSlot
+	changed := shape.id == 0 || shape.isSlot || shape.died != piece.died
 	for i := range shape.bare {
-		size := int64(piece.length)
-		switch n := int64(l.at(colHideSize).uint(math.MaxUint32 + sizeExplicit)); {
-		case n == sizeAsLast:
-			size = int64(l.lastSize)
-		case n >= sizeExplicit && (n-sizeExplicit)%2 == 0:
-			size += (n-sizeExplicit)/2 + 1
-		case n >= sizeExplicit:
-			size -= (n - sizeExplicit + 1) / 2
-		}
-		if size < 1 || size > MaxTick {
-			l.fail("a Hide's size is out of range")
-		}
-		l.lastSize = uint32(size)
-		changed = changed || shape.bare[i].Size != l.lastSize
-		shape.bare[i].Size = l.lastSize
+		size := l.readHideSize(piece.length)
+		changed = changed || shape.bare[i].Size != size
+		shape.bare[i].Size = size
+	}
+	shape.died = piece.died
+	if shape.hidden() {
+		piece.died = never
 	}
 	if changed {
-		shape.hides = listOf(shape.bare)
-		shape.id = l.runs.internFate(shape.fate)
+		f := shape.fate
+		f.hides = listOf(shape.bare)
+		if shape.died != piece.died {
+			f.lapses = f.lapses.push(lapse{shape.died, never})
+		}
+		shape.id = l.runs.internFate(f)
 	}
-	err := shape.fits(piece, l.cut)
+	piece.fate = shape.id
+	err := l.runs.fate(shape.id).fits(piece, l.cut)
 	if !shape.checked && err == nil {
 		err, shape.checked = shape.check(), true
 	}
 	if err != nil {
 		l.fail("%v", err)
 	}
-	return shape.id
+}
+
+func (l *loader) readHideSize(length uint32) uint32 {
+	l.closeHides(length)
+	depth, size := 0, int64(0)
+	if len(l.openHides) > 0 {
+		depth = int(l.at(l.hideColumn(length)).uint(uint64(len(l.openHides))))
+	}
+	if depth == 0 {
+		size = int64(length) + l.at(colHideSize).int()
+	} else {
+		size = int64(l.openHides[len(l.openHides)-depth].size)
+	}
+	if size < 1 || size > MaxTick {
+		l.fail("a Hide's size is out of range")
+	}
+	l.enterHide(depth, uint32(size), length)
+	return uint32(size)
 }
 
 // check reports what makes a logged fate impossible.
 func (f *fate) check() error {
-	_, closed := f.closed()
-	if f.blank && !f.hidden() || closed && !f.blank || f.age > 0 && !f.hidden() || f.slot != "" && *f != (fate{slot: f.slot}) {
+	if f.blank && !f.hidden() || (f.age > 0 || f.hidIn.number > 0) && !f.hidden() ||
+		f.slot != "" && *f != (fate{slot: f.slot}) {
 		return errors.New("a fate contradicts itself")
 	}
 	until := int32(never)
@@ -338,6 +395,8 @@ func (f *fate) check() error {
 // fits reports what makes it impossible for a run to have a logged fate.
 func (f *fate) fits(r *run, cut uint32) error {
 	last, closed := f.closed()
+	_, earlier := f.lapses.pop()
+	before, _ := earlier.pop()
 	switch {
 	case f.slot != "" && (r.length != 1 || r.died != never):
 		return errors.New("a slot is long or deleted")
@@ -345,7 +404,7 @@ func (f *fate) fits(r *run, cut uint32) error {
 		return errors.New("a deleted character is hidden or kept")
 	case f.aliases.any(func(a alias) bool { return a.Number+r.length-1 > MaxText }):
 		return errors.New("an alias is beyond the end of its Keep")
-	case closed && (last < r.born || last >= int32(cut)):
+	case closed && (!f.blank || last < r.born || last < before.to || last >= int32(cut)):
 		return errors.New("a character is closed at an impossible time")
 	}
 	return nil

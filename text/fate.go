@@ -12,7 +12,8 @@ import "slices"
 // A laptop whose pin has a name for a closed character can still keep it. To the cuts in between, that is like a late
 // insertion of the same record.
 
-// Grace is how many cuts that are not early go on numbering a character after its last Hide, whatever the pins.
+// Grace is how many cuts that are not early go on numbering a character after its last Hide, whatever the pins. It
+// ends sooner if the Hide's own replica has said that it will not undo it; see Edit.Generation.
 const Grace = 3
 
 // A fate is what Hides and Keeps have made of a record, or else the fact that it is a slot. Most records have none.
@@ -24,14 +25,21 @@ type fate struct {
 	aliases list[alias] // of the run's first record
 	unsent  list[*plea] // the latest first
 	slot    slotName
-	age     uint8 // how many cuts that were not early have followed its last Hide, up to Grace
-	blank   bool  // the log has no content for it; an unsent Keep may have lent it some
+	hidIn   generation // that of its last Hide, until its grace is over
+	age     uint8      // how many cuts that were not early have followed its last Hide, up to Grace
+	blank   bool       // the log has no content for it; an unsent Keep may have lent it some
 }
 
 // A hide is what a record remembers of a Hide.
 type hide struct {
 	Claim
 	replica uint64
+}
+
+// A generation is a series of one replica's Hides, or else zero.
+type generation struct {
+	replica uint64
+	number  uint32
 }
 
 // A keep is what a record remembers of a Keep.
@@ -56,16 +64,20 @@ func (a alias) serves(cut uint32) bool { return a.Stamp.Cut < cut && int32(cut) 
 
 // A plea is a Hide or a Keep as it is applied.
 type plea struct {
-	stamp  Stamp
-	kind   Kind
-	claim  Claim
-	undoes uint64
-	seen   map[writer]uint32 // the last tick of each writer's Keeps
-	window int32             // never if it is unsent
+	stamp      Stamp
+	kind       Kind
+	claim      Claim
+	undoes     uint64
+	generation generation
+	seen       map[writer]uint32 // the last tick of each writer's Keeps
+	window     int32             // never if it is unsent
 }
 
 func newPlea(e *Edit, window int32) *plea {
 	p := &plea{stamp: e.Stamp, kind: e.Kind, claim: e.Claim, undoes: e.Undoes, window: window}
+	if e.Generation != 0 {
+		p.generation = generation{e.Stamp.Replica, e.Generation}
+	}
 	if len(e.Seen) > 0 {
 		p.seen = make(map[writer]uint32, len(e.Seen))
 	}
@@ -106,12 +118,13 @@ func (f *fate) lapsedIn(cut uint32) bool {
 
 // hide applies a Hide. It stands unless some Keep that it has not seen beats it.
 func (f *fate) hide(p *plea) {
-	f.age = 0
+	f.age, f.hidIn = 0, p.generation
 	for k := range f.keeps.all() {
 		if k.window < int32(p.stamp.Cut) {
 			break // the Hide has seen all that was logged before its cut
 		}
 		if k.beats(p.claim) && (k.tick == 0 || k.tick > p.seen[k.writer]) {
+			f.forgetHideIfShown()
 			return
 		}
 	}
@@ -124,9 +137,7 @@ func (f *fate) hide(p *plea) {
 // keep applies a Keep. No Hide that stands can have seen it, since those all came before it.
 func (f *fate) keep(p *plea) {
 	f.hides = f.hides.without(func(h hide) bool { return p.claim.beats(h.Claim) || p.undoes != 0 && h.replica == p.undoes })
-	if !f.hidden() {
-		f.age = 0
-	}
+	f.forgetHideIfShown()
 	if p.claim == (Claim{}) {
 		return
 	}
@@ -135,6 +146,12 @@ func (f *fate) keep(p *plea) {
 		f.keeps = earlier // a Hide that has seen the new one has seen this too
 	}
 	f.keeps = f.keeps.push(next)
+}
+
+func (f *fate) forgetHideIfShown() {
+	if !f.hidden() {
+		f.age, f.hidIn = 0, generation{}
+	}
 }
 
 func (f *fate) apply(p *plea) {
@@ -182,18 +199,27 @@ func (f *fate) deleted(window int32) (_ fate, died int32) {
 	return left, window
 }
 
-// expire does a cut's part: it erases a hidden character, and closes it when its grace is over.
-func (f *fate) expire(cut uint32, early bool) {
+// expire does a cut's part: it erases a hidden character, and closes it when its grace is over. It is given the latest
+// generation of the replica that hid it.
+func (f *fate) expire(cut uint32, early bool, latest uint32) {
 	if !f.hidden() {
 		return
 	}
 	f.blank = true
-	switch _, closed := f.closed(); {
+	if f.hidIn.number != 0 && f.hidIn.number+2 <= latest {
+		f.age, f.hidIn = Grace, generation{}
+	}
+	_, closed := f.closed()
+	switch {
 	case early:
 	case f.age < Grace:
 		f.age++
 	case !closed:
 		f.lapses = f.lapses.push(lapse{int32(cut) - 1, never})
+		closed = true
+	}
+	if closed {
+		f.hidIn = generation{}
 	}
 }
 
@@ -257,13 +283,32 @@ func (t *fateTable) internFate(f fate) fateID {
 	return id
 }
 
-// expired returns the table as a cut leaves it, with the same ids.
-func (t *fateTable) expired(cut uint32, early bool) fateTable {
-	next := fateTable{fates: slices.Clone(t.fates)}
+// expired returns the table of fates as a cut leaves it, with the same ids.
+func (t *tree) expired(cut uint32, early bool) fateTable {
+	next, latest := fateTable{fates: slices.Clone(t.fates)}, t.latestGenerations()
 	for i := range next.fates {
-		next.fates[i].expire(cut, early)
+		f := &next.fates[i]
+		f.expire(cut, early, latest[f.hidIn.replica])
 	}
 	return next
+}
+
+// latestGenerations returns the highest generation of each replica that some hidden record has.
+func (t *tree) latestGenerations() map[uint64]uint32 {
+	if !slices.ContainsFunc(t.fates, func(f fate) bool { return f.hidIn.number != 0 }) {
+		return nil
+	}
+	inUse := make([]bool, len(t.fates)+1)
+	for r := range t.all() {
+		inUse[r.fate>>fateBits] = true
+	}
+	latest := map[uint64]uint32{}
+	for i := range t.fates {
+		if g := t.fates[i].hidIn; inUse[i+1] && g.number != 0 {
+			latest[g.replica] = max(latest[g.replica], g.number)
+		}
+	}
+	return latest
 }
 
 // shareFates returns a table that starts with the same fates and can grow separately.

@@ -37,7 +37,8 @@ var (
 	}
 	groupNames = [groupColumns]string{"cut", "attr", "name", "since", "value"}
 	fateNames  = [snapshotColumns - plainColumns]string{
-		"fate", "fate parts", "hide size", "slot", "slot size", "slot cut", "slot replica", "slot era", "slot tick",
+		"live fate", "dead fate", "same run fate", "fate parts", "hide", "same run hide", "filling hide",
+		"hide size", "run trail", "mark trail", "slot", "slot size", "slot cut", "slot replica", "slot era", "slot tick",
 	}
 )
 

@@ -200,9 +200,19 @@ func (l *loader) readWindow(column int, from int32) int32 {
 func (l *loader) readStamp(first int, cut uint32) Stamp {
 	replica, _ := l.replicaIDs.read(l.at(first), l.at(colHeader))
 	from := l.expected(writer{cut, replica})
+	var t *trails
+	var i int
+	if l.fated {
+		t, i = l.trailsOf(writer{cut, replica}, from), int(l.at(trailColumn(first)).uint(maxTrails))
+		from = t[i]
+	}
 	from.Cut = cut
 	from.Replica = replica
-	return l.step(from, l.at(first+1).int(), l.at(first+2).int())
+	s := l.step(from, l.at(first+1).int(), l.at(first+2).int())
+	if l.fated {
+		t.follow(s)
+	}
+	return s
 }
 
 func (l *loader) step(from Stamp, eras, ticks int64) Stamp {
@@ -243,8 +253,9 @@ func (l *loader) piece() {
 	l.checkClock(r.stampAt(left - 1))
 	if shape != &plainShape {
 		r.length = left
-		r.fate = l.readFate(shape, &r)
+		l.readFate(shape, &r)
 	}
+	l.sameRun = true
 	for ; left > 0 && l.err == nil; left -= r.length {
 		r.length = left
 		if r.died == never && !shape.blank && !shape.isSlot {

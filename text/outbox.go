@@ -85,7 +85,8 @@ func (o *outbox) hasKeep() bool {
 func (e *Edit) equal(o *Edit) bool {
 	return e.Stamp == o.Stamp && e.Kind == o.Kind && e.Through == o.Through && e.At == o.At && e.End == o.End &&
 		e.Text == o.Text && slices.Equal(e.Spans, o.Spans) && e.Key == o.Key && e.Value == o.Value &&
-		e.Claim == o.Claim && e.Undoes == o.Undoes && slices.Equal(e.Ranges, o.Ranges) && slices.Equal(e.Seen, o.Seen)
+		e.Claim == o.Claim && e.Undoes == o.Undoes && e.Generation == o.Generation &&
+		slices.Equal(e.Ranges, o.Ranges) && slices.Equal(e.Seen, o.Seen)
 }
 
 // unshare gives the edit its own copies of its lists, so that it can be kept.

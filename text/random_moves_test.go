@@ -19,6 +19,7 @@ func (h *randomHistory) moveOrHide(l *laptop, hostile bool) {
 	if hostile && h.IntN(4) == 0 {
 		h.forge()
 	}
+	l.author.Generation = uint32(len(l.edits) / 8 * int(l.author.Replica%3))
 	size := l.Len()
 	if size == 0 {
 		return
@@ -118,6 +119,7 @@ func (h *randomHistory) forge() {
 			e.Ranges = append(e.Ranges, r)
 		}
 	case text.Hide:
+		e.Generation = uint32(h.IntN(5))
 		for range h.IntN(4) {
 			e.Seen = append(e.Seen, recent().Stamp)
 		}

@@ -90,9 +90,16 @@ const (
 
 // The further columns of a text in which some record has a fate.
 const (
-	colFate = plainColumns + iota
+	colLiveFate = plainColumns + iota
+	colDeadFate
+	colSameRunFate
 	colFateParts
+	colHide // then the same for a piece that goes on with its run, and for one that would fill the latest Hide
+	_
+	_
 	colHideSize
+	colRunTrail
+	colMarkTrail
 	colSlot
 	colSlotSize
 	colSlotCut
@@ -177,6 +184,7 @@ type snapshotContext struct {
 	left     map[writer]Stamp // where each writer's last run left off
 
 	fateContext
+	trails map[writer]*trails
 }
 
 type openRun struct {
@@ -200,6 +208,7 @@ func (c *snapshotContext) begin(stamp Stamp, born int32, origin int) {
 		c.open = slices.Delete(c.open, 0, 1)
 	}
 	c.open = append(c.open, openRun{next: stamp, born: born})
+	c.sameRun = false
 }
 
 // advance passes over n records of the current run.

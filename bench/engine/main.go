@@ -21,11 +21,12 @@ import (
 )
 
 var (
-	seed    = flag.Uint64("seed", 1, "of the manuscript")
-	scale   = flag.Float64("scale", 1, "of the manuscript: 1 is 600,000 live characters, 9 million typed and 250,000 marks")
-	marks   = flag.String("marks", "", "only this mode: history or visible")
-	peers   = flag.String("peers", "", "others to run on the same scripts, such as loro,automerge,yjs")
-	columns = flag.Bool("columns", false, "list each snapshot's columns, for hides")
+	seed      = flag.Uint64("seed", 1, "of the manuscript")
+	scale     = flag.Float64("scale", 1, "of the manuscript: 1 is 600,000 live characters, 9 million typed and 250,000 marks")
+	marks     = flag.String("marks", "", "only this mode: history or visible")
+	peers     = flag.String("peers", "", "others to run on the same scripts, such as loro,automerge,yjs")
+	undoSteps = flag.Int("undo", 200, "for hides: how many can be undone; 0 for all")
+	columns   = flag.Bool("columns", false, "list each snapshot's columns, for hides")
 )
 
 func main() {

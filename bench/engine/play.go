@@ -31,6 +31,7 @@ type player struct {
 	windows []window // the last is the current one
 	onStats func()
 	hides   bool // a deletion of over one character is a Hide
+	hidden  int  // how many of those there have been
 }
 
 type window struct {
@@ -59,7 +60,11 @@ func (p *player) play(steps []script.Step) {
 		case s.By == awayLaptop:
 			p.playAway(s)
 		case p.hides && s.Op == script.Delete && s.Len > 1:
-			p.unsent = append(p.unsent, get(p.doc.Hide(p.author(s.By), s.At, s.Len, text.Claim{}))...)
+			by := p.author(s.By)
+			if p.hidden++; *undoSteps > 0 {
+				by.Generation = uint32(1 + p.hidden / *undoSteps)
+			}
+			p.unsent = append(p.unsent, get(p.doc.Hide(by, s.At, s.Len, text.Claim{}))...)
 		case s.IsEdit():
 			p.unsent = append(p.unsent, edit(p.doc, p.author(s.By), *s)...)
 		case s.Op == script.Sync:

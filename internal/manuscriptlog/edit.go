@@ -62,6 +62,7 @@ func writeEdit(w *wire.Writer, e *text.Edit, next text.Stamp) text.Stamp {
 	case text.Hide:
 		writeSpans(w, e)
 		w.Uint32(e.Claim.Size)
+		w.Uint32(e.Generation)
 		w.Int(len(e.Seen))
 		for _, s := range e.Seen {
 			writeName(w, text.Name{Stamp: s}, e.Stamp)
@@ -118,6 +119,7 @@ func readEdit(r *wire.Reader, e *text.Edit, next text.Stamp) text.Stamp {
 	case text.Hide:
 		e.Spans = readSpans(r, e.Stamp)
 		e.Claim = text.Claim{Size: r.Uint32(), Verdict: flags&flagVerdict != 0}
+		e.Generation = r.Uint32()
 		e.Seen = wire.List(r, func() text.Stamp { return readName(r, e.Stamp).Stamp })
 	case text.Keep:
 		e.Spans = readSpans(r, e.Stamp)

@@ -26,6 +26,7 @@ func EditLine(doc, by string, e *text.Edit) replay.Line {
 		}
 	case text.Hide:
 		l.Op, l.Spans, l.Size, l.Verdict = "hide", spans(e.Spans), int64(e.Claim.Size), e.Claim.Verdict
+		l.Generation = uint64(e.Generation)
 		for _, s := range e.Seen {
 			l.Seen = append(l.Seen, stamp(s))
 		}
