@@ -51,6 +51,9 @@ func play(seed int, slow, moves bool) (err error) {
 	steps, cutEvery, hostile := 50+h.IntN(300), 2+h.IntN(12), h.IntN(3) == 0
 	if seed%50 == 49 { // a deeper tree, with long runs
 		h.length, h.burst, steps, cutEvery = 4000, 5, 1500, 200
+		if moves { // the replay takes far longer over these
+			steps, cutEvery = 400, 30
+		}
 	}
 	h.slow, h.batched, h.limit = slow, seed%2 == 1, []int{0, 0, 0, 0, 0, 1, 3}[seed%7]
 	h.join()
