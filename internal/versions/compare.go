@@ -128,7 +128,14 @@ func (p pair) parts() (parts []Part) {
 		}
 	}
 	letters, at := []rune(first.rest().Text()), 0
+	hasSuggestions := slices.ContainsFunc(slices.Concat(p.first, p.second), func(op delta.Op) bool {
+		return slices.ContainsFunc(op.Attributes, isSuggestion)
+	})
 	for _, d := range wholeWords(letters, differences(delta.Diff(plain(first.rest()), plain(second.rest())))) {
+		// A suggested word stands right after the one that it strikes out, and the two are not one word.
+		if n := min(d.to-d.from, len(d.added)); hasSuggestions && slices.Equal(letters[d.from:d.from+n], d.added[:n]) {
+			d.from, d.added = d.from+n, d.added[n:]
+		}
 		keep(d.from - at)
 		for _, op := range first.take(d.to - d.from) {
 			add(Removed, op)

@@ -47,7 +47,7 @@ export function Sidebar({ library, unsent = [], onChoose }: { library: Library; 
         {(isDeleted || levelOn(account, name) === "admin") && (
           <Tool
             icon={Trash2}
-            label={`${isDeleted ? "Remove" : "Delete"} “${name}”`}
+            label={isDeleted ? "Remove this copy" : "Delete this manuscript"}
             onClick={() => (setProblem(""), setDoomed(name))}
           />
         )}

@@ -3,10 +3,10 @@
 
 import { useEffect, useRef, useState } from "preact/hooks";
 import type { Manuscript } from "../src/browser.js";
-import { count } from "../src/delta.js";
 import { levelOn } from "../src/token.js";
 import { api, pathOf, type Account } from "./account.js";
-import { ago, bytes, Dialog, download, listen, Panel, plural, Prompt } from "./ui.js";
+import { ChangedText, isOnlyComments, selectedPassage, type Change, type Passage } from "./changes.js";
+import { ago, bytes, Confirm, Dialog, download, listen, Panel, plural, Prompt } from "./ui.js";
 
 /** These are described in docs/openapi.yaml. */
 interface Version {
@@ -18,14 +18,6 @@ interface Version {
   expires?: string;
   length: number;
 }
-
-interface Change {
-  from: number;
-  to: number;
-  parts: { kind: "same" | "formatted" | "removed" | "added"; text: string }[];
-}
-
-type Passage = Pick<Change, "from" | "to">;
 
 const reasons = {
   named: "Named",
@@ -42,6 +34,8 @@ const dateOf = (time: string) => new Date(time).toLocaleString([], { dateStyle: 
 interface Props {
   doc: Manuscript;
   account: Account;
+  /** Whether Suggest is on, which a restore knows nothing of. */
+  suggesting: boolean;
   onClose(): void;
 }
 
@@ -157,6 +151,7 @@ function Comparison(props: ComparisonProps) {
   const [asking, setAsking] = useState<"name" | "erase">();
   const [selected, setSelected] = useState<Passage>();
   const [busy, setBusy] = useState(false);
+  const [unconfirmed, setUnconfirmed] = useState<() => void>();
   const root = useRef<HTMLElement>(null);
   useEffect(() => root.current!.focus(), []); // or keys would still go to the manuscript underneath
   useEffect(() => listen(document, "selectionchange", () => setSelected(selectedPassage())), []);
@@ -169,12 +164,27 @@ function Comparison(props: ComparisonProps) {
     return () => void (current = false);
   }, [against, finished]);
 
-  const restore = async (passage?: Passage) => {
+  const shown = Array.isArray(changes) ? changes : undefined;
+  const hasParts = (test: (part: Change["parts"][number]) => boolean) => shown?.some(({ parts }) => parts.some(test));
+  const isSelected = ({ from, to }: Change) => from <= selected!.to && selected!.from <= to;
+  /** It names the changes as they were shown, so that what co-editors have written since is left alone. */
+  const restore = async (chosen: Change[] | undefined, passage: Passage | undefined, isWhole: boolean) => {
     setBusy(true);
-    const restoring = call(props, "POST", `/${version.id}/restore`, passage ?? {});
-    const what = passage ? "The passage" : `“${titleOf(version)}”`;
-    await act(passage ? restoring : restoring.then(onBack), `${what} has been restored.`);
+    const body = { changes: chosen?.filter((change) => !isOnlyComments(change)).map(({ id }) => id), ...passage };
+    const restoring = call(props, "POST", `/${version.id}/restore`, body).catch((error) => {
+      if (error.cause !== 409 || !chosen) throw error;
+      throw new Error("Nothing was restored, since that text has changed meanwhile. The comparison now shows how.");
+    });
+    await act(
+      isWhole ? restoring.then(onBack) : restoring,
+      `${isWhole ? `“${titleOf(version)}”` : "The passage"} has been restored.`,
+    );
     setBusy(false);
+  };
+  const askToRestore = (chosen?: Change[], passage?: Passage, isWhole = false) => {
+    const go = () => void restore(chosen, passage, isWhole);
+    if (props.suggesting || !chosen) setUnconfirmed(() => go);
+    else go();
   };
   const save = () =>
     call(props, "GET", `/${version.id}/content?format=html`).then(async (response) =>
@@ -182,6 +192,8 @@ function Comparison(props: ComparisonProps) {
     );
   const level = levelOn(account, doc.name);
   const mayWrite = doc.editable;
+  // Beside another version, nothing shows what a restore would change.
+  const mayRestore = mayWrite && against === "present";
   const other = others.find(({ id }) => String(id) === against);
   return (
     <section class="comparison" aria-label="Comparison" tabIndex={-1} ref={root}>
@@ -192,12 +204,12 @@ function Comparison(props: ComparisonProps) {
           {version.expires && ` Kept until ${dateOf(version.expires)}, unless it is named.`}
         </p>
         <div class="actions">
-          {mayWrite && (
+          {mayRestore && (
             <button
               class="primary"
-              disabled={busy}
+              disabled={busy || !changes}
               onMouseDown={(event) => event.preventDefault()}
-              onClick={() => restore(selected)}
+              onClick={() => askToRestore(shown && (selected ? shown.filter(isSelected) : shown), selected, !selected)}
             >
               {selected ? "Restore the selection" : "Restore this version"}
             </button>
@@ -228,6 +240,10 @@ function Comparison(props: ComparisonProps) {
           <span class="removed">Only in this version</span>
           <span class="added">Only in {other ? "the other" : "the present text"}</span>
           <span class="formatted">Formatted differently</span>
+          {hasParts((part) => !!part.suggested || part.kind === "suggested") && (
+            <span class="suggestion">Only suggested</span>
+          )}
+          {hasParts((part) => part.kind === "commented") && <span class="commented">Other comments</span>}
         </div>
       </header>
       <div class="changes">
@@ -236,10 +252,10 @@ function Comparison(props: ComparisonProps) {
         {Array.isArray(changes) && changes.length === 0 && <p class="hint">They read the same.</p>}
         {Array.isArray(changes) &&
           changes.map((change) => (
-            <article key={change.from}>
+            <article key={change.id}>
               <ChangedText change={change} />
-              {mayWrite && (
-                <button disabled={busy} onClick={() => restore({ from: change.from, to: change.to })}>
+              {mayRestore && !isOnlyComments(change) && (
+                <button disabled={busy} onClick={() => askToRestore([change])}>
                   Restore this passage
                 </button>
               )}
@@ -256,6 +272,19 @@ function Comparison(props: ComparisonProps) {
           onClose={() => setAsking(undefined)}
         />
       )}
+      {unconfirmed && (
+        <Confirm
+          title={shown ? "Restore without tracking?" : "Replace all of the present text?"}
+          action="Restore"
+          onConfirm={unconfirmed}
+          onClose={() => setUnconfirmed(undefined)}
+        >
+          {!shown && "The two could not be compared, so you have not seen what will change. "}
+          {props.suggesting &&
+            "Suggest is on, but a restore changes the text at once, with nothing to accept or reject. "}
+          The present text is kept as a version.
+        </Confirm>
+      )}
       {asking === "erase" && (
         <Dialog title={`Erase “${titleOf(version)}”?`} onClose={() => setAsking(undefined)}>
           <p>Text that is only in this version will be gone for good.</p>
@@ -271,42 +300,4 @@ function Comparison(props: ComparisonProps) {
       )}
     </section>
   );
-}
-
-/** Each part records its position in the version, so that a selection can be restored. */
-function ChangedText({ change }: { change: Change }) {
-  let at = change.from;
-  return (
-    <p>
-      {change.parts.map(({ kind, text }) => {
-        const from = at;
-        if (kind !== "added") at += count(text);
-        // Each replacement is one character for one, so positions hold. A block's marker alone would not show.
-        const shown = text === "\n" && kind !== "same" ? "¶" : text.replace(/\u2028/g, "\n").replace(/\ufffc/g, "▣");
-        return (
-          <span class={kind} data-from={from}>
-            {shown}
-          </span>
-        );
-      })}
-    </p>
-  );
-}
-
-/** The part of the version that is selected in the comparison, if any is. */
-function selectedPassage(): Passage | undefined {
-  const selection = getSelection();
-  if (!selection || selection.isCollapsed) return undefined;
-  const range = selection.getRangeAt(0);
-  const parts = [...document.querySelectorAll<HTMLElement>(".changes [data-from]")].filter((part) =>
-    range.intersectsNode(part),
-  );
-  if (parts.length === 0) return undefined;
-  const positionIn = (part: HTMLElement, units: number) =>
-    Number(part.dataset.from) + (part.className === "added" ? 0 : count(part.textContent.slice(0, units)));
-  const [first, last] = [parts[0], parts.at(-1)!];
-  return {
-    from: positionIn(first, range.startContainer.parentElement === first ? range.startOffset : 0),
-    to: positionIn(last, range.endContainer.parentElement === last ? range.endOffset : Infinity),
-  };
 }

@@ -210,7 +210,7 @@ function Open({
       <Foot editor={editor} onOutline={toggle("outline")} onFind={find} />
       {panel === "outline" && <OutlinePanel editor={editor} onClose={close} />}
       {panel === "away" && <AwayPanel doc={doc} editor={editor} report={missed} onClose={close} />}
-      {panel === "versions" && <Versions doc={doc} account={account} onClose={close} />}
+      {panel === "versions" && <Versions doc={doc} account={account} suggesting={review.suggesting} onClose={close} />}
       {panel === "files" && <Files doc={doc} notes={notes} account={account} onClose={close} />}
       {panel === "share" && <Share doc={doc} account={account} onClose={close} />}
     </main>

@@ -11,7 +11,7 @@ const press = (page: Page, name: string) => page.getByRole("button", { name, exa
 
 test("a manuscript is deleted from the list, and another laptop sets its copy apart", async () => {
   const [a, b] = await begin("doomed", "Words.", ann, ben);
-  await press(a, "Delete “doomed”");
+  await press(a, "Delete this manuscript");
   await press(a, "Delete for good");
   await shows(a, ".blank h1", /Choose a manuscript/);
   await eventually(async () => assert.doesNotMatch((await a.locator(".sidebar").textContent())!, /doomed/));
@@ -21,7 +21,7 @@ test("a manuscript is deleted from the list, and another laptop sets its copy ap
   await b.getByText("Deleted, but on this laptop").click();
   assert.doesNotMatch(await b.locator(".sidebar > ul").first().innerText(), /doomed/);
   await shows(b, ".ProseMirror", /Words/);
-  await press(b, "Remove “doomed”");
+  await press(b, "Remove this copy");
   await press(b, "Remove for good");
   await eventually(async () => assert.doesNotMatch((await b.locator(".sidebar").textContent())!, /doomed/));
 });

@@ -51,6 +51,8 @@ test("versions are named, compared, restored a passage at a time, and erased", a
   await shows(a, ".changes .added", /^dog\n ?at last$/);
   await a.getByLabel("Compared with").selectOption({ index: 1 });
   await shows(a, ".changes .added", /^dog$/);
+  assert.equal(await a.getByRole("button", { name: /^Restore/ }).count(), 0);
+  await a.getByLabel("Compared with").selectOption("present");
   await a.getByRole("button", { name: "Restore this passage" }).first().click();
   await eventually(async () =>
     assert.equal(await text(), "The cat sat.\nA 😀 line that stays.\nOne, four.\nThe end at last."),
