@@ -35,7 +35,7 @@ go on editing and importing it. For a file that names none, FILE.stet records th
 		Args:    cobra.ExactArgs(2),
 	}, func(r *remote, args []string) error { return o.run(r, args[0], args[1]) }).Flags()
 	flags.StringVar(&o.format, "format", "", formatUsage)
-	flags.StringVar(&o.base, "base", "", "the version that the file started from, or * to replace whatever is there (default: as the file says)")
+	flags.StringVar(&o.base, "base", "", "the version that the file started from (its stamp, or its number in the list of versions), or * to replace whatever is there (default: as the file says)")
 	// --force lets through an import that looks like a mistake; the gain was not measured. It is off because an empty
 	// pipe or a file cut short would delete text. Turn it on when you mean that. It overrides no conflict. See
 	// journal/imports-and-files.md.

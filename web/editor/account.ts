@@ -164,18 +164,28 @@ export async function api(
   method: string,
   path: string,
   body?: unknown,
+  more: Record<string, string> = {},
 ): Promise<Response> {
   const sent = body instanceof Blob ? body : JSON.stringify(body);
   const call = (token: string) => {
-    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+    const headers = { ...more, Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
     return fetch(`v1/${path}`, { method, headers, body: sent });
   };
   const response = await callWith(() => account.token, call).catch(() => {
     throw new Error("The server cannot be reached. Try again when you are online.");
   });
   if (response.ok) return response;
-  const { error = `The server answered ${response.status}.` } = await response.json().catch(() => ({}));
-  throw new Error(error, { cause: response.status });
+  throw new ApiError(response.status, await response.json().catch(() => ({})));
+}
+
+/** An answer that is not a success. Its cause is the status. */
+export class ApiError extends Error {
+  readonly answer: object;
+
+  constructor(status: number, answer: { error?: string }) {
+    super(answer.error ?? `The server answered ${status}.`, { cause: status });
+    this.answer = answer;
+  }
 }
 
 /** The names that the server lists for a person. Tokens that grant the same are asked about once. */

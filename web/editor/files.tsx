@@ -1,38 +1,75 @@
 import { Download, Upload } from "lucide";
 import { useRef, useState } from "preact/hooks";
 import type { Manuscript } from "../src/browser.js";
-import { api, pathOf, type Account } from "./account.js";
+import { api, ApiError, pathOf, type Account } from "./account.js";
 import { Dialog, download, Icon, plural } from "./ui.js";
 
 const formats = [
   { name: "docx", label: "Word", endings: ["docx"] },
-  { name: "markdown", label: "Markdown", endings: ["md", "markdown", "txt"] },
+  { name: "markdown", label: "Markdown", endings: ["md", "markdown"] },
   { name: "html", label: "HTML", endings: ["html", "htm"] },
 ];
+const imported = [...formats, { name: "text", endings: ["txt"] }];
+
+/** A file to import, with what the writer has answered so far. */
+interface Attempt {
+  file: File;
+  /** The If-Match: where the file started, or `*`. */
+  base?: string;
+  force?: boolean;
+  /** The writer has said that it is none of the files that were imported before. */
+  isAnother?: boolean;
+}
+
+/** One way on from a question or a refusal. */
+interface Choice {
+  label: string;
+  detail?: string;
+  run(): void;
+}
 
 interface Outcome {
   message: string;
   failed?: boolean;
   /** What the file or the manuscript could not keep. */
   lost?: string[];
-  /** A file that was refused, but may be imported if the writer insists. */
-  doubtful?: File;
+  choices?: Choice[];
 }
 
-/** The statuses with which the server asks for `force`, in words for a writer. */
-const doubts: Record<number, string> = {
-  422: "This file is empty, or would delete most of the manuscript.",
-  428: "This file was not exported from this manuscript, so it would replace the text as it is now.",
-};
+/** These are described in docs/openapi.yaml. */
+interface Refusal {
+  code?: "conflict" | "repeat" | "deleted" | "no_version" | "too_much" | "which_file";
+  reason: string;
+  base?: string;
+  earlier?: { base: string; name: string; time: string }[];
+}
+
+interface Version {
+  id: number;
+  reason: string;
+  name?: string;
+  author: string;
+  time: string;
+}
+
+const dateOf = (time: string) => new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+const sentence = (words: string) => words[0].toUpperCase() + words.slice(1);
+
+interface Props {
+  doc: Manuscript;
+  notes: Manuscript;
+  account: Account;
+  suggesting: boolean;
+  onClose(): void;
+}
 
 /** Exports and imports. The server converts, so it must first have all that was written here. */
-export function Files(props: { doc: Manuscript; notes: Manuscript; account: Account; onClose(): void }) {
-  const { doc, notes, account, onClose } = props;
+export function Files({ doc, notes, account, suggesting, onClose }: Props) {
   const [outcome, setOutcome] = useState<Outcome>();
   const [busy, setBusy] = useState(false);
   const picker = useRef<HTMLInputElement>(null);
 
-  async function attempt(doing: string, work: () => Promise<Outcome>, file?: File) {
+  async function show(doing: string, work: () => Promise<Outcome>) {
     setBusy(true);
     setOutcome({ message: doing });
     try {
@@ -40,37 +77,113 @@ export function Files(props: { doc: Manuscript; notes: Manuscript; account: Acco
       await Promise.all([doc.saved(), notes.status.waiting > 0 && notes.saved()]);
       setOutcome(await work());
     } catch (error) {
-      const { message, cause } = error as Error;
-      const doubt = doubts[cause as number];
-      setOutcome({ message: doubt ?? message, failed: true, doubtful: doubt ? file : undefined });
+      setOutcome({ message: (error as Error).message, failed: true });
     }
     setBusy(false);
   }
 
   const save = ({ name, endings }: (typeof formats)[number]) =>
-    attempt("Exporting…", async () => {
+    show("Exporting…", async () => {
       const response = await api(account, "GET", pathOf(doc.name, `/content?format=${name}&with_version=true`));
       download(`${doc.name}.${endings[0]}`, await response.blob());
       // Each of these ends with its count, and a browser joins them with commas.
       return { message: "Exported.", lost: response.headers.get("Stet-Lost")?.split(/(?<=\d\)), /) };
     });
 
-  const load = (file: File, force: boolean) => {
-    const work = async () => {
-      const format = formats.find(({ endings }) => endings.includes(file.name.split(".").at(-1)!.toLowerCase()));
-      if (!format) throw new Error("Choose a Word (.docx), Markdown or HTML file.");
-      const path = pathOf(doc.name, `/content?format=${format.name}&with_version=true&force=${force}`);
-      const { inserted, deleted, merged, lost } = await (await api(account, "PUT", path, file)).json();
-      const how = merged ? "Merged with newer changes" : "Imported";
-      return { message: `${how}: ${plural(inserted, "character")} added, ${deleted} removed.`, lost };
-    };
-    return attempt("Importing…", work, file);
-  };
+  const load = (attempt: Attempt): void =>
+    void show("Importing…", async () => {
+      const { file, base, force = false, isAnother } = attempt;
+      const format = imported.find(({ endings }) => endings.includes(file.name.split(".").at(-1)!.toLowerCase()));
+      if (!format) throw new Error("Choose a Word (.docx), Markdown, HTML or text file.");
+      // A page cannot write the new version into the file, as the command does. So the server asks which file this is.
+      const query = `format=${format.name}&with_version=true&force=${force}&ask=${!isAnother}`;
+      const path = pathOf(doc.name, `/content?${query}&file_name=${encodeURIComponent(file.name.toWellFormed())}`);
+      try {
+        const response = await api(account, "PUT", path, file, base ? { "If-Match": base } : {});
+        const { inserted, deleted, merged, lost } = await response.json();
+        const how = merged ? "Merged with newer changes" : "Imported";
+        return { message: `${how}: ${plural(inserted, "character")} added, ${deleted} removed.`, lost };
+      } catch (error) {
+        const refusal = error instanceof ApiError && (error.answer as Refusal);
+        if (refusal && refusal.code) return explain(refusal, attempt);
+        throw error;
+      }
+    });
+
+  /** Turns a refusal into a question. Nothing has been changed. */
+  function explain({ code, reason, base, earlier = [] }: Refusal, attempt: Attempt): Outcome {
+    const again = (label: string, detail: string, answer: Partial<Attempt>): Choice => ({
+      label,
+      detail,
+      run: () => load({ ...attempt, ...answer }),
+    });
+    const refused = (message: string, ...choices: Choice[]) => ({ message, failed: true, choices });
+    switch (code) {
+      case "which_file":
+        return {
+          message: "Is this a file that you have imported before, with further changes?",
+          choices: [
+            ...earlier.map(({ base, name, time }) =>
+              again(
+                `Yes, it is ${name || "that file"}`,
+                `Imported ${dateOf(time)}. What it no longer has is deleted.`,
+                {
+                  base,
+                },
+              ),
+            ),
+            again("No, it is another copy", "What was imported before stays.", { isAnother: true }),
+          ],
+        };
+      case "no_version":
+        return refused(
+          "This file does not say which version it started from, so it would replace the text as it is now.",
+          { label: "Choose its version", detail: "Newer work is then kept.", run: () => offerVersions(attempt) },
+          again("Import anyway", "The manuscript will read like the file.", { force: true }),
+        );
+      case "too_much":
+        return refused(`${sentence(reason)}.`, again("Import anyway", "That text is deleted.", { force: true }));
+      case "repeat":
+        return refused(
+          `${sentence(reason)}.`,
+          again("Make its changes again", "Any that somebody has taken back will return.", { base }),
+        );
+      default:
+        return refused(
+          `${sentence(reason)}. To keep both, export it again and redo your changes there.`,
+          again("Discard the newer work", "The manuscript will read like the file.", { base }),
+        );
+    }
+  }
+
+  const offerVersions = (attempt: Attempt) =>
+    void show("Looking for versions…", async () => {
+      const response = await api(account, "GET", pathOf(doc.name, "/versions"));
+      const { versions }: { versions: Version[] } = await response.json();
+      const choices = versions
+        .filter(({ reason }) => reason === "export" || reason === "named")
+        .map(({ id, name, author, time }) => ({
+          label: name ?? "As exported",
+          detail: `${dateOf(time)} · ${author}`,
+          run: () => load({ ...attempt, base: String(id) }),
+        }));
+      if (choices.length === 0) throw new Error("No export and no named version is kept.");
+      return {
+        message: "Which version did the file start from? All that differs from it counts as your change.",
+        choices,
+      };
+    });
 
   const choose = () => {
     const file = picker.current!.files?.[0];
     picker.current!.value = ""; // so that the same file can be chosen again
-    if (file) void load(file, false);
+    if (!file) return;
+    if (!suggesting) return load({ file });
+    setOutcome({
+      message:
+        "Suggest is on, but an import changes the text directly. Only the file’s own tracked changes are suggested.",
+      choices: [{ label: "Import without suggesting", detail: file.name, run: () => load({ file }) }],
+    });
   };
 
   return (
@@ -83,7 +196,7 @@ export function Files(props: { doc: Manuscript; notes: Manuscript; account: Acco
         {!!outcome?.lost?.length && (
           <ul class="hint" aria-label="Not kept">
             {outcome.lost.map((line) => (
-              <li>{line[0].toUpperCase() + line.slice(1)}</li>
+              <li>{sentence(line)}</li>
             ))}
           </ul>
         )}
@@ -93,25 +206,38 @@ export function Files(props: { doc: Manuscript; notes: Manuscript; account: Acco
         type="file"
         hidden
         aria-label="File to import"
-        accept={formats.flatMap(({ endings }) => endings.map((ending) => `.${ending}`)).join()}
+        accept={imported.flatMap(({ endings }) => endings.map((ending) => `.${ending}`)).join()}
         onChange={choose}
       />
-      <footer>
-        {formats.map((format) => (
-          <button disabled={busy} class={format === formats.at(-1) ? "last" : ""} onClick={() => save(format)}>
-            <Icon of={Download} /> {format.label}
-          </button>
-        ))}
-        {outcome?.doubtful ? (
-          <button class="primary" onClick={() => load(outcome.doubtful!, true)}>
-            Import anyway
-          </button>
-        ) : (
+      {outcome?.choices ? (
+        <>
+          <ul class="versions">
+            {outcome.choices.map(({ label, detail, run }) => (
+              // The second click of a double click would answer the next question unseen.
+              <li>
+                <button onClick={(event) => event.detail < 2 && run()}>
+                  <b class="named">{label}</b>
+                  <small>{detail}</small>
+                </button>
+              </li>
+            ))}
+          </ul>
+          <footer>
+            <button onClick={() => setOutcome(undefined)}>Cancel</button>
+          </footer>
+        </>
+      ) : (
+        <footer>
+          {formats.map((format) => (
+            <button disabled={busy} class={format === formats.at(-1) ? "last" : ""} onClick={() => save(format)}>
+              <Icon of={Download} /> {format.label}
+            </button>
+          ))}
           <button disabled={busy || !doc.editable} onClick={() => picker.current!.click()}>
             <Icon of={Upload} /> Import…
           </button>
-        )}
-      </footer>
+        </footer>
+      )}
     </Dialog>
   );
 }

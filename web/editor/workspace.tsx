@@ -211,7 +211,9 @@ function Open({
       {panel === "outline" && <OutlinePanel editor={editor} onClose={close} />}
       {panel === "away" && <AwayPanel doc={doc} editor={editor} report={missed} onClose={close} />}
       {panel === "versions" && <Versions doc={doc} account={account} suggesting={review.suggesting} onClose={close} />}
-      {panel === "files" && <Files doc={doc} notes={notes} account={account} onClose={close} />}
+      {panel === "files" && (
+        <Files doc={doc} notes={notes} account={account} suggesting={review.suggesting} onClose={close} />
+      )}
       {panel === "share" && <Share doc={doc} account={account} onClose={close} />}
     </main>
   );
