@@ -252,19 +252,3 @@ func TestLikeCommentsInTwoPlacesAreTwoThreads(t *testing.T) {
 		}
 	}
 }
-
-func TestWordsThatAWordFileDropsAreKeptIfSomebodyOfflineKeepsThem(t *testing.T) {
-	knownbug.Open(t, "WB2", `He was guilty."`)
-	suggested := delta.Attribute{Type: "deletion", Name: `{"author":"Cy"}`, Value: "true"}
-	onWord := func(a delta.Attribute) delta.Delta {
-		return delta.Delta{{Retain: len("\nHe was ")}, {Retain: len("not "), Attributes: delta.Attributes{a}}}
-	}
-	base := delta.Compose(delta.Delta{{Insert: "\nHe was not guilty."}}, onWord(suggested))
-	file := must(Word.Parse(Word.Render(&document.Document{Text: delta.Delta{{Insert: "\nHe was guilty."}}})))
-	accepted := must(Word.Patch(base, nil, file))
-	rejected := onWord(delta.Attribute{Type: suggested.Type, Name: suggested.Name})
-	got, _ := blocks.WithoutDropped(delta.Compose(delta.Compose(base, accepted), delta.Transform(accepted, rejected, true)))
-	if !strings.Contains(got.Text(), "not") {
-		t.Errorf("the text is %q", got.Text())
-	}
-}

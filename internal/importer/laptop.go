@@ -17,6 +17,7 @@ import (
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/transport"
 	"github.com/stetsync/stet/internal/versions"
+	"github.com/stetsync/stet/internal/view"
 )
 
 // A Laptop has no disk. It lives for one request and connects to its own server with the
@@ -52,11 +53,15 @@ func (v *Laptop) read() (_ delta.Delta, err error) {
 
 // Apply makes a patch one change at a time, so that it can give up: text that is put under many marks takes an edit to remove
 // each. Nothing is sent meanwhile.
+//
+// It writes what an editor would. So text that the patch lacks is hidden, and comes back if a co-editor has moved it meanwhile. If
+// that text was only suggested, this is a verdict on it, which the opposite verdict cancels.
 func (v *Laptop) Apply(ctx context.Context, patch delta.Delta) error {
 	patch, err := v.reading.Widen(patch)
 	if err != nil {
 		return problem.New(http.StatusRequestEntityTooLarge, "%v; change less at a time", err)
 	}
+	writer := view.NewWriter(v.Manuscript)
 	for at, made := 0, 0; len(patch) > 0; {
 		if made > manuscriptlog.MaxImportEdits {
 			return problem.New(http.StatusRequestEntityTooLarge, "the import would take over %d edits; change less at a time", manuscriptlog.MaxImportEdits)
@@ -65,7 +70,7 @@ func (v *Laptop) Apply(ctx context.Context, patch delta.Delta) error {
 		for n < len(patch) && patch[n].Retain == 0 {
 			n++
 		}
-		edits, err := v.Edit(append(delta.Delta{{Retain: at}}, patch[:n]...))
+		edits, err := writer.Edit(view.Change{Patch: append(delta.Delta{{Retain: at}}, patch[:n]...)}, view.Manner{Import: true, Irreversible: true})
 		if err != nil {
 			return problem.New(http.StatusBadRequest, "the body cannot be imported: %v", err)
 		} else if ctx.Err() != nil {
