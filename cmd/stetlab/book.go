@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,7 @@ func init() {
 	var (
 		o                  book.Options
 		marks, corpus, out string
+		restructured       bool
 	)
 	cmd := &cobra.Command{
 		Use:     "book",
@@ -34,6 +36,11 @@ func init() {
 				o.Corpus = string(text) + "\n" // never empty, which would mean the default
 			}
 			steps, err := book.Steps(o)
+			if restructured {
+				var r book.Restructuring
+				r, err = book.Restructured(o.Seed, o.Scale)
+				steps = slices.Values(r.Steps)
+			}
 			if err != nil {
 				return err
 			}
@@ -51,6 +58,10 @@ func init() {
 	f.BoolVar(&o.Away, "away", false, "add a laptop that edits offline from the time the text is full length until the end")
 	f.IntVar(&o.Cuts, "cuts", 200, "cuts spread evenly over the history, besides the three at the end")
 	f.StringVar(&corpus, "corpus", "", "a text file to model the prose on (default: Newton's Opticks)")
+	f.BoolVar(&restructured, "restructured", false, "instead: 750 moves and 200 undone deletions, while ten laptops edit those passages offline")
+	for _, other := range []string{"marks", "away", "cuts", "corpus"} {
+		cmd.MarkFlagsMutuallyExclusive("restructured", other)
+	}
 	f.StringVarP(&out, "output", "o", "-", "the file to write, gzipped if its name ends in .gz")
 	root.AddCommand(cmd)
 }

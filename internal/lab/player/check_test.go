@@ -143,7 +143,7 @@ func (w *world) checkProgress() {
 func (w *world) checkPatch(d *device, patch delta.Delta) {
 	before := d.patched
 	d.patched = delta.Compose(before, patch)
-	if w.forged || !slices.ContainsFunc(patch, func(op delta.Op) bool { return op.Delete > 0 }) {
+	if w.forged || d.inHand || !slices.ContainsFunc(patch, func(op delta.Op) bool { return op.Delete > 0 }) {
 		return
 	}
 	after := d.patched.Text()

@@ -5,12 +5,14 @@ import (
 	"math"
 	"sort"
 
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/lab/service"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/replay"
 	"github.com/stetsync/stet/text"
 )
@@ -98,6 +100,7 @@ type laptop struct {
 	name    string
 	options replica.Options
 	disk    [][]byte
+	writer  *view.Writer // has its undo; nil until it edits
 
 	made     int // edits
 	progress []progress
@@ -131,6 +134,7 @@ func (m *manuscript) open(name string) (*laptop, error) {
 
 // start loads the laptop from its disk.
 func (l *laptop) start() (err error) {
+	l.writer = nil
 	l.Manuscript, err = replica.Open(l.disk, l.options)
 	return err
 }
@@ -158,8 +162,30 @@ func (l *laptop) loggedBy(index uint64) int {
 	return 0
 }
 
+// byHand returns what makes the laptop's edits as a client does.
+func (l *laptop) byHand() *view.Writer {
+	if l.writer == nil {
+		l.writer = view.NewWriter(l.Manuscript)
+	}
+	return l.writer
+}
+
+// edit takes an editing step of a script.
 func (l *laptop) edit(s script.Step) (edits []text.Edit, err error) {
-	edits, err = s.Edit(l.Manuscript)
+	switch w := l.byHand(); {
+	case s.Op == script.Undo:
+		edits, err = w.Undo()
+	case !s.Clamp(l.Doc().Len()):
+	case s.Op == script.Insert:
+		edits, err = w.Insert(s.At, s.Text, view.Manner{})
+	case s.Op == script.Delete:
+		edits, err = w.Delete(s.At, s.Len, view.Manner{})
+	case s.Op == script.Move:
+		edits, err = w.Move(s.At, s.Len, s.To, view.Manner{})
+	default:
+		name, value := s.MarkValue()
+		edits, err = w.Mark(s.At, s.Len, delta.Attribute{Type: s.Type, Name: name, Value: value}, view.Manner{})
+	}
 	l.made += len(edits)
 	return edits, err
 }

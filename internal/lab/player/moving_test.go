@@ -45,7 +45,7 @@ func quoted(s step, shown string) step {
 	shape, known := map[string]string{
 		"insert": "a", "type": "a", "paste": "a", "move": "pa", "shift": "pa",
 		"delete": "p", "mark": "p", "unmark": "p", "hide": "p", "drop": "p", "keep": "p", "note": "p",
-		"accept": "p", "reject": "p", "replace": "p", "erase": "p", "drag": "pa",
+		"accept": "p", "reject": "p", "replace": "p", "erase": "p", "drag": "pa", "cut-out": "p", "put": "a", "write-in": "a",
 	}[s.op]
 	if _, err := strconv.Atoi(s.word(0)); !known || err == nil && !s.quotes || len(s.args) == 0 {
 		return s

@@ -72,6 +72,29 @@ func TestStepsDoAsDocumented(t *testing.T) {
 	}
 }
 
+func TestAScriptMovesAndUndoes(t *testing.T) {
+	out := playScript(t, text.Pinned, `
+{"op":"undo","by":"a"}
+{"op":"insert","by":"a","at":0,"text":"one two three "}
+{"op":"sync","by":"a"}
+{"op":"insert","by":"b","at":6,"text":"!"}
+{"op":"move","by":"a","at":4,"len":4,"to":1e30}
+{"op":"move","by":"a","at":0,"len":4,"to":4}
+{"op":"delete","by":"a","at":8,"len":99}
+{"op":"sync","by":"a"}
+{"op":"cut"}
+{"op":"sync","by":"a"}
+{"op":"undo","by":"a"}
+{"op":"restart","by":"a"}
+{"op":"undo","by":"a"}
+{"op":"sync","by":"a"}
+{"op":"sync","by":"b"}
+{"op":"read","by":"b"}`)
+	if want := `"delta":[{"insert":"one three tw!o "}]`; !strings.Contains(out, want) {
+		t.Errorf("got %s", out)
+	}
+}
+
 func TestATimedScriptIsRefused(t *testing.T) {
 	for _, line := range []string{`{"op":"insert","by":"a","t":0,"text":"x"}`, `{"op":"offline","by":"a"}`} {
 		if err := script.Each(strings.NewReader(line), New(text.Pinned, nil, nil).Do); err == nil {
@@ -108,12 +131,20 @@ func TestASmallManuscriptReadsAlikeAndEndsClean(t *testing.T) {
 	}
 	var lines strings.Builder
 	check(script.Write(&lines, must(book.Steps(options))))
+	// The script ends three cuts after its last deletion, which can then still be undone. So it gets two more.
+	for range 2 {
+		for _, name := range append([]string{book.Away}, book.Writers...) {
+			fmt.Fprintf(&lines, `{"op":"sync","by":%q}`+"\n", name)
+		}
+		lines.WriteString(`{"op":"cut"}` + "\n")
+	}
+	lines.WriteString(`{"op":"stats"}`)
 	var reads, sizes []string
 	for _, policy := range policies {
 		out := playScript(t, policy, lines.String())
 		stats := linesOf(script.Stats, out)
 		var late, last script.Storage
-		check(errors.Join(json.Unmarshal([]byte(stats[len(stats)-2]), &late), json.Unmarshal([]byte(stats[len(stats)-1]), &last)))
+		check(errors.Join(json.Unmarshal([]byte(stats[len(stats)-3]), &late), json.Unmarshal([]byte(stats[len(stats)-1]), &last)))
 		if clean := last.Tombstones+last.Roots == 0; clean == (policy == text.Off) {
 			t.Errorf("under %v it ends with %+v", policy, last)
 		}

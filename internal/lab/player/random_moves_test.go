@@ -12,7 +12,7 @@ func (a *author) rearrange(by string) {
 	at := a.IntN(n + 1)
 	length := 1 + a.IntN(pick(a, 1, 2, 3, n+1))
 	switch op := pick(a, a.moves...); op {
-	case "move", "shift":
+	case "move", "shift", "drag":
 		a.do(by, op, at, length, a.IntN(n+1))
 	case "hide", "drop":
 		if a.do(by, op, at, length); a.oneIn(8) {
@@ -24,6 +24,12 @@ func (a *author) rearrange(by string) {
 		a.do(by, op, at, pick(a, 1, 1, 2, 3))
 	case "replace":
 		a.do(by, op, at, length, a.text())
+	case "write-in":
+		a.do(by, op, at, a.text())
+	case "put":
+		a.do(by, op, at)
+	case "undo", "redo":
+		a.do(by, op)
 	case "suggest":
 		a.do(by, "mark", at, length, pick(a, insertion, deletion))
 	default:
@@ -35,7 +41,8 @@ func (a *author) rearrange(by string) {
 func (a *author) startMoving() {
 	moves, undos := []string{"move", "move", "move", "shift"}, []string{"hide", "hide", "unhide", "paste", "replace"}
 	verdicts := []string{"drop", "drop", "keep", "keep", "unhide", "note", "revive", "suggest", "accept", "reject"}
-	for _, some := range pick(a, [][]string{moves}, [][]string{moves, undos}, [][]string{undos, verdicts}, [][]string{moves, undos, verdicts}) {
+	byHand := []string{"erase", "erase", "drag", "drag", "write-in", "cut-out", "put", "undo", "undo", "undo", "redo"}
+	for _, some := range pick(a, [][]string{byHand}, [][]string{byHand, verdicts}, [][]string{moves}, [][]string{moves, undos}, [][]string{undos, verdicts}, [][]string{moves, undos, verdicts}) {
 		a.moves = append(a.moves, some...)
 	}
 	a.length += 4
@@ -69,7 +76,7 @@ func (a *author) forgeMove(name func() string) []any {
 
 var rareInMoving = []string{
 	lettersRescued, undosAfterCuts, pastesAfterCuts, movesInPieces, movesReleasing, cyclesWritten, hidesListing, verdictsKeeping,
-	lateKeeps, aliasesUsed, earlyCuts, tiesMended,
+	lateKeeps, aliasesUsed, undoneByHand, earlyCuts, tiesMended,
 }
 
 func TestRandomMovesReadAsTheReplay(t *testing.T) {

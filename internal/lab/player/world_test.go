@@ -101,9 +101,11 @@ type device struct {
 	unsynced    []replica.Write
 	backup      [][]byte
 
-	wrote       []replay.Line  // every edit that it made and has not lost in a crash
-	deeds       []deed         // what they were meant to do
-	tokens      []*token       // the newest last
+	wrote       []replay.Line // every edit that it made and has not lost in a crash
+	deeds       []deed        // what they were meant to do
+	tokens      []*token      // the newest last
+	clipboard   delta.Delta
+	inHand      bool           // it is taking a step whose deletions are known only afterwards
 	actions     []int          // len(wrote) after each action of this run, from action 0
 	logged      int            // how many of them the log has
 	peak        int            // the most that any log has had
@@ -330,6 +332,8 @@ func (d *device) save() {
 func (w *world) laptopStep(d *device, s step) error {
 	switch s = quoted(s, d.Doc().Text()); s.op {
 	case "create", "watch":
+	case "erase", "drag", "write-in", "cut-out", "put", "undo", "redo":
+		return w.handStep(d, s)
 	case "move", "shift", "hide", "unhide", "paste", "replace", "drop", "keep", "note", "revive", "accept", "reject", "type":
 		return w.movingStep(d, s)
 	case "insert", "delete", "mark", "unmark":
@@ -513,7 +517,7 @@ func (w *world) edit(d *device, s step) error {
 	}
 	w.mayGo(removed)
 	w.noteTyped(e.Text)
-	edits, err := e.Edit(d.Manuscript)
+	edits, err := e.EditIn(d.Manuscript, len(before))
 	if d.made += len(edits); !w.noteMade(d, edits, err) {
 		return nil
 	}

@@ -15,19 +15,20 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/jsonl"
-	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
 
 // An Op is the kind of a step.
 type Op string
 
-// The steps. Those from Push to Stats are for stepped scripts, and Offline and Online for timed ones.
+// The steps. Move, Undo and those from Push to Stats are for stepped scripts, and Offline and Online for timed ones.
 const (
 	Insert  Op = "insert"
 	Delete  Op = "delete"
 	Mark    Op = "mark"
 	Unmark  Op = "unmark"
+	Move    Op = "move"
+	Undo    Op = "undo"
 	Restart Op = "restart"
 	Push    Op = "push"
 	Pull    Op = "pull"
@@ -49,12 +50,13 @@ type Step struct {
 	Timed   bool    // the line has a time:
 	T       float64 // milliseconds from the start
 	At, Len int     // in code points
+	To      int     // of a move: a position in the text before it
 	Text    string
 	Type    string
 	Value   string // a link's URL or a comment's id
 }
 
-// IsEdit reports whether the step changes the text or its formatting.
+// IsEdit reports whether the step is one that EditIn takes.
 func (s *Step) IsEdit() bool {
 	return s.Op == Insert || s.Op == Delete || s.Op == Mark || s.Op == Unmark
 }
@@ -63,14 +65,15 @@ func (s *Step) IsEdit() bool {
 func (s *Step) Clamp(length int) bool {
 	s.At = min(s.At, length)
 	s.Len = min(s.Len, length-s.At)
+	s.To = min(s.To, length)
+	if s.Op == Move && s.At <= s.To && s.To <= s.At+s.Len {
+		return false
+	}
 	if s.Op == Insert {
 		return s.Text != ""
 	}
 	return s.Len > 0
 }
-
-// Edit clamps an edit and makes it on a laptop.
-func (s *Step) Edit(m *replica.Manuscript) ([]text.Edit, error) { return s.EditIn(m, m.Doc().Len()) }
 
 // An Editor makes edits at positions in a text.
 type Editor interface {
@@ -79,7 +82,7 @@ type Editor interface {
 	Mark(at, n int, a delta.Attribute) ([]text.Edit, error)
 }
 
-// EditIn is Edit for any editor, whose text has the given length.
+// EditIn clamps an edit and makes it in a text of the given length.
 func (s *Step) EditIn(l Editor, length int) ([]text.Edit, error) {
 	switch {
 	case !s.Clamp(length):
@@ -132,6 +135,7 @@ type wire struct {
 	T     *float64       `json:"t"`
 	At    float64        `json:"at"`
 	Len   float64        `json:"len"`
+	To    float64        `json:"to"`
 	Text  string         `json:"text"`
 	Type  string         `json:"type"`
 	Value jsontext.Value `json:"value"`
@@ -139,10 +143,10 @@ type wire struct {
 
 func (w *wire) step() (Step, error) {
 	const far = 1 << 30
-	at, length := min(w.At, far), min(w.Len, far)
-	s := Step{Op: w.Op, By: w.By, Doc: cmp.Or(w.Doc, DefaultDoc), At: int(at), Len: int(length), Text: w.Text, Type: w.Type}
-	if at < 0 || length < 0 || float64(s.At) != at || float64(s.Len) != length {
-		return s, errors.New("at and len must be whole numbers, and not negative")
+	at, length, to := min(w.At, far), min(w.Len, far), min(w.To, far)
+	s := Step{Op: w.Op, By: w.By, Doc: cmp.Or(w.Doc, DefaultDoc), At: int(at), Len: int(length), To: int(to), Text: w.Text, Type: w.Type}
+	if at < 0 || length < 0 || to < 0 || float64(s.At) != at || float64(s.Len) != length || float64(s.To) != to {
+		return s, errors.New("at, len and to must be whole numbers, and not negative")
 	}
 	if w.T != nil {
 		s.Timed, s.T = true, *w.T
@@ -157,7 +161,7 @@ func (s *Step) check() error {
 	switch s.Op {
 	case Cut, Stats:
 		return nil
-	case Insert, Delete, Restart, Push, Pull, Sync, Read, Offline, Online:
+	case Insert, Delete, Move, Undo, Restart, Push, Pull, Sync, Read, Offline, Online:
 	case Mark, Unmark:
 		if s.Type != "bold" && s.Type != "italic" && s.Type != "link" && s.Type != "comment" {
 			return fmt.Errorf("unknown mark type %q", s.Type)
@@ -189,11 +193,14 @@ func (s *Step) Append(b []byte) []byte {
 	if s.Timed {
 		b = strconv.AppendFloat(append(b, `,"t":`...), s.T, 'f', -1, 64)
 	}
-	if s.IsEdit() || s.At != 0 {
+	if s.IsEdit() || s.Op == Move || s.At != 0 {
 		b = strconv.AppendInt(append(b, `,"at":`...), int64(s.At), 10)
 	}
 	if s.Len != 0 {
 		b = strconv.AppendInt(append(b, `,"len":`...), int64(s.Len), 10)
+	}
+	if s.Op == Move {
+		b = strconv.AppendInt(append(b, `,"to":`...), int64(s.To), 10)
 	}
 	field(`,"text":`, s.Text)
 	field(`,"type":`, s.Type)
