@@ -163,8 +163,9 @@ func (d *Doc) flipPatch(flips []flip) delta.Delta {
 		patch.Retain(max(0, f.pos-done), nil)
 		done = max(done, f.pos)
 		if f.come {
-			at := d.find(f.id)
-			patch.Insert(string(d.contentAt(at, f.n)), reader.attributes(at.run().format))
+			for at, n := range d.locations(segment{id: f.id, n: f.n}) { // a later span of the edit may have split the run
+				patch.Insert(string(d.contentAt(at, n)), reader.attributes(at.run().format))
+			}
 			done += int(f.n)
 		}
 		if f.gone {

@@ -78,7 +78,10 @@ func (d *device) passage(s step) (at, n int) {
 
 // act makes edits on a laptop. It returns none if the laptop has good reason to refuse.
 func (w *world) act(d *device, edit func(text.Author) ([]text.Edit, error)) []text.Edit {
-	edits, err := d.Act(false, edit)
+	edits, err := d.Act(false, func(by text.Author) ([]text.Edit, error) {
+		by.Generation = d.generation
+		return edit(by)
+	})
 	d.made += len(edits)
 	w.noteMade(d, edits, err)
 	return edits
@@ -121,6 +124,9 @@ func (w *world) movingStep(d *device, s step) error {
 	switch s.op {
 	case "unhide", "revive":
 		return w.unhide(d, s)
+	case "generation":
+		d.generation = uint32(s.number(0))
+		return nil
 	case "paste":
 		return w.paste(d, s)
 	case "type":

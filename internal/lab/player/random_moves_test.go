@@ -24,6 +24,8 @@ func (a *author) rearrange(by string) {
 		a.do(by, op, at, pick(a, 1, 1, 2, 3))
 	case "replace":
 		a.do(by, op, at, length, a.text())
+	case "generation": // it is mostly the next, but only a hostile writer's need be
+		a.do(by, op, pick(a, int(a.w.devices[by].generation)+pick(a, 1, 2), a.IntN(5)))
 	case "write-in":
 		a.do(by, op, at, a.text())
 	case "put":
@@ -39,7 +41,7 @@ func (a *author) rearrange(by string) {
 
 // startMoving draws the ways in which a history's writers rearrange text.
 func (a *author) startMoving() {
-	moves, undos := []string{"move", "move", "move", "shift"}, []string{"hide", "hide", "unhide", "paste", "replace"}
+	moves, undos := []string{"move", "move", "move", "shift"}, []string{"hide", "hide", "unhide", "paste", "replace", "generation"}
 	verdicts := []string{"drop", "drop", "keep", "keep", "unhide", "note", "revive", "suggest", "accept", "reject"}
 	byHand := []string{"erase", "erase", "drag", "drag", "write-in", "cut-out", "put", "undo", "undo", "undo", "redo"}
 	for _, some := range pick(a, [][]string{byHand}, [][]string{byHand, verdicts}, [][]string{moves}, [][]string{moves, undos}, [][]string{undos, verdicts}, [][]string{moves, undos, verdicts}) {

@@ -105,6 +105,7 @@ type device struct {
 	deeds       []deed        // what they were meant to do
 	tokens      []*token      // the newest last
 	clipboard   delta.Delta
+	generation  uint32         // of its Hides
 	inHand      bool           // it is taking a step whose deletions are known only afterwards
 	actions     []int          // len(wrote) after each action of this run, from action 0
 	logged      int            // how many of them the log has
@@ -334,7 +335,7 @@ func (w *world) laptopStep(d *device, s step) error {
 	case "create", "watch":
 	case "erase", "drag", "write-in", "cut-out", "put", "undo", "redo":
 		return w.handStep(d, s)
-	case "move", "shift", "hide", "unhide", "paste", "replace", "drop", "keep", "note", "revive", "accept", "reject", "type":
+	case "move", "shift", "hide", "unhide", "paste", "replace", "drop", "keep", "note", "revive", "accept", "reject", "type", "generation":
 		return w.movingStep(d, s)
 	case "insert", "delete", "mark", "unmark":
 		return w.edit(d, s)
