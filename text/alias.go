@@ -9,6 +9,9 @@ import (
 type aliasIndex struct {
 	index
 	window int32 // that logged the Keep, or never
+
+	// By cut, as far as they have been needed: the places whose aliases are valid under it. The ids mean nothing.
+	valid map[uint32]index
 }
 
 // aliasesOf returns the index of the aliases that a Keep has given. The first call takes one pass over the runs.
@@ -19,7 +22,7 @@ func (s *state) aliasesOf(keep Stamp) aliasIndex {
 	s.aliases = map[Stamp]aliasIndex{}
 	for r := range s.all() {
 		for a := range s.fate(r.fate).aliases.all() {
-			s.aliases[a.Stamp] = aliasIndex{append(s.aliases[a.Stamp].index, segment{a.Number, r.id, r.length}), a.window}
+			s.aliases[a.Stamp] = aliasIndex{index: append(s.aliases[a.Stamp].index, segment{a.Number, r.id, r.length}), window: a.window}
 		}
 	}
 	for _, x := range s.aliases {
@@ -35,7 +38,7 @@ func (s *state) indexAliases(keep Stamp, window int32, x index) {
 	case len(x) == 0:
 		delete(s.aliases, keep)
 	default:
-		s.aliases[keep] = aliasIndex{x, window}
+		s.aliases[keep] = aliasIndex{index: x, window: window}
 	}
 }
 
@@ -45,16 +48,37 @@ func (s *state) hasAliases(span Span, cut uint32, logged bool) bool {
 	if !(alias{span.From, x.window}).serves(cut) || logged && x.window == never {
 		return false
 	}
-	found := uint32(0)
-	for seg := range x.within(span.From.Number, span.Len) {
+	valid, known := x.valid[cut]
+	if !known {
+		valid = s.lapsedPlaces(x.index, cut)
+		if x.valid == nil {
+			x.valid = map[uint32]index{}
+			s.aliases[span.From.Stamp] = x
+		}
+		x.valid[cut] = valid
+	}
+	for seg := range valid.within(span.From.Number, span.Len) {
+		return seg.n == span.Len
+	}
+	return false
+}
+
+// lapsedPlaces returns the longest series of places in an index whose records have no other name under a cut.
+func (s *state) lapsedPlaces(x index, cut uint32) (places index) {
+	for _, seg := range x {
+		place := seg.first
 		for at, n := range s.locations(seg) {
-			if r := at.run(); r.born >= int32(cut) || s.numberedIn(r, cut) {
-				return false
+			switch r, last := at.run(), len(places)-1; {
+			case r.born >= int32(cut) || s.numberedIn(r, cut):
+			case last >= 0 && places.end() == place:
+				places[last].n += n
+			default:
+				places = append(places, segment{first: place, n: n})
 			}
-			found += n
+			place += n
 		}
 	}
-	return found == span.Len
+	return places
 }
 
 // aliasOf returns the alias that a record has under the current cut, if it has one.

@@ -20,6 +20,7 @@ import (
 // the gap after it always starts another. So typing and deleting never change what stretches there are.
 type stretch struct {
 	first  uint32 // the id of its first record, or of the slot that it follows
+	leaf   uint32 // the index of the leaf that had that record; it may have been split since
 	size   extent // of its visible characters
 	place  int32  // in the reading order
 	end    int32  // of a slot: the place after the last stretch that it shows; otherwise 0
@@ -54,10 +55,10 @@ func (s *state) arrange() *order {
 
 // divide lists the stretches. For each it returns what formatTable.holder does.
 func (s *state) divide(o *order) (holders []uint32) {
-	o.stretches = make([]stretch, 1, 4*s.slots+1)
+	o.stretches = make([]stretch, 1, 6*s.slots+1)
 	holders = make([]uint32, 1, cap(o.stretches))
-	start := func(first, holder uint32) {
-		o.stretches, holders = append(o.stretches, stretch{first: first}), append(holders, holder)
+	start := func(leaf *node, first, holder uint32) {
+		o.stretches, holders = append(o.stretches, stretch{first: first, leaf: leaf.index}), append(holders, holder)
 	}
 	last, holder := format(0), uint32(0)
 	for leaf, i := s.leaves[0], 1; leaf != nil; leaf, i = leaf.next, 0 {
@@ -68,7 +69,7 @@ func (s *state) divide(o *order) (holders []uint32) {
 				last, holder = r.format, s.holder(r.format)
 			}
 			if r.isSlot() || holder != holders[len(holders)-1] {
-				start(r.id, holder)
+				start(leaf, r.id, holder)
 			}
 			n := len(o.stretches) - 1
 			if r.stretch != uint32(n) {
@@ -80,7 +81,7 @@ func (s *state) divide(o *order) (holders []uint32) {
 			} else if r.isSlot() {
 				o.slots[s.fate(r.fate).slot] = int32(n)
 				o.stretches[n].end = 1 // until placeAll knows
-				start(r.id, s.holder(r.gapFormat))
+				start(leaf, r.id, s.holder(r.gapFormat))
 			}
 		}
 	}

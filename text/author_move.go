@@ -99,7 +99,8 @@ func (d *Doc) rangesOfMove(at, n int) (ranges []Range) {
 	o := d.arranged()
 	release := func(at, end Name, slots []slotName) {
 		slices.Sort(slots)
-		for _, slot := range slices.Compact(slots) {
+		slots = slices.Compact(slots)
+		for _, slot := range slots[:min(len(slots), maxReleases)] {
 			if i, known := o.slots[slot]; known {
 				ranges = append(ranges, Range{at, end, d.name(d.find(o.stretches[i].first))})
 			}

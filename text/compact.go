@@ -191,7 +191,7 @@ func (c *compactor) compactWrite(w write) (_ write, keep bool) {
 	if w.unsent {
 		return w, false
 	}
-	if c.formats.from.isMove(w.attr) {
+	if w.isMove() {
 		w.stamp = Stamp{} // only its own Move writes a piece, and every release comes after that and outranks it
 		return w, !w.removal
 	}

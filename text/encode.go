@@ -366,7 +366,7 @@ func (e *encoder) defineClass(s markClass, kind string) {
 
 func (e *encoder) defineAttr(group int, id uint32) {
 	e.attrs++
-	if e.from.isMove(id) {
+	if e.from.attrs[id].Type == moveType {
 		e.defineMove(group, id)
 		return
 	}

@@ -160,7 +160,7 @@ func (e *encoder) defineShape(s *fateShape) {
 func writeList[T comparable](e *encoder, l list[T], write func(T)) {
 	items := l.slice()
 	e.count(colFateParts, len(items), fateMemory)
-	e.fates += len(items)
+	e.items += len(items)
 	for _, item := range items {
 		write(item)
 	}
@@ -172,6 +172,7 @@ func (e *encoder) hideSizes(f *fate, length uint32) {
 		return
 	}
 	e.memory += fateMemory + aliasMemory(f, 1+length/maxRun)
+	e.fates += int(aliasMemory(f, length) / fateMemory) // each part that it is split into will have its own
 	for h := range f.hides.all() {
 		e.memory += hideMemory
 		e.closeHides(length)
@@ -315,6 +316,7 @@ func readList[T comparable](l *loader, read func() T) list[T] {
 	var items []T
 	for n := l.count(colFateParts, fateMemory); n > 0 && l.err == nil; n-- {
 		items = append(items, read())
+		l.unread.items--
 	}
 	return listOf(items)
 }
@@ -380,6 +382,9 @@ func (f *fate) check() error {
 			return errors.New("lapses are out of order")
 		}
 		until = l.from
+	}
+	if len(f.hides.slice()) > 2*(maxHiders+1) {
+		return errors.New("a character has too many Hides")
 	}
 	if !slices.IsSortedFunc(f.keeps.slice(), func(a, b keep) int { return int(b.window) - int(a.window) }) {
 		return errors.New("the Keeps of a character are out of order")

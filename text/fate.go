@@ -33,8 +33,11 @@ type fate struct {
 // A hide is what a record remembers of a Hide.
 type hide struct {
 	Claim
-	replica uint64
+	replica uint64 // 0 if it cannot be undone
 }
+
+// maxHiders is how many replicas can have Hides of one character that they can undo. That bounds the list of its Hides.
+const maxHiders = 8
 
 // A generation is a series of one replica's Hides, or else zero.
 type generation struct {
@@ -129,9 +132,23 @@ func (f *fate) hide(p *plea) {
 		}
 	}
 	next := hide{p.claim, p.stamp.Replica}
+	if f.otherHiders(next.replica) >= maxHiders {
+		next.replica = 0
+	}
 	if !f.hides.any(func(h hide) bool { return h.outlasts(next) }) {
 		f.hides = f.hides.without(next.outlasts).push(next)
 	}
+}
+
+// otherHiders counts the replicas but one that have a Hide of the record which they can undo.
+func (f *fate) otherHiders(replica uint64) int {
+	hiders := make([]uint64, 0, maxHiders)
+	for h := range f.hides.all() {
+		if h.replica != 0 && h.replica != replica && !slices.Contains(hiders, h.replica) {
+			hiders = append(hiders, h.replica)
+		}
+	}
+	return len(hiders)
 }
 
 // keep applies a Keep. No Hide that stands can have seen it, since those all came before it.

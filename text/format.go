@@ -29,8 +29,15 @@ type write struct {
 var prioritySeed = maphash.MakeSeed()
 
 func newWrite(id uint32, a attr) write {
-	return write{attr: id, priority: uint16(maphash.Comparable(prioritySeed, a.key)), removal: a.value == ""}
+	priority := uint16(maphash.Comparable(prioritySeed, a.key)) &^ 1
+	if a.key.Type == moveType {
+		priority |= 1
+	}
+	return write{attr: id, priority: priority, removal: a.value == ""}
 }
+
+// isMove reports whether the write is a piece or a release. Its priority says so, since readers ask that of every write.
+func (w *write) isMove() bool { return w.priority&1 == 1 }
 
 type formatNode struct {
 	write
@@ -186,7 +193,7 @@ func (p *formatTable) differences(gone, come []write, a, b format) (_, _ []write
 func (p *formatTable) winners(ids []uint32, f format) []uint32 {
 	for ; f != 0; f = p.nodes[f].right {
 		n := &p.nodes[f]
-		if p.isMove(n.attr) {
+		if n.isMove() {
 			continue // and so is all that sorts before it
 		}
 		if n.left != 0 {

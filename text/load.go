@@ -52,6 +52,9 @@ func (l *loader) load() (*Doc, error) {
 	l.unread.marks = l.count(colCounts, markMemory)
 	attrs := int(l.at(colCounts).uint(uint64(l.unread.marks)))
 	l.unread.text = int(l.at(colCounts).uint(math.MaxInt32))
+	if l.fated {
+		l.unread.items = int(l.at(colCounts).uint(math.MaxInt32))
+	}
 	l.readHeader()
 	text := bytes.Clone(l.at(colText).bytes(l.unread.text))
 	if !utf8.Valid(text) {

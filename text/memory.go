@@ -17,7 +17,7 @@ type Footprint struct {
 
 // FootprintOf reads a snapshot's counts.
 func FootprintOf(snapshot []byte) (Footprint, error) {
-	r, _, err := unsealSnapshot(snapshot, math.MaxInt64)
+	r, fated, err := unsealSnapshot(snapshot, math.MaxInt64)
 	if err != nil {
 		return Footprint{}, err
 	}
@@ -25,7 +25,11 @@ func FootprintOf(snapshot []byte) (Footprint, error) {
 	marks := r.count(colCounts, markMemory)
 	r.at(colCounts).uint(uint64(marks))
 	text := r.at(colCounts).uint(math.MaxInt32)
-	return Footprint{int64(pieces)*pieceMemory + int64(marks)*markMemory + 2*int64(text), marks, int64(text)}, r.err
+	size := int64(pieces)*pieceMemory + int64(marks)*markMemory + 2*int64(text)
+	if fated {
+		size += fateMemory * int64(r.at(colCounts).uint(math.MaxInt32))
+	}
+	return Footprint{size, marks, int64(text)}, r.err
 }
 
 // Mentions reports whether a mark in a snapshot may have s in its name or value. It takes far less than loading it.

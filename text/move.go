@@ -37,9 +37,6 @@ func (n slotName) piece(number int) attr {
 // release returns the attr that takes text from the slot.
 func (n slotName) release() attr { return attr{key: Key{moveType, string(n), 0}} }
 
-// isMove reports whether an attr is a piece or a release.
-func (t *attrTable) isMove(id uint32) bool { return t.attrs[id].Type == moveType }
-
 // pieceOf is the inverse of slotName.piece.
 func (t *attrTable) pieceOf(id uint32) (_ slotName, number int) {
 	number, _ = strconv.Atoi(t.attrs[id].Value)
@@ -109,7 +106,7 @@ func (d *Doc) marksOfMove(e arrival, slot slotName) (marks []coverage, _ error) 
 // holder returns the attr, plus 1, of the piece that holds the records with a format, or 0 if none does. Moves sort
 // before all other marks, and the one that holds before those that do not.
 func (p *formatTable) holder(f format) uint32 {
-	for f != 0 && !p.isMove(p.nodes[f].attr) {
+	for f != 0 && !p.nodes[f].isMove() {
 		f = p.nodes[f].left
 	}
 	if f == 0 {
@@ -133,16 +130,22 @@ func (p *formatTable) holder(f format) uint32 {
 	return p.holders[f] - 1
 }
 
-// movesOn appends the slots that have a piece in a format, whether they hold its records or not.
+// maxReleases bounds the moves that one piece is released from. Only concurrent moves of one character add up.
+const maxReleases = 256
+
+// movesOn appends the slots that have a piece in a format, whether they hold its records or not, up to the first maxReleases.
 func (p *formatTable) movesOn(slots []slotName, f format) []slotName {
+	most := len(slots) + maxReleases
 	var visit func(g format)
 	visit = func(g format) {
-		for ; g != 0; g = p.nodes[g].left {
-			if n := &p.nodes[g]; p.isMove(n.attr) {
-				if !n.removal && !p.winner(f, n.attr).removal {
-					slots = append(slots, slotName(p.attrs[n.attr].Name))
-				}
-				visit(n.right)
+		for ; len(slots) < most && p.holder(g) != 0; g = p.nodes[g].right {
+			n := &p.nodes[g]
+			visit(n.left)
+			if !n.isMove() {
+				return
+			}
+			if !n.removal && !p.winner(f, n.attr).removal {
+				slots = append(slots, slotName(p.attrs[n.attr].Name))
 			}
 		}
 	}

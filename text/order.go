@@ -159,11 +159,39 @@ func (s *state) visibleRange(at, n int) iter.Seq2[location, uint32] {
 				}
 			}
 			next = next.following()
-			if next.leaf == nil || next.leaf.visible == 0 || next.run().stretch != r.stretch {
+			if next.leaf == nil || next.run().stretch != r.stretch {
+				next = s.readAfter(r.stretch)
+			}
+			if next.leaf == nil || next.leaf.visible == 0 {
 				next = s.seek(pos)
 			}
 		}
 	}
+}
+
+// readAfter returns the start of the next stretch that shows anything. If that is not near, it gives up, and the leaf is nil.
+func (s *state) readAfter(stretch uint32) location {
+	const near = 8
+	later := s.order.read[s.order.stretches[stretch].place+1:]
+	for _, i := range later[:min(near, len(later))] {
+		if s.order.stretches[i].size.visible > 0 {
+			return s.startOf(uint32(i))
+		}
+	}
+	return location{}
+}
+
+// startOf returns the first record of a stretch, or the one that follows it in stored order if it is empty.
+func (s *state) startOf(stretch uint32) location {
+	st := &s.order.stretches[stretch]
+	at := s.leaves[st.leaf].find(st.first)
+	if at.leaf == nil {
+		at = s.find(st.first)
+	}
+	if at.run().stretch != stretch {
+		return at.following() // that was the slot before it
+	}
+	return at
 }
 
 // shown yields the visible runs in reading order.
@@ -191,9 +219,7 @@ func (s *state) onwards(from location) iter.Seq[location] {
 				return
 			}
 			stretch = uint32(o.read[o.stretches[stretch].place+1])
-			if at = s.find(o.stretches[stretch].first); at.run().stretch != stretch {
-				at = at.following() // that was the slot before it
-			}
+			at = s.startOf(stretch)
 		}
 	}
 }

@@ -87,7 +87,7 @@ func (l *laptop) hide(at, n int, claim text.Claim) text.Passage {
 func (h *randomHistory) forge() {
 	held := h.laptops[h.IntN(len(h.laptops))].held
 	h.attacks += 4
-	e := text.Edit{Stamp: text.Stamp{Cut: held[h.IntN(len(held))], Era: uint32(1 + h.IntN(30)), Tick: uint32(h.attacks), Replica: 500 + uint64(h.IntN(2))}}
+	e := text.Edit{Stamp: text.Stamp{Cut: held[h.IntN(len(held))], Era: uint32(1 + h.IntN(30)), Tick: uint32(h.attacks), Replica: 500 + uint64(h.IntN(12))}}
 	recent := func() text.Edit {
 		if len(h.log) == 0 {
 			return text.Edit{}

@@ -56,7 +56,7 @@ func (d *Doc) Pieces(weigh func(delta.Attribute) int64) iter.Seq[Piece] {
 			left := totals[n.left]
 			right := totals[n.right]
 			t := total{left.marks + right.marks, left.removals + right.removals, left.weight + right.weight}
-			if n.removal || d.isMove(n.attr) {
+			if n.removal || n.isMove() {
 				t.removals++
 			} else {
 				t.marks++

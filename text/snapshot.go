@@ -320,7 +320,8 @@ type counts struct {
 	depth        int  // the most marks that are in force at once
 	records      int  // characters, deleted or not
 	text, labels int  // bytes of text, and of the attrs' strings
-	fates        int  // runs that only their fates set apart, and the items of the fates' lists
+	fates        int  // runs that only their fates set apart, and each record's aliases
+	items        int  // in the lists of the fates' shapes
 	fated        bool // some record has a fate
 }
 
@@ -329,6 +330,9 @@ func (c *counts) encode(t *table) {
 	t.count(colCounts, c.marks, markMemory)
 	t.at(colCounts).uint(uint64(c.attrs))
 	t.at(colCounts).uint(uint64(c.text))
+	if c.fated {
+		t.at(colCounts).uint(uint64(c.items))
+	}
 }
 
 // counts takes a pass over a state that has no unsent edits.

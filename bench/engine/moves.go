@@ -129,7 +129,10 @@ func typeKeys(d *text.Doc, by text.Author, inARow int) time.Duration {
 			check(d.Apply(e))
 		}
 	}
-	key(1) // builds the indexes
+	key(1) // these build the indexes
+	for _, e := range get(d.Mark(by, 1, 1, delta.Attribute{Type: "bold", Value: "true"})) {
+		check(d.Apply(e))
+	}
 	runtime.GC()
 	return timed(func() {
 		for range keys / inARow {
