@@ -17,6 +17,10 @@ import (
 // grace is how many cuts number a hidden character after its last Hide. Early cuts do not count.
 const grace = 3
 
+// maxHiders is how many replicas can have a standing Hide of one character that they can undo. It bounds what a hostile writer
+// can make the engine remember.
+const maxHiders = 8
+
 // hiding is the part of a Doc that holds its Hides and Keeps.
 type hiding struct {
 	pleas   []plea           // pleas[0] stands for none
@@ -50,12 +54,14 @@ type plea struct {
 
 	// For a Hide, what cuts have made of its generation.
 	superseded, forgotten bool
+
+	final bool // it is a Hide that cannot be undone; see maxHiders
 }
 
 // cancels reports whether a Keep cancels a Hide. It cancels the earlier ones of the replica that it undoes. It cancels any
 // that has not seen it, if both are verdicts, or if it is a move no larger than the Hide.
-func cancels(keep, hide *claim) bool {
-	undoes := keep.undoes != 0 && keep.undoes == hide.id.replica() && hide.edit < keep.edit
+func cancels(keep, hide plea) bool {
+	undoes := !hide.final && keep.undoes == hide.id.replica() && hide.edit < keep.edit
 	listed := slices.ContainsFunc(hide.seen, func(last Stamp) bool {
 		return last.cut() == keep.id.cut() && last.replica() == keep.id.replica() && last.tick() >= keep.id.tick()
 	})
@@ -67,19 +73,38 @@ func cancels(keep, hide *claim) bool {
 
 // hidden reports whether, among some of the edits, a character has a Hide that no Keep cancels.
 func (d *Doc) hidden(c char, among func(edit int32) bool) bool {
-hides:
-	for hide := range d.pleasOf(c) {
-		if hide.keep || !among(hide.edit) {
-			continue
+	for p := range d.pleasOf(c) {
+		if d.stands(p, c, among) {
+			return true
 		}
-		for keep := range d.pleasOf(c) {
-			if keep.keep && among(keep.edit) && cancels(keep.claim, hide.claim) {
-				continue hides
-			}
-		}
-		return true
 	}
 	return false
+}
+
+// stands reports whether a plea is a Hide that no Keep cancels, among some of the edits.
+func (d *Doc) stands(hide plea, c char, among func(edit int32) bool) bool {
+	if hide.keep || !among(hide.edit) {
+		return false
+	}
+	for p := range d.pleasOf(c) {
+		if p.keep && among(p.edit) && cancels(p, hide) {
+			return false
+		}
+	}
+	return true
+}
+
+func anyEdit(int32) bool { return true }
+
+// isFinal reports whether a replica's next Hide of a character could not be undone.
+func (d *Doc) isFinal(c char, replica uint64) bool {
+	var others []uint64
+	for p := range d.pleasOf(c) {
+		if by := p.id.replica(); by != replica && !p.final && !slices.Contains(others, by) && d.stands(p, c, anyEdit) {
+			others = append(others, by)
+		}
+	}
+	return replica == 0 || len(others) >= maxHiders
 }
 
 // pleasOf yields a character's Hides and Keeps, the last in the log first.
@@ -120,7 +145,7 @@ func (d *Doc) hide(l *Line, index int32) error {
 	hide := &claim{edit: index, window: d.edits[index].window, id: l.ID, size: l.Size, verdict: l.Verdict, seen: slices.Clone(l.Seen)}
 	hide.generation = l.Generation
 	for _, c := range chars {
-		d.plead(c, plea{claim: hide})
+		d.plead(c, plea{claim: hide, final: d.isFinal(c, l.ID.replica())})
 	}
 	return nil
 }
@@ -156,7 +181,7 @@ func (d *Doc) plead(c char, p plea) {
 // takeCut closes each hidden character whose grace is over. No cut numbers it then, until a Keep comes.
 func (d *Doc) takeCut(early bool) {
 	maps.DeleteFunc(d.watched, func(c char, _ bool) bool {
-		return d.tree.nodes[c].dead || !d.hidden(c, func(int32) bool { return true })
+		return d.tree.nodes[c].dead || !d.hidden(c, anyEdit)
 	})
 	newest := map[uint64]uint64{} // each replica's highest generation
 	for c := range d.watched {

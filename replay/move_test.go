@@ -119,6 +119,17 @@ func TestHidesAndKeeps(t *testing.T) {
 	})
 }
 
+func TestOnlySoManyWritersCanUndoAHideOfOneCharacter(t *testing.T) {
+	for writers, want := range map[int]string{maxHiders: "ab", maxHiders + 1: "b"} {
+		var hides, undos []string
+		for i := 1; i <= writers; i++ {
+			hides = append(hides, fmt.Sprintf(`w 1,1,%d,1 hide "size":1,"spans":[{"from":0,"len":1}]`, i))
+			undos = append(undos, fmt.Sprintf(`w 1,1,%d,2 keep "undoes":%[1]d,"text":"a","spans":[{"from":0,"len":1}]`, i))
+		}
+		checkExamples(t, 0, map[string]example{fmt.Sprint(writers, " writers"): {"ab", append(hides, undos...), want}})
+	}
+}
+
 func TestAReaderHoldsOnlySomeMovesAndKeeps(t *testing.T) {
 	doc := load(t, history("abcd",
 		`ann 1,1,1,1 hide "size":3,"spans":[{"from":0,"len":3}]`, "cut",

@@ -10,7 +10,7 @@ import (
 
 // Read returns the text and its formatting, given every edit of the history.
 func (d *Doc) Read() delta.Delta {
-	return d.read(reader{func(int32) bool { return true }, int32(len(d.cuts) - 1)})
+	return d.read(reader{anyEdit, int32(len(d.cuts) - 1)})
 }
 
 // ReadHaving returns what a reader sees who holds the first has[name] edits of each laptop.

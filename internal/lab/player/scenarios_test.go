@@ -139,6 +139,19 @@ var verdictScenarios = []struct{ name, start, steps, want, lateSteps, lateWant s
 		steps: `ann: move "Not so. " "B. "; cuts 1 ann ben cy; ben: insert "Not " "quite "; ann: delete "Not "; cuts 1 ann cy; cuts N ann cy; ann: move "A. " "so. "`},
 }
 
+// No more than eight can undo it, which bounds what a hostile writer can make a character remember.
+func TestManyWritersHideOneWordAndUndoThat(t *testing.T) {
+	for writers, want := range map[int]string{8: "a cat", 9: "a "} {
+		var joins, hides, undos string
+		for i := range writers {
+			joins += fmt.Sprintf("w%d: sync; ", i)
+			hides += fmt.Sprintf("w%d: hide cat; w%[1]d: sync; ", i)
+			undos += fmt.Sprintf("; w%d: unhide", i)
+		}
+		playScenario(t, "a cat", "ann: sync; "+joins+hides+"cut"+undos, 0, want)
+	}
+}
+
 func TestScenariosOfVerdicts(t *testing.T) {
 	for _, s := range verdictScenarios {
 		t.Run(s.name, func(t *testing.T) {
