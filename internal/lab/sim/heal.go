@@ -11,7 +11,6 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/text"
 )
 
 // settleWithin is how long laptops may take to agree once the faults stop. It allows for the last of the faults to
@@ -48,6 +47,9 @@ func (w *world) heal() {
 	// A cut may be due for the deleted words, and another once that is confirmed. Each may wait for a clock that is
 	// slow, and the partition's log takes two more rounds to forget it.
 	tidyWithin := 2 * (w.config.EraseWithin + 2*w.config.Settle)
+	if w.Moves {
+		w.awaitClosing(tidyWithin + settleWithin/2)
+	}
 	w.within(tidyWithin+settleWithin/2, func() error { return first(w.disagreement, w.untidiness) })
 
 	// One more cut may be taken, for the confirmations' sake. Then nothing more is written.
@@ -190,7 +192,7 @@ func (h *history) untidiness(records []store.Record) error {
 		}
 	}
 	for e := h.tip; e.at.Index > a.Base; e = e.parent {
-		if e.Kind == manuscriptlog.Erase || slices.ContainsFunc(e.Edits, func(e text.Edit) bool { return e.Kind == text.Delete }) {
+		if e.Kind == manuscriptlog.Erase || slices.ContainsFunc(e.Edits, removes) {
 			return fmt.Errorf("still has the words that entry %d deleted", e.at.Index)
 		}
 	}

@@ -232,7 +232,9 @@ func (e *edit) in(log *entry) bool { return slices.ContainsFunc(e.logged, log.fo
 func (h *history) erase(e *entry) {
 	var typed strings.Builder // a long paste is split, even within a word
 	for _, line := range e.lines {
-		typed.WriteString(line.Text)
+		if line.Op == "insert" {
+			typed.WriteString(line.Text)
+		}
 	}
 	for _, s := range wordsIn(typed.String()) {
 		h.word(s).erased = true

@@ -38,7 +38,7 @@ func (c *book) register(edits []text.Edit) (a action) {
 			h.w.fail("%v uses a stamp again: %v", c, e.Stamp)
 		}
 		h.edits[e.Stamp] = &edit{Edit: e}
-		if a.edits = append(a.edits, h.edits[e.Stamp]); h.w.words {
+		if a.edits = append(a.edits, h.edits[e.Stamp]); h.w.words && e.Kind == text.Insert {
 			a.words = append(a.words, wordsIn(e.Text)...)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/transport"
+	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/text"
 )
 
@@ -41,6 +42,7 @@ type book struct {
 	unsynced []replica.Write // written, but a power cut may keep only the first few
 	broken   bool            // a write has failed, and none has replaced everything since
 	leaving  bool
+	writer   *view.Writer // for one run, once it has rearranged its text
 	account
 }
 
@@ -87,7 +89,7 @@ func (c *book) open() {
 	if err != nil {
 		l.w.fail("%v cannot be opened: %v", c, err)
 	}
-	c.Manuscript, c.leaving = core, false
+	c.Manuscript, c.leaving, c.writer = core, false, nil
 	c.opened()
 }
 

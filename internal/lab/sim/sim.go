@@ -7,6 +7,7 @@
 //	datanode.go                      the same for the replicated store, and its own faults
 //	rollback.go                      several old or empty disks in it, under laptops
 //	writer.go, faults.go             what people do, and what goes wrong
+//	rearranging.go                   moves, undos and verdicts
 //	backup.go                        backups, restores and recoveries
 //	history.go, judge.go             what must hold throughout
 //	heal.go                          what must hold once the faults stop
@@ -72,6 +73,7 @@ type Options struct {
 	Disaster Disaster // if set, in place of the seed's
 	Raft     bool     // the real store runs, with its own faults, in place of the ideal one; then no disaster goes back in time, unless Disaster is Rollback
 	Dense    bool     // backups are restored again and again, among more laptops and more cuts
+	Moves    bool     // writers also move, hide and keep text; TestSeedsWithMoves sets it
 }
 
 // A Result is what came of one seed.

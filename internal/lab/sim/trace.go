@@ -81,6 +81,8 @@ func describeEdits(edits []text.Edit) (s string) {
 			s += "-"
 		case text.Mark:
 			s += "=" + e.Key.Type
+		default:
+			s += fmt.Sprintf(" %s %.80q", kindNames[e.Kind], e.Text)
 		}
 	}
 	return s

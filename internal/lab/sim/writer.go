@@ -59,6 +59,8 @@ func (l *laptop) work() {
 		w.count(l.machine, "a laptop leaves")
 		c.leaving = true
 		c.Leave()
+	case w.Moves && w.chance(0.4):
+		c.rearrange()
 	default:
 		c.edit()
 	}
