@@ -68,7 +68,7 @@ func TestADeletionThatWasUndoneTakesNoLaterWords(t *testing.T) {
 			}
 			ben.sync()
 			ann.sync()
-			s.expectWords("The next book.", 1)
+			s.expectWords("The next book.", times) // if a third book has the name, Ben's is not merged into it
 			s.expectWords("Two ripe pears.", times)
 		})
 	}
@@ -303,7 +303,7 @@ func TestAnAdoptionErasesNoVersions(t *testing.T) {
 }
 
 // Ben writes the name's second book, which no backup has. After the restore the name is deleted, and used again, so many times.
-func deleteAfterLosingASecondBook(t *testing.T, secondIsDeleted bool, repeats int) *novelSite {
+func deleteAfterLosingASecondBook(t *testing.T, secondIsDeleted bool, repeats int) (*novelSite, *novelLaptop) {
 	s, ann := writtenNovel(t)
 	ann.goOffline()
 	monday := s.backUp()
@@ -321,18 +321,26 @@ func deleteAfterLosingASecondBook(t *testing.T, secondIsDeleted bool, repeats in
 		s.importText("\nThe next book.")
 	}
 	ben.sync()
-	return s
+	return s, ben
 }
 
-func TestRepeatingTheDeletionOfABookSparesTheNextOfItsName(t *testing.T) {
-	deleteAfterLosingASecondBook(t, false, 1).expectWords("The second ripe book.", 1)
+// Nothing tells this from the next story but one, in which the second book must stay deleted. Ben's laptop keeps a copy of it.
+func TestALostBookIsNotMergedIntoAnotherOfItsName(t *testing.T) {
+	s, ben := deleteAfterLosingASecondBook(t, false, 1)
+	s.expectText("\nThe next book.")
+	copies, err := ben.laptop.Copies()
+	check(t, err)
+	if len(ben.told(client.FellBack)) != 1 || len(copies) != 1 || copies[0].Delta.Text() != "\nThe second ripe book." {
+		t.Errorf("Ben was told %q, and has the copies %v", ben.told(client.FellBack), copies)
+	}
 }
 
 func TestTwoLostDeletionsHoldIfBothAreRepeated(t *testing.T) {
-	deleteAfterLosingASecondBook(t, true, 2).expectText("\nThe next book.")
+	s, _ := deleteAfterLosingASecondBook(t, true, 2)
+	s.expectText("\nThe next book.")
 }
 
 func TestOneDeletionAfterARestoreStandsForTwoThatWereLost(t *testing.T) {
-	knownbug.Open(t, "WC3", `"\nThe next book.\nThe second ripe book."`)
-	deleteAfterLosingASecondBook(t, true, 1).expectText("\nThe next book.")
+	s, _ := deleteAfterLosingASecondBook(t, true, 1)
+	s.expectText("\nThe next book.")
 }

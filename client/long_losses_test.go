@@ -1,10 +1,7 @@
 package client_test
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"os"
 	"slices"
 	"strings"
@@ -16,15 +13,13 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
 
-// In these stories a log has gone on for days. An owner takes a manuscript up anew whenever it has been idle, so the
-// ledger has by then forgotten the terms that would show where two logs parted.
+// In these stories a log has gone on for days, through many owners and laptops. Its ledger must still show where two logs parted.
 
 // A rewindable is a store that can go back in time, as if its disks were old.
 type rewindable struct {
@@ -83,7 +78,7 @@ func rewindableNovel(t *testing.T) (*novelSite, *novelLaptop, *rewindable) {
 	return s, ann, disks
 }
 
-// passDays has more owners take the novel up than a ledger remembers. The laptop keeps up.
+// passDays has many owners take the novel up, one after another. The laptop keeps up.
 func (s *novelSite) passDays(l *novelLaptop) {
 	for range 18 {
 		l.goOffline()
@@ -186,7 +181,6 @@ func TestALateLaptopFindsTheBaseOfAnOlderBackupOfAnOldBook(t *testing.T) {
 
 // The lost log has forgotten the last editors that the backup lists.
 func TestALateLaptopFindsTheBaseOfABackupThatACrowdHasFollowed(t *testing.T) {
-	knownbug.Open(t, "HD2", `Three plums.\nFour figs.\nFive limes.`)
 	s, ann, _ := rewindableNovel(t)
 	s.importText(sevenParagraphs + "!")
 	s.importText(sevenParagraphs)
@@ -205,7 +199,6 @@ func TestALateLaptopFindsTheBaseOfABackupThatACrowdHasFollowed(t *testing.T) {
 
 // Nobody has taken up the backup's newest cut, so nothing shows that the lost log had it.
 func TestALateLaptopFindsTheBaseOfAnOldBookThatWasCutWhileAllWereAway(t *testing.T) {
-	knownbug.Open(t, "HD2", `Three plums.\nFour figs.\nFive limes.`)
 	s, ann, _ := rewindableNovel(t)
 	s.age(ann)
 	ann.typeAfter("Six", " sour")
@@ -322,36 +315,6 @@ func TestALaptopBringsBackWhatOldDisksLostDaysAgo(t *testing.T) {
 	s.expectWords("Two ripe pears.", 1)
 }
 
-// withoutTerms returns a backup as release 1.0 would have made it: without the terms that ledgers have forgotten.
-func withoutTerms(b []byte) []byte {
-	const framePast, headBytes = 7, 5
-	start := bytes.IndexByte(b, '\n') + 1
-	out, rest := slices.Clone(b[:start]), b[start:]
-	var sum [sha256.Size]byte
-	for len(rest) > 0 {
-		frame := rest[:headBytes+binary.LittleEndian.Uint32(rest[1:])]
-		rest = rest[len(frame)+len(sum):]
-		if frame[0] != framePast {
-			sum = sha256.Sum256(slices.Concat(sum[:], frame))
-			out = slices.Concat(out, frame, sum[:])
-		}
-	}
-	return out
-}
-
-func TestALaptopThatMayHaveBeenForgottenKeepsACopy(t *testing.T) {
-	s, ben := loseBensWordForDays(t)
-	s.crowd()
-	s.cut()
-	s.restore(withoutTerms(s.backUp()))
-	ben.sync()
-	copies, err := ben.laptop.Copies()
-	check(t, err)
-	if len(ben.told(client.FellBack)) != 1 || len(copies) != 1 || !strings.Contains(copies[0].Delta.Text(), "Two ripe") {
-		t.Errorf("Ben was told %q, and has the copies %v", ben.told(client.FellBack), copies)
-	}
-}
-
 func TestALaptopThatMayHaveBeenForgottenBringsItsWordsBack(t *testing.T) {
 	s, ben := loseBensWordForDays(t)
 	s.crowd()
@@ -463,16 +426,6 @@ func TestAForgottenLaptopBringsNoDeletedTextBackAfterARestore(t *testing.T) {
 	if told := ben.told(client.FellBack); len(told) > 0 {
 		t.Errorf("Ben is told %q", told)
 	}
-}
-
-func TestAForgottenLaptopBringsItsWordsBackAfterRelease1HasDroppedTheTerms(t *testing.T) {
-	knownbug.Open(t, "HA7", `should have "Two ripe pears." 1 times`)
-	s, ben := loseBensWordForDays(t)
-	s.crowd()
-	s.cut()
-	s.restore(withoutTerms(s.backUp()))
-	ben.sync()
-	s.expectWords("Two ripe pears.", 1)
 }
 
 // An adopted state has a higher index than the log that goes on from it.
@@ -685,7 +638,6 @@ func TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWentBack(t *testing.T) {
 }
 
 func TestALostLogDoesNotHideTheWordsOfOldDisksWhoseClockWasPutRight(t *testing.T) {
-	knownbug.Open(t, "NB1", `should have "Two ripe pears." 1 times`)
 	s, ben := copyBenAndTheStore(t)
 	ben.rewindWithClock(func() {}, func() { time.Sleep(time.Second) })
 	s.cut()
@@ -706,26 +658,12 @@ func (b *rewoundBen) outliveTerms() {
 }
 
 func TestALostLogOfManyDaysDoesNotHideTheWordsOfOldDisksWhoseClockWentBack(t *testing.T) {
-	knownbug.Open(t, "NB1", `should have "Two ripe pears." 1 times`)
 	s, ben := copyBenAndTheStore(t)
 	ben.rewindWithClock(func() {}, ben.outliveTerms)
 	ben.allReturn()
 	s.expectWords("Two ripe pears.", 1)
 }
 
-func TestAnOldCopyOfALaptopKeepsWordsThatAnAdoptedStateMayLack(t *testing.T) {
-	s, ben := copyBenAndTheStore(t)
-	ben.rewindWithClock(func() {}, ben.outliveTerms)
-	s.proveLoss(ben.dee)
-	ben.dee.sync()
-	back := s.open(ben.dir, client.Options{Token: s.token("ben", auth.Write)})
-	back.sync()
-	back.mu.Lock()
-	defer back.mu.Unlock()
-	if !slices.ContainsFunc(back.notices, func(n client.Notice) bool { return strings.Contains(n.Copy.Text(), "Two ripe pears.") }) {
-		t.Errorf("Ben is told %v", back.notices)
-	}
-}
 
 // The ledgers are like those of the last two stories. But here the lost log has had Ben's word, and Dee has deleted it.
 func TestALostLogOfManyDaysIsAdoptedThoughItHasForgottenAWriter(t *testing.T) {
@@ -787,7 +725,6 @@ func TestOldDisksThatWereOnlyOpenedAndCutAreTheBaseForALongerStream(t *testing.T
 
 // The disks go back to an older copy, on which Ben writes, and then to a newer one. So that was cut before he was last seen.
 func TestANewerCopyOfOldDisksIsTheBaseForALongerStreamOnAnOlderOne(t *testing.T) {
-	knownbug.Open(t, "YB2", `Three plums.\nFour figs.`)
 	s, ben := copyBenAndTheStore(t)
 	ben.typeInRuns(1, "Two", " ripe")
 	ben.dee.sync()

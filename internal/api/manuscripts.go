@@ -402,9 +402,6 @@ func (a *API) delete(r *request) error {
 	}
 	var last link.Report
 	for _, t := range targets {
-		if err := a.server.NoteEnding(r.ctx, t.name); err != nil {
-			return err
-		}
 		if last, err = a.server.Call(r.ctx, t.name, link.Erase, t.incarnation); err != nil {
 			return err
 		}

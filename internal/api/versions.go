@@ -369,9 +369,6 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if err != nil {
 		return Restored{}, err
 	}
-	if err := a.server.NoteEnding(ctx, r.name); err != nil {
-		return Restored{}, err
-	}
 	incarnation := h.stored.Ledger.Incarnation()
 	report, err := a.server.Call(ctx, r.name, link.Discard, incarnation)
 	switch {

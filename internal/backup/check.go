@@ -31,7 +31,7 @@ func Check(ctx context.Context, from io.Reader, deep bool, progress Progress) (S
 		if deep {
 			unreadable = replayWithin(ctx, c)
 		}
-		if unreadable == nil && recovery.Lacks(c.Name, c.Ledger, 0) {
+		if unreadable == nil && recovery.Lacks(c.Name, c.Ledger) {
 			unreadable = errors.New("its last saved edits are missing; the rest can be restored")
 		}
 		mu.Lock()

@@ -205,15 +205,13 @@ func TestABackupHasWhatIsLeftOfAManuscriptWithAGap(t *testing.T) {
 	}
 }
 
-// Release 1.0 takes over no partition if the setting has any more fields than it knows.
-func TestARecoveryThatHasRunOutLeavesASettingThatRelease1CanRead(t *testing.T) {
+func TestARecoveryThatHasRunOutIsEndedInTheSetting(t *testing.T) {
 	p := startPress(t)
 	p.add(p.person("ann", auth.Write), "A book.")
 	p.ok(catalog.ReportLoss(p.Ctx, p.store, 1, time.Now().Add(-2*catalog.DefaultRecovery)))
 	p.Eventually("the setting ends with the recovery's end", func() bool {
-		r := wire.Reader{Rest: apitest.Must(p.store.Last(p.Ctx, catalog.RecoveryLog)).Data}
-		_, _, _, _, _ = r.Version(), r.Bytes(), r.Uint32(), r.Uint(), r.Uint()
-		return r.Done() == nil
+		r, _, err := catalog.ReadRecovery(p.Ctx, p.store)
+		return err == nil && !r.Loss && r.Until.Equal(r.Began)
 	})
 }
 

@@ -2,11 +2,9 @@ package backup_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -199,9 +197,6 @@ func TestABookThatWasTakenBackInIsExactThoughAnotherBooksLaptopReturnsFirst(t *t
 		"after a crowd":     {saved: true, crowded: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.crowded {
-				knownbug.Open(t, "UB1", "have been merged by paragraphs")
-			}
 			t.Parallel()
 			disks := &mirroredStore{mirror: new(store.Memory)}
 			p := &restorablePress{t: t, store: disks}
@@ -356,56 +351,7 @@ func TestAStateWithNoEditsDoesNotSpoilALaterRecoveryThoughAWriterIsForgotten(t *
 	}
 }
 
-// A contendedStore appends slowly to the log of endings, and counts the appends that another has overtaken.
-type contendedStore struct {
-	store.Memory
-	overtaken atomic.Int32
-}
-
-func (s *contendedStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
-	if log.Name != "ended recoveries" {
-		return s.Memory.Append(ctx, log, after, data)
-	}
-	time.Sleep(10 * time.Millisecond)
-	pos, err := s.Memory.Append(ctx, log, after, data)
-	if errors.Is(err, store.ErrConflict) {
-		s.overtaken.Add(1)
-	}
-	return pos, err
-}
-
-// overtakenOnce calls a function in place of the first note of an ending, which then fails as if another server had been quicker.
-type overtakenOnce struct {
-	store.Store
-	meanwhile func()
-	done      atomic.Bool
-}
-
-func (s *overtakenOnce) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
-	if log.Name == "ended recoveries" && !s.done.Swap(true) {
-		s.meanwhile()
-		return store.Pos{}, store.ErrConflict
-	}
-	return s.Store.Append(ctx, log, after, data)
-}
-
-func TestAnEndingThatWaitedThroughALossIsNotUndoneByIt(t *testing.T) {
-	t.Parallel()
-	p := &restorablePress{t: t, store: new(store.Memory)}
-	p.Site = apitest.New(t, 1)
-	p.reportLoss()
-	p.Start(server.Config{Store: &overtakenOnce{Store: p.store, meanwhile: p.reportLoss}, Partitions: 2})
-	p.ok(p.Servers[0].NoteEnding(p.Ctx, "novel"))
-	setting, _, err := catalog.ReadRecovery(p.Ctx, p.store)
-	p.ok(err)
-	if ids := apitest.Must(catalog.ReadOwnIDs(p.Ctx, p.store, setting)); len(ids) > 0 {
-		t.Errorf("the next owner would begin another recovery: %v", ids)
-	}
-}
-
-// A server of release 1.0 asks the owner, and notes nothing.
-func TestALossTakesInAManuscriptWhoseRecoveryReleaseOneHasEnded(t *testing.T) {
-	knownbug.Open(t, "TO7", ", the recovery is {Open:true")
+func TestALossTakesInAManuscriptWhoseRecoveryItsOwnerWasAskedToEnd(t *testing.T) {
 	t.Parallel()
 	p := startPress(t)
 	ann := p.person("ann", auth.Write)
@@ -421,37 +367,14 @@ func TestALossTakesInAManuscriptWhoseRecoveryReleaseOneHasEnded(t *testing.T) {
 	}
 }
 
-func TestAServersDeletionsInARecoveryDoNotCompete(t *testing.T) {
-	t.Parallel()
-	disks := new(contendedStore)
-	p := &restorablePress{t: t, store: disks}
-	p.Site = apitest.New(t, 1)
-	p.reportLoss()
-	p.Start(server.Config{Store: p.store, Partitions: 2})
-	var deleting sync.WaitGroup
-	for i := range 16 {
-		deleting.Go(func() {
-			book := fmt.Sprint("manuscripts/book", i)
-			p.Do(201, p.Admin, "PUT", book, "")
-			p.Do(204, p.Admin, "DELETE", book, "")
-		})
-	}
-	deleting.Wait()
-	if n := disks.overtaken.Load(); n > 0 {
-		t.Errorf("%d notes of endings were overtaken", n)
-	}
-}
-
-// It shows unless the owner hears of the loss before it is asked.
-func TestALossBetweenAnEndingsNoteAndTheEndingDoesNotUndoIt(t *testing.T) {
-	knownbug.Sometimes(t, "TO7", ", the recovery is {Open:true")
+// The owner has yet to hear of the loss when it is asked.
+func TestALossJustBeforeAnEndingDoesNotUndoIt(t *testing.T) {
 	t.Parallel()
 	p := startPress(t)
 	ann := p.person("ann", auth.Write)
 	p.restore(p.backUp())
 	p.add(ann, " Ann.")
 	ann.SetOffline(true)
-	p.ok(p.Servers[0].NoteEnding(p.Ctx, "novel"))
 	p.reportLoss()
 	apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.EndRecovery, 0))
 	p.Stop()

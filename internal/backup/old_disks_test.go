@@ -7,7 +7,6 @@ import (
 
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -28,23 +27,21 @@ func (p *restorablePress) copyDisks() (putBack func()) {
 	}
 }
 
-// forgetTerms has owners take the novel up so often that its ledger forgets the earlier times. Nobody else may hold a pin.
-func (p *restorablePress) forgetTerms() {
+// passDays has many owners take the novel up, and cut it once no pin holds what came before. Nobody else may hold a pin.
+func (p *restorablePress) passDays() {
 	p.Do(200, p.Admin, "DELETE", "recovery", "")
-	first := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Stat, 0)).Ledger.Position()
 	swap := func() { p.put(200, strings.NewReplacer("Two", "Deux", "Deux", "Two").Replace(p.export())) }
 	for range 18 {
 		p.Stop()
 		p.startOn(p.store)
 		swap()
 	}
-	p.Eventually("the ledger forgets", func() bool {
+	for range 3 {
 		swap()
 		swap()
 		p.cut(0)
-		p.backUp() // the last one's pin would keep its terms
-		return !apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Stat, 0)).Ledger.Has(first)
-	})
+		p.backUp()
+	}
 }
 
 func (p *restorablePress) leave(who *pressPerson) {
@@ -52,7 +49,7 @@ func (p *restorablePress) leave(who *pressPerson) {
 	p.ok(who.Close())
 }
 
-func TestWhatWasSavedOnOldDisksCountsThoughItsTermIsForgotten(t *testing.T) {
+func TestWhatWasSavedOnOldDisksCountsDaysLater(t *testing.T) {
 	p, file := startNovel(t)
 	ann := p.person("ann", auth.Write)
 	putBack := p.copyDisks()
@@ -67,7 +64,7 @@ func TestWhatWasSavedOnOldDisksCountsThoughItsTermIsForgotten(t *testing.T) {
 	p.comeBackAlone(ann)
 	p.replace(ann, " week", "")
 	p.leave(ann)
-	p.forgetTerms()
+	p.passDays()
 
 	p.put(200, strings.Replace(later, "Three", "Four", 1))
 	p.put(200, strings.NewReplacer("One", "One week", "Two", "Twenty").Replace(file))
@@ -79,19 +76,19 @@ func (p *restorablePress) comeBackAlone(who *pressPerson) {
 	p.ok(who.novel.WaitSynced(p.Ctx))
 }
 
-func TestAnImportThatWasAheadOfABackupDoesNotCountOnceTermsAreForgotten(t *testing.T) {
+func TestAnImportThatWasAheadOfABackupDoesNotCountDaysLater(t *testing.T) {
 	p, file := startNovel(t)
 	file = strings.Replace(file, "One", "One week", 1)
 	p.restoreWithRecovery(p.backUpDuring(func() { p.put(200, file) }), time.Hour)
 	for range 3 { // so that this log passes the lost one in its first term
 		p.leave(p.person("ann", auth.Write))
 	}
-	p.forgetTerms()
+	p.passDays()
 	p.put(200, file)
 	p.expectNovel("One week is here. Two is here. Three is here.")
 }
 
-func TestAnImportThatIsAheadOfOldDisksDoesNotCountOnceTermsAreForgotten(t *testing.T) {
+func TestAnImportThatIsAheadOfOldDisksDoesNotCountDaysLater(t *testing.T) {
 	p, file := startNovel(t)
 	p.Stop()
 	old := p.store.(*store.Memory).Clone()
@@ -103,7 +100,7 @@ func TestAnImportThatIsAheadOfOldDisksDoesNotCountOnceTermsAreForgotten(t *testi
 	for range 3 { // so that this log passes the lost one in its first term
 		p.leave(p.person("ann", auth.Write))
 	}
-	p.forgetTerms()
+	p.passDays()
 	p.put(200, file)
 	p.expectNovel("One week is here. Two is here. Three is here.")
 }

@@ -28,8 +28,7 @@ type Catalog struct {
 	files    map[string]File
 	recent   map[string]*Recent
 	recovery Recovery
-	ownIDs   map[string]uint32 // read only if there are gaps
-	logEnd   store.Pos         // of the partition that was read last
+	logEnd   store.Pos // of the partition that was read last
 }
 
 // Open reads the partitions' logs, and lists the manuscripts.
@@ -127,9 +126,7 @@ func OpenIn(ctx context.Context, s store.Store, partitions int, name string) (*C
 }
 
 func (c *Catalog) readRecovery(ctx context.Context, s store.Store) (err error) {
-	if c.recovery, _, err = ReadRecovery(ctx, s); err == nil && len(c.recovery.Gaps) > 0 {
-		c.ownIDs, err = ReadOwnIDs(ctx, s, c.recovery)
-	}
+	c.recovery, _, err = ReadRecovery(ctx, s)
 	return err
 }
 
@@ -160,7 +157,6 @@ type Copy struct {
 	Name    string
 	Ledger  *manuscriptlog.Ledger // where the archive ends
 	Archive manuscriptlog.Archive
-	Past    manuscriptlog.Past // up to the archive's snapshot; it may be empty
 }
 
 // CheckAttached fails with ErrErased if the manuscript's versions and images may have been cleared since it was copied.
@@ -174,7 +170,7 @@ func (c *Catalog) Read(ctx context.Context, name string) (Copy, error) {
 	if err != nil {
 		return Copy{}, err
 	}
-	whole := Copy{name, h.Ledger, a, h.Past}
+	whole := Copy{name, h.Ledger, a}
 	if r := c.ahead(name, h); r != nil {
 		rest, err := r.Tail.From(h.Ledger.Index)
 		if err != nil {

@@ -52,19 +52,15 @@ type Head struct {
 type Extras struct {
 	// NotedFrom is nil, or an older cut than the snapshot's. The cuts since have noted every reference to an image that they dropped.
 	NotedFrom *uint32
-	Past      manuscriptlog.Past // empty until the ledger NeedsPast
 }
 
 // encode returns their chunk, or nil if there are none.
 func (x Extras) encode() []byte {
-	if x.NotedFrom == nil && x.Past.IsEmpty() {
+	if x.NotedFrom == nil {
 		return nil
 	}
 	w := wire.Writer{kindChunk}
-	w.Uint32(*cmp.Or(x.NotedFrom, new(uint32(manuscriptlog.NoCut))))
-	if !x.Past.IsEmpty() {
-		x.Past.Write(&w)
-	}
+	w.Uint32(*x.NotedFrom)
 	return w
 }
 
@@ -177,10 +173,7 @@ func readExtras(records []store.Record, start uint64) (x Extras) {
 	if cut := r.Uint32(); cut != manuscriptlog.NoCut {
 		x.NotedFrom = &cut
 	}
-	if r.More() {
-		x.Past = manuscriptlog.ReadPast(&r)
-	}
-	if r.Done() != nil {
+	if r.Err != nil { // in format 3, some old terms may follow
 		return Extras{}
 	}
 	return x

@@ -46,20 +46,20 @@ func SetSectionsAside(ctx context.Context, s store.Store, name string, records [
 	return err
 }
 
-// Lacks reports whether a manuscript with this ledger has a gap that it has neither filled nor given up. See ReadOwnIDs for ownID, which may be 0.
-func (r Recovery) Lacks(name string, l *manuscriptlog.Ledger, ownID uint32) bool {
-	givenUp := r.HasBegunIn(l, ownID) && !l.Recovery.Open
+// Lacks reports whether a manuscript with this ledger has a gap that it has neither filled nor given up.
+func (r Recovery) Lacks(name string, l *manuscriptlog.Ledger) bool {
+	givenUp := r.HasBegunIn(l) && !l.Recovery.Open
 	return !l.Fills(r.Gaps[name]) && !givenUp
 }
 
 // HasBegunIn reports whether a manuscript with this ledger has logged the recovery.
-func (r Recovery) HasBegunIn(l *manuscriptlog.Ledger, ownID uint32) bool {
-	return l.HasBranch(r.ID) || ownID != 0 && l.HasBranch(ownID)
+func (r Recovery) HasBegunIn(l *manuscriptlog.Ledger) bool {
+	return l.HasBranch(l.BranchFor(r.ID, r.Report))
 }
 
 // CheckComplete fails if a manuscript with this ledger is known to lack saved entries.
 func (c *Catalog) CheckComplete(name string, l *manuscriptlog.Ledger) error {
-	if c.recovery.Lacks(name, l, c.ownIDs[name]) && c.recovery.Open(time.Now()) {
+	if c.recovery.Lacks(name, l) && c.recovery.Open(time.Now()) {
 		return ErrIncomplete
 	}
 	if r := c.recent[name]; r != nil && r.Damage != nil && l.Index < r.Last {

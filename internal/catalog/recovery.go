@@ -21,6 +21,7 @@ type Recovery struct {
 	ID           uint32    // random and not 0, for each restore; 0 if there has been none
 	Began, Until time.Time // ReportLoss may move both on
 	Loss         bool      // the store has lost edits by itself, and was not restored; see loss.go
+	Report       uint32    // changes at random whenever ReportLoss is called; 0 until then
 
 	Gaps map[string]manuscriptlog.Gap // by manuscript; see gaps.go. Each is forgotten once it is closed, or the recovery ends.
 }
@@ -43,7 +44,8 @@ func (r Recovery) Encode() []byte {
 	w.Uint32(r.ID)
 	w.Uint(uint64(max(0, r.Began.Unix())))
 	w.Uint(uint64(max(0, r.Until.Unix())))
-	if r.Loss && r.Until.After(r.Began) { // release 1.0 can read the setting only without it
+	w.Uint32(r.Report)
+	if r.Loss && r.Until.After(r.Began) { // neither that nor the gaps outlast the recovery
 		w.Bool(true)
 		for _, name := range slices.Sorted(maps.Keys(r.Gaps)) {
 			w.Text(name)
@@ -72,6 +74,9 @@ func DecodeRecovery(record []byte) (Recovery, error) {
 	}
 	seconds := func() time.Time { return time.Unix(int64(r.Upto(1<<40)), 0) }
 	setting := Recovery{Key: r.Bytes(), ID: r.Uint32(), Began: seconds(), Until: seconds()}
+	if r.Format > wire.OldestVersion {
+		setting.Report = r.Uint32()
+	}
 	setting.Loss = r.More() && r.Bool()
 	for r.More() && r.Err == nil {
 		setting.AddGap(r.Text(), manuscriptlog.Gap{Branch: r.Uint32(), Last: r.Uint()})
@@ -117,6 +122,7 @@ func ReportLoss(ctx context.Context, s store.Store, random uint32, now time.Time
 			r.BeginAfterLoss(random, now)
 		}
 		r.Loss = true
+		r.Report += random | 1
 		if now.After(r.Began) {
 			r.Began = now
 		}

@@ -136,16 +136,9 @@ func (j *Job) run() (err error) {
 // compact does the cut's work on the whole archive, and replaces the file with the result.
 func (j *Job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.Archive) (catalog.Head, error) {
 	var from uint32
-	var past manuscriptlog.Past
 	if j.Ledger.Origin <= a.Base { // or else the cuts' numbers have started again
 		var err error
-		if from, err = firstNoted(h, a); err == nil && j.Ledger.NeedsPast() {
-			err = j.compute(func() (err error) {
-				past, err = h.Past.Extend(a, j.Cut)
-				return err
-			})
-		}
-		if err != nil {
+		if from, err = firstNoted(h, a); err != nil {
 			return h, err
 		}
 	}
@@ -158,7 +151,7 @@ func (j *Job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.Archi
 	if err != nil {
 		return h, err
 	}
-	h.Extras = catalog.Extras{Past: past}
+	h.Extras = catalog.Extras{}
 	if noted && !adopts && holdsOlderCut(j.Ledger) {
 		h.NotedFrom = &from
 	}

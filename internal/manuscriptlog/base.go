@@ -18,11 +18,11 @@ type Base struct {
 }
 
 // InEffect returns those of some stored bases, oldest first, whose effect a log has. They are stored apart from it, so a
-// backup or an old disk can pair them with a log that ends too soon. descends is its ledger's Descends, or knows more.
-func InEffect(bases []Base, descends func(Place) bool) (kept []Base) {
+// backup or an old disk can pair them with a log that ends too soon.
+func InEffect(bases []Base, l *Ledger) (kept []Base) {
 	for _, base := range slices.Backward(bases) {
 		brings := func(later Base) bool { return later.Ledger.Descends(base.Since) }
-		if descends(base.Since) || slices.ContainsFunc(kept, brings) {
+		if l.Descends(base.Since) || slices.ContainsFunc(kept, brings) {
 			kept = append(kept, base)
 		}
 	}

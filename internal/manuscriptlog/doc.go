@@ -5,7 +5,7 @@
 // A [Segment] is consecutive entries as bytes, and an [Archive] is what is stored: a snapshot, and the segments since.
 //
 // Start with the kinds of entry in entry.go, and then read [Member], which explains grants and confirmations, and
-// [Ledger.Apply]. position.go, lineage.go, past.go and recovery.go matter only once a store has gone back in time.
+// [Ledger.Apply]. position.go and recovery.go matter only once a store has gone back in time.
 //
 // Package owner writes the log and package replica reads it. docs/protocol.md describes the bytes.
 package manuscriptlog

@@ -26,11 +26,12 @@ const (
 	Erase                             // the manuscript is deleted
 	Revive                            // a deleted manuscript is made again, empty
 
-	BackupBegin // a backup that is being made pins Cut
-	BackupEnd   // that backup is complete, so the pin of the one before is released
-	Restore     // the log up to index Number is from a backup; branch ID and a recovery begin
-	Adopt       // the state becomes Snapshot, which a laptop had from the lost log
-	EndRecovery // no more states are adopted, and cuts go on
+	BackupBegin  // a backup that is being made pins Cut
+	BackupEnd    // that backup is complete, so the pin of the one before is released
+	Restore      // the log up to index Number is from a backup; branch ID and a recovery begin
+	Adopt        // the state becomes Snapshot, which a laptop had from the lost log
+	EndRecovery  // no more states are adopted, and cuts go on
+	EndAfterLoss // the same, once the loss whose report is Number was known; see Ledger.BranchFor
 
 	kinds
 )
@@ -114,7 +115,7 @@ func (e *Entry) writeHead(w *wire.Writer) {
 		w.Int(len(e.Edits))
 	case Confirm, BackupEnd:
 		w.Uint32(e.Cut + 1)
-	case Leave, Term:
+	case Leave, Term, EndAfterLoss:
 		w.Uint(e.Number)
 	case Grant:
 		w.Fixed(e.ID)
@@ -170,7 +171,7 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Cut = r.Uint32() - 1
 	case Leave:
 		e.Number = r.Upto(MaxNumber)
-	case Term:
+	case Term, EndAfterLoss:
 		e.Number = r.Uint()
 	case Grant:
 		e.ID = r.Fixed()

@@ -109,6 +109,9 @@ func (c *ledgerCodec) ledger(l *Ledger) {
 		c.position(&reached.Position)
 	}
 	c.timeline(&l.terms)
+	if l.upgraded() {
+		c.upgradedFields(l)
+	}
 	rows(c, &l.Samples, maxRows, func(s, before *Sample) {
 		offset(c, &s.Time, before.Time)
 		offset(c, &s.Stored, before.Stored)
@@ -117,6 +120,20 @@ func (c *ledgerCodec) ledger(l *Ledger) {
 	rows(c, &l.Pins, maxRows, func(p, before *Pin) { c.pin(l, p, before) })
 	c.head()
 	rows(c, &l.Members, 20*MaxMembers, c.member)
+}
+
+// upgradedFields are mostly what they would be had nothing ever been lost or deleted, and then take a byte each.
+func (c *ledgerCodec) upgradedFields(l *Ledger) {
+	offset(c, &l.changed.Index, l.Index)
+	offset(c, &l.changed.Term, l.PositionAt(l.changed.Index).Term)
+	offset(c, &l.changed.Branch, l.Branch)
+	if l.Erasures > 0 {
+		plain(c, &l.changed.Erasures, &l.erasureID)
+	}
+	if len(l.ended) > 0 {
+		plain(c, &l.Recovery.EndedAfter)
+		c.timeline((*timeline)(&l.adopted))
+	}
 }
 
 func (c *ledgerCodec) position(p *Position) {

@@ -1,6 +1,7 @@
 package manuscriptlog
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/stetsync/stet/internal/wire"
 )
 
-// A Position is a point in a log. An owner draws a new term whenever it takes a manuscript up, so the same
-// position means the same history, even if the store has gone back in time and reused an index or a cut's number.
+// A Position is a point in a log. An owner's term changes whenever the store may have gone back in time, and the ledger keeps
+// every term. So the same position means the same history, even if an index or a cut's number has been used again.
 type Position struct{ Index, Term uint64 }
 
 // Write appends the position to w.
@@ -34,7 +35,9 @@ func (p Position) hash() uint32 {
 //
 //	Has(position)     Is that one of my own entries? Then the laptop can go on reading from there.
 //	Includes(place)   Does my state certainly hold all that the laptop has read? Then its edits mean the same here.
-//	Descends(place)   Might it? If not, the laptop has read a log that was lost.
+//	Descends(place)   Has it grown from there, perhaps through a deletion? If not, the laptop has read a log that was lost.
+//
+// The answers come from terms and indexes alone. Only a place from before format 4 can be in doubt; see format3.go.
 type Place struct {
 	Position
 	Branch   uint32 // see Ledger.Branch
@@ -46,11 +49,6 @@ func (p Place) Write(w *wire.Writer) {
 	p.Position.Write(w)
 	w.Uint32(p.Branch)
 	w.Uint32(p.Erasures)
-}
-
-// covers reports whether a place is p, or comes before it in the same term.
-func (p Place) covers(other Place) bool {
-	return p.Term != 0 && other.Term == p.Term && other.Branch == p.Branch && other.Index <= p.Index
 }
 
 // ReadPlace reads what Write wrote.
@@ -66,13 +64,15 @@ func ReadPlace(r *wire.Reader) Place { return Place{ReadPosition(r), r.Uint32(),
 // The ledger of branch X then lists branch 0 with shared 5 and last 9.
 type branch struct {
 	id     uint32
-	shared uint64   // up to this index, its entries are this log's own
-	last   uint64   // up to this one, their effect is in this log's state
-	terms  timeline // of the entries in between; nil once no laptop that stopped among them has a pin
-	cut    uint32   // the newest cut of the adopted state
+	shared uint64 // up to this index, its entries are this log's own
+	last   uint64 // up to this one, their effect is in this log's state
+
+	// Only for old terms; see format3.go.
+	terms timeline // of the entries in between
+	cut   uint32   // the newest cut of the adopted state
 }
 
-// A timeline lists where each term of a log starts. Term 0 is a stretch that is forgotten.
+// A timeline lists where each term of a log starts. Term 0 is a stretch of old terms that is forgotten.
 type timeline []Position
 
 func (t timeline) termAt(index uint64) (term uint64, known bool) {
@@ -94,7 +94,7 @@ const (
 // find looks for a position in a log that ends at the given index.
 func (t timeline) find(p Position, last uint64) presence {
 	switch term, known := t.termAt(p.Index); {
-	case p.Index > last || known && term != p.Term:
+	case p.Index > last || term != p.Term && (known || !isOld(p.Term)):
 		return absent
 	case !known:
 		return unknown
@@ -105,7 +105,7 @@ func (t timeline) find(p Position, last uint64) presence {
 // Position returns where the log ends.
 func (l *Ledger) Position() Position { return l.PositionAt(l.Index) }
 
-// PositionAt returns the position of one of the log's recent entries.
+// PositionAt returns the position of one of the log's entries.
 func (l *Ledger) PositionAt(index uint64) Position {
 	term, _ := l.terms.termAt(index)
 	return Position{index, term}
@@ -125,40 +125,60 @@ func (l *Ledger) Lacks(p Position) bool { return l.terms.find(p, l.Index) == abs
 // entries or through an adopted state. Edits that were written at such a place mean the same here.
 func (l *Ledger) Includes(p Place) bool { return p.Erasures == l.Erasures && l.find(p) == present }
 
-// Descends reports whether this log's state has grown from the one at a place, as far as can be told.
-// Unlike Includes, it is true where the term is forgotten, and where the manuscript has been deleted since.
+// Descends reports whether this log's state has grown from the one at a place.
+// Unlike Includes, it is true where an old term is forgotten, and where the manuscript has been deleted since.
 func (l *Ledger) Descends(p Place) bool { return l.find(p) != absent }
 
 // Forgets reports whether the ledger can no longer tell if its log has had a place.
 func (l *Ledger) Forgets(p Place) bool { return l.find(p) == unknown }
 
-// ForgetsFork reports whether a place that Descends denies may yet be one of its own entries. After a loss, those can
-// go on beyond what a branch shares with the lost log, and only their terms say how far. Past.Lacks may still know.
-func (l *Ledger) ForgetsFork(p Place) bool {
-	mayHaveBranch := l.HasBranch(p.Branch) || len(l.ended) == keptBranches
-	return !l.Descends(p) && mayHaveBranch && !l.Lacks(p.Position)
-}
-
 // find looks for a place among this log's own entries and in the states that it has adopted.
 func (l *Ledger) find(p Place) presence {
-	b := l.endedBranch(p.Branch)
-	switch {
-	case p.Index == 0 || p.Branch == l.Branch:
-		return l.terms.find(p.Position, l.Index)
-	case b == nil:
-		return absent
-	case l.Has(p.Position) || p.Index <= b.shared && b.terms.find(p.Position, b.last) == present:
-		return present // after a loss, the two logs may have forked before this one ended
-	case l.Recovery.Reached.covers(p):
-		return present // and the lost one may have been the shorter, so that the branch has none of its terms
-	case p.Index <= b.shared:
-		return l.terms.find(p.Position, b.shared)
+	if isOld(p.Term) {
+		return l.findOld(p)
 	}
-	return b.terms.find(p.Position, b.last)
+	if i, found := l.findAdopted(p.Term); l.Has(p.Position) || found && p.Index <= l.adopted[i].Index {
+		return present
+	}
+	return absent
 }
 
-// Deletes reports whether this log has deleted the text of another. A deletion that it has only through an adopted state was
-// undone by a restore. So it says nothing of entries that this log has never had, which people may have written since.
+func (l *Ledger) findAdopted(term uint64) (int, bool) {
+	return slices.BinarySearchFunc(l.adopted, term, func(p Position, term uint64) int { return cmp.Compare(p.Term, term) })
+}
+
+// lastChange returns a place from which the text has stayed the same.
+func (l *Ledger) lastChange() Place {
+	if l.upgraded() {
+		return l.changed
+	}
+	return l.Place()
+}
+
+// findState is find for a place of another log, whose ledger is at hand.
+func (l *Ledger) findState(other *Ledger, at Place) presence {
+	if found := l.find(at); found != unknown || l.Erasures > other.Erasures {
+		return found
+	}
+	return l.findStreams(other)
+}
+
+// Contains reports whether this state certainly holds all the edits of another, though their logs may differ in later entries.
+func (l *Ledger) Contains(other *Ledger) bool {
+	return l.SharesIncarnation(other) && l.findState(other, other.lastChange()) == present
+}
+
+// MayContain is Descends for a whole ledger. If it is false, the other has entries of a log that was lost.
+func (l *Ledger) MayContain(other *Ledger) bool { return l.findState(other, other.Place()) != absent }
+
+// SharesIncarnation reports whether two logs have had the very same deletions, so that their texts are of one manuscript.
+func (l *Ledger) SharesIncarnation(other *Ledger) bool {
+	return l.Erasures == other.Erasures && l.erasureID == other.erasureID
+}
+
+// Deletes reports whether this log has deleted the text of another, or has another manuscript in its place. A deletion that it has
+// only through an adopted state was undone by a restore. So it says nothing of entries that this log has never had, which people
+// may have written since.
 func (l *Ledger) Deletes(other *Ledger) bool {
 	lastOwn := Place{Position: l.PositionAt(l.Origin), Branch: l.Branch}
 	if i := slices.IndexFunc(l.ended, func(b branch) bool { return b.shared >= l.Origin }); i >= 0 {
@@ -167,7 +187,10 @@ func (l *Ledger) Deletes(other *Ledger) bool {
 	found := other.find(lastOwn)
 	isForgotten := found == unknown || lastOwn.Term == 0
 	hasSeen := found == present || isForgotten && other.Origin == l.Origin && other.HasBranch(lastOwn.Branch)
-	return l.Erasures > other.Erasures && (l.MayContain(other) || !hasSeen)
+	if l.Erasures > other.Erasures {
+		return l.MayContain(other) || !hasSeen
+	}
+	return l.erasureID != other.erasureID && (l.Erasures == other.Erasures || !hasSeen && !isForgotten)
 }
 
 // endedBranch returns nil if the ledger knows of no such branch.
@@ -198,21 +221,4 @@ func (l *Ledger) Fills(g Gap) bool {
 	// The entries may have begun another branch, which the log then knows only from an adopted state.
 	adopted := func(b branch) bool { return b.shared == 0 && b.last >= g.Last }
 	return l.ended[at].last >= g.Last || slices.ContainsFunc(l.ended[at+1:], adopted)
-}
-
-// forgetTerms keeps the last few terms, and those of the windows in which a laptop with a pin may have stopped.
-func (l *Ledger) forgetTerms() {
-	for i := range l.ended {
-		if b := &l.ended[i]; b.cut < l.Pins[0].Cut {
-			b.terms = nil
-		}
-	}
-	for i := range len(l.terms) - keptTerms {
-		from := l.terms[i].Index
-		to := l.terms[i+1].Index
-		if !slices.ContainsFunc(l.Pins, func(p Pin) bool { return p.Index < to && from < p.End }) {
-			l.terms[i].Term = 0
-		}
-	}
-	l.terms = slices.CompactFunc(l.terms, func(a, b Position) bool { return a.Term == b.Term })
 }

@@ -17,7 +17,7 @@ import (
 
 // presentBranch is the branch of the next entry.
 func (o *Owner) presentBranch() uint32 {
-	if id := o.LastRestore.ID; id != 0 && !o.ledger.HasBranch(id) {
+	if id := o.restoreID(); id != 0 && !o.ledger.HasBranch(id) {
 		return id
 	}
 	return o.ledger.Branch
@@ -60,7 +60,7 @@ type lossWait struct {
 
 // awaited returns how many laptops may yet bring back lost edits, or 0 if writers need not wait for them.
 func (o *Owner) awaited() (n int) {
-	l, begun := o.ledger, o.ledger.HasBranch(o.LastRestore.ID)
+	l, begun := o.ledger, o.ledger.HasBranch(o.restoreID())
 	lost := o.LastRestore.Loss && o.Recovering()
 	mayHaveLost := o.JustStarted && !o.Recovering()
 	if o.wait.over || !lost && !mayHaveLost {
@@ -154,6 +154,6 @@ func (o *Owner) checkFork(f *Offer, reached manuscriptlog.Place) error {
 // mayAdoptEarlierBranch is for a state that was lost before the last branch began, as when one loss begins two recoveries. It would
 // shut out any state that was lost from that last branch. So it is adopted only if it has edits that must otherwise be merged.
 func (o *Owner) mayAdoptEarlierBranch(f *Offer) bool {
-	bringsEdits := f.from.ask.Backlog > 0 || o.ledger.LacksEditsOf(f.ledger)
+	bringsEdits := f.from.ask.Backlog > 0 || !o.ledger.Contains(f.ledger)
 	return bringsEdits && o.mayMerge(f)
 }

@@ -66,7 +66,7 @@ func (o *Owner) beginMerge(f *Offer, why *protocol.Refusal) {
 
 // mayMerge reports whether an offer is a true state that this log lacks. None may undo a deletion of the manuscript.
 func (o *Owner) mayMerge(f *Offer) bool {
-	return f.damage == nil && f.ledgerAttested && !o.ledger.Erased && f.ledger.Erasures == o.ledger.Erasures &&
+	return f.damage == nil && f.ledgerAttested && !o.ledger.Erased && f.ledger.SharesIncarnation(o.ledger) &&
 		!o.ledger.Descends(f.ledger.Place())
 }
 
@@ -74,8 +74,8 @@ func (o *Owner) mayMerge(f *Offer) bool {
 // later one of its name.
 func (o *Owner) mayBeMadeAgain(at manuscriptlog.Place) bool {
 	l := o.ledger
-	deletedSince := l.HasBranch(o.LastRestore.ID) && l.Origin > l.Recovery.Start
-	return l.Erased && o.LastRestore.ID != 0 && !deletedSince && at.Erasures >= l.Erasures
+	deletedSince := l.HasBranch(o.restoreID()) && l.Origin > l.Recovery.Start
+	return l.Erased && o.restoreID() != 0 && !deletedSince && at.Erasures >= l.Erasures
 }
 
 // makeAgain makes the manuscript if an offer shows that the lost log did, and it is too late to adopt that.
@@ -104,12 +104,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	if err != nil {
 		return err
 	}
-	past, err := f.Past.Extend(stored, stored.Last())
-	if err != nil {
-		return err
-	}
-	descends := func(at manuscriptlog.Place) bool { return past.Descends(m.ledger, at) }
-	bases = append(bases, manuscriptlog.InEffect(f.Bases, descends)...)
+	bases = append(bases, manuscriptlog.InEffect(f.Bases, m.ledger)...)
 	if earlier, err := m.restored.Bases(); err == nil {
 		bases = append(bases, earlier...)
 	}
@@ -124,7 +119,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	var from *manuscriptlog.Base
 	for i := range bases {
 		switch base := &bases[i]; {
-		case base.Ledger.ContainsLost(f.ledger):
+		case base.Ledger.Contains(f.ledger):
 			m.base = base
 			return nil
 		case f.ledger.Contains(base.Ledger) && (from == nil || isFurther(base.Ledger, from.Ledger)):

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -30,9 +29,6 @@ func (f *Offer) load() (*text.Doc, error) {
 	f.ledger = ledger
 	if err := f.checkLedger(); err != nil {
 		return nil, err
-	}
-	if f.onlyAsks {
-		return nil, errNotNeeded
 	}
 	doc, err := text.LoadWithin(encoded, f.budget())
 	if err != nil {
@@ -61,15 +57,12 @@ func (f *Offer) checkLedger() error {
 	return errUnattested
 }
 
-var (
-	errUnattested = errors.New(protocol.Unattested)
-	errNotNeeded  = errors.New("the service has that state already")
-)
+var errUnattested = errors.New("the service has not attested it")
 
 // Memory returns about how many bytes the offer's text takes once it is loaded, or 0 if Prepare will refuse to load it.
 func (f *Offer) Memory() int64 {
 	ledger, encoded, err := manuscriptlog.SplitSnapshot(f.snapshot)
-	if err != nil || f.onlyAsks {
+	if err != nil {
 		return 0
 	}
 	trial := Offer{attestation: f.attestation, attester: f.attester, ledger: ledger}

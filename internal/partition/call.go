@@ -25,6 +25,7 @@ type call struct {
 	ledger []byte // for its Report; see takeCalls
 
 	knowsBackups bool // see createAfterChecking
+	knowsLosses  bool // see endAfterChecking
 }
 
 func (c call) refuse(why *protocol.Refusal) { c.link.put(link.FrameClose, c.number, why.Encode()) }
@@ -48,6 +49,11 @@ func (m *manuscript) call(c call) {
 	}
 	if c.op == link.Create && !c.knowsBackups && m.mustLookForBackups() {
 		m.createAfterChecking(c)
+		return
+	}
+	endsRecovery := c.op == link.EndRecovery || c.op == link.Erase || c.op == link.Discard
+	if endsRecovery && !c.knowsLosses && m.owner.LastRestore.Recovering {
+		m.endAfterChecking(c)
 		return
 	}
 	switch {

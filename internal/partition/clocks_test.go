@@ -14,7 +14,7 @@ func TestOneWrongClockEndsNoRecoveryAndDatesNoPinEarly(t *testing.T) {
 	st := new(store.Memory)
 	start := func(addr string, skew time.Duration) *Set { return &Set{Host: hosttest.Skewed(t, st, addr, skew)} }
 	recovering := func(s *Set, until time.Duration) bool {
-		return (&partition{set: s, recovery: catalog.Recovery{ID: 1, Until: time.Now().Add(until)}}).lastRestore("book").Recovering
+		return (&partition{set: s, recovery: catalog.Recovery{ID: 1, Until: time.Now().Add(until)}}).lastRestore().Recovering
 	}
 	eventually := func(what string, ok func() bool) {
 		for end := time.Now().Add(time.Minute); !ok(); time.Sleep(10 * time.Millisecond) {

@@ -31,14 +31,10 @@ func (p *partition) setAside(ctx context.Context, m *catalog.Recent, records []s
 	} else if err != nil || h.Ledger.Index >= m.Last {
 		return setting, err
 	}
-	ownIDs, err := catalog.ReadOwnIDs(ctx, p.store, setting)
-	if err != nil {
-		return setting, err
-	}
 	s.Log.Error("saved edits have been lost, so a recovery begins; see stet recovery", "manuscript", m.Name, "sign", m.Damage)
 	now := time.Unix(int64(s.Stamp()), 0)
 	return catalog.ChangeRecovery(ctx, p.store, func(r *catalog.Recovery) {
-		if !r.Open(now) || r.HasBegunIn(h.Ledger, ownIDs[m.Name]) { // no recovery adopts the states of its own branch
+		if !r.Open(now) || r.HasBegunIn(h.Ledger) { // no recovery adopts the states of its own branch
 			r.BeginAfterLoss(uint32(s.Env.Random()), now)
 		}
 		r.Loss = true
@@ -61,7 +57,7 @@ func (p *partition) closedGaps() map[string]manuscriptlog.Gap {
 	closed := maps.Clone(p.recovery.Gaps)
 	maps.DeleteFunc(closed, func(name string, _ manuscriptlog.Gap) bool {
 		m := p.manuscripts[name]
-		return m == nil || m.head == nil || p.recovery.Lacks(name, m.head.Ledger, p.ownIDs[name])
+		return m == nil || m.head == nil || p.recovery.Lacks(name, m.head.Ledger)
 	})
 	return closed
 }

@@ -265,10 +265,11 @@ func (m *manuscript) reload(err error) {
 	p.set.Log.Error("reloading a manuscript from its file", "manuscript", m.name, "error", err)
 	m.evict(link.RefuseMoved)
 	m.discard()
+	p.tenure++
 	delete(p.manuscripts, m.name)
 	p.list = slices.DeleteFunc(p.list, func(other *manuscript) bool { return other == m })
 	p.manuscript(m.name).load()
-	if !p.lastRestore(m.name).Recovering {
+	if !p.lastRestore().Recovering {
 		p.reportLoss(m.name, err.Error())
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
 
@@ -140,7 +141,8 @@ func (m *manuscript) load() {
 	m.background(func() func() {
 		ctx, cancel := m.partition.set.Env.Timeout(host.StoreTimeout)
 		defer cancel()
-		h, err := m.file.Head(ctx)
+		var trail store.Trail
+		h, err := m.file.Head(trail.Follow(ctx))
 		var tellOfBackups func()
 		if err == nil {
 			tellOfBackups, err = m.lookForBackups(ctx, h.Ledger.Index == 0)
@@ -148,7 +150,7 @@ func (m *manuscript) load() {
 		return func() {
 			m.loading = false
 			if err == nil {
-				err = m.start(h.Ledger.Clone(), manuscriptlog.Segment{}, 0) // anything deleted in it is overdue
+				err = m.start(h.Ledger.Clone(), manuscriptlog.Segment{}, 0, trail.Seen()) // anything deleted in it is overdue
 			}
 			if err != nil {
 				m.fileFailed("read", err)
@@ -180,18 +182,19 @@ func (m *manuscript) recover(r *catalog.Recent) error {
 		left = r.EraseIn
 	}
 	m.flushed, m.round.used = r.Tail.After, true
-	return m.start(r.Ledger, r.Tail, max(1, left-2*m.partition.roundLength()))
+	return m.start(r.Ledger, r.Tail, max(1, left-2*m.partition.roundLength()), nil)
 }
 
-func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segment, eraseIn time.Duration) error {
+// start takes the manuscript up. If its ledger is from its file, read is where the store stood as it gave that.
+func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segment, eraseIn time.Duration, read store.History) error {
 	env := m.partition.set.Env
-	o, err := owner.New(ledger, tail, env.Random()>>29|1)
+	o, err := owner.New(ledger, tail, m.partition.term(read))
 	if err != nil {
 		return err
 	}
 	o.Send = m.partition.send
 	o.Attester = protocol.NewAttester(m.partition.recovery.Key, m.name)
-	o.LastRestore, o.ReportsLoss = m.partition.lastRestore(m.name), true
+	o.LastRestore, o.ReportsLoss = m.partition.lastRestore(), true
 	o.Gap = m.partition.recovery.Gaps[m.name]
 	m.owner = o
 	m.saved, m.taken = ledger.Index, ledger.Index

@@ -65,9 +65,9 @@ type partition struct {
 	toRead, toPush line          // laptops with a backlog
 	held           int           // bytes that wait in those
 
-	recovery        catalog.Recovery  // the cluster's setting
-	ownIDs          map[string]uint32 // see endings.go
-	recoveryRead    time.Duration     // when that was last read again
+	recovery        catalog.Recovery // the cluster's setting
+	tenure          uint64           // random; see term
+	recoveryRead    time.Duration    // when that was last read again
 	readingRecovery bool
 	keyCopied       bool          // or that is under way
 	outageEnded     time.Duration // at the takeover, if most of the store had just returned; or 0
@@ -131,15 +131,11 @@ func (p *partition) takeOver() {
 	if err == nil {
 		found, err = p.dropDiverged(ctx, found, recovery)
 	}
-	var ownIDs map[string]uint32
-	if err == nil {
-		ownIDs, err = catalog.ReadOwnIDs(ctx, p.store, recovery)
-	}
 
 	afterOutage := s.cfg.MostJustReturned != nil && s.cfg.MostJustReturned()
 
 	p.mu.Lock()
-	p.recovery, p.ownIDs = recovery, ownIDs
+	p.recovery, p.tenure = recovery, s.Env.Random()
 	for _, r := range records {
 		p.inherited += len(r.Data)
 	}

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"maps"
 	"time"
@@ -10,14 +9,35 @@ import (
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/compactor"
 	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
 )
 
-func (p *partition) lastRestore(manuscript string) owner.Restore {
+func (p *partition) lastRestore() owner.Restore {
 	r := p.recovery
-	id := cmp.Or(p.ownIDs[manuscript], r.ID)
-	return owner.Restore{ID: id, Recovering: r.Open(p.set.SurelyNow()), Loss: r.Loss, Began: uint64(max(0, r.Began.Unix()))}
+	return owner.Restore{ID: r.ID, Recovering: r.Open(p.set.SurelyNow()), Loss: r.Loss, Report: r.Report, Began: uint64(max(0, r.Began.Unix()))}
+}
+
+// endAfterChecking goes on with a call that ends a manuscript's recovery. The ending names the last report of a loss, and any later
+// one undoes it. So the owner must know of all that came before the call.
+func (m *manuscript) endAfterChecking(c call) {
+	p, owner := m.partition, m.owner
+	p.set.Env.Go(func() {
+		ctx, cancel := p.set.Env.Timeout(host.StoreTimeout)
+		defer cancel()
+		setting, _, err := catalog.ReadRecovery(ctx, p.store)
+		p.mu.Lock()
+		isNews := err == nil && setting.Report != p.recovery.Report
+		if c.knowsLosses = true; err != nil || isNews || m.owner != owner || p.phase == stopped {
+			c.refuse(link.RefuseMoved)
+		} else {
+			m.call(c)
+		}
+		if p.unlock(); isNews {
+			p.stop(errNewRecovery)
+		}
+	})
 }
 
 // watchRecovery tells the manuscripts when the cluster's recovery is over, and gives the partition up when one begins.
@@ -29,7 +49,7 @@ func (p *partition) watchRecovery(now time.Duration) {
 	s := p.set
 	for _, m := range p.list {
 		if m.owner != nil {
-			m.owner.LastRestore = p.lastRestore(m.name)
+			m.owner.LastRestore = p.lastRestore()
 		}
 	}
 	p.copyKey()
@@ -44,12 +64,12 @@ func (p *partition) watchRecovery(now time.Duration) {
 		setting, err := catalog.ChangeRecovery(ctx, s.Store, func(r *catalog.Recovery) {
 			maps.DeleteFunc(r.Gaps, func(name string, gap manuscriptlog.Gap) bool { return closed[name] == gap })
 			if r.Loss && !r.Open(s.SurelyNow()) {
-				r.Loss, r.Until = false, r.Began // see Encode; a slower clock must not take it for a restore's that goes on
+				r.Loss, r.Until = false, r.Began // a slower clock must not take it for a restore's that goes on
 			}
 		})
 		p.mu.Lock()
 		p.readingRecovery = false
-		newLoss := setting.Loss && (!p.recovery.Loss || setting.Began.Unix() != p.recovery.Began.Unix())
+		newLoss := setting.Loss && (!p.recovery.Loss || setting.Report != p.recovery.Report)
 		same := setting.ID == p.recovery.ID && !newLoss && bytes.Equal(setting.Key, p.recovery.Key)
 		if err == nil && same {
 			p.recovery.Until = setting.Until
@@ -87,7 +107,6 @@ func (m *manuscript) adopt() {
 			tellOfBackups, err = m.lookForBackups(ctx, mustLook)
 		}
 		if err == nil {
-			offer.Past = h.Past
 			offer.Bases, err = s.compactor.Versions(m.name).Bases(ctx, s.SurelyNow())
 		}
 		var release func()

@@ -15,6 +15,7 @@ const (
 	FrameClose                  // the channel is over, or with channel 0 the connection; a server gives a Refusal
 	FramePing
 	FramePong
+	FrameLeaveRecord // from either
 	frameKinds
 )
 

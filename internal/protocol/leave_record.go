@@ -19,7 +19,7 @@ import (
 //	LeaveRecord with a body, for each →  has the owner release the pin
 //	that is from another epoch        ←  LeaveRecord with the body, now sealed
 //
-// A LeaveRecord is the Data of a ping or a pong.
+// A LeaveRecord is the Data of a FrameLeaveRecord.
 type LeaveRecord struct {
 	Laptop uint64 // the id under which it has left; the answer repeats it
 	Epoch  uint64 // changes whenever a recovery begins or ends, and is never 0
@@ -36,11 +36,11 @@ func (f LeaveRecord) Write(w *wire.Writer) {
 // ReadLeaveRecord reads what Write wrote. The body shares r's bytes.
 func ReadLeaveRecord(r *wire.Reader) LeaveRecord { return LeaveRecord{r.Uint(), r.Uint(), r.Bytes()} }
 
-// Frame returns a ping or a pong that carries the leave record.
-func (f LeaveRecord) Frame(kind FrameKind) Frame {
+// Frame returns the frame that carries the leave record.
+func (f LeaveRecord) Frame() Frame {
 	var w wire.Writer
 	f.Write(&w)
-	return Frame{Kind: kind, Data: w}
+	return Frame{Kind: FrameLeaveRecord, Data: w}
 }
 
 // DecodeLeaveRecord reads the Data of such a frame.

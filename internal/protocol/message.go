@@ -106,19 +106,12 @@ type Ask struct {
 	Expiry   uint32 // seconds of silence after which its pin may be released; 0 for never
 	Backlog  int    // edits that it will push once it has caught up; only a hint
 	Clears   bool   // its edits were refused for want of room, and one of those in its backlog makes room
-	Rejoins  bool   // it has left the manuscript before, and understands Answer.Recovering
 
 	// Holds is the cut that the laptop writes under, or NoCut. If the laptop has yet to see its confirmation of that
 	// cut in the log, Confirms is the number of that item, and Count that of the last item which it has seen there.
 	Holds           uint32
 	Count, Confirms uint64
 }
-
-// These are added to an ask's backlog. Release 1.0 would refuse flags of their own, and takes them for a long backlog.
-const (
-	clearsFlag  = 1 << 30
-	rejoinsFlag = 1 << 29
-)
 
 // MakesRoom reports whether an edit is a deletion, a Hide, or the removal of a mark.
 func MakesRoom(e *text.Edit) bool {
@@ -130,14 +123,8 @@ func (a Ask) Encode() []byte {
 	w := wire.Writer{MsgAsk}
 	w.Uint(a.Number)
 	a.At.Write(&w)
-	w.Flags(a.Write, a.Reload, a.CanOffer)
+	w.Flags(a.Write, a.Reload, a.CanOffer, a.Clears)
 	w.Uint32(a.Expiry)
-	if a.Clears {
-		a.Backlog |= clearsFlag
-	}
-	if a.Rejoins {
-		a.Backlog |= rejoinsFlag
-	}
 	w.Int(a.Backlog)
 	w.Uint32(a.Holds + 1)
 	w.Uint(a.Count)
@@ -150,10 +137,9 @@ func DecodeAsk(msg []byte) (a Ask, err error) {
 	r := open(msg, MsgAsk)
 	a.Number = r.Upto(manuscriptlog.MaxNumber)
 	a.At = manuscriptlog.ReadPlace(&r)
-	r.Flags(&a.Write, &a.Reload, &a.CanOffer)
+	r.Flags(&a.Write, &a.Reload, &a.CanOffer, &a.Clears)
 	a.Expiry = r.Uint32()
-	backlog := r.Int()
-	a.Backlog, a.Clears, a.Rejoins = backlog&^(clearsFlag|rejoinsFlag), backlog&clearsFlag != 0, backlog&rejoinsFlag != 0
+	a.Backlog = r.Int()
 	a.Holds = r.Uint32() - 1
 	a.Count = r.Uint()
 	a.Confirms = r.Uint()
@@ -278,7 +264,7 @@ func readPart(r *wire.Reader, most uint64) Part {
 type Answer struct {
 	ByLog       bool // the archive has no snapshot, and continues the laptop's own log
 	CommentOnly bool // the laptop's token may only comment
-	Recovering  bool // the manuscript adopts states; it is said only to an ask that Rejoins
+	Recovering  bool // the manuscript adopts states
 	MAC         MAC  // of the position at which the archive ends
 	Archive     manuscriptlog.Archive
 }

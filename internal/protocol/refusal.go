@@ -1,9 +1,7 @@
 package protocol
 
 import (
-	"encoding/hex"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -43,11 +41,11 @@ type Refusal struct {
 	// Number is, with StaleAsk, the number to beat, and with CannotFollow an item that is no cause for alarm if it is saved.
 	// With OfferFirst it is the service's newest cut plus 1, or 0 if the laptop's cut does not matter.
 	// With NotAdopted it is 0, unless the service has merged the state; see Merged.
+	// With Invalid it is the writer of the push, or 0.
 	// With Denied it is 0, or the milliseconds after which the access hook should be asked again.
 	Number uint64
 
-	// MergedAt is then a place at which the log has that state's changes. It is sent in hexadecimal as the first word of the
-	// reason, since release 1.0 would refuse another field.
+	// MergedAt is then a place at which the log has that state's changes.
 	MergedAt manuscriptlog.Place
 }
 
@@ -62,15 +60,6 @@ func (e *Refusal) RetryWithin(usual time.Duration) time.Duration {
 	return usual
 }
 
-// Unattested is the reason with which a state is turned down whose MAC is not the cluster's.
-const Unattested = "the offered state is damaged: the service has not attested it"
-
-// These are the reasons if the ledger has forgotten the state's place, and the service still knows whether its log had it.
-const (
-	LostLongAgo  = "the offered state is of a log that was lost long ago"
-	SavedLongAgo = "the service had that state long ago"
-)
-
 func (e *Refusal) Error() string { return e.Reason }
 
 // Refuse returns a refusal with a formatted reason.
@@ -83,13 +72,10 @@ func (e *Refusal) Encode() []byte {
 	w := wire.Writer{MsgRefusal, byte(e.Code)}
 	w.Uint(e.Ask)
 	w.Uint(e.Number)
-	reason := e.Reason
+	w.Text(e.Reason)
 	if e.IsMerge() {
-		var place wire.Writer
-		e.MergedAt.Write(&place)
-		reason = hex.EncodeToString(place) + " " + reason
+		e.MergedAt.Write(&w)
 	}
-	w.Text(reason)
 	return w
 }
 
@@ -100,16 +86,11 @@ func DecodeRefusal(msg []byte) *Refusal {
 	}
 	r := open(msg, MsgRefusal)
 	e := &Refusal{Code: Code(r.Byte()), Ask: r.Uint(), Number: r.Upto(manuscriptlog.MaxNumber), Reason: r.Text()}
+	if e.IsMerge() {
+		e.MergedAt = manuscriptlog.ReadPlace(&r)
+	}
 	if r.Done() != nil {
 		return nil
-	}
-	if e.IsMerge() {
-		word, reason, _ := strings.Cut(e.Reason, " ")
-		place, err := hex.DecodeString(word)
-		r := &wire.Reader{Rest: place}
-		if e.MergedAt, e.Reason = manuscriptlog.ReadPlace(r), reason; err != nil || r.Done() != nil {
-			return nil
-		}
 	}
 	return e
 }

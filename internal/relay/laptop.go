@@ -149,7 +149,7 @@ func (l *Laptop) handle(f protocol.Frame) *protocol.Refusal {
 		return l.authenticate(string(f.Data))
 	case l.token == "":
 		return protocol.Refuse(protocol.Unauthorized, "the first frame must carry a token")
-	case f.Kind == protocol.FramePing && len(f.Data) > 0:
+	case f.Kind == protocol.FrameLeaveRecord:
 		l.handleLeaveRecord(f.Data)
 	case f.Kind == protocol.FramePing:
 		l.send(protocol.Frame{Kind: protocol.FramePong})

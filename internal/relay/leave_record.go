@@ -40,7 +40,7 @@ func (l *Laptop) handleLeaveRecord(data []byte) {
 	rl.withRecovery(func(setting catalog.Recovery) {
 		now := rl.SurelyNow()
 		f.Epoch = epochOf(setting, now)
-		answer := func(f protocol.LeaveRecord) { l.deliver(f.Frame(protocol.FramePong).Append(nil)) }
+		answer := func(f protocol.LeaveRecord) { l.deliver(f.Frame().Append(nil)) }
 		putOff := func(f protocol.LeaveRecord) { answer(protocol.LeaveRecord{Laptop: f.Laptop, Epoch: f.Epoch}) }
 		d, ok := protocol.OpenDeparture(setting.Key, f.Body)
 		if !ok {

@@ -29,9 +29,9 @@ func TestANoteIsPutOffWhileTheAccessHookIsDown(t *testing.T) {
 
 	d, c := protocol.Departure{Manuscript: "novel", Key: protocol.Key{1}}, new(servertest.Tap)
 	h := g.AcceptLaptop(c)
-	h.Receive(slices.Concat(servertest.AuthFrame, protocol.LeaveRecord{Laptop: d.Key.ID(), Body: d.Encode()}.Frame(protocol.FramePing).Append(nil)))
+	h.Receive(slices.Concat(servertest.AuthFrame, protocol.LeaveRecord{Laptop: d.Key.ID(), Body: d.Encode()}.Frame().Append(nil)))
 	g.Until("the note is answered", func() bool { return c.Size() > 0 })
-	putOff := protocol.LeaveRecord{Laptop: d.Key.ID(), Epoch: 1}.Frame(protocol.FramePong).Append(nil)
+	putOff := protocol.LeaveRecord{Laptop: d.Key.ID(), Epoch: 1}.Frame().Append(nil)
 	if c.Count(string(putOff)) != 1 {
 		t.Error("the answer does not put the note off")
 	}

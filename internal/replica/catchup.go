@@ -170,9 +170,7 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 		return errMustAsk // the merge has been lost in its turn, so the state must be offered again
 	}
 	m.setCommentOnly(answer.CommentOnly)
-	// An owner of release 1.0 does not say that it is recovering, but a writer's grant has put that in the ledger.
-	recovering := answer.Recovering || m.isWriter() && next.Ledger.Recovery.Open
-	if recovering && m.awaitsOwnEdits(next.Ledger) {
+	if answer.Recovering && m.awaitsOwnEdits(next.Ledger) {
 		m.refusal = nil
 		m.enter(watching)
 		m.watched = next.Ledger

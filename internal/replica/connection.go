@@ -64,7 +64,6 @@ type Connection struct {
 
 	heard           time.Duration // when the present silence began
 	pinged          time.Duration // when the unanswered ping was sent, or 0 if there is none
-	pongsOwed       int           // this connection's pings, less its pongs without data
 	expects         bool          // the laptop waits for an answer
 	newsLast        bool          // the last message was about a manuscript
 	newsLikelyUntil time.Duration // watchFor after the last such message
@@ -160,7 +159,6 @@ func (c *Connection) Connected(now time.Duration) {
 	c.unansweredDials = 0
 	c.heard = now
 	c.pinged = 0
-	c.pongsOwed = 0
 	c.Send(protocol.Frame{Kind: protocol.FrameAuth, Data: []byte(c.token)})
 }
 
@@ -222,9 +220,6 @@ func (c *Connection) Heard(now time.Duration) {
 	c.rttTimeout = min(c.rttTimeout, max(baseTimeout, 3*(now-c.since))) // a slow dial may have waited for an outage to end
 }
 
-// ignoresLeaveRecords reports whether the server has answered one as if it were a ping, as those of release 1.0 do.
-func (c *Connection) ignoresLeaveRecords() bool { return c.pongsOwed < 0 }
-
 // HeardNews reports that the message was about a manuscript, so that more are likely.
 func (c *Connection) HeardNews(now time.Duration) {
 	c.newsLast = true
@@ -274,7 +269,6 @@ func (c *Connection) Tick(now time.Duration) (hungUp bool) {
 		return true
 	case c.pinged == 0:
 		c.pinged = max(now, 1)
-		c.pongsOwed++
 		c.Send(protocol.Frame{Kind: protocol.FramePing})
 		return false
 	}

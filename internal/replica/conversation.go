@@ -51,8 +51,7 @@ type conversation struct {
 	offer    offer                 // while offering
 	watched  *manuscriptlog.Ledger // while watching
 	declined manuscriptlog.Place   // where the laptop stood when its offer was last turned down
-	reason   string                // of that answer
-	merged   *protocol.Refusal     // that answer, if it said that the service had merged the state instead
+	merged   *protocol.Refusal     // the answer then, if it said that the service had merged the state instead
 }
 
 // asksPerStart divides up the numbers of asks. Those of a laptop's nth start begin at n times this, so they rise across
@@ -152,7 +151,6 @@ func (m *Manuscript) Ask() [][]byte {
 		Expiry:   m.pinExpiry(),
 		Backlog:  m.outbox.edits,
 		Clears:   m.refusal != nil && m.refusal.Code == protocol.TooLarge && m.outbox.makesRoom(),
-		Rejoins:  m.rejoins(),
 		Holds:    m.heldCut,
 	}
 	// If a confirmation is still in the outbox, say so. The owner may want it before it makes another grant.
@@ -232,7 +230,6 @@ func (m *Manuscript) receiveRefusal(e *protocol.Refusal) {
 		m.beginOffer(e)
 	case protocol.NotAdopted:
 		m.declined, m.merged = m.state.Ledger.Place(), nil
-		m.reason = e.Reason
 		if e.IsMerge() {
 			m.merged = e
 		}
@@ -258,8 +255,11 @@ func (m *Manuscript) receiveRefusal(e *protocol.Refusal) {
 
 // pushRefused makes the laptop ask. The answer will show whether its outbox still fits the log.
 func (m *Manuscript) pushRefused(e *protocol.Refusal) {
-	knownSaved := e.Number != 0 && e.Number <= m.loggedCount()+uint64(m.outbox.saved)
-	if knownSaved || m.phase == asking || m.phase == offering {
+	isStale := e.Number != 0 && e.Number <= m.loggedCount()+uint64(m.outbox.saved) // the item is known to be saved
+	if e.Code == protocol.Invalid {                                                // it may be of a push under an earlier key
+		isStale = e.Number != 0 && !slices.ContainsFunc(m.outbox.items, func(it item) bool { return it.replica == e.Number })
+	}
+	if isStale || m.phase == asking || m.phase == offering {
 		return
 	}
 	if e.Code == protocol.Invalid {

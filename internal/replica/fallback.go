@@ -59,8 +59,6 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 	check.recovered = next.Branch != old.Branch || next.Adopted != old.Adopted
 
 	switch {
-	case m.isForeign() && next.Forgets(old.Place()):
-		check.mismatch = diverged
 	case next.Deletes(old) && m.heldCut != manuscriptlog.NoCut:
 		check.mismatch = erased
 	case !next.MayContain(old) || m.cutNumberReused(next):
@@ -98,7 +96,7 @@ func (m *Manuscript) countLogged(was, row *manuscriptlog.Member) (logged, proven
 }
 
 // cutNumberReused reports whether a log means another cut by the number of the laptop's newest. That shows a store which has
-// gone back in time unannounced, even if the terms that would have shown it are forgotten.
+// gone back in time unannounced, even if the old terms that would have shown it are forgotten.
 func (m *Manuscript) cutNumberReused(next *manuscriptlog.Ledger) bool {
 	old := m.state.Ledger
 	cut := old.Newest().Cut
@@ -223,18 +221,12 @@ func (m *Manuscript) noticeOfLoss(next manuscriptlog.State) *Notice {
 	return &Notice{Kind: FellBack, Reason: reason, Copy: read.mine}
 }
 
-// mayLackOwnEdits is for a log that may have grown from the laptop's. It reports whether that has forgotten the laptop's stream,
-// and nothing else shows that it has those edits.
+// mayLackOwnEdits is for a log that has forgotten the laptop's place, which is from before format 4. It reports whether that has
+// forgotten the laptop's stream too, so that nothing shows that it has those edits.
 func (m *Manuscript) mayLackOwnEdits(next *manuscriptlog.Ledger) bool {
 	old := m.state.Ledger
 	was, row := m.member(old), m.member(next)
-	if was.Last.Tick == 0 || next.Erasures != old.Erasures {
-		return false
-	}
-	if _, remembered := row.OldestWriter(); remembered > was.Count && next.Adopted > old.Index {
-		return true // this disk is an old copy, and the adopted state may have another's stream in place of its own
-	}
-	return row.Count < was.Count && !m.isDeclinedAs(protocol.SavedLongAgo) && !next.Contains(old)
+	return next.Forgets(old.Place()) && was.Last.Tick > 0 && next.Erasures == old.Erasures && row.Count < was.Count
 }
 
 // noticeOfMissingWords is for an old copy of a disk, whose edits have all been logged as far as it can tell. But the laptop

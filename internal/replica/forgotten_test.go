@@ -60,7 +60,7 @@ func TestAForgottenLaptopThatStoppedShortOfItsMACBringsNoDeletedTextBack(t *test
 	_, err = s.ann.Delete(len([]rune(before)), len("A libel.\n"))
 	s.ok(err)
 	s.ok(s.sync(s.ann))
-	if l := s.service.Ledger(); !l.Forgets(copied.Ledger().Place()) || l.Find(s.bob.id) >= 0 {
+	if l := s.service.Ledger(); l.Find(s.bob.id) >= 0 {
 		t.Fatal("the ledger has not forgotten the copy")
 	}
 

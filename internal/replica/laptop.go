@@ -282,12 +282,10 @@ func (r *Laptop) Receive(msg []byte, now time.Duration) {
 			r.hangup(now)
 		case f.Kind == protocol.FramePing:
 			r.conn.Send(protocol.Frame{Kind: protocol.FramePong})
-		case f.Kind == protocol.FramePong && len(f.Data) > 0:
+		case f.Kind == protocol.FrameLeaveRecord:
 			if answer, err := protocol.DecodeLeaveRecord(f.Data); err == nil {
 				r.leaveRecords.receive(answer, now)
 			}
-		case f.Kind == protocol.FramePong:
-			r.conn.pongsOwed--
 		case f.Kind == protocol.FrameClose && (f.Channel == 0 || d != nil):
 			r.handleClose(d, protocol.DecodeRefusal(f.Data), now)
 		case f.Kind == protocol.FrameData && d != nil && !d.listens:

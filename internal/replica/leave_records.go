@@ -71,7 +71,7 @@ func (r *Laptop) AwaitsSeal(laptop uint64, leftAt, now time.Duration) (until tim
 	i := f.find(laptop)
 	until = max(leftAt, f.answeredAt) + leaveRecordPause
 	isUnanswered := i >= 0 && f.records[i].Epoch == 0 && f.records[i].putOff == 0
-	return until, f.sealed || isUnanswered && now < until && r.conn.Online() && !r.conn.ignoresLeaveRecords()
+	return until, f.sealed || isUnanswered && now < until && r.conn.Online()
 }
 
 // LoadLeaveRecords gives a new laptop what LeaveRecords has returned. If that is damaged, it is ignored, since no edit
@@ -209,7 +209,7 @@ func (r *Laptop) sendLeaveRecord(now time.Duration) {
 		}
 		f.cursor = i + 1
 		f.sendAt = now + leaveRecordPause
-		r.conn.Send(next.Frame(protocol.FramePing))
+		r.conn.Send(next.Frame())
 	}
 	r.due = min(r.due, f.sendAt)
 }

@@ -24,23 +24,6 @@ func noteLeaving(r *Laptop, n byte) uint64 {
 	return d.Key.ID()
 }
 
-func TestOnlyAPongThatNoPingAccountsForEndsTheWaitForASeal(t *testing.T) {
-	r, pong := onlineLaptop(), protocol.Frame{Kind: protocol.FramePong}.Append(nil)
-	r.conn.Expect(true, 0)
-	r.Poll(pingBusy) // the Leave's answer is slow, so it pings
-	id := noteLeaving(r, 1)
-	now := pingBusy + 50*time.Millisecond
-	r.Poll(now)
-	r.Receive(pong, now)
-	if _, awaits := r.AwaitsSeal(id, now, now); !awaits {
-		t.Error("the ping's own pong has ended the wait")
-	}
-	r.Receive(pong, now)
-	if _, awaits := r.AwaitsSeal(id, now, now); awaits {
-		t.Error("it waits for a server of release 1.0")
-	}
-}
-
 func TestEachOfManyLeavingsWaitsUntilItsOwnNoteIsSealedAndStored(t *testing.T) {
 	const roundTrip = 150 * time.Millisecond
 	r, now := onlineLaptop(), time.Duration(0)
@@ -50,7 +33,7 @@ func TestEachOfManyLeavingsWaitsUntilItsOwnNoteIsSealedAndStored(t *testing.T) {
 	}
 	answer := func(f protocol.LeaveRecord) (stored []byte) {
 		now += roundTrip
-		r.Receive(f.Frame(protocol.FramePong).Append(nil), now)
+		r.Receive(f.Frame().Append(nil), now)
 		return r.Poll(now).LeaveRecords
 	}
 	r.Poll(now)

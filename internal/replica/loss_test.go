@@ -138,18 +138,19 @@ func TestJustAfterAStartALaptopThatIsBehindWaitsForTheOthers(t *testing.T) {
 // Release 1.0 attested only a position, which also covers the earlier ones of its term. Mallory has one in a term that the
 // ledger has forgotten, and makes up a state from before that term began.
 func TestAForgottenPositionProvesNoLoss(t *testing.T) {
-	s, stored := beforeLoss(t)
-	early := s.ann.state.Ledger.Place() // Ann stays away, so her term is remembered
-	var attested manuscriptlog.Position
-	for term := uint64(2); attested.Index == 0 || s.service.Ledger().Has(attested); term++ {
-		s.startUnaware(stored, term)
-		s.ok(s.sync(s.bob))
-		s.ok(s.service.Cut())
-		s.ok(s.sync(s.bob))
-		if term == 3 {
-			attested = s.bob.Ledger().Position()
-		}
-		stored = s.stored()
+	s, _ := beforeLoss(t)
+	var rows manuscriptlog.Segment
+	rows.Add(&manuscriptlog.Entry{Kind: manuscriptlog.Term, Number: 1})
+	rows.Add(&manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: 1 << 40}) // its laptop stays away, so that term is remembered
+	for term := range uint64(30) {
+		rows.Add(&manuscriptlog.Entry{Kind: manuscriptlog.Cut})
+		rows.Add(&manuscriptlog.Entry{Kind: manuscriptlog.Term, Number: 3 + 2*term})
+	}
+	stored := manuscriptlog.Archive{Segments: []manuscriptlog.Segment{rows}}
+	s.startUnaware(stored, 2)
+	early, attested := manuscriptlog.Position{Index: 2, Term: 1}, manuscriptlog.Position{Index: 6, Term: 5}
+	if l := s.service.Ledger(); !l.Has(early) || l.Has(attested) || l.Lacks(attested) {
+		t.Fatal("the ledger has not forgotten just the later term")
 	}
 
 	forged := manuscriptlog.State{Ledger: manuscriptlog.NewLedger(), Doc: s.open(3, nil).Doc()}

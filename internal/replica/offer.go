@@ -43,24 +43,10 @@ func (m *Manuscript) startOffering() {
 
 // offersLate reports whether the laptop should offer its state unasked, to a restored service that no longer adopts any.
 // The service can still merge it, as it knows where the two parted.
-//
-// It also does if the log has forgotten its place, and does not go on with its stream. Either it was retired long ago, or
-// what it has saved went to another cluster. Only its MAC tells which, and only if that is of the very ledger that it has.
 func (m *Manuscript) offersLate(next *manuscriptlog.Ledger) bool {
 	at := m.state.Ledger.Place()
-	lost := next.Branch != at.Branch && next.Erasures == at.Erasures && !next.Descends(at)
-	was, row := m.member(m.state.Ledger), m.member(next)
-	inDoubt := next.Forgets(at) && was.Count > 0 && row.Writer(was.Count) != was.LastWriter() && m.attestation.Position == at.Position
-	return (lost || inDoubt) && m.isWriter() && !m.commentOnly && !m.options.NoFallback && m.canOffer()
-}
-
-// isForeign reports whether the service has said that the laptop's state is from another cluster, or from a lost log.
-func (m *Manuscript) isForeign() bool {
-	return m.isDeclinedAs(protocol.Unattested) || m.isDeclinedAs(protocol.LostLongAgo)
-}
-
-func (m *Manuscript) isDeclinedAs(reason string) bool {
-	return m.reason == reason && m.declined == m.state.Ledger.Place()
+	lost := next.Branch != at.Branch && next.SharesIncarnation(m.state.Ledger) && !next.Descends(at)
+	return lost && m.isWriter() && !m.commentOnly && !m.options.NoFallback && m.canOffer()
 }
 
 // isMerged reports whether the service has merged all that the laptop has read.

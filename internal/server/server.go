@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/compactor"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/limits"
@@ -78,7 +77,6 @@ type Server struct {
 	ownerOnly bool
 	limits    limits.Config
 	accounts  *limits.Accounts
-	endings   *catalog.Endings
 	metrics   *metrics
 }
 
@@ -113,7 +111,7 @@ func (cfg Config) withDefaults() Config {
 func start(env host.Env, cfg Config, queueDelay func() time.Duration) *Server {
 	cfg = cfg.withDefaults()
 	h := &host.Host{Env: env, Store: cfg.Store, Log: cfg.Logger, Addr: cfg.Addr, Partitions: cfg.Partitions}
-	s := &Server{Host: h, ownerOnly: cfg.OwnerOnly, limits: cfg.Limits, endings: catalog.NewEndings(cfg.Store)}
+	s := &Server{Host: h, ownerOnly: cfg.OwnerOnly, limits: cfg.Limits}
 	s.metrics = newMetrics(s)
 	s.accounts = limits.New(cfg.Limits, limits.Host{Now: env.Now, Met: s.metrics.met, Report: s.reportUsage})
 

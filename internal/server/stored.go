@@ -14,6 +14,3 @@ func (s *Server) Peek(ctx context.Context, name string) (exists bool, stored int
 	}
 	return h.Ledger.Index > 0 && !h.Ledger.Erased, h.Stored, nil
 }
-
-// NoteEnding comes before an EndRecovery, an Erase or a Discard.
-func (s *Server) NoteEnding(ctx context.Context, name string) error { return s.endings.Note(ctx, name) }

@@ -129,8 +129,6 @@ func (s *Set) predatesErasure(state *manuscriptlog.Ledger) (bool, error) {
 	erased, err := manuscriptlog.DecodeLedger([]byte(s.versions[0].Name))
 	if err != nil {
 		return false, err
-	} else if state.ForgetsFork(erased.Place()) {
-		return state.LacksEditsOf(erased), nil
 	}
 	return !state.MayContain(erased), nil
 }

@@ -1,10 +1,8 @@
 package versions
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/stetsync/stet/delta"
@@ -108,28 +106,12 @@ func (s *Set) reached(digest string, l *manuscriptlog.Ledger) {
 }
 
 // HasEffectOf reports whether a manuscript with the given ledger has what was logged up to a place: as its own entries, or
-// through a state that it has adopted or merged by paragraphs. It reads the log's whole Past only if the ledger has forgotten
-// the answer. If that has too, the place counts.
-func (l Log) HasEffectOf(ctx context.Context, ledger *manuscriptlog.Ledger, readPast func() (manuscriptlog.Past, error), at manuscriptlog.Place, now time.Time) (bool, error) {
-	var unread error
-	readPast = sync.OnceValues(readPast)
-	descends := func(p manuscriptlog.Place) bool {
-		if !ledger.ForgetsFork(p) && !ledger.Forgets(p) {
-			return ledger.Descends(p)
-		}
-		var past manuscriptlog.Past
-		past, unread = readPast()
-		if ledger.Forgets(p) {
-			p.Erasures = ledger.Erasures // the facts do not keep those
-			return !past.ShowsLost(ledger, p)
-		}
-		return !past.Lacks(p.Position)
-	}
-	if had := descends(at); had || at == nowhere {
-		return had, unread
+// through a state that it has adopted or merged by paragraphs.
+func (l Log) HasEffectOf(ctx context.Context, ledger *manuscriptlog.Ledger, at manuscriptlog.Place, now time.Time) (bool, error) {
+	if had := ledger.Descends(at); had || at == nowhere {
+		return had, nil
 	}
 	bases, err := l.Bases(ctx, now)
 	brings := func(b manuscriptlog.Base) bool { return b.Ledger.Descends(at) }
-	had := slices.ContainsFunc(manuscriptlog.InEffect(bases, descends), brings)
-	return had, cmp.Or(err, unread)
+	return slices.ContainsFunc(manuscriptlog.InEffect(bases, ledger), brings), err
 }

@@ -80,6 +80,7 @@ const (
 	kindRestore
 	kindAdopt
 	kindEndRecovery
+	kindEndAfterLoss
 )
 
 // The kinds of notice that a laptop may give when its edits could not be placed exactly.

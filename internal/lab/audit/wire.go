@@ -97,7 +97,7 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 		e.Edits = edits(e.Writer, r.uint())
 	case kindConfirm:
 		e.Cut = r.uint() - 1
-	case kindLeave, kindTerm, kindBackupEnd:
+	case kindLeave, kindTerm, kindEndAfterLoss, kindBackupEnd:
 		skip(1)
 	case kindGrant:
 		e.Laptop = r.fixed()

@@ -29,7 +29,7 @@ func init() {
 	// about three times as many histories. See journal/attacking-moves.md.
 	flag.BoolFunc("pinned", "play under the pinned policy only", func(string) error { policies = policies[:1]; return nil })
 	// Off by default; manuscriptlog.ForgetSoon says why, and when to turn it on.
-	flag.BoolFunc("aged", "have ledgers forget terms and laptops almost at once", func(string) error { manuscriptlog.ForgetSoon(); return nil })
+	flag.BoolFunc("aged", "have ledgers forget laptops almost at once", func(string) error { manuscriptlog.ForgetSoon(); return nil })
 }
 
 var policies = []text.Policy{text.Pinned, text.Settled, text.Off}

@@ -190,14 +190,12 @@ func TestALeaversPinIsReleasedThoughTheStoreGoesBackToAnotherKey(t *testing.T) {
 }
 
 func TestALaptopThatHasOftenRestartedIsNotToldThatItWasForgotten(t *testing.T) {
-	knownbug.Sometimes(t, "ZS3", "falls back without cause: the service has forgotten")
 	if r := Run(68398, Options{}); r.Err != nil {
 		t.Error(r.Err)
 	}
 }
 
 func TestACopyOfALaptopThatTakesANewKeyRaisesNoAlarm(t *testing.T) {
-	knownbug.Sometimes(t, "ZS4", "does not belong to this laptop")
 	if r := Run(54120, Options{Raft: true}); r.Err != nil {
 		t.Error(r.Err)
 	}

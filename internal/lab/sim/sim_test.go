@@ -34,7 +34,7 @@ var (
 
 func init() {
 	// Off by default; manuscriptlog.ForgetSoon says why, and when to turn it on.
-	flag.BoolFunc("aged", "have ledgers forget terms and laptops almost at once", func(string) error { manuscriptlog.ForgetSoon(); return nil })
+	flag.BoolFunc("aged", "have ledgers forget laptops almost at once", func(string) error { manuscriptlog.ForgetSoon(); return nil })
 }
 
 // rare lists what a few hundred seeds must all have reached.
