@@ -110,12 +110,16 @@ func TestSamplesOfRestoredClusters(t *testing.T) {
 			}
 			check(t, os.Rename(filepath.Join(files, "secret"), s.secretFile()))
 			s.start()
-			s.checkRestoredSample(files)
+			setAside := 0
+			if strings.Contains(sample, "/1.1.0/") {
+				setAside = 1
+			}
+			s.checkRestoredSample(files, setAside)
 		})
 	}
 }
 
-func (s *installation) checkRestoredSample(files string) {
+func (s *installation) checkRestoredSample(files string, setAside int) {
 	t := s.t
 	s.checkFreshLaptop(delta.Delta{{Insert: restoredText}})
 
@@ -132,9 +136,11 @@ func (s *installation) checkRestoredSample(files string) {
 
 	backup := filepath.Join(files, "encrypted.stet")
 	s.stet("restore", backup, "--check", "--key-file", filepath.Join(files, "backup.key"))
+	// A backup of format 3 is the only way back from the upgrade, and is set aside. Later ones replace each other.
 	s.stet("backup", backup)
-	if kept := must(filepath.Glob(backup + ".kept-*")); len(kept) > 0 {
-		t.Errorf("the cluster cannot show that it has all of its last backup: %v", kept)
+	s.stet("backup", backup)
+	if kept := must(filepath.Glob(backup + ".kept-*")); len(kept) != setAside {
+		t.Errorf("%d backups should have been set aside, and these are: %v", setAside, kept)
 	}
 
 	dan := must(client.Open(filepath.Join(files, "dan"), client.Options{Servers: []string{s.Servers[0].HTTP}, Token: s.token("dan")}))
