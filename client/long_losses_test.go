@@ -664,7 +664,6 @@ func TestALostLogOfManyDaysDoesNotHideTheWordsOfOldDisksWhoseClockWentBack(t *te
 	s.expectWords("Two ripe pears.", 1)
 }
 
-
 // The ledgers are like those of the last two stories. But here the lost log has had Ben's word, and Dee has deleted it.
 func TestALostLogOfManyDaysIsAdoptedThoughItHasForgottenAWriter(t *testing.T) {
 	s, ben := copyBenAndTheStore(t)

@@ -607,7 +607,6 @@ func TestABackupFailsIfALogGoesBackAndIsTrimmedAtOnce(t *testing.T) {
 func TestABackupFailsIfTheStoreGoesBackAsItBegins(t *testing.T) {
 	st, all := &oldGroupStore{Store: new(store.Memory)}, func(store.Log) bool { return true }
 	d, _ := deskOn(t, server.Config{Store: st, Partitions: 1})
-	d.Stop()
 	appendTo(t, st, backup.Revocations, "{}")
 	var once sync.Once
 	flickering := beforeRead{st, func(log store.Log) {
@@ -623,7 +622,7 @@ func TestABackupFailsIfTheStoreGoesBackAsItBegins(t *testing.T) {
 			st.rewound.Store(&all)
 		}
 	}}
-	if err := backup.Write(t.Context(), io.Discard, goingBack, nil); !errors.Is(err, backup.ErrWentBack) {
+	if err := backup.Write(t.Context(), io.Discard, goingBack, d.Servers[0]); !errors.Is(err, backup.ErrWentBack) {
 		t.Errorf("the backup ended with %v", err)
 	}
 }
