@@ -82,7 +82,7 @@ func (r *remote) open(ctx context.Context, method, path string, body []byte) (io
 		resp.Body.Close()
 		return nil, fmt.Errorf("nothing was done, since %s redirects to %s://%s; if that is the server, name it with --server", r.base(), to.Scheme, to.Host)
 	}
-	if resp.StatusCode < 300 && api.HasAnswered(resp.Header) {
+	if resp.StatusCode < 300 && resp.Header.Get(api.MarkHeader) != "" {
 		for _, line := range resp.Header.Values(api.LostHeader) {
 			fmt.Fprintln(r.ErrOrStderr(), "Not kept:", line)
 		}

@@ -174,11 +174,6 @@ const MarkHeader = "Stet-Api"
 
 const contentPolicy = "default-src 'none'; sandbox"
 
-// HasAnswered reports whether an answer with this header is the API's. Release 1.0 has only its policy to be known by.
-func HasAnswered(h http.Header) bool {
-	return h.Get(MarkHeader) != "" || h.Get("Content-Security-Policy") == contentPolicy
-}
-
 // nameInPath returns the manuscript's name. A browser takes "." and ".." for steps in the path, even if they are escaped, and the
 // router takes "/" for its end. So those may be followed by a tab, which no name has.
 func nameInPath(req *http.Request) string {

@@ -62,9 +62,9 @@ func (a *attempt) matchThreads(ctx context.Context) error {
 	if !a.Format.HoldsThreads {
 		return nil
 	}
-	if r.MayUseThreads(auth.Comment) {
+	if protocol.CheckName(r.threads()) == nil { // even if this token may not add to them, since a better one may repeat the import
 		l, err := a.Importer.ledger(ctx, r.threads())
-		if err == nil && l.Erased {
+		if err == nil && l.Erased && r.MayUseThreads(auth.Comment) {
 			err = a.Host.CheckNotHalfDeleted(ctx, r.Name, a.ledger.Incarnation())
 		}
 		if err != nil {

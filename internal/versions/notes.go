@@ -169,12 +169,8 @@ func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscri
 		return err
 	}
 	return l.clear(ctx, func(s *Set) error {
-		found, err := searchArchive(a, s)
-		if err != nil {
-			return err
-		}
 		last := map[uint64]uint64{} // by replica
-		err = eachEntry(a, a.Base, func(_ uint64, e *manuscriptlog.Entry) error {
+		err := eachEntry(a, a.Base, func(_ uint64, e *manuscriptlog.Entry) error {
 			if len(e.Edits) > 0 {
 				last[e.Replica] = erasedEditID(e)
 			}
@@ -185,9 +181,6 @@ func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscri
 		}
 		for _, id := range slices.Sorted(maps.Values(last)) {
 			s.markHandled(id)
-		}
-		for _, m := range found.moments { // release 1.0 heeds only these
-			s.markMoment(m)
 		}
 		s.NoteErasure(end.Position)
 		s.Note(factErasedOn, end.Branch)
