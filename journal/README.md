@@ -73,7 +73,9 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Blocks](blocks.md) | How is a tree stored as text? | |
 | [Images](images.md) | Where are they stored, and when may they go? | |
 | [Versions](versions.md) | How does anybody go back, if history is discarded? | |
-| [Imports and files](imports-and-files.md), [taking turns](imports-take-turns.md) | How does an import avoid undoing or doubling work? | |
+| [Restoring what was shown](restoring-what-was-shown.md) | How does a restore spare words that the writer never saw? | |
+| [Imports and files](imports-and-files.md), [taking turns](imports-take-turns.md) | How does an import avoid undoing or doubling work? | in part, [receipts](receipts.md) |
+| [Receipts](receipts.md) | How is an import made exactly once, through crashes and restores? | |
 | [What is not understood is listed](unknown-is-listed.md) | How does an import avoid changing what a file says? | |
 | [While you were away](while-you-were-away.md) | What is a returning writer told? | |
 | [Tracked changes](tracked-changes.md) | What do a concurrent accept and reject give? | |

@@ -96,7 +96,9 @@ func (a *API) export(r *request) error {
 			return nil, err
 		}
 		if r.flag("with_version") {
-			e.Stamp()
+			if err := a.importer.Stamp(r.ctx, r.job, e, format); err != nil {
+				return nil, err
+			}
 		}
 		body, err := a.render(r, format, e.Document)
 		if err == nil && r.flag("with_version") {

@@ -261,3 +261,37 @@ func TestErasingVersionsErasesWhatIsKnownOfTheirFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestExportingAgainGivesTheSameFileAndStoresNothing(t *testing.T) {
+	s, first := withCommentedYear(t)
+	stored := func() int { return apitest.Must(s.Servers[0].Versions("book").Summary(s.Ctx)).Bytes }
+	exportAs(s, "html") // which may prolong the version
+	before := stored()
+	if again := exportAs(s, "html"); again != first || stored() != before {
+		t.Errorf("the files are %q and %q, and the versions have grown by %d bytes", first, again, stored()-before)
+	}
+}
+
+func TestAChangeThatWasTakenBackStaysSoHoweverManyCopiesFollow(t *testing.T) {
+	s := start(t, 1)
+	var book strings.Builder
+	for i := range 70 {
+		fmt.Fprintf(&book, "Line%d. is here.\n\n", i)
+	}
+	mustImport(t, s, "", book.String(), "")
+	export := exportAs(s, "markdown")
+	first := replaceEach(t, export, "Line0.", "Line0. corrupt")
+	mustImport(t, s, "", first, "")
+	removeWords(s, " corrupt")
+	for i := 1; i < 65; i++ {
+		copied := export
+		if i == 20 {
+			copied = first
+		}
+		mustImport(t, s, "", replaceEach(t, copied, fmt.Sprint("Line", i, "."), fmt.Sprint("Line", i, ". too")), "")
+	}
+	refusal(t, s, problem.Repeat, "", replaceEach(t, first, "Line69.", "Line69. too"), "")
+	if got := readBook(s).Text(); strings.Contains(got, "corrupt") || strings.Count(got, "too") != 64 {
+		t.Errorf("the book reads %q", got)
+	}
+}

@@ -19,8 +19,10 @@ type earlier struct {
 	origin  versions.File          // that the stamp names, if it is kept
 	digest  string                 // of the text that the stamp names
 	repeats *manuscriptlog.Receipt // of this very file, or nil
-	bodies  []body                 // of the last few others, or of just that one
+	bodies  []body                 // of the others, oldest first, or of just that one
 	doubt   string                 // why those may not be all, or ""
+
+	bodyChars int
 }
 
 // A body is what an imported file stood for.
@@ -29,8 +31,14 @@ type body struct {
 	text delta.Delta
 }
 
-// maxBodies bounds the texts that one merge holds. A file that is edited further has all that its earlier states still had.
-const maxBodies = 8
+// What one merge can compare a file with. If more were imported under its stamp, it is doubted.
+const (
+	maxBodies    = 64
+	maxBodyChars = 16 << 20 // of all but the last
+)
+
+// maxOffered is how many earlier imports a sender is asked about.
+const maxOffered = 8
 
 func (a *attempt) findEarlier(ctx context.Context) error {
 	a.origin, _ = a.set.File(a.from.file())
@@ -51,7 +59,7 @@ func (a *attempt) findEarlier(ctx context.Context) error {
 	} else if a.from == "" {
 		receipts = nil // files without a stamp have nothing in common
 	}
-	for _, r := range receipts[max(0, len(receipts)-maxBodies):] {
+	for _, r := range receipts {
 		file, _ := a.set.File(r.Laptop)
 		if err := a.addBody(ctx, file); err != nil {
 			return err
@@ -67,9 +75,13 @@ func (a *attempt) findEarlier(ctx context.Context) error {
 }
 
 func (a *attempt) addBody(ctx context.Context, file versions.File) error {
+	if len(a.bodies) == maxBodies || a.bodyChars > maxBodyChars {
+		a.doubt = "too many files of the same export have been imported to compare this one with"
+		return nil
+	}
 	text, found, err := a.findVersion(ctx, a.request.Name, a.ledger, a.set, file.Digest)
 	if found {
-		a.bodies = append(a.bodies, body{file, text})
+		a.bodies, a.bodyChars = append(a.bodies, body{file, text}), a.bodyChars+text.Len()
 	} else {
 		a.doubt = "a file of the same export was imported before, and what that changed is no longer known"
 	}
@@ -79,7 +91,7 @@ func (a *attempt) addBody(ctx context.Context, file versions.File) error {
 // findOldImports is for a stamp that release 1.0 or 1.1 may have given. Those logged no receipts.
 func (a *attempt) findOldImports(ctx context.Context) error {
 	bodies, sure := a.set.OldImports(string(a.from))
-	for _, old := range bodies[max(0, len(bodies)-maxBodies):] {
+	for _, old := range bodies {
 		made, err := a.hasEffectOf(ctx, a.request.Name, a.ledger, old.Since)
 		if made {
 			err = a.addBody(ctx, versions.File{Digest: old.Digest})
@@ -119,7 +131,7 @@ func (a *attempt) askWhichFile(context.Context) error {
 				a.from = now
 			}
 			return nil
-		case len(candidates) < maxBodies:
+		case len(candidates) < maxOffered:
 			candidates = append(candidates, problem.Earlier{Base: string(now), Name: f.Import.Name, Time: f.Import.Time})
 		}
 	}

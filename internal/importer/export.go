@@ -2,7 +2,6 @@ package importer
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/convert"
@@ -42,26 +41,31 @@ func (im *Importer) Export(ctx context.Context, r *Request, format *convert.Form
 		return nil, err
 	}
 	e := &Export{Document: conversion.FileOf(reading, format), ETag: reading.Text.Digest(), reading: reading, ledger: l}
-	e.file = versions.File{ID: rand.Uint64() | 1, Digest: e.ETag, Imports: l.Imports}
+	e.file = versions.File{Digest: e.ETag, Imports: l.Imports}
 	if bare := stamp(e.ETag); len(bare.receipts(l)) > 0 || l.HasUnknownImport() || l.HasImportOfRelease1() {
 		e.ETag = string(bare.afresh(e.ETag, l))
 	}
 	return e, nil
 }
 
-// Stamp has the file say where it started. Call Keep once it has been rendered.
-func (e *Export) Stamp() { e.Version = string(stampOf(e.file)) }
-
-// Keep stores what an import of the file will need. It adds to the file's Lost if it cannot.
-func (im *Importer) Keep(ctx context.Context, r *Request, e *Export) error {
+// Stamp has a file say where it started. Call Keep once it has been rendered. The same state of a manuscript gets the same stamp,
+// so that exporting it again gives the same file, and stores nothing more.
+func (im *Importer) Stamp(ctx context.Context, r *Request, e *Export, format *convert.Format) error {
 	// A Word file says itself which comments it has seen. One that has no record counts as having seen none.
-	if e.Exported.Manuscript == "" && len(document.CommentsIn(e.reading.Text)) > 0 && r.Slot.ThreadsTooHeavy == nil {
+	if !format.HoldsThreads && len(document.CommentsIn(e.reading.Text)) > 0 && r.Slot.ThreadsTooHeavy == nil {
 		threads, err := im.ReadThreads(ctx, r)
 		if err != nil {
 			return err
 		}
 		e.file.Comments = document.ExportedCommentsOf(r.Name, document.Anchored(threads, e.reading.Text)).Encode()
 	}
+	e.file.ID = hashOf(r.Name, e.file.Digest, e.file.Imports, e.file.Comments)
+	e.Version = string(stampOf(e.file))
+	return nil
+}
+
+// Keep stores what an import of the file will need. It adds to the file's Lost if it cannot.
+func (im *Importer) Keep(ctx context.Context, r *Request, e *Export) error {
 	var file []versions.File
 	if e.file.Comments != "" || len(e.file.Labels) > 0 {
 		file = append(file, e.file)

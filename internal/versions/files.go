@@ -10,7 +10,7 @@ import (
 // A File is what the service knows of a file that it has exported or imported, besides its text. The file's stamp names it.
 // It lasts as long as the version that has that text.
 type File struct {
-	ID      uint64 // random; an import's is that of its laptop, and so of its receipt
+	ID      uint64 // an export's is a hash of the rest; an import's is that of its laptop, and so of its receipt
 	Digest  string // of its version
 	Imports uint64 // the manuscript's count of them, when the file was given its stamp
 
@@ -51,9 +51,10 @@ func (s *Set) File(id uint64) (File, bool) {
 	return File{}, false
 }
 
-// AddFile stores one, unless its version is not there.
+// AddFile stores one, unless that has been done, or its version is not there.
 func (s *Set) AddFile(f File) {
-	if _, found := s.Find(f.Digest); !found {
+	_, known := s.File(f.ID)
+	if _, found := s.Find(f.Digest); known || !found {
 		return
 	}
 	s.files = append(s.files, f)

@@ -1,4 +1,6 @@
-# HV4 (partly open): an import that a laptop had brought back was made again
+# HV4: an import that a laptop had brought back was made again
+
+**Closed since.** An import of an earlier release that a laptop brings back gets a receipt with no file, and old stamps are then doubted; see [receipts](../receipts.md). The rest of this page is from before that.
 
 **Found by** a fresh reader who was attacking the fix for HU1.
 

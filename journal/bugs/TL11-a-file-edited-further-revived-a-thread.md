@@ -1,5 +1,7 @@
 # TL11: a Word file that was edited further revived a deleted thread
 
+**Closed since.** See [receipts](../receipts.md). The rest of this page is from before that.
+
 **Found by** a tester of the clients, on real processes.
 
 **How it showed.** A Word file added one comment and resolved another, and was imported in the editor. A co-editor deleted the first thread and

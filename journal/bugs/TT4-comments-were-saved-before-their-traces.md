@@ -1,5 +1,7 @@
 # TT4: an import that died just after saving its comments could revive one later
 
+**Closed since.** See [receipts](../receipts.md). The rest of this page is from before that.
+
 **Found by** a tester of the fixes to footnotes and Word comments, who suspected it; a test with a failing store then showed it.
 
 **How it showed.** An import saved a new comment, and died. A co-editor deleted the comment. The file was imported again, and the comment was back.

@@ -1,4 +1,6 @@
-# WB2: a verdict given in Word takes words that somebody offline has kept (open)
+# WB2: a verdict given in Word takes words that somebody offline has kept
+
+**Closed since.** An import now writes a Hide, with the verdict flag on suggested characters, so the opposite verdict keeps them. The rest of this page is from before that.
 
 **Found by** a tester of the clients, on real processes.
 

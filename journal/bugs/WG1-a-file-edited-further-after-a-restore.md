@@ -1,4 +1,6 @@
-# WG1 (open): after a restore, a file that was edited further brought a deleted word back
+# WG1: after a restore, a file that was edited further brought a deleted word back
+
+**Closed since.** See [receipts](../receipts.md). The rest of this page is from before that.
 
 **Found by** a tester of restores, on real processes, and repeated by another.
 

@@ -1,4 +1,6 @@
-# XD5 (partly open): an HTML file cut a newer reply off from its text, and a Word import said "kept" falsely
+# XD5: an HTML file cut a newer reply off from its text, and a Word import said "kept" falsely
+
+**Closed since.** See [receipts](../receipts.md). The rest of this page is from before that.
 
 **Found by** a tester of [WB3](WB3-a-deleted-comment-took-a-new-reply-along.md)'s fix, on real processes. That fix caused the false line.
 

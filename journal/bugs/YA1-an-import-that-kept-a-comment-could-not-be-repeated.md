@@ -1,4 +1,6 @@
-# YA1 (partly open): an import that had kept a comment could not be repeated
+# YA1: an import that had kept a comment could not be repeated
+
+**Closed since.** See [receipts](../receipts.md). The rest of this page is from before that.
 
 **Found by** a tester of the fixes, on real processes. An attempt at [XD5](XD5-an-html-file-cut-off-a-new-reply.md) caused it for HTML, and [WB3](WB3-a-deleted-comment-took-a-new-reply-along.md)'s fix for Word.
 
