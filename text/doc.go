@@ -10,6 +10,8 @@
 //
 //   - [Doc.Insert], [Doc.Delete], [Doc.Mark] and [Doc.Edit] change it at once and return the edits to send. Such an
 //     edit is unsent until the log has it.
+//   - [Doc.Move], [Doc.Hide], [Doc.Unhide], [Doc.Paste] and [Doc.Keep] do likewise, and leave characters their identity,
+//     so that what others do to them meanwhile follows them.
 //   - [Doc.Apply] takes the log's edits. The log's copy of the replica's own edit is called its echo.
 //   - [Doc.Compact] takes the log's cuts. [Doc.StartCut] does the same in the background.
 //   - [Doc.Text], [Doc.Delta] and [Doc.Watch] read it.
@@ -35,7 +37,7 @@
 // An insert costs O(log n) in the size of the document, under any pin. A deletion or a mark also costs in proportion to
 // the runs that it covers, where a run is a stretch of text with one history and one format. Within a [Doc.Batch], any
 // number of marks cost at most a few passes over the document. [Doc.LimitMarks] bounds the cost of reading marks that
-// overlap.
+// overlap. After a move, the next reading takes one pass over the runs.
 //
 // # Reading the source
 //
@@ -46,6 +48,8 @@
 //   - apply.go: how an edit is merged. names.go finds the characters that it means.
 //   - compact.go: what a cut keeps, and why. cut.go runs it in the background.
 //   - author.go: how a user's action becomes edits.
+//   - fate.go and hide.go: Hides and Keeps. compact_fates.go has what a cut keeps of them.
+//   - move.go and arrange.go: moves, and the reading order that follows from them. order.go finds positions in that.
 //
 // The rest are data structures (tree.go, format.go), reading (read.go, display.go, cursor.go) and encodings
 // (snapshot.go, batch.go).
