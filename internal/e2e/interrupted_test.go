@@ -124,6 +124,9 @@ func TestAnImportThatIsInterruptedAtRandomCanBeRepeated(t *testing.T) {
 		} else if s.interrupt(&took, s.victims(), command) {
 			hits++
 		}
+		if got := s.call(1, "GET", manuscriptPath(name, "content"), ""); got.status == 200 && got.body != first && got.body != revise.Replace(first) {
+			t.Fatalf("an import that was interrupted has left %d bytes, which is a part of it", len(got.body))
+		}
 		s.repeat(command)
 		s.expectAll(map[string]string{manuscriptPath(name, "content"): revise.Replace(first)})
 		s.want(204, 1, "DELETE", manuscriptPath(name), "")
