@@ -56,8 +56,8 @@ function startWorker(workerData: Setup, listener: Listener): Transport {
 /**
  * Names a subject's directory after the service's host and path.
  *
- * Release 1.0 went by the host alone, and such a directory may have unsent edits. It goes to the first service at that
- * host that asks, and an empty file in it says which that was.
+ * Release 1.0 went by the host alone, and such a directory may have unsent edits. Nothing in it says which service they
+ * are for. So only one at the host's root may claim it, by an empty file in it, and any other must be told.
  */
 function defaultDirectory(url: string, subject: string): string {
   const { host, pathname } = new URL(url);
@@ -66,6 +66,11 @@ function defaultDirectory(url: string, subject: string): string {
   if (existsSync(own) || !existsSync(older)) return own;
   const claim = `service ${encodeURIComponent(path)}`;
   const claimed = readdirSync(older).find((file) => file.startsWith("service "));
+  if (!claimed && path !== "/")
+    throw new Error(
+      `${older} is from Stet 1.0, and may have unsent edits for another service at ${host}. ` +
+        `If it is for ${url}, move it to ${own}. If not, name a place with the option "database".`,
+    );
   if (!claimed) writeFileSync(join(older, claim), "");
   return !claimed || claimed === claim ? older : own;
 }

@@ -315,9 +315,13 @@ async function textsAfterRelease1(paths: string[]): Promise<string[]> {
   const { until } = run(
     `const texts = [];
     for (const path of ${JSON.stringify(paths)}) {
-      const stet = connect({ url: "http://127.0.0.1:1" + path, token: ${JSON.stringify(token)} });
-      texts.push((await stet.open("novel")).text());
-      await stet.close();
+      try {
+        const stet = connect({ url: "http://127.0.0.1:1" + path, token: ${JSON.stringify(token)} });
+        texts.push((await stet.open("novel")).text());
+        await stet.close();
+      } catch (error) {
+        texts.push(/is from Stet 1.0.*"database"/.test(error.message) ? "asked" : error.message);
+      }
     }
     console.log(JSON.stringify(texts));`,
     [],
@@ -326,18 +330,15 @@ async function textsAfterRelease1(paths: string[]): Promise<string[]> {
   return JSON.parse(await until(/./));
 }
 
-test("a default directory of 1.0 stays with the first service that uses it", async () => {
-  assert.deepEqual(await textsAfterRelease1(["/one", "/two/", "/", "/one/"]), ["Unsent.", "", "", "Unsent."]);
+test("a default directory of 1.0 goes to the service at the host's root, and any other must be told", async () => {
+  assert.deepEqual(await textsAfterRelease1(["/two/", "", "/two/", "/"]), ["asked", "Unsent.", "", "Unsent."]);
 });
 
 knownBug(
   "EC1",
   "+   'Unsent.'",
-  "a default directory that 1.0 filled for one service is not given to another",
-  async () => {
-    const [other, own] = ["/two/", "/one/"];
-    assert.deepEqual(await textsAfterRelease1([other, own]), ["", "Unsent."]);
-  },
+  "a default directory that 1.0 filled for a service under a path is not given to one at the root",
+  async () => assert.deepEqual(await textsAfterRelease1(["/", "/one/"]), ["asked", "asked"]),
 );
 
 test("promises settle when the client is closed, or the service refuses", async () => {
