@@ -39,6 +39,9 @@ that has diverged, uses indexes again with no election. A random number for each
 follows an election anyway. But it is not enough alone either, since a file can go back while its owner stays. So a term is a hash of that number and of the
 epoch in which the file was read.
 
+One case has neither: machines that are resumed from snapshots with their memory. A term for each taking-up covered that for idle manuscripts, by luck. Nothing inside a snapshot can
+know, until its clock is put right. So a jump of the time of day renews the random number too. It decides nothing: a false alarm costs a term. What is written before the jump is not covered.
+
 A manuscript now gains a term, of about 8 bytes, only if it is written after a takeover or an election. Nothing bounds them. A book that is written daily, in a cluster with an
 election every day, gains 3 kB a year in each ledger that is stored or hashed. That is an estimate, and no long run has measured it.
 

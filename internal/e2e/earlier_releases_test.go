@@ -134,6 +134,7 @@ func TestUpgradingFromEarlierReleases(t *testing.T) {
 			old := buildRelease(t, commit)
 			t.Run("by the changelog's steps", old.followTheSteps)
 			t.Run("by restoring its backup", old.restoreItsBackup)
+			t.Run("on one machine", old.serveItsDirectory)
 		})
 	}
 }
@@ -196,4 +197,22 @@ func (r earlierRelease) restoreItsBackup(t *testing.T) {
 	s.use(stet)
 	s.restoreStores(s.Path("before.stet"))
 	s.upgradeLaptops(withBold("Rain and sleet ", "fell hard", ". She has left. The very end, at last."), map[string]*oldLaptop{"ann": ann, "ben": ben})
+}
+
+func (r earlierRelease) serveItsDirectory(t *testing.T) {
+	s := install(t, "lone")
+	s.use(r.stet)
+	s.start()
+	ann := r.open(s, "ann")
+	ann.do("sync", "after||Rain fell.", "sync", "offline", "bold|fell")
+	rig.Kill(s.Nodes()...)
+	s.use(stet)
+	s.start()
+	rig.Kill(s.Nodes()...)
+	said, err := exec.CommandContext(patient(t), r.stet, s.Servers[0].Command[1:]...).CombinedOutput()
+	if err == nil || !strings.Contains(string(said), "written by another version of Stet") {
+		t.Errorf("the old stet serve: %v\n%s", err, said)
+	}
+	s.start()
+	s.upgradeLaptops(withBold("Rain ", "fell", "."), map[string]*oldLaptop{"ann": ann})
 }

@@ -1,6 +1,9 @@
 package partition
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // BoundLogs lowers the bound on a partition's log, for a test that does not run in parallel.
 func BoundLogs(t *testing.T, bytes int) {
@@ -30,4 +33,20 @@ func (s *Set) HasShortcut(name string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.manuscripts[name].owner.Shortcut.Base > 0
+}
+
+// Holds reports whether a manuscript of the first partition is in memory.
+func (s *Set) Holds(name string) bool {
+	p := s.partitions()[0]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.manuscripts[name] != nil
+}
+
+// MissTime makes the first partition's last tick seem to have been so long ago.
+func (s *Set) MissTime(d time.Duration) {
+	p := s.partitions()[0]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.tenure.seen -= int64(d)
 }

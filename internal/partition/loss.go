@@ -3,17 +3,12 @@ package partition
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/compactor"
 	"github.com/stetsync/stet/internal/host"
-	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/internal/wire"
 )
 
 // A loss of saved edits is noticed by the store, by an owner whose log and file disagree, or through a laptop: see
@@ -123,19 +118,4 @@ func (s *Set) Waits(most int) (waits []Wait) {
 		p.mu.Unlock()
 	}
 	return waits
-}
-
-// term returns one for a manuscript that is being taken up. The ledger keeps every term, so they should be few. But no two
-// histories may share one, and there are three ways in which an index can come to be used again:
-//
-//   - The partition's log goes back. Its next commit then fails, and the next takeover has another tenure.
-//   - The manuscript's file goes back while it is idle. That takes an election, so the file is then read in another epoch.
-//   - The two are found to differ, and the owner goes on from the file. It changes its tenure for that.
-func (p *partition) term(read store.History) uint64 {
-	var w wire.Writer
-	w.Fixed(p.tenure)
-	for _, epoch := range slices.Sorted(maps.Keys(read)) {
-		w.Fixed(epoch)
-	}
-	return max(xxhash.Sum64(w)>>30, 1) // the owner doubles it, and it then fits in five bytes
 }

@@ -265,7 +265,7 @@ func (m *manuscript) reload(err error) {
 	p.set.Log.Error("reloading a manuscript from its file", "manuscript", m.name, "error", err)
 	m.evict(link.RefuseMoved)
 	m.discard()
-	p.tenure++
+	p.renewTenure()
 	delete(p.manuscripts, m.name)
 	p.list = slices.DeleteFunc(p.list, func(other *manuscript) bool { return other == m })
 	p.manuscript(m.name).load()

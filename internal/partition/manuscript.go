@@ -185,10 +185,10 @@ func (m *manuscript) recover(r *catalog.Recent) error {
 	return m.start(r.Ledger, r.Tail, max(1, left-2*m.partition.roundLength()), nil)
 }
 
-// start takes the manuscript up. If its ledger is from its file, read is where the store stood as it gave that.
 func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segment, eraseIn time.Duration, read store.History) error {
 	env := m.partition.set.Env
-	o, err := owner.New(ledger, tail, m.partition.term(read))
+	m.partition.watchClock()
+	o, err := owner.New(ledger, tail, m.partition.tenure.term(read))
 	if err != nil {
 		return err
 	}

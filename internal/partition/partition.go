@@ -66,8 +66,8 @@ type partition struct {
 	held           int           // bytes that wait in those
 
 	recovery        catalog.Recovery // the cluster's setting
-	tenure          uint64           // random; see term
-	recoveryRead    time.Duration    // when that was last read again
+	tenure          tenure
+	recoveryRead    time.Duration // when that was last read again
 	readingRecovery bool
 	keyCopied       bool          // or that is under way
 	outageEnded     time.Duration // at the takeover, if most of the store had just returned; or 0
@@ -135,7 +135,8 @@ func (p *partition) takeOver() {
 	afterOutage := s.cfg.MostJustReturned != nil && s.cfg.MostJustReturned()
 
 	p.mu.Lock()
-	p.recovery, p.tenure = recovery, s.Env.Random()
+	p.recovery = recovery
+	p.renewTenure()
 	for _, r := range records {
 		p.inherited += len(r.Data)
 	}
@@ -380,6 +381,7 @@ func (p *partition) tick() {
 	}
 	now := p.set.Env.Now()
 	p.set.Env.After(p.nextTick(now)-now, p.tick)
+	p.watchClock()
 	p.watchRecovery(now)
 	p.maintainAll(now)
 	if !p.committer && now-p.checked >= checkEvery {

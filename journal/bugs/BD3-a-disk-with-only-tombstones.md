@@ -1,4 +1,4 @@
-# BD3: a disk with no replica, from before a restore by release 1.0, stops a group (still open)
+# BD3: a disk with no replica, from before a restore by release 1.0, stops a group
 
 **Found by** somebody attacking the fix for BS4.
 
@@ -16,3 +16,5 @@ answered wrongly, and emptying the disk ends it.
 then comes back with an old disk, and the new node is slow to start. The three hold what they hold in the first test: two agree on the first members, in the later
 history, and one has only tombstones of 1.0 that name a silent node. There the node is gone for good. Here it has the only copy of confirmed writes. So the
 group must wait in both. A mark that this release leaves on disks would not help, since both disks were written by 1.0 alone.
+
+**Closed in 1.2** by [refusing old programs](../one-full-stop.md).

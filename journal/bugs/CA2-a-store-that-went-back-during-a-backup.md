@@ -32,3 +32,5 @@ aside most backups of a busy cluster. What is left to try is for the store to sa
 Under load and 36 ordinary faults, 137 backups had the saved words, and none was set aside or said that the store had gone back. 1.0 ran on disks with over 1,000 marks in each group, and backed them up.
 Its backup carried the marks, and its own restore wrote them one by one, which took 12 s where 1.1 took 2 s ([TD4](TD4-release-1-carried-a-backups-marks.md)).
 By reading, no checks ran while a backup pinned and listed ([TD3](TD3-a-backup-made-no-checks-while-it-pinned.md)).
+
+**Closed in 1.2** by [histories that have ids](../histories-have-ids.md).

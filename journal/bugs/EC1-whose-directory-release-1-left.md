@@ -12,3 +12,5 @@ a service that knows neither its position nor its MAC may be the right one after
 The only other choice is to give the directory to nobody, which would strand the unsent edits of every laptop that has just one service.
 
 **Test.** "a default directory that 1.0 filled for one service…" in `web/test/storage.test.ts`, marked as expected to fail.
+
+**Narrowed in 1.2.** Only a service at the root of its host takes the directory. One under a path gets an error that says where to move it. To ask always would stop every Node laptop that comes straight from 1.0.

@@ -1,4 +1,4 @@
-# HD2: a lost log that has forgotten a backup's last editors has no base (open)
+# HD2: a lost log that has forgotten a backup's last editors has no base
 
 **Found by** somebody whose role is not recorded. It is what the fix for HD1 left.
 
@@ -15,3 +15,5 @@ since a ledger keeps those who have gone since. But it does not keep over 1,000 
 those of the lost log are lost with it.
 
 **Tests.** `TestALateLaptopFindsTheBaseOfABackupThatACrowdHasFollowed` and `TestALateLaptopFindsTheBaseOfAnOldBookThatWasCutWhileAllWereAway`, in client, which are expected to fail.
+
+**Closed in 1.2** by [histories that have ids](../histories-have-ids.md).

@@ -39,3 +39,5 @@ the same text, and neither the term nor the writer. A longer memory would only m
 
 **Attacked** again, after the third way. Its cost is a regression in a far more ordinary case (XF1). All disks go back unnoticed, a co-editor merely opens the book, and it is cut.
 A writer with nine lost sessions then has no base: her deletions are undone, and changed paragraphs are there twice. She is told. The build before was exact. No wrong clocks were tried.
+
+**Closed in 1.2** by [histories that have ids](../histories-have-ids.md).

@@ -26,3 +26,5 @@ a leader of 1.0 promotes whoever acknowledges, a learner gets entries only by ac
 **Attacked.** On real processes, a node was replaced 168 times: idle, under load, and with nodes of 1.0. The newcomer was often killed as it joined, and about half the time another disk
 was emptied too. No loss was reported, and no saved word was lost. One change beside 1.0 did not finish: the leaving node, of 1.0, stopped answering and logged nothing, and a group waited for it.
 Why is not known, and 80 more such changes did not repeat it. No run shows that it met the narrow moment that the fix closes.
+
+**Closed in 1.2** by [refusing old programs](../one-full-stop.md).

@@ -38,3 +38,5 @@ that was ended by name, and a paragraph doubled (TQ1; so it was before). And the
 A second attack found that a book which was ended by name and taken back in is merged by paragraphs if a laptop of another book returns first. It was exact before it had an id of its own (UB1).
 
 Reading the date at each try was attacked only with load. 250 clients deleted 750 books in a recovery, on a busy machine. Side by side, that took 45 to 73 s, against 34 to 37 s before. In the busiest run 177 got 503, which is safe to repeat.
+
+**Closed in 1.2** by [histories that have ids](../histories-have-ids.md).

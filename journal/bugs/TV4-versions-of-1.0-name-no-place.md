@@ -1,4 +1,4 @@
-# TV4: a version in a backup by 1.0 could be ahead of its text (partly open)
+# TV4: a version in a backup by 1.0 could be ahead of its text
 
 **Found by** the developer who fixed [TO4](TO4-an-import-that-was-ahead-of-its-text.md), by reading.
 
@@ -29,3 +29,5 @@ The refusal after a laptop's return and the slow search are left as costs, in th
 
 **Attacked again.** On real processes, with backups by 1.0. XB3's case gets 412, and files from before the backup, or of a book that nobody edited afterwards, merge. The refusal named above does happen, to a file that merged before (YB3).
 No import succeeded without its words.
+
+**Closed in 1.2** by [refusing old programs](../one-full-stop.md).

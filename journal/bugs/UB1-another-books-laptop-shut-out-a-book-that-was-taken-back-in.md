@@ -1,4 +1,4 @@
-# UB1: another book's laptop shuts out the laptops of a book that was taken back into a recovery (partly open)
+# UB1: another book's laptop shuts out the laptops of a book that was taken back into a recovery
 
 **Found by** a tester of the fixes for TO7 and TQ1, on real processes.
 
@@ -24,3 +24,5 @@ But the cost is wider than it says above (XF2). One unsent edit from before a re
 
 **What is left.** Since [YB1](YB1-a-state-with-no-edits-spoiled-a-later-recovery.md)'s fix, the ledger must prove that it lacks the saved edits. It does not if 128 laptops and imports have joined after their writer,
 since it may then have forgotten rows. Adopting in doubt, as at first, is exact here, but caused YB1. The test's case "after a crowd" is expected to fail.
+
+**Closed in 1.2** by [histories that have ids](../histories-have-ids.md).

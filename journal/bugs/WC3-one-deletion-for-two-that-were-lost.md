@@ -1,4 +1,4 @@
-# WC3: one deletion after a restore does not stand for two that were lost (open)
+# WC3: one deletion after a restore does not stand for two that were lost
 
 **Found by** a tester of the operator's tools, on real processes.
 
@@ -15,3 +15,5 @@ An operator can say that there were two deletions, by repeating both, but has no
 
 **Tests.** `TestOneDeletionAfterARestoreStandsForTwoThatWereLost` is expected to fail. `TestRepeatingTheDeletionOfABookSparesTheNextOfItsName` is the other history,
 and `TestTwoLostDeletionsHoldIfBothAreRepeated` the documented step.
+
+**Closed in 1.2** by [histories that have ids](../histories-have-ids.md).

@@ -1,4 +1,4 @@
-# WH1: a laptop of 1.0 that has synced with old disks brings its old text back (open)
+# WH1: a laptop of 1.0 that has synced with old disks brings its old text back
 
 **Found by** a tester of the fixes, on real processes. A second tester cut it down from two losses to one.
 
@@ -24,3 +24,5 @@ It looks like AD3, but that one's proof does not apply: Ann is not behind, and n
    and the store goes back once more, it could be answered by the log from there. And the owner sends the bridge to laptops of 1.1 too.
 
 **Test.** "laptops of 1.0 merge exactly, though one has synced with old disks", in `web/test/upgrade.test.ts`, is expected to fail. It runs 1.0's real client, and fails with the first attempt too.
+
+**Closed in 1.2** by [refusing old programs](../one-full-stop.md).

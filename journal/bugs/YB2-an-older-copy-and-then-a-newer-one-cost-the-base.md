@@ -1,4 +1,4 @@
-# YB2: disks that went back to an older copy, and then to a newer one, left a writer with no base (open)
+# YB2: disks that went back to an older copy, and then to a newer one, left a writer with no base
 
 **Found by** a tester of the fixes, on real processes. The third fix for [NB1](NB1-a-longer-stream-stood-for-another.md) caused it, and [XF1](XF1-a-reader-on-old-disks-cost-the-base.md)'s does not reach it.
 
@@ -11,3 +11,5 @@ When Ann returns, her saved deletions are undone and changed paragraphs doubled.
 loses a saved word, which is worse. So it was not kept.
 
 **Test.** `TestANewerCopyOfOldDisksIsTheBaseForALongerStreamOnAnOlderOne`, in client, is expected to fail.
+
+**Closed in 1.2** by [histories that have ids](../histories-have-ids.md).

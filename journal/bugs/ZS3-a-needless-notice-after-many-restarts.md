@@ -1,4 +1,4 @@
-# ZS3: a laptop that has often restarted is told that the service has forgotten it (open)
+# ZS3: a laptop that has often restarted is told that the service has forgotten it
 
 **Found by** the simulator: `make sim`, seed 68398 of the first 100,000. It has not been shown on real processes.
 
@@ -10,3 +10,5 @@ Here the log forgot that writer only because the laptop's own later runs pushed 
 **No fix was tried.** It was found last.
 
 **Test.** `TestALaptopThatHasOftenRestartedIsNotToldThatItWasForgotten` replays the seed, and is expected to fail. The simulator's check is unchanged.
+
+**Closed in 1.2** by [histories that have ids](../histories-have-ids.md).
