@@ -79,10 +79,9 @@ func (m *Manuscript) read(current *text.Doc, logged int) (r readings) {
 	r.current, r.base, r.mine = r.aside.read(current), r.aside.read(doc), r.aside.read(m.state.Doc)
 	r.alike = r.mine.Equal(r.current) && (len(r.aside) == 0 || slices.Equal(m.state.Doc.Marks(), current.Marks()))
 
-	var patches []delta.Delta
-	doc.WatchLimited(min(len(r.aside), 1), func(patch delta.Delta) { patches = append(patches, patch) })
-	_ = overlay(doc, unsent)
-	r.change = composeAll(patches)
+	// This follows each character, so a deletion or a move that has been undone is no change.
+	doc.WatchLimited(min(len(r.aside), 1), func(patch delta.Delta) { r.change = patch })
+	doc.Replace(m.state.Doc.Clone())
 	if len(r.aside) > 0 { // the patches have listed only some marks
 		var words delta.Builder
 		for _, op := range r.change {
@@ -93,14 +92,6 @@ func (m *Manuscript) read(current *text.Doc, logged int) (r readings) {
 		r.change = delta.Compose(r.change, delta.Diff(delta.Compose(r.base, r.change), r.mine))
 	}
 	return r
-}
-
-// composeAll works by halves, so that a long backlog does not cost its square.
-func composeAll(patches []delta.Delta) delta.Delta {
-	if len(patches) <= 1 {
-		return slices.Concat(patches...)
-	}
-	return delta.Compose(composeAll(patches[:len(patches)/2]), composeAll(patches[len(patches)/2:]))
 }
 
 func bytesOf(a delta.Attribute) int64 { return int64(48 + len(a.Type) + len(a.Name) + len(a.Value)) }
