@@ -108,6 +108,7 @@ lint: web/node_modules
 # The long runs; CONTRIBUTING.md says what each shows and how long it takes.
 histories:
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomHistories -histories 1000000
+	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomMoves -histories 1000000 -pinned
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomDisasters -histories 100000
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomRestores -histories 100000
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run EverySmallHistory -deep
@@ -120,7 +121,7 @@ sim:
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 20000 -raft -disaster rollback -run 'TestSeeds$$'
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 10000 -dense -run 'TestSeeds$$'
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 20000 -disaster restore -run 'TestSeeds$$'
-	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 1000 -ties -run 'TestSeeds$$'
+	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -moving-seeds 10000 -run SeedsWithMoves
 
 # The binding on 100,000 random documents, and on many more random edits than `make test` has time for.
 # `make -j4 schemas` runs the parts side by side.

@@ -349,7 +349,7 @@ func (w *world) settle() error {
 	err = errors.Join(err, w.checkLetters(spec.Read().Text()))
 	w.seen[forgedInvalid] += len(spec.Invalid())
 	w.seen[forgedValid] -= len(spec.Invalid())
-	if dead := stats.Tombstones + stats.Roots; w.policy != text.Off && dead > 0 && !w.disaster {
+	if dead := stats.Tombstones + stats.Roots + stats.Hidden; w.policy != text.Off && dead > 0 && !w.disaster {
 		err = errors.Join(err, fmt.Errorf("%d dead characters outlive every pin; held: %v", dead, w.service.Ledger().Held()))
 	} else {
 		w.seen.note(droppedAtEnd, dead == 0 && len(w.deleted) > 0)

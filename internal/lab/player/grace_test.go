@@ -1,47 +1,105 @@
 package player
 
 import (
+	"cmp"
 	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/text"
 )
 
-// However often a book is cut, a Hide can be undone for ten minutes, and its text is closed within fifteen.
-func TestAnUndoIsExactForTenMinutes(t *testing.T) {
-	for _, cutEvery := range []uint64{1, 7, 60, 199} {
-		for _, wait := range []uint64{599, 900 + 4*cutEvery} {
-			t.Run(fmt.Sprintf("cut every %d s, undone after %d s", cutEvery, wait), func(t *testing.T) {
-				t.Parallel()
-				c := newCalendar(t)
-				c.service.Now = day
-				ann := c.visit("ann")
-				act := func(edit func(by text.Author) ([]text.Edit, error)) {
-					_, err := ann.Act(false, edit)
-					c.ok(err)
-					c.ok(c.sync(ann))
-				}
-				act(func(by text.Author) ([]text.Edit, error) { return ann.Doc().Insert(by, 0, "The fee is 100.") })
-				passage := ann.Doc().Passage(0, 11)
-				act(func(by text.Author) ([]text.Edit, error) { return ann.Doc().Hide(by, 0, 11, text.Claim{}) })
-				for waited := uint64(0); waited <= wait; waited += cutEvery {
-					c.service.Now = day + waited
-					c.ok(c.service.CutNow())
-					c.ok(c.sync(ann))
-					passage = ann.Doc().Renew(passage)
-				}
-				act(func(by text.Author) ([]text.Edit, error) {
-					return ann.Doc().Unhide(by, passage, by.Replica, text.Claim{})
-				})
+// These tests measure what it costs that hidden text closes after a while, whoever is still away.
 
-				want, left := "The fee is 100.", c.service.Ledger().Hiding.CutsLeft
-				if wait > 600 {
-					want = "100."
-				}
-				if got := ann.Doc().Text(); got != want || c.replay.Read().Text() != want || (left == 0) != (wait > 600) {
-					t.Errorf("it reads %q, the replay %q, and %d cuts are left", got, c.replay.Read().Text(), left)
-				}
-			})
+// exactFor returns how long a deletion can be undone exactly, in a manuscript that is cut at a steady pace and has other
+// deletions all along. The deletion comes some seconds after a cut.
+func exactFor(t *testing.T, every, after uint64, cutsBefore int) time.Duration {
+	w := newWorld(text.Pinned)
+	w.service.Now = day
+	cut := func(wait uint64) {
+		w.service.Now += wait
+		_ = w.take(parseSteps("ben: insert 0 ..; ben: hide 0 2; ben: live; cut early; ann: live; ben: live")...)
+	}
+	_ = w.take(parseSteps("ann: insert 0 word; ann: live; ben: live")...)
+	for range cutsBefore {
+		cut(every)
+	}
+	_ = w.take(parseSteps("ann: hide word; ann: live")...)
+	w.service.Now += after
+	start := w.service.Now
+	for cut(every - after); w.err == nil && w.devices["ann"].tokens[0].Text != ""; {
+		cut(every)
+	}
+	if w.err != nil {
+		t.Fatal(w.err)
+	}
+	return time.Duration(w.service.Now-start) * time.Second
+}
+
+func TestAnUndoIsExactForTenMinutesHoweverOftenCutsCome(t *testing.T) {
+	t.Parallel()
+	for _, every := range []uint64{10, 60, 150, 600} {
+		var lasts []time.Duration
+		for i := range uint64(8) {
+			lasts = append(lasts, exactFor(t, every, every*i/8, int(1+3*i)))
+		}
+		if t.Logf("with a cut every %d s: %v to %v", every, slices.Min(lasts), slices.Max(lasts)); slices.Min(lasts) < 10*time.Minute {
+			t.Fail()
+		}
+	}
+}
+
+func TestALateUndoBringsBackTheSameCharacters(t *testing.T) {
+	knownbug.Open(t, "XE1", `all read "The fee is 100. 250"`)
+	playScenario(t, "The fee is 100. ", `cuts 1 ann ben; ben: replace "100" 250; ann: erase "The fee is 100. "; cuts 4 ann; ann: undo`, 0, "The fee is 250. ")
+}
+
+// strays has Ben keep a word offline, while Ann drops it, takes some cuts and rearranges. The word has strayed if it then has
+// neither of its old neighbours. The text has 40 words of one letter, and up to seven moves.
+func strays(seed, cuts int) (bool, error) {
+	const length = 40
+	r, w := rand.New(rand.NewPCG(uint64(seed), 9)), newWorld(text.Pinned)
+	rearrange := func(moves int) {
+		for range moves {
+			_ = w.take(do("ann", "move", r.IntN(length), 1+r.IntN(10), r.IntN(length+1)))
+		}
+	}
+	for i := range rune(length) {
+		_ = w.take(do("ann", "insert", i, string('Ā'+i)))
+	}
+	rearrange(r.IntN(4))
+	_ = w.take(syncsAndCuts(1, []string{"ann", "ben"})...)
+	at, was := 1+r.IntN(length-2), []rune(w.devices["ben"].Doc().Text())
+	_ = w.take(do("ben", "keep", at, 1), do("ann", "drop", at, 1))
+	_ = w.take(syncsAndCuts(cuts, []string{"ann"})...)
+	rearrange(1 + r.IntN(4))
+	err := w.take(do("", "settle"))
+	now := w.devices["ben"].Doc().Text()
+	if !strings.ContainsRune(now, was[at]) {
+		err = cmp.Or(err, fmt.Errorf("the word is gone from %q", now))
+	}
+	return !strings.Contains(now, string(was[at-1:at+1])) && !strings.Contains(now, string(was[at:at+2])), err
+}
+
+// A move cannot name closed text, which therefore goes with its stored neighbour.
+func TestRevivedWordsSeldomStray(t *testing.T) {
+	n := cmp.Or(*histories, 200)
+	for cuts, limit := range map[int]int{text.Grace: n / 100, text.Grace + 1: n / 10} {
+		var count atomic.Int64
+		inParallel(t, n, func(seed int) {
+			if strayed, err := strays(seed, cuts); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			} else if strayed {
+				count.Add(1)
+			}
+		})
+		if t.Logf("after %d cuts, %d of %d stray", cuts, count.Load(), n); int(count.Load()) > limit {
+			t.Fail()
 		}
 	}
 }

@@ -17,14 +17,16 @@ var deep = flag.Bool("deep", false, "enumerate longer small histories")
 // a laptop can make, and what follows it.
 type family struct {
 	name, start string
-	depth, deep int                     // in every run, and with -deep
-	follow      func(move int) []string // the ways to make a move; EDIT stands for the edit
+	depth, deep int                                          // in every run, and with -deep
+	edits       func(by string, n int, letter string) []step // all those of a text of n characters
+	follow      func(move int) []string                      // the ways to make a move; EDIT stands for the edit
 }
 
 var families = []family{
 	{
 		name:  "two laptops",
 		start: "a: insert 0 xy; a: mark 0 1 bold; a: sync; cut; a: sync; b: sync",
+		edits: everyEdit,
 		depth: 2, deep: 3,
 		follow: func(int) []string {
 			return []string{
@@ -36,12 +38,25 @@ var families = []family{
 	{
 		name:  "one laptop away",
 		start: "a: insert 0 x; a: sync; b: sync; cut; a: live",
+		edits: everyEdit,
 		depth: 3, deep: 5,
 		follow: func(move int) []string {
 			if move == 0 {
 				return []string{"b: EDIT"}
 			}
 			return []string{"a: EDIT", "a: EDIT; a: live; cut; a: live"}
+		},
+	},
+	{
+		name:  "two laptops rearrange",
+		start: "a: insert 0 xyz; a: sync; cut; a: sync; b: sync",
+		edits: everyRearrangement,
+		depth: 2, deep: 3,
+		follow: func(move int) []string {
+			if move == 0 {
+				return []string{"b: EDIT"}
+			}
+			return []string{"a: EDIT; a: live" + strings.Repeat("; cut; a: live", text.Grace+1), "a: EDIT"}
 		},
 	},
 }
@@ -66,6 +81,22 @@ func everyEdit(by string, n int, letter string) (edits []step) {
 	return edits
 }
 
+func everyRearrangement(by string, n int, letter string) []step {
+	edits := []step{do(by, "unhide")}
+	for at := range n + 1 {
+		edits = append(edits, do(by, "insert", at, letter))
+		for length := 1; at+length <= n && length <= 2; length++ {
+			edits = append(edits, do(by, "drop", at, length), do(by, "keep", at, length))
+			for to := range n + 1 {
+				if to < at || to > at+length {
+					edits = append(edits, do(by, "move", at, length, to))
+				}
+			}
+		}
+	}
+	return edits
+}
+
 // each calls f, from several goroutines, with every history of the family.
 func (fam family) each(t *testing.T, depth int, f func([]step)) {
 	end := parseSteps("a: read; b: read; a: sync; cut; a: sync; cut; b: sync; b: read; settle")
@@ -78,7 +109,7 @@ func (fam family) each(t *testing.T, depth int, f func([]step)) {
 			_ = w.take(level[i]...) // it has been judged already
 			for _, way := range fam.follow(move) {
 				steps := parseSteps(way)
-				for _, edit := range everyEdit(steps[0].by, w.devices[steps[0].by].Doc().Len(), string(rune('A'+move))) {
+				for _, edit := range fam.edits(steps[0].by, w.devices[steps[0].by].Doc().Len(), string(rune('A'+move))) {
 					history := slices.Concat(level[i], []step{edit}, steps[1:])
 					if f(slices.Concat(history, end)); move < depth-1 {
 						mu.Lock()
