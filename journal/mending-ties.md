@@ -43,7 +43,8 @@ in another block than the character that it was typed after. Each row has 2,000 
 ## What is left (BE4)
 
 - The later laptop learns that its text is logged only from a snapshot, which has no order. That takes a lost echo and then two cuts. It is most of the last row.
-- The later laptop may not edit: it is leaving, or its token may now only comment.
+- The later laptop may not edit: it is leaving, or its token may only comment. At first a commenter did mend in a manuscript of comments, where it may type.
+  The owner refused the move, and none of its later comments was saved. An answer now tells it.
 - Text that a laptop has read earlier, or has had acknowledged, lies between the two sides, so they make no crossing. That is a guess at the first row, whose cases were not sorted.
 
 A mend costs a slot, which stays for ever. Words that are moved keep any format that they had from the other paragraph's marks, which a swap took off.

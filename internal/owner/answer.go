@@ -69,7 +69,8 @@ func (o *Owner) answer(s *Session) {
 	}
 	s.Meter.Charge(byteCost * time.Duration(size))
 	s.answer = protocol.Answer{
-		ByLog: byLog, CommentOnly: s.CommentOnly, Recovering: o.Recovering(), MAC: o.mac(o.saved), Archive: archive,
+		ByLog: byLog, CommentOnly: s.CommentOnly, AddsOnly: s.AddsOnly, Recovering: o.Recovering(),
+		MAC: o.mac(o.saved), Archive: archive,
 	}.Encode()
 	s.answerSent = 0
 	s.answerRead = 0

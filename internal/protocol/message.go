@@ -264,6 +264,7 @@ func readPart(r *wire.Reader, most uint64) Part {
 type Answer struct {
 	ByLog       bool // the archive has no snapshot, and continues the laptop's own log
 	CommentOnly bool // the laptop's token may only comment
+	AddsOnly    bool // this is a manuscript of comments, from which that token may take nothing away
 	Recovering  bool // the manuscript adopts states
 	MAC         MAC  // of the position at which the archive ends
 	Archive     manuscriptlog.Archive
@@ -272,7 +273,7 @@ type Answer struct {
 // Encode returns the bytes to be sent in parts.
 func (a Answer) Encode() []byte {
 	w := make(wire.Writer, 0, a.Archive.Size()+32*(len(a.Archive.Segments)+2))
-	w.Flags(a.ByLog, a.CommentOnly, a.Recovering)
+	w.Flags(a.ByLog, a.CommentOnly, a.Recovering, a.AddsOnly)
 	w.Raw(a.MAC[:])
 	a.Archive.Write(&w)
 	return w
@@ -282,7 +283,7 @@ func (a Answer) Encode() []byte {
 func DecodeAnswer(b []byte) (Answer, error) {
 	r := &wire.Reader{Rest: b}
 	var a Answer
-	r.Flags(&a.ByLog, &a.CommentOnly, &a.Recovering)
+	r.Flags(&a.ByLog, &a.CommentOnly, &a.Recovering, &a.AddsOnly)
 	a.MAC = readMAC(r)
 	a.Archive = manuscriptlog.ReadArchive(r)
 	return a, r.Done()

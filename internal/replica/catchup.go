@@ -170,6 +170,7 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 		return errMustAsk // the merge has been lost in its turn, so the state must be offered again
 	}
 	m.setCommentOnly(answer.CommentOnly)
+	m.addsOnly = answer.AddsOnly
 	if answer.Recovering && m.awaitsOwnEdits(next.Ledger) {
 		m.refusal = nil
 		m.enter(watching)

@@ -41,11 +41,12 @@ const (
 
 // A conversation is the state of one manuscript's exchange with its owner. None of it is stored.
 type conversation struct {
-	phase   phase
-	greeted bool              // the owner has had its hello in this session
-	asks    uint64            // the number of the latest ask
-	out     [][]byte          // messages for the host to take
-	refusal *protocol.Refusal // why it last stopped, until it has caught up again
+	phase    phase
+	greeted  bool              // the owner has had its hello in this session
+	addsOnly bool              // the last answer said that the owner takes no move from it
+	asks     uint64            // the number of the latest ask
+	out      [][]byte          // messages for the host to take
+	refusal  *protocol.Refusal // why it last stopped, until it has caught up again
 
 	answer   []byte                // while asking: the parts so far
 	offer    offer                 // while offering

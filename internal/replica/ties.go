@@ -15,7 +15,7 @@ import (
 // knows that neither saw the other, and it moves the words: "OneANN¶BEN". Only words move, and only towards the start. Whatever
 // anybody has done to them goes along, and if two laptops move the same words, one of the moves holds.
 //
-// A tie stays if the later laptop may not edit, or learns that its text is logged only from a snapshot, which has no order.
+// A tie stays if the later laptop may not move text, or learns that its text is logged only from a snapshot, which has no order.
 // journal/mending-ties.md has the figures.
 
 // marker starts a block.
@@ -126,7 +126,7 @@ func (m *Manuscript) beforeOwnEdits(answer protocol.Answer, logged int) *text.Do
 // mendTies moves words out of the blocks that they have landed in, until no crossing with some inserted text has any.
 // Each move takes words past a marker and changes nothing else, so that comes to an end.
 func (m *Manuscript) mendTies(doc *text.Doc, a text.Arrival, inserted []text.Span) {
-	for again := len(inserted) > 0 && m.CanEdit() && !m.commentOnly; again; {
+	for again := len(inserted) > 0 && m.CanEdit() && !m.commentOnly && !m.addsOnly; again; {
 		again = false
 		settled := 0 // a move leaves the positions from here on as they were
 		for _, c := range doc.Crossings(a, inserted) {

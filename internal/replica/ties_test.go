@@ -41,6 +41,33 @@ func TestAnOutboxWithASwappedPassageStillMerges(t *testing.T) {
 	}
 }
 
+// The owner would refuse the move, and all of the laptop's later edits would wait behind it.
+func TestALaptopThatMayOnlyAddMendsNoTie(t *testing.T) {
+	s := &scene{TB: t}
+	var err error
+	s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s.ok(err)
+	s.ann, s.bob = s.open(1, nil), s.open(2, nil)
+	s.ok(s.sync(s.ann))
+	s.save(s.ann, "\nOne")
+	s.ok(s.sync(s.bob))
+	s.bob.link.Close()
+	s.ok(s.service.Cut())
+	s.ok(s.sync(s.ann))
+	_, err = s.bob.Insert(4, " more")
+	s.ok(err)
+	_, err = s.ann.Insert(4, "\nTwo")
+	s.ok(err)
+	s.ok(s.sync(s.ann))
+
+	s.bob.link = s.service.ConnectAdder()
+	s.bob.Reset()
+	s.ok(s.sync(s.bob))
+	if status := s.bob.Status(); !status.Settled || s.bob.Doc().Text() != "\nOne\nTwo more" {
+		t.Errorf("he reads %q, with %+v", s.bob.Doc().Text(), status)
+	}
+}
+
 // assertPassagesStayWhole has Ann, online, type "2" at the start, then words at a block's end, and then "1" before the
 // "2". Bob types at the start meanwhile, and she hears nothing of him.
 func assertPassagesStayWhole(t *testing.T, begin func(*scene)) {

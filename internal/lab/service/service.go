@@ -68,6 +68,13 @@ func (s *Service) ConnectCommenter() *Link {
 	return link
 }
 
+// ConnectAdder opens a session that may only add, as a commenter's on a manuscript of comments.
+func (s *Service) ConnectAdder() *Link {
+	link := s.Connect(true)
+	link.session.AddsOnly = true
+	return link
+}
+
 // Send hands the owner a laptop's messages, and saves the result.
 func (k *Link) Send(msgs ...[]byte) {
 	for _, msg := range msgs {
