@@ -90,7 +90,8 @@ func check(events []Event) *verdict {
 // neededCases lists what a run must have met, or it has shown nothing.
 func neededCases(plan string, browsers bool) []string {
 	needed := []string{"acknowledged edits", "edits 3 or more cuts late", "edits acknowledged in an outage", "manuscripts in versions", "webhooks",
-		"confirmations", "readings with unsent edits", "final readings", "fallbacks", "live text found on disk", "probes", "tagged letters"}
+		"confirmations", "readings with unsent edits", "final readings", "fallbacks", "live text found on disk", "probes", "tagged letters",
+		"moves 3 or more cuts late", "undos 3 or more cuts late", "pastes 3 or more cuts late", "verdicts 3 or more cuts late"}
 	if browsers {
 		for _, what := range []string{"writes", "acknowledged actions", "actions acknowledged in an outage", "actions on a failing disk",
 			"alarms about a failing disk", "edits 3 or more cuts late", "links", "readings with unsent edits", "final readings", "fallbacks"} {
@@ -232,8 +233,30 @@ func (m *manuscript) findHiddenCuts() {
 	}
 }
 
+// dateHiddenCuts says which cuts were early, of those whose entry nobody was sent. A cut is early if it comes within 200 s of
+// the last that was not. So one that is early after longer shows that a hidden one was not.
+func (m *manuscript) dateHiddenCuts() {
+	const step = 200
+	var unseen []*Entry
+	var last uint64
+	for _, e := range m.log {
+		switch cut := e.Entry; {
+		case cut.Kind != kindCut:
+		case e.Text != "":
+			cut.Early, unseen = true, append(unseen, cut)
+		case !cut.Early:
+			unseen, last = nil, cut.Rest[1]
+		case cut.Rest[1] >= last+step && len(unseen) > 0:
+			unseen[0].Early, unseen, last = false, nil, cut.Rest[1]
+		default:
+			unseen = nil
+		}
+	}
+}
+
 // play feeds the replay with the log.
 func (m *manuscript) play() {
+	m.dateHiddenCuts()
 	m.made = map[Stamp]Edit{}
 	for _, e := range slices.Concat(m.events["made"], m.events["notice"]) {
 		for _, edit := range e.Edits {
@@ -267,13 +290,26 @@ func (m *manuscript) play() {
 			}
 			if edit.Stamp.Cut+3 < uint64(len(m.replay.numbered)) {
 				m.tested["edits 3 or more cuts late"]++
+				m.tested[kindOf(edit)+" 3 or more cuts late"]++
 			}
 		}
 		if e.Entry.Kind == kindCut {
-			m.replay.cut()
+			m.replay.cut(e.N, e.Entry.Early)
 			m.tested["cuts"]++
 		}
 	}
+}
+
+func kindOf(e Edit) string {
+	switch {
+	case e.Claim.Verdict:
+		return "verdicts"
+	case e.Undoes != 0 && e.Claim.Size != 0:
+		return "pastes"
+	case e.Undoes != 0:
+		return "undos"
+	}
+	return []string{"insertions", "deletions", "marks", "moves", "hides", "keeps"}[e.Op]
 }
 
 // playUnlogged adds the edits that never reached the log, as their laptops showed them.
@@ -371,6 +407,9 @@ func (m *manuscript) readings() {
 			if e.Dead > 0 && !rough(m.name) {
 				m.fail("small", "%s: run %d ends with %d tombstones and roots", m.name, e.Run, e.Dead)
 			}
+			if open := m.replay.stillOpen(e.N); e.Hidden != open {
+				m.fail("small", "%s: run %d ends with %d hidden characters that can be undone, not %d", m.name, e.Run, e.Hidden, open)
+			}
 		}
 	}
 }
@@ -388,18 +427,15 @@ func (m *manuscript) survival() {
 			m.fail("exact", "%s: run %d: %s: %s", m.name, e.Run, e.Got, e.Text)
 		}
 	}
-	told, wiped, shown, deleted := m.told(), map[int]bool{}, map[rune]int{}, map[rune]bool{}
+	told, wiped, shown, deleted := m.told(), map[int]bool{}, map[rune]int{}, m.deleted()
+	kept, retyped := m.broughtBack()
+	m.retyping(retyped)
 	for _, e := range m.events["wiped"] {
 		wiped[e.Run] = true
 	}
 	for _, c := range m.replay.visible(func(b birth) bool { return b.index != never }) {
-		if shown[c.r]++; shown[c.r] == 2 && marked(c.r) && !rough(m.name) { // a fallback shows a conflict twice
+		if shown[c.r]++; shown[c.r] == 2+retyped[c.r] && marked(c.r) && !rough(m.name) { // a fallback shows a conflict twice
 			m.fail("once", "%s: %U is in the final text twice", m.name, c.r)
-		}
-	}
-	for _, e := range m.events["made"] {
-		for _, r := range e.Deleted {
-			deleted[r] = true
 		}
 	}
 	for _, e := range m.events["made"] {
@@ -429,11 +465,45 @@ func (m *manuscript) survival() {
 			}
 		}
 		for _, r := range e.Deleted {
-			if marked(r) && shown[r] > 0 && rough(m.name) {
+			if marked(r) && shown[r] > 0 && kept[r] {
+				m.tested["deleted letters that were brought back"]++
+			} else if marked(r) && shown[r] > 0 && rough(m.name) {
 				m.tested["deleted characters that a fallback kept"]++
 			} else if marked(r) && shown[r] > 0 {
 				m.fail("lost", "%s: run %d deleted %U, but it is there", m.name, e.Run, r)
 			}
+		}
+	}
+}
+
+// broughtBack returns the letters that anybody has kept, moved, pasted or brought back by an undo; and how often each was typed anew.
+func (m *manuscript) broughtBack() (kept map[rune]bool, retyped map[rune]int) {
+	kept, retyped = map[rune]bool{}, map[rune]int{}
+	for _, e := range m.events["made"] {
+		for _, edit := range e.Edits {
+			for _, r := range edit.Text {
+				kept[r] = kept[r] || edit.Op == opKeep || e.Got == undoing
+				if edit.Op == opInsert && e.Got == undoing {
+					retyped[r]++
+				}
+			}
+		}
+	}
+	return kept, retyped
+}
+
+// retyping demands that an undo or a paste types anew only a letter that has been deleted for good, or closed.
+func (m *manuscript) retyping(retyped map[rune]int) {
+	gone := map[rune]bool{}
+	for _, c := range m.replay.chars {
+		gone[c.r] = gone[c.r] || len(c.deaths) > 0 || c.everClosed
+		if c.everClosed {
+			m.tested["hidden characters that were closed"]++
+		}
+	}
+	for r := range retyped {
+		if marked(r) && !gone[r] && !rough(m.name) {
+			m.fail("undo", "%s: %U was typed anew, though it could be brought back", m.name, r)
 		}
 	}
 }
@@ -444,7 +514,7 @@ func (m *manuscript) erasure() {
 		state := map[rune]string{}
 		holds := func(b birth) bool { return b.index != never && m.log[b.index].T < scan.T }
 		for _, c := range m.replay.chars {
-			if slices.ContainsFunc(c.deaths, holds) {
+			if c.deleted(holds) || c.hidden(holds) {
 				state[c.r] = "deleted"
 			}
 		}

@@ -50,7 +50,7 @@ func marked(r rune) bool { return r >= firstMarked }
 func editsOf(edits []text.Edit) (own []Edit) {
 	sure(json.Unmarshal([]byte(asJSON(edits)), &own))
 	for i, e := range edits {
-		own[i].Op = slices.Index([]text.Kind{text.Insert, text.Delete, text.Mark}, e.Kind)
+		own[i].Op = slices.Index([]text.Kind{text.Insert, text.Delete, text.Mark, text.Move, text.Hide, text.Keep}, e.Kind)
 	}
 	return own
 }
@@ -102,7 +102,7 @@ func runLaptop(j job) {
 		do(doc, func(l *replica.Manuscript) error {
 			stats := l.Doc().Stats()
 			e = Event{What: "read", Doc: doc, N: l.Ledger().Index, Term: l.Ledger().Position().Term, Restored: l.Ledger().Branch != 0,
-				Shows: piecesOf(l.Doc().Delta()), Dead: stats.Tombstones + stats.Roots}
+				Shows: piecesOf(l.Doc().Delta()), Dead: stats.Tombstones + stats.Roots, Hidden: stats.Hidden}
 			for _, edit := range editsOf(l.Unsent()) {
 				e.Unsent = append(e.Unsent, edit.Stamp)
 			}
@@ -128,7 +128,8 @@ func runLaptop(j job) {
 	if j.SyncFirst {
 		say(Event{What: "synced"})
 	}
-	t := typist{Rand: rand.New(rand.NewPCG(j.Seed, uint64(j.Run))), next: firstMarked + rune(j.Run*markedPerRun), paste: j.Paste, longer: j.Longer}
+	t := typist{Rand: rand.New(rand.NewPCG(j.Seed, uint64(j.Run))), next: firstMarked + rune(j.Run*markedPerRun), paste: j.Paste, longer: j.Longer,
+		desks: map[string]*desk{}}
 	typing, reading := time.Tick(time.Second/time.Duration(max(j.Rate, 1))), time.Tick(700*time.Millisecond)
 	edit := func(doc string, act func(*replica.Manuscript) (Event, error)) {
 		do(doc, func(l *replica.Manuscript) error {
@@ -144,7 +145,7 @@ func runLaptop(j job) {
 		select {
 		case <-typing:
 			if j.Rate > 0 {
-				edit(doc, t.act)
+				edit(doc, func(l *replica.Manuscript) (Event, error) { return t.act(doc, l) })
 				if acts++; rough(doc) && acts%25 == 0 {
 					edit(doc, tag(fmt.Sprint("tag", j.Run, "-", acts), acts))
 				}
@@ -181,73 +182,4 @@ func runLaptop(j job) {
 			say(Event{What: "obeyed"})
 		}
 	}
-}
-
-// A typist keeps a manuscript short, so that edits, marks and tombstones keep meeting.
-type typist struct {
-	*rand.Rand
-	next          rune
-	paste, longer int
-}
-
-func (t *typist) act(l *replica.Manuscript) (Event, error) {
-	var (
-		e      = Event{What: "made"}
-		before = []rune(l.Doc().Delta().Text())
-		at     = t.IntN(len(before) + 1)
-		n      = min(1+t.IntN(1+t.IntN(12)), len(before)-at)
-		edits  []text.Edit
-		err    error
-	)
-	switch roll := t.IntN(100); {
-	case t.paste > 0:
-		e.Typed, t.paste = noise(t.Rand, t.paste), 0
-		edits, err = l.Insert(at, e.Typed)
-	case n > 0 && roll < 25:
-		a := []delta.Attribute{{Type: "bold", Value: "true"}, {Type: "italic", Value: "true"},
-			{Type: "link", Value: fmt.Sprintf(`"https://example.org/%d"`, t.IntN(3))},
-			{Type: "comment", Name: fmt.Sprint("c", t.IntN(3)), Value: "true"}}[t.IntN(4)]
-		if t.IntN(2) == 0 {
-			a.Value = ""
-		}
-		edits, err = l.Mark(at, n, a)
-	case n > 0 && roll < 25+min(len(before)/15/(1+t.longer), 50):
-		e.Deleted = string(before[at : at+n])
-		edits, err = l.Delete(at, n)
-	default:
-		e.Typed = []string{"a", " ", "é ", "the ", "\n"}[t.IntN(5)]
-		if t.IntN(3) == 0 && (t.next-firstMarked)%markedPerRun < markedPerRun-3 {
-			e.Typed, t.next = string([]rune{t.next, t.next + 1, t.next + 2, ' '}), t.next+3
-		}
-		edits, err = l.Insert(at, e.Typed)
-	}
-	if want := string(before[:at]) + e.Typed + string(before[at+len([]rune(e.Deleted)):]); err == nil && l.Doc().Delta().Text() != want {
-		err = fmt.Errorf("an edit at %d does not show as it was made", at)
-	}
-	e.Edits = editsOf(edits)
-	return e, err
-}
-
-// tag puts a comment of its own, which nobody removes, on some marked character and the two after it.
-func tag(name string, pick int) func(*replica.Manuscript) (Event, error) {
-	return func(l *replica.Manuscript) (Event, error) {
-		text := []rune(l.Doc().Delta().Text())
-		for i := range text {
-			if at := (pick + i) % len(text); marked(text[at]) {
-				covered := text[at:min(at+3, len(text))]
-				edits, err := l.Mark(at, len(covered), delta.Attribute{Type: "comment", Name: name, Value: "true"})
-				return Event{What: "made", Text: name, Linked: string(covered), Edits: editsOf(edits)}, err
-			}
-		}
-		return Event{}, nil
-	}
-}
-
-// noise is text that hardly compresses.
-func noise(r *rand.Rand, n int) string {
-	text := make([]rune, n)
-	for i := range text {
-		text[i] = 0x4E00 + r.Int32N(20000)
-	}
-	return string(text)
 }

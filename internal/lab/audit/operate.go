@@ -6,6 +6,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -294,13 +295,12 @@ func (m *manuscript) passedThrough(b Event) bool {
 	}
 	length := make([]int, len(m.log)) // of the text at each index, which saves reading most of them
 	for _, c := range m.replay.chars {
-		died := never
-		for _, d := range c.deaths {
-			died = min(died, d.index)
-		}
-		for index, change := range map[uint64]int{c.born.index: 1, died: -1} {
-			if index != never && c.born.index != died {
-				length[index] += change
+		changes, shown := c.changes(), false
+		slices.SortFunc(changes, func(a, b birth) int { return cmp.Compare(a.index, b.index) })
+		for _, at := range changes {
+			if at.index != never && c.shows(upTo(at.index)) != shown {
+				shown = !shown
+				length[at.index] += map[bool]int{true: 1, false: -1}[shown]
 			}
 		}
 	}

@@ -79,6 +79,18 @@ var plants = []plant{
 	{"a last edit that the backend never hears of", "webhook", "entry", func(e Event) []Event {
 		return when(len(e.Entry.Edits) > 0, func() { e.N += 1000 }, &e)
 	}},
+	{"a move that leaves its passage where it was", "reading", "entry", func(e Event) []Event {
+		i := slices.IndexFunc(e.Entry.Edits, func(x Edit) bool { return x.Op == opMove && x.Claim.Size > 30 })
+		return when(i >= 0, func() { e.Entry.Edits[i].Ranges = nil }, &e)
+	}},
+	{"an undo that brings back other letters", "unchanged", "entry", func(e Event) []Event {
+		i := slices.IndexFunc(e.Entry.Edits, func(x Edit) bool { return x.Undoes != 0 })
+		return when(i >= 0, func() { e.Entry.Edits[i].Text = "?" }, &e)
+	}},
+	{"an undo that types anew what it could bring back", "undo", "made", func(e Event) []Event {
+		return when(e.Typed != "", func() { e.Got, e.Edits[0].Text = undoing, "\U0010FFFD" }, &e)
+	}},
+	{"hidden text that is never closed", "small", "read", func(e Event) []Event { return when(e.Final, func() { e.Hidden++ }, &e) }},
 	{"a tombstone at the end", "small", "read", func(e Event) []Event { return when(e.Final, func() { e.Dead++ }, &e) }},
 	{"a forgery accepted", "probe", "probe", func(e Event) []Event { return when(true, func() { e.Got = "saved" }, &e) }},
 }

@@ -15,7 +15,7 @@ import (
 	"time"
 )
 
-// Stamp, Name, Span and Edit are as docs/design.md defines them.
+// Stamp, Name, Span, Range, Claim and Edit are as docs/design.md defines them.
 type Stamp struct{ Cut, Era, Replica, Tick uint64 }
 
 func (a Stamp) compare(b Stamp) int {
@@ -32,25 +32,47 @@ type Span struct {
 	Len  uint64
 }
 
+type Range struct{ At, End, From Name }
+
+type Claim struct {
+	Size    uint64
+	Verdict bool
+}
+
 type Key struct {
 	Type, Name string
 	Since      uint64
 }
 
 type Edit struct {
-	Stamp       Stamp
-	Op          int
-	Through     bool   `json:",omitzero"`
-	At, End     Name   `json:",omitzero"`
-	Text, Value string `json:",omitzero"`
-	Spans       []Span `json:",omitzero"`
-	Key         Key    `json:",omitzero"`
+	Stamp              Stamp
+	Op                 int
+	Through            bool    `json:",omitzero"`
+	At, End            Name    `json:",omitzero"`
+	Text, Value        string  `json:",omitzero"`
+	Spans              []Span  `json:",omitzero"`
+	Key                Key     `json:",omitzero"`
+	Claim              Claim   `json:",omitzero"`
+	Ranges             []Range `json:",omitzero"`
+	Seen               []Stamp `json:",omitzero"`
+	Undoes, Generation uint64  `json:",omitzero"`
+}
+
+// typed returns the letters that an edit inserts.
+func (e Edit) typed() string {
+	if e.Op != opInsert {
+		return ""
+	}
+	return e.Text
 }
 
 const (
 	opInsert = iota
 	opDelete
 	opMark
+	opMove
+	opHide
+	opKeep
 )
 
 // An Entry of a manuscript's log, as docs/protocol.md defines it.
@@ -60,6 +82,8 @@ type Entry struct {
 	Members                     []uint64 `json:",omitzero"`
 	Edits                       []Edit   `json:",omitzero"`
 	Rest                        []uint64 `json:",omitzero"` // the fields that are only compared
+	Early                       bool     `json:",omitzero"`
+	Receipts                    []uint64 `json:",omitzero"` // the laptop of each
 	state                       []byte   // an Adopt's snapshot
 }
 
@@ -89,12 +113,15 @@ const (
 	reinserted = "reinserted" // text from before its first sync
 )
 
+// undoing is an action that may bring text back: an undo, a redo or a paste.
+const undoing = "undoing"
+
 // An Event is one line of the record. What says which fields it has:
 //
 //	from a laptop's API
-//	  made     Run, Doc, N (the action), Edits, Typed, Deleted, or Text, a comment on Linked; written before the laptop can store it
+//	  made     Run, Doc, N (the action), Edits, Typed, Deleted, Got (undoing), or Text, a comment on Linked; written before the laptop can store it
 //	  status   Run, Doc, N (acknowledged), Saved
-//	  read     Run, Doc, N (its log's index), Term, Restored, Unsent, Shows, Dead (tombstones and roots), Final
+//	  read     Run, Doc, N (its log's index), Term, Restored, Unsent, Shows, Dead (tombstones and roots), Hidden, Final
 //	  notice   Run, Doc, Got (its kind), Text, and a fallback's Edits and Shows (its copy)
 //	  copy     Run, Doc, Shows; one for each that is on its disk, when it obeys an order
 //	  left     Run, once it has left a manuscript and deleted its copy
@@ -138,7 +165,7 @@ type Event struct {
 	Typed, Deleted string  `json:",omitzero"`
 	Unsent         []Stamp `json:",omitzero"`
 	Shows          []Piece `json:",omitzero"`
-	Dead           int     `json:",omitzero"`
+	Dead, Hidden   int     `json:",omitzero"`
 	Final          bool    `json:",omitzero"`
 	Restored       bool    `json:",omitzero"` // of the log since the restore, and not the lost one
 	Reached        uint64  `json:",omitzero"`

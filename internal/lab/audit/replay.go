@@ -14,7 +14,9 @@ import (
 type replay struct {
 	root     char
 	chars    map[Stamp]*char
-	numbered [][]*char // each cut's visible text
+	numbered [][]*char         // what each cut numbers
+	kept     map[Stamp][]*char // by each Keep
+	claims   int
 	marks    []mark
 	order    []*char // nil if stale
 }
@@ -34,15 +36,20 @@ type char struct {
 	deaths   []birth
 	children []*char
 	place    int
+	move     *move // if it is a slot
+
+	hides, keeps []*claim
+	hiding
 }
 
 type mark struct {
 	Edit
-	born     birth
-	from, to *char
+	stretch
 }
 
-func newReplay() *replay { return &replay{chars: map[Stamp]*char{}, numbered: [][]*char{nil}} }
+func newReplay() *replay {
+	return &replay{chars: map[Stamp]*char{}, kept: map[Stamp][]*char{}, numbered: [][]*char{nil}}
+}
 
 // find returns the character that is offset past a name, or the root for the edge.
 func (p *replay) find(e *Edit, n Name, offset uint64) *char {
@@ -52,44 +59,83 @@ func (p *replay) find(e *Edit, n Name, offset uint64) *char {
 	case n.Number == 0:
 		n.Stamp.Tick += offset
 		return p.chars[n.Stamp]
+	case n.Stamp != Stamp{}: // its place in a Keep
+		if kept := p.kept[n.Stamp]; n.Number+offset <= uint64(len(kept)) {
+			return kept[n.Number+offset-1]
+		}
 	case e.Stamp.Cut < uint64(len(p.numbered)) && n.Number+offset <= uint64(len(p.numbered[e.Stamp.Cut])):
 		return p.numbered[e.Stamp.Cut][n.Number+offset-1]
 	}
 	return nil
 }
 
-// add reports whether all that the edit names exists.
+// add reports whether all that the edit names exists, and is what it says.
 func (p *replay) add(e Edit, index uint64) bool {
 	born, at, end := birth{e.Stamp, index}, p.find(&e, e.At, 0), p.find(&e, e.End, 0)
 	if at == nil || end == nil {
 		return false
 	}
-	for _, r := range e.Text {
-		c := &char{stamp: e.Stamp, r: r, born: born}
-		p.chars[c.stamp], at.children, at, p.order = c, append(at.children, c), c, nil
-		e.Stamp.Tick++
+	typed := e.typed()
+	if e.Op == opMove {
+		typed = "\x00"
 	}
+	for i, r := range []rune(typed) {
+		c := &char{stamp: e.Stamp, r: r, born: born}
+		c.stamp.Tick += uint64(i)
+		p.chars[c.stamp], at.children, at, p.order = c, append(at.children, c), c, nil
+	}
+	var spanned []*char
 	for _, s := range e.Spans {
 		for i := range s.Len {
-			c := p.find(&e, s.From, i)
-			if c == nil {
-				return false
-			}
-			c.deaths = append(c.deaths, born)
+			spanned = append(spanned, p.find(&e, s.From, i))
 		}
 	}
-	if e.Op == opMark {
+	if slices.Contains(spanned, nil) {
+		return false
+	}
+	switch e.Op {
+	case opDelete:
+		for _, c := range spanned {
+			if c.move == nil {
+				c.deaths = append(c.deaths, born)
+			}
+		}
+	case opMark:
 		i, _ := slices.BinarySearchFunc(p.marks, e.Stamp, func(m mark, s Stamp) int { return m.Stamp.compare(s) })
-		p.marks = slices.Insert(p.marks, i, mark{e, born, at, end})
+		p.marks = slices.Insert(p.marks, i, mark{e, stretch{born, at, end, e.Through}})
+	case opMove:
+		return p.addRanges(&e, at)
+	case opHide, opKeep:
+		p.claims++
+		return p.lay(&claim{e, born, p.claims, uint64(len(p.numbered) - 1)}, spanned)
 	}
 	return true
 }
 
-func (p *replay) cut() {
-	p.numbered = append(p.numbered, p.visible(func(birth) bool { return true }))
+func always(birth) bool { return true }
+
+// upTo holds the log as far as an index.
+func upTo(index uint64) func(birth) bool { return func(b birth) bool { return b.index <= index } }
+
+// cut numbers, in stored order, all that is neither deleted nor closed.
+func (p *replay) cut(index uint64, early bool) {
+	var hidden, numbered []*char
+	for _, c := range p.inOrder() {
+		if len(c.deaths) == 0 && c.hidden(always) {
+			hidden = append(hidden, c)
+		}
+	}
+	age(hidden, index, early)
+	for _, c := range p.inOrder() {
+		if len(c.deaths) == 0 && c.closed == 0 {
+			numbered = append(numbered, c)
+		}
+	}
+	p.numbered = append(p.numbered, numbered)
 }
 
-func (p *replay) visible(holds func(birth) bool) (text []*char) {
+// inOrder returns all that there has ever been, in stored order.
+func (p *replay) inOrder() []*char {
 	if p.order == nil {
 		for stack := []*char{&p.root}; len(stack) > 0; { // the highest sibling is popped first
 			c := stack[len(stack)-1]
@@ -97,12 +143,26 @@ func (p *replay) visible(holds func(birth) bool) (text []*char) {
 			c.place = len(p.order)
 			stack, p.order = append(stack[:len(stack)-1], c.children...), append(p.order, c)
 		}
-		p.root.place = len(p.order) // as a mark's end
+		p.root.place = len(p.order) // as the end of a stretch
 	}
-	for _, c := range p.order[1:] {
-		if holds(c.born) && !slices.ContainsFunc(c.deaths, holds) {
+	return p.order[1:]
+}
+
+// stored returns the visible characters and the slots, in stored order.
+func (p *replay) stored(holds func(birth) bool) (text []*char) {
+	for _, c := range p.inOrder() {
+		if c.shows(holds) || c.move != nil && holds(c.born) {
 			text = append(text, c)
 		}
+	}
+	return text
+}
+
+// visible returns the characters as they are read.
+func (p *replay) visible(holds func(birth) bool) (text []*char) {
+	stored := p.stored(holds)
+	for _, i := range readingOrder(stored, holds) {
+		text = append(text, stored[i])
 	}
 	return text
 }
@@ -117,20 +177,22 @@ func (p *replay) read(index uint64, unsent []Stamp) []string {
 }
 
 func (p *replay) glyphs(holds func(birth) bool) (glyphs []string) {
-	text := p.visible(holds)
+	text := p.stored(holds)
 	values := make([]map[Key]string, len(text))
-	for i := range values {
+	order := readingOrder(text, holds)
+	for _, i := range order {
 		values[i] = map[Key]string{}
 	}
 	for _, m := range p.marks { // by rising stamp, so the highest wins
 		if holds(m.born) {
-			i, _ := slices.BinarySearchFunc(text, m.from.place, func(c *char, place int) int { return c.place - place })
-			for ; i < len(text) && (text[i].place < m.to.place || m.Through && text[i] == m.to); i++ {
-				values[i][m.Key] = m.Value
+			for i, j := m.in(text); i < j; i++ {
+				if values[i] != nil {
+					values[i][m.Key] = m.Value
+				}
 			}
 		}
 	}
-	for i, c := range text {
+	for _, i := range order {
 		set := map[string]bool{}
 		for key, value := range values[i] {
 			if value != "" && key.Name != "" {
@@ -139,7 +201,7 @@ func (p *replay) glyphs(holds func(birth) bool) (glyphs []string) {
 				set[key.Type+"="+value] = true
 			}
 		}
-		glyphs = append(glyphs, string(c.r)+spell(set))
+		glyphs = append(glyphs, string(text[i].r)+spell(set))
 	}
 	return glyphs
 }

@@ -217,6 +217,7 @@ func (m *manuscript) rollbacks() {
 	}
 
 	// Deleted text may return, but not if its deletion was in every backup.
+	kept, _ := m.broughtBack()
 	lastShown := map[[2]int]int64{} // by run and letter
 	for _, e := range m.events["read"] {
 		for r := range count(e.Shows) {
@@ -225,7 +226,7 @@ func (m *manuscript) rollbacks() {
 	}
 	for _, e := range m.events["made"] {
 		for _, r := range e.Deleted {
-			if !marked(r) || !steady(e.Run) {
+			if !marked(r) || !steady(e.Run) || kept[r] {
 				continue
 			}
 			if m.tested["deleted letters"]++; lastShown[[2]int{e.Run, int(r)}] > e.T {
@@ -354,7 +355,7 @@ func (m *manuscript) copies() {
 func (m *manuscript) addsOnlyItsOwn(notice Event) {
 	left := count(notice.Shows)
 	for _, edit := range notice.Edits {
-		for _, r := range edit.Text {
+		for _, r := range edit.typed() {
 			if left[r]--; marked(r) && left[r] == -1 {
 				m.fail("once", "%s: run %d's fallback adds %U more often than it had it", m.name, notice.Run, r)
 			}

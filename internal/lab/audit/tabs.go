@@ -22,6 +22,8 @@ type tabbed struct {
 	letters map[rune]*char // the marked ones, each as it was first logged
 	doomed  map[rune]int64 // when anybody first asked to delete each
 	started map[int]int64  // by run
+	kept    map[rune]bool  // see broughtBack
+	moved   map[*char]bool
 	actions []action
 	pushed  map[Stamp]Event // the first push of each edit
 }
@@ -114,7 +116,11 @@ func (m *manuscript) tabbed() map[string]*tabbed {
 			}
 		}
 	}
-	m.replay.visible(func(birth) bool { return false }) // which numbers the places
+	kept, _ := m.broughtBack()
+	moved := m.replay.everMoved() // which also numbers the places
+	for _, t := range all {
+		t.kept, t.moved = kept, moved
+	}
 	return all
 }
 
@@ -140,7 +146,7 @@ func (t *tabbed) notices() {
 
 // alive reports whether a character was in the log's text just before an index.
 func alive(c *char, index uint64) bool {
-	return c != nil && c.born.index <= index && !slices.ContainsFunc(c.deaths, func(b birth) bool { return b.index <= index })
+	return c != nil && c.shows(upTo(index))
 }
 
 func first(s string) rune { return append([]rune(s), 0)[0] }
@@ -150,7 +156,7 @@ func first(s string) rune { return append([]rune(s), 0)[0] }
 func (t *tabbed) typing() {
 	typed, acknowledged, logged, asked := map[rune]int{}, map[rune]int{}, map[rune]int{}, map[rune]bool{}
 	for _, e := range t.stream {
-		for _, r := range e.Text {
+		for _, r := range e.typed() {
 			logged[r]++
 		}
 	}
@@ -166,7 +172,11 @@ func (t *tabbed) typing() {
 				acknowledged[r]++
 			}
 			c, left, right := t.letters[r], t.letters[first(a.Left)], t.letters[first(a.Right)]
-			if c != nil && (alive(left, c.born.index) && left.place > c.place || alive(right, c.born.index) && right.place < c.place) {
+			if c == nil || t.moved[c] {
+				continue
+			}
+			beside := func(other *char) bool { return alive(other, c.born.index) && !t.moved[other] }
+			if t.tested["browsers' letters between their neighbours"]++; beside(left) && left.place > c.place || beside(right) && right.place < c.place {
 				t.failf("unchanged", a.Event, "%U was typed between %+q and %+q, but is not", r, a.Left, a.Right)
 			}
 		}
@@ -182,7 +192,8 @@ func (t *tabbed) typing() {
 		}
 	}
 	for r, c := range t.letters {
-		if !asked[r] && slices.ContainsFunc(c.deaths, func(b birth) bool { return t.place[b.stamp] > 0 }) {
+		own := func(b birth) bool { return t.place[b.stamp] > 0 }
+		if !asked[r] && (c.deleted(own) || slices.ContainsFunc(c.hides, func(hide *claim) bool { return own(hide.born) })) {
 			t.fail("unchanged", "%s: %s deleted %U without being asked to", t.name, t.browser, r)
 		}
 	}
@@ -265,7 +276,7 @@ func (t *tabbed) showing(fits func(Event) bool) {
 		shown := count(e.Shows)
 		for _, a := range t.heldBy(e) {
 			for _, r := range a.Deleted {
-				if shown[r] > 0 {
+				if shown[r] > 0 && !t.kept[r] {
 					t.failf("lost", e, "shows %U, whose deletion was acknowledged", r)
 				}
 			}
@@ -342,7 +353,7 @@ func (t *tabbed) indexOf(own int) uint64 {
 // explains searches upwards from what a reading must have held, as far as the first edits that it cannot have.
 func (t *tabbed) explains(e Event, got []string, shown map[rune]bool, index uint64, own int) bool {
 	absent := func(edit Edit) bool {
-		r := first(edit.Text)
+		r := first(edit.typed())
 		return marked(r) && !shown[r] && (t.doomed[r] == 0 || t.doomed[r] > e.T)
 	}
 	lastIndex, lastOwn := index, own
@@ -361,7 +372,8 @@ func (t *tabbed) explains(e Event, got []string, shown map[rune]bool, index uint
 	narrow, least, most := *t.replay, holding(index, own), holding(lastIndex, lastOwn)
 	narrow.order = []*char{nil}
 	for _, c := range t.replay.order[1:] {
-		if !slices.ContainsFunc(c.deaths, least) && most(c.born) {
+		keptMeanwhile := slices.ContainsFunc(c.keeps, func(keep *claim) bool { return most(keep.born) && !least(keep.born) })
+		if most(c.born) && !c.deleted(least) && (keptMeanwhile || !c.hidden(least)) {
 			narrow.order = append(narrow.order, c)
 		}
 	}

@@ -44,15 +44,26 @@ func (r *reader) end() {
 	}
 }
 
-func (e *Edit) ticks() uint64 { return uint64(max(1, utf8.RuneCountInString(e.Text))) }
+func list[T any](r *reader, read func() T) (all []T) {
+	for range r.uint() {
+		all = append(all, read())
+	}
+	return all
+}
+
+func (e *Edit) ticks() uint64 { return uint64(max(1, utf8.RuneCountInString(e.typed()))) }
 
 func (r *reader) edits(writer, count uint64) (edits []Edit) {
 	next := Stamp{Replica: writer}
-	name := func() Name {
+	var name func() Name
+	name = func() Name {
 		switch n := r.uint(); n & 3 {
 		case 0:
 			return Name{Number: n >> 2}
 		case 1:
+			if n == 1 { // an alias
+				return Name{r.uint(), name().Stamp}
+			}
 			return Name{Stamp: Stamp{next.Cut, next.Era, writer, next.Tick - n>>2}}
 		case 2:
 			return Name{Stamp: Stamp{r.uint(), r.uint(), r.uint(), n >> 2}}
@@ -65,16 +76,23 @@ func (r *reader) edits(writer, count uint64) (edits []Edit) {
 		if flags&8 == 0 {
 			next.Cut, next.Era, next.Tick = r.uint(), r.uint(), r.uint()
 		}
-		e := Edit{Stamp: next, Op: flags & 3, Through: flags&4 != 0}
+		e := Edit{Stamp: next, Op: flags&3 + flags&16/4, Through: flags&4 != 0, Claim: Claim{Verdict: flags&32 != 0}}
+		spans := func() []Span { return list(r, func() Span { return Span{name(), r.uint()} }) }
 		switch e.Op {
 		case opInsert:
 			e.At, e.Text = name(), r.text()
 		case opDelete:
-			for range r.uint() {
-				e.Spans = append(e.Spans, Span{name(), r.uint()})
-			}
+			e.Spans = spans()
 		case opMark:
 			e.At, e.End, e.Key, e.Value = name(), name(), Key{r.text(), r.text(), r.uint()}, r.text()
+		case opMove:
+			e.At, e.Claim.Size, e.Ranges = name(), r.uint(), list(r, func() Range { return Range{name(), name(), name()} })
+		case opHide:
+			e.Spans, e.Claim.Size, e.Generation, e.Seen = spans(), r.uint(), r.uint(), list(r, func() Stamp { return name().Stamp })
+		case opKeep:
+			e.Spans, e.Claim.Size, e.Undoes, e.Text = spans(), r.uint(), r.uint(), r.text()
+		default:
+			panic(fmt.Sprint("an edit of kind ", e.Op))
 		}
 		edits, next.Tick = append(edits, e), next.Tick+e.ticks()
 	}
@@ -88,6 +106,14 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 		for range n {
 			e.Rest = append(e.Rest, r.uint())
 		}
+	}
+	if e.Kind >= 128 {
+		e.Kind -= 128
+		e.Receipts = list(r, func() uint64 {
+			laptop := r.fixed()
+			_, _, _, _ = r.fixed(), r.fixed(), r.uint(), r.byte()
+			return laptop
+		})
 	}
 	if e.Kind <= kindFallback {
 		e.Member, e.Writer = r.uint(), r.uint()
@@ -106,9 +132,7 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 		skip(3)
 	case kindCut:
 		e.Rest = []uint64{uint64(r.byte()), r.uint()}
-		for range r.uint() {
-			e.Members = append(e.Members, r.uint())
-		}
+		e.Early, e.Members = e.Rest[0]&4 != 0, list(r, r.uint)
 	case kindSeal:
 		e.Rest = []uint64{r.uint(), r.fixed(), r.fixed(), r.uint(), r.uint(), r.uint()}
 	case kindRetire:
@@ -188,8 +212,11 @@ func batch(b []byte) (edits []Edit) {
 			return Name{Stamp: *author}
 		case 3:
 			return back(author)
+		case 4:
+			return back(who())
 		}
-		return back(who())
+		number = wrap(number + c[6].int())
+		return Name{number, back(who()).Stamp}
 	}
 	count, _ := c[0].uint(), c[0].uint()
 	for range count {
@@ -199,17 +226,30 @@ func batch(b []byte) (edits []Edit) {
 			era = wrap(era + c[3].int())
 			author.Tick = wrap(author.Tick + c[4].int())
 		}
-		e := Edit{Stamp: Stamp{author.Cut, era, author.Replica, author.Tick + 1}, Op: min(int(shape>>1), opMark), Through: shape>>1 == 3}
-		switch e.Op {
-		case opInsert:
-			e.At, e.Text = name(), string(c[10].take(c[9].uint()))
-		case opDelete:
-			for range c[11].uint() {
-				e.Spans = append(e.Spans, Span{name(), c[12].uint()})
-			}
-		case opMark:
-			e.At, e.End = name(), name()
+		shape >>= 1
+		e := Edit{Stamp: Stamp{author.Cut, era, author.Replica, author.Tick + 1}, Op: min(int(shape), opMark), Through: shape == 3}
+		if shape >= 4 {
+			kind := c[1].uint()
+			e.Op, e.Through = int(kind>>1), kind&1 != 0
+		}
+		if shape != 1 {
+			e.At = name()
+		}
+		if shape == 0 || shape >= 4 {
+			e.Text = string(c[10].take(c[9].uint()))
+		}
+		if shape == 1 || shape >= 4 {
+			e.Spans = list(c[11], func() Span { return Span{name(), c[12].uint()} })
+		}
+		if shape >= 2 {
+			e.End = name()
 			e.Key, e.Value = Key{lookUp(&types, c[13], c[0].text), c[14].text(), c[15].uint()}, c[16].text()
+		}
+		if shape == 5 {
+			claim := c[12].uint()
+			e.Claim, e.Generation, e.Undoes = Claim{claim >> 1, claim&1 != 0}, c[15].uint(), lookUp(&replicas, c[2], c[0].uint)
+			e.Ranges = list(c[11], func() Range { return Range{name(), name(), name()} })
+			e.Seen = list(c[11], func() Stamp { return name().Stamp })
 		}
 		edits = append(edits, e)
 		author.Era, author.Tick = era, author.Tick+e.ticks()
