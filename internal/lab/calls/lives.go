@@ -34,7 +34,7 @@ type step struct {
 	writes   []*event // the other imports and restores that were under way
 }
 
-// mixture is the text that an unfinished write may leave. It has no letters but these, and none of them twice.
+// mixture is the text that a discarding restore may leave. It has no letters but these, and none of them twice.
 func mixture(texts ...string) string {
 	letters := []rune("?" + strings.Join(texts, ""))
 	slices.Sort(letters)
@@ -59,9 +59,12 @@ func (l life) written(e *event) (text string, found bool) {
 	return text, found
 }
 
-// during returns the text as a call may find it, with parts of the writes that were under way.
+// during returns the text as a call may find it. Only a discarding restore is made in steps, between which others may write.
 func (l life) during(s step) string {
 	text := l.text
+	if !slices.ContainsFunc(s.writes, func(w *event) bool { return w.Through }) {
+		return text
+	}
 	for _, w := range s.writes {
 		more, _ := l.written(w)
 		text = mixture(text, more)
@@ -111,7 +114,9 @@ func (l life) after(s step) (next []any) {
 				next = append(next, l)
 			}
 		case e.unknown() || overtaken:
-			l.text = mixture(text, old)
+			if l.text = text; e.Through {
+				l.text = mixture(text, old)
+			}
 			next = append(next, l)
 		}
 	case "destroy":
