@@ -214,7 +214,7 @@ func (s *storm) importer(doc string, seat int) func() {
 	}
 }
 
-// filler makes one import in 64 long enough to take several pushes, and its versions several records.
+// filler makes one import in 64 long enough to be pushed in parts, and to make its versions take several records.
 func filler(letter string) string {
 	c := []rune(letter)[0]
 	if c%64 != 0 {

@@ -156,6 +156,11 @@ func plant(clean *run) (missed int) {
 			e.Pieces = append(e.Pieces, e.Pieces...)
 			return e.ok() && textOf(e.Pieces) != ""
 		}))
+		try("a part of an import", "export", settled(func(e *event, _ []event) bool {
+			whole := textOf(e.Pieces)
+			e.Pieces = []piece{{Text: whole + "~"}}
+			return e.ok() && whole != ""
+		}))
 		try("a text that has been replaced", "export", settled(func(e *event, history []event) bool {
 			old := slices.IndexFunc(history[1:], func(o event) bool { return o.Kind == "replace" })
 			if !e.ok() || !alone(history, "replace") || old < 0 {
