@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/stetsync/stet/internal/lab/rig"
 )
 
@@ -203,11 +205,17 @@ func report(events []Event) (ok bool) {
 		case "recovery":
 			plants = recoveryPlants
 		}
-		for _, p := range plants {
-			caught := p.caught(events)
-			fmt.Printf("planted, and caught: %-5v %s\n", caught, p.what)
-			ok = ok && caught
+		caught := make([]bool, len(plants))
+		var planting errgroup.Group
+		planting.SetLimit(4) // each holds a replay
+		for i, p := range plants {
+			planting.Go(func() error { caught[i] = p.caught(events); return nil })
 		}
+		sure(planting.Wait())
+		for i, p := range plants {
+			fmt.Printf("planted, and caught: %-5v %s\n", caught[i], p.what)
+		}
+		ok = !slices.Contains(caught, false)
 	}
 	return ok
 }
