@@ -55,6 +55,10 @@ func editsOf(edits []text.Edit) (own []Edit) {
 	return own
 }
 
+func stampOf(e text.Edit) Stamp {
+	return Stamp{uint64(e.Stamp.Cut), uint64(e.Stamp.Era), e.Stamp.Replica, uint64(e.Stamp.Tick)}
+}
+
 func piecesOf(d delta.Delta) (pieces []Piece) {
 	sure(json.Unmarshal(d.AppendJSON(nil), &pieces))
 	return pieces
@@ -98,13 +102,21 @@ func runLaptop(j job) {
 			say(Event{What: "error", Doc: doc, Text: err.Error()})
 		}
 	}
+	told := map[string]map[Stamp]bool{} // the moves that are in the record
+	for _, doc := range j.Docs {
+		told[doc] = map[Stamp]bool{}
+	}
 	read := func(doc string) (e Event) {
 		do(doc, func(l *replica.Manuscript) error {
 			stats := l.Doc().Stats()
 			e = Event{What: "read", Doc: doc, N: l.Ledger().Index, Term: l.Ledger().Position().Term, Restored: l.Ledger().Branch != 0,
 				Shows: piecesOf(l.Doc().Delta()), Dead: stats.Tombstones + stats.Roots, Hidden: stats.Hidden}
-			for _, edit := range editsOf(l.Unsent()) {
-				e.Unsent = append(e.Unsent, edit.Stamp)
+			for _, edit := range l.Unsent() {
+				s := stampOf(edit)
+				if e.Unsent = append(e.Unsent, s); edit.Kind == text.Move && !told[doc][s] {
+					told[doc][s] = true
+					say(Event{What: "moved", Doc: doc, Edits: editsOf([]text.Edit{edit})})
+				}
 			}
 			return nil
 		})
@@ -136,6 +148,11 @@ func runLaptop(j job) {
 			e, err := act(l)
 			if e.Doc, e.N = doc, l.Status().Made; len(e.Edits) > 0 {
 				say(e)
+			}
+			for _, made := range e.Edits {
+				if made.Op == opMove {
+					told[doc][made.Stamp] = true
+				}
 			}
 			return err
 		})

@@ -113,13 +113,17 @@ const (
 	reinserted = "reinserted" // text from before its first sync
 )
 
-// undoing is an action that may bring text back: an undo, a redo or a paste.
-const undoing = "undoing"
+// The actions that may bring text back.
+const (
+	undoing = "undoing" // an undo, a redo, or a paste just after its cut
+	pasting = "pasting" // a later paste, which is a copy if any of the passage shows again
+)
 
 // An Event is one line of the record. What says which fields it has:
 //
 //	from a laptop's API
-//	  made     Run, Doc, N (the action), Edits, Typed, Deleted, Got (undoing), or Text, a comment on Linked; written before the laptop can store it
+//	  made     Run, Doc, N (the action), Edits, Typed, Deleted, Got (undoing or pasting), or Text, a comment on Linked; written before the laptop can store it
+//	  moved    Run, Doc, Edits: the unsent moves of the next reading that no action of this run has made, such as to mend ties
 //	  status   Run, Doc, N (acknowledged), Saved
 //	  read     Run, Doc, N (its log's index), Term, Restored, Unsent, Shows, Dead (tombstones and roots), Hidden, Final
 //	  notice   Run, Doc, Got (its kind), Text, and a fallback's Edits and Shows (its copy)

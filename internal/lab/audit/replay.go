@@ -17,7 +17,7 @@ type replay struct {
 	numbered [][]*char         // what each cut numbers
 	kept     map[Stamp][]*char // by each Keep
 	claims   int
-	marks    []mark
+	marks    []*mark
 	order    []*char // nil if stale
 }
 
@@ -101,8 +101,8 @@ func (p *replay) add(e Edit, index uint64) bool {
 			}
 		}
 	case opMark:
-		i, _ := slices.BinarySearchFunc(p.marks, e.Stamp, func(m mark, s Stamp) int { return m.Stamp.compare(s) })
-		p.marks = slices.Insert(p.marks, i, mark{e, stretch{born, at, end, e.Through}})
+		i, _ := slices.BinarySearchFunc(p.marks, e.Stamp, func(m *mark, s Stamp) int { return m.Stamp.compare(s) })
+		p.marks = slices.Insert(p.marks, i, &mark{e, stretch{born, at, end, e.Through}})
 	case opMove:
 		return p.addRanges(&e, at)
 	case opHide, opKeep:
@@ -167,14 +167,34 @@ func (p *replay) visible(holds func(birth) bool) (text []*char) {
 	return text
 }
 
-// read returns each visible character with its formatting.
-func (p *replay) read(index uint64, unsent []Stamp) []string {
+// between returns a replay that is quick, and reads the same, for those who hold at least some edits and at most others.
+func (p *replay) between(least, most func(birth) bool) *replay {
+	narrow := &replay{order: []*char{nil}}
+	for _, c := range p.inOrder() {
+		keptMeanwhile := func(keep *claim) bool { return !least(keep.born) && most(keep.born) }
+		if !c.deleted(least) && (!c.hidden(least) || slices.ContainsFunc(c.keeps, keptMeanwhile)) && most(c.born) {
+			narrow.order = append(narrow.order, c)
+		}
+	}
+	for _, m := range p.marks {
+		if i, j := m.in(narrow.inOrder()); i < j && most(m.born) {
+			narrow.marks = append(narrow.marks, m)
+		}
+	}
+	return narrow
+}
+
+// holding holds the log as far as an index, and some unsent edits.
+func holding(index uint64, unsent []Stamp) func(birth) bool {
 	own := map[Stamp]bool{}
 	for _, s := range unsent {
 		own[s] = true
 	}
-	return p.glyphs(func(b birth) bool { return b.index <= index || len(own) > 0 && own[b.stamp] })
+	return func(b birth) bool { return b.index <= index || own[b.stamp] }
 }
+
+// read returns each visible character with its formatting.
+func (p *replay) read(index uint64, unsent []Stamp) []string { return p.glyphs(holding(index, unsent)) }
 
 func (p *replay) glyphs(holds func(birth) bool) (glyphs []string) {
 	text := p.stored(holds)

@@ -245,6 +245,11 @@ func (m *manuscript) rollbacks() {
 			reported[edit.Stamp] = true
 		}
 	}
+	for _, e := range m.events["push"] { // a laptop mends ties by itself
+		for _, edit := range e.Entry.Edits {
+			reported[edit.Stamp] = reported[edit.Stamp] || edit.Op == opMove
+		}
+	}
 	merges := m.mergesOfTheService()
 	for _, e := range m.events["entry"] {
 		if merges[e.Entry.Writer] && len(e.Entry.Edits) > 0 {

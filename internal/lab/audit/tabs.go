@@ -201,7 +201,7 @@ func (t *tabbed) typing() {
 
 // links follows formatting by links, since no two have the same address.
 func (t *tabbed) links() {
-	marks := map[string][]mark{}
+	marks := map[string][]*mark{}
 	for _, m := range t.replay.marks {
 		if t.place[m.Stamp] > 0 {
 			marks[m.Value] = append(marks[m.Value], m)
@@ -213,7 +213,7 @@ func (t *tabbed) links() {
 		}
 		t.tested["browsers' links"]++
 		covers := func(c *char, ifAlive bool) bool {
-			return c != nil && slices.ContainsFunc(marks[asJSON(a.Text)], func(m mark) bool {
+			return c != nil && slices.ContainsFunc(marks[asJSON(a.Text)], func(m *mark) bool {
 				return (!ifAlive || alive(c, m.born.index)) && m.from.place <= c.place && (c.place < m.to.place || m.Through && c == m.to)
 			})
 		}
@@ -363,25 +363,18 @@ func (t *tabbed) explains(e Event, got []string, shown map[rune]bool, index uint
 	for lastOwn < len(t.stream) && !absent(t.stream[lastOwn]) {
 		lastOwn++
 	}
-	holding := func(index uint64, own int) func(birth) bool {
+	having := func(index uint64, own int) func(birth) bool {
 		through := t.indexOf(own)
 		return func(b birth) bool {
 			return b.index <= index || b.index <= through && t.place[b.stamp] > 0 && t.place[b.stamp] <= own
 		}
 	}
-	narrow, least, most := *t.replay, holding(index, own), holding(lastIndex, lastOwn)
-	narrow.order = []*char{nil}
-	for _, c := range t.replay.order[1:] {
-		keptMeanwhile := slices.ContainsFunc(c.keeps, func(keep *claim) bool { return most(keep.born) && !least(keep.born) })
-		if most(c.born) && !c.deleted(least) && (keptMeanwhile || !c.hidden(least)) {
-			narrow.order = append(narrow.order, c)
-		}
-	}
+	narrow := t.replay.between(having(index, own), having(lastIndex, lastOwn))
 	for i := index; i <= lastIndex; i++ {
 		for k := own; k <= lastOwn; k++ {
-			text := narrow.visible(holding(i, k))
+			text := narrow.visible(having(i, k))
 			if slices.EqualFunc(text, got, func(c *char, glyph string) bool { return c.r == first(glyph) }) &&
-				slices.Equal(narrow.glyphs(holding(i, k)), got) {
+				slices.Equal(narrow.glyphs(having(i, k)), got) {
 				if t.indexOf(k) > i {
 					t.tested["browsers' readings with unsent edits"]++
 				}

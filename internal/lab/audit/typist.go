@@ -64,9 +64,13 @@ func (t *typist) act(doc string, l *replica.Manuscript) (Event, error) {
 		n = min(n*n, len(before)-at)
 		rest, to := slices.Concat(before[:at], before[at+n:]), t.IntN(len(before)-n+1)
 		want = func() string { return string(rest[:to]) + string(before[at:at+n]) + string(rest[to:]) }
-		if to > at {
+		switch {
+		case t.IntN(3) == 0:
+			e.Got, e.Deleted = undoing, string(before[at:at+n])
+			edits, err = d.cutAndPaste(at, e.Deleted, to)
+		case to > at:
 			edits, err = d.Move(at, n, to+n, view.Manner{})
-		} else {
+		default:
 			edits, err = d.Move(at, n, to, view.Manner{})
 		}
 	case n > 0 && roll < 25+min(len(before)/15/(1+t.longer), 50):
@@ -82,11 +86,8 @@ func (t *typist) act(doc string, l *replica.Manuscript) (Event, error) {
 		edits, err = d.deleteAndUndo(l.Doc(), at, n, &e)
 		want = was.Text
 	case roll == 95 && d.clipboard != "":
-		patch := delta.Delta{{Retain: at}, {Insert: d.clipboard}}[1-min(at, 1):]
-		pasted := d.clipboard
-		e.Got, d.clipboard = undoing, ""
-		want = func() string { return string(before[:at]) + pasted + string(before[at:]) }
-		edits, err = d.Edit(view.Change{Patch: patch}, view.Manner{Paste: true})
+		e.Got, want = pasting, l.Doc().Text // what co-editors have done to the passage since it was cut comes along
+		edits, err = d.paste(at)
 	default:
 		e.Typed = []string{"a", " ", "é ", "the ", "\n"}[t.IntN(5)]
 		if t.IntN(3) == 0 && (t.next-firstMarked)%markedPerRun < markedPerRun-3 {
@@ -138,6 +139,19 @@ func (d *desk) undo(doc *text.Doc, steps int, e *Event) (edits []text.Edit, err 
 		}
 	}
 	return edits, err
+}
+
+func (d *desk) paste(at int) ([]text.Edit, error) {
+	patch := delta.Delta{{Retain: at}, {Insert: d.clipboard}}[1-min(at, 1):]
+	d.clipboard = ""
+	return d.Edit(view.Change{Patch: patch}, view.Manner{Paste: true})
+}
+
+func (d *desk) cutAndPaste(at int, passage string, to int) ([]text.Edit, error) {
+	cut, err := d.Delete(at, len([]rune(passage)), view.Manner{Cut: true})
+	d.clipboard = passage
+	pasted, errPaste := d.paste(to)
+	return append(cut, pasted...), errors.Join(err, errPaste)
 }
 
 // deleteAndUndo must leave the text and its formatting as they were.
