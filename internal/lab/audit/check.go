@@ -60,6 +60,7 @@ func check(events []Event) *verdict {
 		}
 	}
 	for name, own := range docs {
+		v.tested["mended ties"] += len(own["mended"])
 		if len(own) == 1 && own["webhook"] != nil {
 			continue // only a probe has written in it
 		}
@@ -90,7 +91,7 @@ func check(events []Event) *verdict {
 func neededCases(plan string, browsers bool) []string {
 	needed := []string{"acknowledged edits", "edits 3 or more cuts late", "edits acknowledged in an outage", "manuscripts in versions", "webhooks",
 		"confirmations", "readings with unsent edits", "final readings", "fallbacks", "live text found on disk", "probes", "tagged letters",
-		"moves 3 or more cuts late", "undos 3 or more cuts late", "pastes 3 or more cuts late", "verdicts 3 or more cuts late"}
+		"moves 3 or more cuts late", "undos 3 or more cuts late", "pastes 3 or more cuts late", "verdicts 3 or more cuts late", "mended ties"}
 	if browsers {
 		for _, what := range []string{"writes", "acknowledged actions", "actions acknowledged in an outage", "actions on a failing disk",
 			"alarms about a failing disk", "edits 3 or more cuts late", "links", "readings with unsent edits", "final readings", "fallbacks"} {
@@ -173,7 +174,7 @@ func (m *manuscript) assemble() {
 	}
 	destroyed := map[Stamp]bool{} // the edits of laptops that were lost with the cluster, and so pushed nothing to the restored one
 	for _, w := range m.events["wiped"] {
-		for _, e := range m.events["made"] {
+		for _, e := range slices.Concat(m.events["made"], m.events["mended"]) {
 			for _, edit := range e.Edits {
 				destroyed[edit.Stamp] = destroyed[edit.Stamp] || e.Run == w.Run
 			}
@@ -257,7 +258,7 @@ func (m *manuscript) dateHiddenCuts() {
 func (m *manuscript) play() {
 	m.dateHiddenCuts()
 	m.made = map[Stamp]Edit{}
-	for _, e := range slices.Concat(m.events["made"], m.events["notice"]) {
+	for _, e := range slices.Concat(m.events["made"], m.events["notice"], m.events["mended"]) {
 		for _, edit := range e.Edits {
 			if _, again := m.made[edit.Stamp]; again {
 				m.fail("once", "%s: stamp %v was used twice", m.name, edit.Stamp)
@@ -265,23 +266,12 @@ func (m *manuscript) play() {
 			m.made[edit.Stamp] = edit
 		}
 	}
-	firstSeen := func(edit Edit) {
-		if made, again := m.made[edit.Stamp]; !again {
-			m.made[edit.Stamp] = edit
-		} else if !reflect.DeepEqual(made, edit) {
-			m.fail("once", "%s: stamp %v was used twice", m.name, edit.Stamp)
-		}
-	}
-	for _, e := range m.events["moved"] {
-		firstSeen(e.Edits[0])
-	}
-	for _, e := range m.events["push"] { // a browser's edits are first seen there, and so are most moves that mend ties
+	for _, e := range m.events["push"] { // a browser's edits are first seen there
 		for _, edit := range e.Entry.Edits {
-			if _, made := m.made[edit.Stamp]; !made && edit.Op == opMove {
-				m.tested["ties that were mended"]++
-			}
-			if e.Browser != "" || edit.Op == opMove {
-				firstSeen(edit)
+			if made, again := m.made[edit.Stamp]; e.Browser != "" && !again {
+				m.made[edit.Stamp] = edit
+			} else if e.Browser != "" && !reflect.DeepEqual(made, edit) {
+				m.fail("once", "%s: stamp %v was used twice", m.name, edit.Stamp)
 			}
 		}
 	}

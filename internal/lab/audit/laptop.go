@@ -81,7 +81,7 @@ func runLaptop(j job) {
 		Hooks: func(doc string) client.Hooks {
 			var told [2]uint64
 			var failing bool
-			return client.Hooks{
+			hooks := client.Hooks{
 				Status: func(s client.Status) {
 					if is := [2]uint64{s.Acknowledged, s.Saved}; is != told {
 						told = is
@@ -96,15 +96,13 @@ func runLaptop(j job) {
 					say(Event{What: "notice", Doc: doc, Got: string(n.Kind), Text: n.Reason, Edits: editsOf(n.Edits), Shows: piecesOf(n.Copy)})
 				},
 			}
+			inside.Attach(&hooks, inside.Hooks{Mended: func(edits []text.Edit) { say(Event{What: "mended", Doc: doc, Edits: editsOf(edits)}) }})
+			return hooks
 		}}))
 	do := func(doc string, f func(*replica.Manuscript) error) {
 		if err := inside.Do(must(laptop.Manuscript(doc)), f); err != nil {
 			say(Event{What: "error", Doc: doc, Text: err.Error()})
 		}
-	}
-	told := map[string]map[Stamp]bool{} // the moves that are in the record
-	for _, doc := range j.Docs {
-		told[doc] = map[Stamp]bool{}
 	}
 	read := func(doc string) (e Event) {
 		do(doc, func(l *replica.Manuscript) error {
@@ -112,11 +110,7 @@ func runLaptop(j job) {
 			e = Event{What: "read", Doc: doc, N: l.Ledger().Index, Term: l.Ledger().Position().Term, Restored: l.Ledger().Branch != 0,
 				Shows: piecesOf(l.Doc().Delta()), Dead: stats.Tombstones + stats.Roots, Hidden: stats.Hidden}
 			for _, edit := range l.Unsent() {
-				s := stampOf(edit)
-				if e.Unsent = append(e.Unsent, s); edit.Kind == text.Move && !told[doc][s] {
-					told[doc][s] = true
-					say(Event{What: "moved", Doc: doc, Edits: editsOf([]text.Edit{edit})})
-				}
+				e.Unsent = append(e.Unsent, stampOf(edit))
 			}
 			return nil
 		})
@@ -148,11 +142,6 @@ func runLaptop(j job) {
 			e, err := act(l)
 			if e.Doc, e.N = doc, l.Status().Made; len(e.Edits) > 0 {
 				say(e)
-			}
-			for _, made := range e.Edits {
-				if made.Op == opMove {
-					told[doc][made.Stamp] = true
-				}
 			}
 			return err
 		})

@@ -123,7 +123,7 @@ const (
 //
 //	from a laptop's API
 //	  made     Run, Doc, N (the action), Edits, Typed, Deleted, Got (undoing or pasting), or Text, a comment on Linked; written before the laptop can store it
-//	  moved    Run, Doc, Edits: the unsent moves of the next reading that no action of this run has made, such as to mend ties
+//	  mended   Run, Doc, Edits: the moves that a laptop has made by itself, to mend ties
 //	  status   Run, Doc, N (acknowledged), Saved
 //	  read     Run, Doc, N (its log's index), Term, Restored, Unsent, Shows, Dead (tombstones and roots), Hidden, Final
 //	  notice   Run, Doc, Got (its kind), Text, and a fallback's Edits and Shows (its copy)

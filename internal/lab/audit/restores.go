@@ -240,14 +240,9 @@ func (m *manuscript) rollbacks() {
 
 	// Whoever falls back says so. One that is behind every backup must not, and a reader may only keep a copy.
 	reported := map[Stamp]bool{}
-	for _, e := range slices.Concat(m.events["made"], m.events["notice"]) {
+	for _, e := range slices.Concat(m.events["made"], m.events["notice"], m.events["mended"]) {
 		for _, edit := range e.Edits {
 			reported[edit.Stamp] = true
-		}
-	}
-	for _, e := range m.events["push"] { // a laptop mends ties by itself
-		for _, edit := range e.Entry.Edits {
-			reported[edit.Stamp] = reported[edit.Stamp] || edit.Op == opMove
 		}
 	}
 	merges := m.mergesOfTheService()
