@@ -58,6 +58,7 @@ func runRecovery(g *auditor, rate int, web string) {
 	d.reader("reader", read, old)
 	d.startBrowsers(web)
 	forgery, memoir := g.prepareForgery(), g.prepareMemoir()
+	finishSerial := g.startSerial(true)
 	d.Shuffle(len(writers), func(i, j int) { writers[i], writers[j] = writers[j], writers[i] })
 	d.amidFaults(slices.Concat(writers[1:], steady), func() {
 		d.backUp()
@@ -103,6 +104,7 @@ func runRecovery(g *auditor, rate int, web string) {
 		}
 	}
 	d.awaitLeaving(lateLeaver, 2)
+	finishSerial()
 	d.awaitEverybody()
 	lostImage()
 

@@ -37,7 +37,8 @@ func (g *auditor) commenter() {
 		"deletion":        func(m *client.Manuscript) error { return m.Delete(0, 1) },
 		"bold":            mark("bold", "", "true"),
 		"link":            mark("link", "", `"https://example.org"`),
-		"verdict":         mark("dropped", "a:b", "true"),
+		"long deletion":   func(m *client.Manuscript) error { return m.Delete(0, 4) },
+		"move":            func(m *client.Manuscript) error { return m.Move(0, 3, 7) },
 		"block":           mark("block", "", `"heading"`),
 		"comment's field": mark("comment.x", "", `"y"`),
 		"hidden deletion": func(m *client.Manuscript) error {

@@ -74,6 +74,7 @@ func run(g *auditor, o options) {
 		others.Go(func() { draw(27).imports(done.Load) })
 		others.Go(func() { g.sharing(); g.hostileText(); g.undo(); draw(28).impatientImports() })
 	}
+	finishSerial := g.startSerial(false)
 	kept := &keepsakes{troublemaker: draw(7)}
 	others.Go(func() { kept.collect(exact, done.Load) })
 	others.Go(func() { draw(8).leaflets(done.Load) })
@@ -103,6 +104,7 @@ func run(g *auditor, o options) {
 	done.Store(true)
 	g.garbled.Clear()
 	others.Wait()
+	finishSerial()
 
 	if operate {
 		others.Go(draw(30).stalledImport)
