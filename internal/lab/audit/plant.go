@@ -68,7 +68,7 @@ var plants = []plant{
 		return when(e.Entry.Kind == kindConfirm && e.Entry.Cut > 5, func() { e.Entry.Cut = 1 }, &e)
 	}},
 	{"deleted text on a disk", "erased", "made", func(e Event) []Event {
-		if !slices.ContainsFunc([]rune(e.Deleted), marked) {
+		if e.Got != "" || !slices.ContainsFunc([]rune(e.Deleted), marked) {
 			return nil
 		}
 		return []Event{e, {What: "scan", T: forever, Typed: e.Deleted}}
@@ -181,13 +181,13 @@ var recoveryPlants = []plant{
 }
 
 // caught plants the violation late in a record, and reports whether the checker finds it. A tab's action may have had no
-// effect, if a co-editor had just deleted its text, and a manuscript may end with no comment that a rule is about,
-// so several of those are tried.
+// effect, if a co-editor had just deleted its text, a deletion may have been undone, and a manuscript may end with no comment
+// that a rule is about, so several of those are tried.
 func (p plant) caught(events []Event) bool {
 	what, inRough := strings.CutPrefix(p.in, "rough ")
 	what, inTab := strings.CutPrefix(what, "tab ")
 	tries := 1
-	if inTab || what == "export" {
+	if inTab || what == "export" || p.rule == "erased" {
 		tries = 5
 	}
 	for i, e := range slices.Backward(events) {
