@@ -8,10 +8,11 @@ import "slices"
 
 // A claim is a Hide or a Keep.
 type claim struct {
-	Edit
+	*Edit
 	born   birth
 	nth    int    // among the claims, in the order of the log
 	window uint64 // the newest cut when it was logged
+	final  bool   // a Hide that cannot be undone, as eight other replicas could undo theirs
 }
 
 // hiding is what cuts remember of a character's last Hide.
@@ -25,7 +26,7 @@ type hiding struct {
 const graceInCuts = 3
 
 func (keep *claim) cancels(hide *claim) bool {
-	if keep.Undoes == hide.Stamp.Replica && hide.nth < keep.nth {
+	if !hide.final && keep.Undoes == hide.Stamp.Replica && hide.nth < keep.nth {
 		return true
 	}
 	listed := func(s Stamp) bool {
@@ -38,9 +39,22 @@ func (keep *claim) cancels(hide *claim) bool {
 }
 
 func (c *char) hidden(holds func(birth) bool) bool {
-	return slices.ContainsFunc(c.hides, func(hide *claim) bool {
-		return holds(hide.born) && !slices.ContainsFunc(c.keeps, func(keep *claim) bool { return holds(keep.born) && keep.cancels(hide) })
-	})
+	return slices.ContainsFunc(c.hides, func(hide *claim) bool { return c.stands(hide, holds) })
+}
+
+func (c *char) stands(hide *claim, holds func(birth) bool) bool {
+	return holds(hide.born) && !slices.ContainsFunc(c.keeps, func(keep *claim) bool { return holds(keep.born) && keep.cancels(hide) })
+}
+
+func (c *char) hide(k claim) {
+	others := map[uint64]bool{}
+	for _, earlier := range c.hides {
+		if !earlier.final && earlier.Stamp.Replica != k.Stamp.Replica && c.stands(earlier, always) {
+			others[earlier.Stamp.Replica] = true
+		}
+	}
+	k.final = len(others) >= 8
+	c.hides, c.replica, c.generation, c.cutsLeft = append(c.hides, &k), k.Stamp.Replica, k.Generation, graceInCuts
 }
 
 func (c *char) deleted(holds func(birth) bool) bool { return slices.ContainsFunc(c.deaths, holds) }
@@ -69,7 +83,7 @@ func (p *replay) lay(k *claim, chars []*char) bool {
 		switch {
 		case c.move != nil:
 		case k.Op == opHide:
-			c.hides, c.replica, c.generation, c.cutsLeft = append(c.hides, k), k.Stamp.Replica, k.Generation, graceInCuts
+			c.hide(*k)
 		case i < len(letters) && letters[i] == c.r:
 			c.keeps, c.closed = append(c.keeps, k), 0
 		default:

@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// A replay is Peritext over RGA, never compacted, written from docs/design.md. It takes every edit that anybody made,
+// A replay is Peritext over RGA, never compacted, written from "A history" in docs/formats.md. It takes every edit that anybody made,
 // each with the index at which it was logged, and reads as any subset of them.
 type replay struct {
 	root     char
@@ -107,7 +107,7 @@ func (p *replay) add(e Edit, index uint64) bool {
 		return p.addRanges(&e, at)
 	case opHide, opKeep:
 		p.claims++
-		return p.lay(&claim{e, born, p.claims, uint64(len(p.numbered) - 1)}, spanned)
+		return p.lay(&claim{Edit: &e, born: born, nth: p.claims, window: uint64(len(p.numbered) - 1)}, spanned)
 	}
 	return true
 }
