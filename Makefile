@@ -40,7 +40,7 @@ test-slow-browser: browser-tools
 # The slow test of random imports, at its full length. It takes about a quarter of an hour of processor time.
 .PHONY: soak-imports
 soak-imports:
-	STET_SLOW=1 go test -v -timeout 60m ./internal/convert -run ThousandsOfImports -import-rounds 10000
+	STET_SLOW=1 go test -v -timeout 60m ./internal/convert -run "ThousandsOfImports|RandomImportsPut" -import-rounds 10000 -label-rounds 10000
 
 # web/test/chromium/provide.js puts a browser there, if the machine has none.
 export PATH := $(PATH):$(CURDIR)/bin/browser
@@ -280,3 +280,4 @@ audit-calls: build
 .PHONY: word
 word:
 	go test ./cmd/stet -v -run PandocAndLibreOffice -office
+	go test ./internal/convert -v -run LibreOffice -office

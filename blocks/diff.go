@@ -19,7 +19,7 @@ func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := KeepIDs(doc, was); err != nil {
+	if err := keepIDs(doc, was, textdiff.Diff); err != nil {
 		return nil, err
 	}
 	assignIDs(doc, rand.Uint64())
@@ -39,12 +39,17 @@ func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
 //
 // It also returns the places in before where words have moved without something that the tree does not show.
 func Rewrite(text, before, after delta.Delta) (patch delta.Delta, stranded []int) {
-	change := textdiff.Diff(before, after)
+	change, stranded := RewriteChange(text, before, after, textdiff.Diff(before, after))
+	return change.Patch, stranded
+}
+
+// RewriteChange is Rewrite for Stet's own converters, which know already how before has become after.
+func RewriteChange(text, before, after delta.Delta, change textdiff.Change) (result textdiff.Change, stranded []int) {
 	if len(change.Patch) == 0 || text.Equal(before) {
-		return change.Patch, nil
+		return change, nil
 	}
 	if len(text) == 0 {
-		return after, nil
+		return textdiff.Change{Patch: after}, nil
 	}
 	r := repairer{text: []rune(text.Text()), all: textdiff.Align(text, before), change: textdiff.Steps(change.Patch)}
 	nowhere, everywhere := func(int) bool { return false }, func(int) bool { return true }
@@ -54,15 +59,15 @@ func Rewrite(text, before, after delta.Delta) (patch delta.Delta, stranded []int
 		func() delta.Delta { return r.repairs(touchedBy(r.change, before), false) },
 		func() delta.Delta { return r.repairs(everywhere, true) },
 	} {
-		patch = repairs()
-		var carried delta.Delta
-		carried, stranded = change.Carry(delta.Compose(text, patch))
-		patch = delta.Compose(patch, carried)
-		if reading(delta.Compose(text, patch)).Equal(want) {
+		first := repairs()
+		repaired := delta.Compose(text, first)
+		result, stranded = change.Carry(repaired)
+		result = result.Rebase(delta.Invert(first, text), func(patch delta.Delta) delta.Delta { return delta.Compose(first, patch) })
+		if reading(delta.Compose(text, result.Patch)).Equal(want) {
 			break
 		}
 	}
-	return patch, stranded
+	return result, stranded
 }
 
 // reading returns a text that is the same for any two that read alike.
@@ -167,8 +172,10 @@ func touchedBy(change []textdiff.Step, text delta.Delta) func(at int) bool {
 
 // KeepIDs gives the containers of a tree the ids of the ones in an earlier tree that hold the same blocks. Those
 // that a suggested change of style names keep their own.
-func KeepIDs(doc, earlier *Node) error {
-	pairs, err := pairBlocks(earlier, doc)
+func KeepIDs(doc, earlier *Node) error { return keepIDs(doc, earlier, textdiff.DiffFiles) }
+
+func keepIDs(doc, earlier *Node, diff func(a, b delta.Delta) textdiff.Change) error {
+	pairs, err := pairBlocks(earlier, doc, diff)
 	if err != nil {
 		return err
 	}
@@ -201,7 +208,7 @@ func KeepIDs(doc, earlier *Node) error {
 // Match returns a map from the blocks of an earlier tree to the same blocks in a later one. Those that have gone are
 // not in it.
 func Match(earlier, later *Node) (map[*Node]*Node, error) {
-	pairs, err := pairBlocks(earlier, later)
+	pairs, err := pairBlocks(earlier, later, textdiff.DiffFiles)
 	matched := make(map[*Node]*Node, len(pairs))
 	for _, pair := range pairs {
 		matched[pair.was.node] = pair.is.node
@@ -212,7 +219,7 @@ func Match(earlier, later *Node) (map[*Node]*Node, error) {
 type blockPair struct{ was, is block }
 
 // pairBlocks pairs the blocks whose markers are kept by a comparison of the two texts, and then those that moved.
-func pairBlocks(earlier, later *Node) (pairs []blockPair, err error) {
+func pairBlocks(earlier, later *Node, diff func(a, b delta.Delta) textdiff.Change) (pairs []blockPair, err error) {
 	a, err := write(earlier)
 	if err != nil {
 		return nil, err
@@ -223,7 +230,7 @@ func pairBlocks(earlier, later *Node) (pairs []blockPair, err error) {
 	}
 	was, is := a.blocks, b.blocks
 	atA, atB := 0, 0
-	change := textdiff.Diff(a.out.Delta(), b.out.Delta())
+	change := diff(a.out.Delta(), b.out.Delta())
 	for _, op := range append(change.Patch, delta.Op{Retain: a.length}) {
 		for ; len(was) > 0 && was[0].at < atA+op.Retain+op.Delete; was = was[1:] {
 			if op.Retain == 0 {
@@ -244,7 +251,9 @@ func pairBlocks(earlier, later *Node) (pairs []blockPair, err error) {
 		return all[sort.Search(len(all), func(i int) bool { return all[i].at > at })-1]
 	}
 	for _, m := range change.Moves {
-		pairs = append(pairs, blockPair{blockAt(a.blocks, m.From.Start), blockAt(b.blocks, m.To.Start)})
+		if was := blockAt(a.blocks, m.From.Start); was.at == m.From.Start { // or it is an end marker
+			pairs = append(pairs, blockPair{was, blockAt(b.blocks, m.To.Start)})
+		}
 	}
 	return pairs, nil
 }

@@ -111,7 +111,7 @@ paths:
           in: query
           description: |
             Write a stamp into the body, which names this version and this export. For a writer, also keep the version, and
-            which comments it has seen, so that the file can be merged later.
+            which comments it has seen, so that the file can be merged later. HTML and Word also get a label on each block.
           schema: { type: boolean }
       responses:
         "200":

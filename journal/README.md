@@ -77,6 +77,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Imports and files](imports-and-files.md), [taking turns](imports-take-turns.md) | How does an import avoid undoing or doubling work? | in part, [receipts](receipts.md) |
 | [Receipts](receipts.md) | How is an import made exactly once, through crashes and restores? | |
 | [What is not understood is listed](unknown-is-listed.md) | How does an import avoid changing what a file says? | |
+| [Labels](labels.md) | How does an import know which block is which? | |
 | [While you were away](while-you-were-away.md) | What is a returning writer told? | |
 | [Tracked changes](tracked-changes.md) | What do a concurrent accept and reject give? | |
 | [A publisher's systems](publishers-systems.md) | Sign-in, permissions and webhooks | |

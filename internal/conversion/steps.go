@@ -25,6 +25,7 @@ import (
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/convert/docx"
 	"github.com/stetsync/stet/internal/problem"
+	"github.com/stetsync/stet/internal/textdiff"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
 )
@@ -58,13 +59,15 @@ type work struct {
 
 // An outcome is what a step gives back.
 type outcome struct {
-	Refusal *problem.Error
-	Bytes   []byte
-	Text    packedText
-	File    packedDocument
-	Lost    document.Losses
-	Blank   bool
-	Changes []versions.Change
+	Refusal  *problem.Error
+	Bytes    []byte
+	Text     packedText
+	File     packedDocument
+	Lost     document.Losses
+	Findings document.Findings
+	Shifts   []textdiff.Shift
+	Blank    bool
+	Changes  []versions.Change
 }
 
 // A step is a part of a conversion, and the status with which it fails if it takes too much.
@@ -218,14 +221,14 @@ func (c Converter) Render(file *document.Document) ([]byte, error) {
 var patching = defineStep("patching", http.StatusConflict, func(w work) (outcome, error) {
 	file := w.File.unpack()
 	patch, err := convert.Find(w.Format).Patch(w.text(0), w.Threads, file)
-	return outcome{Text: packedText(patch), Lost: file.Lost}, err
+	return outcome{Text: packedText(patch), Lost: file.Lost, Findings: file.Findings}, err
 }).taking(comparisonTime)
 
 // Patch is the format's.
 func (c Converter) Patch(current delta.Delta, threads []document.Thread, file *document.Document) (delta.Delta, error) {
 	out, err := c.run(patching, work{Texts: texts(current), Threads: threads, File: pack(file)})
 	if err == nil {
-		file.Lost = out.Lost
+		file.Lost, file.Findings = out.Lost, out.Findings
 	}
 	return delta.Delta(out.Text), err
 }
@@ -292,23 +295,37 @@ func (c Converter) rework(file *document.Document, s step, w work) error {
 }
 
 var merging = defineStep("merging", http.StatusConflict, func(w work) (outcome, error) {
-	lost := w.File.Rest.Lost
+	file := w.File.unpack()
 	var earlier []delta.Delta
 	for _, text := range w.Texts[3:] {
 		earlier = append(earlier, delta.Delta(text))
 	}
-	patch, err := convert.MergeListing(w.text(0), w.text(1), w.text(2), &lost, earlier...)
-	return outcome{Text: packedText(patch), Lost: lost}, err
+	patch, err := convert.MergeFile(w.text(0), w.text(1), w.text(2), file, earlier...)
+	return outcome{Text: packedText(patch), Lost: file.Lost, Findings: file.Findings}, err
 })
 
 // Merge is package convert's, and adds to a file's Lost. A conflict is a verdict.
 func (c Converter) Merge(base, mine, current delta.Delta, file *document.Document, earlier ...delta.Delta) (delta.Delta, error) {
 	all := append(texts(base, mine, current), texts(earlier...)...)
-	out, err := c.run(merging, work{Texts: all, File: pack(&document.Document{Lost: file.Lost})})
+	out, err := c.run(merging, work{Texts: all, File: pack(&document.Document{Lost: file.Lost, Findings: file.Findings})})
 	if err == nil {
-		file.Lost = out.Lost
+		file.Lost, file.Findings = out.Lost, out.Findings
 	}
 	return delta.Delta(out.Text), err
+}
+
+var shifting = defineStep("shifting", http.StatusConflict, func(w work) (outcome, error) {
+	shifts, rest := textdiff.Shifts(w.text(0), w.text(1), w.File.Rest.Moves)
+	return outcome{Shifts: shifts, Text: packedText(rest)}, nil
+})
+
+// Shifts is package textdiff's.
+func (c Converter) Shifts(text, patch delta.Delta, moves []textdiff.Move) (_ []textdiff.Shift, rest delta.Delta, _ error) {
+	if len(moves) == 0 || len(patch) == 0 {
+		return nil, patch, nil
+	}
+	out, err := c.run(shifting, work{Texts: texts(text, patch), File: pack(&document.Document{Findings: document.Findings{Moves: moves}})})
+	return out.Shifts, delta.Delta(out.Text), err
 }
 
 var looking = defineStep("looking", http.StatusConflict, func(w work) (outcome, error) {

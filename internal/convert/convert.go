@@ -137,6 +137,9 @@ func (f *Format) read(file []byte) (_ *document.Document, err error) {
 	}
 	d.Text = withSafeAddresses(d.Text, &d.Lost)
 	d.Tree = blocks.Read(d.Text)
+	if f != Delta && f != ProseMirror {
+		takeLabels(d)
+	}
 	for n := range d.Tree.All() {
 		if src := n.Attrs.String("src"); n.Type == "image" && !blocks.IsStoredImage(src) && f != Delta && f != ProseMirror {
 			d.Lost.Add("images that are not within the file were kept only as addresses")
@@ -182,6 +185,9 @@ func (f *Format) Render(d *document.Document) []byte {
 	if f != Delta {
 		d.Text, _ = blocks.WithoutDropped(d.Text)
 		d.Tree = blocks.Read(d.Text)
+		if d.Version != "" {
+			d.Tag = tagOf(d.Tree)
+		}
 		if f == Markdown || f == Text || f == Word {
 			for typ := range dropValues(d.Tree) {
 				d.Lost.Add(fmt.Sprintf("the values of %.40q marks were left out", typ))

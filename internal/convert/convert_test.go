@@ -407,18 +407,20 @@ func TestAnImportMakesEveryChangeOrSaysThatItCouldNot(t *testing.T) {
 			from, at := g.IntN(d.Len()), g.IntN(other.Len())
 			edited := slices.Concat(d.Slice(0, from), other.Slice(at, at+g.IntN(30)), d.Slice(from+g.IntN(30), d.Len()))
 			written := render(f, append(edited, delta.Op{Insert: "\nThe end."}))
-			after := imported(f, append(d, delta.Op{Insert: "\nThe end."}), written)
-			exported, file := must(f.Parse([]byte(render(f, after)))), must(f.Parse([]byte(written)))
+			before, file := append(d, delta.Op{Insert: "\nThe end."}), must(f.Parse([]byte(written)))
+			after := delta.Compose(before, must(f.Patch(before, nil, file)))
+			exported := must(f.Parse([]byte(render(f, after))))
 			if f == Word {
-				document.MatchNotes(exported.Tree, file.Tree)
+				document.MatchNotes(exported.Tree, file.Tree).Apply(exported.Tree)
 			}
 			got, want := withNotesInOrder(exported.Tree), withNotesInOrder(file.Tree)
 			if got == want {
 				continue
 			}
 			inexact++
+			renumbered := file.Lost[labelsKept] > 0
 			file.Lost = nil
-			if f.Check(after, nil, file); len(file.Lost) == 0 {
+			if f.Check(after, nil, file); len(file.Lost) == 0 && !renumbered {
 				t.Errorf("%s:\n%s", f.Name, difference(got, want))
 			}
 		}

@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -18,15 +19,18 @@ func TestLikeTablesAreToldApart(t *testing.T) {
 		wreck  = "Who|Stage|Fee/Anna|done|due/Boris|waiting|due/Carl|done|due"
 		rescue = "Who|Stage|Fee/Anna|editing|due/Boris|draft|due/Carl|done|due"
 	)
-	numbered := func(x, y, z string) string { return "#Table 1," + x + ",#Table 2," + y + ",#Table 3," + z + ",End." }
-	for name, r := range map[string]rework{
-		"the last is moved to the front": {numbered(storm, calm, wreck), numbered(wreck, storm, calm)},
-		"one is cut and one added":       {numbered(storm, calm, wreck), numbered(calm, wreck, rescue)},
-		"next month's is added":          {"#May,Who|Fee/Anna|due/Boris|@due,End.", "#May,Who|Fee/Anna|paid/Boris|@due,#June,Who|Fee/Anna|due/Boris|due,End."},
-	} {
-		if offline, merged, comment := r.outcomes(t); offline != "right" || merged == "wrong" || comment != "right" {
-			t.Errorf("%s: the offline edit is %s, the merge %s, the comment %s", name, offline, merged, comment)
+	numbered := func(tables ...string) (s string) {
+		for i, table := range tables {
+			s += fmt.Sprintf("#Table %d=%s,%s,", i+1, document.NewID(table), table)
 		}
+		return s + "End.=end"
+	}
+	expectLabelsTell(t, "right",
+		rework{numbered(storm, calm, wreck), numbered(wreck, storm, calm)},
+		rework{numbered(storm, calm, wreck), numbered(calm, wreck, rescue)})
+	next := rework{"#May,Who|Fee/Anna|due/Boris|@due,End.", "#May,Who|Fee/Anna|paid/Boris|@due,#June,Who|Fee/Anna|due/Boris|due,End."}
+	if offline, merged, comment := next.outcomes(t); offline != "right" || merged == "wrong" || comment != "right" {
+		t.Errorf("next month's is added: the offline edit is %s, the merge %s, the comment %s", offline, merged, comment)
 	}
 }
 
@@ -47,7 +51,7 @@ func renumberedWithAChangedCell() rework {
 		changed = "Who|Fee|Note/Anna|due|open/Boris|due|@open/Carl|paid|open/Dora|due|open/Emil|due|open"
 		added   = "Who|Fee|Note/Anna|due|open/Boris|due|open/Carl|paid|open/Dora|due|open/Emil|paid|open"
 	)
-	return rework{"#Table 1," + old, "#Table 1," + added + ",#Table 2," + changed}
+	return rework{"#Table 1=old," + old, "#Table 1=new," + added + ",#Table 2=old," + changed}
 }
 
 func TestARenumberedTableWithAChangedCellIsToldFromANewOne(t *testing.T) {
@@ -57,10 +61,7 @@ func TestARenumberedTableWithAChangedCellIsToldFromANewOne(t *testing.T) {
 }
 
 func TestAnOfflineEditAndACommentFollowARenumberedTable(t *testing.T) {
-	knownbug.Open(t, "UH3", "the offline edit is wrong")
-	if offline, merged, comment := renumberedWithAChangedCell().outcomes(t); offline != "right" || merged == "wrong" || comment != "right" {
-		t.Errorf("the offline edit is %s, the merge %s, the comment %s", offline, merged, comment)
-	}
+	expectLabelsTell(t, "right", renumberedWithAChangedCell())
 }
 
 func TestNextWeeksTableDoesNotTakeThisWeeksEdits(t *testing.T) {
@@ -103,8 +104,8 @@ func TestAMergeIsRefusedOnlyIfALikeTableLeavesADoubt(t *testing.T) {
 		{"#Table 1,<other>,#Table 2,<old>", "#Table 1,<changed>", "refused"},
 		{"#Table 1: May,<old>", "#Table 1: June,<copied>,#Table 2: May,<changed>", "refused"},
 		{"#Table 1: May,<old>", "#Table 1: April,<other>,#Table 2: May,<changed>", "right"},
-		{"#Table 1,<old>", "#Table 1,<changed>,#Table 2,<other>", "right"},
-		{"#Table 1,<old>", "#Table 1,<old>,#Table 2,<other>", "right"},
+		{"#Table 1,<old>", "#Table 1,<changed>,#Table 2,<other>", "refused"},
+		{"#Table 1,<old>", "#Table 1,<old>,#Table 2,<other>", "refused"},
 		{"#Table 1,<old>,#Table 2,<copied>", "#Table 1,<changed>,#Table 2,<copied>", "right"},
 		{"#May 2026,<old>", "#April 2026,<other>,#May 2026,<changed>", "right"},
 	} {
@@ -116,66 +117,72 @@ func TestAMergeIsRefusedOnlyIfALikeTableLeavesADoubt(t *testing.T) {
 }
 
 func TestACopyInATablesPlaceIsToldFromTheTable(t *testing.T) {
-	knownbug.Open(t, "UH3", "the offline edit is wrong")
-	const base = "#Table 1,Who|Fee/Anna|due/Boris|@due"
-	expectBothReadings(t,
-		rework{base, "#Table 1,Who|Fee/Anna|due/Boris|@due,#Table 2,Who|Fee/Anna|paid/Boris|due"},
-		rework{base, "#Table 1,Who|Fee/Anna|due/Boris|due,#Table 2,Who|Fee/Anna|paid/Boris|@due"})
+	const base = "#Table 1=old,Who|Fee/Anna|due/Boris|@due"
+	expectLabelsTell(t, "right",
+		rework{base, "#Table 1=old,Who|Fee/Anna|due/Boris|@due,#Table 2=new,Who|Fee/Anna|paid/Boris|due"},
+		rework{base, "#Table 1=new,Who|Fee/Anna|due/Boris|due,#Table 2=old,Who|Fee/Anna|paid/Boris|@due"})
 }
 
 func TestAnOfflineEditStaysInItsTableWhenALikeOneIsAdded(t *testing.T) {
-	knownbug.Open(t, "UH2", "the offline edit is wrong")
-	const base = "#Fees,See below.,Who|Fee/Anna|due/Boris|@due,End."
-	expectBothReadings(t,
-		rework{base, "#Fees,See below.,Who|Fee/Anna|paid/Boris|@due,#More,Who|Fee/Anna|due/Boris|due,End."},
-		rework{base, "#Fees,See below.,Who|Fee/Anna|paid/Boris|due,#More,Who|Fee/Anna|due/Boris|@due,End."})
+	const base = "#Fees,See below.,Who=old|Fee/Anna|due/Boris|@due,End.=end"
+	expectLabelsTell(t, "right",
+		rework{base, "#Fees,See below.,Who=old|Fee/Anna|paid/Boris|@due,#More=new,Who|Fee/Anna|due/Boris|due,End.=end"},
+		rework{base, "#Fees,See below.,Who=new|Fee/Anna|paid/Boris|due,#More,Who=old|Fee/Anna|due/Boris|@due,End.=end"})
 }
 
+// expectOfflineEditsFollow takes revisions whose text shows what has moved, so that they need no labels.
 func expectOfflineEditsFollow(t *testing.T, reworks ...rework) {
 	for _, r := range reworks {
-		if offline, _, _ := r.outcomes(t); offline != "right" {
-			t.Errorf("%s: the offline edit is %s", r.file, offline)
+		for _, f := range []*Format{Markdown, HTML, Word, ProseMirror} {
+			if offline, _, _ := r.outcomesIn(t, f, false); offline != "right" {
+				t.Errorf("%s, %s: the offline edit is %s", f.Name, r.file, offline)
+			}
 		}
 	}
 }
 
 func TestAnOfflineEditFollowsWhatAFileHasMoved(t *testing.T) {
-	knownbug.Open(t, "TL2", "the offline edit is wrong")
 	expectOfflineEditsFollow(t,
 		rework{"Anna|@paid/Boris|due/Carl|held", "Boris|due/Carl|held/Anna|@paid"},
 		rework{"Fee|Who|Stage/@paid|Anna|draft", "Who|Stage|Fee/Anna|draft|@paid"})
+	expectLabelsTell(t, "refused", rework{"1=a|@paid/2=b|due/3=c|held", "1=b|due/2=c|held/3=a|@paid"})
 }
 
 func TestAnOfflineEditFollowsAMovedSection(t *testing.T) {
-	knownbug.Open(t, "TL1", "the offline edit is wrong")
 	expectOfflineEditsFollow(t,
 		rework{"#Calm,All @quiet.,#Storm,The wind rose in the night.", "#Storm,The wind rose in the night.,#Calm,All @quiet."})
 }
 
 func TestAnOfflineEditFollowsARenumberedChapter(t *testing.T) {
-	knownbug.Open(t, "TS5", "the offline edit is wrong")
-	expectOfflineEditsFollow(t,
-		rework{"#One,To @come.,The storm.,#Two,To come.,The calm.", "#One,To come.,New one.,#Two,To @come.,The storm.,#Three,To come.,The calm."})
+	expectLabelsTell(t, "right", rework{
+		"#One=old,To @come.,The storm.,#Two,To come.,The calm.",
+		"#One=new,To come.,New one.,#Two=old,To @come.,The storm.,#Three,To come.,The calm.",
+	})
 }
 
 func TestAnOfflineEditFollowsASwappedFootnote(t *testing.T) {
-	knownbug.Open(t, "TT1", "Priscuszz")
 	base := parse(t, Markdown, "Rome fell.[^1] Huns came.[^2]\n\n[^1]: Gibbon.\n\n[^2]: Priscus.\n")
-	file := must(Markdown.Parse([]byte("Rome fell.[^1] Huns came.[^2]\n\n[^1]: Priscus.\n\n[^2]: Gibbon.\n")))
-	before, _, _ := strings.Cut(base.Text(), "bon.")
-	typed := delta.Delta{{Retain: len([]rune(before))}, {Insert: "zz"}}
-	got := delta.Compose(delta.Compose(base, typed), delta.Transform(typed, must(Markdown.Patch(base, nil, file)), true))
-	if !strings.Contains(got.Text(), "Gibzzbon.") {
-		t.Errorf("footnotes: %q", got.Text())
+	swapped := parse(t, Markdown, "Rome fell.[^1] Huns came.[^2]\n\n[^1]: Priscus.\n\n[^2]: Gibbon.\n")
+	at := len([]rune(strings.Split(base.Text(), "bon.")[0]))
+	for _, f := range []*Format{Word, HTML} {
+		file := must(f.Parse(editedExport(f, base, swapped, []int{0, 2, 1})))
+		places, got := follow(base, must(f.Patch(base, nil, file)), file.Moves)
+		got = delta.Compose(got, delta.Delta{{Retain: places[at]}, {Insert: "zz"}})
+		if withNotesInPlace(got) != "Rome fell.(Priscus.) Huns came.(Gibzzbon.)2" || len(file.Doubts) > 0 {
+			t.Errorf("%s: it reads %q, and doubts %v", f.Name, withNotesInPlace(got), file.Doubts)
+		}
+	}
+	file := must(Markdown.Parse([]byte(render(Markdown, swapped))))
+	if must(Markdown.Patch(base, nil, file)); len(file.Doubts) == 0 {
+		t.Error("without labels, nothing is listed")
 	}
 }
 
 func TestANumberedTableThatNowReadsAsAnotherDidIsToldFromOneRenumbered(t *testing.T) {
-	knownbug.Open(t, "UA2", "the offline edit is wrong")
-	const base = "#Week 1,Who|Fee/Anna|paid/Boris|@due,#Week 2,Who|Fee/Anna|due/Boris|due"
-	expectBothReadings(t,
-		rework{base, "#Week 1,Who|Fee/Anna|closed/Boris|@due,#Week 2,Who|Fee/Anna|paid/Boris|due"},
-		rework{base, "#Week 1,Who|Fee/Anna|closed/Boris|due,#Week 2,Who|Fee/Anna|paid/Boris|@due"})
+	const base = "#Week 1=a,Who|Fee/Anna|paid/Boris|@due,#Week 2=b,Who|Fee/Anna|due/Boris|due"
+	expectLabelsTell(t, "right",
+		rework{base, "#Week 1=a,Who|Fee/Anna|closed/Boris|@due,#Week 2=b,Who|Fee/Anna|paid/Boris|due"},
+		rework{base, "#Week 1=new,Who|Fee/Anna|closed/Boris|due,#Week 2=a,Who|Fee/Anna|paid/Boris|@due"})
 }
 
 func TestRepeatingAnImportThatPickedOtherIDsChangesNothing(t *testing.T) {

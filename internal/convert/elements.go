@@ -20,6 +20,7 @@ const (
 	dataAttrs     = "data-stet-attrs"     // attributes, as a JSON object
 	dataMarks     = "data-stet-marks"     // marks, as a JSON array
 	dataContent   = "data-stet-content"   // an inline node's children, as a JSON array
+	dataLabel     = "data-stet-label"     // which block it is; see labels.go
 	dataReference = "data-footnote-id"    // on a footnote's reference
 	dataNote      = "data-footnote-text"  // on the footnote, with the same value
 )

@@ -278,7 +278,7 @@ func (g *drafter) importDraft(f *Format, base, mine, current delta.Delta) (resul
 	body := delta.Compose(base, patch)
 	f.Check(body, g.threads, file)
 	if !current.Equal(base) {
-		patch, err = MergeListing(base, body, current, &file.Lost)
+		patch, err = MergeFile(base, body, current, file)
 	}
 	return delta.Compose(current, patch), file.Lost, err
 }

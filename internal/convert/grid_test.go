@@ -174,15 +174,15 @@ func checkGrids(t *testing.T, asTable bool, rounds int) {
 }
 
 // edit returns the patch that imports a tree in a format, or that EditTree makes of it if the format is nil.
-func edit(f *Format, base delta.Delta, tree *blocks.Node) (delta.Delta, document.Losses) {
+func edit(f *Format, base delta.Delta, tree *blocks.Node) (delta.Delta, *document.Document) {
 	if f == nil {
-		return must(blocks.Diff(base, tree)), nil
+		return must(blocks.Diff(base, tree)), new(document.Document)
 	}
 	file := must(f.Parse(f.Render(&document.Document{Text: must(blocks.Write(tree))})))
 	if f == Delta { // whose author keeps the ids
 		file.Text = delta.Compose(base, must(blocks.Diff(base, tree)))
 	}
-	return must(f.Patch(base, nil, file)), file.Lost
+	return must(f.Patch(base, nil, file)), file
 }
 
 func someFormat(m *gridMaker) *Format {
@@ -282,11 +282,11 @@ func checkComment(seed uint64, asTable bool) (outcome string, _ error) {
 	mine, did := m.revise(g, asTable, "add", "delete", "move")
 	p := m.place(g)
 	base := must(blocks.Write(g.tree(asTable, p)))
-	patch, lost := edit(Markdown, base, mine.tree(asTable, place{}))
+	patch, file := edit(Markdown, base, mine.tree(asTable, place{}))
 	if err := mismatch(base, did, delta.Compose(base, patch), mine.tree(asTable, p)); err != nil {
 		return "comment misplaced", err
-	} else if len(lost) > 0 && mine.has(p) {
-		return "comment listed needlessly", fmt.Errorf("%q: %q", did, lost.Lines())
+	} else if len(file.Lost) > 0 && mine.has(p) {
+		return "comment listed needlessly", fmt.Errorf("%q: %q", did, file.Lost.Lines())
 	}
 	return "comment in place", nil
 }
@@ -351,20 +351,20 @@ func TestMergingBlocksThatReadTheSame(t *testing.T) {
 		{"Ann|due/Ben|due", "Anne|due/Ben|due", "Ann|paid/Ben|due", "Anne|paid/Ben|due"},
 		{"Ann|due/Ben|due", "Abe|due/Anne|due/Ben|due", "Ann|paid/Ben|due", conflict},
 		{"Ann|due/Ben|due", "Ben|due/Cy|due", "Ann|due/Ben|paid", "Ben|paid/Cy|due"},
-		{"|/|", "|/|/|", "|/|x", "|/|x/|"},
+		{"|/|", "|/|/|", "|/|x", conflict},
 		{"A2>Week/B|Mon|Tue/C|no|no", "A2>Week|Note/B|Mon|Tue|/C|no|no|no", "A2>Week/B|Mon|Tue/C|no|yes", "A2>Week|Note/B|Mon|Tue|/C|no|yes|no"},
 		{"A|Mon2vB|no/no", "A|Sun|Mon2vB|no|no/no|no", "A|Mon2vB|no/yes", "A|Sun|Mon2vB|no|no/no|yes"},
-		{"# Ann,To do.,# Ben,To do.", "# Ben,To do.,# Cy,To do.", "# Ann,To do.,# Ben,All do.", conflict},
+		{"# Ann,To do.,# Ben,To do.", "# Ben,To do.,# Cy,To do.", "# Ann,To do.,# Ben,All do.", "# Ben,All do.,# Cy,To do."},
 		{"# A,To do.,# B,To do.,# C,To do.,# D,To do.", "# A,To do.,# B,To do.,# D,To do.,# C,To do.", "# A,All do.,# B,To do.,# C,To do.,# D,To do.", "# A,All do.,# B,To do.,# D,To do.,# C,To do."},
 		{"Ann,To do.,Ben,To do.,End.", "Ben,To do.,Ann,To do.,End.", "Ann,All do.,Ben,To do.,End.", conflict},
 		{"Ann,To do.,Ben,To do.,End.", "Ben,To do.,Ann,To do.,End.", "Ann,To do.,Ben,All do.,End.", conflict},
 		{"To do.,By Ann,To do.,By Ben,To do.,By Cy", "To do.,By Ben,To do.,By Ann,To do.,By Cy", "To do.,By Ann,All do.,By Ben,To do.,By Cy", conflict},
 	} {
 		base := text(c.base)
-		mine, _ := edit(HTML, base, blocks.Read(text(c.mine)))
+		mine, file := edit(HTML, base, blocks.Read(text(c.mine)))
 		theirs, _ := edit(nil, base, blocks.Read(text(c.current)))
 		current := delta.Compose(base, theirs)
-		patch, err := Merge(base, delta.Compose(base, mine), current)
+		patch, err := MergeFile(base, delta.Compose(base, mine), current, file)
 		if got := delta.Compose(current, patch); (err != nil) != (c.want == conflict) || err == nil && treeOf(got) != treeOf(text(c.want)) {
 			t.Errorf("%+v: got %q, %v", c, linesOf(blocks.Read(got)), err)
 		}

@@ -230,11 +230,11 @@ func TestWhatAFileLacksFollowsItsWordsOrIsListed(t *testing.T) {
 }
 
 func TestAMergeListsAFormatThatIsMadeInPart(t *testing.T) {
-	var lost document.Losses
+	var file document.Document
 	current := parse(t, Markdown, "The very young man slept.")
-	patch := must(MergeListing(parse(t, Markdown, "The very old man slept."), parse(t, Markdown, "The *very old man* slept."), current, &lost))
-	if got := delta.Compose(current, patch); len(lost) != 1 || got.Text() != current.Text() || got.Equal(current) {
-		t.Errorf("got %v, and lost %v", got, lost)
+	patch := must(MergeFile(parse(t, Markdown, "The very old man slept."), parse(t, Markdown, "The *very old man* slept."), current, &file))
+	if got := delta.Compose(current, patch); len(file.Lost) != 1 || got.Text() != current.Text() || got.Equal(current) {
+		t.Errorf("got %v, and lost %v", got, file.Lost)
 	}
 }
 
@@ -360,11 +360,11 @@ func TestDeletingAParagraphThatWasMovedBesideAnEarlierFilesChangeIsAConflict(t *
 	const added, end = "New words were put in.\n\n", "So ends it all."
 	text := func(s string) delta.Delta { return parse(t, Markdown, s) }
 	base, earlier := text(libel+calm+wind+end), text(libel+calm+wind+added+end)
-	var lost document.Losses
+	var file document.Document
 	current := text(calm + wind + added + libel + end)
-	patch, err := MergeListing(base, text(calm+wind+added+end), current, &lost, earlier)
+	patch, err := MergeFile(base, text(calm+wind+added+end), current, &file, earlier)
 	if !errors.As(err, new(*Conflict)) {
-		t.Errorf("it reads %q, and lists %q; %v", delta.Compose(current, patch).Text(), lost.Lines(), err)
+		t.Errorf("it reads %q, and lists %q; %v", delta.Compose(current, patch).Text(), file.Lost.Lines(), err)
 	}
 }
 
@@ -373,14 +373,14 @@ func TestAMoveThatAnEarlierFileMadeStillCounts(t *testing.T) {
 	text := func(s string) delta.Delta { return parse(t, Markdown, s) }
 	base, earlier := text(moved+calm+wind+"The end of it all."), text(calm+moved+wind+"The end of it all.")
 	for _, mine := range []string{calm + wind + moved, calm + wind} {
-		patch, err := MergeListing(base, text(mine+"The end of it all."), earlier, new(document.Losses), earlier)
+		patch, err := MergeFile(base, text(mine+"The end of it all."), earlier, new(document.Document), earlier)
 		if !errors.As(err, new(*Conflict)) {
 			t.Errorf("%q: got %v, %v", mine, patch, err)
 		}
 	}
 	for _, since := range []string{moved, "A libel is here, she said.\n\n", ""} {
 		current := text(calm + since + wind + "The end of it all.")
-		patch, err := MergeListing(base, text(calm+moved+wind+"The close of it all."), current, new(document.Losses), earlier)
+		patch, err := MergeFile(base, text(calm+moved+wind+"The close of it all."), current, new(document.Document), earlier)
 		if got := delta.Compose(current, patch); err != nil || !got.Equal(text(calm+since+wind+"The close of it all.")) {
 			t.Errorf("%q: got %v, %v", since, got, err)
 		}

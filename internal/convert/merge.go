@@ -37,26 +37,29 @@ func (c *Conflict) Error() string { return fmt.Sprintf("both have changed the te
 // A move is a deletion and an insertion, so moving a passage conflicts with any other change to it. A table's rows and columns
 // move likewise.
 func Merge(base, mine, current delta.Delta) (delta.Delta, error) {
-	return MergeListing(base, mine, current, new(document.Losses))
+	return MergeFile(base, mine, current, new(document.Document))
 }
 
-// MergeListing is Merge, and also lists the changes of mine that were not made, or only in part.
+// MergeFile is Merge for the text that a file stands for, after its Patch to the base has found which block is which. It
+// lists the changes that were not made, or only in part, and sets the file's Moves.
 //
 // The earlier texts were made from the same base, and have been merged already. A change that one of them has is not made
 // again, since the current text lacks it only if somebody has taken it back.
-func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlier ...delta.Delta) (delta.Delta, error) {
+func MergeFile(base, mine, current delta.Delta, file *document.Document, earlier ...delta.Delta) (delta.Delta, error) {
 	// Nobody sees the words that a verdict hides, and an editor may delete them at any time. So only what shows is merged.
 	verdicts := verdictsIn(base)
 	base, _ = blocks.WithoutDropped(base)
 	mine = withoutVerdicts(mine, verdicts)
 	current, putBack := blocks.WithoutDropped(current)
-	m := merger{base: []rune(base.Text()), ends: textdiff.EndsIn(base), lost: lost}
-	mine = withOwnNotes(base, mine, current)
-	if err := checkNotes(base, mine, current); err != nil {
-		return nil, err
+	m := merger{base: []rune(base.Text()), ends: textdiff.EndsIn(base), lost: &file.Lost}
+	mine = document.WithOwnNotes(base, mine, current)
+	if file.Moves = nil; mine.Equal(current) && len(earlier) == 0 {
+		return nil, nil
 	}
-	my, their := textdiff.Diff(base, mine), textdiff.Diff(base, current)
-	myChanges, theirChanges := changesIn(my.Patch, true), changesIn(their.Patch, false)
+	my, their := file.Outline.Between(base, mine), textdiff.Diff(base, current)
+	myChanges, theirChanges := m.changesIn(my.Patch, true), m.changesIn(their.Patch, false)
+	markMoves(myChanges, my.Moves)
+	markMoves(theirChanges, their.Moves)
 	old := map[*change]bool{}
 	for _, text := range earlier {
 		maps.Copy(old, m.madeBy(myChanges, blocks.DiffTexts(base, withoutVerdicts(text, verdicts))))
@@ -65,7 +68,7 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlie
 		stillThere := m.madeBy(myChanges, their.Patch)
 		for _, c := range myChanges {
 			if old[c] && !stillThere[c] {
-				lost.Add(fmt.Sprintf("a change near %q was imported before, and has been changed since", excerpt(m.base, c.From)))
+				m.lost.Add(fmt.Sprintf("a change near %q was imported before, and has been changed since", excerpt(m.base, c.From)))
 			}
 		}
 	}
@@ -80,14 +83,14 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlie
 		}
 	}
 	for _, err := range []error{
-		m.checkDoubts(my.Doubtful, myChanges, theirChanges), m.checkDoubts(their.Doubtful, theirChanges, myChanges),
+		m.checkDoubts(my.Doubtful, their.Doubtful, myChanges, theirChanges),
 		m.checkColumns(myChanges, theirChanges), m.checkColumns(theirChanges, myChanges),
 	} {
 		if err != nil {
 			return nil, err
 		}
 	}
-	moves := slices.Concat(my.Moves, their.Moves)
+	moves := slices.Concat(passagesOf(my.Moves, mine), passagesOf(their.Moves, current))
 	if err := m.checkMoves(slices.Concat(myChanges, theirChanges), moves); err != nil {
 		return nil, err
 	}
@@ -102,13 +105,36 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlie
 	if err := m.checkMoves(all, moves); err != nil {
 		return nil, err
 	}
-	var steps []textdiff.Step
-	for _, c := range myChanges {
-		if !c.shared {
-			steps = append(steps, c.Step)
+	made := map[int]bool{}
+	for _, c := range all {
+		if c.mine && c.shared || old[c] {
+			made[c.order] = true
 		}
 	}
-	return delta.Transform(putBack, delta.Transform(their.Patch, textdiff.PatchOf(steps), true), false), nil
+	merged := m.after(my, made, their.Patch)
+	merged = merged.Rebase(putBack, func(patch delta.Delta) delta.Delta { return delta.Transform(putBack, patch, false) })
+	file.Moves = merged.Moves
+	return merged.Patch, nil
+}
+
+// after returns those of my changes that are not made yet, as one to their text. Where one side adds words to the end of
+// a block and the other adds blocks after it, the words come first.
+func (m merger) after(my textdiff.Change, made map[int]bool, theirs delta.Delta) textdiff.Change {
+	return my.Rebase(theirs, func(patch delta.Delta) delta.Delta {
+		var inline, others []textdiff.Step
+		for i, s := range textdiff.StepsByBlock(m.base, patch) {
+			if made[i] {
+				continue
+			} else if s.Whole || s.Format != nil {
+				others = append(others, s)
+			} else {
+				inline = append(inline, s)
+			}
+		}
+		first := textdiff.PatchOf(inline)
+		second := delta.Transform(first, textdiff.PatchOf(others), true)
+		return delta.Compose(delta.Transform(theirs, first, false), delta.Transform(delta.Transform(first, theirs, true), second, true))
+	})
 }
 
 // verdictsIn returns the marks Dropped that a text has.
@@ -138,15 +164,24 @@ type change struct {
 	textdiff.Step
 	mine   bool
 	shared bool // the other side has made it too
+	moves  bool // it takes away blocks that its side puts elsewhere
+	order  int  // among its side's
 
 	reachFrom, reachTo int // see merger.reach
 }
 
-func changesIn(patch delta.Delta, mine bool) (changes []*change) {
-	for _, s := range textdiff.Steps(patch) {
-		changes = append(changes, &change{Step: s, mine: mine})
+func (m merger) changesIn(patch delta.Delta, mine bool) (changes []*change) {
+	for _, s := range textdiff.StepsByBlock(m.base, patch) {
+		changes = append(changes, &change{Step: s, mine: mine, order: len(changes)})
 	}
 	return changes
+}
+
+func markMoves(changes []*change, moves []textdiff.Move) {
+	for _, c := range changes {
+		i := sort.Search(len(moves), func(i int) bool { return moves[i].From.Start >= c.From })
+		c.moves = i < len(moves) && moves[i].From.Start < c.To
+	}
 }
 
 type merger struct {
@@ -166,7 +201,7 @@ func excerpt(text []rune, at int) string {
 
 // madeBy returns those of my changes that another patch to the base makes too.
 func (m merger) madeBy(mine []*change, patch delta.Delta) map[*change]bool {
-	others := changesIn(patch, false)
+	others := m.changesIn(patch, false)
 	for _, group := range m.touching(slices.Concat(mine, others)) {
 		m.settle(group) // which leaves a conflict unshared
 	}
@@ -221,9 +256,23 @@ func (m merger) checkFormats(mine, theirs []*change) error {
 	return nil
 }
 
+// A movedPassage is a block of the base, and its text where it has arrived.
+type movedPassage struct {
+	from textdiff.Span
+	text string
+}
+
+func passagesOf(moves []textdiff.Move, text delta.Delta) (passages []movedPassage) {
+	chars := []rune(text.Text())
+	for _, m := range moves {
+		passages = append(passages, movedPassage{m.From, string(chars[m.To.Start:m.To.End])})
+	}
+	return passages
+}
+
 // checkMoves refuses if both have deleted a passage, and only one has put it somewhere else, or each elsewhere.
 // Merging that would bring back what was deleted, or have it twice.
-func (m merger) checkMoves(changes []*change, moves []textdiff.Move) error {
+func (m merger) checkMoves(changes []*change, moves []movedPassage) error {
 	const longest = 4 // words that are enough to know a passage by
 	deletedAt := map[string]int{}
 	watch := func(passage string, at int) {
@@ -244,8 +293,8 @@ func (m merger) checkMoves(changes []*change, moves []textdiff.Move) error {
 		}
 	}
 	for _, move := range moves {
-		if slices.Contains(byBoth[move.From.Start:move.From.End], true) {
-			watch(move.To.Text.Text(), move.From.Start) // it may have changed on the way
+		if slices.Contains(byBoth[move.from.Start:move.from.End], true) {
+			watch(move.text, move.from.Start) // it may have changed on the way
 		}
 	}
 	for _, c := range changes {
@@ -264,20 +313,20 @@ func (m merger) checkMoves(changes []*change, moves []textdiff.Move) error {
 	return nil
 }
 
-// checkDoubts refuses the other side's change in a row or block, if one side's changes leave it open which that has become.
-func (m merger) checkDoubts(doubtful []textdiff.Doubt, one, other []*change) error {
-	// changed reports whether a change that only one side has made reaches from, and starts at to or before.
-	changed := func(changes []*change, from, to int) bool {
-		for i := sort.Search(len(changes), func(i int) bool { return changes[i].To >= from }); i < len(changes) && changes[i].From <= to; i++ {
-			if !changes[i].shared {
-				return true
-			}
-		}
-		return false
+// checkDoubts refuses one side's change in a row or block, if the other side leaves it in doubt which that has become. Even a
+// change that both seem to have made may be in two blocks. A file that brings nothing new is never refused.
+func (m merger) checkDoubts(myDoubts, theirDoubts []textdiff.Span, mine, theirs []*change) error {
+	isOwn := func(c *change) bool { return !c.shared }
+	if !slices.ContainsFunc(mine, isOwn) {
+		return nil
 	}
-	for _, b := range doubtful {
-		if changed(other, b.Start+1, b.End) && changed(one, b.Cause.Start, b.Cause.End) {
-			return m.conflict(b.Start)
+	for side, doubts := range [][]textdiff.Span{myDoubts, theirDoubts} {
+		others := [][]*change{theirs, mine}[side]
+		for _, b := range doubts {
+			i := sort.Search(len(others), func(i int) bool { return others[i].To > b.Start })
+			if i < len(others) && (others[i].From < b.End || others[i].From == b.End && others[i].To == b.End) {
+				return m.conflict(b.Start)
+			}
 		}
 	}
 	return nil
@@ -372,7 +421,7 @@ func (m merger) touching(changes []*change) (groups [][]*change) {
 	return groups
 }
 
-// settle accepts a group if only one side has a part in it, or if both sides come to the same result.
+// settle accepts a group if only one side has a part in it, if both come to the same result, or if they do not collide.
 func (m merger) settle(group []*change) error {
 	var mine, theirs []*change
 	from, to := group[0].reachFrom, 0
@@ -387,18 +436,54 @@ func (m merger) settle(group []*change) error {
 	if len(mine) == 0 || len(theirs) == 0 {
 		return nil
 	}
-	if !covers(m.result(from, to, theirs), m.result(from, to, mine)) {
-		return m.conflict(mine[0].From)
+	deletesCells := slices.ContainsFunc(group, func(c *change) bool { return len(m.endsIn(c)) > 0 }) // which may read like others
+	if !deletesCells && covers(m.result(from, to, theirs), m.result(from, to, mine)) {
+		for _, c := range group {
+			c.shared = true
+		}
+		return nil
 	}
-	for _, c := range group {
+	const mostPairs = 1 << 16
+	var same []*change
+	for _, my := range mine {
+		for _, their := range theirs {
+			if my.From == their.From && my.To == their.To && covers(their.Insert, my.Insert) {
+				same = append(same, my, their)
+			} else if len(mine)*len(theirs) > mostPairs || m.collide(my, their) || m.collide(their, my) {
+				return m.conflict(my.From)
+			}
+		}
+	}
+	for _, c := range same {
 		c.shared = true
 	}
 	return nil
 }
 
+// collide reports whether one change is in another's way. Adding or deleting whole blocks is in the way of nothing beside them.
+func (m merger) collide(a, b *change) bool {
+	touch := a.reachFrom <= b.reachTo && b.reachFrom <= a.reachTo
+	switch deletes := a.From < a.To; {
+	case !a.Whole:
+		return !b.Whole && touch
+	case deletes && !b.Whole:
+		return b.To > a.From && b.From <= a.To
+	case !b.Whole: // which may join the blocks on either side, or be another way to add the same
+		return b.From <= a.From && a.From < b.To || touch && strings.Contains(b.Insert.Text(), blocks.Marker)
+	case !deletes:
+		return b.From == b.To && (a.From == b.From || touch && a.Insert.Text() == b.Insert.Text())
+	case b.From < b.To: // moving either of two neighbours may be the same exchange
+		return max(a.From, b.From) < min(a.To, b.To) || a.moves && b.moves && a.To == b.From
+	}
+	// A first row cannot be added to a table that is deleted.
+	added, gone := textdiff.EndsIn(b.Insert), m.endsIn(a)
+	tableGoes := len(added) > 0 && len(gone) > 0 && added[0].Table == gone[0].Table && gone[len(gone)-1].At+1 < a.To
+	return a.From < b.From && b.From < a.To || a.From == b.From && tableGoes
+}
+
 // result returns a part of the base after one side's replacements. Only the new text has its format.
 func (m merger) result(from, to int, changes []*change) delta.Delta {
-	slices.SortFunc(changes, func(a, b *change) int { return cmp.Compare(a.From, b.From) })
+	slices.SortFunc(changes, func(a, b *change) int { return cmp.Compare(a.order, b.order) })
 	var out delta.Builder
 	for _, c := range changes {
 		out.Insert(string(m.base[from:c.From]), nil)

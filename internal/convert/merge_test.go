@@ -40,6 +40,13 @@ func TestMerging(t *testing.T) {
 	}
 }
 
+func TestAFormatThatBothHaveMadeIsNotMadeAgain(t *testing.T) {
+	base, mine := parse(t, Markdown, "The old man slept."), parse(t, Markdown, "The *old* man slept.")
+	if patch := must(Merge(base, mine, parse(t, Markdown, "The *old* man woke."))); len(patch) > 0 {
+		t.Errorf("got %v", patch)
+	}
+}
+
 // Each side's new words are unique, among old words that repeat a lot.
 func TestAMergeKeepsBothSidesWordsOnceEvenIfRepeated(t *testing.T) {
 	r := rand.New(rand.NewPCG(3, 3))

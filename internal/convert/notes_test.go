@@ -11,6 +11,7 @@ import (
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/textdiff"
 )
 
 // A claim is a sentence, which may have a footnote and may end its paragraph.
@@ -83,7 +84,11 @@ func TestAChangeToOneOfManyEqualNotesStaysWithItsSentence(t *testing.T) {
 		}
 		claims[theirs].note = "See Ibid."
 		results := map[string]delta.Delta{"offline": delta.Transform(typed, patch, true)}
-		if merged, err := Merge(base, delta.Compose(base, patch), current); err == nil {
+		if slices.ContainsFunc(file.Outline.Doubtful, func(s textdiff.Span) bool { return s.Start <= typed[0].Retain && typed[0].Retain < s.End }) {
+			outcomes["listed"]++
+			clear(results)
+		}
+		if merged, err := MergeFile(base, delta.Compose(base, patch), current, file); err == nil {
 			results["merged"] = merged
 		}
 		for how, patch := range results {
@@ -93,7 +98,7 @@ func TestAChangeToOneOfManyEqualNotesStaysWithItsSentence(t *testing.T) {
 			}
 		}
 	}
-	if t.Log(outcomes); outcomes["merged"] < outcomes["offline"]/2 {
+	if t.Log(outcomes); outcomes["merged"] < outcomes["offline"]/2 || outcomes["listed"] > outcomes["offline"]/5 {
 		t.Error("too few were merged")
 	}
 }
@@ -128,7 +133,7 @@ func TestANoteWhoseWordsGoToAnotherKeepsItsEditOrIsRefused(t *testing.T) {
 			if !strings.Contains(offline, c.want) && (f != Word || !c.needsLabels) {
 				t.Errorf("%s, %q: an offline edit gives %q", f.Name, c.body, offline)
 			}
-			if merged, err := Merge(base, mine, current); err != nil && c.merges {
+			if merged, err := MergeFile(base, mine, current, file); err != nil && c.merges {
 				t.Errorf("%s, %q: %v", f.Name, c.body, err)
 			} else if got := withNotesInPlace(delta.Compose(current, merged)); err == nil && !strings.Contains(got, c.want) {
 				t.Errorf("%s, %q: a merge gives %q", f.Name, c.body, got)

@@ -21,8 +21,11 @@ import (
 //
 //	current ◀──unsaid── repaired ◀──unsaid── exported ──change──▶ file
 func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *document.Document) (delta.Delta, error) {
+	file.Findings = document.Findings{}
 	if f == Delta {
-		return blocks.DiffTexts(withSafeAddresses(current, new(document.Losses)), file.Text), nil
+		change := textdiff.Diff(withSafeAddresses(current, new(document.Losses)), file.Text)
+		file.Moves, file.Doubts = change.Moves, doubtsIn(current, change)
+		return change.Patch, nil
 	}
 	current, restore := blocks.WithoutDropped(current)
 	c, err := f.compare(current, threads, file, false)
@@ -32,6 +35,7 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	if err != nil {
 		return nil, err
 	}
+	file.NextLabels = c.nextLabels
 	noteKept := func(anchored map[string]bool) {
 		for id := range file.DeletedUnseen(threads) {
 			if anchored[id] {
@@ -46,9 +50,9 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	if c.empties {
 		return delta.Transform(restore, delta.Delta{{Delete: current.Len()}}, false), nil
 	}
-	patch, stranded := c.change.Carry(c.repaired)
+	change, stranded := c.change.Carry(c.repaired)
 	noteStranded(&file.Lost, c.exported, stranded)
-	after := delta.Compose(c.repaired, patch)
+	after := delta.Compose(c.repaired, change.Patch)
 	shown, kept := document.CommentsIn(c.exported), document.CommentsIn(after)
 	noteKept(kept)
 	for id := range document.CommentsIn(c.repaired) {
@@ -56,12 +60,30 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 			file.Lost.Add("comments that the file does not show have lost their text")
 		}
 	}
-	patch, stranded = blocks.Rewrite(current, c.repaired, after)
+	change, stranded = blocks.RewriteChange(current, c.repaired, after, change)
 	noteStranded(&file.Lost, c.repaired, stranded)
 	if file.SaysLevels {
-		patch = withLevels(current, patch)
+		change.Patch = withLevels(current, change.Patch)
 	}
-	return delta.Transform(restore, patch, false), nil
+	file.Outline, file.Doubts = change.Outline(), doubtsIn(c.exported, c.change)
+	change = change.Rebase(restore, func(patch delta.Delta) delta.Delta { return delta.Transform(restore, patch, false) })
+	file.Moves = change.Moves
+	return change.Patch, nil
+}
+
+// doubtsIn says where a change to a text is in doubt, once for each stretch.
+func doubtsIn(text delta.Delta, change textdiff.Change) (doubts document.Losses) {
+	if len(change.Doubtful) == 0 {
+		return nil
+	}
+	chars, end := []rune(text.Text()), -2
+	for _, s := range slices.SortedFunc(slices.Values(change.Doubtful), func(a, b textdiff.Span) int { return a.Start - b.Start }) {
+		if s.Start > end+1 {
+			doubts.Add(fmt.Sprintf("the file does not say which block is which near %q, so check any edit that was made there offline", excerpt(chars, s.Start)))
+		}
+		end = max(end, s.End)
+	}
+	return doubts
 }
 
 const (
@@ -132,7 +154,8 @@ type comparison struct {
 	repaired, exported delta.Delta
 	change             textdiff.Change
 	empties            bool // the file has no text
-	renumbered         bool // its labels do not say which footnote is which
+	renumbered         bool // its ids do not say which footnote is which
+	nextLabels         []byte
 }
 
 // compare finds that. If the manuscript has been patched already, its footnotes may have kept other labels than the file has.
@@ -145,6 +168,11 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 		return c, err
 	}
 	export := &document.Document{Text: c.repaired}
+	var tag string
+	if file.Labels != nil {
+		tag = tagOf(tree)
+		export.Tag = tag
+	}
 	if f == Word {
 		threads = file.Shown(threads)
 		export.Threads, export.Images = threads, file.Images // an image's size depends on its bytes
@@ -152,16 +180,26 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 	if export, err = f.read(f.Render(export)); err != nil {
 		return c, fmt.Errorf("the manuscript cannot be compared as %s: %w", f.Name, err)
 	}
-	sharingAttrs(export.Tree)
+	stored := file.StoredLabels
+	if export.Tag = tag; patched {
+		stored = file.NextLabels
+	}
+	oldLabels, labels, tag := labelsOf(export, file, stored)
 	readWanted := func() *blocks.Node { return sharingAttrs(blocks.Read(file.Text)) }
 	wantedTree := readWanted()
-	c.empties = isEmpty(wantedTree)
+	if c.empties = isEmpty(wantedTree); labels != nil {
+		c.nextLabels = marshal(storedLabels{tagOf(wantedTree), tag, labels})
+	}
+	labelled(sharingAttrs(export.Tree), oldLabels)
 	if f == Word {
 		export.MatchThreads(threads, tree)
-		document.MatchNotes(export.Tree, tree)
-		document.MatchNotes(wantedTree, export.Tree)
+		document.MatchNotes(export.Tree, tree).Apply(export.Tree)
 	}
-	c.renumbered = f.endsNotes && f != Word && document.Renumbered(wantedTree, export.Tree)
+	var notes document.NoteMatch
+	if f.endsNotes {
+		notes = document.MatchNotes(labelled(wantedTree, labels), export.Tree)
+	}
+	c.renumbered = f != Word && notes.Renumbered
 	// A file with no anchors at all, such as one that another program has made, says nothing about comments.
 	if f != ProseMirror && len(document.CommentsIn(file.Text)) == 0 {
 		document.DropMarks(export.Tree, func(m blocks.Mark) bool { return m.Type == "comment" })
@@ -172,19 +210,15 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 	}
 	// What follows takes the most memory, so it holds only what it must.
 	exportedTree := export.Tree
-	if f != Word {
-		wantedTree = nil
-	}
 	if exportedTree, c.exported, err = f.writeLike(exportedTree, tree); err != nil {
 		return c, err
 	}
-	if wantedTree == nil {
-		if wantedTree = readWanted(); c.renumbered || f.endsNotes && patched {
-			document.MatchNotes(wantedTree, exportedTree)
-		}
+	if wantedTree = labelled(readWanted(), labels); f == Word || c.renumbered || patched {
+		notes.Apply(wantedTree)
 	}
 	_, wanted, err := f.writeLike(wantedTree, exportedTree)
-	c.change = textdiff.Diff(c.exported, wanted)
+	c.change = textdiff.DiffFiles(c.exported, wanted)
+	c.change.DoubtNotes(notes.Doubtful)
 	return c, err
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/textdiff"
 )
 
 func parseHTML(file []byte, d *document.Document) error {
@@ -392,6 +393,9 @@ func (r *htmlReader) caption(table *html.Node, in scope) {
 
 func (r *htmlReader) block(n *html.Node, block *blocks.Node, in scope) {
 	r.endBlock()
+	if label := attribute(n, dataLabel); label != "" {
+		block.Set(textdiff.LabelAttr, label)
+	}
 	in.block = block
 	before := r.blocks
 	r.walkChildren(n, in)

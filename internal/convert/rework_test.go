@@ -3,6 +3,7 @@ package convert
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -10,10 +11,10 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/convert/document"
 )
 
-// A rework is a document before and after an import that moves nothing. Commas divide its blocks, slashes a table's rows,
+// A rework is a document before and after an import. Commas divide its blocks, slashes a table's rows,
 // and bars their cells. A co-editor works on the word after the @.
 type rework struct{ base, file string }
 
@@ -32,38 +33,70 @@ func sketch(t *testing.T, s string) delta.Delta {
 	return parse(t, HTML, html.String())
 }
 
-// outcomes says what becomes of the co-editor's offline edit, saved change and comment: "right", "wrong" or "refused".
+var identity = regexp.MustCompile(`=(\w+)`)
+
+// identities says which block of a sketch is which. One that ends in =NAME has that name, and those after it count on from it.
+func identities(t *testing.T, s string) (all []string) {
+	name, count := "", 0
+	for n := range blocksIn(blocks.Read(sketch(t, s))) {
+		if count++; identity.MatchString(n.PlainText()) {
+			name, count = identity.FindString(n.PlainText()), 0
+		}
+		all = append(all, fmt.Sprint(name, count))
+	}
+	return all
+}
+
+// outcomes says what becomes of the co-editor's offline edit, saved change and comment, if the file has no labels:
+// "right", "refused", "listed" or "wrong".
 func (r rework) outcomes(t *testing.T) (offline, merged, comment string) {
-	with := func(s, at string) delta.Delta { return sketch(t, strings.Replace(s, "@", at, 1)) }
-	judge := func(got, want delta.Delta) string {
-		if slices.Equal(linesOf(blocks.Read(got)), linesOf(blocks.Read(want))) {
+	return r.outcomesIn(t, HTML, false)
+}
+
+func (r rework) outcomesIn(t *testing.T, f *Format, labels bool) (offline, merged, comment string) {
+	with := func(s, at string) delta.Delta {
+		return sketch(t, identity.ReplaceAllString(strings.Replace(s, "@", at, 1), ""))
+	}
+	base, edited := with(r.base, ""), with(r.file, "")
+	body := f.Render(&document.Document{Text: edited})
+	if labels {
+		var sources []int
+		for _, id := range identities(t, r.file) {
+			sources = append(sources, slices.Index(identities(t, r.base), id))
+		}
+		body = editedExport(f, base, edited, sources)
+	}
+	judge := func(right bool, listed document.Losses) string {
+		if right {
 			return "right"
+		} else if len(listed) > 0 {
+			return "listed"
 		}
 		return "wrong"
 	}
+	same := func(a, b delta.Delta) bool { return slices.Equal(linesOf(blocks.Read(a)), linesOf(blocks.Read(b))) }
+	word := func(s string) int { return len([]rune(strings.Split(with(s, "@").Text(), "@")[0])) }
 	// onWord returns a patch that has one op after the first letter of the word.
-	onWord := func(s string, op delta.Op) delta.Delta {
-		return delta.Delta{{Retain: strings.Index(sketch(t, s).Text(), "@") + 1}, op}
-	}
-	base, file := with(r.base, ""), with(r.file, "")
+	onWord := func(s string, op delta.Op) delta.Delta { return delta.Delta{{Retain: word(s) + 1}, op} }
+
+	file := must(f.Parse(body))
+	places, mine := follow(base, must(f.Patch(base, nil, file)), file.Moves)
+	offline, merged = judge(places[word(r.base)] == word(r.file), file.Doubts), "refused"
 	typed := delta.Op{Insert: "zz"}
-	theirs, want := onWord(r.base, typed), delta.Compose(file, onWord(r.file, typed))
-	current := delta.Compose(base, theirs)
-	patch, _ := edit(HTML, base, blocks.Read(file))
-	offline, merged = judge(delta.Compose(current, delta.Transform(theirs, patch, true)), want), "refused"
-	if patch, err := Merge(base, delta.Compose(base, patch), current); err == nil {
-		merged = judge(delta.Compose(current, patch), want)
+	current := delta.Compose(base, onWord(r.base, typed))
+	if patch, err := MergeFile(base, mine, current, file); err == nil {
+		merged = judge(same(delta.Compose(current, patch), delta.Compose(edited, onWord(r.file, typed))), nil)
 	}
 	mark := delta.Op{Retain: 1, Attributes: delta.Attributes{{Type: "comment", Name: "c1", Value: "true"}}}
-	base = delta.Compose(base, onWord(r.base, mark))
-	patch, _ = edit(HTML, base, blocks.Read(file))
-	return offline, merged, judge(delta.Compose(base, patch), delta.Compose(file, onWord(r.file, mark)))
+	base, file = delta.Compose(base, onWord(r.base, mark)), must(f.Parse(body))
+	got := delta.Compose(base, must(f.Patch(base, nil, file)))
+	return offline, merged, judge(same(got, delta.Compose(edited, onWord(r.file, mark))), file.Lost)
 }
 
 func TestWhatHasNotMovedKeepsACoEditorsWork(t *testing.T) {
 	const long = "Who|Fee/Anna|due/Boris|due/Carl|due"
 	for name, c := range map[string]struct{ base, file, merged string }{
-		"a stage passes on":                 {"Ch|Stage|Fee/Ch 1|done|due/Ch 2|editing|@due/Ch 3|waiting|due", "Ch|Stage|Fee/Ch 1|done|due/Ch 2|done|@due/Ch 3|editing|due", "right"},
+		"a stage passes on":                 {"Ch|Stage|Fee/Ch 1|done|due/Ch 2|editing|@due/Ch 3|waiting|due", "Ch|Stage|Fee/Ch 1|done|due/Ch 2|done|@due/Ch 3|editing|due", "refused"},
 		"every stage passes on":             {"Ch 1|done|due/Ch 2|editing|@due/Ch 3|waiting|due", "Ch 1|printed|due/Ch 2|done|@due/Ch 3|editing|due", "refused"},
 		"a reader changes day":              {"3 May|Anna|open/4 May|Boris|@open/5 May|Carl|open", "3 May|Anna|open/4 May|Dora|@open/5 May|Boris|open", "right"},
 		"a key of two columns":              {"Ann|One|done|due/Ann|Two|editing|@due/Bob|One|waiting|due/Bob|Two|waiting|due", "Ann|One|done|due/Ann|Two|done|@due/Bob|One|editing|due/Bob|Two|waiting|due", "right"},
@@ -74,10 +107,9 @@ func TestWhatHasNotMovedKeepsACoEditorsWork(t *testing.T) {
 		"tables are joined":                 {long + ",Reserves.,Who|Fee/Dora|due/Emil|@due", long + "/Dora|due/Emil|@due", "right"},
 		"cells are merged":                  {"A|B|C/z|left part|right @part here", "A|B|C/z|2>left part¶right @part here", "right"},
 		"a cell is split":                   {"A|B|C/z|2>left part¶right @part here", "A|B|C/z|left part|right @part here", "right"},
-		"a column is renamed and one added": {"Who|Fee/Anna|due/Boris|@due", "Who|Advance|Royalty fee/Anna|due|due/Boris|due|@due", "refused"},
 		"beside such a column":              {"Who|Fee/Anna|due/@Boris B|due", "Who|Advance|Royalty fee/Anna|due|due/@Boris B|due|due", "right"},
-		"a chapter is inserted":             {"#Chapter 1,To @come.,The storm.,#Chapter 2,To come.,The calm.", "#Chapter 1,To come.,New one.,#Chapter 2,To @come.,The storm.,#Chapter 3,To come.,The calm.", "refused"},
-		"a chapter is deleted":              {"#I,In winter.,Start.,#II,In @winter.,The storm.,#III,In winter.,The calm.", "#I,In @winter.,The storm.,#II,In winter.,The calm.", "refused"},
+		"a chapter is inserted":             {"#Chapter 1,To @come.,The storm.,#Chapter 2,To come.,The calm.", "#Chapter 1,To come.,New one.,#Chapter 2,To @come.,The storm.,#Chapter 3,To come.,The calm.", "right"},
+		"a chapter is deleted":              {"#I,In winter.,Start.,#II,In @winter.,The storm.,#III,In winter.,The calm.", "#I,In @winter.,The storm.,#II,In winter.,The calm.", "right"},
 	} {
 		if offline, merged, comment := (rework{c.base, c.file}).outcomes(t); offline != "right" || merged != c.merged || comment != "right" {
 			t.Errorf("%s: the offline edit is %s, the merge %s, the comment %s", name, offline, merged, comment)
@@ -85,25 +117,36 @@ func TestWhatHasNotMovedKeepsACoEditorsWork(t *testing.T) {
 	}
 }
 
-// One file may be the result of either of two edits.
-func expectBothReadings(t *testing.T, readings ...rework) {
-	for _, r := range readings {
-		if offline, merged, _ := r.outcomes(t); offline != "right" || merged == "wrong" {
-			t.Errorf("%v: the offline edit is %s, the merge %s", r, offline, merged)
+func TestARenamedColumnIsToldFromANewOne(t *testing.T) {
+	expectLabelsTell(t, "right", rework{
+		"Who|Fee=a/Anna|due=b/Boris|@due=c", "Who|Advance=new|Royalty fee=a/Anna|due=new|due=b/Boris|due=new|@due=c",
+	})
+}
+
+// expectLabelsTell takes revisions whose text does not say what was done. With labels, the co-editor's work is in the right
+// place, and their saved change is merged unless its block has moved. Without, nothing is in the wrong place unlisted.
+func expectLabelsTell(t *testing.T, merged string, revisions ...rework) {
+	t.Helper()
+	for _, r := range revisions {
+		for _, f := range []*Format{HTML, Word} {
+			if offline, got, comment := r.outcomesIn(t, f, true); offline != "right" || got != merged || comment != "right" {
+				t.Errorf("%s, %v: the offline edit is %s, the merge %s, the comment %s", f.Name, r, offline, got, comment)
+			}
+		}
+		if offline, merged, comment := r.outcomes(t); offline == "wrong" || merged == "wrong" || comment == "wrong" {
+			t.Errorf("%v, without labels: the offline edit is %s, the merge %s, the comment %s", r, offline, merged, comment)
 		}
 	}
 }
 
 func TestARowAppendedToANumberedTableIsToldFromOneInserted(t *testing.T) {
-	knownbug.Open(t, "TS1", "the offline edit is wrong")
-	const base = "1|done|due/2|waiting|@due"
-	expectBothReadings(t, rework{base, "1|done|due/2|draft|@due/3|waiting|due"}, rework{base, "1|done|due/2|draft|due/3|waiting|@due"})
+	const base = "1|done|due/2=b|waiting|@due"
+	expectLabelsTell(t, "right", rework{base, "1|done|due/2=b|draft|@due/3=new|waiting|due"}, rework{base, "1|done|due/2=new|draft|due/3=b|waiting|@due"})
 }
 
 func TestAnOfflineEditStaysInTheOneOfTwoEqualParagraphsThatIsKept(t *testing.T) {
-	knownbug.Open(t, "TS7", "the offline edit is wrong")
-	const file = "He @nodded.,The end."
-	expectBothReadings(t, rework{"He @nodded.,He nodded.,The end.", file}, rework{"He nodded.,He @nodded.,The end.", file})
+	const file = "He @nodded.=kept,The end.=end"
+	expectLabelsTell(t, "right", rework{"He @nodded.=kept,He nodded.=gone,The end.=end", file}, rework{"He nodded.=gone,He @nodded.=kept,The end.=end", file})
 }
 
 // A sheet is a table's cells, with a row of headings. The co-editor works in its last column.
@@ -185,7 +228,6 @@ func randomReworks(seed uint64) map[string]rework {
 	}
 }
 
-// Of many more rounds, a few in a thousand of "cells and a row" fail, as TestARowAppendedToANumberedTableIsToldFromOneInserted does.
 func TestRandomRevisionsInPlaceKeepACoEditorsWork(t *testing.T) { checkReworks(t, documents()/8) }
 
 func checkReworks(t *testing.T, rounds int) {

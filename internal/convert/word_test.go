@@ -67,7 +67,7 @@ func TestAWordFileKeepsTheTreeTheImagesAndTheThreads(t *testing.T) {
 	if patch := must(Word.Patch(want.Text, want.Threads, got)); patch != nil {
 		t.Errorf("importing it changes %v", patch)
 	}
-	document.MatchNotes(got.Tree, want.Tree)
+	document.MatchNotes(got.Tree, want.Tree).Apply(got.Tree)
 	if got, want := treeOf(must(blocks.Write(got.Tree))), treeOf(want.Text); got != want {
 		t.Error(difference(got, want))
 	}

@@ -18,7 +18,7 @@ import (
 func renderHTML(d *document.Document) []byte {
 	body, notes := document.SplitNotes(d.Tree)
 	w := newHTMLWriter(notes)
-	w.images, w.newline = d.Images, "\n"
+	w.images, w.newline, w.tag = d.Images, "\n", d.Tag
 	w.out.WriteString("<!doctype html>\n<meta charset=\"utf-8\">\n")
 	if !isEmpty(d.Tree) {
 		w.children(body)
@@ -38,6 +38,8 @@ type htmlWriter struct {
 	newline  string            // after each block, or "" to write one line
 	numbers  map[string]int    // of the footnotes, by id
 	images   map[string][]byte // to embed
+	tag      string            // of the blocks' labels, if they are to have any
+	labels   int               // given so far
 	embedded int               // bytes of them so far
 }
 
@@ -105,6 +107,15 @@ func withMarks(t *tag, n *blocks.Node) *tag {
 	return t
 }
 
+// blockStart returns the start tag of a block.
+func (w *htmlWriter) blockStart(t *tag, n *blocks.Node) string {
+	if w.tag != "" {
+		w.labels++
+		t.set(dataLabel, fmt.Sprint(w.tag, "_", w.labels))
+	}
+	return withMarks(t, n).start()
+}
+
 func (w *htmlWriter) container(n *blocks.Node, t *tag) {
 	w.out.WriteString(withMarks(t, n).start() + w.newline)
 	if n.Type == "taskItem" {
@@ -133,10 +144,10 @@ func (w *htmlWriter) block(n *blocks.Node) {
 		w.codeBlock(n)
 		return
 	case n.Type == "horizontalRule":
-		w.out.WriteString(withMarks(tagFor("hr", n.Type, n.Attrs), n).start() + w.newline)
+		w.out.WriteString(w.blockStart(tagFor("hr", n.Type, n.Attrs), n) + w.newline)
 		return
 	case n.Type == "image":
-		w.out.WriteString(withMarks(w.imageTag(n).set(dataBlock, n.Type), n).start() + w.newline)
+		w.out.WriteString(w.blockStart(w.imageTag(n).set(dataBlock, n.Type), n) + w.newline)
 		return
 	case n.Type == "paragraph":
 		t = tagFor("p", n.Type, n.Attrs)
@@ -158,7 +169,7 @@ func (w *htmlWriter) textBlock(n *blocks.Node, t *tag) {
 	if looseSpace.MatchString(outline(n.Content)) {
 		t.set("style", "white-space: pre-wrap")
 	}
-	w.out.WriteString(withMarks(t, n).start() + w.inline(n.Content, html.EscapeString) + t.end() + w.newline)
+	w.out.WriteString(w.blockStart(t, n) + w.inline(n.Content, html.EscapeString) + t.end() + w.newline)
 }
 
 func (w *htmlWriter) codeBlock(n *blocks.Node) {
@@ -170,7 +181,7 @@ func (w *htmlWriter) codeBlock(n *blocks.Node) {
 	escape := func(s string) string {
 		return strings.ReplaceAll(html.EscapeString(printable(s)), "\n", cmp.Or(w.newline, "&#10;"))
 	}
-	w.out.WriteString(withMarks(tagFor("pre", n.Type, attrs), n).start() + code.start())
+	w.out.WriteString(w.blockStart(tagFor("pre", n.Type, attrs), n) + code.start())
 	nest(n.Content, func(marks []blocks.Mark) []wrapper { return wrappersOf(marks, nil) },
 		func(m wrapper, opening bool) { w.out.WriteString(m.html(opening)) },
 		func(inner *blocks.Node) { w.out.WriteString(w.inlineNode(inner, escape)) })

@@ -42,7 +42,7 @@ const maxOffered = 8
 
 func (a *attempt) findEarlier(ctx context.Context) error {
 	a.origin, _ = a.set.File(a.from.file())
-	a.digest = a.from.digest()
+	a.digest, a.file.StoredLabels = a.from.digest(), a.origin.Labels
 	if id, is := a.from.version(); is {
 		v, kept := a.set.Get(id)
 		if !kept {

@@ -67,7 +67,7 @@ func (im *Importer) Stamp(ctx context.Context, r *Request, e *Export, format *co
 // Keep stores what an import of the file will need. It adds to the file's Lost if it cannot.
 func (im *Importer) Keep(ctx context.Context, r *Request, e *Export) error {
 	var file []versions.File
-	if e.file.Comments != "" || len(e.file.Labels) > 0 {
+	if e.file.Comments != "" {
 		file = append(file, e.file)
 	}
 	return im.keepBase(ctx, r, e.reading.Text, r.source(e.ledger), &e.Lost, file...)

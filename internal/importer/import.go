@@ -1,9 +1,11 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/stetsync/stet/delta"
@@ -13,6 +15,7 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/problem"
 	"github.com/stetsync/stet/internal/versions"
+	"github.com/stetsync/stet/text"
 )
 
 // An Upload is a file to import, with what its sender says about it.
@@ -165,7 +168,7 @@ func (a *attempt) editText(ctx context.Context, v *Laptop) (p plan, err error) {
 	if err := a.keepBody(ctx, p, v.ID(), logs); err != nil {
 		return p, err
 	}
-	if err := v.Apply(ctx, p.patch); err != nil {
+	if err := a.apply(ctx, v, p); err != nil {
 		return p, err
 	}
 	v.receipt, v.logsAnyway = manuscriptlog.Receipt{File: a.hash}, logs
@@ -175,9 +178,32 @@ func (a *attempt) editText(ctx context.Context, v *Laptop) (p plan, err error) {
 	return p, a.Host.StoreImages(ctx, a.request.Name, a.file)
 }
 
+// apply makes a plan's edits. What the file has moved is moved, so that whatever others do to it meanwhile follows it.
+func (a *attempt) apply(ctx context.Context, v *Laptop, p plan) error {
+	othersWrite := slices.ContainsFunc(a.ledger.Members, func(m manuscriptlog.Member) bool { return m.ID != v.ID() && m.Held != manuscriptlog.NoCut })
+	if othersWrite && len(p.patch) > 0 && !p.replaces { // the service cannot know whether they have unsent edits
+		for _, doubt := range slices.Sorted(maps.Keys(a.file.Doubts)) {
+			a.file.Lost.Add(doubt)
+		}
+	}
+	if len(v.reading.Long) > 0 { // those marks are set aside by their positions, which a move would change
+		return v.Apply(ctx, p.patch)
+	}
+	shifts, rest, err := a.Format.Shifts(a.current, p.patch, a.file.Moves)
+	for _, s := range shifts {
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			_, err = v.Act(false, func(by text.Author) ([]text.Edit, error) { return v.Doc().Move(by, s.At, s.N, s.To) })
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return v.Apply(ctx, rest)
+}
+
 // keepBody settles what the file stands for from now on, and stores that if the file may come back.
 func (a *attempt) keepBody(ctx context.Context, p plan, laptop uint64, logs bool) error {
-	a.stands = versions.File{ID: laptop, Digest: p.body.Digest(), Imports: a.ledger.Imports, Comments: a.origin.Comments}
+	a.stands = versions.File{ID: laptop, Digest: p.body.Digest(), Imports: a.ledger.Imports, Comments: a.origin.Comments, Labels: a.file.NextLabels}
 	if a.repeats != nil {
 		if kept, found := a.set.File(a.repeats.Laptop); found {
 			a.stands = kept

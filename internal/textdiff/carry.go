@@ -9,27 +9,34 @@ import (
 	"github.com/stetsync/stet/delta"
 )
 
-// Carry returns the change as a patch to a text that its first is a view of. What the view does not show stays:
+// Carry returns the change as one to a text that its first is a view of. What the view does not show stays:
 //
 //   - A block that has moved takes along all that the text has in it.
 //   - New words get the unsaid marks of those that they replace, or of those on both sides.
 //   - Some things are shown as others, as a mention is as "@Ann". Deleting all of such a stand-in deletes the thing.
 //
 // It also returns the places in the view at which something unsaid is left behind by the words that it was with.
-func (c Change) Carry(text delta.Delta) (patch delta.Delta, stranded []int) {
+func (c Change) Carry(text delta.Delta) (_ Change, stranded []int) {
 	unsaid := Align(c.from, text)
 	if len(unsaid) == 0 || len(c.Patch) == 0 {
-		return c.Patch, nil
+		return c, nil
 	}
 	k := carrier{Change: c, change: mappingOf(c.Patch), unsaid: mappingOf(unsaid), view: splitBlocks(c.from)}
 	k.carryMoves(splitBlocks(text))
 	k.findStranded()
-	patch = k.behindUnsaidNodes(delta.Transform(unsaid, k.withUnsaidMarks(), false))
+	patch := k.behindUnsaidNodes(delta.Transform(unsaid, k.withUnsaidMarks(), false))
 	for _, deletions := range []delta.Delta{deleting(k.originals()), deleting(k.vacated)} {
 		patch = delta.Compose(patch, delta.Transform(patch, deletions, true))
 	}
 	slices.Sort(k.stranded)
-	return patch, slices.Compact(k.stranded)
+	carried := Change{Doubtful: k.unsaid.spans(c.Doubtful), from: text}
+	var from []Span
+	for _, b := range k.vacated {
+		from = append(from, b.span())
+	}
+	carried.Patch, carried.Moves = untag(patch, from)
+	carried.to = delta.Compose(text, carried.Patch)
+	return carried, slices.Compact(k.stranded)
 }
 
 type carrier struct {
@@ -56,23 +63,26 @@ func blockAt(all []Block, at int) int {
 
 func (k *carrier) carryMoves(text []Block) {
 	k.arrivals = map[int]Block{}
+	edited := splitBlocks(k.to)
 	for _, m := range k.Moves {
-		own, ok := k.ownBlock(m.From, text)
+		was, is := k.view[blockAt(k.view, m.From.Start)], edited[blockAt(edited, m.To.Start)]
+		own, ok := k.ownBlock(was, text)
 		if !ok {
 			continue
 		}
 		content := own.Text
 		if content[0].Insert != marker { // the view has given the first block a marker
-			content = slices.Concat(m.From.Text[:1], content)
+			content = slices.Concat(was.Text[:1], content)
 		}
-		within := Change{Patch: InOrder(m.From.Text, m.To.Text), from: m.From.Text, to: m.To.Text}
-		patch, stranded := within.Carry(content)
+		within := Change{Patch: InOrder(was.Text, is.Text), from: was.Text, to: is.Text}
+		inner, stranded := within.Carry(content)
 		for _, at := range stranded {
 			k.stranded = append(k.stranded, m.From.Start+at)
 		}
-		k.left = append(k.left, m.From)
+		is.Text = delta.Compose(delta.Compose(content, inner.Patch), tagging(0, len(k.vacated)))
+		k.arrivals[is.Start] = is
+		k.left = append(k.left, was)
 		k.vacated = append(k.vacated, own)
-		k.arrivals[m.To.Start] = Block{m.To.Start, m.To.End, delta.Compose(content, patch)}
 	}
 }
 

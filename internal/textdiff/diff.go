@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
 )
@@ -108,30 +109,27 @@ func withoutMarkers(text delta.Delta) (words delta.Delta, gaps map[int]delta.Del
 
 // A Change is how one text differs from another.
 type Change struct {
-	Patch delta.Delta
-	Moves []Move // in the order of the first text; the Patch deletes and inserts each whole
-
-	Doubtful []Doubt
+	Patch    delta.Delta
+	Moves    []Move // in the order of the first text; the Patch deletes and inserts each whole
+	Doubtful []Span // the blocks, rows and cells of the first text that may as well have become others than the Patch says
 
 	from, to delta.Delta
 }
 
-// A Doubt has the bounds of a block, table, row or cell of the first text that may as well have become another than the Patch says.
-type Doubt struct {
-	Block
-	Cause Block // the changes that leave it open are within these bounds
+// A Move has the bounds of a block in the first text, and those that it has elsewhere in the second, perhaps with other changes.
+type Move struct{ From, To Span }
+
+// Diff compares two texts of one manuscript. Comparing words alone would turn each of two swapped paragraphs into the other,
+// keeping what they happen to share, and every mark on that. It would also take a cell for any other that reads the same. So it
+// first pairs the blocks, rows and columns, and compares words only within each pair. [Pair] has the rules.
+func Diff(a, b delta.Delta) Change {
+	d := differ{Change: Change{from: a, to: b}, byIDs: true, target: splitBlocks(b)}
+	return d.compare(splitBlocks(a))
 }
 
-// A Move is a block that stands elsewhere in the second text, perhaps with other changes.
-type Move struct{ From, To Block }
-
-// Diff compares two texts. Comparing words alone would turn each of two swapped paragraphs into the other, keeping what
-// they happen to share, and every mark on that. It would also take a cell for any other that reads the same. So it first
-// pairs the blocks and tables, takes out those that have moved, and compares each table by its rows and columns.
-func Diff(a, b delta.Delta) Change {
-	d := differ{Change: Change{from: a, to: b}, target: splitBlocks(b)}
-	d.blocks(splitBlocks(a), d.target, 0)
-	d.replaceUpTo(a.Len(), b.Len())
+func (d *differ) compare(a []Block) Change {
+	d.blocks(a, d.target, 0, false)
+	d.replaceUpTo(d.from.Len(), d.to.Len())
 	d.Patch = d.out.Delta()
 	slices.SortFunc(d.Moves, func(x, y Move) int { return x.From.Start - y.From.Start })
 	return d.Change
@@ -154,6 +152,7 @@ type Step struct {
 	From, To int
 	Insert   delta.Delta
 	Format   delta.Attributes // not nil if it reformats
+	Whole    bool             // it deletes or inserts whole blocks; only StepsByBlock says so
 }
 
 // Steps returns the steps of a patch.
@@ -179,6 +178,29 @@ func Steps(patch delta.Delta) (steps []Step) {
 		}
 		at += op.Delete
 		last.To = at
+	}
+	return steps
+}
+
+// StepsByBlock is Steps for a patch to a text, in which inserting whole blocks, and deleting them, are steps of their own.
+func StepsByBlock(text []rune, patch delta.Delta) (steps []Step) {
+	for _, s := range Steps(patch) {
+		if s.Format != nil || s.To < len(text) && text[s.To] != '\n' {
+			steps = append(steps, s)
+			continue
+		}
+		end := s.From + slices.Index(append(slices.Clip(text[s.From:s.To]), '\n'), '\n')
+		inline, _, _ := strings.Cut(s.Insert.Text(), marker)
+		n := utf8.RuneCountInString(inline)
+		for _, part := range []Step{
+			{From: s.From, To: end, Insert: s.Insert.Slice(0, n)},
+			{From: end, To: end, Insert: s.Insert.Slice(n, s.Insert.Len()), Whole: true},
+			{From: end, To: s.To, Whole: true},
+		} {
+			if part.From < part.To || len(part.Insert) > 0 {
+				steps = append(steps, part)
+			}
+		}
 	}
 	return steps
 }

@@ -9,6 +9,7 @@ import (
 // A differ builds a Change. It is told, in order, which stretches of the two texts belong together, and replaces the rest.
 type differ struct {
 	Change
+	byIDs    bool    // the two texts give their containers the same ids
 	target   []Block // all of the second text
 	out      delta.Builder
 	atA, atB int // how far the patch has come in each text
@@ -28,12 +29,7 @@ func (d *differ) replaceUpTo(a, b int) {
 // add appends the patch from some blocks to some others. Neither may be none.
 func (d *differ) add(a, b []Block, patch delta.Delta) {
 	d.replaceUpTo(a[0].Start, b[0].Start)
-	rest := lengthOf(a)
-	for _, op := range patch {
-		d.out.Push(op)
-		rest -= op.Retain + op.Delete
-	}
-	d.out.Retain(rest, nil)
+	pushWhole(&d.out, patch, lengthOf(a))
 	d.atA, d.atB = a[len(a)-1].End, b[len(b)-1].End
 }
 
@@ -52,156 +48,94 @@ func (d *differ) keepIfEqual(a, b []Block) bool {
 	return equal
 }
 
-func (d *differ) doubt(all []Block, cause Block) {
-	d.Doubtful = append(d.Doubtful, Doubt{Block{Start: all[0].Start, End: all[len(all)-1].End}, cause})
+func (d *differ) keepOrMove(a, b []Block, moved bool) {
+	// If as many blocks are left, each is still itself, unless only the breaks between them have shifted.
+	if !moved && (len(a) != len(b) || len(a) > 1 && sameWords(a, b)) {
+		d.keep(a, b)
+		return
+	}
+	for i := range min(len(a), len(b)) {
+		if moved {
+			d.Moves = append(d.Moves, Move{a[i].span(), b[i].span()})
+		} else {
+			d.keep(a[i:i+1], b[i:i+1])
+		}
+	}
 }
 
-// blocks compares a text, or the content of a cell that is within so many tables.
-func (d *differ) blocks(was, is []Block, outer int) {
-	if len(was) == 0 || len(is) == 0 || d.keepIfEqual(was, is) {
+func sameWords(a, b []Block) bool { return slices.Equal(wordsIn(wordsOf(a)), wordsIn(wordsOf(b))) }
+
+func (d *differ) doubt(all []Block) {
+	d.Doubtful = append(d.Doubtful, Span{all[0].Start, all[len(all)-1].End})
+}
+
+// blocks compares a text, or the content of a cell that is within so many tables, and may have moved.
+func (d *differ) blocks(was, is []Block, outer int, moved bool) {
+	if len(was) == 0 || len(is) == 0 || !moved && d.keepIfEqual(was, is) {
+		return
+	} else if len(was) == 1 && len(is) == 1 {
+		d.keepOrMove(was, is, moved)
 		return
 	}
-	a, b := unitsOf(was, outer), unitsOf(is, outer)
-	if len(a) == 1 && len(b) == 1 && !a[0].isTable && !b[0].isTable {
-		d.keep(was, is)
-		return
+	a, b := d.unitsOf(was, outer), d.unitsOf(is, outer)
+	matches, doubtful := Pair(itemsOf(a), itemsOf(b))
+	doubtSwaps(a, b, matches, doubtful)
+	doubtStrays(a, b, matches, doubtful)
+	for i, u := range a {
+		if doubtful[i] {
+			d.doubt(u.blocks)
+		}
 	}
-	var from pair      // the first units after the last table
-	var anchors []pair // the unchanged blocks since, counted from there
-	matches := matchUnits(a, b)
-	doubtRivals(a, b, matches, outer)
+	columns := d.pairColumns(a, b, matches)
+
+	// A table's end goes with its last row, and with the last that stays if any does.
+	lastA, lastB := map[*table]Match{}, map[*table]Match{}
 	for _, m := range matches {
-		x, y := a[m.a], b[m.b]
-		if m.doubtful {
-			d.doubt(x.blocks, spanOf(a))
+		x, y := a[m.A.Start].table, b[m.B.Start].table
+		if last, seen := lastA[x]; !seen || last.Moved || !m.Moved {
+			lastA[x] = m
 		}
-		switch {
-		case m.moved && x.isTable:
-			d.tables([]unit{x}, []unit{y}, outer, true)
-		case m.moved:
-			d.Moves = append(d.Moves, Move{x.blocks[0], y.blocks[0]})
-		case x.isTable:
-			startA, endA := pieces(a, from.a, m.a, y, outer)
-			startB, endB := pieces(b, from.b, m.b, x, outer)
-			d.prose(a[from.a:startA], b[from.b:startB], anchors)
-			d.tables(a[startA:endA], b[startB:endB], outer, false)
-			from, anchors = pair{endA, endB}, nil
-		case x.text == y.text:
-			anchors = append(anchors, pair{m.a - from.a, m.b - from.b})
+		if last, seen := lastB[y]; !seen || last.Moved || !m.Moved {
+			lastB[y] = m
 		}
 	}
-	d.prose(a[from.a:], b[from.b:], anchors)
+	var from Match // the last that has not moved
+	for _, m := range matches {
+		x, y := a[m.A.Start], b[m.B.Start]
+		if !m.Moved && !moved {
+			d.converted(a[from.A.End:m.A.Start], b[from.B.End:m.B.Start], lastA, lastB)
+			from = m
+		}
+		if x.table == nil {
+			d.keepOrMove(blocksOf(a[m.A.Start:m.A.End]), blocksOf(b[m.B.Start:m.B.End]), moved || m.Moved)
+			continue
+		}
+		d.rows(x.row, y.row, columns[[2]*table{x.table, y.table}], outer, moved || m.Moved)
+		if lastA[x.table] == m && lastB[y.table] == m {
+			d.keepOrMove(x.table.end, y.table.end, moved || m.Moved)
+		}
+	}
+	if !moved {
+		d.converted(a[from.A.End:], b[from.B.End:], lastA, lastB)
+	}
 }
 
-// prose compares the text between two tables word by word. The anchors are the blocks that have neither changed nor moved.
-//
-// That alone can keep the wrong ones of blocks that read the same. If the first of these sections is deleted and a third is
-// added, it is shortest to make Boris of Anna and Hilde of Boris, who then has his notes:
-//
-//	Anna / To be written. / Boris / To be written.   ──▶   Boris / To be written. / Hilde / To be written.
-//
-// So where an anchor is lost, it compares again around the anchors, unless that keeps less of the blocks that occur once.
-func (d *differ) prose(a, b []unit, anchors []pair) {
-	if len(a) == 0 || len(b) == 0 {
-		return
+// converted compares the words of a table that has become paragraphs, or was made of some, if that is all a gap has.
+func (d *differ) converted(a, b []unit, pairedA, pairedB map[*table]Match) {
+	isTable := func(all []unit, paired map[*table]Match) bool {
+		_, known := paired[all[0].table]
+		return all[0].table != nil && all[0].table == all[len(all)-1].table && !known
 	}
-	patch := byWords(a, b)
-	m := mappingOf(patch)
-	isLost := func(p pair) bool {
-		for _, back := range []int{1, max(lengthOf(a[p.a].blocks)-1, 1)} { // its last character, and its first
-			at, kept := m.follow(a[p.a].end() - back - a[0].start())
-			if !kept || at != b[p.b].end()-back-b[0].start() {
-				return true
-			}
-		}
-		return false
+	switch {
+	case len(a) == 0 || len(b) == 0 || !sameWords(blocksOf(a), blocksOf(b)):
+	case isTable(a, pairedA) && !slices.ContainsFunc(b, isRow):
+		d.keep(a[0].table.all, blocksOf(b))
+	case isTable(b, pairedB) && !slices.ContainsFunc(a, isRow):
+		d.keep(blocksOf(a), b[0].table.all)
 	}
-	if slices.ContainsFunc(anchors, isLost) {
-		var out delta.Builder
-		var from pair
-		var lost []pair
-		for _, p := range append(anchors, pair{len(a), len(b)}) {
-			if p.a < len(a) && isLost(p) {
-				lost = append(lost, pair{p.a - from.a, p.b - from.b})
-				continue
-			}
-			to := pair{min(p.a+1, len(a)), min(p.b+1, len(b))}
-			x, y := a[from.a:p.a], b[from.b:p.b]
-			better := around(x, y, lost)
-			if len(lost) > 0 {
-				if plain := byWords(x, y); soleTextKept(x, plain) > soleTextKept(x, better) {
-					better = plain
-				}
-			}
-			pushWhole(&out, better, x)
-			pushWhole(&out, byWords(a[p.a:to.a], b[p.b:to.b]), a[p.a:to.a])
-			from, lost = to, nil
-		}
-		patch = out.Delta()
-	}
-	d.add([]Block{spanOf(a)}, []Block{spanOf(b)}, patch)
 }
 
-// around is byWords that keeps some anchors.
-func around(a, b []unit, anchors []pair) delta.Delta {
-	var out delta.Builder
-	var from pair
-	upTo := func(to pair) {
-		pushWhole(&out, byWords(a[from.a:to.a], b[from.b:to.b]), a[from.a:to.a])
-		from = to
-	}
-	for _, p := range anchors {
-		upTo(p)
-		upTo(pair{p.a + 1, p.b + 1})
-	}
-	upTo(pair{len(a), len(b)})
-	return out.Delta()
-}
-
-// pushWhole appends a patch to some units, and retains what it leaves of them.
-func pushWhole(out *delta.Builder, patch delta.Delta, to []unit) {
-	rest := spanOf(to).End - spanOf(to).Start
-	for _, op := range patch {
-		out.Push(op)
-		rest -= op.Retain + op.Delete
-	}
-	out.Retain(rest, nil)
-}
-
-// soleTextKept counts the characters that a patch keeps of the blocks that occur once, without their markers.
-func soleTextKept(a []unit, patch delta.Delta) (n int) {
-	m := mappingOf(patch)
-	for _, u := range a {
-		for at := u.start() + 1; at < u.end() && !u.repeated; at++ {
-			if _, kept := m.follow(at - a[0].start()); kept {
-				n++
-			}
-		}
-	}
-	return n
-}
-
-// byWords is InOrder for some units. Those that are apart are deleted or inserted whole.
-func byWords(a, b []unit) delta.Delta {
-	var restA, restB, takeOut, putIn delta.Builder
-	for _, u := range a {
-		if u.apart {
-			takeOut.Delete(lengthOf(u.blocks))
-		} else {
-			takeOut.Retain(lengthOf(u.blocks), nil)
-			pushText(&restA, u.blocks)
-		}
-	}
-	for _, u := range b {
-		if u.apart {
-			pushText(&putIn, u.blocks)
-		} else {
-			putIn.Retain(lengthOf(u.blocks), nil)
-			pushText(&restB, u.blocks)
-		}
-	}
-	return delta.Compose(delta.Compose(takeOut.Delta(), InOrder(restA.Delta(), restB.Delta())), putIn.Delta())
-}
+func isRow(u unit) bool { return u.table != nil }
 
 func pushText(out *delta.Builder, all []Block) {
 	for _, b := range all {
@@ -219,10 +153,4 @@ func textOf(all []Block) delta.Delta {
 
 func lengthOf(all []Block) int { return all[len(all)-1].End - all[0].Start }
 
-// spanOf returns the bounds of some units.
-func spanOf(all []unit) Block {
-	if len(all) == 0 {
-		return Block{}
-	}
-	return Block{Start: all[0].start(), End: all[len(all)-1].end()}
-}
+func (b Block) span() Span { return Span{b.Start, b.End} }

@@ -2,9 +2,13 @@ package textdiff
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/stetsync/stet/delta"
 )
@@ -91,8 +95,8 @@ type cell struct {
 	column int // counting only those in which some cell starts
 }
 
-func tableOf(all []Block, outer int) table {
-	t := table{part: partOf(all, all[0].container(outer, tableLevel))}
+func tableOf(all []Block, outer int) *table {
+	t := &table{part: partOf(all, all[0].container(outer, tableLevel))}
 	for _, p := range divide(t.body, outer, rowLevel) {
 		r := row{part: p}
 		for _, c := range divide(p.body, outer, cellLevel) {
@@ -149,69 +153,121 @@ func (t *table) placeCells() {
 	t.columns = len(starts)
 }
 
-// rowItems names each row by its cells.
-func (t table) rowItems() []item {
-	items := make([]item, len(t.rows))
+func labelsOf(all []Block) (labels []string) {
+	for _, b := range all {
+		labels = append(labels, b.labels...)
+	}
+	return labels
+}
+
+// rowsOf names each row of a table by its first cell. In a manuscript, a row's id is its label.
+func (d *differ) rowsOf(t *table, heading string) (units []unit) {
+	whole, counts := strconv.FormatUint(xxhash.Sum64String(wordsOf(t.body)), 16), t.counts()
 	for i, r := range t.rows {
-		items[i] = item{id: r.id, text: wordsOf(r.body)}
-		for _, c := range r.cells {
-			if c.text != "" {
-				items[i].names = append(items[i].names, name{c.text, c.column})
-			}
+		it := Item{Kind: "row", Labels: labelsOf(r.body), Text: wordsOf(r.body), table: t, whole: whole + "/" + strconv.Itoa(i)}
+		if d.byIDs {
+			it.Labels = []string{t.id + "/" + r.id}
 		}
+		if it.Gist = it.Text; len(r.cells) > 0 {
+			first := r.cells[0].text
+			it.Names, it.Gist = []string{first, within(heading, first)}, withoutNumbers(first)+strings.TrimPrefix(it.Text, first)
+			it.counts = counts && numbering.MatchString(first)
+		}
+		units = append(units, unit{it, r.all, r, heading})
 	}
-	return items
+	return units
 }
 
-// columnItems names each column by its cells in some rows, which the other table has too. So its heading comes first.
-func (t table) columnItems(rows []int) []item {
-	items := make([]item, t.columns)
+var digits = regexp.MustCompile(`\d+`)
+
+// counts reports whether a table's first column numbers its rows, so that adding one may change the others' numbers.
+// They go up by one, and start at 1 or stand alone, as dates do not.
+func (t *table) counts() bool {
+	last := -1
+	for _, r := range t.rows {
+		if len(r.cells) == 0 {
+			continue
+		}
+		first := r.cells[0].text
+		n, err := strconv.Atoi(digits.FindString(first))
+		if err == nil && (last >= 0 && n != last+1 || last < 0 && n > 1 && strings.ContainsFunc(first, unicode.IsLetter)) {
+			return false
+		} else if err == nil {
+			last = n
+		}
+	}
+	return true
+}
+
+// columnsOf names each column of a table by its cells in some rows, which the other table has too.
+func (d *differ) columnsOf(t *table, rows []row) []Item {
+	items := make([]Item, t.columns)
 	texts := make([]strings.Builder, t.columns)
-	for n, i := range rows {
-		for _, c := range t.rows[i].cells {
-			if items[c.column].id = c.id; c.text != "" {
-				text := strconv.Itoa(n) + ":" + c.text
-				items[c.column].names = append(items[c.column].names, name{text, n})
-				texts[c.column].WriteString(text + marker)
+	for n, r := range rows {
+		for _, c := range r.cells {
+			it := &items[c.column]
+			if n == 0 {
+				it.Names = []string{c.text}
 			}
+			if !d.byIDs {
+				it.Labels = append(it.Labels, labelsOf(c.body)...)
+			} else if !slices.Contains(it.Labels, c.id) {
+				it.Labels = append(it.Labels, c.id)
+			}
+			texts[c.column].WriteString(c.text + marker)
 		}
 	}
-	for column := range items {
-		items[column].text = texts[column].String()
+	for i := range items {
+		text := strings.TrimRight(texts[i].String(), marker)
+		items[i].Text, items[i].Gist = text, text
 	}
 	return items
 }
 
-// joined returns the tables among some units as one.
-func joined(units []unit, outer int) (all table) {
-	for _, u := range units {
-		if u.isTable {
-			t := tableOf(u.blocks, outer)
-			all = table{t.part, append(all.rows, t.rows...), max(all.columns, t.columns)}
+// A columnMatch says what has become of a column.
+type columnMatch struct {
+	to              int
+	moved, doubtful bool
+}
+
+// pairColumns pairs the columns of each two tables that share some rows.
+func (d *differ) pairColumns(a, b []unit, matches []Match) map[[2]*table]map[int]columnMatch {
+	shared := map[[2]*table][2][]row{}
+	for _, m := range matches {
+		if x, y := a[m.A.Start], b[m.B.Start]; x.table != nil {
+			tables := [2]*table{x.table, y.table}
+			shared[tables] = [2][]row{append(shared[tables][0], x.row), append(shared[tables][1], y.row)}
+		}
+	}
+	all := map[[2]*table]map[int]columnMatch{}
+	for tables, rows := range shared {
+		all[tables] = map[int]columnMatch{}
+		columns, doubtful := Pair(d.columnsOf(tables[0], rows[0]), d.columnsOf(tables[1], rows[1]))
+		for _, m := range columns {
+			all[tables][m.A.Start] = columnMatch{m.B.Start, m.Moved, doubtful[m.A.Start]}
 		}
 	}
 	return all
 }
 
-// pieces returns the bounds of the units that one table has been split into, or joined from. Those are units[at], which is
-// paired with the whole, and as many of the unpaired tables beside it as the whole has more rows for. It looks no further
-// back than first.
-func pieces(units []unit, first, at int, whole unit, outer int) (from, to int) {
-	rowsIn := func(u unit) int {
-		return len(divide(partOf(u.blocks, u.blocks[0].container(outer, tableLevel)).body, outer, rowLevel))
+// doubtSwaps doubts two rows that have kept their names and exchanged the rest: what is said of one may be about either.
+func doubtSwaps(a, b []unit, matches []Match, doubtful []bool) {
+	type change struct {
+		table   *table
+		was, is string
 	}
-	missing := rowsIn(whole) - rowsIn(units[at])
-	reach := func(step int) int {
-		last := at
-		for i := at + step; missing > 0 && i >= first && i < len(units) && !units[i].paired; i += step {
-			if units[i].isTable {
-				last, missing = i, missing-max(rowsIn(units[i])-1, 1) // a piece may repeat the headings
-			}
+	rest := func(u unit) string { return strings.TrimPrefix(u.Text, u.Names[0]) }
+	changed := map[change]int{}
+	for _, m := range matches {
+		if x, y := a[m.A.Start], b[m.B.Start]; x.table != nil && x.Names != nil && y.Names != nil && len(y.Labels) == 0 && rest(x) != rest(y) {
+			changed[change{x.table, rest(x), rest(y)}] = m.A.Start
 		}
-		return last
 	}
-	to = reach(+1) + 1
-	return reach(-1), to
+	for c, i := range changed {
+		if _, swapped := changed[change{c.table, c.is, c.was}]; swapped {
+			doubtful[i] = true
+		}
+	}
 }
 
 // regrouped reports whether some of a row's cells have been merged or split, so that their columns do not say which is which.
@@ -231,69 +287,25 @@ func regrouped(x, y row) bool {
 		(wideX != wideY || filledX != filledY && slices.Equal(strings.Fields(wordsOf(x.body)), strings.Fields(wordsOf(y.body))))
 }
 
-// tables compares two tables. It pairs their rows and their columns, and compares each cell only with the one in the same
-// row and column. Any other row or cell is deleted or inserted whole, and so is all of a table that has moved.
-// Either may be in several pieces.
-func (d *differ) tables(was, is []unit, outer int, moved bool) {
-	if !moved && len(was) == 1 && len(is) == 1 && d.keepIfEqual(was[0].blocks, is[0].blocks) {
+// rows compares each cell of a row only with the one in the same column. Any other is deleted or inserted whole.
+func (d *differ) rows(x, y row, columns map[int]columnMatch, outer int, moved bool) {
+	if !moved && regrouped(x, y) {
+		d.keep(x.all, y.all)
 		return
 	}
-	a, b := joined(was, outer), joined(is, outer)
-	rows := matchItems(a.rowItems(), b.rowItems())
-	var rowsA, rowsB []int
-	for _, m := range rows {
-		rowsA, rowsB = append(rowsA, m.a), append(rowsB, m.b)
-	}
-	columns := map[int]match{}
-	for _, m := range matchItems(a.columnItems(rowsA), b.columnItems(rowsB)) {
-		columns[m.a] = m
-	}
-	for _, m := range rows {
-		x, y := a.rows[m.a], b.rows[m.b]
-		if m.doubtful {
-			d.doubt(x.all, spanOf(was))
-		}
-		if !moved && !m.moved && regrouped(x, y) {
-			d.keep(x.all, y.all)
+	for _, c := range x.cells {
+		column, kept := columns[c.column]
+		j, found := slices.BinarySearchFunc(y.cells, column.to, func(c cell, column int) int { return c.column - column })
+		if !kept || !found {
 			continue
 		}
-		for _, c := range x.cells {
-			column, kept := columns[c.column]
-			j, found := slices.BinarySearchFunc(y.cells, column.b, func(c cell, column int) int { return c.column - column })
-			if !kept || !found {
-				continue
-			}
-			if column.doubtful {
-				d.doubt(c.all, spanOf(was))
-			}
-			if moved || m.moved || column.moved {
-				d.moveCell(c.body, y.cells[j].body)
-			} else {
-				d.blocks(c.body, y.cells[j].body, outer+1)
-				d.keep(c.end, y.cells[j].end)
-			}
+		if column.doubtful {
+			d.doubt(c.all)
 		}
-		if !moved && !m.moved {
-			d.keep(x.end, y.end)
-		}
+		d.blocks(c.body, y.cells[j].body, outer+1, moved || column.moved)
+		d.keepOrMove(c.end, y.cells[j].end, moved || column.moved)
 	}
-	if !moved {
-		d.keep(a.end, b.end)
-	}
-}
-
-// moveCell notes that the blocks of a cell have moved.
-func (d *differ) moveCell(was, is []Block) {
-	was, is = slices.DeleteFunc(slices.Clone(was), Block.isEnd), slices.DeleteFunc(slices.Clone(is), Block.isEnd)
-	items := func(all []Block) (items []item) {
-		for _, b := range all {
-			items = append(items, item{text: b.words(), names: []name{{text: b.words()}}})
-		}
-		return items
-	}
-	for _, m := range matchItems(items(was), items(is)) {
-		d.Moves = append(d.Moves, Move{was[m.a], is[m.b]})
-	}
+	d.keepOrMove(x.end, y.end, moved)
 }
 
 // An End is the end marker of a row or a cell.

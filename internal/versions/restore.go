@@ -45,8 +45,8 @@ func PatchBack(version, present delta.Delta, ignored map[Key]bool, c Choice) (de
 	if len(stay) == 0 {
 		return blocks.DiffTexts(present, wanted), nil
 	}
-	patch, _ := textdiff.Diff(Without(present, stay), Without(wanted, stay)).Carry(present)
-	return patch, nil
+	change, _ := textdiff.Diff(Without(present, stay), Without(wanted, stay)).Carry(present)
+	return change.Patch, nil
 }
 
 // pick returns the present text with the chosen parts of the version.

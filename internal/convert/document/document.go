@@ -8,6 +8,7 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/textdiff"
 )
 
 // A Document is a manuscript with all that a file may hold besides.
@@ -21,6 +22,19 @@ type Document struct {
 	Lost     Losses            // in reading or writing the file
 
 	SaysLevels bool // of all its headings, in the terms of a schema whose default we do not know
+
+	Tag          string   // of the labels that a file is written with, or "" for none
+	Labels       []string // that each block of a file that was read has, with spaces between them; nil if none has any
+	StoredLabels []byte   // the NextLabels of the import that gave the file its Version, if one did
+	Findings
+}
+
+// Findings are what the last comparison of a file with a manuscript has found.
+type Findings struct {
+	NextLabels []byte           // to be stored with the version that the file stands for
+	Outline    textdiff.Outline // of the file's change, for merging it
+	Moves      []textdiff.Move  // in the patch that was returned
+	Doubts     Losses           // where an edit that is still on a laptop may land in the wrong block
 }
 
 // New returns the document of a text.

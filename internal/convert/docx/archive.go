@@ -7,6 +7,7 @@
 //	formula.go     formulas, as one line of text
 //	read_runs.go   text, images, fields, footnotes and tracked changes
 //	comments.go    comments and their replies, both ways
+//	labels.go      which paragraph is which, both ways
 //	stamp.go       which version and comments the file was exported with
 //	write*.go      the other direction
 package docx

@@ -34,7 +34,7 @@ func (s *story) formula(parent *element, in *inline) {
 	parts := slices.DeleteFunc(slices.Clone(parent.all()), func(e *element) bool { return strings.HasSuffix(e.name, "Pr") })
 	for i, e := range parts {
 		switch {
-		case s.commentMark(e):
+		case s.commentMark(e), s.labels.mark(e):
 		case changeTypes[e.name] != "":
 			s.formula(e, in.with(blocks.Mark{Type: changeTypes[e.name], Attrs: changeAttrs(e)}))
 		case e.name == "t", e.name == "delText", e.name == "sym", specialCharacters[e.name] != "":

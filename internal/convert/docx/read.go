@@ -118,6 +118,7 @@ type story struct {
 	open     []*comment // whose ranges have started
 	awaiting []*comment // that are at a point before any text
 	fields   []field
+	labels   labels
 	last     *blocks.Node // the last inline node
 	boxes    []*element   // text boxes in the paragraph that is being read
 }
@@ -198,7 +199,7 @@ func (s *story) blocks(parent *element, f *flow) {
 		switch {
 		case s.err != nil:
 			return
-		case s.commentMark(e):
+		case s.commentMark(e), s.labels.mark(e):
 		case e.name == "p" && isDropCap(e) && f.dropCap == nil && i+1 < len(all) && all[i+1].name == "p":
 			f.dropCap = e
 		case e.name == "p":
@@ -266,6 +267,7 @@ func (s *story) paragraph(e *element, f *flow) {
 	if named && (style.role == customRole || style.role == headingRole && !strings.HasPrefix(strings.ToLower(style.name), "heading ")) {
 		block.Set(StyleAttr, style.name)
 	}
+	s.labels.give(block)
 	s.noteProperties(properties)
 	s.section(properties.child("sectPr"))
 	if properties.child("bidi") == nil && style.inherit["bidi"].on() {
@@ -429,6 +431,7 @@ func (s *story) table(e *element, depth int) *blocks.Node {
 		for _, tc := range s.within(tr, "tc") {
 			s.noteProperties(tc.child("tcPr"))
 			content := s.flow(tc, depth)
+			s.labels = labels{} // Word may put a bookmark's end outside its cell
 			columns, merge := max(tc.child("tcPr", "gridSpan").number("val", 1), 1), tc.child("tcPr", "vMerge")
 			if top := above[column]; merge != nil && merge.val() != "restart" && top != nil {
 				top.Set("rowspan", float64(top.Attrs.Int("rowspan", 1)+1))

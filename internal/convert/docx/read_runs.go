@@ -35,7 +35,7 @@ func (s *story) runs(parent *element, in *inline) {
 		switch {
 		case s.err != nil:
 			return
-		case s.commentMark(e):
+		case s.commentMark(e), s.labels.mark(e):
 		case e.name == "r":
 			s.run(e, in)
 		case changeTypes[e.name] != "":
@@ -226,6 +226,7 @@ func (s *story) add(n *blocks.Node, in *inline, own []blocks.Mark) {
 		}
 	}
 	s.cover(n)
+	s.labels.cover()
 	s.copied += len(n.Marks)
 	if s.copied > maxCopied {
 		s.fail(ErrTooLarge)

@@ -22,6 +22,7 @@ type writer struct {
 	styles    []string          // the names of the writer's own
 	media     map[string]string // the name of each image's part, by src
 	sizes     ownSizes
+	labels    int // given so far
 	ids       int // of footnotes, tracked changes and drawings so far
 }
 
@@ -249,13 +250,14 @@ func (w *writer) paragraph(p *part, f flat, ending string) {
 	if ending != "" {
 		p.printf("<w:rPr>%s</w:rPr>", ending)
 	}
-	p.printf("</w:pPr>%s", p.takeOpening())
+	start, end := w.label()
+	p.printf("</w:pPr>%s%s", p.takeOpening(), start)
 	if f.Type == "image" {
 		w.runs(p, []*blocks.Node{f.Node}, f.inNote)
 	} else {
 		w.runs(p, f.Content, f.inNote)
 	}
-	p.printf("</w:p>")
+	p.printf("%s</w:p>", end)
 }
 
 // styleOf returns the id of a paragraph's style.

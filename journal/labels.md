@@ -1,0 +1,58 @@
+# Labels: a file says which block is which
+
+## The problem
+
+An import compared a file's text with the manuscript's, and guessed which table, row or paragraph each had become. Ten known
+issues were wrong guesses, such as a co-editor's change that went to next month's table. Each fix added a score, and spoiled
+other merges: `bugs/UH3` counts 365 that one fix made wrong. No score could be right, since one file can come of two edits.
+
+## What carries a label
+
+| carrier | LibreOffice 7.4 | Pandoc 2.17 |
+| --- | --- | --- |
+| `w14:paraId` | dropped | dropped |
+| an empty bookmark | kept, but can pass to a new paragraph | dropped |
+| **a hidden bookmark around the text** | right in 18 of 18 kinds of edit | dropped |
+| HTML's `data-stet-label` | dropped | dropped |
+
+Real Word could not be tried. So a label is only ever a help: a file without any is still imported, a foreign one is ignored,
+one that recurs is in doubt, and if an unchanged paragraph has another's label, none is believed.
+
+A label is a tag and the block's number in the file. The tag is a hash of the blocks' texts, and not of the stamp, so it says by
+itself whether it fits. The manuscript stores nothing. An import stores its file's labels with the version that the file then stands for.
+
+## How blocks are paired
+
+`textdiff.Pair` has one list of rules for blocks, rows, columns and footnotes. Each is a fact, or something that only one item has.
+
+- **Rows are paired, and not tables.** Splitting, joining and moving tables then need no code. That removed more than the scores did.
+- **Two texts of a manuscript use their containers' ids** as labels for rows and columns. Paragraphs have none, so a co-editor's change to
+  one of two twins can still leave a doubt. That is nearly all that is left of needless refusals.
+- **A number is no name.** Headings, captions and first cells that count are compared without their numbers.
+- **What was found is passed on.** An import used to compare three times: the two files, the stored text, and the merge. Labels helped only
+  the first, so its outline, moves and doubts now go through the others.
+
+## What failed
+
+- *A row's first cell is sure,* as first planned. In a table of 1, 2, 3 it is just the wrong guess of TS1.
+- *A block between two sure pairs is sure.* Not if something has moved out of that gap, or its content has shifted by a place.
+- *A change that both sides made is safe, even in doubt.* In 2 of 10,000 rounds the two had made it in different rows.
+- *Changes that touch conflict.* That refused an edit to a paragraph's last word because the other side had added a paragraph after it. Whole
+  blocks now collide only with what is within them. That in turn let both sides exchange two neighbours, each by moving another one; that conflicts again.
+- Finding what a file's words have left behind took 224 lines of watching passages. With words compared only within a pair, "typed again
+  elsewhere" is enough.
+
+## Numbers
+
+`make soak-imports` measures them.
+
+## What is left
+
+Without labels, a block that is copied and then changed is taken for its copy, and one that is deleted and written again has not changed.
+No text can show either, and the model does neither to a paragraph. Markdown is refused or listed in some cases that a score used to get right, such as three like tables that change places
+under numbered headings.
+
+Comments have no labels. A thread's author, words and date identify it, and only undated twins are told by their place.
+
+Rejected: a pin for each export (one takes a book to 1.5 to 4.3 times its floor, and a late edit would never conflict); stored ids for
+paragraphs; labels in Markdown, which people read.
