@@ -8,6 +8,7 @@ import (
 
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
@@ -58,7 +59,7 @@ func TestASecondLossTakesNoWordsThatAreSavedAfterIt(t *testing.T) {
 			end := apitest.Must(disks.Last(s.Ctx, partition)).Number
 			s.Eventually("only the file has the novel's start", func() bool { return apitest.Must(disks.Read(s.Ctx, partition, 0))[0].Number > end })
 			s.Stop()
-			check(t, catalog.ReportLoss(s.Ctx, disks, 7, time.Now().Add(-time.Hour)))
+			check(t, recovery.ReportLoss(s.Ctx, disks, 7, time.Now().Add(-time.Hour)))
 			s.Start(server.Config{Store: disks, Partitions: 1, EraseWithin: time.Hour})
 			ann.sync()
 			if ended {
@@ -79,7 +80,7 @@ func TestASecondLossTakesNoWordsThatAreSavedAfterIt(t *testing.T) {
 			})
 
 			s.Stop()
-			check(t, catalog.ReportLoss(s.Ctx, disks, 9, time.Now()))
+			check(t, recovery.ReportLoss(s.Ctx, disks, 9, time.Now()))
 			mixed := apitest.Split(disks, old, func(log store.Log) bool { return log.Kind == store.Partition })
 			s.Start(server.Config{Store: mixed, Partitions: 1, EraseWithin: time.Hour})
 			ben.typeAfter("Seven", " salted")
@@ -107,7 +108,7 @@ func TestALossThatTakesTheClustersKeyIsStillRecoveredExactly(t *testing.T) {
 	ann.goOffline()
 
 	lostHomes := []int{
-		catalog.RecoveryLog.Group(partitions) % partitions,
+		recovery.Log.Group(partitions) % partitions,
 		store.Log{Kind: store.Manuscript, Name: "novel"}.Group(partitions) % partitions,
 		catalog.PartitionOf("novel", partitions),
 	}
@@ -118,7 +119,7 @@ func TestALossThatTakesTheClustersKeyIsStillRecoveredExactly(t *testing.T) {
 	})
 	s.Stop()
 	left := apitest.Split(disks, new(store.Memory), isLost)
-	check(t, catalog.ReportLoss(s.Ctx, left, 7, time.Now()))
+	check(t, recovery.ReportLoss(s.Ctx, left, 7, time.Now()))
 	s.Start(server.Config{Store: left, Partitions: partitions})
 	ann.sync()
 	ben.sync()

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/ports"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store/datanode"
 )
 
@@ -29,7 +29,7 @@ func TestARestoreDatesItsRecoveryByTheStoresClocks(t *testing.T) {
 		go host.TellTime(t.Context(), node.Client(), addr, now)
 	}
 	d.expect("restore monday.stet --secret-file secret --stores "+block.Address(0), "Restored 1")
-	if recovery, _, err := catalog.ReadRecovery(d.Ctx, node.Client()); err != nil || !recovery.Open(now()) {
-		t.Errorf("the recovery is over at %v (%v)", recovery.Until, err)
+	if setting, _, err := recovery.Read(d.Ctx, node.Client()); err != nil || !setting.Open(now()) {
+		t.Errorf("the recovery is over at %v (%v)", setting.Until, err)
 	}
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/backup/repository"
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
@@ -295,7 +296,7 @@ func TestAClusterThatHasLostDataDoesNotDeleteTheBackupThatHasIt(t *testing.T) {
 	st := new(store.Memory)
 	d, places := deskOn(t, server.Config{Store: st, Partitions: 1})
 	expectTuesdayKept(d, places, func() {
-		if err := catalog.ReportLoss(d.Ctx, st, 7, time.Now()); err != nil {
+		if err := recovery.ReportLoss(d.Ctx, st, 7, time.Now()); err != nil {
 			t.Fatal(err)
 		}
 		d.Do(200, d.Admin, "DELETE", "recovery", "")
@@ -304,11 +305,11 @@ func TestAClusterThatHasLostDataDoesNotDeleteTheBackupThatHasIt(t *testing.T) {
 
 func TestASecondLossInOneRecoveryDoesNotDeleteTheBackupFromBetweenThem(t *testing.T) {
 	st := new(store.Memory)
-	apitest.Must(0, catalog.ReportLoss(t.Context(), st, 7, time.Now().Add(-time.Hour)))
+	apitest.Must(0, recovery.ReportLoss(t.Context(), st, 7, time.Now().Add(-time.Hour)))
 	d, places := deskOn(t, server.Config{Store: st, Partitions: 1})
 	expectTuesdayKept(d, places, func() {
 		d.Stop()
-		apitest.Must(0, catalog.ReportLoss(t.Context(), st, 9, time.Now()))
+		apitest.Must(0, recovery.ReportLoss(t.Context(), st, 9, time.Now()))
 		d.Start(server.Config{Store: st, Partitions: 1})
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
@@ -189,7 +190,7 @@ func (o *storeOptions) beginRecovery(ctx context.Context, s store.Store) error {
 		}
 		now = host.AgreedNow(ctx, s, o.Addr, time.Now)
 	}
-	return catalog.ReportLoss(ctx, s, rand.Uint32(), now)
+	return recovery.ReportLoss(ctx, s, rand.Uint32(), now)
 }
 
 // nextPort returns the address of a store node's owners, given that of the node.

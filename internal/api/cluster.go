@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/partition"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/release"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -203,7 +203,7 @@ func (c *Cluster) addTroubles(heard map[string]presence) {
 func (a *API) loss(ctx context.Context) *Loss {
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
-	setting, _, err := catalog.ReadRecovery(ctx, a.store)
+	setting, _, err := recovery.Read(ctx, a.store)
 	if err != nil || !setting.Loss || !setting.Open(time.Now()) {
 		return nil
 	}

@@ -14,9 +14,9 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
-	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/images"
 	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -179,7 +179,7 @@ func TestARecoveryDoesNotListADeadImportAsAway(t *testing.T) {
 	g := newGallery(t)
 	g.abandonImport()
 	g.Stop()
-	allSucceed(t, catalog.ReportLoss(g.Ctx, g.store, 7, time.Now()))
+	allSucceed(t, recovery.ReportLoss(g.Ctx, g.store, 7, time.Now()))
 	g.Start(server.Config{Store: g.store, Partitions: 1})
 	if r := apitest.JSON[api.Recovery](g.Do(200, g.Admin, "GET", "recovery", "")); r.Manuscripts != 1 || r.Waiting > 0 || len(r.LaptopsAway) > 0 {
 		t.Errorf("the recovery is %+v", r)
@@ -190,7 +190,7 @@ func TestNoImageIsRemovedDuringARecovery(t *testing.T) {
 	g := newGallery(t)
 	g.setText("")
 	recoverUntil := func(until time.Time) {
-		apitest.Must(catalog.ChangeRecovery(g.Ctx, g.store, func(r *catalog.Recovery) { r.ID, r.Until = 7, until }))
+		apitest.Must(recovery.Change(g.Ctx, g.store, func(r *recovery.Setting) { r.ID, r.Until = 7, until }))
 	}
 	recoverUntil(time.Now().Add(time.Hour))
 	g.expectAfterWeeks(3, true, "a laptop may bring back a text that shows it")

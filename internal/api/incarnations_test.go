@@ -20,6 +20,7 @@ import (
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
@@ -542,7 +543,7 @@ func TestARestoredClusterDeletesTheCommentsOfAManuscriptThatItLacks(t *testing.T
 	s := apitest.New(t, 1).Start(cfg)
 	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Source?")
 	s.Stop()
-	apitest.Must(catalog.ChangeRecovery(s.Ctx, cfg.Store, func(r *catalog.Recovery) { r.ID = 1 }))
+	apitest.Must(recovery.Change(s.Ctx, cfg.Store, func(r *recovery.Setting) { r.ID = 1 }))
 	s.Start(cfg)
 	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
 	s.Do(404, s.Admin, "GET", "manuscripts/book%2Fcomments/content", "")

@@ -21,6 +21,7 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/problem"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
 )
@@ -425,8 +426,8 @@ func (a *API) checkErasable(ctx context.Context, book target) error {
 	if book.incarnation != manuscriptlog.UnusedIncarnation {
 		return nil
 	}
-	recovery, _, err := catalog.ReadRecovery(ctx, a.store)
-	if err == nil && recovery.ID == 0 {
+	setting, _, err := recovery.Read(ctx, a.store)
+	if err == nil && setting.ID == 0 {
 		return problem.NoManuscript(book.name)
 	}
 	return err

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
-	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -229,7 +229,7 @@ func (a *Access) amend(ctx context.Context, log *slog.Logger) {
 	a.mu.RUnlock()
 	if len(lost) > 0 {
 		// A store that no owner has used may be waiting for a restore, and must stay empty.
-		if recovery, _, err := catalog.ReadRecovery(ctx, a.store); err == nil && len(recovery.Key) > 0 {
+		if setting, _, err := recovery.Read(ctx, a.store); err == nil && len(setting.Key) > 0 {
 			missing = append(missing, lost...)
 		}
 	}

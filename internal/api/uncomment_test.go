@@ -8,7 +8,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -16,7 +16,7 @@ import (
 // In a recovery, one laptop may bring a comment's anchor back days before another brings its thread.
 func TestUncommentingWaitsForTheThreadsThatARecoveryMayBring(t *testing.T) {
 	st := new(store.Memory)
-	apitest.Must(catalog.ChangeRecovery(t.Context(), st, func(r *catalog.Recovery) { r.ID, r.Until = 7, time.Now().Add(time.Hour) }))
+	apitest.Must(recovery.Change(t.Context(), st, func(r *recovery.Setting) { r.ID, r.Until = 7, time.Now().Add(time.Hour) }))
 	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1})
 	changeOnLaptop(s, "book", func(m *client.Manuscript) {
 		m.Edit(delta.Delta{{Insert: "honest", Attributes: delta.Attributes{{Type: "comment", Name: "c1", Value: "true"}}}})

@@ -20,6 +20,7 @@ import (
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
@@ -328,24 +329,24 @@ func verify(t *testing.T, b []byte) backup.Summary {
 // The operator's new machine believes that it is the year 2000, as everything in a synctest bubble does.
 func TestARestoreByAClockThatWasNeverSetBeginsARecovery(t *testing.T) {
 	_, b, _ := small(t)
-	var recovery catalog.Recovery
+	var setting recovery.Setting
 	synctest.Test(t, func(t *testing.T) {
 		st := memory()
 		apitest.Must(backup.Restore(t.Context(), bytes.NewReader(b), into(st, 1), quiet))
-		recovery, _, _ = catalog.ReadRecovery(t.Context(), st)
+		setting, _, _ = recovery.Read(t.Context(), st)
 	})
-	if !recovery.Open(time.Now()) {
-		t.Errorf("the recovery lasts from %v to %v", recovery.Began, recovery.Until)
+	if !setting.Open(time.Now()) {
+		t.Errorf("the recovery lasts from %v to %v", setting.Began, setting.Until)
 	}
 }
 
 func TestARecoveryThatAFastClockHasDatedCanBeEnded(t *testing.T) {
 	st, nextYear := memory(), time.Now().AddDate(1, 0, 0)
 	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1})
-	apitest.Must(0, catalog.ReportLoss(s.Ctx, st, 1, nextYear))
+	apitest.Must(0, recovery.ReportLoss(s.Ctx, st, 1, nextYear))
 	s.Do(200, s.Admin, "DELETE", "recovery", "")
-	if recovery, _, err := catalog.ReadRecovery(s.Ctx, st); err != nil || recovery.Open(time.Now()) {
-		t.Errorf("it goes on until %v (%v)", recovery.Until, err)
+	if setting, _, err := recovery.Read(s.Ctx, st); err != nil || setting.Open(time.Now()) {
+		t.Errorf("it goes on until %v (%v)", setting.Until, err)
 	}
 }
 

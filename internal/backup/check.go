@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/recovery"
 )
 
 // Findings are the single manuscripts with which something is wrong. They do not spoil the rest of a backup: if they
@@ -24,14 +25,14 @@ type Findings struct {
 func Check(ctx context.Context, from io.Reader, deep bool, progress Progress) (Summary, Findings, error) {
 	var mu sync.Mutex
 	var found Findings
-	var recovery catalog.Recovery
-	v := visitor{workers: runtime.GOMAXPROCS(0), recovery: &recovery}
+	var setting recovery.Setting
+	v := visitor{workers: runtime.GOMAXPROCS(0), recovery: &setting}
 	v.manuscript = func(ctx context.Context, c catalog.Copy) error {
 		var unreadable error
 		if deep {
 			unreadable = replayWithin(ctx, c)
 		}
-		if unreadable == nil && recovery.Lacks(c.Name, c.Ledger) {
+		if unreadable == nil && setting.Lacks(c.Name, c.Ledger) {
 			unreadable = errors.New("its last saved edits are missing; the rest can be restored")
 		}
 		mu.Lock()

@@ -18,6 +18,7 @@ import (
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
@@ -181,11 +182,11 @@ func TestAGapThatWasGivenUpStaysSoInTheNextRecovery(t *testing.T) {
 	p.Stop()
 	p.Start(server.Config{Store: p.store, Partitions: 1, EraseWithin: 4 * time.Second}) // so that its file is soon written
 	p.Eventually("the gap is forgotten", func() bool {
-		setting, _, err := catalog.ReadRecovery(p.Ctx, p.store)
+		setting, _, err := recovery.Read(p.Ctx, p.store)
 		return err == nil && len(setting.Gaps) == 0
 	})
 	p.Stop()
-	apitest.Must(catalog.ChangeRecovery(p.Ctx, p.store, func(r *catalog.Recovery) { r.ID += 2 })) // as a laptop's proof of a loss does
+	apitest.Must(recovery.Change(p.Ctx, p.store, func(r *recovery.Setting) { r.ID += 2 })) // as a laptop's proof of a loss does
 	p.Start(server.Config{Store: p.store, Partitions: 1})
 	if got := p.comeBack(); got != "In the file." {
 		t.Errorf("it reads %q", got)
@@ -208,9 +209,9 @@ func TestABackupHasWhatIsLeftOfAManuscriptWithAGap(t *testing.T) {
 func TestARecoveryThatHasRunOutIsEndedInTheSetting(t *testing.T) {
 	p := startPress(t)
 	p.add(p.person("ann", auth.Write), "A book.")
-	p.ok(catalog.ReportLoss(p.Ctx, p.store, 1, time.Now().Add(-2*catalog.DefaultRecovery)))
+	p.ok(recovery.ReportLoss(p.Ctx, p.store, 1, time.Now().Add(-2*recovery.DefaultPeriod)))
 	p.Eventually("the setting ends with the recovery's end", func() bool {
-		r, _, err := catalog.ReadRecovery(p.Ctx, p.store)
+		r, _, err := recovery.Read(p.Ctx, p.store)
 		return err == nil && !r.Loss && r.Until.Equal(r.Began)
 	})
 }

@@ -9,17 +9,17 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 )
 
 // An Identity says which backup one is, and whose. It gives away nothing that the backup holds.
 type Identity struct {
 	ID string
-	// Cluster is a hash of the key in catalog.Recovery. So a cluster that is restored has that of its backup, and one that is
+	// Cluster is a hash of the key in recovery.Setting. So a cluster that is restored has that of its backup, and one that is
 	// started empty has another, though its secret is the same. It is "" if no owner has ever started.
 	Cluster string
-	// Branch is the ID and the start of the catalog.Recovery, one of which changes whenever the cluster goes back in time.
+	// Branch is the ID and the start of the recovery.Setting, one of which changes whenever the cluster goes back in time.
 	Branch uint64
 	Loss   bool // some recovery has been after a loss
 	// Holds has the ids of the backups since which the cluster had lost nothing; see held.go. It is nil in a backup by release 1.0.
@@ -68,13 +68,13 @@ func Identify(from io.Reader) (Identity, error) {
 		if log, err = decodeLog(payload); err != nil || log.Kind != store.Setting {
 			break
 		}
-		if log.Log == catalog.RecoveryLog && len(log.Records) > 0 {
-			recovery, err := catalog.DecodeRecovery(log.Records[len(log.Records)-1])
-			sum := sha256.Sum256(append([]byte("stet cluster "), recovery.Key...))
-			identity.Cluster, identity.Branch = hex.EncodeToString(sum[:12]), uint64(recovery.Began.Unix())<<32|uint64(recovery.ID)
+		if log.Log == recovery.Log && len(log.Records) > 0 {
+			setting, err := recovery.Decode(log.Records[len(log.Records)-1])
+			sum := sha256.Sum256(append([]byte("stet cluster "), setting.Key...))
+			identity.Cluster, identity.Branch = hex.EncodeToString(sum[:12]), uint64(setting.Began.Unix())<<32|uint64(setting.ID)
 			identity.Loss = slices.ContainsFunc(log.Records, func(record []byte) bool { // one that has been ended no longer says so
-				recovery, _ := catalog.DecodeRecovery(record)
-				return recovery.Loss
+				setting, _ := recovery.Decode(record)
+				return setting.Loss
 			})
 			return identity, err
 		}

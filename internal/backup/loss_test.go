@@ -12,10 +12,10 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -23,7 +23,7 @@ import (
 // reportLoss does what a store node does, in a later second than all that came before.
 func (p *restorablePress) reportLoss() {
 	time.Sleep(time.Second)
-	p.ok(catalog.ReportLoss(p.Ctx, p.store, 7, time.Now()))
+	p.ok(recovery.ReportLoss(p.Ctx, p.store, 7, time.Now()))
 }
 
 func (p *restorablePress) recovery() api.Recovery {
@@ -42,13 +42,13 @@ func TestALossWithinARecoveryWaitsForEveryLaptopAgain(t *testing.T) {
 	p.add(ben, " Ben.")
 	ann.SetOffline(true)
 	ben.SetOffline(true)
-	first, _, err := catalog.ReadRecovery(p.Ctx, p.store)
+	first, _, err := recovery.Read(p.Ctx, p.store)
 	p.ok(err)
 
 	p.Stop()
 	p.reportLoss()
 	p.Start(server.Config{Store: p.store, Partitions: 2})
-	if r := p.recovery(); len(r.LaptopsAway) != 2 || r.Waiting != 1 || !r.Began.After(first.Began) || r.Until.Sub(r.Began) != catalog.DefaultRecovery {
+	if r := p.recovery(); len(r.LaptopsAway) != 2 || r.Waiting != 1 || !r.Began.After(first.Began) || r.Until.Sub(r.Began) != recovery.DefaultPeriod {
 		t.Fatalf("after the loss, the recovery is %+v", r)
 	}
 	carl := apitest.Must(p.Laptop(client.Options{Name: "carl"}).Manuscript("novel"))
@@ -64,7 +64,7 @@ func TestALossWithinARecoveryWaitsForEveryLaptopAgain(t *testing.T) {
 		r := p.recovery()
 		return r.LaptopsBack == 2 && len(r.LaptopsAway) == 1 && r.LaptopsAway[0].Name == "ann"
 	})
-	if last, _, err := catalog.ReadRecovery(p.Ctx, p.store); err != nil || last.ID != first.ID {
+	if last, _, err := recovery.Read(p.Ctx, p.store); err != nil || last.ID != first.ID {
 		t.Errorf("the recovery's id has changed, which shuts out the restore's laptops (%v)", err)
 	}
 }
@@ -148,7 +148,7 @@ func TestNobodyWaitsForAWriterWhoHasJoinedSinceALoss(t *testing.T) {
 	t.Parallel()
 	p := startPress(t)
 	p.Stop()
-	p.ok(catalog.ReportLoss(p.Ctx, p.store, 7, time.Now().Add(time.Hour)))
+	p.ok(recovery.ReportLoss(p.Ctx, p.store, 7, time.Now().Add(time.Hour)))
 	p.Start(server.Config{Store: p.store, Partitions: 2})
 	p.add(p.person("ann", auth.Write), "Ann.")
 	p.add(p.person("ben", auth.Write), "Ben.")

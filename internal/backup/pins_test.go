@@ -18,6 +18,7 @@ import (
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -265,8 +266,8 @@ func TestAnOperatorFollowsAndEndsARecovery(t *testing.T) {
 func TestEachRestoreBeginsItsOwnRecoveryUnderTheOldKey(t *testing.T) {
 	l := newLibrary(t)
 	_, b := l.write(l.Servers[0])
-	setting := func(st store.Store) catalog.Recovery {
-		r, _, err := catalog.ReadRecovery(l.Ctx, st)
+	setting := func(st store.Store) recovery.Setting {
+		r, _, err := recovery.Read(l.Ctx, st)
 		return apitest.Must(r, err)
 	}
 	one, other := memory(), memory()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -23,7 +24,7 @@ type visitor struct {
 	begin      func(context.Context, Summary) error
 	log        func(context.Context, Log) error // it has no deadline, since a log may be of any length
 	manuscript func(context.Context, catalog.Copy) error
-	recovery   *catalog.Recovery // if not nil, it gets the cluster's setting, which comes before the manuscripts
+	recovery   *recovery.Setting // if not nil, it gets the cluster's setting, which comes before the manuscripts
 	workers    int               // calls of log and manuscript at a time
 }
 
@@ -77,8 +78,8 @@ func (v visitor) noteRecovery(payload []byte) {
 	if v.recovery == nil {
 		return
 	}
-	if log, _ := decodeLog(payload); log.Log == catalog.RecoveryLog && len(log.Records) > 0 {
-		*v.recovery, _ = catalog.DecodeRecovery(log.Records[len(log.Records)-1])
+	if log, _ := decodeLog(payload); log.Log == recovery.Log && len(log.Records) > 0 {
+		*v.recovery, _ = recovery.Decode(log.Records[len(log.Records)-1])
 	}
 }
 

@@ -15,12 +15,13 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
 )
 
 // DefaultRecovery is how long a restored cluster waits for laptops that are ahead of its backup.
-const DefaultRecovery = catalog.DefaultRecovery
+const DefaultRecovery = recovery.DefaultPeriod
 
 // A Target is where a backup is restored to. There need not be as many stores or partitions as it was made from.
 type Target struct {
@@ -52,8 +53,8 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 			switch {
 			case restore.Filled || len(log.Records) == 0 || log.Kind == store.Setting && !catalog.IsPortable(log.Log):
 				return nil
-			case log.Log == catalog.RecoveryLog:
-				old, err := catalog.DecodeRecovery(log.Records[len(log.Records)-1])
+			case log.Log == recovery.Log:
+				old, err := recovery.Decode(log.Records[len(log.Records)-1])
 				key = old.Key
 				return err
 			case versions.NeedsPlaces(log.Log, log.Records, began):
@@ -156,8 +157,8 @@ func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) 
 	if now.Before(summary.Time) { // a new machine's clock may not have been set, and the recovery must not be over already
 		now = summary.Time
 	}
-	recovery := catalog.Recovery{Key: key, ID: 1 + rand.Uint32N(math.MaxUint32), Began: now, Until: now.Add(to.Recovery)}
-	_, err = catalog.ChangeRecovery(ctx, to.Store, func(r *catalog.Recovery) { *r = recovery })
+	setting := recovery.Setting{Key: key, ID: 1 + rand.Uint32N(math.MaxUint32), Began: now, Until: now.Add(to.Recovery)}
+	_, err = recovery.Change(ctx, to.Store, func(r *recovery.Setting) { *r = setting })
 	return err
 }
 

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -27,7 +28,7 @@ type Catalog struct {
 
 	files    map[string]File
 	recent   map[string]*Recent
-	recovery Recovery
+	recovery recovery.Setting
 	logEnd   store.Pos // of the partition that was read last
 }
 
@@ -126,7 +127,7 @@ func OpenIn(ctx context.Context, s store.Store, partitions int, name string) (*C
 }
 
 func (c *Catalog) readRecovery(ctx context.Context, s store.Store) (err error) {
-	c.recovery, _, err = ReadRecovery(ctx, s)
+	c.recovery, _, err = recovery.Read(ctx, s)
 	return err
 }
 

@@ -19,14 +19,6 @@ func unreadableLog(manuscript string) store.Log {
 	return store.Log{Kind: store.Setting, Name: "unreadable " + manuscript}
 }
 
-// AddGap records a manuscript's gap.
-func (r *Recovery) AddGap(name string, gap manuscriptlog.Gap) {
-	if r.Gaps == nil {
-		r.Gaps = map[string]manuscriptlog.Gap{}
-	}
-	r.Gaps[name] = gap
-}
-
 // SetSectionsAside copies a manuscript's sections out of the records of its partition's log, which FoldLog must have read.
 func SetSectionsAside(ctx context.Context, s store.Store, name string, records []store.Record) error {
 	var sections wire.Writer
@@ -44,17 +36,6 @@ func SetSectionsAside(ctx context.Context, s store.Store, name string, records [
 		}
 	}
 	return err
-}
-
-// Lacks reports whether a manuscript with this ledger has a gap that it has neither filled nor given up.
-func (r Recovery) Lacks(name string, l *manuscriptlog.Ledger) bool {
-	givenUp := r.HasBegunIn(l) && !l.Recovery.Open
-	return !l.Fills(r.Gaps[name]) && !givenUp
-}
-
-// HasBegunIn reports whether a manuscript with this ledger has logged the recovery.
-func (r Recovery) HasBegunIn(l *manuscriptlog.Ledger) bool {
-	return l.HasBranch(l.BranchFor(r.ID, r.Report))
 }
 
 // CheckComplete fails if a manuscript with this ledger is known to lack saved entries.

@@ -28,6 +28,9 @@ func UsageLog(subject string) store.Log {
 
 func isUsage(log store.Log) bool { return strings.HasPrefix(log.Name, usagePrefix) }
 
+// BackupsLog is where package backup notes which backups hold pins. It is empty if the cluster has never begun one.
+var BackupsLog = store.Log{Kind: store.Setting, Name: "backups"}
+
 // BackupsMadeLog is where package backup notes which backups the store has all of.
 var BackupsMadeLog = store.Log{Kind: store.Setting, Name: "backups made"}
 

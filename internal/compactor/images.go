@@ -15,6 +15,7 @@ import (
 	"github.com/stetsync/stet/internal/images"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/text"
 )
@@ -105,8 +106,8 @@ func (cp *Compactor) sweepImagesOf(name string, logs []store.Log, now time.Time)
 
 // imageUses reads the text before the versions, since a cut moves references from the one to the other.
 func (cp *Compactor) imageUses(ctx context.Context, name string, now time.Time) (u images.Uses, err error) {
-	recovery, _, err := catalog.ReadRecovery(ctx, cp.Store)
-	if err != nil || recovery.Open(cp.SurelyNow()) {
+	setting, _, err := recovery.Read(ctx, cp.Store)
+	if err != nil || setting.Open(cp.SurelyNow()) {
 		return images.Uses{Recovering: true}, err
 	}
 	c, err := cp.Read(ctx, name)

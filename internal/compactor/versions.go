@@ -8,6 +8,7 @@ import (
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
 )
@@ -116,8 +117,8 @@ func (cp *Compactor) sweepLeftovers(ctx context.Context, name string) error {
 	} else if !h.Ledger.Erased {
 		return cp.dropLeftovers(ctx, name, h)
 	}
-	recovery, _, err := catalog.ReadRecovery(ctx, cp.Store)
-	if err != nil || recovery.Open(cp.SurelyNow()) { // a laptop may bring back the manuscript that they are of
+	setting, _, err := recovery.Read(ctx, cp.Store)
+	if err != nil || setting.Open(cp.SurelyNow()) { // a laptop may bring back the manuscript that they are of
 		return err
 	}
 	report, err := cp.cfg.Call(ctx, name, link.Stat, 0)

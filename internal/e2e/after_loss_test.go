@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/lab/rig"
+	"github.com/stetsync/stet/internal/recovery"
 )
 
 // Ann alone holds what two lost disks had, and stays away. Ben must wait, the operator must see why, and must be able to
@@ -93,7 +93,7 @@ func TestALossDuringARecoveryKeepsItsID(t *testing.T) {
 	for range 2 {
 		rig.Kill(trusted)
 		s.up(trusted)
-		setting, _, err := catalog.ReadRecovery(patient(t), c)
+		setting, _, err := recovery.Read(patient(t), c)
 		if check(t, err); !setting.Loss || !setting.Open(time.Now()) {
 			t.Fatalf("no recovery has begun: %+v", setting)
 		}

@@ -25,6 +25,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/lab/rig"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
 	"github.com/stetsync/stet/internal/store/raftstore"
@@ -291,7 +292,7 @@ func (s *storeService) awaitFiled(c *raftstore.Client, name, text string) {
 }
 
 func (s *storeService) recovering(c *raftstore.Client) bool {
-	setting, _, err := catalog.ReadRecovery(patient(s.t), c)
+	setting, _, err := recovery.Read(patient(s.t), c)
 	check(s.t, err)
 	return setting.Open(time.Now())
 }

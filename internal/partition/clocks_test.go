@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host/hosttest"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -14,7 +14,7 @@ func TestOneWrongClockEndsNoRecoveryAndDatesNoPinEarly(t *testing.T) {
 	st := new(store.Memory)
 	start := func(addr string, skew time.Duration) *Set { return &Set{Host: hosttest.Skewed(t, st, addr, skew)} }
 	recovering := func(s *Set, until time.Duration) bool {
-		return (&partition{set: s, recovery: catalog.Recovery{ID: 1, Until: time.Now().Add(until)}}).lastRestore().Recovering
+		return (&partition{set: s, recovery: recovery.Setting{ID: 1, Until: time.Now().Add(until)}}).lastRestore().Recovering
 	}
 	eventually := func(what string, ok func() bool) {
 		for end := time.Now().Add(time.Minute); !ok(); time.Sleep(10 * time.Millisecond) {

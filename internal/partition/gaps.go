@@ -9,6 +9,7 @@ import (
 
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -18,7 +19,7 @@ import (
 
 // setAside copies a damaged manuscript's sections out of the partition's log, before that is trimmed, and records its gap.
 // It returns the cluster's setting as it is afterwards.
-func (p *partition) setAside(ctx context.Context, m *catalog.Recent, records []store.Record, setting catalog.Recovery) (catalog.Recovery, error) {
+func (p *partition) setAside(ctx context.Context, m *catalog.Recent, records []store.Record, setting recovery.Setting) (recovery.Setting, error) {
 	s := p.set
 	s.metrics.Diverged.Inc()
 	s.Log.Error("a manuscript's latest entries cannot be read, and are set aside", "manuscript", m.Name, "error", m.Damage)
@@ -33,7 +34,7 @@ func (p *partition) setAside(ctx context.Context, m *catalog.Recent, records []s
 	}
 	s.Log.Error("saved edits have been lost, so a recovery begins; see stet recovery", "manuscript", m.Name, "sign", m.Damage)
 	now := time.Unix(int64(s.Stamp()), 0)
-	return catalog.ChangeRecovery(ctx, p.store, func(r *catalog.Recovery) {
+	return recovery.Change(ctx, p.store, func(r *recovery.Setting) {
 		if !r.Open(now) || r.HasBegunIn(h.Ledger) { // no recovery adopts the states of its own branch
 			r.BeginAfterLoss(uint32(s.Env.Random()), now)
 		}

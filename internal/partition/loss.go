@@ -9,6 +9,7 @@ import (
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/compactor"
 	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/recovery"
 )
 
 // A loss of saved edits is noticed by the store, by an owner whose log and file disagree, or through a laptop: see
@@ -34,7 +35,7 @@ func (p *partition) reportLoss(manuscript, sign string) {
 		}
 		if err == nil {
 			s.Log.Error("saved edits have been lost, so a recovery begins; see stet recovery", "manuscript", manuscript, "sign", sign)
-			_, err = catalog.ChangeRecovery(ctx, p.store, func(r *catalog.Recovery) {
+			_, err = recovery.Change(ctx, p.store, func(r *recovery.Setting) {
 				if r.ID == known {
 					r.BeginAfterLoss(uint32(s.Env.Random()), time.Unix(int64(s.Stamp()), 0))
 				}
@@ -46,8 +47,8 @@ func (p *partition) reportLoss(manuscript, sign string) {
 
 // dropDiverged leaves out the manuscripts whose files do not match the partition's log, since one of the two has gone
 // back. Edits that were saved on top of such a log could never reach the file.
-func (p *partition) dropDiverged(ctx context.Context, found []*catalog.Recent, recovery catalog.Recovery) (_ []*catalog.Recent, err error) {
-	if !recovery.Loss || !recovery.Open(p.set.SurelyNow()) {
+func (p *partition) dropDiverged(ctx context.Context, found []*catalog.Recent, setting recovery.Setting) (_ []*catalog.Recent, err error) {
+	if !setting.Loss || !setting.Open(p.set.SurelyNow()) {
 		return found, nil
 	}
 	found = slices.DeleteFunc(found, func(r *catalog.Recent) bool {

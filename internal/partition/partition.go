@@ -10,6 +10,7 @@ import (
 
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/transport"
 	"github.com/stetsync/stet/internal/wire"
@@ -65,7 +66,7 @@ type partition struct {
 	toRead, toPush line          // laptops with a backlog
 	held           int           // bytes that wait in those
 
-	recovery        catalog.Recovery // the cluster's setting
+	recovery        recovery.Setting // the cluster's setting
 	tenure          tenure
 	recoveryRead    time.Duration // when that was last read again
 	readingRecovery bool
@@ -115,9 +116,9 @@ func (p *partition) takeOver() {
 	if err == nil && (len(records) == 0 || records[len(records)-1].Pos != end) {
 		err = errDeposed
 	}
-	var recovery catalog.Recovery
+	var setting recovery.Setting
 	if err == nil {
-		recovery, err = catalog.ReadOrInitRecovery(ctx, p.store, s.Env.Random)
+		setting, err = recovery.ReadOrInit(ctx, p.store, s.Env.Random)
 	}
 	var found []*catalog.Recent
 	if err == nil {
@@ -125,17 +126,17 @@ func (p *partition) takeOver() {
 	}
 	for _, r := range found {
 		if err == nil && r.Damage != nil {
-			recovery, err = p.setAside(ctx, r, records, recovery)
+			setting, err = p.setAside(ctx, r, records, setting)
 		}
 	}
 	if err == nil {
-		found, err = p.dropDiverged(ctx, found, recovery)
+		found, err = p.dropDiverged(ctx, found, setting)
 	}
 
 	afterOutage := s.cfg.MostJustReturned != nil && s.cfg.MostJustReturned()
 
 	p.mu.Lock()
-	p.recovery = recovery
+	p.recovery = setting
 	p.renewTenure()
 	for _, r := range records {
 		p.inherited += len(r.Data)

@@ -6,12 +6,12 @@ import (
 	"maps"
 	"time"
 
-	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/compactor"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
+	"github.com/stetsync/stet/internal/recovery"
 )
 
 func (p *partition) lastRestore() owner.Restore {
@@ -26,7 +26,7 @@ func (m *manuscript) endAfterChecking(c call) {
 	p.set.Env.Go(func() {
 		ctx, cancel := p.set.Env.Timeout(host.StoreTimeout)
 		defer cancel()
-		setting, _, err := catalog.ReadRecovery(ctx, p.store)
+		setting, _, err := recovery.Read(ctx, p.store)
 		p.mu.Lock()
 		isNews := err == nil && setting.Report != p.recovery.Report
 		if c.knowsLosses = true; err != nil || isNews || m.owner != owner || p.phase == stopped {
@@ -42,7 +42,7 @@ func (m *manuscript) endAfterChecking(c call) {
 
 // watchRecovery tells the manuscripts when the cluster's recovery is over, and gives the partition up when one begins.
 func (p *partition) watchRecovery(now time.Duration) {
-	if now-p.recoveryRead < catalog.RecoveryEvery {
+	if now-p.recoveryRead < recovery.ReadEvery {
 		return
 	}
 	p.recoveryRead = now
@@ -61,7 +61,7 @@ func (p *partition) watchRecovery(now time.Duration) {
 	s.Env.Go(func() {
 		ctx, cancel := s.Env.Timeout(host.StoreTimeout)
 		defer cancel()
-		setting, err := catalog.ChangeRecovery(ctx, s.Store, func(r *catalog.Recovery) {
+		setting, err := recovery.Change(ctx, s.Store, func(r *recovery.Setting) {
 			maps.DeleteFunc(r.Gaps, func(name string, gap manuscriptlog.Gap) bool { return closed[name] == gap })
 			if r.Loss && !r.Open(s.SurelyNow()) {
 				r.Loss, r.Until = false, r.Began // a slower clock must not take it for a restore's that goes on
@@ -180,7 +180,7 @@ func (p *partition) copyKey() {
 	s.Env.Go(func() {
 		ctx, cancel := s.Env.Timeout(host.StoreTimeout)
 		defer cancel()
-		err := catalog.CopyKey(ctx, s.Store, s.Partitions, p.number, key)
+		err := recovery.CopyKey(ctx, s.Store, s.Partitions, p.number, key)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.keyCopied = err == nil

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/recovery"
 )
 
 // This file is the relay's part in a protocol.LeaveRecord. The record's key is all the authority that releasing a pin needs, since
@@ -20,7 +20,7 @@ import (
 const costOfLeaveRecord = 10 * costOfOpen
 
 // epochOf returns a protocol.LeaveRecord's.
-func epochOf(r catalog.Recovery, now time.Time) uint64 {
+func epochOf(r recovery.Setting, now time.Time) uint64 {
 	if r.Open(now) {
 		return 2*uint64(r.ID) + 2
 	}
@@ -37,7 +37,7 @@ func (l *Laptop) handleLeaveRecord(data []byte) {
 		l.debt += costOfLeaveRecord
 	}
 	rl, claims := l.relay, l.claims
-	rl.withRecovery(func(setting catalog.Recovery) {
+	rl.withRecovery(func(setting recovery.Setting) {
 		now := rl.SurelyNow()
 		f.Epoch = epochOf(setting, now)
 		answer := func(f protocol.LeaveRecord) { l.deliver(f.Frame().Append(nil)) }
@@ -65,7 +65,7 @@ func (l *Laptop) handleLeaveRecord(data []byte) {
 }
 
 // passOnLeaveRecord tells the owner of a departure, if it may not know, and answers with the sealed record.
-func (rl *Relay) passOnLeaveRecord(setting catalog.Recovery, now time.Time, f protocol.LeaveRecord, d protocol.Departure, answer func(protocol.LeaveRecord)) {
+func (rl *Relay) passOnLeaveRecord(setting recovery.Setting, now time.Time, f protocol.LeaveRecord, d protocol.Departure, answer func(protocol.LeaveRecord)) {
 	isFirst := slices.Equal(f.Body, d.Encode()) // it follows the Leave itself
 	f.Body = d.Seal(setting.Key)
 	if isFirst && setting.ID == 0 {
@@ -90,13 +90,13 @@ func (rl *Relay) passOnLeaveRecord(setting catalog.Recovery, now time.Time, f pr
 // A recoveryCache lets all of a relay's laptops share one reading of the setting.
 type recoveryCache struct {
 	mu      sync.Mutex
-	setting catalog.Recovery
+	setting recovery.Setting
 	until   time.Duration            // it may be used before this
-	waiting []func(catalog.Recovery) // for the reading that is under way
+	waiting []func(recovery.Setting) // for the reading that is under way
 }
 
 // withRecovery calls use with a recent setting, now or later. It never does if that cannot be read, or has no key yet.
-func (rl *Relay) withRecovery(use func(catalog.Recovery)) {
+func (rl *Relay) withRecovery(use func(recovery.Setting)) {
 	c := &rl.recovery
 	c.mu.Lock()
 	setting, isFresh := c.setting, rl.Env.Now() < c.until
@@ -115,7 +115,7 @@ func (rl *Relay) withRecovery(use func(catalog.Recovery)) {
 func (rl *Relay) refreshRecovery() {
 	ctx, cancel := rl.Env.Timeout(host.StoreTimeout)
 	defer cancel()
-	setting, _, err := catalog.ReadRecovery(ctx, rl.Store)
+	setting, _, err := recovery.Read(ctx, rl.Store)
 	isRead := err == nil && len(setting.Key) > 0
 
 	c := &rl.recovery
@@ -123,7 +123,7 @@ func (rl *Relay) refreshRecovery() {
 	waiting := c.waiting
 	c.waiting = nil
 	if isRead {
-		c.setting, c.until = setting, rl.Env.Now()+catalog.RecoveryEvery
+		c.setting, c.until = setting, rl.Env.Now()+recovery.ReadEvery
 	}
 	c.mu.Unlock()
 	for i := 0; i < len(waiting) && isRead; i++ {

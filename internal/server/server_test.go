@@ -12,10 +12,10 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/socket"
 	"github.com/stetsync/stet/internal/store"
@@ -186,15 +186,15 @@ func TestAServerOwnsNothingThatItDoesNotLead(t *testing.T) {
 }
 
 func TestARecoveryThatOneOwnerSeesExpireIsOverForASlowerClockToo(t *testing.T) {
-	ctx, st, began := t.Context(), new(store.Memory), time.Now().Add(-catalog.DefaultRecovery-time.Second)
-	if err := catalog.ReportLoss(ctx, st, 7, began); err != nil {
+	ctx, st, began := t.Context(), new(store.Memory), time.Now().Add(-recovery.DefaultPeriod-time.Second)
+	if err := recovery.ReportLoss(ctx, st, 7, began); err != nil {
 		t.Fatal(err)
 	}
 	s := server.New(host.Real(nil), server.Config{Addr: "owner", Store: st, Partitions: 1, OwnerOnly: true, Alone: true})
 	defer s.Stop()
 	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-		if setting, _, err := catalog.ReadRecovery(ctx, st); err == nil && !setting.Loss {
-			if setting.Open(began.Add(catalog.DefaultRecovery - time.Minute)) {
+		if setting, _, err := recovery.Read(ctx, st); err == nil && !setting.Loss {
+			if setting.Open(began.Add(recovery.DefaultPeriod - time.Minute)) {
 				t.Error("by a slower clock it goes on, as if after a restore")
 			}
 			return

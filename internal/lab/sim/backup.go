@@ -9,6 +9,7 @@ import (
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/recovery"
 )
 
 // A backup is all of the store's logs at one moment.
@@ -104,10 +105,10 @@ func (w *world) restore() {
 	for _, h := range w.servers {
 		h.crash()
 	}
-	setting := w.store.logs[catalog.RecoveryLog] // its key is older than any backup
+	setting := w.store.logs[recovery.Log] // its key is older than any backup
 	w.store.restore(from.logs)
-	w.store.logs[catalog.RecoveryLog] = setting
-	w.recovery = catalog.Recovery{ID: w.Uint32() | 1, Until: epoch.Add(1000 * week)}
+	w.store.logs[recovery.Log] = setting
+	w.recovery = recovery.Setting{ID: w.Uint32() | 1, Until: epoch.Add(1000 * week)}
 	w.writeRecovery()
 	w.wentBack()
 	for _, h := range w.histories {
@@ -137,12 +138,12 @@ func (w *world) endRecovery() {
 
 // writeRecovery writes the setting as an operator's program would, keeping the cluster's key.
 func (w *world) writeRecovery() {
-	records := w.store.logs[catalog.RecoveryLog]
+	records := w.store.logs[recovery.Log]
 	if n := len(records); n > 0 {
-		old, _ := catalog.DecodeRecovery(records[n-1].Data)
+		old, _ := recovery.Decode(records[n-1].Data)
 		w.recovery.Key = old.Key
 	}
-	w.store.put(catalog.RecoveryLog, w.recovery.Encode())
+	w.store.put(recovery.Log, w.recovery.Encode())
 }
 
 // finishRecovery waits until every laptop that can has been back, and then ends the recovery.
@@ -167,9 +168,9 @@ func (w *world) finishRecovery() {
 }
 
 // storedRecovery returns the setting as the store has it.
-func (w *world) storedRecovery() (setting catalog.Recovery) {
-	if records := w.store.logs[catalog.RecoveryLog]; len(records) > 0 {
-		setting, _ = catalog.DecodeRecovery(records[len(records)-1].Data)
+func (w *world) storedRecovery() (setting recovery.Setting) {
+	if records := w.store.logs[recovery.Log]; len(records) > 0 {
+		setting, _ = recovery.Decode(records[len(records)-1].Data)
 	}
 	return setting
 }
@@ -184,9 +185,9 @@ func (w *world) endRecoveriesAfterLosses() {
 			w.count(nil, "a recovery after a loss ends")
 			setting.Until = time.Time{}
 			if w.cluster != nil {
-				w.cluster.put(catalog.RecoveryLog, w.store.logs.last(catalog.RecoveryLog).Pos, setting.Encode())
+				w.cluster.put(recovery.Log, w.store.logs.last(recovery.Log).Pos, setting.Encode())
 			} else {
-				w.store.put(catalog.RecoveryLog, setting.Encode())
+				w.store.put(recovery.Log, setting.Encode())
 			}
 		}
 		w.endRecoveriesAfterLosses()

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
@@ -71,7 +71,7 @@ func (c *cluster) reportLoss(e *env) {
 	defer client.Close()
 	for {
 		ctx, _ := e.Timeout(5 * time.Second)
-		if catalog.ReportLoss(ctx, client, uint32(e.Random()), e.Wall()) == nil {
+		if recovery.ReportLoss(ctx, client, uint32(e.Random()), e.Wall()) == nil {
 			return
 		}
 	}

@@ -23,7 +23,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/text"
 )
@@ -108,7 +108,7 @@ type world struct {
 	forgotKey bool // and so far that it has not even the cluster's key
 
 	recoveryAtLoss uint32           // the id that the store had just after it last went back
-	recovery       catalog.Recovery // as the last restore set it
+	recovery       recovery.Setting // as the last restore set it
 	network        network
 	store          *cellar
 	cluster        *cluster // nil if the cellar itself is the store

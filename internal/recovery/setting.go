@@ -1,4 +1,4 @@
-package catalog
+package recovery
 
 import (
 	"context"
@@ -12,33 +12,30 @@ import (
 	"github.com/stetsync/stet/internal/wire"
 )
 
-// Recovery is the cluster's setting for recovering from a restore. Each owner puts a manuscript into recovery when it
+// A Setting is the cluster's, for recovering from a restore. Each owner puts a manuscript into recovery when it
 // first logs anything for it, so a restore writes the manuscripts themselves unchanged.
 //
 // Owners read it when they take a partition over, and again every second.
-type Recovery struct {
+type Setting struct {
 	Key          []byte    // from which the MACs of positions derive; a backup carries it through a restore
 	ID           uint32    // random and not 0, for each restore; 0 if there has been none
 	Began, Until time.Time // ReportLoss may move both on
-	Loss         bool      // the store has lost edits by itself, and was not restored; see loss.go
+	Loss         bool      // the store has lost edits by itself, and was not restored
 	Report       uint32    // changes at random whenever ReportLoss is called; 0 until then
 
-	Gaps map[string]manuscriptlog.Gap // by manuscript; see gaps.go. Each is forgotten once it is closed, or the recovery ends.
+	Gaps map[string]manuscriptlog.Gap // by manuscript; see gaps.go in package partition. Each is forgotten once it is closed, or the recovery ends.
 }
 
 // Open reports whether the recovery is under way. One that lasts no time is over by every clock, however it was dated.
-func (r Recovery) Open(now time.Time) bool {
+func (r Setting) Open(now time.Time) bool {
 	return r.ID != 0 && r.Until.After(r.Began) && now.Before(r.Until)
 }
 
-// RecoveryLog holds the setting in its last record.
-var RecoveryLog = store.Log{Kind: store.Setting, Name: "recovery"}
-
-// BackupsLog is where package backup notes which backups hold pins. It is empty if the cluster has never begun one.
-var BackupsLog = store.Log{Kind: store.Setting, Name: "backups"}
+// Log holds the setting in its last record.
+var Log = store.Log{Kind: store.Setting, Name: "recovery"}
 
 // Encode returns the setting as a record.
-func (r Recovery) Encode() []byte {
+func (r Setting) Encode() []byte {
 	w := wire.Writer{wire.Version}
 	w.Bytes(r.Key)
 	w.Uint32(r.ID)
@@ -56,24 +53,24 @@ func (r Recovery) Encode() []byte {
 	return w
 }
 
-// ReadRecovery returns the setting, and where its log ends. Its Key is nil if no owner has ever started.
-func ReadRecovery(ctx context.Context, s store.Store) (Recovery, store.Pos, error) {
-	last, err := s.Last(ctx, RecoveryLog)
+// Read returns the setting, and where its log ends. Its Key is nil if no owner has ever started.
+func Read(ctx context.Context, s store.Store) (Setting, store.Pos, error) {
+	last, err := s.Last(ctx, Log)
 	if err != nil || last.Number == 0 {
-		return Recovery{}, last.Pos, err
+		return Setting{}, last.Pos, err
 	}
-	setting, err := DecodeRecovery(last.Data)
+	setting, err := Decode(last.Data)
 	return setting, last.Pos, err
 }
 
-// DecodeRecovery is the inverse of Encode.
-func DecodeRecovery(record []byte) (Recovery, error) {
+// Decode is the inverse of Encode.
+func Decode(record []byte) (Setting, error) {
 	r := wire.Reader{Rest: record}
 	if err := r.Version(); err != nil {
-		return Recovery{}, err
+		return Setting{}, err
 	}
 	seconds := func() time.Time { return time.Unix(int64(r.Upto(1<<40)), 0) }
-	setting := Recovery{Key: r.Bytes(), ID: r.Uint32(), Began: seconds(), Until: seconds()}
+	setting := Setting{Key: r.Bytes(), ID: r.Uint32(), Began: seconds(), Until: seconds()}
 	if r.Format > wire.OldestVersion {
 		setting.Report = r.Uint32()
 	}
@@ -84,11 +81,11 @@ func DecodeRecovery(record []byte) (Recovery, error) {
 	return setting, r.Done()
 }
 
-// ChangeRecovery changes the setting, and tries again if somebody else does so meanwhile.
+// Change changes the setting, and tries again if somebody else does so meanwhile.
 // To begin a recovery, set all of its fields; to end one, set Until to Began.
-func ChangeRecovery(ctx context.Context, s store.Store, change func(*Recovery)) (Recovery, error) {
+func Change(ctx context.Context, s store.Store, change func(*Setting)) (Setting, error) {
 	for {
-		setting, end, err := ReadRecovery(ctx, s)
+		setting, end, err := Read(ctx, s)
 		if err != nil {
 			return setting, err
 		}
@@ -96,28 +93,28 @@ func ChangeRecovery(ctx context.Context, s store.Store, change func(*Recovery)) 
 		if change(&setting); string(setting.Encode()) == before {
 			return setting, nil
 		}
-		if _, err = s.Append(ctx, RecoveryLog, end, setting.Encode()); !errors.Is(err, store.ErrConflict) {
+		if _, err = s.Append(ctx, Log, end, setting.Encode()); !errors.Is(err, store.ErrConflict) {
 			return setting, err
 		}
 	}
 }
 
-// DefaultRecovery is how long a cluster waits for the laptops that hold what it has lost.
-const DefaultRecovery = 14 * 24 * time.Hour
+// DefaultPeriod is how long a cluster waits for the laptops that hold what it has lost.
+const DefaultPeriod = 14 * 24 * time.Hour
 
 // BeginAfterLoss makes the setting that of a new recovery, which no restore has begun.
-func (r *Recovery) BeginAfterLoss(random uint32, now time.Time) {
+func (r *Setting) BeginAfterLoss(random uint32, now time.Time) {
 	if !r.Open(now) {
 		r.Gaps = nil
 	}
-	r.ID, r.Began, r.Until, r.Loss = random|1, now, now.Add(DefaultRecovery), true
+	r.ID, r.Began, r.Until, r.Loss = random|1, now, now.Add(DefaultPeriod), true
 }
 
 // ReportLoss begins a recovery, for a store that may have lost confirmed writes. Each of its nodes may report the same
 // loss, at each start. So a recovery that is under way keeps its id: another would shut its laptops out. But the loss may
 // as well be a new one, and then whoever was back before may hold lost edits again. So the recovery counts from now.
 func ReportLoss(ctx context.Context, s store.Store, random uint32, now time.Time) error {
-	_, err := ChangeRecovery(ctx, s, func(r *Recovery) {
+	_, err := Change(ctx, s, func(r *Setting) {
 		if !r.Open(now) {
 			r.BeginAfterLoss(random, now)
 		}
@@ -126,12 +123,31 @@ func ReportLoss(ctx context.Context, s store.Store, random uint32, now time.Time
 		if now.After(r.Began) {
 			r.Began = now
 		}
-		if until := now.Add(DefaultRecovery); until.After(r.Until) {
+		if until := now.Add(DefaultPeriod); until.After(r.Until) {
 			r.Until = until
 		}
 	})
 	return err
 }
 
-// RecoveryEvery is how often owners look whether a recovery has begun or ended.
-const RecoveryEvery = time.Second
+// ReadEvery is how often owners look whether a recovery has begun or ended.
+const ReadEvery = time.Second
+
+// AddGap records a manuscript's gap.
+func (r *Setting) AddGap(name string, gap manuscriptlog.Gap) {
+	if r.Gaps == nil {
+		r.Gaps = map[string]manuscriptlog.Gap{}
+	}
+	r.Gaps[name] = gap
+}
+
+// Lacks reports whether a manuscript with this ledger has a gap that it has neither filled nor given up.
+func (r Setting) Lacks(name string, l *manuscriptlog.Ledger) bool {
+	givenUp := r.HasBegunIn(l) && !l.Recovery.Open
+	return !l.Fills(r.Gaps[name]) && !givenUp
+}
+
+// HasBegunIn reports whether a manuscript with this ledger has logged the recovery.
+func (r Setting) HasBegunIn(l *manuscriptlog.Ledger) bool {
+	return l.HasBranch(l.BranchFor(r.ID, r.Report))
+}

@@ -1,4 +1,4 @@
-package catalog
+package recovery
 
 import (
 	"bytes"
@@ -13,11 +13,11 @@ import (
 // No laptop's state can be adopted without the key that attested it, and a loss can take every replica of the setting that
 // holds that key. So each partition keeps a copy on its own nodes, and any that survives is enough.
 
-const keyPrefix = outboxPrefix + "key " // which keeps the copies out of backups
+const keyPrefix = "outbox key " // backups leave out every setting that starts with "outbox "
 
-// ReadOrInitRecovery gives the setting a key if it has none: that of a copy, or else a new one.
-func ReadOrInitRecovery(ctx context.Context, s store.Store, random func() uint64) (Recovery, error) {
-	setting, _, err := ReadRecovery(ctx, s)
+// ReadOrInit gives the setting a key if it has none: that of a copy, or else a new one.
+func ReadOrInit(ctx context.Context, s store.Store, random func() uint64) (Setting, error) {
+	setting, _, err := Read(ctx, s)
 	if err != nil || len(setting.Key) > 0 {
 		return setting, err
 	}
@@ -32,7 +32,7 @@ func ReadOrInitRecovery(ctx context.Context, s store.Store, random func() uint64
 		}
 		key = w
 	}
-	return ChangeRecovery(ctx, s, func(r *Recovery) {
+	return Change(ctx, s, func(r *Setting) {
 		if len(r.Key) == 0 {
 			r.Key = key
 		}
