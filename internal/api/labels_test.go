@@ -45,7 +45,7 @@ func reordered(file, pattern string, i, j int) string {
 
 func TestOfflineEditsFollowTheirBlocksThroughTwoImportsOfOneFile(t *testing.T) {
 	s := start(t, 1)
-	s.Do(200, s.Admin, "PUT", content+"html", "<h1>One</h1><p>Yes<p>Yes<p>Yes<h1>Two</h1><table><tr><td>1<td>due<tr><td>2<td>paid</table><p>End")
+	s.Do(200, s.Admin, "PUT", content+"html", "<h1>One</h1><p>Yes<p>Yes<p>Yes<h1>Two</h1><table><tr><td>No 1<td>due<tr><td>No 2<td>paid</table><p>End")
 	l := s.Laptop(client.Options{})
 	m := s.Synced(l, "book")
 	l.SetOffline(true)
@@ -53,7 +53,7 @@ func TestOfflineEditsFollowTheirBlocksThroughTwoImportsOfOneFile(t *testing.T) {
 
 	// The rows change places and numbers, and the first twin goes after the second heading.
 	file := s.Do(200, s.Admin, "GET", content+"html&with_version=true", "")
-	file = strings.NewReplacer(">1<", ">2<", ">2<", ">1<").Replace(reordered(file, `(?s)<tr>.*?</tr>`, 0, 1))
+	file = strings.NewReplacer(" 1<", " 2<", " 2<", " 1<").Replace(reordered(file, `(?s)<tr>.*?</tr>`, 0, 1))
 	twin := regexp.MustCompile(`<p [^>]*>Yes</p>`)
 	first := twin.FindString(file)
 	file = strings.Replace(strings.Replace(file, first, "", 1), "<table>", first+"<table>", 1)
@@ -69,7 +69,7 @@ func TestOfflineEditsFollowTheirBlocksThroughTwoImportsOfOneFile(t *testing.T) {
 	}
 	l.SetOffline(false)
 	// What was typed in the deleted twin stays where that was.
-	if got := strings.Replace(blockTexts(s.Synced(l, "book")), "+c", "", 1); got != "T+ewo Y+des O+ane Y+bes 1+h p+iaid 2+f d+gue E+jnd" {
+	if got := strings.Replace(blockTexts(s.Synced(l, "book")), "+c", "", 1); got != "T+ewo Y+des O+ane Y+bes N+ho 1 p+iaid N+fo 2 d+gue E+jnd" {
 		t.Errorf("it reads %q", got)
 	}
 }

@@ -321,13 +321,23 @@ func (m merger) checkDoubts(myDoubts, theirDoubts []textdiff.Span, mine, theirs 
 		return nil
 	}
 	for side, doubts := range [][]textdiff.Span{myDoubts, theirDoubts} {
-		others := [][]*change{theirs, mine}[side]
+		own, others := [][]*change{mine, theirs}[side], [][]*change{theirs, mine}[side]
 		for _, b := range doubts {
-			i := sort.Search(len(others), func(i int) bool { return others[i].To > b.Start })
-			if i < len(others) && (others[i].From < b.End || others[i].From == b.End && others[i].To == b.End) {
+			c, cause := firstAfter(others, b.Start), firstAfter(own, b.End-1)
+			// New blocks after the last of some that are deleted have one place, whichever those were.
+			endsDeletion := cause != nil && cause.Whole && cause.From < b.End && cause.To == b.End
+			if c != nil && (c.From < b.End || c.To == b.End && !(c.Whole && endsDeletion)) {
 				return m.conflict(b.Start)
 			}
 		}
+	}
+	return nil
+}
+
+// firstAfter returns the first of some changes that ends after a position, or nil.
+func firstAfter(changes []*change, at int) *change {
+	if i := sort.Search(len(changes), func(i int) bool { return changes[i].To > at }); i < len(changes) {
+		return changes[i]
 	}
 	return nil
 }

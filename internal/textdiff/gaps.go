@@ -45,6 +45,12 @@ func (p *pairing) around(found []*Match, inA, inB []int, inDoubt bool, depth int
 		i, _ := slices.BinarySearch(inA, endA)
 		j, _ := slices.BinarySearch(inB, endB)
 		x, y := free(p.ofA, inA[:i]), free(p.ofB, inB[:j])
+		unsure := inDoubt || lastInDoubt || nextInDoubt
+		if found := p.byHeadings(x, y, endA, !unsure && depth < maxDepth && (len(x) == i || len(y) == j)); len(found) > 0 {
+			p.around(found, inA[:i], inB[:j], false, depth+1)
+			inA, inB, lastInDoubt = inA[i:], inB[j:], nextInDoubt
+			return
+		}
 		// What has moved out or in may have taken its neighbours along.
 		disturbed := (len(x) < i || len(y) < j) && !p.all(x, y, sameText)
 		// What seems to have moved out may instead have changed where it was, while its like was added elsewhere.
@@ -53,7 +59,7 @@ func (p *pairing) around(found []*Match, inA, inB []int, inDoubt bool, depth int
 				p.doubtful[at] = true
 			}
 		}
-		p.between(x, y, inDoubt || disturbed || lastInDoubt || nextInDoubt, depth)
+		p.between(x, y, unsure || disturbed, depth)
 		inA, inB, lastInDoubt = inA[i:], inB[j:], nextInDoubt
 	}
 	for n, m := range found {
@@ -69,6 +75,23 @@ func (p *pairing) around(found []*Match, inA, inB []int, inDoubt bool, depth int
 		}
 	}
 	gap(len(p.a), len(p.b), false)
+}
+
+// byHeadings pairs the headings in a gap that has grown or shrunk, if it has as many as before. If not, it pairs the last,
+// if that still opens the section of the item after the gap in the same way.
+func (p *pairing) byHeadings(inA, inB []int, next int, allowed bool) []*Match {
+	x := slices.DeleteFunc(slices.Clone(inA), func(i int) bool { return !p.a[i].opens })
+	y := slices.DeleteFunc(slices.Clone(inB), func(j int) bool { return !p.b[j].opens })
+	if !allowed || len(x) == 0 || len(y) == 0 || p.all(inA, inB, sameKind) {
+		return nil
+	} else if p.all(x, y, sameGist) {
+		return p.inPlace(x, y, false)
+	}
+	x, y = inA[slices.Index(inA, x[len(x)-1]):], inB[slices.Index(inB, y[len(y)-1]):]
+	if next < len(p.a) && !p.a[next].opens && p.all(x, y, sameGist) {
+		return p.inPlace(x[:1], y[:1], false)
+	}
+	return nil
 }
 
 func sameText(x, y Item) bool { return x.Kind == y.Kind && x.Text == y.Text }
