@@ -18,13 +18,14 @@ func init() {
 		o                  book.Options
 		marks, corpus, out string
 		restructured       bool
+		hard               int
 	)
 	cmd := &cobra.Command{
 		Use:     "book",
 		Short:   "Print the editing history of a made-up book, as a stepped script",
 		Example: "  stetlab book --scale 0.1 --marks visible --away | stetlab replay -",
 		Args:    cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) error {
 			if o.Visible = marks == "visible"; !o.Visible && marks != "history" {
 				return fmt.Errorf("--marks is history or visible, not %q", marks)
 			}
@@ -40,6 +41,8 @@ func init() {
 				var r book.Restructuring
 				r, err = book.Restructured(o.Seed, o.Scale)
 				steps = slices.Values(r.Steps)
+			} else if cmd.Flags().Changed("hard") {
+				steps, err = book.Hard(o.Seed, o.Scale, hard)
 			}
 			if err != nil {
 				return err
@@ -59,8 +62,9 @@ func init() {
 	f.IntVar(&o.Cuts, "cuts", 200, "cuts spread evenly over the history, besides the three at the end")
 	f.StringVar(&corpus, "corpus", "", "a text file to model the prose on (default: Newton's Opticks)")
 	f.BoolVar(&restructured, "restructured", false, "instead: 750 moves and 200 undone deletions, while ten laptops edit those passages offline")
+	f.IntVar(&hard, "hard", 0, "instead: all marked text is typed over again and again, while so many laptops are away")
 	for _, other := range []string{"marks", "away", "cuts", "corpus"} {
-		cmd.MarkFlagsMutuallyExclusive("restructured", other)
+		cmd.MarkFlagsMutuallyExclusive("restructured", "hard", other)
 	}
 	f.StringVarP(&out, "output", "o", "-", "the file to write, gzipped if its name ends in .gz")
 	root.AddCommand(cmd)

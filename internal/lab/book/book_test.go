@@ -28,3 +28,15 @@ func TestTheScriptsStayTheSame(t *testing.T) {
 		}
 	}
 }
+
+func TestTheHardBookStaysTheSame(t *testing.T) {
+	steps, err := Hard(1, 0.01, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sum := sha256.New()
+	script.Write(sum, steps)
+	if got, want := fmt.Sprintf("%.8x", sum.Sum(nil)), "17ba26cca3d067a2"; got != want {
+		t.Errorf("the script's SHA-256 starts %s, want %s", got, want)
+	}
+}
