@@ -100,6 +100,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The audit of the fixes](audit-of-the-fixes.md) | Did the fixes since 1.0 close what they were meant to? | |
 | [The leads without a case](leads.md) | What became of the suspicions that nobody had tried? | |
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
+| [Attacking moves](attacking-moves.md) | Who judges a move, if a merge can match the replay and still be wrong? | |
 | [The baseline](baseline.md) | What is speed compared with? | |
 | [A fresh reader](fresh-reader.md) | Can a stranger use and explain Stet from its documents alone? | |
 | [One rig](one-rig.md), [ports](ports.md) | How do tests start and break processes? | |

@@ -6,7 +6,7 @@ Ann types at the end of "One" while Ben presses Enter there and types. Both inse
 the time her words end his paragraph ([KN10](bugs/KN10-typing-at-a-paragraphs-end.md)).
 
 Release 1.1 had the later laptop take its passage out of its outbox and type it again elsewhere: a *swap*. That is safe only for edits that the log
-will never get, so pushes had *guards*, by which the owner dropped one that a co-editor had overtaken. Together they took about 700 lines in five packages. They were off by default,
+will never get, so pushes had *guards*, by which the owner dropped one that a co-editor had overtaken. Together they took about 600 lines in five packages. They were off by default,
 did not run in Go, held back saving, and caused bugs of their own. Two were still open. A restored disk lost the passage (BG2), and a copied one doubled it (BG5),
 because one number in a laptop's stream could stand for two edits. In 5 runs of 10, a swap also emptied the returning writer's report of what had changed.
 

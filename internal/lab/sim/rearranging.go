@@ -98,6 +98,9 @@ func wordsGone(before, after string) (gone []string) {
 func (w *world) awaitClosing(erasedWithin time.Duration) {
 	w.within(erasedWithin, func() error {
 		for _, h := range w.histories {
+			if h.rewound && w.disaster == OldLog {
+				continue // an old file brings words back, and its owner notices only at its next cut; untidiness checks that
+			}
 			for e, base := h.tip, h.stored().Base; e.at.Index > base; e = e.parent {
 				if slices.ContainsFunc(e.Edits, removes) {
 					return fmt.Errorf("the file of %s still has the words that entry %d took away", h.name, e.at.Index)
