@@ -9,7 +9,7 @@ import (
 	"github.com/stetsync/stet/delta"
 )
 
-// Dropped is the mark on a rejected insertion or an accepted deletion. It hides the text until an editor deletes that.
+// Dropped is the mark that releases 1.0 and 1.1 put on a rejected insertion or an accepted deletion, to hide it.
 // Each of its names ends with a fingerprint of the text, and counts only while that fits. See docs/blocks.md.
 const Dropped = "dropped"
 
@@ -37,6 +37,22 @@ func Undropped(text delta.Delta) delta.Delta {
 	var out delta.Builder
 	for _, op := range text {
 		out.Insert(op.Insert, slices.DeleteFunc(slices.Clone(op.Attributes), isDropped))
+	}
+	return out.Delta()
+}
+
+// WithoutDropping returns a patch that puts the mark Dropped on no text that is there. A file may have such marks from before
+// they lapsed and were taken off.
+func WithoutDropping(patch delta.Delta) delta.Delta {
+	if !HasDropped(patch) {
+		return patch
+	}
+	var out delta.Builder
+	for _, op := range patch {
+		if op.Retain > 0 {
+			op.Attributes = slices.DeleteFunc(slices.Clone(op.Attributes), func(a delta.Attribute) bool { return isDropped(a) && a.Value != "" })
+		}
+		out.Push(op)
 	}
 	return out.Delta()
 }

@@ -6,7 +6,7 @@
 //	[{"retain":6},{"insert":"there"},{"delete":5}]                         a patch, which makes it "Hello there"
 //
 // Make one with a [Builder], or unmarshal it from JSON. [Compose] applies a patch, [Diff] finds one, [Invert] reverses
-// one, and [Transform] moves one past another. [Undo] uses those to take back one writer's own edits.
+// one, and [Transform] moves one past another.
 package delta
 
 // A Delta is a document, if it only inserts, or else a patch to one.

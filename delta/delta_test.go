@@ -110,38 +110,6 @@ func TestJSON(t *testing.T) {
 	}
 }
 
-func TestUndo(t *testing.T) {
-	doc := parse(t, `[{"insert":"one "},{"insert":"two","attributes":{"bold":true}}]`)
-	var u Undo
-	edit := func(s string, group bool) {
-		u.Record(Invert(parse(t, s), doc), group)
-		doc = Compose(doc, parse(t, s))
-	}
-	step := func(patch Delta, want string) {
-		t.Helper()
-		if doc = Compose(doc, patch); doc.String() != want {
-			t.Fatalf("got %v, want %s", doc, want)
-		}
-	}
-	edit(`[{"retain":4},{"delete":3}]`, false)
-	edit(`[{"retain":4},{"insert":"a"}]`, false)
-	edit(`[{"retain":5},{"insert":"b"}]`, true)
-	remote := parse(t, `[{"delete":4},{"retain":1},{"insert":"X"}]`)
-	u.Rebase(remote)
-	step(remote, `[{"insert":"aXb"}]`)
-	step(u.Undo(doc), `[{"insert":"X"}]`)
-	step(u.Undo(doc), `[{"insert":"X"},{"insert":"two","attributes":{"bold":true}}]`)
-	step(u.Undo(doc), doc.String())
-	step(u.Redo(doc), `[{"insert":"X"}]`)
-	step(u.Redo(doc), `[{"insert":"aXb"}]`)
-	for range 2 * maxUndoSteps {
-		edit(`[{"insert":"a"}]`, false)
-	}
-	if len(u.undo) != maxUndoSteps || u.CanRedo() {
-		t.Errorf("%d steps to undo, %d to redo", len(u.undo), len(u.redo))
-	}
-}
-
 func ExampleCompose() {
 	doc := Delta{{Insert: "Let it go"}}
 	patch := new(Builder).Retain(7, nil).Delete(2).Insert("stand", Attributes{{Type: "bold", Value: "true"}}).Delta()

@@ -22,6 +22,8 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The data structure](engine-data-structure.md) | How does the engine find a character? | |
 | [The encoding](engine-encoding.md) | How are snapshots laid out and compressed? | in part, [what a pin costs](what-a-pin-costs.md) |
 | [Cuts without a pause](cuts-without-a-pause.md) | How does typing go on during a cut? | |
+| [Views](views.md) | How do a page's edits, its cursor and its undo follow text that moves? | |
+| [Verdicts as Hides](verdicts-as-hides.md) | What replaced the mark `dropped`, and who converts the stored ones? | |
 | [Work in proportion](work-in-proportion.md) | Can a few bytes cost a replica seconds? | |
 | [Readable code](readable-code.md) | What are the names in older entries called now? | |
 | [A package for each job](a-package-for-each-job.md) | How was the server split, and what were its names? | |

@@ -1,6 +1,7 @@
 package text
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/stetsync/stet/delta"
@@ -95,4 +96,25 @@ func (d *Doc) PassageOf(ids []IDSpan, content string) Passage {
 func (d *Doc) HasUnsentVerdict(pos int) bool {
 	newest, _ := d.fate(d.seek(pos).run().fate).unsent.pop()
 	return newest != nil && newest.kind == Keep && newest.claim.Verdict
+}
+
+// Covered returns the visible text between the two ends of a mark that has been applied. It is for a text without moves.
+func (d *Doc) Covered(mark *Edit) (at, n int) {
+	first, ok1 := d.named(mark.At, mark.Stamp.Cut, false)
+	last, ok2 := d.named(mark.End, mark.Stamp.Cut, false)
+	if !ok1 || !ok2 {
+		return 0, 0
+	}
+	at, end := d.position(first), d.position(last)
+	if mark.Through {
+		end = d.positionAfter(last)
+	} else if mark.End == (Name{}) {
+		end = d.Len()
+	}
+	return at, max(0, end-at)
+}
+
+// MayHaveMark reports false only if no character has a mark of some type. It does not pass over the text.
+func (d *Doc) MayHaveMark(kind string) bool {
+	return slices.ContainsFunc(d.attrs, func(a delta.Attribute) bool { return a.Type == kind && a.Value != "" })
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -629,7 +628,6 @@ func TestAMergeDoesNotReviveALapsedVerdict(t *testing.T) {
 }
 
 func TestADeltaFileThatIsImportedTwiceDoesNotReviveALapsedVerdict(t *testing.T) {
-	knownbug.Open(t, "YA3", `import 2 left "He was guilty.`)
 	const path = "manuscripts/book/content?format=delta"
 	n := newVersionedNovel(t, "He was not at all guilty. They all went home.")
 	n.suggest("deletion", "not at all ", "true")

@@ -376,6 +376,7 @@ var clearing = defineStep("clearing", http.StatusConflict, func(w work) (outcome
 
 // ClearingLapsed keeps a patch from making a verdict that has lapsed hide some text again.
 func (c Converter) ClearingLapsed(current, patch delta.Delta) (delta.Delta, error) {
+	patch = blocks.WithoutDropping(patch)
 	if len(patch) == 0 || !blocks.HasDropped(current) {
 		return patch, nil
 	}

@@ -218,6 +218,7 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 	m.refusal = nil
 	m.outbox.forgetReceipts()
 	m.enter(following)
+	m.convertOldVerdicts()
 	return nil
 }
 

@@ -56,6 +56,7 @@ type disk struct {
 
 	// What the next write needs:
 	identityChanged bool
+	isOld           bool // the last write that it was loaded from is an earlier release's
 	mustReplace     bool
 	copy            []byte // see Write.Copy
 }
@@ -253,6 +254,9 @@ func Open(writes [][]byte, o Options) (*Manuscript, error) {
 	m.starts++
 	m.asks = m.starts * asksPerStart
 	m.disk.identityChanged = true
+	if m.disk.isOld {
+		m.keepWhatOldEditsKept()
+	}
 	if m.condition != sound {
 		m.notify(Notice{Kind: Alarm, Reason: manuscriptlog.ErrDigest.Error()})
 	}
@@ -308,6 +312,7 @@ func (m *Manuscript) readWrite(data []byte, stored *storedItems) error {
 		return err
 	}
 	d.grown += len(data)
+	d.isOld = r.Format < wire.Version
 	for r.More() {
 		switch part := r.Upto(partWhole); part {
 		case partIdentity:

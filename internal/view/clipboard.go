@@ -11,13 +11,14 @@ import (
 
 // A clipboard is the text that a writer has last cut. To paste it is to bring the same characters back, and move them.
 type clipboard struct {
-	ids    []text.IDSpan
-	text   delta.Delta
-	hider  uint64
-	newest text.ID // see action
-	next   text.ID
-	stays  []text.IDSpan
-	spent  bool // it has been pasted, or the cut has been undone, so a paste is a copy
+	ids        []text.IDSpan
+	text       delta.Delta
+	hider      uint64
+	newest     text.ID // see action
+	next       text.ID
+	stays      []text.IDSpan
+	generation uint32
+	spent      bool // it has been pasted, or the cut has been undone, so a paste is a copy
 }
 
 // cutBy returns what a step has hidden, given what takes that back.

@@ -14,12 +14,14 @@ type Text struct {
 	doc    *text.Doc
 	ids    *view // of the text itself
 	pages  []*Page
+
+	generations *Generations
 }
 
 // NewText starts to follow a laptop's text.
-func NewText(laptop Laptop) *Text {
+func NewText(laptop Laptop, generations *Generations) *Text {
 	doc := laptop.Doc()
-	t := &Text{laptop: laptop, doc: doc, ids: newView(doc.IDs(0, doc.Len()))}
+	t := &Text{laptop: laptop, generations: generations, doc: doc, ids: newView(doc.IDs(0, doc.Len()))}
 	doc.Track(func(yield func(text.IDSpan) bool) {
 		for _, p := range t.pages {
 			for span := range p.writer.tracked {
@@ -73,7 +75,7 @@ func (t *Text) Changed(patch delta.Delta, author *Page) {
 // is known exactly, so whatever the page makes of an update, the next one puts it right.
 type Page struct {
 	text   *Text
-	writer Writer
+	writer *Writer
 
 	view      *view   // the page's text when it last spoke
 	lacks     []news  // oldest first
@@ -109,13 +111,15 @@ type Update struct {
 // NewPage returns a page that shows the text as it is now.
 func (t *Text) NewPage() *Page {
 	newest := t.doc.NewestID()
-	p := &Page{text: t, writer: Writer{laptop: t.laptop, doc: t.doc}, view: newView(slices.Clone(t.ids.spans)), newest: newest, highest: newest}
+	p := &Page{text: t, writer: t.generations.newWriter(t.laptop), view: newView(slices.Clone(t.ids.spans)), newest: newest, highest: newest}
 	t.pages = append(t.pages, p)
 	return p
 }
 
 // Close stops following the page.
 func (p *Page) Close() {
+	g := p.text.generations
+	g.writers = slices.DeleteFunc(g.writers, func(w *Writer) bool { return w == p.writer })
 	p.text.pages = slices.DeleteFunc(p.text.pages, func(other *Page) bool { return other == p })
 }
 

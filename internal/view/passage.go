@@ -136,6 +136,18 @@ func blockEnd(doc *text.Doc, pos, limit int) int {
 	return pos
 }
 
+// blockStart returns the position of the last marker before a position, or -1.
+func blockStart(doc *text.Doc, pos int) int {
+	for n := 16; pos > 0; n = min(4*n, 1024) {
+		before := doc.Slice(pos-n, pos).Text()
+		pos = max(0, pos-n)
+		if i := strings.LastIndex(before, blocks.Marker); i >= 0 {
+			return pos + utf8.RuneCountInString(before[:i])
+		}
+	}
+	return -1
+}
+
 func startsBlock(passage delta.Delta) bool {
 	return len(passage) > 0 && strings.HasPrefix(passage[0].Insert, blocks.Marker)
 }

@@ -88,7 +88,7 @@ func eachHistory(t *testing.T, play func(*testing.T, *scribbler)) {
 
 // handOver replaces a laptop's views with stored ones, as when another tab takes over the engine.
 func handOver(l *laptop, tabs []*tab) {
-	next := NewText(l)
+	next := NewText(l, &l.generations)
 	for _, b := range tabs {
 		if b.laptop != l {
 			continue

@@ -143,7 +143,7 @@ func (r *resolver) resolve(c Change, m Manner, cut *clipboard) step {
 			for ops < len(patch) && patch[ops].Insert != "" {
 				ops++
 			}
-			replaces := ops < len(patch) && patch[ops].Delete > 0 && (len(r.moved) == 0 || r.moved[0].From > was)
+			replaces := !m.Cut && ops < len(patch) && patch[ops].Delete > 0 && (len(r.moved) == 0 || r.moved[0].From > was)
 			r.insert(patch[:ops], was, now, replaces)
 			now += patch[:ops].Len()
 		case op.Delete > 0:

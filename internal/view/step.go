@@ -57,9 +57,10 @@ type step []action
 
 // A doing is the making of one step.
 type doing struct {
-	doc   *text.Doc
-	by    text.Author
-	exact *text.ExactReader // for what is removed; nil if that will never be brought back
+	doc        *text.Doc
+	by         text.Author
+	generation uint32
+	exact      *text.ExactReader // for what is removed; nil if that will never be brought back
 
 	edits []text.Edit
 	err   error // the first; nothing is written after it
@@ -150,6 +151,9 @@ func (d *doing) restore(a action) {
 		switch part := rest.read(place.Len); {
 		case place.Shown || place.Hidden:
 			retype()
+			if place.Shown { // even if a co-editor has brought them back, so that this undo does not go on to the step before
+				d.ends = append(d.ends, place.Last())
+			}
 			missing = action{after: place.Last(), verdict: a.verdict}
 		case !place.Deleted || a.hider == 0:
 			missing.ids = text.AppendIDs(missing.ids, place.IDSpan)

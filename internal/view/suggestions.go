@@ -20,44 +20,52 @@ func hasSuggestion(marks delta.Attributes) bool {
 	return slices.ContainsFunc(marks, blocks.IsSuggestion)
 }
 
+// keep keeps some text, and the marker of its block unless that is suggested too. A verdict that leaves nothing of a block may
+// drop its marker.
 func (d *doing) keep(in interval) {
-	if d.err == nil {
-		d.wrote(d.doc.Keep(d.by, in.from, in.to-in.from, text.Claim{Verdict: true}))
+	if d.err != nil {
+		return
+	}
+	ids, content := d.doc.IDs(in.from, in.to-in.from), d.doc.Slice(in.from, in.to)
+	if marker := blockStart(d.doc, in.from+1); marker >= 0 && marker < in.from && !hasSuggestion(d.doc.Range(marker, 1)[0].Attributes) {
+		ids, content = append(d.doc.IDs(marker, 1), ids...), append(d.doc.Range(marker, 1), content...)
+	}
+	d.wrote(d.doc.Unhide(d.by, d.doc.PassageOf(ids, content.Text()), 0, text.Claim{Verdict: true}))
+}
+
+// keepSuggestionAround keeps what is about to be typed in, unless a Keep of that has yet to be sent.
+func (d *doing) keepSuggestionAround(pos int) {
+	if !d.doc.HasUnsentVerdict(pos) || !d.doc.HasUnsentVerdict(pos-1) {
+		if at, n := SuggestionAround(d.doc, pos); n > 0 {
+			d.keep(interval{at, at + n})
+		}
 	}
 }
 
-// keepSuggestionAround keeps the run of each suggestion that is on both sides of a position, as far as its block goes.
-func (d *doing) keepSuggestionAround(pos int) {
-	if pos == 0 || pos == d.doc.Len() {
-		return
+// SuggestionAround returns the run of each suggestion that is on both sides of a position, as far as its block goes.
+func SuggestionAround(doc *text.Doc, pos int) (at, n int) {
+	if pos == 0 {
+		return 0, 0
 	}
-	left := d.doc.Range(pos-1, 1)[0]
-	if left.Insert == blocks.Marker || !hasSuggestion(left.Attributes) || d.doc.HasUnsentVerdict(pos) && d.doc.HasUnsentVerdict(pos-1) {
-		return
+	bears := func(pos int, a delta.Attribute) bool {
+		if pos < 0 || pos >= doc.Len() {
+			return false
+		}
+		op := doc.Range(pos, 1)[0]
+		return op.Insert != blocks.Marker && op.Attributes.Get(a.Type, a.Name) != ""
 	}
-	run := interval{pos, pos}
-	for _, a := range left.Attributes {
-		if blocks.IsSuggestion(a) && d.bears(pos, a) {
-			for d.bears(run.from-1, a) {
-				run.from--
+	at, end := pos, pos
+	for _, a := range doc.Range(pos-1, 1)[0].Attributes {
+		if blocks.IsSuggestion(a) && bears(pos-1, a) && bears(pos, a) {
+			for bears(at-1, a) {
+				at--
 			}
-			for d.bears(run.to, a) {
-				run.to++
+			for bears(end, a) {
+				end++
 			}
 		}
 	}
-	if run.from < run.to {
-		d.keep(run)
-	}
-}
-
-// bears reports whether there is a letter at a position, and it has a mark.
-func (d *doing) bears(pos int, a delta.Attribute) bool {
-	if pos < 0 || pos >= d.doc.Len() {
-		return false
-	}
-	op := d.doc.Range(pos, 1)[0]
-	return op.Insert != blocks.Marker && op.Attributes.Get(a.Type, a.Name) != ""
+	return at, end - at
 }
 
 // isAsJudged reports whether the passage that a verdict drops is still as its giver saw it. Otherwise the Hide would pass for one

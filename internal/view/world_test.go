@@ -32,8 +32,9 @@ type laptop struct {
 	read    int         // how much of the log it has
 	refuses error
 
-	text    *Text
-	changes []delta.Delta
+	generations Generations
+	text        *Text
+	changes     []delta.Delta
 }
 
 func newWorld(t testing.TB) *world { return &world{t: t, doc: text.New()} }
@@ -167,7 +168,7 @@ type tab struct {
 
 func (l *laptop) open() *tab {
 	if l.text == nil {
-		l.text = NewText(l)
+		l.text = NewText(l, &l.generations)
 		l.doc.Watch(func(patch delta.Delta) { l.changes = append(l.changes, patch) })
 	}
 	return &tab{laptop: l, page: l.text.NewPage(), shown: l.doc.Delta()}

@@ -35,17 +35,18 @@ type Manner struct {
 // A Writer edits a text, and can undo and redo its own edits. It is never told of anybody else's.
 // Each call does all that it is asked or nothing, and returns the edits that it has made.
 type Writer struct {
-	laptop     Laptop
-	doc        *text.Doc
-	undo, redo stack
-	clipboard  *clipboard
-	open       bool      // the next edit may join the newest step
-	ends       []text.ID // those of the last step that was made; see doing
+	laptop      Laptop
+	doc         *text.Doc
+	generations *Generations
+	undo, redo  stack
+	clipboard   *clipboard
+	open        bool      // the next edit may join the newest step
+	ends        []text.ID // those of the last step that was made; see doing
 }
 
 // NewWriter returns the only writer of a laptop's text. Several can share one through [Text.NewPage].
 func NewWriter(laptop Laptop) *Writer {
-	w := &Writer{laptop: laptop, doc: laptop.Doc()}
+	w := new(Generations).newWriter(laptop)
 	w.doc.Track(w.tracked)
 	return w
 }
@@ -86,6 +87,7 @@ func (w *Writer) recordResolved(s step, r *resolver, m Manner) ([]text.Edit, err
 	d := w.recorded(s, m)
 	if m.Cut {
 		w.clipboard = cutBy(d.back, r)
+		w.clipboard.generation = d.generation
 	}
 	return d.edits, d.err
 }
@@ -146,7 +148,7 @@ func (w *Writer) recorded(s step, m Manner) *doing {
 	d := w.do(s, !m.Irreversible || m.Cut)
 	if len(d.back) > 0 && !m.Irreversible {
 		if !m.Group || !w.open {
-			w.undo = w.undo.push()
+			w.undo = w.undo.push(d.generation)
 		}
 		w.undo, w.open = w.undo.add(d.back)
 		w.redo = nil
@@ -156,13 +158,13 @@ func (w *Writer) recorded(s step, m Manner) *doing {
 
 // do makes a step. It reads what that removes only if asked to.
 func (w *Writer) do(s step, readsRemoved bool) *doing {
-	d := &doing{doc: w.doc}
+	d := &doing{doc: w.doc, generation: w.generations.next()}
 	if readsRemoved {
 		d.exact = w.doc.Exact()
 	}
 	_, d.err = w.laptop.Act(s.isComment(), func(by text.Author) ([]text.Edit, error) {
 		d.by = by
-		d.by.SparesHidden = true
+		d.by.SparesHidden, d.by.Generation = true, d.generation
 		for _, a := range s {
 			d.do(a)
 		}
@@ -197,6 +199,7 @@ func (w *Writer) Redo() ([]text.Edit, error) { return w.take(&w.redo, &w.undo) }
 
 func (w *Writer) take(from, to *stack) (edits []text.Edit, err error) {
 	var back step
+	first := w.generations.next()
 	for w.open, w.ends = false, nil; len(*from) > 0 && len(w.ends) == 0 && err == nil; {
 		newest := slices.Clone((*from)[len(*from)-1].step)
 		*from = slices.Delete(*from, len(*from)-1, len(*from))
@@ -208,47 +211,7 @@ func (w *Writer) take(from, to *stack) (edits []text.Edit, err error) {
 		edits, back, err = append(edits, d.edits...), append(back, d.back...), d.err
 	}
 	if len(back) > 0 {
-		*to, _ = to.push().add(back)
+		*to, _ = to.push(first).add(back)
 	}
 	return edits, err
-}
-
-// The most steps that a stack holds, and the most bytes of text in all but its newest.
-const (
-	maxSteps = 200
-	maxBytes = 4 << 20
-)
-
-// A stack holds steps that take something back, the newest last. None is empty.
-type stack []stacked
-
-type stacked struct {
-	step  step // to be made from its last action to its first
-	bytes int
-}
-
-// push starts a step, for add to fill. It makes room by dropping the oldest.
-func (s stack) push() stack {
-	keep := len(s)
-	for bytes := 0; keep > 0 && len(s)-keep < maxSteps-1; keep-- {
-		if bytes += s[keep-1].bytes; bytes > maxBytes {
-			break
-		}
-	}
-	return append(slices.Delete(s, 0, keep), stacked{})
-}
-
-// add puts more actions in the newest step, and reports whether anything is left of it.
-func (s stack) add(back step) (stack, bool) {
-	newest := &s[len(s)-1]
-	for _, a := range back {
-		newest.step = newest.step.with(a)
-		for _, op := range a.text {
-			newest.bytes += len(op.Insert)
-		}
-	}
-	if len(newest.step) == 0 {
-		return s[:len(s)-1], false
-	}
-	return s, true
 }

@@ -2,6 +2,8 @@ package view
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/delta"
@@ -120,5 +122,36 @@ func TestACallThatDoesNotFitChangesNothing(t *testing.T) {
 	}
 	if ann.reads("abc"); ann.CanUndo() {
 		t.Error("there is something to undo")
+	}
+}
+
+// Ann deletes far more passages than she can undo. A cut need keep only the last two generations.
+func TestAllThatCanBeUndoneComesBackAsItselfAndTheRestIsLetGo(t *testing.T) {
+	t.Parallel()
+	const passages = 10 * maxSteps
+	w, ann, _ := twoPeople(t, strings.Repeat("ab-", passages))
+	w.laptops = w.laptops[:1]
+	doc := ann.laptop.doc
+	ids := doc.IDs(0, doc.Len())
+	for i := range passages {
+		ann.did(ann.Delete(i, 2, Manner{}))
+	}
+	w.cuts(2, ann.laptop)
+	hidden := 0
+	for place := range places(doc, ids) {
+		if place.Hidden {
+			hidden += place.Len
+		}
+	}
+	if hidden > 2*2*maxSteps {
+		t.Errorf("%d characters are still only hidden", hidden)
+	}
+	made := len(ann.edits)
+	for ann.CanUndo() {
+		ann.did(ann.Undo())
+	}
+	ann.reads(strings.Repeat("-", passages-maxSteps) + strings.Repeat("ab-", maxSteps))
+	if slices.ContainsFunc(ann.edits[made:], func(e text.Edit) bool { return e.Kind != text.Keep }) {
+		t.Error("an undo has typed its text again")
 	}
 }

@@ -7,7 +7,8 @@ import { readToken, tokenFor } from "./token.js";
 
 export type { AwayReport, Part, Passage, Stray } from "./away.js";
 export type { Attributes, Delta, Op } from "./delta.js";
-export type { Change, Manuscript, Status } from "./manuscript.js";
+export type { Change, EditOptions, Manuscript, Status } from "./manuscript.js";
+export { followPosition, type Move } from "./moves.js";
 export type { Copy, MarkType, Notice, Peer, Storage, Summary } from "./messages.js";
 export { isStoredImage } from "./images/source.js";
 export { Signatures, type SignatureOptions, type Signer } from "./signatures.js";
@@ -144,8 +145,8 @@ export class Stet {
         images: this.#images,
         send: (request: Request) => this.#send(request),
         pendingChanged: () => this.#announceUnsent(),
-        call: <T>(op: "storage" | "copies" | "keepOffline" | "away", more?: { droppedAges: true }) =>
-          this.#call<T>({ op, call: ++this.#serial, name, ...more }),
+        call: <T>(op: "storage" | "copies" | "keepOffline" | "away") =>
+          this.#call<T>({ op, call: ++this.#serial, name }),
         forget: (manuscript: Manuscript) => void this.#manuscripts.delete(manuscript),
       };
       const manuscript: Manuscript = new Manuscript(name, client, (error) => {
@@ -196,9 +197,9 @@ export class Stet {
    */
   async leave(name: string): Promise<{ keptCopies: boolean }> {
     const kept = await this.#images.leave(name, () =>
-      this.#call<boolean | null>({ op: "leave", call: ++this.#serial, name, discard: false }),
+      this.#call<boolean>({ op: "leave", call: ++this.#serial, name, discard: false }),
     );
-    return { keptCopies: kept ?? true }; // the engine of 1.0, in another tab, always keeps them
+    return { keptCopies: kept };
   }
 
   /**

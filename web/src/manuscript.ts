@@ -1,11 +1,12 @@
 import type { AwayReport } from "./away.js";
-import { normalize, textOf, transform, transformPosition, type Attributes, type Delta } from "./delta.js";
+import { pastEdit, type Crossing } from "./crossing.js";
+import { Builder, normalize, textOf, type Attributes, type Delta } from "./delta.js";
 import type { Images } from "./images/index.js";
 import { imagesIn, isStoredImage } from "./images/source.js";
 import { Lines } from "./lines.js";
 import type {
+  Answer,
   Copy,
-  DroppedAges,
   EngineStatus,
   Event,
   MarkType,
@@ -14,12 +15,34 @@ import type {
   Request,
   SessionStatus,
   Storage,
+  Update,
 } from "./messages.js";
+import { protocol } from "./messages.js";
+import { checkedMoves, followPosition, moving, type Move } from "./moves.js";
 
 export interface Change {
   patch: Delta;
   /** `undo` is for a redo and a `carry` too. `remote` includes other tabs. */
   source: "local" | "undo" | "remote";
+  /** Which of the text that the patch inserts is text that it deletes. `followPosition` takes a cursor along. */
+  moves?: Move[];
+  /** Where to put the cursor: at the end of an undo, or in text that a co-editor has cut from under it and pasted. */
+  caret?: number;
+}
+
+export interface EditOptions {
+  /** It is undone together with the edit before it. */
+  group?: boolean;
+  /** If false, it is never undone. */
+  undoable?: boolean;
+  /** Which of the text that the patch inserts is text that it deletes. That is moved, and is not typed again. */
+  moves?: Move[];
+  /** If a `paste` inserts what this object's last `cut` deleted, the two together are a move. Markers may differ. */
+  clipboard?: "cut" | "paste";
+  /** @internal What it deletes is dropped by a verdict, and so stays if a co-editor keeps it meanwhile. */
+  verdict?: boolean;
+  /** Declares types of mark, as the option of `connect` does. */
+  types?: Record<string, MarkType>;
 }
 
 export interface Status extends EngineStatus {
@@ -50,7 +73,7 @@ export interface Client {
   send(request: Request): void;
   /** Says that `hasPending` has changed. */
   pendingChanged(): void;
-  call<T>(op: "storage" | "copies" | "keepOffline" | "away", more?: { droppedAges: true }): Promise<T>;
+  call<T>(op: "storage" | "copies" | "keepOffline" | "away"): Promise<T>;
   forget(manuscript: Manuscript): void;
 }
 
@@ -79,9 +102,13 @@ export class Manuscript {
   #pending: Pending[] = [];
   /** The id of the first session. A later engine knows this object by it. */
   #page = "";
-  /** Patches and acknowledgements received, from any engine. */
-  #seen = 0;
+  /** Updates answered and acknowledgements received, with any engine. */
+  #answered = 0;
   #acknowledged = 0;
+  #lastAnswer?: Answer;
+  #selects = 0;
+  /** See `deferWhile`. */
+  readonly #deferrals = new Set<(change: Change) => boolean>();
   /** How many calls of `saved` there have been, and the last that the engine has answered. */
   #savedCalls = 0;
   #savedCall = 0;
@@ -165,22 +192,23 @@ export class Manuscript {
     return textOf(this.delta(from, to));
   }
 
-  /**
-   * Applies a patch. It shows at once, and the promise resolves when it is on this laptop's disk.
-   * With `group` set, it is undone together with the edit before it, and with `undoable: false`, never. `types`
-   * declares types of mark, as the option of `connect` does.
-   */
-  edit(
-    patch: Delta,
-    {
-      group = false,
-      undoable = true,
-      types,
-    }: { group?: boolean; undoable?: boolean; types?: Record<string, MarkType> } = {},
-  ): Promise<void> {
+  /** Applies a patch. It shows at once, and the promise resolves when it is on this laptop's disk. */
+  edit(patch: Delta, options: EditOptions = {}): Promise<void> {
+    const { group = false, undoable = true, clipboard, verdict, types } = options;
     patch = normalize(patch, this.length);
+    const moves = options.moves?.length ? checkedMoves(this.lines, patch, options.moves) : undefined;
     if (patch.length === 0) return Promise.resolve();
-    return this.#submit({ op: "edit", ...this.#header(), patch, group, irreversible: !undoable, types }, patch);
+    const manner = { group, irreversible: !undoable, verdict, ...(clipboard && { [clipboard]: true }) };
+    return this.#submit({ op: "edit", ...this.#header(), patch, moves, ...manner, types }, patch, moves);
+  }
+
+  /**
+   * Puts some text before the position `to`. Both positions are those before the move. It stays the same text, so what
+   * co-editors do to it meanwhile, even offline, goes with it.
+   */
+  move(at: number, length: number, to: number): Promise<void> {
+    const { patch, moves } = moving(this.lines, at, length, to);
+    return this.edit(patch, { moves });
   }
 
   /** Inserts text with exactly the given format. */
@@ -223,7 +251,7 @@ export class Manuscript {
 
   /** Tells co-editors where this writer's cursor or selection is. */
   select(anchor: number, head = anchor): void {
-    this.#client.send({ op: "select", ...this.#header(), selection: [anchor, head] });
+    this.#client.send({ op: "select", ...this.#header(), call: ++this.#selects, selection: [anchor, head] });
   }
 
   /**
@@ -266,10 +294,21 @@ export class Manuscript {
     return this.#client.call("storage");
   }
 
-  /** @internal The engine of 1.0, in another tab, does not know them. */
-  async droppedAges(): Promise<DroppedAges | undefined> {
-    const answer = await this.#client.call<DroppedAges | Storage>("storage", { droppedAges: true });
-    return "oldest" in answer ? answer : undefined;
+  /**
+   * @internal Lets an editor put off a co-editor's change, as while an input method is at work. No more come until it calls
+   * `ready`. It returns a function that removes the test.
+   */
+  deferWhile(test: (change: Change) => boolean): () => void {
+    this.#deferrals.add(test);
+    return () => {
+      this.#deferrals.delete(test);
+      this.ready();
+    };
+  }
+
+  /** @internal */
+  ready(): void {
+    if (this.#lastAnswer?.later) this.#client.send({ op: "ready", ...this.#header() });
   }
 
   /**
@@ -329,11 +368,12 @@ export class Manuscript {
   attach(session: string): void {
     this.session = session;
     this.#page ||= session;
-    const open = { op: "open", session, page: this.#page, name: this.name } as const;
+    const open = { op: "open", session, page: this.#page, name: this.name, protocol } as const;
     if (this.#loading) return this.#client.send(open);
     this.#client.send({
       ...open,
-      seen: this.#seen,
+      answered: this.#answered,
+      answer: this.#lastAnswer,
       acknowledged: this.#acknowledged,
       again: this.#pending.map(({ request }) => request),
       shown: this.delta(),
@@ -346,23 +386,30 @@ export class Manuscript {
   /** @internal */
   receive(events: Event[], { savedCall = 0, ...status }: SessionStatus): void {
     if (this.#failed) return;
-    if (events.some(({ type }) => type === "patch" || type === "peers")) this.#emit("incoming", undefined);
+    if (events.some(({ type }) => type === "update" || type === "peers")) this.#emit("incoming", undefined);
     // A service that this laptop has just caught up with may be a restored one, which lacks some images.
     if (status.connected && status.caughtUp && !(this.#engine.connected && this.#engine.caughtUp))
       this.#client.images.sync(this.name);
     if (status.connected && !this.#engine.connected) this.#client.images.reconnected();
     this.#engine = status;
     this.#savedCall = savedCall;
-    for (const event of events) this.#handle(event);
-    if (events.some(({ type }) => type === "patch")) this.#client.send({ op: "seen", ...this.#header() });
+    let isCurrent = true;
+    for (const event of events) {
+      if (event.type === "update") isCurrent = this.#receiveUpdate(event);
+      else if (isCurrent || event.type !== "peers") this.#handle(event);
+    }
     this.announce();
     for (const check of [...this.#awaitingSaved]) check(this.status);
     if (!this.hasPending && events.some(({ type }) => type === "ack")) this.#client.pendingChanged();
   }
 
-  #handle(event: Event) {
+  #handle(event: Exclude<Event, Update>) {
     switch (event.type) {
       case "loaded":
+        if (event.protocol !== protocol) {
+          this.#client.send({ op: "close", ...this.#header() });
+          return this.fail("another tab has an earlier version of the application; reload that one, and then this");
+        }
         this.lines = this.#durable = Lines.of(event.doc);
         this.#loading?.();
         this.#loading = undefined;
@@ -370,11 +417,8 @@ export class Manuscript {
       case "ack":
         this.#receiveAck(event.error);
         break;
-      case "patch":
-        this.#receivePatch(event.patch, event.undo ? "undo" : "remote");
-        break;
       case "peers":
-        this.peers = this.#pending.reduce((peers, { patch }) => movePeers(peers, patch), event.peers);
+        this.peers = this.#pending.reduce((peers, edit) => movePeers(peers, edit), event.peers);
         this.#emit("peers", this.peers);
         break;
       case "notice":
@@ -410,7 +454,7 @@ export class Manuscript {
     if (this.readOnly) throw new Error(`stet: ${this.name} is ${this.#closed ? "closed" : "open for reading only"}`);
   }
 
-  #submit(request: Request, patch: Delta): Promise<void> {
+  #submit(request: Request, patch: Delta, moves?: Move[]): Promise<void> {
     this.#checkWritable();
     const durable = new Promise<void>((resolve, reject) => {
       this.#pending.push({
@@ -421,13 +465,13 @@ export class Manuscript {
     });
     durable.catch(() => {}); // a refusal is also a notice, so the caller need not wait
     this.#client.send(request);
-    this.#apply({ patch, source: "local" });
+    this.#apply({ patch, source: "local", ...(moves && { moves }) });
     this.announce();
     if (this.#pending.length === 1) this.#client.pendingChanged();
     return durable;
   }
 
-  /** The oldest pending edit is on disk, or was refused. The engine takes a refused one back with a patch. */
+  /** The oldest pending edit is on disk, or was refused. The engine takes a refused one back with an update. */
   #receiveAck(error?: string) {
     const { patch, settle } = this.#pending.shift()!;
     this.#acknowledged++;
@@ -436,31 +480,54 @@ export class Manuscript {
     if (error) this.#notify({ kind: "refused", message: error });
   }
 
-  /**
-   * The engine made this patch without knowing of the pending edits, so each is transformed over the other. If the page
-   * has typed "ab" at 0, a patch that inserts at 3 is applied at 5. The engine's session does the mirror image.
-   */
-  #receivePatch(patch: Delta, source: Change["source"]) {
-    this.#seen++;
-    if (this.#pending.length > 0) this.#durable = this.#durable.apply(patch);
-    for (const pending of this.#pending) {
-      const own = pending.patch;
-      pending.patch = transform(patch, own, false);
-      patch = transform(own, patch, true);
+  /** Applies an update if it still fits, answers it, and reports whether it has. */
+  #receiveUpdate(update: Update): boolean {
+    const crossed = this.#pending.some(({ patch }) => patch.length > 0);
+    const fitted = this.#pastPending(update);
+    const change: Change | undefined = fitted && {
+      patch: crossed ? new Builder().concat(fitted.update.patch).done() : update.patch,
+      source: update.undo ? "undo" : "remote",
+      ...(update.moves && { moves: fitted.update.moves }),
+      ...(update.caret !== undefined &&
+        !crossed &&
+        (update.undo || update.selects === this.#selects) && { caret: update.caret }),
+    };
+    const later = change?.source === "remote" && [...this.#deferrals].filter((test) => test(change)).length > 0;
+    const taken = !!change && !later;
+    const retains = crossed && taken ? fitted!.update.patch.flatMap((op) => op.retain ?? []) : undefined;
+
+    // A listener may edit, so the answer must go first.
+    this.#answered++;
+    const edits = this.#acknowledged + this.#pending.length;
+    this.#client.send((this.#lastAnswer = { op: "answer", ...this.#header(), edits, taken, retains, later }));
+    if (!taken) return false;
+    if (this.#pending.length > 0) this.#durable = this.#durable.apply(update.patch);
+    this.#pending.forEach((pending, i) => (pending.patch = fitted!.placed[i]));
+    this.#apply(change);
+    return true;
+  }
+
+  #pastPending(update: Crossing): { update: Crossing; placed: Delta[] } | undefined {
+    const placed: Delta[] = [];
+    for (const { patch } of this.#pending) {
+      const past = pastEdit(update, patch);
+      if (!past) return undefined;
+      update = past.update;
+      placed.push(past.placed);
     }
-    this.#apply({ patch, source });
+    return { update, placed };
   }
 
   #apply(change: Change) {
     this.lines = this.lines.apply(change.patch);
     if (this.#pending.length === 0) this.#durable = this.lines;
-    this.peers = movePeers(this.peers, change.patch);
+    this.peers = movePeers(this.peers, change);
     this.#client.images.noteChange(this.name, change.patch, change.source !== "remote");
     if (change.patch.length > 0) this.#emit("change", change);
   }
 
   #header() {
-    return { session: this.session, seen: this.#seen };
+    return { session: this.session };
   }
 
   #notify(notice: Notice) {
@@ -496,8 +563,8 @@ export class Manuscript {
   }
 }
 
-const movePeers = (peers: Peer[], patch: Delta): Peer[] =>
+const movePeers = (peers: Peer[], change: Crossing): Peer[] =>
   peers.map((peer) => ({
     ...peer,
-    selection: peer.selection?.map((at) => transformPosition(patch, at, true)) as Peer["selection"],
+    selection: peer.selection?.map((at) => followPosition(change, at, true)) as Peer["selection"],
   }));

@@ -1,41 +1,75 @@
 // What a page and the engine say to each other, as JSON. The other end is ../internal/engine.
 //
-// A session is one open Manuscript. Both ends change it at once, so each transforms what arrives over what it has sent
-// and the other had not yet seen. The engine answers an edit only when it is on disk, and holds back all later events.
-//
-// Tabs of different releases can share one engine. So these messages may only be added to, and a call must be one that
-// every engine answers: the engine of 1.0 says nothing to an `op` that it does not know.
+// A session is one open Manuscript. The page edits its own copy without waiting, and the engine reads each edit against what
+// the page had then (../../internal/view). The engine acknowledges an edit only when it is on disk, and holds back all later
+// events. So the edits that an update knows nothing of are just those that are still unacknowledged when it arrives.
+// The page gets one update at a time, and answers whether it has taken it.
 
 import type { Delta } from "./delta.js";
+import type { Move } from "./moves.js";
+
+/** Numbers these messages. A page and an engine that differ in it refuse each other, as they may during an upgrade. */
+export const protocol = 2;
 
 export type Request =
-  | ({ op: "open"; session: string; page: string; name: string } & Partial<Resumption>)
+  | ({ op: "open"; session: string; page: string; name: string; protocol: number } & Partial<Resumption>)
   | {
       op: "edit";
       session: string;
-      seen: number;
       patch: Delta;
+      moves?: Move[];
       group: boolean;
       irreversible: boolean;
+      cut?: boolean;
+      paste?: boolean;
+      verdict?: boolean;
       types?: Record<string, MarkType>;
     }
-  | { op: "select"; session: string; seen: number; selection: [number, number] }
-  | { op: "seen" | "undo" | "redo" | "close"; session: string; seen: number }
-  // The status answers this. The engine of 1.0 does not, so the page then waits until all is saved.
-  | { op: "saved"; session: string; seen: number; call: number }
-  | { op: "heard"; session: string; seen: number; notice: Notice }
-  | { op: "carry"; session: string; seen: number; stray: number; to?: number }
-  | { op: "dismiss"; session: string; seen: number; changes: boolean; strays: number[] }
-  | { op: "storage" | "copies" | "keepOffline" | "away"; call: number; name: string; droppedAges?: true }
+  | Answer
+  // `call` counts the selects.
+  | { op: "select"; session: string; call: number; selection: [number, number] }
+  | { op: "ready" | "undo" | "redo" | "close"; session: string }
+  // The status answers this.
+  | { op: "saved"; session: string; call: number }
+  | { op: "heard"; session: string; notice: Notice }
+  | { op: "carry"; session: string; stray: number; to?: number }
+  | { op: "dismiss"; session: string; changes: boolean; strays: number[] }
+  | { op: "storage" | "copies" | "keepOffline" | "away"; call: number; name: string }
   | { op: "leave"; call: number; name: string; discard: boolean }
   | { op: "list"; call: number; name?: string }
   | { op: "resumed" }
   | { op: "tokens"; tokens: string[] };
 
+/** What a page has done with an update. */
+export interface Answer {
+  op: "answer";
+  session: string;
+  /** How many edits, undos and redos it had sent. */
+  edits: number;
+  taken: boolean;
+  /** The lengths that it gave the update's retains, if its edits had crossed that. */
+  retains?: number[];
+  /** It wants no update until it says `ready`. */
+  later?: boolean;
+}
+
+export interface Update {
+  type: "update";
+  patch: Delta;
+  moves?: Move[];
+  /** It has the result of the page's undo or redo. */
+  undo?: boolean;
+  /** Where that ends, or else where the text that the page's cursor was in at the last of its `selects` has come back. */
+  caret?: number;
+  selects: number;
+}
+
 /** Where a page stands after a change of engine. `page` is the id of its first session. */
 export interface Resumption {
-  /** How many patches and acknowledgements it has had, and the requests that are still to be acknowledged. */
-  seen: number;
+  /** How many updates it has answered, and the last answer. */
+  answered: number;
+  answer?: Answer;
+  /** How many acknowledgements it has had, and the requests that are still to be acknowledged. */
   acknowledged: number;
   again: Request[];
   /** In case its session was not stored: what it shows, that without the edits in `again`, and their patches to that. */
@@ -45,8 +79,8 @@ export interface Resumption {
 }
 
 export type Event =
-  | { type: "loaded"; doc: Delta }
-  | { type: "patch"; patch: Delta; undo?: boolean }
+  | { type: "loaded"; protocol?: number; doc: Delta }
+  | Update
   | { type: "ack"; error?: string }
   | { type: "peers"; peers: Peer[] }
   | { type: "notice"; notice: Notice }
@@ -146,14 +180,6 @@ export interface Storage {
   pins: { id: string; name: string; cut: number; since: number; mine: boolean }[];
 }
 
-/** Which laptops can have seen the text that verdicts have dropped. */
-export interface DroppedAges {
-  /** The oldest and the newest cut that each laptop holds. They differ until it has sent all that it wrote offline. */
-  pins: [number, number][];
-  /** By name in the mark `dropped`: a laptop that holds only older cuts has seen none of its text. */
-  oldest: Record<string, number>;
-}
-
 /** A manuscript that this laptop holds. */
 export interface Summary {
   name: string;
@@ -165,7 +191,7 @@ export interface Summary {
   error?: string;
   /** Set while the disk is failing, and lacks some of those edits. */
   unwritten?: boolean;
-  /** @internal The stored images that it shows, if `list` has named it. The engine of 1.0 does not say. */
+  /** @internal The stored images that it shows, if `list` has named it. */
   images?: string[];
 }
 

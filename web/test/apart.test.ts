@@ -6,7 +6,6 @@ import { Editor } from "@tiptap/core";
 import { content } from "../editor/content.js";
 import type * as Package from "../src/node.js";
 import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
-import { sweep } from "../src/suggestions/sweep.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
 import { installDOM } from "./schemas.js";
@@ -57,8 +56,8 @@ const editorOf = (manuscript: Package.Manuscript) =>
 
 const blocksOf = (editor: Editor) => editor.state.doc.children.map((node) => `${node.type.name}(${node.textContent})`);
 
-/** Takes a cut, and waits until these laptops have confirmed it. Then the first sweeps, as its editor would. */
-async function cutAndSweep(...present: Package.Manuscript[]) {
+/** Takes a cut, and waits until these laptops have confirmed it. */
+async function cutAndConfirm(...present: Package.Manuscript[]) {
   const { name } = present[0];
   await Promise.all(present.map((doc) => doc.saved()));
   await server.cut(name);
@@ -67,7 +66,6 @@ async function cutAndSweep(...present: Package.Manuscript[]) {
     (await present[0].storage()).pins.filter((pin) => pin.cut >= cut).length >= present.length;
   while (!(await confirmed())) await sleep(5);
   await present[0].saved();
-  await sweep(present[0]);
 }
 
 for (const away of [false, true]) {
@@ -77,7 +75,7 @@ for (const away of [false, true]) {
     const page = () => Array.from({ length: 2000 }, () => "etaoin shrdlu"[random(13)]).join("");
     const [a, b] = await openBoth(`rewritten ${away}`, [{ insert: `\n${page()}` }]);
     const present = away ? [a] : [a, b];
-    await cutAndSweep(a, b);
+    await cutAndConfirm(a, b);
     ben.network.online = !away;
 
     // Each draft is suggested in place of the last, and accepted. Ben has never seen any of them.
@@ -88,9 +86,9 @@ for (const away of [false, true]) {
       drafts.push(page());
       await suggest(a, [{ retain: from }, { delete: 2000 }, { insert: drafts[i] }], "Ann");
       await accept(a, suggestionsIn(a));
-      await cutAndSweep(...present);
+      await cutAndConfirm(...present);
       if (i % 10 < 9) continue;
-      for (let more = 0; more < 6; more++) await cutAndSweep(...present);
+      for (let more = 0; more < 6; more++) await cutAndConfirm(...present);
       stored.push(JSON.parse(await server.api("GET", a.name, "")).stored_bytes);
     }
 
@@ -106,61 +104,20 @@ test("an absent laptop keeps the suggestions that it did see, and only those", a
   const [a, b] = await openBoth("seen and unseen", [{ insert: "\nA day." }]);
   await suggest(a, [{ retain: 3 }, { insert: "fine " }], "Ann");
   await meet(a, b);
-  await cutAndSweep(a, b);
+  await cutAndConfirm(a, b);
   ben.network.online = false;
   await accept(b, suggestionsIn(b));
 
   await reject(a, suggestionsIn(a));
-  await cutAndSweep(a);
-  await suggest(a, [{ retain: 8 }, { insert: "unseen " }], "Ann");
+  await cutAndConfirm(a);
+  await suggest(a, [{ retain: 3 }, { insert: "unseen " }], "Ann");
   await reject(a, suggestionsIn(a));
-  for (let i = 0; i < 6; i++) await cutAndSweep(a);
-  assert.equal(a.text(), "\nA fine day.");
+  for (let i = 0; i < 6; i++) await cutAndConfirm(a);
+  assert.equal(a.text(), "\nA day.");
 
   await meet(a, b);
-  for (let i = 0; i < 6; i++) await cutAndSweep(a, b);
+  for (let i = 0; i < 6; i++) await cutAndConfirm(a, b);
   assert.deepEqual(a.delta(), [{ insert: "\nA fine day." }]);
-});
-
-test("a laptop that has returned, and cannot send its edits yet, keeps dropped text that those make it see", async (t) => {
-  const strict = await new Server().start("--limit-stored-mib", "1");
-  const network = await Network.to(strict);
-  const operator = connect({ url: strict.url, token: strict.admin, database: newDir() });
-  const overQuota = connect({ url: network.url, token: strict.token("ben"), database: newDir() });
-  t.after(() => Promise.all([operator.close(), overQuota.close()]).then(() => strict.kill()));
-  const [a, b] = [await operator.open("book"), await overQuota.open("book")];
-  const cut = async () => {
-    const before = a.status.cut;
-    await strict.cut("book");
-    await eventually(async () => assert.ok((await a.storage()).pins.some((pin) => pin.cut > before)));
-    await eventually(() => assert.ok(a.status.cut > before && a.status.state === "saved"));
-  };
-  await a.insert(0, "\nA fine day.");
-  await eventually(() => assert.equal(b.text(), a.text()));
-  const filler = await overQuota.open("filler");
-  await filler.insert(0, "x".repeat(2 << 20));
-  await assert.rejects(filler.saved());
-  network.online = false;
-  await suggest(b, [{ retain: 1 }, { delete: "A fine day.".length }], "Ben");
-
-  await cut();
-  await cut();
-  await suggest(a, [{ retain: 3 }, { insert: "very " }], "Ann");
-  await reject(a, suggestionsIn(a));
-  for (let round = 0; round < 2; round++) {
-    await a.saved();
-    await sweep(a);
-    await a.saved();
-    await cut();
-  }
-  network.online = true; // his suggestion lies over her word, so for him her verdict has lapsed
-  await eventually(() => assert.equal(b.text(), "\nA very fine day."));
-  const hers = suggestionsIn(b).filter(({ author }) => author === "Ann");
-  assert.equal(hers.length, 1);
-  await accept(b, hers);
-  await cut();
-  await sweep(a);
-  assert.equal(a.text(), "\nA very fine day.");
 });
 
 // Both laptops send at the same moment. paragraph-ends.test.ts has them return one after the other.

@@ -222,8 +222,9 @@ test("typing goes on at the cursor when a change was held back for an input meth
   const ime = await laptop.context.newCDPSession(page);
   await ime.send("Input.imeSetComposition", { text: "´", selectionStart: 1, selectionEnd: 1 });
   await eventually(() => assert.match(his.text(), /´/), patience);
+  await page.evaluate(`doc.deferWhile(() => void (globalThis.offered = true))`);
   await his.edit([{ retain: 1 }, { retain: 28, attributes: { bold: true } }]);
-  await eventually(async () => assert.match(await page.evaluate(() => JSON.stringify(doc.delta())), /bold/), patience);
+  await eventually(async () => assert.ok(await page.evaluate("globalThis.offered")), patience);
   // The next letter comes before any timer can show his change.
   await page.evaluate(() => {
     const type = () => editor.view.dispatch(editor.state.tr.insertText("s"));

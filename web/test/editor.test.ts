@@ -67,7 +67,7 @@ test("a laptop edits offline, is killed, and returns after cuts have dropped the
     await replace(a, words, "Backspace");
     await typeAfter(a, "The end", " of a passing thought");
     await cut("train", a);
-    await replace(a, " of a passing thought", "Backspace");
+    for (const _ of " of a passing thought") await a.keyboard.press("Backspace"); // a selection could be undone for a while
     await cut("train", a);
   }
   // The last passing thought goes once the laptops that are online have confirmed a cut after it.
@@ -77,7 +77,7 @@ test("a laptop edits offline, is killed, and returns after cuts have dropped the
   await cut("train", a);
   const { Stats, Snapshot } = await go.read();
   assert.equal(
-    Stats.Tombstones,
+    Stats.Tombstones + Stats.Hidden,
     "brown fox A doomed paragraph sits here. over the of an early thought".length + noise.length,
     "only the places of what Ben may have seen are remembered",
   );

@@ -262,7 +262,7 @@ export interface Reading {
   Marks: number;
   Snapshot: number;
   Floor: number;
-  Stats: { Live: number; Tombstones: number };
+  Stats: { Live: number; Hidden: number; Tombstones: number };
 }
 
 /** See peer/main.go. */

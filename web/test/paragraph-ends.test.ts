@@ -10,7 +10,6 @@ import { addFootnote } from "../editor/footnotes.js";
 import type * as Package from "../src/node.js";
 import { starterKit, StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { seeds } from "./random.js";
 import { installDOM } from "./schemas.js";
 
@@ -87,41 +86,36 @@ async function begin(name: string, text: string, extensions = content()) {
 }
 
 // Words that are moved must take their writer's caret along, which the binding does not do yet.
-knownBug.sometimes(
-  "BE4",
-  "XYZd",
-  "typing at a paragraph's end stays there, whoever was offline, across cuts, and undo takes back one's own",
-  async () => {
-    for (const seed of seeds(12)) {
-      const random = seeded(seed);
-      await begin(`ends ${seed}`, "\nOne\nTwo");
-      const [typist, splitter] = random(2) ? writers : writers.toReversed();
-      const [early, late] = random(2) ? writers : writers.toReversed();
-      const paragraph = random(2);
-      for (const writer of writers) writer.goToEndOf(paragraph);
-      await late.goOffline();
-      if (random(2)) await early.goOffline();
-      if (random(2)) await server.cut(typist.doc.name);
-      for (const key of "abc") typist.press(key);
-      for (const key of "\nXYZ") splitter.press(key);
-      early.network.online = true;
-      await early.doc.saved();
-      if (random(2)) await server.cut(typist.doc.name);
-      await meet();
+test("typing at a paragraph's end stays there, whoever was offline, across cuts, and undo takes back one's own", async () => {
+  for (const seed of seeds(12)) {
+    const random = seeded(seed);
+    await begin(`ends ${seed}`, "\nOne\nTwo");
+    const [typist, splitter] = random(2) ? writers : writers.toReversed();
+    const [early, late] = random(2) ? writers : writers.toReversed();
+    const paragraph = random(2);
+    for (const writer of writers) writer.goToEndOf(paragraph);
+    await late.goOffline();
+    if (random(2)) await early.goOffline();
+    if (random(2)) await server.cut(typist.doc.name);
+    for (const key of "abc") typist.press(key);
+    for (const key of "\nXYZ") splitter.press(key);
+    early.network.online = true;
+    await early.doc.saved();
+    if (random(2)) await server.cut(typist.doc.name);
+    await meet();
 
-      const text = (added: string) => (paragraph === 0 ? `\nOne${added}\nTwo` : `\nOne\nTwo${added}`);
-      const reads = (added: string) => eventually(() => assert.equal(typist.doc.text(), text(added), `seed ${seed}`));
-      await reads("abc\nXYZ");
-      typist.press("d");
-      splitter.press("!");
-      await reads("abcd\nXYZ!");
-      while (typist.doc.status.canUndo && /[a-d]/.test(typist.doc.text())) await typist.doc.undo();
-      await reads("\nXYZ!");
-      await meet();
-      for (const writer of writers) await writer.close();
-    }
-  },
-);
+    const text = (added: string) => (paragraph === 0 ? `\nOne${added}\nTwo` : `\nOne\nTwo${added}`);
+    const reads = (added: string) => eventually(() => assert.equal(typist.doc.text(), text(added), `seed ${seed}`));
+    await reads("abc\nXYZ");
+    typist.press("d");
+    splitter.press("!");
+    await reads("abcd\nXYZ!");
+    while (typist.doc.status.canUndo && /[a-d]/.test(typist.doc.text())) await typist.doc.undo();
+    await reads("\nXYZ!");
+    await meet();
+    for (const writer of writers) await writer.close();
+  }
+});
 
 /** Takes a cut, after which all that the other writer types outranks what the absent one does. */
 async function cutWithout(absent: Writer) {
@@ -147,7 +141,7 @@ async function assertStaysInEachPart(title: string, meanwhile: (late: Writer) =>
       await early.doc.saved();
       await meanwhile(late);
       late.network.online = true;
-      await eventually(() => assert.equal(early.doc.length, "\nOneabc\nXYZ\nTwo".length));
+      await eventually(() => assert.equal(early.doc.text(), "\nOneabc\nXYZ\nTwo")); // the move may come apart from the words
       texts.push(early.doc.text());
       await early.close();
     }

@@ -17,11 +17,9 @@ import { isRemote, load, stetPlugin, suggestAs, suggestingAs } from "../src/pros
 import { suggestingPlugin, withSuggestions } from "../src/prosemirror/index.js";
 import { findSuggestions } from "../src/suggestions/find.js";
 import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
-import { suggestionsOn } from "../src/suggestions/marks.js";
-import { sweep } from "../src/suggestions/sweep.js";
+import { splitAtMarkers, suggestionsOn } from "../src/suggestions/marks.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { editAtRandom, Generator, isRegular, pick, seeds, type Random } from "./random.js";
 import { installDOM } from "./schemas.js";
 
@@ -75,24 +73,23 @@ class Team {
     }
   }
 
-  /** Cuts, and waits until those who are online have confirmed that. Then they sweep. */
-  async cutAndSweep(present = this.docs, sweepers = present) {
+  /** Cuts, and waits until those who are online have confirmed that. */
+  async cut(present = this.docs) {
     await Promise.all(present.map((doc) => doc.saved()));
     await server.cut(this.name);
     const { cut } = JSON.parse(await server.api("GET", this.name, ""));
     for (const doc of present) {
       while ((await doc.storage()).pins.find((pin) => pin.mine)!.cut < cut) await sleep(2);
     }
-    for (const doc of sweepers) await doc.saved().then(() => sweep(doc));
   }
 
-  /** Sweeps until no trace of a suggestion is left. */
-  async sweepClean() {
-    for (let i = 0; /insertion|deletion|dropped/.test(JSON.stringify(this.docs[0].delta())); i++) {
-      assert.ok(i < 8, `${this.name} still has ${JSON.stringify(this.docs[0].delta())}`);
-      await this.cutAndSweep();
-      await this.meet();
-    }
+  /** Checks that no trace of a suggestion is left. A marker that was typed inside one has its mark, which means nothing there. */
+  async checkClean() {
+    await this.meet();
+    const left = splitAtMarkers(this.docs[0].delta()).filter(
+      (op) => suggestionsOn(op).length > 0 || op.attributes?.dropped,
+    );
+    assert.deepEqual(left, [], this.name);
   }
 
   /** What the editors show, which must also be what Go reads. */
@@ -144,10 +141,10 @@ test("keeping wins over dropping, whichever arrives first and however many cuts 
     offline(2);
     await first(ann, all(ann));
     assert.equal(shown(team.editors[0].state.doc), first === accept ? "a very good day" : "a good day, all told");
-    for (let i = 0; i < 4; i++) await team.cutAndSweep([ann]);
+    for (let i = 0; i < 4; i++) await team.cut([ann]);
     for (const doc of [ben, cy]) await late(doc, all(doc));
     assert.equal(await team.reading(), "a very good day, all told");
-    await team.sweepClean();
+    await team.checkClean();
     assert.equal(ann.text(), "a very good day, all told");
     await team.close();
   }
@@ -159,56 +156,60 @@ test("a verdict takes no words that its giver did not see", async () => {
   offline(1);
   await suggest(ann, [{ retain: 5 }, { delete: 21 }], "Ann");
   await accept(ann, all(ann));
-  await team.cutAndSweep([ann]);
+  await team.cut([ann]);
   await ben.insert(11, "NOT ");
-  assert.equal(await team.reading(), "Keep.[- Lose NOT this.-]");
+  assert.equal(await team.reading(), "Keep.[-NOT -]");
 
   // Nor does a click on a list that is out of date.
   const listed = all(ann);
-  await suggest(ben, [{ retain: 5 }, { retain: 15 }, { insert: "!" }], "Ann");
+  await suggest(ben, [{ retain: 5 }, { retain: 4 }, { insert: "!" }], "Ann");
   await team.meet();
   await accept(ann, listed);
-  assert.equal(await team.reading(), "Keep.[- Lose NOT this.-][+!+]");
+  assert.equal(await team.reading(), "Keep.[-NOT -][+!+]");
   await team.close();
 });
 
-test("what is left of a rejected suggestion that its author partly undoes is a suggestion again", async () => {
+test("a verdict leaves a suggestion that somebody was typing in", async () => {
+  const team = await Team.open("typed in", 2, "Keep. Lose this.");
+  const [ann, ben] = team.docs;
+  await suggest(ann, [{ retain: 5 }, { delete: 11 }], "Ann");
+  await team.meet();
+  offline(1);
+  await accept(ann, all(ann));
+  for (let i = 0; i < 5; i++) await team.cut([ann]);
+  await ben.insert(11, "NOT ");
+  assert.equal(await team.reading(), "Keep.[- Lose -]NOT [-this.-]");
+  await team.close();
+});
+
+test("a program reads a settled suggestion as the editor does", async () => {
+  const team = await Team.open("read by a program", 2, "colour");
+  const [ann, ben] = team.docs;
+  await suggest(ann, [{ insert: "color" }, { delete: 6 }], "Ann");
+  await accept(ann, all(ann));
+  assert.deepEqual(ann.delta(), [{ insert: "color" }]);
+  await team.meet();
+  assert.equal(ben.text(), "color");
+  await team.close();
+});
+
+test("a suggestion whose rejection was undone can still be undone by its author", async () => {
   const team = await Team.open("partly undone", 2, "a day");
   const [ann, ben] = team.docs;
   await suggest(ann, [{ retain: 2 }, { insert: "very " }], "Ann");
   await suggest(ann, [{ retain: 7 }, { insert: "good " }], "Ann");
+  await ann.edit([{ insert: "O, " }], { undoable: false });
   await team.meet();
   await reject(ben, all(ben));
-  assert.equal(await team.reading(), "a day");
+  await team.meet();
+  await ben.undo();
+  assert.equal(await team.reading(), "O, a [+very good +]day");
   await ann.undo();
-  assert.equal(await team.reading(), "a [+very +]day");
-  await reject(ben, all(ben));
-  assert.equal(await team.reading(), "a day");
+  assert.equal(await team.reading(), "O, a [+very +]day");
   await team.close();
 });
 
-test("dropped text that shows again for a moment can be kept in that moment", async () => {
-  const team = await Team.open("moment", 2, "Keep this.");
-  const [ann, ben] = team.docs;
-  for (const editor of team.editors.splice(0)) editor.destroy(); // they would sweep by themselves
-  await suggest(ann, [{ retain: 4 }, { delete: 5 }], "Ann");
-  await accept(ann, all(ann));
-  await team.cutAndSweep([ann]);
-  await team.meet();
-  await team.cutAndSweep(team.docs, []);
-  await ann.insert(6, "x", ann.delta(5, 6)[0].attributes);
-  await team.meet();
-  offline(1);
-  await reject(ben, all(ben));
-  await ann.delete(6, 1);
-  await team.cutAndSweep([ann]);
-  await team.meet();
-  await team.sweepClean();
-  assert.equal(ann.text(), "Keep this.");
-  await team.close();
-});
-
-test("a verdict can be undone, also once its text has been deleted", async () => {
+test("a verdict can be undone, and so can what came before it", async () => {
   const team = await Team.open("undo", 2, "one two");
   const [ann, ben] = team.docs;
   await ann.insert(7, " three");
@@ -217,7 +218,7 @@ test("a verdict can be undone, also once its text has been deleted", async () =>
   await ann.undo();
   assert.equal(await team.reading(), "[-one-][+ONE+] two three");
   await reject(ann, all(ann));
-  await team.sweepClean();
+  await team.checkClean();
   assert.equal(ben.text(), "one two three");
   for (const expected of ["[-one-][+ONE+] two three", "one two three", "one two"]) {
     await ann.undo();
@@ -226,66 +227,61 @@ test("a verdict can be undone, also once its text has been deleted", async () =>
   await team.close();
 });
 
-test("a verdict is undone in place, or by one copy once its text may be going", async () => {
+test("a verdict that is undone offline brings its text back once", async () => {
   for (const cuts of [0, 1, 2, 3]) {
     const team = await Team.open(`undo after ${cuts}`, 2, "Keep. Lose this.");
     const [ann, ben] = team.docs;
     await suggest(ann, [{ retain: 5 }, { delete: 11 }], "Cy");
     await accept(ann, all(ann));
     await team.meet();
-    await sweep(ben);
-    for (let i = 0; i < cuts; i++) await team.cutAndSweep(team.docs, i < 1 ? [ben] : []);
+    for (let i = 0; i < cuts; i++) await team.cut(team.docs);
     await team.meet();
     offline(0);
     await ann.undo();
-    for (let i = 0; i < 3; i++) await team.cutAndSweep([ben]);
+    for (let i = 0; i < 3; i++) await team.cut([ben]);
     assert.equal(await team.reading(), "Keep.[- Lose this.-]", `after ${cuts} cuts`);
     await team.close();
   }
 });
 
-/** Ann goes offline some cuts after Ben has accepted her deletion, and takes her suggestion back. Ben goes on sweeping. */
+/** Ann goes offline some cuts after Ben has accepted her deletion, and takes her suggestion back. Cuts go on. */
 async function takeBackOffline(step: "undo" | "redo", cuts: number) {
   const team = await Team.open(`${step} under a verdict after ${cuts}`, 2, "He was not guilty.");
   const [ann, ben] = team.docs;
-  for (const editor of team.editors.splice(0)) editor.destroy(); // they would sweep by themselves
   await suggest(ann, [{ retain: 7 }, { delete: 4 }], "Ann");
   if (step === "redo") await reject(ann, all(ann)).then(() => ann.undo());
   await team.meet();
   await accept(ben, all(ben));
-  await ben.saved().then(() => sweep(ben));
-  for (let i = 0; i < cuts; i++) await team.cutAndSweep(team.docs, i < 1 ? [ben] : []);
+  await ben.saved();
+  for (let i = 0; i < cuts; i++) await team.cut(team.docs);
   await team.meet();
   offline(0);
   await ann[step]();
-  for (let i = 0; i < 3; i++) await team.cutAndSweep([ben]);
+  for (let i = 0; i < 3; i++) await team.cut([ben]);
   await team.meet();
-  await team.sweepClean();
+  await team.checkClean();
   const text = ben.text();
   await team.close();
   assert.equal(text, "He was not guilty.");
 }
 
 for (const step of ["undo", "redo"] as const)
-  for (const cuts of [0, 1, 2, 3]) {
-    const name = `text that shows again by ${step}, ${cuts} cuts after a co-editor's verdict, is kept from the sweep`;
-    if (cuts < 2) test(name, () => takeBackOffline(step, cuts));
-    else knownBug("WB6", "+ 'He was guilty.'", name, () => takeBackOffline(step, cuts));
-  }
+  for (const cuts of [0, 1, 2, 3])
+    test(`taking a suggestion back by ${step}, ${cuts} cuts after a co-editor has accepted it, keeps its text`, () =>
+      takeBackOffline(step, cuts));
 
 /** Cy edits a sentence offline. Ann suggests deleting it, and Ben accepts. Two cuts later, one of them undoes that. */
 async function undoBesideOfflineEdits(whose: "suggestion" | "verdict") {
   const team = await Team.open(`late undo of a ${whose}`, 3, "One. The fee is 100, not more. Two.");
   const [ann, ben, cy] = team.docs;
-  for (const editor of team.editors.splice(0)) editor.destroy(); // they would sweep by themselves
-  await team.cutAndSweep(team.docs, []);
+  await team.cut(team.docs);
   offline(2);
   await cy.edit([{ retain: 16 }, { insert: "250" }, { delete: 13 }]);
   await suggest(ann, [{ retain: 5 }, { delete: 26 }], "Ann");
   await eventually(() => assert.equal(all(ben).length, 1), 60_000);
   await accept(ben, all(ben));
-  await ben.saved().then(() => sweep(ben));
-  for (let i = 0; i < 2; i++) await team.cutAndSweep([ann, ben], []);
+  await ben.saved();
+  for (let i = 0; i < 2; i++) await team.cut([ann, ben]);
   await (whose === "suggestion" ? ann : ben).undo();
   await team.meet();
   const text = cy.text();
@@ -296,9 +292,8 @@ async function undoBesideOfflineEdits(whose: "suggestion" | "verdict") {
 test("a late undo of an accepted suggestion keeps an offline co-editor's edits in its text", () =>
   undoBesideOfflineEdits("suggestion"));
 
-knownBug("XE1", "not more. 250Two.", "a late undo of a verdict keeps an offline co-editor's edits in its text", () =>
-  undoBesideOfflineEdits("verdict"),
-);
+test("a late undo of a verdict keeps an offline co-editor's edits in its text", () =>
+  undoBesideOfflineEdits("verdict"));
 
 test("a verdict that both have given and undone, or that is redone while another keeps, leaves the text once", async () => {
   const team = await Team.open("undone twice", 2, "a day");
@@ -484,8 +479,7 @@ for (const merges of [false, true]) {
     await team.close();
     assert.match(text, /good day/);
   };
-  if (merges) knownBug("YG1", "text|day|four", name, body);
-  else test(name, body);
+  test(name, body);
 }
 
 test("rejecting a paste over a selected block gives back its style, even if nothing else has changed", async () => {
@@ -828,7 +822,6 @@ test("concurrent suggestions and verdicts, with absences and cuts, lose no text 
     verdicts: 0,
     offline: 0,
     cuts: 0,
-    sweptEarly: 0,
     lettersOverruled: 0,
     lettersMoved: 0,
   };
@@ -862,12 +855,7 @@ test("concurrent suggestions and verdicts, with absences and cuts, lose no text 
         if (random(4) === 0) await sleep(random(10));
       }
       const present = docs.filter((_, i) => online[i]);
-      const countSwept = ({ patch, source }: Package.Change) => {
-        if (source === "local" && patch.some((op) => op.delete)) counts.sweptEarly++;
-      };
-      const stops = docs.map((doc) => doc.on("change", countSwept));
-      for (let n = random(3); n > 0; n--, counts.cuts++) await team.cutAndSweep(present);
-      for (const stop of stops) stop();
+      for (let n = random(3); n > 0; n--, counts.cuts++) await team.cut(present);
     }
 
     const text = await team.reading();
@@ -880,7 +868,7 @@ test("concurrent suggestions and verdicts, with absences and cuts, lose no text 
 
     await pick(random, [accept, reject])(docs[0], all(docs[0]));
     const settled = await team.reading();
-    await team.sweepClean();
+    await team.checkClean();
     assert.equal(await team.reading(), settled, `seed ${seed}`);
     await team.close();
     counts.lettersOverruled += referee.overruled.length;

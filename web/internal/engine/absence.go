@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/text"
 	"github.com/stetsync/stet/web/internal/away"
 )
@@ -177,16 +178,7 @@ func (m *manuscript) dismiss(r request) {
 
 // carryStray edits the text on the page's behalf, as one step to undo.
 func (s *session) carryStray(r request) {
-	var inverse delta.Delta
-	carried := s.applyStep(func(now delta.Source) delta.Delta {
-		patch := s.carryingPatch(r, now)
-		inverse = delta.Invert(patch, now)
-		return patch
-	})
-	if carried && len(inverse) > 0 {
-		s.undo.Record(inverse, false)
-	}
-	if carried {
+	if s.editUnseen(func() error { return s.page.EditUnseen(s.carryingPatch(r, s.laptop.Doc().Exact()), view.Manner{}) }) {
 		s.dismiss(request{Strays: []int{r.Stray}})
 	}
 }
@@ -198,11 +190,7 @@ func (s *session) carryingPatch(r request, now delta.Source) delta.Delta {
 	if r.To == nil {
 		return s.report.Carry(r.Stray, now)
 	}
-	position := *r.To
-	for _, unseen := range s.Unseen {
-		position = delta.TransformPosition(unseen, position, true)
-	}
-	return s.report.CarryTo(r.Stray, position, now)
+	return s.report.CarryTo(r.Stray, s.page.Position(*r.To), now)
 }
 
 func (m *manuscript) reportRevision() int {

@@ -12,6 +12,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/text"
 )
 
@@ -79,21 +80,24 @@ func New(host Host, c Config, random func() uint64) *Engine {
 }
 
 type request struct {
-	Op, Session, Page, Name, Token string
-	Call, Seen, Acknowledged       int
-	Again                          []request
-	Patch                          delta.Delta
-	Pending                        []delta.Delta
-	Shown, Base                    *delta.Delta
-	Discard, DroppedAges           bool
-	Group, Irreversible            bool
-	Types                          text.Types
-	Selection                      [2]int
-	Changes                        bool
-	Stray                          int
-	Strays                         []int
-	To                             *int
-	Notice                         notice
+	Op, Session, Page, Name, Token                string
+	Call, Answered, Acknowledged, Edits, Protocol int
+	view.Change
+	view.Manner
+	Taken, Later bool
+	Retains      []int
+	Again        []request
+	Answer       *request
+	Pending      []delta.Delta
+	Shown, Base  *delta.Delta
+	Discard      bool
+	Types        text.Types
+	Selection    [2]int
+	Changes      bool
+	Stray        int
+	Strays       []int
+	To           *int
+	Notice       notice
 }
 
 // Request takes a message from a tab.
@@ -124,12 +128,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 			e.answerList(tab, r)
 		}
 	case "storage":
-		e.answerWhenLoaded(tab, r, func(m *manuscript) any {
-			if r.DroppedAges {
-				return m.droppedAges()
-			}
-			return m.storage()
-		})
+		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.storage() })
 	case "away":
 		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.viewReport() })
 	case "keepOffline":
@@ -216,7 +215,6 @@ type manuscript struct {
 	onlyToLeave  bool     // it is being loaded for that, and so need not be fetched if the disk lacks it
 	onLeft       []leaver
 	onKept       []func(error)     // those who wait until the disk says that its pin is permanent
-	dropped      droppedAges       // as it was last given
 	staleRefusal *protocol.Refusal // a refusal that was for an earlier token or access, and is no longer reported
 	demotedIn    uint64            // the Laptop.Session in which the service last made it a reader
 
@@ -242,9 +240,11 @@ type manuscript struct {
 	cut          uint32        // when it was loaded, or last following
 	resnapshotAt time.Duration // when to replace the service's snapshot, or 0
 
-	attached []*session
-	changes  []delta.Delta // that no session has been given yet
-	unheard  []notice      // for the next page that opens it; they are stored with the sessions
+	generations view.Generations
+	attached    []*session
+	views       *view.Text    // nil while there is no session
+	changes     []delta.Delta // that no session has been given yet
+	unheard     []notice      // for the next page that opens it; they are stored with the sessions
 	presence
 	absence
 	checkpoints
@@ -431,6 +431,7 @@ func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 	for name, m := range e.docs {
 		if m.laptop != nil && !m.busy {
 			wrote := slices.ContainsFunc(ready.Writes, func(w replica.DocWrite) bool { return w.Name == name })
+			m.offerUpdates()
 			m.checkpoint(wrote)
 			wake = min(wake, m.describe(wrote))
 			e.hurryReport(m)

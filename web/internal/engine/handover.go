@@ -6,31 +6,33 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/fallback"
+	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/web/internal/away"
 )
 
 // A page in another tab outlives this engine. So its session is stored with every write, and it hears of nothing that is
 // not on disk. The next engine then goes on with that session exactly: the page sends again what was not acknowledged.
 
-// A page with this many unseen patches may be frozen. Further ones are joined into one, which it gets when it speaks.
-const maxUnseen = 100
-
-// A sessionState is what it takes to go on with a session.
+// A sessionState is what it takes to go on with a session, besides its view.
 type sessionState struct {
 	Tab, Page string
-	Unseen    []delta.Delta  // patches for the page that it had not applied when it last spoke, as they apply after its edits
-	Seen      int            // how many came before those
+	Answered  int            // the updates that the page has answered
 	Received  int            // the page's edits, undos and redos
 	Refused   map[int]string // why some of those were taken back, by their number
 	Compared  int            // the last that was merged by paragraphs
 	Skipped   string         `json:",omitempty"` // what could not be made of it, for the notice
 }
 
+type storedSession struct {
+	sessionState
+	view.Stored
+}
+
 // A checkpoint is what is stored beside a manuscript's log, for the next engine.
 type checkpoint struct {
-	Sessions []sessionState `json:"Threads,omitempty"`
-	Report   *away.Report   `json:",omitempty"`
-	Unheard  []notice       `json:",omitempty"`
+	Sessions []storedSession `json:",omitempty"`
+	Report   *away.Report    `json:",omitempty"`
+	Unheard  []notice        `json:",omitempty"`
 }
 
 // checkpoints tracks a manuscript's checkpoints, which are numbered from 1.
@@ -53,10 +55,10 @@ func (m *manuscript) checkpoint(wrote bool) {
 		return
 	}
 	m.publish(nil)
-	var states []sessionState
+	var states []storedSession
 	for _, s := range m.attached {
 		if s.outlivesEngine() {
-			states = append(states, s.sessionState)
+			states = append(states, storedSession{s.sessionState, s.page.Store()})
 		}
 	}
 	if len(states) == 0 && !m.storedSessions && !m.checkpointDue && m.report == nil && len(m.unheard) == 0 {
@@ -86,7 +88,9 @@ func (m *manuscript) restore(stored []byte) {
 	m.unheard = append(last.Unheard, m.unheard...)
 	m.watch()
 	for _, t := range last.Sessions {
-		(&session{manuscript: m, sessionState: t, dormant: true}).attach()
+		s := &session{manuscript: m, sessionState: t.sessionState, dormant: true}
+		s.attach()
+		s.page = m.views.Restore(t.Stored)
 	}
 	m.storedSessions = len(last.Sessions) > 0
 }
@@ -118,24 +122,29 @@ func (e *Engine) expects(t sessionState) bool {
 func (s *session) resume(r request, old *session) {
 	last := r.Acknowledged + len(r.Again)
 	if old != nil && old.canResume(r) {
-		s.sessionState = old.sessionState
+		s.sessionState, s.page, old.page = old.sessionState, old.page, nil
 		s.dormant = true // the page is answered below, for all of its edits in order
-		for _, again := range r.Again[old.Received-r.Acknowledged:] {
-			s.handle(again)
+		for s.opened && (s.Received < last || s.Answered < r.Answered) {
+			if s.Answered < r.Answered && s.Received == r.Answer.Edits {
+				s.takeAnswer(*r.Answer)
+			} else {
+				s.handle(r.Again[s.Received-r.Acknowledged])
+			}
 		}
-		s.handle(request{Seen: r.Seen})
-		s.dormant, s.withheld = false, false
+		s.dormant, s.putOff = false, false
 	} else {
-		s.Seen, s.Received, s.Refused = r.Seen, last, map[int]string{}
+		s.page = s.views.NewPage()
+		s.Answered, s.Received, s.Refused = r.Answered, last, map[int]string{}
 		if err := s.mergePending(r); err != nil {
 			for n := r.Acknowledged + 1; n <= last; n++ {
 				s.Refused[n] = err.Error()
 			}
 		}
 	}
-	if now := s.laptop.Doc().Delta(); !delta.Compose(*r.Shown, delta.ComposeAll(s.Unseen)).Equal(now) {
-		s.Unseen = []delta.Delta{delta.Diff(*r.Shown, now)}
+	if !s.opened {
+		return
 	}
+	s.page.Shows(*r.Shown)
 	if s.Compared > r.Acknowledged {
 		why := "another tab closed before this one's edits were on disk, so they were merged by paragraphs"
 		if s.Skipped != "" {
@@ -146,17 +155,17 @@ func (s *session) resume(r request, old *session) {
 	for n := r.Acknowledged + 1; n <= last; n++ {
 		s.answer(s.Refused[n])
 	}
-	for _, patch := range s.Unseen {
-		s.show(patch, false)
-	}
 }
 
 // canResume reports whether a page's counts fit a stored session. If the page has had 3 edits acknowledged and sends 2
-// again, the session must have received 3, 4 or 5. And the page must have seen no patch that the session does not know of.
+// again, the session must have received 3, 4 or 5. It may also lack the page's last answer, since no update is sent until
+// the answer to the one before is on disk.
 func (s sessionState) canResume(r request) bool {
-	editsFit := r.Acknowledged <= s.Received && s.Received <= r.Acknowledged+len(r.Again)
-	patchesFit := s.Seen <= r.Seen && r.Seen <= s.Seen+len(s.Unseen)
-	return editsFit && patchesFit
+	last := r.Acknowledged + len(r.Again)
+	isOther := func(again request) bool { return !slices.Contains([]string{"edit", "undo", "redo", "carry"}, again.Op) }
+	editsFit := r.Acknowledged <= s.Received && s.Received <= last && !slices.ContainsFunc(r.Again, isOther)
+	lacksAnswer := s.Answered+1 == r.Answered && r.Answer != nil && s.Received <= r.Answer.Edits && r.Answer.Edits <= last
+	return editsFit && (s.Answered == r.Answered || lacksAnswer)
 }
 
 // mergePending makes the edits of a page whose session is not on disk, as when it was opened while the disk was failing. If the
@@ -173,7 +182,8 @@ func (s *session) mergePending(r request) error {
 		s.engine.host.Copy(s.name, r.Shown.AppendJSON(nil))
 		s.Compared = s.Received
 	}
-	err := s.edit(patch)
-	s.publish(s)
+	err := s.page.EditUnseen(patch, view.Manner{Irreversible: true})
+	s.engine.Touch(s.name)
+	s.publishAs(nil, false)
 	return err
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
@@ -26,32 +25,67 @@ type peer struct {
 	ID        string  `json:"id"`
 	Subject   string  `json:"subject"`
 	Name      string  `json:"name"`
-	Selection *[2]int `json:"selection,omitempty"`
+	Selection *[2]int `json:"selection,omitempty"` // as it was last sent
 
+	cursors  cursors
 	unplaced *[2]text.Anchor // a cursor can arrive before the text that it is in
 	heard    time.Duration
 }
 
 type presence struct {
-	selection    *[2]int
+	selection    cursors
 	announceAt   time.Duration
 	peers        map[uint64]*peer
 	peersChanged bool
 }
 
-func moved(selection [2]int, patch delta.Delta) [2]int {
-	return [2]int{delta.TransformPosition(patch, selection[0], true), delta.TransformPosition(patch, selection[1], true)}
+// cursors are the anchor and the head of a selection, or none.
+type cursors []*text.Cursor
+
+func (c *cursors) set(doc *text.Doc, anchor, head int) {
+	c.close()
+	*c = cursors{doc.Cursor(anchor, text.Left), doc.Cursor(head, text.Left)}
 }
 
-func (p *presence) move(patch delta.Delta) {
-	if p.selection != nil {
-		*p.selection = moved(*p.selection, patch)
+func (c cursors) close() {
+	for _, cursor := range c {
+		cursor.Close()
 	}
-	for _, other := range p.peers {
-		if other.Selection != nil {
-			*other.Selection = moved(*other.Selection, patch)
+}
+
+func (p *presence) forget(id uint64) {
+	if other := p.peers[id]; other != nil {
+		other.cursors.close()
+		delete(p.peers, id)
+		p.peersChanged = true
+	}
+}
+
+func (p *presence) clear() {
+	p.selection.close()
+	for id := range p.peers {
+		p.forget(id)
+	}
+	*p = presence{}
+}
+
+// selectAt notes where this laptop's writer is.
+func (m *manuscript) selectAt(anchor, head int) {
+	m.selection.set(m.laptop.Doc(), anchor, head)
+	m.announceAt = 0
+}
+
+// peersNow lists the co-editors, with their positions in the text as it is.
+func (p *presence) peersNow() []*peer {
+	peers := []*peer{}
+	for _, id := range slices.Sorted(maps.Keys(p.peers)) {
+		other := p.peers[id]
+		if other.cursors != nil {
+			other.Selection = &[2]int{other.cursors[0].Pos(), other.cursors[1].Pos()}
 		}
+		peers = append(peers, other)
 	}
+	return peers
 }
 
 func (m *manuscript) receivePresence(p protocol.Presence) {
@@ -60,7 +94,7 @@ func (m *manuscript) receivePresence(p protocol.Presence) {
 	}
 	m.peersChanged = true
 	if len(p.Data) == 0 {
-		delete(m.peers, p.Laptop)
+		m.forget(p.Laptop)
 		return
 	}
 	other := m.peers[p.Laptop]
@@ -87,33 +121,25 @@ func (m *manuscript) exchangePresence() {
 	} else if e.now >= m.announceAt {
 		var g announcement
 		if m.selection != nil {
-			g.Selection = &[2]text.Anchor{doc.Anchor(m.selection[0]), doc.Anchor(m.selection[1])}
+			g.Selection = &[2]text.Anchor{doc.Anchor(m.selection[0].Pos()), doc.Anchor(m.selection[1].Pos())}
 		}
 		e.Announce(m.name, marshal(g))
 		m.announceAt = e.now + repeatEvery
 	}
 	for id, other := range m.peers {
 		if !following || e.now > other.heard+forgetAfter {
-			delete(m.peers, id)
-			m.peersChanged = true
+			m.forget(id)
 		} else if other.unplaced != nil {
 			anchor, ok1 := doc.Locate(other.unplaced[0])
 			head, ok2 := doc.Locate(other.unplaced[1])
 			if ok1 && ok2 {
-				other.Selection, other.unplaced, m.peersChanged = &[2]int{anchor, head}, nil, true
+				other.cursors.set(doc, anchor, head)
+				other.unplaced, m.peersChanged = nil, true
 			}
 		}
 	}
-	if m.peersChanged {
-		peers := []*peer{}
-		for _, id := range slices.Sorted(maps.Keys(m.peers)) {
-			peers = append(peers, m.peers[id])
-		}
-		for _, s := range m.attached {
-			if !s.dormant && !s.withheld {
-				s.queue(marshal(map[string]any{"type": "peers", "peers": peers}))
-			}
-		}
-		m.peersChanged = false
+	for _, s := range m.attached {
+		s.peersDue = s.peersDue || m.peersChanged
 	}
+	m.peersChanged = false
 }

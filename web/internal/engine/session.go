@@ -2,39 +2,40 @@ package engine
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/text"
+	"github.com/stetsync/stet/internal/view"
 )
 
-// A session is one page's view of a manuscript. The page edits its own copy without waiting, so patches cross on the
-// way. Where they conflict the page's wins, on both sides, as it is the later one in the text.
+// A session is one page that has a manuscript open. The page edits its own copy without waiting, so its edits and the
+// engine's updates cross on the way. Package view makes sense of both.
 type session struct {
 	*manuscript
 	sessionState
-	id       string
-	opened   bool
-	dormant  bool // its page is told nothing for now
-	withheld bool // the page has not been sent the last patch in Unseen
-	undo     delta.Undo
-	dropped  map[string]delta.Delta // the text that each verdict in undo has hidden, by the name of its mark
+	id      string
+	page    *view.Page // nil until it is opened
+	opened  bool
+	dormant bool // its page is told nothing for now
+	updates
 
 	saves      saves
 	events     []event
 	lastStatus status
-	followed   bool   // the laptop had caught up at the last delivery
-	blank      bool   // the page was given an empty text for want of the real one
-	caughtUpAt uint64 // the checkpoint after which the page has all that the laptop had to catch up on
+	followed   bool // the laptop had caught up at the last delivery
+	peersDue   bool // the page has not been told where the co-editors are
 }
 
 // An event waits, and holds back those behind it, until an action of the laptop's and a checkpoint are on disk.
 type event struct {
-	after      uint64 // the count of the laptop's actions that must be acknowledged first
-	checkpoint uint64 // the one that must be durable first, or 0
-	urgent     bool   // it does not wait for a disk that fails
-	json       []byte
+	after        uint64 // the count of the laptop's actions that must be acknowledged first
+	checkpoint   uint64 // the one that must be durable first, or 0
+	urgent       bool   // it does not wait for a disk that fails
+	isUpdate     bool
+	awaitsUpdate bool // it answers a request whose result the page has yet to be offered
+	json         []byte
 }
 
 type status struct {
@@ -56,8 +57,21 @@ type status struct {
 	SavedCall      int    `json:"savedCall,omitempty"`
 }
 
+// pageProtocol numbers the messages between a page and the engine, which may be in tabs of different releases.
+const pageProtocol = 2
+
+// refuse turns away a page of another release. What it shows is kept aside if it has edits that were not acknowledged.
+func (s *session) refuse(r request) {
+	if r.Shown != nil && len(r.Again) > 0 && s.err == nil {
+		s.engine.host.Copy(s.name, r.Shown.AppendJSON(nil))
+	}
+	s.fail(errors.New("this tab has another version of the application than the other tabs; reload them all"))
+}
+
 func (s *session) startOpening(r request) {
-	if s.err != nil {
+	if r.Protocol != pageProtocol {
+		s.refuse(r)
+	} else if s.err != nil {
 		s.fail(s.err)
 	} else {
 		s.startTask(func() { s.open(r) })
@@ -76,22 +90,25 @@ func (s *session) open(r request) {
 		old = s.attached[i]
 	}
 	s.attach()
-	if old != nil {
-		old.close()
-	}
 	if r.Shown != nil {
 		s.resume(r, old)
-	} else if loaded := append(reading.AppendJSON([]byte(`{"type":"loaded","doc":`)), '}'); old == nil && s.diskFailing {
-		s.queue(loaded)
 	} else {
-		s.hold(0, loaded)
-		s.events[0].urgent = old == nil // or the disk has a session that the page never heard of
+		s.page = s.views.NewPage()
+		if loaded := append(reading.AppendJSON([]byte(fmt.Sprintf(`{"type":"loaded","protocol":%d,"doc":`, pageProtocol))), '}'); old == nil && s.diskFailing {
+			s.queue(loaded)
+		} else {
+			s.hold(0, loaded)
+			s.events[0].urgent = old == nil // or the disk has a session that the page never heard of
+		}
+	}
+	if old != nil {
+		old.close()
 	}
 	for _, n := range s.unheard {
 		s.queue(noticeOf(n.Kind, n.Message))
 	}
 	s.forgetNotices(func(n notice) bool { return !n.isFallback() })
-	s.peersChanged = true
+	s.peersDue = true
 	s.checkpointDue = s.checkpointDue || s.outlivesEngine()
 }
 
@@ -99,6 +116,9 @@ func (s *session) attach() {
 	m := s.manuscript
 	s.opened = true
 	m.attached = append(m.attached, s)
+	if m.views == nil {
+		m.views = view.NewText(m.laptop, &m.generations)
+	}
 	m.watch()
 }
 
@@ -112,10 +132,14 @@ func (s *session) fail(err error) {
 func (s *session) close() {
 	delete(s.engine.sessions, sessionKey{s.Tab, s.id})
 	s.attached = slices.DeleteFunc(s.attached, func(other *session) bool { return other == s })
+	if s.page != nil {
+		s.page.Close()
+	}
 	if s.opened && len(s.attached) == 0 {
 		s.publish(nil)
+		s.views = nil
 		s.watch()
-		s.presence = presence{}
+		s.presence.clear()
 		s.engine.Announce(s.name, []byte{})
 	}
 	if s.opened {
@@ -132,20 +156,27 @@ func (s *session) handle(r request) {
 	if !s.opened {
 		return
 	}
-	s.release()
-	n := min(max(r.Seen-s.Seen, 0), len(s.Unseen))
-	s.Unseen = slices.Delete(s.Unseen, 0, n)
-	s.Seen += n
 	switch r.Op {
 	case "edit":
 		s.engine.declare(r.Types)
-		s.receive(r)
+		err := s.page.Edit(r.Change, r.Manner)
+		if errors.Is(err, view.ErrOutOfStep) {
+			s.fail(err)
+			return
+		}
+		s.engine.Touch(s.name)
+		s.publish(s)
+		s.acknowledge(err, err != nil)
 	case "undo":
-		s.applyStep(s.undoStep)
+		s.editUnseen(s.page.Undo)
 	case "redo":
-		s.applyStep(s.undo.Redo)
+		s.editUnseen(s.page.Redo)
 	case "carry":
 		s.carryStray(r)
+	case "answer":
+		s.takeAnswer(r)
+	case "ready":
+		s.putOff = false
 	case "dismiss":
 		s.dismiss(r)
 	case "heard":
@@ -153,158 +184,50 @@ func (s *session) handle(r request) {
 	case "saved":
 		s.saves.waiting = append(s.saves.waiting, saveCall{r.Call, s.laptop.Status().Made})
 	case "select":
-		for _, patch := range s.Unseen {
-			r.Selection = moved(r.Selection, patch)
-		}
-		s.selection, s.announceAt = &r.Selection, 0
+		s.selects = r.Call
+		s.page.SetCaret(r.Selection[1])
+		s.selectAt(s.page.Position(r.Selection[0]), s.page.Position(r.Selection[1]))
 	case "close":
 		s.close()
 	}
 }
 
-// receive makes a page's edit. The page made it without knowing of the patches in Unseen, so each is transformed over
-// the other. Manuscript.#receivePatch, in web/src/manuscript.ts, is the mirror image.
-func (s *session) receive(r request) {
-	patch := r.Patch
-	for i, theirs := range s.Unseen {
-		s.Unseen[i], patch = delta.Transform(patch, theirs, true), delta.Transform(theirs, patch, false)
-	}
-	doc := s.laptop.Doc()
-	before := doc.Exact()
-	inverse, expected := delta.Invert(patch, before), formatted(patch, doc)
-	err := s.edit(patch)
-	s.publish(s)
-	s.acknowledge(err)
-	if err != nil {
-		s.send(delta.Invert(patch, doc), false)
-		return
-	}
-	s.record(patch, inverse, r)
-	if before.GaveUp() {
-		s.undo = delta.Undo{} // it could bring back only some of the marks
-	}
-
-	// The text may take a mark differently from the page, as with a paragraph's style on a letter.
-	var fix delta.Delta
-	for _, part := range expected {
-		if got := doc.Range(part.at, part.text.Len()); !got.Equal(part.text) {
-			fix = delta.Compose(fix, append(delta.Delta{{Retain: part.at}}, delta.Diff(part.text, got)...))
-		}
-	}
-	if len(fix) > 0 {
-		s.undo.Rebase(fix)
-		s.send(fix, false)
-	}
-}
-
-type passage struct {
-	at   int
-	text delta.Delta
-}
-
-// formatted returns the passages that a patch gives marks, as they should read after it.
-func formatted(patch delta.Delta, doc *text.Doc) (parts []passage) {
-	before, after := 0, 0
-	for _, op := range patch {
-		if len(op.Attributes) > 0 {
-			parts = append(parts, passage{after, delta.Compose(doc.Range(before, op.Retain), delta.Delta{op})})
-		}
-		before, after = before+op.Retain+op.Delete, after+op.Len()-op.Delete
-	}
-	return parts
-}
-
-// applyStep takes a step that the page has yet to see, such as an undo, and reports whether it could.
-func (s *session) applyStep(step func(delta.Source) delta.Delta) bool {
-	before := s.laptop.Doc().Exact()
-	err := s.edit(step(before))
-	if made := s.publish(s); len(made) > 0 {
-		s.send(made, true)
-	}
-	if err != nil || before.GaveUp() {
-		s.undo = delta.Undo{}
-	}
-	s.acknowledge(err)
+// editUnseen makes an edit that the page has asked for but has yet to see, such as an undo, and reports whether it could.
+func (s *session) editUnseen(edit func() error) bool {
+	err := edit()
+	s.engine.Touch(s.name)
+	s.publishAs(nil, false)
+	s.acknowledge(err, true)
 	return err == nil
 }
 
-func (m *manuscript) edit(patch delta.Delta) error {
-	if len(patch) == 0 {
-		return nil
+// publish takes in the text's latest changes, as one patch. They are co-editors', unless an edit of a page's has made them.
+func (m *manuscript) publish(author *session) delta.Delta {
+	if author == nil {
+		return m.publishAs(nil, true)
 	}
-	_, err := m.laptop.Edit(patch)
-	m.engine.Touch(m.name)
-	return err
+	return m.publishAs(author.page, false)
 }
 
-// publish gives the text's latest changes, as one patch, to every session but their author.
-func (m *manuscript) publish(author *session) delta.Delta {
+func (m *manuscript) publishAs(author *view.Page, byOthers bool) delta.Delta {
 	patch := delta.ComposeAll(m.changes)
 	m.changes = nil
 	if len(patch) == 0 {
 		return nil
 	}
-	m.noteChange(patch, author == nil)
-	if author == nil && tooBulky(patch) {
+	m.noteChange(patch, byOthers)
+	if m.views != nil {
+		m.views.Changed(patch, author)
+	}
+	if byOthers && tooBulky(patch) {
 		m.failSessions(errTooBulky)
 		return nil
 	}
-	for _, s := range m.attached {
-		if s != author {
-			s.rebaseUndo(patch)
-			s.relay(patch)
-		}
-	}
-	m.presence.move(patch)
 	return patch
 }
 
-// relay sends somebody else's patch, or withholds it from a page that is not listening.
-func (s *session) relay(patch delta.Delta) {
-	switch last := len(s.Unseen) - 1; {
-	case s.withheld:
-		s.Unseen[last] = delta.Compose(s.Unseen[last], patch)
-	case s.dormant || len(s.Unseen) >= maxUnseen:
-		s.Unseen = append(s.Unseen, patch)
-		s.withheld = true
-	default:
-		s.send(patch, false)
-	}
-}
-
-// release sends the patch that was withheld, now that the page has spoken.
-func (s *session) release() {
-	if s.withheld {
-		s.withheld, s.peersChanged = false, true
-		s.show(s.Unseen[len(s.Unseen)-1], false)
-		s.caughtUpAt = max(s.caughtUpAt, s.awaitedCheckpoint())
-	}
-}
-
-// awaitedCheckpoint returns the last checkpoint that some event waits for.
-func (s *session) awaitedCheckpoint() (last uint64) {
-	for _, e := range s.events {
-		last = max(last, e.checkpoint)
-	}
-	return last
-}
-
-func (s *session) send(patch delta.Delta, undo bool) {
-	s.Unseen = append(s.Unseen, patch)
-	s.show(patch, undo)
-}
-
-func (s *session) show(patch delta.Delta, undo bool) {
-	b := patch.AppendJSON([]byte(`{"type":"patch","patch":`))
-	if undo {
-		// If it were shown before it is on disk, and this engine died, the page would take it for somebody else's.
-		s.hold(s.laptop.Status().Made, append(b, `,"undo":true}`...))
-	} else {
-		s.hold(0, append(b, '}'))
-	}
-}
-
-func (s *session) acknowledge(err error) {
+// acknowledge answers an edit, an undo or a redo. If the page has yet to see what came of that, the two arrive together.
+func (s *session) acknowledge(err error, isUnseen bool) {
 	s.Received++
 	if err != nil {
 		if s.Refused == nil {
@@ -313,6 +236,10 @@ func (s *session) acknowledge(err error) {
 		s.Refused[s.Received] = err.Error()
 	}
 	s.answer(reason(err))
+	s.noteEdit()
+	if isUnseen && !s.dormant {
+		s.events[len(s.events)-1].awaitsUpdate, s.putOff = true, false
+	}
 }
 
 func (s *session) answer(refusal string) {
@@ -344,27 +271,27 @@ func (s *session) deliver() {
 	var events [][]byte
 	for len(s.events) > 0 {
 		next := s.events[0]
-		if next.after > now.Acknowledged || next.checkpoint > s.lastDurable {
+		if next.after > now.Acknowledged || next.checkpoint > s.lastDurable || next.awaitsUpdate {
 			break
 		}
 		events = append(events, next.json)
 		s.events = s.events[1:]
+		s.isQueued = s.isQueued && !next.isUpdate
 	}
 	if len(s.events) == 0 {
 		s.events = nil
 	}
 	if now.Following && !s.followed {
-		s.caughtUpAt = max(s.caughtUpAt, s.awaitedCheckpoint())
 		s.saves.awaited = now.Made // a restored service may have lost what it had saved
 	}
 	s.followed = now.Following
-	s.blank = s.missing() || s.blank && len(s.events) > 0
+	progress := s.progressToTell()
 	status := status{
-		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following && s.lastDurable >= s.caughtUpAt && !s.withheld,
-		Waiting: now.Unsaved, ReadOnly: s.access.ReadOnly || !s.laptop.CanEdit(), Missing: s.blank, AwaitsOwnEdits: now.AwaitsOwnEdits,
+		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: progress.caughtUp, Waiting: progress.waiting,
+		ReadOnly: s.access.ReadOnly || !s.laptop.CanEdit(), Missing: progress.missing, AwaitsOwnEdits: now.AwaitsOwnEdits,
 		Unwritten: s.unwritten(), PinExpires: now.PinExpires, CommentOnly: now.CommentOnly, MarksHidden: s.laptop.Doc().MarksHidden(),
-		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(), Away: s.reportRevision(),
-		SavedCall: s.saves.lastSaved(now),
+		CanUndo: s.page.CanUndo(), CanRedo: s.page.CanRedo(), Cut: s.laptop.Doc().Cut(), Away: s.reportRevision(),
+		SavedCall: progress.savedCall,
 	}
 	if why := s.refusal(); why != nil {
 		status.Error = why.Reason

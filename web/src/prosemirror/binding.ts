@@ -5,29 +5,24 @@
 // has not, it is behind: nothing can be edited, the writer is told, and the binding keeps trying.
 
 import type { Node } from "prosemirror-model";
-import {
-  NodeSelection,
-  PluginKey,
-  Selection,
-  TextSelection,
-  type EditorState,
-  type Transaction,
-} from "prosemirror-state";
+import { NodeSelection, PluginKey, Selection, type EditorState, type Transaction } from "prosemirror-state";
 import { ReplaceStep } from "prosemirror-transform";
 import type { DecorationSet, EditorView } from "prosemirror-view";
 import { Builder, compose, opLength, transform, transformPosition, type Delta } from "../delta.js";
 import { Lines } from "../lines.js";
-import type { Change, Manuscript } from "../manuscript.js";
-import { clearLapsed, keepSwept } from "../suggestions/sweep.js";
-import { tracked, untracked } from "../suggestions/track.js";
+import type { Change, EditOptions, Manuscript } from "../manuscript.js";
+import { followPosition } from "../moves.js";
+import { suggestsAnew, tracked, untracked } from "../suggestions/track.js";
 import { Codec } from "./codec.js";
 import { drawCursors } from "./cursors.js";
-import { Layout } from "./layout.js";
+import { Layout, type Leaf } from "./layout.js";
 import { readSelection } from "./long-text.js";
-import { isDrop, isPaste } from "./paste.js";
+import { movesIn, withFirstMarker } from "./moved.js";
+import { isCut, isDrop, isPaste } from "./paste.js";
 import { TreeReader } from "./read.js";
 import { releaseOnceDestroyed } from "./release.js";
 import { reconcile } from "./remote.js";
+import { keepingCursorHeight, keepSelection, moveSelection } from "./selection.js";
 import { cursorAfter, suggestingAs } from "./suggesting.js";
 import { patchFor } from "./write.js";
 
@@ -36,6 +31,9 @@ interface Trail {
   tr: Transaction;
   previous?: Trail;
 }
+
+/** What is known of a change, besides its patch. */
+type Cause = Omit<Change, "patch">;
 
 export interface State {
   manuscript: Manuscript;
@@ -51,6 +49,10 @@ export const key = new PluginKey<State>("stet");
 
 /** Reports whether a transaction shows a change of the manuscript's, rather than one made in this editor. */
 export const isRemote = (tr: Transaction): boolean => tr.getMeta(key) !== undefined;
+
+/** What a plugin appends to a transaction is undone with that, or not at all. */
+const isForHistory = (tr: Transaction): boolean =>
+  ((tr.getMeta("appendedTransaction") as Transaction | undefined) ?? tr).getMeta("addToHistory") !== false;
 
 export const bindings = new WeakMap<EditorView, Binding>();
 
@@ -72,7 +74,7 @@ export class Binding {
   /** The document that the view was last offered, and the text that it shows. Unset until the view is loaded. */
   #layout?: Layout;
   #lines = new Lines();
-  /** The patch from `#lines` to the manuscript. Outside `#show`, it is empty unless an input method is at work. */
+  /** The patch from `#lines` to the manuscript. Outside `#show`, it is empty but for what `#holdBack` has put there. */
   #unshown: Delta = [];
   /** While the view has not taken the manuscript, the document that it must take, if one could be made. */
   #awaited?: { doc?: Node };
@@ -91,6 +93,8 @@ export class Binding {
   #sending = false;
   #lastEdit = { time: 0, end: -1 };
   #clipboard: "html" | "text" = "text";
+  /** The leaves that the last cut took out, until they are pasted. */
+  #cut?: readonly Leaf[];
   #isInKey = false;
   /** Set from the reading of the clipboard until its edit. A plugin that makes that, as for a table's cells, does not mark it. */
   #isInPaste = false;
@@ -124,9 +128,9 @@ export class Binding {
     key.getState(view.state)!.host.binding = this;
     let editable = manuscript.editable;
     this.#stops = [
-      keepSwept(manuscript),
       manuscript.on("incoming", () => readSelection(view)),
       manuscript.on("change", (change) => this.#receive(change)),
+      manuscript.deferWhile((change) => this.#defers(change)),
       manuscript.on("peers", () => {
         if (!this.#layout || this.#awaited || this.#unshown.length > 0) return;
         const cursors = drawCursors(this.#layout, manuscript.peers);
@@ -258,24 +262,48 @@ export class Binding {
     const author = suggestingAs(state);
     const isPasted = transactions.some(isPaste) || (this.#isInPaste && !transactions.some(isDrop));
     this.#isInPaste = false;
-    const { patch: plain, refused } = patchFor(this.#codec, this.#reader, {
+    const cut = isPasted ? this.#cut : undefined;
+    const written = patchFor(this.#codec, this.#reader, {
       lines,
       before,
       after: state.doc,
       maps: transactions.flatMap((tr) => tr.mapping.maps),
       intent: { from: selected.from, to: selected.to, isPasted, isSuggested: author !== undefined },
+      cut,
     });
+    const isCutOut = transactions.some(isCut);
+    const isUntracked = author === undefined && this.#unshown.length === 0 && written.patch.length > 0;
+    const clipboard: EditOptions["clipboard"] = !isUntracked
+      ? undefined
+      : isCutOut
+        ? "cut"
+        : isPasted
+          ? "paste"
+          : undefined;
+    const plain = clipboard && (isCutOut || cut) ? withFirstMarker(lines, written.patch) : written.patch;
+    const moves = clipboard ? [] : movesIn(lines, plain, written.moves, transactions.some(isDrop));
+    if (isCutOut || isPasted) {
+      this.#cut = isCutOut
+        ? written.touched.filter(({ pos, node }) => pos + node.nodeSize > selected.from && pos < selected.to)
+        : undefined;
+    }
     // Emptying a cell replaces its block, which may leave only a change of style. So may replacing a selected block.
     // But ProseMirror also replaces a leaf, such as an image, just to set its attributes.
     const replaces = transactions.some((tr) => tr.steps.some((step) => step instanceof ReplaceStep));
     const setsAttributes = selected instanceof NodeSelection && selected.node.isLeaf && !isPasted;
     const isTyped = this.#isInKey || (replaces && !setsAttributes);
-    const manner = { isPasted: isPasted && this.#clipboard === "html", isTyped };
+    const manner = { isPasted: (isPasted && this.#clipboard === "html") || (isUntracked && moves.length > 0), isTyped };
     const patch = author === undefined ? untracked(lines, plain, manner) : tracked(lines, plain, author, manner);
-    if (patch.length > 0) this.#send(patch, author !== undefined ? plain : patch);
+    const verdict = author !== undefined && !this.#view.composing && suggestsAnew(lines, patch);
+    const options = {
+      undoable: transactions.some(isForHistory),
+      verdict,
+      ...(isUntracked && { moves, clipboard }),
+    } as const;
+    if (patch.length > 0) this.#send(patch, author !== undefined ? plain : patch, options);
     for (const loss of this.#codec.losses) manuscript.report(`${loss} could not be kept`);
     this.#codec.losses.clear();
-    if (refused) manuscript.report("this editor cannot show all that is there, so it has left that as it was");
+    if (written.refused) manuscript.report("this editor cannot show all that is there, so it has left that as it was");
     if (author === undefined) return undefined;
     if (!this.#view.composing) return cursorAfter(plain, patch, before.toOffset(selected.from), selected.empty);
     this.#holdBack(lines.apply(patch), transform(patch, deletionsOf(plain), true));
@@ -295,21 +323,24 @@ export class Binding {
   }
 
   /** `plain` is the edit as the writer made it, which is not the patch if it is a suggestion. */
-  #send(patch: Delta, plain: Delta) {
+  #send(patch: Delta, plain: Delta, options: EditOptions) {
     // Typing or erasing in one place, without a pause, is one step to undo.
     const [start, end] = extent(patch);
     const typing = plain.every((op) => !(op.retain && op.attributes) && !op.insert?.includes("\n"));
     const lastEnd = transformPosition(patch, this.#lastEdit.end, true);
     const adjoins = start <= lastEnd && lastEnd <= end;
-    const group = typing && adjoins && (this.#view.composing || Date.now() - this.#lastEdit.time < undoPause);
-    this.#lastEdit = { time: typing ? Date.now() : 0, end };
+    const group =
+      typing &&
+      adjoins &&
+      !options.clipboard &&
+      !options.moves?.length &&
+      (this.#view.composing || Date.now() - this.#lastEdit.time < undoPause);
+    this.#lastEdit = options.undoable ? { time: typing ? Date.now() : 0, end } : { ...this.#lastEdit, end: lastEnd };
 
     const [manuscript, unshown] = [this.#manuscript, this.#unshown];
     this.#sending = true;
     try {
-      if (unshown.length === 0 && this.#layout!.reading.hidden.hasLapsed && manuscript.editable)
-        clearLapsed(manuscript);
-      void manuscript.edit(transform(unshown, patch, false), { group, types: this.#codec.behaviours });
+      void manuscript.edit(transform(unshown, patch, false), { ...options, group, types: this.#codec.behaviours });
     } finally {
       this.#sending = false;
     }
@@ -320,13 +351,18 @@ export class Binding {
 
   // From the manuscript to the view.
 
-  #receive({ patch, source }: Change) {
+  #receive(change: Change) {
     if (this.#sending) return;
-    const mayWait = source === "remote" && (this.#unshown.length > 0 || this.#disturbsComposition(patch));
-    this.#unshown = this.#unshown.length > 0 ? compose(this.#unshown, patch) : patch;
+    const isAll = this.#unshown.length === 0;
+    this.#unshown = isAll ? change.patch : compose(this.#unshown, change.patch);
     if (!this.#awaited) this.#takeMissedUpdate();
-    if (mayWait && this.#view.composing) this.#showLater(firstPause);
-    else this.#show(source);
+    this.#show(isAll && this.#unshown === change.patch ? change : { source: change.source });
+  }
+
+  #defers({ patch }: Change): boolean {
+    const waits = this.#view.composing && (this.#unshown.length > 0 || this.#disturbsComposition(patch));
+    if (waits) this.#showLater(firstPause);
+    return waits;
   }
 
   /**
@@ -349,22 +385,26 @@ export class Binding {
 
   #showLater(pause: number) {
     clearTimeout(this.#retry);
-    this.#retry = setTimeout(() => (this.#view.composing ? this.#showLater(pause) : this.#show("remote")), pause);
+    this.#retry = setTimeout(() => {
+      if (this.#view.composing) return this.#showLater(pause);
+      this.#show({ source: "remote" });
+      this.#manuscript.ready();
+    }, pause);
     this.#retry.unref?.();
   }
 
   /**
-   * Makes the editor show the manuscript, or else stops it. Without a `source`, an edit has just been stored, and
+   * Makes the editor show the manuscript, or else stops it. Without a `cause`, an edit has just been stored, and
    * `cursor` may be an offset for the cursor.
    */
-  #show(source?: Change["source"], cursor?: number) {
+  #show(cause?: Cause, cursor?: number) {
     if (this.#stops.length === 0) return;
-    const isThrown = !this.#attempt(() => this.#offer(source, cursor));
+    const isThrown = !this.#attempt(() => this.#offer(cause, cursor));
     if ((isThrown || this.#isTorn) && !this.#codec.triesDrawing) {
       // A co-editor can set attributes that the schema cannot draw. Looking for them is slow, so it starts only now.
       this.#codec = new Codec(this.#codec.schema, { triesDrawing: true });
       this.#reader = new TreeReader(this.#codec);
-      this.#attempt(() => this.#offer(source, cursor));
+      this.#attempt(() => this.#offer(cause, cursor));
     }
     if (this.#isTorn) this.#redraw();
 
@@ -381,18 +421,18 @@ export class Binding {
     this.#refresh();
   }
 
-  #offer(source?: Change["source"], cursor?: number) {
+  #offer(cause?: Cause, cursor?: number) {
     const view = this.#view;
     const { tr, storedMarks, selection } = view.state;
     const before = this.#layout;
     // What has been held back is never shown along with an edit: the selection is carried over it from a layout that has the edit.
-    const keepsWaiting = !source && this.#unshown.length > 0;
+    const keepsWaiting = !cause && this.#unshown.length > 0;
     const patch = keepsWaiting ? [] : this.#unshown;
     if (!keepsWaiting) {
       this.#lines = this.#manuscript.lines;
       this.#unshown = [];
     }
-    this.#lastEdit.end = transformPosition(patch, this.#lastEdit.end, true);
+    this.#lastEdit.end = followPosition({ ...cause, patch }, this.#lastEdit.end, true);
 
     this.#awaited = {};
     const reading = this.#reader.read(this.#lines.all);
@@ -412,7 +452,7 @@ export class Binding {
     }
 
     if (!before && tr.docChanged) tr.setSelection(Selection.atStart(tr.doc));
-    if (source && before?.doc === tr.before) moveSelection(tr, selection, { patch, source }, before, layout);
+    if (cause && before?.doc === tr.before) moveSelection(tr, selection, { ...cause, patch }, before, layout);
     if (cursor !== undefined) {
       const pos = layout.toPosition(transformPosition(patch, cursor, true));
       tr.setSelection(Selection.near(tr.doc.resolve(pos), -1));
@@ -420,7 +460,9 @@ export class Binding {
     if (storedMarks) tr.setStoredMarks(storedMarks);
     tr.setMeta(key, { cursors: drawCursors(layout, this.#manuscript.peers) });
     this.#awaited = { doc: tr.doc };
-    view.dispatch(tr.setMeta("addToHistory", false).setMeta("preventAutolink", true));
+    const show = () => view.dispatch(tr.setMeta("addToHistory", false).setMeta("preventAutolink", true));
+    if (cause?.source === "remote" && (cause.moves || cause.caret !== undefined)) keepingCursorHeight(view, show);
+    else show();
   }
 
   /** A view draws everything afresh when its node views change. */
@@ -446,36 +488,6 @@ export class Binding {
       return false;
     }
   }
-}
-
-/** If only marks and attributes have changed, every position holds, however much the steps have replaced. */
-function keepSelection(tr: Transaction, selection: Selection) {
-  const { anchor, head } = selection;
-  if (!(selection instanceof TextSelection) || tr.doc.content.size !== tr.before.content.size) return;
-  tr.setSelection(TextSelection.between(tr.doc.resolve(anchor), tr.doc.resolve(head)));
-}
-
-/** Carries the selection over a change. The patch tells more exactly where it belongs than the transaction's steps do. */
-function moveSelection(
-  tr: Transaction,
-  selection: Selection,
-  { patch, source }: Change,
-  before: Layout,
-  after: Layout,
-) {
-  const resolve = (offset: number) => tr.doc.resolve(after.toPosition(offset));
-  if (source === "undo") {
-    tr.setSelection(Selection.near(resolve(extent(patch)[1]), -1)).scrollIntoView();
-    return;
-  }
-  const ends = [selection.anchor, selection.head];
-  // A block that only a repair has added has no place in the manuscript.
-  if (!(selection instanceof TextSelection) || !ends.every((pos) => before.leafAt(pos)?.shown.block)) return;
-  const [anchor, head] = ends.map((pos) => {
-    const stays = selection.empty || pos > selection.from;
-    return resolve(transformPosition(patch, before.toOffset(pos), stays));
-  });
-  tr.setSelection(TextSelection.between(anchor, head));
 }
 
 const deletionsOf = (patch: Delta): Delta =>

@@ -4,7 +4,7 @@
 import type { Attributes } from "../delta.js";
 import type { Step } from "./blocks.js";
 import type { Codec } from "./codec.js";
-import { ancestorsOf, type Frame } from "./layout.js";
+import { ancestorsOf, type Frame, type Leaf } from "./layout.js";
 import type { Match } from "./match.js";
 import { isCell } from "./tables.js";
 
@@ -27,12 +27,17 @@ export class Containers {
   readonly #identities = new Map<Frame, Identity>();
   readonly #storesRepairs: boolean;
 
-  /** With `storesRepairs`, the ids must keep apart even neighbours that only a repair has put side by side. */
-  constructor(codec: Codec, matches: readonly Match[], storesRepairs: boolean) {
+  /** With `storesRepairs`, the ids must keep apart even neighbours that only a repair has put side by side. `pasted` gives leaves that were cut. */
+  constructor(codec: Codec, matches: readonly Match[], storesRepairs: boolean, pasted: Map<Leaf, Leaf>) {
     this.#codec = codec;
     this.#storesRepairs = storesRepairs;
     for (const { leaf, old } of matches) {
       if (old?.parent && leaf.parent) this.#findOrigins(ancestorsOf(leaf), ancestorsOf(old));
+    }
+    // A container that has only blocks from elsewhere has come with them.
+    for (const match of matches) {
+      const [leaf, moved] = [match.leaf, match.moved ?? pasted.get(match.leaf)];
+      if (moved?.parent && leaf.parent) this.#findOrigins(ancestorsOf(leaf), ancestorsOf(moved));
     }
     // In the document's order, since an id depends on the one before it.
     for (const { leaf } of matches) {

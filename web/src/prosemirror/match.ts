@@ -5,6 +5,7 @@ import type { StepMap } from "prosemirror-transform";
 import { compose, type Attributes, type Delta } from "../delta.js";
 import { placeholder, type Codec } from "./codec.js";
 import { ancestorsOf, charactersBefore, lastWhere, type Leaf, type PlacedLeaf } from "./layout.js";
+import { remember } from "./remember.js";
 import { isCell } from "./tables.js";
 
 /** Something of some length that was at one place and is now at another. */
@@ -26,6 +27,8 @@ export interface Match {
   old?: PlacedLeaf;
   /** The text that it keeps, or "all" if the leaf is untouched. */
   text: KeptText[] | "all";
+  /** The old leaf that it is, whole and unchanged, if that has been moved here. It then keeps nothing in its place. */
+  moved?: PlacedLeaf;
 }
 
 /** What was selected before an edit, and what kind of edit it is. */
@@ -74,13 +77,57 @@ export function matchLeaves(
   const [head, tail] = untouched(before, after, surviving);
   const unchanged = (leaf: Leaf, old: PlacedLeaf): Match => ({ leaf, old, text: "all" });
   const alphabet = new Alphabet(!!intent?.isSuggested);
-  const was = new Side(codec, alphabet, before.slice(head, before.length - tail));
-  const now = new Side(codec, alphabet, after.slice(head, after.length - tail));
+  const [olds, news] = [before.slice(head, before.length - tail), after.slice(head, after.length - tail)];
+  const moved = intent?.isSuggested ? new Map<Leaf, PlacedLeaf>() : movedLeaves(olds, news, surviving);
+  const sources = new Set(moved.values());
+  const was = new Side(
+    codec,
+    alphabet,
+    olds.filter((leaf) => !sources.has(leaf)),
+  );
+  const now = new Side(
+    codec,
+    alphabet,
+    news.filter((leaf) => !moved.has(leaf)),
+  );
+  const others = assign(was, now, commonCharacters(was, now, surviving, intent), intent).values();
   return [
     ...after.slice(0, head).map((leaf, i) => unchanged(leaf, before[i])),
-    ...assign(was, now, commonCharacters(was, now, surviving, intent), intent),
+    ...news.map((leaf): Match => (moved.has(leaf) ? { leaf, text: [], moved: moved.get(leaf) } : others.next().value!)),
     ...after.slice(after.length - tail).map((leaf, i) => unchanged(leaf, before[before.length - tail + i])),
   ];
+}
+
+/**
+ * Finds the blocks that have changed places. Commands that move rows, columns or cells' contents replace all that is in
+ * between, and comparing cannot tell equal cells apart. But they use the same nodes again, and so does a drag.
+ */
+function movedLeaves(before: PlacedLeaf[], after: Leaf[], surviving: Span[]): Map<Leaf, PlacedLeaf> {
+  const positionNow = ({ pos }: Leaf) => {
+    const span = surviving[lastWhere(surviving, (span) => span.was <= pos)];
+    return span && pos < span.was + span.length ? span.now + pos - span.was : undefined;
+  };
+  const stayed: { was: number; now: number }[] = [];
+  const takenOut = new Map<Node, PlacedLeaf[]>();
+  for (const leaf of before.toReversed()) {
+    const now = positionNow(leaf);
+    if (now !== undefined) stayed.push({ was: leaf.pos, now });
+    else remember(takenOut, leaf.node, () => []).push(leaf);
+  }
+  stayed.reverse();
+
+  const moved = new Map<Leaf, PlacedLeaf>();
+  const candidates: [Leaf, PlacedLeaf][] = [];
+  for (const leaf of after) {
+    const place = lastWhere(stayed, ({ now }) => now <= leaf.pos);
+    const old = stayed[place]?.now === leaf.pos ? undefined : takenOut.get(leaf.node)?.pop();
+    const { hasMarker, borrowsMarker, standsIn, hiddenAtoms } = old?.shown ?? {};
+    if (old && hasMarker && !borrowsMarker && !standsIn && !hiddenAtoms) moved.set(leaf, old);
+    if (old && place === lastWhere(stayed, ({ was }) => was <= old.pos)) candidates.push([leaf, old]);
+  }
+  const byPosition = (side: 0 | 1) => new Map(candidates.map((pair, i) => [i, side === 0 ? i : pair[1].pos]));
+  for (const [i] of commonBlocks(byPosition(0), byPosition(1))) moved.delete(candidates[i][0]);
+  return moved;
 }
 
 /** Counts the nodes at the start and at the end that no step has touched. */

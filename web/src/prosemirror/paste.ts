@@ -75,3 +75,5 @@ export function keepingLineBreaks(html: string): string {
 export const isPaste = (tr: Transaction): boolean => tr.getMeta("uiEvent") === "paste";
 
 export const isDrop = (tr: Transaction): boolean => tr.getMeta("uiEvent") === "drop";
+
+export const isCut = (tr: Transaction): boolean => tr.getMeta("uiEvent") === "cut";

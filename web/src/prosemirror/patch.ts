@@ -1,8 +1,10 @@
 // Builds a patch by going through the manuscript once, and saying what to keep and what to insert. What is passed over
 // is deleted, unless the editor could not show it.
 
-import { applyFormat, Builder, commonFormat, count, Reader } from "../delta.js";
-import type { Attributes, Delta } from "../delta.js";
+import { applyFormat, Builder, commonFormat, count, opLength, Reader } from "../delta.js";
+import type { Attributes, Delta, Op } from "../delta.js";
+import type { Move } from "../moves.js";
+import { without } from "../suggestions/marks.js";
 import { formatPath, isEndMarker, isMarkerMark } from "./blocks.js";
 import { placeholder, type Codec } from "./codec.js";
 import { lastWhere, type Layout, type PlacedBlock, type PlacedLeaf } from "./layout.js";
@@ -22,21 +24,31 @@ export class PatchBuilder {
   /** Whether something was kept that the edit deleted. */
   refused = false;
 
+  /** The blocks that it inserts again in another place. */
+  readonly moves: Move[] = [];
+
   readonly #codec: Codec;
   readonly #blocks: readonly PlacedBlock[];
   readonly #out = new Builder();
+  /** The length of the new text so far. */
+  #length = 0;
   #surroundings?: { at: number; marks?: Attributes };
 
   constructor(codec: Codec, layout: Layout, start: number) {
     this.#codec = codec;
     this.#blocks = layout.blocks;
-    this.#out.push({ retain: start });
+    this.#push({ retain: start });
     this.at = start;
+  }
+
+  #push(op: Op) {
+    this.#out.push(op);
+    if (op.delete === undefined) this.#length += opLength(op);
   }
 
   keepText(offset: number, length: number, change?: Attributes) {
     this.passTo(offset);
-    this.#out.push({ retain: length, attributes: change });
+    this.#push({ retain: length, attributes: change });
     this.at += length;
   }
 
@@ -46,7 +58,7 @@ export class PatchBuilder {
    */
   keepMarker(offset: number, change?: Attributes) {
     this.passTo(offset);
-    this.#out.push({ retain: 1, attributes: change });
+    this.#push({ retain: 1, attributes: change });
     this.changesBlocks ||= change !== undefined;
     this.at++;
   }
@@ -63,13 +75,23 @@ export class PatchBuilder {
       const { insert, attributes } = reader.take(n);
       const inherited = original ? source.take(n).attributes : this.#marksAround();
       const hidden = inlineMarks(inherited, (type) => !this.#codec.showsMark(type));
-      this.#out.push({ insert, attributes: applyFormat(attributes, hidden, "insert") });
+      this.#push({ insert, attributes: applyFormat(attributes, hidden, "insert") });
     }
   }
 
   insertMarker(marks: Attributes) {
     const inherited = inlineMarks(this.#marksAround(), () => true);
-    this.#out.push({ insert: "\n", attributes: applyFormat(inherited, marks, "insert") });
+    this.#push({ insert: "\n", attributes: applyFormat(inherited, marks, "insert") });
+    this.changesBlocks = true;
+  }
+
+  /** Inserts a block as it is stored, but in other containers. */
+  insertMoved({ shown, start, textStart, end }: PlacedLeaf, containers: Attributes) {
+    const { marker, text } = shown.block!;
+    this.moves.push({ from: start, to: this.#length, length: end - start });
+    const attributes = { ...without(marker, (type) => /^in(\.|$)/.test(type)), ...containers };
+    this.#push({ insert: "\n", attributes: Object.keys(attributes).length > 0 ? attributes : undefined });
+    for (const op of end > textStart ? text : []) this.#push(op);
     this.changesBlocks = true;
   }
 
@@ -122,7 +144,7 @@ export class PatchBuilder {
       if (this.at < placed.textStart) {
         // End markers go with the blocks around them.
         const goes = deleted[i] || (deletesBlocks && isEndMarker(placed.block) && this.#knowsAll(placed));
-        this.#out.push(goes ? { delete: 1 } : { retain: 1 });
+        this.#push(goes ? { delete: 1 } : { retain: 1 });
         this.at++;
       }
       this.#deleteText(placed, Math.min(offset, placed.end));
@@ -147,14 +169,14 @@ export class PatchBuilder {
 
   #deleteText({ block, leaf, textStart }: PlacedBlock, end: number) {
     const hiddenAtoms = leaf?.shown.hiddenAtoms;
-    if (!hiddenAtoms) this.#out.push(leaf ? { delete: end - this.at } : { retain: end - this.at });
+    if (!hiddenAtoms) this.#push(leaf ? { delete: end - this.at } : { retain: end - this.at });
     else {
       const reader = new Reader(block.text);
       reader.read(this.at - textStart);
       for (const { insert, attributes } of reader.read(end - this.at)) {
         for (const part of insert!.split(/(\ufffc)/)) {
           const stays = part === placeholder && hiddenAtoms.has(attributes!);
-          this.#out.push(stays ? { retain: 1 } : { delete: count(part) });
+          this.#push(stays ? { retain: 1 } : { delete: count(part) });
           this.refused ||= stays;
         }
       }

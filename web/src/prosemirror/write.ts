@@ -7,12 +7,13 @@ import type { Node } from "prosemirror-model";
 import { StepMap } from "prosemirror-transform";
 import { applyFormat, diffFormat, Reader, textOf, type Attributes, type Delta } from "../delta.js";
 import type { Lines } from "../lines.js";
+import type { Move } from "../moves.js";
 import { formatPath, type Step } from "./blocks.js";
 import type { Codec } from "./codec.js";
 import { Containers } from "./containers.js";
 import { ancestorsOf, lastWhere, leavesOf, type Frame, type Layout, type Leaf, type PlacedLeaf } from "./layout.js";
 import { matchLeaves, survivors, untouched, type Intent, type KeptText, type Match, type Span } from "./match.js";
-import { removedStretches } from "./moved.js";
+import { pastedLeaves, removedStretches } from "./moved.js";
 import { PatchBuilder } from "./patch.js";
 import type { TreeReader } from "./read.js";
 import { isCell, isTablePart } from "./tables.js";
@@ -24,14 +25,25 @@ export interface Edit {
   after: Node;
   maps?: readonly StepMap[];
   intent?: Intent;
+  /** For a paste, the leaves that the last cut took out. */
+  cut?: readonly Leaf[];
 }
 
-/** Returns the patch for an edit, and whether it keeps something that the edit deleted or changed but could not show. */
-export function patchFor(codec: Codec, reader: TreeReader, edit: Edit): { patch: Delta; refused: boolean } {
+export interface Written {
+  patch: Delta;
+  moves: Move[];
+  /** Whether it keeps something that the edit deleted or changed but could not show. */
+  refused: boolean;
+  /** The leaves in the part of the old document that it changes. */
+  touched: readonly Leaf[];
+}
+
+/** Returns the patch for an edit. */
+export function patchFor(codec: Codec, reader: TreeReader, edit: Edit): Written {
   const size = edit.before.doc.content.size;
   const surviving = survivors(edit.maps ?? [new StepMap([0, size, edit.after.content.size])], size);
   const region = changedTextblock(codec, edit, surviving) ?? changedRegion(codec, edit, surviving);
-  const least = new Writer(codec, edit.before, region, false).write();
+  const least = new Writer(codec, edit, region, false).write();
   const readsAsEdited = (patch: Delta) => {
     const { top } = reader.read(edit.lines.apply(patch).all);
     return (
@@ -42,7 +54,7 @@ export function patchFor(codec: Codec, reader: TreeReader, edit: Edit): { patch:
 
   // The edit leans on a repair that would now come out differently, as when it adds a row to a table whose last column
   // was only filled in. The writer has made that repair their own, so it is stored as they see it.
-  const withRepairs = new Writer(codec, edit.before, changedRegion(codec, edit, surviving, true), true).write();
+  const withRepairs = new Writer(codec, edit, changedRegion(codec, edit, surviving, true), true).write();
   return readsAsEdited(withRepairs.patch) ? withRepairs : least;
 }
 
@@ -147,12 +159,12 @@ class Writer {
   readonly #rewritten = new Map<Frame, readonly Step[]>();
   #removed?: Map<string, Delta>;
 
-  constructor(codec: Codec, layout: Layout, region: Region, storesRepairs: boolean) {
+  constructor(codec: Codec, { before: layout, cut = [] }: Edit, region: Region, storesRepairs: boolean) {
     this.#codec = codec;
     this.#layout = layout;
     this.#region = region;
     this.#storesRepairs = storesRepairs;
-    this.#containers = new Containers(codec, region.matches, storesRepairs);
+    this.#containers = new Containers(codec, region.matches, storesRepairs, pastedLeaves(cut, region.matches));
     this.#out = new PatchBuilder(codec, layout, region.start);
 
     const { matches, end } = region;
@@ -174,7 +186,7 @@ class Writer {
       if (old?.shown.hasMarker) this.#keepMarker(leaf, old);
       else if (!this.#needsNoMarker(match, followsTheSame)) this.#addMarker(match, this.#nextKept[i]);
       else if (old?.shown.block) this.#out.passToLeaf(old);
-      this.#writeText(match);
+      if (!match.moved) this.#writeText(match);
 
       const stillOpen = matches[i + 1] ? ancestorsOf(matches[i + 1].leaf) : [];
       for (let frame = leaf.parent; frame && !stillOpen.includes(frame); frame = frame.parent) {
@@ -183,8 +195,11 @@ class Writer {
     });
     const out = this.#out;
     out.passTo(end);
+    const { hidden } = this.#layout.reading;
     return {
-      patch: this.#layout.reading.hidden.widen(out.done()),
+      patch: hidden.widen(out.done()),
+      moves: hidden.gaps.length > 0 ? [] : out.moves,
+      touched: before,
       changesBlocks: out.changesBlocks,
       refused: out.refused,
     };
@@ -200,14 +215,15 @@ class Writer {
     return old.shown.block ? !isEmpty && followsTheSame : isEmpty;
   }
 
-  #addMarker({ leaf, old }: Match, nextKept: number) {
+  #addMarker({ leaf, old, moved }: Match, nextKept: number) {
     // A block that is split off another stays in those of its containers that the editor does not show.
     const origin = old ?? this.#leafThatHeld(leaf.pos);
     if (old?.shown.block) this.#out.passToLeaf(old);
     else if (origin) this.#out.passTo(Math.min(origin.start, nextKept));
     const around = origin?.shown.block?.marker?.end ? undefined : origin?.shown.block;
     const containers = this.#containerMarks(leaf, around?.path ?? [], around?.marker ?? {});
-    this.#out.insertMarker({ ...this.#codec.writeBlock(leaf.node), ...containers });
+    if (moved) this.#out.insertMoved(moved, containers);
+    else this.#out.insertMarker({ ...this.#codec.writeBlock(leaf.node), ...containers });
   }
 
   /** The old leaf in which, or after which, what is now at a position was inserted. */

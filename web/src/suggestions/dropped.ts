@@ -1,16 +1,8 @@
-// Text that a verdict has dropped: a rejected insertion, or an accepted deletion.
+// Releases 1.0 and 1.1 stored a verdict that drops text as the mark `dropped`, with a fingerprint of the words and the
+// suggestions on them. That text does not show for as long as the fingerprint fits.
 //
-// A deletion is final, so a verdict that deleted would beat a concurrent one that keeps. A verdict therefore only marks
-// the text as `dropped`, with a fingerprint of the words and the suggestions on them. The text is hidden for as long as
-// the fingerprint fits:
-//
-//     both see                   a [+very +]good day
-//     Ann rejects                a good day             "very " is hidden
-//     Ben, offline, accepts      a very good day        he takes the suggestion off
-//     merged                     a very good day        her fingerprint no longer fits
-//
-// Text typed in the middle spoils the fingerprint too, so a verdict never takes words that its giver did not see.
-// sweep.ts deletes the text once nobody can disagree. blocks/dropped.go is this file's twin in Go.
+// The first writer to catch up turns those marks into Hides (internal/replica/verdicts.go). This file is for until then: a
+// laptop that is still offline, or a book that nobody has done more than read. blocks/dropped.go is its twin in Go.
 
 import { Builder, count, Reader, type Delta, type Op } from "../delta.js";
 import type { Block } from "../prosemirror/blocks.js";
@@ -30,7 +22,7 @@ export const opsOf = ({ marker, text }: Block): Delta =>
 export const lengthOf = (block: Block): number => block.textLength + (block.marker ? 1 : 0);
 
 /** Two rounds of FNV-1a over the code points of some text, and of its suggestions wherever those change. */
-export function fingerprint(ops: Delta): string {
+function fingerprint(ops: Delta): string {
   let [described, last] = ["", ""];
   for (const op of ops) {
     const suggestions = spellSuggestions(op);
@@ -71,7 +63,7 @@ function byCodePoints(a: string, b: string): number {
 }
 
 /** Neighbouring characters of one block that have the same name in `dropped`. */
-export interface Run extends Gap {
+interface Run extends Gap {
   name: string;
   /** Whether the name is `ID:FINGERPRINT` and the fingerprint fits. */
   hides: boolean;
@@ -80,7 +72,7 @@ export interface Run extends Gap {
 const runs = new WeakMap<Block, Run[]>();
 
 /** A block's runs in the order of their starts, with offsets from its own start. */
-export function runsIn(block: Block): Run[] {
+function runsIn(block: Block): Run[] {
   if (!block.hasDropped) return [];
   return remember(runs, block, () => {
     const found: (Gap & { name: string; ops: Delta })[] = [];
@@ -103,8 +95,6 @@ export function runsIn(block: Block): Run[] {
 interface Remainder {
   block: Block;
   gaps: Gap[];
-  /** Whether it has a verdict whose fingerprint no longer fits. */
-  lapsed: boolean;
 }
 
 const remainders = new WeakMap<Block, Remainder>();
@@ -117,8 +107,7 @@ export function remainderOf(block: Block): Remainder {
       if (hides && last && from <= last.to) last.to = Math.max(last.to, to);
       else if (hides) gaps.push({ from, to });
     }
-    const lapsed = runsIn(block).some(({ name, hides }) => !hides && name.includes(":"));
-    if (gaps.length === 0) return { block, gaps, lapsed };
+    if (gaps.length === 0) return { block, gaps };
 
     const reader = new Reader(opsOf(block));
     const ops: Delta = [];
@@ -132,8 +121,8 @@ export function remainderOf(block: Block): Remainder {
     ops.push(...reader.read(Infinity));
     const hasMarker = !!block.marker && gaps[0].from > 0;
     const text = new Builder().concat(ops.slice(hasMarker ? 1 : 0)).done();
-    if (hasMarker) return { block: { ...block, text, textLength: left - 1 }, gaps, lapsed };
-    return { block: { path: [], text, textLength: left }, gaps, lapsed };
+    if (hasMarker) return { block: { ...block, text, textLength: left - 1 }, gaps };
+    return { block: { path: [], text, textLength: left }, gaps };
   });
 }
 
@@ -150,28 +139,23 @@ function join(head: Block, tail: Block): Block {
 
 /** Returns the blocks as they read, and what is hidden. A block that reads as it did last time is the same object. */
 export function hideDropped(stored: readonly Block[]): { blocks: readonly Block[]; hidden: Hidden } {
-  if (!stored.some((block) => block.hasDropped)) return { blocks: stored, hidden: new Hidden([], false) };
+  if (!stored.some((block) => block.hasDropped)) return { blocks: stored, hidden: new Hidden([]) };
   const blocks: Block[] = [];
   const all: Gap[] = [];
-  let [start, hasLapsed] = [0, false];
+  let start = 0;
   for (const whole of stored) {
-    const { block, gaps, lapsed } = remainderOf(whole);
-    hasLapsed ||= lapsed;
+    const { block, gaps } = remainderOf(whole);
     for (const { from, to } of gaps) all.push({ from: start + from, to: start + to });
     start += lengthOf(whole);
     if (block.marker) blocks.push(block);
     else if (block.textLength > 0) blocks.push(blocks.length > 0 ? join(blocks.pop()!, block) : block);
   }
-  return { blocks, hidden: new Hidden(all, hasLapsed) };
+  return { blocks, hidden: new Hidden(all) };
 }
 
 /** Translates between offsets in a manuscript, and in what shows of it. */
 export class Hidden {
-  constructor(
-    readonly gaps: readonly Gap[],
-    /** Whether some text shows although it is marked as dropped. */
-    readonly hasLapsed: boolean,
-  ) {}
+  constructor(readonly gaps: readonly Gap[]) {}
 
   toShown(offset: number): number {
     let shown = offset;

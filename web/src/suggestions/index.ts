@@ -9,17 +9,16 @@
  * @module
  */
 
-import { normalize, transformPosition, type Delta } from "../delta.js";
-import type { Manuscript } from "../manuscript.js";
+import { normalize, type Delta } from "../delta.js";
+import type { Change, Manuscript } from "../manuscript.js";
+import { followPosition } from "../moves.js";
 import { remember } from "../prosemirror/remember.js";
 import { withinContainers } from "./breaks.js";
 import { findSuggestions, type Suggestion } from "./find.js";
 import { settlement, type Verdict } from "./settle.js";
-import { clearLapsed } from "./sweep.js";
 import { tracked } from "./track.js";
 
 export type { Suggestion };
-export { keepSwept } from "./sweep.js";
 
 /** Makes an edit as a suggestion. A new paragraph stays in its cell, item or quotation. Nobody vouches for the author's name. */
 export function suggest(manuscript: Manuscript, patch: Delta, author: string): Promise<void> {
@@ -46,20 +45,19 @@ export function reject(manuscript: Manuscript, suggestions: readonly Suggestion[
 }
 
 function settle(manuscript: Manuscript, listed: readonly Suggestion[], verdict: Verdict): Promise<void> {
-  clearLapsed(manuscript);
   const identity = (suggestion: Suggestion, from: number) =>
     JSON.stringify([from, suggestion.author, suggestion.inserted, suggestion.deleted]);
   const wanted = new Set(listed.map((suggestion) => identity(suggestion, startNow(suggestion))));
   const pieces = [...findSuggestions(manuscript.lines)].flatMap(([suggestion, pieces]) =>
     wanted.has(identity(suggestion, suggestion.from)) ? pieces : [],
   );
-  return manuscript.edit(settlement(manuscript.lines, pieces, verdict));
+  return manuscript.edit(settlement(manuscript.lines, pieces, verdict), { verdict: true });
 }
 
 // A list is stale by the time that somebody clicks on it, so each suggestion is followed through the changes since.
 
 interface Moment {
-  next?: { patch: Delta; moment: Moment };
+  next?: { change: Change; moment: Moment };
 }
 
 const clocks = new WeakMap<Manuscript, { now: Moment }>();
@@ -68,8 +66,8 @@ const listedAt = new WeakMap<Suggestion, Moment>();
 function clockOf(manuscript: Manuscript) {
   return remember(clocks, manuscript, () => {
     const clock: { now: Moment } = { now: {} };
-    manuscript.on("change", ({ patch }) => {
-      clock.now.next = { patch, moment: {} };
+    manuscript.on("change", (change) => {
+      clock.now.next = { change, moment: {} };
       clock.now = clock.now.next.moment;
     });
     return clock;
@@ -79,7 +77,7 @@ function clockOf(manuscript: Manuscript) {
 function startNow(suggestion: Suggestion): number {
   let { from } = suggestion;
   for (let step = listedAt.get(suggestion)?.next; step; step = step.moment.next) {
-    from = transformPosition(step.patch, from, false);
+    from = followPosition(step.change, from, false);
   }
   return from;
 }

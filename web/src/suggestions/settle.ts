@@ -1,9 +1,10 @@
-// Accepting and rejecting. To keep text is to take its suggestion off. To drop it is to hide it: see dropped.ts.
+// Accepting and rejecting. To keep text is to take its suggestion off. To drop it is to delete it, in an edit
+// that is flagged as a verdict. The engine only hides such text, and a co-editor who keeps it meanwhile brings it back.
 
-import { applyFormat, Builder, compose, diffFormat, Reader, type Attributes, type Delta } from "../delta.js";
+import { applyFormat, Builder, compose, diffFormat, length, type Attributes, type Delta } from "../delta.js";
 import type { Lines } from "../lines.js";
 import { blocksOf, type Block } from "../prosemirror/blocks.js";
-import { fingerprint, lengthOf, opsOf, remainderOf, type Gap } from "./dropped.js";
+import { lengthOf, remainderOf, type Gap } from "./dropped.js";
 import type { Piece } from "./find.js";
 import { markerSuggestion, without } from "./marks.js";
 import { cellOf, originalStyle, restyleOn, styleOf } from "./restyle.js";
@@ -41,19 +42,11 @@ export function settlement(lines: Lines, pieces: Piece[], verdict: Verdict): Del
       if (!runs.some(({ from, to }) => from <= piece.from && piece.from < to)) format(piece, piece.mark.removal);
     const restyle = keeps.length > 0 && applyFormat(diffFormat(styleOf(block.marker), style), inherits, "retain");
     if (restyle && runs[0]?.from !== 0) format({ from: 0, to: 1 }, restyle);
-    for (const run of runs) {
-      const reader = new Reader(opsOf(block));
-      reader.read(run.from);
-      format(run, { dropped: { [`${randomId()}:${fingerprint(reader.read(run.to - run.from))}`]: true } });
-    }
-    out.concat(patch);
-    out.push({ retain: lengthOf(block) - patch.reduce((n, op) => n + op.retain!, 0) });
+    for (const { from, to } of runs.toReversed()) patch = compose(patch, [{ retain: from }, { delete: to - from }]);
+    out.concat(patch).push({ retain: lengthOf(block) - length(patch) });
   }
   return out.done();
 }
-
-/** It keeps apart two runs that have the same text and come to stand side by side. */
-const randomId = () => Math.random().toString(36).slice(2, 8);
 
 function plan(lines: Lines, pieces: Piece[], verdict: Verdict): Plan[] {
   const todo = pieces.toSorted((a, b) => b.from - a.from);

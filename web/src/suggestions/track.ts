@@ -150,6 +150,17 @@ export function tracked(lines: Lines, patch: Delta, author: string, { isPasted, 
   return rebuildsBlocks ? withRestyles(lines, suggested, now) : suggested;
 }
 
+/**
+ * Reports whether a suggested edit deletes its author's own insertions only to suggest them again elsewhere, as when cells are
+ * merged. That is no more final than rejecting them, so it must yield to a co-editor who is accepting them.
+ */
+export function suggestsAnew(lines: Lines, suggested: Delta): boolean {
+  if (!suggested.some((op) => op.delete) || !suggested.some((op) => op.insert)) return false;
+  const deleted = stepsOf(lines, suggested).flatMap(({ op, text }) => (op.delete ? text : []));
+  const [words, inserted] = [deleted.filter((op) => op.insert !== "\n"), textOf(suggested)];
+  return words.length > 0 && words.every((op) => inserted.includes(op.insert!));
+}
+
 const changesMarkers = ({ op, text }: Step) =>
   text.some((part) => part.insert === "\n") || (!!op.retain && Object.keys(op.attributes ?? {}).some(isMarkerMark));
 

@@ -1,0 +1,88 @@
+package replica
+
+// Releases 1.0 and 1.1 stored a verdict that drops text as the mark blocks.Dropped, which hides it for as long as a fingerprint
+// of the words and their suggestions fits. So a co-editor kept the text just by taking the suggestion off, or by typing in it.
+// This file turns both sides into Hides and Keeps. journal/verdicts-as-hides.md says why laptops do that, and not the service.
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/view"
+	"github.com/stetsync/stet/text"
+)
+
+var asVerdict = text.Claim{Verdict: true}
+
+// keepWhatOldEditsKept adds a Keep for each edit in an earlier release's outbox that would have made dropped text show again.
+// It must run before the laptop reads any more of the log, where somebody may have hidden that text by now.
+func (m *Manuscript) keepWhatOldEditsKept() {
+	if m.outbox.edits == 0 || m.membership != staying && m.membership != finishing {
+		return
+	}
+	doc := m.state.Doc
+	logged := doc.Logged()
+	var kept []text.Passage
+	for _, e := range m.Unsent() {
+		first := text.Anchor{Cut: e.Stamp.Cut, Name: e.At}
+		mark := delta.Attribute{Type: e.Key.Type, Name: e.Key.Name}
+		var passage text.Passage
+		if e.Kind == text.Insert {
+			pos, _ := logged.Locate(first) // 0 if it follows unsent text
+			passage = logged.Passage(view.SuggestionAround(logged, pos))
+		} else if e.Kind == text.Mark && e.Value == "" && (blocks.IsSuggestion(mark) || mark.Type == blocks.Dropped) {
+			passage = doc.Passage(doc.Covered(&e))
+		}
+		if passage.Text != "" && !slices.ContainsFunc(kept, func(p text.Passage) bool { return slices.Equal(p.Spans, passage.Spans) }) {
+			kept = append(kept, passage)
+		}
+	}
+	for _, passage := range kept {
+		edits, _ := doc.Unhide(text.Author{Replica: m.replica}, passage, 0, asVerdict) // it fails only if no stamps are left
+		m.confirm()
+		m.queueEdits(edits, 0)
+	}
+}
+
+// convertOldVerdicts hides all that the mark Dropped hides, and takes that mark off everywhere. The laptop must have caught up,
+// since what the log has from earlier releases keeps text without any Keep.
+func (m *Manuscript) convertOldVerdicts() {
+	doc := m.state.Doc
+	if m.pinExpiry() > 0 || !doc.MayHaveMark(blocks.Dropped) { // an edit would make permanent the pin of one who is only looking
+		return
+	}
+	exact := doc.Exact()
+	reading := exact.Delta()
+	if exact.GaveUp() || !blocks.HasDropped(reading) {
+		return
+	}
+	var unmark delta.Builder
+	for _, op := range reading {
+		var removals delta.Attributes
+		for _, a := range op.Attributes {
+			if a.Type == blocks.Dropped {
+				removals = append(removals, delta.Attribute{Type: a.Type, Name: a.Name})
+			}
+		}
+		unmark.Retain(op.Len(), removals)
+	}
+	_, restore := blocks.WithoutDropped(reading)
+	_, _ = m.Act(false, func(by text.Author) ([]text.Edit, error) { // if it may not, a writer will
+		all, err := doc.Edit(by, unmark.Delta())
+		pos, n := 0, 0
+		for _, op := range append(restore, delta.Op{Retain: 1}) {
+			if op.Insert != "" {
+				n += op.Len()
+				continue
+			}
+			if n > 0 && err == nil {
+				var edits []text.Edit
+				edits, err = doc.Hide(by, pos, n, asVerdict)
+				all = append(all, edits...)
+			}
+			pos, n = pos+op.Retain, 0
+		}
+		return all, err
+	})
+}

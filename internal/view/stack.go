@@ -1,0 +1,78 @@
+package view
+
+import "slices"
+
+// The most steps that a stack holds, and the most bytes of text in all but its newest.
+const (
+	maxSteps = 200
+	maxBytes = 4 << 20
+)
+
+// A stack holds steps that take something back, the newest last. None is empty.
+type stack []stacked
+
+type stacked struct {
+	step       step // to be made from its last action to its first
+	bytes      int
+	generation uint32 // none of the Hides that it would undo has a lower one
+}
+
+// push starts a step, for add to fill. It makes room by dropping the oldest.
+func (s stack) push(generation uint32) stack {
+	keep := len(s)
+	for bytes := 0; keep > 0 && len(s)-keep < maxSteps-1; keep-- {
+		if bytes += s[keep-1].bytes; bytes > maxBytes {
+			break
+		}
+	}
+	return append(slices.Delete(s, 0, keep), stacked{generation: generation})
+}
+
+// add puts more actions in the newest step, and reports whether anything is left of it.
+func (s stack) add(back step) (stack, bool) {
+	newest := &s[len(s)-1]
+	for _, a := range back {
+		newest.step = newest.step.with(a)
+		for _, op := range a.text {
+			newest.bytes += len(op.Insert)
+		}
+	}
+	if len(newest.step) == 0 {
+		return s[:len(s)-1], false
+	}
+	return s, true
+}
+
+// Generations numbers the Hides of all who write for one replica, so that a cut can tell which of them nobody can undo any
+// longer, and need not keep those: see text.Author.Generation. It must last as long as the replica's id. The zero value is
+// ready to use.
+type Generations struct {
+	current uint32
+	writers []*Writer
+}
+
+func (g *Generations) newWriter(laptop Laptop) *Writer {
+	w := &Writer{laptop: laptop, doc: laptop.Doc(), generations: g}
+	g.writers = append(g.writers, w)
+	return w
+}
+
+// next returns the generation for a step. A Hide is given up two generations later, so a new one starts only when some writer's
+// oldest step or clipboard is of the current one, and none has an older.
+func (g *Generations) next() uint32 {
+	var oldest []uint32
+	for _, w := range g.writers {
+		for _, s := range []stack{w.undo, w.redo} {
+			if len(s) > 0 {
+				oldest = append(oldest, s[0].generation)
+			}
+		}
+		if w.clipboard != nil && !w.clipboard.spent {
+			oldest = append(oldest, w.clipboard.generation)
+		}
+	}
+	if g.current == 0 || len(oldest) > 0 && slices.Min(oldest) == g.current {
+		g.current++
+	}
+	return g.current
+}

@@ -1,0 +1,75 @@
+// An update and an edit can cross on their way. If the edit lies in text that the update only passes over, both hold as they
+// are, and those stretches merely grow or shrink. Otherwise the page drops the update, and the engine makes another.
+//
+//     update   retain 10, insert "X", retain 20, delete 2
+//     edit     types "ab" at 15
+//     taken    retain 10, insert "X", retain 22, delete 2
+//
+// The engine is told the new lengths, so it has no copy of this rule.
+
+import { Builder, opLength, type Delta } from "./delta.js";
+import type { Move } from "./moves.js";
+
+export interface Crossing {
+  patch: Delta;
+  moves?: Move[];
+}
+
+/** One of an update's retains. `from` is where it starts in the old text, and `to` in the new. */
+interface Stretch {
+  index: number;
+  from: number;
+  to: number;
+  length: number;
+  isPlain: boolean;
+  growth: number;
+}
+
+function stretchesOf(patch: Delta): Stretch[] {
+  const stretches: Stretch[] = [];
+  let [from, to] = [0, 0];
+  for (const [index, op] of [...patch, { retain: Infinity }].entries()) {
+    const length = opLength(op);
+    if (op.retain !== undefined) stretches.push({ index, from, to, length, isPlain: !op.attributes, growth: 0 });
+    if (op.insert === undefined) from += length;
+    if (op.delete === undefined) to += length;
+  }
+  return stretches;
+}
+
+/**
+ * Returns an update as it applies after an edit, with the same ops, or nothing if the two touch. `placed` is the edit's
+ * typing and deleting where that is after the update, and such of its formatting as is in text that stays.
+ */
+export function pastEdit(update: Crossing, edit: Delta): { update: Crossing; placed: Delta } | undefined {
+  const stretches = stretchesOf(update.patch);
+  const placed = new Builder();
+  let [at, done, i] = [0, 0, 0];
+  for (const op of edit) {
+    const n = op.retain ?? op.delete ?? 0;
+    const [start, end] = [at, (at += n)];
+    if (op.retain && !op.attributes) continue;
+    while (stretches[i].from + stretches[i].length < end || (op.insert && !stretches[i].isPlain)) i++;
+    const stretch = stretches[i];
+    if (start < stretch.from && op.retain) continue;
+    if (start < stretch.from) return undefined;
+    if (!op.retain) stretch.growth += op.insert ? opLength(op) : -n;
+    placed.push({ retain: stretch.to + start - stretch.from - done }).push(op);
+    done = stretch.to + end - stretch.from;
+  }
+
+  const patch = [...update.patch];
+  const grown = stretches.filter(({ growth, index }) => growth !== 0 && index < patch.length);
+  for (const { index, length, growth } of grown) patch[index] = { ...patch[index], retain: length + growth };
+  const shift = (position: number, side: "from" | "to") =>
+    grown.reduce(
+      (moved, stretch) => moved + (stretch[side] + stretch.length <= position ? stretch.growth : 0),
+      position,
+    );
+  const moves = update.moves?.map(({ from, to, length }) => ({
+    from: shift(from, "from"),
+    to: shift(to, "to"),
+    length,
+  }));
+  return { update: { patch, moves }, placed: placed.done() };
+}
