@@ -322,6 +322,9 @@ func (m *Manuscript) Act(isComment bool, edit func(text.Author) ([]text.Edit, er
 		m.confirm() // a manuscript that was never synced is being created, under cut 0
 		m.made++
 		m.queueEdits(edits, m.made)
+		if slices.ContainsFunc(edits, func(e text.Edit) bool { return e.Kind == text.Move }) {
+			m.joinLast(len(edits))
+		}
 	}
 	return edits, err
 }

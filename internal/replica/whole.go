@@ -14,27 +14,21 @@ import (
 // Some edits make sense only together: those of a move, or of an import. Their items are joined in the outbox, stored as one,
 // and sent as one whole push. That becomes one entry, so no replica ever has just some of them.
 
-// Together calls f, which edits the manuscript and does nothing else with it. All those edits are logged as one entry, even if f
-// fails half-way. Beyond protocol.MaxWhole, they take as few entries as will hold them.
-func (m *Manuscript) Together(f func() error) error {
-	from := len(m.outbox.items)
-	err := f()
+// joinLast has the last n items, which are edits, logged as one entry. Beyond protocol.MaxWhole, they take as few as will hold them.
+func (m *Manuscript) joinLast(n int) {
 	var encoded wire.Writer
-	for i, size, items := from, 0, m.outbox.items; i < len(items); i++ {
-		if items[i].kind != manuscriptlog.Edits {
-			continue
-		}
+	items, size := m.outbox.items[len(m.outbox.items)-n:], 0
+	for i := range items {
 		alone := items[i].entry() // which is longer than the same edit among others
 		encoded = encoded[:0]
 		alone.Write(&encoded)
 		bytes := max(len(encoded), protocol.MaxWhole/manuscriptlog.MaxEdits)
 		if size += bytes; size > protocol.MaxWhole-pushHeader {
 			size = bytes
-		} else if i > from && items[i-1].kind == manuscriptlog.Edits {
+		} else if i > 0 {
 			items[i-1].joined = true
 		}
 	}
-	return err
 }
 
 // pushHeader is room for all of a push but its edits.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/text"
 )
 
 // newWholeScene returns one in which both laptops have caught up, and the number of edits in each entry that is logged later.
@@ -31,6 +32,12 @@ func (a *actor) typeLines(n int) (err error) {
 	return err
 }
 
+// typeTogether is typeLines for edits that are joined, as those of a move are.
+func (a *actor) typeTogether(n int) error {
+	defer a.joinLast(n)
+	return a.typeLines(n)
+}
+
 func (s *scene) settle(actors ...*actor) {
 	s.Helper()
 	for _, a := range actors {
@@ -51,8 +58,8 @@ func TestEditsThatAreMadeTogetherAreOneEntryAfterARestartToo(t *testing.T) {
 		for _, restart := range []bool{false, true} {
 			s, logged := newWholeScene(t)
 			s.ok(s.bob.typeLines(3))
-			s.ok(s.bob.Together(func() error { return s.bob.typeLines(lines) }))
-			s.ok(s.bob.Together(func() error { return s.bob.typeLines(4) }))
+			s.ok(s.bob.typeTogether(lines))
+			s.ok(s.bob.typeTogether(4))
 			s.ok(s.bob.typeLines(5))
 			if s.bob.save(); restart {
 				s.bob.link.Close()
@@ -69,7 +76,7 @@ func TestEditsThatAreMadeTogetherAreOneEntryAfterARestartToo(t *testing.T) {
 func TestEditsBeyondTheBoundOfAWholePushAreStillSaved(t *testing.T) {
 	t.Parallel()
 	s, logged := newWholeScene(t)
-	s.ok(s.bob.Together(func() error { return s.bob.typeLines(2000) }))
+	s.ok(s.bob.typeTogether(2000))
 	s.settle(s.bob, s.ann)
 	if len(*logged) != 2 {
 		t.Errorf("the entries have %v edits", *logged)
@@ -86,7 +93,7 @@ func TestALongPushIsLoggedOnceThoughItsPartsAreLostOrDoubled(t *testing.T) {
 	for seed := range uint64(20) {
 		s, logged := newWholeScene(t)
 		random, bob := rand.New(rand.NewPCG(seed, 0)), s.bob
-		s.ok(bob.Together(func() error { return bob.typeLines(600) }))
+		s.ok(bob.typeTogether(600))
 		var sent [][]byte
 		for range 30 {
 			bob.save()
@@ -131,5 +138,19 @@ func TestAnImportIsRefusedIfAnotherIsLoggedAfterItHasRead(t *testing.T) {
 	want := []manuscriptlog.Receipt{{Laptop: s.ann.ID(), File: 1}}
 	if l := s.service.Ledger(); !s.ann.Status().Settled || !slices.Equal(l.Receipts, want) || l.Hash() != s.ann.Ledger().Hash() {
 		t.Errorf("one laptop has left the receipts %v", l.Receipts)
+	}
+}
+
+// The Keeps of a long passage take several pushes' worth of bytes.
+func TestAMoveIsLoggedWithItsKeeps(t *testing.T) {
+	t.Parallel()
+	s, logged := newWholeScene(t)
+	s.ok(s.bob.typeLines(200))
+	s.settle(s.bob, s.ann)
+	*logged = nil
+	edits, err := s.bob.Act(false, func(by text.Author) ([]text.Edit, error) { return s.bob.Doc().Move(by, 0, 150_000, s.bob.Doc().Len()) })
+	s.ok(err)
+	if s.settle(s.bob, s.ann); len(edits) < 5 || !slices.Equal(*logged, []int{len(edits)}) {
+		t.Errorf("its %d edits are in entries of %v", len(edits), *logged)
 	}
 }
