@@ -161,3 +161,28 @@ func TestADiskFromBeforeARestoreOfRelease1TakesNoPart(t *testing.T) {
 		return s
 	}})
 }
+
+// The absent node's disk is then no longer the cluster's, and must be emptied.
+func TestTrustedDisksAreUpgradedWithoutANodeThatIsDown(t *testing.T) {
+	t.Parallel()
+	strikeOften(t, calamity{"an upgrade lacks a node", false, func(c *cluster, s *scribe) *scribe {
+		c.dismiss(s)
+		c.stopAsRelease1(c.nodes...)
+		absent := c.nodes[len(c.nodes)-1]
+		for _, h := range c.nodes[:len(c.nodes)-1] {
+			h.data.trusted = true
+			h.start()
+			h.data.trusted = false
+		}
+		c.w.pass(10 * time.Second)
+		next := c.w.startScribe()
+		c.expectSaving(next)
+		wipe(absent)
+		absent.start()
+		c.settle()
+		if c.dismiss(next); s.lost() {
+			c.w.fail("a record from before the upgrade is gone")
+		}
+		return next
+	}})
+}
