@@ -86,6 +86,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The first day](adoption.md) | The operator's page, importing from Yjs, and deploying | |
 | [Guests](guests.md) | Who is the holder of a shared link? | |
 | [Deleting threads](deleting-threads.md) | How does a service that reads no text protect others' comments? | |
+| [Moving footnotes](moving-footnotes.md) | Do moves remove the rules for pasted notes? | |
 | [Drafts](drafts.md) | Where does a half-written comment live? | |
 
 ## Testing

@@ -41,7 +41,7 @@ func TestEachGuestHasANameThatSaysWhoseGuestTheyAre(t *testing.T) {
 			t.Errorf("the name is %q, not %q", got, want)
 		}
 	}
-	for _, name := range []string{"", "Eve (guest of Chief)", "Chief\u202e", strings.Repeat("x", 61)} {
+	for _, name := range []string{"", "Eve (guest of Chief)", "Chief\u202e", "Chief\u00ad", strings.Repeat("x", 61)} {
 		s.Do(400, first, "POST", "guest", marshal(api.Guest{Name: name}))
 	}
 	s.Do(403, ann, "POST", "guest", `{"name":"Chief Editor"}`)

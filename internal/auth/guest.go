@@ -20,7 +20,7 @@ func (c Claims) IsGuest() bool { return len(c.Origins) > 0 }
 func (c Claims) GuestName(chosen string) (string, error) {
 	chosen = strings.Join(strings.Fields(chosen), " ")
 	isUnsafe := func(r rune) bool {
-		return r == '(' || r == ')' || unicode.IsControl(r) || unicode.Is(unicode.Bidi_Control, r)
+		return r == '(' || r == ')' || !unicode.IsGraphic(r) && !unicode.Is(unicode.Join_Control, r)
 	}
 	if chosen == "" || len(chosen) > maxGuestName || strings.ContainsFunc(chosen, isUnsafe) {
 		return "", errors.New("a guest's name must have 1 to 60 bytes, and no parentheses or control characters")

@@ -196,6 +196,9 @@ func (f *Format) Render(d *document.Document) []byte {
 		if f != ProseMirror {
 			blocks.Conform(d.Tree)
 		}
+		if f == Word {
+			document.JoinTwinNotes(d.Tree)
+		}
 		if f.endsNotes {
 			document.SeparateNotes(d.Tree)
 		}

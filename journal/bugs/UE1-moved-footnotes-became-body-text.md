@@ -1,4 +1,4 @@
-# UE1 (partly open): moved or replaced footnotes became body text
+# UE1: moved or replaced footnotes became body text
 
 **Found by** a tester of TX1's fix, in Chromium with a real server.
 
@@ -32,3 +32,5 @@ Its reference has no note once that is accepted. The words stay. Keeping the id 
 
 **Tests**, in web/test/editing.test.ts. Of what is fixed: "…is pasted over itself without its reference…", the two "…is unchanged when pasted over itself", "…a passage that ends with it is dragged" and "…brings its footnote back".
 The two "a footnote whose cut is suggested…" are expected to fail.
+
+**Since closed.** See [moving footnotes](../moving-footnotes.md).

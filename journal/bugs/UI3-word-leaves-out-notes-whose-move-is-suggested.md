@@ -1,4 +1,4 @@
-# UI3 (partly open): a Word export leaves out footnotes whose move is suggested
+# UI3: a Word export leaves out footnotes whose move is suggested
 
 **Found by** a tester of UE1's fix, in Chromium with a real server. That fix caused it.
 
@@ -13,3 +13,5 @@ Accepting all in that file loses the notes' words. The manuscript keeps them. Be
 Giving it a new id mended the export, but parted notes from their references ([XC1](XC1-a-suggested-move-parted-a-note-from-its-reference.md)), and was undone. Teaching the Word writer to tell the struck note from the inserted one was not tried.
 
 **Tests**, in web/test/editing.test.ts. The two "…has its words in a Word file…" pass. "a footnote that is dragged as a suggestion is kept by a Word file" is expected to fail.
+
+**Since closed.** See [moving footnotes](../moving-footnotes.md).

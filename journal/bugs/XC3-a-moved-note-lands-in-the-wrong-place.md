@@ -1,4 +1,4 @@
-# XC3 (partly open): a moved footnote, or the next typing, lands in the wrong place
+# XC3: a moved footnote, or the next typing, lands in the wrong place
 
 **Found by** a tester of UE1's second fix, in Chromium with a real server. That fix caused it.
 
@@ -13,3 +13,5 @@ lands at the edge of the paragraph that it is dropped in. No words are lost.
 A handler of our own for drops was not tried, since four changes to the pasting of notes have each broken something.
 
 **Tests**, in web/test/editing.test.ts. 'typing goes on after a footnote whose move to "came." is suggested…' passes. "…is dragged to the very place of the drop" is expected to fail.
+
+**Since closed.** See [moving footnotes](../moving-footnotes.md).

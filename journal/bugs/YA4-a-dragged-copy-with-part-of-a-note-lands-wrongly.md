@@ -1,4 +1,4 @@
-# YA4 (open): a dragged copy that reaches into a footnote lands in the wrong place
+# YA4: a dragged copy that reaches into a footnote lands in the wrong place
 
 **Found by** a tester of the fixes, in Chromium with a real server. [UE1](UE1-moved-footnotes-became-body-text.md)'s fix caused it.
 
@@ -10,3 +10,5 @@ No words are lost, and copying and pasting is exact.
 **Tried,** in Chromium: taking every drag for a copy. These cases are then exact. But a note at the edge of a moved passage becomes body text again, and the test of UE1 fails. That is worse, so it was not kept.
 
 **Test.** "a drag that ends inside a footnote and turns into a copy splits no paragraph", in web/test/editing.test.ts, is expected to fail.
+
+**Since closed.** See [moving footnotes](../moving-footnotes.md).

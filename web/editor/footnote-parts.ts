@@ -6,6 +6,10 @@ export interface Part {
   pos: number;
 }
 
+export const isNote = ({ node }: Part) => node.isBlock;
+export const isReference = ({ node }: Part) => node.isInline;
+export const idsOf = (parts: Part[]) => new Set(parts.map(({ node }) => node.attrs.id));
+
 /** For a top-level block, the references and notes that it has. A keystroke then searches only the block that it changed. */
 const partsInBlock = new WeakMap<DocNode, Part[]>();
 

@@ -2,17 +2,17 @@
 //
 // - An id holds only in its own book. What comes from another book gets other ids.
 // - A note stays one only if a reference needs it. Of any other note, only the content is pasted.
-// - A copy of a note takes a new id, with the references that come with it. A note that is moved keeps its id.
+// - A copy of a note takes a new id, with the references that come with it. A note that is moved keeps its id, so while
+//   its move is only suggested it is there twice.
 
-import { Fragment, NodeRange, Slice, type Attrs, type Node as DocNode } from "prosemirror-model";
-import { Plugin, Selection, type EditorState, type Transaction } from "prosemirror-state";
+import { Fragment, Slice, type Attrs, type Node as DocNode } from "prosemirror-model";
+import { Plugin, Selection, TextSelection, type EditorState, type Transaction } from "prosemirror-state";
 import { Mapping } from "prosemirror-transform";
-import type { EditorView } from "prosemirror-view";
 import type { Manuscript } from "../src/browser.js";
 import { hash } from "../src/prosemirror/codec.js";
 import { suggestingAs } from "../src/prosemirror/index.js";
 import { isDrop, isPaste } from "../src/prosemirror/paste.js";
-import { partsOf, type Part } from "./footnote-parts.js";
+import { idsOf, isNote, isReference, partsOf, type Part } from "./footnote-parts.js";
 import { newId } from "./threads.js";
 
 export function footnotePastes(manuscript?: Manuscript): Plugin {
@@ -33,7 +33,22 @@ export function footnotePastes(manuscript?: Manuscript): Plugin {
         if (parts.some(({ node }) => isForeign(node.attrs) && !notes.has(idHere(node.attrs)))) {
           manuscript?.report("a footnote's reference was pasted from another book without its note");
         }
-        return !view.dragging && isSelected(slice, state) ? slice : withNeededNotes(slice, view);
+        if (view.dragging || isSelected(slice, state)) return slice;
+        return withNeededNotes(slice, state, state.tr.deleteSelection().doc, state.doc);
+      },
+      // Only now is it known whether a drag moves or copies. And ProseMirror would drop a note at a paragraph's edge.
+      handleDrop(view, event, slice, moved) {
+        const { state } = view;
+        const place = view.posAtCoords({ left: event.clientX, top: event.clientY });
+        if (!view.dragging || !place || !partsIn(slice, state).some(isNote)) return false;
+        const tr = moved ? state.tr.deleteSelection() : state.tr;
+        const from = tr.mapping.map(place.pos);
+        const after = tr.doc.content.size - from;
+        tr.replaceRange(from, from, withNeededNotes(slice, state, tr.doc, tr.doc));
+        tr.setSelection(TextSelection.between(tr.doc.resolve(from), tr.doc.resolve(tr.doc.content.size - after)));
+        view.focus();
+        view.dispatch(tr.setMeta("uiEvent", "drop"));
+        return true;
       },
       // A passage may start or end inside a note. Cutting it and fitting it in again would not give the same notes.
       handlePaste({ state, dispatch }, _event, slice) {
@@ -42,14 +57,11 @@ export function footnotePastes(manuscript?: Manuscript): Plugin {
         return true;
       },
     },
-    appendTransaction: (transactions, old, state) =>
-      transactions.some((tr) => isPaste(tr) || isDrop(tr)) ? separateCopies(transactions, old, state) : null,
+    appendTransaction: (transactions, _, state) =>
+      transactions.some((tr) => isPaste(tr) || isDrop(tr)) ? separateCopies(transactions, state) : null,
   });
 }
 
-const isNote = ({ node }: Part) => node.isBlock;
-const isReference = ({ node }: Part) => node.isInline;
-const idsOf = (parts: Part[]) => new Set(parts.map(({ node }) => node.attrs.id));
 const partsIn = (slice: Slice, { doc }: EditorState) => partsOf(doc.copy(slice.content));
 const isSelected = (slice: Slice, { selection }: EditorState) => slice.eq(selection.content());
 
@@ -64,26 +76,34 @@ function withAttributes({ content, openStart, openEnd }: Slice, change: (attrs: 
 }
 
 /**
- * A reference needs a pasted note if it comes with it, or has lost its note. It also needs a whole copy of a note that is
- * about to go: one that this edit replaces or moves. A suggestion takes no note away, since it may be rejected.
+ * A reference needs a pasted note if it comes with it, or if its own is not in what is `left` of the book. A note that is
+ * struck out has gone, unless that is one writer's suggestion and the paste another's. While the `source` still has the
+ * note, only a whole copy takes its place.
  */
-function withNeededNotes(slice: Slice, { state, dragging }: EditorView): Slice {
+function withNeededNotes(slice: Slice, state: EditorState, left: DocNode, source: DocNode): Slice {
   const arriving = idsOf(partsIn(slice, state).filter(isReference));
-  const selectionStays = suggestingAs(state) !== undefined || (dragging && !dragging.move);
-  const left = partsOf(selectionStays ? state.doc : state.tr.deleteSelection().doc);
-  // A drag is a cut and a paste. But what is on the clipboard need not have come from the selection.
-  const originals = (dragging ? left : partsOf(state.doc)).filter(isNote);
-  const waiting = idsOf(left.filter(isReference));
-  for (const id of idsOf(left.filter(isNote))) waiting.delete(id);
+  const waiting = idsOf(partsOf(left).filter(isReference));
+  const author = suggestingAs(state);
+  for (const { node } of partsOf(left).filter(isNote)) if (!isStruck(node, author)) waiting.delete(node.attrs.id);
 
   return keepingNotes(slice, (copy, openEnds) => {
     const { id } = copy.attrs;
-    if (arriving.has(id) || (dragging?.move && openEnds === 0)) return true;
+    if (arriving.has(id)) return true;
     if (!waiting.has(id)) return false;
-    const original = originals.find(({ node }) => node.attrs.id === id);
+    const original = partsOf(source).find((part) => isNote(part) && part.node.attrs.id === id);
     // What was copied from within a note is words, even if it is all of them.
     return !original || openEnds === 0 || (openEnds === 1 && copy.textContent === original.node.textContent);
   });
+}
+
+function isStruck(note: DocNode, by?: string): boolean {
+  let [struck, kept] = [false, false];
+  note.descendants(({ isInline, marks }) => {
+    if (marks.some(({ type, attrs }) => type.name === "deletion" && attrs.author === (by ?? attrs.author)))
+      struck = true;
+    else kept ||= isInline;
+  });
+  return struck && !kept;
 }
 
 /** Replaces each note that does not stay by its content. One that stays is closed, so that it takes in nothing around the cursor. */
@@ -105,31 +125,15 @@ function keepingNotes(slice: Slice, stays: (note: DocNode, openEnds: number) => 
   return new Slice(Fragment.from(nodes), openStart, openEnd);
 }
 
-/** Deals with each note that a paste or drop has added under the id of another. */
-function separateCopies(transactions: readonly Transaction[], old: EditorState, state: EditorState) {
+/** Gives a new id to each note that a paste or drop has added, with its reference, under the id of another. */
+function separateCopies(transactions: readonly Transaction[], { doc, tr }: EditorState) {
   const back = new Mapping(transactions.flatMap((made) => made.mapping.maps)).invert();
   const isNew = ({ pos }: Part) => back.mapResult(pos, 1).deletedAfter;
-  const { tr } = state;
-  const parts = partsOf(state.doc);
-  const [added, others] = [parts.filter(isNew), parts.filter((part) => !isNew(part))];
-  const unneeded: Part[] = [];
-
+  const added = partsOf(doc).filter(isNew);
+  const taken = idsOf(partsOf(doc).filter((part) => isNote(part) && !isNew(part)));
   for (const id of idsOf(added.filter(isNote))) {
-    const hasId = ({ node }: Part) => node.attrs.id === id;
-    const copies = added.filter(hasId);
-    if (!others.filter(isNote).some(hasId)) continue;
-    const count = (among: Part[]) => among.filter(isNote).filter(hasId).length;
-    if (copies.some(isReference)) {
-      const fresh = newId();
-      for (const { pos } of copies) tr.setNodeAttribute(pos, "id", fresh);
-    } else if (count(parts) > count(partsOf(old.doc))) {
-      unneeded.push(...copies);
-    }
-  }
-  // The original was expected to go, but has stayed, as when a drag turns into a copy on its way.
-  for (const { pos } of unneeded.sort((a, b) => b.pos - a.pos)) {
-    const $start = tr.doc.resolve(pos + 1);
-    tr.lift(new NodeRange($start, tr.doc.resolve($start.end()), $start.depth), $start.depth - 1);
+    const [copies, fresh] = [added.filter(({ node }) => node.attrs.id === id), newId()];
+    if (taken.has(id) && copies.some(isReference)) for (const { pos } of copies) tr.setNodeAttribute(pos, "id", fresh);
   }
   return tr.docChanged ? tr : null;
 }

@@ -5,6 +5,7 @@ import type { Node as DocNode } from "prosemirror-model";
 import { Plugin, TextSelection } from "prosemirror-state";
 import { Decoration, DecorationSet } from "prosemirror-view";
 import type { Manuscript } from "../src/browser.js";
+import { eraseAtNote, notesFollowReferences } from "./footnote-keys.js";
 import { partsOf } from "./footnote-parts.js";
 import { footnotePastes } from "./footnote-pastes.js";
 import { newId } from "./threads.js";
@@ -41,9 +42,20 @@ export const Footnote = Node.create<{ manuscript?: Manuscript }>({
   addAttributes: () => idAttributes("data-footnote-text"),
   parseHTML: () => [{ tag: "[data-footnote-text]", priority: 100 }],
   renderHTML: ({ HTMLAttributes }) => ["aside", HTMLAttributes, 0],
-  addKeyboardShortcuts: () => ({ "Mod-Alt-f": ({ editor }) => addFootnote(editor) }),
+  addKeyboardShortcuts: () => ({
+    "Mod-Alt-f": ({ editor }) => addFootnote(editor),
+    ...Object.fromEntries(
+      (["Backspace", "Delete"] as const).flatMap((key) =>
+        ["", "Shift-", "Mod-", "Alt-"].map((held) => [
+          held + key,
+          ({ editor }: { editor: Editor }) =>
+            eraseAtNote(key === "Delete" ? 1 : -1)(editor.state, editor.view.dispatch),
+        ]),
+      ),
+    ),
+  }),
   addProseMirrorPlugins() {
-    return [numbering(), footnotePastes(this.options.manuscript)];
+    return [numbering(), footnotePastes(this.options.manuscript), notesFollowReferences()];
   },
 });
 

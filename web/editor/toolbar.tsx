@@ -38,6 +38,7 @@ import { isSafeLink } from "../src/prosemirror/index.js";
 import { shortcutLetter } from "../src/prosemirror/keys.js";
 import { addFootnote } from "./footnotes.js";
 import { chooseImages } from "./images.js";
+import { TableBar } from "./table-bar.js";
 import { Icon, listen, Prompt, Tool, useRefresh } from "./ui.js";
 
 type Toggle = [
@@ -84,33 +85,6 @@ const alignments: [icon: IconNode, label: string, keys: string, value: string | 
   [AlignRight, "Align right", "Shift+R", "right"],
   [AlignJustify, "Justify", "Shift+J", "justify"],
 ];
-
-type Action = [label: string, run: (chain: ChainedCommands) => ChainedCommands];
-
-const tableActions: Action[] = [
-  ["Row above", (c) => c.addRowBefore()],
-  ["Row below", (c) => c.addRowAfter()],
-  ["Column left", (c) => c.addColumnBefore()],
-  ["Column right", (c) => c.addColumnAfter()],
-  ["Merge or split", (c) => c.mergeOrSplit()],
-  ["Header row", (c) => c.toggleHeaderRow()],
-  ["Delete row", (c) => c.deleteRow()],
-  ["Delete column", (c) => c.deleteColumn()],
-  ["Delete table", (c) => c.deleteTable()],
-];
-
-/** Buttons for what the cursor is in. They float over the page, so that the text does not move when they appear. */
-function Actions({ editor, label, actions }: { editor: Editor; label: string; actions: Action[] }) {
-  return (
-    <div class="actions" role="group" aria-label={label} onMouseDown={(event) => event.preventDefault()}>
-      {actions.map(([label, run]) => (
-        <button disabled={!run(editor.can().chain()).run()} onClick={() => run(editor.chain().focus()).run()}>
-          {label}
-        </button>
-      ))}
-    </div>
-  );
-}
 
 export function onEditor(editor: Editor, listener: () => void): () => void {
   editor.on("transaction", listener);
@@ -231,13 +205,21 @@ export function Toolbar({ editor, doc, onComment, children }: Props) {
       <Tool icon={ImagePlus} label="Image" onClick={() => chooseImages(editor, doc)} />
       <Tool icon={Asterisk} label="Footnote" keys="Alt+F" onClick={() => addFootnote(editor)} />
       <Tool icon={Ellipsis} label="All tools" class="more" on={unfolded} onClick={() => setUnfolded(!unfolded)} />
-      {image ? (
-        <div class="actions">
-          <button onClick={() => setDescribing(true)}>Describe this image</button>
-        </div>
-      ) : (
-        small && editor.isActive("table") && <Actions editor={editor} label="Table" actions={tableActions} />
-      )}
+      {/* These float over the page, so that the text does not move when they appear. */}
+      <div class="floating">
+        {isSafeLink(href) && (
+          <a class="follow" href={href} target="_blank" rel="noopener noreferrer">
+            <span>{href}</span> <Icon of={ExternalLink} />
+          </a>
+        )}
+        {image ? (
+          <div class="actions">
+            <button onClick={() => setDescribing(true)}>Describe this image</button>
+          </div>
+        ) : (
+          small && editor.isActive("table") && <TableBar editor={editor} />
+        )}
+      </div>
       {describing && (
         <Prompt
           title="Image"
@@ -253,11 +235,6 @@ export function Toolbar({ editor, doc, onComment, children }: Props) {
           }
           onClose={() => setDescribing(false)}
         />
-      )}
-      {isSafeLink(href) && (
-        <a class="follow" href={href} target="_blank" rel="noopener noreferrer">
-          <span>{href}</span> <Icon of={ExternalLink} />
-        </a>
       )}
       {linking && (
         <Prompt

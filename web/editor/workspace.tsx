@@ -117,8 +117,9 @@ function makeEditor(manuscript: Manuscript): Editor {
     enableCoreExtensions: { delete: false }, // nothing uses its events, which take half a minute after a large "Replace all"
     editorProps: {
       attributes: { "aria-label": "Manuscript", "aria-multiline": "true" },
-      scrollMargin: 80,
-      scrollThreshold: 40,
+      // The cursor stays clear of the table's bar.
+      scrollMargin: { top: 80, bottom: 140, left: 80, right: 80 },
+      scrollThreshold: { top: 40, bottom: 110, left: 40, right: 40 },
     },
   });
 }

@@ -19,7 +19,6 @@ import { load, stetPlugin } from "../src/prosemirror/index.js";
 import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
 import { starterKit, StetExtension, Suggestions } from "../src/tiptap.js";
 import { eventually, newDir, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { installDOM } from "./schemas.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
@@ -366,22 +365,17 @@ test("a footnote that is pasted over itself without its reference stays that ref
 });
 
 for (const author of [undefined, "Cy"])
-  knownBug(
-    "UE1",
-    "-   '1 Gibbon'",
-    `a footnote whose cut is suggested stays its reference's note when ${author ? "suggested" : "pasted"} elsewhere`,
-    async () => {
-      const { ann, editor } = await bookWithNote();
-      const html = copy(editor, "stayed", "Bury");
-      const from = ann.text().indexOf("stayed");
-      await suggest(ann, [{ retain: from }, { delete: ann.text().indexOf(" disagrees") - from }], "Cy");
-      editor.commands.suggestAs(author);
-      select(editor, "Last", true);
-      paste(editor, html);
-      await accept(ann, suggestionsIn(ann));
-      assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
-    },
-  );
+  test(`a footnote whose cut is suggested stays its reference's note when ${author ? "suggested" : "pasted"} elsewhere`, async () => {
+    const { ann, editor } = await bookWithNote();
+    const html = copy(editor, "stayed", "Bury");
+    const from = ann.text().indexOf("stayed");
+    await suggest(ann, [{ retain: from }, { delete: ann.text().indexOf(" disagrees") - from }], "Cy");
+    editor.commands.suggestAs(author);
+    select(editor, "Last", true);
+    paste(editor, html);
+    await accept(ann, suggestionsIn(ann));
+    assert.deepEqual(notesIn(editor), ["1 Gibbon"]);
+  });
 
 for (const [where, first, last] of [
   ["starts", "bon", "Bury"],
@@ -468,8 +462,11 @@ async function throughWord(book: Package.Manuscript) {
   const address = (name: string) => `${server.url}/v1/manuscripts/${name}/content?format=docx`;
   const headers = { Authorization: `Bearer ${server.admin}` };
   const file = await fetch(address(book.name), { headers });
-  await fetch(address(`${book.name}-word`), { method: "PUT", headers, body: await file.arrayBuffer() });
+  const body = await file.arrayBuffer();
+  await fetch(address(`${book.name}-word`), { method: "PUT", headers, body });
   assert.equal(file.headers.get("Stet-Lost"), null);
+  const unchanged = await fetch(address(book.name), { method: "PUT", headers, body });
+  assert.deepEqual(await unchanged.json().then(({ inserted, deleted }) => [inserted, deleted]), [0, 0]);
   const imported = await laptops[0].open(`${book.name}-word`);
   await eventually(() => assert.notEqual(suggestionsIn(imported).length, 0), 20_000);
   return imported;
@@ -495,7 +492,7 @@ for (const verdict of [accept, reject]) {
   });
 }
 
-knownBug("UI3", "were left out (1)", "a footnote that is dragged as a suggestion is kept by a Word file", async () => {
+test("a footnote that is dragged as a suggestion is kept by a Word file", async () => {
   const { ann } = await bookWithSuggestedMove("dragged", "came");
   const book = await throughWord(ann);
   const shown = editorOn(book);
@@ -529,29 +526,19 @@ test("a copy of a footnote that a co-editor has struck out does not take its ref
   assert.match(editor.state.doc.textContent, /stayed.Gibbon.*Last/);
 });
 
-knownBug(
-  "XC3",
-  "disagrees.GibbonBuryLast words.",
-  "a passage that starts at a footnote's first word is dragged to the very place of the drop",
-  async () => {
-    const { editor } = await bookWithNote();
-    copy(editor, "Gibbon", "Bury");
-    drag(editor, "words");
-    assert.match(editor.state.doc.textContent, /Last GibbonBurywords/);
-  },
-);
+test("a passage that starts at a footnote's first word is dragged to the very place of the drop", async () => {
+  const { editor } = await bookWithNote();
+  copy(editor, "Gibbon", "Bury");
+  drag(editor, "words");
+  assert.match(editor.state.doc.textContent, /Last GibbonBurywords/);
+});
 
-knownBug(
-  "YA4",
-  "+ 'words.'",
-  "a drag that ends inside a footnote and turns into a copy splits no paragraph",
-  async () => {
-    const { editor } = await bookWithNote();
-    copy(editor, "stayed", "Gibbon");
-    drag(editor, "words", { ctrlKey: true, altKey: true });
-    assert.equal(editor.state.doc.lastChild?.textContent, "Gibbonwords.");
-  },
-);
+test("a drag that ends inside a footnote and turns into a copy splits no paragraph", async () => {
+  const { editor } = await bookWithNote();
+  copy(editor, "stayed", "Gibbon");
+  drag(editor, "words", { ctrlKey: true, altKey: true });
+  assert.equal(editor.state.doc.lastChild?.textContent, "Gibbonwords.");
+});
 
 for (const place of ["Goths ", "came.", "Last"])
   test(`typing goes on after a footnote whose move to "${place}" is suggested, not at its reference`, async () => {

@@ -1,0 +1,92 @@
+// A note stands between the paragraphs of the body, but is no part of it. So erasing never carries words across its edges,
+// and a note goes when its last reference is deleted.
+
+import type { Node as DocNode, ResolvedPos } from "prosemirror-model";
+import { Plugin, Selection, TextSelection, type Command, type Transaction } from "prosemirror-state";
+import type { EditorView } from "prosemirror-view";
+import { isRemote, suggestingAs } from "../src/prosemirror/index.js";
+import { isDrop } from "../src/prosemirror/paste.js";
+import { idsOf, isNote, isReference, partsOf, type Part } from "./footnote-parts.js";
+
+const isFootnote = (node?: DocNode | null) => node?.type.name === "footnote";
+
+/** Backspace with a `direction` of -1, and Delete with 1. It leaves alone all that is not at a note's edge. */
+export const eraseAtNote =
+  (direction: -1 | 1): Command =>
+  (state, dispatch) => {
+    const { $head, empty } = state.selection;
+    if (!empty || !$head.parent.isTextblock || $head.pos !== (direction < 0 ? $head.start() : $head.end()))
+      return false;
+    const $edge = state.doc.resolve(direction < 0 ? $head.before() : $head.after());
+    const neighbour = direction < 0 ? $edge.nodeBefore : $edge.nodeAfter;
+    const { tr } = state;
+    if (isFootnote(neighbour)) joinAcrossNotes(tr, $edge, direction);
+    else if (!neighbour && isFootnote($edge.parent)) leaveNote(tr, $edge, direction);
+    else return false;
+    dispatch?.(tr.scrollIntoView());
+    return true;
+  };
+
+/** Joins the blocks of text on both sides of some notes, which then follow them. Any other block is only stepped into. */
+function joinAcrossNotes(tr: Transaction, $edge: ResolvedPos, direction: -1 | 1) {
+  const { doc } = tr;
+  let [from, to] = [$edge.pos, $edge.pos];
+  for (let node; isFootnote((node = doc.resolve(from).nodeBefore));) from -= node!.nodeSize;
+  for (let node; isFootnote((node = doc.nodeAt(to)));) to += node!.nodeSize;
+  const [before, after] = [doc.resolve(from).nodeBefore, doc.nodeAt(to)];
+  if (!before?.isTextblock || !after?.isTextblock || !before.canAppend(after)) {
+    const next = direction < 0 ? before : after;
+    if (next) tr.setSelection(Selection.near(doc.resolve(direction < 0 ? from : to), direction));
+    return;
+  }
+  if (after.childCount === 0) tr.delete(to, to + after.nodeSize);
+  else tr.insert(to + after.nodeSize, doc.slice(from, to).content).delete(from - 1, to + 1);
+  tr.setSelection(TextSelection.create(tr.doc, from - 1));
+}
+
+/** Backspace at a note's start goes to its reference, and takes both away if the note is empty. */
+function leaveNote(tr: Transaction, $edge: ResolvedPos, direction: -1 | 1) {
+  const note = $edge.parent;
+  const reference = partsOf(tr.doc).find((part) => isReference(part) && part.node.attrs.id === note.attrs.id);
+  const isEmpty = note.childCount === 1 && note.firstChild!.childCount === 0;
+  if (direction > 0) return;
+  if (reference) tr.setSelection(TextSelection.create(tr.doc, reference.pos + 1));
+  if (isEmpty && reference) tr.delete(reference.pos, reference.pos + 1);
+  else if (isEmpty) tr.delete($edge.before(), $edge.after());
+}
+
+/** The notes whose last reference an edit has taken away. One that is cut or dragged is on its way somewhere. */
+function orphanedBy(transactions: readonly Transaction[], before: DocNode, after: DocNode): Part[] {
+  const isExempt = (tr: Transaction) => isRemote(tr) || isDrop(tr) || tr.getMeta("uiEvent") === "cut";
+  if (before === after || transactions.some(isExempt)) return [];
+  const [had, has] = [before, after].map((doc) => idsOf(partsOf(doc).filter(isReference)));
+  return partsOf(after).filter((part) => isNote(part) && had.has(part.node.attrs.id) && !has.has(part.node.attrs.id));
+}
+
+function deleteNotes(tr: Transaction, ids: Set<unknown>): Transaction {
+  for (const { node, pos } of partsOf(tr.doc).filter(isNote).toReversed())
+    if (ids.has(node.attrs.id)) tr.delete(pos, pos + node.nodeSize);
+  return tr;
+}
+
+export function notesFollowReferences(): Plugin {
+  let view: EditorView;
+  // After a suggested deletion the cursor is put at its end. So the note is struck out apart, and the cursor put back.
+  const strikeOut = (ids: Set<unknown>) => {
+    if (view.isDestroyed) return;
+    const { head } = view.state.selection;
+    view.dispatch(deleteNotes(view.state.tr, ids));
+    const { doc, tr } = view.state;
+    view.dispatch(tr.setSelection(Selection.near(doc.resolve(Math.min(head, doc.content.size)))));
+  };
+  return new Plugin({
+    view: (made) => ((view = made), {}),
+    appendTransaction(transactions, old, state) {
+      const ids = idsOf(orphanedBy(transactions, old.doc, state.doc));
+      if (ids.size === 0) return null;
+      if (suggestingAs(state) === undefined) return deleteNotes(state.tr, ids);
+      queueMicrotask(() => strikeOut(ids));
+      return null;
+    },
+  });
+}
