@@ -147,3 +147,42 @@ func TestACommenterTakesBackOnlyTheirOwnWords(t *testing.T) {
 	}
 	reads(anns + reworded)
 }
+
+// One edit that a commenter may not make would hold up all of their later remarks, so their laptop must make none by itself.
+func TestACommentersOfflineRemarksAreSavedBesideOthers(t *testing.T) {
+	s := start(t, 1)
+	for i, before := range []string{"", "first\n", "first", "", "first\n", "first"} {
+		name, isRetired := fmt.Sprint("novel", i), i >= 3
+		s.Do(200, s.Admin, "PUT", "manuscripts/"+name+"/content", "Chapter one.")
+		anns := s.Synced(s.Laptop(client.Options{}), name+"/comments")
+		apitest.Must(0, anns.Insert(0, before))
+		apitest.Must(0, anns.WaitSaved(s.Ctx))
+		for round := range 12 {
+			laptop := s.Laptop(client.Options{Token: s.Token("bo", grants{name + "*": auth.Comment})})
+			bos := s.Synced(laptop, name+"/comments")
+			laptop.SetOffline(true)
+			for who, notes := range map[string]*client.Manuscript{"ann": anns, "bo": bos} {
+				line := fmt.Sprintf("{\"thread\":\"%s%d\"}\n", who, round)
+				if text := notes.Text(); text != "" && !strings.HasSuffix(text, "\n") || who == "ann" && round%2 == 1 { // as a fallback's does
+					line = "\n" + line
+				}
+				apitest.Must(0, notes.Insert(len(notes.Text()), line))
+			}
+			apitest.Must(0, anns.WaitSaved(s.Ctx))
+			if isRetired {
+				for _, pin := range apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/"+name+"%2Fcomments", "")).Pins {
+					if strings.HasPrefix(pin.Name, "bo/") {
+						s.Do(200, s.Admin, "DELETE", "manuscripts/"+name+"%2Fcomments/laptops/"+pin.Laptop, "")
+					}
+				}
+				s.Do(200, s.Admin, "POST", "manuscripts/"+name+"%2Fcomments/cut", "")
+			}
+			laptop.SetOffline(false)
+			s.Eventually("Bo has sent all", func() bool { return bos.Status().Settled || bos.Status().Refusal != nil })
+			if why := bos.Status().Refusal; why != nil {
+				t.Fatalf("after %q: %v", bos.Text(), why)
+			}
+			s.Eventually("Ann has his remark", func() bool { return strings.Contains(anns.Text(), fmt.Sprintf(`{"thread":"bo%d"}`, round)) })
+		}
+	}
+}

@@ -68,7 +68,9 @@ export function OutlinePanel({ editor, onClose }: { editor: Editor; onClose(): v
     if (before === undefined) return;
     // The list follows the text a moment later, and a co-editor may have changed the chapters since.
     const now = outlineOf(editor.state.doc).chapters;
-    const isAsListed = now.length === listed.length && now.every(({ title, level }, i) => title === listed[i].title && level === listed[i].level);
+    const isAsListed =
+      now.length === listed.length &&
+      now.every(({ title, level }, i) => title === listed[i].title && level === listed[i].level);
     setProblem(isAsListed ? "" : "The chapters have just changed, so nothing was moved.");
     if (isAsListed) moveChapter(editor, now, index, before);
     redraw({});
@@ -102,11 +104,21 @@ export function OutlinePanel({ editor, onClose }: { editor: Editor; onClose(): v
         {plural(words, "word")}.{chapters.length === 0 && " Make a line a heading, and it is listed here."}
         {mayMove && " Drag a chapter to move it, or press Alt+↑ or Alt+↓ on it."}
       </p>
-      {problem && <p class="problem" role="alert">{problem}</p>}
+      {problem && (
+        <p class="problem" role="alert">
+          {problem}
+        </p>
+      )}
       <ol class="outline" ref={list}>
         {chapters.map((chapter, i) => (
           <li
-            class={drag?.before === i ? "drop-above" : drag?.before === chapters.length && i === drag.before - 1 ? "drop-below" : ""}
+            class={
+              drag?.before === i
+                ? "drop-above"
+                : drag?.before === chapters.length && i === drag.before - 1
+                  ? "drop-below"
+                  : ""
+            }
             draggable={mayMove}
             onDragStart={(event) => startDrag(event, i)}
             onDragOver={(event) => dragOver(event, i)}
@@ -125,8 +137,20 @@ export function OutlinePanel({ editor, onClose }: { editor: Editor; onClose(): v
             </button>
             {mayMove && chapter === current && (
               <>
-                <Tool icon={ArrowUp} label="Move chapter up" class="repeats" disabled={stepFrom(chapters, i, -1) === undefined} onClick={() => move(i, stepFrom(chapters, i, -1))} />
-                <Tool icon={ArrowDown} label="Move chapter down" class="repeats" disabled={stepFrom(chapters, i, 1) === undefined} onClick={() => move(i, stepFrom(chapters, i, 1))} />
+                <Tool
+                  icon={ArrowUp}
+                  label="Move chapter up"
+                  class="repeats"
+                  disabled={stepFrom(chapters, i, -1) === undefined}
+                  onClick={() => move(i, stepFrom(chapters, i, -1))}
+                />
+                <Tool
+                  icon={ArrowDown}
+                  label="Move chapter down"
+                  class="repeats"
+                  disabled={stepFrom(chapters, i, 1) === undefined}
+                  onClick={() => move(i, stepFrom(chapters, i, 1))}
+                />
               </>
             )}
           </li>

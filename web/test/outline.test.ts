@@ -10,7 +10,14 @@ import { ann, begin, ben, server, typeAfter } from "./stage.js";
 const button = (page: Page, name: string | RegExp) => page.getByRole("button", { name, exact: true });
 const entry = (page: Page, title: string) => page.locator(".outline li", { hasText: title });
 const reads = (page: Page, expected: string) =>
-  eventually(async () => assert.equal(await page.evaluate(() => editor.getText({ blockSeparator: " " }).replace(/ +/g, " ").trim()), expected), 20_000);
+  eventually(
+    async () =>
+      assert.equal(
+        await page.evaluate(() => editor.getText({ blockSeparator: " " }).replace(/ +/g, " ").trim()),
+        expected,
+      ),
+    20_000,
+  );
 
 async function open(name: string, markdown: string): Promise<Page[]> {
   await begin(name, "");
@@ -65,7 +72,10 @@ for (const verdict of ["Accept", "Reject"])
     await a.evaluate(() => doc.saved());
     await button(b, "Suggestions").click();
     await button(b, new RegExp(`^${verdict} all`)).click();
-    await reads(a, `One first Aside inner ${verdict === "Accept" ? "Three third Two second" : "Two second Three third"}`);
+    await reads(
+      a,
+      `One first Aside inner ${verdict === "Accept" ? "Three third Two second" : "Two second Three third"}`,
+    );
   });
 
 test("rows and columns are moved from the table's bar", async () => {
