@@ -140,7 +140,7 @@ paths:
 
         An import is one commit, so it is made whole or not at all. What a Word file's comments say follows in a second commit,
         which a repeat makes if it is missing. Otherwise a repeat of the same body with the same version changes nothing. It gets
-        412 if the manuscript no longer has all of the body's changes, and so does a body that may have been imported before
+        412 if the manuscript no longer has all of the body's changes (`lost` says if that cannot be told), and so does a body that may have been imported before
         in a way that is no longer known, or whose version over 64 other bodies have named (fewer for a long book).
         The answer's `base` makes those changes again. A manuscript remembers its imports for 31 days,
         or as long as its versions, and up to 1,000. After that, a repeat under a bare ETag is taken for a new import.

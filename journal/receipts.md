@@ -72,7 +72,11 @@ Writing into the file works only in Chromium. The editor asks instead, and offer
 - If a laptop must merge a lost log by itself, because the service has no base for it, the import's words come back without its receipt.
 - A file that release 1.1 imported is judged by that release's notes. If those show a broken attempt, or changed comments, it is refused once.
 
-## A wrong guess
+## Wrong guesses
+
+A repeat was at first judged only by merging its file again. A tester then found that 14 of 82 merged imports were refused when they were repeated at once:
+a file that has moved a paragraph past a co-editor's change conflicts with its own result. The record now has that result's digest. If the text has
+changed since, such a conflict shows nothing, so the repeat changes nothing, and says that some of its changes may have been taken back.
 
 The test that restarts from each write of an import found a receipt appearing after a half-written commit. That looked like a torn entry.
 It was the last round's laptop, still online, which had rightly brought the lost import back.

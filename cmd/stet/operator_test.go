@@ -79,7 +79,7 @@ func TestTheOperatorsCommands(t *testing.T) {
 	expect("versions save novel/1 Draft", `Version 1 is "Draft"`)
 	os.WriteFile("later.md", []byte("# Two\n\nIt *ended*.\n"), 0o600)
 	expect("import novel/1 later.md --force", "inserted")
-	expect("versions diff novel/1 1", "@@ 5-14\nIt [-began-]{+ended+}.")
+	expect("versions diff novel/1 1", "@@ 5-14 e65c37d15abedc03\nIt [-began-]{+ended+}.")
 	expect("versions restore novel/1 1 --passage 5-14", "inserted")
 	expect("export novel/1", "# Two\n\nIt *began*.")
 	expect("versions restore novel/1 1 --passage 5", "error: give --passage")

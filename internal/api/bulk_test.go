@@ -95,7 +95,10 @@ func TestAnImportOfTooManyEditsChangesNothing(t *testing.T) {
 	}
 	write(s, func(m *client.Manuscript) { m.Edit(delta.Delta{commented(strings.Join(words, " "), 500)}) })
 	before := s.Do(200, s.Admin, "GET", content+"delta", "")
-	s.Do(413, s.Admin, "PUT", content+"markdown&force=true", strings.Join(words, " and "))
+	body := delta.Delta{{Insert: strings.Join(words, " and ")}} // each old word takes an edit to come out from under each comment
+	if answer := s.Do(413, s.Admin, "PUT", content+"delta&force=true", body.String()); !strings.Contains(answer, "edits") {
+		t.Errorf("it is refused for another reason: %s", answer)
+	}
 	if s.Do(200, s.Admin, "GET", content+"delta", "") != before || len(pins(s, "book")) != 1 {
 		t.Error("it has left edits or a pin")
 	}

@@ -47,3 +47,14 @@ func TestAParagraphThatIsMovedOutOfWhatAFileDeletesSurvives(t *testing.T) {
 	}, func() { s.Do(200, s.Admin, "PUT", content+"markdown", file) })
 	expectBook(t, s, "The opening, which stays as it is.\nThe end.\nA jewel.")
 }
+
+func TestAnOfflineEditFollowsAParagraphThatARestoreMovesBack(t *testing.T) {
+	s := start(t, 1)
+	const first, rest = "The old man slept by the sea.", "It rained all day, and all of the night too.\nA boy came down the lane."
+	changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Insert(0, "\n"+first+"\n"+rest) })
+	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name":"Draft"}`)
+	changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Move(0, 1+len(first), m.Len()) })
+	whileOffline(t, s, func(m *client.Manuscript) error { return m.Insert(strings.Index(m.Text(), "man"), "grey ") },
+		func() { s.Do(200, s.Admin, "POST", "manuscripts/book/versions/1/restore", "{}") })
+	expectBook(t, s, "The old grey man slept by the sea.\n"+rest)
+}

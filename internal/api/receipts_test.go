@@ -295,3 +295,21 @@ func TestAChangeThatWasTakenBackStaysSoHoweverManyCopiesFollow(t *testing.T) {
 		t.Errorf("the book reads %q", got)
 	}
 }
+
+// The file moves a paragraph past one in which a co-editor has typed. Merging it with its own result is a conflict.
+func TestAnImportThatWasMergedCanBeRepeated(t *testing.T) {
+	s := start(t, 1)
+	mustImport(t, s, "", "one two three\n\nfour five\n\nsix seven eight\n\nnine ten", "")
+	file := replaceEach(t, exportAs(s, "markdown"), "one two three\n\n", "", "nine ten", "one two three\n\nnine ten")
+	changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Insert(strings.Index(m.Text(), " eight"), " and") })
+	const want = "four five\nsix seven and eight\none two three\nnine ten"
+	for range 2 {
+		if lost := apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", content+"markdown", file)).Lost; len(lost) > 0 {
+			t.Errorf("it lists %q", lost)
+		}
+		expectBook(t, s, want)
+	}
+	changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Insert(m.Len(), " eleven") })
+	mustImport(t, s, "", file, "")
+	expectBook(t, s, want+" eleven")
+}

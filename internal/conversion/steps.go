@@ -390,16 +390,19 @@ var restoring = defineStep("restoring", http.StatusConflict, func(w work) (outco
 	if err := json.Unmarshal(w.Choice, &choice); err != nil {
 		return outcome{}, err
 	}
-	patch, err := versions.PatchBack(w.text(1), shown, w.Ignored, choice)
+	change, err := versions.ChangeBack(w.text(1), shown, w.Ignored, choice)
 	if err != nil {
 		return outcome{}, problem.New(http.StatusConflict, "%v, so nothing was restored; compare it again", err)
 	}
-	return outcome{Text: packedText(delta.Transform(hidden, patch, false))}, nil
+	if len(hidden) > 0 { // which would shift their positions
+		change.Moves = nil
+	}
+	return outcome{Text: packedText(delta.Transform(hidden, change.Patch, false)), Findings: document.Findings{Moves: change.Moves}}, nil
 })
 
-// Restore returns the patch that brings back a version, or a part of it. A text that is too costly to compare is
+// Restore returns the patch that brings back a version, or a part of it, and what that moves. A text that is too costly to compare is
 // replaced, since a restore is how one gets rid of such a text.
-func (c Converter) Restore(present, version delta.Delta, ignored map[versions.Key]bool, choice versions.Choice) (delta.Delta, error) {
+func (c Converter) Restore(present, version delta.Delta, ignored map[versions.Key]bool, choice versions.Choice) (delta.Delta, []textdiff.Move, error) {
 	w := work{Texts: texts(present, version), Ignored: ignored}
 	w.Choice, _ = json.Marshal(choice)
 	out, err := c.run(restoring, w)
@@ -408,9 +411,9 @@ func (c Converter) Restore(present, version delta.Delta, ignored map[versions.Ke
 		patch, err = c.ClearingLapsed(present, patch)
 	}
 	if costly, ok := err.(costlyError); ok && costly.answer.Status == restoring.tooMuch && choice.IsWhole() {
-		return append(slices.Clip(version), delta.Op{Delete: present.Len()}), nil
+		return append(slices.Clip(version), delta.Op{Delete: present.Len()}), nil, nil
 	}
-	return patch, err
+	return patch, out.Findings.Moves, err
 }
 
 var aligning = defineStep("aligning", http.StatusConflict, func(w work) (outcome, error) {

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -15,7 +14,6 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/problem"
 	"github.com/stetsync/stet/internal/versions"
-	"github.com/stetsync/stet/text"
 )
 
 // An Upload is a file to import, with what its sender says about it.
@@ -178,7 +176,7 @@ func (a *attempt) editText(ctx context.Context, v *Laptop) (p plan, err error) {
 	return p, a.Host.StoreImages(ctx, a.request.Name, a.file)
 }
 
-// apply makes a plan's edits. What the file has moved is moved, so that whatever others do to it meanwhile follows it.
+// apply makes a plan's edits, and lists where an offline co-editor's may end up in the wrong place.
 func (a *attempt) apply(ctx context.Context, v *Laptop, p plan) error {
 	othersWrite := slices.ContainsFunc(a.ledger.Members, func(m manuscriptlog.Member) bool { return m.ID != v.ID() && m.Held != manuscriptlog.NoCut })
 	if othersWrite && len(p.patch) > 0 && !p.replaces { // the service cannot know whether they have unsent edits
@@ -186,19 +184,7 @@ func (a *attempt) apply(ctx context.Context, v *Laptop, p plan) error {
 			a.file.Lost.Add(doubt)
 		}
 	}
-	if len(v.reading.Long) > 0 { // those marks are set aside by their positions, which a move would change
-		return v.Apply(ctx, p.patch)
-	}
-	shifts, rest, err := a.Format.Shifts(a.current, p.patch, a.file.Moves)
-	for _, s := range shifts {
-		if err = cmp.Or(err, ctx.Err()); err == nil {
-			_, err = v.Act(false, func(by text.Author) ([]text.Edit, error) { return v.Doc().Move(by, s.At, s.N, s.To) })
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return v.Apply(ctx, rest)
+	return v.applyMoving(ctx, a.Format, p.patch, a.file.Moves)
 }
 
 // keepBody settles what the file stands for from now on, and stores that if the file may come back.
@@ -215,7 +201,7 @@ func (a *attempt) keepBody(ctx context.Context, p plan, laptop uint64, logs bool
 	}
 	a.stands.Import = &versions.FileImport{
 		Author: a.request.Claims.Subject, Time: a.Now(), Name: a.FileName, Named: a.file.Version, From: string(a.from),
-		HasThreads: len(a.file.Threads) > 0, ThreadImports: a.threadImports,
+		Result: delta.Compose(a.current, p.patch).Digest(), HasThreads: len(a.file.Threads) > 0, ThreadImports: a.threadImports,
 	}
 	if a.Format.HoldsThreads {
 		a.stands.Comments = document.ExportedCommentsOf(a.request.Name, a.file.Threads).Encode()

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/http"
@@ -15,9 +16,11 @@ import (
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/textdiff"
 	"github.com/stetsync/stet/internal/transport"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/internal/view"
+	"github.com/stetsync/stet/text"
 )
 
 // A Laptop has no disk. It lives for one request and connects to its own server with the
@@ -49,6 +52,23 @@ func (im *Importer) newLaptop(r *Request, o replica.Options) (_ *Laptop, err err
 func (v *Laptop) read() (_ delta.Delta, err error) {
 	v.reading, err = conversion.Read(v.Doc(), conversion.ToCompare)
 	return v.reading.Text, err
+}
+
+// applyMoving is Apply, but what the patch moves is moved, so that whatever others do to it meanwhile follows it.
+func (v *Laptop) applyMoving(ctx context.Context, c conversion.Converter, patch delta.Delta, moves []textdiff.Move) error {
+	if len(v.reading.Long) > 0 { // those marks are set aside by their positions, which a move would change
+		return v.Apply(ctx, patch)
+	}
+	shifts, rest, err := c.Shifts(v.reading.Text, patch, moves)
+	for _, s := range shifts {
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			_, err = v.Act(false, func(by text.Author) ([]text.Edit, error) { return v.Doc().Move(by, s.At, s.N, s.To) })
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return v.Apply(ctx, rest)
 }
 
 // Apply makes a patch one change at a time, so that it can give up: text that is put under many marks takes an edit to remove

@@ -34,14 +34,13 @@ func refuse(status int, code problem.Code, base stamp, advice, format string, ar
 // plan refuses an import that might undo changes which its author has not seen, make its own once more, or be a mistake.
 func (a *attempt) plan(ctx context.Context) (plan, error) {
 	p, err := a.merge(ctx)
-	if a.repeats != nil && len(a.bodies) > 0 && (err != nil || len(p.patch) > 0) {
+	if a.repeats != nil && len(a.bodies) > 0 && a.bodies[0].Import != nil && (err != nil || len(p.patch) > 0) {
 		p, err = a.mergeAsBefore(ctx) // reading a file takes the comments into account, and those may have changed since
 	}
 	if err == nil {
 		p.patch, err = a.keepAnswered(ctx, p.patch)
 	}
-	refusal, _ := errors.AsType[*problem.Error](err)
-	if a.repeats != nil && (len(p.patch) > 0 && err == nil || refusal != nil && refusal.Code != "") {
+	if a.repeats != nil && (len(p.patch) > 0 && err == nil || codeOf(err) != "") {
 		return plan{takenBack: a.refuseRepeat("this file was imported before")}, nil
 	} else if err != nil {
 		return p, err
@@ -99,17 +98,31 @@ func (a *attempt) merge(ctx context.Context) (plan, error) {
 	return a.mergeBody(base, delta.Compose(base, patch), others...)
 }
 
-// mergeAsBefore is merge for a repeat, with the text that the file stood for the first time.
+// mergeAsBefore is merge for a repeat, with the text that the file stood for the first time. Its patch has what has been taken back.
 func (a *attempt) mergeAsBefore(ctx context.Context) (plan, error) {
-	mine := a.bodies[0].text
-	if mine.Digest() == a.current.Digest() {
-		return plan{body: mine}, nil
+	first := a.bodies[0]
+	unchanged := plan{body: first.text, merged: first.Digest != a.current.Digest()}
+	if !unchanged.merged || first.Import.Result == a.current.Digest() {
+		return unchanged, nil
 	}
 	base, err := a.base(ctx)
 	if err != nil {
 		return plan{}, err
 	}
-	return a.mergeBody(base, mine)
+	p, err := a.mergeBody(base, first.text)
+	// An import that was merged can conflict with its own result, as when it has moved a paragraph that a co-editor had changed.
+	if codeOf(err) == problem.Conflict && first.Import.Result != first.Digest {
+		a.file.Lost.Add("this file was imported before, and nothing was changed now; some of its changes may have been taken back since")
+		return unchanged, nil
+	}
+	return p, err
+}
+
+func codeOf(err error) problem.Code {
+	if refusal, ok := errors.AsType[*problem.Error](err); ok {
+		return refusal.Code
+	}
+	return ""
 }
 
 // base returns the text that the file started from.

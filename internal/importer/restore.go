@@ -7,6 +7,7 @@ import (
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/textdiff"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
 )
@@ -45,9 +46,10 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 		// After a discard, whatever co-editors have sent meanwhile stays, after the version. But if another restore has come
 		// first, that may have been of this very version.
 		c, patch := r.Slot.Converter(ctx, nil), version.Text
+		var moves []textdiff.Move
 		hasImported := func(m manuscriptlog.Member) bool { return m.IsImporter() && m.Last != text.Stamp{} }
 		if !body.Discard || slices.ContainsFunc(v.Ledger().Members, hasImported) {
-			if patch, err = c.Restore(present, version.Text, versions.Keys(slices.Concat(v.reading.Long, version.Long)), body.Choice); err != nil {
+			if patch, moves, err = c.Restore(present, version.Text, versions.Keys(slices.Concat(v.reading.Long, version.Long)), body.Choice); err != nil {
 				return err
 			}
 		}
@@ -59,7 +61,7 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 			}
 			result.Before = before.ID
 		}
-		if err := v.Apply(ctx, patch); err != nil {
+		if err := v.applyMoving(ctx, c, patch, moves); err != nil {
 			return err
 		}
 		result.Length = v.Doc().Len()

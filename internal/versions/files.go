@@ -27,6 +27,7 @@ type FileImport struct {
 	Name   string // the file's, if the sender has said
 	Named  string // the stamp that was written in it
 	From   string // the stamp that it was imported under
+	Result string // the digest of the text that it left, which is the File's unless it was merged with newer work
 
 	// HasThreads means that the file says what its comments do. Those are stored by a later commit, in their own log, which
 	// had ThreadImports imports before.
@@ -96,6 +97,7 @@ func (f File) write(w *wire.Writer) {
 		w.Text(f.Import.Name)
 		w.Text(f.Import.Named)
 		w.Text(f.Import.From)
+		w.Text(f.Import.Result)
 		w.Bool(f.Import.HasThreads)
 		w.Uint(f.Import.ThreadImports)
 	}
@@ -105,7 +107,8 @@ func readFile(r *wire.Reader) File {
 	f := File{ID: r.Fixed(), Digest: r.Text(), Imports: r.Uint(), Comments: r.Text(), Labels: r.Bytes()}
 	if r.Bool() {
 		f.Import = &FileImport{
-			Author: r.Text(), Time: readTime(r), Name: r.Text(), Named: r.Text(), From: r.Text(), HasThreads: r.Bool(), ThreadImports: r.Uint(),
+			Author: r.Text(), Time: readTime(r), Name: r.Text(), Named: r.Text(), From: r.Text(), Result: r.Text(),
+			HasThreads: r.Bool(), ThreadImports: r.Uint(),
 		}
 	}
 	return f

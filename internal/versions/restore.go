@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/textdiff"
 )
@@ -27,14 +26,14 @@ func (c Choice) IsWhole() bool { return c.Changes == nil && c.From == nil && c.T
 // ErrChanged means that a chosen Change is no longer how the present differs from the version.
 var ErrChanged = errors.New("the text has changed there since it was compared")
 
-// PatchBack returns the patch that makes the present text read as a version does, as far as that is chosen. Comments that have been
+// ChangeBack returns the change that makes the present text read as a version does, as far as that is chosen. Comments that have been
 // made since stay on the words that stay. It ignores some marks, as the comparison has.
-func PatchBack(version, present delta.Delta, ignored map[Key]bool, c Choice) (delta.Delta, error) {
+func ChangeBack(version, present delta.Delta, ignored map[Key]bool, c Choice) (textdiff.Change, error) {
 	wanted := Without(version, ignored)
 	if !c.IsWhole() {
 		var err error
 		if wanted, err = c.pick(wanted, Without(present, ignored)); err != nil {
-			return nil, err
+			return textdiff.Change{}, err
 		}
 	}
 	stay := commentsIn(present)
@@ -43,10 +42,10 @@ func PatchBack(version, present delta.Delta, ignored map[Key]bool, c Choice) (de
 	}
 	maps.Copy(stay, ignored)
 	if len(stay) == 0 {
-		return blocks.DiffTexts(present, wanted), nil
+		return textdiff.Diff(present, wanted), nil
 	}
 	change, _ := textdiff.Diff(Without(present, stay), Without(wanted, stay)).Carry(present)
-	return change.Patch, nil
+	return change, nil
 }
 
 // pick returns the present text with the chosen parts of the version.

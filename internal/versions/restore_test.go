@@ -85,7 +85,7 @@ func TestARestoreLeavesCommentsOnTheWordsThatItLeaves(t *testing.T) {
 			ids = append(ids, change.ID)
 		}
 		for _, choice := range []Choice{{}, {Changes: ids}, {From: new(0), To: new(version.Len())}} {
-			if got := delta.Compose(present, must(PatchBack(version, present, nil, choice))); !got.Equal(sketch(c.want)) {
+			if got := delta.Compose(present, must(ChangeBack(version, present, nil, choice)).Patch); !got.Equal(sketch(c.want)) {
 				t.Errorf("restoring %s in %s gives %v", c.version, c.present, got)
 			}
 		}
@@ -111,8 +111,8 @@ func TestARestoreChangesOnlyWhatWasShown(t *testing.T) {
 		{Choice{Changes: []string{}}, "¶He ran.", "¶He ran."},
 	} {
 		present := sketch(c.present)
-		patch, err := PatchBack(version, present, nil, c.choice)
-		if got := delta.Compose(present, patch); errors.Is(err, ErrChanged) != (c.want == "") || err == nil && !got.Equal(sketch(c.want)) {
+		change, err := ChangeBack(version, present, nil, c.choice)
+		if got := delta.Compose(present, change.Patch); errors.Is(err, ErrChanged) != (c.want == "") || err == nil && !got.Equal(sketch(c.want)) {
 			t.Errorf("in %s it gives %v, %v", c.present, got, err)
 		}
 	}

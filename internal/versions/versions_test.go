@@ -230,7 +230,7 @@ func TestAComparisonAccountsForBothReadingsAndEachChangeCanBeRestored(t *testing
 				t.Fatalf("seed %d: %+v is not that part of %q", seed, change, version.Text())
 			}
 			rebuilt.WriteString(string(letters[done:change.From]))
-			restored := delta.Compose(present, must(PatchBack(version, present, nil, Choice{Changes: []string{change.ID}}))).Text()
+			restored := delta.Compose(present, must(ChangeBack(version, present, nil, Choice{Changes: []string{change.ID}})).Patch).Text()
 			if want := rebuilt.String() + before + present.Text()[rebuilt.Len()+len(after):]; restored != want {
 				t.Fatalf("seed %d: restoring %+v gives %q, not %q", seed, change, restored, want)
 			}
@@ -240,7 +240,7 @@ func TestAComparisonAccountsForBothReadingsAndEachChangeCanBeRestored(t *testing
 		if got := rebuilt.String() + string(letters[done:]); got != present.Text() {
 			t.Fatalf("seed %d: the changes lead to %q, not %q", seed, got, present.Text())
 		}
-		all := must(PatchBack(version, present, nil, Choice{From: new(0), To: new(version.Len())}))
+		all := must(ChangeBack(version, present, nil, Choice{From: new(0), To: new(version.Len())})).Patch
 		if since := newComments(version, present); !Without(delta.Compose(present, all), since).Equal(version) {
 			t.Fatalf("seed %d: restoring the whole as a passage does not give the version", seed)
 		}
