@@ -25,6 +25,8 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Views](views.md) | How do a page's edits, its cursor and its undo follow text that moves? | |
 | [Verdicts as Hides](verdicts-as-hides.md) | What replaced the mark `dropped`, and who converts the stored ones? | |
 | [Work in proportion](work-in-proportion.md) | Can a few bytes cost a replica seconds? | |
+| [Moves in the engine](moves-in-the-engine.md) | How are moves, Hides and Keeps held, read and bounded? | |
+| [What Hides cost](what-hides-cost.md) | What does an exact undo add while laptops are away? | |
 | [Readable code](readable-code.md) | What are the names in older entries called now? | |
 | [A package for each job](a-package-for-each-job.md) | How was the server split, and what were its names? | |
 

@@ -1,0 +1,44 @@
+# What Hides cost while laptops are away
+
+A deletion of several characters is now a Hide, so that it can be undone exactly. The aim was that this adds under a tenth to what the service stores.
+The hard book is the worst case: it is typed over 15 times, up to 20 letters at a time, with half of it between two cuts.
+`bench/engine hides` plays its script twice, and compares the snapshots just before the laptops return.
+
+| at a fifth of the full size; laptops away | 0 | 1 | 3 | 30 |
+| --- | --: | --: | --: | --: |
+| with deletions, kB | 161 | 344 | 722 | 3,143 |
+| with Hides and generations | +7% | +18% | +26% | +15% |
+| and a closing told as a death, and sizes nested | +6% | +17% | +25% | +14% |
+| and columns by context | +5% | +16% | +22% | +13% |
+| **and trails of ticks** | **+0.4%** | **+10%** | **+16%** | **+2%** |
+| all that, without generations (`-undo 0`) | +97% | +59% | +69% | +3% |
+
+At full size it is 1,873 against 2,028 kB with one away (+8%), and 4,964 against 5,683 kB with three (**+14%, a miss**). At rest afterwards the bytes are equal.
+
+## The grace was most of it
+
+We expected Hides' stamps to be the cost, and had [left those out](moves-in-the-engine.md) from the start. The first measurement still showed +59% with one away and +74% with three.
+Three cuts go on numbering hidden text, with its formats, and here that is one and a half books. Every pin then keeps those too.
+
+Nobody can undo nearly all of that: an undo stack has 200 steps, and a window of this book has 30,000.
+
+| option | |
+| --- | --- |
+| End the grace after ten minutes, even before three cuts. | A script has no clock, and an undo within three cuts is promised. It would not help a fast reviser either. |
+| The engine counts each replica's Hides. | One *Replace all* is thousands of Hides and one step. |
+| A new edit closes what has left the stack. | It names every span a second time. |
+| **A Hide carries its generation.** | A byte in the log, and nothing once it is closed. The cut finds the latest generation among the fates, so there is no new state. |
+
+Whoever keeps the undo stack raises the generation, so the engine needs no threshold. Text that is closed early can still be rescued by an offline move.
+
+## What is left
+
+With three away, before the trails, the extra 162 kB were sizes (80), whether a tombstone was deleted or closed (10), and formats (71).
+
+A size cannot be forgotten or rounded, since an offline move of the same passage wins and one of a letter more loses. Its 42 kB are near the entropy of a length from 1 to 20. The other 38 say
+which pieces belong to one Hide. A stack of open Hides, which we expected to halve the sizes, saved almost nothing until its symbols were split by context.
+
+A closed character must keep its own format, whereas a tombstone needs only that of the gap after it. So the marks that end on it, or cover only it, all stay.
+
+The trails do not make Hides cheaper. They store ticks better, in the one format that was free to change: a writer who goes through the book five times leaves five rising series, and each stamp now
+counts from the nearest. So the table's last steps say what a user sees against release 1.1. Against deletions with the same coding, Hides would cost about as the row before says.
