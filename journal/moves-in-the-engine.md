@@ -13,11 +13,14 @@ the way into `text`, where a book has to open in milliseconds and any writer may
 | A Hide lists each Keep that it has seen. | It lists the last of each writer. | Typing inside a suggestion writes a Keep for each key. Now a writer's later Keep replaces its earlier one. |
 | Of two texts for an erased character, the greatest wins. | The first in the log does. | Otherwise an unsent Keep could beat a logged one, and a run would need two contents. Only forgers differ anyway. |
 | The grace is three cuts. | It is three that are not early. | A busy book is cut every few seconds. The owner says in the entry whether a cut counts, so the replay still needs no clock. |
+| A move takes each slot in its passage. | One that holds nothing with a name starts no piece. | A paragraph that was moved to and fro took all its old slots along: 2,043 ranges at the 1,024th move, and now 2. Asking whether it holds anything at all made edits depend on the compaction policy. |
 | Any number of Hides stand on a character. | Eight can be undone, and the rest merge. | See below. |
 
 Deriving "early" from the times of the cuts, in periods of 300 s, would have needed nothing in the ledger. But then every history with a cut would
 need the flag, and the grace would run from 10 to 20 minutes. The ledger has to know anyway when a quiet book still has hidden text. So it
 counts the cuts that are left, and a cut is early only while some are.
+
+The price is that a quiet book is cut four times after its last Hide, and once more when its laptops have confirmed. A deletion caused one cut. Either keeps it in memory for about ten minutes.
 
 ## The reading order
 
@@ -45,7 +48,7 @@ that it met, which after a move from the start to the end would have sent the wh
 | a move, with a watcher (median) | 0.4 ms | 3.6 ms | 6 ms | 11 ms |
 
 The aim was a quarter more at most. A key meets it, because the last stretch used keeps its starts and puts off updating the sums. **An opening does not.**
-Those moves make some 25,000 stretches, and the plain book has only about 5,000 runs. The profile is flat: loading the pieces, building the order and
+Those moves make 15,600 stretches, and double the 10,500 runs of the book whose marks come and go. The profile is flat: loading the pieces, building the order and
 reading out of order each take about a third. Going straight to the next stretch, instead of searching for its position, saved about a sixth.
 After 750 moves the book is 1.05 times its size, and opens about a tenth slower.
 

@@ -2,7 +2,7 @@
 
 A deletion of several characters is now a Hide, so that it can be undone exactly. The aim was that this adds under a tenth to what the service stores.
 The hard book is the worst case: it is typed over 15 times, up to 20 letters at a time, with half of it between two cuts.
-`bench/engine hides` plays its script twice, and compares the snapshots just before the laptops return.
+`stetlab book --hard N --scale S | go run ./bench/engine hides` plays it twice, and compares the snapshots just before the laptops return.
 
 | at a fifth of the full size; laptops away | 0 | 1 | 3 | 30 |
 | --- | --: | --: | --: | --: |
@@ -13,7 +13,7 @@ The hard book is the worst case: it is typed over 15 times, up to 20 letters at 
 | **and trails of ticks** | **+0.4%** | **+10%** | **+16%** | **+2%** |
 | all that, without generations (`-undo 0`) | +97% | +59% | +69% | +3% |
 
-At full size it is 1,873 against 2,028 kB with one away (+8%), and 4,964 against 5,683 kB with three (**+14%, a miss**). At rest afterwards the bytes are equal.
+At full size it is 1,873 against 2,028 kB with one away (+8%), and 4,964 against 5,683 kB with three (**+14%, a miss**). With 30 it is 19,723 against 19,550 kB. At rest afterwards the bytes are equal.
 
 ## The grace was most of it
 

@@ -167,15 +167,35 @@ type piece struct {
 // character; otherwise the last piece's end names its last character. The passage includes the records that have names
 // but do not show, among them each slot that shows nothing outside it.
 // It includes hidden characters only if withHidden is set.
+//
+// A slot that holds no character with a name may lengthen a piece, but starts none. Otherwise a paragraph that is moved to
+// and fro would drag along all of its old slots, each as a piece.
 func (d *Doc) pieces(at, n int, through, withHidden bool) (all []piece) {
 	o := d.arranged()
 	beyond := int32(-1) // the place of the stretch with the next visible character, if there is one
 	if o != nil && at+n < d.Len() {
 		beyond = o.stretches[d.seek(at+n).run().stretch].place
 	}
+	continues := func(from location) bool { return len(all) > 0 && d.nextNamed(all[len(all)-1].last) == from }
+	take := func(from, last location) {
+		if !continues(from) {
+			all = append(all, piece{first: from})
+		}
+		all[len(all)-1].last = last
+	}
+	var empty []location // the slots that the walk is within, and in which it has met no character yet
 	rest := uint32(n)
 	for from := range d.onwards(d.seek(at)) {
 		r := from.run()
+		for len(empty) > 0 && o.stretches[empty[len(empty)-1].run().stretch].end <= o.stretches[r.stretch].place {
+			empty = empty[:len(empty)-1]
+		}
+		if len(empty) > 0 && !r.isSlot() && d.isNamed(r) {
+			for _, slot := range empty {
+				take(slot, slot)
+			}
+			empty = empty[:0]
+		}
 		last := location{from.leaf, from.runIndex, r.length - 1}
 		if r.visible() {
 			if rest == 0 {
@@ -187,11 +207,11 @@ func (d *Doc) pieces(at, n int, through, withHidden bool) (all []piece) {
 			continue
 		} else if !withHidden && r.died == never && !r.isSlot() {
 			continue
+		} else if r.isSlot() && (len(empty) > 0 || !continues(from)) {
+			empty = append(empty, from)
+			continue
 		}
-		if len(all) == 0 || d.nextNamed(all[len(all)-1].last) != from {
-			all = append(all, piece{first: from})
-		}
-		all[len(all)-1].last = last
+		take(from, last)
 		if rest == 0 && (through || last.offset+1 < r.length) {
 			break
 		}

@@ -180,3 +180,23 @@ func TestAVeryScatteredPassageMoves(t *testing.T) {
 		}
 	}
 }
+
+func TestMovingAParagraphToAndFroTakesNoMoreEachTime(t *testing.T) {
+	for _, places := range [][][2]int{{{0, 600}, {300, 0}}, {{0, 600}}, {{300, 900}, {600, 0}, {0, 600}}} {
+		s := newSiege(t, 2000)
+		for i := range 300 {
+			move := places[i%len(places)]
+			edits, err := s.Move(Author{Replica: 2}, move[0], 300, move[1])
+			s.ok(err)
+			for _, e := range edits {
+				s.ok(s.Apply(e))
+				if len(e.Ranges) > 6 {
+					t.Fatalf("move %d of %v has %d ranges", i, places, len(e.Ranges))
+				}
+			}
+			if i%50 == 0 {
+				s.takeCut()
+			}
+		}
+	}
+}
