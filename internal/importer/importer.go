@@ -42,8 +42,7 @@ type Importer struct {
 	Log          *slog.Logger
 	KeepVersions time.Duration // for how long automatic ones last, or 0 to keep none
 
-	mu    sync.Mutex
-	turns map[string]chan struct{} // by manuscript; each is closed when the change that has its turn ends
+	turns sync.Map // by manuscript, a channel that is closed when the change that has its turn ends
 }
 
 // A Host does for an import what the API also does on request.
@@ -125,27 +124,16 @@ func (v *Laptop) quit() {
 // AwaitTurn waits until this server's other changes to a manuscript have ended, or its patience has. It only saves
 // work: of changes that are planned together, all but one have to be planned again.
 func (im *Importer) AwaitTurn(patience context.Context, name string) (end func()) {
-	for {
-		im.mu.Lock()
-		ended, taken := im.turns[name]
-		if !taken {
-			if im.turns == nil {
-				im.turns = map[string]chan struct{}{}
-			}
-			ended = make(chan struct{})
-			im.turns[name] = ended
-		}
-		im.mu.Unlock()
+	for ended := make(chan struct{}); ; {
+		other, taken := im.turns.LoadOrStore(name, ended)
 		if !taken {
 			return func() {
-				im.mu.Lock()
-				defer im.mu.Unlock()
-				delete(im.turns, name)
+				im.turns.Delete(name)
 				close(ended)
 			}
 		}
 		select {
-		case <-ended:
+		case <-other.(chan struct{}):
 		case <-patience.Done():
 			return func() {}
 		}
