@@ -23,7 +23,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The encoding](engine-encoding.md) | How are snapshots laid out and compressed? | in part, [what a pin costs](what-a-pin-costs.md) |
 | [Cuts without a pause](cuts-without-a-pause.md) | How does typing go on during a cut? | |
 | [Views](views.md) | How do a page's edits, its cursor and its undo follow text that moves? | |
-| [Verdicts as Hides](verdicts-as-hides.md) | What replaced the mark `dropped`, and who converts the stored ones? | |
+| [Verdicts as Hides](verdicts-as-hides.md) | What replaced the mark `dropped`, who converts the stored ones, and what is a suggested move? | |
 | [Work in proportion](work-in-proportion.md) | Can a few bytes cost a replica seconds? | |
 | [Moves in the engine](moves-in-the-engine.md) | How are moves, Hides and Keeps held, read and bounded? | |
 | [What Hides cost](what-hides-cost.md) | What does an exact undo add while laptops are away? | |

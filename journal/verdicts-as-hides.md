@@ -33,3 +33,20 @@ It must catch up first, since an edit that 1.1 has logged keeps text without any
 first adds a Keep for each edit in it that kept something. `TestVerdictsOfEarlierReleasesBecomeHidesAndKeeps` plays both orders.
 
 The price is that until some writer syncs, a reader's `text()` has the dropped words, as it had in 1.1.
+
+## Suggested moves
+
+A suggested move used to strike the passage and type a copy, so offline edits stayed in the struck text, and went with it (WB10). Three ways
+were weighed, and only the last was built.
+
+| | edits by those who have not seen the suggestion | edits at the new place | what else must change |
+| --- | --- | --- | --- |
+| a mark on the passage, and a placeholder | follow | cannot be made | every editor, export and import must draw the placeholder |
+| a copy at the new place, and accepting moves the original | follow | are left in the copy | nothing |
+| **the original moves at once, and the struck text is the copy** | follow | follow | rejecting must move it back |
+
+The last reads exactly as a deletion and an insertion always have, so Word files and the rules for blocks are untouched. It is made by a second
+edit that swaps the two texts, and is undone with the first. Rejecting first swaps back (`web/src/suggestions/moves.ts`).
+
+Only words are paired, block by block. Markers stay as they were, since the rules by which a verdict gives back styles and containers are exact
+and rest on them. A verdict that is given in Word knows nothing of the pair, and so settles it as a deletion and an insertion.

@@ -8,6 +8,7 @@ import { content } from "../editor/content.js";
 import { pastEdit } from "../src/crossing.js";
 import { compose, textOf, transform, type Delta } from "../src/delta.js";
 import type * as Package from "../src/node.js";
+import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server } from "./harness.js";
 import { installDOM } from "./schemas.js";
@@ -175,3 +176,92 @@ for (const [what, command, reads] of [
     await docs[0].undo();
     assert.deepEqual(cellsOf(a), ["same1/new same2 same", "same same same", "same same same"]);
   });
+
+const story = "\nTom stayed.\nThe minister, who took bribes, left.\nThe end.";
+const passage = story.slice(story.indexOf("\nThe minister"), story.indexOf("\nThe end"));
+const suggestedMove = [
+  { retain: "\nTom stayed.".length },
+  { delete: passage.length },
+  { retain: 9 },
+  { insert: passage },
+];
+
+/** A text with its commented words in brackets. It must have no other marks. */
+const reading = (doc: Package.Manuscript) =>
+  doc
+    .delta()
+    .map(({ insert, attributes }) =>
+      !attributes
+        ? insert
+        : JSON.stringify(attributes) === '{"comment":["c"]}'
+          ? `[${insert}]`
+          : JSON.stringify(attributes),
+    )
+    .join("");
+
+for (const verdict of [accept, reject])
+  for (const when of ["before he hears of it", "after he has heard of it", "and syncs before the verdict"])
+    test(`a suggested move gets the verdict ${verdict.name}, and a co-editor corrects it offline ${when}`, async (t) => {
+      const [a, b] = await openBoth(t, story);
+      network.online = when === "after he has heard of it";
+      await suggest(a, suggestedMove, "Ann");
+      if (when === "after he has heard of it") await meet(a, b);
+      network.online = false;
+      const at = (words: string) => b.text().lastIndexOf(words);
+      await b.edit([{ retain: at("minister") }, { insert: "judge" }, { delete: "minister".length }]);
+      await b.delete(at("took "), "took ".length);
+      await b.format(at("bribes"), "bribes".length, { comment: { c: true } });
+      await cuts(a, 2);
+      if (when === "and syncs before the verdict") await meet(a, b);
+
+      const listed = suggestionsIn(a).filter(({ isMove }) => isMove);
+      await verdict(a, listed.slice(0, 1));
+      await cuts(a, 2);
+      await meet(a, b);
+      const corrected = "\nThe judge, who [bribes], left.";
+      assert.equal(
+        reading(a),
+        verdict === accept ? `\nTom stayed.\nThe end.${corrected}` : `\nTom stayed.${corrected}\nThe end.`,
+      );
+    });
+
+test("a suggested move that one accepts and another rejects leaves the words once", async (t) => {
+  const [a, b] = await openBoth(t, "One two. Three. ");
+  await suggest(a, [{ delete: 9 }, { retain: 7 }, { insert: "One two. " }], "Ann");
+  await meet(a, b);
+  network.online = false;
+  await accept(a, suggestionsIn(a));
+  await reject(b, suggestionsIn(b));
+  await meet(a, b);
+  assert.equal(reading(a), "One two. Three. ");
+});
+
+test("words that are struck out of a suggested move come back when all is rejected, and undo goes step by step", async (t) => {
+  const [a] = await openBoth(t, story);
+  await suggest(a, suggestedMove, "Ann");
+  const moved = a.delta();
+  await suggest(a, [{ retain: a.text().lastIndexOf("took") }, { insert: "gave" }, { delete: 4 }], "Ann");
+  await reject(a, suggestionsIn(a));
+  assert.equal(reading(a), story);
+  await a.undo();
+  await a.undo();
+  assert.deepEqual(a.delta(), moved);
+  await a.undo();
+  assert.equal(reading(a), story);
+});
+
+test("a suggested move is still one after a trip through Word or HTML", async (t) => {
+  const [a] = await openBoth(t, story);
+  await suggest(a, suggestedMove, "Ann");
+  await a.saved();
+  const before = a.delta();
+  for (const format of ["docx", "html"]) {
+    const url = `${server.url}/v1/manuscripts/${encodeURIComponent(a.name)}/content?format=${format}&with_version=true`;
+    const headers = { Authorization: `Bearer ${server.admin}` };
+    const body = await (await fetch(url, { headers })).arrayBuffer();
+    const answer = await fetch(url, { method: "PUT", headers, body });
+    assert.ok(answer.ok, await answer.text());
+    await cuts(a, 1);
+    assert.deepEqual(a.delta(), before, format);
+  }
+});

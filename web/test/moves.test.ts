@@ -198,6 +198,34 @@ const stories: Record<string, Story> = {
     ben: (page) => replace(page, "100", "250"),
     reads: "tr|td one|fee 250|td two|tr|td four|End",
   },
+  "a chapter is cut and pasted with Suggest on, and that is accepted": {
+    start: chapters,
+    async ann(page, pause) {
+      await page.getByRole("button", { name: "Suggest", exact: true }).click();
+      await selectFrom(page, "One", "Two", "from");
+      await press(page, "Control+x");
+      await cursorBefore(page, "End");
+      await press(page, "Control+v");
+      await pause();
+      await page.getByRole("button", { name: "Suggestions" }).click();
+      await page.getByRole("button", { name: "Accept all" }).click();
+    },
+    ben: (page) => replace(page, "Tuesday", "Friday").then(() => replace(page, "late", "early")),
+    reads: "h1 Two|Rain.|h1 One|It was _very_ *early*.|On Friday we left.|h1 End",
+  },
+  "a row is moved": {
+    start: table(["fee", "100"], ["fee", "100 too"], ["c", "d"]),
+    ann: (page) => select(page, "fee", true).then(() => page.getByRole("button", { name: "Move row down" }).click()),
+    ben: (page) => replace(page, "100", "250"),
+    reads: "tr|td fee|td 100 too|tr|td fee|td 250|tr|td c|td d|End",
+  },
+  "a column is moved": {
+    start: table(["100", "100", "a"], ["b", "c", "d"]),
+    ann: (page) =>
+      select(page, "100", true).then(() => page.getByRole("button", { name: "Move column right" }).click()),
+    ben: (page) => replace(page, "100", "250"),
+    reads: "tr|td 100|td 250|td a|tr|td c|td b|td d|End",
+  },
   "a table is cut and pasted": {
     start: `<p>Before</p>${table(["a", "b"], ["fee", "100"])}<p>Last</p>`,
     async ann(page, pause) {

@@ -12,12 +12,14 @@ import { Builder, compose, opLength, transform, transformPosition, type Delta } 
 import { Lines } from "../lines.js";
 import type { Change, EditOptions, Manuscript } from "../manuscript.js";
 import { followPosition } from "../moves.js";
+import { fitAuthor } from "../suggestions/marks.js";
+import { asMoves } from "../suggestions/moves.js";
 import { suggestsAnew, tracked, untracked } from "../suggestions/track.js";
 import { Codec } from "./codec.js";
 import { drawCursors } from "./cursors.js";
 import { Layout, type Leaf } from "./layout.js";
 import { readSelection } from "./long-text.js";
-import { movesIn, withFirstMarker } from "./moved.js";
+import { leavesIn, withMoves, type Moving } from "./moved.js";
 import { isCut, isDrop, isPaste } from "./paste.js";
 import { TreeReader } from "./read.js";
 import { releaseOnceDestroyed } from "./release.js";
@@ -272,35 +274,24 @@ export class Binding {
       cut,
     });
     const isCutOut = transactions.some(isCut);
-    const isUntracked = author === undefined && this.#unshown.length === 0 && written.patch.length > 0;
-    const clipboard: EditOptions["clipboard"] = !isUntracked
-      ? undefined
-      : isCutOut
-        ? "cut"
-        : isPasted
-          ? "paste"
-          : undefined;
-    const plain = clipboard && (isCutOut || cut) ? withFirstMarker(lines, written.patch) : written.patch;
-    const moves = clipboard ? [] : movesIn(lines, plain, written.moves, transactions.some(isDrop));
-    if (isCutOut || isPasted) {
-      this.#cut = isCutOut
-        ? written.touched.filter(({ pos, node }) => pos + node.nodeSize > selected.from && pos < selected.to)
-        : undefined;
-    }
+    if (isCutOut || isPasted) this.#cut = isCutOut ? leavesIn(written.touched, selected) : undefined;
+    const isUntracked = author === undefined && this.#unshown.length === 0;
+    const way = { isCut: isCutOut, isPasted, followsCut: !!cut, isDropped: transactions.some(isDrop) };
+    const { patch: plain, ...moving }: Moving = isUntracked ? withMoves(lines, written, way) : { patch: written.patch };
     // Emptying a cell replaces its block, which may leave only a change of style. So may replacing a selected block.
     // But ProseMirror also replaces a leaf, such as an image, just to set its attributes.
     const replaces = transactions.some((tr) => tr.steps.some((step) => step instanceof ReplaceStep));
     const setsAttributes = selected instanceof NodeSelection && selected.node.isLeaf && !isPasted;
     const isTyped = this.#isInKey || (replaces && !setsAttributes);
-    const manner = { isPasted: (isPasted && this.#clipboard === "html") || (isUntracked && moves.length > 0), isTyped };
+    const manner = { isPasted: (isPasted && this.#clipboard === "html") || !!moving.moves?.length, isTyped };
     const patch = author === undefined ? untracked(lines, plain, manner) : tracked(lines, plain, author, manner);
     const verdict = author !== undefined && !this.#view.composing && suggestsAnew(lines, patch);
-    const options = {
-      undoable: transactions.some(isForHistory),
-      verdict,
-      ...(isUntracked && { moves, clipboard }),
-    } as const;
-    if (patch.length > 0) this.#send(patch, author !== undefined ? plain : patch, options);
+    const undoable = transactions.some(isForHistory);
+    if (patch.length > 0) this.#send(patch, author !== undefined ? plain : patch, { undoable, verdict, ...moving });
+    if (author !== undefined && !this.#view.composing && this.#unshown.length === 0) {
+      const moved = asMoves(manuscript.lines, patch, fitAuthor(author), !!cut);
+      if (moved) this.#edit(moved.patch, { moves: moved.moves, undoable, group: true });
+    }
     for (const loss of this.#codec.losses) manuscript.report(`${loss} could not be kept`);
     this.#codec.losses.clear();
     if (written.refused) manuscript.report("this editor cannot show all that is there, so it has left that as it was");
@@ -337,16 +328,20 @@ export class Binding {
       (this.#view.composing || Date.now() - this.#lastEdit.time < undoPause);
     this.#lastEdit = options.undoable ? { time: typing ? Date.now() : 0, end } : { ...this.#lastEdit, end: lastEnd };
 
-    const [manuscript, unshown] = [this.#manuscript, this.#unshown];
-    this.#sending = true;
-    try {
-      void manuscript.edit(transform(unshown, patch, false), { ...options, group, types: this.#codec.behaviours });
-    } finally {
-      this.#sending = false;
-    }
+    const unshown = this.#unshown;
+    this.#edit(transform(unshown, patch, false), { ...options, group });
     if (unshown.length === 0) return;
     this.#unshown = transform(patch, unshown, true);
     this.#lines = this.#lines.apply(patch);
+  }
+
+  #edit(patch: Delta, options: EditOptions) {
+    this.#sending = true;
+    try {
+      void this.#manuscript.edit(patch, { ...options, types: this.#codec.behaviours });
+    } finally {
+      this.#sending = false;
+    }
   }
 
   // From the manuscript to the view.

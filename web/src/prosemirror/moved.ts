@@ -3,17 +3,36 @@
 
 import { applyFormat, Builder, Reader, textOf, type Attributes, type Delta } from "../delta.js";
 import type { Lines } from "../lines.js";
+import type { EditOptions } from "../manuscript.js";
 import { charactersChanged, type Move } from "../moves.js";
 import type { Leaf, PlacedLeaf } from "./layout.js";
 import type { Match, Span } from "./match.js";
 
 const marker = "\n";
 
+/** A patch, and what the manuscript must be told besides if it is to move text. */
+export type Moving = { patch: Delta } & Pick<EditOptions, "moves" | "clipboard">;
+
+/** Takes an edit's patch with the whole blocks that it moves, and how it was made. */
+export function withMoves(
+  lines: Lines,
+  { patch, moves }: { patch: Delta; moves: Move[] },
+  way: Record<"isCut" | "isPasted" | "followsCut" | "isDropped", boolean>,
+): Moving {
+  if (patch.length === 0) return { patch };
+  if (way.isCut) return { patch: withFirstMarker(lines, patch), clipboard: "cut" };
+  if (way.isPasted) return { patch: way.followsCut ? withFirstMarker(lines, patch) : patch, clipboard: "paste" };
+  return { patch, moves: movesIn(lines, patch, moves, way.isDropped) };
+}
+
+export const leavesIn = (leaves: readonly Leaf[], { from, to }: { from: number; to: number }): Leaf[] =>
+  leaves.filter(({ pos, node }) => pos + node.nodeSize > from && pos < to);
+
 /**
  * Returns all that a patch moves, given the blocks that are known to have been. What else it deletes is moved too if it
  * inserts just those letters somewhere else, as when words are dragged.
  */
-export function movesIn(lines: Lines, patch: Delta, blocks: readonly Move[], isDropped: boolean): Move[] {
+function movesIn(lines: Lines, patch: Delta, blocks: readonly Move[], isDropped: boolean): Move[] {
   const replaces = patch.some((op, i) => op.insert && patch[i + 1]?.delete);
   const mayHaveWords = (isDropped || !replaces) && patch.some((op) => op.delete) && patch.some((op) => op.insert);
   if (blocks.length === 0 && !mayHaveWords) return [];
@@ -52,7 +71,7 @@ export function movesIn(lines: Lines, patch: Delta, blocks: readonly Move[], isD
  * A cut of several blocks can leave the first behind, empty, and a paste into an empty block goes under that block's marker.
  * Either way the first block's style would not travel with its words. This returns the same patch with that marker replaced.
  */
-export function withFirstMarker(lines: Lines, patch: Delta): Delta {
+function withFirstMarker(lines: Lines, patch: Delta): Delta {
   const reader = new Reader(patch);
   const start = patch[0].attributes ? 0 : (patch[0].retain ?? 0);
   const restyled = patch.find((op, i) => i <= 1 && op.retain === 1 && op.attributes && !patch[0].insert);

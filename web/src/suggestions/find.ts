@@ -9,13 +9,15 @@ import { suggestionsOn, type Origin, type SuggestionMark } from "./marks.js";
 import { restyleMark, restyleOn } from "./restyle.js";
 
 /** What one author has suggested in one place: an insertion, a deletion, or both side by side. */
-export interface Suggestion extends Origin {
+export interface Suggestion extends Omit<Origin, "move"> {
   /** Its offsets in the manuscript. */
   from: number;
   to: number;
   /** In both, "\n" is a paragraph break and U+FFFC an inline node. Both are empty if only a block's style is left of it. */
   inserted: string;
   deleted: string;
+  /** Set if it is one half of a move. A verdict on it settles the other half too. */
+  isMove?: true;
 }
 
 /** One suggestion's mark on one op. */
@@ -82,6 +84,7 @@ export function findSuggestions(lines: Lines): Map<Suggestion, Piece[]> {
       }
       last.suggestion[kind === "insertion" ? "inserted" : "deleted"] += piece.text;
       last.suggestion.to = piece.to;
+      if (piece.mark.move) last.suggestion.isMove = true;
       last.end = shownFrom + piece.to - piece.from;
       found.get(last.suggestion)!.push(piece);
     };

@@ -15,15 +15,23 @@ import { followPosition } from "../moves.js";
 import { remember } from "../prosemirror/remember.js";
 import { withinContainers } from "./breaks.js";
 import { findSuggestions, type Suggestion } from "./find.js";
+import { fitAuthor } from "./marks.js";
+import { asMoves, movingBack, withOtherHalves } from "./moves.js";
 import { settlement, type Verdict } from "./settle.js";
 import { tracked } from "./track.js";
 
 export type { Suggestion };
 
-/** Makes an edit as a suggestion. A new paragraph stays in its cell, item or quotation. Nobody vouches for the author's name. */
+/**
+ * Makes an edit as a suggestion. A new paragraph stays in its cell, item or quotation. Words that it deletes in one place and
+ * inserts in another are a suggested move. Nobody vouches for the author's name.
+ */
 export function suggest(manuscript: Manuscript, patch: Delta, author: string): Promise<void> {
   const { lines } = manuscript;
-  return manuscript.edit(tracked(lines, withinContainers(lines, normalize(patch, manuscript.length)), author));
+  const suggested = tracked(lines, withinContainers(lines, normalize(patch, manuscript.length)), author);
+  const made = manuscript.edit(suggested);
+  const moved = asMoves(manuscript.lines, suggested, fitAuthor(author));
+  return moved ? both(made, manuscript.edit(moved.patch, { moves: moved.moves, group: true })) : made;
 }
 
 /** The suggestions that nobody has settled, in order. */
@@ -51,7 +59,17 @@ function settle(manuscript: Manuscript, listed: readonly Suggestion[], verdict: 
   const pieces = [...findSuggestions(manuscript.lines)].flatMap(([suggestion, pieces]) =>
     wanted.has(identity(suggestion, suggestion.from)) ? pieces : [],
   );
-  return manuscript.edit(settlement(manuscript.lines, pieces, verdict), { verdict: true });
+  const whole = withOtherHalves(manuscript.lines, pieces);
+  const { back, others } = verdict === "reject" ? movingBack(manuscript.lines, whole) : { others: whole };
+  const moved = back && manuscript.edit(back.patch, { moves: back.moves, verdict: true });
+  return both(moved, manuscript.edit(settlement(manuscript.lines, others, verdict), { verdict: true, group: !!back }));
+}
+
+/** A refusal is also a notice, so the caller need not wait, as with any edit. */
+function both(first: Promise<void> | undefined, second: Promise<void>): Promise<void> {
+  const done = Promise.all([first, second]).then(() => {});
+  done.catch(() => {});
+  return done;
 }
 
 // A list is stale by the time that somebody clicks on it, so each suggestion is followed through the changes since.

@@ -9,6 +9,8 @@ export interface Origin {
   author: string;
   /** RFC 3339. */
   time?: string;
+  /** On the two halves of a suggested move, an id that only they have. See moves.ts. */
+  move?: string;
 }
 
 /** One suggestion on one stretch of text, or on one marker. */
@@ -58,8 +60,9 @@ export function suggestionsOn({ insert, attributes }: Op): SuggestionMark[] {
 
 export function parseOrigin(json: string): Origin {
   try {
-    const { author, time } = JSON.parse(json);
-    if (typeof author === "string") return { author, time: typeof time === "string" ? time : undefined };
+    const { author, time, move } = JSON.parse(json);
+    if (typeof author === "string")
+      return { author, time: typeof time === "string" ? time : undefined, ...(typeof move === "string" && { move }) };
   } catch {
     // Any writer can put anything in a mark, and it must still be possible to settle it.
   }
@@ -81,7 +84,7 @@ export const originNow = (author: string): Origin => ({
   time: `${new Date().toISOString().slice(0, 16)}:00Z`,
 });
 
-export const spell = ({ author, time }: Origin): string => JSON.stringify({ author, time });
+export const spell = ({ author, time, move }: Origin): string => JSON.stringify({ author, time, move });
 
 /** Attributes less those whose types pass a test. */
 export function without(attributes: Attributes | undefined, test: (type: string) => boolean): Attributes | undefined {

@@ -78,6 +78,9 @@ function movedIn(steps: Step[]): (part: Op, kind: Kind) => boolean {
   return (part, kind) => !!part.attributes?.[kind] && { insertion, deletion }[kind].includes(part.insert!);
 }
 
+/** The name that an editor gives a suggestion's mark, since its schema does not know of moves. */
+const shownName = (name: string) => spell({ ...parseOrigin(name), move: undefined });
+
 /** Returns the patch for a plain edit. What it types in the middle of a suggestion does not become part of it. */
 export function untracked(lines: Lines, patch: Delta, { isPasted }: Manner = {}): Delta {
   const isAboutSuggestions = (type: string) => /(^|\.)(insertion|deletion|dropped)(\.|$)/.test(type);
@@ -96,7 +99,9 @@ export function untracked(lines: Lines, patch: Delta, { isPasted }: Manner = {})
           : without(part.attributes, (type) => type === "dropped");
       for (const { kind, removal } of suggestionsOn({ ...part, attributes })) {
         const [name] = Object.keys(removal[kind] ?? {});
-        const isInherited = [before, after, replaced].some((marks) => namesOf(marks, kind).includes(name));
+        const isInherited = [before, after, replaced].some((marks) =>
+          namesOf(marks, kind).some((own) => own === name || shownName(own) === name),
+        );
         if (isInherited && !isPasted && !isMoved(part, kind as Kind))
           attributes = applyFormat(attributes, removal, "insert");
       }
@@ -108,7 +113,7 @@ export function untracked(lines: Lines, patch: Delta, { isPasted }: Manner = {})
 
 /**
  * Returns the patch that suggests an edit: what it inserts is marked, and what it deletes stays and is marked. The
- * author's own insertions are really deleted. Changes of format are made as they are, but see restyle.ts.
+ * author's own insertions are really deleted, unless they are words that were moved. Changes of format are made as they are, but see restyle.ts.
  */
 export function tracked(lines: Lines, patch: Delta, author: string, { isPasted, isTyped }: Manner = {}): Delta {
   const now = originNow(author);
@@ -118,7 +123,8 @@ export function tracked(lines: Lines, patch: Delta, author: string, { isPasted, 
     steps = stepsOf(lines, replacingWhatLosesMarks(lines, patch, now.author));
   const rows = { insertion: wholeRows(steps, "insert"), deletion: wholeRows(steps, "delete") };
   const isMoved = movedIn(steps);
-  const isMine = (op: Op, kind: Kind) => suggestionsOn(op).some((s) => s.kind === kind && s.author === now.author);
+  const isMine = (op: Op, kind: Kind) =>
+    suggestionsOn(op).some((s) => s.kind === kind && s.author === now.author && !s.move);
 
   const mark = (kind: Kind, op: Op, { before, after }: Step): Attributes => {
     if (op.insert !== "\n") return { [kind]: { [continued(kind, now, [op.attributes, before, after])]: true } };
@@ -183,7 +189,7 @@ function replacingWhatLosesMarks(lines: Lines, patch: Delta, author: string): De
     for (const part of losesMarks(op) ? lines.slice(at, at + op.retain!) : []) {
       const n = length([part]);
       if (namesOf(part.attributes, "deletion").length > 0) out.push({ retain: n });
-      else if (suggestionsOn(part).some((s) => s.kind === "insertion" && s.author === author))
+      else if (suggestionsOn(part).some((s) => s.kind === "insertion" && s.author === author && !s.move))
         out.push({ ...op, retain: n });
       else out.concat(compose([part], [keepSuggestions({ ...op, retain: n })])).push({ delete: n });
     }
@@ -195,7 +201,10 @@ function replacingWhatLosesMarks(lines: Lines, patch: Delta, author: string): De
 /** The name of the author's own suggestion that is next to a change, so that the two are one; or else a new name. */
 function continued(kind: Kind, now: Origin, neighbours: (Attributes | undefined)[]): string {
   const names = neighbours.flatMap((attributes) => namesOf(attributes, kind));
-  return names.find((name) => name[0] === "{" && parseOrigin(name).author === now.author) ?? spell(now);
+  return (
+    names.find((name) => name[0] === "{" && parseOrigin(name).author === now.author && !parseOrigin(name).move) ??
+    spell(now)
+  );
 }
 
 /** The ids of the table rows that a patch inserts or deletes whole, which is when it takes their end markers. */
