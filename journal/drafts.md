@@ -23,7 +23,7 @@ A draft is a thread's id, its quote, the words, and for a new thread two offsets
 Cards only show drafts, so they can come and go. A reply whose thread is deleted starts that thread again. The box is drawn whether or not
 its text is on the screen, and takes the focus in the same task as the click, before another key can arrive.
 
-The offsets follow each change while the page is open. After a reload they are checked against the passage's first 200 characters, and
+The offsets follow each change and move while the page is open. After a reload they are checked against the passage's first 200 characters, and
 otherwise the nearest passage with those words is taken. That is a guess, but the writer sees the highlight before posting.
 
 Posting sets the mark as an edit that cannot be undone. The alternative, one undo across two manuscripts, would let Ctrl+Z delete a thread

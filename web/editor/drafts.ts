@@ -5,8 +5,9 @@ import { Extension, type Editor } from "@tiptap/core";
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import { Plugin, PluginKey } from "prosemirror-state";
 import { Decoration, DecorationSet } from "prosemirror-view";
-import type { Manuscript } from "../src/browser.js";
-import { count, transformPosition } from "../src/delta.js";
+import type { Change, Manuscript } from "../src/browser.js";
+import { count, textOf } from "../src/delta.js";
+import { followPosition } from "../src/moves.js";
 import { positionAt } from "../src/prosemirror/index.js";
 import { listen } from "./ui.js";
 
@@ -47,6 +48,19 @@ function findAgain(doc: Manuscript, { from, to, words }: Passage): Passage {
     : passageOf(doc, nearest, Math.min(nearest + to - from, doc.length));
 }
 
+/** A passage that is deleted keeps its words, so that it is found when a paste or an undo brings them back. */
+function follow(doc: Manuscript, passage: Passage, change: Change): Passage {
+  const { words } = passage;
+  const start = followPosition(change, passage.from, false);
+  const end = followPosition(change, passage.to, true);
+  if (start < end && passage.from < passage.to) {
+    // If a move has taken only one end, all the way from there to the other must not become the passage.
+    return passageOf(doc, start, change.moves?.length ? Math.min(end, start + passage.to - passage.from) : end);
+  }
+  const isBack = words !== "" && textOf(change.patch).includes(words);
+  return isBack ? findAgain(doc, { from: start, to: start + count(words), words }) : { from: start, to: start, words };
+}
+
 /** One person's drafts in one manuscript, by thread. Their tabs share those that have any text. */
 export function useDrafts(editor: Editor, doc: Manuscript, subject: string) {
   const prefix = `stet.draft.${JSON.stringify([subject, doc.name])}.`;
@@ -72,12 +86,11 @@ export function useDrafts(editor: Editor, doc: Manuscript, subject: string) {
       redraw();
     };
     Object.keys(localStorage).forEach(load);
-    const stopFollowing = doc.on("change", ({ patch }) => {
+    const stopFollowing = doc.on("change", (change) => {
       for (const draft of drafts.values()) {
         if (!draft.passage) continue;
-        const from = transformPosition(patch, draft.passage.from, false);
         const { words } = draft.passage;
-        draft.passage = passageOf(doc, from, Math.max(from, transformPosition(patch, draft.passage.to, true)));
+        draft.passage = follow(doc, draft.passage, change);
         if (draft.passage.words !== words) store(draft);
         redraw();
       }

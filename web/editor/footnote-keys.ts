@@ -13,7 +13,7 @@ const isFootnote = (node?: DocNode | null) => node?.type.name === "footnote";
 /** Backspace with a `direction` of -1, and Delete with 1. It leaves alone all that is not at a note's edge. */
 export const eraseAtNote =
   (direction: -1 | 1): Command =>
-  (state, dispatch) => {
+  (state, dispatch, view) => {
     const { $head, empty } = state.selection;
     if (!empty || !$head.parent.isTextblock || $head.pos !== (direction < 0 ? $head.start() : $head.end()))
       return false;
@@ -24,8 +24,15 @@ export const eraseAtNote =
     else if (!neighbour && isFootnote($edge.parent)) leaveNote(tr, $edge, direction);
     else return false;
     dispatch?.(tr.scrollIntoView());
+    if (view && suggestingAs(state) !== undefined) putCursorBack(view, tr.selection.head);
     return true;
   };
+
+/** After a suggestion the cursor is put at its end, which here is in a note. */
+function putCursorBack(view: EditorView, position: number) {
+  const { doc, tr } = view.state;
+  view.dispatch(tr.setSelection(Selection.near(doc.resolve(Math.min(position, doc.content.size)))));
+}
 
 /** Joins the blocks of text on both sides of some notes, which then follow them. Any other block is only stepped into. */
 function joinAcrossNotes(tr: Transaction, $edge: ResolvedPos, direction: -1 | 1) {
@@ -71,13 +78,12 @@ function deleteNotes(tr: Transaction, ids: Set<unknown>): Transaction {
 
 export function notesFollowReferences(): Plugin {
   let view: EditorView;
-  // After a suggested deletion the cursor is put at its end. So the note is struck out apart, and the cursor put back.
+  // It is an edit of its own, so that the cursor has been placed for the first.
   const strikeOut = (ids: Set<unknown>) => {
     if (view.isDestroyed) return;
     const { head } = view.state.selection;
     view.dispatch(deleteNotes(view.state.tr, ids));
-    const { doc, tr } = view.state;
-    view.dispatch(tr.setSelection(Selection.near(doc.resolve(Math.min(head, doc.content.size)))));
+    putCursorBack(view, head);
   };
   return new Plugin({
     view: (made) => ((view = made), {}),

@@ -49,7 +49,7 @@ export const Footnote = Node.create<{ manuscript?: Manuscript }>({
         ["", "Shift-", "Mod-", "Alt-"].map((held) => [
           held + key,
           ({ editor }: { editor: Editor }) =>
-            eraseAtNote(key === "Delete" ? 1 : -1)(editor.state, editor.view.dispatch),
+            eraseAtNote(key === "Delete" ? 1 : -1)(editor.state, editor.view.dispatch, editor.view),
         ]),
       ),
     ),

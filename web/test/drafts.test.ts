@@ -114,3 +114,20 @@ test("a reader jumps to a comment far down a long book", async () => {
     }, 20_000);
   }
 });
+
+test("a draft stays on its words when a co-editor moves them, or deletes them and undoes that", async () => {
+  const [a, b] = await begin("followed", "One two.\nThree four.\nFive.", ann, ben);
+  await select(a, "Three");
+  await press(a, "Comment");
+  await a.keyboard.type("Follows");
+  await b.evaluate(() => doc.move(8, 12, doc.length));
+  await shows(a, ".ProseMirror", /Five[^]*Three/);
+  await shows(a, ".page [data-comment]", /^Three$/);
+  await select(b, "Three four");
+  await b.keyboard.press("Backspace");
+  await shows(a, ".page [data-comment]", /^$/);
+  await b.keyboard.press("Control+z");
+  await shows(a, ".page [data-comment]", /^Three$/);
+  await a.keyboard.press("Enter");
+  await eventually(async () => assert.deepEqual(await anchors(b), ["Three"]));
+});

@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { eventually } from "./harness.js";
-import { select, shows } from "./page.js";
+import { eventually, sleep } from "./harness.js";
+import { select, shows, textOf } from "./page.js";
 import { ann, begin, ben, typeAfter } from "./stage.js";
 
 const press = (page: Page, name: string | RegExp) => page.getByRole("button", { name, exact: true }).click();
@@ -92,4 +92,46 @@ test("Backspace in an empty note takes it away again", async () => {
   await a.keyboard.press("Backspace");
   await a.keyboard.type("!");
   await reads(a, "Goths! came.|Next.");
+});
+
+for (const [verdict, result] of Object.entries({
+  Accept: "Goths came.* Bury disagrees.|(Gibbon)",
+  Reject: "Goths came.*|(Gibbon)|Bury disagrees.",
+}))
+  test(`a suggested join across a note waits for somebody to ${verdict.toLowerCase()} it`, async () => {
+    const [a, b] = await withNote(verdict);
+    await press(a, "Suggest");
+    await select(a, "Bury");
+    await a.evaluate(() => editor.commands.setTextSelection(editor.state.selection.from));
+    await a.keyboard.press("Backspace");
+    await a.keyboard.type(" ");
+    await eventually(async () => assert.equal(await textOf(b), await textOf(a)));
+    await b.evaluate(() => doc.saved()).then(() => b.reload()); // so that the list is not a moment old
+    await press(b, "Suggestions");
+    await press(b, new RegExp(`^${verdict} all`));
+    await reads(a, result);
+  });
+
+test("a passage that is dragged with the mouse keeps its note, and an offline edit in that", async () => {
+  const [a, b] = await withNote("dragged");
+  await typeAfter(a, "disagrees.", "\nLast words.");
+  await shows(b, ".ProseMirror", /Last words/);
+  ben.network.online = false;
+  await typeAfter(b, "Gibbon", " errs");
+  const [from, to] = await a.evaluate(() => {
+    const { doc } = editor.state;
+    const last = doc.content.size - doc.lastChild!.nodeSize;
+    editor.commands.setTextSelection({ from: 7, to: last - " disagrees.".length - 1 });
+    return [9, last + "Last ".length + 1].map((pos) => editor.view.coordsAtPos(pos));
+  });
+  await a.mouse.move(from.left, from.top + 8);
+  await a.mouse.down();
+  await sleep(300); // Chromium takes a quicker move for the start of a new selection
+  await a.mouse.move(from.left + 10, from.top + 8, { steps: 3 });
+  await a.mouse.move(to.left, to.top + 8, { steps: 5 });
+  await a.mouse.move(to.left, to.top + 8); // and drops only where it has had a second move
+  await a.mouse.up();
+  await reads(a, "Goths  disagrees.|Last came.*|(Gibbon)|Burywords.");
+  ben.network.online = true;
+  await reads(a, "Goths  disagrees.|Last came.*|(Gibbon errs)|Burywords.");
 });
