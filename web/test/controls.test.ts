@@ -83,8 +83,10 @@ test("undo straight after a replacement is for the text, wherever the focus is",
   await reads(a, "cat cat");
   assert.equal(await a.getByLabel("Replace with").inputValue(), "dog");
   await a.keyboard.press("Control+Shift+z");
+  await reads(a, "dog cat");
   await a.keyboard.type("s");
   await a.keyboard.press("Control+z");
+  await a.evaluate(() => doc.saved()); // an undo of the text would have shown by now
   assert.deepEqual([await textOf(a), await a.getByLabel("Replace with").inputValue()], ["dog cat", "dog"]);
 });
 
