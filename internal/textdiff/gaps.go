@@ -14,9 +14,7 @@ const maxDepth = 5
 // bySections pairs all of each section that has some paired items, and differs in no other but for its heading's number.
 func (p *pairing) bySections() (found []*Match) {
 	for start, end := 0, 0; start < len(p.a); start = end {
-		for end = start + 1; end < len(p.a) && !p.a[end].opens; {
-			end++
-		}
+		end = p.sectionEnd(start)
 		known := slices.IndexFunc(p.ofA[start:end], func(m *Match) bool { return m != nil })
 		if known < 0 || !p.a[start].opens {
 			continue
@@ -78,7 +76,7 @@ func (p *pairing) around(found []*Match, inA, inB []int, inDoubt bool, depth int
 }
 
 // byHeadings pairs the headings in a gap that has grown or shrunk, if it has as many as before. If not, it pairs the last,
-// if that still opens the section of the item after the gap in the same way.
+// if that still opens the section of the two items after the gap in the same way.
 func (p *pairing) byHeadings(inA, inB []int, next int, allowed bool) []*Match {
 	x := slices.DeleteFunc(slices.Clone(inA), func(i int) bool { return !p.a[i].opens })
 	y := slices.DeleteFunc(slices.Clone(inB), func(j int) bool { return !p.b[j].opens })
@@ -88,7 +86,8 @@ func (p *pairing) byHeadings(inA, inB []int, next int, allowed bool) []*Match {
 		return p.inPlace(x, y, false)
 	}
 	x, y = inA[slices.Index(inA, x[len(x)-1]):], inB[slices.Index(inB, y[len(y)-1]):]
-	if next < len(p.a) && !p.a[next].opens && p.all(x, y, sameGist) {
+	twoAgree := next+1 < len(p.a) && p.ofA[next+1] != nil && p.ofA[next+1].B.Start == p.ofA[next].B.End
+	if twoAgree && !p.a[next].opens && p.all(x, y, sameGist) {
 		return p.inPlace(x[:1], y[:1], false)
 	}
 	return nil
@@ -105,7 +104,7 @@ func (p *pairing) all(inA, inB []int, alike func(x, y Item) bool) bool {
 // between pairs the items in one gap.
 func (p *pairing) between(inA, inB []int, inDoubt bool, depth int) {
 	for _, i := range inA {
-		p.doubtful[i] = p.doubtful[i] || inDoubt && (!p.labelled || len(p.a[i].Labels) == 0)
+		p.doubtful[i] = p.doubtful[i] || inDoubt && !p.hadLabel(i)
 	}
 	if len(inA) == 0 || len(inB) == 0 {
 		return
@@ -160,45 +159,6 @@ func (p *pairing) inPlace(inA, inB []int, inDoubt bool) (found []*Match) {
 	return found
 }
 
-// doubtShifts doubts the items that were paired in place, from one whose content another now has, to that other.
-func (p *pairing) doubtShifts(inA, inB []int) {
-	was := map[string]Span{} // the first and last places with each content, of those that have changed
-	for n, i := range inA {
-		if s, seen := was[p.a[i].Gist]; !sameGist(p.a[i], p.b[inB[n]]) && seen {
-			was[p.a[i].Gist] = Span{s.Start, n + 1}
-		} else if !sameGist(p.a[i], p.b[inB[n]]) {
-			was[p.a[i].Gist] = Span{n, n + 1}
-		}
-	}
-	shifted := Span{len(inA), 0}
-	for n, j := range inB {
-		if s, seen := was[p.b[j].Gist]; seen && !sameGist(p.a[inA[n]], p.b[j]) && p.b[j].Text != "" {
-			shifted = Span{min(shifted.Start, s.Start, n), max(shifted.End, s.End, n+1)}
-		}
-	}
-	if shifted.End == 0 {
-		return
-	}
-	// A twin at either end may have been part of it.
-	for shifted.Start > 0 && p.twins(inA[shifted.Start-1], inA[shifted.Start], inB[shifted.Start]) {
-		shifted.Start--
-	}
-	for shifted.End < len(inA) && p.twins(inA[shifted.End], inA[shifted.End-1], inB[shifted.End-1]) {
-		shifted.End++
-	}
-	for n, i := range inA {
-		inTable := func(end int) bool { return p.a[i].table != nil && p.a[i].table == p.a[inA[end]].table }
-		severalTables := p.a[inA[shifted.Start]].table != p.a[inA[shifted.End-1]].table
-		if shifted.Start <= n && n < shifted.End || severalTables && (inTable(shifted.Start) || inTable(shifted.End-1)) {
-			p.doubtful[i] = true
-		}
-	}
-}
-
-func (p *pairing) twins(i, inA, inB int) bool {
-	return sameGist(p.a[i], p.a[inA]) || sameGist(p.a[i], p.b[inB])
-}
-
 // byContent pairs what it can where items have come or gone. It is sure only of a series that has kept its length, and of a
 // row of the only table that has kept its text, or was renumbered with its neighbour.
 func (p *pairing) byContent(inA, inB []int) (found []*Match) {
@@ -231,7 +191,7 @@ func (p *pairing) byContent(inA, inB []int) (found []*Match) {
 		return found
 	}
 	// Single words are too weak to show a move.
-	found = p.byTies(inA, inB, func(it Item) []string { return wordsIn(it.Gist) }, false)
+	found = p.byTies(inA, inB, func(it Item) []string { return wordsIn(it.Gist) })
 	stays, n := p.longestChain(found), -1
 	return slices.DeleteFunc(found, func(m *Match) bool {
 		if n++; !stays[n] {
@@ -322,9 +282,9 @@ func (p *pairing) takeInHalves(m *Match, inA, inB []int) {
 	grow(p.a, p.ofA, inA, &m.A, is)
 }
 
-// pairLeftOver takes an item that has gone here and come there for one that has moved. Any other may have moved and changed.
+// pairLeftOver takes an item that has gone here and come there for one that has moved.
 func (p *pairing) pairLeftOver(inA, inB []int) {
-	inA = slices.DeleteFunc(inA, func(i int) bool { return p.labelled && len(p.a[i].Labels) > 0 && !p.doubtful[i] })
+	inA = slices.DeleteFunc(inA, func(i int) bool { return p.hadLabel(i) && !p.doubtful[i] })
 	// Prose too short to keep a passage through an edit may have kept two of its outer words.
 	outer := func(first, second int) func(Item) string {
 		return func(it Item) string {
@@ -339,40 +299,6 @@ func (p *pairing) pairLeftOver(inA, inB []int) {
 	} {
 		for _, m := range p.byKey(free(p.ofA, inA), free(p.ofB, inB), key, true) {
 			m.Moved = true
-		}
-	}
-	come := map[string]bool{}
-	for _, j := range free(p.ofB, inB) {
-		come[p.b[j].Kind] = true
-	}
-	unsure := map[string]bool{}
-	for j, m := range p.ofB {
-		unsure[p.b[j].Gist] = unsure[p.b[j].Gist] || m != nil && p.doubtful[m.A.Start]
-	}
-	for _, i := range inA {
-		p.doubtful[i] = p.doubtful[i] || come[p.a[i].Kind] || unsure[p.a[i].Gist]
-	}
-}
-
-// doubtCopies doubts a changed table whose old text a new one has, or another whose old text it has now. A numbered
-// heading may have gone with it.
-func (p *pairing) doubtCopies() {
-	holder, heading := map[string]int{}, -1
-	for j, it := range p.b {
-		holder[it.whole] = j
-	}
-	for i, it := range p.a {
-		m := p.ofA[i]
-		j, found := holder[it.whole]
-		if it.opens {
-			heading = i
-		} else if !found || it.whole == "" || m == nil || p.b[m.B.Start].whole == it.whole || p.labelled && len(it.Labels) > 0 {
-			continue
-		} else if p.ofB[j] == nil || p.a[p.ofB[j].A.Start].whole == p.b[m.B.Start].whole {
-			p.doubtful[i] = true
-			if heading >= 0 && p.a[heading].Gist != p.a[heading].Text {
-				p.doubtful[heading] = true
-			}
 		}
 	}
 }

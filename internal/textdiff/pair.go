@@ -44,12 +44,19 @@ func Pair(a, b []Item) (matches []Match, doubtful []bool) {
 	inA, inB := indexes(Span{0, len(a)}), indexes(Span{0, len(b)})
 	found := p.byLabels(inA, inB)
 	p.labelled = len(found) > 0
+	byLabel := slices.Clone(p.ofA)
 	found = append(found, p.byNames(inA, inB)...)
-	found = append(found, p.byTies(free(p.ofA, inA), free(p.ofB, inB), passagesOf, false)...)
+	texts := holders(a, inA, func(it Item) []string { return []string{it.Text} })
+	withoutTwins := slices.DeleteFunc(free(p.ofA, inA), func(i int) bool { return texts[a[i].Text] == several })
+	found = append(found, p.byTies(withoutTwins, free(p.ofB, inB), passagesOf)...)
 	found = append(found, p.bySections()...)
+	known := slices.Clone(p.ofA)
 	p.around(found, inA, inB, false, 0)
 	p.pairLeftOver(free(p.ofA, inA), free(p.ofB, inB))
+	p.doubtLostLabels(byLabel)
 	p.doubtCopies()
+	p.doubtNamelessSections(known)
+	p.doubtGone()
 	for i, m := range p.ofA {
 		if m != nil && m.A.Start == i {
 			matches = append(matches, *m)
@@ -65,6 +72,8 @@ type pairing struct {
 	labelled bool   // b has kept some labels, so an item that has lost its own has probably gone
 }
 
+func (p *pairing) hadLabel(i int) bool { return p.labelled && len(p.a[i].Labels) > 0 }
+
 func indexes(s Span) (all []int) {
 	for i := s.Start; i < s.End; i++ {
 		all = append(all, i)
@@ -78,9 +87,7 @@ func free(of []*Match, among []int) []int {
 
 func (p *pairing) join(m *Match, inDoubt bool) *Match {
 	for i := m.A.Start; i < m.A.End; i++ {
-		p.ofA[i] = m
-		lostLabel := p.labelled && len(p.a[i].Labels) > 0 && p.a[i].Text != "" && p.a[i].Text != p.b[m.B.Start].Text
-		p.doubtful[i] = p.doubtful[i] || inDoubt || lostLabel
+		p.ofA[i], p.doubtful[i] = m, p.doubtful[i] || inDoubt
 	}
 	for j := m.B.Start; j < m.B.End; j++ {
 		p.ofB[j] = m
@@ -175,8 +182,10 @@ func (p *pairing) byLabels(inA, inB []int) []*Match {
 	}
 	found := p.connect(links)
 	for _, link := range links {
-		m := p.ofA[link[0]]
-		p.doubtful[link[0]] = m == nil || hasCopies(p.b[m.B.Start:m.B.End])
+		p.doubtful[link[0]] = p.ofA[link[0]] == nil
+	}
+	for _, m := range found {
+		p.join(m, hasCopies(p.b[m.B.Start:m.B.End]))
 	}
 	return found
 }
@@ -198,12 +207,12 @@ func hasCopies(all []Item) bool {
 }
 
 // byTies pairs the items that alone have some words. Those of a row do not say for sure which it is.
-func (p *pairing) byTies(inA, inB []int, ties func(Item) []string, inDoubt bool) []*Match {
+func (p *pairing) byTies(inA, inB []int, ties func(Item) []string) []*Match {
 	var links [][2]int
 	p.eachSole(inA, inB, ties, func(i, j int) { links = append(links, [2]int{i, j}) })
 	found := p.connect(links)
 	for _, m := range found {
-		p.join(m, inDoubt || !p.a[m.A.Start].prose)
+		p.join(m, !p.a[m.A.Start].prose)
 	}
 	return found
 }

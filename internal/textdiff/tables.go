@@ -250,26 +250,6 @@ func (d *differ) pairColumns(a, b []unit, matches []Match) map[[2]*table]map[int
 	return all
 }
 
-// doubtSwaps doubts two rows that have kept their names and exchanged the rest: what is said of one may be about either.
-func doubtSwaps(a, b []unit, matches []Match, doubtful []bool) {
-	type change struct {
-		table   *table
-		was, is string
-	}
-	rest := func(u unit) string { return strings.TrimPrefix(u.Text, u.Names[0]) }
-	changed := map[change]int{}
-	for _, m := range matches {
-		if x, y := a[m.A.Start], b[m.B.Start]; x.table != nil && x.Names != nil && y.Names != nil && len(y.Labels) == 0 && rest(x) != rest(y) {
-			changed[change{x.table, rest(x), rest(y)}] = m.A.Start
-		}
-	}
-	for c, i := range changed {
-		if _, swapped := changed[change{c.table, c.is, c.was}]; swapped {
-			doubtful[i] = true
-		}
-	}
-}
-
 // regrouped reports whether some of a row's cells have been merged or split, so that their columns do not say which is which.
 func regrouped(x, y row) bool {
 	shape := func(r row) (wide, filled int) {

@@ -114,20 +114,6 @@ func (d *differ) unitsOf(all []Block, outer int) (units []unit) {
 	return units
 }
 
-// doubtStrays doubts a few words that now stand under another heading: they may as well have been written there anew.
-func doubtStrays(a, b []unit, matches []Match, doubtful []bool) {
-	headings := map[string]bool{}
-	for _, u := range b {
-		headings[u.under] = true
-	}
-	for _, m := range matches {
-		x, y := a[m.A.Start], b[m.B.Start]
-		if x.prose && !x.opens && x.under != y.under && headings[x.under] && len(y.Labels) == 0 && len(passagesOf(x.Item)) == 0 {
-			doubtful[m.A.Start] = true
-		}
-	}
-}
-
 func itemsOf(units []unit) (items []Item) {
 	for _, u := range units {
 		items = append(items, u.Item)
