@@ -42,7 +42,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Salvage by name](salvage-by-name.md) | Can lost edits be rebuilt by comparing texts? | [adoption](recovery-by-adoption.md), [the fallback](paragraph-fallback.md) |
 | [Recovery by adoption](recovery-by-adoption.md) | How does a restore become exact? | |
 | [A backup's pins](backup-pins.md) | How does a backup pin what it reads? | |
-| [Pins for an archive](archive-pins.md) | How can a backup that never stops hold a pin, and load no idle manuscript? | modelled, not built |
+| [Pins for an archive](archive-pins.md) | How can a backup that never stops hold a pin, and load no idle manuscript? | |
 | [The paragraph fallback](paragraph-fallback.md) | What if an edit cannot be placed? | |
 | [Mending ties by a move](mending-ties.md) | How do words at a paragraph's end stay out of a co-editor's new paragraph? | |
 | [Upgrades](upgrades.md) | How does a new release strand no laptop? | |
@@ -82,7 +82,8 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Receipts](receipts.md) | How is an import made exactly once, through crashes and restores? | |
 | [What is not understood is listed](unknown-is-listed.md) | How does an import avoid changing what a file says? | |
 | [Labels](labels.md) | How does an import know which block is which? | |
-| [While you were away](while-you-were-away.md) | What is a returning writer told? | |
+| [While you were away](while-you-were-away.md) | What is a returning writer told? | in part, [the next](away-by-identity.md) |
+| [The report by identity](away-by-identity.md) | How is a move told from a deletion and an insertion? | |
 | [Tracked changes](tracked-changes.md) | What do a concurrent accept and reject give? | |
 | [A publisher's systems](publishers-systems.md) | Sign-in, permissions and webhooks | |
 | [The first day](adoption.md) | The operator's page, importing from Yjs, and deploying | |

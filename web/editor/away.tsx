@@ -1,12 +1,12 @@
 // "While you were away": a banner while the laptop has something to tell, and a panel in which to go through it.
 
 import type { Editor } from "@tiptap/core";
-import { ArrowDown, X } from "lucide";
+import { X } from "lucide";
 import { useEffect, useState } from "preact/hooks";
 import type { AwayReport, Manuscript, Part, Stray } from "../src/browser.js";
 import { offsetAt, positionAt } from "../src/prosemirror/index.js";
 import { panelCoversText, reveal } from "./reveal.js";
-import { Icon, Panel, plural, Tool } from "./ui.js";
+import { Panel, plural, Tool } from "./ui.js";
 
 /** The manuscript's report, or undefined while there is nothing to tell. */
 export function useAwayReport(doc: Manuscript): AwayReport | undefined {
@@ -30,7 +30,7 @@ const howMany = (n: number, more: boolean, thing: string) => (more ? "over " : "
 
 function summaryOf({ changes, strays, moreChanges, moreStrays }: AwayReport): string {
   const changed = `others changed ${howMany(changes.length, moreChanges, "passage")}`;
-  const landed = `${howMany(strays.length, moreStrays, "edit")} landed in text that was moved or deleted`;
+  const landed = `${howMany(strays.length, moreStrays, "edit")} crossed somebody else’s`;
   if (strays.length === 0) return `${changed}.`;
   return changes.length === 0 ? `${landed}.` : `${changed}, and ${landed}.`;
 }
@@ -79,8 +79,8 @@ export function AwayPanel({ report, ...props }: Props & { report?: AwayReport })
     <Panel title="While you were away" onClose={onClose}>
       {strays.length > 0 && (
         <>
-          <h3>Edits that were left behind</h3>
-          <p class="hint">Nothing is lost: the words are where their passage used to be.</p>
+          <h3>Edits that crossed</h3>
+          <p class="hint">Both were made, but the result may not be what either of you meant.</p>
           {strays.map((stray) => (
             <StrayCard key={stray.id} stray={stray} {...props} />
           ))}
@@ -103,66 +103,73 @@ export function AwayPanel({ report, ...props }: Props & { report?: AwayReport })
   );
 }
 
-function headlineOf({ mine, moved }: Stray): string {
-  const fate = moved ? "moved" : "deleted or rewritten";
-  return mine ? `You edited a passage that has been ${fate}` : `Somebody edited a passage that you have ${fate}`;
-}
+/** For the writer of the first act, and for the other. */
+const headlines: Record<Stray["kind"], [mine: string, theirs: string]> = {
+  stranded: [
+    "You edited a passage that has been deleted or rewritten",
+    "Somebody edited a passage that you have deleted or rewritten",
+  ],
+  returned: [
+    "Words that you deleted are back, as somebody moved or kept them",
+    "Words that somebody deleted are back, as you moved or kept them",
+  ],
+  vanished: ["A passage that you moved has been deleted", "You deleted a passage that somebody had moved"],
+  joined: [
+    "Somebody joined two paragraphs that you have moved apart",
+    "You joined two paragraphs that somebody had moved apart",
+  ],
+};
 
 function StrayCard({ stray, ...props }: Props & { stray: Stray }) {
   const { doc, editor } = props;
-  const same = (report: AwayReport) => report.strays.find(({ id }) => id === stray.id);
-  const carry = (to?: number) =>
-    doc.carry(stray.id, to).then(
-      () => editor.view.focus(),
-      () => {}, // a refusal is also a notice
-    );
+  const placeIn = (report: AwayReport) => report.strays.find(({ id }) => id === stray.id)?.left;
+  const moveToCursor = async () => {
+    const left = placeIn(await doc.away());
+    if (!left) return;
+    const moving = doc.move(left.from, left.to - left.from, offsetAt(editor.view, editor.state.selection.head));
+    editor.view.focus();
+    await moving;
+    doc.dismiss({ strays: [stray.id] });
+  };
   return (
     <article class="card stray">
       <header>
-        <b>{headlineOf(stray)}</b>
+        <b>{headlines[stray.kind][stray.mine ? 0 : 1]}</b>
         <Tool icon={X} label="Leave it as it is" onClick={() => doc.dismiss({ strays: [stray.id] })} />
       </header>
-      <Quote parts={stray.was} onClick={() => show(props, (report) => same(report)?.left ?? same(report)?.moved)} />
-      {stray.moved && (
-        <>
-          <small>
-            <Icon of={ArrowDown} /> In its new place it would read
-          </small>
-          <Quote
-            parts={stray.moved.parts.filter(({ kind }) => kind !== "removed")}
-            onClick={() => show(props, (report) => same(report)?.moved)}
-          />
-        </>
-      )}
-      <p class="choices">
-        {doc.editable && stray.moved && (
-          <button class="primary" onClick={() => carry()}>
-            Carry it there
-          </button>
-        )}
-        {doc.editable && stray.left && (
+      <Quote parts={stray.was} onClick={() => show(props, placeIn)} />
+      {doc.editable && stray.kind === "stranded" && stray.left.from < stray.left.to && (
+        <p class="choices">
           <button
             title="Moves the words to where the cursor is in the text"
-            onClick={() => carry(offsetAt(editor.view, editor.state.selection.head))}
+            onClick={() => moveToCursor().catch(() => {})} // a refusal is also a notice
           >
             Move to cursor
           </button>
-        )}
-      </p>
+        </p>
+      )}
     </article>
   );
 }
 
 const readable = (text: string) => text.replace(/[\n\u2028]/g, " ¶ ").replaceAll("\ufffc", "▣");
 
-const tags = { same: "span", added: "ins", removed: "del", formatted: "mark" } as const;
+const tags = { same: "span", added: "ins", removed: "del", restored: "ins", formatted: "mark", moved: "em" } as const;
+
+const labels: Partial<Record<Part["kind"], string>> = { moved: "Moved here", restored: "Back again" };
 
 function Quote({ parts, onClick, class: extra = "" }: { parts: Part[]; class?: string; onClick(): void }) {
   return (
     <button class={`quote ${extra}`} title="Show in the text" onClick={onClick}>
       {parts.map(({ kind, text }) => {
         const Tag = tags[kind];
-        return <Tag>{readable(text)}</Tag>;
+        const label = labels[kind];
+        return (
+          <>
+            {label && <small class="label">{label}</small>}
+            <Tag>{readable(text)}</Tag>
+          </>
+        );
       })}
     </button>
   );

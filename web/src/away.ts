@@ -19,19 +19,25 @@ export interface Passage {
 
 /** A stretch of a passage. The middle of a long one is left out. */
 export interface Part {
-  kind: "same" | "added" | "removed" | "formatted";
+  /** `restored` is deleted text that shows again. `moved` text is quoted in its new place. */
+  kind: "same" | "added" | "removed" | "restored" | "formatted" | "moved";
   text: string;
 }
 
-/** Edits to a passage that somebody else deleted or moved meanwhile. What they typed is still where the passage was. */
+/** A merge that is exact, but that a writer may not have meant. */
 export interface Stray {
   id: number;
-  /** Whether the edits are this writer's. If not, this writer is the one who deleted or moved the passage. */
+  /**
+   * - `stranded`: words were typed into a passage that another writer deleted. They stand where that was.
+   * - `returned`: words were deleted, and another writer's move or verdict has kept them.
+   * - `vanished`: a passage was moved, and another writer deleted it.
+   * - `joined`: a block was moved, or parted from the one before it, and another writer joined it to that one.
+   */
+  kind: "stranded" | "returned" | "vanished" | "joined";
+  /** Whether the first of those two acts is this writer's. If not, the second is. */
   mine: boolean;
-  /** The edits in their old surroundings. */
+  /** The first act, in its surroundings. */
   was: Part[];
-  /** Where the typed text is now, unless the edits only deleted or formatted. */
-  left?: { from: number; to: number };
-  /** The passage in its new place, if it was moved, with what `carry` would do to it. */
-  moved?: Passage;
+  /** Where the words are now, or would have been. */
+  left: { from: number; to: number };
 }

@@ -22,7 +22,7 @@ import { checkedMoves, followPosition, moving, type Move } from "./moves.js";
 
 export interface Change {
   patch: Delta;
-  /** `undo` is for a redo and a `carry` too. `remote` includes other tabs. */
+  /** `undo` is for a redo too. `remote` includes other tabs. */
   source: "local" | "undo" | "remote";
   /** Which of the text that the patch inserts is text that it deletes. `followPosition` takes a cursor along. */
   moves?: Move[];
@@ -330,11 +330,6 @@ export class Manuscript {
    */
   away(): Promise<AwayReport> {
     return this.#client.call("away");
-  }
-
-  /** Makes a stray's edits in the moved passage, or else moves what it typed to a position. The result arrives as a change. */
-  carry(stray: number, to?: number): Promise<void> {
-    return this.#submit({ op: "carry", ...this.#header(), stray, to }, []);
   }
 
   /** Takes others' changes, or some strays, out of the report. The text stays as it is. */

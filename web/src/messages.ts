@@ -32,7 +32,6 @@ export type Request =
   // The status answers this.
   | { op: "saved"; session: string; call: number }
   | { op: "heard"; session: string; notice: Notice }
-  | { op: "carry"; session: string; stray: number; to?: number }
   | { op: "dismiss"; session: string; changes: boolean; strays: number[] }
   | { op: "storage" | "copies" | "keepOffline" | "away"; call: number; name: string }
   | { op: "leave"; call: number; name: string; discard: boolean }

@@ -8,6 +8,7 @@ import { acknowledged, agree, select, shows, textOf } from "./page.js";
 import { ann, begin, ben, go, server, typeAfter } from "./stage.js";
 
 const sentence = "The old cat sat on the mat.";
+const changed = "The old dog sat on the rug.";
 const story = `It was late.\n${sentence}\nIt rained all night.\nNobody came.`;
 
 const reads = (page: Page, text: string) => eventually(async () => assert.equal((await textOf(page)).trim(), text));
@@ -48,9 +49,9 @@ test("Ann moves a sentence while Ben changes two words of it offline, across cut
   await ben.boot();
   ben.network.online = true;
   b = await ben.open("moved");
-  await shows(b, ".away-banner", /others changed .* 1 edit landed in text that was moved/);
+  await shows(b, ".away-banner", /others changed \d passages\./);
   await agree(go, a, b);
-  await reads(a, `It was midnight.\ndogrug\nIt rained all night.\nNobody came. ${sentence}`);
+  await reads(a, `It was midnight.\n\nIt rained all night.\nNobody came. ${changed}`);
 
   // The notice outlives a reload, and follows the text through later edits and a cut.
   await typeAfter(a, "It was", " well past");
@@ -59,16 +60,11 @@ test("Ann moves a sentence while Ben changes two words of it offline, across cut
   await agree(go, a, b);
   await b.reload();
   await b.getByRole("button", { name: "See what changed" }).click();
-  await shows(b, ".stray .quote", /^The old catdog sat on the matrug.\nNobody came. The old dog sat on the rug.$/);
-  await shows(b, ".change ins", /^midnight\n The old cat sat on the mat.$/);
-  await b.locator(".stray .quote").first().click();
-  await eventually(async () => assert.equal(await b.evaluate(() => getSelection()!.toString()), "dogrug"));
-
-  await b.getByRole("button", { name: "Carry it there" }).click();
-  const opening = "It was well past midnight.\n";
-  await reads(a, `${opening}\nIt rained hard all night.\nNobody came. The old dog sat on the rug.`);
-  await b.keyboard.press("Control+z");
-  await reads(a, `${opening}dogrug\nIt rained hard all night.\nNobody came. ${sentence}`);
+  await shows(b, ".change ins", /^midnight\n ?$/);
+  await shows(b, ".change em", /^The old dog sat on the rug.$/);
+  assert.equal(await b.locator(".stray").count(), 0);
+  await b.locator(".change", { hasText: "Moved here" }).click();
+  await eventually(async () => assert.equal(await b.evaluate(() => getSelection()!.toString()), changed));
 
   await b.getByRole("button", { name: "Dismiss all" }).click();
   await isQuiet(b);
@@ -81,7 +77,7 @@ test("Ann moves a sentence while Ben changes two words of it offline, across cut
   assert.equal(await a.locator(".away-banner").count(), 0, "Ann saw it all happen");
 });
 
-test("the writer who moved the sentence offline is told too", async () => {
+test("the writer who moved the sentence offline is shown the edit where it is now", async () => {
   const [a, b] = await begin("mover", story, ann, ben);
   ann.network.online = false;
   await moveSentence(a);
@@ -89,9 +85,22 @@ test("the writer who moved the sentence offline is told too", async () => {
   await cutTwice(b, "mover");
   ann.network.online = true;
   await a.getByRole("button", { name: "See what changed" }).click();
-  await shows(a, ".stray", /Somebody edited a passage that you have moved/);
-  await a.getByRole("button", { name: "Carry it there" }).click();
+  await shows(a, ".change", /^Nobody came. The old catdog sat on the mat.$/);
   await reads(b, "It was late.\n\nIt rained all night.\nNobody came. The old dog sat on the mat.");
+  await agree(go, a, b);
+});
+
+test("a writer whose deleted words a move has brought back is told", async () => {
+  const [a, b] = await begin("returned", story, ann, ben);
+  ben.network.online = false;
+  await b.evaluate((length) => doc.delete(doc.text().indexOf("The old"), length), `${sentence}\nIt rained`.length);
+  await moveSentence(a);
+  await cutTwice(a, "returned");
+  ben.network.online = true;
+  await b.getByRole("button", { name: "See what changed" }).click();
+  await shows(b, ".stray", /^Words that you deleted are back.*\nThe old cat sat on the mat. ¶ It rained all night.$/);
+  await b.locator(".stray .quote").click();
+  await eventually(async () => assert.equal(await b.evaluate(() => getSelection()!.toString()), sentence));
   await agree(go, a, b);
 });
 
@@ -103,7 +112,7 @@ test("words typed into a deleted sentence can be moved to the cursor, and other 
   await a.keyboard.press("Backspace");
   await cutTwice(a, "deleted");
   ben.network.online = true;
-  await shows(otherTab, ".away-banner", /1 edit landed/);
+  await shows(otherTab, ".away-banner", /1 edit crossed/);
   await b.getByRole("button", { name: "See what changed" }).click();
   await shows(b, ".stray", /deleted or rewritten\nThe old cat sat quietly on the mat./);
   await select(b, "It rained", true);
@@ -111,6 +120,8 @@ test("words typed into a deleted sentence can be moved to the cursor, and other 
   await reads(a, "It was late.\n\nIt rained quietly all night.\nNobody came.");
   await shows(otherTab, ".away-banner", /others changed 1 passage\./);
   await agree(go, a, b, otherTab);
+  await b.keyboard.press("Control+z");
+  await reads(a, "It was late.\n quietly\nIt rained all night.\nNobody came.");
 });
 
 test("changes that arrive while a manuscript is closed are shown when it is opened", async () => {

@@ -165,10 +165,12 @@ test("concurrent commands, with absences and cuts, leave one valid document with
     };
     check();
 
-    // Nor does it lose anything to carry the edits that the absences have left behind.
+    // Nor does it lose anything to move the words that the absences have left behind.
     for (const doc of docs) {
-      for (const { id, moved } of (await doc.away()).strays) {
-        await doc.carry(id, moved ? undefined : random(doc.length));
+      for (const { id } of (await doc.away()).strays) {
+        const left = (await doc.away()).strays.find((stray) => stray.id === id && stray.kind === "stranded")?.left;
+        if (!left) continue;
+        await doc.move(left.from, left.to - left.from, random(doc.length));
         counts.carried++;
       }
       await settle(docs);

@@ -1,4 +1,4 @@
-// Edits that a move leaves behind, on real laptops.
+// What a returning writer is told of edits that have met a move, on real laptops.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
@@ -32,7 +32,7 @@ const [start, passage, end] = ["\nTom stayed at home.", "\nThe minister, who too
 const moving = [{ retain: start.length }, { delete: passage.length }, { retain: end.length }, { insert: passage }];
 const clause = start.length + passage.indexOf(",");
 
-const move: Work = (book) => book.edit(moving);
+const move: Work = (book) => book.move(start.length, passage.length, book.length);
 const suggestMove =
   (verdict: typeof accept): Work =>
   async (book) => {
@@ -74,85 +74,63 @@ const copyIn = (book: Package.Manuscript) =>
 
 const commented = passage.replace("who", "[who]");
 
-async function isCarried(name: string, mine: boolean, mover: Work, edit: Work, carried: string) {
-  const book = await (mine ? meet(`${name} 1`, mover, edit) : meet(`${name} 2`, edit, mover));
-  const { strays } = await book.away();
-  assert.deepEqual(
-    strays.map((stray) => stray.mine),
-    [mine],
-  );
-  await book.carry(strays[0].id);
-  assert.equal(copyIn(book), carried);
+async function follows(name: string, moverReturns: boolean, mover: Work, edit: Work, moved: string) {
+  const book = await (moverReturns ? meet(`${name} 1`, edit, mover) : meet(`${name} 2`, mover, edit));
+  assert.equal(copyIn(book), moved);
+  const { changes, strays } = await book.away();
+  assert.deepEqual(strays, []);
+  const kinds = changes.flatMap(({ parts }) => parts.map(({ kind }) => kind)).filter((kind) => kind !== "same");
+  assert.equal(kinds.includes("moved"), !moverReturns);
+  assert.equal(kinds.length, 1);
 }
 
-for (const mine of [true, false]) {
-  const offered = `is offered to the ${mine ? "editor" : "mover"} who returns`;
-  for (const [name, edit, carried] of [
+for (const moverReturns of [true, false]) {
+  const how = `goes with it, and the ${moverReturns ? "mover" : "editor"} who returns is told of one change`;
+  for (const [name, edit, moved] of [
     ["a deletion in a moved passage", cut, "\nThe minister left."],
     ["a comment in a moved passage", comment, commented],
+    ["typing after a moved passage", add, `${passage} He hid.`],
   ] as const)
-    test(`${name} ${offered}`, () => isCarried(name, mine, move, edit, carried));
-  for (const [name, edit, carried] of [
+    test(`${name} ${how}`, () => follows(name, moverReturns, move, edit, moved));
+  for (const [name, edit, moved] of [
     ["typing after a passage whose move is accepted", add, `${passage} He hid.`],
     ["a comment in a passage whose move is accepted", comment, commented],
   ] as const)
-    knownBug("WB10", "+ []", `${name} ${offered}`, () => isCarried(name, mine, suggestMove(accept), edit, carried));
+    knownBug("WB10", "+ '\\nThe minister, who took bribes, left.'", `${name} ${how}`, () =>
+      follows(name, moverReturns, suggestMove(accept), edit, moved),
+    );
 }
 
-const moveToFront: Work = (book) =>
-  book.edit([{ insert: passage }, { retain: start.length }, { delete: passage.length }]);
+test("a passage that both have moved is there once, and is no stray", async () => {
+  const book = await meet("both", (book) => book.move(start.length, passage.length, 0), move);
+  assert.equal(book.text().split(passage).length - 1, 1);
+  assert.deepEqual((await book.away()).strays, []);
+});
 
-for (const [name, online, offline] of [
-  ["both have moved", moveToFront, move],
-  ["both have moved, one with Suggest while away", moveToFront, suggestMove(accept)],
-  ["both have moved, one with Suggest while online", suggestMove(accept), moveToFront],
-] as const)
-  test(`carrying leaves one copy of a passage that ${name}`, async () => {
-    const book = await meet(name, online, offline);
-    for (const stray of (await book.away()).strays) await book.carry(stray.id);
-    const shown = book.delta().filter(({ attributes }) => !attributes?.deletion);
-    const text = shown.map(({ insert }) => insert).join("");
-    assert.equal(text.split(passage).length - 1, 1);
-  });
-
-/** Pastes over the passage from its clause on, with more words. */
-const retype: Work = (book) => {
-  const rest = passage.slice(clause - start.length);
-  return book.edit([{ retain: clause }, { delete: rest.length }, { insert: `${rest} He hid.` }]);
+const keyByKey: Work = async (book) => {
+  for (let i = 0; i < passage.length; i++) await book.delete(start.length, 1);
 };
+const deleteMore: Work = (book) => book.delete(1, start.length + passage.length - 1);
+const join: Work = (book) => book.delete(start.length, 1);
+const deletePassage: Work = (book) => book.delete(start.length, passage.length);
+const typeWithin: Work = (book) => book.insert(clause, " himself");
+const moveFar: Work = (book) => book.move(start.length, passage.length, 0);
 
-test("typing that is carried out of an accepted move is not struck out", async () => {
-  const book = await meet("struck", suggestMove(accept), retype);
-  await book.carry((await book.away()).strays[0].id);
-  const copy = book.delta(book.length - `${passage} He hid.`.length, book.length);
-  assert.deepEqual(copy, [{ insert: `${passage} He hid.` }]);
-});
-
-test("rejected typing does not show again by being carried", async () => {
-  const book = await meet("rejected", move, async (book) => {
-    await suggest(book, [{ retain: clause }, { insert: " himself" }], "Ben");
-    await reject(book, suggestionsIn(book));
-  });
-  for (const stray of (await book.away()).strays) await book.carry(stray.id);
-  assert.ok(book.delta().find(({ insert }) => insert === " himself")?.attributes?.dropped);
-});
-
-test("typing that is rejected after the merge does not show again by being carried", async () => {
-  const book = await meet("late", move, (book) => suggest(book, [{ retain: clause }, { insert: " himself" }], "Ben"));
-  await reject(book, suggestionsIn(book));
-  for (const stray of (await book.away()).strays) await book.carry(stray.id);
-  assert.ok(book.delta().find(({ insert }) => insert === " himself")?.attributes?.dropped);
-});
-
-test("words that are added to a moved passage which was typed anew can be carried", async () => {
-  const book = await meet(
-    "anew",
-    (book) => book.edit([{ retain: start.length }, { delete: passage.length }, { insert: `${passage} He hid.` }]),
-    move,
-  );
-  await book.carry((await book.away()).strays.at(-1)!.id);
-  assert.equal(copyIn(book), `${passage} He hid.`);
-});
+for (const [kind, first, other] of [
+  ["stranded", typeWithin, deletePassage],
+  ["returned", deleteMore, move],
+  ["vanished", moveFar, keyByKey],
+  ["joined", move, join],
+] as const)
+  for (const mine of [true, false])
+    test(`a merge that leaves words ${kind} is shown to the ${mine ? "first" : "other"} writer`, async () => {
+      const book = await (mine ? meet(`${kind} 1`, other, first) : meet(`${kind} 2`, first, other));
+      const { strays } = await book.away();
+      assert.deepEqual(
+        strays.map((stray) => [stray.kind, stray.mine]),
+        [[kind, mine]],
+      );
+    });
 
 const strike =
   (at: number, length: number): Work =>
@@ -160,11 +138,6 @@ const strike =
     await suggest(book, [{ retain: at }, { delete: length }], "Ann");
     await accept(book, suggestionsIn(book));
   };
-
-test("the deletion of words that were hidden already is no stray", async () => {
-  const { strays } = await (await meet("swept", cut, move, strike(clause, ", who took bribes,".length))).away();
-  assert.deepEqual(strays, []);
-});
 
 const echo =
   (also: Work): Work =>
@@ -178,7 +151,7 @@ const addRejected: Work = async (book) => {
   await reject(book, suggestionsIn(book));
 };
 
-knownBug("XG3", "moved: {", "a deletion whose words are also in a new sentence is no stray", async () => {
+test("a deletion whose words are also in a new sentence is no stray", async () => {
   const offline = echo((book) => book.delete(1, 4));
   const { strays } = await (await meet("echo", cut, offline)).away();
   assert.deepEqual(strays, []);

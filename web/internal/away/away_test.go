@@ -1,223 +1,347 @@
 package away
 
 import (
+	"encoding/json"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
 )
 
-// parse reads a patch that is written as the text with its changes: [-deleted], [+inserted] and [*made bold].
-func parse(written string) (shared string, patch delta.Delta) {
-	var b delta.Builder
-	for _, piece := range strings.FieldsFunc(written, func(r rune) bool { return r == '[' || r == ']' }) {
-		switch rest := piece[1:]; piece[0] {
-		case '+':
-			b.Insert(rest, nil)
-		case '-':
-			b.Delete(len([]rune(rest)))
-			shared += rest
-		case '*':
-			b.Retain(len([]rune(rest)), delta.Attributes{{Type: "bold", Value: "true"}})
-			shared += rest
-		default:
-			b.Retain(len([]rune(piece)), nil)
-			shared += piece
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// An act is something that a writer does.
+type act func(*text.Doc, text.Author) []text.Edit
+
+func find(d *text.Doc, words string) (at, n int) {
+	before, _, found := strings.Cut(d.Text(), words)
+	if !found {
+		panic(fmt.Sprintf("%q is not in %q", words, d.Text()))
+	}
+	return len([]rune(before)), len([]rune(words))
+}
+
+func replace(old, new string) act {
+	return func(d *text.Doc, by text.Author) []text.Edit {
+		at, n := find(d, old)
+		return must(d.Edit(by, (&delta.Builder{}).Retain(at, nil).Insert(new, nil).Delete(n).Delta()))
+	}
+}
+
+func typeAfter(words, new string) act {
+	return func(d *text.Doc, by text.Author) []text.Edit {
+		at, n := find(d, words)
+		return must(d.Insert(by, at+n, new))
+	}
+}
+
+func backspace(words string) act {
+	return func(d *text.Doc, by text.Author) []text.Edit {
+		at, n := find(d, words)
+		return must(d.Delete(by, at, n))
+	}
+}
+
+func bold(words string) act {
+	return func(d *text.Doc, by text.Author) []text.Edit {
+		at, n := find(d, words)
+		return must(d.Mark(by, at, n, delta.Attribute{Type: "bold", Value: "true"}))
+	}
+}
+
+func moveToEnd(words string) act {
+	return func(d *text.Doc, by text.Author) []text.Edit {
+		at, n := find(d, words)
+		return must(d.Move(by, at, n, d.Len()))
+	}
+}
+
+func do(d *text.Doc, replica uint64, acts ...act) (edits []text.Edit) {
+	for _, a := range acts {
+		edits = append(edits, a(d, text.Author{Replica: replica, Hides: true})...)
+	}
+	return edits
+}
+
+// A writer has a text and its report. The other's text is the log's.
+type writer struct {
+	*Report
+	doc, other *text.Doc
+}
+
+func start(shared string) *writer {
+	w := &writer{&Report{}, text.New(), text.New()}
+	w.receive(0, do(w.other, 2, typeAfter("", shared)))
+	return w
+}
+
+// receive logs the other's edits and some cuts, and returns the patch that they make to the writer's text.
+func (w *writer) receive(cuts int, edits []text.Edit) delta.Delta {
+	var patches []delta.Delta
+	w.doc.Watch(func(patch delta.Delta) { patches = append(patches, patch) })
+	defer w.doc.Watch(nil)
+	for _, d := range []*text.Doc{w.doc, w.other} {
+		for _, e := range edits {
+			must(0, d.Apply(e))
+		}
+		for range cuts {
+			must(d.Compact(d.Pins()))
 		}
 	}
-	return shared, b.Delta()
+	return delta.ComposeAll(patches)
+}
+
+// misses has the other do something unseen.
+func (w *writer) misses(cuts int, acts ...act) *writer {
+	mine, was := w.doc.Clone(), Read(w.doc)
+	w.Unseen(was, w.doc, w.receive(cuts, do(w.other, 2, acts...)))
+	if mine.Unsent() > 0 {
+		w.FindStrays(mine, was, w.doc)
+	}
+	return w
+}
+
+func meet(shared string, mine, theirs []act, cuts int) *writer {
+	w := start(shared)
+	do(w.doc, 1, mine...)
+	return w.misses(cuts, theirs...)
+}
+
+// reload stores the report, and loads it beside another Doc with the same text.
+func (w *writer) reload() *writer {
+	var stored Stored
+	must(0, json.Unmarshal(must(json.Marshal(w.Store(w.doc))), &stored))
+	doc := w.doc.Clone()
+	return &writer{stored.Load(doc), doc, w.other}
 }
 
 func show(parts []Part) (s string) {
+	forms := map[string]string{same: "_", added: "[+_]", removed: "[-_]", formatted: "[*_]", moved: "[>_]", restored: "[^_]"}
 	for _, p := range parts {
-		s += strings.Replace(map[string]string{"same": "_", "added": "[+_]", "removed": "[-_]", "formatted": "[*_]"}[p.Kind], "_", p.Text, 1)
+		s += strings.Replace(forms[p.Kind], "_", p.Text, 1)
 	}
 	return s
 }
 
-func showText(doc delta.Delta) (s string) {
-	for _, op := range doc {
-		if len(op.Attributes) > 0 {
-			s += "[*" + op.Insert + "]"
-		} else {
-			s += op.Insert
+func (w *writer) changesShown() string {
+	var list []string
+	for _, p := range w.View(w.doc).Changes {
+		list = append(list, show(p.Parts))
+	}
+	return strings.Join(list, " | ")
+}
+
+func (w *writer) straysShown() string {
+	var list []string
+	for _, s := range w.View(w.doc).Strays {
+		list = append(list, fmt.Sprintf("%s %v %s at %q", s.Kind, s.Mine, show(s.Was), read(w.doc, s.Left)))
+	}
+	return strings.Join(list, " | ")
+}
+
+const story = "\nThe old cat sat.\nIt rained all 😀 night long.\nNobody came, not one of them."
+
+func TestChangesAreListedAsWhatTheyWere(t *testing.T) {
+	for want, acts := range map[string][]act{
+		"The old [-cat][+dog] [*sat].":                       {replace("cat", "dog"), bold("sat")},
+		"Nobody came, not one of them.[>\nThe old cat sat.]": {moveToEnd("\nThe old cat sat.")},
+		"The [-old ]cat sat.":                                {replace("old ", "")},
+		"The old cat sat[+ down].":                           {typeAfter("sat", " down"), bold("down")},
+		"Nobody came, not one of them.[>\nThe old dog sat.] | The old [-cat][+dog] sat.":                         {replace("cat", "dog"), moveToEnd("\nThe old dog sat.")},
+		"[-\nThe old cat sat.]\nIt rained all 😀 night long.\nNobody came, not one of them.[+\nThe old cat sat.]": {replace("\nThe old cat sat.", ""), typeAfter("them.", "\nThe old cat sat.")},
+	} {
+		for _, cuts := range []int{0, 1, 5} {
+			w := meet(story, nil, acts, cuts)
+			got := w.changesShown()
+			if again := w.reload().changesShown(); again != got {
+				t.Errorf("%q is %q once it has been stored", got, again)
+			}
+			if got != want {
+				t.Errorf("after %d cuts the changes are %q, and not %q", cuts, got, want)
+			}
 		}
 	}
-	return s
 }
 
-// meet returns the report that the writer of mine gets, and the merged text.
-func meet(t *testing.T, mine, theirs string) (*Report, delta.Delta) {
-	shared, made := parse(mine)
-	other, their := parse(theirs)
-	if shared != other {
-		t.Fatalf("the two start from %q and %q", shared, other)
+func TestChangesAreJoinedAndFollowTheWritersOwn(t *testing.T) {
+	w := start(story).misses(0, replace("cat", "d")).misses(1, typeAfter("old d", "ogx")).misses(1, backspace("x"), bold("sat"))
+	do(w.doc, 1, typeAfter("\n", "Look! "), moveToEnd("\nLook! The old dog sat."))
+	w.receive(5, nil)
+	if got := w.changesShown(); got != "Look! The old [-cat][+dog] [*sat]." || w.View(w.doc).Changes[0].From < len("\nIt rained all") {
+		t.Errorf("the changes are %q", got)
 	}
-	own, then := delta.Compose(delta.Delta{{Insert: shared}}, made), delta.Transform(made, their, true)
-	r := &Report{}
-	r.Unseen([]rune(own.Text()), then)
-	r.FindStrays(delta.Delta{{Insert: shared}}, Side{Mine: true, Made: made, Text: own, Then: then})
-	return r, delta.Compose(own, then)
 }
 
-const moved = "[-The old cat sat on the mat. ]It rained.[+ The old cat sat on the mat.]"
+func TestAnUndoneDeletionIsNoChangeUnlessTheWriterSawIt(t *testing.T) {
+	for want, sawIt := range map[string]bool{"": false, "The [^old ]cat sat.": true} {
+		w := start(story)
+		passage := w.other.Passage(find(w.other, "old "))
+		if w.misses(0, replace("old ", "")); sawIt {
+			w.DismissChanges()
+		}
+		w.misses(1, func(d *text.Doc, by text.Author) []text.Edit { return must(d.Unhide(by, passage, 2, text.Claim{})) })
+		if got := w.changesShown(); got != want {
+			t.Errorf("the changes are %q, and not %q", got, want)
+		}
+	}
+}
 
-func TestStraysAreFoundAndCarried(t *testing.T) {
-	for _, c := range []struct{ name, mine, theirs, carried string }{
-		{"two words", "The old [+dog][-cat] sat on the [+rug][-mat]. It rained.", moved, "It rained. The old dog sat on the rug."},
-		{"the first word", "[+An][-The] old cat sat on the mat. It rained.", moved, "It rained. An old cat sat on the mat."},
-		{"a deletion", "The [-old ]cat sat on the mat. It rained.", moved, "It rained. The cat sat on the mat."},
-		{"all of it deleted", "[-The old cat sat on the mat.] It rained.", moved, "It rained. "},
-		{"a format", "The old [*cat] sat on the mat. It rained.", moved, "It rained. The old [*cat] sat on the mat."},
+func TestMergesToLookAtAreShownToEitherWriter(t *testing.T) {
+	const a, b, c = "\nAa aa.", "\nBb bb bb.", "\nCc cc cc cc cc cc cc."
+	for _, x := range []struct {
+		first, other  []act
+		merged, stray string
+	}{
+		{[]act{typeAfter("Aa ", "big ")}, []act{replace(a, "")}, "big " + b + c, `stranded %v Aa [+big ]aa. at "big "`},
 		{
-			"the end of a paragraph", "One.\nThe second 😀 paragraph.[+ More.]\nThree.",
-			"One.[-\nThe second 😀 paragraph.]\nThree.[+\nThe second 😀 paragraph.]", "One.\nThree.\nThe second 😀 paragraph. More.",
+			[]act{replace("Aa", "Dog"), replace("aa", "rug")}, []act{replace(a, "")}, "Dogrug" + b + c,
+			`stranded %v [-Aa][+Dog] [-aa][+rug]. at "Dogrug"`,
 		},
+		{[]act{replace(a+b, "")}, []act{moveToEnd(a)}, c + a, "returned %v [-" + a + b + `] at "\nAa aa."`},
+		{[]act{moveToEnd(a)}, []act{backspace(a + b)}, c, "vanished %v Cc cc cc cc cc cc cc.[>" + a + `] at ""`},
 		{
-			"moved and changed", "The old cat sat on the [+red ]mat. It rained.",
-			"[-The old cat sat on the mat. ]It rained.[+ A kitten sat on the mat!]", "It rained. A kitten sat on the red mat!",
+			[]act{typeAfter(a, "X"), moveToEnd(a + "X")}, []act{replace(a, "")}, b + c + "X",
+			`stranded %[1]v Aa aa.[+X] at "X" | vanished %[1]v Cc cc cc cc cc cc cc.[>` + a + `]X at ""`,
 		},
+		{[]act{moveToEnd(b)}, []act{backspace("\nB")}, a + c + b[2:], "joined %v Cc cc cc cc cc cc cc.[>" + b + `] at "b bb bb."`},
 	} {
-		t.Run(c.name, func(t *testing.T) {
-			r, merged := meet(t, c.mine, c.theirs)
-			if len(r.Strays) != 1 {
-				t.Fatalf("the strays are %+v", r.Strays)
+		for _, cuts := range []int{0, 1, 5} {
+			for mine, w := range map[bool]*writer{true: meet(a+b+c, x.first, x.other, cuts), false: meet(a+b+c, x.other, x.first, cuts)} {
+				want := fmt.Sprintf(x.stray, mine)
+				if got := w.straysShown(); w.doc.Text() != x.merged || got != want || w.reload().straysShown() != want {
+					t.Errorf("after %d cuts it reads %q, with the strays\n     %q\nand not %q", cuts, w.doc.Text(), got, want)
+				}
 			}
-			if got := showText(delta.Compose(merged, r.Carry(r.Strays[0].ID, merged))); got != c.carried {
-				t.Errorf("carried, it reads %q", got)
-			}
-		})
+		}
 	}
 }
 
 func TestEditsThatLandWellAreNotPointedOut(t *testing.T) {
-	for _, c := range [][2]string{
-		{"The [+old ]cat sat. It rained.", "The cat sat. It [+snowed][-rained]."},
-		{"The [+old ]cat sat.", "The [+dog][-cat] sat."},
-		{"One.[+ More.]\nThe next one goes.", "One.[-\nThe next one goes.]"},
-		{"The first one goes.\n[+More. ]Two.", "[-The first one goes.\n]Two."},
-		{"One.\nThe second goes.[+\nA new one.]\nThree.", "One.[-\nThe second goes.]\nThree."},
-		{"The [-old ]cat sat. It rained.", "[-The old cat sat. ]It rained."},
+	const first, second = "\nThe old cat sat.", "\nIt rained all 😀 night long."
+	for i, c := range [][2]act{
+		{typeAfter("The ", "big "), replace("rained", "snowed")},
+		{typeAfter("The ", "big "), replace("cat", "dog")},
+		{typeAfter("sat.", " More."), replace(second, "")},
+		{typeAfter("long.", "\nA new one."), replace(second, "")},
+		{replace("old ", ""), replace(first, "")},
+		{replace("cat", "dog"), moveToEnd(first)},
+		{replace("old ", ""), moveToEnd(first)},
+		{typeAfter("sat.", " More."), moveToEnd(first)},
+		{bold("cat"), moveToEnd(first)},
+		{moveToEnd(first), moveToEnd(first)},
+		{replace("old cat sat", ""), typeAfter("them.", " The old cat sat.")},
 	} {
-		if r, _ := meet(t, c[0], c[1]); len(r.Strays) > 0 {
-			t.Errorf("%q against %q has the strays %+v", c[0], c[1], r.Strays)
+		for _, w := range []*writer{meet(story, c[:1], c[1:], 1), meet(story, c[1:], c[:1], 1)} {
+			if got := w.straysShown(); got != "" {
+				t.Errorf("case %d has the strays %s", i, got)
+			}
 		}
 	}
 }
 
-func TestWordsFromADeletedOrDoubledPassageGoWhereTheWriterSays(t *testing.T) {
-	for _, inserted := range []string{"", "[+ The old cat sat on the mat. The old cat sat on the mat. ]"} {
-		r, merged := meet(t, "The old [+dog][-cat] sat on the [+rug][-mat]. It rained.", "[-The old cat sat on the mat. ]It rained."+inserted)
-		stray := r.View(merged).Strays[0]
-		if was := show(stray.Was); stray.Moved != nil || was != "The old [-cat][+dog] sat on the [-mat][+rug]. It rained." {
-			t.Errorf("it was %q, and is moved to %v", was, stray.Moved)
-		}
-		if got := delta.Compose(merged, r.CarryTo(stray.ID, len("dogrugIt rained."), merged)).Text(); !strings.HasPrefix(got, "It rained.dog rug") {
-			t.Errorf("carried, it reads %q", got)
-		}
+func TestAStrayFollowsItsWordsAndGoesWithThem(t *testing.T) {
+	w := meet(story, []act{typeAfter("old ", "grey ")}, []act{replace("The old cat sat.", "")}, 1)
+	do(w.doc, 1, moveToEnd("grey "))
+	if left := w.View(w.doc).Strays[0].Left; left.To != w.doc.Len() || left.len() != len("grey ") {
+		t.Errorf("it is at %v", left)
 	}
-}
-
-func TestLettersThatAreCarriedAloneTakeTheirWordAlong(t *testing.T) {
-	r, merged := meet(t, "He sat on a s[+uitcase][-tool] by the w[+h]ar[+v][-f]es. Go: ", "[-He sat on a stool by the warfes. ]Go: ")
-	if got := delta.Compose(merged, r.CarryTo(r.Strays[0].ID, merged.Len(), merged)).Text(); got != "Go: suitcase wharves" {
-		t.Errorf("carried, it reads %q", got)
-	}
-}
-
-func TestCarryingSparesWhatHasBeenWrittenSince(t *testing.T) {
-	r, text := meet(t, "The old [+dog][-cat] sat on the mat. It rained.", moved)
-	_, since := parse("[+Well. ]d[+o]ogIt rained. The old c[+ar]at")
-	r.Seen(since)
-	text = delta.Compose(text, since)
-	if got := delta.Compose(text, r.Carry(r.Strays[0].ID, text)).Text(); got != "Well. It rained. The old caratdoog sat on the mat." {
-		t.Errorf("carried, it reads %q", got)
-	}
-	_, removal := parse("Well. [-doog]")
-	if r.Seen(removal); len(r.Strays) > 0 {
+	if do(w.doc, 1, replace("grey ", "")); w.straysShown() != "" || len(w.Store(w.doc).Strays) > 0 {
 		t.Error("a stray whose words are gone is still listed")
 	}
 }
 
-func TestChangesAreJoinedAndExcludeTheWritersOwn(t *testing.T) {
-	r, text := &Report{}, delta.Delta{{Insert: "The cat sat."}}
-	for _, step := range []string{"The [+d][-cat] sat.", "The d[+ogx] sat.", "The dog[-x] [*sat].", "mine:[+Look! ]The dog sat."} {
-		written, mine := strings.CutPrefix(step, "mine:")
-		before, patch := parse(written)
-		if mine {
-			r.Seen(patch)
-		} else {
-			r.Unseen([]rune(before), patch)
-		}
-		text = delta.Compose(text, patch)
-	}
-	if changes := r.View(text).Changes; len(changes) != 1 || show(changes[0].Parts) != "Look! The [-cat][+dog] [*sat]." {
-		t.Errorf("the changes are %+v", changes)
-	}
-}
-
-func TestAnAcceptedDeletionReadsAsRemoved(t *testing.T) {
-	r, text := &Report{}, delta.Delta{{Insert: "The old cat sat."}}
-	verdict := delta.Delta{{Retain: 4}, {Retain: 4, Attributes: delta.Attributes{{Type: "dropped", Name: "a", Value: "true"}}}}
-	r.Unseen([]rune(text.Text()), verdict)
-	if got := show(r.View(delta.Compose(text, verdict)).Changes[0].Parts); got != "The [-old ]cat sat." {
-		t.Errorf("the change is %q", got)
+func TestAReportOfAnEarlierReleaseIsRead(t *testing.T) {
+	var stored Stored
+	must(0, json.Unmarshal([]byte(`{"Back":[{"retain":5},{"insert":"young"},{"delete":3},{"retain":5},{"retain":3,"attributes":{"reformatted":true}}],
+		"Strays":[{"ID":2,"Mine":true,"Was":[{"kind":"added","text":"cat"}],"Edits":[{"Typed":true,"Left":{"from":9,"to":12},"OldSum":1,"Before":"","After":""}]}],
+		"MoreChanges":false,"MoreStrays":false,"Revision":2}`), &stored))
+	w := start(story)
+	w.Report = stored.Load(w.doc)
+	if changes, strays := w.changesShown(), w.straysShown(); changes != "The [-young][+old] cat [*sat]." || strays != `stranded true [+cat] at "cat"` {
+		t.Errorf("it has %q and %q", changes, strays)
 	}
 }
 
 func TestAReportIsBounded(t *testing.T) {
-	mine := strings.Repeat("Some [+typed ]words here.\n"+strings.Repeat("kept ", 20)+"\n", 2000)
-	r, merged := meet(t, mine, strings.Repeat("[-Some words here.]\n"+strings.Repeat("kept ", 20)+"\n", 2000))
-	if v := r.View(merged); !v.MoreChanges || !v.MoreStrays || len(v.Strays) != mostStrays || len(v.Changes) > mostChanges {
+	line := "\nSome words here.\n" + strings.Repeat("kept ", 20)
+	each := func(op func(*delta.Builder)) []act {
+		return []act{func(d *text.Doc, by text.Author) []text.Edit {
+			var patch delta.Builder
+			for range 2000 {
+				op(&patch)
+			}
+			return must(d.Edit(by, patch.Delta()))
+		}}
+	}
+	w := meet(strings.Repeat(line, 2000),
+		each(func(b *delta.Builder) { b.Retain(6, nil).Insert("typed ", nil).Retain(len(line)-6, nil) }),
+		each(func(b *delta.Builder) { b.Retain(1, nil).Delete(16).Retain(len(line)-17, nil) }), 0)
+	if v := w.View(w.doc); !v.MoreChanges || !v.MoreStrays || len(v.Strays) != mostStrays || len(v.Changes) > mostChanges {
 		t.Errorf("it has %d changes and %d strays", len(v.Changes), len(v.Strays))
 	}
 }
 
-// Every typed letter is a different one, so each can be followed.
-func TestCarryingNeverLosesOrDoublesTyping(t *testing.T) {
-	carried := 0
-	for seed := range uint64(2000) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		shared := make([]rune, 120)
-		for i := range shared {
-			shared[i] = []rune("abcdefg  \n")[random.IntN(10)]
+// Every letter is a different one, so each can be followed.
+func TestRandomReportsListJustWhatHasComeAndGone(t *testing.T) {
+	kinds := map[string]int{}
+	for seed := range uint64(1500) {
+		random, letter := rand.New(rand.NewPCG(seed, 0)), rune(0x4e00)
+		letters := func(n int) (s string) {
+			for range n {
+				letter++
+				s += string(letter)
+			}
+			return s
 		}
-		from := random.IntN(60)
-		to := from + random.IntN(40)
-		passage := string(shared[from:to])
-		theirs := string(shared[:from]) + "[-" + passage + "]" + string(shared[to:]) + "[+" + passage + "]"
-		mine, typed := "", []rune{}
-		for i, r := range shared {
-			switch letter := rune(0x4e00 + i); random.IntN(30) {
+		anything := func(d *text.Doc, by text.Author) []text.Edit {
+			at := random.IntN(d.Len() + 1)
+			n := min(random.IntN(9), d.Len()-at)
+			switch random.IntN(4) {
 			case 0:
-				mine += "[-" + string(r) + "]"
+				return must(d.Move(by, at, n, random.IntN(d.Len()+1)))
 			case 1:
-				mine += "[*" + string(r) + "]"
-			case 2, 3:
-				mine, typed = mine+string(r)+"[+"+string(letter)+"]", append(typed, letter)
-			default:
-				mine += string(r)
+				return must(d.Delete(by, at, n))
+			case 2:
+				return must(d.Hide(by, at, n, text.Claim{}))
+			}
+			return must(d.Insert(by, at, letters(1+n)))
+		}
+		w := start(letters(40))
+		do(w.doc, 1, slices.Repeat([]act{anything}, random.IntN(3))...)
+		before := w.doc.Text()
+		for range 1 + random.IntN(3) {
+			w.misses(random.IntN(3), slices.Repeat([]act{anything}, 1+random.IntN(3))...)
+		}
+		listed := map[string]string{}
+		for _, passage := range w.View(w.doc).Changes {
+			for _, part := range passage.Parts {
+				listed[part.Kind] += part.Text
+				kinds[part.Kind]++
 			}
 		}
-		r, text := meet(t, mine, theirs)
-		for _, stray := range r.View(text).Strays {
-			patch := r.Carry(stray.ID, text)
-			if stray.Moved == nil {
-				patch = r.CarryTo(stray.ID, random.IntN(text.Len()), text)
-			}
-			text = delta.Compose(text, patch)
-			r.Seen(patch)
-			r.View(text)
-			carried++
+		for _, s := range w.View(w.doc).Strays {
+			kinds[s.Kind]++
 		}
-		for _, letter := range typed {
-			if strings.Count(text.Text(), string(letter)) != 1 {
-				t.Fatalf("seed %d: %c is lost or doubled in %q", seed, letter, text.Text())
+		for r := rune(0x4e01); r <= letter; r++ {
+			had, has := strings.ContainsRune(before, r), strings.ContainsRune(w.doc.Text(), r)
+			came, went := strings.ContainsRune(listed[added]+listed[restored], r), strings.ContainsRune(listed[removed], r)
+			if has && !had && !came || had && !has && !went || came && !has || went && !had || had && has && came != went {
+				t.Fatalf("seed %d: from %q to %q, %c is misreported in %q", seed, before, w.doc.Text(), r, w.changesShown())
 			}
 		}
 	}
-	if carried < 1000 {
-		t.Errorf("only %d strays were carried", carried)
+	for _, kind := range []string{added, removed, moved, stranded, returned, vanished} {
+		if kinds[kind] < 10 {
+			t.Errorf("only %d were %s", kinds[kind], kind)
+		}
 	}
 }

@@ -1,21 +1,16 @@
-// Package away works out what a returning writer should be told: what others changed, and which edits have strayed.
+// Package away works out what a returning writer should be told: what others changed, and which merges to look at.
 //
-// To a manuscript, a move is a deletion and an insertion. So an edit to text that somebody else moves meanwhile stays
-// where that text was:
-//
-//	both have    The cat sat. It rained.
-//	Ann moves    It rained. The cat sat.
-//	Ben changes  The dog sat. It rained.
-//	merged       dogIt rained. The cat sat.
-//
-// That merge is right, and every replica reads it alike, but nobody meant it. "dog" is a stray. This package finds
-// strays, and makes the patch that carries one to the moved text. It does no I/O and changes no text itself.
+// It goes by which characters are which ([text.ID]), and never by what they say. So a move is listed as a move, and words that
+// were typed again are not. It does no I/O and changes no text.
 package away
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/view"
+	"github.com/stetsync/stet/text"
 )
 
 // A report is stored with every edit until it is dismissed, so its size is bounded.
@@ -25,114 +20,173 @@ const (
 	mostQuoted  = 300 // characters of one removed or added stretch
 )
 
-// A Report is what a writer has yet to dismiss. Its positions are in the present text, so every change to that must
-// reach it once, by Seen or by Unseen. It is stored as JSON.
-type Report struct {
-	// Back is the patch that would take back others' unseen changes, without formatting and with long inserts shortened.
-	// As a patch, it joins changes that touch, and forgets text that was added and then removed.
-	Back   delta.Delta `json:",omitempty"`
-	Strays []Stray     `json:",omitempty"`
+// The kinds of Part. All but the first are also kinds of change.
+const (
+	same      = "same"
+	removed   = "removed"
+	added     = "added"
+	restored  = "restored" // deleted text shows again
+	formatted = "formatted"
+	moved     = "moved"
+)
 
-	MoreChanges, MoreStrays bool // some were left out
-	Revision                int  // rises when something is added or dismissed, but not when it only moves
+// A Report is what a writer has yet to dismiss, about one Doc. It need not be told of the changes that the writer sees.
+type Report struct {
+	changes                 []change
+	strays                  []stray
+	moreChanges, moreStrays bool // some were left out
+
+	// Revision rises when something is added or dismissed, but not when it only moves.
+	Revision int
 }
 
-// reformatted marks a retain in Report.Back.
-var reformatted = delta.Attributes{{Type: "reformatted", Value: "true"}}
+// A change is a point where text was removed, or some characters to which something else happened.
+type change struct {
+	place
+	kind string
+	text string        // what was removed, shortened,
+	was  []text.IDSpan // and its characters
+}
 
 // Empty reports whether there is nothing to tell.
-func (r *Report) Empty() bool { return len(r.Back) == 0 && len(r.Strays) == 0 }
+func (r *Report) Empty() bool { return len(r.changes) == 0 && len(r.strays) == 0 }
 
-// Seen notes a change that the writer made, or could watch.
-func (r *Report) Seen(patch delta.Delta) {
-	if len(r.Back) > 0 {
-		r.Back = delta.Transform(withoutFormats(patch), r.Back, true)
+// Unseen notes the changes that others have made while the writer was away. The patch leads from was to doc.
+func (r *Report) Unseen(was *Reading, doc *text.Doc, patch delta.Delta) {
+	m := since(was, doc)
+	var news []change
+	r.noteRemoved(was, doc, m, &news)
+	cameBack := r.forgetRemoved(doc)
+	for arrived := range m.inverse().lost() {
+		for _, part := range without(arrived, cameBack) {
+			for _, span := range doc.IDs(part.From, part.len()) {
+				old := int(min(max(was.newest+1, span.First)-span.First, text.ID(span.Len)))
+				news = appendChange(news, restored, text.IDSpan{First: span.First, Len: old})
+				news = appendChange(news, added, span.From(old))
+			}
+		}
 	}
-	r.moveStrays(patch)
-}
-
-// Unseen notes a change that others made while the writer was away, to the text before.
-func (r *Report) Unseen(before []rune, patch delta.Delta) {
-	var back delta.Builder
+	for _, passage := range m.movedPassages() {
+		news = append(news, change{place: placeOf(doc, passage), kind: moved})
+	}
 	at := 0
 	for _, op := range patch {
-		switch {
-		case op.Insert != "":
-			back.Delete(op.Len())
-		case op.Delete > 0:
-			back.Insert(shorten(before[at:at+op.Delete]), nil)
-		case len(op.Attributes) > 0:
-			back.Retain(op.Retain, reformatted)
-		default:
-			back.Retain(op.Retain, nil)
+		if op.Retain > 0 && len(op.Attributes) > 0 {
+			news = append(news, change{place: placeOf(doc, Range{at, at + op.Retain}), kind: formatted})
 		}
-		at += op.Retain + op.Delete
+		at += op.Len() - op.Delete
 	}
-	r.Back = r.bounded(delta.Compose(back.Delta(), r.Back))
-	r.moveStrays(patch)
+	r.changes = append(r.changes, news...)
+	r.tidy(doc)
 	r.Revision++
 }
 
-// bounded returns the first changes of a patch, with long inserts shortened.
-func (r *Report) bounded(back delta.Delta) delta.Delta {
-	var out delta.Builder
-	changes := 0
-	for _, op := range back {
-		if op.Insert != "" {
-			op = delta.Op{Insert: shorten([]rune(op.Insert))}
-		}
-		if op.Retain > 0 && changes >= mostChanges {
-			r.MoreChanges = true
-			break
-		}
-		if op.Retain == 0 || len(op.Attributes) > 0 {
-			changes++
-		}
-		out.Push(op)
+func appendChange(list []change, kind string, span text.IDSpan) []change {
+	if span.Len == 0 {
+		return list
 	}
-	return out.Delta()
+	return append(list, change{place: place{ids: []text.IDSpan{span}}, kind: kind})
+}
+
+// noteRemoved lists the text that has gone, but for what the writer never saw.
+func (r *Report) noteRemoved(was *Reading, doc *text.Doc, m matching, news *[]change) {
+	var neverSeen []text.IDSpan
+	for _, c := range r.changes {
+		if c.kind == added || c.kind == restored {
+			neverSeen = append(neverSeen, c.ids...)
+		}
+	}
+	unseen := shownIn(was.ids, neverSeen)
+	rest, at := was.ids, 0 // the IDs from a position on
+	for lost, point := range m.lost() {
+		for _, part := range without(lost, unseen) {
+			c := change{place: placeOf(doc, Range{point, point}), kind: removed, text: shorten(was.plain[part.From:part.To])}
+			for ; at+rest[0].Len <= part.From; rest = rest[1:] {
+				at += rest[0].Len
+			}
+			for i, from := 0, at; from < part.To; i, from = i+1, from+rest[i].Len {
+				span := rest[i]
+				span.Len = min(span.Len, part.To-from)
+				c.was = append(c.was, span.From(max(0, part.From-from)))
+			}
+			*news = append(*news, c)
+		}
+	}
+}
+
+// shownIn returns where a reading has some characters.
+func shownIn(reading, ids []text.IDSpan) (list []Range) {
+	stay, others := view.Compare(reading, ids)
+	for _, x := range append(stay, others...) {
+		list = append(list, Range{x.From, x.From + x.Length})
+	}
+	return joined(list)
+}
+
+// forgetRemoved takes out the removals that have been wholly undone, and returns where their text is.
+func (r *Report) forgetRemoved(doc *text.Doc) (back []Range) {
+	r.changes = slices.DeleteFunc(r.changes, func(c change) bool {
+		for _, span := range c.was {
+			for part := range doc.Places(span) {
+				if !part.Shown {
+					return false
+				}
+			}
+		}
+		if len(c.was) > 0 {
+			back = append(back, (&place{ids: c.was}).ranges(doc)...)
+		}
+		return len(c.was) > 0
+	})
+	return joined(back)
+}
+
+// tidy makes one change of each stretch of a kind, drops formats of new text, and keeps the first changes in the text.
+func (r *Report) tidy(doc *text.Doc) {
+	type located struct {
+		Range
+		change
+	}
+	var list []located
+	byKind := map[string][]Range{}
+	for i := range r.changes {
+		c := &r.changes[i]
+		if ranges := c.ranges(doc); c.kind == removed {
+			list = append(list, located{ranges[0], *c})
+		} else {
+			byKind[c.kind] = append(byKind[c.kind], ranges...)
+		}
+	}
+	fresh := joined(slices.Concat(byKind[added], byKind[restored]))
+	for _, kind := range []string{added, restored, formatted, moved} {
+		for _, stretch := range joined(byKind[kind]) {
+			parts := []Range{stretch}
+			if rest := without(stretch, fresh); kind == formatted || kind == moved && len(rest) == 0 {
+				parts = rest
+			}
+			for _, part := range parts {
+				list = append(list, located{part, change{kind: kind}})
+			}
+		}
+	}
+	slices.SortStableFunc(list, func(a, b located) int { return cmp.Compare(a.From, b.From) })
+	r.moreChanges = r.moreChanges || len(list) > mostChanges
+	r.changes = nil
+	for _, l := range list[:min(len(list), mostChanges)] {
+		l.place = placeOf(doc, l.Range)
+		r.changes = append(r.changes, l.change)
+	}
 }
 
 // DismissChanges forgets what others changed.
 func (r *Report) DismissChanges() {
-	r.Back, r.MoreChanges = nil, false
+	r.changes, r.moreChanges = nil, false
 	r.Revision++
 }
 
 // DismissStray forgets a stray, and leaves the text as it is.
 func (r *Report) DismissStray(id int) {
-	r.Strays = slices.DeleteFunc(r.Strays, func(s Stray) bool { return s.ID == id })
-	r.MoreStrays = r.MoreStrays && len(r.Strays) > 0
+	r.strays = slices.DeleteFunc(r.strays, func(s stray) bool { return s.id == id })
+	r.moreStrays = r.moreStrays && len(r.strays) > 0
 	r.Revision++
-}
-
-func (r *Report) moveStrays(patch delta.Delta) {
-	for _, s := range slices.Clone(r.Strays) {
-		for i := range s.Edits {
-			s.Edits[i].move(patch)
-		}
-		if s.settled() {
-			r.DismissStray(s.ID)
-		}
-	}
-}
-
-func withoutFormats(patch delta.Delta) delta.Delta {
-	var out delta.Builder
-	for _, op := range patch {
-		op.Attributes = nil
-		out.Push(op)
-	}
-	return out.Delta()
-}
-
-// Apply returns a plain text after a patch.
-func Apply(text []rune, patch delta.Delta) []rune {
-	out := make([]rune, 0, len(text))
-	for _, op := range patch {
-		out = append(out, []rune(op.Insert)...)
-		out = append(out, text[:op.Retain]...)
-		text = text[op.Retain+op.Delete:]
-	}
-	return append(out, text...)
 }

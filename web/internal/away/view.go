@@ -1,11 +1,12 @@
 package away
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
-	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
 )
 
 // context is how many characters on each side of an edit are its surroundings.
@@ -25,85 +26,59 @@ type Passage struct {
 	Parts []Part `json:"parts"`
 }
 
-// A Part is a stretch of a passage. Its kind is same, added, removed or formatted.
+// A Part is a stretch of a passage.
 type Part struct {
 	Kind string `json:"kind"`
 	Text string `json:"text"`
 }
 
-// A StrayView is a Stray as it stands in the present text.
+// A StrayView is a stray as it stands in the present text.
 type StrayView struct {
-	ID    int      `json:"id"`
-	Mine  bool     `json:"mine"`
-	Was   []Part   `json:"was"`
-	Left  *Range   `json:"left,omitempty"`
-	Moved *Passage `json:"moved,omitempty"`
+	ID   int    `json:"id"`
+	Kind string `json:"kind"`
+	Mine bool   `json:"mine"`
+	Was  []Part `json:"was"`
+	Left Range  `json:"left"`
 }
 
 // View describes the report in terms of the present text.
-func (r *Report) View(now delta.Source) View {
-	v := View{Changes: []Passage{}, Strays: []StrayView{}, MoreChanges: r.MoreChanges, MoreStrays: r.MoreStrays}
-	close := func(a, b spot) bool { return b.From-a.To <= context }
-	for _, spots := range groupBy(r.changedSpots(now), close) {
-		v.Changes = append(v.Changes, passage(now, spots))
+func (r *Report) View(doc *text.Doc) View {
+	r.tidy(doc)
+	v := View{Changes: []Passage{}, Strays: r.viewStrays(doc), MoreChanges: r.moreChanges, MoreStrays: r.moreStrays}
+	var spots []spot
+	for _, c := range r.changes {
+		where := c.ranges(doc)[0]
+		next := spot{where, []Part{{c.kind, cmp.Or(c.text, readShort(doc, where))}}}
+		if c.kind == moved { // it may have other changes within it
+			v.Changes = append(v.Changes, passage(doc, []spot{next}))
+		} else {
+			spots = append(spots, next)
+		}
 	}
-	for _, s := range r.Strays {
-		v.Strays = append(v.Strays, s.view(now))
+	for _, group := range groupBy(spots, func(a, b spot) bool { return b.From-a.To <= context }) {
+		v.Changes = append(v.Changes, passage(doc, group))
 	}
+	slices.SortStableFunc(v.Changes, func(a, b Passage) int { return cmp.Compare(a.From, b.From) })
 	return v
+}
+
+// viewStrays leaves out those whose words somebody has removed since.
+func (r *Report) viewStrays(doc *text.Doc) []StrayView {
+	list := []StrayView{}
+	for i := range r.strays {
+		s := &r.strays[i]
+		if ranges := s.ranges(doc); len(ranges) > 0 {
+			// If they have been parted since, the first part stands for all, so that no other words are taken for theirs.
+			list = append(list, StrayView{s.id, s.kind, s.mine, s.was, ranges[0]})
+		}
+	}
+	return list
 }
 
 // A spot is a range of a text, and what to show in its place.
 type spot struct {
 	Range
 	parts []Part
-}
-
-func (r *Report) changedSpots(now delta.Source) (spots []spot) {
-	at := 0
-	for _, op := range r.Back {
-		here := Range{at, at + op.Retain + op.Delete}
-		switch {
-		case op.Insert != "":
-			spots = append(spots, spot{here, []Part{{"removed", op.Insert}}})
-		case op.Delete > 0:
-			spots = append(spots, spot{here, []Part{{"added", shorten([]rune(readShown(now, here)))}}})
-		case len(op.Attributes) > 0 && readShown(now, here) == "":
-			spots = append(spots, spot{here, []Part{{"removed", shorten([]rune(read(now, here)))}}})
-		case len(op.Attributes) > 0:
-			spots = append(spots, spot{here, []Part{{"formatted", shorten([]rune(read(now, here)))}}})
-		}
-		at = here.To
-	}
-	return spots
-}
-
-func (s Stray) view(now delta.Source) StrayView {
-	v := StrayView{ID: s.ID, Mine: s.Mine, Was: s.Was}
-	var targets []spot
-	for _, e := range s.unsettled() {
-		if e.Typed && v.Left == nil {
-			v.Left = &e.Left
-		} else if e.Typed {
-			v.Left.To = e.Left.To
-		}
-		if e.Target != nil {
-			e = e.asItStands(now)
-			targets = append(targets, spot{*e.Target, e.parts([]rune(read(now, e.Left)))})
-		}
-	}
-	if len(targets) > 0 {
-		moved := passage(now, targets)
-		v.Moved = &moved
-	}
-	return v
-}
-
-func (e Edit) parts(typed []rune) []Part {
-	if e.Format != nil {
-		return []Part{{"formatted", e.Old}}
-	}
-	return []Part{{"removed", e.Old}, {"added", shorten(typed)}}
 }
 
 func passage(now delta.Source, spots []spot) Passage {
@@ -113,13 +88,13 @@ func passage(now delta.Source, spots []spot) Passage {
 // quote returns some spots with the text between them, and their surroundings in the same blocks.
 func quote(text delta.Source, spots []spot) []Part {
 	at := spots[0].From
-	parts := []Part{{"same", leadIn(readShown(text, Range{at - context, at}))}}
+	parts := []Part{{same, leadIn(read(text, Range{at - context, at}))}}
 	for _, s := range spots {
-		parts = append(parts, Part{"same", shorten([]rune(readShown(text, Range{at, s.From})))})
+		parts = append(parts, Part{same, readShort(text, Range{at, s.From})})
 		parts = append(parts, s.parts...)
-		at = s.To
+		at = max(at, s.To)
 	}
-	parts = append(parts, Part{"same", leadOut(readShown(text, Range{at, at + context}))})
+	parts = append(parts, Part{same, leadOut(read(text, Range{at, at + context}))})
 	return slices.DeleteFunc(parts, func(p Part) bool { return p.Text == "" })
 }
 
@@ -155,12 +130,12 @@ func read(text delta.Source, r Range) string {
 	return text.Slice(max(r.From, 0), max(r.From, r.To)).Text()
 }
 
-// readShown leaves out tracked changes that have been dropped, which editors hide until they can be deleted.
-func readShown(text delta.Source, r Range) string {
-	isDropped := func(op delta.Op) bool {
-		return slices.ContainsFunc(op.Attributes, func(a delta.Attribute) bool { return a.Type == blocks.Dropped })
+// readShort is shorten of read, and does not read what that leaves out.
+func readShort(text delta.Source, r Range) string {
+	if r.len() <= 2*mostQuoted {
+		return shorten([]rune(read(text, r)))
 	}
-	return slices.DeleteFunc(slices.Clone(text.Slice(max(r.From, 0), max(r.From, r.To))), isDropped).Text()
+	return shorten([]rune(read(text, Range{r.From, r.From + mostQuoted}) + read(text, Range{r.To - mostQuoted, r.To})))
 }
 
 // plainText is a delta.Source without formatting.

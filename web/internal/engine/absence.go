@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/text"
 	"github.com/stetsync/stet/web/internal/away"
 )
@@ -20,8 +19,7 @@ const briefBreak = 10 * time.Second
 type absence struct {
 	report   *away.Report  // nil until a page has asked for one
 	unseen   bool          // others' changes are going unseen,
-	plain    []rune        // and this is the text before the next of them
-	merging  bool          // the laptop is in the middle of catching up
+	before   *away.Reading // and this is the text before the next of them
 	seenTill time.Duration // the last time that a page showed the manuscript live; 0 for never, or before a sleep
 }
 
@@ -57,9 +55,9 @@ func (m *manuscript) hasPage() bool {
 	return slices.ContainsFunc(m.attached, func(s *session) bool { return !s.dormant })
 }
 
-// watch has the text report its changes, for as long as a session, the report or a merge needs them.
+// watch has the text report its changes, for as long as a session or the report needs them.
 func (m *manuscript) watch() {
-	if len(m.attached) > 0 || m.unseen || m.merging || m.report != nil && !m.report.Empty() {
+	if len(m.attached) > 0 || m.unseen {
 		m.laptop.Doc().Watch(func(patch delta.Delta) { m.changes = append(m.changes, patch) })
 	} else {
 		m.laptop.Doc().Watch(nil)
@@ -72,9 +70,9 @@ func (m *manuscript) setUnseen(unseen bool) {
 		return
 	}
 	m.publish(nil)
-	m.unseen, m.plain = unseen, nil
+	m.unseen, m.before = unseen, nil
 	if unseen {
-		m.plain = []rune(m.laptop.Doc().Text())
+		m.before = away.Read(m.laptop.Doc())
 	}
 	m.watch()
 }
@@ -88,19 +86,15 @@ func (m *manuscript) trackAbsence() {
 	m.setUnseen(m.report != nil && following && !m.hasPage())
 }
 
-// noteChange keeps the report in step with the text.
+// noteChange adds a change to the report, if the writer has missed it.
 func (m *manuscript) noteChange(patch delta.Delta, byOthers bool) {
-	if m.report == nil {
+	if !m.unseen {
 		return
 	}
-	if m.unseen && byOthers {
-		m.report.Unseen(m.plain, patch)
-	} else {
-		m.report.Seen(patch)
+	if byOthers {
+		m.report.Unseen(m.before, m.laptop.Doc(), patch)
 	}
-	if m.unseen {
-		m.plain = away.Apply(m.plain, patch)
-	}
+	m.before = away.Read(m.laptop.Doc())
 }
 
 // catchingUp is replica.Options.CatchingUp.
@@ -115,43 +109,17 @@ func (m *manuscript) catchingUp(exactly bool) (done func()) {
 	if mergesEdits {
 		mine = doc.Clone()
 	}
-	m.merging = true
 	m.setUnseen(m.seenTill == 0 || m.engine.now-m.seenTill > briefBreak || !m.hasPage() || mergesEdits)
-	m.watch()
+	before := m.before
 	return func() {
 		showsNothingNew := len(delta.ComposeAll(m.changes)) == 0
 		theirs := m.publish(nil) // empty too if it is too bulky to show
-		// Though nothing new shows, others may have deleted or formatted words that this writer has moved.
+		// Though nothing new shows, this writer's edits may have undone others'.
 		if mine != nil && (showsNothingNew || len(theirs) > 0) {
-			m.findStrays(mine, theirs)
+			m.report.FindStrays(mine, before, m.laptop.Doc())
 		}
-		m.merging = false
 		m.setUnseen(false)
-		m.watch()
 	}
-}
-
-// findStrays looks at a merge from both sides. The writer had the text mine, and the patch theirs has been applied to it.
-func (m *manuscript) findStrays(mine *text.Doc, theirs delta.Delta) {
-	shared, merged := mine.Logged(), m.laptop.Doc()
-	before := shared.Slice(0, shared.Len())
-	// If the log turned out to have some of the writer's own edits, they would pass for somebody else's.
-	onlyOthers := merged.Unsent() == mine.Unsent()
-	made := patchBetween(shared.Clone(), mine.Clone())
-	sides := []away.Side{{Mine: true, Made: made, Text: mine, Then: theirs}}
-	if onlyOthers && slices.ContainsFunc(made, func(op delta.Op) bool { return op.Delete > 0 }) {
-		logged := merged.Logged()
-		then := patchBetween(logged.Clone(), merged.Clone())
-		sides = append(sides, away.Side{Made: patchBetween(shared, logged.Clone()), Text: logged, Then: then})
-	}
-	m.report.FindStrays(before, sides...)
-}
-
-// patchBetween follows each character from one state of a text to a later one. It uses up both.
-func patchBetween(from, to *text.Doc) (patch delta.Delta) {
-	from.Watch(func(p delta.Delta) { patch = p })
-	from.Replace(to)
-	return patch
 }
 
 // viewReport answers a page's call. The first call starts the reports on this manuscript.
@@ -176,21 +144,11 @@ func (m *manuscript) dismiss(r request) {
 	m.checkpointDue = true
 }
 
-// carryStray edits the text on the page's behalf, as one step to undo.
-func (s *session) carryStray(r request) {
-	if s.editUnseen(func() error { return s.page.EditUnseen(s.carryingPatch(r, s.laptop.Doc().Exact()), view.Manner{}) }) {
-		s.dismiss(request{Strays: []int{r.Stray}})
-	}
-}
-
-func (s *session) carryingPatch(r request, now delta.Source) delta.Delta {
-	if s.report == nil {
+func (m *manuscript) storedReport() *away.Stored {
+	if m.report == nil {
 		return nil
 	}
-	if r.To == nil {
-		return s.report.Carry(r.Stray, now)
-	}
-	return s.report.CarryTo(r.Stray, s.page.Position(*r.To), now)
+	return m.report.Store(m.laptop.Doc())
 }
 
 func (m *manuscript) reportRevision() int {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/service"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -74,8 +73,7 @@ func TestWhatChangesDuringASleepIsReported(t *testing.T) {
 	}
 }
 
-func TestAMoveWhoseAnswerWasLostIsToldOfAStray(t *testing.T) {
-	knownbug.Open(t, "WB9", "Strays:[]")
+func TestAnEditFollowsAMoveWhoseAnswerWasLost(t *testing.T) {
 	s, err := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
 	if err != nil {
 		t.Fatal(err)
@@ -93,12 +91,12 @@ func TestAMoveWhoseAnswerWasLostIsToldOfAStray(t *testing.T) {
 		relay(f)
 		ann.due = due
 	}
-	ann.ask(fmt.Sprintf(edit, `{"delete":17},{"retain":10},{"insert":" The old cat sat."}`))
+	ann.ask(`{"op":"edit","session":"1","patch":[{"delete":17},{"retain":10},{"insert":"The old cat sat. "}],"moves":[{"from":0,"to":10,"length":17}]}`)
 	ann.onFrame = relay
 	ann.Disconnected(ann.now)
 	ann.run(3 * time.Second)
 	book := ann.docs["book"]
-	if got := book.laptop.Doc().Text(); got != "grey It rained. The old cat sat." || len(book.report.Strays) != 1 {
+	if got := book.laptop.Doc().Text(); got != "It rained.The old grey cat sat. " || book.report.Empty() {
 		t.Errorf("it reads %q, and its report is %+v", got, book.report)
 	}
 }

@@ -94,9 +94,7 @@ type request struct {
 	Types        text.Types
 	Selection    [2]int
 	Changes      bool
-	Stray        int
 	Strays       []int
-	To           *int
 	Notice       notice
 }
 

@@ -31,7 +31,7 @@ type storedSession struct {
 // A checkpoint is what is stored beside a manuscript's log, for the next engine.
 type checkpoint struct {
 	Sessions []storedSession `json:",omitempty"`
-	Report   *away.Report    `json:",omitempty"`
+	Report   *away.Stored    `json:",omitempty"`
 	Unheard  []notice        `json:",omitempty"`
 }
 
@@ -68,7 +68,7 @@ func (m *manuscript) checkpoint(wrote bool) {
 	m.lastIssued++
 	m.checkpointDue = false
 	m.storedSessions = len(states) > 0
-	m.engine.host.Checkpoint(m.name, m.lastIssued, marshal(checkpoint{states, m.report, m.unheard}))
+	m.engine.host.Checkpoint(m.name, m.lastIssued, marshal(checkpoint{states, m.storedReport(), m.unheard}))
 }
 
 // Checkpointed reports that what Host.Checkpoint was given is on disk.
@@ -84,7 +84,9 @@ func (m *manuscript) restore(stored []byte) {
 	if json.Unmarshal(stored, &last) != nil {
 		return
 	}
-	m.report = last.Report
+	if last.Report != nil {
+		m.report = last.Report.Load(m.laptop.Doc())
+	}
 	m.unheard = append(last.Unheard, m.unheard...)
 	m.watch()
 	for _, t := range last.Sessions {
@@ -162,7 +164,7 @@ func (s *session) resume(r request, old *session) {
 // the answer to the one before is on disk.
 func (s sessionState) canResume(r request) bool {
 	last := r.Acknowledged + len(r.Again)
-	isOther := func(again request) bool { return !slices.Contains([]string{"edit", "undo", "redo", "carry"}, again.Op) }
+	isOther := func(again request) bool { return !slices.Contains([]string{"edit", "undo", "redo"}, again.Op) }
 	editsFit := r.Acknowledged <= s.Received && s.Received <= last && !slices.ContainsFunc(r.Again, isOther)
 	lacksAnswer := s.Answered+1 == r.Answered && r.Answer != nil && s.Received <= r.Answer.Edits && r.Answer.Edits <= last
 	return editsFit && (s.Answered == r.Answered || lacksAnswer)

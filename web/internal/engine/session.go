@@ -171,8 +171,6 @@ func (s *session) handle(r request) {
 		s.editUnseen(s.page.Undo)
 	case "redo":
 		s.editUnseen(s.page.Redo)
-	case "carry":
-		s.carryStray(r)
 	case "answer":
 		s.takeAnswer(r)
 	case "ready":
@@ -192,13 +190,12 @@ func (s *session) handle(r request) {
 	}
 }
 
-// editUnseen makes an edit that the page has asked for but has yet to see, such as an undo, and reports whether it could.
-func (s *session) editUnseen(edit func() error) bool {
+// editUnseen makes an edit that the page has asked for but has yet to see, such as an undo.
+func (s *session) editUnseen(edit func() error) {
 	err := edit()
 	s.engine.Touch(s.name)
 	s.publishAs(nil, false)
 	s.acknowledge(err, true)
-	return err == nil
 }
 
 // publish takes in the text's latest changes, as one patch. They are co-editors', unless an edit of a page's has made them.
