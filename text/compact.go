@@ -172,6 +172,9 @@ func (c *compactor) keep(r run, text []byte) {
 	} else {
 		r.died = never // an unsent deletion is no part of the logged state
 	}
+	if flaw.Planted(flaw.ForgetFormat) && c.lastNamed(&r) < unsent {
+		r.format = r.gapFormat
+	}
 	r.format = c.formats.format(r.format)
 	r.gapFormat = c.formats.format(r.gapFormat)
 	c.text = append(c.text, text[r.text:r.text+uint32(r.bytes)]...)

@@ -3,6 +3,8 @@ package text
 import (
 	"cmp"
 	"slices"
+
+	"github.com/stetsync/stet/internal/flaw"
 )
 
 // A cut keeps a hidden character as it keeps any other until that is closed, and then as it keeps a tombstone, but with
@@ -58,7 +60,7 @@ func (p pins) compactLapses(f fate) fate {
 			l.to = p.floor(l.to)
 		}
 		switch last := len(lapses) - 1; {
-		case l.from == l.to:
+		case l.from == l.to || l.to != never && flaw.Planted(flaw.ForgetLapses):
 		case last >= 0 && lapses[last].from == l.to && lapses[last].to != never: // a closing must say when it was
 			lapses[last].from = l.from
 		default:
@@ -69,7 +71,7 @@ func (p pins) compactLapses(f fate) fate {
 	for a := range f.aliases.all() {
 		a.window = p.floor(a.window)
 		servesPin := func(l lapse) bool { return p.anyIn(max(l.from, int32(a.Stamp.Cut))+1, min(l.to, a.window)) }
-		if slices.ContainsFunc(lapses, servesPin) {
+		if slices.ContainsFunc(lapses, servesPin) && !flaw.Planted(flaw.ForgetAliases) {
 			aliases = append(aliases, a)
 		}
 	}
@@ -87,10 +89,10 @@ func (p pins) compactKeeps(all list[keep]) list[keep] {
 		if k.tick != 0 {
 			k.Claim, later[k.writer] = k.beyond(later[k.writer]), k.with(later[k.writer])
 		}
-		if k.window = p.floor(k.window); k.window < int32(k.cut) {
+		if k.window = p.floor(k.window); k.window < int32(k.cut) || flaw.Planted(flaw.ForgetKeepers) {
 			k.writer, k.tick = writer{}, 0
 		}
-		if k.window >= 0 {
+		if k.window >= 0 && !flaw.Planted(flaw.ForgetKeeps) {
 			keeps = append(keeps, k)
 		}
 	}

@@ -2,17 +2,37 @@ package text_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/flaw"
+	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/text"
 )
 
 func TestRandomMovesReadAsTheReplayDoes(t *testing.T) { tryHistories(t, *histories, false, true) }
 
 func TestRandomMovesWithUnfinishedCuts(t *testing.T) { tryHistories(t, *histories/2, true, true) }
+
+// Each rule is needed, and the random histories get far enough to show it. Without some, an honest edit is invalid.
+func TestEveryFlawOfHidingIsCaught(t *testing.T) {
+	slow.Test(t)
+	for _, f := range flaw.OfHiding {
+		t.Run(string(f), func(t *testing.T) {
+			defer flaw.Plant(t, f)()
+			for seed := range 1000 {
+				if err := play(50*(seed/49)+seed%49, false, true); errors.Is(err, errMisread) || errors.Is(err, text.ErrInvalid) {
+					t.Logf("caught after %d histories", seed+1)
+					return
+				}
+			}
+			t.Error("nothing was misread or refused")
+		})
+	}
+}
 
 // moveOrHide has a laptop move, hide, keep, undo or paste, and checks what that does to its own text.
 func (h *randomHistory) moveOrHide(l *laptop, hostile bool) {

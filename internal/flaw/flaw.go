@@ -19,6 +19,18 @@ const (
 	ForgetAPin     Flaw = "honours every pin but the second oldest"
 )
 
+// Flaws in what a cut keeps of Hides and Keeps.
+const (
+	ForgetKeeps   Flaw = "forgets a Keep that a late Hide has not seen"
+	ForgetKeepers Flaw = "forgets who wrote a Keep that a late Hide can list as seen"
+	ForgetLapses  Flaw = "forgets that a pinned cut did not number a character which has come back"
+	ForgetAliases Flaw = "forgets the name that a late Keep has given a character under a pinned cut"
+	ForgetFormat  Flaw = "keeps only the format of the gap after a closed character, as for a deleted one"
+)
+
+// OfHiding lists those.
+var OfHiding = []Flaw{ForgetKeeps, ForgetKeepers, ForgetLapses, ForgetAliases, ForgetFormat}
+
 // EraForEachEdit misreads nothing, but interleaves passages that were written apart.
 const EraForEachEdit Flaw = "ranks every edit by a Lamport clock, as plain RGA does"
 
