@@ -24,6 +24,8 @@ entries. `text.Doc.Crossings` finds where new text lies beside unsent text, and 
 | Finding crossings in the plain reading order | Rejected on paper. A moved paragraph then counts as new text, and words that were typed at its end would be moved out of it. So a crossing lies within what one slot holds. |
 | Mending only while the laptop's own edits are unlogged | Built first. It missed a laptop that sends before it reads, as it must when it has an unconfirmed grant. See the middle columns. |
 | Also rebuilding the text as it was just before the laptop's own first entry, when an answer has both that and a cut | **Chosen.** It costs one more rebuilding of the text, only then. |
+| Always moving the words to just before the new block | Built first. If a co-editor had also moved either block, that was the end of some third one. The words now go back to the character that they were typed after, if a move has taken that to another block. By itself, that took the fourth row from 144 and 250 to 83 and 209. |
+| Taking the nearest *old* record for the character that they were typed after | Wrong. What is old to the mender may be text that their writer never saw, and three writers misplaced a quarter more. It is the nearest record that the words outrank. |
 
 ## Figures
 
@@ -34,8 +36,8 @@ in another block than the character that it was typed after. Each row has 2,000 
 | --- | --: | --: | --: | --: | --: | --: |
 | syncs only | 5,309 | 37 | 37 | 7,923 | 81 | 81 |
 | with cuts | 5,324 | 305 | 25 | 7,948 | 445 | 79 |
-| with laptops that send and hang up | 5,367 | 105 | 105 | 7,933 | 206 | 206 |
-| with cuts and moves of blocks | 5,196 | 410 | 144 | 7,713 | 575 | 250 |
+| with laptops that send and hang up | 5,367 | 105 | 105 | 7,933 | 206 | 205 |
+| with cuts and moves of blocks | 5,196 | 410 | 83 | 7,713 | 575 | 209 |
 | with cuts, and laptops that send and hang up | 5,334 | 1,226 | 418 | 7,959 | 1,617 | 608 |
 
     go test ./internal/lab/player -run WrongBlock -v -ties 2000

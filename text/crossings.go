@@ -28,6 +28,8 @@ func (d *Doc) NextArrival() Arrival {
 type Crossing struct {
 	From int
 	Ends []int
+
+	level, piece int32 // the stretch of the slot that holds it, or 0; and the piece, or -1 if it is in several
 }
 
 // Crossings returns the crossings that have any of some inserted characters or slots in them, in order of their starts.
@@ -51,6 +53,28 @@ func (d *Doc) Crossings(a Arrival, inserted []Span) (found []Crossing) {
 	return found
 }
 
+// Origin is for a character that starts a turn. If a move has parted it from the one that it was typed after, and from that
+// alone, Origin returns the position just after that one. The text must be as Crossings found it.
+func (d *Doc) Origin(c Crossing, pos int) (origin int, parted bool) {
+	o, at := d.arranged(), d.seek(pos)
+	inCrossing := func(r *run) bool {
+		return o.stretches[r.stretch].holder == c.level && o.stretches[r.stretch].piece == c.piece
+	}
+	if o == nil || at.offset > 0 || !inCrossing(at.run()) {
+		return 0, false
+	}
+	typed := at.run().stamp
+	for at = at.preceding(); at.run().id != sentinel.id && typed.less(at.run().stamp); { // it has passed over these
+		at = at.preceding()
+	}
+	r := at.run()
+	if r.id == sentinel.id || r.isSlot() || inCrossing(r) {
+		return 0, false
+	}
+	at.offset = r.length - 1
+	return d.positionAfter(at), true
+}
+
 type crossingFinder struct {
 	*Doc
 	arrival Arrival
@@ -60,6 +84,7 @@ type crossingFinder struct {
 // A turn is some unsent or new text that one run or one slot shows.
 type turn struct {
 	from, to int
+	piece    int32
 	unsent   bool
 }
 
@@ -83,8 +108,11 @@ func (c *crossingFinder) around(at location, found []Crossing) []Crossing {
 	}
 	slices.Reverse(turns)
 
-	next := Crossing{From: turns[0].from}
+	next := Crossing{From: turns[0].from, level: level, piece: turns[0].piece}
 	for i, t := range turns {
+		if t.piece != next.piece {
+			next.piece = -1
+		}
 		if i == len(turns)-1 || t.unsent != turns[i+1].unsent {
 			next.Ends = append(next.Ends, t.to)
 		}
@@ -117,8 +145,11 @@ func (c *crossingFinder) turnAt(pos int, level int32) (t turn, ok bool) {
 		s := o.stretches[slot]
 		r, t.from, t.to = c.find(s.first).run(), int(o.shown.before(s.place).visible), int(o.shown.before(s.end).visible)
 	}
+	if o := c.arranged(); o != nil {
+		t.piece = o.stretches[r.stretch].piece
+	}
 	if t.unsent = r.born == never; !t.unsent {
-		old := sort.Search(int(r.length), func(i int) bool { return c.isNew(r, uint32(i)) })
+		old := int(c.arrival.firstIn(r))
 		if t.from += old; old == int(r.length) || pos < t.from {
 			return t, false
 		}
@@ -127,7 +158,12 @@ func (c *crossingFinder) turnAt(pos int, level int32) (t turn, ok bool) {
 	return t, ok
 }
 
-func (c *crossingFinder) isNew(r *run, offset uint32) bool {
-	cut := c.arrival.Cut
-	return r.born >= int32(cut) && (r.stamp.Cut > cut || r.stamp.Tick != 0 && c.arrival.IsNew(r.stampAt(offset)))
+// has reports whether a logged record has just arrived.
+func (a Arrival) has(r *run, offset uint32) bool {
+	return r.born >= int32(a.Cut) && (r.stamp.Cut > a.Cut || r.stamp.Tick != 0 && a.IsNew(r.stampAt(offset)))
+}
+
+// firstIn returns the offset in a logged run from which its records have just arrived, which may be its length.
+func (a Arrival) firstIn(r *run) uint32 {
+	return uint32(sort.Search(int(r.length), func(i int) bool { return a.has(r, uint32(i)) }))
 }

@@ -12,7 +12,7 @@ import (
 // so their stamps decide, and the text may read "One¶BENANN". No choice of neighbour avoids that tie.
 //
 // Exactly one of the two laptops reads the other's text while its own is still in its outbox: the later in the log. So it
-// knows that neither saw the other, and it moves the words: "OneANN¶BEN". Only words move, and only towards the start. Whatever
+// knows that neither saw the other, and it moves the words: "OneANN¶BEN". Only words move. Whatever
 // anybody has done to them goes along, and if two laptops move the same words, one of the moves holds.
 //
 // A tie stays if the later laptop may not move text, or learns that its text is logged only from a snapshot, which has no order.
@@ -124,30 +124,37 @@ func (m *Manuscript) beforeOwnEdits(answer protocol.Answer, logged int) *text.Do
 }
 
 // mendTies moves words out of the blocks that they have landed in, until no crossing with some inserted text has any.
-// Each move takes words past a marker and changes nothing else, so that comes to an end.
+// Words go back to their origin at most once, and any other move takes them leftwards past a marker, so that comes to an end.
 func (m *Manuscript) mendTies(doc *text.Doc, a text.Arrival, inserted []text.Span) {
-	for again := len(inserted) > 0 && m.CanEdit() && !m.commentOnly && !m.addsOnly; again; {
-		again = false
-		settled := 0 // a move leaves the positions from here on as they were
-		for _, c := range doc.Crossings(a, inserted) {
-			at, n, to := 0, 0, 0
-			if c.From >= settled {
-				at, n, to = strayWords(doc, c)
-			}
-			if n == 0 {
-				continue
-			}
-			move := m.shift(doc, at, n, to)
-			if move == nil {
-				return // a tie does no other harm
-			}
-			inserted, again, settled = insertedBy(move, inserted), true, at+n
+	for len(inserted) > 0 && m.CanEdit() && !m.commentOnly && !m.addsOnly {
+		at, n, to := firstTie(doc, doc.Crossings(a, inserted))
+		move := m.shift(doc, at, n, to)
+		if move == nil {
+			return
 		}
+		inserted = insertedBy(move, inserted)
 	}
+}
+
+// firstTie returns the first words to be moved, if there are any, and where to.
+func firstTie(doc *text.Doc, crossings []text.Crossing) (at, n, to int) {
+	for _, c := range crossings {
+		if at, n, to = strayWords(doc, c); n == 0 {
+			continue
+		}
+		if origin, parted := doc.Origin(c, at); parted && (origin > at+n || origin < to && slices.Contains(lettersOf(doc, origin, to), marker)) {
+			to = origin // their block has gone elsewhere, or the new one has
+		}
+		break
+	}
+	return at, n, to
 }
 
 // shift moves words in the laptop's text, or in an earlier state of that, as an action of its own. It returns the last edit.
 func (m *Manuscript) shift(doc *text.Doc, at, n, to int) *text.Edit {
+	if n == 0 {
+		return nil
+	}
 	edits, _ := doc.Shift(text.Author{Replica: m.replica}, at, n, to)
 	for i := 0; i < len(edits) && doc != m.state.Doc; i++ {
 		if m.state.Doc.Overlay(edits[i]) != nil {
@@ -172,8 +179,7 @@ func (m *Manuscript) shift(doc *text.Doc, at, n, to int) *text.Edit {
 // They start a turn, after a marker. If the crossing does not end its block, it is no such tie. Nor is it if it starts its
 // block with words, since both sides may then have written whole lines.
 func strayWords(doc *text.Doc, c text.Crossing) (at, n, to int) {
-	isEdge := func(pos int) bool { return pos < 0 || pos >= doc.Len() || doc.Range(pos, 1).Text() == string(marker) }
-	if !isEdge(c.Ends[len(c.Ends)-1]) || isEdge(c.From-1) && !isEdge(c.From) {
+	if !isEdge(doc, c.Ends[len(c.Ends)-1]) || isEdge(doc, c.From-1) && !isEdge(doc, c.From) {
 		return 0, 0, 0
 	}
 	at, to = c.From, -1
@@ -190,6 +196,11 @@ func strayWords(doc *text.Doc, c text.Crossing) (at, n, to int) {
 		at = end
 	}
 	return 0, 0, 0
+}
+
+// isEdge reports whether there is a marker at a position, or no text.
+func isEdge(doc *text.Doc, pos int) bool {
+	return pos < 0 || pos >= doc.Len() || doc.Range(pos, 1).Text() == string(marker)
 }
 
 func lettersOf(doc *text.Doc, from, to int) []rune { return []rune(doc.Slice(from, to).Text()) }

@@ -67,7 +67,9 @@ func (w *world) handStep(d *device, s step) (err error) {
 	w.fail(err)
 
 	now := doc.Text()
-	removed := only(was.Text(), func(letter rune) bool { return !strings.ContainsRune(now, letter) })
+	removed := only(was.Text(), func(letter rune) bool { // a fallback may have doubled it
+		return strings.Count(now, string(letter)) < strings.Count(was.Text(), string(letter))
+	})
 	w.mayGo(removed)
 	w.mean(d, edits, removed)
 	kinds := map[text.Kind]bool{}

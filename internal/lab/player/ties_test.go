@@ -88,6 +88,20 @@ func TestWhatIsNoTieIsLeftAlone(t *testing.T) {
 	}
 }
 
+// Ben, offline, goes on with a paragraph. Ann puts a block after it, and then parts the two.
+func TestWordsGoBackToTheirBlockWhereverThatHasGone(t *testing.T) {
+	for _, c := range []struct{ ann, want string }{
+		{`insert One ¶New; ann: move ¶One Three`, "¶Zero¶New¶Two¶Three¶One more"},
+		{`insert One ¶New; ann: move ¶New Three`, "¶Zero¶One more¶Two¶Three¶New"},
+		{`move ¶Three One; ann: move ¶One ""`, "¶One more¶Zero¶Three¶Two"},
+		{`insert One ¶A¶B; ann: move ¶A Three; ann: move ¶One Two`, "¶Zero¶B¶Two¶One more¶Three¶A"},
+	} {
+		for _, n := range []int{0, 1, 5} {
+			playScenario(t, "¶Zero¶One¶Two¶Three", `cuts 1 ann ben; cut; ann: sync; ben: insert One " more"; ann: `+c.ann+"; cuts N ann; ben: sync", n, c.want)
+		}
+	}
+}
+
 // Two laptops mend one tie, having seen different amounts of the words, while their author types on.
 func TestTwoMendersAgree(t *testing.T) {
 	playScenario(t, "¶One", "cuts 1 ann ben cy; cut; ben: sync; cut; cy: sync; ben: insert One ¶B; cy: insert One ¶C; ann: insert One x; ann: push; "+
