@@ -140,7 +140,7 @@ func (g *auditor) wrongReplica() {
 	sure(errors.Join(l.Close(), author.Close()))
 }
 
-const storedVersion = 3 // as docs/formats.md has it
+const oldestVersion, storedVersion = 3, 4 // as docs/formats.md has them
 
 // refusedData has a lone node, a laptop and a restore meet data of another version, and the node a damaged disk.
 func (t troublemaker) refusedData() {
@@ -173,7 +173,7 @@ func (t troublemaker) refusedData() {
 	sure(os.WriteFile(marker, nil, 0o600))
 	altered("a store", marker, func([]byte) []byte { return []byte("1\n") }, start)
 	sure(os.Remove(marker))
-	for _, other := range []uint32{storedVersion - 1, storedVersion + 1} {
+	for _, other := range []uint32{oldestVersion - 1, storedVersion + 1} {
 		altered("a laptop's database", t.Dir+"/vera/stet.db",
 			func(b []byte) []byte { binary.BigEndian.PutUint32(b[60:], other); return b }, // SQLite's user_version
 			func() string {
