@@ -103,7 +103,7 @@ func (bs *browsers) add(name, token string, tabs ...*tab) *browser {
 		slots.Store(run, tabs[i])
 		bs.rec.add(Event{What: "start", Run: run, Browser: name, Text: fmt.Sprint("tab ", i)})
 		return map[string]any{"Run": run, "Seed": bs.seed, "Name": name, "URL": url, "Token": token,
-			"Doc": tabs[i].Doc, "Editor": tabs[i].Editor, "First": tabs[i].opened.Load() == 0}
+			"Doc": tabs[i].Doc, "Editor": tabs[i].Editor, "Moves": !still(tabs[i].Doc), "First": tabs[i].opened.Load() == 0}
 	})
 	answer("/say", func(r *http.Request, _ int) any {
 		if e := (Event{Browser: name}); json.NewDecoder(r.Body).Decode(&e) == nil { // or it was killed in mid-sentence

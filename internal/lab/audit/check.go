@@ -94,7 +94,7 @@ func neededCases(plan string, browsers bool) []string {
 		"moves 3 or more cuts late", "undos 3 or more cuts late", "pastes 3 or more cuts late", "verdicts 3 or more cuts late", "mended ties"}
 	if browsers {
 		for _, what := range []string{"writes", "acknowledged actions", "actions acknowledged in an outage", "actions on a failing disk",
-			"alarms about a failing disk", "edits 3 or more cuts late", "links", "readings with unsent edits", "final readings", "fallbacks"} {
+			"alarms about a failing disk", "edits 3 or more cuts late", "links", "moves", "readings with unsent edits", "final readings", "fallbacks"} {
 			needed = append(needed, "browsers' "+what)
 		}
 	}
@@ -111,7 +111,7 @@ func neededCases(plan string, browsers bool) []string {
 			"cuts that no writer had", "edits of a destroyed laptop that another had", "readings during the recovery",
 			"readings of a writer's disk", "final readings", "manuscripts in versions", "probes"}
 		if browsers {
-			needed = append(needed, "browsers' acknowledged actions", "browsers' readings with unsent edits", "browsers' final readings", "browsers' offers")
+			needed = append(needed, "browsers' acknowledged actions", "browsers' readings with unsent edits", "browsers' final readings", "browsers' offers", "browsers' moves")
 		}
 	}
 	return needed

@@ -75,6 +75,9 @@ func (m *manuscript) survival() {
 func (m *manuscript) broughtBack() (kept map[rune]bool, retyped map[rune]int) {
 	kept, retyped = map[rune]bool{}, map[rune]int{}
 	for _, e := range m.events["made"] {
+		for _, r := range e.Moved {
+			kept[r] = true
+		}
 		for _, edit := range e.Edits {
 			for _, r := range edit.Text {
 				kept[r] = kept[r] || edit.Op == opKeep || e.Got != ""

@@ -131,7 +131,7 @@ const (
 //	  left     Run, once it has left a manuscript and deleted its copy
 //	  error    Run, Doc, Text
 //	from a tab, each with its Browser
-//	  made     as above without Edits, but with the marked characters Left and Right of it; or Text, a link on Linked
+//	  made     as above without Edits, but with the marked characters Left and Right of it; or Text, a link on Linked; or Moved
 //	  status   as above
 //	  shown    Run, Doc, N (its actions, all acknowledged), Shows, Final
 //	  told     Run, Doc, Got (the kind of notice), Text
@@ -175,7 +175,7 @@ type Event struct {
 	Reached        uint64  `json:",omitzero"`
 	Browser        string  `json:",omitzero"`
 	Left, Right    string  `json:",omitzero"`
-	Linked         string  `json:",omitzero"`
+	Linked, Moved string  `json:",omitzero"`
 	Got, Want      string  `json:",omitzero"`
 }
 

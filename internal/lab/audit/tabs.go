@@ -163,6 +163,7 @@ func (t *tabbed) typing() {
 	for _, a := range t.actions {
 		if a.acknowledged != 0 {
 			t.tested["browsers' acknowledged actions"]++
+			t.tested["browsers' moves"] += min(1, len(a.Moved))
 		}
 		for _, r := range a.Deleted {
 			asked[r] = true

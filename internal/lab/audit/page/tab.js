@@ -43,6 +43,7 @@ const direct = (doc) => ({
   shows: () => doc.delta(),
   insert: (at, text) => doc.insert(at, text, draw(4) ? undefined : { bold: true }),
   delete: (at, n) => doc.delete(at, n),
+  move: job.Moves && ((at, n, to) => doc.move(at, n, to)),
   format: (at, n, type, value, on) =>
     doc.format(at, n, { [type]: type === "comment" ? { [value]: on || null } : on ? value : null }),
 });
@@ -139,13 +140,16 @@ async function write() {
     let n = Math.min(1 + draw(1 + draw(12)), end - at);
     const chosen = before.slice(at, at + n).join("");
     const e = { What: "made", N: made + 1, Typed: "", Deleted: "" };
-    let call;
+    let call, to;
     if (n > 0 && roll < 25) {
       const type = ["bold", "italic", "link", "comment"][draw(4)];
       const value = { link: `https://example.org/${job.Run}/${e.N}`, comment: "c" + draw(3) }[type] ?? true;
       const on = draw(3) > 0;
       if (type === "link" && on) [e.Text, e.Linked] = [value, chosen];
       call = () => view.format(at, n, type, value, on);
+    } else if (n > 0 && roll >= 95 && view.move) {
+      to = draw(end - n + 1); // among the rest
+      [e.Moved, call] = [chosen, () => view.move(at, n, to > at ? to + n : to)];
     } else if (n > 0 && roll < 25 + Math.min(before.length / 15, 50)) {
       [e.Deleted, call] = [chosen, () => view.delete(at, n)];
     } else {
@@ -158,6 +162,7 @@ async function write() {
     made++;
     caret = at + [...e.Typed].length;
     before.splice(at, [...e.Deleted].length, ...e.Typed);
+    if (e.Moved) before.splice(to, 0, ...before.splice(at, n));
     const want = before.join("");
     const opened = job.Editor && !hadMarker ? "\n" + want : want; // an editor may give the first paragraph its marker
     if (doc.text() !== want && doc.text() !== opened) fail(`action ${e.N} does not show as it was made`);
