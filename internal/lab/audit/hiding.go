@@ -4,7 +4,10 @@ package audit
 
 // The replay's part in Hides and Keeps: which characters show, and which hidden ones a cut still numbers.
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // A claim is a Hide or a Keep.
 type claim struct {
@@ -12,7 +15,6 @@ type claim struct {
 	born   birth
 	nth    int    // among the claims, in the order of the log
 	window uint64 // the newest cut when it was logged
-	final  bool   // a Hide that cannot be undone, as eight other replicas could undo theirs
 }
 
 // hiding is what cuts remember of a character's last Hide.
@@ -25,8 +27,11 @@ type hiding struct {
 
 const graceInCuts = 3
 
-func (keep *claim) cancels(hide *claim) bool {
-	if !hide.final && keep.Undoes == hide.Stamp.Replica && hide.nth < keep.nth {
+// maxHiders is how many replicas can have a standing Hide of one character that they can undo. Any further one is final.
+const maxHiders = 8
+
+func (keep *claim) cancels(hide *claim, final bool) bool {
+	if !final && keep.Undoes == hide.Stamp.Replica && hide.nth < keep.nth {
 		return true
 	}
 	listed := func(s Stamp) bool {
@@ -39,22 +44,24 @@ func (keep *claim) cancels(hide *claim) bool {
 }
 
 func (c *char) hidden(holds func(birth) bool) bool {
-	return slices.ContainsFunc(c.hides, func(hide *claim) bool { return c.stands(hide, holds) })
-}
-
-func (c *char) stands(hide *claim, holds func(birth) bool) bool {
-	return holds(hide.born) && !slices.ContainsFunc(c.keeps, func(keep *claim) bool { return holds(keep.born) && keep.cancels(hide) })
-}
-
-func (c *char) hide(k claim) {
-	others := map[uint64]bool{}
-	for _, earlier := range c.hides {
-		if !earlier.final && earlier.Stamp.Replica != k.Stamp.Replica && c.stands(earlier, always) {
-			others[earlier.Stamp.Replica] = true
+	var final []*claim
+	stands := func(hide *claim, before int) bool {
+		return holds(hide.born) && !slices.ContainsFunc(c.keeps, func(keep *claim) bool {
+			return keep.nth < before && holds(keep.born) && keep.cancels(hide, slices.Contains(final, hide))
+		})
+	}
+	for i := maxHiders; i < len(c.hides); i++ {
+		hide, others := c.hides[i], map[uint64]bool{}
+		for _, earlier := range c.hides[:i] {
+			if earlier.Stamp.Replica != hide.Stamp.Replica && !slices.Contains(final, earlier) && stands(earlier, hide.nth) {
+				others[earlier.Stamp.Replica] = true
+			}
+		}
+		if len(others) >= maxHiders {
+			final = append(final, hide)
 		}
 	}
-	k.final = len(others) >= 8
-	c.hides, c.replica, c.generation, c.cutsLeft = append(c.hides, &k), k.Stamp.Replica, k.Generation, graceInCuts
+	return slices.ContainsFunc(c.hides, func(hide *claim) bool { return stands(hide, math.MaxInt) })
 }
 
 func (c *char) deleted(holds func(birth) bool) bool { return slices.ContainsFunc(c.deaths, holds) }
@@ -83,7 +90,7 @@ func (p *replay) lay(k *claim, chars []*char) bool {
 		switch {
 		case c.move != nil:
 		case k.Op == opHide:
-			c.hide(*k)
+			c.hides, c.replica, c.generation, c.cutsLeft = append(c.hides, k), k.Stamp.Replica, k.Generation, graceInCuts
 		case i < len(letters) && letters[i] == c.r:
 			c.keeps, c.closed = append(c.keeps, k), 0
 		default:

@@ -175,7 +175,7 @@ type Event struct {
 	Reached        uint64  `json:",omitzero"`
 	Browser        string  `json:",omitzero"`
 	Left, Right    string  `json:",omitzero"`
-	Linked, Moved string  `json:",omitzero"`
+	Linked, Moved  string  `json:",omitzero"`
 	Got, Want      string  `json:",omitzero"`
 }
 
