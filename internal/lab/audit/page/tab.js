@@ -131,6 +131,12 @@ async function write() {
     if (acknowledged === made) say({ What: "shown", N: made, Shows: view.shows(), Final });
   }
 
+  // An update that crosses a page's edits may leave out the passage that is being typed in, and the next one brings that.
+  // Three round trips without an edit are enough for the crossed update, the partial one and the whole one.
+  async function catchUp() {
+    for (let i = 0; i < 3; i++) await doc.storage().catch(() => {});
+  }
+
   let caret = 0;
   function act() {
     const before = text();
@@ -173,7 +179,7 @@ async function write() {
   for (let obeyed = 0; ; await sleep(100 + draw(300))) {
     order = ask("/order");
     if (order.N === 0) {
-      if (draw(3) === 0) read();
+      if (draw(3) === 0) await catchUp().then(() => read());
       for (let burst = 1 + draw(10); burst > 0; burst--) (act(), draw(4) && (await sleep(draw(40))));
       if (draw(10) === 0)
         ((n) =>
