@@ -34,6 +34,10 @@ type step struct {
 	writes   []*event // the other imports and restores that were under way
 }
 
+func (e *event) onlyReads() bool {
+	return slices.Contains([]string{"export", "get-image", "versions", "list"}, e.Kind)
+}
+
 // mixture is the text that a discarding restore may leave. It has no letters but these, and none of them twice.
 func mixture(texts ...string) string {
 	letters := []rune("?" + strings.Join(texts, ""))
@@ -206,7 +210,7 @@ func linearizable(calls []*event, by int64, strict bool) porcupine.CheckResult {
 			pending.Status, e = 0, &pending
 		}
 		end := e.End
-		if e.unknown() && slices.Contains([]string{"export", "get-image", "versions", "list"}, e.Kind) {
+		if e.unknown() && e.onlyReads() {
 			continue
 		} else if e.unknown() && !(strict && e.Status != 0) {
 			end = never

@@ -74,13 +74,13 @@ func plant(clean *run) (missed int) {
 	status := func(from, to int) func(*event, *run) bool {
 		return func(e *event, _ *run) bool { was := e.Status; e.Status = to; return was == from }
 	}
-	// A wrong answer is planted only where nothing could make it right: in a sound history, with every write answered,
+	// A wrong answer is planted only where nothing could make it right: in a sound history, with every earlier write answered,
 	// and no other call under way. A write with no answer may take effect at any later time.
 	settled := func(spoil func(e *event, history []event) bool) func(*event, *run) bool {
 		return func(e *event, r *run) bool {
 			var history []event
 			for _, o := range r.api {
-				if o.Doc != e.Doc || o.Kind == "webhook" || o.Start == e.Start {
+				if o.Doc != e.Doc || o.Kind == "webhook" || o.Start == e.Start || o.Start > e.End || o.unknown() && o.onlyReads() {
 					continue
 				} else if o.unknown() || o.Start < e.End && e.Start < o.End {
 					return false

@@ -1,0 +1,43 @@
+package view
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/delta"
+)
+
+func TestABurstOfNestedCommentsIsUndone(t *testing.T) {
+	t.Parallel()
+	const comments = 150
+	plain := strings.Repeat("x", 2*comments)
+	_, ann, _ := twoPeople(t, plain)
+	for i := range comments {
+		ann.did(ann.Mark(i, 2*(comments-i), delta.Attribute{Type: "comment", Name: fmt.Sprint(i), Value: "true"}, Manner{Group: true}))
+	}
+	for range 5 {
+		ann.did(ann.Undo())
+	}
+	if got := ann.laptop.doc.Delta(); ann.CanUndo() || !got.Equal(delta.Delta{{Insert: plain}}) {
+		t.Errorf("five steps have left %d pieces", len(got))
+	}
+}
+
+// Only the newest step may be this large, so the keys that follow must join it.
+func TestTypingOverAHugeFormattedTextIsUndoneInOneStep(t *testing.T) {
+	t.Parallel()
+	var book delta.Builder
+	for range 11_000 {
+		book.Insert(strings.Repeat("x", 400), nil).Insert("y", delta.Attributes{{Type: "bold", Value: "true"}})
+	}
+	_, ann, _ := twoPeople(t, "")
+	want := book.Delta()
+	ann.did(ann.Edit(Change{Patch: want}, Manner{Irreversible: true}))
+	ann.did(ann.Edit(Change{Patch: delta.Delta{{Insert: "a"}, {Delete: want.Len()}}}, Manner{Group: true}))
+	ann.did(ann.Insert(1, "b", Manner{Group: true}))
+	ann.did(ann.Undo())
+	if got := ann.laptop.doc.Delta(); !got.Equal(want) {
+		t.Errorf("%d of %d characters are back; can undo more: %t", got.Len(), want.Len(), ann.CanUndo())
+	}
+}
