@@ -21,7 +21,7 @@ Nobody got in, and nothing that was typed was lost.
 | --: | --- | --- |
 | 64 | A Delta, ProseMirror or Word file could give `*` as its own version. It then replaced newer work, with no flag from whoever imported it | fixed in 6188ec8 |
 | 65 | An import by a subject over `--limit-stored-mib` got 409, and not 429 | fixed in 6188ec8 |
-| 66 | An unchanged old export brought back all the text of a manuscript that somebody had since emptied | [open](../audit/findings.md) |
+| 66 | An unchanged old export brought back all the text of a manuscript that somebody had since emptied | open |
 
 I missed one that a reader of the code found meanwhile (07ad2ee): a link from a token with no subject escaped the hook.
 

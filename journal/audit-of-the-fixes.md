@@ -17,7 +17,7 @@ Nine people shared the machine's 32 cores, and its load was from 50 to over 300.
 | [AD1](bugs/AD1-node-directories-not-synced.md) | A Node laptop did not sync its directories | `strace` |
 | [AD4](bugs/AD4-burst-of-nested-comments.md) | A burst of nested comments made each slower than the last, in 1.0 too | `audit-publisher` |
 
-[The findings](../audit/findings.md) say which are still open. No run lost an acknowledged edit, or left replicas that differed.
+[The known issues](../docs/known-issues.md) say which are still open. No run lost an acknowledged edit, or left replicas that differed.
 
 `web/test/synced.test.ts` now follows a Go laptop and a Node laptop with `strace`. Both sync each edit before they acknowledge it,
 and before they send it. It writes too little to see LevelDB begin a second log. A browser's syncs are not followed.

@@ -1,7 +1,7 @@
 # The first eight audits
 
 This is history, up to ef7d407, when Stet still had salvage and stored on NATS. The rows that it cites are those of
-`audit/promises.md` at that commit. [The ninth audit](audit-of-recovery.md) follows, and [audit/findings.md](../audit/findings.md) has what is open.
+`audit/promises.md` at that commit. [The ninth audit](audit-of-recovery.md) follows, and [the known issues](../docs/known-issues.md) have what is open.
 
 With Go laptops, **no edit was lost or doubled, no reading was wrong, and no forgery that was tried got through.**
 That audit found one small fault in the product, and gaps in the documents. **In browsers, edits were lost and doubled**:
