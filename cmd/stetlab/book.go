@@ -59,11 +59,12 @@ func init() {
 	f.Float64Var(&o.Scale, "scale", 1, "size; 1 is 600,000 live characters, 9,000,000 typed and 250,000 mark steps")
 	f.StringVar(&marks, "marks", "history", "history: marks come and go with the text; visible: every mark is on text that survives")
 	f.BoolVar(&o.Away, "away", false, "add a laptop that edits offline from the time the text is full length until the end")
-	f.IntVar(&o.Cuts, "cuts", 200, "cuts spread evenly over the history, besides the three at the end")
+	f.IntVar(&o.Cuts, "cuts", 200, "cuts spread evenly over the history, besides those at the end")
+	f.BoolVar(&o.Rest, "rest", true, "end with five cuts, and not three, so that the last deletions have left no trace")
 	f.StringVar(&corpus, "corpus", "", "a text file to model the prose on (default: Newton's Opticks)")
 	f.BoolVar(&restructured, "restructured", false, "instead: 750 moves and 200 undone deletions, while ten laptops edit those passages offline")
 	f.IntVar(&hard, "hard", 0, "instead: all marked text is typed over again and again, while so many laptops are away")
-	for _, other := range []string{"marks", "away", "cuts", "corpus"} {
+	for _, other := range []string{"marks", "away", "cuts", "corpus", "rest"} {
 		cmd.MarkFlagsMutuallyExclusive("restructured", "hard", other)
 	}
 	f.StringVarP(&out, "output", "o", "-", "the file to write, gzipped if its name ends in .gz")

@@ -28,6 +28,9 @@ type Options struct {
 	Away    bool    // one more laptop edits offline, from the time the text is full length until the end
 	Cuts    int     // spread evenly over the history, besides the three at the end
 	Corpus  string  // the text to model the prose on; by default Newton's Opticks
+
+	// Rest adds two cuts to the three at the end. Only then have the last deletions, which can be undone for three, left no trace.
+	Rest bool
 }
 
 // The manuscript at scale 1.
@@ -56,7 +59,7 @@ const (
 type config struct {
 	seed                             uint64
 	length, typed, marks, away, cuts int
-	visible                          bool
+	visible, rest                    bool
 	prose                            *prose
 }
 
@@ -80,7 +83,7 @@ func Steps(o Options) (iter.Seq[script.Step], error) {
 	scaled := func(n int) int { return int(float64(n)*o.Scale + 0.5) }
 	c := config{
 		seed: o.Seed, length: scaled(fullLength), typed: scaled(fullTyped), marks: scaled(fullMarks),
-		cuts: o.Cuts, visible: o.Visible,
+		cuts: o.Cuts, visible: o.Visible, rest: o.Rest,
 	}
 	if o.Corpus == "" {
 		c.prose = defaultProse()

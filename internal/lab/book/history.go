@@ -72,7 +72,11 @@ func play(c config, plan []plannedMark, out *output) *text {
 	}
 	out.sync(author.name)
 
-	for range 3 {
+	lastCuts := 3
+	if c.rest {
+		lastCuts += 2
+	}
+	for range lastCuts {
 		if away != nil {
 			out.sync(Away) // first, so that one round brings its edits to everyone
 		}

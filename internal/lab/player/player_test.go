@@ -125,26 +125,18 @@ func TestALargePushAndPull(t *testing.T) {
 }
 
 func TestASmallManuscriptReadsAlikeAndEndsClean(t *testing.T) {
-	options := book.Options{Seed: 2, Scale: 0.005, Away: true, Cuts: 40}
+	options := book.Options{Seed: 2, Scale: 0.005, Away: true, Cuts: 40, Rest: true}
 	if testing.Short() {
 		options.Scale = 0.001
 	}
 	var lines strings.Builder
 	check(script.Write(&lines, must(book.Steps(options))))
-	// The script ends three cuts after its last deletion, which can then still be undone. So it gets two more.
-	for range 2 {
-		for _, name := range append([]string{book.Away}, book.Writers...) {
-			fmt.Fprintf(&lines, `{"op":"sync","by":%q}`+"\n", name)
-		}
-		lines.WriteString(`{"op":"cut"}` + "\n")
-	}
-	lines.WriteString(`{"op":"stats"}`)
 	var reads, sizes []string
 	for _, policy := range policies {
 		out := playScript(t, policy, lines.String())
 		stats := linesOf(script.Stats, out)
 		var late, last script.Storage
-		check(errors.Join(json.Unmarshal([]byte(stats[len(stats)-3]), &late), json.Unmarshal([]byte(stats[len(stats)-1]), &last)))
+		check(errors.Join(json.Unmarshal([]byte(stats[len(stats)-2]), &late), json.Unmarshal([]byte(stats[len(stats)-1]), &last)))
 		if clean := last.Tombstones+last.Roots == 0; clean == (policy == text.Off) {
 			t.Errorf("under %v it ends with %+v", policy, last)
 		}
