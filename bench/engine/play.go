@@ -43,10 +43,7 @@ func newPlayer(policy text.Policy) *player {
 	return &player{doc: text.New(), policy: policy, authors: map[string]text.Author{}, windows: []window{{}}}
 }
 
-func steps(o book.Options) []script.Step {
-	o.Rest = true
-	return slices.Collect(get(book.Steps(o)))
-}
+func steps(o book.Options) []script.Step { return slices.Collect(get(book.Steps(o))) }
 
 func (p *player) author(name string) text.Author {
 	a, ok := p.authors[name]

@@ -51,7 +51,7 @@ func (s *service) floor() int {
 }
 
 // away prints the most that is stored at any stats step in the second half of a book's history. At each of those the
-// writers still hold the cut before. It also prints what is stored once they have stopped, and one more cut is taken.
+// writers still hold the cut before. It also prints what is stored once they have stopped, and their last deletions have left no trace.
 func away(o book.Options) {
 	// The book's laptop is away for a week, which is 165 cuts.
 	const day = 24
@@ -83,7 +83,7 @@ func away(o book.Options) {
 				}
 			}
 		}
-		for range 2 {
+		for range text.Grace + 2 {
 			for _, writer := range book.Writers {
 				s.do(syncOf(writer))
 			}

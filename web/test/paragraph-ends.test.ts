@@ -211,8 +211,8 @@ test("a returning writer is told of the blocks that tied with their words", asyn
     const [text, { changes }] = [late.doc.text(), await late.doc.away()];
     for (const writer of writers) await writer.close();
     assert.equal(text, "\nOne and on\nA new chapter\nTwo");
-    const added = changes.flatMap(({ parts }) => parts).filter(({ kind }) => kind === "added");
-    assert.match(added.map(({ text }) => text).join(), /A new chapter/);
+    const parts = changes.flatMap(({ parts }) => parts).filter(({ kind }) => kind !== "same");
+    assert.deepEqual(parts, [{ kind: "added", text: "\nA new chapter" }]);
   }
 });
 
