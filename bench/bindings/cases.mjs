@@ -4,6 +4,7 @@ import { joinBackward, setBlockType, splitBlock, toggleMark, wrapIn } from "pros
 import { liftListItem, sinkListItem, splitListItem, wrapInList } from "prosemirror-schema-list";
 import { TextSelection } from "prosemirror-state";
 import { addColumnAfter, addRowAfter, deleteColumn, deleteRow, goToNextCell } from "prosemirror-tables";
+import { CellSelection, mergeCells, moveTableColumn, moveTableRow } from "prosemirror-tables";
 
 /** Documents are written as `h1(Title) ul(li(p(one)))`, with bold as `*word*`. */
 const tags = {
@@ -74,6 +75,36 @@ const remove = (levels) => (view) => {
   view.dispatch(view.state.tr.delete($from.before($from.depth - levels), $from.after($from.depth - levels)));
 };
 
+// The clipboard and the mouse, as the transactions that prosemirror-view makes of them.
+let clipboard;
+const cut = (view) => {
+  clipboard = view.state.selection.content();
+  view.dispatch(view.state.tr.deleteSelection().setMeta("uiEvent", "cut"));
+};
+const paste = (view) => view.dispatch(view.state.tr.replaceSelection(clipboard).setMeta("uiEvent", "paste"));
+const dragAfter = (words) => (view) => {
+  const { doc, selection, tr } = view.state;
+  const to = tr.deleteSelection().mapping.map(find(doc, words) + words.length);
+  view.dispatch(tr.replaceRange(to, to, selection.content()).setMeta("uiEvent", "drop"));
+};
+
+/** Selects from the start of some words to the start of others. */
+const from = (first, next) => (view) => {
+  const { doc, tr } = view.state;
+  view.dispatch(tr.setSelection(TextSelection.create(doc, find(doc, first), find(doc, next))));
+};
+const [moveRow, moveColumn] = [moveTableRow, moveTableColumn].map((move) => command(() => move({ from: 0, to: 1 })));
+const merge = (first, last) => (view) => {
+  const { doc, tr } = view.state;
+  view.dispatch(tr.setSelection(CellSelection.create(doc, find(doc, first) - 2, find(doc, last) - 2)));
+  command(() => mergeCells)(view);
+};
+const erase = (view) => view.dispatch(view.state.tr.deleteSelection());
+
+/** Each binding's own; see systems.mjs. */
+const undo = (view) => view.props.undo(view.state, view.dispatch);
+
+const three = "p(One) p(Two) p(Three) p(End)";
 const two = "p(Title) p(Body)";
 const list = "ul(li(p(one)) li(p(two)) li(p(three)))";
 const row = (...cells) => `tr(${cells.map((text) => `td(p(${text}))`).join(" ")})`;
@@ -221,4 +252,46 @@ export const cases = [
   ],
   ["delete a row / type in it", grid, [after("a2"), removeRow], [after("a2"), type("BEN")]],
   ["delete a column / type in it", grid, [after("b1"), removeColumn], [after("b2"), type("BEN")]],
+  [
+    "cut and paste a paragraph / type in it",
+    three,
+    [from("One", "Two"), cut, before("End"), paste],
+    [after("On"), type("BEN")],
+    "p(Two) p(Three) p(OnBENe) p(End)",
+  ],
+  [
+    "drag words / type in them",
+    "p(Red green blue)",
+    [select("Red "), dragAfter("green ")],
+    [after("Re"), type("BEN")],
+    "p(green ReBENd blue)",
+  ],
+  [
+    "move a row / type in it",
+    grid,
+    [after("a1"), moveRow],
+    [after("b1"), type("BEN")],
+    table(["a2", "b2"], ["a1", "b1BEN"]),
+  ],
+  [
+    "move a column / type in it",
+    grid,
+    [after("a1"), moveColumn],
+    [after("a2"), type("BEN")],
+    table(["b1", "a1"], ["b2", "a2BEN"]),
+  ],
+  [
+    "merge cells / type in the second",
+    grid,
+    [merge("a1", "a2")],
+    [after("a2"), type("BEN")],
+    `table(tr(td(p(a1) p(a2BEN)) td(p(b1))) ${row("b2")})`,
+  ],
+  [
+    "delete a paragraph and undo / type in it",
+    three,
+    [from("Two", "Three"), erase, undo],
+    [after("Tw"), type("BEN")],
+    "p(One) p(TwBENo) p(Three) p(End)",
+  ],
 ];

@@ -4,18 +4,19 @@
 import * as Automerge from "@automerge/automerge";
 import { basicSchemaAdapter, pmDocFromSpans, pmNodeToSpans, SchemaAdapter, syncPlugin } from "@automerge/prosemirror";
 import { LoroDoc } from "loro-crdt";
-import { LoroSyncPlugin } from "loro-prosemirror";
+import { LoroSyncPlugin, LoroUndoPlugin, undo as loroUndo } from "loro-prosemirror";
 import { setTimeout as sleep } from "node:timers/promises";
+import { history, undo as historyUndo } from "prosemirror-history";
 import { Schema } from "prosemirror-model";
 import { EditorState } from "prosemirror-state";
 import { tableEditing, tableNodes } from "prosemirror-tables";
 import { EditorView } from "prosemirror-view";
-import { ySyncPlugin } from "y-prosemirror";
+import { undo as yUndo, ySyncPlugin, yUndoPlugin } from "y-prosemirror";
 import * as Y from "yjs";
 import { eventually, newDir, Server } from "../../web/test/harness.ts";
 import { parse } from "./cases.mjs";
 import { connect } from "./stet/node.js";
-import { load, stetPlugin } from "./stet/prosemirror/index.js";
+import { load, stetPlugin, undo as stetUndo } from "./stet/prosemirror/index.js";
 
 // All four get the same schema: the one that Automerge's binding ships, with tables.
 const tables = tableNodes({ tableGroup: "block", cellContent: "block+", cellAttributes: {} });
@@ -37,23 +38,23 @@ const schema = new Schema({
   marks: { strong: marks.get("strong") },
 });
 
-function viewOf(plugin, config = { schema }) {
-  const state = EditorState.create({ ...config, plugins: [plugin, tableEditing()] });
-  return new EditorView(document.body.appendChild(document.createElement("div")), { state });
+function viewOf({ plugins, undo }, config = { schema }) {
+  const state = EditorState.create({ ...config, plugins: [...plugins, tableEditing()] });
+  return new EditorView(document.body.appendChild(document.createElement("div")), { state, undo });
 }
 
 const fill = (view, source) =>
   view.dispatch(view.state.tr.replaceWith(0, view.state.doc.content.size, parse(view.state.schema, source).content));
 
 /** For a library whose documents can be exported and imported as bytes. */
-async function startInMemory(source, { create, plugin, send }) {
+async function startInMemory(source, { create, binding, send }) {
   const [first, ...docs] = [create(), create(), create()];
-  const author = viewOf(plugin(first));
+  const author = viewOf(binding(first));
   await sleep(5);
   fill(author, source);
   for (const doc of docs) send(first, doc);
   author.destroy();
-  const views = docs.map((doc) => viewOf(plugin(doc)));
+  const views = docs.map((doc) => viewOf(binding(doc)));
   await sleep(5);
   const meet = async () => {
     for (let round = 0; round < 3; round++) {
@@ -68,14 +69,14 @@ async function startInMemory(source, { create, plugin, send }) {
 const yjs = (source) =>
   startInMemory(source, {
     create: () => new Y.Doc(),
-    plugin: (doc) => ySyncPlugin(doc.getXmlFragment("text")),
+    binding: (doc) => ({ plugins: [ySyncPlugin(doc.getXmlFragment("text")), yUndoPlugin()], undo: yUndo }),
     send: (from, to) => Y.applyUpdate(to, Y.encodeStateAsUpdate(from)),
   });
 
 const loro = (source) =>
   startInMemory(source, {
     create: () => new LoroDoc(),
-    plugin: (doc) => LoroSyncPlugin({ doc }),
+    binding: (doc) => ({ plugins: [LoroSyncPlugin({ doc }), LoroUndoPlugin({ doc })], undo: loroUndo }),
     send: (from, to) => to.import(from.export({ mode: "update" })),
   });
 
@@ -104,9 +105,10 @@ async function automerge(source) {
   );
   const handles = [0, 1].map(() => handleFor(Automerge.load(Automerge.save(first))));
   const views = handles.map((handle) =>
-    viewOf(syncPlugin({ adapter, handle, path: ["text"] }), {
-      doc: pmDocFromSpans(adapter, Automerge.spans(handle.doc(), ["text"])),
-    }),
+    viewOf(
+      { plugins: [syncPlugin({ adapter, handle, path: ["text"] }), history()], undo: historyUndo },
+      { doc: pmDocFromSpans(adapter, Automerge.spans(handle.doc(), ["text"])) },
+    ),
   );
   const meet = async () => {
     handles[0].receive(handles[1]);
@@ -122,7 +124,7 @@ let manuscripts = 0;
 async function stet(source) {
   const name = `case ${manuscripts++}`;
   const docs = await Promise.all(laptops.map((laptop) => laptop.open(name)));
-  const [author, ...views] = docs.map((doc) => viewOf(stetPlugin(doc)));
+  const [author, ...views] = docs.map((doc) => viewOf({ plugins: [stetPlugin(doc)], undo: stetUndo }));
   [author, ...views].forEach(load);
   const meet = async () => {
     await Promise.all(docs.map((doc) => doc.saved()));
