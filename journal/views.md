@@ -52,6 +52,11 @@ The text's own list is kept up from its patches, and the comparison asks the tex
 | comparing span by span | 28 µs | 65 µs | 716 µs |
 | with a tight loop over equal spans | 24 µs | 23 µs | 135 µs |
 
+Under Node, with two pages on a book of 600,000 characters and 5,000 marks, a key takes 2.3 to 2.5 ms of processor time in page and worker
+together, against 2.0 to 2.5 in 1.1 (two runs of each, on a busy machine). At first it took 3.2: to find where a span was, the comparison walked
+through all its runs, which a benchmark without marks did not show. Replacing 5,000 words takes 1.5 to 1.8 s against 0.9, and undoing that 1.1 to
+1.3 against 0.5 to 0.8. Each word is now a Hide and then a Keep, and is looked up by ID.
+
 A Go laptop has no view. It pays for IDs only from its first edit on, with one pass over the runs at each cut.
 
 ## Wrong guesses

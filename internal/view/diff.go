@@ -26,9 +26,12 @@ func (t *Text) matches(v *view) (list []Move) {
 			}
 			n, isShown := min(span.Len, head.Len), true
 			if head.First != span.First {
-				place := t.doc.Place(span)
-				if n, isShown = place.Len, place.Shown; isShown {
-					to = place.At
+				first := t.doc.Place(text.IDSpan{First: span.First, Len: 1}) // all of a span that shows would take a pass over it
+				if isShown = first.Shown; isShown {
+					to = first.At
+					n = min(span.Len, t.ids.from(to).Len)
+				} else {
+					n = t.doc.Place(span).Len
 				}
 			}
 			if isShown {

@@ -120,13 +120,20 @@ func TestAPageThatIsOutOfStepIsTold(t *testing.T) {
 	}
 }
 
-// BenchmarkKey types in a book of 600,000 characters, which has been edited in some number of places since it was opened.
+// BenchmarkKey types in a book of 600,000 characters and 5,000 marks, which has been edited in some number of places since it was opened.
 // It counts the edit, and the update that a second page takes.
 func BenchmarkKey(b *testing.B) {
 	for _, places := range []int{0, 2_000, 20_000} {
 		b.Run(fmt.Sprint(places, " places"), func(b *testing.B) {
 			ann, ben := twoTabs(b, strings.Repeat("\n"+strings.Repeat("word ", 23)+"end.", 5000))
 			l := ann.laptop
+			var marks delta.Builder
+			for range 5000 {
+				marks.Retain(110, nil).Retain(10, someMarks[:1])
+			}
+			ann.edit(Change{Patch: marks.Delta()}, Manner{})
+			ann.settle()
+			ben.settle()
 			key := func(pos int) {
 				l.world.must(ann.page.Edit(Change{Patch: at(pos, delta.Op{Insert: "x"})}, Manner{Group: true}))
 				l.publish(ann.page)
