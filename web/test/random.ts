@@ -116,7 +116,7 @@ export class Generator {
 }
 
 /** Selects a place, a range, a node or some cells. */
-function selectAnything(editor: Editor, random: Random) {
+export function selectAnything(editor: Editor, random: Random) {
   const { doc, tr } = editor.state;
   const places: number[] = [];
   const [cells, nodes] = [[] as number[], [] as number[]];
