@@ -215,7 +215,7 @@ ABSENT ?= 1 3 30
 .PHONY: story
 story:
 	for n in $(ABSENT); do \
-		go test ./internal/e2e -count 1 -v -timeout 0 -run RevisedWhileLaptopsAreAway -story-scale 1 -story-absent $$n || exit; \
+		go test ./internal/e2e -count 1 -v -timeout 0 -run RevisedWhileLaptopsAreAway -story-scale 1 -story-rests -story-absent $$n || exit; \
 	done
 
 # Real processes under load and faults; CONTRIBUTING.md explains both.

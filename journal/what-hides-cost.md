@@ -31,6 +31,9 @@ Nobody can undo nearly all of that: an undo stack has 200 steps, and a window of
 
 Whoever keeps the undo stack raises the generation, so the engine needs no threshold. Text that is closed early can still be rescued by an offline move.
 
+Generations do not help a program that revises a tenth of the book in each step, and all of it within minutes, as `make story` does. It can undo all that, so all is kept for ten minutes: 20 kB
+for a book whose floor is 2 kB. Such text therefore counts only an eighth against the manuscript's limit, as what pins keep does. Otherwise the reviser would have filled the book, and deleting would not have made room.
+
 ## What is left
 
 With three away, before the trails, the extra 162 kB were sizes (80), whether a tombstone was deleted or closed (10), and formats (71).

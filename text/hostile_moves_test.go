@@ -200,3 +200,15 @@ func TestMovingAParagraphToAndFroTakesNoMoreEachTime(t *testing.T) {
 		}
 	}
 }
+
+// A fast reviser must not fill a manuscript with what could still be undone.
+func TestHiddenTextIsNoPartOfTheShownWeight(t *testing.T) {
+	s := newSiege(t, 8000)
+	s.log(4000, func(i uint32) Edit {
+		return Edit{Kind: Hide, Claim: Claim{Size: 1}, Spans: []Span{{number(2*i + 1), 1}}}
+	})
+	s.takeCut()
+	if all, shown := s.Weights().Content, s.ShownWeights().Content; all < 4000*RunWeight || shown > 4000+RunWeight {
+		t.Errorf("it weighs %d, and what shows %d", all, shown)
+	}
+}

@@ -31,6 +31,7 @@ import (
 var (
 	storyScale  = flag.Float64("story-scale", 0.002, "of the book that is revised while laptops are away; 1 is the full size")
 	storyAbsent = flag.Int("story-absent", 3, "laptops that are away meanwhile")
+	storyRests  = flag.Bool("story-rests", false, "end by waiting until no deletion can be undone, which takes a quarter of an hour")
 )
 
 // A story is a cluster with the default limits, and the history of its one manuscript.
@@ -40,7 +41,14 @@ type story struct {
 
 	mu      sync.Mutex // guards the rest
 	history *replay.Doc
-	cut     uint32 // the last in the history
+	cut     uint32          // the last in the history
+	early   map[uint32]bool // of each cut that some laptop has read
+	waiting []loggedEdit    // these are not in the history until the cuts before them have been read
+}
+
+type loggedEdit struct {
+	replay.Line
+	window uint32
 }
 
 // The book has all its marks on visible text, and is revised until fifteen times its length has been typed. It has a
@@ -48,12 +56,16 @@ type story struct {
 // "make story" runs this at full size.
 func TestABookIsRevisedWhileLaptopsAreAwayAndAllReturn(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), patience+time.Duration(*storyScale*float64(3*time.Hour)))
+	limit := patience + time.Duration(*storyScale*float64(3*time.Hour))
+	if *storyRests {
+		limit += 20 * time.Minute
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	if *storyScale >= 1 {
 		debug.SetMemoryLimit(10 << 30) // this process holds two laptops and the whole history
 	}
-	s := &story{testCluster: startCluster(t, "--stores", "3", "--servers", "1"), ctx: ctx, history: replay.New()}
+	s := &story{testCluster: startCluster(t, "--stores", "3", "--servers", "1"), ctx: ctx, history: replay.New(), early: map[uint32]bool{}}
 	random := rand.New(rand.NewPCG(1, 1))
 	marked := book.NewMarked(random, *storyScale)
 
@@ -111,6 +123,9 @@ func TestABookIsRevisedWhileLaptopsAreAwayAndAllReturn(t *testing.T) {
 	s.mu.Lock()
 	want := s.history.Read()
 	check(t, s.history.Invalid()...)
+	if len(s.waiting) > 0 {
+		t.Errorf("no laptop has read cut %d", s.cut+1)
+	}
 	s.mu.Unlock()
 	if got := strings.Count(want.Text(), "OFFLINE"); got != 3*len(absent) {
 		t.Errorf("the replay has %d of the %d words that were typed offline", got, 3*len(absent))
@@ -123,6 +138,10 @@ func TestABookIsRevisedWhileLaptopsAreAwayAndAllReturn(t *testing.T) {
 	for _, a := range absent {
 		visit(a, func(_ *client.Laptop, m *client.Manuscript) { expectReading(a.name, m.Delta()) })
 	}
+	for *storyRests && ledgerIn(t, ann).Hiding.CutsLeft > 0 {
+		check(t, ctx.Err())
+		time.Sleep(time.Second)
+	}
 	s.command("backup", s.Path("after"))
 	s.takeCut(ann)
 	s.takeCut(ann)
@@ -131,7 +150,7 @@ func TestABookIsRevisedWhileLaptopsAreAwayAndAllReturn(t *testing.T) {
 	expectReading("a new laptop", fresh.Delta())
 	var left text.Stats
 	check(t, inside.Do(fresh, func(m *replica.Manuscript) error { left = m.Doc().Stats(); return nil }))
-	if left.Tombstones+left.Roots > 0 {
+	if left.Tombstones+left.Roots > 0 || *storyRests && left.Hidden > 0 {
 		t.Errorf("with every laptop back, the service still keeps %+v", left)
 	}
 	s.report("at rest", ann)
@@ -145,7 +164,16 @@ func TestABookIsRevisedWhileLaptopsAreAwayAndAllReturn(t *testing.T) {
 // openAs opens the manuscript on a laptop whose edits go into the history, and which must have nothing to announce.
 func (s *story) openAs(name, dir, token string) (*client.Laptop, *client.Manuscript) {
 	hooks := client.Hooks{Notice: func(n client.Notice) { s.t.Errorf("%s is told: %+v", name, n) }}
-	inside.Attach(&hooks, inside.Hooks{Logged: func(e *text.Edit, window uint32) { s.record(name, e, window) }})
+	var core *replica.Manuscript
+	inside.Attach(&hooks, inside.Hooks{
+		Opened: func(m *replica.Manuscript) { core = m },
+		Logged: func(e *text.Edit, window uint32) { s.record(name, e, window) },
+		Entry: func(index uint64, e *manuscriptlog.Entry) {
+			if e.Kind == manuscriptlog.Cut && core.Ledger().Index == index {
+				s.recordCut(core.Ledger().Newest().Cut, e.Early)
+			}
+		},
+	})
 	laptop := must(client.Open(dir, client.Options{
 		Servers: s.info().Servers, Token: token, Hooks: func(string) client.Hooks { return hooks },
 	}))
@@ -156,12 +184,28 @@ func (s *story) openAs(name, dir, token string) (*client.Laptop, *client.Manuscr
 func (s *story) record(by string, e *text.Edit, window uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var lines []replay.Line
-	for s.cut < window {
-		s.cut++
-		lines = append(lines, script.CutLine("novel", s.cut, false))
-	}
-	for _, line := range append(lines, script.EditLine("novel", by, e)) {
+	s.waiting = append(s.waiting, loggedEdit{script.EditLine("novel", by, e), window})
+	s.addWaiting()
+}
+
+func (s *story) recordCut(cut uint32, early bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.early[cut] = early
+	s.addWaiting()
+}
+
+func (s *story) addWaiting() {
+	for len(s.waiting) > 0 {
+		line := s.waiting[0].Line
+		if s.waiting[0].window <= s.cut {
+			s.waiting = s.waiting[1:]
+		} else if early, known := s.early[s.cut+1]; known {
+			s.cut++
+			line = script.CutLine("novel", s.cut, early)
+		} else {
+			return
+		}
 		if err := s.history.Add(&line); err != nil {
 			s.t.Error(err)
 		}

@@ -5,7 +5,8 @@ import "github.com/stetsync/stet/text"
 // A manuscript's size is bounded by the one weight that each Seal logs. An owner has no text, so that is all it knows.
 //
 // The limit is meant for what the manuscript shows. What is kept for absent laptops is nobody's fault, and goes only if
-// they get through, so it counts an eighth. The full-size manuscript, with all its marks visible, weighs 18 MiB. If it
+// they get through, so it counts an eighth, as does text that can still be undone.
+// The full-size manuscript, with all its marks visible, weighs 18 MiB. If it
 // is typed over fifteen times while thirty laptops are away, it really weighs over 400 MiB, but logs about 52.
 const (
 	// MaxWeight is 64 MiB of plain text, or four million runs, or a million marks; see text.Weights. Beyond it, new
