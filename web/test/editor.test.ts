@@ -284,7 +284,9 @@ test("a long manuscript draws its marks wherever one goes, and takes typing ther
   await a.keyboard.press("Control+z");
   await eventually(async () => assert.ok((await textOf(a)) === whole));
 
-  // Once it is short again, nothing sleeps.
+  // Once it is short again, nothing sleeps. The Go laptop must have had the undo by then.
+  await a.evaluate(() => doc.saved());
+  await go.read();
   await select(a, "part 0.");
   await go.edit([{ retain: 1000 }, { delete: 100_000 }]);
   await agree(go, a);

@@ -3,7 +3,8 @@
 
 import { afterEach, beforeEach } from "node:test";
 
-const minutes = 5 * Number(process.env.STET_SCALE ?? 1);
+const isSlow = process.argv[1]?.includes("/test/slow/");
+const minutes = (isSlow ? 15 : 5) * Number(process.env.STET_SCALE ?? 1);
 let timer: ReturnType<typeof setTimeout> | undefined;
 
 function watch(what: string): void {
