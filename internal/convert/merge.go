@@ -481,7 +481,7 @@ func (m merger) collide(a, b *change) bool {
 	case !b.Whole: // which may join the blocks on either side, or be another way to add the same
 		return b.From <= a.From && a.From < b.To || touch && strings.Contains(b.Insert.Text(), blocks.Marker)
 	case !deletes:
-		return b.From == b.To && (a.From == b.From || touch && a.Insert.Text() == b.Insert.Text())
+		return b.From == b.To && touch
 	case b.From < b.To: // moving either of two neighbours may be the same exchange
 		return max(a.From, b.From) < min(a.To, b.To) || a.moves && b.moves && a.To == b.From
 	}

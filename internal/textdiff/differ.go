@@ -79,14 +79,14 @@ func (d *differ) blocks(was, is []Block, outer int, moved bool) {
 	}
 	a, b := d.unitsOf(was, outer), d.unitsOf(is, outer)
 	matches, doubtful := Pair(itemsOf(a), itemsOf(b))
-	doubtSwaps(a, b, matches, doubtful)
+	columns := d.pairColumns(a, b, matches)
+	doubtSwaps(a, b, matches, columns, doubtful)
 	doubtStrays(a, b, matches, doubtful)
 	for i, u := range a {
 		if doubtful[i] {
 			d.doubt(u.blocks)
 		}
 	}
-	columns := d.pairColumns(a, b, matches)
 
 	// A table's end goes with its last row, and with the last that stays if any does.
 	lastA, lastB := map[*table]Match{}, map[*table]Match{}

@@ -102,20 +102,25 @@ func (p *pairing) sectionEnd(start int) (end int) {
 }
 
 // doubtSwaps doubts two rows that have kept their names and exchanged the rest: what is said of one may be about either.
-func doubtSwaps(a, b []unit, matches []Match, doubtful []bool) {
+func doubtSwaps(a, b []unit, matches []Match, columns map[[2]*table]map[int]columnMatch, doubtful []bool) {
 	type change struct {
 		table   *table
 		was, is string
 	}
 	rest := func(u unit) string { return strings.TrimPrefix(u.Text, u.Names[0]) }
-	changed := map[change]int{}
+	changed, reordered := map[change]int{}, map[*table]bool{}
+	for tables, all := range columns {
+		for _, c := range all {
+			reordered[tables[0]] = reordered[tables[0]] || c.moved
+		}
+	}
 	for _, m := range matches {
 		if x, y := a[m.A.Start], b[m.B.Start]; x.table != nil && x.Names != nil && y.Names != nil && len(y.Labels) == 0 && rest(x) != rest(y) {
 			changed[change{x.table, rest(x), rest(y)}] = m.A.Start
 		}
 	}
 	for c, i := range changed {
-		if _, swapped := changed[change{c.table, c.is, c.was}]; swapped {
+		if _, swapped := changed[change{c.table, c.is, c.was}]; swapped && !reordered[c.table] {
 			doubtful[i] = true
 		}
 	}

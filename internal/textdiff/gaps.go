@@ -51,9 +51,9 @@ func (p *pairing) around(found []*Match, inA, inB []int, inDoubt bool, depth int
 		}
 		// What has moved out or in may have taken its neighbours along.
 		disturbed := (len(x) < i || len(y) < j) && !p.all(x, y, sameText)
-		// What seems to have moved out may instead have changed where it was, while its like was added elsewhere.
+		// Prose that seems to have moved out alone may instead have changed where it was, while its like was added elsewhere.
 		for _, at := range inA[:i] {
-			if p.ofA[at] != nil && len(y) > len(x) && len(p.a[at].Labels) == 0 {
+			if m := p.ofA[at]; m != nil && len(y) > len(x) && p.a[at].prose && !p.hadLabel(at) && !p.hasCompany(m) {
 				p.doubtful[at] = true
 			}
 		}
@@ -75,6 +75,14 @@ func (p *pairing) around(found []*Match, inA, inB []int, inDoubt bool, depth int
 	gap(len(p.a), len(p.b), false)
 }
 
+// hasCompany reports whether a match has the same neighbour in both lists, on either side.
+func (p *pairing) hasCompany(m *Match) bool {
+	same := func(i, j int) bool {
+		return min(i, j) >= 0 && i < len(p.a) && j < len(p.b) && p.ofA[i] != nil && p.ofA[i] == p.ofB[j]
+	}
+	return same(m.A.Start-1, m.B.Start-1) || same(m.A.End, m.B.End)
+}
+
 // byHeadings pairs the headings in a gap that has grown or shrunk, if it has as many as before. If not, it pairs the last,
 // if that still opens the section of the two items after the gap in the same way.
 func (p *pairing) byHeadings(inA, inB []int, next int, allowed bool) []*Match {
@@ -86,8 +94,7 @@ func (p *pairing) byHeadings(inA, inB []int, next int, allowed bool) []*Match {
 		return p.inPlace(x, y, false)
 	}
 	x, y = inA[slices.Index(inA, x[len(x)-1]):], inB[slices.Index(inB, y[len(y)-1]):]
-	twoAgree := next+1 < len(p.a) && p.ofA[next+1] != nil && p.ofA[next+1].B.Start == p.ofA[next].B.End
-	if twoAgree && !p.a[next].opens && p.all(x, y, sameGist) {
+	if next < len(p.a) && p.hasCompany(p.ofA[next]) && !p.a[next].opens && p.all(x, y, sameGist) {
 		return p.inPlace(x[:1], y[:1], false)
 	}
 	return nil
