@@ -25,6 +25,9 @@ type earlierRelease struct{ stet, laptop string }
 
 func buildRelease(t *testing.T, commit string) earlierRelease {
 	if exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run() != nil {
+		if os.Getenv("CI") == "true" {
+			t.Fatalf("this checkout lacks commit %s, so the upgrade from that release cannot be tested; fetch the whole history (git fetch --unshallow)", commit)
+		}
 		t.Skipf("this checkout lacks commit %s; the samples in testdata/releases still cover its data", commit)
 	}
 	dir := t.TempDir()
