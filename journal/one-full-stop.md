@@ -49,7 +49,7 @@ also runs after an upgrade.
 `TestUpgradingFromEarlierReleases` builds both releases from their commits, with a small laptop program inside each tree. It follows the changelog
 on a real cluster, and also restores the old backup and has a state adopted on the old release's word. It takes about a minute, most of it building.
 
-## What is left of TV4
+## What was left of TV4
 
 1.0 restores nothing any more. But a backup that it made with wrong clocks may hold a version that is ahead of its text, and nothing in the bytes shows that.
-Doubting every version of such a backup would refuse nearly every file that was out. So the last step of the upgrade is a new backup, and says why.
+A warning in the changelog was not a cure, so [no version of 1.0 is a base after a restore](bugs/TV4-versions-of-1.0-name-no-place.md).

@@ -3,7 +3,6 @@ package backup_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -163,53 +162,44 @@ func (p *restorablePress) exportAsReleaseOne(slow time.Duration) (file string) {
 	return file
 }
 
-func expectNoBaseAhead(t *testing.T, slow time.Duration) {
-	p, file := startNovel(t)
-	p.restoreKeepingVersions(p.backUpDuring(func() {
-		ann := p.person("ann", auth.Write)
-		p.replace(ann, "One", "One week")
-		p.ok(ann.Close())
-		file = p.exportAsReleaseOne(slow)
-	}))
-	p.put(412, file)
-}
-
-func TestAVersionOfReleaseOneThatIsAheadOfItsTextIsNoBase(t *testing.T) { expectNoBaseAhead(t, 0) }
-
-// unfinishing takes no second record of the store's layout, so a restore fails at its very end.
-type unfinishing struct{ store.Store }
-
-func (s unfinishing) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
-	if log == (store.Log{Kind: store.Setting, Name: "layout"}) && after.Number > 0 {
-		return store.Pos{}, errors.New("no room")
+func TestAVersionOfReleaseOneThatIsAheadOfItsTextIsNoBase(t *testing.T) {
+	for name, slow := range map[string]time.Duration{"by a right clock": 0, "by a slow clock": 20 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			p, file := startNovel(t)
+			p.restoreKeepingVersions(p.backUpDuring(func() {
+				ann := p.person("ann", auth.Write)
+				p.replace(ann, "One", "One week")
+				p.ok(ann.Close())
+				file = p.exportAsReleaseOne(slow)
+			}))
+			p.put(412, file)
+		})
 	}
-	return s.Store.Append(ctx, log, after, data)
 }
 
-func TestASoundVersionOfReleaseOneIsABaseAfterARestore(t *testing.T) {
-	for name, age := range map[string]time.Duration{"the log shows it": 0, "it is older than the backup": 20 * time.Minute} {
+func TestAVersionOfReleaseOneIsABaseUntilARestore(t *testing.T) {
+	for name, c := range map[string]struct {
+		then   []string
+		status int
+	}{
+		"no restore":            {nil, 200},
+		"a restore":             {[]string{"restore"}, 412},
+		"exported again before": {[]string{"export", "restore"}, 200},
+		"exported again after":  {[]string{"restore", "export"}, 200},
+	} {
 		t.Run(name, func(t *testing.T) {
 			p, _ := startNovel(t)
-			ann := p.person("ann", auth.Write)
-			p.replace(ann, "One", "One week")
-			file := p.exportAsReleaseOne(age)
-			p.replace(ann, " week", " day")
-			p.ok(ann.Close())
-			if age > 0 {
-				p.cut(0)
-			}
-			b := p.backUp()
-			p.Stop()
-			p.store = new(store.Memory)
-			for _, st := range []store.Store{unfinishing{p.store}, p.store} {
-				_, err := backup.Restore(p.Ctx, bytes.NewReader(b), backup.Target{Store: st, Partitions: 2}, func(int, int) {})
-				if (err == nil) != (st == p.store) {
-					t.Fatal("the restore:", err)
+			file := p.exportAsReleaseOne(0)
+			for _, step := range c.then {
+				if step == "export" {
+					p.export()
+				} else {
+					p.restoreKeepingVersions(p.backUp())
 				}
 			}
-			p.Start(server.Config{Store: p.store, Partitions: 2, KeepVersions: time.Hour})
-			p.put(200, strings.Replace(file, "Three", "Thirty", 1))
-			p.expectNovel("One day is here. Two is here. Thirty is here.")
+			p.replace(p.person("ann", auth.Write), "One", "One day")
+			p.put(c.status, strings.Replace(file, "Three", "Thirty", 1))
+			p.expectNovel("One day is here. Two is here. " + map[int]string{200: "Thirty", 412: "Three"}[c.status] + " is here.")
 		})
 	}
 }

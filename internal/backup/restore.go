@@ -6,18 +6,14 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
-	"runtime"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
-	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/internal/versions"
 )
 
 // DefaultRecovery is how long a restored cluster waits for laptops that are ahead of its backup.
@@ -39,13 +35,9 @@ type Target struct {
 func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) (Summary, error) {
 	var restore *catalog.Restore
 	var key []byte // under which the lost cluster attested laptops' positions
-	var began time.Time
-	var mu sync.Mutex
-	var unplaced []string // manuscripts
 	summary, err := visitor{
 		workers: writers,
 		begin: func(ctx context.Context, summary Summary) (err error) {
-			began = summary.Time
 			restore, err = catalog.BeginRestore(ctx, pacedStore{to.Store, semaphore.NewWeighted(maxAppending)}, to.Partitions, summary.ID)
 			return err
 		},
@@ -57,10 +49,6 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 				old, err := recovery.Decode(log.Records[len(log.Records)-1])
 				key = old.Key
 				return err
-			case versions.NeedsPlaces(log.Log, log.Records, began):
-				mu.Lock()
-				unplaced = append(unplaced, log.Name)
-				mu.Unlock()
 			}
 			return restore.PutLog(ctx, log.Log, log.Records)
 		},
@@ -71,11 +59,6 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 			return restore.Put(ctx, c)
 		},
 	}.visit(ctx, from, progress)
-	if err == nil {
-		err = forEach(ctx, runtime.GOMAXPROCS(0), unplaced, func(ctx context.Context, name string) error {
-			return placeVersions(ctx, restore, versions.Of(to.Store, name), name, began)
-		})
-	}
 	if err != nil {
 		return summary, err
 	}
@@ -95,19 +78,6 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 		}
 		return restore.Finish(ctx)
 	})
-}
-
-func placeVersions(ctx context.Context, restore *catalog.Restore, log versions.Log, name string, began time.Time) error {
-	inStep := func(do func(context.Context) error) error { return step(ctx, do) }
-	var archive manuscriptlog.Archive
-	err := inStep(func(ctx context.Context) (err error) {
-		archive, err = restore.Read(ctx, name)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return log.PlaceRestored(archive, began, inStep)
 }
 
 // addRevocations stores those that are missing. Servers that are running would take them for new ones, and so for the

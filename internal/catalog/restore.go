@@ -72,12 +72,6 @@ func (r *Restore) Put(ctx context.Context, c Copy) error {
 	return err
 }
 
-// Read returns what Put has written, or an empty archive.
-func (r *Restore) Read(ctx context.Context, name string) (manuscriptlog.Archive, error) {
-	_, a, err := FileOf(r.store, name).Read(ctx)
-	return a, err
-}
-
 // PutLog writes a setting, or a log that is attached to a manuscript. It may be called from many goroutines.
 func (r *Restore) PutLog(ctx context.Context, log store.Log, records [][]byte) (err error) {
 	var end store.Pos

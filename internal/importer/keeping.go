@@ -88,7 +88,7 @@ func (im *Importer) findVersion(ctx context.Context, name string, l *manuscriptl
 			continue
 		}
 		if !found {
-			found, err = im.hasEffectOf(ctx, name, l, set.Since(v))
+			found, err = im.hasEffectOf(ctx, name, l, set.Since(v, l))
 		}
 		if err != nil {
 			return nil, false, err

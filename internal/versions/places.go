@@ -58,8 +58,18 @@ func (s *Set) forgetPlace(fact ...any) {
 	}
 }
 
-// Since returns the place from which the manuscript has had a version's text, or the changes that lead to it.
-func (s *Set) Since(v Version) manuscriptlog.Place { return s.PlaceOf(factVersion, v.ID) }
+// Since returns the place from which a manuscript has had a version's text, or the changes that lead to it.
+//
+// Release 1.0 stored versions with no place. A log that has never gone back has had them all. After a restore or a loss, one that
+// is ahead of the log looks just like one whose words were deleted, so none of them counts.
+func (s *Set) Since(v Version, l *manuscriptlog.Ledger) manuscriptlog.Place {
+	if !s.isPlaced(v) && l.Branch != 0 {
+		return nowhere
+	}
+	return s.PlaceOf(factVersion, v.ID)
+}
+
+func (s *Set) isPlaced(v Version) bool { return s.findPlace([]any{factVersion, v.ID}) >= 0 }
 
 // A Source says where a reading comes from.
 type Source struct {
@@ -100,7 +110,7 @@ func (s *Set) addFrom(from Source, v Version, reading delta.Delta) (Version, err
 
 // reached notes that a log has had the text of the newest version with a digest, unless that is known.
 func (s *Set) reached(digest string, l *manuscriptlog.Ledger) {
-	if v, found := s.Find(digest); found && !l.Descends(s.Since(v)) {
+	if v, found := s.Find(digest); found && !(s.isPlaced(v) && l.Descends(s.Since(v, l))) {
 		s.setPlace(l.Place(), factVersion, v.ID)
 	}
 }

@@ -17,6 +17,6 @@ A backup that reads the text again until the versions stand still was not tried.
 **Tests.** `TestAnImportThatABackupHasOnlyTheRecordOfIsMadeAgain`, `TestAVersionThatIsAheadOfItsTextIsNoBase`, `TestAnImportThatWasAheadOfABackupCountsOnceALaptopBringsItBack`
 and `TestCommentsThatABackupHasOnlyTheRecordOfAreStoredAgain`, in internal/backup and internal/api.
 
-**Cost.** 32 bytes for each version, and about 100 for each import. What 1.0 has stored names no place, so a backup that 1.0 made can still have the flaw for a file that was exported during it: [TV4](TV4-versions-of-1.0-name-no-place.md).
+**Cost.** 32 bytes for each version, and about 100 for each import. What 1.0 has stored names no place, and so needs a rule of its own: [TV4](TV4-versions-of-1.0-name-no-place.md).
 
 **Attacked.** A tester reran the case on real processes, and found two bugs that this fix caused, both now fixed. [TV1](TV1-a-sound-record-was-disowned.md): what is imported or exported on old disks, before the loss is noticed, is disowned once the ledger forgets its term. The export then gets 412, and a repeat of the import can bring deleted words back. [TV2](TV2-a-repeat-gave-a-version-that-was-no-base.md): if the server dies just after an import is saved, the repeat answers with a version that is no base. Versions and records held beside a server of 1.0, and through two restores, an adoption, 18 restarts and a discard.

@@ -30,4 +30,14 @@ The refusal after a laptop's return and the slow search are left as costs, in th
 **Attacked again.** On real processes, with backups by 1.0. XB3's case gets 412, and files from before the backup, or of a book that nobody edited afterwards, merge. The refusal named above does happen, to a file that merged before (YB3).
 No import succeeded without its words.
 
-**Closed in 1.2** by [refusing old programs](../one-full-stop.md).
+**Closed in 1.2, by a rule with no dates.** It was first called closed because [1.0 restores nothing any more](../one-full-stop.md), but its backups remain, and so do the stores that it has restored.
+Now a version with no place is a base only in a log that has never gone back, which the ledger's branch tells (`Set.Since`). The margin, the replay during a restore and its time limit are deleted.
+
+| option | cures | refuses needlessly |
+| --- | --- | --- |
+| dates, as above | not a wrong clock, old disks, or a restore by 1.0 | files from five minutes before the backup on |
+| a restore of format 3 doubts every such version | not old disks, or a restore before the upgrade | 1.0's files, after such a restore |
+| **the import doubts them in any restored log** | all of those | 1.0's files, after any restore or loss, even one from before their export |
+
+The cost ends when 1.0's versions expire, in 30 days by default. A file is not refused if the text is still the same, or was exported again while it was.
+`TestAVersionOfReleaseOneThatIsAheadOfItsTextIsNoBase` now has the slow clock too. `TestAVersionOfReleaseOneIsABaseUntilARestore` shows the cost, and replaces the test of sound versions.
