@@ -69,3 +69,7 @@ reopen the recovery. The owner reads the setting once more before it ends one, s
 
 The extra entry at each election moved the simulator's timing, and two seeds of a test about removed nodes reported a loss where there was none. That was not the epochs: on the code before them, 5 of
 30 seeds of the same test did. An empty replica believed an old disk about the group's members, without waiting for the nodes that the disk itself waits for. Reports now carry those.
+
+That left 2 seeds of 40, in the same test with a salvaged disk. A trace showed the old replica past its restart check, owing entry 20 and still at entry 3, and so reporting the founders as the
+members. Its node had saved the new layout when the check ended, so the report no longer named the removed nodes. An empty replica that heard only that report saw two blank voters of three.
+A node now keeps the old layout on its disk until such a replica has what it owes, and 120 seeds of 120 pass. Passing on the newer members that it had heard of was not tried: a restart would forget them.

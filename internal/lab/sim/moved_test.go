@@ -19,10 +19,10 @@ type growth struct {
 }
 
 // runGrowth grows a cluster under load, and strikes. No record may be lost, and no loss reported.
-func runGrowth(t *testing.T, strike func(growth)) { runGrowthAfter(t, func(*cluster) {}, strike) }
+func runGrowth(t *testing.T, strike func(growth)) { runGrowthAfter(t, 5, func(*cluster) {}, strike) }
 
-func runGrowthAfter(t *testing.T, before func(*cluster), strike func(growth)) {
-	for seed := range uint64(5) {
+func runGrowthAfter(t *testing.T, seeds uint64, before func(*cluster), strike func(growth)) {
+	for seed := range seeds {
 		w := newWorld(seed, Options{})
 		err := w.run(func() {
 			w.latency = oneOf(w, time.Millisecond, 5*time.Millisecond)
@@ -179,8 +179,9 @@ func TestAnOldDiskDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
 }
 
 // The old disk has also lost its last writes. Its replicas then count as blank, and wait only for the active nodes.
+// In about one seed of twenty, an empty replica hears it first, after its restart check and before it has caught up.
 func TestAnOldAndDamagedDiskDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
-	runGrowth(t, func(g growth) {
+	runGrowthAfter(t, 40, func(*cluster) {}, func(g growth) {
 		old := g.founders[2]
 		g.replaceDisks(g.founders[:2]...)
 		g.beginRemoval(3)
@@ -211,7 +212,7 @@ func TestAFrozenNodeDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
 		}
 		c.nodes[2].retired = true // so that nobody waits for it
 	}
-	runGrowthAfter(t, isolate, func(g growth) {
+	runGrowthAfter(t, 5, isolate, func(g growth) {
 		g.change(nil, []string{g.founders[2].name})
 		g.settle()
 		g.replaceDisks(g.founders[:2]...)

@@ -208,8 +208,9 @@ func (n *Node) saveNode(layout *Layout) {
 }
 
 // saveLayout puts a newer layout on the disk, once no restart check needs to know how old the disk was; see elsewhere.
+// That includes the checks of others: until a replica has caught up, it reports the members of that time.
 func (n *Node) saveLayout() {
-	needsOld := func(g *replica) bool { return g != nil && g.raft == nil && g.remembers() }
+	needsOld := func(g *replica) bool { return g != nil && g.remembers() && (g.raft == nil || g.owed != position{}) }
 	if !n.unsettled && n.saved != n.layout && n.replicas != nil && !slices.ContainsFunc(n.replicas, needsOld) {
 		n.saveNode(n.layout)
 	}
