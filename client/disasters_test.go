@@ -74,6 +74,24 @@ func TestADeletionThatWasUndoneTakesNoLaterWords(t *testing.T) {
 	}
 }
 
+// A restore brings a deleted book back, and its recovery ends before Ben returns with the next book of that name.
+func TestALateLaptopDoesNotAddTheNextBookToARestoredOne(t *testing.T) {
+	knownbug.Open(t, "WC5", `should have "The next book." 0 times`)
+	s, ann := writtenNovel(t)
+	ann.goOffline()
+	monday := s.backUp()
+	s.replaceNovel("\nThe next book.")
+	ben := s.join("ben")
+	ben.goOffline()
+
+	s.restore(monday)
+	s.endRecovery()
+	ben.sync()
+	if strings.Contains(s.read().Text(), "Two pears.") {
+		s.expectWords("The next book.", 0)
+	}
+}
+
 func TestAnAdoptedDeletionHoldsForTheLogThatMadeIt(t *testing.T) {
 	s, ann := writtenNovel(t)
 	monday := s.backUp()

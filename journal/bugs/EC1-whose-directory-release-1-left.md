@@ -14,3 +14,6 @@ The only other choice is to give the directory to nobody, which would strand the
 **Test.** "a default directory that 1.0 filled for one service…" in `web/test/storage.test.ts`, marked as expected to fail.
 
 **Narrowed in 1.2.** Only a service at the root of its host takes the directory. One under a path gets an error that says where to move it. To ask always would stop every Node laptop that comes straight from 1.0.
+
+**Not built: asking the service.** A service that verifies a stored MAC is the right one. But that takes a message that proves it and offers nothing, and a state in which the directory is open, and sends nothing
+until the answer has come, since a laptop may start offline. A directory that has never synced has no MAC, and would still have to be asked about.

@@ -37,4 +37,6 @@ After an adoption that counts, the laptop still keeps a copy and says so, since 
 **Attacked** again, on real processes. The word came back after a restore, an adoption, the recovery's end and a second restore, and a retired laptop brought no deleted word back. 1.0 checked and extracted such a backup.
 A tester found one more order (TK2): if the adoption came before the ledger had forgotten any term, nothing noted that it had grown from the backup, and the word stayed only in the laptop's copy.
 
-**Closed in 1.2** by [histories that have ids](../histories-have-ids.md).
+**Narrowed in 1.2** by [histories that have ids](../histories-have-ids.md): no term is forgotten any more. What is left is a place that 1.0 or 1.1 had forgotten before the upgrade, and there it is wider
+than in 1.1, whose stored past is no longer read. The laptop keeps a copy and says so (`TestALaptopWhosePlaceWasForgottenBeforeTheUpgradeKeepsACopy`), and
+`TestALaptopWhosePlaceWasForgottenBeforeTheUpgradeBringsItsWordsBack`, in internal/replica, is expected to fail.
