@@ -6,22 +6,68 @@ import (
 	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
-// Ann returns after the recovery, and is merged by paragraphs. Ben has edited the same paragraph offline.
+// Ann returns after the recovery, so the service merges her state. Ben has edited the same paragraph offline.
 func TestALateMergeLeavesAnOfflineCoEditorsEditsInPlace(t *testing.T) {
-	knownbug.Open(t, "WG2", "Two pears today.ripe")
+	addWord := func(_ *novelSite, ann *novelLaptop) { ann.typeAfter("Two pears", " today") }
+	for name, c := range map[string]struct {
+		lostLog func(s *novelSite, ann *novelLaptop)
+		want    string
+	}{
+		"a word was added": {addWord, "ripe pears today"},
+		"the lost log was cut twice": {func(s *novelSite, ann *novelLaptop) {
+			addWord(s, ann)
+			ann.sync()
+			s.cut(ann)
+			ann.typeAfter(" today", " at noon")
+			ann.remove(" today")
+			ann.sync()
+			s.cut(ann)
+		}, "ripe pears at noon"},
+		"the word that Ben deletes was typed again": {func(_ *novelSite, ann *novelLaptop) {
+			ann.remove("Two ")
+			ann.typeAfter("apple.\n", "Two ")
+		}, "Two ripe pears"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, ann := writtenNovel(t)
+			ben := s.join("ben")
+			ben.goOffline()
+			monday := s.backUp()
+			c.lostLog(s, ann)
+			ann.sync()
+			ann.goOffline()
+			ben.typeAfter("Two ", "ripe ")
+			ben.remove("Two ")
+
+			s.restore(monday)
+			s.endRecovery()
+			ann.sync()
+			ben.sync()
+			s.expectText(paragraphsWith("Two pears", c.want))
+		})
+	}
+}
+
+// Nothing has pinned the restored backup's cut, so Ann's state no longer shows which words that had.
+func TestALateMergeIntoAnOlderBackupLeavesOfflineEditsInPlace(t *testing.T) {
+	knownbug.Open(t, "WG3", `One apple.ripe \nTwo pears today.`)
 	s, ann := writtenNovel(t)
-	ben := s.join("ben")
-	ben.goOffline()
 	monday := s.backUp()
 	ann.typeAfter("Two pears", " today")
 	ann.sync()
+	s.cut(ann)
+	s.backUp()
+	s.cut(ann)
+	ann.sync()
 	ann.goOffline()
-	ben.typeAfter("Two ", "ripe ")
-	ben.remove("Two ")
 
 	s.restore(monday)
 	s.endRecovery()
+	ben := s.join("ben")
+	ben.goOffline()
+	ben.typeAfter("Two ", "ripe ")
 	ann.sync()
 	ben.sync()
-	s.expectText(paragraphsWith("Two pears", "ripe pears today"))
+	s.expectText(paragraphsWith("Two pears", "Two ripe pears today"))
 }

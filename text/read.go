@@ -19,18 +19,6 @@ func (d *Doc) Text() string {
 // Delta returns the visible text with its formatting, equal neighbours joined.
 func (d *Doc) Delta() delta.Delta { return d.Range(0, d.Len()) }
 
-// TypedSince reports for each visible character whether it was surely logged after some point, given the newest cut at that
-// point and which stamps came later. A cut forgets as much of a character's age as its pins allow, so some may be missed.
-func (d *Doc) TypedSince(cut uint32, isLater func(Stamp) bool) []bool {
-	typed := make([]bool, 0, d.Len())
-	for r := range d.shown() {
-		for i := range r.length {
-			typed = append(typed, r.born > int32(cut) || r.stamp.Cut > cut || r.stamp.Tick != 0 && isLater(r.stampAt(i)))
-		}
-	}
-	return typed
-}
-
 // A Piece is some visible text with one format. Its neighbours may have the same.
 type Piece struct {
 	Len, Breaks     int   // its characters, and the line breaks and inline objects (U+FFFC) among them

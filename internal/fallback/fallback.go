@@ -21,6 +21,7 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
 )
 
 // MarkType is the mark on every character of a recovered paragraph, its opening line break included. Its value is true.
@@ -59,32 +60,26 @@ func Propose(base, change, current delta.Delta) (patch delta.Delta, skipped []Sk
 	return m.merge(m.divide(change))
 }
 
-// Merge is Complete for two versions whose edits are not known. A paragraph whose words differ counts as deleted and typed
-// anew. Were its words compared, the new one would be built from letters of the old, which a co-editor may be deleting.
+// Merge is Complete for two versions whose edits are not known. Origins, if given, are those of the characters of mine.
 //
-// If given, typed says for each character of mine whether it is known to be newer than the base. Such words may read just as
-// the old ones did, but no co-editor has deleted them.
-func Merge(base, mine, current delta.Delta, typed ...bool) (patch delta.Delta, skipped []Skipped) {
-	return newMerger(base, current).mergeVersion(mine, current, typed)
+// Where it makes a change, it leaves in place just those characters that are certainly the base's own, and types the others.
+// That words read the same never shows this. Mine may have typed them again, and a co-editor may be deleting the old ones.
+// So without origins, a paragraph whose words differ is deleted and typed anew.
+func Merge(base, mine, current delta.Delta, origins ...text.Origin) (patch delta.Delta, skipped []Skipped) {
+	return newMerger(base, current).mergeVersion(base, mine, current, origins)
 }
 
 // MergeMarking is Merge for two versions that may have more in common than the base. A paragraph that mine has added may be
 // anywhere in current, and in any form, so each is marked.
-func MergeMarking(base, mine, current delta.Delta, typed ...bool) (patch delta.Delta, skipped []Skipped) {
+func MergeMarking(base, mine, current delta.Delta, origins ...text.Origin) (patch delta.Delta, skipped []Skipped) {
 	m := newMerger(base, current)
 	m.marksAdded = true
-	return m.mergeVersion(mine, current, typed)
+	return m.mergeVersion(base, mine, current, origins)
 }
 
-func (m *merger) mergeVersion(mine, current delta.Delta, typed []bool) (delta.Delta, []Skipped) {
-	paragraphs := m.table.split(mine)
-	for i, at := 0, 0; i < len(paragraphs) && typed != nil; i++ {
-		end := at + paragraphs[i].content.Len() - 1 // its line break does not count
-		paragraphs[i].typedIn = slices.Contains(typed[at:end], true)
-		at = end + 1
-	}
-	passages := m.compare(paragraphs)
-	if mine.Equal(current) {
+func (m *merger) mergeVersion(base, mine, current delta.Delta, origins []text.Origin) (delta.Delta, []Skipped) {
+	passages := m.compare(m.table.split(mine), trace(base.Text(), mine.Text(), origins))
+	if mine.Equal(current) && !mine.Equal(base) {
 		return nil, m.allPresent(passages)
 	}
 	return m.merge(passages)

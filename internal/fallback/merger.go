@@ -55,6 +55,8 @@ func (m *merger) merge(passages []passage) (delta.Delta, []Skipped) {
 		missing := m.withoutGained(p, made)
 		isNew := len(missing) == len(made) && !m.onlyPropose && !(m.marksAdded && m.adds(p))
 		switch {
+		case isNew && m.isIntact(p) && p.spare != nil:
+			m.out.place(m.out.starts[m.startOf(p)], opsOf(p.spare))
 		case isNew && m.isIntact(p):
 			m.out.place(m.out.starts[m.startOf(p)], opsOf(p.steps))
 		case isNew && m.placeByNeighbours(p):

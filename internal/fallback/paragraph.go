@@ -51,6 +51,15 @@ func join(paragraphs []paragraph) (doc delta.Delta) {
 	return doc
 }
 
+// startsOf returns where each paragraph starts, and then where the last one ends.
+func startsOf(paragraphs []paragraph) []int {
+	starts := []int{0}
+	for i, par := range paragraphs {
+		starts = append(starts, starts[i]+par.content.Len())
+	}
+	return starts
+}
+
 // A interner gives equal strings equal numbers, across all the versions of one merge.
 type interner struct{ numbers map[string]rune }
 

@@ -13,6 +13,7 @@ import (
 type passage struct {
 	from, to int    // its paragraphs in the base
 	steps    []step // cover just those
+	spare    []step // if set, they have the same result, and leave in place what they can
 	result   []paragraph
 }
 
@@ -103,50 +104,4 @@ func (m *merger) divide(change delta.Delta) (passages []passage) {
 	}
 	slices.Reverse(passages)
 	return passages
-}
-
-// compare returns the passages that turn the base into another version. It pairs the paragraphs that surely have the same
-// words. What lies between two pairs is replaced as a whole, so all of it counts as typed. So is a paragraph that was
-// typed again just as it was, if others have changed it.
-func (m *merger) compare(mine []paragraph) (passages []passage) {
-	a, b := m.table.unformatted(m.base), m.table.unformatted(mine)
-	eachStretch(withTwinsInPlace(matchSurely(a, b), a, b), len(mine), func(from, to pair) {
-		if from != to {
-			passages = append(passages, m.replacing(from.a, to.a, mine[from.b:to.b]))
-		}
-		switch {
-		case to.a == len(m.base):
-		case mine[to.b].typedIn && m.inCurrent[to.a] == unmatched:
-			passages = append(passages, m.replacing(to.a, to.a+1, mine[to.b:to.b+1]))
-		case m.base[to.a].id != mine[to.b].id:
-			passages = append(passages, m.reformatting(to.a, mine[to.b]))
-		}
-	})
-	return passages
-}
-
-func (m *merger) replacing(from, to int, result []paragraph) passage {
-	p := passage{from: from, to: to, result: result}
-	for i := range result {
-		result[i].typedIn = true
-	}
-	for _, op := range join(result) {
-		p.steps = append(p.steps, step{Op: op, paragraph: from})
-	}
-	for i := from; i < to; i++ {
-		p.steps = append(p.steps, step{Op: delta.Op{Delete: m.base[i].content.Len()}, paragraph: i})
-	}
-	return p
-}
-
-func (m *merger) reformatting(index int, result paragraph) passage {
-	p := passage{from: index, to: index + 1, result: []paragraph{result}}
-	offset := 0
-	for _, wanted := range result.content {
-		for _, old := range m.base[index].content.Slice(offset, offset+wanted.Len()) {
-			p.steps = append(p.steps, step{delta.Op{Retain: old.Len(), Attributes: old.Attributes.Diff(wanted.Attributes)}, index, offset})
-			offset += old.Len()
-		}
-	}
-	return p
 }

@@ -21,11 +21,7 @@ type placedChange struct {
 }
 
 func newPatcher(current []paragraph) *patcher {
-	p := &patcher{current: current, starts: []int{0}}
-	for i, par := range current {
-		p.starts = append(p.starts, p.starts[i]+par.content.Len())
-	}
-	return p
+	return &patcher{current: current, starts: startsOf(current)}
 }
 
 // place makes a change from an offset in the current text on.

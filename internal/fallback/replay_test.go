@@ -292,19 +292,11 @@ func TestReplayTellsACoEditorsWordsFromEqualOnes(t *testing.T) {
 	}
 }
 
-// typedBy says for each character of a change's result whether the change has inserted it.
-func typedBy(base, change delta.Delta) (typed []bool) {
-	for _, op := range change {
-		typed = append(typed, slices.Repeat([]bool{op.Insert != ""}, op.Len()-op.Delete)...)
-	}
-	return append(typed, make([]bool, delta.Compose(base, change).Len()-len(typed))...)
-}
-
 // In these of the random merges, the laptop has typed words again in a paragraph that the co-editor has changed.
 func TestMergeKeepsWordsThatItKnowsWereTypedAgain(t *testing.T) {
 	for _, seed := range []int{20011, 58468} {
 		base, mine, current, exact := randomMerge(seed, 2)
-		patch, _ := Merge(base, delta.Compose(base, mine), current, typedBy(base, mine)...)
+		patch, _ := Merge(base, delta.Compose(base, mine), current, originsOf(base, mine)...)
 		has := tally(delta.Compose(current, patch), nil)
 		for word, n := range tally(exact, nil) {
 			if has[word] < n {

@@ -49,8 +49,8 @@ func (a Archive) Bases() (bases []Base, err error) {
 	return bases, err
 }
 
-// TypedSince reports for each character of a state that includes the base whether it was surely typed after it.
-func (b Base) TypedSince(l *Ledger, doc *text.Doc) []bool {
+// Origins compares each character of a state that includes the base with it.
+func (b Base) Origins(l *Ledger, doc *text.Doc) []text.Origin {
 	lastBefore := map[uint64]text.Stamp{} // for each replica that may have written since: its last stamp in the base, if any
 	for _, m := range l.Members {
 		was := b.Ledger.Member(m.ID)
@@ -62,9 +62,24 @@ func (b Base) TypedSince(l *Ledger, doc *text.Doc) []bool {
 			}
 		}
 	}
-	return doc.TypedSince(b.Ledger.Newest().Cut, func(s text.Stamp) bool {
-		last, known := lastBefore[s.Replica]
-		return known && (s.Cut > last.Cut || s.Cut == last.Cut && s.Tick > last.Tick)
+	stopped, lastInBase := map[uint64]bool{}, map[uint64]text.Stamp{} // of the replicas that the base remembers
+	for _, m := range b.Ledger.Members {
+		lastInBase[m.Last.Replica] = m.Last
+		for _, w := range m.writers {
+			stopped[w.replica] = w.replica != m.LastWriter()
+		}
+	}
+	follows := func(s, last text.Stamp) bool { return s.Cut > last.Cut || s.Cut == last.Cut && s.Tick > last.Tick }
+	return doc.Origins(text.Point{
+		Cut: b.Ledger.Newest().Cut,
+		IsLater: func(s text.Stamp) bool {
+			last, known := lastBefore[s.Replica]
+			return known && follows(s, last)
+		},
+		IsEarlier: func(s text.Stamp) bool {
+			last, known := lastInBase[s.Replica]
+			return stopped[s.Replica] || known && !follows(s, last)
+		},
 	})
 }
 

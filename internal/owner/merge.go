@@ -149,11 +149,11 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	if slices.ContainsFunc(bases, isForeign) {
 		bringIn = fallback.MergeMarking // this log has text of another lost one, and the offered state may have merged that too
 	}
-	var typed []bool
+	var origins []text.Origin
 	if len(repeatsOf(m.ledger, f.ledger)) == 0 { // or else this log has typed some of the same
-		typed = from.TypedSince(f.ledger, offered)
+		origins = from.Origins(f.ledger, offered)
 	}
-	patch, skipped := bringIn(baseText, mine, currentText, typed...)
+	patch, skipped := bringIn(baseText, mine, currentText, origins...)
 	if m.edits, err = current.Doc.Edit(text.Author{Replica: protocol.ReplicaID(m.member, 0)}, patch); err == nil {
 		m.base = &manuscriptlog.Base{Ledger: f.ledger, Text: func() (delta.Delta, error) { return mine, nil }}
 		m.base.Note = fallback.DescribeMerge(baseText, currentText, patch, skipped)

@@ -21,7 +21,7 @@ untouched where the laptop had spliced it from two paragraphs, or had kept the o
 In each of the 15, somebody deleted words and typed the same again. If that was a co-editor, it is BR5's rest. If it was in the lost log, the three
 texts are the same as if nothing had been typed.
 
-**A second fix** looks beyond the texts. The offered state knows of many characters when they were logged, and by whom (`Base.TypedSince`). A paragraph with
+**A second fix** looks beyond the texts. The offered state knows of many characters when they were logged, and by whom (now `Base.Origins`). A paragraph with
 words that are surely newer than the base counts as typed, as in the laptop's fallback. If others have changed it, it is added as recovered. Where all typing is
 known, 4, 2 and 0 of the same merges lose a word. This is left out if an import has been repeated, since both logs have typed that.
 
