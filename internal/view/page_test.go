@@ -86,9 +86,9 @@ func TestAnEditThatCannotBeMadeIsTakenBackWhole(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]Change{
 		"a bad mark":            {Patch: delta.Delta{{Insert: "a"}, {Delete: 1}, {Retain: 1, Attributes: delta.Attributes{{Type: "x", Value: "{"}}}}},
-		"a move of what stays":  {delta.Delta{{Insert: "b"}, {Delete: 1}}, []Move{{1, 0, 1}}},
-		"two moves of the same": {delta.Delta{{Delete: 1}, {Retain: 1}, {Insert: "aa"}}, []Move{{0, 1, 1}, {0, 2, 1}}},
-		"a move of other text":  {delta.Delta{{Delete: 1}, {Retain: 1}, {Insert: "x"}}, []Move{{0, 1, 1}}},
+		"a move of what stays":  {Patch: delta.Delta{{Insert: "b"}, {Delete: 1}}, Moves: []Move{{1, 0, 1}}},
+		"two moves of the same": {Patch: delta.Delta{{Delete: 1}, {Retain: 1}, {Insert: "aa"}}, Moves: []Move{{0, 1, 1}, {0, 2, 1}}},
+		"a move of other text":  {Patch: delta.Delta{{Delete: 1}, {Retain: 1}, {Insert: "x"}}, Moves: []Move{{0, 1, 1}}},
 	} {
 		ann, _ := twoTabs(t, "abc")
 		ann.shown = delta.Compose(ann.shown, c.Patch)

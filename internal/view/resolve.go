@@ -135,6 +135,7 @@ func (r *resolver) resolve(c Change, m Manner, cut *clipboard) step {
 	}
 	slices.SortFunc(r.arrivals, func(a, b arrival) int { return cmp.Compare(a.to, b.to) })
 
+	kept := reader{rest: delta.Delta{{Insert: c.Kept}}}
 	was, now := 0, 0
 	for patch := c.Patch; len(patch) > 0; {
 		op, ops := patch[0], 1
@@ -151,7 +152,7 @@ func (r *resolver) resolve(c Change, m Manner, cut *clipboard) step {
 			was += op.Delete
 		case op.Retain > 0:
 			if len(op.Attributes) > 0 {
-				r.step = append(r.step, action{kind: format, ids: r.on.IDs(was, op.Retain), set: op.Attributes})
+				r.step = append(r.step, action{kind: format, ids: r.on.IDs(was, op.Retain), set: op.Attributes, text: kept.read(op.Retain)})
 			}
 			was, now = was+op.Retain, now+op.Retain
 			r.after = r.anchorBefore(was)

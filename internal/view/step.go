@@ -294,7 +294,8 @@ func (d *doing) parts(a action) (parts []part) {
 }
 
 func (d *doing) format(a action) {
-	if a.text != nil && removesSuggestion(a.set) { // a co-editor's verdict may have hidden them
+	isHidden := func(p text.Place) bool { return p.Hidden }
+	if a.text != nil && removesSuggestion(a.set) && slices.ContainsFunc(slices.Collect(places(d.doc, a.ids)), isHidden) { // by a co-editor's verdict
 		d.unhide(a, text.Claim{Verdict: true})
 	}
 	for _, s := range stretches(d.doc, a.ids) {
@@ -310,7 +311,7 @@ func (d *doing) format(a action) {
 				if removesSuggestion(b.set) {
 					b.text = delta.Delta{{Insert: op.Insert}}
 				}
-				if a.text == nil && removesSuggestion(b.was) {
+				if removesSuggestion(b.was) {
 					kept = appendInterval(kept, interval{s.at + done, s.at + done + n})
 				}
 				back = back.with(b)

@@ -260,3 +260,20 @@ func TestAVerdictLeavesWhatWasKeptOnItsWay(t *testing.T) {
 		}
 	}
 }
+
+func TestAVerdictKeepsWhatWasDroppedOnItsWay(t *testing.T) {
+	t.Parallel()
+	for _, cuts := range []int{0, 1} {
+		w, ann, ben := twoPeople(t, "a good day")
+		ben.mark("good ", added, Manner{})
+		w.sync(ann.laptop, ben.laptop)
+		page := ann.laptop.open()
+		ben.replace("good ", "", verdict)
+		w.cuts(cuts, ann.laptop, ben.laptop)
+		page.edit(Change{Patch: at(2, delta.Op{Retain: 5, Attributes: delta.Attributes{notAdded}}), Kept: "good "}, verdict)
+		page.settle()
+		w.sync(ann.laptop, ben.laptop)
+		ben.reads(`[{"insert":"a good day"}]`)
+		page.reads(t, "a good day")
+	}
+}

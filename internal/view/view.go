@@ -24,6 +24,10 @@ import (
 type Change struct {
 	Patch delta.Delta `json:"patch"`
 	Moves []Move      `json:"moves,omitempty"`
+
+	// Kept is the text whose marks a page's verdict changes, all in a row. A co-editor's verdict may have hidden that on the way,
+	// and a cut have erased it, and a Keep must carry its text.
+	Kept string `json:"kept,omitempty"`
 }
 
 // A Move says that the Length characters which a patch deletes at From, in the old text, are those that it inserts at To, in

@@ -276,7 +276,7 @@ func stretched(c Change, edit delta.Delta) (_ Change, fits bool) {
 	from, to := 0, 0
 	for i, op := range c.Patch {
 		if op.Retain > 0 && (op.Attributes == nil || edit.Text() == "") && from <= start && end <= from+op.Retain {
-			c = Change{slices.Clone(c.Patch), slices.Clone(c.Moves)}
+			c = Change{Patch: slices.Clone(c.Patch), Moves: slices.Clone(c.Moves)}
 			c.Patch[i].Retain += growth
 			for k := range c.Moves {
 				m := &c.Moves[k]
@@ -298,7 +298,7 @@ func stretched(c Change, edit delta.Delta) (_ Change, fits bool) {
 func moving(doc delta.Delta, from, n, to int) Change {
 	passage := doc.Slice(from, from+n)
 	if to < from {
-		return Change{append(at(to, passage...), delta.Op{Retain: from - to}, delta.Op{Delete: n}), []Move{{from, to, n}}}
+		return Change{Patch: append(at(to, passage...), delta.Op{Retain: from - to}, delta.Op{Delete: n}), Moves: []Move{{from, to, n}}}
 	}
-	return Change{append(at(from, delta.Op{Delete: n}, delta.Op{Retain: to - from - n}), passage...), []Move{{from, to - n, n}}}
+	return Change{Patch: append(at(from, delta.Op{Delete: n}, delta.Op{Retain: to - from - n}), passage...), Moves: []Move{{from, to - n, n}}}
 }

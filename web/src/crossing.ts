@@ -8,6 +8,8 @@
 // The engine is told the new lengths, so it has no copy of this rule.
 
 import { Builder, opLength, type Delta } from "./delta.js";
+import type { Change } from "./manuscript.js";
+import type { Update } from "./messages.js";
 import type { Move } from "./moves.js";
 
 export interface Crossing {
@@ -72,4 +74,31 @@ export function pastEdit(update: Crossing, edit: Delta): { update: Crossing; pla
     length,
   }));
   return { update: { patch, moves }, placed: placed.done() };
+}
+
+/**
+ * Returns what an update changes in a page that has made some edits since, and so many selects in all; or nothing if it must be
+ * dropped. `retains` are for the answer, and `placed` are the edits after the update.
+ */
+export function fit(
+  update: Update,
+  edits: readonly { patch: Delta }[],
+  selects: number,
+): { change: Change; retains?: number[]; placed: Delta[] } | undefined {
+  let fitted: Crossing = update;
+  const placed: Delta[] = [];
+  for (const { patch } of edits) {
+    const past = patch.length > 0 ? pastEdit(fitted, patch) : { update: fitted, placed: patch };
+    if (!past) return undefined;
+    fitted = past.update;
+    placed.push(past.placed);
+  }
+  const change: Change = { patch: update.patch, source: update.undo ? "undo" : "remote" };
+  if (fitted.moves) change.moves = fitted.moves;
+  if (fitted !== update) {
+    change.patch = new Builder().concat(fitted.patch).done();
+    return { change, retains: fitted.patch.flatMap((op) => op.retain ?? []), placed };
+  }
+  if (update.caret !== undefined && (update.undo || update.selects === selects)) change.caret = update.caret;
+  return { change, placed };
 }

@@ -1,4 +1,4 @@
-import { Builder, compose, length, Reader, type Attributes, type Delta } from "./delta.js";
+import { Builder, compose, length, Reader, textOf, type Attributes, type Delta } from "./delta.js";
 
 /** A paragraph with the "\n" that ends it, which only the last may lack. It never changes: an edit makes a new one. */
 export interface Line {
@@ -49,6 +49,14 @@ export class Lines {
       at += line.length;
     }
     return out.done();
+  }
+
+  /** The text whose marks a patch changes, all in a row. */
+  formattedBy(patch: Delta): string {
+    const start = patch[0].attributes ? 0 : (patch[0].retain ?? 0);
+    const reader = new Reader(this.slice(start, length(patch.filter((op) => !op.insert))));
+    const passed = patch.slice(start > 0 ? 1 : 0).map((op) => [op, reader.read(op.retain ?? op.delete ?? 0)] as const);
+    return passed.map(([op, text]) => (op.retain && op.attributes ? textOf(text) : "")).join("");
   }
 
   /** Returns the document after a patch. */

@@ -1,6 +1,6 @@
 import type { AwayReport } from "./away.js";
-import { pastEdit, type Crossing } from "./crossing.js";
-import { Builder, normalize, textOf, type Attributes, type Delta } from "./delta.js";
+import { fit, type Crossing } from "./crossing.js";
+import { normalize, textOf, type Attributes, type Delta } from "./delta.js";
 import type { Images } from "./images/index.js";
 import { imagesIn, isStoredImage } from "./images/source.js";
 import { Lines } from "./lines.js";
@@ -199,7 +199,8 @@ export class Manuscript {
     const moves = options.moves?.length ? checkedMoves(this.lines, patch, options.moves) : undefined;
     if (patch.length === 0) return Promise.resolve();
     const manner = { group, irreversible: !undoable, verdict, ...(clipboard && { [clipboard]: true }) };
-    return this.#submit({ op: "edit", ...this.#header(), patch, moves, ...manner, types }, patch, moves);
+    const kept = verdict ? this.lines.formattedBy(patch) : undefined;
+    return this.#submit({ op: "edit", ...this.#header(), patch, moves, kept, ...manner, types }, patch, moves);
   }
 
   /**
@@ -477,19 +478,11 @@ export class Manuscript {
 
   /** Applies an update if it still fits, answers it, and reports whether it has. */
   #receiveUpdate(update: Update): boolean {
-    const crossed = this.#pending.some(({ patch }) => patch.length > 0);
-    const fitted = this.#pastPending(update);
-    const change: Change | undefined = fitted && {
-      patch: crossed ? new Builder().concat(fitted.update.patch).done() : update.patch,
-      source: update.undo ? "undo" : "remote",
-      ...(update.moves && { moves: fitted.update.moves }),
-      ...(update.caret !== undefined &&
-        !crossed &&
-        (update.undo || update.selects === this.#selects) && { caret: update.caret }),
-    };
-    const later = change?.source === "remote" && [...this.#deferrals].filter((test) => test(change)).length > 0;
-    const taken = !!change && !later;
-    const retains = crossed && taken ? fitted!.update.patch.flatMap((op) => op.retain ?? []) : undefined;
+    const fitted = fit(update, this.#pending, this.#selects);
+    const later =
+      fitted?.change.source === "remote" && [...this.#deferrals].filter((test) => test(fitted.change)).length > 0;
+    const taken = !!fitted && !later;
+    const retains = taken ? fitted.retains : undefined;
 
     // A listener may edit, so the answer must go first.
     this.#answered++;
@@ -497,20 +490,9 @@ export class Manuscript {
     this.#client.send((this.#lastAnswer = { op: "answer", ...this.#header(), edits, taken, retains, later }));
     if (!taken) return false;
     if (this.#pending.length > 0) this.#durable = this.#durable.apply(update.patch);
-    this.#pending.forEach((pending, i) => (pending.patch = fitted!.placed[i]));
-    this.#apply(change);
+    this.#pending.forEach((pending, i) => (pending.patch = fitted.placed[i]));
+    this.#apply(fitted.change);
     return true;
-  }
-
-  #pastPending(update: Crossing): { update: Crossing; placed: Delta[] } | undefined {
-    const placed: Delta[] = [];
-    for (const { patch } of this.#pending) {
-      const past = pastEdit(update, patch);
-      if (!past) return undefined;
-      update = past.update;
-      placed.push(past.placed);
-    }
-    return { update, placed };
   }
 
   #apply(change: Change) {

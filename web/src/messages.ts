@@ -23,6 +23,8 @@ export type Request =
       cut?: boolean;
       paste?: boolean;
       verdict?: boolean;
+      /** For a verdict, the text whose marks the patch changes. The engine may no longer have that. */
+      kept?: string;
       types?: Record<string, MarkType>;
     }
   | Answer

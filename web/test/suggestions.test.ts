@@ -578,6 +578,13 @@ function generatorFor({ schema }: Editor, random: Random, word: () => string): G
   return generator;
 }
 
+/** Makes a random edit, and waits for what follows from it: a note is struck out just after its last reference. */
+async function editWholly(editor: Editor, generator: Generator): Promise<string | undefined> {
+  const command = editAtRandom(editor, generator);
+  await Promise.resolve();
+  return command;
+}
+
 function fill(editor: Editor, generator: Generator) {
   const { tr, doc } = editor.state;
   editor.view.dispatch(tr.replaceWith(0, doc.content.size, generator.doc().content.append(generator.doc().content)));
@@ -619,7 +626,7 @@ test("whatever is suggested, rejecting gives the old text and accepting the new"
       }
     });
     editor.commands.suggestAs("Ann");
-    for (let i = 0; i < 25; i++) editAtRandom(editor, generator);
+    for (let i = 0; i < 25; i++) await editWholly(editor, generator);
     const pending = editor.state.doc;
 
     await reject(doc, all(doc));
@@ -654,13 +661,13 @@ function assertSame(got: Node, wanted: Node, where: string) {
 }
 
 /** Makes one random edit, and returns the documents that the editor's own transactions led to. */
-function editAndWatch(editor: Editor, generator: Generator): { command?: string; edited: Node[] } {
+async function editAndWatch(editor: Editor, generator: Generator): Promise<{ command?: string; edited: Node[] }> {
   const edited: Node[] = [];
   const note = ({ transaction, nextState }: EditorEvents["beforeTransaction"]) => {
     if (transaction.docChanged && !isRemote(transaction)) edited.push(nextState.doc);
   };
   editor.on("beforeTransaction", note);
-  const command = editAtRandom(editor, generator);
+  const command = await editWholly(editor, generator);
   editor.off("beforeTransaction", note);
   return { command, edited };
 }
@@ -681,7 +688,7 @@ test("one suggested edit is exact in blocks and marks too, whichever verdict is 
     for (let step = 0; step < 25; step++) {
       await Promise.resolve(); // each command is an event of its own
       const original = editor.state.doc;
-      const { command, edited } = editAndWatch(editor, generator);
+      const { command, edited } = await editAndWatch(editor, generator);
       if (all(doc).length === 0) continue; // changes of format are not tracked
       const pending = editor.state.doc;
       const check = (what: string, wanted: Node) =>
@@ -718,7 +725,7 @@ test("rejecting many suggested edits gives back the blocks and marks too", async
     const commands = [];
     for (let step = 0; step < 15; step++) {
       await Promise.resolve();
-      commands.push(editAtRandom(editor, generator));
+      commands.push(await editWholly(editor, generator));
       if (all(doc).length === 0) continue;
       await reject(doc, all(doc));
       assertSame(editor.state.doc, original, `seed ${seed}, ${commands}`);
