@@ -26,6 +26,7 @@ entries. `text.Doc.Crossings` finds where new text lies beside unsent text, and 
 | Also rebuilding the text as it was just before the laptop's own first entry, when an answer has both that and a cut | **Chosen.** It costs one more rebuilding of the text, only then. |
 | Always moving the words to just before the new block | Built first. If a co-editor had also moved either block, that was the end of some third one. The words now go back to the character that they were typed after, if a move has taken that to another block. By itself, that took the fourth row from 144 and 250 to 83 and 209. |
 | Taking the nearest *old* record for the character that they were typed after | Wrong. What is old to the mender may be text that their writer never saw, and three writers misplaced a quarter more. It is the nearest record that the words outrank. |
+| Moving the words as a writer would, with all hidden text in and after them | Wrong, and found by random moves in the editor. A laptop read a cut before its paste, and mended words that were left among the cut text. The mend was the smaller move, so it held that text and scrambled the paste. A mend now ends with its last character, and leaves words that follow older hidden text. |
 
 ## Figures
 
@@ -47,6 +48,7 @@ in another block than the character that it was typed after. Each row has 2,000 
 - The later laptop learns that its text is logged only from a snapshot, which has no order. That takes a lost echo and then two cuts. It is most of the last row.
 - The later laptop may not edit: it is leaving, or its token may only comment. At first a commenter did mend in a manuscript of comments, where it may type.
   The owner refused the move, and none of its later comments was saved. An answer now tells it.
+- The words follow older text that is hidden, as when the new block's writer has first deleted the paragraph's last word.
 - Text that a laptop has read earlier, or has had acknowledged, lies between the two sides, so they make no crossing. That is a guess at the first row, whose cases were not sorted.
 
 A mend costs a slot, which stays for ever. Words that are moved keep any format that they had from the other paragraph's marks, which a swap took off.

@@ -9,17 +9,30 @@ import (
 // Move puts the n characters from position at before position to, and returns the unsent edits that do so. Both positions
 // are those before the move. They stay the same characters, so what others do to them meanwhile follows them, and they
 // survive a co-editor's Hide that is at least as large. A move to within the passage, or to either end, writes nothing.
-func (d *Doc) Move(by Author, at, n, to int) ([]Edit, error) { return d.moveBy(by, at, n, to, true) }
+func (d *Doc) Move(by Author, at, n, to int) ([]Edit, error) {
+	return d.moveBy(by, at, n, to, func(p *editWriter) { p.move(at, n, to, true) })
+}
 
 // Shift is Move without the protection from Hides. It is for a move that the writer has not asked for.
-func (d *Doc) Shift(by Author, at, n, to int) ([]Edit, error) { return d.moveBy(by, at, n, to, false) }
+func (d *Doc) Shift(by Author, at, n, to int) ([]Edit, error) {
+	return d.moveBy(by, at, n, to, func(p *editWriter) { p.move(at, n, to, false) })
+}
 
-func (d *Doc) moveBy(by Author, at, n, to int, keep bool) ([]Edit, error) {
+// ShiftWords is Shift, but leaves behind any hidden text that follows the passage, which may yet come back there.
+func (d *Doc) ShiftWords(by Author, at, n, to int) ([]Edit, error) {
+	return d.moveBy(by, at, n, to, func(p *editWriter) {
+		if p.applyDeferred(); n > 0 && (to < at || to > at+n) {
+			p.shift(at, n, to, uint32(n), true)
+		}
+	})
+}
+
+func (d *Doc) moveBy(by Author, at, n, to int, move func(*editWriter)) ([]Edit, error) {
 	if err := cmp.Or(d.fits(by, at, n, n), d.fits(by, to, 0, 0)); err != nil {
 		return nil, err
 	}
 	p := d.writerFor(by)
-	p.move(at, n, to, keep)
+	move(&p)
 	return p.edits, p.err
 }
 
@@ -73,29 +86,29 @@ func (p *editWriter) move(at, n, to int, keep bool) {
 	if keep {
 		p.keep(p.Passage(at, n), 0, Claim{Size: uint32(n)})
 	}
-	p.shift(at, n, to, uint32(n))
+	p.shift(at, n, to, uint32(n), false)
 }
 
-// shift writes the Move for some or all of a passage of the given size.
-func (p *editWriter) shift(at, n, to int, size uint32) {
-	ranges := p.rangesOfMove(at, n)
+// shift writes the Move for some or all of a passage of the given size. If tight, that ends with its last character.
+func (p *editWriter) shift(at, n, to int, size uint32, tight bool) {
+	ranges := p.rangesOfMove(at, n, tight)
 	if len(ranges) <= MaxSpans || n == 1 {
 		// One character with so many ranges is in the first. The rest only tidy what does not show.
 		p.write(Edit{Kind: Move, At: p.slotAnchor(to), Claim: Claim{Size: size}, Ranges: ranges[:min(len(ranges), MaxSpans)]})
 		return
 	}
 	half := n / 2
-	p.shift(at, half, to, size)
+	p.shift(at, half, to, size, false)
 	if to < at {
 		at, to = at+half, to+half
 	}
-	p.shift(at, n-half, to, size)
+	p.shift(at, n-half, to, size, tight)
 }
 
 // rangesOfMove takes each piece of a passage, and releases it from the moves that it has had.
 //
 // It also releases each slot that was freed from a cycle. This move might end the cycle, and that slot would then jump.
-func (d *Doc) rangesOfMove(at, n int) (ranges []Range) {
+func (d *Doc) rangesOfMove(at, n int, tight bool) (ranges []Range) {
 	o := d.arranged()
 	release := func(at, end Name, slots []slotName) {
 		slices.Sort(slots)
@@ -106,7 +119,10 @@ func (d *Doc) rangesOfMove(at, n int) (ranges []Range) {
 			}
 		}
 	}
-	for _, piece := range d.pieces(at, n, false, true) {
+	for _, piece := range d.pieces(at, n, tight, true) {
+		if tight { // it takes the gap after the last character all the same, so that typing goes on there
+			piece.end = d.name(d.nextNamed(piece.last))
+		}
 		ranges = append(ranges, Range{At: piece.at, End: piece.end})
 		if o != nil {
 			release(piece.at, piece.end, d.movesOnPiece(piece))

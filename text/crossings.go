@@ -75,6 +75,24 @@ func (d *Doc) Origin(c Crossing, pos int) (origin int, parted bool) {
 	return d.positionAfter(at), true
 }
 
+// Unparted returns how many of the n characters from a position come before any older text that is hidden, counting from just
+// after the character before them. What follows such text may have been typed in it, and must be there if that comes back.
+func (d *Doc) Unparted(a Arrival, at, n int) int {
+	count := -1
+	for from := range d.onwards(d.seek(at - 1)) {
+		switch r := from.run(); {
+		case r.visible():
+			count += int(r.length - from.offset)
+		case r.died == never && !r.isSlot() && r.born != never && !a.has(r, 0) && d.isNamed(r):
+			return count
+		}
+		if count >= n {
+			break
+		}
+	}
+	return n
+}
+
 type crossingFinder struct {
 	*Doc
 	arrival Arrival

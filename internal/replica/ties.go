@@ -127,7 +127,7 @@ func (m *Manuscript) beforeOwnEdits(answer protocol.Answer, logged int) *text.Do
 // Words go back to their origin at most once, and any other move takes them leftwards past a marker, so that comes to an end.
 func (m *Manuscript) mendTies(doc *text.Doc, a text.Arrival, inserted []text.Span) {
 	for len(inserted) > 0 && m.CanEdit() && !m.commentOnly && !m.addsOnly {
-		at, n, to := firstTie(doc, doc.Crossings(a, inserted))
+		at, n, to := firstTie(doc, a, inserted)
 		move := m.shift(doc, at, n, to)
 		if move == nil {
 			return
@@ -137,9 +137,12 @@ func (m *Manuscript) mendTies(doc *text.Doc, a text.Arrival, inserted []text.Spa
 }
 
 // firstTie returns the first words to be moved, if there are any, and where to.
-func firstTie(doc *text.Doc, crossings []text.Crossing) (at, n, to int) {
-	for _, c := range crossings {
-		if at, n, to = strayWords(doc, c); n == 0 {
+func firstTie(doc *text.Doc, a text.Arrival, inserted []text.Span) (at, n, to int) {
+	for _, c := range doc.Crossings(a, inserted) {
+		if at, n, to = strayWords(doc, c); n > 0 {
+			n = doc.Unparted(a, at, n)
+		}
+		if n == 0 {
 			continue
 		}
 		if origin, parted := doc.Origin(c, at); parted && (origin > at+n || origin < to && slices.Contains(lettersOf(doc, origin, to), marker)) {
@@ -155,7 +158,7 @@ func (m *Manuscript) shift(doc *text.Doc, at, n, to int) *text.Edit {
 	if n == 0 {
 		return nil
 	}
-	edits, _ := doc.Shift(text.Author{Replica: m.replica}, at, n, to)
+	edits, _ := doc.ShiftWords(text.Author{Replica: m.replica}, at, n, to)
 	for i := 0; i < len(edits) && doc != m.state.Doc; i++ {
 		if m.state.Doc.Overlay(edits[i]) != nil {
 			edits = edits[:i]

@@ -102,6 +102,25 @@ func TestWordsGoBackToTheirBlockWhereverThatHasGone(t *testing.T) {
 	}
 }
 
+// A mend is a small move, and so would beat the paste or the undo of any hidden text that it took along.
+func TestAMendLeavesHiddenTextAlone(t *testing.T) {
+	for _, c := range []struct{ name, story, want string }{
+		{"it follows the words", `ben: insert One " more"; ann: insert One ¶New; ann: hide ¶Two; ann: sync; ben: sync; ann: sync; ann: unhide`,
+			"¶One more¶New¶Two¶Three"},
+		{"it is pasted meanwhile", `ben: insert One " more"; ann: insert One ¶New; ann: hide "¶Two¶Three"; ann: sync; ann: paste ""; ben: sync`,
+			"¶Two¶Three¶One more¶New"},
+		{"the words were typed in it", `ben: insert Tw !; ben: insert "!o" ?; ann: insert One ¶New; ann: hide ¶Two; ann: sync; ann: paste Three; ben: sync`,
+			"¶One¶New¶Three¶Tw!o?"},
+		{"their writer has corrected them", `ben: insert One " a bad word"; ben: replace bad good; ann: insert One ¶New; ann: sync; ben: sync`,
+			"¶One a good word¶New¶Two¶Three"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			playScenario(t, "¶One¶Two¶Three", "cuts 1 ann ben; cut; ann: sync; "+c.story, 0, c.want)
+		})
+	}
+}
+
 // Two laptops mend one tie, having seen different amounts of the words, while their author types on.
 func TestTwoMendersAgree(t *testing.T) {
 	playScenario(t, "¶One", "cuts 1 ann ben cy; cut; ben: sync; cut; cy: sync; ben: insert One ¶B; cy: insert One ¶C; ann: insert One x; ann: push; "+
