@@ -480,8 +480,8 @@ func (m merger) collide(a, b *change) bool {
 		return b.To > a.From && b.From <= a.To
 	case !b.Whole: // which may join the blocks on either side, or be another way to add the same
 		return b.From <= a.From && a.From < b.To || touch && strings.Contains(b.Insert.Text(), blocks.Marker)
-	case !deletes:
-		return b.From == b.To && touch
+	case !deletes: // the same blocks may be added on either side of their twins
+		return b.From == b.To && (a.From == b.From || touch && shareABlock(a.Insert, b.Insert))
 	case b.From < b.To: // moving either of two neighbours may be the same exchange
 		return max(a.From, b.From) < min(a.To, b.To) || a.moves && b.moves && a.To == b.From
 	}
@@ -489,6 +489,14 @@ func (m merger) collide(a, b *change) bool {
 	added, gone := textdiff.EndsIn(b.Insert), m.endsIn(a)
 	tableGoes := len(added) > 0 && len(gone) > 0 && added[0].Table == gone[0].Table && gone[len(gone)-1].At+1 < a.To
 	return a.From < b.From && b.From < a.To || a.From == b.From && tableGoes
+}
+
+func shareABlock(a, b delta.Delta) bool {
+	texts := map[string]bool{}
+	for text := range strings.SplitSeq(a.Text(), blocks.Marker) {
+		texts[text] = text != ""
+	}
+	return slices.ContainsFunc(strings.Split(b.Text(), blocks.Marker), func(text string) bool { return texts[text] })
 }
 
 // result returns a part of the base after one side's replacements. Only the new text has its format.
