@@ -44,7 +44,28 @@ itself whether it fits. The manuscript stores nothing. An import stores its file
 
 ## Numbers
 
-`make soak-imports` measures them.
+`TestRandomImportsPutNothingInTheWrongPlace` revises a report of like tables, numbered rows and twin paragraphs, on both sides at once.
+Its model knows what each revision meant. Refusals are counted against the merges, which are 63% of the rounds.
+
+| | rounds | wrong merges | rounds with a misplaced offline edit, unlisted | refused without a true conflict | rounds that list a doubt |
+| --- | --: | --: | --: | --: | --: |
+| 1.1, with scores | 2,000 | 4 | 753, including all that moved a block | 7.9% | |
+| labelled | 10,000 | 0 | 0 | 0.35% | 0.4% |
+| unlabelled | 10,000 | 0 | 0 | 2.0% | 30% |
+
+The rules were mended against those seeds. On 10,000 others, from 100,000 on, and just before the last two small changes, nothing was
+wrong either, and 0.41% and 1.9% were refused. A hundred labelled files have the same outcomes after LibreOffice has saved them.
+
+What single rules gave, in labelled merges that were refused needlessly:
+
+| change | before | after |
+| --- | --: | --: |
+| a section in which nothing else differs is the same section | 1.4% | 0.2% |
+| doubting every gap with headings on both sides, which safety needed | 0.2% | 1.2% |
+| pairing those headings first, if their number is the same | 1.2% | 0.36% |
+
+The first figures of that table are from 1,000 and 1,500 rounds. `textdiff` is no shorter than it was, at about 2,290 lines: 1,000 of scores and
+passages went, and as many came for pairing, doubts, labels and real moves.
 
 ## What is left
 
