@@ -92,7 +92,9 @@ func (p *replay) lay(k *claim, chars []*char) bool {
 		case k.Op == opHide:
 			c.hides, c.replica, c.generation, c.cutsLeft = append(c.hides, k), k.Stamp.Replica, k.Generation, graceInCuts
 		case i < len(letters) && letters[i] == c.r:
-			c.keeps, c.closed = append(c.keeps, k), 0
+			if c.keeps = append(c.keeps, k); k.born.index != never {
+				c.closed = 0
+			}
 		default:
 			return false
 		}
