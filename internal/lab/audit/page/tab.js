@@ -117,7 +117,9 @@ async function write() {
   doc.on("status", ({ state }) => state !== "writing" && told(made, state === "saved" ? made : 0));
   doc.on("notice", ({ kind, message }) => say({ What: "told", Got: kind, Text: message }));
   const patched = [...doc.text()];
+  let changes = 0;
   doc.on("change", ({ patch }) => {
+    changes++;
     let at = 0;
     for (const op of patch) {
       const typed = [...(op.insert ?? "")];
@@ -132,9 +134,13 @@ async function write() {
   }
 
   // An update that crosses a page's edits may leave out the passage that is being typed in, and the next one brings that.
-  // Three round trips without an edit are enough for the crossed update, the partial one and the whole one.
+  // So the second update since the last edit was acknowledged is whole. If the text is quiet there may be fewer.
   async function catchUp() {
-    for (let i = 0; i < 3; i++) await doc.storage().catch(() => {});
+    for (let turn = 0; turn < 10 && acknowledged < made; turn++) await sleep(50);
+    if (acknowledged < made) return false;
+    const whole = changes + 2;
+    for (let turn = 0; turn < 10 && changes < whole; turn++) await Promise.allSettled([doc.storage(), sleep(50)]);
+    return true;
   }
 
   let caret = 0;
@@ -179,7 +185,7 @@ async function write() {
   for (let obeyed = 0; ; await sleep(100 + draw(300))) {
     order = ask("/order");
     if (order.N === 0) {
-      if (draw(3) === 0) await catchUp().then(() => read());
+      if (draw(3) === 0 && (await catchUp())) read();
       for (let burst = 1 + draw(10); burst > 0; burst--) (act(), draw(4) && (await sleep(draw(40))));
       if (draw(10) === 0)
         ((n) =>
