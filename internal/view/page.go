@@ -180,13 +180,13 @@ func (p *Page) Edit(c Change, m Manner) error {
 }
 
 // unseenMarks returns the changes to a span's marks that the page has yet to take.
-func (p *Page) unseenMarks(span text.IDSpan) (marks delta.Attributes) {
+func (p *Page) unseenMarks(span text.IDSpan) (marks delta.Attributes, isAnew bool) {
 	for _, n := range p.lacks {
 		if common(n.IDSpan, span).Len > 0 {
-			marks = append(marks, n.marks...)
+			marks, isAnew = append(marks, n.marks...), isAnew || n.marks == nil
 		}
 	}
-	return marks
+	return marks, isAnew
 }
 
 // common returns the characters that two spans share. Its length is not positive if there are none.

@@ -16,8 +16,9 @@ type resolver struct {
 	on     source
 	newest text.ID // the source has no co-editor's character with a higher one
 
-	// unseen returns the marks that the source may lack on some characters. It is nil if there are none.
-	unseen func(text.IDSpan) delta.Attributes
+	// unseen returns the marks that the source may lack on some characters, and whether any of those have come back or moved since,
+	// with who knows what marks. It is nil if the source is the text itself.
+	unseen func(text.IDSpan) (marks delta.Attributes, isAnew bool)
 
 	step     step          // all but the removals
 	removals step          // these come last, as the other actions may be placed by their characters
@@ -231,7 +232,8 @@ func (r *resolver) reformat(moved action, marked delta.Delta) {
 		}
 		for span, change := range formatChanges(place.IDSpan, was, now) {
 			if marked == nil && r.unseen != nil {
-				change = withoutKeys(change, r.unseen(span))
+				unseen, _ := r.unseen(span)
+				change = withoutKeys(change, unseen)
 			}
 			if len(change) > 0 {
 				r.step = append(r.step, action{kind: format, ids: []text.IDSpan{span}, set: change})

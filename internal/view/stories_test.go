@@ -277,3 +277,18 @@ func TestAVerdictKeepsWhatWasDroppedOnItsWay(t *testing.T) {
 		page.reads(t, "a good day")
 	}
 }
+
+func TestAVerdictLeavesWhatWasDroppedAndKeptAgainOnItsWay(t *testing.T) {
+	t.Parallel()
+	w, ann, ben := twoPeople(t, "a good day")
+	ben.mark("good ", added, Manner{})
+	w.sync(ann.laptop, ben.laptop)
+	page := ann.laptop.open()
+	ben.replace("good ", "", verdict)
+	ben.undo()
+	ben.mark("good ", notAdded, verdict)
+	w.sync(ann.laptop, ben.laptop)
+	page.edit(Change{Patch: at(2, delta.Op{Delete: 5})}, verdict)
+	page.settle()
+	page.reads(t, "a good day")
+}

@@ -74,7 +74,10 @@ func (r *resolver) isAsJudged(ids []text.IDSpan) bool {
 	if r.unseen == nil {
 		return true
 	}
-	hasChanged := func(span text.IDSpan) bool { return hasSuggestion(r.unseen(span)) }
+	hasChanged := func(span text.IDSpan) bool {
+		marks, isAnew := r.unseen(span)
+		return isAnew || hasSuggestion(marks)
+	}
 	list := stretches(r.doc, ids)
 	return !slices.ContainsFunc(ids, hasChanged) && !slices.ContainsFunc(list[min(1, len(list)):], func(s stretch) bool {
 		return r.doc.IDBefore(s.at) > r.newest
