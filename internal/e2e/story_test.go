@@ -135,12 +135,13 @@ func TestABookIsRevisedWhileLaptopsAreAwayAndAllReturn(t *testing.T) {
 			t.Errorf("%s does not read as the replay does", who)
 		}
 	}
-	for _, a := range absent {
-		visit(a, func(_ *client.Laptop, m *client.Manuscript) { expectReading(a.name, m.Delta()) })
-	}
+	// A laptop that last syncs within the grace pins the hidden text, so this comes before their last visits.
 	for *storyRests && ledgerIn(t, ann).Hiding.CutsLeft > 0 {
 		check(t, ctx.Err())
 		time.Sleep(time.Second)
+	}
+	for _, a := range absent {
+		visit(a, func(_ *client.Laptop, m *client.Manuscript) { expectReading(a.name, m.Delta()) })
 	}
 	s.command("backup", s.Path("after"))
 	s.takeCut(ann)
