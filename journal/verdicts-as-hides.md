@@ -13,6 +13,9 @@ suggestion off, undoing it, or typing inside it. The rules are in `internal/view
   suggested. Under the fingerprint, marker and words were one run. With a Keep of the words alone, the heading came back as a paragraph.
 - **A verdict that crosses a Keep on its way to the worker is left out.** The engine has seen that Keep, so the Hide would beat it,
   though its giver never saw it.
+  The opposite crossing lost words in a third of the runs of one random history: the page kept text that the engine had just hidden, so there
+  was nothing to write a Keep for. A page's verdict now brings along the text that it keeps. And text that was hidden and kept again on the way
+  counts as changed, since the page is not told which of its marks did.
 - **Suggesting one's own insertion anew,** as merging cells does, drops the first copy as a verdict would, and not as a deletion.
 
 One thing differs from 1.1. Words typed offline in a passage that was only suggested and accepted afterwards used to bring the whole

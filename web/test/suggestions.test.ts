@@ -182,6 +182,18 @@ test("a verdict leaves a suggestion that somebody was typing in", async () => {
   await team.close();
 });
 
+test("a verdict leaves no mark on a paragraph break that was typed into its suggestion meanwhile", async () => {
+  const team = await Team.open("split meanwhile", 2, "Keep all this.");
+  const [ann, ben] = team.docs;
+  offline(1);
+  await ben.insert(8, "\n");
+  await suggest(ann, [{ retain: 4 }, { delete: 9 }], "Ann");
+  await team.meet();
+  await reject(ann, all(ann));
+  assert.deepEqual(ann.delta(), [{ insert: "Keep all\n this." }]);
+  await team.close();
+});
+
 test("a program reads a settled suggestion as the editor does", async () => {
   const team = await Team.open("read by a program", 2, "colour");
   const [ann, ben] = team.docs;

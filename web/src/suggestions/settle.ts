@@ -6,7 +6,7 @@ import type { Lines } from "../lines.js";
 import { blocksOf, type Block } from "../prosemirror/blocks.js";
 import { lengthOf, remainderOf, type Gap } from "./dropped.js";
 import type { Piece } from "./find.js";
-import { markerSuggestion, without } from "./marks.js";
+import { kinds, markerSuggestion, namesOf, without } from "./marks.js";
 import { cellOf, originalStyle, restyleOn, styleOf } from "./restyle.js";
 
 export type Verdict = "accept" | "reject";
@@ -42,10 +42,20 @@ export function settlement(lines: Lines, pieces: Piece[], verdict: Verdict): Del
       if (!runs.some(({ from, to }) => from <= piece.from && piece.from < to)) format(piece, piece.mark.removal);
     const restyle = keeps.length > 0 && applyFormat(diffFormat(styleOf(block.marker), style), inherits, "retain");
     if (restyle && runs[0]?.from !== 0) format({ from: 0, to: 1 }, restyle);
+    const strays = pieces.length > 0 && runs[0]?.from !== 0 && strayMarks(block);
+    if (strays) format({ from: 0, to: 1 }, strays);
     for (const { from, to } of runs.toReversed()) patch = compose(patch, [{ retain: from }, { delete: to - from }]);
     out.concat(patch).push({ retain: lengthOf(block) - length(patch) });
   }
   return out.done();
+}
+
+/** The mark of suggested text means nothing on a marker. It gets there when a co-editor splits the paragraph meanwhile. */
+function strayMarks({ marker }: Block): Attributes | undefined {
+  const removals = kinds
+    .filter((kind) => namesOf(marker, kind).length > 0)
+    .map((kind) => [kind, Object.fromEntries(namesOf(marker, kind).map((name) => [name, null]))]);
+  return removals.length > 0 ? Object.fromEntries(removals) : undefined;
 }
 
 function plan(lines: Lines, pieces: Piece[], verdict: Verdict): Plan[] {
