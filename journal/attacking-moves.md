@@ -30,6 +30,16 @@ That includes the authors' own marks, and their rows in the ledger.
 The model leaves out what has no one right answer. No two authors edit one sentence, and none types exactly at a passage's edge. A sentence takes the space
 *before* it along. If it took the one after it, a correction that deletes its first word and then types would stay behind, as typing before a sentence does.
 
+## The long runs
+
+| what | how many | on which code |
+| --- | --: | --- |
+| random histories with moves, undos, verdicts and forgers, under the pinned policy | 435,000 | as it changed; 25,000 on the last. Each 100,000 have about 580,000 moves, 450,000 Hides and 19,000 mended ties |
+| disasters, exact restores and restores of an older backup, under all three policies | 2,500 each | before the last change to mending |
+| the simulator | 3,200 seeds | early. One failed, by a check of ours that expected erasure on time from a file that had gone back in time |
+
+The aim was a million. They take about four core-hours, which a shared machine did not have; `make histories` plays them.
+
 ## Would the tests notice?
 
 Fourteen faults were planted in the engine, one at a time. The table has the first random history that caught each, and whether a scenario did.
@@ -61,6 +71,9 @@ The last is consistent, and loses no letter. Only a test that knows what the wri
   because each is played under three policies.
 - **The fallback retyped a paragraph whose deletion had been undone.** It added up patches, in which an undo is an insertion. No judge objected, since a fallback may double a
   paragraph; it showed on reading a story. It now follows each character. A *move* is still made again as a deletion and a copy.
+
+They missed one. A mend that took hidden text along scrambled a later paste ([mending ties](mending-ties.md)). That is consistent and loses no letter, and the restructured book has no ties.
+Random moves in the editor found it, since they demand that the letters keep the mover's order.
 
 A wrong guess: forged names that were drawn as for other edits were seldom all valid in one edit, and only 149 forgeries in 1,000 histories took effect. Most now use small numbers, which tripled that.
 

@@ -15,6 +15,9 @@ The hard book is the worst case: it is typed over 15 times, up to 20 letters at 
 
 At full size it is 1,873 against 2,028 kB with one away (+8%), and 4,964 against 5,683 kB with three (**+14%, a miss**). With 30 it is 19,723 against 19,550 kB. At rest afterwards the bytes are equal.
 
+The typical book pays more than the hard one (`go run ./bench/engine -marks history away`). With nobody away it is 168 kB at rest, as before. With a backup a day old it
+went from 242 to 277 kB (+14%), and with a laptop away for a week from 243 to 298 kB (**+23%, a miss**). Where those bytes go was not measured.
+
 ## The grace was most of it
 
 We expected Hides' stamps to be the cost, and had [left those out](moves-in-the-engine.md) from the start. The first measurement still showed +59% with one away and +74% with three.
