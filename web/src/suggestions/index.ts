@@ -52,6 +52,9 @@ export function reject(manuscript: Manuscript, suggestions: readonly Suggestion[
   return settle(manuscript, suggestions, "reject");
 }
 
+/** @deprecated A verdict leaves nothing to sweep, so this does nothing. It returns a function that does nothing too. */
+export const keepSwept = (_manuscript: Manuscript) => (): void => {};
+
 function settle(manuscript: Manuscript, listed: readonly Suggestion[], verdict: Verdict): Promise<void> {
   const identity = (suggestion: Suggestion, from: number) =>
     JSON.stringify([from, suggestion.author, suggestion.inserted, suggestion.deleted]);
