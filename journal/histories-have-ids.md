@@ -52,7 +52,7 @@ ledger records the place of its last change to the text. `TestALogContainsItsFor
 wrongly yes".
 
 **The past was not folded in,** though the design said so. It has a term for each taking-up, thousands for a book in daily use, and they would be in every head for good.
-A place that was forgotten before the upgrade is judged by the members' rows where those are complete, with no dates. Otherwise the laptop keeps a copy and says so.
+At first it was dropped, which left some late laptops worse off than under 1.1. It now stays beside the snapshot, only for a log whose ledger has forgotten a term; see [HA7](bugs/HA7-a-forgotten-laptop-cannot-tell-a-loss.md).
 
 ## Deletions and endings
 

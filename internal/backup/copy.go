@@ -135,7 +135,7 @@ func (c *copier) copy(ctx context.Context, readText func(context.Context) (catal
 		}
 		switch {
 		case err == nil:
-			return errors.Join(logs.flush(), c.w.frame(frameManuscript, encodeManuscript(m)))
+			return errors.Join(logs.flush(), c.w.manuscript(m))
 		case !errors.Is(err, catalog.ErrErased):
 			return err
 		case logs.bytes > maxHeld:

@@ -44,15 +44,20 @@ func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (
 	group.SetLimit(v.workers)
 	var done, deletedComments atomic.Int64
 	var kind byte
+	pasts := map[string][]byte{} // that wait for their manuscripts
 	for err == nil && kind != frameEnd && working.Err() == nil {
 		var payload []byte
 		switch kind, payload, err = r.frame(); kind {
 		case frameLog:
 			v.noteRecovery(payload)
 			group.Go(func() error { return v.visitLog(working, payload) })
+		case framePast:
+			pasts[nameIn(payload)] = payload
 		case frameManuscript:
+			past := pasts[nameIn(payload)]
+			delete(pasts, nameIn(payload))
 			group.Go(func() error {
-				c, err := v.visitManuscript(working, payload)
+				c, err := v.visitManuscript(working, payload, past)
 				if err == nil && c.Ledger.Erased && strings.HasSuffix(c.Name, auth.CommentsSuffix) {
 					deletedComments.Add(1)
 				}
@@ -94,8 +99,8 @@ func (v visitor) visitLog(ctx context.Context, payload []byte) error {
 	return nil
 }
 
-func (v visitor) visitManuscript(ctx context.Context, payload []byte) (catalog.Copy, error) {
-	c, err := decodeManuscript(payload)
+func (v visitor) visitManuscript(ctx context.Context, payload, past []byte) (catalog.Copy, error) {
+	c, err := decodeManuscript(payload, past)
 	if err == nil && v.manuscript != nil {
 		err = step(ctx, func(ctx context.Context) error { return v.manuscript(ctx, c) })
 	}

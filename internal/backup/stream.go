@@ -33,7 +33,7 @@ const (
 	frameFailure               // why the backup could not be finished
 	frameEnd                   // last
 	framePadding               // means nothing
-	_                          // in format 3, the terms that a manuscript's ledger had forgotten
+	framePast                  // somewhere before a manuscript's frame: its name and its Past, if it has one
 )
 
 const maxFrame = 1 << 31
@@ -142,11 +142,34 @@ func encodeManuscript(c catalog.Copy) []byte {
 	return w
 }
 
-func decodeManuscript(payload []byte) (c catalog.Copy, err error) {
+// manuscript writes a manuscript's frames.
+func (w *writer) manuscript(c catalog.Copy) error {
+	if !c.Past.IsEmpty() {
+		var payload wire.Writer
+		payload.Text(c.Name)
+		c.Past.Write(&payload)
+		if err := w.frame(framePast, payload); err != nil {
+			return err
+		}
+	}
+	return w.frame(frameManuscript, encodeManuscript(c))
+}
+
+// nameIn returns the name that starts the payload of a frameManuscript or a framePast.
+func nameIn(payload []byte) string { return (&wire.Reader{Rest: payload}).Text() }
+
+// decodeManuscript takes the payloads of a frameManuscript, and of its framePast or nil.
+func decodeManuscript(payload, past []byte) (c catalog.Copy, err error) {
 	r := wire.Reader{Rest: payload}
 	c.Name = r.Text()
 	if c.Ledger, err = manuscriptlog.DecodeLedger(r.Bytes()); err == nil {
 		c.Archive, err = manuscriptlog.DecodeArchive(r.Rest)
+	}
+	if err == nil && past != nil {
+		r = wire.Reader{Rest: past}
+		r.Text()
+		c.Past = manuscriptlog.ReadPast(&r)
+		err = r.Done()
 	}
 	if err = errors.Join(err, protocol.CheckName(c.Name)); err != nil {
 		return c, fmt.Errorf("%w: %w", ErrDamaged, err)

@@ -158,6 +158,7 @@ type Copy struct {
 	Name    string
 	Ledger  *manuscriptlog.Ledger // where the archive ends
 	Archive manuscriptlog.Archive
+	Past    manuscriptlog.Past // up to the archive's snapshot; it may be empty
 }
 
 // CheckAttached fails with ErrErased if the manuscript's versions and images may have been cleared since it was copied.
@@ -171,7 +172,7 @@ func (c *Catalog) Read(ctx context.Context, name string) (Copy, error) {
 	if err != nil {
 		return Copy{}, err
 	}
-	whole := Copy{name, h.Ledger, a}
+	whole := Copy{name, h.Ledger, a, h.Past}
 	if r := c.ahead(name, h); r != nil {
 		rest, err := r.Tail.From(h.Ledger.Index)
 		if err != nil {

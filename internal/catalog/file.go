@@ -52,15 +52,19 @@ type Head struct {
 type Extras struct {
 	// NotedFrom is nil, or an older cut than the snapshot's. The cuts since have noted every reference to an image that they dropped.
 	NotedFrom *uint32
+	Past      manuscriptlog.Past // empty unless the ledger NeedsPast
 }
 
 // encode returns their chunk, or nil if there are none.
 func (x Extras) encode() []byte {
-	if x.NotedFrom == nil {
+	if x.NotedFrom == nil && x.Past.IsEmpty() {
 		return nil
 	}
 	w := wire.Writer{kindChunk}
-	w.Uint32(*x.NotedFrom)
+	w.Uint32(*cmp.Or(x.NotedFrom, new(uint32(manuscriptlog.NoCut))))
+	if !x.Past.IsEmpty() {
+		x.Past.Write(&w)
+	}
 	return w
 }
 
@@ -173,7 +177,10 @@ func readExtras(records []store.Record, start uint64) (x Extras) {
 	if cut := r.Uint32(); cut != manuscriptlog.NoCut {
 		x.NotedFrom = &cut
 	}
-	if r.Err != nil { // in format 3, some old terms may follow
+	if r.More() {
+		x.Past = manuscriptlog.ReadPast(&r)
+	}
+	if r.Done() != nil {
 		return Extras{}
 	}
 	return x

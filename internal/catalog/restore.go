@@ -68,7 +68,7 @@ func (r *Restore) Put(ctx context.Context, c Copy) error {
 		r.due[c.Name] = l
 		r.mu.Unlock()
 	}
-	_, err := FileOf(r.store, c.Name).Write(ctx, Head{}, c.Archive, c.Ledger)
+	_, err := FileOf(r.store, c.Name).Write(ctx, Head{Extras: Extras{Past: c.Past}}, c.Archive, c.Ledger)
 	return err
 }
 

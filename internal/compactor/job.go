@@ -136,9 +136,16 @@ func (j *Job) run() (err error) {
 // compact does the cut's work on the whole archive, and replaces the file with the result.
 func (j *Job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.Archive) (catalog.Head, error) {
 	var from uint32
+	var past manuscriptlog.Past
 	if j.Ledger.Origin <= a.Base { // or else the cuts' numbers have started again
 		var err error
-		if from, err = firstNoted(h, a); err != nil {
+		if from, err = firstNoted(h, a); err == nil && j.Ledger.NeedsPast() {
+			err = j.compute(func() (err error) {
+				past, err = h.Past.Extend(a, j.Cut)
+				return err
+			})
+		}
+		if err != nil {
 			return h, err
 		}
 	}
@@ -151,7 +158,7 @@ func (j *Job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.Archi
 	if err != nil {
 		return h, err
 	}
-	h.Extras = catalog.Extras{}
+	h.Extras = catalog.Extras{Past: past}
 	if noted && !adopts && holdsOlderCut(j.Ledger) {
 		h.NotedFrom = &from
 	}

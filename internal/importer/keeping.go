@@ -101,7 +101,14 @@ func (im *Importer) findVersion(ctx context.Context, name string, l *manuscriptl
 }
 
 func (im *Importer) hasEffectOf(ctx context.Context, name string, l *manuscriptlog.Ledger, at manuscriptlog.Place) (bool, error) {
-	return im.Server.Versions(name).HasEffectOf(ctx, l, at, im.Now())
+	readPast := func() (manuscriptlog.Past, error) {
+		c, err := im.Server.Read(ctx, name)
+		if err != nil {
+			return manuscriptlog.Past{}, err
+		}
+		return c.Past.Extend(c.Archive, c.Archive.Last())
+	}
+	return im.Server.Versions(name).HasEffectOf(ctx, l, readPast, at, im.Now())
 }
 
 // CountErasures comes before a request reads a text that it may keep as a version. A failure stops only the keeping.

@@ -19,10 +19,12 @@ type Base struct {
 
 // InEffect returns those of some stored bases, oldest first, whose effect a log has. They are stored apart from it, so a
 // backup or an old disk can pair them with a log that ends too soon.
-func InEffect(bases []Base, l *Ledger) (kept []Base) {
+func InEffect(bases []Base, l *Ledger) []Base { return inEffect(bases, l.Descends) }
+
+func inEffect(bases []Base, descends func(Place) bool) (kept []Base) {
 	for _, base := range slices.Backward(bases) {
 		brings := func(later Base) bool { return later.Ledger.Descends(base.Since) }
-		if l.Descends(base.Since) || slices.ContainsFunc(kept, brings) {
+		if descends(base.Since) || slices.ContainsFunc(kept, brings) {
 			kept = append(kept, base)
 		}
 	}

@@ -30,6 +30,9 @@ func (f *Offer) load() (*text.Doc, error) {
 	if err := f.checkLedger(); err != nil {
 		return nil, err
 	}
+	if f.onlyAsks {
+		return nil, errForgotten
+	}
 	doc, err := text.LoadWithin(encoded, f.budget())
 	if err != nil {
 		return nil, err

@@ -107,6 +107,7 @@ func (m *manuscript) adopt() {
 			tellOfBackups, err = m.lookForBackups(ctx, mustLook)
 		}
 		if err == nil {
+			offer.Past = h.Past
 			offer.Bases, err = s.compactor.Versions(m.name).Bases(ctx, s.SurelyNow())
 		}
 		var release func()

@@ -49,6 +49,13 @@ type Refusal struct {
 	MergedAt manuscriptlog.Place
 }
 
+// With NotAdopted, these reasons tell a laptop what became of a place that the ledger forgot in format 3.
+const (
+	NeverAttested = "the offered state is of another cluster"
+	LostLongAgo   = "the offered state is of a log that was lost long ago"
+	SavedLongAgo  = "the service had that state long ago"
+)
+
 // IsMerge reports whether the refusal says that an offered state has been merged.
 func (e *Refusal) IsMerge() bool { return e.Code == NotAdopted && e.Number > 0 }
 

@@ -52,6 +52,7 @@ type conversation struct {
 	offer    offer                 // while offering
 	watched  *manuscriptlog.Ledger // while watching
 	declined manuscriptlog.Place   // where the laptop stood when its offer was last turned down
+	reason   string                // of that answer
 	merged   *protocol.Refusal     // the answer then, if it said that the service had merged the state instead
 }
 
@@ -230,7 +231,7 @@ func (m *Manuscript) receiveRefusal(e *protocol.Refusal) {
 	case protocol.OfferFirst:
 		m.beginOffer(e)
 	case protocol.NotAdopted:
-		m.declined, m.merged = m.state.Ledger.Place(), nil
+		m.declined, m.reason, m.merged = m.state.Ledger.Place(), e.Reason, nil
 		if e.IsMerge() {
 			m.merged = e
 		}

@@ -59,6 +59,8 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 	check.recovered = next.Branch != old.Branch || next.Adopted != old.Adopted
 
 	switch {
+	case m.isForeign() && next.Forgets(old.Place()):
+		check.mismatch = diverged
 	case next.Deletes(old) && m.heldCut != manuscriptlog.NoCut:
 		check.mismatch = erased
 	case !next.MayContain(old) || m.cutNumberReused(next):
@@ -226,7 +228,8 @@ func (m *Manuscript) noticeOfLoss(next manuscriptlog.State) *Notice {
 func (m *Manuscript) mayLackOwnEdits(next *manuscriptlog.Ledger) bool {
 	old := m.state.Ledger
 	was, row := m.member(old), m.member(next)
-	return next.Forgets(old.Place()) && was.Last.Tick > 0 && next.Erasures == old.Erasures && row.Count < was.Count
+	return next.Forgets(old.Place()) && was.Last.Tick > 0 && next.Erasures == old.Erasures && row.Count < was.Count &&
+		!m.isDeclinedAs(protocol.SavedLongAgo)
 }
 
 // noticeOfMissingWords is for an old copy of a disk, whose edits have all been logged as far as it can tell. But the laptop

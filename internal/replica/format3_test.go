@@ -21,6 +21,7 @@ func (s *scene) startOldOwner(stored manuscriptlog.Archive, n uint64) {
 }
 
 // Before the upgrade, old disks lose a word of Bob's, and the ledger then forgets his place and his row. He returns after it.
+// No Past is stored, as after a cut by release 1.0. Package client has the tests with one.
 func returnToAForgottenPlace(t *testing.T) (s *restored, told []Notice) {
 	s = &restored{scene: newScene(t)}
 	s.startOldOwner(manuscriptlog.Archive{}, 1)

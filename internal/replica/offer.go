@@ -46,7 +46,23 @@ func (m *Manuscript) startOffering() {
 func (m *Manuscript) offersLate(next *manuscriptlog.Ledger) bool {
 	at := m.state.Ledger.Place()
 	lost := next.Branch != at.Branch && next.SharesIncarnation(m.state.Ledger) && !next.Descends(at)
-	return lost && m.isWriter() && !m.commentOnly && !m.options.NoFallback && m.canOffer()
+	return (lost || m.isInDoubt(next)) && m.isWriter() && !m.commentOnly && !m.options.NoFallback && m.canOffer()
+}
+
+// isInDoubt reports whether a log forgot the laptop's place in format 3, and does not go on with its stream. Either the laptop was
+// retired long ago, or what it has saved is lost. The service answers an offer with which, if the MAC is of this very ledger.
+func (m *Manuscript) isInDoubt(next *manuscriptlog.Ledger) bool {
+	at, was, row := m.state.Ledger.Place(), m.member(m.state.Ledger), m.member(next)
+	return next.Forgets(at) && was.Count > 0 && row.Writer(was.Count) != was.LastWriter() && m.attestation.Position == at.Position
+}
+
+// isForeign reports whether the service has said that the laptop's state is from another cluster, or from a lost log.
+func (m *Manuscript) isForeign() bool {
+	return m.isDeclinedAs(protocol.NeverAttested) || m.isDeclinedAs(protocol.LostLongAgo)
+}
+
+func (m *Manuscript) isDeclinedAs(reason string) bool {
+	return m.reason == reason && m.declined == m.state.Ledger.Place()
 }
 
 // isMerged reports whether the service has merged all that the laptop has read.

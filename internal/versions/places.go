@@ -116,12 +116,20 @@ func (s *Set) reached(digest string, l *manuscriptlog.Ledger) {
 }
 
 // HasEffectOf reports whether a manuscript with the given ledger has what was logged up to a place: as its own entries, or
-// through a state that it has adopted or merged by paragraphs.
-func (l Log) HasEffectOf(ctx context.Context, ledger *manuscriptlog.Ledger, at manuscriptlog.Place, now time.Time) (bool, error) {
-	if had := ledger.Descends(at); had || at == nowhere {
+// through a state that it has adopted or merged by paragraphs. It reads the log's Past only if the ledger has forgotten some terms.
+func (l Log) HasEffectOf(ctx context.Context, ledger *manuscriptlog.Ledger, readPast func() (manuscriptlog.Past, error), at manuscriptlog.Place, now time.Time) (bool, error) {
+	at.Erasures = ledger.Erasures // the facts do not keep those
+	var past manuscriptlog.Past
+	if ledger.Doubts(at) || ledger.NeedsPast() && !ledger.Descends(at) {
+		var err error
+		if past, err = readPast(); err != nil {
+			return false, err
+		}
+	}
+	if had := past.Descends(ledger, at); had || at.Position == nowhere.Position {
 		return had, nil
 	}
 	bases, err := l.Bases(ctx, now)
 	brings := func(b manuscriptlog.Base) bool { return b.Ledger.Descends(at) }
-	return slices.ContainsFunc(manuscriptlog.InEffect(bases, ledger), brings), err
+	return slices.ContainsFunc(past.InEffect(bases, ledger), brings), err
 }

@@ -37,6 +37,18 @@ After an adoption that counts, the laptop still keeps a copy and says so, since 
 **Attacked** again, on real processes. The word came back after a restore, an adoption, the recovery's end and a second restore, and a retired laptop brought no deleted word back. 1.0 checked and extracted such a backup.
 A tester found one more order (TK2): if the adoption came before the ledger had forgotten any term, nothing noted that it had grown from the backup, and the word stayed only in the laptop's copy.
 
-**Narrowed in 1.2** by [histories that have ids](../histories-have-ids.md): no term is forgotten any more. What is left is a place that 1.0 or 1.1 had forgotten before the upgrade, and there it is wider
-than in 1.1, whose stored past is no longer read. The laptop keeps a copy and says so (`TestALaptopWhosePlaceWasForgottenBeforeTheUpgradeKeepsACopy`), and
-`TestALaptopWhosePlaceWasForgottenBeforeTheUpgradeBringsItsWordsBack`, in internal/replica, is expected to fail.
+**Narrowed in 1.2** by [histories that have ids](../histories-have-ids.md): no term is forgotten any more, so a new manuscript has no stored past.
+For a while 1.2 also dropped the one that 1.1 had stored, and a laptop got only a copy where 1.1 brought its words back. There were three ways to mend that:
+
+| way | against it |
+| --- | --- |
+| fold the terms into the ledger | thousands of them in every head and on every laptop, for good |
+| freeze the list at the upgrade | it must still see each later adoption, which may bring a lost place back |
+| keep it as 1.1 did, while the ledger has a forgotten stretch (chosen) | such a manuscript pays the cost above until it is deleted |
+
+Cuts, backups and restores carry it in 1.1's bytes. It is asked only about a place that the ledger doubts: a laptop's, a merge's base, or an import's version.
+`TestAPlaceThatWasForgottenBeforeTheUpgradeIsFoundInTheStoredPast`, in client, runs on a store, a backup and three laptops that 1.1 wrote. Bases have only a unit test,
+and an import's version shares its rule.
+
+What is left is a place whose term 1.0 dropped, or one that an adoption may have brought back, as in 1.1. The laptop keeps a copy and says so
+(`TestALaptopWhosePlaceWasForgottenBeforeTheUpgradeKeepsACopy`), and `TestALaptopWhosePlaceWasForgottenBeforeTheUpgradeBringsItsWordsBack`, in internal/replica, is expected to fail.
