@@ -17,6 +17,11 @@ import type { Delta } from "../src/delta.js";
 
 export { sleep };
 
+// Given no message, Node makes one by parsing the test's source at a place that the TypeScript loader has shifted. That can
+// block for a minute, and so use up all the time that `eventually` has for a check that merely came too soon.
+const { ok } = assert;
+Object.assign(assert, { ok: (value: unknown, message?: string | Error) => ok(value, message ?? "it does not hold") });
+
 // Page scripts can use these two.
 declare global {
   const editor: Editor;
