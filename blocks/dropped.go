@@ -1,6 +1,7 @@
 package blocks
 
 import (
+	"iter"
 	"regexp"
 	"slices"
 	"strconv"
@@ -19,7 +20,7 @@ func WithoutDropped(text delta.Delta) (shown, restore delta.Delta) {
 		return text, nil
 	}
 	var left, back delta.Builder
-	for _, block := range splitBlocks(text) {
+	for block := range droppedRuns(text) {
 		for i, hidden := range hiddenOps(block) {
 			if op := block[i]; hidden {
 				back.Push(op)
@@ -64,7 +65,7 @@ func ClearLapsed(text delta.Delta) delta.Delta {
 		return nil
 	}
 	var patch delta.Builder
-	for _, block := range splitBlocks(text) {
+	for block := range droppedRuns(text) {
 		lapsed := make([]delta.Attributes, len(block))
 		eachVerdict(block, func(name string, from, to int, fits bool) {
 			for i := from; i < to && !fits; i++ {
@@ -86,20 +87,38 @@ func HasDropped(text delta.Delta) bool {
 
 func isDropped(a delta.Attribute) bool { return a.Type == Dropped }
 
-// splitBlocks returns the ops of each block, with its marker as an op of its own.
-func splitBlocks(text delta.Delta) []delta.Delta {
-	all := []delta.Delta{nil}
-	for _, op := range text {
-		for i, words := range strings.Split(op.Insert, Marker) {
-			if i > 0 {
-				all = append(all, delta.Delta{{Insert: Marker, Attributes: op.Attributes}})
+// droppedRuns yields each run of ops that have the mark Dropped and are in one block, with a marker as an op of its own. Any other
+// op is yielded alone and whole, since a text may have millions of blocks. Each run overwrites the one before.
+func droppedRuns(text delta.Delta) iter.Seq[delta.Delta] {
+	return func(yield func(delta.Delta) bool) {
+		var run delta.Delta
+		flush := func() bool {
+			done := run
+			run = run[:0]
+			return len(done) == 0 || yield(done)
+		}
+		for _, op := range text {
+			if op.Insert != "" && !slices.ContainsFunc(op.Attributes, isDropped) {
+				if !flush() || !yield(delta.Delta{op}) {
+					return
+				}
+				continue
 			}
-			if last := &all[len(all)-1]; words != "" {
-				*last = append(*last, delta.Op{Insert: words, Attributes: op.Attributes})
+			for rest, found := op.Insert, true; found; {
+				var words string
+				if words, rest, found = strings.Cut(rest, Marker); words != "" {
+					run = append(run, delta.Op{Insert: words, Attributes: op.Attributes})
+				}
+				if found {
+					if !flush() {
+						return
+					}
+					run = append(run, delta.Op{Insert: Marker, Attributes: op.Attributes})
+				}
 			}
 		}
+		flush()
 	}
-	return all
 }
 
 // hiddenOps reports, for each op of a block, whether it is in a run whose fingerprint fits.
