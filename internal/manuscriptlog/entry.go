@@ -1,6 +1,8 @@
 package manuscriptlog
 
 import (
+	"slices"
+
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/text"
 )
@@ -91,11 +93,16 @@ func (e *Entry) Write(w *wire.Writer) {
 	}
 }
 
+// leastEditBytes is the size of the shortest sound edit. It keeps a false count from reserving much memory.
+const leastEditBytes = 4
+
 // Read overwrites e with the next entry in r, reusing the space of its edits.
 func (e *Entry) Read(r *wire.Reader) {
 	edits := e.Edits[:0]
 	next := text.Stamp{}
-	for n := e.readHead(r); n > 0 && r.Err == nil; n-- {
+	n := e.readHead(r)
+	edits = slices.Grow(edits, min(n, len(r.Rest)/leastEditBytes))
+	for ; n > 0 && r.Err == nil; n-- {
 		next.Replica = e.Replica
 		edits = append(edits, text.Edit{})
 		next = readEdit(r, &edits[len(edits)-1], next)
