@@ -90,6 +90,8 @@ func TestDiskShrinksAfterACutAndAfterLeaving(t *testing.T) {
 
 	l = open(t, s, dir, client.Options{})
 	m := s.Synced(l, "doc")
+	// On a busy machine the laptop does this by itself. It must not then wait as if its next snapshot were as large.
+	check(t, inside.Do(m, func(c *replica.Manuscript) error { c.Resnapshot(); return nil }))
 	check(t, m.Delete(0, m.Len()-10), m.WaitSynced(s.Ctx))
 	s.Do(200, s.Admin, "POST", "manuscripts/doc/cut", "")
 	s.Eventually("the laptop has tidied up", func() (tidy bool) {

@@ -16,9 +16,11 @@ The same code runs in one process, instrumented, in the tests of `client`, `api`
 **Side by side.** One step after another took 1,851 s on 32 cores. Steps that share a checkout must not build under each other: the web build empties `lib/` and the embedded editor.
 So `.ci/run` builds once, and the guide, which packs the package, gets a copy.
 
-Running everything at once took 12 minutes, and showed two things that a calm machine had hidden.
+Running everything at once took 12 minutes, and showed three things that a calm machine had hidden.
 
 - **A test of a slow upload sent its image two or three times.** Its link is a timer in the test's own process. Beside the other steps, 40 s of upload took 84 to 123,
   so the system's buffers took longer than the client's 30 s of patience to drain. Alone it takes 41 and 54 s, and sends once. The slow browser tests now run last, alone.
 - **A check that came a moment too soon failed for good.** `assert.ok` with no message parses the test's source to make one, and under `tsx` that took 20 s on a calm machine
   and over 60 on a busy one. The wait that should have retried had by then run out. The harness now supplies a message.
+- **A laptop kept deleted text for over a minute,** in 1 of 60 runs under the race detector. It waits before a new snapshot in proportion to the size of its *last* one, and on a slow
+  machine it had just taken one of the text that was then deleted. The wait now goes by the text's length if that is less. The test forces that order.

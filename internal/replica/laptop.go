@@ -389,7 +389,8 @@ func (r *Laptop) resnapshotIfDue(d *openManuscript, now time.Duration) {
 	case !d.NeedsResnapshot():
 		d.resnapshotAt = 0
 	case d.resnapshotAt == 0:
-		within := min(resnapshotWithin+time.Duration(d.disk.size)*resnapshotPerByte, maxResnapshotWait)
+		size := min(d.disk.size, d.Doc().Len()) // if most of the text has gone, the new one is cheap
+		within := min(resnapshotWithin+time.Duration(size)*resnapshotPerByte, maxResnapshotWait)
 		d.resnapshotAt = now + r.conn.jitter(within)
 	case d.cutting != nil:
 		// The host will touch it when the cut's work is done.
