@@ -46,7 +46,6 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The paragraph fallback](paragraph-fallback.md) | What if an edit cannot be placed? | in part, [tracing words](tracing-words.md) |
 | [Tracing words](tracing-words.md) | Which words may a late merge leave in place? | |
 | [Mending ties by a move](mending-ties.md) | How do words at a paragraph's end stay out of a co-editor's new paragraph? | |
-| [Upgrades](upgrades.md) | How does a new release strand no laptop? | |
 | [Upgrades](upgrades.md) | How does a new release strand no laptop? | in part, [one full stop](one-full-stop.md) |
 | [One full stop](one-full-stop.md) | Why are old programs refused, and how does an old cluster get an id? | |
 | [Histories have ids](histories-have-ids.md) | How is it known what a store or a log has lost? | |

@@ -34,8 +34,7 @@ func (c *Conflict) Error() string { return fmt.Sprintf("both have changed the te
 //	The old man woke.     The old man snored.    a conflict
 //	The man slept.        The *old* man slept.   a conflict, since mine deletes what the other has formatted
 //
-// A move is a deletion and an insertion, so moving a passage conflicts with any other change to it. A table's rows and columns
-// move likewise.
+// MergeFile also says what a file has moved.
 func Merge(base, mine, current delta.Delta) (delta.Delta, error) {
 	return MergeFile(base, mine, current, new(document.Document))
 }
@@ -46,7 +45,7 @@ func Merge(base, mine, current delta.Delta) (delta.Delta, error) {
 // The earlier texts were made from the same base, and have been merged already. A change that one of them has is not made
 // again, since the current text lacks it only if somebody has taken it back.
 func MergeFile(base, mine, current delta.Delta, file *document.Document, earlier ...delta.Delta) (delta.Delta, error) {
-	// Nobody sees the words that a verdict hides, and an editor may delete them at any time. So only what shows is merged.
+	// Nobody sees the words that a verdict of an earlier release hides. So only what shows is merged.
 	verdicts := verdictsIn(base)
 	base, _ = blocks.WithoutDropped(base)
 	mine = withoutVerdicts(mine, verdicts)
