@@ -86,3 +86,21 @@ Commits are named by what had just landed, since rebasing has changed their hash
 | the away report | `audit-recovery`, 112 | passed |
 
 An error is now planted wherever no *earlier write* is unanswered. On the record of `members`, that left three of the seven without a place.
+
+## The last round
+
+It ran on 5258209b, side by side and beside a full run of the checks, at a load of 200 to 630. **That was a mistake.** Laptops type until
+a run's faults are over, so slow runs made records of 2 GB, which the checker could not finish in the time left. It must be repeated on a quiet machine.
+
+| run, seed | result |
+| --- | --- |
+| `audit-browser`, 113, on 82f0bb1f just before | passed: 542,790 edits, 271 faults, 790 readings of tabs |
+| `audit-publisher`, 209 | passed |
+| `audit-restore`, 203 | **failed** one time limit: a paste of 1 MiB was not saved within 90 s. No other rule was broken, through 318 faults |
+| `audit-calls`, 202 | five passed. `retire` had only the recovered paragraphs that it may. It, `faults` and `members` **failed** to plant 3 to 8 errors. Two were planted and missed, a stale export and a lost version; why was not found |
+| `audit-calls`, 212: `faults`, `members` | no violation; **failed** to find a place for 2 and 1 planted errors |
+| the older harness that `stetlab calls` grew from, 207: `faults`, `members`, `restore` | **failed** to plant, and 7 times "a laptop does not show its own acknowledged edit". Its judge lacks the rule for a deletion that a kill took back. Ours finds no violation in the same two records, and the three letters that were traced had such a deletion |
+| the same, 217: `faults`, `members` | no violation; **failed** to find a place for 12 and 3 planted errors |
+| `audit-browser`, 204; `audit-recovery`, 205 | **no whole verdict.** Judged by manuscript, as far as that got, Go laptops' readings and tabs' last readings agreed. **12 of 674 earlier readings of tabs did not, and were not traced.** The wait for a tab's updates may be too short at this load, or a tab may show a wrong text for a while |
+| `audit-operate`, 201 and 210 | **no verdict.** The first was stopped, after ten minutes without a fault; the second was not judged in time |
+| `audit-members`, 208; `audit` | stopped; not run |
