@@ -101,6 +101,6 @@ a run's faults are over, so slow runs made records of 2 GB, which the checker co
 | `audit-calls`, 212: `faults`, `members` | no violation; **failed** to find a place for 2 and 1 planted errors |
 | the older harness that `stetlab calls` grew from, 207: `faults`, `members`, `restore` | **failed** to plant, and 7 times "a laptop does not show its own acknowledged edit". Its judge lacks the rule for a deletion that a kill took back. Ours finds no violation in the same two records, and the three letters that were traced had such a deletion |
 | the same, 217: `faults`, `members` | no violation; **failed** to find a place for 12 and 3 planted errors |
-| `audit-browser`, 204; `audit-recovery`, 205 | **no whole verdict.** Judged by manuscript, as far as that got, Go laptops' readings and tabs' last readings agreed. **12 of 674 earlier readings of tabs did not, and were not traced.** The wait for a tab's updates may be too short at this load, or a tab may show a wrong text for a while |
-| `audit-operate`, 201 and 210 | **no verdict.** The first was stopped, after ten minutes without a fault; the second was not judged in time |
+| `audit-browser`, 204; `audit-recovery`, 205 | **no whole verdict.** Judged by manuscript, as far as that got, Go laptops' readings and tabs' last readings agreed. **18 of 948 earlier readings of tabs did not, and were not traced.** The wait for a tab's updates may be too short at this load, or a tab may show a wrong text for a while. Two more showed a letter that their tab had deleted. A move that no Go laptop made had kept it 0.1 s later, so that is probably a rescue which `broughtBack` does not know of |
+| `audit-operate`, 201 and 210 | **no verdict.** The first was stopped, after ten minutes without a fault; the second was stopped before it was judged |
 | `audit-members`, 208; `audit` | stopped; not run |
