@@ -48,3 +48,15 @@ A closed character must keep its own format, whereas a tombstone needs only that
 
 The trails do not make Hides cheaper. They store ticks better, in the one format that was free to change: a writer who goes through the book five times leaves five rising series, and each stamp now
 counts from the nearest. So the table's last steps say what a user sees against release 1.1. Against deletions with the same coding, Hides would cost about as the row before says.
+
+## A whole replay is slower
+
+The engine alone writes a text without Hides within a tenth of its former time. But a script's deletions are now Hides, made through the undo's writer. One script
+(`stetlab book --scale 0.1`, as e42997f6 makes it) was played by `stetlab replay` of each commit in turn, on a quiet machine.
+
+| | wall time of three runs | stored at cut 200 | at the last cut, three later | tombstones then |
+| --- | --- | --: | --: | --: |
+| e42997f6 | 11.4, 12.0 and 14.1 s | 29,154 | 24,203 | 0 |
+| 6300bd0f | 17.3, 18.4 and 20.4 s | 30,812 | 24,896 | 945 |
+
+That is 1.54 times the time, and it has not been profiled. The tombstones are presumably hidden text that is still in its grace: with five cuts at the end, a small script has none.
