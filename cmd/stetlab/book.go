@@ -15,10 +15,10 @@ import (
 
 func init() {
 	var (
-		o                  book.Options
-		marks, corpus, out string
-		restructured       bool
-		hard               int
+		o                       book.Options
+		marks, corpus, out      string
+		restructured            bool
+		hard, revised, copyEdit int
 	)
 	cmd := &cobra.Command{
 		Use:     "book",
@@ -43,6 +43,10 @@ func init() {
 				steps = slices.Values(r.Steps)
 			} else if cmd.Flags().Changed("hard") {
 				steps, err = book.Hard(o.Seed, o.Scale, hard)
+			} else if cmd.Flags().Changed("revised") {
+				steps, err = book.Revised(o.Seed, o.Scale, revised)
+			} else if cmd.Flags().Changed("copy-edit") {
+				steps, err = book.CopyEdit(o.Seed, o.Scale, copyEdit)
 			}
 			if err != nil {
 				return err
@@ -64,8 +68,10 @@ func init() {
 	f.StringVar(&corpus, "corpus", "", "a text file to model the prose on (default: Newton's Opticks)")
 	f.BoolVar(&restructured, "restructured", false, "instead: 750 moves and 200 undone deletions, while ten laptops edit those passages offline")
 	f.IntVar(&hard, "hard", 0, "instead: all marked text is typed over again and again, while so many laptops are away")
+	f.IntVar(&revised, "revised", 0, "instead: as --hard, but with prose, and revisions that change its words and their marks")
+	f.IntVar(&copyEdit, "copy-edit", 0, "instead: a third of an ordinary book is rewritten, while so many laptops are away")
 	for _, other := range []string{"marks", "away", "cuts", "corpus", "rest"} {
-		cmd.MarkFlagsMutuallyExclusive("restructured", "hard", other)
+		cmd.MarkFlagsMutuallyExclusive("restructured", "hard", "revised", "copy-edit", other)
 	}
 	f.StringVarP(&out, "output", "o", "-", "the file to write, gzipped if its name ends in .gz")
 	root.AddCommand(cmd)

@@ -1,7 +1,6 @@
 package book
 
 import (
-	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -11,21 +10,12 @@ import (
 
 // Hard returns the history that makes absent laptops cost the most. At scale 1 the book has 600,000 characters and 250,000
 // marks, all visible. Ann types it again a few letters at a time, with the same marks, until 9 million characters have been
-// typed. So many laptops leave at even intervals, each on its own cut and with unsent edits, and all return at the end.
-//
-// It has three stats steps: when the book is written, just before the laptops return, and three cuts afterwards. The first is
-// the book with no history.
+// typed. So many laptops leave meanwhile; see absences.
 func Hard(seed uint64, scale float64, away int) (iter.Seq[script.Step], error) {
-	if !(scale >= 0.001 && scale <= 100) || away < 0 {
-		return nil, errors.New("the scale must be from 0.001 to 100, and the laptops that leave 0 or more")
-	}
-	return func(yield func(script.Step) bool) {
-		b := &hardBook{&output{yield: yield}, make([][len(hardTypes)]*hardMark, int(fullLength*scale))}
-		b.play(seed, int(fullMarks*scale), away)
-	}, nil
+	return absences(seed, scale, away, fullTyped/fullLength-1, func(out *output, random *rand.Rand) reviser {
+		return &hardBook{output: out, random: random, laid: int(fullMarks * scale)}
+	})
 }
-
-const ann = "ann"
 
 // A hardMark covers the characters from one position up to another. Revisions keep every position as it is.
 type hardMark struct {
@@ -39,56 +29,12 @@ func grows(kind int) bool { return hardTypes[kind] == "bold" || hardTypes[kind] 
 
 type hardBook struct {
 	*output
-	marks [][len(hardTypes)]*hardMark // by character and type
+	random *rand.Rand
+	laid   int                         // how many marks the book has
+	marks  [][len(hardTypes)]*hardMark // by character and type
 }
 
-func (b *hardBook) play(seed uint64, marks, away int) {
-	random, offline := rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
-	stats, length := script.Step{Op: script.Stats}, len(b.marks)
-	b.write(random, marks)
-	b.cut()
-	b.cut()
-	b.emit(stats)
-
-	var absent []string
-	total, typedAtCut := length*fullTyped/fullLength, length
-	for typed := length; (typed < total || len(absent) < away) && !b.stopped; {
-		if n := len(absent); n < away && typed-length >= n*(total-length)/away {
-			b.cut()
-			typedAtCut, absent = typed, append(absent, fmt.Sprint("editor", n))
-			b.leave(absent[n], offline)
-			continue
-		}
-		if typed-typedAtCut > length/2 {
-			b.cut()
-			typedAtCut = typed
-		}
-		typed += b.revise(random)
-	}
-	b.cut()
-	b.emit(stats)
-
-	for range 3 {
-		for _, name := range absent {
-			b.sync(name)
-		}
-		b.cut()
-	}
-	b.emit(stats)
-}
-
-func (b *hardBook) cut() {
-	b.sync(ann)
-	b.emit(script.Step{Op: script.Cut})
-	b.sync(ann)
-}
-
-func (b *hardBook) format(op script.Op, by string, at, n int, kind, value string) {
-	if op == script.Unmark && kind != "comment" {
-		value = ""
-	}
-	b.emit(script.Step{Op: op, By: by, At: at, Len: n, Type: kind, Value: value})
-}
+func (b *hardBook) length() int { return len(b.marks) }
 
 func (b *hardBook) typeLetters(at, n int) {
 	const cycle = "etaoin shrdlu"
@@ -100,8 +46,9 @@ func (b *hardBook) typeLetters(at, n int) {
 }
 
 // write types the book. It is divided into parts, each with one mark of every type.
-func (b *hardBook) write(random *rand.Rand, marks int) {
-	length := len(b.marks)
+func (b *hardBook) write(length int) {
+	random, marks := b.random, b.laid
+	b.marks = make([][len(hardTypes)]*hardMark, length)
 	b.typeLetters(0, length)
 	parts := (marks + len(hardTypes) - 1) / len(hardTypes)
 	for i := range marks {
@@ -148,28 +95,13 @@ func (b *hardBook) retype(at, n int) {
 }
 
 // revise types a tenth of the book again, and returns how many characters that was.
-func (b *hardBook) revise(random *rand.Rand) (typed int) {
+func (b *hardBook) revise() (typed int) {
 	for at := 0; ; {
-		skip, n := random.IntN(190), 1+random.IntN(20)
+		skip, n := b.random.IntN(190), 1+b.random.IntN(20)
 		if at += skip; at+n > len(b.marks) {
-			b.sync(ann)
 			return typed
 		}
 		b.retype(at, n)
 		at, typed = at+n, typed+n
-	}
-}
-
-// leave has a laptop catch up, and then delete, format, comment and type in each third of the book.
-func (b *hardBook) leave(name string, random *rand.Rand) {
-	const passage = 40
-	b.sync(name)
-	third := len(b.marks) / 3
-	for i := 2; i >= 0; i-- {
-		at := i*third + random.IntN(third-2*passage)
-		b.emit(script.Step{Op: script.Delete, By: name, At: at + passage, Len: 10})
-		b.format(script.Unmark, name, at, passage, "bold", "")
-		b.format(script.Mark, name, at, passage, "comment", fmt.Sprint(name, "-", i))
-		b.emit(script.Step{Op: script.Insert, By: name, At: at + passage/2, Text: "OFFLINE"})
 	}
 }
