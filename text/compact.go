@@ -79,7 +79,7 @@ type compactor struct {
 	*builder               // the new tree
 }
 
-// compacted returns the logged state after the next cut, with its digest. It does not change s.
+// compacted returns the logged state after the next cut, without its digest. It does not change s.
 func (s *state) compacted(p pins, early bool) *Doc {
 	from := *s
 	from.fateTable = s.expired(s.cut+1, early)
@@ -127,11 +127,20 @@ func (s *state) restricted(p pins) *Doc {
 		c.keepRoot(lastDropped) // some pin's insert stops at the end of the text
 	}
 
-	next := &Doc{state: newState(history{cut: s.cut + 1, pins: p}, c.builder, c.formats.to)}
-	next.digest = next.hash()
+	next := &Doc{state: newState(history{cut: p[len(p)-1], pins: p}, c.builder, c.formats.to)}
 	next.collectedAttrs = s.collectedAttrs
 	next.collectGarbage()
 	return next
+}
+
+// digested gives a document that has just been compacted its digest.
+func (d *Doc) digested(shelved bool) *Doc {
+	if shelved && len(d.pins) > 1 {
+		d.digest = d.restricted(pins{d.cut}).hash()
+	} else {
+		d.digest = d.hash()
+	}
+	return d
 }
 
 // keepRoot keeps the last record of a run as a retention root, unless text would be formatted the same without it.

@@ -16,46 +16,69 @@ import (
 //
 // The result depends only on the log: unsent edits are taken off, and then laid over again. If keep leaves out the
 // cut of one, Compact changes nothing and returns ErrReleased.
-func (d *Doc) Compact(keep []uint32) (Digest, error) { return d.compact(keep, false) }
+func (d *Doc) Compact(keep []uint32) (Digest, error) { return d.CompactBy(CutRule{Keep: keep}) }
 
 // CompactEarly is Compact for a cut that follows the one before too soon to count as time passing. A Hide can be undone
 // exactly under the next three cuts that are not early, and under any early ones among them. All cuts erase hidden text.
-func (d *Doc) CompactEarly(keep []uint32) (Digest, error) { return d.compact(keep, true) }
+func (d *Doc) CompactEarly(keep []uint32) (Digest, error) {
+	return d.CompactBy(CutRule{Keep: keep, Early: true})
+}
 
-func (d *Doc) compact(keep []uint32, early bool) (Digest, error) {
+// A CutRule says how a cut is taken.
+type CutRule struct {
+	Keep  []uint32 // as for Compact
+	Early bool     // see CompactEarly
+
+	// Shelved says that the service has the manuscript on a [Shelf], so that each replica may keep only the pins that it
+	// needs. The digest is then that of the state without any old pin, which all of them can compute.
+	Shelved bool
+}
+
+// CompactBy is Compact with all the choices.
+func (d *Doc) CompactBy(rule CutRule) (Digest, error) {
 	if d.localIDs != nil { // they are carried over by the names that the old tree has under the new cut
-		_, err := d.startCut(keep, early)
+		_, err := d.StartCutBy(rule)
 		if err != nil {
 			return Digest{}, err
 		}
 		d.FinishCut()
 		return d.digest, nil
 	}
-	p, err := d.nextPins(keep)
+	p, err := d.nextPins(rule.Keep)
 	if err != nil {
 		return Digest{}, err
 	}
 	d.FinishCut()
-	d.switchTo(d.compacted(p, early))
+	d.switchTo(d.compacted(p, rule.Early).digested(rule.Shelved))
 	return d.digest, nil
 }
 
 // nextPins checks that the next cut may keep the given ones, and returns its pins.
 func (d *Doc) nextPins(keep []uint32) (pins, error) {
-	for i, cut := range keep {
-		if cut > d.cut || !d.pins.has(cut) || i > 0 && cut <= keep[i-1] {
-			return nil, fmt.Errorf("cannot keep cut %d: it is out of order or not held", cut)
-		}
+	next, err := d.pins.next(keep)
+	if err != nil {
+		return nil, err
 	}
 	for e := range d.outbox.all() {
 		if !pins(keep).has(e.Stamp.Cut) {
 			return nil, fmt.Errorf("%w: %v is still unsent", ErrReleased, e.Stamp)
 		}
 	}
-	if d.cut >= maxCut {
-		return nil, fmt.Errorf("cut %d is the last", d.cut)
+	return next, nil
+}
+
+// next returns the pins of the following cut, if that can keep the given ones.
+func (p pins) next(keep []uint32) (pins, error) {
+	newest := p[len(p)-1]
+	for i, cut := range keep {
+		if cut > newest || !p.has(cut) || i > 0 && cut <= keep[i-1] {
+			return nil, fmt.Errorf("cannot keep cut %d: it is out of order or not held", cut)
+		}
 	}
-	return append(slices.Clone(keep), d.cut+1), nil
+	if newest >= maxCut {
+		return nil, fmt.Errorf("cut %d is the last", newest)
+	}
+	return append(slices.Clone(keep), newest+1), nil
 }
 
 // switchTo takes over a logged state that reads as d's does, and lays the unsent edits over it.
@@ -94,19 +117,22 @@ func (d *Doc) overlayUnsentOn(next *Doc) {
 // Meanwhile the document can be used in every way. Whatever needs the result, such as Digest, Snapshot or the next
 // cut, waits for the work or does it. StartCut itself takes one step for each 16 to 32 runs, or for each run
 // if some edits are unsent or some text has been hidden or moved.
-func (d *Doc) StartCut(keep []uint32) (*Cut, error) { return d.startCut(keep, false) }
+func (d *Doc) StartCut(keep []uint32) (*Cut, error) { return d.StartCutBy(CutRule{Keep: keep}) }
 
 // StartEarlyCut is CompactEarly without the wait.
-func (d *Doc) StartEarlyCut(keep []uint32) (*Cut, error) { return d.startCut(keep, true) }
+func (d *Doc) StartEarlyCut(keep []uint32) (*Cut, error) {
+	return d.StartCutBy(CutRule{Keep: keep, Early: true})
+}
 
-func (d *Doc) startCut(keep []uint32, early bool) (*Cut, error) {
-	p, err := d.nextPins(keep)
+// StartCutBy is CompactBy without the wait.
+func (d *Doc) StartCutBy(rule CutRule) (*Cut, error) {
+	p, err := d.nextPins(rule.Keep)
 	if err != nil {
 		return nil, err
 	}
 	d.FinishCut()
-	c := &Cut{pins: p, attrsIndexed: d.ids != nil, leaves: make([]frozenLeaf, 0, len(d.leaves))}
-	d.fateTable = d.expired(d.cut+1, early)
+	c := &Cut{pins: p, shelved: rule.Shelved, attrsIndexed: d.ids != nil, leaves: make([]frozenLeaf, 0, len(d.leaves))}
+	d.fateTable = d.expired(d.cut+1, rule.Early)
 	c.from = state{history: d.history, formatTable: d.share(), collectedAttrs: d.collectedAttrs}
 	c.from.tree = tree{text: d.text, fateTable: d.shareFates()}
 	c.freeze(d.root, d.outbox.count == 0 && len(d.fates) == 0)
@@ -134,6 +160,7 @@ type Cut struct {
 	leaves       []frozenLeaf // in order
 	numbered     uint32       // how many characters the new cut numbers
 	pins         pins         // ends with the new cut
+	shelved      bool         // see CutRule
 	attrsIndexed bool         // the index of attrs was in use, so Work should build the new one
 
 	// The work has not begun while resume and next are both nil. It is part done, by Step, while only resume is set.
@@ -268,7 +295,7 @@ func (c *Cut) Step() bool {
 // compact sets c.next. If pause is not nil, it is called now and then.
 func (c *Cut) compact(pause func()) {
 	c.from.pause = pause
-	next := c.thaw().restricted(c.pins)
+	next := c.thaw().restricted(c.pins).digested(c.shelved)
 	next.numbering(c.cut()) // or the next keystroke would wait for it
 	if c.attrsIndexed {
 		next.indexAttrs()
