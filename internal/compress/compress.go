@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	kanzi "github.com/flanglet/kanzi-go/v2"
@@ -25,7 +26,7 @@ const (
 
 var errCorrupt = errors.New("the compressed bytes are damaged")
 
-// Block sorting does not pay on short columns, and needs too much memory for very long ones.
+// Block sorting does not pay on short columns. Very long ones are sorted in pieces, which bounds the memory that it needs.
 const (
 	minSorted = 2 << 10
 	maxSorted = 4<<20 - 4096
@@ -66,14 +67,14 @@ func Quickly(dst, raw []byte) ([]byte, int) {
 // Tightly block-sorts a column if that is clearly smaller. What it writes may be the only copy, so it reads that back.
 func Tightly(dst, raw []byte) ([]byte, int) {
 	quick, codec := Quickly(dst, raw)
-	if len(raw) < minSorted || len(raw) > maxSorted || len(quick) < 256 {
+	if len(raw) < minSorted || len(quick) < 256 {
 		return quick, codec
 	}
-	sorted, err := sortBlock(raw)
+	sorted, err := sortPieces(raw)
 	if err != nil || len(sorted) > len(quick)-len(quick)/50 {
 		return quick, codec
 	}
-	if back, err := unsortBlock(sorted, len(raw)); err != nil || !bytes.Equal(back, raw) {
+	if back, err := unsortPieces(sorted, len(raw)); err != nil || !bytes.Equal(back, raw) {
 		return quick, codec
 	}
 	return sorted, BlockSorted
@@ -86,10 +87,54 @@ func Expand(data []byte, codec, size int) ([]byte, error) {
 		return data, nil
 	case codec == Zstandard:
 		return zstdDecoder().DecodeAll(data, make([]byte, 0, size+16)) // it is faster with a little room to overrun
-	case codec == BlockSorted && size <= maxSorted:
-		return unsortBlock(data, size)
+	case codec == BlockSorted:
+		return unsortPieces(data, size)
 	}
 	return nil, errCorrupt
+}
+
+// pieceSize divides a column into as few pieces as can be sorted, all of about one size.
+func pieceSize(size int) int {
+	pieces := (size + maxSorted - 1) / maxSorted
+	return (size + pieces - 1) / pieces
+}
+
+// sortPieces returns one sorted block, or else several that each follow their length.
+func sortPieces(raw []byte) (out []byte, _ error) {
+	if len(raw) <= maxSorted {
+		return sortBlock(raw)
+	}
+	for piece := range slices.Chunk(raw, pieceSize(len(raw))) {
+		sorted, err := sortBlock(piece)
+		if err != nil {
+			return nil, err
+		}
+		out = append(binary.AppendUvarint(out, uint64(len(sorted))), sorted...)
+	}
+	return out, nil
+}
+
+func unsortPieces(data []byte, size int) ([]byte, error) {
+	if size <= maxSorted {
+		return unsortBlock(data, size)
+	}
+	raw := make([]byte, size)
+	for piece := range slices.Chunk(raw, pieceSize(size)) {
+		n, head := binary.Uvarint(data)
+		if head <= 0 || n > uint64(len(data)-head) {
+			return nil, errCorrupt
+		}
+		block, err := unsortBlock(data[head:][:n], len(piece))
+		if err != nil || len(block) != len(piece) {
+			return nil, errCorrupt
+		}
+		copy(piece, block)
+		data = data[head:][n:]
+	}
+	if len(data) > 0 {
+		return nil, errCorrupt
+	}
+	return raw, nil
 }
 
 // sortStages returns the Burrows-Wheeler transform, then sorted ranks, then runs of zeros.

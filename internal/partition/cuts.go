@@ -12,7 +12,8 @@ import (
 //
 // A cut rewrites the whole snapshot, so a busy manuscript waits until one would free a share of that. With the defaults,
 // a book whose snapshot has 200 kB is cut once about 40 kB would go. When it has been quiet for two minutes, 4 kB is
-// enough. And whatever its size, it is cut in time for deleted text to leave the disks. A quiet one is cut until
+// enough. Nor does it wait for that share once a laptop has fallen silent, since its pin keeps every stamp of the window.
+// And whatever its size, it is cut in time for deleted text to leave the disks. A quiet one is cut until
 // its hidden text is closed, but no sooner than those cuts count, since that ends the time for an exact undo.
 
 const (
@@ -60,14 +61,15 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 		frees, snapshot := m.estimateCut()
 		crowd := max(1, float64(len(m.sessions))/crowdSize)
 		worthWhileBusy := frees >= max(float64(cfg.CutMin), cfg.CutShare*snapshot*crowd)
+		worthWhileQuiet := frees >= max(float64(cfg.CutMin)/4, snapshot/50)
+		sparesStamps := frees >= max(float64(cfg.CutMin), snapshot/50) && crowd == 1 && m.owner.AbsenteeHoldsNewestCut()
 		mustErase := m.cuts.eraseBy > 0 && now >= m.cuts.eraseBy
-		if worthWhileBusy || mustErase || l.Newest().Era > lastEra {
+		if worthWhileBusy || sparesStamps || mustErase || l.Newest().Era > lastEra {
 			return true
 		}
 		if now-m.cuts.lastChange < cfg.Settle {
 			return false
 		}
-		worthWhileQuiet := frees >= max(float64(cfg.CutMin)/4, snapshot/50)
 		closesHidden := l.Hiding.CutsLeft > 0 && !l.Hiding.WouldBeEarly(m.partition.set.Stamp())
 		if worthWhileQuiet || closesHidden || l.KeepsReleasedPin(cfg.Policy) {
 			return true

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stetsync/stet/internal/compactor"
 	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/lab/service"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -70,5 +72,31 @@ func TestAQuietManuscriptIsCutUntilItsHiddenTextIsClosed(t *testing.T) {
 	const step = manuscriptlog.GraceStep * time.Second
 	if want := []time.Duration{0, step, 2 * step, 10 * time.Minute}; !slices.Equal(cuts, want) || !m.clean {
 		t.Errorf("it was cut after %v, and not %v; it rests: %v", cuts, want, m.clean)
+	}
+}
+
+func TestABusyManuscriptIsCutSoonerOnceALaptopFallsSilent(t *testing.T) {
+	t.Parallel()
+	served, err := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	connect := func(ask uint64) *service.Link {
+		link := served.Connect(true)
+		link.Send(protocol.Hello{Key: protocol.Key{1}}.Encode(), protocol.Ask{Number: ask, Write: true, Holds: manuscriptlog.NoCut}.Encode())
+		return link
+	}
+	link := connect(1)
+	ledger := served.Ledger()
+	ledger.Samples, ledger.Window.Edits = []manuscriptlog.Sample{{Stored: 400_000}}, 10_000
+	s := &Set{cfg: Config{Settle: time.Minute, CutMin: DefaultCutMin, CutShare: DefaultCutShare}, Host: &host.Host{Env: &stoppedEnv{}}}
+	m := &manuscript{partition: &partition{set: s}, owner: served.Owner()}
+
+	connected := m.wantsCut(0)
+	link.Close()
+	silent := m.wantsCut(0)
+	connect(2)
+	if back := m.wantsCut(0); connected || !silent || back {
+		t.Errorf("a cut is due while the laptop is connected: %v; silent: %v; back: %v", connected, silent, back)
 	}
 }

@@ -19,11 +19,11 @@ type reviser interface {
 }
 
 // absences returns a history in which Ann revises a book until she has typed it over so many times. Laptops leave at even
-// intervals, each on its own cut and with unsent edits, and all return at the end.
+// intervals, each on its own cut and with unsent edits, and all return once lastCuts cuts have followed her last edit.
 //
 // It has three stats steps: when the book is written, just before the laptops return, and three cuts afterwards. The first is
 // the book with no history.
-func absences(seed uint64, scale float64, away int, times float64, begin func(*output, *rand.Rand) reviser) (iter.Seq[script.Step], error) {
+func absences(seed uint64, scale float64, away int, times float64, lastCuts int, begin func(*output, *rand.Rand) reviser) (iter.Seq[script.Step], error) {
 	if !(scale >= 0.001 && scale <= 100) || away < 0 {
 		return nil, errors.New("the scale must be from 0.001 to 100, and the laptops that leave 0 or more")
 	}
@@ -52,7 +52,9 @@ func absences(seed uint64, scale float64, away int, times float64, begin func(*o
 			typed += b.revise()
 			out.sync(ann)
 		}
-		out.cutWithAnn()
+		for range lastCuts {
+			out.cutWithAnn()
+		}
 		out.emit(stats)
 
 		for range 3 {

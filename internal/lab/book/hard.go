@@ -12,7 +12,7 @@ import (
 // marks, all visible. Ann types it again a few letters at a time, with the same marks, until 9 million characters have been
 // typed. So many laptops leave meanwhile; see absences.
 func Hard(seed uint64, scale float64, away int) (iter.Seq[script.Step], error) {
-	return absences(seed, scale, away, fullTyped/fullLength-1, func(out *output, random *rand.Rand) reviser {
+	return absences(seed, scale, away, fullTyped/fullLength-1, 1, func(out *output, random *rand.Rand) reviser {
 		return &hardBook{output: out, random: random, laid: int(fullMarks * scale)}
 	})
 }

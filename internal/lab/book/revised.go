@@ -14,14 +14,16 @@ import (
 // addresses and comments of their own, or only marks a word differently. So a deleted word cannot be guessed from the one
 // that took its place.
 func Revised(seed uint64, scale float64, away int) (iter.Seq[script.Step], error) {
-	return absences(seed, scale, away, fullTyped/fullLength-1, func(out *output, random *rand.Rand) reviser {
+	return absences(seed, scale, away, fullTyped/fullLength-1, 1, func(out *output, random *rand.Rand) reviser {
 		return &proseBook{output: out, random: random, marksPerWord: 2.4, passShare: 0.1}
 	})
 }
 
 // CopyEdit is Revised for an ordinary book: one word in fifty has a mark, and a third of the text is rewritten.
+// It comes to rest before the laptops return, so that all which it then keeps is kept for them.
 func CopyEdit(seed uint64, scale float64, away int) (iter.Seq[script.Step], error) {
-	return absences(seed, scale, away, 1.0/3, func(out *output, random *rand.Rand) reviser {
+	const cutsToRest = 5 // see Options.Rest
+	return absences(seed, scale, away, 1.0/3, cutsToRest, func(out *output, random *rand.Rand) reviser {
 		return &proseBook{output: out, random: random, marksPerWord: 0.02, passShare: 1.0 / 3000}
 	})
 }
