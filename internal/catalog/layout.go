@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"strconv"
 	"strings"
 	"time"
@@ -84,15 +83,8 @@ func hasLostLayout(ctx context.Context, s store.Store) bool {
 	return err == nil && last.Number == 0
 }
 
-// slots is the fixed number of parts into which names hash.
-const slots = 4096
-
 // PartitionOf returns the partition of a manuscript.
-func PartitionOf(name string, partitions int) int {
-	h := fnv.New64a()
-	h.Write([]byte(name))
-	return int(h.Sum64()*0x9e3779b97f4a7c15>>32) % slots % partitions
-}
+func PartitionOf(name string, partitions int) int { return store.PartitionOf(name, partitions) }
 
 // PartitionLog is where a partition's owner commits.
 func PartitionLog(n int) store.Log { return store.Log{Kind: store.Partition, Name: strconv.Itoa(n)} }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -16,12 +17,18 @@ import (
 // The zero Memory is empty and ready to use.
 type Memory struct {
 	mu        sync.Mutex
-	logs      map[Log][]Record
+	logs      map[Log][]heldRecord
 	listeners []*listener
 
 	// It is one group, whose index counts its writes.
 	earlier       History // the epochs before this one
 	epoch, writes uint64
+	changed       map[Log]uint64 // the last write to each log
+}
+
+type heldRecord struct {
+	Record
+	written uint64
 }
 
 var _ Store = (*Memory)(nil)
@@ -30,7 +37,8 @@ var _ Store = (*Memory)(nil)
 func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	clone := &Memory{logs: map[Log][]Record{}, earlier: m.history(), writes: m.writes}
+	clone := &Memory{logs: map[Log][]heldRecord{}, earlier: m.history(), writes: m.writes, changed: map[Log]uint64{}}
+	maps.Copy(clone.changed, m.changed)
 	for log, records := range m.logs {
 		clone.logs[log] = slices.Clone(records)
 	}
@@ -63,14 +71,14 @@ func (m *Memory) History(ctx context.Context) (History, error) {
 }
 
 // from returns the records numbered number or more.
-func (m *Memory) from(log Log, number uint64) []Record {
-	i, _ := slices.BinarySearchFunc(m.logs[log], number, func(r Record, n uint64) int { return cmp.Compare(r.Number, n) })
+func (m *Memory) from(log Log, number uint64) []heldRecord {
+	i, _ := slices.BinarySearchFunc(m.logs[log], number, func(r heldRecord, n uint64) int { return cmp.Compare(r.Number, n) })
 	return m.logs[log][i:]
 }
 
 func (m *Memory) last(log Log) Record {
 	if records := m.logs[log]; len(records) > 0 {
-		return records[len(records)-1]
+		return records[len(records)-1].Record
 	}
 	return Record{}
 }
@@ -90,10 +98,11 @@ func (m *Memory) Append(ctx context.Context, log Log, after Pos, data []byte) (P
 		return Pos{}, ErrConflict
 	}
 	if m.logs == nil {
-		m.logs = map[Log][]Record{}
+		m.logs, m.changed = map[Log][]heldRecord{}, map[Log]uint64{}
 	}
-	m.logs[log] = append(m.logs[log], Record{pos, bytes.Clone(data)})
 	m.writes++
+	m.logs[log] = append(m.logs[log], heldRecord{Record{pos, bytes.Clone(data)}, m.writes})
+	m.changed[log] = m.writes
 	return pos, nil
 }
 
@@ -115,7 +124,12 @@ func (m *Memory) Peek(ctx context.Context, log Log) ([]byte, error) {
 }
 
 // Read implements Store.
-func (m *Memory) Read(ctx context.Context, log Log, from uint64) (records []Record, err error) {
+func (m *Memory) Read(ctx context.Context, log Log, from uint64) ([]Record, error) {
+	return m.ReadPage(ctx, log, from, math.MaxInt)
+}
+
+// ReadPage implements Store.
+func (m *Memory) ReadPage(ctx context.Context, log Log, from uint64, size int) (records []Record, err error) {
 	if err := cmp.Or(log.Check(), ctx.Err()); err != nil {
 		return nil, err
 	}
@@ -123,6 +137,9 @@ func (m *Memory) Read(ctx context.Context, log Log, from uint64) (records []Reco
 	defer m.answer(ctx)
 	for _, r := range m.from(log, from) {
 		records = append(records, Record{r.Pos, bytes.Clone(r.Data)})
+		if size -= len(r.Data); size <= 0 {
+			break
+		}
 	}
 	return records, nil
 }
@@ -137,8 +154,10 @@ func (m *Memory) Trim(ctx context.Context, log Log, keep uint64, end Pos) error 
 	if held := m.from(log, end.Number); keep > end.Number || len(held) == 0 || held[0].Number == end.Number && held[0].Sum != end.Sum {
 		return ErrConflict
 	}
-	m.logs[log] = slices.Clone(m.from(log, keep))
 	m.writes++
+	if kept := m.from(log, keep); len(kept) < len(m.logs[log]) {
+		m.logs[log], m.changed[log] = slices.Clone(kept), m.writes
+	}
 	return nil
 }
 

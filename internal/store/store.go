@@ -27,6 +27,8 @@ type Store interface {
 	Peek(ctx context.Context, log Log) ([]byte, error)
 	// Read returns every record still held whose number is from or more, in order and without gaps.
 	Read(ctx context.Context, log Log, from uint64) ([]Record, error)
+	// ReadPage is Read, but stops after the record that brings the data to so many bytes.
+	ReadPage(ctx context.Context, log Log, from uint64, bytes int) ([]Record, error)
 	// Trim discards the records before number keep, because those from there to end take their place. Their bytes leave
 	// every disk within the store's sweep interval. It returns ErrConflict if the log has not reached end, or holds
 	// another record there, as it may when a late call meets a store that has gone back in time.
@@ -36,6 +38,9 @@ type Store interface {
 	// History returns every epoch of every group. It includes all that any call had been answered when it was called, unless
 	// the store has gone back in time. A Trail collects those answers.
 	History(ctx context.Context) (History, error)
+	// Changes returns some of the logs that have changed since a moment, at a cost that follows the changes in their group.
+	// It returns ErrConflict if the group's history does not include the one that the caller has seen.
+	Changes(ctx context.Context, q ChangeQuery) (Changes, error)
 
 	// Announce tells those who listen to a topic something, at most once and without storing it. It does not block.
 	Announce(topic string, data []byte)

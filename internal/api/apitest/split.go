@@ -44,6 +44,10 @@ func (s splitStore) Read(ctx context.Context, log store.Log, from uint64) ([]sto
 	return s.of(log).Read(ctx, log, from)
 }
 
+func (s splitStore) ReadPage(ctx context.Context, log store.Log, from uint64, bytes int) ([]store.Record, error) {
+	return s.of(log).ReadPage(ctx, log, from, bytes)
+}
+
 func (s splitStore) Last(ctx context.Context, log store.Log) (store.Record, error) {
 	return s.of(log).Last(ctx, log)
 }

@@ -45,6 +45,9 @@ type dataNode struct {
 	node      *raftstore.Node
 }
 
+// verifying reports whether the node may yet find damage that its disk had at the start.
+func (d *dataNode) verifying() bool { return d.node != nil && d.node.Status().Verifying }
+
 func (w *world) newCluster(nodes, replicas, partitions int) *cluster {
 	c := &cluster{w: w, applied: map[[2]uint64]string{}, reached: map[int]uint64{}}
 	c.retain = oneOf(w, 200*time.Millisecond, time.Second, 5*time.Second)
@@ -167,7 +170,7 @@ func (c *cluster) unsettled() error {
 
 // mayForget reports whether a disk may lose data now, and if so notes that this one will.
 func (c *cluster) mayForget(h *host) bool {
-	if f := c.forgetful; f != nil && !c.changing && f.data.writing == 0 && !f.damaged && c.unsettled() == nil {
+	if f := c.forgetful; f != nil && !c.changing && f.data.writing == 0 && !f.damaged && c.unsettled() == nil && !f.data.verifying() {
 		c.forgetful, f.data.repairing = nil, false
 	}
 	if c.forgetful == nil && c.first.Replicas() > 1 {
@@ -192,7 +195,7 @@ func (c *cluster) forget(h *host, old [raftstore.Lanes]contents) {
 	h.data.disks, h.damaged = old, false
 }
 
-// damage loses one key of a disk. That is noticed when it is read, or at the next start.
+// damage loses one key of a disk. That is noticed when it is read, or soon after the next start.
 func (c *cluster) damage(h *host) {
 	lane := &h.data.disks[c.w.IntN(raftstore.Lanes)]
 	if len(*lane) == 0 || !c.mayForget(h) {

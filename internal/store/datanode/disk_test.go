@@ -39,6 +39,17 @@ func walk(dir string, f func(path string, size int64)) {
 // locate returns a file under dir that holds data, and where.
 func locate(dir string, data []byte) (path string, at int) { return locateIn(dir, "", data) }
 
+// awaitErased waits until no file under dir holds any of some data.
+func awaitErased(t testing.TB, dir string, gone ...[]byte) {
+	t.Helper()
+	for _, data := range gone {
+		eventually(t, "the files have forgotten", func() bool {
+			path, _ := locate(dir, data)
+			return path == ""
+		})
+	}
+}
+
 // Pebble's files, by the ends of their names.
 const (
 	table         = ".sst"

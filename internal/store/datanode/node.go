@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -64,6 +65,7 @@ const (
 	damagedDir   = "damaged"  // the files that a repair replaces, until it is complete
 	keepFile     = "keep"     // in that: a loss has been suspected, so they are not deleted
 	salvageDir   = "salvaged" // the files that replace them, until they are complete
+	suspectFile  = "suspect"  // the node stopped for damage that it could not repair, so a start reads everything
 	identityFile = "identity" // the node's id and layout
 	oldFile      = "version"  // only the store of versions before 1.0 had it
 )
@@ -261,7 +263,10 @@ func (n *Node) open() (_ *run, err error) {
 		cfg.OnLoss = func() { r.loss <- struct{}{} }
 	}
 	cfg.KeepFiles = func() error { return n.keepFiles(r) }
-	if err := n.inspect(cfg, false); err != nil {
+	if err := n.inspect(cfg, n.exists(suspectFile)); err != nil {
+		return nil, err
+	}
+	if err := n.cfg.FS.RemoveAll(n.path(suspectFile)); err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -362,6 +367,9 @@ func (n *Node) supervise(ctx context.Context, r *run) {
 			return
 		}
 		if r, err = n.reopen(ctx, err); err != nil {
+			if errors.Is(err, store.ErrDamaged) {
+				err = errors.Join(err, n.writeFile(n.path(suspectFile), nil))
+			}
 			n.failure = fmt.Errorf("%w: %w", ErrStopped, err)
 			n.damage.Store(&err)
 			n.cfg.Logger.Error("the node has stopped", "error", err)
@@ -389,7 +397,7 @@ func (n *Node) awaitLoss(ctx context.Context, r *run) {
 func (n *Node) scrub(ctx context.Context, r *run) {
 	for sleep(ctx, n.cfg.Sweep) {
 		for _, d := range r.disks {
-			if err := d.scrub(ctx, scrubRest); errors.Is(err, store.ErrDamaged) {
+			if err := d.scrub(ctx, math.MaxUint64, scrubRest); errors.Is(err, store.ErrDamaged) {
 				r.reportDamage(err)
 				return
 			}

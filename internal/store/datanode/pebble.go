@@ -2,6 +2,7 @@ package datanode
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -273,22 +274,23 @@ func (d *disk) sweep(ctx context.Context) error {
 	return err
 }
 
-// scrub checks every table's checksums, reading from the file and not from Pebble's cache. It rests so long
-// for each megabyte.
-func (d *disk) scrub(ctx context.Context, rest time.Duration) error {
+// scrub checks the tables' checksums, the newest first and up to so many bytes, reading from the files and not from
+// Pebble's cache. It rests so long for each megabyte.
+func (d *disk) scrub(ctx context.Context, most uint64, rest time.Duration) error {
 	levels, err := d.db.SSTables()
 	if err != nil {
 		return err
 	}
-	for _, tables := range levels {
-		for _, table := range tables {
-			if err := d.checkTable(ctx, table); err != nil && !d.compactedAway(table) {
-				return classify(err)
-			}
-			if !sleep(ctx, time.Duration(table.Size)*rest>>20) {
-				return nil
-			}
+	tables := slices.Concat(levels...)
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(b.FileNum, a.FileNum) })
+	for _, table := range tables {
+		if err := d.checkTable(ctx, table); err != nil && !d.compactedAway(table) {
+			return classify(err)
 		}
+		if table.Size >= most || !sleep(ctx, time.Duration(table.Size)*rest>>20) {
+			break
+		}
+		most -= table.Size
 	}
 	return nil
 }

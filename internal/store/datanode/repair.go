@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,9 +17,12 @@ import (
 	"github.com/stetsync/stet/internal/wire"
 )
 
-// Any of a node's files may hold the last copy of something. So it writes to none before it has read them all, repairs
+// Any of a node's files may hold the last copy of something. So it writes to none before it has inspected them, repairs
 // only damage that it has read twice, carries over every group that still loads, and deletes what it has set aside
 // only if no loss has been suspected.
+
+// checkedAtStart is how many bytes of each lane's newest tables a start checks. They are what a bad power cut would harm.
+const checkedAtStart = 32 << 20
 
 // A reading is the node's databases, opened so that no file changes.
 type reading struct {
@@ -54,12 +58,12 @@ func (emptyView) Get([]byte) ([]byte, error)                       { return nil,
 func (emptyView) Scan(_, _ []byte, _ func(_, _ []byte) bool) error { return nil }
 func (emptyView) Close()                                           {}
 
-// inspect returns the reason why the node must not start on its files, if there is one. With everyBlock it also checks
-// the parts of the tables that hold nothing live.
-func (n *Node) inspect(cfg raftstore.Config, everyBlock bool) error {
+// inspect returns the reason why the node must not start on its files, if there is one. Unless it is thorough, it reads
+// only what the node needs in order to start, and the newest tables.
+func (n *Node) inspect(cfg raftstore.Config, thorough bool) error {
 	r := n.read()
 	defer r.close()
-	layout, err := raftstore.Check(r.views, cfg)
+	layout, err := raftstore.Check(r.views, cfg, thorough)
 	for _, fault := range append(r.faults[:], err) {
 		if errors.Is(fault, wire.ErrVersion) { // what looks like damage may be only the newer format
 			return fault
@@ -71,9 +75,13 @@ func (n *Node) inspect(cfg raftstore.Config, everyBlock bool) error {
 	if n.cfg.Partitions != 0 && n.cfg.Partitions != len(layout.Homes) || n.cfg.Replicas != 0 && n.cfg.Replicas != layout.Replicas() {
 		return fmt.Errorf("the cluster was founded with %s; to change that, back up and restore", layout.Shape())
 	}
+	most := uint64(checkedAtStart)
+	if thorough {
+		most = math.MaxUint64
+	}
 	for _, d := range r.disks {
-		if d != nil && everyBlock {
-			err = cmp.Or(err, d.scrub(context.Background(), 0))
+		if d != nil {
+			err = cmp.Or(err, d.scrub(context.Background(), most, 0))
 		}
 	}
 	return err

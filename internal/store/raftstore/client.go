@@ -349,7 +349,7 @@ func (c *Client) Read(ctx context.Context, log store.Log, from uint64) ([]store.
 	}
 	var all []store.Record
 	for {
-		page, err := c.records(ctx, command{op: opRead, log: log, number: from, pos: store.Pos{Number: pageBytes}})
+		page, err := c.ReadPage(ctx, log, from, pageBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -364,6 +364,11 @@ func (c *Client) Read(ctx context.Context, log store.Log, from uint64) ([]store.
 			return all, nil
 		}
 	}
+}
+
+// ReadPage implements store.Store.
+func (c *Client) ReadPage(ctx context.Context, log store.Log, from uint64, bytes int) ([]store.Record, error) {
+	return c.records(ctx, command{op: opRead, log: log, number: from, pos: store.Pos{Number: uint64(max(1, bytes))}})
 }
 
 // pageBytes is about the most of a partition's log that one reply holds.

@@ -29,7 +29,7 @@ type copyIn struct {
 	offer *pb.Message // the latest that told it to copy
 	heard int         // the tick
 	base  snapshotMeta
-	logs  *logs
+	contents
 }
 
 // needsCopy reports whether a snapshot has anything that the replica lacks. If so, it sees that a copy is under way.
@@ -50,7 +50,7 @@ func (g *replica) needsCopy(m *pb.Message) bool {
 		}
 	}
 	if g.copy == nil && copies < copiesAtOnce && g.n.canDial(m.GetFrom()) {
-		g.copy = &copyIn{g: g, from: g.n.peer(m.GetFrom()), heard: g.n.ticks, logs: newLogs()}
+		g.copy = &copyIn{g: g, from: g.n.peer(m.GetFrom()), heard: g.n.ticks, contents: noContents()}
 		g.copy.conn = g.n.dial(m.GetFrom(), g.copy)
 		g.copy.pull()
 	}
@@ -104,7 +104,7 @@ func (c *copyIn) takeChunk(r *wire.Reader) {
 	}
 	for r.More() {
 		index, stored := r.Uint(), r.Bytes()
-		r.Require(c.logs.restore(index, stored) == nil)
+		r.Require(c.restore(index, stored) == nil)
 		g.queue.put(Change{Key: entryKey(g.group, c.base.generation, index), Value: stored})
 	}
 	g.queue.whenDurable(c.pull)
@@ -124,7 +124,8 @@ func (g *replica) installCopy() {
 	c := g.copy
 	g.n.Logger.Info("copied a group", "group", g.group, "from", c.offer.GetFrom(), "logs", len(c.logs.byName))
 	g.queue.put(deleteGeneration(g.group, g.snapshotMeta.generation))
-	g.startAt(c.base, c.logs)
+	g.startAt(c.base, c.contents)
+	g.saveDirectory()
 	g.agreesWith = historyOf(c.offer.GetTerm())
 	g.saveSnapshotMeta()
 	g.saveHardState(c.base.index)
@@ -217,8 +218,8 @@ func (out *copyOut) read(v View, group int) ([]byte, error) {
 	generation := out.base.generation
 	err = v.Scan(entryKey(group, generation, out.next), entryKey(group, generation, out.base.index+1), func(key, entry []byte) bool {
 		index := indexOf(key)
-		_, sum, _ := readRecord(entry)
-		out.next, out.digest = index+1, out.digest+(sum^index)
+		c, sum, _ := readRecord(entry)
+		out.next, out.digest = index+1, out.digest+summarize(index, c, sum).digest()
 		chunk.Uint(index)
 		chunk.Bytes(entry)
 		return len(chunk) < chunkBytes

@@ -12,8 +12,10 @@
 //	logs.go                   the state machine
 //	epochs.go                 which history it is in
 //	storage.go                what is on the disk
+//	directory.go, verify.go   how a start does without reading it all
+//	changes.go                which logs have changed since some entry
 //	salvage.go                what can be saved from a damaged one
-//	restart_check.go                  why a node with an old disk does no harm
+//	restart_check.go          why a node with an old disk does no harm
 //	loss.go                   what happens when more than one has forgotten
 //	cluster.go                why a node of another cluster does none either
 //	naming.go                 how a cluster from before there were ids gets one

@@ -21,6 +21,8 @@ func sampleChanges() []Change {
 	c := command{op: opAppend, log: store.Log{Kind: store.Partition, Name: "1"}, pos: store.Pos{Number: 4, Sum: 6}, data: []byte("data")}
 	proposal := append(binary.LittleEndian.AppendUint64(nil, 11), c.encode()...)
 	g.saveEntries([]*pb.Entry{{Index: new(uint64(8)), Term: new(uint64(3)), Data: proposal}})
+	g.directory.add(summarize(6, c, 10))
+	g.saveDirectory()
 	return n.lanes[Urgent].changes
 }
 
@@ -56,8 +58,14 @@ func FuzzDecoders(f *testing.F) {
 		readSnapshotMeta(&wire.Reader{Rest: data})
 		_, _, _, _ = readNode(data)
 		readHello(&wire.Reader{Rest: data})
+		readChanges(&wire.Reader{Rest: data})
 		readReport(&wire.Reader{Rest: data})
-		_ = newLogs().restore(1, data)
+		readChangeQuery(&wire.Reader{Rest: data})
+		c := noContents()
+		_ = c.restore(1, data)
+		for s := range (directoryPage{1, data}).all {
+			c.logs.add(s)
+		}
 		eachFrame(data, func(_ byte, body *wire.Reader) { _, _ = readCommand(body.Rest) })
 	})
 }

@@ -18,6 +18,7 @@ const (
 	opRead
 	opList
 	opHistory
+	opChanges
 	opStatus
 	opEpoch = 16 // no client may ask for this; see epochs.go
 )
@@ -63,6 +64,7 @@ type logs struct {
 type heldLog struct {
 	first   uint64 // the number of records[0]
 	records []record
+	trim    uint64 // the entry that trimmed it, if that was its last change; or 0. It stays live, for changes.go
 }
 
 type record struct {
@@ -93,60 +95,70 @@ func (h *heldLog) from(number uint64) (first uint64, records []record) {
 	return first, h.records[first-h.first:]
 }
 
-// apply carries out the append or trim in a Raft entry. It reports whether it succeeded, and returns the entries that
-// it has made needless, perhaps its own.
-func (s *logs) apply(index uint64, c command, sum uint64) (ok bool, garbage []uint64) {
-	if c.op == opEpoch {
-		s.add(index, c, sum)
-		return true, nil
-	}
-	h := s.byName[c.log]
-	if c.op == opAppend {
-		if h.end() == c.pos {
-			s.add(index, c, sum)
-			return true, nil
-		}
-		_, next := h.from(c.pos.Number + 1)
-		return len(next) > 0 && next[0].sum == sum, []uint64{index}
-	}
+// An effect is what applying an entry did.
+type effect struct {
+	live    summary  // the entry's own, unless it has changed nothing
+	garbage []uint64 // the entries that it has made needless, perhaps its own
+}
 
-	garbage = []uint64{index}
-	first, rest := h.from(c.pos.Number)
-	if c.number > c.pos.Number || len(rest) == 0 || first == c.pos.Number && rest[0].sum != c.pos.Sum {
-		return false, garbage
+func noEffect(index uint64) effect { return effect{garbage: []uint64{index}} }
+
+// apply carries out the command in a Raft entry, and reports whether it succeeded.
+func (s *logs) apply(index uint64, c command, sum uint64) (e effect, ok bool) {
+	h := s.byName[c.log]
+	switch c.op {
+	case opEpoch:
+		h = nil
+	case opAppend:
+		if h.end() != c.pos {
+			_, next := h.from(c.pos.Number + 1)
+			return noEffect(index), len(next) > 0 && next[0].sum == sum
+		}
+	case opTrim:
+		first, rest := h.from(c.pos.Number)
+		if c.number > c.pos.Number || len(rest) == 0 || first == c.pos.Number && rest[0].sum != c.pos.Sum {
+			return noEffect(index), false
+		}
+		if c.number <= h.first {
+			return noEffect(index), true
+		}
+		e.garbage = s.trim(h, c.log.Kind, c.number)
 	}
-	first, kept := h.from(c.number)
-	for _, r := range h.records[:first-h.first] {
+	if h != nil && h.trim != 0 {
+		e.garbage = append(e.garbage, h.trim)
+	}
+	e.live = summarize(index, c, sum)
+	s.add(e.live)
+	return e, true
+}
+
+// trim drops the records before a number, and returns their entries.
+func (s *logs) trim(h *heldLog, kind store.Kind, keep uint64) (garbage []uint64) {
+	for _, r := range h.records[:keep-h.first] {
 		garbage = append(garbage, r.index)
 		s.digest -= r.sum ^ r.index
-		s.bytes[c.log.Kind] -= r.size
+		s.bytes[kind] -= r.size
 	}
-	h.first, h.records = first, slices.Clone(kept)
-	return true, garbage
+	h.first, h.records = keep, slices.Clone(h.records[keep-h.first:])
+	return garbage
 }
 
-func (s *logs) add(index uint64, c command, sum uint64) {
-	s.digest += sum ^ index
-	if c.op == opEpoch {
-		s.epochs = append(s.epochs, epoch{id: sum, start: c.number, term: c.pos.Number})
-		return
+// add takes in a live entry that is later than all the others.
+func (s *logs) add(e summary) {
+	s.digest += e.digest()
+	switch h := s.byName[e.log]; {
+	case e.op == opEpoch:
+		s.epochs = append(s.epochs, epoch{id: e.sum, start: e.number, term: e.after})
+	case e.op == opAppend:
+		if h == nil {
+			h = &heldLog{first: e.after + 1}
+			s.byName[e.log] = h
+		}
+		h.records, h.trim = append(h.records, record{e.index, e.sum, e.size}), 0
+		s.bytes[e.log.Kind] += e.size
+	case h != nil:
+		h.trim = e.index
 	}
-	h := s.byName[c.log]
-	if h == nil {
-		h = &heldLog{first: c.pos.Number + 1}
-		s.byName[c.log] = h
-	}
-	h.records = append(h.records, record{index, sum, len(c.data)})
-	s.bytes[c.log.Kind] += len(c.data)
-}
-
-// restore adds a record from a disk. Afterwards, the digest tells whether they were the right ones.
-func (s *logs) restore(index uint64, stored []byte) error {
-	c, sum, err := readRecord(stored)
-	if err == nil {
-		s.add(index, c, sum)
-	}
-	return err
 }
 
 // readRecord decodes a stored Raft entry that appended a record.

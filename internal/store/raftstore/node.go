@@ -82,6 +82,8 @@ type Node struct {
 	tickets       uint64 // the last that a request was given
 	nextHandOver  int    // the tick before which it hands over no other partition for balance's sake
 	elections     int    // won
+	verifier      verifier
+	thorough      bool // it reads every entry as it loads
 	topics        map[string]*topic
 }
 
@@ -307,6 +309,7 @@ func (n *Node) tick() {
 		n.ticks++
 		n.sendStatus()
 		n.saveLayout()
+		n.verifyMore()
 		for _, g := range n.replicas {
 			if g != nil {
 				g.tick()
@@ -395,6 +398,7 @@ func (n *Node) readFailed(err error) {
 type Status struct {
 	Node      uint64 // its id
 	Problem   string // why it is not ready, if it is not
+	Verifying bool   // it has yet to read all that it holds, since its start
 	Replicas  int    // groups that it holds
 	Leads     [Lanes]int
 	Elections int // won
@@ -419,7 +423,7 @@ func (n *Node) Status() Status {
 }
 
 func (n *Node) status() Status {
-	s := Status{Node: n.ID, Elections: n.elections, LiveBytes: map[store.Kind]int{}, Layout: n.layout}
+	s := Status{Node: n.ID, Verifying: n.verifying(), Elections: n.elections, LiveBytes: map[store.Kind]int{}, Layout: n.layout}
 	if n.stalled() {
 		s.Problem = "its disk is full or stalled"
 	} else if n.disowned() {

@@ -36,6 +36,7 @@ type replica struct {
 	term, vote   uint64
 	log          raftStorage
 	snapshotMeta snapshotMeta
+	directory    directory
 
 	// The state at the last entry applied.
 	applied position
@@ -72,9 +73,10 @@ func (n *Node) newReplica(group int) *replica {
 
 func (n *Node) createReplica(group int, b snapshotMeta) *replica {
 	g := n.newReplica(group)
-	g.startAt(b, newLogs())
+	g.startAt(b, noContents())
 	g.term = b.term
 	g.queue.put(Change{Key: key(group, tagEntry), End: key(group, tagEntry+1)})
+	g.saveDirectory()
 	g.saveSnapshotMeta()
 	g.saveHardState(b.index)
 	return g
@@ -353,32 +355,34 @@ func (g *replica) save(m *pb.Message) {
 func (g *replica) apply(entries []*pb.Entry) {
 	for _, e := range entries {
 		g.applied = position{e.GetTerm(), e.GetIndex()}
-		garbage := []uint64{e.GetIndex()}
+		did := noEffect(e.GetIndex())
 		if e.GetType() == pb.EntryConfChange {
 			g.applyMembership(e)
 		} else if len(e.GetData()) > 0 {
-			garbage = g.applyCommand(e)
+			did = g.applyCommand(e)
 		}
-		g.steps = append(g.steps, step{garbage, g.logs.digest, g.members, len(e.GetData()), g.n.ticks})
+		g.steps = append(g.steps, step{did, g.logs.digest, g.members, len(e.GetData()), g.n.ticks})
 	}
 }
 
-func (g *replica) applyCommand(e *pb.Entry) (garbage []uint64) {
+func (g *replica) applyCommand(e *pb.Entry) effect {
 	ticket, c, sum, err := readProposal(e.GetData())
 	must(err)
-	ok, garbage := g.logs.apply(e.GetIndex(), c, sum)
-	if c.op == opEpoch {
-		return nil
-	}
-	if added := len(garbage) == 0; added && c.log == layoutLog {
+	did, ok := g.logs.apply(e.GetIndex(), c, sum)
+	switch {
+	case c.op == opEpoch:
+		return did
+	case did.live.index == 0:
+	case c.op == opAppend && c.log == layoutLog:
 		g.n.adoptLogged(c.data)
-	} else if added && g.n.OnApply != nil {
+	case g.n.OnApply == nil:
+	case c.op == opAppend:
 		g.n.OnApply(g.group, e.GetIndex(), c.log, store.Record{Pos: store.Pos{Number: c.pos.Number + 1, Sum: sum}, Data: c.data})
-	} else if len(garbage) > 1 && g.n.OnApply != nil {
+	default:
 		g.n.OnApply(g.group, e.GetIndex(), c.log, store.Record{Pos: store.Pos{Number: c.number}})
 	}
 	g.answerWrite(ticket, ok, sum)
-	return garbage
+	return did
 }
 
 // problem says why the node cannot be relied on for a group that it should hold, or returns "".

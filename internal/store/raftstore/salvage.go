@@ -8,9 +8,10 @@ import (
 )
 
 // Check reads the disks as Open would, and gives the same errors, but changes nothing. It returns the node's layout.
-func Check(views [Lanes]View, cfg Config) (*Layout, error) {
+// If it is thorough, it reads every entry too.
+func Check(views [Lanes]View, cfg Config, thorough bool) (*Layout, error) {
 	cfg.OnApply = nil
-	n := &Node{Config: cfg}
+	n := &Node{Config: cfg, thorough: thorough}
 	err := n.load(views)
 	return n.layout, err
 }
@@ -34,7 +35,7 @@ func Salvage(views [Lanes]View, short [Lanes]bool, identity []byte, write func(l
 		return nil, nil // the others will have to tell it all
 	}
 	write(Urgent, []Change{{Key: nodeKey, Value: identity}})
-	n := &Node{Config: Config{ID: id, Layout: layout, Repairing: true}, layout: layout}
+	n := &Node{Config: Config{ID: id, Layout: layout, Repairing: true}, layout: layout, thorough: true}
 	n.replicas, n.tombstones = make([]*replica, layout.groups()), make([]members, layout.groups())
 	for group := range layout.groups() {
 		lane := layout.laneOf(group)

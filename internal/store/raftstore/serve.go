@@ -138,7 +138,7 @@ func (c *inbound) serve(r *wire.Reader) {
 }
 
 func (l *Layout) groupFor(c command) int {
-	if c.op == opList || c.op == opHistory {
+	if c.op == opList || c.op == opHistory || c.op == opChanges {
 		return int(c.number % uint64(l.groups()))
 	}
 	return l.groupOf(c.log)
@@ -204,6 +204,10 @@ func (g *replica) read(q *request) {
 		var w wire.Writer
 		g.history().Write(&w)
 		q.reply(done, leader, at, w)
+		return
+	}
+	if c.op == opChanges {
+		g.answerChanges(q)
 		return
 	}
 	if c.op == opList {

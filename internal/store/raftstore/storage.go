@@ -15,8 +15,9 @@ import (
 
 // A group's keys are its number, one of these tags, and for an entry its generation and index.
 //
-// Above the base, the entries are an ordinary Raft log. At and below it, only those remain that were live records at
-// the base, and they are the group's snapshot. Here x has been trimmed, and moving the base to 6 deletes 2, 5 and 6:
+// Above the base, the entries are an ordinary Raft log. At and below it, only those remain that were live at the base:
+// the records, the epochs, and each trim that is its log's last change. They are the group's snapshot. Here x has been
+// trimmed, so moving the base to 6 deletes 2 and 5, and moving it to 7 deletes 6:
 //
 //	index    2          3          | 5        6              7
 //	entry    append x   append y   | no-op    trim x         append z
@@ -25,6 +26,7 @@ const (
 	tagSnapshotMeta = 'b'
 	tagEntry        = 'e'
 	tagHardState    = 'h'
+	tagDirectory    = 'i'
 	tagDebt         = 'o' // see debt
 	tagTombstone    = 't' // the members that were last heard of, when this node dropped its replica
 )
@@ -201,8 +203,9 @@ func (g *replica) end() position {
 }
 
 // startAt empties the Raft log, and makes a snapshot the replica's state.
-func (g *replica) startAt(b snapshotMeta, state *logs) {
-	g.snapshotMeta, g.applied, g.members, g.logs, g.steps = b, b.position, b.members, state, nil
+func (g *replica) startAt(b snapshotMeta, c contents) {
+	g.snapshotMeta, g.applied, g.members, g.steps = b, b.position, b.members, nil
+	g.logs, g.directory = c.logs, c.directory
 	g.log.MemoryStorage = raft.NewMemoryStorage()
 	if b.index > 0 {
 		must(g.log.ApplySnapshot(b.snapshot()))
@@ -235,7 +238,7 @@ func (g *replica) saveEntries(entries []*pb.Entry) {
 
 // A step is what must be remembered of an applied entry until the base passes it.
 type step struct {
-	garbage []uint64
+	effect
 	digest  uint64
 	members members
 	size    int
@@ -253,6 +256,7 @@ func (g *replica) truncate(index uint64) {
 			g.queue.put(Change{Key: entryKey(g.group, g.snapshotMeta.generation, needless)})
 		}
 	}
+	g.queue.put(g.directory.advance(g.group, passed)...)
 	last := passed[len(passed)-1]
 	term, _ := g.log.Term(index)
 	g.snapshotMeta = snapshotMeta{position{term, index}, g.snapshotMeta.generation, last.members, last.digest}
@@ -261,7 +265,29 @@ func (g *replica) truncate(index uint64) {
 	g.saveSnapshotMeta()
 }
 
-// load reads a replica from the disk, and checks that nothing is missing.
+func errLacksEntries(group int) error {
+	return fmt.Errorf("%w: group %d lacks some of its entries", store.ErrDamaged, group)
+}
+
+// loadBase makes a stored snapshot the replica's state. It reads the records themselves only if it must.
+func (g *replica) loadBase(v View, base snapshotMeta) error {
+	c, err := readDirectory(v, g.group)
+	if err != nil {
+		return err
+	}
+	usable := c.logs.digest == base.digest
+	if !usable || g.n.thorough {
+		if c, err = readEntries(v, g.group, base); err != nil {
+			return err
+		}
+	}
+	if g.startAt(base, c); !usable {
+		g.saveDirectory()
+	}
+	return nil
+}
+
+// load reads a replica from the disk, and checks that its Raft log is whole. verify.go checks the rest.
 func (g *replica) load(v View, storedBase []byte) error {
 	hardState, err := v.Get(key(g.group, tagHardState))
 	storedDebt, err2 := v.Get(key(g.group, tagDebt))
@@ -270,16 +296,17 @@ func (g *replica) load(v View, storedBase []byte) error {
 	}
 	g.debt = readDebt(&wire.Reader{Rest: storedDebt})
 	r, h := &wire.Reader{Rest: storedBase}, &wire.Reader{Rest: hardState}
-	g.startAt(readSnapshotMeta(r), newLogs())
+	base := readSnapshotMeta(r)
 	g.term, g.vote = h.Uint(), h.Uint()
 	commit := h.Uint()
+	if err := g.loadBase(v, base); err != nil {
+		return err
+	}
 
-	generation, damage := g.snapshotMeta.generation, cmp.Or(r.Done(), h.Done())
-	err = v.Scan(entryKey(g.group, generation, 0), entryKey(g.group, generation+1, 0), func(key, stored []byte) bool {
+	generation, damage := base.generation, cmp.Or(r.Done(), h.Done())
+	err = v.Scan(entryKey(g.group, generation, base.index+1), entryKey(g.group, generation+1, 0), func(key, stored []byte) bool {
 		index := indexOf(key)
-		if index <= g.snapshotMeta.index {
-			damage = cmp.Or(damage, g.logs.restore(index, stored))
-		} else if e, err := readEntry(index, stored); err != nil || index != g.end().index+1 || e.GetTerm() < g.end().term {
+		if e, err := readEntry(index, stored); err != nil || index != g.end().index+1 || e.GetTerm() < g.end().term {
 			damage = fmt.Errorf("entry %d is out of place", index)
 		} else {
 			must(g.log.Append([]*pb.Entry{e}))
@@ -291,8 +318,8 @@ func (g *replica) load(v View, storedBase []byte) error {
 		return err
 	case damage != nil:
 		return fmt.Errorf("%w: group %d: %v", store.ErrDamaged, g.group, damage)
-	case g.logs.digest != g.snapshotMeta.digest || commit > g.end().index:
-		return fmt.Errorf("%w: group %d lacks some of its entries", store.ErrDamaged, g.group)
+	case commit > g.end().index:
+		return errLacksEntries(g.group)
 	}
 	if commit > g.snapshotMeta.index {
 		entries, err := g.log.Entries(g.snapshotMeta.index+1, commit+1, 1<<62)

@@ -1,0 +1,125 @@
+package raftstore
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// The entry that last changed a log is always live, whether it appended or trimmed. So the changes since any index are among
+// the live entries after it, and every replica has the same answer, whenever it was started or copied.
+
+// changesPerPage is how many live entries one answer looks at, with the node's lock.
+const changesPerPage = 4096
+
+// liveAfter yields the entries after an index that were live at the base, or have been since.
+func (g *replica) liveAfter(index uint64) iter.Seq[summary] {
+	return func(yield func(summary) bool) {
+		for s := range g.directory.after(index) {
+			if !yield(s) {
+				return
+			}
+		}
+		unseen := g.applied.index - min(g.applied.index, max(index, g.snapshotMeta.index))
+		for _, step := range g.steps[len(g.steps)-int(unseen):] {
+			if step.live.index != 0 && !yield(step.live) {
+				return
+			}
+		}
+	}
+}
+
+func (g *replica) changes(q store.ChangeQuery) store.Changes {
+	page, seen := store.Changes{Upto: g.applied.index}, 0
+	for s := range g.liveAfter(q.After) {
+		if seen++; seen > changesPerPage {
+			page.Upto, page.More = s.index-1, true
+			break
+		}
+		if s.op == opEpoch || s.log == layoutLog || s.log.Partition(q.Partitions) != q.Partition {
+			continue
+		}
+		if held := g.logs.byName[s.log]; held.lastChange() == s.index {
+			page.Logs = append(page.Logs, held.changeSince(s.log, q.Since))
+		}
+	}
+	return page
+}
+
+func (h *heldLog) lastChange() uint64 { return max(h.trim, h.records[len(h.records)-1].index) }
+
+func (h *heldLog) changeSince(log store.Log, index uint64) store.Change {
+	end := h.end().Number
+	c := store.Change{Log: log, First: h.first, From: end + 1, End: end}
+	for _, r := range slices.Backward(h.records) {
+		if r.index <= index {
+			break
+		}
+		c.From, c.Bytes = c.From-1, c.Bytes+r.size
+	}
+	return c
+}
+
+func (g *replica) answerChanges(q *request) {
+	r := &wire.Reader{Rest: q.command.data}
+	if query := readChangeQuery(r); r.Done() == nil && g.history().Includes(query.Seen) {
+		q.reply(done, g.leader, g.point(), encodeChanges(g.changes(query)))
+	} else {
+		q.reply(conflict, g.leader, g.point())
+	}
+}
+
+func encodeChangeQuery(q store.ChangeQuery) []byte {
+	var w wire.Writer
+	w.Int(q.Partition)
+	w.Int(q.Partitions)
+	w.Uint(q.Since)
+	w.Uint(q.After)
+	q.Seen.Write(&w)
+	return w
+}
+
+func readChangeQuery(r *wire.Reader) store.ChangeQuery {
+	q := store.ChangeQuery{Partition: r.Int(), Partitions: r.Int(), Since: r.Uint(), After: r.Uint(), Seen: store.ReadHistory(r)}
+	r.Require(q.Check() == nil)
+	return q
+}
+
+func encodeChanges(page store.Changes) []byte {
+	var w wire.Writer
+	w.Uint(page.Upto)
+	w.Bool(page.More)
+	w.Int(len(page.Logs))
+	for _, c := range page.Logs {
+		w.Byte(byte(c.Kind))
+		w.Text(c.Name)
+		for _, number := range []uint64{c.First, c.From, c.End, uint64(c.Bytes)} {
+			w.Uint(number)
+		}
+	}
+	return w
+}
+
+func readChanges(r *wire.Reader) store.Changes {
+	return store.Changes{Upto: r.Uint(), More: r.Bool(), Logs: wire.List(r, func() store.Change {
+		log := store.Log{Kind: store.Kind(r.Byte()), Name: r.Text()}
+		return store.Change{Log: log, First: r.Uint(), From: r.Uint(), End: r.Uint(), Bytes: int(r.Uint())}
+	})}
+}
+
+// Changes implements store.Store.
+func (c *Client) Changes(ctx context.Context, q store.ChangeQuery) (store.Changes, error) {
+	if err := q.Check(); err != nil {
+		return store.Changes{}, err
+	}
+	result, err := c.ask(ctx, command{op: opChanges, number: uint64(q.Group), data: encodeChangeQuery(q)}, "")
+	if err != nil {
+		return store.Changes{}, err
+	}
+	r := &wire.Reader{Rest: result}
+	page := readChanges(r)
+	return page, r.Done()
+}
