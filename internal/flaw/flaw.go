@@ -56,6 +56,8 @@ const (
 	AckUnsynced          Flaw = "acknowledges entries before they are synced"
 	StaleReads           Flaw = "reads without asking whether it still leads"
 	BelieveCommits       Flaw = "commits what its leader thinks that it acknowledged before a restart"
+	OneVoucher           Flaw = "needs no witness if any one voter has kept running"
+	NoColdElection       Flaw = "lets a leader go on, though most of its voters have restarted"
 )
 
 // All lists the engine's flaws.

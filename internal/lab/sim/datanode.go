@@ -29,6 +29,7 @@ type cluster struct {
 	forgetful *host // has lost data, and not yet made up for it; the store promises nothing if a second does
 	mayLose   bool  // the store may have cause to report a loss
 	mayFork   bool  // an index of a group may be used twice
+	witnessed bool  // the nodes have an archive
 	changing  bool  // the operator is changing the nodes
 	onCommit  func(by *machine, log store.Log, r store.Record)
 }
@@ -107,7 +108,7 @@ func (c *cluster) open(e *env, onLeadership func()) {
 			repair(err)
 		},
 	}
-	cfg.TrustDisk = d.trusted
+	cfg.TrustDisk, cfg.Witnessed = d.trusted, c.witnessed
 	cfg.OnLoss = func() {
 		if c.w.count(h.machine, lossReported); !c.mayLose {
 			c.w.fail("%s reports a loss, and there was none", h.name)

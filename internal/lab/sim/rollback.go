@@ -71,7 +71,7 @@ func (c *cluster) reportLoss(e *env) {
 	defer client.Close()
 	for {
 		ctx, _ := e.Timeout(5 * time.Second)
-		if recovery.ReportLoss(ctx, client, uint32(e.Random()), e.Wall()) == nil {
+		if recovery.ReportLoss(store.Unwitnessed(ctx), client, uint32(e.Random()), e.Wall()) == nil {
 			return
 		}
 	}

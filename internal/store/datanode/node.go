@@ -50,6 +50,7 @@ type Config struct {
 	Listen       string // a host, or host:port; by default the node's own address
 	Sweep        time.Duration
 	TrustDisk    bool
+	Witnessed    bool // see raftstore.Config; Core has the calls
 	Logger       *slog.Logger
 	OnLeadership func() // is called whenever Leads may have changed
 	// OnLoss is called if confirmed writes may be gone, and again if it fails. The node leads no partition meanwhile.
@@ -208,7 +209,7 @@ func (n *Node) dialFailed(addr string, err error) {
 // identify works out the node's id, its address and its first layout.
 func (n *Node) identify() (err error) {
 	cfg := &n.cfg
-	n.core = raftstore.Config{TrustDisk: cfg.TrustDisk, Retain: cfg.Sweep / 4, Logger: cfg.Logger, OnLeadership: cfg.OnLeadership}
+	n.core = raftstore.Config{TrustDisk: cfg.TrustDisk, Witnessed: cfg.Witnessed, Retain: cfg.Sweep / 4, Logger: cfg.Logger, OnLeadership: cfg.OnLeadership}
 	n.core.NewCluster = uint64(time.Now().UnixMilli())<<20 | rand.Uint64N(1<<20)
 	if len(cfg.Join) > 0 {
 		n.addr = cfg.Addr
@@ -385,7 +386,7 @@ func (n *Node) awaitLoss(ctx context.Context, r *run) {
 			return
 		case <-r.loss:
 		}
-		for n.keepDamaged() != nil || n.cfg.OnLoss(ctx, n.client) != nil {
+		for n.keepDamaged() != nil || n.cfg.OnLoss(store.Unwitnessed(ctx), n.client) != nil {
 			if !sleep(ctx, time.Second) {
 				return
 			}
@@ -424,6 +425,9 @@ func (n *Node) accept(conn transport.Conn) transport.Handler { return n.running.
 
 // Client returns a client of the whole cluster, which asks this node first.
 func (n *Node) Client() *raftstore.Client { return n.client }
+
+// Core returns the node that is running now. A repair replaces it.
+func (n *Node) Core() *raftstore.Node { return n.running.Load() }
 
 // Addr returns the node's address in the cluster.
 func (n *Node) Addr() string { return n.addr }

@@ -209,6 +209,7 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 
 	var tried []string
 	var asked []*link
+	var withheld []byte // the last reason that a node has given
 	patience, pause := firstPatience, firstPause
 	for err == nil && !c.closed {
 		group, lane := 0, Urgent
@@ -226,6 +227,7 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 			var w wire.Writer
 			w.Uint(id)
 			c.writeLayout(&w)
+			w.Bool(store.IsUnwitnessed(ctx))
 			if !slices.Contains(asked, call.via) {
 				asked = append(asked, call.via)
 			}
@@ -256,6 +258,12 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 		case conflict:
 			return nil, store.ErrConflict
 		}
+		if len(call.result) > 0 {
+			withheld = call.result
+		}
+	}
+	if err != nil && withheld != nil {
+		return nil, fmt.Errorf("%w: %w: %s", err, store.ErrWithheld, withheld)
 	}
 	return nil, cmp.Or(err, ErrClosed)
 }
@@ -450,6 +458,7 @@ func (c *Client) Status(ctx context.Context, addr string) (s Status, err error) 
 
 // ChangeNodes adds nodes to the layout and removes others. The groups then move by themselves.
 func (c *Client) ChangeNodes(ctx context.Context, add, remove []string) (*Layout, error) {
+	ctx = store.Unwitnessed(ctx) // the witness may be waiting for a group that needs the change
 	for {
 		last, err := c.last(ctx, opLast, layoutLog)
 		if err != nil {

@@ -17,6 +17,7 @@
 //	salvage.go                what can be saved from a damaged one
 //	restart_check.go          why a node with an old disk does no harm
 //	loss.go                   what happens when more than one has forgotten
+//	witness.go                when the archive must say that they have not
 //	cluster.go                why a node of another cluster does none either
 //	naming.go                 how a cluster from before there were ids gets one
 //	layout.go, balance.go     where replicas and leaders should be, and how they get there

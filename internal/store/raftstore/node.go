@@ -34,6 +34,8 @@ type Config struct {
 	// TrustDisk ends the restart check without the members that do not answer. It loses writes if the disk has lost any.
 	// So it is off; --trust-disk in cmd/stet says when to set it. See journal/old-disk-guard.md.
 	TrustDisk bool
+	// Witnessed means that a group whose voters have mostly restarted serves nothing until Vouch is called; see witness.go.
+	Witnessed bool
 	// Unreachable means that the node takes no connections, so no cluster can call it.
 	Unreachable bool
 	// Retain is how long the Raft log keeps entries for a member that is behind. Trimmed data stays as long.
@@ -67,6 +69,7 @@ type Node struct {
 	oustedUntil   int      // likewise
 	mayBeCalled   int      // the tick until which an empty founder takes no client, in case a cluster has removed it
 	loss          lossState
+	testimony     testimony
 	keeping       bool // KeepFiles is running
 	kept          bool // it has succeeded
 	asideUntil    int  // the tick before which it should lead nothing
@@ -322,7 +325,7 @@ func (n *Node) tick() {
 }
 
 // fit reports whether the node should lead anything.
-func (n *Node) fit() bool { return n.ticks >= n.asideUntil && !n.stalled() }
+func (n *Node) fit() bool { return n.ticks >= n.asideUntil && !n.stalled() && !n.testimony.refused }
 
 func (n *Node) stalled() bool {
 	return slices.ContainsFunc(n.lanes[:], func(l writeQueue) bool { return l.stalled(n.ticks) })
@@ -332,7 +335,7 @@ func (n *Node) stalled() bool {
 func (n *Node) Leads(partition int) (leads bool) {
 	n.do(func() {
 		g := n.replicas[partition%len(n.layout.Homes)]
-		leads = g != nil && g.leader == n.ID && !g.yielding
+		leads = g != nil && g.leader == n.ID && !g.yielding && g.vouched
 	})
 	return leads
 }

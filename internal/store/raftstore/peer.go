@@ -266,7 +266,7 @@ func (c *inbound) handleGroup(kind byte, group int, r *wire.Reader) {
 	case framePull:
 		c.pull(g)
 	case frameRaft:
-		senderBase, senderCommit, m := r.Uint(), r.Uint(), new(pb.Message)
+		senderBase, senderCommit, senderVouched, m := r.Uint(), r.Uint(), r.Bool(), new(pb.Message)
 		if r.Require(proto.Unmarshal(r.Rest, m) == nil); r.Err != nil {
 			return
 		}
@@ -274,7 +274,7 @@ func (c *inbound) handleGroup(kind byte, group int, r *wire.Reader) {
 			g = n.createReplica(group, snapshotMeta{})
 		}
 		if g != nil && g.raft != nil {
-			g.receive(m, senderBase, senderCommit)
+			g.receive(m, senderBase, senderCommit, senderVouched)
 		}
 	}
 }

@@ -61,11 +61,12 @@ type replica struct {
 	caughtUp   int      // the tick at which it last reached its aim
 	agreesWith uint64   // a history whose leaders have all that it has applied; see loss.go
 	epochTerm  uint64   // the last in which it has proposed an epoch
+	vouched    bool     // it may serve; see witness.go
 	copy       *copyIn
 }
 
 func (n *Node) newReplica(group int) *replica {
-	g := &replica{n: n, group: group, queue: &n.lanes[n.layout.laneOf(group)]}
+	g := &replica{n: n, group: group, queue: &n.lanes[n.layout.laneOf(group)], vouched: !n.Witnessed}
 	g.log.g = g
 	n.replicas[group] = g
 	return g
@@ -176,7 +177,7 @@ func (g *replica) stand() {
 }
 
 // receive takes a message from another member.
-func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
+func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64, senderVouched bool) {
 	bringsData := m.GetType() == pb.MsgSnap || len(m.GetEntries()) > 0 && m.GetType() == pb.MsgApp
 	if bringsData && g.queue.stalled(g.n.ticks) {
 		return // it would only wait in memory, and the leader sends it again
@@ -198,6 +199,8 @@ func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
 		if m.GetType() == pb.MsgPreVote {
 			g.raiseTerm(m.GetTerm() - 1) // see mayDoWithout
 		}
+	case pb.MsgVoteResp:
+		g.noteVote(m, senderVouched)
 	case pb.MsgTimeoutNow:
 		if !g.mayElect(g.end()) {
 			return
@@ -223,6 +226,7 @@ func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
 		return // it was not from the present leader
 	}
 	g.silence, g.inquiry, g.rival = 0, nil, 0
+	g.setVouched(senderVouched)
 	if m.GetType() != pb.MsgHeartbeat {
 		return
 	}
@@ -246,6 +250,7 @@ func (g *replica) send(m *pb.Message) {
 	w.Int(g.group)
 	w.Uint(g.snapshotMeta.index)
 	w.Uint(g.applied.index)
+	w.Bool(g.vouched)
 	w, err := proto.MarshalOptions{}.MarshalAppend(w, m)
 	must(err)
 	to, lane := g.n.peer(m.GetTo()), g.n.layout.laneOf(g.group)
@@ -394,6 +399,8 @@ func (g *replica) problem() string {
 		return g.restartCheckProblem()
 	case g.leader == 0:
 		return "has no leader"
+	case !g.vouched:
+		return "serves nothing: " + g.n.testimony.String()
 	case !g.members.votes(g.n.ID) || !g.mayElect(g.end()) || !g.inEpoch() || g.refilling || g.blankOnDisk:
 		return "is catching up"
 	case g.leader != g.n.ID && (g.caughtUp == 0 || g.n.ticks-g.caughtUp > behindAfter):

@@ -67,6 +67,7 @@ type report struct {
 	steady  bool     // its log has no change of members that is not applied
 	owed    position // see debt
 	fenced  bool     // it had synced the inquiry's fence, or a later term, when it made the report
+	vouched bool     // it is, and its log has reached its floor; see witness.go
 
 	since []uint64 // the nodes that have been active since its disk was written; see elsewhere
 }
@@ -81,11 +82,12 @@ func (r report) write(w *wire.Writer) {
 	w.Bool(r.steady)
 	r.owed.write(w)
 	w.Bool(r.fenced)
+	w.Bool(r.vouched)
 	writeIDs(w, r.since)
 }
 
 func readReport(r *wire.Reader) report {
-	return report{r.Uint(), readPosition(r), readPosition(r), readMembers(r), r.Bool(), readPosition(r), r.Bool(), readPosition(r), r.Bool(), readIDs(r)}
+	return report{r.Uint(), readPosition(r), readPosition(r), readMembers(r), r.Bool(), readPosition(r), r.Bool(), readPosition(r), r.Bool(), r.Bool(), readIDs(r)}
 }
 
 // A proof is the entry that a leader has proposed for one inquiry.
@@ -99,6 +101,7 @@ func (n *Node) report(group int) report {
 	if g := n.replicas[group]; g != nil {
 		r.term, r.end, r.applied = g.term, g.end(), g.applied
 		r.blank, r.steady, r.owed = g.blank(), g.steady(), g.owed
+		r.vouched = g.raft != nil && g.vouched && g.mayElect(g.end())
 		if g.members.index > r.members.index {
 			r.members = g.members
 		}
@@ -270,6 +273,9 @@ type tally struct {
 	steady    bool
 	missing   []uint64 // those that may have led, and have not reported
 	moved     bool     // some of those are no members, so the group may have gone on without its blank voters
+
+	vouched      int  // other voters that are; see witness.go
+	vouchedProof bool // a leader that is has given a proof
 }
 
 func (g *replica) tally() tally {
@@ -283,6 +289,7 @@ func (g *replica) tally() tally {
 		t.furthest = latest(t.furthest, r.end)
 		t.committed = latest(t.committed, r.applied, r.owed)
 		t.proof = latest(t.proof, r.proof)
+		t.vouchedProof = t.vouchedProof || r.vouched && r.proof.index > 0
 		t.steady = t.steady && (r.steady || r.members.index == 0)
 		if !t.members.votes(id) {
 			continue
@@ -296,6 +303,9 @@ func (g *replica) tally() tally {
 		}
 		if r.blank {
 			t.blank++
+		}
+		if r.vouched {
+			t.vouched++
 		}
 	}
 	t.missing = g.unheard(t.members.all())
@@ -409,6 +419,7 @@ func (g *replica) lowerFloor(t tally) {
 	}
 	if !g.n.awaitsAcceptance(g.group) {
 		g.floor = t.floor
+		g.setVouched(false)
 		g.repay()
 	}
 }
@@ -443,7 +454,7 @@ func (g *replica) mayDoWithout(t tally) bool {
 
 func (g *replica) endRestartCheck(t tally) {
 	g.setDebt(debt{refilling: g.blank(), owed: t.committed})
-	if t.term > g.term || g.vote == 0 {
+	if t.term = g.startVouched(t); t.term > g.term || g.vote == 0 {
 		g.term, g.vote = max(t.term, g.term), g.n.ID // its vote in this term may have been given already
 		g.saveHardState(g.applied.index)
 	}

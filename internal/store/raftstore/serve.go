@@ -100,6 +100,7 @@ func (c *inbound) serve(r *wire.Reader) {
 		return
 	}
 	var err error
+	unwitnessed := r.Bool()
 	q.command, err = readCommand(r.Rest)
 	if r.Require(err == nil && q.command.op <= opStatus); r.Err != nil {
 		return
@@ -112,6 +113,10 @@ func (c *inbound) serve(r *wire.Reader) {
 	g := n.replicas[n.layout.groupFor(q.command)]
 	if g == nil || g.leader == 0 || n.ticks < n.oustedUntil || n.loss == lossSuspected && q.command.log.Kind != store.Setting {
 		q.redirect(0)
+		return
+	}
+	if !g.vouched && !unwitnessed {
+		q.reply(elsewhere, g.leader, point{}, []byte(n.testimony.problem))
 		return
 	}
 	write := q.command.op == opAppend || q.command.op == opTrim
