@@ -28,6 +28,9 @@ type Target struct {
 	// Now, unless it is nil, tells the time in place of this machine's clock.
 	Now    func(context.Context) time.Time
 	Revoke []auth.Revocation // those that the backup lacks are added, before any server can start
+
+	// BeforeFinish, unless it is nil, is called once all is stored and before any server can start. It may be called again.
+	BeforeFinish func(context.Context, store.Store) error
 }
 
 // Restore fills empty stores from a backup, and begins a recovery. No server will use the stores until it has
@@ -73,6 +76,11 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 			}
 			trail := new(store.Trail)
 			if err := noteMade(trail.Follow(ctx), to.Store, summary.ID, trail); err != nil {
+				return err
+			}
+		}
+		if to.BeforeFinish != nil && !restore.Filled {
+			if err := to.BeforeFinish(ctx, to.Store); err != nil {
 				return err
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/stetsync/stet/internal/archive"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/compactor"
 	"github.com/stetsync/stet/internal/host"
@@ -26,7 +27,7 @@ import (
 )
 
 // Config is a server's settings. Zero values mean the defaults.
-// AskHook, Outbox, LogCuts and PinLimit are off by default; their flags in cmd/stet say why, and what they gain.
+// Archive, AskHook, Outbox, LogCuts and PinLimit are off by default; their flags in cmd/stet say why, and what they gain.
 type Config struct {
 	Addr             string // where other servers dial this one
 	Store            store.Store
@@ -63,6 +64,8 @@ type Config struct {
 
 	KeepVersions time.Duration // how long automatic versions last; with 0, none is made
 
+	Archive *archive.Config // nil if there is none
+
 	Limits limits.Config
 }
 
@@ -73,6 +76,7 @@ type Server struct {
 	*relay.Relay
 	*partition.Set
 	*compactor.Compactor
+	Archiver *archive.Archiver // nil if there is no archive
 
 	ownerOnly bool
 	limits    limits.Config
@@ -127,6 +131,9 @@ func start(env host.Env, cfg Config, queueDelay func() time.Duration) *Server {
 		Cutters: cfg.Cutters, CutCores: cfg.CutCores, CutMemory: cfg.CutMemory,
 		Call: s.Call, Owned: func() map[int]uint64 { return s.Epochs() },
 	}, compactor.Metrics{Failures: s.metrics.partition.Failures})
+	if cfg.Archive != nil {
+		s.Archiver = archive.New(h, *cfg.Archive, cfg.EraseWithin)
+	}
 	s.Set = partition.New(h, partition.Config{
 		Leads: cfg.Leads, StepAside: cfg.StepAside, MostJustReturned: cfg.MostJustReturned, Outbox: cfg.Outbox,
 		LogCuts: cfg.LogCuts, Policy: cfg.Policy, EraseWithin: cfg.EraseWithin, PinLimit: cfg.PinLimit,

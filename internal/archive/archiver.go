@@ -1,0 +1,140 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// Config says where a server's archive is.
+type Config struct {
+	Objects  Objects
+	Location string        // as the operator gave it
+	Lock     *Lock         // nil if it is not to be encrypted
+	Every    time.Duration // the time between passes; 0 for DefaultEvery
+}
+
+// DefaultEvery leaves room for a failover and a slow upload, within the five seconds that a lost cluster may cost.
+const DefaultEvery = time.Second
+
+// Marks are how a shipper holds a pin on each manuscript of its partition; see journal/archive-pins.md. They belong to one
+// ownership of the partition, and fail once that has ended.
+type Marks interface {
+	// Mark logs a new mark, and returns the last record whose entries come before it.
+	Mark(ctx context.Context) (store.Pos, error)
+	// Seal logs the manifest that will be published for the newest mark. It may be repeated.
+	Seal(ctx context.Context, manifest []byte) error
+	// Release says that the sealed manifest has been published. It may be repeated.
+	Release(ctx context.Context) error
+	// Sealed returns the manifest that any owner has sealed last. It may return nil if that has been released.
+	Sealed() []byte
+}
+
+// An Archiver ships the partitions that one server owns.
+type Archiver struct {
+	host        *host.Host
+	cfg         Config
+	objects     *counted
+	eraseWithin time.Duration
+
+	mu       sync.Mutex
+	shippers []*shipper // by partition; nil if it is not owned here
+}
+
+// New returns an archiver that ships nothing yet.
+func New(h *host.Host, cfg Config, eraseWithin time.Duration) *Archiver {
+	cfg.Every = cmp.Or(cfg.Every, min(DefaultEvery, eraseWithin/16))
+	return &Archiver{host: h, cfg: cfg, objects: &counted{Objects: cfg.Objects}, eraseWithin: eraseWithin, shippers: make([]*shipper, h.Partitions)}
+}
+
+// Ship begins to ship a partition that the server has taken over. Neither it nor stop blocks.
+func (a *Archiver) Ship(partition int, marks Marks) (stop func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s := &shipper{Archiver: a, env: a.host.Env, partition: partition, marks: marks, current: a.host.Env.Now()}
+	a.shippers[partition] = s
+	s.schedule(s.current)
+	return s.stop
+}
+
+// ErrNotOwned means that the server does not own a partition, or no longer does.
+var ErrNotOwned = errors.New("this server does not archive the partition")
+
+// AfterArchived calls done once a restore would have all that the store has confirmed so far of a partition's logs, or with
+// ErrNotOwned. It waits for as long as the archive cannot be reached, unless cancel is called. Done must not block.
+func (a *Archiver) AfterArchived(partition int, done func(error)) (cancel func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if s := a.shippers[partition]; s != nil {
+		return s.await(done)
+	}
+	return a.host.Env.After(0, func() { done(ErrNotOwned) })
+}
+
+// A Status says how one partition's archive is doing.
+type Status struct {
+	Partition int
+	Pass      uint64        // of its highest manifest
+	Lag       time.Duration // a restore would have all that was confirmed this long ago
+	Err       error         // why the last pass failed, or else the last tidying; or nil
+}
+
+// Status describes the partitions that the server owns.
+func (a *Archiver) Status() (all []Status) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, s := range a.shippers {
+		if s != nil {
+			all = append(all, Status{s.partition, s.published, s.env.Now() - s.current, cmp.Or(s.failure, s.tidyFailure)})
+		}
+	}
+	return all
+}
+
+// Totals count what a server has asked of its archive since it started.
+type Totals struct {
+	Bytes    int64 // uploaded
+	Requests int64
+	Failures int64 // passes and tidyings
+}
+
+// Totals returns the counts so far.
+func (a *Archiver) Totals() Totals {
+	return Totals{a.objects.bytes.Load(), a.objects.requests.Load(), a.objects.failures.Load()}
+}
+
+// counted are Objects that keep the Totals.
+type counted struct {
+	Objects
+	bytes, requests, failures atomic.Int64
+}
+
+func (c *counted) Put(ctx context.Context, name string, data []byte) error {
+	c.requests.Add(1)
+	err := c.Objects.Put(ctx, name, data)
+	if err == nil {
+		c.bytes.Add(int64(len(data)))
+	}
+	return err
+}
+
+func (c *counted) Get(ctx context.Context, name string) ([]byte, error) {
+	c.requests.Add(1)
+	return c.Objects.Get(ctx, name)
+}
+
+func (c *counted) List(ctx context.Context, dir string) ([]string, error) {
+	c.requests.Add(1)
+	return c.Objects.List(ctx, dir)
+}
+
+func (c *counted) Delete(ctx context.Context, name string) error {
+	c.requests.Add(1)
+	return c.Objects.Delete(ctx, name)
+}

@@ -1,0 +1,292 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A Generation is the part of an archive that one history of one store has written. A store that is restored, or is trusted
+// though it is behind, begins the next. The one before stays until that is whole.
+type Generation struct {
+	Number     int    // from 1
+	ID         uint64 // random
+	Partitions int
+}
+
+const (
+	generationsDir   = "generations/"
+	generationFormat = "%08d-%016x-%d"
+	wholeSuffix      = ".whole"
+	maxPartitions    = 1 << 16
+)
+
+// magic is all that the objects in generationsDir hold.
+var magic = fmt.Appendf(nil, "stet archive %d\n", wire.Version)
+
+func (g Generation) String() string {
+	return fmt.Sprintf(generationFormat, g.Number, g.ID, g.Partitions)
+}
+
+func parseGeneration(name string) (g Generation, ok bool) {
+	_, err := fmt.Sscanf(name, generationFormat, &g.Number, &g.ID, &g.Partitions)
+	return g, err == nil && g.String() == name && g.Number > 0 && g.Partitions > 0 && g.Partitions <= maxPartitions
+}
+
+// A listing is an archive's generations.
+type listing struct {
+	all   []Generation // oldest first
+	whole map[Generation]bool
+}
+
+func listGenerations(ctx context.Context, objects Objects) (listing, error) {
+	names, err := objects.List(ctx, generationsDir)
+	slices.Sort(names)
+	l := listing{whole: map[Generation]bool{}}
+	for _, name := range names {
+		name, whole := strings.CutSuffix(name, wholeSuffix)
+		if g, ok := parseGeneration(name); ok {
+			l.all, l.whole[g] = append(l.all, g), whole
+		}
+	}
+	l.all = slices.Compact(l.all)
+	return l, err
+}
+
+func (l listing) newest() Generation {
+	if len(l.all) == 0 {
+		return Generation{}
+	}
+	return l.all[len(l.all)-1]
+}
+
+// Exists reports whether any store has begun an archive among the objects.
+func Exists(ctx context.Context, objects Objects) (bool, error) {
+	l, err := listGenerations(ctx, objects)
+	if err == nil && len(l.all) == 0 {
+		return false, checkUnused(ctx, objects)
+	}
+	return err == nil, err
+}
+
+// checkUnused tells a place that lists no generation because it is new from one that has lost its list.
+func checkUnused(ctx context.Context, objects Objects) error {
+	names, err := objects.List(ctx, "")
+	for _, name := range names {
+		if g, ok := parseGeneration(strings.TrimSuffix(name, "/")); ok {
+			return missing(generationsDir + g.String())
+		}
+	}
+	return err
+}
+
+// A setting is what a store knows of its archives. It is the last record of catalog.ArchiveLog, and no restore carries it over.
+type setting struct {
+	Begun []begun `json:"begun,omitempty"` // oldest first
+
+	// Either of these lets the store begin one generation in an archive that is not its own.
+	Supersedes bool      `json:"supersedes,omitempty"`
+	Restored   *restored `json:"restored,omitempty"`
+
+	end store.Pos
+}
+
+// begun is a generation of this store.
+type begun struct {
+	Generation
+	Location string
+	Time     time.Time
+	Key      indexKey
+	Listed   bool // the archive is known to have had it
+}
+
+// restored is the state of an archive that a store was filled from.
+type restored struct {
+	Generation
+	Passes []uint64 // by partition
+}
+
+func readSetting(ctx context.Context, st store.Store) (s setting, err error) {
+	last, err := st.Last(ctx, catalog.ArchiveLog)
+	if s.end = last.Pos; err == nil && last.Number > 0 {
+		err = json.Unmarshal(last.Data, &s)
+	}
+	return s, err
+}
+
+// save fails with store.ErrConflict if the setting has changed since it was read.
+func (s *setting) save(ctx context.Context, st store.Store) error {
+	data, err := json.Marshal(s)
+	if err == nil {
+		s.end, err = st.Append(ctx, catalog.ArchiveLog, s.end, data)
+	}
+	return err
+}
+
+func changeSetting(ctx context.Context, st store.Store, change func(*setting)) error {
+	for {
+		s, err := readSetting(ctx, st)
+		if err != nil {
+			return err
+		}
+		change(&s)
+		if err := s.save(ctx, st); !errors.Is(err, store.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// last returns the newest of the store's generations that matches, or nil.
+func (s *setting) last(matches func(begun) bool) *begun {
+	for i, b := range slices.Backward(s.Begun) {
+		if matches(b) {
+			return &s.Begun[i]
+		}
+	}
+	return nil
+}
+
+// Supersede lets a store begin a new generation, whatever its archive holds. That is deleted once the new one is whole.
+func Supersede(ctx context.Context, st store.Store) error {
+	return changeSetting(ctx, st, func(s *setting) { s.Supersedes = true })
+}
+
+var (
+	// ErrForeign means that the archive's newest generation is another store's, and that this one was not restored from it.
+	ErrForeign = errors.New("the archive was not written by this store, and the store was not restored from it")
+	// ErrGone means that the archive no longer has the generation which this store began there.
+	ErrGone = errors.New("the archive no longer has what this store wrote to it")
+	// ErrBehind means that the store lacks something which was read from it for the archive.
+	ErrBehind = errors.New("the store is behind its archive")
+)
+
+// Check returns the generation that a store is writing in the archive at a location. That is the zero Generation if the store
+// may begin one. It writes nothing.
+func Check(ctx context.Context, objects Objects, st store.Store, location string) (Generation, error) {
+	s, err := readStanding(ctx, objects, st, location)
+	if err != nil || s.own == nil {
+		return Generation{}, err
+	}
+	return s.own.Generation, nil
+}
+
+// A standing is how a store and an archive are related.
+type standing struct {
+	setting
+	listing
+	own *begun // in the setting; nil if a generation is to be begun
+}
+
+func readStanding(ctx context.Context, objects Objects, st store.Store, location string) (s standing, err error) {
+	if s.setting, err = readSetting(ctx, st); err != nil {
+		return s, err
+	}
+	for {
+		if s.listing, err = listGenerations(ctx, objects); err != nil {
+			return s, err
+		}
+		refusal, before := s.judge(ctx, objects, location), s.end
+		if refusal == nil {
+			return s, nil
+		}
+		// Another node may have begun a generation between the two reads.
+		if s.setting, err = readSetting(ctx, st); err != nil || s.end == before {
+			return s, cmp.Or(err, refusal)
+		}
+	}
+}
+
+// judge sets own, or fails if the store must leave the archive alone.
+func (s *standing) judge(ctx context.Context, objects Objects, location string) error {
+	newest := s.newest()
+	here := s.last(func(b begun) bool { return b.Location == location })
+	isUnlisted := here != nil && here.Number > newest.Number
+	switch {
+	case s.Supersedes:
+		return nil
+	case isUnlisted && here.Listed:
+		return fmt.Errorf("%w: %s%v is missing", ErrGone, generationsDir, here.Generation)
+	case isUnlisted:
+		s.own = here
+		return nil
+	case len(s.all) == 0:
+		return checkUnused(ctx, objects)
+	case s.Restored != nil:
+		return s.checkRestored(ctx, objects)
+	}
+	// Nodes may know one archive by different paths, so the location plays no part here.
+	if s.own = s.last(func(b begun) bool { return b.Generation == newest }); s.own == nil {
+		return ErrForeign
+	}
+	return nil
+}
+
+// checkRestored fails if the archive has gone on since the store was filled from it, as it does if the restore was a drill.
+func (s *standing) checkRestored(ctx context.Context, objects Objects) error {
+	from := s.Restored
+	at := slices.Index(s.all, from.Generation)
+	if at < 0 || slices.ContainsFunc(s.all[at+1:], func(g Generation) bool { return s.whole[g] }) {
+		return ErrForeign
+	}
+	for partition, pass := range from.Passes {
+		highest, err := place{from.Generation, partition}.highestPass(ctx, objects)
+		if err != nil {
+			return err
+		}
+		if highest > pass+1 { // one manifest may have been on its way when the cluster was lost
+			return fmt.Errorf("%w as it is now: another cluster has written to it since", ErrForeign)
+		}
+	}
+	return nil
+}
+
+// join returns a standing whose own generation is in the archive. It begins one if need be.
+func (a *Archiver) join(ctx context.Context) (standing, error) {
+	for {
+		s, err := readStanding(ctx, a.objects, a.host.Store, a.cfg.Location)
+		switch {
+		case err != nil:
+			return s, err
+		case s.own == nil:
+			err = a.begin(ctx, s)
+		case s.own.Listed:
+			return s, nil
+		default:
+			if err = a.objects.Put(ctx, generationsDir+s.own.String(), magic); err == nil {
+				s.own.Listed = true
+				err = s.save(ctx, a.host.Store)
+			}
+		}
+		if err != nil && !errors.Is(err, store.ErrConflict) {
+			return s, err
+		}
+	}
+}
+
+// begin records a new generation in the store. The conditional append lets only one of the nodes do so.
+func (a *Archiver) begin(ctx context.Context, s standing) error {
+	env := a.host.Env
+	var key wire.Writer
+	for len(key) < indexKeyBytes {
+		key.Fixed(env.Random())
+	}
+	g := Generation{s.newest().Number + 1, env.Random(), a.host.Partitions}
+	if gone := s.last(func(b begun) bool { return b.Location == a.cfg.Location }); gone != nil && gone.Number >= g.Number {
+		g.Number = gone.Number + 1 // and that one is listed again, so that whatever is left of it will be deleted
+		if err := a.objects.Put(ctx, generationsDir+gone.String(), magic); err != nil {
+			return err
+		}
+	}
+	s.Begun = append(s.Begun, begun{Generation: g, Location: a.cfg.Location, Time: a.host.SurelyNow().UTC(), Key: indexKey(key)})
+	s.Supersedes, s.Restored = false, nil
+	return s.save(ctx, a.host.Store)
+}

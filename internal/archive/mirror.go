@@ -1,0 +1,236 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// A mirror is what a shipper knows of its partition's place in the archive. It outlasts a pass that fails, so that nothing is
+// read or uploaded twice.
+type mirror struct {
+	manifest // the next; with what the packer holds, it has all that its cursors have passed
+	s        *shipper
+	own      begun
+	key      indexKey
+	packer   *packer
+
+	settingEnd store.Pos     // of catalog.ArchiveLog, when the generation was last seen to be the store's
+	verified   time.Duration // when that was
+	isWhole    bool          // the generation is
+	haveBegun  int           // so many of its first partitions are known to have a manifest
+
+	sealing      []byte // the manifest, from when it may be in the partition's log until it has been published
+	isUnreleased bool   // what came before the published one is still held
+	drafted      bool   // the archive may have a draft
+
+	tidying  *tidying // under way, or nil
+	tidyAt   time.Duration
+	contents map[ref][]byte // of chapters, so that tidying need not download them again
+
+	mu      sync.Mutex           // for these, the cursors, logEnd and lastEntry, while logs are being copied
+	isDirty bool                 // it has something that the published manifest lacks
+	copied  map[store.Log]uint64 // the last record, of logs that have been copied further than the cursors say
+}
+
+// openMirror finds out where the last shipper left off.
+func (s *shipper) openMirror() (*mirror, error) {
+	var standing standing
+	var last storedManifest
+	err := s.call(func(ctx context.Context) (err error) {
+		if standing, err = s.join(ctx); err == nil {
+			g := standing.own.Generation
+			last, err = place{g, s.partition}.requireManifest(ctx, s.objects, standing.whole[g])
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	m := &mirror{s: s, own: *standing.own, settingEnd: standing.end, verified: s.env.Now(), isWhole: standing.whole[standing.own.Generation]}
+	m.place = place{m.own.Generation, s.partition}
+	if s.cfg.Lock != nil {
+		m.key = m.own.Key
+	}
+	if sealed, _ := decodeManifest(s.marks.Sealed()); sealed.place != m.place {
+		err = s.call(s.marks.Release) // any seal is for a generation that the store has left
+	} else if sealed.pass > last.pass {
+		last, err = sealed, s.put(m.manifestName(sealed.pass), sealed.bytes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	m.isUnreleased = last.pass > 0
+	if err := m.resume(last); err != nil {
+		return nil, err
+	}
+	m.tidyAt = s.env.Now() + min(s.tidyEvery(), m.tidied.Add(s.tidyEvery()).Sub(s.env.Wall()))
+	return m, nil
+}
+
+// resume goes on from the published manifest, or from a draft of the next.
+func (m *mirror) resume(from storedManifest) (err error) {
+	if from.lockID != "" && m.s.cfg.Lock == nil {
+		return errNoLock
+	}
+	m.pass, m.cursors = from.pass+1, from.cursors
+	if err := m.startAfresh(); err != nil {
+		return err
+	}
+	var data []byte
+	err = m.s.call(func(ctx context.Context) error {
+		data, err = m.s.objects.Get(ctx, m.manifests()+draftName)
+		return err
+	})
+	if m.drafted = err == nil; !m.drafted && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if draft, err := decodeManifest(data); err == nil && draft.place == m.place && draft.pass == m.pass && !m.s.draftIsAhead {
+		from = draft
+	}
+	if from.pass == 0 || from.lockID != m.lockID {
+		return nil
+	}
+	next := m.pass
+	m.manifest, err = from.open(m.key)
+	m.pass, m.isDirty = next, from.pass == next
+	return err
+}
+
+// startAfresh has the next pass upload everything. The store must still include all that has been read from it.
+func (m *mirror) startAfresh() (err error) {
+	fresh := manifest{place: m.place, pass: m.pass, tidied: m.s.env.Wall(), cursors: make([]cursor, 1+m.generation.Partitions)}
+	for i, c := range m.cursors {
+		fresh.cursors[i].seen = c.seen
+	}
+	if lock := m.s.cfg.Lock; lock != nil {
+		fresh.lockID = lock.ID
+		if fresh.lockedKey, err = lock.Encrypt(m.key); err != nil {
+			return err
+		}
+	}
+	m.manifest, m.isDirty = fresh, true
+	m.packer = &packer{s: m.s, place: m.place, pass: m.pass}
+	m.copied, m.contents = map[store.Log]uint64{}, map[ref][]byte{}
+	return nil
+}
+
+// verifyEvery is how often a shipper looks whether its generation is still the archive's newest.
+const verifyEvery = 10 * time.Second
+
+var errSuperseded = fmt.Errorf("%w by a new generation", errOvertaken)
+
+// verify fails if the store has begun another generation, or if the archive is no longer the store's.
+func (m *mirror) verify() error {
+	return m.s.call(func(ctx context.Context) error {
+		last, err := m.s.host.Store.Last(ctx, catalog.ArchiveLog)
+		if err != nil || last.Pos == m.settingEnd && m.s.env.Now()-m.verified < verifyEvery {
+			return err
+		}
+		standing, err := m.s.join(ctx)
+		if err != nil {
+			return err
+		} else if standing.own.Generation != m.generation {
+			return errSuperseded
+		}
+		m.settingEnd, m.verified = standing.end, m.s.env.Now()
+		return nil
+	})
+}
+
+// checkWhole finds out whether every partition has a manifest by now, and says so in the archive.
+func (m *mirror) checkWhole() error {
+	for ; m.haveBegun < m.generation.Partitions; m.haveBegun++ {
+		var pass uint64
+		err := m.s.call(func(ctx context.Context) (err error) {
+			pass, err = place{m.generation, m.haveBegun}.highestPass(ctx, m.s.objects)
+			return err
+		})
+		if err != nil || pass == 0 {
+			return err
+		}
+	}
+	err := m.s.put(generationsDir+m.generation.String()+wholeSuffix, magic)
+	m.isWhole = err == nil
+	return err
+}
+
+// How many extents a manifest lists itself, and about the most that a chapter does.
+const (
+	recentExtents  = 512
+	chapterExtents = 16 << 10
+)
+
+// flush uploads all that the packer holds, and puts it in the index.
+func (m *mirror) flush() error {
+	packs, err := m.packer.flush()
+	if err != nil {
+		return err
+	}
+	m.recent = append(m.recent, packs...)
+	held := 0 // those that are being tidied must stay where they are
+	if m.tidying != nil {
+		held = len(m.tidying.before.recent)
+	}
+	if countExtents(m.recent[held:]) <= recentExtents {
+		return nil
+	}
+	chapters, err := m.packer.putChapters(m.recent[held:], m.key, m.contents)
+	if err == nil {
+		m.chapters, m.recent = append(m.chapters, chapters...), slices.Clone(m.recent[:held])
+	}
+	return err
+}
+
+// saveDraft lets a successor go on with a long pass. No restore reads a draft.
+func (m *mirror) saveDraft() error {
+	if err := m.flush(); err != nil {
+		return err
+	}
+	m.drafted = true
+	return m.s.put(m.manifests()+draftName, m.encode(m.key))
+}
+
+// publish ends a pass. If it fails, it is repeated before anything else is done.
+func (m *mirror) publish() error {
+	if err := m.s.call(func(ctx context.Context) error { return m.s.marks.Seal(ctx, m.sealing) }); err != nil {
+		return err
+	}
+	if err := m.s.put(m.manifestName(m.pass), m.sealing); err != nil {
+		return err
+	}
+	m.pass++
+	m.packer.pass, m.sealing, m.isDirty, m.isUnreleased = m.pass, nil, false, true
+	if m.drafted {
+		m.drafted = m.s.delete(m.manifests()+draftName) != nil
+	}
+	return nil
+}
+
+// release gives up what came before the published manifest. It leaves isUnreleased set while the generation is not whole, since
+// a restore would still take the one before, and needs its pins.
+func (m *mirror) release() error {
+	if !m.isUnreleased {
+		return nil
+	}
+	if !m.isWhole {
+		if err := m.checkWhole(); err != nil || !m.isWhole {
+			return err
+		}
+	}
+	if err := m.s.call(m.s.marks.Release); err != nil {
+		return err
+	}
+	if m.isUnreleased = false; m.pass > 2 {
+		// The manifest before goes at once, so that it cannot stand in for a lost one. If this fails, tidying deletes it.
+		_ = m.s.delete(m.manifestName(m.pass - 2))
+	}
+	return nil
+}

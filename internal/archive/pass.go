@@ -1,0 +1,316 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// A pass leaves the archive with each manuscript exactly as it was at a mark in the partition's log. So the cut that the mark
+// keeps is the archive's newest, and no manuscript need be looked at or pinned by itself. The logs cannot be read at one moment,
+// so that rests on the order:
+//
+//  1. The partition's log. What has been trimmed from it was in the files by then.
+//  2. All other logs that have changed. So the files have what the log lacks, and nothing from after the mark, which comes next.
+//  3. The mark.
+//  4. The partition's log again, up to the mark and no further. If a trim has left a gap, the pass starts over.
+//  5. Images, versions and settings again, since an entry before the mark may refer to one that step 2 was too early for.
+//     If a deletion after the mark may have cleared any of those, the pass starts over.
+//
+// Starting over keeps all that has been copied, so each try has less to do.
+
+var errOvertaken = errors.New("the pass was overtaken")
+
+const (
+	pageBytes  = 1 << 20 // of one log are read at a time, and one record more
+	copiers    = 8       // logs are read and uploaded at a time
+	askers     = 32      // groups are asked for their changes at a time
+	draftEvery = 5 * time.Second
+)
+
+// catchUp makes one pass. If nothing has changed, it neither logs nor uploads anything.
+func (m *mirror) catchUp() error {
+	if err := m.verify(); err != nil {
+		return err
+	}
+	if m.sealing != nil {
+		if err := m.publish(); err != nil {
+			return err
+		}
+	}
+	if err := m.release(); err != nil || m.isUnreleased {
+		return err
+	}
+	if err := m.packer.uploadFull(); err != nil { // in an outage, a pass gets no further
+		return err
+	}
+	if err := m.finishTidying(); err != nil {
+		return err
+	}
+	if _, err := m.copyChanges([]int{0}, beforeMark); err != nil {
+		return err
+	}
+	if _, err := m.copyChanges(m.fileCursors(), beforeMark); err != nil {
+		return err
+	}
+	if m.isDirty {
+		if err := m.copyToMark(); err != nil {
+			return err
+		}
+		m.sealing = m.encode(m.key)
+		if err := m.publish(); err != nil {
+			return err
+		}
+	}
+	m.startTidying()
+	return m.release()
+}
+
+// copyToMark takes steps 3 to 5, and uploads what is left.
+func (m *mirror) copyToMark() error {
+	var mark store.Pos
+	m.time = m.s.env.Wall()
+	err := m.s.call(func(ctx context.Context) (err error) {
+		mark, err = m.s.marks.Mark(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	log := catalog.PartitionLog(m.partition)
+	err = m.read(0, log, m.logEnd+1, mark.Number+1, func(records []store.Record) error {
+		if records[0].Number != m.logEnd+1 {
+			return errOvertaken
+		}
+		return m.add(log, 0, records)
+	})
+	if err != nil {
+		return err
+	} else if m.logEnd != mark.Number {
+		return errOvertaken
+	}
+	late, err := m.copyChanges(m.fileCursors(), afterMark)
+	if err != nil {
+		return err
+	}
+	if err := m.checkNotErased(late, mark); err != nil {
+		return err
+	}
+	return m.flush()
+}
+
+// checkNotErased fails if the partition's log erases any of some manuscripts after the mark.
+func (m *mirror) checkNotErased(manuscripts map[string]bool, mark store.Pos) error {
+	if len(manuscripts) == 0 {
+		return nil
+	}
+	return m.s.call(func(ctx context.Context) error {
+		records, err := m.s.host.Store.Read(ctx, catalog.PartitionLog(m.partition), mark.Number+1)
+		if err != nil {
+			return err
+		} else if len(records) > 0 && records[0].Number != mark.Number+1 {
+			return errOvertaken
+		}
+		return catalog.EachSection(records, func(_ uint64, n catalog.Section) error {
+			if !manuscripts[n.Name] {
+				return nil
+			}
+			return n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {
+				if e.Kind == manuscriptlog.Erase {
+					return errOvertaken
+				}
+				return nil
+			})
+		})
+	})
+}
+
+// fileCursors returns the numbers of the cursors of the groups that hold all but the partitions' logs. A manuscript's file, its
+// versions and each of its images may be in any of those.
+func (m *mirror) fileCursors() (numbers []int) {
+	for i := 1; i < len(m.cursors); i++ {
+		numbers = append(numbers, i)
+	}
+	return numbers
+}
+
+// A stage says which side of the mark changes are copied on. After it, files are left out, so the cursors must not move.
+type stage bool
+
+const beforeMark, afterMark stage = false, true
+
+type change struct {
+	store.Change
+	cursor int
+}
+
+// copyChanges copies what has changed in the groups of some cursors, a page of each at a time. After the mark, it returns the
+// manuscripts whose images or versions it has copied.
+func (m *mirror) copyChanges(asking []int, at stage) (manuscripts map[string]bool, _ error) {
+	manuscripts = map[string]bool{}
+	cursors, drafted := slices.Clone(m.cursors), m.s.env.Now()
+	for len(asking) > 0 {
+		pages := make([]store.Changes, len(cursors))
+		err := m.s.each(len(asking), askers, func(i int) (err error) {
+			pages[asking[i]], err = m.ask(asking[i], cursors[asking[i]])
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		changes := m.wanted(pages, at)
+		if err := m.s.each(len(changes), copiers, func(i int) error { return m.copyLog(changes[i]) }); err != nil {
+			return nil, err
+		}
+		for _, c := range changes {
+			if at == afterMark && c.Kind > store.Setting {
+				manuscript, _, _ := strings.Cut(c.Name, "\x00")
+				manuscripts[manuscript] = true
+			} else if at == beforeMark && m.copied[c.Log] <= c.End {
+				delete(m.copied, c.Log)
+			}
+		}
+		for _, i := range asking {
+			if cursors[i].after = pages[i].Upto; !pages[i].More {
+				cursors[i].since = pages[i].Upto
+			}
+			if at == beforeMark {
+				m.cursors[i].since, m.cursors[i].after = cursors[i].since, cursors[i].after
+			}
+		}
+		asking = slices.DeleteFunc(asking, func(i int) bool { return !pages[i].More })
+		if at == beforeMark && m.isDirty && len(asking) > 0 && m.s.env.Now()-drafted >= draftEvery {
+			if err := m.saveDraft(); err != nil {
+				return nil, err
+			}
+			drafted = m.s.env.Now()
+		}
+	}
+	return manuscripts, nil
+}
+
+// wanted returns those changes, in a page for each cursor, that are to be copied.
+func (m *mirror) wanted(pages []store.Changes, at stage) (changes []change) {
+	for i, page := range pages {
+		for _, c := range page.Logs {
+			switch {
+			case c.Kind == store.Partition && c.Log != catalog.PartitionLog(m.partition):
+			case c.Kind == store.Setting && !catalog.IsPortable(c.Log):
+			case c.Kind == store.Manuscript && at == afterMark:
+			default:
+				changes = append(changes, change{c, i})
+			}
+		}
+	}
+	return changes
+}
+
+// ask returns the next page of a group's changes. It fails unless the group still has all that has been read from it.
+func (m *mirror) ask(i int, from cursor) (page store.Changes, err error) {
+	query := store.ChangeQuery{
+		Group: m.group(i), Partition: m.partition, Partitions: m.generation.Partitions,
+		Since: from.since, After: from.after, Seen: m.cursors[i].seen,
+	}
+	var trail store.Trail
+	err = m.s.call(func(ctx context.Context) error {
+		page, err = m.s.host.Store.Changes(trail.Follow(ctx), query)
+		return err
+	})
+	if errors.Is(err, store.ErrConflict) {
+		return page, fmt.Errorf("%w: group %d has lost what it had", ErrBehind, query.Group)
+	} else if err == nil {
+		m.cursors[i].seen = trail.Seen()
+	}
+	return page, err
+}
+
+// copyLog copies a log's new records, and notes how far it has been trimmed. If a trim has come since the change was listed, it
+// goes on to the log's very end, which has what took the trimmed records' place.
+func (m *mirror) copyLog(c change) error {
+	m.mu.Lock()
+	next, keep := max(c.From, m.copied[c.Log]+1), c.First
+	if c.Kind == store.Partition {
+		next = max(next, m.logEnd+1)
+	}
+	m.mu.Unlock()
+	if next > c.End {
+		return m.add(c.Log, keep, nil)
+	}
+	return m.read(c.cursor, c.Log, next, math.MaxUint64, func(records []store.Record) error {
+		if records[0].Number != next {
+			keep = records[0].Number
+		}
+		next = records[len(records)-1].Number + 1
+		return m.add(c.Log, keep, records)
+	})
+}
+
+// read is readLog, and notes in a cursor where its group stood.
+func (m *mirror) read(cursor int, log store.Log, from, to uint64, take func([]store.Record) error) error {
+	var trail store.Trail
+	err := m.s.readLog(&trail, log, from, to, take)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.cursors[cursor].seen = merged(m.cursors[cursor].seen, trail.Seen())
+	return err
+}
+
+// readLog calls take with each page of the records that a log still has between two numbers, the second left out.
+func (s *shipper) readLog(trail *store.Trail, log store.Log, from, to uint64, take func([]store.Record) error) error {
+	for more := true; more && from < to; {
+		var page []store.Record
+		err := s.call(func(ctx context.Context) (err error) {
+			page, err = s.host.Store.ReadPage(trail.Follow(ctx), log, from, pageBytes)
+			return err
+		})
+		if err != nil || len(page) == 0 || page[0].Number >= to {
+			return err
+		}
+		from, more = page[len(page)-1].Number+1, sizeOf(page) >= pageBytes
+		if err := take(page[:min(from, to)-page[0].Number]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// add gives the packer some consecutive records of a log, perhaps none, whose records before keep have been trimmed.
+func (m *mirror) add(log store.Log, keep uint64, records []store.Record) error {
+	if len(records) == 0 && keep <= 1 {
+		return nil
+	}
+	e := extentOf(log, keep, records)
+	m.mu.Lock()
+	switch {
+	case log.Kind != store.Partition:
+		m.isDirty = true
+		if len(records) > 0 {
+			m.copied[log] = e.to - 1
+		}
+	case !e.wordless:
+		m.isDirty, m.lastEntry = true, e.to-1
+	case m.lastEntry > 0 && keep > m.lastEntry: // the archive must learn that the last entries have been trimmed
+		m.isDirty, m.lastEntry = true, 0
+	}
+	if log.Kind == store.Partition && len(records) > 0 {
+		m.logEnd = e.to - 1
+	}
+	m.mu.Unlock()
+	return m.packer.add(e, records)
+}
+
+func extentOf(log store.Log, keep uint64, records []store.Record) extent {
+	e := extent{Log: log, keep: keep, wordless: log.Kind == store.Partition && !catalog.MayHoldEntries(records)}
+	if len(records) > 0 {
+		e.from, e.to = records[0].Number, records[len(records)-1].Number+1
+	}
+	return e
+}

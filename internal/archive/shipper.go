@@ -1,0 +1,226 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stetsync/stet/internal/host"
+)
+
+// A shipper archives one partition for as long as a server owns it. It decides when to pass, one pass at a time, and answers
+// those who wait.
+type shipper struct {
+	*Archiver
+	env       host.Env
+	partition int
+	marks     Marks
+	stopped   atomic.Bool
+
+	// Only for the pass that is under way.
+	mirror       *mirror // nil until it is known what the archive holds
+	draftIsAhead bool    // of the store, perhaps; so it is no place to go on from
+
+	// Guarded by the archiver's lock.
+	cancelTimer          func()        // nil while a pass is under way
+	began, next          time.Duration // the last pass, and when the timer is due
+	waiting              []*waiter
+	published            uint64
+	current              time.Duration // a restore would have all that was confirmed by then
+	failure, tidyFailure error
+}
+
+type waiter struct {
+	done   func(error)
+	isLate bool // for the pass that is under way
+}
+
+// hurriedShare is how many times as often a partition passes while somebody waits.
+const hurriedShare = 10
+
+// schedule sets the time of the next pass. The caller holds the lock.
+func (s *shipper) schedule(at time.Duration) {
+	s.next = at
+	s.cancelTimer = s.env.After(max(0, at-s.env.Now()), func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.cancelTimer != nil && s.next == at && !s.stopped.Load() { // or it was cancelled too late
+			s.cancelTimer, s.began = nil, s.env.Now()
+			for _, w := range s.waiting {
+				w.isLate = false
+			}
+			s.env.Go(s.run)
+		}
+	})
+}
+
+// nextPass returns when the next pass is due. The caller holds the lock.
+func (s *shipper) nextPass() time.Duration {
+	if len(s.waiting) > 0 && s.failure == nil {
+		return s.began + s.cfg.Every/hurriedShare
+	}
+	return s.began + s.cfg.Every
+}
+
+// await is AfterArchived. The caller holds the lock.
+func (s *shipper) await(done func(error)) (cancel func()) {
+	w := &waiter{done, true}
+	s.waiting = append(s.waiting, w)
+	if at := s.nextPass(); s.cancelTimer != nil && at < s.next {
+		s.cancelTimer()
+		s.schedule(at)
+	}
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.waiting = slices.DeleteFunc(s.waiting, func(other *waiter) bool { return other == w })
+	}
+}
+
+// answer tells those who wait how it has ended. The caller holds the lock.
+func (s *shipper) answer(err error) {
+	s.waiting = slices.DeleteFunc(s.waiting, func(w *waiter) bool {
+		isDue := err != nil || !w.isLate
+		if isDue {
+			s.env.Go(func() { w.done(err) })
+		}
+		return isDue
+	})
+}
+
+func (s *shipper) stop() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stopped.Store(true)
+	if s.shippers[s.partition] == s {
+		s.shippers[s.partition] = nil
+	}
+	s.answer(ErrNotOwned)
+}
+
+// run makes one pass, and schedules the next.
+func (s *shipper) run() {
+	err := host.Caught(s.pass)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopped.Load() {
+		return
+	}
+	if errors.Is(err, errOvertaken) {
+		s.schedule(s.began + s.cfg.Every/hurriedShare)
+		return
+	}
+	s.report(&s.failure, err, "the archive is falling behind")
+	if err == nil {
+		s.published = s.mirror.pass - 1
+	}
+	if err == nil && s.mirror.isWhole {
+		s.current = s.began
+		s.answer(nil)
+	}
+	s.schedule(s.nextPass())
+}
+
+// report notes how some work has ended, and logs only the first failure of a series. The caller holds the lock.
+func (s *shipper) report(last *error, err error, warning string) {
+	if err != nil {
+		s.objects.failures.Add(1)
+	}
+	if err != nil && *last == nil {
+		s.host.Log.Warn(warning, "partition", s.partition, "archive", s.cfg.Location, "error", err)
+	} else if err == nil && *last != nil {
+		s.host.Log.Info("the archive works again", "partition", s.partition)
+	}
+	*last = err
+}
+
+func (s *shipper) pass() (err error) {
+	if s.mirror == nil {
+		if s.mirror, err = s.openMirror(); err != nil {
+			return err
+		}
+	}
+	err = s.mirror.catchUp()
+	if errors.Is(err, ErrBehind) {
+		s.mirror, s.draftIsAhead = nil, true
+	} else if errors.Is(err, errSuperseded) {
+		s.mirror = nil
+	}
+	return err
+}
+
+// call makes one call of the store or the archive, with a limit on its time.
+func (s *shipper) call(f func(context.Context) error) error {
+	return s.callWithin(host.StoreTimeout, f)
+}
+
+func (s *shipper) callWithin(limit time.Duration, f func(context.Context) error) error {
+	if s.stopped.Load() {
+		return ErrNotOwned
+	}
+	ctx, cancel := s.env.Timeout(limit)
+	defer cancel()
+	return f(ctx)
+}
+
+// slowestUpload is the bytes a second below which an upload is taken to be stuck.
+const slowestUpload = 32 << 10
+
+func (s *shipper) put(name string, data []byte) error {
+	limit := host.StoreTimeout + time.Duration(len(data)/slowestUpload)*time.Second
+	return s.callWithin(limit, func(ctx context.Context) error { return s.objects.Put(ctx, name, data) })
+}
+
+func (s *shipper) delete(name string) error {
+	return s.call(func(ctx context.Context) error { return s.objects.Delete(ctx, name) })
+}
+
+// list returns the names in a directory, sorted.
+func (s *shipper) list(dir string) (names []string, err error) {
+	err = s.callWithin(5*time.Minute, func(ctx context.Context) error {
+		names, err = s.objects.List(ctx, dir)
+		return err
+	})
+	slices.Sort(names)
+	return names, err
+}
+
+func (s *shipper) encrypt(plain []byte) ([]byte, error) {
+	if s.cfg.Lock == nil {
+		return plain, nil
+	}
+	return s.cfg.Lock.Encrypt(plain)
+}
+
+// each calls f with each number below n, so many at a time, and begins no more after the first error. It waits by sleeping, as
+// a host.Env allows no other way.
+func (s *shipper) each(n, atOnce int, f func(i int) error) error {
+	var mu sync.Mutex
+	var next, busy int
+	var failure error
+	work := func() (isOver bool) {
+		mu.Lock()
+		for next < n && failure == nil {
+			i := next
+			next, busy = next+1, busy+1
+			mu.Unlock()
+			err := host.Caught(func() error { return f(i) })
+			mu.Lock()
+			busy, failure = busy-1, cmp.Or(failure, err)
+		}
+		isOver = busy == 0
+		mu.Unlock()
+		return isOver
+	}
+	for range min(n, atOnce) - 1 {
+		s.env.Go(func() { work() })
+	}
+	for nap := time.Millisecond; !work(); nap = min(2*nap, 16*time.Millisecond) {
+		s.env.Sleep(nap)
+	}
+	return failure
+}
