@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/stetsync/stet/internal/durable"
 )
 
 type directory string
@@ -15,12 +17,16 @@ type directory string
 const partialSuffix = ".partial"
 
 func (d directory) put(ctx context.Context, name string, write func(io.Writer) error) error {
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+	d.removePartials(ctx)
+	return d.putVia(name+partialSuffix, name, write)
+}
+
+// putVia writes a file under a temporary name, and then renames it.
+func (d directory) putVia(temporary, name string, write func(io.Writer) error) error {
+	if err := d.make(); err != nil {
 		return err
 	}
-	d.removePartials(ctx)
-	path := filepath.Join(string(d), name)
-	f, err := os.OpenFile(path+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	f, err := os.OpenFile(filepath.Join(string(d), temporary), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
@@ -28,16 +34,16 @@ func (d directory) put(ctx context.Context, name string, write func(io.Writer) e
 	if err := errors.Join(write(f), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Name(), path); err != nil {
+	if err := os.Rename(f.Name(), filepath.Join(string(d), name)); err != nil {
 		return err
 	}
-	for _, changed := range []string{string(d), filepath.Join(string(d), "..")} {
-		if dir, err := os.Open(changed); err == nil {
-			dir.Sync() // not every system can
-			dir.Close()
-		}
-	}
+	_ = durable.SyncDir(string(d)) // not every file system that backups go to can
 	return nil
+}
+
+func (d directory) make() error {
+	_ = durable.MakeDir(string(d)) // likewise
+	return os.MkdirAll(string(d), 0o700)
 }
 
 // removePartials deletes what backups that were killed have left behind.

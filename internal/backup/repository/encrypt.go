@@ -2,13 +2,19 @@ package repository
 
 import (
 	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
+
+	"github.com/stetsync/stet/internal/archive"
 )
 
 // Backups are encrypted in the age format (https://age-encryption.org), to public keys. So the machine that makes
@@ -116,6 +122,18 @@ func Decrypt(in io.Reader, keyFile string) (io.Reader, error) {
 	if keyFile == "" {
 		return nil, errors.New("the backup is encrypted; name the file with its private key by --key-file")
 	}
+	identities, err := readKeys(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	plain, err := age.Decrypt(buffered, identities...)
+	if err != nil {
+		return nil, fmt.Errorf("the backup cannot be decrypted with %s: %w", keyFile, err)
+	}
+	return plain, nil
+}
+
+func readKeys(keyFile string) ([]age.Identity, error) {
 	keys, err := os.Open(keyFile)
 	if err != nil {
 		return nil, err
@@ -125,9 +143,34 @@ func Decrypt(in io.Reader, keyFile string) (io.Reader, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", keyFile, err)
 	}
-	plain, err := age.Decrypt(buffered, identities...)
-	if err != nil {
-		return nil, fmt.Errorf("the backup cannot be decrypted with %s: %w", keyFile, err)
+	return identities, nil
+}
+
+// Lock returns what encrypts an archive to some public keys, or nil if there are none.
+func Lock(keys []string) (*archive.Lock, error) {
+	recipients, err := ParseRecipients(keys)
+	if err != nil || len(recipients) == 0 {
+		return nil, err
 	}
-	return plain, nil
+	id := sha256.Sum256([]byte(strings.Join(slices.Sorted(slices.Values(keys)), "\n")))
+	return &archive.Lock{ID: hex.EncodeToString(id[:8]), Encrypt: func(plain []byte) ([]byte, error) {
+		var encrypted bytes.Buffer
+		err := recipients.Encrypt(&encrypted, writeAll(plain))
+		return encrypted.Bytes(), err
+	}}, nil
+}
+
+// Unlock returns what decrypts an archive with the private key in a file, or nil if none is named.
+func Unlock(keyFile string) (archive.Unlock, error) {
+	if keyFile == "" {
+		return nil, nil
+	}
+	identities, err := readKeys(keyFile)
+	return func(encrypted []byte) ([]byte, error) {
+		plain, err := age.Decrypt(bytes.NewReader(encrypted), identities...)
+		if err != nil {
+			return nil, fmt.Errorf("the archive cannot be decrypted with %s: %w", keyFile, err)
+		}
+		return io.ReadAll(plain)
+	}, err
 }

@@ -1,4 +1,4 @@
-// Package repository keeps a series of backups in a directory or in S3-compatible storage, and can encrypt them.
+// Package repository keeps a series of backups, or an archive, in a directory or in S3-compatible storage, and can encrypt them.
 package repository
 
 import (
@@ -170,6 +170,9 @@ func (r *Repository) Prune(ctx context.Context, keep Retention) (deleted []strin
 		if entry.date != "" {
 			err = cmp.Or(err, r.files.remove(ctx, entry.date))
 		}
+	}
+	if b, isBucket := r.files.(*bucket); isBucket && len(entries) > 0 {
+		err = cmp.Or(err, b.removeLeftovers(ctx, entries[0].Name))
 	}
 	return deleted, err
 }

@@ -9,9 +9,13 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const s3Scheme = "s3://"
@@ -27,24 +31,52 @@ type bucket struct {
 // partSize is what an upload holds in memory. S3 allows 10,000 parts, so a backup may have 640 GiB.
 const partSize = 64 << 20
 
-// dialBucket takes the endpoint, the region and the credentials from where AWS's own tools do.
+// dialBucket takes the endpoint, the region and the credentials from where AWS's own tools do, by AWS's own library.
 func dialBucket(location string) (*bucket, error) {
-	address := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	settings, err := config.LoadDefaultConfig(context.Background())
+	if err != nil {
+		return nil, fmt.Errorf("reading AWS's settings: %w", err)
+	}
+	address := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), aws.ToString(settings.BaseEndpoint), "https://s3.amazonaws.com")
 	endpoint, err := url.Parse(address)
 	if err != nil || endpoint.Host == "" {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL must be like https://s3.example.org, not %q", address)
 	}
 	b := &bucket{}
 	b.name, b.prefix, _ = strings.Cut(strings.TrimPrefix(location, s3Scheme), "/")
+	if err := s3utils.CheckValidBucketName(b.name); err != nil {
+		return nil, fmt.Errorf("%s: %w", location, err)
+	}
 	b.client, err = minio.New(endpoint.Host, &minio.Options{
 		Secure: endpoint.Scheme != "http",
-		Region: os.Getenv("AWS_REGION"),
-		Creds: credentials.NewChainCredentials([]credentials.Provider{
-			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{},
-		}),
+		Region: settings.Region,
+		Creds:  credentials.New(awsCredentials{settings.Credentials}),
 	})
 	return b, err
 }
+
+// awsCredentials gives the S3 client those that AWS's library finds. If it finds none, every request fails and says why.
+type awsCredentials struct{ source aws.CredentialsProvider }
+
+func (c awsCredentials) Retrieve() (credentials.Value, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	found, err := c.source.Retrieve(ctx)
+	if err != nil {
+		return credentials.Value{}, fmt.Errorf("there are no credentials for S3: %w", err)
+	}
+	return credentials.Value{
+		AccessKeyID: found.AccessKeyID, SecretAccessKey: found.SecretAccessKey, SessionToken: found.SessionToken,
+		SignerType: credentials.SignatureV4,
+	}, nil
+}
+
+func (c awsCredentials) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
+	return c.Retrieve()
+}
+
+// IsExpired leaves caching and renewal to the source.
+func (awsCredentials) IsExpired() bool { return true }
 
 func (b *bucket) put(ctx context.Context, name string, write func(io.Writer) error) error {
 	in, out := io.Pipe()
@@ -98,6 +130,61 @@ func (b *bucket) list(ctx context.Context) (names []string, err error) {
 	return names, ctx.Err()
 }
 
+// remove deletes an object for good. In a versioned bucket a plain deletion would only hide it, and keep any erased text in it.
+// So each version is deleted by its id, which uncovers the one before.
 func (b *bucket) remove(ctx context.Context, name string) error {
-	return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
+	for deleted := ""; ; {
+		object, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
+		switch {
+		case isNoSuchKey(err) && object.IsDeleteMarker:
+			return b.removeHidden(ctx, name, func(other string) bool { return other == name })
+		case isNoSuchKey(err):
+			return nil
+		case err != nil:
+			return err
+		case deleted != "" && object.VersionID == deleted:
+			return fmt.Errorf("version %s of %s is still there, though it has been deleted", deleted, name)
+		}
+		err = b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{VersionID: object.VersionID})
+		if deleted = object.VersionID; err != nil || deleted == "" {
+			return err
+		}
+	}
+}
+
+func isNoSuchKey(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
+
+// removeHidden deletes every version of the objects that a plain deletion has hidden, if their names start so and match.
+func (b *bucket) removeHidden(ctx context.Context, start string, matches func(name string) bool) error {
+	var versions, markers []minio.ObjectInfo
+	hidden := map[string]bool{}
+	for version := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + start, WithVersions: true}) {
+		switch {
+		case version.Err != nil:
+			return version.Err
+		case version.IsLatest && version.IsDeleteMarker:
+			markers, hidden[version.Key] = append(markers, version), matches(strings.TrimPrefix(version.Key, b.prefix))
+		default:
+			versions = append(versions, version)
+		}
+	}
+	for _, version := range append(versions, markers...) { // in that order, nothing comes back meanwhile
+		if !hidden[version.Key] {
+			continue
+		}
+		if err := b.client.RemoveObject(ctx, b.name, version.Key, minio.RemoveObjectOptions{VersionID: version.VersionID}); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// removeLeftovers deletes the backups that earlier releases only hid when they pruned them. It tells by one that is there
+// whether the bucket is versioned, since listing versions takes a permission which no other bucket needs.
+func (b *bucket) removeLeftovers(ctx context.Context, present string) error {
+	object, err := b.client.StatObject(ctx, b.name, b.prefix+present, minio.StatObjectOptions{})
+	if err != nil || object.VersionID == "" {
+		return err
+	}
+	return b.removeHidden(ctx, "", namePattern.MatchString)
 }
