@@ -6,10 +6,19 @@ import (
 	"regexp"
 	"runtime/debug"
 	"strconv"
+	"sync"
 )
 
-// defaultCutMemory returns two thirds of the memory that the machine, the control group and GOMEMLIMIT allow.
-func defaultCutMemory() int64 {
+// collectBeforeTheLimit keeps garbage from getting the process killed. Go does not look at its control group's memory, and
+// would let the heap reach twice what is live.
+func collectBeforeTheLimit() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(allowedMemory() / 10 * 9)
+	}
+}
+
+// allowedMemory returns the bytes that the machine, the control group and GOMEMLIMIT allow.
+var allowedMemory = sync.OnceValue(func() int64 {
 	const unknownMachine = 12 << 30
 	memory := int64(unknownMachine)
 	if kB, ok := numberIn("/proc/meminfo", `MemTotal:\s*(\d+)`); ok {
@@ -24,8 +33,8 @@ func defaultCutMemory() int64 {
 			memory = min(memory, limit)
 		}
 	}
-	return min(memory, debug.SetMemoryLimit(-1)) / 3 * 2
-}
+	return min(memory, debug.SetMemoryLimit(-1))
+})
 
 // matchIn returns what a pattern's group matches in a file, or "".
 func matchIn(file, pattern string) string {

@@ -89,7 +89,7 @@ func (o *serverOptions) registerShared(f *pflag.FlagSet) {
 func (o *serverOptions) prepareOwner() (err error) {
 	o.CutCores = max(1, runtime.GOMAXPROCS(0)/4)
 	o.Cutters = 4 * o.CutCores
-	o.CutMemory = cmp.Or(int64(o.cutMemoryMiB)<<20, defaultCutMemory())
+	o.CutMemory = cmp.Or(int64(o.cutMemoryMiB)<<20, allowedMemory()/3*2)
 	if o.Policy, err = text.ParsePolicy(o.policy); err != nil {
 		return err
 	}
@@ -160,6 +160,7 @@ func nameOf(l net.Listener) string {
 
 // run serves until the context ends, and then drains. It calls ready with its URL once laptops can sync.
 func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err error) {
+	collectBeforeTheLimit()
 	listener, url, err := o.listener()
 	if err != nil {
 		return err
@@ -175,17 +176,20 @@ func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err er
 	} else if err != nil {
 		return err
 	}
-	if err := o.publisher.prepareAccess(ctx, &o.Config, access); err != nil {
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx)) // the last requests outlast the signal
+	defer stop()
+	if err := o.publisher.prepareAccess(serving, &o.Config, access); err != nil {
 		return err
 	}
 	o.Verify = access.Verify
 	s := server.Start(o.Config, nil, o.secret.NodeTLS())
 
+	busy := &busyConns{conns: map[net.Conn]bool{}}
 	// No connection stays for ever without a token. The API extends these for its long transfers.
 	site := &http.Server{
-		Handler: o.routes(ctx, s, access), ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
+		Handler: o.routes(serving, s, access), ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
 		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ConnState: s.ConnState, ConnContext: socket.ConnContext,
+		ConnState: func(c net.Conn, state http.ConnState) { busy.note(c, state); s.ConnState(c, state) }, ConnContext: socket.ConnContext,
 	}
 	defer site.Close()
 	go site.Serve(listener)
@@ -197,7 +201,12 @@ func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err er
 		ready(url)
 	}
 	<-ctx.Done()
+	site.SetKeepAlivesEnabled(false)
+	listener.Close()
 	o.Logger.Info("draining")
+	if left := busy.await(); left > 0 {
+		o.Logger.Warn("giving up on requests that have not finished", "requests", left)
+	}
 	s.Drain()
 	return nil
 }

@@ -102,6 +102,7 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 	if err := o.prepareOwner(); err != nil {
 		return err
 	}
+	collectBeforeTheLimit()
 	o.node.Secret, o.node.Logger, o.node.Partitions = o.secret, o.Logger, o.Partitions
 	o.node.Sweep = cmp.Or(o.node.Sweep, o.sweep())
 	o.node.OnLoss, o.named = o.beginRecovery, make(chan struct{})
@@ -213,13 +214,7 @@ func (o *storeOptions) routes(node *datanode.Node) http.Handler {
 		promhttp.HandlerFor(all, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 	})
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := node.Health(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(w, "ok")
-	})
+	mux.HandleFunc("GET /readyz", storeReadiness(node.Health))
 	if o.profile {
 		serveProfiles(mux)
 	}

@@ -13,7 +13,9 @@ store:
   onePerMachine: true # false only for trying it out
   extraArgs: []
   env: []
-  resources: { requests: { cpu: "1", memory: 1Gi } }
+  readyAfter: 10s # the pause between one pod's catching up and the next one's restart
+  # Unless you set a limit, a node's memory is limited to its request. It sizes its work by that, and is the last to be evicted.
+  resources: { requests: { cpu: "1", memory: 4Gi } }
   podAnnotations: {}
   nodeSelector: {}
   tolerations: []
@@ -22,7 +24,7 @@ server:
   count: 2 # 0 while restoring a backup
   extraArgs: []
   env: []
-  resources: { requests: { cpu: 500m, memory: 512Mi } }
+  resources: { requests: { cpu: 500m, memory: 3Gi } }
   podAnnotations: {}
   nodeSelector: {}
   tolerations: []

@@ -259,6 +259,8 @@ type podTemplate struct {
 
 type container struct {
 	Command, Args []string
+	Resources     struct{ Requests, Limits struct{ Memory string } }
+	Lifecycle     map[string]struct{ Exec struct{ Command []string } }
 	Probe         struct {
 		Get struct{ Path, Port string } `yaml:"httpGet"`
 	} `yaml:"readinessProbe"`
@@ -294,8 +296,16 @@ func TestTheHelmChart(t *testing.T) {
 		d.addresses[pod+domain] = d.NewAddress()
 	}
 	d.addresses["$HOSTNAME"+domain] = d.addresses[pods[3]+domain]
-	containers := renderChart(t, "store.count=4", "store.extraArgs={"+extraArg+"}", "server.extraArgs={"+extraArg+"}",
+	containers := renderChart(t, "store.count=4", "store.readyAfter=200ms", "server.resources.limits.memory=5Gi",
+		"store.extraArgs={"+extraArg+"}", "server.extraArgs={"+extraArg+"}",
 		"backup.to=/backups/", "backup.claimName=backups", "backup.encryptTo="+d.backupKey)
+	store, server := containers["StatefulSet"], containers["Deployment"]
+	if store.Resources.Limits.Memory == "" || store.Resources.Limits != store.Resources.Requests || server.Resources.Limits.Memory != "5Gi" {
+		t.Errorf("memory should be limited to its request unless a limit is set: %+v, %+v", store.Resources, server.Resources)
+	}
+	if len(server.Lifecycle["preStop"].Exec.Command) == 0 || !strings.HasSuffix(store.Probe.Get.Path, "?after=200ms") {
+		t.Errorf("a rollout lacks a pause: %+v, %+v", server.Lifecycle, store.Probe)
+	}
 	load := func(kind, pod, machine string) *program {
 		c := containers[kind]
 		probe := "http://127.0.0.1:" + c.Probe.Get.Port + c.Probe.Get.Path

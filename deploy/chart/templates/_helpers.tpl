@@ -33,14 +33,22 @@ securityContext:
   seccompProfile: { type: RuntimeDefault }
 {{- end }}
 
-{{/* What all containers have in common. It takes (list $ .Values.store). */}}
+{{/* What all containers have in common. */}}
 {{- define "stet.container" -}}
-image: {{ (first .).Values.image | quote }}
-resources: {{ toJson (last .).resources }}
+image: {{ .Values.image | quote }}
 securityContext:
   allowPrivilegeEscalation: false
   readOnlyRootFilesystem: true
   capabilities: { drop: [ALL] }
+{{- end }}
+
+{{/* A node's resources. With no limit on its memory, it would take the whole machine's for its own. */}}
+{{- define "stet.resources" -}}
+{{- $resources := deepCopy (.resources | default dict) -}}
+{{- with dig "requests" "memory" "" $resources -}}
+{{- $resources = merge $resources (dict "limits" (dict "memory" .)) -}}
+{{- end -}}
+{{ toJson $resources }}
 {{- end }}
 
 {{- define "stet.secretVolume" -}}

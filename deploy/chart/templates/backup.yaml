@@ -23,7 +23,8 @@ spec:
           restartPolicy: Never # the job tries again in a new pod, and the failed one keeps its log
           containers:
             - name: backup
-              {{- include "stet.container" (list $ .) | nindent 14 }}
+              {{- include "stet.container" $ | nindent 14 }}
+              resources: {{ toJson .resources }}
               command:
                 - sh
                 - -ec

@@ -32,7 +32,10 @@ spec:
             matchLabels: {{- $labels | nindent 14 }}
       containers:
         - name: server
-          {{- include "stet.container" (list . .Values.server) | nindent 10 }}
+          {{- include "stet.container" . | nindent 10 }}
+          resources: {{ include "stet.resources" .Values.server }}
+          # Requests go on coming for a moment after a pod is told to stop. It then has 25 s to finish them.
+          lifecycle: { preStop: { exec: { command: [sleep, "5"] } } }
           command:
             - stet
             - server

@@ -26,8 +26,8 @@ spec:
   serviceName: {{ .Release.Name }}-store
   replicas: {{ .Values.store.count }}
   # For the same reason, all start together. Upgrades still go one at a time, and wait for each to be ready.
+  # Some versions of Kubernetes then ignore minReadySeconds, so the readiness probe has the pause.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
@@ -46,7 +46,8 @@ spec:
       {{- end }}
       containers:
         - name: store
-          {{- include "stet.container" (list . .Values.store) | nindent 10 }}
+          {{- include "stet.container" . | nindent 10 }}
+          resources: {{ include "stet.resources" .Values.store }}
           command:
             - sh
             - -ec
@@ -70,7 +71,7 @@ spec:
           # There is no liveness probe. A start reads all of the node's data, which can take long, and with three
           # copies a needless restart while another node is down stops all saving.
           readinessProbe:
-            httpGet: { path: /readyz, port: 7410 }
+            httpGet: { path: "/readyz?after={{ .Values.store.readyAfter }}", port: 7410 }
             periodSeconds: 2
           volumeMounts:
             - { name: data, mountPath: /var/lib/stet }
