@@ -33,6 +33,28 @@ func WithoutDropped(text delta.Delta) (shown, restore delta.Delta) {
 	return left.Delta(), back.Delta()
 }
 
+// DroppedPassages yields the position and length of each unbroken passage that the mark Dropped hides.
+func DroppedPassages(text delta.Delta) iter.Seq2[int, int] {
+	return func(yield func(at, n int) bool) {
+		at, n := 0, 0
+		for block := range droppedRuns(text) {
+			for i, hidden := range hiddenOps(block) {
+				if hidden {
+					n += block[i].Len()
+					continue
+				}
+				if n > 0 && !yield(at, n) {
+					return
+				}
+				at, n = at+n+block[i].Len(), 0
+			}
+		}
+		if n > 0 {
+			yield(at, n)
+		}
+	}
+}
+
 // Undropped returns a text in which all that is hidden shows again, as the suggestions that it was.
 func Undropped(text delta.Delta) delta.Delta {
 	var out delta.Builder

@@ -15,6 +15,10 @@ import (
 
 var asVerdict = text.Claim{Verdict: true}
 
+// maxOldVerdicts is how many hidden passages a laptop converts. Each takes an edit, and one forged mark can hide millions, which
+// neither a laptop's memory nor the manuscript has room for. With more, the marks stay, and hide their text as they always have.
+const maxOldVerdicts = 50_000
+
 // keepWhatOldEditsKept adds a Keep for each edit in an earlier release's outbox that would have made dropped text show again.
 // It must run before the laptop reads any more of the log, where somebody may have hidden that text by now.
 func (m *Manuscript) keepWhatOldEditsKept() {
@@ -57,6 +61,12 @@ func (m *Manuscript) convertOldVerdicts() {
 	if exact.GaveUp() || !blocks.HasDropped(reading) {
 		return
 	}
+	var hidden [][2]int
+	for at, n := range blocks.DroppedPassages(reading) {
+		if hidden = append(hidden, [2]int{at, n}); len(hidden) > maxOldVerdicts {
+			return
+		}
+	}
 	var unmark delta.Builder
 	for _, op := range reading {
 		var removals delta.Attributes
@@ -67,21 +77,14 @@ func (m *Manuscript) convertOldVerdicts() {
 		}
 		unmark.Retain(op.Len(), removals)
 	}
-	_, restore := blocks.WithoutDropped(reading)
 	_, _ = m.Act(false, func(by text.Author) ([]text.Edit, error) { // if it may not, a writer will
 		all, err := doc.Edit(by, unmark.Delta())
-		pos, n := 0, 0
-		for _, op := range append(restore, delta.Op{Retain: 1}) {
-			if op.Insert != "" {
-				n += op.Len()
-				continue
-			}
-			if n > 0 && err == nil {
+		for _, passage := range slices.Backward(hidden) {
+			if err == nil {
 				var edits []text.Edit
-				edits, err = doc.Hide(by, pos, n, asVerdict)
+				edits, err = doc.Hide(by, passage[0], passage[1], asVerdict)
 				all = append(all, edits...)
 			}
-			pos, n = pos+op.Retain, 0
 		}
 		return all, err
 	})

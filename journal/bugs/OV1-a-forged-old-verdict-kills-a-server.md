@@ -1,4 +1,4 @@
-# OV1 (open): a forged verdict of an earlier release kills a server
+# OV1: a forged verdict of an earlier release kills a server
 
 **Found by** reading, after the slow test of huge versions had failed in the same function. Turning old verdicts into Hides caused it.
 
@@ -12,4 +12,9 @@ conversions get. `blocks.WithoutDropped` builds a patch of six million ops there
 **Options.** The importer's laptop could leave the converting to people's laptops. But an import would then meet old marks again, which is how words were hidden in YA3, so that needs its own attack.
 Or the conversion could run in the child, as reading does.
 
-**Test.** `TestAForgedOldVerdictDoesNotKillTheServer`, in `internal/e2e`, is marked.
+Neither would have helped people's laptops, which convert in the same way, and would have sent three million Hides.
+
+**Fix.** A laptop counts the hidden passages as it finds them, and builds no patch. Past 50,000 it converts nothing, and the marks go on hiding as they did in 1.1. The restore is then refused, as under any
+mark on so many blocks, and `discard` gets past that. The server's peak is 232 MB.
+
+**Test.** `TestAForgedOldVerdictDoesNotKillTheServer`, in `internal/e2e`.

@@ -37,6 +37,8 @@ func main() {
 			err = m.Delete(strings.Index(m.Text(), word[1]), len(word[1]))
 		case "bold":
 			err = m.Mark(strings.Index(m.Text(), word[1]), len(word[1]), delta.Attribute{Type: "bold", Value: "true"})
+		case "mark": // some words, which others follow
+			err = m.Mark(strings.Index(m.Text(), word[1]+word[2]), len(word[1]), delta.Attribute{Type: word[3], Name: word[4], Value: word[5]})
 		}
 		fmt.Printf("%q %v\n", m.Text(), err)
 	}
