@@ -81,8 +81,17 @@ same node objects again, and so does a drag, so the binding goes by those. What 
 letters elsewhere. A paste is compared with the last cut in the engine, ignoring markers, since an editor adds and drops those to make it fit.
 The binding gives pasted containers their old ids, or a row that a co-editor has added offline would split the table.
 
+## An edit that crosses a cut
+
+A page may delete or format a selection that the engine has just hidden for a co-editor's cut. At first such an edit reached only what showed, so the paste undid it. Only Backspace and a verdict
+that keeps had been given their own cures. The rule is now that **the result is what it would have been offline,** and the test plays each edit both ways and compares them, also after an undo.
+
+The engine cannot do that alone: a cut may have erased the hidden letters, and the undo's Keep must carry them. So a page sends the text that it deletes or formats with every edit. We first meant
+to let undos reach hidden text too. But an undo passes over a step of which nothing shows, so it would have removed words unseen, and then taken back the step before as well.
+
+Comparing with the offline result found two more cases, in a drag out of the cut passage. The move took along the hidden text after it, and its undo hid the dragged words as a paste's would.
+
 ## What remains
 
 - Words typed offline at the end of the paragraph before one whose move is undone tie with its new slot. The laptop mends that as any tie.
-- A selection that is deleted or formatted in the same round trip in which a co-editor cuts it is not, once that is pasted. Backspace is.
 - A page that is behind is told so by its status: `saved` and `caughtUp` wait until it has the text that they speak of.

@@ -163,11 +163,27 @@ func (p *editWriter) keep(passage Passage, hider uint64, claim Claim) {
 
 // hide hides some intervals as one passage.
 func (p *editWriter) hide(claim Claim, intervals ...interval) {
-	passage := p.passageOf(intervals...)
-	if claim.Size == 0 {
-		claim.Size = uint32(utf8.RuneCountInString(passage.Text))
+	var records []segment
+	for _, in := range intervals {
+		for at, n := range p.visibleRange(in.at, in.n) {
+			records = append(records, segment{id: at.id(), n: n})
+		}
 	}
-	seen, generation := p.keepsSeen(claim, intervals), p.Generation
+	p.hideRecords(claim, records)
+}
+
+// hideRecords is hide for records that have names. Each segment is within one run.
+func (p *editWriter) hideRecords(claim Claim, records []segment) {
+	var passage Passage
+	size := uint32(0)
+	for _, seg := range records {
+		passage.Spans, size = appendSpan(passage.Spans, Span{p.name(p.find(seg.id)), seg.n}), size+seg.n
+	}
+	passage.Text = strings.Repeat(" ", int(size)) // a Hide carries none, but is divided as a Keep is
+	if claim.Size == 0 {
+		claim.Size = size
+	}
+	seen, generation := p.keepsSeen(claim, records), p.Generation
 	if claim.Verdict {
 		generation = 0 // co-editors may undo it too
 	}
@@ -181,20 +197,18 @@ func (p *editWriter) hide(claim Claim, intervals ...interval) {
 }
 
 // keepsSeen returns what a Hide has to list, lest the Keeps since the cut cancel it.
-func (d *Doc) keepsSeen(claim Claim, intervals []interval) []Stamp {
+func (d *Doc) keepsSeen(claim Claim, records []segment) []Stamp {
 	last := map[writer]Stamp{}
 	done := map[fateID]bool{0: true}
-	for _, in := range intervals {
-		for at := range d.visibleRange(in.at, in.n) {
-			id := at.run().fate
-			if done[id] {
-				continue
-			}
-			done[id] = true
-			for k := range d.fate(id).withUnsent().keeps.all() {
-				if k.window >= int32(d.cut) && k.beats(claim) && k.tick > last[k.writer].Tick {
-					last[k.writer] = Stamp{k.cut, 1, k.replica, k.tick}
-				}
+	for _, seg := range records {
+		id := d.find(seg.id).run().fate
+		if done[id] {
+			continue
+		}
+		done[id] = true
+		for k := range d.fate(id).withUnsent().keeps.all() {
+			if k.window >= int32(d.cut) && k.beats(claim) && k.tick > last[k.writer].Tick {
+				last[k.writer] = Stamp{k.cut, 1, k.replica, k.tick}
 			}
 		}
 	}

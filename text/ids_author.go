@@ -39,22 +39,24 @@ func (d *Doc) InsertAfter(by Author, hidden ID, passage delta.Delta) ([]Edit, er
 	return p.edits, p.err
 }
 
-// HideIDs hides those of some characters that show, as one passage.
+// HideIDs hides some characters as one passage. Those that are hidden already get this Hide too.
 func (d *Doc) HideIDs(by Author, ids []IDSpan, claim Claim) ([]Edit, error) {
-	var shown []interval
+	var records []segment
 	size := 0
 	for _, span := range ids {
-		for place := range d.Places(span) {
-			if place.Shown {
-				shown, size = append(shown, interval{place.At, place.Len}), size+place.Len
+		for span.Len > 0 {
+			at, n := d.record(span)
+			if at.leaf != nil && at.run().died == never && d.isNamed(at.run()) {
+				records, size = append(records, segment{id: at.id(), n: uint32(n)}), size+n
 			}
+			span = span.From(n)
 		}
 	}
 	if err := d.fitsClaim(by, 0, min(size, d.Len()), claim); err != nil {
 		return nil, err
 	}
 	p := d.writerFor(by)
-	p.hide(claim, shown...)
+	p.hideRecords(claim, records)
 	return p.edits, p.err
 }
 

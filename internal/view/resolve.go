@@ -25,6 +25,7 @@ type resolver struct {
 	inserted []text.IDSpan // all that the patch inserts, in order
 	moved    []Move        // the change's, by From
 	arrivals []arrival     // those that are still to come, by position
+	seen     reader        // the rest of Change.Seen
 	next     text.ID       // the character after the last that is removed
 	after    text.ID       // the last character so far of the text as it will be
 }
@@ -131,12 +132,12 @@ func (r *resolver) resolve(c Change, m Manner, cut *clipboard) step {
 	r.moved = sortedBy(c.Moves, func(m Move) int { return m.From })
 	for _, m := range c.Moves {
 		r.arrivals = append(r.arrivals, arrival{to: m.To, action: action{
-			kind: move, ids: r.on.IDs(m.From, m.Length), newest: r.newest, next: idAt(r.on, m.From+m.Length),
+			kind: move, ids: r.on.IDs(m.From, m.Length), newest: r.newest, previous: r.anchorBefore(m.From), next: idAt(r.on, m.From+m.Length),
 		}})
 	}
 	slices.SortFunc(r.arrivals, func(a, b arrival) int { return cmp.Compare(a.to, b.to) })
 
-	kept := reader{rest: delta.Delta{{Insert: c.Kept}}}
+	r.seen = reader{rest: delta.Delta{{Insert: c.Seen}}}
 	was, now := 0, 0
 	for patch := c.Patch; len(patch) > 0; {
 		op, ops := patch[0], 1
@@ -153,7 +154,7 @@ func (r *resolver) resolve(c Change, m Manner, cut *clipboard) step {
 			was += op.Delete
 		case op.Retain > 0:
 			if len(op.Attributes) > 0 {
-				r.step = append(r.step, action{kind: format, ids: r.on.IDs(was, op.Retain), set: op.Attributes, text: kept.read(op.Retain)})
+				r.step = append(r.step, action{kind: format, ids: r.on.IDs(was, op.Retain), set: op.Attributes, text: r.seen.read(op.Retain)})
 			}
 			was, now = was+op.Retain, now+op.Retain
 			r.after = r.anchorBefore(was)
@@ -254,9 +255,10 @@ func (r *resolver) delete(from, to int) {
 			}
 		}
 		if end > from {
-			r.removals = append(r.removals, action{kind: remove, ids: r.on.IDs(from, end-from)})
+			r.removals = append(r.removals, action{kind: remove, ids: r.on.IDs(from, end-from), text: r.seen.read(end - from), previous: r.anchorBefore(from)})
 			r.next = idAt(r.on, end)
 		}
+		r.seen.read(next - end)
 		from = next
 	}
 }

@@ -23,7 +23,8 @@ type action struct {
 	kind kind
 	ids  []text.IDSpan
 
-	// The characters, with their marks. A remove has none, and a format only if it may have to bring them back.
+	// The characters, with their marks. A remove or a format has no marks, and may have no text either. Only an action that
+	// has the text reaches those of its characters that a co-editor has hidden; see hidden.go.
 	text delta.Delta
 
 	// hider is the replica whose Hide a restore undoes, or a move that pastes what was cut. It is 0 if they were deleted.
@@ -38,6 +39,9 @@ type action struct {
 	// after whatever co-editors have added to that block since.
 	after      text.ID
 	atBlockEnd bool
+
+	// previous is the character that was before those of a remove or a move, as the writer saw them.
+	previous text.ID
 
 	// A move takes along what co-editors have typed in the passage or at its end. That has higher IDs than newest, and comes
 	// before next, which followed the passage. A restore has both too.
@@ -210,20 +214,33 @@ func (d *doing) unhide(a action, claim text.Claim) (hidden []text.IDSpan) {
 
 func (d *doing) remove(a action) {
 	var back step
-	for _, s := range inReadingOrder(stretches(d.doc, a.ids)) {
-		b := d.placeOf(restore, s)
+	var ids []text.IDSpan
+	note := func(b action, next int) {
 		if b.verdict = a.verdict; !a.final {
-			b.hider, b.newest, b.next = d.by.Replica, d.doc.NewestID(), idAt(d.doc, s.at+s.n)
+			b.hider, b.newest, b.next = d.by.Replica, d.doc.NewestID(), idAt(d.doc, next)
 		}
+		back, ids = append(back, b), appendAll(ids, b.ids)
+	}
+	hidden := d.hiddenParts(a)
+	noteHiddenUpTo := func(pos int) {
+		for ; len(hidden) > 0 && hidden[0].At <= pos; hidden = hidden[1:] {
+			h := hidden[0]
+			note(action{kind: restore, ids: []text.IDSpan{h.IDSpan}, text: delta.Delta{h.Op}, after: h.after}, h.At)
+		}
+	}
+	for _, s := range dividedAt(hidden, inReadingOrder(stretches(d.doc, a.ids))) {
+		noteHiddenUpTo(s.at)
+		b := d.placeOf(restore, s)
 		if d.exact != nil {
 			b.text = d.exact.Slice(s.at, s.at+s.n)
 		}
-		back = append(back, b)
+		note(b, s.at+s.n)
 	}
+	noteHiddenUpTo(d.doc.Len())
 	if a.final {
 		d.wrote(d.doc.DeleteID(d.by, a.ids[0].First))
 	} else {
-		d.wrote(d.doc.HideIDs(d.by, a.ids, text.Claim{Size: uint32(a.size), Verdict: a.verdict}))
+		d.wrote(d.doc.HideIDs(d.by, ids, text.Claim{Size: uint32(a.size), Verdict: a.verdict}))
 	}
 	for _, b := range back {
 		if d.err == nil {
@@ -235,9 +252,16 @@ func (d *doing) remove(a action) {
 // move moves each part of a passage that co-editors have left in one piece, in order.
 func (d *doing) move(a action) {
 	relocate := d.doc.Move
-	if a.hider != 0 { // one Keep does for all the parts
-		d.unhide(a, text.Claim{Size: uint32(count(a.ids))})
+	endsAtHidden := a.text != nil && isHidden(d.doc, a.next)
+	if a.hider != 0 || endsAtHidden || len(d.hiddenParts(a)) > 0 { // one Keep does for all the parts
+		back := d.back
+		if d.unhide(a, text.Claim{Size: uint32(count(a.ids))}); a.hider == 0 {
+			d.back = back // this writer had not hidden them, so an undo does not either
+		}
 		relocate = d.doc.Shift
+	}
+	if endsAtHidden { // the writer saw that text, and left it out
+		relocate = d.doc.ShiftWords
 	}
 	for _, part := range d.parts(a) {
 		from, _ := d.doc.PositionAfter(part.first)
@@ -246,6 +270,9 @@ func (d *doing) move(a action) {
 		to := d.landing(a, isMarker(d.doc, part.first))
 		if d.err == nil && (to < s.at || to > end) {
 			back := d.placeOf(move, s)
+			if part.first == a.ids[0].First && isHidden(d.doc, a.previous) {
+				back.after, back.atBlockEnd = a.previous, false
+			}
 			d.wrote(relocate(d.by, s.at, s.n, to))
 			end, _ = d.doc.PositionAfter(part.last)
 			back.newest, back.next = d.doc.NewestID(), idAt(d.doc, end)
@@ -294,10 +321,10 @@ func (d *doing) parts(a action) (parts []part) {
 }
 
 func (d *doing) format(a action) {
-	isHidden := func(p text.Place) bool { return p.Hidden }
-	if a.text != nil && removesSuggestion(a.set) && slices.ContainsFunc(slices.Collect(places(d.doc, a.ids)), isHidden) { // by a co-editor's verdict
+	if removesSuggestion(a.set) && len(d.hiddenParts(a)) > 0 { // perhaps by a co-editor's verdict
 		d.unhide(a, text.Claim{Verdict: true})
 	}
+	d.formatHidden(a)
 	for _, s := range stretches(d.doc, a.ids) {
 		patch := new(delta.Builder).Retain(s.at, nil)
 		ids, done := newView(s.ids), 0

@@ -270,7 +270,7 @@ func TestAVerdictKeepsWhatWasDroppedOnItsWay(t *testing.T) {
 		page := ann.laptop.open()
 		ben.replace("good ", "", verdict)
 		w.cuts(cuts, ann.laptop, ben.laptop)
-		page.edit(Change{Patch: at(2, delta.Op{Retain: 5, Attributes: delta.Attributes{notAdded}}), Kept: "good "}, verdict)
+		page.edit(Change{Patch: at(2, delta.Op{Retain: 5, Attributes: delta.Attributes{notAdded}})}, verdict)
 		page.settle()
 		w.sync(ann.laptop, ben.laptop)
 		ben.reads(`[{"insert":"a good day"}]`)

@@ -175,6 +175,13 @@ func (l *laptop) open() *tab {
 }
 
 func (b *tab) edit(c Change, m Manner) {
+	was := 0
+	for _, op := range c.Patch {
+		if op.Delete > 0 || len(op.Attributes) > 0 {
+			c.Seen += b.shown.Slice(was, was+op.Retain+op.Delete).Text()
+		}
+		was += op.Retain + op.Delete
+	}
 	b.shown, b.sent = delta.Compose(b.shown, c.Patch), append(b.sent, c.Patch)
 	b.requests = append(b.requests, func() {
 		if err := b.page.Edit(c, m); err != b.laptop.refuses {

@@ -51,12 +51,12 @@ export class Lines {
     return out.done();
   }
 
-  /** The text whose marks a patch changes, all in a row. */
-  formattedBy(patch: Delta): string {
+  /** The text that a patch deletes or formats, all in a row. */
+  touchedBy(patch: Delta): string {
     const start = patch[0].attributes ? 0 : (patch[0].retain ?? 0);
     const reader = new Reader(this.slice(start, length(patch.filter((op) => !op.insert))));
     const passed = patch.slice(start > 0 ? 1 : 0).map((op) => [op, reader.read(op.retain ?? op.delete ?? 0)] as const);
-    return passed.map(([op, text]) => (op.retain && op.attributes ? textOf(text) : "")).join("");
+    return passed.map(([op, text]) => (op.delete || op.attributes ? textOf(text) : "")).join("");
   }
 
   /** Returns the document after a patch. */

@@ -23,8 +23,8 @@ export type Request =
       cut?: boolean;
       paste?: boolean;
       verdict?: boolean;
-      /** For a verdict, the text whose marks the patch changes. The engine may no longer have that. */
-      kept?: string;
+      /** The text that the patch deletes or formats. The engine may no longer have that. */
+      seen?: string;
       types?: Record<string, MarkType>;
     }
   | Answer

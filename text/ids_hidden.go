@@ -1,0 +1,64 @@
+package text
+
+// An editor in another thread may still show characters that a co-editor has just hidden. What its writer does to them must
+// reach them, as it would have offline, since a paste or an undo can bring them back.
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// MarksOf returns those of a character that shows or is hidden.
+func (r *ExactReader) MarksOf(id ID) delta.Attributes {
+	at, _ := r.doc.record(IDSpan{id, 1})
+	if at.leaf == nil {
+		return nil
+	}
+	return r.reader.attributes(at.run().format)
+}
+
+// MarkHidden is Mark for hidden characters, given their content.
+func (d *Doc) MarkHidden(by Author, hidden IDSpan, content string, a delta.Attribute) ([]Edit, error) {
+	p, letters := d.writerFor(by), []rune(content)
+	if err := checkAttr(attr{Key{Type: a.Type, Name: a.Name}, a.Value}); err != nil {
+		return nil, err
+	}
+	if len(letters) != hidden.Len {
+		return nil, invalid("%d characters are not the content of %d", len(letters), hidden.Len)
+	}
+	t := p.Types.of(a)
+	if t.carrier() == "" {
+		p.markHidden(hidden, a, a.Value != "" && !t.Grows || t.InBlock)
+	}
+	for i, letter := range letters {
+		if string(letter) == t.carrier() {
+			p.markHidden(IDSpan{hidden.First + ID(i), 1}, a, true)
+		}
+	}
+	return p.edits, p.err
+}
+
+// markHidden writes a mark on each run. Unless it stops there, that takes in the gap after it.
+func (p *editWriter) markHidden(span IDSpan, a delta.Attribute, stops bool) {
+	for place := range p.Places(span) {
+		if !place.Hidden {
+			continue
+		}
+		first, _ := p.record(place.IDSpan)
+		end, _ := p.record(IDSpan{place.Last(), 1})
+		if !stops {
+			end = p.nextNamed(end)
+		}
+		keys := p.keys(a) // these are only the ones that show
+		for _, id := range p.winners(nil, first.run().format) {
+			if key := p.key(id); key.Type == a.Type && key.Name == a.Name && !slices.Contains(keys, key) {
+				keys = append(keys, key)
+			}
+		}
+		mark := Edit{Kind: Mark, Value: a.Value, Through: stops, At: p.name(first), End: p.name(end)}
+		for _, mark.Key = range keys {
+			p.write(mark)
+		}
+	}
+}
