@@ -206,7 +206,7 @@ func imagesShown(a manuscriptlog.Archive, index uint64) (ever, atEnd references,
 				ever.add(src, state.Ledger.Newest().Cut)
 			}
 			if e.Kind == manuscriptlog.Adopt {
-				adopted, err := manuscriptlog.LoadSnapshot(e.Snapshot)
+				adopted, err := manuscriptlog.ThawSnapshot(e.Snapshot)
 				if err != nil {
 					return err
 				}

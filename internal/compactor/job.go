@@ -24,6 +24,9 @@ type Job struct {
 	Tail      manuscriptlog.Segment // ends where the ledger does
 	Cut       uint64                // the index of a cut to compact at; or 0
 
+	// Archived, if set, waits briefly, and reports whether the archive has all of Tail.
+	Archived func() bool
+
 	// Run sets these.
 	Seal               manuscriptlog.Entry
 	Stats              text.Stats
@@ -153,6 +156,11 @@ func (j *Job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.Archi
 	a, dropped, err := j.compacted(ctx, a)
 	if err != nil {
 		return h, err
+	}
+	if j.Archived != nil && j.Archived() {
+		if a, j.Seal, err = a.Archived(j.Seal); err != nil {
+			return h, err
+		}
 	}
 	noted, err := j.noteDroppedImages(dropped)
 	if err != nil {

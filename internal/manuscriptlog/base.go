@@ -41,7 +41,7 @@ func (a Archive) Bases() (bases []Base, err error) {
 			base, err = a.BaseAt(index)
 		case e.Kind == Adopt:
 			base.Ledger, _, err = SplitSnapshot(snapshot)
-			base.Text = func() (delta.Delta, error) { return readState(LoadSnapshot(snapshot)) }
+			base.Text = func() (delta.Delta, error) { return readState(ThawSnapshot(snapshot)) }
 		default:
 			return nil
 		}

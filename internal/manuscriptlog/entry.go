@@ -52,6 +52,9 @@ type Entry struct {
 	Edits   []text.Edit // all by Replica, and under one cut
 	Granted []int       // of a Cut: indexes in Ledger.Members
 
+	Shelving Shelving // of a Cut
+	Archived bool     // of a Seal: the archive has the log up to its checkpoint; see trail.go
+
 	Receipts []Receipt // of the imports that the entry makes, or brings back after a restore
 
 	ID, Number    uint64 // their meaning is given with each kind
@@ -75,8 +78,14 @@ func (e *Entry) Items() int {
 	return 0
 }
 
-// flagEarly is added to the policy of a Cut that is early.
-const flagEarly = 4
+// These are added to the policy of a Cut.
+const (
+	flagEarly    = 4
+	flagShelving = 8 // its Shelving is not zero
+)
+
+// flagArchived is added to the Size of a Seal.
+const flagArchived = 1 << 40
 
 // The most edits in one entry.
 const (
@@ -136,7 +145,12 @@ func (e *Entry) writeHead(w *wire.Writer) {
 		if e.Early {
 			flags |= flagEarly
 		}
-		w.Byte(flags)
+		if e.Shelving != (Shelving{}) {
+			w.Byte(flags | flagShelving)
+			e.Shelving.write(w)
+		} else {
+			w.Byte(flags)
+		}
 		w.Uint(e.Time)
 		w.Int(len(e.Granted))
 		for _, m := range e.Granted {
@@ -145,7 +159,11 @@ func (e *Entry) writeHead(w *wire.Writer) {
 	case Seal:
 		w.Uint(e.Number)
 		w.Raw(e.Digest[:])
-		w.Uint(e.Size)
+		if e.Archived {
+			w.Uint(e.Size | flagArchived)
+		} else {
+			w.Uint(e.Size)
+		}
 		w.Uint(e.Dropped)
 		w.Uint(e.Weight)
 	case Retire:
@@ -188,15 +206,19 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Cut = r.Uint32() - 1
 		e.Expiry = r.Uint32()
 	case Cut:
-		flags := r.Upto(flagEarly | uint64(text.Off))
-		e.Policy, e.Early = text.Policy(flags&^flagEarly), flags&flagEarly != 0
+		flags := r.Upto(flagShelving | flagEarly | uint64(text.Off))
+		e.Policy, e.Early = text.Policy(flags%flagEarly), flags&flagEarly != 0
 		r.Require(e.Policy <= text.Off)
+		if flags&flagShelving != 0 {
+			e.Shelving.read(r)
+		}
 		e.Time = r.Uint()
 		e.Granted = wire.List(r, r.Int)
 	case Seal:
 		e.Number = r.Uint()
 		copy(e.Digest[:], r.Raw(len(e.Digest)))
-		e.Size = r.Uint()
+		size := r.Uint()
+		e.Size, e.Archived = size&^flagArchived, size&flagArchived != 0
 		e.Dropped = r.Uint()
 		e.Weight = r.Uint()
 	case Retire:

@@ -48,7 +48,7 @@ func FuzzLedger(f *testing.F) {
 		_ = l.Check()
 		l.Descends(l.Recovery.Reached)
 		l.KeepsReleasedPin(text.Settled)
-		snapshot := State{l, text.New()}.Snapshot()
+		snapshot := State{Ledger: l, Doc: text.New()}.Snapshot()
 		for kind := range kinds {
 			_ = l.Apply(&Entry{Kind: kind, Snapshot: snapshot})
 		}

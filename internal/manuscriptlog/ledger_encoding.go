@@ -87,8 +87,13 @@ func (c *ledgerCodec) ledger(l *Ledger) {
 	plain(c, &l.Erasures)
 	offset(c, &l.Edited, NoCut)
 	plain(c, &l.Window.Edits, &l.Window.Typed, &l.Window.Deleted, &l.Window.Marks, &l.Window.Weight)
-	hasImports, hides := l.Imports > 0, l.Hiding != Hiding{}
-	c.flags(&l.Erased, &l.Recovery.Open, &hasImports, &hides)
+	hasImports, hides, shelves := l.Imports > 0, l.Hiding != Hiding{}, l.Shelving != Shelving{}
+	c.flags(&l.Erased, &l.Recovery.Open, &hasImports, &hides, &shelves)
+	if shelves {
+		plain(c, (*uint32)(&l.Shelving.Stage), &l.Shelving.HotFrom)
+		plain(c, &l.Shelving.Burden, &l.Shelving.Unarchived)
+		c.require(l.Shelving.isWellFormed())
+	}
 	if hides {
 		plain(c, &l.Hiding.CutsLeft)
 		plain(c, &l.Hiding.LastStep, &l.Hiding.Keeps, &l.Hiding.LateKeeps)

@@ -76,8 +76,16 @@ func (a Archive) Try(memory int64) error {
 	if err != nil {
 		return err
 	}
+	if text.IsShelf(encoded) { // that has been loaded before, so only the entries are in doubt
+		s, err := a.At(a.Base)
+		if err != nil {
+			return err
+		}
+		encoded = s.Doc.Snapshot()
+	}
 	return text.Trial(encoded, memory/(cutCopies+1), func(doc *text.Doc) error {
-		return doc.Batch(func() error { return a.Each(ledger.Index, a.Last(), State{ledger, doc}.Apply) })
+		s, _ := (&whole{ledger: ledger, doc: doc}).state(func() ([]uint32, error) { return a.pinsUsedAfter(a.Base) }) // it has no shelf to thaw
+		return doc.Batch(func() error { return a.Each(ledger.Index, a.Last(), s.Apply) })
 	})
 }
 

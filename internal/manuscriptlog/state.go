@@ -3,20 +3,35 @@ package manuscriptlog
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/text"
 )
 
-// A State is what a log amounts to.
+// A State is what a log amounts to. Its text may lack cold pins.
 type State struct {
 	Ledger *Ledger
 	Doc    *text.Doc
+
+	trail *trail // nil if the state is never given to anybody
+
+	// thaw is set if the state is the service's. It loads an adopted snapshot, and cuts then drop no pin just for being cold.
+	thaw func(snapshot []byte) (State, error)
 }
 
 // NewState returns the state of an empty log.
-func NewState() State { return State{NewLedger(), text.New()} }
+func NewState() State { return State{Ledger: NewLedger(), Doc: text.New(), trail: new(trail)} }
+
+// Logged returns an independent copy, without any unsent edits.
+func (s State) Logged() State {
+	return State{s.Ledger.Clone(), s.Doc.Logged(), s.trail.clone(), s.thaw}
+}
+
+// Replace makes the state into another. It keeps its Doc; see text.Doc.Replace.
+func (s *State) Replace(next State) {
+	s.Ledger, s.trail = next.Ledger, next.trail
+	s.Doc.Replace(next.Doc)
+}
 
 // ErrDigest means that a replica's text differed from the service's at a cut.
 var ErrDigest = errors.New("the digest of a cut does not match")
@@ -26,23 +41,23 @@ func (s State) Apply(e *Entry) error {
 	if s.Ledger.Seals(e) && e.Digest != s.Doc.Digest() {
 		return ErrDigest
 	}
-	if err := s.Ledger.Apply(e); err != nil {
+	if err := s.ApplyBesideText(e); err != nil {
 		return err
 	}
 	switch e.Kind {
 	case Edits:
-		return s.Doc.Batch(func() error { return s.applyEdits(e.Edits) })
+		return applyEdits(s.Doc, e.Edits)
 	case Cut:
-		compact := s.Doc.Compact
-		if e.Early {
-			compact = s.Doc.CompactEarly
-		}
-		_, err := compact(s.Ledger.Older())
+		_, err := s.Doc.CompactBy(s.CutRule(e))
 		return err
 	case Erase:
 		s.Doc.Replace(text.New())
 	case Adopt:
-		adopted, err := LoadSnapshot(e.Snapshot)
+		load := s.thaw
+		if load == nil {
+			load = LoadSnapshot
+		}
+		adopted, err := load(e.Snapshot)
 		if err != nil {
 			return err
 		}
@@ -51,57 +66,107 @@ func (s State) Apply(e *Entry) error {
 	return nil
 }
 
-func (s State) applyEdits(edits []text.Edit) error {
-	for i := range edits {
-		if err := s.Doc.Apply(edits[i]); err != nil && !errors.Is(err, text.ErrInvalid) {
-			return err
-		}
+// ApplyBesideText is Apply for a caller that sees to the text itself.
+func (s State) ApplyBesideText(e *Entry) error {
+	err := s.Ledger.Apply(e)
+	if err == nil {
+		s.trail.note(e, s.Ledger)
 	}
-	return nil
+	return err
+}
+
+// CutRule says how the text takes the Cut that the ledger has just applied.
+func (s State) CutRule(e *Entry) text.CutRule {
+	if s.thaw != nil {
+		return e.cutRule(among(s.Doc.Pins(), s.Ledger.Kept()))
+	}
+	return e.cutRule(s.Ledger.Hot(s.Ledger.Older()))
+}
+
+func (e *Entry) cutRule(keep []uint32) text.CutRule {
+	return text.CutRule{Keep: keep, Early: e.Early, Shelved: e.Shelving.Stage != Plain}
+}
+
+func applyEdits(doc *text.Doc, edits []text.Edit) error {
+	return doc.Batch(func() error {
+		for i := range edits {
+			if err := doc.Apply(edits[i]); err != nil && !errors.Is(err, text.ErrInvalid) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Snapshot returns the logged state as bytes.
+func (s State) Snapshot() []byte {
+	return snapshotParts{ledger: s.Ledger, trail: s.trail, text: s.Doc.Snapshot()}.encode()
+}
+
+// SnapshotSmall is Snapshot for what is stored for long. It is smaller, and slower to write and to load.
+func (s State) SnapshotSmall() []byte {
+	return snapshotParts{ledger: s.Ledger, trail: s.trail, text: s.Doc.SnapshotSmall()}.encode()
+}
+
+var errDisagree = errors.New("the snapshot's ledger and text disagree")
+
+// LoadSnapshot is the inverse of Snapshot. The service's own may hold a shelf, which takes ThawSnapshot.
+func LoadSnapshot(snapshot []byte) (State, error) {
+	parts, err := readSnapshot(snapshot)
+	if err != nil {
+		return State{}, err
+	}
+	doc, err := text.Load(parts.text)
+	if err != nil {
+		return State{}, err
+	}
+	if !parts.ledger.Fits(doc.Pins()) {
+		return State{}, errDisagree
+	}
+	return State{Ledger: parts.ledger, Doc: doc, trail: parts.trail}, nil
+}
+
+// SplitSnapshot returns a snapshot's ledger, and the bytes that text.Load or text.OpenShelf takes.
+func SplitSnapshot(snapshot []byte) (ledger *Ledger, doc []byte, err error) {
+	parts, err := readSnapshot(snapshot)
+	return parts.ledger, parts.text, err
 }
 
 const snapshotMagic = "stet"
 
-// Snapshot returns the logged state as bytes.
-func (s State) Snapshot() []byte { return s.wrap(s.Doc.Snapshot()) }
+// snapshotParts are a snapshot's. That of a Plain manuscript has only the ledger and the text.
+type snapshotParts struct {
+	ledger *Ledger
+	trail  *trail
+	window []byte // a batch of the edits since the newest cut, if the text is a shelf and there are any
+	text   []byte
+}
 
-// SnapshotSmall is Snapshot for what is stored for long. It is smaller, and slower to write and to load.
-func (s State) SnapshotSmall() []byte { return s.wrap(s.Doc.SnapshotSmall()) }
-
-func (s State) wrap(doc []byte) []byte {
+func (p snapshotParts) encode() []byte {
 	w := append(wire.Writer(snapshotMagic), wire.Version)
-	w.Bytes(s.Ledger.Encode())
-	w.Raw(doc)
+	w.Bytes(p.ledger.Encode())
+	if p.ledger.Shelving.Stage != Plain {
+		p.trail.write(&w, p.ledger)
+		w.Bytes(p.window)
+	}
+	w.Raw(p.text)
 	return w.Sum()
 }
 
-// LoadSnapshot is the inverse of Snapshot.
-func LoadSnapshot(snapshot []byte) (s State, err error) {
-	var doc []byte
-	s.Ledger, doc, err = SplitSnapshot(snapshot)
-	if err != nil {
-		return State{}, err
-	}
-	s.Doc, err = text.Load(doc)
-	if err != nil {
-		return State{}, err
-	}
-	if !slices.Equal(s.Ledger.Kept(), s.Doc.Pins()) {
-		return State{}, errors.New("the snapshot's ledger and text disagree")
-	}
-	return s, nil
-}
-
-// SplitSnapshot returns a snapshot's ledger, and the bytes that text.Load takes.
-func SplitSnapshot(snapshot []byte) (ledger *Ledger, doc []byte, err error) {
+func readSnapshot(snapshot []byte) (p snapshotParts, err error) {
 	r := wire.Checked(snapshot)
 	r.Require(string(r.Raw(len(snapshotMagic))) == snapshotMagic)
 	if err := r.Version(); errors.Is(err, wire.ErrVersion) {
-		return nil, nil, fmt.Errorf("a snapshot cannot be read: %w", err)
+		return p, fmt.Errorf("a snapshot cannot be read: %w", err)
 	}
-	ledger, err = DecodeLedger(r.Bytes())
+	p.trail = new(trail)
+	if p.ledger, err = DecodeLedger(r.Bytes()); err == nil && p.ledger.Shelving.Stage != Plain {
+		p.trail, p.window = readTrail(&r, p.ledger), r.Bytes()
+		r.Require(len(p.window) == 0 || text.IsShelf(r.Rest))
+	}
 	if err = errors.Join(err, r.Err); err != nil {
-		return nil, nil, fmt.Errorf("not a sound snapshot: %w", err)
+		return snapshotParts{}, fmt.Errorf("not a sound snapshot: %w", err)
 	}
-	return ledger, r.Rest, nil
+	p.text = r.Rest
+	return p, nil
 }

@@ -35,11 +35,12 @@ const (
 
 // Weigh returns the weight that a Seal logs for a text. From CommentersWeight on, it is even only if what stops the
 // commenters is kept for absent laptops.
-func Weigh(doc *text.Doc) uint64 {
-	all := doc.Weights()
+func Weigh(doc *text.Doc) uint64 { return weigh(doc.Weights(), doc.ShownWeights) }
+
+func weigh(all text.Weights, weighShown func() text.Weights) uint64 {
 	weight, shown := all.Content, 0
 	if weight > light {
-		shown = doc.ShownWeights().Content
+		shown = weighShown().Content
 		weight = max(light, shown, all.Content/Discount)
 	}
 	if all.Depth > crowded {

@@ -48,7 +48,7 @@ func (o *Owner) answer(s *Session) {
 	if s.closed || s.following || s.answer != nil {
 		return
 	}
-	archive, byLog, ok := o.archiveFor(s.ask)
+	archive, byLog, ok := o.archiveFor(s)
 	if !ok {
 		if !slices.Contains(o.needArchive, s) {
 			o.needArchive = append(o.needArchive, s)
@@ -83,8 +83,8 @@ func (o *Owner) answer(s *Session) {
 
 // archiveFor returns what a laptop lacks of the saved log: just entries if they reach back far enough, or else a snapshot
 // and the entries after it. It is not ok if that takes the stored archive, and the host has not lent it.
-func (o *Owner) archiveFor(ask protocol.Ask) (a manuscriptlog.Archive, byLog, ok bool) {
-	at := ask.At.Index
+func (o *Owner) archiveFor(s *Session) (a manuscriptlog.Archive, byLog, ok bool) {
+	ask, at := s.ask, s.ask.At.Index
 	mayUseLog := o.mayAnswerByLog(ask)
 	shortcutIsCurrent := len(o.Shortcut.Snapshot) > 0 && o.Shortcut.Base >= max(o.base, o.ledger.Checkpoint)
 	switch {
@@ -94,12 +94,15 @@ func (o *Owner) archiveFor(ask protocol.Ask) (a manuscriptlog.Archive, byLog, ok
 	case holdsNothing(ask) && shortcutIsCurrent:
 		a.Base = o.Shortcut.Base
 		a.Snapshot = o.Shortcut.Snapshot
-	case o.archive == nil:
-		return a, false, false
-	case mayUseLog && at >= o.archive.Base:
+	case mayUseLog && o.archive != nil && at >= o.archive.Base:
 		a.Base = at
 		a.Segments = o.lentSegments(at)
 		byLog = true
+	case o.thawedServes(s) && (!mayUseLog || at < o.ledger.Sealed || o.archive != nil):
+		a = o.Thawed.Archive
+		a.Segments = slices.Clip(a.Segments)
+	case o.archive == nil || o.MustThaw(*o.archive):
+		return a, false, false
 	default:
 		a.Base = o.archive.Base
 		a.Snapshot = o.archive.Snapshot

@@ -2,9 +2,9 @@ package owner
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -40,7 +40,7 @@ func (f *Offer) load() (*text.Doc, error) {
 	if manuscriptlog.Weigh(doc) > clearingWeight {
 		return nil, errors.New("it is over the limit of size")
 	}
-	if !agree(ledger, doc) {
+	if !ledger.Fits(doc.Pins()) || !ledger.HasStampsOf(doc) {
 		return nil, errors.New("its ledger and its text disagree")
 	}
 	return doc, doc.Verify()
@@ -85,17 +85,13 @@ func (f *Offer) budget() int64 {
 	return memoryPerWeight * int64(weight)
 }
 
-// agree reports whether a text keeps a ledger's cuts, and has used just the stamps that the ledger says. Laptops take
-// their next stamps from the text, and the owner checks them against the ledger.
-func agree(l *manuscriptlog.Ledger, doc *text.Doc) bool {
-	if !slices.Equal(l.Kept(), doc.Pins()) || l.Newest().Era != doc.HighestEra() {
-		return false
+// restoreColdPins sets the snapshot to be adopted, given the offer's text.
+func (f *Offer) restoreColdPins(doc *text.Doc, stored manuscriptlog.Archive) (err error) {
+	if f.whole = f.snapshot; len(doc.Pins()) == len(f.ledger.Pins) {
+		return nil
 	}
-	for i := range l.Members {
-		m := &l.Members[i]
-		if last := m.Last; last.Tick > 0 && last.Cut == doc.Cut() && last.Tick != doc.LastTick(last.Replica) {
-			return false
-		}
+	if f.whole, err = stored.With(f.tail).Complete(f.snapshot, doc); len(f.whole) > protocol.MaxOffer {
+		return errors.New("with its cold pins, the offered state is too large")
 	}
-	return true
+	return err
 }

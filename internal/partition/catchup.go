@@ -30,6 +30,7 @@ type catchUpState struct {
 	notBefore    time.Duration // for the next reading
 	newcomers    int           // new laptops that have lately been sent the file
 	shortcutEnds time.Duration
+	thawedEnds   time.Duration
 }
 
 // serveArchive reads the file for laptops that are further behind than the entries in memory.
@@ -61,6 +62,8 @@ func (m *manuscript) serveArchive() {
 				m.fileFailed("read", err)
 			case m.fileDiverged(h, base):
 				m.reload(compactor.ErrDiverged)
+			case m.owner.MustThaw(a):
+				m.thaw(a)
 			case m.wantsShortcut(a) && s.shortcutting.CompareAndSwap(false, true):
 				m.makeShortcut(a)
 			default:
@@ -116,7 +119,7 @@ func (m *manuscript) makeShortcut(a manuscriptlog.Archive) {
 		defer s.shortcutting.Store(false)
 		var shortcut manuscriptlog.Archive
 		err := host.Caught(func() error {
-			state, err := whole.At(whole.Last())
+			state, err := whole.Follow(whole.Last())
 			if err == nil {
 				shortcut = manuscriptlog.Archive{Base: whole.Last(), Snapshot: state.Snapshot()}
 			}

@@ -64,7 +64,7 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 		worthWhileQuiet := frees >= max(float64(cfg.CutMin)/4, snapshot/50)
 		sparesStamps := frees >= max(float64(cfg.CutMin), snapshot/50) && crowd == 1 && m.owner.AbsenteeHoldsNewestCut()
 		mustErase := m.cuts.eraseBy > 0 && now >= m.cuts.eraseBy
-		if worthWhileBusy || sparesStamps || mustErase || l.Newest().Era > lastEra {
+		if worthWhileBusy || sparesStamps || m.owner.HasReturnToFold() || mustErase || l.Newest().Era > lastEra {
 			return true
 		}
 		if now-m.cuts.lastChange < cfg.Settle {

@@ -90,6 +90,9 @@ func (m *manuscript) maintainSessions(now time.Duration) {
 	if now >= m.catchUp.shortcutEnds {
 		m.owner.Shortcut = manuscriptlog.Archive{}
 	}
+	if now >= m.catchUp.thawedEnds {
+		m.owner.Thawed = manuscriptlog.Thawed{}
+	}
 	m.owner.Resume()
 	m.commitIfWaiting()
 	m.serveArchive()
@@ -186,10 +189,12 @@ func (m *manuscript) startJob(cut uint64) {
 		Ledger: m.owner.Ledger().Clone(), Tail: m.owner.Tail(m.flushed), Cut: cut,
 	}
 	m.job = j
+	stopWatching := m.watchArchive(j)
 	p.jobs++
 	m.background(func() func() {
 		started := s.Env.Now()
 		err := s.compactor.Run(j)
+		stopWatching()
 		p.mu.Lock()
 		p.jobs--
 		p.mu.Unlock()

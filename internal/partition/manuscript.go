@@ -195,6 +195,7 @@ func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segm
 	o.Send = m.partition.send
 	o.Attester = protocol.NewAttester(m.partition.recovery.Key, m.name)
 	o.LastRestore, o.ReportsLoss = m.partition.lastRestore(), true
+	o.Shelves = m.partition.set.cfg.shelfRule()
 	o.Gap = m.partition.recovery.Gaps[m.name]
 	m.owner = o
 	m.saved, m.taken = ledger.Index, ledger.Index

@@ -31,6 +31,7 @@ type Config struct {
 	StepAside        func(time.Duration)
 	MostJustReturned func() bool
 	Outbox           func(savedIn store.Log) Outbox
+	AfterArchived    func(partition int, done func(error)) (cancel func()) // nil if there is no archive
 	LogCuts          bool
 
 	Policy       text.Policy
@@ -39,6 +40,7 @@ type Config struct {
 	Settle       time.Duration
 	CutShare     float64
 	CutMin       int
+	ShelveFrom   uint64
 	Linger       time.Duration
 	KeepVersions time.Duration
 

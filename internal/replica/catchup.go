@@ -47,6 +47,9 @@ func (m *Manuscript) follow(entries protocol.Entries) error {
 		if !m.canFollowPast(e) {
 			return errMustAsk
 		}
+		if needed := m.state.Ledger.Needs(e); len(needed) > 0 && !manuscriptlog.HasAll(m.state.Doc.Pins(), needed) {
+			return m.askForColdPins()
+		}
 		return m.apply(e)
 	}
 	err := m.takeEntries(func() error { return segment.Each(at.Index, pass) })
@@ -214,7 +217,7 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 		m.confirm()
 	}
 	m.attest(archive.Last(), answer.MAC)
-	m.condition = sound
+	m.condition, m.lacksColdPins = sound, false
 	m.refusal = nil
 	m.outbox.forgetReceipts()
 	m.enter(following)
@@ -257,13 +260,17 @@ func (m *Manuscript) preview(answer protocol.Answer) (manuscriptlog.State, error
 	old := m.state.Ledger
 	archive := answer.Archive
 	if !answer.ByLog {
-		return archive.At(archive.Last())
+		next, err := archive.Follow(archive.Last())
+		if err == nil && lacks(next.Doc.Pins(), next.Ledger, m.member(next.Ledger).Held) {
+			err = m.askForColdPins()
+		}
+		return next, err
 	}
 	if archive.Base > old.Index {
 		return manuscriptlog.State{}, errMustAsk // it is for an ask with this number from before the disk was restored
 	}
 	next := manuscriptlog.State{Ledger: old.Clone()}
-	return next, archive.Each(old.Index, archive.Last(), next.Ledger.Apply)
+	return next, m.previewEntries(archive, next.Ledger)
 }
 
 // replace builds the new state aside, and then swaps it in.
@@ -274,7 +281,7 @@ func (m *Manuscript) replace(next manuscriptlog.State, answer protocol.Answer, c
 	old := m.state.Ledger
 	archive := answer.Archive
 	if answer.ByLog {
-		next = manuscriptlog.State{Ledger: old.Clone(), Doc: m.state.Doc.Logged()}
+		next = m.state.Logged()
 		if err := next.Doc.Batch(func() error { return archive.Each(old.Index, archive.Last(), next.Apply) }); err != nil {
 			return err
 		}
@@ -302,8 +309,7 @@ func (m *Manuscript) replace(next manuscriptlog.State, answer protocol.Answer, c
 	row := m.member(next.Ledger)
 	m.dropLogged(check.logged, func(i int) uint32 { return next.Ledger.WindowOf(row, first+uint64(i)) })
 	m.recordAnswer(answer)
-	m.state.Ledger = next.Ledger
-	m.state.Doc.Replace(next.Doc)
+	m.state.Replace(next)
 	if check.mismatch != fits {
 		m.swapOutbox(remade, check)
 	}

@@ -48,6 +48,8 @@ type conversation struct {
 	out      [][]byte          // messages for the host to take
 	refusal  *protocol.Refusal // why it last stopped, until it has caught up again
 
+	lacksColdPins bool // that it needs to read on, so it asks for a snapshot; see thin.go
+
 	answer   []byte                // while asking: the parts so far
 	offer    offer                 // while offering
 	watched  *manuscriptlog.Ledger // while watching
@@ -148,7 +150,7 @@ func (m *Manuscript) Ask() [][]byte {
 		Number:   m.asks,
 		At:       m.state.Ledger.Place(),
 		Write:    m.isWriter(),
-		Reload:   m.condition != sound,
+		Reload:   m.condition != sound || m.lacksColdPins,
 		CanOffer: m.canOffer(),
 		Expiry:   m.pinExpiry(),
 		Backlog:  m.outbox.edits,

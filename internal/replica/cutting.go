@@ -18,7 +18,7 @@ func (m *Manuscript) applyToState(e *manuscriptlog.Entry) error {
 	ledger := m.state.Ledger
 	if ledger.Seals(e) && m.cutting != nil && m.cutting.seal == nil {
 		m.cutting.seal = new(e.Digest)
-		return ledger.Apply(e)
+		return m.state.ApplyBesideText(e)
 	}
 	if ledger.Seals(e) || e.Kind == manuscriptlog.Cut {
 		if err := m.finishCut(); err != nil {
@@ -28,14 +28,10 @@ func (m *Manuscript) applyToState(e *manuscriptlog.Entry) error {
 	if e.Kind != manuscriptlog.Cut || m.options.Cutting == nil {
 		return m.state.Apply(e)
 	}
-	if err := ledger.Apply(e); err != nil {
+	if err := m.state.ApplyBesideText(e); err != nil {
 		return err
 	}
-	start := m.state.Doc.StartCut
-	if e.Early {
-		start = m.state.Doc.StartEarlyCut
-	}
-	cut, err := start(ledger.Older())
+	cut, err := m.state.Doc.StartCutBy(m.state.CutRule(e))
 	if err == nil {
 		m.cutting = &pendingCut{Cut: cut}
 		m.options.Cutting(cut)
@@ -69,14 +65,14 @@ func (m *Manuscript) finishCut() error {
 // loadState sets the state from the laptop's disk. That may hold a Seal which was stored before the laptop's own digest
 // was known, and differs from it. The disk is sound all the same, so the laptop keeps its edits and reloads.
 func (m *Manuscript) loadState(a manuscriptlog.Archive) (err error) {
-	m.state, err = a.At(a.Last())
+	m.state, err = a.Follow(a.Last())
 	if !errors.Is(err, manuscriptlog.ErrDigest) {
 		return err
 	}
 	m.condition = suspect
 	return a.Each(m.state.Ledger.Index, a.Last(), func(e *manuscriptlog.Entry) error {
 		if e.Kind == manuscriptlog.Seal {
-			return m.state.Ledger.Apply(e)
+			return m.state.ApplyBesideText(e)
 		}
 		return m.state.Apply(e)
 	})

@@ -10,6 +10,7 @@
 //	ties.go          moving words that have landed in a co-editor's new block
 //	conversation.go  the phases of talking to the owner
 //	catchup.go       taking entries and answers
+//	thin.go          doing without the pins of laptops that are away
 //	offer.go         giving the state back to a service that has been restored
 //	fallback.go      what happens when the outbox no longer fits the log
 //	commenter.go     a laptop that may only comment

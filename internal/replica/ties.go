@@ -109,10 +109,10 @@ func (m *Manuscript) beforeOwnEdits(answer protocol.Answer, logged int) *text.Do
 	var state manuscriptlog.State
 	var err error
 	if answer.ByLog {
-		state = manuscriptlog.State{Ledger: m.state.Ledger.Clone(), Doc: m.state.Doc.Logged()}
+		state = m.state.Logged()
 		err = state.Doc.Batch(func() error { return archive.Each(read, last, state.Apply) })
 	} else {
-		state, err = archive.At(last)
+		state, err = archive.Follow(last)
 	}
 	if err != nil {
 		return nil

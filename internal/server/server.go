@@ -51,6 +51,7 @@ type Config struct {
 	Settle      time.Duration // a manuscript this long unedited is cut if that frees anything worth having
 	CutShare    float64       // a busy manuscript is cut when that frees this share of its snapshot,
 	CutMin      int           // and at least this many bytes
+	ShelveFrom  uint64        // the least weight of a manuscript whose old pins are kept in layers; 0 for none
 	Cutters     int           // cuts at a time
 	CutCores    int           // how many of those may compute at once; 0 for all
 	CutMemory   int64         // bytes that they may take together; 0 for no limit
@@ -138,7 +139,7 @@ func start(env host.Env, cfg Config, queueDelay func() time.Duration) *Server {
 		Leads: cfg.Leads, StepAside: cfg.StepAside, MostJustReturned: cfg.MostJustReturned, Outbox: cfg.Outbox,
 		LogCuts: cfg.LogCuts, Policy: cfg.Policy, EraseWithin: cfg.EraseWithin, PinLimit: cfg.PinLimit,
 		Settle: cfg.Settle, CutShare: cfg.CutShare, CutMin: cfg.CutMin, Linger: cfg.Linger,
-		KeepVersions: cfg.KeepVersions, Call: s.Call,
+		KeepVersions: cfg.KeepVersions, ShelveFrom: cfg.ShelveFrom, Call: s.Call,
 	}, s.Compactor, s.accounts, s.metrics.partition)
 
 	if cfg.CompareClocks {

@@ -292,7 +292,7 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 		case manuscriptlog.Adopt:
 			// The state may come from after a large deletion whose version was lost together with the log. That deletion is older
 			// than any erasure since the restore.
-			adopted, err := manuscriptlog.LoadSnapshot(e.Snapshot)
+			adopted, err := manuscriptlog.ThawSnapshot(e.Snapshot)
 			if err = cmp.Or(err, s.start.makeExact(a)); err != nil {
 				return err
 			}

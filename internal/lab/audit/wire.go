@@ -131,7 +131,10 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 		r.text()
 		skip(3)
 	case kindCut:
-		e.Rest = []uint64{uint64(r.byte()), r.uint()}
+		if e.Rest = []uint64{uint64(r.byte())}; e.Rest[0]&8 != 0 {
+			skip(4)
+		}
+		skip(1)
 		e.Early, e.Members = e.Rest[0]&4 != 0, list(r, r.uint)
 	case kindSeal:
 		e.Rest = []uint64{r.uint(), r.fixed(), r.fixed(), r.uint(), r.uint(), r.uint()}

@@ -80,6 +80,7 @@ func (w *world) checkLogged(index uint64, l replay.Line) {
 // noteEntry remembers the history that leads to each position. An adopted state brings its own.
 func (w *world) noteEntry(index uint64, e *manuscriptlog.Entry) {
 	ledger := w.service.Ledger()
+	w.noteShelving(e)
 	if e.Kind == manuscriptlog.Adopt {
 		w.seen.note(adoptions, true)
 		w.seen.note(laterAdoptions, ledger.Recovery.Adoptions > 1)
@@ -223,6 +224,7 @@ func (w *world) compare(who string, doc *text.Doc, spec *replay.Doc) error {
 // checkLaptop compares a laptop with the replay of just the edits that it should have.
 func (w *world) checkLaptop(d *device) error {
 	spec := w.replayAt(d.Ledger().Position())
+	w.seen.note(thinReadings, len(d.Doc().Pins()) < len(d.Ledger().Pins))
 	var unlogged []replay.Line
 	if w.disaster { // a fallback rewrites the outbox, so only the laptop knows what is in it
 		for _, e := range d.Unsent() {
@@ -255,7 +257,9 @@ func (w *world) checkService() (text.Stats, error) {
 	if err != nil {
 		return text.Stats{}, err
 	}
-	s, typed := state.Doc.Stats(), 0
+	s, err := w.stats()
+	w.fail(err)
+	typed := 0
 	for _, l := range w.log {
 		if d := w.devices[l.By]; d != nil && !d.hostile && l.Op == "insert" {
 			typed += utf8.RuneCountInString(l.Text)

@@ -79,6 +79,15 @@ func (m *manuscript) state() (manuscriptlog.State, error) {
 	return archive.At(archive.Last())
 }
 
+// stats counts what that holds, cold pins included.
+func (m *manuscript) stats() (text.Stats, error) {
+	archive, err := m.service.Archive()
+	if err != nil {
+		return text.Stats{}, err
+	}
+	return archive.Stats()
+}
+
 // has counts the edits of each laptop that a reader holds.
 func (m *manuscript) has(reader *laptop) map[string]int {
 	has := map[string]int{}
@@ -201,7 +210,7 @@ func (m *manuscript) push(l *laptop) error {
 	})
 }
 
-// pull asks once, and again if it is challenged. From then on it sends only receipts for the parts of the answer.
+// pull asks once, and again if it is challenged or needs a snapshot. From then on it sends only receipts for the answer's parts.
 func (m *manuscript) pull(l *laptop) error {
 	l.mustAsk = true
 	return m.converse(l, func() [][]byte {
@@ -272,8 +281,10 @@ func (m *manuscript) receive(l *laptop, msg []byte) error {
 		l.refusals++
 		l.mustAsk = refusal.Reason == owner.Challenged
 	}
+	lacked := l.LacksColdPins()
 	if err := l.Receive(msg); err != nil {
 		return fmt.Errorf("%s: %w", l.name, err)
 	}
+	l.mustAsk = l.mustAsk || l.LacksColdPins() && !lacked
 	return nil
 }

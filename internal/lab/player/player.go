@@ -99,14 +99,13 @@ func (p *Player) act(m *manuscript, s script.Step) (err error) {
 func (p *Player) stats(m *manuscript) error {
 	line := script.Storage{Op: script.Stats, Doc: m.name}
 	if ledger := m.service.Ledger(); ledger.Index > 0 {
-		state, err := m.state()
+		s, err := m.stats()
 		if err != nil {
 			return err
 		}
 		if line.StoredBytes, err = m.service.StoredBytes(); err != nil {
 			return err
 		}
-		s := state.Doc.Stats()
 		line.Live, line.Tombstones, line.Roots, line.MarkRuns = s.Live, s.Tombstones, s.Roots, s.MarkRuns
 		line.Pins, line.Cut = len(ledger.Held()), ledger.Newest().Cut
 	}

@@ -55,6 +55,8 @@ type author struct {
 	moves     []string // the ways in which its writers rearrange text, if they do
 	earlyCuts bool
 	breaks    bool // they type line breaks, and so have ties to mend
+
+	archiveEvery int // cuts, if there is an archive
 }
 
 // newAuthor draws the kinds of trouble that one history will have.
@@ -133,11 +135,7 @@ func (a *author) turn(turn int) {
 		}
 	}
 	if a.oneIn(a.cutEvery) {
-		if a.earlyCuts && a.oneIn(2) {
-			a.do("", "cut", "early")
-		} else {
-			a.do("", "cut")
-		}
+		a.cut()
 		for _, name := range a.names {
 			if a.prompt && turn >= a.away[name] {
 				a.do(name, "live")
@@ -303,7 +301,7 @@ func underEveryPolicy(steps []step, first *world) error {
 		first = newWorld(policies[0])
 		_ = first.take(steps...)
 	}
-	if first.err != nil {
+	if first.err != nil || first.seen[coldCuts] > 0 { // no other policy has thin laptops, which stop reading at other entries
 		return first.err
 	}
 	for _, policy := range policies[1:] {

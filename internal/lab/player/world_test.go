@@ -79,6 +79,10 @@ type world struct {
 	restore  owner.Restore
 	owed     map[string]int // each laptop's edits in the log before an adoption in this step
 	forked   bool           // a laptop's disk has been copied or restored, so one edit may be logged under two names
+
+	shelves   owner.ShelfRule
+	shelving  manuscriptlog.Shelving // the ledger's, and its newest cut, before the present entry
+	newestCut uint32
 }
 
 type backup struct {
@@ -175,10 +179,17 @@ func (w *world) take(steps ...step) (err error) {
 func (w *world) serviceStep(s step) (err error) {
 	switch s.op {
 	case "cut":
+		cut := w.service.Cut
 		if s.word(0) == "early" {
-			return w.service.CutNow()
+			cut = w.service.CutNow
 		}
-		return w.service.Cut()
+		if slices.Contains(s.args, "archived") {
+			return w.cutAndArchive(cut)
+		}
+		return cut()
+	case "shelve":
+		w.shelves = map[string]owner.ShelfRule{"archive": {From: 1, Archive: true}, "alone": {From: 1}}[s.word(0)]
+		w.service.Owner().Shelves = w.shelves
 	case "stats":
 		_, err = w.checkService()
 	case "ledger":
@@ -257,6 +268,8 @@ func (w *world) restartService(stored manuscriptlog.Archive, log []loggedLine) e
 		return err
 	}
 	w.service.Owner().LastRestore = w.restore
+	w.service.Owner().Shelves = w.shelves
+	w.shelving, w.newestCut = w.service.Ledger().Shelving, w.service.Ledger().Newest().Cut
 	w.service.Owner().BackedUp = uint64(len(w.backups))
 	return nil
 }

@@ -20,6 +20,9 @@ type Service struct {
 	// Now is the time in Unix seconds, and PinLimit the operator's limit on every pin, in seconds or 0.
 	Now, PinLimit uint64
 
+	// Archives, if set, is asked before each Seal whether an archive has all that is saved.
+	Archives func() bool
+
 	policy  text.Policy
 	owner   *owner.Owner
 	archive manuscriptlog.Archive // the snapshot, and the packed log that the owner has forgotten
@@ -36,12 +39,12 @@ type Link struct {
 
 // New starts a service from an archive, which may be empty. Each one needs its own term, other than 0.
 func New(policy text.Policy, a manuscriptlog.Archive, term uint64) (*Service, error) {
-	state, err := a.At(a.Last())
+	ledger, err := a.LedgerAt(a.Last())
 	if err != nil {
 		return nil, err
 	}
 	s := &Service{policy: policy, archive: a}
-	if s.owner, err = owner.New(state.Ledger, manuscriptlog.Segment{}, term); err != nil {
+	if s.owner, err = owner.New(ledger, manuscriptlog.Segment{}, term); err != nil {
 		return nil, err
 	}
 	s.owner.Attester = protocol.NewAttester([]byte("the key of every service in memory"), "")
@@ -110,8 +113,16 @@ func (s *Service) save() {
 		}
 		s.owner.Saved()
 	}
-	if s.owner.NeedsArchive() {
+	for s.owner.NeedsArchive() {
 		s.owner.Lend(s.archive)
+		thaw := s.owner.Thawing(s.archive)
+		if thaw == nil {
+			return
+		}
+		var err error
+		if s.owner.Thawed, err = thaw(); err != nil {
+			panic(err) // nothing can have damaged the archive
+		}
 	}
 }
 
@@ -143,6 +154,9 @@ func (s *Service) seal() error {
 	a := s.archive
 	a.Segments = append(slices.Clip(a.Segments), s.owner.Tail(a.Last()))
 	next, seal, _, err := a.Compact(s.owner.Ledger().Checkpoint)
+	if err == nil && s.Archives != nil && s.Archives() {
+		next, seal, err = next.Archived(seal)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,94 @@
+package player
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+)
+
+const (
+	coldCuts       = "cuts with cold pins"
+	coldEdits      = "entries with edits under a cold pin"
+	thinReadings   = "readings checked on a laptop that lacks pins"
+	unshelved      = "manuscripts taken off their shelves"
+	warmedUp       = "cuts that made cold pins hot again"
+	thinAdoptions  = "thin states adopted"
+	trailsOverCuts = "thin states adopted whose trails had cuts"
+)
+
+// cutAndArchive takes a cut, which the archive has before it is sealed. The newest backup stands for the archive.
+func (w *world) cutAndArchive(cut func() error) error {
+	w.service.Archives = func() bool {
+		w.fail(w.backUp())
+		return true
+	}
+	defer func() { w.service.Archives = nil }()
+	return cut()
+}
+
+// noteShelving is told each entry that is logged.
+func (w *world) noteShelving(e *manuscriptlog.Entry) {
+	l := w.service.Ledger()
+	isThin := e.Kind == manuscriptlog.Adopt && manuscriptlog.Archive{Snapshot: e.Snapshot}.HoldsShelf()
+	w.seen.note(coldCuts, e.Shelving.HotFrom > 0)
+	w.seen.note(coldEdits, l.IsCold(e))
+	w.seen.note(thinAdoptions, isThin)
+	w.seen.note(trailsOverCuts, isThin && l.Newest().Cut > w.newestCut)
+	w.seen.note(unshelved, e.Kind == manuscriptlog.Cut && w.shelving.Stage != manuscriptlog.Plain && e.Shelving.Stage == manuscriptlog.Plain)
+	w.seen.note(warmedUp, e.Kind == manuscriptlog.Cut && l.Pins[0].Cut < w.shelving.HotFrom && e.Shelving.HotFrom == 0)
+	if e.Kind != manuscriptlog.Term && e.Kind != manuscriptlog.Restore { // which come in the same commit as an Adopt
+		w.shelving, w.newestCut = l.Shelving, l.Newest().Cut
+	}
+}
+
+// newColdAuthor has pins go cold almost at once. Two in three histories have moves and undos.
+func newColdAuthor(seed int, disastrous bool) *author {
+	a := newAuthor(seed, disastrous)
+	if !a.oneIn(3) {
+		a.startMoving()
+	}
+	a.archiveEvery, a.cutEvery = pick(a, 1, 2, 3, 6), min(a.cutEvery, 4)
+	a.do("", "shelve", "archive")
+	return a
+}
+
+func (a *author) cut() {
+	args := []any{}
+	if a.earlyCuts && a.oneIn(2) {
+		args = append(args, "early")
+	}
+	if a.archiveEvery > 0 && a.oneIn(a.archiveEvery) {
+		args = append(args, "archived")
+	}
+	if a.archiveEvery > 0 && a.oneIn(10) {
+		a.do("", "shelve", pick(a, "archive", "archive", "archive", "archive", "alone", "never"))
+	}
+	a.do("", "cut", args...)
+}
+
+func TestRandomHistoriesWithColdPinsReadAsTheReplay(t *testing.T) {
+	history := func(seed int) (*world, []step) { return randomHistory(newColdAuthor(seed, false)) }
+	playRandom(t, 400, history, coldEdits, thinReadings, unshelved, warmedUp, forgedInvalid, undosAfterCuts, droppedAtEnd)
+}
+
+func TestRandomDisastersWithColdPinsDropNoText(t *testing.T) {
+	history := func(seed int) (*world, []step) { return randomHistory(newColdAuthor(seed, true)) }
+	playRandom(t, 150, history, coldEdits, fallbacks, adoptions)
+}
+
+func TestRandomRestoresWithColdPinsAreExact(t *testing.T) {
+	history := func(seed int) (*world, []step) {
+		w, steps := restoredHistory(newColdAuthor(seed, false), 1)
+		if w.disaster {
+			w.fail(errors.New("the history was not held to the strict checks"))
+		}
+		return w, steps
+	}
+	playRandom(t, 200, history, thinAdoptions, trailsOverCuts, laterAdoptions, loggedAgain)
+}
+
+func TestRandomRestoresOfAnOlderBackupWithColdPinsDropNoText(t *testing.T) {
+	history := func(seed int) (*world, []step) { return restoredHistory(newColdAuthor(seed, false), 2) }
+	playRandom(t, 100, history, mergedEdits, fallbacks)
+}

@@ -1,0 +1,329 @@
+package manuscriptlog
+
+import (
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+
+	"github.com/stetsync/stet/text"
+)
+
+// A whole is a state with all of its pins, as only the service has it. The text of a heavy one stays on its shelf, and the
+// edits since the newest cut wait beside that. Laptops never run this code, so the browser's build leaves it out.
+type whole struct {
+	ledger *Ledger
+	trail  *trail
+
+	doc    *text.Doc // or else
+	shelf  *text.Shelf
+	window []text.Edit
+}
+
+// shelfCores is how many cores one piece of work on a shelf may use.
+const shelfCores = 4
+
+func effort() text.Effort { return text.Effort{Cores: min(shelfCores, (runtime.GOMAXPROCS(0)+1)/2)} }
+
+func loadWhole(snapshot []byte) (*whole, error) {
+	if len(snapshot) == 0 {
+		return &whole{ledger: NewLedger(), trail: new(trail), doc: text.New()}, nil
+	}
+	parts, err := readSnapshot(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	w := &whole{ledger: parts.ledger, trail: parts.trail}
+	if !text.IsShelf(parts.text) {
+		w.doc, err = text.Load(parts.text)
+	} else if w.shelf, err = text.OpenShelf(parts.text); err == nil && len(parts.window) > 0 {
+		w.window, err = text.DecodeBatch(parts.window)
+	}
+	if err == nil && !slices.Equal(w.ledger.Kept(), w.pins()) {
+		err = errDisagree
+	}
+	return w, err
+}
+
+// wholeAt returns the state at an index from Base to Last.
+func (a Archive) wholeAt(index uint64) (*whole, error) {
+	w, err := loadWhole(a.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	return w, w.batch(func() error { return a.Each(w.ledger.Index, index, w.apply) })
+}
+
+func (w *whole) batch(f func() error) error {
+	if w.doc == nil {
+		return f()
+	}
+	return w.doc.Batch(f)
+}
+
+func (w *whole) pins() []uint32 {
+	if w.doc == nil {
+		return w.shelf.Pins()
+	}
+	return w.doc.Pins()
+}
+
+func (w *whole) digest() text.Digest {
+	if w.doc == nil {
+		return w.shelf.Digest()
+	}
+	return w.doc.Digest()
+}
+
+// apply is State.Apply.
+func (w *whole) apply(e *Entry) error {
+	if w.ledger.Seals(e) && e.Digest != w.digest() {
+		return ErrDigest
+	}
+	if err := w.ledger.Apply(e); err != nil {
+		return err
+	}
+	w.trail.note(e, w.ledger)
+	switch e.Kind {
+	case Edits:
+		return w.edit(e.Edits)
+	case Cut:
+		return w.cut(e.cutRule(w.ledger.Older()))
+	case Erase:
+		w.doc, w.shelf, w.window = text.New(), nil, nil
+	case Adopt:
+		adopted, err := loadWhole(e.Snapshot)
+		if err != nil {
+			return err
+		}
+		w.doc, w.shelf, w.window = adopted.doc, adopted.shelf, adopted.window
+	}
+	return nil
+}
+
+func (w *whole) edit(edits []text.Edit) error {
+	if w.doc != nil {
+		return applyEdits(w.doc, edits)
+	}
+	w.window = append(w.window, edits...)
+	return nil
+}
+
+// cut takes the next cut, and puts the text on a shelf or takes it off as the rule says.
+func (w *whole) cut(rule text.CutRule) (err error) {
+	if w.doc == nil && rule.Shelved {
+		w.shelf, _, err = w.shelf.Next(w.window, rule, effort())
+		w.window = nil
+		return err
+	}
+	if w.doc, err = w.thaw(rule.Keep); err != nil {
+		return err
+	}
+	w.shelf, w.window = nil, nil
+	if _, err = w.doc.CompactBy(rule); err == nil && rule.Shelved {
+		w.shelf, err = text.Shelve(w.doc, effort())
+		w.doc = nil
+	}
+	return err
+}
+
+// thaw returns the text, with at least those of some sorted pins that it has. It may be the state's own.
+func (w *whole) thaw(keep []uint32) (*text.Doc, error) {
+	if w.doc != nil {
+		return w.doc, nil
+	}
+	pins := w.pins()
+	return w.shelf.ThawAfter(w.window, among(pins[:len(pins)-1], keep), effort())
+}
+
+// snapshot returns the state as the service stores it.
+func (w *whole) snapshot() []byte {
+	parts := snapshotParts{ledger: w.ledger, trail: w.trail}
+	if w.doc != nil {
+		parts.text = w.doc.SnapshotSmall()
+	} else if parts.text = w.shelf.Bytes(); len(w.window) > 0 {
+		parts.window = text.EncodeBatch(w.window)
+	}
+	return parts.encode()
+}
+
+// readsBack checks that a snapshot loads as the state that it was made from. A shelf checks each part as it writes it.
+func (w *whole) readsBack(snapshot []byte) error {
+	again, err := loadWhole(snapshot)
+	if err != nil || again.digest() != w.digest() || len(again.window) != len(w.window) || w.doc != nil && again.doc.Text() != w.doc.Text() {
+		return errors.Join(errors.New("the new snapshot does not load as it was written"), err)
+	}
+	return nil
+}
+
+// measure returns the weight that a Seal logs, and what the text holds. Cold pins weigh nothing, since no laptop holds them all.
+func (w *whole) measure() (weight uint64, _ text.Stats, err error) {
+	if w.doc != nil {
+		return Weigh(w.doc), w.doc.Stats(), nil
+	}
+	weight = weigh(w.shelf.Weights(w.ledger.Shelving.HotFrom), func() (shown text.Weights) {
+		var top *text.Doc
+		if top, err = w.shelf.Thaw(nil, effort()); err == nil {
+			shown = top.ShownWeights()
+		}
+		return shown
+	})
+	return weight + uint64(text.Weight(w.window))&^1, w.shelf.Stats(), err // see Weigh for what an odd one means
+}
+
+// At returns the state at an index from Base to Last. Of the older pins, it need have only those that the later entries use.
+func (a Archive) At(index uint64) (State, error) {
+	w, err := a.wholeAt(index)
+	if err != nil {
+		return State{}, err
+	}
+	return w.state(func() ([]uint32, error) { return a.pinsUsedAfter(index) })
+}
+
+// state thaws the state. It calls keep only if it meets a shelf, now or in an Adopt that it is given later.
+func (w *whole) state(keep func() ([]uint32, error)) (State, error) {
+	s := State{Ledger: w.ledger, Doc: w.doc, thaw: func(snapshot []byte) (State, error) {
+		adopted, err := loadWhole(snapshot)
+		if err != nil {
+			return State{}, err
+		}
+		return adopted.state(keep)
+	}}
+	if w.doc != nil {
+		return s, nil
+	}
+	pins, err := keep()
+	if err == nil {
+		s.Doc, err = w.thaw(pins)
+	}
+	return s, err
+}
+
+// pinsUsedAfter returns the cuts under which the entries after an index have edits, and those that a Plain cut's digest covers.
+func (a Archive) pinsUsedAfter(index uint64) ([]uint32, error) {
+	ledger, err := a.LedgerAt(index)
+	if err != nil {
+		return nil, err
+	}
+	used := map[uint32]bool{}
+	err = a.Each(index, a.Last(), func(e *Entry) error {
+		err := ledger.Apply(e)
+		if len(e.Edits) > 0 {
+			used[e.Edits[0].Stamp.Cut] = true
+		} else if e.Kind == Cut && e.Shelving.Stage == Plain {
+			for _, cut := range ledger.Older() {
+				used[cut] = true
+			}
+		}
+		return err
+	})
+	return slices.Sorted(maps.Keys(used)), err
+}
+
+// ThawSnapshot loads one of the service's snapshots, to be read. It may leave out any older pin.
+func ThawSnapshot(snapshot []byte) (State, error) {
+	w, err := loadWhole(snapshot)
+	if err != nil {
+		return State{}, err
+	}
+	return w.state(func() ([]uint32, error) { return nil, nil })
+}
+
+// Thawed is an archive that a laptop can follow, made from one that holds a shelf.
+type Thawed struct {
+	Archive
+	Pins []uint32 // of its snapshot
+}
+
+// HoldsShelf reports whether the archive's snapshot is of no use to a laptop.
+func (a Archive) HoldsShelf() bool {
+	_, encoded, err := a.start()
+	return err == nil && text.IsShelf(encoded)
+}
+
+// AdoptsShelf reports the same of the snapshots in its entries.
+func (a Archive) AdoptsShelf() (found bool) {
+	_ = a.Each(a.Base, a.Last(), func(e *Entry) error { // whoever loads it will say what is wrong
+		found = found || e.Kind == Adopt && Archive{Snapshot: e.Snapshot}.HoldsShelf()
+		return nil
+	})
+	return found
+}
+
+// Thaw returns the archive for laptops that hold some pins of their own. It has those, the hot ones, and any cold one under which
+// a laptop is still sending edits. Its snapshot follows every edit under another, and the newest checkpoint.
+func (a Archive) Thaw(own []uint32) (Thawed, error) {
+	ledger, _, err := a.start()
+	if err != nil {
+		return Thawed{}, err
+	}
+	lastEdit := map[uint32]uint64{} // by cut
+	err = a.Each(a.Base, a.Last(), func(e *Entry) error {
+		if len(e.Edits) > 0 {
+			lastEdit[e.Edits[0].Stamp.Cut] = ledger.Index + 1
+		}
+		return ledger.Apply(e)
+	})
+	if err != nil {
+		return Thawed{}, err
+	}
+	keep, held, index := append(ledger.Hot(ledger.Kept()), own...), ledger.Held(), max(a.Base, ledger.Checkpoint)
+	for cut, last := range lastEdit {
+		if slices.Contains(held, cut) && last > ledger.Checkpoint {
+			keep = append(keep, cut)
+		} else if !slices.Contains(keep, cut) {
+			index = max(index, last)
+		}
+	}
+	slices.Sort(keep)
+
+	w, err := a.wholeAt(index)
+	if err != nil {
+		return Thawed{}, err
+	}
+	doc, err := w.thaw(keep)
+	if err != nil {
+		return Thawed{}, err
+	}
+	thawed, err := a.startingWith(index, State{Ledger: w.ledger, Doc: doc, trail: w.trail}.SnapshotSmall())
+	return Thawed{thawed, doc.Pins()}, err
+}
+
+// Stats counts what the archive's text holds at its end. What a shelf keeps for older pins counts as it was at the cut.
+func (a Archive) Stats() (text.Stats, error) {
+	w, err := a.wholeAt(a.Last())
+	switch {
+	case err != nil:
+		return text.Stats{}, err
+	case w.doc != nil:
+		return w.doc.Stats(), nil
+	case len(w.window) == 0:
+		return w.shelf.Stats(), nil
+	}
+	doc, err := w.thaw(nil)
+	if err != nil {
+		return text.Stats{}, err
+	}
+	stats, atCut := doc.Stats(), w.shelf.Stats()
+	stats.Tombstones += atCut.Tombstones
+	stats.Roots += atCut.Roots
+	return stats, nil
+}
+
+// SizeAfterCut returns the size of the snapshot that a cut would make at the archive's end, if some laptops were retired first.
+func (a Archive) SizeAfterCut(policy text.Policy, retire func(*Member) bool) (int, error) {
+	w, err := a.wholeAt(a.Last())
+	if err != nil {
+		return 0, err
+	}
+	for i := range w.ledger.Members {
+		if m := &w.ledger.Members[i]; retire(m) {
+			w.ledger.release(m)
+		}
+	}
+	w.trail = nil
+	if err := w.apply(&Entry{Kind: Cut, Policy: policy, Shelving: w.ledger.Shelving}); err != nil {
+		return 0, err
+	}
+	return len(w.snapshot()), nil
+}

@@ -1,0 +1,64 @@
+package partition
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/stetsync/stet/internal/compactor"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
+)
+
+// This file is what a partition does for a manuscript whose old pins are on a shelf; see cold.go in package owner.
+
+const (
+	thawedFor = 2 * time.Minute // a thawed snapshot is kept for the next laptop
+
+	// A cut's work is done while the archive catches up. If that takes longer than this, the snapshot keeps its trail instead.
+	archivePatience = 3 * time.Second
+	archivePoll     = 20 * time.Millisecond
+)
+
+func (cfg *Config) shelfRule() owner.ShelfRule {
+	return owner.ShelfRule{From: cfg.ShelveFrom, Archive: cfg.AfterArchived != nil}
+}
+
+// watchArchive lets a cut's job find out whether the archive has all that is saved now.
+func (m *manuscript) watchArchive(j *compactor.Job) (stop func()) {
+	s := m.partition.set
+	if j.Cut == 0 || j.Ledger.Shelving.Stage < manuscriptlog.Trailing || s.cfg.AfterArchived == nil {
+		return func() {}
+	}
+	var archived atomic.Bool
+	deadline := s.Env.Now() + min(archivePatience, s.cfg.EraseWithin/8)
+	j.Archived = func() bool {
+		for !archived.Load() && s.Env.Now() < deadline {
+			s.Env.Sleep(archivePoll)
+		}
+		return archived.Load()
+	}
+	return s.cfg.AfterArchived(m.partition.number, func(err error) { archived.Store(err == nil) })
+}
+
+// thaw is sendArchive for a file that laptops cannot take as it is.
+func (m *manuscript) thaw(a manuscriptlog.Archive) {
+	s := m.partition.set
+	m.owner.Lend(a)
+	work := m.owner.Thawing(a)
+	if work == nil {
+		m.sendArchive(a)
+		return
+	}
+	m.catchUp.reading = true
+	m.background(func() func() {
+		thawed, err := s.compactor.Thaw(a, work)
+		return func() {
+			if m.catchUp.reading = false; err != nil {
+				m.fileFailed("thaw", err)
+				return
+			}
+			m.owner.Thawed, m.catchUp.thawedEnds = thawed, s.Env.Now()+thawedFor
+			m.sendArchive(a)
+		}
+	})
+}
