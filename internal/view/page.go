@@ -104,8 +104,9 @@ type offer struct {
 // An Update goes to a page.
 type Update struct {
 	Change
-	Undo  bool // it has the result of the page's undo or redo
-	Caret *int // where that ends, or where the text that the page's caret was in has come back
+	Partial bool // it leaves the passage that is being typed in to the next
+	Undo    bool // it has the result of the page's undo or redo
+	Caret   *int // where that ends, or where the text that the page's caret was in has come back
 }
 
 // NewPage returns a page that shows the text as it is now.
@@ -309,8 +310,8 @@ func (p *Page) Offer() *Update {
 		return nil
 	}
 	p.offer = &offer{difference: d, covers: len(p.lacks), newest: p.highest, undone: p.undone}
-	u := &Update{Change: d.Change, Undo: p.undone}
-	if len(d.spared) == 0 {
+	u := &Update{Change: d.Change, Partial: len(d.spared) > 0, Undo: p.undone}
+	if !u.Partial {
 		u.Caret = p.caretToSend()
 	}
 	p.undone = false

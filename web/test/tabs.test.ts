@@ -55,6 +55,22 @@ test("a new engine takes over other tabs' edits exactly, whether or not the old 
   assert.match(Delta.map((op) => op.insert).join(""), /^O the (Cdis|disC)oloring of it\n$/);
 });
 
+test("saved() waits for the passage at the caret, if an update has left that out", async () => {
+  const [first] = await begin("spared", "One. Two. Three.\n", ann);
+  const second = await ann.open("spared");
+  await agree(go, first, second);
+  // Its Backspace crosses the update that deletes the word. It takes no other update until that key is saved.
+  await second.evaluate(`{
+    const stop = doc.deferWhile(() => (stop(), void doc.delete(8, 1), true));
+    globalThis.ready = doc.ready.bind(doc);
+    doc.ready = () => {};
+  }`);
+  await first.evaluate(() => doc.edit([{ insert: "Zero. " }, { retain: 4 }, { delete: 4 }]));
+  await eventually(async () => assert.equal(await textOf(first), "Zero. One. Three.\n"));
+  await first.evaluate(() => doc.saved());
+  assert.equal(await second.evaluate("(ready(), doc.saved().then(() => doc.text()))"), "Zero. One. Three.\n");
+});
+
 /** Keeps the kinds of notice that a page gets, in `heard`. */
 const listen = (page: Page) =>
   page.evaluate(`{ const all = (globalThis.heard = []); doc.on("notice", ({ kind }) => all.push(kind)); }`);
