@@ -6,6 +6,7 @@ package audit
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -74,7 +75,9 @@ func (m *manuscript) survival() {
 // broughtBack returns the letters that anybody has kept, moved, pasted or brought back by an undo; and how often each was typed anew.
 func (m *manuscript) broughtBack() (kept map[rune]bool, retyped map[rune]int) {
 	kept, retyped = map[rune]bool{}, map[rune]int{}
+	movedBy := map[string]string{}
 	for _, e := range m.events["made"] {
+		movedBy[e.Browser] += e.Moved
 		for _, r := range e.Moved {
 			kept[r] = true
 		}
@@ -83,6 +86,16 @@ func (m *manuscript) broughtBack() (kept map[rune]bool, retyped map[rune]int) {
 				kept[r] = kept[r] || edit.Op == opKeep || e.Got != ""
 				if edit.Op == opInsert && e.Got != "" {
 					retyped[r]++
+				}
+			}
+		}
+	}
+	// A tab's move takes along what co-editors have typed inside the passage, though the tab did not show that yet.
+	for _, e := range m.events["push"] {
+		for _, edit := range e.Entry.Edits {
+			if edit.Op == opKeep && strings.ContainsRune(movedBy[e.Browser], first(edit.Text)) {
+				for _, r := range edit.Text {
+					kept[r] = true
 				}
 			}
 		}

@@ -117,9 +117,7 @@ async function write() {
   doc.on("status", ({ state }) => state !== "writing" && told(made, state === "saved" ? made : 0));
   doc.on("notice", ({ kind, message }) => say({ What: "told", Got: kind, Text: message }));
   const patched = [...doc.text()];
-  let changes = 0;
   doc.on("change", ({ patch }) => {
-    changes++;
     let at = 0;
     for (const op of patch) {
       const typed = [...(op.insert ?? "")];
@@ -133,13 +131,12 @@ async function write() {
     if (acknowledged === made) say({ What: "shown", N: made, Shows: view.shows(), Final });
   }
 
-  // An update that crosses a page's edits may leave out the passage that is being typed in, and the next one brings that.
-  // So the second update since the last edit was acknowledged is whole. If the text is quiet there may be fewer.
+  // An update that has crossed the page's edits is followed by one that may leave out the passage being typed in, and that by a
+  // whole one. A redo is answered together with the next update, and here there is nothing to redo. So after two the page
+  // shows a text that its laptop has had, however slow the machine is.
   async function catchUp() {
-    for (let turn = 0; turn < 10 && acknowledged < made; turn++) await sleep(50);
-    if (acknowledged < made) return false;
-    const whole = changes + 2;
-    for (let turn = 0; turn < 10 && changes < whole; turn++) await Promise.allSettled([doc.storage(), sleep(50)]);
+    await doc.redo();
+    await doc.redo();
     return true;
   }
 
@@ -185,7 +182,8 @@ async function write() {
   for (let obeyed = 0; ; await sleep(100 + draw(300))) {
     order = ask("/order");
     if (order.N === 0) {
-      if (draw(3) === 0 && (await catchUp())) read();
+      // A failing disk answers nothing, and the typing must go on.
+      if (draw(3) === 0 && (await Promise.race([catchUp(), sleep(1500)]))) read();
       for (let burst = 1 + draw(10); burst > 0; burst--) (act(), draw(4) && (await sleep(draw(40))));
       if (draw(10) === 0)
         ((n) =>
