@@ -3,6 +3,7 @@
 package calls
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -60,10 +61,20 @@ func plant(clean *run) (missed int) {
 	inText := func(f func(p []piece) []piece) func(*event, *run) bool {
 		return func(e *event, _ *run) bool { e.Pieces = f(e.Pieces); return true }
 	}
+	// An earlier text is wrong only if a letter that it lacks was shown before the reading began, and is still there.
 	earlier := func(kind string, by int64) func(e *event, r *run) bool {
 		return func(e *event, r *run) bool {
+			present, confirmed := textOf(e.Pieces), ""
 			for _, old := range slices.Backward(r.api) {
-				if e.ok() && old.ok() && old.Kind == kind && old.Doc == e.Doc && old.End < e.Start-by && !slices.Equal(old.Pieces, e.Pieces) {
+				if !e.ok() || !old.ok() || old.Kind != kind || old.Doc != e.Doc || old.End >= e.Start {
+					continue
+				}
+				stale := textOf(old.Pieces)
+				confirmed = cmp.Or(confirmed, stale)
+				lacks := func(c rune) bool {
+					return unique(c) && strings.ContainsRune(present, c) && !strings.ContainsRune(stale, c)
+				}
+				if old.End < e.Start-by && strings.ContainsFunc(confirmed, lacks) {
 					e.Pieces = old.Pieces
 					return true
 				}
@@ -125,7 +136,17 @@ func plant(clean *run) (missed int) {
 		shown := slices.ContainsFunc(r.api, func(o event) bool { return o.Doc == e.Doc && strings.Contains(textOf(o.Pieces), e.Text) })
 		return !repeated && shown && status(200, 412)(e, r)
 	})
-	try("a lost version", "version is missing", "versions", "doc1", func(e *event, _ *run) bool { e.List = nil; return e.ok() })
+	try("a lost version", "version is missing", "versions", "doc1", func(e *event, r *run) bool {
+		mustBeListed := slices.ContainsFunc(e.List, func(version string) bool {
+			called := func(kind string, when func(o event) bool) bool {
+				return slices.ContainsFunc(r.api, func(o event) bool { return o.Kind == kind && o.Doc == e.Doc && o.Key == idOf(version) && when(o) })
+			}
+			return called("save-version", func(o event) bool { return o.ok() && o.End < e.Start }) &&
+				!called("erase-version", func(o event) bool { return o.Start < e.End })
+		})
+		e.List = nil
+		return mustBeListed
+	})
 	try("a lost image", "image is missing", "get-image", "doc1", func(e *event, r *run) bool {
 		calls := func(kind string, ok bool) bool {
 			return slices.ContainsFunc(r.api, func(o event) bool { return o.Kind == kind && o.Doc == e.Doc && o.Key == e.Key && (!ok || o.ok()) })
