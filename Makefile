@@ -281,3 +281,9 @@ audit-calls: build
 word:
 	go test ./cmd/stet -v -run PandocAndLibreOffice -office
 	go test ./internal/convert -v -run LibreOffice -office
+
+# What a store node writes, keeps and takes to restart, at several sizes side by side. It needs 20 GB in TMPDIR, on a real disk.
+LIBRARY ?= 1GB,3GB,9GB,2000000
+.PHONY: library
+library:
+	go test ./internal/e2e -count 1 -v -timeout 0 -run 'TestLibrary$$' -library $(LIBRARY)

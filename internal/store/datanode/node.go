@@ -267,7 +267,8 @@ func (n *Node) open() (_ *run, err error) {
 	if err := n.inspect(cfg, n.exists(suspectFile)); err != nil {
 		return nil, err
 	}
-	if err := n.cfg.FS.RemoveAll(n.path(suspectFile)); err != nil {
+	// A salvage that was interrupted would keep its copy of what is trimmed from now on.
+	if err := cmp.Or(n.cfg.FS.RemoveAll(n.path(suspectFile)), n.cfg.FS.RemoveAll(n.path(salvageDir))); err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -348,7 +349,8 @@ func (n *Node) supervise(ctx context.Context, r *run) {
 		work.Go(func() { n.scrub(working, r) })
 		for _, d := range r.disks {
 			work.Go(func() {
-				for sleep(working, n.cfg.Sweep/3) {
+				// The first is early, since the last run may have ended just before one.
+				for wait := n.cfg.Sweep / 30; sleep(working, wait); wait = n.cfg.Sweep / 3 {
 					if err := d.sweep(working); err != nil && working.Err() == nil {
 						n.cfg.Logger.Warn("a sweep failed", "error", err)
 					}

@@ -33,10 +33,8 @@ const (
 	memTables     = 4                // that may wait to be flushed; Pebble keeps one more write-ahead log than this for reuse
 	scrubRest     = time.Second / 16 // for each megabyte
 
-	// Each flush has keys of every group, so compacting it rewrites the whole level below. And most of what is written
-	// is trimmed within a minute. So many flushes are left to gather, which costs only the rare reads.
+	// Most of what is written is trimmed within a minute. So many flushes are left to gather, which costs only the rare reads.
 	flushesPerCompaction = 16
-	baseLevelBytes       = 512 << 20
 )
 
 // A disk is a raftstore.Disk in a Pebble database.
@@ -51,6 +49,8 @@ type disk struct {
 	alone   bool           // no other replica could make up for a lost write
 	users   sync.WaitGroup // the writer, and the open views
 	dirty   atomic.Bool    // it has been written since the last sweep
+	spans   atomic.Pointer[spans]
+	flushed atomic.Bool // since those were made
 }
 
 func newDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) *disk {
@@ -58,7 +58,7 @@ func newDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) *di
 	d.options = &pebble.Options{
 		FS: d.files, Logger: pebbleLog{log}, FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableSize: memTableBytes, MemTableStopWritesThreshold: memTables, L0StopWritesThreshold: 100,
-		MaxManifestFileSize: 64 << 10, L0CompactionThreshold: 2 * flushesPerCompaction, LBaseMaxBytes: baseLevelBytes,
+		MaxManifestFileSize: 64 << 10, L0CompactionThreshold: 2 * flushesPerCompaction,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
 			BackgroundError: func(err error) { log.Warn("a flush or compaction failed", "error", err) },
@@ -67,6 +67,7 @@ func newDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) *di
 	d.options.Levels[0].BlockSize = 16 << 10
 	// What Stet stores for long is compressed already.
 	d.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	d.followChanges()
 	d.options.EnsureDefaults()
 	return d
 }
@@ -117,6 +118,10 @@ func (d *disk) checkFormat() error {
 // openDisk opens a database that readDisk has found sound, or makes one. It calls damaged if it finds damage later.
 func openDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) (_ *disk, err error) {
 	d := newDisk(base, dir, log, damaged)
+	if before, _ := readDisk(base, dir, log); before != nil { // Pebble flushes its write-ahead logs as it opens
+		d.spans.Store(new(spansOf(before.db)))
+		before.db.Close()
+	}
 	if err := d.openPebble(); err != nil {
 		return nil, classify(err)
 	}
@@ -188,7 +193,11 @@ func (d *disk) Write(changes []raftstore.Change, done func()) {
 		d.count++
 		count := encodeCount(d.count)
 		err := batch.Set(countKey, count, nil)
+		if d.flushed.Swap(false) {
+			d.updateSpans()
+		}
 		for _, c := range changes {
+			d.spans.Load().touch(c)
 			switch {
 			case c.End != nil:
 				err = errors.Join(err, batch.DeleteRange(c.Key, c.End, nil))
@@ -210,6 +219,12 @@ func (d *disk) Write(changes []raftstore.Change, done func()) {
 		}
 		done()
 	}
+}
+
+func (d *disk) writeNow(changes ...raftstore.Change) {
+	done := make(chan struct{})
+	d.Write(changes, func() { close(done) })
+	<-done
 }
 
 func (d *disk) syncCount(count []byte) error {
@@ -254,24 +269,6 @@ func (v view) Scan(start, end []byte, f func(key, value []byte) bool) error {
 func (v view) Close() {
 	v.iter.Close()
 	v.disk.users.Done()
-}
-
-// sweep removes the bytes of all that has been deleted from the files. They can be in a write-ahead log, even one that
-// only waits to be reused, or in a table that has not yet met the deletion.
-func (d *disk) sweep(ctx context.Context) error {
-	if !d.dirty.Swap(false) {
-		return nil
-	}
-	var err error
-	d.files.noReuse.Store(true)
-	for range memTables + 3 {
-		err = errors.Join(err, d.db.Flush()) // each takes the oldest log that waits
-	}
-	d.files.noReuse.Store(false)
-	if err = errors.Join(err, d.db.Compact(ctx, []byte{0}, []byte{0xff, 0xff, 0xff}, false)); err != nil {
-		d.dirty.Store(true)
-	}
-	return err
 }
 
 // scrub checks the tables' checksums, the newest first and up to so many bytes, reading from the files and not from

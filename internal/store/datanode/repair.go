@@ -22,7 +22,7 @@ import (
 // only if no loss has been suspected.
 
 // checkedAtStart is how many bytes of each lane's newest tables a start checks. They are what a bad power cut would harm.
-const checkedAtStart = 32 << 20
+const checkedAtStart = 16 << 20
 
 // A reading is the node's databases, opened so that no file changes.
 type reading struct {
@@ -138,9 +138,7 @@ func (n *Node) salvage() (left []int, err error) {
 		defer func() { err = errors.Join(err, fresh[lane].close()) }()
 	}
 	return raftstore.Salvage(r.views, short, n.readIdentity(), func(lane int, changes []raftstore.Change) {
-		done := make(chan struct{})
-		fresh[lane].Write(changes, func() { close(done) })
-		<-done
+		fresh[lane].writeNow(changes...)
 	})
 }
 

@@ -66,6 +66,9 @@ type Disk interface {
 // A Change sets a key, or deletes it if Value is nil. If End is set, it deletes all from Key up to End.
 type Change struct{ Key, Value, End []byte }
 
+// MaxKey is the length of the longest key.
+const MaxKey = 15
+
 // A View is a Disk's contents at one moment. The caller may keep the bytes that it gives.
 type View interface {
 	// Get returns a key's value, or nil if it has none.
