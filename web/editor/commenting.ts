@@ -29,7 +29,12 @@ export function useComments(work: Work) {
   const version = useRefresh((refresh) => [notes.on("change", refresh)], [notes], 0);
   const drafts = useDrafts(editor, doc, account.subject);
   const posted = useMemo(() => readThreads(notes), [version, notes.lines]);
-  const [active, choose] = useState<string>();
+  const [active, setActive] = useState<string>();
+  const choose = (id: string | undefined) => {
+    // A box that was opened and left empty is no draft. An effect would come late, and take one that was opened meanwhile.
+    for (const { thread, text } of drafts.all()) if (!text && thread !== id) drafts.delete(thread);
+    setActive(id);
+  };
   /** A new object each time that a thread's box is to take the focus. */
   const [summons, summon] = useState<{ thread: string }>();
 
@@ -62,11 +67,6 @@ export function useComments(work: Work) {
     const rules = resolved.map(({ id }) => rule(id, "background: none; box-shadow: none"));
     highlights.replaceSync([...rules, active ? rule(active, "background: var(--mark-strong)") : ""].join("\n"));
   }, [posted, active]);
-
-  // A box that was opened and left empty is no draft.
-  useEffect(() => {
-    for (const { thread, text } of drafts.all()) if (!text && thread !== active) drafts.delete(thread);
-  }, [active]);
 
   const sign = (note: Partial<Note> & { thread: string }) =>
     signNote(notes, signatures, { by: writerName(account), ...note });

@@ -131,3 +131,21 @@ test("a draft stays on its words when a co-editor moves them, or deletes them an
   await a.keyboard.press("Enter");
   await eventually(async () => assert.deepEqual(await anchors(b), ["Three"]));
 });
+
+test("a comment that is begun in the frame in which its words were selected gets its box", async () => {
+  const [a] = await begin("quick", "One two three.\n", ann);
+  await comment(a, "three", "First");
+  await a.keyboard.press("Escape");
+  await select(a, "One", true);
+  await shows(a, ".card.active", /^$/);
+  await a.evaluate(async () => {
+    editor.commands.setTextSelection({ from: 9, to: 14 });
+    await Promise.resolve(); // the thread that is there is drawn as active, and the page is not painted
+    editor.view.dom.dispatchEvent(
+      new KeyboardEvent("keydown", { key: "m", code: "KeyM", ctrlKey: true, altKey: true, bubbles: true }),
+    );
+  });
+  await a.keyboard.type("Second\n");
+  assert.equal(await textOf(a), "One two three.\n");
+  await shows(a, ".card.active .remark", /Second/);
+});
