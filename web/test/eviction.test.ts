@@ -15,27 +15,34 @@ async function typeOffline(page: Page) {
   await shows(page, ".status", /waiting/);
 }
 
-/** How many writes of a manuscript the browser has. It makes no database that is not there. */
-const storedWrites = (page: Page, name: string) =>
-  page.evaluate(async (name) => {
-    const found = (await indexedDB.databases()).find((database) => database.name!.startsWith("stet:"));
-    if (!found) return 0;
-    const resultOf = <T>(request: IDBRequest<T>) =>
-      new Promise<T>((resolve, reject) => {
-        request.onsuccess = () => resolve(request.result);
-        request.onerror = () => reject(request.error);
-      });
-    const db = await resultOf(indexedDB.open(found.name!));
-    const writes = db.transaction("writes").objectStore("writes");
-    return resultOf(writes.count(IDBKeyRange.bound([name, 0], [name, Infinity]))).finally(() => db.close());
-  }, name);
+/**
+ * How many writes of a manuscript a database has. It fails if that is not there, and does not make it. It cannot ask
+ * `indexedDB.databases()` first, which Chromium 156 may never answer while a cleared database is being made again.
+ */
+const storedWrites = (page: Page, database: string, name: string) =>
+  page.evaluate(
+    async ([database, name]) => {
+      const resultOf = <T>(request: IDBRequest<T>) =>
+        new Promise<T>((resolve, reject) => {
+          request.onsuccess = () => resolve(request.result);
+          request.onerror = () => reject(request.error);
+        });
+      const opening = indexedDB.open(database);
+      opening.onupgradeneeded = () => opening.transaction!.abort();
+      const db = await resultOf(opening);
+      const writes = db.transaction("writes").objectStore("writes");
+      return resultOf(writes.count(IDBKeyRange.bound([name, 0], [name, Infinity]))).finally(() => db.close());
+    },
+    [database, name],
+  );
 
 test("unsent edits are stored again when the site's data is cleared under an idle page", async () => {
   const [page] = await begin("cleared", "One.\n", ann);
   await typeOffline(page);
+  const database = `stet:${new URL(ann.network.url).host}:Ann`;
   const tools = await ann.context.newCDPSession(page);
   await tools.send("Storage.clearDataForOrigin", { origin: ann.network.url, storageTypes: "indexeddb" });
-  await eventually(async () => assert.ok((await storedWrites(page, "cleared")) > 0));
+  await eventually(async () => assert.ok((await storedWrites(page, database, "cleared")) > 0));
   await page.close();
   ann.network.online = true;
   const again = await ann.open("cleared");
