@@ -1,7 +1,7 @@
 import { Download, Upload } from "lucide";
 import { useRef, useState } from "preact/hooks";
 import type { Manuscript } from "../src/browser.js";
-import { api, ApiError, pathOf, type Account } from "./account.js";
+import { api, ApiError, pathOf, type Account } from "./access/account.js";
 import { Dialog, download, Icon, plural } from "./ui.js";
 
 const formats = [

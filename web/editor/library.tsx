@@ -3,9 +3,9 @@
 import { useEffect, useState } from "preact/hooks";
 import type { Stet, Summary } from "../src/browser.js";
 import { levelOn, tokenFor } from "../src/token.js";
-import { api, isNew, linkTo, listOnServer, pathOf, setNew, type Account } from "./account.js";
-import { forgetFallbacks } from "./fallbacks.js";
-import { commentsOf, isComments } from "./threads.js";
+import { api, isNew, linkTo, listOnServer, pathOf, setNew, type Account } from "./access/account.js";
+import { forgetFallbacks } from "./sync/fallbacks.js";
+import { commentsOf, isComments } from "./comments/threads.js";
 import { Confirm, listen, Prompt } from "./ui.js";
 
 /** The manuscripts that an account's tokens grant by name. */

@@ -1,6 +1,6 @@
 import "@fontsource-variable/literata/wght.css";
 import "@fontsource-variable/literata/wght-italic.css";
-import "./style.css";
+import "./styles/style.css";
 
 import { Menu } from "lucide";
 import { render } from "preact";
@@ -17,14 +17,14 @@ import {
   type Route,
   pinExpiryDays,
   markLimit,
-} from "./account.js";
-import { useGuestName } from "./guest.js";
+} from "./access/account.js";
+import { useGuestName } from "./access/guest.js";
 import { useLibrary } from "./library.js";
 import { ignoreRepeatedPresses } from "./repeats.js";
 import { Sidebar } from "./sidebar.js";
-import { findProvider, finishSignIn, renewerFor, SignInButton } from "./sign-in.js";
+import { findProvider, finishSignIn, renewerFor, SignInButton } from "./access/sign-in.js";
 import { listen, Tool } from "./ui.js";
-import { UnsentBanners, useUnsent } from "./unsent.js";
+import { UnsentBanners, useUnsent } from "./sync/unsent.js";
 import { Workspace } from "./workspace.js";
 
 function App({ problem }: { problem?: string }) {

@@ -4,7 +4,7 @@ import type { Editor } from "@tiptap/core";
 import { ArrowDown, ArrowUp, ListTree, Search } from "lucide";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { shortcutLetter } from "../src/prosemirror/keys.js";
-import { moveChapter, placeNear, stepFrom } from "./chapters.js";
+import { moveChapter, placeNear, stepFrom } from "./content/chapters.js";
 import { panelCoversText, reveal } from "./reveal.js";
 import { onEditor } from "./toolbar.js";
 import { Icon, listen, numbers, Panel, plural, Tool, useRefresh } from "./ui.js";

@@ -1,6 +1,6 @@
 import type { Signatures, Stet } from "../src/browser.js";
 import type { Attributes, Delta } from "../src/delta.js";
-import { addNote, commentsOf, signNote } from "./threads.js";
+import { addNote, commentsOf, signNote } from "./comments/threads.js";
 
 /** A manuscript of this name is filled with the sample if it is empty. */
 export const sampleName = "Welcome";

@@ -1,12 +1,12 @@
 import { Cloud, Pencil, Plus, Trash2 } from "lucide";
 import { useState } from "preact/hooks";
 import { levelOn } from "../src/token.js";
-import { accounts, linkTo, writerName, type Account } from "./account.js";
-import { GuestNamePrompt, isGuest } from "./guest.js";
+import { accounts, linkTo, writerName, type Account } from "./access/account.js";
+import { GuestNamePrompt, isGuest } from "./access/guest.js";
 import { grantedByName, NewManuscript, prefixFor, RemoveManuscript, type Library } from "./library.js";
-import { SignOut } from "./sign-in.js";
+import { SignOut } from "./access/sign-in.js";
 import { Avatar, Icon, plural, Tool } from "./ui.js";
-import type { Unsent } from "./unsent.js";
+import type { Unsent } from "./sync/unsent.js";
 
 export function Sidebar({ library, unsent = [], onChoose }: { library: Library; unsent?: Unsent[]; onChoose(): void }) {
   const { account, current } = library;

@@ -7,8 +7,8 @@ import type { Manuscript } from "../src/browser.js";
 import { colorOf, offsetAt, positionAt } from "../src/prosemirror/index.js";
 import { shortcutLetter } from "../src/prosemirror/keys.js";
 import { accept, reject, type Suggestion } from "../src/suggestions/index.js";
-import { parseGuestName } from "./account.js";
-import { proposalsIn, type Proposal } from "./columns.js";
+import { parseGuestName } from "./access/account.js";
+import { proposalsIn, type Proposal } from "./content/columns.js";
 import { reveal } from "./reveal.js";
 import { ago, Avatar, Icon, listen, Panel, plural, Tool, useRefresh } from "./ui.js";
 

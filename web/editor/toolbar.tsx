@@ -36,8 +36,8 @@ import { NodeSelection } from "prosemirror-state";
 import type { Manuscript } from "../src/browser.js";
 import { isSafeLink } from "../src/prosemirror/index.js";
 import { shortcutLetter } from "../src/prosemirror/keys.js";
-import { addFootnote } from "./footnotes.js";
-import { chooseImages } from "./images.js";
+import { addFootnote } from "./content/footnotes.js";
+import { chooseImages } from "./content/images.js";
 import { TableBar } from "./table-bar.js";
 import { Icon, listen, Prompt, Tool, useRefresh } from "./ui.js";
 

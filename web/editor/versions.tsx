@@ -4,7 +4,7 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import type { Manuscript } from "../src/browser.js";
 import { levelOn } from "../src/token.js";
-import { api, pathOf, type Account } from "./account.js";
+import { api, pathOf, type Account } from "./access/account.js";
 import { ChangedText, isOnlyComments, selectedPassage, type Change, type Passage } from "./changes.js";
 import { ago, bytes, Confirm, Dialog, download, listen, Panel, plural, Prompt } from "./ui.js";
 

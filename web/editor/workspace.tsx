@@ -7,27 +7,27 @@ import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/ho
 import type { Manuscript, Signatures, Stet } from "../src/browser.js";
 import { LongText, StetExtension } from "../src/tiptap.js";
 
-import { isNew, setNew, writerName, type Account } from "./account.js";
-import { AwayBanner, AwayPanel, useAwayReport } from "./away.js";
-import { useComments } from "./commenting.js";
-import { CommentsPanel, Margin } from "./comments.js";
-import { content, rules } from "./content.js";
-import { DraftHighlights } from "./drafts.js";
+import { isNew, setNew, writerName, type Account } from "./access/account.js";
+import { AwayBanner, AwayPanel, useAwayReport } from "./sync/away.js";
+import { useComments } from "./comments/commenting.js";
+import { CommentsPanel, Margin } from "./comments/comments.js";
+import { content, rules } from "./content/content.js";
+import { DraftHighlights } from "./comments/drafts.js";
 import { Files } from "./files.js";
 import { FindBar } from "./find.js";
-import { GuestBanner } from "./guest.js";
+import { GuestBanner } from "./access/guest.js";
 import { Foot, OutlinePanel } from "./outline.js";
-import { RecoveredBanner, RecoveredPanel, useRecovered } from "./recovered.js";
+import { RecoveredBanner, RecoveredPanel, useRecovered } from "./sync/recovered.js";
 import { panelCoversText } from "./reveal.js";
 import { fillSample, sampleName } from "./sample.js";
-import { Share } from "./share.js";
-import { KeepOffline, Notices, StatusPill } from "./status.js";
-import { StoragePanel } from "./storage.js";
+import { Share } from "./access/share.js";
+import { KeepOffline, Notices, StatusPill } from "./sync/status.js";
+import { StoragePanel } from "./sync/storage.js";
 import { SuggestingSwitch, SuggestionBar, SuggestionsPanel, useSuggestions } from "./suggestions.js";
-import { commentsOf } from "./threads.js";
+import { commentsOf } from "./comments/threads.js";
 import { Toolbar } from "./toolbar.js";
 import { Avatar, Icon, plural, Tool, useRefresh } from "./ui.js";
-import { UnsentBanners, type Unsent } from "./unsent.js";
+import { UnsentBanners, type Unsent } from "./sync/unsent.js";
 import { Versions } from "./versions.js";
 
 interface Props {

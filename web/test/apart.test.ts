@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { Editor } from "@tiptap/core";
-import { content } from "../editor/content.js";
+import { content } from "../editor/content/content.js";
 import type * as Package from "../src/node.js";
 import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
 import { StetExtension } from "../src/tiptap.js";

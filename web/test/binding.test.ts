@@ -10,7 +10,7 @@ import { schema as basic } from "prosemirror-schema-basic";
 import { addListNodes } from "prosemirror-schema-list";
 import { EditorState } from "prosemirror-state";
 import { Transform } from "prosemirror-transform";
-import { content } from "../editor/content.js";
+import { content } from "../editor/content/content.js";
 import { Builder, compose, length, normalize, textOf, transform, type Attributes, type Delta } from "../src/delta.js";
 import { Lines } from "../src/lines.js";
 import { Codec } from "../src/prosemirror/codec.js";

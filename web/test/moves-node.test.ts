@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import { Editor } from "@tiptap/core";
 import { moveTableColumn, moveTableRow } from "@tiptap/pm/tables";
-import { content } from "../editor/content.js";
+import { content } from "../editor/content/content.js";
 import { pastEdit } from "../src/crossing.js";
 import { compose, textOf, transform, type Delta } from "../src/delta.js";
 import type * as Package from "../src/node.js";

@@ -6,7 +6,7 @@ import { Editor } from "@tiptap/core";
 import { moveTableColumn, moveTableRow } from "@tiptap/pm/tables";
 import type { Node } from "prosemirror-model";
 import { TextSelection } from "prosemirror-state";
-import { content } from "../editor/content.js";
+import { content } from "../editor/content/content.js";
 import { Builder, textOf } from "../src/delta.js";
 import type * as Package from "../src/node.js";
 import { isRemote } from "../src/prosemirror/index.js";

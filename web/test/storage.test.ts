@@ -9,7 +9,7 @@ import net from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { ClassicLevel } from "classic-level";
-import { addNote, readThreads } from "../editor/threads.js";
+import { addNote, readThreads } from "../editor/comments/threads.js";
 import { eventually, Network, newDir, Server, sleep } from "./harness.js";
 import { knownBug } from "./known-bug.js";
 import { connect, imageOp, imagePath, run } from "./package.js";

@@ -10,7 +10,7 @@ import { schema as basic } from "prosemirror-schema-basic";
 import { EditorState, TextSelection } from "prosemirror-state";
 import { Transform } from "prosemirror-transform";
 import { EditorView } from "prosemirror-view";
-import { content } from "../editor/content.js";
+import { content } from "../editor/content/content.js";
 import { Reader, textOf } from "../src/delta.js";
 import type * as Package from "../src/node.js";
 import { isRemote, load, stetPlugin, suggestAs, suggestingAs } from "../src/prosemirror/index.js";

@@ -9,7 +9,7 @@ import { Schema } from "prosemirror-model";
 import { schema as basic } from "prosemirror-schema-basic";
 import { EditorState, Plugin, Selection } from "prosemirror-state";
 import { Decoration, DecorationSet, EditorView } from "prosemirror-view";
-import { content } from "../editor/content.js";
+import { content } from "../editor/content/content.js";
 import type * as Package from "../src/node.js";
 import { isRemote, load, stetPlugin } from "../src/prosemirror/index.js";
 import { suggestionsIn } from "../src/suggestions/index.js";

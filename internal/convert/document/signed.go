@@ -24,7 +24,7 @@ func ReadSignedThreads(name, text string, vouch Vouch) []Thread {
 	})
 }
 
-// signedPart returns the message that a line's signature covers, as web/editor/threads.ts makes it. It fails if that
+// signedPart returns the message that a line's signature covers, as web/editor/comments/threads.ts makes it. It fails if that
 // does not say what l does: Go ignores the case of keys, so "TEXT" could stand in for the "text" that was signed.
 func signedPart(name, written string, l line) (message, signature string, ok bool) {
 	var fields map[string]json.RawMessage

@@ -2,8 +2,8 @@
 // index of the heading that the chapter will stand before, or by their number for the end of the book.
 
 import type { Editor } from "@tiptap/core";
-import { reveal } from "./reveal.js";
-import type { Chapter } from "./words.js";
+import { reveal } from "../reveal.js";
+import type { Chapter } from "../words.js";
 
 /** The first place, from some index on, at which a chapter of a level would not take over another's sections. */
 function nextPlace(chapters: Chapter[], level: number, from: number): number {

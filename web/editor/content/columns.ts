@@ -1,8 +1,8 @@
 // A suggested column is stored cell by cell. It is one thing to settle, or a table could be left with half of it.
 
-import type { Manuscript } from "../src/browser.js";
-import { parsePath } from "../src/prosemirror/blocks.js";
-import { suggestionsIn, type Suggestion } from "../src/suggestions/index.js";
+import type { Manuscript } from "../../src/browser.js";
+import { parsePath } from "../../src/prosemirror/blocks.js";
+import { suggestionsIn, type Suggestion } from "../../src/suggestions/index.js";
 
 /** What one card is about. Its own fields are those of its first part. */
 export interface Proposal extends Suggestion {

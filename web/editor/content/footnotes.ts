@@ -4,11 +4,11 @@ import { Node, type Editor } from "@tiptap/core";
 import type { Node as DocNode } from "prosemirror-model";
 import { Plugin, TextSelection } from "prosemirror-state";
 import { Decoration, DecorationSet } from "prosemirror-view";
-import type { Manuscript } from "../src/browser.js";
+import type { Manuscript } from "../../src/browser.js";
 import { eraseAtNote, notesFollowReferences } from "./footnote-keys.js";
 import { partsOf } from "./footnote-parts.js";
 import { footnotePastes } from "./footnote-pastes.js";
-import { newId } from "./threads.js";
+import { newId } from "../comments/threads.js";
 
 const idAttributes = (name: string) => ({
   id: {

@@ -1,8 +1,8 @@
 import { Copy, Link2Off } from "lucide";
 import { useEffect, useState } from "preact/hooks";
-import type { Manuscript } from "../src/browser.js";
+import type { Manuscript } from "../../src/browser.js";
 import { api, pathOf, type Account } from "./account.js";
-import { Confirm, Dialog, Tool } from "./ui.js";
+import { Confirm, Dialog, Tool } from "../ui.js";
 
 const allowed: Record<string, string> = {
   read: "read the manuscript and its comments",

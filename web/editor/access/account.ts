@@ -9,7 +9,7 @@ import {
   readToken,
   tokenFor,
   type Level,
-} from "../src/token.js";
+} from "../../src/token.js";
 
 /**
  * A person, as the subject of their tokens. Each is one laptop, whatever their tokens grant today. A browser may hold
@@ -156,7 +156,7 @@ export function setNew(account: Account, doc: string, isNew: boolean) {
   else localStorage.removeItem(newKey(account, doc));
 }
 
-export { pathOf } from "../src/paths.js";
+export { pathOf } from "../../src/paths.js";
 
 /** Calls the HTTP API. */
 export async function api(

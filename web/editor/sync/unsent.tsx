@@ -1,13 +1,13 @@
 // Edits anywhere on this device that the server has not saved: in any manuscript, under any account.
 
 import { useEffect, useState } from "preact/hooks";
-import { connect, laptopsOnDevice, type Stet, type StoredLaptop, type Summary } from "../src/browser.js";
-import { hasExpired, levelWith, readToken, tokenFor } from "../src/token.js";
-import { accounts, linkTo, serviceUrl, type Account, pinExpiryDays, markLimit } from "./account.js";
+import { connect, laptopsOnDevice, type Stet, type StoredLaptop, type Summary } from "../../src/browser.js";
+import { hasExpired, levelWith, readToken, tokenFor } from "../../src/token.js";
+import { accounts, linkTo, serviceUrl, type Account, pinExpiryDays, markLimit } from "../access/account.js";
 import { forgetFallbacks } from "./fallbacks.js";
-import { renewerFor, SessionBanner } from "./sign-in.js";
-import { commentsOf, isComments } from "./threads.js";
-import { Dialog, plural } from "./ui.js";
+import { renewerFor, SessionBanner } from "../access/sign-in.js";
+import { commentsOf, isComments } from "../comments/threads.js";
+import { Dialog, plural } from "../ui.js";
 
 /** A manuscript with unsent edits. Those of its comments count as its own. */
 export interface Unsent {

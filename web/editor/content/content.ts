@@ -11,9 +11,9 @@ import { Superscript } from "@tiptap/extension-superscript";
 import { Table, TableCell, TableHeader, TableRow } from "@tiptap/extension-table";
 import { TextAlign } from "@tiptap/extension-text-align";
 import { StarterKit } from "@tiptap/starter-kit";
-import type { Manuscript } from "../src/browser.js";
-import { isSafeLink } from "../src/prosemirror/index.js";
-import { starterKit, Suggestions } from "../src/tiptap.js";
+import type { Manuscript } from "../../src/browser.js";
+import { isSafeLink } from "../../src/prosemirror/index.js";
+import { starterKit, Suggestions } from "../../src/tiptap.js";
 import { Footnote, FootnoteReference } from "./footnotes.js";
 import { StoredImage } from "./images.js";
 

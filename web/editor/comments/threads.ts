@@ -2,8 +2,8 @@
 // NAME/comments, one line of JSON for each note, so it is stored, synced and merged like any other text.
 // Any writer can change such a line, so its `by` counts only if its signature holds. A commenter can only add lines.
 
-import type { Manuscript, Signatures } from "../src/browser.js";
-import { count, textOf, type Delta } from "../src/delta.js";
+import type { Manuscript, Signatures } from "../../src/browser.js";
+import { count, textOf, type Delta } from "../../src/delta.js";
 
 export const commentsOf = (doc: string) => `${doc}/comments`;
 export const isComments = (doc: string) => doc.endsWith("/comments");

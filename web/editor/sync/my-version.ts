@@ -1,12 +1,12 @@
 // A file of what this laptop has, made without the server. It may be the only copy that is left after a discard.
 
 import { DOMSerializer, Fragment, type Schema } from "prosemirror-model";
-import { isStoredImage, type Manuscript } from "../src/browser.js";
-import type { Delta } from "../src/delta.js";
-import { Lines } from "../src/lines.js";
-import { Codec } from "../src/prosemirror/codec.js";
-import { TreeReader } from "../src/prosemirror/read.js";
-import { download } from "./ui.js";
+import { isStoredImage, type Manuscript } from "../../src/browser.js";
+import type { Delta } from "../../src/delta.js";
+import { Lines } from "../../src/lines.js";
+import { Codec } from "../../src/prosemirror/codec.js";
+import { TreeReader } from "../../src/prosemirror/read.js";
+import { download } from "../ui.js";
 
 /** How long to wait for an image, in milliseconds. One that is neither here nor on its way keeps its address. */
 const patience = 5000;

@@ -2,13 +2,13 @@ import { Check, CloudOff, Eye, Laptop, RefreshCw, TriangleAlert, X, type IconNod
 import type { ComponentChildren } from "preact";
 import type { Schema } from "prosemirror-model";
 import { useEffect, useRef, useState } from "preact/hooks";
-import type { Manuscript, Notice } from "../src/browser.js";
-import { textOf, type Delta } from "../src/delta.js";
-import { markLimit, pinExpiryDays } from "./account.js";
+import type { Manuscript, Notice } from "../../src/browser.js";
+import { textOf, type Delta } from "../../src/delta.js";
+import { markLimit, pinExpiryDays } from "../access/account.js";
 import { EvictionWarning } from "./eviction.js";
 import { useFallbacks, type Fallbacks } from "./fallbacks.js";
 import { downloadVersion } from "./my-version.js";
-import { download, Icon, plural, Tool, useRefresh } from "./ui.js";
+import { download, Icon, plural, Tool, useRefresh } from "../ui.js";
 import type { Unsent } from "./unsent.js";
 
 interface Work {

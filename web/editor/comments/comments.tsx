@@ -1,14 +1,14 @@
 // Where the cards of threads stand: in the margin, or in a panel.
 
 import { useLayoutEffect, useMemo, useRef } from "preact/hooks";
-import { positionAt } from "../src/prosemirror/index.js";
-import { visibleBlocks } from "../src/prosemirror/long-text.js";
+import { positionAt } from "../../src/prosemirror/index.js";
+import { visibleBlocks } from "../../src/prosemirror/long-text.js";
 import type { Comments } from "./commenting.js";
-import { panelCoversText, reveal } from "./reveal.js";
+import { panelCoversText, reveal } from "../reveal.js";
 import { Card } from "./thread-card.js";
 import type { Thread } from "./threads.js";
-import { onEditor } from "./toolbar.js";
-import { listen, Panel, useRefresh } from "./ui.js";
+import { onEditor } from "../toolbar.js";
+import { listen, Panel, useRefresh } from "../ui.js";
 
 /** A card that changes its place among the others loses the focus, perhaps while somebody is typing in it. */
 function useKeptFocus() {

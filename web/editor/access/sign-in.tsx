@@ -3,10 +3,10 @@
 import { LogOut } from "lucide";
 import { ErrorResponse, UserManager, WebStorageStateStore, type User } from "oidc-client-ts";
 import { useEffect, useState } from "preact/hooks";
-import { storageKeyFor } from "../src/signatures.js";
-import { hasExpired, payloadOf, readToken } from "../src/token.js";
+import { storageKeyFor } from "../../src/signatures.js";
+import { hasExpired, payloadOf, readToken } from "../../src/token.js";
 import { accounts, linkTo, replaceProviderToken, serviceUrl, type Account } from "./account.js";
-import { listen, Tool } from "./ui.js";
+import { listen, Tool } from "../ui.js";
 
 /** The answer of GET /v1/sign-in. */
 interface Provider {

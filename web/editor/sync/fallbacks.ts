@@ -2,8 +2,8 @@
 // only once, so those are kept here.
 
 import { useEffect, useState } from "preact/hooks";
-import type { Copy, Manuscript, Stet } from "../src/browser.js";
-import { commentsOf } from "./threads.js";
+import type { Copy, Manuscript, Stet } from "../../src/browser.js";
+import { commentsOf } from "../comments/threads.js";
 
 interface Kept {
   messages: string[];

@@ -4,8 +4,8 @@
 import type { Node as DocNode, ResolvedPos } from "prosemirror-model";
 import { Plugin, Selection, TextSelection, type Command, type Transaction } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
-import { isRemote, suggestingAs } from "../src/prosemirror/index.js";
-import { isDrop } from "../src/prosemirror/paste.js";
+import { isRemote, suggestingAs } from "../../src/prosemirror/index.js";
+import { isDrop } from "../../src/prosemirror/paste.js";
 import { idsOf, isNote, isReference, partsOf, type Part } from "./footnote-parts.js";
 
 const isFootnote = (node?: DocNode | null) => node?.type.name === "footnote";

@@ -8,12 +8,12 @@
 import { Fragment, Slice, type Attrs, type Node as DocNode } from "prosemirror-model";
 import { Plugin, Selection, TextSelection, type EditorState, type Transaction } from "prosemirror-state";
 import { Mapping } from "prosemirror-transform";
-import type { Manuscript } from "../src/browser.js";
-import { hash } from "../src/prosemirror/codec.js";
-import { suggestingAs } from "../src/prosemirror/index.js";
-import { isDrop, isPaste } from "../src/prosemirror/paste.js";
+import type { Manuscript } from "../../src/browser.js";
+import { hash } from "../../src/prosemirror/codec.js";
+import { suggestingAs } from "../../src/prosemirror/index.js";
+import { isDrop, isPaste } from "../../src/prosemirror/paste.js";
 import { idsOf, isNote, isReference, partsOf, type Part } from "./footnote-parts.js";
-import { newId } from "./threads.js";
+import { newId } from "../comments/threads.js";
 
 export function footnotePastes(manuscript?: Manuscript): Plugin {
   const here = hash(manuscript?.name ?? "");

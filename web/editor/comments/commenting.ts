@@ -2,15 +2,15 @@
 
 import type { Editor } from "@tiptap/core";
 import { useEffect, useMemo, useState } from "preact/hooks";
-import type { Manuscript, Signatures } from "../src/browser.js";
-import { count, namesIn, opLength, type Delta } from "../src/delta.js";
-import { offsetAt } from "../src/prosemirror/index.js";
-import { levelOn } from "../src/token.js";
-import { api, pathOf, writerName, type Account } from "./account.js";
+import type { Manuscript, Signatures } from "../../src/browser.js";
+import { count, namesIn, opLength, type Delta } from "../../src/delta.js";
+import { offsetAt } from "../../src/prosemirror/index.js";
+import { levelOn } from "../../src/token.js";
+import { api, pathOf, writerName, type Account } from "../access/account.js";
 import { passageOf, useDrafts, type Draft, type Passage } from "./drafts.js";
-import { bringIntoView } from "./reveal.js";
+import { bringIntoView } from "../reveal.js";
 import { addNote, lineOf, newId, readThreads, replaceNotes, signNote, type Note, type Thread } from "./threads.js";
-import { useRefresh } from "./ui.js";
+import { useRefresh } from "../ui.js";
 
 export type Comments = ReturnType<typeof useComments>;
 

@@ -3,10 +3,10 @@
 import { Check, Pencil, RotateCcw, Trash2 } from "lucide";
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { Signer } from "../src/browser.js";
+import type { Signer } from "../../src/browser.js";
 import type { Comments } from "./commenting.js";
 import { authorOf, type Note, type Thread } from "./threads.js";
-import { ago, Avatar, Confirm, plural, Tool } from "./ui.js";
+import { ago, Avatar, Confirm, plural, Tool } from "../ui.js";
 
 interface Props {
   thread: Thread;

@@ -5,11 +5,11 @@ import { Extension, type Editor } from "@tiptap/core";
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import { Plugin, PluginKey } from "prosemirror-state";
 import { Decoration, DecorationSet } from "prosemirror-view";
-import type { Change, Manuscript } from "../src/browser.js";
-import { count, textOf } from "../src/delta.js";
-import { followPosition } from "../src/moves.js";
-import { positionAt } from "../src/prosemirror/index.js";
-import { listen } from "./ui.js";
+import type { Change, Manuscript } from "../../src/browser.js";
+import { count, textOf } from "../../src/delta.js";
+import { followPosition } from "../../src/moves.js";
+import { positionAt } from "../../src/prosemirror/index.js";
+import { listen } from "../ui.js";
 
 export interface Draft {
   thread: string;

@@ -5,7 +5,7 @@ import { Image } from "@tiptap/extension-image";
 import type { Node } from "prosemirror-model";
 import { Plugin, Selection } from "prosemirror-state";
 import type { EditorView, NodeView } from "prosemirror-view";
-import { isStoredImage, type Manuscript } from "../src/browser.js";
+import { isStoredImage, type Manuscript } from "../../src/browser.js";
 
 export const StoredImage = Image.extend<{ manuscript?: Manuscript; inline: boolean }>({
   addAttributes() {

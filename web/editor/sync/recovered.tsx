@@ -8,8 +8,8 @@ import {
   keepRecovered,
   type Manuscript,
   type RecoveredParagraph,
-} from "../src/browser.js";
-import { Panel, plural, useRefresh } from "./ui.js";
+} from "../../src/browser.js";
+import { Panel, plural, useRefresh } from "../ui.js";
 
 /** The manuscript's recovered paragraphs, a moment ago. While there are none, typing does not make it read the text. */
 export function useRecovered(doc: Manuscript): RecoveredParagraph[] {

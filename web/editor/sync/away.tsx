@@ -3,10 +3,10 @@
 import type { Editor } from "@tiptap/core";
 import { X } from "lucide";
 import { useEffect, useState } from "preact/hooks";
-import type { AwayReport, Manuscript, Part, Stray } from "../src/browser.js";
-import { offsetAt, positionAt } from "../src/prosemirror/index.js";
-import { panelCoversText, reveal } from "./reveal.js";
-import { Panel, plural, Tool } from "./ui.js";
+import type { AwayReport, Manuscript, Part, Stray } from "../../src/browser.js";
+import { offsetAt, positionAt } from "../../src/prosemirror/index.js";
+import { panelCoversText, reveal } from "../reveal.js";
+import { Panel, plural, Tool } from "../ui.js";
 
 /** The manuscript's report, or undefined while there is nothing to tell. */
 export function useAwayReport(doc: Manuscript): AwayReport | undefined {

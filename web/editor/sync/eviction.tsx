@@ -3,7 +3,7 @@
 import { X } from "lucide";
 import type { JSX } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { Tool } from "./ui.js";
+import { Tool } from "../ui.js";
 
 // Firefox asks its user, and answers only then. So the warning goes by what has been promised so far.
 const asked = navigator.storage?.persist().catch(() => false);

@@ -1,10 +1,10 @@
 import { useEffect, useState } from "preact/hooks";
-import type { Manuscript, Stet, Storage } from "../src/browser.js";
-import { levelOn } from "../src/token.js";
-import { api, linkTo, pathOf, type Account } from "./account.js";
+import type { Manuscript, Stet, Storage } from "../../src/browser.js";
+import { levelOn } from "../../src/token.js";
+import { api, linkTo, pathOf, type Account } from "../access/account.js";
 import { forgetFallbacks } from "./fallbacks.js";
-import { commentsOf } from "./threads.js";
-import { ago, Avatar, bytes, Panel, plural } from "./ui.js";
+import { commentsOf } from "../comments/threads.js";
+import { ago, Avatar, bytes, Panel, plural } from "../ui.js";
 
 interface Props {
   stet: Stet;
