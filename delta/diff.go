@@ -3,6 +3,13 @@ package delta
 import (
 	"slices"
 	"unicode"
+
+	"github.com/stetsync/stet/internal/align"
+)
+
+type (
+	match = align.Match
+	gap   = align.Gap
 )
 
 // Diff returns a patch that turns the document a into b, formatting included. It compares words and then the letters of
@@ -24,11 +31,11 @@ func DiffWords(a, b Delta) Delta {
 // patchFor returns the patch from x to y that keeps the matches.
 func patchFor(x, y runeDoc, matches []match) Delta {
 	var out Builder
-	eachGapAndMatch(gap{0, len(x.text), 0, len(y.text)}, matches, func(g gap, m match) {
-		y.slice(g.b0, g.b1).insert(&out)
-		out.Delete(g.a1 - g.a0)
-		for i := range m.n {
-			out.Retain(1, x.format[m.a+i].Diff(*y.format[m.b+i]))
+	align.Each(align.Whole(x.text, y.text), matches, func(g gap, m match) {
+		y.slice(g.B0, g.B1).insert(&out)
+		out.Delete(g.A1 - g.A0)
+		for i := range m.N {
+			out.Retain(1, x.format[m.A+i].Diff(*y.format[m.B+i]))
 		}
 	})
 	return out.Delta()
@@ -101,18 +108,18 @@ func matchWords(a, b []rune) []match {
 	solidX, atX := dropSpaces(x)
 	solidY, atY := dropSpaces(y)
 	var pairs, ms []match
-	for _, m := range align(nil, solidX, solidY, gap{0, len(solidX), 0, len(solidY)}, 0) {
-		for i := range m.n {
-			pairs = append(pairs, match{atX[m.a+i], atY[m.b+i], 1})
+	for _, m := range align.All(solidX, solidY) {
+		for i := range m.N {
+			pairs = append(pairs, match{A: atX[m.A+i], B: atY[m.B+i], N: 1})
 		}
 	}
-	eachGapAndMatch(gap{0, len(x), 0, len(y)}, pairs, func(g gap, m match) {
-		head, tail := commonEnds(x[g.a0:g.a1], y[g.b0:g.b1])
-		ms = addMatch(addMatch(ms, match{g.a0, g.b0, head}), match{m.a - tail, m.b - tail, tail + m.n})
+	align.Each(align.Whole(x, y), pairs, func(g gap, m match) {
+		head, tail := align.CommonEnds(x[g.A0:g.A1], y[g.B0:g.B1])
+		ms = align.Append(align.Append(ms, match{A: g.A0, B: g.B0, N: head}), match{A: m.A - tail, B: m.B - tail, N: tail + m.N})
 	})
 	ms = slideGaps(x, y, ms)
 	for i, m := range ms {
-		ms[i] = match{xs[m.a], ys[m.b], xs[m.a+m.n] - xs[m.a]}
+		ms[i] = match{A: xs[m.A], B: ys[m.B], N: xs[m.A+m.N] - xs[m.A]}
 	}
 	return ms
 }
@@ -141,13 +148,13 @@ func slideGaps(a, b []int32, ms []match) []match {
 	for i, g := range gaps {
 		nextStart := len(a)
 		if i+1 < len(gaps) {
-			nextStart = gaps[i+1].a0
+			nextStart = gaps[i+1].A0
 		}
-		g = s.atBestBreak(g, g.a0-previous.a1, nextStart-g.a1)
-		out = addMatch(out, match{previous.a1, previous.b1, g.a0 - previous.a1})
+		g = s.atBestBreak(g, g.A0-previous.A1, nextStart-g.A1)
+		out = align.Append(out, match{A: previous.A1, B: previous.B1, N: g.A0 - previous.A1})
 		previous = g
 	}
-	return addMatch(out, match{previous.a1, previous.b1, len(a) - previous.a1})
+	return align.Append(out, match{A: previous.A1, B: previous.B1, N: len(a) - previous.A1})
 }
 
 // A slider moves gaps along two texts.
@@ -156,10 +163,10 @@ type slider struct{ a, b []int32 }
 // side returns the text that a pure insertion or deletion is in, and its bounds there. For any other gap it returns nil.
 func (s slider) side(g gap) (text []int32, from, to int) {
 	switch {
-	case g.a0 == g.a1:
-		return s.b, g.b0, g.b1
-	case g.b0 == g.b1:
-		return s.a, g.a0, g.a1
+	case g.A0 == g.A1:
+		return s.b, g.B0, g.B1
+	case g.B0 == g.B1:
+		return s.a, g.A0, g.A1
 	}
 	return nil, 0, 0
 }
@@ -182,25 +189,25 @@ func (s slider) slackRight(g gap, room int) (n int) {
 	return n
 }
 
-func (g gap) shifted(n int) gap { return gap{g.a0 + n, g.a1 + n, g.b0 + n, g.b1 + n} }
+func shifted(g gap, n int) gap { return gap{A0: g.A0 + n, A1: g.A1 + n, B0: g.B0 + n, B1: g.B1 + n} }
 
 // joinedGaps returns the gaps between some matches, with each joined to the one before if they can slide together.
 func (s slider) joinedGaps(ms []match) (gaps []gap) {
-	eachGapAndMatch(gap{0, len(s.a), 0, len(s.b)}, ms, func(g gap, _ match) {
-		if g.a0 == g.a1 && g.b0 == g.b1 {
+	align.Each(align.Whole(s.a, s.b), ms, func(g gap, _ match) {
+		if g.A0 == g.A1 && g.B0 == g.B1 {
 			return
 		}
 		for len(gaps) > 0 {
 			previous := gaps[len(gaps)-1]
-			between := g.a0 - previous.a1
+			between := g.A0 - previous.A1
 			left := s.slackLeft(g, between)
 			right := between - left // how far the previous one would have to come
 			if s.slackRight(previous, right) < right {
 				break
 			}
-			previous = previous.shifted(right)
-			g = g.shifted(-left)
-			g = gap{previous.a0, g.a1, previous.b0, g.b1}
+			previous = shifted(previous, right)
+			g = shifted(g, -left)
+			g = gap{A0: previous.A0, A1: g.A1, B0: previous.B0, B1: g.B1}
 			gaps = gaps[:len(gaps)-1]
 		}
 		gaps = append(gaps, g)
@@ -222,7 +229,7 @@ func (s slider) atBestBreak(g gap, roomLeft, roomRight int) gap {
 			best = n
 		}
 	}
-	return g.shifted(best)
+	return shifted(g, best)
 }
 
 // breakScore rates a change from i to end: whole blocks are best, then a line's start, then a sentence's, then a word's.
@@ -242,17 +249,17 @@ func breakScore(s []int32, i, end int) int {
 
 // refine adds, to matches by word, the matches of letters within the gaps.
 func refine(a, b []rune, words []match) (ms []match) {
-	eachGapAndMatch(gap{0, len(a), 0, len(b)}, words, func(g gap, word match) {
-		if min(g.a1-g.a0, g.b1-g.b0) > 0 {
-			for _, m := range align(nil, a, b, g, 0) {
+	align.Each(align.Whole(a, b), words, func(g gap, word match) {
+		if min(g.A1-g.A0, g.B1-g.B0) > 0 {
+			for _, m := range align.Within(a, b, g) {
 				// A letter or two in the middle of new words is chance, and would only shred the patch.
-				atEdge := m.a == g.a0 && m.b == g.b0 || m.a+m.n == g.a1 && m.b+m.n == g.b1
-				if atEdge || m.n > 3 {
-					ms = addMatch(ms, m)
+				atEdge := m.A == g.A0 && m.B == g.B0 || m.A+m.N == g.A1 && m.B+m.N == g.B1
+				if atEdge || m.N > 3 {
+					ms = align.Append(ms, m)
 				}
 			}
 		}
-		ms = addMatch(ms, word)
+		ms = align.Append(ms, word)
 	})
 	return ms
 }

@@ -3,9 +3,9 @@ package text
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/align"
 )
 
 // This file makes the watcher's patches where the reading order is not the stored order. A patch cannot say that text
@@ -122,41 +122,7 @@ func (o *order) starts() []int32 {
 // keptInOrder takes matches in the order of the first reading. Of those it returns the ones that have the most characters
 // together, and are in order in the second reading too.
 func keptInOrder(all []match) []match {
-	byNow := func(a, b match) int { return cmp.Compare(a.now, b.now) }
-	if slices.IsSortedFunc(all, byNow) {
-		return all
-	}
-	sorted := slices.SortedFunc(slices.Values(all), byNow)
-
-	// A Fenwick tree, by rank in the second reading, of the best chain that ends there.
-	type chain struct{ length, last int32 }
-	best := make([]chain, len(all)+1)
-	bestBelow := func(rank int) chain {
-		found := chain{last: -1}
-		for ; rank > 0; rank -= rank & -rank {
-			if best[rank].length > found.length {
-				found = best[rank]
-			}
-		}
-		return found
-	}
-	previous := make([]int32, len(all))
-	for i, m := range all {
-		rank := sort.Search(len(sorted), func(k int) bool { return sorted[k].now >= m.now })
-		before := bestBelow(rank)
-		previous[i] = before.last
-		for rank++; rank < len(best); rank += rank & -rank {
-			if best[rank].length < before.length+m.n {
-				best[rank] = chain{before.length + m.n, int32(i)}
-			}
-		}
-	}
-	var kept []match
-	for i := bestBelow(len(all)).last; i >= 0; i = previous[i] {
-		kept = append(kept, all[i])
-	}
-	slices.Reverse(kept)
-	return kept
+	return align.Chain(all, func(m match) int { return int(m.now) }, func(m match) int64 { return int64(m.n) })
 }
 
 // A patcher makes the patch that leads to a document, given in order the matches that it is to retain.

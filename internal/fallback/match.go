@@ -2,18 +2,15 @@ package fallback
 
 import (
 	"slices"
-	"sort"
 
-	"github.com/aymanbagabas/go-udiff/lcs"
+	"github.com/stetsync/stet/internal/align"
 )
 
 const unmatched = -1
 
 // match pairs equal paragraphs of a and b, in order. For each of a it returns its index in b, or unmatched.
 //
-// The library's diff takes linear time because it stops searching after a hundred differences, and a week's work on a book
-// has more. So, as in git's patience diff, paragraphs that occur once on each side are paired first, and the library
-// compares the stretches between them.
+// Paragraphs that occur once on each side are paired first, and then those in the stretches between them.
 func match(a, b []paragraph) []int {
 	inB := slices.Repeat([]int{unmatched}, len(a))
 	var done pair
@@ -119,20 +116,16 @@ type pair struct{ a, b int }
 
 // matchStretch fills in the matches from one pair up to another.
 func matchStretch(inB []int, a, b []paragraph, from, to pair) {
-	// Paragraphs that only one side has cannot match, and would use up the library's limit.
+	// Paragraphs that only one side has cannot match, and would use up the search for a shortest diff.
 	idsA, indexA := shared(a[from.a:to.a], b[from.b:to.b])
 	idsB, indexB := shared(b[from.b:to.b], a[from.a:to.a])
 	if len(idsA) == 0 {
 		return
 	}
-	end := lcs.Diff{Start: len(idsA), End: len(idsA)}
-	var i, j int
-	for _, difference := range append(lcs.DiffRunes(idsA, idsB), end) {
-		for ; i < difference.Start; i, j = i+1, j+1 {
-			inB[from.a+indexA[i]] = from.b + indexB[j]
+	for _, m := range align.All(idsA, idsB) {
+		for i := range m.N {
+			inB[from.a+indexA[m.A+i]] = from.b + indexB[m.B+i]
 		}
-		i = difference.End
-		j = difference.ReplEnd
 	}
 }
 
@@ -176,26 +169,5 @@ func uniquePairs(a, b []paragraph, from pair) (pairs []pair) {
 
 // longestChain takes pairs that are in order in a, and returns as many as possible that are in order in b too.
 func longestChain(pairs []pair) []pair {
-	var ends []int                      // ends[n] is the pair with the lowest b that ends a chain of n+1 pairs
-	previous := make([]int, len(pairs)) // the pair before each one in its chain
-	for i, p := range pairs {
-		n := sort.Search(len(ends), func(n int) bool { return pairs[ends[n]].b > p.b })
-		if n > 0 {
-			previous[i] = ends[n-1]
-		}
-		if n == len(ends) {
-			ends = append(ends, 0)
-		}
-		ends[n] = i
-	}
-	if len(ends) == 0 {
-		return nil
-	}
-	chain := make([]pair, len(ends))
-	i := ends[len(ends)-1]
-	for n := len(chain) - 1; n >= 0; n-- {
-		chain[n] = pairs[i]
-		i = previous[i]
-	}
-	return chain
+	return align.Chain(pairs, func(p pair) int { return p.b }, nil)
 }

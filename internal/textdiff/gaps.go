@@ -3,6 +3,8 @@ package textdiff
 import (
 	"slices"
 	"strings"
+
+	"github.com/stetsync/stet/internal/align"
 )
 
 // This file pairs the items that say nothing of themselves, such as a "To be written." or the rows of like tables, by the
@@ -313,39 +315,13 @@ func (p *pairing) pairLeftOver(inA, inB []int) {
 // longestChain takes matches that are in order in a, and chooses as many as can be that are in order in b too. Of two such
 // choices, it takes that with more text.
 func (p *pairing) longestChain(matches []*Match) (chosen []bool) {
-	type chain struct {
-		weight int64
-		length int // of matches, up to and with the chain's last
-	}
-	var starts []int
-	for _, m := range matches {
-		starts = append(starts, m.B.Start)
-	}
-	slices.Sort(starts)
-	best := make([]chain, len(matches)+1) // a Fenwick tree, by where in b a chain ends
-	heaviestBefore := func(b int) (c chain) {
-		for ; b > 0; b -= b & -b {
-			if best[b].weight > c.weight {
-				c = best[b]
-			}
-		}
-		return c
-	}
-	previous := make([]int, len(matches))
-	for n, m := range matches {
-		place, _ := slices.BinarySearch(starts, m.B.Start)
-		before := heaviestBefore(place)
-		previous[n] = before.length
-		longer := chain{before.weight + 1<<32 + int64(len(p.a[m.A.Start].Text)), n + 1}
-		for b := place + 1; b < len(best); b += b & -b {
-			if longer.weight > best[b].weight {
-				best[b] = longer
-			}
-		}
-	}
+	weight := func(m *Match) int64 { return 1<<32 + int64(len(p.a[m.A.Start].Text)) }
+	chain := align.Chain(matches, func(m *Match) int { return m.B.Start }, weight)
 	chosen = make([]bool, len(matches))
-	for n := heaviestBefore(len(matches)).length; n > 0; n = previous[n-1] {
-		chosen[n-1] = true
+	for n, m := range matches {
+		if len(chain) > 0 && chain[0] == m {
+			chosen[n], chain = true, chain[1:]
+		}
 	}
 	return chosen
 }

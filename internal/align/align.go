@@ -1,38 +1,38 @@
-package delta
+// Package align finds what two sequences have in common, in close to linear time. Their items may be letters, words or
+// paragraphs.
+package align
 
-import (
-	"slices"
-	"sort"
-)
+import "slices"
 
-// A match says that a[a:a+n] equals b[b:b+n]. Lists of matches are in order on both sides.
-type match struct{ a, b, n int }
+// A Match says that a[A:A+N] equals b[B:B+N]. Lists of matches are in order on both sides.
+type Match struct{ A, B, N int }
 
-func addMatch(ms []match, m match) []match {
-	if m.n == 0 {
+// Append adds a match, unless it is empty. It joins it to the last if they touch.
+func Append(ms []Match, m Match) []Match {
+	if m.N == 0 {
 		return ms
 	}
-	if i := len(ms) - 1; i >= 0 && ms[i].a+ms[i].n == m.a && ms[i].b+ms[i].n == m.b {
-		ms[i].n += m.n
+	if i := len(ms) - 1; i >= 0 && ms[i].A+ms[i].N == m.A && ms[i].B+ms[i].N == m.B {
+		ms[i].N += m.N
 		return ms
 	}
 	return append(ms, m)
 }
 
-// A gap is a stretch that differs: a[a0:a1] became b[b0:b1].
-type gap struct{ a0, a1, b0, b1 int }
+// A Gap is a stretch that differs: a[A0:A1] became b[B0:B1].
+type Gap struct{ A0, A1, B0, B1 int }
 
-// eachGapAndMatch calls f with each match and the gap before it, and at last with an empty match at the end of all.
-func eachGapAndMatch(all gap, ms []match, f func(gap, match)) {
-	a, b := all.a0, all.b0
-	for _, m := range append(slices.Clip(ms), match{all.a1, all.b1, 0}) {
-		f(gap{a, m.a, b, m.b}, m)
-		a, b = m.a+m.n, m.b+m.n
+// Each calls f with each match and the gap before it, and at last with an empty match at the end of all.
+func Each(all Gap, ms []Match, f func(Gap, Match)) {
+	a, b := all.A0, all.B0
+	for _, m := range append(slices.Clip(ms), Match{all.A1, all.B1, 0}) {
+		f(Gap{a, m.A, b, m.B}, m)
+		a, b = m.A+m.N, m.B+m.N
 	}
 }
 
-// commonEnds returns how many items a and b share at their start, and how many more at their end.
-func commonEnds(a, b []int32) (head, tail int) {
+// CommonEnds returns how many items a and b share at their start, and how many more at their end.
+func CommonEnds(a, b []int32) (head, tail int) {
 	n := min(len(a), len(b))
 	for head < n && a[head] == b[head] {
 		head++
@@ -48,13 +48,21 @@ const (
 	maxDepth    = 6   // times that a stretch may be split at anchors
 )
 
-// align appends the matches of a and b within g. Where they differ in few places it finds a shortest diff. Otherwise it
+// Within returns the matches of a and b within g. Where they differ in few places it finds a shortest diff. Otherwise it
 // splits them at passages that occur once in each, so that its time is bounded; what is left counts as replaced.
-func align(ms []match, a, b []int32, g gap, depth int) []match {
-	head, tail := commonEnds(a[g.a0:g.a1], b[g.b0:g.b1])
-	ms = addMatch(ms, match{g.a0, g.b0, head})
-	g = gap{g.a0 + head, g.a1 - tail, g.b0 + head, g.b1 - tail}
-	if x, y := a[g.a0:g.a1], b[g.b0:g.b1]; len(x) > 0 && len(y) > 0 {
+func Within(a, b []int32, g Gap) []Match { return align(nil, a, b, g, 0) }
+
+// All is Within for the whole of a and b.
+func All(a, b []int32) []Match { return Within(a, b, Whole(a, b)) }
+
+// Whole returns the gap that has all of a and b.
+func Whole(a, b []int32) Gap { return Gap{0, len(a), 0, len(b)} }
+
+func align(ms []Match, a, b []int32, g Gap, depth int) []Match {
+	head, tail := CommonEnds(a[g.A0:g.A1], b[g.B0:g.B1])
+	ms = Append(ms, Match{g.A0, g.B0, head})
+	g = Gap{g.A0 + head, g.A1 - tail, g.B0 + head, g.B1 - tail}
+	if x, y := a[g.A0:g.A1], b[g.B0:g.B1]; len(x) > 0 && len(y) > 0 {
 		found, exact := myers(x, y)
 		for _, k := range [...]int{32, 8, 2, 1} {
 			if !exact && found == nil && depth < maxDepth {
@@ -62,21 +70,21 @@ func align(ms []match, a, b []int32, g gap, depth int) []match {
 			}
 		}
 		for i := range found {
-			found[i].a += g.a0
-			found[i].b += g.b0
+			found[i].A += g.A0
+			found[i].B += g.B0
 		}
-		eachGapAndMatch(g, found, func(between gap, m match) {
+		Each(g, found, func(between Gap, m Match) {
 			if !exact && found != nil {
 				ms = align(ms, a, b, between, depth+1)
 			}
-			ms = addMatch(ms, m)
+			ms = Append(ms, m)
 		})
 	}
-	return addMatch(ms, match{g.a1, g.b1, tail})
+	return Append(ms, Match{g.A1, g.B1, tail})
 }
 
 // myers finds a shortest diff by Myers's algorithm. It gives up beyond maxDistance.
-func myers(a, b []int32) (ms []match, ok bool) {
+func myers(a, b []int32) (ms []Match, ok bool) {
 	if max(len(a)-len(b), len(b)-len(a)) > maxDistance {
 		return nil, false
 	}
@@ -106,7 +114,7 @@ func myers(a, b []int32) (ms []match, ok bool) {
 			for ; d >= 0; d-- {
 				x, from := step(d, i)
 				if n := int(reach[d][i]) - x; n > 0 {
-					ms = append(ms, match{x, x + d - 2*i, n})
+					ms = append(ms, Match{x, x + d - 2*i, n})
 				}
 				i = from
 			}
@@ -118,7 +126,7 @@ func myers(a, b []int32) (ms []match, ok bool) {
 }
 
 // anchors returns the longest ordered chain of passages, k items long, that occur once in a and once in b.
-func anchors(a, b []int32, k int) (ms []match) {
+func anchors(a, b []int32, k int) (ms []Match) {
 	hash := func(s []int32) (h uint64) {
 		for _, v := range s {
 			h = (h ^ h>>29 + uint64(v) + 1) * 0x9e3779b97f4a7c15
@@ -143,33 +151,8 @@ func anchors(a, b []int32, k int) (ms []match) {
 	for i := 0; i+k <= len(a); i++ {
 		h := hash(a[i : i+k])
 		if j, ok := inB[h]; ok && j >= 0 && inA[h] >= 0 && slices.Equal(a[i:i+k], b[j:int(j)+k]) {
-			ms = append(ms, match{i, int(j), 1})
+			ms = append(ms, Match{i, int(j), 1})
 		}
 	}
-	return longestChain(ms)
-}
-
-// longestChain takes matches of one item each that are in order in a, and returns the most that are in order in b too.
-func longestChain(all []match) (ms []match) {
-	if slices.IsSortedFunc(all, func(x, y match) int { return x.b - y.b }) {
-		return all
-	}
-	before := make([]int, len(all))
-	var tails []int // tails[n] is the match that ends the best chain of length n+1
-	for i, m := range all {
-		n := sort.Search(len(tails), func(n int) bool { return all[tails[n]].b >= m.b })
-		before[i] = -1
-		if n > 0 {
-			before[i] = tails[n-1]
-		}
-		if n == len(tails) {
-			tails = append(tails, 0)
-		}
-		tails[n] = i
-	}
-	for i := tails[len(tails)-1]; i >= 0; i = before[i] {
-		ms = append(ms, all[i])
-	}
-	slices.Reverse(ms)
-	return ms
+	return Chain(ms, func(m Match) int { return m.B }, nil)
 }
