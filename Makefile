@@ -154,6 +154,11 @@ crashes: browser-tools
 interruptions:
 	STET_SLOW=1 go test ./internal/e2e -count 1 -v -timeout 0 -run InterruptedAtRandom -kills 67
 
+# Backups and the archive on a real S3 server. It needs SeaweedFS's program weed.
+.PHONY: s3
+s3:
+	bench/with-s3.sh sh -c 'go test ./internal/backup/repository -count 1 -s3 $$AWS_ENDPOINT_URL'
+
 sizes: build
 	bench/sizes.sh
 
