@@ -2,12 +2,14 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stetsync/stet/internal/catalog"
@@ -40,6 +42,33 @@ func TestAPassCostsWhatChanged(t *testing.T) {
 		r.wantArchived(r.stored())
 		r.takeOver()
 	}
+}
+
+// countedQuestions counts those for changes.
+type countedQuestions struct {
+	store.Store
+	ofOne atomic.Int32 // partition, in a group of files
+}
+
+func (s *countedQuestions) Changes(ctx context.Context, q store.ChangeQuery) (store.Changes, error) {
+	if !q.OfAll && q.Group >= q.Partitions {
+		s.ofOne.Add(1)
+	}
+	return s.Store.Changes(ctx, q)
+}
+
+func TestAShipperAsksOnlyTheGroupsWithNewsForIt(t *testing.T) {
+	r := newRig(t)
+	questions := &countedQuestions{Store: r.store}
+	r.shippers[0].host.Store = questions
+	r.fill(20)
+	r.ok(r.tidy())
+	questions.ofOne.Store(0)
+	r.append(image(1), noise(10))
+	if r.ok(r.pass()); questions.ofOne.Load() != 1 {
+		t.Errorf("one change takes %d questions", questions.ofOne.Load())
+	}
+	r.wantArchived(r.stored())
 }
 
 func TestDiscardedRecordsLeaveAndThenAllIsQuiet(t *testing.T) {
@@ -103,6 +132,25 @@ func TestAnyDamageIsNamed(t *testing.T) {
 			}
 		}
 		r.ok(r.objects.Put(t.Context(), name, sound))
+	}
+}
+
+func TestTheRestCanBeReadWithoutADamagedPack(t *testing.T) {
+	r := newRig(t)
+	r.fill(400)
+	r.ok(r.pass())
+	r.fill(4)
+	r.ok(r.pass())
+	m := r.shippers[0].mirror
+	for _, p := range m.recent {
+		if p.pass == 2 {
+			r.ok(r.objects.Delete(t.Context(), m.packs()+p.String()))
+		}
+	}
+	want := r.stored()
+	r.leaveOut = func(log store.Log, _ error) { delete(want, log) }
+	if r.wantArchived(want); len(want) < 395 || len(want) == len(r.stored()) {
+		t.Errorf("%d logs are left", len(want))
 	}
 }
 

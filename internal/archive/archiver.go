@@ -42,6 +42,7 @@ type Archiver struct {
 	cfg         Config
 	objects     *counted
 	eraseWithin time.Duration
+	scout       scout
 
 	mu       sync.Mutex
 	shippers []*shipper // by partition; nil if it is not owned here
@@ -50,7 +51,10 @@ type Archiver struct {
 // New returns an archiver that ships nothing yet.
 func New(h *host.Host, cfg Config, eraseWithin time.Duration) *Archiver {
 	cfg.Every = cmp.Or(cfg.Every, min(DefaultEvery, eraseWithin/16))
-	return &Archiver{host: h, cfg: cfg, objects: &counted{Objects: cfg.Objects}, eraseWithin: eraseWithin, shippers: make([]*shipper, h.Partitions)}
+	return &Archiver{
+		host: h, cfg: cfg, objects: &counted{Objects: cfg.Objects}, eraseWithin: eraseWithin,
+		scout: scout{groups: map[int]*watched{}}, shippers: make([]*shipper, h.Partitions),
+	}
 }
 
 // Ship begins to ship a partition that the server has taken over. Neither it nor stop blocks.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -16,10 +17,8 @@ import (
 // A part is one partition of a Snapshot.
 type part struct {
 	manifest
-	objects  Objects
-	unlock   Unlock // nil if it is not encrypted
-	key      indexKey
-	contents map[ref][]byte // of chapters
+	snapshot *Snapshot
+	key      indexKey // nil if it is not encrypted
 }
 
 // An index is a partition's whole index, from which its logs are put together again. Each pack is downloaded once. A shared pack's
@@ -39,12 +38,13 @@ type scattered struct {
 	own     []pack // those that hold nothing else
 	awaited int    // extents in shared packs
 	records []store.Record
+	damage  error // of one of those
 }
 
 func (p *part) readIndex(ctx context.Context) (*index, error) {
 	x := &index{part: p, logs: map[store.Log]*scattered{}}
 	for _, name := range p.chapters {
-		packs, err := p.readChapter(ctx, p.objects, name, p.key, p.contents)
+		packs, err := p.readChapter(ctx, p.snapshot.objects, name, p.key, map[ref][]byte{})
 		if err != nil {
 			return nil, err
 		}
@@ -106,7 +106,9 @@ func (x *index) gather(ctx context.Context, workers int, wants func(store.Kind) 
 // shareOut gives the records of a shared pack to their logs, and returns those that await no more.
 func (x *index) shareOut(ctx context.Context, p pack, isNeeded func(extent) bool) (complete []store.Log, _ error) {
 	records, err := x.readPack(ctx, p)
-	if err != nil {
+	if errors.Is(err, ErrDamaged) {
+		records = make([][]store.Record, len(p.extents))
+	} else if err != nil {
 		return nil, err
 	}
 	x.mu.Lock()
@@ -119,6 +121,7 @@ func (x *index) shareOut(ctx context.Context, p pack, isNeeded func(extent) bool
 		for _, r := range records[i] {
 			s.records = append(s.records, store.Record{Pos: r.Pos, Data: bytes.Clone(r.Data)}) // or the whole pack would wait
 		}
+		s.damage = cmp.Or(s.damage, err)
 		if s.awaited--; s.awaited == 0 {
 			complete = append(complete, e.Log)
 		}
@@ -126,15 +129,28 @@ func (x *index) shareOut(ctx context.Context, p pack, isNeeded func(extent) bool
 	return complete, nil
 }
 
-// finish fetches a log's own packs, and visits it.
+// finish visits a log whose shared packs have all been read.
 func (x *index) finish(ctx context.Context, log store.Log, visit func(store.Log, []store.Record) error) error {
-	s := x.logs[log]
+	records, err := x.assemble(ctx, x.logs[log])
+	if errors.Is(err, ErrDamaged) && x.snapshot.LeaveOut != nil {
+		x.snapshot.LeaveOut(log, err)
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("%v %q: %w", log.Kind, log.Name, err)
+	}
+	return visit(log, records)
+}
+
+// assemble fetches a log's own packs, and returns all of its records.
+func (x *index) assemble(ctx context.Context, s *scattered) ([]store.Record, error) {
 	records := s.records
-	s.records = nil
+	if s.records = nil; s.damage != nil {
+		return nil, s.damage
+	}
 	for _, p := range s.own {
 		more, err := x.readPack(ctx, p)
 		if err != nil {
-			return fmt.Errorf("%v %q: %w", log.Kind, log.Name, err)
+			return nil, err
 		}
 		records = append(records, more[0]...)
 	}
@@ -146,15 +162,15 @@ func (x *index) finish(ctx context.Context, log store.Log, visit func(store.Log,
 		isSound = isSound && r.Number == records[0].Number+uint64(i)
 	}
 	if !isSound {
-		return fmt.Errorf("%w: %s lacks some of %v %q, or has two versions of it", ErrDamaged, x.manifestName(x.pass), log.Kind, log.Name)
+		return nil, fmt.Errorf("%w: %s lacks a record, or has two versions of one", ErrDamaged, x.manifestName(x.pass))
 	}
-	return visit(log, records)
+	return records, nil
 }
 
 func (p *part) readPack(ctx context.Context, pack pack) ([][]store.Record, error) {
-	data, err := p.fetch(ctx, p.objects, pack.ref)
-	if err == nil && p.unlock != nil {
-		data, err = p.unlock(data)
+	data, err := p.fetch(ctx, p.snapshot.objects, pack.ref)
+	if err == nil && p.key != nil {
+		data, err = p.snapshot.unlock(data)
 	}
 	if err != nil {
 		return nil, err

@@ -214,7 +214,7 @@ func (s *standing) judge(ctx context.Context, objects Objects, location string) 
 	case s.Supersedes:
 		return nil
 	case isUnlisted && here.Listed:
-		return fmt.Errorf("%w: %s%v is missing", ErrGone, generationsDir, here.Generation)
+		return fmt.Errorf("%w: %s%v is missing (every node must see the same bucket or directory)", ErrGone, generationsDir, here.Generation)
 	case isUnlisted:
 		s.own = here
 		return nil
@@ -242,7 +242,7 @@ func (s *standing) checkRestored(ctx context.Context, objects Objects) error {
 		if err != nil {
 			return err
 		}
-		if highest > pass+1 { // one manifest may have been on its way when the cluster was lost
+		if highest > pass {
 			return fmt.Errorf("%w as it is now: another cluster has written to it since", ErrForeign)
 		}
 	}

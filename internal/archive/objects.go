@@ -87,6 +87,13 @@ func (m *Memory) Delete(_ context.Context, name string) error {
 	return nil
 }
 
+// Clone returns a copy of the objects as they are at one moment.
+func (m *Memory) Clone() *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return &Memory{objects: maps.Clone(m.objects)}
+}
+
 // Names returns the name of every object, sorted.
 func (m *Memory) Names() []string {
 	m.mu.Lock()

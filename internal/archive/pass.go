@@ -58,7 +58,7 @@ func (m *mirror) catchUp() error {
 	if _, err := m.copyChanges([]int{0}, beforeMark); err != nil {
 		return err
 	}
-	if _, err := m.copyChanges(m.fileCursors(), beforeMark); err != nil {
+	if _, err := m.copyOtherLogs(beforeMark); err != nil {
 		return err
 	}
 	if m.isDirty {
@@ -97,7 +97,7 @@ func (m *mirror) copyToMark() error {
 	} else if m.logEnd != mark.Number {
 		return errOvertaken
 	}
-	late, err := m.copyChanges(m.fileCursors(), afterMark)
+	late, err := m.copyOtherLogs(afterMark)
 	if err != nil {
 		return err
 	}
@@ -133,13 +133,15 @@ func (m *mirror) checkNotErased(manuscripts map[string]bool, mark store.Pos) err
 	})
 }
 
-// fileCursors returns the numbers of the cursors of the groups that hold all but the partitions' logs. A manuscript's file, its
-// versions and each of its images may be in any of those.
-func (m *mirror) fileCursors() (numbers []int) {
+// copyOtherLogs is copyChanges for the groups that hold all but the partitions' logs. A manuscript's file, its versions and each
+// of its images may be in any of those.
+func (m *mirror) copyOtherLogs(at stage) (manuscripts map[string]bool, _ error) {
+	m.s.scout.refresh(m.s)
+	var asking []int
 	for i := 1; i < len(m.cursors); i++ {
-		numbers = append(numbers, i)
+		asking = append(asking, i)
 	}
-	return numbers
+	return m.copyChanges(asking, at)
 }
 
 // A stage says which side of the mark changes are copied on. After it, files are left out, so the cursors must not move.
@@ -214,20 +216,19 @@ func (m *mirror) wanted(pages []store.Changes, at stage) (changes []change) {
 }
 
 // ask returns the next page of a group's changes. It fails unless the group still has all that has been read from it.
-func (m *mirror) ask(i int, from cursor) (page store.Changes, err error) {
-	query := store.ChangeQuery{
-		Group: m.group(i), Partition: m.partition, Partitions: m.generation.Partitions,
-		Since: from.since, After: from.after, Seen: m.cursors[i].seen,
+func (m *mirror) ask(i int, from cursor) (store.Changes, error) {
+	from.seen = m.cursors[i].seen
+	if upto, seen, isKnown := m.s.scout.skip(m.group(i), m.partition, from); isKnown {
+		m.cursors[i].seen = seen
+		return store.Changes{Upto: upto}, nil
 	}
-	var trail store.Trail
-	err = m.s.call(func(ctx context.Context) error {
-		page, err = m.s.host.Store.Changes(trail.Follow(ctx), query)
-		return err
+	page, seen, err := m.s.changes(store.ChangeQuery{
+		Group: m.group(i), Partition: m.partition, Partitions: m.generation.Partitions, Since: from.since, After: from.after, Seen: from.seen,
 	})
 	if errors.Is(err, store.ErrConflict) {
-		return page, fmt.Errorf("%w: group %d has lost what it had", ErrBehind, query.Group)
+		return page, fmt.Errorf("%w: group %d has lost what it had", ErrBehind, m.group(i))
 	} else if err == nil {
-		m.cursors[i].seen = trail.Seen()
+		m.cursors[i].seen = seen
 	}
 	return page, err
 }

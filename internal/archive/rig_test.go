@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -26,6 +27,7 @@ type rig struct {
 	objects  *faulty
 	lock     *Lock
 	unlock   Unlock
+	leaveOut func(store.Log, error)
 	shippers []*shipper
 	marks    [rigPartitions]*loggedMarks
 }
@@ -42,7 +44,7 @@ func newRig(t *testing.T) *rig {
 // takeOver gives each partition a new shipper, and deposes the old.
 func (r *rig) takeOver() {
 	h := &host.Host{Env: host.Real(nil), Store: r.store, Log: slog.New(slog.DiscardHandler), Partitions: rigPartitions}
-	a := New(h, Config{Objects: r.objects, Location: "here", Lock: r.lock}, time.Hour)
+	a := New(h, Config{Objects: r.objects, Location: "here", Lock: r.lock, Every: time.Microsecond}, time.Hour)
 	r.shippers = nil
 	for p, old := range r.marks {
 		r.marks[p] = &loggedMarks{store: r.store, partition: p}
@@ -132,6 +134,7 @@ func (r *rig) archived() (contents, error) {
 		return nil, err
 	}
 	all := contents{}
+	snapshot.LeaveOut = r.leaveOut
 	return all, snapshot.Each(r.Context(), 1, func(log backup.Log) error {
 		all[log.Log] = log.Records
 		return nil
@@ -146,15 +149,15 @@ func (r *rig) wantArchived(want contents) {
 	}
 }
 
-// holds reports whether any object has some bytes, compressed or not.
 func (r *rig) holds(data []byte) bool {
-	for _, name := range r.objects.Names() {
-		object, _ := r.objects.Memory.Get(r.Context(), name)
-		if body, _ := unwrap(object); bytes.Contains(object, data) || bytes.Contains(body, data) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(r.objects.Names(), func(name string) bool { return Holds(r.objects, name, data) })
+}
+
+// Holds reports whether an object has some bytes, compressed or not.
+func Holds(objects Objects, name string, data []byte) bool {
+	object, _ := objects.Get(context.Background(), name)
+	body, _ := unwrap(object)
+	return bytes.Contains(object, data) || bytes.Contains(body, data)
 }
 
 // uploadedBy returns the bytes that some work uploads.

@@ -63,7 +63,7 @@ func (s *shipper) nextPass() time.Duration {
 	if len(s.waiting) > 0 && s.failure == nil {
 		return s.began + s.cfg.Every/hurriedShare
 	}
-	return s.began + s.cfg.Every
+	return s.began.Truncate(s.cfg.Every) + s.cfg.Every // a server's partitions pass together, so that they share the scout's rounds
 }
 
 // await is AfterArchived. The caller holds the lock.
@@ -196,8 +196,7 @@ func (s *shipper) encrypt(plain []byte) ([]byte, error) {
 	return s.cfg.Lock.Encrypt(plain)
 }
 
-// each calls f with each number below n, so many at a time, and begins no more after the first error. It waits by sleeping, as
-// a host.Env allows no other way.
+// each calls f with each number below n, so many at a time, and begins no more after the first error.
 func (s *shipper) each(n, atOnce int, f func(i int) error) error {
 	var mu sync.Mutex
 	var next, busy int
@@ -219,8 +218,17 @@ func (s *shipper) each(n, atOnce int, f func(i int) error) error {
 	for range min(n, atOnce) - 1 {
 		s.env.Go(func() { work() })
 	}
-	for nap := time.Millisecond; !work(); nap = min(2*nap, 16*time.Millisecond) {
-		s.env.Sleep(nap)
+	for pause := s.newPause(); !work(); {
+		pause()
 	}
 	return failure
+}
+
+// newPause returns a function that sleeps a little longer each time. A host.Env has no other way to wait.
+func (s *shipper) newPause() func() {
+	length := time.Millisecond / 2
+	return func() {
+		length = min(2*length, 16*time.Millisecond)
+		s.env.Sleep(length)
+	}
 }

@@ -17,13 +17,20 @@ import (
 )
 
 // A Snapshot is what a restore takes from an archive: the highest manifest of each partition, in the newest generation that has
-// one for every partition.
+// one for every partition. If a cluster is still writing the archive, each partition is read as it is when its turn comes, since
+// the packs of an earlier manifest stay for only some minutes.
 type Snapshot struct {
 	Generation Generation
 	Unfinished []Generation // newer ones, whose stores had not uploaded everything
 	backup.Label
 
-	parts []*part
+	// LeaveOut, if it is set, is told of each log that a damaged pack has spoilt, and reading goes on without that log. Any
+	// goroutine may call it, perhaps twice for one log.
+	LeaveOut func(store.Log, error)
+
+	objects Objects
+	unlock  Unlock
+	passes  []uint64 // by partition, when it was opened
 }
 
 var (
@@ -39,7 +46,7 @@ func Open(ctx context.Context, objects Objects, unlock Unlock) (*Snapshot, error
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{}
+	s := &Snapshot{objects: objects, unlock: unlock}
 	for _, g := range slices.Backward(l.all) {
 		var manifests []storedManifest
 		for partition := range g.Partitions {
@@ -53,32 +60,20 @@ func Open(ctx context.Context, objects Objects, unlock Unlock) (*Snapshot, error
 		}
 		if len(manifests) == g.Partitions {
 			s.Generation = g
-			return s, s.open(manifests, objects, unlock)
+			return s, s.open(manifests)
 		}
 		s.Unfinished = append(s.Unfinished, g)
 	}
 	return nil, ErrEmpty
 }
 
-func (s *Snapshot) open(manifests []storedManifest, objects Objects, unlock Unlock) (err error) {
+func (s *Snapshot) open(manifests []storedManifest) error {
 	hash := sha256.New()
 	for _, m := range manifests {
-		p := &part{objects: objects, contents: map[ref][]byte{}}
-		if m.lockID != "" {
-			if unlock == nil {
-				return ErrLocked
-			}
-			if p.key, err = unlock(m.lockedKey); err != nil {
-				return err
-			} else if len(p.key) != indexKeyBytes {
-				return unreadable(m.manifestName(m.pass), nil)
-			}
-			p.unlock = unlock
-		}
-		if p.manifest, err = m.open(p.key); err != nil {
+		if _, err := s.openPart(m); err != nil {
 			return err
 		}
-		s.parts = append(s.parts, p)
+		s.passes = append(s.passes, m.pass)
 		hash.Write(m.bytes)
 		if m.time.After(s.Time) {
 			s.Time = m.time.Truncate(time.Second)
@@ -88,12 +83,25 @@ func (s *Snapshot) open(manifests []storedManifest, objects Objects, unlock Unlo
 	return nil
 }
 
+func (s *Snapshot) openPart(m storedManifest) (_ *part, err error) {
+	p := &part{snapshot: s}
+	if m.lockID != "" {
+		if s.unlock == nil {
+			return nil, ErrLocked
+		}
+		if p.key, err = s.unlock(m.lockedKey); err != nil {
+			return nil, err
+		} else if len(p.key) != indexKeyBytes {
+			return nil, unreadable(m.manifestName(m.pass), nil)
+		}
+	}
+	p.manifest, err = m.open(p.key)
+	return p, err
+}
+
 // AllowNext lets a store that has been filled from the snapshot begin the archive's next generation.
 func (s *Snapshot) AllowNext(ctx context.Context, st store.Store) error {
-	from := &restored{Generation: s.Generation}
-	for _, p := range s.parts {
-		from.Passes = append(from.Passes, p.pass)
-	}
+	from := &restored{s.Generation, s.passes}
 	return changeSetting(ctx, st, func(s *setting) { s.Restored = from })
 }
 
@@ -105,17 +113,20 @@ func (s *Snapshot) WriteBackup(ctx context.Context, to io.Writer) error {
 	summary := backup.Summary{Label: s.Label}
 	var mu sync.Mutex
 	var settings []backup.Log
-	for _, p := range s.parts {
+	err := s.eachPart(ctx, func(p *part) error {
 		index, recent, err := p.readStart(ctx, fetchers, func(setting backup.Log) error {
 			mu.Lock()
 			defer mu.Unlock()
 			settings = append(settings, setting)
 			return nil
 		})
-		if err != nil {
-			return err
+		if err == nil {
+			summary.Manuscripts += index.files + len(index.withoutFiles(recent))
 		}
-		summary.Manuscripts += index.files + len(index.withoutFiles(recent))
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	out := backup.Assemble(to, summary, settings)
 	attached := func(log backup.Log) error {
@@ -133,7 +144,7 @@ func (s *Snapshot) WriteBackup(ctx context.Context, to io.Writer) error {
 // Each visits every setting, attached log and manuscript, so many at a time. With one worker it starts no goroutine, and
 // its order is fixed. A manuscript whose file is damaged comes as from catalog.Catalog.ReadRaw.
 func (s *Snapshot) Each(ctx context.Context, workers int, visitLog func(backup.Log) error, visitManuscript func(catalog.Copy) error) error {
-	for _, p := range s.parts {
+	return s.eachPart(ctx, func(p *part) error {
 		index, recent, err := p.readStart(ctx, workers, visitLog)
 		if err != nil {
 			return err
@@ -153,9 +164,30 @@ func (s *Snapshot) Each(ctx context.Context, workers int, visitLog func(backup.L
 				return err
 			}
 		}
-		if err := index.gather(ctx, workers, func(k store.Kind) bool { return !comesFirst(k) }, visit); err != nil {
+		return index.gather(ctx, workers, func(k store.Kind) bool { return !comesFirst(k) }, visit)
+	})
+}
+
+// eachPart calls read with each partition, as it is by then.
+func (s *Snapshot) eachPart(ctx context.Context, read func(*part) error) error {
+	for partition := range s.passes {
+		m, err := place{s.Generation, partition}.requireManifest(ctx, s.objects, true)
+		if err != nil {
 			return err
+		} else if m.pass < s.passes[partition] {
+			return missing(m.manifestName(s.passes[partition]))
 		}
+		p, err := s.openPart(m)
+		if err == nil {
+			err = read(p)
+		}
+		if err == nil {
+			continue
+		}
+		if now, _ := m.highestPass(ctx, s.objects); errors.Is(err, ErrDamaged) && now > m.pass {
+			return fmt.Errorf("%w; or else the cluster that is still writing the archive has just replaced that, so try again", err)
+		}
+		return err
 	}
 	return nil
 }

@@ -64,6 +64,10 @@ func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (
 				progress(int(done.Add(1)), summary.Manuscripts)
 				return err
 			})
+		case frameEnd:
+			if len(payload) > 0 {
+				summary.Manuscripts = (&wire.Reader{Rest: payload}).Int()
+			}
 		case frameFailure:
 			err = fmt.Errorf("%w: making it failed: %s", ErrDamaged, payload)
 		}

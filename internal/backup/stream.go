@@ -31,7 +31,7 @@ const (
 	frameLog                   // a setting, or a log that is attached to a manuscript: its kind, name and records
 	frameManuscript            // a name, a ledger and an archive
 	frameFailure               // why the backup could not be finished
-	frameEnd                   // last
+	frameEnd                   // last; with the number of manuscripts, if the header could only estimate it
 	framePadding               // means nothing
 	framePast                  // somewhere before a manuscript's frame: its name and its Past, if it has one
 )

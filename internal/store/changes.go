@@ -12,6 +12,7 @@ import (
 // A ChangeQuery asks one group which of a partition's logs have been appended to or trimmed. Moments are indexes in the group's history.
 type ChangeQuery struct {
 	Group, Partition, Partitions int
+	OfAll                        bool    // of every partition, and not of that one alone
 	Since                        uint64  // the caller has all the records up to here; 0 if it has none
 	After                        uint64  // Since for the first page, and then the Upto of the page before
 	Seen                         History // the history that those indexes are from
@@ -40,6 +41,11 @@ func (q ChangeQuery) Check() error {
 		return fmt.Errorf("store: %d partitions do not include partition %d and group %d", q.Partitions, q.Partition, q.Group)
 	}
 	return nil
+}
+
+// IsAbout reports whether a log of the group is among those that are asked about.
+func (q ChangeQuery) IsAbout(log Log) bool {
+	return q.OfAll || log.Partition(q.Partitions) == q.Partition
 }
 
 // Partition returns the partition whose owner looks after a log. For a log that is attached to a manuscript, that is
@@ -72,7 +78,7 @@ func (m *Memory) Changes(ctx context.Context, q ChangeQuery) (Changes, error) {
 	}
 	changes := Changes{Upto: m.writes}
 	for log, records := range m.logs {
-		if m.changed[log] <= q.After || log.Group(q.Partitions) != q.Group || log.Partition(q.Partitions) != q.Partition {
+		if m.changed[log] <= q.After || log.Group(q.Partitions) != q.Group || !q.IsAbout(log) {
 			continue
 		}
 		end := m.last(log).Number

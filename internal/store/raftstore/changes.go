@@ -39,7 +39,7 @@ func (g *replica) changes(q store.ChangeQuery) store.Changes {
 			page.Upto, page.More = s.index-1, true
 			break
 		}
-		if s.op == opEpoch || s.log == layoutLog || s.log.Partition(q.Partitions) != q.Partition {
+		if s.op == opEpoch || s.log == layoutLog || !q.IsAbout(s.log) {
 			continue
 		}
 		if held := g.logs.byName[s.log]; held.lastChange() == s.index {
@@ -76,6 +76,7 @@ func encodeChangeQuery(q store.ChangeQuery) []byte {
 	var w wire.Writer
 	w.Int(q.Partition)
 	w.Int(q.Partitions)
+	w.Bool(q.OfAll)
 	w.Uint(q.Since)
 	w.Uint(q.After)
 	q.Seen.Write(&w)
@@ -83,7 +84,7 @@ func encodeChangeQuery(q store.ChangeQuery) []byte {
 }
 
 func readChangeQuery(r *wire.Reader) store.ChangeQuery {
-	q := store.ChangeQuery{Partition: r.Int(), Partitions: r.Int(), Since: r.Uint(), After: r.Uint(), Seen: store.ReadHistory(r)}
+	q := store.ChangeQuery{Partition: r.Int(), Partitions: r.Int(), OfAll: r.Bool(), Since: r.Uint(), After: r.Uint(), Seen: store.ReadHistory(r)}
 	r.Require(q.Check() == nil)
 	return q
 }
