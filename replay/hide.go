@@ -185,14 +185,14 @@ func (d *Doc) takeCut(early bool) {
 	})
 	newest := map[uint64]uint64{} // each replica's highest generation
 	for c := range d.watched {
-		if h := d.lastHide(c); !h.forgotten {
+		if h := d.lastHide(c); !h.forgotten && !d.tree.nodes[c].closed {
 			newest[h.id.replica()] = max(newest[h.id.replica()], h.generation)
 		}
 	}
 	now := d.age[len(d.age)-1]
 	for c := range d.watched {
 		h := d.lastHide(c)
-		if !h.forgotten && h.generation != 0 && newest[h.id.replica()]-h.generation >= 2 {
+		if !h.forgotten && h.generation != 0 && h.generation+2 <= newest[h.id.replica()] {
 			h.superseded = true // its writer can no longer undo it, so it needs no grace
 		}
 		if !early && (h.superseded || now-d.age[h.window] >= grace) {

@@ -42,13 +42,18 @@ func (t *attrTable) add(a attr) uint32 {
 func (t *attrTable) checksums() []uint64 {
 	var c column
 	for id := len(t.sums); id < len(t.attrs); id++ {
-		c = c[:0]
-		c.string(t.attrs[id].Name)
-		c.uint(uint64(t.since[id]))
-		c.string(t.attrs[id].Value)
-		t.sums = append(t.sums, xxhash.Sum64(c))
+		t.sums = append(t.sums, attr{t.key(uint32(id)), t.attrs[id].Value}.checksum(&c))
 	}
 	return t.sums
+}
+
+// checksum hashes all but the type.
+func (a attr) checksum(scratch *column) uint64 {
+	*scratch = (*scratch)[:0]
+	scratch.string(a.key.Name)
+	scratch.uint(uint64(a.key.Since))
+	scratch.string(a.value)
+	return xxhash.Sum64(*scratch)
 }
 
 func (t *attrTable) indexAttrs() {

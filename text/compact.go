@@ -135,8 +135,8 @@ func (s *state) restricted(p pins) *Doc {
 
 // digested gives a document that has just been compacted its digest.
 func (d *Doc) digested(shelved bool) *Doc {
-	if shelved && len(d.pins) > 1 {
-		d.digest = d.restricted(pins{d.cut}).hash()
+	if shelved {
+		d.digest = d.topDigest()
 	} else {
 		d.digest = d.hash()
 	}
@@ -165,14 +165,7 @@ func (c *compactor) keep(r run, text []byte) {
 	if r.fate != 0 {
 		r.fate = c.fates.compact(&r)
 	}
-	r.born = c.pins.floor(r.born)
-	if r.born < int32(r.stamp.Cut) {
-		// No pin is between its cut and its birth, so none can name it by stamp or tie with it.
-		r.stamp = Stamp{Cut: uint32(r.born + 1)}
-		if flaw.Planted(flaw.WrongSiblings) {
-			r.stamp = Stamp{}
-		}
-	}
+	r.stamp, r.born = c.pins.compactBirth(r.stamp, r.born)
 	if r.deletionLogged() {
 		r.died = c.pins.floor(r.died)
 		if r.length == 1 {
@@ -203,16 +196,43 @@ func (c *compactor) compactWrite(w write) (_ write, keep bool) {
 	if w.unsent {
 		return w, false
 	}
-	if w.isMove() {
+	if w.removal && !c.pins.needRemoval(new(c.formats.from.key(w.attr)), w.stamp.Cut) {
+		return w, false
+	}
+	switch {
+	case !w.isMove():
+		w.stamp = c.pins.rankOnly(w.stamp)
+	case w.removal:
+		w.stamp = c.pins.moveRank(w.stamp.Cut)
+	default:
 		w.stamp = Stamp{} // only its own Move writes a piece, and every release comes after that and outranks it
-		return w, !w.removal
 	}
-	if w.removal {
-		since := c.formats.from.since[w.attr]
-		if !c.pins.anyIn(int32(since), int32(w.stamp.Cut)) || flaw.Planted(flaw.ForgetRemovals) {
-			return w, false
-		}
-	}
-	w.stamp = c.pins.rankOnly(w.stamp)
 	return w, true
 }
+
+// compactBirth strips a record's stamp and birth of all that no pin can tell.
+func (p pins) compactBirth(s Stamp, born int32) (Stamp, int32) {
+	if born = p.floor(born); born < int32(s.Cut) {
+		// No pin is between its cut and its birth, so none can name it by stamp or tie with it.
+		s = Stamp{Cut: uint32(born + 1)}
+		if flaw.Planted(flaw.WrongSiblings) {
+			s = Stamp{}
+		}
+	}
+	return s, born
+}
+
+// needRemoval reports whether a removal that was written under a cut has to be kept.
+//
+// A release has no later edit to beat. But its piece may also lie on tombstones that only an older pin has, on a Shelf. So
+// it is kept while a pin is between the two, for then a replica with just that pin still knows all that has happened since.
+func (p pins) needRemoval(key *Key, cut uint32) bool {
+	if key.Type == moveType {
+		_, move := slotName(key.Name).parts()
+		return p.anyIn(int32(move.Cut)+1, int32(cut)) && !flaw.Planted(flaw.ForgetReleases)
+	}
+	return p.anyIn(int32(key.Since), int32(cut)) && !flaw.Planted(flaw.ForgetRemovals)
+}
+
+// moveRank returns a stamp for a piece or a release that says only which pin it follows.
+func (p pins) moveRank(cut uint32) Stamp { return Stamp{Cut: uint32(max(0, p.floor(int32(cut))))} }

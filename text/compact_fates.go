@@ -30,7 +30,7 @@ type agedFate struct {
 }
 
 func newFateCompactor(from, to *fateTable, p pins) fateCompactor {
-	return fateCompactor{p, from.newFateCopier(to, p.compactLapses), map[agedFate]fateID{}}
+	return fateCompactor{p, from.newFateCopier(to, p.compactNames), map[agedFate]fateID{}}
 }
 
 // compact returns the new fate of a run.
@@ -42,7 +42,7 @@ func (c *fateCompactor) compact(r *run) fateID {
 	key := agedFate{r.fate, c.pins.countUpTo(int32(r.stamp.Cut) - 1)}
 	id, known := c.withAge[key]
 	if !known {
-		f := c.pins.compactLapses(*from)
+		f := c.pins.compactNames(*from)
 		f.keeps = c.pins[key.olderPins:].compactKeeps(f.keeps)
 		id = c.copier.to.internFate(f)
 		c.withAge[key] = id
@@ -69,14 +69,32 @@ func (p pins) compactLapses(f fate) fate {
 	}
 	var aliases []alias
 	for a := range f.aliases.all() {
-		a.window = p.floor(a.window)
 		servesPin := func(l lapse) bool { return p.anyIn(max(l.from, int32(a.Stamp.Cut))+1, min(l.to, a.window)) }
 		if slices.ContainsFunc(lapses, servesPin) && !flaw.Planted(flaw.ForgetAliases) {
 			aliases = append(aliases, a)
 		}
 	}
-	f.lapses, f.aliases = listOf(lapses), listOf(aliases)
+	f.lapses, f.aliases = listOf(lapses), sortedAliases(aliases)
 	return f
+}
+
+// compactNames is compactLapses, and also rounds the aliases' windows, which takes all the pins up to the newest.
+func (p pins) compactNames(f fate) fate {
+	f = p.compactLapses(f)
+	aliases := f.aliases.slice()
+	for i := range aliases {
+		aliases[i].window = p.floor(aliases[i].window)
+	}
+	f.aliases = listOf(aliases)
+	return f
+}
+
+// sortedAliases lists each name once, in an order that does not depend on when it was given.
+func sortedAliases(aliases []alias) list[alias] {
+	slices.SortFunc(aliases, func(a, b alias) int {
+		return cmp.Or(b.Stamp.Compare(a.Stamp), cmp.Compare(b.Number, a.Number), cmp.Compare(b.window, a.window))
+	})
+	return listOf(slices.CompactFunc(aliases, func(a, b alias) bool { return a.Name == b.Name }))
 }
 
 // compactKeeps returns as much of a record's Keeps as a Hide under one of the pins can meet. The result does not depend
@@ -101,10 +119,15 @@ func (p pins) compactKeeps(all list[keep]) list[keep] {
 			cmp.Compare(b.cut, a.cut), cmp.Compare(b.replica, a.replica), cmp.Compare(b.tick, a.tick))
 	})
 
-	// One that no Hide can list is met by every Hide that could meet an earlier one.
+	// One that no Hide can list is met by every Hide that could meet an earlier one. Likewise for one that no Hide
+	// under so old a cut can list.
 	var kept []keep
 	var unlisted Claim
+	byCut := slices.SortedFunc(slices.Values(keeps), func(a, b keep) int { return cmp.Compare(b.cut, a.cut) })
 	for _, k := range keeps {
+		for ; len(byCut) > 0 && int32(byCut[0].cut) > k.window; byCut = byCut[1:] {
+			unlisted = byCut[0].with(unlisted)
+		}
 		k.Claim = k.beyond(unlisted)
 		if k.tick == 0 {
 			unlisted = k.with(unlisted)

@@ -310,7 +310,8 @@ func (t *tree) expired(cut uint32, early bool) fateTable {
 	return next
 }
 
-// latestGenerations returns the highest generation of each replica that some hidden record has.
+// latestGenerations returns the highest generation of each replica that some hidden record has. Closed ones do not count,
+// since a replica that keeps few pins may lack them.
 func (t *tree) latestGenerations() map[uint64]uint32 {
 	if !slices.ContainsFunc(t.fates, func(f fate) bool { return f.hidIn.number != 0 }) {
 		return nil
@@ -321,7 +322,8 @@ func (t *tree) latestGenerations() map[uint64]uint32 {
 	}
 	latest := map[uint64]uint32{}
 	for i := range t.fates {
-		if g := t.fates[i].hidIn; inUse[i+1] && g.number != 0 {
+		_, closed := t.fates[i].closed()
+		if g := t.fates[i].hidIn; inUse[i+1] && g.number != 0 && !closed {
 			latest[g.replica] = max(latest[g.replica], g.number)
 		}
 	}

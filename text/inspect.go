@@ -20,7 +20,8 @@ type Report struct {
 	Tombstones int            `json:"tombstones"`
 	Roots      int            `json:"roots"`
 	MarkRuns   int            `json:"mark_runs"`
-	Columns    []ColumnReport `json:"columns"` // those that are not empty
+	Columns    []ColumnReport `json:"columns"`          // those that are not empty
+	Layers     []LayerReport  `json:"layers,omitempty"` // of a shelf
 }
 
 // A ColumnReport gives one column's size before and after compression.
@@ -42,8 +43,15 @@ var (
 	}
 )
 
-// Inspect loads a snapshot and says what its bytes are spent on.
+// Inspect loads a snapshot or a shelf, and says what its bytes are spent on.
 func Inspect(snapshot []byte) (Report, error) {
+	if IsShelf(snapshot) {
+		shelf, err := OpenShelf(snapshot)
+		if err != nil {
+			return Report{}, err
+		}
+		return shelf.inspect(), shelf.Verify(Effort{})
+	}
 	r, fated, err := unsealSnapshot(snapshot, math.MaxInt64)
 	if err != nil {
 		return Report{}, err

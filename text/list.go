@@ -8,15 +8,21 @@ import (
 
 // A list is an immutable linked list. Lists with the same items are ==, even in different documents, and the zero list
 // is empty.
-type list[T comparable] struct{ first unique.Handle[cell[T]] }
+type list[T comparable] struct{ first unique.Handle[listItem[T]] }
 
-type cell[T comparable] struct {
+type listItem[T comparable] struct {
 	item T
 	rest list[T]
 }
 
 // listOf returns a list of the items, in order.
-func listOf[T comparable](items []T) (l list[T]) {
+func listOf[T comparable](items []T) list[T] { return list[T]{}.pushAll(items) }
+
+// then returns the list followed by another.
+func (l list[T]) then(rest list[T]) list[T] { return rest.pushAll(l.slice()) }
+
+// pushAll returns the list with some items before its first.
+func (l list[T]) pushAll(items []T) list[T] {
 	for _, item := range slices.Backward(items) {
 		l = l.push(item)
 	}
@@ -26,7 +32,7 @@ func listOf[T comparable](items []T) (l list[T]) {
 func (l list[T]) empty() bool { return l == list[T]{} }
 
 // push returns the list with an item before its first.
-func (l list[T]) push(item T) list[T] { return list[T]{unique.Make(cell[T]{item, l})} }
+func (l list[T]) push(item T) list[T] { return list[T]{unique.Make(listItem[T]{item, l})} }
 
 // pop returns the first item and the rest. Both are zero if the list is empty.
 func (l list[T]) pop() (item T, rest list[T]) {

@@ -15,8 +15,15 @@ type Footprint struct {
 	Text  int64 // bytes of it
 }
 
-// FootprintOf reads a snapshot's counts.
+// FootprintOf reads a snapshot's counts, or those of a shelf's top.
 func FootprintOf(snapshot []byte) (Footprint, error) {
+	if IsShelf(snapshot) {
+		shelf, err := OpenShelf(snapshot)
+		if err != nil {
+			return Footprint{}, err
+		}
+		return shelf.footprint(), nil
+	}
 	r, fated, err := unsealSnapshot(snapshot, math.MaxInt64)
 	if err != nil {
 		return Footprint{}, err
@@ -32,8 +39,16 @@ func FootprintOf(snapshot []byte) (Footprint, error) {
 	return Footprint{size, marks, int64(text)}, r.err
 }
 
-// Mentions reports whether a mark in a snapshot may have s in its name or value. It takes far less than loading it.
+// Mentions reports whether a mark in a snapshot, or anywhere on a shelf, may have s in its name or value. It takes far less
+// than loading it.
 func Mentions(snapshot []byte, s string) (bool, error) {
+	if IsShelf(snapshot) {
+		shelf, err := OpenShelf(snapshot)
+		if err != nil {
+			return false, err
+		}
+		return shelf.mentions(s)
+	}
 	r, _, err := unsealSnapshot(snapshot, math.MaxInt64)
 	if err != nil {
 		return false, err
@@ -44,16 +59,19 @@ func Mentions(snapshot []byte, s string) (bool, error) {
 // ErrTooManyFormats is the error of a Trial that was stopped.
 var ErrTooManyFormats = errors.New("so many marks overlap that their formats do not fit in memory")
 
+// catchTooManyFormats, when deferred, turns the panic of a full formatTable into an error.
+func catchTooManyFormats(err *error) {
+	if p := recover(); p == ErrTooManyFormats {
+		*err = ErrTooManyFormats
+	} else if p != nil {
+		panic(p)
+	}
+}
+
 // Trial loads a snapshot, or starts from nothing if that is empty, and calls use with the document. It stops as soon as
 // the formats would take more than so many bytes. Nothing else can tell that beforehand, as it depends on how marks overlap.
 func Trial(snapshot []byte, formatBytes int64, use func(*Doc) error) (err error) {
-	defer func() {
-		if p := recover(); p == ErrTooManyFormats {
-			err = ErrTooManyFormats
-		} else if p != nil {
-			panic(p)
-		}
-	}()
+	defer catchTooManyFormats(&err)
 	maxNodes := int(min(formatBytes/int64(unsafe.Sizeof(formatNode{})), math.MaxInt32))
 	if len(snapshot) == 0 {
 		d := New()

@@ -38,7 +38,9 @@ func playRandom(seed int) error { return playRandomly(seed, false) }
 
 func playRandomly(seed int, slow bool) error { return play(seed, slow, false) }
 
-func play(seed int, slow, moves bool) (err error) {
+func play(seed int, slow, moves bool) error { return playOn(nil, seed, slow, moves) }
+
+func playOn(shelf *shelving, seed int, slow, moves bool) (err error) {
 	defer func() {
 		if r := recover(); r != nil {
 			if err, _ = r.(failure); err == (failure{}) {
@@ -56,6 +58,7 @@ func play(seed int, slow, moves bool) (err error) {
 		}
 	}
 	h.slow, h.batched, h.limit = slow, seed%2 == 1, []int{0, 0, 0, 0, 0, 1, 3}[seed%7]
+	h.shelving = shelf
 	h.join()
 	h.join()
 	for step := range steps {
@@ -264,8 +267,8 @@ func (h *randomHistory) reread() {
 		must(d.Batch(func() error {
 			for _, e := range part {
 				if e.by == "" {
-					e.compact(plain)
-					digest, err := e.compact(d)
+					plain.CompactBy(e.rule)
+					digest, err := d.CompactBy(e.rule)
 					require(err == nil && digest == e.digest, "in a Batch, the digest of cut %d differs: %v", d.Cut(), err)
 					continue
 				}
@@ -290,6 +293,10 @@ func TestRandomHistoriesReadAsTheReplayDoes(t *testing.T) { tryHistories(t, *his
 func TestRandomHistoriesWithUnfinishedCuts(t *testing.T) { tryHistories(t, *histories/2, true, false) }
 
 func tryHistories(t *testing.T, n int, slow, moves bool) {
+	trySeeds(t, n, func(seed int) error { return play(seed, slow, moves) })
+}
+
+func trySeeds(t *testing.T, n int, play func(seed int) error) {
 	const shards = 8
 	if testing.Short() {
 		n = 16
@@ -298,7 +305,7 @@ func tryHistories(t *testing.T, n int, slow, moves bool) {
 		t.Run(fmt.Sprint(shard), func(t *testing.T) {
 			t.Parallel()
 			for seed := *firstSeed + shard; seed < *firstSeed+n; seed += shards {
-				if err := play(seed, slow, moves); err != nil {
+				if err := play(seed); err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
 			}

@@ -1,103 +1,351 @@
 package text
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 )
 
-// A Shelf is a manuscript at a cut, with all of its pins, as the service stores it. It is immutable.
+// A Shelf is a manuscript at a cut, with all of its pins, as the service stores it. However many laptops are away, it is
+// small, and a cut reads and writes only what the window has changed. It is immutable, and safe for concurrent use.
+//
+// It is divided by time into a *top*, which is the text without any history, and *layers*, each of which leads back to
+// an older pin. It is divided by position into *blocks*. What a layer has in a block is a *cell*:
+//
+//	               block 1   block 2   block 3
+//	top, cut 90    ███████   ███████   ███████
+//	cuts 71 to 90     ▪                  ▪▪       nothing happened in block 2
+//	cuts 12 to 71    ▪▪▪       ▪▪▪▪       ▪
+//
+// A cell is coded given the text at the cut above it. That is a text of the past, so ordinary editing never changes an old
+// layer. An edit under an old pin changes the cells from its own layer up, in its own block.
+//
+// sheet.go says what a layer holds and why that is exact, shelf_next.go takes a cut, and cell.go codes a cell.
 type Shelf struct {
-	bytes []byte
-	doc   *Doc
+	layers []*layer // the oldest first, and then the top
+	blocks []summary
+
+	// counted says how many cuts were not early, counting from Grace.
+	counted uint32
+
+	bytes  []byte
+	pieces [][]byte // of those
+}
+
+// A layer is the cells from a pin up to the next layer's. Light pins share one.
+type layer struct {
+	pins    pins
+	cells   []cell // by block
+	volumes [wordColumns][]*volume
+	bytes   []byte
+}
+
+// A summary is what the index says of a block's top.
+type summary struct {
+	fingerprint
+	hidden, slots         uint32 // records
+	marks, overlap, depth uint32 // as in counts
 }
 
 // An Effort says what a call may use. The zero value is one core, and only the decoders' own bound on memory.
 type Effort struct {
 	Cores  int
-	Memory int64 // in bytes
+	Memory int64 // in bytes; a call that would need far more for formats returns ErrTooManyFormats
+
+	sizes *shelfSizes // tests choose small ones
 }
 
-const shelfV4 = 0xD4
-
-// IsShelf reports whether some bytes are meant as a shelf, and not as a snapshot.
-func IsShelf(b []byte) bool { return len(b) > 0 && b[0] == shelfV4 }
-
-// Shelve converts a document that has logged nothing since its cut.
-func Shelve(d *Doc, _ Effort) (*Shelf, error) {
-	d = d.logged().restricted(d.pins)
-	if d.cut > 0 {
-		d.digested(true)
-	}
-	return OpenShelf(append([]byte{shelfV4}, d.SnapshotSmall()...))
+// shelfSizes are counted in items, which are strips and changes. They affect only cost, and any shelf can be read with any.
+type shelfSizes struct {
+	block      int // the most in a block's top, where recordsPerItem records count as one too
+	lightLayer int // neighbouring layers with no more than this together are joined
+	volume     int // bytes of words that are compressed together
 }
 
-// OpenShelf returns the shelf that has the given Bytes. It keeps them.
-func OpenShelf(b []byte) (*Shelf, error) {
-	if !IsShelf(b) {
-		return nil, corrupt("it is not a shelf")
+const recordsPerItem = 4
+
+// usualSizes come from journal/dividing-the-shelf.md.
+var usualSizes = shelfSizes{block: 80_000, lightLayer: 20_000, volume: 1 << 20}
+
+func (e Effort) size() *shelfSizes { return cmp.Or(e.sizes, &usualSizes) }
+
+// each calls f for every number below n, on several cores, and returns the first error in that order.
+func (e Effort) each(n int, f func(i int) error) error {
+	errs := make([]error, n)
+	var next atomic.Int64
+	work := func() {
+		for i := next.Add(1) - 1; i < int64(n); i = next.Add(1) - 1 {
+			if errs[i] = f(int(i)); errs[i] != nil {
+				next.Store(int64(n))
+			}
+		}
 	}
-	d, err := Load(b[1:])
-	if err != nil {
-		return nil, err
+	var helpers sync.WaitGroup
+	var panicked atomic.Pointer[any] // for the caller to raise, as it may guard against that
+	for range min(e.Cores, n) - 1 {
+		helpers.Go(func() {
+			defer func() {
+				if p := recover(); p != nil {
+					panicked.Store(&p)
+				}
+			}()
+			work()
+		})
 	}
-	return &Shelf{b, d}, nil
+	work()
+	if helpers.Wait(); panicked.Load() != nil {
+		panic(*panicked.Load())
+	}
+	return cmp.Or(errs...)
 }
 
-// Bytes returns the shelf for OpenShelf. The caller must not change them.
-func (s *Shelf) Bytes() []byte { return s.bytes }
-
-// Pieces returns Bytes in the parts that change separately.
-func (s *Shelf) Pieces() [][]byte { return [][]byte{s.bytes} }
+// maxNodes returns how many nodes of formats a call may make.
+func (e Effort) maxNodes() int {
+	if e.Memory <= 0 {
+		return math.MaxInt32
+	}
+	return int(min(e.Memory/nodeMemory+1, math.MaxInt32))
+}
 
 // Cut returns the newest cut.
-func (s *Shelf) Cut() uint32 { return s.doc.cut }
+func (s *Shelf) Cut() uint32 { return s.top().pins[0] }
 
-// Pins is as for a Doc.
-func (s *Shelf) Pins() []uint32 { return s.doc.Pins() }
+func (s *Shelf) top() *layer { return s.layers[len(s.layers)-1] }
 
-// Digest returns the digest of the cut; see CutRule.Shelved.
-func (s *Shelf) Digest() Digest { return s.doc.digest }
-
-// Stats counts what the shelf holds.
-func (s *Shelf) Stats() Stats { return s.doc.Stats() }
-
-// Weights returns about those of a replica that keeps every pin from the given one on.
-func (s *Shelf) Weights(from uint32) Weights {
-	return s.doc.restricted(s.doc.pins[s.doc.pins.countUpTo(int32(min(from, s.Cut()))-1):]).weights()
+// Pins returns the cuts under which edits can still be applied, ascending. The last is the newest cut.
+func (s *Shelf) Pins() (all []uint32) {
+	for _, l := range s.layers {
+		all = append(all, l.pins...)
+	}
+	return all
 }
 
-// Thaw returns the state of a replica that has only ever kept some of the older pins.
-func (s *Shelf) Thaw(keep []uint32, _ Effort) (*Doc, error) {
-	if _, err := s.doc.pins.next(keep); err != nil {
-		return nil, fmt.Errorf("%w: %v", ErrReleased, err)
+// Digest returns the digest of the cut; see CutRule.Shelved.
+func (s *Shelf) Digest() Digest {
+	var f fingerprint
+	for _, b := range s.blocks {
+		f.extend(b.fingerprint)
 	}
-	d, err := Load(s.bytes[1:])
+	return f.digest(s.Cut())
+}
+
+// layerOf returns the index of the layer that has a window, or -1.
+func (s *Shelf) layerOf(window uint32) int {
+	i, _ := slices.BinarySearchFunc(s.layers, window, func(l *layer, window uint32) int { return 1 - 2*int(one(l.pins[0] <= window)) })
+	return i - 1
+}
+
+func (s *Shelf) frame(layer int) frame {
+	f := frame{s.layers[layer].pins, never, s.counted}
+	if layer+1 < len(s.layers) {
+		f.end = s.layers[layer+1].pins[0]
+	}
+	return f
+}
+
+// Stats counts what the shelf holds, from its index. The roots and the marks' runs are about those of a replica with all
+// the pins.
+func (s *Shelf) Stats() (stats Stats) {
+	for _, b := range s.blocks {
+		stats.Live += int(b.records - b.hidden - b.slots)
+		stats.Hidden += int(b.hidden)
+		stats.Slots += int(b.slots)
+		stats.MarkRuns += int(b.marks)
+	}
+	for _, l := range s.layers {
+		for _, c := range l.cells {
+			stats.Tombstones += int(c.records - c.living - c.roots)
+			stats.Roots += int(c.roots)
+			stats.MarkRuns += int(c.writes / 2)
+		}
+	}
+	return stats
+}
+
+// Weights returns about those of a replica that keeps every pin from the given one on, from the index.
+func (s *Shelf) Weights(from uint32) (w Weights) {
+	records := 0
+	for i, b := range s.blocks {
+		top := &s.top().cells[i]
+		w.Content += int(b.bytes) + int(top.labels) + RunWeight*int(top.strips) + markWeight*int(b.marks)
+		w.Overlap, w.Depth, records = w.Overlap+int(b.overlap), max(w.Depth, int(b.depth)), records+int(b.records)
+	}
+	for _, l := range s.layers[:len(s.layers)-1] {
+		content, dead := 0, 0
+		for _, c := range l.cells {
+			content += int(c.labels) + RunWeight*int(c.strips) + markWeight*int(c.writes/2)
+			dead += int(c.records - c.living)
+		}
+		kept := len(l.pins) - l.pins.countUpTo(int32(min(from, s.Cut()))-1)
+		w.Content, records = w.Content+content*kept/len(l.pins), records+dead*kept/len(l.pins)
+	}
+	w.Records = records / recordsPerWeight
+	return w
+}
+
+// A LayerReport says what some pins add to a shelf, beyond the newer ones.
+type LayerReport struct {
+	Pins  []uint32 `json:"pins"`
+	Bytes int      `json:"bytes"`
+}
+
+// Layers lists the layers, the oldest first.
+func (s *Shelf) Layers() (all []LayerReport) {
+	for _, l := range s.layers[:len(s.layers)-1] {
+		all = append(all, LayerReport{slices.Clone(l.pins), len(l.bytes)})
+	}
+	return all
+}
+
+// Verify reads all of the shelf, a cell at a time, and reports any damage.
+func (s *Shelf) Verify(effort Effort) error {
+	return effort.each(len(s.blocks), func(i int) error {
+		d, err := s.descend(i, newSymbols())
+		if err == nil && d.summarize(d.top, d.plane, d.text) != s.blocks[i] {
+			err = corrupt("block %d is not as the index says", i)
+		}
+		for err == nil && d.layer > 0 {
+			_, err = d.next()
+		}
+		return err
+	})
+}
+
+// A descent reads one block from the top down.
+type descent struct {
+	*symbols
+	shelf   *Shelf
+	block   int
+	counted uint32 // the shelf's, or that of the cut which is being taken
+
+	top  sheet // without writes
+	text []byte
+
+	layer int   // the lowest that has been read
+	plane plane // below that
+}
+
+// descend reads a block's top.
+func (s *Shelf) descend(block int, y *symbols) (d *descent, err error) {
+	d = &descent{symbols: y, shelf: s, block: block, counted: s.counted, layer: len(s.layers)}
+	if d.top, err = d.next(); err == nil {
+		d.text, err = s.textOf(block, d.top.strips)
+	}
+	return d, err
+}
+
+// next reads the sheet of the next layer down.
+func (d *descent) next() (s sheet, err error) {
+	d.layer--
+	l := d.shelf.layers[d.layer]
+	var spelled words
+	for column := 0; column < wordText && err == nil && len(l.cells[d.block].bytes) > 0; column++ {
+		spelled[column], err = l.wordsOf(column, d.block)
+	}
+	if err == nil {
+		f := d.shelf.frame(d.layer)
+		f.counted = d.counted
+		d.plane, s, err = d.decodeCell(f, l.cells[d.block], spelled, d.plane)
+	}
+	return s, err
+}
+
+// Thaw returns the state of a replica that has only ever kept some of the older pins. It reads the layers from the first
+// of those up.
+func (s *Shelf) Thaw(keep []uint32, effort Effort) (*Doc, error) {
+	return s.ThawAfter(nil, keep, effort)
+}
+
+// ThawAfter is Thaw for the state after some edits of the current window, which may be under any of the shelf's pins.
+func (s *Shelf) ThawAfter(edits []Edit, keep []uint32, effort Effort) (*Doc, error) {
+	all := pins(s.Pins())
+	for i, pin := range keep {
+		if pin > s.Cut() || !all.has(pin) || i > 0 && pin <= keep[i-1] {
+			return nil, fmt.Errorf("%w: cut %d is out of order or not on the shelf", ErrReleased, pin)
+		}
+	}
+	p := pins(slices.Compact(append(slices.Clone(keep), s.Cut())))
+	w, err := s.apply(edits, effort)
 	if err != nil {
 		return nil, err
 	}
-	d = d.restricted(slices.Compact(append(slices.Clone(keep), d.cut)))
-	d.digest = s.Digest()
+	blocks := make([]thawed, len(s.blocks))
+	err = s.limited(effort, w.lowest).each(len(blocks), func(i int) (err error) {
+		blocks[i], err = s.thawBlock(w, i, p)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	clock, a := w.clock, newAssembler()
+	for i, b := range blocks {
+		if blocks[i] = (thawed{}); !a.addSheet(b.symbols, b.sheet, b.text, effort.maxNodes()) {
+			return nil, ErrTooManyFormats
+		}
+	}
+	d := a.document(p).restricted(p)
+	d.digest, d.clock, d.seen = s.Digest(), clock, clock.clone()
+	if len(edits) == 0 && d.topDigest() != d.digest {
+		return nil, corrupt("the layers do not add up to the top")
+	}
 	return d, nil
 }
 
-// Next applies a window's edits in order, and takes the cut that ends it. It lists the edits that were invalid.
-func (s *Shelf) Next(edits []Edit, rule CutRule, effort Effort) (next *Shelf, invalid []int, err error) {
-	d, err := Load(s.bytes[1:])
-	if err != nil {
-		return nil, nil, err
+// thawed is one block as a single sheet, which has the marks of the lowest plane among its writes.
+type thawed struct {
+	*symbols
+	sheet sheet
+	text  []byte
+}
+
+// thawBlock joins as much of a block as some pins need, of which the last is the newest cut.
+func (s *Shelf) thawBlock(w *window, block int, p pins) (thawed, error) {
+	b := w.revise(block)
+	if err := b.load(never, s.counted); err != nil {
+		return thawed{}, err
 	}
-	_ = d.Batch(func() error {
-		for i, e := range edits {
-			if errors.Is(d.Apply(e), ErrInvalid) {
-				invalid = append(invalid, i)
+	var err error
+	var join func(from, to int) sheet // joins halves, so that each change is copied only a few times
+	join = func(from, to int) (joined sheet) {
+		switch middle := (from + to) / 2; {
+		case err != nil:
+		case middle > from:
+			upper := join(middle, to)
+			if lower := join(from, middle); err == nil {
+				pin := s.layers[from].pins[0]
+				joined = b.join(lower, upper, s.layers[middle].pins[0])
+				if !p.has(s.layers[middle].pins[0]) {
+					joined = b.restrict(joined, append(pins{pin}, p[p.countUpTo(int32(pin)):]...))
+				}
 			}
+		case from >= b.layer:
+			joined, b.sheets[from] = b.sheets[from], sheet{}
+		default:
+			joined, err = b.next()
 		}
-		return nil
-	})
-	if _, err := d.CompactBy(rule); err != nil {
-		return nil, nil, err
+		return joined
 	}
-	next, err = Shelve(d, effort)
-	return next, invalid, err
+	all := join(min(b.layer, s.layerOf(p[0])), len(s.layers))
+	if err != nil {
+		return thawed{}, err
+	}
+	return thawed{b.symbols, b.restrict(b.join(b.plane.sheet(), all, s.layers[b.layer].pins[0]), p), b.text}, nil
+}
+
+// limited returns an effort with no more cores than can each hold a block, from a layer up, in modest memory.
+func (s *Shelf) limited(e Effort, lowest int) Effort {
+	const itemsAtOnce = 12 << 20
+	most := 1
+	for i := range s.blocks {
+		items := 0
+		for _, l := range s.layers[lowest:] {
+			items += 3*int(l.cells[i].strips) + int(l.cells[i].writes)
+		}
+		most = max(most, items)
+	}
+	e.Cores = min(e.Cores, itemsAtOnce/most)
+	return e
 }

@@ -16,14 +16,15 @@ import (
 // A world is the least that surrounds the engine: a log, laptops that hold pins, and the replay to judge them by.
 // Package protocol is the real thing. A broken promise panics with a failure.
 type world struct {
-	policy  text.Policy
-	doc     *text.Doc
-	log     []entry
-	laptops []*laptop
-	attacks uint64
-	slow    bool // laptops leave the work of cuts for later
-	batched bool // laptops pull in Batches that hold back marks
-	limit   int  // on the marks that laptops show
+	policy   text.Policy
+	doc      *text.Doc
+	log      []entry
+	laptops  []*laptop
+	attacks  uint64
+	slow     bool      // laptops leave the work of cuts for later
+	batched  bool      // laptops pull in Batches that hold back marks
+	limit    int       // on the marks that laptops show
+	shelving *shelving // or nil
 }
 
 // An entry is an edit, or else a cut.
@@ -31,17 +32,8 @@ type entry struct {
 	by     string
 	edit   text.Edit
 	valid  bool
-	pins   []uint32
-	early  bool
+	rule   text.CutRule
 	digest text.Digest
-}
-
-// compact takes the entry's cut.
-func (e entry) compact(d *text.Doc) (text.Digest, error) {
-	if e.early {
-		return d.CompactEarly(e.pins)
-	}
-	return d.Compact(e.pins)
 }
 
 type laptop struct {
@@ -110,13 +102,18 @@ func (w *world) takeCut(early bool) {
 	for _, l := range w.laptops {
 		held = append(held, l.held...)
 	}
-	e := entry{pins: w.policy.Pins(w.doc.Pins(), held), early: early}
-	digest, err := e.compact(w.doc)
+	e := entry{rule: text.CutRule{Keep: w.policy.Pins(w.doc.Pins(), held), Early: early, Shelved: w.shelving != nil}}
+	next := w.doc
+	if w.shelving != nil {
+		next = w.shelving.cut(w, e.rule)
+	}
+	digest, err := w.doc.CompactBy(e.rule)
 	must(err)
+	requireSame("the shelf", next, w.doc)
 	e.digest = digest
 	w.log = append(w.log, e)
 	if digest[0]%2 == 0 {
-		w.doc = reload(w.doc)
+		w.doc = reload(next)
 	}
 }
 
@@ -196,7 +193,7 @@ func (l *laptop) take(n int) {
 			l.startCut(e)
 			continue
 		} else if e.by == "" {
-			digest, err := e.compact(l.Doc)
+			digest, err := l.CompactBy(e.rule)
 			must(err)
 			require(digest == e.digest, "the digests of cut %d differ", l.Cut())
 			continue
@@ -217,11 +214,7 @@ func (l *laptop) take(n int) {
 // startCut has the work of every other cut done on another goroutine, and that of the rest when it is needed.
 func (l *laptop) startCut(e entry) {
 	l.finishCut()
-	start := l.StartCut
-	if e.early {
-		start = l.StartEarlyCut
-	}
-	cut, err := start(e.pins)
+	cut, err := l.StartCutBy(e.rule)
 	must(err)
 	if l.digest = e.digest; e.digest[2]%2 == 0 {
 		go cut.Work()
@@ -269,7 +262,7 @@ func (l *laptop) check() {
 	for _, e := range l.world.log[:l.seen] {
 		if e.by == "" {
 			cuts++
-			add(script.CutLine("doc", cuts, e.early))
+			add(script.CutLine("doc", cuts, e.rule.Early))
 		} else {
 			add(script.EditLine("doc", e.by, &e.edit))
 		}

@@ -31,6 +31,19 @@ const (
 // OfHiding lists those.
 var OfHiding = []Flaw{ForgetKeeps, ForgetKeepers, ForgetLapses, ForgetAliases, ForgetFormat}
 
+// Flaws in the layers of a shelf.
+const (
+	TombstonesFirst Flaw = "puts an older layer's tombstones ahead of newer text"
+	NoColdRoots     Flaw = "keeps no retention roots in a layer"
+	ForgetColdKeeps Flaw = "forgets the Keeps in an older layer"
+	ForgetReleases  Flaw = "forgets a release whose piece is in an older layer"
+	FrozenGrace     Flaw = "does not count the cuts that pass while a closed character lies in a layer"
+	BareBlockStart  Flaw = "starts a block without the new marks that run into it"
+)
+
+// OfLayers lists those.
+var OfLayers = []Flaw{TombstonesFirst, NoColdRoots, ForgetColdKeeps, ForgetReleases, FrozenGrace, BareBlockStart}
+
 // EraForEachEdit misreads nothing, but interleaves passages that were written apart.
 const EraForEachEdit Flaw = "ranks every edit by a Lamport clock, as plain RGA does"
 

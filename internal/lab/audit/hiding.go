@@ -106,7 +106,9 @@ func (p *replay) lay(k *claim, chars []*char) bool {
 func age(hidden []*char, index uint64, early bool) {
 	newest := map[uint64]uint64{}
 	for _, c := range hidden {
-		newest[c.replica] = max(newest[c.replica], c.generation)
+		if c.closed == 0 {
+			newest[c.replica] = max(newest[c.replica], c.generation)
+		}
 	}
 	for _, c := range hidden {
 		if c.generation > 0 && c.generation+2 <= newest[c.replica] {

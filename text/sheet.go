@@ -1,0 +1,421 @@
+package text
+
+import (
+	"math"
+	"slices"
+
+	"github.com/stetsync/stet/internal/flaw"
+)
+
+// A sheet is some records with their formats, without a tree and without content. It tells what happened in a range of
+// cuts, from a pin P up to a later cut Q:
+//
+//   - It has the records that were typed under cuts before Q, and still had names at P or later. Those typed before P are
+//     *carried* up from below. Those that still had names at Q *live* on above.
+//   - It has the writes of those cuts, which outrank all older ones.
+//   - Of each fate it has the Keeps that were logged in those windows, and the lapses and aliases that matter to its pins.
+//     The rest of a fate is in the sheet where the record dies. A birth is in the sheet of its window.
+//
+// So nothing that is written under Q or later changes it. The records that live in one sheet are those that the next
+// carries, and the two can be joined. Here a pin on cut 1 saw "abc". Then "b" was replaced by "X", and under cut 2 "Y" was
+// typed after "X":
+//
+//	cuts 2 to 3    a X Y     c       Y is not carried
+//	cuts 1 to 2    a X   [b] c       b does not live
+//	joined         a X Y [b] c
+//
+// Newer text goes ahead of older tombstones, since an insertion stops at the first record that it outranks. No older mark
+// can name Y, so Y has the older writes of the gap after X. No newer mark can name b, so b has the newer writes of the gap
+// after Y.
+type sheet struct {
+	strips []strip
+	writes track
+}
+
+// A strip is a run without its formats or content.
+type strip struct {
+	stamp      Stamp
+	born, died int32 // a closing counts as a death, and is told from one by the Hides
+	length     uint32
+	fate       *fate // of its first record, without any closing; nil for none. It is never changed
+}
+
+func (s *strip) lives() bool { return s.died == never }
+
+func (s *strip) carried(pin uint32) bool { return s.stamp.Cut < pin }
+
+func (s *strip) hidden() bool { return s.fate != nil && s.fate.hidden() }
+
+func (s *strip) deleted() bool { return !s.lives() && !s.hidden() }
+
+// hasContent reports whether the top has the strip's characters.
+func (s *strip) hasContent() bool {
+	return s.lives() && (s.fate == nil || !s.fate.blank && s.fate.slot == "")
+}
+
+// skip takes off its first n records.
+func (s *strip) skip(n uint32) {
+	if s.length -= n; s.stamp.Tick != 0 {
+		s.stamp.Tick += n
+	}
+	if s.fate != nil && !s.fate.aliases.empty() {
+		s.fate = new(s.fate.shifted(n))
+	}
+}
+
+// dated reports whether a fate has any of the parts that depend on pins.
+func (f *fate) dated() bool {
+	return f != nil && !(f.keeps.empty() && f.lapses.empty() && f.aliases.empty())
+}
+
+func fateOrNil(f fate) *fate {
+	if f == noFate {
+		return nil
+	}
+	return new(f)
+}
+
+func sameFate(a, b *fate) bool { return a == b || a != nil && b != nil && *a == *b }
+
+func (s strip) equal(other strip) bool {
+	return s.stamp == other.stamp && s.born == other.born && s.died == other.died && s.length == other.length && sameFate(s.fate, other.fate)
+}
+
+// appendStrip appends a strip, or joins it to the last if it carries on from there.
+func appendStrip(strips []strip, next strip) []strip {
+	if n := len(strips); n > 0 && strips[n-1].died == next.died && strips[n-1].born == next.born {
+		rest := strips[n-1]
+		rest.length += next.length
+		if rest.skip(strips[n-1].length); rest.equal(next) {
+			strips[n-1].length += next.length
+			return strips
+		}
+	}
+	return append(strips, next)
+}
+
+// countRecords returns how many records some strips have in all, how many of them are carried, and how many live.
+func countRecords(strips []strip, pin uint32) (all, carried, living uint32) {
+	for i := range strips {
+		s := &strips[i]
+		if all += s.length; s.carried(pin) {
+			carried += s.length
+		}
+		if s.lives() {
+			living += s.length
+		}
+	}
+	return all, carried, living
+}
+
+// A plane is what lies between two sheets: the records that live in the lower, with the values of all older marks. It has
+// no stamps and no removals.
+type plane struct {
+	records uint32
+	marks   track
+}
+
+// idle returns the sheet in which nothing happens to so many records.
+func idle(records uint32) sheet {
+	if records == 0 {
+		return sheet{}
+	}
+	return sheet{strips: []strip{{born: -1, died: never, length: records}}}
+}
+
+func (s *sheet) isIdle() bool {
+	return len(s.writes) == 0 && (len(s.strips) == 0 || len(s.strips) == 1 && s.strips[0] == idle(s.strips[0].length).strips[0])
+}
+
+// sheet returns the plane as the sheet of all the cuts before it, of which none is pinned.
+func (p plane) sheet() sheet { return sheet{idle(p.records).strips, p.marks} }
+
+// joinStrips joins the strips of two sheets that meet at a cut, and says how each sheet's are spread among them.
+func joinStrips(lower, upper []strip, cut uint32) (out []strip, under, over spread) {
+	out = make([]strip, 0, len(lower)+len(upper)+len(upper)/4)
+	var old strip // what is left of the lower sheet's current strip
+	tombstones := func() {
+		for ; len(lower) > 0 && !lower[0].lives(); lower = lower[1:] {
+			out = append(out, lower[0])
+			under.add(lower[0].length, true)
+			over.add(lower[0].length, false)
+		}
+	}
+	for _, s := range upper {
+		if !s.carried(cut) {
+			if flaw.Planted(flaw.TombstonesFirst) && old.length == 0 {
+				tombstones()
+			}
+			out = append(out, s)
+			under.add(s.length, false)
+			over.add(s.length, true)
+			continue
+		}
+		for s.length > 0 {
+			if old.length == 0 {
+				tombstones()
+				old, lower = lower[0], lower[1:]
+			}
+			both := s
+			both.length = min(s.length, old.length)
+			if s.born < 0 {
+				both.stamp, both.born = old.stamp, old.born
+			}
+			if old.fate != nil || s.fate.dated() {
+				both.fate = joinFates(old.fate, &s, cut)
+			}
+			out = append(out, both)
+			under.add(both.length, true)
+			over.add(both.length, true)
+			s.skip(both.length)
+			old.skip(both.length)
+		}
+	}
+	tombstones()
+	return out, under, over
+}
+
+// joinFates returns the fate of a strip above a cut, with what it had below.
+func joinFates(older *fate, s *strip, cut uint32) *fate {
+	var f fate
+	if s.fate != nil {
+		f = *s.fate
+	}
+	lapses := f.lapses.slice()
+	if last := len(lapses) - 1; last >= 0 {
+		lapses[last].from = max(lapses[last].from, int32(cut)-1)
+	}
+	if older != nil {
+		lapses = slices.AppendSeq(lapses, older.lapses.all())
+		f.aliases = sortedAliases(slices.AppendSeq(f.aliases.slice(), older.aliases.all()))
+		if !s.deleted() && !flaw.Planted(flaw.ForgetColdKeeps) {
+			f.keeps = f.keeps.then(older.keeps)
+		}
+	}
+	f.lapses = listOf(lapses)
+	return fateOrNil(f)
+}
+
+// join joins two sheets that meet at a cut. It drops nothing.
+func (y *symbols) join(lower, upper sheet, cut uint32) sheet {
+	if upper.isIdle() {
+		return lower
+	}
+	strips, under, over := joinStrips(lower.strips, upper.strips, cut)
+	return sheet{strips, y.overlay(under.of(lower.writes), over.of(upper.writes), under.own+under.added)}
+}
+
+// lift returns the plane above a sheet, given the one below it, which is at a pin.
+func (y *symbols) lift(below plane, s sheet, pin uint32) plane {
+	if s.isIdle() && pin > 0 {
+		return below
+	}
+	var under spread
+	for i := range s.strips {
+		under.add(s.strips[i].length, s.strips[i].carried(pin))
+	}
+	all := y.overlay(under.of(below.marks), spreadTrack{rest: s.writes}, under.own+under.added)
+	f := y.newSifter(all, func(c *change) (ink, bool) { return ink{value: c.shown()}, true })
+	for i := range s.strips {
+		if r := &s.strips[i]; r.lives() {
+			f.keep(r.length, false)
+		} else {
+			f.drop(r.length, f.nextRecord())
+		}
+	}
+	return plane{f.kept, f.finish(f.kept)}
+}
+
+// A sifter copies a track while some of its records are dropped, and passes each change through a filter.
+type sifter struct {
+	trackWriter
+	rest       track
+	seen, kept uint32 // records so far
+	filter     func(*change) (_ ink, counts bool)
+}
+
+func (y *symbols) newSifter(t track, filter func(*change) (ink, bool)) *sifter {
+	f := &sifter{trackWriter: y.newTrackWriter(len(t)), rest: t, filter: filter}
+	f.drop(0, 0)
+	return f
+}
+
+func (f *sifter) lastGap() uint32    { return 2 * f.kept }
+func (f *sifter) nextRecord() uint32 { return 2*f.kept + 1 }
+
+// drop passes over n records, and puts their changes at a place.
+func (f *sifter) drop(n, place uint32) {
+	f.seen += n
+	for ; len(f.rest) > 0 && f.rest[0].place <= 2*f.seen; f.rest = f.rest[1:] {
+		if k, counts := f.filter(&f.rest[0]); counts {
+			f.put(place, f.rest[0].key, k)
+		}
+	}
+}
+
+// keep copies n records. Deleted ones never show, so each gets the format of the gap after it.
+func (f *sifter) keep(n uint32, deleted bool) {
+	shift := 2 * (f.seen - f.kept)
+	f.seen, f.kept = f.seen+n, f.kept+n
+	for ; len(f.rest) > 0 && f.rest[0].place <= 2*f.seen; f.rest = f.rest[1:] {
+		if k, counts := f.filter(&f.rest[0]); counts {
+			place := f.rest[0].place - shift
+			if deleted {
+				place = (place - 1) | 1
+			}
+			f.put(place, f.rest[0].key, k)
+		}
+	}
+}
+
+// within reports whether a strip belongs in the sheet from a pin up to a cut.
+func (s *strip) within(pin, end uint32) bool { return s.stamp.Cut < end && s.died >= int32(pin) }
+
+// part returns the part of a sheet that is from a pin up to a cut. It is the inverse of join, except where a write of
+// those cuts has been overwritten. It does not matter what the part has there, so the write before goes on.
+func (y *symbols) part(s sheet, pin, end uint32) (out sheet) {
+	f := y.newSifter(s.writes, func(c *change) (ink, bool) {
+		cut := y.whos.all[c.who].Cut
+		if c.value == 0 || cut < pin {
+			return ink{}, true
+		}
+		return c.ink, cut < end
+	})
+	for _, r := range s.strips {
+		if !r.within(pin, end) {
+			f.drop(r.length, f.lastGap())
+			continue
+		}
+		f.keep(r.length, false)
+		if r.carried(pin) && (r.born < int32(pin) || r.born >= int32(end)) {
+			r.stamp, r.born = Stamp{}, -1
+		}
+		outlives := r.died >= int32(end) && end != never
+		if r.fate = r.fate.during(int32(pin), int32(end), outlives); outlives {
+			r.died = never
+		}
+		out.strips = appendStrip(out.strips, r)
+	}
+	out.writes = f.finish(f.kept)
+	return out
+}
+
+// during returns the part of a fate that is in the sheet from a pin up to a cut, which its record may outlive.
+func (f *fate) during(pin, end int32, outlives bool) *fate {
+	var left fate
+	switch {
+	case !f.dated() && outlives:
+		return nil
+	case !f.dated():
+		return f
+	case !outlives:
+		left = *f
+	}
+	var lapses []lapse
+	for l := range f.lapses.all() {
+		if l.to = min(l.to, end-1); max(l.from, pin-1) < l.to {
+			lapses = append(lapses, l)
+		}
+	}
+	left.keeps = f.keeps.without(func(k keep) bool { return k.window < pin || k.window >= end })
+	left.lapses, left.aliases = listOf(lapses), f.aliases
+	return fateOrNil(left)
+}
+
+// restrict keeps as much of a sheet as a compactor would for some pins, of which the first is where the sheet starts.
+func (y *symbols) restrict(s sheet, p pins) sheet {
+	ranks := make([]uint32, len(y.whos.all)) // by who: what is left of it, plus 1
+	f := y.newSifter(s.writes, func(c *change) (ink, bool) {
+		if c.value == 0 {
+			return ink{}, true
+		}
+		key, stamp := &y.keys.all[c.key], &y.whos.all[c.who]
+		switch {
+		case c.value == removed && !p.needRemoval(key, stamp.Cut):
+			return ink{}, true
+		case key.Type == moveType:
+			return ink{value: c.value, who: y.who(p.moveRank(stamp.Cut))}, true
+		case ranks[c.who] == 0:
+			ranks[c.who] = y.who(p.rankOnly(*stamp)) + 1
+		}
+		if rank := ranks[c.who] - 1; rank != c.who {
+			return ink{value: c.value, who: rank}, true
+		}
+		return c.ink, true
+	})
+
+	strips := make([]strip, 0, len(s.strips))
+	var lastDropped *strip
+	oldestDropped := int32(math.MaxInt32)
+	keepRoot := func() {
+		if !flaw.Planted(flaw.NoColdRoots) && f.place == f.nextRecord() && f.flush() {
+			pin := p.floor(lastDropped.died)
+			strips = appendStrip(strips, strip{stamp: Stamp{Cut: uint32(pin + 1)}, born: pin, died: pin, length: 1})
+			f.kept++
+		}
+	}
+	for i, r := range s.strips {
+		typedUnder := int32(r.stamp.Cut)
+		if lastDropped != nil && p.anyIn(typedUnder, oldestDropped-1) {
+			keepRoot()
+		}
+		if !r.lives() && !p.anyIn(typedUnder, r.died) {
+			lastDropped, oldestDropped = &s.strips[i], min(oldestDropped, typedUnder)
+			f.drop(r.length, f.nextRecord())
+			continue
+		}
+		lastDropped, oldestDropped = nil, math.MaxInt32
+		f.keep(r.length, r.deleted())
+		if r.fate.dated() {
+			left := p.compactLapses(*r.fate)
+			left.keeps = p[p.countUpTo(typedUnder-1):].compactKeeps(left.keeps)
+			r.fate = fateOrNil(left)
+		}
+		if r.stamp, r.born = p.compactBirth(r.stamp, r.born); !r.lives() {
+			r.died = p.floor(r.died)
+		}
+		strips = appendStrip(strips, r)
+	}
+	if lastDropped != nil { // whether an insertion stops here depends on the next block, and a spare root does no harm
+		keepRoot()
+	}
+	return sheet{strips, f.finish(f.kept)}
+}
+
+// divide cuts a sheet into parts that end after the given numbers of records.
+func (y *symbols) divide(s sheet, ends []uint32) []sheet {
+	parts := make([]sheet, len(ends))
+	var r strip
+	rest, done := s.strips, uint32(0)
+	for i, writes := range y.divideTrack(s.writes, ends) {
+		for parts[i].writes = writes; done < ends[i]; {
+			if r.length == 0 {
+				r, rest = rest[0], rest[1:]
+			}
+			first := r
+			first.length = min(r.length, ends[i]-done)
+			parts[i].strips = append(parts[i].strips, first)
+			done += first.length
+			r.skip(first.length)
+		}
+	}
+	return parts
+}
+
+// concat is the inverse of divide, for sheets that have all the writes.
+func (y *symbols) concat(parts []sheet) (out sheet) {
+	w, records := y.newTrackWriter(0), uint32(0)
+	for i, s := range parts {
+		for _, c := range s.writes {
+			w.put(2*records+max(c.place, uint32(min(i, 1))), c.key, c.ink)
+		}
+		for _, r := range s.strips {
+			out.strips, records = appendStrip(out.strips, r), records+r.length
+		}
+		for _, c := range s.writes {
+			w.put(2*records+1, c.key, ink{})
+		}
+	}
+	out.writes = w.finish(records)
+	return out
+}

@@ -1,0 +1,167 @@
+package text
+
+// This file turns a document's runs into sheets, and back.
+
+// A flattener makes a sheet from some of a state's runs, which it only reads.
+type flattener struct {
+	trackWriter
+	from    *state
+	strips  []strip
+	records uint32
+
+	format     format // the marks in force
+	attrs      map[uint32]change
+	fates      map[fateID]*fate
+	gone, come []write
+}
+
+// newFlattener starts in a gap that has the given format.
+func (y *symbols) newFlattener(from *state, gap format) *flattener {
+	f := &flattener{trackWriter: y.newTrackWriter(0), from: from, attrs: map[uint32]change{}, fates: map[fateID]*fate{0: nil}}
+	f.moveTo(0, gap)
+	return f
+}
+
+func (f *flattener) moveTo(place uint32, next format) {
+	f.gone, f.come = f.from.differences(f.gone[:0], f.come[:0], f.format, next)
+	f.format = next
+	for _, w := range f.gone {
+		f.put(place, f.attr(w.attr).key, ink{})
+	}
+	for _, w := range f.come {
+		if w.isMove() && !w.removal { // a cut forgets a piece's stamp, but its name has that too
+			_, w.stamp = slotName(f.from.attrs[w.attr].Name).parts()
+		}
+		a := f.attr(w.attr)
+		f.put(place, a.key, ink{a.value, f.who(w.stamp), w.stamp.Tick})
+	}
+}
+
+// attr returns an attr's key and value.
+func (f *flattener) attr(id uint32) change {
+	a, known := f.attrs[id]
+	if !known {
+		a.key, a.value = f.key(f.from.key(id)), f.values.id(f.from.attrs[id].Value)
+		f.attrs[id] = a
+	}
+	return a
+}
+
+// add appends n records of a run, from an offset on, and returns them as a strip.
+func (f *flattener) add(r *run, offset, n uint32) strip {
+	f.moveTo(2*f.records+1, r.format)
+	if f.records += n; offset+n == r.length {
+		f.moveTo(2*f.records, r.gapFormat)
+	}
+	open, known := f.fates[r.fate]
+	if !known {
+		whole := *f.from.fate(r.fate)
+		if _, closed := whole.closed(); closed {
+			_, whole.lapses = whole.lapses.pop()
+		}
+		open = fateOrNil(whole)
+		f.fates[r.fate] = open
+	}
+	s := strip{r.stamp, r.born, f.from.lastNamed(r), offset + n, open}
+	if offset > 0 {
+		s.skip(offset)
+	}
+	f.strips = appendStrip(f.strips, s)
+	return s
+}
+
+func (f *flattener) sheet() sheet { return sheet{f.strips, f.finish(f.records)} }
+
+// An assembler makes a document from sheets.
+type assembler struct {
+	*builder
+	formats formatTable
+	fateIDs map[closedFate]fateID
+}
+
+type closedFate struct {
+	*fate
+	died int32
+}
+
+func newAssembler() *assembler {
+	return &assembler{newBuilder(maxRecords, nil), newFormatTable(attrTable{}, 0), map[closedFate]fateID{}}
+}
+
+// run returns a strip as a run without formats or content.
+func (a *assembler) run(s *strip) run {
+	r := run{stamp: s.stamp, born: s.born, died: s.died, length: s.length}
+	if s.fate == nil {
+		return r
+	}
+	closed := !s.lives() && s.hidden()
+	if r.fate = a.fateIDs[closedFate{s.fate, s.died}]; r.fate == 0 {
+		f := *s.fate
+		if closed {
+			f.lapses = f.lapses.push(lapse{s.died, never})
+		}
+		r.fate = a.internFate(f)
+		a.fateIDs[closedFate{s.fate, s.died}] = r.fate
+	}
+	if closed {
+		r.died = never
+	}
+	return r
+}
+
+// addSheet appends a sheet that goes from the first cut to the newest, given the content of its visible records. It
+// reports false if that would take more than so many nodes of formats.
+func (a *assembler) addSheet(y *symbols, s sheet, text []byte, maxNodes int) bool {
+	type known struct {
+		write
+		value   uint32
+		inForce bool
+	}
+	last := make([]known, len(y.keys.all)) // by key
+	var current format
+	rest := s.writes
+	formatAt := func(place uint32) format {
+		for ; len(rest) > 0 && rest[0].place <= place; rest = rest[1:] {
+			c, k := &rest[0], &last[rest[0].key]
+			switch {
+			case len(a.formats.nodes) > maxNodes:
+			case c.value != 0:
+				if c.value != k.value {
+					mark := attr{y.keys.all[c.key], y.values.all[c.value]}
+					k.write, k.value = newWrite(a.formats.intern(mark), mark), c.value
+				}
+				k.stamp, k.inForce = y.stamp(c.ink), true
+				current = a.formats.put(current, k.write, nil)
+			case k.inForce:
+				current, k.inForce = a.formats.drop(current, k.write, nil), false
+			}
+		}
+		return current
+	}
+	used := uint32(len(a.text))
+	a.text = append(a.text, text...)
+	done := uint32(0)
+	for _, left := range s.strips {
+		for left.length > 0 {
+			r := a.run(&left)
+			if r.format = formatAt(2*done + 1); len(rest) > 0 {
+				r.length = min(r.length, rest[0].place/2-done)
+			}
+			if left.hasContent() {
+				r.length = min(r.length, maxRun)
+				size, wide := measure(a.text[used:], r.length)
+				r.text, r.bytes, r.wide = used, uint16(size), uint16(wide)
+				used += uint32(size)
+			}
+			done += r.length
+			r.gapFormat = formatAt(2 * done)
+			a.add(&r)
+			left.skip(r.length)
+		}
+	}
+	return len(a.formats.nodes) <= maxNodes
+}
+
+func (a *assembler) document(p pins) *Doc {
+	return &Doc{state: newState(history{cut: p[len(p)-1], pins: p}, a.builder, a.formats)}
+}
