@@ -1,10 +1,6 @@
 package client_test
 
-import (
-	"testing"
-
-	"github.com/stetsync/stet/internal/lab/knownbug"
-)
+import "testing"
 
 // Ann returns after the recovery, so the service merges her state. Ben has edited the same paragraph offline.
 func TestALateMergeLeavesAnOfflineCoEditorsEditsInPlace(t *testing.T) {
@@ -51,7 +47,6 @@ func TestALateMergeLeavesAnOfflineCoEditorsEditsInPlace(t *testing.T) {
 
 // Nothing has pinned the restored backup's cut, so Ann's state no longer shows which words that had.
 func TestALateMergeIntoAnOlderBackupLeavesOfflineEditsInPlace(t *testing.T) {
-	knownbug.Open(t, "WG3", `One apple.ripe \nTwo pears today.`)
 	s, ann := writtenNovel(t)
 	monday := s.backUp()
 	ann.typeAfter("Two pears", " today")
@@ -70,4 +65,32 @@ func TestALateMergeIntoAnOlderBackupLeavesOfflineEditsInPlace(t *testing.T) {
 	ann.sync()
 	ben.sync()
 	s.expectText(paragraphsWith("Two pears", "Two ripe pears today"))
+}
+
+// Ann's move reaches the service by its late merge, or by her own fallback. Ben has corrected that paragraph offline.
+func TestAMoveThatIsMadeAgainTakesOfflineEditsAlong(t *testing.T) {
+	for _, isRetired := range []bool{false, true} {
+		s, ann := writtenNovel(t)
+		ben := s.join("ben")
+		ben.goOffline()
+		ben.typeAfter("Two ", "ripe ")
+		monday := s.backUp()
+		ann.goOffline()
+		at, n := ann.find("\nTwo pears.")
+		to, _ := ann.find("\nFive")
+		check(t, ann.Move(at, n, to))
+		if isRetired {
+			s.retire(ann)
+			s.cut()
+		} else {
+			ann.sync()
+			s.cut(ann)
+			ann.goOffline()
+			s.restore(monday)
+			s.endRecovery()
+		}
+		ann.sync()
+		ben.sync()
+		s.expectText(paragraphsWith("\nTwo pears.", "", "\nFive", "\nTwo ripe pears.\nFive"))
+	}
 }

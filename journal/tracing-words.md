@@ -49,12 +49,41 @@ stored order were neighbours in the base. An earlier move may have held one of t
 - **Keeps on the words that stay.** They would undo the very deletions that should hold, and do nothing against a final one.
 - **Names under the base's cut** would settle twins and moves too. But a merged state is stored as its text alone, so that needs another stored form for bases.
 
+## Moves
+
+The rule above still retyped what the lost log had moved ([WG3](bugs/WG3-a-late-merge-retypes-what-it-cannot-trace.md)), and a laptop's own fallback did so too. Teaching passages and conflicts
+about moves would have touched every rule of the fallback. Instead **each move is made first, in the base and in the current text alike.** What is left is a change without moves, which the old rules merge.
+So a wrong move can misplace text but lose none. A move whose ends are not surely in the current text stays a deletion and a copy.
+
+A laptop knows its moves by ID. The service knows which old characters have been displaced, and which of those were neighbours. Each such piece is traced if it has one place in what is left of the base.
+We first tried to find them by their words, which gave the space at a passage's edge to the wrong side. A co-editor's deletion then joined two words.
+
+`TestMovesLoseNoWord` makes one to three moves and a random change in the real engine, and an offline change follows. Of 6,000 cases none lost a word, and these had just the exact merge's:
+
+| | words | text |
+| --- | --: | --: |
+| a deletion and a copy | 85.2% | 76.3% |
+| **a laptop's fallback** | 100% | 99.1% |
+| **a late merge** | 100% | 99.0% |
+| a late merge without a pin | 82.6% | 75.4% |
+
+A move of less than a paragraph is half of a change. If the other half was then a conflict, an unmarked paragraph remained that nobody had written. Such moves are now given up.
+
+## Without a pin
+
+If the base's cut had no pin, or both logs have made one import, the ages say nothing. There were two choices, each with a price (3,000 cases for each vocabulary):
+
+| | lose a word, with 2 / 10 / 1,000 words, or none twice | exact text, with 1,000 words |
+| --- | --- | --: |
+| type each changed paragraph anew | 0 / 0 / 0 / 0 | 50% |
+| **compare words** | 27 / 8 / 0 / 0 | 84% |
+
+The first silently misplaces every offline word in such a paragraph, and undoes every deletion there. The second loses a word only if the lost log typed it just where an equal one was, and a co-editor
+deletes that one. That is [BB2](bugs/BB2-the-late-merge-took-twins-for-unchanged.md), of which the notice warns. We took the second.
+
+A plain diff would keep each "the" that a new sentence shares with the old. So only three words in a row that each version has once are paired, and whatever reads alike on either side of them. That finds
+moves too. Twins are still typed anew. Also doubting the twins that such a phrase had settled took the 38 and 10 losses that we first had to 27 and 8.
+
 ## What stays
-
-It is [WG3](bugs/WG3-a-late-merge-retypes-what-it-cannot-trace.md). All of it errs towards typing anew.
-
-- If the base's cut had no pin, the state has forgotten the ages, and [BB2's proof](bugs/BB2-the-late-merge-took-twins-for-unchanged.md) applies. After a repeated import, both logs have typed the same.
-- Text that the lost log moved, or deleted and brought back, is in doubt. Names could cure that.
-- An undo may leave no Keep behind. If it brought back text that the base lacks, the pieces do not fit, and none is traced.
 
 Where new words replace deleted ones, they go before those. A co-editor's offline words in the deleted stretch then follow them, where the exact merge may have the other order.

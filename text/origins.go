@@ -6,7 +6,7 @@ import "slices"
 type Origin uint8
 
 const (
-	// InDoubt is any other character. Cuts have forgotten its age, or it may have been moved or brought back since.
+	// InDoubt is any other character. Cuts have forgotten its age.
 	InDoubt Origin = iota
 	// Typed is one that was logged after the point.
 	Typed
@@ -14,6 +14,10 @@ const (
 	Old
 	// OldNeighbour is Old, and so is the character before it. Nothing was between the two at that point.
 	OldNeighbour
+	// Displaced is one that was logged before the point, and may have been moved or brought back since.
+	Displaced
+	// DisplacedNeighbour is to Displaced as OldNeighbour is to Old.
+	DisplacedNeighbour
 )
 
 // A Point is an earlier point of the log. Of a stamp whose writer has been forgotten, neither function is true.
@@ -52,17 +56,20 @@ func (d *Doc) Origins(p Point) []Origin {
 	origins := make([]Origin, 0, d.Len())
 	last = nil
 	for r := range d.shown() {
-		mayBeOld := isPinned && hasStayed(r)
+		old, neighbour := Old, OldNeighbour
+		if !hasStayed(r) {
+			old, neighbour = Displaced, DisplacedNeighbour
+		}
 		followsLast := last != nil && storedBefore[r] == last && d.holder(r.format) == d.holder(last.format)
 		for i := range r.length {
 			origin, stamp := InDoubt, r.stampAt(i)
 			switch {
 			case r.born > cut || stamp.Cut > p.Cut || stamp.Tick != 0 && p.IsLater(stamp):
 				origin = Typed
-			case mayBeOld && (r.born < cut || isEarlier(stamp)):
-				origin = Old
-				if n := len(origins); n > 0 && origins[n-1] >= Old && (i > 0 || followsLast) {
-					origin = OldNeighbour
+			case isPinned && (r.born < cut || isEarlier(stamp)):
+				origin = old
+				if n := len(origins); n > 0 && (origins[n-1] == old || origins[n-1] == neighbour) && (i > 0 || followsLast) {
+					origin = neighbour
 				}
 			}
 			origins = append(origins, origin)

@@ -57,12 +57,13 @@ func TestOriginsAreTrue(t *testing.T) {
 		for i, origin := range doc.Origins(point) {
 			source := slices.Index(base, now[i])
 			isTrue := map[text.Origin]bool{
-				text.InDoubt: moves || !pinned, text.Typed: source < 0, text.Old: source > last, text.OldNeighbour: source == last+1,
+				text.InDoubt: !pinned, text.Typed: source < 0, text.Old: source > last, text.OldNeighbour: source == last+1,
+				text.Displaced: moves && source >= 0, text.DisplacedNeighbour: source > 0 && i > 0 && base[source-1] == now[i-1],
 			}
 			if !isTrue[origin] {
 				t.Fatalf("seed %d: %q became %q, and its character %d has origin %d", seed, string(base), string(now), i, origin)
 			}
-			if origin >= text.Old {
+			if origin == text.Old || origin == text.OldNeighbour {
 				last = source
 			}
 		}

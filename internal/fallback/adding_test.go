@@ -29,8 +29,8 @@ func TestALaptopThatHasOnlyAppendedLinesDeletesNothing(t *testing.T) {
 		patches["Replay"], _ = Replay(base, change, current)
 		patches["Complete"], _ = Complete(base, change, current)
 		patches["Propose"], _ = Propose(base, change, current)
-		patches["Merge"], _ = Merge(base, mine, current)
-		patches["MergeMarking"], _ = MergeMarking(base, mine, current)
+		patches["Merge"], _ = merge(base, mine, current)
+		patches["MergeMarking"], _ = Retrace(base, mine, current, nil).MergeMarking()
 		for name, patch := range patches {
 			if slices.ContainsFunc(patch, func(op delta.Op) bool { return op.Delete > 0 }) {
 				t.Fatalf("%s of %q over %q into %q: %v", name, mine.Text(), base.Text(), current.Text(), patch)

@@ -13,10 +13,14 @@ type comparison struct {
 	sources                []int // see trace
 }
 
+func newComparison(base, mine []paragraph, sources []int) comparison {
+	return comparison{base, mine, startsOf(base), startsOf(mine), sources}
+}
+
 // compare returns the passages that turn the base into another version. It pairs the paragraphs that surely have the same
 // words. What lies between two pairs counts as typed. So does a paragraph that was typed again just as it was.
 func (m *merger) compare(mine []paragraph, sources []int) (passages []passage) {
-	c := comparison{m.base, mine, startsOf(m.base), startsOf(mine), sources}
+	c := newComparison(m.base, mine, sources)
 	a, b := m.table.unformatted(m.base), m.table.unformatted(mine)
 	eachStretch(withTwinsInPlace(matchSurely(a, b), a, b), len(mine), func(from, to pair) {
 		if from != to {

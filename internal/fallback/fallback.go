@@ -12,7 +12,7 @@
 //	Three.     Three?     Three...   Three...             changed by both
 //	                                 Three? (recovered)
 //
-// The functions are pure.
+// What the laptop has moved is moved before all that; see moves.go.
 package fallback
 
 import (
@@ -21,7 +21,6 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/text"
 )
 
 // MarkType is the mark on every character of a recovered paragraph, its opening line break included. Its value is true.
@@ -60,26 +59,25 @@ func Propose(base, change, current delta.Delta) (patch delta.Delta, skipped []Sk
 	return m.merge(m.divide(change))
 }
 
-// Merge is Complete for two versions whose edits are not known. Origins, if given, are those of the characters of mine.
+// Merge is Complete for a version whose edits are not known. Its patch is to r.Current.
 //
-// Where it makes a change, it leaves in place just those characters that are certainly the base's own, and types the others.
-// That words read the same never shows this. Mine may have typed them again, and a co-editor may be deleting the old ones.
-// So without origins, a paragraph whose words differ is deleted and typed anew.
-func Merge(base, mine, current delta.Delta, origins ...text.Origin) (patch delta.Delta, skipped []Skipped) {
-	return newMerger(base, current).mergeVersion(base, mine, current, origins)
+// Where it makes a change, it leaves in place the characters that are the base's own, and types only the others. trace.go finds
+// those by their origins, and words.go where these are not known.
+func (r Rearranged) Merge() (patch delta.Delta, skipped []Skipped) {
+	return newMerger(r.Base, r.Current).mergeVersion(r)
 }
 
-// MergeMarking is Merge for two versions that may have more in common than the base. A paragraph that mine has added may be
-// anywhere in current, and in any form, so each is marked.
-func MergeMarking(base, mine, current delta.Delta, origins ...text.Origin) (patch delta.Delta, skipped []Skipped) {
-	m := newMerger(base, current)
+// MergeMarking is Merge for two versions that may have more in common than the base. A paragraph that the laptop has added may be
+// anywhere in the current text, and in any form, so each is marked.
+func (r Rearranged) MergeMarking() (patch delta.Delta, skipped []Skipped) {
+	m := newMerger(r.Base, r.Current)
 	m.marksAdded = true
-	return m.mergeVersion(base, mine, current, origins)
+	return m.mergeVersion(r)
 }
 
-func (m *merger) mergeVersion(base, mine, current delta.Delta, origins []text.Origin) (delta.Delta, []Skipped) {
-	passages := m.compare(m.table.split(mine), trace(base.Text(), mine.Text(), origins))
-	if mine.Equal(current) && !mine.Equal(base) {
+func (m *merger) mergeVersion(r Rearranged) (delta.Delta, []Skipped) {
+	passages := m.compare(m.table.split(r.mine), r.sources)
+	if r.mine.Equal(r.Current) && !r.mine.Equal(r.Base) {
 		return nil, m.allPresent(passages)
 	}
 	return m.merge(passages)
@@ -156,10 +154,10 @@ func Describe(patch delta.Delta, skipped []Skipped) string {
 }
 
 // DescribeMerge is Describe for a result of Merge, which may not know that words were deleted and typed again. That matters
-// if others have changed their paragraph.
-func DescribeMerge(base, current, patch delta.Delta, skipped []Skipped) string {
+// if others have changed their paragraph, or if it has had to compare the words of one that the laptop changed.
+func (r Rearranged) DescribeMerge(patch delta.Delta, skipped []Skipped) string {
 	said := Describe(patch, skipped)
-	if slices.Contains(newMerger(base, current).inCurrent, unmatched) {
+	if r.byWords && len(patch) > 0 || slices.Contains(newMerger(r.Base, r.Current).inCurrent, unmatched) {
 		said = strings.TrimPrefix(said+"; words that were typed again just as they were may have gone with others' deletions", "; ")
 	}
 	return said

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
 )
 
 var cases = flag.Int("cases", 5000, "random cases in each test; a tenth as many are compared with diff3")
@@ -61,7 +62,7 @@ func TestMergeMarking(t *testing.T) {
 		{"|a|b", "|a|x|b", "|a|x|b", "|a|x|b"},
 		{"", "w|x y", "|x z", "|x z[|w|x y]"},
 	} {
-		patch, _ := MergeMarking(doc(c.base), doc(c.mine), doc(c.current))
+		patch, _ := Retrace(doc(c.base), doc(c.mine), doc(c.current), nil).MergeMarking()
 		if got := delta.Compose(doc(c.current), patch); !got.Equal(doc(c.want)) {
 			t.Errorf("%s into %s: got %v, want %s", c.mine, c.current, got, c.want)
 		}
@@ -84,15 +85,15 @@ func TestAddMissing(t *testing.T) {
 	}
 }
 
-func TestMergeBuildsNoParagraphFromAnothersLetters(t *testing.T) {
-	patch := merged(doc("|The fox ran off.|b|c"), doc("|The old fox ran off.|b|c"), doc("|The fox ran off.|b|C"))
-	if want := (delta.Delta{{Insert: "\nThe old fox ran off."}, {Delete: 17}}); !patch.Equal(want) {
-		t.Errorf("got %v, want %v", patch, want)
-	}
+// merge is the owner's late merge, as one plain patch.
+func merge(base, mine, current delta.Delta, origins ...text.Origin) (delta.Delta, []Skipped) {
+	r := Retrace(base, mine, current, origins)
+	patch, skipped := r.Merge()
+	return delta.Compose(delta.Diff(current, r.Current), patch), skipped
 }
 
 func merged(base, mine, current delta.Delta) delta.Delta {
-	patch, _ := Merge(base, mine, current)
+	patch, _ := merge(base, mine, current)
 	return patch
 }
 
@@ -299,7 +300,7 @@ func BenchmarkMerge(b *testing.B) {
 		base, mine, current := c.base.delta(false), c.mine.delta(false), c.current.delta(false)
 		b.Run(c.name, func(b *testing.B) {
 			for b.Loop() {
-				Merge(base, mine, current)
+				merge(base, mine, current)
 			}
 		})
 	}

@@ -8,11 +8,12 @@ import (
 
 // A merger brings the passages of one change into the current text.
 type merger struct {
-	table     interner
-	base      []paragraph
-	inCurrent []int // for each paragraph of the base, its index in the current text, or unmatched
-	gaps      []gap
-	gapAt     []int // for each paragraph of the base and for its end, the gap that it is in, or else the one before it
+	table      interner
+	base       []paragraph
+	baseStarts []int
+	inCurrent  []int // for each paragraph of the base, its index in the current text, or unmatched
+	gaps       []gap
+	gapAt      []int // for each paragraph of the base and for its end, the gap that it is in, or else the one before it
 
 	isFirstTime bool // the current text cannot have had any of the change
 	onlyPropose bool
@@ -35,6 +36,7 @@ type gap struct {
 func newMerger(base, current delta.Delta) *merger {
 	m := new(merger)
 	m.base = m.table.split(base)
+	m.baseStarts = startsOf(m.base)
 	m.out = newPatcher(m.table.split(current))
 	m.inCurrent = matchSurely(m.base, m.out.current)
 	eachStretch(m.inCurrent, len(m.out.current), func(from, to pair) {

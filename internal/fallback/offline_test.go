@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/delta"
@@ -45,9 +46,25 @@ func TestMergeLeavesAnOfflineChangeInPlace(t *testing.T) {
 	} {
 		base, mine := edit(c.mine)
 		_, offline := edit(c.offline)
-		patch, _ := Merge(base, delta.Compose(base, mine), base, originsOf(base, mine)...)
+		patch, _ := merge(base, delta.Compose(base, mine), base, originsOf(base, mine)...)
 		if got := followedBy(base, patch, offline); !got.Equal(doc(c.want)) {
 			t.Errorf("%s: got %v, want %s", c.name, got, c.want)
+		}
+	}
+}
+
+func TestWithoutOriginsAMergeChangesOnlyTheWordsThatDiffer(t *testing.T) {
+	for _, change := range []string{
+		"|The quick fox ran off( today).|b",
+		"|a|The (slow)<quick> fox ran off to bed.",
+		"|She said (no, )<no, no, >not now.",                   // either could be left, so neither is
+		"|a|(Then he shut the door)<Rain fell on the roof>.|b", // a word by itself is chance
+		"|一二三(百)<四>五六七",
+	} {
+		base, want := edit(change)
+		patch := merged(base, delta.Compose(base, want), base)
+		if trim := func(d delta.Delta) string { return strings.Trim(d.Text(), " ,") }; trim(patch) != trim(want) {
+			t.Errorf("%s is made by %v", change, patch)
 		}
 	}
 }
@@ -55,7 +72,7 @@ func TestMergeLeavesAnOfflineChangeInPlace(t *testing.T) {
 func TestAConflictLeavesTheNextParagraphsWordsInPlace(t *testing.T) {
 	base, mine := edit("|one( a)|two( b)")
 	current := doc("|ONE|two")
-	patch, _ := Merge(base, delta.Compose(base, mine), current, originsOf(base, mine)...)
+	patch, _ := merge(base, delta.Compose(base, mine), current, originsOf(base, mine)...)
 	if got := delta.Compose(current, patch); !got.Equal(doc("|ONE[|one a]|two b")) || slices.ContainsFunc(patch, func(op delta.Op) bool { return op.Delete > 0 }) {
 		t.Errorf("got %v by %v", got, patch)
 	}
@@ -71,7 +88,7 @@ func TestMergeLosesNoWordToAnOfflineChange(t *testing.T) {
 			w := &typist{Rand: rand.New(rand.NewPCG(uint64(seed), 2)), vocabulary: vocabulary}
 			base := delta.Delta{{Insert: w.words(60)}}
 			mine, offline := w.change(base, bold), w.change(base, delta.Attributes{{Type: "italic", Value: "true"}})
-			patch, _ := Merge(base, delta.Compose(base, mine), base, originsOf(base, mine)...)
+			patch, _ := merge(base, delta.Compose(base, mine), base, originsOf(base, mine)...)
 			got, exact := followedBy(base, patch, offline), followedBy(base, mine, offline)
 			fail := func(what string) {
 				t.Fatalf("seed %d of %d: %s\nbase    %v\nmine    %v\noffline %v\npatch   %v\nresult  %v", seed, vocabulary, what, base, mine, offline, patch, got)
@@ -102,6 +119,6 @@ func TestMergeLosesNoWordToAnOfflineChange(t *testing.T) {
 func TestMergeWithOriginsLosesNoWordAndListsWhatItSkips(t *testing.T) {
 	t.Parallel()
 	judgeByTheExactMerge(t, func(base, change, current delta.Delta) (delta.Delta, []Skipped) {
-		return Merge(base, delta.Compose(base, change), current, originsOf(base, change)...)
+		return merge(base, delta.Compose(base, change), current, originsOf(base, change)...)
 	})
 }

@@ -161,7 +161,7 @@ func TestReplayLosesNoWordAndListsWhatItSkips(t *testing.T) { judgeByTheExactMer
 // The service's merge has only the laptop's text, and not its change.
 func TestMergeLosesNoWordAndListsWhatItSkips(t *testing.T) {
 	judgeByTheExactMerge(t, func(base, change, current delta.Delta) (delta.Delta, []Skipped) {
-		return Merge(base, delta.Compose(base, change), current)
+		return merge(base, delta.Compose(base, change), current)
 	})
 }
 
@@ -244,7 +244,7 @@ func TestMergeTakesNoTwinOrSpliceForAnUnchangedParagraph(t *testing.T) {
 	for vocabulary, seeds := range map[int][]int{2: {31807, 91723, 92613}, 3: {26996, 32837, 55959}, 10: {16484, 26996, 44866}} {
 		for _, seed := range seeds {
 			base, mine, current, exact := randomMerge(seed, vocabulary)
-			patch, _ := Merge(base, delta.Compose(base, mine), current)
+			patch, _ := merge(base, delta.Compose(base, mine), current)
 			has := tally(delta.Compose(current, patch), nil)
 			for word, n := range tally(exact, nil) {
 				if has[word] < n {
@@ -256,7 +256,7 @@ func TestMergeTakesNoTwinOrSpliceForAnUnchangedParagraph(t *testing.T) {
 }
 
 func TestMergeListsNoDeletionOfAParagraphThatTheLaptopHas(t *testing.T) {
-	_, skipped := Merge(doc("|a|*|b|*|c"), doc("|a|*|B|more|*|c"), doc("|a|*|b!|*|c"))
+	_, skipped := merge(doc("|a|*|b|*|c"), doc("|a|*|B|more|*|c"), doc("|a|*|b!|*|c"))
 	if want := []Skipped{{Text: "\nb"}}; !reflect.DeepEqual(skipped, want) {
 		t.Errorf("it lists %v", skipped)
 	}
@@ -264,7 +264,7 @@ func TestMergeListsNoDeletionOfAParagraphThatTheLaptopHas(t *testing.T) {
 
 func TestMergeMakesAChangeBetweenEmptyLinesExactly(t *testing.T) {
 	current := doc("|a||b||C||d")
-	patch, skipped := Merge(doc("|a||b||c||d"), doc("|a||B||c||d"), current)
+	patch, skipped := merge(doc("|a||b||c||d"), doc("|a||B||c||d"), current)
 	if got := delta.Compose(current, patch); !got.Equal(doc("|a||B||C||d")) || len(skipped) > 0 {
 		t.Errorf("got %v and %v", got, skipped)
 	}
@@ -273,8 +273,8 @@ func TestMergeMakesAChangeBetweenEmptyLinesExactly(t *testing.T) {
 func TestMergeWarnsOfTypingThatItCannotSee(t *testing.T) {
 	base := doc("|a|Yes.|b") // the laptop has typed "Yes." again, which leaves the same text
 	for current, inDoubt := range map[string]bool{"|a|b": true, "|a|Yes.|b|c": false} {
-		patch, skipped := Merge(base, base, doc(current))
-		if said := DescribeMerge(base, doc(current), patch, skipped); strings.Contains(said, "typed again just as") != inDoubt {
+		patch, skipped := merge(base, base, doc(current))
+		if said := Retrace(base, base, doc(current), nil).DescribeMerge(patch, skipped); strings.Contains(said, "typed again just as") != inDoubt {
 			t.Errorf("into %s it says %q", current, said)
 		}
 	}
@@ -296,7 +296,7 @@ func TestReplayTellsACoEditorsWordsFromEqualOnes(t *testing.T) {
 func TestMergeKeepsWordsThatItKnowsWereTypedAgain(t *testing.T) {
 	for _, seed := range []int{20011, 58468} {
 		base, mine, current, exact := randomMerge(seed, 2)
-		patch, _ := Merge(base, delta.Compose(base, mine), current, originsOf(base, mine)...)
+		patch, _ := merge(base, delta.Compose(base, mine), current, originsOf(base, mine)...)
 		has := tally(delta.Compose(current, patch), nil)
 		for word, n := range tally(exact, nil) {
 			if has[word] < n {

@@ -144,19 +144,20 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	if cmp.Or(err, err2, err3) != nil {
 		return nil // they would be as unreadable next time, so this is left to the laptop
 	}
-	bringIn := fallback.Merge
+	bringIn := fallback.Rearranged.Merge
 	isForeign := func(b manuscriptlog.Base) bool { return !f.ledger.MayContain(b.Ledger) && !f.ledger.Contains(b.Ledger) }
 	if slices.ContainsFunc(bases, isForeign) {
-		bringIn = fallback.MergeMarking // this log has text of another lost one, and the offered state may have merged that too
+		bringIn = fallback.Rearranged.MergeMarking // this log has text of another lost one, and the offered state may have merged that too
 	}
 	var origins []text.Origin
 	if len(repeatsOf(m.ledger, f.ledger)) == 0 { // or else this log has typed some of the same
 		origins = from.Origins(f.ledger, offered)
 	}
-	patch, skipped := bringIn(baseText, mine, currentText, origins...)
-	if m.edits, err = current.Doc.Edit(text.Author{Replica: protocol.ReplicaID(m.member, 0)}, patch); err == nil {
+	moved := fallback.Retrace(baseText, mine, currentText, origins)
+	patch, skipped := bringIn(moved)
+	if m.edits, err = moved.Apply(current.Doc, text.Author{Replica: protocol.ReplicaID(m.member, 0)}, patch); err == nil {
 		m.base = &manuscriptlog.Base{Ledger: f.ledger, Text: func() (delta.Delta, error) { return mine, nil }}
-		m.base.Note = fallback.DescribeMerge(baseText, currentText, patch, skipped)
+		m.base.Note = moved.DescribeMerge(patch, skipped)
 		m.isNew, m.from = true, from.Ledger
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/text"
 )
 
@@ -45,6 +46,7 @@ func (aside asideMarks) has(a delta.Attribute) bool { return aside[keyOf(a)] }
 type readings struct {
 	base    delta.Delta // the laptop's text without its unsent edits
 	change  delta.Delta // just what those do to it
+	shared  []view.Move // the characters that base and mine both have, if those edits have moved any
 	mine    delta.Delta
 	current delta.Delta
 	alike   bool // mine and current are the same, even in what is set aside
@@ -81,7 +83,11 @@ func (m *Manuscript) read(current *text.Doc, logged int) (r readings) {
 
 	// This follows each character, so a deletion or a move that has been undone is no change.
 	doc.WatchLimited(min(len(r.aside), 1), func(patch delta.Delta) { r.change = patch })
+	before := doc.IDs(0, doc.Len())
 	doc.Replace(m.state.Doc.Clone())
+	if stay, moved := view.Compare(before, doc.IDs(0, doc.Len())); len(moved) > 0 {
+		r.shared = append(stay, moved...)
+	}
 	if len(r.aside) > 0 { // the patches have listed only some marks
 		var words delta.Builder
 		for _, op := range r.change {

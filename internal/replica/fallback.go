@@ -152,6 +152,7 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		current = fallback.Unmarked(base, current)
 	}
 	var patch delta.Delta
+	var moved fallback.Rearranged
 	switch {
 	case m.onlyComments(check):
 		patch, notice.Skipped = moveAnchors(base, mine, current, check.mismatch == diverged)
@@ -160,10 +161,16 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		patch = appendTo(current, mine)
 	case m.mayBeLogged(next.Ledger, check):
 		patch, notice.Skipped = fallback.Propose(base, change, current)
-	case m.mayHaveArrived(next.Ledger, check):
-		patch, notice.Skipped = fallback.Complete(base, change, current)
 	default:
-		patch, notice.Skipped = fallback.Replay(base, change, current)
+		if read.shared != nil {
+			moved, change = fallback.Rearrange(base, mine, current, read.shared)
+			base, current = moved.Base, moved.Current
+		}
+		bringIn := fallback.Replay
+		if m.mayHaveArrived(next.Ledger, check) {
+			bringIn = fallback.Complete
+		}
+		patch, notice.Skipped = bringIn(base, change, current)
 	}
 	if check.mismatch == diverged && m.isMerged() {
 		notice.Reason += "; " + m.merged.Reason
@@ -181,7 +188,7 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 
 	var err error
 	author := text.Author{Replica: protocol.ReplicaID(m.id, r.nonce), Types: m.options.Types, Ignores: read.aside.has}
-	notice.Edits, err = next.Doc.Edit(author, patch)
+	notice.Edits, err = moved.Apply(next.Doc, author, patch)
 	if err != nil {
 		return r, fmt.Errorf("merging by paragraphs: %w", err)
 	}

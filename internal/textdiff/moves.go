@@ -77,8 +77,8 @@ func (m mapping) spans(all []Span) (after []Span) {
 // A Shift moves N characters from At to To. Both positions are from before it.
 type Shift struct{ At, N, To int }
 
-// maxShifts bounds the work, here and in every replica. Beyond it a patch stays as it is.
-const maxShifts = 4096
+// MaxShifts bounds the work, here and in every replica. Beyond it a patch stays as it is.
+const MaxShifts = 4096
 
 // Shifts returns a patch to a text as some shifts, to be made in order, and a patch to what they leave. Neighbours that
 // move together take one shift. A move that the patch does not delete and insert whole is ignored.
@@ -137,14 +137,14 @@ func Shifts(text, patch delta.Delta, moves []Move) (shifts []Shift, rest delta.D
 			}
 		}
 	}
-	if len(shifts) > maxShifts {
+	if len(shifts) > MaxShifts {
 		return nil, patch
 	}
-	return inTurn(shifts), out.Delta()
+	return InTurn(shifts), out.Delta()
 }
 
-// inTurn takes shifts whose positions are all in the first text, and gives each those after the ones before it.
-func inTurn(shifts []Shift) []Shift {
+// InTurn takes shifts whose positions are all in the first text, and gives each those after the ones before it.
+func InTurn(shifts []Shift) []Shift {
 	for n, s := range shifts {
 		after := func(at int) int { // what arrives at a place comes before what was there, and before what arrives later
 			moved := at

@@ -31,5 +31,5 @@ func Compare(before, after []text.IDSpan) (stay, moved []Move) {
 		}
 		from += span.Len
 	}
-	return longestInOrder(matches)
+	return LongestInOrder(matches)
 }

@@ -75,8 +75,8 @@ func splitBy(matches []Move, within []interval) (inside, outside []Move) {
 	return inside, outside
 }
 
-// longestInOrder divides matches into the series that has the most characters in the same order on both sides, and the rest.
-func longestInOrder(matches []Move) (stay, moved []Move) {
+// LongestInOrder divides matches into the series that has the most characters in the same order on both sides, and the rest.
+func LongestInOrder(matches []Move) (stay, moved []Move) {
 	type series struct{ end, length, last int }
 	var best []series // by where they end in the text; each is longer than the one before
 	previous := make([]int, len(matches))
@@ -128,7 +128,7 @@ const noSpare = -1
 func (t *Text) diff(v *view, lacks []news, spare int) (d difference) {
 	marks, afresh := t.locate(lacks)
 	resent, matches := splitBy(t.matches(v), afresh)
-	stay, moved := longestInOrder(matches)
+	stay, moved := LongestInOrder(matches)
 	stay = append(stay, Move{v.length, t.ids.length, 0})
 	moved = sortedBy(append(moved, resent...), func(m Move) int { return m.To })
 

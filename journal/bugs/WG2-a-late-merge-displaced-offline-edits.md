@@ -13,6 +13,6 @@ explain the paragraph, replace it whole as before. The case is then exact on rea
 where 53% had (with two words, 77% and 50%). Of 100,000, one has a word less than both the exact merge and the old one: it was typed again in another paragraph, which reads as before, and the old merge had a spare copy.
 It was not released, because it lost that typed word in 1 of 100,000 random merges, and no tester has attacked it.
 
-**Fix.** [Tracing words](../tracing-words.md). [WG3](WG3-a-late-merge-retypes-what-it-cannot-trace.md) is what stays.
+**Fix.** [Tracing words](../tracing-words.md). [WG3](WG3-a-late-merge-retypes-what-it-cannot-trace.md) is what that left.
 
 **Tests.** `TestALateMergeLeavesAnOfflineCoEditorsEditsInPlace` in client, and `TestMergeLosesNoWordToAnOfflineChange`.

@@ -1,5 +1,7 @@
-# WG3 (limit): a late merge retypes what it cannot trace
+# WG3: a late merge retyped what it could not trace
 
-This is what stays of [WG2](WG2-a-late-merge-displaced-offline-edits.md). [Tracing words](../tracing-words.md#what-stays) has the cases, and what could narrow them.
+This is what had stayed of [WG2](WG2-a-late-merge-displaced-offline-edits.md): text that the lost log moved, and each changed paragraph if the base's cut had no pin.
 
-**Test.** `TestALateMergeIntoAnOlderBackupLeavesOfflineEditsInPlace`, in client, is expected to fail.
+**Fix.** [Tracing words](../tracing-words.md#moves).
+
+**Tests.** `TestALateMergeIntoAnOlderBackupLeavesOfflineEditsInPlace` and `TestAMoveThatIsMadeAgainTakesOfflineEditsAlong`, in client.
