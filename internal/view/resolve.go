@@ -25,7 +25,7 @@ type resolver struct {
 	inserted []text.IDSpan // all that the patch inserts, in order
 	moved    []Move        // the change's, by From
 	arrivals []arrival     // those that are still to come, by position
-	seen     reader        // the rest of Change.Seen
+	touched  reader        // the rest of Change.Touched
 	next     text.ID       // the character after the last that is removed
 	after    text.ID       // the last character so far of the text as it will be
 }
@@ -137,7 +137,7 @@ func (r *resolver) resolve(c Change, m Manner, cut *clipboard) step {
 	}
 	slices.SortFunc(r.arrivals, func(a, b arrival) int { return cmp.Compare(a.to, b.to) })
 
-	r.seen = reader{rest: delta.Delta{{Insert: c.Seen}}}
+	r.touched = reader{rest: delta.Delta{{Insert: c.Touched}}}
 	was, now := 0, 0
 	for patch := c.Patch; len(patch) > 0; {
 		op, ops := patch[0], 1
@@ -154,7 +154,7 @@ func (r *resolver) resolve(c Change, m Manner, cut *clipboard) step {
 			was += op.Delete
 		case op.Retain > 0:
 			if len(op.Attributes) > 0 {
-				r.step = append(r.step, action{kind: format, ids: r.on.IDs(was, op.Retain), set: op.Attributes, text: r.seen.read(op.Retain)})
+				r.step = append(r.step, action{kind: format, ids: r.on.IDs(was, op.Retain), set: op.Attributes, text: r.touched.read(op.Retain)})
 			}
 			was, now = was+op.Retain, now+op.Retain
 			r.after = r.anchorBefore(was)
@@ -255,10 +255,10 @@ func (r *resolver) delete(from, to int) {
 			}
 		}
 		if end > from {
-			r.removals = append(r.removals, action{kind: remove, ids: r.on.IDs(from, end-from), text: r.seen.read(end - from), previous: r.anchorBefore(from)})
+			r.removals = append(r.removals, action{kind: remove, ids: r.on.IDs(from, end-from), text: r.touched.read(end - from), previous: r.anchorBefore(from)})
 			r.next = idAt(r.on, end)
 		}
-		r.seen.read(next - end)
+		r.touched.read(next - end)
 		from = next
 	}
 }

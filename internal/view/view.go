@@ -25,9 +25,9 @@ type Change struct {
 	Patch delta.Delta `json:"patch"`
 	Moves []Move      `json:"moves,omitempty"`
 
-	// Seen is the text that a page's patch deletes or formats, all in a row. A co-editor may have hidden that on the way, and a
+	// Touched is the text that a page's patch deletes or formats, all in a row. A co-editor may have hidden that on the way, and a
 	// cut have erased it, and a Keep must carry its text.
-	Seen string `json:"seen,omitempty"`
+	Touched string `json:"touched,omitempty"`
 }
 
 // A Move says that the Length characters which a patch deletes at From, in the old text, are those that it inserts at To, in

@@ -178,7 +178,7 @@ func (b *tab) edit(c Change, m Manner) {
 	was := 0
 	for _, op := range c.Patch {
 		if op.Delete > 0 || len(op.Attributes) > 0 {
-			c.Seen += b.shown.Slice(was, was+op.Retain+op.Delete).Text()
+			c.Touched += b.shown.Slice(was, was+op.Retain+op.Delete).Text()
 		}
 		was += op.Retain + op.Delete
 	}

@@ -24,7 +24,7 @@ export type Request =
       paste?: boolean;
       verdict?: boolean;
       /** The text that the patch deletes or formats. The engine may no longer have that. */
-      seen?: string;
+      touched?: string;
       types?: Record<string, MarkType>;
     }
   | Answer
