@@ -250,8 +250,8 @@ func (a Archive) AdoptsShelf() (found bool) {
 	return found
 }
 
-// Thaw returns the archive for laptops that hold some pins of their own. It has those, the hot ones, and any cold one under which
-// a laptop is still sending edits. Its snapshot follows every edit under another, and the newest checkpoint.
+// Thaw returns the archive for laptops that hold some pins of their own. It has the first of those at least, the hot ones,
+// and any cold one under which a laptop is still sending edits. Its snapshot follows every edit under another, and the newest checkpoint.
 func (a Archive) Thaw(own []uint32) (Thawed, error) {
 	ledger, _, err := a.start()
 	if err != nil {
@@ -267,7 +267,7 @@ func (a Archive) Thaw(own []uint32) (Thawed, error) {
 	if err != nil {
 		return Thawed{}, err
 	}
-	keep, held, index := append(ledger.Hot(ledger.Kept()), own...), ledger.Held(), max(a.Base, ledger.Checkpoint)
+	keep, held, index := append(ledger.Hot(ledger.Kept()), a.affordable(own, ledger)...), ledger.Held(), max(a.Base, ledger.Checkpoint)
 	for cut, last := range lastEdit {
 		if slices.Contains(held, cut) && last > ledger.Checkpoint {
 			keep = append(keep, cut)
@@ -287,6 +287,17 @@ func (a Archive) Thaw(own []uint32) (Thawed, error) {
 	}
 	thawed, err := a.startingWith(index, State{Ledger: w.ledger, Doc: doc, trail: w.trail}.SnapshotSmall())
 	return Thawed{thawed, doc.Pins()}, err
+}
+
+// affordable returns the first of some cold pins, and any others that together at most double what a laptop holds.
+func (a Archive) affordable(cold []uint32, l *Ledger) []uint32 {
+	_, encoded, _ := a.start()
+	shelf, err := text.OpenShelf(encoded)
+	if err != nil || len(cold) < 2 {
+		return cold // the snapshot has them all anyway
+	}
+	most := 2 * shelf.Weights(l.Shelving.HotFrom).Content
+	return append(slices.DeleteFunc(slices.Clone(cold[1:]), func(cut uint32) bool { return shelf.Weights(cut).Content > most }), cold[0])
 }
 
 // Stats counts what the archive's text holds at its end. What a shelf keeps for older pins counts as it was at the cut.

@@ -12,7 +12,7 @@ import (
 // This file is the part of an Owner that answers asks. The laptop's end is catchup.go in package replica.
 
 // NeedsArchive reports whether a laptop waits for more of the log than is in memory.
-func (o *Owner) NeedsArchive() bool { return len(o.needArchive) > 0 }
+func (o *Owner) NeedsArchive() bool { return len(o.needArchive) > 0 || o.turnNeedsThaw() }
 
 // Newcomers returns how many of those could take a Shortcut.
 func (o *Owner) Newcomers() (n int) {
@@ -55,12 +55,16 @@ func (o *Owner) answer(s *Session) {
 		}
 		return
 	}
+	if archive.Size() > protocol.LongAnswer && !o.hasRoomFor(s) {
+		o.needRoom = append(o.needRoom, s)
+		return
+	}
+	o.beginAnswer(s, archive, byLog)
+}
+
+func (o *Owner) beginAnswer(s *Session, archive manuscriptlog.Archive, byLog bool) {
 	size := archive.Size()
 	if size > protocol.LongAnswer {
-		if !o.hasRoomFor(s) {
-			o.needRoom = append(o.needRoom, s)
-			return
-		}
 		if err := s.Meter.Hold(limits.Answers, size); err != nil {
 			o.sendTo(s, forAsk(s.ask.Number, refuseBusy(err)).Encode())
 			return
@@ -98,7 +102,7 @@ func (o *Owner) archiveFor(s *Session) (a manuscriptlog.Archive, byLog, ok bool)
 		a.Base = at
 		a.Segments = o.lentSegments(at)
 		byLog = true
-	case o.thawedServes(s) && (!mayUseLog || at < o.ledger.Sealed || o.archive != nil):
+	case o.thawedHas(o.coldPinsOf(s)) && (!mayUseLog || at < o.ledger.Sealed || o.archive != nil):
 		a = o.Thawed.Archive
 		a.Segments = slices.Clip(a.Segments)
 	case o.archive == nil || o.MustThaw(*o.archive):
@@ -194,7 +198,9 @@ func (o *Owner) sendParts(s *Session, acknowledged int) {
 	if !whole && acknowledged != total {
 		return
 	}
-	o.dropAnswer(s)
+	if o.dropAnswer(s); s.following {
+		return // it had asked aside
+	}
 	missed := o.Tail(s.answerEnd)
 	if missed.After != s.answerEnd || len(missed.Data) > protocol.PartWindow {
 		o.sendTo(s, protocol.Refuse(protocol.AskAgain, "the log has moved on").Encode())
@@ -211,7 +217,8 @@ func (o *Owner) sendParts(s *Session, acknowledged int) {
 func (o *Owner) unfollow(s *Session) {
 	same := func(other *Session) bool { return other == s }
 	if s.following {
-		s.following = false
+		o.dropAnswer(s) // which can only be aside
+		s.following, s.preparing = false, false
 		o.followers = slices.DeleteFunc(o.followers, same)
 	}
 	// An answer to an earlier ask must not pass for one to the next, whose grant is not saved yet.

@@ -19,10 +19,8 @@ type ShelfRule struct {
 // ShelveFrom is the usual ShelfRule.From. A lighter manuscript gains too little for the work of thawing it for each newcomer.
 const ShelveFrom = 512 << 10
 
-const (
-	hotShare     = 8 // absent laptops' pins stay hot until the edits since the oldest weigh this part of the text
-	thawedAtOnce = 4 // returning laptops' pins in one snapshot, which their co-editors may get too
-)
+// Absent laptops' pins stay hot until the edits since the oldest weigh this part of the text.
+const hotShare = 8
 
 // nextShelving returns that of the Cut which is about to be logged.
 func (o *Owner) nextShelving(policy text.Policy) manuscriptlog.Shelving {
@@ -61,7 +59,7 @@ func (o *Owner) nextShelving(policy text.Policy) manuscriptlog.Shelving {
 // noteCold is given each entry before the ledger is. It reports whether some follower may lack a pin for it, and for none before.
 func (o *Owner) noteCold(e *manuscriptlog.Entry) (isFirst bool) {
 	if e.Kind == manuscriptlog.Cut || e.Kind == manuscriptlog.Adopt || e.Kind == manuscriptlog.Erase {
-		o.coldEdits, o.Thawed = nil, manuscriptlog.Thawed{}
+		o.coldEdits, o.Thawed, o.returns = nil, manuscriptlog.Thawed{}, returns{held: o.returns.held}
 	}
 	if !o.ledger.IsCold(e) {
 		return false
@@ -75,50 +73,44 @@ func (o *Owner) noteCold(e *manuscriptlog.Entry) (isFirst bool) {
 	return isFirst
 }
 
-// HasReturnToFold reports whether a laptop has edited under a cold pin since the last cut, and has released that. Until the next cut,
-// every reading of the text has to go down to that pin, and co-editors may hold it.
-func (o *Owner) HasReturnToFold() bool {
-	for cut := range o.coldEdits {
-		if !slices.ContainsFunc(o.ledger.Members, func(m manuscriptlog.Member) bool { return m.IsLaptop() && m.Held == cut }) {
-			return true
-		}
-	}
-	return false
-}
-
 // MustThaw reports whether the stored archive may be of no use to a laptop as it is. An adopted state may hold a shelf too.
 func (o *Owner) MustThaw(a manuscriptlog.Archive) bool {
 	return o.ledger.Shelving.HotFrom > 0 || o.ledger.Adopted > a.Base && a.With(o.Tail(a.Last())).AdoptsShelf() || a.HoldsShelf()
 }
 
-// ownPins returns the cuts that a session's laptop may have written under.
-func (o *Owner) ownPins(s *Session) []uint32 {
-	m := o.ledger.Member(s.id)
-	return slices.DeleteFunc([]uint32{m.Held, m.Granted}, func(cut uint32) bool { return !s.ask.Write || cut >= o.ledger.Shelving.HotFrom })
+// coldPinsOf returns the cut under which a session's laptop may have edits to send, if that is cold.
+func (o *Owner) coldPinsOf(s *Session) []uint32 {
+	if held := o.ledger.Member(s.id).Held; s.Write && held < o.ledger.Shelving.HotFrom {
+		return []uint32{held}
+	}
+	return nil
 }
 
-// thawedServes reports whether a laptop can follow the whole log from Thawed on, and lay its edits over that.
-func (o *Owner) thawedServes(s *Session) bool {
+// thawedHas reports whether a laptop can follow the whole log from Thawed on, and then has some pins.
+func (o *Owner) thawedHas(pins []uint32) bool {
 	t := &o.Thawed
 	for cut, last := range o.coldEdits {
 		if last > t.Base && !slices.Contains(t.Pins, cut) {
 			return false
 		}
 	}
-	return len(t.Snapshot) > 0 && t.Base >= o.ledger.Checkpoint && t.Last() >= o.base && manuscriptlog.HasAll(t.Pins, o.ownPins(s))
+	return len(t.Snapshot) > 0 && t.Base >= o.ledger.Checkpoint && t.Last() >= o.base && manuscriptlog.HasAll(t.Pins, pins)
 }
 
 // Thawing is for the laptops that still wait after an archive has been lent. It returns the work that makes a Thawed for some of
 // them, or nil if none needs one. The work is slow, and does not touch the owner. The host then lends the archive again.
 func (o *Owner) Thawing(stored manuscriptlog.Archive) func() (manuscriptlog.Thawed, error) {
-	if len(o.needArchive) == 0 || stored.Last() < o.base || !o.MustThaw(stored) {
+	if !o.NeedsArchive() || stored.Last() < o.base || !o.MustThaw(stored) {
 		return nil
 	}
 	var own []uint32
-	for _, s := range o.needArchive {
-		if len(own) < thawedAtOnce {
-			own = append(own, o.ownPins(s)...)
+	if o.turnNeedsThaw() {
+		for _, s := range o.returns.held {
+			own = append(own, o.coldPinsOf(s)...)
 		}
+	}
+	for _, s := range o.needArchive {
+		own = append(own, o.coldPinsOf(s)...)
 	}
 	a := stored.With(o.Tail(stored.Last()))
 	return func() (manuscriptlog.Thawed, error) { return a.Thaw(own) }

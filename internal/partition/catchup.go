@@ -26,6 +26,7 @@ const (
 // catchUpState is a manuscript's reading of its file for laptops.
 type catchUpState struct {
 	reading      bool
+	thawing      bool          // as part of that
 	queued       bool          // it is in partition.readers
 	notBefore    time.Duration // for the next reading
 	newcomers    int           // new laptops that have lately been sent the file

@@ -63,11 +63,12 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 		worthWhileBusy := frees >= max(float64(cfg.CutMin), cfg.CutShare*snapshot*crowd)
 		worthWhileQuiet := frees >= max(float64(cfg.CutMin)/4, snapshot/50)
 		sparesStamps := frees >= max(float64(cfg.CutMin), snapshot/50) && crowd == 1 && m.owner.AbsenteeHoldsNewestCut()
+		wastesWork := m.catchUp.thawing || m.owner.IsAdmitting()
 		mustErase := m.cuts.eraseBy > 0 && now >= m.cuts.eraseBy
-		if worthWhileBusy || sparesStamps || m.owner.HasReturnToFold() || mustErase || l.Newest().Era > lastEra {
+		if (worthWhileBusy || sparesStamps) && !wastesWork || m.owner.HasReturnToFold() || mustErase || l.Newest().Era > lastEra {
 			return true
 		}
-		if now-m.cuts.lastChange < cfg.Settle {
+		if now-m.cuts.lastChange < cfg.Settle || wastesWork {
 			return false
 		}
 		closesHidden := l.Hiding.CutsLeft > 0 && !l.Hiding.WouldBeEarly(m.partition.set.Stamp())

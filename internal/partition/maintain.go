@@ -94,6 +94,7 @@ func (m *manuscript) maintainSessions(now time.Duration) {
 		m.owner.Thawed = manuscriptlog.Thawed{}
 	}
 	m.owner.Resume()
+	m.owner.AdmitReturns(m.partition.set.Stamp())
 	m.commitIfWaiting()
 	m.serveArchive()
 	m.adopt()

@@ -49,11 +49,11 @@ func (m *manuscript) thaw(a manuscriptlog.Archive) {
 		m.sendArchive(a)
 		return
 	}
-	m.catchUp.reading = true
+	m.catchUp.reading, m.catchUp.thawing = true, true
 	m.background(func() func() {
 		thawed, err := s.compactor.Thaw(a, work)
 		return func() {
-			if m.catchUp.reading = false; err != nil {
+			if m.catchUp.reading, m.catchUp.thawing = false, false; err != nil {
 				m.fileFailed("thaw", err)
 				return
 			}

@@ -32,6 +32,7 @@ const (
 	MsgRefusal             // from the owner
 	MsgOffer               // from a laptop
 	MsgPushPart            // from a laptop
+	MsgPrepare             // from either
 )
 
 // Sizes that bound every queue.
@@ -106,6 +107,7 @@ type Ask struct {
 	Expiry   uint32 // seconds of silence after which its pin may be released; 0 for never
 	Backlog  int    // edits that it will push once it has caught up; only a hint
 	Clears   bool   // its edits were refused for want of room, and one of those in its backlog makes room
+	Aside    bool   // it goes on following, and wants only a snapshot with the pins of a Prepare
 
 	// Holds is the cut that the laptop writes under, or NoCut. If the laptop has yet to see its confirmation of that
 	// cut in the log, Confirms is the number of that item, and Count that of the last item which it has seen there.
@@ -123,7 +125,7 @@ func (a Ask) Encode() []byte {
 	w := wire.Writer{MsgAsk}
 	w.Uint(a.Number)
 	a.At.Write(&w)
-	w.Flags(a.Write, a.Reload, a.CanOffer, a.Clears)
+	w.Flags(a.Write, a.Reload, a.CanOffer, a.Clears, a.Aside)
 	w.Uint32(a.Expiry)
 	w.Int(a.Backlog)
 	w.Uint32(a.Holds + 1)
@@ -137,7 +139,7 @@ func DecodeAsk(msg []byte) (a Ask, err error) {
 	r := open(msg, MsgAsk)
 	a.Number = r.Upto(manuscriptlog.MaxNumber)
 	a.At = manuscriptlog.ReadPlace(&r)
-	r.Flags(&a.Write, &a.Reload, &a.CanOffer, &a.Clears)
+	r.Flags(&a.Write, &a.Reload, &a.CanOffer, &a.Clears, &a.Aside)
 	a.Expiry = r.Uint32()
 	a.Backlog = r.Int()
 	a.Holds = r.Uint32() - 1

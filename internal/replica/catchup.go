@@ -133,7 +133,7 @@ func (m *Manuscript) record(e *manuscriptlog.Entry) {
 }
 
 func (m *Manuscript) receivePart(part protocol.Part) error {
-	if m.phase != asking || part.Ask != m.asks || part.Offset != len(m.answer) {
+	if m.phase != asking && !m.fetch.isAsking() || part.Ask != m.asks || part.Offset != len(m.answer) {
 		return nil
 	}
 	m.answer = append(m.answer, part.Data...)
@@ -144,7 +144,9 @@ func (m *Manuscript) receivePart(part protocol.Part) error {
 		return nil
 	}
 	answer, err := protocol.DecodeAnswer(m.answer)
-	if err == nil {
+	if err == nil && m.phase == following {
+		m.loadFetched(answer.Archive)
+	} else if err == nil {
 		err = m.catchUp(answer)
 	}
 	return m.fail(err)

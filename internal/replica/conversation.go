@@ -50,7 +50,8 @@ type conversation struct {
 
 	lacksColdPins bool // that it needs to read on, so it asks for a snapshot; see thin.go
 
-	answer   []byte                // while asking: the parts so far
+	answer   []byte                // while asking or fetching: the parts so far
+	fetch    *fetch                // while following: the cold pins that it is getting, if any
 	offer    offer                 // while offering
 	watched  *manuscriptlog.Ledger // while watching
 	declined manuscriptlog.Place   // where the laptop stood when its offer was last turned down
@@ -69,7 +70,7 @@ func (c *conversation) enter(next phase) {
 	}
 	c.answer = nil
 	c.offer = offer{}
-	c.watched = nil
+	c.watched, c.fetch = nil, nil
 }
 
 func (c *conversation) needsToAsk() bool { return c.phase == mustAsk || c.phase == mustAskAnew }
@@ -186,6 +187,11 @@ func (m *Manuscript) Receive(msg []byte) error {
 	case protocol.MsgMore:
 		if more, err := protocol.DecodeMore(msg); err == nil {
 			m.receiveMore(more)
+			return nil
+		}
+	case protocol.MsgPrepare:
+		if prepare, err := protocol.DecodePrepare(msg); err == nil {
+			m.prepare(prepare)
 			return nil
 		}
 	case protocol.MsgPresence:

@@ -7,6 +7,13 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
+// Background is slow work during which a manuscript can be used: a *text.Cut, or loading cold pins. A host calls either Work,
+// or else Step until that reports the end.
+type Background interface {
+	Work()
+	Step() bool
+}
+
 // A pendingCut is a cut that a laptop has taken, and whose work it has left to its host.
 type pendingCut struct {
 	*text.Cut
@@ -39,14 +46,19 @@ func (m *Manuscript) applyToState(e *manuscriptlog.Entry) error {
 	return err
 }
 
-// FinishCut takes the result of the work that Options.Cutting was last given, if that is done, and checks its digest.
+// FinishCut takes the result of the work that Options.Cutting was given, as far as that is done.
 func (m *Manuscript) FinishCut() {
-	if m.cutIsReady() {
+	if m.cutting != nil && m.cutting.Ready() {
 		_ = m.fail(m.finishCut()) // it has raised an alarm, and will ask again
+	}
+	if m.fetch.isLoaded() {
+		_ = m.fail(m.finishFetch())
 	}
 }
 
-func (m *Manuscript) cutIsReady() bool { return m.cutting != nil && m.cutting.Ready() }
+func (m *Manuscript) cutIsReady() bool {
+	return m.cutting != nil && m.cutting.Ready() || m.fetch.isLoaded()
+}
 
 // finishCut completes the pending cut, if there is one, and checks its digest. It does the work itself if need be.
 func (m *Manuscript) finishCut() error {

@@ -8,6 +8,7 @@ import (
 )
 
 const (
+	pinsFetched    = "cold pins fetched by a follower"
 	coldCuts       = "cuts with cold pins"
 	coldEdits      = "entries with edits under a cold pin"
 	thinReadings   = "readings checked on a laptop that lacks pins"
@@ -69,7 +70,7 @@ func (a *author) cut() {
 
 func TestRandomHistoriesWithColdPinsReadAsTheReplay(t *testing.T) {
 	history := func(seed int) (*world, []step) { return randomHistory(newColdAuthor(seed, false)) }
-	playRandom(t, 400, history, coldEdits, thinReadings, unshelved, warmedUp, forgedInvalid, undosAfterCuts, droppedAtEnd)
+	playRandom(t, 400, history, coldEdits, pinsFetched, thinReadings, unshelved, warmedUp, forgedInvalid, undosAfterCuts, droppedAtEnd)
 }
 
 func TestRandomDisastersWithColdPinsDropNoText(t *testing.T) {

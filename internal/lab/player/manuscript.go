@@ -253,6 +253,7 @@ func (m *manuscript) converse(l *laptop, say func() [][]byte) error {
 			return nil
 		}
 		m.send(l, link, out...)
+		m.service.StopWaiting()
 		for _, msg := range link.Inbox {
 			if err := m.receive(l, msg); err != nil {
 				return err

@@ -142,6 +142,7 @@ func (w *world) tell(format string, args ...any) {
 }
 
 func (w *world) overhear(l *laptop, msg []byte, sent bool) {
+	w.seen.note(pinsFetched, sent && protocol.KindOf(msg) == protocol.MsgPrepare && l.Doc().Pins()[0] < l.Ledger().Shelving.HotFrom)
 	if d := w.devices[l.name]; sent {
 		d.sent = append(d.sent, msg)
 	} else if d.heard = append(d.heard, msg); w.say != nil {

@@ -98,6 +98,10 @@ func (s *Service) Owner() *owner.Owner { return s.owner }
 // Commit saves all that the owner has ordered or has waiting, and adopts any state that has been offered.
 func (s *Service) Commit() {
 	s.save()
+	for range 2 { // the first may want a pin thawed
+		s.owner.AdmitReturns(s.Now)
+		s.save()
+	}
 	for offer := s.owner.NextOffer(); offer != nil; offer = s.owner.NextOffer() {
 		offer.Prepare(s.archive)
 		s.owner.Adopt(offer)
@@ -165,6 +169,14 @@ func (s *Service) seal() error {
 	s.owner.Seal(seal)
 	s.Commit()
 	return nil
+}
+
+// StopWaiting lets time pass until the owner holds no edits back for the sake of its followers.
+func (s *Service) StopWaiting() {
+	for s.owner.HoldsBack() {
+		s.Now += 10
+		s.Commit()
+	}
 }
 
 // Retire releases a laptop's pins.

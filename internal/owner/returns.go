@@ -1,0 +1,135 @@
+package owner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// An edit under a cold pin stops every follower that lacks the pin, until it has loaded a snapshot. That is always right, but takes
+// seconds. So the owner holds a returning laptop's edits back until the followers have fetched its pin, which they do as they read on:
+//
+//	returning laptop        owner                       follower
+//	Push                →   holds it; has the pin thawed
+//	                        Prepare                 →
+//	                                                ←   Ask, aside
+//	                        Part...                 →   loads that in the background, and exchanges its text
+//	                        logs the push           ←   Prepare
+//
+// Followers are prepared once in a window, and the next cut takes the pins from them again. So however many laptops return together,
+// they take turns, and a follower holds only a few of their pins. All of this is only for speed, so no wait is for long.
+
+// In seconds.
+const (
+	preparePatience = 10      // for the followers, and again for the edits that they were prepared for
+	turnPatience    = 10 * 60 // for the laptops that have returned earlier
+)
+
+// returns is the state of those turns.
+type returns struct {
+	held     []*Session // their next messages wait, the oldest first
+	prepared []uint32   // the cold pins of which the followers have been told since the checkpoint
+	since    uint64     // when that was
+	wanted   bool       // it is the turn of the first that is held, once its pin is thawed
+	overdue  bool       // the prepared pins have had their time
+}
+
+// isPresent reports whether a session follows, and is not itself returning.
+func (o *Owner) isPresent(s *Session) bool { return s.following && len(o.coldPinsOf(s)) == 0 }
+
+// mayReturn reports whether a session's edits may be logged now.
+func (o *Owner) mayReturn(s *Session, now uint64) bool {
+	cut, r := o.ledger.Member(s.id).Held, &o.returns
+	switch {
+	case cut >= o.ledger.Shelving.HotFrom || o.coldEdits[cut] > 0 || !s.Write:
+		return true
+	case slices.Contains(r.prepared, cut):
+		isAwaited := func(other *Session) bool { return other.preparing && other.ask.Write }
+		return now >= r.since+preparePatience || !slices.ContainsFunc(o.followers, isAwaited)
+	}
+	return s.heldSince > 0 && now >= s.heldSince+turnPatience || !slices.ContainsFunc(o.followers, o.isPresent)
+}
+
+// holdBack sets a session aside if its next message has edits that must wait, and reports whether it has.
+func (o *Owner) holdBack(s *Session, msg []byte, now uint64) bool {
+	if o.ledger.Shelving.HotFrom == 0 || !protocol.IsPush(msg) || o.mayReturn(s, now) {
+		return false
+	}
+	if len(msg) <= protocol.LongPush && o.push.Decode(msg) == nil && o.push.Entry.Kind != manuscriptlog.Edits {
+		return false
+	}
+	s.heldSince = cmp.Or(s.heldSince, max(now, 1))
+	o.returns.held = append(o.returns.held, s)
+	return true
+}
+
+// AdmitReturns goes on with the turns. The host calls it several times a second, and then looks at Waiting and NeedsArchive.
+func (o *Owner) AdmitReturns(now uint64) {
+	r := &o.returns
+	r.held = slices.DeleteFunc(r.held, func(s *Session) bool {
+		admitted := !s.closed && o.mayReturn(s, now)
+		if admitted {
+			o.runnable = append(o.runnable, s)
+		}
+		return admitted || s.closed
+	})
+	r.overdue = r.prepared != nil && now >= r.since+2*preparePatience
+	if r.wanted = len(r.held) > 0 && (r.prepared == nil || r.overdue && o.Recovering()); !r.wanted || o.turnNeedsThaw() {
+		return
+	}
+	r.prepared = slices.DeleteFunc(slices.Clone(o.Thawed.Pins), func(cut uint32) bool { return cut >= o.ledger.Shelving.HotFrom })
+	r.since, r.wanted, r.overdue = now, false, false
+	for _, s := range o.followers {
+		if s.preparing = o.isPresent(s); s.preparing {
+			o.sendTo(s, protocol.Prepare{Pins: r.prepared}.Encode())
+		}
+	}
+}
+
+func (o *Owner) turnNeedsThaw() bool {
+	return o.returns.wanted && !o.thawedHas(o.coldPinsOf(o.returns.held[0]))
+}
+
+// HoldsBack reports whether some laptop's edits are waiting.
+func (o *Owner) HoldsBack() bool { return len(o.returns.held) > 0 }
+
+// notePrepared takes a follower's word that it is.
+func (o *Owner) notePrepared(s *Session, msg []byte) {
+	if p, err := protocol.DecodePrepare(msg); err == nil && slices.Equal(p.Pins, o.returns.prepared) {
+		s.preparing = false
+	}
+}
+
+// answerAside sends a follower the snapshot with the prepared pins.
+func (o *Owner) answerAside(s *Session, ask uint64) {
+	if !s.following || !s.preparing || ask <= s.ask.Number {
+		return
+	}
+	s.ask.Number = ask
+	o.dropAnswer(s)
+	if s.preparing = o.thawedHas(o.returns.prepared) && o.hasRoomFor(s); s.preparing {
+		o.beginAnswer(s, o.Thawed.With(o.Tail(o.Thawed.Last())), false)
+	}
+}
+
+// IsAdmitting reports whether a cut now would waste the work that has been done for a returning laptop.
+func (o *Owner) IsAdmitting() bool {
+	r := &o.returns
+	return r.wanted || r.prepared != nil && !r.overdue && !o.HasReturnToFold()
+}
+
+// HasReturnToFold reports whether a cut is due because laptops have returned. Until then co-editors hold their pins, every reading
+// of the text has to go down to those, and other laptops may be waiting for their turns.
+func (o *Owner) HasReturnToFold() bool {
+	r := &o.returns
+	isSending := func(m manuscriptlog.Member) bool {
+		return m.IsLaptop() && o.coldEdits[m.Held] > 0 && m.Granted == o.ledger.Newest().Cut
+	}
+	isNext := func(s *Session) bool { return slices.Contains(r.prepared, o.ledger.Member(s.id).Held) }
+	if r.overdue && (len(r.held) > 0 || len(o.coldEdits) == 0) {
+		return true
+	}
+	return len(o.coldEdits) > 0 && !slices.ContainsFunc(o.ledger.Members, isSending) && !slices.ContainsFunc(r.held, isNext)
+}
