@@ -733,6 +733,7 @@ paths:
                         laptops: { type: integer }
                         partitions: { type: integer }
                         draining: { type: boolean }
+                        zone: { type: string }
                   partitions:
                     type: array
                     items:
@@ -756,6 +757,10 @@ paths:
                             behind: { type: integer, description: Raft entries that others have applied and it has not. }
                             bytes: { type: integer }
                             error: { type: string }
+                            warning: { type: string, description: "Why it leads nothing, though it may be ready." }
+                            zone: { type: string }
+                      leader_zone: { type: string }
+                      zone_error: { type: string, description: The store could not do without some zone. }
                       stored_bytes:
                         type: object
                         description: In one copy.

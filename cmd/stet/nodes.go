@@ -49,6 +49,15 @@ func init() {
 	}, func(ctx context.Context, c *raftstore.Client, addrs []string) (*raftstore.Layout, error) {
 		return c.ChangeNodes(ctx, nil, addrs)
 	}))
+	nodes.AddCommand(nodesCommand(&cobra.Command{
+		Use:     "prefer [ZONE]",
+		Short:   "Have one zone's nodes lead, or with no zone, all nodes",
+		Long:    "Have one zone's nodes own every partition while they are up, which suits writers and servers near that zone.\nWith no zone, all the nodes share the partitions again.",
+		Example: "  stet nodes prefer eu-west-1a --stores a:7400 --secret-file secret",
+		Args:    cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, c *raftstore.Client, zone []string) (*raftstore.Layout, error) {
+		return c.PreferLeaders(ctx, strings.Join(zone, ""))
+	}))
 	root.AddCommand(nodes)
 }
 
@@ -58,10 +67,7 @@ func checkRemoved(ctx context.Context, c *raftstore.Client, addrs []string) erro
 	if err != nil {
 		return err
 	}
-	wasRemoved := func(addr string) bool {
-		return slices.Contains(layout.Nodes, raftstore.Member{Addr: addr, Removed: true})
-	}
-	if !slices.ContainsFunc(addrs, wasRemoved) {
+	if !slices.ContainsFunc(addrs, layout.HasRemoved) {
 		return nil
 	}
 	for _, n := range c.Survey(ctx, layout) {
@@ -106,21 +112,33 @@ func nodesCommand(cmd *cobra.Command, change func(context.Context, *raftstore.Cl
 		nodes := client.Survey(ctx, layout)
 		for wait && slices.ContainsFunc(nodes, func(n raftstore.NodeState) bool { return !n.Settled() }) {
 			time.Sleep(200 * time.Millisecond)
-			if ctx.Err() != nil {
-				return ctx.Err()
+			newest, err := client.Layout(ctx) // a node gets its share once it has told its zone
+			if err != nil {
+				return err
+			} else if newest.Version > layout.Version {
+				layout = newest
 			}
 			nodes = client.Survey(ctx, layout)
 		}
-		return printResult(cmd.OutOrStdout(), asJSON, nodes, func(w io.Writer) {
-			fmt.Fprintln(w, "NODE\tREPLICAS\tLEADS\tBEHIND\tSTORED\tSTATE")
-			for _, n := range nodes {
-				state := cmp.Or(n.Problem, "ready")
-				if n.Removed {
-					state = strings.TrimSuffix("being removed; "+n.Problem, "; ")
-				}
-				fmt.Fprintf(w, "%s\t%d of %d\t%d\t%d\t%s\t%s\n", n.Addr, n.Replicas, n.Share, n.Leads, n.Behind, byteSize(int64(n.Bytes)), state)
-			}
-		})
+		return printResult(cmd.OutOrStdout(), asJSON, nodes, func(w io.Writer) { printNodes(w, layout, nodes) })
 	}
 	return cmd
+}
+
+func printNodes(w io.Writer, layout *raftstore.Layout, nodes []raftstore.NodeState) {
+	fmt.Fprintln(w, "NODE\tREPLICAS\tLEADS\tBEHIND\tSTORED\tSTATE")
+	zones := map[string][]string{}
+	for _, n := range nodes {
+		state := nodeState(n.Problem, n.Warning)
+		if n.Removed {
+			state = strings.TrimSuffix("being removed; "+n.Problem, "; ")
+		}
+		fmt.Fprintf(w, "%s\t%d of %d\t%d\t%d\t%s\t%s\n", n.Addr, n.Replicas, n.Share, n.Leads, n.Behind, byteSize(int64(n.Bytes)), state)
+		zones[n.Zone] = append(zones[n.Zone], n.Addr)
+	}
+	printZones(w, zones, layout.LeaderZone, raftstore.ZoneProblem(layout, nodes))
+}
+
+func nodeState(problem, warning string) string {
+	return strings.TrimSuffix(cmp.Or(problem, "ready")+"; "+warning, "; ")
 }

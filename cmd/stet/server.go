@@ -113,6 +113,7 @@ func init() {
 	var o serverOptions
 	var stores []string
 	var secretFile string
+	var zone zoneFlag
 	cmd := &cobra.Command{
 		Use:   "server",
 		Short: "Run one editing server",
@@ -131,6 +132,7 @@ func init() {
 					"waiting for", silent)
 			})
 			if err == nil {
+				client.ReadNear(string(zone))
 				err = o.useStore(ctx, client)
 			}
 			if ctx.Err() != nil {
@@ -144,6 +146,7 @@ func init() {
 	o.registerRelay(cmd.Flags())
 	o.registerShared(cmd.Flags())
 	cmd.Flags().StringSliceVar(&stores, "stores", []string{"127.0.0.1:7400"}, "host:port of some of the store nodes; it learns of the others")
+	cmd.Flags().Var(&zone, "zone", "the zone that this server is in; it reads manuscripts, versions and images from the store nodes there")
 	cmd.Flags().StringVar(&secretFile, "secret-file", "", "the cluster's secret")
 	cmd.MarkFlagRequired("secret-file")
 	root.AddCommand(cmd)

@@ -22,7 +22,7 @@ func init() {
 		Short: "Show the cluster's servers, partitions and stores",
 		Long: "Show the servers that answer a roll call, who owns each partition, and how the stores answer. It fails unless\n" +
 			"every partition has an owner, every store node is ready and no manuscript is stuck or waits after a loss, so a\n" +
-			"rolling restart can wait on it.\n\n" +
+			"rolling restart can wait on it. With zones, it also fails unless the store could do without any one of them.\n\n" +
 			"It also lists the subjects that have lately met a limit, and the release that each node runs.",
 		Args: cobra.NoArgs,
 	}, func(r *remote, _ []string) error {
@@ -75,13 +75,14 @@ func printTroubles(w io.Writer, c api.Cluster) {
 }
 
 func printCluster(w io.Writer, c api.Cluster) {
-	owned := map[string][]int{}
+	owned, zones := map[string][]int{}, map[string][]string{}
 	for _, p := range c.Partitions {
 		owned[p.Owner] = append(owned[p.Owner], p.Number)
 	}
 	fmt.Fprintln(w, "SERVER\tSTATE\tLAPTOPS")
 	for _, s := range c.Servers {
 		fmt.Fprintf(w, "%s\t%s\t%d\n", s.Address, map[bool]string{false: "up", true: "draining"}[s.Draining], s.Laptops)
+		zones[s.Zone] = append(zones[s.Zone], s.Address)
 	}
 	printTroubles(w, c)
 	fmt.Fprintln(w, "\nOWNER\tPARTITIONS")
@@ -91,8 +92,10 @@ func printCluster(w io.Writer, c api.Cluster) {
 	fmt.Fprintln(w, "\nSTORE\tSTATE")
 	fmt.Fprintf(w, "as a whole\t%s\n", cmp.Or(c.Store.Error, fmt.Sprintf("read in %.1f ms", c.Store.Read)))
 	for _, n := range c.Store.Nodes {
-		fmt.Fprintf(w, "%s\t%s\n", n.Address, cmp.Or(n.Error, "ready"))
+		fmt.Fprintf(w, "%s\t%s\n", n.Address, nodeState(n.Error, n.Warning))
+		zones[n.Zone] = append(zones[n.Zone], n.Address)
 	}
+	printZones(w, zones, c.Store.LeaderZone, c.Store.ZoneError)
 	fmt.Fprintln(w, "\nRELEASE\tNODES")
 	for _, release := range slices.Sorted(maps.Keys(c.Releases)) {
 		fmt.Fprintf(w, "%s\t%s\n", release, abridge(c.Releases[release]))

@@ -78,6 +78,7 @@ func init() {
 	f.StringSliceVar(&o.node.Join, "join", nil, "host:port of some nodes of a running cluster")
 	f.StringVar(&o.node.Addr, "advertise", "", "with --join, this node's own host:port")
 	f.StringVar(&o.node.Listen, "listen", "", "host or host:port to listen on (default: this node's own)")
+	registerPlacement(f, &o.node)
 	f.StringVar(&o.secretFile, "secret-file", "", "the cluster's secret")
 	f.DurationVar(&o.node.Sweep, "sweep", 0, "how long discarded data may stay on the disk (default: a quarter of --erase-within, at most 5m)")
 	// --http lets monitoring and readiness probes see the node; the gain was not measured. It is off because each node

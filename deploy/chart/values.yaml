@@ -5,6 +5,11 @@ imagePullSecrets: []
 # files that extraArgs name. The chart does not make it, so that no upgrade or uninstall can replace it.
 secretName: stet
 
+# Zones spread the pods and the replicas, so that any one zone may fail. They are off because they need three zones, and pods that
+# carry their machine's topology.kubernetes.io/zone label, which is a beta feature of Kubernetes 1.35. Turn them on if you have both.
+# See journal/zones-and-healing.md.
+zones: false
+
 store:
   founders: 3 # 3, or 5 for five copies of everything; never change it after the install
   count: 3 # raise it and then run `stet nodes add`; before lowering it, run `stet nodes remove --wait`

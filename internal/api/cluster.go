@@ -33,10 +33,11 @@ type presence struct {
 	server.State
 	Saving  Saving
 	Release string
+	Zone    string
 }
 
 // observe watches a server for a while, and then says what it is doing.
-func observe(s *server.Server, period time.Duration) presence {
+func observe(s *server.Server, through store.Store, period time.Duration) presence {
 	before, started := s.Work(), time.Now()
 	time.Sleep(period)
 	after := s.Work()
@@ -44,7 +45,11 @@ func observe(s *server.Server, period time.Duration) presence {
 	if commits := after.Commits - before.Commits; commits > 0 {
 		saving.Commit = 1000 * (after.CommitSeconds - before.CommitSeconds) / float64(commits)
 	}
-	return presence{s.State(), saving, release.Version}
+	p := presence{State: s.State(), Saving: saving, Release: release.Version}
+	if client, ok := through.(*raftstore.Client); ok {
+		p.Zone = client.Zone()
+	}
+	return p
 }
 
 // AnswerRollCalls has a server say what it is doing whenever another asks, until stop is called.
@@ -52,7 +57,7 @@ func AnswerRollCalls(s *server.Server, through store.Store) (stop func()) {
 	return through.Listen(topicRollCall, func(topic []byte) {
 		replyTo := string(topic)
 		go func() {
-			answer, _ := json.Marshal(observe(s, rollCallFor/4+mathrand.N(rollCallFor/4)))
+			answer, _ := json.Marshal(observe(s, through, rollCallFor/4+mathrand.N(rollCallFor/4)))
 			through.Announce(replyTo, answer)
 		}()
 	})
@@ -69,7 +74,7 @@ func (a *API) callRoll() map[string]presence {
 		}
 	})()
 	a.store.Announce(topicRollCall, []byte(topic))
-	own := observe(a.server, rollCallFor)
+	own := observe(a.server, a.store, rollCallFor)
 	mu.Lock()
 	defer mu.Unlock()
 	heard[own.Addr] = own
@@ -111,6 +116,7 @@ type Server struct {
 	Laptops    int    `json:"laptops"`
 	Partitions int    `json:"partitions"`
 	Draining   bool   `json:"draining"`
+	Zone       string `json:"zone,omitempty"`
 }
 
 // A Partition says who owns one.
@@ -125,6 +131,9 @@ type Store struct {
 	Stored Stored  `json:"stored_bytes"`
 	Read   float64 `json:"read_ms"`
 	Error  string  `json:"error,omitempty"`
+
+	LeaderZone string `json:"leader_zone,omitempty"`
+	ZoneError  string `json:"zone_error,omitempty"` // it could not do without some zone
 }
 
 // Stored counts the live bytes in one copy of a store's data.
@@ -145,6 +154,8 @@ type Node struct {
 	Behind   int    `json:"behind"`
 	Bytes    int    `json:"bytes"`
 	Error    string `json:"error,omitempty"`
+	Warning  string `json:"warning,omitempty"`
+	Zone     string `json:"zone,omitempty"`
 }
 
 func (a *API) cluster(r *request) error {
@@ -154,12 +165,12 @@ func (a *API) cluster(r *request) error {
 	probing.Go(func() { c.Loss = a.loss(r.ctx) })
 	heard := a.callRoll()
 	probing.Wait()
-	c.Healthy = c.Store.Error == "" && !slices.ContainsFunc(c.Store.Nodes, func(n Node) bool { return n.Error != "" })
+	c.Healthy = c.Store.Error == "" && c.Store.ZoneError == "" && !slices.ContainsFunc(c.Store.Nodes, func(n Node) bool { return n.Error != "" })
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {
 		s := heard[addr]
 		c.Releases[s.Release] = append(c.Releases[s.Release], addr)
 		if !s.OwnerOnly {
-			c.Servers = append(c.Servers, Server{addr, s.Laptops, len(s.Epochs), s.Draining})
+			c.Servers = append(c.Servers, Server{addr, s.Laptops, len(s.Epochs), s.Draining, s.Zone})
 		}
 		c.Saving.Edits += s.Saving.Edits
 		c.Saving.Backlog += s.Saving.Backlog
@@ -220,9 +231,10 @@ func probe(ctx context.Context, s store.Store) Store {
 			for _, n := range nodes {
 				state.Nodes = append(state.Nodes, Node{
 					Address: n.Addr, Removed: n.Removed, Replicas: n.Replicas, Share: n.Share, Leads: n.Leads,
-					Behind: n.Behind, Bytes: n.Bytes, Error: n.Problem,
+					Behind: n.Behind, Bytes: n.Bytes, Error: n.Problem, Warning: n.Warning, Zone: n.Zone,
 				})
 			}
+			state.LeaderZone, state.ZoneError = layout.LeaderZone, raftstore.ZoneProblem(layout, nodes)
 			bytes := raftstore.StoredBytes(nodes)
 			state.Stored = Stored{
 				Manuscripts: bytes[store.Manuscript], Versions: bytes[store.Version], Images: bytes[store.Image],

@@ -296,7 +296,7 @@ func TestTheHelmChart(t *testing.T) {
 		d.addresses[pod+domain] = d.NewAddress()
 	}
 	d.addresses["$HOSTNAME"+domain] = d.addresses[pods[3]+domain]
-	containers := renderChart(t, "store.count=4", "store.readyAfter=200ms", "server.resources.limits.memory=5Gi",
+	containers := renderChart(t, "zones=true", "store.count=4", "store.readyAfter=200ms", "server.resources.limits.memory=5Gi",
 		"store.extraArgs={"+extraArg+"}", "server.extraArgs={"+extraArg+"}",
 		"backup.to=/backups/", "backup.claimName=backups", "backup.encryptTo="+d.backupKey)
 	store, server := containers["StatefulSet"], containers["Deployment"]
@@ -309,7 +309,11 @@ func TestTheHelmChart(t *testing.T) {
 	load := func(kind, pod, machine string) *program {
 		c := containers[kind]
 		probe := "http://127.0.0.1:" + c.Probe.Get.Port + c.Probe.Get.Path
-		return d.program(pod, machine, probe, slices.Concat(c.Command, c.Args), "HOSTNAME="+pod)
+		command, zone := slices.Concat(c.Command, c.Args), "zone-of-"+pod
+		for i := range command { // as Kubernetes does
+			command[i] = strings.ReplaceAll(command[i], "$(ZONE)", zone)
+		}
+		return d.program(pod, machine, probe, command, "HOSTNAME="+pod, "ZONE="+zone)
 	}
 	for _, pod := range pods[:3] {
 		d.stores = append(d.stores, load("StatefulSet", pod, pod+domain))

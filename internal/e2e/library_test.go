@@ -137,7 +137,7 @@ func TestLibrary(t *testing.T) {
 	measure := func(t *testing.T, i int) {
 		isFilled := sync.OnceFunc(filled.Done)
 		defer isFilled()
-		s := newStoreCluster(t, 1, "--partitions", "12", "--erase-within", partition.DefaultEraseWithin.String(),
+		s := newStoreCluster(t, 1, "--profile", "--partitions", "12", "--erase-within", partition.DefaultEraseWithin.String(),
 			"--settle", partition.DefaultSettle.String(), "--cut-min", fmt.Sprint(partition.DefaultCutMin))
 		s.up(s.Nodes()...)
 		l := &library{storeService: s, node: s.Stores[0]}

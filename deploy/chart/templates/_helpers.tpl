@@ -51,6 +51,16 @@ securityContext:
 {{ toJson $resources }}
 {{- end }}
 
+{{/* A node's environment. It takes (list $ .Values.store). */}}
+{{- define "stet.env" -}}
+{{- $env := (last .).env | default list -}}
+{{- if (first .).Values.zones -}}
+{{- $label := dict "fieldPath" "metadata.labels['topology.kubernetes.io/zone']" -}}
+{{- $env = prepend $env (dict "name" "ZONE" "valueFrom" (dict "fieldRef" $label)) -}}
+{{- end -}}
+{{ toJson $env }}
+{{- end }}
+
 {{- define "stet.secretVolume" -}}
 name: secret
 secret: { secretName: {{ .Values.secretName | quote }}, defaultMode: 0440 }

@@ -30,6 +30,13 @@ spec:
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {{- $labels | nindent 14 }}
+        {{- if .Values.zones }}
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {{- $labels | nindent 14 }}
+        {{- end }}
       containers:
         - name: server
           {{- include "stet.container" . | nindent 10 }}
@@ -42,8 +49,11 @@ spec:
             - --stores={{ include "stet.founders" . }}
             - --listen=0.0.0.0:7380
             - --secret-file=/etc/stet/secret
+            {{- if .Values.zones }}
+            - --zone=$(ZONE)
+            {{- end }}
           args: {{ include "stet.args" .Values.server.extraArgs }}
-          env: {{ toJson .Values.server.env }}
+          env: {{ include "stet.env" (list . .Values.server) }}
           ports:
             - { name: http, containerPort: 7380 }
           # A server listens only once the store answers, so a liveness probe would restart it for the store's faults.

@@ -44,6 +44,14 @@ spec:
               labelSelector:
                 matchLabels: {{- $labels | nindent 18 }}
       {{- end }}
+      {{- if .Values.zones }}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {{- $labels | nindent 14 }}
+      {{- end }}
       containers:
         - name: store
           {{- include "stet.container" . | nindent 10 }}
@@ -59,16 +67,19 @@ spec:
               else
                 place="--join $founders --advertise $HOSTNAME.{{ include "stet.storeDomain" . }}:7400"
               fi
+              {{- if .Values.zones }}
+              place="$place --zone ${ZONE:?the pod has no topology.kubernetes.io/zone label}"
+              {{- end }}
               exec stet store $place --listen 0.0.0.0 --http 0.0.0.0:7410 \
                 --data /var/lib/stet --secret-file /etc/stet/secret "$@"
             - sh
           args: {{ include "stet.args" .Values.store.extraArgs }}
-          env: {{ toJson .Values.store.env }}
+          env: {{ include "stet.env" (list . .Values.store) }}
           ports:
             - { name: raft, containerPort: 7400 }
             - { name: owners, containerPort: 7401 }
             - { name: metrics, containerPort: 7410 }
-          # There is no liveness probe. A start reads all of the node's data, which can take long, and with three
+          # There is no liveness probe. A repair reads all of the node's data, which can take long, and with three
           # copies a needless restart while another node is down stops all saving.
           readinessProbe:
             httpGet: { path: "/readyz?after={{ .Values.store.readyAfter }}", port: 7410 }

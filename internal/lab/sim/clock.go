@@ -45,12 +45,13 @@ func (h *events) Pop() any {
 
 // A machine has a clock of its own, and runs one process at a time.
 type machine struct {
-	name    string
-	rate    float64       // of its clock
-	ahead   time.Duration // its monotonic clock
-	skew    time.Duration // its wall clock
-	resumes time.Duration // it is paused until then
-	process *process      // nil while it is down
+	name     string
+	rate     float64       // of its clock
+	ahead    time.Duration // its monotonic clock
+	skew     time.Duration // its wall clock
+	resumes  time.Duration // it is paused until then
+	distance time.Duration // added to all its messages, each way
+	process  *process      // nil while it is down
 }
 
 // A process is one run of a machine's program. Nothing of it runs once it has ended.

@@ -16,15 +16,17 @@ import (
 
 // A cluster is the real replicated store, on simulated machines and disks.
 type cluster struct {
-	w        *world
-	first    *raftstore.Layout
-	layout   *raftstore.Layout // the newest that the operator has heard of
-	retain   time.Duration
-	nodes    []*host
-	clients  []remoteClient
-	operator *env                 // made when it is first needed
-	applied  map[[2]uint64]string // what each entry of each group did, on the first replica to apply it
-	reached  map[int]uint64       // the last of those, by group
+	w         *world
+	first     *raftstore.Layout
+	layout    *raftstore.Layout // the newest that the operator has heard of
+	retain    time.Duration
+	healAfter time.Duration
+	zones     []string // that the nodes are in, by turns
+	nodes     []*host
+	clients   []remoteClient
+	operator  *env                 // made when it is first needed
+	applied   map[[2]uint64]string // what each entry of each group did, on the first replica to apply it
+	reached   map[int]uint64       // the last of those, by group
 
 	forgetful *host // has lost data, and not yet made up for it; the store promises nothing if a second does
 	mayLose   bool  // the store may have cause to report a loss
@@ -39,6 +41,7 @@ type dataNode struct {
 	id        uint64
 	layout    *raftstore.Layout // that it is started with
 	disks     [raftstore.Lanes]contents
+	zone      string
 	writing   int
 	sync      time.Duration // the usual most that one takes
 	repairing bool
@@ -72,8 +75,28 @@ func (c *cluster) addHost() *host {
 		h.skew = c.nodes[0].skew // it has missed no week
 	}
 	h.data = &dataNode{sync: oneOf(c.w, time.Millisecond, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)}
+	h.data.zone = c.zoneOf(len(c.nodes))
 	c.nodes = append(c.nodes, h)
 	return h
+}
+
+func (c *cluster) zoneOf(node int) string {
+	if len(c.zones) == 0 {
+		return ""
+	}
+	return c.zones[node%len(c.zones)]
+}
+
+// followSteward has the operator learn of the layouts that the store has made by itself.
+func (c *cluster) followSteward() {
+	for _, h := range c.nodes {
+		if h.process == nil || c.changing || c.healAfter == 0 {
+			continue
+		}
+		if l := h.data.node.Status().Layout; l != nil && l.Version > c.layout.Version {
+			c.layout = l
+		}
+	}
 }
 
 func (c *cluster) addrs() (addrs []string) {
@@ -101,6 +124,7 @@ func (c *cluster) open(e *env, onLeadership func()) {
 	}
 	cfg := raftstore.Config{
 		ID: d.id, Layout: d.layout, NewCluster: uint64(c.w.now/time.Millisecond)<<32 | uint64(e.host.data.id),
+		Zone: d.zone, HealAfter: c.healAfter,
 		Repairing: d.repairing, Retain: c.retain, Logger: slog.New(e), OnLeadership: onLeadership,
 		OnApply: func(group int, index uint64, log store.Log, r store.Record) { c.compare(h, group, index, log, r) },
 		OnDamage: func(err error) {
@@ -144,6 +168,7 @@ func (c *cluster) compare(h *host, group int, index uint64, log store.Log, r sto
 
 // unsettled says why some replica is not yet where it should be, or not current.
 func (c *cluster) unsettled() error {
+	c.followSteward()
 	for _, h := range c.nodes {
 		if h.data.id == 0 || h.retired {
 			continue
@@ -157,12 +182,14 @@ func (c *cluster) unsettled() error {
 				due += raftstore.Lanes
 			}
 		}
-		switch removed := c.layout.Nodes[h.data.id-1].Removed; {
+		switch m := c.layout.Nodes[h.data.id-1]; {
+		case !m.Removed && (m.Absent || m.Zone != h.data.zone):
+			return fmt.Errorf("the layout has %s as %+v", h.name, m)
 		case status.Problem != "":
 			return fmt.Errorf("%s is not ready: %s", h.name, status.Problem)
 		case status.Replicas != due:
 			return fmt.Errorf("%s has %d replicas, not %d", h.name, status.Replicas, due)
-		case status.Layout.Version != c.layout.Version && !removed:
+		case status.Layout.Version != c.layout.Version && !m.Removed:
 			return fmt.Errorf("%s has layout %d, not %d", h.name, status.Layout.Version, c.layout.Version)
 		}
 	}
@@ -272,6 +299,9 @@ func (c *cluster) change(add, remove []string) {
 		for {
 			ctx, _ := e.Timeout(time.Minute)
 			layout, err := client.ChangeNodes(ctx, add, remove)
+			if errors.Is(err, raftstore.ErrTooFewNodes) {
+				remove = nil
+			}
 			if err != nil {
 				continue
 			}

@@ -44,7 +44,7 @@ func (w *world) travel(from, to *machine, arrive func()) {
 			arrive()
 		}
 	}
-	w.after(w.hop(), nil, try)
+	w.after(w.hop()+from.distance+to.distance, nil, try)
 }
 
 // A pipe is one direction of a connection, and its sender's transport.Conn.

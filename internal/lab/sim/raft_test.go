@@ -180,7 +180,9 @@ func (s *storeClients) start(name string, pause time.Duration) {
 	})
 }
 
-func runStore(seed uint64, o Options) Result {
+func runStore(seed uint64, o Options) Result { return runStoreAfter(seed, o, func(*cluster) {}) }
+
+func runStoreAfter(seed uint64, o Options, prepare func(*cluster)) Result {
 	w := newWorld(seed, o)
 	s := &storeClients{w: w, history: map[store.Log][]porcupine.Operation{}, trimmed: map[string]bool{}}
 	err := w.run(func() {
@@ -188,6 +190,7 @@ func runStore(seed uint64, o Options) Result {
 		replicas := oneOf(w, 1, 3, 3, 3, 3, 5, 5)
 		c := w.newCluster(replicas+oneOf(w, 0, 0, 0, 1), replicas, 1+w.IntN(2))
 		w.cluster = c
+		prepare(c)
 		held := logs{}
 		c.onCommit = func(_ *machine, log store.Log, r store.Record) {
 			if r.Data != nil {

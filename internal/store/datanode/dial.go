@@ -136,7 +136,7 @@ func (c claim) knows(addrs []string) (n int) {
 // disowns reports whether the cluster is older than another, and has removed nodes at which that one answers.
 func (c claim) disowns(other claim) bool {
 	removed := func(addr string) bool {
-		return c.layout.Find(addr) == 0 && slices.Contains(c.layout.Nodes, raftstore.Member{Addr: addr, Removed: true})
+		return c.layout.Find(addr) == 0 && c.layout.HasRemoved(addr)
 	}
 	return c.layout.Cluster < other.layout.Cluster && slices.ContainsFunc(other.at, removed)
 }

@@ -31,6 +31,9 @@ import (
 // DefaultSweep is how long trimmed data may stay in the files.
 const DefaultSweep = 5 * time.Minute
 
+// DefaultHealAfter outlasts a reboot.
+const DefaultHealAfter = 5 * time.Minute
+
 // Config is a node's settings. With neither Peers nor Join it is alone, and takes no connections.
 // TrustDisk is off by default; --trust-disk in cmd/stet says why, and when to set it. See journal/old-disk-guard.md.
 type Config struct {
@@ -49,6 +52,8 @@ type Config struct {
 
 	Listen       string // a host, or host:port; by default the node's own address
 	Sweep        time.Duration
+	Zone         string
+	HealAfter    time.Duration // 0 for never
 	TrustDisk    bool
 	Witnessed    bool // see raftstore.Config; Core has the calls
 	Logger       *slog.Logger
@@ -105,6 +110,12 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	cfg.Sweep, cfg.FS = cmp.Or(cfg.Sweep, DefaultSweep), cmp.Or(cfg.FS, vfs.Default)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	n := &Node{cfg: cfg, stopped: make(chan struct{})}
+	if err := raftstore.CheckZone(cfg.Zone); err != nil {
+		return nil, err
+	}
+	if cfg.HealAfter != 0 && cfg.HealAfter < time.Second {
+		return nil, errors.New("--heal-after must be at least 1s, or 0 for never")
+	}
 	if err := makeDir(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
 	}
@@ -210,6 +221,7 @@ func (n *Node) dialFailed(addr string, err error) {
 func (n *Node) identify() (err error) {
 	cfg := &n.cfg
 	n.core = raftstore.Config{TrustDisk: cfg.TrustDisk, Witnessed: cfg.Witnessed, Retain: cfg.Sweep / 4, Logger: cfg.Logger, OnLeadership: cfg.OnLeadership}
+	n.core.Zone, n.core.HealAfter = cfg.Zone, cfg.HealAfter
 	n.core.NewCluster = uint64(time.Now().UnixMilli())<<20 | rand.Uint64N(1<<20)
 	if len(cfg.Join) > 0 {
 		n.addr = cfg.Addr

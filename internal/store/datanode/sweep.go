@@ -106,22 +106,22 @@ func (d *disk) sweep(ctx context.Context) error {
 	if !d.dirty.Swap(false) {
 		return nil
 	}
-	ranges, err := d.bracketSmallTables()
+	var err error
 	d.files.noReuse.Store(true)
 	for range memTables + 3 {
 		err = errors.Join(err, d.db.Flush()) // each takes the oldest log that waits
 	}
 	d.files.noReuse.Store(false)
-	if err = errors.Join(err, d.compactToBottom(ctx, ranges)); err != nil {
+	if err = errors.Join(err, d.compactToBottom(ctx, nil), d.joinSmallTables(ctx)); err != nil {
 		d.dirty.Store(true)
 	}
-	d.updateSpans()
 	return err
 }
 
-// bracketSmallTables has small neighbours rewritten as one, or trims would in time leave a table for each record. Pebble
+// joinSmallTables has small neighbours rewritten as one, or trims would in time leave a table for each record. Pebble
 // rewrites a bottom table only for what lies above it, so this deletes a key on each side that does not exist.
-func (d *disk) bracketSmallTables() (ranges []pebble.KeyRange, err error) {
+func (d *disk) joinSmallTables(ctx context.Context) (err error) {
+	var ranges []pebble.KeyRange
 	var previous []byte
 	for _, s := range *d.spans.Load() {
 		if s.tables > 1 {
@@ -130,7 +130,10 @@ func (d *disk) bracketSmallTables() (ranges []pebble.KeyRange, err error) {
 		}
 		previous = s.last
 	}
-	return ranges, err
+	if len(ranges) == 0 {
+		return nil
+	}
+	return errors.Join(err, d.compactToBottom(ctx, ranges))
 }
 
 // justAfter returns a key that is too long for raftstore to use, with none that it does use in between.
@@ -140,6 +143,7 @@ func justAfter(key []byte) []byte {
 
 // compactToBottom compacts some ranges, and those of all the tables above the bottom level.
 func (d *disk) compactToBottom(ctx context.Context, ranges []pebble.KeyRange) error {
+	defer d.updateSpans()
 	levels, err := d.db.SSTables()
 	if err != nil {
 		return err

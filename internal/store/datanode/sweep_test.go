@@ -141,8 +141,6 @@ func TestTablesThatHaveShrunkAreJoined(t *testing.T) {
 			}
 			must(0, d.sweep(t.Context()))
 		}
-		d.writeNow()
-		must(0, d.sweep(t.Context()))
 		v, held := d.View(), 0
 		defer v.Close()
 		must(0, v.Scan(numbered(0), numbered(200), func(_, _ []byte) bool { held++; return true }))

@@ -41,9 +41,7 @@ func (g *replica) lead() {
 		return
 	}
 	progress := g.progress()
-	keepsUp := func(id uint64) bool {
-		return progress[id].Match >= g.committed && progress[id].State == tracker.StateReplicate
-	}
+	keepsUp := g.keepingUp(progress)
 	if every := min(truncateEvery, 1+int(g.n.Retain/tick)/2); (g.n.ticks+g.group)%every == 0 {
 		g.truncate(g.needless(progress))
 	}
@@ -51,6 +49,13 @@ func (g *replica) lead() {
 		g.changeMembers(keepsUp)
 	}
 	g.committed = g.applied.index
+	g.steward()
+}
+
+func (g *replica) keepingUp(progress map[uint64]tracker.Progress) func(id uint64) bool {
+	return func(id uint64) bool {
+		return progress[id].Match >= g.committed && progress[id].State == tracker.StateReplicate
+	}
 }
 
 // needless returns how far the Raft log can go: what every member has, and what is too old or too much to keep.
@@ -88,7 +93,7 @@ func (g *replica) handOver(keepsUp func(id uint64) bool) (started bool) {
 		if id == n.ID || !g.members.votes(id) || !keepsUp(id) {
 			continue
 		}
-		if p := n.peer(id); p.alive() && p.fitSince > 0 && (urgent || n.ticks-p.fitSince >= steadyFor) {
+		if p := n.peer(id); p.alive() && p.fitSince > 0 && (urgent || p.steady()) {
 			g.paceHandOvers()
 			g.touch().TransferLeader(id)
 			return true
@@ -134,6 +139,9 @@ func (g *replica) yieldToRival() {
 
 // changeMembers takes one step towards the layout. A new member joins as a learner and votes once it keeps up, and
 // only then does an old one leave, so a group never has fewer voters than it should.
+//
+// Between those two steps a zone can have half of the voters, as in a1, a2, b, c. If it failed just then, nothing would be lost,
+// but the group would wait for it. So the second step follows at once, and the first waits until it can.
 func (g *replica) changeMembers(keepsUp func(id uint64) bool) {
 	n, homes := g.n, g.n.layout.homesOf(g.group)
 	working := func(id uint64) bool { return id == n.ID || n.peer(id).alive() && keepsUp(id) }
@@ -144,7 +152,7 @@ func (g *replica) changeMembers(keepsUp func(id uint64) bool) {
 		}
 	}
 	if len(g.members.voters) > len(homes) {
-		leaving := slices.DeleteFunc(slices.Clone(g.members.voters), func(id uint64) bool { return id == n.ID || slices.Contains(homes, id) })
+		leaving := g.removable(g.members.voters)
 		if len(leaving) == 0 {
 			return // this node is the one, and the next leader will remove it
 		}
@@ -160,10 +168,34 @@ func (g *replica) changeMembers(keepsUp func(id uint64) bool) {
 			g.proposeChange(pb.ConfChangeAddLearnerNode, id)
 			return
 		}
-		if g.members.has(id) && !g.members.votes(id) && working(id) && g.progress()[id].Match > g.blankAt[id] {
+		if g.members.has(id) && !g.members.votes(id) && working(id) && g.progress()[id].Match > g.blankAt[id] && g.mayPromote(id) {
 			g.proposeChange(pb.ConfChangeAddNode, id)
 			return
 		}
+	}
+}
+
+// removable returns the voters of which the leader may remove one. They should not be there, and are in the fullest zone.
+func (g *replica) removable(voters []uint64) []uint64 {
+	plan, homes := g.n.layout.plan(), g.n.layout.homesOf(g.group)
+	leaving := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return slices.Contains(homes, id) })
+	fullest := 0
+	for _, id := range leaving {
+		fullest = max(fullest, plan.Beside(id, voters))
+	}
+	return slices.DeleteFunc(leaving, func(id uint64) bool { return id == g.n.ID || plan.Beside(id, voters) < fullest })
+}
+
+// mayPromote is false if that would make a zone indispensable until there is another leader.
+func (g *replica) mayPromote(id uint64) bool {
+	plan, voters := g.n.layout.plan(), append(slices.Clone(g.members.voters), id)
+	return plan.Indispensable(voters) == "" || plan.Replicas == 1 || plan.Indispensable(g.members.voters) != "" || len(g.removable(voters)) > 0
+}
+
+// finishReplacing takes the second step, if a zone is indispensable until then.
+func (g *replica) finishReplacing() {
+	if l := g.n.layout; g.leader == g.n.ID && g.committed > 0 && len(g.members.voters) > l.Replicas() && l.plan().Indispensable(g.members.voters) != "" {
+		g.changeMembers(g.keepingUp(g.progress()))
 	}
 }
 

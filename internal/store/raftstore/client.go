@@ -33,6 +33,7 @@ type Client struct {
 	mu      sync.Mutex
 	closed  bool
 	near    string  // a node in this process, which is asked first
+	zone    string  // see ReadNear
 	layout  *Layout // nil until a node has answered
 	leaders map[int]string
 	nodes   map[string]*contact
@@ -100,6 +101,34 @@ func (c *Client) Expect(layout *Layout) {
 	c.layout = layout
 }
 
+// ReadNear has the client read files, versions and images from a replica in one zone, when it can. That is as up to date as
+// any, and traffic between zones is often paid for.
+func (c *Client) ReadNear(zone string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.zone = zone
+}
+
+// Zone returns what ReadNear was given.
+func (c *Client) Zone() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.zone
+}
+
+// neighbour returns the node that ReadNear prefers for a command, or "".
+func (c *Client) neighbour(cmd command, group int) string {
+	if c.zone == "" || c.layout == nil || cmd.op != opRead || cmd.log.Kind == store.Partition || cmd.log.Kind == store.Setting {
+		return ""
+	}
+	for _, id := range c.layout.homesOf(group) {
+		if m := c.layout.Nodes[id-1]; m.Zone == c.zone {
+			return m.Addr
+		}
+	}
+	return ""
+}
+
 // Close ends the client's connections.
 func (c *Client) Close() {
 	c.mu.Lock()
@@ -162,8 +191,8 @@ func (c *Client) writeLayout(w *wire.Writer) {
 }
 
 // choose returns the node to ask next, or "" if all have been tried.
-func (c *Client) choose(group int, tried []string) string {
-	addrs := []string{c.near, c.leaders[group]}
+func (c *Client) choose(cmd command, group int, tried []string) string {
+	addrs := []string{c.near, c.neighbour(cmd, group), c.leaders[group]}
 	if c.layout != nil {
 		for _, id := range slices.Concat(c.layout.homesOf(group), c.layout.Active()) {
 			addrs = append(addrs, c.layout.Addr(id))
@@ -217,7 +246,7 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 			group = c.layout.groupFor(cmd)
 			lane = c.layout.laneOf(group)
 		}
-		addr := cmp.Or(only, c.choose(group, tried))
+		addr := cmp.Or(only, c.choose(cmd, group, tried))
 		call.replied = false
 		if addr == "" || slices.Contains(tried, addr) {
 			call.via, tried = nil, nil
@@ -458,6 +487,15 @@ func (c *Client) Status(ctx context.Context, addr string) (s Status, err error) 
 
 // ChangeNodes adds nodes to the layout and removes others. The groups then move by themselves.
 func (c *Client) ChangeNodes(ctx context.Context, add, remove []string) (*Layout, error) {
+	return c.changeLayout(ctx, func(l *Layout) (*Layout, error) { return l.changed(add, remove) })
+}
+
+// PreferLeaders has the nodes of one zone lead all the partitions while they can, or for "", all the nodes.
+func (c *Client) PreferLeaders(ctx context.Context, zone string) (*Layout, error) {
+	return c.changeLayout(ctx, func(l *Layout) (*Layout, error) { return l.preferring(zone) })
+}
+
+func (c *Client) changeLayout(ctx context.Context, change func(*Layout) (*Layout, error)) (*Layout, error) {
 	ctx = store.Unwitnessed(ctx) // the witness may be waiting for a group that needs the change
 	for {
 		last, err := c.last(ctx, opLast, layoutLog)
@@ -472,8 +510,8 @@ func (c *Client) ChangeNodes(ctx context.Context, add, remove []string) (*Layout
 				current, logged.Cluster = logged, current.Cluster // it may have been logged before there was an id
 			}
 		}
-		next, err := current.changed(add, remove)
-		if err != nil || slices.Equal(next.Nodes, current.Nodes) {
+		next, err := change(current)
+		if err != nil || slices.Equal(next.Nodes, current.Nodes) && next.LeaderZone == current.LeaderZone {
 			return current, err
 		}
 		if current.Version == 1 {

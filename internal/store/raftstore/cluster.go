@@ -161,7 +161,7 @@ func (n *Node) hearStranger(h *hello, hasLeader bool) {
 		return
 	}
 	isOlder := leftOut || !n.unnamed() && h.layout.Cluster < n.layout.Cluster
-	if isOlder && slices.Contains(h.layout.Nodes, Member{n.layout.Addr(n.ID), true}) {
+	if isOlder && h.layout.HasRemoved(n.layout.Addr(n.ID)) {
 		n.disownedUntil = n.ticks + 3*callRemovedEvery
 		if hasLeader {
 			n.oustedUntil = n.disownedUntil

@@ -21,6 +21,7 @@
 //	cluster.go                why a node of another cluster does none either
 //	naming.go                 how a cluster from before there were ids gets one
 //	layout.go, balance.go     where replicas and leaders should be, and how they get there
+//	steward.go, health.go     zones; nodes that are dead, slow or flapping
 //	copy.go                   filling a replica that the Raft log cannot
 //
 // Nothing here does I/O or starts a goroutine, except through an Env and a Disk. So the same code runs in package
@@ -104,6 +105,7 @@ const (
 
 	frameLayout       // to a node or a client that has an older one
 	frameAgreedLayout // to a client, once for each version; see checkLayout
+	frameEcho         // at once, for each status; see health.go
 )
 
 func frame(kind byte, parts ...[]byte) []byte {

@@ -39,9 +39,11 @@ func (g *replica) beginEpoch() {
 		start--
 	}
 	c := command{op: opEpoch, pos: store.Pos{Number: s.GetTerm()}, number: start, data: binary.LittleEndian.AppendUint64(nil, g.n.env.Random())}
-	noTicket := make([]byte, 8)
-	must(g.touch().Propose(append(noTicket, c.encode()...)))
+	must(g.touch().Propose(withoutTicket(c)))
 }
+
+// withoutTicket returns the proposal of a command for which no client waits.
+func withoutTicket(c command) []byte { return append(make([]byte, 8), c.encode()...) }
 
 func (g *replica) startsTerm(index uint64) bool {
 	term, _ := g.log.Term(index)

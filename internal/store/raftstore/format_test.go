@@ -59,6 +59,7 @@ func FuzzDecoders(f *testing.F) {
 		_, _, _, _ = readNode(data)
 		readHello(&wire.Reader{Rest: data})
 		readChanges(&wire.Reader{Rest: data})
+		readHeartbeat(&wire.Reader{Rest: data})
 		readReport(&wire.Reader{Rest: data})
 		readChangeQuery(&wire.Reader{Rest: data})
 		c := noContents()

@@ -1,11 +1,13 @@
 package raftstore
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/placement"
 	"github.com/stetsync/stet/internal/wire"
 )
 
@@ -17,12 +19,16 @@ type Layout struct {
 	Nodes    []Member   // a node's id is its place here, from 1; ids are never used again
 	Homes    [][]uint64 // for each partition, the nodes that should hold it, in the order in which they should lead it
 	Cluster  uint64     // tells it from others of the same shape; see cluster.go
+
+	LeaderZone string // where the first homes are; or ""
 }
 
 // A Member is a node in a Layout.
 type Member struct {
 	Addr    string
 	Removed bool
+	Zone    string // "" until the node has told the steward
+	Absent  bool   // it has been silent for so long that it has no share; see steward.go
 }
 
 // MaxPartitions is the most that a cluster can have.
@@ -43,7 +49,9 @@ func NewLayout(founders []string, replicas, partitions int) (*Layout, error) {
 	for _, addr := range founders {
 		l.Nodes = append(l.Nodes, Member{Addr: addr})
 	}
-	l.place(replicas)
+	plan := l.plan()
+	plan.Replicas = replicas
+	plan.Place()
 	return l, nil
 }
 
@@ -85,7 +93,12 @@ func (l *Layout) activeSince(earlier *Layout) (ids []uint64) {
 
 // Find returns the id of the active node at an address, or 0.
 func (l *Layout) Find(addr string) uint64 {
-	return uint64(slices.Index(l.Nodes, Member{Addr: addr}) + 1)
+	return uint64(slices.IndexFunc(l.Nodes, func(m Member) bool { return m.Addr == addr && !m.Removed }) + 1)
+}
+
+// HasRemoved reports whether a node at an address has been removed. Another may be there now.
+func (l *Layout) HasRemoved(addr string) bool {
+	return slices.ContainsFunc(l.Nodes, func(m Member) bool { return m.Addr == addr && m.Removed })
 }
 
 // Addr returns a node's address, or "" if it is not known.
@@ -112,14 +125,31 @@ func (l *Layout) homesOf(group int) []uint64 { return l.Homes[group%len(l.Homes)
 
 func (l *Layout) groupOf(log store.Log) int { return log.Group(len(l.Homes)) }
 
-// changed returns the next layout. Adding a node that is there, or removing one that has been removed, does nothing.
-func (l *Layout) changed(add, remove []string) (*Layout, error) {
+// plan shares the layout's Homes.
+func (l *Layout) plan() placement.Plan {
+	p := placement.Plan{Replicas: l.Replicas(), LeaderZone: l.LeaderZone, Homes: l.Homes}
+	for _, m := range l.Nodes {
+		p.Nodes = append(p.Nodes, placement.Node{Zone: m.Zone, Gone: m.Removed || m.Absent})
+	}
+	return p
+}
+
+// placed returns the next version, whose homes suit the nodes.
+func (l *Layout) placed() *Layout {
 	next := readLayout(&wire.Reader{Rest: l.encode()})
 	next.Version++
+	next.plan().Place()
+	return next
+}
+
+// changed returns the next layout. Adding a node that is there, or removing one that has been removed, does nothing.
+func (l *Layout) changed(add, remove []string) (*Layout, error) {
+	next := *l
+	next.Nodes = slices.Clone(l.Nodes)
 	for _, addr := range remove {
 		if id := next.Find(addr); id != 0 {
 			next.Nodes[id-1].Removed = true
-		} else if !slices.Contains(next.Nodes, Member{addr, true}) {
+		} else if !next.HasRemoved(addr) {
 			return nil, fmt.Errorf("%s is not a node of this cluster", addr)
 		}
 	}
@@ -128,84 +158,36 @@ func (l *Layout) changed(add, remove []string) (*Layout, error) {
 			next.Nodes = append(next.Nodes, Member{Addr: addr})
 		}
 	}
-	if len(next.Active()) < l.Replicas() {
-		return nil, fmt.Errorf("the cluster keeps %d replicas, so it needs as many nodes: add one first", l.Replicas())
+	hadZones, perZone := l.plan().HasZones(), next.plan().PerZone()
+	if hadZones && (perZone == 0 || perZone > l.plan().PerZone() || !next.plan().HasZones()) {
+		return nil, fmt.Errorf("%w in some zone: first add a replacement, and start it with --zone", ErrTooFewNodes)
+	} else if perZone == 0 {
+		return nil, fmt.Errorf("%w; the cluster keeps %d replicas, so it needs as many nodes: add one first", ErrTooFewNodes, l.Replicas())
 	}
-	next.place(l.Replicas())
-	return next, nil
+	return next.placed(), nil
 }
 
-// place gives each partition its homes. It evens out the leaders and then the replicas, and moves no more than that takes.
-func (l *Layout) place(replicas int) {
-	active := l.Active()
-	for p := range l.Homes {
-		l.Homes[p] = slices.DeleteFunc(l.Homes[p], func(id uint64) bool { return l.Nodes[id-1].Removed })
-		// Ties fall differently for each partition, so that the same nodes are not always together.
-		turn := (p + p/len(active)) % len(active)
-		for len(l.Homes[p]) < replicas {
-			others := slices.DeleteFunc(slices.Concat(active[turn:], active[:turn]), func(id uint64) bool { return slices.Contains(l.Homes[p], id) })
-			least, _ := l.extremes(others, len(l.Homes[p])+1)
-			l.Homes[p] = append(l.Homes[p], least)
-		}
+// ErrTooFewNodes refuses to remove nodes without which the replicas could not be kept apart.
+var ErrTooFewNodes = errors.New("too few nodes would be left")
+
+// preferring returns the next layout, whose leaders are in one zone, or for "", anywhere.
+func (l *Layout) preferring(zone string) (*Layout, error) {
+	if zone != "" && !slices.ContainsFunc(l.Nodes, func(m Member) bool { return m.Zone == zone && !m.Removed }) {
+		return nil, fmt.Errorf("no node of this cluster is in zone %q", zone)
 	}
-	for l.moveLeader(active) {
-	}
-	for l.moveFollower(active) {
-	}
-	// A dead node's partitions should pass to different nodes, which then take them over side by side.
-	led := map[uint64]int{}
-	for _, homes := range l.Homes {
-		if followers := homes[1:]; len(followers) > 0 {
-			slices.Sort(followers)
-			first := led[homes[0]] % len(followers)
-			followers[0], followers[first] = followers[first], followers[0]
-			led[homes[0]]++
-		}
-	}
+	next := *l
+	next.LeaderZone = zone
+	return next.placed(), nil
 }
 
-// count returns how many partitions have a node among their first homes.
-func (l *Layout) count(id uint64, first int) (n int) {
-	for _, homes := range l.Homes {
-		if i := slices.Index(homes, id); i >= 0 && i < first {
-			n++
-		}
-	}
-	return n
-}
+var zoneName = regexp.MustCompile(`^[\w.-]{0,63}$`)
 
-// extremes returns the nodes with the least and the greatest count.
-func (l *Layout) extremes(ids []uint64, first int) (least, most uint64) {
-	byCount := func(a, b uint64) int { return cmp.Compare(l.count(a, first), l.count(b, first)) }
-	return slices.MinFunc(ids, byCount), slices.MaxFunc(ids, byCount)
-}
-
-func (l *Layout) moveLeader(active []uint64) (moved bool) {
-	least, most := l.extremes(active, 1)
-	if l.count(most, 1) <= l.count(least, 1)+1 {
-		return false
+// CheckZone returns an error if no zone can have a name. Any value of a Kubernetes label will do.
+func CheckZone(zone string) error {
+	if !zoneName.MatchString(zone) {
+		return fmt.Errorf("a zone's name has up to 63 letters, digits, dots, hyphens and underscores, unlike %q", zone)
 	}
-	homes := l.Homes[slices.IndexFunc(l.Homes, func(homes []uint64) bool { return homes[0] == most })]
-	if i := slices.Index(homes, least); i >= 0 {
-		homes[i] = most
-	}
-	homes[0] = least
-	return true
-}
-
-func (l *Layout) moveFollower(active []uint64) (moved bool) {
-	all := l.Replicas()
-	least, most := l.extremes(active, all)
-	if l.count(most, all) <= l.count(least, all)+1 {
-		return false
-	}
-	for _, homes := range l.Homes {
-		if i := slices.Index(homes, most); i > 0 && !slices.Contains(homes, least) {
-			homes[i] = least
-			return true
-		}
-	}
-	return false
+	return nil
 }
 
 func (l *Layout) encode() []byte {
@@ -215,7 +197,10 @@ func (l *Layout) encode() []byte {
 	w.Int(len(l.Nodes))
 	for _, m := range l.Nodes {
 		w.Text(m.Addr)
-		w.Bool(m.Removed)
+		w.Flags(m.Removed, m.Absent, m.Zone != "", m.Zone != "" && m.Zone == l.LeaderZone)
+		if m.Zone != "" {
+			w.Text(m.Zone)
+		}
 	}
 	w.Int(len(l.Homes))
 	for _, homes := range l.Homes {
@@ -227,7 +212,17 @@ func (l *Layout) encode() []byte {
 
 func readLayout(r *wire.Reader) *Layout {
 	l := &Layout{Version: r.Uint(), Founders: r.Int()}
-	l.Nodes = wire.List(r, func() Member { return Member{r.Text(), r.Bool()} })
+	l.Nodes = wire.List(r, func() Member {
+		m := Member{Addr: r.Text()}
+		var hasZone, leads bool
+		if r.Flags(&m.Removed, &m.Absent, &hasZone, &leads); hasZone {
+			m.Zone = r.Text()
+		}
+		if leads {
+			l.LeaderZone = m.Zone
+		}
+		return m
+	})
 	l.Homes = wire.List(r, func() []uint64 { return readIDs(r) })
 	r.Require(len(l.Homes) > 0)
 	if r.More() { // one that was stored before the cluster had an id ends here

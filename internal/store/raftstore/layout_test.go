@@ -42,8 +42,12 @@ func checkEven(t *testing.T, seed uint64, l *Layout) {
 		}
 	}
 	for first, slack := range map[int]int{1: 1, l.Replicas(): 2} {
-		if least, most := l.extremes(l.Active(), first); l.count(most, first) > l.count(least, first)+slack {
-			t.Errorf("seed %d: nodes %d and %d differ in %v", seed, least, most, l.Homes)
+		var counts []int
+		for _, id := range l.Active() {
+			counts = append(counts, l.plan().Count(id, first))
+		}
+		if slices.Max(counts) > slices.Min(counts)+slack {
+			t.Errorf("seed %d: the nodes have %v in %v", seed, counts, l.Homes)
 		}
 	}
 }

@@ -38,6 +38,10 @@ type Config struct {
 	Witnessed bool
 	// Unreachable means that the node takes no connections, so no cluster can call it.
 	Unreachable bool
+	// Zone names the nodes that may fail together with this one, or is "".
+	Zone string
+	// HealAfter is how long a node may be silent before its replicas are made again on others; 0 is for ever.
+	HealAfter time.Duration
 	// Retain is how long the Raft log keeps entries for a member that is behind. Trimmed data stays as long.
 	Retain time.Duration
 	Logger *slog.Logger
@@ -73,6 +77,7 @@ type Node struct {
 	keeping       bool // KeepFiles is running
 	kept          bool // it has succeeded
 	asideUntil    int  // the tick before which it should lead nothing
+	slowUntil     int  // likewise; see health.go
 	ticks         int
 	layout        *Layout
 	saved         *Layout // the one on the disk; see saveLayout
@@ -276,7 +281,8 @@ func (n *Node) adopt(l *Layout) {
 	if n.layout != nil && (l.Version <= n.layout.Version || !l.SameCluster(n.layout)) {
 		return
 	}
-	n.layout = &Layout{l.Version, l.Founders, slices.Clone(l.Nodes), l.Homes, l.Cluster}
+	n.layout = new(*l)
+	n.layout.Nodes = slices.Clone(l.Nodes)
 	for i, addr := range n.Founders {
 		n.layout.Nodes[i].Addr = addr
 	}
@@ -325,7 +331,9 @@ func (n *Node) tick() {
 }
 
 // fit reports whether the node should lead anything.
-func (n *Node) fit() bool { return n.ticks >= n.asideUntil && !n.stalled() && !n.testimony.refused }
+func (n *Node) fit() bool {
+	return n.ticks >= n.asideUntil && !n.slow() && !n.stalled() && !n.testimony.refused
+}
 
 func (n *Node) stalled() bool {
 	return slices.ContainsFunc(n.lanes[:], func(l writeQueue) bool { return l.stalled(n.ticks) })
@@ -402,7 +410,9 @@ type Status struct {
 	Node      uint64 // its id
 	Problem   string // why it is not ready, if it is not
 	Verifying bool   // it has yet to read all that it holds, since its start
-	Replicas  int    // groups that it holds
+	Slow      bool
+	Flapping  []uint64 // other nodes, as this one sees them
+	Replicas  int      // groups that it holds
 	Leads     [Lanes]int
 	Elections int // won
 	LiveBytes map[store.Kind]int
@@ -426,7 +436,7 @@ func (n *Node) Status() Status {
 }
 
 func (n *Node) status() Status {
-	s := Status{Node: n.ID, Verifying: n.verifying(), Elections: n.elections, LiveBytes: map[store.Kind]int{}, Layout: n.layout}
+	s := Status{Node: n.ID, Verifying: n.verifying(), Slow: n.slow(), Flapping: n.flapping(), Elections: n.elections, LiveBytes: map[store.Kind]int{}, Layout: n.layout}
 	if n.stalled() {
 		s.Problem = "its disk is full or stalled"
 	} else if n.disowned() {

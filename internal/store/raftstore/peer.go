@@ -1,6 +1,7 @@
 package raftstore
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -29,6 +30,12 @@ type peer struct {
 	returned int // the tick at which it was last heard after a silence; or 0
 	fitSince int // the tick since which it has been alive and fit; or 0
 
+	heardOf      int // the last tick at which this node or another heard it; at first, that at which it was met
+	presentSince int // the tick since which that has been so without a gap
+	zone         string
+	begun        bool // see hasBegun
+	peerHealth
+
 	displaced int // the tick at which a node of another cluster was last heard in its place
 
 	founders []string // their addresses, as of its last hello
@@ -46,12 +53,22 @@ func (n *Node) peer(id uint64) *peer {
 	i := slices.IndexFunc(n.peers, func(p *peer) bool { return p.id == id })
 	if i < 0 {
 		i = len(n.peers)
-		n.peers = append(n.peers, &peer{n: n, id: id})
+		n.peers = append(n.peers, &peer{n: n, id: id, heardOf: n.ticks, presentSince: n.ticks})
 	}
 	return n.peers[i]
 }
 
 func (p *peer) alive() bool { return p.heard > 0 && p.n.ticks-p.heard <= aliveWithin }
+
+// silence returns the ticks since any node that this one hears has heard the peer.
+func (p *peer) silence() int { return p.n.ticks - p.heardOf }
+
+func (p *peer) hearOf() {
+	if p.silence() > aliveWithin {
+		p.presentSince = p.n.ticks
+	}
+	p.heardOf = p.n.ticks
+}
 
 func (p *peer) isDisplaced() bool { return p.displaced > 0 && p.n.ticks-p.displaced <= aliveWithin }
 
@@ -142,19 +159,30 @@ func (n *Node) sendStatus() {
 	w.Uint(n.layout.Version)
 	w.Bool(n.fit())
 	w.Bool(slices.ContainsFunc(n.replicas, func(g *replica) bool { return g != nil && g.leader != 0 }))
+	w.Bool(n.layout.Version > 1 || n.hasBegun())
+	w.Text(n.Zone)
+	writeIDs(&w, slices.DeleteFunc(n.others(), func(id uint64) bool { return !n.peer(id).alive() }))
+	w.Uint(uint64(n.env.Now()))
+	w.Uint(uint64(n.judgeDelay()))
 	for _, id := range n.others(removed...) {
-		n.peer(id).send(Urgent, frameStatus, w)
+		p, body := n.peer(id), w
+		body.Uint(uint64(p.trip()))
+		p.send(Urgent, frameStatus, body)
 	}
 }
 
 // A heartbeat is what sendStatus sends.
 type heartbeat struct {
-	version        uint64
-	fit, hasLeader bool
+	version               uint64
+	fit, hasLeader, begun bool
+	zone                  string
+	hears                 []uint64
+	sent, delay, trip     time.Duration
 }
 
 func readHeartbeat(r *wire.Reader) heartbeat {
-	return heartbeat{r.Uint(), r.Bool(), r.Bool()}
+	duration := func() time.Duration { return time.Duration(r.Uint()) }
+	return heartbeat{r.Uint(), r.Bool(), r.Bool(), r.Bool(), r.Text(), readIDs(r), duration(), duration(), duration()}
 }
 
 func (p *peer) hearStatus(h heartbeat) {
@@ -164,9 +192,14 @@ func (p *peer) hearStatus(h heartbeat) {
 		p.fitSince = p.n.ticks
 	}
 	if p.heard > 0 && !p.alive() {
-		p.returned = p.n.ticks
+		p.noteReturn()
 	}
-	p.heard = p.n.ticks
+	p.heard, p.zone, p.begun = p.n.ticks, h.zone, h.begun
+	p.delay, p.theirTrip = h.delay, h.trip
+	p.send(Urgent, frameEcho, binary.AppendUvarint(nil, uint64(h.sent)))
+	for _, id := range append(h.hears, p.id) {
+		p.n.peer(id).hearOf()
+	}
 	if h.version < p.n.layout.Version {
 		p.send(Urgent, frameLayout, p.n.layout.encode())
 	}
@@ -243,6 +276,8 @@ func (c *inbound) handle(kind byte, r *wire.Reader) {
 		r.Require(false)
 	case kind == frameStatus:
 		c.peer.hearStatus(readHeartbeat(r))
+	case kind == frameEcho:
+		c.peer.hearEcho(time.Duration(r.Uint()))
 	case kind == frameLayout:
 		if l := readLayout(r); r.Err == nil {
 			n.adopt(l)

@@ -271,8 +271,11 @@ func (g *replica) handleReady() {
 			case raft.LocalAppendThread:
 				g.save(m)
 			case raft.LocalApplyThread:
+				before := g.members.index
 				g.apply(m.GetEntries())
-				g.send(m.GetResponses()[0])
+				if g.send(m.GetResponses()[0]); g.members.index != before {
+					g.finishReplacing()
+				}
 			default:
 				g.send(m)
 				if m.GetType() == pb.MsgSnap {

@@ -44,7 +44,7 @@ func TestReportsFromDifferentTimesShowNoLoss(t *testing.T) {
 // Nodes 1 and 2 were replaced long ago. The others have lost the ends of their logs, and so count as blank.
 func TestSalvagedReplicasDoNotWaitForRemovedNodes(t *testing.T) {
 	all := members{index: 9, voters: []uint64{3, 4, 5}}
-	nodes := []Member{{"a", true}, {"b", true}, {Addr: "c"}, {Addr: "d"}, {Addr: "e"}}
+	nodes := []Member{{Addr: "a", Removed: true}, {Addr: "b", Removed: true}, {Addr: "c"}, {Addr: "d"}, {Addr: "e"}}
 	n := &Node{layout: &Layout{Version: 3, Nodes: nodes, Homes: [][]uint64{all.voters}}}
 	n.ID, n.replicas, n.tombstones = 3, make([]*replica, 1), make([]members, 1)
 	salvaged := report{members: all, applied: position{3, 20}, end: position{3, 20}, blank: true, steady: true}
@@ -60,7 +60,7 @@ func TestSalvagedReplicasDoNotWaitForRemovedNodesThatNeverStarted(t *testing.T) 
 	knownbug.Open(t, "YF1", "the restart check waits for [4 5]")
 	all := members{index: 1, voters: []uint64{1, 2, 3}}
 	layout := func(version uint64, removed bool) *Layout {
-		nodes := []Member{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}, {"d", removed}, {"e", removed}}
+		nodes := []Member{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}, {Addr: "d", Removed: removed}, {Addr: "e", Removed: removed}}
 		return &Layout{Version: version, Nodes: nodes, Homes: [][]uint64{all.voters}}
 	}
 	n := &Node{layout: layout(3, true), saved: layout(2, false)}

@@ -79,8 +79,10 @@ func (c *inbound) checkLayout(r *wire.Reader) bool {
 }
 
 // mostAgreeOnAddresses reports whether a majority of the nodes is running with the founders' addresses that this one has.
+// Absent nodes do not count.
 func (n *Node) mostAgreeOnAddresses() bool {
-	active, agreeing := n.layout.Active(), 0
+	isAbsent := func(id uint64) bool { return n.layout.Nodes[id-1].Absent }
+	active, agreeing := slices.DeleteFunc(n.layout.Active(), isAbsent), 0
 	if slices.Contains(active, n.ID) {
 		agreeing++
 	}

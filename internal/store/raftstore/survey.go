@@ -1,8 +1,12 @@
 package raftstore
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,6 +16,7 @@ import (
 // A NodeState is what an operator is told of a node.
 type NodeState struct {
 	Addr     string `json:"address"`
+	Zone     string `json:"zone,omitempty"`
 	Removed  bool   `json:"removed"`
 	Replicas int    `json:"replicas"`
 	Share    int    `json:"share"`  // the replicas that it should have
@@ -19,8 +24,10 @@ type NodeState struct {
 	Behind   int    `json:"behind"` // Raft entries that other nodes have applied to its groups, and it has not
 	Bytes    int    `json:"bytes"`  // live, in all of its replicas
 	Problem  string `json:"problem,omitempty"`
+	Warning  string `json:"warning,omitempty"` // why it leads nothing, though it may be ready
 
-	groups []GroupStatus
+	groups   []GroupStatus
+	flapping []uint64
 }
 
 // Settled reports whether the node is ready, and has just the replicas that it should.
@@ -34,31 +41,57 @@ func (c *Client) Survey(ctx context.Context, l *Layout) []NodeState {
 	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
 	defer cancel()
 	nodes := make([]NodeState, len(l.Nodes))
+	plan := l.plan()
 	var asking sync.WaitGroup
 	for i, m := range l.Nodes {
-		nodes[i] = NodeState{Addr: m.Addr, Removed: m.Removed, Share: Lanes * l.count(uint64(i+1), l.Replicas())}
+		nodes[i] = NodeState{Addr: m.Addr, Zone: m.Zone, Removed: m.Removed, Share: Lanes * plan.Count(uint64(i+1), l.Replicas())}
 		if m.Removed && l.Find(m.Addr) != 0 {
 			continue // another node has its address now
 		}
 		asking.Go(func() {
 			s, err := c.Status(ctx, m.Addr)
-			if err != nil {
+			if err != nil && m.Absent && !m.Removed {
+				s = Status{Problem: "it does not answer, and others have been given its share; start it again, or remove it"}
+			} else if err != nil {
 				s = Status{Problem: "it does not answer"}
 			} else if other := l.Addr(s.Node); other != "" && other != m.Addr {
 				s = Status{Problem: "its address leads to another node, " + other}
+			} else if plan.HasZones() && m.Zone == "" && !m.Removed {
+				s.Problem = cmp.Or(s.Problem, "its zone is not known; start it with --zone")
 			}
 			nodes[i].Replicas, nodes[i].Leads, nodes[i].Problem = s.Replicas, s.Leads[Urgent], s.Problem
-			nodes[i].groups = s.Groups
+			nodes[i].groups, nodes[i].flapping = s.Groups, s.Flapping
+			if s.Slow {
+				nodes[i].Warning = "it is slow, so others lead for it"
+			} else if m.Absent && !m.Removed && err == nil {
+				nodes[i].Warning = "it has been away, and gets a share again once it has stayed a while"
+			}
 		})
 	}
 	asking.Wait()
 	addUpGroups(nodes)
 	for i := range nodes {
+		if mostSeeFlapping(nodes, uint64(i+1)) {
+			nodes[i].Warning = "it keeps falling silent, so others lead for it"
+		}
 		if n := &nodes[i]; n.Removed {
 			n.Replicas = max(n.Replicas, groupsWithVoter(nodes, uint64(i+1)))
 		}
 	}
 	return slices.DeleteFunc(nodes, func(n NodeState) bool { return n.Removed && n.Replicas == 0 })
+}
+
+// mostSeeFlapping takes a vote, since to a flapping node it is all the others that do.
+func mostSeeFlapping(nodes []NodeState, id uint64) bool {
+	votes := 0
+	for _, n := range nodes {
+		if slices.Contains(n.flapping, id) {
+			votes++
+		} else if len(n.groups) > 0 {
+			votes--
+		}
+	}
+	return votes > 0
 }
 
 // groupsWithVoter counts the groups in which any replica takes a node for a voter. One that is behind counts too, since it
@@ -99,6 +132,28 @@ func furthestReplicas(nodes []NodeState) map[int]GroupStatus {
 		}
 	}
 	return furthest
+}
+
+// ZoneProblem says which zones the surveyed groups could not do without, or returns "".
+func ZoneProblem(l *Layout, nodes []NodeState) string {
+	plan, groups := l.plan(), map[string]int{}
+	for _, g := range furthestReplicas(nodes) {
+		if zone := plan.Indispensable(g.Voters); zone != "" {
+			groups[zone]++
+		}
+	}
+	var problems []string
+	for _, zone := range slices.Sorted(maps.Keys(groups)) {
+		problems = append(problems, fmt.Sprintf("%d of the %d groups would stop without zone %s", groups[zone], l.groups(), zone))
+	}
+	switch {
+	case len(problems) == 0:
+	case plan.PerZone() > l.Replicas()/2:
+		problems = append(problems, "add nodes in other zones")
+	default:
+		problems = append(problems, "their replicas are being moved")
+	}
+	return strings.Join(problems, "; ")
 }
 
 // StoredBytes returns the live bytes of each kind in one copy of what the surveyed nodes hold.
