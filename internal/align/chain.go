@@ -4,7 +4,6 @@ import "slices"
 
 // Chain takes items that are in one order, and returns the heaviest choice of them whose places in another order rise too.
 // So those that it leaves out are the least that must have moved. Weights must be positive, and are all 1 if weight is nil.
-// Of two choices that weigh the same, it takes that which ends at the lower place.
 func Chain[T any](items []T, place func(T) int, weight func(T) int64) []T {
 	places := make([]int, len(items))
 	rising := true
@@ -20,7 +19,7 @@ func Chain[T any](items []T, place func(T) int, weight func(T) int64) []T {
 		last   int // an index of items, or -1
 	}
 	better := func(x, y chain) chain {
-		if y.weight > x.weight || y.weight == x.weight && y.weight > 0 && places[y.last] < places[x.last] {
+		if y.weight > x.weight {
 			return y
 		}
 		return x
