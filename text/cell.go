@@ -1,6 +1,7 @@
 package text
 
 import (
+	"math"
 	"slices"
 
 	"github.com/stetsync/stet/internal/mixer"
@@ -92,6 +93,7 @@ const (
 	askLength
 	askZone
 	askFaithful
+	askPlain
 	askCue
 	askEdge
 	askAhead
@@ -105,6 +107,7 @@ const (
 	askType
 	askSource
 	askWho
+	askNextTick
 	askMarkTick
 	questions
 )
@@ -143,6 +146,7 @@ func (y *symbols) encodeCell(f frame, below plane, s sheet, above plane) (cell, 
 	c := cellCoder{Coder: mixer.NewWriter(questions, t.items()), symbols: y, frame: f, tally: t}
 	c.codeStrips(s.strips)
 	c.codeFormats(below, s, above)
+	c.Close()
 	t.labels = c.labels
 	out, spelled := cell{t, c.Finish()}, words{c.spelled[wordNames], c.spelled[wordValues]}
 
@@ -167,6 +171,7 @@ func decodeStrips(f frame, from cell) ([]strip, error) {
 		return idle(from.records).strips, nil
 	}
 	c := (*symbols)(nil).newCellReader(f, from)
+	defer c.Close()
 	strips := c.codeStrips(nil)
 	return strips, c.err
 }
@@ -177,6 +182,7 @@ func (y *symbols) decodeCell(f frame, from cell, spelled words, above plane) (be
 		return above, idle(from.records), nil
 	}
 	c := y.newCellReader(f, from)
+	defer c.Close()
 	c.spelling = new(reader)
 	for _, b := range spelled[:wordText] {
 		c.spelling.columns = append(c.spelling.columns, source{rest: b, reader: c.spelling})
@@ -268,10 +274,10 @@ func toFront[T any](list []T, position int, item T, most int) []T {
 	return list
 }
 
-// nearestTrail returns which of some stamps, from 1, another most likely follows, or 0 if none is near.
+// nearestTrail returns which of some stamps, from 1, another most likely follows, or 0 if none has its writer.
 func nearestTrail(trails []Stamp, s Stamp) (nearest int) {
-	best := int64(400)
-	for i := range trails {
+	best := int64(math.MaxInt64)
+	for i := 0; i < len(trails) && best > 1; i++ {
 		t := &trails[i]
 		ahead := int64(s.Tick) - int64(t.Tick)
 		if far := max(ahead, -8*ahead); far < best && t.Cut == s.Cut && t.Replica == s.Replica {
@@ -281,4 +287,11 @@ func nearestTrail(trails []Stamp, s Stamp) (nearest int) {
 	return nearest
 }
 
-const maxCellTrails = 16
+// followTrail puts a stamp first among some trails. It takes the place of the one that it was coded from, if that is near.
+func followTrail(trails []Stamp, from int, s Stamp) []Stamp {
+	const most, near = 48, 100
+	if from > 0 && ticksBetween(trails[from-1], s) > near {
+		from = 0
+	}
+	return toFront(trails, from, s, most)
+}

@@ -21,6 +21,8 @@ type stripCoder struct {
 	parts   map[*fate]sizedShape
 }
 
+const maxHiding = 3
+
 type typed struct {
 	next   Stamp
 	born   int32
@@ -116,7 +118,7 @@ func (c *stripCoder) strip(s strip) strip {
 	case room > 0 && s.length == room:
 		c.spare = c.spare[:len(c.spare)-1]
 	}
-	if c.Reading && s.fate != nil && !c.fits(&s) {
+	if s.fate != nil && c.spend(uint64(aliasMemory(s.fate, itemLabel)/fateMemory)) && c.Reading && !c.fits(&s) {
 		c.fail("a fate does not fit its run")
 	}
 	return s
@@ -169,7 +171,7 @@ func (c *stripCoder) birth(s Stamp, born int32) (Stamp, int32) {
 	if s.Era-1 >= MaxEra || s.Tick-1 >= MaxTick {
 		c.fail("a stamp is out of range")
 	}
-	c.trails[born] = toFront(trails, trail, s, maxCellTrails)
+	c.trails[born] = followTrail(trails, trail, s)
 	for n := len(c.typing); n > 0 && s.less(c.typing[n-1].next); n-- { // it was not typed inside those
 		c.typing = c.typing[:n-1]
 	}
@@ -185,7 +187,8 @@ func (c *stripCoder) trail(trails []Stamp, s Stamp) int {
 	if !c.Reading {
 		want = nearestTrail(trails, s)
 	}
-	for i := range trails {
+	const asked = 6
+	for i := range min(len(trails), asked) {
 		rank := uint32(0) // against the passage before
 		if n := len(c.typing); n > 0 {
 			rank = uint32(2 + trails[i].Compare(c.typing[n-1].next))
@@ -193,6 +196,11 @@ func (c *stripCoder) trail(trails []Stamp, s Stamp) int {
 		x := uint32(i) | rank<<4
 		if c.Bit(askTrail, want == i+1, x, x|c.kinds&255<<6, x|uint32(len(trails))<<6, rank|c.kinds&255<<6|c.state()<<14) {
 			return i + 1
+		}
+	}
+	if len(trails) > asked {
+		if n := int(c.Number(askTrail, uint32(max(0, want-asked)), 2+uint32(len(trails))/4, 0)); n > 0 {
+			return min(asked+n, len(trails))
 		}
 	}
 	return 0
@@ -239,9 +247,6 @@ func (c *stripCoder) fate(f *fate) *fate {
 	if whole.hides = listOf(hides); shape.isSlot {
 		whole.slot = c.slotName(f.slot)
 	}
-	if whole.check() != nil {
-		c.fail("a fate is impossible")
-	}
 	c.fates[p] = &whole
 	return &whole
 }
@@ -263,7 +268,7 @@ func (c *stripCoder) hideSize(size uint32) uint32 {
 	for i, open := range c.hiding {
 		x := uint32(i) | state<<3
 		if c.Bit(askHide, open.size == size, x|c.kinds&255<<9, x, x|c.kinds&0xFFFF<<9, x|c.kinds&255<<9|min(open.room, 24)<<17) {
-			c.hiding = toFront(c.hiding, i+1, open, maxOpenHides)
+			c.hiding = toFront(c.hiding, i+1, open, maxHiding)
 			return open.size
 		}
 	}
@@ -284,7 +289,7 @@ func (c *stripCoder) hideSize(size uint32) uint32 {
 	if size-1 >= MaxTick {
 		c.fail("a Hide's size is out of range")
 	}
-	c.hiding = toFront(c.hiding, 0, openHide{size, size}, maxOpenHides)
+	c.hiding = toFront(c.hiding, 0, openHide{size, size}, maxHiding)
 	return size
 }
 
@@ -331,6 +336,9 @@ func (c *stripCoder) spellShape(s fateShape) fateShape {
 		s.age = uint8(min(c.counted-began, Grace))
 	} else if s.hidden() {
 		s.age = Grace
+	}
+	if s.check() != nil || s.isSlot == (s.fate != noFate) {
+		c.fail("a fate is impossible")
 	}
 	return s
 }

@@ -24,7 +24,6 @@ type sweep struct {
 
 	dirty  []uint32 // keys that may differ from the hint
 	active []uint32 // some of the keys that are in force in any track, the latest last
-	seen   []uint32 // all whose sweptKey is not zero
 
 	// Contexts:
 	inForce, history uint32 // hashes of the kinds of writes in force, and of the last few changes
@@ -43,15 +42,15 @@ type sweep struct {
 
 // A sweptKey is what a sweep knows of a key.
 type sweptKey struct {
-	ink                             // in the track
-	wanted           ink            // when writing: from the current place on
-	values           [noHint]uint32 // by cursor
-	last             uint32         // the latest value that it has had in any
-	write            uint32         // in the writeLog, if it has one
-	asked            uint32         // the place at which it was last asked about, plus 1
-	since            uint32         // the place of its last change
-	isDirty          bool
-	isActive, isSeen bool
+	ink                     // in the track
+	wanted   ink            // when writing: from the current place on
+	values   [noHint]uint32 // by cursor
+	last     uint32         // the latest value that it has had in any
+	write    uint32         // in the writeLog, if it has one
+	asked    uint32         // the place at which it was last asked about, plus 1
+	since    uint32         // the place of its last change
+	isDirty  bool
+	isActive bool
 }
 
 // A cursor moves to and fro in a plane.
@@ -64,7 +63,7 @@ type cursor struct {
 
 const (
 	maxActive = 16
-	nearby    = 48 // places
+	nearby    = 32 // places
 )
 
 // codeTrack codes a track of so many changes. It is a sheet's if it has passages.
@@ -72,7 +71,7 @@ func (c *cellCoder) codeTrack(want track, n uint32, zones []zone, hints [noHint]
 	start := func(surveying bool) *sweep {
 		s := &sweep{cellCoder: c, want: want, out: make(track, 0, n), limit: int(n), surveying: surveying, strays: make([]bool, len(zones))}
 		for i, t := range hints {
-			s.cursors[i] = cursor{track: t, before: make([]uint32, 0, len(t)), budget: 8 * (len(t) + int(n))}
+			s.cursors[i] = cursor{track: t, before: make([]uint32, len(t)), budget: 8 * (len(t) + int(n))}
 		}
 		s.passages, s.writes = slices.Clone(passages), make([]loggedWrite, 1)
 		return s
@@ -110,9 +109,18 @@ func (s *sweep) run(zones []zone) *sweep {
 		}
 	}
 	s.z = new(zone)
-	for _, key := range s.seen {
-		s.endWrite(&s.swept[key])
-		s.swept[key] = sweptKey{}
+	for _, w := range s.writes[1:] {
+		s.endWrite(&s.swept[w.key])
+	}
+	tracks := []track{s.out, s.cursors[fromAbove].track, s.cursors[fromUnder].track}
+	if len(s.swept) < len(tracks[0])+len(tracks[1]) {
+		clear(s.swept)
+		tracks = nil
+	}
+	for _, t := range tracks {
+		for i := range t {
+			s.swept[t[i].key] = sweptKey{}
+		}
 	}
 	return s
 }
@@ -168,12 +176,80 @@ func (s *sweep) zone(strays *bool, before, after uint32) {
 		}
 		s.leave(wanted, start)
 
+		if first && s.passOver(size) {
+			continue
+		}
 		if (first || free) && s.place+2 < z.to && !s.surveying {
 			ahead, due = s.lookAhead()
 		} else if free {
 			ahead = noneAhead
 		}
 		s.place = s.nextStop(ahead, due)
+	}
+}
+
+// passOver goes from the first place of a zone to its last if nothing has happened in between, and reports whether it did.
+// That is so for most of the text in most layers.
+func (s *sweep) passOver(size uint32) bool {
+	z, inSheet := s.z, s.passages != nil
+	if z.to-z.from < 3 || z.class != classKept && z.class&^7 != kindCarried {
+		return false
+	}
+	above := &s.cursors[fromAbove]
+	var copied track
+	if !inSheet {
+		copied = above.upTo(z.to - 2 + z.shift)
+	}
+	n := len(copied)
+	plain := !s.Reading && n <= len(s.want) && (n == len(s.want) || s.want[n].place >= z.to-1) &&
+		slices.EqualFunc(copied, s.want[:n], func(a, b change) bool { return a == change{b.place + z.shift, b.key, b.ink} })
+	if x := z.class | one(s.inForce != 0)<<5; !s.surveying {
+		plain = s.Bit(askPlain, plain, x, x|size<<6, x+s.inForce<<6, x+s.history<<24+size<<6)
+	}
+	if !plain {
+		return false
+	}
+	for _, c := range copied {
+		s.place = c.place - z.shift
+		s.set(c.key, c.ink)
+	}
+	if !s.Reading {
+		s.want = s.want[n:]
+	}
+	if z.hint != noHint {
+		s.skip(fromAbove, z.to-2+z.shift)
+	}
+	if inSheet {
+		s.skip(fromUnder, z.to-2-z.from+z.under)
+	}
+	s.place = z.to - 1
+	return true
+}
+
+// upTo returns the changes ahead of the cursor, up to and at a place.
+func (c *cursor) upTo(place uint32) track {
+	end := c.done
+	for end < len(c.track) && c.track[end].place <= place {
+		end++
+	}
+	return c.track[c.done:end]
+}
+
+// skip is seek, forwards and without cues.
+func (s *sweep) skip(which int, place uint32) {
+	c := &s.cursors[which]
+	passed := c.upTo(place)
+	for i := range passed {
+		value := &s.swept[passed[i].key].values[which]
+		c.before[c.done+i], *value = *value, passed[i].value
+	}
+	c.done += len(passed)
+	for _, last := range passed[max(0, len(passed)-maxActive):] {
+		if k := &s.swept[last.key]; k.values[which] != 0 {
+			if k.last = k.values[which]; !k.isActive {
+				s.activate(last.key)
+			}
+		}
 	}
 }
 
@@ -255,11 +331,8 @@ func (s *sweep) seek(which int, place uint32) {
 	}
 	for ; c.done < len(c.track) && c.track[c.done].place <= place; c.done++ {
 		next := &c.track[c.done]
-		k := &s.swept[next.key]
-		if c.done == len(c.before) {
-			c.before = append(c.before, k.values[which])
-		}
-		k.values[which] = next.value
+		value := &s.swept[next.key].values[which]
+		c.before[c.done], *value = *value, next.value
 		s.touch(next.key, next.value)
 	}
 }
@@ -291,10 +364,7 @@ func (s *sweep) activate(key uint32) {
 		}
 		s.active = slices.Delete(s.active, 0, maxActive/4)
 	}
-	k := &s.swept[key]
-	if k.isActive, s.active = true, append(s.active, key); !k.isSeen {
-		k.isSeen, s.seen = true, append(s.seen, key)
-	}
+	s.swept[key].isActive, s.active = true, append(s.active, key)
 }
 
 // prune takes the keys that are in force nowhere off the active list.

@@ -99,7 +99,7 @@ func (s *sweep) codeTicks() {
 			}
 			w = s.codeGroupTicks(group, s.passages[w.passage].next.Tick, trails)
 		}
-		trails = toFront(trails, nearestTrail(trails, s.stamp(w.ink)), s.stamp(w.ink), maxCellTrails)
+		trails = followTrail(trails, nearestTrail(trails, s.stamp(w.ink)), s.stamp(w.ink))
 	}
 	for i := range s.out[:len(s.out)*int(one(s.Reading))] {
 		if c := &s.out[i]; c.tick != 0 {
@@ -140,8 +140,10 @@ func (s *sweep) codeGroupTicks(group []*loggedWrite, next uint32, trails []Stamp
 		}
 		x := s.kindHash(w.key) + one(w.value == removed) + one(i == 0)<<1
 		const reach = 250
-		if step := s.Number(askMarkTick, min(w.tick-next+1, reach)%reach, x+tied+(next-base)<<2, x+misses&3<<2); step != 0 {
-			w.tick = next + step - 1
+		if s.Bit(askNextTick, w.tick == next, x+tied+(next-base)<<2, x, x+misses&7<<2, x+min(w.end, 24)<<2) {
+			w.tick = next
+		} else if step := s.Number(askMarkTick, min(w.tick-next, reach)%reach, x+tied+(next-base)<<2, x+misses&3<<2); step != 0 {
+			w.tick = next + step
 		} else if back := s.Number(askMarkTick, min(next-w.tick, reach)%reach, ^(x + tied + (next-base)<<2), ^x); back != 0 {
 			w.tick = next - back
 		} else {

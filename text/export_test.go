@@ -7,7 +7,7 @@ func (d *Doc) Era() uint32 { return d.clock.highest.Era }
 
 // SmallEffort returns an Effort that divides even a short text into blocks, layers and volumes of the given sizes.
 func SmallEffort(cores, block, lightLayer, volume int) Effort {
-	return Effort{Cores: cores, sizes: &shelfSizes{block, lightLayer, volume}}
+	return Effort{Cores: cores, sizes: &shelfSizes{block, lightLayer, 1, volume}}
 }
 
 // Cells returns the bytes of each cell, by layer and block. The last layer is the top.

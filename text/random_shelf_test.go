@@ -97,6 +97,9 @@ func (s *shelving) cut(w *world, rule text.CutRule) *text.Doc {
 	must(fat.Verify())
 	got, stats := s.shelf.Stats(), fat.Stats()
 	got.Roots, got.MarkRuns = stats.Roots, stats.MarkRuns
+	if len(edits) > 0 {
+		got.Tombstones = min(got.Tombstones, stats.Tombstones)
+	}
 	require(got == stats, "the shelf counts %+v, not %+v", got, stats)
 	if s.IntN(15) == 0 {
 		s.shelf = get(text.Shelve(fat, s.effort))

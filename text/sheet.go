@@ -75,6 +75,23 @@ func fateOrNil(f fate) *fate {
 	return new(f)
 }
 
+// A fateMemo remembers what has been made of fates, since very many strips may share one with long lists.
+type fateMemo map[fateAnd]*fate
+
+type fateAnd struct {
+	fate, other *fate
+	number      int
+}
+
+func (m fateMemo) get(from fateAnd, work func() *fate) *fate {
+	f, known := m[from]
+	if !known {
+		f = work()
+		m[from] = f
+	}
+	return f
+}
+
 func sameFate(a, b *fate) bool { return a == b || a != nil && b != nil && *a == *b }
 
 func (s strip) equal(other strip) bool {
@@ -134,6 +151,7 @@ func (p plane) sheet() sheet { return sheet{idle(p.records).strips, p.marks} }
 func joinStrips(lower, upper []strip, cut uint32) (out []strip, under, over spread) {
 	out = make([]strip, 0, len(lower)+len(upper)+len(upper)/4)
 	var old strip // what is left of the lower sheet's current strip
+	fates := fateMemo{}
 	tombstones := func() {
 		for ; len(lower) > 0 && !lower[0].lives(); lower = lower[1:] {
 			out = append(out, lower[0])
@@ -162,7 +180,7 @@ func joinStrips(lower, upper []strip, cut uint32) (out []strip, under, over spre
 				both.stamp, both.born = old.stamp, old.born
 			}
 			if old.fate != nil || s.fate.dated() {
-				both.fate = joinFates(old.fate, &s, cut)
+				both.fate = fates.get(fateAnd{old.fate, s.fate, int(one(s.deleted()))}, func() *fate { return joinFates(old.fate, s, cut) })
 			}
 			out = append(out, both)
 			under.add(both.length, true)
@@ -176,7 +194,7 @@ func joinStrips(lower, upper []strip, cut uint32) (out []strip, under, over spre
 }
 
 // joinFates returns the fate of a strip above a cut, with what it had below.
-func joinFates(older *fate, s *strip, cut uint32) *fate {
+func joinFates(older *fate, s strip, cut uint32) *fate {
 	var f fate
 	if s.fate != nil {
 		f = *s.fate
@@ -281,17 +299,24 @@ func (y *symbols) part(s sheet, pin, end uint32) (out sheet) {
 		}
 		return c.ink, cut < end
 	})
-	for _, r := range s.strips {
-		if !r.within(pin, end) {
-			f.drop(r.length, f.lastGap())
+	fates := fateMemo{}
+	for i := range s.strips {
+		if !s.strips[i].within(pin, end) {
+			f.drop(s.strips[i].length, f.lastGap())
 			continue
 		}
+		r := s.strips[i]
 		f.keep(r.length, false)
 		if r.carried(pin) && (r.born < int32(pin) || r.born >= int32(end)) {
 			r.stamp, r.born = Stamp{}, -1
 		}
 		outlives := r.died >= int32(end) && end != never
-		if r.fate = r.fate.during(int32(pin), int32(end), outlives); outlives {
+		if r.fate.dated() {
+			r.fate = fates.get(fateAnd{r.fate, nil, int(one(outlives))}, func() *fate { return r.fate.during(int32(pin), int32(end), outlives) })
+		} else if outlives {
+			r.fate = nil
+		}
+		if outlives {
 			r.died = never
 		}
 		out.strips = appendStrip(out.strips, r)
@@ -303,12 +328,7 @@ func (y *symbols) part(s sheet, pin, end uint32) (out sheet) {
 // during returns the part of a fate that is in the sheet from a pin up to a cut, which its record may outlive.
 func (f *fate) during(pin, end int32, outlives bool) *fate {
 	var left fate
-	switch {
-	case !f.dated() && outlives:
-		return nil
-	case !f.dated():
-		return f
-	case !outlives:
+	if !outlives {
 		left = *f
 	}
 	var lapses []lapse
@@ -344,7 +364,7 @@ func (y *symbols) restrict(s sheet, p pins) sheet {
 		return c.ink, true
 	})
 
-	strips := make([]strip, 0, len(s.strips))
+	strips, fates := make([]strip, 0, len(s.strips)), fateMemo{}
 	var lastDropped *strip
 	oldestDropped := int32(math.MaxInt32)
 	keepRoot := func() {
@@ -367,9 +387,12 @@ func (y *symbols) restrict(s sheet, p pins) sheet {
 		lastDropped, oldestDropped = nil, math.MaxInt32
 		f.keep(r.length, r.deleted())
 		if r.fate.dated() {
-			left := p.compactLapses(*r.fate)
-			left.keeps = p[p.countUpTo(typedUnder-1):].compactKeeps(left.keeps)
-			r.fate = fateOrNil(left)
+			older := p.countUpTo(typedUnder - 1)
+			r.fate = fates.get(fateAnd{r.fate, nil, older}, func() *fate {
+				left := p.compactLapses(*r.fate)
+				left.keeps = p[older:].compactKeeps(left.keeps)
+				return fateOrNil(left)
+			})
 		}
 		if r.stamp, r.born = p.compactBirth(r.stamp, r.born); !r.lives() {
 			r.died = p.floor(r.died)

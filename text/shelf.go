@@ -37,10 +37,11 @@ type Shelf struct {
 
 // A layer is the cells from a pin up to the next layer's. Light pins share one.
 type layer struct {
-	pins    pins
-	cells   []cell // by block
-	volumes [wordColumns][]*volume
-	bytes   []byte
+	pins     pins
+	released bool   // its only pin has been, and it waits to be joined to the layer below; see mayWait
+	cells    []cell // by block
+	volumes  [wordColumns][]*volume
+	bytes    []byte
 }
 
 // A summary is what the index says of a block's top.
@@ -60,15 +61,16 @@ type Effort struct {
 
 // shelfSizes are counted in items, which are strips and changes. They affect only cost, and any shelf can be read with any.
 type shelfSizes struct {
-	block      int // the most in a block's top, where recordsPerItem records count as one too
-	lightLayer int // neighbouring layers with no more than this together are joined
-	volume     int // bytes of words that are compressed together
+	block          int // the most in a block's top, where recordsPerItem records count as one too
+	lightLayer     int // neighbouring layers with no more than this together are joined
+	perMarkInForce int // the fewest in a block's top, for each mark on one character
+	volume         int // bytes of words that are compressed together
 }
 
 const recordsPerItem = 4
 
 // usualSizes come from journal/dividing-the-shelf.md.
-var usualSizes = shelfSizes{block: 80_000, lightLayer: 20_000, volume: 1 << 20}
+var usualSizes = shelfSizes{block: 80_000, lightLayer: 20_000, perMarkInForce: 64, volume: 1 << 20}
 
 func (e Effort) size() *shelfSizes { return cmp.Or(e.sizes, &usualSizes) }
 
@@ -118,6 +120,14 @@ func (s *Shelf) top() *layer { return s.layers[len(s.layers)-1] }
 // Pins returns the cuts under which edits can still be applied, ascending. The last is the newest cut.
 func (s *Shelf) Pins() (all []uint32) {
 	for _, l := range s.layers {
+		all = append(all, l.pins[one(l.released):]...)
+	}
+	return all
+}
+
+// boundaries is Pins with those of the layers that wait to be joined.
+func (s *Shelf) boundaries() (all pins) {
+	for _, l := range s.layers {
 		all = append(all, l.pins...)
 	}
 	return all
@@ -147,7 +157,7 @@ func (s *Shelf) frame(layer int) frame {
 }
 
 // Stats counts what the shelf holds, from its index. The roots and the marks' runs are about those of a replica with all
-// the pins.
+// the pins. There are more tombstones than that has while a released layer waits to be joined.
 func (s *Shelf) Stats() (stats Stats) {
 	for _, b := range s.blocks {
 		stats.Live += int(b.records - b.hidden - b.slots)

@@ -81,7 +81,7 @@ func (p *plan) shelve(blocks []stack) (*Shelf, error) {
 	layers := make([]*layer, len(p.groups))
 	var fresh []*volume
 	for i, g := range p.groups {
-		l := &layer{pins: g.pins, cells: make([]cell, len(blocks))}
+		l := &layer{pins: g.pins, released: g.released, cells: make([]cell, len(blocks))}
 		var old *layer // that may have some of the same volumes
 		if p.from != nil && g.isTop() {
 			old = p.from.top()
@@ -167,7 +167,7 @@ func bind(cells []placed, column int, old *layer, size int) (volumes []*volume, 
 }
 
 func (l *layer) encode() (out column) {
-	out.uint(uint64(len(l.pins)))
+	out.uint(uint64(2*len(l.pins)) + uint64(one(l.released)))
 	previous := uint32(0)
 	for _, pin := range l.pins {
 		out.uint(uint64(pin - previous))
@@ -215,17 +215,17 @@ func (s *Shelf) encode() []byte {
 
 // About what reading allocates, in bytes, for each thing that a shelf counts.
 const (
-	cellMemory          = 64
-	stripMemory         = 96
-	changeMemoryOnShelf = 24
-	labelMemory         = 8
+	cellMemory  = 64
+	stripMemory = 96
+	trackMemory = 24
+	labelMemory = 8
 )
 
 // cost returns about what reading every cell allocates, which bounds the time too.
 func (s *Shelf) cost() (bytes int64) {
 	for _, l := range s.layers {
 		for _, c := range l.cells {
-			bytes += cellMemory + stripMemory*int64(c.strips) + changeMemoryOnShelf*(int64(c.writes)+int64(c.marks)) + labelMemory*int64(c.labels)
+			bytes += cellMemory + stripMemory*int64(c.strips) + trackMemory*(int64(c.writes)+int64(c.marks)) + labelMemory*int64(c.labels)
 		}
 		for _, v := range slices.Concat(l.volumes[:]...) {
 			bytes += int64(v.size)
@@ -287,7 +287,8 @@ func OpenShelf(b []byte) (*Shelf, error) {
 }
 
 func readLayer(in *source, blocks int) *layer {
-	l := &layer{pins: make(pins, in.uint(uint64(len(in.rest)))), cells: make([]cell, blocks)}
+	head := in.uint(uint64(2 * len(in.rest)))
+	l := &layer{pins: make(pins, head/2), released: head%2 == 1, cells: make([]cell, blocks)}
 	if len(l.pins) == 0 {
 		in.fail("a layer has no pin")
 	}
@@ -320,7 +321,7 @@ func readLayer(in *source, blocks int) *layer {
 
 // link tells each cell how many of its records live, and reports whether the counts and the pins are possible.
 func (s *Shelf) link() bool {
-	all, records := s.Pins(), 0
+	all, records := s.boundaries(), 0
 	for i := range s.blocks {
 		living := s.top().cells[i].records
 		s.blocks[i].records, records = living, records+int(living)
@@ -335,5 +336,5 @@ func (s *Shelf) link() bool {
 			c.living, living, records = living, c.carried, records+int(c.records-living)
 		}
 	}
-	return records <= maxRecords && len(s.top().pins) == 1 && slices.IsSorted(all) && len(slices.Compact(all)) == len(all)
+	return records <= maxRecords && len(s.top().pins) == 1 && !s.top().released && slices.IsSorted(all) && len(slices.Compact(all)) == len(all)
 }

@@ -45,7 +45,7 @@ type tables struct {
 var sharedTables = sync.OnceValue(func() *tables {
 	t := new(tables)
 	for n := range t.rates {
-		t.rates[n] = int32(2 << 16 / (2*n + 5))
+		t.rates[n] = int32(2 << 16 / (2*n + 3))
 		t.trust[n] = uint8(min(3, bits.Len(uint(n))/2))
 	}
 	odds := uint64(1 << 31)
@@ -64,10 +64,23 @@ var sharedTables = sync.OnceValue(func() *tables {
 	return t
 })
 
+const maxCounterBits = 18
+
+type allCounters [1 << maxCounterBits]counter
+
+var spareCounters = sync.Pool{New: func() any { return new(allCounters) }}
+
+// Close lets another coder have this one's memory.
+func (c *Coder) Close() {
+	spareCounters.Put((*allCounters)(c.counters[:cap(c.counters)]))
+	c.counters = nil
+}
+
 // NewWriter returns a coder for so many kinds of question, about so many things.
 func NewWriter(questions, things int) *Coder {
-	n := uint(min(max(bits.Len(uint(things))+4, 10), 19))
-	c := &Coder{high: 1<<32 - 1, counters: make([]counter, 1<<n), shift: 32 - n, tables: sharedTables()}
+	n := uint(min(max(bits.Len(uint(things))+4, 10), maxCounterBits))
+	c := &Coder{high: 1<<32 - 1, counters: spareCounters.Get().(*allCounters)[:1<<n], shift: 32 - n, tables: sharedTables()}
+	clear(c.counters)
 	c.weights = make([]weights, questions)
 	for i := range c.weights {
 		for j := range contexts {
@@ -94,9 +107,6 @@ func (c *Coder) shiftIn() {
 	}
 }
 
-// Len returns how many bytes have been written.
-func (c *Coder) Len() int { return len(c.bytes) }
-
 // Finish returns all that has been written, which is at least a byte.
 func (c *Coder) Finish() []byte { return append(c.bytes, byte(c.high>>24)) }
 
@@ -106,11 +116,8 @@ func (c *Coder) code(p uint32, bit bool) bool {
 	if c.Reading {
 		bit = c.got <= middle
 	}
-	if bit {
-		c.high = middle
-	} else {
-		c.low = middle + 1
-	}
+	set := -One(bit) // a branch would often be mispredicted
+	c.low, c.high = c.low&set|(middle+1)&^set, middle&set|c.high&^set
 	for (c.low^c.high)>>24 == 0 {
 		if c.Reading {
 			c.shiftIn()
@@ -122,50 +129,62 @@ func (c *Coder) code(p uint32, bit bool) bool {
 	return bit
 }
 
-func (c *Coder) counter(slot int, context uint32) *counter {
-	h := (uint64(context)<<10 + uint64(slot) + 1) * 0x9E3779B97F4A7C15
-	return &c.counters[(uint32(h>>32)^uint32(h))*0x85EBCA6B>>(c.shift&31)]
+func (c *Coder) counter(slot, context uint32) *counter {
+	return &c.counters[(context*0x2545F491+slot)*0x9E3779B1>>(c.shift&31)]
 }
 
-// learnt returns a counter that has moved towards a probability of 22 bits.
-func (t *tables) learnt(k counter, target int64) counter {
-	p, n := int64(k>>10), k&maxCount
-	p += (target - p) * int64(t.rates[n]) >> 16
-	return counter(p)<<10 | min(n+1, maxCount)
+// learn moves a counter towards a probability of 22 bits. One that is new starts from what the others have said.
+func (t *tables) learn(k *counter, start counter, target int32) {
+	if *k != 0 {
+		start = *k
+	}
+	p, n := int32(start>>10), start&maxCount
+	p += int32(int64(target-p) * int64(t.rates[n]) >> 16)
+	*k = counter(p)<<10 | min(n+1, maxCount)
 }
+
+// opinion returns a counter's log odds, or the given ones if it is new, and its weight among four.
+func (t *tables) opinion(k counter, otherwise int32, weights *[4]int32) (int32, *int32) {
+	if k != 0 {
+		otherwise = int32(t.logits[k>>20])
+	}
+	return otherwise, &weights[t.trust[k&maxCount]&3]
+}
+
+// A counter is sure once it has been used so often, and has a probability so near to 0 or 1.
+const (
+	sureCount  = 24
+	sureMargin = 1 << 32 / 160
+)
 
 // Bit codes the answer to a question. If that has hardly ever varied in the first context, the others are not looked at.
 func (c *Coder) Bit(question int, bit bool, first, second, third, fourth uint32) bool {
-	const sure = 1 << 32 / 600
-	k := c.counter(question*contexts, first)
-	if *k&maxCount >= 128 && *k+sure < 2*sure {
-		bit = c.code(max(uint32(*k>>16), 1), bit)
-		*k = c.learnt(*k, int64(One(bit))*(1<<22-1))
+	t, slot := c.tables, uint32(question)*contexts
+	k0 := c.counter(slot, first)
+	if *k0+sureMargin < 2*sureMargin && *k0&maxCount >= sureCount {
+		bit = c.code(uint32(*k0>>16)|1, bit)
+		t.learn(k0, 0, -int32(One(bit))&(1<<22-1))
 		return bit
 	}
-	counters := [contexts]*counter{k, c.counter(question*contexts+1, second), c.counter(question*contexts+2, third), c.counter(question*contexts+3, fourth)}
-	var in [contexts]int32
-	var used [contexts]*int32
-	var sum int64
-	w := &c.weights[question]
-	for i, k := range &counters {
-		if used[i] = &w[i][c.trust[*k&maxCount]&3]; *k != 0 {
-			in[i] = int32(c.logits[*k>>20])
-		} else {
-			in[i] = in[0]
-		}
-		sum += int64(in[i]) * int64(*used[i])
-	}
-	p := int32(c.logistic[min(max(sum>>16, -maxLogit), maxLogit)+maxLogit])
+	k1, k2, k3, w := c.counter(slot+1, second), c.counter(slot+2, third), c.counter(slot+3, fourth), &c.weights[question]
+	x0, w0 := t.opinion(*k0, 0, &w[0])
+	x1, w1 := t.opinion(*k1, x0, &w[1])
+	x2, w2 := t.opinion(*k2, x0, &w[2])
+	x3, w3 := t.opinion(*k3, x0, &w[3])
+	sum := int64(x0)*int64(*w0) + int64(x1)*int64(*w1) + int64(x2)*int64(*w2) + int64(x3)*int64(*w3)
+	p := int32(t.logistic[min(max(sum>>16, -maxLogit), maxLogit)+maxLogit])
 	bit = c.code(uint32(p), bit)
-	miss, target := int32(One(bit))<<16-p, int64(One(bit))*(1<<22-1)
-	for i, k := range &counters {
-		*used[i] += (in[i]*miss + 1<<14) >> 15
-		if *k == 0 { // a new context starts from what the others say
-			*k = counter(p) << 16
-		}
-		*k = c.learnt(*k, target)
-	}
+
+	miss := int32(One(bit))<<16 - p
+	*w0 += (x0*miss + 1<<14) >> 15
+	*w1 += (x1*miss + 1<<14) >> 15
+	*w2 += (x2*miss + 1<<14) >> 15
+	*w3 += (x3*miss + 1<<14) >> 15
+	start, target := counter(p)<<16, -int32(One(bit))&(1<<22-1)
+	t.learn(k0, start, target)
+	t.learn(k1, start, target)
+	t.learn(k2, start, target)
+	t.learn(k3, start, target)
 	return bit
 }
 
@@ -180,7 +199,7 @@ func (c *Coder) Number(question int, n uint32, a, b uint32) uint32 {
 	v := uint64(1)
 	for i := int(size) - 1; i >= 0; i-- {
 		bit := whole>>i&1 != 0
-		if s := size<<6 + uint32(v); v < 4 || size <= 5 {
+		if s := size<<6 + uint32(v); v < 4 || size <= 4 {
 			bit = c.Bit(question, bit, s+a, s, s+b, s+both)
 		} else {
 			bit = c.code(1<<15, bit)
