@@ -40,7 +40,7 @@ func (s *novelSite) writeAfterRestore(backup []byte, ann *novelLaptop) {
 }
 
 // A restore undoes a deletion, and Ann writes on. After a second restore, Ben's state brings the deletion back.
-func TestADeletionThatWasUndoneTakesNoLaterWords(t *testing.T) {
+func TestADeletionThatWasUndoneLeavesLaterWordsInACopy(t *testing.T) {
 	for name, c := range map[string]struct{ nameWasUsed, deletedAgain bool }{
 		"under a new name":                  {},
 		"under a name that was used before": {nameWasUsed: true},
@@ -69,26 +69,78 @@ func TestADeletionThatWasUndoneTakesNoLaterWords(t *testing.T) {
 			ben.sync()
 			ann.sync()
 			s.expectWords("The next book.", times) // if a third book has the name, Ben's is not merged into it
-			s.expectWords("Two ripe pears.", times)
+			ann.expectOnlyInACopy("Two ripe pears.")
 		})
 	}
 }
 
 // A restore brings a deleted book back, and its recovery ends before Ben returns with the next book of that name.
 func TestALateLaptopDoesNotAddTheNextBookToARestoredOne(t *testing.T) {
-	knownbug.Open(t, "WC5", `should have "The next book." 0 times`)
 	s, ann := writtenNovel(t)
 	ann.goOffline()
 	monday := s.backUp()
 	s.replaceNovel("\nThe next book.")
 	ben := s.join("ben")
 	ben.goOffline()
+	ben.typeAfter("book", ", unsent")
 
 	s.restore(monday)
 	s.endRecovery()
 	ben.sync()
-	if strings.Contains(s.read().Text(), "Two pears.") {
-		s.expectWords("The next book.", 0)
+	s.expectText(sevenParagraphs)
+	ben.expectOnlyInACopy("The next book, unsent.")
+}
+
+// loseTwoBooks restores a backup that has neither Ann's book nor the next of its name, which Ben and Cyd have. Its recovery has ended.
+func loseTwoBooks(t *testing.T) (s *novelSite, ann, ben, cyd *novelLaptop) {
+	s = startNovelSite(t)
+	monday := s.backUp()
+	s.importText(sevenParagraphs)
+	ann = s.join("ann")
+	ann.goOffline()
+	s.replaceNovel("\nThe next book.")
+	ben, cyd = s.join("ben"), s.join("cyd")
+	ben.goOffline()
+	cyd.goOffline()
+	s.restore(monday)
+	s.join("dan").goOffline()
+	s.endRecovery()
+	return s, ann, ben, cyd
+}
+
+func TestEachLaptopOfALostSecondBookBringsItsWordsBack(t *testing.T) {
+	s, _, ben, cyd := loseTwoBooks(t)
+	cyd.typeAfter("book.", "\nBy Cyd.")
+	ben.sync()
+	cyd.sync()
+	s.expectText("\nThe next book.\nBy Cyd.")
+}
+
+func TestALostSecondBookIsNotAddedToTheLostFirst(t *testing.T) {
+	s, ann, ben, _ := loseTwoBooks(t)
+	ann.sync()
+	ben.sync()
+	s.expectText(sevenParagraphs)
+	ben.expectOnlyInACopy("The next book.")
+}
+
+func TestALostFirstBookIsNotAddedToTheLostSecond(t *testing.T) {
+	knownbug.Open(t, "WC5", `should have "Two pears." 0 times`)
+	_, ann, ben, _ := loseTwoBooks(t)
+	ben.sync()
+	ann.sync()
+	ann.expectOnlyInACopy("Two pears.")
+}
+
+// expectOnlyInACopy checks that the manuscript lacks some words, and that the laptop has told its user of a copy with them.
+func (l *novelLaptop) expectOnlyInACopy(words string) {
+	t := l.site.t
+	t.Helper()
+	l.site.expectWords(words, 0)
+	copies, err := l.laptop.Copies()
+	check(t, err)
+	if len(l.told(client.FellBack)) != 1 || len(copies) != 1 || !strings.Contains(copies[0].Delta.Text(), words) {
+		t.Errorf("it was told %q, and has the copies %v", l.told(client.FellBack), copies)
 	}
 }
 
@@ -123,11 +175,7 @@ func writeInABookThatABackupHasDeleted(t *testing.T) (*novelSite, *novelLaptop) 
 
 func TestAWriterKeepsACopyOfABookThatABackupHasDeleted(t *testing.T) {
 	_, ann := writeInABookThatABackupHasDeleted(t)
-	copies, err := ann.laptop.Copies()
-	check(t, err)
-	if len(ann.told(client.FellBack)) != 1 || len(copies) != 1 || !strings.Contains(copies[0].Delta.Text(), "Two ripe") {
-		t.Errorf("Ann was told %q, and has the copies %v", ann.told(client.FellBack), copies)
-	}
+	ann.expectOnlyInACopy("Two ripe")
 }
 
 func TestADeletionInABackupTakesNoLaterWords(t *testing.T) {

@@ -1,6 +1,11 @@
 package client_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/client"
+)
 
 // Ann returns after the recovery, so the service merges her state. Ben has edited the same paragraph offline.
 func TestALateMergeLeavesAnOfflineCoEditorsEditsInPlace(t *testing.T) {
@@ -93,4 +98,28 @@ func TestAMoveThatIsMadeAgainTakesOfflineEditsAlong(t *testing.T) {
 		ben.sync()
 		s.expectText(paragraphsWith("\nTwo pears.", "", "\nFive", "\nTwo ripe pears.\nFive"))
 	}
+}
+
+// The restore's base has gone with a cut, as no versions are kept. So it is Ann's laptop that brings the import's words back.
+func TestAnImportThatALaptopBringsBackIsNotMadeAgain(t *testing.T) {
+	s := startNovelSite(t)
+	s.importText(sevenParagraphs)
+	file := s.exportWith("Two pears.", "\n\nAnd a half.")
+	monday := s.backUp()
+	s.Do(200, s.Admin, "PUT", novelInMarkdown, file)
+	ann := s.join("ann")
+	ann.goOffline()
+
+	s.restore(monday)
+	s.endRecovery()
+	s.cut()
+	s.cut()
+	ann.sync()
+	if told := ann.told(client.FellBack); len(told) != 1 || !strings.Contains(told[0], "may be back") {
+		t.Fatalf("Ann is told %q", told)
+	}
+	ann.remove("\nAnd a half.")
+	ann.sync()
+	s.Do(412, s.Admin, "PUT", novelInMarkdown, file)
+	s.expectText(sevenParagraphs)
 }

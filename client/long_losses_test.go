@@ -470,8 +470,8 @@ func TestAnAdoptionUndoesNoDeletionThatWasMadeOnOldDisks(t *testing.T) {
 	s.Do(404, s.Admin, "GET", "manuscripts/novel", "")
 }
 
-// This is TestADeletionThatWasUndoneTakesNoLaterWords, under a name that was used before, and days ago.
-func TestADeletionThatWasUndoneTakesNoLaterWordsFromAnOldBook(t *testing.T) {
+// This is TestADeletionThatWasUndoneLeavesLaterWordsInACopy, under a name that was used before, and days ago.
+func TestADeletionThatWasUndoneLeavesAnOldBookInACopy(t *testing.T) {
 	s, first, _ := rewindableNovel(t)
 	first.goOffline()
 	s.replaceNovel(sevenParagraphs)
@@ -488,7 +488,7 @@ func TestADeletionThatWasUndoneTakesNoLaterWordsFromAnOldBook(t *testing.T) {
 	ben.sync()
 	ann.sync()
 	s.expectWords("The next book.", 1)
-	s.expectWords("Two ripe pears.", 1)
+	ann.expectOnlyInACopy("Two ripe pears.")
 }
 
 // Nobody has written on the old disks, but they have been cut, so Ann's state cannot be adopted.

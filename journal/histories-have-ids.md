@@ -59,8 +59,7 @@ At first it was dropped, which left some late laptops worse off than under 1.1. 
 A deletion's id is a hash of its position, so it needed no randomness of its own. States with different ids are not merged. That reverses two tests of one story: if a restore loses a deletion and the next
 book, and the operator repeats the deletion and uses the name again, the lost book is now a copy on its laptops. The same bytes could as well have been a book that was deleted too.
 
-One mixing is kept. If a log lacks a deletion that a late laptop has seen, or has it only through an adopted state, the laptop's paragraphs are still added. Nobody has deleted those
-words in this history, and the other choice would leave saved text only in a copy.
+One mixing was kept at first, so as not to leave saved text only in a copy. [WC5](bugs/WC5-two-books-of-one-name.md) says why that has gone too.
 
 An ending names the last *report* of a loss, which is a random number in the cluster's setting, and lies in the manuscript's own log. An epoch would not do: every election would
 reopen the recovery. The owner reads the setting once more before it ends one, so a report that came first never undoes it.

@@ -96,21 +96,23 @@ func rearrange(base, mine, current delta.Delta, sources []int, hasStayed func(at
 		}
 	}
 
-	// A move that divides a paragraph is a part of the change to that. If the rest is a conflict, it would leave a paragraph
-	// that nobody has written. Should giving up such moves cause more conflicts, none divides one.
+	// A move that divides a paragraph is a part of the change to that. If others have changed it too, that could leave a
+	// paragraph that nobody has written. Should giving up such moves cause more conflicts, none divides one.
 	for round := 0; ; round++ {
 		after, offsets := before.with(moves, located)
-		var conflicts []bool
+		var conflicts, changed []bool
 		isSettled := true
 		for mv := range located {
 			if m.startsParagraph(mv.from) && m.startsParagraph(mv.to) && m.startsParagraph(mv.before) {
 				continue
 			}
 			if conflicts == nil {
-				conflicts = after.conflicts()
+				conflicts, changed = after.conflicts()
 			}
-			isInConflict := func(at int) bool { return at < len(offsets) && conflicts[offsets[at]] }
-			if round > 1 || slices.ContainsFunc([]int{mv.from - 1, mv.from, mv.to - 1, mv.to, mv.before - 1, mv.before}, isInConflict) {
+			isBadSeam := func(at int) bool {
+				return conflicts[offsets[at-1]] || at < len(offsets) && (conflicts[offsets[at]] || changed[offsets[at]])
+			}
+			if round > 1 || isBadSeam(mv.from) || isBadSeam(mv.to) || isBadSeam(mv.before) {
 				delete(located, mv)
 				isSettled = false
 			}
@@ -148,15 +150,22 @@ func (r Rearranged) with(moves []move, located map[move]move) (_ Rearranged, off
 	return r, offsets
 }
 
-// conflicts reports, for each offset of the base, whether both sides have changed its passage.
-func (r Rearranged) conflicts() []bool {
-	m, found := newMerger(r.Base, r.Current), make([]bool, 1+r.Base.Len())
+// conflicts reports, for each offset of the base, whether both sides have changed its passage, and whether it is among the words
+// of a paragraph that others have changed.
+func (r Rearranged) conflicts() (conflicts, changed []bool) {
+	m, n := newMerger(r.Base, r.Current), 1+r.Base.Len()
+	conflicts, changed = make([]bool, n), make([]bool, n)
 	for _, p := range m.compare(m.table.split(r.mine), r.sources) {
 		for at, isIntact := m.baseStarts[p.from], m.isIntact(p); at < m.baseStarts[p.to]; at++ {
-			found[at] = !isIntact
+			conflicts[at] = !isIntact
 		}
 	}
-	return found
+	for i, c := range m.inCurrent {
+		for at := m.baseStarts[i] + 1; at < m.baseStarts[i+1]; at++ {
+			changed[at] = c == unmatched
+		}
+	}
+	return conflicts, changed
 }
 
 // startsParagraph reports whether an offset of the base does, or is its end.
@@ -221,20 +230,13 @@ func movesIn(base []rune, sources []int, hasStayed func(at int) bool) (moves []m
 }
 
 // locateMove returns a move of the base as one of the current text, given the copies that this has of each paragraph.
-// It fails if others have deleted the passage, moved a paragraph out of it, or changed one that it would add words to.
+// It fails if others have deleted the passage, or have moved a paragraph out of it.
 func (m *merger) locateMove(mv move, copies map[rune]int) (_ move, ok bool) {
 	there := move{m.locate(mv.from), m.locate(mv.to), m.locate(mv.before)}
 	if min(there.from, there.before) < 1 || there.to <= there.from { // the first line break is not really there
 		return there, false
 	}
 	if min(mv.from, mv.before) == 1 && m.inCurrent[0] > 0 { // but others have put a real one in its place
-		return there, false
-	}
-	// Words that come to end a paragraph are a change to that.
-	joinsChanged := func(words, at int) bool {
-		return !m.startsParagraph(words) && m.inCurrent[sort.SearchInts(m.baseStarts, at)-1] == unmatched
-	}
-	if joinsChanged(mv.from, mv.before) || joinsChanged(mv.to, mv.from) || joinsChanged(mv.before, mv.to) {
 		return there, false
 	}
 	within := func(paragraphs []paragraph, starts []int, mv move) (first int, _ []paragraph) {

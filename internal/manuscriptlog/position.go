@@ -176,21 +176,26 @@ func (l *Ledger) SharesIncarnation(other *Ledger) bool {
 	return l.Erasures == other.Erasures && l.erasureID == other.erasureID
 }
 
-// Deletes reports whether this log has deleted the text of another, or has another manuscript in its place. A deletion that it has
-// only through an adopted state was undone by a restore. So it says nothing of entries that this log has never had, which people
-// may have written since.
-func (l *Ledger) Deletes(other *Ledger) bool {
-	lastOwn := Place{Position: l.PositionAt(l.Origin), Branch: l.Branch}
-	if i := slices.IndexFunc(l.ended, func(b branch) bool { return b.shared >= l.Origin }); i >= 0 {
-		lastOwn.Branch = l.ended[i].id
+// Replaces reports whether this log has deleted the manuscript of another, or has a different one under its name. Nothing of the
+// other's text may then be added: it would show a deleted book to the readers of the next, or the other way round.
+func (l *Ledger) Replaces(other *Ledger) bool {
+	if l.Erasures >= other.Erasures {
+		return !l.SharesIncarnation(other)
 	}
-	found := other.find(lastOwn)
-	isForgotten := found == unknown || lastOwn.Term == 0
-	hasSeen := found == present || isForgotten && other.Origin == l.Origin && other.HasBranch(lastOwn.Branch)
-	if l.Erasures > other.Erasures {
-		return l.MayContain(other) || !hasSeen
+	// The other has seen a deletion that this log has lost.
+	placeAt := func(index uint64) Place {
+		at := Place{Position: l.PositionAt(index), Branch: l.Branch}
+		if i := slices.IndexFunc(l.ended, func(b branch) bool { return b.shared >= index }); i >= 0 {
+			at.Branch = l.ended[i].id
+		}
+		return at
 	}
-	return l.erasureID != other.erasureID && (l.Erasures == other.Erasures || !hasSeen && !isForgotten)
+	if own := placeAt(l.Origin); l.erasureID != other.erasureID && own.Term != 0 && other.find(own) == absent {
+		return true // and this log has made one that the other has not seen
+	}
+	// If the name had no manuscript here when the two parted, its text may be the other's own, which a co-editor has brought back.
+	isCoEditor := func(m Member) bool { return m.Last.Tick > 0 && !other.Member(m.ID).Gone() }
+	return l.Edited != NoCut && (other.find(placeAt(l.Origin+1)) == present || !slices.ContainsFunc(l.Members, isCoEditor))
 }
 
 // endedBranch returns nil if the ledger knows of no such branch.

@@ -20,6 +20,10 @@ type Receipt struct {
 	Harmless bool // if a restore has it made twice, as with comments, which are read once however often they are there
 }
 
+// PartOfAFile is the File of an import that a laptop's fallback brings back. That adds its words, but makes none of its deletions.
+// So no file counts as its repeat, and each with its stamp is doubted.
+const PartOfAFile = 1
+
 // Importer is the name of each laptop with which the API makes an import, after its token's subject.
 const Importer = "(import)"
 

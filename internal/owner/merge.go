@@ -172,8 +172,10 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 	case m.unreadable != nil || o.ledger.Checkpoint != m.ledger.Checkpoint || o.ledger.Imports != m.ledger.Imports ||
 		slices.ContainsFunc(senders, hasResent):
 		return protocol.Refuse(protocol.AskAgain, "the manuscript cannot be merged just now")
-	case m.base == nil || o.ledger.Find(m.member) >= 0:
+	case o.ledger.Find(m.member) >= 0:
 		return m.why
+	case m.base == nil:
+		return o.leaveToLaptop(f)
 	}
 	var receipts []manuscriptlog.Receipt // they count even if their imports' changes have all been taken back
 	if m.isNew {
@@ -183,7 +185,7 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 		if refusal := o.admitMerge(f.from, m.edits); refusal != nil && refusal.Code == protocol.AskAgain {
 			return refusal
 		} else if refusal != nil {
-			return m.why
+			return o.leaveToLaptop(f)
 		}
 		o.logMerge(f.from, m, receipts)
 	}
@@ -205,6 +207,24 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 	answer.Number = protocol.Merged{Items: uint32(beyond), Writer: uint32(merged.LastWriter())}.Number()
 	answer.MergedAt = o.ledger.Place()
 	return answer
+}
+
+// leaveToLaptop turns down an offer that cannot be merged. Its laptop will add what the text lacks, but may log no receipts, so
+// those go first. They claim only that each import may have been made, which is true whether or not the laptop gets that far.
+func (o *Owner) leaveToLaptop(f *Offer) *protocol.Refusal {
+	m := f.merge
+	receipts := slices.DeleteFunc(f.ledger.ReceiptsBeyond(o.ledger, o.now), func(r manuscriptlog.Receipt) bool { return r.Harmless })
+	for i := range receipts {
+		receipts[i].File = min(receipts[i].File, manuscriptlog.PartOfAFile)
+	}
+	if m.edits = nil; len(receipts) > 0 {
+		if refusal := o.admitRow(f.from); refusal == nil {
+			o.logMerge(f.from, m, receipts)
+		} else if refusal.Code == protocol.AskAgain {
+			return refusal
+		}
+	}
+	return m.why
 }
 
 // mayResend returns the laptops whose edits a merge brings in, and whose streams have not gone another way since the restore.

@@ -61,7 +61,7 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 	switch {
 	case m.isForeign() && next.Forgets(old.Place()):
 		check.mismatch = diverged
-	case next.Deletes(old) && m.heldCut != manuscriptlog.NoCut:
+	case next.Replaces(old) && m.heldCut != manuscriptlog.NoCut:
 		check.mismatch = erased
 	case !next.MayContain(old) || m.cutNumberReused(next):
 		check.mismatch = diverged
@@ -154,6 +154,8 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	var patch delta.Delta
 	var moved fallback.Rearranged
 	switch {
+	case check.mismatch == erased && !next.Ledger.MayContain(m.state.Ledger): // a restore has put another book in its place
+		notice.Reason += "; this laptop's edits belong to the other one, so only its copy has them"
 	case m.onlyComments(check):
 		patch, notice.Skipped = moveAnchors(base, mine, current, check.mismatch == diverged)
 	case m.state.Ledger.Index == 0 && m.member(next.Ledger).Count == 0:

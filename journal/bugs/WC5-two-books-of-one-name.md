@@ -5,8 +5,14 @@
 **How it shows.** After a backup, a book is deleted and its name is used for another. The backup is restored, and a laptop with the second book returns too late for an exact recovery.
 Its paragraphs are added to the first book. The same happens the other way round, if the log has the deletion only from an adopted state, and a laptop has written in the first book since an earlier restore.
 
-**Cause.** `Ledger.Deletes` is false in both cases, since nobody has deleted the laptop's words in this history. So the laptop falls back, and adds what the service lacks.
+**Cause.** A laptop asked only whether the log had deleted its words. In both cases nobody had, in this history. So it fell back, and added what the service lacked.
 
-**Why it stays.** A name holds one book. Not to mix them would leave saved text only in a laptop's copy, or delete the restored book. The cure is a place in the service for the other book, under a name of its own.
+**Fix.** It now asks whether the log has another book (`Ledger.Replaces`). If so it adds nothing, tells its user, and keeps a copy, with its unsent edits.
+A version for the other book, or a name of its own, would show it to readers whom nobody chose, as in [CA1](CA1-a-deleted-book-came-back-in-the-next.md). A copy can be pasted anywhere.
 
-**Tests.** `TestALateLaptopDoesNotAddTheNextBookToARestoredOne`, in client, is expected to fail. `TestADeletionThatWasUndoneTakesNoLaterWords` has the second case, and demands that the words are kept.
+Our first rule also kept unsent edits out of a name that was simply deleted and used again, with no restore. That those come back is promised, so they still do.
+
+**What stays.** If the backup has neither book, the second's laptops fill an empty log, which does not learn of the deletion. To a laptop with the first book, that is a name which was used again after
+the loss, so it adds its paragraphs. The cure is an entry by which an empty log takes over an offered state's deletions.
+
+**Tests.** `TestALateLaptopDoesNotAddTheNextBookToARestoredOne` and `TestADeletionThatWasUndoneLeavesLaterWordsInACopy`, in client. `TestALostFirstBookIsNotAddedToTheLostSecond` is expected to fail.
