@@ -51,5 +51,9 @@ were weighed, and only the last was built.
 The last reads exactly as a deletion and an insertion always have, so Word files and the rules for blocks are untouched. It is made by a second
 edit that swaps the two texts, and is undone with the first. Rejecting first swaps back (`web/src/suggestions/moves.ts`).
 
-Only words are paired, block by block. Markers stay as they were, since the rules by which a verdict gives back styles and containers are exact
-and rest on them. A verdict that is given in Word knows nothing of the pair, and so settles it as a deletion and an insertion.
+Words are paired block by block. At first markers stayed where they were, since the rules by which a verdict gives back styles and containers are exact and rest on them. So an offline change of a
+block's style stayed behind. Now a block that is moved whole takes its marker along. Those rules did not have to change: rejecting first moves the marker back and leaves a new one in its place, after which
+the text reads as before, but for the style. A verdict that is given in Word knows nothing of the pair, and so settles it as a deletion and an insertion.
+
+"While you were away" listed such a move as moved, reformatted and added, since marks had been set and removed again. Comparing all formats would cost a Delta of the book for each change that a closed
+manuscript gets. So a reading notes only which characters have a suggestion. One that is made and settled unseen is then no change, and a move's struck copy is not new text.

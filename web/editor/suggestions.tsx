@@ -113,7 +113,7 @@ function excerpt(text: string): string {
   return (shown.trim() === "" ? shown.replaceAll(" ", "␣") : shown) + (text.length > longest ? "…" : "");
 }
 
-function Wording({ suggestion: { author, parts } }: { suggestion: Proposal }) {
+function Wording({ suggestion: { author, parts, isMove } }: { suggestion: Proposal }) {
   const [inserted, deleted] = (["inserted", "deleted"] as const).map((kind) => {
     const texts = parts.map((part) => part[kind]);
     if (parts.length === 1 || !texts[0]) return texts[0];
@@ -122,6 +122,7 @@ function Wording({ suggestion: { author, parts } }: { suggestion: Proposal }) {
   });
   return (
     <p class="wording" style={{ "--author": colorOf({ name: author }) }}>
+      {isMove && (inserted && deleted ? "Moved: " : inserted ? "Moved here:" : "Moved from here: ")}
       {deleted && <del>{excerpt(deleted)}</del>} {inserted && <ins>{excerpt(inserted)}</ins>}
       {!deleted && !inserted && "A change of style"}
     </p>

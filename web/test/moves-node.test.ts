@@ -225,6 +225,35 @@ for (const verdict of [accept, reject])
       );
     });
 
+for (const verdict of [accept, reject])
+  for (const hears of ["before the verdict", "after it"])
+    test(`an offline change of style follows a suggested move that gets ${verdict.name}, and arrives ${hears}`, async (t) => {
+      const [a, b] = await openBoth(t, story);
+      network.online = false;
+      await b.format(story.indexOf("\nThe minister"), 1, { block: "heading" });
+      await suggest(a, suggestedMove, "Ann");
+      await cuts(a, 2);
+      if (hears === "before the verdict") await meet(a, b);
+      await verdict(a, suggestionsIn(a));
+      await meet(a, b);
+      const styled = a.delta().findIndex(({ attributes }) => attributes);
+      assert.deepEqual(a.delta().slice(styled), [
+        { insert: "\n", attributes: { block: "heading" } },
+        { insert: `The minister, who took bribes, left.${verdict === reject ? "\nThe end." : ""}` },
+      ]);
+    });
+
+test("a suggested move of a block that one accepts and another rejects leaves it once", async (t) => {
+  const [a, b] = await openBoth(t, story);
+  await suggest(a, suggestedMove, "Ann");
+  await meet(a, b);
+  network.online = false;
+  await accept(a, suggestionsIn(a));
+  await reject(b, suggestionsIn(b));
+  await meet(a, b);
+  assert.equal(reading(a), story);
+});
+
 test("a suggested move that one accepts and another rejects leaves the words once", async (t) => {
   const [a, b] = await openBoth(t, "One two. Three. ");
   await suggest(a, [{ delete: 9 }, { retain: 7 }, { insert: "One two. " }], "Ann");

@@ -272,6 +272,22 @@ for (const [name, story] of Object.entries(stories))
     assert.equal(await html(b), await html(a));
   });
 
+test("a suggested move's card says that it is one", async () => {
+  const [a] = await beginWith("a card of a move", "<p>One</p><p>Two</p><p>End</p>");
+  await a.evaluate(() => {
+    editor.commands.suggestAs("Ann");
+    const { tr, doc } = editor.state;
+    editor.view.dispatch(tr.insert(doc.content.size, doc.firstChild!).delete(0, doc.firstChild!.nodeSize));
+  });
+  for (const [half, wording] of [
+    ["del", /^Moved from here: ¶One/],
+    ["ins", /^Moved here: ¶One/],
+  ] as const) {
+    await a.locator(`.ProseMirror ${half}`).click();
+    await a.locator(".suggestion-bar .wording", { hasText: wording }).waitFor();
+  }
+});
+
 const filler = Array.from({ length: 80 }, (_, i) => `<p>Line ${i}.</p>`).join("");
 
 for (const typesMeanwhile of [false, true])

@@ -80,8 +80,7 @@ async function follows(name: string, moverReturns: boolean, mover: Work, edit: W
   assert.deepEqual(strays, []);
   const kinds = changes.flatMap(({ parts }) => parts.map(({ kind }) => kind)).filter((kind) => kind !== "same");
   assert.equal(kinds.includes("moved"), !moverReturns);
-  // A suggested move takes only words along, so its markers are listed too, as a deletion and an insertion.
-  if (mover === move || moverReturns) assert.equal(kinds.length, 1);
+  assert.equal(kinds.length, 1);
 }
 
 for (const moverReturns of [true, false]) {
@@ -98,6 +97,16 @@ for (const moverReturns of [true, false]) {
   ] as const)
     test(`${name} ${how}`, () => follows(name, moverReturns, suggestMove(accept), edit, moved));
 }
+
+for (const [how, settle, listed] of [
+  ["is still suggested", async () => {}, ["moved"]],
+  ["was rejected", reject, []],
+] as const)
+  test(`a move that ${how} is listed as just that`, async () => {
+    const { changes } = await (await meet(how, suggestMove(settle), (book) => book.insert(1, "Old "))).away();
+    const kinds = changes.flatMap(({ parts }) => parts.map(({ kind }) => kind)).filter((kind) => kind !== "same");
+    assert.deepEqual(kinds, listed);
+  });
 
 test("a passage that both have moved is there once, and is no stray", async () => {
   const book = await meet("both", (book) => book.move(start.length, passage.length, 0), move);

@@ -22,11 +22,17 @@ type Reading struct {
 	plain  []rune
 	ids    []text.IDSpan
 	newest text.ID // a character with this ID or a lower one was there, if only hidden
+
+	suggested []text.IDSpan // the characters that had a suggestion
 }
 
 // Read returns a text as it is now.
 func Read(doc *text.Doc) *Reading {
-	return &Reading{[]rune(doc.Text()), doc.IDs(0, doc.Len()), doc.NewestID()}
+	r := &Reading{plain: []rune(doc.Text()), ids: doc.IDs(0, doc.Len()), newest: doc.NewestID()}
+	for _, where := range suggestionsIn(doc) {
+		r.suggested = append(r.suggested, doc.IDs(where.From, where.len())...)
+	}
+	return r
 }
 
 // A matching says which characters of one text are which of a later one.

@@ -28,6 +28,8 @@ const (
 	restored  = "restored" // deleted text shows again
 	formatted = "formatted"
 	moved     = "moved"
+
+	suggested = "suggested" // text has gained its first suggestion; a Part calls that formatted
 )
 
 // A Report is what a writer has yet to dismiss, about one Doc. It need not be told of the changes that the writer sees.
@@ -56,9 +58,9 @@ func (r *Report) Unseen(was *Reading, doc *text.Doc, patch delta.Delta) {
 	m := since(was, doc)
 	var news []change
 	r.noteRemoved(was, doc, m, &news)
-	cameBack := r.forgetRemoved(doc)
+	notNew := joined(append(r.forgetRemoved(doc), halvesOfMoves(doc, "deletion")...))
 	for arrived := range m.inverse().lost() {
-		for _, part := range without(arrived, cameBack) {
+		for _, part := range without(arrived, notNew) {
 			for _, span := range doc.IDs(part.From, part.len()) {
 				old := int(min(max(was.newest+1, span.First)-span.First, text.ID(span.Len)))
 				news = appendChange(news, restored, text.IDSpan{First: span.First, Len: old})
@@ -69,13 +71,7 @@ func (r *Report) Unseen(was *Reading, doc *text.Doc, patch delta.Delta) {
 	for _, passage := range m.movedPassages() {
 		news = append(news, change{place: placeOf(doc, passage), kind: moved})
 	}
-	at := 0
-	for _, op := range patch {
-		if op.Retain > 0 && len(op.Attributes) > 0 {
-			news = append(news, change{place: placeOf(doc, Range{at, at + op.Retain}), kind: formatted})
-		}
-		at += op.Len() - op.Delete
-	}
+	r.noteFormats(was, doc, patch)
 	r.changes = append(r.changes, news...)
 	r.tidy(doc)
 	r.Revision++
@@ -158,11 +154,14 @@ func (r *Report) tidy(doc *text.Doc) {
 		}
 	}
 	fresh := joined(slices.Concat(byKind[added], byKind[restored]))
-	for _, kind := range []string{added, restored, formatted, moved} {
+	others := joined(slices.Concat(fresh, byKind[formatted], byKind[moved]))
+	for _, kind := range []string{added, restored, formatted, suggested, moved} {
 		for _, stretch := range joined(byKind[kind]) {
 			parts := []Range{stretch}
 			if rest := without(stretch, fresh); kind == formatted || kind == moved && len(rest) == 0 {
 				parts = rest
+			} else if kind == suggested {
+				parts = without(stretch, others)
 			}
 			for _, part := range parts {
 				list = append(list, located{part, change{kind: kind}})

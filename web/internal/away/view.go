@@ -48,6 +48,9 @@ func (r *Report) View(doc *text.Doc) View {
 	var spots []spot
 	for _, c := range r.changes {
 		where := c.ranges(doc)[0]
+		if c.kind == suggested {
+			c.kind = formatted
+		}
 		next := spot{where, []Part{{c.kind, cmp.Or(c.text, readShort(doc, where))}}}
 		if c.kind == moved { // it may have other changes within it
 			v.Changes = append(v.Changes, passage(doc, []spot{next}))

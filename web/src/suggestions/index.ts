@@ -16,7 +16,7 @@ import { remember } from "../prosemirror/remember.js";
 import { withinContainers } from "./breaks.js";
 import { findSuggestions, type Suggestion } from "./find.js";
 import { fitAuthor } from "./marks.js";
-import { asMoves, movingBack, withOtherHalves } from "./moves.js";
+import { asMoves, markersBack, movingBack, withOtherHalves, type Moving } from "./moves.js";
 import { settlement, type Verdict } from "./settle.js";
 import { tracked } from "./track.js";
 
@@ -63,9 +63,14 @@ function settle(manuscript: Manuscript, listed: readonly Suggestion[], verdict: 
     wanted.has(identity(suggestion, suggestion.from)) ? pieces : [],
   );
   const whole = withOtherHalves(manuscript.lines, pieces);
+  let made: Promise<void> | undefined;
+  const make = ({ patch, moves }: Moving) =>
+    (made = both(made, manuscript.edit(patch, { moves, verdict: true, group: !!made })));
+  const markers = verdict === "reject" && markersBack(manuscript.lines, whole);
+  if (markers) void make(markers);
   const { back, others } = verdict === "reject" ? movingBack(manuscript.lines, whole) : { others: whole };
-  const moved = back && manuscript.edit(back.patch, { moves: back.moves, verdict: true });
-  return both(moved, manuscript.edit(settlement(manuscript.lines, others, verdict), { verdict: true, group: !!back }));
+  if (back) void make(back);
+  return make({ patch: settlement(manuscript.lines, others, verdict), moves: [] });
 }
 
 /** A refusal is also a notice, so the caller need not wait, as with any edit. */

@@ -7,13 +7,25 @@
 //     accepted                    We left.It snowed.        the copy is dropped, as any deletion is
 //     or rejected                 It snowed. We left.       the words are moved back, in place of the copy
 //
-// Each block's words are paired by themselves. Both marks have the same `move` in their names.
+// Each block's words are paired by themselves. Both marks have the same `move` in their names. If a whole block is moved, its
+// marker goes along in the same way, and with it any change to its style.
 
-import { applyFormat, Builder, length, opLength, Reader, type Attributes, type Delta, type Op } from "../delta.js";
+import {
+  applyFormat,
+  Builder,
+  diffFormat,
+  length,
+  opLength,
+  Reader,
+  type Attributes,
+  type Delta,
+  type Op,
+} from "../delta.js";
 import type { Lines } from "../lines.js";
 import { followPosition, type Move } from "../moves.js";
 import { findSuggestions, type Piece } from "./find.js";
-import { namesOf, spell, splitAtMarkers, suggestionsOn, type Kind, type SuggestionMark } from "./marks.js";
+import { namesOf, spell, splitAtMarkers, suggestionsOn, without, type Kind, type SuggestionMark } from "./marks.js";
+import { restyleMark, styleOf } from "./restyle.js";
 
 interface Range {
   from: number;
@@ -38,7 +50,9 @@ function replacing(replacements: Replacement[]): Moving | undefined {
   for (const { from, to, text, source } of replacements.toSorted((a, b) => a.from - b.from || a.to - b.to)) {
     if (from < was) return undefined;
     now += from - was;
-    if (source !== undefined) moves.push({ from: source, to: now, length: length(text) });
+    const last = moves.at(-1);
+    if (last && last.from + last.length === source && last.to + last.length === now) last.length += length(text);
+    else if (source !== undefined) moves.push({ from: source, to: now, length: length(text) });
     out
       .push({ retain: from - was })
       .concat(text)
@@ -87,6 +101,29 @@ function runsIn(lines: Lines, ranges: Range[]): Map<string, Run | undefined> {
   return runs;
 }
 
+/** The id of a move that has taken its block's marker along ends with this. */
+const withMarker = "+";
+
+/** A block's own style, without its containers. */
+const ownStyle = (marker?: Attributes) => without(styleOf(marker), (type) => !type.startsWith("block"));
+
+/** Returns the marker that is just before a position, if it has a suggestion of some kind and nothing else to settle. */
+function markerBefore(lines: Lines, at: number, kind: Kind): (Range & { text: Delta }) | undefined {
+  const text = lines.slice(Math.max(0, at - 1), at);
+  if (text[0]?.insert !== "\n" || text[0].attributes?.[restyleMark] || text[0].attributes?.end) return undefined;
+  const marks = suggestionsOn(text[0]);
+  return marks.length === 1 && marks[0].kind === kind ? { from: at - 1, to: at, text } : undefined;
+}
+
+/** Returns what moves the marker too, if two runs are whole blocks of one style. */
+function movingMarker(lines: Lines, original: Range, copy: Range): Replacement[] {
+  const [struck, added] = [markerBefore(lines, original.from, "deletion"), markerBefore(lines, copy.from, "insertion")];
+  const endsBlock = ({ to }: Range) => (lines.slice(to, to + 1)[0]?.insert ?? "\n") === "\n";
+  if (!struck || !added || !endsBlock(original) || !endsBlock(copy)) return [];
+  if (diffFormat(ownStyle(struck.text[0].attributes), ownStyle(added.text[0].attributes))) return [];
+  return [struck, { ...added, source: struck.from }];
+}
+
 /** What a suggested edit has inserted, and what it has struck, in the text after it. */
 function rangesIn(patch: Delta): Record<Kind, Range[]> {
   const ranges: Record<Kind, Range[]> = { insertion: [], deletion: [] };
@@ -113,7 +150,10 @@ export function asMoves(lines: Lines, patch: Delta, author: string, isPasteOfCut
   for (const [reading, copy] of runsIn(lines, insertion)) {
     const original = struck.get(reading);
     if (!copy || !original || original.to === copy.from) continue;
-    const name = spell({ ...copy.mark, move: Math.random().toString(36).slice(2, 8) });
+    const markers = movingMarker(lines, original, copy);
+    const move = Math.random().toString(36).slice(2, 8) + (markers.length > 0 ? withMarker : "");
+    const name = spell({ ...copy.mark, move });
+    replacements.push(...markers);
     const marked = (kind: Kind) => formatted(original.text, { [kind]: { [name]: true } });
     replacements.push({ ...original, text: marked("deletion") });
     replacements.push({ ...copy, text: marked("insertion"), source: original.from });
@@ -138,18 +178,38 @@ export function withOtherHalves(lines: Lines, pieces: Piece[]): Piece[] {
   return [...all];
 }
 
-/** Returns the change that takes back the moves among some pieces, and where the other pieces are after it. */
-export function movingBack(lines: Lines, pieces: Piece[]): { back?: Moving; others: Piece[] } {
+/** The pieces of each move that has both its halves among some, in order. */
+function halvesIn(pieces: Piece[]): Record<string, Piece[]>[] {
   const halves = new Map<string, Record<string, Piece[]>>();
   for (const piece of pieces.toSorted((a, b) => a.from - b.from)) {
     const { move, kind } = piece.mark;
     if (move && !halves.has(move)) halves.set(move, { insertion: [], deletion: [] });
     if (move) halves.get(move)![kind].push(piece);
   }
+  return [...halves.values()].filter(({ insertion, deletion }) => insertion.length > 0 && deletion.length > 0);
+}
+
+/**
+ * Returns the change that puts back the markers of the moves among some pieces, with the styles that they now have. Both places
+ * still have a suggested marker afterwards, so no piece moves, and those are settled as any others.
+ */
+export function markersBack(lines: Lines, pieces: Piece[]): Moving | undefined {
+  const starts = new Set(pieces.map(({ from }) => from));
+  const replacements = halvesIn(pieces).flatMap(({ insertion: [moved], deletion: [copy] }): Replacement[] => {
+    if (!moved.mark.move!.endsWith(withMarker)) return [];
+    const [struck, added] = [markerBefore(lines, copy.from, "deletion"), markerBefore(lines, moved.from, "insertion")];
+    if (!struck || !added || !starts.has(struck.from) || !starts.has(added.from)) return [];
+    const restyling = diffFormat(ownStyle(struck.text[0].attributes), ownStyle(added.text[0].attributes));
+    return [{ ...struck, text: formatted(struck.text, restyling ?? {}), source: added.from }, added];
+  });
+  return replacements.length > 0 ? replacing(replacements) : undefined;
+}
+
+/** Returns the change that takes back the words of the moves among some pieces, and where the other pieces are after it. */
+export function movingBack(lines: Lines, pieces: Piece[]): { back?: Moving; others: Piece[] } {
   const replacements: Replacement[] = [];
   const [done, copies] = [new Set<Piece>(), new Set<number>()];
-  for (const { insertion: moved, deletion: copy } of halves.values()) {
-    if (moved.length === 0 || copy.length === 0) continue;
+  for (const { insertion: moved, deletion: copy } of halvesIn(pieces)) {
     const [{ from: place }] = copy;
     for (const passage of passagesOf(lines, moved)) {
       const text = formatted(lines.slice(passage.from, passage.to), moved[0].mark.removal);

@@ -1,0 +1,98 @@
+package away
+
+// A suggestion that is both made and settled while the writer is away leaves no mark, so it is no change of format. And a suggested
+// move is a move: its marks and its struck copy only say where it came from.
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
+)
+
+// noteFormats lists the text whose marks a patch has changed.
+func (r *Report) noteFormats(was *Reading, doc *text.Doc, patch delta.Delta) {
+	var gained []Range // its first suggestion, while the writer was away
+	r.changes = slices.DeleteFunc(r.changes, func(c change) bool {
+		if c.kind == suggested {
+			gained = append(gained, c.ranges(doc)...)
+		}
+		return c.kind == suggested
+	})
+	var had []Range
+	if len(was.suggested) > 0 {
+		had = joined((&place{ids: was.suggested}).ranges(doc))
+	}
+	seen := except(had, joined(gained))
+	unseen := without(Range{0, doc.Len()}, seen)
+	note := func(kind string, list []Range) {
+		for _, where := range list {
+			r.changes = append(r.changes, change{place: placeOf(doc, where), kind: kind})
+		}
+	}
+	note(suggested, except(suggestionsIn(doc), seen))
+
+	at, isFormat := 0, func(a delta.Attribute) bool { return !blocks.IsSuggestion(a) }
+	for _, op := range patch {
+		if where := (Range{at, at + op.Retain}); op.Retain > 0 && slices.ContainsFunc(op.Attributes, isFormat) {
+			note(formatted, []Range{where})
+		} else if op.Retain > 0 && len(op.Attributes) > 0 {
+			note(formatted, without(where, unseen))
+		}
+		at += op.Len() - op.Delete
+	}
+}
+
+// suggestionsIn returns the text that has a suggestion other than a move.
+func suggestionsIn(doc *text.Doc) []Range {
+	all := marked(doc, blocks.IsSuggestion)
+	if len(all) == 0 {
+		return nil
+	}
+	return except(all, halvesOfMoves(doc, "insertion", "deletion"))
+}
+
+// halvesOfMoves returns those of some kinds, each with the suggested marker before it. web/src/suggestions/moves.ts makes them.
+func halvesOfMoves(doc *text.Doc, kinds ...string) []Range {
+	if !slices.ContainsFunc(kinds, doc.MayHaveMark) {
+		return nil
+	}
+	list := marked(doc, func(a delta.Attribute) bool {
+		return slices.Contains(kinds, a.Type) && strings.Contains(a.Name, `"move":"`)
+	})
+	for i, half := range list {
+		before := doc.Slice(half.From-1, half.From)
+		if before.Text() == blocks.Marker && slices.ContainsFunc(before[0].Attributes, blocks.IsSuggestion) {
+			list[i].From--
+		}
+	}
+	return joined(list)
+}
+
+// marked returns the text that has any of some marks.
+func marked(doc *text.Doc, is func(delta.Attribute) bool) (list []Range) {
+	count := func(a delta.Attribute) int64 {
+		if is(a) {
+			return 1
+		}
+		return 0
+	}
+	at := 0
+	for piece := range doc.Pieces(count) {
+		if piece.Weight > 0 {
+			list = append(list, Range{at, at + piece.Len})
+		}
+		at += piece.Len
+	}
+	return joined(list)
+}
+
+// except is without, for several ranges.
+func except(list, others []Range) (rest []Range) {
+	for _, r := range list {
+		rest = append(rest, without(r, others)...)
+	}
+	return rest
+}
