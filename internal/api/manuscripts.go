@@ -190,10 +190,8 @@ func (a *API) describe(r *request, status int, report link.Report, err error) er
 		Images: images.Count, ImageBytes: images.Bytes,
 		Edits: l.Window.Edits, Connected: report.Connected, Pins: []Pin{}, Samples: []Sample{},
 	}
-	for _, member := range l.Members {
-		if !member.Gone() {
-			m.Pins = append(m.Pins, pinOf(&member))
-		}
+	for _, member := range l.MembersUnder(report.Marks) {
+		m.Pins = append(m.Pins, pinOf(&member))
 	}
 	for _, s := range l.Samples {
 		m.Samples = append(m.Samples, Sample{unix(s.Time), s.Stored, s.Uncompacted})

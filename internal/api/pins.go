@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -36,11 +37,6 @@ func pinOf(m *manuscriptlog.Member) Pin {
 	return p
 }
 
-// isBehind reports whether a laptop holds a cut older than the newest. Only such a pin costs anything.
-func isBehind(l *manuscriptlog.Ledger, m *manuscriptlog.Member) bool {
-	return min(m.Held, m.Granted) < l.Newest().Cut
-}
-
 // A pinFilter chooses pins. Every field that is set must match.
 type pinFilter struct {
 	name        string
@@ -62,7 +58,7 @@ func readPinFilter(r *request) (f pinFilter, err error) {
 }
 
 func (f pinFilter) matches(l *manuscriptlog.Ledger, m *manuscriptlog.Member) bool {
-	silent := isBehind(l, m) && !unix(l.SurelySilentFrom(m)).After(f.silentSince)
+	silent := l.IsBehind(m) && !unix(l.SurelySilentFrom(m)).After(f.silentSince)
 	ofSubject := m.Subject() == manuscriptlog.SubjectOf(manuscriptlog.MemberName(f.subject, ""))
 	switch {
 	case m.Gone():
@@ -167,7 +163,7 @@ func pinnedManuscript(name string, l *manuscriptlog.Ledger, filter pinFilter) Pi
 		m.Snapshot = int(l.Samples[n-1].Stored)
 	}
 	for i := range l.Members {
-		if member := &l.Members[i]; isBehind(l, member) && filter.matches(l, member) {
+		if member := &l.Members[i]; l.IsBehind(member) && filter.matches(l, member) {
 			m.Pins = append(m.Pins, pinOf(member))
 		}
 	}
@@ -213,7 +209,7 @@ func (a *API) measurePins(ctx context.Context, catalog *catalog.Catalog, name st
 	for _, cut := range cuts {
 		choices = append(choices, func(m *manuscriptlog.Member) bool {
 			now := stored.Ledger.Member(m.ID)
-			return isBehind(stored.Ledger, now) && filter.matches(stored.Ledger, now) && (cut == anyCut || pinOf(now).Cut == cut)
+			return stored.Ledger.IsBehind(now) && filter.matches(stored.Ledger, now) && (cut == anyCut || pinOf(now).Cut == cut)
 		})
 	}
 	return a.server.PinCosts(stored.Archive, choices...)
@@ -240,6 +236,9 @@ func (a *API) retireEverywhere(r *request) error {
 	if filter == (pinFilter{}) {
 		return fail(http.StatusBadRequest, "give a subject or silent_days, or this would retire every laptop")
 	}
+	if err := a.releaseMarks(r, filter.name); err != nil {
+		return err
+	}
 	r.w.Header().Set("Content-Type", "application/x-ndjson")
 	out, line := json.NewEncoder(&stream{w: r.w}), Retiring{Total: len(names)}
 	for batch := range slices.Chunk(names, maxPage) {
@@ -262,6 +261,18 @@ func (a *API) retireEverywhere(r *request) error {
 	}
 	line.Retired, line.Finished = nil, true
 	out.Encode(line)
+	return nil
+}
+
+// releaseMarks follows a request to retire the backups or the archive everywhere. Most manuscripts have no row for those, and only their marks can go.
+func (a *API) releaseMarks(r *request, laptop string) error {
+	switch {
+	case r.claims.Grants["*"] < auth.Admin:
+	case laptop == manuscriptlog.BackupName:
+		return backup.ReleaseFiles(r.ctx, a.store, a.server)
+	case laptop == manuscriptlog.ArchiveName:
+		return backup.ReleaseArchive(r.ctx, a.store, a.server)
+	}
 	return nil
 }
 

@@ -182,7 +182,7 @@ func (m *loggedMarks) Mark(ctx context.Context) (store.Pos, error) {
 	}
 	last, err := m.store.Last(ctx, catalog.PartitionLog(m.partition))
 	if err == nil {
-		_, last.Pos, err = catalog.AppendCommit(ctx, m.store, m.partition, catalog.Record{Epoch: 1}, last.Pos, nil)
+		_, last.Pos, err = catalog.AppendCommit(ctx, m.store, m.partition, catalog.Record{Epoch: 1}, last.Pos, nil, nil)
 	}
 	return last.Pos, err
 }

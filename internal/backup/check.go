@@ -27,6 +27,11 @@ func Check(ctx context.Context, from io.Reader, deep bool, progress Progress) (S
 	var found Findings
 	var setting recovery.Setting
 	v := visitor{workers: runtime.GOMAXPROCS(0), recovery: &setting}
+	var mark uint64
+	v.begin = func(_ context.Context, summary Summary) error {
+		mark = summary.mark().ID
+		return nil
+	}
 	v.manuscript = func(ctx context.Context, c catalog.Copy) error {
 		var unreadable error
 		if deep {
@@ -40,7 +45,7 @@ func Check(ctx context.Context, from io.Reader, deep bool, progress Progress) (S
 		if unreadable != nil {
 			found.Unreadable = append(found.Unreadable, fmt.Sprintf("%q: %v", c.Name, unreadable))
 		}
-		if !isPinned(c.Ledger) {
+		if !c.Ledger.IsPinnedBy(mark) {
 			found.Unpinned = append(found.Unpinned, c.Name)
 		}
 		return nil

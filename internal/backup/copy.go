@@ -24,8 +24,8 @@ type copier struct {
 	fetching chan struct{}          // has a place for each of the fetchers
 }
 
-// copyAll writes each manuscript in a state whose newest cut is pinned. The first pass writes those that are so, and pins
-// the others. The second finds those pinned, unless a cut has come between. The few that are left go one by one.
+// copyAll writes each manuscript in a state whose newest cut is pinned. The first pass writes those that have not been cut
+// since the mark. The others are pinned again, and the second finds them so, unless a cut has come between. The few that are left go one by one.
 func (c *copier) copyAll(ctx context.Context, stored *catalog.Catalog) (err error) {
 	c.fetching = make(chan struct{}, fetchers)
 	if c.attached, err = listAttached(ctx, c.store); err != nil {
@@ -37,7 +37,11 @@ func (c *copier) copyAll(ctx context.Context, stored *catalog.Catalog) (err erro
 		if err := forEach(ctx, callers, left, inSteps(c.pins.pin)); err != nil {
 			return err
 		}
-		if stored, err = openCatalog(ctx, c.store); err == nil {
+		err = step(ctx, func(ctx context.Context) (err error) {
+			stored, err = catalog.OpenFor(ctx, c.store, left)
+			return err
+		})
+		if err == nil {
 			left, err = c.pass(ctx, stored, left)
 		}
 	}
@@ -56,7 +60,7 @@ var errUnpinned = errors.New("its newest cut is not pinned")
 func (c *copier) pass(ctx context.Context, stored *catalog.Catalog, names []string) (left []string, err error) {
 	var mu sync.Mutex
 	err = forEach(ctx, readers, names, func(ctx context.Context, name string) error {
-		err := c.copy(ctx, func(ctx context.Context) (catalog.Copy, error) { return read(ctx, stored, name, c.pins != nil) })
+		err := c.copy(ctx, func(ctx context.Context) (catalog.Copy, error) { return c.read(ctx, stored, name, c.pins != nil) })
 		if !errors.Is(err, errUnpinned) {
 			return err
 		}
@@ -69,30 +73,20 @@ func (c *copier) pass(ctx context.Context, stored *catalog.Catalog, names []stri
 }
 
 // read returns a manuscript. If its file is damaged, the backup takes that as it is, and Check reports it.
-func read(ctx context.Context, stored *catalog.Catalog, name string, needsPin bool) (catalog.Copy, error) {
-	m, err := readSound(ctx, stored, name, needsPin)
-	if errors.Is(err, catalog.ErrDamagedFile) {
-		return stored.ReadRaw(ctx, name)
-	}
-	return m, err
-}
-
-func readSound(ctx context.Context, stored *catalog.Catalog, name string, needsPin bool) (catalog.Copy, error) {
-	if needsPin { // the ledger alone is cheap to read
-		if ledger, err := stored.Ledger(ctx, name); err != nil {
-			return catalog.Copy{}, err
-		} else if !isPinned(ledger) {
-			return catalog.Copy{}, errUnpinned
-		}
-	}
+func (c *copier) read(ctx context.Context, stored *catalog.Catalog, name string, needsPin bool) (catalog.Copy, error) {
 	m, err := stored.Read(ctx, name)
 	if errors.Is(err, catalog.ErrIncomplete) { // laptops can bring the rest after a restore too; Check reports it
 		err = nil
 	}
-	if err == nil && needsPin && !isPinned(m.Ledger) {
-		err = errUnpinned
+	switch {
+	case errors.Is(err, catalog.ErrDamagedFile):
+		return stored.ReadRaw(ctx, name)
+	case err != nil || !needsPin:
+		return m, err
+	case !m.Ledger.IsPinnedBy(c.pins.mark):
+		return m, errUnpinned
 	}
-	return m, err
+	return m, c.pins.deferOldPins(ctx, name, m.Ledger)
 }
 
 // maxTries is far more than pinning takes, unless an operator keeps asking for cuts.
@@ -103,7 +97,7 @@ func (c *copier) copyRestless(ctx context.Context, name string) error {
 	for try := 1; ; try++ {
 		err := c.copy(ctx, func(ctx context.Context) (m catalog.Copy, err error) {
 			err = c.pins.pinAndRead(ctx, name, func(stored *catalog.Catalog) (err error) {
-				m, err = read(ctx, stored, name, try < maxTries)
+				m, err = c.read(ctx, stored, name, try < maxTries)
 				return err
 			})
 			return m, err

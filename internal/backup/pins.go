@@ -1,11 +1,16 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/link"
@@ -16,18 +21,19 @@ import (
 // The newest backup holds a pin on the cut that it has of each manuscript, as a laptop would. Every later state then
 // keeps that cut, so edits that are written on the restored backup can be placed in any state that a laptop brings back.
 //
-// While a backup is being made there are two pins, since nobody knows yet which backup a restore would use:
+// It takes those pins by one mark in each partition; see marks.go in package manuscriptlog. While it is being made the one
+// before keeps its mark too, since nobody knows yet which of them a restore would use:
 //
-//	                    held   pending
-//	Monday's is newest  cut 4
-//	Write               cut 4  cut 9     a later Write replaces the pending pin
-//	Confirm             cut 9            Tuesday's is stored, and is now the newest
+//	                    marks
+//	Monday's is newest  Monday
+//	Write               Monday, Tuesday    if this fails, the next Write drops Tuesday's
+//	Confirm             Tuesday            it is stored, and is now the newest
 //
-// Confirm works through the manuscripts one by one, so it first records that the backup is complete. If it is
-// interrupted, the next Write finishes its work before it replaces any pending pin.
-//
-// A backup that was written and never confirmed may be stored all the same, and be the one that a restore takes. So the
-// next Write first has its pins kept beside the two, until some later backup is confirmed.
+// A backup that was written and never confirmed may be stored all the same, and be the one that a restore takes. So its
+// mark stays until some later backup is confirmed.
+
+// maxUnconfirmed bounds the marks of such backups. Beyond it, the oldest gives way.
+const maxUnconfirmed = 16
 
 // Owners passes a request to a manuscript's owner, as a server does.
 type Owners interface {
@@ -40,12 +46,18 @@ type Label struct {
 	Time time.Time `json:"time"` // when it began
 }
 
+// mark returns the backup's mark, which is the same in a cluster that is restored from it.
+func (l Label) mark() manuscriptlog.Mark {
+	return manuscriptlog.Mark{ID: manuscriptlog.MarkID(xxhash.Sum64String(l.ID)), Time: uint64(max(0, l.Time.Unix()))}
+}
+
 // A series is the cluster's record of which backups hold pins.
 type series struct {
-	Newest    Label `json:"newest"`    // the newest that has been confirmed
-	Releasing bool  `json:"releasing"` // the one before it may still hold pins; there is then none begun
-	Begun     Label `json:"begun"`     // the one that the pending pins are for
-	Written   bool  `json:"written"`   // that one's stream is whole
+	Newest  Label `json:"newest"`  // the newest that has been confirmed
+	Begun   Label `json:"begun"`   // the last that has begun since
+	Written bool  `json:"written"` // that one's stream is whole
+
+	Marks manuscriptlog.Marks `json:"marks"` // oldest first; see catalog.ReadBackupMarks
 
 	end store.Pos
 }
@@ -62,7 +74,10 @@ func readSeries(ctx context.Context, first store.Store) (s series, err error) {
 		if err != nil || last.Number == 0 {
 			return err
 		}
-		return json.Unmarshal(last.Data, &s)
+		if err = json.Unmarshal(last.Data, &s); err == nil {
+			s.Marks, err = catalog.BackupMarksIn(last.Data)
+		}
+		return err
 	})
 	return s, err
 }
@@ -98,40 +113,84 @@ type pinner struct {
 	store  store.Store
 	owners Owners
 	series series
+	mark   uint64
 }
 
+// beginPinning returns once every partition has logged the backup's mark.
 func beginPinning(ctx context.Context, st store.Store, owners Owners, backup Label) (*pinner, error) {
-	for {
-		s, err := readSeries(ctx, st)
-		if err == nil && s.Releasing {
-			err = s.release(ctx, st, owners)
+	s, err := changeSeries(ctx, st, owners, func(s *series) error {
+		if !s.Written {
+			s.Marks = slices.DeleteFunc(s.Marks, func(m manuscriptlog.Mark) bool { return m == s.Begun.mark() })
 		}
-		if err == nil && s.Written {
-			err = s.eachPending(ctx, st, owners, link.BackupKeep)
+		if len(s.Marks) > 1+maxUnconfirmed {
+			s.Marks = slices.Delete(s.Marks, 1, 2)
 		}
-		if err == nil {
-			s.Begun, s.Written = backup, false
+		s.Begun, s.Written, s.Marks = backup, false, append(s.Marks, backup.mark())
+		return nil
+	})
+	return &pinner{st, owners, s, backup.mark().ID}, err
+}
+
+// changeSeries saves a change to the series, and has every partition's owner log the marks that it then has.
+func changeSeries(ctx context.Context, st store.Store, owners Owners, change func(*series) error) (s series, err error) {
+	for err = store.ErrConflict; errors.Is(err, store.ErrConflict); {
+		if s, err = readSeries(ctx, st); err != nil {
+			return s, err
+		}
+		before, _ := json.Marshal(s)
+		err = change(&s)
+		if after, _ := json.Marshal(s); err == nil && !bytes.Equal(before, after) {
 			err = s.save(ctx, st)
 		}
-		if !errors.Is(err, store.ErrConflict) {
-			return &pinner{st, owners, s}, err
+	}
+	if err != nil {
+		return s, err
+	}
+	return s, tellOwners(ctx, st, owners, link.ReadMarks)
+}
+
+// tellOwners makes a request of each partition.
+func tellOwners(ctx context.Context, st store.Store, owners Owners, op link.Op) error {
+	return step(ctx, func(ctx context.Context) error {
+		partitions, err := catalog.PartitionsOf(ctx, st)
+		if err != nil {
+			return err
+		}
+		var group errgroup.Group
+		for n := range partitions {
+			group.Go(func() error {
+				if _, err := owners.Call(ctx, catalog.NameIn(n, partitions), op, 0); err != nil {
+					return fmt.Errorf("moving the pins in partition %d: %w", n, err)
+				}
+				return nil
+			})
+		}
+		return group.Wait()
+	})
+}
+
+// pin moves the mark's row to a manuscript's newest cut, unless it is cut again meanwhile.
+func (p *pinner) pin(ctx context.Context, name string) error {
+	report, err := p.owners.Call(ctx, name, link.Stat, 0)
+	if err == nil {
+		report, err = p.owners.Call(ctx, name, link.PinAgain, report.Ledger.PinRequest(p.mark))
+	}
+	if err == nil && !report.Marks.Has(p.mark) {
+		err = superseded(p.series.checkCurrent(ctx, p.store))
+	}
+	return err
+}
+
+// deferOldPins has a manuscript cut again once the pins of older backups are released. Its owner sees to that by itself, unless
+// they are of format 3, or its list has been lost.
+func (p *pinner) deferOldPins(ctx context.Context, name string, l *manuscriptlog.Ledger) error {
+	for _, mark := range l.CostlyMarks() {
+		if mark == manuscriptlog.InheritedMark || !p.series.Marks.Has(mark) && !l.RowOf(mark).IsArchive() {
+			_, err := p.owners.Call(ctx, name, link.Defer, mark)
+			return err
 		}
 	}
-}
-
-// isPinned reports whether a manuscript needs no further pin to go into a backup as it is.
-func isPinned(l *manuscriptlog.Ledger) bool {
-	held, pending := l.Backup()
-	newest := l.Newest().Cut
-	return l.Index == 0 || l.Erased || held == newest || pending == newest
-}
-
-func (p *pinner) pin(ctx context.Context, name string) error {
-	if err := p.series.checkCurrent(ctx, p.store); err != nil {
-		return superseded(err) // this would move the other backup's pin
-	}
-	_, err := p.owners.Call(ctx, name, link.BackupBegin, 0)
-	return err
+	return nil
 }
 
 // holdFor is how long a manuscript's cuts wait for a backup that has died, in seconds.
@@ -167,62 +226,31 @@ func superseded(err error) error {
 
 // Confirm says that a backup is durably stored, and releases the pins of the one before. It may be repeated.
 func Confirm(ctx context.Context, st store.Store, owners Owners, id string) error {
-	for {
-		s, err := readSeries(ctx, st)
-		switch {
-		case err != nil:
+	_, err := changeSeries(ctx, st, owners, func(s *series) error {
+		switch mark := s.Begun.mark(); {
 		case s.Begun.ID == id && s.Written:
-			s = series{Newest: s.Begun, Releasing: true, end: s.end}
-			err = s.save(ctx, st)
+			if s.Marks.Has(mark.ID) { // or else it is of format 3
+				s.Marks = manuscriptlog.Marks{mark}
+			}
+			s.Newest, s.Begun, s.Written = s.Begun, Label{}, false
 		case s.Newest.ID != id || id == "":
-			err = ErrSuperseded
+			return ErrSuperseded
 		}
-		if err == nil && s.Releasing {
-			err = s.release(ctx, st, owners)
-		}
-		if !errors.Is(err, store.ErrConflict) {
-			return err
-		}
-	}
-}
-
-// release makes each pending pin the held one.
-func (s *series) release(ctx context.Context, st store.Store, owners Owners) error {
-	if err := s.eachPending(ctx, st, owners, link.BackupEnd); err != nil {
-		return fmt.Errorf("releasing the pins of an earlier backup: %w", err)
-	}
-	s.Releasing = false
-	return s.save(ctx, st)
-}
-
-// eachPending makes a request about each pending pin.
-func (s *series) eachPending(ctx context.Context, st store.Store, owners Owners, op link.Op) error {
-	stored, err := openCatalog(ctx, st)
-	if err != nil {
-		return err
-	}
-	return forEach(ctx, callers, stored.Names, inSteps(func(ctx context.Context, name string) error {
-		ledger, err := stored.Ledger(ctx, name)
-		if err != nil {
-			return unlessDamaged(err)
-		}
-		_, pending := ledger.Backup()
-		if pending == manuscriptlog.NoCut {
-			return nil
-		}
-		// Only if no other backup has begun even now is the pin that was just read certainly this one's.
-		if err := s.checkCurrent(ctx, st); err != nil {
-			return err
-		}
-		_, err = owners.Call(ctx, name, op, uint64(pending))
-		return err
-	}))
-}
-
-// unlessDamaged lets a backup go on past a manuscript whose file cannot be read, and so holds no pin.
-func unlessDamaged(err error) error {
-	if errors.Is(err, catalog.ErrDamagedFile) {
 		return nil
-	}
+	})
 	return err
+}
+
+// ReleaseFiles releases the marks of all backup files, until the next is made. One that is being made fails.
+func ReleaseFiles(ctx context.Context, st store.Store, owners Owners) error {
+	_, err := changeSeries(ctx, st, owners, func(s *series) error {
+		s.Begun, s.Written, s.Marks = Label{}, false, s.Marks[:0]
+		return nil
+	})
+	return err
+}
+
+// ReleaseArchive releases the marks of an archive that the cluster no longer has.
+func ReleaseArchive(ctx context.Context, st store.Store, owners Owners) error {
+	return tellOwners(ctx, st, owners, link.ForgetArchive)
 }

@@ -2,10 +2,12 @@ package backup_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,7 +19,6 @@ import (
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/link"
-	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -69,19 +70,20 @@ func (l *library) write(owners backup.Owners) (id string, b []byte) {
 	return verify(l.t, out.Bytes()).ID, out.Bytes()
 }
 
-// expectPins takes each manuscript's held and pending cuts, as in "0/- 0/1 -/-".
+// expectPins takes the cut that each mark keeps of each manuscript, as in "0/2 0/1 0/0".
 func (l *library) expectPins(want string) {
 	l.t.Helper()
-	show := func(cut uint32) any {
-		if cut == manuscriptlog.NoCut {
-			return "-"
-		}
-		return cut
-	}
 	got := ""
 	for _, name := range books {
-		held, pending := apitest.Must(l.Servers[0].Call(l.Ctx, name, link.Stat, 0)).Ledger.Backup()
-		got += fmt.Sprintf(" %v/%v", show(held), show(pending))
+		report := apitest.Must(l.Servers[0].Call(l.Ctx, name, link.Stat, 0))
+		var cuts []string
+		for _, mark := range report.Marks {
+			cut := report.Ledger.CutOf(mark.ID)
+			if cuts = append(cuts, fmt.Sprint(cut)); report.Ledger.Pin(cut) == nil {
+				l.t.Fatalf("%s does not keep cut %d", name, cut)
+			}
+		}
+		got += " " + cmp.Or(strings.Join(cuts, "/"), "-")
 	}
 	if got[1:] != want {
 		l.t.Fatalf("the pins are %s, not %s", got[1:], want)
@@ -96,28 +98,28 @@ func (l *library) confirm(status int, id string) {
 func TestABackupReleasesThePinsOfTheLastOnlyOnceItIsConfirmed(t *testing.T) {
 	l := newLibrary(t)
 	l.write(nil)
-	l.expectPins("-/- -/- -/-")
+	l.expectPins("- - -")
 	monday, _ := l.write(l.Servers[0])
-	l.expectPins("-/0 -/0 -/0")
+	l.expectPins("0 0 0")
 	l.confirm(204, monday)
-	l.expectPins("0/- 0/- 0/-")
+	l.expectPins("0 0 0")
 
 	l.cut("a", "b")
 	abandoned, _ := l.write(l.Servers[0])
-	l.expectPins("0/1 0/1 0/-")
+	l.expectPins("0/1 0/1 0/0")
 	l.cut("a")
 	var calls atomic.Int32
 	tuesday, _ := l.write(afterPin{l.Servers[0], func() { calls.Add(1) }})
-	if calls.Load() != 1 {
-		t.Errorf("%d manuscripts were pinned, though only one has a new cut", calls.Load())
+	if calls.Load() != 0 {
+		t.Errorf("%d manuscripts were pinned, though none was cut during the backup", calls.Load())
 	}
 	l.confirm(409, abandoned)
 	l.confirm(204, monday)
-	l.expectPins("0/2 0/1 0/-")
+	l.expectPins("0/1/2 0/1/1 0/0/0")
 	l.confirm(204, tuesday)
 	l.confirm(204, tuesday)
 	l.confirm(409, monday)
-	l.expectPins("2/- 1/- 0/-")
+	l.expectPins("2 1 0")
 }
 
 func TestAnInterruptedConfirmationIsFinishedByTheNextBackup(t *testing.T) {
@@ -135,15 +137,30 @@ func TestAManuscriptThatIsCutAfterItsPinIsPinnedAgain(t *testing.T) {
 	l := newLibrary(t)
 	l.cut("b", "c")
 	l.write(l.Servers[0])
-	l.cut("a")
 	var cuts atomic.Int32
-	_, b := l.write(afterPin{l.Servers[0], func() {
+	_, b := l.write(afterPin{l.cuttingAfterMarks("a"), func() {
 		if cuts.Add(1) <= 3 {
 			l.cut("a")
 		}
 	}})
-	l.expectPins("-/4 -/1 -/1")
+	l.expectPins("0/4 1/1 1/1")
 	expectPinned(t, b)
+}
+
+// cuttingAfterMarks returns owners that cut a manuscript as soon as its partition has logged a mark, so that it must be pinned again.
+func (l *library) cuttingAfterMarks(book string) backup.Owners {
+	return ownersFunc(func(ctx context.Context, name string, op link.Op, id uint64) (link.Report, error) {
+		if op == link.ReadMarks && catalog.PartitionOf(name, 2) == catalog.PartitionOf(book, 2) {
+			defer l.cut(book)
+		}
+		return l.Servers[0].Call(ctx, name, op, id)
+	})
+}
+
+type ownersFunc link.Caller
+
+func (f ownersFunc) Call(ctx context.Context, name string, op link.Op, id uint64) (link.Report, error) {
+	return f(ctx, name, op, id)
 }
 
 // afterPin calls a function after each request for a pin.
@@ -153,7 +170,7 @@ type afterPin struct {
 }
 
 func (a afterPin) Call(ctx context.Context, name string, op link.Op, id uint64) (link.Report, error) {
-	if op == link.BackupBegin {
+	if op == link.PinAgain {
 		defer a.after()
 	}
 	return a.Owners.Call(ctx, name, op, id)
@@ -161,11 +178,9 @@ func (a afterPin) Call(ctx context.Context, name string, op link.Op, id uint64) 
 
 func expectPinned(t *testing.T, b []byte) {
 	t.Helper()
-	apitest.Must(backup.Each(t.Context(), bytes.NewReader(b), quiet, func(c catalog.Copy) {
-		if newest := c.Ledger.Newest().Cut; !c.Ledger.Member(manuscriptlog.BackupID).Pins(newest) {
-			t.Errorf("the backup has cut %d of %s, but no pin on it", newest, c.Name)
-		}
-	}))
+	if _, found, err := backup.Check(t.Context(), bytes.NewReader(b), false, quiet); err != nil || len(found.Unpinned) > 0 {
+		t.Errorf("the backup has no pin on %v: %v", found.Unpinned, err)
+	}
 }
 
 // cuttingOwners cut one manuscript right after each time that it is pinned.
@@ -185,7 +200,7 @@ func (c cuttingOwners) Call(ctx context.Context, name string, op link.Op, id uin
 func TestAManuscriptThatIsCutWithoutPauseStopsNoBackup(t *testing.T) {
 	l := newLibrary(t)
 	var out bytes.Buffer
-	if err := backup.Write(l.Ctx, &out, l.store, cuttingOwners{l.Servers[0], "b"}); err != nil {
+	if err := backup.Write(l.Ctx, &out, l.store, cuttingOwners{l.cuttingAfterMarks("b"), "b"}); err != nil {
 		t.Fatal(err)
 	}
 	summary, found, err := backup.Check(l.Ctx, &out, true, quiet)
@@ -199,7 +214,7 @@ func TestOfTwoBackupsAtOnceTheEarlierFails(t *testing.T) {
 	l := newLibrary(t)
 	var later atomic.Value
 	var started atomic.Bool
-	err := backup.Write(l.Ctx, io.Discard, l.store, afterPin{l.Servers[0], func() {
+	err := backup.Write(l.Ctx, io.Discard, l.store, afterPin{l.cuttingAfterMarks("a"), func() {
 		if !started.Swap(true) {
 			id, _ := l.write(l.Servers[0])
 			later.Store(id)
@@ -209,7 +224,7 @@ func TestOfTwoBackupsAtOnceTheEarlierFails(t *testing.T) {
 		t.Fatal(err)
 	}
 	l.confirm(204, later.Load().(string))
-	l.expectPins("0/- 0/- 0/-")
+	l.expectPins("1 0 0")
 }
 
 func TestAnOperatorFollowsAndEndsARecovery(t *testing.T) {
@@ -297,8 +312,10 @@ func TestThePinsOfUnconfirmedBackupsStayUntilALaterOneIsConfirmed(t *testing.T) 
 		l.cut("a")
 		id, _ = l.write(l.Servers[0])
 	}
+	l.cut("a")
 	expectHeld("[0 1 2 3]")
 	l.confirm(204, id)
+	l.cut("a")
 	expectHeld("[3]")
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -28,6 +29,8 @@ type Target struct {
 	// Now, unless it is nil, tells the time in place of this machine's clock.
 	Now    func(context.Context) time.Time
 	Revoke []auth.Revocation // those that the backup lacks are added, before any server can start
+
+	Archived bool // the stream is made of an archive, which therefore holds a mark on what is restored
 
 	// BeforeFinish, unless it is nil, is called once all is stored and before any server can start. It may be called again.
 	BeforeFinish func(context.Context, store.Store) error
@@ -84,6 +87,7 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 				return err
 			}
 		}
+		restore.Archived = to.Archived
 		return restore.Finish(ctx)
 	})
 }
@@ -122,8 +126,8 @@ func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) 
 	if err != nil {
 		return err
 	}
-	if summary.Pinned { // its pins are in the restored manuscripts, still pending
-		s.Newest, s.Releasing = summary.Label, true
+	if summary.Pinned { // it may be restored again
+		s.Newest, s.Marks = summary.Label, manuscriptlog.Marks{summary.mark()}
 		if err := s.save(ctx, to.Store); err != nil {
 			return err
 		}

@@ -183,8 +183,8 @@ func TestTypingUnderANameThatTheBackupHasAsDeletedDoesNotSpoilItsRecovery(t *tes
 // The cluster's first backup lacks the novel, which is made afterwards. Its owner may have been there since before.
 func TestEveryWayOfMakingAManuscriptGivesTheBackupItsPin(t *testing.T) {
 	checkPin := func(t *testing.T, p *restorablePress) {
-		l := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Stat, 0)).Ledger
-		if !l.Exists() || !slices.ContainsFunc(l.Members, func(m manuscriptlog.Member) bool { return m.IsBackup() && !m.Gone() }) {
+		l := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Cut, 0)).Ledger
+		if !l.Exists() || !slices.ContainsFunc(l.Members, func(m manuscriptlog.Member) bool { return m.IsBackup() && m.Pins(0) }) {
 			t.Errorf("the novel exists: %v. No backup is among %v", l.Exists(), l.Members)
 		}
 	}

@@ -34,7 +34,27 @@ type Catalog struct {
 
 // Open reads the partitions' logs, and lists the manuscripts.
 func Open(ctx context.Context, s store.Store) (*Catalog, error) {
+	c, err := OpenFor(ctx, s, nil)
+	if err != nil {
+		return nil, err
+	}
+	names, err := s.List(ctx, store.Manuscript)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.AppendSeq(names, maps.Keys(c.recovery.Gaps)) {
+		c.files[name] = FileOf(s, name)
+	}
+	c.Names = slices.Sorted(maps.Keys(c.files))
+	return c, nil
+}
+
+// OpenFor opens a catalog that serves for the given manuscripts. It does not list the others.
+func OpenFor(ctx context.Context, s store.Store, names []string) (*Catalog, error) {
 	c := &Catalog{files: map[string]File{}, recent: map[string]*Recent{}}
+	for _, name := range names {
+		c.files[name] = FileOf(s, name)
+	}
 	partitions, err := s.List(ctx, store.Partition)
 	if err != nil {
 		return nil, err
@@ -47,18 +67,7 @@ func Open(ctx context.Context, s store.Store) (*Catalog, error) {
 			return nil, err
 		}
 	}
-	if err := c.readRecovery(ctx, s); err != nil {
-		return nil, err
-	}
-	names, err := s.List(ctx, store.Manuscript)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range slices.AppendSeq(names, maps.Keys(c.recovery.Gaps)) {
-		c.files[name] = FileOf(s, name)
-	}
-	c.Names = slices.Sorted(maps.Keys(c.files))
-	return c, nil
+	return c, c.readRecovery(ctx, s)
 }
 
 func (c *Catalog) readPartition(ctx context.Context, s store.Store, partition string) error {
@@ -109,7 +118,7 @@ func Read(ctx context.Context, s store.Store, partitions int, name string) (Copy
 
 // OpenOf opens a catalog that serves for one manuscript. It lists nothing, so it is quick.
 func OpenOf(ctx context.Context, s store.Store, name string) (*Catalog, error) {
-	partitions, err := partitionsOf(ctx, s)
+	partitions, err := PartitionsOf(ctx, s)
 	if err != nil {
 		return nil, err
 	}

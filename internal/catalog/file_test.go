@@ -44,7 +44,7 @@ func TestAFileTakesALedgerThatIsLargerThanARecord(t *testing.T) {
 // One such manuscript must not keep a whole cluster from being restored.
 func TestARestoreTakesALedgerThatIsLargerThanARecord(t *testing.T) {
 	ctx, st, ledger := t.Context(), new(store.Memory), hugeLedger()
-	ledger.Index, ledger.Window.Deleted = 3, 1 // so that it is due for a cut
+	ledger.Index, ledger.Checkpoint = 3, 3 // so that it is in the middle of a cut
 	r, err := BeginRestore(ctx, st, 1, "monday")
 	if err == nil {
 		err = r.Put(ctx, Copy{Name: "a", Ledger: ledger, Archive: manuscriptlog.Archive{Base: 3, Snapshot: []byte("a snapshot")}})

@@ -18,8 +18,8 @@ const layoutFormat = "a store with %d partitions"
 
 func layout(partitions int) string { return fmt.Sprintf(layoutFormat, partitions) }
 
-// partitionsOf returns the number with which a store has been put to use.
-func partitionsOf(ctx context.Context, s store.Store) (partitions int, err error) {
+// PartitionsOf returns the number with which a store has been put to use.
+func PartitionsOf(ctx context.Context, s store.Store) (partitions int, err error) {
 	last, err := s.Last(ctx, layoutLog)
 	if err == nil {
 		_, err = fmt.Sscanf(string(last.Data), layoutFormat, &partitions)

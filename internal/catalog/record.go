@@ -18,7 +18,8 @@ type Record struct {
 	Epoch uint64 // the number of its first record
 	Nonce uint64 // in that one, so that no two takeovers look like one append repeated
 	more  bool   // the commit goes on in the next record, and counts only if that follows
-	data  []byte // sections
+	marks bool   // the commit starts with the partition's Marks
+	data  []byte // then come its sections
 }
 
 // Encode returns the record as it is stored.
@@ -27,7 +28,7 @@ func (c Record) Encode() []byte {
 	w.Text(c.Addr)
 	w.Uint(c.Epoch)
 	w.Uint(c.Nonce)
-	w.Bool(c.more)
+	w.Flags(c.more, c.marks)
 	w.Raw(c.data)
 	return w
 }
@@ -38,7 +39,8 @@ func ReadRecord(b []byte) (Record, error) {
 	if err := r.Version(); err != nil {
 		return Record{}, err
 	}
-	c := Record{Addr: r.Text(), Epoch: r.Uint(), Nonce: r.Uint(), more: r.Bool()}
+	c := Record{Addr: r.Text(), Epoch: r.Uint(), Nonce: r.Uint()}
+	r.Flags(&c.more, &c.marks)
 	c.data = r.Rest
 	return c, r.Err
 }
@@ -101,6 +103,23 @@ type Recent struct {
 // EachSection calls f on the sections of each whole commit in a partition's log, until it fails. The number is that of the
 // commit's last record.
 func EachSection(records []store.Record, f func(number uint64, n Section) error) error {
+	return eachCommit(records, func(number uint64, _, sections []byte) error {
+		for r := (wire.Reader{Rest: sections}); r.More(); {
+			n := ReadSection(&r)
+			err := r.Err
+			if err == nil {
+				err = f(number, n)
+			}
+			if err != nil {
+				return fmt.Errorf("record %d, manuscript %q: %w", number, n.Name, err)
+			}
+		}
+		return nil
+	})
+}
+
+// eachCommit is EachSection for whole commits. The marks are nil in most.
+func eachCommit(records []store.Record, f func(number uint64, marks, sections []byte) error) error {
 	var commit Record
 	for _, stored := range records {
 		c, err := ReadRecord(stored.Data)
@@ -110,15 +129,18 @@ func EachSection(records []store.Record, f func(number uint64, n Section) error)
 		if commit.more && commit.Epoch == c.Epoch {
 			c.data = append(commit.data[:len(commit.data):len(commit.data)], c.data...)
 		}
-		commit = c
-		for r := (wire.Reader{Rest: c.data}); !c.more && r.More(); {
-			n := ReadSection(&r)
-			if err = r.Err; err == nil {
-				err = f(stored.Number, n)
-			}
-			if err != nil {
-				return fmt.Errorf("record %d, manuscript %q: %w", stored.Number, n.Name, err)
-			}
+		if commit = c; c.more {
+			continue
+		}
+		r, marks := wire.Reader{Rest: c.data}, []byte(nil)
+		if c.marks {
+			marks = r.Bytes()
+		}
+		if r.Err != nil {
+			return fmt.Errorf("record %d: %w", stored.Number, r.Err)
+		}
+		if err := f(stored.Number, marks, r.Rest); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -203,8 +225,13 @@ func (m *Recent) fold() (*manuscriptlog.Ledger, error) {
 	return ledger, since.Each(0, func(_ uint64, e *manuscriptlog.Entry) error { return ledger.Apply(e) })
 }
 
-// AppendCommit splits sections over as many records as they need, each with the address and epoch of c.
-func AppendCommit(ctx context.Context, s store.Store, partition int, c Record, end store.Pos, sections []byte) (first, _ store.Pos, err error) {
+// AppendCommit splits sections over as many records as they need, each with the address and epoch of c. The marks may be nil.
+func AppendCommit(ctx context.Context, s store.Store, partition int, c Record, end store.Pos, marks *Marks, sections []byte) (first, _ store.Pos, err error) {
+	if c.marks = marks != nil; c.marks {
+		var w wire.Writer
+		w.Bytes(marks.encode())
+		sections = append(w, sections...)
+	}
 	for c.more = true; c.more && err == nil; {
 		n := min(len(sections), store.MaxRecord-1024)
 		c.data, c.more, sections = sections[:n], n < len(sections), sections[n:]

@@ -19,13 +19,16 @@ import (
 type Restore struct {
 	// Filled means that an earlier run got as far as Finish. Servers may be at work, so nothing more may be put.
 	Filled bool
+	// Archived is set before Finish if an archive has what is restored. That then holds a mark, until a later pass is complete.
+	Archived bool
 
 	store      store.Store
 	partitions int
 	claim      store.Pos
 
-	mu  sync.Mutex
-	due map[string]*manuscriptlog.Ledger // manuscripts that have a cut coming
+	mu       sync.Mutex
+	unsealed map[string]*manuscriptlog.Ledger // manuscripts in the middle of a cut
+	deferred []string                         // those that have a cut coming once the recovery is over
 }
 
 const restoring = "being restored from backup "
@@ -53,7 +56,7 @@ func BeginRestore(ctx context.Context, s store.Store, partitions int, id string)
 			return nil, fmt.Errorf("the store has data in it: %w", ErrNotEmpty)
 		}
 	}
-	r := &Restore{Filled: len(records) > 1, store: s, partitions: partitions, due: map[string]*manuscriptlog.Ledger{}}
+	r := &Restore{Filled: len(records) > 1, store: s, partitions: partitions, unsealed: map[string]*manuscriptlog.Ledger{}}
 	r.claim, err = s.Append(ctx, layoutLog, store.Pos{}, []byte(claim))
 	if errors.Is(err, store.ErrConflict) {
 		return nil, fmt.Errorf("the store has just been taken: %w", ErrNotEmpty)
@@ -63,11 +66,13 @@ func BeginRestore(ctx context.Context, s store.Store, partitions int, id string)
 
 // Put writes a manuscript's file. It may be called from many goroutines.
 func (r *Restore) Put(ctx context.Context, c Copy) error {
-	if l := c.Ledger; Erasable(l) || l.Sealed < l.Checkpoint {
-		r.mu.Lock()
-		r.due[c.Name] = l
-		r.mu.Unlock()
+	r.mu.Lock()
+	if l := c.Ledger; l.Sealed < l.Checkpoint {
+		r.unsealed[c.Name] = l
+	} else if Erasable(l) || l.Hiding.CutsLeft > 0 || len(l.CostlyMarks()) > 0 {
+		r.deferred = append(r.deferred, c.Name)
 	}
+	r.mu.Unlock()
 	_, err := FileOf(r.store, c.Name).Write(ctx, Head{Extras: Extras{Past: c.Past}}, c.Archive, c.Ledger)
 	return err
 }
@@ -85,30 +90,51 @@ func (r *Restore) PutLog(ctx context.Context, log store.Log, records [][]byte) (
 
 // Finish lets servers use the store.
 func (r *Restore) Finish(ctx context.Context) error {
-	// An owner tends only the manuscripts that its log mentions, and deleted text must go though nobody opens them.
-	ends := make([]store.Pos, r.partitions)
-	sections := make([]wire.Writer, r.partitions)
-	flush := func(p int) (err error) {
-		if len(sections[p]) > 0 {
-			_, ends[p], err = AppendCommit(ctx, r.store, p, Record{Epoch: 1}, ends[p], sections[p])
+	// An owner tends only the manuscripts that its log or its list mentions, and deleted text must go though nobody opens them.
+	unsealed, deferred := r.byPartition(slices.Collect(maps.Keys(r.unsealed))), r.byPartition(r.deferred)
+	for p := range r.partitions {
+		if err := r.startLog(ctx, p, unsealed[p]); err != nil {
+			return err
 		}
-		sections[p] = nil
-		return err
-	}
-	for _, name := range slices.Sorted(maps.Keys(r.due)) {
-		l, p := r.due[name], PartitionOf(name, r.partitions)
-		Section{Name: name, Entries: manuscriptlog.Segment{After: l.Index, Last: l.Index}, Ledger: l.Encode()}.Write(&sections[p])
-		if len(sections[p]) > restoredCommit {
-			if err := flush(p); err != nil {
-				return err
-			}
-		}
-	}
-	for p := range sections {
-		if err := flush(p); err != nil {
+		if _, err := AppendDeferrals(ctx, r.store, p, store.Pos{}, []Deferral{{AfterRecovery, deferred[p]}}); err != nil {
 			return err
 		}
 	}
 	_, err := r.store.Append(ctx, layoutLog, r.claim, []byte(layout(r.partitions)))
+	return err
+}
+
+func (r *Restore) byPartition(names []string) [][]string {
+	slices.Sort(names)
+	parts := make([][]string, r.partitions)
+	for _, name := range names {
+		p := PartitionOf(name, r.partitions)
+		parts[p] = append(parts[p], name)
+	}
+	return parts
+}
+
+// startLog writes a partition's log, if there is anything to say.
+func (r *Restore) startLog(ctx context.Context, partition int, unsealed []string) (err error) {
+	var end store.Pos
+	var sections wire.Writer
+	for i, name := range unsealed {
+		l := r.unsealed[name]
+		Section{Name: name, Entries: manuscriptlog.Segment{After: l.Index, Last: l.Index}, Ledger: l.Encode()}.Write(&sections)
+		if len(sections) > restoredCommit || i == len(unsealed)-1 {
+			if _, end, err = AppendCommit(ctx, r.store, partition, Record{Epoch: 1}, end, nil, sections); err != nil {
+				return err
+			}
+			sections = nil
+		}
+	}
+	if !r.Archived {
+		return nil
+	}
+	live, _, err := ReadBackupMarks(ctx, r.store)
+	if err == nil {
+		live = append(live, manuscriptlog.Mark{ID: manuscriptlog.MarkID(r.claim.Sum), Archive: true, Complete: true})
+		_, _, err = AppendCommit(ctx, r.store, partition, Record{Epoch: 1}, end, &Marks{Live: live}, nil)
+	}
 	return err
 }

@@ -41,5 +41,6 @@ func isWitness(log store.Log) bool {
 
 // IsPortable reports whether a setting belongs in a backup. The others describe one store.
 func IsPortable(setting store.Log) bool {
-	return setting != layoutLog && setting != ArchiveLog && setting != BackupsMadeLog && !isUsage(setting) && !isOutbox(setting) && !isWitness(setting)
+	return setting != layoutLog && setting != ArchiveLog && setting != BackupsMadeLog &&
+		!isUsage(setting) && !isOutbox(setting) && !isLater(setting) && !isWitness(setting)
 }

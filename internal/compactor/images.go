@@ -139,9 +139,13 @@ func (cp *Compactor) imageUses(ctx context.Context, name string, now time.Time) 
 	}
 	earliest, latest := cp.WallRange()
 	u.Doubt = latest.Sub(earliest)
-	for i := range c.Ledger.Members {
-		if held := c.Ledger.Members[i].Held; held != manuscriptlog.NoCut {
-			u.Held = append(u.Held, held)
+	files, _, err := catalog.ReadBackupMarks(ctx, cp.Store) // the archive keeps its own images for as long as it needs them
+	if err != nil {
+		return u, err
+	}
+	for _, m := range c.Ledger.MembersUnder(files) {
+		if m.Held != manuscriptlog.NoCut {
+			u.Held = append(u.Held, m.Held)
 		}
 	}
 	u.Sources = slices.Collect(maps.Keys(atEnd))

@@ -18,12 +18,10 @@ const (
 	Retire    // release a laptop's pins
 	Erase     // delete it, and answer when its file, versions and images are gone
 
-	BackupBegin // pin its newest cut for a backup that is about to read it
-	BackupEnd   // the backup that pinned the given cut is complete, so release the pin of the one before
+	PinAgain    // pin its newest cut for a backup that is about to read it; the id is a Ledger.PinRequest
 	EndRecovery // adopt no more states for this manuscript, and cut it again
 	Discard     // erase its text and make it again, empty, in one commit; its versions and images stay
 	HoldCuts    // take no cut unasked for the given seconds, or with 0 go on again; it is forgotten if the owner changes
-	BackupKeep  // keep the given pending pin until a backup is complete, though another begins
 
 	// MayHaveSeenMarks is Done unless the given laptop is known to have read no mark that was logged since the newest cut.
 	MayHaveSeenMarks
@@ -33,14 +31,21 @@ const (
 	// LogRestore puts a manuscript in its owner's term, and on the branch of the cluster's last restore. Those otherwise
 	// wait until it has something to log.
 	LogRestore
+
+	// The rest are for the manuscript's partition, and load nothing. Their reports have an empty ledger.
+
+	ReadMarks     // log the marks that the cluster's record of backups now has
+	ForgetArchive // release the archive's marks, unless the owner ships to one
+	Defer         // look at the manuscript once the given mark is released; it may be forgotten if the owner changes soon
 )
 
 // A Report is the owner's answer, once what was asked is saved.
 type Report struct {
 	Done      bool // false if there was nothing to do: it exists already, is not there, the laptop or backup holds no pin, or a recovery forbids cuts
 	Ledger    *manuscriptlog.Ledger
-	Stored    int // bytes in its file, and in the partition's log beyond that
-	Connected int // laptops
+	Marks     manuscriptlog.Marks // of its partition
+	Stored    int                 // bytes in its file, and in the partition's log beyond that
+	Connected int                 // laptops
 
 	// Repeated means that Call sent the request more than once. So it may have been done, though Done is false.
 	Repeated bool

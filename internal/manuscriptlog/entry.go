@@ -28,12 +28,13 @@ const (
 	Erase                             // the manuscript is deleted
 	Revive                            // a deleted manuscript is made again, empty
 
-	BackupBegin  // a backup that is being made pins Cut
-	BackupEnd    // that backup is complete, so the pin of the one before is released
+	BackupBegin  // only in format 3: a backup that is being made pins Cut
+	BackupEnd    // only in format 3: that backup is complete, so the pin of the one before is released
 	Restore      // the log up to index Number is from a backup; branch ID and a recovery begin
 	Adopt        // the state becomes Snapshot, which a laptop had from the lost log
 	EndRecovery  // no more states are adopted, and cuts go on
 	EndAfterLoss // the same, once the loss whose report is Number was known; see Ledger.BranchFor
+	MarkPin      // the row ID keeps Cut for the Mark whose id is Number
 
 	kinds
 )
@@ -171,6 +172,11 @@ func (e *Entry) writeHead(w *wire.Writer) {
 	case BackupBegin:
 		w.Uint32(e.Cut + 1)
 		w.Uint(e.Time)
+	case MarkPin:
+		w.Uint(e.ID)
+		w.Uint(e.Number)
+		w.Uint32(e.Cut + 1)
+		w.Uint(e.Time)
 	case Restore:
 		w.Uint(e.ID)
 		w.Uint(e.Number)
@@ -224,6 +230,12 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 	case Retire:
 		e.Member = r.Int()
 	case BackupBegin:
+		e.Cut = r.Uint32() - 1
+		e.Time = r.Uint()
+	case MarkPin:
+		e.ID = r.Upto(markIDs - 1)
+		r.Require(e.ID >= BackupID)
+		e.Number = r.Uint()
 		e.Cut = r.Uint32() - 1
 		e.Time = r.Uint()
 	case Restore:

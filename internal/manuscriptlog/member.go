@@ -9,17 +9,6 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// BackupID is the id of the member that holds the backups' pins. Its Held cut is that of the newest complete backup,
-// and its Granted cut that of one which is being made.
-const BackupID = 1
-
-// SpareBackups is how many ids after BackupID are for members that each hold the pin of a backup which was written, and
-// so may be stored, but was never confirmed.
-const SpareBackups = 16
-
-// IsBackup reports whether the member stands for backups, and not for a laptop.
-func (m *Member) IsBackup() bool { return BackupID <= m.ID && m.ID <= BackupID+SpareBackups }
-
 // LeaversID returns the id of the member that keeps a cut for the laptops that have left under it, until the next backup.
 func LeaversID(cut uint32) uint64 { return 1<<32 + uint64(cut) }
 
@@ -196,12 +185,6 @@ func (l *Ledger) Member(id uint64) *Member {
 	return &Member{Held: NoCut, Granted: NoCut}
 }
 
-// Backup returns the cuts that the newest complete backup and an unfinished one have pinned. Either may be NoCut.
-func (l *Ledger) Backup() (held, pending uint32) {
-	m := l.Member(BackupID)
-	return m.Held, m.Granted
-}
-
 // SeenWithin is how many seconds a member's Seen may lag while it is connected; see Owner.RefreshPins.
 const SeenWithin = 12 * 60 * 60
 
@@ -266,7 +249,7 @@ func (l *Ledger) release(m *Member) {
 // edits again, and only their counts in an adopted state tell which of those that state already has.
 // A subject whose laptops come and go by the thousand pushes out only its own.
 func (l *Ledger) forgetGoneMembers() {
-	backup := min(l.Backup())
+	backup := l.oldestBackedUp()
 	gone, goneOf := 0, map[string]int{}
 	for i := len(l.Members) - 1; i >= 0; i-- {
 		m := &l.Members[i]

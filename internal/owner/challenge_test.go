@@ -37,7 +37,7 @@ func TestAHeldUpAskTakesNoPinAfterARestoreOrADeletion(t *testing.T) {
 
 			// The laptop's answer is held up too, and it leaves.
 			forget(d)
-			d.BeginBackup(0)
+			d.LogRestore()
 			late := d.converse(key)
 			late(firstAsk)
 			if late(first.Number + 1); !d.ledger.Member(key.ID()).Gone() {

@@ -1,16 +1,12 @@
 package owner
 
-import (
-	"slices"
-
-	"github.com/stetsync/stet/internal/manuscriptlog"
-)
+import "github.com/stetsync/stet/internal/manuscriptlog"
 
 // After a restore, people write under the newest cut of whichever state the service has so far. A further state can be
 // adopted only if it keeps that cut. So the log must keep the newest cut of every state that may be offered first:
 //
-//	the backup's                      by the backup's own pin
-//	that of a manuscript it lacks     by the same pin, which a new manuscript has on its empty cut 0 from the start
+//	the backup's                      by the backup's mark, and likewise the archive's
+//	that of a manuscript it lacks     by the same mark, which keeps a new manuscript's empty cut 0
 //	a writer's                        by its pin
 //	that of a laptop that is leaving  by a row that takes over its pin until the next backup, since the laptop may never
 //	                                  hear that its Leave was logged
@@ -18,37 +14,13 @@ import (
 // leaversExpiry ends a leavers' pin if no backup does, in seconds.
 const leaversExpiry = 30 * 24 * 60 * 60
 
-// pinEmptyCut gives the newest backup a pin on a manuscript that it lacks.
-func (o *Owner) pinEmptyCut() {
-	if o.BackedUp > 0 {
-		o.append(&manuscriptlog.Entry{Kind: manuscriptlog.BackupBegin, Time: o.BackedUp})
-		o.append(&manuscriptlog.Entry{Kind: manuscriptlog.BackupEnd})
-	}
-}
-
-// needsLeaversPin reports whether a state at a cut is beyond a backup that may be restored.
-func (o *Owner) needsLeaversPin(cut uint32) bool {
-	return cut != manuscriptlog.NoCut && slices.ContainsFunc(o.ledger.Members, func(m manuscriptlog.Member) bool {
-		return m.IsBackup() && min(m.Held, m.Granted) < cut
-	})
-}
-
 // takeOverPins keeps the cuts of a member that is about to leave.
 func (o *Owner) takeOverPins(m manuscriptlog.Member, now uint64) {
 	for _, cut := range []uint32{m.Held, m.Granted} {
-		if id := manuscriptlog.LeaversID(cut); o.needsLeaversPin(cut) && !o.ledger.Member(id).Pins(cut) {
+		if id := manuscriptlog.LeaversID(cut); o.ledger.IsBeyondAMark(cut, *o.Marks) && !o.ledger.Member(id).Pins(cut) {
 			o.log(&manuscriptlog.Entry{
 				Kind: manuscriptlog.Grant, ID: id, Number: 1, Name: "backup/leavers", Time: now, Cut: cut, Expiry: leaversExpiry,
 			})
-		}
-	}
-}
-
-// releaseLeaversPins releases those that the backups have overtaken.
-func (o *Owner) releaseLeaversPins() {
-	for i := range o.ledger.Members {
-		if m := &o.ledger.Members[i]; !m.Gone() && m.ID == manuscriptlog.LeaversID(m.Granted) && !o.needsLeaversPin(m.Granted) {
-			o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Retire, Member: i})
 		}
 	}
 }

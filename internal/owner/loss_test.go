@@ -42,7 +42,7 @@ func checkWaitStaysOver(t *testing.T, ahead uint64) {
 		t.Fatal("writers wait before the loss")
 	}
 	loss := Restore{ID: 7, Recovering: true, Loss: true, Began: began}
-	takeOver(loss).BeginBackup(now) // which logs the start of the recovery
+	takeOver(loss).LogRestore()
 	if o = takeOver(loss); isGranted(o, carl, manuscriptlog.NoCut) {
 		t.Fatal("Carl need not wait, though nobody is back")
 	}

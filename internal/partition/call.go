@@ -24,11 +24,30 @@ type call struct {
 	early  bool   // it has not been carried out, and will be after that wait
 	ledger []byte // for its Report; see takeCalls
 
-	knowsBackups bool // see createAfterChecking
-	knowsLosses  bool // see endAfterChecking
+	knowsLosses bool // see endAfterChecking
 }
 
 func (c call) refuse(why *protocol.Refusal) { c.link.put(link.FrameClose, c.number, why.Encode()) }
+
+func (c call) report(stored, connected int) {
+	var w wire.Writer
+	w.Bool(c.done)
+	w.Int(stored)
+	w.Int(connected)
+	c.link.partition.marks.Live.Write(&w)
+	w.Raw(c.ledger)
+	c.link.put(link.FrameData, c.number, w)
+}
+
+// answerForPartition answers a call that is for no one manuscript. After an error, its caller asks again.
+func (c call) answerForPartition(err error) {
+	if err != nil {
+		c.refuse(link.RefuseMoved)
+		return
+	}
+	c.done, c.ledger = true, manuscriptlog.NewLedger().Encode()
+	c.report(0, 0)
+}
 
 func (m *manuscript) call(c call) {
 	m.load()
@@ -45,10 +64,6 @@ func (m *manuscript) call(c call) {
 	l := m.owner.Ledger()
 	if m.owner.Incomplete() && !l.Exists() && (c.op == link.Stat || c.op == link.Create) { // the lost entries may have made it
 		c.refuse(protocol.Refuse(protocol.AskAgain, "%v", catalog.ErrIncomplete))
-		return
-	}
-	if c.op == link.Create && !c.knowsBackups && m.mustLookForBackups() {
-		m.createAfterChecking(c)
 		return
 	}
 	endsRecovery := c.op == link.EndRecovery || c.op == link.Erase || c.op == link.Discard
@@ -69,19 +84,13 @@ func (m *manuscript) call(c call) {
 		}
 		c.done = m.owner.Recovering()
 	case !l.Exists():
-	case c.op == link.BackupBegin:
-		m.owner.BeginBackup(uint64(m.partition.set.Env.Wall().Unix()))
-		c.done = true
-	case c.op == link.BackupKeep:
-		m.owner.KeepBackup(uint32(c.id))
-		c.done = true
+	case c.op == link.PinAgain:
+		c.done = m.owner.PinAgain(c.id)
 	case c.op == link.LogRestore:
 		c.done = m.owner.LogRestore()
 	case c.op == link.HoldCuts:
 		m.cuts.heldUntil = m.partition.set.Env.Now() + time.Duration(c.id)*time.Second
 		c.done = true
-	case c.op == link.BackupEnd:
-		c.done = m.owner.EndBackup(uint32(c.id))
 	case c.op == link.Cut && m.owner.Recovering():
 	case c.op == link.Cut:
 		c.done, c.seal = true, l.Index+1
@@ -145,12 +154,7 @@ func (m *manuscript) answer() {
 		} else if n := len(l.Samples); n > 0 {
 			stored += int(l.Samples[n-1].Stored)
 		}
-		var w wire.Writer
-		w.Bool(c.done)
-		w.Int(stored)
-		w.Int(len(m.sessions))
-		w.Raw(c.ledger)
-		c.link.put(link.FrameData, c.number, w)
+		c.report(stored, len(m.sessions))
 	}
 	m.answering = nil
 	for _, c := range due {

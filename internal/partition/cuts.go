@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/compactor"
 	"github.com/stetsync/stet/internal/host"
 )
@@ -29,6 +30,7 @@ type cutState struct {
 	eraseBy     time.Duration // when the window's deleted text must be cut; 0 if it has none
 	windowEdits uint64        // the ledger's count, as of the last commit
 	lastChange  time.Duration // the last edit or cut
+	wokenAt     time.Duration // when it was last taken off the partition's list; or 0
 	heldUntil   time.Duration // a backup is reading the manuscript, so only an operator's cut is taken until then
 
 	pool      *compactor.Pool // in which it holds a slot, from logging a cut until its job ends; or nil
@@ -45,7 +47,7 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 	cfg, l := &m.partition.set.cfg, m.owner.Ledger()
 	switch {
 	case m.owner.Recovering():
-		m.clean = false // it must still be in memory when the recovery ends, or its deleted text would stay
+		m.restInRecovery()
 		return false
 	case now < m.cuts.heldUntil && !m.cuts.requested:
 		return false
@@ -61,23 +63,54 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 		frees, snapshot := m.estimateCut()
 		crowd := max(1, float64(len(m.sessions))/crowdSize)
 		worthWhileBusy := frees >= max(float64(cfg.CutMin), cfg.CutShare*snapshot*crowd)
-		worthWhileQuiet := frees >= max(float64(cfg.CutMin)/4, snapshot/50)
 		sparesStamps := frees >= max(float64(cfg.CutMin), snapshot/50) && crowd == 1 && m.owner.AbsenteeHoldsNewestCut()
 		wastesWork := m.catchUp.thawing || m.owner.IsAdmitting()
 		mustErase := m.cuts.eraseBy > 0 && now >= m.cuts.eraseBy
 		if (worthWhileBusy || sparesStamps) && !wastesWork || m.owner.HasReturnToFold() || mustErase || l.Newest().Era > lastEra {
 			return true
 		}
-		if now-m.cuts.lastChange < cfg.Settle || wastesWork {
+		if !m.isQuiet(now) || wastesWork {
 			return false
 		}
 		closesHidden := l.Hiding.CutsLeft > 0 && !l.Hiding.WouldBeEarly(m.partition.set.Stamp())
-		if worthWhileQuiet || closesHidden || l.KeepsReleasedPin(cfg.Policy) {
+		if closesHidden || m.isWorthAQuietCut() {
 			return true
 		}
 	}
 	m.clean = m.cuts.eraseBy == 0 && l.Hiding.CutsLeft == 0 && m.flushed == m.saved
+	if m.clean {
+		for _, mark := range l.CostlyMarks() {
+			m.partition.later.add(mark, m.name)
+		}
+	}
 	return false
+}
+
+func (m *manuscript) isQuiet(now time.Duration) bool {
+	return now-m.cuts.lastChange >= m.partition.set.cfg.Settle
+}
+
+func (m *manuscript) isWorthAQuietCut() bool {
+	cfg := &m.partition.set.cfg
+	frees, snapshot := m.estimateCut()
+	return frees >= max(float64(cfg.CutMin)/4, snapshot/50) || m.owner.Ledger().KeepsReleasedPin(cfg.Policy)
+}
+
+// restInRecovery marks a manuscript clean that can take no cut for now, unless its owner knows something of the recovery that is
+// stored nowhere. If it will need a cut afterwards, it goes on the partition's list.
+func (m *manuscript) restInRecovery() {
+	o, l := m.owner, m.owner.Ledger()
+	if m.clean || m.flushed != m.saved || l.Sealed != l.Checkpoint {
+		return
+	}
+	hasOnlyBase := m.partition.set.cfg.KeepVersions <= 0 && l.Recovery.Adoptions > 0 || o.Merged != nil
+	if hasOnlyBase || o.Incomplete() || o.Awaited() > 0 {
+		return
+	}
+	m.clean = true
+	if l.Exists() && (m.cuts.eraseBy > 0 || l.Hiding.CutsLeft > 0 || len(l.CostlyMarks()) > 0 || m.isWorthAQuietCut()) {
+		m.partition.later.add(catalog.AfterRecovery, m.name)
+	}
 }
 
 // estimateCut returns the bytes that a cut would free, and those of the present snapshot. It has only the ledger's

@@ -115,11 +115,13 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		m.join(s)
 	case kind == link.FrameCall:
 		c := call{link: l, number: number, op: link.Op(r.Byte()), id: r.Uint()}
-		m := p.manuscript(r.Text())
+		name := r.Text()
 		if c.op == link.RepeatLeave {
 			c.ask, c.writer, c.leftAt = r.Uint(), r.Bool(), manuscriptlog.ReadPlace(r)
 		}
-		m.call(c)
+		if !p.call(c, name) {
+			p.manuscript(name).call(c)
+		}
 	case s == nil:
 	case kind == link.FrameClose:
 		s.close(nil)

@@ -50,3 +50,6 @@ func (s *Set) MissTime(d time.Duration) {
 	defer p.mu.Unlock()
 	p.tenure.seen -= int64(d)
 }
+
+// Marker returns that of the first partition, as a shipper would get it.
+func (s *Set) Marker() *Marker { return &Marker{s.partitions()[0]} }

@@ -65,6 +65,10 @@ func (m *manuscript) maintain(now time.Duration) {
 	}
 	m.maintainSessions(now)
 	m.watchJob(now)
+	if !m.clean && m.isQuiet(now) && !m.holdsCuts(now) {
+		m.owner.RetireReleasedMarks()
+		m.commitIfWaiting()
+	}
 
 	switch m.nextTask(now) {
 	case logCut:

@@ -42,7 +42,7 @@ type manuscript struct {
 	forgettable uint64 // the last that has been there for a round, so that few laptops still need it
 
 	dirty bool // it is in partition.dirty
-	clean bool // all is in the file, and no cut will be due until there are more entries
+	clean bool // all is in the file, and no cut will be due until there are more entries or it is woken; see later.go
 
 	head     *catalog.Head  // the file's, if known
 	job      *compactor.Job // that is writing the file, if any
@@ -143,10 +143,6 @@ func (m *manuscript) load() {
 		defer cancel()
 		var trail store.Trail
 		h, err := m.file.Head(trail.Follow(ctx))
-		var tellOfBackups func()
-		if err == nil {
-			tellOfBackups, err = m.lookForBackups(ctx, h.Ledger.Index == 0)
-		}
 		return func() {
 			m.loading = false
 			if err == nil {
@@ -157,7 +153,6 @@ func (m *manuscript) load() {
 				m.evict(protocol.Refuse(protocol.AskAgain, "the manuscript cannot be read just now"))
 				return
 			}
-			tellOfBackups()
 			m.head, m.flushed = &h, m.saved
 			m.resume()
 		}
@@ -188,18 +183,23 @@ func (m *manuscript) recover(r *catalog.Recent) error {
 func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segment, eraseIn time.Duration, read store.History) error {
 	env := m.partition.set.Env
 	m.partition.watchClock()
+	m.partition.tellOfRecovery()
 	o, err := owner.New(ledger, tail, m.partition.tenure.term(read))
 	if err != nil {
 		return err
 	}
 	o.Send = m.partition.send
 	o.Attester = protocol.NewAttester(m.partition.recovery.Key, m.name)
-	o.LastRestore, o.ReportsLoss = m.partition.lastRestore(), true
 	o.Shelves = m.partition.set.cfg.shelfRule()
+	o.LastRestore, o.ReportsLoss = m.partition.restore, true
+	o.Marks = &m.partition.marks.Live
 	o.Gap = m.partition.recovery.Gaps[m.name]
 	m.owner = o
 	m.saved, m.taken = ledger.Index, ledger.Index
 	m.cuts.windowEdits, m.cuts.lastChange = ledger.Window.Edits, env.Now()
+	if m.cuts.wokenAt > 0 {
+		m.cuts.lastChange -= m.partition.set.cfg.Settle // it has long been quiet
+	}
 	m.cuts.inherited = ledger.Index > 0
 	if catalog.Erasable(ledger) {
 		m.cuts.eraseBy = env.Now() + eraseIn

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/transport"
@@ -66,7 +67,13 @@ type partition struct {
 	toRead, toPush line          // laptops with a backlog
 	held           int           // bytes that wait in those
 
+	marks       markState
+	savedSeal   []byte // marks.Sealed, as of the last commit that succeeded
+	stopArchive func() // or nil
+	later       laterList
+
 	recovery        recovery.Setting // the cluster's setting
+	restore         owner.Restore    // what the manuscripts have been told of it
 	tenure          tenure
 	recoveryRead    time.Duration // when that was last read again
 	readingRecovery bool
@@ -88,7 +95,7 @@ type partition struct {
 
 func newPartition(s *Set, number int) *partition {
 	p := &partition{set: s, number: number, store: s.Store, manuscripts: map[string]*manuscript{},
-		toRead: line{within: readWithin}, toPush: line{within: pushWithin}}
+		toRead: line{within: readWithin}, toPush: line{within: pushWithin}, later: laterList{has: map[deferred]bool{}}}
 	if s.cfg.Outbox != nil {
 		p.outbox = s.cfg.Outbox(catalog.OutboxLog(number))
 	}
@@ -132,11 +139,16 @@ func (p *partition) takeOver() {
 	if err == nil {
 		found, err = p.dropDiverged(ctx, found, setting)
 	}
+	var marks catalog.Marks
+	if err == nil {
+		marks, err = p.inheritMarks(ctx, records)
+	}
 
 	afterOutage := s.cfg.MostJustReturned != nil && s.cfg.MostJustReturned()
 
 	p.mu.Lock()
-	p.recovery = setting
+	p.recovery, p.marks.Marks, p.savedSeal = setting, marks, marks.Sealed
+	p.tellOfRecovery()
 	p.renewTenure()
 	for _, r := range records {
 		p.inherited += len(r.Data)
@@ -166,6 +178,8 @@ func (p *partition) takeOver() {
 	p.unlock()
 	if err != nil {
 		p.stop(err)
+	} else if p.epoch.Load() > 0 {
+		p.startArchive()
 	}
 }
 
@@ -231,7 +245,13 @@ func (p *partition) stop(err error) {
 	for _, m := range p.list {
 		m.discard()
 	}
+	finishChanges(&p.marks.taken, store.Pos{}, errDeposed)
+	finishChanges(&p.marks.waiting, store.Pos{}, errDeposed)
+	stopArchive := p.stopArchive
 	p.mu.Unlock()
+	if stopArchive != nil {
+		stopArchive()
+	}
 	if p.outbox != nil {
 		p.outbox.Stop()
 	}
@@ -276,10 +296,11 @@ func (p *partition) commitLoop() {
 		}
 		started, round, end := s.Env.Now(), p.round.number, p.end
 		taken, sections = p.take(taken[:0], sections[:0])
+		marks := p.takeMarks()
 		p.committing, p.checked = started, started
 		p.unlock()
 
-		first, end, err := p.append(end, sections)
+		first, end, err := p.append(end, marks, sections)
 		if err != nil {
 			p.stop(err)
 			return
@@ -292,6 +313,8 @@ func (p *partition) commitLoop() {
 		if round == p.round.number && p.round.first.Number == 0 {
 			p.round.first = first
 		}
+		p.savedSeal = p.marks.Sealed
+		finishChanges(&p.marks.taken, end, nil)
 		for _, m := range taken {
 			m.committed()
 		}
@@ -351,16 +374,22 @@ func (p *partition) take(taken []*manuscript, sections wire.Writer) ([]*manuscri
 			starved = append(starved, m)
 		}
 	}
+	for _, m := range p.dirty[n:] { // a Cut that has not seen a mark must not follow it
+		if len(p.marks.waiting) > 0 && m.owner != nil && m.owner.Ledger().Checkpoint > m.taken {
+			m.take(&sections, 0, now)
+			taken = append(taken, m)
+		}
+	}
 	p.dirty = append(slices.Delete(p.dirty, 0, n), starved...)
 	return taken, sections
 }
 
 // append writes one commit, and returns where its first and last records are.
-func (p *partition) append(end store.Pos, sections []byte) (first, _ store.Pos, err error) {
+func (p *partition) append(end store.Pos, marks *catalog.Marks, sections []byte) (first, _ store.Pos, err error) {
 	records := 1 + len(sections)/store.MaxRecord // an import or an adoption may take many
 	ctx, cancel := p.set.Env.Timeout(host.StoreTimeout * time.Duration(records))
 	defer cancel()
-	return catalog.AppendCommit(ctx, p.store, p.number, catalog.Record{Addr: p.set.Addr, Epoch: p.epoch.Load()}, end, sections)
+	return catalog.AppendCommit(ctx, p.store, p.number, catalog.Record{Addr: p.set.Addr, Epoch: p.epoch.Load()}, end, marks, sections)
 }
 
 // nextTick returns the first tick after t. All of a server's partitions tick together, so the files that they then
@@ -384,6 +413,7 @@ func (p *partition) tick() {
 	p.set.Env.After(p.nextTick(now)-now, p.tick)
 	p.watchClock()
 	p.watchRecovery(now)
+	p.wakeSome(now)
 	p.maintainAll(now)
 	if !p.committer && now-p.checked >= checkEvery {
 		p.checkEnd()

@@ -19,6 +19,20 @@ func (p *partition) lastRestore() owner.Restore {
 	return owner.Restore{ID: r.ID, Recovering: r.Open(p.set.SurelyNow()), Loss: r.Loss, Report: r.Report, Began: uint64(max(0, r.Began.Unix()))}
 }
 
+// tellOfRecovery passes any change in the cluster's recovery on to the manuscripts in memory.
+func (p *partition) tellOfRecovery() {
+	now := p.lastRestore()
+	if now == p.restore {
+		return
+	}
+	p.restore = now
+	for _, m := range p.list {
+		if m.owner != nil {
+			m.owner.LastRestore, m.clean = now, false
+		}
+	}
+}
+
 // endAfterChecking goes on with a call that ends a manuscript's recovery. The ending names the last report of a loss, and any later
 // one undoes it. So the owner must know of all that came before the call.
 func (m *manuscript) endAfterChecking(c call) {
@@ -47,11 +61,7 @@ func (p *partition) watchRecovery(now time.Duration) {
 	}
 	p.recoveryRead = now
 	s := p.set
-	for _, m := range p.list {
-		if m.owner != nil {
-			m.owner.LastRestore = p.lastRestore()
-		}
-	}
+	p.tellOfRecovery()
 	p.copyKey()
 	if p.readingRecovery {
 		return
@@ -97,15 +107,11 @@ func (m *manuscript) adopt() {
 		return
 	}
 	m.adopting = true
-	base, mustLook := m.owner.Tail(0).After, m.mustLookForBackups()
+	base := m.owner.Tail(0).After
 	m.background(func() func() {
 		ctx, cancel := s.Env.Timeout(host.StoreTimeout)
 		defer cancel()
 		h, archive, err := m.file.Read(ctx)
-		var tellOfBackups func()
-		if err == nil {
-			tellOfBackups, err = m.lookForBackups(ctx, mustLook)
-		}
 		if err == nil {
 			offer.Past = h.Past
 			offer.Bases, err = s.compactor.Versions(m.name).Bases(ctx, s.SurelyNow())
@@ -134,7 +140,6 @@ func (m *manuscript) adopt() {
 				m.adopting = true // the laptop offers again to the next owner
 				m.partition.reportLoss(m.name, "a laptop has read entries that the store lacks")
 			default:
-				tellOfBackups()
 				if wasMerging := offer.Merging(); m.owner.Adopt(offer) {
 					s.Log.Info("adopted a laptop's state", "manuscript", m.name, "reached", m.owner.Ledger().Recovery.Reached.Index)
 				} else if offer.Merging() && !wasMerging {

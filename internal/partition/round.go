@@ -83,6 +83,7 @@ func (m *manuscript) doneWithRound() bool {
 // startRound begins the next round, and drops from memory the manuscripts that nobody needs.
 func (p *partition) startRound() {
 	p.round = round{number: p.round.number + 1, started: p.set.Env.Now()}
+	p.readBackupMarks(nil)
 	p.list = slices.DeleteFunc(p.list, func(m *manuscript) bool {
 		unneeded := m.startRound()
 		if unneeded {
@@ -143,6 +144,9 @@ func (p *partition) endRound() {
 		ctx, cancel := env.Timeout(host.StoreTimeout)
 		defer cancel()
 		err := p.saveOutbox(ctx)
+		if err == nil {
+			err = p.saveLater(ctx)
+		}
 		if err == nil {
 			err = p.store.Trim(ctx, catalog.PartitionLog(p.number), keep.Number, end)
 		}

@@ -5,7 +5,8 @@
 // the log, and then commits all that is waiting in one conditional append, again and again (partition.go). Relays' links
 // bring it laptops' messages and operators' calls (downlink.go, call.go). It holds a ledger for each open manuscript, but
 // never the text (manuscript.go): all that needs the text is a job for package compactor (maintain.go, cuts.go). Once
-// every manuscript's file has caught up, the partition's log is trimmed (round.go).
+// every manuscript's file has caught up, the partition's log is trimmed (round.go). That log also has the marks by which backups
+// and the archive pin every manuscript at once (marks.go). Manuscripts whose cuts must wait for days do so out of memory (later.go).
 //
 // Each partition has one lock, for itself and its manuscripts. It is never held with the Set's.
 package partition
@@ -32,6 +33,7 @@ type Config struct {
 	MostJustReturned func() bool
 	Outbox           func(savedIn store.Log) Outbox
 	AfterArchived    func(partition int, done func(error)) (cancel func()) // nil if there is no archive
+	Archive          func(partition int, marks *Marker) (stop func())      // is called after each takeover; neither may block
 	LogCuts          bool
 
 	Policy       text.Policy

@@ -26,7 +26,7 @@ func (s *Set) Totals() Totals {
 			}
 			ledger := d.owner.Ledger()
 			for i := range ledger.Members {
-				if member := &ledger.Members[i]; min(member.Held, member.Granted) < ledger.Newest().Cut {
+				if member := &ledger.Members[i]; ledger.IsBehind(member) && !member.IsArchive() {
 					t.OldestPin = max(t.OldestPin, now-int(member.Seen))
 				}
 			}

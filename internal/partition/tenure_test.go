@@ -54,8 +54,7 @@ func TestATermLastsUntilTheStoreMayHaveGoneBack(t *testing.T) {
 	// visit takes the idle book up, and logs something.
 	visit := func() *manuscriptlog.Ledger {
 		g.Until("the book is idle", func() bool { return !g.Holds("book") })
-		must(g.Call(t.Context(), "book", link.BackupBegin, 0))
-		l := must(g.Call(t.Context(), "book", link.Retire, manuscriptlog.BackupID)).Ledger
+		l := must(g.Call(t.Context(), "book", link.Cut, 0)).Ledger
 		g.Until("the book is idle", func() bool { return !g.Holds("book") })
 		return l
 	}

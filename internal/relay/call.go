@@ -12,8 +12,8 @@ import (
 	"github.com/stetsync/stet/internal/wire"
 )
 
-// Ask sends a request to a manuscript's owner, and calls reply once. The id is a laptop's for Retire, and a cut for
-// BackupEnd and BackupKeep. For Create, Erase and Discard it is the Ledger.Incarnation that is meant,
+// Ask sends a request to a manuscript's owner, and calls reply once. The id is a laptop's for Retire, and as
+// each Op says for others. For Create, Erase and Discard it is the Ledger.Incarnation that is meant,
 // or 0 for any; see incarnations.go in package partition.
 func (rl *Relay) Ask(name string, op link.Op, id uint64, reply func(link.Report, error)) {
 	rl.send(name, callOf(name, op, id), reply)
@@ -33,7 +33,7 @@ func (rl *Relay) send(name string, request []byte, reply func(link.Report, error
 			return
 		}
 		r := &wire.Reader{Rest: data}
-		report := link.Report{Done: r.Bool(), Stored: int(r.Uint()), Connected: r.Int()}
+		report := link.Report{Done: r.Bool(), Stored: int(r.Uint()), Connected: r.Int(), Marks: manuscriptlog.ReadMarks(r)}
 		var err error
 		report.Ledger, err = manuscriptlog.DecodeLedger(r.Rest)
 		reply(report, err)

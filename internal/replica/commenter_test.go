@@ -115,7 +115,7 @@ func TestACommenterThatReturnsFirstAfterARestoreGoesOnAndLetsAWritersStateIn(t *
 	s.ok(s.sync(s.bob))
 	s.save(s.bob, "early unseen unsent ")
 	cat := s.newCommenter()
-	s.service.Owner().BeginBackup(0)
+	s.service.BackUp()
 	s.service.Commit()
 	backup, err := s.service.Archive()
 	s.ok(err)

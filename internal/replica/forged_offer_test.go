@@ -32,7 +32,7 @@ type forger struct {
 func newForger(tb testing.TB) *forger {
 	s := &restored{scene: newScene(tb)}
 	s.ok(s.sync(s.bob))
-	s.service.Owner().BeginBackup(0)
+	s.service.BackUp()
 	s.service.Commit()
 	s.ok(s.sync(s.ann))
 	backup, err := s.service.Archive()

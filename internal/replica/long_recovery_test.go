@@ -74,7 +74,7 @@ func TestTypingDoesNotEndARecovery(t *testing.T) {
 			_, err = ann.Insert(0, "\nA libel, since deleted.\nNotes: ")
 			ok(err)
 			ann.talk()
-			s.Owner().BeginBackup(0)
+			s.BackUp()
 			s.Commit()
 			backup, err := s.Archive()
 			ok(err)

@@ -132,11 +132,13 @@ func start(env host.Env, cfg Config, queueDelay func() time.Duration) *Server {
 		Cutters: cfg.Cutters, CutCores: cfg.CutCores, CutMemory: cfg.CutMemory,
 		Call: s.Call, Owned: func() map[int]uint64 { return s.Epochs() },
 	}, compactor.Metrics{Failures: s.metrics.partition.Failures})
+	var ship func(int, *partition.Marker) func()
 	if cfg.Archive != nil {
 		s.Archiver = archive.New(h, *cfg.Archive, cfg.EraseWithin)
+		ship = func(n int, marks *partition.Marker) func() { return s.Archiver.Ship(n, marks) }
 	}
 	s.Set = partition.New(h, partition.Config{
-		Leads: cfg.Leads, StepAside: cfg.StepAside, MostJustReturned: cfg.MostJustReturned, Outbox: cfg.Outbox,
+		Leads: cfg.Leads, StepAside: cfg.StepAside, MostJustReturned: cfg.MostJustReturned, Outbox: cfg.Outbox, Archive: ship,
 		LogCuts: cfg.LogCuts, Policy: cfg.Policy, EraseWithin: cfg.EraseWithin, PinLimit: cfg.PinLimit,
 		Settle: cfg.Settle, CutShare: cfg.CutShare, CutMin: cfg.CutMin, Linger: cfg.Linger,
 		KeepVersions: cfg.KeepVersions, ShelveFrom: cfg.ShelveFrom, Call: s.Call,

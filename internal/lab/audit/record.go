@@ -105,6 +105,7 @@ const (
 	kindAdopt
 	kindEndRecovery
 	kindEndAfterLoss
+	kindMarkPin
 )
 
 // The kinds of notice that a laptop may give when its edits could not be placed exactly.

@@ -142,6 +142,8 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 		e.Member = r.uint()
 	case kindBackupBegin, kindRestore:
 		skip(2)
+	case kindMarkPin:
+		skip(4)
 	case kindAdopt:
 		e.state = r.bytes().b
 		e.Rest = []uint64{uint64(crc32.ChecksumIEEE(e.state))}

@@ -285,7 +285,9 @@ func (w *world) finishRecovery(honest []*device) error {
 		}
 	}
 	w.endRecovery()
-	w.service.Retire(manuscriptlog.BackupID)
+	w.setMarks()
+	w.service.Owner().RetireReleasedMarks()
+	w.service.Commit()
 	return nil
 }
 

@@ -76,6 +76,8 @@ type world struct {
 
 	disaster bool     // something has happened after which a laptop may have to fall back
 	backups  []backup // the newest last
+	marks    manuscriptlog.Marks
+	marked   uint64 // how many marks there have been
 	restore  owner.Restore
 	owed     map[string]int // each laptop's edits in the log before an adoption in this step
 	forked   bool           // a laptop's disk has been copied or restored, so one edit may be logged under two names
@@ -88,6 +90,7 @@ type world struct {
 type backup struct {
 	archive manuscriptlog.Archive
 	log     []loggedLine
+	marks   manuscriptlog.Marks
 }
 
 type loggedLine struct {
@@ -205,8 +208,7 @@ func (w *world) serviceStep(s step) (err error) {
 	case "backup":
 		return w.backUp()
 	case "begin-backup":
-		w.service.Owner().BeginBackup(0)
-		w.service.Commit()
+		w.setMarks(append(w.marks, w.newMark())...)
 	case "rollback":
 		w.disaster = true
 		return w.goBack(1)
@@ -232,19 +234,20 @@ func (w *world) serviceStep(s step) (err error) {
 	return err
 }
 
-// backUp pins, reads and then releases the last backup's pin. A manuscript that does not exist is not in the backup.
+func (w *world) setMarks(marks ...manuscriptlog.Mark) {
+	w.marks, *w.service.Owner().Marks = marks, marks
+}
+
+func (w *world) newMark() manuscriptlog.Mark {
+	w.marked++
+	return manuscriptlog.Mark{ID: manuscriptlog.MarkID(w.marked)}
+}
+
+// backUp copies the manuscript, and takes the place of the last backup's mark.
 func (w *world) backUp() error {
-	if w.service.Ledger().Index == 0 {
-		w.backups = append(w.backups, backup{})
-		w.service.Owner().BackedUp = 1
-		return nil
-	}
-	w.service.Owner().BeginBackup(0)
-	w.service.Commit()
 	archive, err := w.service.Archive()
-	w.backups = append(w.backups, backup{archive, w.log})
-	w.service.Owner().EndBackup(w.service.Ledger().Newest().Cut)
-	w.service.Commit()
+	w.setMarks(w.newMark())
+	w.backups = append(w.backups, backup{archive, w.log, w.marks})
 	return err
 }
 
@@ -257,6 +260,7 @@ func (w *world) goBack(n int) error {
 	for _, d := range w.devices {
 		d.leftLostLog = d.Status().Left
 	}
+	w.marks = from.marks
 	return w.restartService(from.archive, from.log)
 }
 
@@ -271,7 +275,7 @@ func (w *world) restartService(stored manuscriptlog.Archive, log []loggedLine) e
 	w.service.Owner().LastRestore = w.restore
 	w.service.Owner().Shelves = w.shelves
 	w.shelving, w.newestCut = w.service.Ledger().Shelving, w.service.Ledger().Newest().Cut
-	w.service.Owner().BackedUp = uint64(len(w.backups))
+	w.setMarks(w.marks...)
 	return nil
 }
 

@@ -57,6 +57,11 @@ func New(policy text.Policy, a manuscriptlog.Archive, term uint64) (*Service, er
 	return s, nil
 }
 
+// BackUp gives the owner the mark of a new backup, in place of any others.
+func (s *Service) BackUp() {
+	*s.owner.Marks = manuscriptlog.Marks{{ID: manuscriptlog.MarkID(s.Ledger().Index), Time: s.Now}}
+}
+
 // Connect opens a session.
 func (s *Service) Connect(write bool) *Link {
 	link := &Link{service: s}

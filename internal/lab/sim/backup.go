@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"time"
@@ -18,70 +19,62 @@ type backup struct{ logs logs }
 // retryEvery is how often an operator's program repeats a request that may have been lost.
 const retryEvery = 300 * time.Millisecond
 
-// backUp does as stet backup does: it pins, reads once every newest cut is pinned, and then releases the pins of the
+// backUp does as stet backup does: it marks, pins again what has been cut since, reads, and then releases the mark of the
 // backup before. It calls done once all that is over. Only one is made at a time.
 func (w *world) backUp(done func()) {
 	if w.backingUp || w.disaster == Restore && w.recovery.ID != 0 {
 		return
 	}
 	w.backingUp = true
-	w.noteBackup()
-	var read map[*history]uint32 // the cut that it has of each manuscript
+	mark := w.noteBackup()
+	marked := map[*history]bool{}
 	var try func()
 	try = func() {
-		if read == nil && w.pinAll() {
-			w.count(nil, "a backup is made")
-			w.backups = append(w.backups, backup{maps.Clone(w.store.logs)})
-			read = w.newestCuts()
-		}
-		released, pinLost := w.releaseOlderPins(read)
 		switch {
 		case w.healed:
-		case read != nil && released:
+		case len(marked) < len(w.histories):
+			for _, h := range w.histories {
+				w.operate(h.name, link.ReadMarks, 0, func(link.Report) { marked[h] = true })
+			}
+			w.after(oneOf(w, retryEvery, 10*retryEvery), nil, try) // a slow backup meets cuts
+		case !w.pinAll(mark):
+			w.after(retryEvery, nil, try)
+		default:
+			w.count(nil, "a backup is made")
+			w.backups = append(w.backups, backup{maps.Clone(w.store.logs)})
+			w.setBackupMarks(mark)
 			w.backingUp = false
 			done()
-		case pinLost: // to a request to begin that was held up
-			read = nil
-			fallthrough
-		default:
-			w.after(retryEvery, nil, try)
 		}
 	}
 	try()
 }
 
-// noteBackup tells owners to give each manuscript that is made from now on the backup's pin.
-func (w *world) noteBackup() { w.store.put(catalog.BackupsLog, []byte("begun")) }
-
-func (w *world) newestCuts() map[*history]uint32 {
-	cuts := map[*history]uint32{}
-	for _, h := range w.histories {
-		if h.ledger.Index > 0 {
-			cuts[h] = h.ledger.Newest().Cut
-		}
-	}
-	return cuts
+// noteBackup adds a new backup's mark to the cluster's record.
+func (w *world) noteBackup() manuscriptlog.Mark {
+	mark := manuscriptlog.Mark{ID: manuscriptlog.MarkID(w.Uint64())}
+	w.setBackupMarks(append(w.backupMarks(), mark)...)
+	return mark
 }
 
-// releaseOlderPins asks to end a backup wherever that is still to be done.
-func (w *world) releaseOlderPins(read map[*history]uint32) (released, pinLost bool) {
-	released = true
-	for _, h := range w.histories {
-		held, pending := h.ledger.Backup()
-		if cut, has := read[h]; has && held != cut {
-			w.operate(h.name, link.BackupEnd, uint64(cut), func(link.Report) {})
-			released, pinLost = false, pinLost || pending != cut
-		}
-	}
-	return released, pinLost
+func (w *world) backupMarks() manuscriptlog.Marks {
+	marks, _ := catalog.BackupMarksIn(w.store.logs.last(catalog.BackupsLog).Data) // none, if there is no record
+	return marks
+}
+
+// setBackupMarks changes the record. Owners that are not told find that out within a round.
+func (w *world) setBackupMarks(marks ...manuscriptlog.Mark) {
+	record, _ := json.Marshal(map[string]any{"marks": append(manuscriptlog.Marks{}, marks...)})
+	w.store.put(catalog.BackupsLog, record)
 }
 
 // pinAll asks for the pins that a backup lacks, and reports whether there were none.
-func (w *world) pinAll() bool {
+func (w *world) pinAll(mark manuscriptlog.Mark) bool {
 	pinned := true
 	for _, h := range w.histories {
-		if l := h.ledger; l.Index > 0 && !l.Member(manuscriptlog.BackupID).Pins(l.Newest().Cut) {
-			w.operate(h.name, link.BackupBegin, 0, func(link.Report) {})
+		if !h.ledger.IsPinnedBy(mark.ID) {
+			w.count(nil, "a backup pins a manuscript again")
+			w.operate(h.name, link.PinAgain, h.ledger.PinRequest(mark.ID), func(link.Report) {})
 			pinned = false
 		}
 	}

@@ -141,15 +141,19 @@ func (w *world) timeToRepeatLeaveRecords() time.Duration {
 	return time.Duration(w.paths["a laptop has left"]) * (replica.RepeatPause + settleWithin)
 }
 
-// strayPin says who holds a pin without being a laptop. An operator retires the backups, and the keys that were lost with a
+// strayPin says who holds a pin without being a laptop. An operator releases the backups' marks, and retires the keys that were lost with a
 // laptop's disk, which are to any service as a laptop that stays away.
 func (w *world) strayPin() error {
+	if len(w.backupMarks()) > 0 {
+		w.setBackupMarks()
+	}
 	for _, h := range w.histories {
 		for _, m := range h.ledger.Members {
-			if m.Gone() || slices.ContainsFunc(w.books(h), func(c *book) bool { return c.ID() == m.ID }) {
+			isFree := !m.IsLaptop() && !h.ledger.Costs(m.Oldest()) // such a row goes at the next cut
+			if m.Gone() || isFree || slices.ContainsFunc(w.books(h), func(c *book) bool { return c.ID() == m.ID }) {
 				continue
 			}
-			if w.disaster == OldDisk || w.disaster == Clone || m.IsBackup() {
+			if w.disaster == OldDisk || w.disaster == Clone {
 				w.operate(h.name, link.Retire, m.ID, func(link.Report) {})
 			}
 			return fmt.Errorf("%s keeps a pin for a copy of %s's that is gone", h.name, m.Name)

@@ -44,7 +44,7 @@ var rare = []string{
 	"an append to a partition is fenced", "an append to a file is fenced",
 	"the store carries out an operation that has failed", "entry: retire", "entry: erase",
 	"refusal: cannot follow", "refusal: offer first", "refusal: not adopted", "entry: adopt",
-	"entry: end-backup", "refusal: ask again", "refusal: confirm first", "refusal: gap", "refusal: stale ask",
+	"entry: mark-pin", "a backup pins a manuscript again", "refusal: ask again", "refusal: confirm first", "refusal: gap", "refusal: stale ask",
 	"fallback: the manuscript was deleted and made again",
 	"fallback: the service has gone back to an earlier state", "fallback: this laptop's disk is an old or second copy",
 	"fallback: this laptop's pin was released", "server: reloading a manuscript from its file",

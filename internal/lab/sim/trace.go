@@ -17,7 +17,7 @@ var (
 		protocol.ConfirmFirst: "confirm first", protocol.Gap: "gap", protocol.CannotFollow: "cannot follow", protocol.Invalid: "invalid",
 		protocol.OfferFirst: "offer first", protocol.NotAdopted: "not adopted", protocol.Incompatible: "incompatible",
 	}
-	entryNames   = strings.Fields("edits confirm leave fallback grant cut seal retire term erase revive begin-backup end-backup restore adopt end-recovery")
+	entryNames   = strings.Fields("edits confirm leave fallback grant cut seal retire term erase revive begin-backup end-backup restore adopt end-recovery end-after-loss mark-pin")
 	messageNames = strings.Fields("? hello ask push more presence part entries saved refusal offer")
 )
 
