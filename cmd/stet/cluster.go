@@ -15,7 +15,8 @@ import (
 func init() {
 	var cfg cluster.Config
 	// These are passed on as they are, so the nodes' own defaults and checks apply.
-	passed := []string{"replicas", "partitions", "compaction", "erase-within", "settle", "pin-limit", "cut-share", "cut-min", "cut-memory-mib", "sweep"}
+	passed := []string{"replicas", "partitions", "compaction", "erase-within", "settle", "pin-limit", "cut-share", "cut-min", "cut-memory-mib", "sweep",
+		"archive", "archive-encrypt-to"}
 	cmd := &cobra.Command{
 		Use:   "cluster --data DIR [-- more options for the nodes]",
 		Short: "Run a cluster on this machine, each node as its own process",
@@ -24,8 +25,9 @@ func init() {
 		Example: "  stet cluster --stores 3 --servers 4 --data /tmp/stet",
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			for _, name := range passed {
-				if f := cmd.Flag(name); f.Changed {
-					args = append(args, "--"+name+"="+f.Value.String())
+				values, _ := cmd.Flags().GetStringArray(name)
+				for _, value := range values {
+					args = append(args, "--"+name+"="+value)
 				}
 			}
 			if cfg.StoreArgs, cfg.ServerArgs, err = optionsByRole(args); err != nil {
@@ -44,7 +46,7 @@ func init() {
 	f.IntVar(&cfg.Cores, "cores", min(4, runtime.GOMAXPROCS(0)), "cores that each node may use")
 	f.IntVar(&cfg.Servers, "servers", 4, "editing servers")
 	for _, name := range passed {
-		f.String(name, "", "see stet store --help")
+		f.StringArray(name, nil, "a `value` for every store node; see stet store --help")
 	}
 	cmd.MarkFlagRequired("data")
 	root.AddCommand(cmd)

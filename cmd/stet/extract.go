@@ -24,8 +24,8 @@ func init() {
 	var source backupSource
 	var format string
 	cmd := &cobra.Command{
-		Use:   "extract BACKUP [NAME [FILE]]",
-		Short: "Read one manuscript out of a backup",
+		Use:   "extract BACKUP|ARCHIVE [NAME [FILE]]",
+		Short: "Read one manuscript out of a backup or an archive",
 		Long: "Write one manuscript of a backup to a file, or to the standard output, as \"stet export\" would have when the\n" +
 			"backup was made. With no name, list the backup's manuscripts. It needs no server, and restores nothing.",
 		Example: "  stet extract monday.stet\n  stet extract monday.stet novel novel.html",

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/stetsync/stet/internal/archive"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/backup/repository"
@@ -20,15 +21,22 @@ import (
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
-// A backupSource is a backup that a command reads.
-type backupSource struct{ location, keyFile string }
-
-func (s *backupSource) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&s.keyFile, "key-file", "", "the private key, for an encrypted backup")
+// A backupSource is a backup or an archive that a command reads.
+type backupSource struct {
+	location, keyFile string
+	archive           *archive.Snapshot // nil for a backup
 }
 
-// find takes a file, an S3 object or -, or else the newest backup in a directory or under an S3 prefix.
+func (s *backupSource) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&s.keyFile, "key-file", "", "the private key, for an encrypted backup or archive")
+}
+
+// find takes a file, an S3 object or -, or else the archive or the newest backup in a directory or under an S3 prefix.
 func (s *backupSource) find(cmd *cobra.Command, given string) (err error) {
+	s.location = given
+	if s.archive, err = openArchive(cmd, given, s.keyFile); err != nil || s.archive != nil {
+		return err
+	}
 	s.location, err = repository.Resolve(cmd.Context(), given)
 	return err
 }
@@ -36,12 +44,16 @@ func (s *backupSource) find(cmd *cobra.Command, given string) (err error) {
 // readOnce reports whether the backup comes through a pipe.
 func (s *backupSource) readOnce() bool {
 	info, err := os.Stat(s.location)
-	return s.location == "-" || err == nil && !info.Mode().IsRegular()
+	return s.location == "-" || err == nil && !info.Mode().IsRegular() && s.archive == nil
 }
 
 func (s *backupSource) read(cmd *cobra.Command, doing string, f func(io.Reader, backup.Progress) (backup.Summary, error)) (backup.Summary, error) {
 	in := cmd.InOrStdin()
-	if s.location != "-" {
+	if s.archive != nil {
+		stream := asBackup(cmd.Context(), s.archive)
+		defer stream.Close()
+		in = stream
+	} else if s.location != "-" {
 		file, err := repository.Open(cmd.Context(), s.location)
 		if err != nil {
 			return backup.Summary{}, err
@@ -66,19 +78,22 @@ type restoreOptions struct {
 	partitions  int
 	revocations []string // files
 	check, json bool
+
+	replaceArchive, skipDamaged bool
 }
 
 func init() {
 	var o restoreOptions
 	cmd := &cobra.Command{
-		Use:   "restore BACKUP (--stores STORES | --data DIR | --check)",
-		Short: "Restore a backup into empty stores",
-		Long: "Fill new, empty stores from a backup: a file, the newest in a directory or at s3://BUCKET/PREFIX, or - for the\n" +
-			"standard input. Servers refuse to start on them until it has finished. If it is interrupted, run it again.\n" +
-			"Use the old secret, so that tokens stay valid.\n\n" +
+		Use:   "restore ARCHIVE|BACKUP (--stores STORES | --data DIR | --check)",
+		Short: "Restore an archive or a backup into empty stores",
+		Long: "Fill new, empty stores from an archive, in a directory or at s3://BUCKET/PREFIX; or from a backup: a file, the\n" +
+			"newest in such a place, or - for the standard input. Servers refuse to start on them until it has finished. If it\n" +
+			"is interrupted, run it again. Use the old secret, so that tokens stay valid.\n\n" +
 			"A recovery then begins, in which laptops that are ahead of the backup bring back what they hold, and no dead\n" +
 			"text is discarded. \"stet recovery\" shows how far it has got, and ends it.",
-		Example: "  stet restore monday.stet --stores d:7400,e:7400,f:7400 --secret-file secret\n" +
+		Example: "  stet restore s3://books/archive --stores d:7400,e:7400,f:7400 --secret-file secret\n" +
+			"  stet restore monday.stet --stores d:7400,e:7400,f:7400 --secret-file secret\n" +
 			"  stet restore s3://books/nightly --key-file backup.key --data data",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
@@ -93,6 +108,12 @@ func init() {
 	// is off because it needs an old server's log. Give it whenever you have one. See
 	// journal/bugs/AC18-restore-undoes-revocations.md.
 	f.StringArrayVar(&o.revocations, "revocations", nil, "a server's log, or the output of \"stet revoke --list --json\": repeat the revocations in it (may be given several times)")
+	// --replace-archive lets a cluster go back in time to a backup. It is off because that discards all that the archive has
+	// had since. Give it when going back is the purpose. Nothing was measured. See journal/archive.md.
+	f.BoolVar(&o.replaceArchive, "replace-archive", false, "let the restored cluster replace what its --archive holds, which may be newer than the backup")
+	// --skip-damaged keeps one lost object from costing a whole archive. It is off because what it leaves out is lost, unless
+	// laptops or a backup have it. Give it if the object cannot be brought back. Nothing was measured. See journal/archive.md.
+	f.BoolVar(&o.skipDamaged, "skip-damaged", false, "leave out, and name, whatever was in an archive's damaged or missing packs")
 	f.BoolVar(&o.check, "check", false, "restore nothing: only verify the backup and replay each manuscript")
 	f.BoolVar(&o.json, "json", false, "print JSON")
 	cmd.MarkFlagsOneRequired("stores", "data", "check")
@@ -104,6 +125,11 @@ func init() {
 func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	if err := o.source.find(cmd, path); err != nil {
 		return err
+	}
+	if o.skipDamaged && o.source.archive == nil {
+		return errors.New("--skip-damaged is for an archive; `stet extract` reads a damaged backup as far as it can")
+	} else if o.skipDamaged {
+		o.source.archive.LeaveOut = warnOfDamage(cmd.ErrOrStderr())
 	}
 	revocations, err := readRevocations(o.revocations)
 	if err != nil {
@@ -150,12 +176,26 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 		return err
 	}
 	to := backup.Target{Store: client, Partitions: len(layout.Homes), Recovery: o.recovery, Revoke: revocations}
+	if o.source.archive != nil {
+		to.Archived, to.BeforeFinish = true, o.source.archive.AllowNext
+	} else if o.dir == "" && !o.replaceArchive && catalog.CheckUsed(ctx, client) != nil {
+		if location := askForArchive(ctx, client); location != "" {
+			return fmt.Errorf("these stores have an archive, which may be newer than this backup. Restore %s instead; or, to go back to "+
+				"the backup, give the nodes another --archive, or add --replace-archive to have that one deleted", location)
+		}
+	}
+	if o.replaceArchive {
+		to.BeforeFinish = archive.Supersede
+	}
 	if o.dir == "" { // the store's nodes tell the time while they wait for a restore
 		to.Now = func(ctx context.Context) time.Time { return host.AgreedNow(ctx, client, "restore", time.Now) }
 	}
 	s, err := o.source.read(cmd, "restoring", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
 		return backup.Restore(ctx, in, to, update)
 	})
+	if err == nil && s.Repeated && o.replaceArchive {
+		err = archive.Supersede(ctx, client)
+	}
 	switch {
 	case errors.Is(err, catalog.ErrNotEmpty):
 		return err
@@ -163,10 +203,12 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 		return fmt.Errorf("%w; run the same command again to finish, or empty the stores to use another backup", err)
 	case s.Repeated && len(revocations) > 0:
 		return printSummary(cmd.OutOrStdout(), o.json, "Repeated only the revocations: the stores were already restored, with", o.source.location, s)
+	case s.Repeated && o.replaceArchive:
+		return printSummary(cmd.OutOrStdout(), o.json, "The archive will be replaced. The stores were already restored, with", o.source.location, s)
 	case s.Repeated:
 		return printSummary(cmd.OutOrStdout(), o.json, "Changed nothing: the stores were already restored, with", o.source.location, s)
 	}
-	if len(o.revocations) == 0 {
+	if len(o.revocations) == 0 && o.source.archive == nil {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Tokens that were revoked after %s work again. Before you start a server, run this command again with\n"+
 			"--revocations and the log of any old server. If there is no such record, and one was revoked, use a new secret.\n",
 			s.Time.Local().Format(time.DateTime))

@@ -43,6 +43,7 @@ type serverOptions struct {
 	cutMemoryMiB              uint
 	secret                    auth.Secret
 	publisher                 publisherOptions
+	archive                   archiveOptions
 }
 
 func (o *serverOptions) registerRelay(f *pflag.FlagSet) {
@@ -73,6 +74,7 @@ func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 	// on to study what compaction keeps. Neither gain nor cost was measured. See journal/roots.md.
 	f.BoolVar(&o.LogCuts, "log-cuts", false, "log what each cut keeps")
 	o.publisher.registerOwner(f)
+	o.archive.register(f)
 }
 
 func (o *serverOptions) registerShared(f *pflag.FlagSet) {
@@ -91,6 +93,9 @@ func (o *serverOptions) prepareOwner() (err error) {
 	o.Cutters = 4 * o.CutCores
 	o.CutMemory = cmp.Or(int64(o.cutMemoryMiB)<<20, allowedMemory()/3*2)
 	if o.Policy, err = text.ParsePolicy(o.policy); err != nil {
+		return err
+	}
+	if o.Archive, err = o.archive.config(); err != nil {
 		return err
 	}
 	return o.publisher.prepareWebhooks(&o.Config)

@@ -153,6 +153,7 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 	if err := o.useStore(ctx, node.Client()); err != nil {
 		return err
 	}
+	defer tellOfArchive(ctx, o.Store, o.Archive)()
 	if err := catalog.AwaitLayout(ctx, node.Client(), o.Partitions); err != nil {
 		return err
 	}

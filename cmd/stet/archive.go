@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/stetsync/stet/internal/archive"
+	"github.com/stetsync/stet/internal/backup/repository"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// archiveOptions are those with which an owner ships to an archive.
+type archiveOptions struct {
+	location  string
+	encryptTo []string
+}
+
+func (o *archiveOptions) register(f *pflag.FlagSet) {
+	// --archive makes a lost cluster cost seconds, where a nightly backup makes it cost a day. It is off because it needs a
+	// place that outlasts the cluster. Turn it on in production. See journal/archive.md.
+	f.StringVar(&o.location, "archive", "", "copy all that is saved, each second, to s3://BUCKET/PREFIX or to a directory that every node shares")
+	// --archive-encrypt-to keeps the text from whoever can read the archive. It is off because it needs your key, without
+	// which nothing can be restored. Turn it on unless the archive is as private as the disks. See journal/archive.md.
+	f.StringArrayVar(&o.encryptTo, "archive-encrypt-to", nil, "encrypt the archive to this public key, from \"stet backup-key\" (may be given several times)")
+}
+
+// config returns nil if there is to be no archive.
+func (o *archiveOptions) config() (_ *archive.Config, err error) {
+	if o.location == "" {
+		if len(o.encryptTo) > 0 {
+			err = errors.New("--archive-encrypt-to needs --archive")
+		}
+		return nil, err
+	}
+	cfg := &archive.Config{Location: strings.TrimSuffix(o.location, "/")}
+	if cfg.Lock, err = repository.Lock(o.encryptTo); err != nil {
+		return nil, err
+	}
+	cfg.Objects, err = repository.Objects(o.location)
+	return cfg, err
+}
+
+// openArchive returns nil if a location holds no archive.
+func openArchive(cmd *cobra.Command, location, keyFile string) (*archive.Snapshot, error) {
+	if !repository.Is(location) {
+		return nil, nil
+	}
+	objects, err := repository.Objects(location)
+	if err != nil {
+		return nil, err
+	}
+	if exists, err := archive.Exists(cmd.Context(), objects); err != nil {
+		return nil, fmt.Errorf("listing %s: %w", location, err)
+	} else if !exists {
+		return nil, nil
+	}
+	unlock, err := repository.Unlock(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := archive.Open(cmd.Context(), objects, unlock)
+	if errors.Is(err, archive.ErrLocked) {
+		return nil, fmt.Errorf("%w; name the file with its private key by --key-file", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", location, err)
+	}
+	for _, g := range snapshot.Unfinished {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: a later store began generation %v of the archive, but has not finished its first upload. "+
+			"What it saved is not in generation %v, which is being read.\n", g, snapshot.Generation)
+	}
+	return snapshot, nil
+}
+
+// warnOfDamage returns a function for archive.Snapshot.LeaveOut, which names each log once.
+func warnOfDamage(out io.Writer) func(store.Log, error) {
+	var mu sync.Mutex
+	named := map[store.Log]bool{}
+	return func(log store.Log, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if !named[log] {
+			named[log] = true
+			fmt.Fprintf(out, "Warning: leaving out %v %q: %v\n", log.Kind, log.Name, err)
+		}
+	}
+}
+
+// asBackup returns an archive's contents as a backup's stream.
+func asBackup(ctx context.Context, snapshot *archive.Snapshot) io.ReadCloser {
+	in, out := io.Pipe()
+	go func() { out.CloseWithError(snapshot.WriteBackup(ctx, out)) }()
+	return in
+}
+
+// A store that was filled from a backup file may not use an archive that holds something else. So that an operator learns this
+// before the restore and not after it, nodes say whether they have such an archive.
+const archiveQuestion, archiveAnswer = "archive?", "archive"
+
+// tellOfArchive answers askForArchive until stop is called.
+func tellOfArchive(ctx context.Context, st store.Store, cfg *archive.Config) (stop func()) {
+	return st.Listen(archiveQuestion, func([]byte) {
+		go func() {
+			var location string
+			if cfg != nil {
+				if exists, _ := archive.Exists(ctx, cfg.Objects); exists {
+					location = cfg.Location
+				}
+			}
+			st.Announce(archiveAnswer, []byte(location))
+		}()
+	})
+}
+
+// askForArchive returns where the store's nodes have an archive with something in it; or "" if they have none, or do not say.
+func askForArchive(ctx context.Context, st store.Store) string {
+	answers := make(chan string, 1)
+	defer st.Listen(archiveAnswer, func(location []byte) {
+		select {
+		case answers <- string(location):
+		default:
+		}
+	})()
+	for tries := 0; tries < 20 && ctx.Err() == nil; tries++ {
+		st.Announce(archiveQuestion, nil)
+		select {
+		case location := <-answers:
+			return location
+		case <-time.After(250 * time.Millisecond):
+		}
+	}
+	return ""
+}
