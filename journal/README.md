@@ -43,6 +43,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Recovery by adoption](recovery-by-adoption.md) | How does a restore become exact? | |
 | [A backup's pins](backup-pins.md) | How does a backup pin what it reads? | |
 | [Pins for an archive](archive-pins.md) | How can a backup that never stops hold a pin, and load no idle manuscript? | |
+| [The archive](archive.md) | How is all that the store saves shipped each second, and erased again? | |
 | [The paragraph fallback](paragraph-fallback.md) | What if an edit cannot be placed? | in part, [tracing words](tracing-words.md) |
 | [Tracing words](tracing-words.md) | Which words may a late merge leave in place? | |
 | [Mending ties by a move](mending-ties.md) | How do words at a paragraph's end stay out of a co-editor's new paragraph? | |

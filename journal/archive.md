@@ -1,0 +1,71 @@
+# The archive
+
+**The problem.** With every disk destroyed 25 s after a backup, a restore lost an import, an image and a named version, and listed none of them. It also lost the words of
+each laptop that did not return, and undid a deletion and a revocation. Backups are whole, so they are made daily.
+
+**The plan** was a backup that never stops: each partition's leader uploads its two groups every second, and holds a pin by [marks](archive-pins.md).
+[Package archive](../internal/archive/doc.go) is what became of it. Options without numbers below were reasoned about, and not built.
+
+## A wrong premise: a partition's files are not in its groups
+
+A manuscript's partition comes from one hash of its name, and its file's group from another. Each image has a third place. So a shipper of "its two groups" would
+learn that entries were trimmed from its log before another shipper had the file that they went to, and a restore could fall between.
+
+| option | |
+| --- | --- |
+| Move files into their partitions' groups | Every stored byte would migrate at the upgrade. |
+| Ship by group, and keep a log until all other shippers have passed it | Manifests depend on each other, and a mark no longer covers what its pass uploads. |
+| **Ship by partition, from whichever groups hold its logs** | A manuscript, its versions and its images are in one manifest. But every shipper needs every group's changes. |
+
+## A pass is exactly the state at its mark
+
+The model reads after the mark, so a slow pass can upload a later cut. It then needs two more rules: pin that manuscript again, and check the pin on the uploaded bytes.
+Both go if the order is turned round. Files are read *before* the mark, and only the partition's log after it, up to the mark. Nothing later is uploaded,
+so the shipper never decodes a ledger or loads a manuscript. [pass.go](../internal/archive/pass.go) has the five steps.
+
+The price is that a trim can overtake a pass, which then starts over. It keeps what it has copied, so each try is shorter. In my first version a pass uploaded as it read, and a
+reviewer saw that a slow bucket could then starve a busy partition for ever. Now up to 4 MiB wait until all has been read.
+
+The same makes a first upload simple: it is one long pass that needs no mark until its last moment. It saves a draft every few seconds, from which a successor goes on.
+
+## What changed?
+
+The store's first feed kept recent changes in memory, and answered "everything" after a restart. With every shipper asking every group, that is the whole library once for each partition.
+So a log's last trim now stays on disk, as its records do, and any replica can page through the changes since any index. A manifest holds those indexes. So a new leader
+downloads one manifest and can pass at once. Only tidying needs the whole index, in the background.
+
+Asking every group from every shipper grows with the square of the partitions. A server's shippers now share one poll of each group, and ask only those with news for them.
+
+## Erasing without reading back
+
+An encrypted archive cannot be read by the cluster, so packs cannot be merged. A pack that holds a discarded record is emptied instead: its other records are uploaded again from the store.
+
+| option | |
+| --- | --- |
+| An object for each write | Nothing is ever uploaded twice. But 10,000 open manuscripts write 500 files a second, and a library of two million takes as many requests to restore. |
+| A full image, often enough to erase | The whole library every 20 minutes. |
+| **Large extents alone; small ones in packs of at most 256 kB and 256 logs** | Waking one small manuscript costs its neighbours one more upload. A book's snapshot or an image is uploaded once. |
+
+The index has manuscripts' names, so it must be encrypted too, and yet a successor must read it. Its key is in the store, and in each manifest under the public keys.
+
+**A trap for an idle cluster.** A pass logs a mark; the owner trims that; so a pack holds a discarded record; emptying it takes a pass. Records of a partition's log that hold no entry
+are therefore no reason to upload or to erase.
+
+## Generations
+
+A store may write only to a generation that it began, and may begin one only in an empty place or by a restore's permission. At first that permission allowed for one late manifest.
+But a drill that is restored on Monday and started on Friday would then replace a quiet cluster's archive. It now names the exact passes that were read.
+
+The manifest before is deleted as soon as the next is published. Otherwise a lost manifest would read as an older archive, with nothing to show it.
+
+## One restore
+
+An archive is read as a backup's stream. So restoring, checking, extracting, repeating after an interruption and beginning the recovery are the backup's code, and the new store may have any number of partitions.
+
+## S3
+
+- Amazon's "Working with delete markers" says that a plain deletion in a versioned bucket keeps the data. Each version is now deleted by the id that a HEAD gives.
+  Listing versions would be simpler, but needs a permission that users of plain buckets have never had to grant.
+- The archive relies on a listing showing every finished upload, and on an upload being whole or absent. Amazon promises both. It needs no conditional writes, since the seal in the partition's log fences a stale shipper.
+- The S3 client's own chain of credentials drops every error, and reads no `role_arn`. AWS's library now finds them.
+- The S3 server that tests run in their own process panics once an object's newest version is deleted. `make s3` runs that test on SeaweedFS 4.18.
