@@ -569,6 +569,24 @@ test("an editor without Tiptap suggests too", async () => {
   await doc.close();
 });
 
+test("a note that has another within it goes with their references, and takes no other words", async () => {
+  const team = await Team.open("nested notes", 1);
+  const [editor] = team.editors;
+  const paragraph = (text: string, ...ids: string[]) => ({
+    type: "paragraph",
+    content: [{ type: "text", text }, ...ids.map((id) => ({ type: "footnoteReference", attrs: { id } }))],
+  });
+  const note = (id: string, ...content: object[]) => ({ type: "footnote", attrs: { id }, content });
+  editor.commands.setContent([
+    paragraph("A", "a", "b"),
+    note("a", paragraph("Outer"), note("b", paragraph("Inner"))),
+    paragraph("The words after them."),
+  ]);
+  editor.commands.deleteRange({ from: 2, to: 4 });
+  assert.equal(editor.state.doc.textContent, "AThe words after them.");
+  await team.close();
+});
+
 /** Every letter that is typed is a different one, so each can be followed. */
 function letterSource() {
   let next = 0x4e00;

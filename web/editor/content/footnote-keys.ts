@@ -72,7 +72,7 @@ function orphanedBy(transactions: readonly Transaction[], before: DocNode, after
 
 function deleteNotes(tr: Transaction, ids: Set<unknown>): Transaction {
   for (const { node, pos } of partsOf(tr.doc).filter(isNote).toReversed())
-    if (ids.has(node.attrs.id)) tr.delete(pos, pos + node.nodeSize);
+    if (ids.has(node.attrs.id)) tr.delete(pos, pos + tr.doc.nodeAt(pos)!.nodeSize); // a note within it may have gone
   return tr;
 }
 
