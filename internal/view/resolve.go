@@ -194,7 +194,8 @@ func (r *resolver) anchorBefore(pos int) text.ID {
 // insert places a passage that goes at one position of the old text, and will be at another in the new.
 // New text that replaces some goes after the first character of that, so that it is inside any passage which has that.
 func (r *resolver) insert(passage delta.Delta, was, now int, replaces bool) {
-	atBlockEnd := was == r.on.Len() || isMarker(r.doc, idAt(r.on, was))
+	nextLeaves := len(r.moved) > 0 && r.moved[0].From <= was // and the words that then follow are not a co-editor's
+	atBlockEnd := was == r.on.Len() || !nextLeaves && isMarker(r.doc, idAt(r.on, was))
 	if replaces && (len(r.arrivals) == 0 || r.arrivals[0].to >= now+passage.Len()) && r.anchorBefore(was+1) == idAt(r.on, was) {
 		r.after, atBlockEnd = idAt(r.on, was), false
 	}

@@ -155,3 +155,11 @@ func TestAllThatCanBeUndoneComesBackAsItselfAndTheRestIsLetGo(t *testing.T) {
 		t.Error("an undo has typed its text again")
 	}
 }
+
+func TestAMarkerLandsInThePlaceOfOneThatIsMovedAway(t *testing.T) {
+	t.Parallel()
+	_, ann, _ := twoPeople(t, "ab\ncd")
+	patch := at(1, delta.Op{Insert: "\n"}, delta.Op{Retain: 1}, delta.Op{Insert: "\nx"}, delta.Op{Delete: 1})
+	ann.did(ann.Edit(Change{Patch: patch, Moves: []Move{{2, 1, 1}}}, Manner{}))
+	ann.reads("a\nb\nxcd")
+}
