@@ -102,12 +102,17 @@ func asBackup(ctx context.Context, snapshot *archive.Snapshot) io.ReadCloser {
 
 // A store that was filled from a backup file may not use an archive that holds something else. So that an operator learns this
 // before the restore and not after it, nodes say whether they have such an archive.
-const archiveQuestion, archiveAnswer = "archive?", "archive"
+const (
+	archiveQuestion, archiveAnswer = "archive?", "archive"
+	archivePatience                = 30 * time.Second
+)
 
 // tellOfArchive answers askForArchive until stop is called.
 func tellOfArchive(ctx context.Context, st store.Store, cfg *archive.Config) (stop func()) {
 	return st.Listen(archiveQuestion, func([]byte) {
 		go func() {
+			ctx, cancel := context.WithTimeout(ctx, archivePatience/2)
+			defer cancel()
 			var location string
 			if cfg != nil {
 				if exists, _ := archive.Exists(ctx, cfg.Objects); exists {
@@ -128,7 +133,7 @@ func askForArchive(ctx context.Context, st store.Store) string {
 		default:
 		}
 	})()
-	for tries := 0; tries < 20 && ctx.Err() == nil; tries++ {
+	for began := time.Now(); time.Since(began) < archivePatience && ctx.Err() == nil; {
 		st.Announce(archiveQuestion, nil)
 		select {
 		case location := <-answers:

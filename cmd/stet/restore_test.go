@@ -24,6 +24,7 @@ func TestARestoreDatesItsRecoveryByTheStoresClocks(t *testing.T) {
 		Dir: t.TempDir(), Secret: secret, Peers: []string{block.Address(0)}, Logger: slog.New(slog.DiscardHandler),
 	}))
 	defer node.Close()
+	defer tellOfArchive(t.Context(), node.Client(), nil)()
 	now := func() time.Time { return time.Now().AddDate(0, 1, 0) }
 	for _, addr := range []string{"one", "another"} {
 		go host.TellTime(t.Context(), node.Client(), addr, now)

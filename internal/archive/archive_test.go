@@ -71,6 +71,35 @@ func TestAShipperAsksOnlyTheGroupsWithNewsForIt(t *testing.T) {
 	r.wantArchived(r.stored())
 }
 
+// paged follows each page that has changes with another.
+type paged struct{ store.Store }
+
+func (s paged) Changes(ctx context.Context, q store.ChangeQuery) (store.Changes, error) {
+	page, err := s.Store.Changes(ctx, q)
+	page.More = len(page.Logs) > 0
+	return page, err
+}
+
+func TestASuccessorGoesOnWithALongPass(t *testing.T) {
+	r := newRig(t)
+	r.shippers[0].host.Store = paged{r.store}
+	r.fill(1200)
+	for _, marks := range r.marks {
+		marks.isStuck = true
+	}
+	if _ = r.pass(); !errors.Is(second(r.archived()), ErrEmpty) {
+		t.Fatal("a pass that has not ended can be restored")
+	}
+	r.replace(image(1), noise(10))
+	r.takeOver()
+	if n := r.uploadedBy(r.pass); n > 10_000 {
+		t.Errorf("the successor uploads %d bytes", n)
+	}
+	r.wantArchived(r.stored())
+}
+
+func second[T any](_ T, err error) error { return err }
+
 func TestDiscardedRecordsLeaveAndThenAllIsQuiet(t *testing.T) {
 	r := newRig(t)
 	small, large := noise(50), noise(2*aloneBytes)

@@ -30,7 +30,8 @@ type Marks interface {
 	Mark(ctx context.Context) (store.Pos, error)
 	// Seal logs the manifest that will be published for the newest mark. It may be repeated.
 	Seal(ctx context.Context, manifest []byte) error
-	// Release says that the sealed manifest has been published. It may be repeated.
+	// Release says that the sealed manifest has been published. It may be repeated, and even then fails if the ownership
+	// has ended: a shipper that has been deposed must not tidy by its successor's manifest.
 	Release(ctx context.Context) error
 	// Sealed returns the manifest that any owner has sealed last. It may return nil if that has been released.
 	Sealed() []byte

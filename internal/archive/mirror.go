@@ -31,9 +31,10 @@ type mirror struct {
 	isUnreleased bool   // what came before the published one is still held
 	drafted      bool   // the archive may have a draft
 
-	tidying  *tidying // under way, or nil
-	tidyAt   time.Duration
-	contents map[ref][]byte // of chapters, so that tidying need not download them again
+	tidying     *tidying // under way, or nil
+	isRewritten bool     // by a tidying, since the published manifest
+	tidyAt      time.Duration
+	contents    map[ref][]byte // of chapters, so that tidying need not download them again
 
 	mu      sync.Mutex           // for these, the cursors, logEnd and lastEntry, while logs are being copied
 	isDirty bool                 // it has something that the published manifest lacks
@@ -122,16 +123,19 @@ func (m *mirror) startAfresh() (err error) {
 	return nil
 }
 
-// verifyEvery is how often a shipper looks whether its generation is still the archive's newest.
-const verifyEvery = 10 * time.Second
+// How often a shipper looks whether its generation is still the archive's newest. Each look is a request.
+const (
+	verifyWhileBusy = 10 * time.Second
+	verifyWhileIdle = time.Minute
+)
 
 var errSuperseded = fmt.Errorf("%w by a new generation", errOvertaken)
 
 // verify fails if the store has begun another generation, or if the archive is no longer the store's.
-func (m *mirror) verify() error {
+func (m *mirror) verify(every time.Duration) error {
 	return m.s.call(func(ctx context.Context) error {
 		last, err := m.s.host.Store.Last(ctx, catalog.ArchiveLog)
-		if err != nil || last.Pos == m.settingEnd && m.s.env.Now()-m.verified < verifyEvery {
+		if err != nil || last.Pos == m.settingEnd && m.s.env.Now()-m.verified < every {
 			return err
 		}
 		standing, err := m.s.join(ctx)
@@ -191,6 +195,9 @@ func (m *mirror) flush() error {
 
 // saveDraft lets a successor go on with a long pass. No restore reads a draft.
 func (m *mirror) saveDraft() error {
+	if m.isRewritten { // a tidying's packs may bear an earlier pass, so a successor that missed the draft would delete them
+		return nil
+	}
 	if err := m.flush(); err != nil {
 		return err
 	}
@@ -207,7 +214,8 @@ func (m *mirror) publish() error {
 		return err
 	}
 	m.pass++
-	m.packer.pass, m.sealing, m.isDirty, m.isUnreleased = m.pass, nil, false, true
+	m.packer.pass, m.sealing = m.pass, nil
+	m.isDirty, m.isRewritten, m.isUnreleased = false, false, true
 	if m.drafted {
 		m.drafted = m.s.delete(m.manifests()+draftName) != nil
 	}

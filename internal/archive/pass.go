@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -33,12 +32,12 @@ const (
 	pageBytes  = 1 << 20 // of one log are read at a time, and one record more
 	copiers    = 8       // logs are read and uploaded at a time
 	askers     = 32      // groups are asked for their changes at a time
-	draftEvery = 5 * time.Second
+	draftEvery = 5       // times Config.Every
 )
 
 // catchUp makes one pass. If nothing has changed, it neither logs nor uploads anything.
 func (m *mirror) catchUp() error {
-	if err := m.verify(); err != nil {
+	if err := m.verify(verifyWhileIdle); err != nil {
 		return err
 	}
 	if m.sealing != nil {
@@ -76,6 +75,9 @@ func (m *mirror) catchUp() error {
 
 // copyToMark takes steps 3 to 5, and uploads what is left.
 func (m *mirror) copyToMark() error {
+	if err := m.verify(verifyWhileBusy); err != nil {
+		return err
+	}
 	var mark store.Pos
 	m.time = m.s.env.Wall()
 	err := m.s.call(func(ctx context.Context) (err error) {
@@ -189,7 +191,7 @@ func (m *mirror) copyChanges(asking []int, at stage) (manuscripts map[string]boo
 			}
 		}
 		asking = slices.DeleteFunc(asking, func(i int) bool { return !pages[i].More })
-		if at == beforeMark && m.isDirty && len(asking) > 0 && m.s.env.Now()-drafted >= draftEvery {
+		if at == beforeMark && m.isDirty && len(asking) > 0 && m.s.env.Now()-drafted >= draftEvery*m.s.cfg.Every {
 			if err := m.saveDraft(); err != nil {
 				return nil, err
 			}
@@ -272,8 +274,10 @@ func (s *shipper) readLog(trail *store.Trail, log store.Log, from, to uint64, ta
 			page, err = s.host.Store.ReadPage(trail.Follow(ctx), log, from, pageBytes)
 			return err
 		})
-		if err != nil || len(page) == 0 || page[0].Number >= to {
-			return err
+		if err != nil {
+			return fmt.Errorf("reading %v %q: %w", log.Kind, log.Name, err)
+		} else if len(page) == 0 || page[0].Number >= to {
+			return nil
 		}
 		from, more = page[len(page)-1].Number+1, sizeOf(page) >= pageBytes
 		if err := take(page[:min(from, to)-page[0].Number]); err != nil {

@@ -174,10 +174,11 @@ type loggedMarks struct {
 	partition int
 	sealed    []byte
 	deposed   bool
+	isStuck   bool // no mark can be logged
 }
 
 func (m *loggedMarks) Mark(ctx context.Context) (store.Pos, error) {
-	if m.deposed || m.sealed != nil {
+	if m.deposed || m.isStuck || m.sealed != nil {
 		return store.Pos{}, errors.New("no mark may be logged now")
 	}
 	last, err := m.store.Last(ctx, catalog.PartitionLog(m.partition))

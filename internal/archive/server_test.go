@@ -203,6 +203,9 @@ func TestTheArchivesCutIsKeptWhileCutsAndTrimsOvertakePasses(t *testing.T) {
 		typed += "word "
 		p.ok(novel.Insert(novel.Len(), "word x"), novel.Delete(novel.Len()-1, 1), novel.WaitSaved(p.Ctx))
 		p.cut("novel")
+		if len(typed)%100 == 0 { // however slow the machine, some passes end
+			p.awaitArchive()
+		}
 		present := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", link.Stat, 0)).Ledger
 		m := p.archived("novel").Manuscript
 		if m == nil {

@@ -81,7 +81,7 @@ func (m *mirror) finishTidying() error {
 	case t.rewritten:
 		m.chapters = slices.Concat(t.chapters, m.chapters[len(t.before.chapters):])
 		m.recent = slices.Clone(m.recent[len(t.before.recent):])
-		m.settled, m.isDirty = len(t.chapters), true
+		m.settled, m.isDirty, m.isRewritten = len(t.chapters), true, true
 	default:
 		m.settled = len(t.before.chapters)
 	}
@@ -293,7 +293,7 @@ func (t *tidying) deleteFrom(dir string, names []string, isGarbage func(name str
 // deleteOldGenerations is the first partition's job. An operator who has replaced the wrong archive has EraseWithin to notice.
 func (t *tidying) deleteOldGenerations() error {
 	s := t.s
-	if s.partition != 0 || t.own.Number == 1 || s.host.SurelyNow().Before(t.own.Time.Add(s.eraseWithin)) {
+	if s.partition != 0 || s.host.SurelyNow().Before(t.own.Time.Add(s.eraseWithin)) {
 		return nil
 	}
 	var l listing
@@ -302,7 +302,7 @@ func (t *tidying) deleteOldGenerations() error {
 		return err
 	})
 	for _, g := range l.all {
-		if err == nil && l.whole[t.own.Generation] && g.Number < t.own.Number {
+		if err == nil && l.whole[t.own.Generation] && g.Number <= t.own.Number && g != t.own.Generation {
 			err = t.deleteGeneration(g)
 		}
 	}

@@ -61,7 +61,7 @@ func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (
 				if err == nil && c.Ledger.Erased && strings.HasSuffix(c.Name, auth.CommentsSuffix) {
 					deletedComments.Add(1)
 				}
-				progress(int(done.Add(1)), summary.Manuscripts)
+				progress(int(done.Add(1)), first.Manuscripts)
 				return err
 			})
 		case frameEnd:
