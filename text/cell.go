@@ -146,7 +146,9 @@ func (y *symbols) encodeCell(f frame, below plane, s sheet, above plane) (cell, 
 	c := cellCoder{Coder: mixer.NewWriter(questions, t.items()), symbols: y, frame: f, tally: t}
 	c.codeStrips(s.strips)
 	c.codeFormats(below, s, above)
-	c.Close()
+	if c.Close(); c.err != nil {
+		return cell{}, words{}, c.err
+	}
 	t.labels = c.labels
 	out, spelled := cell{t, c.Finish()}, words{c.spelled[wordNames], c.spelled[wordValues]}
 

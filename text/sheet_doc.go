@@ -109,43 +109,73 @@ func (a *assembler) run(s *strip) run {
 	return r
 }
 
-// addSheet appends a sheet that goes from the first cut to the newest, given the content of its visible records. It
-// reports false if that would take more than so many nodes of formats.
-func (a *assembler) addSheet(y *symbols, s sheet, text []byte, maxNodes int) bool {
-	type known struct {
-		write
-		value   uint32
-		inForce bool
+// A formatMaker follows a track, and keeps the format that is in force.
+type formatMaker struct {
+	*formatTable
+	symbols *symbols
+	rest    track
+	current format
+	last    []madeWrite // by key
+}
+
+type madeWrite struct {
+	write
+	value   uint32
+	inForce bool
+}
+
+// newFormatMaker starts from the format at the end of the block before, which mostly has the same writes. Under very many
+// marks it would take far more memory to make that anew.
+func (a *assembler) newFormatMaker(y *symbols, t track) *formatMaker {
+	m := &formatMaker{&a.formats, y, t, a.last.gapFormat, make([]madeWrite, len(y.keys.all))}
+	for _, c := range t[:t.before(1)] {
+		m.last[c.key].inForce = c.value != 0
 	}
-	last := make([]known, len(y.keys.all)) // by key
-	var current format
-	rest := s.writes
-	formatAt := func(place uint32) format {
-		for ; len(rest) > 0 && rest[0].place <= place; rest = rest[1:] {
-			c, k := &rest[0], &last[rest[0].key]
-			switch {
-			case len(a.formats.nodes) > maxNodes:
-			case c.value != 0:
-				if c.value != k.value {
-					mark := attr{y.keys.all[c.key], y.values.all[c.value]}
-					k.write, k.value = newWrite(a.formats.intern(mark), mark), c.value
-				}
-				k.stamp, k.inForce = y.stamp(c.ink), true
-				current = a.formats.put(current, k.write, nil)
-			case k.inForce:
-				current, k.inForce = a.formats.drop(current, k.write, nil), false
-			}
+	for _, w := range m.writes(nil, m.current) {
+		if key, known := y.keys.ids[m.key(w.attr)]; !known || !m.last[key].inForce {
+			m.current = m.drop(m.current, w, nil)
 		}
-		return current
 	}
+	return m
+}
+
+// at returns the format at a place.
+func (m *formatMaker) at(place uint32) format {
+	for y := m.symbols; len(m.rest) > 0 && m.rest[0].place <= place; m.rest = m.rest[1:] {
+		switch c, k := &m.rest[0], &m.last[m.rest[0].key]; {
+		case c.value != 0:
+			if c.value != k.value {
+				mark := attr{y.keys.all[c.key], y.values.all[c.value]}
+				k.write, k.value = newWrite(m.intern(mark), mark), c.value
+			}
+			k.stamp, k.inForce = y.stamp(c.ink), true
+			if c.place > 0 || !m.has(k.write) {
+				m.current = m.put(m.current, k.write, nil)
+			}
+		case k.inForce:
+			m.current, k.inForce = m.drop(m.current, k.write, nil), false
+		}
+	}
+	return m.current
+}
+
+func (m *formatMaker) has(w write) bool {
+	winner := m.winner(m.current, w.attr)
+	return winner != nil && *winner == w
+}
+
+// addSheet appends a sheet that goes from the first cut to the newest, given the content of its visible records.
+func (a *assembler) addSheet(y *symbols, s sheet, text []byte) (err error) {
+	defer catchTooManyFormats(&err)
+	formats := a.newFormatMaker(y, s.writes)
 	used := uint32(len(a.text))
 	a.text = append(a.text, text...)
 	done := uint32(0)
 	for _, left := range s.strips {
 		for left.length > 0 {
 			r := a.run(&left)
-			if r.format = formatAt(2*done + 1); len(rest) > 0 {
-				r.length = min(r.length, rest[0].place/2-done)
+			if r.format = formats.at(2*done + 1); len(formats.rest) > 0 {
+				r.length = min(r.length, formats.rest[0].place/2-done)
 			}
 			if left.hasContent() {
 				r.length = min(r.length, maxRun)
@@ -154,12 +184,12 @@ func (a *assembler) addSheet(y *symbols, s sheet, text []byte, maxNodes int) boo
 				used += uint32(size)
 			}
 			done += r.length
-			r.gapFormat = formatAt(2 * done)
+			r.gapFormat = formats.at(2 * done)
 			a.add(&r)
 			left.skip(r.length)
 		}
 	}
-	return len(a.formats.nodes) <= maxNodes
+	return nil
 }
 
 func (a *assembler) document(p pins) *Doc {

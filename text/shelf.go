@@ -291,11 +291,14 @@ func (s *Shelf) ThawAfter(edits []Edit, keep []uint32, effort Effort) (*Doc, err
 		return nil, err
 	}
 	clock, a := w.clock, newAssembler()
+	a.formats.maxNodes = effort.maxNodes()
 	for i, b := range blocks {
-		if blocks[i] = (thawed{}); !a.addSheet(b.symbols, b.sheet, b.text, effort.maxNodes()) {
-			return nil, ErrTooManyFormats
+		if err := a.addSheet(b.symbols, b.sheet, b.text); err != nil {
+			return nil, err
 		}
+		blocks[i] = thawed{}
 	}
+	a.formats.maxNodes = 0
 	d := a.document(p).restricted(p)
 	d.digest, d.clock, d.seen = s.Digest(), clock, clock.clone()
 	if len(edits) == 0 && d.topDigest() != d.digest {
@@ -332,7 +335,7 @@ func (s *Shelf) thawBlock(w *window, block int, p pins) (thawed, error) {
 				}
 			}
 		case from >= b.layer:
-			joined, b.sheets[from] = b.sheets[from], sheet{}
+			joined = b.take(from)
 		default:
 			joined, err = b.next()
 		}

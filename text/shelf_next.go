@@ -88,7 +88,7 @@ func (l *layer) items() (n int) {
 // has so many items. Each cut releases the writers' pin on the one before. Without this, each would rewrite the cells of the
 // laptop that left last, however much those hold. A cut that ends an empty window never waits.
 func (s *Shelf) mayWait(from int, keep pins, items int) bool {
-	const share = 8
+	const share = 32
 	for _, l := range s.layers[from : len(s.layers)-1] {
 		items -= share * l.items()
 	}
@@ -192,7 +192,7 @@ func (p *plan) rewrite(b *revision) (stack, error) {
 		}
 		for b.layer < g.from { // the oldest pins have been released
 			pin := s.layers[b.layer].pins[0]
-			b.plane = b.lift(b.plane, b.take(), pin)
+			b.plane = b.lift(b.plane, b.takeLowest(), pin)
 		}
 		joined := p.joined(b, g)
 		below := b.plane
@@ -205,12 +205,10 @@ func (p *plan) rewrite(b *revision) (stack, error) {
 	return out, nil
 }
 
-// take returns the lowest sheet, and forgets it.
-func (b *revision) take() sheet {
-	s := b.sheets[b.layer]
-	b.sheets[b.layer] = sheet{}
+// takeLowest takes the lowest sheet that is left.
+func (b *revision) takeLowest() sheet {
 	b.layer++
-	return s
+	return b.take(b.layer - 1)
 }
 
 // joined takes the sheets of a group, and returns them as one. If that starts at a later pin, it raises the plane to there.
@@ -219,10 +217,10 @@ func (p *plan) joined(b *revision, g *layerGroup) sheet {
 		return b.restrict(b.part(sheet{strips: b.fresh.strips}, g.pins[0], never), g.pins)
 	}
 	first := p.from.layers[g.from].pins[0]
-	all := b.take()
+	all := b.takeLowest()
 	for b.layer < g.to {
 		boundary := p.from.layers[b.layer].pins[0]
-		if all = b.join(all, b.take(), boundary); b.layer < g.to { // or releasing many at once would hold all that they kept
+		if all = b.join(all, b.takeLowest(), boundary); b.layer < g.to { // or releasing many at once would hold all that they kept
 			all = b.restrict(all, slices.Compact(append(pins{first}, g.pins...)))
 		}
 	}

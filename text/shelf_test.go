@@ -255,6 +255,9 @@ func TestNestedMarksOnAShelf(t *testing.T) {
 	if got, want := b.shelf.Weights(0), b.Weights(); got.Depth != want.Depth || got.Overlap != want.Overlap {
 		t.Errorf("the shelf weighs %+v, and a replica %+v", got, want)
 	}
+	if _, err := b.shelf.Thaw(nil, Effort{Memory: 1 << 20}); err != ErrTooManyFormats {
+		t.Errorf("thawing in too little memory: %v", err)
+	}
 	log(2, func(i uint32) Edit { return Edit{At: number(1 + 4*i), Text: "x"} })
 	b.takeCut(1, 2)
 	log(1, func(i uint32) Edit {
@@ -264,7 +267,4 @@ func TestNestedMarksOnAShelf(t *testing.T) {
 		return e
 	})
 	b.takeCut(2)
-	if _, err := b.shelf.Thaw(nil, Effort{Memory: 1 << 10}); err != ErrTooManyFormats {
-		t.Errorf("thawing in too little memory: %v", err)
-	}
 }

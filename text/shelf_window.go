@@ -231,9 +231,11 @@ type revision struct {
 	shallow bool
 	fresh   sheet    // the block's outline, with the new writes
 	pieces  []traced // the same records
+	typed   []byte   // the content of those that had none
 	changed int      // the lowest layer that changes, where the top's index stands for the window's own; or one more
 
 	sheets []sheet // by layer, from descent.layer up; in place of the top is the window's own
+	end    uint32  // of that
 }
 
 // traced is some records of the outline, and what they were before the window.
@@ -243,15 +245,15 @@ type traced struct {
 	died, was  int32  // was is -1 if they are new
 	hadContent bool
 	hasContent bool
-	content    []byte // if that is new
 }
 
 // revise finds what has happened to a block. It reads nothing of the shelf.
 func (w *window) revise(block int) *revision {
 	s, o := w.shelf, &w.blocks[block]
 	b := &revision{descent: &descent{symbols: newSymbols(), shelf: s, block: block}, shallow: o.shallow}
-	b.pieces = make([]traced, 0, len(o.origins))
+	b.pieces = make([]traced, 0, len(o.origins)+len(o.origins)/16)
 	f := b.newFlattener(&w.state, o.gap)
+	f.strips = make([]strip, 0, cap(b.pieces))
 	oldest := s.Cut() + 1 // window in which something has changed
 	origins := o.origins
 	var was strip // what is left of the current origin
@@ -271,8 +273,8 @@ func (w *window) revise(block int) *revision {
 		if isNew || was.died != standIn {
 			now := f.add(&r, at.offset, n)
 			t := traced{length: n, cut: r.stamp.Cut, died: now.died, was: -1, hasContent: now.hasContent()}
-			if r.bytes > 0 {
-				t.content = w.contentAt(at, n)
+			if r.bytes > 0 && t.hasContent {
+				b.typed = append(b.typed, w.contentAt(at, n)...)
 			}
 			if isNew {
 				oldest = min(oldest, t.cut)
@@ -301,46 +303,27 @@ func (w *window) revise(block int) *revision {
 	return b
 }
 
-// load reads the layers that change, and changes them. The window's own sheet is to end at the given cut, or never.
+// load reads the layers that change, and changes the text. The window's own sheet is to end at the given cut, or never.
 func (b *revision) load(end, counted uint32) (err error) {
 	s, top := b.shelf, len(b.shelf.layers)-1
 	if b.descent, err = s.descend(b.block, b.symbols); err != nil {
 		return err
 	}
-	b.sheets, b.counted = make([]sheet, top+1), counted
+	b.sheets, b.end, b.counted = make([]sheet, top+1), end, counted
 	if err := b.loadDownTo(b.changed); err != nil {
 		return err
 	}
-	for i := min(b.changed, top); i <= top; i++ {
-		pin, end := s.layers[i].pins[0], min(s.frame(i).end, end)
-		var old spread
-		var next sheet
-		if b.shallow && i < top { // a late mark can only have covered all of it
-			all, _, _ := countRecords(b.fresh.strips, pin)
-			next = b.part(sheet{[]strip{{died: -1, length: all}}, b.fresh.writes}, pin, end)
-			next.strips, old.own = b.sheets[i].strips, s.layers[i].cells[b.block].records
-		} else {
-			next = b.part(b.fresh, pin, end)
-			for j := range b.pieces {
-				if t := &b.pieces[j]; t.cut < end && t.died >= int32(pin) {
-					old.add(t.length, t.was >= int32(pin))
-				}
-			}
-		}
-		b.sheets[i] = sheet{next.strips, b.overlay(old.of(b.sheets[i].writes), spreadTrack{rest: next.writes}, old.own+old.added)}
-	}
-
 	old, text := b.text, make([]byte, 0, len(b.text))
 	for _, t := range b.pieces {
 		if t.hadContent {
-			size, _ := measure(old, t.length)
-			t.content, old = old[:size], old[size:]
-		}
-		if t.hasContent {
-			text = append(text, t.content...)
+			if content := takeCharacters(&old, t.length); t.hasContent {
+				text = append(text, content...)
+			}
+		} else if t.hasContent {
+			text = append(text, takeCharacters(&b.typed, t.length)...)
 		}
 	}
-	b.text, b.pieces = text, nil
+	b.text = text
 	return nil
 }
 
@@ -351,7 +334,36 @@ func (b *revision) loadDownTo(layer int) error {
 		if err != nil {
 			return err
 		}
+		if b.layer >= b.changed && !b.shallow {
+			s.strips = nil // the outline has them
+		}
 		b.sheets[b.layer] = s
 	}
 	return nil
+}
+
+// take returns the sheet of a layer that has been read, as the window leaves it, and forgets it.
+func (b *revision) take(layer int) sheet {
+	s, was := b.shelf, b.sheets[layer]
+	b.sheets[layer] = sheet{}
+	isOld := layer < len(s.layers)-1
+	if isOld && layer < b.changed {
+		return was
+	}
+	pin, end := s.layers[layer].pins[0], min(s.frame(layer).end, b.end)
+	var old spread
+	var next sheet
+	if isOld && b.shallow { // a late mark can only have covered all of it
+		all, _, _ := countRecords(b.fresh.strips, pin)
+		next = b.part(sheet{[]strip{{died: -1, length: all}}, b.fresh.writes}, pin, end)
+		next.strips, old.own = was.strips, s.layers[layer].cells[b.block].records
+	} else {
+		next = b.part(b.fresh, pin, end)
+		for i := range b.pieces {
+			if t := &b.pieces[i]; t.cut < end && t.died >= int32(pin) {
+				old.add(t.length, t.was >= int32(pin))
+			}
+		}
+	}
+	return sheet{next.strips, b.overlay(old.of(was.writes), spreadTrack{rest: next.writes}, old.own+old.added)}
 }
