@@ -106,6 +106,8 @@ const (
 	askValue
 	askType
 	askSource
+	askSerial
+	askSerialStep
 	askWho
 	askNextTick
 	askMarkTick

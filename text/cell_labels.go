@@ -1,8 +1,11 @@
 package text
 
 import (
+	"math"
+	"math/bits"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // codeChange codes what a key changes to. If that is sure, the key comes to show the hint's value.
@@ -79,8 +82,7 @@ func (s *sweep) codeKey(key uint32) uint32 {
 	} else if k.Type == moveType {
 		return s.key(Key{moveType, string(s.slotName(slotName(k.Name))), 0})
 	} else {
-		k.Name = s.spell(wordNames, k.Name)
-		k.Since = s.codeSince(k.Since)
+		k.Name, k.Since = s.codeName(k.Name, k.Since)
 		key = s.key(k)
 	}
 	if s.Reading && checkAttr(attr{key: k}) != nil {
@@ -89,14 +91,62 @@ func (s *sweep) codeKey(key uint32) uint32 {
 	return key
 }
 
-func (s *sweep) codeSince(since uint32) uint32 {
-	if x := s.sameSince & 7; !s.Bit(askEra, since == s.lastSince, ^x, ^x, ^x, ^min(s.place-s.sincePlace, 60)) {
-		s.lastSince, s.sameSince = s.upTo(since, s.newest(), forSince), s.sameSince<<1
-	} else {
-		s.sameSince = s.sameSince<<1 | 1
+// A serial is a name that ends with a number, as ids from a counter or a clock do.
+type serial struct {
+	stem          string
+	number, since uint32
+}
+
+const maxSerial = 1_000_000_000
+
+func serialOf(name string, since uint32) (_ serial, ok bool) {
+	stem := max(len(strings.TrimRight(name, digits)), len(name)-9)
+	stem = len(name) - len(strings.TrimLeft(name[stem:], "0"))
+	number, _ := strconv.Atoi(name[stem:])
+	return serial{name[:stem], uint32(number), since}, number > 0
+}
+
+const digits = "0123456789"
+
+// codeName codes a name that is not near at hand. Each pass through a text leaves a trail of rising serials, as it does of
+// ticks, so a serial is coded from the nearest that has its stem.
+func (s *sweep) codeName(name string, since uint32) (string, uint32) {
+	const most, near = 48, 30
+	want, isSerial := serialOf(name, since)
+	trail, best := 0, int64(math.MaxInt64)
+	for i := 0; i < len(s.serials) && isSerial && best > 1; i++ {
+		ahead := int64(want.number) - int64(s.serials[i].number)
+		if far := max(ahead, -8*ahead); far < best && s.serials[i].stem == want.stem {
+			trail, best = i+1, far
+		}
 	}
-	s.sincePlace = s.place
-	return s.lastSince
+	apart := min(s.place-s.namePlace, 60)
+	if s.namePlace = s.place; len(s.serials) > 0 {
+		trail = min(int(s.Number(askSerial, uint32(trail), apart/4, s.z.class)), len(s.serials))
+	}
+	if trail == 0 {
+		name, since = s.spell(wordNames, name), s.codeSince(since, s.lastSince, apart)
+		want, isSerial = serialOf(name, since)
+	} else {
+		from := s.serials[trail-1]
+		step := s.Signed(askSerialStep, want.number-from.number-1, uint32(bits.Len(uint(trail))), from.since)
+		want, isSerial = serial{from.stem, (from.number + 1 + step) % maxSerial, s.codeSince(since, from.since, 64+uint32(bits.Len32(step)))}, true
+		if name, since = want.stem+strconv.Itoa(int(want.number)), want.since; step > near {
+			trail = 0
+		}
+		s.spend(uint64(len(name)))
+	}
+	if s.lastSince = since; isSerial {
+		s.serials = toFront(s.serials, trail, want, most)
+	}
+	return name, since
+}
+
+func (s *sweep) codeSince(since, likely, context uint32) uint32 {
+	if x := ^context; s.Bit(askEra, since == likely, x|63, x|7, x, x-likely<<8) {
+		return likely
+	}
+	return s.upTo(since, s.newest(), forSince)
 }
 
 // codeValue codes a value that is not near at hand.
@@ -161,8 +211,9 @@ func (s *source) nameAfter(last string) string {
 
 // A labelIndex is what a sweep needs to code keys and values.
 type labelIndex struct {
-	bare                             []uint32 // by index in cellCoder.kinds: the key without a name
-	lastSince, sameSince, sincePlace uint32
+	bare                 []uint32 // by index in cellCoder.kinds: the key without a name
+	serials              []serial // the latest first
+	lastSince, namePlace uint32   // of the last new name
 
 	// When writing: where each key, and each value, occurs in the three tracks, as its index × 4 + the track + 1.
 	occurs  [2][]uint32

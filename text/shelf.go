@@ -278,7 +278,7 @@ func (s *Shelf) ThawAfter(edits []Edit, keep []uint32, effort Effort) (*Doc, err
 		}
 	}
 	p := pins(slices.Compact(append(slices.Clone(keep), s.Cut())))
-	w, err := s.apply(edits, effort)
+	w, err := s.apply(edits, nil, effort)
 	if err != nil {
 		return nil, err
 	}
@@ -316,7 +316,7 @@ type thawed struct {
 
 // thawBlock joins as much of a block as some pins need, of which the last is the newest cut.
 func (s *Shelf) thawBlock(w *window, block int, p pins) (thawed, error) {
-	b := w.revise(block)
+	b := w.take(block)
 	if err := b.load(never, s.counted); err != nil {
 		return thawed{}, err
 	}

@@ -233,7 +233,7 @@ func (p *plan) divided(block int) ([]stack, error) {
 
 // merged joins some blocks. It thaws them first, since their layers may differ about writes that have been overwritten.
 func (p *plan) merged(first, end int) ([]stack, error) {
-	w, err := p.from.apply(nil, p.effort)
+	w, err := p.from.apply(nil, nil, p.effort)
 	if err != nil {
 		return nil, err
 	}

@@ -16,11 +16,10 @@ func (s *Shelf) Next(edits []Edit, rule CutRule, effort Effort) (next *Shelf, in
 	if err != nil {
 		return nil, nil, err
 	}
-	w, err := s.apply(edits, effort)
+	w, err := s.apply(edits, &rule, effort)
 	if err != nil {
 		return nil, nil, err
 	}
-	w.fateTable = w.expired(s.Cut()+1, rule.Early)
 	p := s.plan(keep, s.counted+one(!rule.Early && !flaw.Planted(flaw.FrozenGrace)), len(edits) == 0, effort)
 	lowest := w.lowest
 	for i := range s.blocks {
@@ -28,7 +27,7 @@ func (s *Shelf) Next(edits []Edit, rule CutRule, effort Effort) (next *Shelf, in
 	}
 	blocks := make([]stack, len(s.blocks))
 	err = s.limited(effort, lowest).each(len(blocks), func(i int) (err error) {
-		blocks[i], err = p.rewrite(w.revise(i))
+		blocks[i], err = p.rewrite(w.take(i))
 		return err
 	})
 	if err == nil {

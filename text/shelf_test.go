@@ -165,6 +165,8 @@ func TestWhatAShelfMentionsAndErases(t *testing.T) {
 	b.wrote(b.Insert(shelfAuthor, 10, "SECRET"))
 	b.wrote(b.Mark(shelfAuthor, 5, 1, delta.Attribute{Type: "comment", Name: "note-one", Value: "true"}))
 	b.wrote(b.Mark(shelfAuthor, 10, 6, delta.Attribute{Type: "comment", Name: "note-two", Value: "true"}))
+	b.wrote(b.Mark(shelfAuthor, 11, 1, delta.Attribute{Type: "comment", Name: "no7", Value: "true"}))
+	b.wrote(b.Mark(shelfAuthor, 13, 1, delta.Attribute{Type: "comment", Name: "no8", Value: "true"}))
 	b.wrote(b.Mark(shelfAuthor, 30, 6, delta.Attribute{Type: "link", Value: `"old address"`}))
 	b.takeCut()
 	b.wrote(b.Mark(shelfAuthor, 30, 6, delta.Attribute{Type: "link", Value: `"new address"`}))
@@ -172,7 +174,7 @@ func TestWhatAShelfMentionsAndErases(t *testing.T) {
 	for _, keep := range [][]uint32{{2}, nil} {
 		b.takeCut(keep...)
 		pinned := keep != nil
-		for word, want := range map[string]bool{"note-one": true, "new address": true, "note-two": pinned, "old address": pinned, "nowhere": false} {
+		for word, want := range map[string]bool{"note-one": true, "new address": true, "note-two": pinned, "no8": pinned, "old address": pinned, "nowhere": false} {
 			if got := sure(Mentions(b.shelf.Bytes(), word)); got != want {
 				t.Errorf("with pins %v, %q is mentioned: %v", keep, word, got)
 			}
@@ -267,4 +269,22 @@ func TestNestedMarksOnAShelf(t *testing.T) {
 		return e
 	})
 	b.takeCut(2)
+}
+
+func FuzzNamesOnAShelf(f *testing.F) {
+	f.Add("c1 c2 c02 c0 c00 c10 c9 7 8 007 id1700000000123 id1700000000999 id1799999999999 id1800000000000 é3 é4 4x")
+	f.Fuzz(func(t *testing.T, names string) {
+		b := newShelvedBook(t, 100, Effort{})
+		for i, name := range strings.Fields(names) {
+			if edits, err := b.Mark(shelfAuthor, i%100, 1, delta.Attribute{Type: "comment", Name: name, Value: "true"}); err == nil {
+				b.wrote(edits, nil)
+			}
+		}
+		b.takeCut(1)
+		for _, m := range b.Marks() {
+			if !sure(Mentions(b.shelf.Bytes(), m.Name)) {
+				t.Errorf("%q is not mentioned", m.Name)
+			}
+		}
+	})
 }

@@ -125,7 +125,8 @@ func takeCharacters(text *[]byte, n uint32) (taken []byte) {
 	return taken
 }
 
-// mentions is Mentions for a shelf. Every name and value that a layer has is spelled out in it, or in one above it.
+// mentions is Mentions for a shelf. Every name and value that a layer has is spelled out in it, or in one above it, but for
+// the numbers of serials.
 func (s *Shelf) mentions(word string) (bool, error) {
 	for _, l := range s.layers {
 		for column, volumes := range l.volumes[:wordText] {
@@ -138,7 +139,7 @@ func (s *Shelf) mentions(word string) (bool, error) {
 				for i := 0; i < len(v.words) && column == wordNames; i++ {
 					names := source{rest: v.words[i], reader: new(reader)}
 					for name := ""; len(names.rest) > 0; {
-						if name = names.nameAfter(name); names.err != nil || strings.Contains(name, word) {
+						if name = names.nameAfter(name); names.err != nil || strings.Contains(name, word) || couldCountTo(name, word) {
 							return names.err == nil, names.err
 						}
 					}
@@ -147,6 +148,12 @@ func (s *Shelf) mentions(word string) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// couldCountTo reports whether a name is a serial that might have a word in it with another number.
+func couldCountTo(name, word string) bool {
+	stem, start := strings.TrimRight(name, digits), strings.TrimRight(word, digits)
+	return stem != name && start != word && strings.HasSuffix(stem, start)
 }
 
 // footprint is FootprintOf for a shelf's top.

@@ -6,10 +6,40 @@ import (
 	"github.com/stetsync/stet/internal/flaw"
 )
 
-// A window is a shelf's *outline*, with some edits applied. The outline is a Doc that has the records from the oldest edit's
+// A window is what some edits do to a shelf.
+type window struct {
+	blocks  []*revision
+	invalid []int // among the edits
+	clock   clock
+	lowest  int // the layer of the oldest edit, or else the top
+}
+
+// apply applies some edits. With a rule, it also takes the fates through that cut.
+func (s *Shelf) apply(edits []Edit, rule *CutRule, effort Effort) (*window, error) {
+	o, err := s.outlineAfter(edits, effort)
+	if err != nil {
+		return nil, err
+	}
+	if o.nameIndexes = (nameIndexes{}); rule != nil {
+		o.fateTable = o.expired(s.Cut()+1, rule.Early)
+	}
+	w := &window{make([]*revision, len(s.blocks)), o.invalid, o.clock, o.lowest}
+	return w, effort.each(len(s.blocks), func(i int) error {
+		w.blocks[i], o.blocks[i] = o.revise(i), outlined{}
+		return nil
+	})
+}
+
+// take returns a block's revision, and forgets it.
+func (w *window) take(block int) (b *revision) {
+	b, w.blocks[block] = w.blocks[block], nil
+	return b
+}
+
+// An outline is a Doc that has the records from the oldest edit's
 // layer up, but no formats and no content. So Doc.Apply alone decides which edits are valid, where they land and what they
 // do to fates, and all the marks and content that it then has are new.
-type window struct {
+type outline struct {
 	*Doc
 	shelf   *Shelf
 	lowest  int // the layer that the outline starts from
@@ -39,10 +69,10 @@ type origin struct {
 
 const standIn = -2
 
-// apply applies some edits to the outline.
-func (s *Shelf) apply(edits []Edit, effort Effort) (w *window, err error) {
+// outlineAfter makes an outline, and applies some edits to it.
+func (s *Shelf) outlineAfter(edits []Edit, effort Effort) (w *outline, err error) {
 	top := len(s.layers) - 1
-	w = &window{shelf: s, lowest: top, blocks: make([]outlined, len(s.blocks))}
+	w = &outline{shelf: s, lowest: top, blocks: make([]outlined, len(s.blocks))}
 	all := pins(s.Pins())
 	late := map[uint32][]*Edit{} // by cut
 	for i := range edits {
@@ -58,9 +88,9 @@ func (s *Shelf) apply(edits []Edit, effort Effort) (w *window, err error) {
 	strips := make([][]strip, len(s.blocks))
 	err = effort.each(len(strips), func(i int) (err error) {
 		if reached[i] {
-			strips[i], err = s.outline(i, w.lowest, top+1)
+			strips[i], err = s.stripsOf(i, w.lowest, top+1)
 		} else {
-			strips[i], err = s.outline(i, top, top+1)
+			strips[i], err = s.stripsOf(i, top, top+1)
 		}
 		return err
 	})
@@ -104,17 +134,17 @@ func (s *Shelf) apply(edits []Edit, effort Effort) (w *window, err error) {
 	})
 }
 
-// outline joins the strips that some layers have in a block.
-func (s *Shelf) outline(block, from, to int) ([]strip, error) {
+// stripsOf joins the strips that some layers have in a block.
+func (s *Shelf) stripsOf(block, from, to int) ([]strip, error) {
 	middle := (from + to) / 2
 	if middle == from {
 		return decodeStrips(s.frame(from), s.layers[from].cells[block])
 	}
-	lower, err := s.outline(block, from, middle)
+	lower, err := s.stripsOf(block, from, middle)
 	if err != nil {
 		return nil, err
 	}
-	upper, err := s.outline(block, middle, to)
+	upper, err := s.stripsOf(block, middle, to)
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +233,7 @@ func (e *Edit) named() []Span {
 }
 
 // findBlocks finds where each block starts. New text is in the block of the record before it.
-func (w *window) findBlocks() {
+func (w *outline) findBlocks() {
 	end := location{leaf: w.root}
 	for end.leaf.children != nil {
 		end.leaf = end.leaf.children[len(end.leaf.children)-1]
@@ -248,7 +278,7 @@ type traced struct {
 }
 
 // revise finds what has happened to a block. It reads nothing of the shelf.
-func (w *window) revise(block int) *revision {
+func (w *outline) revise(block int) *revision {
 	s, o := w.shelf, &w.blocks[block]
 	b := &revision{descent: &descent{symbols: newSymbols(), shelf: s, block: block}, shallow: o.shallow}
 	b.pieces = make([]traced, 0, len(o.origins)+len(o.origins)/16)

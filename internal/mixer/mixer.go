@@ -42,8 +42,13 @@ type tables struct {
 	logits   [4096]int16
 }
 
-var sharedTables = sync.OnceValue(func() *tables {
-	t := new(tables)
+// The tables are made when first needed, so that a program which codes nothing links none of this package.
+var (
+	sharedTables tables
+	makeTables   sync.Once
+)
+
+func (t *tables) fill() {
 	for n := range t.rates {
 		t.rates[n] = int32(2 << 16 / (2*n + 3))
 		t.trust[n] = uint8(min(3, bits.Len(uint(n))/2))
@@ -61,14 +66,13 @@ var sharedTables = sync.OnceValue(func() *tables {
 		}
 		t.logits[p] = int16(x - maxLogit)
 	}
-	return t
-})
+}
 
 const maxCounterBits = 18
 
 type allCounters [1 << maxCounterBits]counter
 
-var spareCounters = sync.Pool{New: func() any { return new(allCounters) }}
+var spareCounters sync.Pool
 
 // Close lets another coder have this one's memory.
 func (c *Coder) Close() {
@@ -79,7 +83,12 @@ func (c *Coder) Close() {
 // NewWriter returns a coder for so many kinds of question, about so many things.
 func NewWriter(questions, things int) *Coder {
 	n := uint(min(max(bits.Len(uint(things))+4, 10), maxCounterBits))
-	c := &Coder{high: 1<<32 - 1, counters: spareCounters.Get().(*allCounters)[:1<<n], shift: 32 - n, tables: sharedTables()}
+	makeTables.Do(sharedTables.fill)
+	counters, _ := spareCounters.Get().(*allCounters)
+	if counters == nil {
+		counters = new(allCounters)
+	}
+	c := &Coder{high: 1<<32 - 1, counters: counters[:1<<n], shift: 32 - n, tables: &sharedTables}
 	clear(c.counters)
 	c.weights = make([]weights, questions)
 	for i := range c.weights {
