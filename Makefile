@@ -180,6 +180,12 @@ bench: build
 	@bench/cluster.sh --rate $(RATE) --laptops $(LAPTOPS) --docs $(DOCS) --stored $$(($(DOCS) * 10)) \
 		--duration $(SECONDS)s --seed $(SEED) --laptops-per-disk 100 --light 0 $(LOAD)
 
+# The first backup of a large library, and the first after a restore, beside a light load. A million take 8 GB of disk.
+.PHONY: bench-backups
+MANUSCRIPTS ?= 1000000
+bench-backups: build
+	@bench/backups/measure.py $(MANUSCRIPTS)
+
 # What each attack costs an honest laptop, on a fresh cluster for each. "stetlab siege --help" explains the lines.
 ATTACKS ?= dead-text nested-comments long-marks one-letter-runs laptops manuscripts unfinished
 .PHONY: bench-siege
