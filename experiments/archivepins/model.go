@@ -23,7 +23,7 @@ const (
 	releaseOnReply rule = "a mark is released only when a later pass is known to be complete"
 	highestWins    rule = "a restore takes the highest manifest, and not the last to arrive"
 	adoptSeesMarks rule = "an Adopt records the marks as a Cut does"
-	leaversRow     rule = "a leaver's cut is kept until a pass that began after it left is complete"
+	leaversRow     rule = "a leaver's cut is kept while some live mark keeps an older one"
 	sealFirst      rule = "a pass is sealed in the log before it is published, and a sealed one is finished before the next begins"
 	fenced         rule = "a deposed shipper cannot seal"
 )
@@ -47,7 +47,6 @@ type ledger struct {
 	rows   [maxMarks + 1]int8 // for each mark, the cut that it keeps; none until the first cut after the mark
 	pin    int8               // the laptop's cut
 	left   bool               // its Leave is logged, and the pin is now a leaver's row
-	leftAt int8               // the last mark before that
 }
 
 type phase int8
@@ -94,7 +93,7 @@ type world struct {
 }
 
 func newWorld() world {
-	l := ledger{edited: none, kept: 1, pin: 0, leftAt: none}
+	l := ledger{edited: none, kept: 1, pin: 0}
 	for i := range l.rows {
 		l.rows[i] = none
 	}
@@ -139,7 +138,7 @@ func (w world) needed(r rules) (cuts set) {
 			cuts = cuts.with(cut)
 		}
 	}
-	if !l.left || r.on(leaversRow) && w.complete <= l.leftAt {
+	if !l.left || r.on(leaversRow) && l.pin != none && cuts&(1<<l.pin-1) != 0 {
 		cuts = cuts.with(l.pin)
 	}
 	return cuts & l.kept

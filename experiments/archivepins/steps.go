@@ -13,7 +13,7 @@ func (w world) next(r rules, step func(what string, after world)) {
 	try(!w.recovering && l.newest < maxCuts, "cut", func(w *world) { w.cut(r) })
 	try(!r.on(cutSeesMarks) && w.stale == 0, "a Cut looks at the marks", func(w *world) { w.stale = w.live })
 	try(!l.left && !w.recovering, "the laptop catches up", func(w *world) { w.ledger.pin, w.offers = l.newest, l.newest })
-	try(!l.left && !w.recovering, "its Leave is logged", func(w *world) { w.ledger.left, w.ledger.leftAt = true, w.lastMark })
+	try(!l.left && !w.recovering, "its Leave is logged", func(w *world) { w.ledger.left = true })
 
 	for i := range w.shippers {
 		w.ship(r, i, try)
@@ -86,7 +86,7 @@ func (w *world) mark(r rules) {
 // Marks are numbered on, where the real ones name their generation.
 func (w *world) restore() {
 	mark, l := w.lastMark+1, w.archive.bytes
-	l.pin, l.left, l.leftAt = none, false, none // its pin is today's business, and is covered by offers until now
+	l.pin, l.left = none, false // its pin is today's business, and is covered by offers until now
 	*w = world{
 		ledger: l, lastMark: mark, live: set(0).with(mark), complete: mark, archive: manifest{mark, l},
 		offers: none, restored: true, recovering: true, lost: w.ledger,
@@ -108,7 +108,7 @@ func (w world) settle(r rules) int {
 	w.recovering = false
 	for cuts := range 10 {
 		// Two passes end, and their marks take the lowest numbers, so that the model's few are enough.
-		w.live, w.complete, w.ledger.leftAt = 1, 0, none
+		w.live, w.complete = 1, 0
 		w.ledger.recordMarks(0)
 		if !w.ledger.left {
 			w.ledger.pin = w.ledger.newest
