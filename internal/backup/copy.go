@@ -20,14 +20,19 @@ type copier struct {
 	store store.Store
 	pins  *pinner // nil if it takes none
 
-	attached map[string][]store.Log // by manuscript, as they were listed at the start
-	fetching chan struct{}          // has a place for each of the fetchers
+	attached       map[string][]store.Log // by manuscript, as they were listed at the start
+	fetching       chan struct{}          // has a place for each of the fetchers
+	fetchingImages chan struct{}          // fewer if the store is far, since images are large
+	reach          int
 }
 
 // copyAll writes each manuscript in a state whose newest cut is pinned. The first pass writes those that have not been cut
 // since the mark. The others are pinned again, and the second finds them so, unless a cut has come between. The few that are left go one by one.
 func (c *copier) copyAll(ctx context.Context, stored *catalog.Catalog) (err error) {
-	c.fetching = make(chan struct{}, fetchers)
+	if c.reach, err = reach(ctx, c.store, stored.Names); err != nil {
+		return err
+	}
+	c.fetching, c.fetchingImages = make(chan struct{}, fetchers*c.reach), make(chan struct{}, fetchers)
 	if c.attached, err = listAttached(ctx, c.store); err != nil {
 		return err
 	}
@@ -59,7 +64,7 @@ var errUnpinned = errors.New("its newest cut is not pinned")
 // pass writes those of the manuscripts that are pinned, and returns the others.
 func (c *copier) pass(ctx context.Context, stored *catalog.Catalog, names []string) (left []string, err error) {
 	var mu sync.Mutex
-	err = forEach(ctx, readers, names, func(ctx context.Context, name string) error {
+	err = forEach(ctx, readers*c.reach, names, func(ctx context.Context, name string) error {
 		err := c.copy(ctx, func(ctx context.Context) (catalog.Copy, error) { return c.read(ctx, stored, name, c.pins != nil) })
 		if !errors.Is(err, errUnpinned) {
 			return err
@@ -174,9 +179,13 @@ func (c *copier) fetch(ctx context.Context, logs []store.Log, take func(payload 
 		if working.Err() != nil {
 			break
 		}
-		c.fetching <- struct{}{}
+		places := c.fetching
+		if address.Kind == store.Image {
+			places = c.fetchingImages
+		}
+		places <- struct{}{}
 		group.Go(func() error {
-			defer func() { <-c.fetching }()
+			defer func() { <-places }()
 			var log Log
 			err := step(working, func(ctx context.Context) (err error) {
 				log, err = readLog(ctx, c.store, address)
