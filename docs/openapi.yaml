@@ -606,6 +606,7 @@ paths:
                 type: object
                 properties:
                   unmeasured: { type: integer }
+                  unexamined: { type: integer, description: "With admin on `*` and neither filter, only the 5,000 largest are examined. This counts the rest." }
                   manuscripts:
                     type: array
                     items:

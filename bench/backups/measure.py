@@ -79,7 +79,8 @@ class Cluster:
         return max(peaks)
 
     def stet(self, *args: str) -> subprocess.Popen[bytes]:
-        return subprocess.Popen([STET, *args], env=dict(os.environ, STET_SERVER=f"http://{self.server}", STET_TOKEN=self.token), stdout=subprocess.DEVNULL)
+        env = dict(os.environ, STET_SERVER=f"http://{self.server}", STET_TOKEN=self.token)
+        return subprocess.Popen([STET, *args], env=env, stdout=subprocess.DEVNULL)
 
     def load(self, options: str) -> subprocess.Popen[str]:
         """Starts laptops, which check every manuscript at their end."""

@@ -99,6 +99,9 @@ func listPins(r *remote, query url.Values) error {
 		if costly.Unmeasured > 0 {
 			fmt.Fprintf(w, "\n%d smaller or stuck manuscripts with such pins were not measured.\n", costly.Unmeasured)
 		}
+		if costly.Unexamined > 0 {
+			fmt.Fprintf(w, "\nThe %d smallest manuscripts were not examined. To search them all, give --silent-days 0.\n", costly.Unexamined)
+		}
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/store"
 )
 
 // A Pin is a laptop that may edit, and the oldest cut that it holds.
@@ -85,7 +86,8 @@ func (a *API) administered(r *request) (*catalog.Catalog, []string, error) {
 // CostlyPins are the manuscripts on which absent laptops cost the most.
 type CostlyPins struct {
 	Manuscripts []PinnedManuscript `json:"manuscripts"`
-	Unmeasured  int                `json:"unmeasured"` // smaller or stuck ones that might have been among them
+	Unmeasured  int                `json:"unmeasured"`          // smaller or stuck ones that might have been among them
+	Unexamined  int                `json:"unexamined,omitzero"` // smaller ones still, which may have no such pins at all
 }
 
 // A PinnedManuscript says what is stored for laptops that are behind. Their cuts share some of that, so the Pins'
@@ -99,8 +101,29 @@ type PinnedManuscript struct {
 
 const (
 	defaultCostly = 20
-	maxMeasured   = 200 // manuscripts for one request; each takes about as long as a cut
+	maxMeasured   = 200  // manuscripts for one request; each takes about as long as a cut
+	maxExamined   = 5000 // ledgers for one request that chooses no laptops
 )
+
+// largest is administered for a request that can do with the largest manuscripts, since pins cost no more than all that is stored.
+// It also returns how many it leaves out. A search for certain laptops, or among certain manuscripts, leaves out none.
+func (a *API) largest(r *request, filter pinFilter) (_ *catalog.Catalog, names []string, leftOut int, _ error) {
+	if ranker, ok := a.store.(store.Ranker); ok && filter == (pinFilter{}) && r.claims.Grants["*"] == auth.Admin {
+		ranking, err := ranker.Largest(r.ctx, store.Manuscript, maxExamined)
+		if err != nil {
+			return nil, nil, 0, err
+		}
+		for _, log := range ranking.Logs {
+			names = append(names, log.Name)
+		}
+		if ranking.Total > len(names) {
+			stored, err := catalog.OpenFor(r.ctx, a.store, names)
+			return stored, names, ranking.Total - len(names), err
+		}
+	}
+	stored, names, err := a.administered(r)
+	return stored, names, 0, err
+}
 
 // costlyPins measures the largest manuscripts that have matching pins, until the rest are too small to matter.
 func (a *API) costlyPins(r *request) error {
@@ -112,7 +135,7 @@ func (a *API) costlyPins(r *request) error {
 	if err != nil || limit < 1 || limit > maxMeasured {
 		return fail(http.StatusBadRequest, "limit must be from 1 to %d", maxMeasured)
 	}
-	catalog, names, err := a.administered(r)
+	catalog, names, unexamined, err := a.largest(r, filter)
 	if err != nil {
 		return err
 	}
@@ -130,7 +153,7 @@ func (a *API) costlyPins(r *request) error {
 	candidates = slices.DeleteFunc(candidates, func(m PinnedManuscript) bool { return len(m.Pins) == 0 })
 	slices.SortStableFunc(candidates, func(x, y PinnedManuscript) int { return y.Snapshot - x.Snapshot })
 
-	costliest := CostlyPins{Manuscripts: []PinnedManuscript{}}
+	costliest := CostlyPins{Manuscripts: []PinnedManuscript{}, Unexamined: unexamined}
 	for i, m := range candidates {
 		found := costliest.Manuscripts
 		if len(found) == limit && m.Snapshot <= found[limit-1].Cost {

@@ -196,6 +196,10 @@ func testLimits(t *testing.T, s store.Store) {
 	if got := must(s.List(ctx, store.Setting)); !slices.Equal(got, names) {
 		t.Errorf("listed %q", got)
 	}
+	largest := []store.Sized{{Name: names[3], Bytes: store.MaxRecord}, {Name: names[2], Bytes: 300}}
+	if got := must(s.(store.Ranker).Largest(ctx, store.Setting, 2)); got.Total != len(names) || !slices.Equal(got.Logs, largest) {
+		t.Errorf("the largest are %v", got)
+	}
 	dead, cancel := context.WithCancel(ctx)
 	cancel()
 	if _, err := s.Last(dead, store.Log{}); !errors.Is(err, context.Canceled) {

@@ -1,14 +1,19 @@
 package raftstore
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
 
+// This file answers the questions that are about many logs: which have changed, which there are, and which are the largest.
+//
 // The entry that last changed a log is always live, whether it appended or trimmed. So the changes since any index are among
 // the live entries after it, and every replica has the same answer, whenever it was started or copied.
 
@@ -123,4 +128,96 @@ func (c *Client) Changes(ctx context.Context, q store.ChangeQuery) (store.Change
 	r := &wire.Reader{Rest: result}
 	page := readChanges(r)
 	return page, r.Done()
+}
+
+// List implements store.Store.
+func (c *Client) List(ctx context.Context, kind store.Kind) (names []string, err error) {
+	results, err := c.askGroups(ctx, command{op: opList, log: store.Log{Kind: kind}})
+	for _, result := range results {
+		for r := (wire.Reader{Rest: result}); r.More(); {
+			names = append(names, r.Text())
+		}
+	}
+	slices.Sort(names)
+	return names, err
+}
+
+// Largest implements store.Ranker.
+func (c *Client) Largest(ctx context.Context, kind store.Kind, most int) (all store.Ranking, err error) {
+	results, err := c.askGroups(ctx, command{op: opList, log: store.Log{Kind: kind}, pos: store.Pos{Number: uint64(max(1, most))}})
+	for _, result := range results {
+		r := wire.Reader{Rest: result}
+		for all.Total += r.Int(); r.More(); {
+			all.Logs = append(all.Logs, store.Sized{Name: r.Text(), Bytes: int(r.Uint())})
+		}
+	}
+	all.Keep(most)
+	return all, err
+}
+
+// askGroups asks every group that holds logs of the command's kind, all at once.
+func (c *Client) askGroups(ctx context.Context, cmd command) ([][]byte, error) {
+	if err := cmd.log.Check(); err != nil {
+		return nil, err
+	}
+	layout, err := c.Layout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	results, failures := make([][]byte, layout.groups()), make([]error, layout.groups())
+	var asking atomic.Int32
+	answered := c.env.NewSignal()
+	for group := range layout.groups() {
+		if layout.laneOf(group) != layout.laneOf(layout.groupOf(cmd.log)) {
+			continue
+		}
+		asking.Add(1)
+		c.env.Go(func() {
+			cmd := cmd
+			cmd.number = uint64(group)
+			results[group], failures[group] = c.ask(ctx, cmd, "")
+			asking.Add(-1)
+			answered.Wake()
+		})
+	}
+	for asking.Load() > 0 { // each ends with the context, and says why
+		if err := answered.Wait(context.WithoutCancel(ctx), time.Second); err != nil {
+			return nil, err
+		}
+	}
+	if err := cmp.Or(failures...); err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+// answerList sends the names of the group's logs of one kind. If the command has a position, that is how many of the largest it wants.
+func (g *replica) answerList(q *request) {
+	kind, most, leader, at := q.command.log.Kind, int(min(q.command.pos.Number, 1<<20)), g.leader, g.point()
+	var found store.Ranking
+	for log, held := range g.logs.byName {
+		if log.Kind != kind {
+			continue
+		}
+		sized := store.Sized{Name: log.Name}
+		if most > 0 {
+			sized.Bytes = held.changeSince(log, 0).Bytes
+		}
+		found.Logs = append(found.Logs, sized)
+	}
+	g.n.env.Go(func() {
+		var w wire.Writer
+		if most == 0 {
+			found.Keep(len(found.Logs))
+		} else {
+			w.Int(len(found.Logs))
+			found.Keep(most)
+		}
+		for _, log := range found.Logs {
+			if w.Text(log.Name); most > 0 {
+				w.Uint(uint64(log.Bytes))
+			}
+		}
+		q.reply(done, leader, at, w)
+	})
 }

@@ -442,32 +442,6 @@ func (c *Client) records(ctx context.Context, cmd command) (records []store.Reco
 	return records, cmp.Or(err, r.Err)
 }
 
-// List implements store.Store. It asks one group after another.
-func (c *Client) List(ctx context.Context, kind store.Kind) (names []string, err error) {
-	log := store.Log{Kind: kind}
-	if err := log.Check(); err != nil {
-		return nil, err
-	}
-	layout, err := c.Layout(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for group := range layout.groups() {
-		if layout.laneOf(group) != layout.laneOf(layout.groupOf(log)) {
-			continue
-		}
-		result, err := c.ask(ctx, command{op: opList, log: log, number: uint64(group)}, "")
-		if err != nil {
-			return nil, err
-		}
-		for r := (wire.Reader{Rest: result}); r.More(); {
-			names = append(names, r.Text())
-		}
-	}
-	slices.Sort(names)
-	return names, nil
-}
-
 // Layout returns the layout of some node that answers. Do not change it.
 func (c *Client) Layout(ctx context.Context) (*Layout, error) {
 	_, err := c.ask(ctx, command{op: opStatus}, "")

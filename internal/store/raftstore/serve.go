@@ -218,20 +218,7 @@ func (g *replica) read(q *request) {
 		return
 	}
 	if c.op == opList {
-		var names []string
-		for log := range g.logs.byName {
-			if log.Kind == c.log.Kind {
-				names = append(names, log.Name)
-			}
-		}
-		g.n.env.Go(func() {
-			slices.Sort(names)
-			var w wire.Writer
-			for _, name := range names {
-				w.Text(name)
-			}
-			q.reply(done, leader, at, w)
-		})
+		g.answerList(q)
 		return
 	}
 	held := g.logs.byName[c.log]

@@ -157,10 +157,11 @@ function pinnedManuscript(m) {
   );
 }
 
-export function pins({ manuscripts, unmeasured }) {
+export function pins({ manuscripts, unmeasured, unexamined }) {
   const parts = manuscripts.map(pinnedManuscript);
   if (unmeasured > 0)
     parts.push(hint(`Not measured: ${counted(unmeasured, "smaller or stuck manuscript")} with pins.`));
+  if (unexamined > 0) parts.push(hint(`Not examined: ${counted(unexamined, "small manuscript")}.`));
   if (parts.length === 0) parts.push(tag("p", "", "No laptop holds an old cut."));
   return [...parts, hint(`Measured at ${new Date().toLocaleTimeString()}.`)];
 }
