@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs a command beside a real S3 server on loopback: SeaweedFS, whose program weed must be on the PATH. The command gets the
-# server's address and its key in AWS's variables, and an empty bucket named books.
+# server's address and its key in AWS's variables, and an empty bucket named books. For its first 20 s, uploads to a versioned bucket wait.
 #
 #   PORT   the first of the eight that it uses (default: 18330)
 set -eu

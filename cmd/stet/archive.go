@@ -14,6 +14,7 @@ import (
 
 	"github.com/stetsync/stet/internal/archive"
 	"github.com/stetsync/stet/internal/backup/repository"
+	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -46,6 +47,18 @@ func (o *archiveOptions) config() (_ *archive.Config, err error) {
 	}
 	cfg.Objects, err = repository.Objects(o.location)
 	return cfg, err
+}
+
+// flushArchive has a store node that is stopping archive its last changes. Its peers may be doing the same, and need it for
+// their quorums, so it stays for a moment even if it has none.
+func flushArchive(s *server.Server, hasPeers bool) {
+	if s.Archiver == nil {
+		return
+	}
+	moment := time.After(archive.DefaultEvery)
+	if s.Archiver.Flush(); hasPeers {
+		<-moment
+	}
 }
 
 // openArchive returns nil if a location holds no archive.

@@ -67,7 +67,9 @@ func (s *backupSource) read(cmd *cobra.Command, doing string, f func(io.Reader, 
 	}
 	update, stop := showProgress(cmd, doing)
 	defer stop()
-	return f(in, update)
+	summary, err := f(in, update)
+	summary.Pinned = summary.Pinned || s.archive != nil // by marks of its own, of which its stream says nothing
+	return summary, err
 }
 
 type restoreOptions struct {

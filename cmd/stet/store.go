@@ -167,6 +167,7 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 	defer api.AnswerRollCalls(s, node.Client())()
 	<-ctx.Done()
 	o.Logger.Info("draining")
+	flushArchive(s, o.hasPeers())
 	node.Drain()
 	return nil
 }

@@ -82,6 +82,25 @@ func (a *Archiver) AfterArchived(partition int, done func(error)) (cancel func()
 	return a.host.Env.After(0, func() { done(ErrNotOwned) })
 }
 
+// flushWithin is how long an archive that is out of reach may delay a server that is stopping.
+const flushWithin = 5 * time.Second
+
+// Flush blocks until all that the server's partitions have confirmed is archived, so that a cluster which is stopped can be
+// restored without loss. If that fails it logs a warning.
+func (a *Archiver) Flush() {
+	var left atomic.Int32
+	for _, s := range a.Status() {
+		left.Add(1)
+		defer a.AfterArchived(s.Partition, func(error) { left.Add(-1) })() // after an error, it is another server's
+	}
+	for deadline := a.host.Env.Now() + flushWithin; left.Load() > 0; a.host.Env.Sleep(host.Tick / 10) {
+		if a.host.Env.Now() > deadline {
+			a.host.Log.Warn("stopping, though the archive may lack the last changes", "partitions", left.Load())
+			return
+		}
+	}
+}
+
 // A Status says how one partition's archive is doing.
 type Status struct {
 	Partition int

@@ -159,6 +159,15 @@ func TestAllIsRestoredThoughNoLaptopReturns(t *testing.T) {
 	}
 }
 
+func TestAServerThatIsStoppedArchivesItsLastChanges(t *testing.T) {
+	p := startPress(t, server.Config{Partitions: 2})
+	p.put("novel", "Last words.")
+	p.Servers[0].Drain()
+	if p.archived("novel").Manuscript == nil {
+		t.Error("the archive lacks the novel")
+	}
+}
+
 // Ben's laptop has only what the archive has, and types on the restored text. Ann's is several cuts ahead of that.
 func TestLaptopsBringBackExactlyWhatAnOutageKeptFromTheArchive(t *testing.T) {
 	p := startPress(t, server.Config{Partitions: 2})

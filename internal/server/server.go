@@ -159,6 +159,9 @@ func (s *Server) Ready() bool { return s.Set.Ready() && s.Relay.Ready() }
 // Drain lets the server's partitions finish their commits, sends its laptops elsewhere, and stops it. It blocks.
 func (s *Server) Drain() {
 	s.StopAccepting()
+	if s.Archiver != nil {
+		s.Archiver.Flush()
+	}
 	s.Set.Drain()
 	s.Relay.Drain()
 	s.Stop()
