@@ -175,12 +175,11 @@ func (l *laptop) open() *tab {
 }
 
 func (b *tab) edit(c Change, m Manner) {
-	was := 0
+	shown := reader{rest: b.shown}
 	for _, op := range c.Patch {
-		if op.Delete > 0 || len(op.Attributes) > 0 {
-			c.Touched += b.shown.Slice(was, was+op.Retain+op.Delete).Text()
+		if part := shown.read(op.Retain + op.Delete); op.Delete > 0 || len(op.Attributes) > 0 {
+			c.Touched += part.Text()
 		}
-		was += op.Retain + op.Delete
 	}
 	b.shown, b.sent = delta.Compose(b.shown, c.Patch), append(b.sent, c.Patch)
 	b.requests = append(b.requests, func() {
