@@ -299,13 +299,16 @@ func returnFromAnEarlierRecovery(t *testing.T, deleted bool, unsent string) {
 	p.reportLoss()
 	p.startOn(p.store)
 	p.comeBack(cyd)
-	want := "One brown fox.\nAnother book." // which Ben adds by the fallback
+	want := "One brown fox."
 	if !deleted {
 		p.replace(cyd, " brown", "")
 		want = "One fox. Ann."
 	}
 	if got := p.comeBack(ben, ann); unsent == "" && got != want || len(ann.told()) > 0 {
 		t.Errorf("it reads %q, and Ann is told %v", got, ann.told())
+	}
+	if copies, _ := ben.Copies(); deleted && (len(ben.told()) != 1 || len(copies) != 1 || copies[0].Delta.Text() != "Another book.") {
+		t.Errorf("Ben is told %v, and has the copies %v", ben.told(), copies)
 	}
 }
 
