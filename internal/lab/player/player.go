@@ -12,11 +12,13 @@ import (
 	"math/rand/v2"
 
 	"github.com/stetsync/stet/internal/lab/script"
+	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/replay"
 	"github.com/stetsync/stet/text"
 )
 
 // A Player holds a service and its laptops. The same steps always give the same output.
+// The service is as one whose archive is never behind.
 type Player struct {
 	policy  text.Policy
 	out     io.Writer
@@ -59,6 +61,8 @@ func (p *Player) manuscript(name string) (m *manuscript, err error) {
 	if m, err = newManuscript(name, p.policy, p.random.Uint64); err != nil {
 		return nil, err
 	}
+	m.service.Owner().Shelves = owner.ShelfRule{From: owner.ShelveFrom, Archive: true}
+	m.service.Archives = func() bool { return true }
 	if p.history != nil {
 		m.onLine = func(_ uint64, l replay.Line) { p.record(l) }
 	}
