@@ -68,6 +68,9 @@ func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 	f.DurationVar(&o.PinLimit, "pin-limit", 0, "release any laptop's pin after this long a silence, so that its edits take the fallback (default: never)")
 	f.Float64Var(&o.CutShare, "cut-share", partition.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
 	f.IntVar(&o.CutMin, "cut-min", partition.DefaultCutMin, "and at least this many bytes")
+	// With 1, tests have pins go cold almost at once.
+	f.Uint64Var(&o.ShelveFrom, "shelve-from", 0, "keep old pins in layers in manuscripts of at least this weight")
+	_ = f.MarkHidden("shelve-from") // it exists
 	f.UintVar(&o.cutMemoryMiB, "cut-memory-mib", 0, "what cuts may take together; one that needs more waits, and is reported; the API loads no text that needs more (default: two thirds of the memory)")
 	f.DurationVar(&o.Linger, "linger", partition.DefaultLinger, "the least time between a partition's commits; up to three times that while they are small")
 	// --log-cuts shows for each manuscript what the metrics only sum up. It is off because it logs every cut. Turn it

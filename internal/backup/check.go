@@ -80,6 +80,8 @@ func replay(c catalog.Copy) (err error) {
 	state, err := c.Archive.At(c.Ledger.Index)
 	if err == nil && !bytes.Equal(state.Ledger.Encode(), c.Ledger.Encode()) {
 		return errors.New("its log and its ledger disagree")
+	} else if err != nil {
+		return err
 	}
-	return err
+	return c.Archive.VerifyShelf()
 }

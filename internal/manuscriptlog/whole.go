@@ -21,7 +21,7 @@ type whole struct {
 }
 
 // shelfCores is how many cores one piece of work on a shelf may use.
-const shelfCores = 4
+const shelfCores = 8
 
 func effort() text.Effort { return text.Effort{Cores: min(shelfCores, (runtime.GOMAXPROCS(0)+1)/2)} }
 
@@ -241,7 +241,19 @@ func (a Archive) HoldsShelf() bool {
 	return err == nil && text.IsShelf(encoded)
 }
 
-// AdoptsShelf reports the same of the snapshots in its entries.
+// VerifyShelf reads every layer of the archive's shelf, if it has one. At reads only those that it needs.
+func (a Archive) VerifyShelf() error {
+	if !a.HoldsShelf() {
+		return nil
+	}
+	w, err := loadWhole(a.Snapshot)
+	if err != nil {
+		return err
+	}
+	return w.shelf.Verify(effort())
+}
+
+// AdoptsShelf is HoldsShelf for the snapshots in its entries.
 func (a Archive) AdoptsShelf() (found bool) {
 	_ = a.Each(a.Base, a.Last(), func(e *Entry) error { // whoever loads it will say what is wrong
 		found = found || e.Kind == Adopt && Archive{Snapshot: e.Snapshot}.HoldsShelf()

@@ -133,15 +133,17 @@ func start(env host.Env, cfg Config, queueDelay func() time.Duration) *Server {
 		Call: s.Call, Owned: func() map[int]uint64 { return s.Epochs() },
 	}, compactor.Metrics{Failures: s.metrics.partition.Failures})
 	var ship func(int, *partition.Marker) func()
+	var afterArchived func(int, func(error)) func()
 	if cfg.Archive != nil {
 		s.Archiver = archive.New(h, *cfg.Archive, cfg.EraseWithin)
 		ship = func(n int, marks *partition.Marker) func() { return s.Archiver.Ship(n, marks) }
+		afterArchived = s.Archiver.AfterArchived
 	}
 	s.Set = partition.New(h, partition.Config{
 		Leads: cfg.Leads, StepAside: cfg.StepAside, MostJustReturned: cfg.MostJustReturned, Outbox: cfg.Outbox, Archive: ship,
 		LogCuts: cfg.LogCuts, Policy: cfg.Policy, EraseWithin: cfg.EraseWithin, PinLimit: cfg.PinLimit,
 		Settle: cfg.Settle, CutShare: cfg.CutShare, CutMin: cfg.CutMin, Linger: cfg.Linger,
-		KeepVersions: cfg.KeepVersions, ShelveFrom: cfg.ShelveFrom, Call: s.Call,
+		KeepVersions: cfg.KeepVersions, ShelveFrom: cfg.ShelveFrom, AfterArchived: afterArchived, Call: s.Call,
 	}, s.Compactor, s.accounts, s.metrics.partition)
 
 	if cfg.CompareClocks {
