@@ -56,6 +56,8 @@ Under Node, with two pages on a book of 600,000 characters and 5,000 marks, a ke
 together, against 2.0 to 2.5 in 1.1 (two runs of each, on a busy machine). At first it took 3.2: to find where a span was, the comparison walked
 through all its runs, which a benchmark without marks did not show. Replacing 5,000 words takes 1.5 to 1.8 s against 0.9, and undoing that 1.1 to
 1.3 against 0.5 to 0.8. Each word is now a Hide and then a Keep, and is looked up by ID.
+A profile found nothing to take out (`go test ./internal/view -bench ReplaceAll`). Natively both together take 43 ms, most of it in applying the edits and composing their patches. Measured again under Node,
+six times each on a busy machine, replacing took 1.1 to 2.0 s against 0.7 to 2.0, and undoing 0.9 to 1.2 against 0.7 to 1.3.
 
 A Go laptop has no view. It pays for IDs only from its first edit on, with one pass over the runs at each cut.
 

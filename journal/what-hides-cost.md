@@ -16,7 +16,7 @@ The hard book is the worst case: it is typed over 15 times, up to 20 letters at 
 At full size it is 1,873 against 2,028 kB with one away (+8%), and 4,964 against 5,683 kB with three (**+14%, a miss**). With 30 it is 19,723 against 19,550 kB. At rest afterwards the bytes are equal.
 
 The typical book pays more than the hard one (`go run ./bench/engine -marks history away`). With nobody away it is 168 kB at rest, as before. With a backup a day old it
-went from 242 to 277 kB (+14%), and with a laptop away for a week from 243 to 298 kB (**+23%, a miss**). Where those bytes go was not measured.
+went from 242 to 277 kB (+14%), and with a laptop away for a week from 243 to 298 kB (**+23%, a miss**).
 
 ## The grace was most of it
 
@@ -49,6 +49,23 @@ A closed character must keep its own format, whereas a tombstone needs only that
 The trails do not make Hides cheaper. They store ticks better, in the one format that was free to change: a writer who goes through the book five times leaves five rising series, and each stamp now
 counts from the nearest. So the table's last steps say what a user sees against release 1.1. Against deletions with the same coding, Hides would cost about as the row before says.
 
+## A second attempt
+
+At a tenth of its size, with one laptop away, the typical book takes 10.1 kB more than in 1.1. By the snapshot's columns, 3.4 kB are sizes, 3.2 say where one Hide ends and the next
+begins, 2.5 tell closed text from deleted and name its hider, and 0.7 are formats. In 1.1 all the deletions of a passage joined into one tombstone. So if sizes cost nothing at all, it would
+still be +17%, and no better coding of them can reach a tenth. We then measured what forgetting gains, each through `stetlab replay`:
+
+| on closing, a Hide | typical, one away | hard, three away | what that changes |
+| --- | --: | --: | --- |
+| (release 1.1) | 40,321 | 387,708 | |
+| **keeps all** | 50,443 (+25%) | 461,119 (+19%) | |
+| forgets its hider | 48,495 (+20%) | 461,132 (+19%) | An undo that was made offline, in time, does nothing if it arrives late. |
+| and counts as 32 characters or more | 49,162 (+22%) | 414,688 (+7%) | An offline move of a phrase brings back a word that was deleted in it. |
+| and counts as huge | 42,935 (+6%) | 411,610 (+6%) | An offline move of a chapter brings back all that was deleted in it. |
+
+Each buys its bytes with a wrong merge, and makes that depend on how many cuts came between. None was taken; the patch is in [experiments](../experiments/closed-sizes/README.md).
+The hider could be forgotten exactly, once no pin is as new as its Hide. That needs the Hide's cut in each fate and a new rule in both replays, for five points of the 25. It was not built.
+
 ## A whole replay is slower
 
 The engine alone writes a text without Hides within a tenth of its former time. But a script's deletions are now Hides, made through the undo's writer. One script
@@ -59,4 +76,9 @@ The engine alone writes a text without Hides within a tenth of its former time. 
 | e42997f6 | 11.4, 12.0 and 14.1 s | 29,154 | 24,203 | 0 |
 | 6300bd0f | 17.3, 18.4 and 20.4 s | 30,812 | 24,896 | 945 |
 
-That is 1.54 times the time, and it has not been profiled. The tombstones are presumably hidden text that is still in its grace: with five cuts at the end, a small script has none.
+That is 1.54 times the time. A profile of the script with a laptop away shows no one cause. Carrying IDs across catch-ups is 9% of it and the writer 7%. The rest is cuts, digests and
+snapshots, of a text that has more pieces.
+
+The tombstones are the last 200 to 400 steps of each laptop, which it can still undo. Five scripts of both books, with up to three away, ended 400 to 800 bytes larger than in 1.1 (0.5 to 3%).
+Two cuts later this one has no tombstone, and takes 24,275 bytes against 24,203. To end without them after three cuts, the grace would have to be one cut, or an undo's stack one step.
+An undo within three cuts is promised to be exact, so they stay.

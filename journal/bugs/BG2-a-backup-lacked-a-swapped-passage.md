@@ -1,4 +1,4 @@
-# BG2 (partly open): a restored backup of a laptop's disk silently dropped a passage that it held
+# BG2: a restored backup of a laptop's disk silently dropped a passage that it held
 
 **Found by** somebody attacking the fix for KN10.
 
@@ -29,3 +29,5 @@ its edits as logged, and brought deleted text back: 491 characters became 1,174.
 `TestABackupFromBeforeSeveralSwapsBringsNoDeletedTextBack` keeps watch on that.
 
 **What is left to try.** A push of several entries that the owner logs whole or not at all. A swap would then have to fit one window, with all that was typed after it.
+
+**Since closed.** See [mending ties](../mending-ties.md).

@@ -1,4 +1,4 @@
-# WB10 (open): an offline edit in a passage that was moved with Suggest was not pointed out
+# WB10: an offline edit in a passage that was moved with Suggest was not pointed out
 
 **Found by** a tester of the clients, on real processes.
 
@@ -17,3 +17,5 @@ A missing offer is the smaller harm, so it was undone. One part stays, as it onl
 *Move to cursor*, and his comment on the struck text was not listed. A verdict that was given after the two had met was not pointed out.
 
 **Still open.** In `web/test/strays.test.ts`, the four tests of a passage "whose move is accepted" are marked.
+
+**Since closed.** See [verdicts as Hides](../verdicts-as-hides.md).

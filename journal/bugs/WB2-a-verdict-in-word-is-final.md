@@ -18,3 +18,5 @@
 **Why no fix is whole.** The same file results from accepting the deletion, which must give way to Ben, and from deleting the words by hand, which must be final.
 
 **Test.** `TestWordsThatAWordFileDropsAreKeptIfSomebodyOfflineKeepsThem`, in internal/convert. It is expected to fail.
+
+**Since closed.** See [verdicts as Hides](../verdicts-as-hides.md).

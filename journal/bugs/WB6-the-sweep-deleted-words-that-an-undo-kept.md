@@ -1,4 +1,4 @@
-# WB6 (open): the sweep deleted words that an offline undo had kept
+# WB6: the sweep deleted words that an offline undo had kept
 
 **Found by** a tester of the clients, on real processes.
 
@@ -16,3 +16,5 @@ That happened in plain use, with the one who undoes online. The copying could al
 A fix would have to decide when she returns, and type again only what has been swept. That was not built.
 
 **Tests.** The eight "text that shows again by…", in web/test/suggestions.test.ts. The four with two or three cuts are expected to fail.
+
+**Since closed.** See [verdicts as Hides](../verdicts-as-hides.md).

@@ -1,4 +1,4 @@
-# WB9: an offline move undid a co-editor's deletion or comment, and nobody was told (partly open)
+# WB9: an offline move undid a co-editor's deletion or comment, and nobody was told
 
 **Found by** a tester of the clients, in the real editor.
 
@@ -29,3 +29,5 @@ A sound fix needs the log's text without this writer's edits, which `text.Doc` d
 **Attacked.** A tester who had not written the fix ran 289 pairs of edits on real laptops, on this build and the one before, and 300 random moves, which were all carried rightly.
 One fault is older, but now shows also when nothing else has changed (XG1). The sweep's deletion of hidden text is offered as a co-editor's edit after an offline move or undo, and carrying it deletes words that show. That has been fixed since.
 A return to a book of 600,000 characters with nothing new to show took 0.5 s, against 0.3 s.
+
+**Since closed.** See [views](../views.md).

@@ -1,4 +1,4 @@
-# XG3 (partly open): false strays after any offline verdict
+# XG3: false strays after any offline verdict
 
 **Found by** a tester who attacked the fixes of WB7, WB9 and WB10, on real processes.
 
@@ -16,3 +16,5 @@ and counted hidden typing as stranded.
 "a deletion whose words are also in a new sentence is no stray" is marked. No fix has been tried. One must know whether both sides deleted the phrase, as they do when exactly that phrase was moved.
 
 **Attacked.** A tester who had not made the change ran both cases again on real laptops, and neither gave a stray.
+
+**Since closed.** See [views](../views.md).

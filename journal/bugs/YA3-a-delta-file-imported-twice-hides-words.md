@@ -1,4 +1,4 @@
-# YA3 (open): a Delta file that is imported twice revives a lapsed verdict
+# YA3: a Delta file that is imported twice revives a lapsed verdict
 
 **Found by** a tester of the fixes, on real processes. [XD1](XD1-a-merge-revived-a-lapsed-verdict.md)'s fix caused it for merges. Without a merge it is older.
 
@@ -13,3 +13,5 @@ If the file then deleted them, the import succeeded and left them in, and listed
 **Tried.** Undoing XD1's fix deletes the words at the first import, in Markdown too. That is worse.
 
 **Test.** `TestADeltaFileThatIsImportedTwiceDoesNotReviveALapsedVerdict`, in internal/api, is expected to fail.
+
+**Since closed.** See [verdicts as Hides](../verdicts-as-hides.md).

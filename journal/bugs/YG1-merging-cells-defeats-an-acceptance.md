@@ -1,4 +1,4 @@
-# YG1 (open): accepted words were lost after their author had merged their cell
+# YG1: accepted words were lost after their author had merged their cell
 
 **Found by** a tester of the fix of [ZS1](ZS1-a-code-block-defeats-an-acceptance.md), with two laptops, their editors and a real server.
 
@@ -15,3 +15,5 @@ So the acceptance lands on deleted letters, and the copy is rejected unopposed.
 
 **Test.** "accepted words stay if their author merges their cell and rejects them in a table", in `web/test/suggestions.test.ts`,
 is expected to fail. Its twin without the merge passes.
+
+**Since closed.** See [verdicts as Hides](../verdicts-as-hides.md).
