@@ -13,7 +13,9 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -29,7 +31,10 @@ def say(what: str, **figures: object) -> None:
 
 
 def stet(*args: str) -> str:
-    return subprocess.check_output([f"{BIN}/stet", *args], text=True).strip()
+    result = subprocess.run([f"{BIN}/stet", *args], capture_output=True, text=True, check=False)
+    if result.returncode:
+        raise SystemExit(result.stderr[-2000:])
+    return result.stdout.strip()
 
 
 def get(address: str, path: str) -> str:
@@ -198,6 +203,7 @@ def main() -> None:
     for name, default in numbers.items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))  # so that the nodes are stopped
     (library if options.what == "library" else compare)(options)
 
 

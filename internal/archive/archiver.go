@@ -44,6 +44,7 @@ type Archiver struct {
 	objects     *counted
 	eraseWithin time.Duration
 	scout       scout
+	pacer       pacer
 
 	mu       sync.Mutex
 	shippers []*shipper // by partition; nil if it is not owned here

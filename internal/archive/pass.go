@@ -154,6 +154,7 @@ const beforeMark, afterMark stage = false, true
 type change struct {
 	store.Change
 	cursor int
+	isBulk bool // it is part of a first upload
 }
 
 // copyChanges copies what has changed in the groups of some cursors, a page of each at a time. After the mark, it returns the
@@ -210,7 +211,7 @@ func (m *mirror) wanted(pages []store.Changes, at stage) (changes []change) {
 			case c.Kind == store.Setting && !catalog.IsPortable(c.Log):
 			case c.Kind == store.Manuscript && at == afterMark:
 			default:
-				changes = append(changes, change{c, i})
+				changes = append(changes, change{c, i, m.cursors[i].since == 0})
 			}
 		}
 	}
@@ -238,6 +239,9 @@ func (m *mirror) ask(i int, from cursor) (store.Changes, error) {
 // copyLog copies a log's new records, and notes how far it has been trimmed. If a trim has come since the change was listed, it
 // goes on to the log's very end, which has what took the trimmed records' place.
 func (m *mirror) copyLog(c change) error {
+	if c.isBulk {
+		m.s.pace(c.Bytes)
+	}
 	m.mu.Lock()
 	next, keep := max(c.From, m.copied[c.Log]+1), c.First
 	if c.Kind == store.Partition {

@@ -254,6 +254,7 @@ func (t *tidying) move(log store.Log, extents []extent) error {
 			to = max(to, extents[0].to)
 		}
 		err := t.s.readLog(new(store.Trail), log, from, to, func(records []store.Record) error {
+			t.s.pace(sizeOf(records))
 			return t.packer.add(extentOf(log, 0, records), records)
 		})
 		if err != nil {
