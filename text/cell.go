@@ -244,8 +244,9 @@ func (c *cellCoder) replica(id uint64) uint64 {
 
 // A pinCoder codes windows that are among the layer's pins.
 type pinCoder struct {
-	used   uint32   // how many of the pins the cell refers to, counting up to the last that it does
-	recent []uint32 // as indexes; the latest first
+	used     uint32   // how many pins the layer had when the cell was written
+	recent   []uint32 // as indexes; the latest first
+	lastWays uint32   // in which the last two were coded
 }
 
 // pin codes one of the layer's pins.
@@ -257,13 +258,21 @@ func (c *cellCoder) pin(p *pinCoder, window int32, context uint32) int32 {
 		return int32(c.pins[0])
 	}
 	i := uint32(c.pins.countUpTo(window) - 1)
-	back := int(c.Number(askPin, uint32(slices.Index(p.recent, i)+1), context, 0))
-	if back == 0 || back > len(p.recent) {
-		i, back = c.Below(i, p.used), 0
-	} else {
-		i = p.recent[back-1]
+	// It is a recent one, or a little after the latest, since hidden text dies when its grace is over.
+	const recents, steps = 3, Grace + 1
+	way := uint32(slices.Index(p.recent, i) + 1)
+	if way == 0 && len(p.recent) > 0 && i-p.recent[0] <= steps {
+		way = recents + i - p.recent[0]
 	}
-	p.recent = toFront(p.recent, back, i, 3)
+	switch way = c.Number(askPin, way, context, p.lastWays); {
+	case way-1 < uint32(len(p.recent)):
+		i = p.recent[way-1]
+	case way > recents && len(p.recent) > 0:
+		i = min(p.recent[0]+way-recents, p.used-1)
+	default:
+		i = c.Below(i, p.used)
+	}
+	p.recent, p.lastWays = toFront(p.recent, slices.Index(p.recent, i)+1, i, recents), p.lastWays&7<<3|way&7
 	return int32(c.pins[i])
 }
 

@@ -30,7 +30,8 @@
 //
 // A server or a tool also needs these, and an editor does not: [Policy] chooses the pins to keep, [NextStamp] and
 // [Edit.Check] judge an edit without the document, [Doc.Weight] and [Doc.Pieces] bound what a document will cost, and
-// [Inspect] and [Doc.Verify] examine one.
+// [Inspect] and [Doc.Verify] examine one. A [Shelf] stores a manuscript with many pins in far fewer bytes than a snapshot,
+// and takes its cuts without loading it.
 //
 // # Cost
 //
@@ -50,6 +51,7 @@
 //   - author.go: how a user's action becomes edits.
 //   - fate.go and hide.go: Hides and Keeps. compact_fates.go has what a cut keeps of them.
 //   - move.go and arrange.go: moves, and the reading order that follows from them. order.go finds positions in that.
+//   - shelf.go and sheet.go: how pins become layers. shelf_window.go applies edits to those, and cell.go codes them.
 //
 // The rest are data structures (tree.go, format.go), reading (read.go, display.go, cursor.go) and encodings
 // (snapshot.go, batch.go).

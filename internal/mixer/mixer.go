@@ -142,12 +142,12 @@ func (c *Coder) counter(slot, context uint32) *counter {
 	return &c.counters[(context*0x2545F491+slot)*0x9E3779B1>>(c.shift&31)]
 }
 
-// learn moves a counter towards a probability of 22 bits. One that is new starts from what the others have said.
-func (t *tables) learn(k *counter, start counter, target int32) {
-	if *k != 0 {
-		start = *k
+// learn moves a counter towards a probability of 22 bits.
+func (t *tables) learn(k *counter, target int32) {
+	p, n := int32(*k>>10), *k&maxCount
+	if n == 0 {
+		p = 1 << 21
 	}
-	p, n := int32(start>>10), start&maxCount
 	p += int32(int64(target-p) * int64(t.rates[n]) >> 16)
 	*k = counter(p)<<10 | min(n+1, maxCount)
 }
@@ -172,7 +172,7 @@ func (c *Coder) Bit(question int, bit bool, first, second, third, fourth uint32)
 	k0 := c.counter(slot, first)
 	if *k0+sureMargin < 2*sureMargin && *k0&maxCount >= sureCount {
 		bit = c.code(uint32(*k0>>16)|1, bit)
-		t.learn(k0, 0, -int32(One(bit))&(1<<22-1))
+		t.learn(k0, -int32(One(bit))&(1<<22-1))
 		return bit
 	}
 	k1, k2, k3, w := c.counter(slot+1, second), c.counter(slot+2, third), c.counter(slot+3, fourth), &c.weights[question]
@@ -189,11 +189,11 @@ func (c *Coder) Bit(question int, bit bool, first, second, third, fourth uint32)
 	*w1 += (x1*miss + 1<<14) >> 15
 	*w2 += (x2*miss + 1<<14) >> 15
 	*w3 += (x3*miss + 1<<14) >> 15
-	start, target := counter(p)<<16, -int32(One(bit))&(1<<22-1)
-	t.learn(k0, start, target)
-	t.learn(k1, start, target)
-	t.learn(k2, start, target)
-	t.learn(k3, start, target)
+	target := -int32(One(bit))&(1<<22-1)
+	t.learn(k0, target)
+	t.learn(k1, target)
+	t.learn(k2, target)
+	t.learn(k3, target)
 	return bit
 }
 
