@@ -345,17 +345,24 @@ func (s *Shelf) thawBlock(w *window, block int, p pins) (thawed, error) {
 	if err != nil {
 		return thawed{}, err
 	}
-	return thawed{b.symbols, b.restrict(b.join(b.plane.sheet(), all, s.layers[b.layer].pins[0]), p), b.text}, nil
+	all = b.restrict(b.join(b.plane.sheet(), all, s.layers[b.layer].pins[0]), p)
+	y := b.symbols
+	if len(s.layers)-b.layer > 2*len(p) { // most of the labels were for other pins
+		y = newSymbols()
+		all.writes = y.translated(all.writes, b.symbols)
+	}
+	return thawed{y, all, b.text}, nil
 }
 
 // limited returns an effort with no more cores than can each hold a block, from a layer up, in modest memory.
 func (s *Shelf) limited(e Effort, lowest int) Effort {
-	const itemsAtOnce = 12 << 20
+	const itemsAtOnce = 12 << 20 // of about 25 bytes
 	most := 1
 	for i := range s.blocks {
 		items := 0
 		for _, l := range s.layers[lowest:] {
-			items += 3*int(l.cells[i].strips) + int(l.cells[i].writes)
+			c := &l.cells[i]
+			items += 2*int(c.strips) + int(c.writes) + int(c.labels)/2
 		}
 		most = max(most, items)
 	}

@@ -189,7 +189,7 @@ func (c *Coder) Bit(question int, bit bool, first, second, third, fourth uint32)
 	*w1 += (x1*miss + 1<<14) >> 15
 	*w2 += (x2*miss + 1<<14) >> 15
 	*w3 += (x3*miss + 1<<14) >> 15
-	target := -int32(One(bit))&(1<<22-1)
+	target := -int32(One(bit)) & (1<<22 - 1)
 	t.learn(k0, target)
 	t.learn(k1, target)
 	t.learn(k2, target)
