@@ -118,6 +118,7 @@ sim:
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 100000 -raft -run 'TestSeeds$$'
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -store-seeds 100000 -run TestStoreSeeds
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -loss-seeds 20000 -run TestLossSeeds
+	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -zone-seeds 200 -run 'Zone|ReplacedAtOnce|NoCopying|ASlowNode|AFlappingNode'
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 20000 -raft -disaster rollback -run 'TestSeeds$$'
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 10000 -dense -run 'TestSeeds$$'
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 20000 -disaster restore -run 'TestSeeds$$'
@@ -294,7 +295,12 @@ word:
 	go test ./internal/convert -v -run LibreOffice -office
 
 # What a store node writes, keeps and takes to restart, at several sizes side by side. It needs 20 GB in TMPDIR, on a real disk.
-LIBRARY ?= 1GB,3GB,9GB,2000000
 .PHONY: library
 library:
-	go test ./internal/e2e -count 1 -v -timeout 0 -run 'TestLibrary$$' -library $(LIBRARY)
+	go test ./internal/e2e -count 1 -v -timeout 0 -run 'TestLibrary$$' -library 1GB,3GB,9GB
+	go test ./internal/e2e -count 1 -v -timeout 0 -run 'TestLibrary$$' -library 500000,2000000
+
+# How long saving stalls when a zone fails or a node is slow, and how fast a distant node is refilled. It needs eight quiet cores.
+.PHONY: sites
+sites:
+	go test ./internal/e2e -count 1 -v -timeout 0 -run TestSites -sites

@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"strconv"
 	"sync"
+	"time"
 )
 
 // collectBeforeTheLimit keeps garbage from getting the process killed. Go does not look at its control group's memory, and
@@ -14,6 +15,18 @@ import (
 func collectBeforeTheLimit() {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(allowedMemory() / 10 * 9)
+	}
+}
+
+// returnMemoryAtRest gives the system back what a burst of work has left unused. Go would keep twice what is live, and
+// in a large library that is mostly the store's index. It takes the place of the collection that Go forces every two minutes.
+func returnMemoryAtRest() {
+	var before, now debug.GCStats
+	for range time.Tick(time.Minute - time.Second) {
+		if debug.ReadGCStats(&now); now.NumGC == before.NumGC {
+			debug.FreeOSMemory()
+		}
+		before.NumGC = now.NumGC
 	}
 }
 

@@ -110,7 +110,8 @@ func nodesCommand(cmd *cobra.Command, change func(context.Context, *raftstore.Cl
 			return err
 		}
 		nodes := client.Survey(ctx, layout)
-		for wait && slices.ContainsFunc(nodes, func(n raftstore.NodeState) bool { return !n.Settled() }) {
+		unsettled := func(n raftstore.NodeState) bool { return !n.Settled() }
+		for wait && (slices.ContainsFunc(nodes, unsettled) || cmd.Name() == "prefer" && !raftstore.LeadersSettled(layout, nodes)) {
 			time.Sleep(200 * time.Millisecond)
 			newest, err := client.Layout(ctx) // a node gets its share once it has told its zone
 			if err != nil {

@@ -104,6 +104,7 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 		return err
 	}
 	collectBeforeTheLimit()
+	go returnMemoryAtRest()
 	o.node.Secret, o.node.Logger, o.node.Partitions = o.secret, o.Logger, o.Partitions
 	o.node.Sweep = cmp.Or(o.node.Sweep, o.sweep())
 	o.node.OnLoss, o.named = o.beginRecovery, make(chan struct{})

@@ -22,7 +22,6 @@ import (
 	"github.com/stetsync/stet/internal/images"
 	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/lab/rig"
-	"github.com/stetsync/stet/internal/partition"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
 )
@@ -93,6 +92,17 @@ func (l *library) fill(manuscripts, bytes int) {
 	check(l.t, copying.Wait())
 }
 
+// awaitRest waits for the last of the work that the filling causes. Five minutes after its start, an owner makes a note on each new image.
+func (l *library) awaitRest(started time.Time) {
+	for before := 0.0; ; time.Sleep(datanode.DefaultSweep/3 + 5*time.Second) {
+		written := l.node.Metric("stet_store_written_bytes_total")
+		if time.Since(started) > 6*time.Minute && written-before < 1e6 {
+			return
+		}
+		before = written
+	}
+}
+
 // typeLightly types two keys a second. Every 20 s it cuts the manuscript, which trims old records, and opens another.
 // It returns the most that the disk has held for each byte stored.
 func (l *library) typeLightly(d time.Duration) (overhead float64) {
@@ -137,10 +147,9 @@ func TestLibrary(t *testing.T) {
 	measure := func(t *testing.T, i int) {
 		isFilled := sync.OnceFunc(filled.Done)
 		defer isFilled()
-		s := newStoreCluster(t, 1, "--profile", "--partitions", "12", "--erase-within", partition.DefaultEraseWithin.String(),
-			"--settle", partition.DefaultSettle.String(), "--cut-min", fmt.Sprint(partition.DefaultCutMin))
+		s := newTimedCluster(t, 1, 12)
 		s.up(s.Nodes()...)
-		l := &library{storeService: s, node: s.Stores[0]}
+		l, started := &library{storeService: s, node: s.Stores[0]}, time.Now()
 		if gigabytes, ok := strings.CutSuffix(sizes[i], "GB"); ok {
 			l.fill(0, int(must(strconv.ParseFloat(gigabytes, 64))*1e9))
 		} else {
@@ -149,7 +158,7 @@ func TestLibrary(t *testing.T) {
 		t.Log("filled at", time.Now().Format(time.TimeOnly))
 		isFilled()
 		filled.Wait()
-		time.Sleep(datanode.DefaultSweep / 2) // a sweep tidies up after the filling
+		l.awaitRest(started)
 
 		before := l.node.Metric("stet_store_written_bytes_total")
 		overhead := l.typeLightly(*libraryTime)

@@ -163,7 +163,13 @@ func (s *storeService) open(name string) *storeWriter {
 			w.fallbacks = append(w.fallbacks, n.Reason)
 		}
 	}}
-	w.laptop = must(client.Open(s.t.TempDir(), client.Options{Servers: []string{s.server.HTTP}, Token: s.token, Hooks: func(string) client.Hooks { return hooks }}))
+	servers := []string{s.server.HTTP}
+	for _, p := range s.Servers {
+		if p != s.server {
+			servers = append(servers, p.HTTP)
+		}
+	}
+	w.laptop = must(client.Open(s.t.TempDir(), client.Options{Servers: servers, Token: s.token, Hooks: func(string) client.Hooks { return hooks }}))
 	s.t.Cleanup(func() { w.laptop.Close() })
 	w.Manuscript = must(w.laptop.Manuscript(name))
 	return w

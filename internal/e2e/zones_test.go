@@ -54,6 +54,15 @@ func TestAClusterInTwoZonesIsUnsafeUntilItHasAThird(t *testing.T) {
 	s.expect("novel", "One.\nTwo.\n")
 }
 
+func TestANodeWithoutAZoneIsNamed(t *testing.T) {
+	t.Parallel()
+	s := newStoreCluster(t, 3, "--partitions", "1")
+	s.Stores[0].Command = append(s.Stores[0].Command, "--zone", "a")
+	s.Stores[1].Command = append(s.Stores[1].Command, "--zone", "b")
+	s.up(s.Nodes()...)
+	s.awaitStatus(false, "some nodes have a --zone, but not "+s.Stores[2].Link)
+}
+
 func TestADeadNodeIsReplacedWithNobodyAtTheControls(t *testing.T) {
 	t.Parallel()
 	s := startStoreCluster(t, 4, "--partitions", "4", "--heal-after", "3s")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
 
@@ -39,7 +40,7 @@ type otherRelay struct {
 	heard   time.Duration
 }
 
-func (rl *Relay) echoTopic() string { return fmt.Sprintf("echo %x", rl.sharing.id) }
+func (rl *Relay) echoTopic() string { return fmt.Sprintf("%s%x", store.EchoTopic, rl.sharing.id) }
 
 func (rl *Relay) startSharing() {
 	rl.sharing.id, rl.echoed, rl.relays = rl.Env.Random(), rl.Env.Now(), map[uint64]otherRelay{}

@@ -48,6 +48,10 @@ type Store interface {
 	Listen(topic string, hear func(data []byte)) (stop func())
 }
 
+// EchoTopic begins the topics on which a client listens to itself, to learn whether it is cut off from the store.
+// Nodes in a zone that is cut off do not carry them.
+const EchoTopic = "echo "
+
 // A Log is the address of a log. Its name is any UTF-8 of up to 255 bytes.
 type Log struct {
 	Kind Kind

@@ -129,6 +129,8 @@ func (r *Rig) proxy(public, private, callee string, caller func(net.Conn) string
 
 func (r *Rig) pipe(in, out net.Conn, from, to string) {
 	defer out.(*net.TCPConn).CloseWrite()
+	onward, drain := r.delayed(out, from, to)
+	defer drain()
 	buf := make([]byte, 64<<10)
 	for {
 		size, err := in.Read(buf)
@@ -141,7 +143,7 @@ func (r *Rig) pipe(in, out net.Conn, from, to string) {
 			return
 		}
 		r.links.carry(from, to, size)
-		if _, err := out.Write(buf[:size]); err != nil {
+		if _, err := onward.Write(buf[:size]); err != nil {
 			in.Close()
 			return
 		}

@@ -46,6 +46,9 @@ type Options struct {
 	// LoseLastWords decides what becomes of the bytes that a cut holds back, if their sender hangs up or dies meanwhile.
 	// With it they never arrive, as when a machine loses power. Without it they arrive late, as from a slow router.
 	LoseLastWords bool
+
+	// Distance, if set, says how long bytes take from one name to another. It is asked each time, on any goroutine.
+	Distance func(from, to string) time.Duration
 }
 
 // A Rig is some processes, and the network between them.

@@ -216,6 +216,29 @@ func TestAnyZoneMayFailWithFiveReplicas(t *testing.T) {
 	runSites(t, 5, "aabbcc", loseZonesAndReplaceNodes)
 }
 
+// expectEcho checks whether a new server hears itself, after a fault that may involve its machine.
+func (s *site) expectEcho(want bool, fault func(server *host)) {
+	e, heard := s.w.newClientMachine("server"), false
+	fault(e.host)
+	s.w.pass(time.Second)
+	client := s.newClient(e, "")
+	client.Expect(s.layout)
+	defer client.Close()
+	client.Listen(store.EchoTopic, func([]byte) { heard = true })
+	client.Announce(store.EchoTopic, nil)
+	if s.w.pass(time.Second); heard != want {
+		s.w.fail("a server hears itself: %v", heard)
+	}
+}
+
+func TestAServerKnowsWhetherItsOwnZoneIsTheOneThatIsCutOff(t *testing.T) {
+	runSites(t, 3, "aaabc", func(s *site) {
+		s.expectEcho(true, func(*host) { s.cutOff(time.Minute, s.living("a")...) })
+		s.expectEcho(false, func(server *host) { s.cutOff(time.Minute, append(s.living("a"), server)...) })
+		s.w.network = nil
+	})
+}
+
 func TestEveryNodeIsReplacedAtOnce(t *testing.T) {
 	runSites(t, 3, "abc", func(s *site) {
 		var added []string
@@ -243,6 +266,7 @@ func loseNodesForGood(victims ...int) func(*site) {
 				s.w.fail("%s has not been replaced", h.name)
 			}
 		}
+		s.expectEcho(true, func(*host) {})
 		returning := s.nodes[victims[0]]
 		returning.retired = false
 		returning.start()

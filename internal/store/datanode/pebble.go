@@ -60,7 +60,7 @@ func newDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) *di
 		MemTableSize: memTableBytes, MemTableStopWritesThreshold: memTables, L0StopWritesThreshold: 100,
 		MaxManifestFileSize: 64 << 10, L0CompactionThreshold: 2 * flushesPerCompaction,
 		EventListener: &pebble.EventListener{
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(tableError{info.Details, info.Path}) },
 			BackgroundError: func(err error) { log.Warn("a flush or compaction failed", "error", err) },
 		},
 	}
@@ -116,10 +116,13 @@ func (d *disk) checkFormat() error {
 }
 
 // openDisk opens a database that readDisk has found sound, or makes one. It calls damaged if it finds damage later.
-func openDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) (_ *disk, err error) {
-	d := newDisk(base, dir, log, damaged)
-	if before, _ := readDisk(base, dir, log); before != nil { // Pebble flushes its write-ahead logs as it opens
-		d.spans.Store(new(spansOf(before.db)))
+func openDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) (*disk, error) {
+	return newDisk(base, dir, log, damaged).open(log)
+}
+
+func (d *disk) open(log *slog.Logger) (_ *disk, err error) {
+	if before, _ := readDisk(d.files.FS, d.dir, log); before != nil { // Pebble flushes its write-ahead logs as it opens
+		d.spans.Store(new(spansOf(before)))
 		before.db.Close()
 	}
 	if err := d.openPebble(); err != nil {
@@ -177,7 +180,7 @@ func classify(err error) error {
 	if err == nil || errors.Is(err, store.ErrDamaged) || errors.As(err, &refusal) && refusal != syscall.ENOENT && refusal != syscall.EIO {
 		return err
 	}
-	return fmt.Errorf("%w: %v", store.ErrDamaged, err)
+	return fmt.Errorf("%w: %w", store.ErrDamaged, err)
 }
 
 // close waits for the write and the reads that are under way. No more may be started.
@@ -274,15 +277,11 @@ func (v view) Close() {
 // scrub checks the tables' checksums, the newest first and up to so many bytes, reading from the files and not from
 // Pebble's cache. It rests so long for each megabyte.
 func (d *disk) scrub(ctx context.Context, most uint64, rest time.Duration) error {
-	levels, err := d.db.SSTables()
-	if err != nil {
-		return err
-	}
-	tables := slices.Concat(levels...)
+	tables := d.tables()
 	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(b.FileNum, a.FileNum) })
 	for _, table := range tables {
 		if err := d.checkTable(ctx, table); err != nil && !d.compactedAway(table) {
-			return classify(err)
+			return classify(tableError{err, d.pathOf(table)})
 		}
 		if table.Size >= most || !sleep(ctx, time.Duration(table.Size)*rest>>20) {
 			break
@@ -292,20 +291,27 @@ func (d *disk) scrub(ctx context.Context, most uint64, rest time.Duration) error
 	return nil
 }
 
-func (d *disk) compactedAway(table pebble.SSTableInfo) bool {
-	levels, _ := d.db.SSTables()
-	for _, tables := range levels {
-		for _, other := range tables {
-			if other.FileNum == table.FileNum {
-				return false
-			}
-		}
+// levels returns the tables of each level, from the top.
+func (d *disk) levels() [][]pebble.SSTableInfo {
+	levels, err := d.db.SSTables()
+	if err != nil {
+		panic(err) // it fails only for a table that was missing, and then the database would not have opened
 	}
-	return true
+	return levels
+}
+
+func (d *disk) tables() []pebble.SSTableInfo { return slices.Concat(d.levels()...) }
+
+func (d *disk) compactedAway(table pebble.SSTableInfo) bool {
+	return !slices.ContainsFunc(d.tables(), func(other pebble.SSTableInfo) bool { return other.FileNum == table.FileNum })
+}
+
+func (d *disk) pathOf(table pebble.SSTableInfo) string {
+	return d.files.PathJoin(d.dir, table.BackingSSTNum.String()+".sst")
 }
 
 func (d *disk) checkTable(ctx context.Context, table pebble.SSTableInfo) error {
-	file, err := d.files.Open(d.files.PathJoin(d.dir, table.BackingSSTNum.String()+".sst"))
+	file, err := d.files.Open(d.pathOf(table))
 	if err != nil {
 		return err
 	}

@@ -90,7 +90,11 @@ func (n *Node) inspect(cfg raftstore.Config, thorough bool) error {
 // repair reads the files again after a sign of damage, and sets them aside if it is still there. The node can then
 // start on what was sound. That is safe, as the restart check allows for a disk that lacks any of its groups.
 func (n *Node) repair(sign error) error {
-	damage := n.inspect(n.core, true)
+	n.cfg.Logger.Warn("checking the files after a sign of damage", "error", sign)
+	salvage, damage := n.confirmInOneTable(sign)
+	if damage == nil {
+		salvage, damage = n.salvage, n.inspect(n.core, true)
+	}
 	if damage == nil {
 		n.cfg.Logger.Warn("a read failed, but the files are sound", "error", sign)
 	}
@@ -101,7 +105,7 @@ func (n *Node) repair(sign error) error {
 	if n.alone() {
 		return fmt.Errorf("%w; there is no other replica, so restore a backup", damage)
 	}
-	left, err := n.salvage()
+	left, err := salvage()
 	if err != nil {
 		return err
 	}

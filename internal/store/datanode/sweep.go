@@ -36,11 +36,8 @@ type span struct {
 // spans are only advice: if they are out of date, more is rewritten or more files are made.
 type spans []*span
 
-func spansOf(db *pebble.DB) (all spans) {
-	levels, err := db.SSTables()
-	if err != nil {
-		return nil
-	}
+func spansOf(d *disk) (all spans) {
+	levels := d.levels()
 	for _, table := range levels[len(levels)-1] {
 		if len(all) == 0 || all[len(all)-1].size+table.Size > tableBytes/2 {
 			all = append(all, &span{start: table.Smallest.UserKey})
@@ -98,7 +95,7 @@ func (d *disk) followChanges() {
 	o.DisableTableStats, o.Experimental.ReadSamplingMultiplier = true, -1
 }
 
-func (d *disk) updateSpans() { d.spans.Store(new(spansOf(d.db))) }
+func (d *disk) updateSpans() { d.spans.Store(new(spansOf(d))) }
 
 // sweep removes the bytes of all that has been deleted from the files. They can be in a write-ahead log, even one that
 // only waits to be reused, or in a table that has not yet met the deletion.
@@ -142,16 +139,10 @@ func justAfter(key []byte) []byte {
 }
 
 // compactToBottom compacts some ranges, and those of all the tables above the bottom level.
-func (d *disk) compactToBottom(ctx context.Context, ranges []pebble.KeyRange) error {
+func (d *disk) compactToBottom(ctx context.Context, ranges []pebble.KeyRange) (err error) {
 	defer d.updateSpans()
-	levels, err := d.db.SSTables()
-	if err != nil {
-		return err
-	}
-	for _, table := range slices.Concat(levels[:len(levels)-1]...) {
-		ranges = append(ranges, pebble.KeyRange{Start: table.Smallest.UserKey, End: justAfter(table.Largest.UserKey)})
-	}
-	for _, r := range joinOverlapping(ranges) {
+	levels := d.levels()
+	for _, r := range joinOverlapping(append(ranges, rangesOf(slices.Concat(levels[:len(levels)-1]...))...)) {
 		if failure := d.db.Compact(ctx, r.Start, r.End, false); ctx.Err() != nil {
 			return ctx.Err()
 		} else if failure != nil {
@@ -159,6 +150,13 @@ func (d *disk) compactToBottom(ctx context.Context, ranges []pebble.KeyRange) er
 		}
 	}
 	return err
+}
+
+func rangesOf(tables []pebble.SSTableInfo) (ranges []pebble.KeyRange) {
+	for _, table := range tables {
+		ranges = append(ranges, pebble.KeyRange{Start: table.Smallest.UserKey, End: justAfter(table.Largest.UserKey)})
+	}
+	return ranges
 }
 
 func joinOverlapping(ranges []pebble.KeyRange) (joined []pebble.KeyRange) {

@@ -158,8 +158,8 @@ type trio struct {
 	client *raftstore.Client
 }
 
-func startTrio(t *testing.T) *trio {
-	c := &trio{t: t, cfg: Config{Peers: []string{freeAddr(t), freeAddr(t), freeAddr(t)}, Secret: auth.NewSecret(), Partitions: 1, Sweep: time.Second}}
+func startTrio(t *testing.T, partitions int) *trio {
+	c := &trio{t: t, cfg: Config{Peers: []string{freeAddr(t), freeAddr(t), freeAddr(t)}, Secret: auth.NewSecret(), Partitions: partitions, Sweep: time.Second}}
 	for i := range c.nodes {
 		c.start(i, t.TempDir(), vfs.Default)
 	}
@@ -177,7 +177,7 @@ func (c *trio) start(i int, dir string, files vfs.FS) *Node {
 	return c.nodes[i]
 }
 
-// awaitBase waits until the Raft log of a store's only bulk group has been truncated past all that is written so far.
+// awaitBase waits until the Raft log of a bulk group has been truncated past all that is written so far.
 func awaitBase(t *testing.T, s store.Store, nodes ...*Node) {
 	m := &model{log: logOf(store.Manuscript, fmt.Sprint("marker ", rand.Int()))}
 	m.fill(t, s, 1, 100)
@@ -193,7 +193,7 @@ func awaitBase(t *testing.T, s store.Store, nodes ...*Node) {
 
 func TestAReplicaThatHasMovedAwayIsErased(t *testing.T) {
 	t.Parallel()
-	c := startTrio(t)
+	c := startTrio(t, 1)
 	models := shelve(t, c.client, 3)
 	awaitBase(t, c.client, c.nodes[:]...)
 	added := startNode(t, Config{Dir: t.TempDir(), Join: c.cfg.Peers, Addr: c.replace(2), Secret: c.cfg.Secret, Sweep: time.Second})
@@ -235,7 +235,7 @@ func (h *haltingFS) ReuseForWrite(old, name string, category vfs.DiskWriteCatego
 
 func TestACopyThatWasAbandonedIsErased(t *testing.T) {
 	t.Parallel()
-	c := startTrio(t)
+	c := startTrio(t, 1)
 	must(0, c.nodes[2].Close())
 	models := shelve(t, c.client, 4)
 	awaitBase(t, c.client, c.nodes[:2]...)
@@ -259,18 +259,25 @@ func TestACopyThatWasAbandonedIsErased(t *testing.T) {
 	checkAll(t, []store.Store{n.Client()}, models...)
 }
 
-// damageOldestTable flips a bit where a start does not look, and returns the log that it is in.
-func damageOldestTable(t *testing.T, dir string, models []*model) *model {
-	for _, path := range must(filepath.Glob(filepath.Join(dir, liveDir, "bulk", "*"+table))) {
-		held := must(os.ReadFile(path))
-		for _, m := range models[16:] { // the very first may share a block with what a start reads
-			if at := bytes.Index(held, m.records[0].Data[:16]); at >= 0 {
-				flip(path, at)
-				return m
+func bulkTables(n *Node) []string {
+	return must(filepath.Glob(filepath.Join(n.lanePath(liveDir, raftstore.Bulk), "*"+table)))
+}
+
+// damageUnseen flips a bit where a closed node's start does not look, and returns the log that it is in.
+func damageUnseen(t *testing.T, n *Node, models []*model) *model {
+	withBulkDisk(vfs.Default, n.cfg.Dir, func(d *disk) { must(0, d.sweep(t.Context())) }) // so that each record is in one file
+	for _, path := range bulkTables(n) {
+		sound := must(os.ReadFile(path))
+		for _, m := range models {
+			if at := bytes.Index(sound, m.records[0].Data[:16]); at >= 0 {
+				if flip(path, at); n.inspect(n.core, false) == nil {
+					return m
+				}
+				must(0, os.WriteFile(path, sound, 0o600))
 			}
 		}
 	}
-	t.Fatal("no table has a record")
+	t.Fatal("a start reads every record")
 	return nil
 }
 
@@ -283,7 +290,7 @@ func TestALoneNodeStartsWithoutReadingEverythingAndStillFindsDamage(t *testing.T
 	models := shelve(t, n.Client(), largerThanChecked)
 	awaitBase(t, n.Client(), n)
 	must(0, n.Close())
-	damaged := damageOldestTable(t, cfg.Dir, models)
+	damaged := damageUnseen(t, n, models)
 
 	cfg.Sweep = 100 * time.Hour // so it is not the scrub that finds it
 	n = startNode(t, cfg)
@@ -300,16 +307,34 @@ func TestALoneNodeStartsWithoutReadingEverythingAndStillFindsDamage(t *testing.T
 
 func TestDamageThatAStartDoesNotSeeIsRepaired(t *testing.T) {
 	t.Parallel()
-	c := startTrio(t)
+	c := startTrio(t, 3)
 	models := shelve(t, c.client, largerThanChecked)
 	awaitBase(t, c.client, c.nodes[2])
 	must(0, c.nodes[2].Close())
-	damaged := damageOldestTable(t, c.nodes[2].cfg.Dir, models)
+	damaged := damageUnseen(t, c.nodes[2], models[4:])
 
 	c.cfg.Sweep = 100 * time.Hour
+	var before []*os.File
+	for _, path := range bulkTables(c.nodes[2]) {
+		before = append(before, must(os.Open(path)))
+		defer before[len(before)-1].Close()
+	}
 	n := c.start(2, c.nodes[2].cfg.Dir, vfs.Default)
 	eventually(t, "it is repaired", func() bool { return n.repairs.Load() == 1 })
-	checkAll(t, []store.Store{n.Client()}, damaged)
+	checkAll(t, []store.Store{n.Client()}, models...)
+	if rewritten := slices.DeleteFunc(slices.Clone(before), isInPlace); 2*len(rewritten) > len(before) {
+		t.Errorf("the repair rewrote %d tables of %d", len(rewritten), len(before))
+	}
+
+	// What the repair has left is sound, and can be erased.
+	must(0, n.Close())
+	c.cfg.Sweep = time.Second
+	n = c.start(2, n.cfg.Dir, vfs.Default)
+	awaitErased(t, n.cfg.Dir, cut(t, c.client, append(models[:4:4], damaged)...)...)
+	eventually(t, "it has been scrubbed", func() bool { return n.scrubs.Load() > 0 && !n.running.Load().Status().Verifying })
+	if damage := n.damage.Load(); damage != nil || n.repairs.Load() > 0 {
+		t.Error("it was damaged again")
+	}
 }
 
 // Releases up to 1.1 stored no directory. The power is cut at random while a start makes one.

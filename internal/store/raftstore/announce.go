@@ -2,8 +2,10 @@ package raftstore
 
 import (
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
 
@@ -61,8 +63,9 @@ func (c *inbound) listen(names []string) {
 
 func (n *Node) broadcast(announcement []byte) {
 	r := wire.Reader{Rest: announcement}
-	t := n.topics[r.Text()]
-	if t == nil || t.tick == n.ticks && t.sent >= maxBroadcasts {
+	name := r.Text()
+	t := n.topics[name]
+	if t == nil || t.tick == n.ticks && t.sent >= maxBroadcasts || strings.HasPrefix(name, store.EchoTopic) && n.zoneIsCutOff() {
 		return
 	}
 	if t.tick != n.ticks {
@@ -77,14 +80,39 @@ func (n *Node) broadcast(announcement []byte) {
 	}
 }
 
+// zoneIsCutOff reports whether there are other zones, and the node hears none of them.
+func (n *Node) zoneIsCutOff() (cutOff bool) {
+	for _, p := range n.peers {
+		if zone := n.layout.zoneOf(p.id); zone != "" && zone != n.layout.zoneOf(n.ID) {
+			if p.alive() {
+				return false
+			}
+			cutOff = true
+		}
+	}
+	return cutOff
+}
+
+// hubsFirst returns the nodes' addresses, beginning with one in each zone. A server that hears no hub sends its laptops away.
+func (l *Layout) hubsFirst() []string {
+	var first, rest, zones []string
+	for _, m := range l.Nodes {
+		switch {
+		case m.Removed || m.Absent:
+		case m.Zone == "" || slices.Contains(zones, m.Zone):
+			rest = append(rest, m.Addr)
+		default:
+			first, zones = append(first, m.Addr), append(zones, m.Zone)
+		}
+	}
+	return append(first, rest...)
+}
+
 // tellHubs sends a frame to each hub. It releases the lock.
 func (c *Client) tellHubs(msg []byte) {
 	addrs := c.seeds
 	if c.layout != nil {
-		addrs = nil
-		for _, id := range c.layout.Active() {
-			addrs = append(addrs, c.layout.Addr(id))
-		}
+		addrs = c.layout.hubsFirst()
 	}
 	var links []*link
 	for _, addr := range addrs[:min(len(addrs), hubs)] {

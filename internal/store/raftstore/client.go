@@ -20,6 +20,7 @@ const (
 	lastPatience  = 3 * time.Second        // the wait doubles up to this
 	busyPatience  = 20 * time.Second       // but a read waits so long while long answers keep coming from a node that it went to
 	shunFor       = 2 * time.Second        // a node that was silent is asked last, for so long or until it speaks
+	electionTakes = time.Second
 	redialAfter   = 100 * time.Millisecond
 	firstPause    = 2 * time.Millisecond // after a refusal; it doubles too
 	lastPause     = 50 * time.Millisecond
@@ -191,14 +192,21 @@ func (c *Client) writeLayout(w *wire.Writer) {
 }
 
 // choose returns the node to ask next, or "" if all have been tried.
-func (c *Client) choose(cmd command, group int, tried []string) string {
+func (c *Client) choose(cmd command, group int, tried []string, onlyHomes bool) string {
 	addrs := []string{c.near, c.neighbour(cmd, group), c.leaders[group]}
 	if c.layout != nil {
-		for _, id := range slices.Concat(c.layout.homesOf(group), c.layout.Active()) {
+		ids := c.layout.homesOf(group)
+		if !onlyHomes {
+			ids = slices.Concat(ids, c.layout.Active())
+		}
+		for _, id := range ids {
 			addrs = append(addrs, c.layout.Addr(id))
 		}
 	}
-	addrs = slices.DeleteFunc(append(addrs, c.everyAddr()...), func(addr string) bool { return addr == "" || slices.Contains(tried, addr) })
+	if !onlyHomes {
+		addrs = append(addrs, c.everyAddr()...)
+	}
+	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == "" || slices.Contains(tried, addr) })
 	now := c.env.Now()
 	for _, addr := range addrs {
 		if addr == c.near || now >= c.contact(addr).shunned {
@@ -238,7 +246,8 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 
 	var tried []string
 	var asked []*link
-	var withheld []byte // the last reason that a node has given
+	var refused time.Duration // when one of the group's homes first knew of no leader
+	var withheld []byte       // the last reason that a node has given
 	patience, pause := firstPatience, firstPause
 	for err == nil && !c.closed {
 		group, lane := 0, Urgent
@@ -246,7 +255,9 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 			group = c.layout.groupFor(cmd)
 			lane = c.layout.laneOf(group)
 		}
-		addr := cmp.Or(only, c.choose(cmd, group, tried))
+		// Other nodes have the group only while it moves. A zone that has failed has many, and each would use up the patience.
+		electing := refused > 0 && c.env.Now()-refused < electionTakes
+		addr := cmp.Or(only, c.choose(cmd, group, tried, electing))
 		call.replied = false
 		if addr == "" || slices.Contains(tried, addr) {
 			call.via, tried = nil, nil
@@ -277,6 +288,8 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 		}
 		if call.leader != 0 && c.layout != nil {
 			c.leaders[group] = c.layout.Addr(call.leader)
+		} else if refused == 0 && c.layout != nil && c.layout.plan().HasZones() && slices.Contains(c.layout.homesOf(group), c.layout.Find(addr)) {
+			refused = c.env.Now()
 		}
 		if call.at.epoch != 0 {
 			store.NoteAnswer(ctx, call.at.epoch, call.at.index)

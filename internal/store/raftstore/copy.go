@@ -13,12 +13,19 @@ import (
 )
 
 // A group's snapshot can be gigabytes, so Raft's own message carries none of it. The follower opens a connection of its
-// own, and pulls the entries below the leader's base, one chunk at a time. It writes them beside its old ones, under the
+// own, and pulls the entries below the leader's base, in chunks. It writes them beside its old ones, under the
 // next generation. Only when it has them all does it show the library the snapshot, and switch in one write.
+//
+// It asks for more chunks at once the further away the leader is. It begins with one, so that a thin link is never given
+// more than it can carry within copyPatience.
 const (
 	chunkBytes   = 256 << 10
 	copiesAtOnce = 2   // that a node takes
 	copyPatience = 100 // ticks without a chunk, or a request for one
+
+	chunkEvery  = 2 * time.Millisecond // of the round trip, one more may be under way: about a gigabit a second
+	mostChunks  = 64
+	promptChunk = 10 // ticks from its request
 )
 
 // A copyIn is the follower's side.
@@ -30,6 +37,9 @@ type copyIn struct {
 	heard int         // the tick
 	base  snapshotMeta
 	contents
+
+	window int   // how many chunks may have been asked for and not yet be on the disk
+	asked  []int // the ticks, for those that have yet to come
 }
 
 // needsCopy reports whether a snapshot has anything that the replica lacks. If so, it sees that a copy is under way.
@@ -50,7 +60,7 @@ func (g *replica) needsCopy(m *pb.Message) bool {
 		}
 	}
 	if g.copy == nil && copies < copiesAtOnce && g.n.canDial(m.GetFrom()) {
-		g.copy = &copyIn{g: g, from: g.n.peer(m.GetFrom()), heard: g.n.ticks, contents: noContents()}
+		g.copy = &copyIn{g: g, from: g.n.peer(m.GetFrom()), heard: g.n.ticks, contents: noContents(), window: 1}
 		g.copy.conn = g.n.dial(m.GetFrom(), g.copy)
 		g.copy.pull()
 	}
@@ -71,6 +81,18 @@ func (c *copyIn) pull() {
 	var w wire.Writer
 	w.Int(c.g.group)
 	c.conn.Send(frame(framePull, w))
+	c.asked = append(c.asked, c.g.n.ticks)
+}
+
+// pullsFor adjusts the window for a chunk that has taken so many ticks, and returns how many to ask for in its place.
+func (c *copyIn) pullsFor(took int) int {
+	before := c.window
+	if took <= promptChunk && c.window < min(mostChunks, 2+int(c.from.shortestTrip()/chunkEvery)) {
+		c.window++
+	} else if took > 2*promptChunk && c.window > 1 {
+		c.window--
+	}
+	return 1 + c.window - before
 }
 
 // do runs f with the node's lock, if the copy is still wanted.
@@ -96,6 +118,11 @@ func (c *copyIn) Receive(msg []byte) time.Duration {
 // takeChunk reads the base, and some entries. The last chunk has none.
 func (c *copyIn) takeChunk(r *wire.Reader) {
 	g := c.g
+	if r.Require(g.copy == c && len(c.asked) > 0); r.Err != nil {
+		return
+	}
+	took := g.n.ticks - c.asked[0]
+	c.asked = c.asked[1:]
 	c.heard, c.base = g.n.ticks, readSnapshotMeta(r)
 	c.base.generation = g.snapshotMeta.generation + 1
 	if r.Err == nil && !r.More() {
@@ -107,7 +134,9 @@ func (c *copyIn) takeChunk(r *wire.Reader) {
 		r.Require(c.restore(index, stored) == nil)
 		g.queue.put(Change{Key: entryKey(g.group, c.base.generation, index), Value: stored})
 	}
-	g.queue.whenDurable(c.pull)
+	for range c.pullsFor(took) {
+		g.queue.whenDurable(c.pull)
+	}
 }
 
 func (c *copyIn) finish() {
@@ -147,6 +176,7 @@ type copyOut struct {
 	next   uint64 // the index to go on from
 	digest uint64 // of the records so far
 	heard  int    // the tick
+	wanted int    // chunks that have been asked for and not sent
 	closed bool
 }
 
@@ -168,6 +198,9 @@ func (c *inbound) pull(g *replica) {
 		g.keepFrom = g.snapshotMeta.index
 	}
 	g.keepUntil = n.ticks + copyPatience/4
+	if c.copy.wanted++; c.copy.wanted > 1 {
+		return // it follows the one that is being read
+	}
 	if c.copy.view != nil {
 		c.sendChunk(g.group)
 		return
@@ -185,7 +218,7 @@ func (c *inbound) sendChunk(group int) {
 	out, view := c.copy, c.copy.view
 	out.view = nil
 	c.n.env.Go(func() {
-		chunk, err := out.read(view, group)
+		chunk, last, err := out.read(view, group)
 		kept := false
 		c.n.do(func() {
 			if errors.Is(err, errDropped) {
@@ -196,6 +229,11 @@ func (c *inbound) sendChunk(group int) {
 			} else if kept = !out.closed; kept {
 				out.view = view
 				c.conn.Send(frame(frameChunk, chunk))
+				if out.wanted--; last {
+					c.closeView()
+				} else if out.wanted > 0 {
+					c.sendChunk(group)
+				}
 			}
 		})
 		if !kept {
@@ -206,12 +244,12 @@ func (c *inbound) sendChunk(group int) {
 
 var errDropped = errors.New("the replica has been dropped")
 
-func (out *copyOut) read(v View, group int) ([]byte, error) {
+func (out *copyOut) read(v View, group int) (_ []byte, last bool, _ error) {
 	stored, err := v.Get(key(group, tagSnapshotMeta))
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	} else if stored == nil {
-		return nil, errDropped
+		return nil, false, errDropped
 	}
 	out.base = readSnapshotMeta(&wire.Reader{Rest: stored})
 	chunk := wire.Writer(stored)
@@ -224,10 +262,10 @@ func (out *copyOut) read(v View, group int) ([]byte, error) {
 		chunk.Bytes(entry)
 		return len(chunk) < chunkBytes
 	})
-	if last := len(chunk) == len(stored); err == nil && last && out.digest != out.base.digest {
+	if last = len(chunk) == len(stored); err == nil && last && out.digest != out.base.digest {
 		err = fmt.Errorf("%w: a snapshot does not match its digest", store.ErrDamaged)
 	}
-	return chunk, err
+	return chunk, last, err
 }
 
 func (c *inbound) expireCopy() {

@@ -156,14 +156,18 @@ func (c *contents) restore(index uint64, stored []byte) error {
 	return err
 }
 
-// readDirectory returns a group's contents according to its directory.
-func readDirectory(v View, group int) (contents, error) {
+// readDirectory returns a group's contents according to its directory. For a mere check, most logs count only in the digest.
+func readDirectory(v View, group int, checking bool) (contents, error) {
 	c := noContents()
 	err := v.Scan(key(group, tagDirectory), key(group, tagDirectory+1), func(key, stored []byte) bool {
 		p := directoryPage{indexOf(key), slices.Clip(stored)}
 		c.directory = append(c.directory, p)
 		for s := range p.all {
-			c.logs.add(s)
+			if checking && s.log != layoutLog {
+				c.logs.digest += s.digest()
+			} else {
+				c.logs.add(s)
+			}
 		}
 		return true
 	})

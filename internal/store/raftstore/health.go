@@ -60,6 +60,13 @@ func (p *peer) trip() time.Duration {
 	return lowerMedian(p.trips)
 }
 
+func (p *peer) shortestTrip() time.Duration {
+	if len(p.trips) == 0 {
+		return 0
+	}
+	return slices.Min(p.trips)
+}
+
 // judgeDelay returns the node's delay, and notes whether that makes it slow. A zone that is to lead may be far from the
 // others on purpose, so its nodes are compared only with each other.
 func (n *Node) judgeDelay() time.Duration {

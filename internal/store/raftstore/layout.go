@@ -109,6 +109,14 @@ func (l *Layout) Addr(id uint64) string {
 	return l.Nodes[id-1].Addr
 }
 
+// zoneOf returns "" for a node that is unknown, or has been removed.
+func (l *Layout) zoneOf(id uint64) string {
+	if l.Addr(id) == "" || l.Nodes[id-1].Removed {
+		return ""
+	}
+	return l.Nodes[id-1].Zone
+}
+
 func (l *Layout) founderAddrs() (addrs []string) {
 	for id := range l.Founders {
 		addrs = append(addrs, l.Addr(uint64(id+1)))

@@ -91,6 +91,7 @@ type Node struct {
 	nextHandOver  int    // the tick before which it hands over no other partition for balance's sake
 	elections     int    // won
 	verifier      verifier
+	checking      bool // it only loads, and will not run
 	thorough      bool // it reads every entry as it loads
 	topics        map[string]*topic
 }
@@ -410,6 +411,7 @@ type Status struct {
 	Node      uint64 // its id
 	Problem   string // why it is not ready, if it is not
 	Verifying bool   // it has yet to read all that it holds, since its start
+	Zone      string // that it was started with
 	Slow      bool
 	Flapping  []uint64 // other nodes, as this one sees them
 	Replicas  int      // groups that it holds
@@ -436,7 +438,7 @@ func (n *Node) Status() Status {
 }
 
 func (n *Node) status() Status {
-	s := Status{Node: n.ID, Verifying: n.verifying(), Slow: n.slow(), Flapping: n.flapping(), Elections: n.elections, LiveBytes: map[store.Kind]int{}, Layout: n.layout}
+	s := Status{Node: n.ID, Verifying: n.verifying(), Zone: n.Zone, Slow: n.slow(), Flapping: n.flapping(), Elections: n.elections, LiveBytes: map[store.Kind]int{}, Layout: n.layout}
 	if n.stalled() {
 		s.Problem = "its disk is full or stalled"
 	} else if n.disowned() {

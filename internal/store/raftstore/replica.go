@@ -176,6 +176,20 @@ func (g *replica) stand() {
 	_ = g.touch().Campaign()
 }
 
+// settleSplitVote has the first in line stand again soon, if the only two members that run are candidates in one term.
+// Neither can win, so there are no votes to wait for.
+func (g *replica) settleSplitVote(request *pb.Message) {
+	n, rival := g.n, request.GetFrom()
+	if s := g.raft.BasicStatus(); s.RaftState != raft.StateCandidate || s.GetTerm() != request.GetTerm() {
+		return
+	}
+	mayVote := func(id uint64) bool { return id != n.ID && id != rival && n.peer(id).alive() }
+	homes := n.layout.homesOf(g.group)
+	if !slices.ContainsFunc(g.members.voters, mayVote) && slices.Index(homes, n.ID) < slices.Index(homes, rival) {
+		g.nextStand = n.ticks + 1
+	}
+}
+
 // receive takes a message from another member.
 func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64, senderVouched bool) {
 	bringsData := m.GetType() == pb.MsgSnap || len(m.GetEntries()) > 0 && m.GetType() == pb.MsgApp
@@ -198,6 +212,8 @@ func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64, sender
 		}
 		if m.GetType() == pb.MsgPreVote {
 			g.raiseTerm(m.GetTerm() - 1) // see mayDoWithout
+		} else {
+			g.settleSplitVote(m)
 		}
 	case pb.MsgVoteResp:
 		g.noteVote(m, senderVouched)

@@ -11,7 +11,7 @@ import (
 // If it is thorough, it reads every entry too.
 func Check(views [Lanes]View, cfg Config, thorough bool) (*Layout, error) {
 	cfg.OnApply = nil
-	n := &Node{Config: cfg, thorough: thorough}
+	n := &Node{Config: cfg, checking: true, thorough: thorough}
 	err := n.load(views)
 	return n.layout, err
 }
@@ -35,14 +35,49 @@ func Salvage(views [Lanes]View, short [Lanes]bool, identity []byte, write func(l
 		return nil, nil // the others will have to tell it all
 	}
 	write(Urgent, []Change{{Key: nodeKey, Value: identity}})
-	n := &Node{Config: Config{ID: id, Layout: layout, Repairing: true}, layout: layout, thorough: true}
+	n := newSalvager(id, layout)
+	n.thorough = true
+	for lane, v := range views {
+		some, err := n.salvageLane(lane, v, short[lane], nil, nodeKey, func(changes []Change) { write(lane, changes) })
+		if left = append(left, some...); err != nil {
+			return nil, err
+		}
+	}
+	return left, nil
+}
+
+// SalvageRange is Salvage for a disk that lacks only one lane's keys from start up to end.
+func SalvageRange(views [Lanes]View, lane int, start, end []byte, write func([]Change)) (left []int, err error) {
+	identity, err := views[Urgent].Get(nodeKey)
+	if err != nil {
+		return nil, err
+	}
+	id, layout, _, err := readNode(identity)
+	if err != nil {
+		return nil, err
+	}
+	if lane == Urgent {
+		write([]Change{{Key: nodeKey, Value: identity}})
+	}
+	return newSalvager(id, layout).salvageLane(lane, views[lane], false, start, end, write)
+}
+
+func newSalvager(id uint64, layout *Layout) *Node {
+	n := &Node{Config: Config{ID: id, Layout: layout, Repairing: true}, layout: layout}
 	n.replicas, n.tombstones = make([]*replica, layout.groups()), make([]members, layout.groups())
-	for group := range layout.groups() {
-		lane := layout.laneOf(group)
-		err := n.salvageGroup(group, views[lane], short[lane], func(changes []Change) { write(lane, changes) })
+	return n
+}
+
+func (n *Node) salvageLane(lane int, v View, short bool, start, end []byte, write func([]Change)) (left []int, err error) {
+	for group := range n.replicas {
+		from, upto := max(string(start), string(key(group, 0))), min(string(end), string(key(group+1, 0)))
+		if n.layout.laneOf(group) != lane || from >= upto {
+			continue
+		}
+		err := n.salvageGroup(group, v, short, []byte(from), []byte(upto), write)
 		if errors.Is(err, store.ErrDamaged) {
 			left = append(left, group)
-			write(lane, []Change{{Key: key(group, 0), End: key(group+1, 0)}})
+			write([]Change{{Key: key(group, 0), End: key(group+1, 0)}})
 		} else if err != nil {
 			return nil, err
 		}
@@ -50,13 +85,13 @@ func Salvage(views [Lanes]View, short [Lanes]bool, identity []byte, write func(l
 	return left, nil
 }
 
-func (n *Node) salvageGroup(group int, v View, short bool, write func([]Change)) error {
+func (n *Node) salvageGroup(group int, v View, short bool, start, end []byte, write func([]Change)) error {
 	if err := n.loadGroup(group, v); err != nil {
 		return err
 	}
 	var batch []Change
 	size := 0
-	err := v.Scan(key(group, 0), key(group+1, 0), func(key, value []byte) bool {
+	err := v.Scan(start, end, func(key, value []byte) bool {
 		batch, size = append(batch, Change{Key: key, Value: value}), size+len(value)
 		if size >= salvageBatch {
 			write(batch)

@@ -271,7 +271,7 @@ func errLacksEntries(group int) error {
 
 // loadBase makes a stored snapshot the replica's state. It reads the records themselves only if it must.
 func (g *replica) loadBase(v View, base snapshotMeta) error {
-	c, err := readDirectory(v, g.group)
+	c, err := readDirectory(v, g.group, g.n.checking)
 	if err != nil {
 		return err
 	}

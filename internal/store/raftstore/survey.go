@@ -26,12 +26,19 @@ type NodeState struct {
 	Problem  string `json:"problem,omitempty"`
 	Warning  string `json:"warning,omitempty"` // why it leads nothing, though it may be ready
 
+	id       uint64
 	groups   []GroupStatus
 	flapping []uint64
 }
 
 // Settled reports whether the node is ready, and has just the replicas that it should.
 func (n NodeState) Settled() bool { return n.Problem == "" && n.Replicas == n.Share }
+
+// LeadersSettled reports whether every node leads as many partitions as it should, unless a Warning says why not.
+func LeadersSettled(l *Layout, nodes []NodeState) bool {
+	plan := l.plan()
+	return !slices.ContainsFunc(nodes, func(n NodeState) bool { return n.Warning == "" && n.Leads < plan.Count(n.id, 1) })
+}
 
 const surveyPatience = 2 * time.Second
 
@@ -44,7 +51,7 @@ func (c *Client) Survey(ctx context.Context, l *Layout) []NodeState {
 	plan := l.plan()
 	var asking sync.WaitGroup
 	for i, m := range l.Nodes {
-		nodes[i] = NodeState{Addr: m.Addr, Zone: m.Zone, Removed: m.Removed, Share: Lanes * plan.Count(uint64(i+1), l.Replicas())}
+		nodes[i] = NodeState{id: uint64(i + 1), Addr: m.Addr, Zone: m.Zone, Removed: m.Removed, Share: Lanes * plan.Count(uint64(i+1), l.Replicas())}
 		if m.Removed && l.Find(m.Addr) != 0 {
 			continue // another node has its address now
 		}
@@ -61,6 +68,7 @@ func (c *Client) Survey(ctx context.Context, l *Layout) []NodeState {
 			}
 			nodes[i].Replicas, nodes[i].Leads, nodes[i].Problem = s.Replicas, s.Leads[Urgent], s.Problem
 			nodes[i].groups, nodes[i].flapping = s.Groups, s.Flapping
+			nodes[i].Zone = cmp.Or(s.Zone, m.Zone)
 			if s.Slow {
 				nodes[i].Warning = "it is slow, so others lead for it"
 			} else if m.Absent && !m.Removed && err == nil {
@@ -137,6 +145,15 @@ func furthestReplicas(nodes []NodeState) map[int]GroupStatus {
 // ZoneProblem says which zones the surveyed groups could not do without, or returns "".
 func ZoneProblem(l *Layout, nodes []NodeState) string {
 	plan, groups := l.plan(), map[string]int{}
+	var unknown []string
+	for _, n := range nodes { // the layout gets no zones until all have one
+		if plan.Nodes[n.id-1].Zone = n.Zone; n.Zone == "" && !n.Removed {
+			unknown = append(unknown, n.Addr)
+		}
+	}
+	if plan.HasZones() && len(unknown) > 0 {
+		return "some nodes have a --zone, but not " + strings.Join(unknown, ", ")
+	}
 	for _, g := range furthestReplicas(nodes) {
 		if zone := plan.Indispensable(g.Voters); zone != "" {
 			groups[zone]++
