@@ -115,6 +115,13 @@ func (f *fate) closed() (last int32, ok bool) {
 	return l.from, l.to == never
 }
 
+// awaitsAlias reports whether the record is closed, and has an unsent Keep that came before it was hidden. It may then show,
+// and has no name.
+func (f *fate) awaitsAlias() bool {
+	_, closed := f.closed()
+	return closed && f.unsent.any(func(p *plea) bool { return p.kind == Keep }) && !f.aliases.any(func(a alias) bool { return a.window == never })
+}
+
 func (f *fate) lapsedIn(cut uint32) bool {
 	return f.lapses.any(func(l lapse) bool { return l.from < int32(cut) && int32(cut) <= l.to })
 }

@@ -212,3 +212,16 @@ func TestHiddenTextIsNoPartOfTheShownWeight(t *testing.T) {
 		t.Errorf("it weighs %d, and what shows %d", all, shown)
 	}
 }
+
+func TestTextThatAnUnsentKeepShowsHasANameDuringTheCutThatClosesIt(t *testing.T) {
+	s := newSiege(t, 8)
+	sure(s.Keep(Author{Replica: 9}, 2, 2, Claim{Size: 2}))
+	s.log(2, func(i uint32) Edit { // the second ends the grace of the first
+		return Edit{Kind: Hide, Spans: []Span{{number(3 + 4*i), 2}}, Claim: Claim{Size: 2}, Generation: 1 + 2*i}
+	})
+	sure(s.StartCut([]uint32{1}))
+	sure(s.Insert(Author{Replica: 9}, 3, "X"))
+	if s.FinishCut(); s.Text() != "abcXdef" {
+		t.Errorf("it reads %q", s.Text())
+	}
+}
