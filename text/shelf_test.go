@@ -288,3 +288,15 @@ func FuzzNamesOnAShelf(f *testing.F) {
 		}
 	})
 }
+
+// A cell counts the cuts that pass. So it must be rewritten if a Hide has put the grace back to just where it was.
+func TestASecondHideRenewsTheGraceOnAShelf(t *testing.T) {
+	t.Parallel()
+	b := newShelvedBook(t, 100, Effort{})
+	for i := range uint32(8) {
+		if i != 2 && i != 3 && i != 4 { // it closes meanwhile
+			b.wrote([]Edit{{Kind: Hide, Stamp: Stamp{1, 1, 2, i + 1}, Spans: []Span{{number(5), 2}}, Claim: Claim{Size: 2}}}, nil)
+		}
+		b.takeCut(1)
+	}
+}

@@ -21,7 +21,7 @@ func (s *Shelf) apply(edits []Edit, rule *CutRule, effort Effort) (*window, erro
 		return nil, err
 	}
 	if o.nameIndexes = (nameIndexes{}); rule != nil {
-		o.fateTable = o.expired(s.Cut()+1, rule.Early)
+		o.fateTable, o.aged = o.expired(s.Cut()+1, rule.Early), !rule.Early
 	}
 	w := &window{make([]*revision, len(s.blocks)), o.invalid, o.clock, o.lowest}
 	return w, effort.each(len(s.blocks), func(i int) error {
@@ -42,7 +42,8 @@ func (w *window) take(block int) (b *revision) {
 type outline struct {
 	*Doc
 	shelf   *Shelf
-	lowest  int // the layer that the outline starts from
+	aged    bool // it has been through a cut that is not early
+	lowest  int  // the layer that the outline starts from
 	blocks  []outlined
 	invalid []int // among the edits
 }
@@ -306,9 +307,11 @@ func (w *outline) revise(block int) *revision {
 			if r.bytes > 0 && t.hasContent {
 				b.typed = append(b.typed, w.contentAt(at, n)...)
 			}
+			// An untouched cell would count this cut, so a grace that a Hide has put back has changed too.
+			ageing := w.aged && now.hidden() && now.fate.age < Grace
 			if isNew {
 				oldest = min(oldest, t.cut)
-			} else if t.was, t.hadContent = was.died, was.hasContent(); now.died != was.died || !sameFate(now.fate, was.fate) {
+			} else if t.was, t.hadContent = was.died, was.hasContent(); ageing || now.died != was.died || !sameFate(now.fate, was.fate) {
 				oldest = min(oldest, s.Cut(), uint32(was.died))
 				for a := range w.fate(r.fate).aliases.all() {
 					oldest = min(oldest, a.Stamp.Cut)
