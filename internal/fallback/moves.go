@@ -21,6 +21,10 @@ import (
 // A move is made only if the current text surely has both ends of its passage, and its destination. Any other stays a deletion
 // and a copy.
 
+// MaxTraced is the length of the longest text in which moves are made and words compared. Both take tens of bytes for each
+// character, and a text may be far longer than any book. In such a text, what they would have found is typed anew.
+const MaxTraced = 4 << 20
+
 // Rearranged is the base and the current text, after the laptop's moves.
 type Rearranged struct {
 	Base, Current delta.Delta
@@ -34,9 +38,12 @@ type Rearranged struct {
 // Retrace finds the moves in a version whose edits are not known. Origins, if given, are those of its characters.
 func Retrace(base, mine, current delta.Delta, origins []text.Origin) Rearranged {
 	sources := trace(base.Text(), mine.Text(), origins)
+	if max(base.Len(), mine.Len()) > MaxTraced {
+		return Rearranged{Base: base, Current: current, mine: mine, sources: sources}
+	}
 	traced := slices.Clone(sources)
 	traceWords(base.Text(), mine.Text(), sources)
-	r := rearrange(base, mine, current, sources, func(at int) bool { return traced[at] >= 0 })
+	r := rearrange(base, mine, current, sources, func(at int) bool { return at == 0 || traced[at] >= 0 && origins[at-1] < text.Displaced })
 	r.byWords = !slices.Equal(sources, traced)
 	return r
 }

@@ -134,6 +134,18 @@ func TestAMoveIsMadeAsAMove(t *testing.T) {
 	}
 }
 
+// Moving the short paragraph would read the same. But a move protects its text, and so would undo a co-editor's deletion of that.
+func TestALateMergeMovesWhatTheLostLogMoved(t *testing.T) {
+	base := newDraft(t, "\nStart.\nA much longer paragraph.\nShort.\nEnd.")
+	mine, current, offline := base.copyFor(2), base.copyFor(3), base.copyFor(4)
+	mine.move("\nA much longer paragraph.", "\nEnd")
+	offline.did(offline.Hide(offline.by, strings.Index(base.Text(), "\nShort."), len("\nShort."), text.Claim{}))
+	current.bringIn(lateMerge(true), base, mine)
+	if got := base.copyFor(0, current.edits, offline.edits).Text(); got != "\nStart.\nA much longer paragraph.\nEnd." {
+		t.Errorf("it reads %q", got)
+	}
+}
+
 // The laptop moves and edits. So does a co-editor, before its text is brought in, or else offline. No word repeats.
 func TestMovesLoseNoWord(t *testing.T) {
 	t.Parallel()

@@ -50,7 +50,7 @@ func trace(base, mine string, origins []text.Origin) (sources []int) {
 		}
 		at++
 	}
-	if traceInOrder(base, mine, pieces, sources) {
+	if traceInOrder(base, mine, pieces, sources) && max(at, utf8.RuneCountInString(base)) <= MaxTraced {
 		traceDisplaced(base, mine, displaced, sources)
 	}
 	return sources

@@ -164,7 +164,7 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	case m.mayBeLogged(next.Ledger, check):
 		patch, notice.Skipped = fallback.Propose(base, change, current)
 	default:
-		if read.shared != nil {
+		if read.shared != nil && max(base.Len(), mine.Len()) <= fallback.MaxTraced {
 			moved, change = fallback.Rearrange(base, mine, current, read.shared)
 			base, current = moved.Base, moved.Current
 		}
