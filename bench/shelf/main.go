@@ -91,7 +91,7 @@ func step(name string, effort text.Effort) string {
 			s = next(s, batch, append(slices.Clone(end.Held), s.Cut())...)
 		}
 		began := time.Now()
-		s = next(s, end.Typing[2], append(end.Held, s.Cut())...)
+		next(s, end.Typing[2], append(end.Held, s.Cut())...)
 		return fmt.Sprint("the last of three took ", time.Since(began).Round(time.Millisecond))
 	case "revise":
 		return describe(next(s, end.Revision, keep...))
