@@ -41,8 +41,9 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Backup](backup.md) | How is a moving cluster backed up? | in part, [adoption](recovery-by-adoption.md) |
 | [Salvage by name](salvage-by-name.md) | Can lost edits be rebuilt by comparing texts? | [adoption](recovery-by-adoption.md), [the fallback](paragraph-fallback.md) |
 | [Recovery by adoption](recovery-by-adoption.md) | How does a restore become exact? | |
-| [A backup's pins](backup-pins.md) | How does a backup pin what it reads? | |
+| [A backup's pins](backup-pins.md) | How does a backup pin what it reads? | in part, [marks](marks.md) |
 | [Pins for an archive](archive-pins.md) | How can a backup that never stops hold a pin, and load no idle manuscript? | |
+| [Marks](marks.md) | How does one record pin a million manuscripts, and who cuts them again afterwards? | |
 | [The archive](archive.md) | How is all that the store saves shipped each second, and erased again? | |
 | [The paragraph fallback](paragraph-fallback.md) | What if an edit cannot be placed? | in part, [tracing words](tracing-words.md) |
 | [Tracing words](tracing-words.md) | Which words may a late merge leave in place? | |

@@ -1,6 +1,6 @@
 # Pins for an archive, modelled before it is built
 
-**Nothing here is in the product yet.** The model is [experiments/archivepins](../experiments/archivepins/model.go).
+[marks.md](marks.md) says how this was then built, and what changed. The model is [experiments/archivepins](../experiments/archivepins/model.go).
 
 **The problem.** A restore is exact only if what is restored holds a pin on its newest cut ([backup-pins.md](backup-pins.md)). A backup takes that pin by an entry in each
 manuscript. At a million manuscripts that loaded them all, and stalled saving for 43 s. An archive that passes every second cannot work so.
