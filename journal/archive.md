@@ -69,3 +69,41 @@ An archive is read as a backup's stream. So restoring, checking, extracting, rep
 - The archive relies on a listing showing every finished upload, and on an upload being whole or absent. Amazon promises both. It needs no conditional writes, since the seal in the partition's log fences a stale shipper.
 - The S3 client's own chain of credentials drops every error, and reads no `role_arn`. AWS's library now finds them.
 - The S3 server that tests run in their own process panics once an object's newest version is deleted. `make s3` runs that test on SeaweedFS 4.18.
+
+## What it costs
+
+These are runs of `bench/archive.py` on eight cores, with the archive in a directory, and three store nodes with 12 partitions unless stated. Other work kept the machine's load between 60 and 240,
+so the load's own lag made all but one run invalid. **The waits say little, and the aim of adding at most a tenth to p99 is not shown.** Nor was the standard load run, but only a quarter of it.
+
+| 20,000 edits/s, with the data in memory (`cost --seconds 20`); three pairs | without | with |
+| --- | --- | --- |
+| cores of the stores | 1.49, 1.80, 1.49 | 1.87, 2.13, 1.93 |
+| cores of the whole service | 2.86, 3.34, 2.83 | 3.40, 3.77, 3.42 |
+| cores of the load itself, which does the same work either way | 2.50, 2.87, 2.32 | 2.76, 2.98, 2.72 |
+| p99, ms | 190, 143, 274 | 176, 178, 471 |
+| uploaded; requests; longest lag | | 1.2 MB/s; 50 a second; 1.3 s |
+
+So the service took 13 to 21% more, or 3 to 9% if the load's own time is taken as the measure of how slow the machine was. An earlier pair, on disk, differed by 4%.
+In a profile of one store, the shipper and its reads had about 5%, and compression was the largest part. A busy partition makes about four requests a second.
+
+| at rest (`idle`) | cores without | with | uploaded |
+| --- | --- | --- | --- |
+| 12 partitions | 0.14 | 0.17 | nothing |
+| 256 partitions | 0.34 | 0.73 | nothing |
+
+| `library`, beside 1,000 edits/s | first upload | stores' cores, before and during | p99, ms | a node's memory | uploaded after all were taken over | restore |
+| --- | --- | --- | --- | --- | --- | --- |
+| a million small manuscripts, unpaced | 69 s, 687 MB, 7,370 requests | 1.4, 4.8 | 36, 51 | 547, 811 MB | 0.5 MB | 186 s |
+| 300,000, paced | 49 s, 221 MB, 2,644 | 1.1, 3.0 | 40, 68 | 248, 443 MB | 1.2 MB | 58 s |
+| 20,000 books and 6,700 images on one node, paced | 120 s, 12.7 GB, 27,597 | 0.8, 3.0 | 246, 311 | 429, 780 MB | 0.4 MB | 253 s |
+
+The first row is why a first upload and a tidying are now paced, at 2,500 logs or 128 MiB a second for each node. That took 1.9 more cores where it had taken 3.4. Whether it helps p99 could not be told here.
+A restore spends a third to a half of its time verifying, since it reads and replays everything before it writes anything. The last row's books were copies of four, so half of its packs were the same few objects.
+
+A reviewer slowed each request to SeaweedFS. At 100 ms the worst partition was 1.2 s behind at the median and 2.3 s at most. At 500 ms it was 4.7 and 9.8 s, so five seconds do not hold with such a bucket.
+
+## What remains
+
+- While any group of files lacks a quorum, no partition is archived, though others may still save edits. A pass could leave that group out, and keep the partition's log until it is back.
+- A pack that rots is found only by `stet restore --check`. One that vanishes is replaced at the next tidying.
+- Changing the keys uploads everything again, and the archive is behind until that ends.
