@@ -113,6 +113,7 @@ const (
 	Deleted      RefusalCode = "deleted"      // the manuscript has been deleted
 	TooLarge     RefusalCode = "too large"    // the manuscript is full, or something else is over its limit
 	Incompatible RefusalCode = "incompatible" // the laptop or the server must be upgraded; Reason says which
+	NotArchived  RefusalCode = "not archived" // the manuscript will be left once the service can reach its archive
 	Invalid      RefusalCode = "invalid"      // anything else, such as a name that is not allowed
 )
 
@@ -123,6 +124,7 @@ var refusalCodes = map[protocol.Code]RefusalCode{
 	protocol.Deleted:      Deleted,
 	protocol.TooLarge:     TooLarge,
 	protocol.Incompatible: Incompatible,
+	protocol.NotArchived:  NotArchived,
 }
 
 func refusalOf(r *protocol.Refusal) *Refusal {

@@ -35,6 +35,20 @@ groups:
         annotations:
           summary: "The store keeps changing its leader. Look for a slow disk, a starved CPU or a lossy network."
 
+      - alert: StetArchiveBehind
+        expr: stet_archive_lag_seconds > 30 or rate(stet_archive_failures_total[6m]) > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot keep the archive up to date. Saving goes on, but a cold start would wait. stet status says why."
+
+      - alert: StetUnprotected
+        expr: max(stet_archive_enabled) == 0 and time() - max(stet_backup_timestamp_seconds) > 36 * 3600
+        for: 1h
+        labels: { severity: critical }
+        annotations:
+          summary: "There is neither an archive nor a recent backup. Give the store nodes --archive."
+
       - alert: StetHistoryDiverged
         expr: increase(stet_diverged_total[1h]) > 0
         labels: { severity: critical }

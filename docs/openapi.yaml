@@ -16,6 +16,9 @@ info:
     A step of a conversion that takes over 25 seconds (60 for an import's comparison), or 1.25 GiB besides six times its file or images (or half of a small machine's memory), is ended: with 413
     if the body is the cause, and otherwise with 409. A server that is short of processor time waits up to four times as long, and then answers 503.
 
+    A call that deletes, erases, retires or revokes takes effect at once, but answers only when the cluster's archive, if it has one, has that too.
+    After 15 seconds it answers 503 with the `code` `not_archived`. It need not be repeated.
+
     Laptops do not sync through this API, but through the WebSocket at `/v1/sync`: see protocol.md.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
@@ -725,6 +728,14 @@ paths:
                         items:
                           type: object
                           properties: { name: { type: string }, laptops: { type: integer } }
+                  archive:
+                    type: object
+                    description: Absent if the cluster has none.
+                    properties:
+                      location: { type: string }
+                      lag_seconds: { type: number, description: A restore would have all that was saved so long ago. }
+                      error: { type: string }
+                  newest_backup: { type: string, format: date-time, description: Of those that hold pins. }
                   servers:
                     type: array
                     items:
@@ -916,7 +927,7 @@ components:
             type: object
             properties:
               error: { type: string, description: What went wrong and what to do next. }
-              code: { enum: [conflict, repeat, deleted, no_version, too_much, which_file], description: Why an import was refused. }
+              code: { enum: [conflict, repeat, deleted, no_version, too_much, which_file, not_archived], description: "Why an import was refused; or, with `not_archived`, that the call has taken effect." }
               reason: { type: string, description: "With a `code`: what went wrong, without the advice." }
               base: { type: string, description: An If-Match that lets the import through. }
               earlier:

@@ -17,6 +17,7 @@ import (
 	"github.com/stetsync/stet/internal/backup/repository"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
@@ -155,7 +156,7 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 			return printSummary(cmd.OutOrStdout(), o.json, "Verified", o.source.location, s)
 		}
 	}
-	ctx := cmd.Context()
+	ctx := store.Unwitnessed(cmd.Context()) // empty stores that have an archive serve nobody else
 	var client *raftstore.Client
 	if o.dir == "" {
 		var err error

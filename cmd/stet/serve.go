@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 func init() {
 	var o serverOptions
 	var dir string
+	var trustDisk bool
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run everything in one process",
@@ -33,13 +35,14 @@ func init() {
 				return err
 			}
 			node, err := datanode.Start(cmd.Context(), datanode.Config{
-				Dir: filepath.Join(dir, "store"), Partitions: o.Partitions, Sweep: o.sweep(), Logger: o.Logger,
+				Dir: filepath.Join(dir, "store"), Partitions: o.Partitions, Sweep: o.sweep(), Logger: o.Logger, Witnessed: o.Archive != nil,
 			})
 			if err != nil {
 				return err
 			}
 			defer node.Close()
-			ctx := node.Watch(cmd.Context())
+			ctx, refuse := context.WithCancelCause(node.Watch(cmd.Context()))
+			defer o.startWitness(node, trustDisk, refuse)()
 			defer func() { err = cmp.Or(failureOf(ctx), err) }()
 			if err := node.Ready(ctx); err != nil {
 				return err
@@ -65,5 +68,8 @@ func init() {
 	o.registerOwner(cmd.Flags())
 	o.registerShared(cmd.Flags())
 	cmd.Flags().StringVar(&dir, "data", "data", "the directory for the store and the secret")
+	// --trust-disk ends the wait for an archive that cannot be reached. It is off because an old disk then serves old text. Turn it
+	// on for one start, if the disk is surely the newest. See journal/witness.md.
+	cmd.Flags().BoolVar(&trustDisk, "trust-disk", false, "start though the archive is unreachable, and so cannot show whether this disk is old")
 	root.AddCommand(cmd)
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -43,6 +44,7 @@ type serverOptions struct {
 	cutMemoryMiB              uint
 	secret                    auth.Secret
 	publisher                 publisherOptions
+	owner                     atomic.Pointer[server.Server] // nil until it has started
 	archive                   archiveOptions
 }
 
@@ -178,6 +180,7 @@ func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err er
 	}
 	defer listener.Close()
 	o.Addr = cmp.Or(o.Addr, nameOf(listener))
+	o.awaitWitness(ctx)
 	var access *api.Access
 	if err = catalog.CheckLayout(ctx, o.Store, o.Partitions); err == nil {
 		access, err = api.LoadAccess(ctx, o.secret, o.Store)
@@ -194,6 +197,7 @@ func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err er
 	}
 	o.Verify = access.Verify
 	s := server.Start(o.Config, nil, o.secret.NodeTLS())
+	o.owner.Store(s)
 
 	busy := &busyConns{conns: map[net.Conn]bool{}}
 	// No connection stays for ever without a token. The API extends these for its long transfers.

@@ -96,9 +96,31 @@ func printCluster(w io.Writer, c api.Cluster) {
 		zones[n.Zone] = append(zones[n.Zone], n.Address)
 	}
 	printZones(w, zones, c.Store.LeaderZone, c.Store.ZoneError)
+	printCopies(w, c)
 	fmt.Fprintln(w, "\nRELEASE\tNODES")
 	for _, release := range slices.Sorted(maps.Keys(c.Releases)) {
 		fmt.Fprintf(w, "%s\t%s\n", release, abridge(c.Releases[release]))
+	}
+}
+
+// printCopies says what would be left if every disk were lost.
+func printCopies(w io.Writer, c api.Cluster) {
+	if c.Store.Error != "" {
+		return // so that is not known
+	}
+	archive, backup := "none", "none"
+	if a := c.Archive; a != nil {
+		archive = fmt.Sprintf("%s, %.1f s behind", a.Location, a.Lag)
+		if a.Error != "" {
+			archive += "; FAILING: " + a.Error
+		}
+	}
+	if !c.NewestBackup.IsZero() {
+		backup = c.NewestBackup.Local().Format(time.DateTime)
+	}
+	fmt.Fprintf(w, "\nCOPY\tSTATE\narchive\t%s\nnewest backup\t%s\n", archive, backup)
+	if c.Unprotected() {
+		fmt.Fprintln(w, "Warning: there is neither an archive nor a recent backup. If the disks are lost, only laptops have the text. See --archive.")
 	}
 }
 

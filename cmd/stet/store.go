@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,8 +34,7 @@ type storeOptions struct {
 	secretFile, http string
 	verbose          bool
 
-	owner atomic.Pointer[server.Server] // nil until a server has put the store to use
-	named chan struct{}                 // closed once Addr is set
+	named chan struct{} // closed once Addr is set
 }
 
 func init() {
@@ -88,7 +86,7 @@ func init() {
 	// --trust-disk ends an outage in which this node waits for a peer that is gone; the gain was not measured. It is
 	// off because an old disk then loses saved edits, as TestTrustDisk shows. Turn it on for one start, and only if the
 	// peer cannot be brought back, even empty. See journal/old-disk-guard.md and journal/raft-store.md.
-	f.BoolVar(&o.node.TrustDisk, "trust-disk", false, "start though a peer is unreachable, and begin a recovery, as saved edits are lost if this disk is old or empty")
+	f.BoolVar(&o.node.TrustDisk, "trust-disk", false, "start though a peer or the archive is unreachable, and begin a recovery, as saved edits are lost if this disk is old or empty")
 	// --verbose shows what the storage engine does. It is off to keep the log short. Turn it on to look into trouble
 	// with a disk. Nothing was measured, and no journal entry or guide covers it.
 	f.BoolVar(&o.verbose, "verbose", false, "log Pebble's messages too")
@@ -113,11 +111,13 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 			s.FollowLeadership()
 		}
 	}
+	o.node.Witnessed = o.Archive != nil
 	node, err := datanode.Start(ctx, o.node)
 	if err != nil {
 		return err
 	}
 	defer node.Close()
+	defer o.startWitness(node, o.node.TrustDisk, nil)()
 	ctx = node.Watch(ctx)
 	defer func() { err = cmp.Or(failureOf(ctx), err) }()
 	if o.Addr, err = nextPort(node.Addr()); err != nil {
@@ -175,7 +175,7 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 
 // failureOf returns why a store node has stopped by itself, given the context from its Watch; or nil.
 func failureOf(ctx context.Context) error {
-	if cause := context.Cause(ctx); errors.Is(cause, datanode.ErrStopped) {
+	if cause := context.Cause(ctx); errors.Is(cause, datanode.ErrStopped) || errors.Is(cause, store.ErrWithheld) {
 		return cause
 	}
 	return nil

@@ -63,6 +63,7 @@ func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server
 	defer cancel()
 	_ = access.awaitRevocations(starting)
 	context.AfterFunc(ctx, AnswerRollCalls(s, a.store))
+	a.watchBackups(ctx)
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) { a.serve(r, w, req) })
 	}
@@ -98,34 +99,34 @@ var routes = []route{
 	{"GET /v1/manuscripts", auth.None, (*API).list},
 	{"GET /v1/manuscripts/{name}", auth.Read, (*API).stat},
 	{"PUT /v1/manuscripts/{name}", auth.Write, (*API).create},
-	{"DELETE /v1/manuscripts/{name}", auth.Admin, (*API).delete},
+	{"DELETE /v1/manuscripts/{name}", auth.Admin, destroying((*API).delete)},
 	{"GET /v1/manuscripts/{name}/content", auth.Read, transfer((*API).export)},
 	{"PUT /v1/manuscripts/{name}/content", auth.Write, transfer((*API).importText)},
 	{"GET /v1/manuscripts/{name}/versions", auth.Read, converting((*API).listVersions)},
 	{"POST /v1/manuscripts/{name}/versions", auth.Write, (*API).saveVersion},
-	{"DELETE /v1/manuscripts/{name}/versions", auth.Admin, converting((*API).eraseVersions)},
+	{"DELETE /v1/manuscripts/{name}/versions", auth.Admin, destroying(converting((*API).eraseVersions))},
 	{"PATCH /v1/manuscripts/{name}/versions/{id}", auth.Write, (*API).nameVersion},
-	{"DELETE /v1/manuscripts/{name}/versions/{id}", auth.Admin, converting((*API).eraseVersion)},
+	{"DELETE /v1/manuscripts/{name}/versions/{id}", auth.Admin, destroying(converting((*API).eraseVersion))},
 	{"GET /v1/manuscripts/{name}/versions/{id}/content", auth.Read, transfer((*API).exportVersion)},
 	{"GET /v1/manuscripts/{name}/versions/{id}/changes", auth.Read, transfer((*API).compareVersions)},
 	{"POST /v1/manuscripts/{name}/versions/{id}/restore", auth.Write, (*API).restoreVersion},
 	{"POST /v1/manuscripts/{name}/images", auth.Write, (*API).claimImages},
 	{"GET /v1/manuscripts/{name}/images/{hash}", auth.Read, imageTransfer((*API).getImage)},
 	{"PUT /v1/manuscripts/{name}/images/{hash}", auth.Write, imageTransfer((*API).putImage)},
-	{"DELETE /v1/manuscripts/{name}/images/{hash}", auth.Admin, imageTransfer((*API).removeImage)},
+	{"DELETE /v1/manuscripts/{name}/images/{hash}", auth.Admin, destroying(imageTransfer((*API).removeImage))},
 	{"POST /v1/manuscripts/{name}/cut", auth.Admin, (*API).cut},
-	{"POST /v1/manuscripts/{name}/uncomment", auth.Admin, (*API).uncomment},
+	{"POST /v1/manuscripts/{name}/uncomment", auth.Admin, destroying((*API).uncomment)},
 	{"POST /v1/manuscripts/{name}/share", auth.Read, (*API).share},
-	{"POST /v1/manuscripts/{name}/retract", auth.Comment, (*API).retract},
-	{"POST /v1/unshare", auth.None, (*API).unshare},
+	{"POST /v1/manuscripts/{name}/retract", auth.Comment, destroying((*API).retract)},
+	{"POST /v1/unshare", auth.None, revoking((*API).unshare)},
 	{"POST /v1/guest", auth.None, (*API).nameGuest},
-	{"DELETE /v1/manuscripts/{name}/laptops/{id}", auth.Admin, (*API).retire},
+	{"DELETE /v1/manuscripts/{name}/laptops/{id}", auth.Admin, destroying((*API).retire)},
 	{"POST /v1/certificates", auth.None, (*API).certify},
 	{"GET /v1/pins", auth.None, (*API).costlyPins},
-	{"DELETE /v1/pins", auth.None, (*API).retireEverywhere},
-	{"DELETE /v1/laptops/{laptop}", auth.None, (*API).retireEverywhere},
+	{"DELETE /v1/pins", auth.None, destroying((*API).retireEverywhere)},
+	{"DELETE /v1/laptops/{laptop}", auth.None, destroying((*API).retireEverywhere)},
 	{"GET /v1/revocations", auth.Admin, (*API).revocations},
-	{"POST /v1/revocations", auth.Admin, (*API).revoke},
+	{"POST /v1/revocations", auth.Admin, revoking((*API).revoke)},
 	{statusRoute, auth.Admin, (*API).cluster},
 	{"GET /v1/backup", auth.Admin, (*API).unpinnedBackup},
 	{"POST /v1/backups", auth.Admin, (*API).pinnedBackup},
@@ -195,10 +196,10 @@ func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
 	if err == nil {
 		err = a.handleWithinLimits(route, r)
 	}
+	if (err == nil || err == errNotArchived) && r.Method != http.MethodGet && r.Method != http.MethodHead {
+		a.log.Info("api", "method", r.Method, "path", r.URL.Path, "subject", r.claims.Subject, "token", r.claims.ID)
+	}
 	if err == nil {
-		if r.Method != http.MethodGet && r.Method != http.MethodHead {
-			a.log.Info("api", "method", r.Method, "path", r.URL.Path, "subject", r.claims.Subject, "token", r.claims.ID)
-		}
 		return
 	}
 	e := a.errorFor(r, err)

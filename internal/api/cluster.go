@@ -95,6 +95,9 @@ type Cluster struct {
 	Limited []limits.Encounter `json:"limited"` // subjects that have met a limit within the last minute, likewise
 
 	Loss *Loss `json:"loss,omitempty"`
+
+	Archive      *Archive  `json:"archive,omitempty"`
+	NewestBackup time.Time `json:"newest_backup,omitzero"`
 }
 
 // A Loss says that the store has lost saved edits, and is recovering them from laptops.
@@ -163,9 +166,11 @@ func (a *API) cluster(r *request) error {
 	var probing sync.WaitGroup
 	probing.Go(func() { c.Store = probe(r.ctx, a.store) })
 	probing.Go(func() { c.Loss = a.loss(r.ctx) })
+	probing.Go(func() { c.NewestBackup, _ = a.newestBackup(r.ctx) })
 	heard := a.callRoll()
 	probing.Wait()
 	c.Healthy = c.Store.Error == "" && c.Store.ZoneError == "" && !slices.ContainsFunc(c.Store.Nodes, func(n Node) bool { return n.Error != "" })
+	c.Archive = archiveOf(heard)
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {
 		s := heard[addr]
 		c.Releases[s.Release] = append(c.Releases[s.Release], addr)

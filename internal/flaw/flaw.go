@@ -73,6 +73,12 @@ const (
 	NoColdElection       Flaw = "lets a leader go on, though most of its voters have restarted"
 )
 
+// Flaws of the archive, for the simulator.
+const (
+	BlindWitness Flaw = "accepts a store without comparing its history"
+	HastyLeave   Flaw = "lets a laptop leave before the archive has its edits"
+)
+
 // All lists the engine's flaws.
 var All = []Flaw{NoRoots, WrongSiblings, LateArrivals, ForgetRemovals, ForgetAPin}
 

@@ -4,6 +4,7 @@ package link
 
 import (
 	"context"
+	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
@@ -35,9 +36,13 @@ const (
 	// The rest are for the manuscript's partition, and load nothing. Their reports have an empty ledger.
 
 	ReadMarks     // log the marks that the cluster's record of backups now has
+	AwaitArchive  // is Done once the archive, if there is one, has all that is saved; and not if ArchivePatience runs out first
 	ForgetArchive // release the archive's marks, unless the owner ships to one
 	Defer         // look at the manuscript once the given mark is released; it may be forgotten if the owner changes soon
 )
+
+// ArchivePatience is how long a call or a leaving waits for the archive, before it is told that the archive lacks it.
+const ArchivePatience = 15 * time.Second
 
 // A Report is the owner's answer, once what was asked is saved.
 type Report struct {

@@ -44,6 +44,8 @@ type session struct {
 	backlog   int      // the edits that it brings, until it starts to push them
 	held      [][]byte // its messages that wait for a turn
 	heldBytes int
+
+	leaving bool // its Leave waits for the archive
 }
 
 // A laptop's presence is passed on at most so often, and more seldom the more laptops there are to tell.
@@ -129,6 +131,7 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		s.close(protocol.Refuse(protocol.AskAgain, "the service is busy"))
 	case kind == link.FrameData && protocol.IsPresence(data):
 		s.announce(data)
+	case kind == link.FrameData && s.holdsLeave(data):
 	case kind == link.FrameData:
 		p.admit(s, data)
 	}

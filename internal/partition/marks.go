@@ -135,6 +135,8 @@ func (p *partition) call(c call, name string) bool {
 	switch c.op {
 	case link.ReadMarks:
 		p.readBackupMarks(&c)
+	case link.AwaitArchive:
+		p.awaitArchive(c)
 	case link.ForgetArchive:
 		p.forgetArchive(c)
 	case link.Defer:

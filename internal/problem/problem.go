@@ -31,6 +31,9 @@ const (
 	WhichFile Code = "which_file" // it may be a file that was imported before, edited further
 )
 
+// NotArchived is no refusal. The call has taken effect, but the archive is not known to have it.
+const NotArchived Code = "not_archived"
+
 // An Earlier is an import whose file may be the one that has now come again.
 type Earlier struct {
 	Base string    `json:"base"` // the If-Match that says so

@@ -205,8 +205,25 @@ func DecodePush(msg []byte) (*Push, error) {
 	return p, p.Decode(msg)
 }
 
+// IsLeave reports whether a message is the push of a Leave. It decodes no edit.
+func IsLeave(msg []byte) bool {
+	r := new(Push).decodeHead(msg)
+	return manuscriptlog.Kind(r.Byte()) == manuscriptlog.Leave && r.Err == nil
+}
+
 // Decode is DecodePush into p, reusing the space of its edits.
 func (p *Push) Decode(msg []byte) error {
+	r := p.decodeHead(msg)
+	p.Entry.Read(&r)
+	if p.Imports = 0; len(p.Entry.Receipts) > 0 {
+		p.Imports = r.Uint()
+	}
+	r.Require(p.Entry.Items() > 0 && p.Number > 0 && p.Entry.Replica != 0)
+	return r.Done()
+}
+
+// decodeHead returns a reader that has reached the entry.
+func (p *Push) decodeHead(msg []byte) wire.Reader {
 	r := open(msg, MsgPush)
 	r.Flags(&p.Starts, &p.Detached, &p.Whole)
 	if p.Detached {
@@ -220,12 +237,7 @@ func (p *Push) Decode(msg []byte) error {
 		p.Nonce = r.Uint()
 		p.After = r.Uint()
 	}
-	p.Entry.Read(&r)
-	if p.Imports = 0; len(p.Entry.Receipts) > 0 {
-		p.Imports = r.Uint()
-	}
-	r.Require(p.Entry.Items() > 0 && p.Number > 0 && p.Entry.Replica != 0)
-	return r.Done()
+	return r
 }
 
 // A Part is a piece of something long: the answer to an ask, or an offer.

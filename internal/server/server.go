@@ -79,6 +79,7 @@ type Server struct {
 	*compactor.Compactor
 	Archiver *archive.Archiver // nil if there is no archive
 
+	archiveAt string
 	ownerOnly bool
 	limits    limits.Config
 	accounts  *limits.Accounts
@@ -135,7 +136,7 @@ func start(env host.Env, cfg Config, queueDelay func() time.Duration) *Server {
 	var ship func(int, *partition.Marker) func()
 	var afterArchived func(int, func(error)) func()
 	if cfg.Archive != nil {
-		s.Archiver = archive.New(h, *cfg.Archive, cfg.EraseWithin)
+		s.Archiver, s.archiveAt = archive.New(h, *cfg.Archive, cfg.EraseWithin), cfg.Archive.Location
 		ship = func(n int, marks *partition.Marker) func() { return s.Archiver.Ship(n, marks) }
 		afterArchived = s.Archiver.AfterArchived
 	}

@@ -16,6 +16,8 @@ type State struct {
 	Stuck   []partition.Stuck  // the first few
 	Waiting []partition.Wait   // likewise
 	Limited []limits.Encounter // the latest few
+
+	Archive *ArchiveState // nil if it has none
 }
 
 // listedInState keeps a State short enough to announce.
@@ -30,5 +32,6 @@ func (s *Server) State() State {
 		Stuck:   stuck[:min(len(stuck), listedInState)],
 		Waiting: s.Waits(listedInState),
 		Limited: s.accounts.Encounters(listedInState),
+		Archive: s.archiveState(),
 	}
 }

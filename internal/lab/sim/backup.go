@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/recovery"
+	"github.com/stetsync/stet/internal/store"
 )
 
 // A backup is all of the store's logs at one moment.
@@ -95,9 +97,7 @@ func (w *world) restore() {
 		from = oneOf(w, w.backups...)
 	}
 	w.count(nil, "a backup is restored")
-	for _, h := range w.servers {
-		h.crash()
-	}
+	w.stopServers()
 	setting := w.store.logs[recovery.Log] // its key is older than any backup
 	w.store.restore(from.logs)
 	w.store.logs[recovery.Log] = setting
@@ -124,9 +124,19 @@ func (h *history) storedTip() *entry {
 }
 
 func (w *world) endRecovery() {
+	if w.restoring {
+		return
+	}
 	w.count(nil, "a recovery ends")
 	w.recovery.Until = time.Time{}
-	w.writeRecovery()
+	if w.cluster == nil {
+		w.writeRecovery()
+		return
+	}
+	w.asOperator(func(ctx context.Context, st store.Store) error {
+		_, err := recovery.Change(ctx, st, func(s *recovery.Setting) { s.Until = time.Time{} })
+		return err
+	})
 }
 
 // writeRecovery writes the setting as an operator's program would, keeping the cluster's key.

@@ -79,11 +79,14 @@ func (w *world) misbehave(d time.Duration) {
 		crash: maybe(0.002, 0.02), paste: maybe(0, 0, 0, 0.01), leave: maybe(0.005, 0.03), create: w.chance(0.3),
 	}
 	chosen := slices.DeleteFunc(slices.Clone(faults), func(func(*world, *host, *laptop)) bool { return w.chance(0.5) })
+	if w.Archive {
+		chosen = append(chosen, slices.DeleteFunc(slices.Clone(archiveFaults), func(func(*world, *host, *laptop)) bool { return w.chance(0.3) })...)
+	}
 	gap := oneOf(w, 500*time.Millisecond, 2*time.Second, 5*time.Second)
 	for at := w.between(0, gap); at < d && len(chosen) > 0; at += w.between(0, gap) {
 		w.after(at, nil, func() { oneOf(w, chosen...)(w, oneOf(w, w.servers...), oneOf(w, w.laptops...)) })
 	}
-	if w.disaster == Restore && w.chance(0.2) {
+	if w.disaster == Restore && !w.Archive && w.chance(0.2) {
 		w.noteBackup()
 		w.backups = []backup{{maps.Clone(w.store.logs)}} // from before any manuscript was made
 		w.after(w.between(time.Second, d), nil, w.restore)
@@ -92,11 +95,14 @@ func (w *world) misbehave(d time.Duration) {
 		at := w.between(time.Second, d)
 		w.after(at, nil, func() { w.strike(w.between(0, min(d-at, 8*time.Second))) })
 	}
-	if w.cluster != nil && w.disaster != Rollback {
+	if w.cluster != nil && !w.disaster.goesBack() {
 		w.cluster.misbehave(d, oneOf(w, 2*time.Second, 5*time.Second, 15*time.Second))
 	}
 	if w.Dense {
 		w.thicken(d)
+	}
+	if w.Imports {
+		w.keepImporting()
 	}
 	w.keepWorking(oneOf(w, 50*time.Millisecond, 100*time.Millisecond, 300*time.Millisecond))
 	w.pass(d)
@@ -226,29 +232,31 @@ func (w *world) strike(d time.Duration) {
 		w.operate(h.name, link.Erase, 0, func(link.Report) {})
 		w.after(d/2, nil, func() { w.operate(h.name, link.Create, 0, func(link.Report) {}) })
 	case Restore, Restores:
+		if w.Archive {
+			w.loseCluster(d)
+			return
+		}
 		w.backUp(func() { w.after(d, nil, w.restore) })
 	case Rollback:
 		if w.cluster != nil {
 			w.cluster.rollBack(d)
 			return
 		}
-		backup := maps.Clone(w.store.logs)
+		backup := w.store.clone()
 		w.after(d, nil, func() {
 			if w.chance(0.7) {
-				for _, h := range w.servers {
-					h.crash()
-				}
+				w.stopServers()
 			}
 			w.count(nil, "the store goes back in time")
-			w.store.logs = backup
+			w.store.goBack(backup)
 			w.wentBack()
 		})
 	case OldLog:
 		log := oneOf(w, h.file, h.partition)
-		backup := w.store.logs[log]
+		backup := w.store.clone()
 		w.after(d, nil, func() {
 			w.count(nil, "a "+kindName(log)+" goes back in time")
-			w.store.logs[log] = backup
+			w.store.takeBack(log, backup)
 			w.wentBack()
 		})
 	}

@@ -86,7 +86,7 @@ func FuzzFramesFromARelay(f *testing.F) {
 				w.stranger((*server.Server).AcceptLink, append([]byte{byte(partition << 3), 12}, "stet.link.v2"...), frames)
 			}
 			h := w.servers[0]
-			storeClient{&env{w, h, h.process}}.Announce("relays", announcement)
+			storeClient{&env{w, h, h.process}, w.store.restores}.Announce("relays", announcement)
 		})
 	})
 }

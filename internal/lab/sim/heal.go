@@ -29,6 +29,14 @@ func (w *world) heal() {
 		l.start()
 		l.setOffline(false)
 	}
+	if w.Archive {
+		w.within(3*settleWithin, func() error {
+			if w.restoring {
+				return fmt.Errorf("the archive has not been restored; refused: %v", !w.mustRefuse)
+			}
+			return nil
+		})
+	}
 	w.finishRecovery()
 	w.within(settleWithin, w.disagreement)
 	w.pass(max(0, w.lastFault-w.now)) // a request that was held up may still arrive
@@ -77,6 +85,9 @@ func (w *world) heal() {
 		}
 		return nil
 	})
+	if w.Archive {
+		w.settleArchive()
+	}
 }
 
 func first(checks ...func() error) error {
@@ -153,7 +164,7 @@ func (w *world) strayPin() error {
 			if m.Gone() || isFree || slices.ContainsFunc(w.books(h), func(c *book) bool { return c.ID() == m.ID }) {
 				continue
 			}
-			if w.disaster == OldDisk || w.disaster == Clone {
+			if w.disaster == OldDisk || w.disaster == Clone || m.IsImporter() {
 				w.operate(h.name, link.Retire, m.ID, func(link.Report) {})
 			}
 			return fmt.Errorf("%s keeps a pin for a copy of %s's that is gone", h.name, m.Name)

@@ -32,8 +32,9 @@ type history struct {
 	copies         map[string]int        // how often laptops that fell back had each word, and so may have added it
 	beforeAdoption *entry                // the tip, while the commit that adopts a state is being read
 
-	edits map[text.Stamp]*edit
-	words map[string]*word
+	edits   map[text.Stamp]*edit
+	words   map[string]*word
+	imports []*importer
 }
 
 // An entry knows the log that leads to it.
@@ -109,6 +110,7 @@ func (h *history) add(n catalog.Section, previous *entry) error {
 		return nil
 	})
 	h.checkAdoption()
+	h.checkImports()
 	if err == nil && len(n.Ledger) > 0 && !slices.Equal(n.Ledger, h.ledger.Encode()) {
 		h.w.fail("the owner's ledger of %s is not what its log amounts to", h.name)
 	}

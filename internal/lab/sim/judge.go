@@ -89,7 +89,8 @@ func (c *book) notice(n replica.Notice) {
 		c.fellBack = true
 		c.forgive()
 	case replica.Refused:
-		if w.disaster != Deletion && c.laptop.replica.Refusal() == nil {
+		isPutOff := w.Archive && strings.Contains(n.Reason, "archive")
+		if w.disaster != Deletion && !isPutOff && c.laptop.replica.Refusal() == nil {
 			w.fail("%v is refused: %s", c, n.Reason)
 		}
 	default:

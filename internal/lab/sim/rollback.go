@@ -10,27 +10,36 @@ import (
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
-// rollBack is a Rollback of the real store. After so long every node goes back to the disks that it has now, which is also what
-// old disks beside a node that has been down amount to. In half of the cases most of a group's nodes then lose theirs.
+// rollBack is a Rollback of the real store. After so long every node goes back to the disks that it has now.
+func (c *cluster) rollBack(d time.Duration) {
+	c.copyDisks(func(putBack func()) {
+		c.w.after(d, nil, func() {
+			if !c.w.healed {
+				putBack()
+				c.w.wentBack()
+			}
+		})
+	})
+}
+
+// copyDisks calls use with a function that gives every node the disks that it has now, which is also what old disks beside a
+// node that has been down amount to. In half of the cases most of a group's nodes then lose theirs.
 //
 // It waits until all the replicas are level, so that the cellar's mirror is just what any one of them has.
-func (c *cluster) rollBack(d time.Duration) {
+func (c *cluster) copyDisks(use func(putBack func())) {
 	w := c.w
-	if w.healed {
+	if w.healed || w.restoring {
 		return
 	} else if !c.level() {
-		w.after(7*time.Millisecond, nil, func() { c.rollBack(d) })
+		w.after(7*time.Millisecond, nil, func() { c.copyDisks(use) })
 		return
 	}
-	mirror, applied, reached := maps.Clone(w.store.logs), maps.Clone(c.applied), maps.Clone(c.reached)
+	mirror, applied, reached := w.store.clone(), maps.Clone(c.applied), maps.Clone(c.reached)
 	disks := map[*host][raftstore.Lanes]contents{}
 	for _, h := range c.nodes {
 		disks[h] = h.data.disks
 	}
-	w.after(d, nil, func() {
-		if w.healed {
-			return
-		}
+	use(func() {
 		for _, h := range c.nodes {
 			h.crash()
 			h.data.disks = disks[h]
@@ -43,9 +52,16 @@ func (c *cluster) rollBack(d time.Duration) {
 				c.host(c.layout.Addr(homes[i])).data.disks = [raftstore.Lanes]contents{}
 			}
 		}
-		w.store.logs, c.applied, c.reached = mirror, applied, reached
-		w.wentBack()
+		w.store.cellarState, c.applied, c.reached = mirror, applied, reached
 	})
+}
+
+// wipe empties the disks of nodes that have all stopped, so that they found a new cluster.
+func (c *cluster) wipe() {
+	for _, h := range c.nodes {
+		h.data.disks = [raftstore.Lanes]contents{}
+	}
+	c.applied, c.reached = map[[2]uint64]string{}, map[int]uint64{}
 }
 
 // level reports whether every replica has applied, and synced, as much as the others of its group.

@@ -45,7 +45,8 @@ func (h *host) start() {
 	switch {
 	case w.cluster == nil:
 		h.leads = map[int]bool{}
-		cfg.Store, cfg.Leads = storeClient{e}, func(partition int) bool { return h.leads[partition] }
+		cfg.Store, cfg.Leads = storeClient{e, w.store.restores}, func(partition int) bool { return h.leads[partition] && !w.store.withheld }
+		h.useArchive(e, &cfg, w.store)
 	case h.data == nil:
 		cfg.Store = w.cluster.newClient(e, "")
 	case w.store == nil: // the store runs alone
@@ -55,6 +56,7 @@ func (h *host) start() {
 		w.cluster.open(e, func() { h.server.FollowLeadership() })
 		cfg.Store, cfg.Leads, cfg.OwnerOnly = raftstore.NewClient(e, []string{h.name}, h.name), h.data.node.Leads, true
 		cfg.StepAside, cfg.MostJustReturned = h.data.node.StepAside, h.data.node.MostJustReturned
+		h.useArchive(e, &cfg, h.data.node)
 	}
 	h.server = server.New(e, cfg)
 }

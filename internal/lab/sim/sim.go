@@ -3,12 +3,16 @@
 // failure exactly.
 //
 //	clock.go, network.go, store.go   the world
+//	epochs.go                        its store's groups and histories
 //	server.go, laptop.go             hosts for the real code
 //	datanode.go                      the same for the replicated store, and its own faults
 //	rollback.go                      several old or empty disks in it, under laptops
 //	writer.go, faults.go             what people do, and what goes wrong
 //	rearranging.go                   moves, undos and verdicts
+//	imports.go                       imports
 //	backup.go                        backups, restores and recoveries
+//	bucket.go, archived.go           the archive's place and its faults, and what must hold of it
+//	total_loss.go                    restoring it
 //	history.go, judge.go             what must hold throughout
 //	heal.go                          what must hold once the faults stop
 package sim
@@ -73,6 +77,8 @@ type Options struct {
 	Disaster Disaster // if set, in place of the seed's
 	Raft     bool     // the real store runs, with its own faults, in place of the ideal one; then no disaster goes back in time, unless Disaster is Rollback
 	Dense    bool     // backups are restored again and again, among more laptops and more cuts
+	Archive  bool     // the cluster has one; total_loss.go says what that makes of the disasters
+	Imports  bool     // servers also import
 	Moves    bool     // writers also move, hide and keep text; TestSeedsWithMoves sets it
 }
 
@@ -107,6 +113,12 @@ type world struct {
 	forgot    bool // the store has gone back, and nobody has said so
 	forgotKey bool // and so far that it has not even the cluster's key
 
+	bucket     *bucket // nil if there is no archive
+	buckets    int     // so far
+	restoring  bool    // from when the disks are lost until the archive has been restored
+	mustRefuse bool    // meanwhile: they are older than the archive
+	isRefused  bool    // the witness has said so, and the operator has yet to act
+
 	recoveryAtLoss uint32           // the id that the store had just after it last went back
 	recovery       recovery.Setting // as the last restore set it
 	network        network
@@ -134,7 +146,10 @@ func newWorld(seed uint64, o Options) *world {
 		Options: o, Rand: rand.New(rand.NewPCG(seed, 0x57e7)), hash: xxhash.New(), paths: map[string]int{},
 		disaster: disasterOf(seed), cuts: rand.New(rand.NewPCG(seed, 0xc07)),
 	}
-	if o.Raft && w.disaster.goesBack() {
+	if o.Archive && w.disaster == OldLog {
+		w.disaster = Restore
+	}
+	if o.Raft && !o.Archive && w.disaster.goesBack() {
 		w.disaster = None
 	}
 	if o.Dense {
@@ -181,10 +196,13 @@ func (w *world) build(verify func(token string, now time.Time) (auth.Claims, err
 	}
 	servers := oneOf(w, 1, 2, 2, 2, 3, 3, 4)
 	w.store = newCellar(w)
+	if w.Archive {
+		w.bucket = w.newBucket()
+	}
 	if w.Raft {
 		replicas := oneOf(w, 1, 3, 3, 3, 3, 5)
 		w.cluster = w.newCluster(replicas+oneOf(w, 0, 0, 0, 1), replicas, w.config.Partitions)
-		w.cluster.onCommit = w.store.record
+		w.cluster.onCommit, w.cluster.witnessed = w.store.record, w.Archive
 		for _, h := range w.cluster.nodes {
 			h.start()
 		}

@@ -23,14 +23,20 @@ import (
 //   - -raft finds faults between the real store and the rest. Its gain was not measured; journal/raft-store.md has its
 //     runs. Turn it on after a change to the store.
 var (
-	seeds = flag.Uint64("seeds", 600, "how many seeds to run")
-	from  = flag.Uint64("from", 1, "the first of them")
-	back  = flag.Bool("rollbacks", false, "run only those of them in which the store goes back in time")
-	only  = flag.String("disaster", "", "the disaster of every seed, such as restore")
-	dense = flag.Bool("dense", false, "restore backups many times in every seed")
-	raft  = flag.Bool("raft", false, "run the real store in them")
-	seed  = flag.Uint64("seed", 0, "the seed that TestSeed traces")
+	seeds    = flag.Uint64("seeds", 600, "how many seeds to run")
+	from     = flag.Uint64("from", 1, "the first of them")
+	back     = flag.Bool("rollbacks", false, "run only those of them in which the store goes back in time")
+	only     = flag.String("disaster", "", "the disaster of every seed, such as restore")
+	dense    = flag.Bool("dense", false, "restore backups many times in every seed")
+	raft     = flag.Bool("raft", false, "run the real store in them")
+	imports  = flag.Bool("imports", false, "have servers import in them")
+	archived = flag.Bool("archive", false, "give their clusters an archive")
+	seed     = flag.Uint64("seed", 0, "the seed that TestSeed traces")
 )
+
+func flagged(trace io.Writer) Options {
+	return Options{Trace: trace, Raft: *raft, Dense: *dense, Imports: *imports, Archive: *archived, Disaster: Disaster(*only)}
+}
 
 func init() {
 	// Off by default; manuscriptlog.ForgetSoon says why, and when to turn it on.
@@ -69,7 +75,7 @@ func TestSeeds(t *testing.T) {
 				if d := disasterOf(*from + i); *back && d != Rollback && d != OldLog {
 					continue
 				}
-				r := Run(*from+i, Options{Raft: *raft, Dense: *dense, Disaster: Disaster(*only)})
+				r := Run(*from+i, flagged(nil))
 				if r.Err != nil {
 					t.Errorf("seed %d (%s): %v", *from+i, r.Disaster, r.Err)
 				}
@@ -126,7 +132,7 @@ func TestSeed(t *testing.T) {
 	if *seed == 0 {
 		t.Skip("give -seed")
 	}
-	if r := Run(*seed, Options{Trace: os.Stdout, Raft: *raft, Dense: *dense, Disaster: Disaster(*only)}); r.Err != nil {
+	if r := Run(*seed, flagged(os.Stdout)); r.Err != nil {
 		t.Fatal(r.Err)
 	}
 }

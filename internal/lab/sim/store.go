@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -37,9 +38,12 @@ func (l logs) last(log store.Log) store.Record {
 // In a world with a real cluster, it only mirrors what that has committed, for the checks to read.
 type cellar struct {
 	*machine
-	w         *world
-	logs      logs
-	restores  int // a request that was sent before one never arrives
+	w *world
+	cellarState
+	epochs    uint64 // so far, in all groups
+	started   uint64 // one of those that began when it last started
+	withheld  bool   // it waits for the witness
+	restores  int    // a request that was sent before one never arrives
 	listeners []*listener
 	leaders   map[int]*host // by partition
 }
@@ -51,14 +55,9 @@ type listener struct {
 }
 
 func newCellar(w *world) *cellar {
-	return &cellar{machine: &machine{name: "store"}, w: w, logs: logs{}, leaders: map[int]*host{}}
-}
-
-// restore replaces the store by a new one with the given logs.
-func (c *cellar) restore(from logs) {
-	c.logs = logs{}
-	maps.Copy(c.logs, from)
-	c.restores++
+	c := &cellar{machine: &machine{name: "store"}, w: w, leaders: map[int]*host{}}
+	c.restore(nil)
+	return c
 }
 
 // appoint stands in for an election. The last leader goes on believing in itself for a while.
@@ -68,6 +67,8 @@ func (c *cellar) appoint(partition int, h *host) {
 		return
 	}
 	c.leaders[partition], h.leads[partition] = h, true
+	c.beginEpoch(&c.groups[partition])
+	c.beginEpoch(&c.groups[len(c.groups)/2+partition])
 	if old != nil {
 		c.w.after(c.w.between(0, time.Second), nil, func() { old.leads[partition] = c.leaders[partition] == old && old.leads[partition] })
 	}
@@ -111,13 +112,18 @@ func (c *cellar) append(by *machine, log store.Log, after store.Pos, data []byte
 
 // record notes what has happened to a log: a record was appended, or, if it has no data, those before it were trimmed.
 func (c *cellar) record(by *machine, log store.Log, r store.Record) {
+	if c.w.mustRefuse && log.Kind == store.Partition {
+		c.w.fail("%s owns a partition of a store that is behind its archive", by.name)
+	}
 	if r.Data == nil {
 		c.logs[log] = c.logs.from(log, r.Number)
+		c.noteWrite(log, false)
 		c.w.say(by, "trims %s %s to record %d", kindName(log), log.Name, r.Number)
 		c.w.trimmed(log)
 		return
 	}
 	c.logs[log] = append(slices.Clip(c.logs[log]), r)
+	c.noteWrite(log, true)
 	c.w.say(by, "appends record %d to %s %s: %d bytes", r.Number, kindName(log), log.Name, len(r.Data))
 	for _, h := range c.w.histories {
 		if log == h.partition {
@@ -144,13 +150,31 @@ func kindName(log store.Log) string {
 }
 
 // A storeClient is one server's way to the store. Its calls suspend the thread that makes them.
-type storeClient struct{ *env }
+type storeClient struct {
+	*env
+	restores int // the cellar's, when it was made
+}
+
+func (c storeClient) group(log store.Log) int { return log.Group(c.w.config.Partitions) }
 
 var errUnknown = errors.New("the store did not answer")
 
-// call carries out an operation at the store. It may fail before or after that, or have the server crash there. An
+// call carries out an operation in one of the store's groups.
+func call[T any](ctx context.Context, c storeClient, group int, op func() (T, error)) (T, error) {
+	s := c.w.store
+	return exchange(ctx, c.env, s.machine, func() (result T, err error) {
+		if s.restores != c.restores || s.withheld && !store.IsUnwitnessed(ctx) {
+			return result, errUnknown
+		}
+		result, err = op()
+		store.NoteAnswer(ctx, s.groups[group].epoch, s.groups[group].index)
+		return result, err
+	})
+}
+
+// exchange carries out an operation on another machine. It may fail before or after that, or have the server crash there. An
 // operation that has failed may still take effect, at any later time.
-func call[T any](ctx context.Context, c storeClient, op func() (T, error)) (result T, err error) {
+func exchange[T any](ctx context.Context, c *env, to *machine, op func() (T, error)) (result T, err error) {
 	w, t, done := c.w, c.w.running, false
 	finish := func(r T, e error) {
 		if !done {
@@ -160,23 +184,18 @@ func call[T any](ctx context.Context, c storeClient, op func() (T, error)) (resu
 	}
 	giveUp := func() { finish(result, errUnknown) }
 	timeout := w.after(ctx.Value(deadlineKey{}).(time.Duration)-w.now, c.process, giveUp)
-	restores := w.store.restores
 	arrive := func() {
-		if w.store.restores != restores {
-			return
-		}
 		r, e := op()
-		store.NoteAnswer(ctx, uint64(restores)+1, 1)
-		if w.chance(w.luck.crash) && !c.process.ended() {
+		if w.chance(w.luck.crash) && !c.process.ended() && c.host.server != nil {
 			c.host.crash()
 		}
 		if done {
-			w.count(c.host.machine, "the store carries out an operation that has failed")
+			w.count(c.host.machine, "the "+strings.TrimRight(to.name, "0123456789")+" carries out an operation that has failed")
 		}
-		w.travel(w.store.machine, c.host.machine, func() { w.after(0, c.process, func() { finish(r, e) }) })
+		w.travel(to, c.host.machine, func() { w.after(0, c.process, func() { finish(r, e) }) })
 	}
 
-	send := func() { w.travel(c.host.machine, w.store.machine, arrive) }
+	send := func() { w.travel(c.host.machine, to, arrive) }
 	if !w.chance(w.luck.unknown) {
 		send()
 	} else if w.after(w.hop(), c.process, giveUp); w.chance(0.7) {
@@ -198,7 +217,7 @@ func (c storeClient) Append(ctx context.Context, log store.Log, after store.Pos,
 		w.travel(c.host.machine, w.store.machine, func() { _, _ = op() })
 		return next(after, data), nil
 	}
-	return call(ctx, c, op)
+	return call(ctx, c, c.group(log), op)
 }
 
 func grants(record []byte) (found bool) {
@@ -212,7 +231,7 @@ func grants(record []byte) (found bool) {
 }
 
 func (c storeClient) Last(ctx context.Context, log store.Log) (store.Record, error) {
-	return call(ctx, c, func() (store.Record, error) { return c.w.store.logs.last(log), nil })
+	return call(ctx, c, c.group(log), func() (store.Record, error) { return c.w.store.logs.last(log), nil })
 }
 
 func (c storeClient) Peek(ctx context.Context, log store.Log) ([]byte, error) {
@@ -221,16 +240,21 @@ func (c storeClient) Peek(ctx context.Context, log store.Log) ([]byte, error) {
 }
 
 func (c storeClient) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
-	return call(ctx, c, func() ([]store.Record, error) { return slices.Clone(c.w.store.logs.from(log, from)), nil })
+	return call(ctx, c, c.group(log), func() ([]store.Record, error) { return slices.Clone(c.w.store.logs.from(log, from)), nil })
+}
+
+func (c storeClient) ReadPage(ctx context.Context, log store.Log, from uint64, bytes int) ([]store.Record, error) {
+	records, err := c.Read(ctx, log, from)
+	return store.FirstPage(records, bytes), err
 }
 
 func (c storeClient) Trim(ctx context.Context, log store.Log, keep uint64, end store.Pos) error {
-	_, err := call(ctx, c, func() (struct{}, error) { return struct{}{}, c.w.store.trim(c.host.machine, log, keep, end) })
+	_, err := call(ctx, c, c.group(log), func() (struct{}, error) { return struct{}{}, c.w.store.trim(c.host.machine, log, keep, end) })
 	return err
 }
 
 func (c storeClient) List(ctx context.Context, kind store.Kind) ([]string, error) {
-	return call(ctx, c, func() (names []string, _ error) {
+	return call(ctx, c, 0, func() (names []string, _ error) {
 		for log := range maps.Keys(c.w.store.logs) {
 			if log.Kind == kind {
 				names = append(names, log.Name)
@@ -239,11 +263,6 @@ func (c storeClient) List(ctx context.Context, kind store.Kind) ([]string, error
 		slices.Sort(names)
 		return names, nil
 	})
-}
-
-// History has only the present epoch, since the cellar is replaced whenever it goes back.
-func (c storeClient) History(ctx context.Context) (store.History, error) {
-	return call(ctx, c, func() (store.History, error) { return store.History{uint64(c.w.store.restores) + 1: 1}, nil })
 }
 
 // Announce loses what meets a cut.

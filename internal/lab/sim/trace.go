@@ -16,6 +16,7 @@ var (
 		protocol.Unavailable: "unavailable", protocol.AskAgain: "ask again", protocol.StaleAsk: "stale ask",
 		protocol.ConfirmFirst: "confirm first", protocol.Gap: "gap", protocol.CannotFollow: "cannot follow", protocol.Invalid: "invalid",
 		protocol.OfferFirst: "offer first", protocol.NotAdopted: "not adopted", protocol.Incompatible: "incompatible",
+		protocol.NotArchived: "not archived",
 	}
 	entryNames   = strings.Fields("edits confirm leave fallback grant cut seal retire term erase revive begin-backup end-backup restore adopt end-recovery end-after-loss mark-pin")
 	messageNames = strings.Fields("? hello ask push more presence part entries saved refusal offer")

@@ -140,6 +140,7 @@ func (c *book) forget() {
 	c.laptop.replica.Close(c.history.name)
 	c.laptop.leaveRecords = c.laptop.replica.LeaveRecords()
 	c.checkArrived()
+	c.checkArchived()
 	c.disown(func(string) bool { return true })
 	c.laptop.do(func() {})
 	*c = book{laptop: c.laptop, history: c.history}

@@ -54,6 +54,7 @@ export function health(cluster) {
   if (cluster.stuck.length > 0)
     return badge("bad", `${counted(cluster.stuck.length, "manuscript is", "manuscripts are")} stuck`);
   if (unready > 0) return badge("warn", `${counted(unready, "store node is", "store nodes are")} not ready`);
+  if (cluster.healthy && cluster.archive?.error) return badge("warn", "The archive is failing");
   return cluster.healthy ? badge("good", "Healthy") : badge("bad", "The store cannot be read");
 }
 
@@ -85,11 +86,17 @@ function stateOf(node) {
   return node.replicas === node.share ? badge("good", "Ready") : badge("warn", "Moving replicas");
 }
 
+function archive(state) {
+  if (!state) return hint("There is no archive, so only backups and laptops would outlast these disks.");
+  const lag = `The archive at ${state.location} is ${state.lag_seconds.toFixed(1)} s behind.`;
+  return state.error ? problem(`${lag} It is failing: ${state.error}`) : hint(lag);
+}
+
 export function nodes(cluster) {
   // A node that does not answer has no figures, which is not the same as zeros.
   const ifKnown = (value) => (node) => (node.error && node.replicas === 0 ? "–" : value(node));
   return [
-    ...(cluster.store.error ? [problem(`A read failed: ${cluster.store.error}`)] : []),
+    ...(cluster.store.error ? [problem(`A read failed: ${cluster.store.error}`)] : [archive(cluster.archive)]),
     table(
       cluster.store.nodes,
       ["Node", (node) => node.address],

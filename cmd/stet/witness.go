@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/stetsync/stet/internal/archive"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/datanode"
+	"github.com/stetsync/stet/internal/witness"
+)
+
+// startWitness compares a node's store with its archive whenever that is needed, until stop is called. The node must be Witnessed.
+func (o *serverOptions) startWitness(node *datanode.Node, trustDisk bool, onRefusal func(error)) (stop func()) {
+	h := &host.Host{Env: host.Real(nil), Store: node.Client(), Log: o.Logger}
+	if o.Archive != nil {
+		(&witness.Witness{
+			Host: h, Archive: *o.Archive, Trusted: trustDisk, OnRefusal: onRefusal,
+			Node: func() witness.Node { return node.Core() },
+			Shipping: func() []archive.Status {
+				if s := o.owner.Load(); s != nil {
+					return s.Archiver.Status()
+				}
+				return nil
+			},
+		}).Start()
+	}
+	return h.Stop
+}
+
+// awaitWitness returns once the store answers, and meanwhile logs any reason that it gives for not doing so.
+func (o *serverOptions) awaitWitness(ctx context.Context) {
+	for told := ""; ctx.Err() == nil; {
+		soon, cancel := context.WithTimeout(ctx, 3*time.Second)
+		err := catalog.CheckUsed(soon, o.Store)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			return
+		} else if errors.Is(err, store.ErrWithheld) && err.Error() != told {
+			told = err.Error()
+			o.Logger.Error("waiting for the store", "why", err)
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/problem"
+	"github.com/stetsync/stet/internal/store"
+)
+
+type handler = func(*API, *request) error
+
+// destroying is for a call that no laptop would repeat after a restore. It takes effect at once, but is confirmed only when the
+// archive has it. With no manuscript in its path, it may have touched any.
+func destroying(handle handler) handler {
+	return archived(handle, func(a *API, r *request) []string {
+		if r.name != "" {
+			return []string{r.name, r.name + auth.CommentsSuffix}
+		}
+		names := map[int]string{}
+		for n := 0; len(names) < a.partitions; n++ {
+			names[store.PartitionOf(strconv.Itoa(n), a.partitions)] = strconv.Itoa(n)
+		}
+		return slices.Collect(maps.Values(names))
+	})
+}
+
+// revoking is destroying for a call that changes only the revocations.
+func revoking(handle handler) handler {
+	return archived(handle, func(*API, *request) []string { return []string{backup.Revocations.Name} })
+}
+
+// archived holds a call's answer back until the archive has the partitions of some names. That goes for a 404 too, which is how
+// a repeated deletion says that it is done.
+func archived(handle handler, names func(*API, *request) []string) handler {
+	return func(a *API, r *request) error {
+		held := &heldAnswer{ResponseWriter: r.w, header: http.Header{}, status: http.StatusOK}
+		r.w = held
+		err := handle(a, r)
+		r.w = held.ResponseWriter
+		if e, ok := errors.AsType[*Error](err); err != nil && (!ok || e.Status != http.StatusNotFound) {
+			return err
+		}
+		if err := cmp.Or(a.awaitArchive(names(a, r)), err); err != nil {
+			return err
+		}
+		maps.Copy(r.w.Header(), held.header)
+		r.w.WriteHeader(held.status)
+		(&stream{w: r.w}).Write(held.body.Bytes())
+		return nil
+	}
+}
+
+type heldAnswer struct {
+	http.ResponseWriter
+	header http.Header
+	status int
+	body   bytes.Buffer
+}
+
+func (h *heldAnswer) Header() http.Header            { return h.header }
+func (h *heldAnswer) WriteHeader(status int)         { h.status = status }
+func (h *heldAnswer) Write(data []byte) (int, error) { return h.body.Write(data) }
+func (h *heldAnswer) Unwrap() http.ResponseWriter    { return h.ResponseWriter }
+
+var errNotArchived = &Error{
+	Status: http.StatusServiceUnavailable, Code: problem.NotArchived,
+	Message: "this has taken effect, but the archive is not known to have it, so losing the cluster now could undo it. " +
+		"It need not be repeated: `stet status` shows why the archive is behind, and when it has caught up",
+}
+
+// awaitArchive has a context of its own, since a call may have revoked its caller's token.
+func (a *API) awaitArchive(names []string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+	defer cancel()
+	var all errgroup.Group
+	for _, name := range names {
+		all.Go(func() error {
+			if report, err := a.server.Call(ctx, name, link.AwaitArchive, 0); err != nil || !report.Done {
+				return errNotArchived
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+// An Archive says how the cluster's is doing, in the partition that is furthest behind.
+type Archive struct {
+	Location string  `json:"location"`
+	Lag      float64 `json:"lag_seconds"`
+	Error    string  `json:"error,omitempty"`
+}
+
+// recentBackup leaves a daily backup time to fail once and be repeated.
+const recentBackup = 36 * time.Hour
+
+// Unprotected reports whether the cluster has neither an archive nor a recent backup.
+func (c Cluster) Unprotected() bool {
+	return c.Archive == nil && time.Since(c.NewestBackup) > recentBackup
+}
+
+func archiveOf(heard map[string]presence) (all *Archive) {
+	var without string // an owner that has none
+	for _, addr := range slices.Sorted(maps.Keys(heard)) {
+		if s := heard[addr].Archive; s != nil {
+			all = cmp.Or(all, &Archive{Location: s.Location})
+			all.Lag, all.Error = max(all.Lag, s.Lag.Round(time.Millisecond).Seconds()), cmp.Or(all.Error, s.Error)
+		} else if len(heard[addr].Epochs) > 0 {
+			without = addr
+		}
+	}
+	if all != nil && without != "" {
+		all.Error = without + " has no --archive, so its partitions are not being copied"
+	}
+	return all
+}
+
+func (a *API) newestBackup(ctx context.Context) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	newest, err := backup.Newest(ctx, a.store)
+	return newest.Time, err
+}
+
+// watchBackups keeps a metric current, so that a scrape, which needs no token, costs the store nothing.
+func (a *API) watchBackups(ctx context.Context) {
+	made := promauto.With(a.server.Metrics()).NewGauge(prometheus.GaugeOpts{
+		Name: "stet_backup_timestamp_seconds", Help: "When the newest backup that holds pins was made, or 0.",
+	})
+	go func() {
+		for ctx.Err() == nil {
+			if at, err := a.newestBackup(ctx); err == nil {
+				made.Set(float64(max(0, at.Unix())))
+			}
+			select {
+			case <-ctx.Done():
+			case <-time.After(time.Minute):
+			}
+		}
+	}()
+}
