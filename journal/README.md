@@ -27,6 +27,9 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Work in proportion](work-in-proportion.md) | Can a few bytes cost a replica seconds? | |
 | [Moves in the engine](moves-in-the-engine.md) | How are moves, Hides and Keeps held, read and bounded? | |
 | [What Hides cost](what-hides-cost.md) | What does an exact undo add while laptops are away? | |
+| [Cold layers](cold-layers.md) | How does the service store many pins, exactly, with moves and Hides? | |
+| [Dividing the shelf](dividing-the-shelf.md) | What do a cut and a return touch, and what do blocks cost? | |
+| [Coding a layer](coding-a-layer.md) | What does each guess of the coder gain? | |
 | [Readable code](readable-code.md) | What are the names in older entries called now? | |
 | [A package for each job](a-package-for-each-job.md) | How was the server split, and what were its names? | |
 
