@@ -14,8 +14,20 @@ const (
 // very many marks overlap; then it may be the worst.
 func (a Archive) CutMemory() (usual, worst int64, err error) {
 	size, err := a.footprint()
-	usual = cutCopies * size.Bytes
+	usual = cutCopies*size.Bytes + a.layersMemory()
 	return usual, usual + nestedMarkBytes*int64(size.Marks), err
+}
+
+// layersMemory is what a shelf's pins add to a text that is thawed from it: the hot ones, and a few returning laptops'.
+func (a Archive) layersMemory() int64 {
+	const mostTimesHot = 5
+	ledger, encoded, _ := a.start()
+	shelf, err := text.OpenShelf(encoded)
+	if err != nil {
+		return 0
+	}
+	thawed := min(shelf.Weights(0).Content, mostTimesHot*shelf.Weights(ledger.Shelving.HotFrom).Content)
+	return 2 * bytesPerWeight * int64(thawed-shelf.Weights(shelf.Cut()).Content)
 }
 
 // footprint is that of the snapshot, with all that the entries add.

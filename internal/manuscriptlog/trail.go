@@ -172,7 +172,7 @@ func (a Archive) Complete(snapshot []byte, thin *text.Doc) ([]byte, error) {
 		w.shelf, err = w.shelf.WithTextOf(thin, effort())
 	}
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(errFalseTrail, err)
 	}
 	doc, err := w.thaw(nil)
 	if err != nil || !slices.Equal(w.pins(), w.ledger.Kept()) || !w.ledger.HasStampsOf(doc) || doc.Text() != thin.Text() {

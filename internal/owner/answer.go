@@ -102,7 +102,7 @@ func (o *Owner) archiveFor(s *Session) (a manuscriptlog.Archive, byLog, ok bool)
 		a.Base = at
 		a.Segments = o.lentSegments(at)
 		byLog = true
-	case o.thawedHas(o.coldPinsOf(s)) && (!mayUseLog || at < o.ledger.Sealed || o.archive != nil):
+	case o.serves(&o.Thawed, o.coldPinsOf(s)) && (!mayUseLog || at < o.ledger.Sealed || o.archive != nil):
 		a = o.Thawed.Archive
 		a.Segments = slices.Clip(a.Segments)
 	case o.archive == nil || o.MustThaw(*o.archive):

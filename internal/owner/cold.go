@@ -86,9 +86,8 @@ func (o *Owner) coldPinsOf(s *Session) []uint32 {
 	return nil
 }
 
-// thawedHas reports whether a laptop can follow the whole log from Thawed on, and then has some pins.
-func (o *Owner) thawedHas(pins []uint32) bool {
-	t := &o.Thawed
+// serves reports whether a laptop can follow the whole log from a thawed archive on, and then has some pins.
+func (o *Owner) serves(t *manuscriptlog.Thawed, pins []uint32) bool {
 	for cut, last := range o.coldEdits {
 		if last > t.Base && !slices.Contains(t.Pins, cut) {
 			return false

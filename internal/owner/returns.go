@@ -29,11 +29,12 @@ const (
 
 // returns is the state of those turns.
 type returns struct {
-	held     []*Session // their next messages wait, the oldest first
-	prepared []uint32   // the cold pins of which the followers have been told since the checkpoint
-	since    uint64     // when that was
-	wanted   bool       // it is the turn of the first that is held, once its pin is thawed
-	overdue  bool       // the prepared pins have had their time
+	held     []*Session           // their next messages wait, the oldest first
+	prepared []uint32             // the cold pins of which the followers have been told since the checkpoint
+	thawed   manuscriptlog.Thawed // has those, even once Owner.Thawed is another laptop's
+	since    uint64               // when that was
+	wanted   bool                 // it is the turn of the first that is held, once its pin is thawed
+	overdue  bool                 // the prepared pins have had their time
 }
 
 // isPresent reports whether a session follows, and is not itself returning.
@@ -80,7 +81,7 @@ func (o *Owner) AdmitReturns(now uint64) {
 		return
 	}
 	r.prepared = slices.DeleteFunc(slices.Clone(o.Thawed.Pins), func(cut uint32) bool { return cut >= o.ledger.Shelving.HotFrom })
-	r.since, r.wanted, r.overdue = now, false, false
+	r.thawed, r.since, r.wanted, r.overdue = o.Thawed, now, false, false
 	for _, s := range o.followers {
 		if s.preparing = o.isPresent(s); s.preparing {
 			o.sendTo(s, protocol.Prepare{Pins: r.prepared}.Encode())
@@ -89,7 +90,7 @@ func (o *Owner) AdmitReturns(now uint64) {
 }
 
 func (o *Owner) turnNeedsThaw() bool {
-	return o.returns.wanted && !o.thawedHas(o.coldPinsOf(o.returns.held[0]))
+	return o.returns.wanted && !o.serves(&o.Thawed, o.coldPinsOf(o.returns.held[0]))
 }
 
 // HoldsBack reports whether some laptop's edits are waiting.
@@ -109,8 +110,9 @@ func (o *Owner) answerAside(s *Session, ask uint64) {
 	}
 	s.ask.Number = ask
 	o.dropAnswer(s)
-	if s.preparing = o.thawedHas(o.returns.prepared) && o.hasRoomFor(s); s.preparing {
-		o.beginAnswer(s, o.Thawed.With(o.Tail(o.Thawed.Last())), false)
+	t := &o.returns.thawed
+	if s.preparing = o.serves(t, o.returns.prepared) && o.hasRoomFor(s); s.preparing {
+		o.beginAnswer(s, t.With(o.Tail(t.Last())), false)
 	}
 }
 

@@ -122,7 +122,8 @@ func (m *manuscript) nextTask(now time.Duration) task {
 	}
 
 	cut := m.cutToCompact()
-	rested := now >= m.cuts.notBefore
+	isAwaited := m.cuts.trouble == "" && m.owner.HoldsBack() // by a returning laptop, so a book that is merely slow does not rest
+	rested := now >= m.cuts.notBefore || isAwaited
 	switch {
 	case cut > 0 && cut == ledger.Origin:
 		return compact // this cut erases the manuscript, which is cheap, so it waits for nothing

@@ -1,0 +1,100 @@
+package manuscriptlog
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stetsync/stet/text"
+)
+
+// thinState returns an archive, and a thin state that is two cuts further. Since the archive's end, "SECRET" has come and gone.
+func thinState(t testing.TB) (Archive, State) {
+	s, log := NewState(), Segment{}
+	add := func(e Entry) {
+		if log.Add(&e); s.Apply(&e) != nil {
+			t.Fatalf("%+v does not apply", e)
+		}
+	}
+	edit := func(edits []text.Edit, _ error) { add(Entry{Kind: Edits, Replica: 1, Edits: edits}) }
+	cut := func(shelving Shelving, archived bool) {
+		add(Entry{Kind: Cut, Granted: []int{0}, Shelving: shelving})
+		add(Entry{Kind: Seal, Number: s.Ledger.Index, Digest: s.Doc.Digest(), Archived: archived})
+		add(Entry{Kind: Confirm, Replica: 1, Cut: s.Doc.Cut()})
+	}
+	ann := text.Author{Replica: 1}
+	add(Entry{Kind: Term, Number: 2})
+	add(Entry{Kind: Grant, ID: 1 << 40})
+	edit(s.Doc.Insert(ann, 0, "old words"))
+	cut(Shelving{}, false)
+	add(Entry{Kind: Grant, ID: 2 << 40, Cut: 1})
+	cut(Shelving{Stage: Trailing}, true)
+	archive := Archive{Segments: []Segment{log}}
+	edit(s.Doc.Insert(ann, 4, "SECRETnëwer "))
+	edit(s.Doc.Delete(ann, 0, 10))
+	for range 2 {
+		cut(Shelving{Stage: Thin, HotFrom: 2, Unarchived: 200}, false)
+	}
+	return archive, s
+}
+
+func TestATrailHasNoDeletedWordsAndYetCompletesAState(t *testing.T) {
+	t.Parallel()
+	archive, thin := thinState(t)
+	offer := thin.Snapshot()
+	parts, _ := readSnapshot(offer)
+	for _, segment := range parts.trail.earlier {
+		if rows, err := segment.From(segment.After); err != nil || bytes.Contains(rows.Data, []byte("SECRET")) {
+			t.Errorf("the trail has %q: %v", rows.Data, err)
+		}
+	}
+	snapshot, err := archive.Complete(offer, thin.Doc)
+	if err != nil {
+		t.Fatal(err)
+	}
+	thawed, err := Archive{Base: thin.Ledger.Index, Snapshot: snapshot}.Thaw([]uint32{1})
+	state, err2 := thawed.Follow(thawed.Last())
+	if err != nil || err2 != nil || state.Doc.Text() != "nëwer words" || !slices.Contains(state.Doc.Pins(), 1) || slices.Contains(thin.Doc.Pins(), 1) {
+		t.Errorf("%v, %v; pins %v became %v", err, err2, thin.Doc.Pins(), thawed.Pins)
+	}
+}
+
+func TestAFalseOrShortTrailIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, forge := range map[string]func(e *Entry){
+		"without a cut":    func(e *Entry) { e.Kind = map[bool]Kind{true: Revive, false: e.Kind}[e.Kind == Cut] },
+		"with a plain cut": func(e *Entry) { e.Shelving = Shelving{} },
+		"without edits":    func(e *Entry) { e.Edits = nil },
+		"with more work":   func(e *Entry) { e.Edits = slices.Repeat(e.Edits, 50) },
+	} {
+		archive, thin := thinState(t)
+		log := thin.trail.log()
+		*thin.trail = trail{rows: Segment{After: log.Base, Last: log.Base}}
+		_ = log.Each(log.Base, log.Last(), func(e *Entry) error { forge(e); thin.trail.rows.Add(e); return nil })
+		if _, err := archive.Complete(thin.Snapshot(), thin.Doc); !errors.Is(err, errFalseTrail) {
+			t.Errorf("%s: %v", name, err)
+		}
+		thin.trail = nil
+		if _, err := archive.Complete(thin.Snapshot(), thin.Doc); !errors.Is(err, ErrTrailTooShort) {
+			t.Errorf("with no trail: %v", err)
+		}
+	}
+}
+
+func FuzzTrail(f *testing.F) {
+	archive, thin := thinState(f)
+	honest := thin.trail.log()
+	rows := Segment{}
+	_ = honest.Each(honest.Base, honest.Last(), func(e *Entry) error { rows.Add(e); return nil })
+	f.Add(rows.Data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		forged := thin.Logged()
+		forged.trail = &trail{rows: Segment{After: honest.Base, Last: honest.Last(), Data: data}}
+		if snapshot, err := archive.Complete(forged.Snapshot(), forged.Doc); err == nil {
+			if err := (Archive{Snapshot: snapshot}).VerifyShelf(); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
