@@ -110,16 +110,27 @@ func (l *library) typeLightly(d time.Duration) (overhead float64) {
 	defer keys.Stop()
 	for end := time.Now().Add(d); time.Now().Before(end); {
 		name := shelfName(rand.N(l.manuscripts))
-		w := l.writer(name)
+		w, stored := l.writer(name), l.node.Metric("stet_store_live_bytes")
 		for range 40 {
 			<-keys.C
 			w.add("x")
-			overhead = max(overhead, l.node.Metric("stet_store_disk_bytes")/l.node.Metric("stet_store_live_bytes"))
+			overhead = max(overhead, l.diskBytes()/stored)
 		}
 		l.run("cut", name)
 		check(l.t, w.laptop.Close())
 	}
 	return overhead
+}
+
+// diskBytes does not ask the node, since the garbage of doing that so often would double its memory.
+func (l *library) diskBytes() (total float64) {
+	filepath.Walk(l.node.Dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			total += float64(info.Size())
+		}
+		return nil
+	})
+	return total
 }
 
 // restartCold kills the node, drops its files from the page cache as a reboot would, and times its start.
