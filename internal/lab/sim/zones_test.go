@@ -29,6 +29,9 @@ type site struct {
 }
 
 func runSites(t *testing.T, replicas int, zones string, story func(*site)) {
+	if testing.Short() {
+		t.Skip("simulates minutes, in one thread")
+	}
 	t.Parallel()
 	for seed := range *zoneSeeds {
 		w := newWorld(*from+seed, Options{})
