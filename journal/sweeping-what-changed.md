@@ -63,10 +63,10 @@ For ten minutes a laptop types two keys a second. Every 20 s it has its manuscri
 | 1 GB | 115 | 1.00 | 139 | 0.3 |
 | 3 GB | 129 | 1.00 | 169 | 0.3 |
 | 9 GB | 139 | 1.00 | 269 | 0.9 |
-| 500,000 manuscripts of 1.4 kB | 141 | 1.16 | 412 | 2.1 |
-| 2 million | TWOM |
+| 500,000 manuscripts of 1.4 kB | 141 | 1.16 | 412, [with the test's garbage](#wrong-guesses) | 2.1 |
+| 2 million | 146 | 1.16 | 869 | 5.6 |
 
-The old sweep would have written about 54 GB in the third row. *Extrapolated:* 200,000 books of 165 kB, as much again in images, and 1.8 million small manuscripts
+The last row is from a run of its own. The old sweep would have written about 54 GB in the third row. *Extrapolated:* 200,000 books of 165 kB, as much again in images, and 1.8 million small manuscripts
 are 23 GB on each of nine nodes, with 670,000 manuscripts. Light typing would then write about 20 GB a day on each, and a restart take about 4 s.
 Each long-idle manuscript that is edited costs a megabyte or two besides. **Heavy editing of a large library was not measured.**
 

@@ -45,7 +45,13 @@ The simulator's stories ran the store alone, and passed. `make sites` has nine n
 
 With all of these, the longest waits were as follows. The second round comes after a random node in each zone was replaced.
 
-ZONETABLE
+| a zone, with its server, is | first round, s | second | p99 after 15 s, ms |
+| --- | --: | --: | --: |
+| killed | 0.2 | 0.2 | 22, 19 |
+| paused | 1.2 | 0.9 | 17, 17 |
+| cut off | 1.5 | 1.7 | 16, 28 |
+
+These are single runs at a light load, with the data on a memory disk, as are those below.
 
 ## Slow and flapping nodes
 
