@@ -29,6 +29,7 @@ func (m *manuscript) survival() {
 	for _, e := range m.events["wiped"] {
 		wiped[e.Run] = true
 	}
+	m.pushes(wiped)
 	for _, c := range m.replay.visible(func(b birth) bool { return b.index != never }) {
 		if shown[c.r]++; shown[c.r] == 2+retyped[c.r] && marked(c.r) && !rough(m.name) { // a fallback shows a conflict twice
 			m.fail("once", "%s: %U is in the final text twice", m.name, c.r)
@@ -67,6 +68,24 @@ func (m *manuscript) survival() {
 				m.tested["deleted characters that a fallback kept"]++
 			} else if marked(r) && shown[r] > 0 {
 				m.fail("lost", "%s: run %d deleted %U, but it is there", m.name, e.Run, r)
+			}
+		}
+	}
+}
+
+// pushes demands that all which a laptop has sent is in the log, since it sends only what is on its disk. That covers edits
+// which no letter shows, such as a tab's formatting, or the mending of a tie.
+func (m *manuscript) pushes(wiped map[int]bool) {
+	excused := map[Stamp]bool{}
+	for _, e := range slices.Concat(m.events["made"], m.events["mended"]) {
+		for _, edit := range e.Edits {
+			excused[edit.Stamp] = wiped[e.Run]
+		}
+	}
+	for _, e := range m.events["push"] {
+		for _, edit := range e.Entry.Edits {
+			if _, logged := m.logged[edit.Stamp]; !logged && !excused[edit.Stamp] && !rough(m.name) {
+				m.fail("lost", "%s: %v was sent, but is not in the log", m.name, edit.Stamp)
 			}
 		}
 	}
