@@ -268,6 +268,17 @@ audit-members: build
 audit-recovery: browser-tools
 	bin/stetlab audit --recovery --web web --seed $(SEED) $(AUDIT)
 
+# Every disk is destroyed at a random moment, and the archive is restored; 100 times. AUDIT='--bucket s3://...' uses S3.
+LOSSES ?= 100
+.PHONY: audit-archive
+audit-archive: build
+	bin/stetlab audit --losses $(LOSSES) --rate 60 --seed $(SEED) $(AUDIT)
+
+# The same as audit, while whole zones fail and dead nodes are healed.
+.PHONY: audit-zones
+audit-zones: build
+	bin/stetlab audit --zones --seed $(SEED) $(AUDIT)
+
 # Sign-in, the access hook, roles, limits, expiring pins and imports are attacked from outside.
 .PHONY: audit-publisher
 audit-publisher: build

@@ -4,6 +4,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -47,6 +48,7 @@ type auditor struct {
 	backend *backend
 	admin   string // a token
 	peers   string // the first store, for --stores
+	archive string // its location, if there is one
 	seed    uint64
 	runs    atomic.Int32 // of laptops' programs
 	jobs    sync.Map     // the *job of each *process that is a laptop
@@ -57,14 +59,18 @@ type auditor struct {
 	garbled   sync.Map // names of laptops whose messages are lost, repeated and reordered
 }
 
-func newAuditor(stet, dir string, seed uint64, stores int) *auditor {
+func newAuditor(o options, dir string) *auditor {
 	rec := &recorder{file: must(os.Create(dir + "/record.jsonl")),
 		seen: map[string]bool{}, count: map[string]int{}, head: map[string]uint64{}}
-	g := &auditor{rec: rec, seed: seed}
+	g := &auditor{rec: rec, seed: o.seed, archive: o.archiveOf(dir)}
 	var storeFlags []string
 	g.backend, storeFlags = startBackend(rec, dir)
+	storeFlags = append(storeFlags, o.storeFlags...)
+	if g.archive != "" {
+		storeFlags = append(storeFlags, rig.Archive, g.archive)
+	}
 	g.Rig = must(rig.New(context.Background(), rig.Options{
-		Stet: stet, Dir: dir, Env: []string{"GOMAXPROCS=2"}, Patience: patience, LoseLastWords: true, StoreFlags: storeFlags,
+		Stet: o.stet, Dir: dir, Env: []string{"GOMAXPROCS=2"}, Patience: patience, LoseLastWords: true, StoreFlags: storeFlags,
 		Policy: rig.Policy{EraseWithin: eraseWithin, Settle: 2 * time.Second, CutMin: 2000},
 		Fail: func(err error) {
 			log.Print(err)
@@ -72,7 +78,11 @@ func newAuditor(stet, dir string, seed uint64, stores int) *auditor {
 		},
 	}))
 	g.admin = g.token("auditor", "--admin", "*")
-	g.Stores = g.NewStore(stores)
+	if o.zones {
+		g.Stores = g.NewZonedStore(zoneCount, nodesPerZone, healAfter)
+	} else {
+		g.Stores = g.NewStore(cmp.Or(o.replicas, 3))
+	}
 	g.peers = rig.List(g.Stores)
 	for i := range 3 {
 		g.Servers = append(g.Servers, g.NewServer(fmt.Sprint("server", i), g.peers))

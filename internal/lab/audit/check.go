@@ -71,20 +71,25 @@ func check(events []Event) *verdict {
 			m.rollbacks()
 			m.copies()
 			m.tags()
-		case "recovery":
+		case "recovery", "loss":
 			m.recovery()
 		default:
 			m.oneHistory()
 		}
 	}
+	v.deeds(shared)
 	v.tested["faults"], v.tested["repeated or late messages"] = len(shared["fault"]), len(shared["garbled"])
 	browsers := slices.ContainsFunc(shared["start"], func(e Event) bool { return e.Browser != "" })
-	for _, what := range neededCases(plan(shared["plan"]), browsers) {
+	v.demand(neededCases(plan(shared["plan"]), browsers)...)
+	return v
+}
+
+func (v *verdict) demand(cases ...string) {
+	for _, what := range cases {
 		if v.tested[what] == 0 {
 			v.fail("coverage", "the run had no %s", what)
 		}
 	}
-	return v
 }
 
 // neededCases lists what a run must have met, or it has shown nothing.
@@ -101,6 +106,8 @@ func neededCases(plan string, browsers bool) []string {
 	switch plan {
 	case "operate":
 		needed = append(needed, "manuscripts in backups", "edits on a full disk", "snapshots that are not of a cut", "copies", "repeated or late messages")
+	case "loss":
+		needed = []string{"acknowledged edits", "texts from the archive", "things found again", "final readings"}
 	case "publisher":
 		needed = []string{"probes"}
 	case "restores":

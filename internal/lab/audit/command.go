@@ -5,12 +5,13 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"log"
 	"os"
+	"path/filepath"
+	"runtime"
 
 	"github.com/spf13/cobra"
 )
@@ -20,7 +21,10 @@ type options struct {
 	seed                      uint64
 	rate, restores, replicas  int
 	keep, operate, recovery   bool
-	publisher                 bool
+	publisher, archive, zones bool
+	storeFlags                []string
+	losses, jobs              int
+	bucket                    string
 }
 
 // Command returns the command stetlab audit. By default it audits the binary stet.
@@ -45,11 +49,28 @@ func Command(stet string) *cobra.Command {
 	f.StringVar(&o.web, "web", "", "the JavaScript package's directory, built; with it, browsers write too")
 	f.BoolVar(&o.operate, "operate", false, "also back up, grow, leave and delete manuscripts, fill a laptop's disk, and probe security")
 	f.IntVar(&o.replicas, "members", 0, "have so many replicas (3 or 5), and replace every store node while nodes fail")
+	f.BoolVar(&o.zones, "zones", false, "have six store nodes in three zones; whole zones fail, and dead nodes are healed")
 	f.BoolVar(&o.recovery, "recovery", false, "instead, lose the cluster once and restore it; all must come back exactly")
 	f.BoolVar(&o.publisher, "publisher", false, "instead, attack sign-in, the access hook, roles, limits, expiring pins and imports")
 	f.IntVar(&o.restores, "restores", 0, "instead, take the cluster back in time so many times")
+	f.BoolVar(&o.archive, "archive", false, "give the store an archive")
+	f.StringVar(&o.bucket, "bucket", "", "put the archive under this s3:// location, and not in a directory")
+	f.IntVar(&o.losses, "losses", 0, "instead, make so many runs that lose every disk at a random moment, and restore the archive")
+	f.IntVar(&o.jobs, "jobs", max(1, runtime.NumCPU()/3), "how many of those runs are made at a time")
+	f.StringArrayVar(&o.storeFlags, "store-flag", nil, "give the store nodes this flag too (may be given several times)")
 	f.StringVar(&o.laptop, "laptop", "", "run as one laptop (used by the audit itself)")
 	return cmd
+}
+
+// archiveOf returns where the run in a directory has its archive, if it has one.
+func (o options) archiveOf(dir string) string {
+	switch {
+	case o.bucket != "":
+		return o.bucket + "/" + filepath.Base(dir)
+	case o.archive || o.losses > 0:
+		return dir + "/archive"
+	}
+	return ""
 }
 
 func (o options) audit() error {
@@ -59,12 +80,17 @@ func (o options) audit() error {
 		sure(json.Unmarshal([]byte(o.laptop), &j))
 		runLaptop(j)
 	}
+	if o.losses > 1 {
+		return o.manyLosses()
+	}
 	dir := ""
 	if o.record == "" {
 		dir = must(os.MkdirTemp("", "stet-audit-"))
 		log.Print("seed ", o.seed, " in ", dir)
-		g := newAuditor(o.stet, dir, o.seed, cmp.Or(o.replicas, 3))
+		g := newAuditor(o, dir)
 		switch {
+		case o.losses == 1:
+			runLoss(g, o.rate)
 		case o.publisher:
 			runPublisher(g)
 		case o.recovery:

@@ -62,6 +62,7 @@ func (m *manuscript) recovery() {
 		h.readings()
 	}
 	m.backups(histories...)
+	m.archived(lost)
 	final.forgiveDestroyed()
 	final.survival()
 	final.browsers(earlier...)

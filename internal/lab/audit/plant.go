@@ -180,6 +180,27 @@ var recoveryPlants = []plant{
 	{"a cut during the recovery", "recovery", "ending", func(e Event) []Event { return when(true, func() { e.T = forever }, &e) }},
 }
 
+var lossPlants = []plant{
+	{"a restored text that never was", "archived", "archived", func(e Event) []Event {
+		return when(true, func() { e.Shows = append(e.Shows, Piece{Insert: "!"}) }, &e)
+	}},
+	{"a restored text from before the first edit", "archived", "archived", func(e Event) []Event {
+		return when(true, func() { e.Shows = nil }, &e)
+	}},
+	{"an old import that is lost", "archived", "found", func(e Event) []Event {
+		return []Event{e, {What: "deed", Text: e.Text, Want: "another text", Until: 1}}
+	}},
+	{"a revocation that is lost just after it was confirmed", "archived", "loss", func(e Event) []Event {
+		return []Event{e, {What: "deed", Text: "link", Want: revoked, Until: e.T}, {What: "found", Text: "link", Got: absent}}
+	}},
+	{"a thing that only the second loss takes", "archived", "found", func(e Event) []Event {
+		return when(e.Got != absent, func() { e.Got = absent }, &e)
+	}},
+	{"an acknowledged edit that never comes back", "lost", "entry", func(e Event) []Event {
+		return when(len(e.Entry.Edits) > 0, func() { e.Entry.Edits = nil }, &e)
+	}},
+}
+
 // caught plants the violation late in a record, and reports whether the checker finds it. A tab's action may have had no
 // effect, if a co-editor had just deleted its text, a deletion may have been undone, and a manuscript may end with no comment
 // that a rule is about, so several of those are tried.

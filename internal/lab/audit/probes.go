@@ -148,7 +148,8 @@ func (g *auditor) access() {
 	g.probe("a paste of 3.5 MB arrives", g.export("paste")[0].Insert == paste, "true")
 }
 
-// scan returns the marked characters that stand three in a row, as typed, in the stores' files or a zstd frame in them.
+// scan returns the marked characters that stand three in a row, as typed, in the files of the stores and of the archive,
+// or in a zstd frame in them.
 func (g *auditor) scan() string {
 	found := map[rune]bool{}
 	search := func(b []byte) {
@@ -159,8 +160,12 @@ func (g *auditor) scan() string {
 		}
 	}
 	z := must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1)))
+	dirs := []string{g.archive}
 	for _, s := range g.Stores {
-		filepath.WalkDir(s.Dir, func(path string, _ fs.DirEntry, _ error) error {
+		dirs = append(dirs, s.Dir)
+	}
+	for _, dir := range dirs {
+		filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 			b, _ := os.ReadFile(path) // the node may have removed it
 			search(b)
 			for i := range b {

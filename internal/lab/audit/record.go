@@ -155,6 +155,10 @@ const (
 //	  webhook  Doc, N (the revision), once the backend has accepted it
 //	  ending   the operator is about to end the recovery
 //	  rollback the cluster goes back to its state at T, which every steady laptop is ahead of, and is up again after Until
+//	  deed     Got (the kind of call) gives the thing named Text the state Want; it was confirmed at Until, if ever
+//	  loss     every node is about to be killed, and its disk destroyed
+//	  found    Text, Got: a thing's state after a restore from the archive
+//	  archived Doc, Shows, likewise, before any laptop has returned
 //	  wiped    Run, whose disk was destroyed
 //	  scan     N (nanoseconds since the last deletion), Typed (runs of marked characters in the stores' files)
 //	  export   Doc, Shows

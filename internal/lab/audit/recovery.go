@@ -105,7 +105,7 @@ func runRecovery(g *auditor, rate int, web string) {
 	}
 	d.awaitLeaving(lateLeaver, 2)
 	finishSerial()
-	d.awaitEverybody()
+	d.awaitEverybody("fay writers/doomed")
 	lostImage()
 
 	g.rec.add(Event{What: "ending"})
@@ -118,7 +118,9 @@ func runRecovery(g *auditor, rate int, web string) {
 	g.retireBackup()
 	docs := append(old, "young")
 	d.reader("reader-at-the-end", read, docs)
-	d.finish(docs)
+	d.settle(docs)
+	rig.Kill(slices.Concat(d.all, d.Nodes())...)
+	d.rec.Lock() // for good: the record is complete
 }
 
 func (d *disaster) writer(name string, docs ...string) *process {
@@ -239,8 +241,7 @@ func (d *disaster) awaitLeaving(p *process, nth int) {
 }
 
 // awaitEverybody waits as an operator would, until only those that will not return are listed as away.
-func (d *disaster) awaitEverybody() {
-	const want = "fay writers/doomed"
+func (d *disaster) awaitEverybody(want string) {
 	var away []string
 	eventually(func() bool {
 		var state struct {
@@ -257,7 +258,8 @@ func (d *disaster) awaitEverybody() {
 	d.probe("the laptops that are not back", strings.Join(away, " "), want)
 }
 
-func (d *disaster) finish(docs []string) {
+// settle ends the typing, has everybody read the end, and returns the texts.
+func (d *disaster) settle(docs []string) map[string]string {
 	d.browsers.settle(d.browsers.all, nil)
 	for i := range 3 {
 		d.rec.Lock()
@@ -268,7 +270,7 @@ func (d *disaster) finish(docs []string) {
 		}
 		d.tell(d.all, i == 2)
 	}
-	d.browsers.finish(d.exportAll(docs))
-	rig.Kill(slices.Concat(d.all, d.Nodes())...)
-	d.rec.Lock() // for good: the record is complete
+	texts := d.exportAll(docs)
+	d.browsers.finish(texts)
+	return texts
 }

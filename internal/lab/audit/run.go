@@ -96,9 +96,12 @@ func run(g *auditor, o options) {
 		others.Go(func() { draw(10+uint64(i)).trouble(b, i == 0, done.Load) })
 	}
 	comeBack := g.Isolate(away[0].Name, offline) // for all of the faults, and of the erasing
-	if o.replicas > 0 {
+	switch {
+	case o.zones:
+		draw(5).zones()
+	case o.replicas > 0:
 		draw(5).members()
-	} else {
+	default:
 		draw(5).cluster()
 	}
 	done.Store(true)
@@ -182,8 +185,7 @@ func erased(record string) bool {
 	return len(check(events).broken["erased"]) == 0
 }
 
-func report(events []Event) (ok bool) {
-	v := check(events)
+func (v *verdict) print() {
 	for _, what := range slices.Sorted(maps.Keys(v.tested)) {
 		fmt.Printf("%8d %s\n", v.tested[what], what)
 	}
@@ -193,6 +195,11 @@ func report(events []Event) (ok bool) {
 			fmt.Printf("    %.600s\n", why)
 		}
 	}
+}
+
+func report(events []Event) (ok bool) {
+	v := check(events)
+	v.print()
 	if ok = len(v.broken) == 0; ok {
 		if v.tested["browsers' writes"] > 0 {
 			plants = append(plants, browserPlants...)
@@ -206,6 +213,8 @@ func report(events []Event) (ok bool) {
 			plants = restorePlants
 		case "recovery":
 			plants = recoveryPlants
+		case "loss":
+			plants = lossPlants
 		}
 		caught := make([]bool, len(plants))
 		var planting errgroup.Group

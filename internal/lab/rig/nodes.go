@@ -20,6 +20,7 @@ var storePorts = []string{"27400", "27401"} // a store node is given the first, 
 
 const (
 	TrustDisk    = "--trust-disk"  // lets a store node start while a peer is down
+	Archive      = "--archive"     // is followed by where a store node ships what it saves
 	OldStoreFile = "store/version" // in a lone node's directory, it marks an earlier version's store
 )
 
@@ -58,6 +59,15 @@ func (r *Rig) NewStore(size int) (nodes []*Process) {
 	}
 	for i, p := range nodes {
 		p.Command = append(p.Command, "--peers", List(nodes), "--index", fmt.Sprint(i))
+	}
+	return nodes
+}
+
+// NewZonedStore is NewStore with a replica in each zone. The nodes come zone by zone.
+func (r *Rig) NewZonedStore(zones, nodesInEach int, healAfter time.Duration) []*Process {
+	nodes := r.NewStore(zones * nodesInEach)
+	for i, p := range nodes {
+		p.Command = append(p.Command, "--replicas", fmt.Sprint(zones), "--zone", fmt.Sprint("zone", i/nodesInEach), "--heal-after", healAfter.String())
 	}
 	return nodes
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -30,7 +31,9 @@ type Process struct {
 	MayExit bool              // it is no failure if it exits by itself; see Wait
 	Family  bool              // signals reach its children too
 
-	current atomic.Pointer[run]
+	current  atomic.Pointer[run]
+	starting sync.Mutex // guards heldDown, and is held while it starts
+	heldDown bool
 }
 
 // A run is one life of a process.
@@ -62,16 +65,33 @@ func (p *Process) Running() bool { return p.running() != nil }
 // Start starts those of the processes that are down, in the rig's directory.
 func (r *Rig) Start(ps ...*Process) {
 	for _, p := range ps {
-		if p.running() == nil {
-			r.Must(r.start(p))
+		r.Must(r.start(p))
+	}
+}
+
+// HoldDown kills processes, and has Start leave them down until release is called. So a fault that is under way cannot bring one back.
+func HoldDown(ps ...*Process) (release func()) {
+	hold := func(down bool) {
+		for _, p := range ps {
+			p.starting.Lock()
+			p.heldDown = down
+			p.starting.Unlock()
 		}
 	}
+	hold(true)
+	Kill(ps...)
+	return func() { hold(false) }
 }
 
 // Log returns the path of the file with a process's standard error, from all of its runs.
 func (r *Rig) Log(p *Process) string { return r.Path(p.Name + ".log") }
 
 func (r *Rig) start(p *Process) error {
+	p.starting.Lock()
+	defer p.starting.Unlock()
+	if p.running() != nil || p.heldDown {
+		return nil
+	}
 	if p.Prepare != nil {
 		p.Prepare()
 	}

@@ -153,6 +153,14 @@ func (r *Rig) Ready(nodes ...*Process) error {
 	return nil
 }
 
+// AreReady reports whether all the nodes say so now.
+func AreReady(nodes ...*Process) bool {
+	return !slices.ContainsFunc(nodes, func(n *Process) bool {
+		_, err := n.get("/readyz")
+		return err != nil
+	})
+}
+
 func (p *Process) get(path string) (string, error) {
 	client := http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 	response, err := client.Get("http://" + p.HTTP + path)
