@@ -133,6 +133,8 @@ type manuscript struct {
 	logged map[Stamp]Event
 	last   uint64 // the index of the last edit
 	replay *replay
+
+	pushedAgain map[Stamp]int64 // if the log is a restored one, when that cluster was first sent each edit
 }
 
 func newManuscript(v *verdict, name string, events map[string][]Event) *manuscript {
@@ -179,14 +181,6 @@ func (m *manuscript) assemble() {
 			sent[edit.Stamp] = true
 		}
 	}
-	destroyed := map[Stamp]bool{} // the edits of laptops that were lost with the cluster, and so pushed nothing to the restored one
-	for _, w := range m.events["wiped"] {
-		for _, e := range slices.Concat(m.events["made"], m.events["mended"]) {
-			for _, edit := range e.Edits {
-				destroyed[edit.Stamp] = destroyed[edit.Stamp] || e.Run == w.Run
-			}
-		}
-	}
 	// After an outage a snapshot can come before anybody has heard of the entries behind it. Those can only hold what had been
 	// pushed by then, is nowhere else in the log, and fits its laptop's stream. If that were too much, the readings would differ.
 	streams := streamsOf(m.events["push"], m.log)
@@ -206,7 +200,7 @@ func (m *manuscript) assemble() {
 		}
 		for _, p := range m.events["push"] {
 			for i, edit := range p.Entry.Edits {
-				if s.Restored && destroyed[edit.Stamp] || !streams[p.Entry.Laptop].skips(p.Entry.Rest[0]+uint64(i), s.N) {
+				if m.pushedAgain != nil && cmp.Or(m.pushedAgain[edit.Stamp], forever) > s.T || !streams[p.Entry.Laptop].skips(p.Entry.Rest[0]+uint64(i), s.N) {
 					continue
 				}
 				if p.T < s.T && !sent[edit.Stamp] && s.N > 0 && m.log[min(s.N, uint64(len(m.log)))-1].Text == "gap" {

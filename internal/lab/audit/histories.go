@@ -121,6 +121,12 @@ func (m *manuscript) history(lost *manuscript, start Event, end uint64) *manuscr
 	if end != never {
 		h.events["export"] = nil
 	}
+	h.pushedAgain = map[Stamp]int64{}
+	for _, e := range m.events["pushed again"] {
+		for _, stamp := range e.Unsent {
+			h.pushedAgain[stamp] = cmp.Or(h.pushedAgain[stamp], e.T)
+		}
+	}
 	h.assemble()
 	return h
 }

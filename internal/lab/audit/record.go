@@ -139,6 +139,7 @@ const (
 //	  write    Got, the durability of an IndexedDB transaction
 //	from the wire
 //	  push     Doc, Entry (with the Laptop that said hello), Browser if it is one, the first time that it is sent
+//	  pushed again  Doc, Unsent: the stamps of a push to a restored cluster
 //	  entry    Doc, N (index), Entry, the first time that anybody is sent this at that index
 //	  snapshot Doc, N (index), likewise; these two are Restored if the cluster that sent them has been
 //	  history  Doc; after a restore, the log from index N on follows the lost log's state at index Reached

@@ -58,6 +58,13 @@ func (g *auditor) tap(laptop string, servers ...string) string {
 				e.Browser = laptop
 			}
 			g.rec.add(e)
+			if restored && e.What == "push" {
+				again := Event{What: "pushed again", Doc: e.Doc}
+				for _, edit := range e.Entry.Edits {
+					again.Unsent = append(again.Unsent, edit.Stamp)
+				}
+				g.rec.add(again)
+			}
 		}
 		var mu sync.Mutex
 		channels := map[uint64]*channel{}
