@@ -112,6 +112,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The last audit before 1.0](audit-of-release.md) | Can somebody get in through the publisher's systems, and does the final code keep its promises? | |
 | [The audit of the fixes](audit-of-the-fixes.md) | Did the fixes since 1.0 close what they were meant to? | |
 | [The audit of moves](audit-of-moves.md) | Do moves, receipts and history ids keep the promises on real processes? | |
+| [The audit of the archive](audit-of-the-archive.md) | Does a lost cluster really cost five seconds? Why did some tabs match no replay? | |
 | [The leads without a case](leads.md) | What became of the suspicions that nobody had tried? | |
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
 | [Attacking moves](attacking-moves.md) | Who judges a move, if a merge can match the replay and still be wrong? | |
