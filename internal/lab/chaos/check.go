@@ -144,7 +144,8 @@ func checkManuscript(lines []runLine, d *disaster) (verdict, error) {
 	history, streams := replay.History{}, map[string][]replay.Stamp{}
 	for _, f := range log {
 		for ; s.Cuts < int(f.window); s.Cuts++ {
-			if err := history.Add(&replay.Line{Doc: s.doc, Op: "cut", Cut: uint64(s.Cuts + 1)}); err != nil {
+			// Only a browser hides text, and its run is over long before the ten minutes after which a cut could close that.
+			if err := history.Add(&replay.Line{Doc: s.doc, Op: "cut", Cut: uint64(s.Cuts + 1), Early: true}); err != nil {
 				return s.verdict, err
 			}
 		}
