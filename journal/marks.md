@@ -4,7 +4,7 @@
 A recovery then kept all of it in memory for 14 days. [The rules for marks](archive-pins.md) had been modelled. This is how they were built, for backup files and the archive alike.
 
 `make bench-backups` runs three store nodes, a server and 300 laptops that type 1,000 edits a second, all on eight cores. These are single runs. Those with marks shared their cores with
-other work (the machine's load was 60 to 130), and at a million the load generator called its own run invalid, for taking its steps 6 ms late. So their waits are upper bounds.
+other work (the machine's load was 60 to 130), and at a million the load generator called both its runs invalid, for taking its steps 5 to 6 ms late. So their waits are upper bounds.
 
 | manuscripts | backup | seconds | p99 until saved | takeovers | a node's peak |
 | --: | --- | --: | --: | --: | --: |
@@ -13,8 +13,9 @@ other work (the machine's load was 60 to 130), and at a million the load generat
 | 100,000 | the first after a restore, by marks | 16 | 28 ms | 0 | 0.15 GB |
 | 1,000,000 | the first, by entries | over 600 | 27 s | 20 | 9.0 GB |
 | 1,000,000 | the first, by marks | 226 | 52 ms | 0 | 0.69 GB |
+| 1,000,000 | the first after a restore, by marks | 181 | 49.7 ms | 0 | 0.59 GB |
 
-No backup by marks raised the number of manuscripts in memory. The target for p99 is 50 ms, so the run at a million missed it.
+No backup by marks raised the number of manuscripts in memory. The target for p99 is 50 ms, so the first run at a million missed it.
 
 ## Where a mark's row lives
 
