@@ -50,6 +50,9 @@ Then three of 50 failed, and **the judge was wrong.** After an adoption, nobody 
 from what laptops have pushed. In the run that was traced, it took an edit that had been pushed 0.5 s before the loss, whose laptop was not yet back. Now it takes only
 what the restored cluster was sent. Those three records do not say that, but all pass if each push is dated no earlier than its laptop's return.
 
+The next 50 had the converse, once. The archive held a cut that no laptop had heard of. The judge filled the gap before it with a push to the *restored* cluster, and
+overlooked that this had sealed the cut. With both mended, that record passes as it is.
+
 ## Bugs
 
 | found by | what | state |
@@ -59,6 +62,9 @@ what the restored cluster was sent. Those three records do not say that, but all
 | by hand | Restoring an archive warned that it "holds no pins" | fixed |
 | by hand | If one node of six lacked `--zone`, the others' were ignored and `stet status` passed. Losing a zone then stopped half of the partitions | fixed |
 | a node that never came back in the first run | With one flipped bit in a 2 MB image, a store node started in silence for 88 s. Pebble looks for the bit by checksumming the block 327,680 times | it now says that it is repairing; the time stays |
+| by hand | If the nodes' `--archive` directory is not shared, nothing can ever be restored. `stet status` passes, and shows only a lag that grows | open |
+| by hand | If one node lacks `--archive`, `stet status` says so but passes. Deletions in its partitions succeed, and the archive keeps those manuscripts | open |
+| by hand | Old disks that are started without `--archive` serve their old text | open |
 
 ## By hand, on real processes
 

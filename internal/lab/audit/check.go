@@ -135,6 +135,7 @@ type manuscript struct {
 	replay *replay
 
 	pushedAgain map[Stamp]int64 // if the log is a restored one, when that cluster was first sent each edit
+	sealedLater map[uint64]bool // if it is the lost one, the indexes of its cuts that the restored cluster has sealed
 }
 
 func newManuscript(v *verdict, name string, events map[string][]Event) *manuscript {
@@ -173,6 +174,7 @@ func (m *manuscript) assemble() {
 	}
 	put(Event{Entry: &Entry{Kind: kindTerm}})
 	sent, sealed := map[Stamp]bool{}, map[uint64]bool{}
+	maps.Copy(sealed, m.sealedLater)
 	for _, e := range m.events["entry"] {
 		if put(e); e.Entry.Kind == kindSeal {
 			sealed[e.Entry.Rest[0]] = true
@@ -200,16 +202,27 @@ func (m *manuscript) assemble() {
 		}
 		for _, p := range m.events["push"] {
 			for i, edit := range p.Entry.Edits {
-				if m.pushedAgain != nil && cmp.Or(m.pushedAgain[edit.Stamp], forever) > s.T || !streams[p.Entry.Laptop].skips(p.Entry.Rest[0]+uint64(i), s.N) {
+				if !m.canHave(s, p, edit.Stamp) || !streams[p.Entry.Laptop].skips(p.Entry.Rest[0]+uint64(i), s.N) {
 					continue
 				}
-				if p.T < s.T && !sent[edit.Stamp] && s.N > 0 && m.log[min(s.N, uint64(len(m.log)))-1].Text == "gap" {
+				if !sent[edit.Stamp] && s.N > 0 && m.log[min(s.N, uint64(len(m.log)))-1].Text == "gap" {
 					sent[edit.Stamp], s.Entry.Edits = true, append(s.Entry.Edits, edit)
 				}
 			}
 		}
 		put(s)
 	}
+}
+
+// canHave reports whether an edit was pushed in time for a snapshot, and to the cluster that logged what that holds.
+func (m *manuscript) canHave(snapshot, push Event, edit Stamp) bool {
+	switch losses := m.events["loss"]; {
+	case m.pushedAgain != nil:
+		return cmp.Or(m.pushedAgain[edit], forever) < snapshot.T
+	case snapshot.Restored && len(losses) > 0: // the restored cluster has sent it, but it is of the lost log
+		return push.T < losses[0].T
+	}
+	return push.T < snapshot.T
 }
 
 // findHiddenCuts fills in cuts of which nobody was sent an entry or a snapshot. The next grant shows how many there were. They can only

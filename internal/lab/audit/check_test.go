@@ -132,3 +132,24 @@ func TestAGapHoldsOnlyTheItemsThatAStreamSkips(t *testing.T) {
 		}
 	}
 }
+
+// The cluster is lost at time 10, and the restored one sends a snapshot at 20.
+func TestAGapHoldsOnlyWhatItsOwnClusterWasSent(t *testing.T) {
+	for _, c := range []struct {
+		what   string
+		pushed int64
+		again  map[Stamp]int64 // nil for the lost log
+		want   bool
+	}{
+		{"the lost log, and a push before the loss", 5, nil, true},
+		{"the lost log, and a push after it", 15, nil, false},
+		{"the new log, and a push only before the loss", 5, map[Stamp]int64{}, false},
+		{"the new log, and a push that is repeated in time", 5, map[Stamp]int64{{}: 15}, true},
+		{"the new log, and one that is repeated too late", 5, map[Stamp]int64{{}: 25}, false},
+	} {
+		m := &manuscript{events: map[string][]Event{"loss": {{T: 10}}}, pushedAgain: c.again}
+		if got := m.canHave(Event{T: 20, Restored: true}, Event{T: c.pushed}, Stamp{}); got != c.want {
+			t.Errorf("%s: got %v", c.what, got)
+		}
+	}
+}

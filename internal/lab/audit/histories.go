@@ -99,7 +99,12 @@ func (m *manuscript) lostLog(shared uint64) *manuscript {
 		}
 		return e.N, !e.Restored || e.N <= shared
 	})
-	h.events["export"] = nil
+	h.events["export"], h.sealedLater = nil, map[uint64]bool{}
+	for _, e := range m.events["entry"] {
+		if e.Entry.Kind == kindSeal && e.Entry.Rest[0] <= shared {
+			h.sealedLater[e.Entry.Rest[0]] = true
+		}
+	}
 	h.assemble()
 	return h
 }

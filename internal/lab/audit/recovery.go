@@ -84,6 +84,7 @@ func runRecovery(g *auditor, rate int, web string) {
 	}
 
 	d.note("lose the cluster, and restore it")
+	g.rec.add(Event{What: "loss"})
 	rig.Kill(append(g.Nodes(), doomed)...)
 	g.rec.add(Event{What: "wiped", Run: g.job(doomed).Run})
 	g.restore()
