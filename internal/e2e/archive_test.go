@@ -29,6 +29,13 @@ func TestAnArchiveFromTheCommandLine(t *testing.T) {
 		s.Start(nodes...)
 		check(t, s.Ready(nodes...))
 	}
+	loseDisks := func() { // the empty stores are not ready until they are restored, since the archive is another's
+		rig.Kill(s.Nodes()...)
+		for _, p := range s.Stores {
+			check(t, p.SwapDisk(""))
+		}
+		s.Start(s.Stores...)
+	}
 	awaitArchived := func(words string) {
 		eventually(t, "the archive has "+words, func() bool {
 			out, _ := s.Run(patience, nil, "extract", archive, "novel", "--key-file", keyFile)
@@ -52,7 +59,7 @@ func TestAnArchiveFromTheCommandLine(t *testing.T) {
 	check(t, laptop.Delete(1, len("Monday")), laptop.Insert(1, "Tuesday"), laptop.WaitSaved(patient(t)), laptop.laptop.Close())
 	awaitArchived("Tuesday")
 
-	s.emptyStores()
+	loseDisks()
 	refuses("--replace-archive", monday)
 	refuses("--key-file", archive)
 	manifests := must(filepath.Glob(archive + "/*/0/manifests/????????????"))
@@ -66,7 +73,7 @@ func TestAnArchiveFromTheCommandLine(t *testing.T) {
 		t.Fatalf("the restored novel reads %q", got)
 	}
 
-	s.emptyStores()
+	loseDisks()
 	check(t, restore(monday, "--replace-archive"))
 	start(s.Servers)
 	awaitArchived("Monday")
