@@ -112,6 +112,7 @@ histories:
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomDisasters -histories 100000
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomRestores -histories 100000
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run EverySmallHistory -deep
+	go test ./text -v -timeout 0 -run HistoriesOnAShelf -histories 250000
 
 sim:
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 100000
