@@ -77,6 +77,9 @@ func (h *heldAnswer) WriteHeader(status int)         { h.status = status }
 func (h *heldAnswer) Write(data []byte) (int, error) { return h.body.Write(data) }
 func (h *heldAnswer) Unwrap() http.ResponseWriter    { return h.ResponseWriter }
 
+// Flush does nothing, or the real writer would send a status of its own.
+func (h *heldAnswer) Flush() {}
+
 var errNotArchived = &Error{
 	Status: http.StatusServiceUnavailable, Code: problem.NotArchived,
 	Message: "this has taken effect, but the archive is not known to have it, so losing the cluster now could undo it. " +
