@@ -46,6 +46,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Recovery by adoption](recovery-by-adoption.md) | How does a restore become exact? | |
 | [A backup's pins](backup-pins.md) | How does a backup pin what it reads? | in part, [marks](marks.md) |
 | [Pins for an archive](archive-pins.md) | How can a backup that never stops hold a pin, and load no idle manuscript? | |
+| [When the archive must be heard](witness.md) | Only when most of a group's voters have restarted. |
 | [Marks](marks.md) | How does one record pin a million manuscripts, and who cuts them again afterwards? | |
 | [The archive](archive.md) | How is all that the store saves shipped each second, and erased again? | |
 | [The paragraph fallback](paragraph-fallback.md) | What if an edit cannot be placed? | in part, [tracing words](tracing-words.md) |
