@@ -22,6 +22,9 @@ import (
 //     (journal/simulator.md). Turn it on after a change to recovery.
 //   - -raft finds faults between the real store and the rest. Its gain was not measured; journal/raft-store.md has its
 //     runs. Turn it on after a change to the store.
+//
+// So are -archive and -imports, which would send the recorded seeds down other paths. Turn them on after a change to
+// either feature. journal/witness.md has their runs.
 var (
 	seeds    = flag.Uint64("seeds", 600, "how many seeds to run")
 	from     = flag.Uint64("from", 1, "the first of them")

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/internal/flaw"
+)
+
+func TestSomeSeedsWithAnArchive(t *testing.T) {
+	for seed := range uint64(2 * len(disasters)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			o := Options{Archive: true, Imports: true}
+			if r := Run(seed, o); r.Err != nil {
+				t.Errorf("%v; to trace it, give TestSeed -archive -imports -seed %d", r.Err, seed)
+			} else if Run(seed, o).Hash != r.Hash {
+				t.Error("it ran in two ways")
+			}
+		})
+	}
+}
+
+func TestFlawsOfTheArchiveAreCaught(t *testing.T) {
+	catch := func(f flaw.Flaw, disaster Disaster, symptom string) {
+		shows := func(seed uint64) bool {
+			return strings.Contains(fmt.Sprint(Run(seed, Options{Archive: true, Disaster: disaster}).Err), symptom)
+		}
+		seed, undo := uint64(0), flaw.Plant(t, f)
+		for seed < 50 && !shows(seed) {
+			seed++
+		}
+		if undo(); seed == 50 || shows(seed) {
+			t.Errorf("no seed up to %d fails only because the service %s", seed, f)
+		}
+	}
+	catch(flaw.BlindWitness, Restore, "a store that is behind its archive")
+	catch(flaw.HastyLeave, None, "the archive lacks its edit")
+}
