@@ -79,6 +79,7 @@ type Options struct {
 	Dense    bool     // backups are restored again and again, among more laptops and more cuts
 	Archive  bool     // the cluster has one; total_loss.go says what that makes of the disasters
 	Imports  bool     // servers also import
+	Cold     bool     // every manuscript is shelved as soon as a laptop is away; with Archive, its pin then goes cold
 	Moves    bool     // writers also move, hide and keep text; TestSeedsWithMoves sets it
 }
 
@@ -191,7 +192,10 @@ func (w *world) build(verify func(token string, now time.Time) (auth.Claims, err
 		Linger:      oneOf(w, 0, 0, 20*time.Millisecond),
 		Verify:      verify,
 	}
-	if w.Dense {
+	if w.Cold {
+		w.config.Policy, w.config.ShelveFrom = text.Pinned, 1
+	}
+	if w.Dense || w.Cold {
 		w.config.CutMin, w.config.Settle = 40, w.between(200*time.Millisecond, time.Second)
 	}
 	servers := oneOf(w, 1, 2, 2, 2, 3, 3, 4)
