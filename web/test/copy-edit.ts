@@ -101,16 +101,19 @@ await timed(ben, /Accept all/);
 await agree();
 await report("all settled");
 const reading = await ann.evaluate(() => editor.state.doc.textContent);
-for (let i = 0; /"(insertion|deletion|dropped|block\.(insertion|deletion))"/.test(await agree()); i++) {
-  assert.ok(i < 10, "suggestions have left a trace");
+const trace = /"(insertion|deletion|dropped|block\.(insertion|deletion))"/;
+assert.ok(!trace.test(await agree()), "suggestions have left a trace");
+// A verdict can be undone for three cuts, and the fourth closes what it has dropped. Only one in 200 s counts.
+for (let i = 0; i < 4; i++) {
+  await sleep(201_000);
   await server.cut(name);
-  await sleep(4000);
 }
+await sleep(4000);
 for (const page of [ann, ben]) assert.ok((await page.evaluate(() => editor.state.doc.textContent)) === reading);
 // The first cut is the one that the laptops confirm, and the second the one at which nothing older is pinned.
 await server.cut(name);
 await sleep(4000);
-const ratio = await report("swept and confirmed");
+const ratio = await report("closed and confirmed");
 
 assert.deepEqual(
   laptops.flatMap(({ errors }) => errors),
