@@ -53,6 +53,15 @@ what the restored cluster was sent. Those three records do not say that, but all
 The next 50 had the converse, once. The archive held a cut that no laptop had heard of. The judge filled the gap before it with a push to the *restored* cluster, and
 overlooked that this had sealed the cut. With both mended, that record passes as it is.
 
+So 96 of the 100 passed as they were run, and **no set of 100 has yet been run on the mended judge.** They had 921,141 acknowledged edits, 3,460 faults and
+309 adoptions, all with a directory as the archive. This is the age of the oldest saved edit that each of the 300 restored texts lacked:
+
+| none | under 1 s | to 2 s | to 3 s | to 4 s | to 5 s |
+| --: | --: | --: | --: | --: | --: |
+| 16 | 230 | 43 | 7 | 3 | 1 |
+
+No import, version or image that was over 3 s old was lost, and no confirmed deletion, erasure or revocation at all.
+
 ## Bugs
 
 | found by | what | state |
@@ -92,3 +101,21 @@ The machine had a load of 30 to 260 on 32 cores. "Cold pins" means `--store-flag
 | the same | `audit` with an archive, 314 | passed |
 | the archive, but none in use | `audit-publisher`, 312 | passed |
 | the same | `audit-calls`, 311 | six passed. `retire` had only its recovered paragraphs. It and `faults` **failed** to find a place for 2 and 4 planted errors, sharing eight cores with two other audits |
+| the same | `audit-recovery`, 313 | **failed:** one insertion of a tab. All 12,508 readings agreed |
+| the same | `audit-restore`, 316 | **failed:** the late refusal. It also never met a destroyed laptop whose letters another had |
+| the same | `audit-operate`, 317, at half the rate | **failed:** the tombstones. All 10,528 readings agreed |
+| the same | the older harness, 315 | `members` and `restore` passed. `faults` had no violation, and **failed** to find a place for 8 planted errors |
+| the witness | `audit-archive`, 6, 50 runs | **one failed,** by the judge's mistake |
+
+`audit-members` was not run, nor `audit-browser` since the archive. No run had both browsers and an archive.
+
+## What those runs left open
+
+None lost any text.
+
+- **Tombstones stayed after `stet retire --everywhere backup`.** Two open manuscripts kept 14,995 and 20,212, with every laptop caught up, and were not cut in the next 90 s.
+  The command did not list them. Two others were cut, because a laptop returned, and then had none. Probably the backup's mark held them, and its release began no cut.
+- **A full manuscript's refusal came ten minutes late.** Near 64 MiB, seven pastes each waited 90 s and were neither saved nor refused. The last audit had the same probe
+  fail once, and blamed the load. The cause was not found; `checkRoom` has two cases that wait for a cut.
+- **A tab typed between two letters that were in the other order in the log.** It and a co-editor had both typed at the very start, and the tab showed the co-editor's words first,
+  though its own ranked higher. It typed at the seam before it was put right, so those letters are beside only their left neighbour. Probably an update was fitted past its edit.
