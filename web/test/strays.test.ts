@@ -32,6 +32,7 @@ const moving = [{ retain: start.length }, { delete: passage.length }, { retain: 
 const clause = start.length + passage.indexOf(",");
 
 const move: Work = (book) => book.move(start.length, passage.length, book.length);
+const moveFar: Work = (book) => book.move(start.length, passage.length, 0);
 const suggestMove =
   (verdict: typeof accept): Work =>
   async (book) => {
@@ -109,10 +110,19 @@ for (const [how, settle, listed] of [
   });
 
 test("a passage that both have moved is there once, and is no stray", async () => {
-  const book = await meet("both", (book) => book.move(start.length, passage.length, 0), move);
+  const book = await meet("both", moveFar, move);
   assert.equal(book.text().split(passage).length - 1, 1);
   assert.deepEqual((await book.away()).strays, []);
 });
+
+for (const [how, online, offline] of [
+  ["away", moveFar, suggestMove(accept)],
+  ["online", suggestMove(accept), moveFar],
+] as const)
+  test(`a passage that both have moved is there once, if one used Suggest while ${how}`, async () => {
+    const book = await meet(`both, ${how}`, online, offline);
+    assert.ok([passage + start + end, start + end + passage].includes(book.text()), JSON.stringify(book.delta()));
+  });
 
 const keyByKey: Work = async (book) => {
   for (let i = 0; i < passage.length; i++) await book.delete(start.length, 1);
@@ -121,7 +131,6 @@ const deleteMore: Work = (book) => book.delete(1, start.length + passage.length 
 const join: Work = (book) => book.delete(start.length, 1);
 const deletePassage: Work = (book) => book.delete(start.length, passage.length);
 const typeWithin: Work = (book) => book.insert(clause, " himself");
-const moveFar: Work = (book) => book.move(start.length, passage.length, 0);
 
 for (const [kind, first, other] of [
   ["stranded", typeWithin, deletePassage],
