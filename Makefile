@@ -23,6 +23,7 @@ test-go: browser-tools
 	go test -p $$((($$(nproc) + 1) / 2)) -tags flaws -timeout 20m ./...
 
 # These packages are left out because they test other processes, which the race detector does not see into.
+# So the Go laptops that they open in their own process go unchecked here.
 .PHONY: test-race
 test-race:
 	go test -p $$((($$(nproc) + 3) / 4)) -race -short -timeout 30m $$(go list ./... | grep -vE '/internal/(e2e|lab/chaos)$$')

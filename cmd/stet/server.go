@@ -158,6 +158,8 @@ func init() {
 	o.registerRelay(cmd.Flags())
 	o.registerShared(cmd.Flags())
 	cmd.Flags().StringSliceVar(&stores, "stores", []string{"127.0.0.1:7400"}, "host:port of some of the store nodes; it learns of the others")
+	// --zone keeps large reads within one zone. It is off because a server cannot tell where it is. Turn it on if the
+	// store nodes have zones. See journal/zones-and-healing.md.
 	cmd.Flags().Var(&zone, "zone", "the zone that this server is in; it reads manuscripts, versions and images from the store nodes there")
 	cmd.Flags().StringVar(&secretFile, "secret-file", "", "the cluster's secret")
 	cmd.MarkFlagRequired("secret-file")

@@ -28,6 +28,8 @@ func (z *zoneFlag) Set(name string) error {
 
 // registerPlacement adds the flags that bear on where a store keeps its replicas.
 func registerPlacement(f *pflag.FlagSet, node *datanode.Config) {
+	// --zone lets a whole zone fail while saving goes on. It is off because only the operator knows what fails together.
+	// Turn it on if you have three zones or more. See journal/zones-and-healing.md.
 	f.Var((*zoneFlag)(&node.Zone), "zone", "the zone, rack or site that this node is in; with three or more, any one may fail")
 	f.DurationVar(&node.HealAfter, "heal-after", datanode.DefaultHealAfter, "how long a node may be silent before its replicas are made again on spare nodes; 0 for never")
 }
