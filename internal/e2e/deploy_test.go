@@ -289,6 +289,12 @@ func TestTheHelmChart(t *testing.T) {
 	if *helm == "" {
 		t.Skip("it needs Helm; run make test-chart")
 	}
+	for _, zones := range []string{"zones=false", "zones=true"} {
+		t.Run(zones, func(t *testing.T) { runChart(t, zones) })
+	}
+}
+
+func runChart(t *testing.T, zones string) {
 	const domain = ".books-store.press.svc"
 	pods := []string{"books-store-0", "books-store-1", "books-store-2", "books-store-3"} // the last is no founder
 	d := newDeployment(t, "books-server")
@@ -296,7 +302,7 @@ func TestTheHelmChart(t *testing.T) {
 		d.addresses[pod+domain] = d.NewAddress()
 	}
 	d.addresses["$HOSTNAME"+domain] = d.addresses[pods[3]+domain]
-	containers := renderChart(t, "zones=true", "store.count=4", "store.readyAfter=200ms", "server.resources.limits.memory=5Gi",
+	containers := renderChart(t, zones, "store.count=4", "store.readyAfter=200ms", "server.resources.limits.memory=5Gi",
 		"store.extraArgs={"+extraArg+"}", "server.extraArgs={"+extraArg+"}",
 		"backup.to=/backups/", "backup.claimName=backups", "backup.encryptTo="+d.backupKey)
 	store, server := containers["StatefulSet"], containers["Deployment"]
