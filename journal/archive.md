@@ -56,6 +56,11 @@ are therefore no reason to upload or to erase.
 A store may write only to a generation that it began, and may begin one only in an empty place or by a restore's permission. At first that permission allowed for one late manifest.
 But a drill that is restored on Monday and started on Friday would then replace a quiet cluster's archive. It now names the exact passes that were read.
 
+An old generation is deleted once the new one is whole and `--erase-within` old. That age was at first one node's wall clock less another's. In seeds 238 and 491 of `TestSeedsWithColdPins`
+the deleting node was 24 and 61 minutes slow, and erased words stayed. The age is now at least the time for which the shipper has known the generation, by its monotonic clock.
+That clock alone would not do, since it starts again with each new leader. A node that had yet to hear another's clock also dated a generation 1970, which left an operator
+no time to notice a wrong replacement. It now takes the latest that the time may be, as for all else that expires.
+
 The manifest before is deleted as soon as the next is published. Otherwise a lost manifest would read as an older archive, with nothing to show it.
 
 ## One restore
@@ -106,4 +111,5 @@ A reviewer slowed each request to SeaweedFS. At 100 ms the worst partition was 1
 
 - While any group of files lacks a quorum, no partition is archived, though others may still save edits. A pass could leave that group out, and keep the partition's log until it is back.
 - A pack that rots is found only by `stet restore --check`. One that vanishes is replaced at the next tidying.
+- While clocks disagree about a generation's age, each new leader of the first partition begins the wait to delete the one before again.
 - Changing the keys uploads everything again, and the archive is behind until that ends.

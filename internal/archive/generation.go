@@ -286,7 +286,7 @@ func (a *Archiver) begin(ctx context.Context, s standing) error {
 			return err
 		}
 	}
-	s.Begun = append(s.Begun, begun{Generation: g, Location: a.cfg.Location, Time: a.host.SurelyNow().UTC(), Key: indexKey(key)})
+	s.Begun = append(s.Begun, begun{Generation: g, Location: a.cfg.Location, Time: a.host.Date().UTC(), Key: indexKey(key)})
 	s.Supersedes, s.Restored = false, nil
 	return s.save(ctx, a.host.Store)
 }

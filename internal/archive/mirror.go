@@ -19,6 +19,7 @@ type mirror struct {
 	manifest // the next; with what the packer holds, it has all that its cursors have passed
 	s        *shipper
 	own      begun
+	opened   time.Duration // the generation had been begun by then
 	key      indexKey
 	packer   *packer
 
@@ -55,7 +56,7 @@ func (s *shipper) openMirror() (*mirror, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &mirror{s: s, own: *standing.own, settingEnd: standing.end, verified: s.env.Now(), isWhole: standing.whole[standing.own.Generation]}
+	m := &mirror{s: s, own: *standing.own, opened: s.env.Now(), settingEnd: standing.end, verified: s.env.Now(), isWhole: standing.whole[standing.own.Generation]}
 	m.place = place{m.own.Generation, s.partition}
 	if s.cfg.Lock != nil {
 		m.key = m.own.Key
@@ -147,6 +148,12 @@ func (m *mirror) verify(every time.Duration) error {
 		m.settingEnd, m.verified = standing.end, m.s.env.Now()
 		return nil
 	})
+}
+
+// generationAge returns how long ago the generation was begun, at the least. Another node may have dated it, by a clock that is far
+// ahead of this one's. So it is never taken for younger than the mirror.
+func (m *mirror) generationAge() time.Duration {
+	return max(m.s.host.SurelyNow().Sub(m.own.Time), m.s.env.Now()-m.opened)
 }
 
 // checkWhole finds out whether every partition has a manifest by now, and says so in the archive.

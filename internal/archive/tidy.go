@@ -27,6 +27,7 @@ type tidying struct {
 	s        *shipper
 	before   manifest // it has all that the published one has, whose pass is one less
 	own      begun
+	age      time.Duration // of that generation
 	key      indexKey
 	packer   *packer
 	contents map[ref][]byte // of chapters
@@ -47,7 +48,7 @@ func (m *mirror) startTidying() {
 	if m.tidying != nil || s.env.Now() < m.tidyAt {
 		return
 	}
-	t := &tidying{s: s, before: m.manifest, own: m.own, key: m.key, contents: m.contents}
+	t := &tidying{s: s, before: m.manifest, own: m.own, age: m.generationAge(), key: m.key, contents: m.contents}
 	t.packer = &packer{s: s, place: m.place, pass: m.pass}
 	m.tidying, m.tidyAt, m.tidied, m.contents = t, s.env.Now()+s.tidyEvery(), s.env.Wall(), map[ref][]byte{}
 	s.env.Go(func() {
@@ -294,7 +295,7 @@ func (t *tidying) deleteFrom(dir string, names []string, isGarbage func(name str
 // deleteOldGenerations is the first partition's job. An operator who has replaced the wrong archive has EraseWithin to notice.
 func (t *tidying) deleteOldGenerations() error {
 	s := t.s
-	if s.partition != 0 || s.host.SurelyNow().Before(t.own.Time.Add(s.eraseWithin)) {
+	if s.partition != 0 || t.age < s.eraseWithin {
 		return nil
 	}
 	var l listing

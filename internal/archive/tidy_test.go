@@ -1,0 +1,59 @@
+package archive
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// skipping is an Env whose monotonic clock can be put forward.
+type skipping struct {
+	host.Env
+	skipped atomic.Int64
+}
+
+func (e *skipping) Now() time.Duration { return e.Env.Now() + time.Duration(e.skipped.Load()) }
+
+// supersede archives some words, and gives the shippers an empty store that may replace that archive.
+func (r *rig) supersede() (words []byte) {
+	words = noise(50)
+	r.append(image(1), words)
+	r.ok(r.pass())
+	r.store = new(store.Memory)
+	r.ok(Supersede(r.Context(), r.store))
+	r.takeOver()
+	return words
+}
+
+func TestAFastClockDoesNotKeepAnOldGeneration(t *testing.T) {
+	r := newRig(t)
+	words := r.supersede()
+	env := &skipping{Env: r.shippers[0].env}
+	r.shippers[0].env = env
+	_, err := r.shippers[0].join(t.Context())
+	r.ok(err)
+	r.ok(changeSetting(t.Context(), r.store, func(s *setting) { s.Begun[0].Time = s.Begun[0].Time.AddDate(1, 0, 0) }))
+	if r.ok(r.tidy()); !r.holds(words) {
+		t.Fatal("the old generation went before its time")
+	}
+	env.skipped.Store(int64(r.shippers[0].eraseWithin))
+	if r.ok(r.tidy()); r.holds(words) {
+		t.Error("the old generation is still there")
+	}
+}
+
+func TestANodeThatHasHeardNoClockLeavesAnOldGenerationItsTime(t *testing.T) {
+	r := newRig(t)
+	words := r.supersede()
+	h := r.shippers[0].host
+	h.CompareClocks(true)
+	defer h.Stop()
+	r.ok(r.pass())
+	r.takeOver()
+	if r.ok(r.tidy()); !r.holds(words) {
+		t.Error("the old generation went before its time")
+	}
+}
