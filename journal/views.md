@@ -76,6 +76,12 @@ Random histories found these. They check that pages end with the text, and that 
 - **"An undo passes over any step that changes nothing."** If a co-editor had already brought the text back, Ctrl+Z went on to remove the
   writer's earlier typing. A step whose text shows now counts as done.
 
+The audit found one more: **"At a tie either may be first, since the next update corrects it."** A tab typed at position 0 across an update
+that inserted there. It showed the co-editor's words first, and the engine had them second. For the second that the correction took, it typed
+at the seam, and those letters ended beside only their left neighbour. The same happened after newly formatted text, over a selection, and
+with Enter. A page now drops an update that ties with its edit, unless it has only added letters to the retain before. Dropping that too would
+let a held key keep the update away, and placing the others in the page would take a copy of the engine's rules.
+
 ## Which transactions are moves
 
 Commands that move rows or merge cells replace all that lies between, and comparing text cannot tell equal cells apart. But they use the

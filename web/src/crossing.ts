@@ -6,6 +6,9 @@
 //     taken    retain 10, insert "X", retain 22, delete 2
 //
 // The engine is told the new lengths, so it has no copy of this rule.
+//
+// Where both insert at one place, the order is the engine's to say, for the writer may type at the seam. So the update is
+// dropped, unless the edit only adds letters to the stretch before. Those stay by their left neighbour, as a held key needs.
 
 import { Builder, opLength, type Delta } from "./delta.js";
 import type { Change } from "./manuscript.js";
@@ -39,6 +42,13 @@ function stretchesOf(patch: Delta): Stretch[] {
   return stretches;
 }
 
+/** Reports whether a patch inserts among the ops that follow, or precede, one of its retains. */
+function insertsBeside(patch: Delta, { index }: Stretch, side: 1 | -1): boolean {
+  do index += side;
+  while (patch[index]?.delete || patch[index]?.retain === 0);
+  return !!patch[index]?.insert;
+}
+
 /**
  * Returns an update as it applies after an edit, with the same ops, or nothing if the two touch. `placed` is the edit's
  * typing and deleting where that is after the update, and such of its formatting as is in text that stays.
@@ -47,7 +57,7 @@ export function pastEdit(update: Crossing, edit: Delta): { update: Crossing; pla
   const stretches = stretchesOf(update.patch);
   const placed = new Builder();
   let [at, done, i] = [0, 0, 0];
-  for (const op of edit) {
+  for (const [k, op] of edit.entries()) {
     const n = op.retain ?? op.delete ?? 0;
     const [start, end] = [at, (at += n)];
     if (op.retain && !op.attributes) continue;
@@ -55,6 +65,12 @@ export function pastEdit(update: Crossing, edit: Delta): { update: Crossing; pla
     const stretch = stretches[i];
     if (start < stretch.from && op.retain) continue;
     if (start < stretch.from) return undefined;
+    if (op.insert) {
+      const onlyAddsLetters = !op.insert.startsWith("\n") && !edit[k + 1]?.delete;
+      const [isFirst, isLast] = [start === stretch.from, start === stretch.from + stretch.length];
+      if (isFirst && insertsBeside(update.patch, stretch, -1)) return undefined;
+      if (isLast && !onlyAddsLetters && insertsBeside(update.patch, stretch, 1)) return undefined;
+    }
     if (!op.retain) stretch.growth += op.insert ? opLength(op) : -n;
     placed.push({ retain: stretch.to + start - stretch.from - done }).push(op);
     done = stretch.to + end - stretch.from;

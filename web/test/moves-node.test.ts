@@ -118,6 +118,33 @@ test("a page that never stops editing still gets a co-editor's text, even beside
   assert.match(a.text(), /^\nOne\. More\.\nThree[^\n]*\nMine: z+\.$/);
 });
 
+// A writer who is shown the other order, however briefly, can type between two letters that are not neighbours.
+const [theirs, mine] = [{ insert: "X" }, { insert: "y" }];
+const ties: [where: string, update: Delta, edit: Delta, reads: string][] = [
+  ["after a letter", [{ retain: 2 }, theirs], [{ retain: 2 }, mine], "\nayXb"],
+  ["at the start", [theirs], [mine], "yX\nab"],
+  ["after new bold", [{ retain: 2, attributes: { bold: true } }, theirs], [{ retain: 2 }, mine], "\nayXb"],
+  ["over a selection", [{ retain: 2 }, theirs], [{ retain: 2 }, mine, { delete: 1 }], "\naXy"],
+  ["with Enter", [{ retain: 3 }, theirs], [{ retain: 3 }, { insert: "\ny" }], "\nabX\ny"],
+];
+for (const [where, update, edit, reads] of ties)
+  test(`a page shows a tie only in the engine's order, ${where}`, async (t) => {
+    const [a, b] = await openBoth(t, "\nab");
+    const shown = new Set<string>();
+    b.on("change", () => b.text().includes("X") && shown.add(b.text()));
+    let engineHasIt = false;
+    const release = b.deferWhile(() => (engineHasIt = true));
+    await a.edit(update);
+    await eventually(() => assert.ok(engineHasIt));
+    const stop = b.on("incoming", () => {
+      stop();
+      void b.edit(edit);
+    });
+    release();
+    await meet(a, b);
+    assert.deepEqual([...shown], [reads]);
+  });
+
 test("an update that is fitted to an edit gives what both together mean", () => {
   const random = seeded(1);
   const letters = [..."abcdefghijklmnopqrstuvwxyz"];
