@@ -116,6 +116,6 @@ None lost any text.
 - **Tombstones stayed after `stet retire --everywhere backup`.** Two open manuscripts kept 14,995 and 20,212, with every laptop caught up, and were not cut in the next 90 s.
   The command did not list them. Two others were cut, because a laptop returned, and then had none. Probably the backup's mark held them, and its release began no cut.
 - **A full manuscript's refusal came ten minutes late.** Near 64 MiB, seven pastes each waited 90 s and were neither saved nor refused. The last audit had the same probe
-  fail once, and blamed the load. The cause was not found; `checkRoom` has two cases that wait for a cut.
+  fail once, and blamed the load. Most of it was the rest between slow cuts; see [FM1](bugs/FM1-a-full-manuscript-is-refused-late.md).
 - **A tab typed between two letters that were in the other order in the log.** It and a co-editor had both typed at the very start, and the tab showed the co-editor's words first,
   though its own ranked higher. It typed at the seam before it was put right, so those letters are beside only their left neighbour. Probably an update was fitted past its edit.

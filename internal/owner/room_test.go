@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -34,6 +36,9 @@ func TestCommentersGetNewRoomOnlyOnceTheirLastEditsAreWeighed(t *testing.T) {
 	o.Take(0, 0)
 	o.Saved()
 	expectRoom("during the cut", 0)
+	if o.AwaitsWeight() {
+		t.Error("commenters can hurry cuts by using up their shares")
+	}
 	o.Seal(manuscriptlog.Entry{Kind: manuscriptlog.Seal, Number: o.Unsealed()})
 	expectRoom("after it", manuscriptlog.WindowAnchors)
 }
@@ -114,5 +119,17 @@ func TestThePromiseOfADeletionGivesOnlySoMuchRoom(t *testing.T) {
 	account.Store(9 << 20)
 	if fit, _ := d.takeRoom(&Session{clearing: 1, Meter: &limits.Meter{Account: account}}, letter); fit > 0 {
 		t.Error("there is no limit to the quota")
+	}
+}
+
+// Nothing has been deleted, so no cut could find room.
+func TestATextThatIsTypedFullIsRefusedWithoutACut(t *testing.T) {
+	knownbug.Open(t, "FM1", "must wait for a cut")
+	const typed = manuscriptlog.MaxWeight + leastWindow
+	d := newDesk(t, 0)
+	d.ledger.Window = manuscriptlog.Window{Edits: typed / text.MaxText, Typed: typed, Weight: typed}
+	letter := text.Edit{Kind: text.Insert, Stamp: text.Stamp{Cut: d.ledger.Newest().Cut}, Text: "x"}
+	if _, refusal := d.takeRoom(new(Session), []text.Edit{letter}); refusal == nil || refusal.Code != protocol.TooLarge {
+		t.Errorf("the answer is %v", refusal)
 	}
 }

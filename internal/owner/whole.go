@@ -121,10 +121,10 @@ func (o *Owner) takeRoomForAll(s *Session, edits []text.Edit) (fit int, _ *proto
 		switch fitsAfterCut := l.Weight+added < limit; {
 		case fitsAfterCut && (window < leastWindow || l.Weight+window+added < limit):
 		case l.Sealed != l.Checkpoint:
-			return 0, refuseUntilCut()
+			return 0, o.refuseUntilCut(s)
 		case !o.Recovering() && (fitsAfterCut || window >= leastWindow):
 			o.needsCut = true
-			return 0, refuseUntilCut()
+			return 0, o.refuseUntilCut(s)
 		default:
 			o.needsCut = o.needsCut || !o.Recovering() && o.mayWeighLess()
 			return 0, protocol.Refuse(protocol.TooLarge, "the manuscript has no room for so large a change; remove some text or marks first")

@@ -122,8 +122,7 @@ func (m *manuscript) nextTask(now time.Duration) task {
 	}
 
 	cut := m.cutToCompact()
-	isAwaited := m.cuts.trouble == "" && m.owner.HoldsBack() // by a returning laptop, so a book that is merely slow does not rest
-	rested := now >= m.cuts.notBefore || isAwaited
+	rested := !m.mustRest(now)
 	switch {
 	case cut > 0 && cut == ledger.Origin:
 		return compact // this cut erases the manuscript, which is cheap, so it waits for nothing
