@@ -24,7 +24,8 @@ type bucket struct {
 	uploads  int
 	readings int // by restores; a cluster's requests do not outlive it until then
 
-	held map[*history]*entry // what it had of each manuscript when it was last read
+	restored archive.Generation  // the last that was
+	held     map[*history]*entry // what it had of each manuscript when it was last read
 }
 
 func (w *world) newBucket() *bucket {

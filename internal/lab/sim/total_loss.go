@@ -80,11 +80,11 @@ func (w *world) stopServers() {
 	}
 }
 
-// history returns all that the archive's manifests were read from.
+// history returns all that the archive's manifests were read from. That is nothing while it has only what the store was restored from.
 func (b *bucket) history() store.History {
 	all := store.History{}
 	snapshot, err := archive.Open(context.Background(), b.objects, nil)
-	for partition := 0; err == nil && partition < snapshot.Generation.Partitions; partition++ {
+	for partition := 0; err == nil && snapshot.Generation != b.restored && partition < snapshot.Generation.Partitions; partition++ {
 		head, _ := archive.ReadHead(context.Background(), b.objects, snapshot.Generation, partition)
 		for epoch, index := range head.History {
 			all[epoch] = max(all[epoch], index)
@@ -138,6 +138,7 @@ func (w *world) restoreArchive() {
 		if err != nil {
 			w.fail("the archive cannot be restored: %v", err)
 		}
+		w.bucket.restored = snapshot.Generation
 		w.rewindTo(copies)
 		w.asOperator(func(ctx context.Context, st store.Store) error { return w.fill(ctx, st, snapshot, logs, copies) })
 	})
