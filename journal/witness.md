@@ -5,3 +5,22 @@
 **The rule.** A disk is swapped only while its node is down. So a group needs no witness while most of its voters have kept running:
 one bit in each replica's memory ([witness.go](../internal/store/raftstore/witness.go)). Under an ideal witness, 150 seeds of old disks served nothing old, and 150 of ordinary faults never needed it.
 Two simpler rules, kept as planted flaws, do serve old records: taking any one running voter's word, and letting a paused leader go on without an election.
+
+| option | why not (argued, not built) |
+| --- | --- |
+| Ask at each election | A failover would wait for the archive. |
+| Check in the owners, at a takeover | Servers read versions, images and revocations straight from the store. |
+| Let `--trust-disk` overrule a refusal | It is given for a dead peer, and would then discard newer work. A new place for the archive destroys nothing. |
+
+**Leaving.** An owner holds a laptop's Leave until the archive has all before it. Logging it at once would need a new message to say when the copy may go.
+The pin is released a pass later, or after an outage.
+
+**A mistake.** The API holds an answer back while it waits. Its wrapper passed `Flush` on, so a 200 went out first. A test with the archive taken away found that.
+
+## The simulator
+
+`go test ./internal/lab/sim -run 'TestSeeds$' -archive -imports -from 100 -seeds 1500` failed 17 seeds. With `-raft`, 2 of 160 failed. None lost an edit.
+
+- In 14, and those 2, a replaced generation kept deleted words too long. It goes once the time of day is `--erase-within` past its successor's start, and the
+  simulator's clocks differ by hours. With that condition taken out, none of 1,500 failed so. **That is not fixed.**
+- In 3, all with several restores, the checker took disks for older than the archive. It had compared a restored store with the generation that it came from.

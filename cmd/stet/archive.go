@@ -27,7 +27,7 @@ type archiveOptions struct {
 func (o *archiveOptions) register(f *pflag.FlagSet) {
 	// --archive makes a lost cluster cost seconds, where a nightly backup makes it cost a day. It is off because it needs a
 	// place that outlasts the cluster. Turn it on in production. See journal/archive.md.
-	f.StringVar(&o.location, "archive", "", "copy all that is saved, each second, to s3://BUCKET/PREFIX or to a directory that every node shares")
+	f.StringVar(&o.location, "archive", "", "copy all that is saved, each second, to s3://BUCKET/PREFIX or to a directory that every node shares; none gives up one that the store has had")
 	// --archive-encrypt-to keeps the text from whoever can read the archive. It is off because it needs your key, without
 	// which nothing can be restored. Turn it on unless the archive is as private as the disks. See journal/archive.md.
 	f.StringArrayVar(&o.encryptTo, "archive-encrypt-to", nil, "encrypt the archive to this public key, from \"stet backup-key\" (may be given several times)")
@@ -35,7 +35,7 @@ func (o *archiveOptions) register(f *pflag.FlagSet) {
 
 // config returns nil if there is to be no archive.
 func (o *archiveOptions) config() (_ *archive.Config, err error) {
-	if o.location == "" {
+	if o.location == "" || o.location == noArchive {
 		if len(o.encryptTo) > 0 {
 			err = errors.New("--archive-encrypt-to needs --archive")
 		}

@@ -58,6 +58,9 @@ func init() {
 			if err := o.useStore(ctx, node.Client()); err != nil {
 				return err
 			}
+			if err := o.checkArchiveNotForgotten(ctx); err != nil {
+				return err
+			}
 			o.Addr, o.Alone = "local", true
 			return o.run(ctx, func(url string) {
 				fmt.Fprintf(cmd.OutOrStdout(), "\nStet is running. Open\n\n  %s/#token=%s&doc=Welcome\n\n", url, token)

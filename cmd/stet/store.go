@@ -158,6 +158,9 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 	if err := catalog.AwaitLayout(ctx, node.Client(), o.Partitions); err != nil {
 		return err
 	}
+	if err := o.checkArchiveNotForgotten(ctx); err != nil {
+		return err
+	}
 	o.Leads, o.StepAside, o.OwnerOnly = node.Leads, node.StepAside, true
 	o.MostJustReturned = node.MostJustReturned
 	o.CompareClocks, o.HasPeers = true, o.hasPeers()

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/stetsync/stet/internal/archive"
@@ -29,6 +30,22 @@ func (o *serverOptions) startWitness(node *datanode.Node, trustDisk bool, onRefu
 		}).Start()
 	}
 	return h.Stop
+}
+
+// noArchive is the value of --archive with which a store goes on without the one that it has had.
+const noArchive = "none"
+
+// checkArchiveNotForgotten keeps a node from owning anything if its command line has merely lost the flag. It would serve old disks,
+// and confirm deletions that a restore undoes.
+func (o *serverOptions) checkArchiveNotForgotten(ctx context.Context) error {
+	if o.archive.location != "" {
+		return nil
+	}
+	location, err := archive.LastLocation(ctx, o.Store)
+	if location != "" {
+		return fmt.Errorf("this store has an archive: give --archive %s, or --archive %s to do without it", location, noArchive)
+	}
+	return err
 }
 
 // awaitWitness returns once the store answers, and meanwhile logs any reason that it gives for not doing so.

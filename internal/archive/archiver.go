@@ -108,6 +108,8 @@ type Status struct {
 	Pass      uint64        // of its highest manifest
 	Lag       time.Duration // a restore would have all that was confirmed this long ago
 	Err       error         // why the last pass failed, or else the last tidying; or nil
+
+	Unfinished error // why the generation cannot be restored yet, though this partition is in it; or nil
 }
 
 // Status describes the partitions that the server owns.
@@ -116,7 +118,7 @@ func (a *Archiver) Status() (all []Status) {
 	defer a.mu.Unlock()
 	for _, s := range a.shippers {
 		if s != nil {
-			all = append(all, Status{s.partition, s.published, s.env.Now() - s.current, cmp.Or(s.failure, s.tidyFailure)})
+			all = append(all, Status{s.partition, s.published, s.env.Now() - s.current, cmp.Or(s.failure, s.tidyFailure), s.unfinished})
 		}
 	}
 	return all

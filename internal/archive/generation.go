@@ -155,6 +155,15 @@ func (s *setting) last(matches func(begun) bool) *begun {
 	return nil
 }
 
+// LastLocation returns where a store last began an archive, or "".
+func LastLocation(ctx context.Context, st store.Store) (string, error) {
+	s, err := readSetting(ctx, st)
+	if len(s.Begun) == 0 {
+		return "", err
+	}
+	return s.Begun[len(s.Begun)-1].Location, err
+}
+
 // Supersede lets a store begin a new generation, whatever its archive holds. That is deleted once the new one is whole.
 func Supersede(ctx context.Context, st store.Store) error {
 	return changeSetting(ctx, st, func(s *setting) { s.Supersedes = true })

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ type shipper struct {
 	published            uint64
 	current              time.Duration // a restore would have all that was confirmed by then
 	failure, tidyFailure error
+	unfinished           error
 }
 
 type waiter struct {
@@ -117,6 +119,10 @@ func (s *shipper) run() {
 	s.report(&s.failure, err, "the archive is falling behind")
 	if err == nil {
 		s.published = s.mirror.pass - 1
+	}
+	if s.unfinished = nil; err == nil && !s.mirror.isWhole {
+		s.unfinished = fmt.Errorf("this store cannot be restored yet, since partition %d is not there; "+
+			"unless its first upload is under way, see that every node has the same, shared --archive", s.mirror.haveBegun)
 	}
 	if err == nil && s.mirror.isWhole {
 		s.current = s.began

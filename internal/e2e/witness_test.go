@@ -374,3 +374,36 @@ func TestCallsSayWhenTheArchiveLacksThem(t *testing.T) {
 	ann.laptop.SetOffline(false)
 	eventually(t, "the laptop has left", func() bool { return ann.Status().Left })
 }
+
+func TestAForgottenArchiveFlagIsRefused(t *testing.T) {
+	for name, stores := range map[string]int{"serve": 0, "store": 3} {
+		t.Run(name, func(t *testing.T) {
+			s := startWitnessed(t, stores)
+			s.writer("novel").add(firstDraft)
+			s.awaitArchive()
+			p := append(slices.Clip(s.Stores), s.server)[0]
+			rig.Terminate(p)
+			at := slices.Index(p.Command, "--archive")
+			p.Command = slices.Concat(p.Command[:at], p.Command[at+2:])
+			if s.Start(p); p.Wait() == nil || !s.logged(p, "give --archive "+s.link) {
+				t.Fatal("it should fail, and say what to do")
+			}
+			p.Command = append(p.Command, "--archive", "none")
+			s.up(p)
+			s.expect("novel", firstDraft)
+		})
+	}
+}
+
+func TestTheStatusSaysIfTheArchiveIsNotShared(t *testing.T) {
+	t.Parallel()
+	s := newStoreCluster(t, 3, "--partitions", "3")
+	for _, p := range s.Stores {
+		p.Command = append(slices.Clip(p.Command), "--archive", t.TempDir())
+	}
+	s.up(s.Nodes()...)
+	eventually(t, "the status says so", func() bool {
+		said, _ := s.try("status")
+		return strings.Contains(said, "the same, shared --archive")
+	})
+}

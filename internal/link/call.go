@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 )
 
 // An Op is something that an operator asks of a manuscript's owner.
@@ -43,6 +44,9 @@ const (
 
 // ArchivePatience is how long a call or a leaving waits for the archive, before it is told that the archive lacks it.
 const ArchivePatience = 15 * time.Second
+
+// RefuseNotArchived is what a leaving is told then.
+var RefuseNotArchived = protocol.Refuse(protocol.NotArchived, "all is saved, but the service cannot reach its archive, so this copy is kept until it can")
 
 // A Report is the owner's answer, once what was asked is saved.
 type Report struct {

@@ -65,7 +65,7 @@ func (s *session) holdsLeave(msg []byte) bool {
 		case err != nil:
 			s.close(link.RefuseMoved)
 		default:
-			s.close(protocol.Refuse(protocol.NotArchived, "all is saved, but the service cannot reach its archive, so this copy is kept until it can"))
+			s.close(link.RefuseNotArchived)
 		}
 	})
 	return true

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,8 +25,9 @@ func (s *Server) archiveState() *ArchiveState {
 	}
 	state := &ArchiveState{Location: s.archiveAt, Totals: s.Archiver.Totals()}
 	for _, p := range s.Archiver.Status() {
-		if state.Lag = max(state.Lag, p.Lag); p.Err != nil {
-			state.Error = p.Err.Error()
+		state.Lag = max(state.Lag, p.Lag)
+		if err := cmp.Or(p.Err, p.Unfinished); err != nil {
+			state.Error = err.Error()
 		}
 	}
 	return state

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
@@ -89,7 +90,7 @@ func (c *book) notice(n replica.Notice) {
 		c.fellBack = true
 		c.forgive()
 	case replica.Refused:
-		isPutOff := w.Archive && strings.Contains(n.Reason, "archive")
+		isPutOff := w.Archive && n.Reason == link.RefuseNotArchived.Reason
 		if w.disaster != Deletion && !isPutOff && c.laptop.replica.Refusal() == nil {
 			w.fail("%v is refused: %s", c, n.Reason)
 		}
