@@ -16,7 +16,7 @@ RUN CGO_ENABLED=0 go build -trimpath -o bin/stet ./cmd/stet
 FROM alpine:3.22
 COPY --from=build /src/bin/stet /usr/local/bin/stet
 # A new volume takes the owner of the directory on which it is mounted.
-RUN install -d -o 10001 -g 10001 -m 700 /var/lib/stet /etc/stet /backups
+RUN install -d -o 10001 -g 10001 -m 700 /var/lib/stet /etc/stet /backups /archive
 USER 10001:10001
 EXPOSE 7380
 ENTRYPOINT ["stet"]

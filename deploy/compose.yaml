@@ -14,6 +14,7 @@ x-node: &node
 # A store node is ready only once it has heard from its peers, so none may wait for another to be healthy.
 x-store: &store
   <<: *node
+  environment: [AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY]
   healthcheck:
     test: [CMD, wget, -q, -O, /dev/null, "http://127.0.0.1:7410/readyz"]
     interval: 5s
@@ -31,22 +32,22 @@ services:
     <<: *store
     command: >-
       store --index 0 --peers store-a:7400,store-b:7400,store-c:7400 --listen 0.0.0.0 --http 0.0.0.0:7410
-      --data /var/lib/stet --secret-file /etc/stet/secret ${STET_STORE_ARGS:-}
-    volumes: ["secret:/etc/stet:ro", "store-a:/var/lib/stet"]
+      --data /var/lib/stet --secret-file /etc/stet/secret --archive ${STET_ARCHIVE:-/archive/} ${STET_STORE_ARGS:-}
+    volumes: ["secret:/etc/stet:ro", "store-a:/var/lib/stet", "archive:/archive"]
 
   store-b:
     <<: *store
     command: >-
       store --index 1 --peers store-a:7400,store-b:7400,store-c:7400 --listen 0.0.0.0 --http 0.0.0.0:7410
-      --data /var/lib/stet --secret-file /etc/stet/secret ${STET_STORE_ARGS:-}
-    volumes: ["secret:/etc/stet:ro", "store-b:/var/lib/stet"]
+      --data /var/lib/stet --secret-file /etc/stet/secret --archive ${STET_ARCHIVE:-/archive/} ${STET_STORE_ARGS:-}
+    volumes: ["secret:/etc/stet:ro", "store-b:/var/lib/stet", "archive:/archive"]
 
   store-c:
     <<: *store
     command: >-
       store --index 2 --peers store-a:7400,store-b:7400,store-c:7400 --listen 0.0.0.0 --http 0.0.0.0:7410
-      --data /var/lib/stet --secret-file /etc/stet/secret ${STET_STORE_ARGS:-}
-    volumes: ["secret:/etc/stet:ro", "store-c:/var/lib/stet"]
+      --data /var/lib/stet --secret-file /etc/stet/secret --archive ${STET_ARCHIVE:-/archive/} ${STET_STORE_ARGS:-}
+    volumes: ["secret:/etc/stet:ro", "store-c:/var/lib/stet", "archive:/archive"]
 
   server:
     <<: *node
@@ -84,3 +85,4 @@ volumes:
   store-b:
   store-c:
   backups:
+  archive:

@@ -44,6 +44,12 @@ ingress:
   tlsSecretName: ""
   annotations: {}
 
+archive:
+  # With an archive, a lost cluster costs seconds. It is off because it needs your bucket. Turn it on in production, and put
+  # AWS_ENDPOINT_URL, AWS_REGION and the credentials in store.env. See journal/archive.md.
+  to: "" # s3://BUCKET/PREFIX
+  encryptTo: "" # what `stet backup-key` prints
+
 backup:
   # Backups outlast the loss of every disk. They are off because they need your destination. Turn them on for any text
   # that matters. The chart's job was not measured. See journal/adoption.md and journal/backup.md.

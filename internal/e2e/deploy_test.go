@@ -73,6 +73,7 @@ func (d *deployment) program(name, machine, ready string, command []string, env 
 	own := d.addresses[machine]
 	pairs := []string{
 		"/usr/local/bin/stet", stet, "0.0.0.0", own, "127.0.0.1", own, "/etc/stet", d.Dir,
+		"s3://BUCKET/archive", d.Path("archive"), "/archive/", d.Path("archive"),
 		"/var/lib/stet-backups/", d.Path("backups") + "/", "/backups/", d.Path("backups") + "/", "/var/lib/stet", d.Path(name),
 	}
 	for other, address := range d.addresses {
@@ -136,6 +137,11 @@ func (d *deployment) exercise() {
 		d.awaitReady(s)
 	}
 	d.awaitReady(nodes...)
+
+	eventually(t, "the archive has the text", func() bool {
+		said, _ := d.Run(patience, nil, "extract", d.Path("archive"), "novel", "--format", "markdown")
+		return strings.Contains(said, text)
+	})
 
 	d.backup.MayExit = true
 	d.Start(d.backup.Process)
@@ -304,7 +310,7 @@ func runChart(t *testing.T, zones string) {
 	d.addresses["$HOSTNAME"+domain] = d.addresses[pods[3]+domain]
 	containers := renderChart(t, zones, "store.count=4", "store.readyAfter=200ms", "server.resources.limits.memory=5Gi",
 		"store.extraArgs={"+extraArg+"}", "server.extraArgs={"+extraArg+"}",
-		"backup.to=/backups/", "backup.claimName=backups", "backup.encryptTo="+d.backupKey)
+		"archive.to=s3://BUCKET/archive", "backup.to=/backups/", "backup.claimName=backups", "backup.encryptTo="+d.backupKey)
 	store, server := containers["StatefulSet"], containers["Deployment"]
 	if store.Resources.Limits.Memory == "" || store.Resources.Limits != store.Resources.Requests || server.Resources.Limits.Memory != "5Gi" {
 		t.Errorf("memory should be limited to its request unless a limit is set: %+v, %+v", store.Resources, server.Resources)

@@ -73,6 +73,12 @@ spec:
               exec stet store $place --listen 0.0.0.0 --http 0.0.0.0:7410 \
                 --data /var/lib/stet --secret-file /etc/stet/secret "$@"
             - sh
+            {{- with .Values.archive.to }}
+            - {{ print "--archive=" . | quote }}
+            {{- end }}
+            {{- with .Values.archive.encryptTo }}
+            - --archive-encrypt-to={{ . }}
+            {{- end }}
           args: {{ include "stet.args" .Values.store.extraArgs }}
           env: {{ include "stet.env" (list . .Values.store) }}
           ports:
