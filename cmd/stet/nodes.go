@@ -101,7 +101,7 @@ func nodesCommand(cmd *cobra.Command, change func(context.Context, *raftstore.Cl
 		if err == nil && change != nil {
 			notice := time.AfterFunc(slowChange, func() {
 				fmt.Fprintln(cmd.ErrOrStderr(), `Still waiting: some group does not answer. "stet nodes" shows the nodes that are not ready;`+"\n"+
-					`see "Other failures" in docs/operating.md. It is safe to interrupt this command and run it again.`)
+					`see "Other failures" in docs/disasters.md. It is safe to interrupt this command and run it again.`)
 			})
 			layout, err = change(ctx, client, args)
 			notice.Stop()
