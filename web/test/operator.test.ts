@@ -52,7 +52,17 @@ const pinsPatience = 120_000;
 
 const hostile = "<img src=x onerror=alert(1)>";
 
-/** Ben sees a manuscript and goes away. Ann then deletes every other word, which must be kept for him. */
+/** It must type too. Deleted text is kept for an undo whatever the pins, so at first they cost next to nothing for it. */
+const revise = (manuscript: Package.Manuscript, places: number, random: (n: number) => number) =>
+  manuscript.edit(
+    Array.from({ length: places }, () => [
+      { retain: 1 + random(8) },
+      { insert: "x".repeat(1 + random(8)) },
+      { delete: 1 + random(8) },
+    ]).flat(),
+  );
+
+/** Ben sees a manuscript and goes away. Ann then revises every other word, and the places must be kept for him. */
 async function makeCostlyPin(name: string, words: number) {
   const random = seeded(words);
   const [ann, ben] = ["ann", "ben"].map((who) =>
@@ -64,9 +74,7 @@ async function makeCostlyPin(name: string, words: number) {
   stet("cut", name);
   await (await ben.open(name)).saved();
   await ben.close();
-  await anns.edit(
-    Array.from({ length: words / 2 }, () => [{ retain: 1 + random(8) }, { delete: 1 + random(8) }]).flat(),
-  );
+  await revise(anns, words / 2, random);
   await anns.saved();
   stet("cut", name);
   await ann.close();
@@ -95,7 +103,7 @@ test("it shows nodes, lag, stored bytes and pins, and notices a node that stops"
   await shows(page, "#servers tbody", /^(\S+\s+Up\s+\d+\s*){2}$/);
   await shows(page, "#stored", /Manuscripts\s+[\d.]+ kB/);
   await shows(page, "#recovery", /No backup.*No recovery is under way/);
-  await shows(page, "#pins .content", /^novel[^]*kB[^]*ben\/<img src=x[^]*short story/);
+  await shows(page, "#pins .content", /^novel\s+Pins cost [\d.]+ kB[^]*ben\/<img src=x[^]*short story/);
   assert.equal(await page.locator("main img").count(), 0);
   assert.equal(page.url(), `${url}/operator/`);
 
@@ -136,7 +144,7 @@ test("it lists every laptop that is away, with its id and cost, without being as
     await (await laptop.open("saga")).saved();
     await laptop.close();
   };
-  // Each of these sees a passage of its own, which is then thinned out. Fay and Gus leave at the same cut.
+  // Each of these sees a passage of its own, which is then revised. Fay and Gus leave at the same cut.
   const away = [["eve"], ["eve"], ["fay", "gus"]].map((together) =>
     together.map((who) => ({ token: tokenOf(who), database: newDir() })),
   );
@@ -145,7 +153,7 @@ test("it lists every laptop that is away, with its id and cost, without being as
     await saga.saved();
     stet("cut", "saga");
     for (const laptop of together) await visit(laptop);
-    await saga.edit(Array.from({ length: 500 }, () => [{ retain: 1 + random(8) }, { delete: 1 + random(8) }]).flat());
+    await revise(saga, 500, random);
     await saga.saved();
     stet("cut", "saga");
   }
