@@ -114,7 +114,7 @@ The machine had a load of 30 to 260 on 32 cores. "Cold pins" means `--store-flag
 None lost any text.
 
 - **Tombstones stayed after `stet retire --everywhere backup`.** Two open manuscripts kept 14,995 and 20,212, with every laptop caught up, and were not cut in the next 90 s.
-  The command did not list them. Two others were cut, because a laptop returned, and then had none. Probably the backup's mark held them, and its release began no cut.
+  The command did not list them. Two others were cut, because a laptop returned, and then had none. We suspected the backup's mark, wrongly: it is [TZ1](bugs/TZ1-closed-text-waits-for-the-next-cut.md).
 - **A full manuscript's refusal came ten minutes late.** Near 64 MiB, seven pastes each waited 90 s and were neither saved nor refused. The last audit had the same probe
   fail once, and blamed the load. Most of it was the rest between slow cuts; see [FM1](bugs/FM1-a-full-manuscript-is-refused-late.md).
 - **A tab typed between two letters that were in the other order in the log.** It and a co-editor had both typed at the very start, and the tab showed the co-editor's words first,
