@@ -78,7 +78,8 @@ An archive is read as a backup's stream. So restoring, checking, extracting, rep
 ## What it costs
 
 These are runs of `bench/archive.py` on eight cores, with the archive in a directory, and three store nodes with 12 partitions unless stated. Other work kept the machine's load between 60 and 240,
-so the load's own lag made all but one run invalid. **The waits say little, and the aim of adding at most a tenth to p99 is not shown.** Nor was the standard load run, but only a quarter of it.
+so the load's own lag made all but one run invalid. The waits say little. [The results](../docs/results.md#the-archive) have valid runs on a quiet machine, where the
+archive also made loading the manuscripts beforehand take 31 s in place of 19 to 23. Both are at a quarter of the standard load.
 
 | 20,000 edits/s, with the data in memory (`cost --seconds 20`); three pairs | without | with |
 | --- | --- | --- |

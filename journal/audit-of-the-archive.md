@@ -118,4 +118,4 @@ None lost any text.
 - **A full manuscript's refusal came ten minutes late.** Near 64 MiB, seven pastes each waited 90 s and were neither saved nor refused. The last audit had the same probe
   fail once, and blamed the load. Most of it was the rest between slow cuts; see [FM1](bugs/FM1-a-full-manuscript-is-refused-late.md).
 - **A tab typed between two letters that were in the other order in the log.** It and a co-editor had both typed at the very start, and the tab showed the co-editor's words first,
-  though its own ranked higher. It typed at the seam before it was put right, so those letters are beside only their left neighbour. Probably an update was fitted past its edit.
+  though its own ranked higher. It typed at the seam before it was put right, so those letters are beside only their left neighbour. An update had been fitted past its edit; [the engine now orders such a tie](views.md).

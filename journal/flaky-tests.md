@@ -71,3 +71,13 @@ without the race detector, with 1 to 32 processors, and with `TMPDIR` both on a 
 
 `TestALaptopThatCatchesUpFromOldDisksDoesNotFallBack` was marked as always failing, and passed once, which failed the run. It uses real
 processes, and why it passed was not found. It is now marked as failing sometimes.
+
+## Three browser tests that failed only on a full machine
+
+The first two were reproduced by running 8 to 12 copies at once on eight cores.
+
+| test | how often | cause |
+| --- | --- | --- |
+| A comment's box never came (`names.test.ts`) | 1 of 18 | **A bug that lost words.** Empty boxes were cleared by an effect, which runs after painting. It took a box that had been opened meanwhile, so the remark replaced the selected text. They are now cleared when the choice changes. |
+| Clearing a site's data hung (`eviction.test.ts`) | 10 of 200 | Chromium 156 never answered the test's own `indexedDB.databases()`, called while the worker made the database again. The edits were stored each time. Without that call, 0 of 200 hung. I first suspected another build of Chromium, wrongly. |
+| The costliest pins came in the wrong order (`operator.test.ts`) | 1 of 5 | Since deletions are kept for an undo, both of its "costly" pins cost 7 bytes, and the test had passed by a tie. It now types too, and checks the cost. |

@@ -22,5 +22,5 @@ The pin is released a pass later, or after an outage.
 `go test ./internal/lab/sim -run 'TestSeeds$' -archive -imports -from 100 -seeds 1500` failed 17 seeds. With `-raft`, 2 of 160 failed. None lost an edit.
 
 - In 14, and those 2, a replaced generation kept deleted words too long. It goes once the time of day is `--erase-within` past its successor's start, and the
-  simulator's clocks differ by hours. With that condition taken out, none of 1,500 failed so. **That is not fixed.**
+  simulator's clocks differ by hours. With that condition taken out, none of 1,500 failed so. The shipper's monotonic clock [now bounds that wait](archive.md#generations).
 - In 3, all with several restores, the checker took disks for older than the archive. It had compared a restored store with the generation that it came from.
