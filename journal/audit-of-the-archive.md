@@ -119,3 +119,7 @@ None lost any text.
   fail once, and blamed the load. Most of it was the rest between slow cuts; see [FM1](bugs/FM1-a-full-manuscript-is-refused-late.md).
 - **A tab typed between two letters that were in the other order in the log.** It and a co-editor had both typed at the very start, and the tab showed the co-editor's words first,
   though its own ranked higher. It typed at the seam before it was put right, so those letters are beside only their left neighbour. An update had been fitted past its edit; [the engine now orders such a tie](views.md).
+
+## After the last fixes
+
+`stetlab audit --losses 100 --jobs 9 --rate 60 --seed 901` passed 100 of 100. `--recovery --web web --seed 313` passed, and so did `make chaos`.

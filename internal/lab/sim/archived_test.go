@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/internal/flaw"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 func TestSomeSeedsWithAnArchive(t *testing.T) {
@@ -37,4 +38,13 @@ func TestFlawsOfTheArchiveAreCaught(t *testing.T) {
 	}
 	catch(flaw.BlindWitness, Restore, "a store that is behind its archive")
 	catch(flaw.HastyLeave, None, "the archive lacks its edit")
+}
+
+func TestAStoreThatWasRestoredFromItsArchiveIsNeverRefused(t *testing.T) {
+	knownbug.Open(t, "WR1", "the witness refuses a store that has lost nothing")
+	for _, seed := range []uint64{4543, 4555, 4878} {
+		if r := Run(seed, Options{Archive: true, Imports: true}); r.Err != nil {
+			t.Errorf("seed %d: %v", seed, r.Err)
+		}
+	}
 }
