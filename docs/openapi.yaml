@@ -480,6 +480,35 @@ paths:
                       subjects: { type: object, additionalProperties: { type: integer }, description: "Tokens that were issued until then, in Unix seconds." }
                   service_key: { type: string, description: The Ed25519 public key that checks every certificate. }
         default: { $ref: "#/components/responses/Error" }
+  /v1/proofs:
+    post:
+      operationId: verifyProofs
+      summary: Say whether a laptop's stored manuscripts came from this service
+      description: The JavaScript package asks this before it sends anything from a default directory of 1.0. A proof has no name and no text.
+      x-level: any
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [proofs]
+              properties:
+                proofs:
+                  type: array
+                  minItems: 1
+                  description: "In the encoding of protocol.md: the low 16 bits of the name's CRC-32 (IEEE) as a number, a position, its MAC, and the ledger's hash of 32 bytes."
+                  items: { type: string, contentEncoding: base64 }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  verified: { type: boolean, description: Whether this service attested all of them. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/manuscripts/{name}/share:
     parameters: [$ref: "#/components/parameters/Name"]
     post:

@@ -122,6 +122,7 @@ var routes = []route{
 	{"POST /v1/guest", auth.None, (*API).nameGuest},
 	{"DELETE /v1/manuscripts/{name}/laptops/{id}", auth.Admin, destroying((*API).retire)},
 	{"POST /v1/certificates", auth.None, (*API).certify},
+	{"POST /v1/proofs", auth.None, (*API).verifyProofs},
 	{"GET /v1/pins", auth.None, (*API).costlyPins},
 	{"DELETE /v1/pins", auth.None, destroying((*API).retireEverywhere)},
 	{"DELETE /v1/laptops/{laptop}", auth.None, destroying((*API).retireEverywhere)},

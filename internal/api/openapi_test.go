@@ -99,6 +99,8 @@ func TestTheOpenAPIFileHasExactlyTheFields(t *testing.T) {
 		"/v1/manuscripts/{name}/share post responses 200":                 Shared{},
 		"/v1/manuscripts/{name}/retract post requestBody":                 Retraction{},
 		"/v1/unshare post requestBody":                                    Link{},
+		"/v1/proofs post requestBody":                                     Proofs{},
+		"/v1/proofs post responses 200":                                   Proven{},
 		"/v1/guest post requestBody":                                      Guest{},
 		"/v1/laptops/{laptop} delete responses 200":                       Retiring{},
 		"/v1/revocations get responses 200":                               Revocations{},

@@ -6,10 +6,9 @@
 
 **Cause.** The default directory was named after the host alone.
 
-**Fix.** The name has the path too. A directory of 1.0 is not orphaned: the first service at that host to ask keeps it, and
-an empty file in it says which.
+**Fix.** The name has the path too.
 
-**Test.** "two services at one host have a default database each" and "a default directory of 1.0…" in
+**Test.** "two services at one host have a default database each" in
 `web/test/storage.test.ts`.
 
 **Limits.** 1.0 did not record whose a directory was: [EC1](EC1-whose-directory-release-1-left.md).

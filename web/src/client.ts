@@ -111,9 +111,10 @@ export class Stet {
     { url, token, getToken }: Options,
     images: Promise<ImageStore>,
     start: (listener: Listener) => Transport,
+    maySend = () => true,
   ) {
     this.#tokens = [token].flat();
-    const service = { url, tokenFor: (name: string) => tokenFor(this.#tokens, name) };
+    const service = { url, maySend, tokenFor: (name: string) => tokenFor(this.#tokens, name) };
     const list = (name?: string) => this.#call<Summary[]>({ op: "list", call: ++this.#serial, name });
     this.#images = new Images(images, service, { list }, () => {
       for (const manuscript of this.#manuscripts) manuscript.announce();
@@ -209,6 +210,11 @@ export class Stet {
   async discard(name: string): Promise<void> {
     await this.#call({ op: "leave", call: ++this.#serial, name, discard: true });
     await this.#images.discard(name);
+  }
+
+  /** @internal */
+  get tokens(): string[] {
+    return this.#tokens;
   }
 
   /** Replaces the token with one for the same subject, whatever it grants. No edit is lost in between. */

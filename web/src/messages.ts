@@ -207,6 +207,8 @@ export interface Setup {
   pinExpiryDays?: number;
   markLimit?: number;
   wasm: string;
+  /** Under Node: the worker only reads the proofs, or its engine is held offline until it is told otherwise. */
+  mode?: "proofs" | "held";
   /** In a browser, the id of the worker's own tab. */
   tab?: string;
 }

@@ -11,7 +11,6 @@ import { after, before, test } from "node:test";
 import { ClassicLevel } from "classic-level";
 import { addNote, readThreads } from "../editor/comments/threads.js";
 import { eventually, Network, newDir, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { connect, imageOp, imagePath, run } from "./package.js";
 import { withoutSeals } from "./without-seals.js";
 
@@ -320,7 +319,7 @@ async function textsAfterRelease1(paths: string[]): Promise<string[]> {
         texts.push((await stet.open("novel")).text());
         await stet.close();
       } catch (error) {
-        texts.push(/is from Stet 1.0.*"database"/.test(error.message) ? "asked" : error.message);
+        texts.push(/Stet 1.0 did not record.*database: /.test(error.message) ? "asked" : error.message);
       }
     }
     console.log(JSON.stringify(texts));`,
@@ -330,16 +329,9 @@ async function textsAfterRelease1(paths: string[]): Promise<string[]> {
   return JSON.parse(await until(/./));
 }
 
-test("a default directory of 1.0 goes to the service at the host's root, and any other must be told", async () => {
-  assert.deepEqual(await textsAfterRelease1(["/two/", "", "/two/", "/"]), ["asked", "Unsent.", "", "Unsent."]);
+test("a default directory that 1.0 filled for a service under a path is not given to one at the root", async () => {
+  assert.deepEqual(await textsAfterRelease1(["/", "/one/"]), ["asked", "asked"]);
 });
-
-knownBug(
-  "EC1",
-  "+   'Unsent.'",
-  "a default directory that 1.0 filled for a service under a path is not given to one at the root",
-  async () => assert.deepEqual(await textsAfterRelease1(["/", "/one/"]), ["asked", "asked"]),
-);
 
 test("promises settle when the client is closed, or the service refuses", async () => {
   const stet = connect({ url: server.url, token: server.admin, database: newDir() });

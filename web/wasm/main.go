@@ -57,6 +57,14 @@ func fromJS(v js.Value) []byte {
 	return b
 }
 
+func writesOf(v js.Value) [][]byte {
+	writes := make([][]byte, v.Length())
+	for i := range writes {
+		writes[i] = fromJS(v.Index(i))
+	}
+	return writes
+}
+
 func accessOf(v js.Value) engine.Access {
 	return engine.Access{ReadOnly: v.Get("readOnly").Bool(), HasReader: v.Get("hasReader").Bool()}
 }
@@ -70,6 +78,9 @@ func random() uint64 {
 // The collector keeps Go's defaults. Making it rarer, or pausing it, opens books faster, but WebAssembly's memory has a
 // ceiling that the collector does not know of, and reaching that kills the engine.
 func main() {
+	if started := js.Global().Get("stetProofs"); started.Truthy() {
+		serveProofs(started)
+	}
 	h := host{js.Global().Get("stetHost")}
 	var config engine.Config
 	if err := json.Unmarshal([]byte(h.Get("config").String()), &config); err != nil {
@@ -93,11 +104,7 @@ func main() {
 		},
 		"drop": func(a []js.Value) { e.Drop(a[0].String()) },
 		"loaded": func(a []js.Value) {
-			writes := make([][]byte, a[1].Length())
-			for i := range writes {
-				writes[i] = fromJS(a[1].Index(i))
-			}
-			e.Loaded(a[0].String(), writes, []byte(a[2].String()), accessOf(a[3]), nil)
+			e.Loaded(a[0].String(), writesOf(a[1]), []byte(a[2].String()), accessOf(a[3]), nil)
 		},
 		"setAccess":    func(a []js.Value) { e.SetAccess(a[0].String(), accessOf(a[1])) },
 		"unreadable":   func(a []js.Value) { e.Loaded(a[0].String(), nil, nil, engine.Access{}, errors.New(a[1].String())) },

@@ -24,6 +24,7 @@ const [firstPause, longestPause] = [250, 30_000];
 interface Service {
   url: string;
   tokenFor(manuscript: string): string;
+  maySend(): boolean;
 }
 
 /** An open manuscript, and the images that its text shows. */
@@ -393,6 +394,7 @@ export class Images {
 
   /** Calls the API for one image, or for all if `src` is empty. It fails unless that succeeds, or a GET finds nothing. */
   async #call(method: string, name: string, src: string, body?: string | Bytes): Promise<Response> {
+    if (!this.#service.maySend()) throw new Error("the laptop is held offline");
     const path = `v1/${pathOf(name)}/images${src && `/${src.slice(prefix.length)}`}`;
     const response = await callWith(
       () => this.#service.tokenFor(name),

@@ -9,6 +9,8 @@ export interface Platform {
   disk: Disk;
   wasm: WebAssembly.Module;
   WebSocket: typeof WebSocket;
+  /** While this says no, the engine is offline. */
+  maySend?(): boolean;
   /** The tabs that were open when this engine started. Each must speak to it, or be dropped. */
   tabs?: string[];
   post(tab: string, message: string): void;
@@ -41,9 +43,11 @@ interface Engine {
   retry(): void;
 }
 
-declare class Go {
-  importObject: WebAssembly.Imports;
-  run(instance: WebAssembly.Instance): Promise<void>;
+declare global {
+  class Go {
+    importObject: WebAssembly.Imports;
+    run(instance: WebAssembly.Instance): Promise<void>;
+  }
 }
 
 /** The laptop's notes of what it has left are stored as the sessions of a name that no manuscript can have. */
@@ -218,6 +222,8 @@ export class Host {
   }
 
   #dial(subprotocols: string[]) {
+    if (this.#platform.maySend?.() === false)
+      return queueMicrotask(() => this.#call((engine) => engine.disconnected()));
     const socket = (this.#socket = new this.#platform.WebSocket(this.#setup.url, subprotocols));
     socket.binaryType = "arraybuffer";
     socket.onerror = () => {}; // a close follows
