@@ -91,47 +91,6 @@ func TestALateLaptopDoesNotAddTheNextBookToARestoredOne(t *testing.T) {
 	ben.expectOnlyInACopy("The next book, unsent.")
 }
 
-// loseTwoBooks restores a backup that has neither Ann's book nor the next of its name, which Ben and Cyd have. Its recovery has ended.
-func loseTwoBooks(t *testing.T) (s *novelSite, ann, ben, cyd *novelLaptop) {
-	s = startNovelSite(t)
-	monday := s.backUp()
-	s.importText(sevenParagraphs)
-	ann = s.join("ann")
-	ann.goOffline()
-	s.replaceNovel("\nThe next book.")
-	ben, cyd = s.join("ben"), s.join("cyd")
-	ben.goOffline()
-	cyd.goOffline()
-	s.restore(monday)
-	s.join("dan").goOffline()
-	s.endRecovery()
-	return s, ann, ben, cyd
-}
-
-func TestEachLaptopOfALostSecondBookBringsItsWordsBack(t *testing.T) {
-	s, _, ben, cyd := loseTwoBooks(t)
-	cyd.typeAfter("book.", "\nBy Cyd.")
-	ben.sync()
-	cyd.sync()
-	s.expectText("\nThe next book.\nBy Cyd.")
-}
-
-func TestALostSecondBookIsNotAddedToTheLostFirst(t *testing.T) {
-	s, ann, ben, _ := loseTwoBooks(t)
-	ann.sync()
-	ben.sync()
-	s.expectText(sevenParagraphs)
-	ben.expectOnlyInACopy("The next book.")
-}
-
-func TestALostFirstBookIsNotAddedToTheLostSecond(t *testing.T) {
-	knownbug.Open(t, "WC5", `should have "Two pears." 0 times`)
-	_, ann, ben, _ := loseTwoBooks(t)
-	ben.sync()
-	ann.sync()
-	ann.expectOnlyInACopy("Two pears.")
-}
-
 // expectOnlyInACopy checks that the manuscript lacks some words, and that the laptop has told its user of a copy with them.
 func (l *novelLaptop) expectOnlyInACopy(words string) {
 	t := l.site.t

@@ -35,6 +35,7 @@ const (
 	EndRecovery  // no more states are adopted, and cuts go on
 	EndAfterLoss // the same, once the loss whose report is Number was known; see Ledger.BranchFor
 	MarkPin      // the row ID keeps Cut for the Mark whose id is Number
+	Inherit      // a lost log had deleted the manuscript Number times, last by the deletion ID; see Ledger.MayInherit
 
 	kinds
 )
@@ -177,7 +178,7 @@ func (e *Entry) writeHead(w *wire.Writer) {
 		w.Uint(e.Number)
 		w.Uint32(e.Cut + 1)
 		w.Uint(e.Time)
-	case Restore:
+	case Restore, Inherit:
 		w.Uint(e.ID)
 		w.Uint(e.Number)
 	case Adopt:
@@ -238,7 +239,7 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Number = r.Uint()
 		e.Cut = r.Uint32() - 1
 		e.Time = r.Uint()
-	case Restore:
+	case Restore, Inherit:
 		e.ID = r.Uint()
 		e.Number = r.Uint()
 	case Adopt:

@@ -176,26 +176,25 @@ func (l *Ledger) SharesIncarnation(other *Ledger) bool {
 	return l.Erasures == other.Erasures && l.erasureID == other.erasureID
 }
 
-// Replaces reports whether this log has deleted the manuscript of another, or has a different one under its name. Nothing of the
-// other's text may then be added: it would show a deleted book to the readers of the next, or the other way round.
-func (l *Ledger) Replaces(other *Ledger) bool {
-	if l.Erasures >= other.Erasures {
-		return !l.SharesIncarnation(other)
+// MayInherit reports whether this log may take over the deletions of another, and so become that one's manuscript. It must have no
+// edits of its own, and the other must have seen all of its deletions, and more.
+func (l *Ledger) MayInherit(other *Ledger) bool {
+	if l.Erased || l.Edited != NoCut || l.Erasures >= other.Erasures || other.Erasures > maxInherited {
+		return false
 	}
-	// The other has seen a deletion that this log has lost.
-	placeAt := func(index uint64) Place {
-		at := Place{Position: l.PositionAt(index), Branch: l.Branch}
-		if i := slices.IndexFunc(l.ended, func(b branch) bool { return b.shared >= index }); i >= 0 {
-			at.Branch = l.ended[i].id
-		}
-		return at
+	own := Place{Position: l.PositionAt(l.Origin), Branch: l.Branch}
+	if i := slices.IndexFunc(l.ended, func(b branch) bool { return b.shared >= l.Origin }); i >= 0 {
+		own.Branch = l.ended[i].id
 	}
-	if own := placeAt(l.Origin); l.erasureID != other.erasureID && own.Term != 0 && other.find(own) == absent {
-		return true // and this log has made one that the other has not seen
-	}
-	// If the name had no manuscript here when the two parted, its text may be the other's own, which a co-editor has brought back.
-	isCoEditor := func(m Member) bool { return m.Last.Tick > 0 && !other.Member(m.ID).Gone() }
-	return l.Edited != NoCut && (other.find(placeAt(l.Origin+1)) == present || !slices.ContainsFunc(l.Members, isCoEditor))
+	return l.erasureID == other.erasureID || own.Term == 0 || other.Descends(own)
+}
+
+// maxInherited leaves room to count later deletions.
+const maxInherited = 1 << 31
+
+// Inheritance returns the entry by which a log that MayInherit from this one does so.
+func (l *Ledger) Inheritance() *Entry {
+	return &Entry{Kind: Inherit, ID: uint64(l.erasureID), Number: uint64(l.Erasures)}
 }
 
 // endedBranch returns nil if the ledger knows of no such branch.

@@ -31,7 +31,7 @@ type merge struct {
 	tail     manuscriptlog.Segment // the entries in memory then
 	last     *manuscriptlog.Base   // and its Merged
 	restored manuscriptlog.Archive // and its restored
-	shared   []uint64              // indexes that may serve as bases, since no backup gives one after a loss
+	shared   []uint64              // indexes that may serve as bases, where no backup gives one
 	member   uint64                // the id under which the edits are logged
 
 	// Prepare sets these.
@@ -56,11 +56,11 @@ func (o *Owner) beginMerge(f *Offer, why *protocol.Refusal) {
 	f.merge = &merge{
 		why: why, ledger: o.ledger.Clone(), tail: o.between(o.base, o.ledger.Index), last: o.Merged, restored: o.restored, member: key.ID(),
 	}
-	if o.LastRestore.Loss {
-		f.merge.shared = []uint64{o.ledger.Index} // which serves if nobody has written on the old disks
-		if f.since != nil && f.since.meets {
-			f.merge.shared = append(f.merge.shared, f.since.fork.Index)
-		}
+	if o.LastRestore.Loss || o.ledger.Edited == manuscriptlog.NoCut {
+		f.merge.shared = []uint64{o.ledger.Index} // which serves if nobody has written since the two logs parted
+	}
+	if o.LastRestore.Loss && f.since != nil && f.since.meets {
+		f.merge.shared = append(f.merge.shared, f.since.fork.Index)
 	}
 }
 
@@ -85,6 +85,19 @@ func (o *Owner) makeAgain(f *Offer) {
 		o.Create()
 	}
 }
+
+// inherit lets the first state that comes back to an empty log decide which manuscript of the name that is. No other is then mixed in.
+//
+// A cluster that was started afresh is filled by states that it never attested, so it takes a writer's word. One that has been restored
+// does not, or a forged state could keep the true ones out. Nor does that word bar an adoption, should a loss be proved later.
+func (o *Owner) inherit(f *Offer) {
+	isBelieved := f.ledgerAttested || o.LastRestore.ID == 0
+	if isBelieved && (f.damage == nil || f.damage == errUnattested) && o.ledger.MayInherit(f.ledger) {
+		o.log(f.ledger.Inheritance())
+	}
+}
+
+func isInheritance(e savedEntry) bool { return e.Kind == manuscriptlog.Inherit }
 
 // isMerge reports whether an entry has edits of a merge. It cannot be logged again on top of an adopted state, which may have
 // the same changes: from the same lost log, or by a merge of its own.

@@ -61,7 +61,7 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 	switch {
 	case m.isForeign() && next.Forgets(old.Place()):
 		check.mismatch = diverged
-	case next.Replaces(old) && m.heldCut != manuscriptlog.NoCut:
+	case m.isReplacedIn(next):
 		check.mismatch = erased
 	case !next.MayContain(old) || m.cutNumberReused(next):
 		check.mismatch = diverged
@@ -77,6 +77,19 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 		check.mismatch = damaged
 	}
 	return check
+}
+
+// isReplacedIn reports whether a log has deleted the laptop's manuscript, or has another under its name. Nothing that the laptop has
+// read may then be added: it would show a deleted book to the readers of the next, or the other way round.
+func (m *Manuscript) isReplacedIn(next *manuscriptlog.Ledger) bool {
+	switch old := m.state.Ledger; {
+	case next.SharesIncarnation(old):
+		return false
+	case next.MayContain(old): // its pin outlasts deletions that were only inherited
+		return m.heldCut != manuscriptlog.NoCut && !next.SharesCut(old, m.heldCut)
+	default: // a commenter adds no words, and may wait for a writer to bring its manuscript back
+		return !m.commentOnly || !next.MayInherit(old)
+	}
 }
 
 // countLogged returns how many items of the outbox a newer version of the laptop's member has, and whether they are all

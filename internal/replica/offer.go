@@ -44,8 +44,8 @@ func (m *Manuscript) startOffering() {
 // offersLate reports whether the laptop should offer its state unasked, to a restored service that no longer adopts any.
 // The service can still merge it, as it knows where the two parted.
 func (m *Manuscript) offersLate(next *manuscriptlog.Ledger) bool {
-	at := m.state.Ledger.Place()
-	lost := next.Branch != at.Branch && next.SharesIncarnation(m.state.Ledger) && !next.Descends(at)
+	old := m.state.Ledger
+	lost := next.Branch != old.Branch && next.SharesIncarnation(old) && !next.Descends(old.Place()) || next.MayInherit(old)
 	return (lost || m.isInDoubt(next)) && m.isWriter() && !m.commentOnly && !m.options.NoFallback && m.canOffer()
 }
 

@@ -106,6 +106,7 @@ const (
 	kindEndRecovery
 	kindEndAfterLoss
 	kindMarkPin
+	kindInherit
 )
 
 // The kinds of notice that a laptop may give when its edits could not be placed exactly.

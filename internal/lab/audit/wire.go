@@ -140,7 +140,7 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 		e.Rest = []uint64{r.uint(), r.fixed(), r.fixed(), r.uint(), r.uint(), r.uint()}
 	case kindRetire:
 		e.Member = r.uint()
-	case kindBackupBegin, kindRestore:
+	case kindBackupBegin, kindRestore, kindInherit:
 		skip(2)
 	case kindMarkPin:
 		skip(4)
