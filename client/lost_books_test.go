@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -96,6 +97,21 @@ func TestTheFirstLostBookToReturnKeepsItsName(t *testing.T) {
 				b.comeBack(order)
 			})
 		}
+	}
+}
+
+func TestLostBooksThatReturnAtOnceAreNotMixed(t *testing.T) {
+	t.Parallel()
+	b := writeThreeBooks(startNovelSite(t))
+	b.restoreTooEarly(b.monday)
+	for _, l := range b.laptops {
+		l.laptop.SetOffline(false)
+	}
+	for _, l := range b.laptops {
+		l.sync()
+	}
+	if got := b.read().Text(); !slices.Contains([]string{sevenParagraphs, "\nThe next book.\nSaved by Cyd.\nUnsent.", "\nA third one."}, got) {
+		t.Errorf("the novel reads %q", got)
 	}
 }
 

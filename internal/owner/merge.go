@@ -90,11 +90,19 @@ func (o *Owner) makeAgain(f *Offer) {
 //
 // A cluster that was started afresh is filled by states that it never attested, so it takes a writer's word. One that has been restored
 // does not, or a forged state could keep the true ones out. Nor does that word bar an adoption, should a loss be proved later.
-func (o *Owner) inherit(f *Offer) {
+// It returns a refusal only if the writer may make no more manuscripts.
+func (o *Owner) inherit(f *Offer) *protocol.Refusal {
 	isBelieved := f.ledgerAttested || o.LastRestore.ID == 0
-	if isBelieved && (f.damage == nil || f.damage == errUnattested) && o.ledger.MayInherit(f.ledger) {
-		o.log(f.ledger.Inheritance())
+	if !isBelieved || f.damage != nil && f.damage != errUnattested || !o.ledger.MayInherit(f.ledger) {
+		return nil
 	}
+	if o.ledger.Index == 0 && !f.ledgerAttested {
+		if err := f.from.Meter.Create(); err != nil {
+			return refuseLimit(err)
+		}
+	}
+	o.log(f.ledger.Inheritance())
+	return nil
 }
 
 func isInheritance(e savedEntry) bool { return e.Kind == manuscriptlog.Inherit }

@@ -1,4 +1,4 @@
-# WC5 (open): a late laptop adds the next book of a name to a restored one
+# WC5: a late laptop adds the next book of a name to a restored one
 
 **Found by** the developer who gave [deletions their ids](../histories-have-ids.md#deletions-and-endings), by reading. It is what that left of [WC3](WC3-one-deletion-for-two-that-were-lost.md).
 
@@ -7,12 +7,25 @@ Its paragraphs are added to the first book. The same happens the other way round
 
 **Cause.** A laptop asked only whether the log had deleted its words. In both cases nobody had, in this history. So it fell back, and added what the service lacked.
 
-**Fix.** It now asks whether the log has another book (`Ledger.Replaces`). If so it adds nothing, tells its user, and keeps a copy, with its unsent edits.
+**Fix.** It now asks whether the log has another book. If so it adds nothing, tells its user, and keeps a copy, with its unsent edits.
 A version for the other book, or a name of its own, would show it to readers whom nobody chose, as in [CA1](CA1-a-deleted-book-came-back-in-the-next.md). A copy can be pasted anywhere.
 
 Our first rule also kept unsent edits out of a name that was simply deleted and used again, with no restore. That those come back is promised, so they still do.
 
-**What stays.** If the backup has neither book, the second's laptops fill an empty log, which does not learn of the deletion. To a laptop with the first book, that is a name which was used again after
-the loss, so it adds its paragraphs. The cure is an entry by which an empty log takes over an offered state's deletions.
+**The second fix.** If the backup had neither book, the second's laptops filled an empty log, which did not learn of the deletion. To a laptop with the first book, that was a name used again after
+the loss, so it was merged in. An empty log now takes over an offered state's deletions, by an Inherit entry, and the service merges that state against the empty text.
+That leaves one rule: saved text passes only between logs with the same deletions. The first book to return keeps the name. A guess by co-editors' rows has gone, and so has an exception for laptops that had only read.
 
-**Tests.** `TestALateLaptopDoesNotAddTheNextBookToARestoredOne` and `TestADeletionThatWasUndoneLeavesLaterWordsInACopy`, in client. `TestALostFirstBookIsNotAddedToTheLostSecond` is expected to fail.
+| option | why not |
+| --- | --- |
+| An Erase that carries the id | It releases every pin, so whoever had opened the empty name would fall back |
+| Believe every offer | A forged count would keep each true state of a restored cluster in a copy |
+| Believe only attested ledgers | A cluster that starts afresh, with no backup, would get back no book whose name had ever been deleted |
+
+So only a cluster that was never restored takes a writer's word. In a restored one, a late state that is not attested whole, as those of 1.0 are not, stays in a copy if its name was deleted since the backup.
+
+**What no ledger shows.** `NAME/comments` is a log of its own, and its count of deletions need not be its book's: a discard adds to just one. So it too goes to the first state that returns.
+The editor always brings both. This is listed as the limit WC6.
+
+**Tests.** `client/lost_books_test.go` has three books in eight orders of return and four kinds of loss, comments, a second restore, and a forged count.
+`TestALateLaptopDoesNotAddTheNextBookToARestoredOne` and `TestADeletionThatWasUndoneLeavesLaterWordsInACopy` are for the first fix.
