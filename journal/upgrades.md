@@ -84,6 +84,9 @@ A wrong guess: one test took 45 s, and image retries were suspected. It was `ass
 It has its own lock file, so it is fetched only on a machine with no Chromium. Elsewhere with no browser, the tests that
 need none run, and the last line says what was skipped. The comparison with `diff3` is skipped without it.
 
+In 1.2 Debian's own build replaced that one, which a third party repackages. `apt-get` downloads without root if it is given folders of its own, and `dpkg-deb` unpacks.
+The cost is that other systems must install a browser themselves. Two files of browser tests passed with it in a minimal Debian 12, as `nobody`.
+
 Both targets were tried in a fresh clone of b5fd7d5, as an unprivileged user with empty caches, on 8 busy cores. The PATH
 had only Go, Node, `make`, `sh` and seven basic tools such as `rm` and `grep`. `make run` worked. `make test` lacked
 nothing, but failed after 614 s: all 41 Go packages passed, and 103 of the 106 web tests. The three others, in
