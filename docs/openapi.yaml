@@ -113,7 +113,7 @@ paths:
         - name: with_version
           in: query
           description: |
-            Write a stamp into the body, which names this version and this export. For a writer, also keep the version, and
+            Write a stamp into the body, which names this version and this export. For whoever may import, also keep the version, and
             which comments it has seen, so that the file can be merged later. HTML and Word also get a label on each block.
           schema: { type: boolean }
       responses:
@@ -157,7 +157,7 @@ paths:
         swell as it is parsed, through repeated link references, short table rows or unclosed tags, gets 400. A page
         whose formatting tags are all closed and properly nested does not swell; a long one in which any is not may be refused.
         None of these changes the text. If the import's edits stop fitting the manuscript, as after a restore, it gets 503.
-      x-level: write
+      x-level: suggest
       parameters:
         - name: If-Match
           in: header
@@ -165,6 +165,12 @@ paths:
           schema: { type: string }
         - { name: with_version, in: query, description: "Keep the answer's `version`, so that the file can be merged again. An import that edits the version that it names always does.", schema: { type: boolean } }
         - { name: force, in: query, description: "Go ahead despite 422 and 428, but not 412.", schema: { type: boolean } }
+        - name: suggest
+          in: query
+          description: |
+            Make the changes as tracked changes; see "Suggesting a file" in features.md. A conflict, a repeat and a body that names no
+            version are then not refused, and `deleted` counts what is struck. Without it, or to create the manuscript, the level is `write`.
+          schema: { type: boolean }
         - name: ask
           in: query
           description: |
@@ -524,7 +530,7 @@ paths:
               type: object
               required: [level]
               properties:
-                level: { enum: [read, comment, write] }
+                level: { enum: [read, comment, suggest, write] }
                 seconds: { type: integer, minimum: 1, default: 2592000, description: How long it should last. }
                 guest: { type: string, description: "Whom it is for: up to 60 bytes, with no parentheses. They show as `GUEST (guest of SHARER)`." }
       responses:
@@ -969,7 +975,7 @@ components:
                     name: { type: string }
                     time: { type: string, format: date-time }
   schemas:
-    Level: { enum: [read, comment, write, admin] }
+    Level: { enum: [read, comment, suggest, write, admin] }
     Delta:
       description: A Quill Delta of inserts, as an array or as an object with `ops`.
       type: [array, object]

@@ -90,6 +90,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Imports and files](imports-and-files.md), [taking turns](imports-take-turns.md) | How does an import avoid undoing or doubling work? | in part, [receipts](receipts.md) |
 | [Receipts](receipts.md) | How is an import made exactly once, through crashes and restores? | |
 | [What is not understood is listed](unknown-is-listed.md) | How does an import avoid changing what a file says? | |
+| [Suggested imports](suggested-imports.md) | How can a file, or a token, only suggest? | |
 | [Labels](labels.md) | How does an import know which block is which? | |
 | [While you were away](while-you-were-away.md) | What is a returning writer told? | in part, [the next](away-by-identity.md) |
 | [The report by identity](away-by-identity.md) | How is a move told from a deletion and an insertion? | |

@@ -17,7 +17,7 @@ import (
 )
 
 func init() {
-	var comment, write bool
+	var comment, suggest, write bool
 	var ttl time.Duration
 	var guest string
 	share := remoteCommand(&cobra.Command{
@@ -35,6 +35,9 @@ func init() {
 		if comment {
 			ask.Level = auth.Comment
 		}
+		if suggest {
+			ask.Level = auth.Suggest
+		}
 		if write {
 			ask.Level = auth.Write
 		}
@@ -47,10 +50,11 @@ func init() {
 				r.base(), s.Token, url.QueryEscape(args[0]), s.Level, s.Expires.Local().Format(time.DateTime), s.ID)
 		})
 	})
-	// --comment and --write let a guest take part; the gain was not measured. They are off because anybody who has the
+	// --comment, --suggest and --write let a guest take part; the gain was not measured. They are off because anybody who has the
 	// link gets that access. Turn one on for a guest who needs it. No journal entry covers the default; see
 	// docs/access.md.
 	share.Flags().BoolVar(&comment, "comment", false, "allow commenting, not only reading")
+	share.Flags().BoolVar(&suggest, "suggest", false, "allow commenting, and importing files as tracked changes")
 	share.Flags().BoolVar(&write, "write", false, "allow editing, not only reading")
 	share.Flags().StringVar(&guest, "guest", "", "the name of the person whom it is for")
 	share.Flags().DurationVar(&ttl, "ttl", 30*24*time.Hour, "how long the link lasts")

@@ -40,6 +40,9 @@ go on editing and importing it. For a file that names none, FILE.stet records th
 	// pipe or a file cut short would delete text. Turn it on when you mean that. It overrides no conflict. See
 	// journal/imports-and-files.md.
 	flags.BoolVar(&o.force, "force", false, "import a file that is empty, would delete most of the text, or names no version")
+	// --suggest lets a writer review the file's changes, and so refuses no conflict. It is off because somebody then has to
+	// settle each. Turn it on for a file that is not the writer's own word. See journal/suggested-imports.md.
+	flags.BoolVar(&o.suggest, "suggest", false, "make the file's changes as tracked changes, also where others have changed the same words")
 
 	var format string
 	remoteCommand(&cobra.Command{
@@ -78,8 +81,8 @@ func export(r *remote, name, file, formatName string) error {
 }
 
 type importOptions struct {
-	format, base string
-	force        bool
+	format, base   string
+	force, suggest bool
 }
 
 func (o importOptions) run(r *remote, name, file string) error {
@@ -117,7 +120,7 @@ func (o importOptions) run(r *remote, name, file string) error {
 	}
 	var result api.Imported
 	_, stop := showProgress(r.Command, "importing")
-	err = r.call(http.MethodPut, fmt.Sprintf("%s&with_version=true&force=%t", contentPath(name, format), o.force), body, &result)
+	err = r.call(http.MethodPut, fmt.Sprintf("%s&with_version=true&force=%t&suggest=%t", contentPath(name, format), o.force, o.suggest), body, &result)
 	stop()
 	if err != nil {
 		return err
@@ -138,8 +141,11 @@ func (o importOptions) run(r *remote, name, file string) error {
 		fmt.Fprintf(r.ErrOrStderr(), "To import this file again, give --base %s (%v).\n", result.Version, err)
 	}
 	return r.print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "%q has %d characters: %d inserted, %d deleted, %d reformatted.\n",
-			name, result.Length, result.Inserted, result.Deleted, result.Formatted)
+		summary := "%q has %d characters: %d inserted, %d deleted, %d reformatted.\n"
+		if o.suggest {
+			summary = "%q has %d characters: %d suggested, %d struck out, %d commented on.\n"
+		}
+		fmt.Fprintf(w, summary, name, result.Length, result.Inserted, result.Deleted, result.Formatted)
 		if result.Merged {
 			fmt.Fprintln(w, "It was merged with newer changes, which the file lacks.")
 		}

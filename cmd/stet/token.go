@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,13 +37,13 @@ func init() {
 					grants[name] = auth.Level(level)
 				}
 			}
-			for _, book := range patterns[auth.Comment] {
+			for _, book := range slices.Concat(patterns[auth.Comment], patterns[auth.Suggest]) {
 				if !strings.HasSuffix(book, "*") && !strings.HasSuffix(book, auth.CommentsSuffix) {
 					grants[book+auth.CommentsSuffix] = max(grants[book+auth.CommentsSuffix], auth.Comment)
 				}
 			}
 			if askHook == (len(grants) > 0) {
-				return errors.New("give either --ask-hook, or some of --read, --comment, --write and --admin")
+				return errors.New("give either --ask-hook, or some of --read, --comment, --suggest, --write and --admin")
 			} else if askHook {
 				grants = nil
 			}

@@ -101,7 +101,7 @@ var routes = []route{
 	{"PUT /v1/manuscripts/{name}", auth.Write, (*API).create},
 	{"DELETE /v1/manuscripts/{name}", auth.Admin, destroying((*API).delete)},
 	{"GET /v1/manuscripts/{name}/content", auth.Read, transfer((*API).export)},
-	{"PUT /v1/manuscripts/{name}/content", auth.Write, transfer((*API).importText)},
+	{"PUT /v1/manuscripts/{name}/content", auth.Suggest, transfer((*API).importText)},
 	{"GET /v1/manuscripts/{name}/versions", auth.Read, converting((*API).listVersions)},
 	{"POST /v1/manuscripts/{name}/versions", auth.Write, (*API).saveVersion},
 	{"DELETE /v1/manuscripts/{name}/versions", auth.Admin, destroying(converting((*API).eraseVersions))},

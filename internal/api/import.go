@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/importer"
@@ -27,6 +28,11 @@ func (a *API) importText(r *request) error {
 	format, err := r.format("Content-Type")
 	if err != nil {
 		return err
+	}
+	if suggests := r.flag("suggest"); !suggests && r.claims.Level(r.name) < auth.Write {
+		return fail(http.StatusForbidden, "the token may only suggest changes to %q; repeat this with --suggest (suggest=true in the API)", r.name)
+	} else if suggests && strings.HasSuffix(r.name, comments) { // whose lines would count at once
+		return fail(http.StatusForbidden, "%q holds comments, which cannot be suggested", r.name)
 	}
 	limit := int64(MaxImport)
 	if format.HoldsImages {
@@ -78,6 +84,10 @@ func (a *API) importBody(r *request, format *convert.Format, body []byte) error 
 		// nobody to ask, and can send the last answer's version. Turn it on if a person chooses the file. The gain was not
 		// measured. See journal/receipts.md.
 		Ask: r.flag("ask"),
+
+		// "suggest" lets a writer review the file's changes, and so refuses no conflict. It is off because somebody then has to
+		// settle each. Turn it on for a file that is not the writer's own word. See journal/suggested-imports.md.
+		Suggest: r.flag("suggest"),
 	}
 	if len(u.IfMatch) > maxFileName {
 		return fail(http.StatusPreconditionFailed, "If-Match names no version; send an ETag, an import's version, a version's id or *")
@@ -92,6 +102,12 @@ func (a *API) importBody(r *request, format *convert.Format, body []byte) error 
 		if _, err := a.access.Verify(r.token, time.Now()); err != nil { // it may have expired, and would be refused only later
 			return unauthorized(err)
 		}
+		if r.claims.Level(r.name) < auth.Write {
+			if err := a.mustExist(ctx, r.name); err != nil {
+				return err
+			}
+			r.job.Token = a.suggestersToken(r)
+		}
 		result, err = a.importer.Import(ctx, r.job, u, file)
 		return err
 	})
@@ -99,6 +115,15 @@ func (a *API) importBody(r *request, format *convert.Format, body []byte) error 
 		return err
 	}
 	return r.reply(http.StatusOK, result)
+}
+
+// suggestersToken returns the token with which an import writes the suggestions of somebody who may not write. An owner does not
+// read the text, and so cannot tell those from other edits. The token never leaves this server.
+func (a *API) suggestersToken(r *request) string {
+	c := r.claims
+	c.Grants = map[string]auth.Level{r.name: auth.Write, r.name + comments: c.Level(r.name + comments)}
+	c.Hook, c.Expires = auth.Hook{}, time.Now().Add(a.importTimeout())
+	return a.access.secret.Mint(c)
 }
 
 // An importHost is the API as an importer.Host.

@@ -44,12 +44,12 @@ func (a *API) share(r *request) error {
 		return err
 	}
 	lineage, has := r.claims.Lineage(), r.claims.Level(r.name)
-	if has == auth.Comment && body.Level == auth.Write && strings.HasSuffix(r.name, comments) {
+	if has >= auth.Comment && has < auth.Write && body.Level == auth.Write && strings.HasSuffix(r.name, comments) {
 		body.Level = has // which is how a commenter writes there
 	}
 	switch {
 	case body.Level < auth.Read || body.Level > auth.Write || body.Seconds < 0:
-		return fail(http.StatusBadRequest, "level must be read, comment or write, and seconds must be positive")
+		return fail(http.StatusBadRequest, "level must be read, comment, suggest or write, and seconds must be positive")
 	case body.Level > has:
 		return fail(http.StatusForbidden, "the token has only %v access to %q, so share it at that level", has, r.name)
 	case strings.HasSuffix(r.name, "*"):

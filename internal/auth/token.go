@@ -18,11 +18,12 @@ const (
 	None Level = iota
 	Read
 	Comment // anchors comments in the text, and adds to NAME/comments
+	Suggest // imports files as tracked changes; on a sync connection it is Comment
 	Write
 	Admin
 )
 
-var levelNames = []string{"none", "read", "comment", "write", "admin"}
+var levelNames = []string{"none", "read", "comment", "suggest", "write", "admin"}
 
 func (l Level) String() string {
 	if int(l) >= len(levelNames) {
@@ -38,7 +39,7 @@ func (l Level) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
 func (l *Level) UnmarshalText(name []byte) error {
 	i := slices.Index(levelNames, string(name))
 	if i < 0 {
-		return fmt.Errorf("unknown level %q: want none, read, comment, write or admin", name)
+		return fmt.Errorf("unknown level %q: want none, read, comment, suggest, write or admin", name)
 	}
 	*l = Level(i)
 	return nil

@@ -2,6 +2,7 @@
 //
 //	slots.go    the memory that a request may hold in the server
 //	steps.go    the steps that run in child processes
+//	suggest.go  those of an import that is only suggested
 //	packed.go   how texts cross to those
 //	bulk.go     what a text's marks may cost
 //	reading.go  reading a text within that
@@ -25,6 +26,7 @@ import (
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/convert/docx"
 	"github.com/stetsync/stet/internal/problem"
+	"github.com/stetsync/stet/internal/suggest"
 	"github.com/stetsync/stet/internal/textdiff"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
@@ -53,6 +55,7 @@ type work struct {
 	File    packedDocument
 	Earlier document.ExportedComments
 	Time    time.Time
+	Author  suggest.Author
 	Choice  []byte // a versions.Choice as JSON, since gob takes 0 and an empty list for missing
 	Ignored map[versions.Key]bool
 }
@@ -294,20 +297,27 @@ func (c Converter) rework(file *document.Document, s step, w work) error {
 	return err
 }
 
+func (w work) textsFrom(i int) (all []delta.Delta) {
+	for _, text := range w.Texts[i:] {
+		all = append(all, delta.Delta(text))
+	}
+	return all
+}
+
 var merging = defineStep("merging", http.StatusConflict, func(w work) (outcome, error) {
 	file := w.File.unpack()
-	var earlier []delta.Delta
-	for _, text := range w.Texts[3:] {
-		earlier = append(earlier, delta.Delta(text))
-	}
-	patch, err := convert.MergeFile(w.text(0), w.text(1), w.text(2), file, earlier...)
+	patch, err := convert.MergeFile(w.text(0), w.text(1), w.text(2), file, w.textsFrom(3)...)
 	return outcome{Text: packedText(patch), Lost: file.Lost, Findings: file.Findings}, err
 })
 
 // Merge is package convert's, and adds to a file's Lost. A conflict is a verdict.
 func (c Converter) Merge(base, mine, current delta.Delta, file *document.Document, earlier ...delta.Delta) (delta.Delta, error) {
+	return c.merge(merging, base, mine, current, file, earlier)
+}
+
+func (c Converter) merge(s step, base, mine, current delta.Delta, file *document.Document, earlier []delta.Delta) (delta.Delta, error) {
 	all := append(texts(base, mine, current), texts(earlier...)...)
-	out, err := c.run(merging, work{Texts: all, File: pack(&document.Document{Lost: file.Lost, Findings: file.Findings})})
+	out, err := c.run(s, work{Texts: all, File: pack(&document.Document{Lost: file.Lost, Findings: file.Findings})})
 	if err == nil {
 		file.Lost, file.Findings = out.Lost, out.Findings
 	}

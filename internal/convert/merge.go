@@ -45,34 +45,11 @@ func Merge(base, mine, current delta.Delta) (delta.Delta, error) {
 // The earlier texts were made from the same base, and have been merged already. A change that one of them has is not made
 // again, since the current text lacks it only if somebody has taken it back.
 func MergeFile(base, mine, current delta.Delta, file *document.Document, earlier ...delta.Delta) (delta.Delta, error) {
-	// Nobody sees the words that a verdict of an earlier release hides. So only what shows is merged.
-	verdicts := verdictsIn(base)
-	base, _ = blocks.WithoutDropped(base)
-	mine = withoutVerdicts(mine, verdicts)
-	current, putBack := blocks.WithoutDropped(current)
-	m := merger{base: []rune(base.Text()), ends: textdiff.EndsIn(base), lost: &file.Lost}
-	mine = document.WithOwnNotes(base, mine, current)
-	if file.Moves = nil; mine.Equal(current) && len(earlier) == 0 {
+	m := compareSides(base, mine, current, file, earlier)
+	if m == nil {
 		return nil, nil
 	}
-	my, their := file.Outline.Between(base, mine), textdiff.Diff(base, current)
-	myChanges, theirChanges := m.changesIn(my.Patch, true), m.changesIn(their.Patch, false)
-	markMoves(myChanges, my.Moves)
-	markMoves(theirChanges, their.Moves)
-	old := map[*change]bool{}
-	for _, text := range earlier {
-		maps.Copy(old, m.madeBy(myChanges, blocks.DiffTexts(base, withoutVerdicts(text, verdicts))))
-	}
-	if len(old) > 0 {
-		stillThere := m.madeBy(myChanges, their.Patch)
-		for _, c := range myChanges {
-			if old[c] && !stillThere[c] {
-				m.lost.Add(fmt.Sprintf("a change near %q was imported before, and has been changed since", excerpt(m.base, c.From)))
-			}
-		}
-	}
-	all := slices.Concat(myChanges, theirChanges)
-	myChanges = slices.DeleteFunc(myChanges, func(c *change) bool { return old[c] })
+	my, their, myChanges, theirChanges, all, old := m.my, m.their, m.myChanges, m.theirChanges, m.all, m.old
 	if err := m.checkFormats(myChanges, theirChanges); err != nil {
 		return nil, err
 	}
@@ -81,15 +58,10 @@ func MergeFile(base, mine, current delta.Delta, file *document.Document, earlier
 			return nil, err
 		}
 	}
-	for _, err := range []error{
-		m.checkDoubts(my.Doubtful, their.Doubtful, myChanges, theirChanges),
-		m.checkColumns(myChanges, theirChanges), m.checkColumns(theirChanges, myChanges),
-	} {
-		if err != nil {
-			return nil, err
-		}
+	if err := cmp.Or(m.doubts()...); err != nil {
+		return nil, err
 	}
-	moves := slices.Concat(passagesOf(my.Moves, mine), passagesOf(their.Moves, current))
+	moves := slices.Concat(passagesOf(my.Moves, m.mine), passagesOf(their.Moves, m.current))
 	if err := m.checkMoves(slices.Concat(myChanges, theirChanges), moves); err != nil {
 		return nil, err
 	}
@@ -111,9 +83,61 @@ func MergeFile(base, mine, current delta.Delta, file *document.Document, earlier
 		}
 	}
 	merged := m.after(my, made, their.Patch)
-	merged = merged.Rebase(putBack, func(patch delta.Delta) delta.Delta { return delta.Transform(putBack, patch, false) })
+	merged = merged.Rebase(m.putBack, func(patch delta.Delta) delta.Delta { return delta.Transform(m.putBack, patch, false) })
 	file.Moves = merged.Moves
 	return merged.Patch, nil
+}
+
+// sides are the two sets of changes that a merge starts from. The texts are as they show.
+type sides struct {
+	merger
+	baseText, mine, current delta.Delta
+	putBack                 delta.Delta // the patch that gives current what does not show
+	my, their               textdiff.Change
+	myChanges, theirChanges []*change // without the old ones
+	all                     []*change
+	old                     map[*change]bool // mine that an earlier text has
+}
+
+// compareSides takes the arguments of MergeFile. It returns nil if there is nothing to merge.
+func compareSides(base, mine, current delta.Delta, file *document.Document, earlier []delta.Delta) *sides {
+	// Nobody sees the words that a verdict of an earlier release hides. So only what shows is merged.
+	verdicts := verdictsIn(base)
+	base, _ = blocks.WithoutDropped(base)
+	mine = withoutVerdicts(mine, verdicts)
+	current, putBack := blocks.WithoutDropped(current)
+	m := merger{base: []rune(base.Text()), ends: textdiff.EndsIn(base), lost: &file.Lost}
+	mine = document.WithOwnNotes(base, mine, current)
+	if file.Moves = nil; mine.Equal(current) && len(earlier) == 0 {
+		return nil
+	}
+	my, their := file.Outline.Between(base, mine), textdiff.Diff(base, current)
+	myChanges, theirChanges := m.changesIn(my.Patch, true), m.changesIn(their.Patch, false)
+	markMoves(myChanges, my.Moves)
+	markMoves(theirChanges, their.Moves)
+	old := map[*change]bool{}
+	for _, text := range earlier {
+		maps.Copy(old, m.madeBy(myChanges, blocks.DiffTexts(base, withoutVerdicts(text, verdicts))))
+	}
+	if len(old) > 0 {
+		stillThere := m.madeBy(myChanges, their.Patch)
+		for _, c := range myChanges {
+			if old[c] && !stillThere[c] {
+				m.lost.Add(fmt.Sprintf("a change near %q was imported before, and has been changed since", excerpt(m.base, c.From)))
+			}
+		}
+	}
+	all := slices.Concat(myChanges, theirChanges)
+	myChanges = slices.DeleteFunc(myChanges, func(c *change) bool { return old[c] })
+	return &sides{m, base, mine, current, putBack, my, their, myChanges, theirChanges, all, old}
+}
+
+// doubts returns the outcomes of the checks for a change that may land in the wrong block.
+func (s *sides) doubts() []error {
+	return []error{
+		s.checkDoubts(s.my.Doubtful, s.their.Doubtful, s.myChanges, s.theirChanges),
+		s.checkColumns(s.myChanges, s.theirChanges), s.checkColumns(s.theirChanges, s.myChanges),
+	}
 }
 
 // after returns those of my changes that are not made yet, as one to their text. Where one side adds words to the end of

@@ -13,6 +13,8 @@ import (
 
 // These are the conflicts between changes that need not touch each other.
 
+const formatMissed = "a format or comment near %q is not on the words that have changed since"
+
 // checkFormats refuses to delete what they have formatted, to format what they have deleted, or to give a mark another
 // value than they have. If they have deleted only some of what I format, that is listed.
 func (m merger) checkFormats(mine, theirs []*change) error {
@@ -37,7 +39,7 @@ func (m merger) checkFormats(mine, theirs []*change) error {
 		if gone > 0 && gone == my.To-my.From {
 			return m.conflict(my.From)
 		} else if gone > 0 {
-			m.lost.Add(fmt.Sprintf("a format or comment near %q is not on the words that have changed since", excerpt(m.base, my.From)))
+			m.lost.Add(fmt.Sprintf(formatMissed, excerpt(m.base, my.From)))
 		}
 	}
 	return nil

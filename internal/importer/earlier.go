@@ -50,13 +50,13 @@ func (a *attempt) findEarlier(ctx context.Context) error {
 		}
 		a.digest = v.Digest
 	}
-	if a.replacesAnything() {
+	if !a.isOnce() {
 		return nil
 	}
 	receipts := a.from.receipts(a.ledger)
 	if i := slices.IndexFunc(receipts, func(r manuscriptlog.Receipt) bool { return r.File == a.hash }); i >= 0 {
 		a.repeats, receipts = &receipts[i], receipts[i:i+1]
-	} else if a.from == "" {
+	} else if a.from == "" || a.from == anyVersion {
 		receipts = nil // files without a stamp have nothing in common
 	}
 	for _, r := range receipts {
@@ -64,6 +64,9 @@ func (a *attempt) findEarlier(ctx context.Context) error {
 		if err := a.addBody(ctx, file); err != nil {
 			return err
 		}
+	}
+	if a.replacesAnything() {
+		return nil
 	}
 	n, counted := a.from.imports()
 	if _, chosen := a.from.version(); !counted && !chosen {

@@ -13,6 +13,7 @@ import (
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/problem"
+	"github.com/stetsync/stet/internal/suggest"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -23,6 +24,7 @@ type Upload struct {
 	IfMatch     string // a stamp, if the file's own is not meant
 	Force       bool   // go ahead though it looks like a mistake
 	WithVersion bool   // keep the file's text, even if nothing else calls for that
+	Suggest     bool   // make its changes as tracked changes
 
 	// Ask has the sender asked, if this may be a file that it has imported before and edited further. FileName helps it answer.
 	Ask      bool
@@ -70,6 +72,9 @@ type attempt struct {
 // replacesAnything reports whether the sender has asked for the file's text, whatever the manuscript has.
 func (a *attempt) replacesAnything() bool { return a.from == anyVersion || a.from == "" && a.Force }
 
+// isOnce reports whether repeating the import must add nothing. A text can be replaced twice, but would be suggested twice over.
+func (a *attempt) isOnce() bool { return a.Suggest || !a.replacesAnything() }
+
 // Parse makes every check that does not need the manuscript, so that a bad file creates nothing.
 func (u Upload) Parse() (*document.Document, error) {
 	file, blank, err := u.Format.Parse(u.Body)
@@ -91,9 +96,11 @@ func (im *Importer) Import(ctx context.Context, r *Request, u Upload, parsed *do
 	if err := im.checkNotDeleted(ctx, r.Name, from); err != nil {
 		return result, err
 	}
-	created, err := im.Host.Ensure(ctx, r.Name)
-	if err != nil {
-		return result, err
+	var created bool
+	if r.mayWrite() {
+		if created, err = im.Host.Ensure(ctx, r.Name); err != nil {
+			return result, err
+		}
 	}
 	var a *attempt
 	var p plan
@@ -105,6 +112,9 @@ func (im *Importer) Import(ctx context.Context, r *Request, u Upload, parsed *do
 		file.Lost = maps.Clone(file.Lost)
 		a = &attempt{Importer: im, Upload: u, request: r, file: &file, from: from, ledger: v.Ledger().Clone()}
 		a.hash = hashOf(file.Text.Digest(), file.Threads, file.Exported)
+		if u.Suggest {
+			a.hash = hashOf(a.hash, "suggested")
+		}
 		p, err = a.editText(ctx, v)
 		result = Result{Created: created, Merged: p.merged, Length: v.Doc().Len()}
 		return err
@@ -119,6 +129,10 @@ func (im *Importer) Import(ctx context.Context, r *Request, u Upload, parsed *do
 		return Result{}, err
 	}
 	result.Inserted, result.Deleted, result.Formatted = measure(p.patch)
+	if u.Suggest {
+		result.Deleted = suggest.Struck(p.patch)
+		result.Formatted -= result.Deleted
+	}
 	result.Version, result.Comments, result.Lost = string(stampOf(a.stands)), a.file.Exported.Encode(), a.file.Lost.Lines()
 	return result, nil
 }
@@ -152,6 +166,11 @@ func (a *attempt) editText(ctx context.Context, v *Laptop) (p plan, err error) {
 	if p, err = a.plan(ctx); err != nil {
 		return p, err
 	}
+	if a.Suggest && len(p.patch) > 0 {
+		if p.patch, err = a.track(p.patch); err != nil {
+			return p, err
+		}
+	}
 	if len(p.patch) > 0 {
 		if _, err := a.keepVersion(ctx, a.request, versions.Import, v.reading.Pack(), a.request.source(a.ledger)); err != nil {
 			return p, err
@@ -170,7 +189,7 @@ func (a *attempt) editText(ctx context.Context, v *Laptop) (p plan, err error) {
 		return p, err
 	}
 	v.receipt, v.logsAnyway = manuscriptlog.Receipt{File: a.hash}, logs
-	if !a.replacesAnything() {
+	if a.isOnce() {
 		v.receipt.Stamp = a.from.key(a.ledger)
 	}
 	return p, a.Host.StoreImages(ctx, a.request.Name, a.file)

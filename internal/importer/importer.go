@@ -11,6 +11,7 @@
 //	import.go    the steps of an import
 //	earlier.go   the files that were imported before it
 //	plan.go      what it changes, or why it is refused
+//	suggest.go   making that tracked changes
 //	threads.go   what a Word file's comments say
 //	restore.go   restoring a version
 //	keeping.go   the versions that all of these keep and look up

@@ -55,11 +55,11 @@ func (im *Importer) keepVersion(ctx context.Context, r *Request, reason versions
 	return kept, err
 }
 
-// keepBase keeps a reading as a version, so that a file which names it can be merged when it comes back. Only a writer
-// can make the service store anything. It fails unless the versions are damaged, which must keep nobody from the text, or
+// keepBase keeps a reading as a version, so that a file which names it can be merged when it comes back. Only somebody
+// who may import can make the service store anything. It fails unless the versions are damaged, which must keep nobody from the text, or
 // have just been erased.
 func (im *Importer) keepBase(ctx context.Context, r *Request, reading delta.Delta, from versions.Source, lost *document.Losses, files ...versions.File) error {
-	if r.Claims.Level(r.Name) < auth.Write {
+	if r.Claims.Level(r.Name) < auth.Suggest {
 		return nil
 	}
 	_, err := im.keepVersion(ctx, r, versions.Export, reading, from, files...)

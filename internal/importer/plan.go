@@ -33,6 +33,9 @@ func refuse(status int, code problem.Code, base stamp, advice, format string, ar
 
 // plan refuses an import that might undo changes which its author has not seen, make its own once more, or be a mistake.
 func (a *attempt) plan(ctx context.Context) (plan, error) {
+	if a.Suggest && a.repeats != nil {
+		return a.suggestNothing()
+	}
 	p, err := a.merge(ctx)
 	if a.repeats != nil && len(a.bodies) > 0 && a.bodies[0].Import != nil && (err != nil || len(p.patch) > 0) {
 		p, err = a.mergeAsBefore(ctx) // reading a file takes the comments into account, and those may have changed since
@@ -85,6 +88,8 @@ func (a *attempt) merge(ctx context.Context) (plan, error) {
 		return p, nil
 	case a.replacesAnything(), (a.from == "" || !hadText) && a.Format.IsBlank(a.current):
 		p.replaces = true
+		return p, nil
+	case a.Suggest && a.from == "": // which undoes nobody's work
 		return p, nil
 	}
 	base, err := a.base(ctx)
@@ -149,7 +154,11 @@ func (a *attempt) conflict(since string, args ...any) error {
 }
 
 func (a *attempt) mergeBody(base, mine delta.Delta, others ...delta.Delta) (plan, error) {
-	patch, err := a.Format.Merge(base, mine, a.current, a.file, others...)
+	merge := a.Format.Merge
+	if a.Suggest {
+		merge = a.Format.Overlay
+	}
+	patch, err := merge(base, mine, a.current, a.file, others...)
 	if conversion.IsVerdict(err) {
 		return plan{}, a.conflict("this was exported, and %v", err)
 	} else if err == nil {

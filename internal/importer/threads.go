@@ -168,6 +168,9 @@ func (a *attempt) storeThreads(ctx context.Context, p plan) error {
 		}
 		text := v.Doc().Text()
 		lines := a.newLines(p, document.ReadThreads(text), v.Ledger())
+		if !r.mayWrite() {
+			lines = a.asOwnRemarks(text, lines)
+		}
 		if lines != "" && text != "" && text[len(text)-1] != '\n' {
 			lines = "\n" + lines
 		}

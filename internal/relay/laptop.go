@@ -267,7 +267,7 @@ func (l *Laptop) connect(number uint32, name string, level auth.Level) *protocol
 	}
 	c := &channel{laptop: l, number: number, name: name, level: level, account: account, route: l.relay.routeOf(name)}
 	var w wire.Writer
-	w.Flags(level >= auth.Comment, level == auth.Comment)
+	w.Flags(level >= auth.Comment, level >= auth.Comment && level < auth.Write)
 	w.Text(l.claims.Subject)
 	w.Text(l.claims.DisplayName())
 	w.Text(name)

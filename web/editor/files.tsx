@@ -1,6 +1,8 @@
 import { Download, Upload } from "lucide";
 import { useRef, useState } from "preact/hooks";
 import type { Manuscript } from "../src/browser.js";
+import { lostIn } from "../src/files.js";
+import { levelOn } from "../src/token.js";
 import { api, ApiError, pathOf, type Account } from "./access/account.js";
 import { Dialog, download, Icon, plural } from "./ui.js";
 
@@ -17,6 +19,7 @@ interface Attempt {
   /** The If-Match: where the file started, or `*`. */
   base?: string;
   force?: boolean;
+  suggest?: boolean;
   /** The writer has said that it is none of the files that were imported before. */
   isAnother?: boolean;
 }
@@ -68,6 +71,8 @@ export function Files({ doc, notes, account, suggesting, onClose }: Props) {
   const [outcome, setOutcome] = useState<Outcome>();
   const [busy, setBusy] = useState(false);
   const picker = useRef<HTMLInputElement>(null);
+  const maySuggest = !doc.readOnly && ["suggest", "write", "admin"].includes(levelOn(account, doc.name));
+  const suggests = doc.editable ? suggesting : maySuggest;
 
   async function show(doing: string, work: () => Promise<Outcome>) {
     setBusy(true);
@@ -86,22 +91,21 @@ export function Files({ doc, notes, account, suggesting, onClose }: Props) {
     show("Exporting…", async () => {
       const response = await api(account, "GET", pathOf(doc.name, `/content?format=${name}&with_version=true`));
       download(`${doc.name}.${endings[0]}`, await response.blob());
-      // Each of these ends with its count, and a browser joins them with commas.
-      return { message: "Exported.", lost: response.headers.get("Stet-Lost")?.split(/(?<=\d\)), /) };
+      return { message: "Exported.", lost: lostIn(response) };
     });
 
   const load = (attempt: Attempt): void =>
     void show("Importing…", async () => {
-      const { file, base, force = false, isAnother } = attempt;
+      const { file, base, force = false, suggest = false, isAnother } = attempt;
       const format = imported.find(({ endings }) => endings.includes(file.name.split(".").at(-1)!.toLowerCase()));
       if (!format) throw new Error("Choose a Word (.docx), Markdown, HTML or text file.");
       // A page cannot write the new version into the file, as the command does. So the server asks which file this is.
-      const query = `format=${format.name}&with_version=true&force=${force}&ask=${!isAnother}`;
+      const query = `format=${format.name}&with_version=true&force=${force}&suggest=${suggest}&ask=${!isAnother}`;
       const path = pathOf(doc.name, `/content?${query}&file_name=${encodeURIComponent(file.name.toWellFormed())}`);
       try {
         const response = await api(account, "PUT", path, file, base ? { "If-Match": base } : {});
         const { inserted, deleted, merged, lost } = await response.json();
-        const how = merged ? "Merged with newer changes" : "Imported";
+        const how = suggest ? "Suggested" : merged ? "Merged with newer changes" : "Imported";
         return { message: `${how}: ${plural(inserted, "character")} added, ${deleted} removed.`, lost };
       } catch (error) {
         const refusal = error instanceof ApiError && (error.answer as Refusal);
@@ -142,15 +146,30 @@ export function Files({ doc, notes, account, suggesting, onClose }: Props) {
           again("Import anyway", "The manuscript will read like the file.", { force: true }),
         );
       case "too_much":
-        return refused(`${sentence(reason)}.`, again("Import anyway", "That text is deleted.", { force: true }));
+        return refused(
+          `${sentence(reason)}.`,
+          again("Import anyway", `That text is ${attempt.suggest ? "struck out" : "deleted"}.`, { force: true }),
+        );
       case "repeat":
         return refused(
           `${sentence(reason)}.`,
           again("Make its changes again", "Any that somebody has taken back will return.", { base }),
         );
       default:
+        if (attempt.suggest)
+          return refused(
+            `${sentence(reason)}.`,
+            again("Suggest all that differs", "That includes taking back the newer work.", { base }),
+          );
         return refused(
-          `${sentence(reason)}. To keep both, export it again and redo your changes there.`,
+          `${sentence(reason)}.`,
+          ...(code === "conflict"
+            ? [
+                again("Import as suggestions", "The newer work stays, with the file’s wording beside it.", {
+                  suggest: true,
+                }),
+              ]
+            : []),
           again("Discard the newer work", "The manuscript will read like the file.", { base }),
         );
     }
@@ -177,19 +196,14 @@ export function Files({ doc, notes, account, suggesting, onClose }: Props) {
   const choose = () => {
     const file = picker.current!.files?.[0];
     picker.current!.value = ""; // so that the same file can be chosen again
-    if (!file) return;
-    if (!suggesting) return load({ file });
-    setOutcome({
-      message:
-        "Suggest is on, but an import changes the text directly. Only the file’s own tracked changes are suggested.",
-      choices: [{ label: "Import without suggesting", detail: file.name, run: () => load({ file }) }],
-    });
+    if (file) load({ file, suggest: suggests });
   };
 
   return (
     <Dialog title="Export and import" onClose={onClose}>
       <p class="hint">
         An exported file can be edited elsewhere and imported again. What others have written meanwhile is kept.
+        {suggests && " The file’s changes will arrive as suggestions."}
       </p>
       <div role="status">
         {outcome && <p class={outcome.failed ? "problem" : ""}>{outcome.message}</p>}
@@ -233,7 +247,7 @@ export function Files({ doc, notes, account, suggesting, onClose }: Props) {
               <Icon of={Download} /> {format.label}
             </button>
           ))}
-          <button disabled={busy || !doc.editable} onClick={() => picker.current!.click()}>
+          <button disabled={busy || !(doc.editable || maySuggest)} onClick={() => picker.current!.click()}>
             <Icon of={Upload} /> Import…
           </button>
         </footer>

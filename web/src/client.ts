@@ -1,3 +1,5 @@
+import { exportFile, importFile, type Service } from "./files.js";
+import type { ExportedFile, FileFormat, ImportOptions, ImportResult } from "./files.js";
 import { Images, withImages } from "./images/index.js";
 import type { ImageStore } from "./images/store.js";
 import { Manuscript } from "./manuscript.js";
@@ -7,6 +9,7 @@ import { readToken, tokenFor } from "./token.js";
 
 export type { AwayReport, Part, Passage, Stray } from "./away.js";
 export type { Attributes, Delta, Op } from "./delta.js";
+export { FileError, type ExportedFile, type FileFormat, type ImportOptions, type ImportResult } from "./files.js";
 export type { Change, EditOptions, Manuscript, Status } from "./manuscript.js";
 export { followPosition, type Move } from "./moves.js";
 export type { Copy, MarkType, Notice, Peer, Storage, Summary } from "./messages.js";
@@ -100,6 +103,7 @@ export class Stet {
   readonly #renewal?: Renewal;
   readonly #unsentListeners = new Set<(unsent: Summary[]) => void>();
   readonly #images: Images;
+  readonly #service: Service;
   #unsentEdits?: Summary[];
   #unsent?: Summary[];
   #tokens: string[];
@@ -115,6 +119,7 @@ export class Stet {
   ) {
     this.#tokens = [token].flat();
     const service = { url, maySend, tokenFor: (name: string) => tokenFor(this.#tokens, name) };
+    this.#service = service;
     const list = (name?: string) => this.#call<Summary[]>({ op: "list", call: ++this.#serial, name });
     this.#images = new Images(images, service, { list }, () => {
       for (const manuscript of this.#manuscripts) manuscript.announce();
@@ -215,6 +220,20 @@ export class Stet {
   /** @internal */
   get tokens(): string[] {
     return this.#tokens;
+  }
+
+  /** Fetches a manuscript as a file that can be edited and imported again. It has what the service has saved. */
+  exportFile(name: string, format: FileFormat): Promise<ExportedFile> {
+    return exportFile(this.#service, name, format);
+  }
+
+  /** Has the service make a file's changes in a manuscript, or suggest them. It need not be open. Repeating this is safe. */
+  importFile(
+    name: string,
+    file: string | Blob | Uint8Array<ArrayBuffer>,
+    options: ImportOptions,
+  ): Promise<ImportResult> {
+    return importFile(this.#service, name, file, options);
   }
 
   /** Replaces the token with one for the same subject, whatever it grants. No edit is lost in between. */

@@ -1,6 +1,6 @@
 // What a token says about itself. This only shapes the interface: the service checks every token for itself.
 
-export type Level = "none" | "read" | "comment" | "write" | "admin";
+export type Level = "none" | "read" | "comment" | "suggest" | "write" | "admin";
 
 export interface Claims {
   subject: string;
@@ -51,7 +51,7 @@ export function readToken(token: string): Claims | undefined {
   }
 }
 
-const levels: Level[] = ["none", "read", "comment", "write", "admin"];
+const levels: Level[] = ["none", "read", "comment", "suggest", "write", "admin"];
 
 export const higher = (a: Level, b: Level) => (levels.indexOf(b) > levels.indexOf(a) ? b : a);
 

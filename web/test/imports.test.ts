@@ -12,11 +12,11 @@ after(() => server.kill());
 const start = "The old man slept.\n\nThe sea was calm.";
 
 /** Makes a manuscript, exports it, and opens the dialog on it. */
-async function open(t: TestContext, name: string) {
+async function open(t: TestContext, name: string, token = server.token("ben")) {
   await server.api("PUT", name, "/content", start, "text/markdown");
   const exported = () => server.api("GET", name, "/content?format=markdown&with_version=true");
   const file = await exported();
-  const laptop = await Laptop.start(server, server.token("ben"));
+  const laptop = await Laptop.start(server, token);
   t.after(() => laptop.kill());
   const page = await laptop.open(name);
   await shows(page, ".ProseMirror", /calm/);
@@ -91,16 +91,33 @@ test("a file that has lost its version is given one, and merged", async (t) => {
   await reads("\nThe old man woke.\nThe sea was wild.");
 });
 
-test("with Suggest on, an import asks first", async (t) => {
+test("with Suggest on, an import arrives as suggestions", async (t) => {
   const { page, file, give, press, reads } = await open(t, "suggested");
   await page.keyboard.press("Escape");
   await page.getByRole("button", { name: "Suggest", exact: true }).click();
   await press("Export and import");
   await give(file.replace("slept", "woke"));
-  await shows(page, "dialog", /Suggest is on/);
-  await press("Cancel");
-  assert.match(await server.api("GET", "suggested", "/content?format=markdown"), /slept/);
+  await reads("\nThe old man sleptwoke.\nThe sea was calm.");
+  await page.keyboard.press("Escape");
+  await press(/^Suggestions$/);
+  await press("Accept all 1");
+  await eventually(async () => assert.equal(await textOf(page), "\nThe old man woke.\nThe sea was calm."));
+});
+
+test("a conflict can be imported as suggestions", async (t) => {
+  const { page, file, give, press, change, reads } = await open(t, "both");
+  await change("slept", "snored");
   await give(file.replace("slept", "woke"));
-  await press(/Import without suggesting/);
-  await reads("\nThe old man woke.\nThe sea was calm.");
+  await press(/Import as suggestions/);
+  await reads("\nThe old man snoredwoke.\nThe sea was calm.");
+  await page.keyboard.press("Escape");
+  await press(/^Suggestions$/);
+  await press("Reject all 1");
+  await eventually(async () => assert.equal(await textOf(page), "\nThe old man snored.\nThe sea was calm."));
+});
+
+test("whoever may only suggest imports as suggestions", async (t) => {
+  const { file, give, reads } = await open(t, "freelance", server.mint("fay", "--suggest", "freelance"));
+  await give(file.replace("slept", "woke"));
+  await reads("\nThe old man sleptwoke.\nThe sea was calm.");
 });

@@ -7,6 +7,7 @@ import { Confirm, Dialog, Tool } from "../ui.js";
 const allowed: Record<string, string> = {
   read: "read the manuscript and its comments",
   comment: "comment on the manuscript but not edit it",
+  suggest: "comment and import files as suggestions",
   write: "edit and comment",
 };
 
@@ -38,7 +39,7 @@ function useGivenLinks(account: Account, doc: Manuscript) {
 const dayOf = (time: string, dateStyle: "long" | "medium") => new Date(time).toLocaleDateString([], { dateStyle });
 
 export function Share({ doc, account, onClose }: { doc: Manuscript; account: Account; onClose(): void }) {
-  const levels = doc.readOnly ? ["read"] : doc.editable ? ["read", "comment", "write"] : ["read", "comment"];
+  const levels = doc.readOnly ? ["read"] : doc.editable ? ["read", "comment", "suggest", "write"] : ["read", "comment"];
   const [level, setLevel] = useState("read");
   const [typed, setTyped] = useState("");
   const [answer, setAnswer] = useState<Answer>();

@@ -107,12 +107,11 @@ const withMarker = "+";
 /** A block's own style, without its containers. */
 const ownStyle = (marker?: Attributes) => without(styleOf(marker), (type) => !type.startsWith("block"));
 
-/** Returns the marker that is just before a position, if it has a suggestion of some kind and nothing else to settle. */
+/** Returns the marker that is just before a position, if it has a suggestion of some kind, and no suggested style. */
 function markerBefore(lines: Lines, at: number, kind: Kind): (Range & { text: Delta }) | undefined {
   const text = lines.slice(Math.max(0, at - 1), at);
   if (text[0]?.insert !== "\n" || text[0].attributes?.[restyleMark] || text[0].attributes?.end) return undefined;
-  const marks = suggestionsOn(text[0]);
-  return marks.length === 1 && marks[0].kind === kind ? { from: at - 1, to: at, text } : undefined;
+  return suggestionsOn(text[0]).some((mark) => mark.kind === kind) ? { from: at - 1, to: at, text } : undefined;
 }
 
 /** Returns what moves the marker too, if two runs are whole blocks of one style. */
@@ -120,6 +119,7 @@ function movingMarker(lines: Lines, original: Range, copy: Range): Replacement[]
   const [struck, added] = [markerBefore(lines, original.from, "deletion"), markerBefore(lines, copy.from, "insertion")];
   const endsBlock = ({ to }: Range) => (lines.slice(to, to + 1)[0]?.insert ?? "\n") === "\n";
   if (!struck || !added || !endsBlock(original) || !endsBlock(copy)) return [];
+  if ([struck, added].some(({ text }) => suggestionsOn(text[0]).length > 1)) return [];
   if (diffFormat(ownStyle(struck.text[0].attributes), ownStyle(added.text[0].attributes))) return [];
   return [struck, { ...added, source: struck.from }];
 }

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// A File is a manuscript as it is exported or imported.
+type File struct {
+	Format string // docx, markdown, html, prosemirror or delta
+	Data   []byte
+
+	// Version is the one that the file started from, or "*" for the text as it is now. If it is empty, Data has to say.
+	Version string
+
+	Lost []string // what an export could not keep
+}
+
+// ImportOptions say how a file's changes are made.
+type ImportOptions struct {
+	// Suggest makes them tracked changes, so that a writer can review them and no conflict is refused. It is off because
+	// somebody then has to settle each. Set it for a file that is not the writer's own word. See journal/suggested-imports.md.
+	Suggest bool
+
+	// Force lets through a file that is empty, would delete most of the text, or names no version. It is off because a file
+	// that was cut short would delete text. Set it when you mean that. See journal/imports-and-files.md.
+	Force bool
+}
+
+// Imported says what an import did, or suggested.
+type Imported struct {
+	Inserted, Deleted, Formatted int // characters
+
+	Merged  bool     // others had changed the manuscript since the file's version
+	Version string   // the File's, for importing it after further changes
+	Lost    []string // what could not be kept or suggested; show it to somebody
+}
+
+// A FileError is the service's refusal of an import or export.
+type FileError struct {
+	Status  int    // of HTTP
+	Message string `json:"error"`
+	Code    string // docs/openapi.yaml lists these
+	Base    string // the Version with which an import would go ahead, if there is one
+}
+
+func (e *FileError) Error() string {
+	return fmt.Sprintf("the service answered %d: %s", e.Status, e.Message)
+}
+
+// Export fetches a manuscript as a file that can be edited and imported again. It has what the service has saved.
+func (l *Laptop) Export(ctx context.Context, name, format string) (File, error) {
+	data, header, err := l.callContent(ctx, http.MethodGet, name, File{Format: format}, url.Values{})
+	version := strings.Trim(strings.TrimPrefix(header.Get("ETag"), "W/"), `"`)
+	return File{format, data, version, header.Values("Stet-Lost")}, err
+}
+
+// Import has the service make a file's changes in a manuscript, or suggest them. It need not be open. Repeating this is safe.
+func (l *Laptop) Import(ctx context.Context, name string, file File, o ImportOptions) (result Imported, err error) {
+	query := url.Values{"suggest": {strconv.FormatBool(o.Suggest)}, "force": {strconv.FormatBool(o.Force)}}
+	answer, _, err := l.callContent(ctx, http.MethodPut, name, file, query)
+	if err == nil {
+		err = json.Unmarshal(answer, &result)
+	}
+	return result, err
+}
+
+// callContent tries each server until one answers, starting with the one that the laptop syncs with.
+func (l *Laptop) callContent(ctx context.Context, method, name string, file File, query url.Values) ([]byte, http.Header, error) {
+	l.mu.Lock()
+	first, token, offline := max(slices.Index(l.servers, l.server), 0), l.options.Token, l.offline
+	l.mu.Unlock()
+	query.Set("format", file.Format)
+	query.Set("with_version", "true")
+	failure := errors.New("the laptop is offline")
+	for i := 0; i < len(l.servers) && !offline; i++ {
+		address := manuscriptURL(l.servers[(first+i)%len(l.servers)], name) + "/content?" + query.Encode()
+		req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(file.Data))
+		if err != nil {
+			return nil, nil, err
+		}
+		req.Header.Set("Authorization", "Bearer "+token)
+		if file.Version == "*" {
+			req.Header.Set("If-Match", "*")
+		} else if file.Version != "" {
+			req.Header.Set("If-Match", `"`+file.Version+`"`)
+		}
+		resp, err := l.httpClient().Do(req)
+		if failure = err; err == nil {
+			answer, err := readContent(resp)
+			return answer, resp.Header, err
+		}
+	}
+	return nil, nil, failure
+}
+
+func readContent(resp *http.Response) ([]byte, error) {
+	defer resp.Body.Close()
+	if resp.StatusCode >= 300 {
+		refusal := &FileError{Status: resp.StatusCode}
+		json.NewDecoder(resp.Body).Decode(refusal)
+		return nil, refusal
+	}
+	return io.ReadAll(resp.Body)
+}
+
+// manuscriptURL returns a manuscript's address in the HTTP API of the server with a WebSocket address.
+func manuscriptURL(server, name string) string {
+	return "http" + strings.TrimPrefix(strings.TrimSuffix(server, "sync"), "ws") + "manuscripts/" + protocol.NameInPath(name)
+}

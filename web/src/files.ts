@@ -1,0 +1,88 @@
+// Imports and exports. The service converts, so these need a connection, and see only what it has saved.
+
+import { pathOf } from "./paths.js";
+import { callWith } from "./token.js";
+
+export type FileFormat = "docx" | "markdown" | "html" | "prosemirror" | "delta";
+
+export interface ExportedFile {
+  data: Uint8Array<ArrayBuffer>;
+  /** The `base` for importing the file again, in case it loses the version that is written in it. */
+  version: string;
+  /** What the format could not keep. */
+  lost: string[];
+}
+
+export interface ImportOptions {
+  format: FileFormat | "text";
+  /**
+   * Makes the file's changes as tracked changes, so that a writer can review them and no conflict is refused. It is off because
+   * somebody then has to settle each. Set it for a file that is not the writer's own word. See journal/suggested-imports.md.
+   */
+  suggest?: boolean;
+  /** The version that the file started from, or "*" for the text as it is now. By default it is as the file says. */
+  base?: string;
+  /** Lets through a file that is empty, would delete most of the text, or names no version. See journal/imports-and-files.md. */
+  force?: boolean;
+}
+
+/** What an import did, or suggested. The numbers are characters. */
+export interface ImportResult {
+  inserted: number;
+  deleted: number;
+  formatted: number;
+  /** Others had changed the manuscript since the file's version. */
+  merged: boolean;
+  /** The `base` for importing the same file after further changes. */
+  version: string;
+  /** What could not be kept or suggested. Show it to somebody. */
+  lost: string[];
+}
+
+/** The service's refusal of an import or export. docs/openapi.yaml has the codes. */
+export class FileError extends Error {
+  readonly status: number;
+  readonly code?: string;
+  /** The `base` with which an import would go ahead, if there is one. */
+  readonly base?: string;
+
+  constructor(status: number, { error, code, base }: { error?: string; code?: string; base?: string }) {
+    super(`stet: ${error ?? `the service answered ${status}`}`);
+    [this.status, this.code, this.base] = [status, code, base];
+  }
+}
+
+/** @internal */
+export interface Service {
+  url: string;
+  tokenFor(manuscript: string): string;
+}
+
+async function call(service: Service, name: string, query: Record<string, string>, init: RequestInit = {}) {
+  const path = pathOf(name, `/content?${new URLSearchParams({ ...query, with_version: "true" })}`);
+  const url = new URL(`v1/${path}`, service.url.replace(/\/?$/, "/"));
+  const response = await callWith(
+    () => service.tokenFor(name),
+    (token) => fetch(url, { ...init, headers: { ...init.headers, Authorization: `Bearer ${token}` } }),
+  );
+  if (!response.ok) throw new FileError(response.status, await response.json().catch(() => ({})));
+  return response;
+}
+
+/** @internal Each loss ends with its count, and `fetch` joins them with commas. */
+export const lostIn = ({ headers }: Response): string[] => headers.get("Stet-Lost")?.split(/(?<=\d\)), /) ?? [];
+
+/** @internal */
+export async function exportFile(service: Service, name: string, format: FileFormat): Promise<ExportedFile> {
+  const response = await call(service, name, { format });
+  const version = (response.headers.get("ETag") ?? "").replace(/^W\/|"/g, "");
+  return { data: new Uint8Array(await response.arrayBuffer()), version, lost: lostIn(response) };
+}
+
+/** @internal */
+export async function importFile(service: Service, name: string, body: BodyInit, options: ImportOptions) {
+  const { format, base, suggest, force } = options;
+  const query = { format, suggest: String(!!suggest), force: String(!!force) };
+  const headers: Record<string, string> = base ? { "If-Match": base === "*" ? base : `"${base}"` } : {};
+  return (await (await call(service, name, query, { method: "PUT", body, headers })).json()) as ImportResult;
+}
