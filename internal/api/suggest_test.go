@@ -221,8 +221,8 @@ func TestHowLongASuggestedImportTakes(t *testing.T) {
 				began = time.Now()
 				apitest.Must(l.Import(ctx, name, file, o))
 				t.Logf("%d characters, %d changes, %s, suggest=%t: export %v, import %v", c.size, n, format, o.Suggest, exported, time.Since(began))
-				check(t, m.WaitSynced(ctx))
-				if got := strings.Count(markup(m.Delta()), "[+qqq"); o.Suggest && got != n {
+				result := apitest.JSON[struct{ Ops delta.Delta }](string(apitest.Must(l.Export(ctx, name, "delta")).Data))
+				if got := strings.Count(markup(result.Ops), "[+qqq"); o.Suggest && got != n {
 					t.Errorf("%d were suggested", got)
 				}
 			}

@@ -137,7 +137,8 @@ func has(marks delta.Attributes, kind string) bool { return find(marks, kind) >=
 // isTracking reports whether a mark is part of a suggestion or of a verdict.
 func isTracking(a delta.Attribute) bool {
 	family := textdiff.Family(a.Type)
-	return family == insertion || family == deletion || family == blocks.Dropped || a.Type == restyle || blocks.IsSuggestion(a)
+	return family == insertion || family == deletion || family == blocks.Dropped || a.Type == restyle ||
+		blocks.IsSuggestion(delta.Attribute{Type: a.Type}) // an editor would read an author in the name of such a mark too
 }
 
 func isComment(a delta.Attribute) bool { return a.Type == "comment" && a.Name != "" }

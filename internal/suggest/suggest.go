@@ -187,7 +187,9 @@ func wholeRows(pieces []piece, head, next piece) (rows [added + 1]map[string]boo
 		}
 		path := pathOf(p.marks())
 		last := path[len(path)-1]
-		if strings.HasPrefix(last, rowStep) && !slices.Contains(pathOf(head.was), last) && !slices.Contains(pathOf(next.was), last) {
+		id, isRow := strings.CutPrefix(last, rowStep)
+		hasID := func(step string) bool { return strings.Contains(step, ":"+id) }
+		if isRow && !slices.ContainsFunc(append(pathOf(head.was), pathOf(next.was)...), hasID) {
 			if rows[p.fate] == nil {
 				rows[p.fate] = map[string]bool{}
 			}

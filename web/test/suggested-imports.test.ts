@@ -84,7 +84,7 @@ async function imported(text: Delta, by: Package.Stet, file: Uint8Array<ArrayBuf
   const doc = await manuscriptOf(text);
   await doc.close();
   const read = async (): Promise<Delta> => JSON.parse(await server.api("GET", doc.name, "/content?format=delta"));
-  const all = { ...options, base: (await by.exportFile(doc.name, options.format)).version, force: true };
+  const all = { ...options, base: (await by.exportFile(doc.name, "delta")).version, force: true };
   await by.importFile(doc.name, file, all);
   const result = await read();
   if (options.suggest) await by.importFile(doc.name, file, all);

@@ -1,0 +1,43 @@
+package suggest
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// What the verdicts then give is tested with the editor's own, in web/test/suggested-imports.test.ts.
+func FuzzAPatchOnlyStrikesAndAddsUnderItsAuthorsName(f *testing.F) {
+	const text = `[{"insert":"\nThe "},{"insert":"old ","attributes":{"insertion":["{\"author\":\"Ben\"}"]}},
+		{"insert":"man","attributes":{"comment":["c1"],"bold":true}},{"insert":"\nslept.","attributes":{"block":"heading"}}]`
+	for _, marks := range []string{
+		`"insertion":{"{\"author\":\"Chief\"}":true}`, `"deletion":{"#1":true},"deletion.#1":"{\"author\":\"Chief\"}"`,
+		`"block.deletion":{"{\"author\":\"Chief\"}":true}`, `"in":"tableRow:a","end":true,"in.a.insertion":"json:{\"author\":\"Chief\"}"`,
+		`"block.restyle":"json:{\"author\":\"Chief\",\"joins\":true}","block.deletion":"x"`, `"dropped":{"a:b":true}`,
+		`"insertion":{"{\"author\":\"Ben\"}":null},"comment":{"c1":null},"bold":null`,
+	} {
+		f.Add(text, `[{"retain":15,"attributes":{`+marks+`}},{"delete":2}]`)
+		f.Add(text, `[{"retain":7},{"insert":"a\nb","attributes":{`+marks+`}},{"delete":7}]`)
+	}
+	f.Fuzz(func(t *testing.T, textJSON, patchJSON string) {
+		var text, patch delta.Delta
+		if json.Unmarshal([]byte(textJSON), &text) != nil || json.Unmarshal([]byte(patchJSON), &patch) != nil {
+			return
+		} else if reach := func(d delta.Delta) int { return d.Len() - len([]rune(d.Text())) }; reach(text) > 0 || reach(patch) > text.Len() {
+			return
+		}
+		for _, op := range Track(text, patch, Author{Name: "Fay"}, func(string) {}) {
+			if op.Delete > 0 || op.Insert != "" && !has(op.Attributes, insertion) {
+				t.Fatalf("%v is made outright", op)
+			}
+			for _, a := range op.Attributes {
+				isOwn, isOfBlock := strings.Contains(a.Name+a.Value, "Fay"), a.Type == "block.insertion" || a.Type == "block.deletion"
+				if (isTracking(a) || isOfBlock) && !isOwn || op.Retain > 0 && (a.Value == "" || a.Type != "comment" && !strings.HasSuffix(a.Type, deletion)) {
+					t.Fatalf("%v sets %v", op, a)
+				}
+			}
+		}
+	})
+}
