@@ -15,8 +15,8 @@ type attrTable struct {
 	since []uint32          // by id: Key.Since, which an Attribute lacks
 
 	// Built when first needed:
-	ids   map[attr]uint32
-	kinds map[string]string  // one copy of each type, since equal pointers compare fastest
+	ids   idIndex
+	kinds dictionary[string] // one copy of each type, since equal pointers compare fastest
 	named map[label][]uint32 // the attrs with a name and a value
 	sums  []uint64           // see checksums
 }
@@ -56,26 +56,36 @@ func (a attr) checksum(scratch *column) uint64 {
 	return xxhash.Sum64(*scratch)
 }
 
+func (t *attrTable) isIndexed() bool { return t.ids.slots != nil }
+
 func (t *attrTable) indexAttrs() {
-	t.ids = make(map[attr]uint32, len(t.attrs))
-	t.kinds = map[string]string{}
-	for id, a := range t.attrs {
-		t.ids[attr{t.key(uint32(id)), a.Value}] = uint32(id)
-		t.kinds[a.Type] = a.Type
+	t.ids, t.kinds = idIndex{}, dictionary[string]{}
+	t.ids.reserve(len(t.attrs) + 1)
+	for id := range uint32(len(t.attrs)) {
+		a := attr{t.key(id), t.attrs[id].Value}
+		t.kinds.intern(a.key.Type)
+		hash := a.hash()
+		if _, repeated := t.lookUp(hash, &a); !repeated { // as it can be in a forged snapshot
+			t.ids.add(hash, id)
+		}
 	}
+}
+
+func (t *attrTable) lookUp(hash uint32, a *attr) (uint32, bool) {
+	return t.ids.find(hash, func(id uint32) bool { return t.key(id) == a.key && t.attrs[id].Value == a.value })
 }
 
 // intern returns an attr's id, and adds it if it is new.
 func (t *attrTable) intern(a attr) uint32 {
-	if t.ids == nil {
+	if !t.isIndexed() {
 		t.indexAttrs()
 	}
-	id, ok := t.ids[a]
-	if !ok {
-		a.key.Type = cmp.Or(t.kinds[a.key.Type], a.key.Type)
-		t.kinds[a.key.Type] = a.key.Type
+	hash := a.hash()
+	id, known := t.lookUp(hash, &a)
+	if !known {
+		a.key.Type = t.kinds.intern(a.key.Type)
 		id = t.add(a)
-		t.ids[a] = id
+		t.ids.add(hash, id)
 		if t.named != nil {
 			t.indexName(id)
 		}

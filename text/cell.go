@@ -22,7 +22,18 @@ import (
 type cell struct {
 	tally
 	bytes []byte // empty if nothing happened in the block
+
+	// These guide only how the shelf is divided.
+	inherited uint32 // bytes of its labels that are in force before its first record, so that the block before has them too
+	traits    uint32
 }
+
+// A cell's traits. A label *tells* something if it has a name, or any value but true.
+const (
+	spellsTelling = 1 << iota // it has such a label that the plane above lacks
+	writesTelling             // its sheet writes one
+	allTraits
+)
 
 // A tally counts what a cell has, so that much can be told without reading it, and reading it is bounded.
 type tally struct {
@@ -124,12 +135,13 @@ type cellCoder struct {
 	tally tally
 	err   error
 
-	spelled  [wordText]column // when writing
-	spelling *reader          // when reading
-	lastName string
-	labels   uint32 // bytes spelled so far
-	replicas dictionary[uint64]
-	kinds    dictionary[string]
+	spelled           [wordText]column // when writing
+	spelling          *reader          // when reading
+	lastName          string
+	labels            uint32 // bytes spelled so far
+	inherited, traits uint32 // as in cell
+	replicas          dictionary[uint64]
+	kinds             dictionary[string]
 }
 
 func (c *cellCoder) fail(what string) {
@@ -152,13 +164,20 @@ func (y *symbols) encodeCell(f frame, below plane, s sheet, above plane) (cell, 
 		return cell{}, words{}, c.err
 	}
 	t.labels = c.labels
-	out, spelled := cell{t, c.Finish()}, words{c.spelled[wordNames], c.spelled[wordValues]}
+	if slices.ContainsFunc(s.writes, y.tells) {
+		c.traits |= writesTelling
+	}
+	out, spelled := cell{t, c.Finish(), c.inherited, c.traits}, words{c.spelled[wordNames], c.spelled[wordValues]}
 
 	sameBelow, same, err := y.decodeCell(f, out, spelled, above)
 	if err == nil && !(slices.Equal(sameBelow.marks, below.marks) && slices.Equal(same.writes, s.writes) && slices.EqualFunc(same.strips, s.strips, strip.equal)) {
 		err = corrupt("the layer of cut %d does not read back", f.pins[0])
 	}
 	return out, spelled, err
+}
+
+func (y *symbols) tells(c change) bool {
+	return c.value != 0 && y.keys.all[c.key].Name != "" || c.value > removed && y.values.all[c.value] != "true"
 }
 
 func idleCell(records uint32) cell {
@@ -287,10 +306,16 @@ func toFront[T any](list []T, position int, item T, most int) []T {
 	return list
 }
 
+// A copy editor may go through a book hundreds of times in one window, and each pass leaves a trail of stamps.
+const (
+	fewTrails, manyTrails = 48, 1024 // are remembered of marks, and of text
+	nearTicks             = 100
+)
+
 // nearestTrail returns which of some stamps, from 1, another most likely follows, or 0 if none has its writer.
 func nearestTrail(trails []Stamp, s Stamp) (nearest int) {
 	best := int64(math.MaxInt64)
-	for i := 0; i < len(trails) && best > 1; i++ {
+	for i := 0; i < len(trails) && best > 1 && (i < fewTrails || best > nearTicks); i++ {
 		t := &trails[i]
 		ahead := int64(s.Tick) - int64(t.Tick)
 		if far := max(ahead, -8*ahead); far < best && t.Cut == s.Cut && t.Replica == s.Replica {
@@ -301,9 +326,8 @@ func nearestTrail(trails []Stamp, s Stamp) (nearest int) {
 }
 
 // followTrail puts a stamp first among some trails. It takes the place of the one that it was coded from, if that is near.
-func followTrail(trails []Stamp, from int, s Stamp) []Stamp {
-	const most, near = 48, 100
-	if from > 0 && ticksBetween(trails[from-1], s) > near {
+func followTrail(trails []Stamp, from int, s Stamp, most int) []Stamp {
+	if from > 0 && ticksBetween(trails[from-1], s) > nearTicks {
 		from = 0
 	}
 	return toFront(trails, from, s, most)

@@ -112,6 +112,7 @@ const digits = "0123456789"
 // ticks, so a serial is coded from the nearest that has its stem.
 func (s *sweep) codeName(name string, since uint32) (string, uint32) {
 	const most, near = 48, 30
+	s.traits |= spellsTelling
 	want, isSerial := serialOf(name, since)
 	trail, best := 0, int64(math.MaxInt64)
 	for i := 0; i < len(s.serials) && isSerial && best > 1; i++ {
@@ -157,7 +158,7 @@ func (s *sweep) codeValue(key, value uint32) uint32 {
 	}
 	if s.keys.all[key].Type == moveType {
 		piece, _ := strconv.Atoi(v)
-		return s.values.id(strconv.Itoa(int(s.upTo(uint32(piece), MaxSpans, forNumber))))
+		return s.value(strconv.Itoa(int(s.upTo(uint32(piece), MaxSpans, forNumber))))
 	}
 	if c := s.codeReference(s.kindHash(key), change{ink: ink{value: max(value, 1)}}); c != nil {
 		return c.value
@@ -165,7 +166,10 @@ func (s *sweep) codeValue(key, value uint32) uint32 {
 	if v = s.spell(wordValues, v); s.Reading && (v == "" || !validValue(v)) {
 		s.fail("a value is malformed")
 	}
-	return s.values.id(v)
+	if v != "true" {
+		s.traits |= spellsTelling
+	}
+	return s.value(v)
 }
 
 // spell codes a string in one of the columns of words.

@@ -171,7 +171,7 @@ func (c *stripCoder) birth(s Stamp, born int32) (Stamp, int32) {
 	if s.Era-1 >= MaxEra || s.Tick-1 >= MaxTick {
 		c.fail("a stamp is out of range")
 	}
-	c.trails[born] = followTrail(trails, trail, s)
+	c.trails[born] = followTrail(trails, trail, s, manyTrails)
 	for n := len(c.typing); n > 0 && s.less(c.typing[n-1].next); n-- { // it was not typed inside those
 		c.typing = c.typing[:n-1]
 	}

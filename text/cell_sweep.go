@@ -82,7 +82,11 @@ func (c *cellCoder) codeTrack(want track, n uint32, zones []zone, hints [noHint]
 func (s *sweep) run(zones []zone) *sweep {
 	for i := 0; i < len(zones) && s.err == nil; i++ {
 		s.z = &zones[i]
+		spelled := s.labels
 		s.zone(&s.strays[i], zones[max(i-1, 0)].class, zones[min(i+1, len(zones)-1)].class)
+		if i == 0 {
+			s.inherited += s.labels - spelled
+		}
 		if s.z.passage != 0 {
 			s.passages[s.z.passage].length += (s.z.to - s.z.from) / 2
 		}

@@ -99,7 +99,7 @@ func (s *sweep) codeTicks() {
 			}
 			w = s.codeGroupTicks(group, s.passages[w.passage].next.Tick, trails)
 		}
-		trails = followTrail(trails, nearestTrail(trails, s.stamp(w.ink)), s.stamp(w.ink))
+		trails = followTrail(trails, nearestTrail(trails, s.stamp(w.ink)), s.stamp(w.ink), fewTrails)
 	}
 	for i := range s.out[:len(s.out)*int(one(s.Reading))] {
 		if c := &s.out[i]; c.tick != 0 {

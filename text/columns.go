@@ -73,25 +73,53 @@ func (t *table) count(col, n, size int) {
 	t.memory += int64(n) * int64(size)
 }
 
+// A packedColumn is a column as it is stored.
+type packedColumn struct {
+	bytes []byte
+	codec int
+}
+
+// pack compresses a column if that pays, perhaps into the memory of scratch.
+func (t *table) pack(i int, pack compress.Func, scratch *[]byte) packedColumn {
+	raw, codec := t.columns[i], compress.Stored
+	if len(raw) >= 32 && (len(t.columns) > 1 || len(raw) >= 192) {
+		*scratch, codec = pack(*scratch, raw)
+	}
+	if codec == compress.Stored || len(*scratch)+2 >= len(raw) {
+		return packedColumn{raw, compress.Stored}
+	}
+	return packedColumn{*scratch, codec}
+}
+
 // seal returns the finished bytes.
 func (t *table) seal(kind byte, pack compress.Func) []byte {
+	var scratch []byte
+	return t.sealPacked(kind, func(i int) packedColumn { return t.pack(i, pack, &scratch) })
+}
+
+// sealWith is seal on several cores.
+func (t *table) sealWith(kind byte, pack compress.Func, effort Effort) []byte {
+	if effort.Cores <= 1 {
+		return t.seal(kind, pack)
+	}
+	all := make([]packedColumn, len(t.columns))
+	_ = effort.each(len(all), func(i int) error {
+		all[i] = t.pack(i, pack, new([]byte))
+		return nil
+	})
+	return t.sealPacked(kind, func(i int) packedColumn { return all[i] })
+}
+
+func (t *table) sealPacked(kind byte, packed func(column int) packedColumn) []byte {
 	out := append(make(column, 0, 16+min(len(t.columns[0]), 256)), kind, byte(len(t.columns)))
 	memory := t.memory
-	var packed []byte
-	for _, raw := range t.columns {
+	for i, raw := range t.columns {
 		memory += int64(len(raw))
-		codec := compress.Stored
-		if len(raw) >= 32 && (len(t.columns) > 1 || len(raw) >= 192) {
-			packed, codec = pack(packed, raw)
+		c := packed(i)
+		if out.uint(uint64(len(c.bytes))*compress.Codecs + uint64(c.codec)); c.codec != compress.Stored {
+			out.uint(uint64(len(raw)))
 		}
-		if codec == compress.Stored || len(packed)+2 >= len(raw) {
-			out.uint(uint64(len(raw))*compress.Codecs + compress.Stored)
-			out = append(out, raw...)
-			continue
-		}
-		out.uint(uint64(len(packed))*compress.Codecs + uint64(codec))
-		out.uint(uint64(len(raw)))
-		out = append(out, packed...)
+		out = append(out, c.bytes...)
 	}
 	if short := (memory-freeMemory)/memoryPerByte - int64(len(out)); short > 0 {
 		out = append(out, make([]byte, short)...)
@@ -115,11 +143,15 @@ type source struct {
 
 // unseal checks and decompresses what seal wrote, which must have one column or the given number.
 func unseal(b []byte, kind byte, columns int) (*reader, error) {
-	return unsealWithin(b, kind, columns, math.MaxInt64)
+	r, err := findColumns(b, kind, columns, math.MaxInt64)
+	if err != nil {
+		return nil, err
+	}
+	return r, r.expand(func(int) bool { return true })
 }
 
-// unsealWithin is unseal for a reader that may allocate only about so many bytes.
-func unsealWithin(b []byte, kind byte, columns int, memory int64) (*reader, error) {
+// findColumns is unseal for a reader that may allocate only about so many bytes. It leaves the columns compressed.
+func findColumns(b []byte, kind byte, columns int, memory int64) (*reader, error) {
 	if len(b) < 7 || crc32.Checksum(b[:len(b)-4], castagnoli) != binary.LittleEndian.Uint32(b[len(b)-4:]) {
 		return nil, corrupt("the checksum does not match")
 	}
@@ -146,24 +178,29 @@ func unsealWithin(b []byte, kind byte, columns int, memory int64) (*reader, erro
 	if slices.ContainsFunc(in.rest, func(pad byte) bool { return pad != 0 }) {
 		r.fail("bytes follow the last column")
 	}
-	if r.err != nil {
-		return nil, r.err
-	}
+	return r, r.err
+}
+
+// expand decompresses some of the columns, or the only one. The others are left empty.
+func (r *reader) expand(wanted func(column int) bool) error {
 	var slow sync.WaitGroup
 	for i := range r.columns {
-		if c := &r.columns[i]; c.codec == compress.BlockSorted {
+		switch c := &r.columns[i]; {
+		case len(r.columns) > 1 && !wanted(i):
+			*c = source{reader: r}
+		case c.codec == compress.BlockSorted:
 			slow.Go(c.expand)
-		} else {
+		default:
 			c.expand()
 		}
 	}
 	slow.Wait()
 	for i, c := range r.columns {
 		if c.codec != compress.Stored || len(c.rest) != c.raw {
-			return nil, corrupt("column %d does not expand to %d bytes", i, c.raw)
+			return corrupt("column %d does not expand to %d bytes", i, c.raw)
 		}
 	}
-	return r, nil
+	return nil
 }
 
 func (s *source) expand() {
@@ -280,6 +317,15 @@ func (d *dictionary[T]) add(v T) {
 		d.ids[v] = len(d.values)
 	}
 	d.values = append(d.values, v)
+}
+
+// intern returns the dictionary's own copy of a value, which it adds if need be.
+func (d *dictionary[T]) intern(v T) T {
+	i := d.index(v)
+	if i == len(d.values) {
+		d.add(v)
+	}
+	return d.values[i]
 }
 
 // put writes the value's number and returns its index, and whether the caller must now spell it out.

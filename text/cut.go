@@ -132,7 +132,7 @@ func (d *Doc) StartCutBy(rule CutRule) (*Cut, error) {
 		return nil, err
 	}
 	d.FinishCut()
-	c := &Cut{pins: p, shelved: rule.Shelved, attrsIndexed: d.ids != nil, leaves: make([]frozenLeaf, 0, len(d.leaves))}
+	c := &Cut{pins: p, shelved: rule.Shelved, attrsIndexed: d.isIndexed(), leaves: make([]frozenLeaf, 0, len(d.leaves))}
 	d.fateTable = d.expired(d.cut+1, rule.Early)
 	c.from = state{history: d.history, formatTable: d.share(), collectedAttrs: d.collectedAttrs}
 	c.from.tree = tree{text: d.text, fateTable: d.shareFates()}

@@ -217,7 +217,9 @@ func (d *Doc) Logged() *Doc {
 		}
 		b.add(&r)
 	}
-	return &Doc{state: newState(d.history, b, c.to), markLimit: d.markLimit, fewerComments: d.fewerComments}
+	logged := &Doc{state: newState(d.history, b, c.to), markLimit: d.markLimit, fewerComments: d.fewerComments}
+	logged.collectedAttrs = d.collectedAttrs // it has the unused ones too
+	return logged
 }
 
 // logged returns the state without unsent edits. It may be d's own, so the caller must not change it.
@@ -245,7 +247,11 @@ type Stats struct {
 // Stats takes one pass over the document.
 func (d *Doc) Stats() Stats {
 	s := d.logged()
-	stats := Stats{Live: int(s.root.visible), MarkRuns: s.counts().marks}
+	return s.stats(s.counts())
+}
+
+func (s *state) stats(c counts) Stats {
+	stats := Stats{Live: int(s.root.visible), MarkRuns: c.marks}
 	for r := range s.all() {
 		switch {
 		case r.visible():

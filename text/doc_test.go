@@ -323,3 +323,17 @@ func BenchmarkOverlappingComments(b *testing.B) {
 		})
 	}
 }
+
+// A laptop that only ever catches up goes from one logged copy to the next.
+func TestCopiesDoNotKeepUnusedLabelsForEver(t *testing.T) {
+	t.Parallel()
+	d, by := text.New(), text.Author{Replica: 1}
+	must(d.Apply(get(d.Insert(by, 0, "word"))[0]))
+	for i := range 2000 {
+		must(d.Apply(get(d.Mark(by, 0, 4, delta.Attribute{Type: "link", Value: fmt.Sprint(i)}))[0]))
+		d = d.Logged()
+	}
+	if d.CountAttrs() > 500 {
+		t.Errorf("it holds %d labels for one link", d.CountAttrs())
+	}
+}

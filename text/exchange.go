@@ -7,7 +7,9 @@ func (d *Doc) BuildIndexes() {
 	for _, cut := range d.pins {
 		d.numbering(cut)
 	}
-	d.indexAttrs()
+	if !d.isIndexed() {
+		d.indexAttrs()
+	}
 }
 
 // Exchange is Replace for a next that has just the same log as d, and differs only in its pins. Nothing that shows changes, so it

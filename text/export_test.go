@@ -6,8 +6,8 @@ import "fmt"
 func (d *Doc) Era() uint32 { return d.clock.highest.Era }
 
 // SmallEffort returns an Effort that divides even a short text into blocks, layers and volumes of the given sizes.
-func SmallEffort(cores, block, lightLayer, volume int) Effort {
-	return Effort{Cores: cores, sizes: &shelfSizes{block, lightLayer, 1, volume}}
+func SmallEffort(cores, block, lightLayer, volume, inherited int) Effort {
+	return Effort{Cores: cores, sizes: &shelfSizes{block, lightLayer, 1, volume, inherited}}
 }
 
 // Cells returns the bytes of each cell, by layer and block. The last layer is the top.
@@ -45,3 +45,6 @@ func (d *Doc) Records() (lines []string) {
 	}
 	return append(lines, "the end")
 }
+
+// CountAttrs returns how many keys with values the document holds in memory.
+func (d *Doc) CountAttrs() int { return len(d.attrs) }

@@ -34,12 +34,42 @@ func appendPair(list []numberPair, p numberPair) []numberPair {
 
 // sortedMap makes a map of some pairs, in their own array.
 func sortedMap(list []numberPair) numberMap {
-	slices.SortFunc(list, func(a, b numberPair) int { return cmp.Compare(a.from, b.from) })
+	sortPairs(list)
 	joined := list[:0]
 	for _, p := range list {
 		joined = appendPair(joined, p)
 	}
 	return joined
+}
+
+// sortPairs sorts by from. Every cut and catch-up sorts a pair for each passage that was typed, so long lists go by radix.
+func sortPairs(list []numberPair) {
+	byFrom := func(a, b numberPair) int { return cmp.Compare(a.from, b.from) }
+	if len(list) < 64 || slices.IsSortedFunc(list, byFrom) {
+		slices.SortFunc(list, byFrom)
+		return
+	}
+	differing := uint64(0)
+	for _, p := range list {
+		differing |= p.from ^ list[0].from
+	}
+	from, to := list, make([]numberPair, len(list))
+	for shift := 0; differing>>shift != 0; shift += 8 {
+		var starts [257]int
+		for i := range from {
+			starts[from[i].from>>shift&255+1]++
+		}
+		for digit := range 256 {
+			starts[digit+1] += starts[digit]
+		}
+		for _, p := range from {
+			next := &starts[p.from>>shift&255]
+			to[*next] = p
+			*next++
+		}
+		from, to = to, from
+	}
+	copy(list, from)
 }
 
 func (m numberMap) inverse() numberMap {

@@ -24,7 +24,7 @@ func FootprintOf(snapshot []byte) (Footprint, error) {
 		}
 		return shelf.footprint(), nil
 	}
-	r, fated, err := unsealSnapshot(snapshot, math.MaxInt64)
+	r, fated, err := unsealColumns(snapshot, math.MaxInt64, func(column int) bool { return column == colCounts })
 	if err != nil {
 		return Footprint{}, err
 	}
@@ -49,7 +49,7 @@ func Mentions(snapshot []byte, s string) (bool, error) {
 		}
 		return shelf.mentions(s)
 	}
-	r, _, err := unsealSnapshot(snapshot, math.MaxInt64)
+	r, _, err := unsealColumns(snapshot, math.MaxInt64, hasLabels)
 	if err != nil {
 		return false, err
 	}

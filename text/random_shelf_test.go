@@ -23,9 +23,9 @@ type shelving struct {
 
 func newShelving(seed int) *shelving {
 	s := &shelving{Rand: rand.New(rand.NewPCG(uint64(seed), 1))}
-	s.effort = text.SmallEffort(1+s.IntN(2), []int{6, 15, 40, 400}[s.IntN(4)], []int{0, 0, 20, 1000}[s.IntN(4)], 1+s.IntN(40))
+	s.effort = text.SmallEffort(1+s.IntN(2), []int{6, 15, 40, 400}[s.IntN(4)], []int{0, 0, 20, 1000}[s.IntN(4)], 1+s.IntN(40), []int{1000, 1000, 24}[seed%3])
 	if seed%50 == 49 {
-		s.effort = text.SmallEffort(2, 300, 200, 1000)
+		s.effort = text.SmallEffort(2, 300, 200, 1000, 1000)
 	}
 	s.shelf = get(text.Shelve(text.New(), s.effort))
 	return s

@@ -41,7 +41,7 @@ func (f *flattener) moveTo(place uint32, next format) {
 func (f *flattener) attr(id uint32) change {
 	a, known := f.attrs[id]
 	if !known {
-		a.key, a.value = f.key(f.from.key(id)), f.values.id(f.from.attrs[id].Value)
+		a.key, a.value = f.key(f.from.key(id)), f.value(f.from.attrs[id].Value)
 		f.attrs[id] = a
 	}
 	return a
@@ -132,7 +132,8 @@ func (a *assembler) newFormatMaker(y *symbols, t track) *formatMaker {
 		m.last[c.key].inForce = c.value != 0
 	}
 	for _, w := range m.writes(nil, m.current) {
-		if key, known := y.keys.ids[m.key(w.attr)]; !known || !m.last[key].inForce {
+		k := m.key(w.attr)
+		if key, known := y.keys.lookUp(k, k.hash()); !known || !m.last[key].inForce {
 			m.current = m.drop(m.current, w, nil)
 		}
 	}

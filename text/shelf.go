@@ -1,12 +1,8 @@
 package text
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 	"slices"
-	"sync"
-	"sync/atomic"
 )
 
 // A Shelf is a manuscript at a cut, with all of its pins, as the service stores it. However many laptops are away, it is
@@ -49,67 +45,6 @@ type summary struct {
 	fingerprint
 	hidden, slots         uint32 // records
 	marks, overlap, depth uint32 // as in counts
-}
-
-// An Effort says what a call may use. The zero value is one core, and only the decoders' own bound on memory.
-type Effort struct {
-	Cores  int
-	Memory int64 // in bytes; a call that would need far more for formats returns ErrTooManyFormats
-
-	sizes *shelfSizes // tests choose small ones
-}
-
-// shelfSizes are counted in items, which are strips and changes. They affect only cost, and any shelf can be read with any.
-type shelfSizes struct {
-	block          int // the most in a block's top, where recordsPerItem records count as one too
-	lightLayer     int // neighbouring layers with no more than this together are joined
-	perMarkInForce int // the fewest in a block's top, for each mark on one character
-	volume         int // bytes of words that are compressed together
-}
-
-const recordsPerItem = 4
-
-// usualSizes come from journal/dividing-the-shelf.md.
-var usualSizes = shelfSizes{block: 80_000, lightLayer: 20_000, perMarkInForce: 64, volume: 1 << 20}
-
-func (e Effort) size() *shelfSizes { return cmp.Or(e.sizes, &usualSizes) }
-
-// each calls f for every number below n, on several cores, and returns the first error in that order.
-func (e Effort) each(n int, f func(i int) error) error {
-	errs := make([]error, n)
-	var next atomic.Int64
-	work := func() {
-		for i := next.Add(1) - 1; i < int64(n); i = next.Add(1) - 1 {
-			if errs[i] = f(int(i)); errs[i] != nil {
-				next.Store(int64(n))
-			}
-		}
-	}
-	var helpers sync.WaitGroup
-	var panicked atomic.Pointer[any] // for the caller to raise, as it may guard against that
-	for range min(e.Cores, n) - 1 {
-		helpers.Go(func() {
-			defer func() {
-				if p := recover(); p != nil {
-					panicked.Store(&p)
-				}
-			}()
-			work()
-		})
-	}
-	work()
-	if helpers.Wait(); panicked.Load() != nil {
-		panic(*panicked.Load())
-	}
-	return cmp.Or(errs...)
-}
-
-// maxNodes returns how many nodes of formats a call may make.
-func (e Effort) maxNodes() int {
-	if e.Memory <= 0 {
-		return math.MaxInt32
-	}
-	return int(min(e.Memory/nodeMemory+1, math.MaxInt32))
 }
 
 // Cut returns the newest cut.
@@ -282,21 +217,18 @@ func (s *Shelf) ThawAfter(edits []Edit, keep []uint32, effort Effort) (*Doc, err
 	if err != nil {
 		return nil, err
 	}
-	blocks := make([]thawed, len(s.blocks))
-	err = s.limited(effort, w.lowest).each(len(blocks), func(i int) (err error) {
+	blocks, clock, a := make([]thawed, len(s.blocks)), w.clock, newAssembler()
+	a.formats.maxNodes = effort.maxNodes()
+	err = s.limited(effort, w.lowest).inOrder(len(blocks), func(i int) (err error) {
 		blocks[i], err = s.thawBlock(w, i, p)
 		return err
+	}, func(i int) error {
+		b := blocks[i]
+		blocks[i] = thawed{}
+		return a.addSheet(b.symbols, b.sheet, b.text)
 	})
 	if err != nil {
 		return nil, err
-	}
-	clock, a := w.clock, newAssembler()
-	a.formats.maxNodes = effort.maxNodes()
-	for i, b := range blocks {
-		if err := a.addSheet(b.symbols, b.sheet, b.text); err != nil {
-			return nil, err
-		}
-		blocks[i] = thawed{}
 	}
 	a.formats.maxNodes = 0
 	d := a.document(p).restricted(p)

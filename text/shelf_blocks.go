@@ -1,6 +1,7 @@
 package text
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -27,10 +28,14 @@ func (e Effort) parts(top tally, depth uint32) int {
 }
 
 // split codes a whole pile as blocks of about equal size. In each layer, a block ends directly after a record that lives.
-func (p *plan) split(whole pile, newest plane) ([]stack, error) {
+// If there would be only one, it returns orElse, unless that is nil.
+func (p *plan) split(whole pile, newest plane, orElse []stack) ([]stack, error) {
 	top := whole.sheets[len(whole.sheets)-1]
 	size := tally{records: newest.records, strips: uint32(len(top.strips)), marks: uint32(len(newest.marks))}
 	n := p.effort.parts(size, whole.summarize(top, newest, nil).depth)
+	if p.undivided {
+		n = 1
+	}
 	ends := make([]uint32, n) // in the plane above
 	starts := make([]int, len(top.strips))
 	for i := 1; i < len(starts); i++ {
@@ -42,6 +47,10 @@ func (p *plan) split(whole pile, newest plane) ([]stack, error) {
 	for i := range ends {
 		share := items(0) + (items(int(newest.records))-items(0))*(i+1)/n
 		ends[i] = uint32(sort.Search(int(newest.records), func(records int) bool { return items(records) >= share }))
+	}
+	ends = p.withoutLongLabels(whole, ends)
+	if n = len(ends); n == 1 && orElse != nil {
+		return orElse, nil
 	}
 	piles := make([]pile, n)
 	for i := range piles {
@@ -128,7 +137,7 @@ func (p *plan) slice(t thawed) ([]stack, error) {
 		}
 		newest = t.lift(newest, s, p.groups[i].pins[0])
 	}
-	return p.split(whole, newest)
+	return p.split(whole, newest, nil)
 }
 
 var (
@@ -136,9 +145,23 @@ var (
 	errWithinWindow = errors.New("cannot shelve a document within a window")
 )
 
-// Shelve converts a document that has logged nothing since its cut.
+// Shelve converts a document that has logged nothing since its cut, and checks that it thaws as it was. A forged
+// snapshot can hold a state that no history leads to, and that a shelf cannot tell. The error then wraps ErrCorrupt.
 func Shelve(d *Doc, effort Effort) (*Shelf, error) {
-	from, y := d.logged(), newSymbols()
+	from := d.logged()
+	s, err := sliceState(from, effort)
+	if err != nil {
+		return nil, err
+	}
+	again, err := s.Thaw(from.pins, effort)
+	if err != nil || again.hash() != from.hash() {
+		return nil, cmp.Or(err, errNoHistory)
+	}
+	return s, nil
+}
+
+func sliceState(from *state, effort Effort) (*Shelf, error) {
+	y := newSymbols()
 	if from.clock.highest != (Stamp{}) {
 		return nil, errWithinWindow
 	}
@@ -175,11 +198,7 @@ func Shelve(d *Doc, effort Effort) (*Shelf, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := p.shelve(blocks)
-	if err == nil && s.Digest() != from.topDigest() {
-		return nil, errNoHistory
-	}
-	return s, err
+	return p.shelve(blocks)
 }
 
 // rebalanced divides the blocks that have grown too large, and joins neighbours that have little in all their layers.
@@ -228,7 +247,7 @@ func (p *plan) divided(block int) ([]stack, error) {
 		return nil, err
 	}
 	slices.Reverse(sheets)
-	return p.split(pile{d.symbols, d.plane, sheets, d.text}, newest)
+	return p.split(pile{d.symbols, d.plane, sheets, d.text}, newest, []stack{p.kept(block)})
 }
 
 // merged joins some blocks. It thaws them first, since their layers may differ about writes that have been overwritten.

@@ -178,6 +178,7 @@ func (l *layer) encode() (out column) {
 			for _, n := range c.fields() {
 				out.uint(uint64(*n))
 			}
+			out.uint(uint64(c.inherited)*allTraits + uint64(c.traits))
 		}
 	}
 	for _, volumes := range l.volumes {
@@ -303,6 +304,8 @@ func readLayer(in *source, blocks int) *layer {
 			for _, n := range c.fields() {
 				*n = uint32(in.uint(maxRecords))
 			}
+			both := in.uint(uint64(c.labels+1)*allTraits - 1)
+			c.inherited, c.traits = uint32(both/allTraits), uint32(both%allTraits)
 		}
 	}
 	for column := range l.volumes {

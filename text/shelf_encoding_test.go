@@ -15,7 +15,7 @@ import (
 	"github.com/stetsync/stet/delta"
 )
 
-var smallEffort = Effort{sizes: &shelfSizes{block: 2000, lightLayer: 300, perMarkInForce: 1, volume: 4000}}
+var smallEffort = Effort{sizes: &shelfSizes{block: 2000, lightLayer: 300, perMarkInForce: 1, volume: 4000, inherited: 20_000}}
 
 func sure[T any](v T, err error) T {
 	if err != nil {
@@ -102,7 +102,7 @@ func partsOf(s *Shelf) (index, body []byte) {
 
 func smallShelves() (all []*Shelf) {
 	for _, steps := range []int{6, 30, 60, 200} {
-		tiny := Effort{sizes: &shelfSizes{block: steps, lightLayer: 20, perMarkInForce: 1, volume: 12}}
+		tiny := Effort{sizes: &shelfSizes{block: steps, lightLayer: 20, perMarkInForce: 1, volume: 12, inherited: 20_000}}
 		all = append(all, sure(Shelve(revisedSample(steps), tiny)), sure(Shelve(revisedSample(steps), Effort{})))
 	}
 	return append(all, sure(Shelve(New(), Effort{})))

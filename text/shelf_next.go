@@ -1,6 +1,7 @@
 package text
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/stetsync/stet/internal/flaw"
@@ -20,13 +21,22 @@ func (s *Shelf) Next(edits []Edit, rule CutRule, effort Effort) (next *Shelf, in
 	if err != nil {
 		return nil, nil, err
 	}
+	if joined, err := s.joinedUnderLongLabels(w, effort); err != nil {
+		return nil, nil, err
+	} else if joined != s {
+		return joined.Next(edits, rule, effort)
+	}
 	p := s.plan(keep, s.counted+one(!rule.Early && !flaw.Planted(flaw.FrozenGrace)), len(edits) == 0, effort)
 	lowest := w.lowest
 	for i := range s.blocks {
 		lowest = min(lowest, p.lowest(i, len(s.layers)))
 	}
 	blocks := make([]stack, len(s.blocks))
-	err = s.limited(effort, lowest).each(len(blocks), func(i int) (err error) {
+	limited := s.limited(effort, lowest)
+	p.cores = make(chan struct{}, max(1, limited.Cores))
+	err = limited.each(len(blocks), func(i int) (err error) {
+		p.cores <- struct{}{}
+		defer func() { <-p.cores }()
 		blocks[i], err = p.rewrite(w.take(i))
 		return err
 	})
@@ -44,6 +54,9 @@ type plan struct {
 	from   *Shelf // nil if there is no old one
 	groups []layerGroup
 	effort Effort
+	cores  chan struct{} // holds one for each that is rewriting
+
+	undivided bool // blocks that it joins stay one, however large
 }
 
 // A layerGroup is some old layers that become one, where the old top's index stands for the window's own. The last is the
@@ -62,7 +75,7 @@ func (s *Shelf) plan(keep pins, counted uint32, quiet bool, effort Effort) *plan
 		own, n := l.items(), len(p.groups)
 		light := l != s.top() && items+own <= effort.size().lightLayer
 		switch {
-		case n > 0 && !light && !quiet && !p.groups[n-1].released && s.mayWait(i, keep, items):
+		case n > 0 && !light && !quiet && !p.groups[n-1].released && s.mayWait(i, keep, items) && !s.mayHoldUnseenLabel(p.groups[n-1].from, i):
 			p.groups = append(p.groups, layerGroup{frame{pins: pins{l.pins[0]}}, i, i + 1, true})
 		case n > 0 && (light || !keep.has(l.pins[0])):
 			g := &p.groups[n-1]
@@ -92,6 +105,21 @@ func (s *Shelf) mayWait(from int, keep pins, items int) bool {
 		items -= share * l.items()
 	}
 	return items > 0 && from < len(s.layers)-1 && !keep.anyIn(int32(s.layers[from].pins[0]), int32(s.Cut())-1)
+}
+
+// mayHoldUnseenLabel reports whether the layers from one on may spell a name or a value that has gone from the text, and was
+// written since an older layer's pin. No pin has seen that, so it must be erased now, as joining the layers does.
+func (s *Shelf) mayHoldUnseenLabel(older, from int) bool {
+	for block := range s.blocks {
+		written := false
+		for i := older; i < len(s.layers)-1; i++ {
+			traits := s.layers[i].cells[block].traits
+			if written = written || traits&writesTelling != 0; written && i >= from && traits&spellsTelling != 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // unchanged returns the plan for a shelf with the same layers, at the same cut.
@@ -184,6 +212,8 @@ func (p *plan) rewrite(b *revision) (stack, error) {
 	} else if err := b.loadDownTo(lowest); err != nil {
 		return out, err
 	}
+	var others helpers
+	errs := make([]error, len(p.groups))
 	for i := range p.groups {
 		g := &p.groups[i]
 		if g.from < b.layer {
@@ -193,15 +223,24 @@ func (p *plan) rewrite(b *revision) (stack, error) {
 			pin := s.layers[b.layer].pins[0]
 			b.plane = b.lift(b.plane, b.takeLowest(), pin)
 		}
-		joined := p.joined(b, g)
-		below := b.plane
-		if b.plane = b.above(below, joined, g.frame); !p.stays(g, b.block, b.changed) {
-			if err := out.encode(i, g.frame, thawed{b.symbols, joined, b.text}, below, b.plane); err != nil {
-				return out, err
-			}
+		t := thawed{b.symbols, p.joined(b, g), b.text}
+		below, above := b.plane, b.above(b.plane, t.sheet, g.frame)
+		if b.plane = above; p.stays(g, b.block, b.changed) {
+			continue
+		}
+		select { // a return to one chapter rewrites many layers of few blocks
+		case p.cores <- struct{}{}:
+			t.symbols = b.fork()
+			others.start(func() {
+				defer func() { <-p.cores }()
+				errs[i] = out.encode(i, g.frame, t, below, above)
+			})
+		default:
+			errs[i] = out.encode(i, g.frame, t, below, above)
 		}
 	}
-	return out, nil
+	others.wait()
+	return out, cmp.Or(errs...)
 }
 
 // takeLowest takes the lowest sheet that is left.

@@ -197,7 +197,7 @@ func TestAShelfTakesTheTextOfAReplica(t *testing.T) {
 		logAll(d, sure(d.Hide(shelfAuthor, 4, 2, Claim{})))
 		sure(d.CompactBy(CutRule{Keep: d.Pins(), Shelved: true}))
 	}
-	effort := Effort{sizes: &shelfSizes{block: 2, perMarkInForce: 1, volume: 100}}
+	effort := Effort{sizes: &shelfSizes{block: 2, perMarkInForce: 1, volume: 100, inherited: 20_000}}
 	s := sure(Shelve(filler, effort))
 	if got := sure(s.WithTextOf(replica, effort)).Digest(); got != replica.Digest() {
 		t.Error("with all of the replica's text, the digest is not the replica's")

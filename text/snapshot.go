@@ -111,12 +111,26 @@ const (
 
 // unsealSnapshot opens a snapshot of either version, and reports whether it has fates.
 func unsealSnapshot(b []byte, memory int64) (_ *reader, fated bool, _ error) {
+	return unsealColumns(b, memory, func(int) bool { return true })
+}
+
+// unsealColumns is unsealSnapshot for a reader that needs only some of the columns.
+func unsealColumns(b []byte, memory int64, wanted func(column int) bool) (_ *reader, fated bool, _ error) {
 	kind, columns := byte(snapshotV2), plainColumns
 	if fated = len(b) > 0 && b[0] == snapshotV3; fated {
 		kind, columns = snapshotV3, snapshotColumns
 	}
-	r, err := unsealWithin(b, kind, columns, memory)
-	return r, fated, err
+	r, err := findColumns(b, kind, columns, memory)
+	if err != nil {
+		return nil, fated, err
+	}
+	return r, fated, r.expand(wanted)
+}
+
+// hasLabels reports whether a column has the names or the values of marks.
+func hasLabels(column int) bool {
+	part := (column - colGroups) % groupColumns
+	return colGroups <= column && column < plainColumns && (part == colName || part == colValue)
 }
 
 // group returns the first of the columns that hold a list's attrs.
@@ -260,26 +274,31 @@ func (c *snapshotContext) ended(attr uint32) {
 
 // Snapshot returns the logged state, at a cut or within a window, as bytes for Load. It leaves out unsent edits, and
 // holds nothing of the content of deleted text, or of text that a cut has found hidden.
-func (d *Doc) Snapshot() []byte { return d.snapshot(compress.Quickly) }
+func (d *Doc) Snapshot() []byte { return d.snapshot(compress.Quickly, Effort{}) }
 
 // SnapshotSmall is Snapshot for what is stored for long. For a book it is about a third smaller, and several times
 // slower to write and to load.
-func (d *Doc) SnapshotSmall() []byte { return d.snapshot(compress.Tightly) }
+func (d *Doc) SnapshotSmall() []byte { return d.SnapshotWith(Effort{}) }
 
-func (d *Doc) snapshot(pack compress.Func) []byte {
+// SnapshotWith is SnapshotSmall on several cores.
+func (d *Doc) SnapshotWith(effort Effort) []byte { return d.snapshot(compress.Tightly, effort) }
+
+func (d *Doc) snapshot(pack compress.Func, effort Effort) []byte {
 	work := workspaces.Get().(*workspace)
 	defer workspaces.Put(work)
-	s := d.logged()
+	t, counts := d.logged().encodeToStore(work)
+	return t.sealWith(counts.kind(), pack, effort)
+}
+
+// encodeToStore puts a small state in one column.
+func (s *state) encodeToStore(work *workspace) (*table, counts) {
 	t, counts := s.encode(work, toStore)
 	if counts.pieces+counts.marks < 100 && counts.text < 2000 {
 		t = &table{columns: []column{t.columns[colText][:0]}}
 		counts.encode(t)
 		s.encodeBody(t, toStore)
 	}
-	if counts.fated {
-		return t.seal(snapshotV3, pack)
-	}
-	return t.seal(snapshotV2, pack)
+	return t, counts
 }
 
 // hash digests the uncompressed columns, which depend on nothing but the logged state.
@@ -323,6 +342,13 @@ type counts struct {
 	fates        int  // runs that only their fates set apart, and each record's aliases
 	items        int  // in the lists of the fates' shapes
 	fated        bool // some record has a fate
+}
+
+func (c *counts) kind() byte {
+	if c.fated {
+		return snapshotV3
+	}
+	return snapshotV2
 }
 
 func (c *counts) encode(t *table) {

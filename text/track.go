@@ -51,36 +51,59 @@ type symbols struct {
 
 type interned[T comparable] struct {
 	all []T
-	ids map[T]uint32
+	ids idIndex
 }
 
-func (t *interned[T]) id(v T) uint32 {
-	id, known := t.ids[v]
+func (t *interned[T]) lookUp(v T, hash uint32) (uint32, bool) {
+	return t.ids.find(hash, func(id uint32) bool { return t.all[id] == v })
+}
+
+func (t *interned[T]) id(v T, hash uint32) uint32 {
+	id, known := t.lookUp(v, hash)
 	if !known {
-		if t.ids == nil {
-			t.ids = map[T]uint32{}
-		}
-		id = uint32(len(t.all))
-		t.ids[v], t.all = id, append(t.all, v)
+		id, t.all = uint32(len(t.all)), appendDoubling(t.all, v)
+		t.ids.add(hash, id)
 	}
 	return id
 }
 
+// appendDoubling is append for short-lived slices. Growing by a quarter would allocate five times their final size.
+func appendDoubling[T any](s []T, v T) []T {
+	if len(s) == cap(s) {
+		s = slices.Grow(s, len(s)+1)
+	}
+	return append(s, v)
+}
+
 func newSymbols() *symbols {
 	y := &symbols{values: interned[string]{all: []string{""}}}
-	y.values.id("") // removed
-	y.whos.id(Stamp{})
+	y.value("") // removed
+	y.whos.id(Stamp{}, Stamp{}.hash())
 	return y
 }
 
+// fork returns symbols for another goroutine, which start with the same numbers.
+func (y *symbols) fork() *symbols {
+	return &symbols{
+		keys: y.keys.fork(), values: y.values.fork(), whos: y.whos.fork(), orders: slices.Clip(y.orders),
+		inks: make([]keyInks, len(y.inks)), swept: make([]sweptKey, len(y.swept)),
+	}
+}
+
+func (t *interned[T]) fork() interned[T] {
+	return interned[T]{slices.Clip(t.all), idIndex{slices.Clone(t.ids.slots), t.ids.count}}
+}
+
+func (y *symbols) value(v string) uint32 { return y.values.id(v, hashString(v)) }
+
 func (y *symbols) key(k Key) uint32 {
-	id := y.keys.id(k)
+	id := y.keys.id(k, k.hash())
 	if int(id) == len(y.orders) {
 		var start [2]byte
 		copy(start[:], k.Type)
 		kind := uint64(start[0])<<24 | uint64(start[1])<<16 | xxhash.Sum64String(k.Type)>>48
-		y.orders = append(y.orders, kind<<32|xxhash.Sum64String(k.Name)>>32)
-		y.inks, y.swept = append(y.inks, keyInks{}), append(y.swept, sweptKey{})
+		y.orders = appendDoubling(y.orders, kind<<32|xxhash.Sum64String(k.Name)>>32)
+		y.inks, y.swept = appendDoubling(y.inks, keyInks{}), appendDoubling(y.swept, sweptKey{})
 	}
 	return id
 }
@@ -109,7 +132,7 @@ func (y *symbols) sortChanges(changes track) {
 
 func (y *symbols) who(s Stamp) uint32 {
 	if s.Tick = 0; s != y.whos.all[y.lastWho] {
-		y.lastWho = y.whos.id(s)
+		y.lastWho = y.whos.id(s, s.hash())
 	}
 	return y.lastWho
 }
@@ -126,7 +149,7 @@ func (y *symbols) translated(t track, from *symbols) track {
 	for i, c := range t {
 		out[i] = change{place: c.place, key: y.key(from.keys.all[c.key])}
 		if c.value != 0 {
-			out[i].ink = ink{y.values.id(from.values.all[c.value]), y.who(from.whos.all[c.who]), c.tick}
+			out[i].ink = ink{y.value(from.values.all[c.value]), y.who(from.whos.all[c.who]), c.tick}
 		}
 	}
 	return out

@@ -66,15 +66,23 @@ func Quickly(dst, raw []byte) ([]byte, int) {
 
 // Tightly block-sorts a column if that is clearly smaller. What it writes may be the only copy, so it reads that back.
 func Tightly(dst, raw []byte) ([]byte, int) {
+	packed, codec := TightlyUnchecked(dst, raw)
+	if codec == BlockSorted {
+		if back, err := unsortPieces(packed, len(raw)); err != nil || !bytes.Equal(back, raw) {
+			return Quickly(dst, raw)
+		}
+	}
+	return packed, codec
+}
+
+// TightlyUnchecked is Tightly for a caller that reads it back itself.
+func TightlyUnchecked(dst, raw []byte) ([]byte, int) {
 	quick, codec := Quickly(dst, raw)
 	if len(raw) < minSorted || len(quick) < 256 {
 		return quick, codec
 	}
 	sorted, err := sortPieces(raw)
 	if err != nil || len(sorted) > len(quick)-len(quick)/50 {
-		return quick, codec
-	}
-	if back, err := unsortPieces(sorted, len(raw)); err != nil || !bytes.Equal(back, raw) {
 		return quick, codec
 	}
 	return sorted, BlockSorted

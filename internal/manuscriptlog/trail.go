@@ -168,7 +168,9 @@ func (a Archive) Complete(snapshot []byte, thin *text.Doc) ([]byte, error) {
 		isNeedless := func(cut uint32) bool { return w.ledger.Pin(cut) == nil && lastEdit[cut] < index }
 		return w.cut(e.cutRule(slices.DeleteFunc(w.pins(), isNeedless)))
 	})
-	if err == nil && cuts > 0 {
+	if err == nil && cuts > 0 && w.shelf == nil {
+		err = errors.New("the text cannot be shelved")
+	} else if err == nil && cuts > 0 {
 		w.shelf, err = w.shelf.WithTextOf(thin, effort())
 	}
 	if err != nil {
@@ -178,7 +180,8 @@ func (a Archive) Complete(snapshot []byte, thin *text.Doc) ([]byte, error) {
 	if err != nil || !slices.Equal(w.pins(), w.ledger.Kept()) || !w.ledger.HasStampsOf(doc) || doc.Text() != thin.Text() {
 		return nil, errors.Join(errFalseTrail, err)
 	}
-	return w.snapshot(), nil
+	packed, err := w.pack()
+	return packed.Snapshot, err
 }
 
 // lastSharedWith returns the last index at which the archive's state is one that another log has had, and its index there; or zeros.

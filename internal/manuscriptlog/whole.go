@@ -1,6 +1,7 @@
 package manuscriptlog
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"runtime"
@@ -120,10 +121,13 @@ func (w *whole) cut(rule text.CutRule) (err error) {
 		return err
 	}
 	w.shelf, w.window = nil, nil
-	if _, err = w.doc.CompactBy(rule); err == nil && rule.Shelved {
-		w.shelf, err = text.Shelve(w.doc, effort())
-		w.doc = nil
+	if _, err = w.doc.CompactBy(rule); err != nil || !rule.Shelved {
+		return err
 	}
+	if w.shelf, err = text.Shelve(w.doc, effort()); errors.Is(err, text.ErrCorrupt) {
+		return nil // a forged state has been adopted; it stays one snapshot, so that cuts go on
+	}
+	w.doc = nil
 	return err
 }
 
@@ -136,39 +140,47 @@ func (w *whole) thaw(keep []uint32) (*text.Doc, error) {
 	return w.shelf.ThawAfter(w.window, among(pins[:len(pins)-1], keep), effort())
 }
 
-// snapshot returns the state as the service stores it.
-func (w *whole) snapshot() []byte {
+// pack returns the state as the service stores it, once that has been read back. Cold pins weigh nothing, since no laptop holds them all.
+func (w *whole) pack() (packed text.Packed, err error) {
 	parts := snapshotParts{ledger: w.ledger, trail: w.trail}
-	if w.doc != nil {
-		parts.text = w.doc.SnapshotSmall()
-	} else if parts.text = w.shelf.Bytes(); len(w.window) > 0 {
+	if w.doc == nil {
+		packed = text.Packed{Snapshot: w.shelf.Bytes(), Weights: w.shelf.Weights(w.ledger.Shelving.HotFrom), Stats: w.shelf.Stats()}
+	} else if packed, err = w.doc.Pack(text.Effort{}); err != nil {
+		return packed, err
+	}
+	if parts.text = packed.Snapshot; len(w.window) > 0 {
 		parts.window = text.EncodeBatch(w.window)
 	}
-	return parts.encode()
+	packed.Snapshot = parts.encode()
+	return packed, w.readsBack(packed.Snapshot, parts.text)
 }
 
-// readsBack checks that a snapshot loads as the state that it was made from. A shelf checks each part as it writes it.
-func (w *whole) readsBack(snapshot []byte) error {
-	again, err := loadWhole(snapshot)
-	if err != nil || again.digest() != w.digest() || len(again.window) != len(w.window) || w.doc != nil && again.doc.Text() != w.doc.Text() {
+// readsBack checks that a snapshot has the state's pins and window, and a text which package text has read back already.
+func (w *whole) readsBack(snapshot, encoded []byte) error {
+	again, err := readSnapshot(snapshot)
+	var window []text.Edit
+	if err == nil && len(again.window) > 0 {
+		window, err = text.DecodeBatch(again.window)
+	}
+	if err != nil || !bytes.Equal(again.text, encoded) || !slices.Equal(again.ledger.Kept(), w.pins()) || len(window) != len(w.window) {
 		return errors.Join(errors.New("the new snapshot does not load as it was written"), err)
 	}
 	return nil
 }
 
-// measure returns the weight that a Seal logs, and what the text holds. Cold pins weigh nothing, since no laptop holds them all.
-func (w *whole) measure() (weight uint64, _ text.Stats, err error) {
-	if w.doc != nil {
-		return Weigh(w.doc), w.doc.Stats(), nil
-	}
-	weight = weigh(w.shelf.Weights(w.ledger.Shelving.HotFrom), func() (shown text.Weights) {
-		var top *text.Doc
-		if top, err = w.shelf.Thaw(nil, effort()); err == nil {
+// weight returns what a Seal logs, given what pack has found.
+func (w *whole) weight(all text.Weights) (weight uint64, err error) {
+	weight = weigh(all, func() (shown text.Weights) {
+		top := w.doc
+		if top == nil {
+			top, err = w.shelf.Thaw(nil, effort())
+		}
+		if err == nil {
 			shown = top.ShownWeights()
 		}
 		return shown
 	})
-	return weight + uint64(text.Weight(w.window))&^1, w.shelf.Stats(), err // see Weigh for what an odd one means
+	return weight + uint64(text.Weight(w.window))&^1, err // see Weigh for what an odd one means
 }
 
 // At returns the state at an index from Base to Last. Of the older pins, it need have only those that the later entries use.
@@ -297,7 +309,7 @@ func (a Archive) Thaw(own []uint32) (Thawed, error) {
 	if err != nil {
 		return Thawed{}, err
 	}
-	thawed, err := a.startingWith(index, State{Ledger: w.ledger, Doc: doc, trail: w.trail}.SnapshotSmall())
+	thawed, err := a.startingWith(index, snapshotParts{ledger: w.ledger, trail: w.trail, text: doc.SnapshotWith(effort())}.encode())
 	return Thawed{thawed, doc.Pins()}, err
 }
 
@@ -348,5 +360,6 @@ func (a Archive) SizeAfterCut(policy text.Policy, retire func(*Member) bool) (in
 	if err := w.apply(&Entry{Kind: Cut, Policy: policy, Shelving: w.ledger.Shelving}); err != nil {
 		return 0, err
 	}
-	return len(w.snapshot()), nil
+	packed, err := w.pack()
+	return len(packed.Snapshot), err
 }

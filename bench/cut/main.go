@@ -1,0 +1,132 @@
+//go:build linux
+
+// Command cut measures the processor time of a whole cut, as a server's compactor takes it: reading the file, versions, images,
+// folding, packing, checking and writing. The store is in memory. A laptop takes each cut too, and must get the same digest.
+//
+//	go run ./bench/cut [-marks history,visible] [-pins plain,shelved,thin] [-window typing,replace] [-scale S]
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/book"
+	"github.com/stetsync/stet/internal/lab/script"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/text"
+)
+
+var (
+	marks   = flag.String("marks", "history,visible", "the books: marks come and go with the text, or all are visible")
+	pins    = flag.String("pins", "plain,shelved,thin", "nobody is away; a laptop is; a laptop is, and there is an archive")
+	windows = flag.String("window", "typing,replace", "ten minutes of typing; or that, and a word replaced in 500 places")
+	scale   = flag.Float64("scale", 1, "of the books: 1 is 600,000 characters")
+	cuts    = flag.Int("cuts", 5, "to take the median of")
+	cache   = flag.String("cache", "", "a directory in which to keep the books for the next run")
+	profile = flag.String("cpuprofile", "", "a file to write one to; the jobs have the label part=busy")
+)
+
+var stages = map[string]manuscriptlog.Stage{"plain": manuscriptlog.Plain, "shelved": manuscriptlog.Shelved, "thin": manuscriptlog.Trailing}
+
+func main() {
+	log.SetFlags(0)
+	flag.Parse()
+	if *profile != "" {
+		check(pprof.StartCPUProfile(get(os.Create(*profile))))
+		defer pprof.StopCPUProfile()
+	}
+	fmt.Println("| marks | pins | window | a cut, ms | a laptop's, ms | stored, kB | the last cut, ms | at rest, kB |")
+	fmt.Println("| --- | --- | --- | --: | --: | --: | --: | --: |")
+	for mode := range strings.SplitSeq(*marks, ",") {
+		content := written(mode)
+		for kept := range strings.SplitSeq(*pins, ",") {
+			for window := range strings.SplitSeq(*windows, ",") {
+				stage, known := stages[kept]
+				if !known || window != "typing" && window != "replace" {
+					log.Fatalf("there is no case %s, %s", kept, window)
+				}
+				fmt.Printf("| %s | %s | %s | %s |\n", mode, kept, window, measure(newManuscript(content, stage), window == "replace"))
+			}
+		}
+	}
+}
+
+func measure(m *manuscript, replace bool) string {
+	var service, laptop []time.Duration
+	for i := -text.Grace; i < *cuts; i++ { // from then on each cut closes hidden text too
+		if m.typeSentences(40, 0.01); replace {
+			m.replaceAll(500)
+		}
+		if job, own := m.cut(true); i >= 0 {
+			service, laptop = append(service, job), append(laptop, own)
+		}
+	}
+	busy := m.stored
+	for range text.Grace + 1 {
+		m.cut(true)
+	}
+	last, _ := m.cut(false)
+	return fmt.Sprintf("%d | %d | %d | %d | %d", median(service), median(laptop), busy/1000, last.Milliseconds(), m.stored/1000)
+}
+
+func median(times []time.Duration) int64 {
+	return slices.Sorted(slices.Values(times))[len(times)/2].Milliseconds()
+}
+
+// written returns a book as its history leaves it.
+func written(mode string) delta.Delta {
+	file := filepath.Join(*cache, fmt.Sprint("book-", mode, "-", *scale))
+	if snapshot, err := os.ReadFile(file); err == nil && *cache != "" {
+		return get(text.Load(snapshot)).Delta()
+	}
+	d, by := text.New(), text.Author{Replica: 1}
+	for s := range get(book.Steps(book.Options{Seed: 1, Scale: *scale, Visible: mode == "visible", Cuts: 20})) {
+		var edits []text.Edit
+		switch {
+		case s.Op == script.Cut:
+			get(d.Compact(nil))
+		case !s.IsEdit() || !s.Clamp(d.Len()):
+		case s.Op == script.Insert:
+			edits = get(d.Insert(by, s.At, s.Text))
+		case s.Op == script.Delete:
+			edits = get(d.Delete(by, s.At, s.Len))
+		default:
+			name, value := s.MarkValue()
+			edits = get(d.Mark(by, s.At, s.Len, delta.Attribute{Type: s.Type, Name: name, Value: value}))
+		}
+		for _, e := range edits {
+			check(d.Apply(e))
+		}
+	}
+	if *cache != "" {
+		check(os.WriteFile(file, d.Snapshot(), 0o666))
+	}
+	return d.Delta()
+}
+
+// processorTime returns what the process has used so far, in all of its threads.
+func processorTime() time.Duration {
+	var used syscall.Rusage
+	check(syscall.Getrusage(syscall.RUSAGE_SELF, &used))
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func get[T any](v T, err error) T {
+	check(err)
+	return v
+}

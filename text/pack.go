@@ -1,0 +1,48 @@
+package text
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/stetsync/stet/internal/compress"
+)
+
+// Packed is a snapshot that has been read back, and what it holds.
+type Packed struct {
+	Snapshot []byte
+	Weights  Weights
+	Stats    Stats
+}
+
+var errNotReadBack = errors.New("the new snapshot does not load as it was written")
+
+// Pack is SnapshotSmall for the only copy of a document that has no unsent edits. It loads the bytes again and compares.
+// That, Weights and Stats together take one pass over the document, and one expansion of each column.
+func (d *Doc) Pack(effort Effort) (Packed, error) {
+	work := workspaces.Get().(*workspace)
+	defer workspaces.Put(work)
+	s := d.logged()
+	t, counts := s.encodeToStore(work)
+	snapshot := t.sealWith(counts.kind(), compress.TightlyUnchecked, effort)
+	err := d.isReadFrom(snapshot, t)
+	if err != nil { // a fault in the block sort must not stop every cut of one manuscript
+		snapshot = t.sealWith(counts.kind(), compress.Quickly, effort)
+		err = d.isReadFrom(snapshot, t)
+	}
+	return Packed{snapshot, counts.weights(), s.stats(counts)}, err
+}
+
+// isReadFrom checks that a snapshot expands to the columns that were written, and that those load as the document.
+func (d *Doc) isReadFrom(snapshot []byte, written *table) error {
+	r, fated, err := unsealSnapshot(snapshot, math.MaxInt64)
+	if err != nil || !slices.EqualFunc(r.columns, written.columns, func(a source, b column) bool { return bytes.Equal(a.rest, b) }) {
+		return errors.Join(errNotReadBack, err)
+	}
+	again, err := (&loader{reader: r, fated: fated}).load()
+	if err != nil || again.digest != d.Digest() || again.Text() != d.Text() {
+		return errors.Join(errNotReadBack, err)
+	}
+	return nil
+}
