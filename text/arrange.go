@@ -1,7 +1,6 @@
 package text
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/stetsync/stet/internal/timeslice"
@@ -131,7 +130,10 @@ func (o *order) placeAll() {
 		rest []int32
 	}
 	byPiece := func(a, b int32) int {
-		return cmp.Or(cmp.Compare(o.stretches[a].piece, o.stretches[b].piece), cmp.Compare(a, b))
+		if order := o.stretches[a].piece - o.stretches[b].piece; order != 0 {
+			return int(order)
+		}
+		return int(a - b)
 	}
 	o.read = make([]int32, 1, len(o.stretches))
 	for open := []opened{{0, held[:from[1]]}}; len(open) > 0; {

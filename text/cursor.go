@@ -179,7 +179,11 @@ func (d *Doc) changesTo(next *Doc, was, now *formatReader) delta.Delta {
 	}
 	patch := patcher{to: next, reader: now}
 	for _, m := range keptInOrder(matches) {
-		patch.retain(m, was.temporaryAttributes(m.from).Diff(now.temporaryAttributes(m.to)))
+		var change delta.Attributes
+		if d.watch != nil {
+			change = was.temporaryAttributes(m.from).Diff(now.temporaryAttributes(m.to))
+		}
+		patch.retain(m, change)
 	}
 	return patch.finish(d.Len())
 }

@@ -17,7 +17,7 @@ type encoder struct {
 	last      *run         // the last that has been written, or nil
 	length    uint32       // of the piece that is not finished
 	died      int32        // of that piece, for which a closing counts as a death
-	pieceFate fate         // of that piece's first record
+	pieceFate *fate        // of that piece's first record; nil for none
 	numbers   []attrNumber // by attr
 	listSizes []uint32     // by list: its attrs so far
 
@@ -118,15 +118,15 @@ func (e *encoder) finishPiece() {
 		return
 	}
 	if e.fated {
-		e.fate(&e.pieceFate)
+		e.fate(e.pieceFate)
 	}
 	if e.last.visible() {
 		e.at(colLiveLength).uint(uint64(e.length))
 	} else {
 		e.at(colDeadLength).uint(uint64(e.length))
 	}
-	if e.fated {
-		e.hideSizes(&e.pieceFate, e.length)
+	if e.pieceFate != nil {
+		e.hideSizes(e.pieceFate, e.length)
 	}
 	e.advance(e.length)
 	e.sameRun = true
@@ -150,8 +150,10 @@ func (e *encoder) records(r *run, offset, n uint32, f format) {
 		e.fates++
 	}
 	if e.fated && e.length == 0 {
-		if e.pieceFate = *e.from.fate(r.fate); offset > 0 {
-			e.pieceFate = e.pieceFate.shifted(offset)
+		if e.pieceFate = e.from.fate(r.fate); r.fate == 0 || *e.pieceFate == noFate {
+			e.pieceFate = nil
+		} else if offset > 0 {
+			e.pieceFate = new(e.pieceFate.shifted(offset))
 		}
 	}
 	e.last = r
@@ -256,7 +258,7 @@ func (e *encoder) moveTo(f format) bool {
 			e.sets = append(e.sets, setting{write: &come[0]})
 			come = come[1:]
 		default:
-			if gone[0] != come[0] {
+			if !gone[0].same(&come[0]) {
 				e.sets = append(e.sets, setting{&come[0], &gone[0]})
 			}
 			gone = gone[1:]
@@ -278,7 +280,7 @@ func (e *encoder) unset(attrs []uint32) {
 			e.event(eventUnsetRecent + len(e.latest) - 1 - i)
 			e.memory += changeMemory(e.inForce)
 			e.ended(attrs[j])
-			attrs = slices.Delete(attrs, j, j+1)
+			attrs = without(attrs, j)
 		}
 	}
 	for _, attr := range attrs {

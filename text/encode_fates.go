@@ -78,7 +78,7 @@ const (
 // fate writes the shape of a piece's fate, and the name of its slot if it is one.
 func (e *encoder) fate(f *fate) {
 	shapes := e.at(e.fateColumn(e.died))
-	if *f == noFate {
+	if f == nil {
 		shapes.uint(0)
 		return
 	}
@@ -168,9 +168,6 @@ func writeList[T comparable](e *encoder, l list[T], write func(T)) {
 
 // hideSizes writes what a piece's shape lacks of its Hides.
 func (e *encoder) hideSizes(f *fate, length uint32) {
-	if *f == noFate {
-		return
-	}
 	e.memory += fateMemory + aliasMemory(f, 1+length/maxRun)
 	e.fates += int(aliasMemory(f, length) / fateMemory) // each part that it is split into will have its own
 	for h := range f.hides.all() {

@@ -2,7 +2,6 @@ package text
 
 import (
 	"cmp"
-	"hash/maphash"
 	"runtime"
 	"slices"
 
@@ -26,10 +25,8 @@ type write struct {
 	unsent   bool   // the log does not hold its edit yet
 }
 
-var prioritySeed = maphash.MakeSeed()
-
 func newWrite(id uint32, a attr) write {
-	priority := uint16(maphash.Comparable(prioritySeed, a.key)) &^ 1
+	priority := uint16(a.key.hash()) &^ 1
 	if a.key.Type == moveType {
 		priority |= 1
 	}
@@ -38,6 +35,11 @@ func newWrite(id uint32, a attr) write {
 
 // isMove reports whether the write is a piece or a release. Its priority says so, since readers ask that of every write.
 func (w *write) isMove() bool { return w.priority&1 == 1 }
+
+// same is ==, but is compiled inline. The attr settles the other fields.
+func (w *write) same(other *write) bool {
+	return w.attr == other.attr && w.unsent == other.unsent && w.stamp == other.stamp
+}
 
 type formatNode struct {
 	write
@@ -67,15 +69,14 @@ func (p *formatTable) share() formatTable {
 
 // node returns the format with the given root and subtrees.
 func (p *formatTable) node(w write, left, right format) format {
-	n := formatNode{w, left, right}
 	slot := (w.attr + w.stamp.Tick*31 + uint32(left)*0x85EBCA6B + uint32(right)*0xC2B2AE35) * 0x9E3779B1 >> 26
 	known := &p.recent[slot]
-	if *known == 0 || p.nodes[*known] != n {
+	if n := &p.nodes[*known]; n.attr != w.attr || n.left != left || n.right != right || *known == 0 || !n.same(&w) {
 		if len(p.nodes) == cap(p.nodes) && len(p.nodes) > nodesAtOnce {
 			p.grow()
 		}
 		*known = format(len(p.nodes))
-		p.nodes = append(p.nodes, n)
+		p.nodes = append(p.nodes, formatNode{w, left, right})
 	}
 	return *known
 }
@@ -114,7 +115,7 @@ func (p *formatTable) equal(a, b format) bool {
 		return a == b
 	}
 	x, y := &p.nodes[a], &p.nodes[b]
-	return x.write == y.write && p.equal(x.left, y.left) && p.equal(x.right, y.right)
+	return x.same(&y.write) && p.equal(x.left, y.left) && p.equal(x.right, y.right)
 }
 
 // sameFormatAcross reports whether one format covers a, the gap after it and b.
@@ -179,8 +180,10 @@ func (p *formatTable) differences(gone, come []write, a, b format) (_, _ []write
 		if a == 0 || b == 0 || x.priority != y.priority || p.compareWrites(&x.write, &y.write) != 0 {
 			return p.writes(gone, a), p.writes(come, b)
 		}
-		gone, come = p.differences(gone, come, x.left, y.left)
-		if x.write != y.write {
+		if x.left != y.left {
+			gone, come = p.differences(gone, come, x.left, y.left)
+		}
+		if !x.same(&y.write) {
 			gone = append(gone, x.write)
 			come = append(come, y.write)
 		}

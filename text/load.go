@@ -3,6 +3,7 @@ package text
 import (
 	"bytes"
 	"math"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
@@ -39,6 +40,7 @@ type loader struct {
 	shapes  []loadedShape
 	kinds   []string // the types of marks
 	lists   [][]listedAttr
+	labels  strings.Builder // has the latest names and values
 }
 
 // A listedAttr is what it takes to set an attr again.
@@ -381,14 +383,31 @@ func (l *loader) readAttr(list uint32) listedAttr {
 	return listedAttr{w.attr, w.priority}
 }
 
+// label reads a name or a value. Many share one allocation.
+func (l *loader) label(column int) string {
+	c := l.at(column)
+	b := c.bytes(int(c.uint(math.MaxInt32)))
+	if len(b) == 0 {
+		return ""
+	} else if string(b) == "true" {
+		return "true"
+	}
+	if l.labels.Cap()-l.labels.Len() < len(b) {
+		l.labels.Reset()
+		l.labels.Grow(len(b) + min(len(c.rest), 4096))
+	}
+	l.labels.Write(b)
+	return l.labels.String()[l.labels.Len()-len(b):]
+}
+
 func (l *loader) readLabels(list uint32) attr {
 	g := group(list)
-	a := attr{key: Key{Type: l.kinds[list/2], Name: l.at(g + colName).string()}}
+	a := attr{key: Key{Type: l.kinds[list/2], Name: l.label(g + colName)}}
 	if a.key.Name != "" {
 		a.key.Since = uint32(l.at(g + colSince).uint(uint64(l.cut)))
 	}
 	if list%2 == 0 {
-		a.value = l.at(g + colValue).string()
+		a.value = l.label(g + colValue)
 		if a.value == "" {
 			l.fail("a mark has no value")
 		}

@@ -122,6 +122,9 @@ func (o *order) starts() []int32 {
 // keptInOrder takes matches in the order of the first reading. Of those it returns the ones that have the most characters
 // together, and are in order in the second reading too.
 func keptInOrder(all []match) []match {
+	if slices.IsSortedFunc(all, func(a, b match) int { return int(a.now) - int(b.now) }) {
+		return all
+	}
 	return align.Chain(all, func(m match) int { return int(m.now) }, func(m match) int64 { return int64(m.n) })
 }
 

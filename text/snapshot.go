@@ -257,9 +257,17 @@ func (c *snapshotContext) previousBirth() int32 {
 	return c.current().born
 }
 
+// without is slices.Delete for one number, which is mostly the last.
+func without(list []uint32, i int) []uint32 {
+	if i+1 < len(list) {
+		copy(list[i:], list[i+1:])
+	}
+	return list[:len(list)-1]
+}
+
 func (c *snapshotContext) started(attr uint32) {
 	if len(c.latest) == maxRecent {
-		c.latest = slices.Delete(c.latest, 0, 1)
+		c.latest = without(c.latest, 0)
 	}
 	c.latest = append(c.latest, attr)
 	c.inForce++
@@ -267,7 +275,7 @@ func (c *snapshotContext) started(attr uint32) {
 
 func (c *snapshotContext) ended(attr uint32) {
 	if i := slices.Index(c.latest, attr); i >= 0 {
-		c.latest = slices.Delete(c.latest, i, i+1)
+		c.latest = without(c.latest, i)
 	}
 	c.inForce--
 }

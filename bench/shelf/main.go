@@ -39,6 +39,7 @@ var (
 	which   = flag.String("book", "hard", "hard, revised, copy-edit, easy or paper")
 	scale   = flag.Float64("scale", 1, "of the book")
 	away    = flag.Int("away", 1, "laptops")
+	hides   = flag.Bool("hides", true, "record a deletion of several characters as a Hide, as editors make it")
 	cores   = flag.Int("cores", 1, "that the shelf may use")
 	profile = flag.String("cpuprofile", "", "a file to write one to")
 )

@@ -49,8 +49,8 @@ func (w *writer) take(s script.Step) {
 	case !s.Clamp(w.Len()):
 	case s.Op == script.Insert:
 		made = get(w.Insert(w.Author, s.At, s.Text))
-	case s.Op == script.Delete && s.Len == 1:
-		made = get(w.Delete(w.Author, s.At, 1))
+	case s.Op == script.Delete && (s.Len == 1 || !*hides):
+		made = get(w.Delete(w.Author, s.At, s.Len))
 	case s.Op == script.Delete:
 		w.hides++
 		w.Generation = 1 + w.hides/200

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -52,6 +53,9 @@ func (o replayOptions) play(cmd *cobra.Command, name string) (err error) {
 		}
 		defer func() { err = errors.Join(err, history.Close()) }()
 	}
+
+	// With a small book, the collector would run 100 times a second. These pages are never touched, so they take no memory.
+	defer runtime.KeepAlive(make([]byte, 64<<20))
 
 	p := player.New(policy, cmd.OutOrStdout(), history)
 	if err := script.Each(in, p.Do); err != nil {
