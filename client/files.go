@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -83,7 +82,7 @@ func (l *Laptop) callContent(ctx context.Context, method, name string, file File
 	l.mu.Unlock()
 	query.Set("format", file.Format)
 	query.Set("with_version", "true")
-	failure := errors.New("the laptop is offline")
+	failure := ErrOffline
 	for i := 0; i < len(l.servers) && !offline; i++ {
 		address := manuscriptURL(l.servers[(first+i)%len(l.servers)], name) + "/content?" + query.Encode()
 		req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(file.Data))
@@ -117,5 +116,5 @@ func readContent(resp *http.Response) ([]byte, error) {
 
 // manuscriptURL returns a manuscript's address in the HTTP API of the server with a WebSocket address.
 func manuscriptURL(server, name string) string {
-	return "http" + strings.TrimPrefix(strings.TrimSuffix(server, "sync"), "ws") + "manuscripts/" + protocol.NameInPath(name)
+	return apiAddress(server) + "manuscripts/" + protocol.NameInPath(name)
 }

@@ -363,10 +363,10 @@ func (m *Manuscript) callImages(ctx context.Context, method, src string, body []
 	online := l.online
 	l.mu.Unlock()
 	if !online {
-		return nil, errors.New("the laptop is offline")
+		return nil, ErrOffline
 	}
 	name := protocol.NameInPath(m.name)
-	address := "http" + strings.TrimPrefix(strings.TrimSuffix(server, "sync"), "ws") + "manuscripts/" + name + "/images"
+	address := apiAddress(server) + "manuscripts/" + name + "/images"
 	if src != "" {
 		address += "/" + strings.TrimPrefix(src, blocks.ImagePrefix)
 	}

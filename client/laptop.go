@@ -91,6 +91,7 @@ type Laptop struct {
 	ctx      context.Context // ends at Close
 	stop     context.CancelFunc
 
+	keyring keyring
 	imageMu sync.Mutex // orders changes to the images on the disk; it is taken before the other locks
 
 	mu          sync.Mutex // guards the rest, and the manuscripts; see tasks.go
@@ -148,7 +149,7 @@ func Open(dir string, o Options) (*Laptop, error) {
 
 // Open starts one of the laptops on a shared disk. Each has its own prefix.
 func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
-	l := &Laptop{options: o, disk: d, prefix: prefix, manuscripts: map[string]*Manuscript{}}
+	l := &Laptop{options: o, offline: o.Offline, disk: d, prefix: prefix, manuscripts: map[string]*Manuscript{}}
 	for _, server := range o.Servers {
 		address, err := syncURL(server, o.TLS != nil)
 		if err != nil {

@@ -580,12 +580,118 @@ paths:
               schema: { type: object, properties: { token: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/manuscripts/{name}/threads:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: listThreads
+      summary: List the comment threads, in the order in which they were started
+      description: Each call on threads needs its level on `NAME/comments` too.
+      x-level: read
+      responses:
+        "200":
+          description: All of them, resolved ones included.
+          content:
+            application/json:
+              schema: { type: object, properties: { threads: { type: array, items: { $ref: "#/components/schemas/Thread" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: startThread
+      summary: Start a thread
+      description: Its author is the token's holder. The answer is 409 if the text does not have `quote` at `at`.
+      x-level: comment
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [at, quote, text]
+              properties:
+                at: { type: integer, description: "A position in the format `delta`, in code points." }
+                quote: { type: string, description: The words there that it is about. }
+                text: { $ref: "#/components/schemas/Wording" }
+                id: { $ref: "#/components/schemas/OwnId" }
+      responses:
+        "201":
+          description: It is saved.
+          content: { application/json: { schema: { type: object, properties: { id: { type: string } } } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/threads/{thread}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - { name: thread, in: path, required: true, schema: { type: string } }
+    patch:
+      operationId: resolveThread
+      summary: Resolve a thread, or reopen it
+      x-level: comment
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [resolved], properties: { resolved: { type: boolean } } } } }
+      responses:
+        "204": { description: It is saved. }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteThread
+      summary: Delete a thread and its mark
+      description: Only whoever started it, or a writer, can. One that does not exist gets 204 too.
+      x-level: comment
+      responses:
+        "204": { description: It is saved. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/threads/{thread}/remarks:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - { name: thread, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: reply
+      summary: Reply in a thread, which reopens it
+      x-level: comment
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [text]
+              properties: { text: { $ref: "#/components/schemas/Wording" }, id: { $ref: "#/components/schemas/OwnId" } }
+      responses:
+        "201":
+          description: It is saved.
+          content: { application/json: { schema: { type: object, properties: { id: { type: string } } } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/threads/{thread}/remarks/{remark}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - { name: thread, in: path, required: true, schema: { type: string } }
+      - { name: remark, in: path, required: true, schema: { type: string } }
+    patch:
+      operationId: reword
+      summary: Reword a remark of one's own
+      x-level: comment
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [text], properties: { text: { $ref: "#/components/schemas/Wording" } } } } }
+      responses:
+        "204": { description: It is saved. }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteRemark
+      summary: Delete a reply
+      description: Only its author, or a writer, can. The remark that starts a thread gets 409.
+      x-level: comment
+      responses:
+        "204": { description: It is saved. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/manuscripts/{name}/retract:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
       operationId: retract
       summary: Delete a thread that the caller started, or delete or replace a remark of theirs
-      description: A commenter's laptop can only add to `NAME/comments`. A version of that is kept from before the change.
+      description: The clients call this for a commenter, whose laptop can only add to `NAME/comments`. A version of that is kept from before the change.
       x-level: comment
       requestBody:
         required: true
@@ -976,6 +1082,32 @@ components:
                     time: { type: string, format: date-time }
   schemas:
     Level: { enum: [read, comment, suggest, write, admin] }
+    Wording: { type: string, description: "Plain text, of up to 100,000 bytes." }
+    OwnId: { type: string, description: "Give one, and the request can be repeated without adding anything twice." }
+    Ranges:
+      type: array
+      description: Positions in the format `delta`, in code points and in order. There are none if the words have been deleted.
+      items: { type: object, properties: { at: { type: integer }, length: { type: integer } } }
+    Thread:
+      type: object
+      properties:
+        id: { type: string, description: The name of its `comment` mark. }
+        quote: { type: string, description: The first 200 characters that it was made on. }
+        ranges: { $ref: "#/components/schemas/Ranges" }
+        resolved: { type: boolean }
+        remarks:
+          type: array
+          items:
+            type: object
+            properties:
+              id: { type: string }
+              text: { $ref: "#/components/schemas/Wording" }
+              time: { type: string, format: date-time }
+              edited: { type: boolean }
+              author: { type: string, description: "The name in its author's token, or `(unverified) ` and the name that it claims." }
+              verified: { type: boolean }
+              subject: { type: string, description: "That token's, if it is verified." }
+              own: { type: boolean, description: The caller wrote it. }
     Delta:
       description: A Quill Delta of inserts, as an array or as an object with `ops`.
       type: [array, object]

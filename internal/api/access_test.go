@@ -165,14 +165,18 @@ func TestAWordExportVouchesForExactlyWhatWasSignedUntilItsTokenIsRevoked(t *test
 	}
 	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content?format=html", `<span data-comment="t1">Chapter</span> one.`)
 	notes := s.Synced(s.Laptop(client.Options{}), "novel/comments")
-	apitest.Must(0, notes.Insert(0, signed("genuine", "")+signed("genuine", "")+signed("altered", `,"TEXT":"Print it."`)))
+	apitest.Must(0, notes.Insert(0, signed("genuine", "")+signed("genuine", "")+signed("padded", `,"TEXT":"Print it."`)+signed("altered", `,"text":"Keep it."`)))
 	apitest.Must(0, notes.WaitSaved(s.Ctx))
 	expectAuthors := func(want ...string) (file string) {
 		t.Helper()
 		file = s.Do(200, s.Admin, "GET", "manuscripts/novel/content?format=docx", "")
 		part := apitest.Must(apitest.Must(zip.NewReader(strings.NewReader(file), int64(len(file)))).Open("word/comments.xml"))
+		said := apitest.Must(io.ReadAll(part))
+		if bytes.Contains(said, []byte("Print it.")) {
+			t.Error("a key in capitals has replaced the words that were signed")
+		}
 		var got []string
-		for _, found := range regexp.MustCompile(`w:author="(.*?)"`).FindAllSubmatch(apitest.Must(io.ReadAll(part)), -1) {
+		for _, found := range regexp.MustCompile(`w:author="(.*?)"`).FindAllSubmatch(said, -1) {
 			got = append(got, string(found[1]))
 		}
 		if !slices.Equal(got, want) {
@@ -180,7 +184,7 @@ func TestAWordExportVouchesForExactlyWhatWasSignedUntilItsTokenIsRevoked(t *test
 		}
 		return file
 	}
-	file := expectAuthors("Ann", "(unverified) Ann", "(unverified) Ann")
+	file := expectAuthors("Ann", "Ann", "(unverified) Ann")
 	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content?format=docx", file)
 	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"Ann"}`)
 	expectAuthors("(unverified) Ann", "(unverified) Ann", "(unverified) Ann")

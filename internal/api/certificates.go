@@ -4,11 +4,10 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/threads"
 )
 
 // A KeyToCertify is the public half of the key with which a laptop signs its comments.
@@ -43,22 +42,13 @@ func (a *API) certify(r *request) error {
 	})
 }
 
-// signatures returns what checks the signatures of one manuscript's comments, which repeat a few certificates.
-func (a *Access) signatures() document.Vouch {
-	certificates := map[string]*auth.Certificate{} // nil for those that do not count
-	return func(by, message, signature string) bool {
-		at := strings.LastIndexByte(signature, '.')
-		if at < 0 {
-			return false
-		}
-		written := signature[:at]
-		if _, known := certificates[written]; !known {
-			certificates[written] = nil
-			if c, ok := a.secret.ReadCertificate(written); ok && !a.isRevoked(c.Holder()) {
-				certificates[written] = &c
-			}
-		}
-		c := certificates[written]
-		return c != nil && c.Name == by && c.HasSigned(message, signature[at+1:])
-	}
+func (a *Access) verifier() *auth.Verifier {
+	return &auth.Verifier{ServiceKey: a.secret.CertifierKey(), IsRevoked: a.isRevoked}
+}
+
+// vouchTo returns what checks the signatures on comments, for the holder of a token.
+func (a *Access) vouchTo(token string, holder auth.Claims) threads.Vouch {
+	reader := auth.Certificate{Key: a.secret.KeyFor(token, holder).Public()}
+	reader.Subject = holder.Subject
+	return a.verifier().VouchTo(reader)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/importer"
+	"github.com/stetsync/stet/threads"
 )
 
 // Imported is the answer to an import.
@@ -150,4 +151,6 @@ func (a importHost) CheckNotHalfDeleted(ctx context.Context, name string, incarn
 	return a.checkNotHalfDeleted(ctx, target{name, incarnation})
 }
 
-func (a importHost) Vouch() document.Vouch { return a.access.signatures() }
+func (a importHost) Vouch(r *importer.Request) threads.Vouch {
+	return a.access.vouchTo(r.Token, r.Claims)
+}

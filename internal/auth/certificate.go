@@ -14,7 +14,7 @@ import (
 
 // The service never reads a comment, and a laptop may write one offline. So a laptop signs its comments itself, with a
 // key that the service has certified beforehand as that person's. Readers check both signatures, offline too.
-// web/src/signatures.ts is the laptop's end.
+// web/src/signatures.ts and client/credentials.go are the laptop's end.
 
 func (s Secret) certifyingKey() ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(s.derive("certificates"))
@@ -38,13 +38,6 @@ type Certificate struct {
 func (s Secret) Certify(holder Claims, key string, now time.Time) string {
 	c := Certificate{jwt.RegisteredClaims{Subject: holder.Subject, IssuedAt: jwt.NewNumericDate(now)}, holder.DisplayName(), key, holder.Lineage()}
 	return must(jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(s.certifyingKey()))
-}
-
-// ReadCertificate returns a certificate, if this secret has signed it.
-func (s Secret) ReadCertificate(written string) (c Certificate, ok bool) {
-	_, err := jwt.ParseWithClaims(written, &c, func(*jwt.Token) (any, error) { return s.CertifierKey(), nil },
-		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}))
-	return c, err == nil && c.IssuedAt != nil
 }
 
 // Holder returns enough of the certified token's claims to tell whether it is revoked.
@@ -72,16 +65,17 @@ type Withdrawn struct {
 
 // Withdrawn returns the set in that form.
 func (r *Revocations) Withdrawn() Withdrawn {
-	digest := func(s string) string {
-		sum := sha256.Sum256([]byte(s))
-		return base64.RawURLEncoding.EncodeToString(sum[:12])
-	}
 	w := Withdrawn{IDs: []string{}, Subjects: map[string]int64{}}
 	for _, id := range slices.Sorted(maps.Keys(r.ids)) {
-		w.IDs = append(w.IDs, digest(id))
+		w.IDs = append(w.IDs, digestOf(id))
 	}
 	for subject, until := range r.subjects {
-		w.Subjects[digest(subject)] = until
+		w.Subjects[digestOf(subject)] = until
 	}
 	return w
+}
+
+func digestOf(s string) string {
+	sum := sha256.Sum256([]byte(s))
+	return base64.RawURLEncoding.EncodeToString(sum[:12])
 }

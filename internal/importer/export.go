@@ -7,8 +7,6 @@ import (
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/problem"
-	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -24,18 +22,11 @@ type Export struct {
 
 // Export reads a manuscript, with every edit that has been saved.
 func (im *Importer) Export(ctx context.Context, r *Request, format *convert.Format) (*Export, error) {
-	v, err := im.newLaptop(r, replica.Options{ReadOnly: true})
+	v, err := im.follow(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	defer v.hangUp()
-	if err := v.until(ctx, func(s replica.Status) bool { return s.Following }); err != nil {
-		return nil, err
-	}
 	l := v.Ledger()
-	if !l.Exists() {
-		return nil, problem.NoManuscript(r.Name)
-	}
 	reading, err := conversion.Read(v.Doc(), conversion.ToRender)
 	if err != nil {
 		return nil, err

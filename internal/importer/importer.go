@@ -13,6 +13,7 @@
 //	plan.go      what it changes, or why it is refused
 //	suggest.go   making that tracked changes
 //	threads.go   what a Word file's comments say
+//	annotate.go  the laptops through which the API reads, comments and anchors
 //	restore.go   restoring a version
 //	keeping.go   the versions that all of these keep and look up
 package importer
@@ -34,6 +35,7 @@ import (
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/threads"
 )
 
 // An Importer works for one server.
@@ -54,8 +56,8 @@ type Host interface {
 	StoreImages(ctx context.Context, name string, file *document.Document) error
 	// CheckNotHalfDeleted fails if a manuscript's comments are erased because it is being deleted too.
 	CheckNotHalfDeleted(ctx context.Context, name string, incarnation uint64) error
-	// Vouch checks the signatures on comments.
-	Vouch() document.Vouch
+	// Vouch checks the signatures on comments, for a request's sender.
+	Vouch(*Request) threads.Vouch
 }
 
 // A Request is who wants something done to which manuscript.

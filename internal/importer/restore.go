@@ -47,7 +47,7 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 		// first, that may have been of this very version.
 		c, patch := r.Slot.Converter(ctx, nil), version.Text
 		var moves []textdiff.Move
-		hasImported := func(m manuscriptlog.Member) bool { return m.IsImporter() && m.Last != text.Stamp{} }
+		hasImported := func(m manuscriptlog.Member) bool { return m.HasImported() }
 		if !body.Discard || slices.ContainsFunc(v.Ledger().Members, hasImported) {
 			if patch, moves, err = c.Restore(present, version.Text, versions.Keys(slices.Concat(v.reading.Long, version.Long)), body.Choice); err != nil {
 				return err

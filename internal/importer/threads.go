@@ -13,6 +13,7 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/versions"
+	"github.com/stetsync/stet/threads"
 )
 
 // A Word file holds what comments say, which Stet keeps in a second manuscript, NAME/comments.
@@ -24,22 +25,29 @@ func (r *Request) MayUseThreads(level auth.Level) bool {
 
 func (r *Request) threads() string { return r.Name + auth.CommentsSuffix }
 
-// ReadThreads returns the comments of the request's manuscript, or none if the token may not read them.
-func (im *Importer) ReadThreads(ctx context.Context, r *Request) ([]document.Thread, error) {
+// ReadNotes returns the comments of the request's manuscript, which are empty if the token may not read them.
+func (im *Importer) ReadNotes(ctx context.Context, r *Request) (*threads.Notes, error) {
+	notes := &threads.Notes{Name: r.threads(), Vouch: im.Host.Vouch(r)}
 	if !r.MayUseThreads(auth.Read) {
-		return nil, nil
+		return notes, nil
 	} else if r.Slot.ThreadsTooHeavy != nil {
-		return nil, r.Slot.ThreadsTooHeavy
+		return notes, r.Slot.ThreadsTooHeavy
 	}
 	stored, err := im.Server.Read(ctx, r.threads())
 	if err != nil || !stored.Ledger.Exists() {
-		return nil, err
+		return notes, err
 	}
 	state, err := stored.Archive.At(stored.Ledger.Index)
 	if err != nil {
-		return nil, err
+		return notes, err
 	}
-	return document.ReadSignedThreads(r.threads(), state.Doc.Text(), im.Host.Vouch()), nil
+	return notes.Read(state.Doc.Text()), nil
+}
+
+// ReadThreads is ReadNotes for a file.
+func (im *Importer) ReadThreads(ctx context.Context, r *Request) ([]document.Thread, error) {
+	notes, err := im.ReadNotes(ctx, r)
+	return document.ThreadsOf(notes), err
 }
 
 // comments is what an attempt has read of the manuscript's, if its format holds threads.
@@ -166,16 +174,13 @@ func (a *attempt) storeThreads(ctx context.Context, p plan) error {
 		if err := a.checkNotErased(ctx); err != nil || hasStored(v.Ledger(), a.stands) {
 			return err
 		}
-		text := v.Doc().Text()
-		lines := a.newLines(p, document.ReadThreads(text), v.Ledger())
+		notes := new(threads.Notes).Read(v.Doc().Text())
+		lines := a.newLines(p, document.ThreadsOf(notes), v.Ledger())
 		if !r.mayWrite() {
-			lines = a.asOwnRemarks(text, lines)
-		}
-		if lines != "" && text != "" && text[len(text)-1] != '\n' {
-			lines = "\n" + lines
+			lines = a.asOwnRemarks(v.Doc().Text(), lines)
 		}
 		v.receipt.File, v.logsAnyway = a.stands.ID, true
-		return v.Apply(ctx, new(delta.Builder).Retain(v.Doc().Len(), nil).Insert(lines, nil).Delta())
+		return v.Apply(ctx, notes.Append(lines))
 	})
 }
 

@@ -27,12 +27,21 @@ const PartOfAFile = 1
 // Importer is the name of each laptop with which the API makes an import, after its token's subject.
 const Importer = "(import)"
 
+// Annotator is likewise the name of each with which it comments or anchors. Such a one is treated as an importer, but logs no receipt.
+const Annotator = "(comment)"
+
+// IsAPIName reports whether a member's name is one of those two.
+func IsAPIName(name string) bool { return path.Base(name) == Importer || path.Base(name) == Annotator }
+
 // ImportSilence is the seconds after which an import that is not connected is taken for dead. One that is not gets no harm
 // from that: it has saved nothing, or all.
 const ImportSilence = 15 * 60
 
 // IsImporter reports whether a member is one of those laptops.
-func (m *Member) IsImporter() bool { return path.Base(m.Name) == Importer }
+func (m *Member) IsImporter() bool { return IsAPIName(m.Name) }
+
+// HasImported reports whether a member is an import's laptop, and has edited.
+func (m *Member) HasImported() bool { return path.Base(m.Name) == Importer && m.Last.Tick > 0 }
 
 // ReceiptLifetime is the least seconds for which a receipt is kept.
 const ReceiptLifetime = 31 * 24 * 60 * 60
@@ -67,7 +76,7 @@ func (l *Ledger) ReceiptsBeyond(other *Ledger, now uint64) (beyond []Receipt) {
 // unreceipted returns the importers that have edited, and have no receipt.
 func (l *Ledger) unreceipted() (members []*Member) {
 	for i := range l.Members {
-		if m := &l.Members[i]; m.IsImporter() && m.Last.Tick > 0 && !l.HasReceipt(m.ID) {
+		if m := &l.Members[i]; m.HasImported() && !l.HasReceipt(m.ID) {
 			members = append(members, m)
 		}
 	}

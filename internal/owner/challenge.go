@@ -2,7 +2,6 @@ package owner
 
 import (
 	"math"
-	"path"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -30,7 +29,7 @@ func (o *Owner) challenge(s *Session, a protocol.Ask, now uint64) *protocol.Refu
 		return nil
 	case a.Number < manuscriptlog.AsksPerStart: // a client that counts no starts has no disk, and so no copy and no leave record
 		return nil
-	case path.Base(s.name) == Importer: // it runs once, and its pin soon expires
+	case manuscriptlog.IsAPIName(s.name): // it runs once, and its pin soon expires
 		return nil
 	case s.challenge != 0 && a.Number == s.challenge+1:
 		s.liveIn = present

@@ -5,7 +5,7 @@ import type { Stet, Summary } from "../src/browser.js";
 import { levelOn, tokenFor } from "../src/token.js";
 import { api, isNew, linkTo, listOnServer, pathOf, setNew, type Account } from "./access/account.js";
 import { forgetFallbacks } from "./sync/fallbacks.js";
-import { commentsOf, isComments } from "./comments/threads.js";
+import { commentsOf, isComments } from "../src/threads.js";
 import { Confirm, listen, Prompt } from "./ui.js";
 
 /** The manuscripts that an account's tokens grant by name. */

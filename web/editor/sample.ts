@@ -1,6 +1,5 @@
 import type { Signatures, Stet } from "../src/browser.js";
 import type { Attributes, Delta } from "../src/delta.js";
-import { addNote, commentsOf, signNote } from "./comments/threads.js";
 
 /** A manuscript of this name is filled with the sample if it is empty. */
 export const sampleName = "Welcome";
@@ -54,11 +53,14 @@ const notes = [
  * own, so that the writer's first undo does not take the sample away.
  */
 export async function fillSample(stet: Stet, signatures: Signatures) {
-  const [doc, comments] = await Promise.all([stet.open(sampleName), stet.open(commentsOf(sampleName))]);
-  await Promise.all([doc.saved(), comments.saved()]);
-  if (doc.editable && doc.length + comments.length === 0) {
+  const doc = await stet.open(sampleName);
+  const threads = await stet.threads(doc, { signatures });
+  await threads.saved();
+  if (doc.editable && doc.length + threads.manuscript.length === 0) {
     void doc.edit(sample);
-    for (const note of notes) void addNote(comments, await signNote(comments, signatures, { by: "Stet", ...note }));
+    const post = ({ thread: id, quote, text }: (typeof notes)[number]) =>
+      quote ? threads.start(0, 0, text, { id, quote }) : threads.reply(id, text);
+    await Promise.allSettled(notes.map(post));
   }
-  await Promise.all([doc.close(), comments.close()]);
+  await Promise.all([doc.close(), threads.close()]);
 }

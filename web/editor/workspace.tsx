@@ -4,7 +4,7 @@ import { Editor } from "@tiptap/core";
 import { ChartLine, CloudOff, FileDiff, FileUp, History, MessagesSquare } from "lucide";
 import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
-import type { Manuscript, Signatures, Stet } from "../src/browser.js";
+import type { Manuscript, Signatures, Stet, Threads } from "../src/browser.js";
 import { LongText, StetExtension } from "../src/tiptap.js";
 
 import { isNew, setNew, writerName, type Account } from "./access/account.js";
@@ -24,7 +24,6 @@ import { Share } from "./access/share.js";
 import { KeepOffline, Notices, StatusPill } from "./sync/status.js";
 import { StoragePanel } from "./sync/storage.js";
 import { SuggestingSwitch, SuggestionBar, SuggestionsPanel, useSuggestions } from "./suggestions.js";
-import { commentsOf } from "./comments/threads.js";
 import { Toolbar } from "./toolbar.js";
 import { Avatar, Icon, plural, Tool, useRefresh } from "./ui.js";
 import { UnsentBanners, type Unsent } from "./sync/unsent.js";
@@ -43,18 +42,21 @@ interface Props {
 
 export function Workspace(props: Props) {
   const { stet, account, name } = props;
-  const opening = useMemo(() => Promise.all([stet.open(name), stet.open(commentsOf(name))]), []);
-  const [opened, setOpened] = useState<[Manuscript, Manuscript] | Error>();
+  const opening = useMemo(async (): Promise<[Manuscript, Threads]> => {
+    const doc = await stet.open(name);
+    return [doc, await stet.threads(doc, { signatures: props.signatures })];
+  }, []);
+  const [opened, setOpened] = useState<[Manuscript, Threads] | Error>();
   useLayoutEffect(() => {
     opening.then(setOpened, setOpened);
     if (name === sampleName) fillSample(stet, props.signatures).catch(() => {});
     return () =>
       void opening
-        .then((both) => Promise.all(both.map((manuscript) => manuscript.close())))
+        .then((both) => Promise.all(both.map((one) => one.close())))
         .catch(() => {})
         .then(props.onClosed);
   }, []);
-  const [doc, notes] = Array.isArray(opened) ? opened : [];
+  const [doc, store] = Array.isArray(opened) ? opened : [];
   // Once the text has been shown it stays, so that a blank page does not vanish when the connection does.
   const shown = useRef(false);
   shown.current ||= !!doc && (!doc.status.missing || isNew(account, name));
@@ -67,7 +69,7 @@ export function Workspace(props: Props) {
       ),
     [doc],
   );
-  if (doc && notes && shown.current) return <Open {...props} doc={doc} notes={notes} />;
+  if (doc && store && shown.current) return <Open {...props} doc={doc} store={store} />;
   return (
     <main class="workspace">
       <header class="bar">
@@ -132,14 +134,16 @@ function Open({
   menu,
   unsent,
   doc,
-  notes,
-}: Props & { doc: Manuscript; notes: Manuscript }) {
+  store,
+}: Props & { doc: Manuscript; store: Threads }) {
+  const notes = store.manuscript;
+  useLayoutEffect(() => store.signWith(signatures), [signatures]);
   const editor = useMemo(() => makeEditor(doc), []);
   const page = useRef<HTMLDivElement>(null);
   const [panel, setPanel] = useState<
     "comments" | "storage" | "share" | "files" | "versions" | "recovered" | "away" | "outline" | "suggestions"
   >();
-  const comments = useComments({ editor, doc, notes, signatures, account });
+  const comments = useComments({ editor, doc, store, account });
   const unposted = comments.drafts.all().filter(({ text }) => text).length;
   const recovered = useRecovered(doc);
   const [finding, setFinding] = useState(0);

@@ -36,7 +36,8 @@ export function connect(options: BrowserOptions): Stet {
   if (!navigator.locks) throw new Error("stet: this page must be served over HTTPS or from localhost");
   const wasm = new URL(options.wasmUrl ?? new URL("./stet.wasm", import.meta.url), location.href);
   const setup = setupFor(options, databasePrefix(options.url), wasm.href);
-  return new Stet(options, openImageStore(setup.database), (listener) => {
+  const keyStorage = () => localStorage;
+  return new Stet(options, openImageStore(setup.database), keyStorage, (listener) => {
     const worker = options.workerUrl
       ? new Worker(options.workerUrl, { type: "module" })
       : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });

@@ -5,6 +5,8 @@ import type { ImageStore } from "./images/store.js";
 import { Manuscript } from "./manuscript.js";
 import type { MarkType, Reply, Request, Setup, Summary } from "./messages.js";
 import { Renewal } from "./renewal.js";
+import { Signatures, type SignatureOptions } from "./signatures.js";
+import { commentsOf, Threads, type ThreadsOptions } from "./threads.js";
 import { readToken, tokenFor } from "./token.js";
 
 export type { AwayReport, Part, Passage, Stray } from "./away.js";
@@ -12,9 +14,10 @@ export type { Attributes, Delta, Op } from "./delta.js";
 export { FileError, type ExportedFile, type FileFormat, type ImportOptions, type ImportResult } from "./files.js";
 export type { Change, EditOptions, Manuscript, Status } from "./manuscript.js";
 export { followPosition, type Move } from "./moves.js";
-export type { Copy, MarkType, Notice, Peer, Storage, Summary } from "./messages.js";
+export type { Copy, MarkType, Notice, Peer, Range, Storage, Summary } from "./messages.js";
 export { isStoredImage } from "./images/source.js";
 export { Signatures, type SignatureOptions, type Signer } from "./signatures.js";
+export type { Remark, Thread, Threads, ThreadsOptions } from "./threads.js";
 export { dropRecovered, findRecovered, keepRecovered, type RecoveredParagraph } from "./recovered.js";
 
 export interface Options {
@@ -104,6 +107,9 @@ export class Stet {
   readonly #unsentListeners = new Set<(unsent: Summary[]) => void>();
   readonly #images: Images;
   readonly #service: Service;
+  readonly #keyStorage: () => SignatureOptions["storage"];
+  #signatures?: Signatures;
+  readonly #threads = new Map<Manuscript, Threads>();
   #unsentEdits?: Summary[];
   #unsent?: Summary[];
   #tokens: string[];
@@ -114,12 +120,14 @@ export class Stet {
   constructor(
     { url, token, getToken }: Options,
     images: Promise<ImageStore>,
+    keyStorage: () => SignatureOptions["storage"],
     start: (listener: Listener) => Transport,
     maySend = () => true,
   ) {
     this.#tokens = [token].flat();
     const service = { url, maySend, tokenFor: (name: string) => tokenFor(this.#tokens, name) };
     this.#service = service;
+    this.#keyStorage = keyStorage;
     const list = (name?: string) => this.#call<Summary[]>({ op: "list", call: ++this.#serial, name });
     this.#images = new Images(images, service, { list }, () => {
       for (const manuscript of this.#manuscripts) manuscript.announce();
@@ -153,7 +161,12 @@ export class Stet {
         pendingChanged: () => this.#announceUnsent(),
         call: <T>(op: "storage" | "copies" | "keepOffline" | "away") =>
           this.#call<T>({ op, call: ++this.#serial, name }),
-        forget: (manuscript: Manuscript) => void this.#manuscripts.delete(manuscript),
+        query: <T>(session: string, query: object) =>
+          this.#call<T | null>({ op: "query", call: ++this.#serial, session, query }),
+        forget: (manuscript: Manuscript) => {
+          this.#manuscripts.delete(manuscript);
+          this.#threads.delete(manuscript);
+        },
       };
       const manuscript: Manuscript = new Manuscript(name, client, (error) => {
         if (!error) return void this.#images.ready.then(() => resolve(manuscript));
@@ -163,6 +176,18 @@ export class Stet {
       this.#manuscripts.add(manuscript);
       manuscript.attach(String(++this.#serial));
     });
+  }
+
+  /** Opens a manuscript's comment threads. The token needs a grant on `NAME/comments` too. */
+  async threads(doc: Manuscript, options: ThreadsOptions = {}): Promise<Threads> {
+    const { url, tokenFor } = this.#service;
+    const comments = await this.open(commentsOf(doc.name));
+    const signatures =
+      options.signatures ??
+      (this.#signatures ??= new Signatures({ url, token: () => tokenFor(doc.name), storage: this.#keyStorage() }));
+    const threads = new Threads(doc, comments, signatures, this.#service);
+    this.#threads.set(comments, threads);
+    return threads;
   }
 
   /** The manuscripts on this laptop. */
@@ -252,6 +277,7 @@ export class Stet {
 
   /** Waits for the disk, and stops. Edits that the service lacks are sent the next time. */
   async close(): Promise<void> {
+    if (this.#threads.size > 0) await Promise.all([...this.#threads.values()].map((threads) => threads.close()));
     await Promise.all([...this.#manuscripts].map((manuscript) => manuscript.close()));
     this.#fail("the client is closed");
     await this.#images.close();
@@ -312,6 +338,7 @@ export class Stet {
     this.#ready = false;
     this.#error ??= error;
     this.#renewal?.stop();
+    this.#signatures?.close();
     for (const manuscript of [...this.#manuscripts]) manuscript.fail(error);
     for (const call of this.#calls.values()) call.reject(new Error(`stet: ${error}`));
     this.#calls.clear();

@@ -58,9 +58,12 @@ export interface Service {
   tokenFor(manuscript: string): string;
 }
 
-async function call(service: Service, name: string, query: Record<string, string>, init: RequestInit = {}) {
-  const path = pathOf(name, `/content?${new URLSearchParams({ ...query, with_version: "true" })}`);
-  const url = new URL(`v1/${path}`, service.url.replace(/\/?$/, "/"));
+const call = (service: Service, name: string, query: Record<string, string>, init: RequestInit = {}) =>
+  callOn(service, name, `/content?${new URLSearchParams({ ...query, with_version: "true" })}`, init);
+
+/** @internal Calls the HTTP API about a manuscript. */
+export async function callOn(service: Service, name: string, path: string, init: RequestInit) {
+  const url = new URL(`v1/${pathOf(name, path)}`, service.url.replace(/\/?$/, "/"));
   const response = await callWith(
     () => service.tokenFor(name),
     (token) => fetch(url, { ...init, headers: { ...init.headers, Authorization: `Bearer ${token}` } }),

@@ -29,6 +29,7 @@ export interface Client {
   /** Says that `hasPending` has changed. */
   pendingChanged(): void;
   call<T>(op: "storage" | "copies" | "keepOffline" | "away"): Promise<T>;
+  query<T>(session: string, query: object): Promise<T | null>;
   forget(manuscript: Manuscript): void;
 }
 
@@ -62,6 +63,8 @@ export class Manuscript {
   #acknowledged = 0;
   #lastAnswer?: Answer;
   #selects = 0;
+  /** See `awaitEdit`. */
+  #awaitedEdits = 0;
   /** See `deferWhile`. */
   readonly #deferrals = new Set<(change: Change) => boolean>();
   /** How many calls of `saved` there have been, and the last that the engine has answered. */
@@ -131,7 +134,11 @@ export class Manuscript {
     const waiting = this.#engine.waiting + images;
     const error = this.#engine.error ?? (images > 0 ? this.#client.images.refusal(this.name) : undefined);
     let state: Status["state"] = "saved";
-    if (this.#pending.length > 0 || this.#engine.unwritten || this.#client.images.isAdding(this.name))
+    if (
+      this.#pending.length + this.#awaitedEdits > 0 ||
+      this.#engine.unwritten ||
+      this.#client.images.isAdding(this.name)
+    )
       state = "writing";
     else if (!connected) state = "offline";
     else if (waiting > 0 || !caughtUp) state = "syncing";
@@ -242,8 +249,29 @@ export class Manuscript {
 
   /** Whether all that is unsaved was made by other tabs, after a call of `saved`. */
   #isSavedUpTo(call: number, { connected, caughtUp, images }: Status): boolean {
-    const isBusy = this.hasPending || images > 0 || this.#client.images.isAdding(this.name);
+    const isBusy = this.hasPending || this.#awaitedEdits > 0 || images > 0 || this.#client.images.isAdding(this.name);
     return call <= this.#savedCall && connected && caughtUp && !isBusy;
+  }
+
+  /** @internal Keeps the status at "writing" while an edit is being prepared, as a remark is signed. */
+  awaitEdit<T>(prepared: Promise<T>): Promise<T> {
+    this.#awaitedEdits++;
+    this.announce();
+    return prepared.finally(() => {
+      this.#awaitedEdits--;
+      this.announce();
+    });
+  }
+
+  /** @internal Asks the engine about the text. When `use` is called, the answer's positions are those of this object's text. */
+  async query<A, T>(query: object, use: (answer: A) => T): Promise<T> {
+    const edits = () => this.#acknowledged + this.#pending.length;
+    for (;;) {
+      if (this.#closed || this.#failed) throw new Error(`stet: ${this.name} is closed`);
+      const before = edits();
+      const answer = await this.#client.query<A>(this.session, query);
+      if (answer !== null && edits() === before) return use(answer);
+    }
   }
 
   storage(): Promise<Storage> {

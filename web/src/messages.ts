@@ -33,6 +33,8 @@ export type Request =
   | { op: "ready" | "undo" | "redo" | "close"; session: string }
   // The status answers this.
   | { op: "saved"; session: string; call: number }
+  // See ../internal/engine/queries.go.
+  | { op: "query"; session: string; call: number; query: object }
   | { op: "heard"; session: string; notice: Notice }
   | { op: "dismiss"; session: string; changes: boolean; strays: number[] }
   | { op: "storage" | "copies" | "keepOffline" | "away"; call: number; name: string }
@@ -133,6 +135,12 @@ export interface EngineStatus {
   away: number;
   /** Why the manuscript is not syncing, if the service gave a reason. */
   error?: string;
+}
+
+/** Some of a manuscript's text. */
+export interface Range {
+  at: number;
+  length: number;
 }
 
 /** Somebody else who has the manuscript open. */

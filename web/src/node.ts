@@ -5,12 +5,13 @@
  */
 
 import { once } from "node:events";
-import { resolve } from "node:path";
+import { join, resolve } from "node:path";
 import { fileURLToPath } from "node:url";
 import { Worker } from "node:worker_threads";
 import { setupFor, Stet, type Listener, type Options, type Transport } from "./client.js";
 import { defaultDirectory } from "./directory.js";
 import { openImageStore } from "./images/level.js";
+import { keyFile } from "./key-file.js";
 import { lockDirectory } from "./leveldb.js";
 import type { Setup } from "./messages.js";
 
@@ -51,7 +52,7 @@ export function connect(options: Options): Stet {
       },
     };
   }
-  const stet: Stet = new Stet(options, images, start, maySend);
+  const stet: Stet = new Stet(options, images, () => keyFile(join(setup.database, "key.json")), start, maySend);
   return stet;
 }
 

@@ -9,7 +9,6 @@ import net from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { ClassicLevel } from "classic-level";
-import { addNote, readThreads } from "../editor/comments/threads.js";
 import { eventually, Network, newDir, Server, sleep } from "./harness.js";
 import { connect, imageOp, imagePath, run } from "./package.js";
 import { withoutSeals } from "./without-seals.js";
@@ -168,21 +167,21 @@ test("a comment that is added after a fallback does not make itself and the one 
   const [ann, ben] = [start(network.url), start(server.url)];
   t.after(() => Promise.all([ann.close(), ben.close()]));
   await server.api("PUT", "again", "/content?format=markdown", "The first draft.");
-  const hers = await ann.open("again/comments");
-  await addNote(hers, { thread: "a", by: "Ann", text: "old" });
+  const hers = await ann.threads(await ann.open("again"));
+  await hers.start(0, 0, "old", { id: "a" });
   await hers.saved();
   network.online = false;
-  await addNote(hers, { thread: "b", by: "Ann", text: "offline" });
+  await hers.start(0, 0, "offline", { id: "b" });
 
   await server.api("DELETE", "again", "");
   for (const name of ["again", "again/comments"]) await server.api("PUT", name, "");
-  const his = await ben.open("again/comments");
-  const remarks = () => [...readThreads(his).values()].flatMap(({ remarks }) => remarks.map(({ text }) => text));
+  const his = await ben.threads(await ben.open("again"));
+  const remarks = async () => (await his.list()).flatMap(({ remarks }) => remarks.map(({ text }) => text));
   network.online = true;
-  await eventually(() => assert.deepEqual(remarks(), ["offline"]), 45_000);
-  await addNote(his, { thread: "c", by: "Ben", text: "later" });
+  await eventually(async () => assert.deepEqual(await remarks(), ["offline"]), 45_000);
+  await his.start(0, 0, "later", { id: "c" });
   await his.saved();
-  assert.deepEqual(remarks(), ["offline", "later"]);
+  assert.deepEqual(await remarks(), ["offline", "later"]);
 });
 
 test("a manuscript whose local copy is damaged can be discarded, and fetched again", async (t) => {
@@ -289,19 +288,24 @@ for (const how of ["under another spelling", "by another process, after a second
 test("two notes on one line are both read", async (t) => {
   const stet = connect({ url: server.url, token: server.admin, database: newDir() });
   t.after(() => stet.close());
-  const notes = await stet.open("joined/comments");
+  const threads = await stet.threads(await stet.open("joined"));
+  const notes = threads.manuscript;
   const note = (thread: string, text: string) => JSON.stringify({ thread, id: thread, at: 1, by: "Ann", text });
   await notes.insert(0, `${note("a", '}{"thread":')}${note("b", "second")}\n`);
-  assert.deepEqual([...readThreads(notes).keys()], ["a", "b"]);
+  assert.deepEqual(
+    (await threads.list()).map(({ id }) => id),
+    ["a", "b"],
+  );
 });
 
 test("a remark that two imports have written is read once, and does not reopen its thread", async (t) => {
   const stet = connect({ url: server.url, token: server.admin, database: newDir() });
   t.after(() => stet.close());
-  const notes = await stet.open("repeated/comments");
+  const threads = await stet.threads(await stet.open("repeated"));
+  const notes = threads.manuscript;
   const note = (rest: object) => `${JSON.stringify({ thread: "a", id: "1", at: 1, by: "Ann", ...rest })}\n`;
   await notes.insert(0, note({ text: "Why?" }) + note({ id: "2", resolved: true }) + note({ text: "Why?", at: 2 }));
-  const { remarks, resolved } = readThreads(notes).get("a")!;
+  const [{ remarks, resolved }] = await threads.list();
   assert.deepEqual([remarks.length, resolved], [1, true]);
 });
 

@@ -2,7 +2,6 @@ package document
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"hash/fnv"
 	"math"
@@ -14,9 +13,10 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/threads"
 )
 
-// A Thread is what people have said about some text. The text has a comment mark with its ID.
+// A Thread is what a file holds of what people have said about some text. The text has a comment mark with its ID.
 type Thread struct {
 	ID       string
 	Quote    string // the text, in case it is deleted
@@ -30,57 +30,34 @@ type Remark struct {
 	By, Text string
 	At       time.Time
 
-	Unverified bool // its signature has been looked for, and the service does not vouch that By wrote it
+	Unverified bool // the service does not vouch that By wrote it
 }
 
-// A line is one of the manuscript NAME/comments: a remark, or the resolving of a thread. The editor writes the same.
-type line struct {
-	Thread   string  `json:"thread"`
-	ID       string  `json:"id"`
-	At       float64 `json:"at"` // Unix milliseconds
-	By       string  `json:"by"`
-	Text     string  `json:"text,omitempty"`
-	Quote    string  `json:"quote,omitempty"`
-	Resolved bool    `json:"resolved,omitempty"`
-}
-
-// ReadThreads reads the text of a manuscript of comments. A reply reopens its thread.
-func ReadThreads(text string) []Thread {
-	return readThreads(text, func(string, line) bool { return true })
-}
-
-func readThreads(text string, isVerified func(written string, l line) bool) (threads []Thread) {
-	index, imported := map[string]int{}, map[line]bool{}
-	// A note that is added while a fallback appends another, with no line break after it, ends up on the same line.
-	text = strings.ReplaceAll(text, `}{"thread":`, "}\n"+`{"thread":`)
-	for written := range strings.Lines(text) {
-		var l line
-		if json.Unmarshal([]byte(written), &l) != nil || l.Thread == "" {
-			continue
-		}
-		if l.ID != "" && l.Text != "" && !strings.Contains(written, `"signature":`) {
-			// An import that is repeated after a restore writes the same remarks, and a laptop may bring the first ones back.
-			identity := line{Thread: l.Thread, ID: l.ID, By: l.By, Text: l.Text}
-			if imported[identity] {
-				continue
-			}
-			imported[identity] = true
-		}
-		if _, known := index[l.Thread]; !known {
-			index[l.Thread] = len(threads)
-			threads = append(threads, Thread{ID: l.Thread, Quote: l.Quote})
-		}
-		thread := &threads[index[l.Thread]]
-		if thread.Resolved && !l.Resolved && l.Text == "" {
-			thread.Reopened = time.UnixMilli(int64(l.At)).UTC()
-		}
-		thread.Resolved = l.Resolved
-		if l.Text != "" {
-			thread.Remarks = append(thread.Remarks, Remark{By: l.By, Text: l.Text, At: time.UnixMilli(int64(l.At)).UTC(), Unverified: !isVerified(written, l)})
-		}
+// Author returns the name that a file gives as a remark's author.
+func (r Remark) Author() string {
+	if r.Unverified || strings.HasPrefix(r.By, threads.Unverified) {
+		return threads.Unverified + r.By
 	}
-	return slices.DeleteFunc(threads, func(t Thread) bool { return len(t.Remarks) == 0 })
+	return r.By
 }
+
+// ByAuthor is the inverse of Remark.Author.
+func ByAuthor(author string) string { return strings.TrimPrefix(author, threads.Unverified) }
+
+// ThreadsOf returns what a file can hold of a manuscript's comments.
+func ThreadsOf(notes *threads.Notes) (all []Thread) {
+	for _, t := range notes.Threads(nil) {
+		thread := Thread{ID: t.ID, Quote: t.Quote, Resolved: t.Resolved, Reopened: t.Reopened}
+		for _, r := range t.Remarks {
+			thread.Remarks = append(thread.Remarks, Remark{By: r.Claimed(), Text: r.Text, At: r.Time, Unverified: !r.Verified})
+		}
+		all = append(all, thread)
+	}
+	return all
+}
+
+// ReadThreads is ThreadsOf for the text of a manuscript of comments, where no signature can be checked.
+func ReadThreads(text string) []Thread { return ThreadsOf(new(threads.Notes).Read(text)) }
 
 // key stands for what a word processor keeps of a remark.
 func (r Remark) key() string { return NewID(r.By, "\x00", strings.Fields(r.Text)) }
@@ -92,11 +69,10 @@ func NewLines(known, threads []Thread, importer string, now time.Time) string {
 }
 
 // NewLines is the function of that name for only what the file has changed since its base.
-func (b ExportedComments) NewLines(known, threads []Thread, importer string, now time.Time) string {
+func (b ExportedComments) NewLines(known, inFile []Thread, importer string, now time.Time) string {
 	before, present := byID(b.Threads), byID(statesOf(known))
 	var out strings.Builder
-	encoder := json.NewEncoder(&out)
-	for _, thread := range threads {
+	for _, thread := range inFile {
 		was, is := before[thread.ID], present[thread.ID]
 		inBase, inManuscript := countsOf(was), countsOf(is)
 		exists, resolved, unseen := len(is.Remarks) > 0, is.Resolved, len(is.Remarks)
@@ -112,18 +88,22 @@ func (b ExportedComments) NewLines(known, threads []Thread, importer string, now
 			if remark.At.IsZero() {
 				remark.At = now
 			}
-			added := line{Thread: thread.ID, ID: NewID(thread.ID, key, i), At: float64(remark.At.UnixMilli()), By: remark.By, Text: remark.Text}
+			added := threads.Action{Kind: threads.Reply, Thread: thread.ID, Remark: NewID(thread.ID, key, i), Time: remark.At, Text: remark.Text}
 			if !exists {
 				added.Quote = thread.Quote
 			}
-			encoder.Encode(added)
+			out.WriteString(added.Unsigned(remark.By))
 			exists, resolved = true, false
 		}
 		reopenedSince := was.Resolved && !is.Resolved
 		resolves := thread.Resolved && !resolved && exists && unseen == 0 && !reopenedSince
 		reopens := !thread.Resolved && resolved && was.Resolved
 		if resolves || reopens {
-			encoder.Encode(line{Thread: thread.ID, ID: NewID(thread.ID, now), At: float64(now.UnixMilli()), By: importer, Resolved: resolves})
+			settling := threads.Action{Kind: threads.Reopen, Thread: thread.ID, Remark: NewID(thread.ID, now), Time: now}
+			if resolves {
+				settling.Kind = threads.Resolve
+			}
+			out.WriteString(settling.Unsigned(importer))
 		}
 	}
 	return out.String()

@@ -5,7 +5,7 @@ import { useEffect, useState } from "preact/hooks";
 import { X } from "lucide";
 import { readToken } from "../../src/token.js";
 import { api, guestNameKey, parseGuestName, replaceToken, writerName, type Account } from "./account.js";
-import { newId } from "../comments/threads.js";
+import { newId } from "../../src/threads.js";
 import { Prompt, Tool } from "../ui.js";
 
 const isVisitor = (name: string) => /^(Visitor \w{4})?$/.test(name);

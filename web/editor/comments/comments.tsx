@@ -6,7 +6,7 @@ import { visibleBlocks } from "../../src/prosemirror/long-text.js";
 import type { Comments } from "./commenting.js";
 import { panelCoversText, reveal } from "../reveal.js";
 import { Card } from "./thread-card.js";
-import type { Thread } from "./threads.js";
+import type { Thread } from "../../src/browser.js";
 import { onEditor } from "../toolbar.js";
 import { listen, Panel, useRefresh } from "../ui.js";
 

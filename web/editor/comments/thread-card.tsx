@@ -3,9 +3,8 @@
 import { Check, Pencil, RotateCcw, Trash2 } from "lucide";
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { Signer } from "../../src/browser.js";
+import type { Remark, Thread } from "../../src/browser.js";
 import type { Comments } from "./commenting.js";
-import { authorOf, type Note, type Thread } from "./threads.js";
 import { ago, Avatar, Confirm, plural, Tool } from "../ui.js";
 
 interface Props {
@@ -20,7 +19,7 @@ export function Card({ thread, comments, children }: Props & { children?: Compon
   const [problem, setProblem] = useState("");
   const attempt: Attempt = (action) => {
     setProblem("");
-    action.catch((error) => setProblem(error.message));
+    action.catch((error) => setProblem(error.message.replace(/^stet: /, "")));
   };
   const [isActive, draft] = [thread.id === comments.active, comments.drafts.get(thread.id)];
   return (
@@ -30,7 +29,7 @@ export function Card({ thread, comments, children }: Props & { children?: Compon
     >
       {children}
       {thread.remarks.map((note) => (
-        <Remark key={JSON.stringify(note)} note={note} thread={thread} comments={comments} attempt={attempt} />
+        <RemarkView key={JSON.stringify(note)} note={note} thread={thread} comments={comments} attempt={attempt} />
       ))}
       {(draft || (isActive && !thread.resolved && !comments.readOnly)) && (
         <Box thread={thread} comments={comments} attempt={attempt} />
@@ -44,25 +43,17 @@ export function Card({ thread, comments, children }: Props & { children?: Compon
   );
 }
 
-function Remark({ note, thread, comments, attempt }: Props & { note: Note; attempt: Attempt }) {
-  const { notes, signatures, drafts, readOnly } = comments;
-  const [author, setAuthor] = useState<(Signer & { isOwn: boolean }) | "checking" | undefined>("checking");
+function RemarkView({ note, thread, comments, attempt }: Props & { note: Remark; attempt: Attempt }) {
+  const { drafts, readOnly } = comments;
   const [asking, setAsking] = useState(false);
-  useLayoutEffect(() => {
-    const check = () => void authorOf(notes, signatures, note).then(setAuthor);
-    check();
-    return signatures.onChange(check);
-  }, [signatures]);
-
   const isFirst = note === thread.remarks[0];
-  const isOwn = typeof author === "object" && author.isOwn;
-  const mayDelete = isOwn || (isFirst && thread.resolved && comments.mayDeleteAny);
+  const mayDelete = note.own || (isFirst && thread.resolved && comments.mayDeleteAny);
   const draft = drafts.get(thread.id);
   const replies = thread.remarks.length - 1;
   return (
     <div class="remark">
       <header>
-        <Author author={author} claimed={note.by} />
+        <Author note={note} />
         {isFirst && !readOnly && (
           <Tool
             icon={thread.resolved ? RotateCcw : Check}
@@ -74,10 +65,10 @@ function Remark({ note, thread, comments, attempt }: Props & { note: Note; attem
       <p class={draft?.rewords && draft.rewords === note.id ? "reworded" : ""}>{note.text}</p>
       <footer>
         <time>
-          {ago(note.at)}
+          {ago(Date.parse(note.time))}
           {note.edited && ", edited"}
         </time>
-        {isOwn && !readOnly && !thread.resolved && (
+        {note.own && !readOnly && !thread.resolved && (
           <Tool
             icon={Pencil}
             label="Edit remark"
@@ -93,7 +84,7 @@ function Remark({ note, thread, comments, attempt }: Props & { note: Note; attem
         <Confirm
           title={isFirst ? "Delete this thread?" : "Delete this remark?"}
           action="Delete"
-          onConfirm={() => attempt(isFirst ? comments.deleteThread(thread) : comments.deleteRemark(note))}
+          onConfirm={() => attempt(isFirst ? comments.deleteThread(thread) : comments.deleteRemark(thread, note))}
           onClose={() => setAsking(false)}
         >
           It will be gone for everybody{isFirst && replies > 0 && `, with ${plural(replies, "later remark")}`}. This
@@ -105,17 +96,16 @@ function Remark({ note, thread, comments, attempt }: Props & { note: Note; attem
 }
 
 /** Who wrote a note. A name that the service does not vouch for never looks like one that it does. */
-function Author({ author, claimed }: { author?: Signer | "checking"; claimed: string }) {
-  if (author === "checking") return <span class="author" />;
-  if (!author)
+function Author({ note: { author, verified, subject } }: { note: Remark }) {
+  if (!verified)
     return (
       <span class="author unverified" title="This was imported, or changed since, or written under another’s name.">
-        <small>Unverified</small> <i>{claimed}</i>
+        <small>Unverified</small> <i>{author.replace("(unverified) ", "")}</i>
       </span>
     );
   return (
-    <span class="author verified" title={`Signed by ${author.subject}`}>
-      <Avatar name={author.name} /> <b>{author.name}</b>
+    <span class="author verified" title={`Signed by ${subject}`}>
+      <Avatar name={author} /> <b>{author}</b>
     </span>
   );
 }

@@ -13,7 +13,7 @@ import { hash } from "../../src/prosemirror/codec.js";
 import { suggestingAs } from "../../src/prosemirror/index.js";
 import { isDrop, isPaste } from "../../src/prosemirror/paste.js";
 import { idsOf, isNote, isReference, partsOf, type Part } from "./footnote-parts.js";
-import { newId } from "../comments/threads.js";
+import { newId } from "../../src/threads.js";
 
 export function footnotePastes(manuscript?: Manuscript): Plugin {
   const here = hash(manuscript?.name ?? "");

@@ -8,7 +8,7 @@ import type { Manuscript } from "../../src/browser.js";
 import { eraseAtNote, notesFollowReferences } from "./footnote-keys.js";
 import { partsOf } from "./footnote-parts.js";
 import { footnotePastes } from "./footnote-pastes.js";
-import { newId } from "../comments/threads.js";
+import { newId } from "../../src/threads.js";
 
 const idAttributes = (name: string) => ({
   id: {

@@ -3,7 +3,7 @@
 
 import { useEffect, useState } from "preact/hooks";
 import type { Copy, Manuscript, Stet } from "../../src/browser.js";
-import { commentsOf } from "../comments/threads.js";
+import { commentsOf } from "../../src/threads.js";
 
 interface Kept {
   messages: string[];

@@ -3,7 +3,7 @@ import type { Manuscript, Stet, Storage } from "../../src/browser.js";
 import { levelOn } from "../../src/token.js";
 import { api, linkTo, pathOf, type Account } from "../access/account.js";
 import { forgetFallbacks } from "./fallbacks.js";
-import { commentsOf } from "../comments/threads.js";
+import { commentsOf } from "../../src/threads.js";
 import { ago, Avatar, bytes, Panel, plural } from "../ui.js";
 
 interface Props {

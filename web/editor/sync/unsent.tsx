@@ -6,7 +6,7 @@ import { hasExpired, levelWith, readToken, tokenFor } from "../../src/token.js";
 import { accounts, linkTo, serviceUrl, type Account, pinExpiryDays, markLimit } from "../access/account.js";
 import { forgetFallbacks } from "./fallbacks.js";
 import { renewerFor, SessionBanner } from "../access/sign-in.js";
-import { commentsOf, isComments } from "../comments/threads.js";
+import { commentsOf, isComments } from "../../src/threads.js";
 import { Dialog, plural } from "../ui.js";
 
 /** A manuscript with unsent edits. Those of its comments count as its own. */

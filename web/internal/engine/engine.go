@@ -96,6 +96,7 @@ type request struct {
 	Changes      bool
 	Strays       []int
 	Notice       notice
+	Query        query
 }
 
 // Request takes a message from a tab.
@@ -147,6 +148,8 @@ func (e *Engine) Request(tab string, message []byte) error {
 		if s := e.sessions[sessionKey{tab, r.Session}]; s != nil {
 			s.typingUntil = e.now + typingPause
 			s.whenLoaded(func() { s.handle(r) })
+		} else if r.Op == "query" {
+			e.answer(tab, r.Call, nil, nil)
 		}
 	}
 	return nil

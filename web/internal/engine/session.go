@@ -21,6 +21,8 @@ type session struct {
 	dormant bool // its page is told nothing for now
 	updates
 
+	queries    []query
+	comments   comments
 	saves      saves
 	events     []event
 	lastStatus status
@@ -130,6 +132,7 @@ func (s *session) fail(err error) {
 }
 
 func (s *session) close() {
+	s.dropQueries()
 	delete(s.engine.sessions, sessionKey{s.Tab, s.id})
 	s.attached = slices.DeleteFunc(s.attached, func(other *session) bool { return other == s })
 	if s.page != nil {
@@ -153,7 +156,12 @@ func (s *session) handle(r request) {
 	if s.opened {
 		s.publish(nil) // which may end the session
 	}
+	if r.Op == "query" {
+		r.Query.call = r.Call
+		s.queries = append(s.queries, r.Query)
+	}
 	if !s.opened {
+		s.dropQueries()
 		return
 	}
 	switch r.Op {

@@ -56,6 +56,7 @@ func (m *manuscript) offerUpdates() {
 		if !s.page.IsAwaited() {
 			s.offerUpdate()
 		}
+		s.answerQueries()
 		if s.peersDue && s.page.IsCurrent() {
 			s.queue(marshal(map[string]any{"type": "peers", "peers": m.peersNow()}))
 			s.peersDue = false

@@ -1,0 +1,309 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/importer"
+	"github.com/stetsync/stet/internal/versions"
+	"github.com/stetsync/stet/text"
+	"github.com/stetsync/stet/threads"
+)
+
+// The caller of these has no key, so the service signs for it, under the name in its token. Package threads has the rules.
+
+// maxRemark bounds a body with a remark, whose JSON may spell a byte with six, and with the words that it is about.
+const maxRemark = 1 << 20
+
+// Threads lists a manuscript's.
+type Threads struct {
+	Threads []threads.Thread `json:"threads"`
+}
+
+// Wording is what a remark says.
+type Wording struct {
+	Text string `json:"text"`
+}
+
+// A NewRemark replies in a thread. With an ID, sending it again adds nothing.
+type NewRemark struct {
+	ID string `json:"id,omitempty"`
+	Wording
+}
+
+// A NewThread is a first remark, with the words that it is about.
+type NewThread struct {
+	NewRemark
+	At    int    `json:"at"`
+	Quote string `json:"quote"`
+}
+
+// Posted gives the id of a new thread or remark.
+type Posted struct {
+	ID string `json:"id"`
+}
+
+// Resolving resolves a thread, or reopens it.
+type Resolving struct {
+	Resolved *bool `json:"resolved"`
+}
+
+// A Retraction is how a commenter's laptop deletes or rewords, with its own key.
+type Retraction = threads.Retraction
+
+// annotating wraps a handler of comments or anchors, and gives each refusal its status.
+func annotating(handle handler) handler {
+	statuses := map[error]int{
+		threads.ErrInvalid: http.StatusBadRequest, text.ErrRange: http.StatusBadRequest, text.ErrInvalid: http.StatusBadRequest,
+		threads.ErrNotOwn: http.StatusForbidden, threads.ErrNotFound: http.StatusNotFound,
+		threads.ErrConflict: http.StatusConflict, text.ErrMisquoted: http.StatusConflict,
+	}
+	return func(a *API, r *request) error {
+		err := a.mustExist(r.ctx, r.name)
+		if err == nil {
+			err = handle(a, r)
+		}
+		for refusal, status := range statuses {
+			if errors.Is(err, refusal) {
+				return fail(status, "%v", err)
+			}
+		}
+		return err
+	}
+}
+
+// onThreads is annotating for a handler that needs a level on NAME/comments too.
+func onThreads(level auth.Level, handle handler) handler {
+	return annotating(func(a *API, r *request) error {
+		if !r.mayUseThreads(level) {
+			return fail(http.StatusForbidden, "this needs %v access to %q", level, r.name+comments)
+		}
+		return handle(a, r)
+	})
+}
+
+func (a *API) listThreads(r *request) error {
+	var list Threads
+	err := a.convert(r.ctx, r, needs{}, func() error {
+		notes, err := a.importer.ReadNotes(r.ctx, r.job)
+		if err != nil {
+			return err
+		}
+		doc, err := a.importer.Read(r.ctx, r.job)
+		if err == nil {
+			list.Threads = notes.Threads(doc.Stretches(threads.MarkType))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusOK, list)
+}
+
+// startThread marks the words before it stores the remark, so that one about the wrong words is never stored.
+func (a *API) startThread(r *request) error {
+	var body NewThread
+	if err := r.decode(&body); err != nil {
+		return err
+	}
+	action := threads.Action{Kind: threads.Start, Thread: cmp.Or(body.ID, threads.NewID()), Text: body.Text, Quote: body.Quote}
+	if err := action.Check(); err != nil {
+		return err
+	}
+	err := a.annotate(r, r.name, func(ctx context.Context, v *importer.Laptop) error {
+		if body.ID != "" { // it may be a repeat, or another's id
+			notes, err := a.importer.ReadNotes(ctx, r.job)
+			if err != nil {
+				return err
+			} else if plan, err := notes.Plan(action, a.personOf(r)); len(plan.Patch) == 0 {
+				return err
+			}
+		}
+		patch, err := threads.Highlight(v.Doc(), action.Thread, text.Quote{At: body.At, Text: body.Quote})
+		if err != nil {
+			return err
+		}
+		return v.Apply(ctx, patch)
+	})
+	if err == nil {
+		_, err = a.ensure(r.ctx, r.name+comments)
+	}
+	if err != nil {
+		return err
+	}
+	return r.posted(action.Thread, a.addNote(r, action))
+}
+
+func (a *API) replyInThread(r *request) error {
+	var body NewRemark
+	if err := r.decode(&body); err != nil {
+		return err
+	}
+	action := threads.Action{Kind: threads.Reply, Thread: r.PathValue("thread"), Remark: cmp.Or(body.ID, threads.NewID()), Text: body.Text}
+	return r.posted(action.Remark, a.addNote(r, action))
+}
+
+func (a *API) resolveThread(r *request) error {
+	var body Resolving
+	if err := r.decode(&body); err != nil {
+		return err
+	} else if body.Resolved == nil {
+		return fail(http.StatusBadRequest, "say whether the thread is resolved")
+	}
+	action := threads.Action{Kind: threads.Reopen, Thread: r.PathValue("thread"), Remark: threads.NewID()}
+	if *body.Resolved {
+		action.Kind = threads.Resolve
+	}
+	return r.done(a.addNote(r, action))
+}
+
+func (a *API) rewordRemark(r *request) error {
+	var body Wording
+	if err := r.decode(&body); err != nil {
+		return err
+	}
+	return r.done(a.takeBack(r, threads.Action{Kind: threads.Reword, Thread: r.PathValue("thread"), Remark: r.PathValue("remark"), Text: body.Text}))
+}
+
+// deleteRemarks deletes one, or else the thread and its highlight.
+func (a *API) deleteRemarks(r *request) error {
+	action := threads.Action{Kind: threads.Delete, Thread: r.PathValue("thread"), Remark: r.PathValue("remark")}
+	if err := a.takeBack(r, action); err != nil && !errors.Is(err, threads.ErrNotFound) {
+		return err
+	} else if action.Remark != "" {
+		return r.done(nil)
+	}
+	return r.done(a.annotate(r, r.name, func(ctx context.Context, v *importer.Laptop) error {
+		return v.Apply(ctx, threads.Unhighlight(v.Doc(), action.Thread))
+	}))
+}
+
+func (a *API) retract(r *request) error {
+	var body Retraction
+	if err := r.decode(&body); err != nil {
+		return err
+	} else if body.Thread == "" || body.Replacement != "" && body.Note == "" || strings.Contains(body.Replacement, "\n") {
+		return fail(http.StatusBadRequest, "give a thread; a replacement needs a note too, and must be one line")
+	}
+	caller := a.access.verifier().Signer(body.Message(r.name+comments), body.Signature)
+	if caller == nil || caller.Subject != r.claims.Subject {
+		return fail(http.StatusForbidden, "the signature is not that of the token's holder")
+	}
+	notes := threads.Notes{Name: r.name + comments, Vouch: a.access.verifier().VouchTo(*caller)}
+	return r.done(a.rewriteComments(r, func(text string) (delta.Delta, error) {
+		plan, err := notes.Read(text).Retract(body, false)
+		return plan.Patch, err
+	}))
+}
+
+func (r *request) posted(id string, err error) error {
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusCreated, Posted{id})
+}
+
+func (r *request) done(err error) error {
+	if err == nil {
+		r.w.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+func (a *API) personOf(r *request) threads.Person {
+	return threads.Person{Name: r.claims.DisplayName(), Writes: r.mayUseThreads(auth.Write), Sign: a.access.secret.KeyFor(r.token, r.claims).Sign}
+}
+
+// planner returns what makes the patch for an action of the caller's, given the text of the comments.
+func (a *API) planner(r *request, action threads.Action) func(text string) (delta.Delta, error) {
+	action.Time = time.Now()
+	notes := threads.Notes{Name: r.name + comments, Vouch: a.access.vouchTo(r.token, r.claims)}
+	return func(text string) (delta.Delta, error) {
+		plan, err := notes.Read(text).Plan(action, a.personOf(r))
+		return plan.Patch, err
+	}
+}
+
+// annotate edits the request's manuscript, or its comments, with the caller's own rights.
+func (a *API) annotate(r *request, name string, edit func(context.Context, *importer.Laptop) error) error {
+	ctx, cancel := r.outlasting(a.importTimeout())
+	defer cancel()
+	on := r.about(name)
+	return a.convert(ctx, on, needs{}, func() error {
+		r.job = on.job
+		return a.importer.Annotate(ctx, on.job, func(v *importer.Laptop) error { return edit(ctx, v) })
+	})
+}
+
+// about returns the same request for another manuscript.
+func (r *request) about(name string) *request {
+	other := *r
+	other.name = name
+	return &other
+}
+
+// mustHaveComments fails if there are none, since a laptop would make them by looking.
+func (a *API) mustHaveComments(r *request) error {
+	ctx, cancel := r.outlasting(stepTimeout)
+	defer cancel()
+	ledger, err := a.ledger(ctx, r.name+comments)
+	if err == nil && !ledger.Exists() {
+		return threads.ErrNotFound
+	}
+	return err
+}
+
+// addNote makes an action that only adds.
+func (a *API) addNote(r *request, action threads.Action) error {
+	if err := cmp.Or(action.Check(), a.mustHaveComments(r)); err != nil {
+		return err
+	}
+	return a.annotate(r, r.name+comments, func(ctx context.Context, v *importer.Laptop) error {
+		patch, err := a.planner(r, action)(v.Doc().Text())
+		if err != nil {
+			return err
+		}
+		return v.Apply(ctx, patch)
+	})
+}
+
+// takeBack makes an action that deletes.
+func (a *API) takeBack(r *request, action threads.Action) error {
+	if err := action.Check(); err != nil {
+		return err
+	}
+	return a.rewriteComments(r, a.planner(r, action))
+}
+
+// rewriteComments makes an edit to the comments of a request's manuscript, with a writer's rights. For a commenter it keeps a
+// version from before, since they can type into another's line until a thread reads as their own.
+func (a *API) rewriteComments(r *request, change func(text string) (delta.Delta, error)) error {
+	if err := a.mustHaveComments(r); err != nil {
+		return err
+	}
+	ctx, cancel := r.outlasting(a.importTimeout())
+	defer cancel()
+	on, writer := r.about(r.name+comments), r.claims
+	writer.Grants, writer.Hook = map[string]auth.Level{on.name: auth.Write}, auth.Hook{}
+	writer.Expires = time.Now().Add(a.importTimeout())
+	on.token = a.access.secret.Mint(writer)
+	return a.convert(ctx, on, needs{versions: true, turn: true}, func() error {
+		return a.importer.Change(ctx, on.job, func(v *importer.Laptop) error {
+			patch, err := change(v.Doc().Text())
+			if err == nil && len(patch) > 0 && !r.mayUseThreads(auth.Write) {
+				_, err = a.importer.KeepBefore(ctx, v, versions.Deletion)
+			}
+			if err != nil {
+				return err
+			}
+			return v.Apply(ctx, patch)
+		})
+	})
+}

@@ -1,0 +1,112 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/stetsync/stet/text"
+	"github.com/stetsync/stet/threads"
+)
+
+// A query is a call whose answer has positions. So it waits until its page has all of the text. The page asks again if it has
+// edited meanwhile, or if the answer is null, which means that the session has ended.
+type query struct {
+	call int
+
+	Highlights bool // where the comments are
+	Threads    *threadsQuery
+}
+
+// answerQueries answers all that wait, if the page is up to date.
+func (s *session) answerQueries() {
+	if !s.page.IsCurrent() || s.page.IsAwaited() {
+		return
+	}
+	for _, q := range s.queries {
+		value, err := s.answerTo(q)
+		s.engine.answer(s.Tab, q.call, value, err)
+	}
+	s.queries = nil
+}
+
+func (s *session) dropQueries() {
+	for _, q := range s.queries {
+		s.engine.answer(s.Tab, q.call, nil, nil)
+	}
+	s.queries = nil
+}
+
+func (s *session) answerTo(q query) (any, error) {
+	doc := s.laptop.Doc()
+	if q.Threads != nil {
+		return s.comments.answer(s.name, doc, q.Threads)
+	}
+	return doc.Stretches(threads.MarkType), nil
+}
+
+// A threadsQuery lists the threads in a manuscript of comments, or plans an action. The page has the keys, and a browser's own
+// Ed25519 is far faster than Go's in WebAssembly. So an answer may only say what to sign or check first.
+type threadsQuery struct {
+	Action *threads.Action
+	At     int64 // its time, in Unix milliseconds
+	Name   string
+	Writes bool
+
+	Signatures map[string]string // by message
+	Checked    []signed          // since the last query
+	Keys       string            // it changes when earlier checks no longer count
+}
+
+type signed struct {
+	Message   string          `json:"message"`
+	Signature string          `json:"signature"`
+	Signer    *threads.Signer `json:"signer,omitempty"`
+}
+
+type threadsAnswer struct {
+	ToSign  string           `json:"toSign,omitempty"`
+	ToCheck []signed         `json:"toCheck,omitempty"`
+	Threads []threads.Thread `json:"threads,omitempty"`
+	threads.Plan
+}
+
+// comments is what a session remembers between such queries.
+type comments struct {
+	notes   threads.Notes
+	keys    string
+	signers map[[2]string]*threads.Signer
+}
+
+func (c *comments) answer(name string, doc *text.Doc, q *threadsQuery) (answer threadsAnswer, err error) {
+	if c.keys != q.Keys || c.signers == nil {
+		c.keys, c.signers = q.Keys, map[[2]string]*threads.Signer{}
+	}
+	for _, s := range q.Checked {
+		c.signers[[2]string{s.Message, s.Signature}] = s.Signer
+	}
+	var needs threadsAnswer
+	c.notes.Name = name
+	c.notes.Vouch = func(message, signature string) *threads.Signer {
+		signer, checked := c.signers[[2]string{message, signature}]
+		if !checked {
+			needs.ToCheck = append(needs.ToCheck, signed{Message: message, Signature: signature})
+		}
+		return signer
+	}
+	sign := func(message string) string {
+		signature, signed := q.Signatures[message]
+		if !signed {
+			needs.ToSign = message
+		}
+		return signature
+	}
+	if c.notes.Read(doc.Text()); q.Action == nil {
+		answer.Threads = c.notes.Threads(nil)
+	} else {
+		q.Action.Time = time.UnixMilli(q.At)
+		answer.Plan, err = c.notes.Plan(*q.Action, threads.Person{Name: q.Name, Writes: q.Writes, Sign: sign})
+	}
+	if needs.ToSign != "" || needs.ToCheck != nil {
+		return needs, nil
+	}
+	return answer, err
+}

@@ -1,0 +1,79 @@
+import assert from "node:assert/strict";
+import { after, before, test, type TestContext } from "node:test";
+import type { Thread } from "../src/node.js";
+import { eventually, Network, newDir, Server } from "./harness.js";
+import { connect } from "./package.js";
+
+let server: Server;
+before(async () => void (server = await new Server().start()));
+after(() => server.kill());
+
+async function open(t: TestContext, name: string, token: string, database = newDir(), url = server.url) {
+  const stet = connect({ url, token, database });
+  t.after(() => stet.close());
+  const doc = await stet.open(name);
+  return { stet, doc, threads: await stet.threads(doc) };
+}
+
+const said = (threads: Thread[]) => threads.flatMap(({ remarks }) => remarks.map((r) => `${r.author}: ${r.text}`));
+
+test("threads are started, answered, resolved, reworded and deleted, and read alike over HTTP", async (t) => {
+  await server.api("PUT", "novel", "/content?format=markdown", "😀 one.\n\nTwo.");
+  const ann = await open(t, "novel", server.token("Ann"));
+  const bo = await open(t, "novel", server.mint("Bo", "--comment", "novel*"));
+  const sync = async () => {
+    for (const { threads } of [ann, bo]) await threads.saved();
+    const { threads } = JSON.parse(await server.api("GET", "novel", "/threads"));
+    const fresh = await open(t, "novel", server.admin);
+    assert.deepEqual(await fresh.threads.list(), threads);
+    for (const one of [ann, bo])
+      await eventually(async () => assert.deepEqual(said(await one.threads.list()), said(threads)));
+    return threads as Thread[];
+  };
+  await assert.rejects(ann.threads.start(3, 99, "Why?"), RangeError);
+  await assert.rejects(ann.threads.start(3, 3, " "), /must say something/);
+  const hers = await ann.threads.start(3, 8, "<b>Why?</b>\u2028");
+  await sync();
+  const [reply, his] = await Promise.all([
+    bo.threads.reply(hers, "Because."),
+    bo.threads.start(1, 1, "A face?"),
+    bo.threads.resolve(hers),
+  ]);
+  const [first] = await sync();
+  assert.deepEqual([first.quote, first.resolved], ["one.\nTwo", true]);
+  assert.deepEqual(
+    first.ranges.map(({ at, length }) => ann.doc.text(at, at + length)),
+    ["one.", "Two"],
+  );
+
+  await assert.rejects(ann.threads.reword(hers, reply, "Forged"), /only its author/);
+  await assert.rejects(bo.threads.delete(hers), /only its author/);
+  await assert.rejects(bo.threads.reply("none", "Hello?"), /does not exist/);
+  await bo.threads.reword(hers, reply, "Well.");
+  await bo.threads.delete(his);
+  assert.deepEqual(said(await bo.threads.list()), ["Ann: <b>Why?</b>\u2028", "Bo: Well."]);
+  await ann.threads.reword(hers, hers, "How?");
+  await bo.threads.deleteRemark(hers, reply);
+  assert.deepEqual(said(await sync()), ["Ann: How?"]);
+  await ann.threads.delete(hers);
+  assert.deepEqual(await sync(), []);
+  assert.doesNotMatch(await server.api("GET", "novel", "/content?format=delta"), /comment/);
+});
+
+test("a laptop that starts offline still signs, and closing it waits for the remark", async (t) => {
+  await server.api("PUT", "train", "/content?format=markdown", "One.");
+  const network = await Network.to(server);
+  const args = ["train", server.token("Ann"), newDir(), network.url] as const;
+  const first = await open(t, ...args);
+  const id = await first.threads.start(1, 3, "Online");
+  await first.stet.close();
+  network.online = false;
+  const second = await open(t, ...args);
+  void second.threads.reply(id, "Offline");
+  assert.ok(second.stet.writing);
+  await second.stet.close();
+  network.online = true;
+  await (await open(t, ...args)).threads.saved();
+  const { threads } = JSON.parse(await server.api("GET", "train", "/threads"));
+  assert.deepEqual(said(threads), ["Ann: Online", "Ann: Offline"]);
+});
