@@ -51,13 +51,19 @@ func CheckLayout(ctx context.Context, s store.Store, partitions int) error {
 	return CheckVersion(last.Data)
 }
 
-var errUnused = errors.New("no server has ever used this store; is it the right one?")
+// CheckUsed fails with ErrUnused, and with ErrRestoring too if a restore has begun.
+var (
+	ErrUnused    = errors.New("no server has ever used this store; is it the right one?")
+	ErrRestoring = fmt.Errorf("%w A restore into it has not ended", ErrUnused)
+)
 
 // CheckUsed checks that a server has put a store to use. It writes nothing.
 func CheckUsed(ctx context.Context, s store.Store) error {
 	last, err := s.Last(ctx, layoutLog)
-	if err == nil && (last.Number == 0 || strings.HasPrefix(string(last.Data), restoring)) {
-		return errUnused
+	if err == nil && last.Number == 0 {
+		return ErrUnused
+	} else if err == nil && strings.HasPrefix(string(last.Data), restoring) {
+		return ErrRestoring
 	}
 	return err
 }
@@ -65,7 +71,7 @@ func CheckUsed(ctx context.Context, s store.Store) error {
 // AwaitLayout waits until a server has put a store to use. Until then it must stay empty, as a restore may be meant
 // for it, so its nodes own nothing.
 func AwaitLayout(ctx context.Context, s store.Store, partitions int) error {
-	for errors.Is(CheckUsed(ctx, s), errUnused) && !hasLostLayout(ctx, s) {
+	for errors.Is(CheckUsed(ctx, s), ErrUnused) && !hasLostLayout(ctx, s) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	return CheckLayout(ctx, s, partitions)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/archive"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/flaw"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/store"
@@ -34,7 +35,7 @@ type Witness struct {
 	Shipping func() []archive.Status
 	// Trusted lets the node serve if the archive gives no answer, until it first does. --trust-disk in cmd/stet says when to set it.
 	Trusted bool
-	// OnRefusal, if set, is called each time that the store is found to be behind the archive, or not to be its store.
+	// OnRefusal, if set, is called each time that the store is found to be behind the archive, or not to be its store; or with ErrUnfilled.
 	OnRefusal func(error)
 
 	mu       sync.Mutex
@@ -86,13 +87,31 @@ func isRefusal(err error) bool {
 	return errors.Is(err, archive.ErrBehind) || errors.Is(err, archive.ErrForeign)
 }
 
-// hear returns a history of the store that includes all that the archive has.
-func (w *Witness) hear() (history store.History, err error) {
-	var generation archive.Generation
-	err = w.call(func(ctx context.Context) (err error) {
-		generation, err = archive.Check(ctx, w.Archive.Objects, blamedStore{w.Host.Store}, w.Archive.Location)
+// ErrUnfilled means that a store waits for a restore. It is not vouched for, but nor is it refused: the restore may have ended by
+// the time that a hearing does, and a refusal would then stop a sound node. No restore can mend a store that has been used.
+var ErrUnfilled = errors.New("the archive was not written by this store, which is empty or still being restored")
+
+// generation returns the one that the store is writing, if any.
+func (w *Witness) generation() (g archive.Generation, _ error) {
+	st := blamedStore{w.Host.Store}
+	err := w.call(func(ctx context.Context) (err error) {
+		use := catalog.CheckUsed(ctx, st) // first, since a restore gives its permission before it ends
+		if errors.Is(use, catalog.ErrRestoring) {
+			return ErrUnfilled
+		} else if errors.Is(use, errStore) {
+			return use
+		}
+		if g, err = archive.Check(ctx, w.Archive.Objects, st, w.Archive.Location); use != nil && errors.Is(err, archive.ErrForeign) {
+			return ErrUnfilled
+		}
 		return err
 	})
+	return g, err
+}
+
+// hear returns a history of the store that includes all that the archive has.
+func (w *Witness) hear() (history store.History, err error) {
+	generation, err := w.generation()
 	heads := make([]archive.Head, generation.Partitions)
 	for partition := 0; partition < len(heads) && err == nil; partition++ {
 		err = w.call(func(ctx context.Context) (err error) {
@@ -149,7 +168,7 @@ func blameStore(err error) error {
 func (w *Witness) conclude(history store.History, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.answered = w.answered || err == nil || isRefusal(err)
+	w.answered = w.answered || err == nil || isRefusal(err) || errors.Is(err, ErrUnfilled)
 	w.silent = !w.answered && (w.silent || !errors.Is(err, errStore))
 	problem := w.explain(err)
 	isNews := problem != w.logged
@@ -161,8 +180,13 @@ func (w *Witness) conclude(history store.History, err error) {
 		if node.Vouch(history); isNews {
 			log.Info("the store has all that its archive has")
 		}
-	case isRefusal(err):
-		if node.Refuse(problem); isNews {
+	case isRefusal(err), errors.Is(err, ErrUnfilled):
+		if isRefusal(err) {
+			node.Refuse(problem)
+		} else {
+			node.Unheard(problem)
+		}
+		if isNews {
 			log.Error("serving nothing: " + problem)
 		}
 		if w.OnRefusal != nil {
@@ -184,7 +208,7 @@ func (w *Witness) explain(err error) string {
 	case errors.Is(err, archive.ErrBehind):
 		return fmt.Sprintf("%v. Its disks are old. Move their data aside, and run `stet restore %s` into empty ones. "+
 			"To go on from these disks instead, without the later work, %s", err, at, fresh)
-	case errors.Is(err, archive.ErrForeign):
+	case errors.Is(err, archive.ErrForeign), errors.Is(err, ErrUnfilled):
 		return fmt.Sprintf("%v. If its disks were lost or are old, run `stet restore %s` into empty ones. If that is another "+
 			"cluster's archive, and this store is to go on as it is, %s", err, at, fresh)
 	case errors.Is(err, errStore):

@@ -1,13 +1,17 @@
-# WR1 (open): a store is refused just after its restore
+# WR1: a store was refused just after its restore
 
-**Found by** the simulator: `go test ./internal/lab/sim -seeds 20000 -archive -imports -run 'TestSeeds$'`. Twenty seeds fail, all in this way.
+**Found by** the simulator: `go test ./internal/lab/sim -seeds 20000 -archive -imports -run 'TestSeeds$'`. Twenty seeds failed, all in this way.
 
-**How it shows.** The witness says that the store was not restored from its archive, though the restore has ended.
+**How it showed.** The witness said that the store was not restored from its archive, though the restore had ended. The node then served
+nothing until another hearing, which needs the archive.
 
-**Likely cause.** In the three seeds that were looked at, the hearing had read the store's setting while that still lacked the restore's permission.
-So it seems to have begun before the restore ended, and to have concluded after. The next hearing, a second later, should then vouch for the store.
-That is not shown, since the checker ends the run at the refusal.
+**Cause.** The restore gave its permission while the answer to the hearing's last read of the setting was on its way. In seed 4543 the refusal came 6 ms after the permission.
+`TestARestoreThatEndsDuringAHearingIsNotRefused` runs a restore behind each of a hearing's reads in turn, and the old code failed at just that one.
 
-**Untried.** The checker could demand that no hearing which *began* after the restore refuses, and that the store then serves.
+**What cannot work** is reading the setting once more, which the hearing already did. Some read is always the last.
 
-**Test.** `TestAStoreThatWasRestoredFromItsArchiveIsNeverRefused` in `internal/lab/sim` is expected to fail.
+**Fix.** A refusal now rests only on what no restore can change. The hearing first reads whether the store has been put to use, which a restore records last of all.
+If it has, the permission is there or never will be. If not, the store is neither vouched for nor refused, and the operator gets the same advice.
+
+**The checker** still fails on any refusal of a sound store. It lets the new outcome pass only for a store that has been restored, and that must still come to serve.
+The simulator's restore now gives the permission before it ends, as the real one always did.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/internal/flaw"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 func TestSomeSeedsWithAnArchive(t *testing.T) {
@@ -41,7 +40,7 @@ func TestFlawsOfTheArchiveAreCaught(t *testing.T) {
 }
 
 func TestAStoreThatWasRestoredFromItsArchiveIsNeverRefused(t *testing.T) {
-	knownbug.Open(t, "WR1", "the witness refuses a store that has lost nothing")
+	t.Parallel()
 	for _, seed := range []uint64{4543, 4555, 4878} {
 		if r := Run(seed, Options{Archive: true, Imports: true}); r.Err != nil {
 			t.Errorf("seed %d: %v", seed, r.Err)

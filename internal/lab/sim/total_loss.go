@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/stetsync/stet/internal/archive"
@@ -11,6 +12,7 @@ import (
 	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
+	"github.com/stetsync/stet/internal/witness"
 )
 
 // With an archive, the disasters that go back in time take these forms:
@@ -98,6 +100,9 @@ func (w *world) refused(by *bucket, why error) {
 	if by != w.bucket || w.isRefused || w.restoring && !w.mustRefuse {
 		return
 	} else if !w.mustRefuse && !w.forgot {
+		if errors.Is(why, witness.ErrUnfilled) && by.restored != (archive.Generation{}) {
+			return // it was so when the hearing began, and saying so stops nothing
+		}
 		w.fail("the witness refuses a store that has lost nothing: %v", why)
 	}
 	w.count(nil, "the witness refuses the store")
@@ -156,7 +161,7 @@ func (w *world) rewindTo(copies []catalog.Copy) {
 	}
 }
 
-// fill is backup.Restore without its goroutines. Owners here do not wait for the layout, so the witness is satisfied last.
+// fill is backup.Restore without its goroutines.
 func (w *world) fill(ctx context.Context, st store.Store, snapshot *archive.Snapshot, logs []stetbackup.Log, copies []catalog.Copy) error {
 	restore, err := catalog.BeginRestore(ctx, st, w.config.Partitions, snapshot.ID)
 	if err != nil {
@@ -180,11 +185,11 @@ func (w *world) fill(ctx context.Context, st store.Store, snapshot *archive.Snap
 	steps = append(steps, func() error {
 		_, err := recovery.Change(ctx, st, func(s *recovery.Setting) { *s = w.recovery })
 		return err
-	}, func() error { return restore.Finish(ctx) })
+	}, func() error { return snapshot.AllowNext(ctx, st) }, func() error { return restore.Finish(ctx) })
 	if restore.Filled {
 		steps = nil
 	}
-	if err := first(append(steps, func() error { return snapshot.AllowNext(ctx, st) })...); err != nil {
+	if err := first(steps...); err != nil {
 		return err
 	}
 	if w.restoring = false; w.disaster == Restores {
