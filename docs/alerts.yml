@@ -42,6 +42,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot keep the archive up to date. Saving goes on, but a cold start would wait. stet status says why."
 
+      - alert: StetArchiveDamaged
+        expr: increase(stet_archive_damaged_objects_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found damage in the archive, and uploads that again. Run stet restore --check, and look for the cause."
+
       - alert: StetUnprotected
         expr: max(stet_archive_enabled) == 0 and time() - max(stet_backup_timestamp_seconds) > 36 * 3600
         for: 1h

@@ -45,6 +45,7 @@ type Archiver struct {
 	eraseWithin time.Duration
 	scout       scout
 	pacer       pacer
+	deleting    atomic.Int32 // manifests that have been replaced
 
 	mu       sync.Mutex
 	shippers []*shipper // by partition; nil if it is not owned here
@@ -94,7 +95,7 @@ func (a *Archiver) Flush() {
 		left.Add(1)
 		defer a.AfterArchived(s.Partition, func(error) { left.Add(-1) })() // after an error, it is another server's
 	}
-	for deadline := a.host.Env.Now() + flushWithin; left.Load() > 0; a.host.Env.Sleep(host.Tick / 10) {
+	for deadline := a.host.Env.Now() + flushWithin; left.Load()+a.deleting.Load() > 0; a.host.Env.Sleep(host.Tick / 10) {
 		if a.host.Env.Now() > deadline {
 			a.host.Log.Warn("stopping, though the archive may lack the last changes", "partitions", left.Load())
 			return
@@ -129,17 +130,18 @@ type Totals struct {
 	Bytes    int64 // uploaded
 	Requests int64
 	Failures int64 // passes and tidyings
+	Damaged  int64 // objects that were found missing or rotten
 }
 
 // Totals returns the counts so far.
 func (a *Archiver) Totals() Totals {
-	return Totals{a.objects.bytes.Load(), a.objects.requests.Load(), a.objects.failures.Load()}
+	return Totals{a.objects.bytes.Load(), a.objects.requests.Load(), a.objects.failures.Load(), a.objects.damaged.Load()}
 }
 
 // counted are Objects that keep the Totals.
 type counted struct {
 	Objects
-	bytes, requests, failures atomic.Int64
+	bytes, requests, failures, damaged atomic.Int64
 }
 
 func (c *counted) Put(ctx context.Context, name string, data []byte) error {

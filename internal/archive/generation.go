@@ -106,13 +106,15 @@ type begun struct {
 	Location string
 	Time     time.Time
 	Key      indexKey
-	Listed   bool // the archive is known to have had it
+	Age      time.Duration // it is at least so old, by the monotonic clocks of the first partition's owners
+	Listed   bool          // the archive is known to have had it
 }
 
 // restored is the state of an archive that a store was filled from.
 type restored struct {
 	Generation
-	Passes []uint64 // by partition
+	Passes     []uint64 // by partition
+	Unanswered bool     // the store has knocked in vain; see knock.go
 }
 
 func readSetting(ctx context.Context, st store.Store) (s setting, err error) {
@@ -265,6 +267,8 @@ func (a *Archiver) join(ctx context.Context) (standing, error) {
 		switch {
 		case err != nil:
 			return s, err
+		case s.mustKnock():
+			return s, errMustKnock
 		case s.own == nil:
 			err = a.begin(ctx, s)
 		case s.own.Listed:

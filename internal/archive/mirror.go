@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -20,6 +21,7 @@ type mirror struct {
 	s        *shipper
 	own      begun
 	opened   time.Duration // the generation had been begun by then
+	savedAge time.Duration // of the generation, as the setting has it
 	key      indexKey
 	packer   *packer
 
@@ -31,10 +33,12 @@ type mirror struct {
 	sealing      []byte // the manifest, from when it may be in the partition's log until it has been published
 	isUnreleased bool   // what came before the published one is still held
 	drafted      bool   // the archive may have a draft
+	wasKnockedAt bool   // and the knock has yet to be deleted
 
 	tidying     *tidying // under way, or nil
 	isRewritten bool     // by a tidying, since the published manifest
 	tidyAt      time.Duration
+	scrubbed    time.Time      // objects whose moments came before have been read back
 	contents    map[ref][]byte // of chapters, so that tidying need not download them again
 
 	mu      sync.Mutex           // for these, the cursors, logEnd and lastEntry, while logs are being copied
@@ -74,6 +78,10 @@ func (s *shipper) openMirror() (*mirror, error) {
 		return nil, err
 	}
 	m.tidyAt = s.env.Now() + min(s.tidyEvery(), m.tidied.Add(s.tidyEvery()).Sub(s.env.Wall()))
+	if m.tidied.After(s.env.Wall()) { // by a fast clock; each new owner must not begin the wait again
+		m.tidyAt = s.env.Now()
+	}
+	m.scrubbed, m.savedAge = m.tidied, m.own.Age
 	return m, nil
 }
 
@@ -86,11 +94,7 @@ func (m *mirror) resume(from storedManifest) (err error) {
 	if err := m.startAfresh(); err != nil {
 		return err
 	}
-	var data []byte
-	err = m.s.call(func(ctx context.Context) error {
-		data, err = m.s.objects.Get(ctx, m.manifests()+draftName)
-		return err
-	})
+	data, err := m.s.get(m.manifests()+draftName, host.StoreTimeout)
 	if m.drafted = err == nil; !m.drafted && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -151,9 +155,30 @@ func (m *mirror) verify(every time.Duration) error {
 }
 
 // generationAge returns how long ago the generation was begun, at the least. Another node may have dated it, by a clock that is far
-// ahead of this one's. So it is never taken for younger than the mirror.
+// ahead of this one's. So the time for which shippers have known it counts too.
 func (m *mirror) generationAge() time.Duration {
-	return max(m.s.host.SurelyNow().Sub(m.own.Time), m.s.env.Now()-m.opened)
+	return max(m.s.host.SurelyNow().Sub(m.own.Time), m.knownFor())
+}
+
+func (m *mirror) knownFor() time.Duration { return m.own.Age + m.s.env.Now() - m.opened }
+
+// ageSteps is how many times a generation's age is saved on its way to EraseWithin.
+const ageSteps = 32
+
+// saveAge lets the first partition's next owner go on with the wait to delete the generations before.
+func (m *mirror) saveAge() error {
+	age, limit := m.knownFor(), m.s.eraseWithin
+	if m.partition != 0 || m.generation.Number == 1 || m.savedAge >= limit || age-m.savedAge < limit/ageSteps {
+		return nil
+	}
+	m.savedAge = age
+	return m.s.call(func(ctx context.Context) error {
+		return changeSetting(ctx, m.s.host.Store, func(s *setting) {
+			if own := s.last(func(b begun) bool { return b.Generation == m.generation }); own != nil {
+				own.Age = max(own.Age, age)
+			}
+		})
+	})
 }
 
 // checkWhole finds out whether every partition has a manifest by now, and says so in the archive.
@@ -244,8 +269,7 @@ func (m *mirror) release() error {
 		return err
 	}
 	if m.isUnreleased = false; m.pass > 2 {
-		// The manifest before goes at once, so that it cannot stand in for a lost one. If this fails, tidying deletes it.
-		_ = m.s.delete(m.manifestName(m.pass - 2))
+		m.s.deleteLater(m.manifestName(m.pass - 2)) // so that it cannot stand in for a lost one
 	}
 	return nil
 }

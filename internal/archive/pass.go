@@ -40,6 +40,9 @@ func (m *mirror) catchUp() error {
 	if err := m.verify(verifyWhileIdle); err != nil {
 		return err
 	}
+	if err := m.saveAge(); err != nil {
+		return err
+	}
 	if m.sealing != nil {
 		if err := m.publish(); err != nil {
 			return err
@@ -58,6 +61,9 @@ func (m *mirror) catchUp() error {
 		return err
 	}
 	if _, err := m.copyOtherLogs(beforeMark); err != nil {
+		return err
+	}
+	if err := m.listen(); err != nil {
 		return err
 	}
 	if m.isDirty {

@@ -63,6 +63,7 @@ func (r *rig) ok(err error) {
 
 func (r *rig) pass() (err error) {
 	for _, s := range r.shippers {
+		_ = Knock(s.env, s.host.Store, s.cfg, s.call) // as the witness does; the pass meets any refusal again
 		err = errors.Join(err, s.pass())
 		awaitTidying(s)
 	}
@@ -70,7 +71,7 @@ func (r *rig) pass() (err error) {
 }
 
 func awaitTidying(s *shipper) {
-	for m := s.mirror; m != nil && m.tidying != nil && !m.tidying.isOver.Load(); {
+	for m := s.mirror; m != nil && m.tidying != nil && !m.tidying.isOver.Load() || s.deleting.Load() > 0; {
 		time.Sleep(100 * time.Microsecond)
 	}
 }

@@ -146,7 +146,9 @@ func (s *shipper) report(last *error, err error, warning string) {
 
 func (s *shipper) pass() (err error) {
 	if s.mirror == nil {
-		if s.mirror, err = s.openMirror(); err != nil {
+		if s.mirror, err = s.openMirror(); errors.Is(err, errMustKnock) {
+			return cmp.Or(Knock(s.env, s.host.Store, s.cfg, s.call), errOvertaken)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -179,6 +181,23 @@ const slowestUpload = 32 << 10
 func (s *shipper) put(name string, data []byte) error {
 	limit := host.StoreTimeout + time.Duration(len(data)/slowestUpload)*time.Second
 	return s.callWithin(limit, func(ctx context.Context) error { return s.objects.Put(ctx, name, data) })
+}
+
+func (s *shipper) get(name string, limit time.Duration) (data []byte, err error) {
+	err = s.callWithin(limit, func(ctx context.Context) error {
+		data, err = s.objects.Get(ctx, name)
+		return err
+	})
+	return data, err
+}
+
+// deleteLater keeps a deletion, which takes S3 two or three requests, from holding up the next pass. If it fails, tidying does it.
+func (s *shipper) deleteLater(name string) {
+	s.deleting.Add(1)
+	s.env.Go(func() {
+		defer s.deleting.Add(-1)
+		_ = host.Caught(func() error { return s.delete(name) })
+	})
 }
 
 func (s *shipper) delete(name string) error {

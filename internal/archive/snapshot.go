@@ -101,7 +101,7 @@ func (s *Snapshot) openPart(m storedManifest) (_ *part, err error) {
 
 // AllowNext lets a store that has been filled from the snapshot begin the archive's next generation.
 func (s *Snapshot) AllowNext(ctx context.Context, st store.Store) error {
-	from := &restored{s.Generation, s.passes}
+	from := &restored{Generation: s.Generation, Passes: s.passes}
 	return changeSetting(ctx, st, func(s *setting) { s.Restored = from })
 }
 

@@ -24,19 +24,21 @@ import (
 // The emptied packs are deleted by the next tidying, so whoever is reading an earlier manifest has some minutes to finish.
 // The store has trimmed deleted text within EraseWithin, and these two rounds take half of that again.
 type tidying struct {
-	s        *shipper
-	before   manifest // it has all that the published one has, whose pass is one less
-	own      begun
-	age      time.Duration // of that generation
-	key      indexKey
-	packer   *packer
-	contents map[ref][]byte // of chapters
+	s         *shipper
+	before    manifest // it has all that the published one has, whose pass is one less
+	own       begun
+	age       time.Duration // of that generation
+	scrubbing stretch       // see scrub.go
+	key       indexKey
+	packer    *packer
+	contents  map[ref][]byte // of chapters
 
 	// The results, which may be read once it is over.
 	isOver    atomic.Bool
 	rewritten bool  // chapters stand for the whole index that it began with
 	chapters  []ref // if so
-	republish bool  // the manifest has vanished
+	republish bool  // the manifest has vanished or rotted
+	unread    error // why some object could not be read back
 	err       error // what kept it from emptying packs
 }
 
@@ -50,7 +52,9 @@ func (m *mirror) startTidying() {
 	}
 	t := &tidying{s: s, before: m.manifest, own: m.own, age: m.generationAge(), key: m.key, contents: m.contents}
 	t.packer = &packer{s: s, place: m.place, pass: m.pass}
-	m.tidying, m.tidyAt, m.tidied, m.contents = t, s.env.Now()+s.tidyEvery(), s.env.Wall(), map[ref][]byte{}
+	now := s.env.Wall()
+	t.scrubbing = stretch{now.Add(-min(now.Sub(m.scrubbed), 4*s.tidyEvery())), now} // catching up on more would delay erasure
+	m.tidying, m.tidyAt, m.tidied, m.contents = t, s.env.Now()+s.tidyEvery(), now, map[ref][]byte{}
 	s.env.Go(func() {
 		var undeleted error
 		t.err = host.Caught(func() (err error) {
@@ -60,7 +64,7 @@ func (m *mirror) startTidying() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if !s.stopped.Load() {
-			s.report(&s.tidyFailure, cmp.Or(t.err, undeleted), "the archive cannot be tidied, so erased text may stay in it")
+			s.report(&s.tidyFailure, cmp.Or(t.err, undeleted, t.unread), "the archive cannot be tidied, so erased text may stay in it")
 		}
 		t.isOver.Store(true)
 	})
@@ -74,6 +78,9 @@ func (m *mirror) finishTidying() error {
 		return nil
 	}
 	m.tidying, m.isDirty = nil, m.isDirty || t.republish
+	if t.err == nil && t.unread == nil {
+		m.scrubbed = t.scrubbing.to
+	}
 	switch {
 	case errors.Is(t.err, ErrDamaged):
 		return m.startAfresh()
@@ -111,27 +118,26 @@ func (t *tidying) run() (undeleted, err error) {
 // A survey is what one reading of the whole index finds.
 type survey struct {
 	listed map[string]bool      // the names of its packs and chapters
-	lost   map[ref]bool         // packs that the archive lacks
+	lost   map[ref]bool         // packs that the archive lacks, or that have rotted
 	keep   map[store.Log]uint64 // the first record that is needed, of the logs that may have discarded ones in some pack
 }
 
 func (t *tidying) survey(stored []string) (survey, error) {
 	found := survey{map[string]bool{}, map[ref]bool{}, map[store.Log]uint64{}}
-	note := func(r ref) (isStored bool) {
+	note := func(r ref) (damage error) {
 		found.listed[r.String()] = true
-		_, isStored = slices.BinarySearch(stored, r.String())
-		return isStored
+		_, isStored := slices.BinarySearch(stored, r.String())
+		return t.inspect(r, isStored)
 	}
 	for _, name := range t.before.chapters {
-		if !note(name) {
-			return found, missing(t.before.packs() + name.String())
+		if err := note(name); err != nil {
+			return found, err
 		}
 	}
 	return found, t.eachPart(func(part int, packs []pack) error {
 		for _, p := range packs {
-			if !note(p.ref) {
+			if note(p.ref) != nil {
 				found.lost[p.ref] = true
-				t.s.host.Log.Error("an object has vanished from the archive, and is being replaced", "object", t.before.packs()+p.String())
 			}
 			for _, e := range p.extents {
 				if part >= t.before.settled && e.keep > max(1, found.keep[e.Log]) {
@@ -273,7 +279,7 @@ func (t *tidying) deleteUnlisted(stored []string, listed map[string]bool) error 
 	if err != nil {
 		return err
 	}
-	t.republish = !slices.ContainsFunc(manifests, func(name string) bool { return passIn(name) >= published })
+	t.republish = !slices.ContainsFunc(manifests, func(name string) bool { return passIn(name) >= published }) || t.inspectManifest() != nil
 	return cmp.Or(
 		t.deleteFrom(t.before.manifests(), manifests, func(name string) bool { return passIn(name) > 0 && passIn(name) < published }),
 		t.deleteFrom(t.before.packs(), stored, func(name string) bool { return passIn(name) > 0 && passIn(name) <= published && !listed[name] }),

@@ -52,5 +52,6 @@ func registerArchiveMetrics(s *Server, registry *prometheus.Registry) {
 	gauge("lag_seconds", "A restore would have all that this node's partitions had saved so long ago.", func(a *ArchiveState) float64 { return a.Lag.Seconds() })
 	counter("written_bytes", "Bytes uploaded to the archive.", func(a *ArchiveState) float64 { return float64(a.Bytes) })
 	counter("requests", "Requests to the archive.", func(a *ArchiveState) float64 { return float64(a.Requests) })
+	counter("damaged_objects", "Objects of the archive that were found missing or changed, to be uploaded again.", func(a *ArchiveState) float64 { return float64(a.Damaged) })
 	counter("failures", "Failed attempts to bring the archive up to date, or to clear erased text out of it.", func(a *ArchiveState) float64 { return float64(a.Failures) })
 }

@@ -106,6 +106,9 @@ func (w *Witness) generation() (g archive.Generation, _ error) {
 		}
 		return err
 	})
+	if err == nil && g == (archive.Generation{}) {
+		err = archive.Knock(w.Host.Env, st, w.Archive, w.call)
+	}
 	return g, err
 }
 
