@@ -34,6 +34,9 @@ func init() {
 			if err := o.prepareOwner(); err != nil {
 				return err
 			}
+			if err := o.rememberArchive(filepath.Join(dir, "store")); err != nil {
+				return err
+			}
 			node, err := datanode.Start(cmd.Context(), datanode.Config{
 				Dir: filepath.Join(dir, "store"), Partitions: o.Partitions, Sweep: o.sweep(), Logger: o.Logger, Witnessed: o.Archive != nil,
 			})

@@ -17,12 +17,14 @@ import (
 )
 
 func init() {
-	remoteCommand(&cobra.Command{
+	var ignoreArchive bool
+	cmd := remoteCommand(&cobra.Command{
 		Use:   "status",
 		Short: "Show the cluster's servers, partitions and stores",
 		Long: "Show the servers that answer a roll call, who owns each partition, and how the stores answer. It fails unless\n" +
 			"every partition has an owner, every store node is ready and no manuscript is stuck or waits after a loss, so a\n" +
-			"rolling restart can wait on it. With zones, it also fails unless the store could do without any one of them.\n\n" +
+			"rolling restart can wait on it. With zones, it also fails unless the store could do without any one of them.\n" +
+			"With an archive, it also fails while that is failing, incomplete, or over 30 s behind.\n\n" +
 			"It also lists the subjects that have lately met a limit, and the release that each node runs.",
 		Args: cobra.NoArgs,
 	}, func(r *remote, _ []string) error {
@@ -37,9 +39,18 @@ func init() {
 		if err == nil && c.Loss != nil && len(c.Loss.Waiting) > 0 {
 			return errors.New("edits wait for the laptops that hold what the store has lost; see stet recovery")
 		}
+		if a := c.Archive; err == nil && a != nil && !ignoreArchive && (a.Error != "" || a.Lag > worstArchiveLag.Seconds()) {
+			return errors.New("the archive is not keeping up, so losing the cluster now would cost more than seconds; --ignore-archive judges the rest alone")
+		}
 		return err
 	})
+	// --ignore-archive lets a rolling restart go on in an outage of the archive, or during its first upload. It is off because a
+	// monitor would then miss that nothing is being copied. See journal/witness.md.
+	cmd.Flags().BoolVar(&ignoreArchive, "ignore-archive", false, "succeed even if the archive is failing or far behind")
 }
+
+// worstArchiveLag leaves room for a failover or a large import. The alert in docs/alerts.yml has the same.
+const worstArchiveLag = 30 * time.Second
 
 func printLoss(w io.Writer, loss *api.Loss) {
 	fmt.Fprintf(w, "\nSAVED EDITS MAY HAVE BEEN LOST, as was noticed at %s.\n", loss.Noticed.Local().Format(time.DateTime))

@@ -101,6 +101,9 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 	if err := o.prepareOwner(); err != nil {
 		return err
 	}
+	if err := o.rememberArchive(o.node.Dir); err != nil {
+		return err
+	}
 	collectBeforeTheLimit()
 	go returnMemoryAtRest()
 	o.node.Secret, o.node.Logger, o.node.Partitions = o.secret, o.Logger, o.Partitions

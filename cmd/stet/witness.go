@@ -1,13 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/stetsync/stet/internal/archive"
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/durable"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
@@ -35,15 +40,39 @@ func (o *serverOptions) startWitness(node *datanode.Node, trustDisk bool, onRefu
 // noArchive is the value of --archive with which a store goes on without the one that it has had.
 const noArchive = "none"
 
-// checkArchiveNotForgotten keeps a node from owning anything if its command line has merely lost the flag. It would serve old disks,
-// and confirm deletions that a restore undoes.
+func forgottenArchive(location string) error {
+	return fmt.Errorf("this store has an archive: give --archive %s, or --archive %s to do without it", location, noArchive)
+}
+
+// rememberArchive keeps a node from starting if its command line has merely lost the flag. It would serve old disks, and confirm
+// deletions that a restore undoes. The store cannot be asked without serving, so a file in the node's directory has the location.
+func (o *serverOptions) rememberArchive(dir string) error {
+	path := filepath.Join(dir, "archived-at")
+	had, err := os.ReadFile(path)
+	switch hasHad := err == nil; {
+	case !hasHad && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case hasHad && o.archive.location == noArchive:
+		return os.Remove(path)
+	case hasHad && o.Archive == nil:
+		return forgottenArchive(string(had))
+	case o.Archive == nil || string(had) == o.Archive.Location:
+		return nil
+	}
+	if err := cmp.Or(durable.MakeDir(dir), os.WriteFile(path, []byte(o.Archive.Location), 0o600), durable.SyncDir(dir)); err != nil {
+		o.Logger.Warn("the archive's location cannot be noted", "error", err) // a node must start on a full disk
+	}
+	return nil
+}
+
+// checkArchiveNotForgotten is for a node that is new to a store with an archive, and keeps it from owning anything.
 func (o *serverOptions) checkArchiveNotForgotten(ctx context.Context) error {
 	if o.archive.location != "" {
 		return nil
 	}
 	location, err := archive.LastLocation(ctx, o.Store)
 	if location != "" {
-		return fmt.Errorf("this store has an archive: give --archive %s, or --archive %s to do without it", location, noArchive)
+		return forgottenArchive(location)
 	}
 	return err
 }

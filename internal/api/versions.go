@@ -320,6 +320,14 @@ func (a *API) restoreVersion(r *request) error {
 	if err := r.decode(&body); err != nil {
 		return err
 	}
+	restore := func(a *API, r *request) error { return a.restoreAs(r, body) }
+	if body.Discard {
+		restore = destroying(restore)
+	}
+	return restore(a, r)
+}
+
+func (a *API) restoreAs(r *request, body Restoring) error {
 	// Like an import, it goes on if the caller hangs up.
 	ctx, cancel := r.outlasting(a.importTimeout())
 	defer cancel()

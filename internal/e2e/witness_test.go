@@ -305,10 +305,13 @@ func TestAnOutageOfTheArchiveStopsOnlyAColdStart(t *testing.T) {
 		check(t, s.Ready(s.Stores...))
 	}
 	s.run("cut", "novel")
-	eventually(t, "the status succeeds, and shows the outage", func() bool {
-		said, err := s.try("status")
+	eventually(t, "all is well but for the outage", func() bool {
+		said, err := s.try("status", "--ignore-archive")
 		return err == nil && strings.Contains(said, "FAILING")
 	})
+	if _, err := s.try("status"); err == nil {
+		t.Error("the status succeeds")
+	}
 
 	rig.Kill(s.Stores...)
 	for _, p := range s.Stores {
@@ -347,9 +350,10 @@ func TestCallsSayWhenTheArchiveLacksThem(t *testing.T) {
 	check(t, os.WriteFile(s.Path("essay.md"), []byte("An essay."), 0o600))
 	s.run("import", "essay", s.Path("essay.md"))
 	s.run("versions", "save", "novel", "Draft")
+	s.run("versions", "save", "essay", "First")
 
 	var calls sync.WaitGroup
-	for _, call := range []string{"delete notes", "revoke --subject mallory", "versions erase novel --all"} {
+	for _, call := range []string{"delete notes", "revoke --subject mallory", "versions erase novel --all", "versions restore essay First --discard"} {
 		calls.Go(func() {
 			said, err := s.Run(patience, []string{"STET_SERVER=" + s.server.HTTP, "STET_TOKEN=" + s.token}, strings.Fields(call)...)
 			if err == nil || !strings.Contains(said, "has taken effect") {
@@ -382,17 +386,29 @@ func TestAForgottenArchiveFlagIsRefused(t *testing.T) {
 			s.writer("novel").add(firstDraft)
 			s.awaitArchive()
 			p := append(slices.Clip(s.Stores), s.server)[0]
-			rig.Terminate(p)
+			rig.Terminate(s.Nodes()...) // so that there is no store to ask
 			at := slices.Index(p.Command, "--archive")
 			p.Command = slices.Concat(p.Command[:at], p.Command[at+2:])
 			if s.Start(p); p.Wait() == nil || !s.logged(p, "give --archive "+s.link) {
 				t.Fatal("it should fail, and say what to do")
 			}
 			p.Command = append(p.Command, "--archive", "none")
-			s.up(p)
+			s.up(s.Nodes()...)
 			s.expect("novel", firstDraft)
 		})
 	}
+}
+
+func TestADrillIsRefusedTheArchiveOfAnIdleCluster(t *testing.T) {
+	s := startWitnessed(t, 0)
+	s.run("create", "notes")
+	s.awaitArchive()
+	s.run("restore", s.link, "--data", s.Path("drill"))
+	said, err := s.Run(patience, nil, "serve", "--data", s.Path("drill"), "--archive", s.link, "--listen", "127.0.0.1:0")
+	if err == nil || !strings.Contains(said, "another cluster has written to it") {
+		t.Errorf("the drill ends with %v: %s", err, said)
+	}
+	s.run("delete", "notes")
 }
 
 func TestTheStatusSaysIfTheArchiveIsNotShared(t *testing.T) {
