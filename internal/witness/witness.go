@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -193,7 +194,7 @@ func (w *Witness) conclude(history store.History, err error) {
 			log.Error("serving nothing: " + problem)
 		}
 		if w.OnRefusal != nil {
-			w.OnRefusal(fmt.Errorf("%w: %s", store.ErrWithheld, problem))
+			w.OnRefusal(fmt.Errorf("%w: %w%s", store.ErrWithheld, err, strings.TrimPrefix(problem, err.Error())))
 		}
 	default:
 		if node.Unheard(problem); isNews {
