@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/base32"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/images"
+	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -317,6 +319,26 @@ func TestACommitOfManyRecordsIsArchivedWhole(t *testing.T) {
 	m := p.archived("novel").Manuscript
 	if got := apitest.Must(m.Archive.At(m.Ledger.Index)).Doc.Text(); strings.Count(got, "long") != strings.Count(text, "long") {
 		t.Errorf("the archive has %d characters of %d", len(got), len(text))
+	}
+}
+
+func TestTheLargestEntryIsArchivedAndRestored(t *testing.T) {
+	slow.Test(t)
+	p := startPress(t, server.Config{Partitions: 1, Store: noFiles{new(store.Memory)}})
+	noise := make([]byte, 7500)
+	var text strings.Builder
+	for text.Len() < 63<<20 {
+		rand.Read(noise)
+		text.WriteString(base32.StdEncoding.EncodeToString(noise) + "\n\n")
+	}
+	p.put("novel", text.String())
+	p.awaitArchive()
+	p.loseAndRestore()
+	p.awaitArchive()
+	m := p.archived("novel").Manuscript
+	got := apitest.Must(m.Archive.At(m.Ledger.Index)).Doc.Text()
+	if !slices.Equal(strings.Fields(got), strings.Fields(text.String())) {
+		t.Errorf("the restored store's archive has %d characters of %d", len(got), text.Len())
 	}
 }
 

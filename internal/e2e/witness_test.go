@@ -351,6 +351,7 @@ func TestCallsSayWhenTheArchiveLacksThem(t *testing.T) {
 	s.run("import", "essay", s.Path("essay.md"))
 	s.run("versions", "save", "novel", "Draft")
 	s.run("versions", "save", "essay", "First")
+	pinned := s.run("stat", "novel")
 
 	var calls sync.WaitGroup
 	for _, call := range []string{"delete notes", "revoke --subject mallory", "versions erase novel --all", "versions restore essay First --discard"} {
@@ -365,6 +366,9 @@ func TestCallsSayWhenTheArchiveLacksThem(t *testing.T) {
 		t.Errorf("leaving gives %v", why)
 	}
 	calls.Wait()
+	if said := s.run("stat", "novel"); !strings.Contains(pinned, " ops ") || strings.Contains(said, " ops ") {
+		t.Errorf("the leaver's pin has not been released:\n%s\n%s", pinned, said)
+	}
 	said := s.run("list") + s.run("revoke", "--list") + s.run("versions", "list", "novel")
 	if strings.Contains(said, "notes") || !strings.Contains(said, "mallory") || strings.Contains(said, "Draft") {
 		t.Errorf("some call has not taken effect:\n%s", said)
@@ -385,15 +389,23 @@ func TestAForgottenArchiveFlagIsRefused(t *testing.T) {
 			s := startWitnessed(t, stores)
 			s.writer("novel").add(firstDraft)
 			s.awaitArchive()
-			p := append(slices.Clip(s.Stores), s.server)[0]
-			rig.Terminate(s.Nodes()...) // so that there is no store to ask
+			all := append(slices.Clip(s.Stores), s.server)
+			p := all[0]
+			rig.Kill(all...) // so that there is no store to ask
 			at := slices.Index(p.Command, "--archive")
 			p.Command = slices.Concat(p.Command[:at], p.Command[at+2:])
 			if s.Start(p); p.Wait() == nil || !s.logged(p, "give --archive "+s.link) {
 				t.Fatal("it should fail, and say what to do")
 			}
+			if stores > 0 { // an empty disk learns it from the others
+				s.wipe(p)
+				check(t, os.Truncate(s.Log(p), 0))
+				if s.Start(s.Stores...); p.Wait() == nil || !s.logged(p, "give --archive "+s.link) {
+					t.Fatal("with an empty disk too, it should fail, and say what to do")
+				}
+			}
 			p.Command = append(p.Command, "--archive", "none")
-			s.up(s.Nodes()...)
+			s.up(all...)
 			s.expect("novel", firstDraft)
 		})
 	}

@@ -45,22 +45,25 @@ func (p *partition) awaitArchive(c call) {
 	})
 }
 
-// holdsLeave takes a laptop's Leave, and admits it later. A laptop sends that only once all its edits are saved. An import has no
-// copy to delete, and so does not wait.
+// holdsLeave takes a laptop's Leave, which releases its pins at once. Seeing it in the log lets the laptop delete its copy, so it is
+// logged only later. A laptop sends it once all its edits are saved. An import has no copy to delete, and so does not wait.
 func (s *session) holdsLeave(msg []byte) bool {
 	p := s.link.partition
-	if p.set.cfg.AfterArchived == nil || !s.Outside || !protocol.IsLeave(msg) || flaw.Planted(flaw.HastyLeave) {
-		return false
-	}
-	if s.leaving { // the wait that is under way may have begun too early for this one
+	// An ask must not overtake the Leave, and the wait that is under way may have begun too early for another.
+	if s.HoldsLeave && (protocol.IsLeave(msg) || protocol.KindOf(msg) == protocol.MsgAsk) {
 		s.close(protocol.Refuse(protocol.AskAgain, "the laptop is already leaving"))
 		return true
 	}
-	s.leaving, msg = true, slices.Clone(msg)
+	if p.set.cfg.AfterArchived == nil || !s.Outside || !protocol.IsLeave(msg) || flaw.Planted(flaw.HastyLeave) {
+		return false
+	}
+	s.HoldsLeave, msg = true, slices.Clone(msg)
+	p.admit(s, msg)
 	p.afterArchived(func(archived bool, err error) {
-		switch s.leaving = false; {
+		switch {
 		case s.manuscript == nil || p.phase == stopped:
 		case archived:
+			s.HoldsLeave = false
 			p.admit(s, msg)
 		case err != nil:
 			s.close(link.RefuseMoved)

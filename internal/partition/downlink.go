@@ -44,8 +44,6 @@ type session struct {
 	backlog   int      // the edits that it brings, until it starts to push them
 	held      [][]byte // its messages that wait for a turn
 	heldBytes int
-
-	leaving bool // its Leave waits for the archive
 }
 
 // A laptop's presence is passed on at most so often, and more seldom the more laptops there are to tell.

@@ -75,8 +75,8 @@ func (m *Manuscript) canFollowPast(e *manuscriptlog.Entry) bool {
 		return true
 	case e.Kind == manuscriptlog.Cut: // it would have no pin on what it shows
 		return slices.ContainsFunc(e.Granted, m.isMine)
-	case e.Kind == manuscriptlog.Retire:
-		return !m.isMine(e.Member)
+	case e.Kind == manuscriptlog.Retire: // an owner that holds a Leave back releases the pins first
+		return !m.isMine(e.Member) || m.membership == releasing
 	case e.Kind.InStream() && m.isMine(e.Member):
 		// A copy of the laptop may have gone on with the writer that was running when the disk was copied.
 		n, items := e.Items(), m.outbox.items
