@@ -56,7 +56,7 @@ func New(h *host.Host, cfg Config, eraseWithin time.Duration) *Archiver {
 	cfg.Every = cmp.Or(cfg.Every, min(DefaultEvery, eraseWithin/16))
 	return &Archiver{
 		host: h, cfg: cfg, objects: &counted{Objects: cfg.Objects}, eraseWithin: eraseWithin,
-		scout: scout{groups: map[int]*watched{}}, shippers: make([]*shipper, h.Partitions),
+		scout: scout{groups: map[int]*watched{}, down: map[int]bool{}}, shippers: make([]*shipper, h.Partitions),
 	}
 }
 

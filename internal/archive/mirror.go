@@ -35,6 +35,11 @@ type mirror struct {
 	drafted      bool   // the archive may have a draft
 	wasKnockedAt bool   // and the knock has yet to be deleted
 
+	// See outage.go.
+	leftOut  bool   // this pass has done without a group
+	needsAll bool   // no pass may
+	logKeep  uint64 // the partition's log has been trimmed to this record, and the packer has yet to be told; or 0
+
 	tidying     *tidying // under way, or nil
 	isRewritten bool     // by a tidying, since the published manifest
 	tidyAt      time.Duration
@@ -106,7 +111,8 @@ func (m *mirror) resume(from storedManifest) (err error) {
 	}
 	next := m.pass
 	m.manifest, err = from.open(m.key)
-	m.pass, m.isDirty = next, from.pass == next
+	isDraft := from.pass == next
+	m.pass, m.isDirty, m.needsAll = next, isDraft, isDraft
 	return err
 }
 
@@ -122,7 +128,7 @@ func (m *mirror) startAfresh() (err error) {
 			return err
 		}
 	}
-	m.manifest, m.isDirty = fresh, true
+	m.manifest, m.isDirty, m.needsAll = fresh, true, true
 	m.packer = &packer{s: m.s, place: m.place, pass: m.pass}
 	m.copied, m.contents = map[store.Log]uint64{}, map[ref][]byte{}
 	return nil
@@ -138,10 +144,16 @@ var errSuperseded = fmt.Errorf("%w by a new generation", errOvertaken)
 
 // verify fails if the store has begun another generation, or if the archive is no longer the store's.
 func (m *mirror) verify(every time.Duration) error {
+	if m.s.scout.isDown(catalog.ArchiveLog.Group(m.generation.Partitions)) {
+		return nil // it writes only to its own generation, and tidies nothing meanwhile
+	}
 	return m.s.call(func(ctx context.Context) error {
 		last, err := m.s.host.Store.Last(ctx, catalog.ArchiveLog)
-		if err != nil || last.Pos == m.settingEnd && m.s.env.Now()-m.verified < every {
+		if err != nil {
+			m.s.scout.refresh(m.s) // or it would never learn that this group is down
 			return err
+		} else if last.Pos == m.settingEnd && m.s.env.Now()-m.verified < every {
+			return nil
 		}
 		standing, err := m.s.join(ctx)
 		if err != nil {

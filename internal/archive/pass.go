@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,13 +55,19 @@ func (m *mirror) catchUp() error {
 	if err := m.packer.uploadFull(); err != nil { // in an outage, a pass gets no further
 		return err
 	}
-	if err := m.finishTidying(); err != nil {
-		return err
+	if !m.leftOut {
+		if err := m.finishTidying(); err != nil {
+			return err
+		}
 	}
+	m.leftOut = false
 	if _, err := m.copyChanges([]int{0}, beforeMark); err != nil {
 		return err
 	}
 	if _, err := m.copyOtherLogs(beforeMark); err != nil {
+		return err
+	}
+	if err := m.followTrim(); err != nil {
 		return err
 	}
 	if err := m.listen(); err != nil {
@@ -74,6 +81,9 @@ func (m *mirror) catchUp() error {
 		if err := m.publish(); err != nil {
 			return err
 		}
+	}
+	if m.leftOut {
+		return cmp.Or(m.release(), errGroupDown)
 	}
 	m.startTidying()
 	return m.release()
@@ -147,7 +157,9 @@ func (m *mirror) copyOtherLogs(at stage) (manuscripts map[string]bool, _ error) 
 	m.s.scout.refresh(m.s)
 	var asking []int
 	for i := 1; i < len(m.cursors); i++ {
-		asking = append(asking, i)
+		if !m.leavesOut(i) {
+			asking = append(asking, i)
+		}
 	}
 	return m.copyChanges(asking, at)
 }
@@ -168,6 +180,8 @@ type change struct {
 func (m *mirror) copyChanges(asking []int, at stage) (manuscripts map[string]bool, _ error) {
 	manuscripts = map[string]bool{}
 	cursors, drafted := slices.Clone(m.cursors), m.s.env.Now()
+	isHalfway := false
+	defer func() { m.needsAll = m.needsAll || isHalfway }()
 	for len(asking) > 0 {
 		pages := make([]store.Changes, len(cursors))
 		err := m.s.each(len(asking), askers, func(i int) (err error) {
@@ -178,6 +192,7 @@ func (m *mirror) copyChanges(asking []int, at stage) (manuscripts map[string]boo
 			return nil, err
 		}
 		changes := m.wanted(pages, at)
+		isHalfway = asking[0] != 0
 		if err := m.s.each(len(changes), copiers, func(i int) error { return m.copyLog(changes[i]) }); err != nil {
 			return nil, err
 		}
@@ -205,6 +220,7 @@ func (m *mirror) copyChanges(asking []int, at stage) (manuscripts map[string]boo
 			drafted = m.s.env.Now()
 		}
 	}
+	isHalfway = false
 	return manuscripts, nil
 }
 
@@ -254,15 +270,24 @@ func (m *mirror) copyLog(c change) error {
 		next = max(next, m.logEnd+1)
 	}
 	m.mu.Unlock()
+	add := func(records []store.Record) error {
+		if c.Kind == store.Partition && keep <= m.logEnd+1 {
+			m.logKeep = max(m.logKeep, keep) // see followTrim
+			return m.add(c.Log, 0, records)
+		} else if c.Kind == store.Partition {
+			m.needsAll = true
+		}
+		return m.add(c.Log, keep, records)
+	}
 	if next > c.End {
-		return m.add(c.Log, keep, nil)
+		return add(nil)
 	}
 	return m.read(c.cursor, c.Log, next, math.MaxUint64, func(records []store.Record) error {
 		if records[0].Number != next {
 			keep = records[0].Number
 		}
 		next = records[len(records)-1].Number + 1
-		return m.add(c.Log, keep, records)
+		return add(records)
 	})
 }
 

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/stetsync/stet/internal/store"
@@ -15,6 +16,7 @@ type scout struct {
 	begun, ended int // rounds
 	isBusy       bool
 	groups       map[int]*watched
+	down         map[int]bool // the groups that have failed to answer, and whether each is being asked again
 }
 
 // watched is what the scout has seen of one group, without a break.
@@ -70,10 +72,19 @@ func (sc *scout) poll(s *shipper, group int) {
 		w = &watched{from: beyondAll, upto: beyondAll, changed: map[int]uint64{}}
 	}
 	query := store.ChangeQuery{Group: group, OfAll: true, Partitions: s.host.Partitions, Since: w.upto, After: w.upto, Seen: w.seen}
+	if isProbed, isDown := sc.down[group]; isDown {
+		if !isProbed {
+			sc.probe(s, query)
+		}
+		return
+	}
 	var page store.Changes
 	var seen store.History
 	var err error
 	sc.without(func() { page, seen, err = s.changes(query) })
+	if err != nil && !errors.Is(err, store.ErrConflict) && !errors.Is(err, ErrNotOwned) {
+		sc.down[group] = false
+	}
 	if err != nil || page.More {
 		delete(sc.groups, group)
 		return

@@ -72,6 +72,7 @@ func (p *press) ok(errs ...error) {
 
 func (p *press) awaitArchive() {
 	p.t.Helper()
+	p.Eventually("the server owns every partition", func() bool { return len(p.Servers[0].Archiver.Status()) == p.cfg.Partitions })
 	for partition := range p.cfg.Partitions {
 		done := make(chan error, 1)
 		p.Servers[0].Archiver.AfterArchived(partition, func(err error) { done <- err })

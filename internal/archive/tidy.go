@@ -90,6 +90,7 @@ func (m *mirror) finishTidying() error {
 		m.chapters = slices.Concat(t.chapters, m.chapters[len(t.before.chapters):])
 		m.recent = slices.Clone(m.recent[len(t.before.recent):])
 		m.settled, m.isDirty, m.isRewritten = len(t.chapters), true, true
+		m.needsAll = true
 	default:
 		m.settled = len(t.before.chapters)
 	}
