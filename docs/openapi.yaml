@@ -16,7 +16,7 @@ info:
     A step of a conversion that takes over 25 seconds (60 for an import's comparison), or 1.25 GiB besides six times its file or images (or half of a small machine's memory), is ended: with 413
     if the body is the cause, and otherwise with 409. A server that is short of processor time waits up to four times as long, and then answers 503.
 
-    A call that deletes, erases, retires or revokes takes effect at once, but answers only when the cluster's archive, if it has one, has that too.
+    A call that deletes, erases, discards, retires or revokes takes effect at once, but answers only when the cluster's archive, if it has one, has that too.
     After 15 seconds it answers 503 with the `code` `not_archived`. It need not be repeated.
 
     Laptops do not sync through this API, but through the WebSocket at `/v1/sync`: see protocol.md.

@@ -56,12 +56,31 @@ are therefore no reason to upload or to erase.
 A store may write only to a generation that it began, and may begin one only in an empty place or by a restore's permission. At first that permission allowed for one late manifest.
 But a drill that is restored on Monday and started on Friday would then replace a quiet cluster's archive. It now names the exact passes that were read.
 
+That still let a drill replace the archive of a cluster that had saved nothing since. The two restores are the same command on the same bytes.
+
+| option | |
+| --- | --- |
+| A flag for the real restore | A drill rehearses the real command, flag and all. |
+| A heartbeat in the archive | An idle cluster would upload for ever, and a clock would judge the last beat. |
+| **The restored store [knocks](../internal/archive/knock.go), and a running cluster answers with a manifest** | An idle cluster makes one GET a second, and the first start after a restore takes 5 s more. |
+
 An old generation is deleted once the new one is whole and `--erase-within` old. That age was at first one node's wall clock less another's. In seeds 238 and 491 of `TestSeedsWithColdPins`
 the deleting node was 24 and 61 minutes slow, and erased words stayed. The age is now at least the time for which the shipper has known the generation, by its monotonic clock.
-That clock alone would not do, since it starts again with each new leader. A node that had yet to hear another's clock also dated a generation 1970, which left an operator
+That clock alone would not do, since it starts again with each new leader; so the age that it gives is saved in the store, 32 times on the way. A node that had yet to hear another's clock also dated a generation 1970, which left an operator
 no time to notice a wrong replacement. It now takes the latest that the time may be, as for all else that expires.
 
 The manifest before is deleted as soon as the next is published. Otherwise a lost manifest would read as an older archive, with nothing to show it.
+
+## A group of files that is down
+
+It used to stop every pass, though most partitions went on saving. The plan was to leave the group out and keep the partition's log. That is not always enough: if a trim has overtaken the shipper, the entries may be only
+in a file that it cannot read. Holding the owner's trims would close that, but an archive would then delay erasure in the store, and stop edits once the log was full.
+So a pass leaves a group out [only when it can show that nothing is missing](../internal/archive/outage.go). With the log's trims followed as before, that test's edits never stay in the archive.
+
+## Rot
+
+Each object is read back once a week, at a moment that its hash gives. A cursor would have to be published, so an idle archive would never rest; and one in memory would start again with each owner.
+A week's downloads are the archive's size, and each manifest every five minutes. A rotten pack is replaced as a vanished one is.
 
 ## One restore
 
@@ -110,7 +129,6 @@ A reviewer slowed each request to SeaweedFS. At 100 ms the worst partition was 1
 
 ## What remains
 
-- While any group of files lacks a quorum, no partition is archived, though others may still save edits. A pass could leave that group out, and keep the partition's log until it is back.
-- A pack that rots is found only by `stet restore --check`. One that vanishes is replaced at the next tidying.
-- While clocks disagree about a generation's age, each new leader of the first partition begins the wait to delete the one before again.
+- A group that is down is noticed after 10 s. If it holds the archive's setting, a partition that changes owner is not archived until it is back.
+- An object whose moment falls while the cluster is stopped waits another week.
 - Changing the keys uploads everything again, and the archive is behind until that ends.

@@ -13,7 +13,15 @@ Two simpler rules, kept as planted flaws, do serve old records: taking any one r
 | Let `--trust-disk` overrule a refusal | It is given for a dead peer, and would then discard newer work. A new place for the archive destroys nothing. |
 
 **Leaving.** An owner holds a laptop's Leave until the archive has all before it. Logging it at once would need a new message to say when the copy may go.
-The pin is released a pass later, or after an outage.
+At first the pin waited too, so a laptop that was closed during an outage kept it for good. Now the owner logs a Retire at once. In 2,000 seeds that alone failed six:
+
+- In four, a pin stayed. In the one that I traced, the laptop had asked again, and the held Leave was logged after that grant, which forked its stream. An ask now ends a session that holds a Leave.
+- In two, the cluster was lost meanwhile, and a leaver that held no cut would not offer its state. The leavers' row keeps that cut, so after a restart it now counts as held.
+
+**A lost flag.** A node without `--archive` learned of the archive from the store, and so served until it had. Withholding every store until its setting is read would make clusters
+with no archive depend on one group. So the node's directory has a file with the location, and an old disk has it too.
+
+**`stet status`** first succeeded in an outage, so that a rolling restart could go on. But monitors go by it too, so it now fails, and the restart takes `--ignore-archive`.
 
 **A mistake.** The API holds an answer back while it waits. Its wrapper passed `Flush` on, so a 200 went out first. A test with the archive taken away found that.
 

@@ -4,12 +4,13 @@
 // Each partition's owner runs a shipper (shipper.go). It copies the partition's log, and every other log that belongs to one of
 // the partition's manuscripts, in passes (pass.go). A pass uploads the new records in packs (pack.go), and then a manifest, whose
 // index says which pack has which records (manifest.go). Only the highest manifest counts. In the background, packs that hold
-// discarded records are emptied and deleted (tidy.go).
+// discarded records are emptied and deleted (tidy.go), as are any that have rotted (scrub.go).
 //
 //	generations/G                  G has begun; see generation.go
 //	generations/G.whole            each of its partitions has had a manifest
 //	G/3/manifests/…0017            partition 3 after its 17th pass
 //	G/3/manifests/draft            how far a long pass has got
+//	G/0/manifests/knock            a restored store asks whether G is still being written; see knock.go
 //	G/3/packs/…0017-HASH           records, or a chapter of the index
 //
 // A restore reads the highest manifests, and puts each log together again (snapshot.go).

@@ -25,7 +25,7 @@ import (
 //  5. Images, versions and settings again, since an entry before the mark may refer to one that step 2 was too early for.
 //     If a deletion after the mark may have cleared any of those, the pass starts over.
 //
-// Starting over keeps all that has been copied, so each try has less to do.
+// Starting over keeps all that has been copied, so each try has less to do. outage.go has the rule for a group that is down.
 
 var errOvertaken = errors.New("the pass was overtaken")
 

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"os"
 	"strings"
 	"testing"
@@ -31,6 +32,13 @@ func (s *witnessed) expectRefused(disk string) {
 	awaitLog(s.t, s.Rig, s.server, "`stet restore "+s.link+"`")
 }
 
+// saveVersion returns the id of a new one.
+func (s *witnessed) saveVersion(manuscript string) string {
+	var version struct{ ID json.Number }
+	check(s.t, json.Unmarshal([]byte(s.run("versions", "save", manuscript, "Named", "--json")), &version))
+	return version.ID.String()
+}
+
 // Ben's laptop has the words and not their deletion, and returns first. A version is made before Ann's does.
 func TestNoVersionGetsErasedWordsWithAnArchive(t *testing.T) {
 	s := startWitnessed(t, 0)
@@ -46,11 +54,11 @@ func TestNoVersionGetsErasedWordsWithAnArchive(t *testing.T) {
 
 	ben.laptop.SetOffline(false)
 	check(t, ben.WaitSynced(patient(t)))
-	s.run("versions", "save", "novel", "Since")
+	since := s.saveVersion("novel")
 	ann.laptop.SetOffline(false)
 	check(t, ann.WaitSynced(patient(t)))
 	s.expect("novel", revisedDraft)
-	if got := s.run("versions", "export", "novel", "Since"); strings.Contains(got, "libel") || !strings.Contains(got, "Three") || len(ann.fellBack()) > 0 {
+	if got := s.run("versions", "export", "novel", since); strings.Contains(got, "libel") || !strings.Contains(got, "Three") || len(ann.fellBack()) > 0 {
 		t.Errorf("the version reads %q, and Ann's fallbacks are %q", got, ann.fellBack())
 	}
 }

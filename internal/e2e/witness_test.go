@@ -350,11 +350,11 @@ func TestCallsSayWhenTheArchiveLacksThem(t *testing.T) {
 	check(t, os.WriteFile(s.Path("essay.md"), []byte("An essay."), 0o600))
 	s.run("import", "essay", s.Path("essay.md"))
 	s.run("versions", "save", "novel", "Draft")
-	s.run("versions", "save", "essay", "First")
+	discard := "versions restore essay " + s.saveVersion("essay") + " --discard"
 	pinned := s.run("stat", "novel")
 
 	var calls sync.WaitGroup
-	for _, call := range []string{"delete notes", "revoke --subject mallory", "versions erase novel --all", "versions restore essay First --discard"} {
+	for _, call := range []string{"delete notes", "revoke --subject mallory", "versions erase novel --all", discard} {
 		calls.Go(func() {
 			said, err := s.Run(patience, []string{"STET_SERVER=" + s.server.HTTP, "STET_TOKEN=" + s.token}, strings.Fields(call)...)
 			if err == nil || !strings.Contains(said, "has taken effect") {
