@@ -163,6 +163,11 @@ interruptions:
 s3:
 	bench/with-s3.sh sh -c 'go test ./internal/backup/repository -count 1 -s3 $$AWS_ENDPOINT_URL'
 
+# A full manuscript is adopted, archived and restored.
+.PHONY: largest-entry
+largest-entry:
+	go test ./internal/archive -count 1 -run LargestEntry -largest
+
 sizes: build
 	bench/sizes.sh
 

@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/base32"
+	"encoding/base64"
 	"errors"
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,7 +22,6 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/images"
-	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -323,23 +323,32 @@ func TestACommitOfManyRecordsIsArchivedWhole(t *testing.T) {
 	}
 }
 
+var largest = flag.Bool("largest", false, "archive an entry of 63 MiB")
+
+// No entry is larger than the adoption of a full manuscript.
 func TestTheLargestEntryIsArchivedAndRestored(t *testing.T) {
-	slow.Test(t)
-	p := startPress(t, server.Config{Partitions: 1, Store: noFiles{new(store.Memory)}})
-	noise := make([]byte, 7500)
-	var text strings.Builder
-	for text.Len() < 63<<20 {
-		rand.Read(noise)
-		text.WriteString(base32.StdEncoding.EncodeToString(noise) + "\n\n")
+	if !*largest {
+		t.Skip("make largest-entry runs this")
 	}
-	p.put("novel", text.String())
+	p := startPress(t, server.Config{Partitions: 1})
+	laptop := p.Laptop(client.Options{})
+	ann := p.Synced(laptop, "novel")
+	p.awaitArchive()
+	p.objects.isDown.Store(true)
+	noise := make([]byte, 3<<20/4)
+	for range 63 {
+		rand.Read(noise)
+		p.ok(ann.Insert(ann.Len(), base64.StdEncoding.EncodeToString(noise)), ann.WaitSaved(p.Ctx))
+	}
+	want := ann.Text()
+	laptop.SetOffline(true)
+	p.loseAndRestore()
+	laptop.SetOffline(false)
+	p.ok(ann.WaitSynced(p.Ctx), laptop.Close())
 	p.awaitArchive()
 	p.loseAndRestore()
-	p.awaitArchive()
-	m := p.archived("novel").Manuscript
-	got := apitest.Must(m.Archive.At(m.Ledger.Index)).Doc.Text()
-	if !slices.Equal(strings.Fields(got), strings.Fields(text.String())) {
-		t.Errorf("the restored store's archive has %d characters of %d", len(got), text.Len())
+	if got := p.Synced(p.Laptop(client.Options{}), "novel").Text(); got != want {
+		t.Errorf("the restored store has %d characters of %d", len(got), len(want))
 	}
 }
 
