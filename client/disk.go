@@ -296,7 +296,7 @@ func (j *job) stage(db *db, kept map[*manuscriptLog][][]byte, room int) error {
 		l.staged.tail = nil
 		return errors.Join(db.remove(l.staged), imageTable{db, laptop, j.m.name}.removeAll())
 	}
-	if err := (imageTable{db, laptop, j.m.name}).markNeeded(j.placed); err != nil {
+	if err := (imageTable{db, laptop, j.m.name}).markShown(j.placed, unsentNeeded); err != nil {
 		return err
 	}
 	return db.append(laptop, j.m.name, &l.staged, &j.write, room)

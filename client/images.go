@@ -4,26 +4,21 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/imagesync"
 	"github.com/stetsync/stet/internal/protocol"
 )
 
-// Images travel by the HTTP API, beside the edits. The rule is that whoever has an image which the text refers to gives
-// it to a service that lacks it. So one comes back after an undo, a paste into another manuscript, or a restore.
-//
-// So an image counts as unsent from when it is added, or this laptop puts it in a text, until the service is known to have
-// it. The service is asked about all that a text shows whenever that has caught up, and the manuscript is not left before.
+// Images travel by the HTTP API, beside the edits. Package imagesync has the rules, and this file does its I/O.
 
 // ErrNoImage means that neither this laptop nor the service has an image. The laptop that added it may not have sent it yet.
 var ErrNoImage = errors.New("the image has not reached the service")
@@ -116,12 +111,15 @@ func (m *Manuscript) Image(ctx context.Context, src string) (data []byte, err er
 	if data != nil || err != nil {
 		return data, err
 	}
-	data, err = m.callImages(ctx, http.MethodGet, src, nil)
-	if refusal, ok := errors.AsType[*httpError](err); ok && refusal.status == http.StatusNotFound {
-		return nil, ErrNoImage
-	} else if err != nil {
+	answer, err := m.callImages(ctx, http.MethodGet, src, nil)
+	switch data = []byte(answer.Body); {
+	case err != nil:
 		return nil, err
-	} else if blocks.ImageSource(data) != src {
+	case answer.Status == http.StatusNotFound:
+		return nil, ErrNoImage
+	case answer.Status >= 300:
+		return nil, errors.New(answer.Reason())
+	case blocks.ImageSource(data) != src:
 		return nil, errors.New("the service sent another image")
 	}
 	return data, m.useImages(func(t imageTable) error { return t.put(src, data, false) })
@@ -129,20 +127,11 @@ func (m *Manuscript) Image(ctx context.Context, src string) (data []byte, err er
 
 // FetchImages puts every image that the text shows on the laptop's disk, for use offline.
 func (m *Manuscript) FetchImages(ctx context.Context) (err error) {
-	for _, src := range m.shownImages() {
+	for _, src := range imagesync.Shown(m.Marks()) {
 		_, failure := m.Image(ctx, src)
 		err = errors.Join(err, failure)
 	}
 	return err
-}
-
-// shownImages returns the stored images that the text shows.
-func (m *Manuscript) shownImages() []string {
-	var marks delta.Attributes
-	for _, mark := range m.Marks() {
-		marks = append(marks, mark.Attribute)
-	}
-	return blocks.Images(delta.Delta{{Attributes: marks}})
 }
 
 // heldImage returns an image from the disk, or nil.
@@ -166,7 +155,7 @@ func (m *Manuscript) useImages(f func(imageTable) error) error {
 	if gone {
 		return ErrClosed
 	}
-	var counts map[string]imageCount
+	var counts map[string]int
 	err := l.disk.use(func(db *db) error {
 		err := f(imageTable{db, l.prefix, m.name})
 		if err == nil {
@@ -178,7 +167,7 @@ func (m *Manuscript) useImages(f func(imageTable) error) error {
 		m.images.storing = false
 		if err == nil {
 			l.holdsImages = len(counts) > 0
-			m.images.unsent = counts[m.name].unsent
+			m.images.unsent = counts[m.name]
 		}
 		m.changed()
 	})
@@ -217,17 +206,18 @@ func (m *Manuscript) sendImages() {
 		if !proceed {
 			return
 		}
-		err := m.supplyImages()
+		last, err := m.runImageRound()
+		again := err != nil || last.Again
 		l.do(func() {
 			m.images.asking = false
 			m.images.err = nil
-			if isLasting(err) {
-				m.images.err = err
+			if reason := cmp.Or(last.Refusal, last.Absent); reason != "" {
+				m.images.err = errors.New(reason)
 			}
-			m.images.due = m.images.due || err != nil && !isForbidden(err) || m.images.unsent > 0
+			m.images.due = m.images.due || again || m.images.unsent > 0
 			m.changed()
 		})
-		if err == nil {
+		if !again {
 			pause = firstPause
 			continue
 		}
@@ -239,123 +229,44 @@ func (m *Manuscript) sendImages() {
 	}
 }
 
-// supplyImages tells the service which images the text needs, and uploads those that it lacks and the laptop has.
-func (m *Manuscript) supplyImages() error {
-	ctx := m.laptop.ctx
-	shown := m.shownImages()
-	var unsent []string
-	err := m.useImages(func(t imageTable) (err error) {
-		_ = t.keepOnly(shown) // a full disk must not keep images from being sent
-		unsent, err = t.unsent()
+// runImageRound takes the steps of one round, and returns the last.
+func (m *Manuscript) runImageRound() (step imagesync.Step, err error) {
+	ctx, placings := m.laptop.ctx, m.images.placings.Load()
+	placed := func() bool { return m.images.placings.Load() != placings }
+	round := imagesync.Round{
+		Now: time.Now().UnixMilli(), Shown: imagesync.Shown(m.Marks()), OnlyReads: m.onlyRead(),
+		Left: locked(m, func() bool { return m.images.left }), Uploaded: map[string]imagesync.Answer{},
+	}
+	err = m.useImages(func(t imageTable) (err error) {
+		round.Held, err = t.held()
 		return err
 	})
-	if err != nil || len(unsent) == 0 && (len(shown) == 0 || m.onlyRead()) {
-		return err
-	}
-	refused := unsent
-	left := locked(m, func() bool { return m.images.left })
-	missing, err := m.missingImages(ctx, slices.Concat(shown, unsent))
-	lost := without(missing, unsent)
-	if err == nil {
-		if len(lost) > 0 { // on a full disk they are sent all the same
-			_ = m.useImages(func(t imageTable) error { return t.db.transact(false, func() error { return t.markNeeded(lost) }) })
+	for err == nil {
+		round.Placed = placed()
+		step = round.Next()
+		stored := m.useImages(func(t imageTable) error { return t.apply(step, placed()) })
+		if step.Ask != "" {
+			round.Asked = new(imagesync.Answer)
+			*round.Asked, err = m.callImages(ctx, http.MethodPost, "", []byte(step.Ask))
+		} else if step.Upload == nil {
+			return step, stored
 		}
-		refused, err = m.uploadImages(ctx, missing)
-	}
-	if answer, ok := errors.AsType[*httpError](err); ok && left && answer.status == http.StatusNotFound && answer.Message != "" {
-		// It has been deleted, since no edit is left to create it, and a proxy's answer would say nothing.
-		// The images that were saved have gone with it.
-		answer.final = true
-		if err := m.useImages(func(t imageTable) error { return t.markSent(lost, nil) }); err != nil || len(unsent) == 0 {
-			return err
-		}
-		return answer
-	}
-	if err != nil && !isLasting(err) {
-		return err
-	}
-	return cmp.Or(m.noteAnswers(without(slices.Concat(unsent, missing), refused), refused), err)
-}
-
-// noteAnswers stores which images the service has, and stops waiting for refused ones that have been taken out of the text.
-func (m *Manuscript) noteAnswers(sent, refused []string) error {
-	placings := m.images.placings.Load()
-	if len(refused) > 0 {
-		refused = without(refused, m.shownImages())
-	}
-	return m.useImages(func(t imageTable) error {
-		if m.images.placings.Load() != placings {
-			refused = nil // an edit may just have marked one, so the next round decides
-		}
-		return t.markSent(sent, refused)
-	})
-}
-
-func without(sources, others []string) []string {
-	return slices.DeleteFunc(slices.Clone(sources), func(src string) bool { return slices.Contains(others, src) })
-}
-
-// missingImages asks the service which of some images it lacks.
-func (m *Manuscript) missingImages(ctx context.Context, sources []string) ([]string, error) {
-	var list struct {
-		Images []string `json:"images"`
-	}
-	list.Images = slices.Compact(slices.Sorted(slices.Values(sources)))
-	body, _ := json.Marshal(list)
-	body, err := m.callImages(ctx, http.MethodPost, "", body)
-	if err != nil {
-		return nil, err
-	}
-	err = json.Unmarshal(body, &list)
-	return list.Images, err
-}
-
-// uploadImages sends those of some images that the laptop has. It goes on past any that the service refuses.
-func (m *Manuscript) uploadImages(ctx context.Context, sources []string) (refused []string, refusal error) {
-	for _, src := range sources {
-		data, err := m.heldImage(src)
-		if err == nil && data != nil {
-			_, err = m.callImages(ctx, http.MethodPut, src, data)
-		}
-		if isLasting(err) {
-			refused, refusal = append(refused, src), err
-		} else if err != nil {
-			return nil, err
+		for _, src := range step.Upload {
+			var data []byte
+			var answer imagesync.Answer
+			if data, err = m.heldImage(src); data != nil {
+				answer, err = m.callImages(ctx, http.MethodPut, src, data)
+			}
+			if round.Uploaded[src] = answer; err != nil || answer.Status >= 300 {
+				break
+			}
 		}
 	}
-	return refused, refusal
-}
-
-// isForbidden reports whether the token does not allow images to be sent, as a commenter's does not.
-func isForbidden(err error) bool {
-	answer, ok := errors.AsType[*httpError](err)
-	return ok && answer.status == http.StatusForbidden
-}
-
-func isLasting(err error) bool {
-	answer, ok := errors.AsType[*httpError](err)
-	return ok && answer.lasting()
-}
-
-// An httpError is an answer of the HTTP API.
-type httpError struct {
-	status  int
-	final   bool   // whatever the status
-	Message string `json:"error"`
-}
-
-func (e *httpError) Error() string {
-	return fmt.Sprintf("the service answered %d: %s", e.status, e.Message)
-}
-
-// lasting reports whether trying again is unlikely to help. It may for a token that can be renewed, and for a manuscript
-// that the next edit creates.
-func (e *httpError) lasting() bool {
-	return e.final || e.status < 500 && !slices.Contains([]int{http.StatusUnauthorized, http.StatusNotFound, http.StatusRequestTimeout}, e.status)
+	return step, err
 }
 
 // callImages calls the API for one image, or for all if src is "". It uses the server that the laptop is connected to.
-func (m *Manuscript) callImages(ctx context.Context, method, src string, body []byte) ([]byte, error) {
+func (m *Manuscript) callImages(ctx context.Context, method, src string, body []byte) (none imagesync.Answer, err error) {
 	l := m.laptop
 	l.mu.Lock()
 	server := l.server
@@ -363,7 +274,7 @@ func (m *Manuscript) callImages(ctx context.Context, method, src string, body []
 	online := l.online
 	l.mu.Unlock()
 	if !online {
-		return nil, ErrOffline
+		return none, ErrOffline
 	}
 	name := protocol.NameInPath(m.name)
 	address := apiAddress(server) + "manuscripts/" + name + "/images"
@@ -376,7 +287,7 @@ func (m *Manuscript) callImages(ctx context.Context, method, src string, body []
 	go l.watchCall(ctx, cancel, moving)
 	req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	if len(body) > 0 {
 		req.Body = io.NopCloser(moving.of(req.Body))
@@ -384,19 +295,14 @@ func (m *Manuscript) callImages(ctx context.Context, method, src string, body []
 	req.Header.Set("Authorization", "Bearer "+token)
 	resp, err := l.httpClient().Do(req)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	defer resp.Body.Close()
 	answer, err := io.ReadAll(io.LimitReader(moving.of(resp.Body), blocks.MaxImage))
-	if err == nil && resp.StatusCode >= 300 {
-		refusal := &httpError{status: resp.StatusCode}
-		json.Unmarshal(answer, refusal)
-		return nil, refusal
-	}
-	if err == nil && src != "" {
+	if err == nil && resp.StatusCode < 300 && src != "" {
 		l.do(func() { l.doublings = max(l.doublings-1, 0) })
 	}
-	return answer, err
+	return imagesync.Answer{Status: resp.StatusCode, Body: string(answer)}, err
 }
 
 func (l *Laptop) httpClient() *http.Client {

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"errors"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/stetsync/stet/internal/imagesync"
 )
 
 // An imageTable is one manuscript's rows of the table images.
@@ -17,9 +20,6 @@ const (
 	unsentAdded  int64 = 1 // AddImage was called
 	unsentNeeded int64 = 2 // the text has been made to show it
 )
-
-// keepUnshown is how long a laptop keeps an image that the text no longer shows, in case of an undo.
-const keepUnshown = 30 * 24 * time.Hour
 
 func (t imageTable) change(sql string, args ...any) error {
 	return t.db.query(nil, sql, append([]any{t.laptop, t.name}, args...)...)
@@ -43,55 +43,39 @@ func (t imageTable) get(src string) (data []byte, err error) {
 	return data, err
 }
 
-func (t imageTable) unsent() (sources []string, err error) {
-	err = t.db.query(func(s *sqlite3.Stmt) { sources = append(sources, s.ColumnText(0)) },
-		`SELECT src FROM images WHERE laptop = ? AND name = ? AND unsent`, t.laptop, t.name)
-	return sources, err
+func (t imageTable) held() (map[string]imagesync.Held, error) {
+	held := map[string]imagesync.Held{}
+	return held, t.db.query(func(s *sqlite3.Stmt) {
+		held[s.ColumnText(0)] = imagesync.Held{Unsent: s.ColumnBool(1), Added: s.ColumnInt64(1) == unsentAdded, Shown: 1000 * s.ColumnInt64(2)}
+	}, `SELECT src, unsent, shown FROM images WHERE laptop = ? AND name = ?`, t.laptop, t.name)
 }
 
-// markNeeded marks as unsent those of some images that any of the laptop's manuscripts has, within a transaction.
-func (t imageTable) markNeeded(sources []string) error {
+// changeEach runs a statement for each image, whose src is ?3.
+func (t imageTable) changeEach(sources []string, sql string, args ...any) error {
 	for _, src := range sources {
-		err := t.change(`INSERT INTO images SELECT laptop, ?2, src, ?4, ?5, data FROM images WHERE laptop = ?1 AND src = ?3 LIMIT 1
-			ON CONFLICT DO UPDATE SET unsent = ?4, shown = ?5`, src, unsentNeeded, time.Now().Unix())
-		if err != nil {
+		if err := t.change(sql, append([]any{src}, args...)...); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// markSent notes that the service has some images, and has refused others which the text does not show. If those were
-// taken out of the text, they stay only for an undo.
-func (t imageTable) markSent(sent, refused []string) error {
-	return t.db.transact(false, func() error {
-		for _, src := range refused {
-			if err := t.change(`UPDATE images SET unsent = 0 WHERE laptop = ? AND name = ? AND src = ? AND unsent = ?`, src, unsentNeeded); err != nil {
-				return err
-			}
-		}
-		for _, src := range sent {
-			if err := t.change(`UPDATE images SET unsent = 0 WHERE laptop = ? AND name = ? AND src = ?`, src); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+// markShown notes that the text shows some images, and raises their column unsent. One that was pasted from another
+// manuscript is copied, so that leaving that one does not take it away. It is called within a transaction.
+func (t imageTable) markShown(sources []string, unsent int64) error {
+	return t.changeEach(sources, `INSERT INTO images SELECT laptop, ?2, src, ?4, ?5, data FROM images WHERE laptop = ?1 AND src = ?3 LIMIT 1
+		ON CONFLICT DO UPDATE SET unsent = max(unsent, ?4), shown = ?5`, unsent, time.Now().Unix())
 }
 
-// keepOnly notes which images the text shows, and deletes those that it has not shown for long. One that was pasted
-// from another manuscript is copied, so that leaving that one does not take it away.
-func (t imageTable) keepOnly(shown []string) error {
-	now := time.Now()
+// apply makes a step's changes to the disk.
+func (t imageTable) apply(step imagesync.Step, placed bool) error {
+	if !placed {
+		step.Sent = append(step.Sent, step.GivenUp...)
+	}
 	return t.db.transact(false, func() error {
-		for _, src := range shown {
-			err := t.change(`INSERT INTO images SELECT laptop, ?2, src, 0, ?4, data FROM images WHERE laptop = ?1 AND src = ?3 LIMIT 1
-				ON CONFLICT DO UPDATE SET shown = ?4 WHERE shown < ?4 - 86400`, src, now.Unix())
-			if err != nil {
-				return err
-			}
-		}
-		return t.change(`DELETE FROM images WHERE laptop = ? AND name = ? AND NOT unsent AND shown < ?`, now.Add(-keepUnshown).Unix())
+		return errors.Join(t.markShown(step.Keep, 0), t.markShown(step.Lost, unsentNeeded),
+			t.changeEach(step.Expired, `DELETE FROM images WHERE laptop = ? AND name = ? AND src = ? AND NOT unsent`),
+			t.changeEach(step.Sent, `UPDATE images SET unsent = 0 WHERE laptop = ? AND name = ? AND src = ?`))
 	})
 }
 
@@ -100,12 +84,10 @@ func (t imageTable) removeAll() error {
 	return t.change(`DELETE FROM images WHERE laptop = ? AND name = ?`)
 }
 
-type imageCount struct{ unsent int }
-
-// countImages counts a laptop's images by manuscript.
-func (d *db) countImages(laptop string) (counts map[string]imageCount, err error) {
-	counts = map[string]imageCount{}
-	err = d.query(func(s *sqlite3.Stmt) { counts[s.ColumnText(0)] = imageCount{s.ColumnInt(1)} },
+// countImages counts a laptop's unsent images, for each manuscript that holds any image.
+func (d *db) countImages(laptop string) (counts map[string]int, err error) {
+	counts = map[string]int{}
+	err = d.query(func(s *sqlite3.Stmt) { counts[s.ColumnText(0)] = s.ColumnInt(1) },
 		`SELECT name, sum(unsent > 0) FROM images WHERE laptop = ? GROUP BY name`, laptop)
 	return counts, err
 }

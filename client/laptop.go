@@ -158,7 +158,7 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 		l.servers = append(l.servers, address)
 	}
 	var ids map[string]int64
-	var images map[string]imageCount
+	var images map[string]int
 	var leaveRecords []byte
 	err := d.use(func(db *db) (err error) {
 		if d.laptops[prefix] {
@@ -210,14 +210,14 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 			l.damaged[name] = damage{fmt.Errorf("%s: %w", name, err), writes}
 		}
 	}
-	for name, count := range images {
+	for name, unsent := range images {
 		m := l.manuscripts[name]
-		if m == nil && l.damaged[name].err == nil && count.unsent > 0 { // the image was its first write
+		if m == nil && l.damaged[name].err == nil && unsent > 0 { // the image was its first write
 			m, _ = l.open(name, nil, logEnd{})
 		}
 		l.holdsImages = true
 		if m != nil {
-			m.images.unsent = count.unsent
+			m.images.unsent = unsent
 		}
 	}
 	l.poll()

@@ -1,6 +1,6 @@
 import { exportFile, importFile, type Service } from "./files.js";
 import type { ExportedFile, FileFormat, ImportOptions, ImportResult } from "./files.js";
-import { Images, withImages } from "./images/index.js";
+import { Images, withImages, type Step } from "./images/index.js";
 import type { ImageStore } from "./images/store.js";
 import { Manuscript } from "./manuscript.js";
 import type { MarkType, Reply, Request, Setup, Summary } from "./messages.js";
@@ -129,7 +129,9 @@ export class Stet {
     this.#service = service;
     this.#keyStorage = keyStorage;
     const list = (name?: string) => this.#call<Summary[]>({ op: "list", call: ++this.#serial, name });
-    this.#images = new Images(images, service, { list }, () => {
+    const next = (round: object) => this.#call<Step>({ op: "images", call: ++this.#serial, round });
+    const isOpen = (name: string) => [...this.#manuscripts].some((open) => open.name === name);
+    this.#images = new Images(images, service, { list, next, isOpen }, () => {
       for (const manuscript of this.#manuscripts) manuscript.announce();
       this.#announceUnsent();
     });

@@ -3,7 +3,7 @@ import { fit, type Crossing } from "./crossing.js";
 import { normalize, textOf, type Attributes, type Delta } from "./delta.js";
 import type { Change, EditOptions, Events, Status } from "./events.js";
 import type { Images } from "./images/index.js";
-import { imagesIn, isStoredImage } from "./images/source.js";
+import { isStoredImage } from "./images/source.js";
 import { Lines } from "./lines.js";
 import type {
   Answer,
@@ -50,7 +50,6 @@ export class Manuscript {
   peers: Peer[] = [];
 
   readonly #client: Client;
-  readonly #unfollowImages: () => void;
   readonly #listeners = new Map<keyof Events, Set<(value: never) => void>>();
   readonly #awaitingSaved = new Set<(status: Status) => void>();
   /** The text with only what the engine has sent or acknowledged. It is `lines` whenever nothing is pending. */
@@ -103,11 +102,6 @@ export class Manuscript {
   ) {
     this.#client = client;
     this.#loading = loaded;
-    this.#unfollowImages = client.images.follow({
-      name,
-      isLoaded: () => !this.#loading,
-      images: () => imagesIn(this.delta()),
-    });
   }
 
   get length(): number {
@@ -336,7 +330,6 @@ export class Manuscript {
       await new Promise<void>((resolve) => this.on("status", () => this.#pending.length > 0 || resolve()));
     this.#client.send({ op: "close", ...this.#header() });
     this.#client.forget(this);
-    this.#unfollowImages();
     this.#loading?.("it was closed");
     this.#detached = true;
     for (const check of [...this.#awaitingSaved]) check(this.status);
@@ -421,7 +414,6 @@ export class Manuscript {
   /** @internal The engine cannot go on with this manuscript. */
   fail(error: string): void {
     this.#failed = true;
-    this.#unfollowImages();
     this.#loading?.(error);
     this.#engine = { ...this.#engine, connected: false, unwritten: false, readOnly: true, error };
     for (const { settle } of this.#pending.splice(0)) settle(error);

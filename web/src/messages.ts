@@ -40,6 +40,7 @@ export type Request =
   | { op: "storage" | "copies" | "keepOffline" | "away"; call: number; name: string }
   | { op: "leave"; call: number; name: string; discard: boolean }
   | { op: "list"; call: number; name?: string }
+  | { op: "images"; call: number; round: object }
   | { op: "resumed" }
   | { op: "tokens"; tokens: string[] };
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/imagesync"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/view"
@@ -97,6 +98,7 @@ type request struct {
 	Strays       []int
 	Notice       notice
 	Query        query
+	Round        imagesync.Round `json:",omitzero"`
 }
 
 // Request takes a message from a tab.
@@ -126,6 +128,8 @@ func (e *Engine) Request(tab string, message []byte) error {
 		} else {
 			e.answerList(tab, r)
 		}
+	case "images":
+		e.answer(tab, r.Call, r.Round.Next(), nil)
 	case "storage":
 		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.storage() })
 	case "away":

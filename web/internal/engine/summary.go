@@ -6,8 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stetsync/stet/blocks"
-	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/imagesync"
 	"github.com/stetsync/stet/internal/protocol"
 )
 
@@ -108,7 +107,7 @@ func (e *Engine) answerList(tab string, r request) {
 	}
 	e.answerWhenLoaded(tab, r, func(m *manuscript) any {
 		summary := m.summary()
-		summary.Images = m.images()
+		summary.Images = imagesync.Shown(m.laptop.Doc().Marks())
 		return []Summary{summary}
 	})
 }
@@ -116,15 +115,6 @@ func (e *Engine) answerList(tab string, r request) {
 // stored returns where a manuscript is in Config.Stored, or -1.
 func (e *Engine) stored(name string) int {
 	return slices.IndexFunc(e.config.Stored, func(s Summary) bool { return s.Name == name })
-}
-
-// images returns the stored images that the text shows. It is never nil.
-func (m *manuscript) images() []string {
-	var marks delta.Attributes
-	for _, mark := range m.laptop.Doc().Marks() {
-		marks = append(marks, mark.Attribute)
-	}
-	return append([]string{}, blocks.Images(delta.Delta{{Attributes: marks}})...)
 }
 
 // reportCaughtUp tells the tabs, which keep the images, of a closed manuscript that has caught up. The service may be a

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/stetsync/stet/internal/imagesync"
 )
 
 // A laptop may hold more manuscripts than fit in memory. So of those that no page has open, only a few stay loaded, and
@@ -253,7 +255,7 @@ func (m *manuscript) unload() {
 			last.problem = why.Reason
 		}
 		last.inVain = e.Online() && m.laptop.Status().Unsaved > 0
-		last.images = m.images()
+		last.images = imagesync.Shown(m.laptop.Doc().Marks())
 		e.config.Stored[e.stored(m.name)] = m.summary()
 		e.Close(m.name)
 	}

@@ -1,10 +1,7 @@
 // A laptop's images. They travel by the HTTP API, beside the edits; docs/features.md has the whole story.
 //
-// The rule is that whoever has an image which the text refers to gives it to a service that lacks it. So one comes back
-// after an undo, a paste into another manuscript, or a restore.
-//
-// So an image counts as unsent from when it is added, or this laptop puts it in a text, until the service is known to have
-// it. The service is asked about all that a text shows whenever that has caught up, open or not, and before it is left.
+// The engine decides each step (internal/imagesync), and the page does the I/O. The page also holds the round, so that
+// goes on through a change of engine.
 
 import type { Delta } from "../delta.js";
 import type { Summary } from "../messages.js";
@@ -16,9 +13,6 @@ import { Transfers } from "./transfers.js";
 
 type Bytes = Uint8Array<ArrayBuffer>;
 
-const day = 24 * 60 * 60 * 1000;
-/** How long an image is kept that the text no longer shows, in case of an undo. */
-const keepUnshown = 30 * day;
 const [firstPause, longestPause] = [250, 30_000];
 
 interface Service {
@@ -27,24 +21,22 @@ interface Service {
   maySend(): boolean;
 }
 
-/** An open manuscript, and the images that its text shows. */
-interface Shown {
-  name: string;
-  isLoaded(): boolean;
-  images(): Set<string>;
-}
-
 /** What the engine can tell of the texts. */
 interface Texts {
   /** All that the laptop holds. If one of them is named, the list may have only that, with its `images`. */
   list(name?: string): Promise<Summary[]>;
+  isOpen(name: string): boolean;
+  /** Takes an `imagesync.Round`. */
+  next(round: object): Promise<Step>;
 }
 
-/** An answer that trying again at once will not change. */
-class Refusal extends Error {}
+/** See `imagesync.Step`. */
+export type Step = Partial<
+  Record<"keep" | "lost" | "expired" | "sent" | "givenUp" | "upload", string[]> &
+    Record<"ask" | "refusal" | "absent", string> & { again: boolean }
+>;
 
-/** The service has no such manuscript. Its first edit may yet create it. */
-class Absent extends Error {}
+const answerOf = async (response: Response) => ({ status: response.status, body: await response.text() });
 
 /** Counts unsent images among the manuscripts' waiting edits. */
 export function withImages(summaries: Summary[], unsent: Map<string, number>): Summary[] {
@@ -76,11 +68,10 @@ export class Images {
   readonly #adding = new Map<string, number>();
   /** Images that were put in a text here, and that the disk does not have as unsent yet. */
   readonly #placed = new Map<string, Held>();
-  readonly #open = new Set<Shown>();
   /** The manuscripts that `#work` is running for, and whether it must go round again. */
   readonly #due = new Map<string, boolean>();
   /** The last visit to each manuscript that has one under way. */
-  readonly #visits = new Map<string, Promise<void>>();
+  readonly #visits = new Map<string, Promise<Step>>();
   readonly #refusals = new Map<string, string>();
   readonly #downloads = new Map<string, Promise<Bytes | undefined>>();
   readonly #sleepers = new Set<() => void>();
@@ -149,18 +140,11 @@ export class Images {
     }
   }
 
-  /** Keeps on this laptop, and on the service, the images that a manuscript shows. Returns a function that stops it. */
-  follow(manuscript: Shown): () => void {
-    this.#open.add(manuscript);
-    return () => void this.#open.delete(manuscript);
-  }
-
   /** Follows a change to an open manuscript's text, made on this page or not. */
   noteChange(name: string, patch: Delta, isOwn: boolean): void {
     const sources = imagesIn(patch);
     if (isOwn && sources.size > 0) {
-      const held = new Set([...this.#held.values()].map(({ src }) => src));
-      const placed = [...sources].filter((src) => held.has(src));
+      const placed = [...sources].filter((src) => this.#has({ name, src }));
       for (const src of placed) this.#placed.set(keyOf({ name, src }), { name, src, unsent: true, shown: Date.now() });
       this.#changed();
       void this.#filePlaced(name);
@@ -193,13 +177,15 @@ export class Images {
    * The engine may answer long after it has removed the text. If that has been opened again by then, all is left alone.
    */
   async leave<T>(name: string, leaveText: () => Promise<T>): Promise<T> {
-    const [unshown, result] = await Promise.all([this.#unshown(name), leaveText()]);
+    const findUnshown = Promise.all([this.#summaryOf(name).catch(() => {}), this.ready]).then(([text]) =>
+      Object.values(this.#known(name)).filter(({ src }) => text?.images?.includes(src) === false),
+    );
+    const [unshown, result] = await Promise.all([findUnshown, leaveText()]);
     if (!(await this.#removeIfLeft(name, unshown))) return result;
-    await this.#visit(name).catch((error) => {
-      this.sync(name);
-      if (error instanceof Refusal || error instanceof Absent)
-        throw new Error(`stet: ${name} has been left, but its unsent images stay on this laptop: ${error.message}`);
-    });
+    const { again, refusal, absent } = await this.#visit(name);
+    if (again) this.sync(name);
+    if (refusal ?? absent)
+      throw new Error(`stet: ${name} has been left, but its unsent images stay on this laptop: ${refusal ?? absent}`);
     return result;
   }
 
@@ -207,7 +193,7 @@ export class Images {
   async discard(name: string): Promise<void> {
     await this.ready;
     for (const [key, image] of this.#placed) if (image.name === name) this.#placed.delete(key);
-    for (const image of this.#heldFor(name)) await this.#remove(image);
+    for (const image of Object.values(this.#known(name))) await this.#remove(image);
     this.#refusals.delete(name);
     this.#changed();
   }
@@ -217,12 +203,6 @@ export class Images {
     this.retry();
     for (const name of new Set([...this.#placed.values()].map(({ name }) => name))) await this.#filePlaced(name);
     await this.#store.then((store) => store.close()).catch(() => {});
-  }
-
-  /** The images that are held for a manuscript, and that its text is known not to show. */
-  async #unshown(name: string): Promise<Held[]> {
-    const [summary] = await Promise.all([this.#summaryOf(name).catch(() => {}), this.ready]);
-    return this.#heldFor(name).filter(({ src }) => summary?.images?.includes(src) === false);
   }
 
   /** Removes those of some images that are sent, unless the laptop holds their manuscript again. Says whether it is left. */
@@ -244,10 +224,8 @@ export class Images {
     await this.#sleep(firstPause); // it looks at the whole text, which should first be on the screen
     for (let pause = firstPause; this.#due.get(name) && !this.#closing.signal.aborted;) {
       this.#due.set(name, false);
-      try {
-        await this.#visit(name);
-        pause = firstPause;
-      } catch {
+      if (!(await this.#visit(name)).again) pause = firstPause;
+      else {
         if (!this.#due.get(name)) await this.#sleep(pause);
         pause = Math.min(2 * pause, longestPause);
         this.#due.set(name, true);
@@ -256,39 +234,24 @@ export class Images {
     this.#due.delete(name);
   }
 
-  /** Does all that a manuscript's images need, after any earlier visit. It rejects if some of that must be tried again. */
-  #visit(name: string): Promise<void> {
-    const visitNow = () => this.#visitNow(name);
-    const visit = (this.#visits.get(name) ?? Promise.resolve()).then(visitNow, visitNow).finally(() => {
-      if (this.#visits.get(name) === visit) this.#visits.delete(name);
-    });
+  /** Does all that a manuscript's images need, after any earlier visit, and resolves with the last step. */
+  #visit(name: string): Promise<Step> {
+    const visitNow = () => this.#visitNow(name).catch(() => ({ again: true }));
+    const visit = Promise.resolve(this.#visits.get(name)).then(visitNow);
+    void visit.then(() => this.#visits.get(name) === visit && this.#visits.delete(name));
     this.#visits.set(name, visit);
     return visit;
   }
 
-  async #visitNow(name: string) {
+  async #visitNow(name: string): Promise<Step> {
     await this.#filePlaced(name);
-    const before = this.#lastShown(name);
-    const open = [...this.#open].find((manuscript) => manuscript.name === name && manuscript.isLoaded());
-    if (open) {
-      const shown = open.images();
-      const outcomes = await Promise.allSettled([this.#supply(name, before, shown), this.#fetchAll(name, shown)]);
-      for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
-      return;
-    }
-    if (this.#held.size === 0) return;
-    const held = this.#heldFor(name);
+    const held = this.#known(name);
+    if (this.#held.size === 0 && !this.#texts.isOpen(name)) return {};
     const summary = await this.#summaryOf(name).catch(() => ({ images: undefined })); // its text may be damaged
-    if (summary) return this.#supply(name, before, summary.images && new Set(summary.images));
-
-    // It has been left. A service that has no such manuscript may have deleted it, or may be yet to recover it.
-    let absent: Absent | undefined;
-    await this.#supply(name, before, new Set(held.map(({ src }) => src))).catch((error) => {
-      if (!(error instanceof Absent)) throw error;
-      absent = error;
-    });
-    await this.#removeIfLeft(name, held);
-    if (absent && this.unsent.has(name)) throw absent;
+    const fetched = this.#fetchAll(name, summary?.images).catch(() => false);
+    const last = await this.#runRound(name, held, summary).finally(() => fetched);
+    if (!summary && (!last.again || last.absent)) await this.#removeIfLeft(name, Object.values(held));
+    return (await fetched) ? last : { ...last, again: true };
   }
 
   /** Stores the images that were put in a text as unsent. On a full disk they stay in memory, and are sent all the same. */
@@ -306,72 +269,58 @@ export class Images {
 
   /** Stores what is known of an image. One that is from another manuscript is copied. */
   async #file(image: Held) {
+    if (!this.#has(image)) return;
     await this.#write(image, this.#held.has(keyOf(image)) ? undefined : await this.#read(image.src));
   }
 
-  /**
-   * Tells the service which images the text needs, and uploads those that it lacks and this laptop has. `shown` is unset if
-   * that is not known. An image that is refused, and that the text does not show, stays for an undo but is no longer unsent.
-   * `before` is `#lastShown` from before the text was read. It tells which images any tab has put in the text since.
-   */
-  async #supply(name: string, before: Map<string, number>, shown?: Set<string>) {
-    const placed = [...this.#placed.values()].filter((image) => image.name === name);
-    const unsent = new Set([...this.#heldFor(name).filter(({ unsent }) => unsent), ...placed].map(({ src }) => src));
+  /** `held` is from before the text was read, so it tells whether any tab has put an image in the text since. */
+  async #runRound(name: string, held: Record<string, Held>, text?: Pick<Summary, "images">): Promise<Step> {
+    const [shown, left] = text ? [text.images, false] : [Object.keys(held), true];
+    const placed = () =>
+      Object.values(this.#known(name)).some((now) => now.unsent && now.shown !== held[now.src]?.shown);
     const onlyReads = levelWith(this.#service.tokenFor(name), name) === "read";
-    const images = [...new Set([...(shown ?? []), ...unsent])];
-    const refused = new Map<string, Refusal>();
-    const noteRefusal = (sources: Iterable<string>) => (error: unknown) => {
-      if (!(error instanceof Refusal)) throw error;
-      for (const src of sources) refused.set(src, error);
-    };
-    const upload = async (answer: Response) => {
-      const missing: { images: string[] } = await answer.json();
-      for (const src of missing.images) {
-        const bytes = await this.#read(src);
-        if (!bytes) continue;
-        const isLost = !unsent.has(src);
-        const file = (unsent: boolean) => this.#file({ name, src, unsent, shown: Date.now() }).catch(() => {});
-        unsent.add(src);
-        if (isLost) await file(true);
-        await this.#call("PUT", name, src, bytes).catch(async (error) => {
-          if (isLost && error instanceof Absent) await file(false); // it was saved, and has gone with its manuscript
-          noteRefusal([src])(error);
-        });
+    const uploaded: Record<string, { status: number }> = {};
+    for (let asked; ;) {
+      const round: object = { now: Date.now(), held, shown, placed: placed(), onlyReads, left, asked, uploaded };
+      const step = await this.#texts.next(round);
+      await this.#apply(name, step, placed);
+      if (step.ask) asked = await this.#call("POST", name, "", step.ask).then(answerOf);
+      else if (!step.upload) {
+        if (step.refusal) this.#refusals.set(name, step.refusal);
+        else if (!step.again) this.#refusals.delete(name);
+        this.#changed();
+        return step;
       }
-    };
-    if (unsent.size > 0 || (images.length > 0 && !onlyReads))
-      await this.#call("POST", name, "", JSON.stringify({ images })).then(upload, noteRefusal(unsent));
-
-    const isStuck = (src: string) =>
-      refused.has(src) && ((shown?.has(src) ?? true) || this.#lastShown(name).get(src) !== before.get(src));
-    const stuck = [...refused].filter(([src]) => isStuck(src));
-    for (const [src] of stuck) unsent.delete(src);
-    for (const image of placed)
-      if (unsent.has(image.src) && this.#placed.get(keyOf(image)) === image) this.#placed.delete(keyOf(image));
-    if (stuck.length > 0) this.#refusals.set(name, stuck[0][1].message);
-    else this.#refusals.delete(name);
-    this.#changed();
-    for (const image of this.#heldFor(name))
-      if (image.unsent && unsent.has(image.src) && !isStuck(image.src)) await this.#write({ ...image, unsent: false });
-    if (stuck.length > 0) throw stuck[0][1];
+      for (const src of step.upload ?? []) {
+        const bytes = await this.#read(src);
+        uploaded[src] = bytes ? await this.#call("PUT", name, src, bytes).then(answerOf) : { status: 0 };
+        if (uploaded[src].status >= 300) break;
+      }
+    }
   }
 
-  /** Puts each image that the text shows on the disk, and removes those that it has not shown for long. */
-  async #fetchAll(name: string, shown: Set<string>) {
-    const now = Date.now();
-    for (const image of this.#heldFor(name)) {
-      if (image.unsent) continue;
-      if (shown.has(image.src) && image.shown < now - day) await this.#write({ ...image, shown: now });
-      else if (image.shown < now - keepUnshown) await this.#remove(image);
-    }
-    let lacking = 0;
-    for (const src of shown) {
-      if (this.#held.has(keyOf({ name, src })) || this.#placed.has(keyOf({ name, src }))) continue;
-      const pasted = await this.#read(src); // from another manuscript, by a co-editor
-      if (pasted) await this.#write({ name, src, unsent: false, shown: now }, pasted);
-      else if (!(await this.#download(name, src))) lacking++;
-    }
-    if (lacking > 0) throw new Error("some images have not reached the service yet");
+  /** Makes a step's changes to the disk. */
+  async #apply(name: string, step: Step, placed: () => boolean) {
+    const isUnsent = (src: string) =>
+      this.#placed.has(keyOf({ name, src })) || this.#held.get(keyOf({ name, src }))?.unsent;
+    const image = (src: string, unsent = false) => ({ name, src, unsent, shown: Date.now() });
+    const markSent = async (src: string) => {
+      this.#placed.delete(keyOf({ name, src }));
+      if (isUnsent(src)) await this.#write(image(src));
+    };
+    for (const src of step.keep ?? []) if (!isUnsent(src)) await this.#file(image(src)).catch(() => {});
+    for (const src of step.lost ?? []) await this.#file(image(src, true)).catch(() => {});
+    for (const src of step.expired ?? []) if (!isUnsent(src)) await this.#remove(image(src)).catch(() => {});
+    for (const src of step.sent ?? []) await markSent(src);
+    for (const src of step.givenUp ?? []) if (!placed()) await markSent(src);
+  }
+
+  /** Puts on the disk each image that an open text shows, and says whether the service had them all. */
+  async #fetchAll(name: string, shown: string[] = []): Promise<boolean> {
+    if (!this.#texts.isOpen(name)) return true;
+    let hasAll = true;
+    for (const src of shown) if (!this.#has({ name, src }) && !(await this.#download(name, src))) hasAll = false;
+    return hasAll;
   }
 
   /** Resolves with nothing if the service lacks the image. Callers who ask at the same time share one request. */
@@ -392,7 +341,7 @@ export class Images {
     return download;
   }
 
-  /** Calls the API for one image, or for all if `src` is empty. It fails unless that succeeds, or a GET finds nothing. */
+  /** Calls the API for one image, or for all if `src` is empty. */
   async #call(method: string, name: string, src: string, body?: string | Bytes): Promise<Response> {
     if (!this.#service.maySend()) throw new Error("the laptop is held offline");
     const path = `v1/${pathOf(name)}/images${src && `/${src.slice(prefix.length)}`}`;
@@ -407,14 +356,7 @@ export class Images {
         }),
     );
     if (response.ok && src) this.#transfers.passed();
-    if (response.ok || (method === "GET" && response.status === 404)) return response;
-    const { error: reason } = await response.json().catch(() => ({}));
-    const error = reason ?? response.statusText;
-    if (response.status === 404) throw reason ? new Absent(error) : new Error(error); // a proxy's says nothing
-    // A token may be renewed. For an upload, 429 means that a quota is used up.
-    const { status } = response;
-    const isTemporary = status >= 500 || status === 401 || status === 408 || (status === 429 && method !== "PUT");
-    throw isTemporary ? new Error(error) : new Refusal(`an image cannot be saved: ${error}`);
+    return response;
   }
 
   /** Resolves with nothing if the laptop does not hold the manuscript. */
@@ -422,14 +364,15 @@ export class Images {
     return (await this.#texts.list(name)).find((summary) => summary.name === name);
   }
 
-  #heldFor(name: string): Held[] {
-    return [...this.#held.values()].filter((image) => image.name === name);
+  /** A manuscript's images by source, with those that the disk does not have as unsent yet. */
+  #known(name: string): Record<string, Held> {
+    const images = [...this.#held.values(), ...this.#placed.values()].filter((image) => image.name === name);
+    return Object.fromEntries(images.map((image) => [image.src, image]));
   }
 
-  /** When each of a manuscript's images was last known to be shown, by source. Putting one in the text changes that. */
-  #lastShown(name: string): Map<string, number> {
-    const images = [...this.#held.values(), ...this.#placed.values()].filter((image) => image.name === name);
-    return new Map(images.map(({ src, shown }) => [src, shown]));
+  /** Whether any of this laptop's manuscripts has an image. */
+  #has(image: Pick<Held, "name" | "src">): boolean {
+    return this.#held.has(keyOf(image)) || [...this.#held.values()].some(({ src }) => src === image.src);
   }
 
   /** Reads an image that any of this laptop's manuscripts has. */
