@@ -13,6 +13,17 @@ import (
 // archiveWindow is how long before a loss a thing must have been confirmed, to be sure of it.
 const archiveWindow = 5 * time.Second
 
+// archivedUntil returns when the cluster was lost, or if it could not reach the archive then, when that began.
+func archivedUntil(events map[string][]Event) int64 {
+	lossAt := events["loss"][0].T
+	for _, outage := range events["unarchived"] {
+		if outage.T < lossAt && lossAt < outage.Until {
+			return outage.T
+		}
+	}
+	return lossAt
+}
+
 // lostAtAge counts a confirmed thing that the restore lacks, by the second in which it was confirmed.
 func (v *verdict) lostAtAge(what string, age time.Duration) {
 	v.tested[fmt.Sprintf("%s that lack what was confirmed %d to %d s before the loss", what, age/time.Second, age/time.Second+1)]++
@@ -22,7 +33,7 @@ func (v *verdict) lostAtAge(what string, age time.Duration) {
 func (m *manuscript) archived(lost *manuscript) {
 	for _, e := range m.events["archived"] {
 		m.tested["texts from the archive"]++
-		lossAt, lag := m.events["loss"][0].T, time.Duration(0)
+		lossAt, lag := archivedUntil(m.events), time.Duration(0)
 		hasAllUntil := func(t int64) bool { return lost.passedThrough(Event{T: t, Until: e.T, Shows: e.Shows}) }
 		for lag <= archiveWindow && !hasAllUntil(lossAt-int64(lag)) {
 			lag += time.Second
@@ -61,7 +72,7 @@ func (v *verdict) deeds(events map[string][]Event) {
 			v.fail("archived", "%s is %s, which no call has made it", found.Text, found.Got)
 		}
 		for i, deed := range deeds[found.Text] {
-			age := time.Duration(max(0, events["loss"][0].T-deed.Until))
+			age := time.Duration(max(0, archivedUntil(events)-deed.Until))
 			isDue := age >= archiveWindow || deed.Want == absent || deed.Want == revoked
 			switch isLost := i >= len(deeds[found.Text])-len(lacking); {
 			case deed.Until == 0:

@@ -60,14 +60,21 @@ type auditor struct {
 }
 
 func newAuditor(o options, dir string) *auditor {
-	rec := &recorder{file: must(os.Create(dir + "/record.jsonl")),
-		seen: map[string]bool{}, count: map[string]int{}, head: map[string]uint64{}}
+	rec := newRecorder(dir + "/record.jsonl")
 	g := &auditor{rec: rec, seed: o.seed, archive: o.archiveOf(dir)}
 	var storeFlags []string
 	g.backend, storeFlags = startBackend(rec, dir)
 	storeFlags = append(storeFlags, o.storeFlags...)
 	if g.archive != "" {
 		storeFlags = append(storeFlags, rig.Archive, g.archive)
+	}
+	if files := g.archiveFiles(); files != "" {
+		sure(os.Mkdir(files, 0o700))
+		g.pointArchive(files)
+	}
+	if o.cold {
+		rec.add(Event{What: "cold"})
+		storeFlags = append(storeFlags, rig.ShelveAll)
 	}
 	g.Rig = must(rig.New(context.Background(), rig.Options{
 		Stet: o.stet, Dir: dir, Env: []string{"GOMAXPROCS=2"}, Patience: patience, LoseLastWords: true, StoreFlags: storeFlags,

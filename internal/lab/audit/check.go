@@ -61,6 +61,7 @@ func check(events []Event) *verdict {
 	}
 	for name, own := range docs {
 		v.tested["mended ties"] += len(own["mended"])
+		v.countFetches(own["fetch"])
 		if len(own) == 1 && own["webhook"] != nil {
 			continue // only a probe has written in it
 		}
@@ -81,6 +82,9 @@ func check(events []Event) *verdict {
 	v.tested["faults"], v.tested["repeated or late messages"] = len(shared["fault"]), len(shared["garbled"])
 	browsers := slices.ContainsFunc(shared["start"], func(e Event) bool { return e.Browser != "" })
 	v.demand(neededCases(plan(shared["plan"]), browsers)...)
+	if v.tested["outages of the archive"] = len(shared["unarchived"]); shared["cold"] != nil {
+		v.demand(neededColdCases(plan(shared["plan"]), browsers)...)
+	}
 	return v
 }
 
@@ -148,6 +152,7 @@ func (m *manuscript) oneHistory() {
 	m.findHiddenCuts()
 	m.play()
 	m.playUnlogged()
+	m.countCold()
 	m.grants()
 	m.readings()
 	m.survival()

@@ -22,6 +22,7 @@ type options struct {
 	rate, restores, replicas  int
 	keep, operate, recovery   bool
 	publisher, archive, zones bool
+	cold                      bool
 	storeFlags                []string
 	losses, jobs              int
 	bucket                    string
@@ -54,6 +55,7 @@ func Command(stet string) *cobra.Command {
 	f.BoolVar(&o.publisher, "publisher", false, "instead, attack sign-in, the access hook, roles, limits, expiring pins and imports")
 	f.IntVar(&o.restores, "restores", 0, "instead, take the cluster back in time so many times")
 	f.BoolVar(&o.archive, "archive", false, "give the store an archive")
+	f.BoolVar(&o.cold, "cold", false, "likewise, and have every manuscript's pins go cold almost at once")
 	f.StringVar(&o.bucket, "bucket", "", "put the archive under this s3:// location, and not in a directory")
 	f.IntVar(&o.losses, "losses", 0, "instead, make so many runs that lose every disk at a random moment, and restore the archive")
 	f.IntVar(&o.jobs, "jobs", max(1, runtime.NumCPU()/3), "how many of those runs are made at a time")
@@ -67,7 +69,7 @@ func (o options) archiveOf(dir string) string {
 	switch {
 	case o.bucket != "":
 		return o.bucket + "/" + filepath.Base(dir)
-	case o.archive || o.losses > 0:
+	case o.archive || o.cold || o.losses > 0:
 		return dir + "/archive"
 	}
 	return ""
@@ -90,7 +92,7 @@ func (o options) audit() error {
 		g := newAuditor(o, dir)
 		switch {
 		case o.losses == 1:
-			runLoss(g, o.rate)
+			runLoss(g, o.rate, o.cold)
 		case o.publisher:
 			runPublisher(g)
 		case o.recovery:

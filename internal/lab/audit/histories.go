@@ -51,6 +51,9 @@ func (m *manuscript) recovery() {
 		h.play()
 	}
 	lost.grants()
+	if lost.countCold() > 0 {
+		m.tested["manuscripts lost before a fold was sealed"]++
+	}
 	for i, h := range earlier {
 		h.addLaterEditsOfBrowsers(final)
 		if i > 0 {

@@ -15,7 +15,7 @@ import (
 	"github.com/stetsync/stet/internal/lab/rig"
 )
 
-func runLoss(g *auditor, rate int) {
+func runLoss(g *auditor, rate int, cold bool) {
 	g.rec.add(Event{What: "plan", Text: "loss"})
 	d := &disaster{troublemaker: g.draw(1), rate: rate, write: g.token("writers", "--write", "*"), browsers: &browsers{auditor: g}}
 	docs := []string{"one", "two", "three"}
@@ -31,9 +31,19 @@ func runLoss(g *auditor, rate int) {
 	comeBack := g.Isolate(late.Name, offline)
 	endFaults := d.startFaults(troubled)
 	time.Sleep(time.Duration(8000+d.IntN(14_000)) * time.Millisecond)
+	endOutage := func() {}
+	if d.IntN(3) == 0 && g.archiveFiles() != "" {
+		endOutage = d.loseArchive()
+		time.Sleep(time.Duration(d.IntN(12_000)) * time.Millisecond)
+	}
 	comeBack()
-	time.Sleep(time.Duration(d.IntN(3000)) * time.Millisecond)
+	if cold && d.IntN(2) == 0 {
+		d.awaitFold()
+	} else {
+		time.Sleep(time.Duration(d.IntN(3000)) * time.Millisecond)
+	}
 	d.loseEverything(endFaults)
+	endOutage()
 	office.close()
 	for _, p := range slices.Concat(steady, troubled, []*process{late}) {
 		d.goOffline(p.Name, d.restarter(p))
@@ -60,6 +70,15 @@ func runLoss(g *auditor, rate int) {
 	g.progress("entry", 500)
 	d.loseAgain(d.settle(docs), office)
 	g.rec.Lock() // for good: the record is complete
+}
+
+// awaitFold returns just after the start of a cut that takes in edits under a cold pin, if one comes soon.
+func (t troublemaker) awaitFold() {
+	folds := t.rec.tally("fold")
+	for start := time.Now(); t.rec.tally("fold") == folds && time.Since(start) < 20*time.Second; {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(time.Duration(t.IntN(1+t.IntN(1500))) * time.Millisecond)
 }
 
 // startFaults has some laptops, the servers and the store's nodes meet one fault after another, until end is called.

@@ -56,6 +56,9 @@ func (o options) manyLosses() error {
 	for _, kind := range []string{"import", "version", "image", "erasure", "deletion", "revocation"} {
 		sum.demand("deeds that had to be archived: " + kind)
 	}
+	if o.cold {
+		sum.demand(append(neededColdCases("", false), "manuscripts lost before a fold was sealed")...)
+	}
 	if sum.print(); len(sum.broken) > 0 {
 		return fmt.Errorf("FAILED, in %d of %d runs", len(sum.broken["runs"]), o.losses)
 	}

@@ -88,7 +88,9 @@ func (g *auditor) emptyStores(flags ...string) {
 		p.Command = append(p.Command, flags...)
 	}
 	g.Start(g.Stores...)
-	g.await(g.Stores...)
+	if g.archive == "" { // or they are behind it, and not ready before the restore
+		g.await(g.Stores...)
+	}
 }
 
 // These match what stet restore prints. It shows its progress only if it takes a while.
@@ -110,7 +112,7 @@ func (t troublemaker) grow() {
 	damaged := slices.Clone(whole)
 	damaged[t.IntN(len(whole))] ^= 1 << t.IntN(8)
 	t.emptyStores("--partitions", "10")
-	restore := func(file string) []string { return t.Direct(t.peers, "restore", file, "--recovery", "0") }
+	restore := func(file string) []string { return t.restoring(file, "--recovery", "0") }
 	for what, b := range map[string][]byte{"damaged": damaged, "short": whole[:len(whole)-1-t.IntN(len(whole)-1)]} {
 		sure(os.WriteFile(file+".bad", b, 0o600))
 		t.probe("a restore of a "+what+" file", t.try(patience, restore(file+".bad")...), "failed: .*")

@@ -160,7 +160,7 @@ func (g *auditor) scan() string {
 		}
 	}
 	z := must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1)))
-	dirs := []string{g.archive}
+	dirs := []string{g.archiveFiles()}
 	for _, s := range g.Stores {
 		dirs = append(dirs, s.Dir)
 	}

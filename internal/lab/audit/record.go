@@ -82,6 +82,7 @@ type Entry struct {
 	Members                     []uint64 `json:",omitzero"`
 	Edits                       []Edit   `json:",omitzero"`
 	Rest                        []uint64 `json:",omitzero"` // the fields that are only compared
+	HotFrom                     uint64   `json:",omitzero"` // a Cut's oldest hot cut
 	Early                       bool     `json:",omitzero"`
 	Receipts                    []uint64 `json:",omitzero"` // the laptop of each
 	state                       []byte   // an Adopt's snapshot
@@ -145,11 +146,14 @@ const (
 //	  snapshot Doc, N (index), likewise; these two are Restored if the cluster that sent them has been
 //	  history  Doc; after a restore, the log from index N on follows the lost log's state at index Reached
 //	  offer    Doc, N (the attested index), when a laptop begins one
+//	  fetch    Doc, when a laptop asks for a cold pin that it lacks
 //	from the auditor
 //	  plan     Text, the flag that chose the run, if any did
+//	  cold     pins go cold almost at once in this run
 //	  fault    Text
 //	  garbled  a message was sent again, or late
 //	  outage   from T Until when no two stores could sync a write
+//	  unarchived  from T Until when the archive could not be reached
 //	  failing  from T Until when a Browser's disk took no write
 //	  full     likewise for the disk of a Run
 //	  backup   Doc, Shows, as restored from a backup that was taken from T Until
@@ -215,6 +219,27 @@ type recorder struct {
 	seen  map[string]bool
 	count map[string]int    // by What
 	head  map[string]uint64 // each manuscript's highest index
+
+	hotFrom  map[string]uint64 // each one's oldest hot cut
+	unfolded map[string]bool   // whether it has had edits under a cold pin since its last cut
+}
+
+func newRecorder(path string) *recorder {
+	return &recorder{file: must(os.Create(path)), seen: map[string]bool{}, count: map[string]int{}, head: map[string]uint64{},
+		hotFrom: map[string]uint64{}, unfolded: map[string]bool{}}
+}
+
+// tallyFolds counts as a "fold" each cut that takes in edits under a cold pin.
+func (r *recorder) tallyFolds(doc string, e *Entry) {
+	switch {
+	case len(e.Edits) > 0 && e.Edits[0].Stamp.Cut < r.hotFrom[doc]:
+		r.unfolded[doc] = true
+	case e.Kind == kindCut:
+		if r.unfolded[doc] {
+			r.count["fold"]++
+		}
+		r.hotFrom[doc], r.unfolded[doc] = e.HotFrom, false
+	}
 }
 
 func (r *recorder) add(e Event) {
@@ -228,7 +253,9 @@ func (r *recorder) add(e Event) {
 		r.seen[key], r.head[e.Doc] = true, max(r.head[e.Doc], e.N)
 	}
 	e.T = cmp.Or(e.T, now())
-	r.count[e.What]++
+	if r.count[e.What]++; e.What == "entry" {
+		r.tallyFolds(e.Doc, e.Entry)
+	}
 	if r.size += must(r.file.WriteString(asJSON(e) + "\n")); r.size > maxRecord {
 		log.Fatal("FAILED: the record has grown too large to check: ", r.file.Name())
 	}

@@ -48,7 +48,7 @@ func runRestores(g *auditor, rate, rounds int) {
 		awayReturns := goOffline(away) // it is behind the backup, so it has nothing to bring back
 		trouble(1000)
 		back, behind, catchUp := Event{What: "rollback", T: now()}, g.Stores[t.IntN(3)], func() {}
-		twoDisks := round%3 == 1
+		twoDisks := round%3 == 1 && g.archive == "" // a store that is behind its archive serves nothing
 		if twoDisks {
 			catchUp = g.Isolate(behind.Name, offline)
 			g.progress("entry", 500+t.IntN(3000))
@@ -133,7 +133,15 @@ func runRestores(g *auditor, rate, rounds int) {
 func (g *auditor) restore() {
 	rig.Kill(g.Nodes()...)
 	g.emptyStores()
-	g.probe("a restore", g.try(patience, g.Direct(g.peers, "restore", g.Dir+"/backup")...), restoreSucceeded)
+	g.probe("a restore", g.try(patience, g.restoring(g.Dir+"/backup")...), restoreSucceeded)
+}
+
+// restoring returns the command that restores a backup file.
+func (g *auditor) restoring(file string, flags ...string) []string {
+	if g.archive != "" {
+		flags = append(flags, "--replace-archive")
+	}
+	return append(g.Direct(g.peers, "restore", file), flags...)
 }
 
 func (g *auditor) recoveryIsOpen() bool {

@@ -78,6 +78,7 @@ func run(g *auditor, o options) {
 	kept := &keepsakes{troublemaker: draw(7)}
 	others.Go(func() { kept.collect(exact, done.Load) })
 	others.Go(func() { draw(8).leaflets(done.Load) })
+	others.Go(func() { draw(9).archiveOutages(done.Load) })
 	others.Go(func() { draw(1).laptops(troubled, done.Load) })
 	others.Go(func() { draw(2).disks(restored, original, clone) })
 	others.Go(func() { draw(6).unpinned(retired, stranger) })

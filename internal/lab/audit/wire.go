@@ -131,10 +131,12 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 		r.text()
 		skip(3)
 	case kindCut:
-		if e.Rest = []uint64{uint64(r.byte())}; e.Rest[0]&8 != 0 {
+		e.Rest = []uint64{uint64(r.byte()), 0} // the policy and the time
+		if e.Rest[0]&8 != 0 {
 			skip(4)
+			e.HotFrom = e.Rest[3]
 		}
-		skip(1)
+		e.Rest[1] = r.uint()
 		e.Early, e.Members = e.Rest[0]&4 != 0, list(r, r.uint)
 	case kindSeal:
 		e.Rest = []uint64{r.uint(), r.fixed(), r.fixed(), r.uint(), r.uint(), r.uint()}
@@ -363,6 +365,12 @@ func (c *channel) message(r *reader, add func(Event)) {
 	case msgHello:
 		id := sha256.Sum256(r.take(16))
 		c.laptop = binary.LittleEndian.Uint64(id[:])
+	case msgAsk:
+		const wantsColdPins = 16
+		_, _, _, _, _ = r.uint(), r.uint(), r.uint(), r.uint(), r.uint() // its number and its place
+		if r.byte()&wantsColdPins != 0 {
+			add(Event{What: "fetch", Doc: c.doc})
+		}
 	case msgPush:
 		item := r.pushHead()
 		e := r.entry(r.edits)

@@ -19,9 +19,10 @@ const webPort = "27380"
 var storePorts = []string{"27400", "27401"} // a store node is given the first, and uses the next too
 
 const (
-	TrustDisk    = "--trust-disk"  // lets a store node start while a peer is down
-	Archive      = "--archive"     // is followed by where a store node ships what it saves
-	OldStoreFile = "store/version" // in a lone node's directory, it marks an earlier version's store
+	TrustDisk    = "--trust-disk"    // lets a store node start while a peer is down
+	Archive      = "--archive"       // is followed by where a store node ships what it saves
+	ShelveAll    = "--shelve-from=1" // with an archive, lets pins go cold in manuscripts of any size
+	OldStoreFile = "store/version"   // in a lone node's directory, it marks an earlier version's store
 )
 
 // A Policy says how soon the nodes discard things.

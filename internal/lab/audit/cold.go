@@ -1,0 +1,66 @@
+//go:build linux
+
+package audit
+
+// Cold pins change what is stored and sent, but never how a manuscript reads. So they need no rule of their own, only proof that a run met them.
+
+// countCold counts the edits that were logged under a pin which the last cut had left cold, and returns how many no cut has folded in.
+func (m *manuscript) countCold() (unfolded int) {
+	ofBrowser := map[uint64]bool{}
+	for _, p := range m.events["push"] {
+		ofBrowser[p.Entry.Writer] = p.Browser != ""
+	}
+	var hotFrom uint64
+	var folding int // those before the last cut, until it is sealed
+	for _, e := range m.log {
+		for _, edit := range e.Entry.Edits {
+			if edit.Stamp.Cut >= hotFrom {
+				continue
+			}
+			unfolded++
+			m.tested[kindOf(edit)+underColdPin]++
+			if ofBrowser[edit.Stamp.Replica] {
+				m.tested["browsers' edits"+underColdPin]++
+			}
+		}
+		switch e.Entry.Kind {
+		case kindCut:
+			if hotFrom, folding, unfolded = e.Entry.HotFrom, unfolded, 0; hotFrom > 0 {
+				m.tested["cuts of a thin manuscript"]++
+			}
+		case kindSeal:
+			folding = 0
+		}
+	}
+	return folding + unfolded
+}
+
+const underColdPin = " under a cold pin"
+
+// countFetches counts the laptops that lacked a cold pin, and asked for it. Only a thin one does.
+func (v *verdict) countFetches(fetches []Event) {
+	for _, e := range fetches {
+		if v.tested["fetches of a cold pin"]++; e.Browser != "" {
+			v.tested["browsers' fetches of a cold pin"]++
+		}
+	}
+}
+
+// neededColdCases is neededCases for a run of --cold.
+func neededColdCases(plan string, browsers bool) []string {
+	needed := []string{"cuts of a thin manuscript"}
+	switch plan {
+	case "publisher", "loss": // the runs of the second are so short that only their sum is judged
+		return nil
+	case "restores", "recovery":
+		return needed
+	}
+	needed = append(needed, "fetches of a cold pin")
+	for _, kind := range []string{"insertions", "marks", "moves", "undos", "pastes", "verdicts"} {
+		needed = append(needed, kind+underColdPin)
+	}
+	if browsers {
+		needed = append(needed, "browsers' edits"+underColdPin, "browsers' fetches of a cold pin")
+	}
+	return needed
+}
