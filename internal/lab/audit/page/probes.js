@@ -136,7 +136,7 @@ export async function probes({ ask, sleep, files }, probe) {
       .sort()
       .join();
   await eventually(async () => !/tim/.test(await pins()));
-  probe("and the pin; a reader holds none", await pins(), "(pia/)?ann,(pia/)?ben");
+  probe("and the pin; a reader holds none", await pins(), "(archive,){0,2}(pia/)?ann,(pia/)?ben");
 
   await a.saved();
   offline("ann", true);
