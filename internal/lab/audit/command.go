@@ -25,7 +25,7 @@ type options struct {
 	cold                      bool
 	storeFlags                []string
 	losses, jobs              int
-	bucket                    string
+	bucket, faults            string
 }
 
 // Command returns the command stetlab audit. By default it audits the binary stet.
@@ -48,6 +48,7 @@ func Command(stet string) *cobra.Command {
 	f.StringVar(&o.record, "check", "", "only check this record")
 	f.BoolVar(&o.keep, "keep", false, "keep the record, logs and disks even if all is well")
 	f.StringVar(&o.web, "web", "", "the JavaScript package's directory, built; with it, browsers write too")
+	f.StringVar(&o.faults, "faults", "", "instead of the nodes' usual faults, inject each whose name matches this regular expression")
 	f.BoolVar(&o.operate, "operate", false, "also back up, grow, leave and delete manuscripts, fill a laptop's disk, and probe security")
 	f.IntVar(&o.replicas, "members", 0, "have so many replicas (3 or 5), and replace every store node while nodes fail")
 	f.BoolVar(&o.zones, "zones", false, "have six store nodes in three zones; whole zones fail, and dead nodes are healed")

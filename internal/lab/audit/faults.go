@@ -5,13 +5,14 @@ package audit
 import (
 	"log"
 	"math/rand/v2"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/internal/lab/rig"
+	"github.com/stetsync/stet/internal/lab/storm"
 )
 
 // A troublemaker draws faults from its own stream of the seed.
@@ -39,28 +40,34 @@ func (t troublemaker) outage() {
 	t.rec.add(Event{What: "outage", T: from, Until: now()})
 }
 
-var ways = []string{"kill", "pause", "cut off", "deafen", "mute", "terminate"}
+func (t troublemaker) storm() *storm.Storm {
+	return &storm.Storm{Rig: t.Rig, Rand: t.Rand, Work: func() { t.progress("entry", 500) }}
+}
 
+// inject has the cluster meet one of package storm's faults.
+func (t troublemaker) inject(name string) {
+	f := storm.Named(name)
+	t.storm().Inject(f, func(struck []*process) {
+		if t.note(name + ": " + storm.Names(struck)); f.Outage {
+			t.outage()
+		} else {
+			t.linger()
+		}
+	})
+}
+
+var (
+	ways  = []string{"kill", "pause", "cut off", "deafen", "mute", "drain"}
+	blows = []storm.Blow{storm.Kill, storm.Pause, storm.CutOff, storm.Deafen, storm.Mute, storm.Drain}
+)
+
+// hit breaks one process for a while, in one of the ways. It mends no other, so it can run beside other faults.
 func (t troublemaker) hit(way string, p *process) {
 	t.note(way + " " + p.Name)
-	switch way {
-	case "kill":
-		rig.Kill(p)
-		defer t.Start(p)
-	case "terminate":
-		rig.Terminate(p)
-		defer t.Start(p)
-	case "pause":
-		rig.Pause(p)
-		defer rig.Resume(p)
-	case "cut off":
-		defer t.Isolate(p.Name, offline)()
-	case "deafen":
-		defer t.Isolate(p.Name, rig.Deaf)()
-	case "mute":
-		defer t.Isolate(p.Name, rig.Mute)()
-	}
+	s := t.storm()
+	blows[slices.Index(ways, way)](s, []*process{p})
 	t.linger()
+	s.Mend(p)
 }
 
 // leaderFirst returns the stores in a random order, but for one that leads.
@@ -75,81 +82,28 @@ func (t troublemaker) leaderFirst() []*process {
 	return s
 }
 
-// badDisk has edits saved on a bare majority, kills all of that, and brings back first one that has forgotten them.
-// With the nodes that are behind it would make a majority again.
-func (t troublemaker) badDisk(kind string) {
-	s := slices.Clone(t.Stores)
-	t.Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] })
-	majority, behind := s[:len(s)/2+1], s[len(s)/2+1:]
-	t.note(kind + " disk in " + s[0].Name + ", while " + names(behind) + " is behind")
-	var heals []func()
-	for _, p := range behind {
-		heals = append(heals, t.Isolate(p.Name, offline))
-	}
-	disk := ""
-	if kind == "old" {
-		disk = s[0].Dir + ".old"
-		image(s[0], disk)
-	}
-	t.progress("entry", 500)
-	rig.Kill(majority...)
-	sure(s[0].SwapDisk(disk))
-	for _, heal := range heals {
-		heal()
-	}
-	t.Start(s[0])
-	t.outage()
-	t.Start(majority...)
-}
+var badDisks = []string{"old disk, any minority behind", "empty disk, any minority behind"}
 
-func names(ps []*process) string {
-	var all []string
-	for _, p := range ps {
-		all = append(all, p.Name)
-	}
-	return strings.Join(all, " and ")
-}
-
-// damage kills a store node and flips a bit in each of its larger files.
-func (t troublemaker) damage() {
-	p, bits := t.Stores[t.IntN(3)], rand.New(rand.NewPCG(t.Uint64(), 0))
-	t.note("damaged disk in " + p.Name)
-	rig.Kill(p)
-	sure(p.Damage(func(file []byte) {
-		if len(file) > 4096 {
-			file[bits.IntN(len(file))] ^= 1 << bits.IntN(8)
-		}
-	}))
-	t.Start(p)
-}
-
-func (t troublemaker) cluster() {
-	faults := []func(){
-		t.damage,
-		func() { t.badDisk("old") },
-		func() { t.badDisk("empty") },
-		func() {
-			s := t.leaderFirst()
-			t.note("pause the store's followers")
-			rig.Pause(s[1:]...)
-			t.outage()
-			rig.Resume(s[1:]...)
-		},
-		func() {
-			t.note("kill every node")
-			all := t.Nodes()
-			rig.Kill(all...)
-			t.outage()
-			t.Start(all...)
-		},
-	}
+// cluster injects each of the usual faults twice; or if an expression is given, each fault that matches it once.
+func (t troublemaker) cluster(only string) {
+	faults, rounds := append([]string{"damage each large file", "pause followers", "kill cluster"}, badDisks...), 2
 	for _, way := range ways {
-		faults = append(faults, func() { t.hit(way, t.Servers[t.IntN(3)]) }, func() { t.hit(way, t.leaderFirst()[0]) })
+		faults = append(faults, way+" server", way+" leader")
 	}
-	for _, i := range slices.Concat(t.Perm(len(faults)), t.Perm(len(faults))) {
-		faults[i]()
-		t.ready()
-		t.progress("entry", 500)
+	if only != "" {
+		faults, rounds = nil, 1
+		for _, f := range storm.All {
+			if must(regexp.MatchString(only, f.Name)) {
+				faults = append(faults, f.Name)
+			}
+		}
+		storm.CopyDisk(t.storm(), t.Stores)
+	}
+	for range rounds {
+		for _, i := range t.Perm(len(faults)) {
+			t.inject(faults[i])
+			t.recovered()
+		}
 	}
 }
 

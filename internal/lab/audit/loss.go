@@ -90,13 +90,9 @@ func (t troublemaker) startFaults(ps []*process) (end func()) {
 		for t := t.draw(3); !done.Load(); {
 			switch way := ways[t.IntN(len(ways))]; t.IntN(8) {
 			case 0:
-				t.damage()
+				t.inject("damage each large file")
 			case 1:
-				p := t.leaderFirst()[0]
-				t.note("empty disk in " + p.Name)
-				rig.Kill(p)
-				sure(p.SwapDisk(""))
-				t.Start(p)
+				t.inject("restart on an empty disk")
 			case 2, 3:
 				t.hit(way, t.Servers[t.IntN(3)])
 			default:

@@ -18,8 +18,8 @@ func (t troublemaker) members() {
 		t.twoOfFive()
 	}
 	t.replaceFounders()
-	for _, kind := range []string{"old", "empty"} { // the guard must hold among nodes that have all joined later
-		t.badDisk(kind)
+	for _, fault := range badDisks { // the guard must hold among nodes that have all joined later
+		t.inject(fault)
 		t.recovered()
 	}
 }
@@ -58,8 +58,8 @@ func (t troublemaker) twoOfFive() {
 	t.outage()
 	rig.Resume(s[2:]...)
 	t.recovered()
-	for _, kind := range []string{"old", "empty"} {
-		t.badDisk(kind)
+	for _, fault := range badDisks {
+		t.inject(fault)
 		t.recovered()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/lab/rig"
+	"github.com/stetsync/stet/internal/lab/storm"
 )
 
 // A disaster is the cast of that run.
@@ -225,7 +226,7 @@ func (d *disaster) comeBack(a absence) {
 		d.note("kill " + a.name + " during an offer")
 		a.restart()
 	default:
-		d.note("kill " + names(victims) + " during an offer")
+		d.note("kill " + storm.Names(victims) + " during an offer")
 		rig.Kill(victims...)
 		d.Start(victims...)
 		d.ready()

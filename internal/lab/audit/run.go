@@ -103,7 +103,7 @@ func run(g *auditor, o options) {
 	case o.replicas > 0:
 		draw(5).members()
 	default:
-		draw(5).cluster()
+		draw(5).cluster(o.faults)
 	}
 	done.Store(true)
 	g.garbled.Clear()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/lab/rig"
+	"github.com/stetsync/stet/internal/lab/storm"
 )
 
 const (
@@ -55,7 +56,7 @@ func (t troublemaker) shuffledZones() [][]*process {
 
 // withoutZone demands that saving goes on while a zone's store nodes are out.
 func (t troublemaker) withoutZone(way string, zone []*process) {
-	t.note(way + " the zone of " + names(zone))
+	t.note(way + " the zone of " + storm.Names(zone))
 	switch way {
 	case "pause":
 		rig.Pause(zone...)

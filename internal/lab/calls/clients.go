@@ -32,18 +32,18 @@ const patience = 150 * time.Second // longer than any of the server's own limits
 
 func pick[T any](all []T) T { return all[rand.IntN(len(all))] }
 
-func (s *storm) ask(method, path, body string, header ...string) answer {
-	return call(pick(s.servers), s.token, method, path, body, patience, header...)
+func (s *trial) ask(method, path, body string, header ...string) answer {
+	return call(pick(s.Servers), s.token, method, path, body, patience, header...)
 }
 
-func (s *storm) note(kind, doc string, a answer) {
+func (s *trial) note(kind, doc string, a answer) {
 	if a.Kind, a.Doc = kind, doc; a.reached {
 		s.write(a.event)
 	}
 }
 
 // every starts f at a pace, with up to so many under way, until the run winds down.
-func (s *storm) every(pace time.Duration, most int, f func()) {
+func (s *trial) every(pace time.Duration, most int, f func()) {
 	slots := make(chan struct{}, most)
 	s.clients.Go(func() {
 		for !s.windingDown.Load() {
@@ -57,7 +57,7 @@ func (s *storm) every(pace time.Duration, most int, f func()) {
 	})
 }
 
-func (s *storm) reading(kind, doc, key string, a answer) {
+func (s *trial) reading(kind, doc, key string, a answer) {
 	if a.Key = key; a.ok() {
 		var err error
 		if a.Pieces, err = piecesOfJSON(a.body); err != nil {
@@ -73,16 +73,16 @@ func path(doc string, more ...string) string {
 	return strings.Join(append([]string{"/v1/manuscripts", doc}, more...), "/")
 }
 
-func (s *storm) export(server *proc, doc string) {
+func (s *trial) export(server *proc, doc string) {
 	s.reading("export", doc, "", call(server, s.token, "GET", path(doc, "content?format=delta"), "", patience))
 }
 
 // visit reads with a new laptop, through one server.
-func (s *storm) visit(server *proc, doc string) {
-	dir := must(os.MkdirTemp(s.dir, "visitor"))
+func (s *trial) visit(server *proc, doc string) {
+	dir := must(os.MkdirTemp(s.Dir, "visitor"))
 	defer os.RemoveAll(dir)
-	e, reads := event{Kind: "visit", Doc: doc, Who: server.name, Start: now()}, rand.IntN(2) == 0 || s.o.restore
-	l := must(client.Open(dir, client.Options{Servers: []string{server.http()}, Token: s.token, ReadOnly: func(string) bool { return reads }}))
+	e, reads := event{Kind: "visit", Doc: doc, Who: server.Name, Start: now()}, rand.IntN(2) == 0 || s.o.restore
+	l := must(client.Open(dir, client.Options{Servers: []string{server.HTTP}, Token: s.token, ReadOnly: func(string) bool { return reads }}))
 	defer l.Close()
 	m := must(l.Manuscript(doc))
 	if m.WaitSynced(timeout(30*time.Second)) == nil {
@@ -101,7 +101,7 @@ type versionList struct {
 }
 
 // listVersions returns the named versions, each as ID=NAME.
-func (s *storm) listVersions(doc string) []string {
+func (s *trial) listVersions(doc string) []string {
 	a := s.ask("GET", path(doc, "versions"), "")
 	var list versionList
 	json.Unmarshal([]byte(a.body), &list)
@@ -116,7 +116,7 @@ func (s *storm) listVersions(doc string) []string {
 
 func idOf(version string) string { id, _, _ := strings.Cut(version, "="); return id }
 
-func (s *storm) saveVersion(doc string) {
+func (s *trial) saveVersion(doc string) {
 	name := fmt.Sprint("v", s.counter.Add(1))
 	a := s.ask("POST", path(doc, "versions"), `{"name":"`+name+`"}`)
 	var v struct{ ID int }
@@ -128,11 +128,11 @@ func (s *storm) saveVersion(doc string) {
 	}
 }
 
-func (s *storm) readVersion(doc, id string) {
+func (s *trial) readVersion(doc, id string) {
 	s.reading("read-version", doc, id, s.ask("GET", path(doc, "versions", id, "content?format=delta"), ""))
 }
 
-func (s *storm) useVersions() {
+func (s *trial) useVersions() {
 	doc := pick(s.docs)
 	if rand.IntN(2) == 0 {
 		s.saveVersion(doc)
@@ -154,7 +154,7 @@ func image(key string) (data, hash string) {
 	return data, fmt.Sprintf("%x", sha256.Sum256([]byte(data)))
 }
 
-func (s *storm) imageCall(method, doc, key string) {
+func (s *trial) imageCall(method, doc, key string) {
 	data, hash := image(key)
 	body := map[string]string{"PUT": data}[method]
 	a := s.ask(method, path(doc, "images", hash), body)
@@ -165,7 +165,7 @@ func (s *storm) imageCall(method, doc, key string) {
 }
 
 // Each image of a shared manuscript is put once, and erased at most once.
-func (s *storm) useImages() {
+func (s *trial) useImages() {
 	n := s.images.Load()
 	switch dice := rand.IntN(10); {
 	case dice < 4 || n == 0:
@@ -181,7 +181,7 @@ func (s *storm) useImages() {
 }
 
 // importer exports a file, adds or deletes one word, and imports it. If that has no clear answer it does so again, as the documents advise.
-func (s *storm) importer(doc string, seat int) func() {
+func (s *trial) importer(doc string, seat int) func() {
 	next := seatStart(seat)
 	return func() {
 		a := s.ask("GET", path(doc, "content?format=delta&with_version=true"), "")
@@ -242,7 +242,7 @@ func summary(text string) (letters string) {
 }
 
 // life makes one call on a manuscript that is deleted and made again all the time.
-func (s *storm) life(doc string) {
+func (s *trial) life(doc string) {
 	switch dice := rand.IntN(100); {
 	case dice < 12:
 		s.note("create", doc, s.ask("PUT", path(doc), ""))
@@ -261,7 +261,7 @@ func (s *storm) life(doc string) {
 		a.Text = letter
 		s.note("replace", doc, a)
 	case dice < 62:
-		s.export(pick(s.servers), doc)
+		s.export(pick(s.Servers), doc)
 	case dice < 70:
 		s.imageCall("PUT", doc, fmt.Sprint(rand.IntN(2)))
 	case dice < 80:
@@ -275,7 +275,7 @@ func (s *storm) life(doc string) {
 	}
 }
 
-func (s *storm) list(prefix string) {
+func (s *trial) list(prefix string) {
 	a := s.ask("GET", "/v1/manuscripts?prefix="+prefix, "")
 	var page struct{ Manuscripts []struct{ Name string } }
 	json.Unmarshal([]byte(a.body), &page)
@@ -290,7 +290,7 @@ const callsPerName = 60
 
 // lives has so many clients share a name, and takes a new name every so often. The first calls on each name race,
 // and the others take turns.
-func (s *storm) lives(clients int, racing int64) {
+func (s *trial) lives(clients int, racing int64) {
 	var calls atomic.Int64
 	var turn sync.RWMutex
 	lane := s.counter.Add(1)
@@ -310,15 +310,15 @@ func (s *storm) lives(clients int, racing int64) {
 }
 
 // revocation shares a manuscript, watches it with that token, revokes the token, and goes on trying it on every server.
-func (s *storm) revocation() {
+func (s *trial) revocation() {
 	doc := s.docs[0]
 	var shared struct{ Token, ID string }
 	if a := s.ask("POST", path(doc, "share"), `{"level":"read"}`); json.Unmarshal([]byte(a.body), &shared) != nil || !a.ok() {
 		return
 	}
-	dir, server := must(os.MkdirTemp(s.dir, "guest")), pick(s.servers)
+	dir, server := must(os.MkdirTemp(s.Dir, "guest")), pick(s.Servers)
 	defer os.RemoveAll(dir)
-	l := must(client.Open(dir, client.Options{Servers: []string{server.http()}, Token: shared.Token, ReadOnly: func(string) bool { return true }}))
+	l := must(client.Open(dir, client.Options{Servers: []string{server.HTTP}, Token: shared.Token, ReadOnly: func(string) bool { return true }}))
 	var mu sync.Mutex
 	var got []rune
 	m := must(l.Manuscript(doc))
@@ -336,18 +336,18 @@ func (s *storm) revocation() {
 		time.Sleep(rand.N(3 * time.Second))
 		probes.Go(func() {
 			what := pick([]string{"content?format=delta", "versions?stored_only=true"})
-			a := call(pick(s.servers), shared.Token, "GET", path(doc, what), "", patience)
+			a := call(pick(s.Servers), shared.Token, "GET", path(doc, what), "", patience)
 			a.Key, a.Text = shared.ID, what
 			s.note("revoked-export", doc, a)
 		})
 	}
 	l.Close()
-	s.write(event{Kind: "revoked-watch", Doc: doc, Who: server.name, Key: shared.ID, Text: string(got[max(0, len(got)-200):])})
+	s.write(event{Kind: "revoked-watch", Doc: doc, Who: server.Name, Key: shared.ID, Text: string(got[max(0, len(got)-200):])})
 	probes.Wait()
 	s.listRevocations()
 }
 
-func (s *storm) listRevocations() {
+func (s *trial) listRevocations() {
 	a := s.ask("GET", "/v1/revocations", "")
 	var list struct{ Revocations []struct{ ID string } }
 	json.Unmarshal([]byte(a.body), &list)
@@ -358,12 +358,12 @@ func (s *storm) listRevocations() {
 }
 
 // backup goes by the command's exit status, and then reads each shared manuscript out of the file.
-func (s *storm) backup() {
+func (s *trial) backup() {
 	s.backingUp.Lock()
 	defer s.backingUp.Unlock()
-	file, server := fmt.Sprint(s.dir, "/backups/", s.counter.Add(1), ".stet"), pick(s.servers)
-	e := event{Kind: "backup", Who: server.name, Key: file, Start: now(), Status: 200}
-	_, err := s.stet("backup", file, "--server", "http://"+server.http(), "--token", s.token)
+	file, server := fmt.Sprint(s.Dir, "/backups/", s.counter.Add(1), ".stet"), pick(s.Servers)
+	e := event{Kind: "backup", Who: server.Name, Key: file, Start: now(), Status: 200}
+	_, err := s.stet("backup", file, "--server", "http://"+server.HTTP, "--token", s.token)
 	if e.End = now(); err != nil {
 		e.Status, e.Note = 0, err.Error()
 	}
@@ -390,7 +390,7 @@ func (s *storm) backup() {
 }
 
 // retire releases the pin of some laptop of a manuscript of words, so that it takes the fallback.
-func (s *storm) retire() {
+func (s *trial) retire() {
 	doc := pick(s.docs[len(s.docs)-wordDocs:])
 	var stat struct {
 		Pins []struct{ Laptop, Name string }
@@ -406,7 +406,7 @@ func (s *storm) retire() {
 
 // hideSecret stores some random letters in a manuscript of their own, and gets rid of them in one of the documented ways.
 // Some it keeps, to show that a search of the disks can find them.
-func (s *storm) hideSecret() {
+func (s *trial) hideSecret() {
 	secret := crand.Text()[:16]
 	doc, way := fmt.Sprint("secret", s.counter.Add(1)), pick([]string{"kept", "deleted text", "deleted manuscript", "erased version", "erased image", "image of a deleted manuscript"})
 	until := func(method, path, body string, header ...string) bool { // "it is safe to try again"
@@ -444,15 +444,15 @@ func (s *storm) hideSecret() {
 }
 
 // searchDisks records which of the secrets are in the store nodes' files. It cannot see through compression.
-func (s *storm) searchDisks() {
+func (s *trial) searchDisks() {
 	e := event{Kind: "disks"}
-	secrets := slices.DeleteFunc(readEvents(s.dir+"/api.record"), func(e event) bool { return e.Kind != "secret" })
-	for _, p := range s.stores {
-		filepath.WalkDir(p.dir, func(file string, _ fs.DirEntry, _ error) error {
+	secrets := slices.DeleteFunc(readEvents(s.Dir+"/api.record"), func(e event) bool { return e.Kind != "secret" })
+	for _, p := range s.Stores {
+		filepath.WalkDir(p.Dir, func(file string, _ fs.DirEntry, _ error) error {
 			data, _ := os.ReadFile(file)
 			for _, secret := range secrets {
 				if bytes.Contains(data, []byte(secret.Text)) {
-					e.List = append(e.List, secret.Text+" "+strings.TrimPrefix(file, s.dir))
+					e.List = append(e.List, secret.Text+" "+strings.TrimPrefix(file, s.Dir))
 				}
 			}
 			return nil
@@ -461,7 +461,7 @@ func (s *storm) searchDisks() {
 	s.write(e)
 }
 
-func (s *storm) takeWebhooks() {
+func (s *trial) takeWebhooks() {
 	go http.ListenAndServe(webhookAddress, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var hook struct {
 			Type string
@@ -476,10 +476,10 @@ func (s *storm) takeWebhooks() {
 	}))
 }
 
-func (s *storm) isShared(doc string) bool { return slices.Contains(s.docs, doc) }
+func (s *trial) isShared(doc string) bool { return slices.Contains(s.docs, doc) }
 
-func (s *storm) startClients() {
-	for _, server := range s.servers {
+func (s *trial) startClients() {
+	for _, server := range s.Servers {
 		s.every(200*time.Millisecond, 12, func() { s.export(server, pick(s.docs)) })
 		s.every(time.Second, 4, func() { s.visit(server, pick(s.docs)) })
 	}
@@ -515,9 +515,9 @@ func (s *storm) startClients() {
 }
 
 // readAll asks for everything that has been stored.
-func (s *storm) readAll() {
+func (s *trial) readAll() {
 	for _, doc := range s.docs {
-		s.export(pick(s.servers), doc)
+		s.export(pick(s.Servers), doc)
 		for _, id := range s.listVersions(doc) {
 			s.readVersion(doc, idOf(id))
 		}

@@ -15,7 +15,7 @@ import (
 
 // A story is a few steps on a manuscript of its own, whose outcome is known beforehand. It is dropped if a step has no clear answer.
 type story struct {
-	*storm
+	*trial
 	doc string
 	m   *client.Manuscript
 }
@@ -142,14 +142,14 @@ var stories = map[string]func(s *story) string{
 	},
 }
 
-func (s *storm) tell(name string) {
+func (s *trial) tell(name string) {
 	defer func() {
 		if trouble := recover(); trouble != nil && trouble != (unclear{}) {
 			panic(trouble)
 		}
 	}()
 	e := event{Kind: "story", Key: name, Doc: fmt.Sprint("story", s.counter.Add(1)), Start: now()}
-	dir := must(os.MkdirTemp(s.dir, "story"))
+	dir := must(os.MkdirTemp(s.Dir, "story"))
 	defer os.RemoveAll(dir)
 	l := must(client.Open(dir, client.Options{Servers: s.addresses(), Token: s.token}))
 	defer l.Close()

@@ -5,10 +5,8 @@ package chaos
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -30,8 +28,6 @@ type cluster struct {
 	pulses []pulse
 	acked  map[*node]int // edits, by process of laptops
 }
-
-func (c *cluster) all() []*node { return slices.Concat(c.Nodes(), c.laptops) }
 
 // start starts the stores and the servers, and tells the fleet where they are.
 func (c *cluster) start(o *options) (err error) {
@@ -72,31 +68,6 @@ func (c *cluster) newLaptops(f *fleet, process int, servers []string) *node {
 		c.acked[n] += p.Acked
 	}
 	return n
-}
-
-// leader returns the store node that leads the partitions' logs, and the others.
-func (c *cluster) leader() (leader *node, followers []*node) {
-	leader = c.Stores[0]
-	c.Must(eventually(c.ctx, func() error {
-		i := slices.IndexFunc(c.Stores, (*node).Leads)
-		if i < 0 {
-			return errors.New("the store has no leader")
-		}
-		leader = c.Stores[i]
-		return nil
-	}))
-	return leader, without(c.Stores, leader)
-}
-
-func without(nodes []*node, gone ...*node) []*node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(gone, n) })
-}
-
-// mend undoes every fault.
-func (c *cluster) mend() {
-	c.HealAll()
-	rig.Resume(c.all()...)
-	c.Start(c.all()...)
 }
 
 // patience bounds every wait for something that must happen in the end. It is no promise of speed.

@@ -13,10 +13,10 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/stetsync/stet/internal/lab/rig"
+	"github.com/stetsync/stet/internal/lab/storm"
 )
 
 type options struct {
@@ -131,29 +131,27 @@ func (o *options) torment(c *cluster, w io.Writer) (err error) {
 func (o *options) inject(c *cluster, f fault, random *rand.Rand) trial {
 	lasts, rest := time.Duration(random.Int64N(int64(o.longest))), time.Duration(random.Int64N(int64(o.longest)))
 	t := trial{Fault: f.name, Struck: time.Now().UnixMilli()}
-	nodes := f.strike(c, random)
 	if o.trials {
 		lasts, rest, t.Limit = o.longest, 3*time.Second+rest/10, f.limit.Milliseconds()
 		if t.Outage = f.isOutage(); t.Outage {
 			lasts, rest = 4*lasts, rest+outageLimit // by default, long enough for laptops to reach their longest pause
 		}
 	}
-	rig.Sleep(c.ctx, lasts)
-	c.acknowledge(without(c.laptops, nodes...))
-	t.Mended = time.Now().UnixMilli()
-	if c.mend(); o.trials {
+	s := storm.Storm{Rig: c.Rig, Rand: random, Laptops: c.laptops}
+	s.Work = func() { s.Wait(1000, 2000) }
+	s.Inject(storm.Named(f.name), func(struck []*node) {
+		if t.Nodes = storm.Names(struck); len(struck) > 3 {
+			t.Nodes = fmt.Sprint("all ", len(struck))
+		}
+		rig.Sleep(c.ctx, lasts)
+		c.acknowledge(storm.Without(c.laptops, struck...))
+		t.Mended = time.Now().UnixMilli()
+	})
+	if o.trials {
 		c.Must(c.Ready(c.Nodes()...))
 	}
 	rig.Sleep(c.ctx, rest)
 	t.Until = time.Now().UnixMilli()
-
-	var names []string
-	for _, n := range nodes {
-		names = append(names, n.Name)
-	}
-	if t.Nodes = strings.Join(names, " "); len(names) > 3 {
-		t.Nodes = fmt.Sprint("all ", len(names))
-	}
 	return t
 }
 

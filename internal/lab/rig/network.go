@@ -5,6 +5,7 @@ package rig
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,28 +17,36 @@ const Outside = "outside"
 
 const anyone = "*"
 
-// A network knows which directions between names are cut. A cut is silent, as when packets are dropped: what is sent
-// waits, and arrives late if the connection outlives the cut. A TCP proxy in front of each port does the holding.
-type network struct {
-	mu      sync.Mutex
-	cut     map[[2]string]bool // from, to; either may be anyone
-	changed chan struct{}      // closed and replaced at every change
+// A route is one direction between two names, on the connections to one port. In a cut, each may be anyone.
+type route struct{ from, to, port string }
+
+type cuts map[route]bool
+
+func (c cuts) block(r route) bool {
+	return r.from != r.to && (c[r] || c[route{r.from, r.to, anyone}] || c[route{r.from, anyone, anyone}] || c[route{anyone, r.to, anyone}])
 }
 
-func (n *network) set(from, to string, cut bool) {
-	n.change(func() { n.cut[[2]string{from, to}] = cut })
+// A network knows which directions between names are cut. A cut is silent: what is sent waits, and arrives late if the
+// connection outlives the cut. A TCP proxy in front of each port does the holding, unless a filter drops the packets.
+type network struct {
+	mu      sync.Mutex
+	cuts    cuts
+	changed chan struct{} // closed and replaced at every change
+	enforce func(cuts)    // if set, is told of every change
 }
 
 func (n *network) change(f func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.cut == nil {
-		n.cut = map[[2]string]bool{}
+	if n.cuts == nil {
+		n.cuts = cuts{}
 	} else {
 		close(n.changed)
 	}
 	n.changed = make(chan struct{})
-	f()
+	if f(); n.enforce != nil {
+		n.enforce(n.cuts)
+	}
 }
 
 // Directions are those in which a name is cut off.
@@ -48,41 +57,57 @@ const (
 	Mute                        // nothing that it sends arrives
 )
 
-// Isolate cuts a name off from all others, until heal or HealAll is called.
+// Isolate cuts a name off from all others, until heal is called or it is healed.
 func (n *network) Isolate(name string, d Directions) (heal func()) {
-	if d&Deaf != 0 {
-		n.set(anyone, name, true)
-	}
-	if d&Mute != 0 {
-		n.set(name, anyone, true)
-	}
-	return func() {
-		n.set(anyone, name, false)
-		n.set(name, anyone, false)
-	}
+	in, out := route{anyone, name, anyone}, route{name, anyone, anyone}
+	n.change(func() { n.cuts[in], n.cuts[out] = n.cuts[in] || d&Deaf != 0, n.cuts[out] || d&Mute != 0 })
+	return func() { n.change(func() { n.cuts[in], n.cuts[out] = false, false }) }
 }
 
-// Separate cuts both directions between each of some processes and each of some others, until HealAll is called.
-func (n *network) Separate(some, others []*Process) {
-	for _, a := range some {
-		for _, b := range others {
-			n.set(a.Name, b.Name, true)
-			n.set(b.Name, a.Name, true)
-		}
+// Cut stops what each of some processes sends to each of some others, whichever dialled, until it is healed.
+// If any of StorePorts are given, it does so only on the connections to those.
+func (n *network) Cut(from, to []*Process, ports ...string) {
+	if len(ports) == 0 {
+		ports = []string{anyone}
 	}
+	n.change(func() {
+		for _, a := range from {
+			for _, b := range to {
+				for _, port := range ports {
+					n.cuts[route{a.Name, b.Name, port}] = true
+				}
+			}
+		}
+	})
+}
+
+// Separate is Cut in both directions.
+func (n *network) Separate(some, others []*Process, ports ...string) {
+	n.Cut(some, others, ports...)
+	n.Cut(others, some, ports...)
+}
+
+// Heal ends every cut that names one of some processes.
+func (n *network) Heal(ps ...*Process) {
+	n.change(func() {
+		for _, p := range ps {
+			maps.DeleteFunc(n.cuts, func(r route, _ bool) bool { return r.from == p.Name || r.to == p.Name })
+		}
+	})
 }
 
 // HealAll ends every cut.
-func (n *network) HealAll() { n.change(func() { clear(n.cut) }) }
+func (n *network) HealAll() { n.change(func() { clear(n.cuts) }) }
 
-// Pass returns once a direction is open, and reports whether it had to wait. A proxy calls it before it passes anything on.
-func (n *network) Pass(from, to string) (waited bool) {
+// Pass returns once a direction is open. A proxy calls it before it passes anything on.
+func (n *network) Pass(from, to string) { n.pass(route{from, to, anyone}) }
+
+func (n *network) pass(r route) (waited bool) {
 	for ; ; waited = true {
 		n.mu.Lock()
-		cut := n.cut[[2]string{from, to}] || n.cut[[2]string{from, anyone}] || n.cut[[2]string{anyone, to}]
-		changed := n.changed
+		blocked, changed := n.cuts.block(r), n.changed
 		n.mu.Unlock()
-		if !cut || from == to {
+		if !blocked {
 			return waited
 		}
 		<-changed
@@ -92,6 +117,9 @@ func (n *network) Pass(from, to string) (waited bool) {
 // proxy passes connections on from a public address to the private one of the process named callee. The function
 // caller says whose each connection is, or "" if that has hung up already.
 func (r *Rig) proxy(public, private, callee string, caller func(net.Conn) string) {
+	if public == private {
+		return
+	}
 	l, err := net.Listen("tcp", public)
 	if err != nil {
 		r.Fail(err)
@@ -104,16 +132,18 @@ func (r *Rig) proxy(public, private, callee string, caller func(net.Conn) string
 		if from == "" {
 			return
 		}
-		r.Pass(from, callee)
-		r.Pass(callee, from)
+		_, port, _ := net.SplitHostPort(public)
+		there, back := route{from, callee, port}, route{callee, from, port}
+		r.pass(there)
+		r.pass(back)
 		far, err := net.Dial("tcp", private)
 		if err != nil {
 			return
 		}
 		defer far.Close()
 		var both sync.WaitGroup
-		both.Go(func() { r.pipe(near, far, from, callee) })
-		r.pipe(far, near, callee, from)
+		both.Go(func() { r.pipe(near, far, there) })
+		r.pipe(far, near, back)
 		both.Wait()
 	}
 	go func() {
@@ -127,14 +157,14 @@ func (r *Rig) proxy(public, private, callee string, caller func(net.Conn) string
 	}()
 }
 
-func (r *Rig) pipe(in, out net.Conn, from, to string) {
+func (r *Rig) pipe(in, out net.Conn, way route) {
 	defer out.(*net.TCPConn).CloseWrite()
-	onward, drain := r.delayed(out, from, to)
+	onward, drain := r.delayed(out, way.from, way.to)
 	defer drain()
 	buf := make([]byte, 64<<10)
 	for {
 		size, err := in.Read(buf)
-		waited := r.Pass(from, to)
+		waited := r.pass(way)
 		if err != nil {
 			return
 		}
@@ -142,7 +172,7 @@ func (r *Rig) pipe(in, out net.Conn, from, to string) {
 			out.Close()
 			return
 		}
-		r.links.carry(from, to, size)
+		r.links.carry(way.from, way.to, size)
 		if _, err := onward.Write(buf[:size]); err != nil {
 			in.Close()
 			return

@@ -16,7 +16,8 @@ import (
 // are given the public one, where the rig's proxies listen.
 const webPort = "27380"
 
-var storePorts = []string{"27400", "27401"} // a store node is given the first, and uses the next too
+// StorePorts are those on which a store node hears other nodes. It is given the first, and uses the next too.
+var StorePorts = []string{"27400", "27401"}
 
 const (
 	TrustDisk    = "--trust-disk"    // lets a store node start while a peer is down
@@ -42,6 +43,9 @@ type Addresses struct {
 // place gives a node new addresses.
 func (r *Rig) place(p *Process, ports ...string) {
 	private, public := r.newHost(), r.newHost()
+	if r.DropPackets {
+		public = private
+	}
 	p.Addresses = Addresses{HTTP: private + webPort, Public: public + webPort}
 	if len(ports) > 0 {
 		p.Link = public + ports[0]
@@ -75,16 +79,17 @@ func (r *Rig) NewZonedStore(zones, nodesInEach int, healAfter time.Duration) []*
 
 // AddStoreNode puts one more node in r.Stores, not yet started. It joins once stet nodes add has been given its Link.
 func (r *Rig) AddStoreNode() *Process {
-	p := r.newStoreNode(len(r.Stores))
+	p := r.newStoreNode(r.storesMade)
 	p.Command = append(p.Command, "--join", List(r.Stores), "--advertise", p.Link)
 	r.Stores = append(r.Stores, p)
 	return p
 }
 
 func (r *Rig) newStoreNode(number int) *Process {
+	r.storesMade = max(r.storesMade, number+1)
 	name := fmt.Sprint("store", number)
 	p := &Process{Name: name, Dir: r.Path(name)}
-	r.place(p, storePorts...)
+	r.place(p, StorePorts...)
 	p.Command = []string{r.Stet, "store", "--secret-file", r.SecretFile(), "--data", p.Dir, "--listen", p.NodePorts[0], "--http", p.HTTP,
 		"--erase-within", r.EraseWithin.String(), "--settle", r.Settle.String(), "--cut-min", fmt.Sprint(r.CutMin)}
 	p.Command = append(p.Command, r.StoreFlags...)
@@ -127,7 +132,7 @@ func (r *Rig) NewLone(name, address string, flags ...string) *Process {
 // Move gives a store node new addresses, and puts them in every node's command. Nothing answers at the old ones.
 func (r *Rig) Move(store *Process) {
 	old := store.Addresses
-	r.place(store, storePorts...)
+	r.place(store, StorePorts...)
 	moved := strings.NewReplacer(old.HTTP, store.HTTP, old.Link, store.Link, old.NodePorts[0], store.NodePorts[0])
 	for _, p := range r.Nodes() {
 		for i, arg := range p.Command {

@@ -103,7 +103,9 @@ func (r *Rig) start(p *Process) error {
 	run := &run{Cmd: exec.Command(p.Command[0], p.Command[1:]...), exited: make(chan struct{})}
 	run.Env = append(append(os.Environ(), r.Env...), p.Env...)
 	run.Dir, run.Stderr = r.Dir, log
-	cluster.Adopt(run.Cmd)
+	if cluster.Adopt(run.Cmd); r.filter != nil {
+		run.SysProcAttr.Credential = &syscall.Credential{Gid: r.filter.groupOf(p), NoSetGroups: true}
+	}
 	if run.stdin, err = run.StdinPipe(); err != nil {
 		return err
 	}
@@ -132,7 +134,15 @@ func (r *Rig) watch(p *Process, run *run, stdout *bufio.Reader) {
 		p.OnLine(line)
 	}
 	run.err = run.Wait()
-	if !p.MayExit && (!run.ending.Load() || run.ProcessState.ExitCode() > 0) {
+	switch {
+	case r.Revive != nil && !run.ending.Load():
+		r.Revive(p, run.err)
+		time.AfterFunc(500*time.Millisecond, func() {
+			if !run.ending.Load() && p.current.Load() == run {
+				r.Start(p)
+			}
+		})
+	case !p.MayExit && (!run.ending.Load() || run.ProcessState.ExitCode() > 0):
 		r.Fail(fmt.Errorf("%s exited (%v); see %s", p.Name, run.ProcessState, r.Log(p)))
 	}
 }
@@ -150,7 +160,8 @@ func (p *Process) Wait() error {
 	return run.err
 }
 
-func signal(s syscall.Signal, ps []*Process) {
+// Signal sends a signal to those of the processes that are running.
+func Signal(s syscall.Signal, ps ...*Process) {
 	for _, p := range ps {
 		switch run := p.running(); {
 		case run == nil:
@@ -162,36 +173,37 @@ func signal(s syscall.Signal, ps []*Process) {
 	}
 }
 
-// end signals all the processes at once, and waits until they have exited.
-func end(s syscall.Signal, ps []*Process) {
+// End signals all the processes at once, and waits until they have exited.
+func End(s syscall.Signal, ps ...*Process) {
 	var runs []*run
 	for _, p := range ps {
-		if run := p.running(); run != nil {
+		if run := p.current.Load(); run != nil {
 			run.ending.Store(true)
 			runs = append(runs, run)
 		}
 	}
-	signal(s, ps)
+	Signal(s, ps...)
 	for _, run := range runs {
 		<-run.exited
 	}
 }
 
 // Kill ends processes as kill -9 does. Like the calls below, it does nothing to one that is down.
-func Kill(ps ...*Process) { end(syscall.SIGKILL, ps) }
+func Kill(ps ...*Process) { End(syscall.SIGKILL, ps...) }
 
 // Terminate asks processes to stop, and waits until they have.
-func Terminate(ps ...*Process) { end(syscall.SIGTERM, ps) }
+func Terminate(ps ...*Process) { End(syscall.SIGTERM, ps...) }
 
 // Resume undoes Pause.
-func Resume(ps ...*Process) { signal(syscall.SIGCONT, ps) }
+func Resume(ps ...*Process) { Signal(syscall.SIGCONT, ps...) }
 
 // Pause freezes processes, and returns once every thread has stopped.
 func Pause(ps ...*Process) {
-	signal(syscall.SIGSTOP, ps)
+	Signal(syscall.SIGSTOP, ps...)
 	for _, p := range ps {
 		for start := time.Now(); !p.stopped() && time.Since(start) < time.Minute; {
 			time.Sleep(time.Millisecond)
+			Signal(syscall.SIGSTOP, p) // an earlier pause may just have ended
 		}
 	}
 }

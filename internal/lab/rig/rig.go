@@ -1,8 +1,7 @@
 //go:build unix
 
 // Package rig starts real processes on one machine, and breaks them: it kills and pauses them, cuts the network
-// between them, and spoils their disks. It judges nothing. The fault test, the audit and the end-to-end tests each
-// choose their own faults and check their own promises.
+// between them, and spoils their disks. It judges nothing. Package storm makes faults of all that.
 //
 //	r, err := rig.New(ctx, rig.Options{Stet: "bin/stet", Dir: dir, Patience: time.Minute, Fail: fail})
 //	r.Stores = r.NewStore(3)
@@ -47,6 +46,13 @@ type Options struct {
 	// With it they never arrive, as when a machine loses power. Without it they arrive late, as from a slow router.
 	LoseLastWords bool
 
+	// DropPackets makes cuts with the kernel's packet filter, and not with proxies, so that TCP meets real losses. It needs
+	// root, nft and a network namespace of the rig's own. Cuts then affect only the rig's processes, and nothing is slowed.
+	DropPackets bool
+
+	// Revive, if set, is told instead of Fail when a process exits by itself. The process is then started again.
+	Revive func(*Process, error)
+
 	// Distance, if set, says how long bytes take from one name to another. It is asked each time, on any goroutine.
 	Distance func(from, to string) time.Duration
 }
@@ -62,6 +68,9 @@ type Rig struct {
 	subnet  string       // as "127.a.b.", which no other rig has
 	hosts   atomic.Int32 // how many of its addresses are taken
 	started sync.Map     // every *Process that has been started
+	filter  *filter      // with DropPackets
+
+	storesMade int
 }
 
 // New returns a rig with a new secret and no processes. Its proxies and its waits end with ctx.
@@ -81,6 +90,12 @@ func New(ctx context.Context, o Options) (*Rig, error) {
 	context.AfterFunc(ctx, func() { claim.Close() })
 	port := claim.Addr().(*net.TCPAddr).Port
 	r := &Rig{Options: o, ctx: ctx, subnet: fmt.Sprintf("127.%d.%d.", port>>8, port&255)}
+	if o.DropPackets {
+		if r.filter, err = newFilter(); err != nil {
+			return nil, err
+		}
+		r.enforce = func(c cuts) { r.Must(r.filter.apply(c)) }
+	}
 	if said, err := r.Run(o.Patience, nil, "secret", r.SecretFile()); err != nil {
 		return nil, fmt.Errorf("%w: %s", err, said)
 	}
@@ -139,10 +154,13 @@ func (r *Rig) Run(limit time.Duration, env []string, args ...string) (string, er
 	return string(said), errors.Join(ctx.Err(), err)
 }
 
+// Await is Eventually with the rig's patience.
+func (r *Rig) Await(try func() error) error { return Eventually(r.ctx, r.Patience, try) }
+
 // Ready waits until each node in turn says that it is ready.
 func (r *Rig) Ready(nodes ...*Process) error {
 	for _, n := range nodes {
-		err := Eventually(r.ctx, r.Patience, func() error {
+		err := r.Await(func() error {
 			_, err := n.get("/readyz")
 			return err
 		})

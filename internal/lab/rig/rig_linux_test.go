@@ -62,6 +62,9 @@ func TestACutHoldsBackItsDirectionsUntilItHeals(t *testing.T) {
 		"a deaf caller":     {func(r *Rig) { r.Isolate("caller", Deaf) }, true, false},
 		"a callee cut off":  {func(r *Rig) { r.Isolate("callee", Deaf|Mute) }, false, false},
 		"the two separated": {func(r *Rig) { r.Separate(named("caller"), named("callee")) }, false, false},
+		"one way cut":       {func(r *Rig) { r.Cut(named("callee"), named("caller")) }, true, false},
+		"another port cut":  {func(r *Rig) { r.Separate(named("caller"), named("callee"), "1") }, true, true},
+		"another healed":    {func(r *Rig) { r.Isolate("caller", Mute); r.Heal(named("callee")...) }, false, true},
 		"others separated":  {func(r *Rig) { r.Separate(named("caller"), named("other")) }, true, true},
 	} {
 		r, _ := bare(t)
@@ -107,5 +110,16 @@ func TestOnlyAnExitThatNobodyAskedForIsAFailure(t *testing.T) {
 	p.Stdin().Close()
 	if err := <-failures; !strings.Contains(err.Error(), "cat exited") {
 		t.Error(err)
+	}
+}
+
+func TestAProcessThatExitsIsRevivedIfThatIsAskedFor(t *testing.T) {
+	r, failures := bare(t)
+	exits := make(chan *Process, 10)
+	r.Revive = func(p *Process, _ error) { exits <- p }
+	p := &Process{Name: "true", Command: []string{"true"}}
+	r.Start(p)
+	if first, second := <-exits, <-exits; first != p || second != p || len(failures) > 0 {
+		t.Error("its exits were not reported to Revive alone")
 	}
 }
