@@ -79,6 +79,7 @@ func check(events []Event) *verdict {
 		}
 	}
 	v.deeds(shared)
+	v.fewLag()
 	v.tested["faults"], v.tested["repeated or late messages"] = len(shared["fault"]), len(shared["garbled"])
 	browsers := slices.ContainsFunc(shared["start"], func(e Event) bool { return e.Browser != "" })
 	v.demand(neededCases(plan(shared["plan"]), browsers)...)
@@ -103,7 +104,7 @@ func neededCases(plan string, browsers bool) []string {
 		"moves 3 or more cuts late", "undos 3 or more cuts late", "pastes 3 or more cuts late", "verdicts 3 or more cuts late", "mended ties"}
 	if browsers {
 		for _, what := range []string{"writes", "acknowledged actions", "actions acknowledged in an outage", "actions on a failing disk",
-			"alarms about a failing disk", "edits 3 or more cuts late", "links", "moves", "readings with unsent edits", "final readings", "fallbacks"} {
+			"alarms about a failing disk", "edits 3 or more cuts late", "links", "moves", "glances", "readings with unsent edits", "final readings", "fallbacks"} {
 			needed = append(needed, "browsers' "+what)
 		}
 	}

@@ -113,7 +113,10 @@ var browserPlants = []plant{
 		return when(marked(first(e.Linked)), func() { e.Text += "/other" }, &e)
 	}},
 	{"a tab shows a mark that nobody made", "reading", "tab shown", func(e Event) []Event {
-		return when(!e.Final && len(e.Shows) > 0 && e.Browser != "browser-away", func() { e.Shows[0].Attributes = map[string]any{"code": true} }, &e)
+		return when(!e.Final && e.Got != glance && len(e.Shows) > 0 && e.Browser != "browser-away", func() { e.Shows[0].Attributes = map[string]any{"code": true} }, &e)
+	}},
+	{"a tab shows its text twice for a moment", "once", "tab shown", func(e Event) []Event {
+		return when(e.Got == glance, func() { e.Shows = append(e.Shows, e.Shows...) }, &e)
 	}},
 	{"a tab ends without the whole text", "reading", "tab shown", func(e Event) []Event {
 		return when(e.Final, func() { e.Shows = e.Shows[1:] }, &e)

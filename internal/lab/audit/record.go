@@ -122,6 +122,9 @@ const (
 	pasting = "pasting" // a later paste, which is a copy if any of the passage shows again
 )
 
+// A glance is a tab's reading at once after its edits are acknowledged.
+const glance = "glance"
+
 // An Event is one line of the record. What says which fields it has:
 //
 //	from a laptop's API
@@ -136,7 +139,7 @@ const (
 //	from a tab, each with its Browser
 //	  made     as above without Edits, but with the marked characters Left and Right of it; or Text, a link on Linked; or Moved
 //	  status   as above
-//	  shown    Run, Doc, N (its actions, all acknowledged), Shows, Final
+//	  shown    Run, Doc, N (its actions, all acknowledged), Shows, Final, Got (a glance, or nothing)
 //	  told     Run, Doc, Got (the kind of notice), Text
 //	  write    Got, the durability of an IndexedDB transaction
 //	from the wire

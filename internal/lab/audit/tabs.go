@@ -23,6 +23,7 @@ type tabbed struct {
 	doomed  map[rune]int64 // when anybody first asked to delete each
 	started map[int]int64  // by run
 	kept    map[rune]bool  // see broughtBack
+	retyped map[rune]int
 	moved   map[*char]bool
 	actions []action
 	pushed  map[Stamp]Event // the first push of each edit
@@ -116,10 +117,10 @@ func (m *manuscript) tabbed() map[string]*tabbed {
 			}
 		}
 	}
-	kept, _ := m.broughtBack()
+	kept, retyped := m.broughtBack()
 	moved := m.replay.everMoved() // which also numbers the places
 	for _, t := range all {
-		t.kept, t.moved = kept, moved
+		t.kept, t.retyped, t.moved = kept, retyped, moved
 	}
 	return all
 }
@@ -283,13 +284,45 @@ func (t *tabbed) showing(fits func(Event) bool) {
 			}
 		}
 		t.tested["browsers' readings"]++
+		if e.Got == glance {
+			t.glanced(e, shown)
+		}
 		switch {
 		case fits(e):
+		case e.Got == glance:
+			t.tested[laggingGlances]++
 		case t.doubtful(e):
 			t.tested["browsers' readings that may hold an edit that died unacknowledged"]++
 		default:
 			t.failf("reading", e, "no edits that it can have held read as it does")
 		}
+	}
+}
+
+const allGlances, laggingGlances = "browsers' glances", "browsers' glances in which a passage may lag"
+
+// glanced demands what must hold even while a passage lags: the tab's own letters show, and no letter shows twice.
+func (t *tabbed) glanced(e Event, shown map[rune]int) {
+	t.tested[allGlances]++
+	for _, a := range t.heldBy(e) {
+		for _, r := range a.Typed {
+			if marked(r) && shown[r] == 0 && (t.doomed[r] == 0 || t.doomed[r] > e.T) {
+				t.failf("lost", e, "does not show %U, which was acknowledged", r)
+			}
+		}
+	}
+	for r, n := range shown {
+		if n > 1+t.retyped[r] {
+			t.failf("once", e, "shows %U %d times", r, n)
+		}
+	}
+}
+
+// fewLag keeps the allowance for a lagging passage from hiding an error that is common. A passage lags only if somebody deletes
+// or moves it just as the tab types there.
+func (v *verdict) fewLag() {
+	if all, lagging := v.tested[allGlances], v.tested[laggingGlances]; lagging > 10+all/5 {
+		v.fail("reading", "%d of %d glances match no replay", lagging, all)
 	}
 }
 

@@ -114,7 +114,12 @@ async function write() {
     [acknowledged, saved] = [Math.max(acknowledged, n), Math.max(saved, m)];
     say({ What: "status", N: acknowledged, Saved: saved });
   }
-  doc.on("status", ({ state }) => state !== "writing" && told(made, state === "saved" ? made : 0));
+  doc.on("status", ({ state }) => {
+    if (state === "writing") return;
+    const isNews = made > (state === "saved" ? saved : acknowledged);
+    told(made, state === "saved" ? made : 0);
+    if (isNews && draw(3) === 0) queueMicrotask(glance); // once an editor has had the same news
+  });
   doc.on("notice", ({ kind, message }) => say({ What: "told", Got: kind, Text: message }));
   const patched = [...doc.text()];
   doc.on("change", ({ patch }) => {
@@ -126,9 +131,14 @@ async function write() {
     }
   });
 
-  function read(Final) {
+  function read(Final, Got) {
     if (patched.join("") !== doc.text()) fail("the change events do not add up to the text");
-    if (acknowledged === made) say({ What: "shown", N: made, Shows: view.shows(), Final });
+    if (acknowledged === made) say({ What: "shown", N: made, Shows: view.shows(), Final, Got });
+  }
+
+  // Until a page is told that all is saved, the passage that it has just typed in may lag.
+  function glance() {
+    read(false, doc.status.state === "saved" ? "" : "glance");
   }
 
   // An update that has crossed the page's edits is followed by one that may leave out the passage being typed in, and that by a
@@ -167,7 +177,7 @@ async function write() {
     }
     [e.Left, e.Right] = [before.slice(0, at).findLast(marked), before.slice(at + n).find(marked)];
     say(e);
-    call()?.then(() => told(e.N, 0), fail);
+    call()?.then(() => (told(e.N, 0), draw(4) || glance()), fail);
     made++;
     caret = at + [...e.Typed].length;
     before.splice(at, [...e.Deleted].length, ...e.Typed);
