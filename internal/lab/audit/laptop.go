@@ -72,8 +72,14 @@ func locate(snapshot []byte) location {
 }
 
 func runLaptop(j job) {
-	say := func(e Event) { // unbuffered, so that it outlives kill -9
-		e.T, e.Run = now(), j.Run
+	lastUnsent := map[string][]Stamp{} // at each manuscript's last reading
+	say := func(e Event) {             // unbuffered, so that it outlives kill -9
+		if e.T, e.Run = now(), j.Run; e.What == "read" {
+			before := lastUnsent[e.Doc]
+			if lastUnsent[e.Doc] = e.Unsent; slices.Equal(before, e.Unsent[:min(len(before), len(e.Unsent))]) {
+				e.Unsent, e.StillUnsent = e.Unsent[len(before):], true
+			}
+		}
 		must(os.Stdout.WriteString(asJSON(e) + "\n"))
 	}
 	laptop := must(client.Open(j.Dir, client.Options{Servers: j.Servers, Token: j.Token, Name: j.Name,

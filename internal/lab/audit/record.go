@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"log"
 	"math"
 	"os"
@@ -182,6 +183,7 @@ type Event struct {
 	Entry          *Entry  `json:",omitzero"`
 	Typed, Deleted string  `json:",omitzero"`
 	Unsent         []Stamp `json:",omitzero"`
+	StillUnsent    bool    `json:",omitzero"` // in the file, Unsent leaves out those of the reading before
 	Shows          []Piece `json:",omitzero"`
 	Dead, Hidden   int     `json:",omitzero"`
 	Final          bool    `json:",omitzero"`
@@ -274,9 +276,16 @@ func (r *recorder) tally(what string) int {
 func readRecord(path string, kinds ...string) (events []Event) {
 	f := must(os.Open(path))
 	defer f.Close()
+	lastUnsent := map[string][]Stamp{} // by run and manuscript
 	for in := json.NewDecoder(bufio.NewReader(f)); in.More(); {
 		var e Event
-		sure(in.Decode(&e))
+		if sure(in.Decode(&e)); e.What == "read" {
+			reader := fmt.Sprint(e.Run, " ", e.Doc)
+			if e.StillUnsent {
+				e.Unsent = append(lastUnsent[reader], e.Unsent...)
+			}
+			lastUnsent[reader] = e.Unsent
+		}
 		if kinds == nil || slices.Contains(kinds, e.What) {
 			events = append(events, e)
 		}
