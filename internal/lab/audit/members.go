@@ -140,5 +140,5 @@ func (t troublemaker) changeUnderFault(verb string, node, newest *process, worst
 
 // readyNodes matches what `stet nodes` prints for so many ready nodes, each with a number of replicas that matches share.
 func readyNodes(count int, share string) string {
-	return fmt.Sprintf(`ok: .*STATE( \S+ %s of %s [\d. kMGB]+ ready){%d}`, share, share, count)
+	return fmt.Sprintf(`ok: .*STATE( \S+ %s of %s [\d. kMGB]+ ready(; it [^,]*, so others lead for it)?){%d}`, share, share, count)
 }

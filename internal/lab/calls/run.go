@@ -156,6 +156,7 @@ func (s *trial) finish() {
 	overdue := time.AfterFunc(time.Minute, func() { rig.Kill(s.storm.Laptops...) })
 	rig.End(syscall.SIGUSR2, s.storm.Laptops...)
 	overdue.Stop()
+	s.storm.Laptops = nil // or a mending would start them again
 	if !s.o.restore {
 		time.Sleep(30 * time.Second) // with the wait above, twice --erase-within
 		s.searchDisks()
@@ -224,6 +225,6 @@ func runOnce(args []string) {
 		s.rage(*length / 3)
 	}
 	s.finish()
-	rig.Kill(append(s.Nodes(), s.storm.Laptops...)...)
+	s.Close()
 	os.Exit(judgeRun(*dir))
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"os/exec"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,7 +14,16 @@ const NoLimit = unix.RLIM_INFINITY
 
 // LimitFiles makes a running process's writes fail beyond a file size, which tears a write that crosses it.
 func (p *Process) LimitFiles(size uint64) error {
-	return unix.Prlimit(p.current.Load().Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: NoLimit}, nil)
+	run := p.current.Load()
+	if wasLimited := run.limited.Swap(size != NoLimit); !wasLimited && size == NoLimit {
+		return nil
+	}
+	if group := run.SysProcAttr.Credential; group != nil { // only a process of the same group may set its limits
+		cmd := exec.Command("prlimit", "--pid", fmt.Sprint(run.Process.Pid), fmt.Sprintf("--fsize=%d:", size))
+		cmd.SysProcAttr = &unix.SysProcAttr{Credential: group}
+		return cmd.Run()
+	}
+	return unix.Prlimit(run.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: NoLimit}, nil)
 }
 
 // hungUp reports whether the other end has gone, even if it left bytes to read.

@@ -39,10 +39,11 @@ type Process struct {
 // A run is one life of a process.
 type run struct {
 	*exec.Cmd
-	stdin  io.WriteCloser
-	ending atomic.Bool   // the rig has told it to stop
-	exited chan struct{} // closed once it has been reaped, and all of its output handled
-	err    error         // why, once exited is closed
+	stdin   io.WriteCloser
+	ending  atomic.Bool   // the rig has told it to stop
+	limited atomic.Bool   // by LimitFiles
+	exited  chan struct{} // closed once it has been reaped, and all of its output handled
+	err     error         // why, once exited is closed
 }
 
 // running returns the process's run, or nil if it is down.
