@@ -165,6 +165,7 @@ func (m *Manuscript) patched(patch delta.Delta) {
 }
 
 // Undo takes back this laptop's last burst of edits, and nobody else's. It reports whether there was one.
+// A burst ends at a pause of a second, or after 5,000 separate changes.
 // A passage that was deleted comes back as the same characters, with what co-editors have done to them offline, for at least
 // ten minutes. Later it is typed again.
 func (m *Manuscript) Undo() (bool, error) {

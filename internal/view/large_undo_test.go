@@ -41,3 +41,19 @@ func TestTypingOverAHugeFormattedTextIsUndoneInOneStep(t *testing.T) {
 		t.Errorf("%d of %d characters are back; can undo more: %t", got.Len(), want.Len(), ann.CanUndo())
 	}
 }
+
+func TestAProgramThatNeverPausesLetsCutsCloseWhatItHasDeleted(t *testing.T) {
+	t.Parallel()
+	const rounds = 10 * maxJoined
+	_, ann, _ := twoPeople(t, "ab")
+	for range rounds {
+		ann.did(ann.Insert(0, "ab", Manner{Group: true}))
+		ann.did(ann.Delete(2, 2, Manner{Group: true}))
+	}
+	if g := ann.Writer.generations.current; g < 5 {
+		t.Errorf("its Hides have reached only generation %d", g)
+	}
+	if ann.did(ann.Undo()); !ann.CanUndo() {
+		t.Error("it can undo only one step")
+	}
+}

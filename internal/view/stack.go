@@ -8,29 +8,36 @@ const (
 	maxBytes = 4 << 20
 )
 
+// maxJoined bounds the separate changes that are grouped into one step, and again those in all the older steps. Typing on is not
+// separate, so only a program gets this far. If it never paused, it could otherwise undo all that it has ever done, and no cut
+// could close what it has deleted.
+const maxJoined = 5000
+
 // A stack holds steps that take something back, the newest last. None is empty.
 type stack []stacked
 
 type stacked struct {
 	step       step // to be made from its last action to its first
 	bytes      int
+	joined     int    // changes after its first, apart from those that only went on with the one before
 	generation uint32 // none of the Hides that it would undo has a lower one
 }
 
 // push starts a step, for add to fill. It makes room by dropping the oldest.
 func (s stack) push(generation uint32) stack {
 	keep := len(s)
-	for bytes := 0; keep > 0 && len(s)-keep < maxSteps-1; keep-- {
-		if bytes += s[keep-1].bytes; bytes > maxBytes {
+	for bytes, joined := 0, 0; keep > 0 && len(s)-keep < maxSteps-1; keep-- {
+		if bytes, joined = bytes+s[keep-1].bytes, joined+s[keep-1].joined; bytes > maxBytes || joined > maxJoined {
 			break
 		}
 	}
 	return append(slices.Delete(s, 0, keep), stacked{generation: generation})
 }
 
-// add puts more actions in the newest step, and reports whether anything is left of it.
+// add puts more actions in the newest step, and reports whether the next change may join that.
 func (s stack) add(back step) (stack, bool) {
 	newest := &s[len(s)-1]
+	before := len(newest.step)
 	for _, a := range back {
 		newest.step = newest.step.with(a)
 		for _, op := range a.text {
@@ -40,7 +47,10 @@ func (s stack) add(back step) (stack, bool) {
 	if len(newest.step) == 0 {
 		return s[:len(s)-1], false
 	}
-	return s, true
+	if before > 0 && len(newest.step) > before {
+		newest.joined++
+	}
+	return s, newest.joined < maxJoined
 }
 
 // Generations numbers the Hides of all who write for one replica, so that a cut can tell which of them nobody can undo any
