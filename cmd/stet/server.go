@@ -70,9 +70,7 @@ func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 	f.DurationVar(&o.PinLimit, "pin-limit", 0, "release any laptop's pin after this long a silence, so that its edits take the fallback (default: never)")
 	f.Float64Var(&o.CutShare, "cut-share", partition.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
 	f.IntVar(&o.CutMin, "cut-min", partition.DefaultCutMin, "and at least this many bytes")
-	// --shelve-from, with an archive, takes the hard book with 30 laptops away from 20 MB to 2.9 MB in a replay, and spares laptops
-	// the others' pins. It is off because no browser has run with cold pins yet. Until then, turn it on only in tests: with 1,
-	// pins go cold almost at once, and owner.ShelveFrom is meant for real use. See journal/thin-laptops.md.
+	// --shelve-from is for tests: with 1, and an archive, pins go cold almost at once. See journal/thin-laptops.md.
 	f.Uint64Var(&o.ShelveFrom, "shelve-from", 0, "keep old pins in layers in manuscripts of at least this weight")
 	_ = f.MarkHidden("shelve-from") // it exists
 	f.UintVar(&o.cutMemoryMiB, "cut-memory-mib", 0, "what cuts may take together; one that needs more waits, and is reported; the API loads no text that needs more (default: two thirds of the memory)")

@@ -11,8 +11,7 @@ type Stage uint32
 
 const (
 	Plain    Stage = iota // the service and the laptops hold one snapshot with all of them
-	Shelved               // the service has them on a text.Shelf, and laptops still hold them all
-	Trailing              // there is an archive too, so every replica keeps a trail; see trail.go
+	Trailing              // the service has them on a text.Shelf; laptops still hold them all, and keep a trail (trail.go)
 	Thin                  // the archive has reached the start of that trail, so pins may be cold
 )
 
@@ -21,7 +20,7 @@ type Shelving struct {
 	Stage      Stage
 	HotFrom    uint32 // older pins are cold: a laptop drops them at each cut
 	Burden     uint64 // the weight of the windows since the oldest hot pin, by which the owner chooses HotFrom
-	Unarchived uint64 // the weight of the windows in the trail, apart from the present one
+	Unarchived uint64 // the weight of the windows in the trail, apart from the present one, and 1 for each
 }
 
 func (s *Shelving) write(w *wire.Writer) {

@@ -3,8 +3,6 @@ package manuscriptlog
 import (
 	"errors"
 	"slices"
-	"strings"
-	"unicode/utf8"
 
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/text"
@@ -16,7 +14,7 @@ import (
 // to them since. So the two together are, and Archive.Complete puts them together.
 //
 // A cut must erase deleted text, and which letters were typed makes no difference to where edits land. So a snapshot holds the
-// entries before its checkpoint with their letters blanked. Usually it has none, as the archive is only seconds behind.
+// entries before its checkpoint blanked; see blank.go. Usually it has none, as the archive is only seconds behind.
 type trail struct {
 	earlier []Segment // as they were loaded
 	rows    Segment   // what has been logged since
@@ -64,7 +62,7 @@ func (t *trail) note(e *Entry, l *Ledger) {
 func (t *trail) write(w *wire.Writer, l *Ledger) {
 	var segments []Segment
 	if t != nil {
-		segments = t.packed(l.Checkpoint)
+		segments = t.packed(l)
 	}
 	w.Int(len(segments))
 	for _, s := range segments {
@@ -72,16 +70,16 @@ func (t *trail) write(w *wire.Writer, l *Ledger) {
 	}
 }
 
-// packed returns the entries up to a checkpoint, blanked, and then the others. It returns none if they cannot be read: the
+// packed returns the entries up to a ledger's checkpoint, blanked, and then the others. It returns none if they cannot be read: the
 // state is then still good for all but an exact adoption.
-func (t *trail) packed(checkpoint uint64) (segments []Segment) {
+func (t *trail) packed(l *Ledger) (segments []Segment) {
 	log := t.log()
-	middle := max(log.Base, checkpoint)
+	middle := max(log.Base, l.Checkpoint)
 	for i, part := range [][2]uint64{{log.Base, middle}, {middle, log.Last()}} {
 		rows := Segment{After: part[0], Last: part[0]}
 		err := log.Each(part[0], part[1], func(e *Entry) error {
 			if i == 0 {
-				e.blank()
+				e.blank(l.IsCold(e))
 			}
 			rows.Add(e)
 			return nil
@@ -96,12 +94,6 @@ func (t *trail) packed(checkpoint uint64) (segments []Segment) {
 		}
 	}
 	return segments
-}
-
-func (e *Entry) blank() {
-	for i := range e.Edits {
-		e.Edits[i].Text = strings.Repeat("x", utf8.RuneCountInString(e.Edits[i].Text))
-	}
 }
 
 // readTrail reads what write wrote.
@@ -153,16 +145,28 @@ func (a Archive) Complete(snapshot []byte, thin *text.Doc) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if thin.Pins()[0] > w.ledger.Newest().Cut {
+		return nil, ErrTrailTooShort // the text need not have all the marks that the cold pins do
+	}
+	labels := labelsOf(thin)
+	eachLost := func(f func(index uint64, e *Entry) error) error {
+		index := lost
+		return log.Each(lost, log.Last(), func(e *Entry) error {
+			if index++; index <= offered.ledger.Checkpoint {
+				labels.restore(e)
+			}
+			return f(index, e)
+		})
+	}
 	cuts := int(offered.ledger.Newest().Cut) - int(w.ledger.Newest().Cut)
-	lastEdit, err := checkTrail(log, lost, cuts, offered.ledger)
+	lastEdit, err := checkTrail(eachLost, cuts, offered.ledger)
 	if err != nil {
 		return nil, err
 	}
 
 	w.ledger, w.trail = offered.ledger, nil
-	index := lost
-	err = log.Each(lost, log.Last(), func(e *Entry) error {
-		if index++; e.Kind != Cut {
+	err = eachLost(func(index uint64, e *Entry) error {
+		if e.Kind != Cut {
 			return w.edit(e.Edits)
 		}
 		isNeedless := func(cut uint32) bool { return w.ledger.Pin(cut) == nil && lastEdit[cut] < index }
@@ -206,22 +210,24 @@ func (a Archive) lastSharedWith(other *Ledger) (own, theirs uint64, _ error) {
 	return own, theirs, err
 }
 
-// checkTrail checks that the entries after an index have so many cuts, and are no more work than their ledger says.
+// checkTrail checks that some entries have so many cuts, and are no more work than their ledger says.
 // It returns the index of the last edit under each cut.
-func checkTrail(log Archive, after uint64, cuts int, l *Ledger) (map[uint32]uint64, error) {
-	lastEdit, index, weight := map[uint32]uint64{}, after, uint64(0)
-	err := log.Each(after, log.Last(), func(e *Entry) error {
-		index++
+func checkTrail(each func(func(uint64, *Entry) error) error, cuts int, l *Ledger) (map[uint32]uint64, error) {
+	lastEdit, weight, most := map[uint32]uint64{}, uint64(0), l.Shelving.Unarchived+l.Window.Weight
+	err := each(func(index uint64, e *Entry) error {
 		for i := range e.Edits {
 			if err := e.Edits[i].Check(); err != nil {
 				return err
 			}
 			lastEdit[e.Edits[i].Stamp.Cut] = index
+			if isHash(e.Edits[i].Key.Name) || isHash(e.Edits[i].Value) {
+				most += 2 * uint64(hashLength) // what it stands for may be shorter
+			}
 		}
 		if e.Kind == Cut {
 			cuts--
 		}
-		if weight += uint64(text.Weight(e.Edits)); weight > l.Shelving.Unarchived+l.Window.Weight || e.Kind == Cut && e.Shelving.Stage == Plain {
+		if weight += uint64(text.Weight(e.Edits)); weight > most || e.Kind == Cut && e.Shelving.Stage == Plain {
 			return errFalseTrail
 		}
 		return nil

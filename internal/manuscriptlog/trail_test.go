@@ -6,8 +6,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
 )
+
+// oldLink is put on "old" just before that is deleted.
+var oldLink = delta.Attribute{Type: "link", Value: `"https://old"`}
 
 // thinState returns an archive, and a thin state that is two cuts further. Since the archive's end, "SECRET" has come and gone.
 func thinState(t testing.TB) (Archive, State) {
@@ -30,11 +34,15 @@ func thinState(t testing.TB) (Archive, State) {
 	cut(Shelving{}, false)
 	add(Entry{Kind: Grant, ID: 2 << 40, Cut: 1})
 	cut(Shelving{Stage: Trailing}, true)
+	add(Entry{Kind: MarkPin, ID: archiveID, Number: MarkID(1), Cut: 2})
 	archive := Archive{Segments: []Segment{log}}
 	edit(s.Doc.Insert(ann, 4, "SECRETnëwer "))
+	edit(s.Doc.Mark(ann, 5, 4, delta.Attribute{Type: "link", Value: `"https://SECRET"`}))
+	edit(s.Doc.Mark(ann, 5, 4, delta.Attribute{Type: "comment", Name: "SECRET", Value: "true"}))
+	edit(s.Doc.Mark(ann, 0, 3, oldLink))
 	edit(s.Doc.Delete(ann, 0, 10))
 	for range 2 {
-		cut(Shelving{Stage: Thin, HotFrom: 2, Unarchived: 200}, false)
+		cut(Shelving{Stage: Thin, HotFrom: 2, Unarchived: 500}, false)
 	}
 	return archive, s
 }
@@ -57,6 +65,10 @@ func TestATrailHasNoDeletedWordsAndYetCompletesAState(t *testing.T) {
 	state, err2 := thawed.Follow(thawed.Last())
 	if err != nil || err2 != nil || state.Doc.Text() != "nëwer words" || !slices.Contains(state.Doc.Pins(), 1) || slices.Contains(thin.Doc.Pins(), 1) {
 		t.Errorf("%v, %v; pins %v became %v", err, err2, thin.Doc.Pins(), thawed.Pins)
+	}
+	err = state.Doc.Apply(text.Edit{Stamp: text.Stamp{Cut: 1, Era: 1, Replica: 2, Tick: 1}, At: text.Name{Number: 1}, Text: "!"})
+	if got := state.Doc.Range(0, 1); err != nil || !got.Equal(delta.Delta{{Insert: "!", Attributes: delta.Attributes{oldLink}}}) {
+		t.Errorf("typing under the cold pin, inside the deleted link, gives %v: %v", got, err)
 	}
 }
 

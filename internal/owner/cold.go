@@ -2,6 +2,7 @@ package owner
 
 import (
 	"slices"
+	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
@@ -13,7 +14,7 @@ import (
 // A ShelfRule says when a manuscript is put on a shelf.
 type ShelfRule struct {
 	From    uint64 // the least weight at which it is; 0 for never
-	Archive bool   // the cluster has one, so laptops may be thin
+	Archive bool   // the cluster has one; if not, laptops are its only recent backup, and so nothing is shelved
 }
 
 // ShelveFrom is the usual ShelfRule.From. A lighter manuscript gains too little for the work of thawing it for each newcomer.
@@ -24,36 +25,86 @@ const hotShare = 8
 
 // nextShelving returns that of the Cut which is about to be logged.
 func (o *Owner) nextShelving(policy text.Policy) manuscriptlog.Shelving {
-	l, rule := o.ledger, o.Shelves
-	next, newest := l.Shelving, l.Newest().Cut
-	isLight := l.Weight+l.Window.Weight < rule.From && next.Stage == manuscriptlog.Plain
-	if rule.From == 0 || policy != text.Pinned || isLight {
+	l := o.ledger
+	if !o.isHeavy(policy) {
 		return manuscriptlog.Shelving{}
 	}
-
-	if hot := l.Hot(l.Held()); len(hot) == 0 || hot[0] == newest {
-		next.Burden = 0
-	}
-	isBurdened := next.Burden > l.Weight/hotShare
-	isAway := slices.ContainsFunc(l.Members, func(m manuscriptlog.Member) bool { return m.IsLaptop() && min(m.Held, m.Granted) < newest })
-	hasCold := l.Pins[0].Cut < next.HotFrom
-	switch {
-	case !isAway && !hasCold || !isBurdened && next.Stage == manuscriptlog.Plain:
+	next := l.Shelving
+	next.Burden = o.burden()
+	switch hasCold := l.Pins[0].Cut < next.HotFrom; {
+	case !o.Shelves.Archive || !hasCold && !o.hasHotAbsentee() || next.Stage == manuscriptlog.Plain && !o.isBurdened():
 		next.Stage = manuscriptlog.Plain
-	case !rule.Archive:
-		next.Stage = manuscriptlog.Shelved
 	case next.Stage != manuscriptlog.Thin || next.Unarchived > manuscriptlog.MaxWeight:
 		next.Stage = manuscriptlog.Trailing
 	}
 
-	next.Unarchived += l.Window.Weight
+	// Pins go cold only if the archive has the newest cut. So its own pin is always hot, as trail.go in package manuscriptlog needs.
+	next.Unarchived += l.Window.Weight + 1
 	if next.Stage != manuscriptlog.Thin {
 		next.HotFrom, next.Unarchived = 0, 0
-	} else if isBurdened {
-		next.HotFrom, next.Burden = newest, 0
+	} else if l.Shelving.Unarchived == 0 && o.isBurdened() {
+		next.HotFrom, next.Burden = l.Newest().Cut, 0
 	}
 	next.Burden += l.Window.Weight
 	return next
+}
+
+func (o *Owner) isHeavy(policy text.Policy) bool {
+	l, from := o.ledger, o.Shelves.From
+	return from > 0 && policy == text.Pinned && (l.Weight+l.Window.Weight >= from || l.Shelving.Stage != manuscriptlog.Plain)
+}
+
+// burden returns the weight of the windows from the oldest hot pin up to the newest cut.
+func (o *Owner) burden() uint64 {
+	l := o.ledger
+	hot := l.Hot(l.Held())
+	if len(hot) == 0 || hot[0] == l.Newest().Cut {
+		return 0
+	} else if l.Shelving != (manuscriptlog.Shelving{}) {
+		return l.Shelving.Burden
+	}
+	// Nobody has counted, since the manuscript was light, or an earlier release had it. A log packs to a third of its weight at most.
+	since := l.Pin(hot[0]).Time
+	if i := slices.IndexFunc(l.Samples, func(s manuscriptlog.Sample) bool { return s.Time >= since }); i >= 0 && l.Costs(hot[0]) {
+		return 3 * (l.Samples[len(l.Samples)-1].Uncompacted - l.Samples[i].Uncompacted)
+	}
+	return 0
+}
+
+// isBurdened reports whether the hot pins before the newest cut would cost laptops too much after the next.
+func (o *Owner) isBurdened() bool {
+	l := o.ledger
+	hot := l.Hot(l.Held())
+	return len(hot) > 0 && hot[0] < l.Newest().Cut && o.burden()+l.Window.Weight > l.Weight/hotShare
+}
+
+// hasHotAbsentee reports whether a laptop that has missed a cut holds a pin which the others hold too.
+func (o *Owner) hasHotAbsentee() bool {
+	l := o.ledger
+	return slices.ContainsFunc(l.Members, func(m manuscriptlog.Member) bool {
+		return m.IsLaptop() && l.Shelving.HotFrom <= m.Oldest() && m.Oldest() < l.Newest().Cut
+	})
+}
+
+// BurdensLaptops reports whether those that are present hold much for the sake of absent ones.
+func (o *Owner) BurdensLaptops(policy text.Policy) bool {
+	return o.isHeavy(policy) && o.hasHotAbsentee() && o.isBurdened()
+}
+
+// CutWouldRelieve reports whether a cut is the next step towards ending that.
+func (o *Owner) CutWouldRelieve(policy text.Policy) bool {
+	s := o.ledger.Shelving
+	return o.Shelves.Archive && s.Stage != manuscriptlog.Trailing && s.Unarchived == 0 && o.BurdensLaptops(policy)
+}
+
+// releaseColdBackups comes just before a Cut. A state can be adopted only after the restore of a cut that it holds hot, so a cold
+// pin is of no use to a backup file.
+func (o *Owner) releaseColdBackups(hotFrom uint32) {
+	for i := range o.ledger.Members {
+		if m := &o.ledger.Members[i]; m.IsBackup() && !m.IsArchive() && m.Oldest() < hotFrom {
+			o.Retire(m.ID)
+		}
+	}
 }
 
 // noteCold is given each entry before the ledger is. It reports whether some follower may lack a pin for it, and for none before.
@@ -113,4 +164,13 @@ func (o *Owner) Thawing(stored manuscriptlog.Archive) func() (manuscriptlog.Thaw
 	}
 	a := stored.With(o.Tail(stored.Last()))
 	return func() (manuscriptlog.Thawed, error) { return a.Thaw(own) }
+}
+
+// TakeThawed is given the result of that work, and charges it to those who have waited for it.
+func (o *Owner) TakeThawed(t manuscriptlog.Thawed) {
+	o.Thawed = t
+	served := slices.DeleteFunc(slices.Concat(o.needArchive, o.returns.held), func(s *Session) bool { return !o.serves(&t, o.coldPinsOf(s)) })
+	for _, s := range served {
+		s.Meter.Charge(thawedCost * time.Duration(len(t.Snapshot)/len(served)))
+	}
 }

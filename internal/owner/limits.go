@@ -18,6 +18,7 @@ import (
 const (
 	byteCost    = 20 * time.Nanosecond  // of a message or an answer
 	offeredCost = 200 * time.Nanosecond // for a byte of an offer, which has to be loaded
+	thawedCost  = time.Microsecond      // for a byte of a snapshot that is made from a shelf
 	askCost     = time.Millisecond
 	joinCost    = 10 * time.Millisecond // a new row in the ledger, which every later cut copies
 )

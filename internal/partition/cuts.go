@@ -93,7 +93,7 @@ func (m *manuscript) isQuiet(now time.Duration) bool {
 func (m *manuscript) isWorthAQuietCut() bool {
 	cfg := &m.partition.set.cfg
 	frees, snapshot := m.estimateCut()
-	return frees >= max(float64(cfg.CutMin)/4, snapshot/50) || m.owner.Ledger().KeepsReleasedPin(cfg.Policy)
+	return frees >= max(float64(cfg.CutMin)/4, snapshot/50) || m.owner.Ledger().KeepsReleasedPin(cfg.Policy) || m.owner.CutWouldRelieve(cfg.Policy)
 }
 
 // restInRecovery marks a manuscript clean that can take no cut for now, unless its owner knows something of the recovery that is

@@ -57,7 +57,8 @@ func (m *manuscript) thaw(a manuscriptlog.Archive) {
 				m.fileFailed("thaw", err)
 				return
 			}
-			m.owner.Thawed, m.catchUp.thawedEnds = thawed, s.Env.Now()+thawedFor
+			m.owner.TakeThawed(thawed)
+			m.catchUp.thawedEnds = s.Env.Now() + thawedFor
 			m.sendArchive(a)
 		}
 	})

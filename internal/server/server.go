@@ -18,6 +18,7 @@ import (
 	"github.com/stetsync/stet/internal/compactor"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/partition"
 	"github.com/stetsync/stet/internal/relay"
 	"github.com/stetsync/stet/internal/socket"
@@ -51,7 +52,7 @@ type Config struct {
 	Settle      time.Duration // a manuscript this long unedited is cut if that frees anything worth having
 	CutShare    float64       // a busy manuscript is cut when that frees this share of its snapshot,
 	CutMin      int           // and at least this many bytes
-	ShelveFrom  uint64        // the least weight of a manuscript whose old pins are kept in layers; 0 for none
+	ShelveFrom  uint64        // the least weight of a manuscript whose old pins are kept in layers, if there is an archive
 	Cutters     int           // cuts at a time
 	CutCores    int           // how many of those may compute at once; 0 for all
 	CutMemory   int64         // bytes that they may take together; 0 for no limit
@@ -109,6 +110,7 @@ func (cfg Config) withDefaults() Config {
 	cfg.Settle = cmp.Or(cfg.Settle, partition.DefaultSettle)
 	cfg.CutShare = cmp.Or(cfg.CutShare, partition.DefaultCutShare)
 	cfg.CutMin = cmp.Or(cfg.CutMin, partition.DefaultCutMin)
+	cfg.ShelveFrom = cmp.Or(cfg.ShelveFrom, owner.ShelveFrom)
 	cfg.Cutters = cmp.Or(cfg.Cutters, 4)
 	cfg.Limits = cfg.Limits.WithDefaults()
 	return cfg

@@ -19,7 +19,8 @@ func TestSeedsWithColdPins(t *testing.T) {
 	for nth := first; nth < first+n; nth++ {
 		t.Run(fmt.Sprint(nth), func(t *testing.T) {
 			t.Parallel()
-			o := Options{Cold: true, Archive: true, Moves: nth%3 == 0}
+			o := flagged(nil)
+			o.Cold, o.Archive, o.Moves = true, true, nth%3 == 0 && !o.Imports
 			if *seed != 0 {
 				o.Trace = os.Stdout
 			}
