@@ -56,7 +56,8 @@ func (o *Owner) beginMerge(f *Offer, why *protocol.Refusal) {
 	f.merge = &merge{
 		why: why, ledger: o.ledger.Clone(), tail: o.between(o.base, o.ledger.Index), last: o.Merged, restored: o.restored, member: key.ID(),
 	}
-	if o.LastRestore.Loss || o.ledger.Edited == manuscriptlog.NoCut {
+	isUnlogged := !o.ledger.HasBranch(o.restoreID()) // a restore is logged, and so gives a base, only with the next entry
+	if o.LastRestore.Loss || isUnlogged || o.ledger.Edited == manuscriptlog.NoCut {
 		f.merge.shared = []uint64{o.ledger.Index} // which serves if nobody has written since the two logs parted
 	}
 	if o.LastRestore.Loss && f.since != nil && f.since.meets {
