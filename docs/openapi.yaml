@@ -876,6 +876,7 @@ paths:
                       location: { type: string }
                       lag_seconds: { type: number, description: A restore would have all that was saved so long ago. }
                       error: { type: string }
+                  burdened: { type: integer, description: "Without an archive: open manuscripts whose laptops one would spare the pins of absent ones." }
                   newest_backup: { type: string, format: date-time, description: Of those that hold pins. }
                   servers:
                     type: array
@@ -1133,6 +1134,7 @@ components:
               cut: { type: integer, description: The oldest that it holds. }
               since: { type: string, format: date-time, description: When it was last granted a cut. }
               expires: { type: string, format: date-time, description: When it may be released if the laptop stays silent. Absent if it asked for no expiry. }
+              cold: { type: boolean, description: "Only the service keeps what it needs, so it costs co-editors nothing." }
               cut_bytes: { type: integer, description: Only from `costlyPins` with `by_cut`. }
         samples:
           type: array

@@ -211,6 +211,10 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	case s.Repeated:
 		return printSummary(cmd.OutOrStdout(), o.json, "Changed nothing: the stores were already restored, with", o.source.location, s)
 	}
+	if o.source.archive == nil && o.recovery > 0 {
+		fmt.Fprintln(cmd.ErrOrStderr(), "If the cluster had an archive, only restoring that is sure to be exact. After this restore, what laptops bring back\n"+
+			"to a large book that had absent laptops is merged by paragraphs.")
+	}
 	if len(o.revocations) == 0 && o.source.archive == nil {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Tokens that were revoked after %s work again. Before you start a server, run this command again with\n"+
 			"--revocations and the log of any old server. If there is no such record, and one was revoked, use a new secret.\n",

@@ -130,6 +130,9 @@ func printCopies(w io.Writer, c api.Cluster) {
 		backup = c.NewestBackup.Local().Format(time.DateTime)
 	}
 	fmt.Fprintf(w, "\nCOPY\tSTATE\narchive\t%s\nnewest backup\t%s\n", archive, backup)
+	if c.Burdened > 0 {
+		fmt.Fprintf(w, "Absent laptops weigh on %d open manuscript(s). An archive would spare their co-editors that, and save storage. See --archive.\n", c.Burdened)
+	}
 	if c.Unprotected() {
 		fmt.Fprintln(w, "Warning: there is neither an archive nor a recent backup. If the disks are lost, only laptops have the text. See --archive.")
 	}

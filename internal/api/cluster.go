@@ -94,6 +94,8 @@ type Cluster struct {
 	Stuck   []partition.Stuck  `json:"stuck"`   // manuscripts; up to ten of each node
 	Limited []limits.Encounter `json:"limited"` // subjects that have met a limit within the last minute, likewise
 
+	Burdened int `json:"burdened,omitempty"` // open manuscripts whose laptops an archive would spare the absent ones' pins
+
 	Loss *Loss `json:"loss,omitempty"`
 
 	Archive      *Archive  `json:"archive,omitempty"`
@@ -202,6 +204,7 @@ func (c *Cluster) addTroubles(heard map[string]presence) {
 	c.Stuck, c.Limited = []partition.Stuck{}, []limits.Encounter{}
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {
 		c.Stuck = append(c.Stuck, heard[addr].Stuck...)
+		c.Burdened += heard[addr].Burdened
 		if c.Loss != nil {
 			c.Loss.Waiting = append(c.Loss.Waiting, heard[addr].Waiting...)
 		}

@@ -191,7 +191,7 @@ func (a *API) describe(r *request, status int, report link.Report, err error) er
 		Edits: l.Window.Edits, Connected: report.Connected, Pins: []Pin{}, Samples: []Sample{},
 	}
 	for _, member := range l.MembersUnder(report.Marks) {
-		m.Pins = append(m.Pins, pinOf(&member))
+		m.Pins = append(m.Pins, pinOf(l, &member))
 	}
 	for _, s := range l.Samples {
 		m.Samples = append(m.Samples, Sample{unix(s.Time), s.Stored, s.Uncompacted})

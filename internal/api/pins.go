@@ -25,13 +25,15 @@ type Pin struct {
 	Cut     uint32    `json:"cut"`
 	Since   time.Time `json:"since"`
 	Expires time.Time `json:"expires,omitzero"` // as the laptop has asked, if it stays silent
+	Cold    bool      `json:"cold,omitempty"`   // only the service keeps what it needs
 
 	// Cost is how much smaller the snapshot would be without the listed pins on this cut. It is nil unless it was measured.
 	Cost *int `json:"cut_bytes,omitempty"`
 }
 
-func pinOf(m *manuscriptlog.Member) Pin {
+func pinOf(l *manuscriptlog.Ledger, m *manuscriptlog.Member) Pin {
 	p := Pin{Laptop: strconv.FormatUint(m.ID, 16), Name: m.Name, Cut: min(m.Held, m.Granted), Since: unix(m.Seen)}
+	p.Cold = p.Cut < l.Shelving.HotFrom
 	if m.Expiry > 0 {
 		p.Expires = unix(m.Seen + uint64(m.Expiry))
 	}
@@ -187,7 +189,7 @@ func pinnedManuscript(name string, l *manuscriptlog.Ledger, filter pinFilter) Pi
 	}
 	for i := range l.Members {
 		if member := &l.Members[i]; l.IsBehind(member) && filter.matches(l, member) {
-			m.Pins = append(m.Pins, pinOf(member))
+			m.Pins = append(m.Pins, pinOf(l, member))
 		}
 	}
 	slices.SortStableFunc(m.Pins, func(x, y Pin) int { return cmp.Compare(x.Cut, y.Cut) })
@@ -232,7 +234,7 @@ func (a *API) measurePins(ctx context.Context, catalog *catalog.Catalog, name st
 	for _, cut := range cuts {
 		choices = append(choices, func(m *manuscriptlog.Member) bool {
 			now := stored.Ledger.Member(m.ID)
-			return stored.Ledger.IsBehind(now) && filter.matches(stored.Ledger, now) && (cut == anyCut || pinOf(now).Cut == cut)
+			return stored.Ledger.IsBehind(now) && filter.matches(stored.Ledger, now) && (cut == anyCut || now.Oldest() == cut)
 		})
 	}
 	return a.server.PinCosts(stored.Archive, choices...)

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -76,7 +77,7 @@ func (s *coldScene) allRead(start string) {
 	}
 	want := s.writer("novel").Delta()
 	if got := want.Text(); !strings.HasPrefix(got, start) {
-		s.t.Fatalf("the book begins %q", got[:len(start)+20])
+		s.t.Fatalf("the book begins %q; Ann is told %q", got[:len(start)+20], s.ann.fellBack())
 	}
 	eventually(s.t, "all read the same", func() bool { return s.ann.Delta().Equal(want) && s.ben.Delta().Equal(want) })
 }
@@ -104,8 +105,9 @@ func TestAShelvedBookIsExportedImportedRestoredAndBackedUp(t *testing.T) {
 	src := must(s.ann.AddImage(image))
 	marks := delta.Attributes{{Type: "atom", Value: `"image"`}, {Type: "atom.src", Value: delta.Quote(src)}}
 	check(t, s.ann.Edit(delta.Delta{{Retain: s.ann.Len()}, {Insert: blocks.Placeholder, Attributes: marks}}), s.ann.WaitSaved(patient(t)))
-	s.run("versions", "save", "novel", "Asleep")
-	s.run("export", "novel", s.Path("novel.md"), "--with-version")
+	var asleep struct{ ID json.Number }
+	check(t, json.Unmarshal([]byte(s.run("versions", "save", "novel", "Asleep", "--json")), &asleep))
+	s.run("export", "novel", s.Path("novel.md"))
 	s.cut()
 
 	check(t, os.WriteFile(s.Path("novel.md"), bytes.Replace(must(os.ReadFile(s.Path("novel.md"))), []byte("slept"), []byte("woke"), 1), 0o600))
@@ -115,8 +117,8 @@ func TestAShelvedBookIsExportedImportedRestoredAndBackedUp(t *testing.T) {
 	s.run("restore", s.Path("backup"), "--check")
 	s.expectSaid(s.run("extract", s.Path("backup"), "novel"), "A fox ran.", "The dog woke.")
 	s.expectSaid(s.run("pins"), "novel")
-	s.expectSaid(s.run("stat", "novel"), "cold")
-	s.run("versions", "restore", "novel", "Asleep")
+	s.expectSaid(s.run("stat", "novel", "--json"), `"cold"`)
+	s.run("versions", "restore", "novel", asleep.ID.String())
 	if s.cut(); !s.isThin(s.ann) {
 		t.Error("Ann is no longer thin")
 	}

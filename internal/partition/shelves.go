@@ -63,3 +63,20 @@ func (m *manuscript) thaw(a manuscriptlog.Archive) {
 		}
 	})
 }
+
+// Burdened returns how many of the manuscripts in memory would be shelved, if only there were an archive.
+func (s *Set) Burdened() (n int) {
+	if s.cfg.shelfRule().Archive {
+		return 0
+	}
+	for _, p := range s.partitions() {
+		p.mu.Lock()
+		for _, m := range p.list {
+			if m.owner != nil && m.owner.BurdensLaptops(s.cfg.Policy) {
+				n++
+			}
+		}
+		p.mu.Unlock()
+	}
+	return n
+}

@@ -17,7 +17,8 @@ type State struct {
 	Waiting []partition.Wait   // likewise
 	Limited []limits.Encounter // the latest few
 
-	Archive *ArchiveState // nil if it has none
+	Archive  *ArchiveState // nil if it has none
+	Burdened int           // then: how many of its manuscripts one would help
 }
 
 // listedInState keeps a State short enough to announce.
@@ -32,6 +33,6 @@ func (s *Server) State() State {
 		Stuck:   stuck[:min(len(stuck), listedInState)],
 		Waiting: s.Waits(listedInState),
 		Limited: s.accounts.Encounters(listedInState),
-		Archive: s.archiveState(),
+		Archive: s.archiveState(), Burdened: s.Burdened(),
 	}
 }

@@ -64,10 +64,7 @@ test("edits under cold pins land exactly, and co-editors keep their cursors and 
   await select(a, "fox ran", true);
   ben.network.online = network.online = true;
   await allRead("A sly fox ran. The old grey dog.");
-  assert.equal(
-    await a.evaluate(() => editor.state.doc.textBetween(1, editor.state.selection.head)),
-    "A sly fox ran",
-  );
+  assert.equal(await a.evaluate(() => editor.state.doc.textBetween(1, editor.state.selection.head)), "A sly fox ran");
   await a.evaluate(() => doc.undo());
   await allRead("A sly fox ran. The old grey dog slept.");
 
