@@ -1,41 +1,55 @@
-// Command away plays the hard book against a running cluster, which cuts as it sees fit, while laptops leave it. Then the first of
-// those returns with a long backlog while two co-editors type, and then all the others return at once.
+// Command away plays a book against a real cluster with an archive, which cuts as it sees fit. bench/away.sh starts the two:
 //
-//	stet cluster --data DIR --archive ARCHIVE &
-//	go run ./bench/away -cluster DIR/cluster.json -away 30
+//	bench/away.sh DIR -away 30 write visit first others
+//
+// The steps may be run one at a time, since DIR keeps the cluster and the laptops.
+//
+//	write    Ann writes and revises the book, while laptops leave it
+//	visit    a newcomer opens it
+//	first    the first to leave returns with a long backlog, while two co-editors type
+//	others   so do all the others at once, with a few edits each
 package main
 
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
+	"iter"
 	"log"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/cluster"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/lab/script"
-	"github.com/stetsync/stet/text"
+	"github.com/stetsync/stet/internal/replica"
 )
 
 var (
-	infoFile   = flag.String("cluster", "", "its cluster.json")
-	name       = flag.String("doc", "book", "the manuscript, which must be new")
+	dir        = flag.String("dir", "", "the cluster's --data")
+	kind       = flag.String("book", "hard", "hard, revised or copy-edit")
 	away       = flag.Int("away", 1, "laptops that leave")
 	scale      = flag.Float64("scale", 1, "of the book")
 	keystrokes = flag.Int("keystrokes", 100_000, "that the first to leave brings back")
-	crowd      = flag.Bool("crowd", true, "have the others return too")
+	paced      = flag.Bool("paced", true, "slow down after a laptop has left, until the next cut")
 )
+
+const name = "book"
+
+var books = map[string]func(seed uint64, scale float64, away int) (iter.Seq[script.Step], error){
+	"hard": book.Hard, "revised": book.Revised, "copy-edit": book.CopyEdit,
+}
 
 func must[T any](v T, err error) T {
 	check(err)
@@ -48,28 +62,57 @@ func check(err error) {
 	}
 }
 
-type run struct {
-	cluster.Info
-	dir string
-}
+type run struct{ cluster.Info }
 
 type laptop struct {
 	*client.Manuscript
-	host *client.Laptop
+	host     *client.Laptop
+	received *atomic.Int64 // bytes
 }
 
+type countingConn struct {
+	net.Conn
+	received *atomic.Int64
+}
+
+func (c countingConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.received.Add(int64(n))
+	return n, err
+}
+
+func (r run) dirOf(who string) string { return filepath.Join(*dir, "laptops", who) }
+
 func (r run) open(who string, offline bool) laptop {
-	host := must(client.Open(filepath.Join(r.dir, who), client.Options{
+	received := new(atomic.Int64)
+	host := must(client.Open(r.dirOf(who), client.Options{
 		Servers: r.Servers, Token: r.Token, Name: who, Offline: offline,
 		Hooks: func(string) client.Hooks {
 			return client.Hooks{Notice: func(n client.Notice) { log.Panicf("%s: %s", who, n.Reason) }}
 		},
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			return countingConn{conn, received}, err
+		},
 	}))
-	l := laptop{must(host.Manuscript(*name)), host}
+	l := laptop{must(host.Manuscript(name)), host, received}
 	if !offline {
 		l.sync()
 	}
 	return l
+}
+
+// cut returns the newest that the laptop has.
+func (l laptop) cut() (n uint32) {
+	check(inside.Do(l.Manuscript, func(m *replica.Manuscript) error { n = m.Doc().Cut(); return nil }))
+	return n
+}
+
+func (l laptop) close() { check(l.host.Close()) }
+
+func (l laptop) leave() {
+	check(l.Leave(context.Background()))
+	l.close()
 }
 
 func (l laptop) sync() { check(l.WaitSynced(context.Background())) }
@@ -88,166 +131,130 @@ func (l laptop) take(s script.Step) {
 	}
 }
 
-// cut has the cluster cut now, and returns what it then stores.
-func (r run) cut() int {
+func editor(n int) string { return fmt.Sprint("editor", n) }
+
+// call makes a request about the manuscript, and returns how many bytes the answer says are stored.
+func (r run) call(method, path string) int {
+	request := must(http.NewRequest(method, "http://"+r.Servers[0]+"/v1/manuscripts/"+name+path, nil))
+	request.Header.Set("Authorization", "Bearer "+r.Token)
+	response := must(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		log.Panicf("%s %s: %s", method, path, response.Status)
+	}
 	var stats struct {
 		Stored int `json:"stored_bytes"`
 	}
-	for _, call := range [][2]string{{"POST", "/cut"}, {"GET", ""}} {
-		request := must(http.NewRequest(call[0], "http://"+r.Servers[0]+"/v1/manuscripts/"+*name+call[1], nil))
-		request.Header.Set("Authorization", "Bearer "+r.Token)
-		response := must(http.DefaultClient.Do(request))
-		if response.StatusCode != http.StatusOK {
-			log.Panicf("%v: %s", call, response.Status)
-		}
-		check(json.NewDecoder(response.Body).Decode(&stats))
-		check(response.Body.Close())
-	}
+	check(json.NewDecoder(response.Body).Decode(&stats))
 	return stats.Stored
 }
 
-// write plays the book until the laptops are about to return, and lists those.
-func (r run) write(ann laptop) (absent []string) {
+// settle takes the cuts that the service would in a quiet quarter of an hour, and returns what it then stores.
+func (r run) settle(ann laptop) int {
+	for range 3 {
+		ann.sync()
+		time.Sleep(2 * time.Second) // for the archive's pin to move on
+		r.call("POST", "/cut")
+	}
+	ann.sync()
+	return r.call("GET", "")
+}
+
+// write plays the book until the laptops are about to return.
+//
+// Ann types years' work in minutes, so a window has far more edits than it really would. That matters only for the window in which
+// a laptop leaves, whose stamps its pin keeps. So she then slows down, until the service has seen fit to cut.
+func (r run) write() {
+	const slowEdits, slowPause = 50, 50 * time.Millisecond
+	ann, began := r.open("ann", false), time.Now()
+	defer ann.close()
 	var leaving *laptop
-	floor := 0
-	for s := range must(book.Hard(1, *scale, *away)) {
-		if leaving != nil && s.By != absent[len(absent)-1] {
+	var slowUntil uint32 // this cut
+	var floor, edits int
+	for s := range must(books[*kind](1, *scale, *away)) {
+		if leaving != nil && s.By == "ann" {
 			check(leaving.WaitAcknowledged(context.Background()))
-			check(leaving.host.Close())
+			slowUntil = leaving.cut() + 1
+			leaving.close()
 			leaving = nil
 		}
 		switch {
 		case s.Op == script.Cut:
-		case s.Op == script.Stats && floor == 0:
-			for range 3 { // until the archive's pin has moved on
-				time.Sleep(2 * time.Second)
-				floor = r.cut()
+			if ann.cut() < slowUntil { // so that each laptop has a pin of its own
+				r.call("POST", "/cut")
 			}
+		case s.Op == script.Stats && floor == 0:
+			floor = book.Floor(ann.Delta())
+			fmt.Printf("as written: %d bytes stored, and a floor of %d\n", r.settle(ann), floor)
 		case s.Op == script.Stats:
-			stored := r.cut()
-			fmt.Printf("%d away: %d bytes stored, %.2f times the %d of the book as written\n", *away, stored, float64(stored)/float64(floor), floor)
-			return absent
+			stored, floor := r.settle(ann), book.Floor(ann.Delta())
+			fmt.Printf("%d away: %d bytes stored, %.2f times the floor, after %d cuts in %.0f s\n",
+				*away, stored, float64(stored)/float64(floor), ann.cut(), time.Since(began).Seconds())
+			return
 		case s.By == "ann":
 			ann.take(s)
+			if edits++; edits%slowEdits == 0 && *paced && ann.cut() < slowUntil {
+				time.Sleep(slowPause)
+			}
 		case leaving == nil:
-			leaving, absent = new(r.open(s.By, false)), append(absent, s.By)
+			leaving = new(r.open(s.By, false))
 			leaving.host.SetOffline(true)
 		default:
 			leaving.take(s)
 		}
 	}
-	return absent
 }
 
-func heapMiB() int {
+func heap() int {
 	var stats runtime.MemStats
 	runtime.GC()
+	runtime.GC() // which empties the pools
 	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc >> 20)
+	return int(stats.HeapAlloc)
 }
 
-// typeDuring has Ann type ten keys a second at the start of the book, and reports how long each takes to reach Ben.
-func typeDuring(what string, ann, ben laptop, work func()) {
-	const key, gap = "§", 100 * time.Millisecond
-	var waits []time.Duration
-	var began time.Time
-	seen := make(chan struct{}, 1<<16)
-	stop := ben.Watch(func(patch delta.Delta) {
-		for n := strings.Count(patch.Text(), key); n > 0 && !began.IsZero(); n-- {
-			waits = append(waits, time.Since(began)-time.Duration(len(waits))*gap)
-			seen <- struct{}{}
-		}
-	})
-	began = time.Now()
-	working, done := context.WithCancel(context.Background())
-	var took time.Duration
-	go func() {
-		work()
-		took = time.Since(began)
-		done()
-	}()
-	typed := 0
-	for ; working.Err() == nil; typed++ {
-		time.Sleep(time.Until(began.Add(time.Duration(typed) * gap)))
-		check(ann.Insert(0, key))
+// visit has a new laptop open the book, type a letter and take it back.
+func (r run) visit() {
+	before, began := heap(), time.Now()
+	l := r.open("visitor", false)
+	took, downloaded := time.Since(began), l.received.Load()
+	check(errors.Join(l.Insert(0, "v"), l.Delete(0, 1)))
+	l.sync()
+	held := heap() - before
+	l.close()
+	var stored int64
+	for _, file := range must(os.ReadDir(r.dirOf("visitor"))) {
+		stored += must(file.Info()).Size()
 	}
-	for range typed {
-		<-seen
-	}
-	stop()
-	slices.Sort(waits)
-	quick, _ := slices.BinarySearch(waits, 100*time.Millisecond)
-	fmt.Printf("%s: %.1f s; of %d keystrokes meanwhile, %d took over 100 ms: p50 %d ms, p99 %d ms\n", what, took.Seconds(),
-		typed, typed-quick, waits[typed/2].Milliseconds(), waits[typed*99/100].Milliseconds())
+	fmt.Printf("a newcomer opens it in %.1f s, downloads %d kB, stores %d kB and holds %.1f MiB\n", took.Seconds(), downloaded/1000, stored/1000, float64(held)/(1<<20))
+	r.open("visitor", false).leave()
 }
 
-func until(done func() bool) {
-	for !done() {
-		time.Sleep(10 * time.Millisecond)
+// peakMiB returns the most memory that any node has had since the last call. It needs Linux.
+func (r run) peakMiB() (most int) {
+	for _, node := range r.Nodes {
+		proc, kB := fmt.Sprint("/proc/", node.PID), 0
+		_, peak, _ := strings.Cut(string(must(os.ReadFile(proc+"/status"))), "VmHWM:")
+		must(fmt.Sscan(peak, &kB))
+		most = max(most, kB>>10)
+		_ = os.WriteFile(proc+"/clear_refs", []byte("5"), 0) // if the kernel cannot, the next peak includes this one
 	}
-}
-
-// returnFirst brings one laptop back, and checks that Ben keeps a cursor and an undo.
-func (r run) returnFirst(who string, ann, ben laptop) {
-	const last, kept = "¤", "KEPT"
-	first := r.open(who, true)
-	for i, at := 0, 0; i < *keystrokes; i, at = i+1, at+1 {
-		if i%200 == 0 {
-			at = 1000 + i*7919%(first.Len()-1000)
-		}
-		check(first.Insert(at, "k"))
-	}
-	check(first.Insert(first.Len(), last))
-	check(ben.Insert(500, kept))
-	cursor := ben.Cursor(500, text.Right)
-	time.Sleep(2 * time.Second) // so that the deletion is a step of its own
-	check(ben.Delete(501, 2))
-	var arrived sync.WaitGroup
-	for _, l := range []laptop{ann, ben} {
-		arrived.Add(1)
-		defer l.Watch(func(patch delta.Delta) {
-			if strings.Contains(patch.Text(), last) {
-				arrived.Done()
-			}
-		})()
-	}
-	typeDuring("the first is seen by all", ann, ben, func() {
-		first.host.SetOffline(false)
-		arrived.Wait()
-	})
-	must(ben.Undo())
-	if got := string([]rune(ben.Text())[cursor.Pos():][:len(kept)]); got != kept {
-		log.Panicf("Ben's cursor is at %q after his undo", got)
-	}
-	check(first.Leave(context.Background()))
-	check(first.host.Close())
+	return most
 }
 
 func main() {
 	flag.Parse()
-	r := run{must(cluster.ReadInfo(context.Background(), *infoFile)), must(os.MkdirTemp("", "away"))}
-	defer os.RemoveAll(r.dir)
-	ann := r.open("ann", false)
-	absent := r.write(ann)
-
-	before, began := heapMiB(), time.Now()
-	ben := r.open("ben", false)
-	fmt.Printf("a newcomer opens it in %.1f s, and holds %d MiB\n", time.Since(began).Seconds(), heapMiB()-before)
-	if len(absent) > 0 {
-		r.returnFirst(absent[0], ann, ben)
+	r := run{must(cluster.ReadInfo(context.Background(), filepath.Join(*dir, cluster.InfoFile)))}
+	steps := map[string]func(){
+		"write": r.write, "visit": r.visit,
+		"first":  func() { r.beside(r.returnFirst) },
+		"others": func() { r.beside(r.returnOthers) },
 	}
-	if len(absent) > 1 && *crowd {
-		typeDuring("the others are saved", ann, ben, func() {
-			var all sync.WaitGroup
-			for _, who := range absent[1:] {
-				all.Go(func() { check(r.open(who, false).host.Close()) })
-			}
-			all.Wait()
-		})
+	for _, step := range flag.Args() {
+		if steps[step] == nil || books[*kind] == nil {
+			log.Fatalf("there is no step %q for a book %q", step, *kind)
+		}
+		steps[step]()
+		fmt.Printf("the largest node took %d MiB\n", r.peakMiB())
 	}
-	ann.sync()
-	ben.sync()
-	want := r.open("cho", false).Delta()
-	until(func() bool { return ann.Delta().Equal(want) && ben.Delta().Equal(want) })
-	fmt.Printf("all read the same, with %d offline passages\n", strings.Count(want.Text(), "OFFLINE"))
 }

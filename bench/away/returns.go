@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
+)
+
+// typeDuring has Ann type ten keys a second at the start of the book, and reports how long each takes to reach Ben.
+func typeDuring(what string, ann, ben laptop, work func()) {
+	const key, gap = "§", 100 * time.Millisecond
+	var waits []time.Duration
+	var began time.Time
+	seen := make(chan struct{}, 1<<16)
+	stop := ben.Watch(func(patch delta.Delta) {
+		for n := strings.Count(patch.Text(), key); n > 0 && !began.IsZero(); n-- {
+			waits = append(waits, time.Since(began)-time.Duration(len(waits))*gap)
+			seen <- struct{}{}
+		}
+	})
+	began = time.Now()
+	working, done := context.WithCancel(context.Background())
+	var took time.Duration
+	go func() {
+		work()
+		took = time.Since(began)
+		done()
+	}()
+	typed := 0
+	for ; working.Err() == nil; typed++ {
+		time.Sleep(time.Until(began.Add(time.Duration(typed) * gap)))
+		check(ann.Insert(0, key))
+	}
+	for range typed {
+		<-seen
+	}
+	stop()
+	slices.Sort(waits)
+	quick, _ := slices.BinarySearch(waits, 100*time.Millisecond)
+	fmt.Printf("%s: %.1f s; of %d keystrokes meanwhile, %d took over 100 ms: p50 %d ms, p99 %d ms\n", what, took.Seconds(),
+		typed, typed-quick, waits[typed/2].Milliseconds(), waits[typed*99/100].Milliseconds())
+}
+
+func until(done func() bool) {
+	for !done() {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// returnFirst brings one laptop back, and checks that Ben keeps a cursor and an undo.
+func (r run) returnFirst(ann, ben laptop) {
+	const last, kept = "¤", "KEPT"
+	first := r.open(editor(0), true)
+	for i, at := 0, 0; i < *keystrokes; i, at = i+1, at+1 {
+		if i%200 == 0 {
+			at = 1000 + i*7919%(first.Len()-1000)
+		}
+		check(first.Insert(at, "k"))
+	}
+	check(first.Insert(first.Len(), last))
+	check(ben.Insert(500, kept))
+	cursor := ben.Cursor(500, text.Right)
+	time.Sleep(2 * time.Second) // so that the deletion is a step of its own
+	check(ben.Delete(501, 2))
+	var arrived sync.WaitGroup
+	for _, l := range []laptop{ann, ben} {
+		arrived.Add(1)
+		defer l.Watch(func(patch delta.Delta) {
+			if strings.Contains(patch.Text(), last) {
+				arrived.Done()
+			}
+		})()
+	}
+	typeDuring("the first is seen by all", ann, ben, func() {
+		first.host.SetOffline(false)
+		arrived.Wait()
+	})
+	must(ben.Undo())
+	if got := string([]rune(ben.Text())[cursor.Pos():][:len(kept)]); got != kept {
+		log.Panicf("Ben's cursor is at %q after his undo", got)
+	}
+	first.leave()
+}
+
+// returnOthers brings all but the first back at once.
+func (r run) returnOthers(ann, ben laptop) {
+	typeDuring("the others are saved", ann, ben, func() {
+		var all sync.WaitGroup
+		for i := 1; i < *away; i++ {
+			all.Go(func() { r.open(editor(i), false).close() })
+		}
+		all.Wait()
+	})
+}
+
+// beside has two co-editors present for some returns, and then checks that they read as a newcomer does.
+func (r run) beside(returns func(ann, ben laptop)) {
+	ann, ben := r.open("ann", false), r.open("ben", false)
+	returns(ann, ben)
+	ann.sync()
+	ben.sync()
+	cho := r.open("cho", false)
+	want := cho.Delta()
+	until(func() bool { return ann.Delta().Equal(want) && ben.Delta().Equal(want) })
+	fmt.Printf("all read the same, with %d offline passages\n", strings.Count(want.Text(), "OFFLINE"))
+	ann.close()
+	ben.leave()
+	cho.leave()
+}
