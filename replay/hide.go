@@ -192,10 +192,9 @@ func (d *Doc) takeCut(early bool) {
 	now := d.age[len(d.age)-1]
 	for c := range d.watched {
 		h := d.lastHide(c)
-		if !h.forgotten && h.generation != 0 && h.generation+2 <= newest[h.id.replica()] {
-			h.superseded = true // its writer can no longer undo it, so it needs no grace
-		}
-		if !early && (h.superseded || now-d.age[h.window] >= grace) {
+		givenUp := !h.forgotten && h.generation != 0 && h.generation+2 <= newest[h.id.replica()]
+		h.superseded = h.superseded || givenUp // its writer can no longer undo it, so it needs no grace
+		if givenUp || !early && (h.superseded || now-d.age[h.window] >= grace) {
 			d.tree.setClosed(c, true)
 			delete(d.watched, c)
 		}

@@ -231,7 +231,7 @@ func (f *fate) expire(cut uint32, early bool, latest uint32) {
 	}
 	f.blank = true
 	if f.hidIn.number != 0 && f.hidIn.number+2 <= latest {
-		f.age, f.hidIn = Grace, generation{}
+		f.age, f.hidIn, early = Grace, generation{}, false // nobody can undo it, so it waits for no time to pass
 	}
 	_, closed := f.closed()
 	switch {

@@ -111,10 +111,11 @@ func age(hidden []*char, index uint64, early bool) {
 		}
 	}
 	for _, c := range hidden {
-		if c.generation > 0 && c.generation+2 <= newest[c.replica] {
+		superseded := c.generation > 0 && c.generation+2 <= newest[c.replica]
+		if superseded {
 			c.cutsLeft, c.generation = 0, 0
 		}
-		if !early && c.cutsLeft == 0 && c.closed == 0 {
+		if (superseded || !early) && c.cutsLeft == 0 && c.closed == 0 {
 			c.closed, c.everClosed = index, true
 		}
 		if !early {
