@@ -110,7 +110,8 @@ func (o *Owner) releaseColdBackups(hotFrom uint32) {
 // noteCold is given each entry before the ledger is. It reports whether some follower may lack a pin for it, and for none before.
 func (o *Owner) noteCold(e *manuscriptlog.Entry) (isFirst bool) {
 	if e.Kind == manuscriptlog.Cut || e.Kind == manuscriptlog.Adopt || e.Kind == manuscriptlog.Erase {
-		o.coldEdits, o.Thawed, o.returns = nil, manuscriptlog.Thawed{}, returns{held: o.returns.held}
+		o.coldEdits, o.Thawed = nil, manuscriptlog.Thawed{}
+		o.endTurn()
 	}
 	if !o.ledger.IsCold(e) {
 		return false
@@ -150,7 +151,7 @@ func (o *Owner) serves(t *manuscriptlog.Thawed, pins []uint32) bool {
 // Thawing is for the laptops that still wait after an archive has been lent. It returns the work that makes a Thawed for some of
 // them, or nil if none needs one. The work is slow, and does not touch the owner. The host then lends the archive again.
 func (o *Owner) Thawing(stored manuscriptlog.Archive) func() (manuscriptlog.Thawed, error) {
-	if !o.NeedsArchive() || stored.Last() < o.base || !o.MustThaw(stored) {
+	if !o.NeedsArchive() || stored.Last() < o.base || o.ledger.Checkpoint > o.saved || !o.MustThaw(stored) {
 		return nil
 	}
 	var own []uint32

@@ -44,7 +44,7 @@ func (o *Owner) isPresent(s *Session) bool { return s.following && len(o.coldPin
 func (o *Owner) mayReturn(s *Session, now uint64) bool {
 	cut, r := o.ledger.Member(s.id).Held, &o.returns
 	switch {
-	case cut >= o.ledger.Shelving.HotFrom || o.coldEdits[cut] > 0 || !s.Write:
+	case cut >= o.ledger.Shelving.HotFrom || o.coldEdits[cut] > 0 || !s.Write || s.hadTurn:
 		return true
 	case slices.Contains(r.prepared, cut):
 		isAwaited := func(other *Session) bool { return other.preparing && other.ask.Write }
@@ -87,6 +87,14 @@ func (o *Owner) AdmitReturns(now uint64) {
 			o.sendTo(s, protocol.Prepare{Pins: r.prepared}.Encode())
 		}
 	}
+}
+
+// endTurn comes with each checkpoint. Nobody waits for a second turn, since cuts may come faster than followers prepare.
+func (o *Owner) endTurn() {
+	for _, s := range o.returns.held {
+		s.hadTurn = s.hadTurn || slices.Contains(o.returns.prepared, o.ledger.Member(s.id).Held)
+	}
+	o.returns = returns{held: o.returns.held}
 }
 
 func (o *Owner) turnNeedsThaw() bool {

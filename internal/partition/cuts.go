@@ -53,6 +53,8 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 		return false
 	case m.holdsCuts(now):
 		return false
+	case m.catchUp.thawing: // or laptops would wait for ever, if cuts came faster than thaws end
+		return false
 	case m.cuts.requested || m.owner.NeedsCut():
 		return true
 	case m.clean:
@@ -64,7 +66,7 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 		crowd := max(1, float64(len(m.sessions))/crowdSize)
 		worthWhileBusy := frees >= max(float64(cfg.CutMin), cfg.CutShare*snapshot*crowd)
 		sparesStamps := frees >= max(float64(cfg.CutMin), snapshot/50) && crowd == 1 && m.owner.AbsenteeHoldsNewestCut()
-		wastesWork := m.catchUp.thawing || m.owner.IsAdmitting()
+		wastesWork := m.owner.IsAdmitting()
 		mustErase := m.cuts.eraseBy > 0 && now >= m.cuts.eraseBy
 		if (worthWhileBusy || sparesStamps) && !wastesWork || m.owner.HasReturnToFold() || mustErase || l.Newest().Era > lastEra {
 			return true

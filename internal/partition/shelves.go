@@ -60,6 +60,7 @@ func (m *manuscript) thaw(a manuscriptlog.Archive) {
 			m.owner.TakeThawed(thawed)
 			m.catchUp.thawedEnds = s.Env.Now() + thawedFor
 			m.sendArchive(a)
+			m.maintain(s.Env.Now()) // a cut that is due goes before the next thaw
 		}
 	})
 }

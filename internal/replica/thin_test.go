@@ -118,3 +118,16 @@ func TestASilentFollowerHoldsAReturnUpOnlyBriefly(t *testing.T) {
 		t.Errorf("Ben waited: %v; he has %+v and %q, and Ann %q", waited, ben.Status(), ben.Doc().Text(), s.ann.Doc().Text())
 	}
 }
+
+func TestFrequentCutsDoNotKeepAReturnWaiting(t *testing.T) {
+	t.Parallel()
+	s := newThinScene(t, 1)
+	ben := s.away[0]
+	for range 2 { // Ann is silent, and no time passes
+		s.talk(ben)
+		s.ok(nil, s.CutNow())
+	}
+	if s.talk(ben); ben.Status().Unsaved > 0 {
+		t.Errorf("Ben still waits: %+v", ben.Status())
+	}
+}
