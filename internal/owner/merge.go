@@ -56,7 +56,8 @@ func (o *Owner) beginMerge(f *Offer, why *protocol.Refusal) {
 	f.merge = &merge{
 		why: why, ledger: o.ledger.Clone(), tail: o.between(o.base, o.ledger.Index), last: o.Merged, restored: o.restored, member: key.ID(),
 	}
-	isUnlogged := !o.ledger.HasBranch(o.restoreID()) // a restore is logged, and so gives a base, only with the next entry
+	// A restore is logged, and so gives a base, only with the next entry.
+	isUnlogged := !o.ledger.HasBranch(o.restoreID()) && !f.ledger.HasBranch(o.restoreID())
 	if o.LastRestore.Loss || isUnlogged || o.ledger.Edited == manuscriptlog.NoCut {
 		f.merge.shared = []uint64{o.ledger.Index} // which serves if nobody has written since the two logs parted
 	}
