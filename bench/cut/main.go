@@ -35,7 +35,7 @@ var (
 	profile = flag.String("cpuprofile", "", "a file to write one to; the jobs have the label part=busy")
 )
 
-var stages = map[string]manuscriptlog.Stage{"plain": manuscriptlog.Plain, "shelved": manuscriptlog.Shelved, "thin": manuscriptlog.Trailing}
+var stages = map[string]manuscriptlog.Stage{"plain": manuscriptlog.Plain, "shelved": manuscriptlog.Trailing, "thin": manuscriptlog.Trailing}
 
 func main() {
 	log.SetFlags(0)
