@@ -42,10 +42,17 @@ func (f *sifter) keep(n uint32, deleted bool) {
 	for ; len(f.rest) > 0 && f.rest[0].place <= 2*f.seen; f.rest = f.rest[1:] {
 		if k, counts := f.filter(&f.rest[0]); counts {
 			place := f.rest[0].place - shift
-			if deleted {
-				place = (place - 1) | 1
+			switch isPending := f.start < len(f.out); {
+			case deleted:
+				f.put((place-1)|1, f.rest[0].key, k)
+			case place == f.lastGap() || isPending && place == f.place: // dropped records put their changes there too
+				f.put(place, f.rest[0].key, k)
+			default:
+				if isPending {
+					f.flush()
+				}
+				f.putSettled(place, f.rest[0].key, k)
 			}
-			f.put(place, f.rest[0].key, k)
 		}
 	}
 }

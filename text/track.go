@@ -203,12 +203,29 @@ func (w *trackWriter) flush() bool {
 	return n > from
 }
 
+// putSettled is put after a flush, for a place whose changes all come this way: in order, and one for each key.
+func (w *trackWriter) putSettled(place, key uint32, k ink) {
+	if s := &w.inks[key]; k != s.written {
+		s.written, w.out = k, append(w.out, change{place, key, k})
+		w.place, w.start = place, len(w.out)
+	}
+}
+
+// forget clears the scratch space of a track's keys.
+func (y *symbols) forget(t track) {
+	if len(y.inks) < len(t) {
+		clear(y.inks)
+		return
+	}
+	for i := range t {
+		y.inks[t[i].key] = keyInks{}
+	}
+}
+
 // finish returns the track of so many records.
 func (w *trackWriter) finish(records uint32) track {
 	w.flush()
-	for _, c := range w.out {
-		w.inks[c.key].written = ink{}
-	}
+	w.forget(w.out)
 	return w.out[:w.out.before(2*records+1)]
 }
 
@@ -265,7 +282,16 @@ func (t *spreadTrack) next() uint32 {
 func (y *symbols) overlay(under, over spreadTrack, records uint32) track {
 	both := [2]track{under.rest, over.rest}
 	w := y.newTrackWriter(len(under.rest) + len(over.rest))
+	covered := uint32(0) // keys on which over has a write
 	for a, b := under.next(), over.next(); a != noPlace || b != noPlace; {
+		if covered == 0 && w.place < a && a < b {
+			for w.flush(); a < b; a = under.next() {
+				c := &under.rest[0]
+				y.inks[c.key].under, under.rest = c.ink, under.rest[1:]
+				w.putSettled(a, c.key, c.ink)
+			}
+			continue
+		}
 		place, key := min(a, b), uint32(0)
 		if a <= b {
 			key = under.rest[0].key
@@ -273,6 +299,7 @@ func (y *symbols) overlay(under, over spreadTrack, records uint32) track {
 			a = under.next()
 		} else {
 			key = over.rest[0].key
+			covered += one(over.rest[0].value != 0) - one(y.inks[key].over.value != 0)
 			y.inks[key].over, over.rest = over.rest[0].ink, over.rest[1:]
 			b = over.next()
 		}
@@ -282,13 +309,10 @@ func (y *symbols) overlay(under, over spreadTrack, records uint32) track {
 			w.put(place, key, s.under)
 		}
 	}
-	for _, t := range both {
-		for i := range t {
-			s := &y.inks[t[i].key]
-			s.under, s.over = ink{}, ink{}
-		}
-	}
-	return w.finish(records)
+	out := w.finish(records)
+	y.forget(both[0])
+	y.forget(both[1])
+	return out
 }
 
 // divideTrack cuts a track into parts that end after the given numbers of records. Each starts with all that is in force.
