@@ -1,6 +1,6 @@
-# Three hazards of a shelf
+# Four hazards of a shelf
 
-[Shelves](cold-layers.md) were built with three doubts that no test covered. A test for each showed that all three were real.
+[Shelves](cold-layers.md) were built with three doubts that no test covered. A test for each showed that all three were real. A longer run of the random histories found a fourth.
 
 ## An address outlived its erasure
 
@@ -30,3 +30,13 @@ A laptop may offer any state that loads. Of 1,208 snapshots that still loaded af
 The second was worse, and we had not foreseen it: the cut is in the log by then, so it would have failed for ever, and nothing would have been erased again.
 
 `Shelve` now thaws every pin and compares. If that fails, the service keeps one snapshot, and tries again at the next cut. A shelved cut's digest does not depend on how it is stored, so laptops notice nothing.
+
+## A layer that could not be read
+
+One random history in about 3,500 left a cell that had been read back when it was written, and could not be read afterwards. That would have lost its pins, and all older ones.
+
+A converted layer lacks the writes that a later one overwrote, so an older write may seem to start on newer text, which no edit can do. Releasing the layer's first pin moves that write into the plane below,
+and so moves its start. No reader can tell, as the place is overwritten. But the cell was then coded given a slightly different plane from the one that the untouched cell above it yields.
+
+We could have made conversions avoid such writes. But joining and restricting have the same freedom, so the rule is now general: **a cell stays only if the plane below it is the one that was read.**
+`Verify` checks that each layer leads to the plane above, and three histories in seven now convert six times as often.

@@ -19,10 +19,12 @@ type shelving struct {
 	shelf  *text.Shelf
 	effort text.Effort
 	done   int // entries of the log
+
+	conversions int // after so many cuts in 15, the shelf is made anew from a replica
 }
 
 func newShelving(seed int) *shelving {
-	s := &shelving{Rand: rand.New(rand.NewPCG(uint64(seed), 1))}
+	s := &shelving{Rand: rand.New(rand.NewPCG(uint64(seed), 1)), conversions: 1 + seed%7/4*5}
 	s.effort = text.SmallEffort(1+s.IntN(2), []int{6, 15, 40, 400}[s.IntN(4)], []int{0, 0, 20, 1000}[s.IntN(4)], 1+s.IntN(40), []int{1000, 1000, 24}[seed%3])
 	if seed%50 == 49 {
 		s.effort = text.SmallEffort(2, 300, 200, 1000, 1000)
@@ -101,7 +103,7 @@ func (s *shelving) cut(w *world, rule text.CutRule) *text.Doc {
 		got.Tombstones = min(got.Tombstones, stats.Tombstones)
 	}
 	require(got == stats, "the shelf counts %+v, not %+v", got, stats)
-	if s.IntN(15) == 0 {
+	if s.IntN(15) < s.conversions {
 		s.shelf = get(text.Shelve(fat, s.effort))
 	}
 	return fat

@@ -131,6 +131,10 @@ type plane struct {
 	marks   track
 }
 
+func (p plane) equal(other plane) bool {
+	return p.records == other.records && slices.Equal(p.marks, other.marks)
+}
+
 // idle returns the sheet in which nothing happens to so many records.
 func idle(records uint32) sheet {
 	if records == 0 {

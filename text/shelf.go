@@ -153,7 +153,11 @@ func (s *Shelf) Verify(effort Effort) error {
 			err = corrupt("block %d is not as the index says", i)
 		}
 		for err == nil && d.layer > 0 {
-			_, err = d.next()
+			var own sheet
+			above := d.plane
+			if own, err = d.next(); err == nil && !d.lift(d.plane, own, s.layers[d.layer].pins[0]).equal(above) {
+				err = corrupt("the layers of block %d do not lead to each other", i)
+			}
 		}
 		return err
 	})

@@ -109,3 +109,24 @@ func TestAForgedStateIsShelvedExactlyOrRefused(t *testing.T) {
 		t.Errorf("%d were shelved, and %d refused", exact, refused)
 	}
 }
+
+// A converted layer lacks the writes that were overwritten. Releasing its first pin can then change the plane above it, where no
+// reader sees that. Its cell is coded given that plane, so the next cell up has to be rewritten too.
+func TestReleasingAPinUnderAnOverwrittenMark(t *testing.T) {
+	t.Parallel()
+	b := newShelvedBook(t, 5000, smallEffort)
+	b.wrote([]Edit{{Kind: Mark, Stamp: Stamp{1, 1, 2, 1}, At: number(1), End: number(3), Key: Key{Type: "link"}, Value: "1"}}, nil)
+	b.takeCut(1)
+	b.wrote(b.Insert(shelfAuthor, 1, "X"))
+	b.takeCut(1, 2)
+	b.wrote(b.Mark(shelfAuthor, 0, 2, delta.Attribute{Type: "link", Value: "2"}))
+	for at := 100; at < 4000; at += 10 { // so that this layer is not joined to the one below
+		b.wrote(b.Delete(shelfAuthor, at, 1))
+	}
+	b.takeCut(1, 2, 3)
+	b.shelf = sure(Shelve(b.Doc, b.effort))
+	b.takeCut(2, 3)
+	if err := b.shelf.Verify(b.effort); err != nil {
+		t.Error(err)
+	}
+}

@@ -223,11 +223,14 @@ func (p *plan) rewrite(b *revision) (stack, error) {
 			pin := s.layers[b.layer].pins[0]
 			b.plane = b.lift(b.plane, b.takeLowest(), pin)
 		}
-		t := thawed{b.symbols, p.joined(b, g), b.text}
-		below, above := b.plane, b.above(b.plane, t.sheet, g.frame)
-		if b.plane = above; p.stays(g, b.block, b.changed) {
+		// Where a write has been overwritten, it does not matter what a layer has. So rewriting one may change the plane above it.
+		if p.stays(g, b.block, b.changed) && b.plane.equal(b.planes[g.from]) {
+			b.layer, b.plane = g.to, b.planes[g.to]
 			continue
 		}
+		t := thawed{b.symbols, p.joined(b, g), b.text}
+		below, above := b.plane, b.above(b.plane, t.sheet, g.frame)
+		b.plane = above
 		select { // a return to one chapter rewrites many layers of few blocks
 		case p.cores <- struct{}{}:
 			t.symbols = b.fork()

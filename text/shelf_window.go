@@ -267,6 +267,7 @@ type revision struct {
 
 	sheets []sheet // by layer, from descent.layer up; in place of the top is the window's own
 	end    uint32  // of that
+	planes []plane // as they were read, below each layer up to the first that changes
 }
 
 // traced is some records of the outline, and what they were before the window.
@@ -343,6 +344,8 @@ func (b *revision) load(end, counted uint32) (err error) {
 		return err
 	}
 	b.sheets, b.end, b.counted = make([]sheet, top+1), end, counted
+	b.planes = make([]plane, top+2)
+	b.planes[top], b.planes[top+1] = b.plane, b.plane
 	if err := b.loadDownTo(b.changed); err != nil {
 		return err
 	}
@@ -370,7 +373,9 @@ func (b *revision) loadDownTo(layer int) error {
 		if b.layer >= b.changed && !b.shallow {
 			s.strips = nil // the outline has them
 		}
-		b.sheets[b.layer] = s
+		if b.sheets[b.layer] = s; b.layer <= b.changed {
+			b.planes[b.layer] = b.plane
+		}
 	}
 	return nil
 }
