@@ -47,7 +47,7 @@ func (s *service) stored() int {
 
 // floor is that of the text at the last cut.
 func (s *service) floor() int {
-	return book.Floor(get(manuscriptlog.LoadSnapshot(get(s.Snapshot(script.DefaultDoc)))).Doc.Delta())
+	return book.Floor(get(manuscriptlog.ThawSnapshot(get(s.Snapshot(script.DefaultDoc)))).Doc.Delta())
 }
 
 // away prints the most that is stored at any stats step in the second half of a book's history. At each of those the
@@ -118,7 +118,7 @@ func visitors() {
 			}
 		}
 		s.do(author, cut, author, cut, author)
-		ledger := get(manuscriptlog.LoadSnapshot(get(s.Snapshot(script.DefaultDoc)))).Ledger
+		ledger := get(manuscriptlog.ThawSnapshot(get(s.Snapshot(script.DefaultDoc)))).Ledger
 		fmt.Printf("| %d | %d | %.2f | %d |\n", n, s.stored(), float64(s.stored())/float64(s.floor()), len(ledger.Encode()))
 	}
 }

@@ -167,11 +167,15 @@ func (o *Owner) Thawing(stored manuscriptlog.Archive) func() (manuscriptlog.Thaw
 	return func() (manuscriptlog.Thawed, error) { return a.Thaw(own) }
 }
 
-// TakeThawed is given the result of that work, and charges it to those who have waited for it.
-func (o *Owner) TakeThawed(t manuscriptlog.Thawed) {
+// TakeThawed is given the result of that work, and charges it to those who have waited for it. If one of them brings edits under a
+// cold pin, the followers load that while it does.
+func (o *Owner) TakeThawed(t manuscriptlog.Thawed, now uint64) {
 	o.Thawed = t
 	served := slices.DeleteFunc(slices.Concat(o.needArchive, o.returns.held), func(s *Session) bool { return !o.serves(&t, o.coldPinsOf(s)) })
 	for _, s := range served {
 		s.Meter.Charge(thawedCost * time.Duration(len(t.Snapshot)/len(served)))
+		if s.ask.Backlog > 0 && len(o.coldPinsOf(s)) > 0 && o.returns.prepared == nil && !o.mayReturn(s, now) {
+			o.beginTurn(now)
+		}
 	}
 }

@@ -77,9 +77,14 @@ func (o *Owner) AdmitReturns(now uint64) {
 		return admitted || s.closed
 	})
 	r.overdue = r.prepared != nil && now >= r.since+2*preparePatience
-	if r.wanted = len(r.held) > 0 && (r.prepared == nil || r.overdue && o.Recovering()); !r.wanted || o.turnNeedsThaw() {
-		return
+	if r.wanted = len(r.held) > 0 && (r.prepared == nil || r.overdue && o.Recovering()); r.wanted && !o.turnNeedsThaw() {
+		o.beginTurn(now)
 	}
+}
+
+// beginTurn tells the followers of the cold pins that are thawed.
+func (o *Owner) beginTurn(now uint64) {
+	r := &o.returns
 	r.prepared = slices.DeleteFunc(slices.Clone(o.Thawed.Pins), func(cut uint32) bool { return cut >= o.ledger.Shelving.HotFrom })
 	r.thawed, r.since, r.wanted, r.overdue = o.Thawed, now, false, false
 	for _, s := range o.followers {

@@ -57,7 +57,7 @@ func (m *manuscript) thaw(a manuscriptlog.Archive) {
 				m.fileFailed("thaw", err)
 				return
 			}
-			m.owner.TakeThawed(thawed)
+			m.owner.TakeThawed(thawed, s.Stamp())
 			m.catchUp.thawedEnds = s.Env.Now() + thawedFor
 			m.sendArchive(a)
 			m.maintain(s.Env.Now()) // a cut that is due goes before the next thaw

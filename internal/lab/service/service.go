@@ -128,10 +128,11 @@ func (s *Service) save() {
 		if thaw == nil {
 			return
 		}
-		var err error
-		if s.owner.Thawed, err = thaw(); err != nil {
+		thawed, err := thaw()
+		if err != nil {
 			panic(err) // nothing can have damaged the archive
 		}
+		s.owner.TakeThawed(thawed, s.Now)
 	}
 }
 
