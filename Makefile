@@ -113,6 +113,7 @@ histories:
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomDisasters -histories 100000
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomRestores -histories 100000
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run EverySmallHistory -deep
+	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run WithColdPins -histories 50000
 	go test ./text -v -timeout 0 -run HistoriesOnAShelf -histories 250000
 
 sim:
@@ -125,6 +126,7 @@ sim:
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 10000 -dense -run 'TestSeeds$$'
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 20000 -disaster restore -run 'TestSeeds$$'
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -moving-seeds 10000 -run SeedsWithMoves
+	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -cold-seeds 10000 -run SeedsWithColdPins
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 20000 -archive -imports -run 'TestSeeds$$'
 
 # The binding on 100,000 random documents, and on many more random edits than `make test` has time for.
