@@ -163,7 +163,8 @@ func (r run) settle(ann laptop) int {
 // write plays the book until the laptops are about to return.
 //
 // Ann types years' work in minutes, so a window has far more edits than it really would. That matters only for the window in which
-// a laptop leaves, whose stamps its pin keeps. So she then slows down, until the service has seen fit to cut.
+// a laptop leaves, whose stamps its pin keeps. So that one is made true to life: it starts with a cut, as would have come within the last
+// ten minutes, and she then slows down until the service sees fit to take the next.
 func (r run) write() {
 	const slowEdits, slowPause = 50, 50 * time.Millisecond
 	ann, began := r.open("ann", false), time.Now()
@@ -180,9 +181,6 @@ func (r run) write() {
 		}
 		switch {
 		case s.Op == script.Cut:
-			if ann.cut() < slowUntil { // so that each laptop has a pin of its own
-				r.call("POST", "/cut")
-			}
 		case s.Op == script.Stats && floor == 0:
 			floor = book.Floor(ann.Delta())
 			fmt.Printf("as written: %d bytes stored, and a floor of %d\n", r.settle(ann), floor)
@@ -197,6 +195,7 @@ func (r run) write() {
 				time.Sleep(slowPause)
 			}
 		case leaving == nil:
+			r.call("POST", "/cut")
 			leaving = new(r.open(s.By, false))
 			leaving.host.SetOffline(true)
 		default:
