@@ -44,6 +44,18 @@ file's word with the struck one, or the writer may have rejected it. So every su
 real verdicts. Three of the first 225 failed, all on rejection. When a file struck a block that somebody had suggested moving, rejecting
 the move did not take its marker back, since that had two suggestions. A co-editor's strike did the same. That is mended in `moves.ts`.
 
+## Figures
+
+`go test ./internal/api -run HowLongASuggested -v -time-suggestions`, once, on eight cores of a busy machine. Each import is merged with a newer edit.
+
+| characters | changed words | Markdown, outright | suggested | Word, outright | suggested |
+| --- | --- | --- | --- | --- | --- |
+| 2,000 | 9 | 15 ms | 12 ms | 22 ms | 20 ms |
+| 2,000,000 | 883 | 2.9 s | 3.5 s | 3.3 s | 4.4 s |
+| 2,000,000 | 17,674 | 5.3 s | 6.4 s | 5.0 s | 6.4 s |
+
+An export takes 1 to 3 ms for the page, and 0.11 to 0.26 s for the book.
+
 ## Still open
 
 A commenter's laptop can take off another's highlight or spoil a remark, and so can a suggester's. Making the level read-only on a

@@ -156,3 +156,14 @@ func TestAWordFileCanBeImportedAgainAndAgain(t *testing.T) {
 		t.Errorf("the deleted comment is back: %s", got)
 	}
 }
+
+func TestAConflictCanBeSuggested(t *testing.T) {
+	d := newDesk(t)
+	d.expect("export book f.md", "")
+	d.coEdit("teh", "quite ")
+	d.editFile("f.md", "teh", "hardly the")
+	d.expect("import book f.md", "error: --suggest")
+	d.expect("import book f.md --suggest", " 9 suggested, 8 struck out")
+	d.expect("import book f.md --suggest", " 0 suggested, 0 struck out")
+	d.expect("export book", ">hardly</ins>")
+}

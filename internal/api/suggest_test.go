@@ -126,6 +126,15 @@ func TestASuggestedFileCanBeEditedFurther(t *testing.T) {
 	}
 }
 
+func TestSuggestionsMergeWithAWritersOfflineEdits(t *testing.T) {
+	s := startWith(t, "The old man slept.\n\nThe sea was calm.")
+	file := replaceEach(t, exportAs(s, "markdown"), "man", "sailor")
+	whileOffline(t, s, func(m *client.Manuscript) error {
+		return errors.Join(m.Insert(len("\nThe "), "grey "), m.Move(0, len("\nThe grey old man slept."), m.Len()))
+	}, func() { s.Do(200, suggesterToken(s), "PUT", content+"markdown&suggest=true", file) })
+	expectMarkup(t, s, "The sea was calm.\nThe grey old [-man-][+sailor+] slept.")
+}
+
 func TestASuggesterChangesNothingOutright(t *testing.T) {
 	s := startWith(t, `The <ins data-author="Ben">old </ins>man <del data-author="Ben">never </del>slept by the sea all day.`)
 	token, before := suggesterToken(s), readBook(s)

@@ -147,7 +147,7 @@ func (a *attempt) base(ctx context.Context) (delta.Delta, error) {
 	return base, err
 }
 
-func (a *attempt) conflict(since string, args ...any) error {
+func (a *attempt) conflict(since string, args ...any) *problem.Error {
 	return refuse(http.StatusPreconditionFailed, problem.Conflict, anyVersion,
 		"nothing was changed: export it again and redo your changes there, or to discard the newer work use --base '*' (If-Match: *)",
 		"%q has changed since %s", a.request.Name, fmt.Sprintf(since, args...))
@@ -160,7 +160,9 @@ func (a *attempt) mergeBody(base, mine delta.Delta, others ...delta.Delta) (plan
 	}
 	patch, err := merge(base, mine, a.current, a.file, others...)
 	if conversion.IsVerdict(err) {
-		return plan{}, a.conflict("this was exported, and %v", err)
+		refusal := a.conflict("this was exported, and %v", err)
+		refusal.Message += "; to keep both as tracked changes, use --suggest (suggest=true)"
+		return plan{}, refusal
 	} else if err == nil {
 		patch, err = a.Format.ClearingLapsed(a.current, patch)
 	}

@@ -92,14 +92,23 @@ async function imported(text: Delta, by: Package.Stet, file: Uint8Array<ArrayBuf
   return result;
 }
 
-for (const seed of seeds(15)) {
+const formats = ["delta", "prosemirror", "html", "docx", "markdown"] as const;
+
+const editsBy =
+  (random: Random) =>
+  (n: number, ...authors: (string | undefined)[]) =>
+    Array.from({ length: n }, () => pick(random, authors));
+
+/** In this one, the file strikes a block that somebody has suggested moving. */
+const struckMove = 59;
+
+for (const seed of new Set([...seeds(10), struckMove])) {
   test(`Accept all gives the file, and Reject all the text from before (seed ${seed})`, async () => {
     const random = seeded(seed);
-    const edits = (n: number, ...authors: (string | undefined)[]) =>
-      Array.from({ length: n }, () => pick(random, authors));
+    const edits = editsBy(random);
     const text = await edited([{ insert: "\n" }], random, edits(random(3) * 3, "Ann", "Ben"));
     const source = await manuscriptOf(await edited(text, random, edits(1 + random(10), undefined, undefined, "Ann")));
-    const format = (["delta", "prosemirror", "html", "docx", "markdown"] as const)[seed % 5];
+    const format = formats[seed % formats.length];
     const file = (await ann.exportFile(source.name, format)).data;
     await source.close();
 
@@ -113,5 +122,24 @@ for (const seed of seeds(15)) {
       for (const each of [text, outright, suggested]) console.log(seed, JSON.stringify(each));
       throw error;
     }
+  });
+}
+
+for (const seed of seeds(5)) {
+  test(`a file is suggested whatever others have done since, and Reject all leaves theirs (seed ${seed})`, async () => {
+    const random = seeded(seed);
+    const [edits, format] = [editsBy(random), formats[seed % formats.length]];
+    const text = await edited([{ insert: "\n" }], random, edits(random(3), "Ann"));
+    const source = await manuscriptOf(await edited(text, random, edits(8, undefined)));
+    const theirs = await edited(text, random, edits(8, undefined, undefined, "Ben"));
+    const doc = await manuscriptOf(text);
+    await Promise.all([source.close(), doc.close()]);
+    const read = async (): Promise<Delta> => JSON.parse(await server.api("GET", doc.name, "/content?format=delta"));
+
+    const base = (await checker.exportFile(doc.name, format)).version;
+    await ann.importFile(doc.name, JSON.stringify(theirs), { format: "delta", force: true });
+    const [current, { data }] = [await read(), await ann.exportFile(source.name, format)];
+    await checker.importFile(doc.name, data, { format, base, force: true, suggest: true });
+    assert.deepEqual(await settled(await read(), reject), await settled(current, reject));
   });
 }
