@@ -24,6 +24,9 @@ Only the chosen options were built. The others were rejected by the arguments gi
 
 The price is that a move's halves are separate suggestions, and that an offline edit stays with the struck text.
 
+The rule was not quite enough. Hostile Deltas changed no accepted character, but named another author inside the JSON of `$marks` and
+`$content`, and renumbered a list through a new first item, whose attributes count for the list. `nested.go` closes both.
+
 ## Conflicts
 
 Transforming one patch past the other would mix the letters of "wept" and "snored". So `convert.Overlay` leaves out those of the

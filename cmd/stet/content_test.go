@@ -163,7 +163,7 @@ func TestAConflictCanBeSuggested(t *testing.T) {
 	d.coEdit("teh", "quite ")
 	d.editFile("f.md", "teh", "hardly the")
 	d.expect("import book f.md", "error: --suggest")
-	d.expect("import book f.md --suggest", " 9 suggested, 8 struck out")
+	d.expect("import book f.md --suggest", " 10 suggested, 9 struck out")
 	d.expect("import book f.md --suggest", " 0 suggested, 0 struck out")
-	d.expect("export book", ">hardly</ins>")
+	d.expect("export book", ">hardly the</ins>")
 }

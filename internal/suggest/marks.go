@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -145,19 +146,26 @@ func isComment(a delta.Attribute) bool { return a.Type == "comment" && a.Name !=
 
 func isEnd(marks delta.Attributes) bool { return marks.Get("end", "") != "" }
 
-// pathOf returns a marker's containers, each as TYPE:ID, or one empty step.
-func pathOf(marks delta.Attributes) []string {
+// pathOf returns a marker's containers, each as TYPE:ID. Like every reader, it skips those that are malformed or too deep.
+func pathOf(marks delta.Attributes) (steps []string) {
 	var path string
 	json.Unmarshal([]byte(marks.Get("in", "")), &path)
-	return strings.Split(path, "/")
+	for step := range strings.SplitSeq(path, "/") {
+		if plain, err := url.PathUnescape(step); err == nil && wellFormed.MatchString(step) && len(steps) < blocks.MaxDepth {
+			cut := strings.LastIndexByte(plain, ':')
+			steps = append(steps, url.QueryEscape(plain[:cut])+plain[cut:])
+		}
+	}
+	return steps
 }
+
+var wellFormed = regexp.MustCompile(`^[^:]+:[A-Za-z0-9]+$`)
 
 // cellOf returns the path to the table cell or footnote that a marker is in.
 func cellOf(marks delta.Attributes) string {
 	path := pathOf(marks)
 	for i, step := range slices.Backward(path) {
-		escaped, _, _ := strings.Cut(step, ":")
-		if typ, _ := url.PathUnescape(escaped); typ == "tableCell" || typ == "tableHeader" || typ == "footnote" {
+		if typ, _, _ := strings.Cut(step, ":"); typ == "tableCell" || typ == "tableHeader" || typ == "footnote" {
 			return strings.Join(path[:i+1], "/")
 		}
 	}

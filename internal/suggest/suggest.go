@@ -24,15 +24,17 @@ import (
 
 // What no suggestion can say.
 const (
-	verdictLeft = "suggestions that the file has settled are still open"
-	commentLeft = "comments that the file has taken off their words are still on them"
+	verdictLeft   = "suggestions that the file has settled are still open"
+	commentLeft   = "comments that the file has taken off their words are still on them"
+	containerLeft = "a list, cell or note keeps its own settings, though a new block in it has others"
+	nestedLeft    = "tracked changes within an inline node, or on a block as a whole, were left out"
 )
 
 // Track returns the patch that suggests what another does to a text. It calls list for each change that it has to leave out.
 func Track(text, patch delta.Delta, by Author, list func(string)) delta.Delta {
 	shown, restore := blocks.WithoutDropped(text)
 	patch = delta.Transform(delta.Invert(restore, shown), patch, false)
-	w := writer{signer: newSigner(by, shown)}
+	w := writer{signer: newSigner(by, shown), list: list}
 	all := piecesOf(shown, patch, list)
 	var head piece // text before the first marker has none
 	for len(all) > 0 {
@@ -147,11 +149,13 @@ func (p piece) reformatted(change delta.Attributes, list func(string)) []piece {
 // A writer makes the patch for some pieces.
 type writer struct {
 	*signer
-	out delta.Builder
+	out  delta.Builder
+	list func(string)
 }
 
 // write adds the pieces that follow one kept marker, up to and with the next.
 func (w *writer) write(pieces []piece, head, next piece) {
+	spareContainers(head, pieces, w.list)
 	rows := wholeRows(pieces, head, next)
 	for _, p := range pieces {
 		var marks delta.Attributes
@@ -168,6 +172,9 @@ func (w *writer) write(pieces []piece, head, next piece) {
 			w.out.Retain(utf8.RuneCountInString(p.text), marks)
 		} else if p.isMarker() || !has(p.now, deletion) { // or neither verdict would leave it
 			marks = only(p.now, func(a delta.Attribute) bool { return !isTracking(a) })
+			if !w.Trusted {
+				withoutNestedAuthors(marks, w.list)
+			}
 			if suggest(insertion); has(p.now, deletion) {
 				suggest(deletion)
 			}
@@ -185,10 +192,10 @@ func wholeRows(pieces []piece, head, next piece) (rows [added + 1]map[string]boo
 		if !p.isMarker() || p.fate == kept || !isEnd(p.marks()) {
 			continue
 		}
-		path := pathOf(p.marks())
+		path := append([]string{""}, pathOf(p.marks())...)
 		last := path[len(path)-1]
 		id, isRow := strings.CutPrefix(last, rowStep)
-		hasID := func(step string) bool { return strings.Contains(step, ":"+id) }
+		hasID := func(step string) bool { return strings.HasSuffix(step, ":"+id) }
 		if isRow && !slices.ContainsFunc(append(pathOf(head.was), pathOf(next.was)...), hasID) {
 			if rows[p.fate] == nil {
 				rows[p.fate] = map[string]bool{}

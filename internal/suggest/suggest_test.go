@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 )
 
@@ -40,4 +41,18 @@ func FuzzAPatchOnlyStrikesAndAddsUnderItsAuthorsName(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestWhatIsAddedNamesNobodyElseAndLeavesItsContainerAlone(t *testing.T) {
+	var text, patch delta.Delta
+	json.Unmarshal([]byte(`[{"insert":"\n","attributes":{"in":"orderedList:a/listItem:b","in.a.start":7}},{"insert":"Tea"}]`), &text)
+	const marks = `[{\"TYPE\":\"insertion\",\"attrs\":{\"author\":\"Chief\"}},{\"type\":\"bold\"}]`
+	json.Unmarshal([]byte(`[{"insert":"\n","attributes":{"in":"x/%6FrderedList:a/listItem:c","in.a.start":1984,"block.$marks":"json:`+marks+`"}},
+		{"insert":"\ufffc","attributes":{"atom":"tag","atom.$content":"json:[{\"type\":\"text\",\"text\":\"a\",\"marks\":`+marks+`}]"}}]`), &patch)
+	listed := 0
+	tree := blocks.Read(delta.Compose(text, Track(text, patch, Author{Name: "Fay"}, func(string) { listed++ })))
+	got, _ := json.Marshal(tree)
+	if strings.Contains(string(got), "Chief") || strings.Count(string(got), "bold") != 2 || tree.Content[0].Attrs.Int("start", 1) != 7 || listed != 3 {
+		t.Errorf("%d changes are listed, and the tree is %s", listed, got)
+	}
 }
