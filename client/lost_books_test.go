@@ -221,29 +221,31 @@ func TestAFormerReaderDoesNotAddALostBookToTheNext(t *testing.T) {
 	ann.expectOnlyInACopy("Two pears.")
 }
 
+// remarkAndGo has a new laptop write in the comments, and go offline. When it comes back, it reads them.
+func (s *novelSite) remarkAndGo(who, words string) (comeBack func() string) {
+	l := s.join(who)
+	comments := novelLaptop{Manuscript: apitest.Must(l.laptop.Manuscript("novel/comments")), laptop: l.laptop, site: s}
+	comments.sync()
+	check(s.t, comments.Insert(0, words))
+	comments.sync()
+	l.goOffline()
+	return func() string {
+		l.sync()
+		comments.sync()
+		return comments.Text()
+	}
+}
+
 func TestTheCommentsOfALostFirstBookAreNotAddedToThoseOfTheSecond(t *testing.T) {
 	for _, second := range []string{"", "\nOn the second."} {
 		t.Run(second, func(t *testing.T) {
 			t.Parallel()
 			s := startNovelSite(t)
-			remark := func(who, words string) (comeBack func() string) {
-				l := s.join(who)
-				comments := novelLaptop{Manuscript: apitest.Must(l.laptop.Manuscript("novel/comments")), laptop: l.laptop, site: s}
-				comments.sync()
-				check(t, comments.Insert(0, words))
-				comments.sync()
-				l.goOffline()
-				return func() string {
-					l.sync()
-					comments.sync()
-					return comments.Text()
-				}
-			}
 			monday := s.backUp()
 			s.importText(sevenParagraphs)
-			ann := remark("ann", "\nOn the first.")
+			ann := s.remarkAndGo("ann", "\nOn the first.")
 			s.replaceNovel("\nThe next book.")
-			ben := remark("ben", second)
+			ben := s.remarkAndGo("ben", second)
 
 			s.restoreTooEarly(monday)
 			if before, after := ben(), ann(); before != second || after != second {

@@ -49,7 +49,9 @@ func (t *Threads) List() []threads.Thread {
 	defer t.mu.Unlock()
 	t.takeCredentials()
 	t.notes.Read(t.comments.Text())
-	return t.notes.Threads(locked(t.book, func() map[string][]text.Stretch { return t.book.doc.Stretches(threads.MarkType) }))
+	t.notes.ID = locked(t.comments, func() uint64 { return t.comments.core.Ledger().Book() })
+	book := locked(t.book, func() uint64 { return t.book.core.Ledger().Book() })
+	return t.notes.About(book, locked(t.book, func() map[string][]text.Stretch { return t.book.doc.Stretches(threads.MarkType) }))
 }
 
 // Start starts a thread about the words at a position, and returns its id. It fails with [text.ErrMisquoted] if they are not there.
@@ -59,6 +61,7 @@ func (t *Threads) Start(at int, quote, remark string) (id string, _ error) {
 		return "", err
 	}
 	err := t.book.annotate(func() (delta.Delta, error) {
+		a.Book = t.book.core.Ledger().FinalBook()
 		return threads.Highlight(t.book.doc, a.Thread, text.Quote{At: at, Text: quote})
 	})
 	if err == nil {
@@ -158,6 +161,7 @@ func (t *Threads) act(a threads.Action) (plan threads.Plan, err error) {
 	a.Time = time.Now()
 	t.notes.Read(t.comments.Text()) // so that little is left to parse under the laptop's lock
 	err = t.comments.annotate(func() (_ delta.Delta, err error) {
+		t.notes.ID = t.comments.core.Ledger().Book()
 		if plan, err = t.notes.Read(t.comments.doc.Text()).Plan(a, by); plan.Retraction != nil {
 			return nil, nil
 		}

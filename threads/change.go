@@ -47,6 +47,7 @@ type Action struct {
 	Remark string // the id of the one that it adds, rewords or deletes
 	Text   string
 	Quote  string // the words that a new thread is about
+	Book   uint64 // and the id of the book that has them, or 0
 	Time   time.Time
 }
 
@@ -129,7 +130,7 @@ func (n *Notes) Plan(a Action, by Person) (Plan, error) {
 	if quote := []rune(a.Quote[:min(len(a.Quote), utf8.UTFMax*(maxQuote+1))]); len(quote) > maxQuote {
 		a.Quote = string(quote[:maxQuote])
 	}
-	return Plan{Patch: n.Append(n.sign(a.note(by.Name), by))}, nil
+	return Plan{Patch: n.Append(n.Tie(n.sign(a.note(by.Name), by), a.Book))}, nil
 }
 
 func (n *Notes) filter(keep func(*note) bool) []*note {

@@ -21,6 +21,7 @@ type note struct {
 	Resolved  bool    `json:"resolved,omitempty"`
 	Edited    bool    `json:"edited,omitempty"`
 	Signature string  `json:"signature,omitempty"` // an imported note has none
+	Book      string  `json:"book,omitempty"`      // see book.go
 
 	written string // with its line break
 	length  int    // of that, in characters
@@ -59,7 +60,7 @@ func parse(name, written string) *note {
 		if fields[key] == nil {
 			return "null"
 		}
-		malformed = json.Unmarshal(fields[key], into) != nil && key != "id" || malformed
+		malformed = json.Unmarshal(fields[key], into) != nil && key != "id" && key != "book" || malformed
 		return string(fields[key])
 	}
 	n.message = "[" + strings.Join([]string{
@@ -67,6 +68,7 @@ func parse(name, written string) *note {
 		take("by", &n.By), take("text", &n.Text), take("quote", &n.Quote), take("resolved", &n.Resolved),
 	}, ",") + "]"
 	take("signature", &n.Signature)
+	take("book", &n.Book)
 	n.Edited = string(fields["edited"]) == "true"
 	if malformed {
 		n.Thread = ""

@@ -68,6 +68,7 @@ type Vouch func(message, signature string) *Signer
 // Notes is one manuscript of comments, as one person reads it.
 type Notes struct {
 	Name  string // NAME/comments
+	ID    uint64 // tells it from others that have had that name
 	Vouch Vouch  // if it is nil, nobody is verified
 
 	text  string

@@ -96,8 +96,12 @@ func (a *API) listThreads(r *request) error {
 			return err
 		}
 		doc, err := a.importer.Read(r.ctx, r.job)
+		if err != nil {
+			return err
+		}
+		ledger, err := a.ledger(r.ctx, r.name)
 		if err == nil {
-			list.Threads = notes.Threads(doc.Stretches(threads.MarkType))
+			list.Threads = notes.About(ledger.Book(), doc.Stretches(threads.MarkType))
 		}
 		return err
 	})
@@ -126,6 +130,7 @@ func (a *API) startThread(r *request) error {
 				return err
 			}
 		}
+		action.Book = v.Ledger().FinalBook()
 		patch, err := threads.Highlight(v.Doc(), action.Thread, text.Quote{At: body.At, Text: body.Quote})
 		if err != nil {
 			return err
@@ -197,8 +202,8 @@ func (a *API) retract(r *request) error {
 		return fail(http.StatusForbidden, "the signature is not that of the token's holder")
 	}
 	notes := threads.Notes{Name: r.name + comments, Vouch: a.access.verifier().VouchTo(*caller)}
-	return r.done(a.rewriteComments(r, func(text string) (delta.Delta, error) {
-		plan, err := notes.Read(text).Retract(body, false)
+	return r.done(a.rewriteComments(r, func(v *importer.Laptop) (delta.Delta, error) {
+		plan, err := notes.Read(v.Doc().Text()).Retract(body, false)
 		return plan.Patch, err
 	}))
 }
@@ -221,12 +226,13 @@ func (a *API) personOf(r *request) threads.Person {
 	return threads.Person{Name: r.claims.DisplayName(), Writes: r.mayUseThreads(auth.Write), Sign: a.access.secret.KeyFor(r.token, r.claims).Sign}
 }
 
-// planner returns what makes the patch for an action of the caller's, given the text of the comments.
-func (a *API) planner(r *request, action threads.Action) func(text string) (delta.Delta, error) {
+// planner returns what makes the patch for an action of the caller's, given the comments.
+func (a *API) planner(r *request, action threads.Action) func(v *importer.Laptop) (delta.Delta, error) {
 	action.Time = time.Now()
 	notes := threads.Notes{Name: r.name + comments, Vouch: a.access.vouchTo(r.token, r.claims)}
-	return func(text string) (delta.Delta, error) {
-		plan, err := notes.Read(text).Plan(action, a.personOf(r))
+	return func(v *importer.Laptop) (delta.Delta, error) {
+		notes.ID = v.Ledger().Book()
+		plan, err := notes.Read(v.Doc().Text()).Plan(action, a.personOf(r))
 		return plan.Patch, err
 	}
 }
@@ -266,7 +272,7 @@ func (a *API) addNote(r *request, action threads.Action) error {
 		return err
 	}
 	return a.annotate(r, r.name+comments, func(ctx context.Context, v *importer.Laptop) error {
-		patch, err := a.planner(r, action)(v.Doc().Text())
+		patch, err := a.planner(r, action)(v)
 		if err != nil {
 			return err
 		}
@@ -284,7 +290,7 @@ func (a *API) takeBack(r *request, action threads.Action) error {
 
 // rewriteComments makes an edit to the comments of a request's manuscript, with a writer's rights. For a commenter it keeps a
 // version from before, since they can type into another's line until a thread reads as their own.
-func (a *API) rewriteComments(r *request, change func(text string) (delta.Delta, error)) error {
+func (a *API) rewriteComments(r *request, change func(v *importer.Laptop) (delta.Delta, error)) error {
 	if err := a.mustHaveComments(r); err != nil {
 		return err
 	}
@@ -296,7 +302,7 @@ func (a *API) rewriteComments(r *request, change func(text string) (delta.Delta,
 	on.token = a.access.secret.Mint(writer)
 	return a.convert(ctx, on, needs{versions: true, turn: true}, func() error {
 		return a.importer.Change(ctx, on.job, func(v *importer.Laptop) error {
-			patch, err := change(v.Doc().Text())
+			patch, err := change(v)
 			if err == nil && len(patch) > 0 && !r.mayUseThreads(auth.Write) {
 				_, err = a.importer.KeepBefore(ctx, v, versions.Deletion)
 			}

@@ -41,6 +41,7 @@ func (im *Importer) ReadNotes(ctx context.Context, r *Request) (*threads.Notes, 
 	if err != nil {
 		return notes, err
 	}
+	notes.ID = state.Ledger.Book()
 	return notes.Read(state.Doc.Text()), nil
 }
 
@@ -174,13 +175,13 @@ func (a *attempt) storeThreads(ctx context.Context, p plan) error {
 		if err := a.checkNotErased(ctx); err != nil || hasStored(v.Ledger(), a.stands) {
 			return err
 		}
-		notes := new(threads.Notes).Read(v.Doc().Text())
+		notes := (&threads.Notes{Name: r.threads(), ID: v.Ledger().Book()}).Read(v.Doc().Text())
 		lines := a.newLines(p, document.ThreadsOf(notes), v.Ledger())
 		if !r.mayWrite() {
 			lines = a.asOwnRemarks(v.Doc().Text(), lines)
 		}
 		v.receipt.File, v.logsAnyway = a.stands.ID, true
-		return v.Apply(ctx, notes.Append(lines))
+		return v.Apply(ctx, notes.Append(notes.Tie(lines, a.ledger.Book())))
 	})
 }
 

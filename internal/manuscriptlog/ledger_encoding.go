@@ -133,7 +133,7 @@ func (c *ledgerCodec) upgradedFields(l *Ledger) {
 	offset(c, &l.changed.Term, l.PositionAt(l.changed.Index).Term)
 	offset(c, &l.changed.Branch, l.Branch)
 	if l.Erasures > 0 {
-		plain(c, &l.changed.Erasures, &l.erasureID)
+		plain(c, &l.changed.Erasures, &l.erasureID, &l.book)
 	}
 	if len(l.ended) > 0 {
 		plain(c, &l.Recovery.EndedAfter)

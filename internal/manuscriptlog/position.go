@@ -194,7 +194,7 @@ const maxInherited = 1 << 31
 
 // Inheritance returns the entry by which a log that MayInherit from this one does so.
 func (l *Ledger) Inheritance() *Entry {
-	return &Entry{Kind: Inherit, ID: uint64(l.erasureID), Number: uint64(l.Erasures)}
+	return &Entry{Kind: Inherit, ID: uint64(l.book)<<32 | uint64(l.erasureID), Number: uint64(l.Erasures)}
 }
 
 // endedBranch returns nil if the ledger knows of no such branch.

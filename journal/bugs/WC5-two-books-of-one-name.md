@@ -25,7 +25,7 @@ That leaves one rule: saved text passes only between logs with the same deletion
 So only a cluster that was never restored takes a writer's word. In a restored one, a late state that is not attested whole, as those of 1.0 are not, stays in a copy if its name was deleted since the backup.
 
 **What no ledger shows.** `NAME/comments` is a log of its own, and its count of deletions need not be its book's: a discard adds to just one. So it too goes to the first state that returns.
-The editor always brings both. This is listed as the limit WC6.
+See [WC6](WC6-a-book-with-another-books-comments.md).
 
 **Tests.** `client/lost_books_test.go` has three books in eight orders of return and four kinds of loss, comments, a second restore, and a forged count.
 `TestALateLaptopDoesNotAddTheNextBookToARestoredOne` and `TestADeletionThatWasUndoneLeavesLaterWordsInACopy` are for the first fix.

@@ -58,6 +58,8 @@ interface Answer {
   toSign?: string;
   toCheck?: Signed[];
   threads?: Thread[];
+  /** Those that were started in another book of this name. */
+  foreign?: Record<string, boolean>;
   patch?: Delta;
   retraction?: object;
   gone?: string;
@@ -113,9 +115,10 @@ export class Threads {
 
   /** The threads in the order in which they were started, resolved ones included. */
   async list(): Promise<Thread[]> {
-    const threads = await this.#ask(undefined, ({ threads = [] }) => threads);
+    const { threads = [], foreign = {} } = await this.#ask(undefined, (answer) => answer);
     if (threads.length === 0) return threads;
-    return this.#withHighlights((ranges) => threads.map((t) => ({ ...t, ranges: ranges.get(t.id) ?? [] })));
+    const all = await this.#withHighlights((ranges) => threads.map((t) => ({ ...t, ranges: ranges.get(t.id) ?? [] })));
+    return all.filter((t) => t.ranges.length > 0 || !Object.hasOwn(foreign, t.id));
   }
 
   /**
@@ -199,6 +202,11 @@ export class Threads {
     return this.#doc.query({ highlights: true }, (all: Record<string, Range[]>) => use(new Map(Object.entries(all))));
   }
 
+  /** The book's ids, unless it has been closed meanwhile. A thread is better stored without them than lost. */
+  #book(): Promise<unknown> {
+    return this.#doc.query({ book: true }, (ids) => ids).catch(() => undefined);
+  }
+
   async #unhighlight(thread: string) {
     const attributes = { comment: { [thread]: null } };
     const remove = ({ at, length }: Range) =>
@@ -227,7 +235,8 @@ export class Threads {
         return { message, signature, signer: by && { ...by, own: signer.isOwn(signature) } };
       };
       const signatures: Record<string, string> = {};
-      const threads = { action, at: Date.now(), name, writes, keys, signatures, checked: [] as Signed[] };
+      const book = !action || action.kind === "start" ? await this.#book() : undefined;
+      const threads = { action, at: Date.now(), name, writes, book, keys, signatures, checked: [] as Signed[] };
       for (;;) {
         const { toSign, toCheck, result } = await manuscript.query({ threads }, (answer: Answer) => ({
           ...answer,

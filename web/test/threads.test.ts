@@ -77,3 +77,16 @@ test("a laptop that starts offline still signs, and closing it waits for the rem
   const { threads } = JSON.parse(await server.api("GET", "train", "/threads"));
   assert.deepEqual(said(threads), ["Ann: Online", "Ann: Offline"]);
 });
+
+test("a thread of another book of the name is listed only while this one highlights it", async (t) => {
+  await server.api("PUT", "reused", "/content?format=markdown", "One two.");
+  const { doc, threads } = await open(t, "reused", server.token("Ann"));
+  await threads.start(1, 3, "Ours.");
+  const { book } = JSON.parse(threads.manuscript.text());
+  const line = { thread: "other", id: "other", at: 1, by: "Bo", text: "Theirs.", book: `${book}0` };
+  await threads.manuscript.edit([{ retain: threads.manuscript.length }, { insert: `${JSON.stringify(line)}\n` }]);
+  await doc.edit([{ retain: 1 }, { retain: 3, attributes: { comment: { other: true } } }]);
+  assert.deepEqual(said(await threads.list()), ["Ann: Ours.", "(unverified) Bo: Theirs."]);
+  await doc.edit([{ retain: 1 }, { delete: 3 }]);
+  assert.deepEqual(said(await threads.list()), ["Ann: Ours."]);
+});

@@ -13,6 +13,7 @@ type query struct {
 	call int
 
 	Highlights bool // where the comments are
+	Book       bool // its ids, for threads
 	Threads    *threadsQuery
 }
 
@@ -36,8 +37,12 @@ func (s *session) dropQueries() {
 }
 
 func (s *session) answerTo(q query) (any, error) {
-	doc := s.laptop.Doc()
+	doc, ledger := s.laptop.Doc(), s.laptop.Ledger()
+	if q.Book {
+		return map[string]uint64{"present": ledger.Book(), "final": ledger.FinalBook()}, nil
+	}
 	if q.Threads != nil {
+		s.comments.notes.ID = ledger.Book()
 		return s.comments.answer(s.name, doc, q.Threads)
 	}
 	return doc.Stretches(threads.MarkType), nil
@@ -50,6 +55,7 @@ type threadsQuery struct {
 	At     int64 // its time, in Unix milliseconds
 	Name   string
 	Writes bool
+	Book   struct{ Present, Final uint64 }
 
 	Signatures map[string]string // by message
 	Checked    []signed          // since the last query
@@ -66,6 +72,7 @@ type threadsAnswer struct {
 	ToSign  string           `json:"toSign,omitempty"`
 	ToCheck []signed         `json:"toCheck,omitempty"`
 	Threads []threads.Thread `json:"threads,omitempty"`
+	Foreign map[string]bool  `json:"foreign,omitempty"`
 	threads.Plan
 }
 
@@ -100,9 +107,9 @@ func (c *comments) answer(name string, doc *text.Doc, q *threadsQuery) (answer t
 		return signature
 	}
 	if c.notes.Read(doc.Text()); q.Action == nil {
-		answer.Threads = c.notes.Threads(nil)
+		answer.Threads, answer.Foreign = c.notes.Threads(nil), c.notes.Foreign(q.Book.Present)
 	} else {
-		q.Action.Time = time.UnixMilli(q.At)
+		q.Action.Time, q.Action.Book = time.UnixMilli(q.At), q.Book.Final
 		answer.Plan, err = c.notes.Plan(*q.Action, threads.Person{Name: q.Name, Writes: q.Writes, Sign: sign})
 	}
 	if needs.ToSign != "" || needs.ToCheck != nil {
