@@ -220,7 +220,7 @@ func (c Cursor) Close() {
 	c.c.Close()
 }
 
-// Anchor names a position so that a co-editor can Locate it.
+// Anchor names a position so that a co-editor can Locate it, as for a cursor. To store a place, use [Manuscript.AddAnchor].
 func (m *Manuscript) Anchor(pos int) text.Anchor {
 	return locked(m, func() text.Anchor { return m.core.Doc().Anchor(pos) })
 }

@@ -580,6 +580,84 @@ paths:
               schema: { type: object, properties: { token: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/manuscripts/{name}/anchors:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: addAnchors
+      summary: Make a lasting anchor on each of some ranges
+      description: The answer is 409, and none is made, if the text does not have some `quote` at its `at`. The body may have 1 MiB.
+      x-level: comment
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                ranges:
+                  type: array
+                  maxItems: 1000
+                  items:
+                    type: object
+                    required: [at, quote]
+                    properties:
+                      at: { type: integer, description: "A position in the format `delta`, in code points." }
+                      quote: { type: string, maxLength: 100000, description: The words there. }
+      responses:
+        "201":
+          description: They are saved. The list is in the order of the ranges.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Anchors" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: dropAllAnchors
+      summary: Drop every program's anchors
+      description: One request drops up to 10,000, so repeat it until `dropped` is 0.
+      x-level: admin
+      responses:
+        "200":
+          description: It is saved.
+          content: { application/json: { schema: { type: object, properties: { dropped: { type: integer } } } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/anchors/find:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: findAnchors
+      summary: Say where the words of some anchors are
+      x-level: read
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Anchors" } } }
+      responses:
+        "200":
+          description: One answer for each, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  found:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        state: { enum: [intact, edited, gone], description: "Only `intact` has just the words that the anchor was made on." }
+                        ranges: { $ref: "#/components/schemas/Ranges" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/anchors/drop:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: dropAnchors
+      summary: Drop some anchors, which then read as gone
+      x-level: comment
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Anchors" } } }
+      responses:
+        "204": { description: It is saved. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/manuscripts/{name}/threads:
     parameters: [$ref: "#/components/parameters/Name"]
     get:
@@ -1083,6 +1161,7 @@ components:
                     time: { type: string, format: date-time }
   schemas:
     Level: { enum: [read, comment, suggest, write, admin] }
+    Anchors: { type: object, properties: { anchors: { type: array, maxItems: 10000, items: { type: string, maxLength: 28 } } } }
     Wording: { type: string, description: "Plain text, of up to 100,000 bytes." }
     OwnId: { type: string, description: "Give one, and the request can be repeated without adding anything twice." }
     Ranges:

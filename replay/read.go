@@ -180,6 +180,9 @@ func format(won []*mark) (attributes delta.Attributes) {
 		return cmp.Or(cmp.Compare(a.key.typ, b.key.typ), cmp.Compare(a.key.name, b.key.name), cmp.Compare(b.key.since, a.key.since))
 	})
 	for i, m := range won {
+		if m.key.typ == "stet:anchor" {
+			continue // no reading shows an anchor
+		}
 		if i == 0 || m.key.typ != won[i-1].key.typ || m.key.name != won[i-1].key.name {
 			attributes = append(attributes, delta.Attribute{Type: m.key.typ, Name: m.key.name, Value: m.value})
 		}

@@ -461,7 +461,7 @@ func (d *Doc) formatRuns(m *rangeMark, echo bool) delta.Delta {
 		r := at.run()
 		old := r.format
 		r.format = writer.apply(old)
-		if r.visible() && !echo && !m.isMove() {
+		if r.visible() && !echo && !m.isUnseen() {
 			if named {
 				d.moveVisible(old, r.format, m.attr, int(r.length))
 			}

@@ -63,6 +63,7 @@ func (d *Doc) Insert(by Author, at int, s string) ([]Edit, error) {
 	p := d.writerFor(by)
 	n := p.insert(at, s)
 	p.removeNonGrowing(at, n)
+	p.leaveAnchors(at, n)
 	return p.edits, p.err
 }
 
@@ -180,6 +181,7 @@ func (p *editWriter) markPasted(at, n int, passage delta.Delta) {
 		throughout = slices.DeleteFunc(slices.Clone(throughout), func(a delta.Attribute) bool { return !holds(op.Attributes, a) })
 	}
 	p.removeInherited(at, n, throughout)
+	p.leaveAnchors(at, n)
 
 	starts := map[delta.Attribute]int{} // of the marks that are still open
 	for i, op := range passage {
@@ -214,6 +216,13 @@ func (p *editWriter) check(a delta.Attribute) error {
 	if p.Types.of(a).Overlaps != (a.Name != "") {
 		return invalid("a %s mark must have a name if, and only if, its type overlaps", a.Type)
 	}
+	return checkSettable(a)
+}
+
+func checkSettable(a delta.Attribute) error {
+	if a.Type == AnchorType {
+		return invalid("the type %s is kept for anchors", a.Type)
+	}
 	return checkAttr(attr{Key{Type: a.Type, Name: a.Name}, a.Value})
 }
 
@@ -231,7 +240,7 @@ func (p *editWriter) checkPatch(patch delta.Delta) error {
 		at += n
 		for _, a := range op.Attributes {
 			// A patch may copy marks from a text, where other schemas may have given them names, or none.
-			if err := checkAttr(attr{Key{Type: a.Type, Name: a.Name}, a.Value}); err != nil {
+			if err := checkSettable(a); err != nil {
 				return err
 			}
 		}

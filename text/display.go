@@ -107,7 +107,7 @@ func (d *Doc) Marks() []Marked {
 		for _, changed := range slices.Concat(gone, come) {
 			key := d.key(changed.attr)
 			w := d.winner(f, changed.attr)
-			shown := w != nil && !w.removal && !w.isMove()
+			shown := w != nil && !w.removal && !w.isUnseen()
 			if i, ok := open[key]; ok {
 				if shown && all[i].Attribute == d.attrs[w.attr] {
 					continue
@@ -155,7 +155,7 @@ func sortOf(a *delta.Attribute) int {
 type formatSummary struct {
 	writes       uint8
 	showing      [sorts]uint8 // writes that show
-	shows        bool         // the write at the root does: it is no removal or move, and no unsent write beats it
+	shows        bool         // the write at the root does: it is no removal, move or anchor, and no unsent write beats it
 	startsUnsent bool         // the first write is unsent
 }
 
@@ -176,7 +176,7 @@ func (p *formatTable) summarise(n *formatNode) formatSummary {
 	right := p.summaries[n.right]
 	c := formatSummary{
 		writes:       add(1, add(left.writes, right.writes)),
-		shows:        !n.removal && !n.isMove() && !(right.startsUnsent && p.compareKeys(n.attr, p.first(n.right).attr) == 0),
+		shows:        !n.removal && !n.isUnseen() && !(right.startsUnsent && p.compareKeys(n.attr, p.first(n.right).attr) == 0),
 		startsUnsent: left.startsUnsent || n.left == 0 && n.unsent,
 	}
 	for sort := range sorts {

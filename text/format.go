@@ -26,15 +26,25 @@ type write struct {
 }
 
 func newWrite(id uint32, a attr) write {
-	priority := uint16(a.key.hash()) &^ 1
-	if a.key.Type == moveType {
-		priority |= 1
+	priority := uint16(a.key.hash()) &^ (moveBit | anchorBit)
+	switch a.key.Type {
+	case moveType:
+		priority |= moveBit
+	case AnchorType:
+		priority |= anchorBit
 	}
 	return write{attr: id, priority: priority, removal: a.value == ""}
 }
 
-// isMove reports whether the write is a piece or a release. Its priority says so, since readers ask that of every write.
-func (w *write) isMove() bool { return w.priority&1 == 1 }
+// A write's priority says if it is of a kind that no reading shows, since readers ask that of every write.
+const (
+	moveBit   = 1 << iota // it is a piece or a release
+	anchorBit             // see anchors.go
+)
+
+func (w *write) isMove() bool   { return w.priority&moveBit != 0 }
+func (w *write) isAnchor() bool { return w.priority&anchorBit != 0 }
+func (w *write) isUnseen() bool { return w.priority&(moveBit|anchorBit) != 0 }
 
 // same is ==, but is compiled inline. The attr settles the other fields.
 func (w *write) same(other *write) bool {
@@ -205,7 +215,7 @@ func (p *formatTable) winners(ids []uint32, f format) []uint32 {
 		if last := len(ids) - 1; n.unsent && last >= 0 && p.compareKeys(ids[last], n.attr) == 0 {
 			ids = ids[:last]
 		}
-		if !n.removal {
+		if !n.removal && !n.isAnchor() {
 			ids = append(ids, n.attr)
 		}
 	}

@@ -22,7 +22,7 @@ func (d *Doc) Delta() delta.Delta { return d.Range(0, d.Len()) }
 // A Piece is some visible text with one format. Its neighbours may have the same.
 type Piece struct {
 	Len, Breaks     int   // its characters, and the line breaks and inline objects (U+FFFC) among them
-	Marks, Removals int   // on it; removals, among which moves are counted, do not show, but reading passes over them
+	Marks, Removals int   // on it; removals, among which moves and anchors are counted, do not show, but reading passes over them
 	Weight          int64 // of the marks together
 }
 
@@ -44,7 +44,7 @@ func (d *Doc) Pieces(weigh func(delta.Attribute) int64) iter.Seq[Piece] {
 			left := totals[n.left]
 			right := totals[n.right]
 			t := total{left.marks + right.marks, left.removals + right.removals, left.weight + right.weight}
-			if n.removal || n.isMove() {
+			if n.removal || n.isUnseen() {
 				t.removals++
 			} else {
 				t.marks++

@@ -28,8 +28,8 @@ func smallBody(route route) (limit int64, ok bool) {
 		return 100 * images.MaxCount, true
 	case strings.HasSuffix(route.pattern, "/restore"):
 		return maxChoice, true
-	case strings.Contains(route.pattern, "/threads"), strings.HasSuffix(route.pattern, "/retract"):
-		return maxRemark, true
+	case strings.Contains(route.pattern, "/threads"), strings.Contains(route.pattern, "/anchors"), strings.HasSuffix(route.pattern, "/retract"):
+		return maxAnnotation, true
 	}
 	return maxJSON, true
 }

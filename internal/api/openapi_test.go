@@ -101,6 +101,8 @@ func TestTheOpenAPIFileHasExactlyTheFields(t *testing.T) {
 		"/v1/manuscripts/{name}/threads get responses 200":                Threads{},
 		"/v1/manuscripts/{name}/threads post requestBody":                 NewThread{},
 		"/v1/manuscripts/{name}/threads post responses 201":               Posted{},
+		"/v1/manuscripts/{name}/anchors post requestBody":                 Anchoring{},
+		"/v1/manuscripts/{name}/anchors/find post responses 200":          FoundAnchors{},
 		"/v1/unshare post requestBody":                                    Link{},
 		"/v1/proofs post requestBody":                                     Proofs{},
 		"/v1/proofs post responses 200":                                   Proven{},

@@ -18,8 +18,8 @@ import (
 
 // The caller of these has no key, so the service signs for it, under the name in its token. Package threads has the rules.
 
-// maxRemark bounds a body with a remark, whose JSON may spell a byte with six, and with the words that it is about.
-const maxRemark = 1 << 20
+// maxAnnotation bounds a body with a remark or with anchors, and the words that they are about.
+const maxAnnotation = 1 << 20
 
 // Threads lists a manuscript's.
 type Threads struct {

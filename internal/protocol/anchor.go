@@ -11,7 +11,11 @@ func IsAnchor(a delta.Attribute) bool {
 	return a.Type == "comment" && a.Name != "" && (a.Value == "true" || a.Value == "")
 }
 
-// ChangesAnchor reports whether an edit does only that.
+// ChangesAnchor reports whether an edit does only that, or does the same for a lasting anchor.
 func ChangesAnchor(e *text.Edit) bool {
-	return e.Kind == text.Mark && IsAnchor(delta.Attribute{Type: e.Key.Type, Name: e.Key.Name, Value: e.Value})
+	a := delta.Attribute{Type: e.Key.Type, Name: e.Key.Name, Value: e.Value}
+	if a.Type == text.AnchorType {
+		a.Type = "comment"
+	}
+	return e.Kind == text.Mark && IsAnchor(a)
 }

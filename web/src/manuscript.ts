@@ -6,6 +6,7 @@ import type { Images } from "./images/index.js";
 import { isStoredImage } from "./images/source.js";
 import { Lines } from "./lines.js";
 import type {
+  Anchored,
   Answer,
   Copy,
   EngineStatus,
@@ -204,6 +205,34 @@ export class Manuscript {
 
   redo(): Promise<void> {
     return this.#submit({ op: "redo", ...this.#header() }, []);
+  }
+
+  /**
+   * Resolves with a short string by which any laptop, or the HTTP API, can find these words for as long as they last. It
+   * holds no pin. It is an edit that no reading shows, so keep the string only once that is `saved`.
+   */
+  async addAnchor(at: number, length: number): Promise<string> {
+    const [id] = crypto.getRandomValues(new BigUint64Array(1));
+    const anchor = { id: String(id), at, quote: this.quote(at, length) };
+    await this.#submit({ op: "anchors", ...this.#header(), anchor }, []);
+    return this.query({ anchorFor: anchor }, (written: string) => written);
+  }
+
+  /** Says where the words of each anchor are. One that this laptop has not synced yet reads as gone. */
+  async findAnchors(anchors: string[]): Promise<Anchored[]> {
+    return this.query({ anchors: anchors.map(String) }, (found: Anchored[]) => found);
+  }
+
+  /** Frees the room that some anchors take. They then read as gone. */
+  async dropAnchors(anchors: string[]): Promise<void> {
+    return this.#submit({ op: "anchors", ...this.#header(), drop: anchors.map(String) }, []);
+  }
+
+  /** @internal Returns the words of a range, or throws if the text does not have all of it. */
+  quote(at: number, length: number): string {
+    if (!(Number.isInteger(at) && Number.isInteger(length) && at >= 0 && length > 0 && at + length <= this.length))
+      throw new RangeError(`stet: a text of ${this.length} has no words at ${at} with the length ${length}`);
+    return this.text(at, at + length);
   }
 
   /** Tells co-editors where this writer's cursor or selection is. */

@@ -27,6 +27,8 @@ export type Request =
       touched?: string;
       types?: Record<string, MarkType>;
     }
+  // It is acknowledged as an edit is.
+  | { op: "anchors"; session: string; anchor?: { id: string; at: number; quote: string }; drop?: string[] }
   | Answer
   // `call` counts the selects.
   | { op: "select"; session: string; call: number; selection: [number, number] }
@@ -142,6 +144,16 @@ export interface EngineStatus {
 export interface Range {
   at: number;
   length: number;
+}
+
+/** Where an anchor's words are. */
+export interface Anchored {
+  /**
+   * `intact`: its one range has just the words that it was made on. `edited`: its ranges are what is left of them, with
+   * whatever a co-editor typed among them at the same time. `gone`: none of them shows, or the anchor has been dropped.
+   */
+  state: "intact" | "edited" | "gone";
+  ranges: Range[];
 }
 
 /** Somebody else who has the manuscript open. */

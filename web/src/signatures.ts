@@ -57,6 +57,8 @@ export class Signatures {
   readonly #listeners = new Set<() => void>();
   #timer?: ReturnType<typeof setTimeout>;
   #closed = false;
+  /** Signatures repeat a few certificates. Whether each counts is kept until the stored credentials change. */
+  #checked = { stored: "", certificates: new Map<string, Promise<boolean>>() };
 
   constructor(options: SignatureOptions) {
     this.#options = options;
@@ -86,8 +88,7 @@ export class Signatures {
     if (!credentials) return undefined;
     try {
       const [header, payload, byService, byAuthor] = signature.split(".");
-      const isCertified = await check(credentials.serviceKey, `${header}.${payload}`, byService);
-      if (!isCertified || (await isRevoked(signature, credentials.revoked))) return undefined;
+      if (!(await this.#counts(`${header}.${payload}`, byService, credentials))) return undefined;
       return (await check(payloadOf(signature).key, message, byAuthor)) ? signerOf(signature) : undefined;
     } catch {
       return undefined; // it is not a signature at all
@@ -111,6 +112,16 @@ export class Signatures {
   close(): void {
     this.#closed = true;
     clearTimeout(this.#timer);
+  }
+
+  #counts(certified: string, byService: string, { serviceKey, revoked }: Credentials): Promise<boolean> {
+    const [stored, certificate] = [JSON.stringify([serviceKey, revoked]), `${certified}.${byService}`];
+    if (stored !== this.#checked.stored) this.#checked = { stored, certificates: new Map() };
+    const { certificates } = this.#checked;
+    const counts = async () =>
+      (await check(serviceKey, certified, byService)) && !(await isRevoked(certificate, revoked));
+    if (!certificates.has(certificate)) certificates.set(certificate, counts());
+    return certificates.get(certificate)!;
   }
 
   #stored(): Credentials | undefined {

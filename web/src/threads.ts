@@ -127,9 +127,7 @@ export class Threads {
    */
   async start(at: number, length: number, text: string, given: { id?: string; quote?: string } = {}): Promise<string> {
     const doc = this.#doc;
-    if (!(at >= 0 && length >= (given.id ? 0 : 1) && at + length <= doc.length))
-      throw new RangeError(`stet: a text of ${doc.length} has no words at ${at} with the length ${length}`);
-    const words = doc.text(at, at + length);
+    const words = given.id && length === 0 ? "" : doc.quote(at, length);
     const { id = newId(), quote = words } = given;
     // The mark is set at once, while the positions hold. It leaves out the line breaks that open blocks, or it would cover a
     // paragraph that a co-editor is adding there.
@@ -215,6 +213,8 @@ export class Threads {
   }
 
   async #act(action: Action) {
+    if (Object.values(action).some((value) => typeof value !== "string"))
+      throw new TypeError("stet: a remark, and the id of a thread or remark, must be strings");
     const planned = this.#ask(action, (plan) => ({
       ...plan,
       durable: plan.patch && !plan.retraction && this.manuscript.edit(plan.patch, { undoable: false }),

@@ -99,6 +99,8 @@ type request struct {
 	Notice       notice
 	Query        query
 	Round        imagesync.Round `json:",omitzero"`
+	Anchor       *newAnchor
+	Drop         []string
 }
 
 // Request takes a message from a tab.

@@ -137,6 +137,11 @@ func (s *session) resume(r request, old *session) {
 	} else {
 		s.page = s.views.NewPage()
 		s.Answered, s.Received, s.Refused = r.Answered, last, map[int]string{}
+		for i, again := range r.Again {
+			if again.Op == "anchors" {
+				s.Refused[r.Acknowledged+1+i] = "another tab closed before this change of anchors was on disk; make it again"
+			}
+		}
 		if err := s.mergePending(r); err != nil {
 			for n := r.Acknowledged + 1; n <= last; n++ {
 				s.Refused[n] = err.Error()
@@ -164,7 +169,9 @@ func (s *session) resume(r request, old *session) {
 // the answer to the one before is on disk.
 func (s sessionState) canResume(r request) bool {
 	last := r.Acknowledged + len(r.Again)
-	isOther := func(again request) bool { return !slices.Contains([]string{"edit", "undo", "redo"}, again.Op) }
+	isOther := func(again request) bool {
+		return !slices.Contains([]string{"edit", "undo", "redo", "anchors"}, again.Op)
+	}
 	editsFit := r.Acknowledged <= s.Received && s.Received <= last && !slices.ContainsFunc(r.Again, isOther)
 	lacksAnswer := s.Answered+1 == r.Answered && r.Answer != nil && s.Received <= r.Answer.Edits && r.Answer.Edits <= last
 	return editsFit && (s.Answered == r.Answered || lacksAnswer)

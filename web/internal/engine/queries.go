@@ -15,6 +15,27 @@ type query struct {
 	Highlights bool // where the comments are
 	Book       bool // its ids, for threads
 	Threads    *threadsQuery
+	AnchorFor  *newAnchor // its string
+	Anchors    []string   // where their words are
+}
+
+// A newAnchor is one that a page makes, at a position in its own text.
+type newAnchor struct {
+	ID uint64 `json:",string"`
+	text.Quote
+}
+
+// editAnchors makes an anchor, or drops some. That is an edit which the page never sees.
+func (s *session) editAnchors(r request) error {
+	_, err := s.laptop.Act(true, func(by text.Author) ([]text.Edit, error) {
+		if r.Anchor == nil {
+			return s.laptop.Doc().DropAnchors(by, r.Drop)
+		}
+		words := r.Anchor.Quote
+		words.At = max(0, s.page.Position(words.At+1)-1)
+		return s.laptop.Doc().AddAnchor(by, r.Anchor.ID, words)
+	})
+	return err
 }
 
 // answerQueries answers all that wait, if the page is up to date.
@@ -38,14 +59,18 @@ func (s *session) dropQueries() {
 
 func (s *session) answerTo(q query) (any, error) {
 	doc, ledger := s.laptop.Doc(), s.laptop.Ledger()
-	if q.Book {
+	switch {
+	case q.Book:
 		return map[string]uint64{"present": ledger.Book(), "final": ledger.FinalBook()}, nil
-	}
-	if q.Threads != nil {
+	case q.Threads != nil:
 		s.comments.notes.ID = ledger.Book()
 		return s.comments.answer(s.name, doc, q.Threads)
+	case q.AnchorFor != nil:
+		return text.AnchorFor(q.AnchorFor.ID, q.AnchorFor.Text), nil
+	case q.Highlights:
+		return doc.Stretches(threads.MarkType), nil
 	}
-	return doc.Stretches(threads.MarkType), nil
+	return doc.FindAnchors(q.Anchors)
 }
 
 // A threadsQuery lists the threads in a manuscript of comments, or plans an action. The page has the keys, and a browser's own

@@ -179,6 +179,8 @@ func (s *session) handle(r request) {
 		s.editUnseen(s.page.Undo)
 	case "redo":
 		s.editUnseen(s.page.Redo)
+	case "anchors":
+		s.editUnseen(func() error { return s.editAnchors(r) })
 	case "answer":
 		s.takeAnswer(r)
 	case "ready":

@@ -1,0 +1,117 @@
+package api
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+
+	"github.com/stetsync/stet/internal/importer"
+	"github.com/stetsync/stet/text"
+)
+
+// How many anchors one request may make, and how many it may name.
+const (
+	maxNewAnchors = 1000
+	maxAnchors    = 10_000
+)
+
+// Anchoring asks for an anchor on each of some ranges.
+type Anchoring struct {
+	Ranges []text.Quote `json:"ranges"`
+}
+
+// Anchors lists some.
+type Anchors struct {
+	Anchors []string `json:"anchors"`
+}
+
+// FoundAnchors says where the words of each are.
+type FoundAnchors struct {
+	Found []text.Anchored `json:"found"`
+}
+
+// DroppedAnchors says how many a request has dropped.
+type DroppedAnchors struct {
+	Dropped int `json:"dropped"`
+}
+
+func (a *API) addAnchors(r *request) error {
+	var body Anchoring
+	if err := r.decode(&body); err != nil {
+		return err
+	} else if len(body.Ranges) > maxNewAnchors {
+		return fail(http.StatusRequestEntityTooLarge, "a request may make at most %d anchors", maxNewAnchors)
+	}
+	made := Anchors{[]string{}}
+	err := a.editAnchors(r, func(doc *text.Doc, by text.Author) (all []text.Edit, _ error) {
+		for _, words := range body.Ranges {
+			id := rand.Uint64()
+			edits, err := doc.AddAnchor(by, id, words)
+			if all = append(all, edits...); err != nil {
+				return all, err // and none is sent
+			}
+			made.Anchors = append(made.Anchors, text.AnchorFor(id, words.Text))
+		}
+		return all, nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusCreated, made)
+}
+
+func (r *request) anchors() ([]string, error) {
+	var body Anchors
+	err := r.decode(&body)
+	if err == nil && len(body.Anchors) > maxAnchors {
+		err = fail(http.StatusRequestEntityTooLarge, "a request may name at most %d anchors", maxAnchors)
+	}
+	return body.Anchors, err
+}
+
+func (a *API) findAnchors(r *request) error {
+	anchors, err := r.anchors()
+	if err != nil {
+		return err
+	}
+	var answer FoundAnchors
+	err = a.convert(r.ctx, r, needs{}, func() error {
+		doc, err := a.importer.Read(r.ctx, r.job)
+		if err == nil {
+			answer.Found, err = doc.FindAnchors(anchors)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusOK, answer)
+}
+
+func (a *API) dropAnchors(r *request) error {
+	anchors, err := r.anchors()
+	if err != nil {
+		return err
+	}
+	return r.done(a.editAnchors(r, func(doc *text.Doc, by text.Author) ([]text.Edit, error) { return doc.DropAnchors(by, anchors) }))
+}
+
+// dropAllAnchors clears up after a program that has lost its strings. Nothing else can, since no reading shows anchors.
+func (a *API) dropAllAnchors(r *request) error {
+	var result DroppedAnchors
+	err := a.editAnchors(r, func(doc *text.Doc, by text.Author) (edits []text.Edit, err error) {
+		result.Dropped, edits, err = doc.DropAnyAnchors(by, maxAnchors)
+		return edits, err
+	})
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusOK, result)
+}
+
+func (a *API) editAnchors(r *request, edit func(*text.Doc, text.Author) ([]text.Edit, error)) error {
+	return a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error {
+		_, err := v.Act(true, func(by text.Author) ([]text.Edit, error) { return edit(v.Doc(), by) })
+		return err
+	})
+}

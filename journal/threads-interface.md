@@ -1,0 +1,37 @@
+# One interface to comment threads
+
+**The problem.** A backend could not read or write threads. Their lines were read in three places: the editor, the Word converter and `retract`.
+Those disagreed. The editor read a copied signed line once, and the converter twice. The editor also let any line with a false signature hide a real remark that had its id.
+
+## Where the logic is
+
+Package `threads` has the reader, and `Plan`, which turns an action into a patch or a refusal. It is given functions that sign and verify.
+
+| | signs with | makes the patch |
+| --- | --- | --- |
+| Go | a certified key in the laptop's database | on the laptop |
+| JavaScript | `Signatures`, in the page | on the page, as an ordinary edit, so a handover between tabs needs nothing new |
+| HTTP | a key that the service derives from the token | on a laptop without a disk |
+
+- **The page keeps the keys,** since `Signatures` is documented and has WebCrypto. The engine answers "sign this" or "check these" until it can go on. The threads added about 70 kB to its 10.5 MB.
+- **The service signs as a laptop would.** A second kind of signature would have needed a second rule in every reader, and its own revocation.
+- **A comment is no import.** `importer.Change` was the obvious way in. But it needs a writer's token, which would lift the limits on commenters, and each
+  reply would take one of a ledger's 1,000 receipts and make a running import start again. `Annotate` syncs with the caller's token. Only rewording and deleting take the old way.
+- **Go and HTTP give a range by its position and its words.** A position alone can mean other words by the time it arrives, and an ETag fails whenever anybody types anywhere.
+
+## Posing as somebody else
+
+A commenter's socket can add any line. So the rule is the reader's: a name counts only with that person's signature, and otherwise `author` itself starts with
+"(unverified) ". A flag alone would mislead a program that ignores it. `stet extract` has no secret, and used to pass every name as genuine.
+
+Typing into another's line is still possible, and spoils it. Two cures were worked out on paper and not built:
+
+| | why not |
+| --- | --- |
+| The owner takes only whole lines from a commenter. Insertions then nest like brackets, and a reader can take them apart. | A remark of over 32 KiB is several insertions, and the fallback inserts parts of lines. Unsent ones from 1.0 and 1.1 would be refused, and hold up all behind them. |
+| Keep a copy of each note in a mark that a commenter may not overwrite. | It doubles the size, holds only 16 kB, and protects no old remark. |
+
+## Speed
+
+[The results](../docs/results.md#threads-and-anchors) have the times. Each call passes over the comments, which are 2.5 MB for 4,000 remarks, mostly repeated certificates.
+Laptops parse and verify each line once. A server keeps nothing between calls. Under Node the first list of 4,000 took 3.8 s while each certificate was checked again for each remark; `Signatures` now remembers those.

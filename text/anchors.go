@@ -1,0 +1,214 @@
+package text
+
+import (
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A lasting anchor is a string by which a program finds some words again. Cuts renumber characters and forget their stamps, so
+// only the text itself can remember which are meant. It does so as a mark that has the anchor's name, and that no reading shows.
+// That merges, moves and compacts as any mark does, needs no pin, and goes when the last of its characters does.
+//
+// An anchor is for the characters that it was made on. But a mark also takes what is typed within it, so:
+//
+//   - An author who knows of the anchor takes it off what they type.
+//   - It leaves out the gap after its first character, which is where words that replace all of it go; see [Author.Hides]. If
+//     "cat" is anchored while an absent co-editor makes it "dog", that is stored as c·dog·at, and the anchor is gone.
+//   - The string has the length and a hash of the words, so Intact never depends on who typed what.
+
+// AnchorType is the type of those marks. A patch cannot set it.
+const AnchorType = "stet:anchor"
+
+// Limits on anchors.
+const (
+	MaxAnchorLen   = 100_000 // characters in one
+	MaxAnchorDepth = 64      // on one character; far more marks than that would stop all comments
+)
+
+// An AnchorState says what has become of an anchor's words.
+type AnchorState string
+
+const (
+	Intact AnchorState = "intact" // its one range has just the words that it was made on
+	Edited AnchorState = "edited" // its ranges are what is left of them, with whatever a co-editor typed among them at the same time
+	Gone   AnchorState = "gone"   // none of them shows, or the anchor has been dropped
+)
+
+// Anchored says where an anchor's words are.
+type Anchored struct {
+	State  AnchorState `json:"state"`
+	Ranges []Stretch   `json:"ranges"`
+}
+
+// AnchorFor returns the anchor that AddAnchor makes of an id and some words: its mark's name, their length and their hash.
+func AnchorFor(id uint64, words string) string {
+	return anchorName(id) + "-" + strconv.FormatInt(int64(utf8.RuneCountInString(words)), 36) + "-" + hashOfWords(id, words)
+}
+
+func anchorName(id uint64) string { return strconv.FormatUint(id, 36) }
+
+func hashOfWords(id uint64, words string) string {
+	hash := xxhash.NewWithSeed(id)
+	hash.WriteString(words)
+	return strconv.FormatUint(hash.Sum64()>>18, 36)
+}
+
+type lastingAnchor struct {
+	id     uint64
+	length int
+	hash   string
+}
+
+func parseAnchors(written []string) (anchors []lastingAnchor, _ error) {
+	for _, s := range written {
+		name, rest, _ := strings.Cut(s, "-")
+		length, hash, _ := strings.Cut(rest, "-")
+		id, badID := strconv.ParseUint(name, 36, 64)
+		n, badLength := strconv.ParseUint(length, 36, 31)
+		if _, badHash := strconv.ParseUint(hash, 36, 64); badID != nil || badLength != nil || badHash != nil || n > MaxAnchorLen {
+			return nil, invalid("%.40q is not an anchor", s)
+		}
+		anchors = append(anchors, lastingAnchor{id, int(n), hash})
+	}
+	return anchors, nil
+}
+
+// AddAnchor anchors some words under a random id, and returns the unsent edits that do so. AnchorFor gives the anchor.
+func (d *Doc) AddAnchor(by Author, id uint64, words Quote) ([]Edit, error) {
+	s, err := d.Find(words)
+	if err != nil {
+		return nil, err
+	} else if s.Len > MaxAnchorLen {
+		return nil, invalid("an anchor may cover at most %d characters", MaxAnchorLen)
+	} else if err := d.fits(by, s.At, s.Len, s.Len); err != nil {
+		return nil, err
+	}
+	for at := range d.visibleRange(s.At, s.Len) {
+		if len(d.anchorsOn(nil, at.run().format)) >= MaxAnchorDepth {
+			return nil, invalid("the words at %d have %d anchors already; drop some", s.At, MaxAnchorDepth)
+		}
+	}
+	p, key := d.writerFor(by), Key{AnchorType, anchorName(id), d.cut}
+	p.SparesHidden = true
+	if p.mark(s.At, 1, key, "true", true); s.Len > 1 {
+		p.mark(s.At+1, s.Len-1, key, "true", true)
+	}
+	return p.edits, p.err
+}
+
+// FindAnchors says where the words of each anchor are. It takes one pass over the text for them all.
+func (d *Doc) FindAnchors(written []string) ([]Anchored, error) {
+	anchors, err := parseAnchors(written)
+	if err != nil {
+		return nil, err
+	}
+	found, stretches := make([]Anchored, len(anchors)), d.Stretches(AnchorType)
+	for i, a := range anchors {
+		ranges := stretches[anchorName(a.id)]
+		if len(ranges) == 0 {
+			found[i] = Anchored{Gone, []Stretch{}}
+			continue
+		}
+		found[i] = Anchored{Edited, ranges}
+		if at, last := ranges[0].At, ranges[len(ranges)-1]; last.At+last.Len-at == a.length {
+			if words, _ := d.slice(at, a.length); hashOfWords(a.id, words) == a.hash {
+				found[i] = Anchored{Intact, []Stretch{{at, a.length}}}
+			}
+		}
+	}
+	return found, nil
+}
+
+// DropAnchors takes some anchors off the text, hidden characters included, and returns the unsent edits that do so.
+func (d *Doc) DropAnchors(by Author, written []string) ([]Edit, error) {
+	anchors, err := parseAnchors(written)
+	if err != nil {
+		return nil, err
+	}
+	names := map[string]bool{}
+	for _, a := range anchors {
+		names[anchorName(a.id)] = true
+	}
+	return d.dropAnchors(by, func(name string) bool { return names[name] })
+}
+
+// DropAnyAnchors is DropAnchors for the first n in the text, whoever holds them. It also returns how many it has dropped.
+func (d *Doc) DropAnyAnchors(by Author, n int) (dropped int, _ []Edit, _ error) {
+	names := map[string]bool{}
+	edits, err := d.dropAnchors(by, func(name string) bool {
+		if len(names) < n {
+			names[name] = true
+		}
+		return names[name]
+	})
+	return len(names), edits, err
+}
+
+// dropAnchors writes a removal for each stretch of the stored order that has such an anchor.
+func (d *Doc) dropAnchors(by Author, drops func(name string) bool) ([]Edit, error) {
+	var (
+		removals   []Edit
+		index      = map[Key]int{}
+		gone, come []write
+		previous   format
+	)
+	moveTo := func(f format, at Name) {
+		gone, come = d.differences(gone[:0], come[:0], previous, f)
+		gone = append(gone, come...)
+		for _, changed := range gone {
+			key := d.key(changed.attr)
+			w := d.winner(f, changed.attr)
+			i, begun := index[key]
+			switch has := w != nil && !w.removal; {
+			case begun && !has:
+				removals[i].End = at
+				delete(index, key)
+			case !begun && has && changed.isAnchor() && drops(key.Name):
+				index[key] = len(removals)
+				removals = append(removals, Edit{Kind: Mark, Key: key, At: at})
+			}
+		}
+		previous = f
+	}
+	for at := (location{leaf: d.leaves[0]}).following(); at.leaf != nil; at = at.following() {
+		if r := at.run(); r.format != previous && d.isNamed(r) {
+			moveTo(r.format, d.name(at))
+		}
+	}
+	moveTo(0, Name{})
+	p := d.writerFor(by)
+	for _, removal := range removals {
+		p.write(removal)
+	}
+	return p.edits, p.err
+}
+
+// anchorsOn appends the keys of the anchors that a format has.
+func (p *formatTable) anchorsOn(keys []Key, f format) []Key {
+	for ; f != 0; f = p.nodes[f].right {
+		n := &p.nodes[f]
+		keys = p.anchorsOn(keys, n.left)
+		if n.isAnchor() && !n.removal && *p.winner(f, n.attr) == n.write {
+			keys = append(keys, p.key(n.attr))
+		}
+	}
+	return keys
+}
+
+// leaveAnchors takes from text just typed the anchors of its surroundings. Typing that goes on after it then needs no more.
+// That reaches up to the next character with a name, and so over any closed ones, which a late Keep may yet bring back. Stopping
+// short would spare those, but take an edit for each keystroke, and leave a run for each as long as the anchor lasts.
+func (p *editWriter) leaveAnchors(at, n int) {
+	if p.err != nil {
+		return
+	}
+	spares := p.SparesHidden
+	p.SparesHidden = true
+	for _, key := range p.anchorsOn(nil, p.lastInserted().run().format) {
+		p.mark(at, n, key, "", false)
+	}
+	p.SparesHidden = spares
+}
