@@ -56,13 +56,15 @@ func NewID() string { return strings.ToLower(rand.Text()[:12]) }
 
 // Check reports what is wrong with the action, whatever the comments say.
 func (a Action) Check() error {
-	isID := func(id string) bool { return len(id) <= text.MaxLabel && utf8.ValidString(id) }
+	isID := func(id string) bool {
+		return len(id) <= text.MaxLabel && utf8.ValidString(id) && id != "." && id != ".." && id != "/" // no URL could name those
+	}
 	says := a.Kind == Start || a.Kind == Reply || a.Kind == Reword
 	switch {
 	case !says && a.Kind != Resolve && a.Kind != Reopen && a.Kind != Delete:
 		return fmt.Errorf("%w: unknown action %q", ErrInvalid, a.Kind)
 	case a.Thread == "" || says && !(isID(a.Thread) && isID(a.Remark)) || a.Kind == Reword && a.Remark == "":
-		return fmt.Errorf("%w: an id must be 1 to %d bytes of UTF-8", ErrInvalid, text.MaxLabel)
+		return fmt.Errorf(`%w: an id must be 1 to %d bytes of UTF-8, and not ".", ".." or "/"`, ErrInvalid, text.MaxLabel)
 	case says && (strings.TrimSpace(a.Text) == "" || len(a.Text) > MaxText || !utf8.ValidString(a.Text)):
 		return fmt.Errorf("%w: a remark must say something, in at most %d bytes of UTF-8", ErrInvalid, MaxText)
 	}

@@ -1,6 +1,7 @@
 package threads
 
 import (
+	"fmt"
 	"strings"
 	"unicode/utf8"
 
@@ -16,6 +17,8 @@ const MarkType = "comment"
 func Highlight(doc *text.Doc, thread string, words text.Quote) (delta.Delta, error) {
 	if _, err := doc.Find(words); err != nil {
 		return nil, err
+	} else if strings.Trim(words.Text, "\n") == "" {
+		return nil, fmt.Errorf("%w: a thread must be about more than line breaks", ErrInvalid)
 	}
 	patch := new(delta.Builder).Retain(words.At, nil)
 	for part := range strings.SplitSeq(words.Text, "\n") {

@@ -43,6 +43,7 @@ func TestThreadsOverHTTP(t *testing.T) {
 	s.Do(404, bo, "POST", novelThreads+"/t/remarks", `{"text":"y"}`)
 	for body, status := range map[string]int{
 		`{"at":2,"quote":"one","text":"y"}`: 409, `{"at":9223372036854775807,"quote":"one","text":"y"}`: 409,
+		`{"id":"..","at":3,"quote":"one","text":"y"}`: 400, `{"at":0,"quote":"\n","text":"y"}`: 400,
 		`{"at":-1,"quote":"one","text":"y"}`: 400, `{"at":3,"text":"y"}`: 400, `{"at":3,"quote":"one","text":" "}`: 400,
 		`{"at":3,"quote":"one","text":"y","author":"ann"}`:                               400,
 		`{"at":3,"quote":"one","text":"` + strings.Repeat("y", threads.MaxText+1) + `"}`: 400,
