@@ -1163,7 +1163,7 @@ components:
     Level: { enum: [read, comment, suggest, write, admin] }
     Anchors: { type: object, properties: { anchors: { type: array, maxItems: 10000, items: { type: string, maxLength: 28 } } } }
     Wording: { type: string, description: "Plain text, of up to 100,000 bytes." }
-    OwnId: { type: string, description: "Give one, and the request can be repeated without adding anything twice." }
+    OwnId: { type: string, description: "Give one, and a repeat of the request adds nothing, unless the first has been deleted since." }
     Ranges:
       type: array
       description: Positions in the format `delta`, in code points and in order. There are none if the words have been deleted.

@@ -112,12 +112,15 @@ func TestHowLongAnnotationsTake(t *testing.T) {
 		timed("HTTP reword", call(204, "PATCH", "/%d/remarks/%[1]d", `{"text":"How?"}`))
 		timed("HTTP delete", call(204, "DELETE", "/%d", ""))
 		timed("HTTP anchor", func(run int) {
-			lists[run] = s.Do(201, token, "POST", novelAnchors, marshal(api.Anchoring{Ranges: quotes[run*c.batch:][:c.batch]}))
+			lists[run] = s.Do(201, s.Admin, "POST", novelAnchors, marshal(api.Anchoring{Ranges: quotes[run*c.batch:][:c.batch]}))
 		})
 		timed("HTTP find", func(run int) {
 			expect(areAt(run, apitest.JSON[api.FoundAnchors](s.Do(200, token, "POST", novelAnchors+"/find", lists[run])).Found))
 		})
-		timed("HTTP drop", func(run int) { s.Do(204, token, "POST", novelAnchors+"/drop", lists[run]) })
+		timed("HTTP drop", func(run int) { s.Do(204, s.Admin, "POST", novelAnchors+"/drop", lists[run]) })
+		timed("as a commenter", func(run int) { // who waits for a cut after each 512 anchors
+			s.Do(201, token, "POST", novelAnchors, marshal(api.Anchoring{Ranges: quotes[run*c.batch:][:c.batch]}))
+		})
 
 		timed("Go start", func(run int) { ids[run] = apitest.Must(all.Start(quotes[run].At, quotes[run].Text, "Why?")) })
 		timed("Go list", func(int) { expect(len(all.List()) == c.threads+runs) })
