@@ -76,6 +76,7 @@ The manifest before is deleted as soon as the next is published. Otherwise a los
 It used to stop every pass, though most partitions went on saving. The plan was to leave the group out and keep the partition's log. That is not always enough: if a trim has overtaken the shipper, the entries may be only
 in a file that it cannot read. Holding the owner's trims would close that, but an archive would then delay erasure in the store, and stop edits once the log was full.
 So a pass leaves a group out [only when it can show that nothing is missing](../internal/archive/outage.go). With the log's trims followed as before, that test's edits never stay in the archive.
+With two of five nodes killed, and three replicas, 8 of 16 manuscripts still saved an edit. All 8 were in the archive after 22 s.
 
 ## Rot
 
@@ -125,10 +126,19 @@ In a profile of one store, the shipper and its reads had about 5%, and compressi
 The first row is why a first upload and a tidying are now paced, at 2,500 logs or 128 MiB a second for each node. That took 1.9 more cores where it had taken 3.4. Whether it helps p99 could not be told here.
 A restore spends a third to a half of its time verifying, since it reads and replays everything before it writes anything. The last row's books were copies of four, so half of its packs were the same few objects.
 
-A reviewer slowed each request to SeaweedFS. At 100 ms the worst partition was 1.2 s behind at the median and 2.3 s at most. At 500 ms it was 4.7 and 9.8 s, so five seconds do not hold with such a bucket.
+A reviewer slowed each request to SeaweedFS. At 100 ms the worst partition was 1.2 s behind at the median and 2.3 s at most. At 500 ms it was 4.7 and 9.8 s, so five seconds did not hold with such a bucket.
+Half of a pass's requests were for deleting the manifest before, which now goes on in the background. The same load, with imports and 4 MB images over 100 Mbit/s, on cores that other work kept full:
+
+| each request takes | median | p90 | most |
+| --- | --- | --- | --- |
+| 500 ms, before | 4.7 s | 6.8 s | 9.8 s |
+| 500 ms | 2.5 s | 4.1 s | 7.3 s |
+| 200 ms | 1.4 s | 2.4 s | 2.8 s |
+
+Each is one run of 70 s, after the first upload, which the new server held up for half a minute. The 7.3 s was not traced.
 
 ## What remains
 
-- A group that is down is noticed after 10 s. If it holds the archive's setting, a partition that changes owner is not archived until it is back.
+- A group that is down is noticed after one or two calls of 10 s have failed. If it holds the archive's setting, a partition that changes owner is not archived until it is back.
 - An object whose moment falls while the cluster is stopped waits another week.
 - Changing the keys uploads everything again, and the archive is behind until that ends.
