@@ -75,9 +75,6 @@ func (a Action) note(by string) *note {
 	return &note{Thread: a.Thread, ID: a.Remark, At: float64(a.Time.UnixMilli()), By: by, Text: a.Text, Quote: a.Quote, Resolved: a.Kind == Resolve}
 }
 
-// Unsigned returns the line that the action would add, under a name for which nobody vouches. Imports write those.
-func (a Action) Unsigned(by string) string { return a.note(by).line() }
-
 // A Person is who makes an action.
 type Person struct {
 	Name   string

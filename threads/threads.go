@@ -98,10 +98,21 @@ func (n *Notes) Read(text string) *Notes {
 // Notes count in the order of their lines, which is the same for everybody. A reply reopens its thread.
 func (n *Notes) Threads(ranges map[string][]text.Stretch) []Thread {
 	threads, index := []Thread{}, map[string]int{}
-	seen, vouched := map[[4]string]bool{}, map[[4]string]bool{}
+	seen, wordings := map[[4]string]bool{}, map[[4]string]string{}
 	for _, line := range n.lines {
 		if line.Thread == "" || line.repeats(seen) {
 			continue
+		}
+		remark := Remark{ID: line.ID, Text: line.Text, Time: line.time(), Edited: line.Edited, Author: Unverified + line.By}
+		if by := n.authorOf(line); by != nil {
+			// A remark has one wording. Anybody may have kept an earlier one, with its signature.
+			which := [4]string{line.Thread, line.ID, by.Subject, by.Name}
+			if wordings[which] == line.Text {
+				continue // a request was repeated after a restore, and a laptop has brought the first back
+			} else if wordings[which] == "" {
+				wordings[which] = line.Text
+				remark.Author, remark.Verified, remark.Subject, remark.Own = by.Name, true, by.Subject, by.Own
+			}
 		}
 		if _, known := index[line.Thread]; !known {
 			index[line.Thread] = len(threads)
@@ -112,18 +123,9 @@ func (n *Notes) Threads(ranges map[string][]text.Stretch) []Thread {
 			thread.Reopened = line.time()
 		}
 		thread.Quote, thread.Resolved = cmp.Or(thread.Quote, line.Quote), line.Resolved
-		if line.Text == "" {
-			continue
+		if line.Text != "" {
+			thread.Remarks = append(thread.Remarks, remark)
 		}
-		remark := Remark{ID: line.ID, Text: line.Text, Time: line.time(), Edited: line.Edited, Author: Unverified + line.By}
-		if by := n.signerOf(line); by != nil && by.Name == line.By {
-			// A remark has one wording. Anybody may have kept an earlier one, with its signature.
-			if which := [4]string{line.Thread, line.ID, by.Subject, by.Name}; !vouched[which] {
-				vouched[which] = true
-				remark.Author, remark.Verified, remark.Subject, remark.Own = by.Name, true, by.Subject, by.Own
-			}
-		}
-		thread.Remarks = append(thread.Remarks, remark)
 	}
 	return slices.DeleteFunc(threads, func(t Thread) bool { return len(t.Remarks) == 0 })
 }
@@ -133,6 +135,16 @@ func (n *Notes) signerOf(line *note) *Signer {
 		return nil
 	}
 	return n.Vouch(line.message, line.Signature)
+}
+
+// authorOf returns who has signed a remark under their own name, or nil.
+func (n *Notes) authorOf(line *note) *Signer {
+	if line.Text == "" {
+		return nil
+	} else if by := n.signerOf(line); by != nil && by.Name == line.By {
+		return by
+	}
+	return nil
 }
 
 func (n *Notes) isOwn(line *note) bool {

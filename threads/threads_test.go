@@ -99,3 +99,13 @@ func FuzzNotes(f *testing.F) {
 		}
 	})
 }
+
+func TestAFilesRemarksBecomeTheImportersOwnOnce(t *testing.T) {
+	file := Action{Kind: Reply, Thread: "t", Remark: "1", Text: "Why?"}.Unsigned("ann") + Action{Kind: Resolve, Thread: "t"}.Unsigned("ann")
+	first, settled := readBy("bo", "").AsOwn(file, person("bo"), time.Unix(1, 0))
+	again, _ := readBy("bo", first).AsOwn(file, person("bo"), time.Unix(2, 0))
+	afterARestore, _ := readBy("bo", "").AsOwn(file, person("bo"), time.Unix(3, 0))
+	if got := said(afterARestore + first); !settled || again != "" || !slices.Equal(got, []string{"bo: Why?"}) {
+		t.Errorf("%q, %t, %q", got, settled, again)
+	}
+}

@@ -154,3 +154,7 @@ func (a importHost) CheckNotHalfDeleted(ctx context.Context, name string, incarn
 func (a importHost) Vouch(r *importer.Request) threads.Vouch {
 	return a.access.vouchTo(r.Token, r.Claims)
 }
+
+func (a importHost) Person(r *importer.Request) threads.Person {
+	return threads.Person{Name: r.Claims.DisplayName(), Writes: r.MayUseThreads(auth.Write), Sign: a.access.secret.KeyFor(r.Token, r.Claims).Sign}
+}

@@ -223,7 +223,7 @@ func (r *request) done(err error) error {
 }
 
 func (a *API) personOf(r *request) threads.Person {
-	return threads.Person{Name: r.claims.DisplayName(), Writes: r.mayUseThreads(auth.Write), Sign: a.access.secret.KeyFor(r.token, r.claims).Sign}
+	return importHost{a}.Person(&importer.Request{Name: r.name, Token: r.token, Claims: r.claims})
 }
 
 // planner returns what makes the patch for an action of the caller's, given the comments.

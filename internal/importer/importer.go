@@ -58,6 +58,8 @@ type Host interface {
 	CheckNotHalfDeleted(ctx context.Context, name string, incarnation uint64) error
 	// Vouch checks the signatures on comments, for a request's sender.
 	Vouch(*Request) threads.Vouch
+	// Person signs comments for a request's sender.
+	Person(*Request) threads.Person
 }
 
 // A Request is who wants something done to which manuscript.

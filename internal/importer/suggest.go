@@ -1,9 +1,7 @@
 package importer
 
 import (
-	"encoding/json"
 	"fmt"
-	"strings"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
@@ -34,28 +32,4 @@ func (a *attempt) track(patch delta.Delta) (delta.Delta, error) {
 	a.file.Moves = nil
 	by := suggest.Author{Name: a.request.Claims.DisplayName(), Time: a.Now(), Trusted: a.request.mayWrite()}
 	return a.Format.Track(a.current, patch, by, a.file)
-}
-
-// asOwnRemarks returns the lines that a file adds to the comments, for a token that speaks only for its holder.
-func (a *attempt) asOwnRemarks(stored, lines string) string {
-	var out strings.Builder
-	for line := range strings.Lines(lines) {
-		var l struct {
-			Thread string  `json:"thread"`
-			ID     string  `json:"id"`
-			At     float64 `json:"at"`
-			By     string  `json:"by"`
-			Text   string  `json:"text"`
-			Quote  string  `json:"quote,omitempty"`
-		}
-		if json.Unmarshal([]byte(line), &l) != nil || l.Text == "" {
-			a.file.Lost.Add("comments that the file has resolved or reopened stay as they were")
-			continue
-		}
-		l.By, l.At = a.request.Claims.DisplayName(), float64(a.Now().UnixMilli())
-		if !strings.Contains(stored, `"id":"`+l.ID+`"`) { // under the new name, it is not known for the file's remark
-			json.NewEncoder(&out).Encode(l)
-		}
-	}
-	return out.String()
 }

@@ -178,7 +178,10 @@ func (a *attempt) storeThreads(ctx context.Context, p plan) error {
 		notes := (&threads.Notes{Name: r.threads(), ID: v.Ledger().Book()}).Read(v.Doc().Text())
 		lines := a.newLines(p, document.ThreadsOf(notes), v.Ledger())
 		if !r.mayWrite() {
-			lines = a.asOwnRemarks(v.Doc().Text(), lines)
+			var settled bool
+			if lines, settled = notes.AsOwn(lines, a.Host.Person(r), a.Now()); settled {
+				a.file.Lost.Add("comments that the file has resolved or reopened stay as they were")
+			}
 		}
 		v.receipt.File, v.logsAnyway = a.stands.ID, true
 		return v.Apply(ctx, notes.Append(notes.Tie(lines, a.ledger.Book())))
