@@ -4,13 +4,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/text"
 )
 
 // One laptop hides two passages, a cut apart, and then only confirms each cut. There is no backup.
 func TestTheLedgerShowsThatACutWouldDropClosedText(t *testing.T) {
-	knownbug.Open(t, "TZ1", "the ledger shows nothing to gain")
 	l, doc, by := NewLedger(), text.New(), text.Author{Replica: 7}
 	l.Members = []Member{{Granted: NoCut}}
 	check := func(_ any, err error) {

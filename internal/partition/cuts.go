@@ -15,7 +15,8 @@ import (
 // a book whose snapshot has 200 kB is cut once about 40 kB would go. When it has been quiet for two minutes, 4 kB is
 // enough. Nor does it wait for that share once a laptop has fallen silent, since its pin keeps every stamp of the window.
 // And whatever its size, it is cut in time for deleted text to leave the disks. A quiet one is cut until
-// its hidden text is closed, but no sooner than those cuts count, since that ends the time for an exact undo.
+// its hidden text is closed, but no sooner than those cuts count, since that ends the time for an exact undo. When one of
+// those is near, tidying up is left to it.
 
 const (
 	crowdSize  = 64      // laptops; each does a cut's work too, so for more than this a cut must free more in proportion
@@ -74,8 +75,7 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 		if !m.isQuiet(now) || wastesWork {
 			return false
 		}
-		closesHidden := l.Hiding.CutsLeft > 0 && !l.Hiding.WouldBeEarly(m.partition.set.Stamp())
-		if closesHidden || m.isWorthAQuietCut() {
+		if m.closesHiddenIn(0) || m.isWorthAQuietCut() && !m.closesHiddenIn(cfg.Settle) {
 			return true
 		}
 	}
@@ -90,6 +90,12 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 
 func (m *manuscript) isQuiet(now time.Duration) bool {
 	return now-m.cuts.lastChange >= m.partition.set.cfg.Settle
+}
+
+// closesHiddenIn reports whether a cut after some wait would count towards closing hidden text.
+func (m *manuscript) closesHiddenIn(wait time.Duration) bool {
+	h := &m.owner.Ledger().Hiding
+	return h.CutsLeft > 0 && !h.WouldBeEarly(m.partition.set.Stamp()+uint64(wait.Seconds()))
 }
 
 func (m *manuscript) isWorthAQuietCut() bool {

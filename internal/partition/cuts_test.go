@@ -73,28 +73,42 @@ func TestAManuscriptDoesNotRestWhileEditsWaitForItsWeight(t *testing.T) {
 
 func (e *stoppedEnv) Wall() time.Time { return time.Unix(0, 0).Add(e.now) }
 
-// A manuscript in which nothing follows a Hide is cut just as often as it takes to close that, and then rests.
+// A manuscript in which nothing follows a Hide is cut just as often as it takes to close that, and then rests. What a laptop's pin
+// has kept of the closed text takes another cut, unless the next is near.
 func TestAQuietManuscriptIsCutUntilItsHiddenTextIsClosed(t *testing.T) {
-	ledger := manuscriptlog.NewLedger()
-	ledger.Index, ledger.Hiding.CutsLeft = 1, text.Grace+1
-	o, err := owner.New(ledger, manuscriptlog.Segment{}, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
-	env := &stoppedEnv{now: time.Hour}
-	s := &Set{cfg: Config{Settle: time.Minute, CutMin: 1 << 20}, Host: &host.Host{Env: env}}
-	m := &manuscript{partition: &partition{set: s}, owner: o}
-	var cuts []time.Duration
-	for ; env.now < 2*time.Hour; env.now += time.Second {
-		if m.wantsCut(env.now) {
-			cuts, m.cuts.lastChange = append(cuts, env.now-time.Hour), env.now
-			o.Cut(text.Pinned, s.Stamp())
-			o.Ledger().Sealed = o.Ledger().Checkpoint
+	for _, c := range []struct {
+		laptops int
+		settle  time.Duration
+		want    []int // seconds
+	}{
+		{0, time.Minute, []int{0, 200, 400, 600}},
+		{1, DefaultSettle, []int{0, 200, 400, 600, 720}},
+		{1, 5 * time.Second, []int{0, 5, 200, 205, 400, 405, 600, 605}},
+	} {
+		ledger := manuscriptlog.NewLedger()
+		ledger.Index, ledger.Hiding.CutsLeft = 1, text.Grace+1
+		ledger.Members = slices.Repeat([]manuscriptlog.Member{{ID: 1 << 60, Granted: manuscriptlog.NoCut}}, c.laptops)
+		o, err := owner.New(ledger, manuscriptlog.Segment{}, 1)
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
-	const step = manuscriptlog.GraceStep * time.Second
-	if want := []time.Duration{0, step, 2 * step, 10 * time.Minute}; !slices.Equal(cuts, want) || !m.clean {
-		t.Errorf("it was cut after %v, and not %v; it rests: %v", cuts, want, m.clean)
+		env := &stoppedEnv{now: time.Hour}
+		s := &Set{cfg: Config{Settle: c.settle, CutMin: 1 << 20}, Host: &host.Host{Env: env}}
+		m := &manuscript{partition: &partition{set: s}, owner: o}
+		var cuts []int
+		for ; env.now < 2*time.Hour; env.now += time.Second {
+			if m.wantsCut(env.now) {
+				cuts, m.cuts.lastChange = append(cuts, int((env.now-time.Hour).Seconds())), env.now
+				o.Cut(text.Pinned, s.Stamp())
+				ledger.Sealed = ledger.Checkpoint
+				for i := range ledger.Members {
+					ledger.Members[i].Held = ledger.Newest().Cut
+				}
+			}
+		}
+		if !slices.Equal(cuts, c.want) || !m.clean {
+			t.Errorf("it was cut after %v, and not %v; it rests: %v", cuts, c.want, m.clean)
+		}
 	}
 }
 
