@@ -66,6 +66,7 @@ type Entry struct {
 	Digest        text.Digest
 	Size, Dropped uint64 // of a Seal, in bytes
 	Weight        uint64 // of a Seal: the text's, at its checkpoint
+	LeastText     uint64 // of a Seal: it showed at least so many bytes then
 	Snapshot      []byte // of an Adopt; shares the bytes that the entry was read from
 }
 
@@ -86,8 +87,11 @@ const (
 	flagShelving = 8 // its Shelving is not zero
 )
 
-// flagArchived is added to the Size of a Seal.
-const flagArchived = 1 << 40
+// These are added to the Size of a Seal.
+const (
+	flagArchived  = 1 << 40
+	flagLeastText = 1 << 42 // its LeastText is not zero
+)
 
 // The most edits in one entry.
 const (
@@ -161,10 +165,15 @@ func (e *Entry) writeHead(w *wire.Writer) {
 	case Seal:
 		w.Uint(e.Number)
 		w.Raw(e.Digest[:])
+		size := e.Size
 		if e.Archived {
-			w.Uint(e.Size | flagArchived)
+			size |= flagArchived
+		}
+		if e.LeastText > 0 {
+			w.Uint(size | flagLeastText)
+			w.Uint(e.LeastText)
 		} else {
-			w.Uint(e.Size)
+			w.Uint(size)
 		}
 		w.Uint(e.Dropped)
 		w.Uint(e.Weight)
@@ -225,7 +234,10 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Number = r.Uint()
 		copy(e.Digest[:], r.Raw(len(e.Digest)))
 		size := r.Uint()
-		e.Size, e.Archived = size&^flagArchived, size&flagArchived != 0
+		e.Size, e.Archived = size&^(flagArchived|flagLeastText), size&flagArchived != 0
+		if size&flagLeastText != 0 {
+			e.LeastText = r.Uint()
+		}
 		e.Dropped = r.Uint()
 		e.Weight = r.Uint()
 	case Retire:

@@ -116,6 +116,7 @@ func (c *ledgerCodec) ledger(l *Ledger) {
 	c.timeline(&l.terms)
 	if l.upgraded() {
 		c.upgradedFields(l)
+		plain(c, &l.leastText, &l.inserted)
 	}
 	rows(c, &l.Samples, maxRows, func(s, before *Sample) {
 		offset(c, &s.Time, before.Time)

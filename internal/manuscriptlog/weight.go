@@ -1,6 +1,10 @@
 package manuscriptlog
 
-import "github.com/stetsync/stet/text"
+import (
+	"unicode/utf8"
+
+	"github.com/stetsync/stet/text"
+)
 
 // A manuscript's size is bounded by the one weight that each Seal logs. An owner has no text, so that is all it knows.
 //
@@ -56,6 +60,33 @@ func weigh(all text.Weights, weighShown func() text.Weights) uint64 {
 		weight &^= 1
 	}
 	return uint64(weight)
+}
+
+// LeastWeight returns what a cut would find at least, if some more edits were logged first. It counts only bytes of text, and takes each
+// deleted character for one of the longest. Only an invalid Insert, which does nothing, makes it too high, until the next Seal.
+func (l *Ledger) LeastWeight(more []text.Edit) uint64 {
+	bytes, deleted := l.leastText+l.inserted, l.Window.Deleted
+	for i := range more {
+		if more[i].Kind == text.Insert {
+			bytes += uint64(len(more[i].Text))
+		}
+		for _, s := range more[i].Spans {
+			deleted += uint64(s.Len)
+		}
+	}
+	return bytes - min(bytes, utf8.UTFMax*deleted)
+}
+
+// leastText returns the bytes of text that a Seal vouches for. A shelf counts only characters, so the ledger's count may say more.
+func (w *whole) leastText(stats text.Stats) uint64 {
+	switch {
+	case w.doc != nil:
+		return uint64(len(w.doc.Text()))
+	case len(w.window) > 0:
+		return 0
+	}
+	characters := uint64(stats.Live)
+	return max(characters, min(w.ledger.leastText, utf8.UTFMax*characters))
 }
 
 // IsHeavyOnlyByPins reports whether the last cut is sealed, and has stopped the commenters only by what pins keep.

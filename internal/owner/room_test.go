@@ -2,11 +2,11 @@ package owner
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -36,9 +36,6 @@ func TestCommentersGetNewRoomOnlyOnceTheirLastEditsAreWeighed(t *testing.T) {
 	o.Take(0, 0)
 	o.Saved()
 	expectRoom("during the cut", 0)
-	if o.AwaitsWeight() {
-		t.Error("commenters can hurry cuts by using up their shares")
-	}
 	o.Seal(manuscriptlog.Entry{Kind: manuscriptlog.Seal, Number: o.Unsealed()})
 	expectRoom("after it", manuscriptlog.WindowAnchors)
 }
@@ -122,14 +119,87 @@ func TestThePromiseOfADeletionGivesOnlySoMuchRoom(t *testing.T) {
 	}
 }
 
+// A filler pastes into a manuscript, of which it has only the ledger.
+type filler struct{ *desk }
+
+func newFiller(t *testing.T, bytes, weight uint64) filler {
+	f := filler{newDesk(t, 0)}
+	f.log(&manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: 1 << 60})
+	f.Cut(text.Pinned, 0)
+	f.seal(bytes, weight)
+	return f
+}
+
+func (f filler) seal(bytes, weight uint64) {
+	f.Take(0, 0)
+	f.Saved()
+	f.Seal(manuscriptlog.Entry{Kind: manuscriptlog.Seal, Number: f.Unsealed(), Weight: weight, LeastText: bytes})
+}
+
+var (
+	paste   = text.Edit{Kind: text.Insert, Text: strings.Repeat("x", text.MaxText)}
+	unpaste = text.Edit{Kind: text.Delete, Spans: []text.Span{{Len: text.MaxText}}}
+)
+
+// repeat logs some edits in turn, until it has pasted so many MiB or one is refused. It returns how many it has.
+func (f filler) repeat(mib int, edits ...text.Edit) (int, *protocol.Refusal) {
+	for pasted := 0; pasted < mib<<20; {
+		for _, edit := range edits {
+			edit.Stamp.Cut = f.ledger.Newest().Cut
+			e := manuscriptlog.Entry{Kind: manuscriptlog.Edits, Edits: []text.Edit{edit}}
+			if _, refusal := f.takeRoom(new(Session), e.Edits); refusal != nil {
+				return pasted >> 20, refusal
+			}
+			f.log(&e)
+			pasted += len(edit.Text)
+		}
+	}
+	return mib, nil
+}
+
+func (f filler) expect(mib int, code protocol.Code, edits ...text.Edit) {
+	f.t.Helper()
+	if got, refusal := f.repeat(100, edits...); got != mib || refusal == nil || refusal.Code != code {
+		f.t.Errorf("after %d MiB the answer is %v; expected %v after %d", got, refusal, code, mib)
+	}
+}
+
 // Nothing has been deleted, so no cut could find room.
 func TestATextThatIsTypedFullIsRefusedWithoutACut(t *testing.T) {
-	knownbug.Open(t, "FM1", "must wait for a cut")
-	const typed = manuscriptlog.MaxWeight + leastWindow
-	d := newDesk(t, 0)
-	d.ledger.Window = manuscriptlog.Window{Edits: typed / text.MaxText, Typed: typed, Weight: typed}
-	letter := text.Edit{Kind: text.Insert, Stamp: text.Stamp{Cut: d.ledger.Newest().Cut}, Text: "x"}
-	if _, refusal := d.takeRoom(new(Session), []text.Edit{letter}); refusal == nil || refusal.Code != protocol.TooLarge {
-		t.Errorf("the answer is %v", refusal)
+	newFiller(t, 0, 0).expect(64, protocol.TooLarge, paste)
+
+	f := newFiller(t, 50<<20, 55<<20)
+	f.repeat(10, paste)
+	f.Cut(text.Pinned, 0) // which takes long
+	if _, refusal := f.takeRoomForAll(new(Session), slices.Repeat([]text.Edit{paste}, 40<<20/text.MaxText)); refusal == nil || refusal.Code != protocol.TooLarge {
+		t.Errorf("the answer to an import is %v", refusal)
 	}
+	f.expect(4, protocol.TooLarge, paste)
+}
+
+func TestChurnJustUnderTheLimitIsNeverRefused(t *testing.T) {
+	f := newFiller(t, 63<<20, 63<<20)
+	for range 3 {
+		f.expect(9, protocol.AskAgain, paste, unpaste)
+		f.Cut(text.Pinned, 0)
+		f.expect(0, protocol.AskAgain, paste)
+		f.seal(63<<20, 63<<20)
+	}
+}
+
+func TestAFullTextGainsNoRoomWhileItIsWeighedAgain(t *testing.T) {
+	f := newFiller(t, 1<<20, manuscriptlog.MaxWeight)
+	f.Cut(text.Pinned, 0)
+	f.expect(0, protocol.AskAgain, paste)
+}
+
+// The owner cannot tell that an insertion names nothing.
+func TestInvalidInsertionsFillATextOnlyUntilItIsWeighed(t *testing.T) {
+	f := newFiller(t, 60<<20, 60<<20)
+	if f.expect(4, protocol.TooLarge, paste); !f.NeedsCut() {
+		t.Fatal("no cut is asked for")
+	}
+	f.Cut(text.Pinned, 0)
+	f.seal(60<<20, 60<<20)
+	f.expect(4, protocol.TooLarge, paste)
 }

@@ -118,13 +118,14 @@ func (o *Owner) takeRoomForAll(s *Session, edits []text.Edit) (fit int, _ *proto
 	// takeRoom expects a short push, and so does not weigh the edits themselves.
 	l, window := o.ledger, o.windowWeight()
 	if added := uint64(text.Weight(edits)); grows && added > leastWindow {
+		mayFit := l.LeastWeight(edits) < limit
 		switch fitsAfterCut := l.Weight+added < limit; {
 		case fitsAfterCut && (window < leastWindow || l.Weight+window+added < limit):
-		case l.Sealed != l.Checkpoint:
-			return 0, o.refuseUntilCut(s)
-		case !o.Recovering() && (fitsAfterCut || window >= leastWindow):
+		case mayFit && l.Sealed != l.Checkpoint:
+			return 0, refuseUntilCut()
+		case mayFit && !o.Recovering() && (fitsAfterCut || window >= leastWindow):
 			o.needsCut = true
-			return 0, o.refuseUntilCut(s)
+			return 0, refuseUntilCut()
 		default:
 			o.needsCut = o.needsCut || !o.Recovering() && o.mayWeighLess()
 			return 0, protocol.Refuse(protocol.TooLarge, "the manuscript has no room for so large a change; remove some text or marks first")

@@ -139,10 +139,9 @@ func (m *manuscript) estimateCut() (frees, snapshot float64) {
 	return log - (typed - deleted), snapshot
 }
 
-// mustRest reports whether it is too soon after the last cut. A book that is merely slow does not rest while edits wait for the next.
+// mustRest reports whether it is too soon after the last cut. A book that is merely slow does not rest while a returning laptop waits for the next.
 func (m *manuscript) mustRest(now time.Duration) bool {
-	isAwaited := m.owner.HoldsBack() || m.owner.AwaitsWeight()
-	return now < m.cuts.notBefore && (m.cuts.trouble != "" || !isAwaited)
+	return now < m.cuts.notBefore && (m.cuts.trouble != "" || !m.owner.HoldsBack())
 }
 
 // restAfterCut makes a manuscript whose cut was slow, or failed by its own fault, wait before the next.

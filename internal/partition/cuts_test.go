@@ -48,27 +48,11 @@ func TestTheRestAfterManyVersionsEndsWhenTextMustBeErased(t *testing.T) {
 	}
 }
 
-// Near the limit on its size, only a cut can tell whether a manuscript has room for an edit.
-func TestAManuscriptDoesNotRestWhileEditsWaitForItsWeight(t *testing.T) {
+func TestEditsAtTheLimitDoNotEndAManuscriptsRest(t *testing.T) {
 	t.Parallel()
-	o := ownerOutOfRoom(t)
-	m := &manuscript{owner: o, cuts: cutState{notBefore: time.Hour}}
-	expectRest := func(when string, want bool) {
-		t.Helper()
-		if got := m.mustRest(0); got != want {
-			t.Errorf("%s, it rests: %v", when, got)
-		}
+	if m := (&manuscript{owner: ownerOutOfRoom(t), cuts: cutState{notBefore: time.Hour}}); !m.mustRest(0) {
+		t.Error("a writer can have it cut without a pause")
 	}
-	expectRest("while an edit waits for a cut", false)
-	o.Cut(text.Pinned, 0)
-	o.Take(0, 0)
-	o.Saved()
-	expectRest("once that is logged", false)
-	m.cuts.trouble = "its cut fails"
-	expectRest("if that fails", true)
-	m.cuts.trouble = ""
-	o.Seal(manuscriptlog.Entry{Kind: manuscriptlog.Seal, Number: o.Unsealed(), Weight: manuscriptlog.MaxWeight})
-	expectRest("once it is weighed", true)
 }
 
 func (e *stoppedEnv) Wall() time.Time { return time.Unix(0, 0).Add(e.now) }

@@ -17,7 +17,7 @@ func ownerOutOfRoom(t *testing.T) *owner.Owner {
 	s, _ := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
 	laptop, _ := replica.Open(nil, replica.Options{Random: rand.New(rand.NewPCG(1, 0)).Uint64})
 	link := s.Connect(true)
-	s.Owner().Ledger().Window.Weight = manuscriptlog.MaxWeight
+	s.Owner().Ledger().Window.Weight = 2 * manuscriptlog.MaxWeight
 	_, _ = laptop.Insert(0, "One.")
 	for range 8 {
 		if w, ok := laptop.Flush(); ok {

@@ -6,17 +6,22 @@
 the manuscript rested for four times as long, with the server idle. An operator's cut and a returning laptop ended that rest, but waiting edits did not.
 An earlier audit blamed the load, which only made the wait longer.
 
-**Fixed in part.** A manuscript does not rest while edits wait for its weight. It still rests after a failed cut, for edits that have been refused,
-and for commenters who have used up their share, since those cost the sender almost nothing.
+**The first fix,** now removed, ended the rest while edits waited. The refusal still waited for the cuts themselves, and a writer who added and deleted a MiB at a time
+could have the manuscript cut without a pause.
 
-| the same pastes, once each, on two shared cores | longest wait for one | from the first to the refusal |
+**Fix.** The ledger keeps a lower bound: the bytes that the last Seal found, plus those inserted, less four for each deleted character. That refuses at once.
+The estimate reaches the limit a little sooner, so the bound alone would still have left edits waiting. Between the two, new edits are saved, up to 8 MiB beyond the limit, while a cut is taken in its own time.
+
+| pastes of a MiB of random characters, once each, on two shared cores | longest wait for one | from the first to the refusal |
 | --- | --- | --- |
-| before | over 140 s | stopped unanswered at 240 s |
-| after | 45 s | 102 s |
+| at first | over 140 s | stopped unanswered at 240 s |
+| the first fix | 51 s | 125 s |
+| the bound | 0.8 s | 15 s |
 
-**Cost.** A writer who adds and deletes a MiB at a time, just under the limit, can have the manuscript cut without a pause. Those cuts use the slow pool.
+**What stays, as a limit.** An owner has no text. One deleted character can take any weight of marks along, and a new mark can replace old ones, so no count of edits bounds those from below.
+A book that is filled by marks, or after many deletions, uses up the 8 MiB and then waits for the rest and the cut. So do the co-editors of a writer who churns that much just under the limit.
+Refusing there would refuse edits that fit.
 
-**Still open.** The refusal waits for the cuts themselves, here of 34 and 49 s. Two ways are untried. The weight could be logged before the snapshot is packed, which needs
-a new entry. Or the ledger could keep a lower bound on it, and refuse by that.
+An insertion that names nothing counts too. So a hostile writer can make a book seem full until the cut which that asks for. The same bytes could have filled it.
 
-**Tests.** `TestAManuscriptDoesNotRestWhileEditsWaitForItsWeight` in `internal/partition`. `TestATextThatIsTypedFullIsRefusedWithoutACut` in `internal/owner` is expected to fail.
+**Tests.** `TestATextThatIsTypedFullIsRefusedWithoutACut` and the three after it in `internal/owner`, `TestTheLeastWeightIsNeverAboveTheTextsBytes`, and `TestEditsAtTheLimitDoNotEndAManuscriptsRest`.

@@ -140,6 +140,7 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 		e.Early, e.Members = e.Rest[0]&4 != 0, list(r, r.uint)
 	case kindSeal:
 		e.Rest = []uint64{r.uint(), r.fixed(), r.fixed(), r.uint(), r.uint(), r.uint()}
+		skip(e.Rest[3] >> 42 & 1)
 	case kindRetire:
 		e.Member = r.uint()
 	case kindBackupBegin, kindRestore, kindInherit:
