@@ -32,3 +32,7 @@ with no archive depend on one group. So the node's directory has a file with the
 - In 14, and those 2, a replaced generation kept deleted words too long. It goes once the time of day is `--erase-within` past its successor's start, and the
   simulator's clocks differ by hours. With that condition taken out, none of 1,500 failed so. The shipper's monotonic clock [now bounds that wait](archive.md#generations).
 - In 3, all with several restores, the checker took disks for older than the archive. It had compared a restored store with the generation that it came from.
+
+20,000 seeds now pass. With `-raft`, which `make sim` does not combine with `-archive`, 3 of 600 fail: a record reaches a partition's log on old disks. In each, that same record had been applied
+before the disks were put back, and in the two that could go on, the witness then refused the store. So the copied disks seem to hold an entry that was logged but not yet applied, which the checker takes for a new owner's.
+Untried: copying the disks only when every logged entry has been applied.
