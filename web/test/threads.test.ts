@@ -1,6 +1,9 @@
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { after, before, test, type TestContext } from "node:test";
+import { keyFile } from "../src/key-file.js";
 import type { Thread } from "../src/node.js";
+import { Signatures } from "../src/signatures.js";
 import { eventually, Network, newDir, Server } from "./harness.js";
 import { connect } from "./package.js";
 
@@ -89,4 +92,23 @@ test("a thread of another book of the name is listed only while this one highlig
   assert.deepEqual(said(await threads.list()), ["Ann: Ours.", "(unverified) Bo: Theirs."]);
   await doc.edit([{ retain: 1 }, { delete: 3 }]);
   assert.deepEqual(said(await threads.list()), ["Ann: Ours."]);
+});
+
+test("a thread as the editors of 1.0 and 1.1 signed it is verified, and still its author's", async (t) => {
+  await server.api("PUT", "older", "/content?format=markdown", "One.");
+  const token = server.token("Ann");
+  const { threads } = await open(t, "older", token);
+  const signatures = new Signatures({ url: server.url, token: () => token, storage: keyFile(join(newDir(), "key")) });
+  t.after(() => signatures.close());
+  const [thread, id, at, by, text, quote] = ["t", "1", 1_700_000_000_000, "Ann", "<é>\u2028\n\u0001😀", "One"];
+  const signed = await signatures.sign(() =>
+    JSON.stringify(["stet note", "older/comments", thread, id, at, by, text, quote, undefined]),
+  );
+  const line = JSON.stringify({ thread, id, at, by, text, quote, signature: signed!.signature });
+  await threads.manuscript.insert(0, `${line}\n`);
+  await threads.saved();
+  assert.deepEqual(said(await threads.list()), [`Ann: ${text}`]);
+  assert.deepEqual(said(JSON.parse(await server.api("GET", "older", "/threads")).threads), [`Ann: ${text}`]);
+  await threads.reword(thread, id, "Plainer.");
+  assert.deepEqual(said(await threads.list()), ["Ann: Plainer."]);
 });
