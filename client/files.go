@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -60,14 +61,27 @@ func (e *FileError) Error() string {
 
 // Export fetches a manuscript as a file that can be edited and imported again. It has what the service has saved.
 func (l *Laptop) Export(ctx context.Context, name, format string) (File, error) {
-	data, header, err := l.callContent(ctx, http.MethodGet, name, File{Format: format}, url.Values{})
+	return l.fetch(ctx, name, File{Format: format}, url.Values{"with_version": {"true"}})
+}
+
+// ErrUnchanged is Fetch's answer if the caller's copy is current.
+var ErrUnchanged = errors.New("the manuscript has not changed")
+
+// Fetch is Export for a program that only reads, such as a search index. It stores no version, and also has the format "text".
+// Known is the Version of an earlier Fetch in the same format, or empty.
+func (l *Laptop) Fetch(ctx context.Context, name, format, known string) (File, error) {
+	return l.fetch(ctx, name, File{Format: format, Version: known}, url.Values{})
+}
+
+func (l *Laptop) fetch(ctx context.Context, name string, known File, query url.Values) (File, error) {
+	data, header, err := l.callContent(ctx, http.MethodGet, name, known, query)
 	version := strings.Trim(strings.TrimPrefix(header.Get("ETag"), "W/"), `"`)
-	return File{format, data, version, header.Values("Stet-Lost")}, err
+	return File{known.Format, data, version, header.Values("Stet-Lost")}, err
 }
 
 // Import has the service make a file's changes in a manuscript, or suggest them. It need not be open. Repeating this is safe.
 func (l *Laptop) Import(ctx context.Context, name string, file File, o ImportOptions) (result Imported, err error) {
-	query := url.Values{"suggest": {strconv.FormatBool(o.Suggest)}, "force": {strconv.FormatBool(o.Force)}}
+	query := url.Values{"with_version": {"true"}, "suggest": {strconv.FormatBool(o.Suggest)}, "force": {strconv.FormatBool(o.Force)}}
 	answer, _, err := l.callContent(ctx, http.MethodPut, name, file, query)
 	if err == nil {
 		err = json.Unmarshal(answer, &result)
@@ -81,7 +95,6 @@ func (l *Laptop) callContent(ctx context.Context, method, name string, file File
 	first, token, offline := max(slices.Index(l.servers, l.server), 0), l.options.Token, l.offline
 	l.mu.Unlock()
 	query.Set("format", file.Format)
-	query.Set("with_version", "true")
 	failure := ErrOffline
 	for i := 0; i < len(l.servers) && !offline; i++ {
 		address := manuscriptURL(l.servers[(first+i)%len(l.servers)], name) + "/content?" + query.Encode()
@@ -90,7 +103,9 @@ func (l *Laptop) callContent(ctx context.Context, method, name string, file File
 			return nil, nil, err
 		}
 		req.Header.Set("Authorization", "Bearer "+token)
-		if file.Version == "*" {
+		if method == http.MethodGet && file.Version != "" {
+			req.Header.Set("If-None-Match", `"`+file.Version+`"`)
+		} else if file.Version == "*" {
 			req.Header.Set("If-Match", "*")
 		} else if file.Version != "" {
 			req.Header.Set("If-Match", `"`+file.Version+`"`)
@@ -106,7 +121,9 @@ func (l *Laptop) callContent(ctx context.Context, method, name string, file File
 
 func readContent(resp *http.Response) ([]byte, error) {
 	defer resp.Body.Close()
-	if resp.StatusCode >= 300 {
+	if resp.StatusCode == http.StatusNotModified {
+		return nil, ErrUnchanged
+	} else if resp.StatusCode >= 300 {
 		refusal := &FileError{Status: resp.StatusCode}
 		json.NewDecoder(resp.Body).Decode(refusal)
 		return nil, refusal

@@ -49,7 +49,7 @@ go on editing and importing it. For a file that names none, FILE.stet records th
 		Use:   "export NAME [FILE]",
 		Short: "Write a manuscript as Markdown, HTML, Word or JSON",
 		Long: "Write a manuscript to a file, or to the standard output. It names the version that it is of, for `stet import`.\n" +
-			"--json is short for --format delta.",
+			"--json is short for --format delta. --format text gives only the characters, and cannot be imported again.",
 		Example: "  stet export novel novel.html",
 		Args:    cobra.RangeArgs(1, 2),
 	}, func(r *remote, args []string) error {
@@ -65,7 +65,10 @@ func export(r *remote, name, file, formatName string) error {
 	if err != nil {
 		return err
 	}
-	in, err := r.open(r.Context(), http.MethodGet, contentPath(name, format)+"&with_version=true", nil)
+	if format == convert.Text && formatName == "" {
+		format = convert.Markdown // so that a .txt file can come back
+	}
+	in, err := r.open(r.Context(), http.MethodGet, fmt.Sprintf("%s&with_version=%t", contentPath(name, format), format != convert.Text), nil)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,25 @@ func (r *request) format(header string) (*convert.Format, error) {
 	return convert.Markdown, nil
 }
 
+// exportFormat returns the one in which to answer.
+func (r *request) exportFormat() (*convert.Format, error) {
+	format, err := r.format("Accept")
+	if format == convert.Text && r.flag("with_version") {
+		return nil, fail(http.StatusBadRequest, "plain text cannot name a version; for a file that will come back, use markdown")
+	}
+	return format.ForExport(), err
+}
+
+// alreadyHas reports whether If-None-Match names a tag.
+func (r *request) alreadyHas(tag string) bool {
+	for known := range strings.SplitSeq(strings.Join(r.Header.Values("If-None-Match"), ","), ",") {
+		if known = strings.TrimPrefix(strings.TrimSpace(known), "W/"); known == tag || known == "*" {
+			return true
+		}
+	}
+	return false
+}
+
 // transfer wraps a handler that holds a whole text while its client takes its time.
 func transfer(handle func(*API, *request) error) func(*API, *request) error {
 	return func(a *API, r *request) error {
@@ -82,7 +101,7 @@ func (r *request) mayUseThreads(level auth.Level) bool {
 }
 
 func (a *API) export(r *request) error {
-	format, err := r.format("Accept")
+	format, err := r.exportFormat()
 	if err != nil {
 		return err
 	}
@@ -95,10 +114,15 @@ func (a *API) export(r *request) error {
 		if err != nil {
 			return nil, err
 		}
+		tag := `"` + e.ETag + `"`
 		if r.flag("with_version") {
 			if err := a.importer.Stamp(r.ctx, r.job, e, format); err != nil {
 				return nil, err
 			}
+		} else if r.alreadyHas(tag) && e.FollowsFromTag(format) {
+			r.w.Header().Set("ETag", tag)
+			r.w.WriteHeader(http.StatusNotModified)
+			return nil, nil
 		}
 		body, err := a.render(r, format, e.Document)
 		if err == nil && r.flag("with_version") {
@@ -109,7 +133,7 @@ func (a *API) export(r *request) error {
 		if err != nil {
 			return nil, err
 		}
-		r.w.Header().Set("ETag", `"`+e.ETag+`"`)
+		r.w.Header().Set("ETag", tag)
 		r.describeFile(format, e.Document)
 		return body, nil
 	})

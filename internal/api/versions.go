@@ -267,7 +267,7 @@ func (a *API) nameVersion(r *request) error {
 }
 
 func (a *API) exportVersion(r *request) error {
-	format, err := r.format("Accept")
+	format, err := r.exportFormat()
 	if err != nil {
 		return err
 	}

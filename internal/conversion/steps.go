@@ -208,7 +208,7 @@ func (c Converter) Parse(body []byte) (_ *document.Document, blank bool, _ error
 
 var rendering = defineStep("rendering", http.StatusConflict, func(w work) (outcome, error) {
 	file := w.File.unpack()
-	written := convert.Find(w.Format).Render(file)
+	written := convert.Find(w.Format).ForExport().Render(file)
 	return outcome{Bytes: written, Lost: file.Lost}, nil
 })
 

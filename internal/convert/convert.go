@@ -42,7 +42,9 @@ var (
 		Name: "text", MediaType: Markdown.MediaType, Extensions: []string{".txt"},
 		parse: parseText, render: renderMarkdown, version: versionInComment, endsNotes: true,
 	}
-	HTML = &Format{
+	// Plain is what an export gives for Text: the characters alone. It cannot be imported, or it would take all formatting away.
+	Plain = &Format{Name: Text.Name, MediaType: "text/plain"}
+	HTML  = &Format{
 		Name: "html", MediaType: "text/html", Extensions: []string{".html", ".htm"}, HoldsImages: true,
 		parse: parseHTML, render: renderHTML, version: versionInComment, endsNotes: true,
 	}
@@ -73,6 +75,14 @@ func Find(s string) *Format {
 		}
 	}
 	return nil
+}
+
+// ForExport returns the format in which an export answers a request for f.
+func (f *Format) ForExport() *Format {
+	if f == Text {
+		return Plain
+	}
+	return f
 }
 
 // Version returns the version of the manuscript that a file was exported from, or "" if it does not say.
@@ -184,6 +194,9 @@ func (f *Format) Render(d *document.Document) []byte {
 	d.Text = withSafeAddresses(d.Text, &d.Lost)
 	if f != Delta {
 		d.Text, _ = blocks.WithoutDropped(d.Text)
+		if f == Plain {
+			return []byte(d.Text.Text())
+		}
 		d.Tree = blocks.Read(d.Text)
 		if d.Version != "" {
 			d.Tag = tagOf(d.Tree)

@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
@@ -36,7 +37,16 @@ func (im *Importer) Export(ctx context.Context, r *Request, format *convert.Form
 	if bare := stamp(e.ETag); len(bare.receipts(l)) > 0 || l.HasUnknownImport() || l.HasImportOfRelease1() {
 		e.ETag = string(bare.afresh(e.ETag, l))
 	}
+	if format == convert.Plain {
+		e.ETag = "text-" + e.file.Digest // which no import takes for a version
+	}
 	return e, nil
+}
+
+// FollowsFromTag reports whether all exports with this ETag give the same file. A reply to a comment changes no tag, and
+// neither does an image that arrives late.
+func (e *Export) FollowsFromTag(format *convert.Format) bool {
+	return !format.HoldsThreads && len(e.reading.Long) == 0 && (!format.HoldsImages || len(blocks.Images(e.Text)) == 0)
 }
 
 // Stamp has a file say where it started. Call Keep once it has been rendered. The same state of a manuscript gets the same stamp,

@@ -1,4 +1,4 @@
-import { exportFile, importFile, type Service } from "./files.js";
+import { exportFile, fetchFile, importFile, type Service } from "./files.js";
 import type { ExportedFile, FileFormat, ImportOptions, ImportResult } from "./files.js";
 import { Images, withImages, type Step } from "./images/index.js";
 import type { ImageStore } from "./images/store.js";
@@ -252,6 +252,14 @@ export class Stet {
   /** Fetches a manuscript as a file that can be edited and imported again. It has what the service has saved. */
   exportFile(name: string, format: FileFormat): Promise<ExportedFile> {
     return exportFile(this.#service, name, format);
+  }
+
+  /**
+   * Is `exportFile` for a program that only reads, such as a search index: it stores no version. If `known` is the `version`
+   * of an earlier call in the same format, and that is still current, it resolves with nothing.
+   */
+  fetchFile(name: string, format: FileFormat | "text", known?: string): Promise<ExportedFile | undefined> {
+    return fetchFile(this.#service, name, format, known);
   }
 
   /** Has the service make a file's changes in a manuscript, or suggest them. It need not be open. Repeating this is safe. */

@@ -68,7 +68,7 @@ export async function callOn(service: Service, name: string, path: string, init:
     () => service.tokenFor(name),
     (token) => fetch(url, { ...init, headers: { ...init.headers, Authorization: `Bearer ${token}` } }),
   );
-  if (!response.ok) throw new FileError(response.status, await response.json().catch(() => ({})));
+  if (!response.ok && response.status !== 304) throw new FileError(response.status, await response.json().catch(() => ({})));
   return response;
 }
 
@@ -77,7 +77,17 @@ export const lostIn = ({ headers }: Response): string[] => headers.get("Stet-Los
 
 /** @internal */
 export async function exportFile(service: Service, name: string, format: FileFormat): Promise<ExportedFile> {
-  const response = await call(service, name, { format });
+  return fileIn(await call(service, name, { format }));
+}
+
+/** @internal */
+export async function fetchFile(service: Service, name: string, format: FileFormat | "text", known?: string) {
+  const headers: Record<string, string> = known ? { "If-None-Match": `"${known}"` } : {};
+  const response = await callOn(service, name, `/content?${new URLSearchParams({ format })}`, { headers });
+  return response.status === 304 ? undefined : fileIn(response);
+}
+
+async function fileIn(response: Response): Promise<ExportedFile> {
   const version = (response.headers.get("ETag") ?? "").replace(/^W\/|"/g, "");
   return { data: new Uint8Array(await response.arrayBuffer()), version, lost: lostIn(response) };
 }

@@ -51,7 +51,7 @@ export function readToken(token: string): Claims | undefined {
   }
 }
 
-const levels: Level[] = ["none", "read", "comment", "suggest", "write", "admin"];
+export const levels: Level[] = ["none", "read", "comment", "suggest", "write", "admin"];
 
 export const higher = (a: Level, b: Level) => (levels.indexOf(b) > levels.indexOf(a) ? b : a);
 
