@@ -101,7 +101,7 @@ paths:
       summary: Export the text
       description: |
         Links other than http, https, mailto, tel and relative ones are dropped. blocks.md has the structure, and features.md
-        what each format keeps.
+        what each format keeps. `text` is the characters alone, as text/plain. It names no version, and no import takes its ETag.
 
         Marks may take 256 MiB, written out on each piece and line of text that they cover. Each counts as its type, name
         and value and 32 bytes. Beyond the fourth on each character, there may be 8 million in all. If comments take a
@@ -116,7 +116,14 @@ paths:
             Write a stamp into the body, which names this version and this export. For whoever may import, also keep the version, and
             which comments it has seen, so that the file can be merged later. HTML and Word also get a label on each block.
           schema: { type: boolean }
+        - name: If-None-Match
+          in: header
+          description: |
+            The ETag of an earlier export in this format. It is ignored with `with_version`, and for a file that has more than the
+            tag covers: Word's, HTML with stored images, and any with comments that are shown only where they start.
+          schema: { type: string }
       responses:
+        "304": { description: The file would be the same. }
         "200":
           description: The text, with every edit saved before the request.
           headers:

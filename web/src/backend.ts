@@ -32,7 +32,9 @@ export function mintToken(secret: string, { subject, name, grants, ttlSeconds = 
   const iat = Math.floor(Date.now() / 1000);
   const granted = grants === "ask-hook" ? null : withComments(grants);
   const claims = { sub: subject, name, jti: randomUUID(), iat, exp: iat + ttlSeconds, grants: granted };
-  const signed = [{ alg: "HS256", typ: "JWT" }, claims].map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
+  const signed = [{ alg: "HS256", typ: "JWT" }, claims]
+    .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
+    .join(".");
   const key = Buffer.from(hkdfSync("sha256", Buffer.from(hex, "hex"), "", "stet tokens", 32));
   return `${signed}.${createHmac("sha256", key).update(signed).digest("base64url")}`;
 }

@@ -1,3 +1,4 @@
+import type { Delta } from "./delta.js";
 import { exportFile, fetchFile, importFile, type Service } from "./files.js";
 import type { ExportedFile, FileFormat, ImportOptions, ImportResult } from "./files.js";
 import { Images, withImages, type Step } from "./images/index.js";
@@ -14,7 +15,7 @@ export type { Attributes, Delta, Op } from "./delta.js";
 export { FileError, type ExportedFile, type FileFormat, type ImportOptions, type ImportResult } from "./files.js";
 export type { Change, EditOptions, Manuscript, Status } from "./manuscript.js";
 export { followPosition, type Move } from "./moves.js";
-export type { Copy, MarkType, Notice, Peer, Range, Storage, Summary } from "./messages.js";
+export type { Copy, MarkType, Notice, Peer, Range, Storage, Summary, TreeNode } from "./messages.js";
 export { isStoredImage } from "./images/source.js";
 export { Signatures, type SignatureOptions, type Signer } from "./signatures.js";
 export type { Remark, Thread, Threads, ThreadsOptions } from "./threads.js";
@@ -165,6 +166,8 @@ export class Stet {
           this.#call<T>({ op, call: ++this.#serial, name }),
         query: <T>(session: string, query: object) =>
           this.#call<T | null>({ op: "query", call: ++this.#serial, session, query }),
+        tree: <T>(text: Delta, changed?: string) =>
+          this.#call<T>({ op: "tree", call: ++this.#serial, tree: { text, changed } }),
         forget: (manuscript: Manuscript) => {
           this.#manuscripts.delete(manuscript);
           this.#threads.delete(manuscript);

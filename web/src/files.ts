@@ -68,7 +68,8 @@ export async function callOn(service: Service, name: string, path: string, init:
     () => service.tokenFor(name),
     (token) => fetch(url, { ...init, headers: { ...init.headers, Authorization: `Bearer ${token}` } }),
   );
-  if (!response.ok && response.status !== 304) throw new FileError(response.status, await response.json().catch(() => ({})));
+  if (!response.ok && response.status !== 304)
+    throw new FileError(response.status, await response.json().catch(() => ({})));
   return response;
 }
 

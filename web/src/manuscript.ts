@@ -16,6 +16,7 @@ import type {
   Request,
   SessionStatus,
   Storage,
+  TreeNode,
   Update,
 } from "./messages.js";
 import { protocol } from "./messages.js";
@@ -31,6 +32,8 @@ export interface Client {
   pendingChanged(): void;
   call<T>(op: "storage" | "copies" | "keepOffline" | "away"): Promise<T>;
   query<T>(session: string, query: object): Promise<T | null>;
+  /** Gives a text's tree, or the patch that leads to a changed one. */
+  tree<T>(text: Delta, changed?: string): Promise<T>;
   forget(manuscript: Manuscript): void;
 }
 
@@ -41,6 +44,9 @@ interface Pending {
   patch: Delta;
   settle(error?: string): void;
 }
+
+/** Of what `setPresence` takes, as JSON. A cursor takes the rest of the service's limit. */
+const mostPresenceBytes = 768;
 
 /** An open manuscript. Positions count Unicode code points. */
 export class Manuscript {
@@ -63,6 +69,7 @@ export class Manuscript {
   #acknowledged = 0;
   #lastAnswer?: Answer;
   #selects = 0;
+  #presence: unknown;
   /** See `awaitEdit`. */
   #awaitedEdits = 0;
   /** See `deferWhile`. */
@@ -147,6 +154,34 @@ export class Manuscript {
 
   text(from?: number, to?: number): string {
     return textOf(this.delta(from, to));
+  }
+
+  /** Resolves with the manuscript as a tree of headings, lists, tables and so on. */
+  tree(): Promise<TreeNode> {
+    return this.#client.tree(this.delta());
+  }
+
+  /**
+   * Lets `change` alter the tree in place, and makes the few edits that the difference needs. Co-editors' edits wait
+   * meanwhile, so none is undone. If this object is edited meanwhile, `change` is called again with a new tree.
+   */
+  async editTree(change: (doc: TreeNode) => void): Promise<void> {
+    const release = this.deferWhile(() => true);
+    try {
+      for (;;) {
+        this.#checkWritable();
+        const [lines, text] = [this.lines, this.delta()];
+        const doc = await this.#client.tree<TreeNode>(text);
+        if (this.lines !== lines) continue;
+        const result: unknown = change(doc);
+        if (result instanceof Promise || this.lines !== lines)
+          throw new TypeError("stet: the function given to editTree must only alter the tree, and at once");
+        const patch = await this.#client.tree<Delta>(text, JSON.stringify(doc));
+        if (this.lines === lines) return this.edit(patch);
+      }
+    } finally {
+      release();
+    }
   }
 
   /** Applies a patch. It shows at once, and the promise resolves when it is on this laptop's disk. */
@@ -238,6 +273,18 @@ export class Manuscript {
   /** Tells co-editors where this writer's cursor or selection is. */
   select(anchor: number, head = anchor): void {
     this.#client.send({ op: "select", ...this.#header(), call: ++this.#selects, selection: [anchor, head] });
+  }
+
+  /**
+   * Shows co-editors a small state of the application's own, as `state` in their `peers`, until this object is closed.
+   * It is never stored. Of a laptop's tabs, the last to call this counts.
+   */
+  setPresence(state: unknown): void {
+    const json: string | undefined = JSON.stringify(state);
+    if (new TextEncoder().encode(json).length > mostPresenceBytes)
+      throw new RangeError(`stet: a presence may have ${mostPresenceBytes} bytes of JSON`);
+    this.#presence = json && JSON.parse(json);
+    this.#client.send({ op: "announce", ...this.#header(), state: this.#presence });
   }
 
   /**
@@ -382,6 +429,7 @@ export class Manuscript {
       pending: this.#pending.map(({ patch }) => patch),
     });
     this.#askIfSaved();
+    if (this.#presence !== undefined) this.setPresence(this.#presence);
   }
 
   /** @internal */

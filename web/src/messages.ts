@@ -32,6 +32,7 @@ export type Request =
   | Answer
   // `call` counts the selects.
   | { op: "select"; session: string; call: number; selection: [number, number] }
+  | { op: "announce"; session: string; state: unknown }
   | { op: "ready" | "undo" | "redo" | "close"; session: string }
   // The status answers this.
   | { op: "saved"; session: string; call: number }
@@ -43,6 +44,7 @@ export type Request =
   | { op: "leave"; call: number; name: string; discard: boolean }
   | { op: "list"; call: number; name?: string }
   | { op: "images"; call: number; round: object }
+  | { op: "tree"; call: number; tree: { text: Delta; changed?: string } }
   | { op: "resumed" }
   | { op: "tokens"; tokens: string[] };
 
@@ -163,6 +165,19 @@ export interface Peer {
   subject: string;
   name: string;
   selection?: [anchor: number, head: number];
+  /** What their application last gave `setPresence`. Nobody vouches for it. */
+  state?: unknown;
+}
+
+/** A document, a block or a piece of text, as in ProseMirror's JSON. docs/blocks.md lists the well-known types. */
+export interface TreeNode {
+  type: string;
+  attrs?: Record<string, unknown>;
+  content?: TreeNode[];
+  text?: string;
+  marks?: { type: string; attrs?: Record<string, unknown>; value?: unknown; overlaps?: boolean }[];
+  /** Says that a type which is not well known stands within a block. */
+  inline?: boolean;
 }
 
 /** Something that the writer should be told. */

@@ -111,6 +111,10 @@ export class Server {
     return execFileSync(bin("stet"), args, { encoding: "utf8" }).trim();
   }
 
+  get secret(): string {
+    return readFileSync(join(this.#dir, "secret"), "utf8");
+  }
+
   async revoke(token: string) {
     const body = JSON.stringify({ id: JSON.parse(Buffer.from(token.split(".")[1], "base64url").toString()).jti });
     const headers = { Authorization: `Bearer ${this.admin}` };

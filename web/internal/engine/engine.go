@@ -94,6 +94,8 @@ type request struct {
 	Discard      bool
 	Types        text.Types
 	Selection    [2]int
+	State        json.RawMessage `json:",omitzero"`
+	Tree         treeCall        `json:",omitzero"`
 	Changes      bool
 	Strays       []int
 	Notice       notice
@@ -132,6 +134,9 @@ func (e *Engine) Request(tab string, message []byte) error {
 		}
 	case "images":
 		e.answer(tab, r.Call, r.Round.Next(), nil)
+	case "tree":
+		value, err := r.Tree.answer()
+		e.answer(tab, r.Call, value, err)
 	case "storage":
 		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.storage() })
 	case "away":

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -19,13 +20,24 @@ const (
 // An announcement is what a laptop tells its co-editors. It has no name: the service adds the one in the laptop's token.
 type announcement struct {
 	Selection *[2]text.Anchor `json:"selection,omitempty"`
+	State     json.RawMessage `json:"state,omitempty"` // the application's own
+}
+
+// encode escapes no more than JSON needs, so that the state stays as short as the page found it.
+func (g announcement) encode() []byte {
+	var b bytes.Buffer
+	encoder := json.NewEncoder(&b)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(g) // the state has been decoded once
+	return bytes.TrimSpace(b.Bytes())
 }
 
 type peer struct {
-	ID        string  `json:"id"`
-	Subject   string  `json:"subject"`
-	Name      string  `json:"name"`
-	Selection *[2]int `json:"selection,omitempty"` // as it was last sent
+	ID        string          `json:"id"`
+	Subject   string          `json:"subject"`
+	Name      string          `json:"name"`
+	Selection *[2]int         `json:"selection,omitempty"` // as it was last sent
+	State     json.RawMessage `json:"state,omitempty"`
 
 	cursors  cursors
 	unplaced *[2]text.Anchor // a cursor can arrive before the text that it is in
@@ -34,6 +46,8 @@ type peer struct {
 
 type presence struct {
 	selection    cursors
+	announced    json.RawMessage // the application's state,
+	announcer    *session        // which lasts while this is open
 	announceAt   time.Duration
 	peers        map[uint64]*peer
 	peersChanged bool
@@ -107,7 +121,7 @@ func (m *manuscript) receivePresence(p protocol.Presence) {
 	}
 	var g announcement
 	_ = json.Unmarshal(p.Data, &g) // other applications may say other things, and are shown without a cursor
-	other.Subject, other.Name = p.Subject, p.Name
+	other.Subject, other.Name, other.State = p.Subject, p.Name, g.State
 	other.unplaced, other.heard = g.Selection, m.engine.now
 }
 
@@ -115,15 +129,18 @@ func (m *manuscript) exchangePresence() {
 	if len(m.attached) == 0 {
 		return
 	}
+	if m.announcer != nil && !slices.Contains(m.attached, m.announcer) {
+		m.announced, m.announcer, m.announceAt = nil, nil, 0
+	}
 	e, doc, following := m.engine, m.laptop.Doc(), m.laptop.Status().Following
 	if !following {
 		m.announceAt = 0
 	} else if e.now >= m.announceAt {
-		var g announcement
+		g := announcement{State: m.announced}
 		if m.selection != nil {
 			g.Selection = &[2]text.Anchor{doc.Anchor(m.selection[0].Pos()), doc.Anchor(m.selection[1].Pos())}
 		}
-		e.Announce(m.name, marshal(g))
+		e.Announce(m.name, g.encode())
 		m.announceAt = e.now + repeatEvery
 	}
 	for id, other := range m.peers {

@@ -195,6 +195,8 @@ func (s *session) handle(r request) {
 		s.selects = r.Call
 		s.page.SetCaret(r.Selection[1])
 		s.selectAt(s.page.Position(r.Selection[0]), s.page.Position(r.Selection[1]))
+	case "announce":
+		s.announced, s.announcer, s.announceAt = r.State, s, 0
 	case "close":
 		s.close()
 	}
