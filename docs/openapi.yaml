@@ -1242,6 +1242,13 @@ components:
         expires: { type: string, format: date-time, description: Absent if it is named. }
         length: { type: integer, description: Characters. }
         stored_bytes: { type: integer, description: "Of its difference from an earlier version, or of all of it." }
+        subjects:
+          type: array
+          items: { type: string }
+          description: |
+            Whose edits it has beyond the last earlier version that is still kept and has this field. It is absent from the body of an
+            import, from an earlier release's version, and if the manuscript knows over 1,000 laptops that have edited it.
+        perhaps_others: { type: boolean, description: "The list may lack some: beyond 200, after a recovery, or once 128 laptops and imports have joined, as those that have left are then forgotten." }
     Revocation:
       type: object
       description: Give either `id` or `subject`.

@@ -97,6 +97,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The report by identity](away-by-identity.md) | How is a move told from a deletion and an insertion? | |
 | [Tracked changes](tracked-changes.md) | What do a concurrent accept and reject give? | |
 | [A publisher's systems](publishers-systems.md) | Sign-in, permissions and webhooks | |
+| [Who changed it](who-changed-it.md) | How webhooks and versions name subjects | |
 | [The first day](adoption.md) | The operator's page, importing from Yjs, and deploying | |
 | [Guests](guests.md) | Who is the holder of a shared link? | |
 | [Deleting threads](deleting-threads.md) | How does a service that reads no text protect others' comments? | |

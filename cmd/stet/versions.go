@@ -145,14 +145,17 @@ func listVersions(r *remote, args []string, storedOnly bool) error {
 			fmt.Fprintf(w, "%q has no versions.\n", args[0])
 			return
 		}
-		fmt.Fprintln(w, "VERSION\tNAME\tBY\tSTORED AT\tKEPT UNTIL\tCHARACTERS\tSIZE")
+		fmt.Fprintln(w, "VERSION\tNAME\tBY\tSTORED AT\tKEPT UNTIL\tCHARACTERS\tSIZE\tEDITED BY")
 		for _, v := range list.Versions {
 			name, until := v.Name, "erased"
 			if v.Reason != versions.Named {
 				name, until = reasonLabels[v.Reason], v.Expires.Local().Format(time.DateOnly)
 			}
-			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%d\t%s\n", v.ID, plain(name), plain(v.Author),
-				v.Time.Local().Format(time.DateTime), until, v.Length, byteSize(int64(v.Stored)))
+			if v.Others {
+				v.Subjects = append(v.Subjects, "(perhaps others)")
+			}
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%d\t%s\t%s\n", v.ID, plain(name), plain(v.Author),
+				v.Time.Local().Format(time.DateTime), until, v.Length, byteSize(int64(v.Stored)), plain(strings.Join(v.Subjects, ", ")))
 		}
 		fmt.Fprintf(w, "\nThey take %s in all.\n", byteSize(int64(list.Stored)))
 	})

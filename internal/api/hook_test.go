@@ -19,6 +19,7 @@ import (
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/hooks"
 	"github.com/stetsync/stet/internal/lab/backend"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/partition"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -241,11 +242,11 @@ type recordingOutbox struct {
 	deletions *atomic.Int32
 }
 
-func (o recordingOutbox) Changed(name string, revision uint64, deleted bool) {
+func (o recordingOutbox) Changed(name string, revision uint64, deleted bool, by manuscriptlog.Editors) {
 	if deleted {
 		o.deletions.Add(1)
 	}
-	o.Outbox.Changed(name, revision, deleted)
+	o.Outbox.Changed(name, revision, deleted, by)
 }
 
 // A discard is logged as a deletion and a creation. A backend that heard of the first might drop its own records of the book.

@@ -32,10 +32,12 @@ type Version struct {
 	Expires time.Time       `json:"expires,omitzero"`
 	Length  int             `json:"length"`
 	Stored  int             `json:"stored_bytes"`
+
+	manuscriptlog.Editors // since the version before
 }
 
-func describeVersion(v versions.Version) Version {
-	return Version{v.ID, v.Reason, v.Name, v.Author, v.Time, v.Expires, v.Length, v.Bytes()}
+func describeVersion(v versions.Version, editors manuscriptlog.Editors) Version {
+	return Version{v.ID, v.Reason, v.Name, v.Author, v.Time, v.Expires, v.Length, v.Bytes(), editors}
 }
 
 // Versions lists a manuscript's versions, newest first.
@@ -175,9 +177,10 @@ func (a *API) listVersions(r *request) (err error) {
 		return err
 	}
 	list := Versions{Versions: []Version{}, Stored: summary.Bytes}
+	editors := h.set.Editors(time.Now())
 	for _, v := range slices.Backward(h.set.List()) {
 		if !v.Expired(time.Now()) {
-			list.Versions = append(list.Versions, describeVersion(v))
+			list.Versions = append(list.Versions, describeVersion(v, editors[v.ID]))
 		}
 	}
 	return r.reply(http.StatusOK, list)
@@ -202,7 +205,9 @@ func (a *API) changeVersions(r *request, h history, status int, change func(*ver
 		return err
 	}
 	var v versions.Version
+	var set *versions.Set
 	err := a.server.VersionsOf(r.name, h.stored.Ledger).Update(r.ctx, func(s *versions.Set) (err error) {
+		set = s
 		v, err = change(s)
 		return err
 	})
@@ -215,7 +220,7 @@ func (a *API) changeVersions(r *request, h history, status int, change func(*ver
 		return err
 	}
 	account.Store(v.Bytes())
-	return r.reply(status, describeVersion(v))
+	return r.reply(status, describeVersion(v, set.Editors(time.Now())[v.ID]))
 }
 
 func (a *API) saveVersion(r *request) error {

@@ -62,10 +62,16 @@ type Section struct {
 	Ledger  []byte        // after the entries
 	EraseIn time.Duration // with a ledger: how long its deleted text may still stay; or 0
 	Repeats bool          // with a ledger: the same owner wrote the one before, so it is certainly the same history
+
+	Editors manuscriptlog.Editors // of the entries; only noted if there are webhooks
 }
 
 // Write appends the note to a commit.
 func (n Section) Write(w *wire.Writer) {
+	if !n.Editors.IsEmpty() {
+		w.Text("") // which is no manuscript's name
+		n.Editors.Write(w)
+	}
 	w.Text(n.Name)
 	*w = n.Entries.Append(*w)
 	w.Bytes(n.Ledger)
@@ -77,7 +83,11 @@ func (n Section) Write(w *wire.Writer) {
 
 // ReadSection reads what Write wrote.
 func ReadSection(r *wire.Reader) Section {
-	n := Section{Name: r.Text(), Entries: manuscriptlog.ReadSegment(r), Ledger: r.Bytes()}
+	n := Section{Name: r.Text()}
+	if n.Name == "" {
+		n.Editors, n.Name = manuscriptlog.ReadEditors(r), r.Text()
+	}
+	n.Entries, n.Ledger = manuscriptlog.ReadSegment(r), r.Bytes()
 	if len(n.Ledger) > 0 {
 		n.EraseIn, n.Repeats = time.Duration(r.Upto(1<<62)), r.Bool()
 	}

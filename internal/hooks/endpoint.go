@@ -16,6 +16,8 @@ import (
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
 const (
@@ -82,6 +84,7 @@ type Data struct {
 	Subject    string `json:"subject,omitempty"`
 	Manuscript string `json:"manuscript,omitempty"`
 	Revision   uint64 `json:"revision,omitempty"`
+	manuscriptlog.Editors
 }
 
 // The types of Message.

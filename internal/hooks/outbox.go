@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -96,6 +97,9 @@ type change struct {
 	time     time.Time
 	id       string // of its webhook, which retries repeat; empty until the first attempt
 	failures int
+
+	editors manuscriptlog.Editors // since the last delivery
+	later   manuscriptlog.Editors // since the last attempt began
 }
 
 // Outbox returns the outbox of a partition that this node is taking over.
@@ -106,11 +110,11 @@ func (w *Webhooks) Outbox(s store.Store, address store.Log) *Outbox {
 }
 
 // Changed notes a saved change. The revision is its place in the manuscript's log.
-func (o *Outbox) Changed(name string, revision uint64, deleted bool) {
+func (o *Outbox) Changed(name string, revision uint64, deleted bool, by manuscriptlog.Editors) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	c := o.changes[name]
-	if o.ctx.Err() != nil || c != nil && c.revision >= revision {
+	if o.ctx.Err() != nil {
 		return
 	}
 	if c == nil {
@@ -121,8 +125,14 @@ func (o *Outbox) Changed(name string, revision uint64, deleted bool) {
 			o.deliverAfter(o.every, name)
 		}
 	}
-	*c = change{revision: revision, deleted: deleted, time: time.Now(), failures: c.failures}
-	o.unsaved = true
+	if revision > c.revision {
+		c.revision, c.deleted, c.time = revision, deleted, time.Now()
+	} else if by.IsEmpty() {
+		return
+	}
+	c.editors.Join(by)
+	c.later.Join(by)
+	c.id, o.unsaved = "", true
 }
 
 // Start reads what the last owner saved, and begins to deliver. It blocks until then, or until Stop.
@@ -169,11 +179,15 @@ func (o *Outbox) read(ctx context.Context) error {
 			return err
 		}
 		for r.More() {
-			name, revision, deleted := r.Text(), r.Uint(), r.Bool()
+			name, by := r.Text(), manuscriptlog.Editors{Others: true} // format 3 names nobody
+			if name == "" {
+				by, name = manuscriptlog.ReadEditors(&r), r.Text()
+			}
+			revision, deleted := r.Uint(), r.Bool()
 			if r.Err != nil {
 				return r.Err
 			}
-			o.Changed(name, revision, deleted)
+			o.Changed(name, revision, deleted, by)
 		}
 		end = record.Pos
 	}
@@ -215,6 +229,8 @@ func (o *Outbox) encode() ([]wire.Writer, error) {
 			records = append(records, wire.Writer{wire.Version})
 		}
 		w := &records[len(records)-1]
+		w.Text("")
+		c.editors.Write(w)
 		w.Text(name)
 		w.Uint(c.revision)
 		w.Bool(c.deleted)
@@ -257,6 +273,7 @@ func (o *Outbox) deliver(name string) {
 	if c.id == "" {
 		c.id = "msg_" + rand.Text()
 	}
+	c.later = manuscriptlog.Editors{}
 	sent := *c
 	o.mu.Unlock()
 
@@ -270,8 +287,8 @@ func (o *Outbox) deliver(name string) {
 		pause := min(firstRetry<<min(c.failures, 20), longestRetry)
 		c.failures++
 		o.deliverAfter(pause/2+mathrand.N(pause/2), name)
-	case c.revision != sent.revision:
-		c.failures = 0
+	case c.revision != sent.revision || !c.later.IsEmpty():
+		c.failures, c.editors = 0, c.later
 		o.deliverAfter(o.every, name)
 	default:
 		delete(o.changes, name)
@@ -281,7 +298,7 @@ func (o *Outbox) deliver(name string) {
 }
 
 func (o *Outbox) send(name string, c change) error {
-	message := Message{ManuscriptChanged, c.time.UTC(), Data{Manuscript: name, Revision: c.revision}}
+	message := Message{ManuscriptChanged, c.time.UTC(), Data{Manuscript: name, Revision: c.revision, Editors: c.editors}}
 	if c.deleted {
 		message.Type = ManuscriptDeleted
 	}

@@ -47,9 +47,9 @@ func TestABackendThatAsksForARestGetsItFromEveryManuscript(t *testing.T) {
 				}
 			})
 			o := startOutbox(t, new(store.Memory), &Endpoint{url: "http://backend.invalid", client: &http.Client{Transport: backend}}, 0)
-			o.Changed("refused", 1, false)
+			o.Changed("refused", 1, false, by("ann"))
 			time.Sleep(time.Millisecond)
-			o.Changed("another", 1, false)
+			o.Changed("another", 1, false, by("ann"))
 			time.Sleep(time.Hour)
 			mu.Lock()
 			defer mu.Unlock()

@@ -290,6 +290,9 @@ func (o *Owner) logMerge(s *Session, m *merge, receipts []manuscriptlog.Receipt)
 	entries := []manuscriptlog.Entry{{Kind: manuscriptlog.Confirm, Cut: cut, Receipts: receipts}}
 	if len(m.edits) > 0 {
 		entries = append(entries, manuscriptlog.Entry{Kind: manuscriptlog.Fallback})
+		if o.Editors != nil {
+			o.Editors.Others = true
+		}
 	}
 	for edits := range slices.Chunk(m.edits, editsPerEntry) {
 		entries = append(entries, manuscriptlog.Entry{Kind: manuscriptlog.Edits, Edits: edits})

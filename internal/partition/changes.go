@@ -2,7 +2,6 @@ package partition
 
 import (
 	"context"
-	"slices"
 
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -10,11 +9,11 @@ import (
 	"github.com/stetsync/stet/internal/wire"
 )
 
-// An Outbox passes on which of a partition's manuscripts have changed. It adds nothing to a commit: the partition's log
+// An Outbox passes on which of a partition's manuscripts have changed. It adds only subjects to a commit: the partition's log
 // is the record of a change until that is trimmed, and by then the outbox has delivered the change or saved it.
 type Outbox interface {
 	// Changed is called for saved entries. The revision is the index of the last one. It must not block.
-	Changed(name string, revision uint64, deleted bool)
+	Changed(name string, revision uint64, deleted bool, by manuscriptlog.Editors)
 	// Start follows the changes that were in the log at the takeover. It may block.
 	Start()
 	// Save makes durable whatever is undelivered. It is called before each trim, and never before Start has returned.
@@ -30,15 +29,10 @@ func (p *partition) startOutbox(records []store.Record) {
 	}
 	p.round.ending = true
 	p.set.Env.Go(func() {
-		var sections []catalog.Section
 		catalog.EachSection(records, func(_ uint64, n catalog.Section) error { // the takeover has read these without an error
-			sections = append(sections, n)
+			p.reportChange(n)
 			return nil
 		})
-		reported := map[string]bool{}
-		for _, n := range slices.Backward(sections) {
-			reported[n.Name] = reported[n.Name] || p.reportChange(n)
-		}
 		p.outbox.Start()
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -54,19 +48,19 @@ func (p *partition) reportCommit(sections []byte) {
 }
 
 // reportChange tells the outbox of a section if that changes a manuscript. Grants, confirmations and cuts do not.
-func (p *partition) reportChange(n catalog.Section) (changed bool) {
-	deleted := false
+func (p *partition) reportChange(n catalog.Section) {
+	changed, deleted, by := false, false, n.Editors
 	err := n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {
 		switch e.Kind {
 		case manuscriptlog.Edits, manuscriptlog.Erase, manuscriptlog.Revive, manuscriptlog.Adopt:
 			changed, deleted = true, e.Kind == manuscriptlog.Erase
+			by.Others = by.Others || e.Kind == manuscriptlog.Adopt || e.Kind == manuscriptlog.Edits && by.IsEmpty()
 		}
 		return nil
 	})
-	if changed = changed || err != nil; changed {
-		p.outbox.Changed(n.Name, n.Entries.Last, deleted)
+	if changed || err != nil {
+		p.outbox.Changed(n.Name, n.Entries.Last, deleted, by)
 	}
-	return changed
 }
 
 // saveOutbox comes before a trim.

@@ -194,6 +194,9 @@ func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segm
 	o.LastRestore, o.ReportsLoss = m.partition.restore, true
 	o.Marks = &m.partition.marks.Live
 	o.Gap = m.partition.recovery.Gaps[m.name]
+	if m.partition.outbox != nil {
+		o.Editors = new(manuscriptlog.Editors)
+	}
 	m.owner = o
 	m.saved, m.taken = ledger.Index, ledger.Index
 	m.cuts.windowEdits, m.cuts.lastChange = ledger.Window.Edits, env.Now()
@@ -237,6 +240,9 @@ func (m *manuscript) take(sections *wire.Writer, budget int, now uint64) {
 	}
 	m.owner.JustStarted = m.holdsEdits(p.set.Env.Now())
 	n := catalog.Section{Name: m.name, Entries: m.owner.Take(budget, now)}
+	if editors := m.owner.Editors; editors != nil {
+		n.Editors, *editors = *editors, manuscriptlog.Editors{}
+	}
 	m.count()
 	m.takeCalls()
 	ledger, clock := m.owner.Ledger(), p.set.Env.Now()

@@ -236,7 +236,11 @@ func (s *Set) addMoment(replay *replayer, m moment, v Version) error {
 		// The deletion may be that of text which verdicts had hidden, and then the version is there to bring it back.
 		reading = reading.Undropped()
 	}
-	_, err = s.addFrom(Source{Ledger: state.Ledger}, v, reading.Pack())
+	from := Source{Ledger: state.Ledger}
+	if m.point.edit > 0 {
+		from.begun = &manuscriptlog.Entry{Member: replay.entry.Member, Edits: replay.entry.Edits[:m.point.edit]}
+	}
+	_, err = s.addFrom(from, v, reading.Pack())
 	return err
 }
 

@@ -125,6 +125,10 @@ func (s *Set) encodeFrom(from extent) []byte {
 	for _, v := range s.versions[from.versions:] {
 		w.Int(v.ID)
 		w.Int(v.parent)
+		if v.tally != nil {
+			w.Text("") // which is no reason
+			w.Bytes(v.tally)
+		}
 		w.Text(string(v.Reason))
 		w.Text(v.Name)
 		w.Text(v.Author)
@@ -150,7 +154,9 @@ func (s *Set) decodeWrite(body []byte) error {
 	s.versions = append(s.versions, wire.List(r, func() (v Version) {
 		v.ID = r.Int()
 		v.parent = r.Int()
-		v.Reason = Reason(r.Text())
+		if v.Reason = Reason(r.Text()); v.Reason == "" {
+			v.tally, v.Reason = r.Bytes(), Reason(r.Text())
+		}
 		v.Name = r.Text()
 		v.Author = r.Text()
 		v.Time = readTime(r)

@@ -77,6 +77,8 @@ type Source struct {
 	Erasures int                   // Set.Erasures, from before that
 	// Planned means that it is an import's body, whose changes are still to be made. Only its receipt can say that they were.
 	Planned bool
+
+	begun *manuscriptlog.Entry // the part of the ledger's next entry that the reading has, or nil
 }
 
 // AddFrom is Add for a reading of the manuscript. It fails with ErrErasedMeanwhile if that may have text which has been erased.
@@ -93,7 +95,7 @@ func (s *Set) AddFrom(from Source, v Version, reading delta.Delta) (Version, err
 
 func (s *Set) addFrom(from Source, v Version, reading delta.Delta) (Version, error) {
 	last := s.lastID
-	v.Origin = from.Ledger.Origin
+	v.Origin, v.tally = from.Ledger.Origin, tallyOf(from)
 	v, err := s.add(v, reading)
 	switch isNew := v.ID > last; {
 	case err != nil:

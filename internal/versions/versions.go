@@ -14,6 +14,7 @@
 //	work.go       what that costs, and how much a cut may spend
 //	notes.go      what one search for them leaves for the next
 //	places.go     where in the manuscript's log each version belongs
+//	editors.go    whose edits each version covers
 //	files.go      what is known of exported and imported files
 //	facts.go      other things to remember, and what earlier releases noted of their imports
 //	unplaced.go   finding that place, in a restore, for the versions of release 1.0
@@ -84,6 +85,7 @@ type Version struct {
 
 	parent int    // the ID of an earlier version, or 0 for the empty text
 	patch  []byte // from the parent
+	tally  []byte // or nil; see editors.go
 }
 
 // Bytes returns the stored size of the version's difference from its parent.
