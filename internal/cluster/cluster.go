@@ -4,6 +4,7 @@ package cluster
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -88,7 +89,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		var addresses []string
 		for i, n := range c.nodes() {
 			if n.Role == role {
-				addresses = append(addresses, n.HTTP)
+				addresses = append(addresses, c.scheme(role)+n.HTTP)
 				nodes.Go(func() { fail(c.supervise(running, i)) })
 			}
 		}
@@ -245,15 +246,25 @@ func lastLine(file string) string {
 	return text[strings.LastIndexByte(text, '\n')+1:]
 }
 
+func (c *cluster) scheme(role string) string {
+	if role == Server && slices.ContainsFunc(c.ServerArgs, func(arg string) bool { return strings.HasPrefix(arg, "--tls-cert") }) {
+		return "https://"
+	}
+	return "http://"
+}
+
+// prober asks this process's own children, on loopback, and tells them nothing. Their certificate need not name that address.
+var prober = http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+
 func isReady(ctx context.Context, address string) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/readyz", nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, address+"/readyz", nil)
 	if err != nil {
 		return false
 	}
 	req.Close = true
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := prober.Do(req)
 	if err != nil {
 		return false
 	}
