@@ -191,6 +191,12 @@ bench: build
 	@bench/cluster.sh --rate $(RATE) --laptops $(LAPTOPS) --docs $(DOCS) --stored $$(($(DOCS) * 10)) \
 		--duration $(SECONDS)s --seed $(SEED) --laptops-per-disk 100 --light 0 $(LOAD)
 
+# A large publisher's peak, with real books, TLS and an archive; bench/books.md explains it. A SCALE of 1 takes several machines.
+SCALE ?= 0.1
+.PHONY: bench-books
+bench-books: build
+	@bench/books.sh --scale $(SCALE) --seed $(SEED) --duration 90s --burst-at 30s --reconnect-at 60s $(LOAD)
+
 # The first backup of a large library, and the first after a restore, beside a light load. A million take 8 GB of disk.
 .PHONY: bench-backups
 MANUSCRIPTS ?= 1000000

@@ -27,6 +27,7 @@ import (
 type loadFlags struct {
 	load.Config
 	builtin load.Builtin
+	books   *load.Books // if set, it is played instead, under builtin's prefix
 
 	clusterFile, caFile           string
 	storeMetrics                  []string
@@ -58,15 +59,8 @@ func init() {
 	f.StringVar(&o.history, "history", "", "write every edit and cut to this file")
 	f.StringVar(&o.reads, "reads", "", "write every laptop's final reading to this file")
 	o.resultFlags(f)
-	f.Var(&o.Shard, "shard", "play only this share of the manuscripts; stetlab load merge joins the shards' summaries")
-	f.Int64Var(&o.startAt, "start-at", 0, "the Unix time at which all shards start (default: once the stage is set, on every shard if they share a --prefix)")
-	f.IntVar(&o.processes, "processes", 0, "spread the laptops over so many processes (default: as few as the limit on files allows)")
-	f.IntVar(&o.LaptopsPerDisk, "laptops-per-disk", 0, "laptops that share one database, and so its syncs (default: 1, or 1000 above 1000 edits/s)")
-	f.DurationVar(&o.CommitEvery, "commit-every", 0, "the least time between a shared database's commits (default: so that the machine's disk gets about 5,000 a second, up to 20ms)")
-	f.StringVar(&o.cpuProfile, "cpu-profile", "", "write a profile of the first shard, from the start on, to this file")
+	o.shardFlags(f)
 	f.BoolVar(&o.piped, "piped", false, "print a line at the start, and stop early when standard input ends; uses one process")
-	f.BoolVar(&o.child, "child", false, "")
-	f.MarkHidden("child")
 
 	builtinFlags(f, &o.builtin)
 
@@ -86,6 +80,17 @@ func init() {
 	merged.resultFlags(merge.Flags())
 	loadCmd.AddCommand(merge)
 	root.AddCommand(loadCmd)
+}
+
+func (o *loadFlags) shardFlags(f *pflag.FlagSet) {
+	f.Var(&o.Shard, "shard", "play only this share of the manuscripts; stetlab load merge joins the shards' summaries")
+	f.Int64Var(&o.startAt, "start-at", 0, "the Unix time at which all shards start (default: once the stage is set, on every shard if they share a --prefix)")
+	f.IntVar(&o.processes, "processes", 0, "spread the laptops over so many processes (default: as few as the limit on files allows)")
+	f.IntVar(&o.LaptopsPerDisk, "laptops-per-disk", 0, "laptops that share one database, and so its syncs (default: 1, or 1000 above 1000 edits/s)")
+	f.DurationVar(&o.CommitEvery, "commit-every", 0, "the least time between a shared database's commits (default: so that the machine's disk gets about 5,000 a second, up to 20ms)")
+	f.StringVar(&o.cpuProfile, "cpu-profile", "", "write a profile of the first shard, from the start on, to this file")
+	f.BoolVar(&o.child, "child", false, "")
+	f.MarkHidden("child")
 }
 
 func builtinFlags(f *pflag.FlagSet, b *load.Builtin) {
@@ -203,6 +208,10 @@ func (o *loadFlags) workload(cmd *cobra.Command) (load.Workload, float64, error)
 	o.meets = o.builtin.Prefix != "" && o.Shard.Of > 1
 	if o.builtin.Prefix == "" {
 		o.builtin.Prefix = "load-" + strconv.FormatInt(time.Now().UnixMilli(), 36) + "/"
+	}
+	if o.books != nil {
+		o.books.Prefix = o.builtin.Prefix
+		return o.books, 0, o.books.Plan()
 	}
 	return &o.builtin, o.builtin.Rate * (1 - o.builtin.LightShare), o.builtin.Plan()
 }

@@ -217,9 +217,9 @@ func (b *Builtin) stage(ctx context.Context, r *run) (iter.Seq[event], time.Dura
 		}
 		if r.Shard.has(i) {
 			p.opens = slices.Concat(p.opens, openings)
-			casts = append(casts, b.hire(r, i, &p, r.newDoc(name, p.busy)))
+			casts = append(casts, hire(r, b.Seed, i, &p, r.newDoc(name, p.busy)))
 		} else if len(openings) > 0 { // the shard that writes the manuscript checks it
-			casts = append(casts, b.hire(r, i, &docPlan{opens: openings}, &doc{run: r, name: name}))
+			casts = append(casts, hire(r, b.Seed, i, &docPlan{opens: openings}, &doc{run: r, name: name}))
 		}
 	}
 	if r.diary.resumes() {
@@ -279,7 +279,7 @@ func (b *Builtin) comingsAndGoings(rng *rand.Rand, c *cast) (events []event) {
 	shortest, longest := 2*time.Second, max(10*time.Second, b.AbsentFor)
 	add := func(at time.Duration, l *laptop, step *script.Step) {
 		if at < b.Duration {
-			events = append(events, event{at, l, c.doc, step})
+			events = append(events, event{at: at, laptop: l, doc: c.doc, step: step})
 		}
 	}
 	rate := b.AbsentShare / ((shortest + longest) / 2).Seconds()

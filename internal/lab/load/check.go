@@ -320,6 +320,9 @@ func sortByLog(edits []recorded, cuts uint32) (logged int) {
 // replay returns what the logged edits read as if nothing is ever compacted, and writes the history.
 func (d *doc) replay(edits []recorded, logged int, cuts uint32, history io.Writer) (_ delta.Delta, err error) {
 	doc, cut := replay.New(), uint32(0)
+	d.mu.Lock()
+	early := slices.Clone(d.early)
+	d.mu.Unlock()
 	emit := func(l replay.Line, replayed bool) {
 		if replayed && !d.foreign && err == nil {
 			err = doc.Add(&l)
@@ -330,7 +333,7 @@ func (d *doc) replay(edits []recorded, logged int, cuts uint32, history io.Write
 	}
 	cutUpTo := func(window uint32) {
 		for ; cut < min(window, cuts); cut++ {
-			emit(script.CutLine(d.name, cut+1, false), true)
+			emit(script.CutLine(d.name, cut+1, int(cut) < len(early) && early[cut]), true)
 		}
 	}
 	for i := range edits {

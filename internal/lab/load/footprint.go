@@ -130,12 +130,12 @@ func (b *playedBook) play(r *run, typed *atomic.Int64) bool {
 			return ok
 		case step.IsEdit():
 			typed.Add(int64(len(step.Text)))
-			l.do(event{unmeasured, l, b.doc, &step})
+			l.do(event{at: unmeasured, laptop: l, doc: b.doc, step: &step})
 		case step.Op == script.Sync:
 			leaves := l == away && l.client == nil // its second sync is its return
-			l.do(event{unmeasured, l, b.doc, online})
+			l.do(event{at: unmeasured, laptop: l, doc: b.doc, step: online})
 			if settle(); leaves {
-				l.do(event{unmeasured, l, b.doc, offline})
+				l.do(event{at: unmeasured, laptop: l, doc: b.doc, step: offline})
 			}
 		}
 	}

@@ -92,9 +92,11 @@ type meter struct {
 	max    atomic.Int64
 }
 
-func (m *meter) observe(wait time.Duration) {
+func (m *meter) observe(wait time.Duration) { m.observeMany(wait, 1) }
+
+func (m *meter) observeMany(wait time.Duration, n int32) {
 	us := max(0, wait.Microseconds())
-	m.counts[bucket(us)].Add(1)
+	m.counts[bucket(us)].Add(n)
 	for old := m.max.Load(); us > old && !m.max.CompareAndSwap(old, us); {
 		old = m.max.Load()
 	}

@@ -316,7 +316,9 @@ func (l *laptop) setOffline(offline bool, at time.Duration) {
 	for _, s := range l.seats {
 		_ = s.locked(func() error { // the client is open
 			if s.returning, s.since = 0, at; !offline && at != unmeasured {
-				s.returning = waitCatchUp
+				if s.returning = waitCatchUp; l.run.books != nil && at == l.run.books.ReconnectAt {
+					s.returning = waitBack
+				}
 			}
 			for i := range s.actions {
 				s.actions[i].start = at
@@ -338,7 +340,11 @@ func (s *seat) edit(e event) {
 		c := s.core
 		var edits []text.Edit
 		var err error
-		if e.step != nil {
+		counted := 1
+		if e.act != nil {
+			edits, err = e.act(c)
+			counted = len(edits)
+		} else if e.step != nil {
 			step := *e.step
 			edits, err = step.EditIn(c, lengthOf(c))
 		} else {
@@ -348,9 +354,9 @@ func (s *seat) edit(e event) {
 			return err
 		}
 		s.edits += len(edits)
-		s.doc.made(s, edits, e.at)
+		s.doc.made(s, edits, counted, e.at)
 		if e.at != unmeasured {
-			s.stripe.edits.Add(1)
+			s.stripe.edits.Add(int64(counted))
 			s.actions = append(s.actions, action{c.Status().Made, s.edits, e.at, e.at})
 		}
 		return err
@@ -378,7 +384,7 @@ func (s *seat) hooks() client.Hooks {
 		Opened: func(c *replica.Manuscript) { s.core, s.typist.cursor = c, nil; s.doc.reached(s, false, false) },
 		Entry:  func(index uint64, e *manuscriptlog.Entry) { s.doc.received(s, index, e) },
 		Logged: func(e *text.Edit, window uint32) { s.doc.logged(e, window) },
-		Mended: func(edits []text.Edit) { s.edits += len(edits); s.doc.made(s, edits, unmeasured) },
+		Mended: func(edits []text.Edit) { s.edits += len(edits); s.doc.made(s, edits, 0, unmeasured) },
 	})
 	return h
 }

@@ -84,7 +84,7 @@ func TestTheCheckCatchesEachBrokenPromise(t *testing.T) {
 	t.Parallel()
 	for name, plant := range map[string]func(t *testing.T, r *run, d *doc){
 		"lost before the log": func(_ *testing.T, _ *run, d *doc) {
-			d.made(d.seats[0], []text.Edit{{Stamp: text.Stamp{Era: 1, Tick: 50, Replica: d.replicas[0].id}, Text: "never sent"}}, unmeasured)
+			d.made(d.seats[0], []text.Edit{{Stamp: text.Stamp{Era: 1, Tick: 50, Replica: d.replicas[0].id}, Text: "never sent"}}, 0, unmeasured)
 		},
 		"lost from the store": func(t *testing.T, r *run, _ *doc) { r.Cluster = newSite(t) },
 		"wrong text": func(_ *testing.T, _ *run, d *doc) {

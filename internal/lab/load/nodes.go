@@ -20,23 +20,31 @@ type monitor struct {
 }
 
 type watched struct {
-	role, url    string
-	last         map[string]float64 // the latest reading
-	cpu, written float64            // seconds and bytes, since the first
-	writes       float64            // to laptops, likewise
-	restarts     int
+	role, url string
+	last      map[string]float64 // the latest reading
+	risen     map[string]float64 // the counters, since the first
+	restarts  int
 }
 
 const (
-	metricCPU      = "process_cpu_seconds_total"
-	metricStarted  = "process_start_time_seconds"
-	metricMemory   = "process_resident_memory_bytes"
-	metricWritten  = "stet_store_written_bytes_total"
-	metricWrites   = "stet_laptop_writes_total"
-	metricInterval = "stet_write_interval_seconds"
-	metricLimited  = "stet_limited_total"
-	metricDisk     = "stet_store_disk_bytes"
+	metricCPU        = "process_cpu_seconds_total"
+	metricStarted    = "process_start_time_seconds"
+	metricMemory     = "process_resident_memory_bytes"
+	metricWritten    = "stet_store_written_bytes_total"
+	metricWrites     = "stet_laptop_writes_total"
+	metricInterval   = "stet_write_interval_seconds"
+	metricLimited    = "stet_limited_total"
+	metricDisk       = "stet_store_disk_bytes"
+	metricStored     = "stet_stored_bytes"
+	metricRoots      = "stet_roots"
+	metricCutting    = "stet_cut_seconds_sum"
+	metricTakeovers  = "stet_takeovers_total"
+	metricArchived   = "stet_archive_written_bytes_total"
+	metricArchiveLag = "stet_archive_lag_seconds"
 )
+
+// counters are the metrics that start again with a node.
+var counters = []string{metricCPU, metricWritten, metricWrites, metricArchived, metricCutting, metricTakeovers}
 
 func newMonitor(nodes []cluster.Node, config *tls.Config) *monitor {
 	m := &monitor{http: http.Client{Timeout: 900 * time.Millisecond, Transport: &http.Transport{TLSClientConfig: config, DisableCompression: true}}}
@@ -49,7 +57,7 @@ func newMonitor(nodes []cluster.Node, config *tls.Config) *monitor {
 		default:
 			url = "http://" + n.HTTP
 		}
-		m.nodes = append(m.nodes, &watched{role: n.Role, url: strings.TrimSuffix(url, "/") + "/metrics"})
+		m.nodes = append(m.nodes, &watched{risen: map[string]float64{}, role: n.Role, url: strings.TrimSuffix(url, "/") + "/metrics"})
 	}
 	return m
 }
@@ -65,14 +73,13 @@ func (m *monitor) sample(ctx context.Context) map[string]float64 {
 				return
 			case n.last == nil:
 			case now[metricCPU] < n.last[metricCPU] || now[metricStarted] > n.last[metricStarted]+1:
-				n.cpu += now[metricCPU] // less what the old process used after its last reading
-				n.written += now[metricWritten]
-				n.writes += now[metricWrites]
 				n.restarts++
+				n.last = nil // what the old process used after its last reading is missed
+				fallthrough
 			default:
-				n.cpu += now[metricCPU] - n.last[metricCPU]
-				n.written += now[metricWritten] - n.last[metricWritten]
-				n.writes += now[metricWrites] - n.last[metricWrites]
+				for _, name := range counters {
+					n.risen[name] += now[name] - n.last[name]
+				}
 			}
 			n.last = now
 		})
@@ -80,11 +87,17 @@ func (m *monitor) sample(ctx context.Context) map[string]float64 {
 	wg.Wait()
 	totals := map[string]float64{}
 	for _, n := range m.nodes {
-		totals[n.role+"_cpu_s"] += n.cpu
+		totals[n.role+"_cpu_s"] += n.risen[metricCPU]
 		totals[n.role+"_mb"] += n.last[metricMemory] / 1e6
 		totals["store_disk_mb"] += n.last[metricDisk] / 1e6
-		totals["store_written_mb"] += n.written / 1e6
-		totals["laptop_writes"] += n.writes
+		totals["store_written_mb"] += n.risen[metricWritten] / 1e6
+		totals["laptop_writes"] += n.risen[metricWrites]
+		totals["stored_mb"] += n.last[metricStored] / 1e6
+		totals["roots"] += n.last[metricRoots]
+		totals["cut_s"] += n.risen[metricCutting]
+		totals["takeovers"] += n.risen[metricTakeovers]
+		totals["archive_written_mb"] += n.risen[metricArchived] / 1e6
+		totals["archive_lag_s"] = max(totals["archive_lag_s"], n.last[metricArchiveLag])
 		totals["write_interval_ms"] = max(totals["write_interval_ms"], 1000*n.last[metricInterval])
 		totals["limited"] += sumOf(n.last, metricLimited)
 		totals["node_restarts"] += float64(n.restarts)

@@ -37,6 +37,9 @@ type doc struct {
 	flights     []flight    // in the log, by index, until every seat that is online has read them
 	trimAt      int
 	cut, begun  uint32 // the newest cut, and what it was at the start
+	unerased    []unerased
+	early       []bool // of each cut, from the first
+	lastStep    uint64 // the ledger's, at the last of those
 }
 
 type writer struct {
@@ -51,6 +54,7 @@ type flight struct {
 	start   time.Duration
 	by      *seat
 	offline bool
+	counted int32 // as so many edits
 }
 
 // The kinds of record.
@@ -152,14 +156,14 @@ func (d *doc) travel(s *seat, offline bool, at time.Duration) {
 	}
 }
 
-func (d *doc) made(s *seat, edits []text.Edit, at time.Duration) {
+func (d *doc) made(s *seat, edits []text.Edit, counted int, at time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if s.state == settled {
 		s.state = syncing
 	}
 	if at != unmeasured {
-		s.unlogged = append(s.unlogged, flight{last: edits[len(edits)-1].Stamp, start: at, by: s})
+		s.unlogged = append(s.unlogged, flight{last: edits[len(edits)-1].Stamp, start: at, by: s, counted: int32(counted)})
 	}
 	d.writeEdits(s, edits)
 }
@@ -219,6 +223,10 @@ func (d *doc) logged(e *text.Edit, window uint32) {
 func (d *doc) received(s *seat, index uint64, e *manuscriptlog.Entry) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if index > d.top && d.run.books != nil {
+		d.noteCuts(s.core.Ledger())
+		d.timeErasure(s.core.Ledger(), e.Edits)
+	}
 	if d.first(index) && len(e.Edits) > 0 {
 		d.edited = max(d.edited, index)
 		for i := range e.Edits {
@@ -230,6 +238,22 @@ func (d *doc) received(s *seat, index uint64, e *manuscriptlog.Entry) {
 		}
 	}
 	d.advance(s, index)
+}
+
+// noteCuts works out which cuts were early, as the replay must know. Only a cut that is not moves the ledger's last step.
+// If every seat has skipped three cuts or more, this may be mistaken, and the check then fails.
+func (d *doc) noteCuts(ledger *manuscriptlog.Ledger) {
+	newest, step, known := ledger.Newest(), ledger.Hiding.LastStep, len(d.early)
+	if int(newest.Cut) <= known {
+		return
+	}
+	d.early = append(d.early, slices.Repeat([]bool{step != 0}, int(newest.Cut)-known)...)
+	if step != d.lastStep {
+		if step == newest.Time {
+			known = len(d.early) - 1
+		}
+		d.early[known], d.lastStep = false, step
+	}
 }
 
 // first reports whether no seat has had an entry before.
@@ -300,7 +324,7 @@ func (d *doc) advance(s *seat, index uint64) {
 			continue
 		}
 		waits, took := &s.stripe.waits, now-f.start
-		if waits[waitSeen].observe(took); d.seen != nil {
+		if waits[waitSeen].observe(took); d.seen != nil && (d.run.books == nil || !f.offline) {
 			d.seen.observe(took)
 		}
 		if !f.offline {
@@ -309,6 +333,12 @@ func (d *doc) advance(s *seat, index uint64) {
 			}
 			if f.start >= s.caughtUp {
 				waits[waitSeenStayed].observe(took)
+			}
+			if d.run.books != nil {
+				waits[waitSeenByEdit].observeMany(took, f.counted)
+			}
+			if f.counted > 1 {
+				waits[waitSeenReplace].observe(took)
 			}
 			if s.part == nil {
 				waits[waitSeenFull].observe(took)
@@ -332,6 +362,9 @@ func (d *doc) reached(s *seat, following, isSettled bool) {
 	}
 	if following {
 		d.cut = max(d.cut, ledger.Newest().Cut)
+		if d.noteCuts(ledger); ledger.Index >= d.top {
+			d.timeErasure(ledger, nil)
+		}
 		d.skipTo(ledger.Index)
 		d.advance(s, ledger.Index)
 		if s.caughtUp == never && s.state != away {

@@ -10,6 +10,7 @@ import (
 	"iter"
 	"math"
 	"net"
+	"net/http"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/cluster"
 	"github.com/stetsync/stet/internal/lab/script"
+	"github.com/stetsync/stet/text"
 )
 
 // Config says where and how a workload is played.
@@ -58,10 +60,14 @@ type Workload interface {
 // An event is a step for a laptop to take.
 type event struct {
 	at     time.Duration // from the start, or unmeasured
-	laptop *laptop
-	doc    *doc         // nil for a step on another shard's manuscript that changes the laptop
-	step   *script.Step // nil for whatever its typist does next
+	laptop *laptop       // nil for an operator's cut
+	doc    *doc          // nil for a step on another shard's manuscript that changes the laptop
+	step   *script.Step  // nil for whatever its typist does next
+	act    act           // if set, it is done in place of that
 }
+
+// An act is an action of many edits, each of which counts.
+type act func(core) ([]text.Edit, error)
 
 const (
 	unmeasured = time.Duration(-1)
@@ -83,7 +89,9 @@ type run struct {
 	fail     context.CancelCauseFunc
 	dir      string
 	spill    *spill
-	diary    *diary // nil without a Record
+	diary    *diary       // nil without a Record
+	books    *Books       // nil for any other workload
+	api      *http.Client // only with that
 	origin   time.Time
 	start    atomic.Int64 // since the origin
 	limited  atomic.Bool  // see tokenOf
@@ -266,9 +274,14 @@ func (r *run) play(events iter.Seq[event], length time.Duration) error {
 			r.report(func(s *Summary) { s.Highest["seconds"] = played.Seconds() })
 			break
 		}
-		e.laptop.post(e)
+		if e.laptop == nil {
+			go r.requestCut(e.doc) // if it fails, the cluster cuts in its own time
+		} else {
+			e.laptop.post(e)
+		}
 	}
 	r.stepping.Wait()
+	unerased := r.oldestUnerased()
 
 	// Those that are still away return only when the others are done, so that they do not count in their waits.
 	r.settle(r.docs)
@@ -282,7 +295,7 @@ func (r *run) play(events iter.Seq[event], length time.Duration) error {
 	drained := r.now() - played
 	close(synced)
 	watching.Wait()
-	s.Highest["drain_s"] = max(0, drained.Seconds())
+	s.Highest["drain_s"], s.Highest["unerased_s"] = max(0, drained.Seconds()), unerased.Seconds()
 	for i := range r.stripes {
 		s.Highest["last_saved_s"] = max(s.Highest["last_saved_s"], time.Duration(r.stripes[i].lastSaved.Load()).Seconds())
 	}
@@ -373,6 +386,9 @@ func (r *run) watchCosts(length time.Duration) {
 	r.sleep(-r.now())
 	first, before, gauges := r.now(), own(), m.sample(r.ctx)
 	at, interval := first, time.Duration(1+len(nodes)/100)*time.Second
+	if r.books != nil {
+		interval, m.http.Timeout = BookSlice*time.Second, BookSlice*time.Second/2
+	}
 	for t := interval; at < length && !r.stopped() && r.sleep(min(t, length)-r.now()); t += interval {
 		if at, gauges = r.now(), m.sample(r.ctx); len(nodes) == 0 {
 			continue

@@ -86,7 +86,7 @@ func (s *Script) stage(ctx context.Context, r *run) (iter.Seq[event], time.Durat
 		return func(yield func(event) bool) {
 			for i := range steps {
 				step := &steps[i]
-				e := event{unmeasured, laptops[step.By], docs[step.Doc], step}
+				e := event{at: unmeasured, laptop: laptops[step.By], doc: docs[step.Doc], step: step}
 				if step.T > 0 {
 					e.at = scheduled(step)
 				}

@@ -16,7 +16,7 @@ import (
 // This file sets the stage for the built-in workload: all that happens before anything is timed.
 
 // hire makes the laptops of the ith manuscript.
-func (b *Builtin) hire(r *run, i int, p *docPlan, d *doc) *cast {
+func hire(r *run, seed uint64, i int, p *docPlan, d *doc) *cast {
 	book := new(light.Book)
 	some := func(role string, n, full int) (laptops []*laptop) {
 		for j := range n {
@@ -31,7 +31,7 @@ func (b *Builtin) hire(r *run, i int, p *docPlan, d *doc) *cast {
 	}
 	r.count("laptops_away", p.away)
 	return &cast{
-		docPlan: p, doc: d, rng: rand.New(rand.NewPCG(b.Seed, uint64(i)+1)),
+		docPlan: p, doc: d, rng: rand.New(rand.NewPCG(seed, uint64(i)+1)),
 		writing:  some("writer", len(p.writers), 0),
 		watching: some("watcher", p.watchers, fullWatchers),
 		opening:  some("opener", len(p.opens), len(p.opens)),
@@ -72,7 +72,7 @@ func (b *Builtin) stockShelves(ctx context.Context, r *run) error {
 }
 
 // prepare takes a step that is not timed.
-func (l *laptop) prepare(d *doc, step script.Step) { l.do(event{unmeasured, l, d, &step}) }
+func (l *laptop) prepare(d *doc, step script.Step) { l.do(event{at: unmeasured, doc: d, step: &step}) }
 
 // write pastes a manuscript's text, or a section of it, and formats that.
 func write(l *laptop, d *doc, rng *rand.Rand, size, marks int) {

@@ -27,10 +27,19 @@ const (
 	waitOpen
 	waitLag
 	waitDial
+
+	// These are only for Books; bench/books.md defines them.
+	waitSeenReplace
+	waitSeenByEdit
+	waitBack
+	waitErased
 	waitKinds
 )
 
-var waitNames = [waitKinds]string{"local", "saved", "seen", "seen_live", "seen_stayed", "seen_others", "seen_full", "catch_up", "open", "lag", "dial"}
+var waitNames = [waitKinds]string{
+	"local", "saved", "seen", "seen_live", "seen_stayed", "seen_others", "seen_full", "catch_up", "open", "lag", "dial",
+	"seen_replace", "seen_by_edit", "back", "erased",
+}
 
 // A Summary is all that one shard of a run has to report. Summaries merge into that of the whole run.
 type Summary struct {
@@ -183,6 +192,9 @@ type Field struct {
 
 // WriteResult writes the result line.
 func (s *Summary) WriteResult(w io.Writer, more ...Field) error {
+	if s.Highest["scale"] > 0 {
+		return s.writeBooksResult(w)
+	}
 	var l line
 	counts := func(names ...string) {
 		for _, name := range names {
@@ -199,7 +211,7 @@ func (s *Summary) WriteResult(w io.Writer, more ...Field) error {
 	counts("fallbacks")
 	l.add("valid", s.Invalid() == "")
 	l.add("longest_stall_ms", max(saved.Max, s.Highest["unsaved_ms"]))
-	for _, name := range waitNames {
+	for _, name := range waitNames[:waitSeenReplace] {
 		l.add(name+"_ms", s.Waits[name].Waits())
 	}
 
@@ -240,6 +252,11 @@ func (s *Summary) WriteResult(w io.Writer, more ...Field) error {
 // WriteTimeline writes one line for each second of the run, for plots.
 func (s *Summary) WriteTimeline(w io.Writer) (err error) {
 	for i, second := range s.Seconds {
+		if s.Highest["scale"] > 0 { // its waits are kept by slice
+			if second.Waits = s.Seconds[i/BookSlice].Waits; (i+1)%BookSlice != 0 {
+				continue
+			}
+		}
 		var l line
 		l.add("t", i+1)
 		for _, name := range waitNames {
