@@ -122,6 +122,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The audit of the archive](audit-of-the-archive.md) | Does a lost cluster really cost five seconds? Why did some tabs match no replay? | |
 | [The leads without a case](leads.md) | What became of the suspicions that nobody had tried? | |
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
+| [Power cuts](power-cuts.md) | Does a machine that loses its unsynced writes lose a confirmed file? | |
 | [Attacking moves](attacking-moves.md) | Who judges a move, if a merge can match the replay and still be wrong? | |
 | [The baseline](baseline.md) | What is speed compared with? | |
 | [A fresh reader](fresh-reader.md) | Can a stranger use and explain Stet from its documents alone? | |
