@@ -61,7 +61,7 @@ func check(events []Event) *verdict {
 	}
 	for name, own := range docs {
 		v.tested["mended ties"] += len(own["mended"])
-		v.countFetches(own["fetch"])
+		v.countThin(own)
 		if len(own) == 1 && own["webhook"] != nil {
 			continue // only a probe has written in it
 		}

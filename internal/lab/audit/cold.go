@@ -25,9 +25,7 @@ func (m *manuscript) countCold() (unfolded int) {
 		}
 		switch e.Entry.Kind {
 		case kindCut:
-			if hotFrom, folding, unfolded = e.Entry.HotFrom, unfolded, 0; hotFrom > 0 {
-				m.tested["cuts of a thin manuscript"]++
-			}
+			hotFrom, folding, unfolded = e.Entry.HotFrom, unfolded, 0
 		case kindSeal:
 			folding = 0
 		}
@@ -37,9 +35,14 @@ func (m *manuscript) countCold() (unfolded int) {
 
 const underColdPin = " under a cold pin"
 
-// countFetches counts the laptops that lacked a cold pin, and asked for it. Only a thin one does.
-func (v *verdict) countFetches(fetches []Event) {
-	for _, e := range fetches {
+// countThin counts a manuscript's cuts that let pins be cold, and the laptops that asked for such a pin. Only a thin one lacks it.
+func (v *verdict) countThin(events map[string][]Event) {
+	for _, e := range events["entry"] {
+		if e.Entry.HotFrom > 0 {
+			v.tested["cuts of a thin manuscript"]++
+		}
+	}
+	for _, e := range events["fetch"] {
 		if v.tested["fetches of a cold pin"]++; e.Browser != "" {
 			v.tested["browsers' fetches of a cold pin"]++
 		}
