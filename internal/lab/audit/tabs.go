@@ -318,8 +318,8 @@ func (t *tabbed) glanced(e Event, shown map[rune]int) {
 	}
 }
 
-// fewLag keeps the allowance for a lagging passage from hiding an error that is common. A passage lags only if somebody deletes
-// or moves it just as the tab types there.
+// fewLag keeps the allowance for a lagging passage from hiding an error that is common. A passage lags only if somebody changes
+// it just as the tab edits there. That was so in one glance in eleven, on an overloaded machine.
 func (v *verdict) fewLag() {
 	if all, lagging := v.tested[allGlances], v.tested[laggingGlances]; lagging > 10+all/5 {
 		v.fail("reading", "%d of %d glances match no replay", lagging, all)
