@@ -189,11 +189,11 @@ func (t troublemaker) stalledImport() {
 	text, answered := noise(t.Rand, 1_000_000)+"\n", make(chan int)
 	body := asJSON([]Piece{{Insert: text}})
 	t.api("PUT", pathOf("stalled"), "")
-	pinned := func() bool { // the service keeps pins of its own on what the newest backup lacks
+	pinned := func() bool { // the service keeps pins of its own on what the newest backup or the archive lacks
 		type pin struct{ Name string }
 		var stat struct{ Pins []pin }
 		decode(t.api("GET", pathOf("stalled"), ""), &stat)
-		return slices.ContainsFunc(stat.Pins, func(p pin) bool { return p.Name != "backup" && p.Name != "backup/leavers" })
+		return slices.ContainsFunc(stat.Pins, func(p pin) bool { return !slices.Contains([]string{"backup", "backup/leavers", "archive"}, p.Name) })
 	}
 	go func() { status, _ := call("PUT", p.HTTP, contentPath("stalled"), t.admin, body); answered <- status }()
 	t.expect("an import to begin", func() bool { // it runs only in moments, so as not to end unseen

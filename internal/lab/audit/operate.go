@@ -131,12 +131,16 @@ func (t troublemaker) grow() {
 	must(unfinished.Stdin().Write(whole[:len(whole)/2+t.IntN(len(whole)/2)])) // which is more than a pipe holds
 	t.linger()
 	rig.Kill(unfinished)
-	t.probe("a server on an unfinished restore", t.try(patience, t.Servers[0].Command[1:]...), "failed: .*restore.*")
+	if t.archive == "" {
+		t.probe("a server on an unfinished restore", t.try(patience, t.Servers[0].Command[1:]...), "failed: .*restore.*")
+	} else { // the stores are behind that, and tell it nothing
+		t.probe("a server on an unfinished restore", t.try(20*time.Second, t.Servers[0].Command[1:]...), "still running: .*waiting for the store.*being restored.*")
+	}
 	t.probe("the restore, repeated", t.try(patience, restore(file)...), restoreSucceeded)
 	t.Start(t.Servers...)
 	t.ready()
 	t.progress("entry", 2000)
-	t.probe("the restore, once more while in use", t.try(patience, restore(file)...), "ok: "+restoreProgress+"Changed nothing.*")
+	t.probe("the restore, once more while in use", t.try(patience, t.Direct(t.peers, "restore", file, "--recovery", "0")...), "ok: "+restoreProgress+"Changed nothing.*")
 	t.misfits()
 	t.changeNodes()
 	t.probeStock("after growing", t.Servers[0].HTTP)
