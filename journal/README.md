@@ -120,13 +120,14 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The audit of the fixes](audit-of-the-fixes.md) | Did the fixes since 1.0 close what they were meant to? | |
 | [The audit of moves](audit-of-moves.md) | Do moves, receipts and history ids keep the promises on real processes? | |
 | [The audit of the archive](audit-of-the-archive.md) | Does a lost cluster really cost five seconds? Why did some tabs match no replay? | |
+| [The audit of cold pins](audit-of-cold-pins.md) | Do thin laptops, suggestions and the faster commit path keep the promises? | |
 | [The leads without a case](leads.md) | What became of the suspicions that nobody had tried? | |
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
 | [Power cuts](power-cuts.md) | Does a machine that loses its unsynced writes lose a confirmed file? | |
 | [Attacking moves](attacking-moves.md) | Who judges a move, if a merge can match the replay and still be wrong? | |
 | [The baseline](baseline.md) | What is speed compared with? | |
 | [A fresh reader](fresh-reader.md) | Can a stranger use and explain Stet from its documents alone? | |
-| [One rig](one-rig.md), [ports](ports.md) | How do tests start and break processes? | |
+| [One rig](one-rig.md), [one runner](one-runner.md), [ports](ports.md) | How do tests start and break processes? | |
 | [Flaky tests](flaky-tests.md) | Why did tests fail only now and then? | |
 | [Checks side by side](checks-side-by-side.md) | How do the tests survive a redesign? | |
 | [The editor's loose ends](editor-loose-ends.md) | Do the things that were seen, but not counted as bugs, break a promise? | |

@@ -42,7 +42,8 @@ func runPublisher(g *auditor) {
 	var stories sync.WaitGroup
 	for _, story := range []func(){
 		p.forgeries, p.identities, p.answers, p.demotion, p.outage, p.links,
-		g.commenter, g.retiredCommenter, g.formerWriter, g.othersImages,
+		func() { g.commenter("comment") }, func() { g.commenter("suggest") }, g.suggester, g.othersRemarks,
+		g.retiredCommenter, g.formerWriter, g.othersImages,
 		g.quotas, g.expiringPins, g.pinLimit,
 		g.draw(40).merges, g.draw(41).rivalImports, g.refusedImports, g.importsWhileTyping, g.discard,
 	} {

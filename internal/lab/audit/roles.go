@@ -23,9 +23,9 @@ func anchor(name string) delta.Attribute {
 	return delta.Attribute{Type: "comment", Name: name, Value: "true"}
 }
 
-// commenter gets past the client's own check: a laptop edits offline as a writer, and comes back as a commenter.
-func (g *auditor) commenter() {
-	write, comment := g.token("cora", "--write", "reviewed*"), g.token("cora", "--comment", "reviewed*")
+// commenter gets past the client's own check: a laptop edits offline as a writer, and comes back as a commenter or a suggester.
+func (g *auditor) commenter(level string) {
+	write, comment := g.token("cora", "--write", "reviewed*"), g.token("cora", "--"+level, "reviewed*")
 	mark := func(kind, name, value string) func(*client.Manuscript) error {
 		return func(m *client.Manuscript) error {
 			return m.Mark(0, 3, delta.Attribute{Type: kind, Name: name, Value: value})
@@ -46,7 +46,7 @@ func (g *auditor) commenter() {
 		},
 	} {
 		attempts.Go(func() {
-			doc := "reviewed " + what
+			doc := "reviewed " + level + " " + what
 			g.api("PUT", contentPath(doc), `[{"insert":"one two"}]`)
 			l := g.guest(doc, client.Options{Token: write})
 			m := l.synced(doc)
@@ -69,10 +69,10 @@ func (g *auditor) commenter() {
 	}
 	attempts.Wait()
 
-	const doc = "reviewed"
+	doc := "reviewed-" + level
 	g.api("PUT", contentPath(doc), `[{"insert":"one two"}]`)
 	g.api("POST", pathOf(doc)+"/versions", `{"name":"first"}`)
-	l := g.guest("cora", client.Options{Token: comment})
+	l := g.guest("cora-"+level, client.Options{Token: comment})
 	sure(errors.Join(l.synced(doc).Mark(0, 3, anchor("c")), l.synced(doc+"/comments").Insert(0, "why?")))
 	l.synced(doc)
 	l.synced(doc + "/comments")

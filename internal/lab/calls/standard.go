@@ -23,6 +23,7 @@ var profiles = []struct{ name, flags string }{
 	{"two-empty", "-for 30s -disaster two-empty"},
 	{"trust-disk", "-for 30s -disaster trust-disk"},
 	{"two-old", "-for 30s -disaster two-old"},
+	{"cold", "-for 150s -cold -leavers"},
 }
 
 // runStandard runs the profiles that are named, or all, and fails if any has a violation or could not finish.
