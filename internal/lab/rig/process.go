@@ -40,10 +40,11 @@ type Process struct {
 type run struct {
 	*exec.Cmd
 	stdin   io.WriteCloser
-	ending  atomic.Bool   // the rig has told it to stop
-	limited atomic.Bool   // by LimitFiles
-	exited  chan struct{} // closed once it has been reaped, and all of its output handled
-	err     error         // why, once exited is closed
+	ending  atomic.Bool              // the rig has told it to stop
+	limited atomic.Bool              // by LimitFiles
+	tracer  atomic.Pointer[exec.Cmd] // of StallSyncs
+	exited  chan struct{}            // closed once it has been reaped, and all of its output handled
+	err     error                    // why, once exited is closed
 }
 
 // running returns the process's run, or nil if it is down.

@@ -182,3 +182,9 @@ func fillDisk(s *Storm, ps []*rig.Process) {
 		s.Must(p.LimitFiles(1))
 	}
 }
+
+func stallSyncs(s *Storm, ps []*rig.Process) {
+	for _, p := range ps {
+		s.Must(p.StallSyncs())
+	}
+}

@@ -57,6 +57,7 @@ var All = []Fault{
 
 	{"no majority", stores, cutFrom(stores), true},
 	{"pause followers", followers, Pause, true},
+	{"stall followers' syncs", followers, stallSyncs, true}, // a kill keeps what was never synced, so only this shows a hasty answer
 	{"kill stores", stores, Kill, true},
 	{"pause stores", stores, Pause, true},
 	{"kill cluster", nodes, Kill, true},
@@ -74,6 +75,7 @@ var All = []Fault{
 	{"restart on an empty disk, kill a peer as it copies", aStore, inTurn(EmptyDisk, start, wait(200, 1100), killOnePeer), false},
 	{"damage some files", aStore, flipBits(3, 0), false},
 	{"damage each large file", aStore, flipBits(1, 4096), false},
+	{"stall leader's syncs", Leader, stallSyncs, false},
 	{"full disk", Leader, fillDisk, false},
 
 	// These need CopyDisk to have struck every store node once.

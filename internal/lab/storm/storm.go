@@ -39,6 +39,7 @@ func (s *Storm) Mend(ps ...*rig.Process) {
 	s.Heal(ps...)
 	for _, p := range ps {
 		if p.Running() {
+			p.ReleaseSyncs()
 			_ = p.LimitFiles(rig.NoLimit) // it fails only if the process has just exited
 		}
 	}
