@@ -245,10 +245,9 @@ func (c *inbound) Closed() {
 		if c.peer == nil || c.copy != nil {
 			return
 		}
-		// Its process has probably exited. If not, the other members will refuse to replace it.
 		for _, g := range n.replicas {
 			if g != nil {
-				g.doubt(c.peer.id)
+				g.replace(c.peer.id)
 			}
 		}
 	})

@@ -63,6 +63,14 @@ type replica struct {
 	epochTerm  uint64   // the last in which it has proposed an epoch
 	vouched    bool     // it may serve; see witness.go
 	copy       *copyIn
+	earlyBid   bid
+}
+
+// A bid is a request for a vote that came while the replica still believed in its leader, so that the library ignored it.
+// Members find a leader gone within moments of each other. The later one then answers the bid, as if it had been slow to arrive.
+type bid struct {
+	request *pb.Message
+	tick    int
 }
 
 func (n *Node) newReplica(group int) *replica {
@@ -87,6 +95,7 @@ func (n *Node) createReplica(group int, b snapshotMeta) *replica {
 func (g *replica) drop(now members) {
 	g.n.Logger.Info("dropping a replica", "group", g.group)
 	g.endCopy()
+	g.refuseRequests()
 	g.setLeader(0)
 	var tombstone wire.Writer
 	now.write(&tombstone)
@@ -132,7 +141,7 @@ func (g *replica) tick() {
 		g.tickLeader()
 	case g.silence >= forgetLeader:
 		_ = g.touch().ForgetLeader()
-		g.stand()
+		g.voteOrStand()
 	}
 	g.inquire()
 	if g.copy != nil && g.copy.stalled() {
@@ -157,6 +166,34 @@ func (g *replica) doubt(id uint64) {
 	if g.leader == id {
 		g.silence = max(g.silence, forgetLeader)
 		_ = g.touch().ForgetLeader()
+	}
+}
+
+// replace does not wait for a silence, since the leader's process has probably exited. If not, the other members will refuse.
+func (g *replica) replace(id uint64) {
+	if g.leader == id {
+		g.doubt(id)
+		g.silence = max(g.silence, standAfter)
+		g.voteOrStand()
+	}
+}
+
+func (g *replica) voteOrStand() {
+	b := g.earlyBid
+	if g.earlyBid = (bid{}); b.request != nil && g.n.ticks-b.tick <= 1 {
+		g.receive(b.request, 0, 0, false)
+	} else {
+		g.stand()
+	}
+}
+
+// standInstead does not wait for its turn, if the member whose turn it is cannot have this one's vote; see noteRival.
+func (g *replica) standInstead(request *pb.Message) {
+	isBehind := position{request.GetLogTerm(), request.GetIndex()}.before(g.end())
+	if s := g.raft.BasicStatus(); isBehind && g.rival == request.GetFrom() && s.Lead == 0 && s.RaftState == raft.StateFollower &&
+		g.silence >= forgetLeader && len(g.members.voters) == 3 { // with more, it may yet win, or several might stand
+		g.silence = max(g.silence, standAfter+standApart)
+		g.stand()
 	}
 }
 
@@ -210,8 +247,12 @@ func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64, sender
 		if !g.mayElect(position{m.GetLogTerm(), m.GetIndex()}) {
 			return
 		}
+		if g.raft.BasicStatus().Lead != 0 {
+			g.earlyBid = bid{m, g.n.ticks}
+		}
 		if m.GetType() == pb.MsgPreVote {
 			g.raiseTerm(m.GetTerm() - 1) // see mayDoWithout
+			g.standInstead(m)
 		} else {
 			g.settleSplitVote(m)
 		}
@@ -333,8 +374,10 @@ func (g *replica) setLeader(id uint64) {
 	}
 	if id != 0 {
 		g.lastLeader, g.nextStand, g.lossReported = id, 0, false
+	} else {
+		g.electedBy = g.n.ticks + electionPatience
 	}
-	g.refuseRequests()
+	g.repeatRequests()
 }
 
 // save handles the library's request to write, and holds its promises to others back until that is synced.

@@ -24,20 +24,30 @@ const (
 // requestPatience is how many ticks a request may wait. Its client has asked again long before.
 const requestPatience = 50
 
+// electionPatience is for how many ticks requests wait once a leader is lost. If they were sent away, their clients would try the
+// lost leader too, and still be waiting for it long after the election.
+const electionPatience = 2
+
 // A request is a command that waits for Raft. Any replica takes one: a follower passes it to the leader, and answers
 // when it has applied the result itself. So a client that cannot reach the leader is still served.
 type request struct {
 	from    *inbound
 	id      uint64 // the client's
 	command command
+	encoded []byte // the same
 	arrived int    // the tick
 	index   uint64 // what a read must see, once the leader has said
+
+	unwitnessed bool // it may be served before the witness has spoken
 }
 
 // requests are those of one replica.
 type requests struct {
 	waiting map[uint64]*request // by ticket
 	reads   []*request          // that know their index
+	parked  []*request          // until there is a leader
+
+	electedBy int // the tick until which requests are parked
 }
 
 func (q *request) redirect(leader uint64) { q.reply(elsewhere, leader, point{}) }
@@ -102,8 +112,9 @@ func (c *inbound) serve(r *wire.Reader) {
 		return
 	}
 	var err error
-	unwitnessed := r.Bool()
-	q.command, err = readCommand(r.Rest)
+	q.unwitnessed = r.Bool()
+	q.encoded = r.Rest
+	q.command, err = readCommand(q.encoded)
 	if r.Require(err == nil && q.command.op <= opStatus); r.Err != nil {
 		return
 	}
@@ -112,12 +123,21 @@ func (c *inbound) serve(r *wire.Reader) {
 		q.reply(done, 0, point{}, status)
 		return
 	}
+	n.submit(q)
+}
+
+// submit gives a request to its group, or sends the client away.
+func (n *Node) submit(q *request) {
 	g := n.replicas[n.layout.groupFor(q.command)]
+	if g != nil && g.leader == 0 && n.ticks < g.electedBy {
+		g.parked = append(g.parked, q)
+		return
+	}
 	if g == nil || g.leader == 0 || n.ticks < n.oustedUntil || n.loss == lossSuspected && q.command.log.Kind != store.Setting {
 		q.redirect(0)
 		return
 	}
-	if !g.vouched && !unwitnessed {
+	if !g.vouched && !q.unwitnessed {
 		q.reply(elsewhere, g.leader, point{}, []byte(n.testimony.problem))
 		return
 	}
@@ -134,7 +154,7 @@ func (c *inbound) serve(r *wire.Reader) {
 		return
 	} else if !write {
 		g.touch().ReadIndex(ticket)
-	} else if g.touch().Propose(append(ticket, r.Rest...)) != nil {
+	} else if g.touch().Propose(append(ticket, q.encoded...)) != nil {
 		q.redirect(g.leader)
 		return
 	}
@@ -187,18 +207,34 @@ func (g *replica) answerReads(confirmed []raft.ReadState) {
 	})
 }
 
-// refuseRequests sends the clients away when the leader changes, since Raft may have dropped what they asked.
-func (g *replica) refuseRequests() {
+// takeRequests returns all that are unanswered, and forgets them.
+func (g *replica) takeRequests() []*request {
+	all := g.reads
 	for _, ticket := range slices.Sorted(maps.Keys(g.waiting)) {
-		g.waiting[ticket].redirect(g.leader)
+		all = append(all, g.waiting[ticket])
 	}
-	for _, q := range g.reads {
+	all = append(all, g.parked...)
+	g.requests = requests{electedBy: g.electedBy}
+	return all
+}
+
+func (g *replica) refuseRequests() {
+	for _, q := range g.takeRequests() {
 		q.redirect(g.leader)
 	}
-	g.requests = requests{}
+}
+
+// repeatRequests follows a change of leader, since Raft may have dropped them. It does only what their clients would.
+func (g *replica) repeatRequests() {
+	for _, q := range g.takeRequests() {
+		g.n.submit(q)
+	}
 }
 
 func (g *replica) expireRequests() {
+	if len(g.parked) > 0 && g.n.ticks >= g.electedBy {
+		g.refuseRequests()
+	}
 	expired := func(q *request) bool { return g.n.ticks-q.arrived > requestPatience }
 	maps.DeleteFunc(g.waiting, func(_ uint64, q *request) bool { return expired(q) })
 	g.reads = slices.DeleteFunc(g.reads, expired)

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/store/raftstore"
+)
+
+// untilReplaced returns how long it takes from now until the other nodes lead every group.
+func (s *site) untilReplaced(gone *host) time.Duration {
+	for began := s.w.now; s.w.now-began < settleWithin; s.w.pass(time.Millisecond) {
+		led := 0
+		for _, h := range s.nodes {
+			if h != gone {
+				leads := h.data.node.Status().Leads
+				led += leads[raftstore.Urgent] + leads[raftstore.Bulk]
+			}
+		}
+		if led == raftstore.Lanes*len(s.layout.Homes) {
+			return s.w.now - began
+		}
+	}
+	return settleWithin
+}
+
+func (s *site) elections() (won int) {
+	for _, h := range s.nodes {
+		won += h.data.node.Status().Elections
+	}
+	return won
+}
+
+func TestANodeThatExitsIsReplacedWithoutWaitingForATick(t *testing.T) {
+	runSites(t, 3, "---", func(s *site) {
+		for _, h := range s.nodes {
+			s.w.pass(s.w.between(0, time.Second))
+			s.exit(h)
+			if took := s.untilReplaced(h); took > 30*time.Millisecond {
+				s.w.fail("%s was replaced after %v", h.name, took)
+			}
+			h.start()
+			s.settle()
+		}
+	})
+}
+
+// A client that was sent away during the election would try the silent node, and wait for it.
+func TestRequestsThatMeetAnElectionAreAnsweredWhenItEnds(t *testing.T) {
+	runSites(t, 3, "---", func(s *site) {
+		e := s.w.newClientMachine("reader")
+		client := s.newClient(e, s.nodes[1].name)
+		s.w.pass(s.w.between(0, time.Second))
+		waiting := 0
+		s.nodes[0].resumes = s.w.now + 3*time.Second
+		for _, log := range s.scribe.logs {
+			for after := 450 * time.Millisecond; after < 650*time.Millisecond; after += 20 * time.Millisecond {
+				waiting++
+				e.Go(func() {
+					e.Sleep(after)
+					ctx, _ := e.Timeout(settleWithin)
+					if _, err := client.Last(ctx, log); err == nil {
+						waiting--
+					}
+				})
+			}
+		}
+		if s.w.pass(680 * time.Millisecond); waiting > 0 {
+			s.w.fail("%d reads are still waiting", waiting)
+		}
+		s.w.pass(3 * time.Second)
+	})
+}
+
+func TestDistanceAndShortPausesCauseNoElections(t *testing.T) {
+	runSites(t, 3, "---", func(s *site) {
+		before := s.elections()
+		for range 30 {
+			oneOf(s.w, s.nodes...).resumes = s.w.now + 300*time.Millisecond
+			s.w.pass(s.w.between(time.Second, 2*time.Second))
+		}
+		for _, h := range s.nodes {
+			h.distance = 63 * time.Millisecond // a round trip takes four of these
+		}
+		if s.w.pass(time.Second); s.elections() != before {
+			s.w.fail("pauses caused %d elections", s.elections()-before)
+		}
+		s.w.pass(30 * time.Second) // the first node to notice may take itself for slow
+		before = s.elections()
+		if s.w.pass(time.Minute); s.elections() != before {
+			s.w.fail("the distance caused %d elections", s.elections()-before)
+		}
+		s.exit(s.nodes[0])
+		if took := s.untilReplaced(s.nodes[0]); took > 2*time.Second {
+			s.w.fail("a distant node was replaced after %v", took)
+		}
+	})
+}
