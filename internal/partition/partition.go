@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -100,110 +99,6 @@ func newPartition(s *Set, number int) *partition {
 		p.outbox = s.cfg.Outbox(catalog.OutboxLog(number))
 	}
 	return p
-}
-
-// takeOver fences the last owner and reads what it left.
-func (p *partition) takeOver() {
-	s, log := p.set, catalog.PartitionLog(p.number)
-	started := s.Env.Now()
-	ctx, cancel := s.Env.Timeout(host.StoreTimeout)
-	defer cancel()
-	end, err := p.fence(ctx)
-	if errors.Is(err, store.ErrConflict) {
-		end, err = p.fence(ctx) // the last owner's last commit was still on its way
-	}
-	var records []store.Record
-	patience := &s.takeoverPatience[p.number]
-	if err == nil {
-		ctx, cancel = s.Env.Timeout(host.StoreTimeout + time.Duration(patience.Load()))
-		defer cancel()
-		defer func() { notePatience(patience, err) }()
-		records, err = p.store.Read(ctx, log, 0)
-	}
-	if err == nil && (len(records) == 0 || records[len(records)-1].Pos != end) {
-		err = errDeposed
-	}
-	var setting recovery.Setting
-	if err == nil {
-		setting, err = recovery.ReadOrInit(ctx, p.store, s.Env.Random)
-	}
-	var found []*catalog.Recent
-	if err == nil {
-		found, err = catalog.FoldLog(records)
-	}
-	for _, r := range found {
-		if err == nil && r.Damage != nil {
-			setting, err = p.setAside(ctx, r, records, setting)
-		}
-	}
-	if err == nil {
-		found, err = p.dropDiverged(ctx, found, setting)
-	}
-	var marks catalog.Marks
-	if err == nil {
-		marks, err = p.inheritMarks(ctx, records)
-	}
-
-	afterOutage := s.cfg.MostJustReturned != nil && s.cfg.MostJustReturned()
-
-	p.mu.Lock()
-	p.recovery, p.marks.Marks, p.savedSeal = setting, marks, marks.Sealed
-	p.tellOfRecovery()
-	p.renewTenure()
-	for _, r := range records {
-		p.inherited += len(r.Data)
-	}
-	for _, r := range found {
-		if err == nil && r.Ledger != nil {
-			err = p.manuscript(r.Name).recover(r)
-		}
-	}
-	if err == nil && p.phase == takingOver {
-		p.phase, p.end = owning, end
-		p.epoch.Store(end.Number)
-		s.firstTakeover.CompareAndSwap(0, int64(s.Env.Now()))
-		if afterOutage {
-			p.outageEnded = s.Env.Now()
-		}
-		p.loadIncomplete()
-		p.startRound()
-		p.startOutbox(records)
-		for _, l := range p.links {
-			l.pong()
-		}
-		s.Env.After(host.Tick, p.tick)
-		s.metrics.Takeovers.Inc()
-		s.Log.Info("took over", "partition", p.number, "records", len(records), "manuscripts", len(p.list), "in", s.Env.Now()-started)
-	}
-	p.unlock()
-	if err != nil {
-		p.stop(err)
-	} else if p.epoch.Load() > 0 {
-		p.startArchive()
-	}
-}
-
-// notePatience gives the next takeover twice as long to read, if this one has run out of time. A log can be long, since
-// it is not trimmed while any of its manuscripts' files cannot be written, and only an owner can trim it.
-func notePatience(extra *atomic.Int64, err error) {
-	if errors.Is(err, context.DeadlineExceeded) {
-		extra.Store(min(2*extra.Load()+int64(host.StoreTimeout), int64(time.Hour)))
-	} else if err == nil {
-		extra.Store(0)
-	}
-}
-
-// fence appends an empty record that names this server as the owner.
-func (p *partition) fence(ctx context.Context) (store.Pos, error) {
-	s, log := p.set, catalog.PartitionLog(p.number)
-	last, err := p.store.Last(ctx, log)
-	if err == nil {
-		err = catalog.CheckVersion(last.Data) // before its owner is fenced
-	}
-	if err != nil {
-		return store.Pos{}, err
-	}
-	return p.store.Append(ctx, log, last.Pos, catalog.Record{Addr: s.Addr, Epoch: last.Number + 1, Nonce: s.Env.Random()}.Encode())
 }
 
 // unlock sends what has been said while the lock was held, and releases it.

@@ -19,6 +19,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/link"
 )
 
 // Config is a Relay's settings.
@@ -67,6 +68,7 @@ func (rl *Relay) Start() {
 	if !rl.cfg.Alone && !rl.cfg.OwnerOnly {
 		rl.startSharing()
 	}
+	rl.Listen(link.OwnersTopic, rl.hearOwner)
 	rl.Every(host.Tick, func() {
 		rl.tickRoutes()
 		rl.accounts.Tick()

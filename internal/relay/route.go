@@ -33,6 +33,7 @@ const (
 //
 // Laptops' frames wait until it is connected, so a failed dial costs them nothing. A reset ends their channels, and they
 // open their manuscripts again. A route never concludes that a silent owner is dead: it looks it up, and the log decides.
+// A new owner's announcement counts as a lookup.
 type route struct {
 	relay     *Relay
 	partition int
@@ -52,6 +53,9 @@ type route struct {
 	lookingUp bool          // a lookup is under way, in any state
 	lookedUp  time.Duration // when one last succeeded
 	epoch     uint64        // of the owner that it found
+
+	announced catalog.Record // that owner, if it has just announced itself and has yet to be dialed
+	outdated  bool           // the lookup that is under way began before an announcement
 }
 
 type routeState int
@@ -142,6 +146,9 @@ func (rl *Relay) tickRoutes() {
 func (r *route) tick(mayLookUp bool) (inDoubt bool) {
 	r.mu.Lock()
 	now := r.relay.Env.Now()
+	if now-r.lookedUp > cutOffAfter {
+		r.announced = catalog.Record{}
+	}
 	if why := r.reasonToReset(now); why != nil {
 		r.reset(why)
 		return false
@@ -217,6 +224,10 @@ func (r *route) stop() {
 
 // lookUpOwner finds the owner, and dials it if it is not the one in use.
 func (r *route) lookUpOwner() {
+	if r.announced.Addr != "" && !r.relay.Stopped() {
+		r.dial(r.announced)
+		return
+	}
 	if r.lookingUp || r.relay.Stopped() {
 		return
 	}
@@ -236,6 +247,11 @@ func (r *route) found(owner catalog.Record, err error) {
 	rl := r.relay
 	r.mu.Lock()
 	r.lookingUp = false
+	if r.outdated {
+		r.outdated = false
+		r.mu.Unlock()
+		return
+	}
 	if err == nil {
 		r.lookedUp = rl.Env.Now()
 		if r.epoch != 0 && r.epoch != owner.Epoch {
@@ -254,6 +270,31 @@ func (r *route) found(owner catalog.Record, err error) {
 		return
 	default:
 		r.dial(owner)
+	}
+	r.mu.Unlock()
+}
+
+func (rl *Relay) hearOwner(data []byte) {
+	if o, err := link.DecodeNewOwner(data); err == nil && o.Partition < len(rl.routes) {
+		rl.routes[o.Partition].follow(catalog.Record{Addr: o.Addr, Epoch: o.Epoch})
+	}
+}
+
+// follow turns to an owner that has announced itself, if the route is in use or was a moment ago.
+func (r *route) follow(owner catalog.Record) {
+	r.mu.Lock()
+	if owner.Epoch <= r.epoch {
+		r.mu.Unlock()
+		return
+	}
+	r.epoch, r.announced, r.outdated = owner.Epoch, owner, r.lookingUp
+	r.lookedUp = r.relay.Env.Now()
+	if r.state == connected {
+		r.reset(link.RefuseMoved)
+		return
+	}
+	if len(r.channels) > 0 || r.state == dialing {
+		r.lookUpOwner()
 	}
 	r.mu.Unlock()
 }
@@ -278,7 +319,7 @@ func (r *route) dial(owner catalog.Record) {
 	if r.link != nil {
 		r.link.conn.Close()
 	}
-	r.state = dialing
+	r.state, r.announced = dialing, catalog.Record{}
 	r.link = &uplink{route: r, epoch: owner.Epoch}
 	r.link.conn = r.relay.Env.Dial(owner.Addr, r.link)
 	var hello wire.Writer
