@@ -28,6 +28,7 @@ type leading struct {
 	blankAt      map[uint64]uint64 // by member, the last index that it has acknowledged from a blank disk
 	committed    uint64            // at the last tick; a member that has as much is keeping up
 	forwarded    int               // the tick at which a follower last passed a request on
+	news         []*pb.Message     // of commits, at most one for each member; see send
 	nextChange   int               // the tick before which it does not change the members
 	nextHandOver int               // or try again to hand the group over
 	keepFrom     uint64            // the Raft log is kept from here for a member that is taking a copy,

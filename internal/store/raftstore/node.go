@@ -91,8 +91,9 @@ type Node struct {
 	nextHandOver  int    // the tick before which it hands over no other partition for balance's sake
 	elections     int    // won
 	verifier      verifier
-	checking      bool // it only loads, and will not run
-	thorough      bool // it reads every entry as it loads
+	checking      bool        // it only loads, and will not run
+	thorough      bool        // it reads every entry as it loads
+	scratch       wire.Writer // for transmit
 	topics        map[string]*topic
 }
 

@@ -46,7 +46,6 @@ type outbound struct {
 	conn   transport.Conn
 	dialed int // the tick
 	out    wire.Writer
-	due    bool // out holds something that must not wait for more
 }
 
 func (n *Node) peer(id uint64) *peer {
@@ -72,21 +71,15 @@ func (p *peer) hearOf() {
 
 func (p *peer) isDisplaced() bool { return p.displaced > 0 && p.n.ticks-p.displaced <= aliveWithin }
 
-// queue adds a frame, which leaves with the next one that is sent.
-func (p *peer) queue(lane int, kind byte, body []byte) {
+func (p *peer) send(lane int, kind byte, body []byte) {
 	p.lanes[lane].out.Byte(kind)
 	p.lanes[lane].out.Bytes(body)
-}
-
-func (p *peer) send(lane int, kind byte, body []byte) {
-	p.queue(lane, kind, body)
-	p.lanes[lane].due = true
 }
 
 func (p *peer) flush() {
 	for i := range p.lanes {
 		o := &p.lanes[i]
-		if !o.due {
+		if len(o.out) == 0 {
 			continue
 		}
 		if o.conn == nil && o.dialed < p.n.ticks && p.n.canDial(p.id) {
@@ -99,7 +92,7 @@ func (p *peer) flush() {
 				o.conn.Close()
 			}
 		}
-		o.out, o.due = o.out[:0], false
+		o.out = o.out[:0]
 		if cap(o.out) > 1<<20 {
 			o.out = nil
 		}

@@ -303,20 +303,32 @@ func (g *replica) send(m *pb.Message) {
 		g.beginEpoch()
 		return
 	}
-	var w wire.Writer
+	// Mere news of a commit waits for the group's next message, unless a follower has a client that waits for it. If that is
+	// another append, it has the same news.
+	to, isAppend := m.GetTo(), m.GetType() == pb.MsgApp
+	if i := slices.IndexFunc(g.news, func(held *pb.Message) bool { return held.GetTo() == to }); i >= 0 {
+		if !isAppend {
+			g.transmit(g.news[i])
+		}
+		g.news = slices.Delete(g.news, i, i+1)
+	}
+	if isAppend && len(m.GetEntries()) == 0 && g.n.ticks-g.forwarded > countVotes && g.inEpoch() {
+		g.news = append(g.news, m)
+	} else {
+		g.transmit(m)
+	}
+}
+
+func (g *replica) transmit(m *pb.Message) {
+	w := g.n.scratch[:0]
 	w.Int(g.group)
 	w.Uint(g.snapshotMeta.index)
 	w.Uint(g.applied.index)
 	w.Bool(g.vouched)
 	w, err := proto.MarshalOptions{}.MarshalAppend(w, m)
 	must(err)
-	to, lane := g.n.peer(m.GetTo()), g.n.layout.laneOf(g.group)
-	// Mere news of a commit can ride with the next message, unless a follower has a client that waits for it.
-	if m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 && g.n.ticks-g.forwarded > countVotes {
-		to.queue(lane, frameRaft, w)
-	} else {
-		to.send(lane, frameRaft, w)
-	}
+	g.n.scratch = w
+	g.n.peer(m.GetTo()).send(g.n.layout.laneOf(g.group), frameRaft, w)
 }
 
 // handleReady does all that the library asks for.
