@@ -239,7 +239,7 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 		c.mu.Unlock()
 		defer c.mu.Lock()
 		if to != nil {
-			to.conn.Send(msg)
+			store.Dispatch(ctx, to.conn, msg)
 		}
 		err = call.signal.Wait(ctx, d)
 	}
