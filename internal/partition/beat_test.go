@@ -24,7 +24,8 @@ func TestBeat(t *testing.T) {
 		{"and moves the beat", 0, 114, 5, false},
 	} {
 		const ms = time.Millisecond
-		if wait := max(0, b.next(step.now*ms, 8*ms, &last[step.partition], step.late)); wait != step.wait*ms {
+		wait, _ := b.next(step.now*ms, 8*ms, &last[step.partition], step.late)
+		if wait := max(0, wait); wait != step.wait*ms {
 			t.Errorf("%s: it waits %v", step.why, wait)
 		}
 	}

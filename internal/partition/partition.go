@@ -182,11 +182,13 @@ func (p *partition) commitLoop() {
 	var sections wire.Writer
 	for late := false; ; {
 		linger := s.lingering.Linger(s.Env.Now(), s.cfg.Linger)
-		if wait := s.beat.next(s.Env.Now(), linger, &p.beat, late); wait > 0 {
+		wait, seat := s.beat.next(s.Env.Now(), linger, &p.beat, late)
+		if wait > 0 {
 			s.Env.Sleep(wait)
 		}
 		p.mu.Lock()
 		if p.phase != owning {
+			s.Env.Go(seat.GiveUp)
 			break
 		}
 		started, round, end := s.Env.Now(), p.round.number, p.end
@@ -195,7 +197,7 @@ func (p *partition) commitLoop() {
 		p.committing, p.checked = started, started
 		p.unlock()
 
-		first, end, err := p.append(end, marks, sections)
+		first, end, err := p.append(seat, end, marks, sections)
 		if err != nil {
 			p.stop(err)
 			return
@@ -231,23 +233,26 @@ func (p *partition) commitLoop() {
 
 // A beat has a server's partitions start their commits together, so that they share writes to the store and to laptops.
 type beat struct {
-	mu sync.Mutex
-	at time.Duration // the next, or the last if that has gone
+	after func(time.Duration, func()) (cancel func())
+
+	mu     sync.Mutex
+	at     time.Duration // the next, or the last if that has gone
+	convoy *store.Convoy // of its commits
 }
 
 // next returns how long a partition should wait, and notes the beat in last. One whose commit was late waits for none.
-func (b *beat) next(now, linger time.Duration, last *time.Duration, late bool) time.Duration {
+func (b *beat) next(now, linger time.Duration, last *time.Duration, late bool) (time.Duration, *store.Seat) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if late {
 		b.at, *last = max(b.at, now), now
-		return 0
+		return 0, new(store.Convoy).Reserve()
 	}
 	if b.at <= *last || now > b.at+linger/8 {
-		b.at = max(b.at+linger, now)
+		b.at, b.convoy = max(b.at+linger, now), &store.Convoy{After: b.after}
 	}
 	*last = b.at
-	return b.at - now
+	return b.at - now, b.convoy.Reserve()
 }
 
 // take orders what the dirty manuscripts have queued. Those that do not fit go first next time.
@@ -280,11 +285,11 @@ func (p *partition) take(taken []*manuscript, sections wire.Writer) ([]*manuscri
 }
 
 // append writes one commit, and returns where its first and last records are.
-func (p *partition) append(end store.Pos, marks *catalog.Marks, sections []byte) (first, _ store.Pos, err error) {
+func (p *partition) append(seat *store.Seat, end store.Pos, marks *catalog.Marks, sections []byte) (first, _ store.Pos, err error) {
 	records := 1 + len(sections)/store.MaxRecord // an import or an adoption may take many
 	ctx, cancel := p.set.Env.Timeout(host.StoreTimeout * time.Duration(records))
 	defer cancel()
-	return catalog.AppendCommit(ctx, p.store, p.number, catalog.Record{Addr: p.set.Addr, Epoch: p.epoch.Load()}, end, marks, sections)
+	return catalog.AppendCommit(seat.Use(ctx), p.store, p.number, catalog.Record{Addr: p.set.Addr, Epoch: p.epoch.Load()}, end, marks, sections)
 }
 
 // nextTick returns the first tick after t. All of a server's partitions tick together, so the files that they then

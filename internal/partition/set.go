@@ -88,7 +88,7 @@ type Set struct {
 // New returns a set that owns nothing until Start.
 func New(h *host.Host, cfg Config, c *compactor.Compactor, accounts *limits.Accounts, metrics Metrics) *Set {
 	s := &Set{Host: h, cfg: cfg, metrics: metrics, compactor: c, accounts: accounts, startedAt: h.Env.Now()}
-	s.lingering.Worth = worthCommitting
+	s.lingering.Worth, s.beat.after = worthCommitting, h.Env.After
 	s.owned, s.notBefore = make([]*partition, s.Partitions), make([]time.Duration, s.Partitions)
 	s.takeoverPatience = make([]atomic.Int64, s.Partitions)
 	return s
