@@ -9,7 +9,7 @@ import (
 // How long a connection may be silent before it is pinged.
 const (
 	pingBusy      = 200 * time.Millisecond // while the laptop expects an answer
-	pingAfterNews = time.Second            // if the last message was about a manuscript
+	pingAfterNews = 700 * time.Millisecond // if the last message was about a manuscript
 	pingWatching  = 2 * time.Second        // if any message within watchFor was
 	pingIdle      = 10 * time.Second       // otherwise
 

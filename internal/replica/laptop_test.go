@@ -216,7 +216,7 @@ func TestAWatcherSoonLeavesAPausedServerAndAnIdleOneSeldomPings(t *testing.T) {
 		quiet, within time.Duration // from the last news until the pause, and from then until it leaves
 		pings         int
 	}{
-		{0, 1600 * time.Millisecond, 0},
+		{0, 1300 * time.Millisecond, 0},
 		{time.Second, 2600 * time.Millisecond, 1},
 		{59 * time.Second, 2600 * time.Millisecond, 30},
 		{time.Hour + time.Second, 10600 * time.Millisecond, 385},
