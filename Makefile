@@ -128,6 +128,7 @@ sim:
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -moving-seeds 10000 -run SeedsWithMoves
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -cold-seeds 10000 -run SeedsWithColdPins
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 20000 -archive -imports -run 'TestSeeds$$'
+	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 5000 -archive -imports -raft -run 'TestSeeds$$'
 
 # The binding on 100,000 random documents, and on many more random edits than `make test` has time for.
 # `make -j4 schemas` runs the parts side by side.

@@ -53,7 +53,20 @@ func (c *cluster) copyDisks(use func(putBack func())) {
 			}
 		}
 		w.store.cellarState, c.applied, c.reached = mirror, applied, reached
+		w.onOldDisks = c.commandsOnDisks()
 	})
+}
+
+func (c *cluster) commandsOnDisks() map[uint64]bool {
+	sums := map[uint64]bool{}
+	for _, h := range c.nodes {
+		for _, held := range h.data.disks[raftstore.Urgent] {
+			if sum, isCommand := raftstore.SumOfCommand(held); isCommand {
+				sums[sum] = true
+			}
+		}
+	}
+	return sums
 }
 
 // wipe empties the disks of nodes that have all stopped, so that they found a new cluster.

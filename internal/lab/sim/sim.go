@@ -118,7 +118,11 @@ type world struct {
 	buckets    int     // so far
 	restoring  bool    // from when the disks are lost until the archive has been restored
 	mustRefuse bool    // meanwhile: they are older than the archive
-	isRefused  bool    // the witness has said so, and the operator has yet to act
+
+	// onOldDisks has the sums of the commands in their Raft logs. Some may not have been committed when the disks were copied.
+	// Raft commits those by itself, with no owner and no client. A new owner's first record is like none of them.
+	onOldDisks map[uint64]bool
+	isRefused  bool // the witness has said so, and the operator has yet to act
 
 	recoveryAtLoss uint32           // the id that the store had just after it last went back
 	recovery       recovery.Setting // as the last restore set it

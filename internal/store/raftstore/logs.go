@@ -171,6 +171,12 @@ func readRecord(stored []byte) (c command, sum uint64, err error) {
 	return c, sum, err
 }
 
+// SumOfCommand returns the sum that Config.OnApply would give for something on a disk, if that is a command.
+func SumOfCommand(held Change) (sum uint64, isCommand bool) {
+	_, sum, err := readRecord(held.Value)
+	return sum, err == nil && len(held.Key) == MaxKey
+}
+
 // readProposal decodes a Raft entry's data: the ticket by which its proposer knows it, and a command.
 func readProposal(data []byte) (ticket uint64, c command, sum uint64, err error) {
 	r := wire.Reader{Rest: data}

@@ -458,7 +458,7 @@ func (g *replica) applyCommand(e *pb.Entry) effect {
 	case c.op == opAppend:
 		g.n.OnApply(g.group, e.GetIndex(), c.log, store.Record{Pos: store.Pos{Number: c.pos.Number + 1, Sum: sum}, Data: c.data})
 	default:
-		g.n.OnApply(g.group, e.GetIndex(), c.log, store.Record{Pos: store.Pos{Number: c.number}})
+		g.n.OnApply(g.group, e.GetIndex(), c.log, store.Record{Pos: store.Pos{Number: c.number, Sum: sum}})
 	}
 	g.answerWrite(ticket, ok, sum)
 	return did
