@@ -15,6 +15,8 @@ const (
 	byteCost    = 20 * time.Nanosecond
 	deletedCost = 200 * time.Nanosecond // for a character: it may be a run of its own, and it brings on a cut
 	runCost     = 200 * time.Nanosecond // in one pass over the text
+
+	cheapPass = time.Millisecond // up to this, Coats are not worth their memory
 )
 
 // Cost estimates the processor time that an entry can cost each replica, if it is logged next. Honest entries cost less.
@@ -25,19 +27,20 @@ const (
 // The ledger cannot tell how far a mark reaches, so it assumes the worst. An entry pays for each of the three only
 // once, however many edits it has, so a laptop that sends a backlog in large entries pays little.
 func (l *Ledger) Cost(e *Entry) time.Duration {
-	own, passes := l.CostInParts(e)
+	own, passes := l.CostInParts(e, nil)
 	return own + passes
 }
 
 // CostInParts is Cost, with the passes for long marks and old cuts set apart. A replica applies the entries of one commit
-// as one batch, so those share their passes.
-func (l *Ledger) CostInParts(e *Entry) (own, passes time.Duration) {
+// as one batch, so those share their passes. If the writer's coats are given, a mark that fits into those takes no pass.
+func (l *Ledger) CostInParts(e *Entry, coats *Coats) (own, passes time.Duration) {
 	var (
 		cost           = entryCost
 		deleted        uint64
 		longMark, late bool
 	)
 	weight := l.Weight + l.Window.Weight + uint64(text.Weight(e.Edits))
+	pass := runCost * time.Duration(weight/text.RunWeight)
 	hiding := l.Hiding
 	for i := range e.Edits {
 		edit := &e.Edits[i]
@@ -53,9 +56,10 @@ func (l *Ledger) CostInParts(e *Entry) (own, passes time.Duration) {
 			deleted = deletedBefore
 		}
 		hiding.count(edit, isLate)
+		isPaid := coats != nil && pass > cheapPass && !isLate && coats.take(edit)
 		if edit.Kind == text.Mark {
 			cost += markCost
-			longMark = longMark || edit.At != edit.End
+			longMark = longMark || edit.At != edit.End && !isPaid
 		}
 		cost += markCost * time.Duration(len(edit.Ranges))
 		longMark = longMark || edit.Kind == text.Move
@@ -63,7 +67,6 @@ func (l *Ledger) CostInParts(e *Entry) (own, passes time.Duration) {
 	}
 
 	cost += deletedCost * time.Duration(min(deleted, weight))
-	pass := runCost * time.Duration(weight/text.RunWeight)
 	if longMark {
 		passes += pass
 	}

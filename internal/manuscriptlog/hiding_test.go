@@ -57,7 +57,7 @@ func TestAHidePaysForTheKeepsThatItMayMeet(t *testing.T) {
 		apply(&Entry{Kind: Edits, Edits: []text.Edit{{Kind: text.Keep, Spans: one, Text: "x"}}})
 	}
 	for cuts := range 3 {
-		if own, _ := l.CostInParts(hide); own < keeps*meetingCost {
+		if own, _ := l.CostInParts(hide, nil); own < keeps*meetingCost {
 			t.Errorf("after %d cuts, it costs only %v", cuts, own)
 		}
 		apply(&Entry{Kind: Cut, Policy: text.Off})

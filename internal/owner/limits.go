@@ -25,7 +25,7 @@ const (
 
 // chargeEntry charges for an entry at once, except for its passes over the text, which wait for chargePasses.
 func (s *Session) chargeEntry(l *manuscriptlog.Ledger, e *manuscriptlog.Entry) {
-	own, passes := l.CostInParts(e)
+	own, passes := l.CostInParts(e, &s.coats)
 	s.Meter.Charge(own)
 	s.passCost = max(s.passCost, passes)
 }
@@ -37,6 +37,7 @@ func (s *Session) chargePasses() {
 	if s.passCost > 0 {
 		s.Meter.Charge(s.passCost)
 		s.passCost = 0
+		s.coats.Pay()
 	}
 }
 
