@@ -145,7 +145,7 @@ func (p *Pool) fitsSmallSlot(ctx context.Context, n Needs) (bool, error) {
 		return false, nil
 	}
 	for _, name := range n.Texts {
-		if report, err := p.server.Call(ctx, name, link.Stat, 0); err != nil || !isSmall(report.Ledger) {
+		if report, err := p.server.Call(ctx, name, link.Glance, 0); err != nil || !isSmall(report.Ledger) {
 			return false, err
 		}
 	}

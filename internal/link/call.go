@@ -33,6 +33,9 @@ const (
 	// LogRestore puts a manuscript in its owner's term, and on the branch of the cluster's last restore. Those otherwise
 	// wait until it has something to log.
 	LogRestore
+	// Glance is Stat without the wait for a commit. Its ledger may be a stale owner's, or have entries that are never saved, so
+	// it is good only for judging a manuscript's size.
+	Glance
 
 	// The rest are for the manuscript's partition, and load nothing. Their reports have an empty ledger.
 

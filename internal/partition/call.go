@@ -62,8 +62,13 @@ func (m *manuscript) call(c call) {
 		return
 	}
 	l := m.owner.Ledger()
-	if m.owner.Incomplete() && !l.Exists() && (c.op == link.Stat || c.op == link.Create) { // the lost entries may have made it
+	if m.owner.Incomplete() && !l.Exists() && (c.op == link.Stat || c.op == link.Glance || c.op == link.Create) { // the lost entries may have made it
 		c.refuse(protocol.Refuse(protocol.AskAgain, "%v", catalog.ErrIncomplete))
+		return
+	}
+	if c.op == link.Glance {
+		c.ledger = l.Encode()
+		c.report(0, 0)
 		return
 	}
 	endsRecovery := c.op == link.EndRecovery || c.op == link.Erase || c.op == link.Discard
