@@ -23,7 +23,6 @@ type cell struct {
 	tally
 	bytes []byte // empty if nothing happened in the block
 
-	// These guide only how the shelf is divided.
 	inherited uint32 // bytes of its labels that are in force before its first record, so that the block before has them too
 	traits    uint32
 }
@@ -32,6 +31,7 @@ type cell struct {
 const (
 	spellsTelling = 1 << iota // it has such a label that the plane above lacks
 	writesTelling             // its sheet writes one
+	isLoose                   // see cell_loose.go
 	allTraits
 )
 
@@ -151,7 +151,7 @@ func (c *cellCoder) fail(what string) {
 }
 
 // encodeCell writes a cell. What it writes may be the only copy, so it reads that back.
-func (y *symbols) encodeCell(f frame, below plane, s sheet, above plane) (cell, words, error) {
+func (y *symbols) encodeCell(f frame, below plane, s sheet, above plane, effort Effort) (cell, words, error) {
 	t := tallyStrips(s.strips, f.pins)
 	if s.isIdle() && !f.isTop() {
 		return idleCell(t.records), words{}, nil
@@ -159,7 +159,13 @@ func (y *symbols) encodeCell(f frame, below plane, s sheet, above plane) (cell, 
 	t.writes, t.marks = uint32(len(s.writes)), uint32(len(below.marks))
 	c := cellCoder{Coder: mixer.NewWriter(questions, t.items()), symbols: y, frame: f, tally: t}
 	c.codeStrips(s.strips)
-	c.codeFormats(below, s, above)
+	var head column
+	if effort.Loose && (f.isTop() || t.suitsLoose(effort)) {
+		head.string(string(c.writeLoosely(below, s, above)))
+		c.traits |= isLoose
+	} else {
+		c.codeFormats(below, s, above)
+	}
 	if c.Close(); c.err != nil {
 		return cell{}, words{}, c.err
 	}
@@ -167,7 +173,7 @@ func (y *symbols) encodeCell(f frame, below plane, s sheet, above plane) (cell, 
 	if slices.ContainsFunc(s.writes, y.tells) {
 		c.traits |= writesTelling
 	}
-	out, spelled := cell{t, c.Finish(), c.inherited, c.traits}, words{c.spelled[wordNames], c.spelled[wordValues]}
+	out, spelled := cell{t, append(head, c.Finish()...), c.inherited, c.traits}, words{c.spelled[wordNames], c.spelled[wordValues]}
 
 	sameBelow, same, err := y.decodeCell(f, out, spelled, above)
 	if err == nil && !(slices.Equal(sameBelow.marks, below.marks) && slices.Equal(same.writes, s.writes) && slices.EqualFunc(same.strips, s.strips, strip.equal)) {
@@ -184,8 +190,19 @@ func idleCell(records uint32) cell {
 	return cell{tally: tally{records: records, carried: records, living: records}}
 }
 
+// parts returns a loose cell's tracks, and the answers to the questions.
+func (c *cell) parts() (tracks, answers []byte) {
+	if c.traits&isLoose == 0 {
+		return nil, c.bytes
+	}
+	in := source{rest: c.bytes, reader: new(reader)}
+	tracks = in.bytes(int(in.uint(math.MaxInt32)))
+	return tracks, in.rest
+}
+
 func (y *symbols) newCellReader(f frame, from cell) *cellCoder {
-	return &cellCoder{Coder: mixer.NewReader(questions, from.items(), from.bytes), symbols: y, frame: f, tally: from.tally}
+	_, answers := from.parts()
+	return &cellCoder{Coder: mixer.NewReader(questions, from.items(), answers), symbols: y, frame: f, tally: from.tally}
 }
 
 // decodeStrips reads only a cell's strips.
@@ -214,7 +231,11 @@ func (y *symbols) decodeCell(f frame, from cell, spelled words, above plane) (be
 		return below, s, c.err
 	}
 	below.records = from.carried
-	below.marks, s.writes = c.codeFormats(below, s, above)
+	if tracks, _ := from.parts(); from.traits&isLoose != 0 {
+		below.marks, s.writes = c.readLoosely(tracks, above)
+	} else {
+		below.marks, s.writes = c.codeFormats(below, s, above)
+	}
 	if c.spelling.close() != nil || c.labels != from.labels || len(below.marks) != int(from.marks) || len(s.writes) != int(from.writes) {
 		c.fail("a cell does not hold what it claims")
 	}

@@ -1,6 +1,7 @@
 package text
 
 import (
+	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -152,24 +153,34 @@ func (s *sweep) codeSince(since, likely, context uint32) uint32 {
 
 // codeValue codes a value that is not near at hand.
 func (s *sweep) codeValue(key, value uint32) uint32 {
-	var v string
-	if !s.Reading {
-		v = s.values.all[value]
-	}
 	if s.keys.all[key].Type == moveType {
-		piece, _ := strconv.Atoi(v)
-		return s.value(strconv.Itoa(int(s.upTo(uint32(piece), MaxSpans, forNumber))))
+		return s.codePiece(value)
 	}
 	if c := s.codeReference(s.kindHash(key), change{ink: ink{value: max(value, 1)}}); c != nil {
 		return c.value
 	}
-	if v = s.spell(wordValues, v); s.Reading && (v == "" || !validValue(v)) {
-		s.fail("a value is malformed")
+	return s.spellValue(value)
+}
+
+// codePiece codes the value of a move's mark.
+func (c *cellCoder) codePiece(value uint32) uint32 {
+	var piece int
+	if !c.Reading {
+		piece, _ = strconv.Atoi(c.values.all[value])
 	}
-	if v != "true" {
-		s.traits |= spellsTelling
+	return c.value(strconv.Itoa(int(c.upTo(uint32(piece), MaxSpans, forNumber))))
+}
+
+func (c *cellCoder) spellValue(value uint32) uint32 {
+	if !c.Reading {
+		c.traits |= spellsTelling * one(c.spell(wordValues, c.values.all[value]) != "true")
+		return value
 	}
-	return s.value(v)
+	v := c.spell(wordValues, "")
+	if v == "" || !validValue(v) {
+		c.fail("a value is malformed")
+	}
+	return c.value(v)
 }
 
 // spell codes a string in one of the columns of words.
@@ -201,7 +212,7 @@ const endOfWord = 0xFF
 func (c *column) word(s string) { *c = append(append(*c, s...), endOfWord) }
 
 func (s *source) word() string {
-	n := slices.Index(s.rest, endOfWord)
+	n := bytes.IndexByte(s.rest, endOfWord)
 	if n < 0 {
 		s.fail("a word does not end")
 		return ""

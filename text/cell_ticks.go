@@ -51,19 +51,23 @@ func (s *sweep) codeWriter(who, context uint32) uint32 {
 			return recent
 		}
 	}
-	stamp := s.whos.all[who*one(!s.Reading)]
-	pin := uint32(s.pin(&s.windows, int32(stamp.Cut), 1<<10))
-	switch s.upTo(one(stamp.Era == 0)+stamp.Cut-pin, 2, forLag) {
+	return s.spellWriter(&s.windows, who)
+}
+
+func (c *cellCoder) spellWriter(windows *pinCoder, who uint32) uint32 {
+	stamp := c.whos.all[who*one(!c.Reading)]
+	pin := uint32(c.pin(windows, int32(stamp.Cut), 1<<10))
+	switch c.upTo(one(stamp.Era == 0)+stamp.Cut-pin, 2, forLag) {
 	case 0:
-		stamp = Stamp{Cut: pin, Era: 1 + s.upTo(stamp.Era-1, MaxEra-1, forEra), Replica: s.replica(stamp.Replica)}
+		stamp = Stamp{Cut: pin, Era: 1 + c.upTo(stamp.Era-1, MaxEra-1, forEra), Replica: c.replica(stamp.Replica)}
 	case 1:
 		stamp = Stamp{Cut: pin}
 	default:
-		if stamp = (Stamp{Cut: pin + 1}); stamp.Cut >= s.end {
-			s.fail("a mark is newer than its layer")
+		if stamp = (Stamp{Cut: pin + 1}); stamp.Cut >= c.end {
+			c.fail("a mark is newer than its layer")
 		}
 	}
-	return s.who(stamp)
+	return c.who(stamp)
 }
 
 // endWrite notes that a key's write goes no further than the current place, unless it shows again.

@@ -12,22 +12,28 @@ type Effort struct {
 	Cores  int
 	Memory int64 // in bytes; a call that would need far more for formats returns ErrTooManyFormats
 
+	// Loose has a cut write for speed, as suits a manuscript that will soon be cut again. That takes a fifth to a tenth of the
+	// time, and about 1.5 to 2 times the bytes. The next cut without it packs all as tightly as ever. It is off by default so that
+	// nothing is left large by accident; see journal/loose-cuts.md.
+	Loose bool
+
 	sizes *shelfSizes // tests choose small ones
 }
 
 // shelfSizes are counted in items, which are strips and changes. They affect only cost, and any shelf can be read with any.
 type shelfSizes struct {
-	block          int // the most in a block's top, where recordsPerItem records count as one too
-	lightLayer     int // neighbouring layers with no more than this together are joined
-	perMarkInForce int // the fewest in a block's top, for each mark on one character
-	volume         int // bytes of words that are compressed together
-	inherited      int // the most bytes of labels that a block repeats from the one before
+	block             int // the most in a block's top, where recordsPerItem records count as one too
+	lightLayer        int // neighbouring layers with no more than this together are joined
+	perMarkInForce    int // the fewest in a block's top, for each mark on one character
+	volume            int // bytes of words that are compressed together
+	inherited         int // the most bytes of labels that a block repeats from the one before
+	marksPerLooseItem int // the fewest changes in the plane below a layer's cell, for each of its own items, if it is to be loose
 }
 
 const recordsPerItem = 4
 
 // usualSizes come from journal/dividing-the-shelf.md.
-var usualSizes = shelfSizes{block: 80_000, lightLayer: 20_000, perMarkInForce: 64, volume: 1 << 20, inherited: 20_000}
+var usualSizes = shelfSizes{block: 80_000, lightLayer: 20_000, perMarkInForce: 64, volume: 1 << 20, inherited: 20_000, marksPerLooseItem: 16}
 
 func (e Effort) size() *shelfSizes { return cmp.Or(e.sizes, &usualSizes) }
 

@@ -7,7 +7,7 @@ func (d *Doc) Era() uint32 { return d.clock.highest.Era }
 
 // SmallEffort returns an Effort that divides even a short text into blocks, layers and volumes of the given sizes.
 func SmallEffort(cores, block, lightLayer, volume, inherited int) Effort {
-	return Effort{Cores: cores, sizes: &shelfSizes{block, lightLayer, 1, volume, inherited}}
+	return Effort{Cores: cores, sizes: &shelfSizes{block, lightLayer, 1, volume, inherited, block % 2}}
 }
 
 // Cells returns the bytes of each cell, by layer and block. The last layer is the top.

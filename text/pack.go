@@ -14,6 +14,7 @@ type Packed struct {
 	Snapshot []byte
 	Weights  Weights
 	Stats    Stats
+	Loose    bool // see Effort
 }
 
 var errNotReadBack = errors.New("the new snapshot does not load as it was written")
@@ -25,13 +26,17 @@ func (d *Doc) Pack(effort Effort) (Packed, error) {
 	defer workspaces.Put(work)
 	s := d.logged()
 	t, counts := s.encodeToStore(work)
-	snapshot := t.sealWith(counts.kind(), compress.TightlyUnchecked, effort)
+	pack := compress.TightlyUnchecked
+	if effort.Loose {
+		pack = compress.Quickly
+	}
+	snapshot := t.sealWith(counts.kind(), pack, effort)
 	err := d.isReadFrom(snapshot, t)
-	if err != nil { // a fault in the block sort must not stop every cut of one manuscript
+	if err != nil && !effort.Loose { // a fault in the block sort must not stop every cut of one manuscript
 		snapshot = t.sealWith(counts.kind(), compress.Quickly, effort)
 		err = d.isReadFrom(snapshot, t)
 	}
-	return Packed{snapshot, counts.weights(), s.stats(counts)}, err
+	return Packed{snapshot, counts.weights(), s.stats(counts), effort.Loose}, err
 }
 
 // isReadFrom checks that a snapshot expands to the columns that were written, and that those load as the document.

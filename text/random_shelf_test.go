@@ -21,10 +21,13 @@ type shelving struct {
 	done   int // entries of the log
 
 	conversions int // after so many cuts in 15, the shelf is made anew from a replica
+	looseCuts   int // in 4
+	looseness   *rand.Rand
 }
 
 func newShelving(seed int) *shelving {
 	s := &shelving{Rand: rand.New(rand.NewPCG(uint64(seed), 1)), conversions: 1 + seed%7/4*5}
+	s.looseCuts, s.looseness = seed/2%4, rand.New(rand.NewPCG(uint64(seed), 2))
 	s.effort = text.SmallEffort(1+s.IntN(2), []int{6, 15, 40, 400}[s.IntN(4)], []int{0, 0, 20, 1000}[s.IntN(4)], 1+s.IntN(40), []int{1000, 1000, 24}[seed%3])
 	if seed%50 == 49 {
 		s.effort = text.SmallEffort(2, 300, 200, 1000, 1000)
@@ -64,6 +67,7 @@ func (s *shelving) cut(w *world, rule text.CutRule) *text.Doc {
 		edits = append(edits, e.edit)
 	}
 	s.done = len(w.log) + 1
+	s.effort.Loose = s.looseness.IntN(4) < s.looseCuts
 	thin := rule
 	thin.Keep = s.some(rule.Keep)
 	want := w.doc.Clone()
@@ -92,6 +96,7 @@ func (s *shelving) cut(w *world, rule text.CutRule) *text.Doc {
 	require(next.Digest() == want.Digest(), "the shelf has another digest at cut %d", want.Cut())
 	s.shelf = get(text.OpenShelf(bytes.Join(next.Pieces(), nil)))
 	must(s.shelf.Verify(s.effort))
+	require(s.effort.Loose || !s.shelf.IsLoose(), "a tight cut has left something loose")
 	thawed := get(s.shelf.Thaw(thin.Keep, s.effort))
 	requireSame("a thawed subset", thawed, want)
 
@@ -99,7 +104,7 @@ func (s *shelving) cut(w *world, rule text.CutRule) *text.Doc {
 	must(fat.Verify())
 	got, stats := s.shelf.Stats(), fat.Stats()
 	got.Roots, got.MarkRuns = stats.Roots, stats.MarkRuns
-	if len(edits) > 0 {
+	if len(edits) > 0 || s.effort.Loose {
 		got.Tombstones = min(got.Tombstones, stats.Tombstones)
 	}
 	require(got == stats, "the shelf counts %+v, not %+v", got, stats)

@@ -79,7 +79,7 @@ func (p *plan) split(whole pile, newest plane, orElse []stack) ([]stack, error) 
 		for j, g := range p.groups {
 			s := sheet{part.sheets[j].strips, y.translated(part.sheets[j].writes, whole.symbols)}
 			above := y.above(below, s, g.frame)
-			if err := out[i].encode(j, g.frame, thawed{y, s, part.text}, below, above); err != nil {
+			if err := out[i].encode(j, g.frame, thawed{y, s, part.text}, below, above, p.effort); err != nil {
 				return err
 			}
 			below, part.sheets[j] = above, sheet{}

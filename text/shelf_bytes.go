@@ -35,9 +35,39 @@ type volume struct {
 	words [][]byte // by block; nil if it is damaged
 }
 
+// looseCodec is Zstandard, in a volume that may well be smaller if it is sorted.
+const looseCodec = compress.Codecs - 1
+
+func (v *volume) unpack() ([]byte, error) {
+	if v.codec == looseCodec {
+		return compress.Expand(v.packed, compress.Zstandard, v.size)
+	}
+	return compress.Expand(v.packed, v.codec, v.size)
+}
+
+// pack compresses a new volume, loosely if its codec says so, and reads it back.
+func (v *volume) pack() {
+	if v.codec == looseCodec {
+		v.packed, _ = compress.Quickly(nil, v.raw)
+	} else if v.size >= 32 {
+		v.packed, v.codec = compress.TightlyUnchecked(nil, v.raw)
+	}
+	if back, err := v.unpack(); len(v.packed) >= v.size || err != nil || !bytes.Equal(back, v.raw) {
+		v.packed, v.codec = v.raw, compress.Stored
+	}
+}
+
+// IsLoose reports whether some of the shelf was written with Effort.Loose.
+func (s *Shelf) IsLoose() bool {
+	return slices.ContainsFunc(s.layers, func(l *layer) bool {
+		return slices.ContainsFunc(l.cells, func(c cell) bool { return c.traits&isLoose != 0 }) ||
+			slices.ContainsFunc(slices.Concat(l.volumes[:]...), func(v *volume) bool { return v.codec == looseCodec })
+	})
+}
+
 func (v *volume) expand() error {
 	v.once.Do(func() {
-		raw, err := compress.Expand(v.packed, v.codec, v.size)
+		raw, err := v.unpack()
 		r := &reader{err: err}
 		r.columns = []source{{rest: raw, reader: r}}
 		all := make([][]byte, v.blocks)
@@ -94,7 +124,7 @@ func (p *plan) shelve(blocks []stack) (*Shelf, error) {
 		}
 		for column := range l.volumes {
 			var err error
-			if l.volumes[column], err = bind(cells, column, old, p.effort.size().volume); err != nil {
+			if l.volumes[column], err = bind(cells, column, old, p.effort.size().volume, p.effort.Loose && g.isTop()); err != nil {
 				return nil, err
 			}
 			for _, v := range l.volumes[column] {
@@ -106,12 +136,7 @@ func (p *plan) shelve(blocks []stack) (*Shelf, error) {
 		layers[i] = l
 	}
 	_ = p.effort.each(len(fresh), func(i int) error {
-		v := fresh[i]
-		if v.packed = v.raw; v.size >= 32 {
-			if packed, codec := compress.Tightly(nil, v.raw); len(packed) < v.size {
-				v.packed, v.codec = packed, codec
-			}
-		}
+		fresh[i].pack()
 		return nil
 	})
 	s := Shelf{layers: layers, counted: p.groups[0].counted}
@@ -122,13 +147,21 @@ func (p *plan) shelve(blocks []stack) (*Shelf, error) {
 }
 
 // bind gathers one column of a layer's words into volumes. Those that are not the old layer's have yet to be packed.
-func bind(cells []placed, column int, old *layer, size int) (volumes []*volume, err error) {
+// A loose one is small, so that the next cut need touch little.
+func bind(cells []placed, column int, old *layer, size int, loose bool) (volumes []*volume, err error) {
 	known := map[int]*volume{} // by its first block
 	if old != nil {
 		first := 0
 		for _, v := range old.volumes[column] {
-			known[first], first = v, first+v.blocks
+			if loose || v.codec != looseCodec {
+				known[first] = v
+			}
+			first += v.blocks
 		}
+	}
+	least, most := size/2, size+size/2
+	if loose {
+		least, most = 0, 1+size/32
 	}
 	same := func(v *volume, first int) bool {
 		for i := first; i < first+v.blocks; i++ {
@@ -140,7 +173,7 @@ func bind(cells []placed, column int, old *layer, size int) (volumes []*volume, 
 				return false
 			}
 		}
-		return v.size >= size/2 || first+v.blocks == len(cells)
+		return v.size >= least || first+v.blocks == len(cells)
 	}
 	for i := 0; i < len(cells); {
 		if v := known[i]; v != nil && same(v, i) {
@@ -149,7 +182,7 @@ func bind(cells []placed, column int, old *layer, size int) (volumes []*volume, 
 		}
 		var raw []byte
 		first := i
-		for ; i < len(cells) && len(raw) < size+size/2 && (len(raw) <= size/2 || known[i] == nil); i++ {
+		for ; i < len(cells) && len(raw) < most && (len(raw) <= least || known[i] == nil); i++ {
 			c := &cells[i]
 			words := c.words[column]
 			if c.layer != nil {
@@ -160,7 +193,7 @@ func bind(cells []placed, column int, old *layer, size int) (volumes []*volume, 
 			raw = append(binary.AppendUvarint(raw, uint64(len(words))), words...)
 		}
 		if len(raw) > i-first || i < len(cells) {
-			volumes = append(volumes, &volume{blocks: i - first, size: len(raw), raw: raw})
+			volumes = append(volumes, &volume{blocks: i - first, size: len(raw), codec: looseCodec * int(one(loose)), raw: raw})
 		}
 	}
 	return volumes, nil

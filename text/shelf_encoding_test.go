@@ -62,7 +62,7 @@ func revisedSample(steps int) *Doc {
 func TestVersion4StaysReadable(t *testing.T) {
 	t.Parallel()
 	d := revisedSample(3000)
-	for name, effort := range map[string]Effort{"whole": {}, "divided": smallEffort} {
+	for name, effort := range map[string]Effort{"whole": {}, "divided": smallEffort, "loose": {Loose: true, sizes: smallEffort.sizes}} {
 		path := "testdata/v4." + name
 		if *update {
 			os.WriteFile(path, sure(Shelve(d, effort)).Bytes(), 0o644)
@@ -104,6 +104,8 @@ func smallShelves() (all []*Shelf) {
 	for _, steps := range []int{6, 30, 60, 200} {
 		tiny := Effort{sizes: &shelfSizes{block: steps, lightLayer: 20, perMarkInForce: 1, volume: 12, inherited: 20_000}}
 		all = append(all, sure(Shelve(revisedSample(steps), tiny)), sure(Shelve(revisedSample(steps), Effort{})))
+		tiny.Loose = true
+		all = append(all, sure(Shelve(revisedSample(steps), tiny)))
 	}
 	return append(all, sure(Shelve(New(), Effort{})))
 }
@@ -163,7 +165,7 @@ func FuzzOpenShelf(f *testing.F) {
 // Hardly any change to a cell's bytes leaves its counts right. So this changes what a cell holds, and codes that properly.
 func FuzzForgedCell(f *testing.F) {
 	shelves := smallShelves()
-	for i := range 64 {
+	for i := range 128 {
 		f.Add(uint8(i), []byte{byte(i), byte(7 * i), byte(i / 8), byte(3 * i)})
 	}
 	f.Fuzz(func(t *testing.T, which uint8, changes []byte) {
@@ -181,7 +183,7 @@ func FuzzForgedCell(f *testing.F) {
 					forge(own, int(c[1]), c[2], int(c[3]))
 				}
 			}
-			if blocks[0].encode(d.layer, s.frame(d.layer), thawed{d.symbols, own, nil}, d.plane, above) != nil {
+			if blocks[0].encode(d.layer, s.frame(d.layer), thawed{d.symbols, own, nil}, d.plane, above, Effort{Loose: which&64 != 0}) != nil {
 				return
 			}
 		}

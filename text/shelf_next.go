@@ -26,7 +26,7 @@ func (s *Shelf) Next(edits []Edit, rule CutRule, effort Effort) (next *Shelf, in
 	} else if joined != s {
 		return joined.Next(edits, rule, effort)
 	}
-	p := s.plan(keep, s.counted+one(!rule.Early && !flaw.Planted(flaw.FrozenGrace)), len(edits) == 0, effort)
+	p := s.plan(keep, s.counted+one(!rule.Early && !flaw.Planted(flaw.FrozenGrace)), len(edits) == 0 && !effort.Loose, effort)
 	lowest := w.lowest
 	for i := range s.blocks {
 		lowest = min(lowest, p.lowest(i, len(s.layers)))
@@ -98,7 +98,7 @@ func (l *layer) items() (n int) {
 
 // mayWait reports whether the newest layers, from one on, are all released, and too small to be worth joining to one that
 // has so many items. Each cut releases the writers' pin on the one before. Without this, each would rewrite the cells of the
-// laptop that left last, however much those hold. A cut that ends an empty window never waits.
+// laptop that left last, however much those hold. A cut that ends an empty window waits only if it is loose.
 func (s *Shelf) mayWait(from int, keep pins, items int) bool {
 	const share = 32
 	for _, l := range s.layers[from : len(s.layers)-1] {
@@ -147,12 +147,13 @@ func (p *plan) finish(cut, counted uint32) {
 // stays reports whether a group's cell in a block is that of its first layer, given the lowest layer that edits change.
 func (p *plan) stays(g *layerGroup, block, changed int) bool {
 	layers := p.from.layers
-	if changed < g.to {
+	mustTighten := func(l *layer) bool { return !p.effort.Loose && l.cells[block].traits&isLoose != 0 }
+	if changed < g.to || g.isTop() && mustTighten(p.from.top()) {
 		return false
 	}
 	for i := g.from; i < min(g.to, len(layers)-1); i++ {
 		old := layers[i].pins
-		if len(layers[i].cells[block].bytes) > 0 && !slices.Equal(old, g.pins[:min(len(old), len(g.pins))]) {
+		if mustTighten(layers[i]) || len(layers[i].cells[block].bytes) > 0 && !slices.Equal(old, g.pins[:min(len(old), len(g.pins))]) {
 			return false
 		}
 	}
@@ -161,9 +162,9 @@ func (p *plan) stays(g *layerGroup, block, changed int) bool {
 
 // lowest returns the lowest layer that has to be read in a block, or one more than the top.
 func (p *plan) lowest(block, changed int) int {
-	for i := range p.groups[1:] {
+	for i := range p.groups {
 		if g := &p.groups[i]; !p.stays(g, block, changed) {
-			return min(g.from, changed)
+			return min(g.from, changed, len(p.from.layers)-1)
 		}
 	}
 	return changed
@@ -236,10 +237,10 @@ func (p *plan) rewrite(b *revision) (stack, error) {
 			t.symbols = b.fork()
 			others.start(func() {
 				defer func() { <-p.cores }()
-				errs[i] = out.encode(i, g.frame, t, below, above)
+				errs[i] = out.encode(i, g.frame, t, below, above, p.effort)
 			})
 		default:
-			errs[i] = out.encode(i, g.frame, t, below, above)
+			errs[i] = out.encode(i, g.frame, t, below, above, p.effort)
 		}
 	}
 	others.wait()
@@ -281,8 +282,8 @@ func (y *symbols) above(below plane, s sheet, f frame) plane {
 }
 
 // encode codes one of the block's cells.
-func (out *stack) encode(group int, f frame, t thawed, below, above plane) error {
-	c, spelled, err := t.encodeCell(f, below, t.sheet, above)
+func (out *stack) encode(group int, f frame, t thawed, below, above plane, effort Effort) error {
+	c, spelled, err := t.encodeCell(f, below, t.sheet, above, effort)
 	if f.isTop() {
 		spelled[wordText], out.summary = t.text, t.summarize(t.sheet, below, t.text)
 	}

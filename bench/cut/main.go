@@ -3,7 +3,7 @@
 // Command cut measures the processor time of a whole cut, as a server's compactor takes it: reading the file, versions, images,
 // folding, packing, checking and writing. The store is in memory. A laptop takes each cut too, and must get the same digest.
 //
-//	go run ./bench/cut [-marks history,visible] [-pins plain,shelved,thin] [-window typing,replace] [-scale S]
+//	go run ./bench/cut [-marks history,visible] [-pins plain,shelved] [-window typing,replace] [-scale S]
 package main
 
 import (
@@ -27,15 +27,16 @@ import (
 
 var (
 	marks   = flag.String("marks", "history,visible", "the books: marks come and go with the text, or all are visible")
-	pins    = flag.String("pins", "plain,shelved,thin", "nobody is away; a laptop is; a laptop is, and there is an archive")
+	pins    = flag.String("pins", "plain,shelved", "nobody is away; or a laptop is, and there is an archive")
 	windows = flag.String("window", "typing,replace", "ten minutes of typing; or that, and a word replaced in 500 places")
 	scale   = flag.Float64("scale", 1, "of the books: 1 is 600,000 characters")
+	tight   = flag.Bool("tight", false, "pack every snapshot as one at rest is")
 	cuts    = flag.Int("cuts", 5, "to take the median of")
 	cache   = flag.String("cache", "", "a directory in which to keep the books for the next run")
 	profile = flag.String("cpuprofile", "", "a file to write one to; the jobs have the label part=busy")
 )
 
-var stages = map[string]manuscriptlog.Stage{"plain": manuscriptlog.Plain, "shelved": manuscriptlog.Trailing, "thin": manuscriptlog.Trailing}
+var stages = map[string]manuscriptlog.Stage{"plain": manuscriptlog.Plain, "shelved": manuscriptlog.Trailing}
 
 func main() {
 	log.SetFlags(0)

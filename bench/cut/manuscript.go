@@ -108,7 +108,7 @@ func (m *manuscript) cut(busy bool) (service, laptop time.Duration) {
 		e.Shelving.HotFrom = m.doc.Cut()
 	}
 	m.log(e)
-	job := &compactor.Job{Cut: m.ledger.Index} // BUSY
+	job := &compactor.Job{Cut: m.ledger.Index, Loose: busy && !*tight}
 	if m.stage >= manuscriptlog.Trailing {
 		job.Archived = func() bool { return true }
 	}

@@ -23,6 +23,7 @@ type Job struct {
 	Ledger    *manuscriptlog.Ledger
 	Tail      manuscriptlog.Segment // ends where the ledger does
 	Cut       uint64                // the index of a cut to compact at; or 0
+	Loose     bool                  // see manuscriptlog.Archive.CompactLoosely
 
 	// Archived, if set, waits briefly, and reports whether the archive has all of Tail.
 	Archived func() bool
@@ -197,9 +198,13 @@ func (j *Job) compacted(ctx context.Context, a manuscriptlog.Archive) (next manu
 	if err := j.keepVersions(a); err != nil {
 		return a, nil, err
 	}
+	compact := a.Compact
+	if j.Loose {
+		compact = a.CompactLoosely
+	}
 	err = j.compute(func() (err error) {
 		if dropped, err = droppedImages(a, j.Cut); err == nil {
-			next, j.Seal, j.Stats, err = a.Compact(j.Cut)
+			next, j.Seal, j.Stats, err = compact(j.Cut)
 		}
 		return err
 	})

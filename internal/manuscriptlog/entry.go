@@ -56,6 +56,7 @@ type Entry struct {
 
 	Shelving Shelving // of a Cut
 	Archived bool     // of a Seal: the archive has the log up to its checkpoint; see trail.go
+	Loose    bool     // of a Seal: see loose.go
 
 	Receipts []Receipt // of the imports that the entry makes, or brings back after a restore
 
@@ -169,6 +170,9 @@ func (e *Entry) writeHead(w *wire.Writer) {
 		if e.Archived {
 			size |= flagArchived
 		}
+		if e.Loose {
+			size |= flagLoose
+		}
 		if e.LeastText > 0 {
 			w.Uint(size | flagLeastText)
 			w.Uint(e.LeastText)
@@ -234,7 +238,7 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Number = r.Uint()
 		copy(e.Digest[:], r.Raw(len(e.Digest)))
 		size := r.Uint()
-		e.Size, e.Archived = size&^(flagArchived|flagLeastText), size&flagArchived != 0
+		e.Size, e.Archived, e.Loose = size&^(flagArchived|flagLoose|flagLeastText), size&flagArchived != 0, size&flagLoose != 0
 		if size&flagLeastText != 0 {
 			e.LeastText = r.Uint()
 		}

@@ -88,7 +88,7 @@ func (c *ledgerCodec) ledger(l *Ledger) {
 	offset(c, &l.Edited, NoCut)
 	plain(c, &l.Window.Edits, &l.Window.Typed, &l.Window.Deleted, &l.Window.Marks, &l.Window.Weight)
 	hasImports, hides, shelves := l.Imports > 0, l.Hiding != Hiding{}, l.Shelving != Shelving{}
-	c.flags(&l.Erased, &l.Recovery.Open, &hasImports, &hides, &shelves)
+	c.flags(&l.Erased, &l.Recovery.Open, &hasImports, &hides, &shelves, &l.Loose)
 	if shelves {
 		plain(c, (*uint32)(&l.Shelving.Stage), &l.Shelving.HotFrom)
 		plain(c, &l.Shelving.Burden, &l.Shelving.Unarchived)

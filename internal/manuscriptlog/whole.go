@@ -19,6 +19,8 @@ type whole struct {
 	doc    *text.Doc // or else
 	shelf  *text.Shelf
 	window []text.Edit
+
+	loose bool // how its cuts pack it; see loose.go
 }
 
 // shelfCores is how many cores one piece of work on a shelf may use.
@@ -47,11 +49,14 @@ func loadWhole(snapshot []byte) (*whole, error) {
 }
 
 // wholeAt returns the state at an index from Base to Last.
-func (a Archive) wholeAt(index uint64) (*whole, error) {
+func (a Archive) wholeAt(index uint64) (*whole, error) { return a.wholeWith(index, false) }
+
+func (a Archive) wholeWith(index uint64, loose bool) (*whole, error) {
 	w, err := loadWhole(a.Snapshot)
 	if err != nil {
 		return nil, err
 	}
+	w.loose = loose
 	return w, w.batch(func() error { return a.Each(w.ledger.Index, index, w.apply) })
 }
 
@@ -112,8 +117,10 @@ func (w *whole) edit(edits []text.Edit) error {
 
 // cut takes the next cut, and puts the text on a shelf or takes it off as the rule says.
 func (w *whole) cut(rule text.CutRule) (err error) {
+	effort := effort()
+	effort.Loose = w.loose
 	if w.doc == nil && rule.Shelved {
-		w.shelf, _, err = w.shelf.Next(w.window, rule, effort())
+		w.shelf, _, err = w.shelf.Next(w.window, rule, effort)
 		w.window = nil
 		return err
 	}
@@ -124,7 +131,7 @@ func (w *whole) cut(rule text.CutRule) (err error) {
 	if _, err = w.doc.CompactBy(rule); err != nil || !rule.Shelved {
 		return err
 	}
-	if w.shelf, err = text.Shelve(w.doc, effort()); errors.Is(err, text.ErrCorrupt) {
+	if w.shelf, err = text.Shelve(w.doc, effort); errors.Is(err, text.ErrCorrupt) {
 		return nil // a forged state has been adopted; it stays one snapshot, so that cuts go on
 	}
 	w.doc = nil
@@ -144,8 +151,8 @@ func (w *whole) thaw(keep []uint32) (*text.Doc, error) {
 func (w *whole) pack() (packed text.Packed, err error) {
 	parts := snapshotParts{ledger: w.ledger, trail: w.trail}
 	if w.doc == nil {
-		packed = text.Packed{Snapshot: w.shelf.Bytes(), Weights: w.shelf.Weights(w.ledger.Shelving.HotFrom), Stats: w.shelf.Stats()}
-	} else if packed, err = w.doc.Pack(text.Effort{}); err != nil {
+		packed = text.Packed{Snapshot: w.shelf.Bytes(), Weights: w.shelf.Weights(w.ledger.Shelving.HotFrom), Stats: w.shelf.Stats(), Loose: w.shelf.IsLoose()}
+	} else if packed, err = w.doc.Pack(text.Effort{Loose: w.loose}); err != nil {
 		return packed, err
 	}
 	if parts.text = packed.Snapshot; len(w.window) > 0 {
@@ -185,7 +192,7 @@ func (w *whole) weight(all text.Weights) (weight uint64, err error) {
 
 // At returns the state at an index from Base to Last. Of the older pins, it need have only those that the later entries use.
 func (a Archive) At(index uint64) (State, error) {
-	w, err := a.wholeAt(index)
+	w, err := a.wholeWith(index, true)
 	if err != nil {
 		return State{}, err
 	}
@@ -301,7 +308,7 @@ func (a Archive) Thaw(own []uint32) (Thawed, error) {
 	}
 	slices.Sort(keep)
 
-	w, err := a.wholeAt(index)
+	w, err := a.wholeWith(index, true)
 	if err != nil {
 		return Thawed{}, err
 	}

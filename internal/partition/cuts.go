@@ -26,13 +26,14 @@ const (
 
 // cutState is what a manuscript knows about its cuts. A new owner starts it afresh, except for eraseBy.
 type cutState struct {
-	inherited   bool          // the manuscript was there before this owner, which has not cut it yet
-	requested   bool          // by an operator, and not logged yet
-	eraseBy     time.Duration // when the window's deleted text must be cut; 0 if it has none
-	windowEdits uint64        // the ledger's count, as of the last commit
-	lastChange  time.Duration // the last edit or cut
-	wokenAt     time.Duration // when it was last taken off the partition's list; or 0
-	heldUntil   time.Duration // a backup is reading the manuscript, so only an operator's cut is taken until then
+	inherited    bool          // the manuscript was there before this owner, which has not cut it yet
+	requested    bool          // by an operator, and not logged yet
+	wasRequested bool          // the last that this owner has logged was
+	eraseBy      time.Duration // when the window's deleted text must be cut; 0 if it has none
+	windowEdits  uint64        // the ledger's count, as of the last commit
+	lastChange   time.Duration // the last edit or cut
+	wokenAt      time.Duration // when it was last taken off the partition's list; or 0
+	heldUntil    time.Duration // a backup is reading the manuscript, so only an operator's cut is taken until then
 
 	pool      *compactor.Pool // in which it holds a slot, from logging a cut until its job ends; or nil
 	queuedAt  time.Duration   // since when it has waited for such a slot; or 0
@@ -101,7 +102,8 @@ func (m *manuscript) closesHiddenIn(wait time.Duration) bool {
 func (m *manuscript) isWorthAQuietCut() bool {
 	cfg := &m.partition.set.cfg
 	frees, snapshot := m.estimateCut()
-	return frees >= max(float64(cfg.CutMin)/4, snapshot/50) || m.owner.Ledger().KeepsReleasedPin(cfg.Policy) || m.owner.CutWouldRelieve(cfg.Policy)
+	l := m.owner.Ledger()
+	return frees >= max(float64(cfg.CutMin)/4, snapshot/50) || l.AwaitsTightCut() || l.KeepsReleasedPin(cfg.Policy) || m.owner.CutWouldRelieve(cfg.Policy)
 }
 
 // restInRecovery marks a manuscript clean that can take no cut for now, unless its owner knows something of the recovery that is

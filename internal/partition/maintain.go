@@ -173,7 +173,7 @@ func (m *manuscript) unflushedBytes() int { return len(m.owner.Tail(m.flushed).D
 
 func (m *manuscript) logCut() {
 	s := m.partition.set
-	m.cuts.requested = false
+	m.cuts.wasRequested, m.cuts.requested = m.cuts.requested, false
 	m.owner.ExpirePins(uint64(s.SurelyNow().Unix()), uint64(s.cfg.PinLimit.Seconds()))
 	if !m.owner.Cut(s.cfg.Policy, s.Stamp()) {
 		m.leavePool()
@@ -191,7 +191,7 @@ func (m *manuscript) startJob(cut uint64) {
 	p, s := m.partition, m.partition.set
 	j := &compactor.Job{
 		Pool: cmp.Or(m.cuts.pool, s.compactor.Quick), File: m.file, Head: m.head,
-		Ledger: m.owner.Ledger().Clone(), Tail: m.owner.Tail(m.flushed), Cut: cut,
+		Ledger: m.owner.Ledger().Clone(), Tail: m.owner.Tail(m.flushed), Cut: cut, Loose: m.expectsAnotherCut(cut),
 	}
 	m.job = j
 	stopWatching := m.watchArchive(j)
