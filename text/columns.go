@@ -58,6 +58,10 @@ func (c *column) string(s string) {
 type table struct {
 	columns []column
 	memory  int64 // what the decoder will charge for, besides the columns
+
+	// A digest's columns differ from a snapshot's only by what these say.
+	digestAt    int           // in the header
+	checksummed []groupedAttr // in order; nil unless it is wanted
 }
 
 func (t *table) at(i int) *column {

@@ -36,21 +36,30 @@ type CutRule struct {
 
 // CompactBy is Compact with all the choices.
 func (d *Doc) CompactBy(rule CutRule) (Digest, error) {
+	if err := d.compactNow(rule, func(next *Doc) { next.digested(rule.Shelved) }); err != nil {
+		return Digest{}, err
+	}
+	return d.digest, nil
+}
+
+// compactNow takes a cut. It leaves the digest to a function, unless the document has IDs.
+func (d *Doc) compactNow(rule CutRule, digest func(next *Doc)) error {
 	if d.localIDs != nil { // they are carried over by the names that the old tree has under the new cut
 		_, err := d.StartCutBy(rule)
-		if err != nil {
-			return Digest{}, err
+		if err == nil {
+			d.FinishCut()
 		}
-		d.FinishCut()
-		return d.digest, nil
+		return err
 	}
 	p, err := d.nextPins(rule.Keep)
 	if err != nil {
-		return Digest{}, err
+		return err
 	}
 	d.FinishCut()
-	d.switchTo(d.compacted(p, rule.Early).digested(rule.Shelved))
-	return d.digest, nil
+	next := d.compacted(p, rule.Early)
+	digest(next)
+	d.switchTo(next)
+	return nil
 }
 
 // nextPins checks that the next cut may keep the given ones, and returns its pins.

@@ -33,7 +33,7 @@ type shelfSizes struct {
 const recordsPerItem = 4
 
 // usualSizes come from journal/dividing-the-shelf.md.
-var usualSizes = shelfSizes{block: 80_000, lightLayer: 20_000, perMarkInForce: 64, volume: 1 << 20, inherited: 20_000, marksPerLooseItem: 16}
+var usualSizes = shelfSizes{block: 80_000, lightLayer: 20_000, perMarkInForce: 64, volume: 1 << 20, inherited: 20_000, marksPerLooseItem: 8}
 
 func (e Effort) size() *shelfSizes { return cmp.Or(e.sizes, &usualSizes) }
 

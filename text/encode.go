@@ -102,7 +102,7 @@ func (e *encoder) header() {
 		header.uint(uint64(s.clock.highest.Era))
 		e.replicaIDs.write(header, header, s.clock.highest.Replica)
 	}
-	if s.cut > 0 && e.why == toStore {
+	if e.digestAt = len(*header); s.cut > 0 && e.why == toStore {
 		*header = append(*header, s.digest[:]...)
 	}
 }
@@ -367,16 +367,41 @@ func (e *encoder) defineClass(s markClass, kind string) {
 }
 
 func (e *encoder) defineAttr(group int, id uint32) {
-	e.attrs++
+	if e.attrs++; e.checksummed != nil {
+		e.checksummed = append(e.checksummed, groupedAttr{uint32(group), id})
+	}
 	if e.from.attrs[id].Type == moveType {
 		e.defineMove(group, id)
 		return
 	}
-	if e.why == toDigest {
+	if e.why != toStore {
 		values := e.at(group + colValue)
 		*values = binary.LittleEndian.AppendUint64(*values, e.from.checksums()[id])
 		return
 	}
+	e.spellAttr(group, id)
+}
+
+type groupedAttr struct{ group, id uint32 }
+
+// storeDigested turns the columns of a state's digest into those of its snapshot.
+func (s *state) storeDigested(t *table, c counts) counts {
+	e := encoder{table: t, counts: c, from: s}
+	t.columns[colHeader] = slices.Insert(t.columns[colHeader], t.digestAt, s.digest[:]...)
+	for g := colGroups; g < plainColumns; g += groupColumns {
+		t.columns[g+colValue] = t.columns[g+colValue][:0]
+	}
+	for _, a := range t.checksummed {
+		if s.attrs[a.id].Type == moveType {
+			e.pieceNumber(int(a.group), a.id)
+		} else {
+			e.spellAttr(int(a.group), a.id)
+		}
+	}
+	return e.counts
+}
+
+func (e *encoder) spellAttr(group int, id uint32) {
 	a := &e.from.attrs[id]
 	e.at(group + colName).string(a.Name)
 	if a.Name != "" {

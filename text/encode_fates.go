@@ -219,9 +219,12 @@ func (e *encoder) slotName(name slotName) {
 
 // defineMove is defineAttr for a piece or a release.
 func (e *encoder) defineMove(group int, id uint32) {
-	slot, piece := e.from.pieceOf(id)
-	e.slotName(slot)
-	if e.from.attrs[id].Value != "" {
+	e.slotName(slotName(e.from.attrs[id].Name))
+	e.pieceNumber(group, id)
+}
+
+func (e *encoder) pieceNumber(group int, id uint32) {
+	if _, piece := e.from.pieceOf(id); e.from.attrs[id].Value != "" {
 		e.at(group + colValue).uint(uint64(piece))
 	}
 }

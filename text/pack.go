@@ -24,8 +24,33 @@ var errNotReadBack = errors.New("the new snapshot does not load as it was writte
 func (d *Doc) Pack(effort Effort) (Packed, error) {
 	work := workspaces.Get().(*workspace)
 	defer workspaces.Put(work)
-	s := d.logged()
-	t, counts := s.encodeToStore(work)
+	t, counts := d.logged().encodeToStore(work)
+	return d.pack(t, counts, effort)
+}
+
+// CompactAndPack is CompactBy and then Pack. The digest and the snapshot share their pass over the document.
+func (d *Doc) CompactAndPack(rule CutRule, effort Effort) (Packed, error) {
+	work := workspaces.Get().(*workspace)
+	defer workspaces.Put(work)
+	var t *table
+	var c counts
+	err := d.compactNow(rule, func(next *Doc) {
+		if rule.Shelved {
+			next.digested(true)
+			return
+		}
+		t, c = next.encode(work, toDigestAndStore)
+		next.digest = next.hashColumns(t)
+	})
+	if err != nil {
+		return Packed{}, err
+	} else if t == nil || c.isSmall() {
+		return d.Pack(effort)
+	}
+	return d.pack(t, d.storeDigested(t, c), effort)
+}
+
+func (d *Doc) pack(t *table, counts counts, effort Effort) (Packed, error) {
 	pack := compress.TightlyUnchecked
 	if effort.Loose {
 		pack = compress.Quickly
@@ -36,7 +61,7 @@ func (d *Doc) Pack(effort Effort) (Packed, error) {
 		snapshot = t.sealWith(counts.kind(), compress.Quickly, effort)
 		err = d.isReadFrom(snapshot, t)
 	}
-	return Packed{snapshot, counts.weights(), s.stats(counts), effort.Loose}, err
+	return Packed{snapshot, counts.weights(), d.logged().stats(counts), effort.Loose}, err
 }
 
 // isReadFrom checks that a snapshot expands to the columns that were written, and that those load as the document.

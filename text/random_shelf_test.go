@@ -52,6 +52,14 @@ func requireSame(what string, got, want *text.Doc) {
 	must(fmt.Errorf("with pins %v, %s has\n%s, not\n%s", want.Pins(), what, a[0], b[0]))
 }
 
+func requireOnePassPacksAlike(d *text.Doc, rule text.CutRule) {
+	rule.Shelved = false
+	want := d.Clone()
+	get(want.CompactBy(rule))
+	got := get(d.Clone().CompactAndPack(rule, text.Effort{Loose: true}))
+	require(bytes.Equal(got.Snapshot, want.Snapshot()) && got.Weights == want.Weights() && got.Stats == want.Stats(), "one pass packs otherwise than two")
+}
+
 func (s *shelving) some(pins []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(pins), func(uint32) bool { return s.IntN(2) == 0 })
 }
@@ -72,6 +80,7 @@ func (s *shelving) cut(w *world, rule text.CutRule) *text.Doc {
 	thin.Keep = s.some(rule.Keep)
 	want := w.doc.Clone()
 	get(want.CompactBy(thin))
+	requireOnePassPacksAlike(w.doc, rule)
 
 	// A follower with few pins reloads after the last edit that it cannot apply, or later, and then cuts for itself.
 	held := slices.Compact(slices.Sorted(slices.Values(slices.Concat(thin.Keep, s.some(s.shelf.Pins()), []uint32{s.shelf.Cut()}))))
@@ -104,7 +113,7 @@ func (s *shelving) cut(w *world, rule text.CutRule) *text.Doc {
 	must(fat.Verify())
 	got, stats := s.shelf.Stats(), fat.Stats()
 	got.Roots, got.MarkRuns = stats.Roots, stats.MarkRuns
-	if len(edits) > 0 || s.effort.Loose {
+	if len(edits) > 0 {
 		got.Tombstones = min(got.Tombstones, stats.Tombstones)
 	}
 	require(got == stats, "the shelf counts %+v, not %+v", got, stats)

@@ -89,7 +89,7 @@ func TestAForgedStateIsShelvedExactlyOrRefused(t *testing.T) {
 	random, exact, refused := rand.New(rand.NewPCG(7, 8)), 0, 0
 	written, counts := revisedSample(200).encode(new(workspace), toStore)
 	for range 300 {
-		forgery := table{slices.Clone(written.columns), written.memory}
+		forgery := table{columns: slices.Clone(written.columns), memory: written.memory}
 		c := &forgery.columns[random.IntN(len(forgery.columns))]
 		if *c = slices.Clone(*c); len(*c) > 0 {
 			(*c)[random.IntN(len(*c))] ^= 1 << random.IntN(3)

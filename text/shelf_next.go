@@ -26,7 +26,7 @@ func (s *Shelf) Next(edits []Edit, rule CutRule, effort Effort) (next *Shelf, in
 	} else if joined != s {
 		return joined.Next(edits, rule, effort)
 	}
-	p := s.plan(keep, s.counted+one(!rule.Early && !flaw.Planted(flaw.FrozenGrace)), len(edits) == 0 && !effort.Loose, effort)
+	p := s.plan(keep, s.counted+one(!rule.Early && !flaw.Planted(flaw.FrozenGrace)), len(edits) == 0, effort)
 	lowest := w.lowest
 	for i := range s.blocks {
 		lowest = min(lowest, p.lowest(i, len(s.layers)))
@@ -75,7 +75,7 @@ func (s *Shelf) plan(keep pins, counted uint32, quiet bool, effort Effort) *plan
 		own, n := l.items(), len(p.groups)
 		light := l != s.top() && items+own <= effort.size().lightLayer
 		switch {
-		case n > 0 && !light && !quiet && !p.groups[n-1].released && s.mayWait(i, keep, items) && !s.mayHoldUnseenLabel(p.groups[n-1].from, i):
+		case n > 0 && !light && !quiet && !p.groups[n-1].released && s.mayWait(i, keep, items, effort) && !s.mayHoldUnseenLabel(p.groups[n-1].from, i):
 			p.groups = append(p.groups, layerGroup{frame{pins: pins{l.pins[0]}}, i, i + 1, true})
 		case n > 0 && (light || !keep.has(l.pins[0])):
 			g := &p.groups[n-1]
@@ -98,13 +98,21 @@ func (l *layer) items() (n int) {
 
 // mayWait reports whether the newest layers, from one on, are all released, and too small to be worth joining to one that
 // has so many items. Each cut releases the writers' pin on the one before. Without this, each would rewrite the cells of the
-// laptop that left last, however much those hold. A cut that ends an empty window waits only if it is loose.
-func (s *Shelf) mayWait(from int, keep pins, items int) bool {
-	const share = 32
+// laptop that left last, however much those hold. A cut that ends an empty window never waits.
+//
+// While layers wait, each cut rewrites them. Loose cuts care less for bytes, so they wait until that has cost as much as joining would.
+func (s *Shelf) mayWait(from int, keep pins, items int, effort Effort) bool {
+	const share, tightCost = 32, 4 // of an item, over a loose one
+	waiting, newest := 0, 0
 	for _, l := range s.layers[from : len(s.layers)-1] {
-		items -= share * l.items()
+		newest = l.items()
+		waiting += newest
 	}
-	return items > 0 && from < len(s.layers)-1 && !keep.anyIn(int32(s.layers[from].pins[0]), int32(s.Cut())-1)
+	isSmall := share*waiting < items
+	if effort.Loose {
+		isSmall = 2*waiting < items && waiting*waiting < 2*tightCost*items*newest
+	}
+	return isSmall && from < len(s.layers)-1 && !keep.anyIn(int32(s.layers[from].pins[0]), int32(s.Cut())-1)
 }
 
 // mayHoldUnseenLabel reports whether the layers from one on may spell a name or a value that has gone from the text, and was

@@ -301,7 +301,7 @@ func (d *Doc) snapshot(pack compress.Func, effort Effort) []byte {
 // encodeToStore puts a small state in one column.
 func (s *state) encodeToStore(work *workspace) (*table, counts) {
 	t, counts := s.encode(work, toStore)
-	if counts.pieces+counts.marks < 100 && counts.text < 2000 {
+	if counts.isSmall() {
 		t = &table{columns: []column{t.columns[colText][:0]}}
 		counts.encode(t)
 		s.encodeBody(t, toStore)
@@ -314,6 +314,10 @@ func (s *state) hash() Digest {
 	work := workspaces.Get().(*workspace)
 	defer workspaces.Put(work)
 	t, _ := s.encode(work, toDigest)
+	return s.hashColumns(t)
+}
+
+func (s *state) hashColumns(t *table) Digest {
 	h := sha256.New()
 	var lengths []byte
 	for _, c := range t.columns {
@@ -330,9 +334,13 @@ func (s *state) hash() Digest {
 }
 
 // A purpose says what an encoding is for. A digest leaves out itself, and has a checksum for each attr.
-type purpose bool
+type purpose int
 
-const toStore, toDigest purpose = false, true
+const (
+	toStore purpose = iota
+	toDigest
+	toDigestAndStore // see storeDigested
+)
 
 // A workspace is memory that one encoding leaves for the next.
 type workspace [snapshotColumns]column
@@ -351,6 +359,8 @@ type counts struct {
 	items        int  // in the lists of the fates' shapes
 	fated        bool // some record has a fate
 }
+
+func (c *counts) isSmall() bool { return c.pieces+c.marks < 100 && c.text < 2000 }
 
 func (c *counts) kind() byte {
 	if c.fated {
@@ -382,6 +392,9 @@ func (s *state) encode(work *workspace, why purpose) (*table, counts) {
 	t := &table{columns: work[:]}
 	for i := range t.columns {
 		t.columns[i] = t.columns[i][:0]
+	}
+	if why == toDigestAndStore {
+		t.checksummed = make([]groupedAttr, 0, len(s.attrs))
 	}
 	c := s.encodeBody(t, why)
 	c.encode(t)

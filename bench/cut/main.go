@@ -3,7 +3,7 @@
 // Command cut measures the processor time of a whole cut, as a server's compactor takes it: reading the file, versions, images,
 // folding, packing, checking and writing. The store is in memory. A laptop takes each cut too, and must get the same digest.
 //
-//	go run ./bench/cut [-marks history,visible] [-pins plain,shelved] [-window typing,replace] [-scale S]
+//	go run ./bench/cut [-marks history,visible] [-pins plain,shelved] [-window typing,replace,version] [-scale S]
 package main
 
 import (
@@ -13,7 +13,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -28,15 +27,17 @@ import (
 var (
 	marks   = flag.String("marks", "history,visible", "the books: marks come and go with the text, or all are visible")
 	pins    = flag.String("pins", "plain,shelved", "nobody is away; or a laptop is, and there is an archive")
-	windows = flag.String("window", "typing,replace", "ten minutes of typing; or that, and a word replaced in 500 places")
+	windows = flag.String("window", "typing,replace,version", "ten minutes of typing; with a word replaced all over; so often that a version is kept")
 	scale   = flag.Float64("scale", 1, "of the books: 1 is 600,000 characters")
 	tight   = flag.Bool("tight", false, "pack every snapshot as one at rest is")
-	cuts    = flag.Int("cuts", 5, "to take the median of")
+	cuts    = flag.Int("cuts", 20, "to take the mean of")
 	cache   = flag.String("cache", "", "a directory in which to keep the books for the next run")
 	profile = flag.String("cpuprofile", "", "a file to write one to; the jobs have the label part=busy")
 )
 
 var stages = map[string]manuscriptlog.Stage{"plain": manuscriptlog.Plain, "shelved": manuscriptlog.Trailing}
+
+var replacements = map[string]int{"typing": 0, "replace": 300, "version": 500}
 
 func main() {
 	log.SetFlags(0)
@@ -45,42 +46,49 @@ func main() {
 		check(pprof.StartCPUProfile(get(os.Create(*profile))))
 		defer pprof.StopCPUProfile()
 	}
-	fmt.Println("| marks | pins | window | a cut, ms | a laptop's, ms | stored, kB | the last cut, ms | at rest, kB |")
-	fmt.Println("| --- | --- | --- | --: | --: | --: | --: | --: |")
+	fmt.Println("| marks | pins | window | a cut, ms | a laptop's, ms | stored, kB | the first cut, ms | the last cut, ms | at rest, kB |")
+	fmt.Println("| --- | --- | --- | --: | --: | --: | --: | --: | --: |")
 	for mode := range strings.SplitSeq(*marks, ",") {
 		content := written(mode)
 		for kept := range strings.SplitSeq(*pins, ",") {
 			for window := range strings.SplitSeq(*windows, ",") {
 				stage, known := stages[kept]
-				if !known || window != "typing" && window != "replace" {
+				places, isWindow := replacements[window]
+				if !known || !isWindow {
 					log.Fatalf("there is no case %s, %s", kept, window)
 				}
-				fmt.Printf("| %s | %s | %s | %s |\n", mode, kept, window, measure(newManuscript(content, stage), window == "replace"))
+				fmt.Printf("| %s | %s | %s | %s |\n", mode, kept, window, measure(newManuscript(content, stage), places))
 			}
 		}
 	}
 }
 
-func measure(m *manuscript, replace bool) string {
+func measure(m *manuscript, places int) string {
 	var service, laptop []time.Duration
 	for i := -text.Grace; i < *cuts; i++ { // from then on each cut closes hidden text too
-		if m.typeSentences(40, 0.01); replace {
-			m.replaceAll(500)
+		if m.typeSentences(40, 0.01); places > 0 {
+			m.replaceAll(places)
 		}
-		if job, own := m.cut(true); i >= 0 {
-			service, laptop = append(service, job), append(laptop, own)
-		}
+		m.isMeasured = i >= 0
+		job, own := m.cut(true)
+		service, laptop = append(service, job), append(laptop, own)
 	}
 	busy := m.stored
+	m.isMeasured = false
 	for range text.Grace + 1 {
 		m.cut(true)
 	}
 	last, _ := m.cut(false)
-	return fmt.Sprintf("%d | %d | %d | %d | %d", median(service), median(laptop), busy/1000, last.Milliseconds(), m.stored/1000)
+	return fmt.Sprintf("%d | %d | %d | %d | %d | %d", mean(service[text.Grace:]), mean(laptop[text.Grace:]), busy/1000,
+		service[0].Milliseconds(), last.Milliseconds(), m.stored/1000)
 }
 
-func median(times []time.Duration) int64 {
-	return slices.Sorted(slices.Values(times))[len(times)/2].Milliseconds()
+func mean(times []time.Duration) int64 {
+	var sum time.Duration
+	for _, t := range times {
+		sum += t
+	}
+	return sum.Milliseconds() / int64(len(times))
 }
 
 // written returns a book as its history leaves it.

@@ -23,12 +23,13 @@ import (
 
 // A manuscript is a file, the log that its owner would order, and its writer's laptop.
 type manuscript struct {
-	compactor *compactor.Compactor
-	file      catalog.File
-	ledger    *manuscriptlog.Ledger
-	tail      manuscriptlog.Segment // that the file lacks
-	stage     manuscriptlog.Stage   // at least
-	stored    int
+	compactor  *compactor.Compactor
+	file       catalog.File
+	ledger     *manuscriptlog.Ledger
+	tail       manuscriptlog.Segment // that the file lacks
+	stage      manuscriptlog.Stage   // at least
+	stored     int
+	isMeasured bool
 
 	doc    *text.Doc
 	author text.Author
@@ -113,7 +114,7 @@ func (m *manuscript) cut(busy bool) (service, laptop time.Duration) {
 		job.Archived = func() bool { return true }
 	}
 	began := processorTime()
-	if busy && m.ledger.Hiding.CutsLeft == text.Grace {
+	if m.isMeasured {
 		pprof.Do(context.Background(), pprof.Labels("part", "busy"), func(context.Context) { m.run(job) })
 	} else {
 		m.run(job)

@@ -20,7 +20,14 @@ type whole struct {
 	shelf  *text.Shelf
 	window []text.Edit
 
-	loose bool // how its cuts pack it; see loose.go
+	packing
+	packed text.Packed // the text, if the last cut has packed it
+}
+
+// A packing says what will become of a whole.
+type packing struct {
+	loose bool   // see loose.go
+	at    uint64 // the index at which it will be stored, if it will
 }
 
 // shelfCores is how many cores one piece of work on a shelf may use.
@@ -49,14 +56,14 @@ func loadWhole(snapshot []byte) (*whole, error) {
 }
 
 // wholeAt returns the state at an index from Base to Last.
-func (a Archive) wholeAt(index uint64) (*whole, error) { return a.wholeWith(index, false) }
+func (a Archive) wholeAt(index uint64) (*whole, error) { return a.wholeWith(index, packing{}) }
 
-func (a Archive) wholeWith(index uint64, loose bool) (*whole, error) {
+func (a Archive) wholeWith(index uint64, how packing) (*whole, error) {
 	w, err := loadWhole(a.Snapshot)
 	if err != nil {
 		return nil, err
 	}
-	w.loose = loose
+	w.packing = how
 	return w, w.batch(func() error { return a.Each(w.ledger.Index, index, w.apply) })
 }
 
@@ -128,6 +135,10 @@ func (w *whole) cut(rule text.CutRule) (err error) {
 		return err
 	}
 	w.shelf, w.window = nil, nil
+	if w.ledger.Index == w.at && !rule.Shelved {
+		w.packed, err = w.doc.CompactAndPack(rule, text.Effort{Loose: w.loose})
+		return err
+	}
 	if _, err = w.doc.CompactBy(rule); err != nil || !rule.Shelved {
 		return err
 	}
@@ -152,6 +163,8 @@ func (w *whole) pack() (packed text.Packed, err error) {
 	parts := snapshotParts{ledger: w.ledger, trail: w.trail}
 	if w.doc == nil {
 		packed = text.Packed{Snapshot: w.shelf.Bytes(), Weights: w.shelf.Weights(w.ledger.Shelving.HotFrom), Stats: w.shelf.Stats(), Loose: w.shelf.IsLoose()}
+	} else if w.packed.Snapshot != nil {
+		packed = w.packed
 	} else if packed, err = w.doc.Pack(text.Effort{Loose: w.loose}); err != nil {
 		return packed, err
 	}
@@ -192,7 +205,7 @@ func (w *whole) weight(all text.Weights) (weight uint64, err error) {
 
 // At returns the state at an index from Base to Last. Of the older pins, it need have only those that the later entries use.
 func (a Archive) At(index uint64) (State, error) {
-	w, err := a.wholeWith(index, true)
+	w, err := a.wholeWith(index, packing{loose: true})
 	if err != nil {
 		return State{}, err
 	}
@@ -308,7 +321,7 @@ func (a Archive) Thaw(own []uint32) (Thawed, error) {
 	}
 	slices.Sort(keep)
 
-	w, err := a.wholeWith(index, true)
+	w, err := a.wholeWith(index, packing{loose: true})
 	if err != nil {
 		return Thawed{}, err
 	}
