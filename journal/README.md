@@ -32,6 +32,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Thin laptops](thin-laptops.md) | How does a laptop do without the pins of those that are away, and still stand in for a backup? | |
 | [Coding a layer](coding-a-layer.md) | What does each guess of the coder gain? | |
 | [Four hazards of a shelf](hazards-of-a-shelf.md) | Can erased addresses, long labels or forged states harm a shelf? | |
+| [Loose cuts](loose-cuts.md) | How does a cut of a whole book get down to tens of milliseconds? | |
 | [Readable code](readable-code.md) | What are the names in older entries called now? | |
 | [A package for each job](a-package-for-each-job.md) | How was the server split, and what were its names? | |
 

@@ -127,3 +127,23 @@ func compareLabels(a, b *delta.Attribute) int {
 	}
 	return strings.Compare(a.Name, b.Name)
 }
+
+// A stringArena makes many short strings from one allocation.
+type stringArena struct{ latest strings.Builder }
+
+// join returns a string of two parts, given about how many more bytes will be asked for.
+func (a *stringArena) join(start string, rest []byte, more int) string {
+	n := len(start) + len(rest)
+	if n == 0 {
+		return ""
+	} else if start == "" && string(rest) == "true" {
+		return "true"
+	}
+	if a.latest.Cap()-a.latest.Len() < n {
+		a.latest.Reset()
+		a.latest.Grow(n + min(more, 4096))
+	}
+	a.latest.WriteString(start)
+	a.latest.Write(rest)
+	return a.latest.String()[a.latest.Len()-n:]
+}

@@ -1,6 +1,7 @@
 package text
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -30,7 +31,7 @@ type cell struct {
 // A cell's traits. A label *tells* something if it has a name, or any value but true.
 const (
 	spellsTelling = 1 << iota // it has such a label that the plane above lacks
-	writesTelling             // its sheet writes one
+	writesTelling             // its sheet writes one that the plane below lacks
 	isLoose                   // see cell_loose.go
 	allTraits
 )
@@ -137,6 +138,7 @@ type cellCoder struct {
 
 	spelled           [wordText]column // when writing
 	spelling          *reader          // when reading
+	strings           stringArena
 	lastName          string
 	labels            uint32 // bytes spelled so far
 	inherited, traits uint32 // as in cell
@@ -170,7 +172,7 @@ func (y *symbols) encodeCell(f frame, below plane, s sheet, above plane, effort 
 		return cell{}, words{}, c.err
 	}
 	t.labels = c.labels
-	if slices.ContainsFunc(s.writes, y.tells) {
+	if y.bringsLabel(s.writes, below) {
 		c.traits |= writesTelling
 	}
 	out, spelled := cell{t, append(head, c.Finish()...), c.inherited, c.traits}, words{c.spelled[wordNames], c.spelled[wordValues]}
@@ -184,6 +186,20 @@ func (y *symbols) encodeCell(f frame, below plane, s sheet, above plane, effort 
 
 func (y *symbols) tells(c change) bool {
 	return c.value != 0 && y.keys.all[c.key].Name != "" || c.value > removed && y.values.all[c.value] != "true"
+}
+
+// bringsLabel reports whether some writes have a name or a telling value that a plane lacks.
+func (y *symbols) bringsLabel(writes track, below plane) bool {
+	if !slices.ContainsFunc(writes, y.tells) {
+		return false
+	}
+	hasKey, hasValue := make([]bool, len(y.keys.all)), make([]bool, len(y.values.all))
+	for _, c := range below.marks {
+		hasKey[c.key], hasValue[c.value] = true, true
+	}
+	return slices.ContainsFunc(writes, func(c change) bool {
+		return !hasKey[c.key] && y.keys.all[c.key].Name != "" || c.value > removed && !hasValue[c.value] && y.values.all[c.value] != "true"
+	})
 }
 
 func idleCell(records uint32) cell {
@@ -223,6 +239,7 @@ func (y *symbols) decodeCell(f frame, from cell, spelled words, above plane) (be
 	}
 	c := y.newCellReader(f, from)
 	defer c.Close()
+	y.reserve(bytes.Count(spelled[wordNames], []byte{endOfWord}), bytes.Count(spelled[wordValues], []byte{endOfWord}), from.items())
 	c.spelling = new(reader)
 	for _, b := range spelled[:wordText] {
 		c.spelling.columns = append(c.spelling.columns, source{rest: b, reader: c.spelling})

@@ -187,9 +187,11 @@ func (c *cellCoder) spellValue(value uint32) uint32 {
 func (c *cellCoder) spell(column int, word string) string {
 	switch {
 	case c.Reading && column == wordNames:
-		word = c.spelling.at(column).nameAfter(c.lastName)
+		names := c.spelling.at(column)
+		word = c.strings.join(c.lastName[:names.uint(uint64(min(len(c.lastName), MaxLabel)))], names.word(), len(names.rest))
 	case c.Reading:
-		word = c.spelling.at(column).word()
+		values := c.spelling.at(column)
+		word = c.strings.join("", values.word(), len(values.rest))
 	case column == wordNames:
 		shared := 0
 		for shared < min(len(word), len(c.lastName)) && word[shared] == c.lastName[shared] {
@@ -211,17 +213,13 @@ const endOfWord = 0xFF
 
 func (c *column) word(s string) { *c = append(append(*c, s...), endOfWord) }
 
-func (s *source) word() string {
+func (s *source) word() []byte {
 	n := bytes.IndexByte(s.rest, endOfWord)
 	if n < 0 {
 		s.fail("a word does not end")
-		return ""
+		return nil
 	}
-	return string(s.bytes(n + 1)[:n])
-}
-
-func (s *source) nameAfter(last string) string {
-	return last[:s.uint(uint64(min(len(last), MaxLabel)))] + s.word()
+	return s.bytes(n + 1)[:n]
 }
 
 // A labelIndex is what a sweep needs to code keys and values.

@@ -3,7 +3,6 @@ package text
 import (
 	"bytes"
 	"math"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
@@ -40,7 +39,7 @@ type loader struct {
 	shapes  []loadedShape
 	kinds   []string // the types of marks
 	lists   [][]listedAttr
-	labels  strings.Builder // has the latest names and values
+	labels  stringArena
 }
 
 // A listedAttr is what it takes to set an attr again.
@@ -383,21 +382,11 @@ func (l *loader) readAttr(list uint32) listedAttr {
 	return listedAttr{w.attr, w.priority}
 }
 
-// label reads a name or a value. Many share one allocation.
+// label reads a name or a value.
 func (l *loader) label(column int) string {
 	c := l.at(column)
 	b := c.bytes(int(c.uint(math.MaxInt32)))
-	if len(b) == 0 {
-		return ""
-	} else if string(b) == "true" {
-		return "true"
-	}
-	if l.labels.Cap()-l.labels.Len() < len(b) {
-		l.labels.Reset()
-		l.labels.Grow(len(b) + min(len(c.rest), 4096))
-	}
-	l.labels.Write(b)
-	return l.labels.String()[l.labels.Len()-len(b):]
+	return l.labels.join("", b, len(c.rest))
 }
 
 func (l *loader) readLabels(list uint32) attr {

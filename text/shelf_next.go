@@ -75,7 +75,7 @@ func (s *Shelf) plan(keep pins, counted uint32, quiet bool, effort Effort) *plan
 		own, n := l.items(), len(p.groups)
 		light := l != s.top() && items+own <= effort.size().lightLayer
 		switch {
-		case n > 0 && !light && !quiet && !p.groups[n-1].released && s.mayWait(i, keep, items, effort) && !s.mayHoldUnseenLabel(p.groups[n-1].from, i):
+		case n > 0 && (!light || effort.Loose) && !quiet && !p.groups[n-1].released && s.mayWait(i, keep, items, effort) && !s.mayHoldUnseenLabel(p.groups[n-1].from, i):
 			p.groups = append(p.groups, layerGroup{frame{pins: pins{l.pins[0]}}, i, i + 1, true})
 		case n > 0 && (light || !keep.has(l.pins[0])):
 			g := &p.groups[n-1]

@@ -128,18 +128,20 @@ func takeCharacters(text *[]byte, n uint32) (taken []byte) {
 // mentions is Mentions for a shelf. Every name and value that a layer has is spelled out in it, or in one above it, but for
 // the numbers of serials.
 func (s *Shelf) mentions(word string) (bool, error) {
+	sought, endsInDigit := []byte(word), strings.TrimRight(word, digits) != word
 	for _, l := range s.layers {
 		for column, volumes := range l.volumes[:wordText] {
 			for _, v := range volumes {
 				if err := v.expand(); err != nil {
 					return false, err
-				} else if bytes.Contains(v.raw, []byte(word)) {
+				} else if bytes.Contains(v.raw, sought) {
 					return true, nil
 				}
 				for i := 0; i < len(v.words) && column == wordNames; i++ {
 					names := source{rest: v.words[i], reader: new(reader)}
-					for name := ""; len(names.rest) > 0; {
-						if name = names.nameAfter(name); names.err != nil || strings.Contains(name, word) || couldCountTo(name, word) {
+					for name := []byte(nil); len(names.rest) > 0; {
+						name = append(name[:names.uint(uint64(len(name)))], names.word()...)
+						if names.err != nil || bytes.Contains(name, sought) || endsInDigit && couldCountTo(string(name), word) {
 							return names.err == nil, names.err
 						}
 					}
@@ -153,7 +155,7 @@ func (s *Shelf) mentions(word string) (bool, error) {
 // couldCountTo reports whether a name is a serial that might have a word in it with another number.
 func couldCountTo(name, word string) bool {
 	stem, start := strings.TrimRight(name, digits), strings.TrimRight(word, digits)
-	return stem != name && start != word && strings.HasSuffix(stem, start)
+	return stem != name && strings.HasSuffix(stem, start)
 }
 
 // footprint is FootprintOf for a shelf's top.

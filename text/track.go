@@ -82,6 +82,21 @@ func newSymbols() *symbols {
 	return y
 }
 
+// reserve makes room for more keys and values, up to a limit for each.
+func (y *symbols) reserve(keys, values, most int) {
+	const spare = 64
+	keys, values = min(keys, most), min(values, most)
+	if keys > spare {
+		y.keys.ids.reserve(keys)
+		keys += spare
+		y.keys.all, y.orders, y.inks, y.swept = slices.Grow(y.keys.all, keys), slices.Grow(y.orders, keys), slices.Grow(y.inks, keys), slices.Grow(y.swept, keys)
+	}
+	if values > spare {
+		y.values.ids.reserve(values)
+		y.values.all = slices.Grow(y.values.all, values+spare)
+	}
+}
+
 // fork returns symbols for another goroutine, which start with the same numbers.
 func (y *symbols) fork() *symbols {
 	return &symbols{

@@ -7,6 +7,7 @@ package compactor
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,6 +44,7 @@ type Compactor struct {
 	metrics    Metrics
 	cutMemory  *semaphore.Weighted // see memory.go
 	loadMemory *semaphore.Weighted
+	expiries   atomic.Pointer[expiries] // a sweep takes them out, so that it holds no lock while it waits for the store
 }
 
 // New returns a compactor.

@@ -49,7 +49,7 @@ const (
 func (cp *Compactor) StartSweeping() {
 	// An expired version may be missed once, if its partition changes hands. The store's own sweep takes another quarter.
 	often := min(cp.cfg.EraseWithin/4, sweepInterval)
-	cp.sweepAfter(often, often, func() { cp.sweepEach(cp.sweepExpired) })
+	cp.sweepAfter(often, often, cp.sweepExpired)
 	cp.sweepAfter(firstSweep, sweepInterval, func() {
 		cp.sweepEach(cp.sweepLeftovers)
 		cp.sweepSomeImages()
@@ -70,12 +70,20 @@ func (cp *Compactor) sweepAfter(wait, interval time.Duration, sweep func()) {
 
 // SweepVersions erases the expired and leftover versions now.
 func (cp *Compactor) SweepVersions() {
-	cp.sweepEach(cp.sweepExpired)
+	cp.sweepExpired()
 	cp.sweepEach(cp.sweepLeftovers)
 }
 
-func (cp *Compactor) sweepExpired(ctx context.Context, name string) error {
-	return cp.Versions(name).Sweep(ctx, cp.SurelyNow())
+// try takes one step of a sweep, and reports whether that succeeded.
+func (cp *Compactor) try(manuscript string, step func(context.Context) error) bool {
+	ctx, cancel := cp.Env.Timeout(JobTimeout)
+	defer cancel()
+	err := step(ctx)
+	if err != nil {
+		cp.metrics.Failures.Inc()
+		cp.Log.Warn("cannot erase expired versions", "manuscript", manuscript, "error", err)
+	}
+	return err == nil
 }
 
 // sweepEach sweeps each log of versions of the manuscripts that this server owns, though nobody may have them open.
@@ -84,25 +92,15 @@ func (cp *Compactor) sweepEach(sweep func(ctx context.Context, name string) erro
 	if len(owned) == 0 {
 		return
 	}
-	try := func(manuscript string, step func(context.Context) error) {
-		ctx, cancel := cp.Env.Timeout(JobTimeout)
-		defer cancel()
-		if err := step(ctx); err != nil {
-			cp.metrics.Failures.Inc()
-			cp.Log.Warn("cannot erase expired versions", "manuscript", manuscript, "error", err)
-		}
-	}
-	st := cp.Store
 	var names []string
-	try("*", func(ctx context.Context) (err error) {
-		names, err = st.List(ctx, store.Version)
+	cp.try("*", func(ctx context.Context) (err error) {
+		names, err = cp.Store.List(ctx, store.Version)
 		return err
 	})
 	for _, name := range names {
-		if _, mine := owned[catalog.PartitionOf(name, cp.Partitions)]; !mine || cp.Stopped() {
-			continue
+		if cp.owns(owned, name) && !cp.Stopped() {
+			cp.try(name, func(ctx context.Context) error { return sweep(ctx, name) })
 		}
-		try(name, func(ctx context.Context) error { return sweep(ctx, name) })
 	}
 }
 

@@ -94,7 +94,8 @@ func decodePatch(encoded []byte) (delta.Delta, error) {
 	if err != nil {
 		return nil, err
 	}
-	var patch delta.Delta
+	patch := slices.Grow(delta.Delta(nil), len(cols[colShape].Rest))
+	room := make(delta.Attributes, len(cols[colMark].Rest)) // for the marks of all the ops
 	var known, previous delta.Attributes
 	for cols[colShape].More() {
 		var op delta.Op
@@ -110,7 +111,9 @@ func decodePatch(encoded []byte) (delta.Delta, error) {
 		}
 
 		marks := &cols[colMark]
-		op.Attributes = slices.Grow(op.Attributes, min(shape/kinds, len(marks.Rest)))
+		if n := min(shape/kinds, len(room)); n > 0 {
+			op.Attributes, room = room[:0:n], room[n:]
+		}
 		for i := 0; i < shape/kinds && marks.Err == nil; i++ {
 			switch code := marks.Int(); {
 			case code == markNew:
