@@ -6,6 +6,7 @@
 //
 //	write    Ann writes and revises the book, while laptops leave it
 //	visit    a newcomer opens it
+//	browse   so does the editor in Chromium, and types; run "make browser-tools" first, and this from the repository's root
 //	first    the first to leave returns with a long backlog, while two co-editors type
 //	others   so do all the others at once, with a few edits each
 package main
@@ -21,6 +22,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -229,6 +231,12 @@ func (r run) visit() {
 	r.open("visitor", false).leave()
 }
 
+func (r run) browse() {
+	browser := exec.Command("npx", "tsx", "test/visit.ts", r.Servers[0], r.Token, name)
+	browser.Dir, browser.Stdout, browser.Stderr = "web", os.Stdout, os.Stderr
+	check(browser.Run())
+}
+
 // peakMiB returns the most memory that any node has had since the last call. It needs Linux.
 func (r run) peakMiB() (most int) {
 	for _, node := range r.Nodes {
@@ -245,7 +253,7 @@ func main() {
 	flag.Parse()
 	r := run{must(cluster.ReadInfo(context.Background(), filepath.Join(*dir, cluster.InfoFile)))}
 	steps := map[string]func(){
-		"write": r.write, "visit": r.visit,
+		"write": r.write, "visit": r.visit, "browse": r.browse,
 		"first":  func() { r.beside(r.returnFirst) },
 		"others": func() { r.beside(r.returnOthers) },
 	}

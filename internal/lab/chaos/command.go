@@ -36,6 +36,8 @@ func Command(stet string) *cobra.Command {
 	flags.BoolVar(&o.keep, "keep", false, "leave the logs, the disks and the record even if the run passes")
 	flags.DurationVar(&o.longest, "longest", 5*time.Second, "that a fault lasts")
 	flags.DurationVar(&o.eraseWithin, "erase-within", 20*time.Second, "for the servers; they cut in half of it")
+	// --cold is off because most clusters' books are too light for it. Turn it on after a change to cold pins; see journal/thin-laptops.md.
+	flags.BoolVar(&o.cold, "cold", false, "give the cluster an archive, and have pins go cold almost at once")
 	flags.BoolVar(&o.short, "short", false, "leave out the faults that are most like others")
 	flags.BoolVar(&o.trials, "trials", false, "lose one node at a time from a calm cluster, then have outages, and fail if saving stalls for too long")
 

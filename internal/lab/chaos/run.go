@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
@@ -24,6 +25,7 @@ type options struct {
 	stet, dir, only     string
 	serverCount, rounds int
 	longest             time.Duration // of a fault
+	cold                bool
 	eraseWithin         time.Duration
 	loadRate            int
 	short, trials, keep bool
@@ -58,7 +60,11 @@ func (o *options) run(ctx context.Context, w io.Writer, torment func(*cluster, i
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r, err := rig.New(ctx, rig.Options{Stet: o.stet, Dir: o.dir, Patience: patience, Fail: fail,
+	var storeFlags []string
+	if o.cold {
+		storeFlags = []string{rig.Archive, filepath.Join(o.dir, "archive"), rig.ShelveAll}
+	}
+	r, err := rig.New(ctx, rig.Options{Stet: o.stet, Dir: o.dir, Patience: patience, Fail: fail, StoreFlags: storeFlags,
 		Policy: rig.Policy{EraseWithin: o.eraseWithin, Settle: time.Second, CutMin: 2048}})
 	if err != nil {
 		return err
