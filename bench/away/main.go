@@ -104,10 +104,21 @@ func (r run) open(who string, offline bool) laptop {
 	return l
 }
 
+func look[T any](l laptop, at func(*replica.Manuscript) T) (v T) {
+	check(inside.Do(l.Manuscript, func(m *replica.Manuscript) error { v = at(m); return nil }))
+	return v
+}
+
 // cut returns the newest that the laptop has.
-func (l laptop) cut() (n uint32) {
-	check(inside.Do(l.Manuscript, func(m *replica.Manuscript) error { n = m.Doc().Cut(); return nil }))
-	return n
+func (l laptop) cut() uint32 {
+	return look(l, func(m *replica.Manuscript) uint32 { return m.Doc().Cut() })
+}
+
+// isThin reports whether the laptop holds no cold pin, and the service has finished the cut that has taken those away.
+func (l laptop) isThin() bool {
+	return look(l, func(m *replica.Manuscript) bool {
+		return m.Doc().Pins()[0] >= m.Ledger().Shelving.HotFrom && m.Ledger().Sealed == m.Ledger().Checkpoint
+	})
 }
 
 func (l laptop) close() { check(l.host.Close()) }

@@ -82,6 +82,9 @@ func (r run) returnFirst(ann, ben laptop) {
 		first.host.SetOffline(false)
 		arrived.Wait()
 	})
+	typeDuring("its edits are folded in", ann, ben, func() {
+		until(func() bool { return ann.isThin() && ben.isThin() })
+	})
 	must(ben.Undo())
 	if got := string([]rune(ben.Text())[cursor.Pos():][:len(kept)]); got != kept {
 		log.Panicf("Ben's cursor is at %q after his undo", got)
