@@ -242,7 +242,14 @@ func (r run) visit() {
 	r.open("visitor", false).leave()
 }
 
+// browse first gives the book paragraphs. It is written as one, which no editor could lay out.
 func (r run) browse() {
+	ann := r.open("ann", false)
+	for at := ann.Len(); at > 0; at -= 600 {
+		check(ann.Insert(at, "\n"))
+	}
+	ann.sync()
+	ann.close()
 	browser := exec.Command("npx", "tsx", "test/visit.ts", r.Servers[0], r.Token, name)
 	browser.Dir, browser.Stdout, browser.Stderr = "web", os.Stdout, os.Stderr
 	check(browser.Run())

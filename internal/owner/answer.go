@@ -12,7 +12,9 @@ import (
 // This file is the part of an Owner that answers asks. The laptop's end is catchup.go in package replica.
 
 // NeedsArchive reports whether a laptop waits for more of the log than is in memory.
-func (o *Owner) NeedsArchive() bool { return len(o.needArchive) > 0 || o.turnNeedsThaw() }
+func (o *Owner) NeedsArchive() bool {
+	return slices.ContainsFunc(o.needArchive, func(s *Session) bool { return !o.awaitsTurn(s) }) || o.turnNeedsThaw()
+}
 
 // Newcomers returns how many of those could take a Shortcut.
 func (o *Owner) Newcomers() (n int) {

@@ -110,8 +110,8 @@ func (o *Owner) releaseColdBackups(hotFrom uint32) {
 // noteCold is given each entry before the ledger is. It reports whether some follower may lack a pin for it, and for none before.
 func (o *Owner) noteCold(e *manuscriptlog.Entry) (isFirst bool) {
 	if e.Kind == manuscriptlog.Cut || e.Kind == manuscriptlog.Adopt || e.Kind == manuscriptlog.Erase {
-		o.coldEdits, o.Thawed = nil, manuscriptlog.Thawed{}
 		o.endTurn()
+		o.coldEdits, o.Thawed = nil, manuscriptlog.Thawed{}
 	}
 	if !o.ledger.IsCold(e) {
 		return false
@@ -161,7 +161,9 @@ func (o *Owner) Thawing(stored manuscriptlog.Archive) func() (manuscriptlog.Thaw
 		}
 	}
 	for _, s := range o.needArchive {
-		own = append(own, o.coldPinsOf(s)...)
+		if !o.awaitsTurn(s) {
+			own = append(own, o.coldPinsOf(s)...)
+		}
 	}
 	a := stored.With(o.Tail(stored.Last()))
 	return func() (manuscriptlog.Thawed, error) { return a.Thaw(own) }
@@ -171,11 +173,16 @@ func (o *Owner) Thawing(stored manuscriptlog.Archive) func() (manuscriptlog.Thaw
 // cold pin, the followers load that while it does.
 func (o *Owner) TakeThawed(t manuscriptlog.Thawed, now uint64) {
 	o.Thawed = t
-	served := slices.DeleteFunc(slices.Concat(o.needArchive, o.returns.held), func(s *Session) bool { return !o.serves(&t, o.coldPinsOf(s)) })
+	served := o.waitingFor(&t)
 	for _, s := range served {
 		s.Meter.Charge(thawedCost * time.Duration(len(t.Snapshot)/len(served)))
-		if s.ask.Backlog > 0 && len(o.coldPinsOf(s)) > 0 && o.returns.prepared == nil && !o.mayReturn(s, now) {
-			o.beginTurn(now)
-		}
 	}
+	if len(o.returns.inTurn) == 0 && slices.ContainsFunc(served, o.bringsColdEdits) {
+		o.beginTurn(now)
+	}
+}
+
+// waitingFor returns the sessions that wait for an answer or a turn, and that a thawed archive serves.
+func (o *Owner) waitingFor(t *manuscriptlog.Thawed) []*Session {
+	return slices.DeleteFunc(slices.Concat(o.needArchive, o.returns.held), func(s *Session) bool { return !o.serves(t, o.coldPinsOf(s)) })
 }

@@ -12,14 +12,15 @@ import (
 // seconds. So the owner holds a returning laptop's edits back until the followers have fetched its pin, which they do as they read on:
 //
 //	returning laptop        owner                       follower
-//	Push                →   holds it; has the pin thawed
+//	Ask                 →   has its pin thawed
+//	                    ←   Part...
 //	                        Prepare                 →
 //	                                                ←   Ask, aside
-//	                        Part...                 →   loads that in the background, and exchanges its text
+//	Push                →   holds it; Part...       →   loads that in the background, and exchanges its text
 //	                        logs the push           ←   Prepare
 //
-// Followers are prepared once in a window, and the next cut takes the pins from them again. So however many laptops return together,
-// they take turns, and a follower holds only a few of their pins. All of this is only for speed, so no wait is for long.
+// That is one turn. Laptops that return together take turns, and each snapshot replaces the one before. So a follower holds only a few
+// of their pins at a time, until one cut folds all their edits in. All of this is only for speed, so no wait is for long.
 
 // In seconds.
 const (
@@ -29,16 +30,33 @@ const (
 
 // returns is the state of those turns.
 type returns struct {
-	held     []*Session           // their next messages wait, the oldest first
-	prepared []uint32             // the cold pins of which the followers have been told since the checkpoint
+	held   []*Session // their next messages wait, the oldest first
+	wanted bool       // it is the turn of the first of those, once its pin is thawed
+	folds  bool       // the window before the checkpoint had edits under cold pins
+
+	// Of the last turn since the checkpoint:
+	inTurn   []*Session           // those that are still sending, unless they have had their time
+	prepared []uint32             // the cold pins of which the followers have been told
 	thawed   manuscriptlog.Thawed // has those, even once Owner.Thawed is another laptop's
 	since    uint64               // when that was
-	wanted   bool                 // it is the turn of the first that is held, once its pin is thawed
-	overdue  bool                 // the prepared pins have had their time
 }
 
 // isPresent reports whether a session follows, and is not itself returning.
 func (o *Owner) isPresent(s *Session) bool { return s.following && len(o.coldPinsOf(s)) == 0 }
+
+// bringsColdEdits reports whether a session's laptop has said that it has edits under a cold pin.
+func (o *Owner) bringsColdEdits(s *Session) bool {
+	return s.ask.Backlog > 0 && len(o.coldPinsOf(s)) > 0
+}
+
+// awaitsTurn reports whether it is too soon to thaw the pin of a laptop that has asked. That would have to be done again for its turn.
+func (o *Owner) awaitsTurn(s *Session) bool {
+	return len(o.returns.inTurn) > 0 && o.bringsColdEdits(s) && !o.isPrepared(s)
+}
+
+func (o *Owner) isPrepared(s *Session) bool {
+	return slices.Contains(o.returns.prepared, o.ledger.Member(s.id).Held)
+}
 
 // mayReturn reports whether a session's edits may be logged now.
 func (o *Owner) mayReturn(s *Session, now uint64) bool {
@@ -46,7 +64,7 @@ func (o *Owner) mayReturn(s *Session, now uint64) bool {
 	switch {
 	case cut >= o.ledger.Shelving.HotFrom || o.coldEdits[cut] > 0 || !s.Write || s.hadTurn:
 		return true
-	case slices.Contains(r.prepared, cut):
+	case o.isPrepared(s):
 		isAwaited := func(other *Session) bool { return other.preparing && other.ask.Write }
 		return now >= r.since+preparePatience || !slices.ContainsFunc(o.followers, isAwaited)
 	}
@@ -76,8 +94,11 @@ func (o *Owner) AdmitReturns(now uint64) {
 		}
 		return admitted || s.closed
 	})
-	r.overdue = r.prepared != nil && now >= r.since+2*preparePatience
-	if r.wanted = len(r.held) > 0 && (r.prepared == nil || r.overdue && o.Recovering()); r.wanted && !o.turnNeedsThaw() {
+	r.inTurn = slices.DeleteFunc(r.inTurn, func(s *Session) bool {
+		return s.closed || len(o.coldPinsOf(s)) == 0 || now >= r.since+2*preparePatience
+	})
+	r.wanted = len(r.held) > 0 && len(r.inTurn) == 0 && !slices.ContainsFunc(r.held, o.isPrepared)
+	if r.wanted && !o.turnNeedsThaw() {
 		o.beginTurn(now)
 	}
 }
@@ -86,7 +107,7 @@ func (o *Owner) AdmitReturns(now uint64) {
 func (o *Owner) beginTurn(now uint64) {
 	r := &o.returns
 	r.prepared = slices.DeleteFunc(slices.Clone(o.Thawed.Pins), func(cut uint32) bool { return cut >= o.ledger.Shelving.HotFrom })
-	r.thawed, r.since, r.wanted, r.overdue = o.Thawed, now, false, false
+	r.thawed, r.since, r.wanted, r.inTurn = o.Thawed, now, false, o.waitingFor(&o.Thawed)
 	for _, s := range o.followers {
 		if s.preparing = o.isPresent(s); s.preparing {
 			o.sendTo(s, protocol.Prepare{Pins: r.prepared}.Encode())
@@ -97,9 +118,9 @@ func (o *Owner) beginTurn(now uint64) {
 // endTurn comes with each checkpoint. Nobody waits for a second turn, since cuts may come faster than followers prepare.
 func (o *Owner) endTurn() {
 	for _, s := range o.returns.held {
-		s.hadTurn = s.hadTurn || slices.Contains(o.returns.prepared, o.ledger.Member(s.id).Held)
+		s.hadTurn = s.hadTurn || o.isPrepared(s)
 	}
-	o.returns = returns{held: o.returns.held}
+	o.returns = returns{held: o.returns.held, folds: len(o.coldEdits) > 0}
 }
 
 func (o *Owner) turnNeedsThaw() bool {
@@ -107,7 +128,9 @@ func (o *Owner) turnNeedsThaw() bool {
 }
 
 // HoldsBack reports whether some laptop's edits are waiting.
-func (o *Owner) HoldsBack() bool { return len(o.returns.held) > 0 }
+func (o *Owner) HoldsBack() bool {
+	return len(o.returns.held) > 0 || slices.ContainsFunc(o.needArchive, o.awaitsTurn)
+}
 
 // notePrepared takes a follower's word that it is.
 func (o *Owner) notePrepared(s *Session, msg []byte) {
@@ -129,22 +152,17 @@ func (o *Owner) answerAside(s *Session, ask uint64) {
 	}
 }
 
-// IsAdmitting reports whether a cut now would waste the work that has been done for a returning laptop.
+// IsAdmitting reports whether a cut now would waste the work that has been done for a returning laptop, or soon have to be repeated.
 func (o *Owner) IsAdmitting() bool {
-	r := &o.returns
-	return r.wanted || r.prepared != nil && !r.overdue && !o.HasReturnToFold()
+	return len(o.returns.held)+len(o.returns.inTurn) > 0 || slices.ContainsFunc(o.needArchive, o.bringsColdEdits)
 }
 
-// HasReturnToFold reports whether a cut is due because laptops have returned. Until then co-editors hold their pins, every reading
-// of the text has to go down to those, and other laptops may be waiting for their turns.
+// HasReturnToFold reports whether a cut is due because laptops have returned. Until then co-editors hold their pins, and every reading
+// of the text has to go down to those.
 func (o *Owner) HasReturnToFold() bool {
-	r := &o.returns
-	isSending := func(m manuscriptlog.Member) bool {
-		return m.IsLaptop() && o.coldEdits[m.Held] > 0 && m.Granted == o.ledger.Newest().Cut
-	}
-	isNext := func(s *Session) bool { return slices.Contains(r.prepared, o.ledger.Member(s.id).Held) }
-	if r.overdue && (len(r.held) > 0 || len(o.coldEdits) == 0) {
-		return true
-	}
-	return len(o.coldEdits) > 0 && !slices.ContainsFunc(o.ledger.Members, isSending) && !slices.ContainsFunc(r.held, isNext)
+	isSending := func(s *Session) bool { return o.coldEdits[o.ledger.Member(s.id).Held] > 0 }
+	return len(o.coldEdits)+len(o.returns.prepared) > 0 && !o.IsAdmitting() && !slices.ContainsFunc(o.followers, isSending)
 }
+
+// IsFolding reports whether the cut that has yet to be sealed is such a one.
+func (o *Owner) IsFolding() bool { return o.returns.folds && o.Unsealed() > 0 }

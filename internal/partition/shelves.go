@@ -44,6 +44,10 @@ func (m *manuscript) watchArchive(j *compactor.Job) (stop func()) {
 func (m *manuscript) thaw(a manuscriptlog.Archive) {
 	s := m.partition.set
 	m.owner.Lend(a)
+	if m.job != nil && m.job.Cut > 0 && m.owner.IsFolding() { // a thaw would do all that work again, in as much memory
+		m.catchUp.notBefore = s.Env.Now() + retryFile
+		return
+	}
 	work := m.owner.Thawing(a)
 	if work == nil {
 		m.sendArchive(a)
