@@ -205,6 +205,11 @@ func TestLaptopsAreWholeAgainOnceTheArchiveIsGivenUp(t *testing.T) {
 	if s.cut(); s.isThin(s.ann) {
 		t.Error("Ann is still thin")
 	}
+	for _, m := range ledgerIn(t, s.ann.Manuscript).Members {
+		if m.IsArchive() && !m.Gone() {
+			t.Errorf("the archive still pins cut %d", m.Oldest())
+		}
+	}
 	eventually(t, "the status says that an archive would help", func() bool {
 		said, _ := s.try("status")
 		return strings.Contains(said, "An archive would spare")

@@ -73,10 +73,17 @@ func (p *partition) inheritMarks(ctx context.Context, records []store.Record) (c
 	if err != nil {
 		return catalog.Marks{}, err
 	} else if logged != nil {
+		if p.set.cfg.GaveUpArchive {
+			dropArchiveMarks(logged)
+		}
 		return *logged, nil
 	}
 	live, _, err := catalog.ReadBackupMarks(ctx, p.store)
 	return catalog.Marks{Live: live}, err
+}
+
+func dropArchiveMarks(marks *catalog.Marks) {
+	marks.Live, marks.Sealed = slices.DeleteFunc(marks.Live, isOfArchive), nil
 }
 
 func isOfArchive(m manuscriptlog.Mark) bool { return m.Archive }
@@ -122,7 +129,7 @@ func (p *partition) forgetArchive(c call) {
 	p.changeMarks(markChange{
 		apply: func(marks *catalog.Marks) error {
 			if p.set.cfg.Archive == nil {
-				marks.Live, marks.Sealed = slices.DeleteFunc(marks.Live, isOfArchive), nil
+				dropArchiveMarks(marks)
 			}
 			return nil
 		},

@@ -36,15 +36,17 @@ type Config struct {
 	Archive          func(partition int, marks *Marker) (stop func())      // is called after each takeover; neither may block
 	LogCuts          bool
 
-	Policy       text.Policy
-	EraseWithin  time.Duration
-	PinLimit     time.Duration
-	Settle       time.Duration
-	CutShare     float64
-	CutMin       int
-	ShelveFrom   uint64
-	Linger       time.Duration
-	KeepVersions time.Duration
+	Policy      text.Policy
+	EraseWithin time.Duration
+	PinLimit    time.Duration
+	Settle      time.Duration
+	CutShare    float64
+	CutMin      int
+	ShelveFrom  uint64
+
+	GaveUpArchive bool
+	Linger        time.Duration
+	KeepVersions  time.Duration
 
 	Call link.Caller
 }

@@ -66,7 +66,8 @@ type Config struct {
 
 	KeepVersions time.Duration // how long automatic versions last; with 0, none is made
 
-	Archive *archive.Config // nil if there is none
+	Archive       *archive.Config // nil if there is none
+	GaveUpArchive bool            // the operator has said so, which releases the pins of any that there was
 
 	Limits limits.Config
 }
@@ -147,6 +148,7 @@ func start(env host.Env, cfg Config, queueDelay func() time.Duration) *Server {
 		LogCuts: cfg.LogCuts, Policy: cfg.Policy, EraseWithin: cfg.EraseWithin, PinLimit: cfg.PinLimit,
 		Settle: cfg.Settle, CutShare: cfg.CutShare, CutMin: cfg.CutMin, Linger: cfg.Linger,
 		KeepVersions: cfg.KeepVersions, ShelveFrom: cfg.ShelveFrom, AfterArchived: afterArchived, Call: s.Call,
+		GaveUpArchive: cfg.GaveUpArchive,
 	}, s.Compactor, s.accounts, s.metrics.partition)
 
 	if cfg.CompareClocks {
