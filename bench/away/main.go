@@ -250,7 +250,7 @@ func (r run) browse() {
 	}
 	ann.sync()
 	ann.close()
-	browser := exec.Command("npx", "tsx", "test/visit.ts", r.Servers[0], r.Token, name)
+	browser := exec.Command("node", "--import", "tsx", "test/visit.ts", r.Servers[0], r.Token, name)
 	browser.Dir, browser.Stdout, browser.Stderr = "web", os.Stdout, os.Stderr
 	check(browser.Run())
 }

@@ -105,7 +105,7 @@ func (r run) returnOthers(ann, ben laptop) {
 
 // beside has two co-editors present for some returns, and then checks that they read as a newcomer does.
 func (r run) beside(returns func(ann, ben laptop)) {
-	ann, ben := r.open("ann", false), r.open("ben", false)
+	ann, ben := r.open("ann-at-home", false), r.open("ben", false) // her first has had no quiet moment to shorten its disk's log
 	returns(ann, ben)
 	ann.sync()
 	ben.sync()
@@ -113,7 +113,7 @@ func (r run) beside(returns func(ann, ben laptop)) {
 	want := cho.Delta()
 	until(func() bool { return ann.Delta().Equal(want) && ben.Delta().Equal(want) })
 	fmt.Printf("all read the same, with %d offline passages\n", strings.Count(want.Text(), "OFFLINE"))
-	ann.close()
+	ann.leave()
 	ben.leave()
 	cho.leave()
 }
