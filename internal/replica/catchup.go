@@ -263,7 +263,8 @@ func (m *Manuscript) preview(answer protocol.Answer) (manuscriptlog.State, error
 	archive := answer.Archive
 	if !answer.ByLog {
 		next, err := archive.Follow(archive.Last())
-		if err == nil && lacks(next.Doc.Pins(), next.Ledger, m.member(next.Ledger).Held) {
+		// The owner thaws only the pin of the present key. An outbox from a former one takes the fallback, and needs none.
+		if err == nil && m.isWriter() && lacks(next.Doc.Pins(), next.Ledger, next.Ledger.Member(m.id).Held) {
 			err = m.askForColdPins()
 		}
 		return next, err
