@@ -22,11 +22,8 @@ import (
 // That is one turn. Laptops that return together take turns, and each snapshot replaces the one before. So a follower holds only a few
 // of their pins at a time, until one cut folds all their edits in. All of this is only for speed, so no wait is for long.
 
-// In seconds.
-const (
-	preparePatience = 10      // for the followers, and again for the edits that they were prepared for
-	turnPatience    = 10 * 60 // for the laptops that have returned earlier
-)
+// turnPatience is how many seconds a laptop's edits wait for those that have returned earlier.
+const turnPatience = 10 * 60
 
 // returns is the state of those turns.
 type returns struct {
@@ -40,6 +37,10 @@ type returns struct {
 	thawed   manuscriptlog.Thawed // has those, even once Owner.Thawed is another laptop's
 	since    uint64               // when that was
 }
+
+// patience returns how many seconds a turn waits for the followers, and again for the edits that they were prepared for. That is about
+// what a slow laptop takes to fetch and load the snapshot.
+func (r *returns) patience() uint64 { return min(10, 2+uint64(len(r.thawed.Snapshot))>>17) }
 
 // isPresent reports whether a session follows, and is not itself returning.
 func (o *Owner) isPresent(s *Session) bool { return s.following && len(o.coldPinsOf(s)) == 0 }
@@ -66,7 +67,7 @@ func (o *Owner) mayReturn(s *Session, now uint64) bool {
 		return true
 	case o.isPrepared(s):
 		isAwaited := func(other *Session) bool { return other.preparing && other.ask.Write }
-		return now >= r.since+preparePatience || !slices.ContainsFunc(o.followers, isAwaited)
+		return now >= r.since+r.patience() || !slices.ContainsFunc(o.followers, isAwaited)
 	}
 	return s.heldSince > 0 && now >= s.heldSince+turnPatience || !slices.ContainsFunc(o.followers, o.isPresent)
 }
@@ -95,7 +96,7 @@ func (o *Owner) AdmitReturns(now uint64) {
 		return admitted || s.closed
 	})
 	r.inTurn = slices.DeleteFunc(r.inTurn, func(s *Session) bool {
-		return s.closed || len(o.coldPinsOf(s)) == 0 || now >= r.since+2*preparePatience
+		return s.closed || len(o.coldPinsOf(s)) == 0 || now >= r.since+2*r.patience()
 	})
 	r.wanted = len(r.held) > 0 && len(r.inTurn) == 0 && !slices.ContainsFunc(r.held, o.isPrepared)
 	if r.wanted && !o.turnNeedsThaw() {
