@@ -12,7 +12,7 @@ After the whole book had been typed over, there were only 5,000 tombstones. All 
 | --- | --- | --- |
 | The Go client joins edits into one step of undo until it pauses for a second. A program that never pauses could undo everything, so its Hides never left their first generation. That step also grew without bound. | A step ends after 5,000 separate changes, and older steps keep as many in all. Typing on does not count, so no person gets there. | None by itself, because of the next. |
 | An early cut found a Hide superseded, and still left it open until a cut that counted, up to 200 s later. | It closes it. Nobody can undo that Hide, so there is no time to wait for. | With one laptop away and two million edits made, 2,054 kB became about 700. |
-| The benchmark typed years in minutes, so a laptop left in a window of half a book, and its pin kept all those stamps. | The window in which one leaves is now as short as in life. | A layer of the hard book took 95 kB, and then LAYER. That is also the gain of cutting soon after a laptop falls silent. |
+| The benchmark typed years in minutes, so a laptop left in a window of half a book, and its pin kept all those stamps. | The window in which one leaves is now as short as in life. | A layer of the hard book took 95 kB, and then about 80. That is also the gain of cutting soon after a laptop falls silent. |
 
 A replay showed neither of the first two, since each of its steps is a step of undo, and none of its cuts is early.
 
@@ -20,7 +20,8 @@ A replay showed neither of the first two, since each of its steps is a step of u
 
 Each cut throws away the thawed snapshot, and the followers' preparation. The chaos test cuts at least every 10 s, and a returning laptop waits up to 10 s for a silent follower. So its turn could be
 ended again and again, for up to ten minutes. A thaw on a starved machine could be overtaken in the same way: in an audit, a browser waited 46 s for a snapshot. Now **no cut is logged during a thaw, and nobody waits for a second turn.**
-A test shows the first mechanism. We had not kept the record of the 71 s, so that it was the cause there is an inference. CHAOS
+A test shows the first mechanism. We had not kept the record of the 71 s, so that it was the cause there is an inference.
+`stetlab chaos --cold` then still had a stall of 20 s, which is just how long a turn waited for a laptop that had fallen silent. Both waits now follow the snapshot's size, from 2 s.
 
 "The log has moved" is the store's answer to a stale writer. It has not come again. Partitions do change hands on a saturated machine, and a cut that has taken five minutes is given up while its job runs on. Either would explain it, and neither does harm.
 

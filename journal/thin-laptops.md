@@ -1,6 +1,6 @@
 # Thin laptops
 
-**Servers do not do this yet.** `stetlab replay` does, and so does a server under the hidden flag `--shelve-from`. The last section says what is missing.
+This is the design, as a replay measured it. [Turning it on](thin-laptops-on-a-cluster.md) changed the trail and the turns, and explains the real cluster's figures below.
 
 **The problem.** With 30 laptops away, the hard book took 51 times its floor, and each co-editor held 1.1 GB. [The shelf](cold-layers.md) stores the pins
 well. This page is about who else has to hold them. [The protocol](../docs/protocol.md#cold-pins) has the rules.
@@ -67,8 +67,3 @@ encoding the text that Hides keep. Real clients do all that too, so it was left.
 - 2,000 random histories each of ordinary trouble, disasters, restores and older restores, with pins going cold at once, and with moves, undos and forgeries. That was before followers fetched pins; 400 of each since.
 - `stetlab audit`, with an archive and `--shelve-from 1`: two seeds passed, as did the losses of 50 whole clusters.
 - 600 seeds of the simulator, before its archive was finished. Five failed: in four the archive kept a deleted word, and in one a store that was behind it served.
-
-## Before servers do it
-
-No browser has run with cold pins, and `fetch.Step` has never run. A return was not timed at full size. Layers lie inside the snapshot, so a cut copies their bytes, though it decodes none.
-Without an archive a newcomer needs every layer thawed, so such a cluster should not shelve at all.

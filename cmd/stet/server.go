@@ -100,7 +100,6 @@ func (o *serverOptions) prepareOwner() (err error) {
 	if o.Policy, err = text.ParsePolicy(o.policy); err != nil {
 		return err
 	}
-	o.GaveUpArchive = o.archive.location == noArchive
 	if o.Archive, err = o.archive.config(); err != nil {
 		return err
 	}

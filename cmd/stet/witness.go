@@ -47,6 +47,7 @@ func forgottenArchive(location string) error {
 // rememberArchive keeps a node from starting if its command line has merely lost the flag. It would serve old disks, and confirm
 // deletions that a restore undoes. The store cannot be asked without serving, so a file in the node's directory has the location.
 func (o *serverOptions) rememberArchive(dir string) error {
+	o.GaveUpArchive = o.archive.location == noArchive
 	path := filepath.Join(dir, "archived-at")
 	had, err := os.ReadFile(path)
 	switch hasHad := err == nil; {
