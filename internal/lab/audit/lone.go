@@ -246,8 +246,8 @@ func (t troublemaker) fullManuscript() {
 	t.probe("what was refused is saved", strings.HasPrefix(pruned.Text(), "waiting"), "false")
 	sure(pruned.Delete(0, 60*(mib/3)))
 	other.synced("brim")
-	status, _ := call("POST", p.HTTP, "/v1/manuscripts/brim/cut", t.admin, "")
-	t.probe("a cut of what is left", status, "200")
+	status, said := call("POST", p.HTTP, "/v1/manuscripts/brim/cut", t.admin, "")
+	t.probe("a cut of what is left", fmt.Sprintf("%d %q", status, said), "200 .*")
 	l = t.guest("filler", o)
 	want := "waiting " + typed.String()[60*(mib/3)*3:]
 	t.probe("the edits that waited, once there is room", []bool{l.synced("brim").Text() == want, eventually(func() bool { return pruned.Text() == want })}, `\[true true\]`)

@@ -96,7 +96,7 @@ func (g *auditor) emptyStores(flags ...string) {
 // These match what stet restore prints. It shows its progress only if it takes a while.
 const (
 	restoreProgress  = `((verifying|restoring)(: \d+ of \d+ manuscripts)? \(\w+\) )*`
-	restoreSucceeded = "ok: " + restoreProgress + "Tokens that were revoked after .* work again.* Restored.*"
+	restoreSucceeded = "ok: " + restoreProgress + "(If the cluster had an archive, .* by paragraphs. )?Tokens that were revoked after .* work again.* Restored.*"
 )
 
 // grow restores the cluster with other partitions, and then changes its nodes, while the laptops type. The first
