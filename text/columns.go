@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -321,6 +322,10 @@ func (d *dictionary[T]) add(v T) {
 		d.ids[v] = len(d.values)
 	}
 	d.values = append(d.values, v)
+}
+
+func (d *dictionary[T]) clone() dictionary[T] {
+	return dictionary[T]{slices.Clone(d.values), maps.Clone(d.ids)}
 }
 
 // intern returns the dictionary's own copy of a value, which it adds if need be.

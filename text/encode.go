@@ -13,13 +13,15 @@ type encoder struct {
 	from *state
 	why  purpose
 
-	format    format       // the marks in force
-	last      *run         // the last that has been written, or nil
-	length    uint32       // of the piece that is not finished
-	died      int32        // of that piece, for which a closing counts as a death
-	pieceFate *fate        // of that piece's first record; nil for none
-	numbers   []attrNumber // by attr
-	listSizes []uint32     // by list: its attrs so far
+	format      format       // the marks in force
+	last        *run         // the last that has been written, or nil
+	length      uint32       // of the piece that is not finished
+	died        int32        // of that piece, for which a closing counts as a death
+	pieceFate   *fate        // of that piece's first record; nil for none
+	pieceFateID fateID       // of its run
+	shapeOf     []uint32     // by fate: the number that stands for its shape, if that is known
+	numbers     []attrNumber // by attr
+	listSizes   []uint32     // by list: its attrs so far
 
 	types        dictionary[string] // of all the attrs, used or not
 	kindOf       []int              // by those: its index among the kinds that have appeared, plus 1
@@ -47,7 +49,7 @@ type attrNumber struct {
 
 // encodeBody writes all but the counts, which it returns.
 func (s *state) encodeBody(t *table, why purpose) counts {
-	e := encoder{table: t, from: s, why: why, numbers: make([]attrNumber, len(s.attrs))}
+	e := encoder{table: t, from: s, why: why, numbers: make([]attrNumber, len(s.attrs)), shapeOf: make([]uint32, len(s.fates)+1)}
 	for id := range s.attrs {
 		i := e.types.index(s.attrs[id].Type)
 		if i == len(e.types.values) {
@@ -118,7 +120,7 @@ func (e *encoder) finishPiece() {
 		return
 	}
 	if e.fated {
-		e.fate(e.pieceFate)
+		e.fate()
 	}
 	if e.last.visible() {
 		e.at(colLiveLength).uint(uint64(e.length))
@@ -150,6 +152,7 @@ func (e *encoder) records(r *run, offset, n uint32, f format) {
 		e.fates++
 	}
 	if e.fated && e.length == 0 {
+		e.pieceFateID = r.fate
 		if e.pieceFate = e.from.fate(r.fate); r.fate == 0 || *e.pieceFate == noFate {
 			e.pieceFate = nil
 		} else if offset > 0 {

@@ -76,10 +76,10 @@ const (
 )
 
 // fate writes the shape of a piece's fate, and the name of its slot if it is one.
-func (e *encoder) fate(f *fate) {
-	shapes := e.at(e.fateColumn(e.died))
-	if f == nil {
-		shapes.uint(0)
+func (e *encoder) fate() {
+	f, known, shapes := e.pieceFate, &e.shapeOf[e.pieceFateID>>fateBits], e.at(e.fateColumn(e.died))
+	if f == nil || *known != 0 {
+		shapes.uint(uint64(*known))
 		return
 	}
 	shape := fateShape{*f, f.slot != ""}
@@ -97,6 +97,8 @@ func (e *encoder) fate(f *fate) {
 	}
 	if shape.isSlot {
 		e.slotName(f.slot)
+	} else if f.aliases.empty() {
+		*known = uint32(number + 2)
 	}
 }
 
@@ -259,6 +261,8 @@ type loadedShape struct {
 	id      fateID
 	died    int32 // likewise
 	checked bool  // it has passed check
+
+	ofOneHide map[uint64]fateID // earlier fates, by size and death, if it has just one Hide
 }
 
 // plainShape is that of a record without a fate.
@@ -335,12 +339,7 @@ func (l *loader) readFate(shape *loadedShape, piece *run) {
 		piece.died = never
 	}
 	if changed {
-		f := shape.fate
-		f.hides = listOf(shape.bare)
-		if shape.died != piece.died {
-			f.lapses = f.lapses.push(lapse{shape.died, never})
-		}
-		shape.id = l.runs.internFate(f)
+		shape.id = l.fateOf(shape, shape.died != piece.died)
 	}
 	piece.fate = shape.id
 	err := l.runs.fate(shape.id).fits(piece, l.cut)
@@ -350,6 +349,29 @@ func (l *loader) readFate(shape *loadedShape, piece *run) {
 	if err != nil {
 		l.fail("%v", err)
 	}
+}
+
+// fateOf returns the fate with a shape's present sizes and death.
+func (l *loader) fateOf(shape *loadedShape, closed bool) fateID {
+	var key uint64
+	if len(shape.bare) == 1 {
+		key = uint64(shape.bare[0].Size)<<32 | uint64(uint32(shape.died))
+		if id, known := shape.ofOneHide[key]; known {
+			return id
+		}
+	}
+	f := shape.fate
+	if f.hides = listOf(shape.bare); closed {
+		f.lapses = f.lapses.push(lapse{shape.died, never})
+	}
+	id := l.runs.internFate(f)
+	if len(shape.bare) == 1 && shape.checked { // so it has occurred before
+		if shape.ofOneHide == nil {
+			shape.ofOneHide = map[uint64]fateID{}
+		}
+		shape.ofOneHide[key] = id
+	}
+	return id
 }
 
 func (l *loader) readHideSize(length uint32) uint32 {

@@ -1,6 +1,9 @@
 package text
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"slices"
+)
 
 // An idIndex finds the ids of things that a slice holds, by their hashes. A map would hold each thing a second time, with
 // pointers for the garbage collector to follow, and take five times as long to build. A book may have 100,000 labels,
@@ -44,6 +47,8 @@ func (x *idIndex) find(hash uint32, matches func(id uint32) bool) (id uint32, fo
 	}
 	return 0, false
 }
+
+func (x *idIndex) clone() idIndex { return idIndex{slices.Clone(x.slots), x.count} }
 
 func (x *idIndex) add(hash, id uint32) {
 	x.reserve(1)

@@ -106,7 +106,7 @@ func (y *symbols) fork() *symbols {
 }
 
 func (t *interned[T]) fork() interned[T] {
-	return interned[T]{slices.Clip(t.all), idIndex{slices.Clone(t.ids.slots), t.ids.count}}
+	return interned[T]{slices.Clip(t.all), t.ids.clone()}
 }
 
 func (y *symbols) value(v string) uint32 { return y.values.id(v, hashString(v)) }
