@@ -100,7 +100,7 @@ func (w *world) restore() {
 	w.stopServers()
 	setting := w.store.logs[recovery.Log] // its key is older than any backup
 	w.store.restore(from.logs)
-	w.store.logs[recovery.Log] = setting
+	w.store.overwrite(recovery.Log, setting)
 	w.recovery = recovery.Setting{ID: w.Uint32() | 1, Until: epoch.Add(1000 * week)}
 	w.writeRecovery()
 	w.wentBack()

@@ -55,6 +55,14 @@ func (s cellarState) noteWrite(log store.Log, appended bool) {
 	s.written[log], s.changed[log] = written[max(0, len(written)-len(s.logs[log])):], g.index
 }
 
+// overwrite gives a log other records, as if its last change had written them all.
+func (s cellarState) overwrite(log store.Log, records []store.Record) {
+	s.logs[log], s.written[log] = records, slices.Repeat([]uint64{s.changed[log]}, len(records))
+	if len(records) == 0 {
+		delete(s.changed, log)
+	}
+}
+
 func (c *cellar) beginEpoch(g *cellarGroup) {
 	if g.epoch != 0 {
 		g.earlier = g.history()

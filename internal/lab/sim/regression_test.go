@@ -82,7 +82,7 @@ func TestAnIdleFileThatGoesBackIsNoticed(t *testing.T) {
 		w.operate(h.name, link.Cut, 0, func(link.Report) {})
 		w.pass(w.config.EraseWithin)
 		w.within(settleWithin, w.untidiness)
-		w.store.logs[h.file] = old
+		w.store.overwrite(h.file, old)
 		w.wentBack()
 		w.within(2*w.config.EraseWithin, func() error { return first(w.disagreement, w.untidiness) })
 	})
@@ -119,7 +119,7 @@ func loseALeave(t *testing.T, wait time.Duration) {
 			w.fail("the laptop has not left")
 		}
 		w.pass(wait)
-		w.store.logs[h.file] = old
+		w.store.overwrite(h.file, old)
 		w.wentBack()
 		w.heal()
 		want := 1
@@ -173,7 +173,7 @@ func TestWhatTheStoreForgetsOfACutIsDoneAgain(t *testing.T) {
 						w.pass(w.config.EraseWithin / 2000)
 					}
 				}
-				w.store.logs[log] = old
+				w.store.overwrite(log, old)
 				w.wentBack()
 				w.within(2*w.config.EraseWithin, func() error { return first(w.disagreement, w.untidiness) })
 			})
