@@ -12,7 +12,7 @@ func Compose(a, b Delta) Delta {
 	timeslice.Check()
 	x := iterator{rest: a}
 	y := iterator{rest: b}
-	var out Builder
+	out := Builder{ops: make(Delta, 0, len(a)+len(b))}
 	for x.more() || y.more() {
 		p, m := x.peek()
 		q, n := y.peek()

@@ -24,3 +24,16 @@ func TestAQuickDiffTurnsOneTextIntoTheOther(t *testing.T) {
 		}
 	}
 }
+
+// These letters share their first bytes or their last.
+func TestAQuickDiffSplitsNoCharacter(t *testing.T) {
+	words := []string{"", "é", "è", "ũ", "éé", "éè", "èé", "😀", "😁", "🙀"}
+	for _, from := range words {
+		for _, to := range words {
+			a, b := delta.Delta{{Insert: "é" + from + "ũ"}}, delta.Delta{{Insert: "é" + to + "ũ"}}
+			if patch := must(decodePatch(encodePatch(quickDiff(a, b, new(work))))); !delta.Compose(a, patch).Equal(b) {
+				t.Errorf("from %v to %v it gives %v", a, b, patch)
+			}
+		}
+	}
+}

@@ -278,7 +278,7 @@ func (s *Set) encode(v *Version, reading delta.Delta, earlier []Version) error {
 	}
 	v.patch = nil
 	for _, parent := range parents {
-		patch, err := s.patchFrom(parent, reading, v.Digest)
+		patch, err := s.patchFrom(parent, reading)
 		if err != nil {
 			return err
 		}
@@ -294,7 +294,7 @@ func (s *Set) encode(v *Version, reading delta.Delta, earlier []Version) error {
 }
 
 // patchFrom returns the stored form of a reading, given its parent. This may be the only copy, so it is read back.
-func (s *Set) patchFrom(parent int, reading delta.Delta, digest string) (_ []byte, err error) {
+func (s *Set) patchFrom(parent int, reading delta.Delta) (_ []byte, err error) {
 	var base delta.Delta
 	patch := reading
 	if parent != 0 {
@@ -305,11 +305,13 @@ func (s *Set) patchFrom(parent int, reading delta.Delta, digest string) (_ []byt
 	}
 	encoded := encodePatch(patch)
 	s.work += workToCopy(reading) + workToPack(encoded)
-	if back, err := decodePatch(encoded); err != nil || delta.Compose(base, back).Digest() != digest {
+	if back, err := decodePatch(encoded); err != nil || !readsAs(delta.Compose(base, back), reading) {
 		return nil, errors.Join(errors.New("a new version does not read back as it was written"), err)
 	}
 	return encoded, nil
 }
+
+func readsAs(a, b delta.Delta) bool { return slices.EqualFunc(a, b, sameInsert) || a.Equal(b) }
 
 // SetName names a version. An automatic version that is given a name no longer expires.
 func (s *Set) SetName(id int, name string) (Version, error) {
