@@ -67,6 +67,7 @@ func extract(cmd *cobra.Command, source *backupSource, name, file, formatName st
 	if format == nil {
 		return fmt.Errorf("%q is not a known format; `stet export --help` lists them", formatName)
 	}
+	format = format.ForExport()
 	var excerpt backup.Excerpt
 	_, err := source.read(cmd, "reading", func(in io.Reader, update backup.Progress) (_ backup.Summary, err error) {
 		excerpt, err = backup.Extract(cmd.Context(), in, name, update)
