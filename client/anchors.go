@@ -8,15 +8,12 @@ import (
 // AddAnchor returns a short string by which any laptop, or the HTTP API, can find the words at a position for as long as they
 // last. It holds no pin. It is an edit that no reading shows, and a token that may only comment can make it. So keep the string
 // only once that is saved. It fails with [text.ErrMisquoted] if the words are not there.
-func (m *Manuscript) AddAnchor(at int, quote string) (anchor string, _ error) {
-	id := random()
-	err := m.editAnchors(func(by text.Author) ([]text.Edit, error) {
-		return m.doc.AddAnchor(by, id, text.Quote{At: at, Text: quote})
+func (m *Manuscript) AddAnchor(at int, quote string) (anchor string, err error) {
+	err = m.do(func(c *replica.Manuscript) (err error) {
+		anchor, err = c.AddAnchor(random(), text.Quote{At: at, Text: quote})
+		return err
 	})
-	if err != nil {
-		return "", err
-	}
-	return text.AnchorFor(id, quote), nil
+	return anchor, err
 }
 
 // FindAnchors says where the words of each anchor are. One that this laptop has not synced yet reads as gone.
@@ -29,12 +26,5 @@ func (m *Manuscript) FindAnchors(anchors ...string) ([]text.Anchored, error) {
 
 // DropAnchors frees the room that some anchors take. They then read as gone.
 func (m *Manuscript) DropAnchors(anchors ...string) error {
-	return m.editAnchors(func(by text.Author) ([]text.Edit, error) { return m.doc.DropAnchors(by, anchors) })
-}
-
-func (m *Manuscript) editAnchors(edit func(text.Author) ([]text.Edit, error)) error {
-	return m.do(func(c *replica.Manuscript) error {
-		_, err := c.Act(true, edit)
-		return err
-	})
+	return m.do(func(c *replica.Manuscript) error { return c.DropAnchors(anchors) })
 }

@@ -47,7 +47,7 @@ type Imported struct {
 	Lost    []string // what could not be kept or suggested; show it to somebody
 }
 
-// A FileError is the service's refusal of an import or export.
+// A FileError is the service's refusal of an import, an export, a copy or a list.
 type FileError struct {
 	Status  int    // of HTTP
 	Message string `json:"error"`
@@ -89,27 +89,33 @@ func (l *Laptop) Import(ctx context.Context, name string, file File, o ImportOpt
 	return result, err
 }
 
-// callContent tries each server until one answers, starting with the one that the laptop syncs with.
 func (l *Laptop) callContent(ctx context.Context, method, name string, file File, query url.Values) ([]byte, http.Header, error) {
+	header := http.Header{}
+	if method == http.MethodGet && file.Version != "" {
+		header.Set("If-None-Match", `"`+file.Version+`"`)
+	} else if file.Version == "*" {
+		header.Set("If-Match", "*")
+	} else if file.Version != "" {
+		header.Set("If-Match", `"`+file.Version+`"`)
+	}
+	query.Set("format", file.Format)
+	return l.callAPI(ctx, method, "manuscripts/"+protocol.NameInPath(name)+"/content?"+query.Encode(), file.Data, header)
+}
+
+// callAPI tries each server until one answers, starting with the one that the laptop syncs with.
+func (l *Laptop) callAPI(ctx context.Context, method, path string, body []byte, header http.Header) ([]byte, http.Header, error) {
 	l.mu.Lock()
 	first, token, offline := max(slices.Index(l.servers, l.server), 0), l.options.Token, l.offline
 	l.mu.Unlock()
-	query.Set("format", file.Format)
+	header.Set("Authorization", "Bearer "+token)
 	failure := ErrOffline
 	for i := 0; i < len(l.servers) && !offline; i++ {
-		address := manuscriptURL(l.servers[(first+i)%len(l.servers)], name) + "/content?" + query.Encode()
-		req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(file.Data))
+		address := apiAddress(l.servers[(first+i)%len(l.servers)]) + path
+		req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 		if err != nil {
 			return nil, nil, err
 		}
-		req.Header.Set("Authorization", "Bearer "+token)
-		if method == http.MethodGet && file.Version != "" {
-			req.Header.Set("If-None-Match", `"`+file.Version+`"`)
-		} else if file.Version == "*" {
-			req.Header.Set("If-Match", "*")
-		} else if file.Version != "" {
-			req.Header.Set("If-Match", `"`+file.Version+`"`)
-		}
+		req.Header = header
 		resp, err := l.httpClient().Do(req)
 		if failure = err; err == nil {
 			answer, err := readContent(resp)

@@ -25,6 +25,8 @@ var (
 	ErrReadOnly error = replica.ErrReadOnly
 	// ErrCommentOnly is the error of an edit that is not a comment's anchor, while Status.CommentOnly is set.
 	ErrCommentOnly error = replica.ErrCommentOnly
+	// ErrOthersAnchor means that a token which may not write would drop an anchor that another subject has made.
+	ErrOthersAnchor error = replica.ErrOthersAnchor
 	// ErrNotSynced is the error of an edit to a manuscript that the laptop has only read so far. It must sync once first.
 	ErrNotSynced error = replica.ErrNoGrant
 	// ErrLeft is the error of an edit after [Manuscript.Leave].

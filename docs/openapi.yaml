@@ -5,7 +5,7 @@ info:
   description: |
     The HTTP API of an editing server. Any server answers for the whole cluster.
 
-    Send a token from `stet token`, or from your identity provider (access.md), as `Authorization: Bearer TOKEN`.
+    Send a token (access.md) as `Authorization: Bearer TOKEN`.
     Each operation's `x-level` is what the token must
     grant on the manuscript; `operator` means admin on `*`. A manuscript's name is one path segment, so escape it whole
     (`novel/ch 1` is `novel%2Fch%201`). The comment threads of NAME live in the manuscript NAME/comments, which is
@@ -31,7 +31,7 @@ paths:
     get:
       operationId: list
       summary: List the manuscripts that the token may read, by name
-      description: A page may be short, even empty, and still have a next. What was made through another server in the last few seconds may be missing.
+      description: A page may be short, even empty, and still have a next. It may lack the last 40 seconds' changes.
       x-level: any
       parameters:
         - { name: prefix, in: query, schema: { type: string } }
@@ -53,6 +53,12 @@ paths:
                       properties:
                         name: { type: string }
                         level: { $ref: "#/components/schemas/Level" }
+                        title: { type: string }
+                        metadata: { $ref: "#/components/schemas/Metadata" }
+                        changed:
+                          type: string
+                          format: date-time
+                          description: The last edit's time, or up to 40 s later. After a restore or an upgrade it is the last cut's, if any.
                         stored_bytes: { type: integer, description: In its file; the last moments' edits are not counted. }
                         version_bytes: { type: integer, description: What its versions take besides. }
                   next: { type: string, description: Absent on the last page. }
@@ -66,6 +72,19 @@ paths:
       x-level: read
       responses:
         "200": { $ref: "#/components/responses/Manuscript" }
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: setDetails
+      summary: Set the title, or some keys of the metadata
+      description: An empty string removes one.
+      x-level: write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, properties: { title: { type: string }, metadata: { $ref: "#/components/schemas/Metadata" } } }
+      responses:
+        "204": { description: It is saved. }
         default: { $ref: "#/components/responses/Error" }
     put:
       operationId: create
@@ -100,8 +119,7 @@ paths:
       operationId: export
       summary: Export the text
       description: |
-        Links other than http, https, mailto, tel and relative ones are dropped. blocks.md has the structure, and features.md
-        what each format keeps. `text` is the characters alone, as text/plain. It names no version, and no import takes its ETag.
+        Only http, https, mailto, tel and relative links stay. features.md says what each format keeps. `text` is the characters alone, as text/plain. It names no version, and no import takes its ETag.
 
         Marks may take 256 MiB, written out on each piece and line of text that they cover. Each counts as its type, name
         and value and 32 bytes. Beyond the fourth on each character, there may be 8 million in all. If comments take a
@@ -140,23 +158,14 @@ paths:
       operationId: import
       summary: Make the text read like the body, creating the manuscript if need be
       description: |
-        Only what differs is edited, so co-editors' cursors, comments and offline edits keep their places. Scripts,
-        styles and unsafe links are dropped. The body may be up to 16 MiB, or 128 MiB with its images. Repeating an import is safe.
+        "Importing and exporting files" in features.md has the rules. The body may be up to 16 MiB, or 128 MiB with its images.
+        It names the version that it started from, itself or in If-Match. It gets 412 for a conflict or if that version is gone, 428 if it
+        names none and the manuscript has text, and 422 if it is empty or would delete over half of the text.
 
-        An import never undoes newer work. It names the version that it started from, in If-Match or in the body. If the
-        manuscript has changed since, changes to different words are merged. It gets 412 if both have changed the same
-        words, or if that version is no longer kept, and 428 if it names none and the manuscript has text. One that is
-        empty, or would delete over half of the text, gets 422.
-
-        An import is one commit, so it is made whole or not at all. What a Word file's comments say follows in a second commit,
-        which a repeat makes if it is missing. Otherwise a repeat of the same body with the same version changes nothing. It gets
-        412 if the manuscript no longer has all of the body's changes (`lost` says if that cannot be told), and so does a body that may have been imported before
-        in a way that is no longer known, or whose version over 64 other bodies have named (fewer for a long book).
-        The answer's `base` makes those changes again. A manuscript remembers its imports for 31 days,
-        or as long as its versions, and up to 1,000. After that, a repeat under a bare ETag is taken for a new import.
-        A body that names a version never makes a manuscript that was deleted.
-
-        If another import of the manuscript is saved first, this one is merged with that.
+        An import is whole or absent, and safe to repeat. A repeat gets 412 if some of its changes have been taken back (`lost` says if that
+        cannot be told). So does a body that may have been imported in a way that is no longer known, or whose version over 64 others have named
+        (fewer for a long book). The answer's `base` makes those changes again. A manuscript remembers up to 1,000 imports, for 31 days
+        or as long as its versions. After that, a repeat under a bare ETag counts as new.
 
         The export's limit on marks applies to the manuscript (409) and to the body (413). So does another: the marks
         beyond the fourth on each character may add up to 8,388,608. A body may have 1,000 marks on one character, and
@@ -587,6 +596,22 @@ paths:
               schema: { type: object, properties: { token: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/manuscripts/{name}/copy:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: copy
+      summary: Copy the text, title, metadata, images and comments
+      description: It needs `write` on the new name, and the same levels on both names' comments if there are any. Answers 409 if that name has been edited.
+      x-level: read
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [to], properties: { to: { type: string } } } } }
+      responses:
+        "201":
+          description: It is saved, but for images that had not reached the service.
+          content: { application/json: { schema: { type: object, properties: { missing_images: { type: array, items: { type: string } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/manuscripts/{name}/anchors:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
@@ -657,6 +682,7 @@ paths:
     post:
       operationId: dropAnchors
       summary: Drop some anchors, which then read as gone
+      description: Another subject's need `write`.
       x-level: comment
       requestBody:
         required: true
@@ -1168,7 +1194,8 @@ components:
                     time: { type: string, format: date-time }
   schemas:
     Level: { enum: [read, comment, suggest, write, admin] }
-    Anchors: { type: object, properties: { anchors: { type: array, maxItems: 10000, items: { type: string, maxLength: 28 } } } }
+    Metadata: { type: object, additionalProperties: { type: string } }
+    Anchors: { type: object, properties: { anchors: { type: array, maxItems: 10000, items: { type: string, maxLength: 42 } } } }
     Wording: { type: string, description: "Plain text, of up to 100,000 bytes." }
     OwnId: { type: string, description: "Give one, and a repeat of the request adds nothing, unless the first has been deleted since." }
     Ranges:
@@ -1203,6 +1230,8 @@ components:
       properties:
         name: { type: string }
         cut: { type: integer, description: The newest. }
+        title: { type: string }
+        metadata: { $ref: "#/components/schemas/Metadata" }
         stored_bytes: { type: integer, description: Of one copy. }
         versions: { type: integer, description: "How many are stored. One from a deletion of the last few minutes may not be yet." }
         version_bytes: { type: integer, description: What they take besides stored_bytes. }

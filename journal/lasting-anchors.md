@@ -39,10 +39,34 @@ both exact and cheap. It changes what a history means, in the engine, the replay
 The model gives every character its own letter, with two laptops away behind a shelf (`TestAnchorsKeepToTheirCharactersInRandomHistories`). One of the first 60
 histories lost a character from an anchor. It had been hidden until it closed, somebody typed in its place, and an absent laptop's move then brought it back. The typist's removal
 reaches to the next character that has a name, and so had covered it. Ending the removal on the typed text cures that, but takes an edit for each keystroke,
-and leaves a run for each. That is unbounded, and the loss only makes an anchor shorter. So it is a documented limit, which the model states as a rule. 600 histories pass.
+and leaves a run for each. That is unbounded. So at first it was called a limit, and the model was taught to allow it.
+
+That was wrong, since there is a third place for the removal to end.
+
+| the removal ends | closed text keeps its anchor | cost |
+| --- | --- | --- |
+| before the next name | no | one edit for each separate insertion |
+| on the typed text | yes | an edit and a run for each keystroke |
+| before a new slot | yes | two edits for each insertion, and no cut ever drops the slot |
+| **before a character that is typed and deleted at once** | yes | three edits for each insertion, and the next cut drops the tombstone |
+
+The exception has left the model, and 600 histories pass without it.
+
+## Whose it is
+
+A commenter's laptop could take off anybody's anchor. An owner does not read the text, but it does see a mark's name. So the name now starts with
+64 bits of the SHA-256 of its maker's subject, and the owner takes no other from a commenter. The string grew from 28 characters to 42. Sharing the old
+64 bits between the hash and the random part would have left either too short.
+
+The same rule does not fit highlights yet. A thread's id comes from a caller, a Word file or release 1.1, and says nothing of its author. And a
+commenter's fallback rightly puts back other people's highlights after a restore.
+
+Nor can an owner keep a commenter from typing into a remark. It sees "after character 412 of cut 7", and cannot know whether that ends a line. The one place
+that it can recognise is the start of the text. Allowing only that would put replies before what they answer, since the order of lines is the only order that
+all readers trust. It would also refuse the unsent remarks of every commenter who upgrades.
 
 ## Bounds
 
-An anchor weighs 155, so commenters' room holds about 370,000. Each separate insertion or move within it adds a mark. Over 512 marks on one character
+An anchor weighs 169, so commenters' room holds about 340,000. Each separate insertion or move within it adds a mark. Over 512 marks on one character
 stop all commenters, which a checker that anchors the same word on every pass would reach. So the 65th is refused. `DELETE …/anchors` clears up after
 a program that has lost its strings.

@@ -57,6 +57,9 @@ the move did not take its marker back, since that had two suggestions. A co-edit
 | 2,000,000 | 883 | 2.9 s | 3.5 s | 3.3 s | 4.4 s |
 | 2,000,000 | 17,674 | 5.3 s | 6.4 s | 5.0 s | 6.4 s |
 
+Two later runs had three cores of a machine with four times as much work as cores. Every change was suggested. With 17,674 they took 7 to 15 s outright and 13 to 22 s suggested.
+Most of the server's own time goes on keeping the file's version, which both kinds do.
+
 An export takes 1 to 3 ms for the page, and 0.11 to 0.26 s for the book.
 
 ## Still open

@@ -33,5 +33,5 @@ Typing into another's line is still possible, and spoils it. Two cures were work
 
 ## Speed
 
-[The results](../docs/results.md#threads-and-anchors) have the times. Each call passes over the comments, which are 2.5 MB for 4,000 remarks, mostly repeated certificates.
+[The results](../docs/results.md#a-backends-calls) have the times. Each call passes over the comments, which are 2.5 MB for 4,000 remarks, mostly repeated certificates.
 Laptops parse and verify each line once. A server keeps nothing between calls. Under Node the first list of 4,000 took 3.8 s while each certificate was checked again for each remark; with those remembered it takes 1.2 s, though on a less busy machine.

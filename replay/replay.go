@@ -220,6 +220,8 @@ func (d *Doc) mark(l *Line, index int32) error {
 		return errors.New("it has no type")
 	case m.key.since > l.ID.cut() || m.key.since != 0 && l.Name == "":
 		return fmt.Errorf("it cannot date from cut %d", m.key.since)
+	case l.Type == "stet:detail" && l.From.kind == edge:
+		return nil // a title or metadata, which is no part of the text
 	case m.through && l.Before.kind != absent:
 		return errors.New("it has two ends")
 	}

@@ -1,6 +1,8 @@
 package text
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -43,21 +45,31 @@ type Anchored struct {
 	Ranges []Stretch   `json:"ranges"`
 }
 
-// AnchorFor returns the anchor that AddAnchor makes of an id and some words: its mark's name, their length and their hash.
-func AnchorFor(id uint64, words string) string {
-	return anchorName(id) + "-" + strconv.FormatInt(int64(utf8.RuneCountInString(words)), 36) + "-" + hashOfWords(id, words)
+// AnchorName returns the name of a new anchor's mark. It starts with a hash of its maker's subject, so that a service can tell whose
+// anchor an edit changes without reading the text.
+func AnchorName(subject string, random uint64) string {
+	return makersPrefix(subject) + strconv.FormatUint(random, 36)
 }
 
-func anchorName(id uint64) string { return strconv.FormatUint(id, 36) }
+// IsAnchorOf reports whether a subject has made an anchor, given that or its mark's name.
+func IsAnchorOf(subject, anchor string) bool { return strings.HasPrefix(anchor, makersPrefix(subject)) }
 
-func hashOfWords(id uint64, words string) string {
-	hash := xxhash.NewWithSeed(id)
-	hash.WriteString(words)
-	return strconv.FormatUint(hash.Sum64()>>18, 36)
+func makersPrefix(subject string) string {
+	sum := sha256.Sum256([]byte(subject))
+	return strconv.FormatUint(binary.BigEndian.Uint64(sum[:]), 36) + "_"
+}
+
+// AnchorFor returns the anchor that AddAnchor makes of some words: its mark's name, their length and their hash.
+func AnchorFor(name, words string) string {
+	return name + "-" + strconv.FormatInt(int64(utf8.RuneCountInString(words)), 36) + "-" + hashOfWords(name, words)
+}
+
+func hashOfWords(name, words string) string {
+	return strconv.FormatUint(xxhash.Sum64String(name+words)>>18, 36)
 }
 
 type lastingAnchor struct {
-	id     uint64
+	name   string
 	length int
 	hash   string
 }
@@ -66,18 +78,19 @@ func parseAnchors(written []string) (anchors []lastingAnchor, _ error) {
 	for _, s := range written {
 		name, rest, _ := strings.Cut(s, "-")
 		length, hash, _ := strings.Cut(rest, "-")
-		id, badID := strconv.ParseUint(name, 36, 64)
+		_, random, _ := strings.Cut(name, "_")
+		_, badID := strconv.ParseUint(random, 36, 64)
 		n, badLength := strconv.ParseUint(length, 36, 31)
 		if _, badHash := strconv.ParseUint(hash, 36, 64); badID != nil || badLength != nil || badHash != nil || n > MaxAnchorLen {
 			return nil, invalid("%.40q is not an anchor", s)
 		}
-		anchors = append(anchors, lastingAnchor{id, int(n), hash})
+		anchors = append(anchors, lastingAnchor{name, int(n), hash})
 	}
 	return anchors, nil
 }
 
-// AddAnchor anchors some words under a random id, and returns the unsent edits that do so. AnchorFor gives the anchor.
-func (d *Doc) AddAnchor(by Author, id uint64, words Quote) ([]Edit, error) {
+// AddAnchor anchors some words under an AnchorName, and returns the unsent edits that do so. AnchorFor gives the anchor.
+func (d *Doc) AddAnchor(by Author, name string, words Quote) ([]Edit, error) {
 	s, err := d.Find(words)
 	if err != nil {
 		return nil, err
@@ -91,7 +104,7 @@ func (d *Doc) AddAnchor(by Author, id uint64, words Quote) ([]Edit, error) {
 			return nil, invalid("the words at %d have %d anchors already; drop some", s.At, MaxAnchorDepth)
 		}
 	}
-	p, key := d.writerFor(by), Key{AnchorType, anchorName(id), d.cut}
+	p, key := d.writerFor(by), Key{AnchorType, name, d.cut}
 	p.SparesHidden = true
 	if p.mark(s.At, 1, key, "true", true); s.Len > 1 {
 		p.mark(s.At+1, s.Len-1, key, "true", true)
@@ -107,14 +120,14 @@ func (d *Doc) FindAnchors(written []string) ([]Anchored, error) {
 	}
 	found, stretches := make([]Anchored, len(anchors)), d.Stretches(AnchorType)
 	for i, a := range anchors {
-		ranges := stretches[anchorName(a.id)]
+		ranges := stretches[a.name]
 		if len(ranges) == 0 {
 			found[i] = Anchored{Gone, []Stretch{}}
 			continue
 		}
 		found[i] = Anchored{Edited, ranges}
 		if at, last := ranges[0].At, ranges[len(ranges)-1]; last.At+last.Len-at == a.length {
-			if words, _ := d.slice(at, a.length); hashOfWords(a.id, words) == a.hash {
+			if words, _ := d.slice(at, a.length); hashOfWords(a.name, words) == a.hash {
 				found[i] = Anchored{Intact, []Stretch{{at, a.length}}}
 			}
 		}
@@ -130,7 +143,7 @@ func (d *Doc) DropAnchors(by Author, written []string) ([]Edit, error) {
 	}
 	names := map[string]bool{}
 	for _, a := range anchors {
-		names[anchorName(a.id)] = true
+		names[a.name] = true
 	}
 	return d.dropAnchors(by, func(name string) bool { return names[name] })
 }
@@ -198,17 +211,31 @@ func (p *formatTable) anchorsOn(keys []Key, f format) []Key {
 	return keys
 }
 
-// leaveAnchors takes from text just typed the anchors of its surroundings. Typing that goes on after it then needs no more.
-// That reaches up to the next character with a name, and so over any closed ones, which a late Keep may yet bring back. Stopping
-// short would spare those, but take an edit for each keystroke, and leave a run for each as long as the anchor lasts.
-func (p *editWriter) leaveAnchors(at, n int) {
+// leaveAnchors takes from text just typed the anchors of its surroundings.
+//
+// The removal must cover the gap after that text, or each further keystroke would need another. But it must not reach the next
+// character that has a name: closed ones may lie before that, and a late Keep may yet bring them back. So it ends on a character
+// that is typed and deleted for the purpose. With "b" closed, and X typed within an anchored "abc":
+//
+//	aX[.][b]c     the removal runs from X to just before the dot
+func (p *editWriter) leaveAnchors(at int) {
 	if p.err != nil {
 		return
 	}
-	spares := p.SparesHidden
-	p.SparesHidden = true
-	for _, key := range p.anchorsOn(nil, p.lastInserted().run().format) {
-		p.mark(at, n, key, "", false)
+	keys := p.anchorsOn(nil, p.lastInserted().run().format)
+	if len(keys) == 0 {
+		return
 	}
-	p.SparesHidden = spares
+	first, watch := p.name(p.seek(at)), p.watch
+	p.watch = nil // none of this shows
+	defer func() { p.watch = watch }()
+	p.write(Edit{Kind: Insert, At: p.name(p.lastInserted()), Text: wordJoiner})
+	stop := p.name(p.lastInserted())
+	p.write(Edit{Kind: Delete, Spans: []Span{{stop, 1}}})
+	for _, key := range keys {
+		p.write(Edit{Kind: Mark, Key: key, At: first, End: stop})
+	}
 }
+
+// wordJoiner has no width, in case a co-editor reads the text before its deletion has arrived.
+const wordJoiner = "\u2060"

@@ -26,10 +26,6 @@ func sure[T any](v T, err error) T {
 type modelAnchor struct {
 	written, words string
 	strays         map[rune]bool // those that may have been typed among them by somebody who did not know of it
-
-	// A typist takes the anchor off all up to the next character that has a name. So one that has been hidden for longer than
-	// its grace can lose it, though a late Keep may yet bring that back.
-	forfeit map[rune]bool
 }
 
 type anchoringLaptop struct {
@@ -38,7 +34,6 @@ type anchoringLaptop struct {
 	anchors map[*modelAnchor]bool // those that it knows of; false once it knows that one is dropped
 	unsent  []text.Edit
 	hidden  []text.Passage
-	lastCut map[rune]uint32 // as of its own cut
 }
 
 // An anchorHistory has one laptop that follows the log, and two that come and go. The service keeps their pins in a shelf.
@@ -50,7 +45,6 @@ type anchorHistory struct {
 	laptops [3]*anchoringLaptop
 	all     []*modelAnchor
 	letter  rune
-	lastCut map[rune]uint32 // that showed each
 	states  map[text.AnchorState]int
 }
 
@@ -58,13 +52,13 @@ const firstLetter = 0x4e00
 
 func (h *anchorHistory) start(anchors map[*modelAnchor]bool) *anchoringLaptop {
 	doc := sure(text.Load(sure(h.shelf.Thaw(nil, text.Effort{})).Snapshot()))
-	return &anchoringLaptop{doc: doc, by: text.Author{Replica: h.Uint64N(1<<40) + 1, Hides: true}, anchors: maps.Clone(anchors), lastCut: maps.Clone(h.lastCut)}
+	return &anchoringLaptop{doc: doc, by: text.Author{Replica: h.Uint64N(1<<40) + 1, Hides: true}, anchors: maps.Clone(anchors)}
 }
 
 func (h *anchorHistory) newLetters(l *anchoringLaptop) (s string) {
 	for range 1 + h.IntN(8) {
 		h.letter++
-		s, h.lastCut[h.letter] = s+string(h.letter), l.doc.Cut()
+		s += string(h.letter)
 		for _, a := range h.all {
 			_, known := l.anchors[a]
 			a.strays[h.letter] = !known
@@ -99,7 +93,7 @@ func (h *anchorHistory) edit(l *anchoringLaptop) []text.Edit {
 		return sure(d.Mark(l.by, at, n, delta.Attribute{Type: "bold", Value: "true"}))
 	}
 	id, words, before := h.Uint64(), d.Range(at, n).Text(), d.Delta()
-	a := &modelAnchor{text.AnchorFor(id, words), words, map[rune]bool{}, map[rune]bool{}}
+	a := &modelAnchor{text.AnchorFor(text.AnchorName("ann", id), words), words, map[rune]bool{}}
 	for letter := rune(firstLetter); letter <= h.letter; letter++ {
 		a.strays[letter] = true
 	}
@@ -107,23 +101,11 @@ func (h *anchorHistory) edit(l *anchoringLaptop) []text.Edit {
 		a.strays[shown] = false
 	}
 	h.all, l.anchors[a] = append(h.all, a), true
-	edits := sure(d.AddAnchor(l.by, id, text.Quote{At: at, Text: words}))
+	edits := sure(d.AddAnchor(l.by, text.AnchorName("ann", id), text.Quote{At: at, Text: words}))
 	if !d.Delta().Equal(before) {
 		h.Fatal("an anchor shows in the text")
 	}
 	return edits
-}
-
-func (l *anchoringLaptop) wrote(edits []text.Edit) {
-	l.unsent = append(l.unsent, edits...)
-	for a := range l.anchors {
-		if slices.ContainsFunc(edits, func(e text.Edit) bool { return e.Value == "" && strings.HasPrefix(a.written, e.Key.Name+"-") }) {
-			for _, letter := range a.words {
-				last, known := l.lastCut[letter]
-				a.forfeit[letter] = a.forfeit[letter] || known && last+text.Grace < l.doc.Cut()
-			}
-		}
-	}
 }
 
 // cut folds in the edits of any laptop that has come back. Then the others start again from what is stored.
@@ -147,13 +129,9 @@ func (h *anchorHistory) cut() {
 		h.Fatal(invalid, err)
 	}
 	h.shelf, h.window = sure(text.OpenShelf(next.Bytes())), nil
-	for _, letter := range sure(next.Thaw(nil, text.Effort{})).Text() {
-		h.lastCut[letter] = next.Cut()
-	}
 	if !returned && sure(online.doc.CompactBy(text.CutRule{Shelved: true, Keep: []uint32{online.doc.Cut()}})) != next.Digest() {
 		h.Fatal("the digests differ")
 	}
-	online.lastCut = h.lastCut
 	for i, passage := range online.hidden {
 		online.hidden[i] = online.doc.Renew(passage)
 	}
@@ -177,7 +155,7 @@ func (h *anchorHistory) check(l *anchoringLaptop) {
 		h.states[found.State]++
 		isOther := func(letter rune) bool { return !strings.ContainsRune(a.words, letter) && !a.strays[letter] }
 		isMissed := func(letter rune) bool {
-			return strings.ContainsRune(whole, letter) && !strings.ContainsRune(covered, letter) && !a.forfeit[letter]
+			return strings.ContainsRune(whole, letter) && !strings.ContainsRune(covered, letter)
 		}
 		isWrong := strings.ContainsFunc(covered, isOther) || (found.State == text.Gone) != (covered == "") || found.State == text.Intact && covered != a.words
 		if isWrong || kept && (strings.ContainsFunc(a.words, isMissed) || covered == a.words && len(found.Ranges) == 1 && found.State != text.Intact) {
@@ -191,14 +169,14 @@ func TestAnchorsKeepToTheirCharactersInRandomHistories(t *testing.T) {
 	states := map[text.AnchorState]int{}
 	for seed := range uint64(*anchorSeeds) {
 		t.Run("", func(t *testing.T) {
-			h := &anchorHistory{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), shelf: sure(text.Shelve(text.New(), text.Effort{})), letter: firstLetter, lastCut: map[rune]uint32{}, states: states}
+			h := &anchorHistory{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), shelf: sure(text.Shelve(text.New(), text.Effort{})), letter: firstLetter, states: states}
 			for i := range h.laptops {
 				h.laptops[i] = h.start(map[*modelAnchor]bool{})
 			}
 			for range 200 {
 				i := h.IntN(4) % 3
 				l := h.laptops[i]
-				l.wrote(h.edit(l))
+				l.unsent = append(l.unsent, h.edit(l)...)
 				if h.check(l); i == 0 {
 					for _, e := range l.unsent {
 						sure(0, l.doc.Apply(e))
@@ -227,9 +205,36 @@ func TestAnAnchorIsGoneWhenAnAbsentCoEditorReplacesItsWords(t *testing.T) {
 	}
 	log(d.Insert(ann, 0, "a cat sat"))
 	absent := d.Clone()
-	log(d.AddAnchor(ann, 7, text.Quote{At: 2, Text: "cat"}))
+	log(d.AddAnchor(ann, text.AnchorName("ann", 7), text.Quote{At: 2, Text: "cat"}))
 	log(absent.Edit(text.Author{Replica: 2, Hides: true}, delta.Delta{{Retain: 2}, {Insert: "dog"}, {Delete: 3}}))
-	if found := sure(d.FindAnchors([]string{text.AnchorFor(7, "cat")})); d.Text() != "a dog sat" || found[0].State != text.Gone {
+	if found := sure(d.FindAnchors([]string{text.AnchorFor(text.AnchorName("ann", 7), "cat")})); d.Text() != "a dog sat" || found[0].State != text.Gone {
+		t.Errorf("%v in %q", found, d.Text())
+	}
+}
+
+func TestTypingLeavesAnAnchorOnClosedTextThatALateMoveBringsBack(t *testing.T) {
+	t.Parallel()
+	d, ann, name := text.New(), text.Author{Replica: 1}, text.AnchorName("ann", 7)
+	log := func(edits []text.Edit, err error) int {
+		for _, e := range sure(edits, err) {
+			sure(0, d.Apply(e))
+		}
+		return len(edits)
+	}
+	log(d.Insert(ann, 0, "abcdef"))
+	log(d.AddAnchor(ann, name, text.Quote{Text: "abcdef"}))
+	absent := d.Clone()
+	log(d.Hide(ann, 2, 2, text.Claim{}))
+	for range text.Grace + 2 {
+		sure(d.Compact([]uint32{0}))
+	}
+	log(d.Insert(ann, 2, "X"))
+	if n := log(d.Insert(ann, 3, "Y")); n != 1 {
+		t.Errorf("the second keystroke takes %d edits", n)
+	}
+	log(absent.Move(text.Author{Replica: 2}, 2, 2, 6))
+	found := sure(d.FindAnchors([]string{text.AnchorFor(name, "abcdef")}))[0]
+	if want := []text.Stretch{{At: 0, Len: 2}, {At: 4, Len: 4}}; d.Text() != "abXYefcd" || !slices.Equal(found.Ranges, want) {
 		t.Errorf("%v in %q", found, d.Text())
 	}
 }
@@ -247,10 +252,10 @@ func TestDroppedAnchorsLeaveNothing(t *testing.T) {
 		log(d.Insert(ann, 0, "one two three"))
 		var written []string
 		for id := range anchors {
-			log(d.AddAnchor(ann, id, words))
-			written = append(written, text.AnchorFor(id, words.Text))
+			log(d.AddAnchor(ann, text.AnchorName("ann", id), words))
+			written = append(written, text.AnchorFor(text.AnchorName("ann", id), words.Text))
 		}
-		if _, err := d.Clone().AddAnchor(ann, anchors, words); errors.Is(err, text.ErrInvalid) != (anchors == text.MaxAnchorDepth) {
+		if _, err := d.Clone().AddAnchor(ann, text.AnchorName("ann", anchors), words); errors.Is(err, text.ErrInvalid) != (anchors == text.MaxAnchorDepth) {
 			t.Errorf("one more than %d: %v", anchors, err)
 		}
 		sure(d.Compact(nil))
@@ -268,12 +273,12 @@ func TestDroppedAnchorsLeaveNothing(t *testing.T) {
 }
 
 func FuzzFindAnchors(f *testing.F) {
-	f.Add(text.AnchorFor(7, "cat"))
+	f.Add(text.AnchorFor(text.AnchorName("ann", 7), "cat"))
 	f.Add("7-zz-0")
 	f.Fuzz(func(t *testing.T, written string) {
 		d, ann := text.New(), text.Author{Replica: 1}
 		sure(d.Insert(ann, 0, "a cat"))
-		sure(d.AddAnchor(ann, 7, text.Quote{At: 2, Text: "cat"}))
+		sure(d.AddAnchor(ann, text.AnchorName("ann", 7), text.Quote{At: 2, Text: "cat"}))
 		if found, err := d.FindAnchors([]string{written}); err == nil && found[0].State != text.Gone && !slices.Equal(found[0].Ranges, []text.Stretch{{At: 2, Len: 3}}) {
 			t.Error(found)
 		}

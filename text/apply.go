@@ -128,6 +128,8 @@ func (d *Doc) merge(e arrival) error {
 		return d.insert(e, "")
 	case e.Kind == Delete:
 		return d.delete(e)
+	case e.IsDetail():
+		return nil
 	case e.Kind == Mark:
 		return d.mark(e)
 	case e.Kind == Move:

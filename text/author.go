@@ -63,7 +63,7 @@ func (d *Doc) Insert(by Author, at int, s string) ([]Edit, error) {
 	p := d.writerFor(by)
 	n := p.insert(at, s)
 	p.removeNonGrowing(at, n)
-	p.leaveAnchors(at, n)
+	p.leaveAnchors(at)
 	return p.edits, p.err
 }
 
@@ -181,7 +181,7 @@ func (p *editWriter) markPasted(at, n int, passage delta.Delta) {
 		throughout = slices.DeleteFunc(slices.Clone(throughout), func(a delta.Attribute) bool { return !holds(op.Attributes, a) })
 	}
 	p.removeInherited(at, n, throughout)
-	p.leaveAnchors(at, n)
+	p.leaveAnchors(at)
 
 	starts := map[delta.Attribute]int{} // of the marks that are still open
 	for i, op := range passage {

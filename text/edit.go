@@ -228,6 +228,9 @@ func (e *Edit) checkMark() error {
 	switch k := e.Key; {
 	case k.Since > e.Stamp.Cut:
 		return invalid("%s cannot date from cut %d", k.Type, k.Since)
+	case e.IsDetail():
+		_, err := e.Detail()
+		return cmp.Or(checkAttr(attr{e.Key, e.Value}), err)
 	case e.At == (Name{}) || e.Through && e.End == (Name{}):
 		return invalid("a mark must start on a character, and can only end through one")
 	}

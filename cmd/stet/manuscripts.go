@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -120,9 +122,13 @@ func list(r *remote, args []string) error {
 	}
 	stop()
 	return r.print(all, func(w io.Writer) {
-		fmt.Fprintln(w, "NAME\tACCESS\tSTORED\tVERSIONS")
+		fmt.Fprintln(w, "NAME\tACCESS\tSTORED\tVERSIONS\tCHANGED\tTITLE")
 		for _, m := range all.Manuscripts {
-			fmt.Fprintf(w, "%s\t%v\t%s\t%s\n", plain(m.Name), m.Level, byteSize(int64(m.Stored)), byteSize(int64(m.VersionBytes)))
+			changed := "-"
+			if !m.Changed.IsZero() {
+				changed = m.Changed.Local().Format(time.DateTime)
+			}
+			fmt.Fprintf(w, "%s\t%v\t%s\t%s\t%s\t%s\n", plain(m.Name), m.Level, byteSize(int64(m.Stored)), byteSize(int64(m.VersionBytes)), changed, plain(m.Title))
 		}
 	})
 }
@@ -137,7 +143,14 @@ func (r *remote) describe(method, path string) error {
 		return err
 	}
 	return r.print(m, func(w io.Writer) {
-		fmt.Fprintf(w, "Manuscript\t%s\nStored\t%s\n", plain(m.Name), byteSize(int64(m.Stored)))
+		fmt.Fprintf(w, "Manuscript\t%s\n", plain(m.Name))
+		if m.Title != "" {
+			fmt.Fprintf(w, "Title\t%s\n", plain(m.Title))
+		}
+		for _, key := range slices.Sorted(maps.Keys(m.Metadata)) {
+			fmt.Fprintf(w, "Metadata\t%s=%s\n", plain(key), plain(m.Metadata[key]))
+		}
+		fmt.Fprintf(w, "Stored\t%s\n", byteSize(int64(m.Stored)))
 		fmt.Fprintf(w, "Versions\t%d, taking %s more\n", m.Versions, byteSize(int64(m.VersionBytes)))
 		fmt.Fprintf(w, "Images\t%d, taking %s more\n", m.Images, byteSize(int64(m.ImageBytes)))
 		if n := len(m.Samples); n > 0 {

@@ -43,16 +43,15 @@ func (a *API) addAnchors(r *request) error {
 		return fail(http.StatusRequestEntityTooLarge, "a request may make at most %d anchors", maxNewAnchors)
 	}
 	made := Anchors{[]string{}}
-	err := a.editAnchors(r, func(doc *text.Doc, by text.Author) (all []text.Edit, _ error) {
+	err := a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error {
 		for _, words := range body.Ranges {
-			id := rand.Uint64()
-			edits, err := doc.AddAnchor(by, id, words)
-			if all = append(all, edits...); err != nil {
-				return all, err // and none is sent
+			anchor, err := v.AddAnchor(rand.Uint64(), words)
+			if err != nil {
+				return err // and none is sent
 			}
-			made.Anchors = append(made.Anchors, text.AnchorFor(id, words.Text))
+			made.Anchors = append(made.Anchors, anchor)
 		}
-		return all, nil
+		return nil
 	})
 	if err != nil {
 		return err
@@ -93,25 +92,21 @@ func (a *API) dropAnchors(r *request) error {
 	if err != nil {
 		return err
 	}
-	return r.done(a.editAnchors(r, func(doc *text.Doc, by text.Author) ([]text.Edit, error) { return doc.DropAnchors(by, anchors) }))
+	return r.done(a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error { return v.DropAnchors(anchors) }))
 }
 
 // dropAllAnchors clears up after a program that has lost its strings. Nothing else can, since no reading shows anchors.
 func (a *API) dropAllAnchors(r *request) error {
 	var result DroppedAnchors
-	err := a.editAnchors(r, func(doc *text.Doc, by text.Author) (edits []text.Edit, err error) {
-		result.Dropped, edits, err = doc.DropAnyAnchors(by, maxAnchors)
-		return edits, err
+	err := a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error {
+		_, err := v.Act(false, func(by text.Author) (edits []text.Edit, err error) {
+			result.Dropped, edits, err = v.Doc().DropAnyAnchors(by, maxAnchors)
+			return edits, err
+		})
+		return err
 	})
 	if err != nil {
 		return err
 	}
 	return r.reply(http.StatusOK, result)
-}
-
-func (a *API) editAnchors(r *request, edit func(*text.Doc, text.Author) ([]text.Edit, error)) error {
-	return a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error {
-		_, err := v.Act(true, func(by text.Author) ([]text.Edit, error) { return edit(v.Doc(), by) })
-		return err
-	})
 }

@@ -66,6 +66,7 @@ func TestAnchorsLastThroughMovesCutsRestartsAndRestores(t *testing.T) {
 	expectAnchors(t, s, anchors, "[{intact [{3 3}]} {intact [{10 7}]}]")
 	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content?force=true", "A dog.\n\nA cat, too.")
 	expectAnchors(t, s, anchors, "[{gone []} {edited [{10 3} {14 4}]}]")
+	s.Do(403, s.Token("other", grants{"novel": auth.Suggest}), "POST", novelAnchors+"/drop", anchors)
 	s.Do(204, checker, "POST", novelAnchors+"/drop", anchors)
 	expectAnchors(t, s, anchors, "[{gone []} {gone []}]")
 

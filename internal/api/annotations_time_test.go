@@ -45,7 +45,7 @@ func TestWhatAnAnchorCosts(t *testing.T) {
 		}
 		log(d.Insert(by, 0, prose))
 		for _, q := range quotesIn(prose, n, length) {
-			log(d.AddAnchor(by, rand.Uint64(), q))
+			log(d.AddAnchor(by, text.AnchorName("ann", rand.Uint64()), q))
 		}
 		apitest.Must(d.Compact(nil))
 		return len(d.SnapshotSmall()), d.Weight()

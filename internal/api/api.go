@@ -99,6 +99,8 @@ var routes = []route{
 	{"GET /v1/manuscripts", auth.None, (*API).list},
 	{"GET /v1/manuscripts/{name}", auth.Read, (*API).stat},
 	{"PUT /v1/manuscripts/{name}", auth.Write, (*API).create},
+	{"PATCH /v1/manuscripts/{name}", auth.Write, annotating((*API).setDetails)},
+	{"POST /v1/manuscripts/{name}/copy", auth.Read, (*API).copyManuscript},
 	{"DELETE /v1/manuscripts/{name}", auth.Admin, destroying((*API).delete)},
 	{"GET /v1/manuscripts/{name}/content", auth.Read, transfer((*API).export)},
 	{"PUT /v1/manuscripts/{name}/content", auth.Suggest, transfer((*API).importText)},

@@ -26,6 +26,8 @@ func smallBody(route route) (limit int64, ok bool) {
 		return 0, false
 	case route.pattern == "POST /v1/manuscripts/{name}/images":
 		return 100 * images.MaxCount, true
+	case route.pattern == "PATCH /v1/manuscripts/{name}":
+		return 8 * maxJSON, true // all the metadata, however JSON spells it
 	case strings.HasSuffix(route.pattern, "/restore"):
 		return maxChoice, true
 	case strings.Contains(route.pattern, "/threads"), strings.Contains(route.pattern, "/anchors"), strings.HasSuffix(route.pattern, "/retract"):

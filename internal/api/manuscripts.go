@@ -32,6 +32,7 @@ const comments = auth.CommentsSuffix
 const (
 	defaultPage = 200
 	maxPage     = 1000
+	keysPerRead = 4  // of metadata take as much of a page's budget as one head, which bounds its size
 	readers     = 64 // of files' heads at a time, for one request
 )
 
@@ -43,7 +44,9 @@ type Page struct {
 
 // Listed is a manuscript in a list.
 type Listed struct {
-	Name         string     `json:"name"`
+	Name string `json:"name"`
+	Details
+	Changed      time.Time  `json:"changed,omitzero"`
 	Level        auth.Level `json:"level"`
 	Stored       int        `json:"stored_bytes"`
 	VersionBytes int        `json:"version_bytes"`
@@ -101,7 +104,7 @@ func (a *API) list(r *request) (err error) {
 	page := Page{Manuscripts: []Listed{}}
 	for budget := limit + 2*maxPage; more() && len(page.Manuscripts) < limit && budget > 0; {
 		var batch []Listed
-		for ; more() && len(batch) < limit-len(page.Manuscripts); at++ {
+		for ; more() && len(batch) < min(limit-len(page.Manuscripts), defaultPage); at++ {
 			name := names[at]
 			if level := claims.Level(name); level >= auth.Read && !strings.HasSuffix(name, comments) && protocol.CheckName(name) == nil {
 				batch = append(batch, Listed{Name: name, Level: level})
@@ -110,10 +113,14 @@ func (a *API) list(r *request) (err error) {
 		}
 		budget -= len(batch)
 		exists := make([]bool, len(batch))
-		err := parallel(r.ctx, len(batch), func(ctx context.Context, i int) (err error) {
-			exists[i], batch[i].Stored, err = a.server.Peek(ctx, batch[i].Name)
-			if err != nil || !exists[i] {
+		err := parallel(r.ctx, len(batch), func(ctx context.Context, i int) error {
+			head, err := catalog.FileOf(a.store, batch[i].Name).Head(ctx)
+			if err != nil || !head.Ledger.Exists() {
 				return err
+			}
+			exists[i], batch[i].Stored, batch[i].Details = true, head.Stored, detailsOf(head.Ledger)
+			if changed := head.LastChange(); changed > 0 {
+				batch[i].Changed = unix(changed)
 			}
 			summary, err := a.server.Versions(batch[i].Name).Summary(ctx)
 			batch[i].VersionBytes = summary.Bytes
@@ -125,6 +132,7 @@ func (a *API) list(r *request) (err error) {
 		for i := range batch {
 			if exists[i] {
 				page.Manuscripts = append(page.Manuscripts, batch[i])
+				budget -= len(batch[i].Metadata) / keysPerRead
 			}
 		}
 	}
@@ -145,7 +153,8 @@ func parallel(ctx context.Context, n int, f func(ctx context.Context, i int) err
 
 // A Manuscript is one manuscript's storage and pins.
 type Manuscript struct {
-	Name         string   `json:"name"`
+	Name string `json:"name"`
+	Details
 	Cut          uint32   `json:"cut"`
 	Stored       int      `json:"stored_bytes"`
 	Versions     int      `json:"versions"`
@@ -186,7 +195,7 @@ func (a *API) describe(r *request, status int, report link.Report, err error) er
 		return err
 	}
 	m := Manuscript{
-		Name: r.name, Cut: l.Newest().Cut, Stored: report.Stored, Versions: versions.Count, VersionBytes: versions.Bytes,
+		Name: r.name, Details: detailsOf(l), Cut: l.Newest().Cut, Stored: report.Stored, Versions: versions.Count, VersionBytes: versions.Bytes,
 		Images: images.Count, ImageBytes: images.Bytes,
 		Edits: l.Window.Edits, Connected: report.Connected, Pins: []Pin{}, Samples: []Sample{},
 	}

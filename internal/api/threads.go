@@ -11,6 +11,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/importer"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
 	"github.com/stetsync/stet/threads"
@@ -61,7 +62,7 @@ type Retraction = threads.Retraction
 func annotating(handle handler) handler {
 	statuses := map[error]int{
 		threads.ErrInvalid: http.StatusBadRequest, text.ErrRange: http.StatusBadRequest, text.ErrInvalid: http.StatusBadRequest,
-		threads.ErrNotOwn: http.StatusForbidden, threads.ErrNotFound: http.StatusNotFound,
+		threads.ErrNotOwn: http.StatusForbidden, replica.ErrOthersAnchor: http.StatusForbidden, threads.ErrNotFound: http.StatusNotFound,
 		threads.ErrConflict: http.StatusConflict, text.ErrMisquoted: http.StatusConflict,
 	}
 	return func(a *API, r *request) error {
@@ -288,6 +289,14 @@ func (a *API) takeBack(r *request, action threads.Action) error {
 	return a.rewriteComments(r, a.planner(r, action))
 }
 
+// writersToken lets a request's own laptop write to one manuscript. It never leaves this server.
+func (a *API) writersToken(r *request, name string) string {
+	writer := r.claims
+	writer.Grants, writer.Hook = map[string]auth.Level{name: auth.Write}, auth.Hook{}
+	writer.Expires = time.Now().Add(a.importTimeout())
+	return a.access.secret.Mint(writer)
+}
+
 // rewriteComments makes an edit to the comments of a request's manuscript, with a writer's rights. For a commenter it keeps a
 // version from before, since they can type into another's line until a thread reads as their own.
 func (a *API) rewriteComments(r *request, change func(v *importer.Laptop) (delta.Delta, error)) error {
@@ -296,10 +305,8 @@ func (a *API) rewriteComments(r *request, change func(v *importer.Laptop) (delta
 	}
 	ctx, cancel := r.outlasting(a.importTimeout())
 	defer cancel()
-	on, writer := r.about(r.name+comments), r.claims
-	writer.Grants, writer.Hook = map[string]auth.Level{on.name: auth.Write}, auth.Hook{}
-	writer.Expires = time.Now().Add(a.importTimeout())
-	on.token = a.access.secret.Mint(writer)
+	on := r.about(r.name + comments)
+	on.token = a.writersToken(r, on.name)
 	return a.convert(ctx, on, needs{versions: true, turn: true}, func() error {
 		return a.importer.Change(ctx, on.job, func(v *importer.Laptop) error {
 			patch, err := change(v)

@@ -37,6 +37,10 @@ type Certificate struct {
 // stay verifiable. But it is revoked with its token. A thief can backdate, so then nothing that the key has signed counts.
 func (s Secret) Certify(holder Claims, key string, now time.Time) string {
 	c := Certificate{jwt.RegisteredClaims{Subject: holder.Subject, IssuedAt: jwt.NewNumericDate(now)}, holder.DisplayName(), key, holder.Lineage()}
+	return s.signCertificate(c)
+}
+
+func (s Secret) signCertificate(c Certificate) string {
 	return must(jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(s.certifyingKey()))
 }
 

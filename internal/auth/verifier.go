@@ -35,6 +35,24 @@ func (s Secret) KeyFor(token string, holder Claims) Key {
 	return key
 }
 
+// Countersigner returns what signs a message for whoever has made some signature, which the verifier must have accepted. The service
+// uses a key of its own, with a certificate that says the same as theirs, and so is revoked with it.
+func (s Secret) Countersigner(v *Verifier) func(signature, message string) string {
+	keys := map[string]Key{}
+	return func(signature, message string) string {
+		written := signature[:strings.LastIndexByte(signature, '.')]
+		key, known := keys[written]
+		if !known {
+			c := *v.Certificate(written)
+			key.Private = ed25519.NewKeyFromSeed(s.derive("key in place of " + c.Key))
+			c.Key = key.Public()
+			key.Certificate = s.signCertificate(c)
+			keys[written] = key
+		}
+		return key.Sign(message)
+	}
+}
+
 // A Verifier checks signatures. It reads each certificate once, since a manuscript's comments repeat a few.
 type Verifier struct {
 	ServiceKey ed25519.PublicKey

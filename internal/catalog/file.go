@@ -30,6 +30,7 @@ const (
 
 	inlineBytes = 16 << 10 // a larger write goes in chunks, so that reading a head stays cheap
 	chunkBytes  = 256 << 10
+	isDated     = 1 << 20 // is added to a head's number of chunks if its time follows
 
 	// A larger ledger does not fit in a head. The head then has none, and its write starts with the ledger.
 	maxHeadLedger = store.MaxRecord - inlineBytes - 64
@@ -37,15 +38,26 @@ const (
 
 // A Head describes a file.
 type Head struct {
-	End    store.Pos // of the file; chunks of an unfinished write may lie between the head and this
-	Start  uint64    // the first record that is needed
-	Stored int       // bytes from there on
-	Base   uint64    // the index of its snapshot
-	Ledger *manuscriptlog.Ledger
-	Extras // only reading the whole file finds them
+	End     store.Pos // of the file; chunks of an unfinished write may lie between the head and this
+	Start   uint64    // the first record that is needed
+	Stored  int       // bytes from there on
+	Base    uint64    // the index of its snapshot
+	Ledger  *manuscriptlog.Ledger
+	Changed uint64 // in Unix seconds, when an edit last reached the file; 0 if none has since a restore or an upgrade
+	Extras         // only reading the whole file finds them
 
 	chunks int // before it, that hold its write
 	inline []byte
+}
+
+// LastChange is Changed if that is known. Otherwise it is the time of the last cut, which follows edits within minutes, or 0.
+func (h Head) LastChange() uint64 { return cmp.Or(h.Changed, h.Ledger.Newest().Time) }
+
+// Date sets Changed for a write that brings the file up to a ledger. Entries have no times, so that keystrokes need not pay for them.
+func (h *Head) Date(next *manuscriptlog.Ledger, now uint64) {
+	if h.Changed = h.LastChange(); !h.Ledger.Exists() || next.HasChangedSince(h.Ledger) {
+		h.Changed = now
+	}
 }
 
 // The Extras of a snapshot are what the service knows beyond its ledger. It can do without them.
@@ -83,6 +95,9 @@ func decodeHead(b []byte) (h Head, err error) {
 	r := wire.Reader{Rest: b}
 	r.Require(r.Version() == nil)
 	h.Start, h.Base, h.Stored, h.chunks = r.Uint(), r.Uint(), int(r.Upto(1<<50))+len(b), r.Int()
+	if h.chunks&isDated != 0 {
+		h.chunks, h.Changed = h.chunks&^isDated, r.Uint()
+	}
 	if ledger := r.Bytes(); len(ledger) > 0 || h.chunks == 0 || r.Err != nil {
 		h.Ledger, err = manuscriptlog.DecodeLedger(ledger)
 	}
@@ -248,7 +263,12 @@ func (f File) Write(ctx context.Context, h Head, a manuscriptlog.Archive, ledger
 	w.Uint(h.Start)
 	w.Uint(h.Base)
 	w.Int(h.Stored)
-	w.Int(chunks)
+	if h.Changed == 0 {
+		w.Int(chunks)
+	} else {
+		w.Int(chunks | isDated)
+		w.Uint(h.Changed)
+	}
 	w.Bytes(headLedger)
 	w.Raw(inline)
 	h.Stored += len(w)

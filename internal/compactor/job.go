@@ -119,6 +119,7 @@ func (j *Job) run() (err error) {
 		}
 	}
 
+	h.Date(j.Ledger, j.compactor.Stamp())
 	before := h.Stored
 	if j.Cut > 0 {
 		a.Segments = append(slices.Clip(a.Segments), fresh)

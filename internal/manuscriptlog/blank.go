@@ -20,7 +20,7 @@ func (e *Entry) blank(isCold bool) {
 	for i := range e.Edits {
 		edit := &e.Edits[i]
 		edit.Text = strings.Repeat("x", utf8.RuneCountInString(edit.Text))
-		if !isCold {
+		if !isCold || edit.IsDetail() { // the ledger has those
 			edit.Key.Name, edit.Value = blanked(edit.Key.Name), blanked(edit.Value)
 		}
 	}

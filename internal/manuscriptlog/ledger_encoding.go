@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/stetsync/stet/internal/compress"
+	"github.com/stetsync/stet/internal/metadata"
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/text"
 )
@@ -88,7 +89,11 @@ func (c *ledgerCodec) ledger(l *Ledger) {
 	offset(c, &l.Edited, NoCut)
 	plain(c, &l.Window.Edits, &l.Window.Typed, &l.Window.Deleted, &l.Window.Marks, &l.Window.Weight)
 	hasImports, hides, shelves := l.Imports > 0, l.Hiding != Hiding{}, l.Shelving != Shelving{}
-	c.flags(&l.Erased, &l.Recovery.Open, &hasImports, &hides, &shelves, &l.Loose)
+	hasDetails := l.Details != nil
+	c.flags(&l.Erased, &l.Recovery.Open, &hasImports, &hides, &shelves, &l.Loose, &hasDetails)
+	if hasDetails {
+		c.details(l)
+	}
 	if shelves {
 		plain(c, (*uint32)(&l.Shelving.Stage), &l.Shelving.HotFrom)
 		plain(c, &l.Shelving.Burden, &l.Shelving.Unarchived)
@@ -191,4 +196,15 @@ func (c *ledgerCodec) member(m, before *Member) {
 		likely = m.writers[len(m.writers)-1].replica
 	}
 	offset(c, &m.Last.Replica, likely)
+}
+
+func (c *ledgerCodec) details(l *Ledger) {
+	all := l.Details.List()
+	rows(c, &all, metadata.MaxKeys+2, func(d, _ *text.Detail) {
+		c.text(&d.Name)
+		c.text(&d.Value)
+	})
+	if !c.writing() {
+		l.Details = l.Details.With(all...)
+	}
 }

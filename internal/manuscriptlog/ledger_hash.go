@@ -35,7 +35,7 @@ func (h *Hasher) Note(e *Entry) {
 	}
 }
 
-// Hash returns the ledger's hash: that of its encoding without the receipts and members, followed by the hashes of those.
+// Hash returns the ledger's hash: that of its encoding without the details, receipts and members, followed by the hashes of those.
 func (h *Hasher) Hash(l *Ledger) LedgerHash {
 	n := (len(l.Members) + membersPerBlock - 1) / membersPerBlock
 	if len(h.blocks) != n {
@@ -51,9 +51,12 @@ func (h *Hasher) Hash(l *Ledger) LedgerHash {
 		h.receipts = h.sum(func(c *ledgerCodec) { c.receipts(l) })
 	}
 	rest := *l
-	rest.Members, rest.Receipts = nil, nil
+	rest.Members, rest.Receipts, rest.Details = nil, nil, nil
 	return h.sum(func(c *ledgerCodec) {
 		c.ledger(&rest)
+		if l.Details != nil {
+			c.out[0].Bytes(l.Details.Sum()) // with its length, so that it cannot pass for one of the others
+		}
 		if len(l.Receipts) > 0 {
 			c.out[0].Raw(h.receipts[:])
 		}

@@ -41,6 +41,7 @@ func thinState(t testing.TB) (Archive, State) {
 	edit(s.Doc.Mark(ann, 5, 4, delta.Attribute{Type: "comment", Name: "SECRET", Value: "true"}))
 	edit(s.Doc.Mark(ann, 0, 3, oldLink))
 	edit(s.Doc.Delete(ann, 0, 10))
+	edit(s.Doc.SetDetails(ann, []text.Detail{{Value: "SECRET"}, {Value: "Emma"}}))
 	for range 2 {
 		cut(Shelving{Stage: Thin, HotFrom: 2, Unarchived: 500}, false)
 	}
@@ -65,6 +66,9 @@ func TestATrailHasNoDeletedWordsAndYetCompletesAState(t *testing.T) {
 	state, err2 := thawed.Follow(thawed.Last())
 	if err != nil || err2 != nil || state.Doc.Text() != "nëwer words" || !slices.Contains(state.Doc.Pins(), 1) || slices.Contains(thin.Doc.Pins(), 1) {
 		t.Errorf("%v, %v; pins %v became %v", err, err2, thin.Doc.Pins(), thawed.Pins)
+	}
+	if title := state.Ledger.Details.Title(); title != "Emma" {
+		t.Errorf("the title is %q", title)
 	}
 	err = state.Doc.Apply(text.Edit{Stamp: text.Stamp{Cut: 1, Era: 1, Replica: 2, Tick: 1}, At: text.Name{Number: 1}, Text: "!"})
 	if got := state.Doc.Range(0, 1); err != nil || !got.Equal(delta.Delta{{Insert: "!", Attributes: delta.Attributes{oldLink}}}) {

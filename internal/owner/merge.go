@@ -178,7 +178,14 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	}
 	moved := fallback.Retrace(baseText, mine, currentText, origins)
 	patch, skipped := bringIn(moved)
-	if m.edits, err = moved.Apply(current.Doc, text.Author{Replica: protocol.ReplicaID(m.member, 0)}, patch); err == nil {
+	author := text.Author{Replica: protocol.ReplicaID(m.member, 0)}
+	details, _ := f.ledger.Details.MergeInto(m.ledger.Details, from.Ledger.Details) // in a conflict, this log's is the later
+	retitling, err := current.Doc.SetDetails(author, details)
+	if err == nil {
+		m.edits, err = moved.Apply(current.Doc, author, patch)
+	}
+	if err == nil {
+		m.edits = append(retitling, m.edits...)
 		m.base = &manuscriptlog.Base{Ledger: f.ledger, Text: func() (delta.Delta, error) { return mine, nil }}
 		m.base.Note = moved.DescribeMerge(patch, skipped)
 		m.isNew, m.from = true, from.Ledger

@@ -166,7 +166,9 @@ func (m *manuscript) needsFlush(now time.Duration) bool {
 	l := m.owner.Ledger()
 	mayShowDeleted := l.Erasures > 0 && (m.head == nil || m.head.Ledger.Erased)
 	unlisted := m.flushed == 0 || mayShowDeleted && !l.Erased
-	return holdsUpRound || unlisted || m.unflushedBytes() > flushBytes
+	// The same goes for a new title, but at most once a second, since each write stores the ledger.
+	retitled := m.head != nil && !m.head.Ledger.Details.Equal(l.Details) && m.head.Changed != m.partition.set.Stamp()
+	return holdsUpRound || unlisted || retitled || m.unflushedBytes() > flushBytes
 }
 
 func (m *manuscript) unflushedBytes() int { return len(m.owner.Tail(m.flushed).Data) }

@@ -156,7 +156,8 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	}
 
 	read := m.read(next.Doc, check.logged)
-	if !unsent && read.alike {
+	details, detailsDiffer := m.detailsToRepeat(next.Ledger, check)
+	if !unsent && read.alike && len(details) == 0 && !detailsDiffer {
 		return r, nil
 	}
 	base, change, mine, current := read.base, read.change, read.mine, read.current
@@ -169,6 +170,7 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	switch {
 	case check.mismatch == erased && !next.Ledger.MayContain(m.state.Ledger): // a restore has put another book in its place
 		notice.Reason += "; this laptop's edits belong to the other one, so only its copy has them"
+		details = nil
 	case m.onlyComments(check):
 		patch, notice.Skipped = moveAnchors(base, mine, current, check.mismatch == diverged)
 	case m.state.Ledger.Index == 0 && m.member(next.Ledger).Count == 0:
@@ -201,12 +203,19 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		notice.Reason += "; so many marks overlap that the longest have been left as the service has them"
 	}
 
-	var err error
+	if detailsDiffer {
+		notice.Reason += "; where the title or metadata differ, the service's have been kept"
+	}
+
 	author := text.Author{Replica: protocol.ReplicaID(m.id, r.nonce), Types: m.options.Types, Ignores: read.aside.has}
-	notice.Edits, err = moved.Apply(next.Doc, author, patch)
+	retitling, err := next.Doc.SetDetails(author, details)
+	if err == nil {
+		notice.Edits, err = moved.Apply(next.Doc, author, patch)
+	}
 	if err != nil {
 		return r, fmt.Errorf("merging by paragraphs: %w", err)
 	}
+	notice.Edits = append(retitling, notice.Edits...)
 	r.notice = &notice
 	return r, nil
 }
@@ -287,7 +296,7 @@ func (m *Manuscript) swapOutbox(r replacement, check outboxCheck) {
 	m.forked = (m.forked || check.mismatch == forked && !check.recovered) && m.formerID == 0
 	m.formerID = 0
 	m.useWriter(r.nonce)
-	m.outbox = outbox{}
+	m.outbox, m.details = outbox{}, nil
 	m.heldCut = manuscriptlog.NoCut
 	m.disk.mustReplace = true
 	m.confirm()

@@ -145,6 +145,7 @@ type Manuscript struct {
 	needsGrant bool // even a blank manuscript takes no edit without a grant; see TryWriting
 
 	outbox   outbox
+	details  *shownDetails // nil if it is out of date
 	arrivals arrivals
 	disk     disk
 	conversation

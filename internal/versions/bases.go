@@ -118,6 +118,7 @@ func (l Log) eraseBases(ctx context.Context, a manuscriptlog.Archive) error {
 	if err != nil {
 		return err
 	}
+	ledger.Details = nil // no cut would erase them here
 	return l.bases().clear(ctx, func(s *Set) error { return s.appendBase(Version{Reason: Named, Name: string(ledger.Encode())}, nil) })
 }
 

@@ -1,7 +1,7 @@
 // Which manuscripts a person has, on this laptop and on the server, and making and deleting them.
 
 import { useEffect, useState } from "preact/hooks";
-import type { Stet, Summary } from "../src/browser.js";
+import type { Listed, Stet, Summary } from "../src/browser.js";
 import { levelOn, tokenFor } from "../src/token.js";
 import { api, isNew, linkTo, listOnServer, pathOf, setNew, type Account } from "./access/account.js";
 import { forgetFallbacks } from "./sync/fallbacks.js";
@@ -22,7 +22,7 @@ export function useLibrary(
   closeCurrent: () => Promise<void>,
 ) {
   const [held, setHeld] = useState<Summary[]>([]);
-  const [server, setServer] = useState({ listed: [] as string[], absent: [] as string[] });
+  const [server, setServer] = useState({ listed: [] as Listed[], absent: [] as string[] });
   const [changes, setChanges] = useState(0);
   useEffect(() => {
     let isLatest = true;
@@ -33,7 +33,7 @@ export function useLibrary(
       const [listed, here] = await Promise.all([listOnServer(account), stet.list()]);
       // A list may be late or cut short, so the server is asked about each that it leaves out.
       const fetched = here.filter(({ name, missing }) => !missing && !isComments(name) && !isNew(account, name));
-      const unlisted = fetched.map(({ name }) => name).filter((name) => !listed.includes(name));
+      const unlisted = fetched.map(({ name }) => name).filter((name) => !listed.some((one) => one.name === name));
       const answers = await Promise.all(unlisted.map((name) => statusOf(account, name)));
       if (isLatest) setServer({ listed, absent: unlisted.filter((_, i) => answers[i] === 404) });
     };
@@ -45,11 +45,16 @@ export function useLibrary(
 
   const known = [
     ...held.map(({ name }) => name),
-    ...server.listed,
+    ...server.listed.map(({ name }) => name),
     ...grantedByName(account),
     ...(current ? [current] : []),
   ];
-  const names = [...new Set(known)].filter((name) => !isComments(name)).sort((a, b) => a.localeCompare(b));
+  const names = [...new Set(known)].filter((name) => !isComments(name));
+  // This laptop's own may be newer than the list's, or unsent.
+  const titled = [...server.listed, ...held.filter(({ missing }) => !missing)];
+  const titles = new Map(titled.map(({ name, title }) => [name, title]));
+  const titleOf = (name: string) => titles.get(name) || name;
+  names.sort((a, b) => titleOf(a).localeCompare(titleOf(b)));
   return {
     stet,
     account,
@@ -58,6 +63,7 @@ export function useLibrary(
     names: names.filter((name) => !server.absent.includes(name)),
     /** Those that the server has deleted. A laptop keeps its copy until its writer removes that. */
     deleted: names.filter((name) => server.absent.includes(name)),
+    titleOf,
     isHeld: (name: string) => held.some((summary) => summary.name === name && !summary.missing),
     refresh: () => setChanges((n) => n + 1),
   };

@@ -36,7 +36,7 @@ export function Sidebar({ library, unsent = [], onChoose }: { library: Library; 
     return (
       <li key={name}>
         <a href={linkTo(account, name)} aria-current={name === current} onClick={onChoose}>
-          <span>{name}</span>
+          <span title={name}>{library.titleOf(name)}</span>
           {name !== current && !library.isHeld(name) && (
             <i title="Not on this laptop yet">
               <Icon of={Cloud} />

@@ -24,6 +24,7 @@ import { Share } from "./access/share.js";
 import { KeepOffline, Notices, StatusPill } from "./sync/status.js";
 import { StoragePanel } from "./sync/storage.js";
 import { SuggestingSwitch, SuggestionBar, SuggestionsPanel, useSuggestions } from "./suggestions.js";
+import { Title } from "./title.js";
 import { Toolbar } from "./toolbar.js";
 import { Avatar, Icon, plural, Tool, useRefresh } from "./ui.js";
 import { UnsentBanners, type Unsent } from "./sync/unsent.js";
@@ -167,7 +168,7 @@ function Open({
       <header class="bar">
         {menu}
         <div class="title">
-          <h1>{name}</h1>
+          <Title doc={doc} />
           <StatusPill doc={doc} notes={notes} elsewhere={elsewhere} />
           <KeepOffline doc={doc} notes={notes} />
         </div>

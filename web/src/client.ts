@@ -3,6 +3,7 @@ import { exportFile, fetchFile, importFile, type Service } from "./files.js";
 import type { ExportedFile, FileFormat, ImportOptions, ImportResult } from "./files.js";
 import { Images, withImages, type Step } from "./images/index.js";
 import type { ImageStore } from "./images/store.js";
+import { copy, library, type Listed } from "./library.js";
 import { Manuscript } from "./manuscript.js";
 import type { MarkType, Reply, Request, Setup, Summary } from "./messages.js";
 import { Renewal } from "./renewal.js";
@@ -15,7 +16,8 @@ export type { Attributes, Delta, Op } from "./delta.js";
 export { FileError, type ExportedFile, type FileFormat, type ImportOptions, type ImportResult } from "./files.js";
 export type { Change, EditOptions, Manuscript, Status } from "./manuscript.js";
 export { followPosition, type Move } from "./moves.js";
-export type { Copy, MarkType, Notice, Peer, Range, Storage, Summary, TreeNode } from "./messages.js";
+export type { Listed };
+export type { Anchored, Copy, Details, MarkType, Notice, Peer, Range, Storage, Summary, TreeNode } from "./messages.js";
 export { isStoredImage } from "./images/source.js";
 export { Signatures, type SignatureOptions, type Signer } from "./signatures.js";
 export type { Remark, Thread, Threads, ThreadsOptions } from "./threads.js";
@@ -272,6 +274,19 @@ export class Stet {
     options: ImportOptions,
   ): Promise<ImportResult> {
     return importFile(this.#service, name, file, options);
+  }
+
+  /** Lists the service's manuscripts that start with a prefix, by name. It may lack the last seconds' changes. */
+  library(prefix = ""): AsyncGenerator<Listed> {
+    return library(this.#service, prefix);
+  }
+
+  /**
+   * Has the service copy what it has saved of a manuscript, with its title, metadata, images and comments. One token must
+   * grant both names. It resolves with any images that had not reached the service.
+   */
+  copy(from: string, to: string): Promise<{ missingImages: string[] }> {
+    return copy(this.#service, from, to);
   }
 
   /** Replaces the token with one for the same subject, whatever it grants. No edit is lost in between. */

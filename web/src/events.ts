@@ -1,7 +1,7 @@
 // What a manuscript takes with an edit, and what it tells its listeners.
 
 import type { Delta } from "./delta.js";
-import type { EngineStatus, MarkType, Notice, Peer } from "./messages.js";
+import type { Details, EngineStatus, MarkType, Notice, Peer } from "./messages.js";
 import type { Move } from "./moves.js";
 
 export interface Change {
@@ -46,6 +46,7 @@ export interface Events {
   change: Change;
   status: Status;
   peers: Peer[];
+  details: Details;
   notice: Notice;
   /** A change or new cursors are about to be applied. An editor that buffers input should hand it over now. */
   incoming: void;

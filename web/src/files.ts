@@ -39,7 +39,7 @@ export interface ImportResult {
   lost: string[];
 }
 
-/** The service's refusal of an import or export. docs/openapi.yaml has the codes. */
+/** The service's refusal of an import, an export, a copy or a list. docs/openapi.yaml has the codes. */
 export class FileError extends Error {
   readonly status: number;
   readonly code?: string;
@@ -62,8 +62,12 @@ const call = (service: Service, name: string, query: Record<string, string>, ini
   callOn(service, name, `/content?${new URLSearchParams({ ...query, with_version: "true" })}`, init);
 
 /** @internal Calls the HTTP API about a manuscript. */
-export async function callOn(service: Service, name: string, path: string, init: RequestInit) {
-  const url = new URL(`v1/${pathOf(name, path)}`, service.url.replace(/\/?$/, "/"));
+export const callOn = (service: Service, name: string, path: string, init: RequestInit) =>
+  callApi(service, name, pathOf(name, path), init);
+
+/** @internal Calls the HTTP API, with the best token for a name. */
+export async function callApi(service: Service, name: string, path: string, init: RequestInit) {
+  const url = new URL(`v1/${path}`, service.url.replace(/\/?$/, "/"));
   const response = await callWith(
     () => service.tokenFor(name),
     (token) => fetch(url, { ...init, headers: { ...init.headers, Authorization: `Bearer ${token}` } }),

@@ -9,6 +9,7 @@ import type {
   Anchored,
   Answer,
   Copy,
+  Details,
   EngineStatus,
   Event,
   Notice,
@@ -69,6 +70,7 @@ export class Manuscript {
   #acknowledged = 0;
   #lastAnswer?: Answer;
   #selects = 0;
+  #details: Details = { title: "", metadata: {} };
   #presence: unknown;
   /** See `awaitEdit`. */
   #awaitedEdits = 0;
@@ -114,6 +116,14 @@ export class Manuscript {
 
   get length(): number {
     return this.lines.length;
+  }
+
+  get title(): string {
+    return this.#details.title;
+  }
+
+  get metadata(): Details["metadata"] {
+    return this.#details.metadata;
   }
 
   /** @internal Whether the engine has yet to acknowledge some edit. */
@@ -261,6 +271,23 @@ export class Manuscript {
   /** Frees the room that some anchors take. They then read as gone. */
   async dropAnchors(anchors: string[]): Promise<void> {
     return this.#submit({ op: "anchors", ...this.#header(), drop: anchors.map(String) }, []);
+  }
+
+  /** An edit, which shows once it resolves. Of two titles, the one that the service saves later stays. "" removes it. */
+  setTitle(title: string): Promise<void> {
+    return this.#setDetails({ title }, [title]);
+  }
+
+  /** Does the same for each of some keys, and leaves the others. */
+  async setMetadata(values: Record<string, string>): Promise<void> {
+    if (typeof values !== "object") throw new TypeError("stet: metadata must be an object");
+    return this.#setDetails({ metadata: { ...values } }, Object.entries(values).flat());
+  }
+
+  async #setDetails(details: Partial<Details>, strings: unknown[]) {
+    if (!strings.every((value) => typeof value === "string" && value.isWellFormed()))
+      throw new TypeError("stet: a title, and each value of metadata, must be a well-formed string");
+    return this.#submit({ op: "details", ...this.#header(), details }, []);
   }
 
   /** @internal Returns the words of a range, or throws if the text does not have all of it. */
@@ -465,6 +492,10 @@ export class Manuscript {
         break;
       case "ack":
         this.#receiveAck(event.error);
+        break;
+      case "details":
+        this.#details = { title: event.title, metadata: event.metadata };
+        this.#emit("details", this.#details);
         break;
       case "peers":
         this.peers = this.#pending.reduce((peers, edit) => movePeers(peers, edit), event.peers);

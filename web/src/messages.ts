@@ -27,7 +27,8 @@ export type Request =
       touched?: string;
       types?: Record<string, MarkType>;
     }
-  // It is acknowledged as an edit is.
+  // These two are acknowledged as an edit is.
+  | { op: "details"; session: string; details: Partial<Details> }
   | { op: "anchors"; session: string; anchor?: { id: string; at: number; quote: string }; drop?: string[] }
   | Answer
   // `call` counts the selects.
@@ -90,6 +91,7 @@ export type Event =
   | { type: "loaded"; protocol?: number; doc: Delta }
   | Update
   | { type: "ack"; error?: string }
+  | ({ type: "details" } & Details)
   | { type: "peers"; peers: Peer[] }
   | { type: "notice"; notice: Notice }
   | { type: "failed"; error: string };
@@ -140,6 +142,12 @@ export interface EngineStatus {
   away: number;
   /** Why the manuscript is not syncing, if the service gave a reason. */
   error?: string;
+}
+
+export interface Details {
+  /** It is empty if there is none. */
+  title: string;
+  metadata: Readonly<Record<string, string>>;
 }
 
 /** Some of a manuscript's text. */
@@ -220,6 +228,7 @@ export interface Storage {
 /** A manuscript that this laptop holds. */
 export interface Summary {
   name: string;
+  title?: string;
   /** Edits that the service has not saved. */
   waiting: number;
   /** Set if it has been opened, but never fetched or written. */

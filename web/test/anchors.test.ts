@@ -36,3 +36,27 @@ test("an anchor follows its words, and reads alike from another laptop and over 
   const { found } = JSON.parse(await server.api("POST", "novel", "/anchors/find", JSON.stringify({ anchors })));
   assert.deepEqual(found, [intact(14, 3), gone]);
 });
+
+test("typing within an anchor is undone and redone as any is", async (t) => {
+  const stet = connect({ url: server.url, token: server.admin, database: newDir() });
+  t.after(() => stet.close());
+  const doc = await stet.open("typed in");
+  await doc.insert(0, "one two three");
+  const anchor = await doc.addAnchor(0, 13);
+  const readings = [doc.delta()];
+  for (const patch of [
+    [{ retain: 4 }, { insert: "X" }],
+    [{ retain: 5 }, { insert: "Y" }],
+    [{ retain: 6 }, { insert: "2", attributes: { bold: true } }, { delete: 3 }, { retain: 2 }, { insert: "Z" }],
+  ]) {
+    await doc.edit(patch);
+    readings.push(doc.delta());
+  }
+  for (const reading of readings.toReversed().slice(1)) assert.deepEqual((await doc.undo(), doc.delta()), reading);
+  assert.equal((await doc.findAnchors([anchor]))[0].state, "intact");
+  for (const reading of readings.slice(1)) assert.deepEqual((await doc.redo(), doc.delta()), reading);
+  const [{ ranges }] = await doc.findAnchors([anchor]);
+  assert.equal(ranges.map(({ at, length }) => doc.text(at, at + length)).join("|"), "one | t|hree");
+  await doc.saved();
+  assert.equal(await server.api("GET", doc.name, "/content?format=text"), "one XY2 tZhree");
+});

@@ -1,4 +1,4 @@
-// Times each call on threads and anchors under Node: npx tsx test/annotations-bench.ts
+// Times each call of a backend under Node: npx tsx test/annotations-bench.ts
 
 import assert from "node:assert/strict";
 import { newDir, Server } from "./harness.js";
@@ -44,6 +44,19 @@ for (const [size, count, batch] of [
   const found = await timed("find", (run) => doc.findAnchors(anchors[run]));
   assert.ok(found.flat().every(({ state }) => state === "intact"));
   await timed("drop", (run) => doc.dropAnchors(anchors[run]));
+  await doc.saved();
+  const [file] = await timed("fetch", () => stet.fetchFile(doc.name, "text"));
+  assert.equal(new TextDecoder().decode(file!.data), doc.text());
+  await timed("unchanged", async () => assert.ok(!(await stet.fetchFile(doc.name, "text", file!.version))));
+  await timed("tree", async () => assert.equal((await doc.tree()).content!.length, size / 200));
+  await timed("edit the tree", () => doc.editTree((tree) => void (tree.content![0].content![0].text += "!")));
+  assert.equal(doc.length, size + runs);
+  await timed("presence", async (run) => doc.setPresence({ run }));
+  await timed("title", (run) => doc.setTitle(`Draft ${run}`));
+  await doc.saved();
+  await timed("copy", (run) => stet.copy(doc.name, `copy ${size} ${run}`));
+  const copy = await stet.open(`copy ${size} 0`);
+  assert.deepEqual([copy.title, copy.delta()], [`Draft ${runs - 1}`, doc.delta()]);
   await stet.close();
 }
 await server.kill();

@@ -57,6 +57,8 @@ test("edits under cold pins land exactly, and co-editors keep their cursors and 
   network.online = false;
   await d.insert(d.text().indexOf("dog"), "grey ");
   await c.delete(c.text().indexOf("red "), 4);
+  await d.setTitle("Fox");
+  await c.setMetadata({ stage: "draft" });
   await chill(c, 2);
 
   await select(a, " slept");
@@ -64,6 +66,7 @@ test("edits under cold pins land exactly, and co-editors keep their cursors and 
   await select(a, "fox ran", true);
   ben.network.online = network.online = true;
   await allRead("A sly fox ran. The old grey dog.");
+  await eventually(() => assert.deepEqual([c.title, d.metadata], ["Fox", { stage: "draft" }]));
   assert.equal(await a.evaluate(() => editor.state.doc.textBetween(1, editor.state.selection.head)), "A sly fox ran");
   await a.evaluate(() => doc.undo());
   await allRead("A sly fox ran. The old grey dog slept.");

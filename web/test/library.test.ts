@@ -26,6 +26,25 @@ test("a manuscript is deleted from the list, and another laptop sets its copy ap
   await eventually(async () => assert.doesNotMatch((await b.locator(".sidebar").textContent())!, /doomed/));
 });
 
+test("a writer sets a title, and both laptops show it as plain text", async () => {
+  const [a, b] = await begin("titled", "Words.", ann, ben);
+  await press(a, "Set the title");
+  await a.locator("dialog input").fill("é".repeat(300));
+  await a.keyboard.press("Enter");
+  await shows(a, "dialog .problem", /512 bytes/);
+  await a.locator("dialog input").fill("<i>Emma</i>");
+  await a.keyboard.press("Enter");
+  for (const page of [a, b]) {
+    await shows(page, ".title h1", /^<i>Emma<\/i>$/);
+    await shows(page, ".sidebar [aria-current=true]", /<i>Emma<\/i>/);
+  }
+  await server.api("POST", "titled", "/copy", JSON.stringify({ to: "unopened" }));
+  await eventually(async () => {
+    await b.evaluate(() => dispatchEvent(new Event("focus")));
+    assert.deepEqual(await b.locator(".sidebar [title=unopened]").allTextContents(), ["<i>Emma</i>"]);
+  });
+});
+
 test("a name that the service would refuse is explained in the dialog", async () => {
   const [a] = await begin("naming", "Words.", ann);
   await press(a, "New manuscript");

@@ -1,5 +1,6 @@
 // Who is signed in. A link brings a token in its fragment, which never reaches a server or its logs.
 
+import type { Listed } from "../../src/browser.js";
 import {
   callWith,
   limitTokens,
@@ -189,7 +190,7 @@ export class ApiError extends Error {
 }
 
 /** The names that the server lists for a person. Tokens that grant the same are asked about once. */
-export async function listOnServer(account: Account): Promise<string[]> {
+export async function listOnServer(account: Account): Promise<Listed[]> {
   const byGrants = new Map<string, string>();
   for (const token of account.tokens.toReversed())
     if (!hasExpired(token) || token === account.tokens[0])
@@ -198,15 +199,15 @@ export async function listOnServer(account: Account): Promise<string[]> {
   return lists.flatMap((list) => (list.status === "fulfilled" ? list.value : []));
 }
 
-/** Up to about a thousand names. */
-async function listWith(token: string): Promise<string[]> {
-  const names: string[] = [];
+/** Up to about a thousand. */
+async function listWith(token: string): Promise<Listed[]> {
+  const listed: Listed[] = [];
   for (let after = ""; ;) {
     const { manuscripts, next } = await (
       await api({ token }, "GET", `manuscripts?${new URLSearchParams({ after })}`)
     ).json();
-    for (const { name } of manuscripts) names.push(name);
-    if (!(after = next) || names.length >= 1000) return names;
+    listed.push(...manuscripts);
+    if (!(after = next) || listed.length >= 1000) return listed;
   }
 }
 

@@ -102,6 +102,7 @@ type request struct {
 	Query        query
 	Round        imagesync.Round `json:",omitzero"`
 	Anchor       *newAnchor
+	Details      replica.DetailsChange `json:",omitzero"`
 	Drop         []string
 }
 

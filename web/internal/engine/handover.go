@@ -138,8 +138,8 @@ func (s *session) resume(r request, old *session) {
 		s.page = s.views.NewPage()
 		s.Answered, s.Received, s.Refused = r.Answered, last, map[int]string{}
 		for i, again := range r.Again {
-			if again.Op == "anchors" {
-				s.Refused[r.Acknowledged+1+i] = "another tab closed before this change of anchors was on disk; make it again"
+			if again.Op == "anchors" || again.Op == "details" {
+				s.Refused[r.Acknowledged+1+i] = "another tab closed before this change of " + again.Op + " was on disk; make it again"
 			}
 		}
 		if err := s.mergePending(r); err != nil {
@@ -170,7 +170,7 @@ func (s *session) resume(r request, old *session) {
 func (s sessionState) canResume(r request) bool {
 	last := r.Acknowledged + len(r.Again)
 	isOther := func(again request) bool {
-		return !slices.Contains([]string{"edit", "undo", "redo", "anchors"}, again.Op)
+		return !slices.Contains([]string{"edit", "undo", "redo", "anchors", "details"}, again.Op)
 	}
 	editsFit := r.Acknowledged <= s.Received && s.Received <= last && !slices.ContainsFunc(r.Again, isOther)
 	lacksAnswer := s.Answered+1 == r.Answered && r.Answer != nil && s.Received <= r.Answer.Edits && r.Answer.Edits <= last

@@ -27,14 +27,12 @@ type newAnchor struct {
 
 // editAnchors makes an anchor, or drops some. That is an edit which the page never sees.
 func (s *session) editAnchors(r request) error {
-	_, err := s.laptop.Act(true, func(by text.Author) ([]text.Edit, error) {
-		if r.Anchor == nil {
-			return s.laptop.Doc().DropAnchors(by, r.Drop)
-		}
-		words := r.Anchor.Quote
-		words.At = max(0, s.page.Position(words.At+1)-1)
-		return s.laptop.Doc().AddAnchor(by, r.Anchor.ID, words)
-	})
+	if r.Anchor == nil {
+		return s.laptop.DropAnchors(r.Drop)
+	}
+	words := r.Anchor.Quote
+	words.At = max(0, s.page.Position(words.At+1)-1)
+	_, err := s.laptop.AddAnchor(r.Anchor.ID, words)
 	return err
 }
 
@@ -66,7 +64,7 @@ func (s *session) answerTo(q query) (any, error) {
 		s.comments.notes.ID = ledger.Book()
 		return s.comments.answer(s.name, doc, q.Threads)
 	case q.AnchorFor != nil:
-		return text.AnchorFor(q.AnchorFor.ID, q.AnchorFor.Text), nil
+		return s.laptop.AnchorFor(q.AnchorFor.ID, q.AnchorFor.Text), nil
 	case q.Highlights:
 		return doc.Stretches(threads.MarkType), nil
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/metadata"
 	"github.com/stetsync/stet/internal/view"
 )
 
@@ -21,6 +22,7 @@ type session struct {
 	dormant bool // its page is told nothing for now
 	updates
 
+	details    *metadata.Details // as the page was last told
 	queries    []query
 	comments   comments
 	saves      saves
@@ -106,6 +108,10 @@ func (s *session) open(r request) {
 	if old != nil {
 		old.close()
 	}
+	if r.Shown != nil {
+		s.tellDetails() // it may have some from another engine
+	}
+	s.offerDetails()
 	for _, n := range s.unheard {
 		s.queue(noticeOf(n.Kind, n.Message))
 	}
@@ -181,6 +187,8 @@ func (s *session) handle(r request) {
 		s.editUnseen(s.page.Redo)
 	case "anchors":
 		s.editUnseen(func() error { return s.editAnchors(r) })
+	case "details":
+		s.editUnseen(func() error { return s.setDetails(r.Details) })
 	case "answer":
 		s.takeAnswer(r)
 	case "ready":

@@ -16,6 +16,7 @@ import (
 // it counts, so it may overstate them after a crash but never understates them.
 type Summary struct {
 	Name    string `json:"name"`
+	Title   string `json:"title,omitempty"`
 	Waiting int    `json:"waiting"`           // edits that the service has not saved
 	Missing bool   `json:"missing,omitempty"` // it was opened, but never fetched or written
 	Error   string `json:"error,omitempty"`   // why the service refuses it; this is not stored
@@ -46,7 +47,7 @@ func (m *manuscript) refusal() *protocol.Refusal {
 }
 
 func (m *manuscript) summary() Summary {
-	return Summary{Name: m.name, Waiting: m.laptop.Status().Unsaved, Missing: m.missing()}
+	return Summary{Name: m.name, Title: m.laptop.Details().Title(), Waiting: m.laptop.Status().Unsaved, Missing: m.missing()}
 }
 
 // describe stores the summary if it has changed: at once if the manuscript is being written anyway, and otherwise soon.
@@ -55,7 +56,7 @@ func (m *manuscript) describe(wrote bool) (wake time.Duration) {
 	e, current := m.engine, m.summary()
 	wrote = wrote || current.Waiting > m.described.Waiting // a checkpoint may have written the edits
 	switch {
-	case current.Waiting == m.described.Waiting && current.Missing == m.described.Missing && !wrote, m.diskFailing:
+	case current.Waiting == m.described.Waiting && current.Missing == m.described.Missing && current.Title == m.described.Title && !wrote, m.diskFailing:
 		m.describeAt = 0
 		return e.nextLoad
 	case !wrote && m.describeAt == 0:

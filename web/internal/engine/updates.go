@@ -50,6 +50,9 @@ func (s *session) noteEdit() {
 func (m *manuscript) offerUpdates() {
 	m.publish(nil)
 	for _, s := range m.attached {
+		if !s.dormant {
+			s.offerDetails()
+		}
 		if s.dormant || s.putOff {
 			continue
 		}

@@ -1,0 +1,108 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/images"
+	"github.com/stetsync/stet/internal/importer"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// Copying names a copy.
+type Copying struct {
+	To string `json:"to"`
+}
+
+// Copied lists the images that a copy lacks, since the service does not have them for the original either.
+type Copied struct {
+	MissingImages []string `json:"missing_images"`
+}
+
+// copyManuscript writes to many logs, and no commit spans them. The text goes last, in one entry, so a copy that has any has everything.
+func (a *API) copyManuscript(r *request) error {
+	var body Copying
+	if err := r.decode(&body); err != nil {
+		return err
+	}
+	to := r.about(body.To)
+	if err := a.checkCopy(r, to); err != nil {
+		return err
+	}
+	ctx, cancel := r.outlasting(a.importTimeout())
+	defer cancel()
+	var result Copied
+	err := a.convert(ctx, r, needs{}, func() error {
+		original, err := a.importer.ReadOriginal(ctx, r.job)
+		if err != nil {
+			return err
+		}
+		made, err := a.ensure(ctx, to.name)
+		if err != nil {
+			return err
+		} else if err := importer.CheckUnwritten(to.name, made.Ledger); err != nil {
+			return err
+		}
+		job := &importer.Request{Name: to.name, Token: a.writersToken(to, to.name+comments), Claims: to.claims, Slot: r.job.Slot}
+		if err := a.importer.CopyThreads(ctx, job, made.Ledger, original, a.access.secret.Countersigner(a.access.verifier())); err != nil {
+			return err
+		} else if result.MissingImages, err = a.copyImages(ctx, r.name, to.name, blocks.Images(original.Text)); err != nil {
+			return imageError(err)
+		}
+		job.Token = r.token
+		return a.importer.CopyText(ctx, job, made.Ledger, original)
+	})
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusCreated, result)
+}
+
+// checkCopy makes the checks that need no text, so that a copy which they refuse creates nothing.
+func (a *API) checkCopy(from, to *request) error {
+	if err := cmp.Or(protocol.CheckName(to.name), protocol.CheckName(to.name+comments)); err != nil {
+		return fail(http.StatusBadRequest, "the copy needs a name to which %q can be added: %v", comments, err)
+	} else if strings.HasSuffix(from.name, comments) || strings.HasSuffix(to.name, comments) || from.name == to.name {
+		return fail(http.StatusBadRequest, "the two names must differ, and not end in %q; comments are copied with their manuscript", comments)
+	}
+	to.claims = to.holder
+	if err := a.askHook(to); err != nil {
+		return err
+	} else if to.claims.Level(to.name) < auth.Write {
+		return fail(http.StatusForbidden, "this needs write access to %q", to.name)
+	}
+	if err := a.mustExist(from.ctx, from.name); err != nil || protocol.CheckName(from.name+comments) != nil {
+		return err
+	}
+	notes, err := a.ledger(from.ctx, from.name+comments)
+	if err == nil && notes.Edited != manuscriptlog.NoCut && !(from.mayUseThreads(auth.Read) && to.mayUseThreads(auth.Write)) {
+		return fail(http.StatusForbidden, "this needs read access to %q, and write access to %q", from.name+comments, to.name+comments)
+	}
+	return err
+}
+
+// copyImages returns those that neither manuscript has.
+func (a *API) copyImages(ctx context.Context, from, to string, sources []string) (missing []string, _ error) {
+	needed, err := a.claim(ctx, to, sources)
+	if err != nil {
+		return nil, err
+	}
+	missing = []string{}
+	for _, src := range needed {
+		data, err := a.server.Images(from).Get(ctx, src)
+		if errors.Is(err, images.ErrNotFound) {
+			missing = append(missing, src)
+		} else if err != nil {
+			return nil, err
+		} else if err := a.storeImage(ctx, to, data); err != nil {
+			return nil, err
+		}
+	}
+	return missing, a.mustExist(ctx, from) // or else its deletion may have taken them
+}

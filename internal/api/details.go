@@ -1,0 +1,30 @@
+package api
+
+import (
+	"context"
+
+	"github.com/stetsync/stet/internal/importer"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/replica"
+)
+
+// Details are a manuscript's title and metadata.
+type Details struct {
+	Title    string            `json:"title"`
+	Metadata map[string]string `json:"metadata"`
+}
+
+func detailsOf(l *manuscriptlog.Ledger) Details {
+	return Details{l.Details.Title(), l.Details.Metadata()}
+}
+
+// A DetailsChange sets some of those.
+type DetailsChange = replica.DetailsChange
+
+func (a *API) setDetails(r *request) error {
+	var change DetailsChange
+	if err := r.decode(&change); err != nil {
+		return err
+	}
+	return r.done(a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error { return v.SetDetails(change) }))
+}

@@ -1,0 +1,98 @@
+package importer
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/conversion"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/problem"
+	"github.com/stetsync/stet/text"
+	"github.com/stetsync/stet/threads"
+)
+
+// An Original is what a copy takes from a manuscript and its comments.
+type Original struct {
+	Text       delta.Delta
+	name       string
+	ledger     *manuscriptlog.Ledger
+	highlights map[string][]text.Stretch
+	notes      *threads.Notes
+}
+
+// ReadOriginal reads the request's manuscript, with every edit that has been saved.
+func (im *Importer) ReadOriginal(ctx context.Context, r *Request) (*Original, error) {
+	v, err := im.follow(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	reading, err := conversion.Read(v.Doc(), conversion.ToCompare)
+	if err != nil {
+		return nil, err
+	}
+	o := &Original{Text: reading.Text, name: r.Name, ledger: v.Ledger(), highlights: v.Doc().Stretches(threads.MarkType)}
+	if len(reading.Long) > 0 {
+		if o.Text, err = reading.Whole(conversion.ToRender.Affords); err != nil {
+			return nil, problem.New(http.StatusConflict, "too many comments overlap for a server to copy %q: %v; remove some", r.Name, err)
+		}
+	}
+	o.notes, err = im.ReadNotes(ctx, r)
+	return o, err
+}
+
+// CheckUnwritten fails if a manuscript has ever been edited. One that has not may be what a copy left when it was broken off.
+func CheckUnwritten(name string, l *manuscriptlog.Ledger) error {
+	if l.Edited != manuscriptlog.NoCut {
+		return refuseTaken(name)
+	}
+	return nil
+}
+
+func refuseTaken(name string) error {
+	return problem.New(http.StatusConflict, "%q exists already; choose another name, or delete it", name)
+}
+
+// CopyThreads is a copy's first commit, to the comments of the request's manuscript, which has the given ledger. Its receipt
+// names the original. So a repeat goes on from here, and a copy of anything else is refused.
+func (im *Importer) CopyThreads(ctx context.Context, r *Request, book *manuscriptlog.Ledger, o *Original, countersign func(signature, message string) string) error {
+	if _, err := im.Host.Ensure(ctx, r.threads()); err != nil {
+		return err
+	}
+	onThreads := *r
+	onThreads.Name = r.threads()
+	return im.Change(ctx, &onThreads, func(v *Laptop) error {
+		if now, err := im.ledger(ctx, r.Name); err != nil {
+			return err
+		} else if now.Incarnation() != book.Incarnation() {
+			return catalog.ErrErased
+		}
+		l := v.Ledger()
+		v.receipt.Stamp, v.receipt.File = hashOf("copy", book.Incarnation(), l.Incarnation()), hashOf(o.name, o.ledger.Book())
+		i := slices.IndexFunc(l.Receipts, func(earlier manuscriptlog.Receipt) bool { return earlier.Stamp == v.receipt.Stamp })
+		if i < 0 && l.Edited != manuscriptlog.NoCut || i >= 0 && l.Receipts[i].File != v.receipt.File {
+			return refuseTaken(r.Name)
+		}
+		v.logsAnyway = i < 0
+		notes := (&threads.Notes{Name: r.threads(), ID: l.Book()}).Read(v.Doc().Text())
+		return v.Apply(ctx, notes.Append(o.notes.CopyTo(notes, o.ledger.Book(), book.Book(), o.highlights, countersign)))
+	})
+}
+
+// CopyText is a copy's last commit. It has the text, the title and the metadata.
+func (im *Importer) CopyText(ctx context.Context, r *Request, book *manuscriptlog.Ledger, o *Original) error {
+	return im.Change(ctx, r, func(v *Laptop) error {
+		if v.Ledger().Incarnation() != book.Incarnation() {
+			return catalog.ErrErased
+		} else if err := CheckUnwritten(r.Name, v.Ledger()); err != nil {
+			return err
+		}
+		_, err := v.Act(false, func(by text.Author) ([]text.Edit, error) { return v.Doc().SetDetails(by, o.ledger.Details.List()) })
+		if err != nil {
+			return err
+		}
+		return v.Apply(ctx, o.Text)
+	})
+}
