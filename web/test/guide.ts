@@ -127,6 +127,13 @@ test("examples/react works as its README says", async () => {
   await checkReactApp(copy, section("examples/react/README.md", "Stet in React").blocks[0], "in the example");
 });
 
+test("examples/checker works as its README says", async () => {
+  const copy = join(repository, "examples/checker");
+  cpSync(bin("../examples/checker"), copy, { recursive: true, filter: (path) => !path.endsWith("node_modules") });
+  const said = await shell(copy, section("examples/checker/README.md", "A style checker").blocks[0]);
+  assert.match(said, /found 54 dated.*accepted 28 corr.*Opticks found the other 26.*26 anchors still/s);
+});
+
 test("the package builds in Next.js with no configuration, and works there", async () => {
   const next = newDir();
   mkdirSync(join(next, "app"));
