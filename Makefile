@@ -59,6 +59,11 @@ test-browser: browser-tools
 test-guide: browser-tools
 	cd web && npm run --silent test-guide
 
+# The last commit is installed as users would: the package into Vite and Next.js, the Go module and the binary. It takes some minutes.
+.PHONY: installs
+installs: browser-tools
+	cd web && npm run --silent test-files -- test/installs.ts
+
 # The Helm chart's command lines run as plain processes. Helm is built first, unless HELM names one.
 HELM ?= go run helm.sh/helm/v3/cmd/helm@v3.22.2
 .PHONY: test-chart
