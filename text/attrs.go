@@ -71,6 +71,9 @@ func (t *attrTable) indexAttrs() {
 	}
 }
 
+// copyIndex takes the index, if there is one, of a table with the same attrs.
+func (t *attrTable) copyIndex(from *attrTable) { t.ids, t.kinds = from.ids.clone(), from.kinds.clone() }
+
 func (t *attrTable) lookUp(hash uint32, a *attr) (uint32, bool) {
 	return t.ids.find(hash, func(id uint32) bool { return t.key(id) == a.key && t.attrs[id].Value == a.value })
 }

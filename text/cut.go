@@ -141,9 +141,10 @@ func (d *Doc) StartCutBy(rule CutRule) (*Cut, error) {
 		return nil, err
 	}
 	d.FinishCut()
-	c := &Cut{pins: p, shelved: rule.Shelved, attrsIndexed: d.isIndexed(), leaves: make([]frozenLeaf, 0, len(d.leaves))}
+	c := &Cut{pins: p, shelved: rule.Shelved, leaves: make([]frozenLeaf, 0, len(d.leaves))}
 	d.fateTable = d.expired(d.cut+1, rule.Early)
 	c.from = state{history: d.history, formatTable: d.share(), collectedAttrs: d.collectedAttrs}
+	c.from.copyIndex(&d.attrTable)
 	c.from.tree = tree{text: d.text, fateTable: d.shareFates()}
 	c.freeze(d.root, d.outbox.count == 0 && len(d.fates) == 0)
 	d.history = history{cut: d.cut + 1, pins: p}
@@ -169,12 +170,11 @@ func (d *Doc) FinishCut() {
 type Cut struct {
 	// The document at the cut. These do not change after StartCut. The runs are shared with the live document, which
 	// copies a leaf's runs before it changes them.
-	from         state        // its tree has only the text, and the fates as the cut leaves them
-	leaves       []frozenLeaf // in order
-	numbered     uint32       // how many characters the new cut numbers
-	pins         pins         // ends with the new cut
-	shelved      bool         // see CutRule
-	attrsIndexed bool         // the index of attrs was in use, so Work should build the new one
+	from     state        // its tree has only the text, and the fates as the cut leaves them
+	leaves   []frozenLeaf // in order
+	numbered uint32       // how many characters the new cut numbers
+	pins     pins         // ends with the new cut
+	shelved  bool         // see CutRule
 
 	// The work has not begun while resume and next are both nil. It is part done, by Step, while only resume is set.
 	working sync.Mutex              // guards resume and next
@@ -310,7 +310,7 @@ func (c *Cut) compact(pause func()) {
 	c.from.pause = pause
 	next := c.thaw().restricted(c.pins).digested(c.shelved)
 	next.numbering(c.cut()) // or the next keystroke would wait for it
-	if c.attrsIndexed {
+	if c.from.isIndexed() && !next.isIndexed() {
 		next.indexAttrs()
 	}
 	c.next = next

@@ -218,7 +218,7 @@ func (d *Doc) Logged() *Doc {
 		b.add(&r)
 	}
 	logged := &Doc{state: newState(d.history, b, c.to), markLimit: d.markLimit, fewerComments: d.fewerComments}
-	logged.ids, logged.kinds = d.ids.clone(), d.kinds.clone()
+	logged.copyIndex(&d.attrTable)
 	logged.collectedAttrs = d.collectedAttrs // it has the unused ones too
 	return logged
 }
