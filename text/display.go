@@ -94,7 +94,14 @@ type Marked struct {
 
 // Marks lists every mark on the visible text, whatever the limit, in order of position, type and name. It takes time
 // and memory in proportion to their number, however they overlap.
-func (d *Doc) Marks() []Marked {
+func (d *Doc) Marks() []Marked { return d.MarksWhere(func(delta.Attribute) bool { return true }) }
+
+// MarksWhere is Marks for those that match. It passes quickly over the others.
+func (d *Doc) MarksWhere(matches func(delta.Attribute) bool) []Marked {
+	wanted := make([]bool, len(d.attrs))
+	for id, a := range d.attrs {
+		wanted[id] = matches(a)
+	}
 	var (
 		all        []Marked
 		open       = map[Key]int{} // where in all
@@ -104,10 +111,14 @@ func (d *Doc) Marks() []Marked {
 	)
 	moveTo := func(f format) {
 		gone, come = d.differences(gone[:0], come[:0], previous, f)
-		for _, changed := range slices.Concat(gone, come) {
+		gone = append(gone, come...)
+		for _, changed := range gone {
+			if !wanted[changed.attr] {
+				continue
+			}
 			key := d.key(changed.attr)
 			w := d.winner(f, changed.attr)
-			shown := w != nil && !w.removal && !w.isUnseen()
+			shown := w != nil && wanted[w.attr] && !w.removal && !w.isUnseen()
 			if i, ok := open[key]; ok {
 				if shown && all[i].Attribute == d.attrs[w.attr] {
 					continue

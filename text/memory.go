@@ -41,13 +41,16 @@ func FootprintOf(snapshot []byte) (Footprint, error) {
 
 // Mentions reports whether a mark in a snapshot, or anywhere on a shelf, may have s in its name or value. It takes far less
 // than loading it.
-func Mentions(snapshot []byte, s string) (bool, error) {
+func Mentions(snapshot []byte, s string) (bool, error) { return MentionsFrom(snapshot, s, 0) }
+
+// MentionsFrom is Mentions, but may pass over what a shelf keeps only for pins before a cut.
+func MentionsFrom(snapshot []byte, s string, cut uint32) (bool, error) {
 	if IsShelf(snapshot) {
 		shelf, err := OpenShelf(snapshot)
 		if err != nil {
 			return false, err
 		}
-		return shelf.mentions(s)
+		return shelf.mentions(s, cut)
 	}
 	r, _, err := unsealColumns(snapshot, math.MaxInt64, hasLabels)
 	if err != nil {

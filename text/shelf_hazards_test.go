@@ -130,3 +130,27 @@ func TestReleasingAPinUnderAnOverwrittenMark(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestLooseCutsLeaveNothingBehind(t *testing.T) {
+	t.Parallel()
+	var sizes [2][2]int // when busy and at rest
+	for i := range sizes {
+		d := revisedSample(3000)
+		b := &shelvedBook{T: t, Doc: d, shelf: sure(Shelve(d, smallEffort)), effort: smallEffort}
+		b.effort.Loose = i == 1
+		pin := b.Cut()
+		for range 3 {
+			b.reviseThroughout()
+			b.takeCut(slices.Compact([]uint32{pin, b.Cut()})...)
+		}
+		if sizes[i][0] = len(b.shelf.Bytes()); b.shelf.IsLoose() != b.effort.Loose {
+			t.Errorf("with %+v, it is loose: %v", b.effort, b.shelf.IsLoose())
+		}
+		b.effort.Loose = false
+		b.takeCut(pin)
+		sizes[i][1] = len(b.shelf.Bytes())
+	}
+	if tight, loose := sizes[0], sizes[1]; loose[0] <= tight[0] || loose[1] > tight[1]*101/100 {
+		t.Errorf("with tight cuts it takes %v bytes, and with loose ones %v", tight, loose)
+	}
+}

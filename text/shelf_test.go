@@ -179,6 +179,9 @@ func TestWhatAShelfMentionsAndErases(t *testing.T) {
 				t.Errorf("with pins %v, %q is mentioned: %v", keep, word, got)
 			}
 		}
+		if sure(MentionsFrom(b.shelf.Bytes(), "old address", 2)) != pinned || sure(MentionsFrom(b.shelf.Bytes(), "old address", b.Cut())) {
+			t.Errorf("with pins %v, the old address is not mentioned for just its pin", keep)
+		}
 		for _, l := range b.shelf.layers {
 			for _, v := range slices.Concat(l.volumes[:]...) {
 				if v.expand() != nil || bytes.Contains(v.raw, []byte("SECRET")) {

@@ -125,11 +125,11 @@ func takeCharacters(text *[]byte, n uint32) (taken []byte) {
 	return taken
 }
 
-// mentions is Mentions for a shelf. Every name and value that a layer has is spelled out in it, or in one above it, but for
+// mentions is MentionsFrom for a shelf. Every name and value that a layer has is spelled out in it, or in one above it, but for
 // the numbers of serials.
-func (s *Shelf) mentions(word string) (bool, error) {
+func (s *Shelf) mentions(word string, from uint32) (bool, error) {
 	sought, endsInDigit := []byte(word), strings.TrimRight(word, digits) != word
-	for _, l := range s.layers {
+	for _, l := range s.layers[max(0, s.layerOf(from)):] {
 		for column, volumes := range l.volumes[:wordText] {
 			for _, v := range volumes {
 				if err := v.expand(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/compactor"
@@ -53,6 +54,10 @@ func newManuscript(content delta.Delta, stage manuscriptlog.Stage) *manuscript {
 	m.log(manuscriptlog.Entry{Kind: manuscriptlog.Term, Number: m.random.Uint64()})
 	m.log(manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: writer, Number: 1})
 	m.edit(m.doc.Edit(m.author, content))
+	if *image {
+		source := delta.Attribute{Type: "atom.src", Value: delta.Quote(blocks.ImageSource([]byte("GIF89a")))}
+		m.edit(m.doc.Edit(m.author, delta.Delta{{Retain: m.doc.Len()}, {Insert: "\uFFFC", Attributes: delta.Attributes{source}}}))
+	}
 	m.cut(false)
 	m.cut(false)
 	if m.stage = stage; stage != manuscriptlog.Plain {

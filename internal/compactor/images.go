@@ -186,7 +186,7 @@ func (r references) add(src string, cut uint32) {
 
 func (r references) addVisible(doc *text.Doc) {
 	ages := doc.Ages()
-	for _, mark := range doc.Marks() {
+	for _, mark := range doc.MarksWhere(func(a delta.Attribute) bool { return len(imagesIn(a)) > 0 }) {
 		for _, src := range imagesIn(mark.Attribute) {
 			r.add(src, ages.Oldest(mark.At, mark.Len))
 		}
@@ -228,18 +228,25 @@ func imagesShown(a manuscriptlog.Archive, index uint64) (ever, atEnd references,
 
 // mayShowImages saves a book without images from being loaded.
 func mayShowImages(a manuscriptlog.Archive, index uint64) (may bool, err error) {
+	oldest := uint32(manuscriptlog.NoCut) // an edit can bring back only what its own pin keeps
 	err = a.Each(a.Base, index, func(e *manuscriptlog.Entry) error {
 		may = may || e.Kind == manuscriptlog.Adopt || len(imagesInEdits(e.Edits)) > 0
+		if len(e.Edits) > 0 {
+			oldest = min(oldest, e.Edits[0].Stamp.Cut)
+		}
 		return nil
 	})
 	if may || err != nil || len(a.Snapshot) == 0 {
 		return may, err
 	}
-	_, encoded, err := manuscriptlog.SplitSnapshot(a.Snapshot)
+	ledger, encoded, err := manuscriptlog.SplitSnapshot(a.Snapshot)
 	if err != nil {
 		return false, err
 	}
-	return text.Mentions(encoded, blocks.ImagePrefix)
+	if text.IsShelf(encoded) && ledger.Window.Edits > 0 {
+		return true, nil // an adopted state has edits beside its shelf
+	}
+	return text.MentionsFrom(encoded, blocks.ImagePrefix, oldest)
 }
 
 func imagesInEdits(edits []text.Edit) (sources []string) {
@@ -253,7 +260,22 @@ func imagesInEdits(edits []text.Edit) (sources []string) {
 
 // droppedImages returns the references of which the text will no longer tell, or not from how early on, after a checkpoint.
 func droppedImages(a manuscriptlog.Archive, checkpoint uint64) (references, error) {
-	ever, atEnd, err := imagesShown(a, checkpoint)
+	// A Cut shows the same images, and makes none younger. So it need be taken only if some have been dropped just before it.
+	isCut := false
+	err := a.Each(max(a.Base, checkpoint-1), max(a.Base, checkpoint), func(e *manuscriptlog.Entry) error {
+		isCut = e.Kind == manuscriptlog.Cut
+		return nil
+	})
+	if err == nil && isCut {
+		if dropped, err := droppedBy(a, checkpoint-1); err != nil || len(dropped) == 0 {
+			return nil, err
+		}
+	}
+	return droppedBy(a, checkpoint)
+}
+
+func droppedBy(a manuscriptlog.Archive, index uint64) (references, error) {
+	ever, atEnd, err := imagesShown(a, index)
 	maps.DeleteFunc(ever, func(src string, first uint32) bool {
 		cut, shown := atEnd[src]
 		return shown && cut <= first
