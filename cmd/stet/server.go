@@ -55,7 +55,7 @@ func (o *serverOptions) registerRelay(f *pflag.FlagSet) {
 	// ECDSA, and 300 with RSA (docs/operating.md); the cost for each edit was not measured. See journal/faults.md.
 	f.StringVar(&o.cert, "tls-cert", "", "a PEM certificate, to serve with TLS")
 	f.StringVar(&o.key, "tls-key", "", "its PEM key")
-	f.DurationVar(&o.WriteInterval, "write-interval", socket.DefaultWriteInterval, "the time between writes to a laptop that gets many edits; longer costs less")
+	f.DurationVar(&o.WriteInterval, "write-interval", socket.DefaultWriteInterval, "the time between a busy server's writes to a laptop that gets many edits; longer costs less")
 	o.publisher.registerRelay(f)
 }
 
@@ -74,7 +74,7 @@ func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 	f.Uint64Var(&o.ShelveFrom, "shelve-from", 0, "keep old pins in layers in manuscripts of at least this weight")
 	_ = f.MarkHidden("shelve-from") // it exists
 	f.UintVar(&o.cutMemoryMiB, "cut-memory-mib", 0, "what cuts may take together; one that needs more waits, and is reported; the API loads no text that needs more (default: two thirds of the memory)")
-	f.DurationVar(&o.Linger, "linger", partition.DefaultLinger, "the least time between a partition's commits; up to three times that while they are small")
+	f.DurationVar(&o.Linger, "linger", partition.DefaultLinger, "the time between a busy node's commits; longer costs less. Under a light load it does not wait")
 	// --log-cuts shows for each manuscript what the metrics only sum up. It is off because it logs every cut. Turn it
 	// on to study what compaction keeps. Neither gain nor cost was measured. See journal/roots.md.
 	f.BoolVar(&o.LogCuts, "log-cuts", false, "log what each cut keeps")

@@ -1,42 +1,47 @@
 package partition
 
 import (
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/store"
 )
 
 func TestBeat(t *testing.T) {
-	var b beat
-	var last [3]time.Duration
-	for _, step := range []struct {
-		why       string
-		partition int
-		now, wait time.Duration // in ms
-		late      bool
+	const us = time.Microsecond
+	type commit struct{ joins, takes, starts time.Duration }
+	for name, c := range map[string]struct {
+		rate    int
+		commits []commit
 	}{
-		{"an idle server commits at once", 0, 100, 0, false},
-		{"so does one that is just behind", 1, 101, 0, false},
-		{"but nobody twice on one beat", 0, 101, 7, false},
-		{"the others join it", 2, 105, 3, false},
-		{"a slow commit is followed at once", 1, 111, 0, true},
-		{"and moves the beat", 0, 114, 5, false},
+		"an idle node commits at once":             {0, []commit{{0, 500, 0}, {600, 500, 600}}},
+		"those that come meanwhile go together":    {fullLoad / 4, []commit{{0, 500, 0}, {100, 500, 500}, {400, 500, 500}}},
+		"a slow commit does not hold up the rest":  {0, []commit{{0, 90_000, 0}, {100, 500, 2000}, {2100, 500, 2500}}},
+		"half of the load waits a quarter as long": {fullLoad / 2, []commit{{0, 500, 0}, {100, 500, 3000}}},
+		"no load waits longer than the longest":    {9 * fullLoad, []commit{{0, 500, 0}, {100, 500, 12_000}, {9000, 500, 12_000}}},
 	} {
-		const ms = time.Millisecond
-		wait, _ := b.next(step.now*ms, 8*ms, &last[step.partition], step.late)
-		if wait := max(0, wait); wait != step.wait*ms {
-			t.Errorf("%s: it waits %v", step.why, wait)
-		}
-	}
-}
-
-func TestTheLingerFollowsTheRateOfEdits(t *testing.T) {
-	for rate, want := range map[uint64]time.Duration{0: 6, 200: 6, 300: 18, 3000: 18, 8000: 8, 16_000: 6, 100_000: 6} {
-		l := host.Lingering{Worth: worthCommitting}
-		l.Count(rate)
-		if got := l.Linger(time.Second, DefaultLinger); got != want*time.Millisecond {
-			t.Errorf("at %d edits/s it is %v, want %d ms", rate, got, want)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			b := &beat{env: host.Real(nil), longest: 12 * time.Millisecond, load: host.Load{Full: fullLoad}}
+			b.load.Share(b.env.Now())
+			b.load.Count(c.rate)
+			time.Sleep(time.Second)
+			start := time.Now()
+			var all sync.WaitGroup
+			for i, commit := range c.commits {
+				time.Sleep(time.Until(start.Add(commit.joins * us)))
+				all.Add(1)
+				b.join(func(seat *store.Seat) {
+					defer all.Done()
+					if seat.GiveUp(); time.Since(start) != commit.starts*us {
+						t.Errorf("%s: commit %d starts at %v", name, i, time.Since(start))
+					}
+					time.Sleep(commit.takes * us)
+				})
+			}
+			all.Wait()
+		})
 	}
 }

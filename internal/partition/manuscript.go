@@ -247,9 +247,7 @@ func (m *manuscript) take(sections *wire.Writer, budget int, now uint64) {
 	m.takeCalls()
 	ledger, clock := m.owner.Ledger(), p.set.Env.Now()
 	if edits := ledger.Window.Edits; edits != m.cuts.windowEdits {
-		added := edits - min(edits, m.cuts.windowEdits)
-		p.set.metrics.Edits.Add(float64(added))
-		p.set.lingering.Count(added)
+		p.set.metrics.Edits.Add(float64(edits - min(edits, m.cuts.windowEdits)))
 		m.cuts.windowEdits, m.cuts.lastChange = edits, clock
 	}
 	if m.cuts.eraseBy == 0 && catalog.Erasable(ledger) {

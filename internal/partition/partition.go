@@ -81,10 +81,11 @@ type partition struct {
 	reportingLoss   bool
 
 	end        store.Pos     // of the log, after the last commit that succeeded; the next is conditional on it
-	committer  bool          // the commit loop is running; it is whenever a manuscript is dirty, until the partition stops
+	committer  bool          // a commit is under way or waits for its beat, as one does whenever a manuscript is dirty, until the partition stops
 	committing time.Duration // since when the current append has been out; or 0
 	checked    time.Duration // when it last appended, or looked at the end
-	beat       time.Duration // that of its last commit; only for the commit loop
+	taken      []*manuscript // by the commit under way, which alone uses this
+	sections   wire.Writer   // and this
 
 	round            round
 	inherited        int       // bytes that the log had at the takeover, until the first trim
@@ -172,87 +173,62 @@ func (p *partition) commitSoon(m *manuscript) {
 	}
 	if !p.committer {
 		p.committer = true
-		p.set.Env.Go(p.commitLoop)
+		p.set.beat.join(p.commit)
 	}
 }
 
-func (p *partition) commitLoop() {
+// commit saves what the dirty manuscripts have queued, and joins the next beat if there is more.
+func (p *partition) commit(seat *store.Seat) {
 	s := p.set
-	var taken []*manuscript
-	var sections wire.Writer
-	for late := false; ; {
-		linger := s.lingering.Linger(s.Env.Now(), s.cfg.Linger)
-		wait, seat := s.beat.next(s.Env.Now(), linger, &p.beat, late)
-		if wait > 0 {
-			s.Env.Sleep(wait)
-		}
-		p.mu.Lock()
-		if p.phase != owning {
-			s.Env.Go(seat.GiveUp)
-			break
-		}
-		started, round, end := s.Env.Now(), p.round.number, p.end
-		taken, sections = p.take(taken[:0], sections[:0])
-		marks := p.takeMarks()
-		p.committing, p.checked = started, started
-		p.unlock()
-
-		first, end, err := p.append(seat, end, marks, sections)
-		if err != nil {
-			p.stop(err)
-			return
-		}
-		p.reportCommit(sections) // before the round can end
-
-		p.mu.Lock()
-		p.end, p.committing = end, 0
-		p.round.written += len(sections)
-		if round == p.round.number && p.round.first.Number == 0 {
-			p.round.first = first
-		}
-		p.savedSeal = p.marks.Sealed
-		finishChanges(&p.marks.taken, end, nil)
-		for _, m := range taken {
-			m.committed()
-		}
-		took := s.Env.Now() - started
-		s.metrics.CommitSeconds.Observe(took.Seconds())
-		s.metrics.LogBytes.Add(float64(len(sections)))
-		if late = took >= linger; len(p.dirty) == 0 {
-			break
-		}
-		p.unlock()
+	defer seat.GiveUp()
+	p.mu.Lock()
+	if p.phase != owning {
+		p.endCommit()
+		return
 	}
-	p.committer = false
+	started, round, end := s.Env.Now(), p.round.number, p.end
+	p.taken, p.sections = p.take(p.taken[:0], p.sections[:0])
+	marks := p.takeMarks()
+	p.committing, p.checked = started, started
+	p.unlock()
+	s.beat.load.Count(len(p.taken))
+
+	first, end, err := p.append(seat, end, marks, p.sections)
+	if err != nil {
+		p.stop(err)
+		return
+	}
+	p.reportCommit(p.sections) // before the round can end
+
+	p.mu.Lock()
+	p.end, p.committing = end, 0
+	p.round.written += len(p.sections)
+	if round == p.round.number && p.round.first.Number == 0 {
+		p.round.first = first
+	}
+	p.savedSeal = p.marks.Sealed
+	finishChanges(&p.marks.taken, end, nil)
+	for _, m := range p.taken {
+		m.committed()
+	}
+	s.metrics.CommitSeconds.Observe((s.Env.Now() - started).Seconds())
+	s.metrics.LogBytes.Add(float64(len(p.sections)))
+	if clear(p.taken); cap(p.sections) > commitBudget {
+		p.sections = nil
+	}
+	p.endCommit()
+}
+
+// endCommit releases the lock.
+func (p *partition) endCommit() {
+	if p.committer = p.phase == owning && len(p.dirty) > 0; p.committer {
+		p.set.beat.join(p.commit)
+	}
 	released := p.phase == releasing
 	p.unlock()
 	if released {
 		p.stop(nil)
 	}
-}
-
-// A beat has a server's partitions start their commits together, so that they share writes to the store and to laptops.
-type beat struct {
-	after func(time.Duration, func()) (cancel func())
-
-	mu     sync.Mutex
-	at     time.Duration // the next, or the last if that has gone
-	convoy *store.Convoy // of its commits
-}
-
-// next returns how long a partition should wait, and notes the beat in last. One whose commit was late waits for none.
-func (b *beat) next(now, linger time.Duration, last *time.Duration, late bool) (time.Duration, *store.Seat) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if late {
-		b.at, *last = max(b.at, now), now
-		return 0, new(store.Convoy).Reserve()
-	}
-	if b.at <= *last || now > b.at+linger/8 {
-		b.at, b.convoy = max(b.at+linger, now), &store.Convoy{After: b.after}
-	}
-	*last = b.at
-	return b.at - now, b.convoy.Reserve()
 }
 
 // take orders what the dirty manuscripts have queued. Those that do not fit go first next time.

@@ -57,7 +57,7 @@ const (
 	DefaultSettle      = 2 * time.Minute
 	DefaultCutShare    = 0.2
 	DefaultCutMin      = 16 << 10
-	DefaultLinger      = 6 * time.Millisecond
+	DefaultLinger      = 12 * time.Millisecond
 )
 
 // Metrics are what a Set counts.
@@ -74,7 +74,6 @@ type Set struct {
 	metrics   Metrics
 	compactor *compactor.Compactor
 	accounts  *limits.Accounts
-	lingering host.Lingering
 	beat      beat
 
 	startedAt     time.Duration
@@ -90,7 +89,7 @@ type Set struct {
 // New returns a set that owns nothing until Start.
 func New(h *host.Host, cfg Config, c *compactor.Compactor, accounts *limits.Accounts, metrics Metrics) *Set {
 	s := &Set{Host: h, cfg: cfg, metrics: metrics, compactor: c, accounts: accounts, startedAt: h.Env.Now()}
-	s.lingering.Worth, s.beat.after = worthCommitting, h.Env.After
+	s.beat.env, s.beat.longest, s.beat.load.Full = s.Env, s.cfg.Linger, fullLoad
 	s.owned, s.notBefore = make([]*partition, s.Partitions), make([]time.Duration, s.Partitions)
 	s.takeoverPatience = make([]atomic.Int64, s.Partitions)
 	return s

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/stetsync/stet/internal/host"
 )
 
 // A write to a socket costs far more than the frames in it, so a writeBatcher makes as few as it can:
@@ -13,9 +15,11 @@ import (
 //     sends more with each write, and so catches up.
 //   - It keeps one laptop's writes an interval apart on average. The first few after a lull go at once, so a laptop in
 //     an ordinary manuscript is not delayed, while one in a crowd gets many keystrokes with each write.
+//   - It shortens the interval under a light load, by the rule of host.Load.
 //   - It lengthens the interval while the network is congested. See congestion.
 type writeBatcher struct {
 	congestion congestion
+	load       host.Load // in frames
 
 	mu      sync.Mutex
 	waiting []delayedWrite
@@ -36,6 +40,8 @@ const (
 	writeSlack = 2 * time.Millisecond
 	// writeChunk is so many writes, or about half a millisecond. A longer round is shared among several goroutines.
 	writeChunk = 64
+	// fullFrames is how many a server sends in a second, once it keeps the whole interval.
+	fullFrames = 60_000
 )
 
 var clockOrigin = time.Now()
@@ -44,7 +50,10 @@ var clockOrigin = time.Now()
 func realNow() time.Duration { return time.Since(clockOrigin) }
 
 func newWriteBatcher(interval time.Duration) *writeBatcher {
-	return &writeBatcher{congestion: congestion{least: interval, interval: interval, queueDelay: func() time.Duration { return 0 }}}
+	return &writeBatcher{
+		congestion: congestion{least: interval, interval: interval, queueDelay: func() time.Duration { return 0 }},
+		load:       host.Load{Full: fullFrames},
+	}
 }
 
 // call asks for a socket to be flushed, at the given time or soon after.
@@ -77,7 +86,11 @@ func (b *writeBatcher) run() {
 		if len(round) == 0 {
 			return
 		}
-		writeRound(round, now, b.congestion.currentInterval(now))
+		interval := b.congestion.currentInterval(now)
+		if interval == b.congestion.least {
+			interval = b.load.Wait(now, interval)
+		}
+		writeRound(round, now, interval)
 	}
 }
 

@@ -20,15 +20,15 @@ import (
 // the runtime, and a poller visits those with input every so often. Each reader is a coroutine of the poller, so the
 // TLS and WebSocket libraries still see an ordinary blocking connection.
 const (
-	pollEvery = 2 * time.Millisecond // at least; see host.Lingering
-	idleAfter = 10                   // empty rounds; then the poller sleeps until there is input
+	pollEvery = 2 * time.Millisecond // at most; see host.Load
+	fullReads = 10_000               // a second
 	turnBytes = 64 << 10             // read from one laptop in one round
-
-	worthPolling = 12 // laptops with input; a round wakes a thread, and sends a message to every owner
 )
 
 type poller struct {
-	fd    int
+	fd   int
+	lent *os.File // a copy that the runtime watches, or nil
+
 	mu    sync.Mutex
 	conns map[int32]*polledConn
 }
@@ -46,20 +46,31 @@ var pollers = sync.OnceValue(func() (list []*poller) {
 
 func (p *poller) run() {
 	events := make([]unix.EpollEvent, 4096)
-	pace := host.Lingering{Worth: worthPolling}
-	for empty := 0; ; {
+	load := host.Load{Full: fullReads}
+	for {
 		started := realNow()
-		n, _ := unix.EpollWait(p.fd, events, 0)
-		empty++
-		if n > 0 {
-			p.visit(events[:n])
-			pace.Count(uint64(n))
-			empty = 0
+		wait, n := load.Wait(started, pollEvery), 0
+		if wait == 0 {
+			n = p.await(events)
+		} else {
+			p.takeBack()
+			n = p.ready(events)
 		}
-		if empty < idleAfter || !p.sleep() {
-			time.Sleep(started + pace.Linger(started, pollEvery) - realNow())
+		p.visit(events[:n])
+		load.Count(n)
+		if wait > 0 {
+			time.Sleep(started + wait - realNow())
 		}
 	}
+}
+
+// ready collects the sockets that have input. It cannot block, so the scheduler need not be told of it.
+func (p *poller) ready(events []unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
 }
 
 func (p *poller) visit(events []unix.EpollEvent) {
@@ -76,18 +87,32 @@ func (p *poller) visit(events []unix.EpollEvent) {
 	}
 }
 
-// sleep lends the poller to the runtime until some socket has input.
-func (p *poller) sleep() bool {
-	f, err := borrow(p.fd)
-	if err != nil {
-		return false
+// await is ready, but lends the poller to the runtime until some socket has input.
+func (p *poller) await(events []unix.EpollEvent) (n int) {
+	if p.lent == nil {
+		p.lent, _ = borrow(p.fd)
 	}
-	defer f.Close()
-	raw, err := f.SyscallConn()
-	return err == nil && nil == raw.Read(func(uintptr) bool {
-		n, _ := unix.EpollWait(p.fd, make([]unix.EpollEvent, 1), 0)
-		return n > 0
-	})
+	raw, err := p.lent.SyscallConn()
+	if err == nil {
+		err = raw.Read(func(uintptr) bool {
+			n = p.ready(events)
+			return n > 0
+		})
+	}
+	if err != nil { // as when the process is out of descriptors
+		p.takeBack()
+		time.Sleep(pollEvery)
+		return p.ready(events)
+	}
+	return n
+}
+
+// takeBack keeps the runtime from waking a thread for each input.
+func (p *poller) takeBack() {
+	if p.lent != nil {
+		p.lent.Close()
+		p.lent = nil
+	}
 }
 
 // borrow returns a copy of a descriptor on which goroutines can wait.

@@ -95,6 +95,7 @@ const largeWrite = 16 << 10
 func (c *laptopConn) Send(msg []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.endpoint.batcher.load.Count(1)
 	if c.sampled {
 		c.endpoint.batcher.congestion.messages.Add(1)
 	}

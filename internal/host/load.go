@@ -1,0 +1,46 @@
+package host
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+const measureEvery = 250 * time.Millisecond
+
+// A Load says how long work should wait to be done in batches. Reading from laptops, committing and writing to laptops all
+// follow its one rule: wait for as much of the longest wait as the square of the load, where 1 is about half a core's work.
+//
+//	load                          1/4    1/2    3/4    1 or more
+//	wait, of at most 12 ms        none   3 ms   7 ms   12 ms
+//
+// The load is a rate, and not the use of the cores. Work that waits for nothing keeps them about as busy as ten times as much in
+// batches, so their use cannot tell the two apart. See journal/a-keystroke.md.
+type Load struct {
+	Full float64 // items a second, at a load of 1
+
+	since atomic.Int64
+	items atomic.Int64  // since then
+	share atomic.Uint64 // the bits of a float64
+}
+
+// Count notes items of work.
+func (l *Load) Count(items int) { l.items.Add(int64(items)) }
+
+// Share returns how much of the longest wait is called for, from 0 to 1.
+func (l *Load) Share(now time.Duration) float64 {
+	since := l.since.Load()
+	if elapsed := now - time.Duration(since); elapsed >= measureEvery && l.since.CompareAndSwap(since, int64(now)) {
+		load := min(1, float64(l.items.Swap(0))/elapsed.Seconds()/l.Full)
+		l.share.Store(math.Float64bits(load * load))
+	}
+	return math.Float64frombits(l.share.Load())
+}
+
+// Wait returns the present time between batches. An idle process cannot sleep for less than a millisecond, so less is none.
+func (l *Load) Wait(now, longest time.Duration) time.Duration {
+	if wait := time.Duration(l.Share(now) * float64(longest)); wait >= time.Millisecond {
+		return wait
+	}
+	return 0
+}

@@ -1,0 +1,101 @@
+package partition
+
+import (
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/store"
+)
+
+const (
+	// fullLoad is how many manuscripts a node commits in a second, once it lingers for as long as it may.
+	fullLoad = 8000
+	// slowCommit is for how long a beat waits for the commits of the one before.
+	slowCommit = 2 * time.Millisecond
+)
+
+// A beat has a node's partitions start their commits together, so that they share messages, syncs and writes to laptops.
+//
+// Under a light load, the next beat comes as soon as the commits of the last have ended, so nothing waits for a clock. Under
+// a heavier one it lingers, by the rule of host.Load.
+type beat struct {
+	env     host.Env
+	longest time.Duration
+	load    host.Load
+
+	mu       sync.Mutex
+	waiting  []func(*store.Seat)
+	number   int           // of the last beat
+	at       time.Duration // when that was
+	underWay int           // of its commits
+	timerAt  time.Duration // or 0 if none is set
+	cancel   func()
+}
+
+// join has a commit run at the next beat. It must use its seat, or give it up.
+func (b *beat) join(commit func(*store.Seat)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.waiting = append(b.waiting, commit); len(b.waiting) == 1 {
+		b.schedule()
+	}
+}
+
+// schedule sets the timer for the next beat, or brings it forward.
+func (b *beat) schedule() {
+	now := b.env.Now()
+	wait := b.load.Wait(now, b.longest)
+	if b.underWay > 0 {
+		wait = max(wait, slowCommit)
+	}
+	due := max(now, b.at+wait)
+	if b.timerAt != 0 && b.timerAt <= due {
+		return
+	} else if b.timerAt != 0 {
+		b.cancel()
+	}
+	next := b.number + 1
+	strike := func() { b.strike(next) }
+	if b.timerAt = due; due > now {
+		b.cancel = b.env.After(due-now, strike)
+	} else {
+		b.env.Go(strike) // the rest of a relay's message may yet bring other partitions
+	}
+}
+
+func (b *beat) strike(number int) {
+	b.mu.Lock()
+	if number <= b.number { // its timer was cancelled too late
+		b.mu.Unlock()
+		return
+	}
+	commits := b.waiting
+	b.waiting, b.number, b.at, b.underWay, b.timerAt = nil, number, b.env.Now(), len(commits), 0
+	b.mu.Unlock()
+
+	convoy := &store.Convoy{After: b.env.After}
+	seats := make([]*store.Seat, len(commits))
+	for i := range seats {
+		seats[i] = convoy.Reserve()
+	}
+	run := func(i int) {
+		commits[i](seats[i])
+		b.ended(number)
+	}
+	for i := 1; i < len(commits); i++ {
+		b.env.Go(func() { run(i) })
+	}
+	run(0)
+}
+
+func (b *beat) ended(number int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if number != b.number {
+		return
+	}
+	if b.underWay--; b.underWay == 0 && len(b.waiting) > 0 {
+		b.schedule()
+	}
+}
