@@ -344,6 +344,9 @@ func (m *Manuscript) wait(ctx context.Context, network bool, done func(Status) b
 			return errors.Join(ctx.Err(), s.LinkError)
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case network && s.Unsaved > 0 && l.replica.Hurry(clock()):
+			l.poll()
+			continue
 		}
 		if m.change == nil {
 			m.change = make(chan struct{})

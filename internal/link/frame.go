@@ -19,9 +19,12 @@ const (
 	FrameClose // from the owner, with a refusal; from the relay, with nothing
 
 	// From the owner.
-	FrameAlso // the next FrameData goes to this session too
+	FrameAlso // the next FrameData goes to this session too; but see Echo
 	FramePong // the number is 1 if its commits are stuck
 )
+
+// Echo is no session's number. A FrameAlso with it says that the session in the next frame is only told what it has said itself.
+const Echo = 0
 
 // Version is what a FrameHello carries.
 const Version = "stet.link.v2"

@@ -38,6 +38,31 @@ func (o *Owner) forgetStops() {
 	o.stops = slices.DeleteFunc(o.stops, func(s stop) bool { return s.index < o.saved && (!s.always || s.index < o.base) })
 }
 
+// typing is the latest run of entries that are all one session's edits: those with after < index <= last.
+type typing struct {
+	by          *Session
+	after, last uint64
+}
+
+func (t *typing) note(s *Session, index uint64) {
+	if t.by != s || t.last != index-1 {
+		t.by, t.after = s, index-1
+	}
+	t.last = index
+}
+
+// GetsEcho reports, during a Send, that the message tells this laptop only what it has said itself. It need not be hurried.
+func (s *Session) GetsEcho() bool { return s.getsEcho }
+
+// deliverCommit sends the followers what has just been saved.
+func (o *Owner) deliverCommit() {
+	if t := o.typing; t.after <= o.saved && o.taken <= t.last {
+		t.by.getsEcho = true
+		defer func() { t.by.getsEcho = false }()
+	}
+	o.deliver(o.followers, o.saved, o.taken)
+}
+
 // deliver sends the entries with after < index <= last. The last must be a stop.
 func (o *Owner) deliver(to []*Session, after, last uint64) {
 	for _, s := range o.stops {

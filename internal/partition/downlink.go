@@ -211,6 +211,7 @@ func (p *partition) send(to []*owner.Session, msg []byte, bulk bool) {
 		if l := s.link; bulk {
 			s.queuePart(msg)
 		} else if l.last != nil {
+			s.markEcho()
 			transport.PutFrame(&l.out, link.FrameAlso, s.number, nil)
 		} else {
 			l.last = s
@@ -218,9 +219,16 @@ func (p *partition) send(to []*owner.Session, msg []byte, bulk bool) {
 	}
 	for _, t := range to {
 		if l := t.Peer.(*session).link; l.last != nil {
+			l.last.markEcho()
 			l.put(link.FrameData, l.last.number, msg)
 			l.last = nil
 		}
+	}
+}
+
+func (s *session) markEcho() {
+	if s.GetsEcho() {
+		transport.PutFrame(&s.link.out, link.FrameAlso, link.Echo, nil)
 	}
 }
 

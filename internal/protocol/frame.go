@@ -1,6 +1,13 @@
 package protocol
 
-import "github.com/stetsync/stet/internal/wire"
+import (
+	"time"
+
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// HurryFor is for how long a server sends a laptop's receipts at once, after a ping that has data.
+const HurryFor = 2 * time.Second
 
 // MaxFrames bounds one WebSocket message from a laptop.
 const MaxFrames = MaxMessage + 128<<10

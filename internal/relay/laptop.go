@@ -45,6 +45,8 @@ type Laptop struct {
 	account atomic.Pointer[limits.Account] // its subject's, once it has shown a token; it changes under the lock
 	unread  unread
 
+	hurriedUntil atomic.Int64 // none of its receipts waits before then
+
 	mu       sync.Mutex
 	token    string        // those that were valid, joined by spaces
 	shown    []auth.Claims // of each of those
@@ -152,7 +154,7 @@ func (l *Laptop) handle(f protocol.Frame) *protocol.Refusal {
 	case f.Kind == protocol.FrameLeaveRecord:
 		l.handleLeaveRecord(f.Data)
 	case f.Kind == protocol.FramePing:
-		l.send(protocol.Frame{Kind: protocol.FramePong})
+		l.answerPing(f)
 	case f.Kind == protocol.FramePong:
 	case f.Kind == protocol.FrameOpen && (c != nil || p != nil || f.Channel == 0):
 		return protocol.Refuse(protocol.Malformed, "channel %d cannot be opened", f.Channel)

@@ -79,6 +79,7 @@ type uplink struct {
 type delivery struct {
 	to   *channel
 	kind byte
+	echo bool // see link.Echo
 	data []byte
 }
 
@@ -356,18 +357,19 @@ func (u *uplink) Receive(msg []byte) time.Duration {
 		r.flush()
 	}
 	// A FrameAlso only names a further receiver of the next frame, so batch[shared:] still waits for its data.
-	batch, shared := u.batch[:0], 0
+	batch, shared, echo := u.batch[:0], 0, false
 	sound := transport.EachFrame(msg, func(kind byte, number uint64, data []byte) {
 		if kind == link.FramePong {
 			r.stuck = number == 1
 			return
 		}
 		if c := r.channels[number]; c != nil {
-			batch = append(batch, delivery{to: c})
+			batch = append(batch, delivery{to: c, echo: echo})
 			if kind == link.FrameClose || c.reply != nil {
 				delete(r.channels, number)
 			}
 		}
+		echo = number == link.Echo
 		for ; kind != link.FrameAlso && shared < len(batch); shared++ {
 			batch[shared].kind, batch[shared].data = kind, data
 		}
@@ -385,7 +387,11 @@ func (u *uplink) Receive(msg []byte) time.Duration {
 			c.reply(d.data, nil)
 		default:
 			u.scratch = protocol.Frame{Channel: c.number, Data: d.data}.Append(u.scratch[:0])
-			c.laptop.deliver(u.scratch)
+			if d.echo {
+				c.laptop.deliverReceipt(u.scratch)
+			} else {
+				c.laptop.deliver(u.scratch)
+			}
 			if c.laptop.served.Load() == 0 {
 				c.laptop.served.Store(int64(r.relay.Env.Now()))
 			}

@@ -64,6 +64,7 @@ type Connection struct {
 
 	heard           time.Duration // when the present silence began
 	pinged          time.Duration // when the unanswered ping was sent, or 0 if there is none
+	hurriedUntil    time.Duration // see Hurry
 	expects         bool          // the laptop waits for an answer
 	newsLast        bool          // the last message was about a manuscript
 	newsLikelyUntil time.Duration // watchFor after the last such message
@@ -157,6 +158,7 @@ func (c *Connection) Connected(now time.Duration) {
 	c.state = up
 	c.since = now
 	c.unansweredDials = 0
+	c.hurriedUntil = 0
 	c.heard = now
 	c.pinged = 0
 	c.Send(protocol.Frame{Kind: protocol.FrameAuth, Data: []byte(c.token)})
@@ -238,6 +240,17 @@ func (c *Connection) Expect(expects bool, now time.Duration) {
 		c.pongTimeout = baseTimeout // the last server was lost, not slow
 	}
 	c.expects = expects
+}
+
+// Hurry tells the server that somebody waits for receipts, which a busy one would otherwise let wait for its next write.
+// It reports whether there is something new to send.
+func (c *Connection) Hurry(now time.Duration) bool {
+	if c.state != up || now < c.hurriedUntil {
+		return false
+	}
+	c.hurriedUntil = now + protocol.HurryFor/2
+	c.Send(protocol.Frame{Kind: protocol.FramePing, Data: []byte{1}})
+	return true
 }
 
 // Send queues a frame. Those that are queued together leave as one message.

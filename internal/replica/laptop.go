@@ -217,6 +217,9 @@ func (r *Laptop) SetOffline(offline bool, now time.Duration) {
 // InOrder makes a new laptop try the servers from the first on, in place of a random order.
 func (r *Laptop) InOrder() { r.conn.InOrder() }
 
+// Hurry reports that a program waits for its edits to be saved. If it returns true, the host must Poll.
+func (r *Laptop) Hurry(now time.Duration) bool { return r.conn.Hurry(now) }
+
 // Online reports whether the laptop is connected.
 func (r *Laptop) Online() bool { return r.conn.Online() }
 

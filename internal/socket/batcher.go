@@ -20,6 +20,7 @@ import (
 type writeBatcher struct {
 	congestion congestion
 	load       host.Load // in frames
+	receipts   heldReceipts
 
 	mu      sync.Mutex
 	waiting []delayedWrite

@@ -86,6 +86,8 @@ type laptopConn struct {
 	paidTo  time.Duration // when its writes so far would have ended, had they been an interval apart
 	sampled bool          // its losses are counted
 	resent  uint32        // packets, as of its last write
+
+	heldUntil time.Duration // when the receipts in out must leave; or 0
 }
 
 // largeWrite is so many bytes that there is nothing to gain by waiting for more.
@@ -128,7 +130,7 @@ func (c *laptopConn) flushPaced(now, interval time.Duration) {
 // flush needs the lock.
 func (c *laptopConn) flush() {
 	c.write(c.out)
-	c.out = c.out[:0]
+	c.out, c.heldUntil = c.out[:0], 0
 	if cap(c.out) > 1<<10 {
 		c.out = nil
 	}

@@ -199,6 +199,9 @@ func (s *session) handle(r request) {
 		s.forgetNotices(func(n notice) bool { return n == r.Notice })
 	case "saved":
 		s.saves.waiting = append(s.saves.waiting, saveCall{r.Call, s.laptop.Status().Made})
+		if s.laptop.Status().Unsaved > 0 {
+			s.engine.Hurry(s.engine.now)
+		}
 	case "select":
 		s.selects = r.Call
 		s.page.SetCaret(r.Selection[1])
