@@ -28,13 +28,20 @@ func (l listener) Accept() (net.Conn, error) {
 
 // A rawConn is a laptop's socket, driven in the cheapest way that the system offers.
 type rawConn interface {
-	serve(reader func()) // runs the only caller of read and pause, and closes the socket after it
+	serve(r reader) // and closes the socket after it
 	read(b []byte) (int, error)
 	pause(d time.Duration)
 	tryWrite(b []byte) int // writes what the socket takes at once
 	write(b []byte) error  // writes all, within unreadFor
 	resent() uint32        // how many packets TCP has sent again, if that is known
 	shut()                 // makes reads and writes fail
+}
+
+// A reader is the only caller of a rawConn's read and pause.
+type reader interface {
+	awaitMessage() error // until its first byte
+	handleMessage(*scratch) (more bool)
+	closed()
 }
 
 // An eagerConn, once taken over, never blocks a writer: what the kernel does not take at once is queued for a
@@ -130,7 +137,15 @@ func (c *eagerConn) finish() {
 // A plainConn is the portable rawConn: a goroutine reads, and another does all the writing.
 type plainConn struct{ net.Conn }
 
-func (c plainConn) serve(reader func())        { go func() { reader(); c.Close() }() }
+func (c plainConn) serve(r reader) {
+	go func() {
+		for space := new(scratch); r.handleMessage(space); {
+		}
+		r.closed()
+		c.Close()
+	}()
+}
+
 func (c plainConn) read(b []byte) (int, error) { return c.Read(b) }
 func (c plainConn) pause(d time.Duration)      { time.Sleep(d) }
 func (c plainConn) tryWrite([]byte) int        { return 0 }

@@ -17,8 +17,8 @@ import (
 )
 
 // Waking a goroutine for each keystroke costs more than all the work on it. So laptops' sockets are taken away from
-// the runtime, and a poller visits those with input every so often. Each reader is a coroutine of the poller, so the
-// TLS and WebSocket libraries still see an ordinary blocking connection.
+// the runtime, and a poller visits those with input. It reads on a coroutine, so the TLS and WebSocket libraries still see an
+// ordinary blocking connection. A socket keeps the coroutine only while it is in the middle of a message, so an idle one has no stack.
 const (
 	pollEvery = 2 * time.Millisecond // at most; see host.Load
 	fullReads = 10_000               // a second
@@ -26,8 +26,9 @@ const (
 )
 
 type poller struct {
-	fd   int
-	lent *os.File // a copy that the runtime watches, or nil
+	fd    int
+	lent  *os.File   // a copy that the runtime watches, or nil
+	spare *coroutine // or nil
 
 	mu    sync.Mutex
 	conns map[int32]*polledConn
@@ -81,8 +82,7 @@ func (p *poller) visit(events []unix.EpollEvent) {
 		c := p.conns[e.Fd]
 		p.mu.Unlock()
 		if c != nil {
-			c.turn = turnBytes
-			c.resume()
+			c.takeTurn()
 		}
 	}
 }
@@ -125,12 +125,33 @@ func borrow(fd int) (*os.File, error) {
 	return os.NewFile(uintptr(copied), "socket"), nil
 }
 
-type polledConn struct {
-	poller *poller
+// A coroutine reads for one socket after another.
+type coroutine struct {
 	resume func() (struct{}, bool)
 	yield  func(struct{}) bool
-	turn   int         // bytes that it may still read before it yields
-	wake   *time.Timer // ends the latest pause
+	stop   func()
+	conn   *polledConn
+}
+
+func newCoroutine() *coroutine {
+	co := new(coroutine)
+	co.resume, co.stop = iter.Pull(func(yield func(struct{}) bool) {
+		co.yield = yield
+		var space scratch
+		for more := true; more; more = yield(struct{}{}) {
+			co.conn.readMessages(co, &space)
+			co.conn = nil
+		}
+	})
+	return co
+}
+
+type polledConn struct {
+	poller  *poller
+	reader  reader
+	running *coroutine  // while a message is being read; otherwise nil
+	turn    int         // bytes that it may still read before it yields
+	wake    *time.Timer // ends the latest pause
 
 	mu sync.Mutex // so that the descriptor is never used after it is closed
 	fd int        // -1 once closed; only the reader changes it
@@ -153,20 +174,9 @@ func pollConn(conn net.Conn) rawConn {
 	return &polledConn{poller: pollers()[fd%len(pollers())], fd: fd}
 }
 
-func (c *polledConn) serve(reader func()) {
+func (c *polledConn) serve(r reader) {
 	p, fd := c.poller, c.fd
-	c.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
-		c.yield = yield
-		reader()
-		c.watch(unix.EPOLL_CTL_DEL, 0)
-		p.mu.Lock()
-		delete(p.conns, int32(fd))
-		p.mu.Unlock()
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.fd = -1
-		unix.Close(fd)
-	})
+	c.reader = r
 	p.mu.Lock()
 	p.conns[int32(fd)] = c
 	err := c.watch(unix.EPOLL_CTL_ADD, unix.EPOLLIN)
@@ -176,11 +186,54 @@ func (c *polledConn) serve(reader func()) {
 	p.mu.Unlock()
 	if err != nil {
 		c.shut()
-		for more := true; more; {
-			c.turn = turnBytes
-			_, more = c.resume()
+		c.close()
+	}
+}
+
+// takeTurn reads what has arrived. It takes the spare coroutine if it needs one, and leaves its own there if it does not.
+func (c *polledConn) takeTurn() {
+	p, co := c.poller, c.running
+	if co == nil {
+		if co, p.spare = p.spare, nil; co == nil {
+			co = newCoroutine()
 		}
 	}
+	co.conn, c.turn = c, turnBytes
+	co.resume()
+	if c.running == nil && p.spare == nil {
+		p.spare = co
+	} else if c.running == nil {
+		co.stop()
+	}
+}
+
+// readMessages returns between two messages, or once it has closed the socket.
+func (c *polledConn) readMessages(co *coroutine, space *scratch) {
+	for more := true; more; c.running = nil {
+		err := c.reader.awaitMessage()
+		if err == errNoInput {
+			return
+		}
+		c.running = co
+		more = err == nil && c.reader.handleMessage(space)
+	}
+	c.close()
+}
+
+// errNoInput is the one error after which a TLS connection can be read again.
+var errNoInput = os.ErrDeadlineExceeded
+
+func (c *polledConn) close() {
+	c.reader.closed()
+	c.watch(unix.EPOLL_CTL_DEL, 0)
+	p := c.poller
+	p.mu.Lock()
+	delete(p.conns, int32(c.fd))
+	p.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	unix.Close(c.fd)
+	c.fd = -1
 }
 
 func (c *polledConn) watch(op int, events uint32) error {
@@ -197,8 +250,10 @@ func transfer(trap uintptr, fd int, b []byte) (int, unix.Errno) {
 
 func (c *polledConn) read(b []byte) (int, error) {
 	for len(b) > 0 {
-		if c.turn <= 0 {
-			c.yield(struct{}{})
+		if c.turn <= 0 && c.running == nil {
+			return 0, errNoInput
+		} else if c.turn <= 0 {
+			c.running.yield(struct{}{})
 		}
 		n, errno := transfer(unix.SYS_RECVFROM, c.fd, b)
 		c.turn -= n

@@ -1,10 +1,12 @@
 package socket
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -17,11 +19,25 @@ import (
 )
 
 var upgrader = websocket.Upgrader{
-	ReadBufferSize:  512,
 	WriteBufferSize: 4 << 10,
 	WriteBufferPool: &sync.Pool{},
 	// Access comes from the token in the first frame, never from a cookie, so any page may connect.
 	CheckOrigin: func(*http.Request) bool { return true },
+}
+
+// A hijacker has the library read through a buffer that is small, and that can be looked into.
+type hijacker struct {
+	http.ResponseWriter
+	input *bufio.Reader
+}
+
+func (h *hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, buffers, err := http.NewResponseController(h.ResponseWriter).Hijack()
+	if err != nil || buffers.Reader.Buffered() > 0 { // the library refuses a laptop that has not waited for the handshake
+		return conn, buffers, err
+	}
+	h.input = bufio.NewReaderSize(conn, 512)
+	return conn, bufio.NewReadWriter(h.input, buffers.Writer), nil
 }
 
 // ServeSync serves laptops' WebSockets. The request must have come through a Listener.
@@ -31,7 +47,8 @@ func (e *Endpoint) ServeSync(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this is a WebSocket endpoint; ask for the subprotocol "+release.Sync.Names()[0], http.StatusBadRequest)
 		return
 	}
-	ws, err := upgrader.Upgrade(w, r, http.Header{"Sec-Websocket-Protocol": {subprotocol}})
+	h := &hijacker{ResponseWriter: w}
+	ws, err := upgrader.Upgrade(h, r, http.Header{"Sec-Websocket-Protocol": {subprotocol}})
 	if err != nil {
 		return
 	}
@@ -39,14 +56,15 @@ func (e *Endpoint) ServeSync(w http.ResponseWriter, r *http.Request) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	c := &laptopConn{ws: ws, conn: conn.(*eagerConn), endpoint: e, sampled: rand.N(sampleOneIn) == 0}
+	c := &laptopConn{ws: ws, input: h.input, conn: conn.(*eagerConn), endpoint: e, sampled: rand.N(sampleOneIn) == 0}
 	c.conn.takeOver()
 	e.addUnauthenticated(c, c.conn.raw.shut)
-	l := e.cfg.Accept(c)
+	c.laptop = e.cfg.Accept(c)
 	if incompatible != nil {
-		l.Dismiss(incompatible)
+		c.laptop.Dismiss(incompatible)
 	}
-	c.conn.raw.serve(func() { c.read(l) })
+	c.chargeForPings()
+	c.conn.raw.serve(c)
 }
 
 // agree chooses among the subprotocols that a laptop offers. It returns "" if none of them is Stet's.
@@ -76,6 +94,8 @@ func agree(offered []string) (subprotocol string, incompatible *protocol.Refusal
 // A laptopConn is a laptop's transport.Conn.
 type laptopConn struct {
 	ws       *websocket.Conn
+	input    *bufio.Reader // from which that reads
+	laptop   *relay.Laptop
 	conn     *eagerConn
 	endpoint *Endpoint
 	known    bool // it has shown a token; only for its reader
@@ -155,46 +175,62 @@ func (c *laptopConn) Close() {
 
 func (c *laptopConn) Queued() int { return int(c.conn.queued.Load()) }
 
-func (c *laptopConn) read(l *relay.Laptop) {
-	defer l.Closed()
-	defer c.markAuthenticated()
-	// The library answers pings by itself. They must be paid for like any message, and their answers read.
+// chargeForPings makes those that the library answers by itself cost as any message does, and their answers need reading.
+func (c *laptopConn) chargeForPings() {
 	pong := c.ws.PingHandler()
 	c.ws.SetPingHandler(func(data string) error {
-		c.conn.raw.pause(l.Receive(nil))
-		if !l.MayHaveQueued(c.Queued()) {
+		c.conn.raw.pause(c.laptop.Receive(nil))
+		if !c.laptop.MayHaveQueued(c.Queued()) {
 			return io.ErrShortWrite
 		}
 		return pong(data)
 	})
-	var buf bytes.Buffer
-	limited := new(io.LimitedReader)
-	for {
-		kind, r, err := c.ws.NextReader()
-		buf.Reset()
-		var why *protocol.Refusal
-		if err == nil {
-			limited.R = r
-			why, err = c.readMessage(l, limited, &buf)
+}
+
+// scratch is the space in which messages are read, one after another.
+type scratch struct {
+	buf     bytes.Buffer
+	limited io.LimitedReader
+}
+
+func (c *laptopConn) awaitMessage() error {
+	_, err := c.input.Peek(1)
+	return err
+}
+
+func (c *laptopConn) handleMessage(s *scratch) (more bool) {
+	defer func() {
+		if s.buf.Reset(); s.buf.Cap() > 4<<10 {
+			s.buf = bytes.Buffer{}
 		}
-		switch {
-		case err != nil:
-			return
-		case why == relay.RefuseLongToken:
-			l.Dismiss(why)
-			c.conn.raw.pause(time.Second) // by then it is shut, and the rest need not be read
-		case why != nil:
-			l.Dismiss(why)
-		case kind != websocket.BinaryMessage:
-			l.Dismiss(protocol.Refuse(protocol.Malformed, "messages must be binary"))
-		default:
-			c.conn.raw.pause(l.Receive(buf.Bytes()))
-		}
-		if !c.known && l.Account() != nil {
-			c.markAuthenticated()
-		}
-		if buf.Cap() > 4<<10 {
-			buf = bytes.Buffer{}
-		}
+	}()
+	l := c.laptop
+	kind, r, err := c.ws.NextReader()
+	var why *protocol.Refusal
+	if err == nil {
+		s.limited.R = r
+		why, err = c.readMessage(l, &s.limited, &s.buf)
 	}
+	switch {
+	case err != nil:
+		return false
+	case why == relay.RefuseLongToken:
+		l.Dismiss(why)
+		c.conn.raw.pause(time.Second) // by then it is shut, and the rest need not be read
+	case why != nil:
+		l.Dismiss(why)
+	case kind != websocket.BinaryMessage:
+		l.Dismiss(protocol.Refuse(protocol.Malformed, "messages must be binary"))
+	default:
+		c.conn.raw.pause(l.Receive(s.buf.Bytes()))
+	}
+	if !c.known && l.Account() != nil {
+		c.markAuthenticated()
+	}
+	return true
+}
+
+func (c *laptopConn) closed() {
+	c.markAuthenticated()
+	c.laptop.Closed()
 }
