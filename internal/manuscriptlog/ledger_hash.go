@@ -2,6 +2,7 @@ package manuscriptlog
 
 import (
 	"crypto/sha256"
+	"sync"
 
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -20,8 +21,16 @@ const membersPerBlock = 64
 type Hasher struct {
 	blocks   []LedgerHash // of the members; zero where one is out of date
 	receipts LedgerHash   // likewise
-	buffer   [2]wire.Writer
 }
+
+// A hashSpace is where ledgers are encoded to be hashed. Manuscripts share it, so that it stays in the processor's cache.
+type hashSpace struct {
+	codec  ledgerCodec
+	column [1]wire.Writer
+	rest   Ledger
+}
+
+var hashSpaces = sync.Pool{New: func() any { return new(hashSpace) }}
 
 // Note must be told each entry that the ledger applies.
 func (h *Hasher) Note(e *Entry) {
@@ -37,6 +46,8 @@ func (h *Hasher) Note(e *Entry) {
 
 // Hash returns the ledger's hash: that of its encoding without the details, receipts and members, followed by the hashes of those.
 func (h *Hasher) Hash(l *Ledger) LedgerHash {
+	space := hashSpaces.Get().(*hashSpace)
+	defer hashSpaces.Put(space)
 	n := (len(l.Members) + membersPerBlock - 1) / membersPerBlock
 	if len(h.blocks) != n {
 		h.blocks = make([]LedgerHash, n)
@@ -44,16 +55,17 @@ func (h *Hasher) Hash(l *Ledger) LedgerHash {
 	for i := range h.blocks {
 		if h.blocks[i] == (LedgerHash{}) {
 			block := l.Members[i*membersPerBlock : min(len(l.Members), (i+1)*membersPerBlock)]
-			h.blocks[i] = h.sum(func(c *ledgerCodec) { rows(c, &block, membersPerBlock, c.member) })
+			h.blocks[i] = space.sum(func(c *ledgerCodec) { rows(c, &block, membersPerBlock, c.member) })
 		}
 	}
 	if len(l.Receipts) > 0 && h.receipts == (LedgerHash{}) {
-		h.receipts = h.sum(func(c *ledgerCodec) { c.receipts(l) })
+		h.receipts = space.sum(func(c *ledgerCodec) { c.receipts(l) })
 	}
-	rest := *l
+	rest := &space.rest
+	*rest = *l
 	rest.Members, rest.Receipts, rest.Details = nil, nil, nil
-	return h.sum(func(c *ledgerCodec) {
-		c.ledger(&rest)
+	return space.sum(func(c *ledgerCodec) {
+		c.ledger(rest)
 		if l.Details != nil {
 			c.out[0].Bytes(l.Details.Sum()) // with its length, so that it cannot pass for one of the others
 		}
@@ -67,11 +79,11 @@ func (h *Hasher) Hash(l *Ledger) LedgerHash {
 }
 
 // sum hashes what write encodes, in one column and without compression.
-func (h *Hasher) sum(write func(*ledgerCodec)) LedgerHash {
-	h.buffer[0] = h.buffer[0][:0]
-	c := ledgerCodec{out: h.buffer[:1], randomOut: h.buffer[1][:0]}
-	write(&c)
-	h.buffer[1] = c.randomOut
+func (s *hashSpace) sum(write func(*ledgerCodec)) LedgerHash {
+	s.column[0] = s.column[0][:0]
+	c := &s.codec
+	*c = ledgerCodec{out: s.column[:], randomOut: c.randomOut[:0]}
+	write(c)
 	c.out[0].Raw(c.randomOut)
 	c.out[0].Fixed(uint64(len(c.randomOut)))
 	return sha256.Sum256(c.out[0])
