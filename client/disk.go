@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stetsync/stet/internal/batching"
 	"github.com/stetsync/stet/internal/replica"
 )
 
@@ -22,7 +23,8 @@ const (
 	tailAge   = time.Minute // or about this old
 
 	pacePerUser = 40 * time.Microsecond // between commits, for each laptop but the first,
-	slowestPace = 4 * time.Millisecond  // up to this
+	slowestPace = 4 * time.Millisecond  // up to this,
+	fullJobs    = 10_000                // once it has so many jobs in a second
 
 	scrubAfter = 20 * time.Second // replaced data leaves the files at the first quiet moment after this
 
@@ -100,7 +102,7 @@ func openDisk(dir, vfs string) (*Disk, error) {
 }
 
 // SetPace sets the least time from one commit to the next. An edit may wait that much longer to be acknowledged. The
-// default, 0, suits one Disk on a device: no wait for one laptop, and up to 4 ms for many. Many Disks on one device need
+// default, 0, suits one Disk on a device: no wait for one laptop, and up to 4 ms for many that keep it busy. Many Disks on one device need
 // more, or together they ask for more syncs than it can do.
 func (d *Disk) SetPace(pace time.Duration) {
 	_ = d.use(func(*db) error {
@@ -162,6 +164,7 @@ func (d *Disk) drain() {
 // run commits all that has queued up during the commit before.
 func (d *Disk) run() {
 	var jobs []job
+	load := batching.Load{Full: fullJobs}
 	for {
 		select {
 		case <-d.quit:
@@ -173,8 +176,9 @@ func (d *Disk) run() {
 		d.mu.Unlock()
 
 		next := clock()
+		load.Count(len(jobs))
 		err := d.use(func(db *db) error {
-			next += cmp.Or(d.pace, min(time.Duration(len(d.laptops)-1)*pacePerUser, slowestPace))
+			next += cmp.Or(d.pace, load.Wait(next, min(time.Duration(len(d.laptops)-1)*pacePerUser, slowestPace)))
 			return d.commit(db, jobs)
 		})
 		if err != nil {

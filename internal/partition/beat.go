@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stetsync/stet/internal/batching"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -18,11 +19,11 @@ const (
 // A beat has a node's partitions start their commits together, so that they share messages, syncs and writes to laptops.
 //
 // Under a light load, the next beat comes as soon as the commits of the last have ended, so nothing waits for a clock. Under
-// a heavier one it lingers, by the rule of host.Load.
+// a heavier one it lingers, by the rule of batching.Load.
 type beat struct {
 	env     host.Env
 	longest time.Duration
-	load    host.Load
+	load    batching.Load
 
 	mu       sync.Mutex
 	waiting  []func(*store.Seat)

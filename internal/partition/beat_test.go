@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stetsync/stet/internal/batching"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -24,7 +25,7 @@ func TestBeat(t *testing.T) {
 		"no load waits longer than the longest":    {9 * fullLoad, []commit{{0, 500, 0}, {100, 500, 12_000}, {9000, 500, 12_000}}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			b := &beat{env: host.Real(nil), longest: 12 * time.Millisecond, load: host.Load{Full: fullLoad}}
+			b := &beat{env: host.Real(nil), longest: 12 * time.Millisecond, load: batching.Load{Full: fullLoad}}
 			b.load.Share(b.env.Now())
 			b.load.Count(c.rate)
 			time.Sleep(time.Second)

@@ -56,7 +56,7 @@ type Config struct {
 	Cutters     int           // cuts at a time
 	CutCores    int           // how many of those may compute at once; 0 for all
 	CutMemory   int64         // bytes that they may take together; 0 for no limit
-	Linger      time.Duration // between a busy node's commits; see host.Load
+	Linger      time.Duration // between a busy node's commits; see batching.Load
 
 	// CompareClocks keeps one wrong clock from ending recoveries and pins; the gain was not measured. It is off unless
 	// set, since a node that hears no other waits 20 s. Every store node sets it. See

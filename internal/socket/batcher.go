@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/batching"
 )
 
 // A write to a socket costs far more than the frames in it, so a writeBatcher makes as few as it can:
@@ -15,11 +15,11 @@ import (
 //     sends more with each write, and so catches up.
 //   - It keeps one laptop's writes an interval apart on average. The first few after a lull go at once, so a laptop in
 //     an ordinary manuscript is not delayed, while one in a crowd gets many keystrokes with each write.
-//   - It shortens the interval under a light load, by the rule of host.Load.
+//   - It shortens the interval under a light load, by the rule of batching.Load.
 //   - It lengthens the interval while the network is congested. See congestion.
 type writeBatcher struct {
 	congestion congestion
-	load       host.Load // in frames
+	load       batching.Load // in frames
 	receipts   heldReceipts
 
 	mu      sync.Mutex
@@ -53,7 +53,7 @@ func realNow() time.Duration { return time.Since(clockOrigin) }
 func newWriteBatcher(interval time.Duration) *writeBatcher {
 	return &writeBatcher{
 		congestion: congestion{least: interval, interval: interval, queueDelay: func() time.Duration { return 0 }},
-		load:       host.Load{Full: fullFrames},
+		load:       batching.Load{Full: fullFrames},
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/batching"
 	"github.com/stetsync/stet/internal/transport"
 )
 
@@ -20,7 +20,7 @@ import (
 // the runtime, and a poller visits those with input. It reads on a coroutine, so the TLS and WebSocket libraries still see an
 // ordinary blocking connection. A socket keeps the coroutine only while it is in the middle of a message, so an idle one has no stack.
 const (
-	pollEvery = 2 * time.Millisecond // at most; see host.Load
+	pollEvery = 2 * time.Millisecond // at most; see batching.Load
 	fullReads = 10_000               // a second
 	turnBytes = 64 << 10             // read from one laptop in one round
 )
@@ -47,7 +47,7 @@ var pollers = sync.OnceValue(func() (list []*poller) {
 
 func (p *poller) run() {
 	events := make([]unix.EpollEvent, 4096)
-	load := host.Load{Full: fullReads}
+	load := batching.Load{Full: fullReads}
 	for {
 		started := realNow()
 		wait, n := load.Wait(started, pollEvery), 0

@@ -9,7 +9,7 @@ import (
 // saves about half of them a write of their own. It leaves in time for "Saved" to show within 150 ms, and before the laptop pings.
 const (
 	holdReceipt = 90 * time.Millisecond
-	holdFrom    = 0.5 // of host.Load.Share; a shorter hold would seldom meet a write, so it is all or nothing
+	holdFrom    = 0.5 // of batching.Load.Share; a shorter hold would seldom meet a write, so it is all or nothing
 	heldBytes   = 256 // at most, for one laptop; one that has more is not a person typing
 	sweepEvery  = 2 * time.Millisecond
 )

@@ -140,12 +140,12 @@ func LaptopsPerDisk(rate float64) int {
 // CommitEvery returns the pace at which a machine's shared databases together ask no more of its one disk than it can
 // do without a queue, or 0 if their own will do.
 func CommitEvery(rate float64, laptops, laptopsPerDisk int) time.Duration {
-	const syncs, ownPace, slowest = 5000, 4 * time.Millisecond, 20 * time.Millisecond
+	const syncs, quickest, slowest = 5000, 4 * time.Millisecond, 20 * time.Millisecond
 	pace := time.Duration(laptops/laptopsPerDisk) * time.Second / syncs
-	if rate <= syncs || laptopsPerDisk == 1 || pace <= ownPace {
+	if rate <= syncs || laptopsPerDisk == 1 {
 		return 0
 	}
-	return min(pace, slowest)
+	return min(max(pace, quickest), slowest)
 }
 
 // Processes returns how many it takes to play so many laptops. Each has a socket, and each disk two files. A small

@@ -1,4 +1,5 @@
-package host
+// Package batching has the one rule by which a keystroke waits for others.
+package batching
 
 import (
 	"math"
@@ -8,8 +9,8 @@ import (
 
 const measureEvery = 250 * time.Millisecond
 
-// A Load says how long work should wait to be done in batches. Reading from laptops, committing and writing to laptops all
-// follow its one rule: wait for as much of the longest wait as the square of the load, where 1 is about half a core's work.
+// A Load says how long work should wait to be done in batches. A shared disk's syncs, a server's reads and writes, and a node's
+// commits all wait for as much of the longest wait as the square of the load, where 1 is about half a core's work.
 //
 //	load                          1/4    1/2    3/4    1 or more
 //	wait, of at most 12 ms        none   3 ms   7 ms   12 ms
