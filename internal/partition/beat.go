@@ -80,14 +80,12 @@ func (b *beat) strike(number int) {
 	for i := range seats {
 		seats[i] = convoy.Reserve()
 	}
-	run := func(i int) {
-		commits[i](seats[i])
-		b.ended(number)
+	for i, commit := range commits {
+		b.env.Go(func() {
+			commit(seats[i])
+			b.ended(number)
+		})
 	}
-	for i := 1; i < len(commits); i++ {
-		b.env.Go(func() { run(i) })
-	}
-	run(0)
 }
 
 func (b *beat) ended(number int) {
