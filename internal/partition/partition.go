@@ -23,8 +23,6 @@ const (
 	checkEvery   = time.Second // an idle partition looks at its log
 	stuckAfter   = 500 * time.Millisecond
 	bulkQueue    = 128 << 10
-
-	worthCommitting = 64 // edits; a commit takes a sync and two messages on every replica
 )
 
 var errDeposed = errors.New("another server has taken the partition")

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -213,6 +214,9 @@ func (p *Pipe) drain(write func(batch []byte) error) {
 		for len(p.buf) == 0 && !p.closed {
 			p.wake.Wait()
 		}
+		p.mu.Unlock()
+		runtime.Gosched() // the other partitions of a beat are about to send too, and can share this write
+		p.mu.Lock()
 		batch := p.buf
 		p.buf = spare[:0]
 		p.mu.Unlock()
