@@ -35,7 +35,7 @@ func (d dribble) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// follow opens a manuscript, and returns a function that announces something and waits for its echo.
+// follow opens a manuscript, and returns a function that announces something and waits for its echo. That takes a co-editor.
 func follow(t *testing.T, dialer websocket.Dialer, url, name string) func(string) {
 	dialer.Subprotocols = release.Sync.Names()
 	ws, _, err := dialer.Dial("ws"+strings.TrimPrefix(url, "http"), nil)
@@ -72,6 +72,7 @@ func TestMessagesThatArriveInPiecesAreNotMixedUp(t *testing.T) {
 			name := fmt.Sprint(url[:5], piece)
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
+				follow(t, websocket.Dialer{}, g.URL, name)
 				slow := &dribble{piece: 1 << 20}
 				dial := func(network, addr string) (_ net.Conn, err error) {
 					slow.Conn, err = net.Dial(network, addr)
@@ -91,6 +92,7 @@ func TestMessagesThatArriveInPiecesAreNotMixedUp(t *testing.T) {
 func TestAnEchoOnABusyServerWaitsAndThenLeavesByItself(t *testing.T) {
 	t.Parallel()
 	g := servertest.Start(t, new(store.Memory))
+	follow(t, websocket.Dialer{}, g.URL, "book")
 	announce := follow(t, websocket.Dialer{}, g.URL, "book")
 	for range 3 {
 		g.Until("an echo has waited", func() bool {
