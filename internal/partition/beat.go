@@ -9,17 +9,13 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
-const (
-	// fullLoad is how many manuscripts a node commits in a second, once it lingers for as long as it may.
-	fullLoad = 8000
-	// slowCommit is for how long a beat waits for the commits of the one before.
-	slowCommit = 2 * time.Millisecond
-)
+// fullLoad is how many manuscripts a node commits in a second, once it lingers for as long as it may.
+const fullLoad = 6000
 
 // A beat has a node's partitions start their commits together, so that they share messages, syncs and writes to laptops.
 //
-// Under a light load, the next beat comes as soon as the commits of the last have ended, so nothing waits for a clock. Under
-// a heavier one it lingers, by the rule of batching.Load.
+// Under a light load, the next beat comes as soon as the commits of the last have ended, so nothing waits for a clock, and
+// batches grow by themselves when the cores are busy. Under a heavier one it lingers, by the rule of batching.Load.
 type beat struct {
 	env     host.Env
 	longest time.Duration
@@ -48,7 +44,7 @@ func (b *beat) schedule() {
 	now := b.env.Now()
 	wait := b.load.Wait(now, b.longest)
 	if b.underWay > 0 {
-		wait = max(wait, slowCommit)
+		wait = b.longest // so a commit that is stuck holds up the others only once
 	}
 	due := max(now, b.at+wait)
 	if b.timerAt != 0 && b.timerAt <= due {

@@ -20,7 +20,7 @@ func TestBeat(t *testing.T) {
 	}{
 		"an idle node commits at once":             {0, []commit{{0, 500, 0}, {600, 500, 600}}},
 		"those that come meanwhile go together":    {fullLoad / 4, []commit{{0, 500, 0}, {100, 500, 500}, {400, 500, 500}}},
-		"a slow commit does not hold up the rest":  {0, []commit{{0, 90_000, 0}, {100, 500, 2000}, {2100, 500, 2500}}},
+		"a stuck commit holds up the rest once":    {0, []commit{{0, 90_000, 0}, {100, 500, 12_000}, {12_100, 500, 12_500}}},
 		"half of the load waits a quarter as long": {fullLoad / 2, []commit{{0, 500, 0}, {100, 500, 3000}}},
 		"no load waits longer than the longest":    {9 * fullLoad, []commit{{0, 500, 0}, {100, 500, 12_000}, {9000, 500, 12_000}}},
 	} {
