@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/imagesync"
@@ -251,18 +253,38 @@ func (m *Manuscript) runImageRound() (step imagesync.Step, err error) {
 		} else if step.Upload == nil {
 			return step, stored
 		}
-		for _, src := range step.Upload {
-			var data []byte
-			var answer imagesync.Answer
-			if data, err = m.heldImage(src); data != nil {
-				answer, err = m.callImages(ctx, http.MethodPut, src, data)
-			}
-			if round.Uploaded[src] = answer; err != nil || answer.Status >= 300 {
-				break
-			}
+		if step.Upload != nil {
+			err = m.uploadImages(ctx, step.Upload, round.Uploaded)
 		}
 	}
 	return step, err
+}
+
+// uploadImages sends images until one fails, and notes the answers.
+func (m *Manuscript) uploadImages(ctx context.Context, sources []string, uploaded map[string]imagesync.Answer) (err error) {
+	for refused := false; len(sources) > 0 && err == nil && !refused; {
+		var calls errgroup.Group
+		var answers [imagesync.Together]imagesync.Answer
+		n := 0
+		for size := 0; n < min(len(sources), len(answers)) && size < imagesync.TogetherBytes && err == nil; n++ {
+			var data []byte
+			src, answer := sources[n], &answers[n]
+			if data, err = m.heldImage(src); data != nil {
+				calls.Go(func() (err error) {
+					*answer, err = m.callImages(ctx, http.MethodPut, src, data)
+					return err
+				})
+			}
+			size += len(data)
+		}
+		err = cmp.Or(err, calls.Wait())
+		for i, src := range sources[:n] {
+			uploaded[src] = answers[i]
+			refused = refused || answers[i].Status >= 300
+		}
+		sources = sources[n:]
+	}
+	return err
 }
 
 // callImages calls the API for one image, or for all if src is "". It uses the server that the laptop is connected to.
@@ -311,7 +333,7 @@ func (l *Laptop) httpClient() *http.Client {
 	if l.http == nil {
 		l.http = &http.Client{Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, DialContext: l.options.Dial, TLSClientConfig: l.options.TLS,
-			IdleConnTimeout: 10 * time.Second,
+			IdleConnTimeout: 10 * time.Second, MaxIdleConnsPerHost: imagesync.Together,
 		}}
 	}
 	return l.http

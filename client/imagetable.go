@@ -21,6 +21,9 @@ const (
 	unsentNeeded int64 = 2 // the text has been made to show it
 )
 
+// countingIndex keeps countImages from reading a page for each image. It comes with an image, since older disks lack it.
+const countingIndex = `CREATE INDEX IF NOT EXISTS image_counts ON images (laptop, name, unsent)`
+
 func (t imageTable) change(sql string, args ...any) error {
 	return t.db.query(nil, sql, append([]any{t.laptop, t.name}, args...)...)
 }
@@ -31,6 +34,9 @@ func (t imageTable) put(src string, data []byte, unsent bool) error {
 		flag = unsentAdded
 	}
 	return t.db.transact(true, func() error {
+		if err := t.db.query(nil, countingIndex); err != nil {
+			return err
+		}
 		return t.change(`INSERT INTO images VALUES (?, ?, ?, ?, ?, ?)
 			ON CONFLICT DO UPDATE SET unsent = max(unsent, excluded.unsent), shown = excluded.shown`, src, flag, time.Now().Unix(), data)
 	})

@@ -23,6 +23,13 @@ const (
 	keepUnshown = 30 * day // in case of an undo
 )
 
+// An upload waits for several commits, which is most of a small one's time. So a client takes images until it has so many, or so
+// many bytes, and sends those side by side. Large ones go alone, and leave a slow link no fuller.
+const (
+	Together      = 4
+	TogetherBytes = 256 << 10
+)
+
 // Shown returns the stored images that a text's marks refer to. It is never nil.
 func Shown(marks []text.Marked) []string {
 	var all delta.Attributes
@@ -85,7 +92,7 @@ type Step struct {
 	GivenUp []string `json:"givenUp,omitempty"` // the same, unless Placed has become true
 
 	Ask    string   `json:"ask,omitempty"`    // the body to POST
-	Upload []string `json:"upload,omitempty"` // PUT each, until one fails
+	Upload []string `json:"upload,omitempty"` // PUT each, some Together, until one fails
 
 	Again   bool   `json:"again,omitempty"`   // another round is needed, after a pause
 	Refusal string `json:"refusal,omitempty"` // why the service will not take an unsent image

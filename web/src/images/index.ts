@@ -6,6 +6,7 @@
 import type { Delta } from "../delta.js";
 import type { Summary } from "../messages.js";
 import { pathOf } from "../paths.js";
+import { remember } from "../remember.js";
 import { callWith, levelWith } from "../token.js";
 import { imagesIn, maxImageBytes, prefix, sourceOf, typeOf } from "./source.js";
 import { keyOf, type Held, type ImageStore } from "./store.js";
@@ -14,6 +15,9 @@ import { Transfers } from "./transfers.js";
 type Bytes = Uint8Array<ArrayBuffer>;
 
 const [firstPause, longestPause] = [250, 30_000];
+
+/** See `imagesync.Together`. */
+const [together, togetherBytes] = [4, 256 << 10];
 
 interface Service {
   url: string;
@@ -68,6 +72,8 @@ export class Images {
   readonly #adding = new Map<string, number>();
   /** Images that were put in a text here, and that the disk does not have as unsent yet. */
   readonly #placed = new Map<string, Held>();
+  /** The write for each of those. Without it, every edit would write again all that are still waiting. */
+  readonly #filed = new WeakMap<Held, Promise<void>>();
   /** The manuscripts that `#work` is running for, and whether it must go round again. */
   readonly #due = new Map<string, boolean>();
   /** The last visit to each manuscript that has one under way. */
@@ -259,8 +265,9 @@ export class Images {
     for (const [key, image] of [...this.#placed]) {
       if (image.name !== name) continue;
       try {
-        await this.#file(image);
+        await remember(this.#filed, image, () => this.#file(image));
       } catch {
+        this.#filed.delete(image);
         continue;
       }
       if (this.#placed.get(key) === image) this.#placed.delete(key);
@@ -291,11 +298,25 @@ export class Images {
         this.#changed();
         return step;
       }
-      for (const src of step.upload ?? []) {
+      await this.#upload(name, [...(step.upload ?? [])], uploaded);
+    }
+  }
+
+  /** Sends images until one fails, and notes the answers. */
+  async #upload(name: string, sources: string[], uploaded: Record<string, { status: number }>) {
+    const put = async ([src, bytes]: [string, Bytes?]) => {
+      uploaded[src] = bytes ? await this.#call("PUT", name, src, bytes).then(answerOf) : { status: 0 };
+    };
+    while (sources.length > 0) {
+      const batch: [string, Bytes?][] = [];
+      for (let size = 0; sources.length > 0 && batch.length < together && size < togetherBytes;) {
+        const src = sources.shift()!;
         const bytes = await this.#read(src);
-        uploaded[src] = bytes ? await this.#call("PUT", name, src, bytes).then(answerOf) : { status: 0 };
-        if (uploaded[src].status >= 300) break;
+        batch.push([src, bytes]);
+        size += bytes?.length ?? 0;
       }
+      for (const call of await Promise.allSettled(batch.map(put))) if (call.status === "rejected") throw call.reason;
+      if (batch.some(([src]) => uploaded[src].status >= 300)) return;
     }
   }
 

@@ -2,7 +2,7 @@
 
 import { sameFormat, type Attributes, type Delta } from "../delta.js";
 import type { Line } from "../lines.js";
-import { remember } from "./remember.js";
+import { remember } from "../remember.js";
 
 /** One container in a marker's path. */
 export interface Step {

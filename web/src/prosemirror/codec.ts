@@ -14,7 +14,7 @@ import { applyFormat, Builder, namesIn, type Attributes, type Delta, type Value 
 import type { MarkType as Behaviour } from "../messages.js";
 import { isScriptLink, mayRunScript, withoutScriptLinks } from "./links.js";
 import { overlaps, storedMarkName, storedName } from "./names.js";
-import { remember } from "./remember.js";
+import { remember } from "../remember.js";
 
 /** A line break within a block. */
 export const lineSeparator = "\u2028";

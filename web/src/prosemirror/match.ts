@@ -5,7 +5,7 @@ import type { StepMap } from "prosemirror-transform";
 import { compose, type Attributes, type Delta } from "../delta.js";
 import { placeholder, type Codec } from "./codec.js";
 import { ancestorsOf, charactersBefore, lastWhere, type Leaf, type PlacedLeaf } from "./layout.js";
-import { remember } from "./remember.js";
+import { remember } from "../remember.js";
 import { isCell } from "./tables.js";
 
 /** Something of some length that was at one place and is now at another. */

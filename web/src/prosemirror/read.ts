@@ -6,7 +6,7 @@ import type { Line } from "../lines.js";
 import { hideDropped, type Hidden } from "../suggestions/dropped.js";
 import { blocksOf, isGroup, itemsOf, type Block, type Entry, type Group, type Item } from "./blocks.js";
 import type { Codec } from "./codec.js";
-import { remember } from "./remember.js";
+import { remember } from "../remember.js";
 import { filler, lendMarker, type Shown } from "./shown.js";
 import { repairTable } from "./tables.js";
 

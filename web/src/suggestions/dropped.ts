@@ -6,7 +6,7 @@
 
 import { Builder, count, Reader, type Delta, type Op } from "../delta.js";
 import type { Block } from "../prosemirror/blocks.js";
-import { remember } from "../prosemirror/remember.js";
+import { remember } from "../remember.js";
 import { kinds, markerSuggestion, namesOf } from "./marks.js";
 
 /** A range of offsets. */

@@ -3,7 +3,7 @@
 import { count, Reader, type Op } from "../delta.js";
 import type { Lines } from "../lines.js";
 import { blocksOf, type Block } from "../prosemirror/blocks.js";
-import { remember } from "../prosemirror/remember.js";
+import { remember } from "../remember.js";
 import { lengthOf, opsOf, remainderOf } from "./dropped.js";
 import { suggestionsOn, type Origin, type SuggestionMark } from "./marks.js";
 import { restyleMark, restyleOn } from "./restyle.js";

@@ -12,7 +12,7 @@
 import { normalize, type Delta } from "../delta.js";
 import type { Change, Manuscript } from "../manuscript.js";
 import { followPosition } from "../moves.js";
-import { remember } from "../prosemirror/remember.js";
+import { remember } from "../remember.js";
 import { withinContainers } from "./breaks.js";
 import { findSuggestions, type Suggestion } from "./find.js";
 import { fitAuthor } from "./marks.js";

@@ -5,7 +5,7 @@
 import { applyFormat, Builder, compose, diffFormat, type Attributes, type Delta } from "../delta.js";
 import type { Lines } from "../lines.js";
 import { blocksOf, isMarkerMark, parsePath, type Block } from "../prosemirror/blocks.js";
-import { remember } from "../prosemirror/remember.js";
+import { remember } from "../remember.js";
 import { hideDropped } from "./dropped.js";
 import {
   kinds,
