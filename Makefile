@@ -74,6 +74,12 @@ test-chart:
 bench-browser: browser-tools
 	cd web && npm run --silent bench
 
+# Every feature through the command, HTTP, Go, Node and Chromium. SIZES is a pattern for small, usual, tenfold and marked.
+.PHONY: bench-features
+bench-features: browser-tools
+	go run ./bench/features -seed $(SEED) -sizes '$(SIZES)'
+	cd web && npx tsx test/features.ts --seed $(SEED) --sizes '$(SIZES)'
+
 # BUILT=1 says that they are there, so that commands which run side by side do not build them under each other.
 browser-tools:
 ifndef BUILT

@@ -1,0 +1,128 @@
+// Command features times each feature through the command, HTTP and Go, on a fresh "stet serve" with an archive, and checks
+// every answer. web/test/features.ts does the same for Node and Chromium, and "make bench-features" runs both.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/book"
+	"github.com/stetsync/stet/internal/lab/rig"
+)
+
+var (
+	stet      = flag.String("stet", "bin/stet", "the binary")
+	seed      = flag.Uint64("seed", 1, "of the texts and the places in them")
+	onlySizes = flag.String("sizes", "", "a pattern for the inputs: small, usual, tenfold or marked")
+	only      = flag.String("only", "", "a pattern for the groups of features")
+)
+
+// An input is one column of the table.
+type input struct {
+	name  string
+	count int // of images, threads, anchors and the like
+	text  func() delta.Delta
+}
+
+func prose(n int) func() delta.Delta {
+	return func() delta.Delta { return delta.Delta{{Insert: "\n" + strings.TrimSpace(book.Prose(*seed, n))}} }
+}
+
+var inputs = []input{
+	{"small", 5, prose(2000)},
+	{"usual", 200, prose(600_000)},
+	{"tenfold", 2000, prose(6_000_000)},
+	{"marked", 200, func() delta.Delta { return book.NewMarked(rand.New(rand.NewPCG(*seed, 0)), 1).Delta() }},
+}
+
+// Each group has a server of its own, which holds the input as "book".
+var groups = []struct {
+	name string
+	run  func(*trial)
+}{
+	{"files", files}, {"versions", versions}, {"operating", operating},
+	{"editing", editing}, {"replacing", replacing}, {"away", away}, {"images", images}, {"annotating", annotating},
+}
+
+// A table holds the cells of each row, by input.
+type table struct {
+	rows  []string
+	cells map[string]map[string]string
+}
+
+func (t *table) put(row, input, cell string) {
+	fmt.Fprintf(os.Stderr, "%-8s %10s  %s\n", input, cell, row)
+	if t.cells[row] == nil {
+		t.rows, t.cells[row] = append(t.rows, row), map[string]string{}
+	}
+	t.cells[row][input] = cell
+}
+
+func main() {
+	flag.Parse()
+	results, status := &table{cells: map[string]map[string]string{}}, 0
+	inputs = slices.DeleteFunc(inputs, func(in input) bool { return !regexp.MustCompile(*onlySizes).MatchString(in.name) })
+	head, rule := "| ms |", "| --- |"
+	for _, in := range inputs {
+		head, rule = head+" "+in.name+" |", rule+" --: |"
+		text := in.text()
+		for _, group := range groups {
+			if !regexp.MustCompile(*only).MatchString(group.name) {
+				continue
+			}
+			if failure := try(in, text, results, group.run); failure != nil {
+				fmt.Fprintln(os.Stderr, failure)
+				results.put("the rest of "+group.name, in.name, "FAILED")
+				status = 1
+			}
+		}
+	}
+	fmt.Printf("%s\n%s\n", head, rule)
+	for _, row := range results.rows {
+		fmt.Print("| ", row, " |")
+		for _, in := range inputs {
+			fmt.Print(" ", results.cells[row][in.name], " |")
+		}
+		fmt.Println()
+	}
+	os.Exit(status)
+}
+
+// try runs one group on one input, and returns why it has stopped early, if it has.
+func try(in input, text delta.Delta, results *table, run func(*trial)) (failure any) {
+	defer func() { failure = recover() }()
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	t := &trial{input: in, ctx: ctx, results: results, random: rand.New(rand.NewPCG(*seed, 1)), dir: must(os.MkdirTemp("", "features"))}
+	defer os.RemoveAll(t.dir)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.url = "http://" + listener.Addr().String()
+	listener.Close()
+	server := exec.Command(*stet, "serve", "--data", t.path("data"), "--archive", t.path("archive"), "--listen", listener.Addr().String())
+	check(server.Start())
+	defer server.Wait()
+	defer server.Process.Kill()
+	check(rig.Eventually(ctx, time.Minute, func() error {
+		token, err := os.ReadFile(filepath.Join(t.path("data"), "token"))
+		if t.token = strings.TrimSpace(string(token)); err == nil {
+			_, err = t.tryCall(http.MethodPut, "first", nil)
+		}
+		return err
+	}))
+	defer t.closeLaptops()
+	t.upload(text)
+	run(t)
+	return nil
+}
