@@ -70,7 +70,13 @@ export function Workspace(props: Props) {
       ),
     [doc],
   );
-  if (doc && store && shown.current) return <Open {...props} doc={doc} store={store} />;
+  // Every key changes twice what is unsent here. The same element is not drawn again.
+  const elsewhere = props.unsent?.filter((entry) => entry.subject !== account.subject || entry.name !== name);
+  const open = useMemo(
+    () => doc && store && <Open {...props} elsewhere={elsewhere} doc={doc} store={store} />,
+    [doc, store, account, props.signatures, JSON.stringify(elsewhere)],
+  );
+  if (open && shown.current) return open;
   return (
     <main class="workspace">
       <header class="bar">
@@ -133,10 +139,10 @@ function Open({
   account,
   name,
   menu,
-  unsent,
+  elsewhere,
   doc,
   store,
-}: Props & { doc: Manuscript; store: Threads }) {
+}: Omit<Props, "unsent" | "onClosed"> & { elsewhere?: Unsent[]; doc: Manuscript; store: Threads }) {
   const notes = store.manuscript;
   useLayoutEffect(() => store.signWith(signatures), [signatures]);
   const editor = useMemo(() => makeEditor(doc), []);
@@ -157,7 +163,6 @@ function Open({
   }, []);
 
   const toggle = (which: typeof panel) => () => setPanel(panel === which ? undefined : which);
-  const elsewhere = unsent?.filter((entry) => entry.subject !== account.subject || entry.name !== name);
   const close = () => setPanel(undefined);
   const find = () => {
     if (panelCoversText()) close();

@@ -332,9 +332,8 @@ export class Stet {
     }
     if ("caughtUp" in reply) return this.#images.sync(reply.caughtUp);
     if ("session" in reply) {
-      return [...this.#manuscripts]
-        .find((manuscript) => manuscript.session === reply.session)
-        ?.receive(reply.events, reply.status);
+      const manuscript = [...this.#manuscripts].find(({ session }) => session === reply.session);
+      return "part" in reply ? manuscript?.receivePart(reply.part) : manuscript?.receive(reply.events, reply.status);
     }
     const call = this.#calls.get(reply.call);
     this.#calls.delete(reply.call);

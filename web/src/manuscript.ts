@@ -99,6 +99,8 @@ export class Manuscript {
   #unheard: Notice[] = [];
   /** Ends the wait in `Stet.open`. It is unset once the text has arrived. */
   #loading?: (error?: string) => void;
+  /** What this session has sent of the text so far, while it is loading. */
+  #parts: Delta[] = [];
   /** It takes no more edits. Once those that it has taken are on the disk it is detached, and hears nothing more. */
   #closed = false;
   #detached = false;
@@ -443,6 +445,7 @@ export class Manuscript {
   attach(session: string): void {
     this.session = session;
     this.#page ||= session;
+    this.#parts = [];
     const open = { op: "open", session, page: this.#page, name: this.name, protocol } as const;
     if (this.#loading) return this.#client.send(open);
     this.#client.send({
@@ -457,6 +460,11 @@ export class Manuscript {
     });
     this.#askIfSaved();
     if (this.#presence !== undefined) this.setPresence(this.#presence);
+  }
+
+  /** @internal */
+  receivePart(part: Delta): void {
+    this.#parts.push(part);
   }
 
   /** @internal */
@@ -486,7 +494,7 @@ export class Manuscript {
           this.#client.send({ op: "close", ...this.#header() });
           return this.fail("another tab has an earlier version of the application; reload that one, and then this");
         }
-        this.lines = this.#durable = Lines.of(event.doc);
+        this.lines = this.#durable = Lines.of(([] as Delta).concat(...this.#parts.splice(0), event.doc));
         this.#loading?.();
         this.#loading = undefined;
         break;

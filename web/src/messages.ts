@@ -98,6 +98,8 @@ export type Event =
 
 export type Reply =
   | { session: string; events: Event[]; status: SessionStatus }
+  /** Some of the text, which comes before the `doc` of the session's "loaded". */
+  | { session: string; part: Delta }
   | { call: number; value?: unknown; error?: string }
   | { unsent: Summary[]; needsToken: boolean }
   /** A manuscript that no page has open has caught up with the service. */

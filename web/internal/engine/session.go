@@ -82,6 +82,19 @@ func (s *session) startOpening(r request) {
 	}
 }
 
+// opsPerPart is about a quarter of a megabyte of a heavily marked book.
+const opsPerPart = 4096
+
+// sendAhead posts all but the end of a long reading at once, so that the page parses each part while the next is written.
+func (s *session) sendAhead(reading delta.Delta) (end delta.Delta) {
+	head := fmt.Appendf(nil, `{"session":%s,"part":`, marshal(s.id))
+	for message := head; len(reading) > opsPerPart; reading = reading[opsPerPart:] {
+		message = append(reading[:opsPerPart].AppendJSON(message[:len(head)]), '}')
+		s.engine.host.Post(s.Tab, message)
+	}
+	return reading
+}
+
 func (s *session) open(r request) {
 	s.publish(nil)
 	reading, err := s.reading()
@@ -98,7 +111,7 @@ func (s *session) open(r request) {
 		s.resume(r, old)
 	} else {
 		s.page = s.views.NewPage()
-		if loaded := append(reading.AppendJSON([]byte(fmt.Sprintf(`{"type":"loaded","protocol":%d,"doc":`, pageProtocol))), '}'); old == nil && s.diskFailing {
+		if loaded := append(s.sendAhead(reading).AppendJSON([]byte(fmt.Sprintf(`{"type":"loaded","protocol":%d,"doc":`, pageProtocol))), '}'); old == nil && s.diskFailing {
 			s.queue(loaded)
 		} else {
 			s.hold(0, loaded)

@@ -4,6 +4,7 @@ import {
   DOMSerializer,
   Fragment,
   Mark,
+  type AttributeSpec,
   type Attrs,
   type MarkType,
   type Node,
@@ -87,12 +88,24 @@ function defaultOf(type: NodeType | MarkType, name: string): unknown {
   return spec && "default" in spec ? spec.default : null;
 }
 
+const specs = new WeakMap<NodeType | MarkType, (AttributeSpec & { name: string })[]>();
+
+function specsOf(type: NodeType | MarkType) {
+  const list = () =>
+    Object.entries(type.spec.attrs ?? {}).map(([name, { validate }]) => ({
+      name,
+      validate,
+      default: defaultOf(type, name),
+    }));
+  return specs.get(type) ?? remember(specs, type, list);
+}
+
 /** Returns a type's attributes. A value that is missing, or that the schema rejects, gives way to the default. */
 function completeAttributes(type: NodeType | MarkType, valueOf: (name: string) => unknown): Attrs {
   const attrs: Record<string, unknown> = {};
-  for (const [name, spec] of Object.entries(type.spec.attrs ?? {})) {
-    const value = valueOf(name);
-    attrs[name] = value !== undefined && isValid(value, spec.validate) ? value : defaultOf(type, name);
+  for (const spec of specsOf(type)) {
+    const value = valueOf(spec.name);
+    attrs[spec.name] = value !== undefined && isValid(value, spec.validate) ? value : spec.default;
   }
   return attrs;
 }
@@ -109,7 +122,12 @@ function isValid(value: unknown, validate?: string | ((value: unknown) => void))
 
 /** Reports whether a node or mark has all that its schema requires of its attributes. */
 const hasValidAttributes = ({ type, attrs }: Node | Mark) =>
-  Object.entries(type.spec.attrs ?? {}).every(([name, spec]) => isValid(attrs[name], spec.validate));
+  specsOf(type).every(({ name, validate }) => !validate || isValid(attrs[name], validate));
+
+function clash(marks: readonly Mark[]): boolean {
+  for (const a of marks) for (const b of marks) if (a.type !== b.type && a.type.excludes(b.type)) return true;
+  return false;
+}
 
 /** Reports whether the schema can draw a node or mark. It is drawn in a document that fetches nothing. */
 function canDraw(owner: Node | Mark): boolean {
@@ -142,7 +160,9 @@ export class Codec {
   readonly #nodes = new Map<string, NodeType>();
   readonly #marks = new Map<string, MarkType>();
   readonly #names = new Map<NodeType | MarkType, string>();
-  readonly #plainMarks = new Map<string, readonly Mark[]>();
+  readonly #ranks = new Map<MarkType, number>();
+  /** Where each attribute is stored, by the mark's name. */
+  readonly #attributeKeys = new Map<string, Map<string, string>>();
   readonly #recentMarks = new Map<string, Mark>();
   readonly #writtenMarks = new WeakMap<Mark, Attributes>();
   readonly #texts = new WeakMap<Node, Delta>();
@@ -164,6 +184,7 @@ export class Codec {
       const name = storedMarkName(type);
       this.#names.set(type, name);
       this.#marks.set(name, type);
+      this.#ranks.set(type, this.#ranks.size);
       // Release 1.0 stored these under their own names.
       if (/^mark:(insertion|deletion|dropped)$/.test(name) && !overlaps(type)) this.#marks.set(type.name, type);
       if (type.spec.inclusive === false && !overlaps(type) && name !== "link") this.behaviours[name] = { grows: false };
@@ -339,7 +360,7 @@ export class Codec {
     for (const { insert, attributes } of text) {
       const marks = this.#readMarks(parent, attributes);
       if (attributes?.atom === undefined && !insert!.includes(lineSeparator)) {
-        if (!add(this.schema.text(insert!, marks))) return undefined;
+        if (!add(this.schema.text(insert!).mark(marks))) return undefined;
         continue;
       }
       for (const part of insert!.split(/([\u2028\ufffc])/)) {
@@ -372,39 +393,42 @@ export class Codec {
     }
   }
 
-  /** A book has many runs but few combinations of bold, italic and the like, so those are made once. */
+  /** It runs for each of a book's runs, so it makes little garbage. */
   #readMarks(parent: NodeType, stored?: Attributes): readonly Mark[] {
     if (!stored) return Mark.none;
-    for (const type in stored) if (stored[type] !== true) return this.#makeMarks(parent, stored);
-    const key = `${parent.name} ${Object.keys(stored)}`;
-    let marks = this.#plainMarks.get(key);
-    if (!marks) this.#plainMarks.set(key, (marks = this.#makeMarks(parent, stored)));
-    return marks;
-  }
-
-  #makeMarks(parent: NodeType, stored: Attributes): readonly Mark[] {
-    const marks: (Mark | undefined)[] = [];
+    const marks: Mark[] = [];
     for (const name in stored) {
       const type = this.#marks.get(name);
       const value = stored[name];
       if (!type || !value || !parent.allowsMarkType(type)) continue;
-      for (const each of namesIn(value))
-        marks.push(each === "" ? this.#readMark(type, name, stored) : this.#readOverlapping(type, name, each, stored));
+      if (typeof value !== "object") this.#addInOrder(marks, this.#readMark(type, name, stored));
+      else {
+        for (const each of namesIn(value)) {
+          const mark = each ? this.#readOverlapping(type, name, each, stored) : this.#readMark(type, name, stored);
+          this.#addInOrder(marks, mark);
+        }
+      }
     }
     // Where marks exclude one another, as code may all others, the schema decides which is shown.
-    const sorted = Mark.setFrom(marks.filter((mark) => mark !== undefined));
-    const clash = sorted.some((a) => sorted.some((b) => a.type !== b.type && a.type.excludes(b.type)));
-    return clash ? sorted.reduce((set, mark) => mark.addToSet(set), Mark.none) : sorted;
+    return clash(marks) ? marks.reduce((set, mark) => mark.addToSet(set), Mark.none) : marks.slice();
+  }
+
+  #addInOrder(marks: Mark[], mark?: Mark) {
+    if (!mark) return;
+    const rank = this.#ranks.get(mark.type)!;
+    let at = marks.length;
+    for (; at > 0 && this.#ranks.get(marks[at - 1].type)! > rank; at--) marks[at] = marks[at - 1];
+    marks[at] = mark;
   }
 
   #readMark(type: MarkType, name: string, stored: Attributes): Mark | undefined {
     if (!type.spec.attrs) return type.create();
     if (overlaps(type)) return undefined;
-    if (name === "link" && type.spec.attrs.href) {
-      if (mayRunScript(decodeValue(stored.link))) return undefined;
-      stored = { ...stored, "link.href": stored.link };
-    }
-    const mark = type.create(this.#readAttributes(type, stored, `${name}.`));
+    const isLink = name === "link" && !!type.spec.attrs.href;
+    if (isLink && mayRunScript(decodeValue(stored.link))) return undefined;
+    const keys = remember(this.#attributeKeys, name, () => new Map<string, string>(isLink ? [["href", name]] : []));
+    const keyOf = (attribute: string) => remember(keys, attribute, () => `${name}.${attribute}`);
+    const mark = type.create(completeAttributes(type, (attribute) => decodeValue(stored[keyOf(attribute)])));
     return this.#canShow(mark) ? mark : undefined;
   }
 

@@ -65,7 +65,7 @@ const hasEndMarker = (container: Node): boolean => isTablePart(container) || con
 function sameBlocks(codec: Codec, a: Node, b: Node): boolean {
   if (a === b) return true;
   if (!a.sameMarkup(b)) return false;
-  if (a.isTextblock) return textOf(codec.writeText(a)) === textOf(codec.writeText(b));
+  if (a.isTextblock) return a.eq(b) || textOf(codec.writeText(a)) === textOf(codec.writeText(b));
   return a.childCount === b.childCount && a.children.every((child, i) => sameBlocks(codec, child, b.child(i)));
 }
 
