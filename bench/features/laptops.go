@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -188,7 +189,10 @@ func annotating(t *trial) {
 	}
 	t.time("Go: find them", func() { checkFound(must(ann.FindAnchors(anchors...))) })
 	t.time("HTTP: add N anchors", func() {
-		anchors = post[struct{ Anchors []string }](t, "book/anchors", map[string]any{"ranges": quotes}).Anchors
+		anchors = nil
+		for some := range slices.Chunk(quotes, 1000) { // the most in one request
+			anchors = append(anchors, post[struct{ Anchors []string }](t, "book/anchors", map[string]any{"ranges": some}).Anchors...)
+		}
 	})
 	t.time("HTTP: find them", func() {
 		checkFound(post[struct{ Found []text.Anchored }](t, "book/anchors/find", map[string]any{"anchors": anchors}).Found)

@@ -40,11 +40,25 @@ func prose(n int) func() delta.Delta {
 	return func() delta.Delta { return delta.Delta{{Insert: "\n" + strings.TrimSpace(book.Prose(*seed, n))}} }
 }
 
+// marked returns the usual book with about 250,000 marks, each on one word.
+func marked() delta.Delta {
+	random, text := rand.New(rand.NewPCG(*seed, 0)), new(delta.Builder)
+	words := regexp.MustCompile(`(\s+)(\S+)`).FindAllStringSubmatch(prose(600_000)().Text(), -1)
+	for i, word := range words {
+		marks := slices.DeleteFunc(delta.Attributes{
+			{Type: "bold", Value: "true"}, {Type: "comment", Name: fmt.Sprint("c", i), Value: "true"},
+			{Type: "italic", Value: "true"}, {Type: "link", Value: fmt.Sprintf(`"https://example.org/%d"`, i)},
+		}, func(delta.Attribute) bool { return random.IntN(4*len(words)) >= 250_000 })
+		text.Insert(word[1], nil).Insert(word[2], marks)
+	}
+	return text.Delta()
+}
+
 var inputs = []input{
 	{"small", 5, prose(2000)},
 	{"usual", 200, prose(600_000)},
 	{"tenfold", 2000, prose(6_000_000)},
-	{"marked", 200, func() delta.Delta { return book.NewMarked(rand.New(rand.NewPCG(*seed, 0)), 1).Delta() }},
+	{"marked", 200, marked},
 }
 
 // Each group has a server of its own, which holds the input as "book".

@@ -20,7 +20,7 @@ import (
 // A Host does an engine's I/O. None of its methods may call back before it returns.
 type Host interface {
 	Post(tab string, message []byte) // it must not keep the bytes
-	Read(name string) // answered by Loaded
+	Read(name string)                // answered by Loaded
 	Write(replica.DocWrite)
 	Checkpoint(name string, number uint64, sessions []byte) // in one commit with the writes just before it; answered by Checkpointed
 	Copy(name string, doc []byte)                           // to be kept aside, likewise
