@@ -3,6 +3,7 @@ package partition_test
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,5 +47,28 @@ func TestACutIsNotRefusedForAManuscriptThatIsMadeJustAfterIt(t *testing.T) {
 	time.AfterFunc(10*time.Millisecond, func() { s.Ask("novel", link.Create, 0, ignore) })
 	if report := must(s.Call(ctx, "novel", link.Cut, 0)); report.Ledger.Exists() && !report.Done {
 		t.Error("the manuscript exists and is in no recovery, but the cut was refused")
+	}
+}
+
+// A lockedStore commits nothing while it is locked.
+type lockedStore struct {
+	store.Memory
+	commits sync.RWMutex
+}
+
+func (s *lockedStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	s.commits.RLock()
+	defer s.commits.RUnlock()
+	return s.Memory.Append(ctx, log, after, data)
+}
+
+func TestAGlanceWaitsForNoCommit(t *testing.T) {
+	st, ctx := new(lockedStore), t.Context()
+	s, _ := ownEverything(t, st, time.Minute)
+	must(s.Call(ctx, "novel", link.Create, 0))
+	st.commits.Lock()
+	defer st.commits.Unlock()
+	if !must(s.Call(ctx, "novel", link.Glance, 0)).Ledger.Exists() {
+		t.Error("its ledger is empty")
 	}
 }

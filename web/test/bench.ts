@@ -14,7 +14,7 @@ import { parseArgs } from "node:util";
 import type { Page } from "playwright-core";
 import { length } from "../src/delta.js";
 import { book, upload } from "./book.js";
-import { bin, eventually, Laptop, seeded, Server, sleep } from "./harness.js";
+import { bin, eventually, Laptop, newDir, seeded, Server, sleep } from "./harness.js";
 
 const { values: flags } = parseArgs({
   options: {
@@ -23,6 +23,7 @@ const { values: flags } = parseArgs({
     keys: { type: "string", default: "500" },
     opens: { type: "string", default: "5" },
     suggest: { type: "boolean", default: false },
+    thin: { type: "boolean", default: false }, // the server has an archive, so laptops hold no cold pins
     trace: { type: "boolean", default: false },
   },
 });
@@ -132,7 +133,7 @@ async function type(laptop: Laptop, page: Page) {
   };
 }
 
-const server = await new Server().start();
+const server = await new Server().start(...(flags.thin ? ["--archive", newDir()] : []));
 for (const marks of flags.marks.split(",")) {
   const delta = book(Number(flags.seed), marks);
   const go = await upload(server, marks, delta);
