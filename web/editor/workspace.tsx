@@ -137,7 +137,6 @@ function Open({
   stet,
   signatures,
   account,
-  name,
   menu,
   elsewhere,
   doc,
