@@ -99,6 +99,7 @@ type Recent struct {
 	Name    string
 	Ledger  *manuscriptlog.Ledger // nil if its first section has been trimmed; then its file has all of it
 	Tail    manuscriptlog.Segment
+	Starts  []int // where each entry begins in the tail
 	EraseIn time.Duration
 	Damage  error  // why its sections cannot be folded; its ledger is then nil
 	Last    uint64 // the entry at which they end
@@ -108,6 +109,8 @@ type Recent struct {
 	noted      []byte   // its last ledger in the log so far
 	notedUpTo  uint64   // the last entry that that has
 	notedBytes int      // where the entries after it start in the tail
+
+	skipped manuscriptlog.Entry // scratch for addStarts
 }
 
 // EachSection calls f on the sections of each whole commit in a partition's log, until it fails. The number is that of the
@@ -206,8 +209,9 @@ func (m *Recent) add(n Section) error {
 		continues = err == nil && after.Has(before.Position())
 	}
 	if !continues {
-		m.Tail, m.pieces, m.tailBytes = manuscriptlog.Segment{After: n.Entries.After}, nil, 0
+		m.Tail, m.Starts, m.pieces, m.tailBytes = manuscriptlog.Segment{After: n.Entries.After}, nil, nil, 0
 	}
+	m.addStarts(n.Entries)
 	m.Tail.Last = n.Entries.Last
 	m.pieces = append(m.pieces, n.Entries.Data)
 	m.tailBytes += len(n.Entries.Data)
@@ -215,6 +219,16 @@ func (m *Recent) add(n Section) error {
 		m.noted, m.notedUpTo, m.notedBytes, m.EraseIn = n.Ledger, m.Tail.Last, m.tailBytes, n.EraseIn
 	}
 	return nil
+}
+
+// addStarts need not decode a section that has one entry, as most do. If an entry is unsound, it leaves the count short.
+func (m *Recent) addStarts(s manuscriptlog.Segment) {
+	r := wire.Reader{Rest: s.Data}
+	for left := s.Last - s.After; left > 0 && r.More(); left-- {
+		if m.Starts = append(m.Starts, m.tailBytes+len(s.Data)-len(r.Rest)); left > 1 {
+			m.skipped.Read(&r)
+		}
+	}
 }
 
 // fold returns the ledger at the end of the tail, or nil if none has been noted.

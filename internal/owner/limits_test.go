@@ -27,7 +27,7 @@ type desk struct {
 
 func newDesk(t *testing.T, weight uint64) *desk {
 	d := &desk{t: t}
-	d.Owner, _ = New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, 1)
+	d.Owner, _ = New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1)
 	d.ledger.Weight = weight
 	d.Send = func(_ []*Session, msg []byte, _ bool) {
 		if refusal := protocol.DecodeRefusal(msg); refusal != nil {

@@ -26,7 +26,7 @@ func checkWaitStaysOver(t *testing.T, ahead uint64) {
 	ledger, term := manuscriptlog.NewLedger(), uint64(0)
 	takeOver := func(r Restore) *Owner {
 		term++
-		o, err := New(ledger, manuscriptlog.Segment{}, term)
+		o, err := New(ledger, manuscriptlog.Segment{}, nil, term)
 		if err != nil {
 			t.Fatal(err)
 		}

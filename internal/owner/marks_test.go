@@ -92,7 +92,7 @@ func TestACutKeepsAllThatSomeRestoreNeedsAndNoMore(t *testing.T) {
 	t.Parallel()
 	taken := map[string]bool{}
 	for seed := range uint64(2000) {
-		o, _ := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, 1)
+		o, _ := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1)
 		b, r, story := &markedBook{Owner: o, restores: map[uint64]uint32{}}, rand.New(rand.NewPCG(seed, 0)), []string{}
 		for range 60 {
 			what := b.step(r)

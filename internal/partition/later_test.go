@@ -17,7 +17,7 @@ func newStillPartition(manuscripts int) *partition {
 	p.phase, p.committer, p.later.isRead = owning, true, true
 	for i := range manuscripts {
 		m := p.manuscript(fmt.Sprint(i))
-		m.owner, _ = owner.New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, 1)
+		m.owner, _ = owner.New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1)
 		m.clean = true
 	}
 	return p

@@ -146,7 +146,7 @@ func (m *manuscript) load() {
 		return func() {
 			m.loading = false
 			if err == nil {
-				err = m.start(h.Ledger.Clone(), manuscriptlog.Segment{}, 0, trail.Seen()) // anything deleted in it is overdue
+				err = m.start(h.Ledger.Clone(), manuscriptlog.Segment{}, nil, 0, trail.Seen()) // anything deleted in it is overdue
 			}
 			if err != nil {
 				m.fileFailed("read", err)
@@ -177,14 +177,14 @@ func (m *manuscript) recover(r *catalog.Recent) error {
 		left = r.EraseIn
 	}
 	m.flushed, m.round.used = r.Tail.After, true
-	return m.start(r.Ledger, r.Tail, max(1, left-2*m.partition.roundLength()), nil)
+	return m.start(r.Ledger, r.Tail, r.Starts, max(1, left-2*m.partition.roundLength()), nil)
 }
 
-func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segment, eraseIn time.Duration, read store.History) error {
+func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segment, starts []int, eraseIn time.Duration, read store.History) error {
 	env := m.partition.set.Env
 	m.partition.watchClock()
 	m.partition.tellOfRecovery()
-	o, err := owner.New(ledger, tail, m.partition.tenure.term(read))
+	o, err := owner.New(ledger, tail, starts, m.partition.tenure.term(read))
 	if err != nil {
 		return err
 	}

@@ -44,7 +44,7 @@ func New(policy text.Policy, a manuscriptlog.Archive, term uint64) (*Service, er
 		return nil, err
 	}
 	s := &Service{policy: policy, archive: a}
-	if s.owner, err = owner.New(ledger, manuscriptlog.Segment{}, term); err != nil {
+	if s.owner, err = owner.New(ledger, manuscriptlog.Segment{}, nil, term); err != nil {
 		return nil, err
 	}
 	s.owner.Attester = protocol.NewAttester([]byte("the key of every service in memory"), "")

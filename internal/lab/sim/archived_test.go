@@ -23,9 +23,9 @@ func TestSomeSeedsWithAnArchive(t *testing.T) {
 }
 
 func TestFlawsOfTheArchiveAreCaught(t *testing.T) {
-	catch := func(f flaw.Flaw, disaster Disaster, symptom string) {
+	catch := func(f flaw.Flaw, o Options, symptom string) {
 		shows := func(seed uint64) bool {
-			return strings.Contains(fmt.Sprint(Run(seed, Options{Archive: true, Disaster: disaster}).Err), symptom)
+			return strings.Contains(fmt.Sprint(Run(seed, o).Err), symptom)
 		}
 		seed, undo := uint64(0), flaw.Plant(t, f)
 		for seed < 50 && !shows(seed) {
@@ -35,8 +35,9 @@ func TestFlawsOfTheArchiveAreCaught(t *testing.T) {
 			t.Errorf("no seed up to %d fails only because the service %s", seed, f)
 		}
 	}
-	catch(flaw.BlindWitness, Restore, "a store that is behind its archive")
-	catch(flaw.HastyLeave, None, "the archive lacks its edit")
+	catch(flaw.BlindWitness, Options{Archive: true, Disaster: Restore}, "a store that is behind its archive")
+	catch(flaw.BlindWitness, Options{Archive: true, Disaster: Restore, Raft: true}, "a store that is behind its archive")
+	catch(flaw.HastyLeave, Options{Archive: true, Disaster: None}, "the archive lacks its edit")
 }
 
 func TestAStoreThatWasRestoredFromItsArchiveIsNeverRefused(t *testing.T) {

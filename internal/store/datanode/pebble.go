@@ -253,10 +253,22 @@ func (d *disk) View() raftstore.View {
 }
 
 func (v view) Get(key []byte) (value []byte, err error) {
-	if v.iter.SeekGE(key) && bytes.Equal(v.iter.Key(), key) {
+	// A partition's log is thousands of neighbouring keys, and a step is far cheaper than a seek in every level.
+	if v.iter.Valid() && areNeighbours(v.iter.Key(), key) {
+		v.iter.Next()
+	} else {
+		v.iter.SeekGE(key)
+	}
+	if v.iter.Valid() && bytes.Equal(v.iter.Key(), key) {
 		value, err = v.iter.ValueAndErr()
 	}
 	return bytes.Clone(value), classify(errors.Join(err, v.iter.Error()))
+}
+
+// areNeighbours is true only if b follows a, and no key can lie between them.
+func areNeighbours(a, b []byte) bool {
+	const last = raftstore.MaxKey - 1
+	return len(a) > last && len(b) > last && bytes.Equal(a[:last], b[:last]) && int(b[last]) == int(a[last])+1
 }
 
 func (v view) Scan(start, end []byte, f func(key, value []byte) bool) error {

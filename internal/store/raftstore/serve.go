@@ -277,7 +277,7 @@ func (g *replica) read(q *request) {
 		view := g.queue.disk.View()
 		g.n.env.Go(func() {
 			defer view.Close()
-			var parts [][]byte // a partition's log can be tens of megabytes, so they are joined only once
+			parts := make([][]byte, 0, 2*len(records)) // a partition's log can be tens of megabytes, so they are joined only once
 			for i, r := range records {
 				number := first + uint64(i)
 				data, err := fetch(view, entryKey(g.group, generation, r.index), r.sum)
