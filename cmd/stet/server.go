@@ -60,7 +60,7 @@ func (o *serverOptions) registerRelay(f *pflag.FlagSet) {
 }
 
 func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
-	f.IntVar(&o.Partitions, "partitions", 0, "for the cluster's life; each node should lead at least one (default: 4 for each founding node)")
+	f.IntVar(&o.Partitions, "partitions", 0, "for the cluster's life; each node should lead at least one (default: what the cluster has; for a new one, 24 or more, or 4 on one machine)")
 	f.StringVar(&o.policy, "compaction", "pinned", "which old cuts to honour: pinned, settled or off")
 	f.DurationVar(&o.EraseWithin, "erase-within", partition.DefaultEraseWithin, "how long deleted text may stay stored")
 	f.DurationVar(&o.Settle, "settle", partition.DefaultSettle, "cut a manuscript that has been quiet this long, if that frees anything")

@@ -19,7 +19,7 @@ func TestAStoreNodeWithAnotherLayoutTakesNoPart(t *testing.T) {
 	right := p.Command
 	rig.Kill(p)
 	for _, flags := range [][]string{{"--partitions", "8"}, {"--replicas", "1"}, {"--index", "1"}} {
-		if said, err := r.Run(patience, nil, slices.Concat(right[1:], flags)...); err == nil || !strings.Contains(said, "3 replicas and 12 partitions") {
+		if said, err := r.Run(patience, nil, slices.Concat(right[1:], flags)...); err == nil || !strings.Contains(said, "3 replicas and 24 partitions") {
 			t.Errorf("with %v: %v\n%s", flags, err, said)
 		}
 	}

@@ -44,7 +44,7 @@ type Config struct {
 	Peers      []string
 	Index      int // this node's place in Peers
 	Replicas   int // 0 for 5 if there are five Peers, else 3 if there are enough, else 1
-	Partitions int // 0 for four for each of the Peers
+	Partitions int // 0 for as many as the cluster has, or if it is new, defaultPartitions
 
 	// Any node can instead find the cluster through some of its nodes. It waits until Addr has been added to it.
 	Join []string
@@ -239,8 +239,17 @@ func (n *Node) identify() (err error) {
 		replicas = len(founders)
 	}
 	n.addr, n.core.ID, n.core.Founders = founders[cfg.Index], uint64(cfg.Index+1), founders
-	n.core.Layout, err = raftstore.NewLayout(founders, cmp.Or(cfg.Replicas, replicas), cmp.Or(cfg.Partitions, 4*len(founders)))
+	n.core.Layout, err = raftstore.NewLayout(founders, cmp.Or(cfg.Replicas, replicas), cmp.Or(cfg.Partitions, defaultPartitions(len(founders))))
+	n.core.AnyPartitions = cfg.Partitions == 0
 	return err
+}
+
+// defaultPartitions gives the founders equal shares, and lets a replicated cluster grow to 24 nodes that each lead one.
+func defaultPartitions(founders int) int {
+	if founders < 3 {
+		return 4 * founders
+	}
+	return max(4, (24+founders-1)/founders) * founders
 }
 
 // join asks the cluster which node this is.

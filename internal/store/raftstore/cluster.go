@@ -75,6 +75,42 @@ func (g *replica) found() bool {
 	return true
 }
 
+// foundGroup has a founder start a group in the same state as the others do. If the cluster is not new after all, this
+// is just the oldest disk that there can be, and the restart check deals with it. Once the nodes have changed, no group is new.
+func (n *Node) foundGroup(group int) {
+	founding := n.layout.Version == 1 && n.Layout.Shape() == n.layout.Shape() && !n.Repairing
+	if founding && slices.Contains(n.Layout.homesOf(group), n.ID) {
+		n.createReplica(group, snapshotMeta{position: position{1, 1}, members: members{index: 1, voters: n.Layout.homesOf(group)}})
+	}
+}
+
+// takePartitions changes the first layout to that of an existing cluster, if Config.AnyPartitions allows it and nothing else differs.
+func (n *Node) takePartitions(existing *Layout) (changed bool) {
+	if !n.AnyPartitions || len(existing.Homes) == len(n.Layout.Homes) {
+		return false
+	}
+	first, err := NewLayout(n.Layout.founderAddrs(), n.Layout.Replicas(), len(existing.Homes))
+	if changed = err == nil && first.Shape() == existing.Shape(); changed {
+		n.Layout = first
+	}
+	return changed
+}
+
+// refound starts a node again on another first layout. It has yet to write anything, or to run Raft.
+func (n *Node) refound() {
+	layout := *n.Layout
+	layout.Cluster = n.layout.Cluster
+	n.layout = &layout
+	for i, lane := range n.lanes {
+		n.lanes[i] = writeQueue{disk: lane.disk, held: true}
+	}
+	n.replicas, n.tombstones = make([]*replica, layout.groups()), make([]members, layout.groups())
+	for group := range n.replicas {
+		n.foundGroup(group)
+	}
+	n.reconnect()
+}
+
 // unfound drops the replicas that the node has made as a founder, once it knows that the cluster has changed since.
 // If all of a group's first members had such replicas, they would start the group again beside the real one.
 func (n *Node) unfound() {
@@ -124,6 +160,10 @@ func readHello(r *wire.Reader) hello {
 // greet decides whether the node at the other end is a peer. If not, its connection stays open, and is ignored.
 func (c *inbound) greet(h hello) {
 	n, theirs := c.n, h.layout
+	isEmpty, hasData := n.unsettled && !n.unnamed(), !h.unsettled || len(h.proposed) > 0
+	if isEmpty && hasData && h.to == n.ID && n.takePartitions(theirs) {
+		n.refound()
+	}
 	if h.to != n.ID || theirs.Shape() != n.layout.Shape() {
 		n.Logger.Error("refusing a node that disagrees about the cluster; check --peers, --index, --replicas and --partitions",
 			"node", h.from, "it expects node", h.to, "it has", theirs.Shape(), "this is node", n.ID, "this has", n.layout.Shape())

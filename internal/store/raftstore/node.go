@@ -25,6 +25,8 @@ type Config struct {
 	// Layout is the first one for a founder, and the current one for a node that joins. Any newer one on the disk wins.
 	// If it is nil, both it and the id are taken from the disk.
 	Layout *Layout
+	// AnyPartitions means that the number of partitions in a founder's Layout is only for a new cluster. One that exists keeps its own.
+	AnyPartitions bool
 	// NewCluster is the id that the cluster gets if it turns out to be new. Its upper half follows the clock.
 	NewCluster uint64
 	// Founders, if set, are the founders' addresses now. They take the place of those in any layout.
@@ -165,6 +167,7 @@ func (n *Node) loadLayout(v View) error {
 		} else if id != n.ID || layout.Founders != n.Layout.Founders {
 			return fmt.Errorf("the disk belongs to node %d of a cluster with %s, but this would be node %d of one with %s", id, layout.Shape(), n.ID, n.Layout.Shape())
 		}
+		n.takePartitions(layout)
 		n.saved = layout
 		current := *layout
 		if layout.Cluster == 0 {
@@ -262,11 +265,8 @@ func (n *Node) loadGroup(group int, v View) error {
 	} else if orphans {
 		return fmt.Errorf("%w: group %d has lost its base", store.ErrDamaged, group)
 	}
-	// A founder starts each of its groups in the same state as the others do. If the cluster is not new after all, this
-	// is just the oldest disk that there can be, and the restart check deals with it. Once the nodes have changed, no group is new.
-	founding := n.layout.Version == 1 && n.Layout.Shape() == n.layout.Shape() && !n.Repairing
-	if founding && tombstone == nil && slices.Contains(n.Layout.homesOf(group), n.ID) {
-		n.createReplica(group, snapshotMeta{position: position{1, 1}, members: members{index: 1, voters: n.Layout.homesOf(group)}})
+	if tombstone == nil {
+		n.foundGroup(group)
 	}
 	return nil
 }
