@@ -25,7 +25,8 @@ const (
 // sharing is guarded by the relay's lock.
 type sharing struct {
 	id        uint64
-	echoed    time.Duration // when it last heard itself
+	echoed    time.Duration // when it last heard itself, plus any time since for which it did not run
+	shared    time.Duration // when share last ran
 	announced time.Duration
 	isolated  bool
 	relays    map[uint64]otherRelay // nil if it takes no part
@@ -44,6 +45,7 @@ func (rl *Relay) echoTopic() string { return fmt.Sprintf("%s%x", store.EchoTopic
 
 func (rl *Relay) startSharing() {
 	rl.sharing.id, rl.echoed, rl.relays = rl.Env.Random(), rl.Env.Now(), map[uint64]otherRelay{}
+	rl.shared = rl.echoed
 	rl.stopRelays = rl.Listen(relaysTopic, rl.hearRelay)
 	rl.Listen(rl.echoTopic(), rl.hearEcho)
 	rl.Every(host.Tick, rl.share)
@@ -55,6 +57,9 @@ func (rl *Relay) share() {
 	if now-rl.announced >= announceEvery-host.Tick/2 {
 		rl.announce(now)
 	}
+	// A relay that was paused or starved could not have heard anything. To send its laptops away would only add to the load.
+	late := max(0, now-rl.shared-host.Tick)
+	rl.shared, rl.echoed = now, min(now, rl.echoed+late)
 	wasIsolated := rl.isolated
 	rl.isolated = now-rl.echoed > deafAfter
 	cutOff, surplus := rl.isolated && !wasIsolated, rl.surplus(now)

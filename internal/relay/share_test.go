@@ -58,3 +58,16 @@ func TestLaptopsAreSharedOutOnlyOnceTheyAreServed(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayDoesNotTakeItsOwnPauseForBeingCutOff(t *testing.T) {
+	o := &orphanage{now: time.Hour}
+	rl := o.newRelay()
+	rl.routes, rl.shared, rl.echoed = []*route{{relay: rl}}, o.now, o.now
+	o.now += 5 * time.Second
+	for deaf := host.Tick; deaf <= deafAfter+host.Tick; deaf += host.Tick {
+		o.now += host.Tick
+		if rl.share(); rl.isolated != (deaf > deafAfter) {
+			t.Fatalf("having run for %v without an echo, isolated is %v", deaf, rl.isolated)
+		}
+	}
+}
