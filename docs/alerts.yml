@@ -10,7 +10,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer. Start it again; if its disk is lost, start it on an empty one."
 
       - alert: StetPartitionUnowned
-        expr: sum(stet_partitions) < 12 or absent(stet_partitions) # put your --partitions here
+        expr: sum(stet_partitions) < 24 or absent(stet_partitions) # put your --partitions here
         for: 1m
         labels: { severity: critical }
         annotations:
