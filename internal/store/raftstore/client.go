@@ -193,7 +193,10 @@ func (c *Client) writeLayout(w *wire.Writer) {
 
 // choose returns the node to ask next, or "" if all have been tried.
 func (c *Client) choose(cmd command, group int, tried []string, onlyHomes bool) string {
-	addrs := []string{c.near, c.neighbour(cmd, group), c.leaders[group]}
+	if c.near != "" && !slices.Contains(tried, c.near) {
+		return c.near
+	}
+	addrs := []string{c.neighbour(cmd, group), c.leaders[group]}
 	if c.layout != nil {
 		ids := c.layout.homesOf(group)
 		if !onlyHomes {
@@ -209,7 +212,7 @@ func (c *Client) choose(cmd command, group int, tried []string, onlyHomes bool) 
 	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == "" || slices.Contains(tried, addr) })
 	now := c.env.Now()
 	for _, addr := range addrs {
-		if addr == c.near || now >= c.contact(addr).shunned {
+		if now >= c.contact(addr).shunned {
 			return addr
 		}
 	}
