@@ -7,21 +7,23 @@ import (
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
-// untilReplaced returns how long it takes from now until the other nodes lead every group.
-func (s *site) untilReplaced(gone *host) time.Duration {
-	for began := s.w.now; s.w.now-began < settleWithin; s.w.pass(time.Millisecond) {
-		led := 0
-		for _, h := range s.nodes {
-			if h != gone {
-				leads := h.data.node.Status().Leads
-				led += leads[raftstore.Urgent] + leads[raftstore.Bulk]
-			}
-		}
-		if led == raftstore.Lanes*len(s.layout.Homes) {
-			return s.w.now - began
+// isReplaced reports whether the other nodes lead every group.
+func (s *site) isReplaced(gone *host) bool {
+	led := 0
+	for _, h := range s.nodes {
+		if h != gone {
+			leads := h.data.node.Status().Leads
+			led += leads[raftstore.Urgent] + leads[raftstore.Bulk]
 		}
 	}
-	return settleWithin
+	return led == raftstore.Lanes*len(s.layout.Homes)
+}
+
+func (s *site) untilReplaced(gone *host) (took time.Duration) {
+	for ; took < settleWithin && !s.isReplaced(gone); took += time.Millisecond {
+		s.w.pass(time.Millisecond)
+	}
+	return took
 }
 
 func (s *site) elections() (won int) {
@@ -53,11 +55,13 @@ func TestRequestsThatMeetAnElectionAreAnsweredWhenItEnds(t *testing.T) {
 		s.w.pass(s.w.between(0, time.Second))
 		waiting := 0
 		s.nodes[0].resumes = s.w.now + 3*time.Second
-		for _, log := range s.scribe.logs {
-			for after := 450 * time.Millisecond; after < 650*time.Millisecond; after += 20 * time.Millisecond {
+		for s.nodes[1].data.node.Status().Problem == "" { // until it misses the leader
+			s.w.pass(time.Millisecond)
+		}
+		for ; !s.isReplaced(s.nodes[0]); s.w.pass(10 * time.Millisecond) {
+			for _, log := range s.scribe.logs {
 				waiting++
 				e.Go(func() {
-					e.Sleep(after)
 					ctx, _ := e.Timeout(settleWithin)
 					if _, err := client.Last(ctx, log); err == nil {
 						waiting--
@@ -65,7 +69,7 @@ func TestRequestsThatMeetAnElectionAreAnsweredWhenItEnds(t *testing.T) {
 				})
 			}
 		}
-		if s.w.pass(680 * time.Millisecond); waiting > 0 {
+		if s.w.pass(20 * time.Millisecond); waiting > 0 {
 			s.w.fail("%d reads are still waiting", waiting)
 		}
 		s.w.pass(3 * time.Second)

@@ -34,6 +34,7 @@ type peer struct {
 	presentSince int // the tick since which that has been so without a gap
 	zone         string
 	begun        bool // see hasBegun
+	hungUp       bool // a connection from it has closed since its last status
 	peerHealth
 
 	displaced int // the tick at which a node of another cluster was last heard in its place
@@ -187,7 +188,7 @@ func (p *peer) hearStatus(h heartbeat) {
 	if p.heard > 0 && !p.alive() {
 		p.noteReturn()
 	}
-	p.heard, p.zone, p.begun = p.n.ticks, h.zone, h.begun
+	p.heard, p.zone, p.begun, p.hungUp = p.n.ticks, h.zone, h.begun, false
 	p.delay, p.theirTrip = h.delay, h.trip
 	p.send(Urgent, frameEcho, binary.AppendUvarint(nil, uint64(h.sent)))
 	for _, id := range append(h.hears, p.id) {
@@ -238,6 +239,7 @@ func (c *inbound) Closed() {
 		if c.peer == nil || c.copy != nil {
 			return
 		}
+		c.peer.hungUp = true
 		for _, g := range n.replicas {
 			if g != nil {
 				g.replace(c.peer.id)

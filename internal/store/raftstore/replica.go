@@ -173,8 +173,9 @@ func (g *replica) doubt(id uint64) {
 func (g *replica) replace(id uint64) {
 	if g.leader == id {
 		g.doubt(id)
-		g.silence = max(g.silence, standAfter)
+		g.silence = standAfter
 		g.voteOrStand()
+		g.silence = forgetLeader // the next tick may be at hand, and the second in line would split the vote
 	}
 }
 
@@ -220,7 +221,7 @@ func (g *replica) settleSplitVote(request *pb.Message) {
 	if s := g.raft.BasicStatus(); s.RaftState != raft.StateCandidate || s.GetTerm() != request.GetTerm() {
 		return
 	}
-	mayVote := func(id uint64) bool { return id != n.ID && id != rival && n.peer(id).alive() }
+	mayVote := func(id uint64) bool { return id != n.ID && id != rival && n.peer(id).alive() && !n.peer(id).hungUp }
 	homes := n.layout.homesOf(g.group)
 	if !slices.ContainsFunc(g.members.voters, mayVote) && slices.Index(homes, n.ID) < slices.Index(homes, rival) {
 		g.nextStand = n.ticks + 1

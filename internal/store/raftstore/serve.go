@@ -26,7 +26,7 @@ const requestPatience = 50
 
 // electionPatience is for how many ticks requests wait once a leader is lost. If they were sent away, their clients would try the
 // lost leader too, and still be waiting for it long after the election.
-const electionPatience = 2
+const electionPatience = 3 // which allows for one split vote
 
 // A request is a command that waits for Raft. Any replica takes one: a follower passes it to the leader, and answers
 // when it has applied the result itself. So a client that cannot reach the leader is still served.
