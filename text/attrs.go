@@ -118,7 +118,11 @@ func (t *attrTable) compareKeys(a, b uint32) int {
 	if a == b {
 		return 0
 	}
-	if c := compareLabels(&t.attrs[a], &t.attrs[b]); c != 0 {
+	x, y := &t.attrs[a], &t.attrs[b]
+	if x.Type != "" && y.Type != "" && x.Type[0] != y.Type[0] { // as is usual
+		return int(x.Type[0]) - int(y.Type[0])
+	}
+	if c := compareLabels(x, y); c != 0 {
 		return c
 	}
 	return cmp.Compare(t.since[a], t.since[b])

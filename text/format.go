@@ -78,15 +78,17 @@ func (p *formatTable) share() formatTable {
 }
 
 // node returns the format with the given root and subtrees.
-func (p *formatTable) node(w write, left, right format) format {
+func (p *formatTable) node(w *write, left, right format) format {
 	slot := (w.attr + w.stamp.Tick*31 + uint32(left)*0x85EBCA6B + uint32(right)*0xC2B2AE35) * 0x9E3779B1 >> 26
 	known := &p.recent[slot]
-	if n := &p.nodes[*known]; n.attr != w.attr || n.left != left || n.right != right || *known == 0 || !n.same(&w) {
+	if n := &p.nodes[*known]; n.attr != w.attr || n.left != left || n.right != right || *known == 0 || !n.same(w) {
 		if len(p.nodes) == cap(p.nodes) && len(p.nodes) > nodesAtOnce {
 			p.grow()
 		}
 		*known = format(len(p.nodes))
-		p.nodes = append(p.nodes, formatNode{w, left, right})
+		p.nodes = append(p.nodes, formatNode{})
+		n := &p.nodes[*known]
+		n.write, n.left, n.right = *w, left, right
 	}
 	return *known
 }
@@ -114,9 +116,9 @@ func (p *formatTable) join(a, b format) format {
 	}
 	x, y := p.nodes[a], p.nodes[b]
 	if x.priority >= y.priority {
-		return p.node(x.write, x.left, p.join(x.right, b))
+		return p.node(&x.write, x.left, p.join(x.right, b))
 	}
-	return p.node(y.write, p.join(a, y.left), y.right)
+	return p.node(&y.write, p.join(a, y.left), y.right)
 }
 
 // equal reports whether two formats have the same writes. Priorities depend only on keys, so then they have one shape.
@@ -293,43 +295,43 @@ func (b *markWriter) apply(f format) format {
 func (p *formatTable) put(f format, w write, m *memo) format {
 	if to := m.recall(f); to != 0 {
 		return to
+	} else if f == 0 {
+		return m.note(f, p.node(&w, 0, 0))
 	}
-	n := p.nodes[f]
-	if f == 0 {
-		return m.note(f, p.node(w, 0, 0))
-	}
+	n := &p.nodes[f]
+	root, left, right := &n.write, n.left, n.right
 	switch c := p.compareWrites(&w, &n.write); {
 	case c == 0:
-		n.write = w
+		root = &w
 	case w.priority > n.priority || w.priority == n.priority && c < 0:
-		n.left, n.right = p.splitAround(f, w)
-		n.write = w
+		left, right = p.splitAround(f, &w)
+		root = &w
 	case c < 0:
-		n.left = p.put(n.left, w, m)
+		left = p.put(left, w, m)
 	default:
-		n.right = p.put(n.right, w, m)
+		right = p.put(right, w, m)
 	}
-	return m.note(f, p.node(n.write, n.left, n.right))
+	return m.note(f, p.node(root, left, right))
 }
 
 // splitAround returns the writes of f that sort before w, and those that sort after it.
-func (p *formatTable) splitAround(f format, w write) (before, after format) {
+func (p *formatTable) splitAround(f format, w *write) (before, after format) {
 	if f == 0 {
 		return 0, 0
 	}
-	n := p.nodes[f]
-	if p.compareWrites(&w, &n.write) < 0 {
+	n := &p.nodes[f]
+	if p.compareWrites(w, &n.write) < 0 {
 		before, after = p.splitAround(n.left, w)
 		if before == 0 {
 			return 0, f
 		}
-		return before, p.node(n.write, after, n.right)
+		return before, p.node(&n.write, after, n.right)
 	}
 	before, after = p.splitAround(n.right, w)
 	if after == 0 {
 		return f, 0
 	}
-	return p.node(n.write, n.left, before), after
+	return p.node(&n.write, n.left, before), after
 }
 
 // drop returns f without the write that sorts the same as w.
@@ -337,16 +339,17 @@ func (p *formatTable) drop(f format, w write, m *memo) format {
 	if to := m.recall(f); to != 0 || f == 0 {
 		return to
 	}
-	n := p.nodes[f]
+	n := &p.nodes[f]
+	left, right := n.left, n.right
 	switch c := p.compareWrites(&w, &n.write); {
 	case c == 0:
 		return m.note(f, p.join(n.left, n.right))
 	case c < 0:
-		n.left = p.drop(n.left, w, m)
+		left = p.drop(left, w, m)
 	default:
-		n.right = p.drop(n.right, w, m)
+		right = p.drop(right, w, m)
 	}
-	return m.note(f, p.node(n.write, n.left, n.right))
+	return m.note(f, p.node(&n.write, left, right))
 }
 
 // A formatCopier copies the formats in use to a new table, passing each write through a filter.
@@ -378,7 +381,7 @@ func (c *formatCopier) copy(n *formatNode) format {
 	left := c.format(n.left)
 	right := c.format(n.right)
 	if w, keep := c.filter(n.write); keep {
-		return c.to.node(w, left, right)
+		return c.to.node(&w, left, right)
 	}
 	return c.to.join(left, right)
 }

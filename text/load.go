@@ -375,10 +375,10 @@ func (l *loader) readAttr(list uint32) listedAttr {
 	if l.kinds[list/2] == moveType && l.fated {
 		a = l.readMove(list)
 	} else {
-		a = l.readLabels(list)
+		l.readLabels(list, &a)
 	}
 	w := newWrite(l.add(a), a)
-	l.lists[list] = append(l.lists[list], listedAttr{w.attr, w.priority})
+	l.lists[list] = appendDoubling(l.lists[list], listedAttr{w.attr, w.priority})
 	return listedAttr{w.attr, w.priority}
 }
 
@@ -389,9 +389,9 @@ func (l *loader) label(column int) string {
 	return l.labels.join("", b, len(c.rest))
 }
 
-func (l *loader) readLabels(list uint32) attr {
+func (l *loader) readLabels(list uint32, a *attr) {
 	g := group(list)
-	a := attr{key: Key{Type: l.kinds[list/2], Name: l.label(g + colName)}}
+	a.key.Type, a.key.Name = l.kinds[list/2], l.label(g+colName)
 	if a.key.Name != "" {
 		a.key.Since = uint32(l.at(g + colSince).uint(uint64(l.cut)))
 	}
@@ -401,8 +401,7 @@ func (l *loader) readLabels(list uint32) attr {
 			l.fail("a mark has no value")
 		}
 	}
-	if err := checkAttr(a); err != nil {
+	if err := checkAttr(*a); err != nil {
 		l.fail("%v", err)
 	}
-	return a
 }
