@@ -117,7 +117,7 @@ func main() {
 // try runs one group on one input, and returns why it has stopped early, if it has.
 func try(in input, text delta.Delta, results *table, run func(*trial)) (failure any) {
 	defer func() { failure = recover() }()
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
 	defer cancel()
 	t := &trial{input: in, ctx: ctx, results: results, random: rand.New(rand.NewPCG(*seed, 1)), dir: must(os.MkdirTemp("", "features"))}
 	defer os.RemoveAll(t.dir)
