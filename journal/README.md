@@ -75,7 +75,8 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The commit path](commit-path.md) | Why did saving take 23 ms? | [the Raft store](raft-store.md) |
 | [Tiers](tiers.md) | How does a new owner take over quickly? | |
 | [Trade-offs in the server](server-trade-offs.md) | Relay or redirect? Hold texts in memory? Cut how often? | |
-| [Limits](limits.md) | How is one writer kept from stopping the others? | |
+| [Limits](limits.md) | How is one writer kept from stopping the others? | in part, [coats](coats.md) |
+| [Coats](coats.md) | What should a short mark be charged, by an owner that has no text? | |
 | [Sockets](sockets.md), [cost](cost.md) | What does a keystroke cost a server? | |
 | [The tail](tail.md), [the peak](peak.md) | Where do the slowest edits wait? | in part, [the Raft store](raft-store.md) |
 | [Bulk work](bulk-work.md) | What if thousands return at once? | |
@@ -85,6 +86,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | entry | question | replaced by |
 | --- | --- | --- |
 | [The browser client](browser-client.md) | How do a page, a worker and several tabs share one text? | |
+| [Small files](small-files.md) | Why were small imports and exports slower than in 1.0? | |
 | [Browser speed](browser-speed.md) | How does a whole book open and type quickly? | |
 | [Blocks](blocks.md) | How is a tree stored as text? | |
 | [Images](images.md) | Where are they stored, and when may they go? | |

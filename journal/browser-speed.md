@@ -122,3 +122,40 @@ That was then measured: ef7d407 → 1fcb735, three times in turn on one idle mac
 | 977 → 982 | 791 → 937 | 10.6 → 12.9 | 18.5 → 25.6 | 19.9 → 21.4 |
 
 So the round made opening a quarter slower, and costs the page's thread 2 ms more for each key. On this seed p99 just misses 25 ms.
+
+## The book with all marks visible, again
+
+**Both targets are still missed.** A trace of opening, in ms, with the tracer's own cost:
+
+| | before | after | what changed |
+| --- | --: | --: | --- |
+| starting the page, the worker and Go, and reading the disk | 510 | 440 | nothing; the machine was calmer |
+| loading the snapshot | 640 | 460 | nothing |
+| listing the runs | 290 | 240 | nothing |
+| writing 13 MB of JSON, posting it and parsing it | 600 | 320 | It goes in parts, so the page parses while the engine writes. |
+| making ProseMirror's 212,000 nodes | 500 | 370 | Reading a run's marks makes less garbage. |
+| the view, and the first frame | 300 | 250 | nothing |
+
+The rows that did not change fell by a fifth, so the parts gain about 160 ms by themselves, and the marks about 30.
+
+The first three rows alone are over a second, and no work on the page can hide them. The floor for 13 MB of JSON and that many
+nodes is about 0.4 s more. So one second needs a page that shows a stored reading of the first screen before the engine has
+loaded. That is a second copy of the text to keep current and to erase, and could take no edits at first. It was not built.
+
+Of a traced key's 43 ms, the browser's editing takes 11. Half of that is in finding the selection's offset in the whole editable text.
+Frames take 12, ProseMirror and the binding 9, and the editor's own components 4. Those were all drawn twice for each key, as the count of
+unsent edits rose and fell; now they are not. Enter could take 60 ms more after a co-editor's long mark, by writing out every
+paragraph to compare it; equal ones are now skipped.
+
+Four variants ran side by side on eight cores each of an otherwise idle machine, three times, with seed 41 and 200 keys.
+With so few, the quiet p99 is one of the first keys after opening.
+
+| | open, median (range) of 9 | key p50 | key p99 | p99 with cuts | `cpu` |
+| --- | --: | --: | --: | --: | --: |
+| before | 2,555 (2,246 to 2,962) | 23 to 24 | 46 to 69 | 47 to 57 | 31 to 32 |
+| **after** | 2,110 (2,040 to 2,561) | 22 to 23 | 54 to 68 | 40 to 44 | 29 to 31 |
+| and 96 MB of ballast while loading, with less text awake | 2,106 (1,921 to 2,223) | 21 to 22 | 49 to 56 | 40 to 42 | 29 to 30 |
+| or no collector at all, and typing through `beforeinput` | 2,019 (1,834 to 2,264) | 21 | 59 to 71 | 33 to 45 | 26 to 27 |
+
+The last two gain too little for their risks, and are in `experiments/browser-speed`. Taking away the comments' shadows, the gaps in
+links' underlines, kerning or the margin changed `cpu` by no more than the noise.
