@@ -28,6 +28,7 @@ func init() {
 	f.Float64Var(&b.ReplaceShare, "replace", 1.0/3, "the share of the edits that come from find-and-replace")
 	f.DurationVar(&b.BurstAt, "burst-at", 0, "when the rate rises 1.75 times, for 10 s (default: never)")
 	f.DurationVar(&b.ReconnectAt, "reconnect-at", 0, "when all laptops reconnect at once (default: never)")
+	f.DurationSliceVar(&b.FaultAt, "fault-at", nil, "when you will break the cluster; the minute from then does not count as calm")
 	f.DurationVar(&b.EraseWithin, "erase-within", 20*time.Minute, "the store nodes' setting")
 	f.StringVar(&o.builtin.Prefix, "prefix", "", "of the manuscripts' names (default: made from the time)")
 	o.clusterFlags(f)

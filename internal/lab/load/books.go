@@ -20,7 +20,8 @@ type Books struct {
 	ReplaceShare float64       // of the edits: those that come from find-and-replace
 	EraseWithin  time.Duration // the cluster's setting
 
-	BurstAt, ReconnectAt time.Duration // 0 for never
+	BurstAt, ReconnectAt time.Duration   // 0 for never
+	FaultAt              []time.Duration // when somebody else will break the cluster
 
 	docs []bookPlan
 }
@@ -39,6 +40,7 @@ const (
 
 	burstFactor = 1.75
 	burstFor    = 10 * time.Second
+	upsetFor    = time.Minute // after a fault or the reconnection, by when all must be back
 )
 
 // The rest of the mix, which the target leaves open.
@@ -60,6 +62,12 @@ type bookPlan struct {
 }
 
 func (b *Books) scaled(target int) int { return max(1, int(math.Round(b.Scale*float64(target)))) }
+
+// isCalm reports whether a time is clear of the faults and the reconnection. What is in flight at their start is not.
+func (b *Books) isCalm(t time.Duration) bool {
+	upsets := func(at time.Duration) bool { return at > 0 && t >= at-time.Second && t < at+upsetFor }
+	return b != nil && !upsets(b.ReconnectAt) && !slices.ContainsFunc(b.FaultAt, upsets)
+}
 
 // between draws a number whose logarithm is uniform.
 func between(rng *rand.Rand, least, most float64) int {

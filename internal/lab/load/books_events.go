@@ -20,10 +20,9 @@ const (
 	fewestMatches, mostMatches = 5, 2000 // of one find-and-replace
 	editsPerMove               = 10_000
 
-	absentShare     = 0.01             // of the writers: those that are offline for a few seconds, at any time
-	tripLength      = 15 * time.Minute // a traveller's mean absence
-	stayLength      = time.Minute      // and its stay between two
-	reconnectWithin = time.Minute      // the target; nobody else goes away meanwhile
+	absentShare = 0.01             // of the writers: those that are offline for a few seconds, at any time
+	tripLength  = 15 * time.Minute // a traveller's mean absence
+	stayLength  = time.Minute      // and its stay between two
 )
 
 // A lottery draws laptops at manuscripts, each in proportion to its weight.
@@ -48,8 +47,11 @@ func (b *Books) events(shard Shard, casts []bookCast) iter.Seq[event] {
 	var others []event
 	for _, c := range casts {
 		others = append(others, b.comingsAndGoings(rng, c)...)
-		// The stage has cut them all at once. In a cluster that has run for long, each is at a random point between two cuts.
-		others = append(others, event{at: time.Duration(rng.Int64N(int64(b.EraseWithin / 2))), doc: c.doc})
+		// The stage has cut them all at once, where a cluster that has run for long has each at a random point between two cuts.
+		// A book gets there by its draft, since a cut that an operator asks for packs tightly, and costs far more than its usual one.
+		if !c.full {
+			others = append(others, event{at: time.Duration(rng.Int64N(int64(b.EraseWithin / 2))), doc: c.doc})
+		}
 	}
 	others = slices.DeleteFunc(others, func(e event) bool { return e.at >= b.Duration })
 	slices.SortStableFunc(others, func(e, f event) int { return cmp.Compare(e.at, f.at) })
@@ -116,7 +118,7 @@ func (b *Books) editing(rng *rand.Rand, casts []bookCast) (editing lottery, acts
 func (b *Books) comingsAndGoings(rng *rand.Rand, c bookCast) (events []event) {
 	const shortest, longest = 2 * time.Second, 10 * time.Second
 	upsets := func(from, to time.Duration) bool {
-		return b.ReconnectAt > 0 && to >= b.ReconnectAt && from <= b.ReconnectAt+reconnectWithin
+		return b.ReconnectAt > 0 && to >= b.ReconnectAt && from <= b.ReconnectAt+upsetFor
 	}
 	goes := func(l *laptop, at time.Duration) {
 		events = append(events, event{at: at, laptop: l, doc: c.doc, step: offline})

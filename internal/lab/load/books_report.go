@@ -17,9 +17,6 @@ const BookSlice = 5
 // describe notes what the result is judged by.
 func (b *Books) describe(s *Summary) {
 	s.Highest["scale"], s.Highest["erase_within_s"] = b.Scale, b.EraseWithin.Seconds()
-	if b.ReconnectAt < b.Duration {
-		s.Highest["reconnect_at_s"] = b.ReconnectAt.Seconds()
-	}
 }
 
 // An unerased window has deleted text in it, and the cut that ends it is not yet saved.
@@ -30,17 +27,17 @@ type unerased struct {
 
 // timeErasure follows deleted text from its entry, if there is one, to the Seal of the next cut. It needs the manuscript's lock.
 func (d *doc) timeErasure(ledger *manuscriptlog.Ledger, edits []text.Edit) {
-	if d.run.books == nil || d.run.start.Load() == 0 {
+	if d.run.books == nil {
 		return
 	}
 	window := ledger.Newest().Cut
 	for len(d.unerased) > 0 && d.unerased[0].window < window && ledger.Sealed == ledger.Checkpoint {
-		d.run.stripes[0].waits[waitErased].observe(d.run.now() - d.unerased[0].since)
+		d.run.stripes[0].waits[waitErased].observe(time.Since(d.run.origin) - d.unerased[0].since)
 		d.unerased = d.unerased[1:]
 	}
 	deletes := func(e text.Edit) bool { return len(e.Spans) > 0 && e.Text == "" }
 	if n := len(d.unerased); (n == 0 || d.unerased[n-1].window < window) && slices.ContainsFunc(edits, deletes) {
-		d.unerased = append(d.unerased, unerased{window, d.run.now()})
+		d.unerased = append(d.unerased, unerased{window, time.Since(d.run.origin)})
 	}
 }
 
@@ -49,7 +46,7 @@ func (r *run) oldestUnerased() (age time.Duration) {
 	for _, d := range r.docs {
 		d.mu.Lock()
 		if len(d.unerased) > 0 {
-			age = max(age, r.now()-d.unerased[0].since)
+			age = max(age, time.Since(r.origin)-d.unerased[0].since)
 		}
 		d.mu.Unlock()
 	}
@@ -69,18 +66,6 @@ func (s *Summary) quarters(gauge string) (means [4]float64) {
 		means[q] = math.Round(means[q] / max(1, counts[q]))
 	}
 	return means
-}
-
-// before returns a wait's coarse histogram until the reconnection, or else until the end.
-func (s *Summary) before(wait string) (h Histogram) {
-	slices := len(s.Seconds)
-	if at := s.Highest["reconnect_at_s"]; at > 0 {
-		slices = min(slices, int(at)/BookSlice)
-	}
-	for _, slice := range s.Seconds[:slices] {
-		h.Add(slice.Waits[wait])
-	}
-	return h
 }
 
 // shown returns a finding that takes a long run, or nil if this one was too short to tell.
@@ -107,11 +92,8 @@ func (s *Summary) writeBooksResult(w io.Writer) error {
 	from(s.Counts, failures...)
 	from(s.Counts, "fallbacks")
 	l.add("valid", s.Invalid() == "")
-	for _, name := range []string{"lag", "seen_live", "seen_replace", "seen_by_edit", "saved", "catch_up", "back"} {
+	for _, name := range []string{"lag_calm", "seen_calm", "seen_replace", "seen_by_edit", "lag", "seen_live", "saved", "catch_up", "back"} {
 		l.add(name+"_ms", s.Waits[name].Waits())
-	}
-	if s.Highest["reconnect_at_s"] > 0 {
-		l.add("p99_before_reconnecting_ms", map[string]float64{"seen_live": s.before("seen_live").Waits().P99, "lag": s.before("lag").Waits().P99})
 	}
 	busiest := []float64{}
 	for _, h := range s.Busiest {

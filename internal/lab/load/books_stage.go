@@ -58,6 +58,12 @@ func (c bookCast) setUp(r *run) {
 		c.writing[0].do(event{at: unmeasured, doc: c.doc, act: replaceAll(c.rng.Uint64(), 300, c.plan.marked)})
 		c.cutNow(r)
 	}
+	if c.full {
+		c.draft()
+	}
+	for _, l := range c.watching {
+		l.readOnly = true
+	}
 	for _, l := range slices.Concat(c.writing, c.watching) {
 		c.sit(l, c.rng.Uint64())
 	}

@@ -335,6 +335,9 @@ func (l *laptop) setOffline(offline bool, at time.Duration) {
 func (s *seat) edit(e event) {
 	if e.at != unmeasured {
 		s.stripe.waits[waitLag].observe(s.run.now() - e.at)
+		if s.run.books.isCalm(e.at) {
+			s.stripe.waits[waitLagCalm].observe(s.run.now() - e.at)
+		}
 	}
 	err := s.locked(func() error {
 		c := s.core

@@ -323,8 +323,8 @@ func (d *doc) advance(s *seat, index uint64) {
 		if f.by == s || f.start == unmeasured || f.start < s.present {
 			continue
 		}
-		waits, took := &s.stripe.waits, now-f.start
-		if waits[waitSeen].observe(took); d.seen != nil && (d.run.books == nil || !f.offline) {
+		waits, took, calm := &s.stripe.waits, now-f.start, !f.offline && d.run.books.isCalm(f.start)
+		if waits[waitSeen].observe(took); d.seen != nil && (d.run.books == nil || calm) {
 			d.seen.observe(took)
 		}
 		if !f.offline {
@@ -334,10 +334,11 @@ func (d *doc) advance(s *seat, index uint64) {
 			if f.start >= s.caughtUp {
 				waits[waitSeenStayed].observe(took)
 			}
-			if d.run.books != nil {
+			if calm {
+				waits[waitSeenCalm].observe(took)
 				waits[waitSeenByEdit].observeMany(took, f.counted)
 			}
-			if f.counted > 1 {
+			if calm && f.counted > 1 {
 				waits[waitSeenReplace].observe(took)
 			}
 			if s.part == nil {

@@ -29,6 +29,8 @@ const (
 	waitDial
 
 	// These are only for Books; bench/books.md defines them.
+	waitSeenCalm
+	waitLagCalm
 	waitSeenReplace
 	waitSeenByEdit
 	waitBack
@@ -38,7 +40,7 @@ const (
 
 var waitNames = [waitKinds]string{
 	"local", "saved", "seen", "seen_live", "seen_stayed", "seen_others", "seen_full", "catch_up", "open", "lag", "dial",
-	"seen_replace", "seen_by_edit", "back", "erased",
+	"seen_calm", "lag_calm", "seen_replace", "seen_by_edit", "back", "erased",
 }
 
 // A Summary is all that one shard of a run has to report. Summaries merge into that of the whole run.
@@ -160,7 +162,11 @@ const mostLag = 5
 
 // Invalid returns why the run's waits say little about the cluster, or "".
 func (s *Summary) Invalid() string {
-	if lag := s.Waits["lag"].Waits().P99; lag > mostLag {
+	wait := "lag"
+	if s.Highest["scale"] > 0 {
+		wait = "lag_calm" // one process makes thousands of handshakes at once, where each real laptop makes its own
+	}
+	if lag := s.Waits[wait].Waits().P99; lag > mostLag {
 		return fmt.Sprintf("the load took its steps %.1f ms late at p99, and may take %d: give it more machines", lag, mostLag)
 	}
 	return ""
@@ -211,7 +217,7 @@ func (s *Summary) WriteResult(w io.Writer, more ...Field) error {
 	counts("fallbacks")
 	l.add("valid", s.Invalid() == "")
 	l.add("longest_stall_ms", max(saved.Max, s.Highest["unsaved_ms"]))
-	for _, name := range waitNames[:waitSeenReplace] {
+	for _, name := range waitNames[:waitSeenCalm] {
 		l.add(name+"_ms", s.Waits[name].Waits())
 	}
 
