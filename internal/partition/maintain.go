@@ -47,7 +47,11 @@ func (p *partition) maintainAll(now time.Duration) {
 	p.ticks++
 	p.fillPools(now)
 	oneIn := max(1, int(p.roundLength()/8/p.tickLength()))
+	hurried := p.hurried()
 	for i, m := range p.list {
+		if now < m.round.dozesUntil && !hurried {
+			continue
+		}
 		deserted := len(m.sessions) == 0 && m.flushed == m.saved && m.cuts.pool == nil
 		if !deserted || (p.ticks+i)%oneIn == 0 {
 			m.maintain(now)
@@ -55,7 +59,7 @@ func (p *partition) maintainAll(now time.Duration) {
 	}
 }
 
-// maintain starts whatever is due. It is called at each tick, and after each commit that the manuscript was in.
+// maintain starts whatever is due. It is called at each tick unless the manuscript dozes, and after each commit that the manuscript was in.
 func (m *manuscript) maintain(now time.Duration) {
 	if m.owner == nil {
 		return
@@ -81,6 +85,25 @@ func (m *manuscript) maintain(now time.Duration) {
 		m.round.cleanFor = 0
 		m.head = nil
 		m.startJob(0)
+	}
+	m.doze(now)
+}
+
+// longestDoze is how late a cut may be that only the clock calls for.
+const longestDoze = 2 * time.Second
+
+// doze spares a manuscript the next ticks, unless somebody waits for it. Edits wait for a tick, and one that visited
+// thousands of open manuscripts would take tens of milliseconds. A message or a commit wakes it, as does its turn in the round.
+func (m *manuscript) doze(now time.Duration) {
+	p := m.partition
+	m.round.dozesUntil = 0
+	isCutting := m.job != nil || m.cuts.pool != nil || m.cuts.requested || m.cuts.queuedAt > 0
+	if m.owner == nil || isCutting || m.owner.IsAwaited() || m.cutToCompact() > 0 || m.needsFlush(now) {
+		return
+	}
+	m.round.dozesUntil = now + min(longestDoze, p.set.cfg.Settle/8, p.roundLength()/8)
+	if m.round.turnAt > now {
+		m.round.dozesUntil = min(m.round.dozesUntil, m.round.turnAt)
 	}
 }
 

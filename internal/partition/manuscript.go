@@ -71,6 +71,7 @@ func (m *manuscript) leave(s *session) {
 }
 
 func (m *manuscript) receive(s *session, msg []byte) {
+	m.round.dozesUntil = 0
 	if m.owner == nil || m.awaitsCheck(msg) {
 		size := len(msg) + protocol.QueueOverhead
 		if s.early+size > protocol.MaxQueued || s.Meter.Hold(limits.Pushes, size) != nil {

@@ -31,10 +31,11 @@ type round struct {
 
 // roundState is a manuscript's part in the rounds.
 type roundState struct {
-	turnAt    time.Duration // when it does its two things in this round
-	mustFlush uint64        // the last entry that may be in a record from before this round
-	used      bool          // a laptop or an operator has asked for it in this round
-	cleanFor  int           // rounds, since its file was last verified
+	turnAt     time.Duration // when it does its two things in this round
+	dozesUntil time.Duration // ticks leave it alone until then
+	mustFlush  uint64        // the last entry that may be in a record from before this round
+	used       bool          // a laptop or an operator has asked for it in this round
+	cleanFor   int           // rounds, since its file was last verified
 
 	// ledgerSaved <= ledgerTaken <= the partition's round
 	ledgerTaken int // the last round in which a commit took its ledger; -1 if none of this owner's has
@@ -104,6 +105,7 @@ func (m *manuscript) startRound() (unneeded bool) {
 	m.round.mustFlush = m.taken
 	delay := time.Duration(p.set.Env.Random() % uint64(p.roundLength()*3/4+1))
 	m.round.turnAt = p.nextTick(p.round.started + delay)
+	m.round.dozesUntil = min(m.round.dozesUntil, m.round.turnAt)
 
 	unneeded = !m.round.used && m.idle() && !m.owner.IsOverdrawn()
 	m.round.used = false
