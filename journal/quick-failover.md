@@ -40,6 +40,13 @@ On that host, edits waited up to 1.6 s without any fault. **So the aims are not 
 
 While a killed server's laptops returned, nothing in the cluster's profile stood out from its usual work. So I suspect the dialling of the laptops themselves, which share one process.
 
+`stetlab chaos --trials --cold --longest 3s` has full laptops, at 3,000 edits/s. Saving stalled for 135 and 177 ms when a store node was killed, and 630 when one was paused;
+for a server, 97 and 890. Network faults took 660 to 1,400. **Two trials were over their limits:**
+
+- A few laptops waited 2.1 to 4 s after their partitions had been handed back to a node that had just restarted. Its 2 s hold for laptops that may prove a loss
+  (`holdsEdits`) fits the first figure. The rest is not explained.
+- After all stores had been killed, the last laptop resumed in 4.3 s, where the limit is 4. The stores took 1.7 s to be ready, and a laptop pauses for up to 2.7.
+
 ## Watchers on a silent server
 
 **This aim is missed.** Only a ping tells a watcher that its server has hung. To leave within 1.5 s it must ping every 0.7 s, and a ping
