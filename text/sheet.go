@@ -206,7 +206,7 @@ func joinFates(older *fate, s strip, cut uint32) *fate {
 	if last := len(lapses) - 1; last >= 0 {
 		lapses[last].from = max(lapses[last].from, int32(cut)-1)
 	}
-	if older != nil {
+	if older != nil && f.slot == "" { // only a forged layer gives a slot a past
 		lapses = slices.AppendSeq(lapses, older.lapses.all())
 		f.aliases = sortedAliases(slices.AppendSeq(f.aliases.slice(), older.aliases.all()))
 		if !s.deleted() && !flaw.Planted(flaw.ForgetColdKeeps) {
