@@ -12,7 +12,7 @@ type Effort struct {
 	Cores  int
 	Memory int64 // in bytes; a call that would need far more for formats returns ErrTooManyFormats
 
-	// Loose has a cut write for speed, as suits a manuscript that will soon be cut again. That takes a fifth to a tenth of the
+	// Loose has a cut write for speed, as suits a manuscript that will soon be cut again. That takes a third to a tenth of the
 	// time, and about 1.5 to 2 times the bytes. The next cut without it packs all as tightly as ever. It is off by default so that
 	// nothing is left large by accident; see journal/loose-cuts.md.
 	Loose bool

@@ -288,8 +288,13 @@ func (d *Doc) Snapshot() []byte { return d.snapshot(compress.Quickly, Effort{}) 
 // slower to write and to load.
 func (d *Doc) SnapshotSmall() []byte { return d.SnapshotWith(Effort{}) }
 
-// SnapshotWith is SnapshotSmall on several cores.
-func (d *Doc) SnapshotWith(effort Effort) []byte { return d.snapshot(compress.Tightly, effort) }
+// SnapshotWith is SnapshotSmall on several cores, or Snapshot if the effort is Loose.
+func (d *Doc) SnapshotWith(effort Effort) []byte {
+	if effort.Loose {
+		return d.snapshot(compress.Quickly, effort)
+	}
+	return d.snapshot(compress.Tightly, effort)
+}
 
 func (d *Doc) snapshot(pack compress.Func, effort Effort) []byte {
 	work := workspaces.Get().(*workspace)

@@ -329,7 +329,9 @@ func (a Archive) Thaw(own []uint32) (Thawed, error) {
 	if err != nil {
 		return Thawed{}, err
 	}
-	thawed, err := a.startingWith(index, snapshotParts{ledger: w.ledger, trail: w.trail, text: doc.SnapshotWith(effort())}.encode())
+	asStored := effort()
+	asStored.Loose = ledger.Loose
+	thawed, err := a.startingWith(index, snapshotParts{ledger: w.ledger, trail: w.trail, text: doc.SnapshotWith(asStored)}.encode())
 	return Thawed{thawed, doc.Pins()}, err
 }
 
