@@ -1,9 +1,8 @@
 // A manuscript's title. Its name never changes, since links and tokens go by that.
 
-import { Pencil } from "lucide";
 import { useEffect, useState } from "preact/hooks";
 import type { Manuscript } from "../src/browser.js";
-import { Prompt, Tool } from "./ui.js";
+import { Prompt } from "./ui.js";
 
 export function Title({ doc }: { doc: Manuscript }) {
   const [title, setTitle] = useState(doc.title);
@@ -21,8 +20,10 @@ export function Title({ doc }: { doc: Manuscript }) {
   }, [doc]);
   return (
     <>
-      <h1 title={title ? doc.name : undefined}>{title || doc.name}</h1>
-      {editable && <Tool icon={Pencil} label="Set the title" onClick={() => setAsking(true)} />}
+      <h1>
+        {title || doc.name}
+        {editable && <button aria-label="Set the title" title="Set the title" onClick={() => setAsking(true)} />}
+      </h1>
       {asking && (
         <Prompt
           title={`The title of “${doc.name}”`}
