@@ -205,13 +205,13 @@ var lossPlants = []plant{
 }
 
 // caught plants the violation late in a record, and reports whether the checker finds it. A tab's action may have had no
-// effect, if a co-editor had just deleted its text, a deletion may have been undone, a grant voided, and a manuscript may end with no comment
+// effect, if a co-editor had just deleted its text, a deletion may have been undone, a grant voided, a moved passage deleted, and a manuscript may end with no comment
 // that a rule is about, so several of those are tried.
 func (p plant) caught(events []Event) bool {
 	what, inRough := strings.CutPrefix(p.in, "rough ")
 	what, inTab := strings.CutPrefix(what, "tab ")
 	tries := 1
-	if inTab || what == "export" || p.rule == "erased" || p.rule == "grants" {
+	if inTab || what == "export" || p.rule == "erased" || p.rule == "grants" || p.rule == "reading" && what == "entry" {
 		tries = 5
 	}
 	for i, e := range slices.Backward(events) {
