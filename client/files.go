@@ -136,8 +136,3 @@ func readContent(resp *http.Response) ([]byte, error) {
 	}
 	return io.ReadAll(resp.Body)
 }
-
-// manuscriptURL returns a manuscript's address in the HTTP API of the server with a WebSocket address.
-func manuscriptURL(server, name string) string {
-	return apiAddress(server) + "manuscripts/" + protocol.NameInPath(name)
-}
