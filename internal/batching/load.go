@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
-const measureEvery = 250 * time.Millisecond
+const (
+	measureEvery = 250 * time.Millisecond
+	plenty       = 1.5 // spare cores
+	leastRoom    = 0.2 // of that
+)
 
 // A Load says how long work should wait to be done in batches. A shared disk's syncs, a server's reads and writes, and a node's
 // commits all wait for as much of the longest wait as the square of the load, where 1 is about half a core's work.
@@ -15,10 +19,11 @@ const measureEvery = 250 * time.Millisecond
 //	load                          1/4    1/2    3/4    1 or more
 //	wait, of at most 12 ms        none   3 ms   7 ms   12 ms
 //
-// The load is a rate, and not the use of the cores. Work that waits for nothing keeps them about as busy as ten times as much in
-// batches, so their use cannot tell the two apart. See journal/a-keystroke.md.
+// The load is a rate, since work that waits for nothing uses about as many cores as ten times as much in batches. But where few
+// cores are spare, it counts up to five times over, and the longest wait nearly doubles. See journal/a-keystroke.md.
 type Load struct {
-	Full float64 // items a second, at a load of 1
+	Full       float64        // items a second, at a load of 1
+	SpareCores func() float64 // or nil, if there are always plenty
 
 	since atomic.Int64
 	items atomic.Int64  // since then
@@ -28,12 +33,16 @@ type Load struct {
 // Count notes items of work.
 func (l *Load) Count(items int) { l.items.Add(int64(items)) }
 
-// Share returns how much of the longest wait is called for, from 0 to 1.
+// Share returns how much of the longest wait is called for, from 0 to under 2.
 func (l *Load) Share(now time.Duration) float64 {
 	since := l.since.Load()
 	if elapsed := now - time.Duration(since); elapsed >= measureEvery && l.since.CompareAndSwap(since, int64(now)) {
-		load := min(1, float64(l.items.Swap(0))/elapsed.Seconds()/l.Full)
-		l.share.Store(math.Float64bits(load * load))
+		load, room := float64(l.items.Swap(0))/elapsed.Seconds()/l.Full, 1.0
+		if l.SpareCores != nil {
+			room = min(max(l.SpareCores()/plenty, leastRoom), 1)
+		}
+		load /= room
+		l.share.Store(math.Float64bits(min(load*load, 2-room)))
 	}
 	return math.Float64frombits(l.share.Load())
 }

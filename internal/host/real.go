@@ -21,6 +21,7 @@ type realEnv struct {
 func (e *realEnv) Now() time.Duration    { return time.Since(e.origin) }
 func (e *realEnv) Wall() time.Time       { return time.Now() }
 func (e *realEnv) Random() uint64        { return rand.Uint64() }
+func (e *realEnv) SpareCores() float64   { return SpareCores() }
 func (e *realEnv) Go(f func())           { go f() }
 func (e *realEnv) Sleep(d time.Duration) { time.Sleep(d) }
 

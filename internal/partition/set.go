@@ -89,7 +89,10 @@ type Set struct {
 // New returns a set that owns nothing until Start.
 func New(h *host.Host, cfg Config, c *compactor.Compactor, accounts *limits.Accounts, metrics Metrics) *Set {
 	s := &Set{Host: h, cfg: cfg, metrics: metrics, compactor: c, accounts: accounts, startedAt: h.Env.Now()}
-	s.beat.env, s.beat.longest, s.beat.load.Full = s.Env, s.cfg.Linger, fullLoad
+	s.beat.env, s.beat.longest, s.beat.load.Full = s.Env, cfg.Linger, fullLoad
+	if machine, isReal := s.Env.(interface{ SpareCores() float64 }); isReal {
+		s.beat.load.SpareCores = machine.SpareCores
+	}
 	s.owned, s.notBefore = make([]*partition, s.Partitions), make([]time.Duration, s.Partitions)
 	s.takeoverPatience = make([]atomic.Int64, s.Partitions)
 	return s

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/batching"
+	"github.com/stetsync/stet/internal/host"
 )
 
 // A write to a socket costs far more than the frames in it, so a writeBatcher makes as few as it can:
@@ -53,7 +54,7 @@ func realNow() time.Duration { return time.Since(clockOrigin) }
 func newWriteBatcher(interval time.Duration) *writeBatcher {
 	return &writeBatcher{
 		congestion: congestion{least: interval, interval: interval, queueDelay: func() time.Duration { return 0 }},
-		load:       batching.Load{Full: fullFrames},
+		load:       batching.Load{Full: fullFrames, SpareCores: host.SpareCores},
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stetsync/stet/internal/batching"
+	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/transport"
 )
 
@@ -47,7 +48,7 @@ var pollers = sync.OnceValue(func() (list []*poller) {
 
 func (p *poller) run() {
 	events := make([]unix.EpollEvent, 4096)
-	load := batching.Load{Full: fullReads}
+	load := batching.Load{Full: fullReads, SpareCores: host.SpareCores}
 	for {
 		started := realNow()
 		wait, n := load.Wait(started, pollEvery), 0
