@@ -47,9 +47,8 @@ func (p *partition) maintainAll(now time.Duration) {
 	p.ticks++
 	p.fillPools(now)
 	oneIn := max(1, int(p.roundLength()/8/p.tickLength()))
-	hurried := p.hurried()
 	for i, m := range p.list {
-		if now < m.round.dozesUntil && !hurried {
+		if m.dozes(now) {
 			continue
 		}
 		deserted := len(m.sessions) == 0 && m.flushed == m.saved && m.cuts.pool == nil
@@ -105,6 +104,10 @@ func (m *manuscript) doze(now time.Duration) {
 	if m.round.turnAt > now {
 		m.round.dozesUntil = min(m.round.dozesUntil, m.round.turnAt)
 	}
+}
+
+func (m *manuscript) dozes(now time.Duration) bool {
+	return now < m.round.dozesUntil && !m.partition.hurried()
 }
 
 // maintainSessions goes on with what laptops are waiting for.
@@ -281,7 +284,9 @@ func (p *partition) maintainSome() {
 	p.fillPools(now)
 	for range min(len(p.list), 64) {
 		p.cursor = (p.cursor + 1) % len(p.list)
-		p.list[p.cursor].maintain(now)
+		if m := p.list[p.cursor]; !m.dozes(now) {
+			m.maintain(now)
+		}
 	}
 }
 
