@@ -130,6 +130,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The audit of cold pins](audit-of-cold-pins.md) | Do thin laptops, suggestions and the faster commit path keep the promises? | |
 | [The leads without a case](leads.md) | What became of the suspicions that nobody had tried? | |
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
+| [The peak with real books](books.md) | What breaks on the way to 300,000 laptops? | |
 | [Power cuts](power-cuts.md) | Does a machine that loses its unsynced writes lose a confirmed file? | |
 | [Attacking moves](attacking-moves.md) | Who judges a move, if a merge can match the replay and still be wrong? | |
 | [The baseline](baseline.md) | What is speed compared with? | |
