@@ -125,7 +125,7 @@ func (d *Doc) overlayUnsentOn(next *Doc) {
 //
 // Meanwhile the document can be used in every way. Whatever needs the result, such as Digest, Snapshot or the next
 // cut, waits for the work or does it. StartCut itself takes one step for each 16 to 32 runs, or for each run
-// if some edits are unsent or some text has been hidden or moved. In the rare case that it closes text which
+// if some edits are unsent or some text has been hidden or moved. In the rare case that it erases text which
 // only an unsent Keep shows, it does all the work at once.
 func (d *Doc) StartCut(keep []uint32) (*Cut, error) { return d.StartCutBy(CutRule{Keep: keep}) }
 
@@ -150,7 +150,7 @@ func (d *Doc) StartCutBy(rule CutRule) (*Cut, error) {
 	d.history = history{cut: d.cut + 1, pins: p}
 	d.seen = clock{}
 	d.cutting = c
-	if d.outbox.hasKeep() && slices.ContainsFunc(d.fates, func(f fate) bool { return f.awaitsAlias() }) {
+	if d.outbox.hasKeep() && slices.ContainsFunc(d.fates, func(f fate) bool { return f.awaitsKeep() }) {
 		d.FinishCut() // which lays the Keep over again
 	}
 	return c, nil

@@ -115,11 +115,10 @@ func (f *fate) closed() (last int32, ok bool) {
 	return l.from, l.to == never
 }
 
-// awaitsAlias reports whether the record is closed, and has an unsent Keep that came before it was hidden. It may then show,
-// and has no name.
-func (f *fate) awaitsAlias() bool {
-	_, closed := f.closed()
-	return closed && f.unsent.any(func(p *plea) bool { return p.kind == Keep }) && !f.aliases.any(func(a alias) bool { return a.window == never })
+// awaitsKeep reports whether the log hides the record, and an unsent Keep may show it. A cut then changes what that Keep does: it
+// erases the content, which the Keep has to bring along, and may close the record, which the Keep then has to name.
+func (f *fate) awaitsKeep() bool {
+	return f.hidden() && f.unsent.any(func(p *plea) bool { return p.kind == Keep })
 }
 
 func (f *fate) lapsedIn(cut uint32) bool {

@@ -180,3 +180,11 @@ func (h *randomHistory) checkRestriction() {
 	}
 	require(bytes.Equal(early.Snapshot(), late.Snapshot()), "releasing all but %v a cut sooner leaves another state", kept)
 }
+
+// A forged Keep has given a character other content. While a cut that erases it is unfinished, an unsent Keep must show its own.
+func TestAnUnsentKeepBringsItsWordsThroughAnUnfinishedCut(t *testing.T) {
+	t.Parallel()
+	if err := play(401112, true, true); err != nil {
+		t.Error(err)
+	}
+}
