@@ -60,7 +60,7 @@ func (c *cluster) copyDisks(use func(putBack func())) {
 func (c *cluster) commandsOnDisks() map[uint64]bool {
 	sums := map[uint64]bool{}
 	for _, h := range c.nodes {
-		for _, held := range h.data.disks[raftstore.Urgent] {
+		for _, held := range slices.Concat(h.data.disks[:]...) {
 			if sum, isCommand := raftstore.SumOfCommand(held); isCommand {
 				sums[sum] = true
 			}

@@ -112,11 +112,10 @@ func (c *cellar) append(by *machine, log store.Log, after store.Pos, data []byte
 
 // record notes what has happened to a log: a record was appended, or, if it has no data, those before it were trimmed.
 func (c *cellar) record(by *machine, log store.Log, r store.Record) {
-	if c.w.mustRefuse && log.Kind == store.Partition {
-		if !c.w.onOldDisks[r.Sum] {
-			c.w.fail("%s owns a partition of a store that is behind its archive", by.name)
-		}
+	if c.w.mustRefuse && c.w.onOldDisks[r.Sum] {
 		return
+	} else if c.w.mustRefuse && log.Kind == store.Partition {
+		c.w.fail("%s owns a partition of a store that is behind its archive", by.name)
 	}
 	if r.Data == nil {
 		c.logs[log] = c.logs.from(log, r.Number)
