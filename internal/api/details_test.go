@@ -131,3 +131,17 @@ func TestAnOldTitleIsErasedAsTextIs(t *testing.T) {
 	s.Do(201, s.Admin, "PUT", "manuscripts/novel", "")
 	expectDetails(t, s, "novel", "{ map[]}")
 }
+
+func TestTitlesAndMetadataOutlastADiscardButNotADeletion(t *testing.T) {
+	s := start(t, 1)
+	writeOriginal(s)
+	s.Do(201, s.Admin, "POST", "manuscripts/novel/versions", `{"name":"Sound"}`)
+	s.Do(204, s.Admin, "PATCH", "manuscripts/novel", `{"metadata":{"b":"2"}}`)
+	for range 2 {
+		s.Do(200, s.Admin, "POST", "manuscripts/novel/versions/1/restore", `{"discard":true}`)
+		expectDetails(t, s, "novel", "{Novel map[a:1 b:2]}")
+	}
+	s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+	s.Do(201, s.Admin, "PUT", "manuscripts/novel", "")
+	expectDetails(t, s, "novel", "{ map[]}")
+}

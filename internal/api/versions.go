@@ -363,7 +363,7 @@ func (a *API) restoreAs(r *request, body Restoring) error {
 }
 
 // restoreByDiscarding never loads the present text. It deletes the manuscript, makes it again, and inserts the version.
-// Its versions, images and comment threads stay. If it fails part of the way, doing it again finishes the job.
+// Its versions, images, comment threads, title and metadata stay. If it fails part of the way, doing it again finishes the job.
 func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restoring) (Restored, error) {
 	if r.claims.Level(r.name) < auth.Admin {
 		return Restored{}, fail(http.StatusForbidden, "discarding the present text needs admin access to %q", r.name)
@@ -382,6 +382,11 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if err != nil {
 		return Restored{}, err
 	}
+	before, err := a.ledger(ctx, r.name)
+	if err != nil {
+		return Restored{}, err
+	}
+	body.Details = before.Details
 	incarnation := h.stored.Ledger.Incarnation()
 	report, err := a.server.Call(ctx, r.name, link.Discard, incarnation)
 	switch {
