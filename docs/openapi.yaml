@@ -601,7 +601,7 @@ paths:
     post:
       operationId: copy
       summary: Copy the text, title, metadata, images and comments
-      description: It needs `write` on the new name, and the same levels on both names' comments if there are any. Answers 409 if that name has been edited.
+      description: It needs `write` on the new name, and the same levels on both names' comments if there are any. Answers 409 if that name has been edited, or is an unfinished copy with remarks that have gone since.
       x-level: read
       requestBody:
         required: true

@@ -137,6 +137,25 @@ func TestACopyThatIsBrokenOffHasNoTextAndCanBeRepeated(t *testing.T) {
 	expectWholeCopy(t, s, "copy")
 }
 
+func TestARepeatedCopyBringsBackNoRemarkThatIsGone(t *testing.T) {
+	t.Parallel()
+	var down atomic.Bool
+	s := apitest.New(t, 1).Start(server.Config{Store: imagelessStore{new(store.Memory), &down}, Partitions: 1})
+	writeOriginal(s)
+	bo := s.Token("bo", grants{"*": auth.Comment})
+	for _, retract := range [][3]string{{"PATCH", "/t/remarks/t", `{"text":"How?"}`}, {"DELETE", "/t", ""}} {
+		down.Store(true)
+		s.Do(503, s.Admin, "POST", "manuscripts/novel/copy", `{"to":"copy"}`)
+		down.Store(false)
+		s.Do(204, bo, retract[0], novelThreads+retract[1], retract[2])
+		s.Do(409, s.Admin, "POST", "manuscripts/novel/copy", `{"to":"copy"}`)
+		s.Do(204, s.Admin, "DELETE", "manuscripts/copy", "")
+		s.Do(201, s.Admin, "POST", "manuscripts/novel/copy", `{"to":"copy"}`)
+		expectWholeCopy(t, s, "copy")
+		s.Do(204, s.Admin, "DELETE", "manuscripts/copy", "")
+	}
+}
+
 func TestTheHookDecidesWhoMayCopyOrOnlySuggest(t *testing.T) {
 	s, b := startWithHook(t, time.Hour)
 	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content", "The cat sat on the mat.")

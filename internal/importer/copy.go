@@ -77,7 +77,11 @@ func (im *Importer) CopyThreads(ctx context.Context, r *Request, book *manuscrip
 		}
 		v.logsAnyway = i < 0
 		notes := (&threads.Notes{Name: r.threads(), ID: l.Book()}).Read(v.Doc().Text())
-		return v.Apply(ctx, notes.Append(o.notes.CopyTo(notes, o.ledger.Book(), book.Book(), o.highlights, countersign)))
+		lines, ok := o.notes.CopyTo(notes, o.ledger.Book(), book.Book(), o.highlights, countersign)
+		if !ok {
+			return problem.New(http.StatusConflict, "%q is an unfinished copy, with remarks that %q does not have now; choose another name, or delete it", r.Name, o.name)
+		}
+		return v.Apply(ctx, notes.Append(lines))
 	})
 }
 
