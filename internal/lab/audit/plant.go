@@ -211,7 +211,7 @@ func (p plant) caught(events []Event) bool {
 	what, inRough := strings.CutPrefix(p.in, "rough ")
 	what, inTab := strings.CutPrefix(what, "tab ")
 	tries := 1
-	if inTab || what == "export" || p.rule == "erased" || p.rule == "grants" || p.rule == "reading" && what == "entry" {
+	if inTab || what == "export" || p.rule == "erased" || !inRough && what == "entry" && (p.rule == "grants" || p.rule == "reading") {
 		tries = 5
 	}
 	for i, e := range slices.Backward(events) {
