@@ -79,6 +79,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Trade-offs in the server](server-trade-offs.md) | Relay or redirect? Hold texts in memory? Cut how often? | |
 | [Limits](limits.md) | How is one writer kept from stopping the others? | in part, [coats](coats.md) |
 | [Coats](coats.md) | What should a short mark be charged, by an owner that has no text? | |
+| [When a keystroke waits](a-keystroke.md) | How long should a batch gather? | |
 | [Sockets](sockets.md), [cost](cost.md) | What does a keystroke cost a server? | |
 | [The tail](tail.md), [the peak](peak.md) | Where do the slowest edits wait? | in part, [the Raft store](raft-store.md) |
 | [Bulk work](bulk-work.md) | What if thousands return at once? | |

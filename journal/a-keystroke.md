@@ -1,0 +1,69 @@
+# When a keystroke waits
+
+## The problem
+
+At 4,000 edits/s a keystroke took 15 ms to reach a co-editor, and most of that was deliberate: commits lingered *longer* while they were
+small, up to 18 ms. At 32,000/s an edit cost three times its floor. The aims were 3 ms at the median and 10 at p99, 0.6 of the cost, and five
+times Hocuspocus's edits for each core. [The results](../docs/results.md#a-keystroke) say how far each was reached.
+
+All runs here are of `bench/keystroke.py` on virtual EPYCs, one run of 6 to 12 s each, and none lost or misread an edit. "Quiet" is a machine
+that ran nothing else, though its host had other tenants. "Shared" had eight cores to itself but not the disk, and there p99 means little.
+Cells are p50 / p99 to a co-editor in ms, and µs for each edit as servers + stores.
+
+## The rule
+
+Four places gather work: a shared laptop disk, a server's reads, a node's commits and a server's writes. Each now waits for its longest
+wait times the square of its load ([`batching.Load`](../internal/batching/load.go)). The load is a rate, divided by the share of 1.5 cores that is spare.
+The longest wait for a commit went from 6 ms to 12, since that one wait also joins a crowd's writes.
+
+## What each change gave
+
+| change | where | before | after |
+| --- | --- | --- | --- |
+| The rule, by rate alone; with [convoys](convoys.md), which came at the same time | shared, 4,000/s, 4 cores | 15.2 / 27, 113 + 252 | 4.3 / 15, 187 + 493 |
+| A beat starts only when the last has ended, and not [after 2 ms](../experiments/overlapping-beats/README.md) | quiet, 4,000/s, 8 cores | 4.0 / 9.3, 235 + 605 | 3.5 / 6.8, 223 + 588 |
+| Spare cores count | shared, 10,000/s, 2 cores | 34 / 178, 53 + 122 | 21 / 160, 58 + 108 |
+| A pipe's writer yields once, so that a beat's partitions share its write. The first run was being profiled | quiet, 32,000/s, 14 cores | 14.5 / 29, 94 + 88 | 14.3 / 25, 83 + 74 |
+| Receipts wait up to 90 ms for the next write | shared, 12,000/s, 4 cores, full in the first run | 5.8 writes for each edit, 98 + 151 | 5.8, 88 + 148 |
+| A socket has a stack and a buffer only during a message | shared, 4,500 laptops | 215 MB | 106 MB, and no change in cost |
+| The ledger is hashed without allocating | shared | 4.5% of the stores' time | 4.2% |
+| A shared disk follows the rule | | not measured by itself | |
+
+An idle laptop with TLS holds about 10 kB of a server's heap, of which TLS has 6. Package `tls` also keeps a buffer as large as the laptop's longest record.
+
+**The price** is at light load: 4,000 edits/s take about three cores where they took 1.2, if the cores are there. Between that and a
+full load, cost hardly grows. At a full load the median is about 3 ms longer.
+
+## Receipts
+
+The owner marks a delivery that tells its author nothing but the author's own edits or presence. A busy server lets those wait.
+A program that waits for each save would then make eleven edits a second. These were the ways to spare it:
+
+- **Guess at the server,** from how soon a push follows a receipt. A program that does other work in between looks like a typist.
+- **A flag in the push.** The call that waits may come after the push has left.
+- **A ping with data,** which `WaitSaved` and `saved()` send at most once a second. That was chosen. On a server that was made to seem
+  busy, such a loop took 14 ms for each save, and one that only polled its status 99. The API's own laptops have no socket, and never wait.
+
+## Wrong guesses
+
+- **That the rate alone would do.** Work without waits uses about as many cores as ten times as much in batches, so a process's own use
+  tells nothing, and I concluded that cores need no watching. On two cores at 10,000/s that was worse than the old fixed wait, 34 ms against 21.
+  Spare cores come from `/proc/stat`. A container's quota does not show there, so only the rate and the beat protect such a node.
+- **That timer slack delays commits.** Without it the median went from 3.5 to 3.4 ms, for a tenth more cost.
+- **That fewer threads would save wake-ups.** Two for each node in place of four gave 18 / 50 at 32,000/s, and cost as much as the yielding pipe. One, on two cores, was slower too.
+- **That the WebSocket library, or the ledger's hash, was worth replacing.** They are about 5% of a server and 4% of a store node.
+
+## What is left
+
+At 20,000/s on four shared cores, an edit cost 68 + 93 µs. The floor was estimated at 40 to 46, on a processor whose writes take 6 µs where these take 9.
+
+| servers | % | stores | % |
+| --- | --: | --- | --: |
+| 3.8 writes to laptops, nearly all of it the kernel's, and half the laptop's end of loopback | 66 | ordering, hashing and delivering | 22 |
+| reading | 15 | Pebble's log and syncs; its first sweep | 12; 11 |
+| links, and finding each laptop | 11 | the scheduler and the collector | 18 |
+| the scheduler | 5 | messages and Raft | 17 |
+| | | cuts and files | 12 |
+
+Only a longer wait can remove more writes: 2.3 of them go to co-editors in ordinary manuscripts. Of the 3.4 ms at 4,000/s, the sync is 1.1,
+as the same run took 2.3 with the data in memory. Writing to a crowd one laptop after another is 0.6.
