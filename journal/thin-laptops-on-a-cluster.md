@@ -11,10 +11,18 @@ After the whole book had been typed over, there were only 5,000 tombstones. All 
 | cause | the remedy | its gain |
 | --- | --- | --- |
 | The Go client joins edits into one step of undo until it pauses for a second. A program that never pauses could undo everything, so its Hides never left their first generation. That step also grew without bound. | A step ends after 5,000 separate changes, and older steps keep as many in all. Typing on does not count, so no person gets there. | None by itself, because of the next. |
-| An early cut found a Hide superseded, and still left it open until a cut that counted, up to 200 s later. | It closes it. Nobody can undo that Hide, so there is no time to wait for. | With one laptop away and two million edits made, 2,054 kB became about 700. |
-| The benchmark typed years in minutes, so a laptop left in a window of half a book, and its pin kept all those stamps. | The window in which one leaves is now as short as in life. | A layer of the hard book took 95 kB, and then about 80. That is also the gain of cutting soon after a laptop falls silent. |
+| An early cut found a Hide superseded, and still left it open until a cut that counted, up to 200 s later. | It closes it. Nobody can undo that Hide, so there is no time to wait for. | With one laptop away, it had 2,054 kB before a third was typed. Now it has 612 at a third. |
+| The benchmark typed years in minutes, so a laptop left in a window of half a book, and its pin kept all those stamps. | The window in which one leaves is now as short as in life. | With 30 away, 3,216 kB became 2,928. |
 
 A replay showed neither of the first two, since each of its steps is a step of undo, and none of its cuts is early.
+
+The cluster now stores 1.55, 2.84 and 7.3 times the floor. **The last misses the aim of 6.** A cut at the very moment that each laptop leaves gains 12% in a replay at a tenth of the size (302 against 265 kB), and the cluster gets 9%.
+So timing has little more to give, and 6 would need a better coder. With 30 away each layer has half a book of revisions, whereas one absentee's levels off.
+That run was before busy books were stored loosely; a repeat did not end in the 11 minutes that it had. With versions on, and windows of half a book, the owner's node peaked at 1,059 MiB.
+
+A quiet book used to stay as its last cut had left it, though it takes three to make laptops thin. It is now cut until they are. Books of earlier releases have no count of the edits since their pins, so their ledgers' samples give a first one.
+
+The editor first took 9 s for a key in the hard book, on a busy machine. That book is one paragraph of 600,000 characters. With a break after every 600, eight keys are typed and saved in 2.3 s on a quiet one.
 
 ## The stall
 
