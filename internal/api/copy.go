@@ -104,5 +104,5 @@ func (a *API) copyImages(ctx context.Context, from, to string, sources []string)
 			return nil, err
 		}
 	}
-	return missing, a.mustExist(ctx, from) // or else its deletion may have taken them
+	return missing, nil
 }

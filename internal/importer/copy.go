@@ -87,6 +87,11 @@ func (im *Importer) CopyThreads(ctx context.Context, r *Request, book *manuscrip
 
 // CopyText is a copy's last commit. It has the text, the title and the metadata.
 func (im *Importer) CopyText(ctx context.Context, r *Request, book *manuscriptlog.Ledger, o *Original) error {
+	if now, err := im.ledger(ctx, o.name); err != nil {
+		return err
+	} else if now.Incarnation() != o.ledger.Incarnation() { // so its images and comments may have gone before they were read
+		return problem.New(http.StatusConflict, "%q was deleted, or its text discarded, while it was being copied", o.name)
+	}
 	return im.Change(ctx, r, func(v *Laptop) error {
 		if v.Ledger().Incarnation() != book.Incarnation() {
 			return catalog.ErrErased
