@@ -137,6 +137,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The baseline](baseline.md) | What is speed compared with? | |
 | [A fresh reader](fresh-reader.md) | Can a stranger use and explain Stet from its documents alone? | |
 | [One rig](one-rig.md), [one runner](one-runner.md), [ports](ports.md) | How do tests start and break processes? | |
+| [A second reading](a-second-reading.md) | Did any changed test become weaker? | |
 | [Flaky tests](flaky-tests.md) | Why did tests fail only now and then? | |
 | [Checks side by side](checks-side-by-side.md) | How do the tests survive a redesign? | |
 | [The editor's loose ends](editor-loose-ends.md) | Do the things that were seen, but not counted as bugs, break a promise? | |

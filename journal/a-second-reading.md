@@ -1,0 +1,33 @@
+# A second reading of changed tests
+
+**The problem.** Whoever changes a behaviour also changes its test, and sometimes the replay and the audit's judge too. Their agreement then proves little.
+So a model that wrote none of it read the removed and changed lines of tests and checkers from 3c1ea704 to 25ab5e32. These verdicts are from reading, unless they name a test.
+
+| change | verdict |
+| --- | --- |
+| The simulator lets Raft commit what old disks held (1c9b438d, and bulk entries later) | Sound. Only commands with those very sums pass, and only while the store must be refused. `TestFlawsOfTheArchiveAreCaught` now plants a blind witness under Raft too. |
+| A store that awaits its restore is not refused (b2b27f10) | Sound. A real refusal still fails the run. The three old seeds no longer reach the race, so the witness's own test is the guard. |
+| Early cuts close superseded Hides (3118de45) | Sound. A cut that counts could always have closed them at the same moment, and no undo stack or clipboard reaches two generations back. The new `TestAnEarlyCutThatClosesAHideCostsNoUndoAndNoLateEdit` uses neither judge. |
+| The largest entry is an adoption (04968be0) | Stricter, as it compares the exact text through two restores. But only `make largest-entry` runs it, and nothing archives an import of 63 MiB now. |
+| The anchors' model | Stricter. Its exemption for closed text is gone. |
+| Beats, pings and 24 partitions | As strict. The test of reads during an election now counts from the election's end, and no longer bounds the election at 680 ms. |
+| Edits at the size limit no longer end a manuscript's rest | The test was reversed with the rule. A writer who pastes and deletes about 9 MiB just under the limit waits for the next cut. |
+| [One runner](one-runner.md) | Every fault, length and limit is there. |
+| Planted violations get five tries | Right for a voided grant and a deleted move. A third plant had gained them by accident, and has one again. |
+| The audit's `stet nodes` may say that others lead for a node | Looser, and left so: a busy machine does make a node slow. Every node must still be ready, with its share. |
+| A tab's glances may lag, up to one in five | These are added readings. The earlier ones are judged as before. |
+| Suggested imports went from 15 seeds to 10 | They have 15 again. |
+| `make bench` | The same edits and checks. Its shared disks are now told to commit every 4 ms, which was about their own pace. |
+
+## What the new calls got wrong
+
+Each was where a new feature met an old way of removing things. Each has a test.
+
+| fault | fix |
+| --- | --- |
+| `--discard` erased the title and metadata, since it is logged as a deletion. | The restore sets them again. If it is broken off between its two commits, they are still lost. |
+| A repeat of a broken copy kept threads that had been deleted meanwhile. A reworded remark showed as unverified, below its old wording. | The repeat is refused. Removing the extra lines could remove remarks that were made on the copy. |
+| If the original was deleted and made again during a copy, that succeeded without its images. | The copy compares incarnations before it writes the text. |
+
+A 304 was never wrong in five formats after a comment. No export has the title, and a tag is a digest of the text, so a restore or a deletion cannot make one stale.
+Reading found nothing in proofs, presence, subjects or held receipts.
