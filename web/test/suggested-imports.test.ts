@@ -102,7 +102,7 @@ const editsBy =
 /** In this one, the file strikes a block that somebody has suggested moving. */
 const struckMove = 59;
 
-for (const seed of new Set([...seeds(10), struckMove])) {
+for (const seed of new Set([...seeds(15), struckMove])) {
   test(`Accept all gives the file, and Reject all the text from before (seed ${seed})`, async () => {
     const random = seeded(seed);
     const edits = editsBy(random);
