@@ -11,6 +11,8 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/text"
@@ -144,4 +146,15 @@ func TestTitlesAndMetadataOutlastADiscardButNotADeletion(t *testing.T) {
 	s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
 	s.Do(201, s.Admin, "PUT", "manuscripts/novel", "")
 	expectDetails(t, s, "novel", "{ map[]}")
+}
+
+func TestTitlesAndMetadataOutlastADiscardThatIsBrokenOff(t *testing.T) {
+	knownbug.Open(t, "TQ1", "novel has { map[]}")
+	s := start(t, 1)
+	writeOriginal(s)
+	s.Do(201, s.Admin, "POST", "manuscripts/novel/versions", `{"name":"Sound"}`)
+	before := apitest.Must(s.Servers[0].Call(s.Ctx, "novel", link.Stat, 0)).Ledger
+	apitest.Must(s.Servers[0].Call(s.Ctx, "novel", link.Discard, before.Incarnation())) // its first commit alone
+	s.Do(200, s.Admin, "POST", "manuscripts/novel/versions/1/restore", `{"discard":true}`)
+	expectDetails(t, s, "novel", "{Novel map[a:1]}")
 }
