@@ -149,7 +149,7 @@ func TestTitlesAndMetadataOutlastADiscardButNotADeletion(t *testing.T) {
 }
 
 func TestTitlesAndMetadataOutlastADiscardThatIsBrokenOff(t *testing.T) {
-	knownbug.Open(t, "TQ1", "novel has { map[]}")
+	knownbug.Open(t, "DT1", "novel has { map[]}")
 	s := start(t, 1)
 	writeOriginal(s)
 	s.Do(201, s.Admin, "POST", "manuscripts/novel/versions", `{"name":"Sound"}`)

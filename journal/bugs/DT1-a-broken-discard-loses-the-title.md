@@ -1,4 +1,4 @@
-# TQ1 (open): a discard that is broken off loses the title
+# DT1 (open): a discard that is broken off loses the title
 
 **Found by** [a second reading](../a-second-reading.md). Every discard lost the title and metadata then.
 
