@@ -25,6 +25,7 @@ looks for the shift at which the marks match, and says so, or that there is none
 | A name that ends in a number is coded from the nearest of 48 before it. | Prose with one away went from 1,763 to 1,544 kB, and with 30 from 11.3 to 9.6 MB. **Random ids gain nothing,** and the floor does not have this. |
 | A death is coded as a few pins after the last birth, since hidden text dies when its grace ends. | The copy edit with 1,000 away went from about 231 to 215 kB. |
 | 48 trails of ticks and not 16, and a far stamp starts a new one. | 5% of a cell of the copy edit with 100 away. |
+| 1,024 trails for text, since a copy editor may make hundreds of passes in one window. | The copy edit with 10 away went from 227 to 216 kB. |
 | Three open Hides are remembered, and not four. | 2% of the hard book's oldest layer. Seven were 3% worse. |
 
 ## Wrong guesses

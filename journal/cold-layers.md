@@ -64,7 +64,7 @@ book's shelf thaws to the bytes of a replica that kept every pin.
 
 | kB | floor | release 1.1 | one snapshot with Hides | the shelf |
 | --- | --: | --: | --: | --: |
-| a copy edit, 10 away | 143 | 244 | 247 | 227 |
+| a copy edit, 10 away | 143 | 244 | 247 | 216 |
 | 100 away | | 252 | 253 | 221 |
 | 1,000 away | | 276 | 248 | 215 |
 | the typical book, a laptop away | 166 | 243 | 284 | 268 |
@@ -72,8 +72,8 @@ book's shelf thaws to the bytes of a replica that kept every pin.
 
 The copy edit's figures for release 1.1 include the ledger, which is about 33 kB with 1,000 away. The other columns do not.
 
-**The copy edit** takes 1.6, 1.5 and 1.5 times what it does with nobody away, before the ledger. The aims, with it, were 1.25, 1.4 and 1.6. It replaces 17,000 short phrases in random order. The places and two
-lengths of those, and which of ten pins each follows, come to about 17 bits each, which is all that 1.25 allows. Their stamps take the rest. Every phrase starts and ends at a word, so coding
+**The copy edit** takes 1.5, 1.5 and 1.5 times what it does with nobody away, before the ledger. The aims, with it, were 1.25, 1.4 and 1.6. They were set from another script, on which 1.1 took 1.34 and 1.5; on this one it takes 1.70 and 1.76. It replaces 17,000 short phrases in random order. The places and two
+lengths of those, and which of ten pins each follows, come to about 17 bits each, which is all that 1.25 allows. Their stamps take the rest, and need at least 7 bits more, to say in which of 100 passes each was made. Every phrase starts and ends at a word, so coding
 from the letters might save 5 bits. That is ruled out, since a recovery rebuilds layers from a log whose letters are erased.
 
 **The typical book** is 10% over release 1.1. The sizes of Hides, and which pieces share one, are a quarter of its layer's cells. [They cannot be dropped](what-hides-cost.md).

@@ -30,8 +30,7 @@ The table has kB in all, and CPU time for a cut after ten minutes of typing, wit
 
 These predate two gains in bytes, and the sizes are `usualSizes` in `text/shelf.go`. We chose for bytes, with enough blocks for eight cores. Below that, a cut's time is that of sorting one volume again.
 
-**So a cut of 40 ms, or 200 with all marks visible, is not reached.** Smaller volumes are not the way: the typical book's top grows by 6% in two and by 31% in eleven. What should work is to leave a busy
-manuscript's changed blocks in small volumes of their own, and bind them again at the cut that finds it quiet. The format allows that, but erasure needs the old volume rewritten once.
+So smaller volumes do not lead to a cut of 40 ms: the typical book's top grows by 6% in two and by 31% in eleven. [Loose cuts](loose-cuts.md) do.
 
 ## A return
 
@@ -56,6 +55,8 @@ The hard book is at three times the roofline. The mixer takes 35 to 45% of it, a
 | Untouched text is passed over without asking. | It was lost in the noise. We had expected 15%. |
 | A block's layers are revised and coded one at a time. | The widest fold took 1,237 MiB, and then 1,011. |
 | The outline is freed before any cell is read. | Then 711. |
+| Blocks are assembled while later ones still thaw, and untouched marks are copied straight through. | The answer took 4.0 s and 512 MiB, and a co-editor's 0.8 s. |
+| Idle cores code the layers of a block. | The fold in one twentieth took 5.2 s. Reading its 30 layers is still serial. |
 
 ## An ordinary cut
 

@@ -13,7 +13,7 @@ spells what its window deleted. A link that was made and deleted after the absen
 | Wait for one cut at most. | Cuts may be ten minutes apart, so that is too long already. |
 | Do not wait if the layer spells any label. | In a closely linked book every deletion loses one, which the old pin nearly always has too. |
 | Keep a filter of the labels that each cell writes. | About a byte for each: 150 kB for a layer of the hard book (estimate). |
-| **Two bits for each cell:** it spells a label, and it writes one. | A label that the pin has not seen was written since. So the layer waits unless some block has both. |
+| **Two bits for each cell:** it spells a label, and it writes one that the plane below lacks. | A label that the pin has not seen was written since. So the layer waits unless some block has both. |
 
 The price is that a cut does join, in the blocks that it touches, where links or comments both come and go while a laptop is away.
 

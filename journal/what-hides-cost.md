@@ -76,8 +76,20 @@ The engine alone writes a text without Hides within a tenth of its former time. 
 | e42997f6 | 11.4, 12.0 and 14.1 s | 29,154 | 24,203 | 0 |
 | 6300bd0f | 17.3, 18.4 and 20.4 s | 30,812 | 24,896 | 945 |
 
-That is 1.54 times the time. A profile of the script with a laptop away shows no one cause. Carrying IDs across catch-ups is 9% of it and the writer 7%. The rest is cuts, digests and
-snapshots, of a text that has more pieces.
+That was 1.54 times the time, with no one cause. These are the shares of its profile that have since gone:
+
+| change | gain |
+| --- | --: |
+| A laptop that only catches up never freed its unused labels, and indexed them all again each time. Release 1.1 has that leak too. | 9% |
+| The maps of IDs are sorted by radix, and only if they are out of order. | 6% |
+| A cut checks its block sort once and not twice, and counts while it encodes. | 5% |
+
+It then took 1.16 times the processor time. Giving the collector more room, and remembering fates' shapes, gained less than the noise. [The results](../docs/results.md#the-engine) have the present ratios.
+What is left is flat. With a laptop away, every cut passes over more pieces, since Hides do not join as tombstones did. And each visitor to a shelved book costs a thaw and a block sort:
+the copy edit with 100 away plays in 80 s, where 1.1 took 48.
+
+On a shelf, against the same shelf with plain deletions (`bench/shelf -hides=false`), Hides add 2% to the copy edit with ten away, 17% to the typical book at a fifth of its size, and
+8% and 26% to the hard book at a tenth, with one and three away. Of those last 35 kB, 25 are the sizes and which pieces share one. No coding can drop them.
 
 The tombstones are the last 200 to 400 steps of each laptop, which it can still undo. Five scripts of both books, with up to three away, ended 400 to 800 bytes larger than in 1.1 (0.5 to 3%).
 Two cuts later this one has no tombstone, and takes 24,275 bytes against 24,203. To end without them after three cuts, the grace would have to be one cut, or an undo's stack one step.
