@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
 import { mintToken, type TokenOptions } from "../src/backend.js";
 import type * as Package from "../src/node.js";
 import { payloadOf } from "../src/token.js";
@@ -90,7 +91,7 @@ test("editing the tree changes only the difference, and undoes nobody's edit", a
     mine.insert(1, "The "),
   ]);
   await Promise.all([mine.saved(), theirs.saved()]);
-  await until(() => mine.text() === theirs.text());
+  await until(() => isDeepStrictEqual(mine.delta(), theirs.delta())); // the heading's level changes no text
   assert.deepEqual(await mine.tree(), await theirs.tree());
   const { data } = (await ann.fetchFile("tree", "markdown"))!;
   assert.match(new TextDecoder().decode(data), /^## The Title\n\n- number one 😀\n+- \*two\*\n+- three\n\n\| a/u);
