@@ -45,7 +45,10 @@ for a server, 97 and 890. Network faults took 660 to 1,400. **Two trials were ov
 
 - A few laptops waited 2.1 to 4 s after their partitions had been handed back to a node that had just restarted. Its 2 s hold for laptops that may prove a loss
   (`holdsEdits`) fits the first figure. The rest is not explained.
-- After all stores had been killed, the last laptop resumed in 4.3 s, where the limit is 4. The stores took 1.7 s to be ready, and a laptop pauses for up to 2.7.
+- After all stores had been killed, the last laptop resumed in 4.3 s, where the limit is 4. A laptop pauses for up to 2.7, so servers must take it within 1.3.
+  With the archive, the stores alone took 1.7. But without it, too, I saw 3.3, 4.1, 4.1 and 5.1 s, against 3.3 to 3.7 before this work. I blamed 48 groups' elections, wrongly: they took 0.75 s.
+  A relay refuses laptops until it hears itself, and told a restarted node its topics only once a second. Now it does so on connecting, and six trials took 3.3 to 3.6 s.
+  That does not account for the 5.1, and the trial with the archive was not repeated.
 
 ## Watchers on a silent server
 

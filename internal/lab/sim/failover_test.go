@@ -100,3 +100,21 @@ func TestDistanceAndShortPausesCauseNoElections(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientHearsItsFirstAnnouncementAfterAnOutage(t *testing.T) {
+	runSites(t, 3, "---", func(s *site) {
+		client, heard := s.newClient(s.w.newClientMachine("relay"), ""), false
+		client.Listen("itself", func([]byte) { heard = true })
+		s.w.pass(50 * time.Millisecond) // until it has connected
+		s.exit(s.nodes...)
+		s.w.pass(200 * time.Millisecond)
+		for _, h := range s.nodes {
+			h.start()
+		}
+		s.w.pass(200 * time.Millisecond)
+		client.Announce("itself", nil)
+		if s.w.pass(20 * time.Millisecond); !heard {
+			s.w.fail("it heard nothing")
+		}
+	})
+}

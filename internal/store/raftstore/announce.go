@@ -114,13 +114,25 @@ func (c *Client) tellHubs(msg []byte) {
 	if c.layout != nil {
 		addrs = c.layout.hubsFirst()
 	}
-	var links []*link
+	var links, untold []*link
 	for _, addr := range addrs[:min(len(addrs), hubs)] {
 		if l := c.link(addr, Urgent); l != nil && l.conn.Queued() < maxListenQueue {
 			links = append(links, l)
+			if !l.isHub && len(c.listeners) > 0 && msg[0] != frameListen {
+				untold = append(untold, l)
+			}
+			l.isHub = true
 		}
 	}
+	// After an outage a relay refuses laptops until it hears itself, so a new connection does not wait for relistenEvery.
+	var topics []byte
+	if len(untold) > 0 {
+		topics = c.topics()
+	}
 	c.mu.Unlock()
+	for _, l := range untold {
+		l.conn.Send(topics)
+	}
 	for _, l := range links {
 		l.conn.Send(msg)
 	}
@@ -161,13 +173,17 @@ func (c *Client) sendTopics() {
 			c.sendTopics()
 		})
 	}
+	c.tellHubs(c.topics())
+}
+
+func (c *Client) topics() []byte {
 	var w wire.Writer
 	c.writeLayout(&w)
 	w.Int(len(c.listeners))
 	for _, l := range c.listeners {
 		w.Text(l.topic)
 	}
-	c.tellHubs(frame(frameListen, w))
+	return frame(frameListen, w)
 }
 
 func (c *Client) hear(r *wire.Reader) {

@@ -61,6 +61,7 @@ type link struct {
 	node    *contact
 	conn    transport.Conn
 	foreign bool // it has led to a node of another cluster
+	isHub   bool // tellHubs has used it
 }
 
 func (l *link) isOpen() bool { return slices.Contains(l.node.links[:], l) }
