@@ -25,7 +25,7 @@ Each was where a new feature met an old way of removing things. Each has a test.
 
 | fault | fix |
 | --- | --- |
-| `--discard` erased the title and metadata, since it is logged as a deletion. | The restore sets them again. If it is broken off between its two commits, they are still lost. |
+| `--discard` erased the title and metadata, since it is logged as a deletion. | Its Erase says that they stay. [Setting them again was not enough](bugs/DT1-a-broken-discard-loses-the-title.md). |
 | A repeat of a broken copy kept threads that had been deleted meanwhile. A reworded remark showed as unverified, below its old wording. | The repeat is refused. Removing the extra lines could remove remarks that were made on the copy. |
 | If the original was deleted and made again during a copy, that succeeded without its images. | The copy compares incarnations before it writes the text. |
 

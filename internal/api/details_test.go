@@ -11,7 +11,6 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -149,12 +148,23 @@ func TestTitlesAndMetadataOutlastADiscardButNotADeletion(t *testing.T) {
 }
 
 func TestTitlesAndMetadataOutlastADiscardThatIsBrokenOff(t *testing.T) {
-	knownbug.Open(t, "DT1", "novel has { map[]}")
-	s := start(t, 1)
+	t.Parallel()
+	cfg := server.Config{Store: new(store.Memory), Partitions: 1}
+	s := apitest.New(t, 1).Start(cfg)
 	writeOriginal(s)
+	follower := s.Synced(s.Laptop(client.Options{}), "novel")
 	s.Do(201, s.Admin, "POST", "manuscripts/novel/versions", `{"name":"Sound"}`)
 	before := apitest.Must(s.Servers[0].Call(s.Ctx, "novel", link.Stat, 0)).Ledger
 	apitest.Must(s.Servers[0].Call(s.Ctx, "novel", link.Discard, before.Incarnation())) // its first commit alone
+	check(t, follower.WaitSynced(s.Ctx))
+	s.Stop()
+	s.Start(cfg)
 	s.Do(200, s.Admin, "POST", "manuscripts/novel/versions/1/restore", `{"discard":true}`)
+	s.Do(200, s.Admin, "POST", "manuscripts/novel/cut", "")
+	for _, m := range []*client.Manuscript{follower, s.Synced(s.Laptop(client.Options{}), "novel")} {
+		if check(t, m.WaitSynced(s.Ctx)); m.Title() != "Novel" {
+			t.Errorf("a laptop has the title %q", m.Title())
+		}
+	}
 	expectDetails(t, s, "novel", "{Novel map[a:1]}")
 }

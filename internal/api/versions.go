@@ -382,11 +382,6 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if err != nil {
 		return Restored{}, err
 	}
-	before, err := a.ledger(ctx, r.name)
-	if err != nil {
-		return Restored{}, err
-	}
-	body.Details = before.Details
 	incarnation := h.stored.Ledger.Incarnation()
 	report, err := a.server.Call(ctx, r.name, link.Discard, incarnation)
 	switch {

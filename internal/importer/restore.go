@@ -7,7 +7,6 @@ import (
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/metadata"
 	"github.com/stetsync/stet/internal/textdiff"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
@@ -21,9 +20,6 @@ type Restoring struct {
 	// It is off because that text is lost, so set it for nothing else. The gain was not measured. See
 	// journal/limits.md.
 	Discard bool `json:"discard,omitempty"`
-
-	// Details are the title and metadata from before a discard, which are set again.
-	Details *metadata.Details `json:"-"`
 }
 
 // Restored says what restoring did, in characters.
@@ -64,11 +60,6 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 				return err
 			}
 			result.Before = before.ID
-		}
-		if lacking, _ := body.Details.MergeInto(v.Details(), nil); len(lacking) > 0 {
-			if _, err := v.Act(false, func(by text.Author) ([]text.Edit, error) { return v.Doc().SetDetails(by, lacking) }); err != nil {
-				return err
-			}
 		}
 		if err := v.applyMoving(ctx, c, patch, moves); err != nil {
 			return err

@@ -37,6 +37,8 @@ const (
 	MarkPin      // the row ID keeps Cut for the Mark whose id is Number
 	Inherit      // a lost log had deleted the manuscript Number times, last by the deletion ID; see Ledger.MayInherit
 
+	eraseText // only in an encoding: an Erase that KeepsDetails
+
 	kinds
 )
 
@@ -57,6 +59,8 @@ type Entry struct {
 	Shelving Shelving // of a Cut
 	Archived bool     // of a Seal: the archive has the log up to its checkpoint; see trail.go
 	Loose    bool     // of a Seal: see loose.go
+
+	KeepsDetails bool // of an Erase: it is a discard's, so the title and metadata stay
 
 	Receipts []Receipt // of the imports that the entry makes, or brings back after a restore
 
@@ -128,6 +132,10 @@ func (e *Entry) Read(r *wire.Reader) {
 
 // writeHead writes all but the edits themselves. A cut is written plus one, so that NoCut is 0.
 func (e *Entry) writeHead(w *wire.Writer) {
+	if e.KeepsDetails {
+		w.Byte(byte(eraseText))
+		return
+	}
 	e.writeKind(w)
 	if e.Kind.InStream() {
 		w.Int(e.Member)
@@ -260,6 +268,9 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Number = r.Uint()
 	case Adopt:
 		e.Snapshot = r.Bytes()
+	case eraseText:
+		r.Require(len(e.Receipts) == 0)
+		e.Kind, e.KeepsDetails = Erase, true
 	}
 	return 0
 }

@@ -24,7 +24,7 @@ func TestAHeldUpAskTakesNoPinAfterARestoreOrADeletion(t *testing.T) {
 	const firstAsk = manuscriptlog.AsksPerStart + 1
 	for name, forget := range map[string]func(*desk){
 		"restore":  func(d *desk) { d.LastRestore.ID += 2 },
-		"deletion": func(d *desk) { d.Erase(); d.Create() },
+		"deletion": func(d *desk) { d.Erase(false); d.Create() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			d, key := newDesk(t, 0), protocol.Key{7}

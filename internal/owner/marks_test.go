@@ -56,7 +56,7 @@ func (b *markedBook) step(r *rand.Rand) string {
 		}
 		return "a request comes late"
 	case n == 16:
-		b.Erase()
+		b.Erase(false)
 		b.Create()
 		b.append(&manuscriptlog.Entry{Kind: manuscriptlog.Seal, Number: l.Checkpoint})
 		for mark := range b.restores {

@@ -53,7 +53,7 @@ func (m *manuscript) erase(c *call) {
 	case c.means(l.Incarnation()) || past.to == l.Incarnation() && past.from <= c.id && c.id < past.to:
 		if l.Exists() || restored {
 			past.deleted = l.Incarnation()
-			m.logErase()
+			m.logErase(false)
 			c.done = true
 		}
 	case c.id <= past.deleted, !manuscriptlog.IncarnationExists(c.id) && !restored:
@@ -70,15 +70,15 @@ func (m *manuscript) discardText(c *call) {
 	if m.pastIncarnations.to != l.Incarnation() {
 		m.pastIncarnations.from = l.Incarnation()
 	}
-	m.logErase()
+	m.logErase(true)
 	m.owner.Create()
 	m.pastIncarnations.to = l.Incarnation()
 	c.done, c.seal = true, l.Origin
 }
 
-func (m *manuscript) logErase() {
+func (m *manuscript) logErase(keepDetails bool) {
 	m.abandonJob() // a cut may take any time
-	m.owner.Erase()
+	m.owner.Erase(keepDetails)
 	m.cuts.eraseBy, m.cuts.requested = 0, false
 }
 

@@ -1,10 +1,12 @@
-# DT1 (open): a discard that is broken off loses the title
+# DT1: a discard lost the title
 
-**Found by** [a second reading](../a-second-reading.md). Every discard lost the title and metadata then.
+**Found by** [a second reading](../a-second-reading.md).
 
-**Cause.** A discard's first commit is an Erase, which clears the ledger's details. The API remembers them, and sets them again in its second commit.
-If that fails, a repeat finds none.
+**Cause.** A discard's first commit is an Erase, which cleared the ledger's title and metadata.
 
-**Untried.** The owner could log them in the first commit, which takes a new kind of entry. Keeping them through every Erase would leave a deleted book's title in its last snapshot.
+**What failed.** The API remembered them, and set them again in its second commit. If that was broken off, a repeat found none.
+Keeping them through every Erase would leave a deleted book's title in its last snapshot.
 
-**Test.** `TestTitlesAndMetadataOutlastADiscardThatIsBrokenOff` in `internal/api` is expected to fail.
+**Fix.** A discard's Erase says that they stay. It holds none of their text, so there is nothing more to erase.
+
+**Test.** `TestTitlesAndMetadataOutlastADiscardThatIsBrokenOff` in `internal/api`.

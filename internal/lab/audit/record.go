@@ -109,6 +109,7 @@ const (
 	kindEndAfterLoss
 	kindMarkPin
 	kindInherit
+	kindEraseText
 )
 
 // The kinds of notice that a laptop may give when its edits could not be placed exactly.

@@ -150,6 +150,8 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 	case kindAdopt:
 		e.state = r.bytes().b
 		e.Rest = []uint64{uint64(crc32.ChecksumIEEE(e.state))}
+	case kindEraseText:
+		e.Kind = kindErase
 	case kindFallback, kindErase, kindRevive, kindEndRecovery:
 	default:
 		panic(fmt.Sprint("an entry of kind ", e.Kind))
