@@ -27,9 +27,11 @@ const (
 var errCorrupt = errors.New("the compressed bytes are damaged")
 
 // Block sorting does not pay on short columns. Very long ones are sorted in pieces, which bounds the memory that it needs.
+// A column beyond maxColumn would hold up a cut for many seconds each time that it is written or read.
 const (
 	minSorted = 2 << 10
 	maxSorted = 4<<20 - 4096
+	maxColumn = 16 << 20
 )
 
 // A Func returns a column's stored form, which may use the memory of dst.
@@ -78,7 +80,7 @@ func Tightly(dst, raw []byte) ([]byte, int) {
 // TightlyUnchecked is Tightly for a caller that reads it back itself.
 func TightlyUnchecked(dst, raw []byte) ([]byte, int) {
 	quick, codec := Quickly(dst, raw)
-	if len(raw) < minSorted || len(quick) < 256 {
+	if len(raw) < minSorted || len(raw) > maxColumn || len(quick) < 256 {
 		return quick, codec
 	}
 	sorted, err := sortPieces(raw)

@@ -35,3 +35,15 @@ func TestALongColumnIsSortedInPieces(t *testing.T) {
 		}
 	}
 }
+
+func TestAHugeColumnIsNotSorted(t *testing.T) {
+	t.Parallel()
+	words, random := strings.Fields("red orange yellow green blue indigo violet light"), rand.New(rand.NewPCG(1, 1))
+	var raw []byte
+	for len(raw) <= maxColumn {
+		raw = append(raw, words[random.IntN(len(words))]...)
+	}
+	if _, codec := Tightly(nil, raw); codec != Zstandard {
+		t.Errorf("it has codec %d", codec)
+	}
+}
