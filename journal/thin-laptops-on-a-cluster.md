@@ -18,7 +18,8 @@ A replay showed neither of the first two, since each of its steps is a step of u
 
 The cluster now stores 1.55, 2.84 and 7.3 times the floor. **The last misses the aim of 6.** A cut at the very moment that each laptop leaves gains 12% in a replay at a tenth of the size (302 against 265 kB), and the cluster gets 9%.
 So timing has little more to give, and 6 would need a better coder. With 30 away each layer has half a book of revisions, whereas one absentee's levels off.
-That run was before busy books were stored loosely; a repeat did not end in the 11 minutes that it had. With versions on, and windows of half a book, the owner's node peaked at 1,059 MiB.
+At a tenth of the size the cluster stores 11.7 times the floor, probably because the text that can still be undone is then a large part of the book.
+The full-size run was before busy books were stored loosely; a repeat did not end in the 11 minutes that it had. With versions on, and windows of half a book, the owner's node peaked at 1,059 MiB.
 
 A quiet book used to stay as its last cut had left it, though it takes three to make laptops thin. It is now cut until they are. Books of earlier releases have no count of the edits since their pins, so their ledgers' samples give a first one.
 
@@ -29,7 +30,7 @@ The editor first took 9 s for a key in the hard book, on a busy machine. That bo
 Each cut throws away the thawed snapshot, and the followers' preparation. The chaos test cuts at least every 10 s, and a returning laptop waits up to 10 s for a silent follower. So its turn could be
 ended again and again, for up to ten minutes. A thaw on a starved machine could be overtaken in the same way: in an audit, a browser waited 46 s for a snapshot. Now **no cut is logged during a thaw, and nobody waits for a second turn.**
 A test shows the first mechanism. We had not kept the record of the 71 s, so that it was the cause there is an inference.
-`stetlab chaos --cold` then still had a stall of 20 s, which is just how long a turn waited for a laptop that had fallen silent. Both waits now follow the snapshot's size, from 2 s.
+`stetlab chaos --cold` then still had a stall of 20 s, which is just how long a turn waited for a laptop that had fallen silent. Both waits now follow the snapshot's size, from 2 s. That run has not been repeated since.
 
 "The log has moved" is the store's answer to a stale writer. It has not come again. Partitions do change hands on a saturated machine, and a cut that has taken five minutes is given up while its job runs on. Either would explain it, and neither does harm.
 
