@@ -136,6 +136,8 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Attacking moves](attacking-moves.md) | Who judges a move, if a merge can match the replay and still be wrong? | |
 | [The baseline](baseline.md) | What is speed compared with? | |
 | [A fresh reader](fresh-reader.md) | Can a stranger use and explain Stet from its documents alone? | |
+| [Small decisions in the clients](small-decisions-in-the-clients.md) | What do the editor and the package do in each corner case? | |
+| [What the fixes of 1.1 changed](release-1.1.md) | What did they cost in formats, availability, bytes and time? | in part, [the changelog](../CHANGELOG.md) |
 | [One rig](one-rig.md), [one runner](one-runner.md), [ports](ports.md) | How do tests start and break processes? | |
 | [A second reading](a-second-reading.md) | Did any changed test become weaker? | |
 | [Flaky tests](flaky-tests.md) | Why did tests fail only now and then? | |
