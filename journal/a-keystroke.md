@@ -6,7 +6,7 @@ At 4,000 edits/s a keystroke took 15 ms to reach a co-editor, and most of that w
 small, up to 18 ms. At 32,000/s an edit cost three times its floor. The aims were 3 ms at the median and 10 at p99, 0.6 of the cost, and five
 times Hocuspocus's edits for each core. [The results](../docs/results.md#a-keystroke) say how far each was reached.
 
-All runs here are of `bench/keystroke.py` on virtual EPYCs, one run of 6 to 12 s each, and none lost or misread an edit. "Quiet" is a machine
+All runs here are of `bench/keystroke.py` on virtual EPYCs, one run of 6 to 20 s each, and none lost or misread an edit. "Quiet" is a machine
 that ran nothing else, though its host had other tenants. "Shared" had eight cores to itself but not the disk, and there p99 means little.
 Cells are p50 / p99 to a co-editor in ms, and µs for each edit as servers + stores.
 
@@ -24,15 +24,15 @@ The longest wait for a commit went from 6 ms to 12, since that one wait also joi
 | A beat starts only when the last has ended, and not [after 2 ms](../experiments/overlapping-beats/README.md) | quiet, 4,000/s, 8 cores | 4.0 / 9.3, 235 + 605 | 3.5 / 6.8, 223 + 588 |
 | Spare cores count | shared, 10,000/s, 2 cores | 34 / 178, 53 + 122 | 21 / 160, 58 + 108 |
 | A pipe's writer yields once, so that a beat's partitions share its write. The first run was being profiled | quiet, 32,000/s, 14 cores | 14.5 / 29, 94 + 88 | 14.3 / 25, 83 + 74 |
-| Receipts wait up to 90 ms for the next write | shared, 12,000/s, 4 cores, full in the first run | 5.8 writes for each edit, 98 + 151 | 5.8, 88 + 148 |
+| Receipts wait up to 90 ms for the next write | quiet, 32,000/s, 14 cores | 4.5 writes for each edit, 96 + 78 | 4.1, 84 + 74 |
 | A socket has a stack and a buffer only during a message | shared, 4,500 laptops | 215 MB | 106 MB, and no change in cost |
 | The ledger is hashed without allocating | shared | 4.5% of the stores' time | 4.2% |
 | A shared disk follows the rule | | not measured by itself | |
 
 An idle laptop with TLS holds about 10 kB of a server's heap, of which TLS has 6. Package `tls` also keeps a buffer as large as the laptop's longest record.
 
-**The price** is at light load: 4,000 edits/s take about three cores where they took 1.2, if the cores are there. Between that and a
-full load, cost hardly grows. At a full load the median is about 3 ms longer.
+**The price** is at light load: 4,000 edits/s take 3.4 cores where they took 1.3, if the cores are there. Eight times as many
+take 5.0, where they took 6.9, and their median is nearly 5 ms longer.
 
 ## Receipts
 
@@ -52,6 +52,23 @@ A program that waits for each save would then make eleven edits a second. These 
 - **That timer slack delays commits.** Without it the median went from 3.5 to 3.4 ms, for a tenth more cost.
 - **That fewer threads would save wake-ups.** Two for each node in place of four gave 18 / 50 at 32,000/s, and cost as much as the yielding pipe. One, on two cores, was slower too.
 - **That the WebSocket library, or the ledger's hash, was worth replacing.** They are about 5% of a server and 4% of a store node.
+
+## The loss against Hocuspocus
+
+I ran `make bench-peer` only at the end, which was a mistake: it gave 0.71, with 2,000 edits/s for each core against 2,828. The disk was shared, and
+only Stet waits for it. These are single runs of Stet's half, at 4,000 for each of two cores. Cells are p50 / p99 in ms, and the cores used.
+
+| | quiet | shared |
+| --- | --- | --- |
+| release 1.1 | 21 / 35, 1.10 | 21 / 36, 1.16 |
+| now | 15 / 61, 1.28 | 20 / 98, 1.44; and 21 / 236 |
+| with 12 partitions in place of 24 | 16 / 42, 1.29 | |
+| with no sweep during the run | 17 / 34, 1.34 | 18 / 54, 1.40 |
+| with both | 15 / 31, 1.27 | |
+
+So the tail comes mostly from the first sweep, 10 s after a node starts; later ones come every 100 s. Release 1.1 sweeps then too, but that did not show in its
+profile, and now it is about a fifth of the stores' time in those seconds. The rule shares the blame, as it leaves about 0.2 of a core less to absorb such work.
+Moving the sweep would only flatter short runs. What should be tried is a sweep that paces itself, and a longer wait where cores are short: 1.1 waited 18 ms at this rate.
 
 ## What is left
 
