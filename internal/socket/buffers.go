@@ -23,15 +23,19 @@ const freeMessage = 4 << 10
 
 // unauthenticated holds the connections that have shown no token. When it is full it closes the oldest. Were it to turn away the
 // newest, whoever had filled it could keep everybody out; as it is, a laptop is in it for only one round trip.
+//
+// An HTTP connection returns here between requests. Those are queued apart, and the longer queue gives way, so that
+// strangers cannot close a program's connection just as it sends its next request.
 type unauthenticated struct {
-	mu    sync.Mutex
-	queue list.List // of closable
-	byKey map[any]*list.Element
+	mu                  sync.Mutex
+	strangers, returned list.List // of closable
+	byKey               map[any]*list.Element
 }
 
 type closable struct {
-	key   any
-	close func()
+	key      any
+	close    func()
+	returned bool // from a request with a valid token
 }
 
 // enter reports whether it has closed another connection.
@@ -41,15 +45,13 @@ func (u *unauthenticated) enter(c closable, room int) (crowded bool) {
 	if u.byKey == nil {
 		u.byKey = map[any]*list.Element{}
 	}
-	if element := u.byKey[c.key]; element != nil {
-		u.queue.Remove(element)
-	}
-	u.byKey[c.key] = u.queue.PushBack(c)
-	if u.queue.Len() <= room {
+	c.returned = u.remove(c.key).returned || c.returned
+	u.byKey[c.key] = u.queue(c.returned).PushBack(c)
+	if len(u.byKey) <= room {
 		return false
 	}
-	oldest := u.queue.Remove(u.queue.Front()).(closable)
-	delete(u.byKey, oldest.key)
+	oldest := u.queue(u.returned.Len() >= u.strangers.Len()).Front().Value.(closable)
+	u.remove(oldest.key)
 	go oldest.close()
 	return true
 }
@@ -57,14 +59,27 @@ func (u *unauthenticated) enter(c closable, room int) (crowded bool) {
 func (u *unauthenticated) leave(key any) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if element := u.byKey[key]; element != nil {
-		u.queue.Remove(element)
-		delete(u.byKey, key)
-	}
+	u.remove(key)
 }
 
-func (e *Endpoint) addUnauthenticated(key any, close func()) {
-	if e.unauthenticated.enter(closable{key, close}, e.cfg.Anonymous) {
+func (u *unauthenticated) remove(key any) (was closable) {
+	if element := u.byKey[key]; element != nil {
+		was = element.Value.(closable)
+		u.queue(was.returned).Remove(element)
+		delete(u.byKey, key)
+	}
+	return was
+}
+
+func (u *unauthenticated) queue(returned bool) *list.List {
+	if returned {
+		return &u.returned
+	}
+	return &u.strangers
+}
+
+func (e *Endpoint) addUnauthenticated(c closable) {
+	if e.unauthenticated.enter(c, e.cfg.Anonymous) {
 		e.cfg.Metrics.Crowded.Inc()
 	}
 }
@@ -73,12 +88,11 @@ func (e *Endpoint) addUnauthenticated(key any, close func()) {
 // without a token, except while it is admitted.
 func (e *Endpoint) ConnState(conn net.Conn, state http.ConnState) {
 	ConnState(conn, state)
-	if state == http.StateActive {
-		return
-	}
-	e.unauthenticated.leave(conn)
-	if state == http.StateNew || state == http.StateIdle {
-		e.addUnauthenticated(conn, func() { conn.Close() })
+	switch state {
+	case http.StateNew, http.StateIdle:
+		e.addUnauthenticated(closable{key: conn, close: func() { conn.Close() }})
+	case http.StateHijacked, http.StateClosed:
+		e.unauthenticated.leave(conn)
 	}
 }
 
@@ -101,7 +115,7 @@ func (e *Endpoint) Admit(r *http.Request) (done func()) {
 	} else {
 		keepLittleUnsent(conn)
 	}
-	return func() { e.addUnauthenticated(conn, func() { conn.Close() }) }
+	return func() { e.addUnauthenticated(closable{key: conn, close: func() { conn.Close() }, returned: true}) }
 }
 
 // readMessage reads one WebSocket message into an empty buffer, or says why the connection must end.

@@ -58,7 +58,7 @@ func (e *Endpoint) ServeSync(w http.ResponseWriter, r *http.Request) {
 	}
 	c := &laptopConn{ws: ws, input: h.input, conn: conn.(*eagerConn), endpoint: e, sampled: rand.N(sampleOneIn) == 0}
 	c.conn.takeOver()
-	e.addUnauthenticated(c, c.conn.raw.shut)
+	e.addUnauthenticated(closable{key: c, close: c.conn.raw.shut})
 	c.laptop = e.cfg.Accept(c)
 	if incompatible != nil {
 		c.laptop.Dismiss(incompatible)

@@ -10,3 +10,6 @@
 extends the deadline.
 
 **Test.** `TestStrangersWhoPromiseABodyCountAsAnonymous`.
+
+**What the fix cost.** A program's idle HTTP connection queued with the strangers, so a flood could close it just as a POST was sent. `TestConnectionsWithoutATokenKeepNoLaptopOut` failed
+so in 3 of 291 runs on starved cores, one of them on 1.1. Since 1.2 such connections have their own queue within the same limit, and the longer queue gives way. Then 929 runs passed.
