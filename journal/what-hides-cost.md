@@ -86,7 +86,7 @@ That was 1.54 times the time, with no one cause. These are the shares of its pro
 
 It then took 1.16 times the processor time. Giving the collector more room, and remembering fates' shapes, gained less than the noise. [The results](../docs/results.md#the-engine) have the present ratios.
 What is left is flat. With a laptop away, every cut passes over more pieces, since Hides do not join as tombstones did. And each visitor to a shelved book costs a thaw and a block sort:
-the copy edit with 100 away plays in 80 s, where 1.1 took 48.
+the copy edit with 100 away plays in 80 s, where 1.1 took 48, and that with 10 in 13 s against 7. Those are single runs on a busy machine.
 
 On a shelf, against the same shelf with plain deletions (`bench/shelf -hides=false`), Hides add 2% to the copy edit with ten away, 17% to the typical book at a fifth of its size, and
 8% and 26% to the hard book at a tenth, with one and three away. Of those last 35 kB, 25 are the sizes and which pieces share one. No coding can drop them.
