@@ -117,6 +117,25 @@ test("every tool, the word count and the title can be reached at any width", asy
   assert.ok((await visitor.locator(".bar h1").boundingBox())!.y >= 0);
 });
 
+test("a long status and a co-editor leave room for the title", async () => {
+  const [a] = await begin("crowded", "One two.", ann);
+  const other = await ann.open("a-manuscript-with-a-name-that-fills-the-whole-bar");
+  const check = async () => {
+    for (const width of [1280, 1100, 800, 720, 390, 320]) {
+      await a.setViewportSize({ width, height: 700 });
+      assert.deepEqual(await unreachable(a, ".bar button, .status"), [], `at ${width} px`);
+    }
+  };
+  await a.locator(".keep-offline").waitFor();
+  await ben.open("crowded");
+  await a.locator(".peers .avatar").first().waitFor();
+  await check();
+  ann.network.online = false;
+  await other.locator(".ProseMirror").pressSequentially("Unsent.");
+  await shows(a, ".status", /Offline.*waiting in/);
+  await check();
+});
+
 test("the link dialog knows mail addresses and telephone numbers", async () => {
   const [a] = await begin("links", "Here.", ann);
   for (const [typed, href] of Object.entries({
