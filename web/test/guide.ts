@@ -2,8 +2,8 @@
 // port is changed. It needs the npm registry, so `make test-guide` runs it, and `make test` does not.
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
-import { cpSync, mkdirSync, readdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
+import { execFile, type ExecFileException } from "node:child_process";
+import { cpSync, mkdirSync, readdirSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
@@ -134,6 +134,21 @@ test("examples/checker works as its README says", async () => {
   assert.match(said, /found 54 dated.*accepted 28 corr.*Opticks found the other 26.*26 anchors still/s);
 });
 
+/**
+ * On a busy machine npm can go idle for good while it unpacks, and it has no limit of its own for that. So a stalled
+ * install of Next.js starts over, once. The package is no part of this: it gets no second chance.
+ */
+async function installNext(cwd: string) {
+  const args = ["install", "--no-audit", "--no-fund", "next@16", "react", "react-dom"];
+  const install = (timeout: number) => promisify(execFile)("npm", args, { cwd, timeout, killSignal: "SIGKILL" });
+  await install(75_000).catch((error: ExecFileException) => {
+    if (!error.killed) throw error;
+    console.warn("npm stalled while installing Next.js, and starts over");
+    rmSync(join(cwd, "node_modules"), { recursive: true, force: true });
+    return install(150_000);
+  });
+}
+
 test("the package builds in Next.js with no configuration, and works there", async () => {
   const next = newDir();
   mkdirSync(join(next, "app"));
@@ -150,7 +165,8 @@ test("the package builds in Next.js with no configuration, and works there", asy
       }`,
   };
   for (const [name, text] of Object.entries(files)) writeFileSync(join(next, name), text);
-  await shell(next, `npm install --no-audit --no-fund next@16 react react-dom "${app}"/*.tgz && npx next build`);
+  await installNext(next);
+  await shell(next, `npm install --no-audit --no-fund "${app}"/*.tgz && npx next build`);
   await visit(next, "npx next start --hostname localhost --port 0");
   await saved(/From Next\./);
 });
