@@ -9,11 +9,11 @@ import (
 // Compose returns the one delta that does a and then b. So Compose(doc, patch) applies a patch, which must fit the
 // document, and returns the new document.
 func Compose(a, b Delta) Delta {
-	timeslice.Check()
 	x := iterator{rest: a}
 	y := iterator{rest: b}
 	out := Builder{ops: make(Delta, 0, len(a)+len(b))}
 	for x.more() || y.more() {
+		timeslice.Check()
 		p, m := x.peek()
 		q, n := y.peek()
 		switch {

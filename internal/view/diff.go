@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/timeslice"
 	"github.com/stetsync/stet/text"
 )
 
@@ -194,10 +195,11 @@ type news struct {
 
 // locate returns news as it bears on the text now: a patch that sets the marks, and what must be sent afresh.
 func (t *Text) locate(list []news) (marks delta.Delta, afresh []interval) {
-	var patches []delta.Delta
+	patches := make([]delta.Delta, 0, len(list))
 	var stale []interval
 	for _, n := range list {
 		for place := range t.doc.Places(n.IDSpan) {
+			timeslice.Check()
 			switch {
 			case !place.Shown:
 			case n.marks == nil:

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/timeslice"
 	"github.com/stetsync/stet/text"
 )
 
@@ -37,9 +38,10 @@ func NewText(laptop Laptop, generations *Generations) *Text {
 // Changed takes the patch that has led to the text as it is now. If that is what came of a Page.Edit, author is that page.
 func (t *Text) Changed(patch delta.Delta, author *Page) {
 	var inserted []text.IDSpan
-	var list []news
+	list := make([]news, 0, len(patch))
 	pos := 0
 	for _, op := range patch {
+		timeslice.Check()
 		n := op.Len() - op.Delete
 		if op.Insert != "" || len(op.Attributes) > 0 {
 			for _, span := range t.doc.IDs(pos, n) {
@@ -58,7 +60,11 @@ func (t *Text) Changed(patch delta.Delta, author *Page) {
 		if p == author {
 			continue
 		}
-		p.lacks = append(p.lacks, list...)
+		if len(p.lacks) == 0 {
+			p.lacks = slices.Clip(list) // copying a long one could not be interrupted
+		} else {
+			p.lacks = append(p.lacks, list...)
+		}
 		for _, span := range inserted {
 			if span.First <= p.highest {
 				p.lacks = append(p.lacks, news{span, nil})
@@ -316,6 +322,14 @@ func (p *Page) Offer() *Update {
 	}
 	p.undone = false
 	return u
+}
+
+// Backlog returns how many changes the next Offer would have to combine.
+func (p *Page) Backlog() int {
+	if p.offer != nil || !p.mayDiffer {
+		return 0
+	}
+	return len(p.lacks)
 }
 
 func (p *Page) caretToSend() *int {

@@ -431,6 +431,11 @@ func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 	for _, m := range e.docs {
 		m.advance()
 	}
+	for _, m := range e.docs {
+		if m.laptop != nil {
+			m.startLongOffer()
+		}
+	}
 	e.unloadSurplus()
 	e.answerWaitingLists()
 	if now >= e.nextLoad {

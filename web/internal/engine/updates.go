@@ -67,6 +67,23 @@ func (m *manuscript) offerUpdates() {
 	}
 }
 
+// longBacklog takes a few milliseconds to combine.
+const longBacklog = 500
+
+// startLongOffer makes a long update in a task, or the other manuscripts would wait for all of it.
+func (m *manuscript) startLongOffer() {
+	for _, s := range m.attached {
+		if !m.busy && !s.dormant && !s.putOff && s.page.Backlog() > longBacklog {
+			m.startTask(func() {
+				m.publish(nil)
+				if slices.Contains(m.attached, s) { // publishing can fail it
+					s.offerUpdate()
+				}
+			})
+		}
+	}
+}
+
 func (s *session) offerUpdate() {
 	update := s.page.Offer()
 	if update != nil {
