@@ -63,6 +63,8 @@ export class Host {
   #engine!: Engine;
   #socket?: WebSocket;
   #timer?: ReturnType<typeof setTimeout>;
+  /** Whether that is due already. */
+  #pollsAtOnce = false;
   readonly #disk: DiskQueue;
   /** Each tab's tokens, the tab that spoke last at the end. Those of a closed tab stay, for the edits that it left. */
   readonly #tokensByTab = new Map<string, string[]>();
@@ -155,7 +157,15 @@ export class Host {
     if (this.#stopped) return;
     action(this.#engine);
     clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => this.#call(() => {}), this.#engine.poll());
+    const wait = this.#engine.poll();
+    this.#pollsAtOnce = wait <= 1;
+    this.#timer = setTimeout(() => this.#call(() => {}), wait);
+  }
+
+  /** Each poll gives slow work a slice. With one for each message of a flood, a keystroke would wait for all of those. */
+  #receive(message: Uint8Array) {
+    if (this.#pollsAtOnce) this.#engine.receive(message);
+    else this.#call((engine) => engine.receive(message));
   }
 
   /** What the engine can call: the other side of `Host` in ../../internal/engine/engine.go. */
@@ -228,7 +238,7 @@ export class Host {
     socket.binaryType = "arraybuffer";
     socket.onerror = () => {}; // a close follows
     socket.onopen = () => this.#call((engine) => engine.connected());
-    socket.onmessage = ({ data }) => this.#call((engine) => engine.receive(new Uint8Array(data)));
+    socket.onmessage = ({ data }) => this.#receive(new Uint8Array(data));
     socket.onclose = () => {
       this.#socket = undefined;
       this.#call((engine) => engine.disconnected());
