@@ -89,6 +89,8 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | entry | question | replaced by |
 | --- | --- | --- |
 | [The browser client](browser-client.md) | How do a page, a worker and several tabs share one text? | |
+| [Every feature](every-feature.md) | Which features are slow, through which interface? | |
+| [A flood and a backlog](a-flood-and-a-backlog.md) | Why did an attacked book hold up another tab? | |
 | [Small files](small-files.md) | Why were small imports and exports slower than in 1.0? | |
 | [Browser speed](browser-speed.md) | How does a whole book open and type quickly? | |
 | [Blocks](blocks.md) | How is a tree stored as text? | |

@@ -45,3 +45,16 @@ On a simulated clock, ten minutes of such replacing meets no limit (`internal/ow
 - A session that marks a book takes 4 kB, and up to 48 kB for where it has typed.
 - Each cut starts afresh, at about five passes for a writer who is replacing. Cuts every few seconds would bring the wait back.
 - All that is typed at one spot since the last cut is one place. Marking that over and over is charged as before.
+
+## The sieges
+
+`make bench-siege SIEGE='--for 7s'`, twice, beside 1.1 on an idle machine. It is the p99 until an honest edit is saved under attack, in ms,
+and includes all else that has changed since.
+
+| | dead text | nested comments | long marks | one-letter runs | laptops | manuscripts | unfinished |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.1 | 12, 12 | 16, 17 | 22, 23 | 13, 13 | 16, 18 | 12, 11 | 20, 13 |
+| now | 9, 14 | 11, 10 | 12, 7 | **22**, 14 | 8, 10 | 7, 7 | 20, 6 |
+
+The attacks got as far as before. But in one of two more runs on a shared machine, nested comments got 174,000 edits in, and not the usual
+48,000; the p99 was 156 ms. Those marks are long, and are charged as before. The cut that stops them may have come late; that was not found out.

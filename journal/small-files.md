@@ -24,3 +24,15 @@ Asking for both ledgers side by side would have left one commit too many.
 
 The last exports show the machine's noise. The first request after ten quiet seconds still starts a child, for 10 to 30 ms.
 Keeping one for ever would leave the last user's text in its memory for as long.
+
+## On an idle machine
+
+Three runs, with the releases side by side on eight cores each; medians in ms, without pauses / with them:
+
+| | new import | changed import | export as Markdown | as HTML |
+| --- | --: | --: | --: | --: |
+| 1.0 | 30 / 28 to 29 | 37 / 33 to 36 | 9.5 to 10 / 3.9 to 4.5 | 6.8 to 7.2 / 2.5 to 3.0 |
+| 1.1 | 46 to 47 / 45 to 46 | 51 to 52 / 48 to 49 | 21 to 22 / 18 to 19 | 20 / 16 to 17 |
+| now | 14 to 16 / 14 to 16 | 21 to 24 / 21 to 25 | 4.9 to 6.0 / **5.4 to 6.3** | 3.5 to 4.2 / **3.9 to 4.6** |
+
+An export after a pause is still 1.5 ms behind 1.0, which converted in the server itself. The very first import takes 31 to 42 ms, against 27 to 34.
