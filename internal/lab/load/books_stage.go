@@ -37,7 +37,7 @@ func (b *Books) stage(ctx context.Context, r *run) (iter.Seq[event], time.Durati
 	longestFirst := slices.Clone(casts)
 	slices.SortStableFunc(longestFirst, func(c, d bookCast) int { return d.plan.marks - c.plan.marks })
 	var done atomic.Int64
-	parallel(ctx, r.workers(stageWorkers/2), longestFirst, func(c bookCast) {
+	parallel(ctx, r.workers(2*stageWorkers)/4+1, longestFirst, func(c bookCast) {
 		c.setUp(r)
 		if n := int(done.Add(1)); n*20/len(casts) > (n-1)*20/len(casts) {
 			r.say("%4.0f s  %d of %d manuscripts are ready", r.now().Seconds(), n, len(casts))
@@ -108,8 +108,8 @@ func (c bookCast) format(from, to, marks int) act {
 // cutNow has the cluster cut all that has been written, and waits until the laptops know.
 func (c bookCast) cutNow(r *run) {
 	settled, before := r.settle([]*doc{c.doc}), c.doc.newestCut()
-	var err error
-	if !r.until(c.doc, func() bool { err = r.requestCut(c.doc); return err == nil }) {
+	var err error // a request that times out in a queue is still carried out, and another would cost as much again
+	if !r.until(c.doc, func() bool { err = r.requestCut(c.doc); return err == nil || c.doc.newestCut() > before }) {
 		r.fail(err)
 	} else if !settled || !r.until(c.doc, func() bool { return c.doc.newestCut() > before }) || !r.settle([]*doc{c.doc}) {
 		r.fail(errStuck)
