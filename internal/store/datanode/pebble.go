@@ -62,6 +62,7 @@ func newDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) *di
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(tableError{info.Details, info.Path}) },
 			BackgroundError: func(err error) { log.Warn("a flush or compaction failed", "error", err) },
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { d.files.pacer.hurry() },
 		},
 	}
 	d.options.Levels[0].BlockSize = 16 << 10
@@ -344,6 +345,7 @@ func (d *disk) checkTable(ctx context.Context, table pebble.SSTableInfo) error {
 type files struct {
 	vfs.FS
 	noReuse atomic.Bool
+	pacer   pacer
 }
 
 var shortages = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EMFILE, syscall.ENFILE}
@@ -392,6 +394,9 @@ func (f *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 	file, err := patiently(func() (vfs.File, error) { return f.FS.Create(name, category) })
 	if err != nil {
 		return nil, err
+	}
+	if strings.HasSuffix(name, ".sst") {
+		return &pacedFile{File: patientFile{file}, pacer: &f.pacer}, nil
 	}
 	return patientFile{file}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -113,6 +114,13 @@ func (d *disk) sweep(ctx context.Context) error {
 		d.dirty.Store(true)
 	}
 	return err
+}
+
+// sweepGently is sweep, with rests that make it longer by at most the given time.
+func (d *disk) sweepGently(ctx context.Context, most time.Duration) error {
+	d.files.pacer.slowDown(ctx, most)
+	defer d.files.pacer.hurry()
+	return d.sweep(ctx)
 }
 
 // joinSmallTables has small neighbours rewritten as one, or trims would in time leave a table for each record. Pebble
