@@ -2,6 +2,7 @@ package host
 
 import (
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,9 +19,11 @@ var spare struct {
 	mu      sync.Mutex
 	sampled time.Time
 	idle    float64 // seconds, by then
+	used    float64 // seconds, by this process
 }
 
 // SpareCores returns how many of the cores that the process may run on have lately been idle, or infinity if that is not known.
+// A container's quota leaves cores idle that cannot be had, so it is at most what the process has left of GOMAXPROCS, which follows the quota.
 // It does not wait for the system, so the answer is that of the call before.
 func SpareCores() float64 {
 	go sampleSpare()
@@ -52,8 +55,14 @@ func sampleSpare() {
 			idle += core.Idle + core.Iowait
 		}
 	}
-	if spare.idle > 0 {
-		spare.cores.Store(new((idle - spare.idle) / elapsed.Seconds()))
+	var usage unix.Rusage
+	if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil {
+		return
 	}
-	spare.sampled, spare.idle = time.Now(), idle
+	used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	if spare.idle > 0 {
+		left := float64(runtime.GOMAXPROCS(0)) - (used-spare.used)/elapsed.Seconds()
+		spare.cores.Store(new(min((idle-spare.idle)/elapsed.Seconds(), left)))
+	}
+	spare.sampled, spare.idle, spare.used = time.Now(), idle, used
 }
