@@ -48,7 +48,8 @@ A program that waits for each save would then make eleven edits a second. These 
 
 - **That the rate alone would do.** Work without waits uses about as many cores as ten times as much in batches, so a process's own use
   tells nothing, and I concluded that cores need no watching. On two cores at 10,000/s that was worse than the old fixed wait, 34 ms against 21.
-  Spare cores come from `/proc/stat`. A container's quota does not show there, so only the rate and the beat protect such a node.
+  Spare cores come from `/proc/stat`. A container's quota does not show there, so they are capped by what the process has left of `GOMAXPROCS`.
+  That is at least 2 under any quota, and misses other processes in the container. It has not been timed under a quota.
 - **That timer slack delays commits.** Without it the median went from 3.5 to 3.4 ms, for a tenth more cost.
 - **That fewer threads would save wake-ups.** Two for each node in place of four gave 18 / 50 at 32,000/s, and cost as much as the yielding pipe. One, on two cores, was slower too.
 - **That the WebSocket library, or the ledger's hash, was worth replacing.** They are about 5% of a server and 4% of a store node.
@@ -66,9 +67,26 @@ only Stet waits for it. These are single runs of Stet's half, at 4,000 for each 
 | with no sweep during the run | 17 / 34, 1.34 | 18 / 54, 1.40 |
 | with both | 15 / 31, 1.27 | |
 
-So the tail comes mostly from the first sweep, 10 s after a node starts; later ones come every 100 s. Release 1.1 sweeps then too, but that did not show in its
-profile, and now it is about a fifth of the stores' time in those seconds. The rule shares the blame, as it leaves about 0.2 of a core less to absorb such work.
-Moving the sweep would only flatter short runs. What should be tried is a sweep that paces itself, and a longer wait where cores are short: 1.1 waited 18 ms at this rate.
+So the tail comes mostly from the first sweep, 10 s after a node starts; later ones come every 100 s. I took it that release 1.1 swept then too.
+It first swept after 100 s, so **no run of 1.1 in this comparison ever met a sweep**. Here all three nodes rewrite 13 MB each, within a quarter of a second.
+Moving the sweep back would only flatter short runs, and a node that had restarted would erase later.
+
+So a sweep now [rests as it writes tables](../internal/store/datanode/pace.go), a sixteenth of a second for each megabyte. The rests end after a thirtieth of
+`--sweep`, so that erasure keeps its deadline, and at once if Pebble stalls a write. A sweep of over about 150 MB therefore ends at full speed, as before.
+These are p99 in ms, in three runs on a quiet machine, where four clusters shared the disk:
+
+| edits/s for each of two cores | 4,000 | 6,000 |
+| --- | --- | --- |
+| without rests | 49, 57, 53 | 123, 137, 143 |
+| with rests | 33, 76, 35 | 109, 77, 63 |
+| with rests, and 3 spare cores as plenty in place of 1.5 | 37, 46, 37 | 114, 68, 112 |
+| no sweep | 37, 45, 33 | 48, 55, 111 |
+
+On a shared disk, at 4,000, the rests gave 41 and 63 against 59 and 99. A whole comparison then gave 1.7, on a host with busy neighbours: Stet missed at 4,000, with 88 ms,
+where 1.1 had just passed with 43. Hocuspocus carried less than in the run that gave 0.71, so much of that rise is not ours, and the loss is only partly made good.
+
+The longer wait saved a tenth of a core at 4,000, but added 2 ms to the median and did nothing clear for the tail, so it was not taken.
+Sweeping the nodes at different times has not been tried.
 
 ## What is left
 
