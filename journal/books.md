@@ -78,3 +78,5 @@ Over its calm minutes p99 was 1.9 s. In the ten busiest manuscripts it was 4 s f
 - **One server's write interval stayed at 39 to 54 ms** from the zone's return until the reconnection. Laptops do not move back to returned servers, so it may truly have been congested.
 - **Disks wrote 139 MB/s in all,** for 1.1 GB stored. During the stage each node wrote 15 GB in 100 s, and 9% of its time went to Pebble's sorting of its top level's files.
 - **Not shown:** that bytes level off, and that erasure is in time. Both take over 20 minutes. No run has had any roots yet; we expect them only once hidden text closes.
+
+Nor has this load been compared with release 1.1. [A patch](../experiments/books-on-1.1/README.md) makes that possible, and has passed only a trial at a thousandth of the target.
