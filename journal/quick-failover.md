@@ -33,10 +33,14 @@ No run lost or misread an edit, or had a takeover before its first fault.
 | --- | --- | --- | --- | --- |
 | 20,000 edits/s, eight cores shared with the laptops: before | 354 / 362 | 1,104 / 1,103 | 625 / 686 | 1,728 / 2,373 |
 | now | 277 / 282 | 836 / 845 | 955 / 1,008, and 548 / 548 | 970 / 2,605 |
+| 32,000 edits/s, 16 cores, and 16 for the laptops: before | 246 / 246 | 1,018 / 1,041 | 383 / 384 | 887 / 2,543 |
+| now, two runs | 189 / 197, 219 / 220 | 832 / 755, 785 / 746 | 356 / 266, 422 / 333 | 993 / 2,996, 1,005 / 3,056 |
+| 80,000 there, now; waits of 396 without a fault | 1,147 / 1,164 | 1,343 / 1,928 | 1,083 / 1,092 | 1,356 / 3,198 |
 | 80,000 edits/s on a starved host: before | 2,023 / 2,036 | 3,317 / 3,329 | 2,212 / 2,319 | 3,454 / 4,680 |
 | with the first three changes | 2,323 / 2,333 | 2,384 / 2,517 | 3,210 / 3,418 | 3,270 / 3,308 |
 
-On that host, edits waited up to 1.6 s without any fault. **So the aims are not shown at the peak.**
+On that host, edits waited up to 1.6 s without any fault. **So three aims are met at 32,000 edits/s, and none at 80,000.**
+The 32-core rows marked "now" include all other work since be65d0de. In them, co-editors on a silent server wait 0.5 s longer than before, and I have not found why.
 
 While a killed server's laptops returned, nothing in the cluster's profile stood out from its usual work. So I suspect the dialling of the laptops themselves, which share one process.
 
