@@ -148,7 +148,8 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 
 ## Measurements
 
-These are from before 1.0. [The current results](../docs/results.md) replace them.
+[Release 1.0's results](results/release-1.0.md) are the last for the standard load on a cluster, and for a fleet.
+The others are from before 1.0. [The current results](../docs/results.md) replace them.
 
 - Size: [the engine](results/engine-performance.md), [bytes on disk](results/footprint.md), [many absent laptops](results/absent.md).
 - Speed: [the peak](results/performance.md), [one machine](results/one-machine.md), [the editor](results/browser-performance.md).

@@ -6,7 +6,7 @@ At 4,000 edits/s a keystroke took 15 ms to reach a co-editor, and most of that w
 small, up to 18 ms. At 32,000/s an edit cost three times its floor. The aims were 3 ms at the median and 10 at p99, 0.6 of the cost, and five
 times Hocuspocus's edits for each core. [The results](../docs/results.md#a-keystroke) say how far each was reached.
 
-All runs here are of `bench/keystroke.py` on virtual EPYCs, one run of 6 to 20 s each, and none lost or misread an edit. "Quiet" is a machine
+Unless stated, runs here are of `bench/keystroke.py` on virtual EPYCs, one run of 6 to 20 s each, and none lost or misread an edit. "Quiet" is a machine
 that ran nothing else, though its host had other tenants. "Shared" had eight cores to itself but not the disk, and there p99 means little.
 Cells are p50 / p99 to a co-editor in ms, and µs for each edit as servers + stores.
 
@@ -87,6 +87,26 @@ where 1.1 had just passed with 43. Hocuspocus carried less than in the run that 
 
 The longer wait saved a tenth of a core at 4,000, but added 2 ms to the median and did nothing clear for the tail, so it was not taken.
 Sweeping the nodes at different times has not been tried.
+
+## The standard benchmark
+
+`make bench` too was run only at the end, and **it is worse than in release 1.1.** That release (e42997f6) and 4878c1b7 took turns, in this order, on a virtual EPYC of 32 cores
+that ran nothing else. Each run made 600,157 edits, and none was lost, wrong, doubled or refused. Waits are to a co-editor (`seen_live`), in ms.
+
+| | p50 | p99 | p99.9 | longest wait to be saved | cores: servers + stores | their MB | the load's lag at p99 | valid | whole run: processor, s | kept waiting by the host, core-s |
+| --- | --: | --: | --: | --: | --- | --- | --: | --- | --: | --: |
+| 1.1 | 23.8 | 46.1 | 68 | 84 | 2.55 + 2.67 | 409 + 1,276 | 2.8 | yes | 1,249 | 129 |
+| now | 26.4 | **198.7** | 287 | 360 | 2.77 + 2.58 | 304 + 1,448 | 52.7 | no | 1,229 | 565 |
+| 1.1 | 28.4 | **127.0** | 193 | 254 | 2.42 + 2.64 | 440 + 1,372 | 12.3 | no | 1,116 | 273 |
+| now | 30.7 | **79.9** | 122 | 166 | 2.87 + 2.82 | 300 + 1,497 | 5.4 | no | 1,187 | 414 |
+| 1.1 | 21.5 | 37.9 | 49 | 71 | 2.39 + 2.70 | 417 + 1,353 | 2.0 | yes | 1,096 | 28 |
+| now | 22.8 | **69.6** | 217 | 260 | 2.91 + 3.13 | 297 + 1,479 | 2.4 | yes | 1,092 | 31 |
+
+Only the last pair is fair, as the host took little from either run. There p99 is 1.8 times as long, and the cluster takes 19% more cores. It also took 560 cuts against 425.
+In every pair the servers take more processor time, and over a quarter less memory.
+
+The cause has not been looked for. [The sweep](#the-loss-against-hocuspocus) is one suspect for the tail, and the 24 partitions another.
+The median has little to gain here, since the laptops' own disks take 9 to 12 ms of it in both.
 
 ## What is left
 

@@ -98,8 +98,18 @@ An archive is read as a backup's stream. So restoring, checking, extracting, rep
 ## What it costs
 
 These are runs of `bench/archive.py` on eight cores, with the archive in a directory, and three store nodes with 12 partitions unless stated. Other work kept the machine's load between 60 and 240,
-so the load's own lag made all but one run invalid. The waits say little. [The results](../docs/results.md#the-archive) have valid runs on a quiet machine, where the
+so the load's own lag made all but one run invalid. The waits say little. The first table below has valid runs on a quiet machine instead, where the
 archive also made loading the manuscripts beforehand take 31 s in place of 19 to 23. Both are at a quarter of the standard load.
+
+`make bench` ran alternately without and with `CLUSTER='--archive DIR'`, three times each, on 32 cores at 20,000 edits/s. No edit was lost or wrong.
+
+| | without | with |
+| --- | --- | --- |
+| processor time for an edit, µs | 258, 255, 256 | 269, 273, 280 |
+| p99 to a co-editor, ms | 41.5, 51.2, 35.8 | 38.4, 37.9, 41.0 |
+| uploaded each second | | 1.4 MB, in 50 requests |
+
+The rest are from the busy machine.
 
 | 20,000 edits/s, with the data in memory (`cost --seconds 20`); three pairs | without | with |
 | --- | --- | --- |

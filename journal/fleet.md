@@ -118,7 +118,7 @@ roots, for 89. In all 623 are spent, 133 of them on four refusals.
 
 ## 256 machines, on the new store
 
-This is [the run that stands](../docs/results.md#the-fleet), at 536e3d5, whose programs are those of 6188ec8. It was the only one at this size.
+This is [the run that stands](results/release-1.0.md#the-fleet), at 536e3d5, whose programs are those of 6188ec8. It was the only one at this size.
 Owners now run inside the store nodes, so all 1,200 servers only relay, and each has links to every store node.
 
 | asked for | cores | the provider | core-hours |

@@ -1,6 +1,6 @@
 # Half the wait: the peak on the new store
 
-[The results](../docs/results.md#the-cluster) have the figures that stand. This entry has how they were reached, and
+[The results of 1.0](results/release-1.0.md#the-cluster) have the figures that stand. This entry has how they were reached, and
 [every run](#every-run). All machines were virtual, with 4 cores, about 3 ms apart. Their traffic passes through tunnels
 that use about one of those cores, and carry about 55,000 packets a second each way. Their processors differ by half.
 

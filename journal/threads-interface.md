@@ -33,5 +33,25 @@ Typing into another's line is still possible, and spoils it. Two cures were work
 
 ## Speed
 
-[The results](../docs/results.md#a-backends-calls) have the times. Each call passes over the comments, which are 2.5 MB for 4,000 remarks, mostly repeated certificates.
+The times are [below](#every-calls-time). Each call passes over the comments, which are 2.5 MB for 4,000 remarks, mostly repeated certificates.
 Laptops parse and verify each line once. A server keeps nothing between calls. Under Node the first list of 4,000 took 3.8 s while each certificate was checked again for each remark; with those remembered it takes 1.2 s, though on a less busy machine.
+
+## Every call's time
+
+These are milliseconds for a page / a book. [The results](../docs/results.md#a-backends-calls) have the inputs and the commands.
+
+| | list | start | reply | resolve | reword | delete | add anchors | find | drop |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Go | 0.03 / 19 | 0.2 / 9 | 0.1 / 8 | 0.1 / 6 | 0.2 / 6 | 0.3 / 10 | 0.1 / 20 | 0.1 / 12 | 0.1 / 22 |
+| Node, with its disk | 2 / 84 | 8 / 50 | 7 / 53 | 6 / 49 | 7 / 36 | 8 / 53 | 7 / 1,441 | under 1 / 29 | 3 / 61 |
+| HTTP, store in memory | 4 / 570 | 5 / 403 | 2 / 171 | 3 / 161 | 3 / 167 | 4 / 304 | 2 / 153 | 1 / 141 | 3 / 149 |
+
+| | fetch text | if unchanged | set a title | copy | others |
+| --- | --- | --- | --- | --- | --- |
+| Go and HTTP | 7 / 210 | 1 / 157 | 0.01 in Go; 1 / 161 | 7 / 1,918 | versions with subjects: 0.5 / 14 |
+| Node | 53 / 264 | 30 / 108 | 5 / 8 | 149 / 1,636 | `tree`: 6 / 551; `editTree`: 25 / **4,110**; `setPresence`: under 1 |
+
+Suggesting a file with 9 / 883 changes took 17 / 5,019. Among 2 million manuscripts, listing 200 takes 3, or **1,218** when the server reads the names again, at most every 5 s.
+
+A laptop's first list of the book checks every signature: 0.3 s in Go, and 1.2 s under Node. A token that may not write waits for a cut after each 512 anchors, so its 1,000
+take 1 to 5 s. An anchor is stored in 10 bytes, or 17 if it is very long, and weighs 169.
