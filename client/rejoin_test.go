@@ -221,6 +221,22 @@ func TestASoleAuthorDoesNotWaitForItsOwnEdits(t *testing.T) {
 	ann.expectToSync(sevenParagraphs)
 }
 
+// An import is under way when Ann leaves. It is lost with the cluster, and so can never bring her word back.
+func TestALaptopThatHasLeftDoesNotWaitForAnImport(t *testing.T) {
+	s, ann := writtenNovel(t)
+	monday := s.backUp()
+	s.Importer("novel")
+	ann.typeAfter("Two", " ripe")
+	ann = ann.leaveAndRejoin("ann")
+	s.restore(monday)
+	ann.laptop.SetOffline(false)
+	s.Eventually("Ann has an answer", func() bool { return ann.Status().Following || ann.Status().AwaitsOwnEdits })
+	if ann.Status().AwaitsOwnEdits {
+		t.Fatalf("Ann waits, and the recovery says %s", s.Do(200, s.Admin, "GET", "recovery", ""))
+	}
+	ann.expectToSync(sevenParagraphs)
+}
+
 // Cy joins after Ben has left, and alone holds his last word.
 func TestALaptopThatHasLeftWaitsForALaterJoiner(t *testing.T) {
 	knownbug.Open(t, "BH2", `has synced without "Two ripe"`)

@@ -25,7 +25,7 @@ type bookmark struct {
 	name   uint64 // see hashName
 	place  manuscriptlog.Place
 	last   text.Stamp // of its last edit
-	others []coEditor // who may have read those
+	others []coEditor // who may have those on a disk, as no import does
 }
 
 type coEditor struct{ id, lastAsk uint64 }
@@ -47,7 +47,7 @@ func (m *Manuscript) newBookmark(name string) *bookmark {
 	}
 	b := &bookmark{laptop: m.id, name: hashName(m.id, name), place: ledger.Place(), last: row.Last}
 	for i := range ledger.Members {
-		if other := &ledger.Members[i]; other.IsLaptop() && !other.Gone() {
+		if other := &ledger.Members[i]; other.IsLaptop() && !other.IsImporter() && !other.Gone() {
 			b.others = append(b.others, coEditor{other.ID, other.Ask})
 		}
 	}
