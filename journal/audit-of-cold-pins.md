@@ -37,9 +37,9 @@ None lost any text.
 | --- | --- | --- |
 | 237 hostile Deltas under a `suggest` token | None changed an accepted character. But a new block's `$marks`, or an inline node's `$content`, could name another author | fixed; `audit-publisher` tries the first |
 | cold browsers, 401 | With a cut every 8 s, a laptop that needed a thawed snapshot waited 46 s for it, and then 41 | fixed; not seen again |
-| by hand | After `--archive none`, the archive's pin stayed on each book | fixed; not checked again |
+| by hand | After `--archive none`, the archive's pin stayed on each book | fixed, and checked again |
 | by hand | A thread's id could be `..`, which a URL cannot hold; one on a lone marker had no range | fixed; not checked again |
-| `audit-restore`, three times | After 60 of 61 MiB are deleted, a cut took over 30 s, and its call got 503. Release 1.1 takes 10.8 s. One sample of the stack showed the automatic version being block-sorted in pieces | a limit on that was written after the last run, and **is not audited** |
+| `audit-restore`, three times | After 60 of 61 MiB are deleted, a cut took over 30 s, and its call got 503. Release 1.1 takes 10.8 s. One sample of the stack showed the automatic version being block-sorted in pieces | much quicker, but [it still got 503 on a starved machine](#the-closing-audit) |
 
 I blamed the load for that last one twice, which cost an hour. Timing it alone showed 32 s of processor time.
 
@@ -79,4 +79,38 @@ The machine had a load of 40 to 250 on 32 cores, so most runs typed at 15 to 60%
 The two missed errors were each planted in one place, where they may have been harmless: a later ask voids a grant, and a moved passage may be deleted. Each now gets five places, as some others
 always have. Neither record was judged again to the end, so that cause is a guess; the later runs caught both.
 
-Not run: 100 losses, a bucket, `--restores 6` on the last code, and `retire`, `trust-disk`, `two-old` and `restore-leavers` in either harness of calls.
+Not run by then: 100 losses, a bucket, `--restores 6` on the last code, and `retire`, `trust-disk`, `two-old` and `restore-leavers` in either harness of calls.
+
+## The closing audit
+
+A second auditor, who wrote none of the code either, ran this with new seeds. The fix of its one new bug was the only change to the code after it began.
+I started too many runs at once, so the first ones met a load of up to 370, half of it waiting for the disk. Later ones had 25 to 125.
+
+| code | run, seed | result |
+| --- | --- | --- |
+| before that fix | `--cold --faults .`, 501; `--cold --operate`, 503; `--recovery --web`, 504; `--zones`, 507 | passed |
+| | `--cold --web`, 502 | **no verdict.** The judge was stopped after 11 minutes. A second was stopped after two, while it explained a tab's reading |
+| | `--restores 6`, 505 | **failed** one probe, the slow cut. It broke no other rule |
+| | `calls` `members`, `restore`, `cold`, `two-empty`, `trust-disk` and `two-old`, 520 | passed |
+| | `calls` `faults` and `retire`, 520 | no violation. Each **failed** to find a place for two planted errors |
+| | `calls` `restore-leavers`, 520 | **failed:** a laptop did not sync, and a deleted letter came back |
+| | the older harness's `faults`, `members` and `restore`, 521 | stopped after three minutes, to lower the load. The third had not begun |
+| | the older harness's `faults`, 523 | no violation. **Failed** to find a place for three planted errors |
+| | by hand: `--archive none`, after 4,988 lookups of anchors | The lookups were right, and the archive's pin was gone |
+| | by hand: 196 titles and copies, amid 19 kills, pauses and emptied disks | All 594 readings were right. 14 copies were broken off and repeated |
+| with it | `calls` `restore` and `restore-leavers`, 540; `chaos --short`, 522 | passed |
+| | `--members 3`, 506; `--publisher`, 508; `--cold --losses 6`, 509 | passed |
+| | `make trials`, 550 | passed. Losing a node stalled saving for at most 0.98 s, and it resumed within 3.5 s of an outage's end |
+
+**The laptop that did not sync was a bug.** It had left, and waited for a co-editor who might hold its last edit, though the recovery listed nobody as away.
+Its bookmark had six. Five were back, and the ledger had no row for the sixth, which by elimination was an import that the disaster broke off.
+So it would have shown nothing of that book until the recovery ended. A bookmark now leaves imports out. The later run may not have met that case, but
+`TestALaptopThatHasLeftDoesNotWaitForAnImport` does. I first suspected a visitor, but in that run they only read.
+
+**The letter is the documented loss X7.** The same laptop deleted it after the backup had read the book, and alone heard that this was saved. It had finished leaving 1.2 s before every disk was lost.
+So no copy had the deletion. The judge takes every edit of a laptop as one that some laptop holds, so this can fail a run again.
+
+**The slow cut** got its 503 at a load of about 300. Timed alone it now takes 7 s of processor time, where it took 32. After a restart, as in the probe, it takes 11,
+and answered in 16 s at a load of 100. But the probe itself has not been seen to pass since that fix.
+
+Not run: 100 losses, a bucket, `--members 5`, and the whole of `make chaos`.
