@@ -108,6 +108,9 @@ In every pair the servers take more processor time, and over a quarter less memo
 The cause has not been looked for. [The sweep](#the-loss-against-hocuspocus) is one suspect for the tail, and the 24 partitions another.
 The median has little to gain here, since the laptops' own disks take 9 to 12 ms of it in both.
 
+The rise in cores on `make bench` is recent. In three valid pairs, 3c1ea704 took 4.9, 5.4 and 5.0 cores, and 5b622204 took 5.8, 5.9 and 5.5.
+Their waits were not kept, and the runs with 12 partitions that were to follow met a time limit.
+
 ## What is left
 
 At 20,000/s on four shared cores, an edit cost 68 + 93 µs. The floor was estimated at 40 to 46, on a processor whose writes take 6 µs where these take 9.
