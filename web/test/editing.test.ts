@@ -352,6 +352,8 @@ function copy(editor: Editor, first: string, last: string): string {
   return editor.view.serializeForClipboard(editor.state.selection.content()).dom.innerHTML;
 }
 
+const cut = ({ view, state }: Editor) => view.dispatch(state.tr.deleteSelection().setMeta("uiEvent", "cut"));
+
 const paste = (editor: Editor, html: string) => editor.view.pasteHTML(html, new Event("paste") as ClipboardEvent);
 
 /** Each note's number and text. */
@@ -433,7 +435,7 @@ for (const author of [undefined, "Ann"])
       const html = copy(editor, words, words);
       editor.commands.suggestAs("Ann");
       copy(editor, "stayed", "Bury");
-      editor.commands.deleteSelection();
+      cut(editor);
       editor.commands.suggestAs(author);
       select(editor, "Last", true);
       paste(editor, html);
@@ -448,7 +450,7 @@ async function bookWithSuggestedMove(how: string, words: string) {
   const html = copy(editor, "stayed", "Bury");
   if (how === "dragged") drag(editor, words);
   else {
-    editor.commands.deleteSelection();
+    cut(editor);
     select(editor, words);
     editor.commands.setTextSelection(editor.state.selection.from);
     paste(editor, html);
@@ -593,8 +595,8 @@ for (const what of ["a note from another book", "the words of the note"])
     const html = what.includes("book") ? copy(other, "came", "End") : copy(editor, "Note 1", "Note 1");
     copy(editor, "came", "End");
     paste(editor, html);
-    assert.deepEqual(notesIn(editor), []);
-    assert.match(editor.state.doc.textContent, /Note/);
+    assert.deepEqual(notesIn(editor), ["1 Note 1"]);
+    assert.equal(editor.state.doc.textContent.match(/Note/g)!.length, 2);
   });
 
 test("a passage that is pasted over a later wording of itself brings its footnote back", async () => {
