@@ -24,9 +24,9 @@ var (
 	// Version is the release's number, with "-dev" until it is made. The npm package and the chart have the same.
 	Version = "1.2.0-dev"
 
-	// Releases 1.0 and 1.1 speak sync 3 and node 1.
-	syncVersions = "4-4"
-	nodeVersions = "2-2"
+	// Releases 1.0 and 1.1 speak sync 3 and node 1, and release 1.2 sync 4 and node 2.
+	syncVersions = "5-5"
+	nodeVersions = "3-3"
 )
 
 var (

@@ -56,7 +56,7 @@ type disk struct {
 
 	// What the next write needs:
 	identityChanged bool
-	isOld           bool // the last write that it was loaded from is an earlier release's
+	isOld           bool // the last write that it was loaded from is of release 1.0 or 1.1
 	mustReplace     bool
 	copy            []byte // see Write.Copy
 }
@@ -314,7 +314,7 @@ func (m *Manuscript) readWrite(data []byte, stored *storedItems) error {
 		return err
 	}
 	d.grown += len(data)
-	d.isOld = r.Format < wire.Version
+	d.isOld = r.Format == wire.OldestVersion
 	for r.More() {
 		switch part := r.Upto(partWhole); part {
 		case partIdentity:

@@ -306,7 +306,7 @@ func frames(message []byte, each func(channel, kind uint64, r *reader)) {
 }
 
 const (
-	subprotocol = "stet.v4"
+	subprotocol = "stet.v5"
 	macSize     = 6
 )
 
