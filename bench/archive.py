@@ -70,7 +70,9 @@ class Cluster:
             self.running.append(subprocess.Popen([f"{BIN}/stet", *args, "--profile"], stderr=log))
 
     def start_stores(self, archived: bool) -> None:
-        flags = ["--partitions", str(self.options.partitions), *self.options.store_flags.split()] + ["--archive", self.archive] * archived
+        flags = ["--partitions", str(self.options.partitions), *self.options.store_flags.split()] + ["--archive", self.archive if archived else "none"]
+        if archived and not self.options.s3:
+            os.makedirs(self.archive, exist_ok=True)
         for i, monitor in enumerate(self.monitors):
             place = ["--data", f"{self.work}/stores/{i}", "--peers", ",".join(self.peers), "--index", str(i), "--http", monitor]
             self.spawn("store", "--secret-file", self.secret, *place, *flags)
@@ -156,7 +158,7 @@ def fill(c: Cluster) -> None:
     c.start_stores(archived=False)
     sizes = ["-manuscripts", str(c.options.manuscripts), "-images", str(c.options.images)]
     with open(f"{c.work}/models") as backup, subprocess.Popen([f"{BIN}/multiply", *sizes], stdin=backup, stdout=subprocess.PIPE) as copies:
-        subprocess.run([f"{BIN}/stet", "restore", "-", "--recovery", "0", *c.direct], stdin=copies.stdout, capture_output=True, check=True)
+        subprocess.run([f"{BIN}/stet", "restore", "-", "--no-revocations", "--recovery", "0", *c.direct], stdin=copies.stdout, capture_output=True, check=True)
     c.stop()
 
 
@@ -188,7 +190,7 @@ def library(options: argparse.Namespace) -> None:
         c.stop(losing_disks=True)
         c.start_stores(archived=True)
         began = time.time()
-        restored = json.loads(stet("restore", c.archive, "--json", *c.direct))
+        restored = json.loads(stet("restore", c.archive, "--take-over", "--json", *c.direct))
         say("restore", seconds=time.time() - began, mb=restored["bytes"] / 1e6, manuscripts=restored["manuscripts"])
 
 

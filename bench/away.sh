@@ -8,6 +8,7 @@ dir=$(cd "$1" && pwd)
 shift
 go build -C "$root" -o "$dir/bin/" ./cmd/stet ./bench/away
 # shellcheck disable=SC2086
+mkdir -p "$dir/archive"
 "$dir/bin/stet" cluster --data "$dir" --servers 1 --cores "$(nproc)" --archive "$dir/archive" -- ${NODES:-} &
 cluster=$!
 trap 'kill $cluster 2>/dev/null; wait $cluster || true' EXIT

@@ -37,7 +37,7 @@ keys)
 		-addext "subjectAltName=DNS:${SERVERS// /,DNS:}"
 	;;
 store)
-	node store store --data "$WORK/store" --listen 0.0.0.0 --http :7402 --peers "$(addresses "$STORES" 7400)" --index "$(place "$STORES")" "$@"
+	node store store --data "$WORK/store" --listen 0.0.0.0 --http :7402 --archive none --peers "$(addresses "$STORES" 7400)" --index "$(place "$STORES")" "$@"
 	;;
 servers)
 	for port in $ports; do

@@ -7,6 +7,7 @@ dir=$(mktemp -d "${TMPDIR:-/tmp}/stet-bench.XXXXXX")
 openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1 -subj /CN=stet -addext subjectAltName=IP:127.0.0.1 \
 	-keyout "$dir/key.pem" -out "$dir/cert.pem" 2>/dev/null
 # shellcheck disable=SC2086
+mkdir -p "$dir/archive"
 "$stet" cluster --data "$dir" --archive "$dir/archive" ${CLUSTER:-} -- --tls-cert "$dir/cert.pem" --tls-key "$dir/key.pem" ${NODES:-} &
 cluster=$!
 trap 'kill $cluster 2>/dev/null; wait $cluster || true; rm -rf "$dir"' EXIT

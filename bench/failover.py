@@ -72,6 +72,7 @@ def run(args: argparse.Namespace, data: Path) -> int:
     def on(cpus: str | None) -> list[str]:
         return ["taskset", "-c", cpus] if cpus else []
 
+    os.makedirs(f"{data}/archive", exist_ok=True)
     serve = f"{args.bin}/stet cluster --data {data} --servers {args.servers} --archive {data}/archive"
     play = (
         f"{args.bin}/stetlab load --cluster {data}/cluster.json --timeline {data}/timeline --light 1 --patience 30s "

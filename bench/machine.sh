@@ -43,7 +43,7 @@ place "$LOADS" >/dev/null || echo 250000 >/proc/$$/timerslack_ns # as the units 
 
 # shellcheck disable=SC2086
 if index=$(place "$STORES"); then
-	background "$BIN/stet" store --secret-file "$BIN/secret" --data "$WORK/store" --listen 0.0.0.0 --http :7402 --profile \
+	background "$BIN/stet" store --secret-file "$BIN/secret" --data "$WORK/store" --listen 0.0.0.0 --http :7402 --archive none --profile \
 		--peers "$(addresses "$STORES" 7400)" --index "$index" ${STORE_FLAGS:-}
 elif place "$SERVERS" >/dev/null; then
 	background "$BIN/stet" server --secret-file "$BIN/secret" --stores "$(addresses "$STORES" 7400)" --profile \

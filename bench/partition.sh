@@ -24,7 +24,7 @@ done
 "$stet" secret "$dir/secret" >/dev/null
 stores=10.0.1.2:7400,10.0.2.2:7400,10.0.3.2:7400
 for h in 1 2 3; do
-	on "$h" "$stet" store --secret-file "$dir/secret" --data "$dir/store$h" --peers $stores --index $((h - 1)) --erase-within 20s --settle 1s 2>"$dir/$h.log" &
+	on "$h" "$stet" store --secret-file "$dir/secret" --data "$dir/store$h" --peers $stores --index $((h - 1)) --archive none --erase-within 20s --settle 1s 2>"$dir/$h.log" &
 done
 for h in 4 5 6; do
 	on "$h" "$stet" server --secret-file "$dir/secret" --stores $stores --listen :7380 2>"$dir/$h.log" &

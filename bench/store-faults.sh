@@ -38,7 +38,7 @@ start() {
 	rm -rf "$RESULTS/../old" && cp -a "$WORK/store" "$RESULTS/../old"
 	sync -f "$WORK"
 	# shellcheck disable=SC2086
-	"$BIN/stet" store --secret-file "$BIN/secret" --data "$WORK/store" --listen 0.0.0.0 --http :7402 --profile \
+	"$BIN/stet" store --secret-file "$BIN/secret" --data "$WORK/store" --listen 0.0.0.0 --http :7402 --archive none --profile \
 		"${identity[@]}" ${STORE_FLAGS:-} >>"$RESULTS/$HOST.stet.log" 2>&1 &
 	echo $! >"$RESULTS/pid"
 }

@@ -32,7 +32,7 @@ class Cluster:
         self.direct = ["--stores", peers, "--secret-file", self.secret]
         self.stores, self.server = [f"127.0.0.1:{port + 10 + i}" for i in range(3)], f"127.0.0.1:{port + 20}"
         self.commands = {
-            address: ["store", "--secret-file", self.secret, "--data", f"{folder}/store{i}", "--peers", peers, "--index", str(i), "--http", address, *store_flags]
+            address: ["store", "--secret-file", self.secret, "--data", f"{folder}/store{i}", "--peers", peers, "--index", str(i), "--http", address, "--archive", "none", *store_flags]
             for i, address in enumerate(self.stores)
         }
         self.commands[self.server] = ["server", *self.direct, "--listen", self.server]
@@ -133,7 +133,7 @@ def restore(c: Cluster, _: int) -> dict[str, float]:
     for i in range(len(c.stores)):
         shutil.rmtree(f"{c.folder}/store{i}")
     c.start(c.stores)
-    finish(c.stet("restore", f"{c.folder}/backup.stet", *c.direct))
+    finish(c.stet("restore", f"{c.folder}/backup.stet", "--no-revocations", *c.direct))
     c.start([c.server])
     c.await_ready()
     return {}

@@ -124,6 +124,7 @@ func try(in input, text delta.Delta, results *table, run func(*trial)) (failure 
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	t.url = "http://" + listener.Addr().String()
 	listener.Close()
+	check(os.Mkdir(t.path("archive"), 0o700))
 	server := exec.Command(*stet, "serve", "--data", t.path("data"), "--archive", t.path("archive"), "--listen", listener.Addr().String())
 	check(server.Start())
 	defer server.Wait()

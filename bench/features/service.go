@@ -59,7 +59,7 @@ func operating(t *trial) {
 	t.time("command: backup", func() { t.command("backup", t.path("backup.stet")) })
 	t.time("HTTP: delete, until archived", func() { t.call("DELETE", "first", nil) })
 	for _, source := range []string{"backup.stet", "archive"} {
-		t.time("command: restore from "+source, func() { t.command("restore", t.path(source), "--data", t.path(source+".restored")) })
+		t.time("command: restore from "+source, func() { t.command("restore", t.path(source), "--no-revocations", "--data", t.path(source+".restored")) })
 		t.time("command: extract from "+source, func() {
 			expect(t.command("extract", t.path(source), "book", "--format", "delta") == want, "the text in "+source)
 		})

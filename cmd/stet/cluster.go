@@ -2,9 +2,11 @@ package main
 
 import (
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,7 +23,8 @@ func init() {
 		Use:   "cluster --data DIR [-- more options for the nodes]",
 		Short: "Run a cluster on this machine, each node as its own process",
 		Long: "Run a cluster on loopback until interrupted. Once it is ready, DIR/cluster.json holds its addresses, a token and\n" +
-			"its processes. A node that dies is restarted, and the nodes' logs are in DIR/logs.",
+			"its processes. A node that dies is restarted, and the nodes' logs are in DIR/logs. It is for trials, so\n" +
+			"it has no archive unless it is given one.",
 		Example: "  stet cluster --stores 3 --servers 4 --data /tmp/stet",
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			for _, name := range passed {
@@ -29,6 +32,9 @@ func init() {
 				for _, value := range values {
 					args = append(args, "--"+name+"="+value)
 				}
+			}
+			if had, _ := fs.Glob(os.DirFS(cfg.Dir), "*/"+archivedAt); len(had) == 0 {
+				args = slices.Insert(args, 0, "--archive="+noArchive) // any that is given comes later, and so counts
 			}
 			if cfg.StoreArgs, cfg.ServerArgs, err = optionsByRole(args); err != nil {
 				return err

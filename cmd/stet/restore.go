@@ -82,7 +82,7 @@ type restoreOptions struct {
 	revocations []string // files
 	check, json bool
 
-	replaceArchive, skipDamaged bool
+	takeOver, replaceArchive, skipDamaged, noRevocations bool
 }
 
 func init() {
@@ -95,9 +95,9 @@ func init() {
 			"is interrupted, run it again. Use the old secret, so that tokens stay valid.\n\n" +
 			"A recovery then begins, in which laptops that are ahead of the backup bring back what they hold, and no dead\n" +
 			"text is discarded. \"stet recovery\" shows how far it has got, and ends it.",
-		Example: "  stet restore s3://books/archive --stores d:7400,e:7400,f:7400 --secret-file secret\n" +
-			"  stet restore monday.stet --stores d:7400,e:7400,f:7400 --secret-file secret\n" +
-			"  stet restore s3://books/nightly --key-file backup.key --data data",
+		Example: "  stet restore s3://books/archive --take-over --stores d:7400,e:7400,f:7400 --secret-file secret\n" +
+			"  stet restore monday.stet --revocations server.log --stores d:7400,e:7400,f:7400 --secret-file secret\n" +
+			"  stet restore s3://books/nightly --key-file backup.key --no-revocations --data data",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
 	}
@@ -107,13 +107,13 @@ func init() {
 	f.DurationVar(&o.recovery, "recovery", backup.DefaultRecovery, "how long to wait for laptops; 0 if the backup lacks nothing")
 	f.StringVar(&o.dir, "data", "", "a new directory for \"stet serve\"")
 	f.IntVar(&o.partitions, "partitions", 0, "with --data, how many it is to have (default: 4)")
-	// --revocations keeps tokens that were revoked since the backup from working again; the gain was not measured. It
-	// is off because it needs an old server's log. Give it whenever you have one. See
-	// journal/bugs/AC18-restore-undoes-revocations.md.
 	f.StringArrayVar(&o.revocations, "revocations", nil, "a server's log, or the output of \"stet revoke --list --json\": repeat the revocations in it (may be given several times)")
+	f.BoolVar(&o.noRevocations, "no-revocations", false, "restore a backup without them, so that any token which was revoked since works again")
+	// --take-over is off because a drill must leave the real cluster's archive alone. See journal/one-writer.md.
+	f.BoolVar(&o.takeOver, "take-over", false, "the old cluster is stopped for good, so the restored one may write to its archive; never for a drill")
 	// --replace-archive lets a cluster go back in time to a backup. It is off because that discards all that the archive has
 	// had since. Give it when going back is the purpose. Nothing was measured. See journal/archive.md.
-	f.BoolVar(&o.replaceArchive, "replace-archive", false, "let the restored cluster replace what its --archive holds, which may be newer than the backup")
+	f.BoolVar(&o.replaceArchive, "replace-archive", false, "with --take-over, let a backup replace what the archive holds, which may be newer")
 	// --skip-damaged keeps one lost object from costing a whole archive. It is off because what it leaves out is lost, unless
 	// laptops or a backup have it. Give it if the object cannot be brought back. Nothing was measured. See journal/archive.md.
 	f.BoolVar(&o.skipDamaged, "skip-damaged", false, "leave out, and name, whatever was in an archive's damaged or missing packs")
@@ -122,6 +122,7 @@ func init() {
 	cmd.MarkFlagsOneRequired("stores", "data", "check")
 	cmd.MarkFlagsMutuallyExclusive("stores", "data", "check")
 	cmd.MarkFlagsMutuallyExclusive("stores", "partitions")
+	cmd.MarkFlagsMutuallyExclusive("revocations", "no-revocations")
 	root.AddCommand(cmd)
 }
 
@@ -133,6 +134,9 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 		return errors.New("--skip-damaged is for an archive; `stet extract` reads a damaged backup as far as it can")
 	} else if o.skipDamaged {
 		o.source.archive.LeaveOut = warnOfDamage(cmd.ErrOrStderr())
+	}
+	if err := o.checkConsent(); err != nil {
+		return err
 	}
 	revocations, err := readRevocations(o.revocations)
 	if err != nil {
@@ -179,16 +183,9 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 		return err
 	}
 	to := backup.Target{Store: client, Partitions: len(layout.Homes), Recovery: o.recovery, Revoke: revocations}
-	if o.source.archive != nil {
-		to.Archived, to.BeforeFinish = true, o.source.archive.AllowNext
-	} else if o.dir == "" && !o.replaceArchive && catalog.CheckUsed(ctx, client) != nil {
-		if location := askForArchive(ctx, client); location != "" {
-			return fmt.Errorf("these stores have an archive, which may be newer than this backup. Restore %s instead; or, to go back to "+
-				"the backup, give the nodes another --archive, or add --replace-archive to have that one deleted", location)
-		}
-	}
-	if o.replaceArchive {
-		to.BeforeFinish = archive.Supersede
+	to.Archived, to.BeforeFinish = o.source.archive != nil, o.settleArchive
+	if err := o.checkArchiveIsFree(ctx, client); err != nil {
+		return err
 	}
 	if o.dir == "" { // the store's nodes tell the time while they wait for a restore
 		to.Now = func(ctx context.Context) time.Time { return host.AgreedNow(ctx, client, "restore", time.Now) }
@@ -196,8 +193,8 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	s, err := o.source.read(cmd, "restoring", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
 		return backup.Restore(ctx, in, to, update)
 	})
-	if err == nil && s.Repeated && o.replaceArchive {
-		err = archive.Supersede(ctx, client)
+	if err == nil && s.Repeated && o.takeOver {
+		err = o.settleArchive(ctx, client)
 	}
 	switch {
 	case errors.Is(err, catalog.ErrNotEmpty):
@@ -208,6 +205,8 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 		return printSummary(cmd.OutOrStdout(), o.json, "Repeated only the revocations: the stores were already restored, with", o.source.location, s)
 	case s.Repeated && o.replaceArchive:
 		return printSummary(cmd.OutOrStdout(), o.json, "The archive will be replaced. The stores were already restored, with", o.source.location, s)
+	case s.Repeated && o.takeOver && o.source.archive != nil:
+		return printSummary(cmd.OutOrStdout(), o.json, "The archive may be taken over. The stores were already restored, with", o.source.location, s)
 	case s.Repeated:
 		return printSummary(cmd.OutOrStdout(), o.json, "Changed nothing: the stores were already restored, with", o.source.location, s)
 	}
@@ -221,6 +220,53 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 			s.Time.Local().Format(time.DateTime))
 	}
 	return printSummary(cmd.OutOrStdout(), o.json, "Restored", o.source.location, s)
+}
+
+// checkConsent fails if the operator has yet to decide something.
+func (o *restoreOptions) checkConsent() error {
+	switch {
+	case o.check:
+	case o.source.archive == nil && len(o.revocations) == 0 && !o.noRevocations:
+		return errors.New("tokens that were revoked since the backup would work again. Add --revocations with the log of any old server, " +
+			"or the output of `stet revoke --list --json`; or, if none was revoked or you will use a new secret, add --no-revocations")
+	case o.replaceArchive && !o.takeOver:
+		return errors.New("--replace-archive would stop any cluster that is writing the archive. If that is stopped for good, add --take-over. " +
+			"For a drill, give the nodes a new, empty --archive instead")
+	}
+	return nil
+}
+
+// checkArchiveIsFree fails if the stores' nodes have an archive that they would be refused after the restore.
+func (o *restoreOptions) checkArchiveIsFree(ctx context.Context, st store.Store) error {
+	if o.dir != "" || o.replaceArchive || o.takeOver && o.source.archive != nil || catalog.CheckUsed(ctx, st) == nil {
+		return nil
+	}
+	const drill = "For a drill, give the nodes a new, empty --archive"
+	switch location := askForArchive(ctx, st); {
+	case location == "":
+		return nil
+	case o.source.archive != nil:
+		return fmt.Errorf("these stores would write to the archive at %s. If its cluster is stopped for good, add --take-over. %s", location, drill)
+	default:
+		return fmt.Errorf("these stores have an archive, which may be newer than this backup. %s. If its cluster is stopped for good, "+
+			"restore %s instead; or, to go back to the backup and have that deleted, add --take-over and --replace-archive", drill, location)
+	}
+}
+
+// settleArchive tells a store that has been filled what it may do with an archive.
+func (o *restoreOptions) settleArchive(ctx context.Context, st store.Store) error {
+	if o.dir != "" && o.source.archive != nil { // so that it does not go on without one unnoticed
+		if err := noteArchive(filepath.Join(o.dir, "store"), o.source.location); err != nil {
+			return err
+		}
+	}
+	switch {
+	case o.replaceArchive:
+		return archive.Supersede(ctx, st)
+	case o.takeOver && o.source.archive != nil:
+		return o.source.archive.AllowNext(ctx, st)
+	}
+	return nil
 }
 
 // readRevocations fails if files are given and have none, since they are then likely to be the wrong ones.
@@ -238,7 +284,7 @@ func readRevocations(paths []string) (all []auth.Revocation, _ error) {
 		all = append(all, found...)
 	}
 	if len(paths) > 0 && len(all) == 0 {
-		return nil, errors.New("the files given to --revocations have no revocation; if nothing was revoked, leave the flag out")
+		return nil, errors.New("the files given to --revocations have no revocation; if nothing was revoked, give --no-revocations instead")
 	}
 	return all, nil
 }

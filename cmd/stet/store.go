@@ -46,8 +46,8 @@ func init() {
 			"edits and takes their cuts. It uses its port and the next one up.\n\n" +
 			"The nodes that found a cluster all have the same --peers. A later one has --join and --advertise instead, and\n" +
 			"waits for \"stet nodes add\". On SIGTERM a node hands its work over before it exits. See docs/operating.md.",
-		Example: "  stet store --data /var/lib/stet --secret-file secret --peers a:7400,b:7400,c:7400 --index 0\n" +
-			"  stet store --data /var/lib/stet --secret-file secret --join a:7400,b:7400,c:7400 --advertise d:7400",
+		Example: "  stet store --data /var/lib/stet --secret-file secret --peers a:7400,b:7400,c:7400 --index 0 --archive s3://books/archive\n" +
+			"  stet store --data /var/lib/stet --secret-file secret --join a:7400,b:7400,c:7400 --advertise d:7400 --archive s3://books/archive",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if o.secret, err = auth.LoadSecret(o.secretFile); err != nil {
@@ -99,6 +99,9 @@ func init() {
 
 func (o *storeOptions) run(ctx context.Context) (err error) {
 	if err := o.prepareOwner(); err != nil {
+		return err
+	}
+	if err := o.checkArchiveChosen(ctx); err != nil {
 		return err
 	}
 	if err := o.rememberArchive(o.node.Dir); err != nil {

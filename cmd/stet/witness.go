@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/internal/archive"
@@ -48,7 +50,7 @@ func forgottenArchive(location string) error {
 // deletions that a restore undoes. The store cannot be asked without serving, so a file in the node's directory has the location.
 func (o *serverOptions) rememberArchive(dir string) error {
 	o.GaveUpArchive = o.archive.location == noArchive
-	path := filepath.Join(dir, "archived-at")
+	path := filepath.Join(dir, archivedAt)
 	had, err := os.ReadFile(path)
 	switch hasHad := err == nil; {
 	case !hasHad && !errors.Is(err, fs.ErrNotExist):
@@ -60,10 +62,48 @@ func (o *serverOptions) rememberArchive(dir string) error {
 	case o.Archive == nil || string(had) == o.Archive.Location:
 		return nil
 	}
-	if err := cmp.Or(durable.MakeDir(dir), os.WriteFile(path, []byte(o.Archive.Location), 0o600), durable.SyncDir(dir)); err != nil {
+	if err := noteArchive(dir, o.Archive.Location); err != nil {
 		o.Logger.Warn("the archive's location cannot be noted", "error", err) // a node must start on a full disk
 	}
 	return nil
+}
+
+const archivedAt = "archived-at"
+
+func noteArchive(dir, location string) error {
+	return cmp.Or(durable.MakeDir(dir), os.WriteFile(filepath.Join(dir, archivedAt), []byte(location), 0o600), durable.SyncDir(dir))
+}
+
+// peerPatience is how long an empty node with no --archive looks for a cluster that exists already.
+const peerPatience = 10 * time.Second
+
+// checkArchiveChosen keeps a cluster from being founded with no archive by an oversight. An empty node with no --archive does not
+// listen until another has answered, so any that does has data or has the flag.
+func (o *storeOptions) checkArchiveChosen(ctx context.Context) error {
+	if o.archive.location != "" || len(o.node.Join) > 0 || datanode.HasData(o.node.Dir) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	var asking sync.WaitGroup
+	var exists atomic.Bool
+	for i, peer := range o.node.Peers {
+		if i == o.node.Index {
+			continue
+		}
+		asking.Go(func() {
+			if client, err := datanode.Dial(ctx, []string{peer}, o.secret); err == nil {
+				client.Close()
+				exists.Store(true)
+				cancel()
+			}
+		})
+	}
+	if asking.Wait(); exists.Load() {
+		return nil
+	}
+	return fmt.Errorf("this node is empty, and no peer answers. To found a cluster, give every node --archive with s3://BUCKET/PREFIX "+
+		"or a directory that they share; or --archive %s, if losing the disks may cost all since the last backup", noArchive)
 }
 
 // checkArchiveNotForgotten is for a node that is new to a store with an archive, and keeps it from owning anything.

@@ -45,7 +45,7 @@ ingress:
   annotations: {}
 
 archive:
-  # With an archive, a lost cluster costs seconds. It is off because it needs your bucket. Turn it on in production, and put
+  # With an archive, a lost cluster costs seconds. A new cluster needs your bucket here, or else "none". Put
   # AWS_ENDPOINT_URL, AWS_REGION and the credentials in store.env. See journal/archive.md.
   to: "" # s3://BUCKET/PREFIX
   encryptTo: "" # what `stet backup-key` prints

@@ -42,6 +42,12 @@ func parseGeneration(name string) (g Generation, ok bool) {
 	return g, err == nil && g.String() == name && g.Number > 0 && g.Partitions > 0 && g.Partitions <= maxPartitions
 }
 
+// IsFolder reports whether a name is that of one of the folders at the top of an archive.
+func IsFolder(name string) bool {
+	_, isGeneration := parseGeneration(name)
+	return isGeneration || name+"/" == generationsDir
+}
+
 // A listing is an archive's generations.
 type listing struct {
 	all   []Generation // oldest first
@@ -113,8 +119,8 @@ type begun struct {
 // restored is the state of an archive that a store was filled from.
 type restored struct {
 	Generation
-	Passes     []uint64 // by partition
-	Unanswered bool     // the store has knocked in vain; see knock.go
+	Passes []uint64   // by partition
+	Newest Generation // of all that had been begun
 }
 
 func readSetting(ctx context.Context, st store.Store) (s setting, err error) {
@@ -172,8 +178,8 @@ func Supersede(ctx context.Context, st store.Store) error {
 }
 
 var (
-	// ErrForeign means that the archive's newest generation is another store's, and that this one was not restored from it.
-	ErrForeign = errors.New("the archive was not written by this store, and the store was not restored from it")
+	// ErrForeign means that the archive's newest generation is another store's, and that this one may not take it over.
+	ErrForeign = errors.New("the archive was not written by this store, and the store may not take it over")
 	// ErrGone means that the archive no longer has the generation which this store began there.
 	ErrGone = errors.New("the archive no longer has what this store wrote to it")
 	// ErrBehind means that the store lacks something which was read from it for the archive.
@@ -241,11 +247,11 @@ func (s *standing) judge(ctx context.Context, objects Objects, location string) 
 	return nil
 }
 
-// checkRestored fails if the archive has gone on since the store was filled from it, as it does if the restore was a drill.
+// checkRestored fails if the archive has gone on since the store was filled from it: the operator's word was for what it was then.
 func (s *standing) checkRestored(ctx context.Context, objects Objects) error {
 	from := s.Restored
 	at := slices.Index(s.all, from.Generation)
-	if at < 0 || slices.ContainsFunc(s.all[at+1:], func(g Generation) bool { return s.whole[g] }) {
+	if at < 0 || s.newest() != from.Newest || slices.ContainsFunc(s.all[at+1:], func(g Generation) bool { return s.whole[g] }) {
 		return ErrForeign
 	}
 	for partition, pass := range from.Passes {
@@ -267,8 +273,6 @@ func (a *Archiver) join(ctx context.Context) (standing, error) {
 		switch {
 		case err != nil:
 			return s, err
-		case s.mustKnock():
-			return s, errMustKnock
 		case s.own == nil:
 			err = a.begin(ctx, s)
 		case s.own.Listed:

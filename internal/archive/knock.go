@@ -5,53 +5,24 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"time"
 
 	"github.com/stetsync/stet/internal/host"
-	"github.com/stetsync/stet/internal/store"
 )
 
-// A restore after a disaster and a drill are the same command, and an idle cluster leaves its archive as still as a lost one does.
-// So a restored store knocks before it takes the archive over. A cluster that is running answers with a manifest, and the archive
-// is then no longer what the store was restored from. One that is stopped, or cannot reach the archive, counts as lost.
+// A copy of a disk looks like that disk, and an idle cluster leaves its archive as still as a stopped one does. So a store that
+// starts knocks. A cluster that is running answers with a manifest, and the copy is then behind the archive.
+// This guards only against copies. A restored store needs the operator's word, whether or not anybody answers.
 
 // knockPatience is how many times Config.Every a running cluster has to answer.
-const knockPatience = 5
+const knockPatience = 4
 
 // knockName is among the manifests, so that it is deleted with its generation.
 func knockName(g Generation) string { return place{g, 0}.manifests() + "knock" }
 
-var errMustKnock = errors.New("the store has yet to find out whether another cluster is still writing the archive")
-
-// Knock does nothing unless a store is about to take over the archive that it was restored from. It then takes some seconds, and
-// fails with ErrForeign if a cluster answers. Call gives each step its context.
-func Knock(env host.Env, st store.Store, cfg Config, call func(step func(context.Context) error) error) error {
-	var s standing
-	read := func(ctx context.Context) (err error) {
-		s, err = readStanding(ctx, cfg.Objects, st, cfg.Location)
-		return err
-	}
-	if err := call(read); err != nil || !s.mustKnock() {
-		return err
-	}
-	name := knockName(s.Restored.Generation)
-	if err := call(func(ctx context.Context) error { return cfg.Objects.Put(ctx, name, magic) }); err != nil {
-		return err
-	}
-	env.Sleep(knockPatience * cmp.Or(cfg.Every, DefaultEvery))
-	if err := call(read); err != nil || !s.mustKnock() {
-		return err
-	}
-	return call(func(ctx context.Context) error {
-		return changeSetting(ctx, st, func(s *setting) {
-			if s.Restored != nil {
-				s.Restored.Unanswered = true
-			}
-		})
-	})
-}
-
-func (s *standing) mustKnock() bool {
-	return s.own == nil && s.Restored != nil && !s.Restored.Unanswered && !s.Supersedes && len(s.all) > 0
+// Knock asks whoever is writing a generation for a new manifest, and returns how long that may take.
+func Knock(ctx context.Context, cfg Config, g Generation) (time.Duration, error) {
+	return knockPatience * cmp.Or(cfg.Every, DefaultEvery), cfg.Objects.Put(ctx, knockName(g), magic)
 }
 
 // listen has the first partition publish a manifest if anybody has knocked. A busy one need not look.

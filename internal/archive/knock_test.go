@@ -1,35 +1,23 @@
 package archive
 
 import (
-	"context"
 	"errors"
 	"testing"
-	"time"
 
-	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/store"
 )
 
-// meanwhile is an Env that does some work in place of sleeping.
-type meanwhile struct {
-	host.Env
-	work func()
-}
-
-func (e meanwhile) Sleep(time.Duration) { e.work() }
-
-func TestADrillDoesNotReplaceTheArchiveOfAnIdleCluster(t *testing.T) {
+func TestAnIdleClusterAnswersEachKnock(t *testing.T) {
 	r := newRig(t)
 	r.fill(20)
 	r.ok(r.tidy())
+	s := r.shippers[0]
 	for range 3 { // the second knocks before the first knock has been deleted
-		snapshot, err := Open(t.Context(), r.objects, nil)
-		r.ok(err)
-		env, drill := meanwhile{host.Real(nil), func() { r.ok(r.pass()) }}, new(store.Memory)
-		r.ok(snapshot.AllowNext(t.Context(), drill))
-		err = Knock(env, drill, r.shippers[0].cfg, func(step func(context.Context) error) error { return step(t.Context()) })
-		if !errors.Is(err, ErrForeign) {
-			t.Fatalf("the drill is told %v", err)
+		copied, err := r.store.History(t.Context())
+		r.ok(errors.Join(err, second(Knock(t.Context(), s.cfg, s.mirror.generation)), r.pass()))
+		head, err := ReadHead(t.Context(), r.objects, s.mirror.generation, 0)
+		if r.ok(err); copied.Includes(head.History) {
+			t.Fatal("a copy of the disk still has all that the archive has")
 		}
 	}
 	r.ok(r.pass())
@@ -37,4 +25,19 @@ func TestADrillDoesNotReplaceTheArchiveOfAnIdleCluster(t *testing.T) {
 		t.Errorf("having answered, the cluster still uploads %d bytes", n)
 	}
 	r.wantArchived(r.stored())
+}
+
+func TestOfTwoRestoredStoresOnlyTheFirstTakesOver(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.pass())
+	snapshot, err := Open(t.Context(), r.objects, nil)
+	r.ok(err)
+	late := new(store.Memory)
+	r.store = new(store.Memory)
+	r.ok(errors.Join(snapshot.AllowNext(t.Context(), r.store), snapshot.AllowNext(t.Context(), late)))
+	r.takeOver()
+	r.ok(r.shippers[0].pass()) // so its generation is not whole
+	if _, err := Check(t.Context(), r.objects, late, "here"); !errors.Is(err, ErrForeign) {
+		t.Errorf("the second is told %v", err)
+	}
 }

@@ -63,7 +63,6 @@ func (r *rig) ok(err error) {
 
 func (r *rig) pass() (err error) {
 	for _, s := range r.shippers {
-		_ = Knock(s.env, s.host.Store, s.cfg, s.call) // as the witness does; the pass meets any refusal again
 		err = errors.Join(err, s.pass())
 		awaitTidying(s)
 	}

@@ -146,9 +146,7 @@ func (s *shipper) report(last *error, err error, warning string) {
 
 func (s *shipper) pass() (err error) {
 	if s.mirror == nil {
-		if s.mirror, err = s.openMirror(); errors.Is(err, errMustKnock) {
-			return cmp.Or(Knock(s.env, s.host.Store, s.cfg, s.call), errOvertaken)
-		} else if err != nil {
+		if s.mirror, err = s.openMirror(); err != nil {
 			return err
 		}
 	}

@@ -30,7 +30,8 @@ type Snapshot struct {
 
 	objects Objects
 	unlock  Unlock
-	passes  []uint64 // by partition, when it was opened
+	passes  []uint64   // by partition, when it was opened
+	newest  Generation // likewise
 }
 
 var (
@@ -46,7 +47,7 @@ func Open(ctx context.Context, objects Objects, unlock Unlock) (*Snapshot, error
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{objects: objects, unlock: unlock}
+	s := &Snapshot{objects: objects, unlock: unlock, newest: l.newest()}
 	for _, g := range slices.Backward(l.all) {
 		var manifests []storedManifest
 		for partition := range g.Partitions {
@@ -99,10 +100,15 @@ func (s *Snapshot) openPart(m storedManifest) (_ *part, err error) {
 	return p, err
 }
 
-// AllowNext lets a store that has been filled from the snapshot begin the archive's next generation.
+// AllowNext lets a store that has been filled from the snapshot take the archive over, by beginning its next generation.
+// It does nothing to a store that has begun one anywhere.
 func (s *Snapshot) AllowNext(ctx context.Context, st store.Store) error {
-	from := &restored{Generation: s.Generation, Passes: s.passes}
-	return changeSetting(ctx, st, func(s *setting) { s.Restored = from })
+	from := &restored{Generation: s.Generation, Passes: s.passes, Newest: s.newest}
+	return changeSetting(ctx, st, func(s *setting) {
+		if len(s.Begun) == 0 {
+			s.Restored = from
+		}
+	})
 }
 
 // fetchers is how many objects WriteBackup downloads at a time.

@@ -16,6 +16,7 @@ func TestAnArchiveFromTheCommandLine(t *testing.T) {
 	t.Parallel()
 	s := startTwoServers(t, 3, 2)
 	archive, keyFile, monday := s.Path("archive"), s.Path("backup.key"), s.Path("monday.stet")
+	check(t, os.Mkdir(archive, 0o700))
 	content := manuscriptPath("novel", "content")
 	s.want(200, 0, "PUT", content+"?force=true", "Monday swordfish.")
 	s.repeat(s.through("backup", monday))
@@ -60,21 +61,24 @@ func TestAnArchiveFromTheCommandLine(t *testing.T) {
 	awaitArchived("Tuesday")
 
 	loseDisks()
-	refuses("--replace-archive", monday)
+	refuses("--no-revocations", monday)
+	refuses("--replace-archive", monday, "--no-revocations")
+	refuses("--take-over", monday, "--no-revocations", "--replace-archive")
+	refuses("--take-over", archive, "--key-file", keyFile)
 	refuses("--key-file", archive)
 	manifests := must(filepath.Glob(archive + "/*/0/manifests/????????????"))
 	manifest := manifests[len(manifests)-1]
 	sound := must(os.ReadFile(manifest))
 	check(t, os.WriteFile(manifest, sound[:len(sound)/2], 0o600))
 	refuses(strings.TrimPrefix(manifest, archive+"/"), archive, "--key-file", keyFile)
-	check(t, os.WriteFile(manifest, sound, 0o600), restore(archive, "--key-file", keyFile))
+	check(t, os.WriteFile(manifest, sound, 0o600), restore(archive, "--key-file", keyFile, "--take-over"))
 	start(s.Servers)
 	if got := s.want(200, 0, "GET", content, "").body; !strings.Contains(got, "Tuesday swordfish.") {
 		t.Fatalf("the restored novel reads %q", got)
 	}
 
 	loseDisks()
-	check(t, restore(monday, "--replace-archive"))
+	check(t, restore(monday, "--no-revocations", "--take-over", "--replace-archive"))
 	start(s.Servers)
 	awaitArchived("Monday")
 }

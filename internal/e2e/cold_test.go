@@ -175,7 +175,7 @@ func TestThinLaptopsBringBackAFoldThatTheArchiveMissed(t *testing.T) {
 func (s *coldScene) restoreFile(path string, flags ...string) (said string) {
 	rig.Kill(s.server)
 	check(s.t, os.RemoveAll(filepath.Join(s.server.Dir, "store")))
-	said = s.run(append([]string{"restore", path, "--data", s.server.Dir}, flags...)...)
+	said = s.run(append([]string{"restore", path, "--no-revocations", "--data", s.server.Dir}, flags...)...)
 	s.up(s.server)
 	return said
 }
@@ -188,7 +188,7 @@ func TestThinLaptopsAreMergedAfterABackupFileIsRestored(t *testing.T) {
 		s.chill()
 		return ledgerIn(t, s.ann.Manuscript).Member(manuscriptlog.BackupID).Gone()
 	})
-	s.expectSaid(s.restoreFile(s.Path("backup"), "--replace-archive"), "merged by paragraphs")
+	s.expectSaid(s.restoreFile(s.Path("backup"), "--take-over", "--replace-archive"), "merged by paragraphs")
 	s.allRead("\nA sly fox ran.\nThe old dog slept.\n0 and")
 }
 

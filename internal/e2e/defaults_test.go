@@ -53,7 +53,7 @@ func TestAClusterThatIsRestoredWithoutTheSecretHonoursNoOldToken(t *testing.T) {
 
 	thief := &storeService{Rig: newRig(t), t: t, token: s.token}
 	thief.server = thief.NewLone("serve", "")
-	s.run("restore", s.Path("monday.stet"), "--data", thief.server.Dir)
+	s.run("restore", s.Path("monday.stet"), "--no-revocations", "--data", thief.server.Dir)
 	thief.up(thief.server)
 	if said, err := thief.try("export", "novel"); err == nil || !strings.Contains(said, "token") {
 		t.Errorf("a token of the old secret got %q, %v", said, err)

@@ -70,6 +70,7 @@ func (d *deployment) run(args ...string) string {
 
 // program adapts a command line and a probe to this machine.
 func (d *deployment) program(name, machine, ready string, command []string, env ...string) *program {
+	check(d.t, os.MkdirAll(d.Path("archive"), 0o700)) // as the bucket or the volume would be
 	own := d.addresses[machine]
 	pairs := []string{
 		"/usr/local/bin/stet", stet, "0.0.0.0", own, "127.0.0.1", own, "/etc/stet", d.Dir,

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -85,6 +86,7 @@ func (s *installation) use(binary string) {
 	s.Stet = binary
 	for _, node := range s.Nodes() {
 		node.Command[0] = binary
+		node.Command = slices.DeleteFunc(node.Command, func(arg string) bool { return arg == rig.NoArchive }) // no earlier release needs it
 	}
 }
 

@@ -183,7 +183,7 @@ func TestARestoreThatIsInterruptedAtRandomCanBeRepeated(t *testing.T) {
 	s := startTwoServers(t, 3, 2)
 	want := s.fill(20)
 	s.repeat(s.through("backup", s.Path("monday.stet")))
-	command := s.Direct(rig.List(s.Stores), "restore", s.Path("monday.stet"))
+	command := s.Direct(rig.List(s.Stores), "restore", s.Path("monday.stet"), "--no-revocations")
 	s.emptyStores()
 	took := s.repeat(command)
 	for hits := 0; hits < *killsEach; {
@@ -226,7 +226,7 @@ func TestAGigabyteOfImagesIsBackedUpAndRestoredOverSlowLinks(t *testing.T) {
 	}
 	run(s.Nodes(), s.through("backup", s.Path("monday.stet")))
 	s.emptyStores()
-	run(s.Stores, s.Direct(rig.List(s.Stores), "restore", s.Path("monday.stet")))
+	run(s.Stores, s.Direct(rig.List(s.Stores), "restore", s.Path("monday.stet"), "--no-revocations"))
 	s.Start(s.Servers[0])
 	check(t, s.Ready(s.Servers[0]))
 	for _, path := range paths {

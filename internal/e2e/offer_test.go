@@ -56,7 +56,7 @@ func (s *service) restore(backup string) {
 	secretFile := filepath.Join(s.node.Dir, "secret")
 	secret := must(os.ReadFile(secretFile))
 	check(s.t, s.node.SwapDisk(""))
-	s.operate("restore", backup, "--data", s.node.Dir)
+	s.operate("restore", backup, "--no-revocations", "--data", s.node.Dir)
 	check(s.t, os.WriteFile(secretFile, secret, 0o600))
 	s.start()
 }

@@ -143,7 +143,7 @@ func TestARestoreRepeatsTheRevocationsInALogBeforeAnyServerStarts(t *testing.T) 
 	s.operate("revoke", "--subject", "mallory")
 	rig.Kill(s.node)
 	check(t, s.node.SwapDisk(""))
-	if said := s.operate("restore", "monday", "--data", s.node.Dir); !strings.Contains(said, "--revocations") {
+	if said := s.operate("restore", "monday", "--data", s.node.Dir, "--no-revocations"); !strings.Contains(said, "--revocations") {
 		t.Errorf("the restore gives no warning: %s", said)
 	}
 	s.operate("restore", "monday", "--data", s.node.Dir, "--revocations", s.Log(s.node))

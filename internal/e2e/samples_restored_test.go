@@ -93,10 +93,11 @@ func (s *installation) restoreStores(backup string) {
 	rig.Kill(s.Nodes()...)
 	for _, p := range s.Stores {
 		check(s.t, p.SwapDisk(""))
+		p.Command = append(p.Command, rig.NoArchive)
 	}
 	s.Start(s.Stores...)
 	check(s.t, s.Ready(s.Stores...))
-	s.stet(s.Direct(rig.List(s.Stores), "restore", backup)...)
+	s.stet(s.Direct(rig.List(s.Stores), "restore", backup, "--no-revocations")...)
 	s.start()
 }
 

@@ -55,7 +55,7 @@ func TestSamplesOfEveryRelease(t *testing.T) {
 		}
 		t.Run(name+"/backup", func(t *testing.T) {
 			files, s := unzip(t, dir+"/cluster.zip"), install(t, "lone")
-			s.stet("restore", filepath.Join(files, "backup.stet"), "--data", s.Servers[0].Dir)
+			s.stet("restore", filepath.Join(files, "backup.stet"), "--no-revocations", "--data", s.Servers[0].Dir)
 			s.checkSample(files, expected)
 		})
 	}

@@ -136,7 +136,7 @@ func (l *siteLaptop) remove(t *testing.T, text string) {
 // restore replaces the whole cluster by an empty one, and fills that from a backup.
 func (s *twoServerSite) restore(file string) {
 	s.emptyStores()
-	must(s.Run(patience, nil, s.Direct(rig.List(s.Stores), "restore", file)...))
+	must(s.Run(patience, nil, s.Direct(rig.List(s.Stores), "restore", file, "--no-revocations")...))
 	s.Start(s.Servers...)
 	check(s.t, s.Ready(s.Servers...))
 }

@@ -222,7 +222,7 @@ func TestADiskFromBeforeARestoreDoesNotWin(t *testing.T) {
 
 	s.wipe(s.Stores...)
 	s.up(s.Stores...)
-	s.run(s.Direct(rig.List(s.Stores), "restore", s.Path("monday.stet"))...)
+	s.run(s.Direct(rig.List(s.Stores), "restore", s.Path("monday.stet"), "--no-revocations")...)
 	s.up(s.server)
 	ben := s.writer("novel")
 	ben.add("Saved after the restore.\n")

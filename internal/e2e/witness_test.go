@@ -80,12 +80,12 @@ func (s *witnessed) restore() {
 	rig.Kill(append(s.Nodes(), s.server)...)
 	if len(s.Stores) == 0 {
 		check(s.t, os.RemoveAll(filepath.Join(s.server.Dir, "store")))
-		s.run("restore", s.link, "--data", s.server.Dir)
+		s.run("restore", s.link, "--take-over", "--data", s.server.Dir)
 	} else {
 		s.wipe(s.Stores...)
 		s.Stores = s.Stores[:3]
 		s.Start(s.Stores...)
-		said, err := s.Run(patience, nil, s.Direct(rig.List(s.Stores), "restore", s.link)...)
+		said, err := s.Run(patience, nil, s.Direct(rig.List(s.Stores), "restore", s.link, "--take-over")...)
 		if err != nil {
 			s.t.Fatalf("%v: %s", err, said)
 		}
@@ -126,6 +126,7 @@ func TestAnOldDiskIsRefusedWithAnArchive(t *testing.T) {
 	// The operator may keep the old disk instead.
 	rig.Kill(s.server)
 	check(t, s.server.SwapDisk(oldAgain))
+	check(t, os.Mkdir(s.Path("another"), 0o700))
 	s.server.Command = append(command, "--archive", s.Path("another"))
 	s.up(s.server)
 	s.expect("novel", firstDraft)
@@ -417,7 +418,7 @@ func TestADrillIsRefusedTheArchiveOfAnIdleCluster(t *testing.T) {
 	s.awaitArchive()
 	s.run("restore", s.link, "--data", s.Path("drill"))
 	said, err := s.Run(patience, nil, "serve", "--data", s.Path("drill"), "--archive", s.link, "--listen", "127.0.0.1:0")
-	if err == nil || !strings.Contains(said, "another cluster has written to it") {
+	if err == nil || !strings.Contains(said, "may not take it over") {
 		t.Errorf("the drill ends with %v: %s", err, said)
 	}
 	s.run("delete", "notes")

@@ -39,6 +39,8 @@ type Witness struct {
 	// OnRefusal, if set, is called each time that the store is found to be behind the archive, or not to be its store; or with ErrUnfilled.
 	OnRefusal func(error)
 
+	hasKnocked bool // and nobody else has answered; only hearings use it
+
 	mu       sync.Mutex
 	answered bool   // the archive has, since the start
 	silent   bool   // it has failed to, and never has yet
@@ -107,15 +109,39 @@ func (w *Witness) generation() (g archive.Generation, _ error) {
 		}
 		return err
 	})
-	if err == nil && g == (archive.Generation{}) {
-		err = archive.Knock(w.Host.Env, st, w.Archive, w.call)
-	}
 	return g, err
 }
 
-// hear returns a history of the store that includes all that the archive has.
-func (w *Witness) hear() (history store.History, err error) {
+// hear returns a history of the store that includes all that the archive has. The first time, it also makes sure that the
+// disks are not copies of those of a cluster that is running.
+func (w *Witness) hear() (store.History, error) {
+	generation, history, err := w.compare()
+	if err == nil && !w.hasKnocked && generation != (archive.Generation{}) {
+		var patience time.Duration
+		err = w.call(func(ctx context.Context) (err error) {
+			patience, err = archive.Knock(ctx, w.Archive, generation)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		w.Host.Env.Sleep(patience)
+		_, history, err = w.compare()
+	}
+	w.hasKnocked = w.hasKnocked || err == nil
+	return history, err
+}
+
+func (w *Witness) compare() (archive.Generation, store.History, error) {
 	generation, err := w.generation()
+	if err != nil {
+		return generation, nil, err
+	}
+	history, err := w.compareWith(generation)
+	return generation, history, err
+}
+
+func (w *Witness) compareWith(generation archive.Generation) (history store.History, err error) {
 	heads := make([]archive.Head, generation.Partitions)
 	for partition := 0; partition < len(heads) && err == nil; partition++ {
 		err = w.call(func(ctx context.Context) (err error) {
@@ -206,17 +232,22 @@ func (w *Witness) conclude(history store.History, err error) {
 func (w *Witness) explain(err error) string {
 	const fresh = "start it with a new, empty place for --archive"
 	at := w.Archive.Location
+	restore := "`stet restore " + at + "` with --take-over"
 	switch {
 	case err == nil:
 		return ""
 	case errors.Is(err, archive.ErrBehind):
-		return fmt.Sprintf("%v. Its disks are old. Move their data aside, and run `stet restore %s` into empty ones. "+
-			"To go on from these disks instead, without the later work, %s", err, at, fresh)
-	case errors.Is(err, archive.ErrForeign), errors.Is(err, ErrUnfilled):
-		return fmt.Sprintf("%v. If its disks were lost or are old, run `stet restore %s` into empty ones. If that is another "+
-			"cluster's archive, and this store is to go on as it is, %s", err, at, fresh)
+		return fmt.Sprintf("%v. Either its disks are old or are copies, or another cluster has written there. Delete nothing. "+
+			"If the archive has the work that you want, move the data aside, and run %s into empty stores. "+
+			"To go on from these disks, %s", err, restore, fresh)
+	case errors.Is(err, ErrUnfilled):
+		return fmt.Sprintf("%v. If its disks were lost, run %s. If that is another cluster's archive, %s", err, restore, fresh)
+	case errors.Is(err, archive.ErrForeign):
+		return fmt.Sprintf("%v. Delete nothing: these disks may have work that the archive lacks. To go on from them, as in a drill, %s. "+
+			"If they have just been restored, and the old cluster is stopped for good, repeat the restore with --take-over. "+
+			"If they are old, move the data aside, and run %s into empty stores", err, fresh, restore)
 	case errors.Is(err, errStore):
-		return fmt.Sprintf("%v. `stet nodes` shows what is down; if a group is lost for good, run `stet restore %s` into empty stores", err, at)
+		return fmt.Sprintf("%v. `stet nodes` shows what is down; if a group is lost for good, run %s into empty stores", err, restore)
 	case errors.Is(err, archive.ErrGone), errors.Is(err, archive.ErrDamaged):
 		return fmt.Sprintf("at %s, %v. Mend that; or, if you are sure that the store's disks are not old, %s", at, err, fresh)
 	}

@@ -184,7 +184,7 @@ test("it lists every laptop that is away, with its id and cost, without being as
 test("it shows a recovery, and says so when its server stops answering", async () => {
   const [backup, restored] = [join(newDir(), "backup.stet"), join(newDir(), "data")];
   stet("backup", backup);
-  stet("restore", backup, "--data", restored);
+  stet("restore", backup, "--no-revocations", "--data", restored);
   cpSync(info.secret_file, join(restored, "secret"));
   const server = await new Server(restored).start();
   const page = await browser.newPage();

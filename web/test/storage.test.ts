@@ -110,7 +110,7 @@ test("a laptop that has left a manuscript says so again after a restore, even if
   await stet.close();
 
   await lost.kill();
-  execFileSync(lost.binary, ["restore", backup, "--data", restored], { stdio: "pipe" });
+  execFileSync(lost.binary, ["restore", backup, "--no-revocations", "--data", restored], { stdio: "pipe" });
   cpSync(join(data, "secret"), join(restored, "secret"));
   const found = await new Server(restored).start();
   t.after(() => found.kill());
@@ -144,7 +144,7 @@ test("a laptop that has left waits for its own edits after a restore, and takes 
   await Promise.all([ann.close(), ben.close()]);
 
   await lost.kill();
-  execFileSync(lost.binary, ["restore", backup, "--data", restored], { stdio: "pipe" });
+  execFileSync(lost.binary, ["restore", backup, "--no-revocations", "--data", restored], { stdio: "pipe" });
   cpSync(join(data, "secret"), join(restored, "secret"));
   const found = await new Server(restored).start();
   t.after(() => found.kill());

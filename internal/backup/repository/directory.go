@@ -6,8 +6,10 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/stetsync/stet/internal/durable"
 )
@@ -18,32 +20,60 @@ const partialSuffix = ".partial"
 
 func (d directory) put(ctx context.Context, name string, write func(io.Writer) error) error {
 	d.removePartials(ctx)
-	return d.putVia(name+partialSuffix, name, write)
-}
-
-// putVia writes a file under a temporary name, and then renames it.
-func (d directory) putVia(temporary, name string, write func(io.Writer) error) error {
-	if err := d.make(); err != nil {
+	_ = durable.MakeDir(string(d)) // not every file system that backups go to can sync a directory
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
 		return err
 	}
-	f, err := os.OpenFile(filepath.Join(string(d), temporary), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	root, err := os.OpenRoot(string(d))
 	if err != nil {
 		return err
 	}
-	defer os.Remove(f.Name())
+	defer root.Close()
+	return putFile(root, name+partialSuffix, name, write)
+}
+
+// putFile writes a file under a temporary name, and then renames it.
+func putFile(root *os.Root, temporary, name string, write func(io.Writer) error) error {
+	f, err := root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	defer root.Remove(temporary)
 	if err := errors.Join(write(f), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Name(), filepath.Join(string(d), name)); err != nil {
+	if err := root.Rename(temporary, name); err != nil {
 		return err
 	}
-	_ = durable.SyncDir(string(d)) // not every file system that backups go to can
-	return nil
+	return syncFolder(root, path.Dir(name))
 }
 
-func (d directory) make() error {
-	_ = durable.MakeDir(string(d)) // likewise
-	return os.MkdirAll(string(d), 0o700)
+// makeFolder makes a folder and its parents, durably.
+func makeFolder(root *os.Root, name string) error {
+	if _, err := root.Stat(name); !errors.Is(err, fs.ErrNotExist) || name == "." {
+		return err
+	}
+	if err := makeFolder(root, path.Dir(name)); err != nil {
+		return err
+	}
+	if err := root.Mkdir(name, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncFolder(root, path.Dir(name))
+}
+
+// syncFolder does nothing on a file system that cannot sync one.
+func syncFolder(root *os.Root, name string) error {
+	folder, err := root.Open(name)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	err = folder.Sync()
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return err
 }
 
 // removePartials deletes what backups that were killed have left behind.
@@ -56,8 +86,10 @@ func (d directory) removePartials(ctx context.Context) {
 	}
 }
 
-func (d directory) list(context.Context) (names []string, err error) {
-	entries, err := os.ReadDir(string(d))
+func (d directory) list(context.Context) ([]string, error) { return namesIn(os.DirFS(string(d)), ".") }
+
+func namesIn(files fs.FS, folder string) (names []string, _ error) {
+	entries, err := fs.ReadDir(files, folder)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

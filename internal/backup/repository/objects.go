@@ -9,8 +9,10 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
+	"path"
+	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 
@@ -26,7 +28,7 @@ func Objects(location string) (archive.Objects, error) {
 	if strings.Contains(location, "://") {
 		return nil, fmt.Errorf("an archive is a directory or s3://BUCKET/PREFIX, not %q", location)
 	}
-	return directoryObjects(location), nil
+	return &directoryObjects{path: location}, nil
 }
 
 func writeAll(data []byte) func(io.Writer) error {
@@ -38,30 +40,78 @@ func writeAll(data []byte) func(io.Writer) error {
 
 // directoryObjects lists the temporary files of uploads that were killed too. Their names start as the objects' would have, so
 // the archive deletes them with whatever else it does not need.
-type directoryObjects string
-
-func (d directoryObjects) path(name string) string {
-	return filepath.Join(string(d), filepath.FromSlash(name))
+//
+// A share that is not mounted looks like a missing or an empty directory. So the directory is never made; once it has held
+// an archive, it is out of reach whenever it holds none; and each call works within the very directory that it has checked.
+type directoryObjects struct {
+	path   string
+	isUsed atomic.Bool // it has been seen to hold an archive
 }
 
-func (d directoryObjects) Put(_ context.Context, name string, data []byte) error {
-	dir, file := filepath.Split(d.path(name))
-	return directory(dir).putVia(file+"."+rand.Text()+partialSuffix, file, writeAll(data))
-}
-
-func (d directoryObjects) Get(_ context.Context, name string) ([]byte, error) {
-	return os.ReadFile(d.path(name))
-}
-
-func (d directoryObjects) List(ctx context.Context, dir string) ([]string, error) {
-	return directory(d.path(dir)).list(ctx)
-}
-
-func (d directoryObjects) Delete(_ context.Context, name string) error {
-	if err := os.Remove(d.path(name)); !errors.Is(err, fs.ErrNotExist) {
+func (d *directoryObjects) within(_ context.Context, work func(*os.Root) error) error {
+	root, err := os.OpenRoot(d.path)
+	if errors.Is(err, fs.ErrNotExist) { // which must not be wrapped: no object is known to be missing
+		return fmt.Errorf("there is no directory %s: mount it, or for a new archive, make it", d.path)
+	} else if err != nil {
 		return err
 	}
-	return nil
+	defer root.Close()
+	if holdsArchive(root) {
+		d.isUsed.Store(true)
+	} else if d.isUsed.Load() {
+		return fmt.Errorf("%s no longer holds the archive: it may not be mounted", d.path)
+	}
+	return work(root)
+}
+
+func holdsArchive(root *os.Root) bool {
+	entries, _ := fs.ReadDir(root.FS(), ".")
+	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return archive.IsFolder(e.Name()) })
+}
+
+func (d *directoryObjects) Put(ctx context.Context, name string, data []byte) error {
+	return d.within(ctx, func(root *os.Root) error {
+		if err := makeFolder(root, path.Dir(name)); err != nil {
+			return err
+		}
+		if !d.isUsed.Load() && holdsArchive(root) {
+			d.isUsed.Store(true)
+		}
+		return putFile(root, name+"."+rand.Text()+partialSuffix, name, writeAll(data))
+	})
+}
+
+func (d *directoryObjects) Get(ctx context.Context, name string) ([]byte, error) {
+	var data []byte
+	err := d.within(ctx, func(root *os.Root) (err error) {
+		data, err = root.ReadFile(name)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+func (d *directoryObjects) List(ctx context.Context, dir string) ([]string, error) {
+	var names []string
+	err := d.within(ctx, func(root *os.Root) (err error) {
+		names, err = namesIn(root.FS(), path.Clean(dir))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return names, nil
+}
+
+func (d *directoryObjects) Delete(ctx context.Context, name string) error {
+	return d.within(ctx, func(root *os.Root) error {
+		if err := root.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
 }
 
 type bucketObjects struct{ *bucket }

@@ -76,7 +76,7 @@ func versionsIn(t *testing.T, b *bucket) (names []string) {
 
 func TestObjects(t *testing.T) {
 	inBucket, _ := newBucket(t, false)
-	for _, location := range []string{t.TempDir() + "/new", inBucket} {
+	for _, location := range []string{t.TempDir(), inBucket} {
 		ctx, objects := t.Context(), must(Objects(location))
 		list := func(dir string) string {
 			return strings.ReplaceAll(strings.Join(slices.Sorted(slices.Values(must(objects.List(ctx, dir)))), " "), "/", "")

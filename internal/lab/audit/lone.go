@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
+
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/lab/rig"
 )
@@ -33,7 +34,7 @@ import (
 func (g *auditor) serve(name, address, backup string, flags ...string) *process {
 	p := g.NewLone(name, address, flags...)
 	if backup != "" {
-		g.probe("a restore into a lone node", g.try(patience, "restore", backup, "--data", p.Dir), "ok: .*")
+		g.probe("a restore into a lone node", g.try(patience, "restore", backup, "--no-revocations", "--data", p.Dir), "ok: .*")
 	}
 	sure(errors.Join(os.MkdirAll(p.Dir, 0o700), os.WriteFile(p.Dir+"/secret", must(os.ReadFile(g.Dir+"/secret")), 0o600)))
 	return p

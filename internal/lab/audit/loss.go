@@ -122,7 +122,7 @@ func (t troublemaker) loseEverything(endFaults func()) {
 // restoreArchive does what docs/operating.md says, once every node is down and has an empty disk.
 func (g *auditor) restoreArchive() {
 	g.Start(g.Stores...)
-	g.probe("a restore from the archive", g.try(patience, g.Direct(g.peers, "restore", g.archive)...), "ok: .*Restored.*")
+	g.probe("a restore from the archive", g.try(patience, g.Direct(g.peers, "restore", g.archive, "--take-over")...), "ok: .*Restored.*")
 	g.restored.Store(true)
 	g.Start(g.Servers...)
 	g.ready()

@@ -139,9 +139,9 @@ func (g *auditor) restore() {
 // restoring returns the command that restores a backup file.
 func (g *auditor) restoring(file string, flags ...string) []string {
 	if g.archive != "" {
-		flags = append(flags, "--replace-archive")
+		flags = append(flags, "--take-over", "--replace-archive")
 	}
-	return append(g.Direct(g.peers, "restore", file), flags...)
+	return append(g.Direct(g.peers, "restore", file, "--no-revocations"), flags...)
 }
 
 func (g *auditor) recoveryIsOpen() bool {

@@ -100,7 +100,7 @@ func (s *trial) disaster() {
 		s.Repoint(s.Servers...)
 		s.Start(s.Stores...)
 		var err error
-		if !within(time.Minute, func() bool { _, err = s.direct("restore", s.newestBackup.Key); return err == nil }) {
+		if !within(time.Minute, func() bool { _, err = s.direct("restore", s.newestBackup.Key, "--no-revocations"); return err == nil }) {
 			log.Panic("cannot restore: ", err)
 		}
 		e.Key, e.Run = s.newestBackup.Key, s.newestBackup.Start
@@ -196,6 +196,7 @@ func runOnce(args []string) {
 	check(os.WriteFile(*dir+"/hook-secret", []byte("whsec_MDEyMzQ1Njc4OTAxMjM0NTY3ODkwMTIzNDU2Nzg5MDE=\n"), 0o600))
 	var flags []string
 	if o.cold {
+		check(os.Mkdir(*dir+"/archive", 0o700))
 		flags = []string{rig.Archive, *dir + "/archive", rig.ShelveAll}
 	}
 	r := newCluster(*dir, o.stores, 3, append(flags, "--cut-share", "0.05", "--sweep", "10s", "--partitions", "6",

@@ -247,7 +247,7 @@ func (r *restoreRun) restore() error {
 	if err := r.Ready(r.Stores...); err != nil {
 		return err
 	}
-	restore := r.Direct(rig.List(r.Stores), "restore", r.Path("backups"))
+	restore := r.Direct(rig.List(r.Stores), "restore", r.Path("backups"), "--no-revocations")
 	kills := 0
 	for within := 20 * time.Millisecond; kills < 20 && r.killSoon(within, restore...); within += within / 2 {
 		kills++

@@ -62,7 +62,11 @@ func (o *options) run(ctx context.Context, w io.Writer, torment func(*cluster, i
 	defer fail(nil)
 	var storeFlags []string
 	if o.cold {
-		storeFlags = []string{rig.Archive, filepath.Join(o.dir, "archive"), rig.ShelveAll}
+		archive := filepath.Join(o.dir, "archive")
+		if err := os.MkdirAll(archive, 0o700); err != nil {
+			return err
+		}
+		storeFlags = []string{rig.Archive, archive, rig.ShelveAll}
 	}
 	r, err := rig.New(ctx, rig.Options{Stet: o.stet, Dir: o.dir, Patience: patience, Fail: fail, StoreFlags: storeFlags,
 		Policy: rig.Policy{EraseWithin: o.eraseWithin, Settle: time.Second, CutMin: 2048}})

@@ -196,7 +196,7 @@ func (m *machine) plan() error {
 		m.summary.Role, m.summary.Hosts = roleStore, m.hosts()
 		m.nodes = []*node{{role: roleStore, http: m.address(m.Self, 0), args: slices.Concat([]string{
 			"store", "--secret-file", m.SecretFile, "--data", filepath.Join(m.Data, "store"), "--peers", m.storeList(),
-			"--index", strconv.Itoa(i), "--listen", bind, "--http", m.address(bind, 0),
+			"--index", strconv.Itoa(i), "--listen", bind, "--http", m.address(bind, 0), "--archive", "none",
 		}, m.StoreArgs)}}
 	} else if i := slices.Index(m.Large, m.Self); i >= 0 {
 		m.summary.Role, m.shard = "large", load.Shard{Index: i, Of: shards}

@@ -22,6 +22,7 @@ var StorePorts = []string{"27400", "27401"}
 const (
 	TrustDisk    = "--trust-disk"    // lets a store node start while a peer is down
 	Archive      = "--archive"       // is followed by where a store node ships what it saves
+	NoArchive    = "--archive=none"  // a store node has it unless StoreFlags has an Archive
 	ShelveAll    = "--shelve-from=1" // with an archive, lets pins go cold in manuscripts of any size
 	OldStoreFile = "store/version"   // in a lone node's directory, it marks an earlier version's store
 )
@@ -92,6 +93,9 @@ func (r *Rig) newStoreNode(number int) *Process {
 	r.place(p, StorePorts...)
 	p.Command = []string{r.Stet, "store", "--secret-file", r.SecretFile(), "--data", p.Dir, "--listen", p.NodePorts[0], "--http", p.HTTP,
 		"--erase-within", r.EraseWithin.String(), "--settle", r.Settle.String(), "--cut-min", fmt.Sprint(r.CutMin)}
+	if !slices.Contains(r.StoreFlags, Archive) {
+		p.Command = append(p.Command, NoArchive)
+	}
 	p.Command = append(p.Command, r.StoreFlags...)
 	return p
 }

@@ -24,6 +24,12 @@ import (
 // checkedAtStart is how many bytes of each lane's newest tables a start checks. They are what a bad power cut would harm.
 const checkedAtStart = 16 << 20
 
+// HasData reports whether a node has run in a directory.
+func HasData(dir string) bool {
+	n := &Node{cfg: Config{Dir: dir, FS: vfs.Default}}
+	return n.exists(liveDir) || n.exists(identityFile)
+}
+
 // A reading is the node's databases, opened so that no file changes.
 type reading struct {
 	disks  [raftstore.Lanes]*disk // nil if there is none, or it cannot be opened

@@ -140,7 +140,7 @@ test("a Node laptop gives ten books back to a restored service on a slow link", 
   execFileSync(lost.binary, ["backup", backup, "--server", lost.url, "--token", lost.admin], { stdio: "pipe" });
   for (const book of books) await book.insert(0, "saved!").then(() => book.saved());
   await lost.kill();
-  execFileSync(lost.binary, ["restore", backup, "--data", restored], { stdio: "pipe" });
+  execFileSync(lost.binary, ["restore", backup, "--no-revocations", "--data", restored], { stdio: "pipe" });
   cpSync(join(data, "secret"), join(restored, "secret"));
   const found = await new Server(restored).start();
   t.after(() => found.kill());
