@@ -70,7 +70,7 @@ func TestScheduledEncryptedBackupsToS3(t *testing.T) {
 	if got := operate("extract " + location + " novel --format html --key-file key"); !strings.Contains(got, embedded) {
 		t.Errorf("the manuscript reads %s", got)
 	}
-	if got := operate("restore " + location + " --data new --key-file key"); !strings.HasPrefix(got, "Restored 1") {
+	if got := operate("restore " + location + " --no-revocations --data new --key-file key"); !strings.HasPrefix(got, "Restored 1") {
 		t.Error(got)
 	}
 }

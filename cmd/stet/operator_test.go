@@ -103,9 +103,9 @@ func TestTheOperatorsCommands(t *testing.T) {
 	expect("extract all.stet novel/1", "It *began*.")
 	expect("extract all.stet novel/2", `error: the backup has no manuscript "novel/2"`)
 	expect("restore all.stet --check", "Verified 2")
-	expect("restore draft.md --data new", "error: the backup is damaged")
-	expect("restore all.stet --data new", "Restored 2")
-	expect("restore all.stet --data new", "Changed nothing")
+	expect("restore draft.md --no-revocations --data new", "error: the backup is damaged")
+	expect("restore all.stet --no-revocations --data new", "Restored 2")
+	expect("restore all.stet --no-revocations --data new", "Changed nothing")
 	expect("recovery", "none under way")
 	publicKey := strings.TrimSpace(expect("backup-key key", "age1"))
 	for range 3 {
@@ -119,7 +119,7 @@ func TestTheOperatorsCommands(t *testing.T) {
 	expect("backup copy.stet --no-pins", "holds no pins")
 	expect("backup --confirm unknown", "error: this backup is not the last")
 	expect("backup later.stet", "Backed up")
-	expect("restore later.stet --data new", "error: the store is already")
+	expect("restore later.stet --no-revocations --data new", "error: the store is already")
 }
 
 func readDoc(name string) string {

@@ -29,7 +29,7 @@ func TestARestoreDatesItsRecoveryByTheStoresClocks(t *testing.T) {
 	for _, addr := range []string{"one", "another"} {
 		go host.TellTime(t.Context(), node.Client(), addr, now)
 	}
-	d.expect("restore monday.stet --secret-file secret --stores "+block.Address(0), "Restored 1")
+	d.expect("restore monday.stet --no-revocations --secret-file secret --stores "+block.Address(0), "Restored 1")
 	if setting, _, err := recovery.Read(d.Ctx, node.Client()); err != nil || !setting.Open(now()) {
 		t.Errorf("the recovery is over at %v (%v)", setting.Until, err)
 	}

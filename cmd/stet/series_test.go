@@ -54,7 +54,7 @@ func TestABackupOfAnEmptiedClusterDoesNotDisplaceTheGoodOnes(t *testing.T) {
 	d.Start(server.Config{}) // the same address and secret, and a new store
 
 	first := operate("backup nightly/ --keep 2")
-	if got := operate("restore nightly/ --data new"); strings.HasPrefix(got, "Restored 0") {
+	if got := operate("restore nightly/ --no-revocations --data new"); strings.HasPrefix(got, "Restored 0") {
 		t.Errorf("the backup printed %q, and the restore then %q", first, got)
 	}
 	operate("backup nightly/ --keep 2")
@@ -236,7 +236,7 @@ func TestABackupThatDoesNotReadBackDoesNotReplaceTheGoodOne(t *testing.T) {
 	var warnings bytes.Buffer
 	root.SetErr(&warnings)
 	defer root.SetErr(nil)
-	got := operate("restore nightly/ --data new")
+	got := operate("restore nightly/ --no-revocations --data new")
 	taken := strings.Fields(got)[len(strings.Fields(got))-1]
 	if !hasFailed(got) && !strings.Contains(got+warnings.String(), "book") && !someBackupHas(taken, "best of times") {
 		t.Errorf("the restore took the backup in which the book cannot be read, and said only: %s", got)
