@@ -74,7 +74,8 @@ func (n *Node) salvageAround(lane int, damaged pebble.SSTableInfo) (left []int, 
 	if err := fresh.db.Excise(context.Background(), hole); err != nil {
 		return nil, err
 	}
-	fresh.writeNow() // the count may have been there
+	fresh.link = nil
+	fresh.writeNow() // the count and the chain may have been there
 	r := n.read()
 	defer r.close()
 	return raftstore.SalvageRange(r.views, lane, hole.Start, hole.End, func(changes []raftstore.Change) { fresh.writeNow(changes...) })

@@ -45,6 +45,7 @@ type disk struct {
 	files   *files
 	writes  chan func()
 	count   uint64 // of all the writes ever made
+	link    []byte // of the last; see chain.go
 	mark    vfs.File
 	alone   bool           // no other replica could make up for a lost write
 	users   sync.WaitGroup // the writer, and the open views
@@ -104,7 +105,7 @@ func readDisk(base vfs.FS, dir string, log *slog.Logger) (*disk, error) {
 	if err := d.readCount(); err != nil {
 		return d, err
 	}
-	return d, classify(d.checkCount())
+	return d, cmp.Or(classify(d.checkCount()), d.readChain())
 }
 
 // checkFormat refuses files that a later Pebble has written. Its own error for those cannot be told from damage.
@@ -129,7 +130,7 @@ func (d *disk) open(log *slog.Logger) (_ *disk, err error) {
 	if err := d.openPebble(); err != nil {
 		return nil, classify(err)
 	}
-	if err = d.readCount(); err == nil {
+	if err = cmp.Or(d.readCount(), d.readChain()); err == nil {
 		d.mark, err = d.files.OpenReadWrite(d.dir+".count", vfs.WriteCategoryUnspecified)
 	}
 	if err != nil {
@@ -196,7 +197,7 @@ func (d *disk) Write(changes []raftstore.Change, done func()) {
 		batch := d.db.NewBatch()
 		d.count++
 		count := encodeCount(d.count)
-		err := batch.Set(countKey, count, nil)
+		err := errors.Join(batch.Set(countKey, count, nil), d.extendChain(batch))
 		if d.flushed.Swap(false) {
 			d.updateSpans()
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,6 +78,9 @@ func (n *Node) inspect(cfg raftstore.Config, thorough bool) error {
 	}
 	if err := cmp.Or(cmp.Or(r.faults[:]...), err); err != nil {
 		return err
+	}
+	if slices.Contains(r.disks[:], nil) && n.alone() && n.readIdentity() != nil { // the counts may have gone with it
+		return fmt.Errorf("%w: a store has run in %s, but its database is missing from %s", store.ErrDamaged, n.cfg.Dir, n.path(liveDir))
 	}
 	if n.cfg.Partitions != 0 && n.cfg.Partitions != len(layout.Homes) || n.cfg.Replicas != 0 && n.cfg.Replicas != layout.Replicas() {
 		return fmt.Errorf("the cluster was founded with %s; to change that, back up and restore", layout.Shape())
