@@ -19,10 +19,13 @@ func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !hasNullNode(doc) { // or the comparison would give new containers the ids that an earlier writing gave to others
+		assignIDs(doc, rand.Uint64(), was)
+	}
 	if err := keepIDs(doc, was, textdiff.Diff); err != nil {
 		return nil, err
 	}
-	assignIDs(doc, rand.Uint64())
+	assignIDs(doc, rand.Uint64(), was)
 	after, err := Write(doc)
 	if err != nil {
 		return nil, err
@@ -171,8 +174,15 @@ func touchedBy(change []textdiff.Step, text delta.Delta) func(at int) bool {
 }
 
 // KeepIDs gives the containers of a tree the ids of the ones in an earlier tree that hold the same blocks. Those
-// that a suggested change of style names keep their own.
-func KeepIDs(doc, earlier *Node) error { return keepIDs(doc, earlier, textdiff.DiffFiles) }
+// that a suggested change of style names keep their own. The rest get ids that follow from both trees, so that two files which change one
+// text in different ways share none.
+func KeepIDs(doc, earlier *Node) error {
+	err := keepIDs(doc, earlier, textdiff.DiffFiles)
+	if err == nil && earlier.PlainText() != "" { // a first text has the ids that writing gives it
+		assignIDs(doc, seedOf(earlier, doc), earlier)
+	}
+	return err
+}
 
 func keepIDs(doc, earlier *Node, diff func(a, b delta.Delta) textdiff.Change) error {
 	pairs, err := pairBlocks(earlier, doc, diff)

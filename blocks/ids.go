@@ -1,7 +1,9 @@
 package blocks
 
 import (
+	"fmt"
 	"hash/fnv"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +17,19 @@ const idSpace = 36 * 36 * 36 * 36 * 36
 type idMaker struct {
 	doc   *Node
 	state uint64
+	taken map[string]bool // which it never makes
+}
+
+// avoid keeps it from making any id that a tree has.
+func (m *idMaker) avoid(doc *Node) {
+	if m.taken == nil {
+		m.taken = map[string]bool{}
+	}
+	for n := range doc.All() {
+		if n.id != "" {
+			m.taken[n.id] = true
+		}
+	}
 }
 
 func (m *idMaker) next() string {
@@ -29,14 +44,21 @@ func (m *idMaker) next() string {
 		}
 		m.state = hash.Sum64()
 	}
-	m.state = m.state*6364136223846793005 + 1442695040888963407 // Knuth's linear congruential generator
-	return strconv.FormatUint(m.state>>24%idSpace, 36)
+	for {
+		m.state = m.state*6364136223846793005 + 1442695040888963407 // Knuth's linear congruential generator
+		if id := strconv.FormatUint(m.state>>24%idSpace, 36); !m.taken[id] {
+			return id
+		}
+	}
 }
 
 // assignIDs gives each container an id that differs from those of its neighbours and ancestors. It keeps what it can.
-// New ones follow from the seed, or from the text if that is 0.
-func assignIDs(doc *Node, seed uint64) {
+// New ones follow from the seed, or from the text if that is 0. None is among those of the tree, or of some others.
+func assignIDs(doc *Node, seed uint64, others ...*Node) {
 	maker := &idMaker{doc: doc, state: seed}
+	for _, tree := range append(others, doc) {
+		maker.avoid(tree)
+	}
 	var assign func(parent *Node, ancestors []string)
 	assign = func(parent *Node, ancestors []string) {
 		before := ""
@@ -56,6 +78,20 @@ func assignIDs(doc *Node, seed uint64) {
 		}
 	}
 	assign(doc, nil)
+}
+
+// seedOf follows from the words and the structure of some trees.
+func seedOf(trees ...*Node) uint64 {
+	hash := fnv.New64a()
+	for _, tree := range trees {
+		for n := range tree.All() {
+			io.WriteString(hash, n.Text)
+			if n.IsContainer() {
+				fmt.Fprintln(hash, n.Type, n.id, len(n.Content))
+			}
+		}
+	}
+	return hash.Sum64()
 }
 
 // shareColumnIDs gives new cells the ids of their columns.

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -108,6 +109,7 @@ func (l *Laptop) callAPI(ctx context.Context, method, path string, body []byte, 
 	first, token, offline := max(slices.Index(l.servers, l.server), 0), l.options.Token, l.offline
 	l.mu.Unlock()
 	header.Set("Authorization", "Bearer "+token)
+	header.Set("Idempotency-Key", rand.Text()) // a server that gave no answer may have done it
 	failure := ErrOffline
 	for i := 0; i < len(l.servers) && !offline; i++ {
 		address := apiAddress(l.servers[(first+i)%len(l.servers)]) + path

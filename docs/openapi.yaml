@@ -11,6 +11,7 @@ info:
     (`novel/ch 1` is `novel%2Fch%201`). The comment threads of NAME live in the manuscript NAME/comments, which is
     shared and deleted with it and left out of lists.
 
+    A boolean in a query is `true` or `false`. Any other value gets 400.
     Any operation may answer 429 if the token's subject has met a limit (see operating.md), 408 if its body stands still for
     30 seconds, and 503 if the server cannot tell whether the token is revoked. Every answer has the header `Stet-Api`.
     A step of a conversion that takes over 25 seconds (60 for an import's comparison), or 1.25 GiB besides six times its file or images (or half of a small machine's memory), is ended: with 413
@@ -175,6 +176,7 @@ paths:
         None of these changes the text. If the import's edits stop fitting the manuscript, as after a restore, it gets 503.
       x-level: suggest
       parameters:
+        - $ref: "#/components/parameters/Key"
         - name: If-Match
           in: header
           description: An export's ETag, the `version` of the last import of this file, the `id` of a version that it started from, or * to replace whatever is there.
@@ -205,6 +207,7 @@ paths:
                 properties:
                   created: { type: boolean }
                   lost: { type: array, items: { type: string }, description: What the body had that could not be kept. }
+                  repeated: { type: boolean, description: "A call with the same key had replaced the text, so this one did not." }
                   merged: { type: boolean, description: With changes made since the body's version. }
                   version: { type: string, description: What the body now stands for; send it with the next import of that file. }
                   comments:
@@ -341,13 +344,14 @@ paths:
         It makes ordinary edits, which merge with what others are writing. Like an import it is one commit, and has the same limits.
         Comments that were made since the version stay on the words that stay.
       x-level: write
+      parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              description: "`{}` restores the whole version."
+              description: "`{}` restores the whole version. No field may be null."
               properties:
                 changes:
                   type: array
@@ -369,6 +373,7 @@ paths:
                   deleted: { type: integer }
                   formatted: { type: integer }
                   before: { type: integer, description: A version from just before. Restoring that takes this back. }
+                  repeated: { type: boolean, description: "A call with the same key had done it, so this one did nothing. `before` is that call's." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/manuscripts/{name}/images:
@@ -603,6 +608,7 @@ paths:
       summary: Copy the text, title, metadata, images and comments
       description: It needs `write` on the new name, and the same levels on both names' comments if there are any. Answers 409 if that name has been edited, or is an unfinished copy with remarks that have gone since.
       x-level: read
+      parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true
         content: { application/json: { schema: { type: object, required: [to], properties: { to: { type: string } } } } }
@@ -1129,6 +1135,14 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer, bearerFormat: JWT }
   parameters:
+    Key:
+      name: Idempotency-Key
+      in: header
+      description: |
+        A random string, new for each call, and the same when you repeat one that got no answer. The call is then made once. Without
+        it, repeating a restore or an import that replaces the text undoes what others have written in between. A key counts only for
+        the same subject and request, and is remembered as imports are.
+      schema: { type: string }
     Name:
       name: name
       in: path

@@ -68,19 +68,22 @@ func export(r *remote, name, file, formatName string) error {
 	if format == convert.Text && formatName == "" {
 		format = convert.Markdown // so that a .txt file can come back
 	}
-	in, err := r.open(r.Context(), http.MethodGet, fmt.Sprintf("%s&with_version=%t", contentPath(name, format), format != convert.Text), nil)
+	return r.download(fmt.Sprintf("%s&with_version=%t", contentPath(name, format), format != convert.Text), file)
+}
+
+// download writes an export. The record of the file that it replaces goes first, so that it never vouches for the new one.
+func (r *remote) download(path, file string) error {
+	in, err := r.open(r.Context(), http.MethodGet, path, nil)
 	if err != nil {
 		return err
 	}
 	defer in.Close()
-	err = writeOutput(r.Command, file, func(w io.Writer) error {
-		_, err := io.Copy(w, in)
-		return err
+	return writeOutput(r.Command, file, func(w io.Writer) error {
+		if _, err := io.Copy(w, in); err != nil {
+			return err
+		}
+		return removeRecord(file)
 	})
-	if err != nil || file == "-" {
-		return err
-	}
-	return removeRecord(file)
 }
 
 type importOptions struct {
@@ -123,7 +126,7 @@ func (o importOptions) run(r *remote, name, file string) error {
 	}
 	var result api.Imported
 	_, stop := showProgress(r.Command, "importing")
-	err = r.call(http.MethodPut, fmt.Sprintf("%s&with_version=true&force=%t&suggest=%t", contentPath(name, format), o.force, o.suggest), body, &result)
+	err = r.callOnce(http.MethodPut, fmt.Sprintf("%s&with_version=true&force=%t&suggest=%t", contentPath(name, format), o.force, o.suggest), body, &result)
 	stop()
 	if err != nil {
 		return err
@@ -149,7 +152,9 @@ func (o importOptions) run(r *remote, name, file string) error {
 			summary = "%q has %d characters: %d suggested, %d struck out, %d commented on.\n"
 		}
 		fmt.Fprintf(w, summary, name, result.Length, result.Inserted, result.Deleted, result.Formatted)
-		if result.Merged {
+		if result.Repeated {
+			fmt.Fprintln(w, wasRepeated)
+		} else if result.Merged {
 			fmt.Fprintln(w, "It was merged with newer changes, which the file lacks.")
 		}
 		for _, line := range result.Lost {

@@ -53,7 +53,7 @@ func setDetails(r *remote, args []string) error {
 func copyManuscript(r *remote, args []string) error {
 	var result api.Copied
 	_, stop := showProgress(r.Command, "copying")
-	err := r.call(http.MethodPost, manuscriptPath(args[0])+"/copy", api.Copying{To: args[1]}, &result)
+	err := r.callOnce(http.MethodPost, manuscriptPath(args[0])+"/copy", api.Copying{To: args[1]}, &result)
 	stop()
 	if err != nil {
 		return err

@@ -177,15 +177,7 @@ func exportVersion(r *remote, path, format, file string) error {
 	if err != nil {
 		return err
 	}
-	in, err := r.open(r.Context(), http.MethodGet, path+"?format="+f.Name, nil)
-	if err != nil {
-		return err
-	}
-	defer in.Close()
-	return writeOutput(r.Command, file, func(w io.Writer) error {
-		_, err := io.Copy(w, in)
-		return err
-	})
+	return r.download(path+"?format="+f.Name, file)
 }
 
 var partBrackets = map[versions.PartKind][2]string{
@@ -228,8 +220,10 @@ func compareVersions(r *remote, args []string) error {
 
 func restoreVersion(r *remote, name, version, passage string, changes []string, discard bool) error {
 	body := api.Restoring{Discard: discard}
-	body.Changes = changes
-	if passage != "" {
+	if body.Changes = changes; r.Flags().Changed("change") && len(changes) == 0 {
+		return errors.New("give --change an id that `stet versions diff` shows")
+	}
+	if r.Flags().Changed("passage") {
 		body.From, body.To = new(int), new(int)
 		if _, err := fmt.Sscanf(passage+"\n", "%d-%d\n", body.From, body.To); err != nil {
 			return errors.New("give --passage as FROM-TO, such as 1200-1850")
@@ -237,7 +231,7 @@ func restoreVersion(r *remote, name, version, passage string, changes []string, 
 	}
 	var result api.Restored
 	_, stop := showProgress(r.Command, "restoring")
-	err := r.call(http.MethodPost, versionPath(name, version, "restore"), body, &result)
+	err := r.callOnce(http.MethodPost, versionPath(name, version, "restore"), body, &result)
 	stop()
 	if err != nil {
 		return err
@@ -245,6 +239,9 @@ func restoreVersion(r *remote, name, version, passage string, changes []string, 
 	return r.print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "%q has %d characters: %d inserted, %d deleted, %d reformatted.\n",
 			name, result.Length, result.Inserted, result.Deleted, result.Formatted)
+		if result.Repeated {
+			fmt.Fprintln(w, wasRepeated)
+		}
 		if result.Before != 0 {
 			fmt.Fprintf(w, "To take this back, restore version %d.\n", result.Before)
 		}

@@ -2,6 +2,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -206,7 +207,7 @@ func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Content-Security-Policy", contentPolicy)
 	allowAnyPage(w)
-	err := a.authenticate(r)
+	err := cmp.Or(a.authenticate(r), r.checkFlags())
 	if err == nil {
 		err = a.handleWithinLimits(route, r)
 	}

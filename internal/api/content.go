@@ -76,7 +76,7 @@ func converting(handle func(*API, *request) error) func(*API, *request) error {
 
 // convert runs f in a slot.
 func (a *API) convert(ctx context.Context, r *request, n needs, f func() error) error {
-	r.job = &importer.Request{Name: r.name, Token: r.token, Claims: r.claims}
+	r.job = &importer.Request{Name: r.name, Token: r.token, Claims: r.claims, Key: r.Header.Get(KeyHeader)}
 	wanted := conversion.Needs{Texts: []string{r.name}, Body: n.body, Versions: n.versions}
 	if r.job.MayUseThreads(auth.Read) {
 		wanted.Texts = append(wanted.Texts, r.name+comments)
@@ -222,6 +222,3 @@ func (a *API) loadImages(r *request, file *document.Document) error {
 
 // largeExport is the size from which an export needs one of the places for large bodies, so that few are held.
 const largeExport = 64 << 20
-
-// flag reports whether the query sets an option to true.
-func (r *request) flag(name string) bool { return r.URL.Query().Get(name) == "true" }

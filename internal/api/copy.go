@@ -46,10 +46,15 @@ func (a *API) copyManuscript(r *request) error {
 		made, err := a.ensure(ctx, to.name)
 		if err != nil {
 			return err
+		}
+		job := &importer.Request{Name: to.name, Token: a.writersToken(to, to.name+comments), Claims: to.claims, Slot: r.job.Slot, Key: r.job.Key}
+		if job.IsCopied(r.name, made.Ledger) {
+			missing, err := a.claim(ctx, to.name, blocks.Images(original.Text))
+			result.MissingImages = append([]string{}, missing...)
+			return imageError(err)
 		} else if err := importer.CheckUnwritten(to.name, made.Ledger); err != nil {
 			return err
 		}
-		job := &importer.Request{Name: to.name, Token: a.writersToken(to, to.name+comments), Claims: to.claims, Slot: r.job.Slot}
 		if err := a.importer.CopyThreads(ctx, job, made.Ledger, original, a.access.secret.Countersigner(a.access.verifier())); err != nil {
 			return err
 		} else if result.MissingImages, err = a.copyImages(ctx, r.name, to.name, blocks.Images(original.Text)); err != nil {

@@ -321,8 +321,8 @@ func (a *API) compareVersions(r *request) error {
 }
 
 func (a *API) restoreVersion(r *request) error {
-	var body Restoring
-	if err := r.decode(&body); err != nil {
+	body := Restoring{Version: r.PathValue("id")}
+	if err := r.decodeWithoutNull(&body); err != nil {
 		return err
 	}
 	restore := func(a *API, r *request) error { return a.restoreAs(r, body) }
@@ -338,6 +338,14 @@ func (a *API) restoreAs(r *request, body Restoring) error {
 	defer cancel()
 	var result Restored
 	err := a.convert(ctx, r, needs{versions: true, turn: !body.Discard}, func() (err error) {
+		if r.job.Key != "" { // first, since its version may have gone, and a discard cannot be taken back
+			ledger, err := a.ledger(ctx, r.name)
+			if err != nil {
+				return err
+			} else if result, err = a.importer.RestoredAlready(ctx, r.job, ledger, body); err != nil || result.Repeated {
+				return err
+			}
+		}
 		if body.Discard {
 			result, err = a.restoreByDiscarding(ctx, r, body)
 			return err

@@ -51,6 +51,7 @@ func (a *attempt) findEarlier(ctx context.Context) error {
 		a.digest = v.Digest
 	}
 	if !a.isOnce() {
+		a.repeats = receiptOf(a.ledger, a.request.call("import", a.hash))
 		return nil
 	}
 	receipts := a.from.receipts(a.ledger)
@@ -130,7 +131,7 @@ func (a *attempt) askWhichFile(context.Context) error {
 		switch now := stampOf(f); {
 		case !isLike || f.Import.Author != a.request.Claims.Subject || continued[string(now)]:
 		case a.ledger.Receipts[i].File == a.hash: // it has not changed since, so this is a repeat
-			if a.from = stamp(f.Import.From); a.ledger.Receipts[i].Stamp == 0 {
+			if a.from = stamp(f.Import.From); a.ledger.Receipts[i].Stamp != a.from.key(a.ledger) { // it replaced the text
 				a.from = now
 			}
 			return nil

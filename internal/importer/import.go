@@ -40,6 +40,9 @@ type Result struct {
 	Deleted   int  `json:"deleted"`
 	Formatted int  `json:"formatted"`
 
+	// Repeated means that an earlier call with the same key had replaced the text, and that this one left it alone.
+	Repeated bool `json:"repeated,omitempty"`
+
 	// Version is the one that the body now stands for. Unless it was merged, that has the manuscript's text.
 	Version string `json:"version"`
 
@@ -72,7 +75,7 @@ type attempt struct {
 // replacesAnything reports whether the sender has asked for the file's text, whatever the manuscript has.
 func (a *attempt) replacesAnything() bool { return a.from == anyVersion || a.from == "" && a.Force }
 
-// isOnce reports whether repeating the import must add nothing. A text can be replaced twice, but would be suggested twice over.
+// isOnce reports whether repeating the import must add nothing, whatever its key. A text can be replaced twice, but would be suggested twice over.
 func (a *attempt) isOnce() bool { return a.Suggest || !a.replacesAnything() }
 
 // Parse makes every check that does not need the manuscript, so that a bad file creates nothing.
@@ -116,7 +119,7 @@ func (im *Importer) Import(ctx context.Context, r *Request, u Upload, parsed *do
 			a.hash = hashOf(a.hash, "suggested")
 		}
 		p, err = a.editText(ctx, v)
-		result = Result{Created: created, Merged: p.merged, Length: v.Doc().Len()}
+		result = Result{Created: created, Merged: p.merged, Length: v.Doc().Len(), Repeated: !a.isOnce() && a.repeats != nil}
 		return err
 	})
 	if err == nil {
@@ -181,14 +184,14 @@ func (a *attempt) editText(ctx context.Context, v *Laptop) (p plan, err error) {
 			}
 		}
 	}
-	logs := a.repeats == nil && (len(p.patch) > 0 || len(a.file.Threads) > 0)
+	logs := a.repeats == nil && (len(p.patch) > 0 || len(a.file.Threads) > 0 || !a.isOnce() && a.request.Key != "")
 	if err := a.keepBody(ctx, p, v.ID(), logs); err != nil {
 		return p, err
 	}
 	if err := a.apply(ctx, v, p); err != nil {
 		return p, err
 	}
-	v.receipt, v.logsAnyway = manuscriptlog.Receipt{File: a.hash}, logs
+	v.receipt, v.logsAnyway = manuscriptlog.Receipt{Stamp: a.request.call("import", a.hash), File: a.hash}, logs
 	if a.isOnce() {
 		v.receipt.Stamp = a.from.key(a.ledger)
 	}

@@ -15,6 +15,7 @@
 //	threads.go   what a Word file's comments say
 //	annotate.go  the laptops through which the API reads, comments and anchors
 //	restore.go   restoring a version
+//	repeats.go   the calls that are known by their keys
 //	keeping.go   the versions that all of these keep and look up
 package importer
 
@@ -68,6 +69,7 @@ type Request struct {
 	Token  string
 	Claims auth.Claims
 	Slot   *conversion.Slot
+	Key    string // by which a repeat is known, if the sender has given one
 
 	erasures  int   // of all its versions, before the request read the manuscript; see CountErasures
 	uncounted error // why that is not known

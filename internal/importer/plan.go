@@ -35,6 +35,9 @@ func refuse(status int, code problem.Code, base stamp, advice, format string, ar
 func (a *attempt) plan(ctx context.Context) (plan, error) {
 	if a.Suggest && a.repeats != nil {
 		return a.suggestNothing()
+	} else if !a.isOnce() && a.repeats != nil { // only its comments may still be due
+		patch, err := a.patchTo(a.current)
+		return plan{body: delta.Compose(a.current, patch), merged: len(patch) > 0, replaces: true}, err
 	}
 	p, err := a.merge(ctx)
 	if a.repeats != nil && len(a.bodies) > 0 && a.bodies[0].Import != nil && (err != nil || len(p.patch) > 0) {

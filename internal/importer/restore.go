@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 
 	"github.com/stetsync/stet/internal/catalog"
@@ -15,11 +16,17 @@ import (
 // Restoring is a request to restore a version, or a part of it.
 type Restoring struct {
 	versions.Choice
+	Version string `json:"-"` // its ID
 
 	// Discard throws the present text away unread, for a manuscript that is stuck. It needs admin access.
 	// It is off because that text is lost, so set it for nothing else. The gain was not measured. See
 	// journal/limits.md.
 	Discard bool `json:"discard,omitempty"`
+}
+
+func (body Restoring) call(r *Request) uint64 {
+	asked, _ := json.Marshal(body)
+	return r.call("restore", body.Version, string(asked))
 }
 
 // Restored says what restoring did, in characters.
@@ -30,6 +37,8 @@ type Restored struct {
 	Formatted int `json:"formatted"`
 	// Before is the ID of a version from just before. Restoring that one takes this back.
 	Before int `json:"before,omitempty"`
+	// Repeated means that an earlier call with the same key had done it, and that this one did nothing.
+	Repeated bool `json:"repeated,omitempty"`
 }
 
 // Restore edits the manuscript as an import does, so it merges with whatever others are writing. It changes nothing unless
@@ -38,6 +47,9 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 	err = im.Change(ctx, r, func(v *Laptop) error {
 		if v.Ledger().Incarnation() != incarnation {
 			return catalog.ErrErased
+		}
+		if result, err = im.RestoredAlready(ctx, r, v.Ledger(), body); err != nil || result.Repeated {
+			return err
 		}
 		present, err := v.read()
 		if err != nil {
@@ -53,9 +65,13 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 				return err
 			}
 		}
-		result = Restored{}
 		if len(patch) > 0 || !slices.Equal(v.reading.Long, version.Long) {
-			before, err := im.keepVersion(ctx, r, versions.Restore, v.reading.Pack(), r.source(v.Ledger()))
+			reading := v.reading.Pack()
+			var files []versions.File
+			if r.Key != "" { // by which a repeat finds this version
+				files = append(files, versions.File{ID: v.ID(), Digest: reading.Digest()})
+			}
+			before, err := im.keepVersion(ctx, r, versions.Restore, reading, r.source(v.Ledger()), files...)
 			if err != nil {
 				return err
 			}
@@ -66,7 +82,7 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 		}
 		result.Length = v.Doc().Len()
 		result.Inserted, result.Deleted, result.Formatted = measure(patch)
-		v.receipt = manuscriptlog.Receipt{File: hashOf(version.Text.Digest())}
+		v.receipt, v.logsAnyway = manuscriptlog.Receipt{Stamp: body.call(r), File: hashOf(version.Text.Digest())}, r.Key != ""
 		return v.restoreLongMarks(c, version, body)
 	})
 	return result, err

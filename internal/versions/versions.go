@@ -239,8 +239,8 @@ func (s *Set) equivalent(v Version) (Version, bool) {
 		return old, false
 	case v.Reason == Named:
 		return old, old.ID == s.lastID && old.Name == v.Name
-	case v.Reason == Export:
-		return old, old.Reason == Named || v.Time.Sub(old.Time) < 24*time.Hour
+	case v.Reason == Export: // a named one may be erased by somebody who knows nothing of the file
+		return old, old.Reason != Named && v.Time.Sub(old.Time) < 24*time.Hour
 	}
 	return old, old.Reason != Named && old.Reason != Export && v.Time.Sub(old.Time) < time.Hour
 }

@@ -1,5 +1,6 @@
 // Imports and exports. The service converts, so these need a connection, and see only what it has saved.
 
+import { fetchOnce } from "./keys.js";
 import { pathOf } from "./paths.js";
 import { callWith } from "./token.js";
 
@@ -70,7 +71,7 @@ export async function callApi(service: Service, name: string, path: string, init
   const url = new URL(`v1/${path}`, service.url.replace(/\/?$/, "/"));
   const response = await callWith(
     () => service.tokenFor(name),
-    (token) => fetch(url, { ...init, headers: { ...init.headers, Authorization: `Bearer ${token}` } }),
+    (token) => fetchOnce(url, { ...init, headers: { ...init.headers, Authorization: `Bearer ${token}` } }),
   );
   if (!response.ok && response.status !== 304)
     throw new FileError(response.status, await response.json().catch(() => ({})));

@@ -1,6 +1,7 @@
 // Who is signed in. A link brings a token in its fragment, which never reaches a server or its logs.
 
 import type { Listed } from "../../src/browser.js";
+import { fetchOnce } from "../../src/keys.js";
 import {
   callWith,
   limitTokens,
@@ -170,7 +171,7 @@ export async function api(
   const sent = body instanceof Blob ? body : JSON.stringify(body);
   const call = (token: string) => {
     const headers = { ...more, Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
-    return fetch(`v1/${path}`, { method, headers, body: sent });
+    return fetchOnce(`v1/${path}`, { method, headers, body: sent });
   };
   const response = await callWith(() => account.token, call).catch(() => {
     throw new Error("The server cannot be reached. Try again when you are online.");

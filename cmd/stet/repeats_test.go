@@ -1,0 +1,42 @@
+package main
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+)
+
+func TestACommandThatGotNoAnswerIsNotMadeTwice(t *testing.T) {
+	d := newDesk(t)
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	mute := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		d.Handler(0).ServeHTTP(httptest.NewRecorder(), r)
+		w.WriteHeader(http.StatusBadGateway)
+	}))
+	defer mute.Close()
+	d.expect("versions save book First", "Version 1")
+	d.coEdit("worst", "very ")
+	d.expect("versions restore book 1 --server "+mute.URL, "error: 502")
+	d.coEdit("worst", "second ")
+	d.expect("versions restore book 1", "nothing was changed now")
+	d.expect("export book", "the second worst")
+	d.expect("versions restore book 1", "7 deleted")
+}
+
+func TestAnEmptyChoiceRestoresNothing(t *testing.T) {
+	d := newDesk(t)
+	d.expect("versions save book First", "Version 1")
+	d.coEdit("worst", "very ")
+	d.expect("versions restore book 1 --passage=", "error: FROM-TO")
+	d.expect("versions restore book 1 --change=", "error: --change")
+	d.expect("export book", "very worst")
+}
+
+func TestTheExportOfAVersionDoesNotPassForTheFileThatItReplaces(t *testing.T) {
+	d := newDesk(t)
+	d.expect("versions save book First", "Version 1")
+	putFile(t, "f.md", importBook(d.Site)+"\nA new chapter.\n")
+	d.expect("import book f.md --force", "inserted")
+	d.expect("versions export book 1 f.md", "")
+	d.expect("import book f.md", "error: does not say which version")
+}
