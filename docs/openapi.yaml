@@ -322,6 +322,7 @@ paths:
                         id: { type: string, description: "For a restore. It changes if either side does, other than by comments." }
                         from: { type: integer, description: "Where it starts in this version, in characters." }
                         to: { type: integer }
+                        group: { type: string, description: "The same for passages that are only restored together: the ends of a move, a footnote and its reference, or the cells of a row or column." }
                         parts:
                           type: array
                           items:
@@ -342,7 +343,7 @@ paths:
       summary: Make the manuscript, or one passage, read as it does in a version
       description: |
         It makes ordinary edits, which merge with what others are writing. Like an import it is one commit, and has the same limits.
-        Comments that were made since the version stay on the words that stay.
+        Comments that were made since the version stay on the words that stay. A passage brings the rest of its `group` with it.
       x-level: write
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:

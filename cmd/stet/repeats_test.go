@@ -38,5 +38,6 @@ func TestTheExportOfAVersionDoesNotPassForTheFileThatItReplaces(t *testing.T) {
 	putFile(t, "f.md", importBook(d.Site)+"\nA new chapter.\n")
 	d.expect("import book f.md --force", "inserted")
 	d.expect("versions export book 1 f.md", "")
+	d.editFile("f.md", "teh", "the")
 	d.expect("import book f.md", "error: does not say which version")
 }

@@ -205,7 +205,11 @@ func compareVersions(r *remote, args []string) error {
 			fmt.Fprintln(w, "They read the same.")
 		}
 		for _, change := range comparison.Changes {
-			fmt.Fprintf(w, "@@ %d-%d %s\n", change.From, change.To, change.ID)
+			fmt.Fprintf(w, "@@ %d-%d %s", change.From, change.To, change.ID)
+			if change.Group != "" {
+				fmt.Fprintf(w, " (restored with all of group %s)", change.Group)
+			}
+			fmt.Fprintln(w)
 			for _, part := range change.Parts {
 				brackets := partBrackets[part.Kind]
 				if part.Suggested != "" && part.Kind != versions.Same {

@@ -41,19 +41,21 @@ func TestACallWithAKeyIsMadeOnce(t *testing.T) {
 		{"POST", "/versions/1/restore", `{"discard":true}`}, {"PUT", "/content", first},
 	} {
 		for _, before := range []string{" Cut.", ""} {
-			s := startWithAVersion(t, first)
-			typeAtTheEnd(s, before)
-			send := func(key string) api.Restored {
-				return apitest.JSON[api.Restored](callWithKey(t, s, 200, key, call[0], call[1], call[2]))
-			}
-			made := send("one")
-			typeAtTheEnd(s, " Bob's.")
-			if again := send("one"); made.Repeated || !again.Repeated || again.Before != made.Before {
-				t.Errorf("%s is answered %+v, and then %+v", call, made, again)
-			}
-			expectBook(t, s, first+" Bob's.")
-			send("two")
-			expectBook(t, s, first)
+			t.Run(call[2]+before, func(t *testing.T) {
+				s := startWithAVersion(t, first)
+				typeAtTheEnd(s, before)
+				send := func(key string) api.Restored {
+					return apitest.JSON[api.Restored](callWithKey(t, s, 200, key, call[0], call[1], call[2]))
+				}
+				made := send("one")
+				typeAtTheEnd(s, " Bob's.")
+				if again := send("one"); made.Repeated || !again.Repeated || again.Before != made.Before {
+					t.Errorf("%s is answered %+v, and then %+v", call, made, again)
+				}
+				expectBook(t, s, first+" Bob's.")
+				send("two")
+				expectBook(t, s, first)
+			})
 		}
 	}
 }

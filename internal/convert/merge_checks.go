@@ -32,6 +32,7 @@ func (m merger) checkFormats(mine, theirs []*change) error {
 			case from == to:
 			case their.Format == nil && my.Format != nil:
 				gone += to - from
+			case my.Format == nil && len(my.Insert) == 0 && onlyStrikes(their.Format): // they have suggested the same
 			case their.Format != nil && (my.Format == nil || disagree(my.Format, their.Format)):
 				return m.conflict(from)
 			}
@@ -43,6 +44,12 @@ func (m merger) checkFormats(mine, theirs []*change) error {
 		}
 	}
 	return nil
+}
+
+func onlyStrikes(format delta.Attributes) bool {
+	return !slices.ContainsFunc(format, func(a delta.Attribute) bool {
+		return a.Value == "" || !slices.Contains(strings.Split(a.Type, "."), "deletion")
+	})
 }
 
 // A movedPassage is a block of the base, and its text where it has arrived.

@@ -35,7 +35,7 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	if err != nil {
 		return nil, err
 	}
-	file.NextLabels = c.nextLabels
+	file.NextLabels, file.Damage = c.nextLabels, c.damage
 	noteKept := func(anchored map[string]bool) {
 		for id := range file.DeletedUnseen(threads) {
 			if anchored[id] {
@@ -156,6 +156,7 @@ type comparison struct {
 	empties            bool // the file has no text
 	renumbered         bool // its ids do not say which footnote is which
 	nextLabels         []byte
+	damage             string
 }
 
 // compare finds that. If the manuscript has been patched already, its footnotes may have kept other labels than the file has.
@@ -200,8 +201,11 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 		notes = document.MatchNotes(labelled(wantedTree, labels), export.Tree)
 	}
 	c.renumbered = f != Word && notes.Renumbered
-	// A file with no anchors at all, such as one that another program has made, says nothing about comments.
-	if f != ProseMirror && len(document.CommentsIn(file.Text)) == 0 {
+	if f == Word && notes.Overwritten != "" {
+		c.damage = fmt.Sprintf("the footnote %.40q is empty in the file, or has another's text, as can happen when LibreOffice opens a file with comments", notes.Overwritten)
+	}
+	// A file with no anchors at all, such as one that another program has made, says nothing about comments, unless it lists those that it had.
+	if f != ProseMirror && len(document.CommentsIn(file.Text)) == 0 && file.Exported.Manuscript == "" {
 		document.DropMarks(export.Tree, func(m blocks.Mark) bool { return m.Type == "comment" })
 	}
 	// Nor does one with no values on its marks say anything about those. ProseMirror drops them.

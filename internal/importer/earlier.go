@@ -78,6 +78,18 @@ func (a *attempt) findEarlier(ctx context.Context) error {
 	return nil
 }
 
+// othersMade returns the texts of the other files, but for those that were only suggested if this one is not.
+func (a *attempt) othersMade() (texts []delta.Delta) {
+	suggested := a.from.keyFor(a.ledger, true)
+	for _, b := range a.bodies {
+		wasSuggested := slices.ContainsFunc(a.ledger.Receipts, func(r manuscriptlog.Receipt) bool { return r.Laptop == b.ID && r.Stamp == suggested })
+		if a.repeats == nil && (a.Suggest || !wasSuggested) {
+			texts = append(texts, b.text)
+		}
+	}
+	return texts
+}
+
 func (a *attempt) addBody(ctx context.Context, file versions.File) error {
 	if len(a.bodies) == maxBodies || a.bodyChars > maxBodyChars {
 		a.doubt = "too many files of the same export have been imported to compare this one with"
@@ -131,7 +143,7 @@ func (a *attempt) askWhichFile(context.Context) error {
 		switch now := stampOf(f); {
 		case !isLike || f.Import.Author != a.request.Claims.Subject || continued[string(now)]:
 		case a.ledger.Receipts[i].File == a.hash: // it has not changed since, so this is a repeat
-			if a.from = stamp(f.Import.From); a.ledger.Receipts[i].Stamp != a.from.key(a.ledger) { // it replaced the text
+			if a.from = stamp(f.Import.From); !slices.Contains(a.from.receipts(a.ledger), a.ledger.Receipts[i]) { // it replaced the text
 				a.from = now
 			}
 			return nil

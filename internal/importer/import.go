@@ -193,7 +193,7 @@ func (a *attempt) editText(ctx context.Context, v *Laptop) (p plan, err error) {
 	}
 	v.receipt, v.logsAnyway = manuscriptlog.Receipt{Stamp: a.request.call("import", a.hash), File: a.hash}, logs
 	if a.isOnce() {
-		v.receipt.Stamp = a.from.key(a.ledger)
+		v.receipt.Stamp = a.from.keyFor(a.ledger, a.Suggest)
 	}
 	return p, a.Host.StoreImages(ctx, a.request.Name, a.file)
 }
@@ -226,7 +226,7 @@ func (a *attempt) keepBody(ctx context.Context, p plan, laptop uint64, logs bool
 		Result: delta.Compose(a.current, p.patch).Digest(), HasThreads: len(a.file.Threads) > 0, ThreadImports: a.threadImports,
 	}
 	if a.Format.HoldsThreads {
-		a.stands.Comments = document.ExportedCommentsOf(a.request.Name, a.file.Threads).Encode()
+		a.stands.Comments = a.appliedComments().Encode()
 	}
 	if p.takenBack != nil || !a.WithVersion && !(logs && a.from != "" && !p.replaces) {
 		return nil

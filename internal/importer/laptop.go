@@ -81,26 +81,16 @@ func (v *Laptop) Apply(ctx context.Context, patch delta.Delta) error {
 	if err != nil {
 		return problem.New(http.StatusRequestEntityTooLarge, "%v; change less at a time", err)
 	}
-	writer := view.NewWriter(v.Manuscript)
-	for at, made := 0, 0; len(patch) > 0; {
-		if made > manuscriptlog.MaxImportEdits {
-			return problem.New(http.StatusRequestEntityTooLarge, "the import would take over %d edits; change less at a time", manuscriptlog.MaxImportEdits)
-		}
-		n := 1
-		for n < len(patch) && patch[n].Retain == 0 {
-			n++
-		}
-		edits, err := writer.Edit(view.Change{Patch: append(delta.Delta{{Retain: at}}, patch[:n]...)}, view.Manner{Import: true, Irreversible: true})
-		if err != nil {
+	writer, made := view.NewWriter(v.Manuscript), 0
+	for change := range versions.OneByOne(patch) {
+		edits, err := writer.Edit(view.Change{Patch: change}, view.Manner{Import: true, Irreversible: true})
+		if made += len(edits); err != nil {
 			return problem.New(http.StatusBadRequest, "the body cannot be imported: %v", err)
+		} else if made > manuscriptlog.MaxImportEdits {
+			return problem.New(http.StatusRequestEntityTooLarge, "the import would take over %d edits; change less at a time", manuscriptlog.MaxImportEdits)
 		} else if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		for _, op := range patch[:n] {
-			at += op.Len() - op.Delete
-		}
-		patch = patch[n:]
-		made += len(edits)
 	}
 	return nil
 }
@@ -140,13 +130,14 @@ func (v *Laptop) do(ctx context.Context, ready replica.Ready) {
 	for _, w := range ready.Writes {
 		v.replica.Durable(w.Name, w.Number)
 	}
-	if ready.Hangup {
+	if ready.Hangup || ready.Dial {
 		v.hangUp()
 	}
 	if ready.Dial {
 		v.pipe = &pipe{news: make(chan struct{}, 1)}
 		v.relay = v.server.AcceptOwnLaptop(v.pipe)
 		v.replica.Connected(time.Since(v.born))
+		return // any messages were for the connection before
 	}
 	for _, msg := range ready.Send {
 		if v.pipe == nil {

@@ -53,6 +53,9 @@ func (a *attempt) plan(ctx context.Context) (plan, error) {
 	} else if a.repeats == nil && a.doubt != "" && (len(p.patch) > 0 || a.addsRemarks(p)) {
 		return p, a.refuseRepeat(a.doubt)
 	}
+	if a.file.Damage != "" && len(p.patch) > 0 && !a.Force {
+		return p, refuse(http.StatusUnprocessableEntity, problem.TooMuch, "", "mend that in the file, or if it is meant, "+withForce, "%s", a.file.Damage)
+	}
 	if _, deleted, _ := measure(p.patch); 2*deleted > a.current.Len() && !a.Force && !a.Format.IsBlank(a.current) {
 		return p, refuse(http.StatusUnprocessableEntity, problem.TooMuch, "", "if it should, "+withForce,
 			"the import would delete %d of the manuscript's %d characters", deleted, a.current.Len())
@@ -80,12 +83,7 @@ func (a *attempt) merge(ctx context.Context) (plan, error) {
 	}
 	p := plan{patch: patch, body: delta.Compose(a.current, patch)}
 	hadText := a.ledger.Edited != manuscriptlog.NoCut || a.ledger.Erasures > 0
-	var others []delta.Delta
-	for _, b := range a.bodies {
-		if a.repeats == nil {
-			others = append(others, b.text)
-		}
-	}
+	others := a.othersMade()
 	switch {
 	case !a.replacesAnything() && (len(patch) == 0 || a.digest == a.current.Digest() && len(others) == 0):
 		return p, nil

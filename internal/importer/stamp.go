@@ -61,10 +61,18 @@ func (s stamp) key(l *manuscriptlog.Ledger) uint64 {
 	return hashOf(s)
 }
 
+// keyFor is key, but tells the imports that were only suggested from the rest.
+func (s stamp) keyFor(l *manuscriptlog.Ledger, suggested bool) uint64 {
+	if suggested {
+		return hashOf(s.key(l), "suggested")
+	}
+	return s.key(l)
+}
+
 // receipts returns those of the imports that were made under the stamp, oldest first.
 func (s stamp) receipts(l *manuscriptlog.Ledger) []manuscriptlog.Receipt {
-	key := s.key(l)
-	return slices.DeleteFunc(slices.Clone(l.Receipts), func(r manuscriptlog.Receipt) bool { return r.Stamp != key })
+	key, suggested := s.key(l), s.keyFor(l, true)
+	return slices.DeleteFunc(slices.Clone(l.Receipts), func(r manuscriptlog.Receipt) bool { return r.Stamp != key && r.Stamp != suggested })
 }
 
 // afresh returns a stamp for the same text and File, under which nothing has been imported.

@@ -130,16 +130,35 @@ func (a *attempt) matchEarlier() error {
 // newLines returns what to add to the manuscript's comments, which have some threads and some ledger.
 func (a *attempt) newLines(p plan, known []document.Thread, l *manuscriptlog.Ledger) string {
 	base := a.file.Exported
-	if p.replaces || base.Manuscript != "" && !base.IsOf(a.request.Name) {
+	if p.replaces || base.Manuscript != "" && !base.IsOf(a.request.Name) && !base.SharesAny(known) {
 		base = document.ExportedComments{}
 	}
 	var earlier []document.ExportedComments
 	for _, b := range a.bodies {
-		if l != nil && hasStored(l, b.File) {
-			earlier = append(earlier, document.DecodeExportedComments(b.Comments))
+		if l == nil || !hasStored(l, b.File) {
+			continue
 		}
+		said := document.DecodeExportedComments(b.Comments)
+		if b.Import != nil && b.Import.Author != a.request.Claims.Subject {
+			said = said.WithoutUndatedReplies()
+		}
+		earlier = append(earlier, said)
 	}
 	return a.file.WithEarlier(base, known, earlier).NewLines(known, a.file.Threads, a.request.Claims.Subject, time.Now())
+}
+
+// appliedComments returns the file's, but for any resolving that its sender may not do.
+func (a *attempt) appliedComments() document.ExportedComments {
+	applied, resolved := document.ExportedCommentsOf(a.request.Name, a.file.Threads), map[string]bool{}
+	for _, t := range a.file.Exported.Threads {
+		resolved[t.ID] = t.Resolved
+	}
+	for i, t := range applied.Threads {
+		if !a.request.mayWrite() {
+			applied.Threads[i].Resolved = resolved[t.ID]
+		}
+	}
+	return applied
 }
 
 // addsRemarks reports whether the import would change what the comments say, were it the first of its file.

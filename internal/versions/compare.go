@@ -20,6 +20,8 @@ type Change struct {
 	From  int    `json:"from"`
 	To    int    `json:"to"`
 	Parts []Part `json:"parts"`
+	// Group is the same for Changes that are only restored together, such as the two ends of a move. Each ID stands for them all.
+	Group string `json:"group,omitempty"`
 }
 
 // A Part is some of a Change's text. Those that are not Added make up the first reading's paragraphs.
@@ -46,11 +48,17 @@ const (
 
 // Compare returns the differences between two readings, for people to read.
 func Compare(first, second delta.Delta) []Change {
-	changes := []Change{}
-	for _, p := range pairParagraphs(first, second) {
-		if !p.first.Equal(p.second) {
-			changes = append(changes, Change{ID: p.id(), From: p.from(), To: p.to(), Parts: p.parts()})
+	changes, t := []Change{}, tiesOf(first, second)
+	ids, sizes := t.ids()
+	for i, p := range t.pairs {
+		if ids[i] == "" {
+			continue
 		}
+		change := Change{ID: ids[i], From: p.from(), To: p.to(), Parts: p.parts()}
+		if sizes[t.leader[i]] > 1 {
+			change.Group = ids[t.leader[i]]
+		}
+		changes = append(changes, change)
 	}
 	return changes
 }
@@ -71,8 +79,16 @@ func (p pair) to() int { return p.at + p.first.Len() }
 
 func (p pair) id() string {
 	comments := commentsIn(slices.Concat(p.first, p.second))
-	sum := sha256.Sum256(fmt.Appendln(nil, p.at, Without(p.first, comments).Digest(), Without(p.second, comments).Digest()))
+	return shortHash(p.at, Without(p.first, comments).Digest(), Without(p.second, comments).Digest())
+}
+
+func shortHash(values ...any) string {
+	sum := sha256.Sum256(fmt.Appendln(nil, values...))
 	return fmt.Sprintf("%x", sum[:8])
+}
+
+func (p pair) hasSuggestions() bool {
+	return slices.ContainsFunc(slices.Concat(p.first, p.second), func(op delta.Op) bool { return slices.ContainsFunc(op.Attributes, isSuggestion) })
 }
 
 func isComment(a delta.Attribute) bool {
@@ -128,9 +144,7 @@ func (p pair) parts() (parts []Part) {
 		}
 	}
 	letters, at := []rune(first.rest().Text()), 0
-	hasSuggestions := slices.ContainsFunc(slices.Concat(p.first, p.second), func(op delta.Op) bool {
-		return slices.ContainsFunc(op.Attributes, isSuggestion)
-	})
+	hasSuggestions := p.hasSuggestions()
 	for _, d := range wholeWords(letters, differences(delta.Diff(plain(first.rest()), plain(second.rest())))) {
 		// A suggested word stands right after the one that it strikes out, and the two are not one word.
 		if n := min(d.to-d.from, len(d.added)); hasSuggestions && slices.Equal(letters[d.from:d.from+n], d.added[:n]) {

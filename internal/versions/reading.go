@@ -228,6 +228,45 @@ func byKey(a, b delta.Attribute) int {
 	return cmp.Or(strings.Compare(a.Type, b.Type), strings.Compare(a.Name, b.Name))
 }
 
+// OneByOne divides a patch into small ones, each of which applies after the last. Where a long mark changes over many short
+// ones that change too, a patch repeats it for each piece. Here it is changed once, so that it takes one edit.
+func OneByOne(patch delta.Delta) iter.Seq[delta.Delta] {
+	return func(yield func(delta.Delta) bool) {
+		for at, rest := 0, patch; len(rest) > 0; {
+			n, retains := 1, rest[0].Retain > 0
+			for n < len(rest) && (rest[n].Retain > 0) == retains {
+				n++
+			}
+			if retains {
+				for _, change := range byStretch(Reading{Text: rest[:n]}.Marks()) {
+					if change[0].Retain += at; !yield(change) {
+						return
+					}
+				}
+			} else if !yield(append(delta.Delta{{Retain: at}}, rest[:n]...)) {
+				return
+			}
+			for _, op := range rest[:n] {
+				at += op.Len() - op.Delete
+			}
+			rest = rest[n:]
+		}
+	}
+}
+
+// byStretch returns a patch for each stretch that some marks cover, which sets all of those.
+func byStretch(marks []text.Marked) (patches []delta.Delta) {
+	slices.SortStableFunc(marks, func(a, b text.Marked) int { return cmp.Or(a.At-b.At, a.Len-b.Len) })
+	for i, m := range marks {
+		if i == 0 || m.At != marks[i-1].At || m.Len != marks[i-1].Len {
+			patches = append(patches, delta.Delta{{Retain: m.At}, {Retain: m.Len}})
+		}
+		op := &patches[len(patches)-1][1]
+		op.Attributes = append(op.Attributes, m.Attribute)
+	}
+	return patches
+}
+
 // rangesType is no manuscript's type of mark, since it is not UTF-8. It sorts after all that are.
 const rangesType = "\xffranges"
 

@@ -48,40 +48,52 @@ func ChangeBack(version, present delta.Delta, ignored map[Key]bool, c Choice) (t
 	return change, nil
 }
 
-// pick returns the present text with the chosen parts of the version.
+// pick returns the present text with the chosen parts of the version, and with all that those are tied to.
 func (c Choice) pick(version, present delta.Delta) (delta.Delta, error) {
-	pairs := pairParagraphs(version, present)
+	t := tiesOf(version, present)
+	ids, _ := t.ids()
 	chosen, found := map[string]bool{}, map[string]bool{}
 	for _, id := range c.Changes {
 		chosen[id] = true
 	}
 	isPassage := func(p pair) bool { return p.from() == *c.From && p.to() == *c.To && !p.first.Equal(p.second) }
-	oneChange := c.Changes == nil && *c.To-*c.From < version.Len() && slices.ContainsFunc(pairs, isPassage)
-	var texts []delta.Delta
-	for _, p := range pairs {
-		text := p.second
-		if c.Changes != nil && chosen[p.id()] {
-			found[p.id()] = true
+	oneChange := c.Changes == nil && *c.To-*c.From < version.Len() && slices.ContainsFunc(t.pairs, isPassage)
+	texts, whole := make([]delta.Delta, len(t.pairs)), map[int]bool{}
+	for i, p := range t.pairs {
+		if texts[i] = p.second; ids[i] != "" && chosen[ids[i]] {
+			found[ids[i]] = true
 		} else if c.Changes != nil || oneChange && !isPassage(p) {
-			texts = append(texts, text)
 			continue
 		}
 		switch {
 		case c.From == nil || *c.From <= p.from() && p.to() <= *c.To:
-			text = p.first
+			texts[i] = p.first
 		case *c.From <= p.to() && p.from() <= *c.To:
-			text = withPassage(p.first, p.second, *c.From-p.at, *c.To-p.at)
+			texts[i] = withPassage(p.first, p.second, *c.From-p.at, *c.To-p.at)
 		}
-		texts = append(texts, text)
+		whole[t.leader[i]] = whole[t.leader[i]] || len(t.shared) > 0 && t.involves(texts[i], p.second)
 	}
 	if len(found) < len(chosen) {
 		return nil, ErrChanged
+	}
+	for i, p := range t.pairs {
+		if whole[t.leader[i]] && t.involves(p.first, texts[i]) {
+			texts[i] = p.first
+		}
 	}
 	return joined(texts), nil
 }
 
 // withPassage returns the present text with one passage as it is in a version.
 func withPassage(version, present delta.Delta, from, to int) delta.Delta {
+	// Words of a paragraph that has gone come back with the marker that opens it.
+	if letters := []rune(version.Text()); len(present) == 0 && 0 < from && from < min(to, len(letters)) && letters[from] != '\n' {
+		text := newCursor(version)
+		before := paragraphsOf(text.take(from))
+		if marker := newCursor(before[len(before)-1]).take(1); marker[0].Insert == "\n" {
+			return joined([]delta.Delta{marker, text.take(to - from)})
+		}
+	}
 	// Of the changes made since the version, keep those outside the passage.
 	var kept delta.Builder
 	at := 0

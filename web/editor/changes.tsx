@@ -9,6 +9,7 @@ export interface Change {
   from: number;
   to: number;
   parts: Part[];
+  group?: string;
 }
 
 interface Part {
@@ -22,6 +23,16 @@ export type Passage = Pick<Change, "from" | "to">;
 
 /** A restore leaves comments where they are, so it has nothing to do for such a change. */
 export const isOnlyComments = ({ parts }: Change) => parts.every(({ kind }) => kind === "same" || kind === "commented");
+
+/** Gathers the changes that are only restored together, such as the two ends of a move. */
+export function groupsOf(changes: Change[]): Change[][] {
+  const groups = new Map<string, Change[]>();
+  for (const change of changes) {
+    const name = change.group ?? change.id;
+    if (!groups.get(name)?.push(change)) groups.set(name, [change]);
+  }
+  return [...groups.values()];
+}
 
 function noteOn({ kind, suggested, author }: Part): string | undefined {
   if (suggested) return `${author} suggests ${suggested === "insertion" ? "adding" : "deleting"} this`;

@@ -5,7 +5,7 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import type { Manuscript } from "../src/browser.js";
 import { levelOn } from "../src/token.js";
 import { api, pathOf, type Account } from "./access/account.js";
-import { ChangedText, isOnlyComments, selectedPassage, type Change, type Passage } from "./changes.js";
+import { ChangedText, groupsOf, isOnlyComments, selectedPassage, type Change, type Passage } from "./changes.js";
 import { ago, bytes, Confirm, Dialog, download, listen, Panel, plural, Prompt } from "./ui.js";
 
 /** These are described in docs/openapi.yaml. */
@@ -251,11 +251,14 @@ function Comparison(props: ComparisonProps) {
         {changes instanceof Error && <p class="problem">{changes.message}</p>}
         {Array.isArray(changes) && changes.length === 0 && <p class="hint">They read the same.</p>}
         {Array.isArray(changes) &&
-          changes.map((change) => (
-            <article key={change.id}>
-              <ChangedText change={change} />
-              {mayRestore && !isOnlyComments(change) && (
-                <button disabled={busy} onClick={() => askToRestore([change])}>
+          groupsOf(changes).map((group) => (
+            <article key={group[0].id}>
+              {group.map((change) => (
+                <ChangedText change={change} />
+              ))}
+              {group.length > 1 && <small class="hint">These {group.length} places changed together. </small>}
+              {mayRestore && !group.every(isOnlyComments) && (
+                <button disabled={busy} onClick={() => askToRestore(group)}>
                   Restore this passage
                 </button>
               )}

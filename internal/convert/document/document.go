@@ -21,6 +21,8 @@ type Document struct {
 	Exported ExportedComments  // of the threads, if the file says
 	Lost     Losses            // in reading or writing the file
 
+	RemarkTags map[string][]string // for each thread as it was read, what each remark has in the place of a RemarkTag
+
 	SaysLevels bool // of all its headings, in the terms of a schema whose default we do not know
 
 	Tag          string   // of the labels that a file is written with, or "" for none
@@ -34,6 +36,7 @@ type Findings struct {
 	NextLabels []byte           // to be stored with the version that the file stands for
 	Outline    textdiff.Outline // of the file's change, for merging it
 	Moves      []textdiff.Move  // in the patch that was returned
+	Damage     string           // what a program seems to have done to the file by mistake, or ""
 	Doubts     Losses           // where an edit that is still on a laptop may land in the wrong block
 }
 

@@ -24,6 +24,15 @@ type ThreadState struct {
 	ID       string        `json:"id"`
 	Remarks  []RemarkState `json:"remarks"`
 	Resolved bool          `json:"resolved,omitempty"`
+	Reopened int64         `json:"reopened,omitempty"` // see Thread; in Unix milliseconds
+}
+
+// String is part of the hash by which a receipt knows a file, and so never changes.
+func (t ThreadState) String() string { return fmt.Sprintf("{%s %v %t}", t.ID, t.Remarks, t.Resolved) }
+
+// reopenedSince reports whether a thread is open because of something that an earlier state had not seen.
+func (t ThreadState) reopenedSince(was ThreadState) bool {
+	return !t.Resolved && (was.Resolved || len(was.Remarks) > 0 && t.Reopened != was.Reopened)
 }
 
 // A RemarkState is what a word processor keeps of a remark.
@@ -40,9 +49,18 @@ func ExportedCommentsOf(manuscript string, threads []Thread) ExportedComments {
 // IsOf reports whether the file was exported from a manuscript of some name.
 func (b ExportedComments) IsOf(manuscript string) bool { return b.Manuscript == NewID(manuscript) }
 
+// SharesAny reports whether the file was exported with any of some threads, as it is if those are in a copy of its manuscript.
+func (b ExportedComments) SharesAny(known []Thread) bool {
+	had := byID(b.Threads)
+	return slices.ContainsFunc(known, func(t Thread) bool { return had[t.ID].ID != "" })
+}
+
 func statesOf(threads []Thread) (states []ThreadState) {
 	for _, t := range threads {
 		state := ThreadState{ID: t.ID, Resolved: t.Resolved}
+		if !t.Reopened.IsZero() {
+			state.Reopened = t.Reopened.UnixMilli()
+		}
 		for _, r := range t.Remarks {
 			state.Remarks = append(state.Remarks, RemarkState{r.key(), r.At.Unix() / 60})
 		}
@@ -173,7 +191,7 @@ func (d *Document) DeletedUnseen(known []Thread) map[string]bool {
 		}
 		seen := countsOf(was)
 		for key, n := range countsOf(is) {
-			if n > seen[key] || was.Resolved && !is.Resolved {
+			if n > seen[key] || is.reopenedSince(was) {
 				ids[was.ID] = true
 			}
 		}

@@ -27,7 +27,7 @@ func (d *Document) MatchEarlier(known []Thread, earlier ExportedComments, tree *
 	for _, t := range gone {
 		byRemark[t.Remarks[0].Key] = append(byRemark[t.Remarks[0].Key], t)
 	}
-	renamed, undated := map[string]string{}, (Remark{}).At.Unix()/60
+	renamed := map[string]string{}
 	for _, same := range []func(is, was ThreadState) bool{
 		func(is, was ThreadState) bool { return where.overlap(is.ID, was.ID) },
 		func(is, was ThreadState) bool {
@@ -69,14 +69,20 @@ func (d *Document) WithEarlier(base ExportedComments, known []Thread, earlier []
 	for i, mine := range statesOf(d.Threads) {
 		was, now := before[mine.ID], present[mine.ID]
 		was.ID, was.Remarks = mine.ID, slices.Clone(was.Remarks)
-		had, has, seen := countsOf(was), countsOf(now), map[string]int{}
+		had, has := tallyOf(was, mine), tallyOf(now, mine)
+		var others []tally
+		for _, t := range made[mine.ID] {
+			others = append(others, tallyOf(t, mine))
+		}
 		takenBack := false
 		for _, remark := range mine.Remarks {
-			seen[remark.Key]++
-			n := seen[remark.Key]
-			if n > had[remark.Key] && slices.ContainsFunc(made[mine.ID], func(t ThreadState) bool { return n <= countsOf(t)[remark.Key] }) {
+			exported, stays, imported := had.take(remark), has.take(remark), false
+			for _, other := range others {
+				imported = other.take(remark) || imported
+			}
+			if imported && !exported {
 				was.Remarks = append(was.Remarks, remark)
-				takenBack = takenBack || n > has[remark.Key]
+				takenBack = takenBack || !stays
 			}
 		}
 		if mine.Resolved != was.Resolved && slices.ContainsFunc(made[mine.ID], func(t ThreadState) bool { return t.Resolved == mine.Resolved }) {
@@ -89,6 +95,16 @@ func (d *Document) WithEarlier(base ExportedComments, known []Thread, earlier []
 		updated.Threads = append(updated.Threads, was)
 	}
 	return updated
+}
+
+// WithoutUndatedReplies is for a file that somebody else has imported. Nothing says that such a reply is the same as its like.
+func (b ExportedComments) WithoutUndatedReplies() ExportedComments {
+	b.Threads = slices.Clone(b.Threads)
+	for i, t := range b.Threads {
+		replies := slices.DeleteFunc(slices.Clone(t.Remarks[1:]), func(r RemarkState) bool { return r.Minute == undated })
+		b.Threads[i].Remarks = slices.Concat(t.Remarks[:1], replies)
+	}
+	return b
 }
 
 // Unseen returns the threads that have been begun, answered or reopened since a file with these ExportedComments was made.

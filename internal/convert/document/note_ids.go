@@ -17,6 +17,10 @@ type NoteMatch struct {
 
 	// Renumbered says that some id has passed from one footnote to another.
 	Renumbered bool
+
+	// Overwritten is the text of a footnote whose label has gone though its reference stays, and in whose place is an empty
+	// one or a copy of another. LibreOffice 7.4 does that to some files.
+	Overwritten string
 }
 
 // MatchNotes knows a footnote by its blocks' labels, by an id that is more than its number, by the words before its
@@ -24,7 +28,7 @@ type NoteMatch struct {
 func MatchNotes(tree, earlier *blocks.Node) NoteMatch {
 	old, was := noteItems(earlier)
 	notes, is := noteItems(tree)
-	m := NoteMatch{ids: map[string]string{}, Doubtful: map[string]bool{}}
+	m := NoteMatch{ids: map[string]string{}, Doubtful: map[string]bool{}, Overwritten: overwritten(was, is)}
 	matches, doubtful := textdiff.Pair(was, is)
 	for _, pair := range matches {
 		i, j := pair.A.Start, pair.B.Start
@@ -52,6 +56,27 @@ func MatchNotes(tree, earlier *blocks.Node) NoteMatch {
 		m.Renumbered = m.Renumbered || id != oldID && taken[oldID] && (taken[id] || m.ids[oldID] != "")
 	}
 	return m
+}
+
+func overwritten(was, is []textdiff.Item) string {
+	holders, doubled, byPlace := map[string]int{}, false, map[string][]textdiff.Item{}
+	for _, it := range is {
+		for _, label := range slices.Compact(slices.Sorted(slices.Values(it.Labels))) {
+			holders[label]++
+			doubled = doubled || holders[label] > 1
+		}
+		byPlace[it.Names[1]] = append(byPlace[it.Names[1]], it)
+	}
+	for _, old := range was {
+		if old.Text == "" || len(old.Labels) == 0 || slices.ContainsFunc(old.Labels, func(label string) bool { return holders[label] > 0 }) {
+			continue
+		}
+		if slices.ContainsFunc(byPlace[old.Names[1]], func(it textdiff.Item) bool { return it.Text == "" || doubled && len(it.Labels) > 0 }) {
+			return old.Text
+		}
+		delete(byPlace, old.Names[1])
+	}
+	return ""
 }
 
 // Apply gives the file's footnotes, and their references, the earlier ids.

@@ -59,9 +59,6 @@ func ThreadsOf(notes *threads.Notes) (all []Thread) {
 // ReadThreads is ThreadsOf for the text of a manuscript of comments, where no signature can be checked.
 func ReadThreads(text string) []Thread { return ThreadsOf(new(threads.Notes).Read(text)) }
 
-// key stands for what a word processor keeps of a remark.
-func (r Remark) key() string { return NewID(r.By, "\x00", strings.Fields(r.Text)) }
-
 // NewLines returns the lines to add to a manuscript of comments, so that it has all that some threads from a file say.
 // It takes nothing away, and does not resolve a thread that has a reply which the file lacks.
 func NewLines(known, threads []Thread, importer string, now time.Time) string {
@@ -72,31 +69,31 @@ func NewLines(known, threads []Thread, importer string, now time.Time) string {
 func (b ExportedComments) NewLines(known, inFile []Thread, importer string, now time.Time) string {
 	before, present := byID(b.Threads), byID(statesOf(known))
 	var out strings.Builder
-	for _, thread := range inFile {
+	for t, mine := range statesOf(inFile) {
+		thread := inFile[t]
 		was, is := before[thread.ID], present[thread.ID]
-		inBase, inManuscript := countsOf(was), countsOf(is)
+		inBase, inManuscript := tallyOf(was, mine), tallyOf(is, mine)
 		exists, resolved, unseen := len(is.Remarks) > 0, is.Resolved, len(is.Remarks)
+		id := thread.ID // a remark's follows from all that it answers, so that only a repeat has the same
 		for i, remark := range thread.Remarks {
-			key := remark.key()
-			inBase[key]--
-			if inManuscript[key]--; inManuscript[key] >= 0 {
+			id = NewID(id, mine.Remarks[i])
+			if exported := inBase.take(mine.Remarks[i]); inManuscript.take(mine.Remarks[i]) {
 				unseen--
 				continue
-			} else if inBase[key] >= 0 { // it has been deleted since
+			} else if exported { // it has been deleted since
 				continue
 			}
-			if remark.At.IsZero() {
-				remark.At = now
+			added := threads.Action{Kind: threads.Reply, Thread: thread.ID, Remark: id, Time: remark.At, Text: remark.Text}
+			if remark.At.IsZero() { // so somebody else may well have written the same
+				added.Remark, added.Time = NewID(id, importer), now
 			}
-			added := threads.Action{Kind: threads.Reply, Thread: thread.ID, Remark: NewID(thread.ID, key, i), Time: remark.At, Text: remark.Text}
 			if !exists {
 				added.Quote = thread.Quote
 			}
 			out.WriteString(added.Unsigned(remark.By))
 			exists, resolved = true, false
 		}
-		reopenedSince := was.Resolved && !is.Resolved
-		resolves := thread.Resolved && !resolved && exists && unseen == 0 && !reopenedSince
+		resolves := thread.Resolved && !resolved && exists && unseen == 0 && !is.reopenedSince(was)
 		reopens := !thread.Resolved && resolved && was.Resolved
 		if resolves || reopens {
 			settling := threads.Action{Kind: threads.Reopen, Thread: thread.ID, Remark: NewID(thread.ID, now), Time: now}
@@ -244,9 +241,11 @@ func inOrderOfText(threads []ThreadState, anchors map[string]anchor) []ThreadSta
 	})
 }
 
-// MatchThreads gives the threads of a file the ids of those in its ExportedComments or in a manuscript that start with the same
-// remark, since a word processor does not keep ids. Several that start alike are told apart by the words that they are
-// on, and then by their order. One with no date is new unless it is in a known one's place. So is any whose like was
+// MatchThreads gives the threads of a file the ids of those in its ExportedComments or in a manuscript. It knows them by their
+// tags. Some programs drop those, and a thread is then known by its first remark. Several that start alike are told apart by the
+// words that they are on, then by where those are, and only then by their order, which is listed.
+//
+// One with no date is new unless it is in a known one's place. So is any whose like was
 // not in the file's ExportedComments, and is on words that the file still has elsewhere: two readers may well make one remark.
 // It changes the Threads and the Tree.
 func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
@@ -269,15 +268,26 @@ func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 				candidates[k] = append(candidates[k], thread.ID)
 			}
 		}
+		likenessOf := func(thread ThreadState) likeness { return like(thread.Remarks[0], myAnchors[thread.ID]) }
+		claimants := map[likeness]int{}
 		for _, thread := range mine {
-			k := like(thread.Remarks[0], myAnchors[thread.ID])
-			if renamed[thread.ID] != "" {
-				continue
-			}
-			ids := candidates[k]
-			if i := slices.IndexFunc(ids, func(id string) bool { return mayBe(thread.ID, id) }); i >= 0 {
-				renamed[thread.ID], taken[ids[i]] = ids[i], true
-				candidates[k] = slices.Delete(ids, i, i+1)
+			claimants[likenessOf(thread)]++
+		}
+		for _, mustOverlap := range []bool{true, false} {
+			for _, thread := range mine {
+				k := likenessOf(thread)
+				ids := candidates[k]
+				if renamed[thread.ID] != "" || mustOverlap && len(ids) == 1 && claimants[k] == 1 {
+					continue
+				}
+				fits := func(id string) bool { return mayBe(thread.ID, id) && (!mustOverlap || where().overlap(thread.ID, id)) }
+				if i := slices.IndexFunc(ids, fits); i >= 0 {
+					if !mustOverlap && slices.ContainsFunc(ids, func(id string) bool { return id != ids[i] && fits(id) }) {
+						d.Lost.Add(fmt.Sprintf("the file does not say which of some like comments is the one on %.40q, so check its replies", myAnchors[thread.ID].words))
+					}
+					renamed[thread.ID], taken[ids[i]] = ids[i], true
+					candidates[k] = slices.Delete(ids, i, i+1)
+				}
 			}
 		}
 	}
@@ -290,6 +300,7 @@ func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 		}
 		return t.Remarks[:1]
 	}
+	d.matchTagged(known, renamed, taken)
 	match(byTimeAndPlace, first)
 	match(byTime, first)
 	match(byTime, func(t ThreadState) []RemarkState { return t.Remarks[1:] }) // some programs make each reply a comment of its own
@@ -307,6 +318,11 @@ func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 		}
 	}
 	d.renameThreads(renamed)
+	for i, thread := range d.Threads { // the next base has seen what this one has
+		if was := exported[thread.ID]; was.Reopened != 0 {
+			d.Threads[i].Reopened = time.UnixMilli(was.Reopened)
+		}
+	}
 }
 
 // matchUndated matches the threads that have no date, and whose words the file or the manuscript has changed.

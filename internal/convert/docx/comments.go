@@ -33,7 +33,7 @@ func (r *reader) readComments(root, extended *element) *comments {
 		extras[e.attr("paraId")] = e
 	}
 	all := &comments{byID: map[string]*comment{}}
-	r.comments = all
+	r.comments, r.RemarkTags = all, map[string][]string{}
 	byParagraph := map[string]*comment{}
 	for _, e := range root.all() {
 		paragraph := ""
@@ -53,7 +53,7 @@ func (r *reader) readComments(root, extended *element) *comments {
 			all.byID[e.attr("id")] = c
 			all.inOrder = append(all.inOrder, c)
 		}
-		c.Remarks = append(c.Remarks, remark)
+		c.Remarks, r.RemarkTags[c.ID] = append(c.Remarks, remark), append(r.RemarkTags[c.ID], paragraph)
 		if paragraph != "" {
 			byParagraph[paragraph] = c
 		}
@@ -163,6 +163,20 @@ func (c *comment) coverNode(n *blocks.Node) {
 type ranges struct {
 	starts, ends map[*blocks.Node][]int
 	xml, extras  strings.Builder // the two parts
+	tagged       map[string]bool // the paragraphs' ids so far
+}
+
+// firstCommentID is for a file with footnotes. LibreOffice 7.4 loses or shifts those if a comment has the id of one, or of their separator.
+const firstCommentID = 1 << 23
+
+// tag returns the id of a remark's last paragraph.
+func (r *ranges) tag(thread string, i int) string {
+	tag := document.RemarkTag(thread, i)
+	for r.tagged[tag] {
+		tag = document.RemarkTag(tag, len(r.tagged))
+	}
+	r.tagged[tag] = true
+	return tag
 }
 
 // findRanges numbers the threads that have an anchor in some stories. Each range lies within one story, and has no gaps.
@@ -187,43 +201,48 @@ func findRanges(stories []*blocks.Node, d *document.Document) *ranges {
 			}
 		}
 	}
-	r := &ranges{starts: map[*blocks.Node][]int{}, ends: map[*blocks.Node][]int{}}
+	r := &ranges{starts: map[*blocks.Node][]int{}, ends: map[*blocks.Node][]int{}, tagged: map[string]bool{}}
 	threads := slices.DeleteFunc(slices.Clone(d.Threads), func(t document.Thread) bool { return extents[t.ID] == nil })
 	for range len(d.Threads) - len(threads) {
 		d.Lost.Add("comments on text that has been deleted were left out")
 	}
 	slices.SortStableFunc(threads, func(a, b document.Thread) int { return extents[a.ID].order - extents[b.ID].order })
 	number := 0
+	if len(stories) > 1 {
+		number = firstCommentID
+	}
 	for _, thread := range threads {
-		e := extents[thread.ID]
+		e, firstTag := extents[thread.ID], r.tag(thread.ID, 0)
 		for i := range thread.Remarks {
 			r.starts[e.first] = append(r.starts[e.first], number+i)
 			r.ends[e.last] = append(r.ends[e.last], number+i)
-			r.writeRemark(thread, number, i)
+			r.writeRemark(thread, number, i, firstTag)
 		}
 		number += len(thread.Remarks)
 	}
 	return r
 }
 
-func (r *ranges) writeRemark(thread document.Thread, first, i int) {
-	paragraphID := func(number int) string { return fmt.Sprintf("%08X", number+1) }
-	remark := thread.Remarks[i]
+func (r *ranges) writeRemark(thread document.Thread, first, i int, firstTag string) {
+	remark, tag := thread.Remarks[i], firstTag
+	if i > 0 {
+		tag = r.tag(thread.ID, i)
+	}
 	fmt.Fprintf(&r.xml, `<w:comment w:id="%d" w:author="%s" w:date="%s">`, first+i, escape(remark.Author()), remark.At.UTC().Format(time.RFC3339))
-	lines := strings.Split(remark.Text, "\n")
+	lines := strings.Split(remark.Wording(), "\n")
 	for j, line := range lines {
 		if j < len(lines)-1 {
 			r.xml.WriteString(`<w:p>`)
 		} else {
-			fmt.Fprintf(&r.xml, `<w:p w14:paraId="%s">`, paragraphID(first+i))
+			fmt.Fprintf(&r.xml, `<w:p w14:paraId="%s">`, tag)
 		}
 		r.xml.WriteString(`<w:r>` + textXML(line, "w:t") + `</w:r></w:p>`)
 	}
 	r.xml.WriteString(`</w:comment>`)
 
-	fmt.Fprintf(&r.extras, `<w15:commentEx w15:paraId="%s"`, paragraphID(first+i))
+	fmt.Fprintf(&r.extras, `<w15:commentEx w15:paraId="%s"`, tag)
 	if i > 0 {
-		fmt.Fprintf(&r.extras, ` w15:paraIdParent="%s"`, paragraphID(first))
+		fmt.Fprintf(&r.extras, ` w15:paraIdParent="%s"`, firstTag)
 	}
 	if thread.Resolved {
 		r.extras.WriteString(` w15:done="1"/>`)

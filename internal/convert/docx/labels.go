@@ -2,6 +2,7 @@ package docx
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -64,4 +65,15 @@ func (l *labels) give(block *blocks.Node) {
 		block.Set(textdiff.LabelAttr, strings.Join(l.covering, " "))
 	}
 	l.covering, l.started = nil, nil
+}
+
+var copiedLabel = regexp.MustCompile(`([0-9a-f]+_\d+)_\S*`)
+
+// trimLabels is for a footnote. LibreOffice reads one by copying it, and adds a suffix such as "_Copy_1" to its bookmarks.
+func trimLabels(note *blocks.Node) {
+	for n := range note.All() {
+		if labels := n.Attrs.String(textdiff.LabelAttr); labels != "" {
+			n.Set(textdiff.LabelAttr, copiedLabel.ReplaceAllString(labels, "$1"))
+		}
+	}
 }

@@ -252,6 +252,7 @@ func (s *story) note(reference *element, in *inline) {
 	}
 	inner := story{reader: s.reader, relations: unread.relations, inNote: true}
 	note := blocks.New("footnote", inner.flow(unread.content, 0)...)
+	trimLabels(note)
 	if len(note.Content) == 0 {
 		appendTo(note, blocks.New("paragraph"))
 	}

@@ -12,6 +12,7 @@ import { Plugin, type Command, type EditorState, type Transaction } from "prosem
 import { AddMarkStep, RemoveMarkStep, type Step } from "prosemirror-transform";
 import { DecorationSet, type EditorView } from "prosemirror-view";
 import type { Manuscript } from "../manuscript.js";
+import { asShown } from "./as-shown.js";
 import { Binding, bindings, isRemote, key, type State } from "./binding.js";
 import { shortcutLetter } from "./keys.js";
 import { storedMarkName } from "./names.js";
@@ -76,8 +77,9 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
     props: {
       editable: (state) => manuscript.editable && !key.getState(state)!.host.binding?.isBehind,
       decorations: (state) => key.getState(state)!.cursors,
-      transformPastedHTML(html, view) {
-        const lost = lostInPaste(view.state.schema, html);
+      transformPastedHTML(pasted, view) {
+        const { html, lost } = asShown(pasted);
+        lost.push(...lostInPaste(view.state.schema, html));
         if (lost.length > 0) manuscript.report(`what you pasted has lost: ${lost.join(", ")}`);
         bindings.get(view)?.notePaste("html");
         return keepingLineBreaks(html);

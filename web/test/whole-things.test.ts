@@ -1,0 +1,77 @@
+// Restores, imports and pastes in the editor change only what was meant.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import type { Page } from "playwright-core";
+import { eventually } from "./harness.js";
+import { paste, select, shows, textOf } from "./page.js";
+import { ann, begin, server } from "./stage.js";
+
+const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).last().click();
+const reads = (page: Page, text: string) => eventually(async () => assert.equal(await textOf(page), text), 20_000);
+const keep = (name: string) => server.api("POST", name, "/versions", '{"name":"Draft"}');
+const sample = (name: string) =>
+  fileURLToPath(new URL(`../../internal/convert/testdata/saved-by-libreoffice/${name}`, import.meta.url));
+
+async function compare(page: Page) {
+  await press(page, "Versions");
+  await page.getByRole("button", { name: /^Draft/ }).click();
+}
+
+async function openWithNotes(name: string) {
+  await server.api("PUT", name, "/content", readFileSync(sample("book.md"), "utf8"), "text/markdown");
+  const page = await ann.open(name);
+  await shows(page, ".ProseMirror", /Last para/);
+  return page;
+}
+
+test("restoring one end of a move puts the text back", async () => {
+  const text = "Alpha. Two blue owls sat. Beta.\nMiddle one stays.\nDelta is last.";
+  const [a] = await begin("moved", text, ann);
+  await keep("moved");
+  await select(a, " Two blue owls sat.");
+  await a.keyboard.press("Control+x");
+  await select(a, "last.", true);
+  await a.keyboard.press("Control+v");
+  await reads(a, "Alpha. Beta.\nMiddle one stays.\nDelta is last. Two blue owls sat.");
+  await compare(a);
+  await shows(a, ".changes article", /These 2 places changed together/);
+  await press(a, "Restore this passage");
+  await reads(a, text);
+});
+
+test("a restored sentence has its footnote", async () => {
+  const a = await openWithNotes("cited");
+  const text = await textOf(a);
+  await keep("cited");
+  const file = await server.api("GET", "cited", "/content?format=markdown&with_version=true");
+  await server.api("PUT", "cited", "/content", file.replace(/\[\^2\](:.*)?/g, ""), "text/markdown");
+  await eventually(async () => assert.doesNotMatch(await textOf(a), /Jones/));
+  await compare(a);
+  await a.getByRole("button", { name: "Restore this passage" }).first().click();
+  await reads(a, text);
+});
+
+test("a file whose footnotes LibreOffice has shifted is not imported unasked", async () => {
+  const a = await openWithNotes("shifted");
+  await server.api("GET", "shifted", "/content?format=markdown&with_version=true");
+  await press(a, "Export and import");
+  await a.getByLabel("File to import").setInputFiles(sample("shifted.docx"));
+  await shows(a, "dialog", /Brown 2015.*LibreOffice/);
+  assert.match(await server.api("GET", "shifted", "/content"), /Brown 2015/);
+});
+
+test("a paste from Word has the characters that Word shows", async () => {
+  const [a] = await begin("dose", "Dose:", ann);
+  await select(a, "Dose:", true);
+  await paste(
+    a,
+    `<html><head><style><!-- span.Greek{font-family:"Symbol"} --></style></head><body><p class=MsoNormal>5 ` +
+      `<span style='font-family:Symbol'>m<span style='font-family:Arial'>g</span></span> of <span class=Greek>b</span>` +
+      `<span style='display:none;mso-hide:all'> ask the lawyer</span>.</p></body></html>`,
+  );
+  await reads(a, "Dose:5 μg of β.");
+  await shows(a, "body", /has lost: hidden text/);
+});
