@@ -174,7 +174,7 @@ func TestFootnotesComeThroughLibreOfficeOrAreRefused(t *testing.T) {
 		t.Errorf("a comment and a footnote both have%s, for which LibreOffice shifts the notes", id)
 	}
 	refusal(t, s, problem.TooMuch, "format=docx", sample("shifted.docx"), "")
-	removeWords(s, " 2015")
+	mustImport(t, s, "", strings.Replace(exportAs(s, "markdown"), " 2015", "", 1), "")
 	mustImport(t, s, "format=docx", editWordPart(t, sample("sound.docx"), "document", "Last", "Final"), "")
 	expectBook(t, s, "One\ufffc here.\nSmith 1990.\nTwo\ufffc there.\nJones 2001.\nThree\ufffc yonder.\nBrown.\nFinal para.")
 }

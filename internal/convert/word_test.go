@@ -119,7 +119,7 @@ func TestWhatWordHasBesidesIsReadOrReported(t *testing.T) {
 			run(result) + `<w:r><w:fldChar w:fldCharType="end"/></w:r>`
 	}
 	got := must(Word.Parse(withBody(`<w:sdt><w:sdtContent><w:p>` + run("In a control, ") + field(`HYPERLINK "https://example.com/"`, "a link") +
-		field(`HYPERLINK "javascript:alert(1)"`, ", page ") + field("PAGE", "7") + `<w:r><w:commentReference w:id="0"/></w:r></w:p></w:sdtContent></w:sdt>` +
+		field(`HYPERLINK "javascript:alert(1)"`, ", page ") + field("PAGE", "7") + `<w:r><w:commentReference w:id="8388608"/></w:r></w:p></w:sdtContent></w:sdt>` +
 		`<w:p><w:r><w:br w:type="page"/></w:r><w:moveTo w:author="Ann">` + run("Moved") + `</w:moveTo>` +
 		`<w:r><w:rPr><w:b w:val="0"/><w:color w:val="FF0000"/></w:rPr><w:t>.</w:t></w:r>` +
 		`<w:r><w:drawing><w:txbxContent><w:p>` + run("Boxed.") + `</w:p></w:txbxContent><w:txbxContent><w:p>` + run("Too.") + `</w:p></w:txbxContent></w:drawing><w:drawing/></w:r></w:p>`)))

@@ -21,6 +21,7 @@
 //	bases.go      the texts with which a late laptop's is compared after a restore
 //	compare.go    comparing two readings
 //	pairs.go      which paragraphs of the two belong together
+//	ties.go       which of those are only restored together
 //	restore.go    the patch that undoes some of their differences
 package versions
 

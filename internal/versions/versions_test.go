@@ -216,8 +216,7 @@ func TestAComparisonAccountsForBothReadingsAndEachChangeCanBeRestored(t *testing
 		letters := []rune(version.Text())
 		var rebuilt strings.Builder
 		done := 0
-		for _, change := range Compare(version, present) {
-			var before, after string
+		sides := func(change Change) (before, after string) {
 			for _, part := range change.Parts {
 				if part.Kind != Added {
 					before += part.Text
@@ -226,12 +225,23 @@ func TestAComparisonAccountsForBothReadingsAndEachChangeCanBeRestored(t *testing
 					after += part.Text
 				}
 			}
+			return before, after
+		}
+		changes := Compare(version, present)
+		for _, change := range changes {
+			before, after := sides(change)
 			if before != string(letters[change.From:change.To]) {
 				t.Fatalf("seed %d: %+v is not that part of %q", seed, change, version.Text())
 			}
 			rebuilt.WriteString(string(letters[done:change.From]))
 			restored := delta.Compose(present, must(ChangeBack(version, present, nil, Choice{Changes: []string{change.ID}})).Patch).Text()
-			if want := rebuilt.String() + before + present.Text()[rebuilt.Len()+len(after):]; restored != want {
+			want, at := "", 0
+			for _, other := range changes {
+				if _, stays := sides(other); other.ID != change.ID && (other.Group == "" || other.Group != change.Group) {
+					want, at = want+string(letters[at:other.From])+stays, other.To
+				}
+			}
+			if want += string(letters[at:]); restored != want {
 				t.Fatalf("seed %d: restoring %+v gives %q, not %q", seed, change, restored, want)
 			}
 			rebuilt.WriteString(after)
