@@ -155,6 +155,7 @@ type Notice struct {
 // field says otherwise.
 type Skipped struct {
 	Format  bool   // a change of format
+	Anchor  bool   // a lasting anchor
 	Present bool   // a paragraph that was not added: the text has gained an equal one there, which may be this laptop's own
 	Text    string // that it covered, within one paragraph
 }

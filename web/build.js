@@ -64,7 +64,7 @@ await build({
   entryPoints: ["src/worker/node.ts"],
   outfile: "lib/worker-node.js",
   platform: "node",
-  external: ["ws", "classic-level"],
+  packages: "external",
 });
 cpSync("../LICENSE", "LICENSE");
 writeFileSync("lib/THIRD-PARTY-LICENSES", thirdPartyLicenses());

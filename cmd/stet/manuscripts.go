@@ -36,7 +36,7 @@ func init() {
 		Use:   "delete NAME",
 		Short: "Delete a manuscript and its comments",
 		Long: "Delete a manuscript, its comments and its versions, for good. Laptops stop syncing it and keep their\n" +
-			"copies. If it is created again, the edits that they had not yet sent come back in it.",
+			"copies. If it is created again, the words that they had not yet sent come back in it.",
 		Args: cobra.ExactArgs(1),
 	}, func(r *remote, args []string) error {
 		if err := r.call(http.MethodDelete, manuscriptPath(args[0]), nil, nil); err != nil {

@@ -29,6 +29,7 @@ const MarkType = "recovered"
 // A Skipped change is one that was not made. It is a deletion, unless a field says otherwise.
 type Skipped struct {
 	Format  bool   // a change of format
+	Anchor  bool   // a lasting anchor
 	Present bool   // a paragraph that was not added, as the text has gained an equal one there
 	Text    string // that it covered, within one paragraph
 }
@@ -117,6 +118,20 @@ func AddMissing(mine, current delta.Delta) (patch delta.Delta) {
 	return out.finish()
 }
 
+// AddAtEnd returns a patch to current that adds the paragraphs of some passages, as recovered. It leaves out blank ones.
+func AddAtEnd(passages []delta.Delta, current delta.Delta) (patch delta.Delta) {
+	var table interner
+	out := newPatcher(table.split(current))
+	for _, passage := range passages {
+		for _, par := range table.split(passage) {
+			if par.content.Len() > 1 || len(par.content[0].Attributes) > 0 {
+				out.addRecovered(len(out.current), par)
+			}
+		}
+	}
+	return out.finish()
+}
+
 // Count returns the number of recovered paragraphs that a document has, or that a patch inserts.
 func Count(d delta.Delta) (n int) {
 	for _, op := range d {
@@ -135,6 +150,8 @@ func Describe(patch delta.Delta, skipped []Skipped) string {
 		switch {
 		case s.Present:
 			present = append(present, quote(s.Text))
+		case s.Anchor:
+			unmade = append(unmade, "anchoring "+quote(s.Text))
 		case s.Format:
 			unmade = append(unmade, "formatting "+quote(s.Text))
 		default:

@@ -52,6 +52,7 @@ type readings struct {
 	alike   bool // mine and current are the same, even in what is set aside
 	aside   asideMarks
 	leftOut bool // the laptop's unsent edits have taken off some mark that is set aside
+	unshown
 }
 
 // read returns the readings, given the service's text and how many items of the outbox have been logged.
@@ -83,8 +84,9 @@ func (m *Manuscript) read(current *text.Doc, logged int) (r readings) {
 
 	// This follows each character, so a deletion or a move that has been undone is no change.
 	doc.WatchLimited(min(len(r.aside), 1), func(patch delta.Delta) { r.change = patch })
-	before := doc.IDs(0, doc.Len())
+	before, newest := doc.IDs(0, doc.Len()), doc.NewestID()
 	doc.Replace(m.state.Doc.Clone())
+	r.unshown = readUnshown(doc, editsIn(unsent), before, newest)
 	if stay, moved := view.Compare(before, doc.IDs(0, doc.Len())); len(moved) > 0 {
 		r.shared = append(stay, moved...)
 	}

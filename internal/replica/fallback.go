@@ -8,6 +8,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/fallback"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/metadata"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
@@ -124,6 +125,8 @@ func (m *Manuscript) pinsSuffice(row *manuscriptlog.Member, rest []item) bool {
 	confirms := false
 	for i := range rest {
 		switch it := &rest[i]; {
+		case it.kind == manuscriptlog.Leave:
+			return true // it needs none, and must keep its number, since a lost log may have it
 		case it.kind == manuscriptlog.Confirm && !row.Pins(it.cut):
 			return false
 		case it.kind == manuscriptlog.Confirm:
@@ -176,6 +179,10 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	case m.state.Ledger.Index == 0 && m.member(next.Ledger).Count == 0:
 		notice = Notice{Kind: Reinserted, Reason: "the text was written before the manuscript's first sync"}
 		patch = appendTo(current, mine)
+	case check.mismatch == erased:
+		notice.Reason += "; of this laptop's edits, only the words that it typed have been added"
+		patch = fallback.AddAtEnd(passagesOf(mine, read.typed), current)
+		details, detailsDiffer = new(metadata.Details).With(details...).MergeInto(next.Ledger.Details, nil)
 	case m.mayBeLogged(next.Ledger, check):
 		patch, notice.Skipped = fallback.Propose(base, change, current)
 	default:
@@ -196,6 +203,18 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		patch = delta.Compose(patch, fallback.AddMissing(mine, delta.Compose(current, patch)))
 		notice.Reason += "; text that has been deleted may be back"
 	}
+
+	author := text.Author{Replica: protocol.ReplicaID(m.id, r.nonce), Types: m.options.Types, Ignores: read.aside.has}
+	made := remaker{readings: read, doc: next.Doc, by: author}
+	made.do(func() ([]text.Edit, error) { return next.Doc.SetDetails(author, details) })
+	made.merge(moved, patch)
+	if notice.Kind == Reinserted || check.mismatch != erased {
+		made.keepAndAnchor(notice.Kind == Reinserted)
+	}
+	if made.err != nil {
+		return r, fmt.Errorf("merging by paragraphs: %w", made.err)
+	}
+	notice.Edits, notice.Skipped = made.edits, append(notice.Skipped, made.skipped...)
 	if doubts := fallback.Describe(patch, notice.Skipped); doubts != "" {
 		notice.Reason += "; " + doubts
 	}
@@ -206,16 +225,6 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	if detailsDiffer {
 		notice.Reason += "; where the title or metadata differ, the service's have been kept"
 	}
-
-	author := text.Author{Replica: protocol.ReplicaID(m.id, r.nonce), Types: m.options.Types, Ignores: read.aside.has}
-	retitling, err := next.Doc.SetDetails(author, details)
-	if err == nil {
-		notice.Edits, err = moved.Apply(next.Doc, author, patch)
-	}
-	if err != nil {
-		return r, fmt.Errorf("merging by paragraphs: %w", err)
-	}
-	notice.Edits = append(retitling, notice.Edits...)
 	r.notice = &notice
 	return r, nil
 }
@@ -277,6 +286,23 @@ func (m *Manuscript) noticeOfMissingWords(next manuscriptlog.State, check outbox
 		return nil
 	}
 	return &Notice{Kind: FellBack, Reason: forked.String() + "; some words that were typed on it are not in the text", Copy: mine}
+}
+
+// passagesOf returns some stretches of a document, which are in order.
+func passagesOf(doc delta.Delta, stretches []text.Stretch) []delta.Delta {
+	passages, i, at := make([]delta.Delta, len(stretches)), 0, 0
+	for _, op := range doc {
+		letters := []rune(op.Insert)
+		for ; i < len(stretches) && stretches[i].At < at+len(letters); i++ {
+			from, to := stretches[i].At-at, stretches[i].At+stretches[i].Len-at
+			op.Insert = string(letters[max(from, 0):min(to, len(letters))])
+			if passages[i] = append(passages[i], op); to > len(letters) {
+				break
+			}
+		}
+		at += len(letters)
+	}
+	return passages
 }
 
 // appendTo returns the patch that inserts one document at the end of another.

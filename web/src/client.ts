@@ -170,6 +170,7 @@ export class Stet {
           this.#call<T | null>({ op: "query", call: ++this.#serial, session, query }),
         tree: <T>(text: Delta, changed?: string) =>
           this.#call<T>({ op: "tree", call: ++this.#serial, tree: { text, changed } }),
+        written: () => this.#written(name),
         forget: (manuscript: Manuscript) => {
           this.#manuscripts.delete(manuscript);
           this.#threads.delete(manuscript);
@@ -307,9 +308,17 @@ export class Stet {
   async close(): Promise<void> {
     if (this.#threads.size > 0) await Promise.all([...this.#threads.values()].map((threads) => threads.close()));
     await Promise.all([...this.#manuscripts].map((manuscript) => manuscript.close()));
+    if (this.#unsentEdits?.length) await this.#written();
     this.#fail("the client is closed");
     await this.#images.close();
     await this.#transport.close();
+  }
+
+  /** Waits while the engine has edits, of one manuscript or of any, that a failing or cleared disk lacks. */
+  async #written(only?: string): Promise<void> {
+    const list = () => this.#call<Summary[]>({ op: "list", call: ++this.#serial }).catch(() => []);
+    while ((await list()).some(({ name, unwritten }) => unwritten && name === (only ?? name)))
+      await new Promise((resolve) => setTimeout(resolve, 100));
   }
 
   #call<T>(request: Request & { call: number }): Promise<T> {

@@ -1,203 +1,138 @@
-// LevelDB, as the two stores under Node use it.
+// Reads the LevelDB in which releases up to 1.2 kept a laptop under Node.
+//
+// LevelDB itself will not do. It must write in order to open, and it deletes a log that it has failed to read. This writes
+// nothing, and fails on any error.
 
-import { randomBytes } from "node:crypto";
-import { appendFile, mkdir, open, readdir, realpath, rm, stat, truncate, writeFile } from "node:fs/promises";
-import { dirname, join } from "node:path";
-import type { ClassicLevel } from "classic-level";
+import { readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import crc32c from "crc-32/crc32c.js";
+import snappy from "snappyjs";
+import type { Change } from "./database.js";
 
-export type Level = ClassicLevel<string, Uint8Array<ArrayBuffer>>;
+/** Takes the parts of an encoding in turn. */
+class Reader {
+  constructor(public rest: Buffer) {}
 
-/** Without a value, it deletes the key. */
-export type Change = [key: string, value?: Uint8Array];
+  bytes(length: number): Buffer {
+    if (length > this.rest.length) throw new Error("a record is cut short");
+    const taken = this.rest.subarray(0, length);
+    this.rest = this.rest.subarray(length);
+    return taken;
+  }
 
-class InUse extends Error {
-  constructor(directory: string) {
-    super(`${directory} is in use by another client; give each its own database`);
+  varint(): number {
+    const [byte] = this.bytes(1);
+    return byte < 128 ? byte : byte - 128 + 128 * this.varint();
+  }
+
+  sized(): Buffer {
+    return this.bytes(this.varint());
   }
 }
 
-/**
- * Locks a laptop's directory to one client, and resolves with a function that unlocks it.
- *
- * A database's own lock is not enough. It is let go while that database is reopened. And a process that is refused a
- * database which it has open already loses its lock against other processes. So two empty databases serve as locks: the
- * first turns away all threads of this process, which therefore never touch the second, and that keeps other processes out.
- */
-export async function lockDirectory(directory: string): Promise<() => Promise<void>> {
-  await mkdir(join(directory, "locks"), { recursive: true });
-  const locks = await realpath(join(directory, "locks")); // LevelDB compares paths as they are spelled
-  const held: Database[] = [];
-  const unlock = async () => {
-    for (const lock of held.splice(0).reverse()) await lock.close();
-  };
-  try {
-    for (const name of ["threads", "processes"]) held.push(await Database.open(join(locks, name)));
-  } catch (error) {
-    await unlock();
-    throw error instanceof InUse ? new InUse(directory) : error;
-  }
-  return unlock;
+function checksumOf(bytes: Buffer): number {
+  const crc = crc32c.buf(bytes);
+  return (((crc >>> 15) | (crc << 17)) + 0xa282ead8) >>> 0;
 }
 
-/** The room that opening takes for its small files, and the most that is written before the reserve is fitted again. */
-const slack = 64 << 10;
+const [logBlock, logHeader] = [32 << 10, 7];
+const [whole, first, last] = [1, 2, 4];
 
-const sizeOf = (file: string) =>
-  stat(file).then(
-    ({ size }) => size,
-    () => 0,
-  );
+/** The sound fragment of a record that starts at an offset in a log, if one does. */
+function fragmentAt(log: Buffer, at: number): { type: number; data: Buffer; next: number } | undefined {
+  const type = log[at + logHeader - 1];
+  if (!(type >= whole && type <= last)) return;
+  const end = at + logHeader + log.readUInt16LE(at + 4);
+  const room = logBlock - (at % logBlock) - (end - at);
+  if (room < 0 || end > log.length || checksumOf(log.subarray(at + logHeader - 1, end)) !== log.readUInt32LE(at))
+    return;
+  return { type, data: log.subarray(at + logHeader, end), next: room < logHeader ? end + room : end };
+}
 
-/** Makes the names in a directory survive a loss of power, where the system lets a program do that. */
-async function syncDirectory(directory: string) {
-  try {
-    const handle = await open(directory, "r");
-    await handle.sync().finally(() => handle.close());
-  } catch (error) {
-    const unsupported = ["EACCES", "EPERM", "EISDIR", "EINVAL", "ENOTSUP", "EROFS"];
-    if (!unsupported.includes((error as NodeJS.ErrnoException).code ?? "")) throw error;
+/** A log may end with part of a record, which was never acknowledged. A sound record behind that means damage. */
+function* recordsIn(log: Buffer): Generator<Reader> {
+  let [at, parts] = [0, [] as Buffer[]];
+  for (let fragment; (fragment = fragmentAt(log, at)); at = fragment.next) {
+    if (fragment.type <= first) parts = [];
+    parts.push(fragment.data);
+    if (fragment.type === whole || fragment.type === last) yield new Reader(Buffer.concat(parts));
+  }
+  for (; at < log.length; at++)
+    if ((fragmentAt(log, at)?.type ?? last) <= first)
+      throw new Error("a log is damaged before its end; the release that wrote it opens it, but drops some writes");
+}
+
+/** One version of a key. That with the highest sequence number counts. */
+type Version = [sequence: bigint, key: Buffer, value?: Buffer];
+
+function* versionsInLog(log: Buffer): Generator<Version> {
+  for (const batch of recordsIn(log))
+    for (let sequence = batch.bytes(12).readBigUInt64LE(); batch.rest.length > 0; sequence++) {
+      const [isSet] = batch.bytes(1);
+      yield [sequence, batch.sized(), isSet ? batch.sized() : undefined];
+    }
+}
+
+/** The keys and values in the block of a table that a handle points to. */
+function* pairsIn(table: Buffer, handle: Reader): Generator<[Buffer, Buffer]> {
+  const start = handle.varint();
+  const end = start + handle.varint();
+  if (checksumOf(table.subarray(start, end + 1)) !== table.readUInt32LE(end + 1)) throw new Error("a table is damaged");
+  const [stored, isCompressed] = [table.subarray(start, end), table[end]];
+  const block = isCompressed ? snappy.uncompress(stored) : stored;
+  const restarts = block.readUInt32LE(block.length - 4);
+  const reader = new Reader(block.subarray(0, -4 * (restarts + 1)));
+  for (let key = Buffer.alloc(0); reader.rest.length > 0;) {
+    const [shared, added, length] = [reader.varint(), reader.varint(), reader.varint()];
+    key = Buffer.concat([key.subarray(0, shared), reader.bytes(added)]);
+    yield [key, reader.bytes(length)];
   }
 }
 
-/**
- * A database that outlasts a full disk. Give it one thing to do at a time.
- *
- * It is never written behind a failed write. That may have left half a record in LevelDB's log, and the next start would
- * drop all that follows it. Reopening reads the log up to there, and begins a new one.
- *
- * LevelDB cannot be opened, even to read, without room to copy its logs. So a file of that size is kept in reserve, and is
- * given up if opening fails.
- */
-export class Database {
-  readonly #directory: string;
-  readonly #reserve: string;
-  /** It is unset if reopening has failed. */
-  #db?: Level;
-  #failed = false;
-  /** How many more bytes can be written before the reserve must be fitted again. */
-  #covered = 0;
-  /** The logs and manifests that there were when the directory was last synced, if it has been since it was opened. */
-  #syncedNames?: string;
-
-  static async open(directory: string): Promise<Database> {
-    const database = new Database(directory);
-    await database.#open();
-    return database;
-  }
-
-  private constructor(directory: string) {
-    this.#directory = directory;
-    this.#reserve = join(directory, "reserve");
-  }
-
-  /** Reading goes on after a failed write. */
-  async read<T>(reader: (db: Level) => Promise<T>): Promise<T> {
-    if (!this.#db) await this.reopenIfFailed();
-    return reader(this.#db!);
-  }
-
-  /** Makes all of the changes or none, and resolves when they would survive a loss of power. */
-  async write(changes: Change[]): Promise<void> {
-    await this.reopenIfFailed();
-    const overhead = 32;
-    const bytes = changes.reduce(
-      (sum, [key, value]) => sum + overhead + Buffer.byteLength(key) + (value?.length ?? 0),
-      0,
-    );
-    if (bytes > this.#covered) await this.#fitReserve(bytes + slack);
-    this.#covered -= bytes;
-
-    const batch = this.#db!.batch();
-    for (const [key, value] of changes) {
-      if (value) batch.put(key, value as Uint8Array<ArrayBuffer>);
-      else batch.del(key);
+function* versionsInTable(table: Buffer): Generator<Version> {
+  const footer = new Reader(table.subarray(-48));
+  for (let skipped = 0; skipped < 2; skipped++) footer.varint(); // the handle of the filters
+  for (const [, handle] of pairsIn(table, footer))
+    for (const [key, value] of pairsIn(table, new Reader(handle))) {
+      const tag = key.readBigUInt64LE(key.length - 8);
+      yield [tag >> 8n, key.subarray(0, -8), tag & 1n ? value : undefined];
     }
-    this.#failed = true;
-    await batch.write({ sync: true });
-    await this.#syncNames();
-    // On macOS, LevelDB's fsync leaves the write in the drive's cache. Node's is F_FULLFSYNC, which empties that.
-    if (process.platform === "darwin") await syncDirectory(this.#directory);
-    this.#failed = false;
-  }
+}
 
-  async reopenIfFailed(): Promise<void> {
-    if (!this.#failed) return;
-    if (this.#db) await this.#checkRoom();
-    await this.close();
-    await this.#open();
-    this.#failed = false;
-  }
+/** What follows each tag of a manifest: a number, or a string. */
+const manifestFields = ["", "s", "n", "n", "n", "ns", "nn", "nnnss", "", "n"];
+const [logNumber, removedTable, addedTable] = [2, 6, 7];
 
-  async close(): Promise<void> {
-    const db = this.#db;
-    this.#db = undefined;
-    await db?.close();
-  }
-
-  async #open() {
-    // It is native code, and is loaded late so that a server which only renders a page can import this package.
-    const { ClassicLevel } = await import("classic-level");
-    const tryOpening = async () => {
-      const db: Level = new ClassicLevel(this.#directory, { valueEncoding: "view" });
-      await db.open().catch(({ cause }) => {
-        throw cause?.code === "LEVEL_LOCKED" ? new InUse(this.#directory) : new Error(cause?.message);
-      });
-      return db;
-    };
-    this.#db = await tryOpening().catch(async (error) => {
-      if (error instanceof InUse) throw error;
-      await rm(this.#reserve, { force: true });
-      return tryOpening();
-    });
-    this.#covered = 0;
-    this.#syncedNames = undefined;
-    await this.#fitReserve(0).catch(() => {}); // the next write tries again
-  }
-
-  /** LevelDB syncs what it writes to a new log, but neither the log's name nor the path to it. */
-  async #syncNames() {
-    const names = (await this.#logs()).join();
-    if (names === this.#syncedNames) return;
-    let directory = await realpath(this.#directory);
-    await syncDirectory(directory);
-    while (this.#syncedNames === undefined && directory !== dirname(directory)) {
-      directory = dirname(directory);
-      await syncDirectory(directory);
+/** The numbers of the tables in use, and of the first log that is in none of them. */
+function readManifest(manifest: Buffer): { tables: number[]; firstLog: number } {
+  const tables = new Set<number>();
+  let firstLog = 0;
+  for (const edit of recordsIn(manifest))
+    while (edit.rest.length > 0) {
+      const tag = edit.varint();
+      if (!manifestFields[tag]) throw new Error("the manifest is damaged");
+      const fields = Array.from(manifestFields[tag], (kind) => (kind === "n" ? edit.varint() : edit.sized().length));
+      if (tag === logNumber) firstLog = fields[0];
+      if (tag === removedTable) tables.delete(fields[1]);
+      if (tag === addedTable) tables.add(fields[1]);
     }
-    this.#syncedNames = names;
-  }
+  return { tables: [...tables], firstLog };
+}
 
-  async #logs(): Promise<string[]> {
-    return (await readdir(this.#directory)).filter((name) => /\.log$|^MANIFEST/.test(name));
+/** The changes that make an empty database like the LevelDB in a directory. */
+export function* readLevelDB(directory: string): Generator<Change> {
+  const read = (name: string) => readFileSync(join(directory, name));
+  function* versions() {
+    const { tables, firstLog } = readManifest(read(read("CURRENT").toString().trim()));
+    for (const table of tables) yield* versionsInTable(read(`${String(table).padStart(6, "0")}.ldb`));
+    for (const name of readdirSync(directory))
+      if (/^\d+\.log$/.test(name) && parseInt(name) >= firstLog) yield* versionsInLog(read(name));
   }
-
-  async #bytesToOpen(): Promise<number> {
-    let bytes = slack;
-    for (const name of await this.#logs()) bytes += await sizeOf(join(this.#directory, name));
-    return bytes;
-  }
-
-  /** Makes the reserve large enough for opening, after so many more bytes have been written. */
-  async #fitReserve(more: number) {
-    const [needed, size] = [(await this.#bytesToOpen()) + more, await sizeOf(this.#reserve)];
-    try {
-      // A file system may compress zeros to nothing.
-      if (needed > size) await appendFile(this.#reserve, randomBytes(needed - size));
-      else await truncate(this.#reserve, needed);
-    } catch (error) {
-      if (more > 0) await truncate(this.#reserve, size).catch(() => {}); // or a write too large would take all the room
-      throw error;
-    }
-    this.#covered = more;
-  }
-
-  /** While the disk still refuses writes, it is better to keep open what can at least be read. */
-  async #checkRoom() {
-    const probe = join(this.#directory, "probe");
-    try {
-      await writeFile(probe, randomBytes(await this.#bytesToOpen()), { flush: true });
-    } finally {
-      await rm(probe, { force: true });
-    }
+  const newest = new Map<string, bigint>();
+  for (const [sequence, bytes, value] of versions()) {
+    const key = bytes.toString();
+    if (sequence < (newest.get(key) ?? 0n)) continue;
+    newest.set(key, sequence);
+    yield [key, value];
   }
 }

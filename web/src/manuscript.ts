@@ -35,6 +35,8 @@ export interface Client {
   query<T>(session: string, query: object): Promise<T | null>;
   /** Gives a text's tree, or the patch that leads to a changed one. */
   tree<T>(text: Delta, changed?: string): Promise<T>;
+  /** Resolves once the disk has again all that it has failed to store, or has lost. */
+  written(): Promise<void>;
   forget(manuscript: Manuscript): void;
 }
 
@@ -144,7 +146,7 @@ export class Manuscript {
 
   get status(): Status {
     const { connected, caughtUp } = this.#engine;
-    const images = this.#client.images.unsent.get(this.name) ?? 0;
+    const images = this.#client.images.unsentIn(this.name);
     const waiting = this.#engine.waiting + images;
     const error = this.#engine.error ?? (images > 0 ? this.#client.images.refusal(this.name) : undefined);
     let state: Status["state"] = "saved";
@@ -433,6 +435,7 @@ export class Manuscript {
     this.#closed = true;
     if (this.#pending.length > 0)
       await new Promise<void>((resolve) => this.on("status", () => this.#pending.length > 0 || resolve()));
+    if (this.#engine.unwritten) await this.#client.written();
     this.#client.send({ op: "close", ...this.#header() });
     this.#client.forget(this);
     this.#loading?.("it was closed");

@@ -10,9 +10,9 @@ import { fileURLToPath } from "node:url";
 import { Worker } from "node:worker_threads";
 import { setupFor, Stet, type Listener, type Options, type Transport } from "./client.js";
 import { defaultDirectory } from "./directory.js";
-import { openImageStore } from "./images/level.js";
+import { openImageStore } from "./images/sqlite.js";
 import { keyFile } from "./key-file.js";
-import { lockDirectory } from "./leveldb.js";
+import { lockDirectory } from "./lock.js";
 import type { Setup } from "./messages.js";
 
 export * from "./client.js";

@@ -1,4 +1,4 @@
-// LevelDB on a disk that fills and empties at random, under a process that is killed at random.
+// Node's database on a disk that fills and empties at random, under a process that is killed at random.
 
 import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
@@ -9,7 +9,7 @@ import { createInterface } from "node:readline";
 import { test, type TestContext } from "node:test";
 import { pause, Promises, roundsPerDisk } from "./crashes.js";
 import { awaitOutput, kill, newDir, seeded, sleep, start } from "./harness.js";
-import { knownBug } from "./known-bug.js";
+import { turnIntoLevelDB } from "./leveldb.js";
 import { seeds } from "./random.js";
 
 const built = new URL("../lib/node.js", import.meta.url).href;
@@ -80,9 +80,9 @@ for (const seed of seeds(2))
         writer.limitFiles("unlimited");
         await sleep(pause(below));
         if (faults === 1 && below(2)) break;
-        // A limit on the size of files stops a write part of the way through LevelDB's log.
+        // A limit on the size of files stops a write part of the way through SQLite's log.
         const logs = join(disk.fromOutside, "laptop", below(3) ? "" : "images");
-        const log = readdirSync(logs).findLast((file) => file.endsWith(".log"))!;
+        const log = readdirSync(logs).findLast((file) => file.endsWith("-wal"))!;
         if (canMount && below(2)) disk.fill(below(2) * below(100_000));
         else writer.limitFiles((statSync(join(logs, log), { throwIfNoEntry: false })?.size ?? 0) + below(3000));
         await sleep(below(400));
@@ -121,8 +121,7 @@ async function fullDiskOfRelease1(t: TestContext) {
   const writer = await startWriter(t, disk, promises);
   while (promises.counts.acknowledged < 100) await sleep(20, null, t);
   await writer.kill();
-  for (const added of ["reserve", "images/reserve", "locks"])
-    rmSync(join(disk.fromOutside, "laptop", added), { recursive: true });
+  for (const store of ["", "images"]) await turnIntoLevelDB(join(disk.fromOutside, "laptop", store));
   disk.fill(0);
   return { disk, start: async () => (await startWriter(t, disk, promises)).kill() };
 }
@@ -134,12 +133,6 @@ test("a laptop of 1.0 that could not start on a full disk has lost nothing", { s
   await start();
 });
 
-if (canMount)
-  knownBug(
-    "RS9",
-    "No space left on device",
-    "a laptop that release 1.0 last ran starts on a disk that is full",
-    async (t) => {
-      await (await fullDiskOfRelease1(t)).start();
-    },
-  );
+test("a laptop that release 1.0 last ran starts on a disk that is full", { skip: !canMount }, async (t) => {
+  await (await fullDiskOfRelease1(t)).start();
+});

@@ -3,13 +3,13 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { DiskQueue, type Write } from "../src/worker/disk.js";
-import { openLevel } from "../src/worker/level.js";
+import { openSQLite } from "../src/worker/sqlite.js";
 import { newDir } from "./harness.js";
 
 const name = "novel";
 
 async function openDisk(t: TestContext) {
-  const level = await openLevel(newDir());
+  const level = await openSQLite(newDir());
   t.after(() => level.close());
   const disk = { isFull: false };
   const commit = (writes: Write[]) => (disk.isFull ? Promise.reject(new Error("full")) : level.commit(writes));

@@ -76,3 +76,21 @@ test("nobody is warned by a browser that has promised", async () => {
   await page.evaluate(() => navigator.storage.persisted().then(() => new Promise(requestAnimationFrame)));
   assert.equal(await page.locator(".eviction").count(), 0);
 });
+
+test("closing waits until the edits that a cleared database had are stored again", async () => {
+  const [page] = await begin("closing", "One.\n", ann);
+  await typeOffline(page);
+  const tools = await ann.context.newCDPSession(page);
+  const closing = await page.evaluateHandle(() => ({
+    done: new Promise((done) => doc.on("status", ({ state }) => state === "writing" && done(0))).then(() =>
+      doc.close(),
+    ),
+  }));
+  await tools.send("Storage.clearDataForOrigin", { origin: ann.network.url, storageTypes: "indexeddb" });
+  await closing.evaluate(({ done }) => done);
+  await page.close();
+  ann.network.online = true;
+  const again = await ann.open("closing");
+  await agree(go, again);
+  assert.equal(await textOf(again), "One. Unsent.\n");
+});

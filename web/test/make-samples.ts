@@ -106,7 +106,7 @@ const bundle = buildSync({
   bundle: true,
   format: "esm",
   platform: "node",
-  external: ["ws", "classic-level"],
+  packages: "external",
   write: false,
 }).outputFiles[0].contents;
 for (const name of clientFiles) {

@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
 import type * as Package from "../src/node.js";
-import { openLevel } from "../src/worker/level.js";
+import { openSQLite } from "../src/worker/sqlite.js";
 import { eventually, Network, newDir, seeded, Server } from "./harness.js";
 
 const built = new URL("../lib/node.js", import.meta.url).href;
@@ -168,7 +168,7 @@ test("a leaving ends only once its note is sealed, and so no longer has the name
   await doc.close();
   await stet.leave("sealed-name");
   await stet.close();
-  const disk = await openLevel(database);
+  const disk = await openSQLite(database);
   const notes = Buffer.from((await disk.sessions(""))!, "base64");
   await disk.close();
   assert.ok(!notes.includes("sealed-name"));

@@ -8,7 +8,7 @@ import http from "node:http";
 import net from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { ClassicLevel } from "classic-level";
+import { Database } from "../src/database.js";
 import { eventually, Network, newDir, Server, sleep } from "./harness.js";
 import { connect, imageOp, imagePath, run } from "./package.js";
 import { withoutSeals } from "./without-seals.js";
@@ -39,7 +39,7 @@ test("edits that are acknowledged after the disk was full survive a restart", { 
   await until(/acknowledged/);
   await sleep(1000);
 
-  const log = readdirSync(options.database).find((file) => file.endsWith(".log"));
+  const log = readdirSync(options.database).find((file) => file.endsWith("-wal"));
   limitFiles(log ? statSync(join(options.database, log)).size + 20 : 20);
   type("during");
   await until(/refused/);
@@ -192,11 +192,11 @@ test("a manuscript whose local copy is damaged can be discarded, and fetched aga
   await doc.saved();
   await first.close();
 
-  const db = new ClassicLevel<string, Uint8Array>(options.database, { valueEncoding: "view" });
-  const [[key, value]] = await db.iterator({ gt: "w", lt: "x", limit: 1 }).all();
+  const db = await Database.open(options.database);
+  const [[key], [value]] = [db.keys("w"), db.values("w")];
   value[5] ^= 1;
-  await db.put(key, value);
-  await db.close();
+  db.write([[key, value]]);
+  db.close();
 
   const stet = connect(options);
   t.after(() => stet.close());

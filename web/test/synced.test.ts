@@ -1,4 +1,4 @@
-// SQLite under Go and LevelDB under Node sync an edit in time, as seen from outside.
+// Under Go and under Node, SQLite syncs an edit in time, as seen from outside.
 
 import assert from "node:assert/strict";
 import { realpathSync } from "node:fs";
@@ -41,21 +41,20 @@ test("a Node laptop syncs its directories before it acknowledges an edit", { ski
   for (const { earlier, file } of await follow(t, nodeLaptop)) checkNames(earlier, file);
 });
 
-// Only the platform's name is pretended. On macOS, Node's sync of the directory is the one that reaches the medium.
-test("under Node on macOS, a sync by Node follows each of LevelDB's", { skip }, async (t) => {
-  const pretend = `Object.defineProperty(process, "platform", { value: "darwin" });`;
-  const writer = (directory: string) => [
-    ...[process.execPath, "--input-type=module", "-e"],
-    `const { Database } = await import(${JSON.stringify(new URL("../lib/leveldb.js", import.meta.url).href)});
-    const database = await Database.open(${JSON.stringify(directory)});
-    ${pretend}
-    for (let i = 0; i < 5; i++) await database.write([["key", new Uint8Array(1)]]), console.log("written");`,
-  ];
-  const directory = realpathSync(newDir());
-  const syncs = await syncsBeforeEachLine(t, writer(directory));
-  assert.equal(syncs.length, 5);
-  for (const paths of syncs) {
-    assert.ok(paths.some((path) => path.endsWith(".log")));
-    assert.equal(paths.at(-1), directory);
-  }
+// On macOS, only a sync by Node empties the drive's cache.
+test("every sync of a Node laptop's database is Node's own, also when it rewrites its files", { skip }, async (t) => {
+  const script = `
+    const { default: fs } = await import("node:fs");
+    const { fsyncSync } = fs;
+    fs.fsyncSync = (descriptor) => (fsyncSync(descriptor), console.log("synced"));
+    const { Database } = await import(${JSON.stringify(new URL("../lib/database.js", import.meta.url).href)});
+    const database = await Database.open(${JSON.stringify(realpathSync(newDir()))});
+    for (let i = 0; i < 9; i++) database.write([["key", new Uint8Array(1 << 20).fill(i)]]);
+    database.close();
+    console.log("closed");`;
+  const syncs = await syncsBeforeEachLine(t, [process.execPath, "--input-type=module", "-e", script]);
+  assert.deepEqual(syncs.pop(), []);
+  assert.deepEqual(new Set(syncs.map((paths) => paths.length)), new Set([1]));
+  const count = (ending: string) => syncs.filter(([path]) => path.endsWith(ending)).length;
+  assert.ok(count("-wal") >= 9 && count(".db") >= 2);
 });

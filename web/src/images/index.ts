@@ -68,6 +68,8 @@ export class Images {
   #held = new Map<string, Held>();
   /** What `unsent` returned last. Every keystroke asks for it. */
   #unsent?: Map<string, number>;
+  /** Set while the store cannot be read. Any manuscript may then have unsent images. The error is shown once it has lasted. */
+  #unreadable?: { names: string[]; error?: string };
   /** Images on their way to the disk, by manuscript. */
   readonly #adding = new Map<string, number>();
   /** Images that were put in a text here, and that the disk does not have as unsent yet. */
@@ -92,11 +94,9 @@ export class Images {
       this.#unsent = undefined;
       changed();
     };
-    // If the store cannot be opened, the text still works, and `add` says why.
-    this.ready = this.#reload().catch(() => {});
-    void this.ready.then(() => this.#finishLeaving()).catch(() => {});
+    this.ready = this.#reload().then(() => void this.#finishLeaving().catch(() => {}));
     store.then(
-      (opened) => opened.onChange?.(() => void this.#reload().catch(() => {})),
+      (opened) => opened.onChange?.(() => void this.#reload()),
       () => {},
     );
   }
@@ -106,7 +106,12 @@ export class Images {
     if (this.#unsent) return this.#unsent;
     this.#unsent = countUnsent(new Map([...this.#held, ...this.#placed]).values());
     for (const [name, count] of this.#adding) this.#unsent.set(name, (this.#unsent.get(name) ?? 0) + count);
+    for (const name of this.#unreadable?.names ?? []) this.#unsent.set(name, this.#unsent.get(name) ?? 1);
     return this.#unsent;
+  }
+
+  unsentIn(name: string): number {
+    return this.unsent.get(name) ?? (this.#unreadable ? 1 : 0);
   }
 
   /** Whether an image is on its way to the disk, for one manuscript or for any. */
@@ -114,9 +119,9 @@ export class Images {
     return name === undefined ? this.#adding.size > 0 : this.#adding.has(name);
   }
 
-  /** Why the service will not take a manuscript's images, if it has said. */
+  /** Why the service will not take a manuscript's images, if it has said, or why they cannot be read. */
   refusal(name: string): string | undefined {
-    return this.#refusals.get(name);
+    return this.#unreadable?.error ?? this.#refusals.get(name);
   }
 
   async add(name: string, file: Blob): Promise<string> {
@@ -198,6 +203,7 @@ export class Images {
   /** Removes a manuscript's images from this laptop at once. */
   async discard(name: string): Promise<void> {
     await this.ready;
+    if (this.#unreadable) await this.#readHeld();
     for (const [key, image] of this.#placed) if (image.name === name) this.#placed.delete(key);
     for (const image of Object.values(this.#known(name))) await this.#remove(image);
     this.#refusals.delete(name);
@@ -416,9 +422,35 @@ export class Images {
     this.#changed();
   }
 
-  /** Reads what the disk holds. Any tab sends what is unsent, since the one that added it may be closed. */
+  /** If the store cannot be read the text still works, and this is tried again. */
   async #reload() {
+    try {
+      await this.#readHeld();
+    } catch {
+      const isNews = !this.#unreadable;
+      const unreadable = (this.#unreadable ??= { names: [] });
+      unreadable.names = (await this.#texts.list().catch(() => [])).map(({ name }) => name);
+      this.#changed();
+      if (isNews) void this.#keepReading();
+    }
+  }
+
+  async #keepReading() {
+    for (let pause = 4 * firstPause; this.#unreadable; pause = Math.min(2 * pause, longestPause)) {
+      await this.#sleep(pause, { keepsAlive: false });
+      if (this.#closing.signal.aborted) return;
+      await this.#readHeld().catch((error) => {
+        if (this.#unreadable) this.#unreadable.error = `this laptop's images cannot be read: ${error.message}`;
+        this.#changed();
+      });
+    }
+    await this.#finishLeaving().catch(() => {});
+  }
+
+  /** Reads what the disk holds. Any tab sends what is unsent, since the one that added it may be closed. */
+  async #readHeld() {
     const all = await (await this.#store).list();
+    this.#unreadable = undefined;
     this.#held = new Map(all.map((image) => [keyOf(image), image]));
     this.#changed();
     for (const name of this.unsent.keys()) if (!this.#due.has(name)) this.sync(name);
@@ -431,7 +463,7 @@ export class Images {
     this.#changed();
   }
 
-  #sleep(milliseconds: number): Promise<void> {
+  #sleep(milliseconds: number, { keepsAlive = true } = {}): Promise<void> {
     return new Promise((resolve) => {
       const wake = () => {
         clearTimeout(timer);
@@ -439,6 +471,7 @@ export class Images {
         resolve();
       };
       const timer = setTimeout(wake, this.#closing.signal.aborted ? 0 : milliseconds);
+      if (!keepsAlive) timer.unref?.(); // under Node, a laptop that could not start lets the process end
       this.#sleepers.add(wake);
     });
   }

@@ -5,12 +5,12 @@ import { parentPort, workerData } from "node:worker_threads";
 import NodeWebSocket from "ws";
 import type { Setup } from "../messages.js";
 import { Host } from "./host.js";
-import { openLevel } from "./level.js";
+import { openSQLite } from "./sqlite.js";
 import { readProofs } from "./proofs.js";
 
 const setup: Setup = workerData;
 const port = parentPort!;
-const [disk, wasm] = await Promise.all([openLevel(setup.database), readFile(setup.wasm).then(WebAssembly.compile)]);
+const [disk, wasm] = await Promise.all([openSQLite(setup.database), readFile(setup.wasm).then(WebAssembly.compile)]);
 if (setup.mode === "proofs") {
   const proofs = await readProofs(disk, wasm).finally(() => disk.close());
   port.postMessage(proofs);

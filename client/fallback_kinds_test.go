@@ -1,0 +1,92 @@
+package client_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
+)
+
+func (l *novelLaptop) anchorWords(words string) string {
+	at, _ := l.find(words)
+	anchor, err := l.AddAnchor(at, words)
+	check(l.site.t, err)
+	return anchor
+}
+
+func (l *novelLaptop) expectAnchors(want map[string]text.AnchorState) {
+	l.site.t.Helper()
+	for anchor, state := range want {
+		found, err := l.FindAnchors(anchor)
+		if check(l.site.t, err); found[0].State != state {
+			l.site.t.Errorf("an anchor is %v, not %s", found[0], state)
+		}
+	}
+}
+
+func TestAnAnchorFromBeforeTheFirstSyncLasts(t *testing.T) {
+	s, ben := writtenNovel(t)
+	s.cut(ben)
+	ann := s.open(t.TempDir(), client.Options{Offline: true})
+	check(t, ann.Insert(0, "\nFour figs."))
+	anchor := ann.anchorWords("figs")
+	ann.sync()
+	ben.sync()
+	found, err := ben.FindAnchors(anchor)
+	if check(t, err); found[0].State != text.Intact || found[0].Ranges[0].At != ben.Len()-len("figs.") {
+		t.Errorf("it is %v in %q", found[0], ben.Text())
+	}
+}
+
+func TestTheFallbackMakesOrListsEachChangeOfAnAnchor(t *testing.T) {
+	s, ann := writtenNovel(t)
+	dropped, typedIn := ann.anchorWords("Two"), ann.anchorWords("plums")
+	ann.sync()
+	ben := s.join("ben")
+	ann.goOffline()
+	added, beside, orphan := ann.anchorWords("Six"), ann.anchorWords("Seven"), ann.anchorWords("figs")
+	check(t, ann.DropAnchors(dropped))
+	ann.typeAfter("Three pl", "u")
+	ann.remove("pluums")
+	ann.typeAfter("Seven", " ripe")
+	ben.typeAfter("Three", " dried")
+	ben.typeAfter("Seven", " sour")
+	ben.remove("\nFour figs.")
+	ben.sync()
+	s.retire(ann)
+	s.cut(ben)
+
+	ann.sync()
+	ben.sync()
+	ben.expectAnchors(map[string]text.AnchorState{
+		added: text.Intact, beside: text.Intact, typedIn: text.Intact, dropped: text.Gone, orphan: text.Gone,
+	})
+	if told := strings.Join(ann.told(client.FellBack), ""); strings.Count(told, "anchoring") != 1 || !strings.Contains(told, "anchoring “figs”") {
+		t.Errorf("Ann is told %q", told)
+	}
+}
+
+func TestOnlyTypedWordsGoIntoTheNextBookOfAName(t *testing.T) {
+	s, ann := writtenNovel(t)
+	ann.goOffline()
+	check(t, ann.Mark(0, ann.Len(), delta.Attribute{Type: "italic", Value: "true"}))
+	at, n := ann.find("\nFour figs.")
+	check(t, ann.Move(at, n, ann.Len()))
+	ann.typeAfter("Three ", "ripe ")
+	check(t, ann.SetTitle("Fruit"))
+	s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+	s.Do(201, s.Admin, "PUT", "manuscripts/novel", "")
+	ben := s.join("ben")
+	check(t, ben.Insert(0, "\nA cookery book."))
+	check(t, ben.SetTitle("Soups"))
+	ben.sync()
+
+	ann.sync()
+	s.expectText("\nA cookery book.\nripe ")
+	ann.expectOnlyInACopy("Three ripe plums")
+	if ann.Title() != "Soups" {
+		t.Errorf("the title is %q", ann.Title())
+	}
+}

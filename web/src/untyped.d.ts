@@ -1,0 +1,11 @@
+// What is used of the libraries that have no types of their own.
+
+declare module "crc-32/crc32c.js" {
+  const crc32c: { buf(bytes: Uint8Array): number };
+  export default crc32c;
+}
+
+declare module "snappyjs" {
+  const snappy: { uncompress(compressed: Buffer): Buffer };
+  export default snappy;
+}
