@@ -9,3 +9,8 @@ declare module "snappyjs" {
   const snappy: { uncompress(compressed: Buffer): Buffer };
   export default snappy;
 }
+
+// Its version is fixed, since 1.6 crashes Node 20.
+declare module "fs-native-extensions" {
+  export const tryLock: (descriptor: number) => boolean;
+}
