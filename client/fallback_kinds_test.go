@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/text"
 )
 
@@ -29,7 +32,7 @@ func (l *novelLaptop) expectAnchors(want map[string]text.AnchorState) {
 func TestAnAnchorFromBeforeTheFirstSyncLasts(t *testing.T) {
 	s, ben := writtenNovel(t)
 	s.cut(ben)
-	ann := s.open(t.TempDir(), client.Options{Offline: true})
+	ann := s.open(t.TempDir(), client.Options{Token: s.token("ann", auth.Write)})
 	check(t, ann.Insert(0, "\nFour figs."))
 	anchor := ann.anchorWords("figs")
 	ann.sync()
@@ -87,6 +90,24 @@ func TestOnlyTypedWordsGoIntoTheNextBookOfAName(t *testing.T) {
 	s.expectText("\nA cookery book.\nripe ")
 	ann.expectOnlyInACopy("Three ripe plums")
 	if ann.Title() != "Soups" {
+		t.Errorf("the title is %q", ann.Title())
+	}
+}
+
+func TestUnsentEditsSurviveADiscardAfterARestore(t *testing.T) {
+	s, ann := writtenNovel(t)
+	version := apitest.JSON[struct{ ID any }](s.Do(201, s.Admin, "POST", "manuscripts/novel/versions", `{"name": "good"}`))
+	backup := s.backUp()
+	ann.typeAfter("One", " red")
+	ann.sync()
+	ann.goOffline()
+	ann.typeAfter("Six", " dried")
+	check(t, ann.SetTitle("Fruit"))
+	s.restore(backup)
+	s.Do(200, s.Admin, "POST", fmt.Sprint("manuscripts/novel/versions/", version.ID, "/restore"), `{"discard": true}`)
+
+	ann.sync()
+	if s.expectText(paragraphsWith("Six", "Six dried")); ann.Title() != "Fruit" {
 		t.Errorf("the title is %q", ann.Title())
 	}
 }

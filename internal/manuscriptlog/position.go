@@ -176,6 +176,11 @@ func (l *Ledger) SharesIncarnation(other *Ledger) bool {
 	return l.Erasures == other.Erasures && l.erasureID == other.erasureID
 }
 
+// SharesBook is SharesIncarnation, but is true across discards too. Those of format 3 cannot be told from deletions.
+func (l *Ledger) SharesBook(other *Ledger) bool {
+	return l.SharesIncarnation(other) || l.book == other.book && l.erasureID != other.erasureID
+}
+
 // MayInherit reports whether this log may take over the deletions of another, and so become that one's manuscript. It must have no
 // edits of its own, and the other must have seen all of its deletions, and more.
 func (l *Ledger) MayInherit(other *Ledger) bool {

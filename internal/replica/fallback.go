@@ -168,10 +168,11 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	if check.mismatch == diverged && m.isMerged() {
 		current = fallback.Unmarked(base, current)
 	}
+	isOtherBook := check.mismatch == erased && !next.Ledger.SharesBook(m.state.Ledger)
 	var patch delta.Delta
 	var moved fallback.Rearranged
 	switch {
-	case check.mismatch == erased && !next.Ledger.MayContain(m.state.Ledger): // a restore has put another book in its place
+	case isOtherBook && !next.Ledger.MayContain(m.state.Ledger): // a restore has put another book in its place
 		notice.Reason += "; this laptop's edits belong to the other one, so only its copy has them"
 		details = nil
 	case m.onlyComments(check):
@@ -179,7 +180,7 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	case m.state.Ledger.Index == 0 && m.member(next.Ledger).Count == 0:
 		notice = Notice{Kind: Reinserted, Reason: "the text was written before the manuscript's first sync"}
 		patch = appendTo(current, mine)
-	case check.mismatch == erased:
+	case isOtherBook:
 		notice.Reason += "; of this laptop's edits, only the words that it typed have been added"
 		patch = fallback.AddAtEnd(passagesOf(mine, read.typed), current)
 		details, detailsDiffer = new(metadata.Details).With(details...).MergeInto(next.Ledger.Details, nil)
@@ -208,7 +209,7 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	made := remaker{readings: read, doc: next.Doc, by: author}
 	made.do(func() ([]text.Edit, error) { return next.Doc.SetDetails(author, details) })
 	made.merge(moved, patch)
-	if notice.Kind == Reinserted || check.mismatch != erased {
+	if notice.Kind == Reinserted || !isOtherBook {
 		made.keepAndAnchor(notice.Kind == Reinserted)
 	}
 	if made.err != nil {

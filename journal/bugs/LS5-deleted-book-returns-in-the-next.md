@@ -7,6 +7,7 @@
 **Cause.** The fallback treated the new book as a later version of the old, so each paragraph that she had touched was a conflict, and was recovered whole.
 
 **Fix.** It adds only the characters that the laptop typed, at the end and marked. It makes no deletion, format or move, and replaces no title.
+A first version did that after a discard too, and so left deletions unmade. `Ledger.SharesBook` now tells the two apart.
 
 **Cost.** If the same text is imported again after a deletion, unsent words no longer land in their paragraphs. The laptop's copy shows where they were.
 
