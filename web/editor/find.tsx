@@ -3,6 +3,7 @@
 import type { Editor } from "@tiptap/core";
 import { CaseSensitive, ChevronDown, ChevronUp, Regex, WholeWord, X, type IconNode } from "lucide";
 import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import type { Node } from "prosemirror-model";
 import type { EditorView } from "prosemirror-view";
 import type { Manuscript } from "../src/browser.js";
 import { visibleBlocks } from "../src/prosemirror/long-text.js";
@@ -29,7 +30,7 @@ export function FindBar({ editor, doc, summons, onClose }: Props) {
   const [text, setText] = useState("");
   const [replacement, setReplacement] = useState("");
   const [options, setOptions] = useState<Options>({ caseSensitive: false, wholeWord: false, regexp: false });
-  const [replaced, setReplaced] = useState<number>();
+  const [replaced, setReplaced] = useState<{ count: number; doc: Node }>();
   const input = useRef<HTMLInputElement>(null);
   /** From a replacement until a field is typed in again, undo is for the text and not for the field. */
   const hasJustReplaced = useRef(false);
@@ -76,11 +77,11 @@ export function FindBar({ editor, doc, summons, onClose }: Props) {
     const matches = all();
     editor.view.dispatch(search.replace(editor.state.tr, matches, replacement));
     hasJustReplaced.current = true;
-    setReplaced(matches.length);
+    setReplaced({ count: matches.length, doc: editor.state.doc });
   };
   const keys = (event: KeyboardEvent) => {
     if (event.key === "Escape") close();
-    else if (hasJustReplaced.current && undoByKey(doc, event)) setReplaced(undefined);
+    else if (hasJustReplaced.current) undoByKey(doc, event);
   };
   const close = () => {
     onClose();
@@ -91,7 +92,7 @@ export function FindBar({ editor, doc, summons, onClose }: Props) {
   };
 
   const tally = () => {
-    if (replaced !== undefined) return `${numbers.format(replaced)} replaced`;
+    if (replaced?.doc === editor.state.doc) return `${numbers.format(replaced.count)} replaced`;
     if (text === "") return "";
     if (!search.isValid) return "Not a pattern";
     if (current < 0) return matches.length > 0 ? `${numbers.format(matches.length)} found` : "None found";

@@ -67,11 +67,23 @@ export class Search {
     const { doc: block, mapping } = withoutDeletions(whole);
     this.#searched.set(whole, (searched = { block, back: mapping.invert(), results: [] }));
     const state = EditorState.create({ doc: block });
-    for (let from = 0, result; (result = this.#query.findNext(state, from));) {
+    for (let from = 0, result; (result = this.#next(state, from));) {
       if (result.to > result.from) searched.results.push(result);
       from = result.to > result.from ? result.to : result.to + 2; // one character may be two code units
     }
     return searched;
+  }
+
+  /** To a pattern, a note's reference, an image or a line break is a character. A match stops short of any. */
+  #next(state: EditorState, from: number): SearchResult | null {
+    for (;;) {
+      const result = this.#query.findNext(state, from);
+      const node = result && firstInlineNode(state.doc, result);
+      if (node === null) return result;
+      const shorter = this.#query.findNext(state, result!.from, node);
+      if (shorter && shorter.to > shorter.from) return shorter;
+      from = node + 1;
+    }
   }
 
   /**
@@ -129,9 +141,18 @@ function placeOf({ from, to }: { from: number; to: number }, back: Mapping, star
   return { from: Math.min(start + back.map(from, 1), end), to: end };
 }
 
+function firstInlineNode(block: Node, { from, to }: SearchResult): number | null {
+  let first: number | null = null;
+  block.nodesBetween(from, to, (node, pos) => void (node.isInline && !node.isText && (first ??= pos)));
+  return first;
+}
+
+/** A contraction such as "won’t" is one word. A name is whole before the ’s of a possessive. */
 function isInWord(block: Node, pos: number): boolean {
   const { nodeBefore, nodeAfter } = block.resolve(pos);
-  return /[\p{L}\p{Nd}]\p{M}*$/u.test(nodeBefore?.text ?? "") && /^[\p{L}\p{Nd}\p{M}]/u.test(nodeAfter?.text ?? "");
+  const [before, after] = [nodeBefore?.text ?? "", nodeAfter?.text ?? ""];
+  if (/\p{L}['’]$/u.test(before)) return /^\p{L}/u.test(after);
+  return /[\p{L}\p{Nd}]\p{M}*$/u.test(before) && /^([\p{L}\p{Nd}\p{M}]|['’](?!s(?!\p{L}))\p{L})/iu.test(after);
 }
 
 /**

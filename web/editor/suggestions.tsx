@@ -8,7 +8,7 @@ import { colorOf, offsetAt, positionAt } from "../src/prosemirror/index.js";
 import { shortcutLetter } from "../src/prosemirror/keys.js";
 import { accept, reject, type Suggestion } from "../src/suggestions/index.js";
 import { parseGuestName } from "./access/account.js";
-import { proposalsIn, type Proposal } from "./content/columns.js";
+import { proposalsIn, type Proposal } from "./content/proposals.js";
 import { reveal } from "./reveal.js";
 import { ago, Avatar, Icon, listen, Panel, plural, Tool, useRefresh } from "./ui.js";
 
@@ -113,13 +113,7 @@ function excerpt(text: string): string {
   return (shown.trim() === "" ? shown.replaceAll(" ", "␣") : shown) + (text.length > longest ? "…" : "");
 }
 
-function Wording({ suggestion: { author, parts, isMove } }: { suggestion: Proposal }) {
-  const [inserted, deleted] = (["inserted", "deleted"] as const).map((kind) => {
-    const texts = parts.map((part) => part[kind]);
-    if (parts.length === 1 || !texts[0]) return texts[0];
-    const cells = texts.map((text) => text.trim()).filter(Boolean);
-    return cells.length > 0 ? `A column: ${cells.join(" | ")}` : "A column";
-  });
+function Wording({ suggestion: { author, inserted, deleted, isMove } }: { suggestion: Proposal }) {
   return (
     <p class="wording" style={{ "--author": colorOf({ name: author }) }}>
       {isMove && (inserted && deleted ? "Moved: " : inserted ? "Moved here:" : "Moved from here: ")}

@@ -4,6 +4,9 @@ import type { Node as DocNode } from "prosemirror-model";
 export interface Part {
   node: DocNode;
   pos: number;
+  /** The top-level block that it is, or is in, and where that starts. */
+  block: DocNode;
+  start: number;
 }
 
 export const isNote = ({ node }: Part) => node.isBlock;
@@ -11,7 +14,7 @@ export const isReference = ({ node }: Part) => node.isInline;
 export const idsOf = (parts: Part[]) => new Set(parts.map(({ node }) => node.attrs.id));
 
 /** For a top-level block, the references and notes that it has. A keystroke then searches only the block that it changed. */
-const partsInBlock = new WeakMap<DocNode, Part[]>();
+const partsInBlock = new WeakMap<DocNode, Pick<Part, "node" | "pos">[]>();
 
 export function partsOf(doc: DocNode): Part[] {
   const all: Part[] = [];
@@ -24,7 +27,13 @@ export function partsOf(doc: DocNode): Part[] {
         if (!node.isText && node.type.name.startsWith("footnote")) parts!.push({ node, pos: pos + 1 });
       });
     }
-    for (const { node, pos } of parts) all.push({ node, pos: start + pos });
+    for (const { node, pos } of parts) all.push({ node, pos: start + pos, block, start });
   });
   return all;
+}
+
+/** The position after each block that a reference is in. */
+export function endsAround({ block, start, pos }: Part): number[] {
+  const $pos = block.resolve(pos - start - 1);
+  return Array.from({ length: $pos.depth + 1 }, (_, depth) => start + $pos.end(depth) + 2);
 }

@@ -12,6 +12,7 @@ import {
   type Schema,
 } from "prosemirror-model";
 import { applyFormat, Builder, namesIn, type Attributes, type Delta, type Value } from "../delta.js";
+import { hash } from "../hash.js";
 import type { MarkType as Behaviour } from "../messages.js";
 import { isScriptLink, mayRunScript, withoutScriptLinks } from "./links.js";
 import { overlaps, storedMarkName, storedName } from "./names.js";
@@ -65,14 +66,6 @@ function isHarmless(value: unknown, depth: number): boolean {
   if (!value || typeof value !== "object") return true;
   if (depth === 0 || Object.hasOwn(value, "toString") || Object.hasOwn(value, "__proto__")) return false;
   return Object.values(value).every((each) => isHarmless(each, depth - 1));
-}
-
-/** Two rounds of FNV-1a. It keeps names apart, but anybody could make two of them collide. */
-export function hash(s: string): string {
-  return [0x811c9dc5, 0x1b873593]
-    .map((seed) => [...s].reduce((h, c) => Math.imul(h ^ c.codePointAt(0)!, 0x01000193), seed))
-    .map((h) => (h >>> 0).toString(36))
-    .join("");
 }
 
 /** Returns the attributes of a node or mark that do not have their default values. */

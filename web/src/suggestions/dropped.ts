@@ -5,6 +5,7 @@
 // laptop that is still offline, or a book that nobody has done more than read. blocks/dropped.go is its twin in Go.
 
 import { Builder, count, Reader, type Delta, type Op } from "../delta.js";
+import { hash } from "../hash.js";
 import type { Block } from "../prosemirror/blocks.js";
 import { remember } from "../remember.js";
 import { kinds, markerSuggestion, namesOf } from "./marks.js";
@@ -30,12 +31,7 @@ function fingerprint(ops: Delta): string {
     described += op.insert;
     last = suggestions;
   }
-  let [a, b] = [0x811c9dc5, 0x1b873593];
-  for (const char of described) {
-    a = Math.imul(a ^ char.codePointAt(0)!, 0x01000193);
-    b = Math.imul(b ^ char.codePointAt(0)!, 0x01000193);
-  }
-  return (a >>> 0).toString(36) + (b >>> 0).toString(36);
+  return hash(described);
 }
 
 function spellSuggestions({ insert, attributes = {} }: Op): string {

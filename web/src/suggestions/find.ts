@@ -1,6 +1,6 @@
 // Finds the suggestions in a manuscript.
 
-import { count, Reader, type Op } from "../delta.js";
+import { count, Reader, type Attributes, type Op } from "../delta.js";
 import type { Lines } from "../lines.js";
 import { blocksOf, type Block } from "../prosemirror/blocks.js";
 import { remember } from "../remember.js";
@@ -26,6 +26,9 @@ export interface Piece {
   text: string;
   from: number;
   to: number;
+  /** The op's marks, and the block that it is in. */
+  attributes?: Attributes;
+  block: Block;
 }
 
 const pieces = new WeakMap<Block, (Piece & { shownFrom: number })[]>();
@@ -38,14 +41,22 @@ function piecesIn(block: Block) {
     if (restyle) {
       const { author, time } = restyle;
       const mark = { kind: "restyle", author, time, removal: { [restyleMark]: null } } as const;
-      found.push({ mark, text: "", from: 0, to: 1, shownFrom: 0 });
+      found.push({ mark, text: "", from: 0, to: 1, block, shownFrom: 0 });
     }
     if (!opsOf(block).some((op) => suggestionsOn(op).length > 0)) return found;
     let [at, shown] = [0, 0];
     const add = (op: Op) => {
       const n = count(op.insert!);
       for (const mark of suggestionsOn(op))
-        found.push({ mark, text: op.insert!, from: at, to: at + n, shownFrom: shown });
+        found.push({
+          mark,
+          text: op.insert!,
+          from: at,
+          to: at + n,
+          attributes: op.attributes,
+          block,
+          shownFrom: shown,
+        });
       at += n;
       shown += n;
     };
@@ -82,7 +93,9 @@ export function findSuggestions(lines: Lines): Map<Suggestion, Piece[]> {
         latest.set(author, last);
         found.set(last.suggestion, []);
       }
-      last.suggestion[kind === "insertion" ? "inserted" : "deleted"] += piece.text;
+      const previous = found.get(last.suggestion)!.at(-1);
+      const isCounted = previous?.from === piece.from && previous.mark.kind === kind; // as words that were moved twice are
+      if (!isCounted) last.suggestion[kind === "insertion" ? "inserted" : "deleted"] += piece.text;
       last.suggestion.to = piece.to;
       if (piece.mark.move) last.suggestion.isMove = true;
       last.end = shownFrom + piece.to - piece.from;
@@ -99,7 +112,7 @@ export function findSuggestions(lines: Lines): Map<Suggestion, Piece[]> {
         const ends = left.marker?.end && !own.some(({ from, text }) => from === 0 && text);
         if (ends) rows = rows.filter(({ row }) => block.path.some(({ id }) => id === row));
         else rows = own.map(({ mark }) => mark).filter(({ row }) => row);
-        for (const mark of ends ? rows : []) add({ mark, text: "\n", from: start, to: start + 1 }, shown);
+        for (const mark of ends ? rows : []) add({ mark, text: "\n", from: start, to: start + 1, block }, shown);
       }
       for (const piece of own)
         add({ ...piece, from: start + piece.from, to: start + piece.to }, shown + piece.shownFrom);
