@@ -96,13 +96,16 @@ function straysIn(doc: DocNode): Set<unknown> {
   return idsOf(notes.filter(({ node }) => ends.has(node.attrs.id)));
 }
 
-/** A file may have put its notes anywhere. Those stay there until their references are moved. */
+/** A note stays where a writer has pasted it, or a file has put it, until it or its reference is moved again. */
 function partedBy(transactions: readonly Transaction[], before: DocNode, after: DocNode): unknown[] {
   const strays = [...straysIn(after)];
   if (strays.length === 0) return [];
   const back = new Mapping(transactions.flatMap((tr) => tr.mapping.maps)).invert();
-  const arrived = idsOf(liveReferences(after).filter(({ pos }) => back.mapResult(pos, 1).deletedAfter));
+  const hasArrived = ({ pos }: Part) => back.mapResult(pos, 1).deletedAfter;
+  const arrived = idsOf(partsOf(after).filter(hasArrived));
   const [had, wereStray] = [idsOf(partsOf(before).filter(isNote)), straysIn(before)];
+  if (transactions.some((tr) => isPaste(tr) || isDrop(tr)))
+    for (const { node } of partsOf(after).filter(isNote).filter(hasArrived)) had.delete(node.attrs.id);
   return strays.filter((id) => had.has(id) && (arrived.has(id) || !wereStray.has(id)));
 }
 

@@ -1,0 +1,76 @@
+// Ann and Ben at the editor, with keys and buttons, for tests that judge a book as drawn.ts draws it.
+
+import assert from "node:assert/strict";
+import type { Page } from "playwright-core";
+import { drawn } from "./drawn.js";
+import { eventually } from "./harness.js";
+import { ann, begin, ben } from "./stage.js";
+
+export class Desk {
+  constructor(readonly page: Page) {}
+
+  shown = async () => drawn(await this.page.evaluate(() => editor.getJSON()));
+  reads = (expected: string) => eventually(async () => assert.equal(await this.shown(), expected), 20_000);
+  press = (name: string | RegExp) => this.page.getByRole("button", { name, exact: true }).first().click();
+  type = (text: string) => this.page.keyboard.type(text);
+  cards = () => this.page.locator("article.suggestion");
+
+  async keys(...keys: string[]) {
+    for (const key of keys) {
+      await this.page.keyboard.press(key);
+      await this.page.evaluate(() => void document.dispatchEvent(new Event("selectionchange")));
+    }
+  }
+
+  /** Where some words are, for the first time, or with an `nth` of -1 for the last. A reference is "^". */
+  #find(words: string, nth: number): Promise<number> {
+    const find = ([words, nth]: readonly [string, number]) => {
+      const found: number[] = [];
+      editor.state.doc.descendants((node, pos) => {
+        const text = node.isTextblock ? node.textBetween(0, node.content.size, "", "^") : "";
+        for (let i = -1; (i = text.indexOf(words, i + 1)) >= 0;) found.push(pos + 1 + i);
+      });
+      if (found.at(nth) === undefined) throw new Error(`"${words}" is not in "${editor.state.doc.textContent}"`);
+      return found.at(nth)!;
+    };
+    return eventually(() => this.page.evaluate(find, [words, nth] as const));
+  }
+
+  #select = (from: number, to = from) =>
+    this.page.evaluate((range) => (editor.commands.setTextSelection(range), editor.view.focus()), { from, to });
+
+  select = async (first: string, last = first, nth = 0) =>
+    this.#select(await this.#find(first, nth), (await this.#find(last, nth)) + last.length);
+  before = async (words: string) => this.#select(await this.#find(words, 0));
+  after = async (words: string) => this.#select((await this.#find(words, 0)) + words.length);
+
+  /** Cuts the selection, and pastes it after some words. */
+  async moveAfter(words: string) {
+    await this.keys("Control+x");
+    await this.after(words);
+    await this.keys("Control+v");
+  }
+
+  /** Opens the panel of suggestions, and waits until it has so many cards. */
+  async review(cards?: number) {
+    await this.page.evaluate(() => doc.saved()).then(() => this.page.reload()); // so that the list is not a moment old
+    await this.press("Suggestions");
+    if (cards) await eventually(async () => assert.equal(await this.cards().count(), cards), 20_000);
+  }
+}
+
+export const meet = (a: Desk, b: Desk) =>
+  eventually(async () => {
+    const states = [a, b].map(({ page }) => page.evaluate(() => [doc.status.state, doc.delta()]));
+    const [ours, theirs] = await Promise.all(states);
+    assert.deepEqual([ours[0], ours], ["saved", theirs]);
+  }, 20_000);
+
+let books = 0;
+
+export async function desksWith(html: string): Promise<Desk[]> {
+  const [a, b] = (await begin(`book-${++books}`, "\n", ann, ben)).map((page) => new Desk(page));
+  await a.page.evaluate((html) => void editor.commands.setContent(html), html);
+  await meet(a, b);
+  return [a, b];
+}

@@ -1,0 +1,350 @@
+// Laws of suggestions, tables and footnotes, on random histories of two editors. Each letter and cell is unique, so no
+// oracle is needed. STET_SCALE multiplies the histories, and STET_SEED is the first.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { Editor } from "@tiptap/core";
+import { moveTableColumn, moveTableRow } from "@tiptap/pm/tables";
+import { TextSelection } from "prosemirror-state";
+import { content } from "../editor/content/content.js";
+import { idsOf, isNote, isReference, partsOf } from "../editor/content/footnote-parts.js";
+import { Builder } from "../src/delta.js";
+import type { Manuscript, Stet } from "../src/node.js";
+import { accept, reject, suggestionsIn } from "../src/suggestions/index.js";
+import { StetExtension } from "../src/tiptap.js";
+import { drawn } from "./drawn.js";
+import { Network, newDir, seeded, Server, sleep } from "./harness.js";
+import { connect } from "./package.js";
+import { pick, seeds, type Random } from "./random.js";
+import { installDOM } from "./schemas.js";
+import { isDeepStrictEqual } from "node:util";
+
+let server: Server, network: Network, laptops: Stet[];
+
+before(async () => {
+  await installDOM();
+  server = await new Server().start();
+  network = await Network.to(server);
+  laptops = [server, network].map(({ url }) => connect({ url, token: server.admin, database: newDir() }));
+});
+after(async () => {
+  await Promise.all(laptops.map((stet) => stet.close()));
+  await server.kill();
+});
+
+const reference = (id: number) => `<sup data-footnote-id="${id}"></sup>`;
+const note = (id: number, words: string) => `<aside data-footnote-text="${id}"><p>${words}</p></aside>`;
+const table = (rows: string[][]) => `<table>${rows.map((row) => `<tr><td>${row.join("<td>")}`).join("")}</table>`;
+
+const books = {
+  prose: "<p>abcdefgh</p><p>ijklmn</p><p>opqrst</p><p>uvwxyz</p>",
+  mixed: `<p>abc${reference(1)}de</p>${note(1, "fg")}<p>hi</p><ul><li>jkl<li>mn</ul>${table([
+    ["op", "q"],
+    ["r", "st"],
+  ])}<p>uvwxyz</p>`,
+  grid: `<p>x</p>${table([0, 1, 2].map((y) => [..."abc"].map((x) => x + y)))}<p>y</p>`,
+  noted: `<p>abc${reference(1)}def</p>${note(1, "71")}<p>ghi</p><p>jk${reference(2)}lm</p>${note(2, "82")}<p>nopqr</p>`,
+};
+
+const alphabet = "abcdefghijklmnopqrstuvwxyz";
+const shown = (editor: Editor) => drawn(editor.getJSON());
+const lettersIn = (editor: Editor) => shown(editor).replace(/[^a-z!]/gi, "");
+const sorted = (letters: string) => [...letters].sort().join("");
+
+/** The position after each letter that is not struck. */
+function liveLetters({ state }: Editor): Map<string, number> {
+  const places = new Map<string, number>();
+  state.doc.descendants(({ text, marks }, pos) => {
+    if (text && !marks.some(({ type }) => type.name === "deletion"))
+      for (const found of text.matchAll(/[a-z]/gi)) places.set(found[0], pos + found.index + 1);
+  });
+  return places;
+}
+
+type Way = "cut" | "copy" | "drag" | "type" | "delete" | "enter";
+type Action = { way: Way } & Record<"first" | "last" | "target" | "text", string>;
+
+const moves: Way[] = ["cut", "drag"];
+const anyEdit: Way[] = ["cut", ...moves, "type", "delete", "enter"];
+
+async function act(editor: Editor, { way, first, last, target, text }: Action) {
+  const [{ view, commands }, at] = [editor, liveLetters(editor)];
+  if (![first, last, target].every((letter) => at.has(letter))) return;
+  const isTyped = way === "type" || way === "enter";
+  commands.setTextSelection(isTyped ? at.get(first)! : { from: at.get(first)! - 1, to: at.get(last)! });
+  const [slice, tr] = [view.state.selection.content(), view.state.tr.deleteSelection()];
+  if (way === "enter") editor.commands.splitBlock();
+  else if (way === "type") view.dispatch(tr.insertText(text));
+  else if (way === "drag") {
+    tr.setSelection(TextSelection.create(tr.doc, tr.mapping.map(at.get(target)!)));
+    view.dispatch(tr.replaceSelection(slice).setMeta("uiEvent", "drop"));
+  } else {
+    const html = view.serializeForClipboard(slice).dom.innerHTML;
+    view.dispatch(way === "cut" ? tr.setMeta("uiEvent", "cut") : tr);
+    await sleep(0);
+    if (way === "delete" || !liveLetters(editor).has(target)) return;
+    editor.commands.setTextSelection(liveLetters(editor).get(target)!);
+    view.pasteHTML(html, new window.Event("paste") as ClipboardEvent);
+  }
+  await sleep(0);
+}
+
+/** Ann and Ben, each with Suggest on. */
+class History {
+  readonly log: string[] = [];
+  readonly fresh = [...alphabet.toUpperCase()];
+  readonly editors: Editor[];
+
+  constructor(
+    readonly docs: Manuscript[],
+    readonly random: Random,
+  ) {
+    this.editors = docs.map(
+      (manuscript) => new Editor({ extensions: [...content(), StetExtension.configure({ manuscript })] }),
+    );
+  }
+
+  async meet() {
+    const [a, b] = this.docs;
+    const agree = () =>
+      this.docs.every(({ status }) => status.state === "saved") && isDeepStrictEqual(a.delta(), b.delta());
+    for (const end = Date.now() + 60_000; !agree(); await sleep(2)) assert.ok(Date.now() < end, "the laptops disagree");
+    this.log.push(`met: ${shown(this.editors[0])}`);
+  }
+
+  async apart(work: () => unknown) {
+    await Promise.resolve(network.hold()).then((release) => Promise.resolve().then(work).finally(release));
+    await this.meet();
+  }
+
+  /** Makes up to so many edits, in some editors alike. A selection lies in one cell or note, or in none. */
+  async edit(most: number, ways: Way[], ...editors: Editor[]) {
+    for (let n = 1 + this.random(most); n > 0; n--) {
+      const at = liveLetters(editors[0]);
+      const letters = [...at.keys()];
+      const cellOf = (letter: string) => {
+        const $pos = editors[0].state.doc.resolve(at.get(letter)!);
+        for (let depth = $pos.depth; depth > 0; depth--)
+          if ($pos.node(depth).type.spec.isolating) return $pos.start(depth);
+      };
+      const i = this.random(letters.length);
+      const last = pick(
+        this.random,
+        letters.slice(i, i + 9).filter((letter) => cellOf(letter) === cellOf(letters[i])),
+      );
+      const target = pick(
+        this.random,
+        letters.filter((_, k) => k < i - 1 || k > letters.indexOf(last)),
+      );
+      const action = {
+        way: pick(this.random, ways),
+        first: letters[i],
+        last,
+        target,
+        text: this.fresh.splice(0, 2).join(""),
+      };
+      for (const editor of editors) await act(editor, action);
+      this.log.push(`${action.way} ${action.first}-${last} to ${target}: ${shown(editors[0])}`);
+    }
+  }
+
+  async takeTurns(most: number, ways: Way[]) {
+    for (let n = 1 + this.random(most); n > 0; n--) {
+      await this.edit(1, ways, pick(this.random, this.editors));
+      await this.meet();
+    }
+  }
+
+  async settle(verdict: typeof accept, who = 0, suggestions = suggestionsIn(this.docs[who])) {
+    await verdict(this.docs[who], suggestions);
+    this.log.push(`${verdict.name}: ${shown(this.editors[who])}`);
+  }
+
+  async settleEach(verdicts: (typeof accept)[]) {
+    for (let open, n = 0; (open = suggestionsIn(this.docs[0])).length > 0; n++) {
+      assert.ok(n < 100, "a suggestion cannot be settled");
+      await this.settle(pick(this.random, verdicts), 0, [pick(this.random, open)]);
+    }
+  }
+}
+
+let manuscripts = 0;
+
+function law(name: string, kinds: (keyof typeof books)[], check: (history: History, book: string) => Promise<void>) {
+  for (const kind of kinds)
+    test(`${name} (${kind})`, async () => {
+      const failures: string[] = [];
+      for (const seed of seeds(20)) {
+        const title = `m${++manuscripts}`;
+        const history = new History(await Promise.all(laptops.map((stet) => stet.open(title))), seeded(seed));
+        const { editors, docs, log } = history;
+        await sleep(0);
+        editors[0].commands.setContent(books[kind]);
+        await history.meet();
+        editors.forEach((editor, i) => editor.commands.suggestAs(["Ann", "Ben"][i]));
+        await check(history, books[kind]).catch((error) =>
+          failures.push([`seed ${seed}`, ...log.slice(1), error].join("\n")),
+        );
+        for (const editor of editors) editor.destroy();
+        await Promise.all(docs.map((doc) => doc.close()));
+      }
+      const shortest = failures.sort((a, b) => a.length - b.length).slice(0, 3);
+      if (failures.length > 0) assert.fail(`${failures.length} histories break it:\n${shortest.join("\n\n")}`);
+    });
+}
+
+const texts = ["prose", "mixed"] satisfies (keyof typeof books)[];
+
+// 1. Any suggestions, and then Reject all, give the original.
+
+for (const isApart of [false, true])
+  law(
+    `rejecting all that two have suggested ${isApart ? "apart" : "in turn"} gives the original`,
+    texts,
+    async (history) => {
+      const original = shown(history.editors[0]);
+      if (!isApart) await history.takeTurns(4, anyEdit);
+      else
+        await history.apart(async () => {
+          for (const editor of history.editors) await history.edit(2, anyEdit, editor);
+        });
+      await history.settle(reject);
+      assert.equal(shown(history.editors[0]), original);
+    },
+  );
+
+// 2. Suggestions, and then Accept all, give what the same actions give with Suggest off.
+
+law("accepting all gives what the edits would have", texts, async (history, book) => {
+  const twin = new Editor({ extensions: content(), content: book });
+  await history.edit(4, anyEdit, history.editors[0], twin);
+  const expected = shown(twin);
+  twin.destroy();
+  await history.settle(accept);
+  assert.equal(shown(history.editors[0]), expected);
+});
+
+// 3. If only moves are suggested, any verdicts leave each letter once.
+
+law("two verdicts apart leave each moved letter once", texts, async (history) => {
+  await history.edit(3, moves, history.editors[0]);
+  await history.meet();
+  await history.apart(async () => {
+    await history.settle(reject);
+    await history.settle(pick(history.random, [accept, reject]), 1);
+  });
+  await history.settle(reject);
+  assert.equal(sorted(lettersIn(history.editors[0])), alphabet);
+});
+
+law("verdicts card by card leave each moved letter once", texts, async (history) => {
+  await history.takeTurns(3, moves);
+  await history.settleEach([accept, reject]);
+  assert.equal(sorted(lettersIn(history.editors[0])), alphabet);
+});
+
+law("words that are dragged while a co-editor types are there once", texts, async (history) => {
+  const ben = history.docs[1];
+  const typing = setInterval(() => void ben.insert(ben.length, "."), 1);
+  await sleep(30);
+  await history.edit(1, ["drag"], history.editors[0]).finally(() => clearInterval(typing));
+  await history.meet();
+  await history.settle(accept);
+  assert.equal(sorted(lettersIn(history.editors[0])), alphabet);
+});
+
+// 4. What is typed after a letter that is not struck ends after that letter, under either verdict.
+
+function typeAfterEachLetter(doc: Manuscript) {
+  const patch = new Builder();
+  for (const { insert, attributes } of doc.delta())
+    for (const char of insert!)
+      patch.concat([{ retain: 1 }, { insert: /[a-z]/.test(char) && !attributes?.deletion ? "!" : "" }]);
+  return doc.edit(patch.done());
+}
+
+for (const unseen of ["the move", "the verdict", "either"])
+  law(`typing that has not seen ${unseen} follows its letter`, texts, async (history) => {
+    const verdict = pick(history.random, [accept, reject]);
+    const move = () => history.edit(2, moves, history.editors[0]);
+    if (unseen === "the verdict") await history.apart(move);
+    await history.apart(async () => {
+      if (unseen !== "the verdict") await move();
+      await typeAfterEachLetter(history.docs[1]);
+      if (unseen !== "the move") await history.settle(verdict);
+    });
+    await history.settle(verdict);
+    assert.match(lettersIn(history.editors[0]), /^([a-z]!){26}$/);
+  });
+
+// 5. Cells that share a row or a column always do. A cell's text names its column and its row.
+
+function cellsIn({ state }: Editor) {
+  const rows: { pos: number; text: string }[][] = [];
+  state.doc.descendants(({ type, textContent: text }, pos) => {
+    if (type.name === "tableRow") rows.push([]);
+    if (type.name === "tableCell") rows.at(-1)!.push({ pos: pos + 2, text });
+  });
+  return rows;
+}
+
+const additions = [
+  "moveRow",
+  "moveColumn",
+  "addRowAfter",
+  "addRowBefore",
+  "addColumnAfter",
+  "addColumnBefore",
+] as const;
+const tableEdits = [...additions, "deleteRow", "deleteColumn"] as const;
+
+function editTable({ random, fresh, log }: History, editor: Editor, way: (typeof tableEdits)[number]) {
+  const rows = cellsIn(editor);
+  const [y, x, name] = [random(rows.length), random(rows[0].length), fresh.shift()!];
+  editor.commands.setTextSelection(rows[y][x].pos);
+  if (way === "moveRow") moveTableRow({ from: y, to: random(rows.length) })(editor.state, editor.view.dispatch);
+  else if (way === "moveColumn")
+    moveTableColumn({ from: x, to: random(rows[0].length) })(editor.state, editor.view.dispatch);
+  else editor.commands[way]();
+  const fill = (y: number, x: number, text: string) =>
+    editor.view.dispatch(editor.state.tr.insertText(text, cellsIn(editor)[y][x].pos));
+  const by = way.endsWith("After") ? 1 : 0;
+  if (way.startsWith("addRow")) rows[0].forEach(({ text }, i) => fill(y + by, i, text[0] + name));
+  if (way.startsWith("addColumn")) rows.forEach(([{ text }], i) => fill(i, x + by, name + text[1]));
+  log.push(`${way}: ${shown(editor)}`);
+}
+
+for (const [what, ways] of Object.entries({ "added and moved": additions, "deleted too": tableEdits }))
+  law(`cells keep their rows and columns when those are ${what}`, ["grid"], async (history) => {
+    await history.apart(() => {
+      for (const editor of history.editors) {
+        editor.commands.suggestAs(undefined);
+        for (let n = 1 + history.random(2); n > 0; n--) editTable(history, editor, pick(history.random, ways));
+      }
+    });
+    const rows = cellsIn(history.editors[0]);
+    const cells = rows.flatMap((row, y) => row.flatMap(({ text }, x) => (text ? { text, x, y } : [])));
+    for (const a of cells) {
+      assert.equal(a.text.length, 2);
+      for (const b of cells)
+        assert.ok(
+          (a.x === b.x) === (a.text[0] === b.text[0]) && (a.y === b.y) === (a.text[1] === b.text[1]),
+          `${a.text} and ${b.text}`,
+        );
+    }
+  });
+
+// 6. When all is settled, each reference has exactly one note.
+
+for (const author of [undefined, "Ann"])
+  law(`each reference has one note after ${author ? "suggestions" : "edits"}`, ["noted"], async (history) => {
+    const [editor] = history.editors;
+    editor.commands.suggestAs(author);
+    await history.edit(2, ["delete", "copy", "cut", "enter"], editor);
+    await history.settleEach([accept, reject]);
+    const parts = partsOf(editor.state.doc);
+    for (const id of idsOf(parts.filter(isReference))) {
+      const notes = parts.filter((part) => isNote(part) && part.node.attrs.id === id);
+      assert.match(notes.map(({ node }) => node.textContent).join(), /^(71|82)$/);
+    }
+  });
