@@ -25,8 +25,7 @@ export function notesStayWithReferences(manuscript?: Manuscript): Plugin {
     },
     appendTransaction(transactions, old, state) {
       if (transactions.every(isTyping) || transactions.some(isRemote)) return null;
-      for (const { node } of partsOf(old.doc).filter(isNote))
-        if (!isStruck(node) && !node.firstChild!.attrs.deletion) seen.set(node.attrs.id, node);
+      for (const { node } of partsOf(old.doc).filter(isNote)) if (isLive(node)) seen.set(node.attrs.id, node);
 
       const { tr } = state;
       const wereBare = idsOf(bareReferences(old));
@@ -40,11 +39,11 @@ export function notesStayWithReferences(manuscript?: Manuscript): Plugin {
 
       const parted = partedBy(transactions, old.doc, state.doc);
       if (!transactions.some(isPaste)) bringHome(tr, parted, suggestingAs(state) !== undefined);
-      else if (parted.length > 0 && suggestingAs(state) === undefined) {
-        // A paste moves only what was cut, and would copy the note.
+      if (parted.length > 0) {
+        // A paste moves only what was cut, and would copy the note. A suggestion would leave the cursor after it.
         queueMicrotask(() => {
-          if (!view.isDestroyed)
-            view.dispatch(bringHome(view.state.tr, parted).setMeta("appendedTransaction", transactions[0]));
+          const later = bringHome(view.state.tr, parted).setMeta("appendedTransaction", transactions[0]);
+          if (later.docChanged && !view.isDestroyed) view.dispatch(later);
         });
       }
       return tr.docChanged ? tr : null;
@@ -72,6 +71,8 @@ function dropsNodeForCode({ steps, docs, doc, mapping }: Transaction): boolean {
   });
 }
 
+const isLive = (note: DocNode) => !isStruck(note) && !note.firstChild!.attrs.deletion;
+
 const liveReferences = (doc: DocNode) =>
   partsOf(doc).filter((part) => isReference(part) && !part.node.marks.some(({ type }) => type.name === "deletion"));
 
@@ -91,9 +92,10 @@ function straysIn(doc: DocNode): Set<unknown> {
   for (const { node, pos } of notes) {
     const start = runStarts.get(pos) ?? pos;
     runStarts.set(pos + node.nodeSize, start);
+    if (!isLive(node)) continue;
     if (ends.get(node.attrs.id)?.some((end) => start <= end && end <= pos + node.nodeSize)) ends.delete(node.attrs.id);
   }
-  return idsOf(notes.filter(({ node }) => ends.has(node.attrs.id)));
+  return idsOf(notes.filter(({ node }) => isLive(node) && ends.has(node.attrs.id)));
 }
 
 /** A note stays where a writer has pasted it, or a file has put it, until it or its reference is moved again. */
@@ -122,11 +124,13 @@ export function placeForNote(doc: DocNode, reference: number): number {
 const homeOf = (doc: DocNode, id: unknown) =>
   placeForNote(doc, liveReferences(doc).find(({ node }) => node.attrs.id === id)!.pos);
 
-/** A suggestion takes a note only past a new, empty paragraph, since anything more would be a move to settle. */
+/** Within a suggested edit, a note is taken only past a new, empty paragraph, which is no move. */
 function bringHome(tr: Transaction, ids: unknown[], isSuggested = false): Transaction {
   for (const id of ids) {
     if (!straysIn(tr.doc).has(id)) continue;
-    const { node, pos } = partsOf(tr.doc).findLast((part) => isNote(part) && part.node.attrs.id === id)!;
+    const { node, pos } = partsOf(tr.doc).findLast(
+      (part) => isNote(part) && part.node.attrs.id === id && isLive(part.node),
+    )!;
     const home = homeOf(tr.doc, id);
     const passed = tr.doc.slice(Math.min(home, pos), Math.max(home, pos)).content.content;
     if (isSuggested && !(passed.length === 1 && passed[0].isTextblock && passed[0].childCount === 0)) continue;

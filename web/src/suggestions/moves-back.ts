@@ -6,7 +6,7 @@ import { followPosition } from "../moves.js";
 import { commonWords } from "../prosemirror/compare.js";
 import type { Piece } from "./find.js";
 import { namesOf, suggestionsOn, type SuggestionMark } from "./marks.js";
-import { firstRead, formatted, isOnlySuggested, markerBefore, ownStyle, rankOf, replacing } from "./moves.js";
+import { firstRead, formatted, isOnlySuggested, markerBefore, movesOf, ownStyle, rankOf, replacing } from "./moves.js";
 import { unsuggested, withMarker, type Moving, type Range, type Replacement } from "./moves.js";
 
 /** The pieces of each move that has both its halves among some, in order. */
@@ -20,11 +20,13 @@ function halvesIn(pieces: Piece[]): Record<string, Piece[]>[] {
   return [...halves.values()].filter(({ insertion, deletion }) => insertion.length > 0 && deletion.length > 0);
 }
 
-/** The moves to take back first: the latest, and of two that overlap only one. */
+/** The moves to take back first: the latest, and of two that overlap the smaller. */
 function latestMoves(pieces: Piece[]) {
   const moves = halvesIn(pieces);
   const rank = moves.reduce((most, { insertion }) => Math.max(most, rankOf(insertion[0].mark)), 0);
   const taken: Range[] = [];
+  const size = ({ deletion }: (typeof moves)[number]) => deletion.at(-1)!.to - deletion[0].from;
+  moves.sort((a, b) => size(a) - size(b));
   return moves.filter(({ insertion, deletion }) => {
     const own = [{ from: insertion[0].from, to: insertion.at(-1)!.to }, ...deletion];
     const isFree = () => !own.some((a) => taken.some((b) => a.from < b.to && b.from < a.to));
@@ -181,17 +183,28 @@ function restored({ insert, attributes, twin }: Letter, mark: SuggestionMark): O
   return op;
 }
 
-/** The moved words, with what has been typed among them. A break that was added there since stays, unless it has their mark. */
+/**
+ * The moved words, with what has been typed among them. A break that was added there since stays, unless it has their mark.
+ * So does the text between two pieces of which another move has taken one.
+ */
 function passagesOf(lines: Lines, moved: Piece[]): Range[] {
   const [name] = Object.keys(moved[0].mark.removal.insertion!);
+  const isOwn = (op?: Op) => namesOf(op?.attributes, "insertion").includes(name);
   const parts = (op: Op) =>
-    namesOf(op.attributes, "deletion").includes(name) ||
-    (op.insert!.includes("\n") && !namesOf(op.attributes, "insertion").includes(name));
+    namesOf(op.attributes, "deletion").includes(name) || (op.insert!.includes("\n") && !isOwn(op));
+  const movesAt = (at: number) => movesOf(lines.slice(at, at + 1)).join();
   const passages: Range[] = [];
   for (const { from, to } of moved) {
     const last = passages.at(-1);
-    if (last && !lines.slice(last.to, from).some(parts)) last.to = to;
-    else passages.push({ from, to });
+    const between = last ? lines.slice(last.to, from) : [];
+    const joins =
+      last &&
+      !between.some(parts) &&
+      (between.every((op) => op.attributes?.insertion) || movesAt(last.to - 1) === movesAt(from));
+    if (!joins) passages.push({ from, to });
+    let end = to;
+    while (lines.slice(end, end + 1).some((op) => op.insert === "\n" && isOwn(op))) end++;
+    passages.at(-1)!.to = end;
   }
   return passages;
 }
