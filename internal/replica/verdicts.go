@@ -5,6 +5,7 @@ package replica
 // This file turns both sides into Hides and Keeps. journal/verdicts-as-hides.md says why laptops do that, and not the service.
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/stetsync/stet/blocks"
@@ -88,4 +89,60 @@ func (m *Manuscript) convertOldVerdicts() {
 		}
 		return all, err
 	})
+}
+
+func dropsByVerdict(e text.Edit) bool { return e.Kind == text.Hide && e.Claim.Verdict }
+
+func takesSuggestionOff(e text.Edit) bool {
+	return e.Kind == text.Mark && e.Value == "" && blocks.IsSuggestion(delta.Attribute{Type: e.Key.Type, Name: e.Key.Name})
+}
+
+// lookAtDroppedText prepares to add a Keep for text that the laptop's unsent verdicts drop, if the log turns out to have kept
+// it as an earlier release did.
+func (m *Manuscript) lookAtDroppedText() (mend func()) {
+	before := m.state.Doc.Logged()
+	return func() {
+		logged := m.state.Doc.Logged()
+		var kept []int
+		plain := map[int]bool{} // a verdict may drop a block's marker that was never suggested
+		for a := range m.droppedByVerdicts() {
+			pos, now, shows := marksOn(logged, a)
+			if _, isKept := m.state.Doc.Shows(a); isKept || !shows || slices.ContainsFunc(now, blocks.IsSuggestion) {
+				continue
+			}
+			if _, was, _ := marksOn(before, a); slices.ContainsFunc(was, blocks.IsSuggestion) {
+				kept = append(kept, pos)
+			} else {
+				plain[pos] = true
+			}
+		}
+		slices.Sort(kept)
+		for len(kept) > 0 {
+			from, to := kept[0], kept[0]
+			for ; len(kept) > 0 && kept[0] <= to; kept = kept[1:] {
+				to = kept[0] + 1
+			}
+			if plain[from-1] {
+				from--
+			}
+			m.mendBy(func(doc *text.Doc, by text.Author) ([]text.Edit, error) {
+				return doc.Unhide(by, logged.Passage(from, to-from), 0, asVerdict)
+			})
+		}
+	}
+}
+
+// droppedByVerdicts yields each character that an unsent verdict hides.
+func (m *Manuscript) droppedByVerdicts() iter.Seq[text.Anchor] {
+	return func(yield func(text.Anchor) bool) {
+		for _, e := range m.Unsent() {
+			for _, span := range e.Spans {
+				for i := uint32(0); i < span.Len && dropsByVerdict(e); i++ {
+					if !yield(text.Anchor{Cut: e.Stamp.Cut, Name: span.From.Plus(i)}) {
+						return
+					}
+				}
+			}
+		}
+	}
 }

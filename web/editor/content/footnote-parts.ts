@@ -37,3 +37,7 @@ export function endsAround({ block, start, pos }: Part): number[] {
   const $pos = block.resolve(pos - start - 1);
   return Array.from({ length: $pos.depth + 1 }, (_, depth) => start + $pos.end(depth) + 2);
 }
+
+/** The references that are not struck out. */
+export const liveReferences = (doc: DocNode) =>
+  partsOf(doc).filter((part) => isReference(part) && !part.node.marks.some(({ type }) => type.name === "deletion"));

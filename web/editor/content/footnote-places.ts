@@ -9,7 +9,7 @@ import type { Manuscript } from "../../src/browser.js";
 import { isRemote, suggestingAs } from "../../src/prosemirror/index.js";
 import { isCut, isDrop, isPaste } from "../../src/prosemirror/paste.js";
 import { remember } from "../../src/remember.js";
-import { endsAround, idsOf, isNote, isReference, partsOf, type Part } from "./footnote-parts.js";
+import { endsAround, idsOf, isNote, isReference, liveReferences, partsOf, type Part } from "./footnote-parts.js";
 import { isStruck } from "./footnote-pastes.js";
 
 export function notesStayWithReferences(manuscript?: Manuscript): Plugin {
@@ -72,9 +72,6 @@ function dropsNodeForCode({ steps, docs, doc, mapping }: Transaction): boolean {
 }
 
 const isLive = (note: DocNode) => !isStruck(note) && !note.firstChild!.attrs.deletion;
-
-const liveReferences = (doc: DocNode) =>
-  partsOf(doc).filter((part) => isReference(part) && !part.node.marks.some(({ type }) => type.name === "deletion"));
 
 function bareReferences(state: EditorState): Part[] {
   const author = suggestingAs(state);

@@ -21,14 +21,16 @@ export function compare(a: number[], [i, endI]: Range, b: number[], [j, endJ]: R
   while (head + tail < shorter && a[endI - 1 - tail] === b[endJ - 1 - tail]) tail++;
   if (head > 0) out.push({ was: i, now: j, length: head });
   [i, j, endI, endJ] = [i + head, j + head, endI - tail, endJ - tail];
-  if (byBlocks && i < endI && j < endJ) {
-    const anchors = commonBlocks(uniqueBlocks(a, [i, endI]), uniqueBlocks(b, [j, endJ]));
-    for (const [nextI, nextJ] of [...anchors, [endI, endJ]]) {
-      compare(a, [i, nextI], b, [j, nextJ], out, false);
-      [i, j] = [nextI, nextJ];
-    }
-  }
+  if (byBlocks && i < endI && j < endJ) compareByBlocks(a, [i, endI], b, [j, endJ], out);
   if (tail > 0) out.push({ was: endI, now: endJ, length: tail });
+}
+
+function compareByBlocks(a: number[], [i, endI]: Range, b: number[], [j, endJ]: Range, out: Span[]) {
+  const anchors = commonBlocks(uniqueBlocks(a, [i, endI]), uniqueBlocks(b, [j, endJ]));
+  for (const [nextI, nextJ] of [...anchors, [endI, endJ]]) {
+    compare(a, [i, nextI], b, [j, nextJ], out, false);
+    [i, j] = [nextI, nextJ];
+  }
 }
 
 /** Returns where each block in a range starts, by a hash of its text, or -1 if several have that hash. */
@@ -62,6 +64,6 @@ export function commonBlocks(a: Map<number, number>, b: Map<number, number>): [n
 export function commonWords(was: string, now: string): Span[] {
   const [a, b] = [was, now].map((text) => Array.from(text, (char) => (char === " " ? marker : char.codePointAt(0)!)));
   const spans: Span[] = [];
-  compare(a, [0, a.length], b, [0, b.length], spans);
+  compareByBlocks(a, [0, a.length], b, [0, b.length], spans);
   return spans;
 }

@@ -105,6 +105,11 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
         return (letter === "y" || event.shiftKey ? redo : undo)(view.state, view.dispatch);
       },
       handleDOMEvents: {
+        // ProseMirror would delete the words as they are now, and insert them as they were when the drag began.
+        drop(view) {
+          if (view.dragging && !(view.dragging as { node?: unknown }).node)
+            view.dragging.slice = view.serializeForClipboard(view.state.selection.content()).slice;
+        },
         beforeinput(view, event) {
           const command = { historyUndo: undo, historyRedo: redo }[event.inputType];
           if (command) event.preventDefault();

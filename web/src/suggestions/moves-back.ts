@@ -20,13 +20,14 @@ function halvesIn(pieces: Piece[]): Record<string, Piece[]>[] {
   return [...halves.values()].filter(({ insertion, deletion }) => insertion.length > 0 && deletion.length > 0);
 }
 
-/** The moves to take back first: the latest, and of two that overlap the smaller. */
+/** The moves to take back first: the latest, and of two that overlap the one that has carried off the other's copy, or else the smaller. */
 function latestMoves(pieces: Piece[]) {
   const moves = halvesIn(pieces);
   const rank = moves.reduce((most, { insertion }) => Math.max(most, rankOf(insertion[0].mark)), 0);
   const taken: Range[] = [];
   const size = ({ deletion }: (typeof moves)[number]) => deletion.at(-1)!.to - deletion[0].from;
-  moves.sort((a, b) => size(a) - size(b));
+  const isCarried = ({ deletion }: (typeof moves)[number]) => Number(!!deletion[0].attributes?.insertion);
+  moves.sort((a, b) => isCarried(a) - isCarried(b) || size(a) - size(b));
   return moves.filter(({ insertion, deletion }) => {
     const own = [{ from: insertion[0].from, to: insertion.at(-1)!.to }, ...deletion];
     const isFree = () => !own.some((a) => taken.some((b) => a.from < b.to && b.from < a.to));

@@ -1,0 +1,240 @@
+package blocks
+
+// A cell belongs to the row and the column that its path names. A merge can leave it elsewhere:
+//
+//	both have           [Fee|Due]
+//	Ann moves a column  [Due|Fee]
+//	Ben adds a row      [Fee|Due][300|350]
+//	merged              [Due|Fee][300|350]
+//	mended              [Due|Fee][350|300]
+//
+// A program may use any ids, so they count only in a table that followed them before the merge.
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/align"
+)
+
+// A tableBlock is a block of a table. The end marker of a row has no column, and that of the table no row.
+type tableBlock struct {
+	at, n       int
+	marker      delta.Attributes
+	row, column string
+}
+
+// A StoredTable is an outermost table, as it lies in a text.
+type StoredTable struct {
+	id     string
+	depth  int // of its step in its blocks' paths
+	blocks []*tableBlock
+}
+
+// StoredTables returns a text's outermost tables, in order.
+func StoredTables(text delta.Delta) (tables []*StoredTable) {
+	var open *tableBlock
+	at := 0
+	for _, op := range text {
+		for rest, found := op.Insert, true; found; {
+			var words string
+			words, rest, found = strings.Cut(rest, Marker)
+			if at += utf8.RuneCountInString(words); open != nil {
+				open.n = at - open.at
+			}
+			if !found {
+				break
+			}
+			at++
+			path := parsePath(stringIn(op.Attributes, "in"))
+			depth := slices.IndexFunc(path, func(s pathStep) bool { return s.typ == "table" })
+			if depth < 0 {
+				open = nil
+				continue
+			}
+			if open == nil || tables[len(tables)-1].id != path[depth].id {
+				tables = append(tables, &StoredTable{id: path[depth].id, depth: depth})
+			}
+			path = append(path, pathStep{}, pathStep{})
+			open = &tableBlock{at: at - 1, marker: op.Attributes, row: path[depth+1].id, column: path[depth+2].id}
+			t := tables[len(tables)-1]
+			t.blocks = append(t.blocks, open)
+		}
+	}
+	return tables
+}
+
+func (b *tableBlock) isEnd() bool { return b.marker.Get("end", "") != "" }
+
+func (t *StoredTable) hasSpans() bool {
+	return slices.ContainsFunc(t.blocks, func(b *tableBlock) bool {
+		return b.marker.Get("in."+b.column+".colspan", "") != "" || b.marker.Get("in."+b.column+".rowspan", "") != ""
+	})
+}
+
+// hasDistinctCells reports whether ids tell its cells apart. A cell is there twice while its move is only suggested.
+func (t *StoredTable) hasDistinctCells() bool {
+	ends := map[string]bool{}
+	for _, b := range t.blocks {
+		if path := b.marker.Get("in", ""); b.isEnd() {
+			if ends[path] {
+				return false
+			}
+			ends[path] = true
+		}
+	}
+	return len(ends) > 0
+}
+
+// byIDs returns its blocks and its columns in the right order. A row is where its end marker is, and the first row that has a
+// column says where that is.
+func (t *StoredTable) byIDs() (sorted []*tableBlock, columns []string) {
+	if !t.hasDistinctCells() {
+		return t.blocks, nil
+	}
+	rows, ranks := map[string]int{}, map[string]int{"": len(t.blocks)}
+	for _, b := range t.blocks {
+		if _, seen := rows[b.row]; !seen || b.column == "" {
+			rows[b.row] = b.at
+		}
+	}
+	rowOf := func(b *tableBlock) int {
+		if b.row == "" {
+			return b.at
+		}
+		return rows[b.row]
+	}
+	byPlace := func(a, b *tableBlock) int { return cmp.Or(rowOf(a)-rowOf(b), ranks[a.column]-ranks[b.column]) }
+	sorted = slices.SortedStableFunc(slices.Values(t.blocks), byPlace)
+	if t.hasSpans() {
+		return sorted, nil
+	}
+	previous := ""
+	for _, b := range sorted {
+		if _, seen := ranks[b.column]; !seen {
+			columns, ranks[b.column] = slices.Insert(columns, slices.Index(columns, previous)+1, b.column), 0
+		}
+		previous = b.column
+	}
+	for rank, column := range columns {
+		ranks[column] = rank
+	}
+	slices.SortStableFunc(sorted, byPlace)
+	return sorted, columns
+}
+
+// earlier returns what the table was before a merge, if it followed its ids then.
+func (t *StoredTable) earlier(tables []*StoredTable) *StoredTable {
+	for _, was := range tables {
+		if was.id == t.id {
+			if sorted, _ := was.byIDs(); slices.Equal(sorted, was.blocks) {
+				return was
+			}
+		}
+	}
+	return nil
+}
+
+// MoveCellsHome calls move for each passage that a merge has left in the wrong row or column. Positions are in the text
+// as the moves before have left it. It is given the tables as they were before the merge.
+func (t *StoredTable) MoveCellsHome(before []*StoredTable, move func(at, n, to int)) {
+	sorted, _ := t.byIDs()
+	if slices.Equal(sorted, t.blocks) || t.earlier(before) == nil {
+		return
+	}
+	staying := align.Chain(sorted, func(b *tableBlock) int { return b.at }, nil)
+	to := t.blocks[0].at
+	for i := 0; i < len(sorted); i++ {
+		at, n := sorted[i].at, sorted[i].n
+		if len(staying) > 0 && staying[0] == sorted[i] {
+			staying, to = staying[1:], at+n
+			continue
+		}
+		for i+1 < len(sorted) && sorted[i+1].at == at+n && (len(staying) == 0 || staying[0] != sorted[i+1]) {
+			i++
+			n += sorted[i].n
+		}
+		move(at, n, to)
+		t.follow(at, n, to)
+		to = sorted[i].at + sorted[i].n
+	}
+	t.blocks = sorted
+}
+
+// follow brings the blocks' positions up to date with a move.
+func (t *StoredTable) follow(at, n, to int) {
+	if to > at {
+		to -= n
+	}
+	for _, b := range t.blocks {
+		if at <= b.at && b.at < at+n {
+			b.at += to - at
+			continue
+		}
+		if b.at > at {
+			b.at -= n
+		}
+		if b.at >= to {
+			b.at += n
+		}
+	}
+}
+
+// widestRow returns the first block of each cell in the first of the longest rows, and the block after those.
+func (t *StoredTable) widestRow() (widest []*tableBlock) {
+	var row []*tableBlock
+	for i, b := range t.blocks {
+		if i > 0 && t.blocks[i-1].row != b.row {
+			row = nil
+		}
+		if len(row) == 0 || row[len(row)-1].column != b.column {
+			row = append(row, b)
+		}
+		if b.column == "" && len(row) > len(widest) {
+			widest = row
+		}
+	}
+	return widest
+}
+
+func (t *StoredTable) hasFullRow() bool {
+	_, columns := t.byIDs()
+	return len(t.widestRow()) > len(columns)
+}
+
+// MissingCells returns the patch that gives one row a cell in every column, if a merge has left none that has. Readers line
+// the other rows up with that one. The cells must be at home.
+func (t *StoredTable) MissingCells(before []*StoredTable) delta.Delta {
+	row := t.widestRow()
+	if t.hasFullRow() || len(row) < 2 || row[0].column == "" {
+		return nil
+	}
+	if was := t.earlier(before); was == nil || was.hasSpans() || !was.hasFullRow() {
+		return nil
+	}
+	steps := strings.Split(stringIn(row[0].marker, "in"), "/")
+	kind, _, _ := strings.Cut(steps[t.depth+2], ":")
+	around := slices.DeleteFunc(slices.Clone(row[0].marker), func(a delta.Attribute) bool {
+		return !strings.HasPrefix(a.Type, "in.") || strings.HasPrefix(a.Type, "in."+row[0].column+".")
+	})
+	var patch delta.Builder
+	done := 0
+	_, columns := t.byIDs()
+	for _, column := range columns {
+		if row[0].column == column {
+			row = row[1:]
+			continue
+		}
+		path, _ := json.Marshal(strings.Join(steps[:t.depth+2], "/") + "/" + kind + ":" + column)
+		in := delta.Attribute{Type: "in", Value: string(path)}
+		patch.Retain(row[0].at-done, nil)
+		patch.Insert(Marker, append(delta.Attributes{in}, around...))
+		patch.Insert(Marker, delta.Attributes{{Type: "end", Value: "true"}, in})
+		done = row[0].at
+	}
+	return patch.Delta()
+}

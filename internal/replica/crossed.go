@@ -1,0 +1,58 @@
+package replica
+
+// Some edits merge rightly as characters, and wrongly as what those stand for. As with ties, the laptop that is later in the
+// log reads the other's edit while its own is still unsent. It looks at the text before and after, and writes what is missing.
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/text"
+)
+
+// A clash is one such kind of merge.
+type clash struct {
+	ours, theirs func(text.Edit) bool            // whether an edit can be part of it
+	look         func(*Manuscript) (mend func()) // is called before their edits are applied, and mend afterwards
+}
+
+var clashes = [...]clash{
+	{reshapesTable, reshapesTable, (*Manuscript).lookAtTables},
+	{setsInlineContent, setsInlineContent, (*Manuscript).lookAtInlineContent},
+	{dropsByVerdict, takesSuggestionOff, (*Manuscript).lookAtDroppedText},
+}
+
+// A lookout has the mends that are due for what a laptop has read.
+type lookout [len(clashes)]func()
+
+// before is given a co-editor's entry, or nil for an answer that may have any.
+func (l *lookout) before(m *Manuscript, e *manuscriptlog.Entry) {
+	for i, c := range clashes {
+		if m.outbox.edits == 0 || l[i] != nil || e != nil && !slices.ContainsFunc(e.Edits, c.theirs) {
+			continue
+		}
+		l[i] = func() {}
+		if slices.ContainsFunc(m.outbox.items, func(it item) bool { return it.kind == manuscriptlog.Edits && c.ours(it.edit) }) {
+			l[i] = c.look(m)
+		}
+	}
+}
+
+func (l *lookout) mend() {
+	for i, mend := range l {
+		if l[i] = nil; mend != nil {
+			mend()
+		}
+	}
+}
+
+// mendBy makes edits as an action of the laptop's own, if it may edit.
+func (m *Manuscript) mendBy(edit func(*text.Doc, text.Author) ([]text.Edit, error)) {
+	if !m.CanEdit() || m.commentOnly || m.addsOnly {
+		return
+	}
+	edits, _ := m.Act(false, func(by text.Author) ([]text.Edit, error) { return edit(m.state.Doc, by) })
+	if len(edits) > 0 && m.options.OnMended != nil {
+		m.options.OnMended(edits)
+	}
+}

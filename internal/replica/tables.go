@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/text"
+)
+
+func reshapesTable(e text.Edit) bool {
+	return len(e.Ranges) > 0 || e.Kind == text.Hide && e.Claim.Verdict || e.Key.Type == "in" && strings.Contains(e.Value, "table:")
+}
+
+// lookAtTables prepares to put cells back in their rows and columns. If two laptops do so, they move the same characters.
+func (m *Manuscript) lookAtTables() (mend func()) {
+	var before []*blocks.StoredTable
+	if m.state.Doc.MayHaveMark("end") {
+		before = blocks.StoredTables(m.state.Doc.Delta())
+	}
+	return func() {
+		if len(before) == 0 {
+			return
+		}
+		for _, table := range slices.Backward(blocks.StoredTables(m.state.Doc.Delta())) {
+			table.MoveCellsHome(before, func(at, n, to int) {
+				m.mendBy(func(doc *text.Doc, by text.Author) ([]text.Edit, error) { return doc.Shift(by, at, n, to) })
+			})
+			if patch := table.MissingCells(before); len(patch) > 0 {
+				m.mendBy(func(doc *text.Doc, by text.Author) ([]text.Edit, error) { return doc.Edit(by, patch) })
+			}
+		}
+	}
+}
