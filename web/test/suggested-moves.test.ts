@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { desksWith, meet, type Desk } from "./desk.js";
+import { sleep } from "./harness.js";
 import { knownBug } from "./known-bug.js";
 import { comment } from "./page.js";
 import { ben } from "./stage.js";
@@ -117,4 +118,24 @@ test("a suggestion makes a link only of an address that is all its own", async (
   await b.review(1);
   await b.press(/^Reject all/);
   await a.reads("Buy at example today.");
+});
+
+test("words that a co-editor corrects while they are being dragged are dropped as corrected", async () => {
+  const [a, b] = await desksWith(book);
+  await a.select(sentence);
+  const [from, to] = await a.page.evaluate(() =>
+    [14, editor.state.doc.content.size - 1].map((pos) => editor.view.coordsAtPos(pos)),
+  );
+  const { mouse } = a.page;
+  await mouse.move(from.left, from.top + 8);
+  await mouse.down();
+  await sleep(300); // Chromium takes a quicker move for the start of a new selection
+  await mouse.move(from.left + 10, from.top + 8, { steps: 3 });
+  await b.select("blue");
+  await b.type("red");
+  await a.reads(withSentence(" Two red owls sat."));
+  await mouse.move(to.left, to.top + 8, { steps: 5 });
+  await mouse.move(to.left, to.top + 8);
+  await mouse.up();
+  await b.reads(`${withSentence("")} Two red owls sat.`);
 });

@@ -18,6 +18,7 @@ import { suggestingPlugin, withSuggestions } from "../src/prosemirror/index.js";
 import { findSuggestions } from "../src/suggestions/find.js";
 import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
 import { splitAtMarkers, suggestionsOn } from "../src/suggestions/marks.js";
+import { tiedGroups } from "../src/suggestions/ties.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
 import { editAtRandom, Generator, isRegular, pick, seeds, type Random } from "./random.js";
@@ -831,7 +832,8 @@ class Referee {
   }
 
   verdict(doc: Package.Manuscript, suggestions: ReturnType<typeof all>, drops: "insertion" | "deletion") {
-    const pieces = suggestions.flatMap((suggestion) => findSuggestions(doc.lines).get(suggestion)!);
+    const settled = tiedGroups(doc.lines).filter((group) => group.some((each) => suggestions.includes(each)));
+    const pieces = settled.flat().flatMap((suggestion) => findSuggestions(doc.lines).get(suggestion)!);
     const goes = new Set(pieces.flatMap(({ mark, text }) => (mark.kind === drops ? lettersOf(text) : [])));
     for (const { mark, text } of pieces) {
       for (const letter of lettersOf(text)) {
