@@ -141,6 +141,11 @@ func (f *Format) read(file []byte) (_ *document.Document, err error) {
 		if d.Text, err = blocks.Write(d.Tree); err != nil {
 			return nil, err
 		}
+		for n := range d.Tree.All() {
+			if (n.Type == "image" || n.Type == "horizontalRule") && !n.Inline && len(n.Content) > 0 {
+				d.Lost.Add("text within an image or a rule, such as a caption, became a paragraph after it")
+			}
+		}
 	}
 	if err := CheckSize(d.Text); err != nil {
 		return nil, err

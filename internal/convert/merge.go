@@ -83,6 +83,11 @@ func MergeFile(base, mine, current delta.Delta, file *document.Document, earlier
 		}
 	}
 	merged := m.after(my, made, their.Patch)
+	if len(merged.Patch) > 0 {
+		if err := m.checkStructure(delta.Compose(m.current, merged.Patch)); err != nil {
+			return nil, err
+		}
+	}
 	merged = merged.Rebase(m.putBack, func(patch delta.Delta) delta.Delta { return delta.Transform(m.putBack, patch, false) })
 	file.Moves = merged.Moves
 	return merged.Patch, nil

@@ -33,6 +33,7 @@ func (m merger) checkFormats(mine, theirs []*change) error {
 			case their.Format == nil && my.Format != nil:
 				gone += to - from
 			case my.Format == nil && len(my.Insert) == 0 && onlyStrikes(their.Format): // they have suggested the same
+			case my.Format == nil && onlyComments(their.Format) && m.sparesWords(my, their):
 			case their.Format != nil && (my.Format == nil || disagree(my.Format, their.Format)):
 				return m.conflict(from)
 			}
@@ -44,6 +45,16 @@ func (m merger) checkFormats(mine, theirs []*change) error {
 		}
 	}
 	return nil
+}
+
+func onlyComments(format delta.Attributes) bool {
+	return !slices.ContainsFunc(format, func(a delta.Attribute) bool { return a.Type != "comment" })
+}
+
+// sparesWords reports whether a format covers some word that a replacement does not bear on.
+func (m merger) sparesWords(replacement, format *change) bool {
+	from, to := m.reach(replacement)
+	return slices.ContainsFunc(m.base[min(format.From, from):from], inWord) || slices.ContainsFunc(m.base[to:max(format.To, to)], inWord)
 }
 
 func onlyStrikes(format delta.Attributes) bool {

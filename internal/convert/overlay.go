@@ -27,7 +27,7 @@ func Overlay(base, mine, current delta.Delta, file *document.Document, earlier .
 	patch := textdiff.Diff(s.current, s.overlay()).Patch
 	for _, doubt := range s.doubts() {
 		if c, is := doubt.(*Conflict); is && len(patch) > 0 {
-			s.lost.Add(fmt.Sprintf("others have changed the blocks near %q too, so check that what is suggested there is in its place", c.Near))
+			s.lost.Add(fmt.Sprintf(checkItsPlace, c.Near))
 		}
 	}
 	return delta.Transform(s.putBack, patch, false)
@@ -56,9 +56,42 @@ func (s *sides) overlay() delta.Delta {
 	for _, my := range mine {
 		s.overrideFormats(my, theirs, undone)
 	}
+	s.undoSplits(theirs, undone)
+	s.noteStrayJoins(mine, theirs, undone)
 	standing := patchOf(slices.DeleteFunc(theirs, func(c *change) bool { return undone[c] }), 0)
 	return delta.Compose(delta.Compose(s.baseText, standing), s.after(textdiff.Change{Patch: patchOf(mine, 0)}, nil, standing).Patch)
 }
+
+// undoSplits takes both halves of a split of theirs, which deletes the end of a block and adds a block with those words.
+func (s *sides) undoSplits(theirs []*change, undone map[*change]bool) {
+	for i := 1; i < len(theirs); i++ {
+		end, added := theirs[i-1], theirs[i]
+		if !undone[end] || end.Format != nil || !added.Whole || added.From != end.To {
+			continue
+		}
+		if words := strings.TrimSpace(string(s.base[end.From:end.To])); words != "" && strings.Contains(added.Insert.Text(), words) {
+			undone[added] = true
+		}
+	}
+}
+
+// noteStrayJoins lists where I join a block to one that they have moved or deleted, since it then follows another.
+func (s *sides) noteStrayJoins(mine, theirs []*change, undone map[*change]bool) {
+	for _, my := range mine {
+		if my.Whole || my.Format != nil || my.From == my.To || s.base[my.From] != '\n' {
+			continue
+		}
+		if before := firstAfter(theirs, my.From-1); before != nil && before.Whole && before.From < my.From && (!undone[before] || s.hasMoved(before)) {
+			s.lost.Add(fmt.Sprintf(checkItsPlace, excerpt(s.base, my.From)))
+		}
+	}
+}
+
+func (s *sides) hasMoved(c *change) bool {
+	return slices.ContainsFunc(s.their.Moves, func(m textdiff.Move) bool { return m.From.Start < c.To && c.From < m.From.End })
+}
+
+const checkItsPlace = "others have changed the blocks near %q too, so check that what is suggested there is in its place"
 
 // overrideFormats undoes their formats that contradict a change of mine, and their strikes on words that it rewrites.
 func (s *sides) overrideFormats(my *change, theirs []*change, undone map[*change]bool) {

@@ -214,12 +214,18 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 	}
 	// What follows takes the most memory, so it holds only what it must.
 	exportedTree := export.Tree
+	var repeated document.RepeatedNotes
+	if f == Word {
+		repeated = document.FindRepeatedNotes(exportedTree, tree)
+	}
+	repeated.Join(exportedTree)
 	if exportedTree, c.exported, err = f.writeLike(exportedTree, tree); err != nil {
 		return c, err
 	}
 	if wantedTree = labelled(readWanted(), labels); f == Word || c.renumbered || patched {
 		notes.Apply(wantedTree)
 	}
+	repeated.Join(wantedTree)
 	_, wanted, err := f.writeLike(wantedTree, exportedTree)
 	c.change = textdiff.DiffFiles(c.exported, wanted)
 	c.change.DoubtNotes(notes.Doubtful)

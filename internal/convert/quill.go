@@ -16,14 +16,17 @@ import (
 
 var quillLineFormats = setOf("header list blockquote code-block align indent direction table")
 
-// isQuills reports whether a Delta has Quill's formats of lines, and none of a manuscript's own.
+var quillScripts = map[string]string{`"sub"`: "subscript", `"super"`: "superscript"}
+
+// isQuills reports whether a Delta has Quill's formats of lines or its scripts, and none of a manuscript's own.
 func isQuills(text delta.Delta) (found bool) {
 	for _, op := range text {
 		for _, a := range op.Attributes {
 			if textdiff.IsStructure(a.Type) {
 				return false
 			}
-			found = found || quillLineFormats[a.Type] && strings.Trim(op.Insert, "\n") == ""
+			found = found || quillLineFormats[a.Type] && strings.Trim(op.Insert, "\n") == "" ||
+				a.Type == "script" && quillScripts[a.Value] != "" && strings.HasSuffix(text[len(text)-1].Insert, "\n")
 		}
 	}
 	return found
@@ -47,7 +50,7 @@ func fromQuill(text delta.Delta, lost *document.Losses) delta.Delta {
 	}
 	for _, op := range text {
 		marks := op.Attributes
-		if script := map[string]string{`"sub"`: "subscript", `"super"`: "superscript"}[marks.Get("script", "")]; script != "" {
+		if script := quillScripts[marks.Get("script", "")]; script != "" {
 			marks = marks.Apply(delta.Attributes{{Type: "script"}}).Apply(delta.Attributes{{Type: script, Value: "true"}})
 		}
 		for i, words := range strings.Split(op.Insert, "\n") {

@@ -26,6 +26,7 @@ var (
 	noteDefinition = regexp.MustCompile(`(?m)^[ >]*\[\^(` + labelPattern + `)\]:`)
 	noteReference  = regexp.MustCompile(`^\[\^(` + labelPattern + `)\]`)
 	notesKey       = parser.NewContextKey()
+	foldedKey      = parser.NewContextKey()
 )
 
 // definedNotes counts the definitions of each label.
@@ -33,6 +34,14 @@ func definedNotes(file []byte) map[string]int {
 	labels := map[string]int{}
 	for _, found := range noteDefinition.FindAllSubmatch(file, -1) {
 		labels[string(found[1])]++
+	}
+	return labels
+}
+
+func byLowerCase(defined map[string]int) map[string]string {
+	labels := map[string]string{}
+	for label := range defined {
+		labels[strings.ToLower(label)] = max(labels[strings.ToLower(label)], label)
 	}
 	return labels
 }
@@ -56,11 +65,18 @@ func (footnotes) Parse(_ ast.Node, block text.Reader, pc parser.Context) ast.Nod
 	}
 	defined, _ := pc.Get(notesKey).(map[string]int)
 	found := noteReference.FindSubmatch(line[:min(len(line), 512)])
-	if found == nil || defined[string(found[1])] == 0 {
+	if found == nil {
+		return nil
+	}
+	label := string(found[1])
+	if defined[label] == 0 { // GitHub and Pandoc ignore the case
+		label = pc.ComputeIfAbsent(foldedKey, func() any { return byLowerCase(defined) }).(map[string]string)[strings.ToLower(label)]
+	}
+	if label == "" {
 		return nil
 	}
 	block.Advance(len(before) + len(found[0]))
-	reference := ast.NewString(fmt.Appendf(nil, `%s<sup %s="%s"></sup>`, before, dataReference, html.EscapeString(string(found[1]))))
+	reference := ast.NewString(fmt.Appendf(nil, `%s<sup %s="%s"></sup>`, before, dataReference, html.EscapeString(label)))
 	reference.SetCode(true) // which is written as it is
 	return reference
 }

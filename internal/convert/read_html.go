@@ -49,7 +49,11 @@ func parseTree(page []byte) (*html.Node, error) {
 
 func readTree(root *html.Node, space *regexp.Regexp, d *document.Document) error {
 	r := htmlReader{Document: d, noteTargets: map[string]bool{}, sheet: styleSheet{looks: map[string]look{}, unclear: map[string]string{}}, fromMarkdown: space == wrappedSpace}
+	mayBeNote := map[string]bool{}
 	for element := range root.Descendants() {
+		if id := attribute(element, "id"); id != "" && holdsNote(element.Data) {
+			mayBeNote[id] = true
+		}
 		if target := noteTarget(element); target != "" {
 			r.noteTargets[target] = true
 		}
@@ -60,6 +64,7 @@ func readTree(root *html.Node, space *regexp.Regexp, d *document.Document) error
 			d.Lost.Add("style sheets outside the file were not read, so any italics and the like that they give were left out")
 		}
 	}
+	maps.DeleteFunc(r.noteTargets, func(id string, _ bool) bool { return !mayBeNote[id] }) // any other link stays one
 	d.Tree = blocks.New("doc")
 	r.walk(root, scope{parent: d.Tree, space: space})
 	r.endBlock()
@@ -228,6 +233,8 @@ func noteTarget(n *html.Node) string {
 	return ""
 }
 
+func holdsNote(tag string) bool { return divisions[tag] || tag == "p" }
+
 func isBacklink(n *html.Node) bool {
 	_, github := lookUp(n, "data-footnote-backref")
 	return github || attribute(n, "role") == "doc-backlink" || hasClass(n, "footnote-back")
@@ -273,7 +280,7 @@ func (r *htmlReader) inlineNode(n *html.Node, in scope) bool {
 		node.Type, node.Attrs = "mention", readAttrs(n, "mention")
 	case attribute(n, dataReference) != "":
 		node.Type, node.Attrs = "footnoteReference", readAttrs(n, "footnoteReference")
-	case noteTarget(n) != "":
+	case r.noteTargets[noteTarget(n)]:
 		if holdsPhrase(n) {
 			r.walkChildren(n, in)
 		}
@@ -328,7 +335,7 @@ func (r *htmlReader) structure(n *html.Node, in scope) bool {
 	switch tag := n.Data; {
 	case attribute(n, dataNote) != "":
 		r.footnote(n, node("footnote", "footnote"), in)
-	case r.noteTargets[attribute(n, "id")] && divisions[tag]:
+	case r.noteTargets[attribute(n, "id")] && holdsNote(tag):
 		r.footnote(n, blocks.New("footnote").Set("id", attribute(n, "id")), in)
 	case attribute(n, dataContainer) != "":
 		r.container(n, node(attribute(n, dataContainer), ""), in)
@@ -359,6 +366,7 @@ func (r *htmlReader) structure(n *html.Node, in scope) bool {
 	case containerTypes[tag] != "":
 		if tag == "table" {
 			r.caption(n, in)
+			arrangeRows(n)
 		}
 		r.container(n, node(containerTypes[tag], containerTypes[tag]), in)
 	case divisions[tag]:

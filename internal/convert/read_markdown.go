@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/yuin/goldmark"
@@ -15,6 +16,7 @@ import (
 	"github.com/yuin/goldmark/text"
 	"github.com/yuin/goldmark/util"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/convert/document"
 )
 
@@ -150,10 +152,21 @@ func parseMarkdown(file []byte, d *document.Document) error {
 		d.Lost.Add("the front matter, such as a title between two lines of ---, was left out")
 		file = file[len(found):]
 	}
-	return readMarkdown(file, definedNotes(file), d)
+	if err := readMarkdown(file, definedNotes(file), d); err != nil || d.Version != "" {
+		return err
+	}
+	for n := range d.Tree.All() { // GitHub links these, but an export's plain text must read back as that
+		if n.Type != "codeBlock" && slices.ContainsFunc(n.Content, func(c *blocks.Node) bool {
+			return !document.Has(c, "link") && !document.Has(c, "code") && bareAddress.MatchString(c.Text)
+		}) {
+			d.Lost.Add("web addresses without < and > around them did not become links")
+		}
+	}
+	return nil
 }
 
 var (
+	bareAddress = regexp.MustCompile(`https?://\w`)
 	lineEnds    = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 	frontMatter = regexp.MustCompile(`^\s*(?:---[ \t]*\n(?:#.*\n)*[\w"'-][^:\n]*:(?s:.*?)\n(?:---|\.\.\.)|\+\+\+\n(?s:.*?)\n\+\+\+)[ \t]*(?:\n|$)`)
 )

@@ -25,6 +25,9 @@ func (r *htmlReader) marked(n *html.Node, in scope) scope {
 		r.copied += len(in.marks)
 		return in
 	case in.inCode:
+		if address := attribute(n, "href"); typ != "" && typ != "code" || address != "" && address[0] != '#' {
+			r.Lost.Add("formats and links within preformatted text were left out")
+		}
 		return in
 	case attribute(n, "data-comment") != "":
 		typ = "comment"
@@ -39,7 +42,7 @@ func (r *htmlReader) marked(n *html.Node, in scope) scope {
 	case n.Data == "mark" || n.Data == "font":
 		r.Lost.Add(document.LostLooks)
 	}
-	if typ == "" || typ == "bold" && lookOf(attribute(n, "style"), isOwnStyle).turnsOff("bold") {
+	if typ == "" || lookOf(attribute(n, "style"), isOwnStyle).turnsOff(typ) {
 		return in
 	}
 	mark := blocks.Mark{Type: typ, Attrs: readAttrs(n, typ)}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/html"
@@ -15,14 +16,15 @@ import (
 // Word processors write formatting as CSS. Each declaration is read, or only lays out the page, or is listed.
 
 var (
+	undecorated  = regexp.MustCompile(`^text-decoration(-line)?:`) // which leaves the lines of the elements around it
 	marksOfStyle = []struct {
 		typ     string
 		on, off *regexp.Regexp
 	}{
 		{"bold", regexp.MustCompile(`^font(-weight)?:(.* )?(bold|[6-9]00\b)`), regexp.MustCompile(`^font-weight:(normal|[1-5]00)`)},
 		{"italic", regexp.MustCompile(`^font(-style)?:.*(italic|oblique)`), regexp.MustCompile(`^font-style:normal`)},
-		{"strike", regexp.MustCompile(`^text-decoration[-a-z]*:.*line-through`), nil},
-		{"underline", regexp.MustCompile(`^text-decoration[-a-z]*:.*underline`), nil},
+		{"strike", regexp.MustCompile(`^text-decoration[-a-z]*:.*line-through`), undecorated},
+		{"underline", regexp.MustCompile(`^text-decoration[-a-z]*:.*underline`), undecorated},
 		{"superscript", regexp.MustCompile(`^vertical-align:(super|\+?[.0]*[1-9])`), nil},
 		{"subscript", regexp.MustCompile(`^vertical-align:(sub|-[.0]*[1-9])`), nil},
 		{"smallCaps", regexp.MustCompile(`^font(-variant[-a-z]*)?:.*small-caps`), nil},
@@ -42,17 +44,23 @@ var (
 		{document.LostCapitals, regexp.MustCompile(`^text-transform:uppercase`)},
 	}
 	keepsSpaces = regexp.MustCompile(`^white-space:(pre|break-spaces)`)
-	startsLine  = regexp.MustCompile(`^display:(block|flex|grid)`)
+	startsLine  = regexp.MustCompile(`^display:(block|flex|grid|list-item|table)`)
+	offsets     = map[string]*regexp.Regexp{
+		"superscript": regexp.MustCompile(`^(top:-|bottom:\+?)[.0]*[1-9]`), "subscript": regexp.MustCompile(`^(top:\+?|bottom:-)[.0]*[1-9]`),
+		relativeKey: regexp.MustCompile(`^position:relative`),
+	}
 )
 
 // A look has what some CSS turns on or off: types of mark, the keys below, and "lost " with each sentence to list.
 type look map[string]setting
 
 const (
-	spacesKey = "spaces"
-	fontKey   = "font"
-	lineKey   = "line"
-	lossKey   = "lost "
+	spacesKey   = "spaces"
+	fontKey     = "font"
+	lineKey     = "line"
+	lossKey     = "lost "
+	relativeKey = "relative"
+	offsetKey   = "offset " // with a key of offsets
 )
 
 type setting struct {
@@ -83,6 +91,11 @@ declarations:
 		for _, m := range marksOfStyle {
 			if on := m.on.MatchString(declaration); on || m.off != nil && m.off.MatchString(declaration) {
 				found[m.typ] = setting{on: on, rank: rank}
+			}
+		}
+		for key, pattern := range offsets {
+			if pattern.MatchString(declaration) {
+				found[offsetKey+key] = setting{rank: rank}
 			}
 		}
 		switch {
@@ -204,6 +217,10 @@ func (r *htmlReader) styled(n *html.Node, in scope) (_ scope, ownLines bool) {
 		if markOfTag[n.Data] == "" && n.Data != "a" && n.Data != "th" && n.Data != "q" { // likewise
 			noteUnclear(n.Data)
 		}
+	} else if slices.ContainsFunc(strings.Fields(attribute(n, "class")), func(class string) bool {
+		return r.sheet.looks["."+class].and(r.sheet.looks[n.Data+"."+class])[lossKey+document.LostHiding].on
+	}) {
+		r.Lost.Add(document.LostHiding)
 	}
 	if css := attribute(n, "style"); css != "" {
 		all = all.and(lookOf(css, isOwnStyle))
@@ -212,9 +229,10 @@ func (r *htmlReader) styled(n *html.Node, in scope) (_ scope, ownLines bool) {
 		in.font = symbolFontIn(face)
 	}
 	for _, m := range marksOfStyle {
-		if all[m.typ].on {
+		isOffset := n.Data == "span" && all[offsetKey+relativeKey].rank > 0 && all[offsetKey+m.typ].rank > 0
+		if all[m.typ].on || isOffset {
 			in = r.with(in, blocks.Mark{Type: m.typ})
-		} else if all.turnsOff(m.typ) {
+		} else if all.turnsOff(m.typ) && m.off != undecorated {
 			in.marks = withoutMark(in.marks, m.typ)
 			r.copied += len(in.marks)
 		}

@@ -51,6 +51,9 @@ func dropClutter(d *document.Document) {
 		return m.Type == "comment" || !slices.ContainsFunc(markTags, func(known markTag) bool { return known.typ == m.Type })
 	})
 	for n := range d.Tree.All() {
+		if n.Attrs[docx.StyleAttr] != nil {
+			d.Lost.Add("Markdown does not show the names of Word's styles")
+		}
 		delete(n.Attrs, "colwidth")
 		delete(n.Attrs, docx.StyleAttr)
 		for _, m := range n.Marks {

@@ -1,7 +1,10 @@
 package document
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/stetsync/stet/blocks"
 )
@@ -33,4 +36,67 @@ func JoinTwinNotes(tree *blocks.Node) {
 		})
 	}
 	join(tree)
+}
+
+// RepeatedNotes are the footnotes that a Word export has several times, since Word gives each reference a note of its own.
+type RepeatedNotes struct {
+	original map[string]string // by each copy's id, that of the first
+	exported map[string]string // by id, the content
+}
+
+// FindRepeatedNotes compares an export that was read back with the manuscript.
+func FindRepeatedNotes(export, manuscript *blocks.Node) RepeatedNotes {
+	r := RepeatedNotes{map[string]string{}, map[string]string{}}
+	body, notes := SplitNotes(manuscript)
+	exists, first := map[string]bool{}, map[string]string{}
+	for _, note := range notes {
+		exists[note.ID] = true
+	}
+	cited := slices.DeleteFunc(References(body), func(id string) bool { return !exists[id] })
+	if _, written := SplitNotes(export); len(written) == len(cited) {
+		for i, note := range written {
+			if r.exported[note.ID] = contentOf(note.Node); first[cited[i]] == "" {
+				first[cited[i]] = note.ID
+			} else {
+				r.original[note.ID] = first[cited[i]]
+			}
+		}
+	}
+	return r
+}
+
+func contentOf(note *blocks.Node) string {
+	var content strings.Builder
+	for n := range note.All() {
+		fmt.Fprintln(&content, n.Type, n.Text, n.Marks)
+	}
+	return content.String()
+}
+
+// Join makes them one again in a tree that has the export's ids. That has the content of whichever was changed. Those that were
+// reworded differently stay apart.
+func (r RepeatedNotes) Join(tree *blocks.Node) {
+	if len(r.original) == 0 {
+		return
+	}
+	kept, changed, renamed := map[string]*blocks.Node{}, map[string]bool{}, map[string]string{}
+	tree.Content = slices.DeleteFunc(tree.Content, func(note *blocks.Node) bool {
+		if note.Type != "footnote" {
+			return false
+		}
+		id := note.Attrs.String("id")
+		original, differs := cmp.Or(r.original[id], id), contentOf(note) != r.exported[id]
+		switch first := kept[original]; {
+		case first == nil:
+			kept[original], changed[original], renamed[id] = note, differs, original
+			return false
+		case differs && !changed[original]:
+			first.Content, changed[original] = note.Content, true
+		case differs && note.PlainText() != first.PlainText():
+			return false
+		}
+		renamed[id] = original
+		return true
+	})
+	NoteMatch{ids: renamed}.Apply(tree)
 }

@@ -23,6 +23,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/net/html/charset"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // Limits on what a file may unpack to. A full-size manuscript with a mark on every word needs under half of each.
@@ -106,7 +110,13 @@ func (a *archive) parse(name string) (*element, error) {
 	if a.xmlItems > maxXMLItems {
 		return nil, ErrTooLarge
 	}
-	decoder := xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff")))) // it expands no entities
+	decoder := xml.NewDecoder(transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop))) // it expands no entities
+	decoder.CharsetReader = func(label string, in io.Reader) (io.Reader, error) {
+		if strings.HasPrefix(strings.ToLower(label), "utf-16") { // which its byte order mark has dealt with
+			return in, nil
+		}
+		return charset.NewReaderLabel(label, in)
+	}
 	open := []*element{{}}
 	var text []byte
 	for {

@@ -70,6 +70,9 @@ func (r *reader) plainText(comment *element) string {
 		case "p", "br", "cr":
 			out.WriteString("\n")
 		case "pPr", "del", "moveFrom":
+			if id := e.child("numPr", "numId").val(); id != "" && id != "0" {
+				r.Lost.Add("the numbers and bullets of lists within comments were left out")
+			}
 			return
 		case "AlternateContent":
 			e = cmp.Or(alternative(e), e)
@@ -128,7 +131,7 @@ func (s *story) commentMark(e *element) bool {
 	case e.name == "commentRangeStart":
 		s.open = append(s.open, c)
 	case c.anchored:
-	case s.last != nil: // it is at a point, but a mark needs some text
+	case s.last != nil && !s.blank: // it is at a point, but a mark needs some text
 		c.coverNode(s.last)
 	default:
 		s.awaiting = append(s.awaiting, c)
@@ -142,6 +145,10 @@ func (s *story) cover(n *blocks.Node) {
 	for _, c := range s.open {
 		c.coverNode(n)
 	}
+	s.coverAwaited(n)
+}
+
+func (s *story) coverAwaited(n *blocks.Node) {
 	for _, c := range s.awaiting {
 		if !c.anchored {
 			c.coverNode(n)

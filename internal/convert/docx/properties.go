@@ -43,7 +43,8 @@ var losses = func() map[string]string {
 		lostPageBreaks:         "pageBreakBefore",
 		lostFormatChanges:      "rPrChange pPrChange tblPrChange trPrChange tcPrChange sectPrChange",
 
-		"tracked changes of cells were accepted":   "cellIns cellDel cellMerge",
+		"tracked changes of cells were accepted":   "cellIns cellMerge",
+		"cells whose deletion was tracked stay":    "cellDel",
 		"the numbers of lines were left out":       "lnNumType",
 		"dots of emphasis were left out":           "em",
 		"the descriptions of tables were left out": "tblCaption tblDescription",
@@ -180,7 +181,7 @@ func (r *reader) format(l look, block *blocks.Node) (marks []blocks.Mark) {
 		isOwnLook := l.paragraph.role != customRole && l.paragraph.role != bodyRole // as a heading's bold is
 		if property.on() {
 			marks = append(marks, blocks.Mark{Type: sw.mark})
-		} else if l.paragraph.inherit[sw.word].on() && (!isOwnLook || sw.mark == "strike") {
+		} else if l.paragraph.inherit[sw.word].on() && (!isOwnLook || sw.mark == "strike" || property != nil) { // a word may stand out by lacking it
 			r.Lost.Add("the formats that the styles of paragraphs give, such as italics, were left out")
 		}
 	}

@@ -18,6 +18,7 @@ type reader struct {
 	*document.Document
 	archive   *archive
 	styles    map[string]style
+	plain     style
 	numbering *numbering
 	comments  *comments
 	notes     map[string]unreadNote // by the name of a reference and its id
@@ -26,7 +27,8 @@ type reader struct {
 	sizes     ownSizes
 
 	symbolFonts    map[string]bool
-	ownNoteNumbers bool // some footnotes are not numbered 1, 2, 3
+	trackedLists   map[string]bool // in which a verdict will add or remove an item
+	ownNoteNumbers bool            // some footnotes are not numbered 1, 2, 3
 
 	copied int   // marks, from one run to the next
 	err    error // the first
@@ -46,13 +48,13 @@ func Read(file []byte, d *document.Document) error {
 	if err != nil {
 		return err
 	}
-	r := &reader{Document: d, archive: a, notes: map[string]unreadNote{}, images: map[string]string{}}
+	r := &reader{Document: d, archive: a, notes: map[string]unreadNote{}, images: map[string]string{}, trackedLists: map[string]bool{}}
 	main := r.relationsOf("").part("officeDocument")
 	body, parts := r.parse(main).child("body"), r.relationsOf(main)
 	if body == nil {
 		return cmp.Or(r.err, errors.New("it is a zip file, but not a Word file"))
 	}
-	r.styles = readStyles(r.parseRelated(parts, "styles"))
+	r.styles, r.plain = readStyles(r.parseRelated(parts, "styles"))
 	r.numbering = readNumbering(r.parseRelated(parts, "numbering"))
 	r.symbolFonts = readSymbolFonts(r.parse(parts.part("fontTable")))
 	r.noteNumbering(r.parse(parts.part("settings")))
@@ -120,7 +122,13 @@ type story struct {
 	fields   []field
 	labels   labels
 	last     *blocks.Node // the last inline node
-	boxes    []*element   // text boxes in the paragraph that is being read
+	blank    bool         // the paragraph that is being read has none yet
+	boxes    []textBox    // in that paragraph
+}
+
+type textBox struct {
+	content *element
+	tracked []blocks.Mark // of the changes around it
 }
 
 // A flow turns a sequence of paragraphs, each of which only says how deep in a list it is, into nested containers.
@@ -131,6 +139,7 @@ type flow struct {
 	lists   []openList
 	change  blocks.Attrs  // tracked, of the break after the last paragraph
 	tracked []blocks.Mark // of the changes around the blocks that are being read
+	boxes   []textBox     // that wait for a break which no verdict takes away
 	dropCap *element      // that the next paragraph starts with
 }
 
@@ -187,10 +196,35 @@ func sharesChange(parent *blocks.Node, mark string) (has, lacks bool) {
 }
 
 func (s *story) dropChange(f *flow) {
-	if f.change != nil {
+	if f.change["deletion"] != nil {
+		s.Lost.Add("paragraph breaks whose deletion was tracked stay, where no paragraph follows them")
+	} else if f.change != nil {
 		s.Lost.Add("tracked paragraph breaks with no paragraph after them were accepted")
-		f.change = nil
 	}
+	if f.change = nil; len(f.boxes) > 0 {
+		s.readBoxes(f)
+		s.dropChange(f)
+	}
+}
+
+// readBoxes puts those that are waiting after the last paragraph.
+func (s *story) readBoxes(f *flow) {
+	boxes, outer := f.boxes, f.tracked
+	f.boxes = nil
+	for _, box := range boxes {
+		s.Lost.Add("text boxes became paragraphs")
+		before := len(f.root.Content)
+		f.tracked = box.tracked
+		s.blocks(box.content, f)
+		for _, block := range f.root.Content[before:] {
+			for _, change := range box.tracked {
+				if !block.IsContainer() {
+					block.Set(change.Type, map[string]any(change.Attrs))
+				}
+			}
+		}
+	}
+	f.tracked = outer
 }
 
 func (s *story) blocks(parent *element, f *flow) {
@@ -243,6 +277,9 @@ var alignments = map[string]string{"center": "center", "right": "right", "end": 
 func (s *story) paragraph(e *element, f *flow) {
 	properties := e.child("pPr")
 	style, named := s.styles[properties.child("pStyle").val()]
+	if !named {
+		style = s.plain
+	}
 	block := blocks.New("paragraph")
 	level := properties.child("outlineLvl").number("val", bodyLevel) + 1
 	if style.role == headingRole {
@@ -251,12 +288,19 @@ func (s *story) paragraph(e *element, f *flow) {
 	switch {
 	case 1 <= level && level <= bodyLevel:
 		block = blocks.New("heading").Set("level", float64(min(level, 6)))
+		if level > 6 {
+			s.Lost.Add("headings below level 6 were raised to it")
+		}
 	case style.role == codeRole:
 		block = blocks.New("codeBlock")
 	}
+	s.blank = true
 	s.runs(f.dropCap, &inline{block, style, f.tracked})
 	f.dropCap = nil
 	s.runs(e, &inline{block, style, f.tracked})
+	if s.blank = false; s.last != nil {
+		s.coverAwaited(s.last)
+	}
 	s.trimNoteStart(block, f)
 
 	if len(block.Content) == 0 && (properties.child("pBdr", "bottom").on() || e.find("rect").attr("hr") == "t") {
@@ -287,13 +331,16 @@ func (s *story) paragraph(e *element, f *flow) {
 	} else if loss != "" {
 		s.Lost.Add(loss)
 	}
+	if it != nil && it.typ == "orderedList" {
+		if len(f.lists) == 0 && s.trackedLists[it.list] {
+			s.Lost.Add("a list that goes on after other text has fixed numbers there, which no verdict on its earlier items changes")
+		}
+		s.trackedLists[it.list] = s.trackedLists[it.list] || f.change != nil
+	}
 	f.add(block, it, style.role == quoteRole)
 
-	boxes := s.boxes
-	s.boxes = nil
-	for _, box := range boxes {
-		s.Lost.Add("text boxes became paragraphs")
-		s.blocks(box, f)
+	if f.boxes, s.boxes = append(f.boxes, s.boxes...), nil; f.change == nil {
+		s.readBoxes(f)
 	}
 }
 
@@ -450,10 +497,28 @@ func (s *story) table(e *element, depth int) *blocks.Node {
 			column += columns
 		}
 		if column > 0 {
-			appendTo(table, row)
+			appendTo(table, trackText(row))
 		}
 	}
 	return table
+}
+
+// trackText gives a row's tracked changes to its text, if none of that has them. Some programs track only the row.
+func trackText(row *blocks.Node) *blocks.Node {
+	for _, change := range changeTags {
+		who, tracked := row.Attrs[change.mark].(map[string]any)
+		if !tracked {
+			continue
+		} else if has, _ := sharesChange(row, change.mark); has {
+			continue
+		}
+		for n := range row.All() {
+			if n.Type == "text" || n.Type == "image" || n.Type == "hardBreak" || n.Type == "footnoteReference" {
+				n.Marks = append(slices.Clip(n.Marks), blocks.Mark{Type: change.mark, Attrs: who})
+			}
+		}
+	}
+	return row
 }
 
 func isEmpty(n *blocks.Node) bool { return n.Type == "paragraph" && len(n.Content) == 0 }

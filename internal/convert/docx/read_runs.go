@@ -87,7 +87,25 @@ func (s *story) hyperlink(e *element, in *inline) {
 // A field is one that has begun and not ended. Its instruction is left out, and its result is kept as text.
 type field struct {
 	instruction []byte
-	address     string // if it is a link
+	address     string       // if it is a link
+	separated   bool         // its result has begun
+	answer      string       // if it is part of a form
+	before      *blocks.Node // the last inline node before it
+}
+
+// answerIn returns what Word shows for a form's tick box or list of choices. The field has no result for those.
+func answerIn(form *element) string {
+	if box := form.child("checkBox"); cmp.Or(box.child("checked"), box.child("default")).on() {
+		return checkedBullet
+	} else if box != nil {
+		return uncheckedBullet
+	}
+	list := form.child("ddList")
+	choices := list.outermost("listEntry")
+	if i := cmp.Or(list.child("result"), list.child("default")).number("val", 0); 0 <= i && i < len(choices) {
+		return choices[i].val()
+	}
+	return ""
 }
 
 const (
@@ -119,19 +137,25 @@ func linkIn(instruction string) string {
 	return found[1]
 }
 
-func (s *story) fieldChar(e *element) {
+func (s *story) fieldChar(e *element, in *inline, marks []blocks.Mark) {
 	switch last := len(s.fields) - 1; {
 	case e.attr("fldCharType") == "begin" && last < maxFieldDepth:
-		s.fields = append(s.fields, field{})
+		s.fields = append(s.fields, field{answer: answerIn(e.child("ffData")), before: s.last})
 	case last < 0:
 	case e.attr("fldCharType") == "separate":
-		s.fields[last] = field{address: linkIn(string(s.fields[last].instruction))}
-		if s.fields[last].address == "" {
-			s.Lost.Add(lostFields)
+		if f := &s.fields[last]; !f.separated {
+			f.address, f.separated = linkIn(string(f.instruction)), true
 		}
 	case e.attr("fldCharType") == "end":
-		if len(s.fields[last].instruction) > 0 { // it had no result
-			s.noteBlankField(string(s.fields[last].instruction))
+		switch f := s.fields[last]; {
+		case f.address != "":
+		case f.separated && s.last != f.before:
+			s.Lost.Add(lostFields)
+		case f.answer != "":
+			s.Lost.Add(lostFields)
+			s.add(blocks.Text(f.answer), in, marks)
+		case len(f.instruction) > 0:
+			s.noteBlankField(string(f.instruction))
 		}
 		s.fields = s.fields[:last]
 	}
@@ -192,7 +216,7 @@ func (s *story) runParts(parent *element, in *inline, marks []blocks.Mark, font 
 			}
 			s.add(blocks.New("hardBreak"), in, marks)
 		case "fldChar":
-			s.fieldChar(part)
+			s.fieldChar(part, in, marks)
 		case "instrText", "delInstrText":
 			if last := len(s.fields) - 1; last >= 0 {
 				s.fields[last].instruction = append(s.fields[last].instruction, part.text...)
@@ -232,7 +256,7 @@ func (s *story) add(n *blocks.Node, in *inline, own []blocks.Mark) {
 		s.fail(ErrTooLarge)
 	}
 	in.block.Content = append(in.block.Content, n)
-	s.last = n
+	s.last, s.blank = n, false
 }
 
 // note reads a footnote or endnote where it is referred to.
@@ -273,7 +297,7 @@ func (s *story) drawing(e *element, in *inline) {
 	for _, part := range parts {
 		switch {
 		case part.name == "txbxContent":
-			s.boxes = append(s.boxes, part)
+			s.boxes = append(s.boxes, textBox{part, slices.DeleteFunc(slices.Clone(in.marks), func(m blocks.Mark) bool { return m.Type == "link" })})
 		case e.name == "object":
 			s.Lost.Add("embedded objects became pictures, or were left out")
 			s.picture(part, nil, in)

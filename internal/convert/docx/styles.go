@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 )
 
 // A style is a named style, with what it takes from those that it is based on.
@@ -56,8 +55,8 @@ var inherited = []struct{ group, name string }{
 	{"rPr", "b"}, {"rPr", "i"}, {"rPr", "u"}, {"rPr", "strike"}, {"rPr", "dstrike"}, {"rPr", "smallCaps"}, {"rPr", "vertAlign"},
 }
 
-// readStyles returns the styles by their ids.
-func readStyles(root *element) map[string]style {
+// readStyles returns the styles by their ids, and that of a paragraph which names none.
+func readStyles(root *element) (_ map[string]style, plain style) {
 	type definition struct {
 		style
 		basedOn string
@@ -100,7 +99,24 @@ func readStyles(root *element) map[string]style {
 		}
 		styles[id] = s
 	}
-	return styles
+	plain.inherit = map[string]*element{}
+	ofParagraphs := []style{plain}
+	for _, e := range root.all() {
+		if e.name == "style" && e.attr("type") == "paragraph" {
+			ofParagraphs = append(ofParagraphs, styles[e.attr("styleId")])
+			if isDefault := e.attr("default"); isDefault == "1" || isDefault == "true" {
+				plain.inherit = styles[e.attr("styleId")].inherit
+			}
+		}
+	}
+	for _, p := range inherited {
+		if value := root.child("docDefaults", p.group+"Default", p.group, p.name); value != nil {
+			for _, s := range ofParagraphs {
+				s.inherit[p.name] = cmp.Or(s.inherit[p.name], value)
+			}
+		}
+	}
+	return styles, plain
 }
 
 // bodyLevel is the outline level of text that is no heading, and also the number of levels in a list.
@@ -183,6 +199,9 @@ type item struct {
 // plainNumber matches the ways to show a number that say no more than "1." does.
 var plainNumber = regexp.MustCompile(`^[(\[]?%(\d)[.)\]:]?\s*$`)
 
+// plainBullet matches those that say no more than a dot does: dashes, shapes, arrowheads, and a symbol font's other than ticks and crosses.
+var plainBullet = regexp.MustCompile(`^[-–—*o·•‣⁃∙⋅§Ø❖➢-➤■-◿\x{f000}-\x{f0fa}]?$`)
+
 // next counts a paragraph with some numbering properties and a style. It returns nil if it is in no list, and what to
 // list if a manuscript cannot show its number as Word does.
 func (n *numbering) next(own *element, s style) (it *item, loss string) {
@@ -203,11 +222,11 @@ func (n *numbering) next(own *element, s style) (it *item, loss string) {
 		return nil, ""
 	case format == "none":
 		return nil, fmt.Sprintf("the words in automatic numbers, as in %.40q, were left out", shown)
-	case format == "bullet" && shown == blankBullet:
+	case format == "bullet" && strings.Trim(shown, blankBullet) == "" && level.child("lvlText") != nil && level.child("lvlPicBulletId") == nil: // LibreOffice drops the space
 		it.continues = true
 	case shown == uncheckedBullet || shown == checkedBullet:
 		it.list, it.typ, it.checked = "", "taskList", shown == checkedBullet
-	case format == "bullet" && utf8.RuneCountInString(shown) > 1:
+	case format == "bullet" && !plainBullet.MatchString(shown):
 		loss = fmt.Sprintf("the bullet %.40q became a plain one", shown)
 	case format != "bullet" && level != nil:
 		it.typ, it.format = "orderedList", numberFormats[format]

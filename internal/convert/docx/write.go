@@ -263,6 +263,13 @@ func (w *writer) paragraph(p *part, f flat, ending string) {
 // styleOf returns the id of a paragraph's style.
 func (w *writer) styleOf(f flat) string {
 	name := f.Attrs.String(StyleAttr)
+	hasRole := f.Type == "heading" || f.Type == "codeBlock" // a paragraph has only one style
+	if hasRole && f.quoted {
+		w.Lost.Add("headings and code within quotes were moved out of them")
+	}
+	if name != "" && (hasRole || f.quoted) && !(f.Type == "heading" && strings.EqualFold(name, "title")) {
+		w.Lost.Add("headings, quotes and code have Word's own styles, in place of those that they came with")
+	}
 	switch {
 	case f.Type == "heading" && strings.EqualFold(name, "title"):
 		return "Title"
@@ -309,6 +316,8 @@ func (w *writer) table(p *part, table *blocks.Node, inNote bool) {
 		p.printf("<w:tr><w:trPr>")
 		if len(row) > 0 && !slices.ContainsFunc(row, func(c blocks.Cell) bool { return c.Type != "tableHeader" }) {
 			p.printf("<w:tblHeader/>")
+		} else if slices.ContainsFunc(row, func(c blocks.Cell) bool { return c.Type == "tableHeader" }) {
+			w.Lost.Add("header cells that do not fill a row became plain cells")
 		}
 		p.printf("%s</w:trPr>", w.rowChanges(table.Content[i]))
 		cells := slices.Concat(reachingDown, row)

@@ -175,6 +175,9 @@ func (w *writer) footnote(id string, inNote bool) string {
 		return ""
 	}
 	const style = `<w:rPr><w:rStyle w:val="FootnoteReference"/></w:rPr>`
+	if w.usedNotes[id] {
+		w.Lost.Add("footnotes that are cited again were written again")
+	}
 	w.usedNotes[id] = true
 	w.ids++
 	number := w.ids
