@@ -103,7 +103,7 @@ paths:
       description: |
         Laptops stop syncing it, and keep their copies with any unsent edits. A request never deletes a later manuscript
         of that name than the one that it found; it answers 503 if it cannot tell. If the cluster has ever been restored, a name that
-        does not exist is deleted too, so that no laptop brings it back. Otherwise that gets 404, and nothing is erased, not even NAME/comments.
+        does not exist is deleted too, so that no laptop brings it back; the answer then has the header `Stet-Absent`. Otherwise that gets 404, and nothing is erased, not even NAME/comments.
       x-level: admin
       responses:
         "204": { description: It is deleted, or was already. Its text leaves the disks within the erase time. }
@@ -717,6 +717,7 @@ paths:
       summary: Start a thread
       description: Its author is the token's holder. The answer is 409 if the text does not have `quote` at `at`.
       x-level: comment
+      parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true
         content:
@@ -743,6 +744,7 @@ paths:
       operationId: resolveThread
       summary: Resolve a thread, or reopen it
       x-level: comment
+      parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true
         content: { application/json: { schema: { type: object, required: [resolved], properties: { resolved: { type: boolean } } } } }
@@ -766,6 +768,7 @@ paths:
       operationId: reply
       summary: Reply in a thread, which reopens it
       x-level: comment
+      parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true
         content:

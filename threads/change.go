@@ -28,6 +28,8 @@ var (
 	ErrConflict = errors.New("conflict")
 )
 
+var errInUse = fmt.Errorf("%w: that id is in use", ErrConflict)
+
 // A Kind says what an action does.
 type Kind string
 
@@ -105,9 +107,15 @@ func (n *Notes) Plan(a Action, by Person) (Plan, error) {
 	thread, exists := n.thread(a.Thread)
 	same := n.filter(func(line *note) bool { return line.Thread == a.Thread && line.ID == a.Remark && line.Text != "" })
 	var own *note
-	if i := slices.IndexFunc(same, n.isOwn); i >= 0 {
-		own = same[i]
+	for _, line := range same {
+		if n.isOwn(line) && (own == nil || line.Reworded > own.Reworded) {
+			own = line
+		}
 	}
+	settlings := n.filter(func(line *note) bool { return line.Thread == a.Thread && line.Text == "" })
+	isRepeat := a.Remark != "" && slices.ContainsFunc(settlings, func(line *note) bool { return line.ID == a.Remark })
+	// A thread that only a reply has opened would be resolved again if that were deleted.
+	staysOpen := !thread.Resolved && (len(settlings) == 0 || !settlings[len(settlings)-1].Resolved)
 	switch {
 	case a.Kind == Delete && a.Remark != "" && exists && thread.Remarks[0].ID == a.Remark && (same[0].Quote != "" || len(thread.Remarks) == 1):
 		return Plan{}, fmt.Errorf("%w: that remark starts its thread; delete the thread instead", ErrConflict)
@@ -115,21 +123,26 @@ func (n *Notes) Plan(a Action, by Person) (Plan, error) {
 		return n.planRetraction(Retraction{Thread: a.Thread, Note: a.Remark}, by)
 	case !exists && a.Kind != Start, a.Kind == Reword && len(same) == 0:
 		return Plan{}, ErrNotFound
-	case own != nil && own.Text == a.Text, a.Kind == Resolve && thread.Resolved, a.Kind == Reopen && !thread.Resolved:
+	case own != nil && own.Text == a.Text, a.Kind == Resolve && (thread.Resolved || isRepeat), a.Kind == Reopen && (staysOpen || isRepeat):
 		return Plan{}, nil
 	case a.Kind == Reword && own == nil:
 		return Plan{}, ErrNotOwn
 	case a.Kind == Reword:
 		reworded := *own
 		reworded.By, reworded.Text, reworded.Edited = by.Name, a.Text, true
+		reworded.Reworded = max(float64(a.Time.UnixMilli()), own.Reworded+1)
 		return n.planRetraction(Retraction{Thread: a.Thread, Note: a.Remark, Replacement: strings.TrimSpace(n.sign(&reworded, by))}, by)
 	case exists && a.Kind == Start, len(same) > 0 && a.Kind == Reply:
-		return Plan{}, fmt.Errorf("%w: that id is in use", ErrConflict)
+		return Plan{}, errInUse
 	}
 	if quote := []rune(a.Quote[:min(len(a.Quote), utf8.UTFMax*(maxQuote+1))]); len(quote) > maxQuote {
 		a.Quote = string(quote[:maxQuote])
 	}
-	return Plan{Patch: n.Append(n.Tie(n.sign(a.note(by.Name), by), a.Book))}, nil
+	line := a.note(by.Name)
+	if a.Kind == Resolve {
+		line.Saw = sightOf(thread.Remarks)
+	}
+	return Plan{Patch: n.Append(n.Tie(n.sign(line, by), a.Book))}, nil
 }
 
 func (n *Notes) filter(keep func(*note) bool) []*note {

@@ -20,6 +20,8 @@ type note struct {
 	Quote     string  `json:"quote,omitempty"`
 	Resolved  bool    `json:"resolved,omitempty"`
 	Edited    bool    `json:"edited,omitempty"`
+	Reworded  float64 `json:"reworded,omitempty"`  // when, so that the later of two wordings counts
+	Saw       string  `json:"saw,omitempty"`       // of a resolving: the remarks that it settles
 	Signature string  `json:"signature,omitempty"` // an imported note has none
 	Book      string  `json:"book,omitempty"`      // see book.go
 
@@ -60,13 +62,18 @@ func parse(name, written string) *note {
 		if fields[key] == nil {
 			return "null"
 		}
-		malformed = json.Unmarshal(fields[key], into) != nil && key != "id" && key != "book" || malformed
+		malformed = json.Unmarshal(fields[key], into) != nil && key != "id" && key != "book" && key != "saw" || malformed
 		return string(fields[key])
 	}
 	n.message = "[" + strings.Join([]string{
 		`"stet note"`, delta.Quote(name), take("thread", &n.Thread), take("id", &n.ID), take("at", &n.At),
 		take("by", &n.By), take("text", &n.Text), take("quote", &n.Quote), take("resolved", &n.Resolved),
-	}, ",") + "]"
+	}, ",")
+	if fields["reworded"] != nil {
+		n.message += "," + take("reworded", &n.Reworded)
+	}
+	n.message += "]"
+	take("saw", &n.Saw)
 	take("signature", &n.Signature)
 	take("book", &n.Book)
 	n.Edited = string(fields["edited"]) == "true"

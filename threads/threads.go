@@ -95,12 +95,14 @@ func (n *Notes) Read(text string) *Notes {
 }
 
 // Threads returns them in the order in which they were started, each with the ranges that are listed under its id.
-// Notes count in the order of their lines, which is the same for everybody. A reply reopens its thread.
+// Notes count in the order of their lines, which is the same for everybody. A reply reopens its thread, and so does one that
+// a resolving had not seen.
 func (n *Notes) Threads(ranges map[string][]text.Stretch) []Thread {
 	threads, index := []Thread{}, map[string]int{}
 	seen, wordings := map[[4]string]bool{}, map[[4]string]string{}
+	superseded := n.superseded()
 	for _, line := range n.lines {
-		if line.Thread == "" || line.repeats(seen) {
+		if line.Thread == "" || superseded[line] || line.repeats(seen) {
 			continue
 		}
 		remark := Remark{ID: line.ID, Text: line.Text, Time: line.time(), Edited: line.Edited, Author: Unverified + line.By}
@@ -122,7 +124,7 @@ func (n *Notes) Threads(ranges map[string][]text.Stretch) []Thread {
 		if thread.Resolved && !line.Resolved && line.Text == "" {
 			thread.Reopened = line.time()
 		}
-		thread.Quote, thread.Resolved = cmp.Or(thread.Quote, line.Quote), line.Resolved
+		thread.Quote, thread.Resolved = cmp.Or(thread.Quote, line.Quote), line.Resolved && (thread.Resolved || line.hasSeen(thread.Remarks))
 		if line.Text != "" {
 			thread.Remarks = append(thread.Remarks, remark)
 		}

@@ -108,6 +108,13 @@ func (o importOptions) run(r *remote, name, file string) error {
 		return errors.New("a file of over 128 MiB cannot be imported; split it into several manuscripts")
 	}
 
+	if o.suggest {
+		if err := r.call(http.MethodGet, "manuscripts?limit=1", nil, nil); err != nil {
+			return err
+		} else if r.answered.Get(api.MarkHeader) == "1" {
+			return errors.New("nothing was changed: the server is of an earlier release, which may ignore --suggest and edit outright; upgrade it, or use its own `stet`")
+		}
+	}
 	stamp := format.Version(body)
 	last, _ := readRecord(file)
 	base := o.base

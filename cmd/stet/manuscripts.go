@@ -42,6 +42,11 @@ func init() {
 		if err := r.call(http.MethodDelete, manuscriptPath(args[0]), nil, nil); err != nil {
 			return err
 		}
+		if r.answered.Get(api.AbsentHeader) != "" {
+			return r.print(map[string]string{"barred": args[0]}, func(w io.Writer) {
+				fmt.Fprintf(w, "There is no manuscript %q, so none was deleted. No laptop can bring one back under that name now.\n", args[0])
+			})
+		}
 		return r.print(map[string]string{"deleted": args[0]}, func(w io.Writer) { fmt.Fprintf(w, "Deleted %q.\n", args[0]) })
 	})
 

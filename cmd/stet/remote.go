@@ -29,6 +29,7 @@ type remote struct {
 	server, token, data string
 	json                bool
 	header              http.Header // sent with each request
+	answered            http.Header // of the last success
 }
 
 // remoteCommand adds a command that calls the API, with the flags that all of those have.
@@ -86,6 +87,7 @@ func (r *remote) open(ctx context.Context, method, path string, body []byte) (io
 		for _, line := range resp.Header.Values(api.LostHeader) {
 			fmt.Fprintln(r.ErrOrStderr(), "Not kept:", line)
 		}
+		r.answered = resp.Header
 		return resp.Body, nil
 	}
 	defer resp.Body.Close()

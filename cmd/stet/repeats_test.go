@@ -3,7 +3,12 @@ package main
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
+
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
 )
 
 func TestACommandThatGotNoAnswerIsNotMadeTwice(t *testing.T) {
@@ -40,4 +45,17 @@ func TestTheExportOfAVersionDoesNotPassForTheFileThatItReplaces(t *testing.T) {
 	d.expect("versions export book 1 f.md", "")
 	d.editFile("f.md", "teh", "the")
 	d.expect("import book f.md", "error: does not say which version")
+}
+
+func TestAServerThatMayIgnoreSuggestGetsNoFile(t *testing.T) {
+	d := newDesk(t)
+	proxy := httputil.NewSingleHostReverseProxy(apitest.Must(url.Parse(d.URLs[0])))
+	proxy.ModifyResponse = func(r *http.Response) error {
+		r.Header.Set(api.MarkHeader, "1")
+		return nil
+	}
+	older := httptest.NewServer(proxy)
+	defer older.Close()
+	d.expect("export book f.md", "")
+	d.expect("import book f.md --suggest --server "+older.URL, "error: earlier release")
 }

@@ -186,7 +186,11 @@ type Error = problem.Error
 func fail(status int, format string, args ...any) error { return problem.New(status, format, args...) }
 
 // MarkHeader is on every answer to a call, so that a client can tell it from a proxy's page.
+// Its value is the Revision.
 const MarkHeader = "Stet-Api"
+
+// Revision is raised when a call gains an option that an older server would ignore, to the caller's harm.
+const Revision = 2
 
 const contentPolicy = "default-src 'none'; sandbox"
 
@@ -203,7 +207,7 @@ func nameInPath(req *http.Request) string {
 func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
 	r := &request{Request: req, w: w, name: nameInPath(req)}
 	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set(MarkHeader, "1")
+	w.Header().Set(MarkHeader, strconv.Itoa(Revision))
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Content-Security-Policy", contentPolicy)
 	allowAnyPage(w)

@@ -395,6 +395,9 @@ func (a *API) ledger(ctx context.Context, name string) (*manuscriptlog.Ledger, e
 	return report.Ledger, err
 }
 
+// AbsentHeader is on the answer to a deletion that has only barred a name.
+const AbsentHeader = "Stet-Absent"
+
 // delete takes the comments first, so that asking again after a failure finishes the job.
 func (a *API) delete(r *request) error {
 	targets, err := a.targetsOf(r.ctx, r.name)
@@ -422,6 +425,9 @@ func (a *API) delete(r *request) error {
 	}
 	if err := a.clearLeftovers(r.ctx, r.name, last.Ledger); err != nil {
 		return err
+	}
+	if book.incarnation == manuscriptlog.UnusedIncarnation {
+		r.w.Header().Set(AbsentHeader, "true")
 	}
 	r.w.WriteHeader(http.StatusNoContent)
 	return nil

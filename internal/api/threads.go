@@ -11,6 +11,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/importer"
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
@@ -112,18 +113,27 @@ func (a *API) listThreads(r *request) error {
 	return r.reply(http.StatusOK, list)
 }
 
-// startThread marks the words before it stores the remark, so that one about the wrong words is never stored.
 func (a *API) startThread(r *request) error {
 	var body NewThread
 	if err := r.decode(&body); err != nil {
 		return err
 	}
-	action := threads.Action{Kind: threads.Start, Thread: cmp.Or(body.ID, threads.NewID()), Text: body.Text, Quote: body.Quote}
+	action := threads.Action{Kind: threads.Start, Thread: cmp.Or(body.ID, r.newID()), Text: body.Text, Quote: body.Quote}
 	if err := action.Check(); err != nil {
 		return err
 	}
+	isChosen := body.ID != "" || r.Header.Get(KeyHeader) != ""
+	return r.posted(action.Thread, a.inTurn(r, action.Thread, func() error {
+		return a.start(r, action, text.Quote{At: body.At, Text: body.Quote}, isChosen)
+	}))
+}
+
+// start marks the words before it stores the remark, so that one about the wrong words is never stored. If the remark is
+// refused, the mark comes off again.
+func (a *API) start(r *request, action threads.Action, words text.Quote, isChosen bool) error {
+	marked := false
 	err := a.annotate(r, r.name, func(ctx context.Context, v *importer.Laptop) error {
-		if body.ID != "" { // it may be a repeat, or another's id
+		if isChosen { // it may be a repeat, or another's id
 			notes, err := a.importer.ReadNotes(ctx, r.job)
 			if err != nil {
 				return err
@@ -132,19 +142,37 @@ func (a *API) startThread(r *request) error {
 			}
 		}
 		action.Book = v.Ledger().FinalBook()
-		patch, err := threads.Highlight(v.Doc(), action.Thread, text.Quote{At: body.At, Text: body.Quote})
+		patch, err := threads.Highlight(v.Doc(), action.Thread, words)
+		if err == nil {
+			err = a.ensureComments(ctx, target{r.name, v.Ledger().Incarnation()})
+		}
 		if err != nil {
 			return err
 		}
+		marked = true
 		return v.Apply(ctx, patch)
 	})
-	if err == nil {
-		_, err = a.ensure(r.ctx, r.name+comments)
-	}
 	if err != nil {
 		return err
+	} else if err = a.addNote(r, action); err == nil || !marked {
+		return err
 	}
-	return r.posted(action.Thread, a.addNote(r, action))
+	isTaken := errors.Is(err, threads.ErrConflict)
+	if refusal, ok := errors.AsType[*Error](err); !isTaken && !(ok && refusal.Status < http.StatusInternalServerError) {
+		return err
+	}
+	return cmp.Or(a.annotate(r, r.name, func(ctx context.Context, v *importer.Laptop) error {
+		if !isTaken {
+			return v.Apply(ctx, threads.Unhighlight(v.Doc(), action.Thread))
+		}
+		own, _ := threads.Highlight(v.Doc(), action.Thread, words) // the rest is the other thread's
+		for i := range own {
+			if len(own[i].Attributes) > 0 {
+				own[i].Attributes = delta.Attributes{{Type: threads.MarkType, Name: action.Thread}}
+			}
+		}
+		return v.Apply(ctx, own)
+	}), err)
 }
 
 func (a *API) replyInThread(r *request) error {
@@ -152,8 +180,8 @@ func (a *API) replyInThread(r *request) error {
 	if err := r.decode(&body); err != nil {
 		return err
 	}
-	action := threads.Action{Kind: threads.Reply, Thread: r.PathValue("thread"), Remark: cmp.Or(body.ID, threads.NewID()), Text: body.Text}
-	return r.posted(action.Remark, a.addNote(r, action))
+	action := threads.Action{Kind: threads.Reply, Thread: r.PathValue("thread"), Remark: cmp.Or(body.ID, r.newID()), Text: body.Text}
+	return r.posted(action.Remark, a.inTurn(r, action.Thread, func() error { return a.addNote(r, action) }))
 }
 
 func (a *API) resolveThread(r *request) error {
@@ -163,11 +191,11 @@ func (a *API) resolveThread(r *request) error {
 	} else if body.Resolved == nil {
 		return fail(http.StatusBadRequest, "say whether the thread is resolved")
 	}
-	action := threads.Action{Kind: threads.Reopen, Thread: r.PathValue("thread"), Remark: threads.NewID()}
+	action := threads.Action{Kind: threads.Reopen, Thread: r.PathValue("thread"), Remark: r.newID()}
 	if *body.Resolved {
 		action.Kind = threads.Resolve
 	}
-	return r.done(a.addNote(r, action))
+	return r.done(a.inTurn(r, action.Thread, func() error { return a.addNote(r, action) }))
 }
 
 func (a *API) rewordRemark(r *request) error {
@@ -181,13 +209,31 @@ func (a *API) rewordRemark(r *request) error {
 // deleteRemarks deletes one, or else the thread and its highlight.
 func (a *API) deleteRemarks(r *request) error {
 	action := threads.Action{Kind: threads.Delete, Thread: r.PathValue("thread"), Remark: r.PathValue("remark")}
-	if err := a.takeBack(r, action); err != nil && !errors.Is(err, threads.ErrNotFound) {
-		return err
-	} else if action.Remark != "" {
-		return r.done(nil)
+	takeBack := func() error {
+		if err := a.takeBack(r, action); !errors.Is(err, threads.ErrNotFound) {
+			return err
+		}
+		return nil
 	}
-	return r.done(a.annotate(r, r.name, func(ctx context.Context, v *importer.Laptop) error {
-		return v.Apply(ctx, threads.Unhighlight(v.Doc(), action.Thread))
+	if action.Remark != "" {
+		return r.done(takeBack())
+	}
+	return r.done(a.inTurn(r, action.Thread, func() error {
+		err := a.annotate(r, r.name, func(ctx context.Context, v *importer.Laptop) error { // meets the book's limits before anything has gone
+			if account := limits.AccountOf(ctx); len(threads.Unhighlight(v.Doc(), action.Thread)) > 0 {
+				return account.MayStore()
+			}
+			return nil
+		})
+		for i := 0; i < 2 && err == nil; i++ { // the second takes any reply that was saved while the first was planned
+			err = takeBack()
+		}
+		if err != nil {
+			return err
+		}
+		return a.annotate(r, r.name, func(ctx context.Context, v *importer.Laptop) error {
+			return v.Apply(ctx, threads.Unhighlight(v.Doc(), action.Thread))
+		})
 	}))
 }
 
@@ -272,13 +318,24 @@ func (a *API) addNote(r *request, action threads.Action) error {
 	if err := cmp.Or(action.Check(), a.mustHaveComments(r)); err != nil {
 		return err
 	}
-	return a.annotate(r, r.name+comments, func(ctx context.Context, v *importer.Laptop) error {
+	var line string
+	var laptop *importer.Laptop
+	err := a.annotate(r, r.name+comments, func(ctx context.Context, v *importer.Laptop) error {
 		patch, err := a.planner(r, action)(v)
 		if err != nil {
 			return err
 		}
+		line, laptop = patch.Text(), v
 		return v.Apply(ctx, patch)
 	})
+	if err != nil || line == "" {
+		return err
+	}
+	saved := threads.Notes{Name: r.name + comments, Vouch: a.access.vouchTo(r.token, r.claims)}
+	if why := saved.Read(laptop.Doc().Text()).Crossed(action, line); why != nil {
+		return a.withdraw(r, line, why)
+	}
+	return nil
 }
 
 // takeBack makes an action that deletes.

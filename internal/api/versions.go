@@ -390,6 +390,9 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if err != nil {
 		return Restored{}, err
 	}
+	if err := limits.AccountOf(ctx).MayStore(); err != nil { // or the version would be refused once the text has gone
+		return Restored{}, err
+	}
 	incarnation := h.stored.Ledger.Incarnation()
 	report, err := a.server.Call(ctx, r.name, link.Discard, incarnation)
 	switch {

@@ -175,6 +175,6 @@ func TestFootnotesComeThroughLibreOfficeOrAreRefused(t *testing.T) {
 	}
 	refusal(t, s, problem.TooMuch, "format=docx", sample("shifted.docx"), "")
 	mustImport(t, s, "", strings.Replace(exportAs(s, "markdown"), " 2015", "", 1), "")
-	mustImport(t, s, "format=docx", editWordPart(t, sample("sound.docx"), "document", "Last", "Final"), "")
+	mustImport(t, s, "format=docx", sample("edited.docx"), "")
 	expectBook(t, s, "One\ufffc here.\nSmith 1990.\nTwo\ufffc there.\nJones 2001.\nThree\ufffc yonder.\nBrown.\nFinal para.")
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
@@ -81,7 +82,7 @@ func (s *sides) noteStrayJoins(mine, theirs []*change, undone map[*change]bool) 
 		if my.Whole || my.Format != nil || my.From == my.To || s.base[my.From] != '\n' {
 			continue
 		}
-		if before := firstAfter(theirs, my.From-1); before != nil && before.Whole && before.From < my.From && (!undone[before] || s.hasMoved(before)) {
+		if before := firstAfter(theirs, my.From-1); before != nil && before.Whole && (before.From < my.From || before.To == my.From) && (!undone[before] || s.hasMoved(before)) {
 			s.lost.Add(fmt.Sprintf(checkItsPlace, excerpt(s.base, my.From)))
 		}
 	}

@@ -1,11 +1,13 @@
 package hooks
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"log/slog"
 	mathrand "math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -93,7 +95,7 @@ type Outbox struct {
 
 type change struct {
 	revision uint64
-	deleted  bool
+	deletion uint64 // the revision of the last one that the backend has yet to hear of, or 0
 	time     time.Time
 	id       string // of its webhook, which retries repeat; empty until the first attempt
 	failures int
@@ -125,9 +127,12 @@ func (o *Outbox) Changed(name string, revision uint64, deleted bool, by manuscri
 			o.deliverAfter(o.every, name)
 		}
 	}
+	if deleted = deleted && revision > c.deletion; deleted {
+		c.deletion = revision
+	}
 	if revision > c.revision {
-		c.revision, c.deleted, c.time = revision, deleted, time.Now()
-	} else if by.IsEmpty() {
+		c.revision, c.time = revision, time.Now()
+	} else if by.IsEmpty() && !deleted {
 		return
 	}
 	c.editors.Join(by)
@@ -229,11 +234,13 @@ func (o *Outbox) encode() ([]wire.Writer, error) {
 			records = append(records, wire.Writer{wire.Version})
 		}
 		w := &records[len(records)-1]
-		w.Text("")
-		c.editors.Write(w)
-		w.Text(name)
-		w.Uint(c.revision)
-		w.Bool(c.deleted)
+		for _, revision := range slices.Compact([]uint64{cmp.Or(c.deletion, c.revision), c.revision}) {
+			w.Text("")
+			c.editors.Write(w)
+			w.Text(name)
+			w.Uint(revision)
+			w.Bool(revision == c.deletion)
+		}
 	}
 	return records, nil
 }
@@ -275,6 +282,10 @@ func (o *Outbox) deliver(name string) {
 	}
 	c.later = manuscriptlog.Editors{}
 	sent := *c
+	precedes := 0 < c.deletion && c.deletion < c.revision // the next manuscript of that name
+	if precedes {
+		sent.revision, sent.editors = c.deletion, manuscriptlog.Editors{}
+	}
 	o.mu.Unlock()
 
 	err := o.send(name, sent)
@@ -288,7 +299,12 @@ func (o *Outbox) deliver(name string) {
 		c.failures++
 		o.deliverAfter(pause/2+mathrand.N(pause/2), name)
 	case c.revision != sent.revision || !c.later.IsEmpty():
-		c.failures, c.editors = 0, c.later
+		if c.failures, c.id = 0, ""; c.deletion == sent.deletion && 0 < c.deletion && c.deletion < c.revision {
+			c.deletion, o.unsaved = 0, true
+		}
+		if !precedes {
+			c.editors = c.later
+		}
 		o.deliverAfter(o.every, name)
 	default:
 		delete(o.changes, name)
@@ -299,7 +315,7 @@ func (o *Outbox) deliver(name string) {
 
 func (o *Outbox) send(name string, c change) error {
 	message := Message{ManuscriptChanged, c.time.UTC(), Data{Manuscript: name, Revision: c.revision, Editors: c.editors}}
-	if c.deleted {
+	if c.deletion == c.revision {
 		message.Type = ManuscriptDeleted
 	}
 	ctx, cancel := context.WithTimeout(o.ctx, deliverWithin)

@@ -88,7 +88,7 @@ func TestAStaleOwnerDoesNotSaveOverTheNewOnesChanges(t *testing.T) {
 	}
 	must(0, stale.Save(t.Context()))
 	changes := startOutbox(t, s, nil, never).changes
-	if got := strings.Join(slices.Sorted(maps.Keys(changes)), " "); got != "current old stale" || !changes["old"].deleted {
+	if got := strings.Join(slices.Sorted(maps.Keys(changes)), " "); got != "current old stale" || changes["old"].deletion != changes["old"].revision {
 		t.Errorf("the next owner finds %s", got)
 	}
 	if both := changes["current"].editors; !slices.Equal(both.Subjects, []string{"ann", "ben"}) || both.Others || !changes["old"].editors.Others {

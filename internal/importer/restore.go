@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"slices"
 
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/conversion"
+	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/textdiff"
 	"github.com/stetsync/stet/internal/versions"
@@ -44,6 +47,10 @@ type Restored struct {
 // Restore edits the manuscript as an import does, so it merges with whatever others are writing. It changes nothing unless
 // the manuscript still has the given Ledger.Incarnation.
 func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64, version versions.Reading, body Restoring) (result Restored, err error) {
+	isDeleted, err := im.deletedThreads(ctx, r, version)
+	if err != nil {
+		return result, err
+	}
 	err = im.Change(ctx, r, func(v *Laptop) error {
 		if v.Ledger().Incarnation() != incarnation {
 			return catalog.ErrErased
@@ -61,7 +68,7 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 		var moves []textdiff.Move
 		hasImported := func(m manuscriptlog.Member) bool { return m.HasImported() }
 		if !body.Discard || slices.ContainsFunc(v.Ledger().Members, hasImported) {
-			if patch, moves, err = c.Restore(present, version.Text, versions.Keys(slices.Concat(v.reading.Long, version.Long)), body.Choice); err != nil {
+			if patch, moves, err = c.Restore(present, withoutDeleted(version.Text, present, isDeleted), versions.Keys(slices.Concat(v.reading.Long, version.Long)), body.Choice); err != nil {
 				return err
 			}
 		}
@@ -86,6 +93,33 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 		return v.restoreLongMarks(c, version, body)
 	})
 	return result, err
+}
+
+// deletedThreads returns the comments of a version that have no thread now. A manuscript that has never had one has none of
+// those, since its program may keep what they say elsewhere.
+func (im *Importer) deletedThreads(ctx context.Context, r *Request, version versions.Reading) (map[string]bool, error) {
+	ids := document.CommentsIn(version.Text)
+	if len(ids) == 0 || !r.MayUseThreads(auth.Read) || r.Slot.ThreadsTooHeavy != nil {
+		return nil, nil
+	} else if l, err := im.ledger(ctx, r.threads()); err != nil || l.Edited == manuscriptlog.NoCut {
+		return nil, err
+	}
+	threads, err := im.ReadThreads(ctx, r)
+	for _, thread := range threads {
+		delete(ids, thread.ID)
+	}
+	return ids, err
+}
+
+// withoutDeleted returns a version without the highlights of deleted threads that the present has lost too.
+func withoutDeleted(version, present delta.Delta, isDeleted map[string]bool) delta.Delta {
+	gone, stays := map[versions.Key]bool{}, document.CommentsIn(present)
+	for id := range isDeleted {
+		if !stays[id] {
+			gone[versions.KeyOf(delta.Attribute{Type: "comment", Name: id})] = true
+		}
+	}
+	return versions.Without(version, gone)
 }
 
 // restoreLongMarks completes a restore that has brought back the Text of a version, or a passage of that. It sets the

@@ -131,15 +131,17 @@ export class Threads {
     const { id = newId(), quote = words } = given;
     // The mark is set at once, while the positions hold. It leaves out the line breaks that open blocks, or it would cover a
     // paragraph that a co-editor is adding there.
-    const attributes = { comment: { [id]: true } };
+    const provisional = given.id ? newId() : id; // a given id may prove to be another thread's
+    const attributes = { comment: { [provisional]: true } };
     const marks = words.split("\n").flatMap((part, i) => [{ retain: i ? 1 : at }, { retain: count(part), attributes }]);
     const marked = length > 0 && doc.edit(marks, { undoable: false });
     try {
       await Promise.all([this.#act({ kind: "start", thread: id, text, quote }), marked]);
     } catch (error) {
-      if (length > 0 && !given.id) await this.#unhighlight(id);
+      if (length > 0) await this.#unhighlight(provisional);
       throw error;
     }
+    if (length > 0 && given.id) await this.#unhighlight(provisional, { [id]: true });
     return id;
   }
 
@@ -205,8 +207,8 @@ export class Threads {
     return this.#doc.query({ book: true }, (ids) => ids).catch(() => undefined);
   }
 
-  async #unhighlight(thread: string) {
-    const attributes = { comment: { [thread]: null } };
+  async #unhighlight(thread: string, instead: Record<string, true> = {}) {
+    const attributes = { comment: { [thread]: null, ...instead } };
     const remove = ({ at, length }: Range) =>
       this.#doc.edit([{ retain: at }, { retain: length, attributes }], { undoable: false });
     await this.#withHighlights((ranges) => Promise.all(ranges.get(thread)?.map(remove) ?? []));

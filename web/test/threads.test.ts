@@ -112,3 +112,11 @@ test("a thread as the editors of 1.0 and 1.1 signed it is verified, and still it
   await threads.reword(thread, id, "Plainer.");
   assert.deepEqual(said(await threads.list()), ["Ann: Plainer."]);
 });
+
+test("a start that is refused leaves the thread with that id on its own words", async (t) => {
+  await server.api("PUT", "rules", "/content?format=markdown", "Hello there. Second.");
+  const { threads } = await open(t, "rules", server.token("Ann"));
+  await threads.start(1, 5, "Cut this.", { id: "rule" });
+  await assert.rejects(threads.start(14, 6, "Keep this.", { id: "rule" }), /in use/);
+  assert.deepEqual((await threads.list())[0].ranges, [{ at: 1, length: 5 }]);
+});

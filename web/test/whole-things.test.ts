@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import type { Page } from "playwright-core";
 import { eventually } from "./harness.js";
-import { paste, select, shows, textOf } from "./page.js";
+import { comment, paste, select, shows, textOf } from "./page.js";
 import { ann, begin, server } from "./stage.js";
 
 const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).last().click();
@@ -74,4 +74,27 @@ test("a paste from Word has the characters that Word shows", async () => {
   );
   await reads(a, "Dose:5 μg of β.");
   await shows(a, "body", /has lost: hidden text/);
+});
+
+test("a file from LibreOffice merges with a change to its last note, and with a comment on its own change", async () => {
+  const a = await openWithNotes("merged");
+  const file = await server.api("GET", "merged", "/content?format=markdown&with_version=true");
+  await server.api("PUT", "merged", "/content", file.replace("2015", "2016"), "text/markdown");
+  await comment(a, "Last para", "Too short?");
+  await press(a, "Export and import");
+  await a.getByLabel("File to import").setInputFiles(sample("edited.docx"));
+  await eventually(async () => assert.match(await textOf(a), /2016.*Final para/s), 20_000);
+});
+
+test("restored words lack the highlight of a thread that has been deleted", async () => {
+  const [a] = await begin("unmarked", "Two blue owls sat.", ann);
+  await server.api("POST", "unmarked", "/threads", '{"id":"t","at":4,"quote":"blue","text":"Why?"}');
+  await keep("unmarked");
+  await server.api("DELETE", "unmarked", "/threads/t");
+  await select(a, "blue ");
+  await a.keyboard.press("Backspace");
+  await compare(a);
+  await press(a, "Restore this passage");
+  await reads(a, "Two blue owls sat.");
+  assert.doesNotMatch(await server.api("GET", "unmarked", "/content?format=delta"), /comment/);
 });

@@ -344,3 +344,29 @@ test("the command takes a schema from a module, guesses nothing with it, and ref
   const other = [Y.encodeStateAsUpdate(prosemirrorToYDoc(fullSchema.node("doc", null, fullSchema.node("codeBlock"))))];
   assert.match(runCommand("other", other, "--schema", module).stderr, /"codeBlock", which the schema lacks/);
 });
+
+test("the command reads every update in a file", async () => {
+  const [doc, updates] = [new Y.Doc(), [] as Uint8Array[]];
+  doc.on("update", (update) => updates.push(update));
+  for (const word of ["Three.", "Two. ", "One. "]) doc.getText("book").insert(0, word);
+  assert.equal(runCommand("dumped", [Buffer.concat(updates)]).status, 0);
+  assert.equal(await exported("dumped", "markdown"), "One. Two. Three.");
+});
+
+test("Quill's indents and descriptions are kept or listed, and so is a caption within an image", async () => {
+  const text = new Y.Doc().getText("quill");
+  text.applyDelta([
+    { insert: { image: "https://example.org/map.png" }, attributes: { alt: "A map" } },
+    { insert: "\npay()" },
+    { insert: "\n", attributes: { "code-block": true, indent: 1 } },
+    { insert: "monthly" },
+    { insert: "\n", attributes: { list: "ordered", indent: 1 } },
+  ]);
+  assert.match((await importYjs(text, into("indents"))).lost.join(), /moved out a level/);
+  assert.match(await exported("indents", "markdown"), /!\[A map\].*\tpay/s);
+
+  const schema = new Schema({ nodes: { doc: { content: "image+" }, image: { content: "text*" }, text: {} } });
+  const captioned = prosemirrorToYDoc(schema.node("doc", null, schema.node("image", null, schema.text("A farm"))), "x");
+  const { lost } = await importYjs(captioned.getXmlFragment("x"), { ...into("captioned"), schema });
+  assert.match(lost.join(), /caption/);
+});

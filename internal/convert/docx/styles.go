@@ -222,7 +222,7 @@ func (n *numbering) next(own *element, s style) (it *item, loss string) {
 		return nil, ""
 	case format == "none":
 		return nil, fmt.Sprintf("the words in automatic numbers, as in %.40q, were left out", shown)
-	case format == "bullet" && strings.Trim(shown, blankBullet) == "" && level.child("lvlText") != nil && level.child("lvlPicBulletId") == nil: // LibreOffice drops the space
+	case format == "bullet" && strings.Trim(shown, blankBullet+"\uf020") == "" && level.child("lvlText") != nil && level.child("lvlPicBulletId") == nil: // LibreOffice writes a symbol font's space
 		it.continues = true
 	case shown == uncheckedBullet || shown == checkedBullet:
 		it.list, it.typ, it.checked = "", "taskList", shown == checkedBullet

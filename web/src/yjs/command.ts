@@ -11,7 +11,7 @@ import { importYjs } from "./index.js";
 
 const usage = `Usage: stet-import-yjs NAME FILE...
 
-Makes the manuscript NAME from a Yjs document, and lists what it could not keep. Each FILE is an update, such as
+Makes the manuscript NAME from a Yjs document, and lists what it could not keep. Each FILE has updates, such as
 Y.encodeStateAsUpdate returns and Hocuspocus stores.
 
   --field FIELD       the shared type to take, if several have text
@@ -26,11 +26,15 @@ Y.encodeStateAsUpdate returns and Hocuspocus stores.
 function load(files: string[]): Y.Doc {
   const doc = new Y.Doc();
   for (const file of files) {
-    const update = readFileSync(file);
+    let rest: Uint8Array = readFileSync(file);
     try {
-      // The second encoding always starts with a zero. The first does so only if it holds nothing but deletions.
-      if (update[0] === 0 && isSecondEncoding(update)) Y.applyUpdateV2(doc, update);
-      else Y.applyUpdate(doc, update);
+      do {
+        const decoder = { arr: rest, pos: 0 };
+        // The second encoding always starts with a zero. The first does so only if it holds nothing but deletions.
+        if (rest[0] === 0 && isSecondEncoding(rest)) Y.readUpdateV2(decoder, doc);
+        else Y.readUpdate(decoder, doc);
+        rest = rest.subarray(decoder.pos);
+      } while (rest.length > 0);
     } catch (error) {
       throw new Error(`${file} is not a Yjs update: ${(error as Error).message}`);
     }

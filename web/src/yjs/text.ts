@@ -16,6 +16,8 @@ export function readText(text: Y.Text, lost: Losses): TreeNode {
     const { list, indent, blockquote, table: row, "code-block": code } = line.style;
     const own = Number(indent ?? 0);
     indents = list && !code ? [...indents.filter((outer) => outer < own), own] : [];
+    if (list && !code && own !== indents.length - 1)
+      lost.add("list items with no item above them were moved out a level");
     if (code) addCode(doc, line, lost);
     else if (list) addListItem(doc, blockOf(line), list, indents.length - 1);
     else if (row) addCell(doc, blockOf(line), row !== lastRow);
@@ -33,7 +35,10 @@ function readLines(text: Y.Text, lost: Losses): Line[] {
     if (insert instanceof Y.AbstractType) {
       lost.add("shared types embedded in the text were left out");
     } else if (typeof insert !== "string") {
-      content.push({ ...readEmbed(insert as object), marks: marksOf(attributes), inline: true });
+      const node = readEmbed(insert as object);
+      const { alt, width, height, ...formats } = attributes;
+      if (node.type === "image") node.attrs = { alt, width, height, ...node.attrs };
+      content.push({ ...node, marks: marksOf(node.type === "image" ? formats : attributes), inline: true });
     } else {
       for (const part of insert.split(/(\r?\n)/)) {
         if (part.endsWith("\n")) {
@@ -88,6 +93,8 @@ function addCode(doc: TreeNode, { content, style }: Line, lost: Losses) {
   let block = doc.content!.at(-1);
   if (block?.type === "codeBlock" && block.attrs!.language === language) append(block, { type: "text", text: "\n" });
   else block = append(doc, { type: "codeBlock", attrs: { language }, content: [] });
+  const indent = Math.min(Number(style.indent ?? 0), 64);
+  if (indent >= 1) append(block, { type: "text", text: "\t".repeat(indent) });
   for (const node of content) {
     if (node.type === "text") append(block, node);
     else lost.add("objects embedded in code were left out");

@@ -1,0 +1,79 @@
+package threads
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// Notes that are written apart have no order of their own. These rules say what they come to.
+
+// brief stands for a remark in a resolving's Saw.
+func brief(id string) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(id))) }
+
+func sightOf(remarks []Remark) string {
+	var all []string
+	for _, r := range remarks {
+		all = append(all, brief(r.ID))
+	}
+	return strings.Join(all, " ")
+}
+
+// hasSeen reports whether a note's author had some remarks. One that does not say is taken to have had them.
+func (n *note) hasSeen(remarks []Remark) bool {
+	if n.Saw == "" {
+		return true
+	}
+	saw := map[string]bool{}
+	for id := range strings.FieldsSeq(n.Saw) {
+		saw[id] = true
+	}
+	return !slices.ContainsFunc(remarks, func(r Remark) bool { return !saw[brief(r.ID)] })
+}
+
+// superseded returns the rewordings whose author has signed a later one of the same remark.
+func (n *Notes) superseded() map[*note]bool {
+	latest, older := map[[4]string]*note{}, map[*note]bool{}
+	for _, line := range n.lines {
+		if line.Reworded == 0 || line.Thread == "" {
+			continue
+		} else if by := n.authorOf(line); by != nil {
+			which := [4]string{line.Thread, line.ID, by.Subject, by.Name}
+			if other := latest[which]; other != nil && other.Reworded >= line.Reworded {
+				older[line] = true
+			} else {
+				older[other], latest[which] = true, line
+			}
+		}
+	}
+	return older
+}
+
+// Crossed says why a line that has been added would be refused now: its thread has been deleted, or started by somebody else.
+func (n *Notes) Crossed(a Action, added string) error {
+	others := n.filter(func(line *note) bool { return line.Thread == a.Thread && line.Text != "" && !line.is(added) })
+	if a.Kind != Start && len(others) == 0 {
+		return ErrNotFound
+	} else if a.Kind == Start && slices.ContainsFunc(others, func(line *note) bool { return line.Quote != "" && !(line.Text == a.Text && n.isOwn(line)) }) {
+		return errInUse
+	}
+	return nil
+}
+
+func (n *note) is(line string) bool { return strings.TrimSpace(n.written) == strings.TrimSpace(line) }
+
+// Without returns the patch that deletes a line.
+func (n *Notes) Without(added string) delta.Delta {
+	var patch delta.Builder
+	for _, line := range n.lines {
+		if line.is(added) {
+			patch.Delete(line.length)
+		} else {
+			patch.Retain(line.length, nil)
+		}
+	}
+	return patch.Delta()
+}
