@@ -1282,7 +1282,7 @@ components:
       type: object
       properties:
         id: { type: integer }
-        reason: { enum: [named, deletion, import, restore, fallback, export] }
+        reason: { enum: [named, deletion, gathered, import, restore, fallback, export], description: "A `gathered` one has the words of many large deletions, all still in place." }
         name: { type: string, description: Only if it is named. }
         author: { type: string, description: "Who named it, or whose change it precedes." }
         time: { type: string, format: date-time, description: When it was stored. }

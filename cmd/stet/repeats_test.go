@@ -9,6 +9,9 @@ import (
 
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/recovery"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
 )
 
 func TestACommandThatGotNoAnswerIsNotMadeTwice(t *testing.T) {
@@ -58,4 +61,13 @@ func TestAServerThatMayIgnoreSuggestGetsNoFile(t *testing.T) {
 	defer older.Close()
 	d.expect("export book f.md", "")
 	d.expect("import book f.md --suggest --server "+older.URL, "error: earlier release")
+}
+
+func TestDeletingANameThatIsNotThereSaysSo(t *testing.T) {
+	restored := new(store.Memory)
+	apitest.Must(recovery.Change(t.Context(), restored, func(s *recovery.Setting) { s.ID = 1 }))
+	s := apitest.New(t, 1).Start(server.Config{Store: restored, Partitions: 1})
+	t.Setenv("STET_SERVER", s.URLs[0])
+	t.Setenv("STET_TOKEN", s.Admin)
+	desk{Site: s, t: t}.expect("delete Libel", "none was deleted")
 }

@@ -129,6 +129,7 @@ func versionPath(name string, rest ...string) string {
 
 var reasonLabels = map[versions.Reason]string{
 	versions.Deletion: "(before a large deletion)",
+	versions.Gathered: "(with the words of many deletions)",
 	versions.Import:   "(before an import)",
 	versions.Restore:  "(before a restore)",
 	versions.Fallback: "(before a merge by paragraphs)",

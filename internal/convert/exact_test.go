@@ -448,6 +448,13 @@ func TestABlockThatLosesItsTypeInAMoveIsListed(t *testing.T) {
 	}
 }
 
+func TestAWordThatLosesAnUnsaidMarkInAMovedBlockOrRowIsListed(t *testing.T) {
+	for _, f := range formats {
+		checkRevision(t, f, 7190)
+		checkRevision(t, f, 8857)
+	}
+}
+
 func TestACitationThatWordDoesNotShowMayFollowItsWords(t *testing.T) {
 	for _, seed := range []uint64{6022, 7899, 7991, 9994} {
 		checkRevision(t, Word, seed)

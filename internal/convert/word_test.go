@@ -44,7 +44,7 @@ func everythingInWord() *document.Document {
 		<ul data-type="taskList"><li data-checked="true">done<li>not yet</ul><hr><pre>x	&lt; y
 z</pre>
 		<table><tr><th colspan=2>Sales<tr><td rowspan=2>1815<td><ul><li>few</ul>
-		<tr data-stet-attrs='{"deletion":{"author":"Ann"}}'><td><table><tr><td>inner</table></table>
+		<tr data-stet-attrs='{"deletion":{"author":"Ann"}}'><td><table><tr><td><del data-author="Ann">inner</del></table></table>
 		<p><img src="SRC" alt="A map"><img src="SRC" width="80"><img src="SRC" width="80" height="10"></p>
 		<aside data-footnote-text="n1"><p>A <span data-comment="c3"><a href="/n">note</a></span>.<p><img src="SRC"></aside>`, "SRC", blocks.ImageSource(picture)))))
 	d.Images = map[string][]byte{blocks.ImageSource(picture): picture}

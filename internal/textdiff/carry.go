@@ -48,6 +48,7 @@ type carrier struct {
 	left     []Block       // the view's blocks, in order
 	vacated  []Block       // the text's
 	arrivals map[int]Block // by where each starts in the edited view, with the Text to insert in its place
+	gained   []string      // the words that they did not have before
 
 	stranded []int
 }
@@ -75,6 +76,9 @@ func (k *carrier) carryMoves(text []Block) {
 			content = slices.Concat(was.Text[:1], content)
 		}
 		within := Change{Patch: InOrder(was.Text, is.Text), from: was.Text, to: is.Text}
+		for _, op := range delta.DiffWords(was.Text, is.Text) {
+			k.gained = append(k.gained, wordsIn(op.Insert)...)
+		}
 		inner, stranded := within.Carry(content)
 		for _, at := range stranded {
 			k.stranded = append(k.stranded, m.From.Start+at)

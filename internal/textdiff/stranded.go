@@ -11,6 +11,16 @@ import (
 // that are typed again elsewhere, and anything in a block that is in doubt.
 func (k *carrier) findStranded() {
 	from, inserters := []rune(k.from.Text()), k.inserters()
+	retypedBlocks := map[int]bool{}
+	isInRetypedBlock := func(at int, c Step) bool { // whose new words replace none, and so take no marks
+		i := blockAt(k.view, at)
+		if i == len(k.view) || c.From > k.view[i].Start || c.To < k.view[i].End {
+			return false
+		} else if _, known := retypedBlocks[i]; !known {
+			retypedBlocks[i] = slices.ContainsFunc(passagesIn(k.view[i]), func(p string) bool { _, typed := inserters[p]; return typed })
+		}
+		return retypedBlocks[i]
+	}
 	for _, s := range k.unsaid.steps {
 		start, end := s.From, s.To
 		switch {
@@ -44,13 +54,15 @@ func (k *carrier) findStranded() {
 				by, inserted := inserters[word]
 				return inserted && (by != i || first != c.From) // where new words take the marks of those that they replace
 			}
-			if c.Format == nil && first < last && slices.ContainsFunc(wordsIn(string(from[first:last])), retyped) {
+			if c.Format == nil && first < last && (slices.ContainsFunc(wordsIn(string(from[first:last])), retyped) || isInRetypedBlock(first, c)) {
 				k.strand(first)
 			}
 		}
 	}
 	k.findInDoubt()
 }
+
+func passagesIn(b Block) []string { return passagesOf(Item{Text: b.words(), prose: true}) }
 
 func (k *carrier) keepsOrRetypes(at int, word string, inserters map[string]int) bool {
 	_, kept := k.change.follow(at)
@@ -65,15 +77,18 @@ func (k *carrier) strand(at int) {
 	}
 }
 
-// inserters returns the step that types each word, or several.
+// inserters returns the step that types each word and passage, or several.
 func (k *carrier) inserters() map[string]int {
 	inserters := map[string]int{}
+	for _, word := range k.gained {
+		inserters[word] = several
+	}
 	for i, c := range k.change.steps {
 		for _, b := range splitBlocks(c.Insert) {
 			if _, moved := k.arrivals[c.From+k.change.shift[i]+b.Start]; moved {
 				continue
 			}
-			for _, word := range wordsIn(b.words()) {
+			for _, word := range append(wordsIn(b.words()), passagesIn(b)...) {
 				if other, seen := inserters[word]; seen && other != i {
 					inserters[word] = several
 				} else {

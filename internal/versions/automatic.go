@@ -26,6 +26,7 @@ type moment struct {
 	relogged uint64 // a second id, which stays the same if an adoption logs the entry again; 0 if id does
 
 	adopted *manuscriptlog.Ledger // that of the state whose adoption is the change, if any
+	run     *run                  // that is the change, if any
 }
 
 const nobody = -1
@@ -41,7 +42,8 @@ func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.
 }
 
 // KeepAllMoments is KeepMoments for a cut, which discards the log afterwards and so may leave nothing for later. Each of
-// its steps has a timeout of its own. Once it has done about as much work as the cut affords, it makes only the most needed.
+// its steps has a timeout of its own. Once it has done about as much work as the cut affords, it makes only the most needed,
+// and gathers the rest.
 func (l Log) KeepAllMoments(timeout func() (context.Context, context.CancelFunc), affords work, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
 	return keeper{l, a, now, lifetime, maxAutomatic, min(affords, workOfACut), timeout}.keep()
 }
@@ -87,6 +89,7 @@ func (k keeper) keepMoments() error {
 	replay := replayer{archive: k.archive}
 	defer replay.close()
 	var recent knownReading
+	kept := map[uint64]bool{}
 	for left := k.affords; len(due) > 0; {
 		if left <= 0 {
 			due = mostNeeded(due, maxMoments)
@@ -112,7 +115,17 @@ func (k keeper) keepMoments() error {
 		if err != nil {
 			return err
 		}
+		for _, m := range due[:made] {
+			kept[m.id] = true
+		}
 		due, left = due[made:], left-spent
+	}
+	if k.most == maxAutomatic { // or the next call makes the rest
+		recent = knownReading{}
+		rest := slices.DeleteFunc(found.moments, func(m moment) bool { return kept[m.id] || found.known.hasHandled(m) })
+		if err := k.gather(found, rest); err != nil {
+			return err
+		}
 	}
 	if len(found.open) == 0 {
 		return nil
@@ -232,11 +245,11 @@ func (s *Set) addMoment(replay *replayer, m moment, v Version) error {
 	}
 	reading := ReadAnyhow(state.Doc, withinMaxMarkBytes)
 	s.work += workToRead(reading)
-	if m.reason == Deletion {
+	if m.reason == Deletion || m.reason == Gathered {
 		// The deletion may be that of text which verdicts had hidden, and then the version is there to bring it back.
 		reading = reading.Undropped()
 	}
-	from := Source{Ledger: state.Ledger}
+	from := Source{Ledger: state.Ledger, Planned: m.reason == Gathered} // the log has never had that text
 	if m.point.edit > 0 {
 		from.begun = &manuscriptlog.Entry{Member: replay.entry.Member, Edits: replay.entry.Edits[:m.point.edit]}
 	}
@@ -250,6 +263,8 @@ type search struct {
 	open       []openRun          // at its cuts and erasures, and not yet large
 	crossesCut bool               // some run is open at one of those, or may go on from one that was
 	erasures   map[uint64]erasure // by the index of the entry that each follows
+
+	breaks []uint64 // the entries after which characters have other names
 
 	known *Set
 	start *startLength
@@ -284,13 +299,16 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 		if err := ledger.Apply(e); err != nil {
 			return err
 		}
+		if e.Kind == manuscriptlog.Cut || e.Kind == manuscriptlog.Adopt {
+			s.breaks = append(s.breaks, index)
+		}
 		switch e.Kind {
 		case manuscriptlog.Edits:
 			s.start.observe(e.Edits)
 			f.entry(index, e.Member, e.Edits)
 		case manuscriptlog.Fallback:
 			id, relogged := momentID(e.Replica, index, 0), momentID(fallbackNote, e.Replica, ledger.Members[e.Member].Count, 0)
-			s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Fallback, e.Member, largeDeletion, relogged, nil})
+			s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Fallback, e.Member, largeDeletion, relogged, nil, nil})
 		case manuscriptlog.Cut: // the next cut's search starts here, and must find the same runs
 			f = newFinder(f.growth, ledger.Members)
 		case manuscriptlog.Adopt:
@@ -304,7 +322,7 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 			loss := run{state: state{growth: f.growth}, deleted: f.growth - growth}
 			if loss.large(s.start.length) && !known.Noted(factErasedOn, ledger.Branch) {
 				id := momentID(adopted.Ledger.Index, adopted.Ledger.Position().Term, index)
-				s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Deletion, nobody, loss.deleted, 0, adopted.Ledger})
+				s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Deletion, nobody, loss.deleted, 0, adopted.Ledger, nil})
 			}
 			s.runs = append(s.runs, f.runs...)
 			f = newFinder(growth, nil)
@@ -364,7 +382,7 @@ func (s *search) judgeRuns(a manuscriptlog.Archive) error {
 			}
 		}
 		if large := r.large(s.start.length); large && !r.erased {
-			s.moments = append(s.moments, moment{stampID(r.stamp), r.state, Deletion, r.member, r.carried + r.deleted, 0, nil})
+			s.moments = append(s.moments, moment{stampID(r.stamp), r.state, Deletion, r.member, r.carried + r.deleted, 0, nil, r})
 		} else if !large && isOpen {
 			s.crossesCut = true
 			s.open = append(s.open, openRun{last, r.carried + r.deleted})

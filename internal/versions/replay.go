@@ -16,6 +16,8 @@ type replayer struct {
 	entry   *manuscriptlog.Entry // that the point is in, if it has been read
 	next    func() (*manuscriptlog.Entry, error, bool)
 	stop    func() // nil until the replay has begun
+
+	spares func(member int, deletion point) bool // if it is set, it says which deletions to leave undone
 }
 
 var errClosed = errors.New("the replay has been closed")
@@ -76,23 +78,26 @@ func (r *replayer) advance(to point) (err error) {
 			return errors.New("the log ends before a version's point")
 		}
 	}
-	e, from := r.entry, r.at.edit
+	e, from := r.entry, r.at
 	if to.entry == r.at.entry {
 		r.at = to
-		return r.apply(e.Edits[from:to.edit])
+		return r.apply(e, from, to.edit)
 	}
 	r.at, r.entry = point{r.at.entry + 1, 0}, nil
-	if from == 0 {
+	if from.edit == 0 && (r.spares == nil || e.Kind != manuscriptlog.Edits) {
 		return r.state.Apply(e)
 	}
 	if err := r.state.Ledger.Apply(e); err != nil {
 		return err
 	}
-	return r.apply(e.Edits[from:])
+	return r.apply(e, from, len(e.Edits))
 }
 
-func (r *replayer) apply(edits []text.Edit) error {
-	for _, edit := range edits {
+func (r *replayer) apply(e *manuscriptlog.Entry, from point, to int) error {
+	for i, edit := range e.Edits[from.edit:to] {
+		if (edit.Kind == text.Delete || edit.Kind == text.Hide) && r.spares != nil && r.spares(e.Member, point{from.entry, from.edit + i}) {
+			continue
+		}
 		if err := r.state.Doc.Apply(edit); err != nil && !errors.Is(err, text.ErrInvalid) {
 			return err
 		}

@@ -154,7 +154,7 @@ func TestACutThatHasSpentItsWorkEndsSoonAndSparesOtherWriters(t *testing.T) {
 	anns, log := l.draft(1, pageNumbered(0)), Of(new(store.Memory), "novel")
 	must(0, keeper{log, l.archive(), time.Now(), time.Hour, maxAutomatic, time.Nanosecond, noTimeout}.keep())
 	set := must(log.Load(t.Context()))
-	if _, kept := set.Find(anns); !kept || len(set.List()) != 2*maxMoments {
+	if _, kept := set.Find(anns); !kept || len(set.List()) != 2*maxMoments+1 { // one gathers the rest
 		t.Errorf("there are %d versions; Ann's is one: %v", len(set.List()), kept)
 	}
 }

@@ -12,6 +12,7 @@
 //	automatic.go  keeping versions of those moments
 //	replay.go     reading the text at each of them
 //	work.go       what that costs, and how much a cut may spend
+//	gather.go     one version for the deletions that a cut cannot afford one each for
 //	notes.go      what one search for them leaves for the next
 //	places.go     where in the manuscript's log each version belongs
 //	editors.go    whose edits each version covers
@@ -42,6 +43,7 @@ type Reason string
 const (
 	Named    Reason = "named"    // a person asked for it
 	Deletion Reason = "deletion" // from just before a large deletion
+	Gathered Reason = "gathered" // the text with some large deletions left undone, which a cut could not give a version each
 	Import   Reason = "import"   // from just before an import
 	Restore  Reason = "restore"  // from just before another version was restored
 	Fallback Reason = "fallback" // from just before a laptop's edits were merged by paragraphs

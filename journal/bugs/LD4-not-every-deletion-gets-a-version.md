@@ -29,3 +29,8 @@ the versions' log) and `TestAQuickDiffTurnsOneTextIntoTheOther`. `TestACutDoesLi
 **Still open.** Beyond those limits, and beyond the work that CC2 allows a cut, D74 is broken. With no limit, D81 is: see AF5 and CC2.
 `TestEachLargeDeletionGetsAVersionHoweverMuchWorkThatIs` is marked as expected to fail. Left to try: keep the edits between the moments, and
 work a version out only when it is read. That needs a new format, since a version is stored with the digest of its whole text.
+
+**The words are no longer lost.** A cut now gathers the deletions that it cannot afford in one more version (`gather.go`): it replays the log once, and leaves
+just those undone. Each draft is there, with its formats and in its place, and can be restored as a passage. That needs no new format, and costs a cut that is
+over its limits one replay and one version. `TestTheWordsOfEveryLargeDeletionAreInSomeVersionHoweverLittleACutAffords` has 1,100 drafts. What stays open is that
+such a deletion has no version of the whole text from just before it.

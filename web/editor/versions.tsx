@@ -22,6 +22,7 @@ interface Version {
 const reasons = {
   named: "Named",
   deletion: "Before a large deletion",
+  gathered: "With the words of many deletions",
   import: "Before an import",
   restore: "Before a restore",
   fallback: "Before offline edits were merged",

@@ -52,10 +52,16 @@ func FindRepeatedNotes(export, manuscript *blocks.Node) RepeatedNotes {
 	for _, note := range notes {
 		exists[note.ID] = true
 	}
+	pasted := map[string]bool{} // such a copy has its own references; see SeparateNotes
+	for n := range body.All() {
+		if n.Type == "footnote" {
+			pasted[n.Attrs.String("id")] = true
+		}
+	}
 	cited := slices.DeleteFunc(References(body), func(id string) bool { return !exists[id] })
 	if _, written := SplitNotes(export); len(written) == len(cited) {
 		for i, note := range written {
-			if r.exported[note.ID] = contentOf(note.Node); first[cited[i]] == "" {
+			if r.exported[note.ID] = contentOf(note.Node); first[cited[i]] == "" || pasted[cited[i]] {
 				first[cited[i]] = note.ID
 			} else {
 				r.original[note.ID] = first[cited[i]]

@@ -43,11 +43,11 @@ var losses = func() map[string]string {
 		lostPageBreaks:         "pageBreakBefore",
 		lostFormatChanges:      "rPrChange pPrChange tblPrChange trPrChange tcPrChange sectPrChange",
 
-		"tracked changes of cells were accepted":   "cellIns cellMerge",
-		"cells whose deletion was tracked stay":    "cellDel",
-		"the numbers of lines were left out":       "lnNumType",
-		"dots of emphasis were left out":           "em",
-		"the descriptions of tables were left out": "tblCaption tblDescription",
+		"tracked changes of cells were accepted":                                  "cellIns cellMerge",
+		"tracked changes of cells were left out, so those that were deleted stay": "cellDel",
+		"the numbers of lines were left out":                                      "lnNumType",
+		"dots of emphasis were left out":                                          "em",
+		"the descriptions of tables were left out":                                "tblCaption tblDescription",
 	} {
 		for name := range strings.FieldsSeq(names) {
 			all[name] = loss

@@ -198,7 +198,7 @@ func (w *writer) changes(attrs blocks.Attrs) (xml string) {
 	return xml
 }
 
-// rowChanges returns the tracked changes of a row, except those that only a part of its text has. A verdict in Word would
+// rowChanges returns the tracked changes of a row, except those that some of its text lacks. A verdict in Word would
 // take the rest away too.
 func (w *writer) rowChanges(row *blocks.Node) string {
 	attrs := maps.Clone(row.Attrs)
@@ -206,7 +206,7 @@ func (w *writer) rowChanges(row *blocks.Node) string {
 		if attrs[change.mark] == nil {
 			continue
 		}
-		if has, lacks := sharesChange(row, change.mark); has && lacks {
+		if _, lacks := sharesChange(row, change.mark); lacks {
 			w.Lost.Add("tracked rows that have other text too became plain rows")
 			delete(attrs, change.mark)
 		}
