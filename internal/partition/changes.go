@@ -50,13 +50,10 @@ func (p *partition) reportCommit(sections []byte) {
 // reportChange tells the outbox of a section if that changes a manuscript. Grants, confirmations and cuts do not.
 func (p *partition) reportChange(n catalog.Section) {
 	changed, deleted, by := false, false, n.Editors
-	err := n.Entries.Each(0, func(index uint64, e *manuscriptlog.Entry) error {
-		if e.Kind == manuscriptlog.Erase && !e.KeepsDetails {
-			p.outbox.Changed(n.Name, index, true, manuscriptlog.Editors{}) // even if the name is used again at once
-		}
+	err := n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {
 		switch e.Kind {
 		case manuscriptlog.Edits, manuscriptlog.Erase, manuscriptlog.Revive, manuscriptlog.Adopt:
-			changed, deleted = true, e.Kind == manuscriptlog.Erase && !e.KeepsDetails
+			changed, deleted = true, e.Kind == manuscriptlog.Erase
 			by.Others = by.Others || e.Kind == manuscriptlog.Adopt || e.Kind == manuscriptlog.Edits && by.IsEmpty()
 		}
 		return nil

@@ -6,7 +6,7 @@
 
 **Cause.** A later change cleared the outbox's one flag.
 
-**Fix.** The outbox keeps the deletion's revision, stores it as one more entry, and sends it first. A discard is no deletion.
+**Fix.** The outbox keeps the deletion's revision, stores it as one more entry, and sends it first. Reporting every Erase was tried, and called a discard a deletion.
 
 **Cost.** The new book's first event comes one `--webhook-every` later.
 
