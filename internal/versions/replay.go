@@ -35,7 +35,7 @@ func (r *replayer) restart() error {
 	if err != nil {
 		return err
 	}
-	*r = replayer{archive: a, state: state, at: point{state.Ledger.Index + 1, 0}}
+	*r = replayer{archive: a, spares: r.spares, state: state, at: point{state.Ledger.Index + 1, 0}}
 	r.next, r.stop = iter.Pull2(func(yield func(*manuscriptlog.Entry, error) bool) {
 		err := a.Each(state.Ledger.Index, a.Last(), func(e *manuscriptlog.Entry) error {
 			if !yield(e, nil) {
