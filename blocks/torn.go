@@ -65,7 +65,25 @@ func StoredTables(text delta.Delta) (tables []*StoredTable) {
 			t.blocks = append(t.blocks, open)
 		}
 	}
+	for _, t := range tables {
+		t.separateMovedRows()
+	}
 	return tables
+}
+
+// separateMovedRows tells apart the two places of each row whose move is only suggested.
+func (t *StoredTable) separateMovedRows() {
+	ends := map[string]int{}
+	for _, b := range t.blocks {
+		if b.column == "" {
+			ends[b.row]++
+		}
+	}
+	for _, b := range t.blocks {
+		if ends[b.row] > 1 {
+			b.row += b.marker.Get("in."+b.row+".insertion", "")
+		}
+	}
 }
 
 func (b *tableBlock) isEnd() bool { return b.marker.Get("end", "") != "" }
@@ -76,24 +94,26 @@ func (t *StoredTable) hasSpans() bool {
 	})
 }
 
-// hasDistinctCells reports whether ids tell its cells apart. A cell is there twice while its move is only suggested.
-func (t *StoredTable) hasDistinctCells() bool {
+// distinct reports whether ids tell its rows apart, and its cells. A cell is there twice while its move is only suggested.
+func (t *StoredTable) distinct() (rows, cells bool) {
 	ends := map[string]bool{}
+	cells = true
 	for _, b := range t.blocks {
-		if path := b.marker.Get("in", ""); b.isEnd() {
-			if ends[path] {
-				return false
+		if path := b.row + b.marker.Get("in", ""); b.isEnd() {
+			if ends[path] && b.column == "" {
+				return false, false
 			}
-			ends[path] = true
+			cells, ends[path] = cells && !ends[path], true
 		}
 	}
-	return len(ends) > 0
+	return len(ends) > 0, cells
 }
 
 // byIDs returns its blocks and its columns in the right order. A row is where its end marker is, and the first row that has a
 // column says where that is.
 func (t *StoredTable) byIDs() (sorted []*tableBlock, columns []string) {
-	if !t.hasDistinctCells() {
+	hasRows, hasCells := t.distinct()
+	if !hasRows {
 		return t.blocks, nil
 	}
 	rows, ranks := map[string]int{}, map[string]int{"": len(t.blocks)}
@@ -110,7 +130,7 @@ func (t *StoredTable) byIDs() (sorted []*tableBlock, columns []string) {
 	}
 	byPlace := func(a, b *tableBlock) int { return cmp.Or(rowOf(a)-rowOf(b), ranks[a.column]-ranks[b.column]) }
 	sorted = slices.SortedStableFunc(slices.Values(t.blocks), byPlace)
-	if t.hasSpans() {
+	if !hasCells || t.hasSpans() {
 		return sorted, nil
 	}
 	previous := ""

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/service"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
@@ -132,4 +133,22 @@ func TestAVerdictYieldsToOneThatAnEarlierReleaseHasSaved(t *testing.T) {
 	crossingIn(t, bobFirst, start, accept, reject, delta.Delta.Text, "is not so")
 	acceptToo := patching(delta.Delta{{Retain: 3}, {Retain: 4, Attributes: delta.Attributes{oldVerdict}}})
 	crossing(t, start, accept, acceptToo, delta.Delta.Text, "is so")
+}
+
+func TestAReaderSeesNoTextThatAnEarlierReleaseHasDropped(t *testing.T) {
+	knownbug.Open(t, "LS17", "it reads is not so")
+	s := &scene{TB: t}
+	var err error
+	s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s.ok(err)
+	ann, reader := s.open(1, nil), s.open(2, nil)
+	reader.options.ReadOnly = true
+	s.ok(s.sync(ann))
+	_, err = ann.Edit(delta.Delta{{Insert: "is "}, {Insert: "not ", Attributes: delta.Attributes{struck, oldVerdict}}, {Insert: "so"}})
+	s.ok(err)
+	s.ok(s.sync(ann))
+	s.ok(s.sync(reader))
+	if got := reader.Doc().Text(); got != "is so" {
+		t.Errorf("it reads %s", got)
+	}
 }

@@ -48,7 +48,7 @@ test("a paste keeps superscript, small capitals, alignment, mentions, footnotes 
   await has(b, "sup:not([data-number]), sub", ["6", "2"]);
   await has(b, "[style*=small-caps]", ["says"]);
   await has(b, "[data-type=mention][data-id='7']", ["@Tom"]);
-  await has(b, "sup[data-number='1'], aside[data-number='1'] em", ["", "Emma"]);
+  await has(b, "sup[data-number='1'], aside[data-number='1'] em", ["\u2060", "Emma"]);
   await has(b, "p[style*=center]", ["The end"]);
   await has(b, "ol[start='7'] li", ["seven", "eight"]);
   assert.deepEqual(await a.locator(".notice").allInnerTexts(), []);

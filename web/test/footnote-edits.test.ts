@@ -148,3 +148,27 @@ for (const [verdict, result] of Object.entries({ Accept: "Goths came./Bury^1 err
       await b.cards().filter({ hasText }).getByRole("button", { name: verdict }).click();
     await a.reads(result);
   });
+
+test("a word that is typed at a paragraph's start stays with it when that is joined across a note", async () => {
+  const [a, b] = await desksWith(book);
+  ben.network.online = false;
+  await b.before("Bury");
+  await b.type("Oh ");
+  await a.before("Bury");
+  await a.keys("Backspace");
+  ben.network.online = true;
+  await meet(a, b);
+  assert.equal(await a.shown(), "Goths^1 came.Oh Bury errs./(1:Gibbon)/End.");
+});
+
+test("an accent that is typed after a paragraph's last reference joins its letter", async () => {
+  const [a, b] = await desksWith(book.replace(" came.", ""));
+  await a.before("Goths");
+  await a.keys("End");
+  const session = await a.page.context().newCDPSession(a.page);
+  await session.send("Input.imeSetComposition", { text: "´", selectionStart: 1, selectionEnd: 1 });
+  await meet(a, b);
+  await session.send("Input.insertText", { text: "é" });
+  await meet(a, b);
+  assert.equal(await b.shown(), "Goths^1é/(1:Gibbon)/Bury errs./End.");
+});

@@ -333,6 +333,19 @@ function editTable({ random, fresh, log }: History, editor: Editor, way: (typeof
   log.push(`${way}: ${shown(editor)}`);
 }
 
+function checkCells(editor: Editor) {
+  const rows = cellsIn(editor);
+  const cells = rows.flatMap((row, y) => row.flatMap(({ text }, x) => (text ? { text, x, y } : [])));
+  for (const a of cells) {
+    assert.equal(a.text.length, 2);
+    for (const b of cells)
+      assert.ok(
+        (a.x === b.x) === (a.text[0] === b.text[0]) && (a.y === b.y) === (a.text[1] === b.text[1]),
+        `${a.text} and ${b.text}`,
+      );
+  }
+}
+
 for (const [what, ways] of Object.entries({ "added and moved": additions, "deleted too": tableEdits }))
   law(`cells keep their rows and columns when those are ${what}`, ["grid"], async (history) => {
     await history.apart(() => {
@@ -341,17 +354,19 @@ for (const [what, ways] of Object.entries({ "added and moved": additions, "delet
         for (let n = 1 + history.random(2); n > 0; n--) editTable(history, editor, pick(history.random, ways));
       }
     });
-    const rows = cellsIn(history.editors[0]);
-    const cells = rows.flatMap((row, y) => row.flatMap(({ text }, x) => (text ? { text, x, y } : [])));
-    for (const a of cells) {
-      assert.equal(a.text.length, 2);
-      for (const b of cells)
-        assert.ok(
-          (a.x === b.x) === (a.text[0] === b.text[0]) && (a.y === b.y) === (a.text[1] === b.text[1]),
-          `${a.text} and ${b.text}`,
-        );
-    }
+    checkCells(history.editors[0]);
   });
+
+law("cells keep their rows and columns when a move of those is suggested", ["grid"], async (history) => {
+  const [ann, ben] = history.editors;
+  await history.apart(() => {
+    editTable(history, ann, pick(history.random, ["moveRow", "moveColumn"]));
+    ben.commands.suggestAs(undefined);
+    editTable(history, ben, pick(history.random, additions.slice(2)));
+  });
+  await history.settleEach([accept, reject]);
+  checkCells(ann);
+});
 
 // 6. When all is settled, each reference has exactly one note.
 

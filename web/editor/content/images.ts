@@ -21,6 +21,7 @@ export const StoredImage = Image.extend<{ manuscript?: Manuscript; inline: boole
       new Plugin({
         props: {
           handleDOMEvents: { paste: (view, event) => takeImages(view, manuscript, event, event.clipboardData) },
+          transformPastedHTML: (html) => withoutBlobs(manuscript, html),
           handleDrop: (view, event, _slice, isMove) =>
             !isMove && takeImages(view, manuscript, event, event.dataTransfer),
         },
@@ -95,6 +96,19 @@ function takeImages(view: EditorView, manuscript: Manuscript, event: Event, data
   return true;
 }
 
+const notOnClipboard = "a picture was not on the clipboard, and was left out; add it from its file";
+
+/** WebKit may offer a paste no data, and then paste a picture itself, under an address that dies with the page. */
+function withoutBlobs(manuscript: Manuscript | undefined, html: string): string {
+  if (!html.includes("blob:")) return html;
+  const { body } = new DOMParser().parseFromString(html, "text/html");
+  const images = body.querySelectorAll('img[src^="blob:"]');
+  if (images.length === 0) return html;
+  for (const img of images) img.remove();
+  manuscript?.report(notOnClipboard);
+  return body.innerHTML;
+}
+
 function moveCursorTo(view: EditorView, { clientX, clientY }: DragEvent) {
   const { doc, tr } = view.state;
   const at = view.posAtCoords({ left: clientX, top: clientY });
@@ -111,7 +125,7 @@ async function storeEmbedded(manuscript: Manuscript, images: Element[]) {
       continue;
     }
     const picture = decodeDataURL(address);
-    if (!picture) manuscript.report("a picture was not on the clipboard, and was left out; add it from its file");
+    if (!picture) manuscript.report(notOnClipboard);
     const src = picture && (await store(manuscript, picture, "a pasted picture"));
     if (src) img.setAttribute("src", src);
     else img.remove();

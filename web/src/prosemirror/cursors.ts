@@ -13,7 +13,6 @@ export function drawCursors(layout: Layout, peers: readonly Peer[]): DecorationS
     const caret = Decoration.widget(head, () => drawCaret(peer), {
       key: `${peer.id} ${peer.name}`,
       side: 1,
-      ignoreSelection: true,
     });
     const style = `background: color-mix(in srgb, ${colorOf(peer)} 18%, transparent)`;
     return anchor === head

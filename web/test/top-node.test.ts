@@ -1,0 +1,29 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Schema } from "prosemirror-model";
+import { schema as basic } from "prosemirror-schema-basic";
+import { EditorState } from "prosemirror-state";
+import { EditorView } from "prosemirror-view";
+import { load, stetPlugin } from "../src/prosemirror/index.js";
+import { eventually, newDir, Server } from "./harness.js";
+import { connect } from "./package.js";
+import { installDOM } from "./schemas.js";
+
+test("a change to the top node's attributes, which are not stored, is reported", async (t) => {
+  await installDOM();
+  const server = await new Server().start();
+  const stet = connect({ url: server.url, token: server.admin, database: newDir() });
+  t.after(() => stet.close().finally(() => server.kill()));
+  const [manuscript, notices] = [await stet.open("book"), [] as string[]];
+  manuscript.on("notice", ({ message }) => notices.push(message));
+  const nodes = basic.spec.nodes.update("doc", { content: "block+", attrs: { language: { default: "en" } } });
+  const state = EditorState.create({ schema: new Schema({ nodes }), plugins: [stetPlugin(manuscript)] });
+  const view = new EditorView(null, { state });
+  load(view);
+  view.dispatch(view.state.tr.setDocAttribute("language", "fr"));
+  view.destroy();
+  await eventually(
+    () => assert.deepEqual(notices, ["the attributes of the document itself could not be kept"]),
+    20_000,
+  );
+});
