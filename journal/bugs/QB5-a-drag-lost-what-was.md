@@ -1,0 +1,13 @@
+# QB5: a drag lost what was typed meanwhile
+
+**Found by** the tester of the clients.
+
+**How it showed.** A co-editor's correction in the dragged words was undone by the drop.
+
+**Cause.** ProseMirror deletes the present selection, and inserts what it held when the drag began.
+
+**Fix.** The dragged slice is taken anew at the drop.
+
+**Cost.** None is known.
+
+**Test.** `web/test/suggested-moves.test.ts`.
