@@ -18,5 +18,8 @@ And it takes its own lock for another's, so it would not play a rollback journal
 **Old directories** are read by `web/src/leveldb.ts`, which is tested against LevelDB on random databases. Opening a copy with LevelDB would have had LS12 again, on the copy.
 Where LevelDB would drop records behind a damaged one, the reader refuses.
 
-**Costs.** 500 edits, each awaited, took 8.1 s against 6.5 s, in one run each on a busy disk. Calls are synchronous: the engine's thread waits for each sync, and
-the application's for that of an image. SQLite does not say which error the system gave.
+**A wrong guess** was that SQLite's blocking calls could run on the engine's thread. On a slow disk the first dial then timed out, and a book opened as `missing`.
+A test of anchors showed it, by failing once in eight runs. Each store now has a thread.
+
+**Costs.** Two more threads for each laptop. Before they were added, 500 awaited edits took 8.1 s against LevelDB's 6.5 s, in one run each on a busy disk.
+SQLite does not say which error the system gave.

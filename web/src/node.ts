@@ -10,10 +10,11 @@ import { fileURLToPath } from "node:url";
 import { Worker } from "node:worker_threads";
 import { setupFor, Stet, type Listener, type Options, type Transport } from "./client.js";
 import { defaultDirectory } from "./directory.js";
-import { openImageStore } from "./images/sqlite.js";
+import type { ImageStore } from "./images/store.js";
 import { keyFile } from "./key-file.js";
 import { lockDirectory } from "./lock.js";
 import type { Setup } from "./messages.js";
+import { openInThread } from "./store-thread.js";
 
 export * from "./client.js";
 
@@ -55,6 +56,8 @@ export function connect(options: Options): Stet {
   const stet: Stet = new Stet(options, images, () => keyFile(join(setup.database, "key.json")), start, maySend);
   return stet;
 }
+
+const openImageStore = (directory: string) => openInThread<ImageStore>({ store: "images", directory });
 
 const startWorker = (workerData: Setup) =>
   new Worker(new URL("./worker-node.js", import.meta.url), { workerData, execArgv: [] });

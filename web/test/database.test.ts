@@ -173,3 +173,19 @@ test("while its images cannot be read, a laptop does not say that all is saved",
   await eventually(() => doc.saved(), 90_000);
   await server.api("GET", "novel", imagePath(src));
 });
+
+test("a slow disk is not taken for a network that is down", { skip }, async (t) => {
+  const server = await new Server().start();
+  t.after(() => server.kill());
+  await server.api("PUT", "novel", "/content?format=markdown", "A book.");
+  const script = `
+    const { connect } = await import(${JSON.stringify(new URL("../lib/node.js", import.meta.url).href)});
+    const stet = connect(${JSON.stringify({ url: server.url, token: server.admin, database: newDir() })});
+    console.log((await stet.open("novel")).text());
+    process.kill(process.pid);`;
+  const slowly = ["-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=fsync", "-e", "inject=fsync:delay_enter=2s"];
+  const shown = await new Promise((resolve) =>
+    execFile("strace", [...slowly, process.execPath, "--input-type=module", "-e", script], (_, out) => resolve(out)),
+  );
+  assert.equal(shown, "\nA book.\n");
+});

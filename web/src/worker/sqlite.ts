@@ -1,4 +1,3 @@
-import { setImmediate as nextTurn } from "node:timers/promises";
 import { Database, type Change } from "../database.js";
 import type { Disk } from "./disk.js";
 
@@ -21,8 +20,10 @@ function extentOf(database: Database, name: string): Extent {
   return keys.length > 0 ? { first: numberIn(keys[0]), next: numberIn(keys.at(-1)!) + 1 } : { first: 0, next: 0 };
 }
 
+export type SQLiteDisk = Disk & { close(): Promise<void> };
+
 /** Opens the manuscripts in a directory, which the caller has locked. */
-export async function openSQLite(directory: string): Promise<Disk & { close(): Promise<void> }> {
+export async function openSQLite(directory: string): Promise<SQLiteDisk> {
   const database = await Database.open(directory);
   /** Each log as it was last written with success. */
   const logs = new Map<string, Extent>();
@@ -41,7 +42,6 @@ export async function openSQLite(directory: string): Promise<Disk & { close(): P
       return stored && decode(stored);
     },
     async commit(writes) {
-      await nextTurn(); // so that the messages which have come meanwhile share the next commit
       const after = new Map<string, Extent>();
       const changes: Change[] = [];
       for (const { name, data, replace, copy, dropCopies, sessions, summary } of writes) {
