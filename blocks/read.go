@@ -57,12 +57,20 @@ func (r *reader) marker(marks delta.Attributes) {
 		r.path = r.path[:max(len(r.path)-1, 0)]
 		return
 	}
-	block := New(cmp.Or(stringIn(marks, "block"), "paragraph"))
+	block := New(cmp.Or(typeIn(marks, "block"), "paragraph"))
 	setAttrs(block, marks, "block.")
 	r.add(block)
 	if kinds[block.Type] != noText {
 		r.block = block
 	}
+}
+
+// typeIn returns the type of node that a mark names. Only words can have the type "text", so that reads as missing.
+func typeIn(marks delta.Attributes, mark string) string {
+	if typ := stringIn(marks, mark); typ != "text" {
+		return typ
+	}
+	return ""
 }
 
 // add puts a block in the containers of r.path. It shares those of the block before as far as the paths agree.
@@ -93,7 +101,7 @@ func (r *reader) text(s string, stored delta.Attributes, marks []Mark) {
 		r.add(r.block)
 	}
 	special := LineBreak
-	atom := stringIn(stored, "atom")
+	atom := typeIn(stored, "atom")
 	if atom != "" {
 		special += Placeholder
 	}

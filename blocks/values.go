@@ -111,7 +111,7 @@ func parsePath(path string) (steps []pathStep) {
 	for part := range strings.SplitSeq(path, "/") {
 		escaped, id, _ := strings.Cut(part, ":")
 		typ, err := url.PathUnescape(escaped)
-		if err == nil && typ != "" && isID(id) && len(steps) < MaxDepth {
+		if err == nil && typ != "" && typ != "text" && isID(id) && len(steps) < MaxDepth {
 			steps = append(steps, pathStep{typ, id})
 		}
 	}

@@ -231,7 +231,7 @@ func (l *Laptop) open(name string, writes [][]byte, at logEnd) (_ *Manuscript, e
 	}
 	options := replica.Options{
 		Name: l.options.Name, Types: l.options.Types, ReadOnly: l.options.ReadOnly != nil && l.options.ReadOnly(name),
-		Cutting: m.cutting, PinExpiry: l.options.PinExpiry, MarkLimit: l.options.MarkLimit,
+		Cutting: m.cutting, PinExpiry: l.options.PinExpiry, MarkLimit: l.options.MarkLimit, Addresses: l.servers,
 	}
 	m.attachHooks(&options)
 	m.core, err = l.replica.Open(name, writes, options)

@@ -168,6 +168,7 @@ const (
 	Reinserted NoticeKind = "reinserted" // text from before the first sync was added as one insertion; nothing needs review
 	Alarm      NoticeKind = "alarm"      // the laptop's state was wrong; it keeps its edits and loads the text afresh
 	Refused    NoticeKind = "refused"    // Status has a new Refusal
+	Dropped    NoticeKind = "dropped"    // an edit could not be kept, as a key for which the metadata has no room; Reason has what it set
 )
 
 var noticeKinds = map[replica.NoticeKind]NoticeKind{
@@ -175,6 +176,7 @@ var noticeKinds = map[replica.NoticeKind]NoticeKind{
 	replica.Reinserted: Reinserted,
 	replica.Alarm:      Alarm,
 	replica.Refused:    Refused,
+	replica.Dropped:    Dropped,
 }
 
 func (h *Hooks) notice(n replica.Notice) {

@@ -185,11 +185,14 @@ func (p Pool) isShared() bool { return p == Answers || p == Offers }
 
 var errNodeBusy = errors.New("too many laptops are catching up on this node at once")
 
+// leastForPushes holds the longest push, with those of its parts that are queued. With less, that could never be saved.
+const leastForPushes = 2 << 20
+
 // Hold counts bytes of memory, unless the subject has too many. Something is always allowed in an empty pool.
 func (a *Account) Hold(pool Pool, bytes int) error {
 	most := int64(a.config.BufferedMiB) << 20
 	if pool == Pushes {
-		most /= 8 // well below what a partition queues for everybody
+		most = max(most/8, leastForPushes) // well below what a partition queues for everybody
 	}
 	held := a.Count(pool, bytes)
 	first := held == int64(bytes)

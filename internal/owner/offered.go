@@ -60,7 +60,7 @@ func (f *Offer) checkLedger() error {
 	return errUnattested
 }
 
-var errUnattested = errors.New("the service has not attested it")
+var errUnattested = errors.New(protocol.Unattested)
 
 // Memory returns about how many bytes the offer's text takes once it is loaded, or 0 if Prepare will refuse to load it.
 func (f *Offer) Memory() int64 {

@@ -50,6 +50,9 @@ type Refusal struct {
 	MergedAt manuscriptlog.Place
 }
 
+// Unattested ends the reason of a NotAdopted, if the offer's attestation is not this service's.
+const Unattested = "the service has not attested it"
+
 // With NotAdopted, these reasons tell a laptop what became of a place that the ledger forgot in format 3.
 const (
 	NeverAttested = "the offered state is of another cluster"

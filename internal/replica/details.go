@@ -65,3 +65,9 @@ func (m *Manuscript) detailsToRepeat(next *manuscriptlog.Ledger, check outboxChe
 	}
 	return append(details, detailsIn(m.outbox.items[check.logged:])...), differ
 }
+
+// onlyNewDetails returns those of some changes that replace no value of a log's, and reports whether others would.
+func onlyNewDetails(changes []text.Detail, next *manuscriptlog.Ledger) (added []text.Detail, differ bool) {
+	added, _ = new(metadata.Details).With(changes...).MergeInto(next.Details, nil)
+	return added, !next.Details.With(added...).Equal(next.Details.With(changes...))
+}

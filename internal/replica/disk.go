@@ -44,9 +44,10 @@ type disk struct {
 	flushedBytes int    // where that entry ends in rows.Data
 
 	// Numbers of writes, which count from 1 at each start. durable <= lastWrite.
-	lastWrite  uint64 // the last that Flush has returned
-	durable    uint64 // the last that the host has synced
-	identityAt uint64 // the last with a changed identity in it
+	lastWrite   uint64 // the last that Flush has returned
+	durable     uint64 // the last that the host has synced
+	identityAt  uint64 // the last with a changed identity in it
+	pushesAfter uint64 // the one that every push waits for; see startPushing
 
 	actions      []unsynced // oldest first
 	acknowledged uint64     // the last action that is durable
@@ -145,16 +146,23 @@ func (id *identity) write(w *wire.Writer) {
 	w.Raw(id.key[:])
 	w.Uint(id.formerID)
 	w.Uint(id.starts)
-	w.Flags(id.forked, id.keepsPin, id.commentOnly)
+	w.Flags(id.forked, id.keepsPin, id.commentOnly, id.neverPushed, id.addresses != "")
 	w.Byte(byte(id.membership))
+	if id.addresses != "" {
+		w.Text(id.addresses)
+	}
 }
 
 func (id *identity) read(r *wire.Reader) {
 	copy(id.key[:], r.Raw(len(id.key)))
 	id.formerID = r.Uint()
 	id.starts = r.Upto(1 << 36)
-	r.Flags(&id.forked, &id.keepsPin, &id.commentOnly)
+	var hasAddresses bool
+	r.Flags(&id.forked, &id.keepsPin, &id.commentOnly, &id.neverPushed, &hasAddresses)
 	id.membership = membership(r.Upto(uint64(releasing)))
+	if id.addresses = ""; hasAddresses {
+		id.addresses = string(r.Raw(int(r.Upto(uint64(len(r.Rest))))))
+	}
 }
 
 // writeLog writes the entries that are new since the last write, or all, and the attestation that goes with them.

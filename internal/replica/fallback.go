@@ -8,7 +8,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/fallback"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/metadata"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
@@ -17,22 +16,24 @@ import (
 type mismatch uint8
 
 const (
-	fits     mismatch = iota
-	erased            // the manuscript was deleted and made again
-	diverged          // the log lacks entries that the laptop has read, so the two have no known version in common
-	forked            // the log has other items in the laptop's stream than those in its outbox
-	released          // the pin under which it wrote is gone
-	damaged           // its own state was wrong
+	fits      mismatch = iota
+	erased             // the manuscript was deleted and made again
+	diverged           // the log lacks entries that the laptop has read, so the two have no known version in common
+	forked             // the log has other items in the laptop's stream than those in its outbox
+	released           // the pin under which it wrote is gone
+	damaged            // its own state was wrong
+	forbidden          // the outbox has an edit that the laptop's role rules out
 )
 
 func (why mismatch) String() string {
 	return [...]string{
-		fits:     "its edits fit the log",
-		erased:   "the manuscript was deleted and made again",
-		diverged: "the service has gone back to an earlier state",
-		forked:   "this laptop's disk is an old or second copy",
-		released: "this laptop's pin was released",
-		damaged:  "its own state was damaged",
+		fits:      "its edits fit the log",
+		erased:    "the manuscript was deleted and made again",
+		diverged:  "the service has gone back to an earlier state",
+		forked:    "this laptop's disk is an old or second copy",
+		released:  "this laptop's pin was released",
+		damaged:   "its own state was damaged",
+		forbidden: "its token may only comment",
 	}[why]
 }
 
@@ -76,6 +77,8 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 		check.mismatch = released
 	case m.condition == rejected:
 		check.mismatch = damaged
+	case m.hasForbidden(check.logged):
+		check.mismatch = forbidden
 	}
 	return check
 }
@@ -169,12 +172,19 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		current = fallback.Unmarked(base, current)
 	}
 	isOtherBook := check.mismatch == erased && !next.Ledger.SharesBook(m.state.Ledger)
+	isForbidden := m.hasForbidden(check.logged)
 	var patch delta.Delta
 	var moved fallback.Rearranged
 	switch {
 	case isOtherBook && !next.Ledger.MayContain(m.state.Ledger): // a restore has put another book in its place
 		notice.Reason += "; this laptop's edits belong to the other one, so only its copy has them"
 		details = nil
+	case isForbidden && m.commentOnly:
+		notice.Reason += "; what was typed before the first sync is only in this laptop's copy"
+		details = nil
+	case isForbidden:
+		notice.Reason += "; this laptop's remarks have been added, but nothing has been deleted"
+		patch, details = fallback.AddAtEnd(passagesOf(mine, read.typed), current), nil
 	case m.onlyComments(check):
 		patch, notice.Skipped = moveAnchors(base, mine, current, check.mismatch == diverged)
 	case m.state.Ledger.Index == 0 && m.member(next.Ledger).Count == 0:
@@ -183,9 +193,10 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	case isOtherBook:
 		notice.Reason += "; of this laptop's edits, only the words that it typed have been added"
 		patch = fallback.AddAtEnd(passagesOf(mine, read.typed), current)
-		details, detailsDiffer = new(metadata.Details).With(details...).MergeInto(next.Ledger.Details, nil)
+		details, detailsDiffer = onlyNewDetails(details, next.Ledger)
 	case m.mayBeLogged(next.Ledger, check):
 		patch, notice.Skipped = fallback.Propose(base, change, current)
+		details, detailsDiffer = onlyNewDetails(details, next.Ledger)
 	default:
 		if read.shared != nil && max(base.Len(), mine.Len()) <= fallback.MaxTraced {
 			moved, change = fallback.Rearrange(base, mine, current, read.shared)
@@ -209,7 +220,7 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	made := remaker{readings: read, doc: next.Doc, by: author}
 	made.do(func() ([]text.Edit, error) { return next.Doc.SetDetails(author, details) })
 	made.merge(moved, patch)
-	if notice.Kind == Reinserted || !isOtherBook {
+	if notice.Kind == Reinserted || !isOtherBook && !isForbidden {
 		made.keepAndAnchor(notice.Kind == Reinserted)
 	}
 	if made.err != nil {
@@ -233,6 +244,9 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 // mayBeLogged reports whether a log may hold more of the outbox than it can be shown to, having forgotten who wrote what.
 func (m *Manuscript) mayBeLogged(next *manuscriptlog.Ledger, check outboxCheck) bool {
 	row := m.member(next)
+	if check.mismatch == released && row.Count < m.loggedCount() { // it has forgotten the whole stream
+		return !m.neverPushed
+	}
 	first := m.loggedCount() + uint64(check.logged) + 1
 	_, remembered := row.OldestWriter()
 	// Only what an earlier run wrote can be on a copy of the disk too.

@@ -153,6 +153,23 @@ func (m *Manuscript) queueEdits(edits []text.Edit, action uint64) {
 	}
 }
 
+// noteIfNeverPushed is called before edits are queued.
+func (m *Manuscript) noteIfNeverPushed() {
+	if m.outbox.edits == 0 && m.phase != following && m.phase != confirming {
+		m.neverPushed, m.disk.identityChanged = true, true
+	}
+}
+
+// startPushing enters a phase in which the laptop pushes. The disk must first cease to say that it never has.
+func (m *Manuscript) startPushing(next phase) {
+	m.outbox.forgetReceipts()
+	m.enter(next)
+	if m.neverPushed {
+		m.neverPushed, m.disk.identityChanged = false, true
+		m.disk.pushesAfter = m.disk.next()
+	}
+}
+
 // confirm moves the laptop to the text's newest cut, if it does not hold that yet. The confirmation joins the stream
 // behind all edits under the old cut, so the service cannot release that cut before it has them. One that follows a
 // Leave is never logged, but until that Leave is, it keeps a later grant from releasing the cut.
@@ -176,6 +193,9 @@ func (m *Manuscript) dropLogged(n int, window func(i int) uint32) {
 		if it := &m.outbox.items[i]; it.kind == manuscriptlog.Edits {
 			m.options.OnLogged(&it.edit, window(i))
 		}
+	}
+	if len(detailsIn(m.outbox.items[:n])) > 0 {
+		m.details = nil
 	}
 	m.outbox.remove(n)
 }
@@ -201,7 +221,7 @@ func (m *Manuscript) Push(n int) [][]byte {
 		return m.takeMessages()
 	}
 	// What was read from the disk may not have been synced by the last run. It is once this run's first write is.
-	if m.formerID != 0 || m.disk.durable == 0 || o.sent == len(o.items) {
+	if m.formerID != 0 || m.disk.durable < max(1, m.disk.pushesAfter) || o.sent == len(o.items) {
 		return m.takeMessages()
 	}
 	flying := o.bytesInFlight()

@@ -8,9 +8,10 @@
  * @module
  */
 
-import { setupFor, Stet, type Options } from "./client.js";
+import { setupFor, Stet, type Listener, type Options, type Transport } from "./client.js";
 import { databasePrefix } from "./device.js";
 import { openImageStore } from "./images/indexeddb.js";
+import type { Setup } from "./messages.js";
 import { channelName, type FromTab, type FromWorker, type ToTabs } from "./tabs.js";
 
 export * from "./client.js";
@@ -37,59 +38,87 @@ export function connect(options: BrowserOptions): Stet {
   const wasm = new URL(options.wasmUrl ?? new URL("./stet.wasm", import.meta.url), location.href);
   const setup = setupFor(options, databasePrefix(options.url), wasm.href);
   const keyStorage = () => localStorage;
-  return new Stet(options, openImageStore(setup.database), keyStorage, (listener) => {
-    const worker = options.workerUrl
-      ? new Worker(options.workerUrl, { type: "module" })
-      : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
-    worker.onerror = (event) => listener.fail(event.message || "the worker could not be loaded; set workerUrl");
-    worker.onmessage = async ({ data }: MessageEvent<FromWorker>) => {
-      // A laptop that cannot start at all says so. But a tab that another has served may have edits to keep.
-      if (data.goesOn && ((await isLed(setup.database)) || engine)) return;
-      worker.terminate();
-      listener.fail(data.error);
-    };
-    const tab = crypto.randomUUID();
-    worker.postMessage({ ...setup, tab });
+  return new Stet(options, openImageStore(setup.database), keyStorage, (listener) =>
+    whileShown(() => joinTabs(options, setup, listener)),
+  );
+}
 
-    const open = (to: string) => new BroadcastChannel(channelName(setup.database, to));
-    const [toEngine, fromEngine, toAll] = [open("engine"), open(tab), open("tabs")];
-    const post = (message: FromTab) => toEngine.postMessage(message);
-    let engine = ""; // the id of the one that is running
-    let received = 0; // how many messages it has sent to this tab
-    const hear = ({ data }: MessageEvent<ToTabs>) => {
-      if (data.message === undefined) {
-        if (data.engine === engine && (data.count ?? 0) <= received) return; // nothing has changed or been missed
-      } else {
-        if (data.engine !== engine) return; // it is late, from an engine that has died
-        received++;
-        if (data.count === received) return listener.message(data.message);
-      }
-      // It is another engine, or some messages are missing. Either way the sessions are taken up from where they are.
-      engine = data.engine;
-      received = data.count ?? 0;
-      listener.ready();
-      post({ tab }); // if that was a dead engine's late answer, the live one will correct it
-    };
-    // The engine learns from this lock when the tab has gone, so it must not hear of the tab before the lock is held.
-    let release = () => {};
-    const closed = new Promise<void>((resolve) => (release = resolve));
-    let isClosed = false;
-    void navigator.locks.request(fromEngine.name, async () => {
-      if (isClosed) return;
-      toAll.onmessage = fromEngine.onmessage = hear;
-      post({ tab });
-      const asking = setInterval(() => isClosed || post({ tab }), askEvery);
-      await closed;
-      clearInterval(asking);
-    });
-    return {
-      send: (message) => post({ tab, engine, message }),
-      async close() {
-        isClosed = true;
-        worker.terminate();
-        for (const channel of [toEngine, fromEngine, toAll]) channel.close();
-        release();
-      },
-    };
+/**
+ * A browser may keep a page that was left, frozen, for its Back button. WebKit then takes the page's lock away, and lets its
+ * worker keep the engine's. So such a page leaves the other tabs, and joins them anew if it is shown again.
+ */
+function whileShown(join: () => Transport): Transport {
+  let joined: Transport | undefined = join();
+  const closing = new AbortController();
+  const leave = async () => {
+    const left = joined?.close();
+    joined = undefined;
+    await left;
+  };
+  const { signal } = closing;
+  addEventListener("pagehide", ({ persisted }) => void (persisted && leave()), { signal });
+  addEventListener("pageshow", () => (joined ??= join()), { signal });
+  return {
+    send: (message) => joined?.send(message),
+    close() {
+      closing.abort();
+      return leave();
+    },
+  };
+}
+
+function joinTabs(options: BrowserOptions, setup: Setup, listener: Listener): Transport {
+  const worker = options.workerUrl
+    ? new Worker(options.workerUrl, { type: "module" })
+    : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+  worker.onerror = (event) => listener.fail(event.message || "the worker could not be loaded; set workerUrl");
+  worker.onmessage = async ({ data }: MessageEvent<FromWorker>) => {
+    // A laptop that cannot start at all says so. But a tab that another has served may have edits to keep.
+    if (data.goesOn && ((await isLed(setup.database)) || engine)) return;
+    worker.terminate();
+    listener.fail(data.error);
+  };
+  const tab = crypto.randomUUID();
+  worker.postMessage({ ...setup, tab });
+
+  const open = (to: string) => new BroadcastChannel(channelName(setup.database, to));
+  const [toEngine, fromEngine, toAll] = [open("engine"), open(tab), open("tabs")];
+  const post = (message: FromTab) => toEngine.postMessage(message);
+  let engine = ""; // the id of the one that is running
+  let received = 0; // how many messages it has sent to this tab
+  const hear = ({ data }: MessageEvent<ToTabs>) => {
+    if (data.message === undefined) {
+      if (data.engine === engine && (data.count ?? 0) <= received) return; // nothing has changed or been missed
+    } else {
+      if (data.engine !== engine) return; // it is late, from an engine that has died
+      received++;
+      if (data.count === received) return listener.message(data.message);
+    }
+    // It is another engine, or some messages are missing. Either way the sessions are taken up from where they are.
+    engine = data.engine;
+    received = data.count ?? 0;
+    listener.ready();
+    post({ tab }); // if that was a dead engine's late answer, the live one will correct it
+  };
+  // The engine learns from this lock when the tab has gone, so it must not hear of the tab before the lock is held.
+  let release = () => {};
+  const closed = new Promise<void>((resolve) => (release = resolve));
+  let isClosed = false;
+  void navigator.locks.request(fromEngine.name, async () => {
+    if (isClosed) return;
+    toAll.onmessage = fromEngine.onmessage = hear;
+    post({ tab });
+    const asking = setInterval(() => isClosed || post({ tab }), askEvery);
+    await closed;
+    clearInterval(asking);
   });
+  return {
+    send: (message) => post({ tab, engine, message }),
+    async close() {
+      isClosed = true;
+      worker.terminate();
+      for (const channel of [toEngine, fromEngine, toAll]) channel.close();
+      release();
+    },
+  };
 }

@@ -37,15 +37,17 @@ export const opLength = (op: Op): number =>
 export const length = (delta: Delta): number => delta.reduce((n, op) => n + opLength(op), 0);
 export const textOf = (delta: Delta): string => delta.map((op) => op.insert ?? "").join("");
 
-// To work on attributes, they are spread out to one entry for each mark, with "\0" between its type and its name.
+// To work on attributes, they are spread out to one entry for each mark, with a separator between its type and its name.
+// That has half of a surrogate pair, which no stored type can have.
+const separator = "\0\udc00";
 type Marks = Map<string, Value | null>;
 
 function spread(attributes: Attributes = {}): Marks {
   const marks: Marks = new Map();
   for (const [type, value] of Object.entries(attributes)) {
-    if (Array.isArray(value)) for (const name of value) marks.set(`${type}\0${name}`, true);
+    if (Array.isArray(value)) for (const name of value) marks.set(`${type}${separator}${name}`, true);
     else if (value && typeof value === "object")
-      for (const name in value) marks.set(name ? `${type}\0${name}` : type, value[name]);
+      for (const name in value) marks.set(name ? `${type}${separator}${name}` : type, value[name]);
     else if (value !== undefined) marks.set(type, value);
   }
   return marks;
@@ -55,10 +57,10 @@ function gather(marks: Iterable<[string, Value | null]>, form: "insert" | "retai
   const types = new Map<string, [name: string, Value | null][]>();
   for (const [key, value] of [...marks].sort(([a], [b]) => (a < b ? -1 : 1))) {
     if (form === "insert" && value === null) continue;
-    const at = key.indexOf("\0");
+    const at = key.indexOf(separator);
     const type = at < 0 ? key : key.slice(0, at);
     if (!types.has(type)) types.set(type, []);
-    types.get(type)!.push([at < 0 ? "" : key.slice(at + 1), value]);
+    types.get(type)!.push([at < 0 ? "" : key.slice(at + separator.length), value]);
   }
   if (types.size === 0) return undefined;
   const join = (same: [string, Value | null][]) => {

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"runtime/debug"
 	"strings"
 	"syscall/js"
 	"time"
@@ -75,9 +76,11 @@ func random() uint64 {
 	return binary.LittleEndian.Uint64(b[:])
 }
 
-// The collector keeps Go's defaults. Making it rarer, or pausing it, opens books faster, but WebAssembly's memory has a
-// ceiling that the collector does not know of, and reaching that kills the engine.
+// memoryLimit has the collector keep well below WebAssembly's 4 GiB, since reaching that kills the engine.
+const memoryLimit = 2 << 30
+
 func main() {
+	debug.SetMemoryLimit(memoryLimit)
 	if started := js.Global().Get("stetProofs"); started.Truthy() {
 		serveProofs(started)
 	}

@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/stetsync/stet/delta"
 )
@@ -46,6 +48,47 @@ func tooBulky(d delta.Delta) bool {
 		}
 	}
 	return false
+}
+
+// maxDepth is well within what JSON.stringify can take before its stack overflows.
+const maxDepth = 500
+
+// shallow gives a page each value that nests deeper as a string of its JSON.
+func shallow(d delta.Delta) delta.Delta {
+	hasDeep := func(op delta.Op) bool { return slices.ContainsFunc(op.Attributes, isTooDeep) }
+	if !slices.ContainsFunc(d, hasDeep) {
+		return d
+	}
+	d = slices.Clone(d)
+	for i := range d {
+		marks := slices.Clone(d[i].Attributes)
+		for j, a := range marks {
+			if isTooDeep(a) {
+				marks[j].Value = string(marshal(a.Value))
+			}
+		}
+		d[i].Attributes = marks
+	}
+	return d
+}
+
+func isTooDeep(a delta.Attribute) bool {
+	if len(a.Value) <= 2*maxDepth || strings.Count(a.Value, "[")+strings.Count(a.Value, "{") <= maxDepth {
+		return false
+	}
+	tokens := json.NewDecoder(strings.NewReader(a.Value))
+	tokens.UseNumber()
+	for depth := 0; depth <= maxDepth; {
+		switch token, err := tokens.Token(); {
+		case err != nil:
+			return false
+		case token == json.Delim('[') || token == json.Delim('{'):
+			depth++
+		case token == json.Delim(']') || token == json.Delim('}'):
+			depth--
+		}
+	}
+	return true
 }
 
 // failSessions ends the sessions of all pages that have the manuscript open. It goes on syncing.

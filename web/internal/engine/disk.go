@@ -139,6 +139,14 @@ func (m *manuscript) leave(discard bool, done leaver) {
 	}
 }
 
+// stay takes back a leaving that is still waiting, since a page wants the manuscript again.
+func (m *manuscript) stay() {
+	if m.laptop.Stay() {
+		m.failLeavers(fmt.Errorf("%s was opened again before it could be left", m.name))
+		m.engine.Touch(m.name)
+	}
+}
+
 // reportRefusedLeave ends the wait for a leave that the service will not allow. The laptop goes on trying.
 func (m *manuscript) reportRefusedLeave() {
 	why := m.refusal()

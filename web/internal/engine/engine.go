@@ -34,14 +34,14 @@ type Host interface {
 
 // Config is what an engine starts with.
 type Config struct {
-	Token, Name   string
-	Tab           string     // the one that ends with this engine
-	Awaited       []string   // the tabs that are open now, and may have had sessions with the engine before
-	Types         text.Types // those that do not behave as an undeclared type would
-	MarkLimit     int        // on the marks that pages are shown on one character; 0 for none
-	PinExpiryDays float64    // for manuscripts that are only looked at; 0 for never
-	Stored        []Summary  // the manuscripts on the disk
-	LeaveRecords  []byte     // as Host.KeepLeaveRecords was last given
+	Token, Name, URL string
+	Tab              string     // the one that ends with this engine
+	Awaited          []string   // the tabs that are open now, and may have had sessions with the engine before
+	Types            text.Types // those that do not behave as an undeclared type would
+	MarkLimit        int        // on the marks that pages are shown on one character; 0 for none
+	PinExpiryDays    float64    // for manuscripts that are only looked at; 0 for never
+	Stored           []Summary  // the manuscripts on the disk
+	LeaveRecords     []byte     // as Host.KeepLeaveRecords was last given
 }
 
 // An Engine is one laptop. After any call, its host calls Poll.
@@ -293,7 +293,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Ac
 		opened, err = replica.Open(writes, replica.Options{
 			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.receivePresence,
 			PinExpiry: time.Duration(e.config.PinExpiryDays * 24 * float64(time.Hour)),
-			MarkLimit: e.config.MarkLimit, Cutting: m.cutting, CatchingUp: m.catchingUp, Random: e.random,
+			MarkLimit: e.config.MarkLimit, Cutting: m.cutting, CatchingUp: m.catchingUp, Random: e.random, Addresses: []string{e.config.URL},
 		})
 	})
 	m.whenIdle(func() {
@@ -332,7 +332,12 @@ func (m *manuscript) loaded() bool {
 	}
 	s := m.laptop.Status()
 	hasText := m.laptop.Ledger().Index > 0 || s.Unsaved > 0 || s.Following
-	return hasText || s.AwaitsOwnEdits || s.Refusal != nil || m.engine.offline || m.onlyToLeave
+	return hasText || s.AwaitsOwnEdits || s.Refusal != nil || m.engine.offline || m.onlyToLeave || m.isPutOff()
+}
+
+// isPutOff reports whether the service keeps having the laptop ask again, for far longer than a change of owner takes.
+func (m *manuscript) isPutOff() bool {
+	return m.laptop.Asks() > 8 && m.engine.now-m.loadedAt > 20*time.Second
 }
 
 // A notice is something that the writer should be told.
@@ -347,7 +352,7 @@ const maxUnheard = 10
 
 func (m *manuscript) notice(n replica.Notice) {
 	// A refusal is part of the status.
-	kind, ok := map[replica.NoticeKind]string{replica.FellBack: "fallback", replica.Alarm: "alarm"}[n.Kind]
+	kind, ok := map[replica.NoticeKind]string{replica.FellBack: "fallback", replica.Alarm: "alarm", replica.Dropped: "dropped"}[n.Kind]
 	if !ok {
 		return
 	}

@@ -78,6 +78,7 @@ func (s *session) startOpening(r request) {
 	} else if s.err != nil {
 		s.fail(s.err)
 	} else {
+		s.stay()
 		s.startTask(func() { s.open(r) })
 	}
 }
@@ -111,7 +112,7 @@ func (s *session) open(r request) {
 		s.resume(r, old)
 	} else {
 		s.page = s.views.NewPage()
-		if loaded := append(s.sendAhead(reading).AppendJSON([]byte(fmt.Sprintf(`{"type":"loaded","protocol":%d,"doc":`, pageProtocol))), '}'); old == nil && s.diskFailing {
+		if loaded := append(s.sendAhead(shallow(reading)).AppendJSON([]byte(fmt.Sprintf(`{"type":"loaded","protocol":%d,"doc":`, pageProtocol))), '}'); old == nil && s.diskFailing {
 			s.queue(loaded)
 		} else {
 			s.hold(0, loaded)

@@ -116,7 +116,7 @@ func (s *session) updateJSON(u *view.Update) []byte {
 		Caret   *int        `json:"caret,omitempty"`
 		Selects int         `json:"selects"`
 	}{"update", u.Moves, u.Undo, u.Caret, s.selects})
-	return append(u.Patch.AppendJSON(append(rest[:len(rest)-1], `,"patch":`...)), '}')
+	return append(shallow(u.Patch).AppendJSON(append(rest[:len(rest)-1], `,"patch":`...)), '}')
 }
 
 // takeAnswer hears what the page has done with the last update.

@@ -170,13 +170,14 @@ export class Host {
 
   /** What the engine can call: the other side of `Host` in ../../internal/engine/engine.go. */
   #imports(stored: Summary[], leaveRecords?: string) {
-    const { name, types, pinExpiryDays, markLimit, tab } = this.#setup;
+    const { name, url, types, pinExpiryDays, markLimit, tab } = this.#setup;
     const token = this.#tokens.join(" ");
     const { post, fail } = this.#platform;
     return {
       config: JSON.stringify({
         token,
         name,
+        url,
         types,
         pinExpiryDays,
         markLimit,

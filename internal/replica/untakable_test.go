@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/internal/metadata"
+	"github.com/stetsync/stet/text"
+)
+
+func (a *actor) listen() *[]Notice {
+	var told []Notice
+	a.options.OnNotice = func(n Notice) { told = append(told, n) }
+	return &told
+}
+
+func TestACommentersTextFromBeforeTheFirstSyncHoldsNothingUp(t *testing.T) {
+	s := sceneWith(t, "Some text.")
+	cat := s.open(3, nil)
+	told := cat.listen()
+	_, err := cat.Insert(0, "stray")
+	s.ok(err)
+	s.connectCommenter(cat)
+	s.comment(cat, "text")
+	s.ok(s.sync(cat))
+	s.ok(s.sync(s.ann))
+	if anchored(s.ann, "text") != "text" || len(*told) != 1 || (*told)[0].Copy.Text() != "stray" {
+		t.Errorf("Ann reads %v, and the commenter is told %v", s.ann.Doc().Delta(), *told)
+	}
+}
+
+func TestACommentersDeletionHoldsUpNoLaterRemark(t *testing.T) {
+	s := sceneWith(t, "First.\n")
+	told := s.bob.listen()
+	s.bob.link.Close()
+	_, err := s.bob.Delete(0, 7)
+	s.ok(err)
+	_, err = s.bob.Insert(0, "Later.\n")
+	s.ok(err)
+	s.bob.link = s.service.ConnectAdder()
+	s.bob.Reset()
+	s.ok(s.sync(s.bob))
+	s.ok(s.sync(s.ann))
+	if got := strings.Fields(s.ann.Doc().Text()); fmt.Sprint(got) != "[First. Later.]" || len(*told) != 1 || (*told)[0].Kind != FellBack {
+		t.Errorf("Ann reads %q, and the commenter is told %v", got, *told)
+	}
+}
+
+func TestKeysThatHaveNoRoomHoldUpNoText(t *testing.T) {
+	s := sceneWith(t, ".")
+	writers := []*actor{s.ann, s.bob, s.open(3, nil), s.open(4, nil)}
+	for _, a := range writers {
+		s.ok(s.sync(a))
+	}
+	last := writers[3]
+	told := last.listen()
+	for i, a := range writers {
+		for k := range text.MaxMetadata {
+			s.ok(a.SetDetails(DetailsChange{Metadata: map[string]string{fmt.Sprint(i, "-", k): "value"}}))
+		}
+		_, err := a.Insert(0, "w")
+		s.ok(err)
+		s.comeBack(a)
+	}
+	if last.Doc().Text() != "wwww." || !last.Status().Settled || s.open(5, last.disk).Details().Keys() != metadata.MaxKeys {
+		t.Errorf("the last reads %q, with %+v", last.Doc().Text(), last.Status())
+	}
+	if len(*told) != 1 || !strings.Contains((*told)[0].Reason, `"3-31": "value"`) {
+		t.Errorf("it is told %v", *told)
+	}
+}
