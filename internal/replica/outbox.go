@@ -148,6 +148,7 @@ func (m *Manuscript) queue(it item) {
 }
 
 func (m *Manuscript) queueEdits(edits []text.Edit, action uint64) {
+	m.outbox.items = slices.Grow(m.outbox.items, len(edits))
 	for _, e := range edits {
 		m.queue(item{kind: manuscriptlog.Edits, edit: e, action: action})
 	}

@@ -128,7 +128,8 @@ export class Stet {
     maySend = () => true,
   ) {
     this.#tokens = [token].flat();
-    const service = { url, maySend, tokenFor: (name: string) => tokenFor(this.#tokens, name) };
+    const refused = () => this.#renewal?.renewSoon();
+    const service = { url, maySend, refused, tokenFor: (name: string) => tokenFor(this.#tokens, name) };
     this.#service = service;
     this.#keyStorage = keyStorage;
     const list = (name?: string) => this.#call<Summary[]>({ op: "list", call: ++this.#serial, name });

@@ -57,6 +57,8 @@ export class FileError extends Error {
 export interface Service {
   url: string;
   tokenFor(manuscript: string): string;
+  /** Hears that the service has refused the token. */
+  refused?(): void;
 }
 
 const call = (service: Service, name: string, query: Record<string, string>, init: RequestInit = {}) =>
@@ -73,6 +75,7 @@ export async function callApi(service: Service, name: string, path: string, init
     () => service.tokenFor(name),
     (token) => fetchOnce(url, { ...init, headers: { ...init.headers, Authorization: `Bearer ${token}` } }),
   );
+  if (response.status === 401) service.refused?.();
   if (!response.ok && response.status !== 304)
     throw new FileError(response.status, await response.json().catch(() => ({})));
   return response;

@@ -51,6 +51,9 @@ interface Pending {
 /** Of what `setPresence` takes, as JSON. A cursor takes the rest of the service's limit. */
 const mostPresenceBytes = 768;
 
+/** Of one patch. With many more the engine, which all manuscripts share, would run out of memory. */
+const mostOps = 800_000;
+
 /** An open manuscript. Positions count Unicode code points. */
 export class Manuscript {
   /** @internal The text as the page shows it: `#durable` and then every `#pending`. */
@@ -202,6 +205,7 @@ export class Manuscript {
   edit(patch: Delta, options: EditOptions = {}): Promise<void> {
     const { group = false, undoable = true, clipboard, verdict, types } = options;
     patch = normalize(patch, this.length);
+    if (patch.length > mostOps) throw new RangeError(`stet: one edit may have ${mostOps} ops; make it in parts`);
     const moves = options.moves?.length ? checkedMoves(this.lines, patch, options.moves) : undefined;
     if (patch.length === 0) return Promise.resolve();
     const manner = { group, irreversible: !undoable, verdict, ...(clipboard && { [clipboard]: true }) };

@@ -44,6 +44,11 @@ export class Renewal {
     this.#schedule();
   }
 
+  renewSoon(): void {
+    this.#due = 0;
+    this.#schedule();
+  }
+
   stop(): void {
     this.#stopped = true;
     clearTimeout(this.#timer);

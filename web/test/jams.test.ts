@@ -1,9 +1,11 @@
 // What must neither stop a laptop nor mislead it, under Node.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { after, before, test, type TestContext } from "node:test";
 import { eventually, Network, newDir, Server } from "./harness.js";
 import { connect } from "./package.js";
+import { startBackend } from "./provider.js";
 
 let server: Server;
 before(async () => void (server = await new Server().start()));
@@ -70,3 +72,39 @@ for (const [what, attributes] of Object.entries({
       assert.deepEqual(doc.delta(3, 6)[0].attributes, want);
     }
   });
+
+test("a manuscript opens as missing while the access hook stays down", async (t) => {
+  const flags = (await startBackend({})).map((flag) => flag.replace(/127\.0\.0\.1:\d+/, "127.0.0.1:1"));
+  const hooked = await new Server().start(...flags);
+  t.after(() => hooked.kill());
+  const doc = await laptop(t, { url: hooked.url, token: hooked.mint("ann", "--ask-hook") }).open("sequel");
+  assert.ok(doc.status.missing);
+  await doc.insert(0, "A new book.");
+});
+
+test("an edit that the engine has no memory for is refused", async (t) => {
+  const doc = await laptop(t).open("huge");
+  const patch = Array.from({ length: 1_500_000 }, (_, i) => ({
+    insert: "w",
+    attributes: i % 2 ? { bold: true } : undefined,
+  }));
+  assert.throws(() => doc.edit(patch), /make it in parts/);
+  await doc.insert(0, "A word.");
+});
+
+test("a token that a call of the API is refused for is renewed", async (t) => {
+  await server.api("PUT", "indexed", "/content?format=markdown", "Words.");
+  const stet = laptop(t, { token: server.token("index"), getToken: () => server.token("index") });
+  execFileSync(server.binary, [
+    "revoke",
+    "--exact",
+    "--subject",
+    "index",
+    "--server",
+    server.url,
+    "--token",
+    server.admin,
+  ]);
+  await eventually(() => assert.rejects(stet.fetchFile("indexed", "text")));
+  await eventually(() => stet.fetchFile("indexed", "text"), 90_000);
+});

@@ -106,6 +106,17 @@ test("the provider ends her session, and her edits wait until she has signed in 
   await wantSaved(/Five. Four/);
 });
 
+test("a renewal brings no new token, and she is asked to sign in again", async () => {
+  await page.route(`${provider.url}/token`, async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, json: { ...(await response.json()), access_token: await token() } });
+  });
+  await shows(page, ".notice", /Your session has ended/);
+  provider.endSessions();
+  await page.unrouteAll({ behavior: "wait" });
+  await signIn("Sign in again");
+});
+
 test("the backend makes her a reader, and keeps her out of the rest", async () => {
   const status = (name: string) =>
     token().then((token) =>

@@ -117,6 +117,8 @@ function renew(subject: string): Promise<string> {
       const isTheirs = user && readToken(tokenOf(user))?.subject === subject;
       if (!isTheirs || !user.refresh_token) throw new ErrorResponse({ error: "login_required" });
       const token = tokenOf((await users.signinSilent())!);
+      // A provider need not send a new ID token, and the library then keeps the last.
+      if (token === tokenOf(user)) throw new ErrorResponse({ error: "login_required" });
       if (old && !current()) {
         await users.removeUser();
         throw new Error("They have signed out meanwhile.");

@@ -1,0 +1,13 @@
+# LS7: a book that was being left opened, but refused every edit
+
+**Found by** the tester of laptops' storage.
+
+**How it showed.** Left offline and opened again, it was read-only, and failed once online.
+
+**Cause.** Leaving could not be taken back.
+
+**Fix.** In JavaScript, opening takes it back until the Leave is queued, and `leave` rejects. Go has no call that opens, and still gives `ErrLeft`.
+
+**Cost.** None.
+
+**Test.** "opening a manuscript takes back…" in `web/test/jams.test.ts`.

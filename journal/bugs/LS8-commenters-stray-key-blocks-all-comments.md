@@ -1,0 +1,13 @@
+# LS8: an edit that a commenter may not make held up all later ones (LS18, KN139 too)
+
+**Found by** the tester of laptops' storage.
+
+**How it showed.** After a key before the first sync, or a thread deleted under 1.1, none of their comments was saved.
+
+**Cause.** The outbox is one queue, and the owner refused its head for ever.
+
+**Fix.** The laptop finds such edits when an answer tells it its role, and falls back without them. It tells its user, and keeps a copy. The text of a writer who was demoted still waits, since that may be taken later.
+
+**Cost.** A writer's offline deletion of a thread is dropped, with a notice, if they return as a commenter.
+
+**Test.** `internal/replica/untakable_test.go`.
