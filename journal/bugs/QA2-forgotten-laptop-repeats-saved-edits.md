@@ -7,6 +7,7 @@
 **Cause.** A ledger that had dropped the laptop's row was read as having none of its outbox. And where the fallback did only propose text, it still set titles outright.
 
 **Fix.** The laptop stores whether its outbox has never been pushed. Unless so, a forgotten one only proposes. Proposing replaces no title or key, and the notice says so. Always proposing was rejected: a month's offline work would all be marked.
+The sentence still comes back, though marked. To avoid that, the ledger would have to keep a writer's row in preference to those of the API's laptops.
 
 **Cost.** One more sync of the laptop's disk before it sends edits that it made offline. If it had pushed something as it went offline, and is then forgotten, all its work is marked.
 

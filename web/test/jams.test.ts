@@ -55,10 +55,11 @@ test("a laptop gives another service nothing, and keeps its edits for its own", 
   );
 });
 
-for (const [what, attributes] of Object.entries({
-  "a NUL in its type": { "strike\0": true },
-  "a deeply nested value": { data: { "": JSON.parse("[".repeat(900) + "]".repeat(900)) } },
-}))
+const nested = "[".repeat(900) + "]".repeat(900);
+for (const [what, attributes, want] of [
+  ["a NUL in its type", { "strike\0": true }, { "strike\0": true }],
+  ["a deeply nested value", { data: { "": JSON.parse(nested) } }, { data: nested }],
+] as const)
   test(`a mark with ${what} reads alike as a patch and in the text`, async (t) => {
     const [writer, follower] = [await laptop(t).open(what), await laptop(t).open(what)];
     await writer.insert(0, "Do not sign");
@@ -66,7 +67,6 @@ for (const [what, attributes] of Object.entries({
     await writer.format(3, 3, attributes);
     await writer.insert(11, ".").then(() => writer.saved());
     await eventually(() => assert.equal(follower.length, 12));
-    const want = "data" in attributes ? { data: JSON.stringify(attributes.data[""]) } : attributes;
     for (const doc of [follower, await laptop(t).open(what)]) {
       await doc.saved();
       assert.deepEqual(doc.delta(3, 6)[0].attributes, want);
