@@ -95,7 +95,7 @@ func TestUnsentAnchorsDoNotHinderAFallback(t *testing.T) {
 			s.Do(200, s.Admin, "POST", "manuscripts/novel/cut", "")
 			laptop.SetOffline(false)
 			apitest.Must(0, novel.WaitSynced(s.Ctx))
-			expectAnchors(t, s, marshal(api.Anchors{Anchors: []string{saved, unsent}}), "[{intact [{1 3}]} {gone []}]")
+			expectAnchors(t, s, marshal(api.Anchors{Anchors: []string{saved, unsent}}), "[{intact [{1 3}]} {intact [{5 3}]}]")
 			apitest.Must(0, errors.Join(novel.DropAnchors(saved), novel.WaitSaved(s.Ctx)))
 			if got := fmt.Sprint(novel.Marks(), apitest.Must(novel.FindAnchors(saved))); got != "[{9 5 {comment c true}}] [{gone []}]" {
 				t.Error(got)
