@@ -25,9 +25,7 @@ type archiveOptions struct {
 }
 
 func (o *archiveOptions) register(f *pflag.FlagSet) {
-	// --archive makes a lost cluster cost seconds, where a nightly backup makes it cost a day. It is off because it needs a
-	// place that outlasts the cluster. Turn it on in production. See journal/archive.md.
-	f.StringVar(&o.location, "archive", "", "copy all that is saved, each second, to s3://BUCKET/PREFIX or to a directory that every node shares; none gives up one that the store has had")
+	f.StringVar(&o.location, "archive", "", "copy all that is saved, each second, to s3://BUCKET/PREFIX or to an existing directory that every node shares; none does without")
 	// --archive-encrypt-to keeps the text from whoever can read the archive. It is off because it needs your key, without
 	// which nothing can be restored. Turn it on unless the archive is as private as the disks. See journal/archive.md.
 	f.StringArrayVar(&o.encryptTo, "archive-encrypt-to", nil, "encrypt the archive to this public key, from \"stet backup-key\" (may be given several times)")
@@ -41,11 +39,15 @@ func (o *archiveOptions) config() (_ *archive.Config, err error) {
 		}
 		return nil, err
 	}
-	cfg := &archive.Config{Location: strings.TrimSuffix(o.location, "/")}
-	if cfg.Lock, err = repository.Lock(o.encryptTo); err != nil {
-		return nil, err
+	cfg, err := archiveAt(o.location, o.encryptTo)
+	return &cfg, err
+}
+
+func archiveAt(location string, keys []string) (cfg archive.Config, err error) {
+	cfg = archive.Config{Location: strings.TrimSuffix(location, "/"), Open: archiveAt}
+	if cfg.Lock, err = repository.Lock(keys); err == nil {
+		cfg.Objects, err = repository.Objects(location)
 	}
-	cfg.Objects, err = repository.Objects(o.location)
 	return cfg, err
 }
 

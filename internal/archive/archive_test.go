@@ -362,9 +362,10 @@ func TestEncryptionHidesNamesAndCannotBeDropped(t *testing.T) {
 	r.fill(1200)
 	r.ok(r.pass())
 	key := indexKey(noise(indexKeyBytes))
-	r.lock, r.unlock = &Lock{"a key", func(plain []byte) ([]byte, error) { return key.encrypt(plain), nil }}, key.decrypt
+	r.lock, r.unlock = &Lock{ID: "a key", Encrypt: func(plain []byte) ([]byte, error) { return key.encrypt(plain), nil }}, key.decrypt
 	for range 2 {
 		r.takeOver()
+		r.shippers[0].eraseWithin = 0 // the generation that is not encrypted stays for so long
 		r.replace(image(2), noise(10))
 		r.ok(r.tidy())
 		r.wantArchived(r.stored())

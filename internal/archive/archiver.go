@@ -18,6 +18,9 @@ type Config struct {
 	Location string        // as the operator gave it
 	Lock     *Lock         // nil if it is not to be encrypted
 	Every    time.Duration // the time between passes; 0 for DefaultEvery
+
+	// Open returns the Config of another place or other keys, for as long as those are the store's; see destination.go.
+	Open func(location string, keys []string) (Config, error)
 }
 
 // DefaultEvery leaves room for a failover and a slow upload, within the five seconds that a lost cluster may cost.
@@ -40,33 +43,35 @@ type Marks interface {
 // An Archiver ships the partitions that one server owns.
 type Archiver struct {
 	host        *host.Host
-	cfg         Config
-	objects     *counted
+	given       Config // by the node's flags
+	counts      counts
 	eraseWithin time.Duration
 	scout       scout
 	pacer       pacer
 	deleting    atomic.Int32 // manifests that have been replaced
 
 	mu       sync.Mutex
-	shippers []*shipper // by partition; nil if it is not owned here
+	shippers []*shipper               // by partition; nil if it is not owned here
+	heard    map[string]time.Duration // when a node last said that it was given a destination, by its id
 }
 
 // New returns an archiver that ships nothing yet.
 func New(h *host.Host, cfg Config, eraseWithin time.Duration) *Archiver {
 	cfg.Every = cmp.Or(cfg.Every, min(DefaultEvery, eraseWithin/16))
-	return &Archiver{
-		host: h, cfg: cfg, objects: &counted{Objects: cfg.Objects}, eraseWithin: eraseWithin,
+	a := &Archiver{
+		host: h, given: cfg, eraseWithin: eraseWithin, heard: map[string]time.Duration{},
 		scout: scout{groups: map[int]*watched{}, down: map[int]bool{}}, shippers: make([]*shipper, h.Partitions),
 	}
+	a.answerPeers()
+	return a
 }
 
 // Ship begins to ship a partition that the server has taken over. Neither it nor stop blocks.
 func (a *Archiver) Ship(partition int, marks Marks) (stop func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	s := &shipper{Archiver: a, env: a.host.Env, partition: partition, marks: marks, current: a.host.Env.Now()}
-	a.shippers[partition] = s
-	s.schedule(s.current)
+	s := a.newShipper(partition, marks, a.given)
+	s.start()
 	return s.stop
 }
 
@@ -106,11 +111,12 @@ func (a *Archiver) Flush() {
 // A Status says how one partition's archive is doing.
 type Status struct {
 	Partition int
+	Location  string
 	Pass      uint64        // of its highest manifest
 	Lag       time.Duration // a restore would have all that was confirmed this long ago
 	Err       error         // why the last pass failed, or else the last tidying; or nil
 
-	Unfinished error // why the generation cannot be restored yet, though this partition is in it; or nil
+	Unfinished error // what else keeps the archive from being known to be as the operator has asked; or nil
 }
 
 // Status describes the partitions that the server owns.
@@ -119,7 +125,7 @@ func (a *Archiver) Status() (all []Status) {
 	defer a.mu.Unlock()
 	for _, s := range a.shippers {
 		if s != nil {
-			all = append(all, Status{s.partition, s.published, s.env.Now() - s.current, cmp.Or(s.failure, s.tidyFailure), s.unfinished})
+			all = append(all, Status{s.partition, s.cfg.Location, s.published, s.env.Now() - s.current, cmp.Or(s.failure, s.tidyFailure), s.unfinished})
 		}
 	}
 	return all
@@ -135,14 +141,16 @@ type Totals struct {
 
 // Totals returns the counts so far.
 func (a *Archiver) Totals() Totals {
-	return Totals{a.objects.bytes.Load(), a.objects.requests.Load(), a.objects.failures.Load(), a.objects.damaged.Load()}
+	return Totals{a.counts.bytes.Load(), a.counts.requests.Load(), a.counts.failures.Load(), a.counts.damaged.Load()}
 }
 
 // counted are Objects that keep the Totals.
 type counted struct {
 	Objects
-	bytes, requests, failures, damaged atomic.Int64
+	*counts
 }
+
+type counts struct{ bytes, requests, failures, damaged atomic.Int64 }
 
 func (c *counted) Put(ctx context.Context, name string, data []byte) error {
 	c.requests.Add(1)

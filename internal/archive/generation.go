@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -37,6 +38,8 @@ func (g Generation) String() string {
 	return fmt.Sprintf(generationFormat, g.Number, g.ID, g.Partitions)
 }
 
+func (g Generation) wholeName() string { return generationsDir + g.String() + wholeSuffix }
+
 func parseGeneration(name string) (g Generation, ok bool) {
 	_, err := fmt.Sscanf(name, generationFormat, &g.Number, &g.ID, &g.Partitions)
 	return g, err == nil && g.String() == name && g.Number > 0 && g.Partitions > 0 && g.Partitions <= maxPartitions
@@ -52,19 +55,30 @@ func IsFolder(name string) bool {
 type listing struct {
 	all   []Generation // oldest first
 	whole map[Generation]bool
+	// unnamed are those that have a folder, and nothing in generationsDir. They count as whole, so a missing manifest is damage.
+	unnamed map[Generation]bool
 }
 
 func listGenerations(ctx context.Context, objects Objects) (listing, error) {
+	l := listing{whole: map[Generation]bool{}, unnamed: map[Generation]bool{}}
+	folders, err := objects.List(ctx, "") // first, since a generation is named before it has one
+	if err != nil {
+		return l, err
+	}
 	names, err := objects.List(ctx, generationsDir)
-	slices.Sort(names)
-	l := listing{whole: map[Generation]bool{}}
 	for _, name := range names {
 		name, whole := strings.CutSuffix(name, wholeSuffix)
 		if g, ok := parseGeneration(name); ok {
-			l.all, l.whole[g] = append(l.all, g), whole
+			l.whole[g] = l.whole[g] || whole
 		}
 	}
-	l.all = slices.Compact(l.all)
+	for _, name := range folders {
+		g, ok := parseGeneration(strings.TrimSuffix(name, "/"))
+		if _, isNamed := l.whole[g]; ok && !isNamed {
+			l.whole[g], l.unnamed[g] = true, true
+		}
+	}
+	l.all = slices.SortedFunc(maps.Keys(l.whole), func(a, b Generation) int { return cmp.Compare(a.String(), b.String()) })
 	return l, err
 }
 
@@ -78,26 +92,14 @@ func (l listing) newest() Generation {
 // Exists reports whether any store has begun an archive among the objects.
 func Exists(ctx context.Context, objects Objects) (bool, error) {
 	l, err := listGenerations(ctx, objects)
-	if err == nil && len(l.all) == 0 {
-		return false, checkUnused(ctx, objects)
-	}
-	return err == nil, err
-}
-
-// checkUnused tells a place that lists no generation because it is new from one that has lost its list.
-func checkUnused(ctx context.Context, objects Objects) error {
-	names, err := objects.List(ctx, "")
-	for _, name := range names {
-		if g, ok := parseGeneration(strings.TrimSuffix(name, "/")); ok {
-			return missing(generationsDir + g.String())
-		}
-	}
-	return err
+	return len(l.all) > 0, err
 }
 
 // A setting is what a store knows of its archives. It is the last record of catalog.ArchiveLog, and no restore carries it over.
 type setting struct {
-	Begun []begun `json:"begun,omitempty"` // oldest first
+	Begun   []begun           `json:"begun,omitempty"` // oldest first
+	Current *destination      `json:"current,omitempty"`
+	Behind  map[int]time.Time `json:"behind,omitempty"` // by partition; see lag.go
 
 	// Either of these lets the store begin one generation in an archive that is not its own.
 	Supersedes bool      `json:"supersedes,omitempty"`
@@ -131,11 +133,17 @@ func readSetting(ctx context.Context, st store.Store) (s setting, err error) {
 	return s, err
 }
 
+// keptSettings is how many records the log of the setting may gather.
+const keptSettings = 64
+
 // save fails with store.ErrConflict if the setting has changed since it was read.
 func (s *setting) save(ctx context.Context, st store.Store) error {
 	data, err := json.Marshal(s)
 	if err == nil {
 		s.end, err = st.Append(ctx, catalog.ArchiveLog, s.end, data)
+	}
+	if err == nil && s.end.Number%keptSettings == 0 {
+		_ = st.Trim(ctx, catalog.ArchiveLog, s.end.Number, s.end) // or the next time
 	}
 	return err
 }
@@ -187,10 +195,10 @@ var (
 )
 
 // Check returns the generation that a store is writing in the archive at a location. That is the zero Generation if the store
-// may begin one. It writes nothing.
+// has yet to begin one there. It writes nothing.
 func Check(ctx context.Context, objects Objects, st store.Store, location string) (Generation, error) {
 	s, err := readStanding(ctx, objects, st, location)
-	if err != nil || s.own == nil {
+	if err != nil || s.own == nil || !slices.Contains(s.all, s.own.Generation) {
 		return Generation{}, err
 	}
 	return s.own.Generation, nil
@@ -236,7 +244,7 @@ func (s *standing) judge(ctx context.Context, objects Objects, location string) 
 		s.own = here
 		return nil
 	case len(s.all) == 0:
-		return checkUnused(ctx, objects)
+		return nil
 	case s.Restored != nil:
 		return s.checkRestored(ctx, objects)
 	}
@@ -267,43 +275,49 @@ func (s *standing) checkRestored(ctx context.Context, objects Objects) error {
 }
 
 // join returns a standing whose own generation is in the archive. It begins one if need be.
-func (a *Archiver) join(ctx context.Context) (standing, error) {
+func (s *shipper) join(ctx context.Context) (standing, error) {
 	for {
-		s, err := readStanding(ctx, a.objects, a.host.Store, a.cfg.Location)
+		now, err := readStanding(ctx, s.objects, s.host.Store, s.cfg.Location)
 		switch {
+		case now.Current != nil && now.Current.id() != s.cfg.destination().id():
+			return now, errSuperseded
 		case err != nil:
-			return s, err
-		case s.own == nil:
-			err = a.begin(ctx, s)
-		case s.own.Listed:
-			return s, nil
+			return now, err
+		case now.own == nil:
+			err = s.begin(ctx, now)
+		case now.unnamed[now.own.Generation]:
+			err = cmp.Or(s.objects.Put(ctx, now.own.wholeName(), magic), s.objects.Put(ctx, generationsDir+now.own.String(), magic))
+		case now.own.Listed:
+			return now, nil
 		default:
-			if err = a.objects.Put(ctx, generationsDir+s.own.String(), magic); err == nil {
-				s.own.Listed = true
-				err = s.save(ctx, a.host.Store)
+			if err = s.objects.Put(ctx, generationsDir+now.own.String(), magic); err == nil {
+				now.own.Listed = true
+				err = now.save(ctx, s.host.Store)
 			}
 		}
 		if err != nil && !errors.Is(err, store.ErrConflict) {
-			return s, err
+			return now, err
 		}
 	}
 }
 
 // begin records a new generation in the store. The conditional append lets only one of the nodes do so.
-func (a *Archiver) begin(ctx context.Context, s standing) error {
-	env := a.host.Env
+func (s *shipper) begin(ctx context.Context, now standing) error {
+	if err := s.checkStaysLocked(ctx, now.listing); err != nil {
+		return err
+	}
 	var key wire.Writer
 	for len(key) < indexKeyBytes {
-		key.Fixed(env.Random())
+		key.Fixed(s.env.Random())
 	}
-	g := Generation{s.newest().Number + 1, env.Random(), a.host.Partitions}
-	if gone := s.last(func(b begun) bool { return b.Location == a.cfg.Location }); gone != nil && gone.Number >= g.Number {
+	g := Generation{now.newest().Number + 1, s.env.Random(), s.host.Partitions}
+	if gone := now.last(func(b begun) bool { return b.Location == s.cfg.Location }); gone != nil && gone.Number >= g.Number {
 		g.Number = gone.Number + 1 // and that one is listed again, so that whatever is left of it will be deleted
-		if err := a.objects.Put(ctx, generationsDir+gone.String(), magic); err != nil {
+		if err := s.objects.Put(ctx, generationsDir+gone.String(), magic); err != nil {
 			return err
 		}
 	}
-	s.Begun = append(s.Begun, begun{Generation: g, Location: a.cfg.Location, Time: a.host.Date().UTC(), Key: indexKey(key)})
-	s.Supersedes, s.Restored = false, nil
-	return s.save(ctx, a.host.Store)
+	now.Begun = append(now.Begun, begun{Generation: g, Location: s.cfg.Location, Time: s.host.Date().UTC(), Key: indexKey(key)})
+	now.Supersedes, now.Restored = false, nil
+	return now.save(ctx, s.host.Store)
 }

@@ -10,6 +10,7 @@ import (
 type Lock struct {
 	ID      string // tells these keys from others
 	Encrypt func(plain []byte) ([]byte, error)
+	Keys    []string
 }
 
 // Unlock undoes a Lock, with a private key.

@@ -30,14 +30,18 @@ func (p place) packs() string     { return fmt.Sprintf("%v/%d/packs/", p.generat
 func (p place) manifestName(pass uint64) string { return p.manifests() + fmt.Sprintf(passFormat, pass) }
 
 // highestPass returns the number of the highest manifest, or 0.
-func (p place) highestPass(ctx context.Context, objects Objects) (highest uint64, _ error) {
+func (p place) highestPass(ctx context.Context, objects Objects) (uint64, error) {
 	names, err := objects.List(ctx, p.manifests())
-	for _, name := range names {
+	return highestIn(names), err
+}
+
+func highestIn(manifests []string) (highest uint64) {
+	for _, name := range manifests {
 		if pass, err := strconv.ParseUint(name, 10, 64); err == nil {
 			highest = max(highest, pass)
 		}
 	}
-	return highest, err
+	return highest
 }
 
 // A manifest describes a partition after one pass: all that a restore needs, and all that the next shipper does.

@@ -30,6 +30,9 @@ type mirror struct {
 	isWhole    bool          // the generation is
 	haveBegun  int           // so many of its first partitions are known to have a manifest
 
+	published  []byte        // the last manifest, or nil
+	readBackAt time.Duration // when the archive was last asked for that
+
 	sealing      []byte // the manifest, from when it may be in the partition's log until it has been published
 	isUnreleased bool   // what came before the published one is still held
 	drafted      bool   // the archive may have a draft
@@ -78,7 +81,7 @@ func (s *shipper) openMirror() (*mirror, error) {
 	if err != nil {
 		return nil, err
 	}
-	m.isUnreleased = last.pass > 0
+	m.isUnreleased, m.published, m.readBackAt = last.pass > 0, last.bytes, s.env.Now()
 	if err := m.resume(last); err != nil {
 		return nil, err
 	}
@@ -161,6 +164,11 @@ func (m *mirror) verify(every time.Duration) error {
 		} else if standing.own.Generation != m.generation {
 			return errSuperseded
 		}
+		if m.isWhole && !standing.whole[m.generation] {
+			if err := m.s.objects.Put(ctx, m.generation.wholeName(), magic); err != nil {
+				return err
+			}
+		}
 		m.settingEnd, m.verified = standing.end, m.s.env.Now()
 		return nil
 	})
@@ -205,7 +213,7 @@ func (m *mirror) checkWhole() error {
 			return err
 		}
 	}
-	err := m.s.put(generationsDir+m.generation.String()+wholeSuffix, magic)
+	err := m.s.put(m.generation.wholeName(), magic)
 	m.isWhole = err == nil
 	return err
 }
@@ -254,14 +262,25 @@ func (m *mirror) publish() error {
 	if err := m.s.call(func(ctx context.Context) error { return m.s.marks.Seal(ctx, m.sealing) }); err != nil {
 		return err
 	}
-	if err := m.s.put(m.manifestName(m.pass), m.sealing); err != nil {
+	var isSamePlace bool
+	err := m.s.each(2, 2, func(i int) (err error) {
+		if i == 0 {
+			return m.s.put(m.manifestName(m.pass), m.sealing)
+		}
+		isSamePlace, err = m.readBack()
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	m.pass++
-	m.packer.pass, m.sealing = m.pass, nil
+	m.packer.pass, m.published, m.sealing = m.pass, m.sealing, nil
 	m.isDirty, m.isRewritten, m.isUnreleased = false, false, true
 	if m.drafted {
 		m.drafted = m.s.delete(m.manifests()+draftName) != nil
+	}
+	if !isSamePlace {
+		return m.uploadAgain()
 	}
 	return nil
 }

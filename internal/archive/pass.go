@@ -41,6 +41,9 @@ func (m *mirror) catchUp() error {
 	if err := m.verify(verifyWhileIdle); err != nil {
 		return err
 	}
+	if err := m.readBackIfDue(); err != nil {
+		return err
+	}
 	if err := m.saveAge(); err != nil {
 		return err
 	}

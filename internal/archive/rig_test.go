@@ -43,7 +43,7 @@ func newRig(t *testing.T) *rig {
 
 // takeOver gives each partition a new shipper, and deposes the old.
 func (r *rig) takeOver() {
-	h := &host.Host{Env: host.Real(nil), Store: r.store, Log: slog.New(slog.DiscardHandler), Partitions: rigPartitions}
+	h := &host.Host{Env: host.Real(nil), Store: unheard{r.store}, Log: slog.New(slog.DiscardHandler), Partitions: rigPartitions}
 	a := New(h, Config{Objects: r.objects, Location: "here", Lock: r.lock, Every: time.Microsecond}, time.Hour)
 	r.shippers = nil
 	for p, old := range r.marks {
@@ -51,9 +51,14 @@ func (r *rig) takeOver() {
 		if old != nil && old.store == r.store {
 			old.deposed, r.marks[p].sealed = true, old.sealed
 		}
-		r.shippers = append(r.shippers, &shipper{Archiver: a, env: h.Env, partition: p, marks: r.marks[p]})
+		r.shippers = append(r.shippers, a.newShipper(p, r.marks[p], a.given))
 	}
 }
+
+// unheard is the store of a node that has no peers: those before it have stopped.
+type unheard struct{ store.Store }
+
+func (unheard) Announce(string, []byte) {}
 
 func (r *rig) ok(err error) {
 	if r.Helper(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
 )
 
@@ -18,6 +19,8 @@ import (
 type shipper struct {
 	*Archiver
 	env       host.Env
+	cfg       Config // for another, it is replaced, so that nothing that it has begun goes to the wrong place
+	objects   *counted
 	partition int
 	marks     Marks
 	stopped   atomic.Bool
@@ -25,6 +28,7 @@ type shipper struct {
 	// Only for the pass that is under way.
 	mirror       *mirror // nil until it is known what the archive holds
 	draftIsAhead bool    // of the store, perhaps; so it is no place to go on from
+	successor    *Config // set once the store is known to have another destination
 
 	// Guarded by the archiver's lock.
 	cancelTimer          func()        // nil while a pass is under way
@@ -34,6 +38,41 @@ type shipper struct {
 	current              time.Duration // a restore would have all that was confirmed by then
 	failure, tidyFailure error
 	unfinished           error
+	knowsLag, isLagNoted bool // see lag.go
+	replacedBy           *shipper
+}
+
+var errUnseen = errors.New("it is not yet known to have all of this store: a first upload is under way, or a node has just taken over")
+
+func (a *Archiver) newShipper(partition int, marks Marks, cfg Config) *shipper {
+	return &shipper{
+		Archiver: a, env: a.host.Env, cfg: cfg, objects: &counted{cfg.Objects, &a.counts},
+		partition: partition, marks: marks, current: a.host.Env.Now(), unfinished: errUnseen,
+	}
+}
+
+// start makes it the partition's shipper. The caller holds the lock.
+func (s *shipper) start() {
+	s.shippers[s.partition] = s
+	s.schedule(s.env.Now())
+	s.watchLag()
+}
+
+// handOver starts the successor. The caller holds the lock.
+func (s *shipper) handOver() {
+	next := s.newShipper(s.partition, s.marks, *s.successor)
+	next.waiting, next.current = s.waiting, s.current
+	s.waiting, s.replacedBy = nil, next
+	s.stopped.Store(true)
+	next.start()
+}
+
+// latest returns the shipper that has this one's work by now. The caller holds the lock.
+func (s *shipper) latest() *shipper {
+	for s.replacedBy != nil {
+		s = s.replacedBy
+	}
+	return s
 }
 
 type waiter struct {
@@ -79,6 +118,7 @@ func (s *shipper) await(done func(error)) (cancel func()) {
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		s := s.latest()
 		s.waiting = slices.DeleteFunc(s.waiting, func(other *waiter) bool { return other == w })
 	}
 }
@@ -97,6 +137,7 @@ func (s *shipper) answer(err error) {
 func (s *shipper) stop() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s = s.latest()
 	s.stopped.Store(true)
 	if s.shippers[s.partition] == s {
 		s.shippers[s.partition] = nil
@@ -112,6 +153,10 @@ func (s *shipper) run() {
 	if s.stopped.Load() {
 		return
 	}
+	if s.successor != nil {
+		s.handOver()
+		return
+	}
 	if errors.Is(err, errOvertaken) {
 		s.schedule(s.began + s.cfg.Every/hurriedShare)
 		return
@@ -123,6 +168,9 @@ func (s *shipper) run() {
 	if s.unfinished = nil; err == nil && !s.mirror.isWhole {
 		s.unfinished = fmt.Errorf("this store cannot be restored yet, since partition %d is not there; "+
 			"unless its first upload is under way, see that every node has the same, shared --archive", s.mirror.haveBegun)
+	} else if s.follows() {
+		s.unfinished = fmt.Errorf("%s has another --archive or --archive-encrypt-to, and nothing changes "+
+			"until every node has the same, shared --archive and the same keys", s.host.Addr)
 	}
 	if err == nil && s.mirror.isWhole {
 		s.current = s.began
@@ -145,12 +193,19 @@ func (s *shipper) report(last *error, err error, warning string) {
 }
 
 func (s *shipper) pass() (err error) {
+	if s.mirror == nil || s.follows() && !s.scout.isDown(catalog.ArchiveLog.Group(s.host.Partitions)) {
+		if err := s.settle(); err != nil {
+			return err
+		}
+	}
 	if s.mirror == nil {
 		if s.mirror, err = s.openMirror(); err != nil {
 			return err
 		}
 	}
-	err = s.mirror.catchUp()
+	if err = s.mirror.catchUp(); errors.Is(err, errVanished) {
+		err = s.mirror.catchUp()
+	}
 	if errors.Is(err, ErrBehind) {
 		s.mirror, s.draftIsAhead = nil, true
 	} else if errors.Is(err, errSuperseded) {

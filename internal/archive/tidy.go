@@ -337,5 +337,5 @@ func (t *tidying) deleteGeneration(g Generation) error {
 	if !isEmpty {
 		return nil
 	}
-	return cmp.Or(t.s.delete(generationsDir+g.String()+wholeSuffix), t.s.delete(generationsDir+g.String()))
+	return cmp.Or(t.s.delete(g.wholeName()), t.s.delete(generationsDir+g.String()))
 }

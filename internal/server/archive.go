@@ -25,7 +25,7 @@ func (s *Server) archiveState() *ArchiveState {
 	}
 	state := &ArchiveState{Location: s.archiveAt, Totals: s.Archiver.Totals()}
 	for _, p := range s.Archiver.Status() {
-		state.Lag = max(state.Lag, p.Lag)
+		state.Location, state.Lag = p.Location, max(state.Lag, p.Lag)
 		if err := cmp.Or(p.Err, p.Unfinished); err != nil {
 			state.Error = err.Error()
 		}

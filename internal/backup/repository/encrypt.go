@@ -153,7 +153,7 @@ func Lock(keys []string) (*archive.Lock, error) {
 		return nil, err
 	}
 	id := sha256.Sum256([]byte(strings.Join(slices.Sorted(slices.Values(keys)), "\n")))
-	return &archive.Lock{ID: hex.EncodeToString(id[:8]), Encrypt: func(plain []byte) ([]byte, error) {
+	return &archive.Lock{ID: hex.EncodeToString(id[:8]), Keys: keys, Encrypt: func(plain []byte) ([]byte, error) {
 		var encrypted bytes.Buffer
 		err := recipients.Encrypt(&encrypted, writeAll(plain))
 		return encrypted.Bytes(), err
