@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -165,6 +166,9 @@ func (o *backupOptions) run(r *remote, args []string) error {
 	}
 	if r.Flags().Changed("encrypt-to") && len(o.publicKeys) == 0 {
 		return errors.New("--encrypt-to was given no key; give one, or leave the flag out for a backup that anybody can read")
+	}
+	if o.keep.Last < 0 || o.keep.Weekly < 0 || o.every < 0 {
+		return errors.New("--keep, --keep-weekly and --every cannot be negative; to keep every backup, leave the first two out")
 	}
 	job := backupJob{remote: r, backupOptions: o, destination: args[0]}
 	var err error
@@ -480,20 +484,31 @@ func (j *backupJob) store(previous earlierBackup, passedOver []string) (b stored
 	switch {
 	case j.repository != nil:
 		b.location, err = j.repository.Add(j.Context(), len(j.recipients) > 0, write)
-	case j.replacesFile():
-		err = writeFileAs(j.destination, write, func() string {
-			if len(found.Unreadable) > 0 {
+	case j.destination == "-":
+		err = write(j.OutOrStdout())
+	default:
+		err = writeFileAs(j.destination, j.readingBack(write), func() string {
+			if len(found.Unreadable) > 0 && j.replacesFile() {
 				b.location += unreadableSuffix
 			}
 			return b.location
 		})
-	default:
-		err = writeOutput(j.Command, j.destination, write)
 	}
 	if err == nil {
 		b.unreadable = reportFindings(j.ErrOrStderr(), found)
 	}
 	return b, err
+}
+
+// readingBack has a file read back while it still has its temporary name.
+func (j *backupJob) readingBack(write func(io.Writer) error) func(io.Writer) error {
+	return func(out io.Writer) error {
+		file, written := out.(*os.File), sha256.New()
+		if err := cmp.Or(write(io.MultiWriter(file, written)), file.Sync()); err != nil {
+			return err
+		}
+		return repository.ReadBack(j.Context(), file.Name(), written.Sum(nil))
+	}
 }
 
 func (j *backupJob) openSource() (io.ReadCloser, error) {

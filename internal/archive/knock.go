@@ -6,8 +6,6 @@ import (
 	"errors"
 	"io/fs"
 	"time"
-
-	"github.com/stetsync/stet/internal/host"
 )
 
 // A copy of a disk looks like that disk, and an idle cluster leaves its archive as still as a stopped one does. So a store that
@@ -37,7 +35,7 @@ func (m *mirror) listen() error {
 		m.wasKnockedAt, m.isDirty = false, true // for anybody who has knocked since that answer
 		return nil
 	}
-	_, err := m.s.get(knockName(m.generation), host.StoreTimeout)
+	_, err := m.s.get(knockName(m.generation))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/catalog"
-	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -102,7 +101,7 @@ func (m *mirror) resume(from storedManifest) (err error) {
 	if err := m.startAfresh(); err != nil {
 		return err
 	}
-	data, err := m.s.get(m.manifests()+draftName, host.StoreTimeout)
+	data, err := m.s.get(m.manifests() + draftName)
 	if m.drafted = err == nil; !m.drafted && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

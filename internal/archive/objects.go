@@ -15,7 +15,8 @@ import (
 )
 
 // Objects is where an archive is kept. Names are paths with slashes. Any goroutine may call it, and a call sees the effect of
-// every call that has succeeded before.
+// every call that has succeeded before. A call fails by itself if it makes no progress. A place that cannot be reached is never
+// taken for an empty one.
 type Objects interface {
 	// Put stores an object durably, whole or not at all. After an error it may still arrive, at any later time.
 	Put(ctx context.Context, name string, data []byte) error

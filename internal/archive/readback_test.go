@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 )
@@ -25,7 +26,7 @@ func TestAnIdleStoreMendsTheNamesOfItsGenerationAndItsManifests(t *testing.T) {
 	r := newRig(t)
 	r.fill(20)
 	r.ok(r.tidy())
-	for _, name := range r.objects.Names()[1:] {
+	for _, name := range slices.Delete(r.objects.Names(), 1, 2) { // one pack shows that the place is the same
 		r.ok(r.objects.Delete(t.Context(), name))
 	}
 	for _, s := range r.shippers {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"time"
-
-	"github.com/stetsync/stet/internal/host"
 )
 
 // An object that has rotted would be found only by the restore that needs it. So tidying reads each back once in scrubEvery, at
@@ -33,7 +31,7 @@ func (t *tidying) inspect(r ref, isStored bool) error {
 	if !t.scrubbing.has(r) {
 		return nil
 	}
-	data, isRead := t.readBack(name, max(host.StoreTimeout, t.s.tidyEvery()/4))
+	data, isRead := t.readBack(name)
 	if t.s.pace(len(data)); isRead && refOf(r.pass, data) != r {
 		return t.noteDamage(unreadable(name, nil))
 	}
@@ -44,7 +42,7 @@ func (t *tidying) inspect(r ref, isStored bool) error {
 // all is well.
 func (t *tidying) inspectManifest() error {
 	name := t.before.manifestName(t.before.pass - 1)
-	data, isRead := t.readBack(name, host.StoreTimeout)
+	data, isRead := t.readBack(name)
 	if !isRead {
 		return nil
 	}
@@ -55,8 +53,8 @@ func (t *tidying) inspectManifest() error {
 }
 
 // readBack keeps a failure for the tidying's report, since erasing must go on.
-func (t *tidying) readBack(name string, limit time.Duration) (_ []byte, isRead bool) {
-	data, err := t.s.get(name, limit)
+func (t *tidying) readBack(name string) (_ []byte, isRead bool) {
+	data, err := t.s.get(name)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		t.unread = fmt.Errorf("reading %s back: %w", name, err)
 	}

@@ -214,7 +214,7 @@ func (s *shipper) pass() (err error) {
 	return err
 }
 
-// call makes one call of the store or the archive, with a limit on its time.
+// call makes one call of the store, with a limit on its time.
 func (s *shipper) call(f func(context.Context) error) error {
 	return s.callWithin(host.StoreTimeout, f)
 }
@@ -228,16 +228,15 @@ func (s *shipper) callWithin(limit time.Duration, f func(context.Context) error)
 	return f(ctx)
 }
 
-// slowestUpload is the bytes a second below which an upload is taken to be stuck.
-const slowestUpload = 32 << 10
+// noLimit is for calls of the archive alone, which has its own deadline, on progress.
+const noLimit = 24 * time.Hour
 
 func (s *shipper) put(name string, data []byte) error {
-	limit := host.StoreTimeout + time.Duration(len(data)/slowestUpload)*time.Second
-	return s.callWithin(limit, func(ctx context.Context) error { return s.objects.Put(ctx, name, data) })
+	return s.callWithin(noLimit, func(ctx context.Context) error { return s.objects.Put(ctx, name, data) })
 }
 
-func (s *shipper) get(name string, limit time.Duration) (data []byte, err error) {
-	err = s.callWithin(limit, func(ctx context.Context) error {
+func (s *shipper) get(name string) (data []byte, err error) {
+	err = s.callWithin(noLimit, func(ctx context.Context) error {
 		data, err = s.objects.Get(ctx, name)
 		return err
 	})
@@ -259,7 +258,7 @@ func (s *shipper) delete(name string) error {
 
 // list returns the names in a directory, sorted.
 func (s *shipper) list(dir string) (names []string, err error) {
-	err = s.callWithin(5*time.Minute, func(ctx context.Context) error {
+	err = s.callWithin(noLimit, func(ctx context.Context) error {
 		names, err = s.objects.List(ctx, dir)
 		return err
 	})

@@ -164,7 +164,7 @@ func (s survey) judge(p pack) (isStale, isUrgent bool) {
 func (t *tidying) eachPart(f func(part int, packs []pack) error) error {
 	for i, name := range t.before.chapters {
 		var packs []pack
-		err := t.s.call(func(ctx context.Context) (err error) {
+		err := t.s.callWithin(noLimit, func(ctx context.Context) (err error) {
 			packs, err = t.before.readChapter(ctx, t.s.objects, name, t.key, t.contents)
 			return err
 		})

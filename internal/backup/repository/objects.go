@@ -25,8 +25,8 @@ func Objects(location string) (archive.Objects, error) {
 		b, err := dialBucket(strings.TrimSuffix(location, "/") + "/")
 		return bucketObjects{b}, err
 	}
-	if strings.Contains(location, "://") {
-		return nil, fmt.Errorf("an archive is a directory or s3://BUCKET/PREFIX, not %q", location)
+	if err := checkIsPath(location); err != nil {
+		return nil, err
 	}
 	return &directoryObjects{path: location}, nil
 }
@@ -48,7 +48,11 @@ type directoryObjects struct {
 	isUsed atomic.Bool // it has been seen to hold an archive
 }
 
-func (d *directoryObjects) within(_ context.Context, work func(*os.Root) error) error {
+func (d *directoryObjects) within(ctx context.Context, written int, work func(*os.Root) error) error {
+	return doOnFiles(ctx, written, func() error { return d.enter(work) })
+}
+
+func (d *directoryObjects) enter(work func(*os.Root) error) error {
 	root, err := os.OpenRoot(d.path)
 	if errors.Is(err, fs.ErrNotExist) { // which must not be wrapped: no object is known to be missing
 		return fmt.Errorf("there is no directory %s: mount it, or for a new archive, make it", d.path)
@@ -70,20 +74,20 @@ func holdsArchive(root *os.Root) bool {
 }
 
 func (d *directoryObjects) Put(ctx context.Context, name string, data []byte) error {
-	return d.within(ctx, func(root *os.Root) error {
+	return d.within(ctx, len(data), func(root *os.Root) error {
 		if err := makeFolder(root, path.Dir(name)); err != nil {
 			return err
 		}
 		if !d.isUsed.Load() && holdsArchive(root) {
 			d.isUsed.Store(true)
 		}
-		return putFile(root, name+"."+rand.Text()+partialSuffix, name, writeAll(data))
+		return putFile(ctx, root, name+"."+rand.Text()+partialSuffix, name, writeAll(data))
 	})
 }
 
 func (d *directoryObjects) Get(ctx context.Context, name string) ([]byte, error) {
 	var data []byte
-	err := d.within(ctx, func(root *os.Root) (err error) {
+	err := d.within(ctx, 0, func(root *os.Root) (err error) {
 		data, err = root.ReadFile(name)
 		return err
 	})
@@ -95,7 +99,7 @@ func (d *directoryObjects) Get(ctx context.Context, name string) ([]byte, error)
 
 func (d *directoryObjects) List(ctx context.Context, dir string) ([]string, error) {
 	var names []string
-	err := d.within(ctx, func(root *os.Root) (err error) {
+	err := d.within(ctx, 0, func(root *os.Root) (err error) {
 		names, err = namesIn(root.FS(), path.Clean(dir))
 		return err
 	})
@@ -106,7 +110,7 @@ func (d *directoryObjects) List(ctx context.Context, dir string) ([]string, erro
 }
 
 func (d *directoryObjects) Delete(ctx context.Context, name string) error {
-	return d.within(ctx, func(root *os.Root) error {
+	return d.within(ctx, 0, func(root *os.Root) error {
 		if err := root.Remove(name); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -117,12 +121,16 @@ func (d *directoryObjects) Delete(ctx context.Context, name string) error {
 type bucketObjects struct{ *bucket }
 
 func (b bucketObjects) Put(ctx context.Context, name string, data []byte) error {
+	ctx, end := untilStalled(ctx)
+	defer end(nil)
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
 	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
 	return err
 }
 
 func (b bucketObjects) Get(ctx context.Context, name string) ([]byte, error) {
+	ctx, end := untilStalled(ctx)
+	defer end(nil)
 	object, err := b.open(ctx, name)
 	if isNoSuchKey(err) {
 		return nil, fs.ErrNotExist
@@ -134,7 +142,13 @@ func (b bucketObjects) Get(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (b bucketObjects) List(ctx context.Context, dir string) ([]string, error) {
+	ctx, end := untilStalled(ctx)
+	defer end(nil)
 	return (&bucket{b.client, b.name, b.prefix + dir}).list(ctx)
 }
 
-func (b bucketObjects) Delete(ctx context.Context, name string) error { return b.remove(ctx, name) }
+func (b bucketObjects) Delete(ctx context.Context, name string) error {
+	ctx, end := untilStalled(ctx)
+	defer end(nil)
+	return b.remove(ctx, name)
+}

@@ -2,8 +2,10 @@
 package repository
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -42,7 +44,7 @@ func At(location string) (*Repository, error) {
 	r := &Repository{location: strings.TrimSuffix(location, "/") + "/"}
 	if !isS3(location) {
 		r.files = directory(location)
-		return r, nil
+		return r, checkIsPath(location)
 	}
 	var err error
 	r.files, err = dialBucket(r.location)
@@ -94,7 +96,7 @@ func (r *Repository) List(ctx context.Context) (entries []Entry, err error) {
 	return entries, nil
 }
 
-// Add stores what write writes as the newest backup, and returns its location once it is durable.
+// Add stores what write writes as the newest backup, and returns its location once it is durable, and has been read back.
 func (r *Repository) Add(ctx context.Context, encrypted bool, write func(io.Writer) error) (location string, err error) {
 	entries, err := r.List(ctx)
 	if err != nil {
@@ -110,14 +112,35 @@ func (r *Repository) Add(ctx context.Context, encrypted bool, write func(io.Writ
 	if encrypted {
 		name += ".age"
 	}
-	if err := r.files.put(ctx, name, write); err != nil {
+	written := sha256.New()
+	if err := r.files.put(ctx, name, func(out io.Writer) error { return write(io.MultiWriter(out, written)) }); err != nil {
 		return r.location + name, err
+	}
+	if err := ReadBack(ctx, r.location+name, written.Sum(nil)); err != nil { // it must not pass for the newest
+		return r.location + name, errors.Join(err, r.files.remove(context.WithoutCancel(ctx), name))
 	}
 	if named.Sub(now) > time.Second {
 		// The backup is whole even if this fails. It then counts as of the day and week in its name.
 		r.files.put(ctx, name+dateInfix+now.Format(timeLayout), func(io.Writer) error { return nil })
 	}
 	return r.location + name, nil
+}
+
+// ReadBack fails unless the backup at a location has a SHA-256.
+func ReadBack(ctx context.Context, location string, sum []byte) error {
+	stored := sha256.New()
+	in, err := Open(ctx, location)
+	if err == nil {
+		defer in.Close()
+		_, err = io.Copy(stored, in)
+	}
+	if err == nil && !bytes.Equal(stored.Sum(nil), sum) {
+		err = errors.New("it is not as it was written")
+	}
+	if err != nil {
+		return fmt.Errorf("the backup does not count, since %s does not read back: %w", location, err)
+	}
+	return nil
 }
 
 // A Retention says which backups to keep. One that any rule keeps stays, and so does the newest. The zero value keeps all.
@@ -178,6 +201,7 @@ func (r *Repository) Prune(ctx context.Context, keep Retention) (deleted []strin
 }
 
 // Resolve returns the location of one backup: that which is given, or the newest in the repository that is given.
+// It does not choose between that and one that was set aside, which may have work that the newest lacks.
 func Resolve(ctx context.Context, location string) (string, error) {
 	if !Is(location) {
 		return location, nil
@@ -193,13 +217,22 @@ func Resolve(ctx context.Context, location string) (string, error) {
 	if len(entries) == 0 {
 		return "", errors.New("there is no backup in " + r.location)
 	}
-	return r.Location(entries[len(entries)-1]), nil
+	newest, choices := r.Location(entries[len(entries)-1]), ""
+	for _, e := range entries[:len(entries)-1] {
+		if e.Kept {
+			choices += "\n  " + r.Location(e) + " (set aside)"
+		}
+	}
+	if choices != "" {
+		return "", fmt.Errorf("the newest backup may lack work that an earlier one has, as after old disks or a drill. Name the one that you want:%s\n  %s (the newest)", choices, newest)
+	}
+	return newest, nil
 }
 
 // Open opens one backup, in a file or in S3-compatible storage.
 func Open(ctx context.Context, location string) (io.ReadCloser, error) {
 	if !isS3(location) {
-		return os.Open(location)
+		return openFile(ctx, location)
 	}
 	nameAt := strings.LastIndex(location, "/") + 1
 	b, err := dialBucket(location[:nameAt])

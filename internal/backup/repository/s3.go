@@ -1,11 +1,14 @@
 package repository
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
@@ -37,9 +40,9 @@ func dialBucket(location string) (*bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading AWS's settings: %w", err)
 	}
-	address := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), aws.ToString(settings.BaseEndpoint), "https://s3.amazonaws.com")
+	address := endpointOf(settings)
 	endpoint, err := url.Parse(address)
-	if err != nil || endpoint.Host == "" {
+	if err != nil || endpoint.Host == "" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL must be like https://s3.example.org, not %q", address)
 	}
 	b := &bucket{}
@@ -47,12 +50,47 @@ func dialBucket(location string) (*bucket, error) {
 	if err := s3utils.CheckValidBucketName(b.name); err != nil {
 		return nil, fmt.Errorf("%s: %w", location, err)
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme != "http")
+	if err != nil {
+		return nil, err
+	}
+	transport.ResponseHeaderTimeout = 0 // the watch is the only deadline
 	b.client, err = minio.New(endpoint.Host, &minio.Options{
-		Secure: endpoint.Scheme != "http",
-		Region: settings.Region,
-		Creds:  credentials.New(awsCredentials{settings.Credentials}),
+		Transport: strictTransport{watchedTransport{transport}},
+		Secure:    endpoint.Scheme != "http",
+		Region:    settings.Region,
+		Creds:     credentials.New(awsCredentials{settings.Credentials}),
 	})
 	return b, err
+}
+
+// endpointOf has AWS's order: the environment before the profile, and in each, S3's own before that of all services.
+func endpointOf(settings aws.Config) string {
+	var ofProfile string
+	for _, source := range settings.ConfigSources {
+		if profile, ok := source.(config.SharedConfig); ok {
+			ofProfile, _, _ = profile.GetServiceBaseEndpoint(context.Background(), "S3")
+		}
+	}
+	return cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), ofProfile, aws.ToString(settings.BaseEndpoint), "https://s3.amazonaws.com")
+}
+
+// A strictTransport lets only S3 itself say that an object is missing. The client would take a proxy's 404 for that.
+type strictTransport struct{ http.RoundTripper }
+
+func (t strictTransport) RoundTrip(req *http.Request) (*http.Response, error) {
+	resp, err := t.RoundTripper.RoundTrip(req)
+	if err != nil || resp.StatusCode != http.StatusNotFound || req.Method != http.MethodGet {
+		return resp, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(resp.Body, 64<<10))
+	var said minio.ErrorResponse
+	if err != nil || xml.Unmarshal(body, &said) != nil || said.Code == "" {
+		return nil, errors.New("the bucket cannot be reached: something other than S3 has answered 404")
+	}
+	resp.Body = io.NopCloser(bytes.NewReader(body))
+	return resp, nil
 }
 
 // awsCredentials gives the S3 client those that AWS's library finds. If it finds none, every request fails and says why.

@@ -57,6 +57,9 @@ type bucketClient struct {
 var errOutage = errors.New("the archive is out of order")
 
 func request[T any](ctx context.Context, c bucketClient, op func() (T, error)) (T, error) {
+	if stalled, _ := c.Timeout(stethost.StoreTimeout); stalled.Value(deadlineKey{}).(time.Duration) < ctx.Value(deadlineKey{}).(time.Duration) {
+		ctx = stalled
+	}
 	return exchange(ctx, c.env, c.bucket.machine, func() (result T, _ error) {
 		if c.w.now < c.bucket.down {
 			return result, errOutage
