@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/stetsync/stet/internal/archive"
+	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/backup/repository"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -64,7 +65,7 @@ func flushArchive(s *server.Server, hasPeers bool) {
 }
 
 // openArchive returns nil if a location holds no archive.
-func openArchive(cmd *cobra.Command, location, keyFile string) (*archive.Snapshot, error) {
+func openArchive(cmd *cobra.Command, location, keyFile string, skipDamaged bool) (*archive.Snapshot, error) {
 	if !repository.Is(location) {
 		return nil, nil
 	}
@@ -81,7 +82,11 @@ func openArchive(cmd *cobra.Command, location, keyFile string) (*archive.Snapsho
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := archive.Open(cmd.Context(), objects, unlock)
+	var onDamage func(archive.Damage)
+	if skipDamaged {
+		onDamage = warnOfDamage(cmd.ErrOrStderr())
+	}
+	snapshot, err := archive.OpenDamaged(cmd.Context(), objects, unlock, onDamage)
 	if errors.Is(err, archive.ErrLocked) {
 		return nil, fmt.Errorf("%w; name the file with its private key by --key-file", err)
 	} else if err != nil {
@@ -94,18 +99,34 @@ func openArchive(cmd *cobra.Command, location, keyFile string) (*archive.Snapsho
 	return snapshot, nil
 }
 
-// warnOfDamage returns a function for archive.Snapshot.LeaveOut, which names each log once.
-func warnOfDamage(out io.Writer) func(store.Log, error) {
+// warnOfDamage returns a function that says each thing once.
+func warnOfDamage(out io.Writer) func(archive.Damage) {
 	var mu sync.Mutex
-	named := map[store.Log]bool{}
-	return func(log store.Log, err error) {
+	said := map[string]bool{}
+	return func(d archive.Damage) {
 		mu.Lock()
 		defer mu.Unlock()
-		if !named[log] {
-			named[log] = true
-			fmt.Fprintf(out, "Warning: leaving out %v %q: %v\n", log.Kind, log.Name, err)
+		if cost := costOf(d); !said[cost] {
+			said[cost] = true
+			fmt.Fprintf(out, "Warning: %v. So %s.\n", d.Err, cost)
 		}
 	}
+}
+
+func costOf(d archive.Damage) string {
+	const revocations = "some revoked tokens may work again: before you start a server, repeat the restore with --revocations, or use a new secret"
+	manuscript, _, _ := strings.Cut(d.Log.Name, "\x00")
+	switch {
+	case d.Log == store.Log{}:
+		return fmt.Sprintf("every manuscript of partition %d is left out, and their names are not known. Also, %s", d.Partition, revocations)
+	case d.Log == backup.Revocations:
+		return revocations
+	case d.Log.Kind == store.Partition:
+		return fmt.Sprintf("manuscripts that had only just been made may be left out, and these may lack their last edits or their deletion: %q", d.Affected)
+	case d.Log.Kind == store.Setting:
+		return fmt.Sprintf("the setting %q may be out of date", d.Log.Name)
+	}
+	return fmt.Sprintf("%v %q is left out", d.Log.Kind, manuscript)
 }
 
 // asBackup returns an archive's contents as a backup's stream.

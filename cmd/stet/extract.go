@@ -41,6 +41,7 @@ func init() {
 		},
 	}
 	source.register(cmd)
+	cmd.Flags().BoolVar(&source.skipDamaged, "skip-damaged", false, "as for \"stet restore\"")
 	cmd.Flags().StringVar(&format, "format", "", "as for \"stet export\"")
 	root.AddCommand(cmd)
 }

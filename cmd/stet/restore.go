@@ -24,22 +24,50 @@ import (
 
 // A backupSource is a backup or an archive that a command reads.
 type backupSource struct {
-	location, keyFile string
-	archive           *archive.Snapshot // nil for a backup
+	location, keyFile, kind string
+	skipDamaged             bool
+	archive                 *archive.Snapshot // nil for a backup
 }
 
 func (s *backupSource) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&s.keyFile, "key-file", "", "the private key, for an encrypted backup or archive")
+	cmd.Flags().StringVar(&s.kind, "from", "", "archive or backup: which to read in a place that has both")
 }
 
 // find takes a file, an S3 object or -, or else the archive or the newest backup in a directory or under an S3 prefix.
 func (s *backupSource) find(cmd *cobra.Command, given string) (err error) {
 	s.location = given
-	if s.archive, err = openArchive(cmd, given, s.keyFile); err != nil || s.archive != nil {
+	if s.kind != "" && s.kind != "archive" && s.kind != "backup" {
+		return fmt.Errorf("--from must be archive or backup, not %q", s.kind)
+	}
+	if s.kind != "backup" {
+		if s.archive, err = openArchive(cmd, given, s.keyFile, s.skipDamaged); err != nil {
+			return err
+		}
+	}
+	switch {
+	case s.archive == nil && s.kind == "archive":
+		return errors.New("there is no archive in " + given)
+	case s.archive == nil:
+		s.location, err = repository.Resolve(cmd.Context(), given)
+	case s.kind == "":
+		err = s.checkHasNoBackup(cmd.Context())
+	}
+	return err
+}
+
+// checkHasNoBackup fails if an archive's place has backups too. Either may have been given up long ago.
+func (s *backupSource) checkHasNoBackup(ctx context.Context) error {
+	series, err := repository.At(s.location)
+	if err != nil {
 		return err
 	}
-	s.location, err = repository.Resolve(cmd.Context(), given)
-	return err
+	entries, err := series.List(ctx)
+	if len(entries) == 0 {
+		return err
+	}
+	return fmt.Errorf("%s has both an archive, last written at %s, and backups, the newest of %s; choose with --from archive or --from backup",
+		s.location, s.archive.Latest.Local().Format(time.DateTime), entries[len(entries)-1].Time.Local().Format(time.DateTime))
 }
 
 // readOnce reports whether the backup comes through a pipe.
@@ -82,7 +110,7 @@ type restoreOptions struct {
 	revocations []string // files
 	check, json bool
 
-	takeOver, replaceArchive, skipDamaged, noRevocations bool
+	takeOver, replaceArchive, noRevocations bool
 }
 
 func init() {
@@ -116,7 +144,7 @@ func init() {
 	f.BoolVar(&o.replaceArchive, "replace-archive", false, "with --take-over, let a backup replace what the archive holds, which may be newer")
 	// --skip-damaged keeps one lost object from costing a whole archive. It is off because what it leaves out is lost, unless
 	// laptops or a backup have it. Give it if the object cannot be brought back. Nothing was measured. See journal/archive.md.
-	f.BoolVar(&o.skipDamaged, "skip-damaged", false, "leave out, and name, whatever was in an archive's damaged or missing packs")
+	f.BoolVar(&o.source.skipDamaged, "skip-damaged", false, "leave out, and name, whatever was in an archive's damaged or missing objects")
 	f.BoolVar(&o.check, "check", false, "restore nothing: only verify the backup and replay each manuscript")
 	f.BoolVar(&o.json, "json", false, "print JSON")
 	cmd.MarkFlagsOneRequired("stores", "data", "check")
@@ -130,10 +158,12 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	if err := o.source.find(cmd, path); err != nil {
 		return err
 	}
-	if o.skipDamaged && o.source.archive == nil {
+	if o.source.skipDamaged && o.source.archive == nil {
 		return errors.New("--skip-damaged is for an archive; `stet extract` reads a damaged backup as far as it can")
-	} else if o.skipDamaged {
-		o.source.archive.LeaveOut = warnOfDamage(cmd.ErrOrStderr())
+	}
+	if a := o.source.archive; a != nil && a.Latest.After(a.Time) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The archive's partitions were last written between %s and %s. One that has nothing new is not written,\n"+
+			"so it lacks edits from between those times only if it was failing or behind.\n", a.Time.Local().Format(time.DateTime), a.Latest.Local().Format(time.DateTime))
 	}
 	if err := o.checkConsent(); err != nil {
 		return err
@@ -168,14 +198,11 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 			return err
 		}
 	} else {
-		node, err := datanode.Start(ctx, datanode.Config{Dir: filepath.Join(o.dir, "store"), Partitions: o.partitions, Logger: warnings(cmd)})
+		node, err := o.startNode(ctx, cmd)
 		if err != nil {
 			return err
 		}
 		defer node.Close()
-		if err := node.Ready(ctx); err != nil {
-			return err
-		}
 		client = node.Client()
 	}
 	layout, err := client.Layout(ctx)
@@ -187,8 +214,15 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	if err := o.checkArchiveIsFree(ctx, client); err != nil {
 		return err
 	}
-	if o.dir == "" { // the store's nodes tell the time while they wait for a restore
-		to.Now = func(ctx context.Context) time.Time { return host.AgreedNow(ctx, client, "restore", time.Now) }
+	to.Now = func(ctx context.Context) time.Time {
+		now := time.Now()
+		if o.dir == "" { // the store's nodes tell the time while they wait for a restore
+			now = host.AgreedNow(ctx, client, "restore", time.Now)
+		}
+		if a := o.source.archive; a != nil && now.Before(a.Latest) {
+			return a.Latest
+		}
+		return now
 	}
 	s, err := o.source.read(cmd, "restoring", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
 		return backup.Restore(ctx, in, to, update)
@@ -197,7 +231,9 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 		err = o.settleArchive(ctx, client)
 	}
 	switch {
-	case errors.Is(err, catalog.ErrNotEmpty):
+	case errors.Is(err, catalog.ErrNotEmpty) && o.source.archive != nil && errors.Is(catalog.CheckUsed(ctx, client), catalog.ErrRestoring):
+		return fmt.Errorf("%w. That restore never finished, and the archive is not as it was then: start the nodes empty, and run this again", err)
+	case errors.Is(err, catalog.ErrNotEmpty), err != nil && s.Repeated:
 		return err
 	case err != nil:
 		return fmt.Errorf("%w; run the same command again to finish, or empty the stores to use another backup", err)
@@ -220,6 +256,30 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 			s.Time.Local().Format(time.DateTime))
 	}
 	return printSummary(cmd.OutOrStdout(), o.json, "Restored", o.source.location, s)
+}
+
+// startNode starts the store in --data. An unfinished restore of an archive begins afresh, since that may have changed meanwhile.
+// No server has ever used what it wrote.
+func (o *restoreOptions) startNode(ctx context.Context, cmd *cobra.Command) (*datanode.Node, error) {
+	cfg := datanode.Config{Dir: filepath.Join(o.dir, "store"), Partitions: o.partitions, Logger: warnings(cmd)}
+	unfinished := cfg.Dir + ".unfinished"
+	if err := os.RemoveAll(unfinished); err != nil {
+		return nil, err
+	}
+	node, err := datanode.Start(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	if err = node.Ready(ctx); err == nil && (o.source.archive == nil || !errors.Is(catalog.CheckUsed(ctx, node.Client()), catalog.ErrRestoring)) {
+		return node, nil
+	}
+	if node.Close(); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(cfg.Dir, unfinished); err != nil { // half of it would be a damaged store
+		return nil, err
+	}
+	return o.startNode(ctx, cmd)
 }
 
 // checkConsent fails if the operator has yet to decide something.
@@ -269,7 +329,7 @@ func (o *restoreOptions) settleArchive(ctx context.Context, st store.Store) erro
 	return nil
 }
 
-// readRevocations fails if files are given and have none, since they are then likely to be the wrong ones.
+// readRevocations fails if any file has none, since it is then likely to be the wrong one, or compressed.
 func readRevocations(paths []string) (all []auth.Revocation, _ error) {
 	for _, path := range paths {
 		file, err := os.Open(path)
@@ -281,10 +341,11 @@ func readRevocations(paths []string) (all []auth.Revocation, _ error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
+		if len(found) == 0 {
+			return nil, fmt.Errorf("%s has no revocation. If it is compressed, expand it; if it rightly has none, leave it out; "+
+				"and if nothing was revoked, give --no-revocations instead", path)
+		}
 		all = append(all, found...)
-	}
-	if len(paths) > 0 && len(all) == 0 {
-		return nil, errors.New("the files given to --revocations have no revocation; if nothing was revoked, give --no-revocations instead")
 	}
 	return all, nil
 }

@@ -816,8 +816,13 @@ func TestABackupThatIsPassedOverIsNeverPruned(t *testing.T) {
 	}
 	bucket := gofakes3.New(backend).Server()
 	var sent atomic.Int64
+	var readBack sync.Map
 	s3 := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodGet || !strings.Contains(r.URL.Path, ".backup") {
+			bucket.ServeHTTP(w, r)
+			return
+		}
+		if _, isLater := readBack.LoadOrStore(r.URL.Path, true); !isLater { // or it would not count as stored
 			bucket.ServeHTTP(w, r)
 			return
 		}

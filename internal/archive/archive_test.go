@@ -177,7 +177,7 @@ func TestTheRestCanBeReadWithoutADamagedPack(t *testing.T) {
 		}
 	}
 	want := r.stored()
-	r.leaveOut = func(log store.Log, _ error) { delete(want, log) }
+	r.leaveOut = func(d Damage) { delete(want, d.Log) }
 	if r.wantArchived(want); len(want) < 395 || len(want) == len(r.stored()) {
 		t.Errorf("%d logs are left", len(want))
 	}

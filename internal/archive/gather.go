@@ -132,31 +132,39 @@ func (x *index) shareOut(ctx context.Context, p pack, isNeeded func(extent) bool
 // finish visits a log whose shared packs have all been read.
 func (x *index) finish(ctx context.Context, log store.Log, visit func(store.Log, []store.Record) error) error {
 	records, err := x.assemble(ctx, x.logs[log])
-	if errors.Is(err, ErrDamaged) && x.snapshot.LeaveOut != nil {
-		x.snapshot.LeaveOut(log, err)
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("%v %q: %w", log.Kind, log.Name, err)
+	if err != nil {
+		damage := Damage{Err: err, Partition: x.partition, Log: log}
+		for other := range x.logs {
+			if log.Kind == store.Partition && other.Kind == store.Manuscript {
+				damage.Affected = append(damage.Affected, other.Name)
+			}
+		}
+		if slices.Sort(damage.Affected); !x.snapshot.doesWithout(damage) {
+			return fmt.Errorf("%v %q: %w", log.Kind, log.Name, err)
+		} else if log.Kind != store.Setting || len(records) == 0 {
+			return nil
+		}
 	}
 	return visit(log, records)
 }
 
-// assemble fetches a log's own packs, and returns all of its records.
+// assemble fetches a log's own packs, and returns all of its records; or with ErrDamaged, those that are sound.
 func (x *index) assemble(ctx context.Context, s *scattered) ([]store.Record, error) {
-	records := s.records
-	if s.records = nil; s.damage != nil {
-		return nil, s.damage
-	}
+	records, damage := s.records, s.damage
+	s.records = nil
 	for _, p := range s.own {
-		more, err := x.readPack(ctx, p)
-		if err != nil {
+		if more, err := x.readPack(ctx, p); err == nil {
+			records = append(records, more[0]...)
+		} else if damage = err; !errors.Is(err, ErrDamaged) {
 			return nil, err
 		}
-		records = append(records, more[0]...)
 	}
 	records = slices.DeleteFunc(records, func(r store.Record) bool { return r.Number < s.keep })
 	slices.SortFunc(records, func(a, b store.Record) int { return cmp.Compare(a.Number, b.Number) })
 	records = slices.CompactFunc(records, func(a, b store.Record) bool { return a.Number == b.Number && bytes.Equal(a.Data, b.Data) })
+	if damage != nil {
+		return records, damage
+	}
 	isSound := len(records) > 0
 	for i, r := range records {
 		isSound = isSound && r.Number == records[0].Number+uint64(i)

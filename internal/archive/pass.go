@@ -11,6 +11,7 @@ import (
 
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -233,7 +234,7 @@ func (m *mirror) wanted(pages []store.Changes, at stage) (changes []change) {
 		for _, c := range page.Logs {
 			switch {
 			case c.Kind == store.Partition && c.Log != catalog.PartitionLog(m.partition):
-			case c.Kind == store.Setting && !catalog.IsPortable(c.Log):
+			case c.Kind == store.Setting && !catalog.IsPortable(c.Log) && !recovery.IsCopyOfKey(c.Log):
 			case c.Kind == store.Manuscript && at == afterMark:
 			default:
 				changes = append(changes, change{c, i, m.cursors[i].since == 0})

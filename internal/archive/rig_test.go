@@ -27,7 +27,7 @@ type rig struct {
 	objects  *faulty
 	lock     *Lock
 	unlock   Unlock
-	leaveOut func(store.Log, error)
+	leaveOut func(Damage)
 	shippers []*shipper
 	marks    [rigPartitions]*loggedMarks
 }
@@ -134,12 +134,11 @@ func (r *rig) stored() contents {
 }
 
 func (r *rig) archived() (contents, error) {
-	snapshot, err := Open(r.Context(), &r.objects.Memory, r.unlock)
+	snapshot, err := OpenDamaged(r.Context(), &r.objects.Memory, r.unlock, r.leaveOut)
 	if err != nil {
 		return nil, err
 	}
 	all := contents{}
-	snapshot.LeaveOut = r.leaveOut
 	return all, snapshot.Each(r.Context(), 1, func(log backup.Log) error {
 		all[log.Log] = log.Records
 		return nil

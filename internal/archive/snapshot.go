@@ -13,6 +13,7 @@ import (
 
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -20,18 +21,16 @@ import (
 // one for every partition. If a cluster is still writing the archive, each partition is read as it is when its turn comes, since
 // the packs of an earlier manifest stay for only some minutes.
 type Snapshot struct {
-	Generation Generation
-	Unfinished []Generation // newer ones, whose stores had not uploaded everything
-	backup.Label
+	Generation   Generation
+	Unfinished   []Generation // newer ones, whose stores had not uploaded everything
+	backup.Label              // its time is that of the oldest manifest, so it has all that was saved by then
+	Latest       time.Time    // that of the newest
 
-	// LeaveOut, if it is set, is told of each log that a damaged pack has spoilt, and reading goes on without that log. Any
-	// goroutine may call it, perhaps twice for one log.
-	LeaveOut func(store.Log, error)
-
-	objects Objects
-	unlock  Unlock
-	passes  []uint64   // by partition, when it was opened
-	newest  Generation // likewise
+	onDamage func(Damage) // nil if damage is an error
+	objects  Objects
+	unlock   Unlock
+	passes   []uint64   // by partition, when it was opened
+	newest   Generation // likewise
 }
 
 var (
@@ -43,16 +42,34 @@ var (
 
 // Open reads an archive's manifests. Unlock may be nil if it is not encrypted.
 func Open(ctx context.Context, objects Objects, unlock Unlock) (*Snapshot, error) {
+	return OpenDamaged(ctx, objects, unlock, nil)
+}
+
+// A Damage is something that a snapshot does without.
+type Damage struct {
+	Err       error
+	Partition int
+	Log       store.Log // the zero Log if all of the partition is lost, even its manuscripts' names
+	Affected  []string  // for a partition's log: the manuscripts that may lack their last edits
+}
+
+// OpenDamaged is Open for a snapshot that tells of what is damaged, and goes on with the rest. A setting keeps those of its records
+// that are sound. Any goroutine may call tell, perhaps twice for one thing.
+func OpenDamaged(ctx context.Context, objects Objects, unlock Unlock, tell func(Damage)) (*Snapshot, error) {
 	l, err := listGenerations(ctx, objects)
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{objects: objects, unlock: unlock, newest: l.newest()}
+	s := &Snapshot{objects: objects, unlock: unlock, newest: l.newest(), onDamage: tell}
 	for _, g := range slices.Backward(l.all) {
 		var manifests []storedManifest
 		for partition := range g.Partitions {
 			m, err := place{g, partition}.requireManifest(ctx, objects, l.whole[g])
-			if err != nil {
+			if s.doesWithout(Damage{Err: err, Partition: partition}) {
+				if m.pass, err = (place{g, partition}).highestPass(ctx, objects); err != nil {
+					return nil, err
+				}
+			} else if err != nil {
 				return nil, err
 			} else if m.pass == 0 {
 				break
@@ -68,18 +85,32 @@ func Open(ctx context.Context, objects Objects, unlock Unlock) (*Snapshot, error
 	return nil, ErrEmpty
 }
 
+// doesWithout reports whether reading goes on after an error, and if so tells of it.
+func (s *Snapshot) doesWithout(d Damage) bool {
+	if s.onDamage == nil || !errors.Is(d.Err, ErrDamaged) {
+		return false
+	}
+	s.onDamage(d)
+	return true
+}
+
 func (s *Snapshot) open(manifests []storedManifest) error {
 	hash := sha256.New()
+	var times []time.Time
 	for _, m := range manifests {
+		if s.passes = append(s.passes, m.pass); m.bytes == nil {
+			continue
+		}
 		if _, err := s.openPart(m); err != nil {
 			return err
 		}
-		s.passes = append(s.passes, m.pass)
 		hash.Write(m.bytes)
-		if m.time.After(s.Time) {
-			s.Time = m.time.Truncate(time.Second)
-		}
+		times = append(times, m.time.Truncate(time.Second))
 	}
+	if len(times) == 0 {
+		return fmt.Errorf("%w: no manifest of generation %v is sound", ErrDamaged, s.Generation)
+	}
+	s.Time, s.Latest = slices.MinFunc(times, time.Time.Compare), slices.MaxFunc(times, time.Time.Compare)
 	s.ID = fmt.Sprintf("archive-%x", hash.Sum(nil)[:12])
 	return nil
 }
@@ -134,7 +165,7 @@ func (s *Snapshot) WriteBackup(ctx context.Context, to io.Writer) error {
 	if err != nil {
 		return err
 	}
-	out := backup.Assemble(to, summary, settings)
+	out := backup.Assemble(to, summary, withKey(settings))
 	attached := func(log backup.Log) error {
 		if log.Kind == store.Setting {
 			return nil
@@ -147,11 +178,26 @@ func (s *Snapshot) WriteBackup(ctx context.Context, to io.Writer) error {
 	return out.Finish()
 }
 
+// withKey returns the settings without the copies of the cluster's key. If the setting that has it is lost, one of those makes up for it.
+func withKey(settings []backup.Log) []backup.Log {
+	isCopy := func(l backup.Log) bool { return recovery.IsCopyOfKey(l.Log) }
+	if i := slices.IndexFunc(settings, isCopy); i >= 0 && !slices.ContainsFunc(settings, func(l backup.Log) bool { return l.Log == recovery.Log }) {
+		key := settings[i].Records[len(settings[i].Records)-1]
+		settings = append(settings, backup.Log{Log: recovery.Log, Records: [][]byte{recovery.Setting{Key: key}.Encode()}})
+	}
+	return slices.DeleteFunc(settings, isCopy)
+}
+
 // Each visits every setting, attached log and manuscript, so many at a time. With one worker it starts no goroutine, and
 // its order is fixed. A manuscript whose file is damaged comes as from catalog.Catalog.ReadRaw.
 func (s *Snapshot) Each(ctx context.Context, workers int, visitLog func(backup.Log) error, visitManuscript func(catalog.Copy) error) error {
 	return s.eachPart(ctx, func(p *part) error {
-		index, recent, err := p.readStart(ctx, workers, visitLog)
+		index, recent, err := p.readStart(ctx, workers, func(setting backup.Log) error {
+			if recovery.IsCopyOfKey(setting.Log) {
+				return nil
+			}
+			return visitLog(setting)
+		})
 		if err != nil {
 			return err
 		}
@@ -177,23 +223,26 @@ func (s *Snapshot) Each(ctx context.Context, workers int, visitLog func(backup.L
 // eachPart calls read with each partition, as it is by then.
 func (s *Snapshot) eachPart(ctx context.Context, read func(*part) error) error {
 	for partition := range s.passes {
-		m, err := place{s.Generation, partition}.requireManifest(ctx, s.objects, true)
-		if err != nil {
-			return err
-		} else if m.pass < s.passes[partition] {
-			return missing(m.manifestName(s.passes[partition]))
+		at := place{s.Generation, partition}
+		m, err := at.requireManifest(ctx, s.objects, true)
+		if err == nil && m.pass < s.passes[partition] {
+			err = missing(m.manifestName(s.passes[partition]))
 		}
-		p, err := s.openPart(m)
+		var p *part
+		if err == nil {
+			p, err = s.openPart(m)
+		}
 		if err == nil {
 			err = read(p)
 		}
 		if err == nil {
 			continue
 		}
-		if now, _ := m.highestPass(ctx, s.objects); errors.Is(err, ErrDamaged) && now > m.pass {
+		if now, _ := at.highestPass(ctx, s.objects); errors.Is(err, ErrDamaged) && m.pass > 0 && now > m.pass {
 			return fmt.Errorf("%w; or else the cluster that is still writing the archive has just replaced that, so try again", err)
+		} else if !s.doesWithout(Damage{Err: err, Partition: partition}) {
+			return err
 		}
-		return err
 	}
 	return nil
 }

@@ -70,19 +70,17 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 	}
 	summary.Repeated = restore.Filled
 	return summary, step(ctx, func(ctx context.Context) error {
-		if err := addRevocations(ctx, to.Store, to.Revoke, restore.Filled); err != nil {
+		if err := addRevocations(ctx, to.Store, to.Revoke, restore.Filled); err != nil || restore.Filled {
 			return err
 		}
-		if !restore.Filled {
-			if err := beginRecovery(ctx, to, summary, key); err != nil {
-				return err
-			}
-			trail := new(store.Trail)
-			if err := noteMade(trail.Follow(ctx), to.Store, summary.ID, trail); err != nil {
-				return err
-			}
+		if err := beginRecovery(ctx, to, summary, key); err != nil {
+			return err
 		}
-		if to.BeforeFinish != nil && !restore.Filled {
+		trail := new(store.Trail)
+		if err := noteMade(trail.Follow(ctx), to.Store, summary.ID, trail); err != nil {
+			return err
+		}
+		if to.BeforeFinish != nil {
 			if err := to.BeforeFinish(ctx, to.Store); err != nil {
 				return err
 			}

@@ -15,6 +15,11 @@ import (
 
 const keyPrefix = "outbox key " // backups leave out every setting that starts with "outbox "
 
+// IsCopyOfKey reports whether a log is one of those copies. An archive has them too.
+func IsCopyOfKey(log store.Log) bool {
+	return log.Kind == store.Setting && strings.HasPrefix(log.Name, keyPrefix)
+}
+
 // ReadOrInit gives the setting a key if it has none: that of a copy, or else a new one.
 func ReadOrInit(ctx context.Context, s store.Store, random func() uint64) (Setting, error) {
 	setting, _, err := Read(ctx, s)
