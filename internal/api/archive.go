@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,12 +32,47 @@ func destroying(handle handler) handler {
 		if r.name != "" {
 			return []string{r.name, r.name + auth.CommentsSuffix}
 		}
-		names := map[int]string{}
-		for n := 0; len(names) < a.partitions; n++ {
-			names[store.PartitionOf(strconv.Itoa(n), a.partitions)] = strconv.Itoa(n)
-		}
-		return slices.Collect(maps.Values(names))
+		return a.nameInEachPartition()
 	})
+}
+
+func (a *API) nameInEachPartition() []string {
+	names := map[int]string{}
+	for n := 0; len(names) < a.partitions; n++ {
+		names[store.PartitionOf(strconv.Itoa(n), a.partitions)] = strconv.Itoa(n)
+	}
+	return slices.Collect(maps.Values(names))
+}
+
+// ArchivedHeader is "false" on the answer to a write that is saved, but that the cluster's archive is not known to have.
+const ArchivedHeader = "Stet-Archived"
+
+// confirming returns a route's handler. If that writes to a manuscript, no laptop need hold what it has written, so its answer waits
+// for the archive. That also keeps writers from outrunning the archive. It does not wait for one that is failing.
+func confirming(route route) handler {
+	method, rest, isOfManuscript := strings.Cut(route.pattern, " /v1/manuscripts/{name}")
+	if !isOfManuscript || method == http.MethodGet || slices.Contains([]string{"/share", "/anchors/find", "/images", "/cut"}, rest) {
+		return route.handle
+	}
+	return func(a *API, r *request) error {
+		held := &heldAnswer{ResponseWriter: r.w, header: r.w.Header(), status: http.StatusOK}
+		r.w = held
+		err := route.handle(a, r)
+		if r.w = held.ResponseWriter; err != nil {
+			return err
+		}
+		names := []string{r.name, r.name + auth.CommentsSuffix}
+		if rest == "/copy" {
+			names = a.nameInEachPartition()
+		} else if rest == "/images/{hash}" {
+			names = names[:1]
+		}
+		if !held.isArchived && a.awaitArchive(names, link.UnlessFailing) != nil {
+			r.w.Header().Set(ArchivedHeader, "false")
+		}
+		held.send()
+		return nil
+	}
 }
 
 // revoking is destroying for a call that changes only the revocations.
@@ -55,12 +91,14 @@ func archived(handle handler, names func(*API, *request) []string) handler {
 		if e, ok := errors.AsType[*Error](err); err != nil && (!ok || e.Status != http.StatusNotFound) {
 			return err
 		}
-		if err := cmp.Or(a.awaitArchive(names(a, r)), err); err != nil {
+		if err := cmp.Or(a.awaitArchive(names(a, r), 0), err); err != nil {
 			return err
 		}
 		maps.Copy(r.w.Header(), held.header)
-		r.w.WriteHeader(held.status)
-		(&stream{w: r.w}).Write(held.body.Bytes())
+		if outer, isHeld := r.w.(*heldAnswer); isHeld {
+			outer.isArchived = true
+		}
+		held.send()
 		return nil
 	}
 }
@@ -70,6 +108,13 @@ type heldAnswer struct {
 	header http.Header
 	status int
 	body   bytes.Buffer
+
+	isArchived bool // the handler has seen to that itself
+}
+
+func (h *heldAnswer) send() {
+	h.ResponseWriter.WriteHeader(h.status)
+	(&stream{w: h.ResponseWriter}).Write(h.body.Bytes())
 }
 
 func (h *heldAnswer) Header() http.Header            { return h.header }
@@ -87,13 +132,13 @@ var errNotArchived = &Error{
 }
 
 // awaitArchive has a context of its own, since a call may have revoked its caller's token.
-func (a *API) awaitArchive(names []string) error {
+func (a *API) awaitArchive(names []string, how uint64) error {
 	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
 	defer cancel()
 	var all errgroup.Group
 	for _, name := range names {
 		all.Go(func() error {
-			if report, err := a.server.Call(ctx, name, link.AwaitArchive, 0); err != nil || !report.Done {
+			if report, err := a.server.Call(ctx, name, link.AwaitArchive, how); err != nil || !report.Done {
 				return errNotArchived
 			}
 			return nil

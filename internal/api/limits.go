@@ -40,7 +40,7 @@ func (a *API) handleWithinLimits(route route, r *request) error {
 	r.changing.Store(r.Method != http.MethodGet && r.Method != http.MethodHead)
 	r.ctx, cancel = context.WithTimeout(steps, stepTimeout)
 	defer cancel()
-	err := route.handle(a, r)
+	err := confirming(route)(a, r)
 	if allowed.Err() == nil { // a stream that a revocation has broken off stays so
 		http.NewResponseController(r.w).SetWriteDeadline(time.Now().Add(silentFor)) // for the answer's end
 	}

@@ -89,6 +89,17 @@ func (a *Archiver) AfterArchived(partition int, done func(error)) (cancel func()
 	return a.host.Env.After(0, func() { done(ErrNotOwned) })
 }
 
+// hopelessLag is so far behind, as in a first upload, that no call would wait long enough.
+const hopelessLag = 30 * time.Second
+
+// Fails reports whether there is no use in waiting for a partition: its last pass has failed, or it is far behind.
+func (a *Archiver) Fails(partition int) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s := a.shippers[partition]
+	return s != nil && (s.failure != nil || s.env.Now()-s.current > hopelessLag)
+}
+
 // flushWithin is how long an archive that is out of reach may delay a server that is stopping.
 const flushWithin = 5 * time.Second
 

@@ -9,7 +9,7 @@ import (
 )
 
 // Small extents share a pack, which saves requests. But when any of them is discarded, the others must be uploaded again. So a
-// shared pack is small, and an extent that is worth a request has a pack to itself.
+// shared pack is small, and an extent that is worth a request has a pack to itself. Images come many at a time, and are seldom discarded.
 const (
 	aloneBytes    = 64 << 10
 	sharedBytes   = 256 << 10
@@ -59,7 +59,7 @@ func sizeOf(records []store.Record) (bytes int) {
 
 func (p *packer) add(e extent, records []store.Record) error {
 	p.mu.Lock()
-	if size := sizeOf(records); size >= aloneBytes {
+	if size := sizeOf(records); size >= sharedBytes || size >= aloneBytes && e.Kind != store.Image {
 		alone := load{body: make(wire.Writer, 0, size+4*len(records))}
 		alone.add(e, records)
 		p.enqueue(&alone)

@@ -33,6 +33,7 @@ type shipper struct {
 	// Guarded by the archiver's lock.
 	cancelTimer          func()        // nil while a pass is under way
 	began, next          time.Duration // the last pass, and when the timer is due
+	ended                time.Duration
 	waiting              []*waiter
 	published            uint64
 	current              time.Duration // a restore would have all that was confirmed by then
@@ -83,6 +84,9 @@ type waiter struct {
 // hurriedShare is how many times as often a partition passes while somebody waits.
 const hurriedShare = 10
 
+// regroupShare of Config.Every lets writers whom a pass has just answered join the next with their next writes.
+const regroupShare = 25
+
 // schedule sets the time of the next pass. The caller holds the lock.
 func (s *shipper) schedule(at time.Duration) {
 	s.next = at
@@ -102,7 +106,7 @@ func (s *shipper) schedule(at time.Duration) {
 // nextPass returns when the next pass is due. The caller holds the lock.
 func (s *shipper) nextPass() time.Duration {
 	if len(s.waiting) > 0 && s.failure == nil {
-		return s.began + s.cfg.Every/hurriedShare
+		return max(s.began+s.cfg.Every/hurriedShare, s.ended+s.cfg.Every/regroupShare)
 	}
 	return s.began.Truncate(s.cfg.Every) + s.cfg.Every // a server's partitions pass together, so that they share the scout's rounds
 }
@@ -153,7 +157,7 @@ func (s *shipper) run() {
 	if s.stopped.Load() {
 		return
 	}
-	if s.successor != nil {
+	if s.ended = s.env.Now(); s.successor != nil {
 		s.handOver()
 		return
 	}

@@ -65,3 +65,6 @@ type Report struct {
 
 // A Caller asks something of a manuscript's owner, and waits for the answer.
 type Caller func(ctx context.Context, name string, op Op, id uint64) (Report, error)
+
+// UnlessFailing, as the id of AwaitArchive, has it give up at once if the archive is failing, or far behind.
+const UnlessFailing = 1

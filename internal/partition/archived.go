@@ -35,14 +35,19 @@ func (p *partition) awaitArchive(c call) {
 		c.answerForPartition(nil)
 		return
 	}
-	p.afterArchived(func(archived bool, err error) {
+	answer := func(archived bool, err error) {
 		if archived || err != nil {
 			c.answerForPartition(err)
 			return
 		}
 		c.ledger = manuscriptlog.NewLedger().Encode()
 		c.report(0, 0)
-	})
+	}
+	if c.id == link.UnlessFailing && p.set.cfg.ArchiveFails(p.number) {
+		answer(false, nil)
+		return
+	}
+	p.afterArchived(answer)
 }
 
 // holdsLeave takes a laptop's Leave, which releases its pins at once. Seeing it in the log lets the laptop delete its copy, so it is

@@ -33,6 +33,7 @@ type Config struct {
 	MostJustReturned func() bool
 	Outbox           func(savedIn store.Log) Outbox
 	AfterArchived    func(partition int, done func(error)) (cancel func()) // nil if there is no archive
+	ArchiveFails     func(partition int) bool                              // likewise
 	Archive          func(partition int, marks *Marker) (stop func())      // is called after each takeover; neither may block
 	LogCuts          bool
 

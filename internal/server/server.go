@@ -148,7 +148,7 @@ func start(env host.Env, cfg Config, queueDelay func() time.Duration) *Server {
 		LogCuts: cfg.LogCuts, Policy: cfg.Policy, EraseWithin: cfg.EraseWithin, PinLimit: cfg.PinLimit,
 		Settle: cfg.Settle, CutShare: cfg.CutShare, CutMin: cfg.CutMin, Linger: cfg.Linger,
 		KeepVersions: cfg.KeepVersions, ShelveFrom: cfg.ShelveFrom, AfterArchived: afterArchived, Call: s.Call,
-		GaveUpArchive: cfg.GaveUpArchive,
+		GaveUpArchive: cfg.GaveUpArchive, ArchiveFails: s.Archiver.Fails,
 	}, s.Compactor, s.accounts, s.metrics.partition)
 
 	if cfg.CompareClocks {
