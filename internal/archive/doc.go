@@ -13,6 +13,8 @@
 //	G/0/manifests/knock            a store that starts asks whether G is still being written; see knock.go
 //	G/3/packs/…0017-HASH           records, or a chapter of the index
 //
+// The store knows where its archive is (destination.go), and a pass counts only if it has gone there (readback.go).
+//
 // A restore reads the highest manifests, and puts each log together again (snapshot.go).
 //
 // journal/archive.md has the reasons, and docs/formats.md the bytes.

@@ -67,3 +67,15 @@ func TestANewOwnerDoesNotClaimThatTheArchiveIsUpToDate(t *testing.T) {
 		t.Errorf("after %v, the status is %+v", err, s.Status()[0])
 	}
 }
+
+func TestAnArchiveIsAsOldAsItsOldestPartition(t *testing.T) {
+	r := newRig(t)
+	later := &skipping{Env: r.shippers[1].env}
+	later.skipped.Add(int64(time.Hour))
+	r.shippers[1].env = later
+	r.ok(r.pass())
+	snapshot, err := Open(t.Context(), r.objects, nil)
+	if r.ok(err); snapshot.Time.After(time.Now()) || snapshot.Latest.Before(time.Now()) {
+		t.Errorf("it is as of %v, and at the latest %v", snapshot.Time, snapshot.Latest)
+	}
+}

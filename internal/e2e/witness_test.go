@@ -343,6 +343,7 @@ func TestCallsSayWhenTheArchiveLacksThem(t *testing.T) {
 	s := startWitnessed(t, 0)
 	ann := s.writer("novel")
 	s.run("create", "notes")
+	s.awaitArchive()
 	if said := s.run("status"); !strings.Contains(said, s.link) || strings.Contains(said, "neither") {
 		t.Errorf("the status does not show the archive:\n%s", said)
 	}

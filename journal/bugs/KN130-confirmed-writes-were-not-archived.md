@@ -1,0 +1,13 @@
+# KN130: confirmed writes were not yet archived
+
+**Found by** the tester who recorded calls under faults.
+
+**How it showed.** A lost cluster took the last seconds' imports, versions and images, which no laptop brings back. The guarantees said so.
+
+**Cause.** The API confirmed writes at once, and faster than a partition could upload them, with a request for each image.
+
+**Fix.** A write through the API waits for the archive, which also slows its writer. Small images share packs. See [the decision](../confirming-once-archived.md).
+
+**Cost.** A write takes a pass longer.
+
+**Test.** `TestAWriteIsAnsweredOnceItIsArchivedOrElseSaysSo`.

@@ -1,0 +1,13 @@
+# OT16: a given-up archive hid newer backups
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** In a directory with both, the restore took the archive.
+
+**Cause.** The restore guessed among histories.
+
+**Fix.** It lists them and refuses. `--from` chooses between an archive and backups; if a backup was set aside, one must be named.
+
+**Cost.** A scheduled `--check` of a series fails until the backup that was set aside is dealt with.
+
+**Test.** `TestARestoreLeavesEachChoiceToTheOperator`, `TestNoBackupIsChosenOverOneThatWasSetAside`.
