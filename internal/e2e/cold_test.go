@@ -14,10 +14,8 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/replica"
 )
 
 // A coldScene is a service with an archive and the default settings, and a book that is just heavy enough to be shelved.
@@ -49,7 +47,7 @@ func (s *coldScene) chill() {
 		s.ann.add(draft)
 		s.ann.remove(draft)
 		s.cut()
-		return s.isThin(s.ann)
+		return isThin(s.t, s.ann.Manuscript)
 	})
 }
 
@@ -58,14 +56,6 @@ func (s *coldScene) cut() {
 	s.run("cut", "novel")
 	eventually(s.t, "Ann has read the Seal", func() bool { return ledgerIn(s.t, s.ann.Manuscript).Sealed > before })
 	check(s.t, s.ann.WaitSynced(patient(s.t)))
-}
-
-func (s *coldScene) isThin(w *storeWriter) (thin bool) {
-	check(s.t, inside.Do(w.Manuscript, func(m *replica.Manuscript) error {
-		thin = !manuscriptlog.HasAll(m.Doc().Pins(), m.Ledger().Held())
-		return nil
-	}))
-	return thin
 }
 
 // allRead brings Ann and Ben online, and waits until they and a newcomer have one text, which begins as given.
@@ -119,7 +109,7 @@ func TestAShelvedBookIsExportedImportedRestoredAndBackedUp(t *testing.T) {
 	s.expectSaid(s.run("pins"), "novel")
 	s.expectSaid(s.run("stat", "novel", "--json"), `"cold"`)
 	s.run("versions", "restore", "novel", asleep.ID.String())
-	if s.cut(); !s.isThin(s.ann) {
+	if s.cut(); !isThin(s.t, s.ann.Manuscript) {
 		t.Error("Ann is no longer thin")
 	}
 	s.allReadExactly("\nA sly fox ran.\nThe dog slept.")
@@ -202,7 +192,7 @@ func TestLaptopsAreWholeAgainOnceTheArchiveIsGivenUp(t *testing.T) {
 	draft := strings.Repeat("A draft. ", 24_000)
 	s.ann.add(draft)
 	s.ann.remove(draft)
-	if s.cut(); s.isThin(s.ann) {
+	if s.cut(); isThin(s.t, s.ann.Manuscript) {
 		t.Error("Ann is still thin")
 	}
 	for _, m := range ledgerIn(t, s.ann.Manuscript).Members {

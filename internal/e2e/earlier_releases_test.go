@@ -90,6 +90,11 @@ func (s *installation) use(binary string) {
 	}
 }
 
+// awaitGoodStatus waits as an operator does. Nodes that are ready still hand groups over to even their shares, and the status can fail meanwhile.
+func (s *installation) awaitGoodStatus() {
+	eventually(s.t, "stet status succeeds", func() bool { _, err := s.try("status"); return err == nil })
+}
+
 // writeUnder starts a cluster of an earlier release. It leaves Ann offline, under a pin that is two cuts old, with edits around words
 // that Ben has deleted since. Ben is online, and has saved more than the backup has.
 func (r earlierRelease) writeUnder(t *testing.T) (s *installation, ann, ben *oldLaptop) {
@@ -103,7 +108,7 @@ func (r earlierRelease) writeUnder(t *testing.T) (s *installation, ann, ben *old
 		ben.do(edit, "sync")
 		s.stet("cut", sampleName)
 	}
-	s.stet("status")
+	s.awaitGoodStatus()
 	s.stet("backup", s.Path("before.stet"))
 	ben.do("after|The| very", "sync")
 	return s, ann, ben
@@ -157,7 +162,7 @@ func (r earlierRelease) followTheSteps(t *testing.T) {
 	})
 	rig.Kill(s.Stores[1:]...)
 	s.start()
-	eventually(t, "stet status succeeds", func() bool { _, err := s.try("status"); return err == nil })
+	s.awaitGoodStatus()
 
 	cleosLaptop, cleo := s.open(t.TempDir(), "cleo", client.Options{})
 	check(t, cleo.WaitSynced(patient(t)))

@@ -32,7 +32,8 @@ func addPicture(t *testing.T, m *client.Manuscript, data []byte) {
 	check(t, m.Edit(delta.Delta{{Retain: m.Len()}, picture(data)}))
 }
 
-// TestMakeSamples plays one story on a lone node and on a cluster, and another through a restore. It keeps what the nodes and laptops have stored.
+// TestMakeSamples plays one story on a lone node and on a cluster, another through a restore, and a third with an archive.
+// It keeps what the nodes and laptops have stored.
 func TestMakeSamples(t *testing.T) {
 	if *samplesDir == "" {
 		t.Skip("it rewrites the samples; use `make samples`")
@@ -52,6 +53,11 @@ func TestMakeSamples(t *testing.T) {
 		s, files := install(t, "cluster"), t.TempDir()
 		s.playRestore(files)
 		s.keepSample(files, "restored")
+	})
+	t.Run("archived", func(t *testing.T) {
+		s, files := install(t, "lone"), t.TempDir()
+		s.playArchived(files)
+		s.keepSample(files, "archived")
 	})
 }
 

@@ -74,9 +74,7 @@ func (s *installation) checkSample(files string, expected expectation) {
 	t := s.t
 	check(t, os.Rename(filepath.Join(files, "secret"), s.secretFile()))
 	s.start()
-	var version delta.Delta
-	check(t, json.Unmarshal([]byte(s.stet("versions", "export", sampleName, "1", "--format", "delta")), &version))
-	assertReads(t, "the named version", version, expected.Version)
+	assertReads(t, "the named version", s.firstVersion(), expected.Version)
 	s.checkFreshLaptop(expected.Service)
 
 	laptop, ann := s.open(filepath.Join(files, "laptop"), "ann", client.Options{Offline: true})
@@ -94,6 +92,11 @@ func (s *installation) checkSample(files string, expected expectation) {
 	rig.Kill(s.Nodes()...)
 	s.start()
 	s.checkFreshLaptop(expected.Merged)
+}
+
+func (s *installation) firstVersion() (version delta.Delta) {
+	check(s.t, json.Unmarshal([]byte(s.stet("versions", "export", sampleName, "1", "--format", "delta")), &version))
+	return version
 }
 
 // endRecovery ends the one that a restore begins, which holds cuts back, and takes a cut.

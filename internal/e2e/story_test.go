@@ -255,6 +255,15 @@ func ledgerIn(t *testing.T, m *client.Manuscript) (l *manuscriptlog.Ledger) {
 	return l
 }
 
+// isThin reports whether a laptop lacks some pin that its ledger lists.
+func isThin(t *testing.T, m *client.Manuscript) (thin bool) {
+	check(t, inside.Do(m, func(m *replica.Manuscript) error {
+		thin = !manuscriptlog.HasAll(m.Doc().Pins(), m.Ledger().Held())
+		return nil
+	}))
+	return thin
+}
+
 func (s *story) request(method, path string) (status int, body []byte) {
 	info := s.info()
 	req := must(http.NewRequestWithContext(s.ctx, method, "http://"+info.Servers[0]+"/v1/manuscripts/novel"+path, nil))

@@ -8,6 +8,7 @@ import { brotliCompressSync } from "node:zlib";
 import { buildSync } from "esbuild";
 import type { Delta } from "../src/delta.js";
 import type * as Package from "../src/node.js";
+import { suggest } from "../src/suggestions/index.js";
 import { Laptop, Network, newDir, Server } from "./harness.js";
 import { acknowledged } from "./page.js";
 import { clientFiles, type Expected } from "./samples.js";
@@ -56,6 +57,27 @@ for (const doc of bobs) {
   await server.cut(doc.name);
 }
 
+// A third book has tracked changes, saved and unsent. upgrade-suggestions.test.ts settles them.
+const tracked = await bob.open("suggested");
+await tracked.saved();
+await tracked.insert(0, "\nTom stayed.\nThe fee is 100.\nAnn left.\nRain fell.\nThe end.");
+const suggestMove = (doc: Package.Manuscript, words: string, before: string, author: string) => {
+  const [from, to] = [doc.text().indexOf(words), doc.text().indexOf(before)];
+  const cut = [{ retain: from }, { delete: words.length }];
+  return suggest(doc, [...cut, { retain: to - from - words.length }, { insert: words }], author);
+};
+await suggestMove(tracked, "\nAnn left.", "\nThe end.", "Bob");
+await tracked.saved();
+await server.cut("suggested");
+await suggest(tracked, [{ retain: tracked.text().indexOf("100") }, { insert: "250" }, { delete: 3 }], "Bob");
+await tracked.saved();
+const sharing = await fetch(`${server.url}/v1/manuscripts/suggested/share`, {
+  method: "POST",
+  headers: { Authorization: `Bearer ${server.mint("Bob", "--write", "*", "--ttl", "876000h")}` },
+  body: JSON.stringify({ level: "write", seconds: 3e9 }),
+});
+const link: string = (await sharing.json()).token;
+
 const network = await Network.to(server);
 const nora = connect({ url: network.url, token: server.token("Nora"), database: join(nodeDir, "laptop") });
 const noras = await nora.open("node");
@@ -65,7 +87,11 @@ const left = await nora.open("left"); // a laptop keeps a note of what it has ed
 await left.insert(0, "Finished.");
 await left.close();
 await nora.leave("left");
+const norasTracked = await nora.open("suggested");
+await norasTracked.saved();
 network.online = false;
+await suggestMove(norasTracked, " stayed", " fell", "Nora");
+await norasTracked.insert(norasTracked.text().lastIndexOf(" left"), " Lee");
 await editOffline(noras, unsentImage);
 await nora.close();
 
@@ -99,6 +125,7 @@ mkdirSync(join(out, "client"), { recursive: true });
 cpSync(serverDir, join(out, "server"), { recursive: true, filter });
 cpSync(nodeDir, join(out, "node"), { recursive: true, filter });
 writeFileSync(join(out, "browser.json"), JSON.stringify(storage));
+writeFileSync(join(out, "link"), link);
 writeFileSync(join(out, "expected.json"), JSON.stringify(expected, null, 1));
 
 const bundle = buildSync({
