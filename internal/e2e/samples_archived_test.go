@@ -39,6 +39,7 @@ func (s *installation) archiveTo(dir string) {
 // Ben's pin is cold, and Ann's laptop lacks it.
 func (s *installation) playArchived(files string) {
 	t := s.t
+	check(t, os.Mkdir(filepath.Join(files, "archive"), 0o700))
 	s.archiveTo(filepath.Join(files, "archive"))
 	s.start()
 	annsLaptop, ann := s.open(filepath.Join(files, "ann"), "ann", client.Options{})
@@ -95,7 +96,7 @@ func TestSamplesWithAnArchive(t *testing.T) {
 				if source == "data" {
 					check(t, os.Rename(filepath.Join(files, source), s.Servers[0].Dir))
 				} else {
-					s.stet("restore", filepath.Join(files, source), "--data", s.Servers[0].Dir)
+					s.stet("restore", filepath.Join(files, source), "--take-over", "--data", s.Servers[0].Dir)
 				}
 				check(t, os.Rename(filepath.Join(files, "secret"), s.secretFile()))
 				s.archiveTo(filepath.Join(files, "archive"))
