@@ -42,13 +42,17 @@ func (a *API) receiveBody(route route, r *request) error {
 	if r.ContentLength == 0 {
 		return nil
 	}
-	in := &body{ReadCloser: r.Body, api: a, request: r, check: func() error { return a.authorize(route, r) }}
 	limit, isSmall := smallBody(route)
+	in := &body{ReadCloser: r.Body, api: a, request: r, check: func() error {
+		if err := a.authenticate(r); err != nil || isSmall { // the token may have expired
+			return err
+		}
+		return a.authorize(route, r)
+	}}
 	if !isSmall {
 		r.Body = in
 		return nil
 	}
-	in.check = func() error { return a.authenticate(r) } // the token may have expired
 	data, err := io.ReadAll(http.MaxBytesReader(r.w, in, limit))
 	r.Body = io.NopCloser(bytes.NewReader(data))
 	return err

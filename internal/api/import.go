@@ -30,9 +30,9 @@ func (a *API) importText(r *request) error {
 	if err != nil {
 		return err
 	}
-	if suggests := r.flag("suggest"); !suggests && r.claims.Level(r.name) < auth.Write {
-		return fail(http.StatusForbidden, "the token may only suggest changes to %q; repeat this with --suggest (suggest=true in the API)", r.name)
-	} else if suggests && strings.HasSuffix(r.name, comments) { // whose lines would count at once
+	if err := mayImport(r); err != nil { // so that nobody uploads in vain
+		return err
+	} else if r.flag("suggest") && strings.HasSuffix(r.name, comments) { // whose lines would count at once
 		return fail(http.StatusForbidden, "%q holds comments, which cannot be suggested", r.name)
 	}
 	limit := int64(MaxImport)
@@ -59,10 +59,21 @@ func (a *API) importText(r *request) error {
 	})
 }
 
+// mayImport checks the level that this import needs, which is more than its route's unless it only suggests.
+func mayImport(r *request) error {
+	if !r.flag("suggest") && r.claims.Level(r.name) < auth.Write {
+		return fail(http.StatusForbidden, "the token may only suggest changes to %q; repeat this with --suggest (suggest=true in the API)", r.name)
+	}
+	return nil
+}
+
 // maxFileName is how many bytes of a file's name are kept.
 const maxFileName = 200
 
 func (a *API) importBody(r *request, format *convert.Format, body []byte) error {
+	if err := mayImport(r); err != nil { // the claims are now those that held at the body's end
+		return err
+	}
 	// It goes on if the caller hangs up, so as to leave no pin.
 	ctx, cancel := r.outlasting(a.importTimeout())
 	defer cancel()
