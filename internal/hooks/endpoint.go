@@ -18,6 +18,7 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/tcp"
 )
 
 const (
@@ -64,7 +65,7 @@ func NewEndpoint(address, secretFile string) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := tcp.HTTPTransport()
 	transport.MaxConnsPerHost = connections
 	transport.MaxIdleConnsPerHost = connections
 	// Following a redirect would let the backend send our requests to any address in our network.

@@ -24,13 +24,15 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/tcp"
 )
 
 // SubjectPrefix comes before the provider's subjects, so that nobody there can pass for one of the cluster's own.
 const SubjectPrefix = "oidc:"
 
 const (
-	fetchEvery  = 4 * time.Minute // with the pause and the fetch itself, a key that is withdrawn stops working within five
+	keysLast    = 5 * time.Minute // from when they were asked for, since the provider may have withdrawn one just after
+	fetchEvery  = time.Minute     // so an outage of the provider goes unnoticed for nearly four
 	fetchPause  = 2 * time.Second // between fetches, whatever keys tokens name
 	clockSkew   = time.Minute
 	fetchWithin = 10 * time.Second
@@ -71,7 +73,7 @@ type Provider struct {
 type fetched struct {
 	endpoints Endpoints
 	keys      []jose.JSONWebKey
-	at        time.Time
+	asked, at time.Time     // when the request for the keys began and ended
 	replaced  chan struct{} // closed when there is a newer one
 }
 
@@ -84,7 +86,7 @@ func Start(ctx context.Context, cfg Config, log *slog.Logger) (*Provider, error)
 		return nil, errors.New("a provider needs an audience, or tokens for any of its applications would work here")
 	}
 	p := &Provider{Config: cfg, log: log, wanted: make(chan struct{}, 1)}
-	p.client = &http.Client{Timeout: fetchWithin, CheckRedirect: func(r *http.Request, _ []*http.Request) error {
+	p.client = &http.Client{Transport: tcp.HTTPTransport(), Timeout: fetchWithin, CheckRedirect: func(r *http.Request, _ []*http.Request) error {
 		return p.checkEndpoint(r.URL.String())
 	}}
 	p.latest.Store(&fetched{replaced: make(chan struct{})})
@@ -154,8 +156,9 @@ func (p *Provider) fetch(ctx context.Context) (*fetched, error) {
 			return nil, err
 		}
 	}
+	asked := time.Now()
 	keys, err := p.fetchKeys(ctx, published.Keys)
-	return &fetched{published.Endpoints, keys, time.Now(), make(chan struct{})}, err
+	return &fetched{published.Endpoints, keys, asked, time.Now(), make(chan struct{})}, err
 }
 
 // fetchKeys returns the public keys for signatures. It passes over those of kinds that it does not know.
@@ -204,6 +207,9 @@ func (p *Provider) Verify(token string, now time.Time) (auth.Claims, error) {
 		return auth.Claims{}, fmt.Errorf("%w: %v", auth.ErrInvalid, err)
 	}
 	header, latest := signed.Signatures[0].Header, p.latest.Load()
+	if time.Since(latest.asked) >= keysLast {
+		return auth.Claims{}, auth.ErrUnknownKey
+	}
 	keys := latest.keysFor(header)
 	if len(keys) == 0 {
 		select {
