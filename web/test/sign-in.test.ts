@@ -141,10 +141,14 @@ test("the backend makes her a reader, and keeps her out of the rest", async () =
 });
 
 test("she signs out", async () => {
+  await page.getByRole("button", { name: "Share" }).click();
+  await page.getByRole("button", { name: "Copy link" }).click();
+  await shows(page, "h3:has-text('Copied')", /Copied in this browser/);
+  await page.keyboard.press("Escape");
   await page.getByLabel("Sign out").click();
   await page.getByRole("button", { name: "Yes, sign me out" }).click();
   await shows(page, "h1", /Welcome/);
-  assert.doesNotMatch(await page.evaluate(() => JSON.stringify(localStorage)), /refresh_token/);
+  assert.doesNotMatch(await page.evaluate(() => JSON.stringify(localStorage)), /refresh_token|eyJ[\w-]+\.eyJ/);
 });
 
 test("edits that are unsent when she signs out arrive once she has signed in again", async () => {

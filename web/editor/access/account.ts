@@ -123,10 +123,24 @@ function store(tokens: string[]) {
 }
 
 /** Stores the provider's token in place of its last one for that person. */
-export function replaceProviderToken(token: string | undefined, subject = readToken(token!)!.subject) {
+export function replaceProviderToken(token: string) {
+  const { subject } = readToken(token)!;
   const isReplaced = (old: string) => readToken(old)?.subject === subject && readToken(old)?.isFromProvider;
   const kept = accounts().flatMap(({ tokens }) => tokens.filter((old) => !isReplaced(old)));
-  store(token ? [token, ...kept] : kept);
+  store([token, ...kept]);
+}
+
+const linksPrefix = (subject: string) => `stet.links.[${JSON.stringify(subject)},`;
+
+/** The key in localStorage of the links to a manuscript that somebody has given away. See share.tsx. */
+export const linksKey = ({ subject }: Account, doc: string) => `${linksPrefix(subject)}${JSON.stringify(doc)}]`;
+
+/** Removes a person's tokens, and the links that they have shared, whether those were only copied here or opened too. */
+export function forgetTokens(subject: string) {
+  const subjects = [subject, `guest of ${subject}`];
+  for (const key of Object.keys(localStorage))
+    if (subjects.some((each) => key.startsWith(linksPrefix(each)))) localStorage.removeItem(key);
+  store(accounts().flatMap((account) => (subjects.includes(account.subject) ? [] : account.tokens)));
 }
 
 /** Stores a token in the place of another, if that is still there. */

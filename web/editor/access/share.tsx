@@ -1,7 +1,7 @@
 import { Copy, Link2Off } from "lucide";
 import { useEffect, useState } from "preact/hooks";
 import type { Manuscript } from "../../src/browser.js";
-import { api, pathOf, type Account } from "./account.js";
+import { api, linksKey, pathOf, type Account } from "./account.js";
 import { Confirm, Dialog, Tool } from "../ui.js";
 
 const allowed: Record<string, string> = {
@@ -23,7 +23,7 @@ interface Answer {
 
 /** The service keeps no list of links, so the browser keeps one of those that have been copied from it. */
 function useGivenLinks(account: Account, doc: Manuscript) {
-  const key = `stet.links.${JSON.stringify([account.subject, doc.name])}`;
+  const key = linksKey(account, doc.name);
   const read = () =>
     (JSON.parse(localStorage.getItem(key) ?? "[]") as Answer[]).filter(
       ({ expires }) => Date.parse(expires!) > Date.now(),

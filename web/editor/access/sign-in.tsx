@@ -5,7 +5,7 @@ import { ErrorResponse, UserManager, WebStorageStateStore, type User } from "oid
 import { useEffect, useState } from "preact/hooks";
 import { storageKeyFor } from "../../src/signatures.js";
 import { hasExpired, payloadOf, readToken } from "../../src/token.js";
-import { accounts, linkTo, replaceProviderToken, serviceUrl, type Account } from "./account.js";
+import { accounts, forgetTokens, linkTo, replaceProviderToken, serviceUrl, type Account } from "./account.js";
 import { listen, Tool } from "../ui.js";
 
 /** The answer of GET /v1/sign-in. */
@@ -167,7 +167,7 @@ export function SignOut({ account }: { account: Account }) {
     const id_token_hint = (await users?.getUser())?.id_token;
     for (const key of Object.keys(localStorage)) if (key.startsWith(sessionPrefix)) localStorage.removeItem(key);
     localStorage.removeItem(storageKeyFor(serviceUrl, account.subject));
-    replaceProviderToken(undefined, account.subject);
+    forgetTokens(account.subject);
     if (users && known?.end_session_endpoint) await users.signoutRedirect({ id_token_hint });
     else location.assign(serviceUrl);
   };
