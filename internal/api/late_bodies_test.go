@@ -36,7 +36,7 @@ func TestAWriterWhoIsLoweredDuringAnUploadReplacesNothing(t *testing.T) {
 		status, _ := tryCall(s, time.Minute, ann, "PUT", "manuscripts/book", "")
 		return status == 403
 	})
-	if status, text := statusAfter(held, "one."), s.Do(200, s.Admin, "GET", "manuscripts/book/content?format=text", ""); status != 403 || text[:5] != "Hello" {
+	if status, text := statusAfter(held, "one."), s.Do(200, s.Admin, "GET", "manuscripts/book/content?format=text", ""); status != 403 || text != "\nHello" {
 		t.Errorf("the import gets %d, and the book reads %q", status, text)
 	}
 }
