@@ -13,6 +13,7 @@ import { acknowledged, shows, textOf } from "./page.js";
 import { unpackClient, type Expected, type Storage } from "./samples.js";
 
 const releases = join(import.meta.dirname, "../../testdata/releases");
+const spoken: Record<string, number> = { "1.0.0": 3, "1.1.0": 3, "1.2.0": 4 };
 const current: typeof Package = await import(join(import.meta.dirname, "../lib/node.js"));
 
 function copyOf(dir: string) {
@@ -86,7 +87,10 @@ for (const release of readdirSync(releases).filter((name) => /^\d/.test(name))) 
     const old = connect({ url: server.url, token: server.token("Nora"), database });
     t.after(() => old.close());
     const doc = await old.open("node");
-    await assert.rejects(doc.saved(), /speaks version 3 of the sync protocol.*update the application/);
+    await assert.rejects(
+      doc.saved(),
+      new RegExp(`speaks version ${spoken[release]} of the sync protocol.*update the application`),
+    );
     assert.deepEqual(doc.delta(), expected.laptop);
     await old.close();
     await checkService(t, server, "node", expected.service);
