@@ -21,6 +21,7 @@ type Access struct {
 	store  store.Store
 	wanted chan struct{} // asks follow to read the log now
 	seen   auth.Sightings
+	alone  bool // there are no other servers
 
 	mu       sync.RWMutex
 	revoked  auth.Revocations

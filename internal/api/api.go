@@ -56,7 +56,8 @@ func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server
 		holdingLarge: limits.NewSemaphore(conversion.LargeSlots), imaging: limits.NewSemaphore(imageTransfers),
 	}
 	a.importer = &importer.Importer{Server: s, Host: importHost{a}, Log: a.log, KeepVersions: cfg.KeepVersions}
-	s.TrustTokensFor(0) // until the revocations have been read again
+	access.alone = cfg.Alone
+	s.TrustTokensUntil(time.Now()) // until the revocations have been read again
 	go access.follow(ctx, s, a.log)
 	// Laptops may be waiting at the port, and would pause for seconds if they were refused.
 	// If the store is silent the server starts all the same, to say so.

@@ -124,8 +124,11 @@ func (a *API) unshare(r *request) error {
 		return fail(http.StatusBadRequest, "that is not the token of a shared link")
 	case !slices.ContainsFunc(link.Origins, isCallers):
 		return fail(http.StatusForbidden, "only whoever has shared a link can withdraw it; an operator can use `stet revoke`")
-	case !a.access.isRevoked(link):
+	default:
 		if err := a.revokeLink(r, link); err != nil {
+			return err
+		}
+		if err := a.access.awaitAllServers(r.ctx); err != nil { // a repeated call may overtake the first
 			return err
 		}
 	}
@@ -134,6 +137,9 @@ func (a *API) unshare(r *request) error {
 }
 
 func (a *API) revokeLink(r *request, link auth.Claims) error {
+	if a.access.isRevoked(link) {
+		return nil
+	}
 	sharer, now, recent := link.Origins[0].Subject, time.Now().UTC().Truncate(time.Second), 0
 	for _, earlier := range a.access.all() {
 		if earlier.Sharer == sharer && now.Sub(earlier.Time) < defaultShare {
@@ -143,8 +149,5 @@ func (a *API) revokeLink(r *request, link auth.Claims) error {
 	if recent >= maxUnshared {
 		return fail(http.StatusTooManyRequests, "%d of this person's links have been withdrawn within 30 days; an operator can use `stet revoke`", recent)
 	}
-	if err := a.access.record(r.ctx, auth.Revocation{ID: link.ID, Time: now, Sharer: sharer}, &r.claims); err != nil {
-		return err
-	}
-	return a.access.awaitRevocations(r.ctx)
+	return a.access.record(r.ctx, auth.Revocation{ID: link.ID, Time: now, Sharer: sharer}, &r.claims)
 }

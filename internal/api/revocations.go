@@ -25,6 +25,7 @@ import (
 //   - A request waits for a read of the log that began after the request had arrived, with its body.
 //   - Laptops, and requests that are under way, are served for trustFor from the beginning of the last read.
 //   - What a read finds ends the connections and requests of those tokens, before that read counts.
+//   - A revocation is confirmed trustFor after it is stored. By then each server has acted on it, or serves nobody.
 const (
 	topicRevoked = "revoked"
 	pollEvery    = time.Second // an announcement may be lost
@@ -134,7 +135,7 @@ func (a *Access) follow(ctx context.Context, s *server.Server, log *slog.Logger)
 			a.endRevokedRequests()
 			applied += len(news)
 		}
-		s.TrustTokensFor(trustFor - time.Since(began))
+		s.TrustTokensUntil(began.Add(trustFor))
 		distrust.Reset(trustFor - time.Since(began))
 		close(thisRead)
 		a.amend(ctx, log)
@@ -175,6 +176,21 @@ func (a *Access) awaitRevocations(ctx context.Context) error {
 		return nil
 	case <-ctx.Done():
 		return errUninformed
+	}
+}
+
+// awaitAllServers waits until no server can act for a token whose revocation was stored before the call.
+func (a *Access) awaitAllServers(ctx context.Context) error {
+	const drift = trustFor / 50 // another server's clock may run slower
+	leasesEnded := time.After(trustFor + drift)
+	if err := a.awaitRevocations(ctx); err != nil || a.alone {
+		return err
+	}
+	select {
+	case <-leasesEnded:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
@@ -284,7 +300,7 @@ func (a *API) revoke(r *request) error {
 	if err := a.access.record(ctx, body, &r.claims); err != nil {
 		return err
 	}
-	if err := a.access.awaitRevocations(ctx); err != nil {
+	if err := a.access.awaitAllServers(ctx); err != nil {
 		return err
 	}
 	if body.Subject != "" {

@@ -46,6 +46,7 @@ type Laptop struct {
 	unread  unread
 
 	hurriedUntil atomic.Int64 // none of its receipts waits before then
+	expires      deadline     // of the first of its tokens to do so
 
 	mu       sync.Mutex
 	token    string        // those that were valid, joined by spaces
@@ -59,7 +60,7 @@ type Laptop struct {
 	gone     bool
 }
 
-// A channel is one manuscript on a laptop's connection, or one operator's call. It never changes.
+// A channel is one manuscript on a laptop's connection, or one operator's call. Only lapses changes.
 type channel struct {
 	laptop  *Laptop
 	number  uint32
@@ -69,6 +70,7 @@ type channel struct {
 	route   *route
 	session uint64
 	reply   func([]byte, *protocol.Refusal) // of a call
+	lapses  deadline                        // of its permit, if it has one
 }
 
 // AcceptLaptop takes a laptop's new connection.
@@ -118,6 +120,7 @@ func (l *Laptop) Receive(msg []byte) time.Duration {
 	now := l.relay.Env.Now()
 	paid := max(l.debt, now-allowance)
 	l.debt = paid + time.Duration(len(msg))*costOfByte + costOfData
+	l.dropExpiredTokens(now)
 	for len(msg) > 0 && !l.gone {
 		f, rest, err := protocol.NextFrame(msg)
 		msg = rest
@@ -168,6 +171,8 @@ func (l *Laptop) handle(f protocol.Frame) *protocol.Refusal {
 	case c == nil: // the channel was closed while this was on its way
 	case f.Kind == protocol.FrameClose:
 		l.close(c)
+	case p != nil && c.lapses.isBefore(l.relay.Env.Now()):
+		l.withdraw(p, refuseUnanswered)
 	case f.Kind == protocol.FrameData && len(f.Data) > protocol.MaxMessage:
 		return TooLarge
 	case f.Kind == protocol.FrameData:
@@ -205,7 +210,9 @@ func (l *Laptop) authenticate(token string) *protocol.Refusal {
 	l.token, l.shown, l.claims = strings.Join(valid, " "), shown, claims
 	l.cancel()
 	// Look again at least hourly, in case the clock is set meanwhile.
-	l.cancel = env.After(min(max(claims.Expires.Sub(env.Wall()), host.Tick), time.Hour), l.recheck)
+	now, left := env.Now(), min(claims.Expires.Sub(env.Wall()), time.Hour)
+	l.expires.set(now + max(left, host.Tick))
+	l.cancel = env.After(max(left, host.Tick), l.recheck)
 	l.withdrawOthersPermits()
 	for _, c := range l.sorted() {
 		if switched || renamed || l.levelOf(c) != c.level {

@@ -49,6 +49,7 @@ func (l *Laptop) awaitPermit(number uint32, name string) {
 func (l *Laptop) askHook(p *permit) {
 	l.relay.Env.Go(func() {
 		answer, goodFor, err := l.relay.cfg.AskHook(p.subject, p.name)
+		lapses := l.relay.Env.Now() + goodFor
 		l.withPermit(p, func() {
 			if err != nil {
 				l.withdraw(p, refuseUnanswered)
@@ -57,6 +58,9 @@ func (l *Laptop) askHook(p *permit) {
 			p.answer = answer
 			l.keep(p, goodFor)
 			l.use(p, goodFor)
+			if c := l.channels[p.number]; c != nil {
+				c.lapses.set(lapses)
+			}
 		})
 	})
 }

@@ -46,7 +46,7 @@ type Relay struct {
 
 	turn         int          // the route that may look for its owner next
 	newOwner     atomic.Int64 // when one last found another
-	trustedUntil atomic.Int64 // see TrustTokensFor; 0 for ever
+	trustedUntil atomic.Int64 // see TrustTokensUntil; 0 for ever
 
 	mu       sync.Mutex
 	laptops  []*Laptop
@@ -142,11 +142,11 @@ func (rl *Relay) RecheckIf(revoked func(auth.Claims) bool) {
 	}
 }
 
-// TrustTokensFor says for how long from now the revocations that the server knows are fresh enough. After that it serves
+// TrustTokensUntil says until when the revocations that the server knows are fresh enough. After that it serves
 // no laptop and makes no Call, until this is called again. A server that is Alone can miss none.
-func (rl *Relay) TrustTokensFor(d time.Duration) {
+func (rl *Relay) TrustTokensUntil(end time.Time) {
 	if !rl.cfg.Alone {
-		rl.trustedUntil.Store(int64(max(rl.Env.Now()+d, 1)))
+		rl.trustedUntil.Store(int64(max(rl.Env.Now()+time.Until(end), 1))) // in this order, a pause between the two only shortens it
 	}
 }
 

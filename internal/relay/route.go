@@ -376,7 +376,7 @@ func (u *uplink) Receive(msg []byte) time.Duration {
 	})
 	r.mu.Unlock()
 
-	sent := 0
+	sent, now := 0, r.relay.Env.Now()
 	for _, d := range batch[:shared] {
 		switch c := d.to; {
 		case d.kind == link.FrameClose:
@@ -385,6 +385,7 @@ func (u *uplink) Receive(msg []byte) time.Duration {
 			}
 		case c.reply != nil:
 			c.reply(d.data, nil)
+		case c.endIfOverdue(now):
 		default:
 			u.scratch = protocol.Frame{Channel: c.number, Data: d.data}.Append(u.scratch[:0])
 			if d.echo {
