@@ -208,6 +208,7 @@ paths:
                   created: { type: boolean }
                   lost: { type: array, items: { type: string }, description: What the body had that could not be kept. }
                   repeated: { type: boolean, description: "A call with the same key had replaced the text, so this one did not." }
+                  foreign: { type: boolean, description: "The body's stamp seems to be another manuscript's. Keep it, if the file is to go there too." }
                   merged: { type: boolean, description: With changes made since the body's version. }
                   version: { type: string, description: What the body now stands for; send it with the next import of that file. }
                   comments:

@@ -140,7 +140,7 @@ func (o importOptions) run(r *remote, name, file string) error {
 	}
 	next := importRecord{Manuscript: name, Version: result.Version}
 	if stamp != "" {
-		next.Elsewhere = last.elsewhereAfter(name, stamp, base == "*" || result.Inserted == result.Length)
+		next.Elsewhere = last.elsewhereAfter(name, stamp, base == "*" || result.Foreign || result.Inserted == result.Length)
 		err = restamp(r.Command, file, body, format, result)
 	}
 	switch {
@@ -237,12 +237,12 @@ func (rec importRecord) baseFor(name, stamp string) (string, error) {
 		"if this is that file, repeat this once with --base %s; if it is another copy of the export, with --base %s", rec.Version, stamp)
 }
 
-// elsewhereAfter returns the Elsewhere of the next record, given whether the import has replaced all of a manuscript's text.
-func (rec importRecord) elsewhereAfter(name, stamp string, replaced bool) string {
+// elsewhereAfter returns the Elsewhere of the next record, given whether the file's stamp may be another manuscript's.
+func (rec importRecord) elsewhereAfter(name, stamp string, foreign bool) string {
 	applies := rec.Elsewhere != "" && rec.Version == stamp
-	if applies && (replaced || rec.Manuscript == name) {
+	if applies && (foreign || rec.Manuscript == name) {
 		return rec.Elsewhere
-	} else if applies || replaced {
+	} else if applies || foreign {
 		return stamp
 	}
 	return ""

@@ -5,10 +5,16 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -70,4 +76,21 @@ func TestDeletingANameThatIsNotThereSaysSo(t *testing.T) {
 	t.Setenv("STET_SERVER", s.URLs[0])
 	t.Setenv("STET_TOKEN", s.Admin)
 	desk{Site: s, t: t}.expect("delete Libel", "none was deleted")
+}
+
+func TestAFileThatWasTriedOnACopyGoesToItsBookWithItsComments(t *testing.T) {
+	d := newDesk(t)
+	d.Do(201, d.Admin, "POST", "manuscripts/book/threads", `{"at":1,"quote":"It","text":"What?"}`)
+	d.expect("export book f.docx", "")
+	file := apitest.Must(convert.Word.Parse(apitest.Must(os.ReadFile("f.docx"))))
+	file.Threads[0].Remarks = append(file.Threads[0].Remarks, document.Remark{By: "Cy", Text: "The age.", At: time.Now()})
+	file.Text = append(file.Text, delta.Op{Insert: " Truly."})
+	putFile(t, "f.docx", string(convert.Word.Render(file)))
+	d.expect("copy book trial", "")
+	for _, name := range []string{"trial", "book"} {
+		d.expect("import "+name+" f.docx", "7 inserted")
+		if said := d.Do(200, d.Admin, "GET", "manuscripts/"+name+"/threads", ""); strings.Count(said, "The age.") != 1 {
+			t.Errorf("%s has %s", name, said)
+		}
+	}
 }

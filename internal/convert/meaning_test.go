@@ -11,6 +11,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 func replacingIn(file []byte, part string, oldNew ...string) []byte {
@@ -134,5 +135,19 @@ func TestAMergeIsReadForWhatNeitherSideHad(t *testing.T) {
 	s = sides(home+"\n\n"+nobody, strings.Replace(home, "Yes. ", "Yes.\n\n", 1)+"\n\n"+nobody, strings.Replace(home, " Yes.", "\n\nYes.", 1)+" Then slept.\n\n"+nobody)
 	if got := delta.Compose(s[2], Overlay(s[0], s[1], s[2], &file)).Text(); strings.Count(got, "She read.") != 1 {
 		t.Errorf("two splits give %q", got)
+	}
+}
+
+func TestANoteWhoseReferenceAndTextAreStruckIsStruckWhole(t *testing.T) {
+	text := parse(t, HTML, `<p>So<del data-author="A"><sup data-footnote-id="n"></sup></del><aside data-footnote-text="n"><p><del data-author="A">Log.</del>`)
+	if got := parse(t, Word, render(Word, text)).String(); !strings.Contains(got, "block.deletion") {
+		t.Errorf("it reads %s", got)
+	}
+}
+
+func TestRepeatingAMergeOfMovedSectionsAddsNothing(t *testing.T) {
+	knownbug.Open(t, "UW2", "repeating it makes")
+	if _, err := checkMerged(4116, false); err != nil {
+		t.Error(err)
 	}
 }

@@ -60,9 +60,13 @@ func (im *Importer) Stamp(ctx context.Context, r *Request, e *Export, format *co
 		}
 		e.file.Comments = document.ExportedCommentsOf(r.Name, document.Anchored(threads, e.reading.Text)).Encode()
 	}
-	e.file.ID = hashOf(r.Name, e.file.Digest, e.file.Imports, e.file.Comments)
+	e.file.ID = exportID(r.Name, e.file)
 	e.Version = string(stampOf(e.file))
 	return nil
+}
+
+func exportID(name string, f versions.File) uint64 {
+	return hashOf(name, f.Digest, f.Imports, f.Comments)
 }
 
 // Keep stores what an import of the file will need. It adds to the file's Lost if it cannot.

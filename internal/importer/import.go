@@ -43,6 +43,9 @@ type Result struct {
 	// Repeated means that an earlier call with the same key had replaced the text, and that this one left it alone.
 	Repeated bool `json:"repeated,omitempty"`
 
+	// Foreign means that the stamp it was imported under is none that this manuscript is known to have given.
+	Foreign bool `json:"foreign,omitempty"`
+
 	// Version is the one that the body now stands for. Unless it was merged, that has the manuscript's text.
 	Version string `json:"version"`
 
@@ -77,6 +80,12 @@ func (a *attempt) replacesAnything() bool { return a.from == anyVersion || a.fro
 
 // isOnce reports whether repeating the import must add nothing, whatever its key. A text can be replaced twice, but would be suggested twice over.
 func (a *attempt) isOnce() bool { return a.Suggest || !a.replacesAnything() }
+
+func (a *attempt) isForeign() bool {
+	imports, _ := a.from.imports()
+	id := a.from.file()
+	return id != a.origin.ID && id != exportID(a.request.Name, versions.File{Digest: a.digest, Imports: imports}) && !a.ledger.HasReceipt(id)
+}
 
 // Parse makes every check that does not need the manuscript, so that a bad file creates nothing.
 func (u Upload) Parse() (*document.Document, error) {
@@ -119,7 +128,7 @@ func (im *Importer) Import(ctx context.Context, r *Request, u Upload, parsed *do
 			a.hash = hashOf(a.hash, "suggested")
 		}
 		p, err = a.editText(ctx, v)
-		result = Result{Created: created, Merged: p.merged, Length: v.Doc().Len(), Repeated: !a.isOnce() && a.repeats != nil}
+		result = Result{Created: created, Merged: p.merged, Length: v.Doc().Len(), Repeated: !a.isOnce() && a.repeats != nil, Foreign: a.isForeign()}
 		return err
 	})
 	if err == nil {

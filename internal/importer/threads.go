@@ -130,7 +130,9 @@ func (a *attempt) matchEarlier() error {
 // newLines returns what to add to the manuscript's comments, which have some threads and some ledger.
 func (a *attempt) newLines(p plan, known []document.Thread, l *manuscriptlog.Ledger) string {
 	base := a.file.Exported
-	if p.replaces || base.Manuscript != "" && !base.IsOf(a.request.Name) && !base.SharesAny(known) {
+	// A copy's base is the book's too, unless the file has been given that since the version that it is imported under.
+	ofACopy := a.file.Version == string(a.from) && base.SharesAny(known)
+	if p.replaces || base.Manuscript != "" && !base.IsOf(a.request.Name) && !ofACopy {
 		base = document.ExportedComments{}
 	}
 	var earlier []document.ExportedComments

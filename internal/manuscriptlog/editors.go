@@ -2,6 +2,7 @@ package manuscriptlog
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -15,11 +16,17 @@ type Editors struct {
 	Others   bool     `json:"perhaps_others,omitzero"` // it may have edits of subjects that are not known
 }
 
+// IsShortened reports whether MemberName has cut a subject short, so that it names nobody.
+func IsShortened(subject string) bool {
+	const hash = 16
+	return len(subject) > MaxName*3/4 && strings.HasSuffix(subject[:len(subject)-hash], "…")
+}
+
 // Add names one more.
 func (e *Editors) Add(subject string) {
 	switch i, found := slices.BinarySearch(e.Subjects, subject); {
 	case found:
-	case len(e.Subjects) == MaxEditors:
+	case len(e.Subjects) == MaxEditors, IsShortened(subject):
 		e.Others = true
 	default:
 		e.Subjects = slices.Insert(slices.Clip(e.Subjects), i, subject)

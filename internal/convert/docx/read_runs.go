@@ -280,6 +280,11 @@ func (s *story) note(reference *element, in *inline) {
 	if len(note.Content) == 0 {
 		appendTo(note, blocks.New("paragraph"))
 	}
+	for _, m := range in.marks { // LibreOffice tracks a whole note only on its reference and its text
+		if has, lacks := sharesChange(note, m.Type); m.Type != "link" && has && !lacks && !note.Content[0].IsContainer() && note.Content[0].Attrs[m.Type] == nil {
+			note.Content[0].Set(m.Type, map[string]any(m.Attrs))
+		}
+	}
 	id := document.NewID(note.PlainText(), len(s.read))
 	s.read = append(s.read, note.Set("id", id))
 	s.add(blocks.New("footnoteReference").Set("id", id), in, nil)
