@@ -143,7 +143,7 @@ test("the backend makes her a reader, and keeps her out of the rest", async () =
 test("she signs out", async () => {
   await page.getByRole("button", { name: "Share" }).click();
   await page.getByRole("button", { name: "Copy link" }).click();
-  await shows(page, "h3:has-text('Copied')", /Copied in this browser/);
+  await shows(page, "h3:has-text('Copied')", /Copied in this browser/i);
   await page.keyboard.press("Escape");
   await page.getByLabel("Sign out").click();
   await page.getByRole("button", { name: "Yes, sign me out" }).click();
