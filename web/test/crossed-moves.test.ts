@@ -38,3 +38,24 @@ test("a word that is rejected within somebody else's move stays out", async () =
   await b.press(/^Accept all/);
   await a.reads("It./End rained hard.");
 });
+
+for (const [verdict, result] of Object.entries({
+  Accept: "It./End rained so hard.",
+  Reject: "It *rained* so hard./End.",
+}))
+  test(`words that are pasted as plain text are still a move, for somebody to ${verdict.toLowerCase()}`, async () => {
+    const [a, b] = await desksWith("<p>It <b>rained</b> hard.</p><p>End.</p>");
+    ben.network.online = false;
+    await b.before("hard");
+    await b.type("so ");
+    await a.press("Suggest");
+    await a.select(" rained hard");
+    await a.keys("Control+x");
+    await a.after("End");
+    await a.keys("Control+Shift+v");
+    ben.network.online = true;
+    await meet(a, b);
+    await b.review(2);
+    await b.cards().first().getByRole("button", { name: verdict }).click();
+    await a.reads(result);
+  });

@@ -151,6 +151,8 @@ for (const [verdict, result] of Object.entries({ Accept: "Goths came./Bury^1 err
 
 test("a word that is typed at a paragraph's start stays with it when that is joined across a note", async () => {
   const [a, b] = await desksWith(book);
+  await a.page.evaluate(() => doc.delete(doc.text().indexOf("\n\n"), 1)); // a note from a file has no end marker
+  await meet(a, b);
   ben.network.online = false;
   await b.before("Bury");
   await b.type("Oh ");
