@@ -8,7 +8,6 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/service"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
@@ -136,7 +135,7 @@ func TestAVerdictYieldsToOneThatAnEarlierReleaseHasSaved(t *testing.T) {
 }
 
 func TestAReaderSeesNoTextThatAnEarlierReleaseHasDropped(t *testing.T) {
-	knownbug.Open(t, "LS17", "it reads is not so")
+	t.Parallel()
 	s := &scene{TB: t}
 	var err error
 	s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
@@ -147,8 +146,26 @@ func TestAReaderSeesNoTextThatAnEarlierReleaseHasDropped(t *testing.T) {
 	_, err = ann.Edit(delta.Delta{{Insert: "is "}, {Insert: "not ", Attributes: delta.Attributes{struck, oldVerdict}}, {Insert: "so"}})
 	s.ok(err)
 	s.ok(s.sync(ann))
-	s.ok(s.sync(reader))
-	if got := reader.Doc().Text(); got != "is so" {
-		t.Errorf("it reads %s", got)
+	var watched delta.Delta
+	reader.Doc().Watch(func(patch delta.Delta) { watched = delta.Compose(watched, patch) })
+	check := func(when, want string) {
+		s.ok(s.sync(reader))
+		if got := reader.Doc().Text(); got != want || watched.Text() != want {
+			t.Errorf("%s it reads %q, and its patches give %q", when, got, watched.Text())
+		}
+	}
+	check("at first", "is so")
+	for _, cutting := range []func(Background){nil, func(Background) {}, func(Background) {}} {
+		reader.options.Cutting = cutting
+		s.ok(s.service.Cut())
+		check("after a cut", "is so")
+	}
+	reader.SetReadOnly(false)
+	check("as a writer", "is so")
+	_, err = reader.Edit(delta.Delta{{Retain: 3}, {Insert: "quite "}})
+	s.ok(err)
+	check("after an edit", "is quite so")
+	if s.ok(s.sync(ann)); ann.Doc().Text() != "is quite so" || reader.Doc().Unsent() > 0 {
+		t.Errorf("a co-editor reads %q", ann.Doc().Text())
 	}
 }

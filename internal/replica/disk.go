@@ -265,6 +265,7 @@ func Open(writes [][]byte, o Options) (*Manuscript, error) {
 	if m.disk.isOld {
 		m.keepWhatOldEditsKept()
 	}
+	m.hideOldVerdicts()
 	if m.condition != sound {
 		m.notify(Notice{Kind: Alarm, Reason: manuscriptlog.ErrDigest.Error()})
 	}

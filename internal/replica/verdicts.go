@@ -50,23 +50,51 @@ func (m *Manuscript) keepWhatOldEditsKept() {
 	}
 }
 
+// oldVerdictsIn returns a text that has the mark Dropped, and the passages that this hides. It returns nil if they are too many.
+func oldVerdictsIn(doc *text.Doc) (reading delta.Delta, hidden [][2]int) {
+	if !doc.MayHaveMark(blocks.Dropped) {
+		return nil, nil
+	}
+	exact := doc.Exact()
+	if reading = exact.Delta(); exact.GaveUp() || !blocks.HasDropped(reading) {
+		return nil, nil
+	}
+	for at, n := range blocks.DroppedPassages(reading) {
+		if hidden = append(hidden, [2]int{at, n}); len(hidden) > maxOldVerdicts {
+			return nil, nil
+		}
+	}
+	return reading, hidden
+}
+
+// hideOldVerdicts lays over a reader's text the Hides that a writer will store. They are in no outbox, and are never sent.
+func (m *Manuscript) hideOldVerdicts() {
+	if m.isWriter() || len(m.outbox.items) > 0 {
+		return
+	}
+	_, hidden := oldVerdictsIn(m.state.Doc)
+	for _, passage := range slices.Backward(hidden) {
+		_, _ = m.state.Doc.Hide(text.Author{Replica: m.replica}, passage[0], passage[1], asVerdict) // it fails only if no stamps are left
+	}
+}
+
+// showOldVerdicts takes those Hides away. No pin would carry them past a cut, and the laptop may be about to write.
+func (m *Manuscript) showOldVerdicts() {
+	if doc := m.state.Doc; len(m.outbox.items) == 0 && doc.Unsent() > 0 {
+		doc.Replace(doc.Logged())
+	}
+}
+
 // convertOldVerdicts hides all that the mark Dropped hides, and takes that mark off everywhere. The laptop must have caught up,
 // since what the log has from earlier releases keeps text without any Keep.
 func (m *Manuscript) convertOldVerdicts() {
 	doc := m.state.Doc
-	if m.pinExpiry() > 0 || !doc.MayHaveMark(blocks.Dropped) { // an edit would make permanent the pin of one who is only looking
+	if m.pinExpiry() > 0 || !m.isWriter() { // an edit would make permanent the pin of one who is only looking
 		return
 	}
-	exact := doc.Exact()
-	reading := exact.Delta()
-	if exact.GaveUp() || !blocks.HasDropped(reading) {
+	reading, hidden := oldVerdictsIn(doc)
+	if reading == nil {
 		return
-	}
-	var hidden [][2]int
-	for at, n := range blocks.DroppedPassages(reading) {
-		if hidden = append(hidden, [2]int{at, n}); len(hidden) > maxOldVerdicts {
-			return
-		}
 	}
 	var unmark delta.Builder
 	for _, op := range reading {

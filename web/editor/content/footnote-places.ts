@@ -12,6 +12,9 @@ import { remember } from "../../src/remember.js";
 import { endsAround, idsOf, isNote, isReference, liveReferences, partsOf, type Part } from "./footnote-parts.js";
 import { isStruck } from "./footnote-pastes.js";
 
+/** The meta of a transaction that puts notes where they will belong after the next. */
+export const placesNotes = "placesNotes";
+
 export function notesStayWithReferences(manuscript?: Manuscript): Plugin {
   /** The notes as this page last saw them, for a reference that is pasted after its note has gone. */
   const seen = new Map<unknown, DocNode>();
@@ -24,7 +27,8 @@ export function notesStayWithReferences(manuscript?: Manuscript): Plugin {
       return false;
     },
     appendTransaction(transactions, old, state) {
-      if (transactions.every(isTyping) || transactions.some(isRemote)) return null;
+      if (transactions.every(isTyping) || transactions.some((tr) => isRemote(tr) || tr.getMeta(placesNotes)))
+        return null;
       for (const { node } of partsOf(old.doc).filter(isNote)) if (isLive(node)) seen.set(node.attrs.id, node);
 
       const { tr } = state;
