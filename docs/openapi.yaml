@@ -19,6 +19,8 @@ info:
 
     A call that deletes, erases, discards, retires or revokes takes effect at once, but answers only when the cluster's archive, if it has one, has that too.
     After 15 seconds it answers 503 with the `code` `not_archived`. It need not be repeated.
+    Any other write to a manuscript, its versions, images or threads waits for the archive too. If that is failing, or takes 15 seconds, the call succeeds
+    all the same, with the header `Stet-Archived: false`: it is saved, but losing the whole cluster now could undo it.
 
     Laptops do not sync through this API, but through the WebSocket at `/v1/sync`: see protocol.md.
   license: { name: Apache-2.0, identifier: Apache-2.0 }

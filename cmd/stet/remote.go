@@ -87,6 +87,9 @@ func (r *remote) open(ctx context.Context, method, path string, body []byte) (io
 		for _, line := range resp.Header.Values(api.LostHeader) {
 			fmt.Fprintln(r.ErrOrStderr(), "Not kept:", line)
 		}
+		if resp.Header.Get(api.ArchivedHeader) == "false" {
+			fmt.Fprintln(r.ErrOrStderr(), "Warning: this is saved, but the archive is not known to have it; see `stet status`.")
+		}
 		r.answered = resp.Header
 		return resp.Body, nil
 	}

@@ -33,7 +33,8 @@ type shipper struct {
 	// Guarded by the archiver's lock.
 	cancelTimer          func()        // nil while a pass is under way
 	began, next          time.Duration // the last pass, and when the timer is due
-	ended                time.Duration
+	ended                time.Duration // the last pass
+	writers              int           // how many were waiting then
 	waiting              []*waiter
 	published            uint64
 	current              time.Duration // a restore would have all that was confirmed by then
@@ -84,9 +85,6 @@ type waiter struct {
 // hurriedShare is how many times as often a partition passes while somebody waits.
 const hurriedShare = 10
 
-// regroupShare of Config.Every lets writers whom a pass has just answered join the next with their next writes.
-const regroupShare = 25
-
 // schedule sets the time of the next pass. The caller holds the lock.
 func (s *shipper) schedule(at time.Duration) {
 	s.next = at
@@ -106,7 +104,11 @@ func (s *shipper) schedule(at time.Duration) {
 // nextPass returns when the next pass is due. The caller holds the lock.
 func (s *shipper) nextPass() time.Duration {
 	if len(s.waiting) > 0 && s.failure == nil {
-		return max(s.began+s.cfg.Every/hurriedShare, s.ended+s.cfg.Every/regroupShare)
+		soonest := s.began + s.cfg.Every/hurriedShare
+		if len(s.waiting) < s.writers { // those just answered may be about to write again, and would wait out a whole pass
+			return max(soonest, s.ended+min(s.ended-s.began, s.cfg.Every)/2)
+		}
+		return soonest
 	}
 	return s.began.Truncate(s.cfg.Every) + s.cfg.Every // a server's partitions pass together, so that they share the scout's rounds
 }
@@ -157,7 +159,7 @@ func (s *shipper) run() {
 	if s.stopped.Load() {
 		return
 	}
-	if s.ended = s.env.Now(); s.successor != nil {
+	if s.ended, s.writers = s.env.Now(), len(s.waiting); s.successor != nil {
 		s.handOver()
 		return
 	}

@@ -351,7 +351,9 @@ func TestCallsSayWhenTheArchiveLacksThem(t *testing.T) {
 	ann.add(firstDraft)
 	check(t, os.WriteFile(s.Path("essay.md"), []byte("An essay."), 0o600))
 	s.run("import", "essay", s.Path("essay.md"))
-	s.run("versions", "save", "novel", "Draft")
+	if said := s.run("versions", "save", "novel", "Draft"); !strings.Contains(said, "the archive is not known to have it") {
+		t.Errorf("saving a version says only: %s", said)
+	}
 	discard := "versions restore essay " + s.saveVersion("essay") + " --discard"
 	pinned := s.run("stat", "novel")
 
