@@ -35,7 +35,8 @@ func (s *witnessed) expectRefused(disk string) {
 // saveVersion returns the id of a new one.
 func (s *witnessed) saveVersion(manuscript string) string {
 	var version struct{ ID json.Number }
-	check(s.t, json.Unmarshal([]byte(s.run("versions", "save", manuscript, "Named", "--json")), &version))
+	_, result, _ := strings.Cut(s.run("versions", "save", manuscript, "Named", "--json"), "{") // after any warning
+	check(s.t, json.Unmarshal([]byte("{"+result), &version))
 	return version.ID.String()
 }
 
