@@ -297,7 +297,7 @@ func (d *db) read(id int64) (writes [][]byte, p logEnd, err error) {
 	if err = errors.Join(err, unreadable); err == nil && (gap || len(writes) == 0) {
 		err = errors.New("a write is missing")
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, sqlite3.IOERR) { // which may pass
 		err = fmt.Errorf("%w: %w", replica.ErrDamagedDisk, err)
 	}
 	return writes, p, err
