@@ -100,10 +100,16 @@ func TestLaptopsTogetherCannotAddEndlessMetadata(t *testing.T) {
 		check(t, novels[i].WaitSaved(s.Ctx))
 	}
 	laptops[3].SetOffline(false)
-	s.Eventually("the last is refused", func() bool { return novels[3].Status().Refusal != nil })
-	s.Do(204, s.Admin, "PATCH", "manuscripts/novel", marshal(api.DetailsChange{Metadata: fullMetadata("0-", "")}))
-	laptops[3].SetToken(s.Token("root", grants{"*": auth.Write})) // so that it tries again at once
-	s.Eventually("its edits arrive", func() bool { return novels[0].Metadata()["3-9"] != "" && len(novels[0].Metadata()) == 96 })
+	check(t, novels[3].WaitSynced(s.Ctx))
+	if kept := novels[3].Metadata(); len(kept) != 96 || kept["3-9"] != "" {
+		t.Fatalf("there are %d keys", len(kept))
+	}
+	for i := range 3 {
+		s.Do(204, s.Admin, "PATCH", "manuscripts/novel", marshal(api.DetailsChange{Metadata: fullMetadata(fmt.Sprint(i, "-"), "")}))
+	}
+	s.Eventually("there is room", func() bool { return len(novels[3].Metadata()) == 0 })
+	check(t, novels[3].SetMetadata(fullMetadata("3-", "again")))
+	s.Eventually("its edits arrive", func() bool { return novels[0].Metadata()["3-9"] == "again" && len(novels[0].Metadata()) == 32 })
 }
 
 func TestAnOldTitleIsErasedAsTextIs(t *testing.T) {

@@ -61,12 +61,18 @@ func TestKeysThatHaveNoRoomHoldUpNoText(t *testing.T) {
 		}
 		_, err := a.Insert(0, "w")
 		s.ok(err)
-		s.comeBack(a)
 	}
+	for _, a := range writers { // none has heard of the others' keys
+		s.ok(s.sync(a))
+	}
+	if why := last.Status().Refusal; why == nil || s.service.Ledger().Details.Keys() != metadata.MaxKeys {
+		t.Fatal("the owner has taken them all")
+	}
+	s.comeBack(last)
 	if last.Doc().Text() != "wwww." || !last.Status().Settled || s.open(5, last.disk).Details().Keys() != metadata.MaxKeys {
 		t.Errorf("the last reads %q, with %+v", last.Doc().Text(), last.Status())
 	}
-	if len(*told) != 1 || !strings.Contains((*told)[0].Reason, `"3-31": "value"`) {
+	if len(*told) != 2 || !strings.Contains((*told)[1].Reason, `"3-31": "value"`) {
 		t.Errorf("it is told %v", *told)
 	}
 }
