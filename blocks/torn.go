@@ -56,7 +56,7 @@ func StoredTables(text delta.Delta) (tables []*StoredTable) {
 				open = nil
 				continue
 			}
-			if open == nil || tables[len(tables)-1].id != path[depth].id {
+			if last := len(tables) - 1; open == nil || tables[last].id != path[depth].id || tables[last].depth != depth {
 				tables = append(tables, &StoredTable{id: path[depth].id, depth: depth})
 			}
 			path = append(path, pathStep{}, pathStep{})
@@ -237,6 +237,7 @@ func (t *StoredTable) MissingCells(before []*StoredTable) delta.Delta {
 		return nil
 	}
 	steps := strings.Split(stringIn(row[0].marker, "in"), "/")
+	steps = slices.DeleteFunc(steps, func(step string) bool { return parsePath(step) == nil })
 	kind, _, _ := strings.Cut(steps[t.depth+2], ":")
 	around := slices.DeleteFunc(slices.Clone(row[0].marker), func(a delta.Attribute) bool {
 		return !strings.HasPrefix(a.Type, "in.") || strings.HasPrefix(a.Type, "in."+row[0].column+".")

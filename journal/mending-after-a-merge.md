@@ -15,3 +15,6 @@ text before and after, and writes what is missing (`internal/replica/crossed.go`
 
 The ids count only in a table that followed them before the merge, since a program may use any. Nested tables are left alone, and so are the
 columns of a table with spans.
+
+The first version took all of a table's blocks to be equally deep. The binding's random histories made it panic, on a table that a co-editor had
+put in a quotation. `blocks/torn_test.go` now mends tables with any paths.
