@@ -21,7 +21,7 @@ import (
 	"github.com/stetsync/stet/internal/compress"
 )
 
-var update = flag.Bool("update", false, "write testdata/v*, which must never change once released")
+var update = flag.Bool("update", false, "write testdata/v5.*, which must never change once released")
 
 // sample makes a document with a laptop away, and so with every kind of record and mark, and the edits that made it.
 func sample(steps int) (*Doc, []Edit) { return sampleOfKinds(steps, 4) }
@@ -61,38 +61,46 @@ func sampleOfKinds(steps, kinds int) (d *Doc, log []Edit) {
 			d.Apply(e)
 		}
 		if log = append(log, edits...); i%(steps/(kinds+1)+1) == steps/(kinds+1) {
-			d.Compact(Pinned.Pins(d.Pins(), []uint32{1, d.Cut()}))
+			cutOfSample(d)
 		}
 	}
 	return d, log
 }
 
+func cutOfSample(d *Doc) { d.Compact(Pinned.Pins(d.Pins(), []uint32{1, d.Cut()})) }
+
+// replayed applies a stored batch, and takes a cut wherever its stamps show that there was one.
+func replayed(d *Doc, version string, cut func(*Doc)) *Doc {
+	for _, e := range sure(DecodeBatch(sure(os.ReadFile("testdata/" + version + ".batch")))) {
+		if e.Stamp.Cut > d.Cut() {
+			cut(d)
+		}
+		d.Apply(e)
+	}
+	return d
+}
+
 // Stored bytes must stay readable, and digests the same, whatever becomes of the code and of the compressors.
-func TestVersion2StaysReadable(t *testing.T) { checkStaysReadable(t, "v2", sample) }
-
-func TestVersion3StaysReadable(t *testing.T) { checkStaysReadable(t, "v3", movedSample) }
-
-func checkStaysReadable(t *testing.T, version string, sample func(int) (*Doc, []Edit)) {
-	d, log := sample(3000)
-	files := map[string][]byte{"snapshot": d.Snapshot(), "small": d.SnapshotSmall(), "batch": EncodeBatch(log)}
-	for name, b := range files {
-		path := "testdata/" + version + "." + name
-		if *update {
-			os.WriteFile(path, b, 0o644)
-		}
-		files[name], _ = os.ReadFile(path)
-	}
-	if len(files["small"]) >= len(files["snapshot"]) {
-		t.Error("nothing was block-sorted")
-	}
-	for _, name := range []string{"snapshot", "small"} {
-		loaded, err := Load(files[name])
-		if err != nil || loaded.Digest() != d.Digest() || !bytes.Equal(loaded.Snapshot(), d.Snapshot()) {
-			t.Errorf("%s holds another state: %v", name, err)
+// Stored edits must merge to the stored state, whichever edits an author would write today.
+func TestStoredSamplesStayReadable(t *testing.T) {
+	if *update {
+		d, log := movedSample(3000)
+		for name, b := range map[string][]byte{"snapshot": d.Snapshot(), "small": d.SnapshotSmall(), "batch": EncodeBatch(log)} {
+			os.WriteFile("testdata/v5."+name, b, 0o644)
 		}
 	}
-	if edits, err := DecodeBatch(files["batch"]); err != nil || !reflect.DeepEqual(edits, log) {
-		t.Errorf("the batch holds other edits: %v", err)
+	for _, version := range []string{"v2", "v3", "v5"} {
+		d, sizes := replayed(New(), version, cutOfSample), map[string]int{}
+		for _, name := range []string{"snapshot", "small"} {
+			b := sure(os.ReadFile("testdata/" + version + "." + name))
+			loaded, err := Load(b)
+			if sizes[name] = len(b); err != nil || loaded.Digest() != d.Digest() || !bytes.Equal(loaded.Snapshot(), d.Snapshot()) {
+				t.Errorf("%s.%s holds another state: %v", version, name, err)
+			}
+		}
+		if sizes["small"] >= sizes["snapshot"] {
+			t.Error("nothing was block-sorted")
+		}
 	}
 }
 

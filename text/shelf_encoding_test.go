@@ -32,6 +32,10 @@ func logAll(d *Doc, edits []Edit) []Edit {
 	return edits
 }
 
+func cutOfRevision(d *Doc) {
+	sure(d.CompactBy(CutRule{Keep: slices.DeleteFunc(d.Pins(), func(pin uint32) bool { return pin%4 == 3 }), Shelved: true}))
+}
+
 // revisedSample is movedSample with a closely marked passage, parts of which are then typed again or pasted elsewhere.
 func revisedSample(steps int) *Doc {
 	d, _ := movedSample(steps)
@@ -42,7 +46,7 @@ func revisedSample(steps int) *Doc {
 		logAll(d, sure(d.Mark(by, 3*i, 1+rnd.IntN(9), marks[i%3])))
 	}
 	for round := range 6 {
-		sure(d.CompactBy(CutRule{Keep: slices.DeleteFunc(d.Pins(), func(pin uint32) bool { return pin%4 == 3 }), Shelved: true}))
+		cutOfRevision(d)
 		for i := range steps / 30 {
 			at, n := rnd.IntN(steps), 1+rnd.IntN(12)
 			to := at
@@ -61,12 +65,10 @@ func revisedSample(steps int) *Doc {
 // Reading a cell takes the very questions and contexts that wrote it, so this fails on almost any change to those.
 func TestVersion4StaysReadable(t *testing.T) {
 	t.Parallel()
-	d := revisedSample(3000)
-	for name, effort := range map[string]Effort{"whole": {}, "divided": smallEffort, "loose": {Loose: true, sizes: smallEffort.sizes}} {
+	d := replayed(replayed(New(), "v3", cutOfSample), "v4", cutOfRevision)
+	sure(d.CompactBy(CutRule{Keep: d.Pins(), Shelved: true}))
+	for _, name := range []string{"whole", "divided", "loose"} {
 		path := "testdata/v4." + name
-		if *update {
-			os.WriteFile(path, sure(Shelve(d, effort)).Bytes(), 0o644)
-		}
 		s := sure(OpenShelf(sure(os.ReadFile(path))))
 		thawed, err := s.Thaw(s.Pins(), Effort{})
 		if err != nil || s.Digest() != d.Digest() || !bytes.Equal(thawed.Snapshot(), d.Snapshot()) {

@@ -20,7 +20,7 @@ func TestTheLedgerShowsThatACutWouldDropClosedText(t *testing.T) {
 	log := func(edits []text.Edit, err error) {
 		t.Helper()
 		check(nil, err)
-		check(nil, applyEdits(doc, edits))
+		check(nil, doc.ApplyAll(edits))
 		check(nil, l.Apply(&Entry{Kind: Edits, Replica: by.Replica, Edits: edits}))
 	}
 	log(doc.Insert(by, 0, strings.Repeat("word ", 100)))

@@ -46,7 +46,7 @@ func (s State) Apply(e *Entry) error {
 	}
 	switch e.Kind {
 	case Edits:
-		return applyEdits(s.Doc, e.Edits)
+		return s.Doc.ApplyAll(e.Edits)
 	case Cut:
 		_, err := s.Doc.CompactBy(s.CutRule(e))
 		return err
@@ -85,17 +85,6 @@ func (s State) CutRule(e *Entry) text.CutRule {
 
 func (e *Entry) cutRule(keep []uint32) text.CutRule {
 	return text.CutRule{Keep: keep, Early: e.Early, Shelved: e.Shelving.Stage != Plain}
-}
-
-func applyEdits(doc *text.Doc, edits []text.Edit) error {
-	return doc.Batch(func() error {
-		for i := range edits {
-			if err := doc.Apply(edits[i]); err != nil && !errors.Is(err, text.ErrInvalid) {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 // Snapshot returns the logged state as bytes.

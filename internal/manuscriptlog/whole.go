@@ -116,7 +116,7 @@ func (w *whole) apply(e *Entry) error {
 
 func (w *whole) edit(edits []text.Edit) error {
 	if w.doc != nil {
-		return applyEdits(w.doc, edits)
+		return w.doc.ApplyAll(edits)
 	}
 	w.window = append(w.window, edits...)
 	return nil
