@@ -72,7 +72,11 @@ func cutOfSample(d *Doc) { d.Compact(Pinned.Pins(d.Pins(), []uint32{1, d.Cut()})
 // replayed applies a stored batch, and takes a cut wherever its stamps show that there was one.
 func replayed(d *Doc, version string, cut func(*Doc)) *Doc {
 	for _, e := range sure(DecodeBatch(sure(os.ReadFile("testdata/" + version + ".batch")))) {
-		if e.Stamp.Cut > d.Cut() {
+		due := e.Stamp.Cut
+		if e.Stamp.Replica == 99 { // the laptop that is away: its tick is the step, and there was a cut every 301
+			due = (e.Stamp.Tick - 1) / 301
+		}
+		if due > d.Cut() {
 			cut(d)
 		}
 		d.Apply(e)

@@ -74,6 +74,7 @@ const (
 	opMove
 	opHide
 	opKeep
+	opMoveThrough
 )
 
 // An Entry of a manuscript's log, as docs/protocol.md defines it.

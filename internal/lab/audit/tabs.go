@@ -189,7 +189,7 @@ func (t *tabbed) typing() {
 		}
 	}
 	for _, r := range slices.Sorted(maps.Keys(logged)) {
-		if logged[r] > typed[r] && r != '\n' { // an editor gives the first paragraph its marker by itself
+		if logged[r] > typed[r] && r != '\n' && r != '\u2060' { // a laptop writes a first marker and its fences by itself
 			t.fail("once", "%s: %s typed %U %d times, but logged it %d times", t.name, t.browser, r, typed[r], logged[r])
 		}
 	}

@@ -114,17 +114,24 @@ func (t *typist) act(l *replica.Manuscript) (err error) {
 		edits, err = l.Insert(at, s)
 		t.at += n
 	}
-	for _, e := range edits {
+	var fence rune // a letter of its own stands for it in the record
+	for i, e := range edits {
 		out := event{Action: l.Status().Made, Stamp: e.Stamp, Start: began}
 		switch e.Kind {
 		case text.Insert:
 			out.Kind, out.Text, out.From, out.To = "insert", e.Text, left, right
+			if text.StartsWithFence(edits[i:]) {
+				deleted = t.letter()
+				out.Text, out.From, out.To, fence = deleted, runeAt(at+n-1), 0, t.next-1
+			}
 		case text.Delete:
 			out.Kind, out.Text = "delete", deleted
 		case text.Mark: // its ends come from what was asked for, and not from the engine's names
 			out.Kind, out.Key, out.Text = "mark", e.Key.Type+"/"+e.Key.Name, e.Value
 			if out.From, out.To, out.Through = runeAt(at), runeAt(at+n), e.Through; e.Through {
 				out.To = runeAt(at + n - 1)
+			} else if fence != 0 {
+				out.To = fence
 			}
 		}
 		t.say(out)
