@@ -84,7 +84,7 @@ func TestAnOldDiskDoesNotMakeItsSavedEditsAgain(t *testing.T) {
 			ben := s.join("ben")
 			ann.goOffline()
 			c.annEdits(ann)
-			old := t.TempDir()
+			old, unsaved := t.TempDir(), ann.Status().Unsaved
 			check(t, os.CopyFS(old, os.DirFS(ann.dir))) // the laptop is idle, so this is a sound copy
 			ann.typeAfter("Seven", " salted")
 			ann.sync()
@@ -95,7 +95,7 @@ func TestAnOldDiskDoesNotMakeItsSavedEditsAgain(t *testing.T) {
 			want := ben.Text()
 
 			ann = s.open(old, client.Options{Token: s.token("ann", auth.Write)})
-			if ann.Status().Unsaved != 1 {
+			if ann.Status().Unsaved != unsaved || unsaved == 0 {
 				t.Fatalf("the copy has %+v", ann.Status())
 			}
 			ann.sync()

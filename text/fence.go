@@ -67,3 +67,11 @@ func (d *Doc) joinPatches() (notify func()) {
 		d.notify(all)
 	}
 }
+
+// IsUnseen reports whether one of an author's edits changes nothing that a reader sees: it is half of a fence, an unseen mark,
+// or the Hide with which an undo begins.
+func IsUnseen(edits []Edit, i int) bool {
+	e := &edits[i]
+	return StartsWithFence(edits[i:]) || i > 0 && StartsWithFence(edits[i-1:]) ||
+		e.Kind == Mark && e.Key.Type == AnchorType || e.Kind == Hide && e.Claim.Size == MaxTick
+}

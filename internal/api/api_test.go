@@ -17,8 +17,10 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -304,7 +306,10 @@ func TestListingAndRetiringCostlyPins(t *testing.T) {
 	for _, name := range []string{"long", "short"} {
 		m := s.Synced(writer, name)
 		for range m.Len() / 10 {
-			check(t, m.Delete(rand.N(m.Len()), 1))
+			check(t, inside.Do(m, func(l *replica.Manuscript) error { // for good, since hidden text is kept whatever the pins
+				_, err := l.Delete(rand.N(l.Doc().Len()), 1)
+				return err
+			}))
 		}
 		check(t, m.WaitSaved(s.Ctx))
 		s.Do(200, s.Admin, "POST", "manuscripts/"+name+"/cut", "")

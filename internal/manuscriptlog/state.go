@@ -29,8 +29,14 @@ func (s State) Logged() State {
 
 // Replace makes the state into another. It keeps its Doc; see text.Doc.Replace.
 func (s *State) Replace(next State) {
+	cut := s.Doc.Cut()
+	reused := s.Ledger.Pin(cut) != nil && next.Ledger.Pin(cut) != nil && !next.Ledger.SharesCut(s.Ledger, cut)
 	s.Ledger, s.trail = next.Ledger, next.trail
-	s.Doc.Replace(next.Doc)
+	if reused {
+		s.Doc.ReplaceUnrelated(next.Doc)
+	} else {
+		s.Doc.Replace(next.Doc)
+	}
 }
 
 // ErrDigest means that a replica's text differed from the service's at a cut.

@@ -344,6 +344,7 @@ func (m *Manuscript) swapOutbox(r replacement, check outboxCheck) {
 	if r.notice == nil {
 		return
 	}
+	m.state.Doc.DoubtIDs()
 	if r.notice.Kind == FellBack && len(r.notice.Edits) > 0 && !m.commentOnly {
 		m.queue(item{kind: manuscriptlog.Fallback})
 	}

@@ -53,6 +53,17 @@ func (s stack) add(back step) (stack, bool) {
 	return s, newest.joined < maxJoined
 }
 
+// onlyRestoring returns the newest steps, as far as they do nothing but bring text back.
+func (s stack) onlyRestoring() stack {
+	first := len(s)
+	for ; first > 0 && !slices.ContainsFunc(s[first-1].step, func(a action) bool { return a.kind != restore }); first-- {
+		for i := range s[first-1].step {
+			s[first-1].step[i].remade = true
+		}
+	}
+	return slices.Delete(s, 0, first)
+}
+
 // Generations numbers the Hides of all who write for one replica, so that a cut can tell which of them nobody can undo any
 // longer, and need not keep those: see text.Author.Generation. It must last as long as the replica's id. The zero value is
 // ready to use.

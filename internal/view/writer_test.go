@@ -83,7 +83,7 @@ func TestUndoPassesOverAStepOfWhichNothingIsLeft(t *testing.T) {
 	ann.did(ann.Insert(4, "2", Manner{}))
 	w.sync(ann.laptop, ben.laptop)
 	ben.did(ben.Delete(4, 1, Manner{}))
-	w.sync(ann.laptop, ben.laptop)
+	w.cuts(text.Grace+2, ann.laptop, ben.laptop) // until then Ben could bring it back
 	ann.did(ann.Undo())
 	ann.reads("abc")
 }
@@ -151,7 +151,7 @@ func TestAllThatCanBeUndoneComesBackAsItselfAndTheRestIsLetGo(t *testing.T) {
 		ann.did(ann.Undo())
 	}
 	ann.reads(strings.Repeat("-", passages-maxSteps) + strings.Repeat("ab-", maxSteps))
-	if slices.ContainsFunc(ann.edits[made:], func(e text.Edit) bool { return e.Kind != text.Keep }) {
+	if slices.ContainsFunc(ann.edits[made:], func(e text.Edit) bool { return e.Kind != text.Keep && e.Kind != text.Hide }) {
 		t.Error("an undo has typed its text again")
 	}
 }
