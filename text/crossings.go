@@ -71,6 +71,11 @@ func (d *Doc) Origin(c Crossing, pos int) (origin int, parted bool) {
 	if r.id == sentinel.id || r.isSlot() || inCrossing(r) {
 		return 0, false
 	}
+	if slot, held := d.slotOf(at); held {
+		if _, move := d.fate(slot.run().fate).slot.parts(); move.Replica == typed.Replica && typed.less(move) {
+			return 0, false // their own writer has parted the two
+		}
+	}
 	at.offset = r.length - 1
 	return d.positionAfter(at), true
 }
@@ -78,12 +83,12 @@ func (d *Doc) Origin(c Crossing, pos int) (origin int, parted bool) {
 // Unparted returns how many of the n characters from a position come before any older text that is hidden, counting from just
 // after the character before them. What follows such text may have been typed in it, and must be there if that comes back.
 func (d *Doc) Unparted(a Arrival, at, n int) int {
-	count := -1
+	count, level := -1, d.level(d.seek(at))
 	for from := range d.onwards(d.seek(at - 1)) {
 		switch r := from.run(); {
 		case r.visible():
 			count += int(r.length - from.offset)
-		case r.died == never && !r.isSlot() && r.born != never && !a.has(r, 0) && d.isNamed(r):
+		case r.died == never && !r.isSlot() && r.born != never && !a.has(r, 0) && d.isNamed(r) && (count > 0 || d.level(from) == level):
 			return count
 		}
 		if count >= n {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -20,8 +19,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/compress"
 )
-
-var update = flag.Bool("update", false, "write testdata/v5.*, which must never change once released")
 
 // sample makes a document with a laptop away, and so with every kind of record and mark, and the edits that made it.
 func sample(steps int) (*Doc, []Edit) { return sampleOfKinds(steps, 4) }
@@ -87,13 +84,7 @@ func replayed(d *Doc, version string, cut func(*Doc)) *Doc {
 // Stored bytes must stay readable, and digests the same, whatever becomes of the code and of the compressors.
 // Stored edits must merge to the stored state, whichever edits an author would write today.
 func TestStoredSamplesStayReadable(t *testing.T) {
-	if *update {
-		d, log := movedSample(3000)
-		for name, b := range map[string][]byte{"snapshot": d.Snapshot(), "small": d.SnapshotSmall(), "batch": EncodeBatch(log)} {
-			os.WriteFile("testdata/v5."+name, b, 0o644)
-		}
-	}
-	for _, version := range []string{"v2", "v3", "v5"} {
+	for _, version := range []string{"v2", "v3"} {
 		d, sizes := replayed(New(), version, cutOfSample), map[string]int{}
 		for _, name := range []string{"snapshot", "small"} {
 			b := sure(os.ReadFile("testdata/" + version + "." + name))

@@ -24,12 +24,17 @@ func StartsWithFence(edits []Edit) bool {
 // fence returns that of the text which was just typed. It makes one if need be.
 func (p *editWriter) fence() Name {
 	if p.stop == (Name{}) && p.err == nil {
-		defer p.joinPatches()()
-		p.write(Edit{Kind: Insert, At: p.name(p.seek(p.typed - 1)), Text: FenceText})
-		p.stop = p.name(p.lastInserted())
-		p.write(Edit{Kind: Delete, Spans: []Span{{p.stop, 1}}})
+		p.stop = p.fenceAfter(p.seek(p.typed - 1))
 	}
 	return p.stop
+}
+
+func (p *editWriter) fenceAfter(at location) Name {
+	defer p.joinPatches()()
+	p.write(Edit{Kind: Insert, At: p.name(at), Text: FenceText})
+	fence := p.name(p.lastInserted())
+	p.write(Edit{Kind: Delete, Spans: []Span{{fence, 1}}})
+	return fence
 }
 
 // ApplyAll applies some of the log's edits as a Batch, and passes over those that are invalid. The watcher hears of no fence.

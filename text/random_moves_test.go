@@ -138,9 +138,6 @@ func (h *randomHistory) forge() {
 			}
 			e.Ranges = append(e.Ranges, r)
 		}
-		if h.IntN(3) == 0 {
-			e.Kind = text.MoveThrough
-		}
 	case text.Hide:
 		e.Generation = uint32(h.IntN(5))
 		for range h.IntN(4) {
@@ -149,7 +146,7 @@ func (h *randomHistory) forge() {
 	case text.Keep:
 		e.Undoes = []uint64{0, 1, 2, 500}[h.IntN(4)]
 	}
-	for i := 0; !e.Kind.IsMove() && (i == 0 || h.IntN(3) == 0); i++ {
+	for i := 0; e.Kind != text.Move && (i == 0 || h.IntN(3) == 0); i++ {
 		span := text.Span{From: name(), Len: uint32(1 + h.IntN(3))}
 		if e.Spans = append(e.Spans, span); e.Kind == text.Keep {
 			e.Text += strings.Repeat([]string{"F", "Ж", "🙃"}[h.IntN(3)], int(span.Len))

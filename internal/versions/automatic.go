@@ -304,7 +304,9 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 		}
 		switch e.Kind {
 		case manuscriptlog.Edits:
-			s.start.observe(e.Edits)
+			if len(a.Snapshot) > quickToLoad {
+				s.start.observe(e.Edits)
+			}
 			f.entry(index, e.Member, e.Edits)
 		case manuscriptlog.Fallback:
 			id, relogged := momentID(e.Replica, index, 0), momentID(fallbackNote, e.Replica, ledger.Members[e.Member].Count, 0)
@@ -414,11 +416,15 @@ func momentID(parts ...uint64) uint64 {
 // A startLength is what is known of the length of the text at the start of an archive. Loading a book's snapshot to
 // find out would slow every cut. But an edit that names character number 90,000 shows that the book has at least
 // that many, which is enough to tell that deleting a sentence did not take half of it.
+//
+// Hidden characters have numbers too, and may be most of a short text's. So a snapshot that is quick to load is not guessed at.
 type startLength struct {
 	length int // a lower bound, unless it is exact
 	exact  bool
 	cut    uint32 // whose numbering that is
 }
+
+const quickToLoad = 16 << 10 // bytes
 
 func (s *startLength) observe(edits []text.Edit) {
 	for i := range edits {

@@ -67,14 +67,14 @@ test("a laptop edits offline, is killed, and returns after cuts have dropped the
     await replace(a, words, "Backspace");
     await typeAfter(a, "The end", " of a passing thought");
     await cut("train", a);
-    for (const _ of " of a passing thought") await a.keyboard.press("Backspace"); // a selection could be undone for a while
+    for (const _ of " of a passing thought") await a.keyboard.press("Backspace");
     await cut("train", a);
   }
-  // The last passing thought goes once the laptops that are online have confirmed a cut after it.
-  await go.read();
-  await cut("train", a);
-  await go.read();
-  await cut("train", a);
+  // The last passing thought goes once it can no longer be undone, and the laptops that are online have confirmed a cut after that.
+  for (let i = 0; i < 5; i++) {
+    await go.read();
+    await cut("train", a);
+  }
   const { Stats, Snapshot } = await go.read();
   assert.equal(
     Stats.Tombstones + Stats.Hidden,

@@ -124,7 +124,7 @@ const ties: [where: string, update: Delta, edit: Delta, reads: string][] = [
   ["after a letter", [{ retain: 2 }, theirs], [{ retain: 2 }, mine], "\nayXb"],
   ["at the start", [theirs], [mine], "yX\nab"],
   ["after new bold", [{ retain: 2, attributes: { bold: true } }, theirs], [{ retain: 2 }, mine], "\nayXb"],
-  ["over a selection", [{ retain: 2 }, theirs], [{ retain: 2 }, mine, { delete: 1 }], "\naXy"],
+  ["over a selection", [{ retain: 2 }, theirs], [{ retain: 2 }, mine, { delete: 1 }], "\nayX"],
   ["with Enter", [{ retain: 3 }, theirs], [{ retain: 3 }, { insert: "\ny" }], "\nabX\ny"],
 ];
 for (const [where, update, edit, reads] of ties)

@@ -50,7 +50,7 @@ func marked(r rune) bool { return r >= firstMarked }
 func editsOf(edits []text.Edit) (own []Edit) {
 	sure(json.Unmarshal([]byte(asJSON(edits)), &own))
 	for i, e := range edits {
-		own[i].Op = slices.Index([]text.Kind{text.Insert, text.Delete, text.Mark, text.Move, text.Hide, text.Keep, text.MoveThrough}, e.Kind)
+		own[i].Op = slices.Index([]text.Kind{text.Insert, text.Delete, text.Mark, text.Move, text.Hide, text.Keep}, e.Kind)
 	}
 	return own
 }

@@ -39,13 +39,12 @@ func (s stretch) in(stored []*char) (i, j int) {
 // addRanges gives a new slot its pieces, and earlier ones their releases. It reports whether all that they name exists.
 func (p *replay) addRanges(e *Edit, slot *char) bool {
 	slot.move = &move{size: e.Claim.Size}
-	for i, r := range e.Ranges {
+	for _, r := range e.Ranges {
 		s, loser := stretch{born: slot.born, from: p.find(e, r.At, 0), to: p.find(e, r.End, 0)}, p.find(e, r.From, 0)
 		switch {
 		case s.from == nil || s.to == nil || loser == nil:
 			return false
 		case loser == &p.root:
-			s.through = e.Op == opMoveThrough && i == len(e.Ranges)-1
 			slot.move.pieces = append(slot.move.pieces, s)
 		case loser.move != nil:
 			s.through = s.from == s.to && s.from.move != nil

@@ -74,7 +74,6 @@ const (
 	opMove
 	opHide
 	opKeep
-	opMoveThrough
 )
 
 // An Entry of a manuscript's log, as docs/protocol.md defines it.

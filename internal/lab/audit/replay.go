@@ -76,7 +76,7 @@ func (p *replay) add(e Edit, index uint64) bool {
 		return false
 	}
 	typed := e.typed()
-	if e.Op == opMove || e.Op == opMoveThrough {
+	if e.Op == opMove {
 		typed = "\x00"
 	}
 	for i, r := range []rune(typed) {
@@ -103,7 +103,7 @@ func (p *replay) add(e Edit, index uint64) bool {
 	case opMark:
 		i, _ := slices.BinarySearchFunc(p.marks, e.Stamp, func(m *mark, s Stamp) int { return m.Stamp.compare(s) })
 		p.marks = slices.Insert(p.marks, i, &mark{e, stretch{born, at, end, e.Through}})
-	case opMove, opMoveThrough:
+	case opMove:
 		return p.addRanges(&e, at)
 	case opHide, opKeep:
 		p.claims++

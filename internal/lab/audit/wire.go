@@ -85,7 +85,7 @@ func (r *reader) edits(writer, count uint64) (edits []Edit) {
 			e.Spans = spans()
 		case opMark:
 			e.At, e.End, e.Key, e.Value = name(), name(), Key{r.text(), r.text(), r.uint()}, r.text()
-		case opMove, opMoveThrough:
+		case opMove:
 			e.At, e.Claim.Size, e.Ranges = name(), r.uint(), list(r, func() Range { return Range{name(), name(), name()} })
 		case opHide:
 			e.Spans, e.Claim.Size, e.Generation, e.Seen = spans(), r.uint(), r.uint(), list(r, func() Stamp { return name().Stamp })

@@ -108,7 +108,7 @@ func (w *world) noteMade(d *device, edits []text.Edit, err error) bool {
 // noteNames lets a forger name what an edit makes.
 func (w *world) noteNames(e *text.Edit) {
 	switch e.Kind {
-	case text.Insert, text.Move, text.MoveThrough:
+	case text.Insert, text.Move:
 		for stamp := e.Stamp; stamp.Tick <= e.LastStamp().Tick; stamp.Tick++ {
 			w.typed = append(w.typed, stamp)
 		}

@@ -1,0 +1,111 @@
+package text
+
+import (
+	"bytes"
+	"slices"
+	"unicode/utf8"
+)
+
+// A move takes the gap after its passage, so that "word" still becomes "words" if a co-editor adds the "s" meanwhile. But a
+// paragraph that a co-editor starts there is no part of those words, and would split the sentence that they have gone to.
+
+// A side says whether a record is unsent, has just arrived, or neither. Writers on opposite sides had not seen each other's work.
+type side int
+
+const (
+	arrivedSide side = iota - 1
+	noSide
+	unsentSide
+)
+
+func (a Arrival) sideOf(at location) side {
+	switch {
+	case at.run().born == never:
+		return unsentSide
+	case a.has(at.run(), at.offset):
+		return arrivedSide
+	}
+	return noSide
+}
+
+// LeaveBlocks releases from moves of words the blocks that were added at their ends meanwhile, and returns the unsent edits
+// that do so. It looks at the moves that are among some inserted characters and slots, or that hold any of those.
+func (d *Doc) LeaveBlocks(by Author, a Arrival, inserted []Span) []Edit {
+	if d.slots == 0 {
+		return nil
+	}
+	d.applyDeferred()
+	var slots []uint32
+	for _, span := range inserted {
+		x, first := d.lookup(span.From, span.Len, span.From.Stamp.Cut)
+		for seg := range x.within(first, span.Len) {
+			for at := range d.locations(seg) {
+				if at.run().isSlot() {
+					slots = append(slots, at.id())
+				}
+				if slot, held := d.slotOf(at); held {
+					slots = append(slots, slot.id())
+				}
+			}
+		}
+	}
+	slices.Sort(slots)
+	p := d.writerFor(by)
+	for slots = slices.Compact(slots); len(slots) > 0 && p.err == nil; slots = slots[1:] {
+		slot := d.find(slots[0])
+		if blocks, found := d.blocksAtEnd(slot, a); found {
+			id := blocks.first.id()
+			p.release(blocks, []slotName{d.fate(slot.run().fate).slot})
+			if next, held := d.slotOf(d.find(id)); held && next.id() != slots[0] { // the words had been moved before
+				slots = append(slots, next.id())
+			}
+		}
+	}
+	return p.edits
+}
+
+// blocksAtEnd returns what a slot shows from its first marker on, if that is from the other side and no older text follows.
+func (d *Doc) blocksAtEnd(slot location, a Arrival) (blocks piece, found bool) {
+	other := -a.sideOf(slot)
+	if other == noSide {
+		return piece{}, false
+	}
+	from, to := d.shownBy(slot)
+	pos := from + d.beforeMarker(from, to-from)
+	if pos == from || pos == to {
+		return piece{}, false
+	}
+	for isOver := false; pos < to; {
+		at := d.seek(pos)
+		start := pos
+		pos += int(at.run().length - at.offset)
+		for inner, _ := d.slotOf(at); inner.id() != slot.id(); inner, _ = d.slotOf(at) {
+			at = inner
+			if from, pos = d.shownBy(inner); from != start {
+				return piece{}, false
+			}
+		}
+		switch side := a.sideOf(at); {
+		case side == noSide, side != other && !found:
+			return piece{}, false
+		case !found:
+			blocks, found = piece{first: at, last: at.end()}, true
+		case side != other || d.level(at) != d.level(blocks.first):
+			isOver = true
+		case !isOver:
+			blocks.last = at.end()
+		}
+	}
+	return blocks, found
+}
+
+// beforeMarker returns how many of the n characters from a position come before any marker.
+func (d *Doc) beforeMarker(pos, n int) (count int) {
+	for at, k := range d.visibleRange(pos, n) {
+		words, _, found := bytes.Cut(d.contentAt(at, k), []byte("\n"))
+		if count += utf8.RuneCount(words); found {
+			break
+		}
+	}
+	return count
+}
