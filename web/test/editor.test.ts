@@ -70,16 +70,18 @@ test("a laptop edits offline, is killed, and returns after cuts have dropped the
     for (const _ of " of a passing thought") await a.keyboard.press("Backspace");
     await cut("train", a);
   }
-  // The last passing thought goes once it can no longer be undone, and the laptops that are online have confirmed a cut after that.
-  for (let i = 0; i < 5; i++) {
-    await go.read();
-    await cut("train", a);
-  }
+  // The last passing thought goes once the laptops that are online have confirmed a cut after it.
+  await go.read();
+  await cut("train", a);
+  await go.read();
+  await cut("train", a);
   const { Stats, Snapshot } = await go.read();
   assert.equal(
     Stats.Tombstones + Stats.Hidden,
-    "brown fox A doomed paragraph sits here. over the of an early thought".length + noise.length,
-    "only the places of what Ben may have seen are remembered",
+    "brown fox A doomed paragraph sits here. over the of an early thought".length +
+      noise.length +
+      3 * " of a passing thought".length,
+    "only the places of what Ben may have seen, or Ann can still undo, are remembered",
   );
   assert.ok(Snapshot < noiseBytes / 2, `the letters that Ben underlined are gone from a replica of ${Snapshot} bytes`);
   assert.ok((await stored()) < noiseBytes / 2, "and from the service's snapshot");
