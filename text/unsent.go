@@ -42,9 +42,9 @@ func (d *Doc) UnsentAnchors(edits []Edit) (added map[string][]Stretch, dropped m
 	shown, stops := d.Stretches(AnchorType), map[Stamp]bool{}
 	for i := range edits {
 		switch e := &edits[i]; {
-		case e.Kind == Insert && e.Text == wordJoiner: // see leaveAnchors
+		case e.Kind == Insert && e.Text == FenceText: // see leaveAnchors
 			stops[e.Stamp] = true
-		case e.Kind != Mark || e.Key.Type != AnchorType:
+		case e.Kind != Mark || e.Key.Type != AnchorType || e.Key == markerKey:
 		case e.Value != "" && len(shown[e.Key.Name]) > 0:
 			added[e.Key.Name] = shown[e.Key.Name]
 		case e.Value == "" && len(shown[e.Key.Name]) == 0 && !stops[e.End.Stamp]:
@@ -57,7 +57,7 @@ func (d *Doc) UnsentAnchors(edits []Edit) (added map[string][]Stretch, dropped m
 // RepeatAnchors adds and drops anchors as UnsentAnchors gives them, and returns the unsent edits that do so.
 func (d *Doc) RepeatAnchors(by Author, added map[string][]Stretch, dropped map[string]bool) (all []Edit, err error) {
 	if len(dropped) > 0 {
-		all, err = d.dropAnchors(by, func(name string) bool { return dropped[name] })
+		all, err = d.DropMarks(by, AnchorType, func(name string) bool { return dropped[name] })
 	}
 	p := d.writerFor(by)
 	p.edits, p.err = all, err

@@ -18,7 +18,7 @@ func TestACommenterChangesOnlyItsOwnAnchorsAndNoTitle(t *testing.T) {
 			}
 		}
 	}
-	if !takesAway(text.Edit{Kind: text.Mark, Key: title, Value: `"x"`}) {
+	if !takesAway([]text.Edit{{Kind: text.Mark, Key: title, Value: `"x"`}}) {
 		t.Error("a commenter may give the comments a title")
 	}
 }

@@ -117,7 +117,7 @@ type Ask struct {
 
 // MakesRoom reports whether an edit is a deletion, a Hide, or the removal of a mark.
 func MakesRoom(e *text.Edit) bool {
-	return e.Kind == text.Delete || e.Kind == text.Hide || e.Kind == text.Mark && e.Value == ""
+	return e.IsOfDeletion() || e.Kind == text.Mark && e.Value == ""
 }
 
 // Encode returns the message.

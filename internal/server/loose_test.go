@@ -5,8 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/replica"
 )
 
 func TestABusyBookIsLooseUntilItRests(t *testing.T) {
@@ -29,7 +31,10 @@ func TestABusyBookIsLooseUntilItRests(t *testing.T) {
 	stored := func() uint64 { return ledger.Samples[len(ledger.Samples)-1].Stored }
 	f.eventually("a cut is loose", func() bool {
 		m.Insert(0, "x")
-		m.Delete(0, 1)
+		inside.Do(m, func(l *replica.Manuscript) error { // for good, since a book does not rest while it has hidden text
+			_, err := l.Delete(0, 1)
+			return err
+		})
 		return m.WaitSaved(f.ctx) == nil && isLoose()
 	})
 	busy := stored()
