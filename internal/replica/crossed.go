@@ -20,6 +20,12 @@ var clashes = [...]clash{
 	{reshapesTable, reshapesTable, (*Manuscript).lookAtTables},
 	{setsInlineContent, setsInlineContent, (*Manuscript).lookAtInlineContent},
 	{dropsByVerdict, takesSuggestionOff, (*Manuscript).lookAtDroppedText},
+	{inserts, stopsFormat, (*Manuscript).lookAtBlockEnds},
+	{stopsFormat, inserts, (*Manuscript).lookAtBlockEnds},
+	{formats, notesUndo, (*Manuscript).lookAtUndoneFormats},
+	{notesUndo, formats, (*Manuscript).lookAtUndoneFormats},
+	{inserts, addsAnchor, (*Manuscript).lookAtAnchors},
+	{addsAnchor, inserts, (*Manuscript).lookAtAnchors},
 }
 
 // A lookout has the mends that are due for what a laptop has read.

@@ -1,0 +1,178 @@
+package player
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/text"
+)
+
+// on makes a gesture on the first place that has some words. Typing goes after them.
+func (h *hand) on(words, verb, with string) {
+	g := gesture{verb: verb, at: strings.Index(h.Doc().Text(), strings.ReplaceAll(words, "¶", "\n")), n: len([]rune(words)), with: with}
+	switch verb {
+	case "type", "enter":
+		g.at, g.n = g.at+g.n, 0
+	case "move", "cutpaste":
+		g.to = strings.Index(h.Doc().Text(), with) + len(with)
+	}
+	h.perform(g)
+}
+
+// inEveryOrder plays what two writers do apart, with either as the later in the log, either stamp higher, and with and without cuts.
+func inEveryOrder(t *testing.T, first string, apart func(ann, ben *hand), judge func(*table) bool) {
+	t.Helper()
+	for seed := range uint64(24) {
+		b := newTable(seed, first)
+		b.part()
+		apart(b.ann, b.ben)
+		early := []*hand{b.ann, b.ben}[seed%2]
+		early.sync()
+		for range seed % 3 {
+			orPanic(b.m.service.Cut())
+			early.sync()
+		}
+		if b.merge(); !judge(b) {
+			t.Fatalf("seed %d:\n%s", seed, strings.Join(b.record, "\n"))
+		}
+	}
+}
+
+func reads(want string) func(*table) bool {
+	return func(b *table) bool { return b.same(b.merge(), want) }
+}
+
+func TestEditsMadeApartMergeAsMeant(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, want string
+		apart       func(ann, ben *hand)
+	}{
+		"bold takes in words but no block": {"¶A fox¶End", "¶A {bold:fox ran}¶New¶End", func(ann, ben *hand) {
+			ann.on("fox", "mark", "bold")
+			ben.on("fox", "enter", " ran¶New")
+		}},
+		"so does taking it off": {"¶A {bold:fox}¶End", "¶A fox ran¶{bold:New}¶End", func(ann, ben *hand) {
+			ann.on("fox", "mark", "-bold")
+			ben.on("fox", "type", " ran")
+			ben.on("ran", "enter", "¶{bold:New}")
+		}},
+		"unlinking spares a new link": {"¶See {link=a:this}¶End", "¶See this¶{link=b:New}¶End", func(ann, ben *hand) {
+			ann.on("this", "mark", "-link")
+			ben.on("this", "enter", "¶{link=b:New}")
+		}},
+		"moved words take typing but no block": {"¶A fox¶The end", "¶A ¶New¶The foxesend", func(ann, ben *hand) {
+			ann.on("fox", "move", "The ")
+			ben.on("fox", "enter", "es¶New")
+		}},
+		"an undone link spares a co-editor's": {"¶The red fox", "¶The {link=ben:red} fox", func(ann, ben *hand) {
+			ann.on("The red fox", "mark", "link=ann")
+			ann.undo()
+			ben.on("red", "mark", "link=ben")
+		}},
+		"an undone style spares a co-editor's": {"¶One¶Two", "¶One{block=ben:¶}Two", func(ann, ben *hand) {
+			ann.on("¶T", "mark", "block=ann")
+			ann.undo()
+			ben.on("¶T", "mark", "block=ben")
+		}},
+		"Backspace and undo by both double nothing": {"¶100", "¶100", func(ann, ben *hand) {
+			for _, h := range []*hand{ann, ben} {
+				h.on("0", "backspace", "")
+				h.undo()
+			}
+		}},
+		"an undone move spares a co-editor's": {"¶One¶Two¶Three¶End", "¶Two¶Three¶End¶One", func(ann, ben *hand) {
+			ann.on("¶One", "move", "Two")
+			ann.undo()
+			ben.on("¶One", "move", "End")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inEveryOrder(t, c.first, c.apart, reads(c.want))
+		})
+	}
+}
+
+func TestAnAnchorLeavesOutWordsThatItsMakerNeverSaw(t *testing.T) {
+	name := text.AnchorName("ben", 1)
+	inEveryOrder(t, "¶The red fox ran", func(ann, ben *hand) {
+		ann.on("fo", "type", "oo")
+		ben.did(ben.Act(true, func(by text.Author) ([]text.Edit, error) {
+			return ben.Doc().AddAnchor(by, name, text.Quote{At: 5, Text: "red fox"})
+		}))
+	}, func(b *table) bool {
+		return b.same(fmt.Sprint(b.ben.Doc().Stretches(text.AnchorType)[name]), "[{5 6} {13 1}]")
+	})
+}
+
+func TestACoEditorsWatcherHearsOfNoFence(t *testing.T) {
+	b := newTable(0, "¶One")
+	b.ben.Doc().Watch(func(patch delta.Delta) {
+		if strings.Contains(patch.Text(), text.FenceText) {
+			t.Errorf("the watcher got %v", patch)
+		}
+	})
+	b.ann.on("One", "enter", "{bold:!}")
+	b.merge()
+}
+
+func TestALaptopThatIsLeavingMendsItsTies(t *testing.T) {
+	for seed := range uint64(8) {
+		b := newTable(seed, "¶One")
+		b.ann.on("One", "type", " more")
+		b.ben.on("One", "enter", "¶Two")
+		b.ben.sync()
+		b.ann.Leave()
+		_ = b.m.sync(b.ann.laptop) // it never comes to follow
+		if b.ben.sync(); b.ben.reading() != "¶One more¶Two" {
+			t.Errorf("seed %d: Ben reads %s", seed, b.ben.reading())
+		}
+	}
+}
+
+func TestNineWritersCanUndoOneDeletion(t *testing.T) {
+	b := newTable(0, "¶One two")
+	var all []*hand
+	for i := range 9 {
+		all = append(all, b.join(fmt.Sprint("writer", i)))
+		all[i].on("One ", "delete", "")
+	}
+	for _, h := range all {
+		b.merge()
+		h.undo()
+	}
+	if got := b.merge(); got != "¶One two" {
+		t.Errorf("all read %s", got)
+	}
+}
+
+func TestAnUndoneMoveSavesNothingFromADeletion(t *testing.T) {
+	knownbug.Open(t, "EG11", "got  ¶Two¶End")
+	inEveryOrder(t, "¶One¶Two¶End", func(ann, ben *hand) {
+		ann.on("¶Two", "move", "End")
+		ann.undo()
+		ben.on("¶One¶Two", "delete", "")
+	}, reads("¶End"))
+}
+
+func TestACorrectionOfAOneLetterWordStaysInItsComment(t *testing.T) {
+	knownbug.Open(t, "EG3", "got  ¶See {comment#c:page }6 now")
+	inEveryOrder(t, "¶See page 5 now", func(ann, ben *hand) {
+		ann.on("5", "replace", "6")
+		ben.on("page 5", "mark", "comment#c")
+	}, reads("¶See {comment#c:page 6} now"))
+}
+
+func TestAFormatThatIsUndoneAfterTheMergeGivesWayToTheOneThatItBeat(t *testing.T) {
+	knownbug.Open(t, "EG14", "got  ¶One\n")
+	inEveryOrder(t, "¶One", func(ann, ben *hand) {
+		ann.on("One", "mark", "link=ann")
+		ben.on("One", "mark", "link=ben")
+	}, func(b *table) bool {
+		b.ann.undo()
+		return reads("¶{link=ben:One}")(b)
+	})
+}

@@ -1,0 +1,228 @@
+package text
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// A mark is a range, and the highest stamp wins. Three things that writers mean cannot be said in those terms, so the laptop that
+// reads a co-editor's edit while its own is unsent adds them. Each function here is called before such edits are applied.
+
+// A Mend is called afterwards, and returns the unsent edits that it has made.
+type Mend func(Author) ([]Edit, error)
+
+// mendMarks writes marks, and joins those that carry on from each other.
+func (d *Doc) mendMarks(by Author, marks []Marked) ([]Edit, error) {
+	p := d.writerFor(by)
+	p.SparesHidden = true
+	for len(marks) > 0 {
+		m := marks[0]
+		for marks = marks[1:]; len(marks) > 0 && marks[0].Attribute == m.Attribute && marks[0].At == m.At+m.Len; marks = marks[1:] {
+			m.Len += marks[0].Len
+		}
+		p.ensure(m.At, m.Len, m.Attribute)
+	}
+	return p.edits, p.err
+}
+
+// values returns what the log gives a type of mark in a format, and what shows with the unsent edits.
+func (d *Doc) values(f format, kind string) (logged, shown string) {
+	l, u := d.writesFor(f, d.intern(attr{key: Key{Type: kind}}))
+	if l != nil {
+		logged = d.attrs[l.attr].Value
+	}
+	if u != nil {
+		return logged, d.attrs[u.attr].Value
+	}
+	return logged, logged
+}
+
+// shownUnder yields the first record and the length of each visible run that a mark covers.
+func (d *Doc) shownUnder(mark *Edit) iter.Seq2[location, int] {
+	return func(yield func(location, int) bool) {
+		at, ok := d.named(mark.At, mark.Stamp.Cut, false)
+		end, _ := d.named(mark.End, mark.Stamp.Cut, false)
+		for ; ok && at.leaf != nil; at = at.following() {
+			to := at.run().length
+			if mark.End != (Name{}) && end.leaf != nil && at.run() == end.run() {
+				to, ok = end.offset+uint32(one(mark.Through)), false
+			}
+			if at.run().visible() && to > at.offset && !yield(at, int(to-at.offset)) {
+				return
+			}
+		}
+	}
+}
+
+// shownOf is shownUnder for a span under some cut.
+func (d *Doc) shownOf(span Span, cut uint32) iter.Seq2[location, int] {
+	return func(yield func(location, int) bool) {
+		if !d.pins.has(cut) {
+			return
+		}
+		x, first := d.lookup(span.From, span.Len, cut)
+		for seg := range x.within(first, span.Len) {
+			for at, n := range d.locations(seg) {
+				if at.run().visible() && !yield(at, int(n)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// LookAtBlockEnds is for marks that grow. One stops at a block's end, or it would cover all the blocks that a co-editor adds
+// there. The mend carries it on over the words that were typed there in the same block.
+func (d *Doc) LookAtBlockEnds(types Types) Mend {
+	type end struct {
+		Anchor
+		was     delta.Attribute // before the mark
+		typists side
+	}
+	var ends []end
+	d.applyDeferred()
+	p, arrival := d.writerFor(Author{Types: types}), d.NextArrival()
+	growing := p.Types.growingAtBlockEnds()
+	for e := range d.outbox.all() {
+		if e.Kind == Mark && e.Through && slices.Contains(growing, e.Key.Type) {
+			if last, ok := d.named(e.End, e.Stamp.Cut, false); ok {
+				was, _ := d.values(last.run().format, e.Key.Type)
+				ends = append(ends, end{Anchor{e.Stamp.Cut, e.End}, delta.Attribute{Type: e.Key.Type, Value: was}, arrivedSide})
+			}
+		} else if e.Kind != Insert {
+			continue
+		} else if last, ok := d.named(e.At, e.Stamp.Cut, false); ok && last.run().born != never {
+			for _, kind := range growing {
+				_, was := d.values(last.run().format, kind)
+				ends = append(ends, end{Anchor{e.Stamp.Cut, e.At}, delta.Attribute{Type: kind, Value: was}, unsentSide})
+			}
+		}
+	}
+	return func(by Author) ([]Edit, error) {
+		var marks []Marked
+		d.applyDeferred()
+		for _, e := range ends {
+			if !d.pins.has(e.Cut) || !p.hasBlocks() {
+				continue
+			}
+			last, ok := d.named(e.Name, e.Cut, false)
+			if !ok || !last.run().visible() {
+				continue
+			}
+			_, now := d.values(last.run().format, e.was.Type)
+			if now == e.was.Value {
+				continue
+			}
+			pos := d.positionAfter(last)
+			for at, n := range d.visibleRange(pos, d.beforeMarker(pos, d.Len()-pos)) {
+				if arrival.sideOf(at) == noSide {
+					break
+				} else if _, has := d.values(at.run().format, e.was.Type); has == e.was.Value && arrival.sideOf(at) == e.typists {
+					marks = append(marks, Marked{pos, int(n), delta.Attribute{Type: e.was.Type, Value: now}})
+				}
+				pos += int(n)
+			}
+		}
+		return d.mendMarks(by, marks)
+	}
+}
+
+// undoneKey is that of an unseen removal, which says that a format there has been undone. Like any removal, it is kept for just
+// as long as some laptop may send an edit that has not seen it.
+var undoneKey = Key{Type: AnchorType, Name: "undone"}
+
+// NoteUndo records that a format of the n characters from position at has been undone, and returns the unsent edits that do so.
+func (d *Doc) NoteUndo(by Author, at, n int) ([]Edit, error) {
+	p := d.writerFor(by)
+	p.mark(at, n, undoneKey, "", true)
+	return p.edits, p.err
+}
+
+// NotesUndo reports whether NoteUndo has made the edit.
+func (e *Edit) NotesUndo() bool { return e.Kind == Mark && e.Key == undoneKey }
+
+// LookAtUndoneFormats is for the undo of a format, which is a newer mark, and so may beat a co-editor's that it has not seen.
+// Where one side's undo has left a format as both had found it, the mend sets the other side's again.
+func (d *Doc) LookAtUndoneFormats() Mend {
+	type marked struct {
+		Span
+		kind, found, mine string
+	}
+	var all []marked
+	d.applyDeferred()
+	cut, listed := d.cut, map[marked]bool{}
+	for e := range d.outbox.all() {
+		if e.Kind != Mark || e.Key.Name != "" || e.IsDetail() {
+			continue
+		}
+		for at, n := range d.shownUnder(e) {
+			m := marked{Span: Span{d.name(at), uint32(n)}, kind: e.Key.Type}
+			if m.found, m.mine = d.values(at.run().format, m.kind); !listed[m] {
+				all, listed[m] = append(all, m), true
+			}
+		}
+	}
+	return func(by Author) ([]Edit, error) {
+		var marks []Marked
+		d.applyDeferred()
+		for _, m := range all {
+			for at, n := range d.shownOf(m.Span, cut) {
+				theirs, _ := d.values(at.run().format, m.kind)
+				want := delta.Attribute{Type: m.kind}
+				switch theirUndo, myUndo := d.writesFor(at.run().format, d.intern(attr{key: undoneKey})); {
+				case theirUndo != nil && theirs == m.found:
+					want.Value = m.mine
+				case myUndo != nil && m.mine == m.found:
+					want.Value = theirs
+				default:
+					continue
+				}
+				marks = append(marks, Marked{d.position(at), n, want})
+			}
+		}
+		return d.mendMarks(by, marks)
+	}
+}
+
+// LookAtAnchors is for lasting anchors. The mend takes each off the text that was typed among its words by somebody who had not
+// seen it, and that its maker had not seen.
+func (d *Doc) LookAtAnchors() Mend {
+	arrival := d.NextArrival()
+	return func(by Author) ([]Edit, error) {
+		var removals []Edit
+		remove := func(key Key, at location, n int) {
+			if w := d.winner(at.run().format, d.intern(attr{key: key})); w != nil && !w.removal && w.unsent != (at.run().born == never) {
+				removals = append(removals, Edit{Kind: Mark, Key: key, Through: true, At: d.name(at), End: d.name(at).Plus(uint32(n - 1))})
+			}
+		}
+		d.applyDeferred()
+		for e := range d.outbox.all() {
+			if e.Kind == Insert {
+				for at, n := range d.shownOf(Span{Name{Stamp: e.Stamp}, e.Ticks()}, e.Stamp.Cut) {
+					for _, key := range d.anchorsOn(nil, at.run().format) {
+						remove(key, at, n)
+					}
+				}
+			} else if e.AddsAnchor() {
+				for at, n := range d.shownUnder(e) {
+					if old := max(0, int(arrival.firstIn(at.run()))-int(at.offset)); at.run().born != never && old < n {
+						at.offset += uint32(old)
+						remove(e.Key, at, n-old)
+					}
+				}
+			}
+		}
+		p := d.writerFor(by)
+		for _, e := range removals {
+			p.write(e)
+		}
+		return p.edits, p.err
+	}
+}
+
+// AddsAnchor reports whether the edit puts a lasting anchor on some text.
+func (e *Edit) AddsAnchor() bool {
+	return e.Kind == Mark && e.Key.Type == AnchorType && e.Value != "" && e.Key != markerKey
+}
