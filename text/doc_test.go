@@ -191,7 +191,7 @@ func TestEditWritesNoNeedlessMarks(t *testing.T) {
 		{delta.Op{Insert: "x", Attributes: delta.Attributes{bold}}, 1},
 		{delta.Op{Retain: 1, Attributes: delta.Attributes{bold, no(italic)}}, 0},
 		{delta.Op{Insert: "y"}, 4}, // two are the fence of its one mark
-		{delta.Op{Insert: "z", Attributes: delta.Attributes{bold, link("u")}}, 4},
+		{delta.Op{Insert: "z", Attributes: delta.Attributes{bold, link("u")}}, 2},
 	} {
 		if edits, err := ann.Edit(ann.author, delta.Delta{{Retain: 1}, c.op}); err != nil || len(edits) != c.edits {
 			t.Errorf("%v took %d edits, want %d: %v", c.op, len(edits), c.edits, err)

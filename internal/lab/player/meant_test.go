@@ -7,6 +7,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/text"
 )
 
@@ -175,4 +176,71 @@ func TestAFormatThatIsUndoneAfterTheMergeGivesWayToTheOneThatItBeat(t *testing.T
 		b.ann.undo()
 		return reads("¶{link=ben:One}")(b)
 	})
+}
+
+func TestUndoGoesByIdentity(t *testing.T) {
+	const first = "¶The red fox ran¶End"
+	for name, c := range map[string]struct {
+		want  string
+		story func(b *table, ann, ben *hand)
+	}{
+		"a format comes off what was typed under it": {"¶The old red fox ran¶End", func(b *table, ann, ben *hand) {
+			ben.on("The ", "type", "old ")
+			ann.on("The red fox", "mark", "link=x")
+			b.merge()
+			ann.undo()
+		}},
+		"typing comes out of hidden text": {first + " mine", func(b *table, ann, ben *hand) {
+			ann.on("End", "type", " mine")
+			ann.on("ran", "type", " oops")
+			b.merge()
+			ben.on("¶The red fox ran oops", "delete", "")
+			b.merge()
+			ann.undo()
+			b.merge()
+			ben.undo()
+		}},
+		"a co-editor does not end the grace": {"¶The red cat ran¶End", func(b *table, ann, ben *hand) {
+			b.join("cal").on("fox", "replace", "cat")
+			ann.on("¶The red fox ran", "delete", "")
+			ann.sync()
+			ben.on("¶The red fox ran", "delete", "")
+			for range 4 {
+				ben.undo()
+				ben.on("End", "type", "!")
+			}
+			ben.undo()
+			ben.sync()
+			orPanic(b.m.service.Cut())
+			ann.sync()
+			ann.undo()
+		}},
+		"a paste takes what has come back in it": {"¶End¶The red fox ran", func(b *table, ann, ben *hand) {
+			ben.on("red ", "delete", "")
+			b.merge()
+			ann.patch(0, 12, nil, view.Manner{Cut: true})
+			b.merge()
+			ben.undo()
+			b.merge()
+			ann.patch(ann.Doc().Len(), 0, unspell("¶The fox ran"), view.Manner{Paste: true})
+		}},
+	} {
+		b := newTable(0, first)
+		if c.story(b, b.ann, b.ben); !reads(c.want)(b) {
+			t.Errorf("%s:\n%s", name, strings.Join(b.record, "\n"))
+		}
+	}
+}
+
+func TestACursorKeepsToHiddenWordsThroughACut(t *testing.T) {
+	b := newTable(0, "¶One¶Two")
+	cursor := b.ben.Doc().Cursor(7, text.Left)
+	b.ann.on("¶Two", "delete", "")
+	b.merge()
+	orPanic(b.m.service.Cut())
+	b.merge()
+	b.ann.undo()
+	if b.merge(); cursor.Pos() != 7 {
+		t.Errorf("the cursor is at %d", cursor.Pos())
+	}
 }

@@ -1,0 +1,11 @@
+# EG14. Setting a format and undoing it wipes a co-editor's link, bold or heading
+
+**Found by** the tester of the engine, on real processes.
+
+**How it showed.** Ben, offline, links a word, or makes a heading. A cut comes. Ann links the sentence, or makes it a quotation, and undoes at once. Ben returns. The result: Ben's link or heading is gone.
+
+**Cause,** in release 1.2. `doing.format` undoes a mark by writing a newer removal, which outranks every concurrent mark.
+
+**Fix.** An undo leaves an unseen note. Where it has left a format as both writers found it, the later laptop sets the other's again (`LookAtUndoneFormats`); see [rule 8](../what-writers-mean.md), which also has the costs and what failed.
+
+**Test.** `TestEditsMadeApartMergeAsMeant`.
