@@ -57,6 +57,7 @@ func (m *Manuscript) EndImport(r manuscriptlog.Receipt) error {
 		items[i].joined = i+1 < len(items)
 	}
 	r.Laptop = m.id
+	m.isImport = true
 	items[len(items)-1].receipt = &importReceipt{r, m.state.Ledger.Imports}
 	if len(items) > manuscriptlog.MaxImportEdits {
 		return ErrImportTooLarge
