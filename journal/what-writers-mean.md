@@ -19,18 +19,18 @@ No rule of merging has changed, and there is no new kind of edit.
 7. **A correction goes inside what it replaces,** between two words if it can.
 8. **What a range cannot say, the later laptop mends,** as it does [ties](mending-ties.md).
 
-| histories that break the law | 1.2, of 5,000 | first version, of 5,000 | now |
-| --- | --: | --: | --: |
-| undo and redo retrace | 55 | 0 | @1 |
-| undone typing or deleting leaves no trace | 150 | 0 | @2 |
-| nor does an undone move | 979 | 200 | @3 |
-| nor does an undone format | 148 | 51 | @4 |
-| an undo commutes with a move of something else | 283 | 0 | @5 |
-| cut and paste merge as a move | 194 | 0 | @6 |
-| whole words stay whole | 34 | 4 | @7 |
-| different paragraphs do not affect each other | 231 | 4 | @8 |
-| a correction follows a move; a mark | 1,097; 1,033 | 0; 0 | @9 |
-| deleted words stay deleted when their paragraph moves | 596 | 0 | @0 |
+| histories that break the law | 1.2, of 5,000 | first version, of 5,000 |
+| --- | --: | --: |
+| undo and redo retrace | 55 | 0 |
+| undone typing or deleting leaves no trace | 150 | 0 |
+| nor does an undone move | 979 | 200 |
+| nor does an undone format | 148 | 51 |
+| an undo commutes with a move of something else | 283 | 0 |
+| cut and paste merge as a move | 194 | 0 |
+| whole words stay whole | 34 | 4 |
+| different paragraphs do not affect each other | 231 | 4 |
+| a correction follows a move; a mark | 1,097; 1,033 | 0; 0 |
+| deleted words stay deleted when their paragraph moves | 596 | 0 |
 
     STET_BUGS=1 go test ./internal/lab/player -run Laws -laws 5000
 
@@ -55,6 +55,7 @@ A fence is two more edits. A book now stays loosely packed for ten minutes after
 - **A new kind of end for bold, which takes words but no marker** (on paper). Whether a letter is covered would depend on whether a marker stood before it when it was typed. Cuts forget that, and erase deleted markers,
   so a late mark could not be exact. A mend carries the mark on instead. In a text that does not start with a marker, bold grows exactly as in Peritext.
 - **A removal that always stops at its last character.** If the mark went on, the gap kept it, and a co-editor's typing there was struck out with a suggested move. The laws of suggestions showed it.
+- **Always typing after hidden words.** Such typing did not follow a move of the letter before it. Now it does so only at the end of a correction. Telling that by stamps made a laptop's edits depend on what cuts had kept.
 - **A replacement after the last old character.** It was then outside every link or comment that ends there: the two laws of corrections broke 1,274 and 2,520 times.
 - **Never undoing by position.** After the grace an undo types a copy, which is in no earlier move. From then on that writer's older steps go by position.
 - **Treating the new edits as any others.** A fence counted as a key and a deletion, so the version before "select all, type x" had the x. A full book refused the mark that goes with a Hide, a commenter's fence
