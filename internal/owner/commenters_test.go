@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -18,7 +19,7 @@ func TestACommenterChangesOnlyItsOwnAnchorsAndNoTitle(t *testing.T) {
 			}
 		}
 	}
-	if !takesAway([]text.Edit{{Kind: text.Mark, Key: title, Value: `"x"`}}) {
+	if !protocol.TakesAway([]text.Edit{{Kind: text.Mark, Key: title, Value: `"x"`}}) {
 		t.Error("a commenter may give the comments a title")
 	}
 }

@@ -5,7 +5,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -18,9 +17,16 @@ import (
 // know its role, or a commenter's deletion of remarks.
 func (m *Manuscript) hasForbidden(logged int) bool {
 	typedUnaware := m.commentOnly && m.state.Ledger.Index == 0
-	return (typedUnaware || m.addsOnly) && slices.ContainsFunc(m.outbox.items[logged:], func(it item) bool {
-		return it.kind == manuscriptlog.Edits && (typedUnaware || protocol.TakesAway(it.edit))
-	})
+	if !typedUnaware && !m.addsOnly {
+		return false
+	}
+	var edits []text.Edit
+	for _, it := range m.outbox.items[logged:] {
+		if it.kind == manuscriptlog.Edits {
+			edits = append(edits, it.edit)
+		}
+	}
+	return typedUnaware && len(edits) > 0 || protocol.TakesAway(edits)
 }
 
 // dropSurplusKeys empties each unsent edit that sets a key for which the metadata has no room. That keeps its stamp, and so its
