@@ -29,6 +29,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/links"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
@@ -314,6 +315,9 @@ func (l *Laptop) Copies() (copies []Copy, err error) {
 		copies, err = db.copies(l.prefix)
 		return err
 	})
+	for i := range copies {
+		copies[i].Delta = links.WithoutScripts(copies[i].Delta)
+	}
 	return copies, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/links"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/view"
@@ -66,12 +67,18 @@ func (m *Manuscript) Len() int { return locked(m, m.doc.Len) }
 // Text returns the text without its formatting.
 func (m *Manuscript) Text() string { return locked(m, m.doc.Text) }
 
-// Delta returns the text with its formatting.
-func (m *Manuscript) Delta() delta.Delta { return locked(m, m.doc.Delta) }
+// Delta returns the text with its formatting. No reading has a link that could run a script.
+func (m *Manuscript) Delta() delta.Delta { return links.WithoutScripts(locked(m, m.doc.Delta)) }
 
 // Marks lists each mark once, with the stretch that it covers. Unlike Delta, it stays small however the marks overlap,
 // and [Options.MarkLimit] does not apply.
-func (m *Manuscript) Marks() []text.Marked { return locked(m, m.doc.Marks) }
+func (m *Manuscript) Marks() []text.Marked {
+	marks := locked(m, m.doc.Marks)
+	for i := range marks {
+		marks[i].Value = links.SafeValue(marks[i].Attribute)
+	}
+	return slices.DeleteFunc(marks, func(mark text.Marked) bool { return mark.Value == "" })
+}
 
 // do calls f with the state machine, while nothing else can change it, and then stores and sends what f did.
 func (m *Manuscript) do(f func(*replica.Manuscript) error) error {
@@ -117,7 +124,7 @@ func (m *Manuscript) Edit(patch delta.Delta) error {
 // whole text, and applies the patch that f returns. Like a hook, f must not call the laptop's methods.
 func (m *Manuscript) Update(f func(current delta.Delta) (patch delta.Delta)) error {
 	return m.edit(func(how view.Manner) ([]text.Edit, error) {
-		return m.writer.Edit(view.Change{Patch: f(m.doc.Delta())}, how)
+		return m.writer.Edit(view.Change{Patch: f(links.WithoutScripts(m.doc.Delta()))}, how)
 	})
 }
 
@@ -159,7 +166,7 @@ func (m *Manuscript) patched(patch delta.Delta) {
 	}
 	m.callback(func() {
 		for _, f := range m.watchers {
-			(*f)(patch)
+			(*f)(links.WithoutScripts(patch))
 		}
 	})
 }
@@ -184,7 +191,7 @@ func (m *Manuscript) Watch(f func(patch delta.Delta)) (stop func()) {
 	defer mu.Unlock()
 	m.core.Doc().Watch(m.patched)
 	m.watchers = append(m.watchers, &f)
-	f(m.core.Doc().Delta())
+	f(links.WithoutScripts(m.core.Doc().Delta()))
 	return func() {
 		mu.Lock()
 		defer mu.Unlock()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/inside"
+	"github.com/stetsync/stet/internal/links"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
@@ -183,7 +184,7 @@ func (h *Hooks) notice(n replica.Notice) {
 	if h.Notice == nil {
 		return
 	}
-	notice := Notice{Kind: noticeKinds[n.Kind], Reason: n.Reason, Copy: n.Copy, Edits: n.Edits}
+	notice := Notice{Kind: noticeKinds[n.Kind], Reason: n.Reason, Copy: links.WithoutScripts(n.Copy), Edits: n.Edits}
 	for _, s := range n.Skipped {
 		notice.Skipped = append(notice.Skipped, Skipped(s))
 	}

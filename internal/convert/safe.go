@@ -8,6 +8,7 @@ import (
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/links"
 	"github.com/stetsync/stet/text"
 )
 
@@ -23,12 +24,12 @@ func withSafeAddresses(d delta.Delta, lost *document.Losses) delta.Delta {
 	judge := func(a delta.Attribute) (delta.Attribute, bool) {
 		if !isSafe(a.Type, a.Name, a.Value) {
 			return a, false
-		} else if !strings.Contains(a.Value, "{") && !strings.Contains(a.Value, `\u`) && !strings.HasPrefix(a.Name, "{") {
+		} else if !links.MayHoldObject(a) {
 			return a, true
 		}
 		v, known := verdicts[a]
 		if !known {
-			v.safe, v.keep = withSafeJSON(a)
+			v.safe, v.keep = links.WithSafeJSON(a, isSafeAttribute)
 			verdicts[a] = v
 		}
 		return v.safe, v.keep
@@ -60,7 +61,7 @@ func isSafe(typ, name, value string) bool {
 	case typ == "atom.src", typ == "block.src":
 		return safeSource(stringOf(value))
 	case strings.HasSuffix(typ, ".href"), strings.HasSuffix(typ, ".src"):
-		decoded, isJSON := jsonIn(typ, value)
+		decoded, isJSON := links.JSONIn(typ, value)
 		if !isJSON {
 			decoded = stringOf(value)
 		}
@@ -79,59 +80,6 @@ func isSafeAttribute(name string, value any) bool {
 		return safeLink(address)
 	}
 	return safeSource(address)
-}
-
-// jsonIn decodes a mark's value that holds an array, an object or null. docs/blocks.md says how those are stored.
-func jsonIn(typ, value string) (decoded any, ok bool) {
-	var s string
-	if json.Unmarshal([]byte(value), &s) != nil || value == "null" {
-		return decodeJSON(value)
-	}
-	written, marked := strings.CutPrefix(s, "json:")
-	if !marked && !strings.Contains(typ, ".#") { // the attributes of a mark with a long name need no prefix
-		return nil, false
-	}
-	return decodeJSON(written)
-}
-
-// decodeJSON takes any number, as JavaScript does.
-func decodeJSON(written string) (decoded any, ok bool) {
-	decoder := json.NewDecoder(strings.NewReader(written))
-	decoder.UseNumber()
-	err := decoder.Decode(&decoded)
-	return decoded, err == nil && json.Valid([]byte(written))
-}
-
-// withSafeJSON looks into the JSON in a mark's name and value, which is where an inline node keeps its content, a block
-// its marks, and a mark that can overlap itself its attributes.
-func withSafeJSON(a delta.Attribute) (_ delta.Attribute, keep bool) {
-	if inName, ok := decodeJSON(a.Name); ok && dropUnsafe(inName) {
-		return a, false
-	}
-	if decoded, ok := jsonIn(a.Type, a.Value); ok && dropUnsafe(decoded) {
-		a.Value = delta.Quote("json:" + string(marshal(decoded)))
-	}
-	return a, true
-}
-
-// dropUnsafe removes the unsafe addresses from decoded JSON, and reports whether there were any.
-func dropUnsafe(value any) (found bool) {
-	switch v := value.(type) {
-	case []any:
-		for _, item := range v {
-			found = dropUnsafe(item) || found
-		}
-	case map[string]any:
-		for name, item := range v {
-			if !isSafeAttribute(name, item) {
-				delete(v, name)
-				found = true
-			} else {
-				found = dropUnsafe(item) || found
-			}
-		}
-	}
-	return found
 }
 
 // stringOf returns the string in a mark's value, or "".

@@ -72,6 +72,13 @@ function gather(marks: Iterable<[string, Value | null]>, form: "insert" | "retai
   return Object.fromEntries([...types].map(([type, same]) => [type, join(same)]));
 }
 
+/** Lists each mark by itself. The name of an unnamed one is "". */
+export const marksIn = (attributes?: Attributes): { type: string; name: string; value: Value | null }[] =>
+  [...spread(attributes)].map(([key, value]) => {
+    const [type, name = ""] = key.split(separator);
+    return { type, name, value };
+  });
+
 /** The names of one type's marks on an insert, with "" for the unnamed one. */
 export function namesIn(value: Attributes[string] | undefined): string[] {
   if (Array.isArray(value)) return value;

@@ -22,6 +22,7 @@ import type {
 } from "./messages.js";
 import { protocol } from "./messages.js";
 import { checkedMoves, followPosition, moving, type Move } from "./moves.js";
+import { withoutScripts } from "./script-links.js";
 
 export type { Change, EditOptions, Status };
 
@@ -164,13 +165,13 @@ export class Manuscript {
     return { ...this.#engine, state, waiting, images, error };
   }
 
-  /** Returns the manuscript, or a part of it, as a Quill Delta. */
+  /** Returns the manuscript, or a part of it, as a Quill Delta. No reading has a link that could run a script. */
   delta(from?: number, to?: number): Delta {
-    return this.lines.slice(from, to);
+    return withoutScripts(this.lines.slice(from, to));
   }
 
   text(from?: number, to?: number): string {
-    return textOf(this.delta(from, to));
+    return textOf(this.lines.slice(from, to));
   }
 
   /** Resolves with the manuscript as a tree of headings, lists, tables and so on. */
@@ -409,8 +410,9 @@ export class Manuscript {
   }
 
   /** The versions that this laptop kept aside before each fallback, oldest first. */
-  copies(): Promise<Copy[]> {
-    return this.#client.call("copies");
+  async copies(): Promise<Copy[]> {
+    const copies = await this.#client.call<Copy[]>("copies");
+    return copies.map((copy) => ({ ...copy, delta: withoutScripts(copy.delta) }));
   }
 
   /**
@@ -461,7 +463,7 @@ export class Manuscript {
       answer: this.#lastAnswer,
       acknowledged: this.#acknowledged,
       again: this.#pending.map(({ request }) => request),
-      shown: this.delta(),
+      shown: this.lines.slice(),
       base: this.#pending.length > 0 ? this.#durable.slice() : undefined,
       pending: this.#pending.map(({ patch }) => patch),
     });
@@ -598,7 +600,7 @@ export class Manuscript {
     if (this.#pending.length === 0) this.#durable = this.lines;
     this.peers = movePeers(this.peers, change);
     this.#client.images.noteChange(this.name, change.patch, change.source !== "remote");
-    if (change.patch.length > 0) this.#emit("change", change);
+    if (change.patch.length > 0) this.#emit("change", { ...change, patch: withoutScripts(change.patch) });
   }
 
   #header() {

@@ -1,4 +1,5 @@
 import { Fragment, type Mark } from "prosemirror-model";
+import { runsScript } from "../script-links.js";
 
 function schemeOf(href: unknown): string | undefined {
   if (typeof href !== "string") return undefined;
@@ -13,8 +14,7 @@ function schemeOf(href: unknown): string | undefined {
 export const isSafeLink = (href: unknown): href is string => /^(https?|mailto|tel):$/.test(schemeOf(href) ?? "");
 
 /** Reports whether following a link could run a script. The binding neither shows nor stores such a link. */
-export const mayRunScript = (href: unknown): boolean =>
-  /^(javascript|vbscript|data|blob):$/.test(schemeOf(href) ?? "javascript:");
+export const mayRunScript = (href: unknown): boolean => runsScript(schemeOf(href) ?? "javascript:");
 
 export const isScriptLink = ({ type, attrs }: Mark): boolean =>
   type.name === "link" && "href" in attrs && mayRunScript(attrs.href);
