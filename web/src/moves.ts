@@ -20,6 +20,24 @@ export function followPosition(change: { patch: Delta; moves?: Move[] }, positio
   return move ? move.to + position - move.from : transformPosition(change.patch, position, stay);
 }
 
+/** Where those characters of a range are that outlast a change, as stretches in their new order. */
+export function followRange(change: { patch: Delta; moves?: Move[] }, start: number, end: number): [number, number][] {
+  const kept = [...(change.moves ?? [])];
+  let [from, to] = [0, 0];
+  for (const op of change.patch) {
+    if (op.retain) kept.push({ from, to, length: op.retain });
+    if (!op.insert) from += opLength(op);
+    if (!op.delete) to += opLength(op);
+  }
+  return [...kept, { from, to, length: Infinity }]
+    .map(({ from, to, length }): [number, number] => [
+      to + Math.max(start - from, 0),
+      to + Math.min(end - from, length),
+    ])
+    .filter(([first, last]) => first < last)
+    .sort(([a], [b]) => a - b);
+}
+
 /** Returns the change that puts some text before a position. It is empty if that is where the text is. */
 export function moving(lines: Lines, at: number, length: number, to: number): { patch: Delta; moves: Move[] } {
   const size = lines.length;

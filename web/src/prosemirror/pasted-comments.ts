@@ -1,0 +1,107 @@
+// A comment is about certain words, and is no format of theirs. So it goes with them when they are cut and pasted, even as
+// plain text, and stays behind when they are copied.
+
+import { applyFormat, Builder, namesIn, textOf, type Delta, type Op } from "../delta.js";
+import type { Lines } from "../lines.js";
+
+const commentsOn = (op?: Op) => namesIn(op?.attributes?.comment).filter(Boolean);
+
+/** An editor adds and drops markers and line breaks to make a paste fit. */
+const breaks = /[\n\u2028]/g;
+const lettersOf = (text: Delta) => textOf(text).replace(breaks, "");
+
+/** The text that a patch deletes, all in a row. */
+function deletedBy(lines: Lines, patch: Delta): Delta {
+  let at = 0;
+  return patch.flatMap((op) => {
+    at += op.retain ?? op.delete ?? 0;
+    return op.delete ? lines.slice(at - op.delete, at) : [];
+  });
+}
+
+/** Counts the letters that each comment is on. */
+function lengths(text: Delta): Map<string, number> {
+  const found = new Map<string, number>();
+  for (const op of text) for (const id of commentsOn(op)) found.set(id, (found.get(id) ?? 0) + lettersOf([op]).length);
+  return found;
+}
+
+export class PastedComments {
+  /** What was last cut, if it had a comment, and whether it is out of the manuscript now. */
+  #cut: Delta = [];
+  #isAway = false;
+
+  noteCut(lines: Lines, patch: Delta) {
+    const cut = deletedBy(lines, patch);
+    this.#isAway = lengths(cut).size > 0;
+    this.#cut = this.#isAway ? cut : [];
+  }
+
+  /** After a cut is undone a paste is a copy, and a paste that is undone can be made again. */
+  noteUndo(lines: Lines, patch: Delta) {
+    if (this.#cut.length === 0) return;
+    const [cut, added, removed] = [this.#cut, patch, deletedBy(lines, patch)].map(lengths);
+    const gains = (times: number) =>
+      [...cut].every(([id, n]) => (added.get(id) ?? 0) - (removed.get(id) ?? 0) === times * n);
+    if (gains(this.#isAway ? 1 : -1)) this.#isAway = !this.#isAway;
+  }
+
+  /** Returns the patch of a paste, with the comments that belong on what it inserts. */
+  paste(lines: Lines, patch: Delta): Delta {
+    const sources = this.#isAway && this.#sourcesOf(patch);
+    if (!sources) return asCopy(lines, patch, this.#isAway ? this.#cut : []);
+    this.#isAway = false;
+    const out = new Builder();
+    let at = 0;
+    for (const op of patch) {
+      if (!op.insert) out.push(op);
+      for (const insert of op.insert ?? "") {
+        const { length } = insert.replace(breaks, "");
+        const ids = commentsOn(sources[at]).filter((id) => length > 0 || commentsOn(sources[at - 1]).includes(id));
+        out.push(withComments({ ...op, insert }, insert === "\n" ? [] : ids, true));
+        at += length;
+      }
+    }
+    return out.done();
+  }
+
+  /**
+   * If some text is the one that was cut, returns the op that each UTF-16 unit of its letters came from.
+   * In plain text an inline node, such as a mention, becomes some letters or none.
+   */
+  #sourcesOf(text: Delta): Op[] | undefined {
+    const [letters, parts] = [lettersOf(text), lettersOf(this.#cut).split("\ufffc")];
+    const was = this.#cut.flatMap((op) => Array<Op>(lettersOf([op]).length).fill(op));
+    const sources: Op[] = [];
+    let next = 0;
+    for (const [i, part] of parts.entries()) {
+      const isLast = i === parts.length - 1;
+      const at = i === 0 ? 0 : isLast ? letters.length - part.length : letters.indexOf(part, sources.length);
+      if (at < sources.length || !letters.startsWith(part, at)) return undefined;
+      while (sources.length < at) sources.push(was[next - 1]);
+      while (sources.length < at + part.length) sources.push(was[next++]);
+      next++;
+    }
+    return letters && sources.length === letters.length ? sources : undefined;
+  }
+}
+
+/** Takes off a paste each comment that the manuscript has elsewhere, unless it was cut or lands within that. */
+function asCopy(lines: Lines, patch: Delta, away: Delta): Delta {
+  if (lengths(patch).size === 0) return patch;
+  const [all, replaced, cut] = [lines.slice(), deletedBy(lines, patch), away].map(lengths);
+  const out = new Builder();
+  let at = 0;
+  for (const op of patch) {
+    const isWithin = (id: string) => lengths(lines.slice(at, at + 1)).has(id);
+    const staysBehind = (id: string) => (all.get(id) ?? 0) > (replaced.get(id) ?? 0) && !cut.has(id) && !isWithin(id);
+    out.push(withComments(op, op.insert ? commentsOn(op).filter(staysBehind) : [], null));
+    at += op.retain ?? op.delete ?? 0;
+  }
+  return out.done();
+}
+
+function withComments(op: Op, ids: string[], value: true | null): Op {
+  const comment = Object.fromEntries(ids.map((id) => [id, value]));
+  return ids.length > 0 ? { ...op, attributes: applyFormat(op.attributes, { comment }, "insert") } : op;
+}
