@@ -14,8 +14,11 @@ import "github.com/stetsync/stet/internal/manuscriptlog"
 // leaversExpiry ends a leavers' pin if no backup does, in seconds.
 const leaversExpiry = 30 * 24 * 60 * 60
 
-// takeOverPins keeps the cuts of a member that is about to leave.
+// takeOverPins keeps the cuts of a member that is about to leave. The API's laptops keep no copy, so they have no state to offer.
 func (o *Owner) takeOverPins(m manuscriptlog.Member, now uint64) {
+	if m.IsImporter() {
+		return
+	}
 	for _, cut := range []uint32{m.Held, m.Granted} {
 		if id := manuscriptlog.LeaversID(cut); o.ledger.IsBeyondAMark(cut, *o.Marks) && !o.ledger.Member(id).Pins(cut) {
 			o.log(&manuscriptlog.Entry{
