@@ -80,7 +80,7 @@ func (n *Node) broadcast(announcement []byte) {
 	}
 }
 
-// zoneIsCutOff reports whether there are other zones, and the node hears none of them.
+// zoneIsCutOff reports whether there are other zones, the node hears none of them, and its own can do nothing without them.
 func (n *Node) zoneIsCutOff() (cutOff bool) {
 	for _, p := range n.peers {
 		if zone := n.layout.zoneOf(p.id); zone != "" && zone != n.layout.zoneOf(n.ID) {
@@ -90,7 +90,20 @@ func (n *Node) zoneIsCutOff() (cutOff bool) {
 			cutOff = true
 		}
 	}
-	return cutOff
+	return cutOff && !slices.ContainsFunc(n.replicas, n.hearsMajority)
+}
+
+func (n *Node) hearsMajority(g *replica) bool {
+	if g == nil {
+		return false
+	}
+	heard := 0
+	for _, id := range g.members.voters {
+		if id == n.ID || slices.ContainsFunc(n.peers, func(p *peer) bool { return p.id == id && p.alive() }) {
+			heard++
+		}
+	}
+	return 2*heard > len(g.members.voters)
 }
 
 // hubsFirst returns the nodes' addresses, beginning with one in each zone. A server that hears no hub sends its laptops away.
