@@ -84,6 +84,8 @@ type Node struct {
 	client   *raftstore.Client
 	lock     io.Closer
 	listener net.Listener
+	serving  sync.Once
+	porter   atomic.Pointer[porter] // takes the connections, while the node waits to be told who it is
 	running  atomic.Pointer[raftstore.Node]
 	stop     context.CancelFunc
 	stopped  chan struct{}
@@ -149,7 +151,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 		return nil, err
 	}
 	if n.listener != nil {
-		go transport.Serve(n.listener, cfg.Secret.NodeTLS(), n.accept)
+		n.serve()
 	}
 	n.client = raftstore.NewClient(n.env(), []string{n.addr}, n.addr)
 	ctx, n.stop = context.WithCancel(context.Background())
@@ -252,28 +254,6 @@ func defaultPartitions(founders int) int {
 	return max(4, (24+founders-1)/founders) * founders
 }
 
-// join asks the cluster which node this is.
-func (n *Node) join(ctx context.Context) error {
-	for told := false; ; told = true {
-		client, err := Dial(ctx, n.cfg.Join, n.cfg.Secret)
-		if err != nil {
-			return err
-		}
-		layout, err := client.Layout(ctx)
-		client.Close()
-		if err != nil {
-			return err
-		}
-		if n.core.ID, n.core.Layout = layout.Find(n.addr), layout; n.core.ID != 0 {
-			return nil
-		}
-		if !told {
-			n.cfg.Logger.Info("waiting to be added to the cluster; run: stet nodes add " + n.addr)
-		}
-		sleep(ctx, 200*time.Millisecond)
-	}
-}
-
 // open starts the node on the files that it has.
 func (n *Node) open() (_ *run, err error) {
 	r := &run{damaged: make(chan error, 1), loss: make(chan struct{}, 1)}
@@ -313,6 +293,7 @@ func (n *Node) open() (_ *run, err error) {
 		return nil, err
 	}
 	n.running.Store(r.core)
+	n.porter.Store(nil)
 	if n.core.Layout == nil {
 		n.core.ID, n.core.Layout = r.core.ID, r.core.Layout
 	}
@@ -444,7 +425,16 @@ func (n *Node) Watch(ctx context.Context) context.Context {
 	return ctx
 }
 
-func (n *Node) accept(conn transport.Conn) transport.Handler { return n.running.Load().Accept(conn) }
+func (n *Node) serve() {
+	n.serving.Do(func() { go transport.Serve(n.listener, n.cfg.Secret.NodeTLS(), n.accept) })
+}
+
+func (n *Node) accept(conn transport.Conn) transport.Handler {
+	if p := n.porter.Load(); p != nil {
+		return visit{p, conn}
+	}
+	return n.running.Load().Accept(conn)
+}
 
 // Client returns a client of the whole cluster, which asks this node first.
 func (n *Node) Client() *raftstore.Client { return n.client }

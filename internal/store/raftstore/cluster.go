@@ -157,6 +157,22 @@ func readHello(r *wire.Reader) hello {
 	return hello{r.Uint(), r.Uint(), readLayout(r), r.Bool(), readIDs(r), readIDs(r)}
 }
 
+// CallersLayout returns the layout in the first message of a connection, if that is from a node that has a member at an address.
+// Otherwise it returns nil. An id that the caller has only proposed for the cluster is left out.
+func CallersLayout(msg []byte, addr string) (layout *Layout) {
+	eachFrame(msg, func(kind byte, r *wire.Reader) {
+		if kind != frameHello {
+			return
+		}
+		if h := readHello(r); r.Err == nil && h.to != 0 && h.to == h.layout.Find(addr) {
+			if layout = h.layout; h.unsettled {
+				layout.Cluster = 0
+			}
+		}
+	})
+	return layout
+}
+
 // greet decides whether the node at the other end is a peer. If not, its connection stays open, and is ignored.
 func (c *inbound) greet(h hello) {
 	n, theirs := c.n, h.layout

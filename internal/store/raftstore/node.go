@@ -450,7 +450,8 @@ func (n *Node) status() Status {
 		s.Problem = "it was removed, and its address has been added again; start it with --join and an empty disk"
 	}
 	for group, g := range n.replicas {
-		if s.Problem == "" && slices.Contains(n.layout.homesOf(group), n.ID) {
+		isNeeded := slices.Contains(n.layout.homesOf(group), n.ID) || g != nil && g.members.votes(n.ID)
+		if s.Problem == "" && isNeeded {
 			if problem := g.problem(); problem != "" {
 				s.Problem = fmt.Sprintf("group %d %s", group, problem)
 			}
