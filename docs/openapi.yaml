@@ -1011,6 +1011,7 @@ paths:
                         laptops: { type: integer }
                         partitions: { type: integer }
                         draining: { type: boolean }
+                        error: { type: string, description: Names the owners that it cannot reach. }
                         zone: { type: string }
                   partitions:
                     type: array

@@ -30,7 +30,7 @@ func init() {
 			if o.secret, err = auth.LoadOrCreateSecret(filepath.Join(dir, "secret")); err != nil {
 				return err
 			}
-			o.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			o.Logger = nodeLogger(cmd, slog.LevelInfo)
 			if err := o.prepareOwner(); err != nil {
 				return err
 			}

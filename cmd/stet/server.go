@@ -136,7 +136,7 @@ func init() {
 			if o.secret, err = auth.LoadSecret(secretFile); err != nil {
 				return err
 			}
-			o.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			o.Logger = nodeLogger(cmd, slog.LevelInfo)
 			client, err := datanode.DialNew(ctx, stores, o.secret, catalog.CheckUsed, func(silent []string) {
 				o.Logger.Warn("the store may be new, and addresses that it does not know may hold the real one; mend the network, or take them out of --stores",
 					"waiting for", silent)
@@ -200,6 +200,9 @@ func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err er
 	o.Verify = access.Verify
 	s := server.Start(o.Config, nil, o.secret.NodeTLS())
 	o.owner.Store(s)
+	if !o.Alone {
+		s.CheckReach(o.secret.NodeTLS())
+	}
 
 	busy := &busyConns{conns: map[net.Conn]bool{}}
 	// No connection stays for ever without a token. The API extends these for its long transfers.
@@ -255,6 +258,10 @@ func (o *serverOptions) routes(ctx context.Context, s *server.Server, access *ap
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if !s.Ready() {
 			http.Error(w, "starting, draining, or cut off from the store", http.StatusServiceUnavailable)
+			return
+		}
+		if s.ReachProblem() != "" {
+			http.Error(w, "it cannot reach some partitions' owners; see stet status", http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")

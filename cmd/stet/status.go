@@ -22,8 +22,9 @@ func init() {
 		Use:   "status",
 		Short: "Show the cluster's servers, partitions and stores",
 		Long: "Show the servers that answer a roll call, who owns each partition, and how the stores answer. It fails unless\n" +
-			"every partition has an owner, every store node is ready and no manuscript is stuck or waits after a loss, so a\n" +
-			"rolling restart can wait on it. With zones, it also fails unless the store could do without any one of them.\n" +
+			"every partition has an owner that every server reaches, every store node is ready and no manuscript is stuck or\n" +
+			"waits after a loss, so a rolling restart can wait on it.\n" +
+			"With zones, it also fails unless the store could do without any one of them.\n" +
 			"With an archive, it also fails while that is failing, incomplete, or over 30 s behind.\n\n" +
 			"It also lists the subjects that have lately met a limit, and the release that each node runs.",
 		Args: cobra.NoArgs,
@@ -92,7 +93,7 @@ func printCluster(w io.Writer, c api.Cluster) {
 	}
 	fmt.Fprintln(w, "SERVER\tSTATE\tLAPTOPS")
 	for _, s := range c.Servers {
-		fmt.Fprintf(w, "%s\t%s\t%d\n", s.Address, map[bool]string{false: "up", true: "draining"}[s.Draining], s.Laptops)
+		fmt.Fprintf(w, "%s\t%s\t%d\n", s.Address, cmp.Or(s.Error, map[bool]string{false: "up", true: "draining"}[s.Draining]), s.Laptops)
 		zones[s.Zone] = append(zones[s.Zone], s.Address)
 	}
 	printTroubles(w, c)

@@ -57,7 +57,7 @@ func init() {
 			if o.verbose {
 				level = slog.LevelDebug
 			}
-			o.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			o.Logger = nodeLogger(cmd, level)
 			ctx := cmd.Context()
 			if err := o.run(ctx); ctx.Err() == nil || err != nil && !errors.Is(err, context.Canceled) {
 				return err
@@ -173,6 +173,7 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 	s := server.Start(o.Config, links, o.secret.NodeTLS())
 	defer s.Stop()
 	o.owner.Store(s)
+	s.AnnounceOwning()
 	started()
 	defer api.AnswerRollCalls(s, node.Client())()
 	<-ctx.Done()

@@ -122,6 +122,7 @@ type Server struct {
 	Partitions int    `json:"partitions"`
 	Draining   bool   `json:"draining"`
 	Zone       string `json:"zone,omitempty"`
+	Error      string `json:"error,omitempty"` // it cannot reach some owners
 }
 
 // A Partition says who owns one.
@@ -177,7 +178,8 @@ func (a *API) cluster(r *request) error {
 		s := heard[addr]
 		c.Releases[s.Release] = append(c.Releases[s.Release], addr)
 		if !s.OwnerOnly {
-			c.Servers = append(c.Servers, Server{addr, s.Laptops, len(s.Epochs), s.Draining, s.Zone})
+			c.Servers = append(c.Servers, Server{addr, s.Laptops, len(s.Epochs), s.Draining, s.Zone, s.Problem})
+			c.Healthy = c.Healthy && s.Problem == ""
 		}
 		c.Saving.Edits += s.Saving.Edits
 		c.Saving.Backlog += s.Saving.Backlog

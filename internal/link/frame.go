@@ -35,5 +35,11 @@ var RefuseMoved = protocol.Refuse(protocol.Moved, "open the manuscript again")
 // GiveUpAfter is the silence of an owner after which a relay sends its laptops elsewhere.
 const GiveUpAfter = 4 * time.Second
 
+// OwningTopic is where each node that owns any partition names one, as a NewOwner, at every OwningEvery.
+const (
+	OwningTopic = "owning"
+	OwningEvery = time.Second
+)
+
 // UnreachableTopic, with an owner's address after it, is where relays announce that they cannot reach that owner.
 const UnreachableTopic = "unreachable "

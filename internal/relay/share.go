@@ -33,6 +33,8 @@ type sharing struct {
 	joined    time.Duration         // when another last did
 	movable   int                   // laptops that may still be sent away on its account
 
+	owners map[string]*watchedOwner // by address; see reach.go
+
 	stopRelays func()
 }
 

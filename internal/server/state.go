@@ -11,6 +11,7 @@ type State struct {
 	Laptops   int
 	Draining  bool
 	OwnerOnly bool
+	Problem   string         // see ReachProblem
 	Epochs    map[int]uint64 // of the partitions that it owns; of two claims, the higher is the newer
 
 	Stuck   []partition.Stuck  // the first few
@@ -30,6 +31,7 @@ func (s *Server) State() State {
 	stuck := s.Stuck()
 	return State{
 		Addr: s.Addr, Laptops: laptops, Draining: draining, OwnerOnly: s.ownerOnly, Epochs: s.Epochs(),
+		Problem: s.ReachProblem(),
 		Stuck:   stuck[:min(len(stuck), listedInState)],
 		Waiting: s.Waits(listedInState),
 		Limited: s.accounts.Encounters(listedInState),
