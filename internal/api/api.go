@@ -289,6 +289,11 @@ func (a *API) authorize(route route, r *request) error {
 	if level < route.level {
 		return fail(http.StatusForbidden, "this needs %v access to %q, and the token has %v; use one from `stet token --%[1]v %[2]q`", route.level, what, level)
 	}
+	if r.name == "" {
+		return nil
+	} else if outdated, err := a.isOutdated(waiting, r.claims.Book); err != nil || outdated {
+		return cmp.Or(err, r.missing())
+	}
 	return nil
 }
 

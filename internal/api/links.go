@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/link"
 )
 
 const (
@@ -70,6 +72,13 @@ func (a *API) share(r *request) error {
 	if c.Name, err = r.claims.GuestName(cmp.Or(body.Guest, "Visitor "+c.ID[:4])); err != nil {
 		return fail(http.StatusBadRequest, "%v", err)
 	}
+	if c.Book = r.claims.Book; c.Book.IsZero() {
+		l, err := a.ledger(r.ctx, r.name)
+		if err != nil {
+			return err
+		}
+		c.Book = auth.Book{Name: r.name, ID: l.NextBook(), Incarnation: l.Incarnation()}
+	}
 	if level := min(body.Level, r.claims.Level(r.name+comments)); level > auth.None {
 		c.Grants[r.name+comments] = level
 	}
@@ -80,6 +89,19 @@ func (a *API) share(r *request) error {
 		c.Expires = now.Add(min(lasts, defaultShare)).UTC().Truncate(time.Second)
 	}
 	return r.reply(http.StatusOK, Shared{a.access.secret.Mint(c), c.ID, body.Level, c.Expires})
+}
+
+// isOutdated reports whether a token is a link whose book has been deleted.
+func (a *API) isOutdated(ctx context.Context, book auth.Book) (bool, error) {
+	if book.IsZero() {
+		return false, nil
+	}
+	for _, op := range []link.Op{link.Glance, link.Stat} { // a glance needs no commit, but may show a deletion that is never saved
+		if report, err := a.server.Call(ctx, book.Name, op, 0); err != nil || report.Ledger.NextBook() == book.ID {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // A Guest gives their name.

@@ -55,6 +55,7 @@ type Claims struct {
 	Grants   map[string]Level // by manuscript name, or by a prefix followed by *
 	Origins  []Origin         // the tokens that it was shared from, the first one first
 	Hook     Hook             // what the publisher's backend may add to the grants
+	Book     Book             // which manuscript of its name a link is for
 }
 
 // maxName bounds a display name, in bytes.
@@ -97,11 +98,12 @@ type jwtClaims struct {
 	Grants  map[string]Level `json:"grants"`
 	Origins []Origin         `json:"from,omitempty"`
 	Hook    string           `json:"hook,omitempty"` // the grants hold only as far as the hook allows this subject
+	Book    Book             `json:"book,omitzero"`
 }
 
 // Mint returns a signed token (a JWT) that carries c. If c has no grants, the hook decides: within c.Hook, if that is set.
 func (s Secret) Mint(c Claims) string {
-	j := jwtClaims{jwt.RegisteredClaims{Subject: c.Subject, ID: c.ID, ExpiresAt: jwt.NewNumericDate(c.Expires)}, c.Name, c.Grants, c.Origins, ""}
+	j := jwtClaims{jwt.RegisteredClaims{Subject: c.Subject, ID: c.ID, ExpiresAt: jwt.NewNumericDate(c.Expires)}, c.Name, c.Grants, c.Origins, "", c.Book}
 	if c.Grants == nil && !c.Hook.IsUnbounded() {
 		j.Grants, j.Hook = c.Hook.Most, c.Hook.Subject
 	}
@@ -127,7 +129,7 @@ func (s Secret) Verify(token string, now time.Time) (Claims, error) {
 	if j.Grants == nil && j.Subject == "" {
 		return Claims{}, fmt.Errorf("%w: without grants it needs a subject, for the access hook to be asked about", ErrInvalid)
 	}
-	c := Claims{Subject: j.Subject, Name: j.Name, ID: j.ID, Expires: j.ExpiresAt.Time, Grants: j.Grants, Origins: j.Origins}
+	c := Claims{Subject: j.Subject, Name: j.Name, ID: j.ID, Expires: j.ExpiresAt.Time, Grants: j.Grants, Origins: j.Origins, Book: j.Book}
 	if j.IssuedAt != nil {
 		c.IssuedAt = j.IssuedAt.Time
 	}
@@ -155,7 +157,7 @@ func VerifyAll(tokens string, now time.Time, verify func(string, time.Time) (Cla
 	if len(list) > MaxTokens {
 		return Claims{}, fmt.Errorf("%w: there are more than %d", ErrInvalid, MaxTokens)
 	}
-	var all Claims
+	var own []Claims
 	var firstErr error
 	for _, token := range list {
 		c, err := verify(token, now)
@@ -163,22 +165,20 @@ func VerifyAll(tokens string, now time.Time, verify func(string, time.Time) (Cla
 			return Claims{}, err // or a renewed token would be ignored for as long as the connection lasts
 		} else if err != nil {
 			firstErr = cmp.Or(firstErr, err)
-			continue
+		} else if len(own) == 0 || c.Subject == own[0].Subject {
+			own = append(own, c)
 		}
-		if all.Grants == nil {
-			all = Claims{Subject: c.Subject, Name: c.Name, Expires: c.Expires, Grants: map[string]Level{}}
-		}
-		if c.Subject != all.Subject {
-			continue
-		}
+	}
+	if len(own) == 0 {
+		return Claims{}, firstErr
+	}
+	all := Claims{Subject: own[0].Subject, Name: own[0].Name, Expires: own[0].Expires, Grants: map[string]Level{}}
+	for _, c := range withoutOutdatedLinks(own) {
 		raise(all.Grants, c.Grants)
 		all.Hook.add(c.Hook)
 		if c.Expires.Before(all.Expires) {
 			all.Expires = c.Expires
 		}
-	}
-	if all.Grants == nil {
-		return Claims{}, firstErr
 	}
 	return all, nil
 }

@@ -10,7 +10,7 @@ import (
 const (
 	// From the relay. The number is a session's, except in the first.
 	FrameHello = iota // the number is the partition, and the bytes the link's version
-	FrameOpen         // what the laptop may do, its token's subject and name, the manuscript, whether it has no limits, and whether it is outside the API
+	FrameOpen         // what the laptop may do, its token's subject and name, the manuscript, whether it has no limits, whether it is outside the API, and its auth.Book
 	FrameCall         // an operator's request, answered by one FrameData
 	FramePing
 

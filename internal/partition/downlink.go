@@ -3,7 +3,6 @@ package partition
 import (
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
@@ -34,6 +33,10 @@ type session struct {
 	link       *downlink
 	number     uint64
 	manuscript *manuscript // nil once it is closed
+
+	book       auth.Book // that its link is for, if it has one; see rights.go
+	hasSpoken  bool
+	awaitsBook bool // its messages wait for checkBook
 
 	parts    [][]byte // frames of a long answer, which wait in link.bulk
 	early    int      // bytes that wait for the manuscript to load
@@ -107,11 +110,9 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		s.Subject, s.Person, s.Peer = r.Text(), r.Text(), s
 		l.sessions[number] = s
 		m := p.manuscript(r.Text())
-		if strings.HasSuffix(m.name, auth.CommentsSuffix) {
-			s.CommentOnly, s.AddsOnly = false, s.CommentOnly
-		}
 		s.Meter = m.meter(p.set.accounts.Open(s.Subject, r.Bool()))
 		s.Outside = r.Bool()
+		s.book = auth.Book{Name: r.Text(), ID: r.Uint(), Incarnation: r.Uint()}
 		m.join(s)
 	case kind == link.FrameCall:
 		c := call{link: l, number: number, op: link.Op(r.Byte()), id: r.Uint()}

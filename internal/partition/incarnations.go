@@ -101,6 +101,14 @@ func (m *manuscript) wouldMakeComments(msg []byte) bool {
 	return err == nil && ask.Write && ask.At.Index == 0 && strings.HasSuffix(m.name, auth.CommentsSuffix) && !m.owner.Recovering()
 }
 
+// statBook asks the owner of the book whose comments these are. It blocks, and needs no lock.
+func (m *manuscript) statBook() (link.Report, error) {
+	s := m.partition.set
+	ctx, cancel := s.Env.Timeout(host.StoreTimeout)
+	defer cancel()
+	return s.cfg.Call(ctx, strings.TrimSuffix(m.name, auth.CommentsSuffix), link.Stat, 0)
+}
+
 // awaitsCheck reports whether a message must wait while the owner looks at the book. A laptop may make any name that
 // has never existed, but not the comments of a deleted manuscript, which the next of that name would inherit. Release 1.0 left those open.
 func (m *manuscript) awaitsCheck(msg []byte) bool {
@@ -108,11 +116,8 @@ func (m *manuscript) awaitsCheck(msg []byte) bool {
 		return m.creation == checking
 	}
 	m.creation = checking
-	s := m.partition.set
 	m.background(func() func() {
-		ctx, cancel := s.Env.Timeout(host.StoreTimeout)
-		defer cancel()
-		book, err := s.cfg.Call(ctx, strings.TrimSuffix(m.name, auth.CommentsSuffix), link.Stat, 0)
+		book, err := m.statBook()
 		return func() {
 			defer func() { m.creation = unchecked }()
 			if err != nil {

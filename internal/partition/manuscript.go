@@ -18,13 +18,14 @@ import (
 // A manuscript is what a partition holds of one: its ledger and its last entries, but never its text.
 // It is guarded by the partition's lock.
 type manuscript struct {
-	partition *partition
-	name      string
-	file      catalog.File
-	owner     *owner.Owner  // nil until the ledger is read, and once discarded
-	loading   bool          // the ledger is being read; only while owner is nil
-	creation  creationCheck // see awaitsCheck
-	early     []func()      // what came meanwhile
+	partition    *partition
+	name         string
+	file         catalog.File
+	owner        *owner.Owner  // nil until the ledger is read, and once discarded
+	loading      bool          // the ledger is being read; only while owner is nil
+	creation     creationCheck // see awaitsCheck
+	checkedUnder bookState     // see dismissIfBookChanged
+	early        []func()      // what came meanwhile
 
 	sessions         []*session
 	nextSessionCheck time.Duration // for stalled answers and for pins that would expire
@@ -72,7 +73,7 @@ func (m *manuscript) leave(s *session) {
 
 func (m *manuscript) receive(s *session, msg []byte) {
 	m.round.dozesUntil = 0
-	if m.owner == nil || m.awaitsCheck(msg) {
+	if m.owner == nil || m.awaitsBook(s) || m.awaitsCheck(msg) {
 		size := len(msg) + protocol.QueueOverhead
 		if s.early+size > protocol.MaxQueued || s.Meter.Hold(limits.Pushes, size) != nil {
 			s.close(protocol.Refuse(protocol.AskAgain, "too much was sent at once"))
@@ -82,6 +83,7 @@ func (m *manuscript) receive(s *session, msg []byte) {
 		m.queued += size
 		m.partition.backlog += size
 		m.early = append(m.early, func() {
+			s.early -= size
 			s.Meter.Release(limits.Pushes, size)
 			if s.manuscript == m {
 				m.receive(s, msg)
@@ -90,7 +92,11 @@ func (m *manuscript) receive(s *session, msg []byte) {
 		return
 	}
 	if m.creation == bookDeleted && m.wouldMakeComments(msg) {
-		s.close(protocol.Refuse(protocol.Deleted, "the manuscript has been deleted"))
+		s.close(refuseDeleted)
+		return
+	}
+	if why := m.checkRights(s, msg); why != nil {
+		s.close(why)
 		return
 	}
 	if protocol.IsPush(msg) && m.partition.logIsFull() {
@@ -199,6 +205,7 @@ func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segm
 		o.Editors = new(manuscriptlog.Editors)
 	}
 	m.owner = o
+	m.checkedUnder = bookState{max(ledger.Book(), 1), o.Recovering()}
 	m.saved, m.taken = ledger.Index, ledger.Index
 	m.cuts.windowEdits, m.cuts.lastChange = ledger.Window.Edits, env.Now()
 	if m.cuts.wokenAt > 0 {
@@ -239,6 +246,7 @@ func (m *manuscript) take(sections *wire.Writer, budget int, now uint64) {
 	if m.unflushedBytes() > maxUnflushed {
 		budget = 0
 	}
+	m.dismissIfBookChanged()
 	m.owner.JustStarted = m.holdsEdits(p.set.Env.Now())
 	n := catalog.Section{Name: m.name, Entries: m.owner.Take(budget, now)}
 	if editors := m.owner.Editors; editors != nil {

@@ -66,6 +66,7 @@ type channel struct {
 	number  uint32
 	name    string
 	level   auth.Level
+	book    auth.Book       // on which that rests; the owner checks it
 	account *limits.Account // which holds its channelBytes
 	route   *route
 	session uint64
@@ -215,7 +216,7 @@ func (l *Laptop) authenticate(token string) *protocol.Refusal {
 	l.cancel = env.After(max(left, host.Tick), l.recheck)
 	l.withdrawOthersPermits()
 	for _, c := range l.sorted() {
-		if switched || renamed || l.levelOf(c) != c.level {
+		if switched || renamed || l.levelOf(c) != c.level || l.bookOf(c) != c.book {
 			l.close(c)
 			l.refuse(c.number, link.RefuseMoved)
 		}
@@ -275,6 +276,7 @@ func (l *Laptop) connect(number uint32, name string, level auth.Level) *protocol
 		return protocol.Refuse(protocol.TooLarge, "too many manuscripts are open: %v", err)
 	}
 	c := &channel{laptop: l, number: number, name: name, level: level, account: account, route: l.relay.routeOf(name)}
+	c.book = l.bookOf(c)
 	var w wire.Writer
 	w.Flags(level >= auth.Comment, level >= auth.Comment && level < auth.Write)
 	w.Text(l.claims.Subject)
@@ -282,6 +284,9 @@ func (l *Laptop) connect(number uint32, name string, level auth.Level) *protocol
 	w.Text(name)
 	w.Bool(exempt(l.claims))
 	w.Bool(l.outside)
+	w.Text(c.book.Name)
+	w.Uint(c.book.ID)
+	w.Uint(c.book.Incarnation)
 	l.channels[number], l.named[name] = c, c
 	l.served.Store(0)
 	c.route.open(c, link.FrameOpen, w)

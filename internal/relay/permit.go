@@ -131,6 +131,15 @@ func (l *Laptop) levelOf(c *channel) auth.Level {
 	return l.claims.Level(c.name)
 }
 
+// bookOf returns the book that a channel's level holds for, with the laptop's present tokens.
+func (l *Laptop) bookOf(c *channel) auth.Book {
+	answer := auth.None
+	if p := l.permits[c.number]; p != nil {
+		answer = p.answer
+	}
+	return l.claims.BookBehind(l.shown, c.name, answer)
+}
+
 // withdrawOthersPermits follows a change of token: answers about one person are no good for another.
 func (l *Laptop) withdrawOthersPermits() {
 	for _, number := range slices.Sorted(maps.Keys(l.permits)) {

@@ -1,0 +1,142 @@
+package partition
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// A relay goes by names. What a token allows also depends on which book a name has, and only an owner knows that:
+//
+//   - A link opens the book that it was made for and that one's comments, and no later book of the name.
+//   - A commenter makes no book, and adds text to NAME/comments only if NAME is a book.
+//
+// So such a session on NAME/comments waits until the owner has looked at NAME.
+
+// lookAgainAfter is how soon a commenter finds that a book has been made.
+const lookAgainAfter = 2 * time.Second
+
+var refuseDeleted = protocol.Refuse(protocol.Deleted, "the manuscript has been deleted")
+
+// checkBook looks at the book of a session on its comments, if the session's rights depend on that.
+func (m *manuscript) checkBook(s *session) {
+	name, isComments := strings.CutSuffix(m.name, auth.CommentsSuffix)
+	mayAdd := s.CommentOnly && protocol.CheckName(name) == nil && !strings.HasSuffix(name, auth.CommentsSuffix)
+	if !isComments || !mayAdd && (s.book.IsZero() || s.book.Name != name) {
+		return
+	}
+	s.awaitsBook = true
+	m.lookAtBook(s, func(book *manuscriptlog.Ledger) {
+		switch {
+		case s.book.Name == name && !m.isLinked(s.book, book):
+			s.close(refuseDeleted)
+		case !mayAdd:
+		case book.Exists():
+			s.CommentOnly, s.AddsOnly = false, true
+		case m.owner.Recovering():
+			s.close(refuseUntilBookIsBack)
+		case book.Erased:
+			s.close(refuseDeleted)
+		default:
+			m.reopenOnceBookExists(s)
+		}
+	})
+}
+
+// lookAtBook calls use with the ledger of the book whose comments these are, unless the session has ended by then.
+func (m *manuscript) lookAtBook(s *session, use func(*manuscriptlog.Ledger)) {
+	m.background(func() func() {
+		book, err := m.statBook()
+		return func() {
+			if s.manuscript == m && err != nil {
+				s.close(protocol.Refuse(protocol.AskAgain, "the comments' manuscript cannot be read just now"))
+			} else if s.manuscript == m {
+				use(book.Ledger)
+			}
+			s.awaitsBook = false
+			m.resume()
+		}
+	})
+}
+
+// reopenOnceBookExists is for comments that have been stored ahead of their book.
+func (m *manuscript) reopenOnceBookExists(s *session) {
+	p := m.partition
+	p.set.Env.After(lookAgainAfter, func() {
+		p.mu.Lock()
+		defer p.unlock()
+		if s.manuscript != m || p.phase == stopped {
+			return
+		}
+		m.lookAtBook(s, func(book *manuscriptlog.Ledger) {
+			if book.Exists() {
+				s.close(link.RefuseMoved)
+			} else {
+				m.reopenOnceBookExists(s)
+			}
+		})
+	})
+}
+
+// awaitsBook reports whether a session's messages must wait for checkBook, which its first one starts.
+func (m *manuscript) awaitsBook(s *session) bool {
+	if !s.hasSpoken {
+		s.hasSpoken = true
+		m.checkBook(s)
+	}
+	return s.awaitsBook
+}
+
+// isLinked reports whether a link opens a book. One that is ahead of a store that has gone back in time may bring its own book back.
+func (m *manuscript) isLinked(linked auth.Book, book *manuscriptlog.Ledger) bool {
+	isAhead := linked.Incarnation > book.Incarnation()
+	return linked.ID == book.NextBook() || isAhead && (m.owner.Recovering() || !book.Exists())
+}
+
+var refuseUntilBookIsBack = protocol.Refuse(protocol.AskAgain, "the service is recovering, and no writer has brought this manuscript back yet")
+
+// checkRights returns a refusal if a session may not send a message to the manuscript as that is now.
+func (m *manuscript) checkRights(s *session, msg []byte) *protocol.Refusal {
+	l := m.owner.Ledger()
+	if s.book.Name == m.name && !l.Erased && !m.isLinked(s.book, l) { // the owner tells of an erasure, once that is saved
+		return refuseDeleted
+	}
+	if !s.CommentOnly || l.Index > 0 || protocol.KindOf(msg) != protocol.MsgAsk {
+		return nil
+	}
+	if ask, err := protocol.DecodeAsk(msg); err != nil || !ask.Write {
+		return nil
+	} else if m.owner.Recovering() {
+		return refuseUntilBookIsBack
+	}
+	why := protocol.Refuse(protocol.Denied, "there is no manuscript %q, and the token may comment but not create one", m.name)
+	why.Number = uint64(lookAgainAfter.Milliseconds())
+	return why
+}
+
+// dismissIfBookChanged has links and commenters open the manuscript again, and so be checked again, once its name is another book's.
+func (m *manuscript) dismissIfBookChanged() {
+	l := m.owner.Ledger()
+	now := bookState{l.NextBook(), m.owner.Recovering()}
+	if l.Erased || now == m.checkedUnder {
+		return
+	}
+	isOther := now.book != m.checkedUnder.book
+	m.checkedUnder = now
+	for _, s := range slices.Clone(m.sessions) {
+		if !s.book.IsZero() && (s.book.Name != m.name || !m.isLinked(s.book, l)) || isOther && (s.AddsOnly || s.awaitsBook) {
+			s.close(link.RefuseMoved)
+		}
+	}
+}
+
+// A bookState is what the rights of a manuscript's sessions were checked under.
+type bookState struct {
+	book       uint64
+	recovering bool
+}

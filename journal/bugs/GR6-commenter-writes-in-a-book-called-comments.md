@@ -1,0 +1,16 @@
+# GR6: a commenter typed into a chapter whose name ends in `/comments`
+
+**Found by** the tester of access and erasure.
+
+**How it showed.** A token with `comment` on `handbook/*` typed into the chapter `handbook/comments`. There was no `handbook`.
+
+**Cause.** The owner guessed from the suffix that a manuscript was another's comments.
+
+**Fix.** A commenter's session on `NAME/comments` waits until the owner has asked about `NAME`. It may add text only if that exists,
+and is not itself named as comments are. Otherwise it may only set anchors, as in any book. Comments can be stored ahead of their
+book, so the owner then looks again every 2 s.
+
+**Cost.** One call between owners when a commenter opens comments, which therefore needs the book's partition too. A commenter cannot
+write remarks about a chapter that is called `comments`. If `handbook` exists, `handbook/comments` is its comments, whatever a writer meant.
+
+**Test.** `TestACommenterTypesIntoCommentsOnlyIfTheyHaveABook`.
