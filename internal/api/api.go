@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/importer"
@@ -46,6 +48,7 @@ type API struct {
 	holdingLarge, imaging *limits.Semaphore
 	importer              *importer.Importer
 	names                 nameCache
+	unsharing             *rate.Limiter // of withdrawals beyond maxUnshared
 }
 
 // Mount adds the API to a mux. The config is the one that the server was started with. It works until ctx ends.
@@ -54,6 +57,7 @@ func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server
 		server: s, store: cfg.Store, partitions: cfg.Partitions, access: access, log: cfg.Logger,
 		pool: conversion.NewPool(s, cfg.Logger, cfg.CutMemory), transferring: limits.NewSemaphore(transfers),
 		holdingLarge: limits.NewSemaphore(conversion.LargeSlots), imaging: limits.NewSemaphore(imageTransfers),
+		unsharing: rate.NewLimiter(1, 1),
 	}
 	a.importer = &importer.Importer{Server: s, Host: importHost{a}, Log: a.log, KeepVersions: cfg.KeepVersions}
 	access.alone = cfg.Alone

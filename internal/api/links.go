@@ -18,8 +18,8 @@ const (
 	defaultShare = 30 * 24 * time.Hour
 	maxLineage   = 8
 
-	// maxUnshared bounds the links that one person and their guests withdraw within defaultShare. Every server and
-	// laptop keeps each revocation, and whoever may read can make links.
+	// maxUnshared bounds the links that the guests of one link withdraw within defaultShare. Every server and laptop keeps
+	// each revocation, and whoever may read can make links. The first sharer is never refused, but is slowed beyond it.
 	maxUnshared = 200
 )
 
@@ -126,6 +126,7 @@ func (a *API) nameGuest(r *request) (err error) {
 	} else if c.Name, err = c.GuestName(body.Name); err != nil {
 		return fail(http.StatusBadRequest, "%v", err)
 	}
+	c.Nonce = rand.Text()
 	return r.reply(http.StatusOK, Link{a.access.secret.Mint(c)})
 }
 
@@ -162,14 +163,22 @@ func (a *API) revokeLink(r *request, link auth.Claims) error {
 	if a.access.isRevoked(link) {
 		return nil
 	}
-	sharer, now, recent := link.Origins[0].Subject, time.Now().UTC().Truncate(time.Second), 0
+	withdrawal := auth.Revocation{ID: link.ID, Time: time.Now().UTC().Truncate(time.Second), Sharer: link.Origins[0].Subject}
+	if r.claims.IsGuest() {
+		withdrawal.Via = r.claims.Lineage()[1].ID
+	}
+	recent := 0
 	for _, earlier := range a.access.all() {
-		if earlier.Sharer == sharer && now.Sub(earlier.Time) < defaultShare {
+		if earlier.Sharer == withdrawal.Sharer && earlier.Via == withdrawal.Via && withdrawal.Time.Sub(earlier.Time) < defaultShare {
 			recent++
 		}
 	}
-	if recent >= maxUnshared {
-		return fail(http.StatusTooManyRequests, "%d of this person's links have been withdrawn within 30 days; an operator can use `stet revoke`", recent)
+	if recent >= maxUnshared && r.claims.IsGuest() {
+		return fail(http.StatusTooManyRequests, "this link's guests have withdrawn %d links within 30 days; whoever shared it can withdraw any or all of them", recent)
+	} else if recent >= maxUnshared {
+		if err := a.unsharing.Wait(r.ctx); err != nil {
+			return err
+		}
 	}
-	return a.access.record(r.ctx, auth.Revocation{ID: link.ID, Time: now, Sharer: sharer}, &r.claims)
+	return a.access.record(r.ctx, withdrawal, &r.claims)
 }

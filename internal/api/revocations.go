@@ -286,7 +286,7 @@ func (a *API) revoke(r *request) error {
 		return fail(http.StatusBadRequest, "that is a token or a link, so nothing was revoked; give the token's id (jti), which `stet revoke --id LINK` finds")
 	}
 	thisSecond := time.Now().UTC().Truncate(time.Second)
-	body.Time, body.Amends, body.Sharer = thisSecond, false, ""
+	body.Time, body.Amends, body.Sharer, body.Via = thisSecond, false, "", ""
 	// "ahead" also catches an unused token from a clock that is up to a minute fast. It is off because it refuses the
 	// subject's tokens of the next minute, and backends written for 1.0 renew at once: as the default it failed four
 	// tests. Turn it on if the subject can wait a minute. The gain was not measured. See

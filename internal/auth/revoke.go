@@ -38,6 +38,9 @@ type Revocation struct {
 	// Sharer is set if a link was withdrawn by its own side, and is the subject from whom it came.
 	Sharer string `json:"sharer,omitempty"`
 
+	// Via is set too if a guest withdrew it. It is the id of the link that Sharer gave out, from which that guest's came.
+	Via string `json:"via,omitempty"`
+
 	// Amends is set on one that a server has added by itself, to move the time of an earlier one. See Sightings.
 	Amends bool `json:"amends,omitempty"`
 }

@@ -56,6 +56,7 @@ type Claims struct {
 	Origins  []Origin         // the tokens that it was shared from, the first one first
 	Hook     Hook             // what the publisher's backend may add to the grants
 	Book     Book             // which manuscript of its name a link is for
+	Nonce    string           // tells apart the guests of one link who give the same name; see KeyFor
 }
 
 // maxName bounds a display name, in bytes.
@@ -99,11 +100,12 @@ type jwtClaims struct {
 	Origins []Origin         `json:"from,omitempty"`
 	Hook    string           `json:"hook,omitempty"` // the grants hold only as far as the hook allows this subject
 	Book    Book             `json:"book,omitzero"`
+	Nonce   string           `json:"guest_nonce,omitempty"`
 }
 
 // Mint returns a signed token (a JWT) that carries c. If c has no grants, the hook decides: within c.Hook, if that is set.
 func (s Secret) Mint(c Claims) string {
-	j := jwtClaims{jwt.RegisteredClaims{Subject: c.Subject, ID: c.ID, ExpiresAt: jwt.NewNumericDate(c.Expires)}, c.Name, c.Grants, c.Origins, "", c.Book}
+	j := jwtClaims{jwt.RegisteredClaims{Subject: c.Subject, ID: c.ID, ExpiresAt: jwt.NewNumericDate(c.Expires)}, c.Name, c.Grants, c.Origins, "", c.Book, c.Nonce}
 	if c.Grants == nil && !c.Hook.IsUnbounded() {
 		j.Grants, j.Hook = c.Hook.Most, c.Hook.Subject
 	}
@@ -129,7 +131,7 @@ func (s Secret) Verify(token string, now time.Time) (Claims, error) {
 	if j.Grants == nil && j.Subject == "" {
 		return Claims{}, fmt.Errorf("%w: without grants it needs a subject, for the access hook to be asked about", ErrInvalid)
 	}
-	c := Claims{Subject: j.Subject, Name: j.Name, ID: j.ID, Expires: j.ExpiresAt.Time, Grants: j.Grants, Origins: j.Origins, Book: j.Book}
+	c := Claims{Subject: j.Subject, Name: j.Name, ID: j.ID, Expires: j.ExpiresAt.Time, Grants: j.Grants, Origins: j.Origins, Book: j.Book, Nonce: j.Nonce}
 	if j.IssuedAt != nil {
 		c.IssuedAt = j.IssuedAt.Time
 	}
