@@ -545,7 +545,7 @@ paths:
     post:
       operationId: share
       summary: Mint a token for one manuscript and its comments
-      description: It never grants more than the caller's token, and is revoked with it. It expires no later, except under the access hook (access.md).
+      description: It never grants more than the caller's token, and is revoked with it. It expires no later, except under the access hook (access.md). Once the manuscript is deleted it gets 404, even if the name is used again.
       x-level: read
       requestBody:
         required: true
@@ -576,7 +576,7 @@ paths:
     post:
       operationId: unshare
       summary: Revoke a link that came from the caller, and those made from it
-      description: One person and their guests may withdraw 200 links in 30 days.
+      description: It answers when `revoke` would. The guests of one link may withdraw 200 links in 30 days; the first sharer has no limit.
       x-level: any
       requestBody:
         required: true
@@ -591,6 +591,7 @@ paths:
     post:
       operationId: nameGuest
       summary: Get the caller's own link under another name
+      description: Each answer is another person's token, even for the same name. Keep it, to reword the remarks that it makes.
       x-level: any
       requestBody:
         required: true
@@ -937,8 +938,8 @@ paths:
       operationId: revoke
       summary: Revoke one token, or all that a subject has been issued so far
       description: |
-        What was shared from them goes too. No request that begins afterwards is served. Connections, and requests that
-        are under way, end usually at once and otherwise within 5 seconds. Unsent edits stay on the laptops.
+        What was shared from them goes too. Once it is confirmed, no server sends anything new to those tokens, or takes
+        anything from them. In a cluster, confirming takes about 5 seconds. Unsent edits stay on the laptops.
         An id that holds a whole token or link is refused with 400.
       x-level: operator
       parameters:
@@ -1308,4 +1309,5 @@ components:
         subject: { type: string }
         time: { type: string, format: date-time, readOnly: true }
         sharer: { type: string, readOnly: true, description: "Whose link it was, if it was withdrawn by `unshare`." }
+        via: { type: string, readOnly: true, description: "If a guest withdrew it, the id of the sharer's link from which theirs came." }
         amends: { type: boolean, readOnly: true, description: "A server has added this one, for a token that a wrong clock had let escape an earlier one." }
