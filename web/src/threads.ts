@@ -129,12 +129,9 @@ export class Threads {
     const doc = this.#doc;
     const words = given.id && length === 0 ? "" : doc.quote(at, length);
     const { id = newId(), quote = words } = given;
-    // The mark is set at once, while the positions hold. It leaves out the line breaks that open blocks, or it would cover a
-    // paragraph that a co-editor is adding there.
+    // The mark is set at once, while the positions hold.
     const provisional = given.id ? newId() : id; // a given id may prove to be another thread's
-    const attributes = { comment: { [provisional]: true } };
-    const marks = words.split("\n").flatMap((part, i) => [{ retain: i ? 1 : at }, { retain: count(part), attributes }]);
-    const marked = length > 0 && doc.edit(marks, { undoable: false });
+    const marked = length > 0 && doc.edit(highlight(provisional, at, words), { undoable: false });
     try {
       await Promise.all([this.#act({ kind: "start", thread: id, text, quote }), marked]);
     } catch (error) {
@@ -274,4 +271,13 @@ export class Threads {
       check();
     });
   }
+}
+
+/**
+ * @internal Returns the patch that ties a thread to the words at a position. It leaves out the line breaks that open blocks,
+ * or the comment would cover a paragraph that a co-editor is adding there.
+ */
+export function highlight(thread: string, at: number, words: string): Delta {
+  const attributes = { comment: { [thread]: true } };
+  return words.split("\n").flatMap((part, i) => [{ retain: i ? 1 : at }, { retain: count(part), attributes }]);
 }

@@ -47,8 +47,8 @@ const none = new Map<string, Thread>();
 export function useComments(work: Work) {
   const { editor, doc, store, account } = work;
   const notes = store.manuscript;
-  const drafts = useDrafts(editor, doc, account.subject);
   const [posted = none, readPosted] = usePosted(store);
+  const drafts = useDrafts(editor, doc, account.subject, posted);
   const [active, setActive] = useState<string>();
   const choose = (id: string | undefined) => {
     // A box that was opened and left empty is no draft. An effect would come late, and take one that was opened meanwhile.
@@ -103,12 +103,16 @@ export function useComments(work: Work) {
     readOnly: notes.readOnly,
     mayDeleteAny: doc.editable && ["write", "admin"].includes(levelOn(account, notes.name)),
     start() {
-      const { from, to, empty } = editor.state.selection;
+      const { ranges, empty } = editor.state.selection;
       if (empty || notes.readOnly) return;
+      const ends = ranges.map(({ $from, $to }) => [$from.pos, $to.pos]).sort(([a], [b]) => a - b);
+      const [[from, to]] = ends;
       const quote = editor.state.doc.textBetween(from, Math.min(to, from + 200), " ");
       bringIntoView(editor, from);
-      const passage = passageOf(doc, offsetAt(editor.view, from), offsetAt(editor.view, to));
-      open({ thread: newId(), text: "", quote, passage });
+      const [passage, ...more] = ends.map(([from, to]) =>
+        passageOf(doc, offsetAt(editor.view, from), offsetAt(editor.view, to)),
+      );
+      open({ thread: newId(), text: "", quote, passage, more });
     },
     reword: ({ id, quote }: Thread, note: Remark) => open({ thread: id, quote, text: note.text, rewords: note.id }),
     /** The box is emptied at once, and gets the words back if they cannot be posted. */
@@ -116,11 +120,12 @@ export function useComments(work: Work) {
       const draft = drafts.get(thread.id);
       const text = draft?.text.trim();
       if (!draft || !text) return;
-      const { passage, quote, rewords } = draft;
+      const { passage, more = [], quote, rewords } = draft;
       const old = rewords === undefined ? undefined : thread.remarks.find(({ id }) => id === rewords);
       drafts.set({ thread: thread.id, quote, text: "" });
       try {
         const { from = 0, to = 0 } = passage ?? {};
+        for (const other of passage && from >= to ? [passage, ...more] : more) drafts.tieLater(thread.id, other);
         if (old) await store.reword(thread.id, old.id, text);
         else if (thread.remarks.length > 0) await store.reply(thread.id, text);
         else await store.start(from, Math.max(0, to - from), text, { id: thread.id, quote });

@@ -6,9 +6,11 @@ import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import { Plugin, PluginKey } from "prosemirror-state";
 import { Decoration, DecorationSet } from "prosemirror-view";
 import type { Change, Manuscript } from "../../src/browser.js";
-import { count, textOf } from "../../src/delta.js";
+import { count, opLength, textOf, type Delta } from "../../src/delta.js";
+import type { Lines } from "../../src/lines.js";
 import { followPosition } from "../../src/moves.js";
 import { positionAt } from "../../src/prosemirror/index.js";
+import { highlight } from "../../src/threads.js";
 import { listen } from "../ui.js";
 
 export interface Draft {
@@ -20,6 +22,8 @@ export interface Draft {
   rewords?: string;
   /** What a new thread is to be about. */
   passage?: Passage;
+  /** The other cells that it is to be about. */
+  more?: Passage[];
 }
 
 /** Offsets in the manuscript, and how the text there starts. */
@@ -27,6 +31,8 @@ export interface Passage {
   from: number;
   to: number;
   words: string;
+  /** While it is deleted, the text of its paragraphs that was deleted just before and after those words. */
+  around?: [string, string];
 }
 
 export const passageOf = (doc: Manuscript, from: number, to: number): Passage => ({
@@ -49,7 +55,7 @@ function findAgain(doc: Manuscript, { from, to, words }: Passage): Passage {
 }
 
 /** A passage that is deleted keeps its words, so that it is found when a paste or an undo brings them back. */
-function follow(doc: Manuscript, passage: Passage, change: Change): Passage {
+function follow(doc: Manuscript, passage: Passage, change: Change, old: Lines): Passage {
   const { words } = passage;
   const start = followPosition(change, passage.from, false);
   const end = followPosition(change, passage.to, true);
@@ -57,14 +63,37 @@ function follow(doc: Manuscript, passage: Passage, change: Change): Passage {
     // If a move has taken only one end, all the way from there to the other must not become the passage.
     return passageOf(doc, start, change.moves?.length ? Math.min(end, start + passage.to - passage.from) : end);
   }
-  const isBack = words !== "" && textOf(change.patch).includes(words);
-  return isBack ? findAgain(doc, { from: start, to: start + count(words), words }) : { from: start, to: start, words };
+  const around = passage.from < passage.to ? deletedAround(old, change.patch, passage) : passage.around;
+  const [before, after] = around ?? ["", ""];
+  let [at, inserted] = [0, ""];
+  for (const op of words ? change.patch : []) {
+    at += op.delete ? 0 : opLength(op);
+    inserted = op.retain ? "" : inserted + (op.insert ?? "");
+    const index = inserted.indexOf(before + words + after);
+    if (index < 0) continue;
+    const from = at - count(inserted.slice(index + before.length));
+    return passageOf(doc, from, from + count(words));
+  }
+  return { from: start, to: start, words, around };
+}
+
+function deletedAround(old: Lines, patch: Delta, { from, words }: Passage): Passage["around"] {
+  let at = 0;
+  for (const op of patch) {
+    at += op.retain ?? op.delete ?? 0;
+    if (!op.delete || at <= from) continue;
+    const [before, after] = [old.slice(at - op.delete, from), old.slice(from + count(words), at)].map(textOf);
+    return [before.split("\n").at(-1)!, after.split("\n")[0]];
+  }
+  return undefined;
 }
 
 /** One person's drafts in one manuscript, by thread. Their tabs share those that have any text. */
-export function useDrafts(editor: Editor, doc: Manuscript, subject: string) {
+export function useDrafts(editor: Editor, doc: Manuscript, subject: string, posted: ReadonlyMap<string, unknown>) {
   const prefix = `stet.draft.${JSON.stringify([subject, doc.name])}.`;
   const drafts = useMemo(() => new Map<string, Draft>(), []);
+  /** What a posted thread is still to be tied to, as soon as the words are there. */
+  const untied = useMemo(() => new Set<{ thread: string; passage: Passage }>(), []);
   const [version, setVersion] = useState(0);
   const redraw = () => setVersion((n) => n + 1);
 
@@ -81,16 +110,26 @@ export function useDrafts(editor: Editor, doc: Manuscript, subject: string) {
     const load = (key: string | null) => {
       if (!key?.startsWith(prefix)) return;
       const draft: Draft | null = JSON.parse(localStorage.getItem(key) ?? "null");
-      if (draft) drafts.set(draft.thread, { ...draft, passage: draft.passage && findAgain(doc, draft.passage) });
+      const more = draft?.more?.map((passage) => findAgain(doc, passage));
+      if (draft) drafts.set(draft.thread, { ...draft, more, passage: draft.passage && findAgain(doc, draft.passage) });
       else drafts.delete(key.slice(prefix.length));
       redraw();
     };
     Object.keys(localStorage).forEach(load);
+    let { lines } = doc;
     const stopFollowing = doc.on("change", (change) => {
+      const old = lines;
+      lines = doc.lines;
+      const followed = (passage: Passage) => follow(doc, passage, change, old);
+      for (const tie of untied) {
+        tie.passage = followed(tie.passage);
+        if (tie.passage.from < tie.passage.to) redraw();
+      }
       for (const draft of drafts.values()) {
         if (!draft.passage) continue;
         const { words } = draft.passage;
-        draft.passage = follow(doc, draft.passage, change);
+        draft.passage = followed(draft.passage);
+        draft.more = draft.more?.map(followed);
         if (draft.passage.words !== words) store(draft);
         redraw();
       }
@@ -109,8 +148,18 @@ export function useDrafts(editor: Editor, doc: Manuscript, subject: string) {
       view.dispatch(state.tr.setMeta(highlightsKey, DecorationSet.create(state.doc, marks)));
   }, [JSON.stringify([...drafts.values()].map(({ thread, passage }) => passage && [thread, passage]))]);
 
+  useLayoutEffect(() => {
+    for (const tie of untied) {
+      const { from, to } = tie.passage;
+      if (from >= to || !posted.has(tie.thread) || doc.readOnly) continue;
+      untied.delete(tie);
+      void doc.edit(highlight(tie.thread, from, doc.text(from, to)), { undoable: false });
+    }
+  }, [version, posted]);
+
   return {
     version,
+    tieLater: (thread: string, passage: Passage) => void untied.add({ thread, passage }),
     get: (thread: string) => drafts.get(thread),
     all: () => [...drafts.values()],
     set(draft: Draft) {
