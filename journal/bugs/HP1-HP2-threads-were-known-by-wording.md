@@ -6,8 +6,8 @@
 
 **Cause.** The file had no id for a thread.
 
-**Fix.** Each remark's `w14:paraId` is a hash of its thread's id and its number, and is matched first. LibreOffice 7.4 drops those. Like threads are then told apart by their places, and a choice by order alone is listed. Tabs and control characters are written as spaces. Word itself could not be run.
+**Fix.** Each remark's `w14:paraId` is a hash of its thread's id and its number, and is matched first. LibreOffice 7.4 drops those. Telling like threads apart by their words and places then failed: 16 of 100 random files were wrong, unlisted. So a thread that has a like also has its tag in a bookmark, and 100 of 100 are exact. If both are stripped, any thread that could be another is listed. Tabs and control characters are written as spaces. Word itself could not be run.
 
 **Cost.** None.
 
-**Tests.** `TestLikeThreadsAreKnownByTheirTags`, `TestAThreadIsKnownThoughItsFirstRemarkReadsOtherwise` and `TestOfLikeCommentsOnLikeWordsTheOneThatAFileKeepsIsKnownByItsPlace`.
+**Tests.** `internal/convert/like_comments_test.go`, `TestLikeThreadsAreKnownByTheirTags`, `TestAThreadIsKnownThoughItsFirstRemarkReadsOtherwise` and `TestOfLikeCommentsOnLikeWordsTheOneThatAFileKeepsIsKnownByItsPlace`.

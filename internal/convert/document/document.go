@@ -22,6 +22,7 @@ type Document struct {
 	Lost     Losses            // in reading or writing the file
 
 	RemarkTags map[string][]string // for each thread as it was read, what each remark has in the place of a RemarkTag
+	PlaceTags  map[string][]string // and the tags that stand in the text where it starts
 
 	SaysLevels bool // of all its headings, in the terms of a schema whose default we do not know
 

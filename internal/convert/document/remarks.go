@@ -50,6 +50,37 @@ func (d *Document) matchTagged(known []Thread, renamed map[string]string, taken 
 	}
 }
 
+// matchPlaced matches those whose tags have gone from their remarks, but are still at their places.
+func (d *Document) matchPlaced(renamed map[string]string, taken map[string]bool) {
+	byTag := map[string]ThreadState{}
+	for _, t := range d.Exported.Threads {
+		byTag[RemarkTag(t.ID, 0)] = t
+	}
+	for _, t := range d.Threads {
+		for _, tag := range d.PlaceTags[t.ID] {
+			was, key := byTag[tag], t.Remarks[0].key()
+			i := slices.IndexFunc(was.Remarks, func(r RemarkState) bool { return r.Key == key }) // a reply may have become a thread
+			if renamed[t.ID] == "" && (i > 0 || i == 0 && !taken[was.ID]) {
+				renamed[t.ID], taken[was.ID] = was.ID, taken[was.ID] || i == 0
+			}
+		}
+	}
+}
+
+// Confusable returns the ids of the threads that have a remark like one in another.
+func Confusable(threads []Thread) map[string]bool {
+	ids, holder := map[string]bool{}, map[string]string{}
+	for _, t := range statesOf(threads) {
+		for _, r := range t.Remarks {
+			if other := holder[r.Key]; other != "" && other != t.ID {
+				ids[other], ids[t.ID] = true, true
+			}
+			holder[r.Key] = t.ID
+		}
+	}
+	return ids
+}
+
 // Wording is what every word processor keeps of a remark's text. Tabs and control characters are not among that.
 func (r Remark) Wording() string {
 	return strings.Map(func(char rune) rune {

@@ -243,7 +243,7 @@ func inOrderOfText(threads []ThreadState, anchors map[string]anchor) []ThreadSta
 
 // MatchThreads gives the threads of a file the ids of those in its ExportedComments or in a manuscript. It knows them by their
 // tags. Some programs drop those, and a thread is then known by its first remark. Several that start alike are told apart by the
-// words that they are on, then by where those are, and only then by their order, which is listed.
+// words that they are on, then by where those are, and only then by their order. That may be wrong, and is listed.
 //
 // One with no date is new unless it is in a known one's place. So is any whose like was
 // not in the file's ExportedComments, and is on words that the file still has elsewhere: two readers may well make one remark.
@@ -282,9 +282,6 @@ func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 				}
 				fits := func(id string) bool { return mayBe(thread.ID, id) && (!mustOverlap || where().overlap(thread.ID, id)) }
 				if i := slices.IndexFunc(ids, fits); i >= 0 {
-					if !mustOverlap && slices.ContainsFunc(ids, func(id string) bool { return id != ids[i] && fits(id) }) {
-						d.Lost.Add(fmt.Sprintf("the file does not say which of some like comments is the one on %.40q, so check its replies", myAnchors[thread.ID].words))
-					}
 					renamed[thread.ID], taken[ids[i]] = ids[i], true
 					candidates[k] = slices.Delete(ids, i, i+1)
 				}
@@ -301,6 +298,18 @@ func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 		return t.Remarks[:1]
 	}
 	d.matchTagged(known, renamed, taken)
+	d.matchPlaced(renamed, taken)
+	alike := map[RemarkState]int{}
+	for _, thread := range d.Exported.Threads {
+		for _, remark := range first(thread) {
+			alike[remark]++
+		}
+	}
+	for _, thread := range mine {
+		if renamed[thread.ID] == "" && alike[thread.Remarks[0]] > 1 {
+			d.Lost.Add(fmt.Sprintf("the file does not say which of some like comments is the one on %.40q, so check its replies", myAnchors[thread.ID].words))
+		}
+	}
 	match(byTimeAndPlace, first)
 	match(byTime, first)
 	match(byTime, func(t ThreadState) []RemarkState { return t.Remarks[1:] }) // some programs make each reply a comment of its own

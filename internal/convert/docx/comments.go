@@ -20,6 +20,7 @@ type comment struct {
 	mark     blocks.Mark
 	anchored bool // some text has its mark
 	quote    strings.Builder
+	places   []string // the tags where it starts
 }
 
 type comments struct {
@@ -105,16 +106,20 @@ func parseTime(s string) time.Time {
 	return t.UTC()
 }
 
-func (all *comments) threads() (threads []document.Thread) {
+func (all *comments) threads() (threads []document.Thread, places map[string][]string) {
+	places = map[string][]string{}
 	for _, c := range all.inOrder {
-		c.Quote = c.quote.String()
+		c.Quote, places[c.ID] = c.quote.String(), c.places
 		threads = append(threads, c.Thread)
 	}
-	return threads
+	return threads, places
 }
 
 // commentMark reads the start, the end or the reference of a comment, and reports whether an element was one of those.
 func (s *story) commentMark(e *element) bool {
+	if tag, ok := strings.CutPrefix(e.attr("name"), placePrefix); ok && e.name == "bookmarkStart" && len(s.places) < maxLabels {
+		s.places = append(s.places, tag)
+	}
 	if e.name != "commentRangeStart" && e.name != "commentRangeEnd" && e.name != "commentReference" {
 		return false
 	}
@@ -143,8 +148,12 @@ func (s *story) commentMark(e *element) bool {
 func (s *story) cover(n *blocks.Node) {
 	n.Marks = slices.Grow(n.Marks, len(s.open))
 	for _, c := range s.open {
+		if !c.anchored {
+			c.places = s.places
+		}
 		c.coverNode(n)
 	}
+	s.places = nil
 	s.coverAwaited(n)
 }
 
@@ -169,9 +178,13 @@ func (c *comment) coverNode(n *blocks.Node) {
 // ranges says at which inline nodes the comments start and end. A thread's numbers are those of its remarks.
 type ranges struct {
 	starts, ends map[*blocks.Node][]int
-	xml, extras  strings.Builder // the two parts
-	tagged       map[string]bool // the paragraphs' ids so far
+	xml, extras  strings.Builder           // the two parts
+	places       map[*blocks.Node][]string // the bookmarks before each
+	tagged       map[string]bool           // the paragraphs' ids so far
 }
+
+// placePrefix starts the name of a bookmark that has a thread's tag. LibreOffice keeps those, but not the ids of paragraphs.
+const placePrefix = "_thread_"
 
 // firstCommentID is for a file with footnotes. LibreOffice 7.4 loses or shifts those if a comment has the id of one, or of their separator.
 const firstCommentID = 1 << 23
@@ -208,7 +221,7 @@ func findRanges(stories []*blocks.Node, d *document.Document) *ranges {
 			}
 		}
 	}
-	r := &ranges{starts: map[*blocks.Node][]int{}, ends: map[*blocks.Node][]int{}, tagged: map[string]bool{}}
+	r := &ranges{starts: map[*blocks.Node][]int{}, ends: map[*blocks.Node][]int{}, tagged: map[string]bool{}, places: map[*blocks.Node][]string{}}
 	threads := slices.DeleteFunc(slices.Clone(d.Threads), func(t document.Thread) bool { return extents[t.ID] == nil })
 	for range len(d.Threads) - len(threads) {
 		d.Lost.Add("comments on text that has been deleted were left out")
@@ -218,8 +231,12 @@ func findRanges(stories []*blocks.Node, d *document.Document) *ranges {
 	if len(stories) > 1 {
 		number = firstCommentID
 	}
+	confusable := document.Confusable(threads)
 	for _, thread := range threads {
 		e, firstTag := extents[thread.ID], r.tag(thread.ID, 0)
+		if confusable[thread.ID] {
+			r.places[e.first] = append(r.places[e.first], fmt.Sprintf(`<w:bookmarkStart w:id="%d" w:name="%s%s"/><w:bookmarkEnd w:id="%[1]d"/>`, 2*firstLabelID+number, placePrefix, firstTag))
+		}
 		for i := range thread.Remarks {
 			r.starts[e.first] = append(r.starts[e.first], number+i)
 			r.ends[e.last] = append(r.ends[e.last], number+i)

@@ -82,7 +82,7 @@ func Read(file []byte, d *document.Document) error {
 			d.Lost.Add("footnotes that the body does not refer to were left out")
 		}
 	}
-	d.Threads = r.comments.threads()
+	d.Threads, d.PlaceTags = r.comments.threads()
 	d.Exported = a.base()
 	return r.err
 }
@@ -119,6 +119,7 @@ type story struct {
 
 	open     []*comment // whose ranges have started
 	awaiting []*comment // that are at a point before any text
+	places   []string   // the threads' tags since the last inline node
 	fields   []field
 	labels   labels
 	last     *blocks.Node // the last inline node

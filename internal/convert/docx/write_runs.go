@@ -60,6 +60,10 @@ func (w *writer) runs(p *part, content []*blocks.Node, inNote bool) {
 		openLink = tag
 	}
 	for _, n := range content {
+		for _, bookmark := range w.ranges.places[n] {
+			setLink("")
+			p.printf("%s", bookmark)
+		}
 		for _, id := range w.ranges.starts[n] {
 			setLink("")
 			p.printf(`<w:commentRangeStart w:id="%d"/>`, id)
@@ -72,6 +76,7 @@ func (w *writer) runs(p *part, content []*blocks.Node, inNote bool) {
 		}
 		delete(w.ranges.starts, n) // a footnote that is referred to twice is written twice
 		delete(w.ranges.ends, n)
+		delete(w.ranges.places, n)
 	}
 	setLink("")
 }
