@@ -231,9 +231,7 @@ func (a *API) deleteRemarks(r *request) error {
 		if err != nil {
 			return err
 		}
-		return a.annotate(r, r.name, func(ctx context.Context, v *importer.Laptop) error {
-			return v.Apply(ctx, threads.Unhighlight(v.Doc(), action.Thread))
-		})
+		return a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error { return v.Unhighlight(action.Thread) })
 	}))
 }
 

@@ -282,6 +282,11 @@ export class Manuscript {
     return this.#submit({ op: "anchors", ...this.#header(), drop: anchors.map(String) }, []);
   }
 
+  /** @internal Takes a thread's mark off hidden words, which an undo or a paste may bring back. */
+  unhighlightHidden(thread: string): Promise<void> {
+    return this.#submit({ op: "anchors", ...this.#header(), unhighlight: thread }, []);
+  }
+
   /** An edit, which shows once it resolves. Of two titles, the one that the service saves later stays. "" removes it. */
   setTitle(title: string): Promise<void> {
     return this.#setDetails({ title }, [title]);

@@ -30,6 +30,7 @@ export type Request =
   // These two are acknowledged as an edit is.
   | { op: "details"; session: string; details: Partial<Details> }
   | { op: "anchors"; session: string; anchor?: { id: string; at: number; quote: string }; drop?: string[] }
+  | { op: "anchors"; session: string; unhighlight: string }
   | Answer
   // `call` counts the selects.
   | { op: "select"; session: string; call: number; selection: [number, number] }

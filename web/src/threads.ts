@@ -169,6 +169,7 @@ export class Threads {
   async delete(thread: string): Promise<void> {
     await this.#act({ kind: "delete", thread });
     await this.#unhighlight(thread);
+    if (!this.#doc.readOnly) await this.#doc.unhighlightHidden(thread);
   }
 
   /** Adds a listener for changes to what the threads say, and returns a function that removes it. */

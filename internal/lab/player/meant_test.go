@@ -60,6 +60,11 @@ func TestEditsMadeApartMergeAsMeant(t *testing.T) {
 			ben.on("fox", "type", " ran")
 			ben.on("ran", "enter", "¶{bold:New}")
 		}},
+		"bold on moved words takes in no block at their old place": {"¶A fox¶The end", "¶A ¶New¶The {bold:fox}end", func(ann, ben *hand) {
+			ann.on("fox", "move", "The ")
+			ann.on("fox", "mark", "bold")
+			ben.on("fox", "enter", "¶New")
+		}},
 		"unlinking spares a new link": {"¶See {link=a:this}¶End", "¶See this¶{link=b:New}¶End", func(ann, ben *hand) {
 			ann.on("this", "mark", "-link")
 			ben.on("this", "enter", "¶{link=b:New}")

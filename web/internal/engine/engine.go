@@ -104,6 +104,7 @@ type request struct {
 	Anchor       *newAnchor
 	Details      replica.DetailsChange `json:",omitzero"`
 	Drop         []string
+	Unhighlight  string // a thread
 }
 
 // Request takes a message from a tab.

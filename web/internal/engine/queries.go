@@ -25,9 +25,11 @@ type newAnchor struct {
 	text.Quote
 }
 
-// editAnchors makes an anchor, or drops some. That is an edit which the page never sees.
+// editAnchors makes an anchor, or drops some, or a highlight on hidden words. That is an edit which the page never sees.
 func (s *session) editAnchors(r request) error {
-	if r.Anchor == nil {
+	if r.Unhighlight != "" {
+		return s.laptop.Unhighlight(r.Unhighlight)
+	} else if r.Anchor == nil {
 		return s.laptop.DropAnchors(r.Drop)
 	}
 	words := r.Anchor.Quote
