@@ -106,7 +106,7 @@ func (s *shipper) nextPass() time.Duration {
 	if len(s.waiting) > 0 && s.failure == nil {
 		soonest := s.began + s.cfg.Every/hurriedShare
 		if len(s.waiting) < s.writers { // those just answered may be about to write again, and would wait out a whole pass
-			return max(soonest, s.ended+min(s.ended-s.began, s.cfg.Every)/2)
+			return max(soonest, min(s.ended+(s.ended-s.began)/2, s.began+s.cfg.Every))
 		}
 		return soonest
 	}

@@ -81,7 +81,7 @@ func (d *directoryObjects) Put(ctx context.Context, name string, data []byte) er
 		if !d.isUsed.Load() && holdsArchive(root) {
 			d.isUsed.Store(true)
 		}
-		return putFile(ctx, root, name+"."+rand.Text()+partialSuffix, name, writeAll(data))
+		return putFile(context.WithValue(ctx, watchedKey{}, true), root, name+"."+rand.Text()+partialSuffix, name, writeAll(data))
 	})
 }
 

@@ -88,8 +88,14 @@ func (w *watch) reading(is bool) {
 // threads bounds the calls of file systems that are under way. One that hangs cannot be ended, and keeps its thread.
 var threads = make(chan struct{}, 1024)
 
+// watchedKey marks the context of work that is watched as a whole.
+type watchedKey struct{}
+
 // onFiles does some work on a file system, for which so many bytes may have to be written. If that stalls it is left behind.
 func onFiles[T any](ctx context.Context, written int, work func() (T, error)) (none T, _ error) {
+	if ctx.Value(watchedKey{}) != nil {
+		return work()
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	startWatch(ctx, cancel).moved(written)
