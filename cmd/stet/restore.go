@@ -262,6 +262,9 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 // No server has ever used what it wrote.
 func (o *restoreOptions) startNode(ctx context.Context, cmd *cobra.Command) (*datanode.Node, error) {
 	cfg := datanode.Config{Dir: filepath.Join(o.dir, "store"), Partitions: o.partitions, Logger: warnings(cmd)}
+	if datanode.IsOfEarlierRelease(cfg.Dir) {
+		return nil, fmt.Errorf("an earlier release has a store in %s: %w", o.dir, catalog.ErrNotEmpty)
+	}
 	unfinished := cfg.Dir + ".unfinished"
 	if err := os.RemoveAll(unfinished); err != nil {
 		return nil, err

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"log/slog"
+	"os"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/stetsync/stet/internal/ports"
 	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store/datanode"
+	"github.com/stetsync/stet/internal/wire"
 )
 
 // The backup is a month old, and the clock of the machine that restores it has stood still since.
@@ -32,5 +35,17 @@ func TestARestoreDatesItsRecoveryByTheStoresClocks(t *testing.T) {
 	d.expect("restore monday.stet --no-revocations --secret-file secret --stores "+block.Address(0), "Restored 1")
 	if setting, _, err := recovery.Read(d.Ctx, node.Client()); err != nil || !setting.Open(now()) {
 		t.Errorf("the recovery is over at %v (%v)", setting.Until, err)
+	}
+}
+
+func TestARefusedRestoreLeavesAnEarlierReleasesDirectoryAlone(t *testing.T) {
+	d := newDesk(t)
+	d.expect("backup monday.stet", "Backed up 1")
+	if err := errors.Join(os.MkdirAll("old/store", 0o700), os.WriteFile("old/store/identity", wire.Writer{wire.Version - 1}.Sum(), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	d.expect("restore monday.stet --no-revocations --data old", "error: an earlier release has a store")
+	if files := apitest.Must(os.ReadDir("old/store")); len(files) != 1 {
+		t.Errorf("the directory now has %v", files)
 	}
 }

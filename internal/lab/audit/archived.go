@@ -47,7 +47,8 @@ func (m *manuscript) archived(lost *manuscript) {
 }
 
 // deeds demands that each thing is found as a deed has left it: the last that must have been archived, or a later one. A deed
-// that destroys or revokes must have been as soon as it is confirmed. Each later finding must be the same as the first.
+// that destroys or revokes must have been as soon as it is confirmed, and so must any other whose answer does not deny it.
+// Each later finding must be the same as the first.
 func (v *verdict) deeds(events map[string][]Event) {
 	deeds, firstFound := map[string][]Event{}, map[string]string{}
 	for _, e := range events["deed"] {
@@ -73,7 +74,7 @@ func (v *verdict) deeds(events map[string][]Event) {
 		}
 		for i, deed := range deeds[found.Text] {
 			age := time.Duration(max(0, archivedUntil(events)-deed.Until))
-			isDue := age >= archiveWindow || deed.Want == absent || deed.Want == revoked
+			isDue := deed.Archived || age >= archiveWindow || deed.Want == absent || deed.Want == revoked
 			switch isLost := i >= len(deeds[found.Text])-len(lacking); {
 			case deed.Until == 0:
 			case isDue && isLost:

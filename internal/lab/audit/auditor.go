@@ -122,18 +122,23 @@ func (g *auditor) token(subject string, grants ...string) string {
 }
 
 func call(method, address, path, token, body string) (status int, answer []byte) {
+	status, _, answer = callWithHeader(method, address, path, token, body)
+	return status, answer
+}
+
+func callWithHeader(method, address, path, token, body string) (status int, _ http.Header, answer []byte) {
 	req := must(http.NewRequest(method, "http://"+address+path, strings.NewReader(body)))
 	req.Header.Set("Authorization", "Bearer "+token)
 	req.Close = true
 	res, err := (&http.Client{Timeout: patience}).Do(req)
 	if err != nil {
-		return 0, nil
+		return 0, nil, nil
 	}
 	defer res.Body.Close()
 	if answer, err = io.ReadAll(res.Body); err != nil && res.StatusCode/100 == 2 {
-		return 0, nil // its server died half-way
+		return 0, nil, nil // its server died half-way
 	}
-	return res.StatusCode, answer
+	return res.StatusCode, res.Header, answer
 }
 
 // api calls a server as the operator, until it succeeds.

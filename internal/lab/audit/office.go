@@ -90,9 +90,9 @@ type clerk struct {
 // attempt makes a call once. Its deed has an Until only if the service has confirmed it.
 func (c *clerk) attempt(kind, method, path, body string) (deed Event, answer []byte) {
 	deed = Event{What: "deed", Got: kind, T: now()}
-	status, answer := call(method, c.Servers[c.t.IntN(3)].HTTP, path, c.admin, body)
+	status, header, answer := callWithHeader(method, c.Servers[c.t.IntN(3)].HTTP, path, c.admin, body)
 	if c.probe(method+" "+path, status, `0|20[014]|503`); status/100 == 2 {
-		deed.Until = now()
+		deed.Until, deed.Archived = now(), header.Get("Stet-Archived") != "false"
 	}
 	return deed, answer
 }

@@ -189,6 +189,7 @@ type Event struct {
 	Dead, Hidden   int     `json:",omitzero"`
 	Final          bool    `json:",omitzero"`
 	Restored       bool    `json:",omitzero"` // of the log since the restore, and not the lost one
+	Archived       bool    `json:",omitzero"` // by the answer's own word
 	Reached        uint64  `json:",omitzero"`
 	Browser        string  `json:",omitzero"`
 	Left, Right    string  `json:",omitzero"`

@@ -31,6 +31,12 @@ func HasData(dir string) bool {
 	return n.exists(liveDir) || n.exists(identityFile)
 }
 
+// IsOfEarlierRelease reports whether starting a node in a directory would raise its format.
+func IsOfEarlierRelease(dir string) bool {
+	identity := (&Node{cfg: Config{Dir: dir, FS: vfs.Default}}).readIdentity()
+	return len(identity) > 0 && identity[0] < wire.Version
+}
+
 // A reading is the node's databases, opened so that no file changes.
 type reading struct {
 	disks  [raftstore.Lanes]*disk // nil if there is none, or it cannot be opened
