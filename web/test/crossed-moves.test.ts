@@ -1,7 +1,10 @@
 // Suggested moves of words that have other suggestions.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { Delta } from "../src/delta.js";
 import { desksWith, meet } from "./desk.js";
+import { knownBug } from "./known-bug.js";
 import { ben } from "./stage.js";
 
 test("words that a co-editor accepts outlive their author's move of them, and its rejection", async () => {
@@ -59,3 +62,52 @@ for (const [verdict, result] of Object.entries({
     await b.cards().first().getByRole("button", { name: verdict }).click();
     await a.reads(result);
   });
+
+test("a paragraph that a file strikes in one place and inserts in another gets one verdict", async () => {
+  const [a, b] = await desksWith("<p>One.</p><p>Two.</p><p>End.</p>");
+  const by = JSON.stringify({ author: "Cy", time: "2027-01-05T09:30:00Z" });
+  const patch: Delta = [
+    { retain: 5 },
+    { retain: 1, attributes: { "block.deletion": `json:${by}` } },
+    { retain: 4, attributes: { deletion: { [by]: true } } },
+    { retain: 5 },
+    { insert: "\n", attributes: { "block.insertion": `json:${by}` } },
+    { insert: "Two.", attributes: { insertion: [by] } },
+  ];
+  await a.page.evaluate((patch) => doc.edit(patch), patch);
+  await meet(a, b);
+  await b.review(2);
+  await b.cards().first().getByRole("button", { name: "Accept" }).click();
+  await a.reads("One./End./Two.");
+});
+
+knownBug(
+  "KN114",
+  "the typed word is alone",
+  "a passage stays if somebody typed in it before its deletion was suggested",
+  async () => {
+    const [a, b] = await desksWith("<p>One. It rained hard.</p>");
+    ben.network.online = false;
+    await b.before("hard");
+    await b.type("so ");
+    await a.press("Suggest");
+    await a.select(" It rained hard.");
+    await a.keys("Backspace");
+    await a.review(1);
+    await a.press(/^Accept all/);
+    ben.network.online = true;
+    await meet(a, b);
+    assert.match(await a.shown(), /so /);
+    assert.match(await a.shown(), /rained so hard/, "the typed word is alone");
+  },
+);
+
+test("cut and paste keep a mark that the editor cannot show", async () => {
+  const [a, b] = await desksWith("<p>One two.</p><p>End.</p>");
+  await a.page.evaluate(() => doc.edit([{ retain: 5 }, { retain: 3, attributes: { term: true } }]));
+  await a.select(" two");
+  await a.moveAfter("End");
+  await meet(a, b);
+  const marked = await b.page.evaluate(() => doc.delta().filter((op) => op.attributes?.term));
+  assert.equal(marked[0]?.insert, "two", "the mark has gone");
+});
