@@ -25,8 +25,8 @@ export interface Edit {
   after: Node;
   maps?: readonly StepMap[];
   intent?: Intent;
-  /** For a paste, the leaves that the last cut took out. */
-  cut?: readonly Leaf[];
+  /** For a paste, the leaves and the stretches of text that the last cut took out. */
+  cut?: { leaves: readonly Leaf[]; removed: Map<string, Delta> };
 }
 
 export interface Written {
@@ -36,6 +36,8 @@ export interface Written {
   refused: boolean;
   /** The leaves in the part of the old document that it changes. */
   touched: readonly Leaf[];
+  /** Returns each stretch that it takes out of a block, as that is stored, by its text. */
+  removed(): Map<string, Delta>;
 }
 
 /** Returns the patch for an edit. */
@@ -157,14 +159,21 @@ class Writer {
   readonly #nextKept: number[];
   /** The containers in which a marker has been added or moved, and their paths. They need end markers. */
   readonly #rewritten = new Map<Frame, readonly Step[]>();
+  readonly #cut?: Map<string, Delta>;
   #removed?: Map<string, Delta>;
 
-  constructor(codec: Codec, { before: layout, cut = [] }: Edit, region: Region, storesRepairs: boolean) {
+  constructor(codec: Codec, { before: layout, cut }: Edit, region: Region, storesRepairs: boolean) {
     this.#codec = codec;
     this.#layout = layout;
     this.#region = region;
+    this.#cut = cut?.removed;
     this.#storesRepairs = storesRepairs;
-    this.#containers = new Containers(codec, region.matches, storesRepairs, pastedLeaves(cut, region.matches));
+    this.#containers = new Containers(
+      codec,
+      region.matches,
+      storesRepairs,
+      pastedLeaves(cut?.leaves ?? [], region.matches),
+    );
     this.#out = new PatchBuilder(codec, layout, region.start);
 
     const { matches, end } = region;
@@ -200,6 +209,7 @@ class Writer {
       patch: hidden.widen(out.done()),
       moves: hidden.gaps.length > 0 ? [] : out.moves,
       touched: before,
+      removed: () => removedStretches(before, matches),
       changesBlocks: out.changesBlocks,
       refused: out.refused,
     };
@@ -324,7 +334,7 @@ class Writer {
   #insertText(text: Delta) {
     if (text.length === 0) return;
     this.#removed ??= removedStretches(this.#region.before, this.#region.matches);
-    this.#out.insertText(text, this.#removed.get(textOf(text)));
+    this.#out.insertText(text, this.#cut?.get(textOf(text)) ?? this.#removed.get(textOf(text)));
   }
 
   /** Keeps some characters, with the changes that the edit has made to their marks. */
