@@ -59,7 +59,7 @@ func newDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) *di
 	d.options = &pebble.Options{
 		FS: d.files, Logger: pebbleLog{log}, FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableSize: memTableBytes, MemTableStopWritesThreshold: memTables, L0StopWritesThreshold: 100,
-		MaxManifestFileSize: 64 << 10, L0CompactionThreshold: 2 * flushesPerCompaction,
+		MaxManifestFileSize: 8 << 10, L0CompactionThreshold: 2 * flushesPerCompaction,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(tableError{info.Details, info.Path}) },
 			BackgroundError: func(err error) { log.Warn("a flush or compaction failed", "error", err) },
