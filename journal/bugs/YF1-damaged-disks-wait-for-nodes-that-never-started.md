@@ -5,11 +5,15 @@
 **How it shows.** Two nodes are added and not started. A power cut then leaves two or three founders' logs short. The store waits for the two, and starting them ends that.
 If they are removed instead, nothing does. No answer is wrong.
 
-**Cause.** A salvaged replica waits for the nodes that were active when its disk was written, and a node that is repairing ignores `--trust-disk`.
+**Cause.** A salvaged replica waits for the nodes that were active when its disk was written, and a node that was repairing ignored `--trust-disk`.
 
 **Why YE1's fix stays.** Without it confirmed edits are lost, which is worse.
 
-**Attempt.** Honouring `--trust-disk` during a repair, once all voters have reported, brought both cases back on real processes. It is not in the release: it also changes when a
-repairing node may found a cluster, and neither the random tests nor another tester have tried it.
+**What is fixed.** `--trust-disk` ends the wait, once every voter has reported. An earlier attempt was left out because it also changed when a repairing node may
+found a cluster; this one does not. Damage that is found after the start still voids the flag.
 
-**Test.** `TestSalvagedReplicasDoNotWaitForRemovedNodesThatNeverStarted` is expected to fail.
+**Cost.** A damaged node that is started with the flag now begins a recovery, as any other does.
+
+**What is open.** Without the flag the store still waits. No disk records whether a silent node ever ran, and to assume that it did not brings YE1 back.
+
+**Tests.** `TestTrustedDisksThatAreDamagedWaitOnlyForMembers`. `TestSalvagedReplicasDoNotWaitForRemovedNodesThatNeverStarted` is still expected to fail.

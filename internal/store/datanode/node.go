@@ -259,7 +259,7 @@ func (n *Node) open() (_ *run, err error) {
 	r := &run{damaged: make(chan error, 1), loss: make(chan struct{}, 1)}
 	cfg := n.core
 	cfg.Repairing = n.exists(damagedDir)
-	cfg.TrustDisk = cfg.TrustDisk && !cfg.Repairing
+	cfg.TrustDisk = cfg.TrustDisk && (!cfg.Repairing || n.running.Load() == nil) // the operator knew nothing of damage since the start
 	cfg.OnDamage = r.reportDamage
 	if n.cfg.OnLoss != nil {
 		cfg.OnLoss = func() { r.loss <- struct{}{} }

@@ -365,7 +365,16 @@ func (t tally) confirms(earlier tally) bool {
 	return t.mostAreBlank() && earlier.mostAreBlank() || len(t.missing) == 0 && t.furthest.before(earlier.committed)
 }
 
-func (g *replica) trusted() bool { return g.n.TrustDisk && g.n.ticks-g.inquiry.began >= trustAfter }
+func (g *replica) toldNotToWait() bool {
+	return g.n.TrustDisk && g.n.ticks-g.inquiry.began >= trustAfter
+}
+
+func (g *replica) trusted() bool { return g.toldNotToWait() && !g.n.Repairing }
+
+// trustedNotToHaveMoved holds even for a damaged disk. That needs every voter's report, but none from the nodes that elsewhere names.
+func (g *replica) trustedNotToHaveMoved(t tally) bool {
+	return g.toldNotToWait() && len(g.unheard(t.members.voters)) == 0
+}
 
 // conclude acts on the reports, if there are enough of them.
 func (g *replica) conclude() {
@@ -403,7 +412,7 @@ func (g *replica) conclude() {
 		g.endRestartCheck(t)
 	case g.mayDoWithout(t):
 		g.endRestartCheck(t)
-	case g.trusted():
+	case g.trusted() || g.trustedNotToHaveMoved(t):
 		t.term = n.newHistory(max(t.term, g.term))
 		g.endRestartCheck(t)
 	}
