@@ -34,9 +34,17 @@ No rule of merging has changed, and there is no new kind of edit.
 
     STET_BUGS=1 go test ./internal/lab/player -run Laws -laws 5000
 
+With the mends, in 2,000 histories each, 79 break the law of undone moves (EG11) and 13 that of undone formats (EG14). One broke that of paragraphs: bold on moved words
+reached a new paragraph at their old place, which is fixed. None breaks any other.
+
 ## Costs
 
-Measured on the first version, with `stetlab book --scale 0.05 --away`.
+| stored bytes, `stetlab book --scale 0.05` | 1.2, at most | now | 1.2, at rest | now |
+| --- | --: | --: | --: | --: |
+| `--away` | 29,742 | 30,100 | 13,956 | 13,954 |
+| `--hard 10` | 151,928 | 154,443 | 28,781 | 28,885 |
+
+The rules were measured apart on the first version, with `--away`.
 
 | stored bytes | 1.2 | rule 1 alone | rules 1 to 7 |
 | --- | --: | --: | --: |
