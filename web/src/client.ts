@@ -302,6 +302,7 @@ export class Stet {
     for (const manuscript of this.#manuscripts) manuscript.clearError();
     this.#renewal?.watch(tokens[0]);
     this.#images.retry();
+    this.#signatures?.tokenChanged();
     this.#send({ op: "tokens", tokens });
   }
 

@@ -53,7 +53,9 @@ export const storageKeyFor = (url: string, subject?: string) => `stet.signatures
 export class Signatures {
   readonly #options: SignatureOptions;
   readonly #storageKey: string;
-  readonly #firstAttempt: Promise<unknown>;
+  /** With the present token. */
+  #firstAttempt!: Promise<unknown>;
+  #lastAttempt?: Promise<void>;
   readonly #listeners = new Set<() => void>();
   #timer?: ReturnType<typeof setTimeout>;
   #closed = false;
@@ -63,7 +65,12 @@ export class Signatures {
   constructor(options: SignatureOptions) {
     this.#options = options;
     this.#storageKey = storageKeyFor(options.url, readToken(options.token())?.subject);
-    this.#firstAttempt = Promise.race([this.#keepTrying(), new Promise((resolve) => setTimeout(resolve, patience))]);
+    this.#startTrying();
+  }
+
+  /** @internal A laptop that its last token could not certify tries the new one at once. */
+  tokenChanged(): void {
+    if (!this.#closed && !this.#stored()) this.#startTrying();
   }
 
   /**
@@ -133,13 +140,19 @@ export class Signatures {
     return this.#stored();
   }
 
+  #startTrying() {
+    this.#lastAttempt = this.#lastAttempt?.then(() => this.#keepTrying()) ?? this.#keepTrying();
+    this.#firstAttempt = Promise.race([this.#lastAttempt, new Promise((resolve) => setTimeout(resolve, patience))]);
+  }
+
   async #keepTrying() {
+    clearTimeout(this.#timer);
     const pause = await this.#certify().then(
       () => refreshEvery,
       () => retryEvery,
     );
     if (this.#closed) return;
-    this.#timer = setTimeout(() => void this.#keepTrying(), pause);
+    this.#timer = setTimeout(() => (this.#lastAttempt = this.#keepTrying()), pause);
     if (pause === refreshEvery) (this.#timer as { unref?(): void }).unref?.(); // it must not keep Node running
   }
 

@@ -108,3 +108,16 @@ test("a token that a call of the API is refused for is renewed", async (t) => {
   await eventually(() => assert.rejects(stet.fetchFile("indexed", "text")));
   await eventually(() => stet.fetchFile("indexed", "text"), 90_000);
 });
+
+test("a remark is signed as soon as a refused token has been replaced", async (t) => {
+  const stet = laptop(t, { token: server.token("late").replace(/[^.]+$/, "AAAA") });
+  const threads = await stet.threads(await stet.open("signed"));
+  await threads.start(0, 0, "Before.");
+  stet.setToken(server.token("late"));
+  await threads.start(0, 0, "After.");
+  await threads.saved();
+  assert.deepEqual(
+    (await threads.list()).map(({ remarks }) => remarks[0].verified),
+    [false, true],
+  );
+});
