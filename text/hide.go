@@ -116,12 +116,27 @@ func (p *pleading) record(f *fate) (takesContent bool) {
 	takesContent = p.kind == Keep && f.blank
 	if p.window == never {
 		takesContent = takesContent && !f.unsent.any(func(u *plea) bool { return u.kind == Keep })
-		f.unsent = f.unsent.push(p.plea)
+		f.unsent = withoutUndone(f.unsent, p.plea).push(p.plea)
 	} else {
 		f.blank = f.blank && !takesContent
 		f.apply(p.plea)
 	}
 	return takesContent
+}
+
+// withoutUndone drops the latest of some unsent pleas, as far as the next leaves no trace of them: the Hides that it undoes, and
+// the undos among those. Or the list would grow with each deletion and undo, and be replayed for each.
+func withoutUndone(unsent list[*plea], next *plea) list[*plea] {
+	for next.kind == Keep && next.undoes != 0 && !unsent.empty() {
+		last, earlier := unsent.pop()
+		isUndone := last.kind == Hide && last.stamp.Replica == next.undoes
+		isRepeated := last.kind == Keep && last.undoes == next.undoes && last.claim == (Claim{})
+		if !isUndone && !isRepeated {
+			break
+		}
+		unsent = earlier
+	}
+	return unsent
 }
 
 // replaceRun puts a run in the place of one with the same records.
