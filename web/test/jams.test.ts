@@ -111,10 +111,12 @@ test("a token that a call of the API is refused for is renewed", async (t) => {
 
 test("a remark is signed as soon as a refused token has been replaced", async (t) => {
   const stet = laptop(t, { token: server.token("late").replace(/[^.]+$/, "AAAA") });
-  const threads = await stet.threads(await stet.open("signed"));
-  await threads.start(0, 0, "Before.");
+  const doc = await stet.open("signed");
+  await doc.insert(0, "Words.");
+  const threads = await stet.threads(doc);
+  await threads.start(0, 5, "Before.");
   stet.setToken(server.token("late"));
-  await threads.start(0, 0, "After.");
+  await threads.start(0, 5, "After.");
   await threads.saved();
   assert.deepEqual(
     (await threads.list()).map(({ remarks }) => remarks[0].verified),
