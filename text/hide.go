@@ -2,6 +2,7 @@ package text
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/stetsync/stet/delta"
@@ -116,7 +117,7 @@ func (p *pleading) record(f *fate) (takesContent bool) {
 	takesContent = p.kind == Keep && f.blank
 	if p.window == never {
 		takesContent = takesContent && !f.unsent.any(func(u *plea) bool { return u.kind == Keep })
-		f.unsent = withoutUndone(f.unsent, p.plea).push(p.plea)
+		f.unsent = withoutRepeat(f.unsent.push(p.plea))
 	} else {
 		f.blank = f.blank && !takesContent
 		f.apply(p.plea)
@@ -124,19 +125,36 @@ func (p *pleading) record(f *fate) (takesContent bool) {
 	return takesContent
 }
 
-// withoutUndone drops the latest of some unsent pleas, as far as the next leaves no trace of them: the Hides that it undoes, and
-// the undos among those. Or the list would grow with each deletion and undo, and be replayed for each.
-func withoutUndone(unsent list[*plea], next *plea) list[*plea] {
-	for next.kind == Keep && next.undoes != 0 && !unsent.empty() {
-		last, earlier := unsent.pop()
-		isUndone := last.kind == Hide && last.stamp.Replica == next.undoes
-		isRepeated := last.kind == Keep && last.undoes == next.undoes && last.claim == (Claim{})
-		if !isUndone && !isRepeated {
+// withoutRepeat drops an undo and its Hides from some unsent pleas, if the latest do just the same. Or the list would grow with
+// each deletion and undo, and be replayed for each.
+func withoutRepeat(unsent list[*plea]) list[*plea] {
+	undo, rest := unsent.pop()
+	if undo.undoes == 0 || undo.claim != (Claim{}) {
+		return unsent
+	}
+	latest := []*plea{undo}
+	for p := range rest.all() {
+		if p.kind != Hide || p.stamp.Replica != undo.undoes {
 			break
 		}
-		unsent = earlier
+		latest = append(latest, p)
+		_, rest = rest.pop()
 	}
-	return unsent
+	for _, p := range latest {
+		var earlier *plea
+		if earlier, rest = rest.pop(); earlier == nil || !p.repeats(earlier) {
+			return unsent
+		}
+	}
+	for _, p := range slices.Backward(latest) {
+		rest = rest.push(p)
+	}
+	return rest
+}
+
+func (p *plea) repeats(other *plea) bool {
+	return p.kind == other.kind && p.claim == other.claim && p.undoes == other.undoes &&
+		p.stamp.Cut == other.stamp.Cut && p.stamp.Replica == other.stamp.Replica && maps.Equal(p.seen, other.seen)
 }
 
 // replaceRun puts a run in the place of one with the same records.

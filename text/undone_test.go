@@ -16,7 +16,7 @@ func TestUndoneHidesDoNotPileUp(t *testing.T) {
 		made(d.Hide(by, 0, 4, Claim{}))
 		made(d.Unhide(by, passage, by.Replica, Claim{}))
 	}
-	if n := len(d.fate(d.seek(0).run().fate).unsent.slice()); n != 1 {
+	if n := len(d.fate(d.seek(0).run().fate).unsent.slice()); n != 2 {
 		t.Errorf("a letter lists %d unsent edits", n)
 	}
 	for _, e := range unsent {

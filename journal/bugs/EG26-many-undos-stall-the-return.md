@@ -6,7 +6,7 @@
 
 **Cause.** Each character listed all its unsent Hides and Keeps. That list was replayed and copied for each.
 
-**Fix.** An unsent undo takes the place of the Hides that it undoes, and of the undos among them.
+**Fix.** An unsent undo and its Hides take the place of equal ones just before them. A first version kept only the undo. By reading, that would show text which a ninth writer's Hide keeps hidden.
 
 **Cost.** None.
 
