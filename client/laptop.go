@@ -106,6 +106,7 @@ type Laptop struct {
 
 	link      *link        // the connection or the attempt at one, or nil
 	linkErr   error        // see Status.LinkError
+	failures  int          // links that have ended since a manuscript last caught up
 	server    string       // the address that was dialled last
 	online    bool         // as the manuscripts were last told
 	http      *http.Client // for images, once there are any

@@ -70,8 +70,16 @@ func (l *Laptop) hangup() {
 		if k.conn != nil {
 			go k.conn.Close() // with TLS it may wait for the peer
 		}
+		if l.failures++; l.failures == len(l.servers) {
+			for _, m := range l.manuscripts {
+				m.changed()
+			}
+		}
 	}
 }
+
+// isCutOff reports whether the laptop is offline, or has dialled as many servers as it has in vain.
+func (l *Laptop) isCutOff() bool { return l.offline || l.failures >= len(l.servers) }
 
 // ifCurrent runs f, unless the laptop has given the link up, and reports whether it still has it.
 func (l *Laptop) ifCurrent(k *link, f func(now time.Duration)) bool {

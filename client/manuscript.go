@@ -384,7 +384,7 @@ func (m *Manuscript) changed() {
 	l, s := m.laptop, m.status()
 	m.refusal = m.core.Status().Refusal
 	if s.Following {
-		l.renewals = 0
+		l.renewals, l.failures = 0, 0
 	}
 	m.checkImages(s)
 	if (m.discarded || s.Left && !m.owesImages(s)) && m.removed == nil && !l.closed {
