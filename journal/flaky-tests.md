@@ -81,3 +81,8 @@ The first two were reproduced by running 8 to 12 copies at once on eight cores.
 | A comment's box never came (`names.test.ts`) | 1 of 18 | **A bug that lost words.** Empty boxes were cleared by an effect, which runs after painting. It took a box that had been opened meanwhile, so the remark replaced the selected text. They are now cleared when the choice changes. |
 | Clearing a site's data hung (`eviction.test.ts`) | 10 of 200 | Chromium 156 never answered the test's own `indexedDB.databases()`, called while the worker made the database again. The edits were stored each time. Without that call, 0 of 200 hung. I first suspected another build of Chromium, wrongly. |
 | The costliest pins came in the wrong order (`operator.test.ts`) | 1 of 5 | Since deletions are kept for an undo, both of its "costly" pins cost 7 bytes, and the test had passed by a tie. It now types too, and checks the cost. |
+
+## A held network let a new connection through
+
+`moves-random.test.ts` failed twice on a busy machine, with Ben's offline typing in Ann's text. `Network.hold` held only the connections that were open,
+and a laptop that hears nothing dials again. With a sleep of 12 s inside the hold, the typing got through; now that new connections are held too, it does not.

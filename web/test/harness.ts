@@ -146,6 +146,7 @@ export class Network {
   /** Bytes a second on each connection, each way. */
   rate = Infinity;
   #up = true;
+  #holds = false;
   readonly #sockets = new Set<net.Socket>();
 
   static async to(server: { url: string }): Promise<Network> {
@@ -160,6 +161,7 @@ export class Network {
         [far, near],
       ]) {
         network.#sockets.add(a.unref());
+        if (network.#holds) a.cork();
         a.on("error", () => {}).on("close", () => (network.#sockets.delete(a), b.destroy()));
         if (network.rate === Infinity) a.pipe(b);
         else a.pipe(atRate(network.rate)).pipe(b);
@@ -175,11 +177,14 @@ export class Network {
     for (const socket of this.#sockets) socket.unpipe().pause();
   }
 
-  /** Holds back what the open connections carry, until the result is called. */
+  /** Holds back what connections carry until the result is called. That goes for new ones too, since a laptop that hears nothing dials again. */
   hold(): () => void {
-    const held = [...this.#sockets];
-    for (const socket of held) socket.cork();
-    return () => held.forEach((socket) => socket.uncork());
+    this.#holds = true;
+    for (const socket of this.#sockets) socket.cork();
+    return () => {
+      this.#holds = false;
+      for (const socket of this.#sockets) socket.uncork();
+    };
   }
 
   set online(up: boolean) {
