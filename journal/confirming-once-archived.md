@@ -15,3 +15,6 @@ Passes are at least 100 ms apart, so one caller makes at most ten writes a secon
 A bucket adds two of its round trips. Keystrokes do not wait.
 
 If the partition's last pass has failed, or it is 30 s behind, the answer comes at once, with `Stet-Archived: false`. So it does after 15 s of waiting.
+
+**The worst case is many small writes to a slow bucket.** RK1's 1,500 images, four at a time, with 160 ms for each request, took 10 s, and now take 196 s on a
+loaded machine. At first the four writers fell into two groups, each waiting out the other's pass. So a pass now gives those whom the last one answered a moment to rejoin.
