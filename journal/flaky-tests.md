@@ -86,3 +86,8 @@ The first two were reproduced by running 8 to 12 copies at once on eight cores.
 
 `moves-random.test.ts` failed twice on a busy machine, with Ben's offline typing in Ann's text. `Network.hold` held only the connections that were open,
 and a laptop that hears nothing dials again. With a sleep of 12 s inside the hold, the typing got through; now that new connections are held too, it does not.
+
+## A new process got through a cut
+
+In `TestAServerDoesNotTakeUpAnEmptyStoreWhileAnotherAddressIsSilent`, at a load of 250, a server once heard from a node that it was cut off from. The rig listed a process only
+after starting it, and its proxies let an unlisted caller through. That cause is from reading. A proxy now waits for a start that is under way.

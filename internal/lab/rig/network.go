@@ -197,7 +197,9 @@ func (r *Rig) dialer(conn net.Conn) string {
 }
 
 func (p *Process) holds(socketInode uint32) bool {
+	p.forking.Lock() // or its first connections could pass for an outsider's, and cross a cut
 	run := p.running()
+	p.forking.Unlock()
 	if run == nil {
 		return false
 	}

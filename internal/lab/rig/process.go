@@ -33,6 +33,7 @@ type Process struct {
 
 	current  atomic.Pointer[run]
 	starting sync.Mutex // guards heldDown, and is held while it starts
+	forking  sync.Mutex // is held from just before it runs until current says so
 	heldDown bool
 }
 
@@ -117,11 +118,13 @@ func (r *Rig) start(p *Process) error {
 	} else if stdout, err = run.StdoutPipe(); err != nil {
 		return err
 	}
+	p.forking.Lock()
+	defer p.forking.Unlock()
+	r.started.Store(p, true)
 	if err := run.Start(); err != nil {
 		return err
 	}
 	p.current.Store(run)
-	r.started.Store(p, true)
 	go r.watch(p, run, bufio.NewReader(stdout))
 	return nil
 }
