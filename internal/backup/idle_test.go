@@ -14,7 +14,9 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
@@ -62,12 +64,16 @@ func (l *quickLibrary) restart() {
 	l.start()
 }
 
-// write has a laptop add to some manuscripts, delete a letter and leave. More would be hidden first, for some minutes.
+// write has a laptop add to some manuscripts, delete a letter for good and leave. A writer's Delete would hide it first, for some minutes.
 func (l *quickLibrary) write(words string, names ...string) {
 	laptop := l.Laptop(client.Options{})
+	deleteFirst := func(m *replica.Manuscript) error {
+		_, err := m.Delete(0, 1)
+		return err
+	}
 	for _, name := range names {
 		m := l.Synced(laptop, name)
-		apitest.Must(0, errors.Join(m.Insert(0, words), m.Delete(0, 1), m.Leave(l.Ctx)))
+		apitest.Must(0, errors.Join(m.Insert(0, words), inside.Do(m, deleteFirst), m.Leave(l.Ctx)))
 	}
 	apitest.Must(0, laptop.Close())
 }
