@@ -70,3 +70,4 @@ A fence is two more edits. A book now stays loosely packed for ten minutes after
   would have been refused, and co-editors' watchers saw it. The search for versions also took hidden characters for length, and missed the loss of a short text.
 - **Our guess that rule 3 made kept words stray** (12 of 2,000). In all twelve short histories that were read, both neighbours had been moved away, and the word stayed where it would have had it never been hidden.
   The test now excuses just that, and allows no other stray within the grace, where it allowed 1%.
+- **A mend that took a record with no name for the words' origin.** Whether that is kept depends on the pins, so one random history wrote another mend under another policy. It now passes over those.

@@ -64,7 +64,7 @@ func (d *Doc) Origin(c Crossing, pos int) (origin int, parted bool) {
 		return 0, false
 	}
 	typed := at.run().stamp
-	for at = at.preceding(); at.run().id != sentinel.id && typed.less(at.run().stamp); { // it has passed over these
+	for at = at.preceding(); at.run().id != sentinel.id && (typed.less(at.run().stamp) || !d.isNamed(at.run())); { // it has passed over these, or a cut may drop them
 		at = at.preceding()
 	}
 	r := at.run()

@@ -108,7 +108,7 @@ func (d *Doc) LookAtBlockEnds(types Types) Mend {
 				continue
 			}
 			last, ok := d.named(e.Name, e.Cut, false)
-			if !ok || !last.run().visible() {
+			if !ok {
 				continue
 			}
 			_, now := d.values(last.run().format, e.was.Type)

@@ -65,6 +65,23 @@ func TestEditsMadeApartMergeAsMeant(t *testing.T) {
 			ann.on("fox", "mark", "bold")
 			ben.on("fox", "enter", "¶New")
 		}},
+		"bold grows past a deleted full stop": {"¶One.¶End", "¶{bold:One two}¶End", func(ann, ben *hand) {
+			ann.on("One.", "mark", "bold")
+			ben.on("One.", "type", " two")
+			ben.on(".", "backspace", "")
+		}},
+		"a replaced full stop stays": {"¶He left now.", "¶He now left!", func(ann, ben *hand) {
+			ann.on(" now", "move", "He")
+			ben.on(".", "replace", "!")
+		}},
+		"a letter added after Backspace follows its word": {"¶A cat sat¶End", "¶A¶End cats", func(ann, ben *hand) {
+			ann.on(" cat", "move", "End")
+			ben.on(" sat", "retype", "s")
+		}},
+		"a moved Chinese sentence outlives a replacement": {"¶天黑。去北京。你呢¶完", "¶不走¶完去北京。", func(ann, ben *hand) {
+			ann.patch(1, 9, unspell("不走"), view.Manner{})
+			ben.did(ben.byHand().Move(4, 4, 12, view.Manner{}))
+		}},
 		"unlinking spares a new link": {"¶See {link=a:this}¶End", "¶See this¶{link=b:New}¶End", func(ann, ben *hand) {
 			ann.on("this", "mark", "-link")
 			ben.on("this", "enter", "¶{link=b:New}")
@@ -192,6 +209,13 @@ func TestUndoGoesByIdentity(t *testing.T) {
 		"a format comes off what was typed under it": {"¶The old red fox ran¶End", func(b *table, ann, ben *hand) {
 			ben.on("The ", "type", "old ")
 			ann.on("The red fox", "mark", "link=x")
+			b.merge()
+			ann.undo()
+		}},
+		"but not off a co-editor's own": {"¶The red, {bold:big}¶{bold:New} fox ran¶End", func(b *table, ann, ben *hand) {
+			ann.on("red", "mark", "bold")
+			b.merge()
+			ben.on("red", "enter", ", {bold:big}¶{bold:New}")
 			b.merge()
 			ann.undo()
 		}},
