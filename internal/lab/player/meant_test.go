@@ -82,6 +82,10 @@ func TestEditsMadeApartMergeAsMeant(t *testing.T) {
 			ann.patch(1, 9, unspell("不走"), view.Manner{})
 			ben.did(ben.byHand().Move(4, 4, 12, view.Manner{}))
 		}},
+		"a replacement stays in its first block": {"¶Was dark¶Two¶End", "¶Was late¶End¶Two", func(ann, ben *hand) {
+			ann.on("dark¶Two", "replace", "late")
+			ben.on("¶Two", "move", "End")
+		}},
 		"unlinking spares a new link": {"¶See {link=a:this}¶End", "¶See this¶{link=b:New}¶End", func(ann, ben *hand) {
 			ann.on("this", "mark", "-link")
 			ben.on("this", "enter", "¶{link=b:New}")
@@ -216,6 +220,20 @@ func TestUndoGoesByIdentity(t *testing.T) {
 			ann.on("red", "mark", "bold")
 			b.merge()
 			ben.on("red", "enter", ", {bold:big}¶{bold:New}")
+			b.merge()
+			ann.undo()
+		}},
+		"a move takes back none that followed it": {"¶The red fox¶End ran", func(b *table, ann, ben *hand) {
+			ann.on(" red", "move", "End")
+			b.merge()
+			ben.on(" ran", "move", "End red")
+			b.merge()
+			ann.undo()
+		}},
+		"words return after a split before them": {"¶The ¶red fox ran¶End", func(b *table, ann, ben *hand) {
+			ann.on("red ", "delete", "")
+			b.merge()
+			ben.on("The ", "enter", "¶")
 			b.merge()
 			ann.undo()
 		}},
