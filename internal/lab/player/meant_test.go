@@ -291,3 +291,24 @@ func TestACursorKeepsToHiddenWordsThroughACut(t *testing.T) {
 		t.Errorf("the cursor is at %d", cursor.Pos())
 	}
 }
+
+func TestALetterAddedToACorrectedWordFollowsItsMove(t *testing.T) {
+	knownbug.Open(t, "QD2", "got  ¶Ones.¶End cat")
+	inEveryOrder(t, "¶One dog.¶End", func(ann, ben *hand) {
+		ann.on("dog", "replace", "cat")
+		ann.merge()
+		ann.on(" cat", "move", "End")
+		ben.on("cat", "type", "s")
+	}, reads("¶One.¶End cats"))
+}
+
+func TestTheSmallerMoveWinsInTextThatWasMovedBefore(t *testing.T) {
+	knownbug.Open(t, "QD5", "got  ¶Two¶Three¶A long tail¶End")
+	inEveryOrder(t, "¶A¶Two¶Three¶End", func(ann, ben *hand) {
+		ann.on("¶A", "move", "Two")
+		ann.on("¶A", "type", " long tail")
+		ann.merge()
+		ben.on("¶A long tail", "move", "Three")
+		ann.on(" long tail", "move", "End")
+	}, reads("¶Two¶Three¶A¶End long tail"))
+}
