@@ -130,7 +130,8 @@ export class Threads {
     const words = given.id && length === 0 ? "" : doc.quote(at, length);
     const { id = newId(), quote = words } = given;
     // The mark is set at once, while the positions hold.
-    const provisional = given.id ? newId() : id; // a given id may prove to be another thread's
+    // If the id is on words already, a refusal must be able to tell those from these.
+    const provisional = given.id && length > 0 && this.#mayHighlight(id) ? newId() : id;
     const marked = length > 0 && doc.edit(highlight(provisional, at, words), { undoable: false });
     try {
       await Promise.all([this.#act({ kind: "start", thread: id, text, quote }), marked]);
@@ -138,7 +139,7 @@ export class Threads {
       if (length > 0) await this.#unhighlight(provisional);
       throw error;
     }
-    if (length > 0 && given.id) await this.#unhighlight(provisional, { [id]: true });
+    if (provisional !== id) await this.#unhighlight(provisional, { [id]: true });
     return id;
   }
 
@@ -190,6 +191,11 @@ export class Threads {
     this.#listeners.clear();
     await this.#last;
     await this.manuscript.close();
+  }
+
+  #mayHighlight(thread: string): boolean {
+    const hasIt = ({ attributes }: Delta[number]) => [attributes?.comment].flat().includes(thread);
+    return this.#doc.status.marksHidden || this.#doc.delta().some(hasIt);
   }
 
   #changed() {

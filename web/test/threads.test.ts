@@ -120,3 +120,11 @@ test("a start that is refused leaves the thread with that id on its own words", 
   await assert.rejects(threads.start(14, 6, "Keep this.", { id: "rule" }), /in use/);
   assert.deepEqual((await threads.list())[0].ranges, [{ at: 1, length: 5 }]);
 });
+
+test("a thread with its own id is on its words at once, and after their deletion is undone", async (t) => {
+  await server.api("PUT", "hurried", "/content?format=markdown", "One two three.");
+  const { doc, threads } = await open(t, "hurried", server.token("Ann"));
+  await Promise.all([threads.start(5, 3, "Why?", { id: "why" }), doc.delete(4, 5)]);
+  await doc.undo();
+  assert.deepEqual((await threads.list())[0].ranges, [{ at: 5, length: 3 }]);
+});
