@@ -38,6 +38,11 @@ test-slow-go: browser-tools
 test-slow-browser: browser-tools
 	cd web && npm run --silent test-files -- test/slow/*.test.ts
 
+# Open bugs, on the built programs. Each is expected to fail; see testdata/cases.
+.PHONY: test-cases
+test-cases: browser-tools
+	testdata/cases/run
+
 # The slow test of random imports, at its full length. It takes about a quarter of an hour of processor time.
 .PHONY: soak-imports
 soak-imports:

@@ -116,6 +116,18 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Anchors that last](lasting-anchors.md) | How does a program find its words again, with no pin? | |
 | [Drafts](drafts.md) | Where does a half-written comment live? | |
 
+## The fixes of 1.3
+
+| entry | question |
+| --- | --- |
+| [What writers mean](what-writers-mean.md) | Which edits does an undo, a paste, a move or a format write? |
+| [One action, one verdict](one-action-one-verdict.md) | Which suggestions are settled together? |
+| [Mending after a merge](mending-after-a-merge.md) | Who puts a torn table right? |
+| [Node's database](nodes-database.md) | What replaced LevelDB? |
+| [One writer](one-writer.md) | Who may write to an archive? |
+| [Confirming once archived](confirming-once-archived.md) | Which calls wait for the archive? |
+| [What they cost](what-the-fixes-of-1.3-cost.md) | Are keys or cuts slower, or books larger? |
+
 ## Testing
 
 | entry | question | replaced by |
