@@ -151,7 +151,9 @@ func TestAllThatCanBeUndoneComesBackAsItselfAndTheRestIsLetGo(t *testing.T) {
 		ann.did(ann.Undo())
 	}
 	ann.reads(strings.Repeat("-", passages-maxSteps) + strings.Repeat("ab-", maxSteps))
-	if slices.ContainsFunc(ann.edits[made:], func(e text.Edit) bool { return e.Kind != text.Keep && e.Kind != text.Hide }) {
+	if slices.ContainsFunc(ann.edits[made:], func(e text.Edit) bool {
+		return e.Kind != text.Keep && (e.Kind != text.Hide || e.Claim.Size != text.MaxTick)
+	}) {
 		t.Error("an undo has typed its text again")
 	}
 }

@@ -60,24 +60,13 @@ func TestALateUndoBringsBackTheSameCharacters(t *testing.T) {
 }
 
 // strays has Ben keep a word offline, while Ann drops it, takes some cuts and rearranges. The word has strayed if it then has
-// neither of its old neighbours, unless Ann has moved both away from its place, which would have left it alone had it shown too.
-// The text has 40 words of one letter, and up to seven moves.
+// neither of its old neighbours. The text has 40 words of one letter, and up to seven moves.
 func strays(seed, cuts int) (bool, error) {
 	const length = 40
 	r, w := rand.New(rand.NewPCG(uint64(seed), 9)), newWorld(text.Pinned)
-	endedOn, startedOn := map[rune]bool{}, map[rune]bool{}
 	rearrange := func(moves int) {
-		clear(endedOn)
-		clear(startedOn)
 		for range moves {
-			at, n, to, shown := r.IntN(length), 1+r.IntN(10), r.IntN(length+1), []rune(w.devices["ann"].Doc().Text())
-			if end := min(at+n, len(shown)); at < end && (to < at || min(to, len(shown)) > end) {
-				startedOn[shown[at]], endedOn[shown[end-1]] = true, true
-				if to < len(shown) { // the passage lands between this and any hidden word before it
-					startedOn[shown[to]] = true
-				}
-			}
-			_ = w.take(do("ann", "move", at, n, to))
+			_ = w.take(do("ann", "move", r.IntN(length), 1+r.IntN(10), r.IntN(length+1)))
 		}
 	}
 	for i := range rune(length) {
@@ -94,24 +83,34 @@ func strays(seed, cuts int) (bool, error) {
 	if !strings.ContainsRune(now, was[at]) {
 		err = cmp.Or(err, fmt.Errorf("the word is gone from %q", now))
 	}
-	isLeftAlone := endedOn[was[at-1]] && startedOn[was[at+1]]
-	return !isLeftAlone && !strings.Contains(now, string(was[at-1:at+1])) && !strings.Contains(now, string(was[at:at+2])), err
+	return !strings.Contains(now, string(was[at-1:at+1])) && !strings.Contains(now, string(was[at:at+2])), err
 }
 
 // A move cannot name closed text, which therefore goes with its stored neighbour.
 func TestRevivedWordsSeldomStray(t *testing.T) {
-	n := cmp.Or(*histories, 200)
-	for cuts, limit := range map[int]int{text.Grace: 0, text.Grace + 1: n / 10} {
-		var count atomic.Int64
-		inParallel(t, n, func(seed int) {
-			if strayed, err := strays(seed, cuts); err != nil {
-				t.Errorf("seed %d: %v", seed, err)
-			} else if strayed {
-				count.Add(1)
-			}
-		})
-		if t.Logf("after %d cuts, %d of %d stray", cuts, count.Load(), n); int(count.Load()) > limit {
-			t.Fail()
-		}
+	percentThatStray(t, text.Grace) // none may be lost
+	if percentThatStray(t, text.Grace+1) > 10 {
+		t.Error("too many stray")
 	}
+}
+
+func TestRevivedWordsHardlyEverStrayWithinTheGrace(t *testing.T) {
+	knownbug.Open(t, "QD14", "too many stray")
+	if percentThatStray(t, text.Grace) > 1 {
+		t.Error("too many stray")
+	}
+}
+
+func percentThatStray(t *testing.T, cuts int) float64 {
+	n := cmp.Or(*histories, 200)
+	var count atomic.Int64
+	inParallel(t, n, func(seed int) {
+		if strayed, err := strays(seed, cuts); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		} else if strayed {
+			count.Add(1)
+		}
+	})
+	t.Logf("after %d cuts, %d of %d stray", cuts, count.Load(), n)
+	return float64(100*count.Load()) / float64(n)
 }

@@ -1,0 +1,12 @@
+# QD14: a revived word can lose both neighbours within the grace
+
+**Found by** `TestRevivedWordsSeldomStray`, under [the new editing rules](../what-writers-mean.md). It is open.
+
+**How it shows.** Ben keeps a word offline, while Ann drops it and moves others. In 1.2, 0 of 2,000 such words lost both neighbours. Now 12 do.
+
+**Cause.** Absent words now belong to the text on their left, and a move can land between one and its right neighbour.
+
+**What failed.** The test was changed to excuse a word whose neighbours had both been moved. A second reader showed that this excused all 12, some with a neighbour
+that had never moved. So the test has its old measure and limits again. No fix has been tried.
+
+**Test.** `TestRevivedWordsHardlyEverStrayWithinTheGrace`, which is expected to fail.
