@@ -127,6 +127,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [One writer](one-writer.md) | Who may write to an archive? |
 | [Confirming once archived](confirming-once-archived.md) | Which calls wait for the archive? |
 | [What they cost](what-the-fixes-of-1.3-cost.md) | Are keys or cuts slower, or books larger? |
+| [A second reading](second-reading-of-1.3.md) | What did they break, and which tests became weaker? |
 
 ## Testing
 
