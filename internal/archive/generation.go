@@ -104,6 +104,7 @@ type setting struct {
 	// Either of these lets the store begin one generation in an archive that is not its own.
 	Supersedes bool      `json:"supersedes,omitempty"`
 	Restored   *restored `json:"restored,omitempty"`
+	Unanswered bool      `json:"unanswered,omitempty"` // it has knocked since, in vain
 
 	end store.Pos
 }
@@ -182,7 +183,7 @@ func LastLocation(ctx context.Context, st store.Store) (string, error) {
 
 // Supersede lets a store begin a new generation, whatever its archive holds. That is deleted once the new one is whole.
 func Supersede(ctx context.Context, st store.Store) error {
-	return changeSetting(ctx, st, func(s *setting) { s.Supersedes = true })
+	return changeSetting(ctx, st, func(s *setting) { s.Supersedes, s.Unanswered = true, false })
 }
 
 var (
@@ -303,6 +304,9 @@ func (s *shipper) join(ctx context.Context) (standing, error) {
 
 // begin records a new generation in the store. The conditional append lets only one of the nodes do so.
 func (s *shipper) begin(ctx context.Context, now standing) error {
+	if now.mustKnock() {
+		return errMustKnock
+	}
 	if err := s.checkStaysLocked(ctx, now.listing); err != nil {
 		return err
 	}

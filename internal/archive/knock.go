@@ -6,11 +6,15 @@ import (
 	"errors"
 	"io/fs"
 	"time"
+
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
 )
 
 // A copy of a disk looks like that disk, and an idle cluster leaves its archive as still as a stopped one does. So a store that
 // starts knocks. A cluster that is running answers with a manifest, and the copy is then behind the archive.
-// This guards only against copies. A restored store needs the operator's word, whether or not anybody answers.
+// A restored store knocks too. Silence does not let it in, since it needs the operator's word; but an answer takes that word back.
 
 // knockPatience is how many times Config.Every a running cluster has to answer.
 const knockPatience = 4
@@ -18,9 +22,107 @@ const knockPatience = 4
 // knockName is among the manifests, so that it is deleted with its generation.
 func knockName(g Generation) string { return place{g, 0}.manifests() + "knock" }
 
+// answerName holds the history of a store that was knocked at while it could publish no manifest.
+func answerName(g Generation) string { return place{g, 0}.manifests() + "answer" }
+
 // Knock asks whoever is writing a generation for a new manifest, and returns how long that may take.
 func Knock(ctx context.Context, cfg Config, g Generation) (time.Duration, error) {
 	return knockPatience * cmp.Or(cfg.Every, DefaultEvery), cfg.Objects.Put(ctx, knockName(g), magic)
+}
+
+var errMustKnock = errors.New("the store has yet to find out whether another cluster is still writing the archive")
+
+// mustKnock reports whether the store has the operator's word to follow another's generation, and has yet to try that word.
+func (s *standing) mustKnock() bool {
+	isOwn := func(b begun) bool { return b.Generation == s.newest() }
+	return (s.Supersedes || s.Restored != nil) && !s.Unanswered && len(s.all) > 0 && s.last(isOwn) == nil
+}
+
+// KnockToTakeOver does nothing unless a store is about to take another's archive over. It then takes some seconds, and if a
+// cluster answers, the store is told ErrForeign from then on. Call gives each step its context.
+func KnockToTakeOver(env host.Env, st store.Store, cfg Config, call func(step func(context.Context) error) error) error {
+	var s standing
+	var before reply
+	var patience time.Duration
+	err := call(func(ctx context.Context) (err error) {
+		if s, err = readStanding(ctx, cfg.Objects, st, cfg.Location); err != nil || !s.mustKnock() {
+			return err
+		}
+		if before, err = readReply(ctx, cfg.Objects, s.newest()); err == nil {
+			patience, err = Knock(ctx, cfg, s.newest())
+		}
+		return err
+	})
+	if err != nil || !s.mustKnock() {
+		return err
+	}
+	env.Sleep(patience)
+	return call(func(ctx context.Context) error {
+		after, err := readReply(ctx, cfg.Objects, s.newest())
+		if err != nil {
+			return err
+		}
+		return changeSetting(ctx, st, func(s *setting) {
+			if s.Unanswered = after.pass <= before.pass && before.answer.Includes(after.answer); !s.Unanswered {
+				s.Supersedes, s.Restored = false, nil
+			}
+		})
+	})
+}
+
+// A reply is all that changes when a knock is answered.
+type reply struct {
+	pass   uint64
+	answer store.History
+}
+
+func readReply(ctx context.Context, objects Objects, g Generation) (r reply, err error) {
+	if r.pass, err = (place{g, 0}).highestPass(ctx, objects); err == nil {
+		r.answer, err = readAnswer(ctx, objects, g)
+	}
+	return r, err
+}
+
+// readAnswer takes one that has rotted for none, since the next knock replaces it.
+func readAnswer(ctx context.Context, objects Objects, g Generation) (store.History, error) {
+	data, err := objects.Get(ctx, answerName(g))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	r := wire.Checked(data)
+	if history := store.ReadHistory(&r); r.Done() == nil {
+		return history, nil
+	}
+	return nil, nil
+}
+
+// answerMeanwhile answers a knock while the passes do not get as far as listen, as in a first upload.
+func (s *shipper) answerMeanwhile() error {
+	s.mu.Lock()
+	g, isPassing := s.writing, s.env.Now()-s.current < 3*s.cfg.Every/2
+	if s.mu.Unlock(); isPassing || g == (Generation{}) {
+		return nil
+	}
+	if _, err := s.get(knockName(g)); err != nil {
+		return err
+	}
+	if err := s.putAnswer(g); err != nil {
+		return err
+	}
+	return cmp.Or(s.delete(knockName(g)), s.putAnswer(g)) // again, for anybody who has knocked since the first
+}
+
+func (s *shipper) putAnswer(g Generation) error {
+	var trail store.Trail
+	err := s.call(func(ctx context.Context) error {
+		return changeSetting(trail.Follow(ctx), s.host.Store, func(*setting) {}) // no copy has this record
+	})
+	if err != nil {
+		return err
+	}
+	var w wire.Writer
+	trail.Seen().Write(&w)
+	return s.put(answerName(g), w.Sum())
 }
 
 // listen has the first partition publish a manifest if anybody has knocked. A busy one need not look.

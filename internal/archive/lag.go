@@ -3,8 +3,6 @@ package archive
 import (
 	"context"
 	"time"
-
-	"github.com/stetsync/stet/internal/host"
 )
 
 // A partition's next owner may be unable to ask the archive how far that has got. So while it is behind, the store says since when.
@@ -20,18 +18,6 @@ func (s *shipper) inheritLag(stored setting) {
 		s.current, s.isLagNoted = min(s.current, s.env.Now()-s.env.Wall().Sub(since)), true
 	}
 	s.knowsLag = true
-}
-
-// watchLag runs beside the passes, since one of those may take long to fail.
-func (s *shipper) watchLag() {
-	s.env.After(notedLag*s.cfg.Every, func() {
-		if !s.stopped.Load() {
-			s.env.Go(func() {
-				_ = host.Caught(s.noteLag) // it is tried again
-				s.watchLag()
-			})
-		}
-	})
 }
 
 func (s *shipper) noteLag() error {

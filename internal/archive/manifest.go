@@ -202,6 +202,11 @@ func ReadHead(ctx context.Context, objects Objects, g Generation, partition int)
 	for _, c := range m.cursors {
 		head.History = merged(head.History, c.seen)
 	}
+	if err == nil && partition == 0 {
+		var answer store.History
+		answer, err = readAnswer(ctx, objects, g)
+		head.History = merged(head.History, answer)
+	}
 	return head, err
 }
 

@@ -64,6 +64,11 @@ func (s *shipper) openMirror() (*mirror, error) {
 		}
 		return err
 	})
+	if errors.Is(err, errMustKnock) {
+		if err = KnockToTakeOver(s.env, s.host.Store, s.cfg, s.call); err == nil {
+			return s.openMirror()
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

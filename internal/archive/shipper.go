@@ -36,6 +36,7 @@ type shipper struct {
 	ended                time.Duration // the last pass
 	writers              int           // how many were waiting then
 	waiting              []*waiter
+	writing              Generation // once it is known
 	published            uint64
 	current              time.Duration // a restore would have all that was confirmed by then
 	failure, tidyFailure error
@@ -57,7 +58,22 @@ func (a *Archiver) newShipper(partition int, marks Marks, cfg Config) *shipper {
 func (s *shipper) start() {
 	s.shippers[s.partition] = s
 	s.schedule(s.env.Now())
-	s.watchLag()
+	s.besidePasses(notedLag*s.cfg.Every, s.noteLag)
+	if s.partition == 0 {
+		s.besidePasses(s.cfg.Every, s.answerMeanwhile)
+	}
+}
+
+// besidePasses repeats some work until the shipper stops, since a pass may take long to end or to fail.
+func (s *shipper) besidePasses(pause time.Duration, work func() error) {
+	s.env.After(pause, func() {
+		if !s.stopped.Load() {
+			s.env.Go(func() {
+				_ = host.Caught(work) // it is tried again
+				s.besidePasses(pause, work)
+			})
+		}
+	})
 }
 
 // handOver starts the successor. The caller holds the lock.
@@ -208,6 +224,9 @@ func (s *shipper) pass() (err error) {
 		if s.mirror, err = s.openMirror(); err != nil {
 			return err
 		}
+		s.mu.Lock()
+		s.writing = s.mirror.generation
+		s.mu.Unlock()
 	}
 	if err = s.mirror.catchUp(); errors.Is(err, errVanished) {
 		err = s.mirror.catchUp()

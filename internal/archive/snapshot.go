@@ -137,7 +137,7 @@ func (s *Snapshot) AllowNext(ctx context.Context, st store.Store) error {
 	from := &restored{Generation: s.Generation, Passes: s.passes, Newest: s.newest}
 	return changeSetting(ctx, st, func(s *setting) {
 		if len(s.Begun) == 0 {
-			s.Restored = from
+			s.Restored, s.Unanswered = from, false
 		}
 	})
 }

@@ -116,6 +116,11 @@ func (w *Witness) generation() (g archive.Generation, _ error) {
 // disks are not copies of those of a cluster that is running.
 func (w *Witness) hear() (store.History, error) {
 	generation, history, err := w.compare()
+	if err == nil && generation == (archive.Generation{}) {
+		if err = archive.KnockToTakeOver(w.Host.Env, blamedStore{w.Host.Store}, w.Archive, w.call); err == nil {
+			generation, history, err = w.compare()
+		}
+	}
 	if err == nil && !w.hasKnocked && generation != (archive.Generation{}) {
 		var patience time.Duration
 		err = w.call(func(ctx context.Context) (err error) {
@@ -157,6 +162,9 @@ func (w *Witness) compareWith(generation archive.Generation) (history store.Hist
 	}
 	for partition, head := range heads {
 		if !history.Includes(head.History) && !flaw.Planted(flaw.BlindWitness) {
+			if head.Pass == 0 {
+				return nil, fmt.Errorf("%w, to which a first upload is under way", archive.ErrBehind)
+			}
 			return nil, fmt.Errorf("%w, which has partition %d as of %s", archive.ErrBehind, partition, head.Time.Format(time.RFC3339))
 		}
 	}

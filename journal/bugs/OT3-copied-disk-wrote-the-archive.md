@@ -12,4 +12,15 @@
 
 **Test.** `TestACopyOfARunningServicesDiskIsKeptOutOfItsArchive`, `TestAnIdleClusterAnswersEachKnock`, `TestAnotherWriterIsReported`.
 
-**Not solved.** If the original is stopped, cut off from the archive for those seconds, or still in its first upload, the copy gets in.
+**A second fix.** Only a pass could answer, so a cluster was silent during its first upload, or while its passes failed. It now answers beside them:
+it appends a record to its store, and puts that record's position in the archive. That costs one request a second while it is behind. `TestAClusterAnswersDuringItsFirstUpload`.
+
+**No fix is possible for the rest.** If the original is stopped, or cut off from the archive, the copy gets in. Take a service that has crashed and restarts, and a copy of its
+whole disk that starts while it is silent. Both have the same bytes and flags, and get the same answers from the archive. The first must go on unattended, so the second does.
+
+| option | why not |
+| --- | --- |
+| Tie the directory to an inode or a machine's id | A snapshot of a machine has both, and a volume that moves to a new pod or host loses them. |
+| A generation for each cold start | Every restart would upload everything, and a restore would still take the copy's. |
+
+The original then keeps its disks, and says that another store has written there. `TestACopyOfAStoppedStoreIsKeptOut` is expected to fail.

@@ -1,0 +1,88 @@
+package archive
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// meanwhile is an Env that does some work in place of sleeping.
+type meanwhile struct {
+	host.Env
+	work func()
+}
+
+func (m meanwhile) Sleep(time.Duration) { m.work() }
+
+// mayTakeOver has a store knock while the rig's cluster does some work.
+func (r *rig) mayTakeOver(st store.Store, work func() error) bool {
+	s := r.shippers[0]
+	r.ok(KnockToTakeOver(meanwhile{s.env, func() { r.ok(work()) }}, st, s.cfg, s.call))
+	_, err := Check(r.Context(), r.objects, st, "here")
+	if !errors.Is(err, ErrForeign) {
+		r.ok(err)
+	}
+	return err == nil
+}
+
+func TestAnAnswerTakesTheOperatorsWordBack(t *testing.T) {
+	for _, source := range []string{"archive", "backup"} {
+		t.Run(source, func(t *testing.T) {
+			r := newRig(t)
+			r.ok(r.tidy())
+			restored := new(store.Memory)
+			allow := func() {
+				snapshot, err := Open(t.Context(), r.objects, nil)
+				if r.ok(err); source == "archive" {
+					r.ok(snapshot.AllowNext(t.Context(), restored))
+				} else {
+					r.ok(Supersede(t.Context(), restored))
+				}
+			}
+			if allow(); r.mayTakeOver(restored, r.pass) {
+				t.Error("it may take over from an idle cluster that answers")
+			}
+			if allow(); !r.mayTakeOver(restored, func() error { return nil }) {
+				t.Error("told so again, it may not take over from one that has stopped")
+			}
+		})
+	}
+}
+
+func TestAClusterAnswersDuringItsFirstUpload(t *testing.T) {
+	r := newRig(t)
+	r.fill(20)
+	r.objects.fails = func(name string) bool { return strings.Contains(name, "/packs/") }
+	if r.pass() == nil {
+		t.Fatal("the upload was not to end")
+	}
+	s := r.shippers[0]
+	copied, err := r.store.History(t.Context())
+	r.ok(errors.Join(err, second(Knock(t.Context(), s.cfg, s.writing)), s.answerMeanwhile()))
+	head, err := ReadHead(t.Context(), r.objects, s.writing, 0)
+	if r.ok(err); copied.Includes(head.History) {
+		t.Error("a copy of the disk still has all that the archive has")
+	}
+	restored := new(store.Memory)
+	if r.ok(Supersede(t.Context(), restored)); r.mayTakeOver(restored, s.answerMeanwhile) {
+		t.Error("a restored store may take over")
+	}
+}
+
+func TestACopyOfAStoppedStoreIsKeptOut(t *testing.T) {
+	knownbug.Open(t, "OT3", "the copy passes for the original")
+	r := newRig(t)
+	r.ok(r.pass())
+	s := r.shippers[0]
+	copied, err := r.store.History(t.Context())
+	r.ok(errors.Join(err, second(Knock(t.Context(), s.cfg, s.writing))))
+	head, err := ReadHead(t.Context(), r.objects, s.writing, 0)
+	if r.ok(err); copied.Includes(head.History) {
+		t.Error("the copy passes for the original")
+	}
+}
