@@ -26,6 +26,7 @@ func (r *rig) supersede() (words []byte) {
 	r.store = new(store.Memory)
 	r.ok(Supersede(r.Context(), r.store))
 	r.takeOver()
+	r.mayTakeOver(r.store, func() error { return nil }) // as the witness asks
 	return words
 }
 
