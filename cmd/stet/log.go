@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/stetsync/stet/internal/auth"
 )
 
 const (
@@ -24,7 +26,7 @@ func nodeLogger(cmd *cobra.Command, level slog.Level) *slog.Logger {
 }
 
 // A logQueue writes lines in order. While its reader keeps up, Write waits for it, so that the last words before a crash get out.
-// Otherwise they wait, and those beyond logBacklog are only counted.
+// Otherwise they wait, and those beyond logBacklog are only counted. Revocations always wait, since a restore reads them here.
 type logQueue struct {
 	out io.Writer
 
@@ -36,7 +38,7 @@ type logQueue struct {
 
 func (q *logQueue) Write(line []byte) (int, error) {
 	q.mu.Lock()
-	if len(q.lines) < logBacklog {
+	if len(q.lines) < logBacklog || auth.IsLoggedRevocation(string(line)) {
 		q.lines = append(q.lines, bytes.Clone(line))
 	} else {
 		q.dropped++

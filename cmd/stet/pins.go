@@ -29,7 +29,7 @@ func (c *pinChoice) addFlags(cmd *cobra.Command) {
 
 func (c *pinChoice) query(cmd *cobra.Command) url.Values {
 	query := url.Values{}
-	if c.subject != "" {
+	if cmd.Flags().Changed("subject") {
 		query.Set("subject", c.subject)
 	}
 	if cmd.Flags().Changed("silent-days") {
@@ -68,6 +68,8 @@ func init() {
 			"  stet retire --silent-days 180",
 	}, func(r *remote, args []string) error {
 		switch query := retired.query(r.Command); {
+		case r.Flags().Changed("everywhere") && everywhere == "", query.Has("subject") && retired.subject == "":
+			return errors.New("--everywhere and --subject must not be empty; nothing was retired")
 		case len(args) == 0 && everywhere != "":
 			return retireEverywhere(r, "laptops/"+url.PathEscape(everywhere)+"?"+query.Encode())
 		case len(args) == 0 && len(query) > 0:

@@ -39,6 +39,7 @@ import (
 // `stet serve` both.
 type serverOptions struct {
 	server.Config
+	monitors                  monitors
 	listen, cert, key, policy string
 	profile                   bool
 	cutMemoryMiB              uint
@@ -62,12 +63,12 @@ func (o *serverOptions) registerRelay(f *pflag.FlagSet) {
 func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 	f.IntVar(&o.Partitions, "partitions", 0, "for the cluster's life; each node should lead at least one (default: what the cluster has; for a new one, 24 or more, or 4 on one machine)")
 	f.StringVar(&o.policy, "compaction", "pinned", "which old cuts to honour: pinned, settled or off")
-	f.DurationVar(&o.EraseWithin, "erase-within", partition.DefaultEraseWithin, "how long deleted text may stay stored")
+	spanVar(f, &o.EraseWithin, "erase-within", partition.DefaultEraseWithin, "how long deleted text may stay stored")
 	f.DurationVar(&o.Settle, "settle", partition.DefaultSettle, "cut a manuscript that has been quiet this long, if that frees anything")
 	// --pin-limit frees what absent laptops keep stored: a full-size book took 169 kB with none, and 811 kB with 10
 	// (journal/settled-or-pinned.md). The flag's own gain was not measured. It is off because a laptop without its pin
 	// no longer merges exactly. Turn it on if laptops that never return add up. See journal/expiring-pins.md.
-	f.DurationVar(&o.PinLimit, "pin-limit", 0, "release any laptop's pin after this long a silence, so that its edits take the fallback (default: never)")
+	spanVar(f, &o.PinLimit, "pin-limit", 0, "release any laptop's pin after this long a silence, so that its edits take the fallback (default: never)")
 	f.Float64Var(&o.CutShare, "cut-share", partition.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
 	f.IntVar(&o.CutMin, "cut-min", partition.DefaultCutMin, "and at least this many bytes")
 	// --shelve-from is for tests: with 1, and an archive, pins go cold almost at once. See journal/thin-laptops.md.
@@ -83,9 +84,10 @@ func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 }
 
 func (o *serverOptions) registerShared(f *pflag.FlagSet) {
-	f.DurationVar(&o.KeepVersions, "keep-versions", versions.DefaultLifetime, "how long to keep automatic versions, and the deleted text in them; 0 makes none")
+	spanVar(f, &o.KeepVersions, "keep-versions", versions.DefaultLifetime, "how long to keep automatic versions, and the deleted text in them; 0 makes none")
 	o.publisher.registerShared(f)
 	registerLimits(f, &o.Limits)
+	o.monitors.register(f)
 	// --profile shows where a node spends time and memory. It is off because it asks for no token. Turn it on to
 	// measure on a private network, as bench/machine.sh does. Neither gain nor cost was measured, and no journal entry
 	// or guide covers it.
@@ -253,7 +255,7 @@ func (o *serverOptions) routes(ctx context.Context, s *server.Server, access *ap
 	mux.Handle("/", web.Handler(func() string { return tokenOrigin(access.Provider) }))
 	mux.HandleFunc("GET /v1/sync", s.ServeSync)
 	api.Mount(ctx, mux, s, o.Config, access)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics(), promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", o.monitors.only(promhttp.HandlerFor(s.Metrics(), promhttp.HandlerOpts{}).ServeHTTP))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if !s.Ready() {

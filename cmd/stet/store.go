@@ -220,13 +220,13 @@ func (o *storeOptions) routes(node *datanode.Node) http.Handler {
 	registry.MustRegister(node, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	registry.MustRegister(o.publisher.metrics...)
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("GET /metrics", o.monitors.only(func(w http.ResponseWriter, r *http.Request) {
 		all := prometheus.Gatherers{registry}
 		if s := o.owner.Load(); s != nil {
 			all = append(all, s.Metrics())
 		}
 		promhttp.HandlerFor(all, promhttp.HandlerOpts{}).ServeHTTP(w, r)
-	})
+	}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", storeReadiness(node.Health))
 	if o.profile {

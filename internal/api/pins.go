@@ -50,6 +50,9 @@ type pinFilter struct {
 func readPinFilter(r *request) (f pinFilter, err error) {
 	query := r.URL.Query()
 	f.name, f.subject = r.PathValue("laptop"), query.Get("subject")
+	if query.Has("subject") && f.subject == "" {
+		return f, fail(http.StatusBadRequest, "subject must not be empty; leave it out to choose everybody's laptops")
+	}
 	if query.Has("silent_days") {
 		days, err := strconv.ParseFloat(query.Get("silent_days"), 64)
 		if err != nil || !(days >= 0 && days < 100_000) {

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
@@ -282,8 +281,8 @@ func (a *API) revoke(r *request) error {
 		return err
 	} else if (body.ID == "") == (body.Subject == "") {
 		return fail(http.StatusBadRequest, "give either a token's id or a subject")
-	} else if given := body.ID + body.Subject; strings.Contains(given, "token=") || auth.FindToken(given) != "" {
-		return fail(http.StatusBadRequest, "that is a token or a link, so nothing was revoked; give the token's id (jti), which `stet revoke --id LINK` finds")
+	} else if auth.HasPartOfToken(body.ID + body.Subject) {
+		return fail(http.StatusBadRequest, "that is a token or a link, or a part of one, so nothing was revoked; give the token's id (jti), which `stet revoke --id LINK` finds")
 	}
 	thisSecond := time.Now().UTC().Truncate(time.Second)
 	body.Time, body.Amends, body.Sharer, body.Via = thisSecond, false, "", ""

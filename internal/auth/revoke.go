@@ -95,6 +95,14 @@ func (r Revocation) Log(log *slog.Logger) {
 // later one may be within something that a stranger has sent.
 var loggedRevocation = regexp.MustCompile(`^revoked revocation=("(?:[^"\\]|\\.)*")`)
 
+// IsLoggedRevocation reports whether Log has written a line.
+func IsLoggedRevocation(line string) bool { return matchLogged(line) != nil }
+
+func matchLogged(line string) []string {
+	_, message, _ := strings.Cut(line, "msg=")
+	return loggedRevocation.FindStringSubmatch(message)
+}
+
 // ReadRevocations returns those in a server's log, or in the output of "stet revoke --list --json".
 func ReadRevocations(from io.Reader) (found []Revocation, _ error) {
 	for lines := bufio.NewReader(from); ; {
@@ -103,10 +111,9 @@ func ReadRevocations(from io.Reader) (found []Revocation, _ error) {
 			return nil, err
 		}
 		var list struct{ Revocations []Revocation }
-		_, message, _ := strings.Cut(line, "msg=")
 		if json.Unmarshal([]byte(line), &list) == nil {
 			found = append(found, list.Revocations...)
-		} else if match := loggedRevocation.FindStringSubmatch(message); match != nil {
+		} else if match := matchLogged(line); match != nil {
 			var r Revocation
 			if data, _ := strconv.Unquote(match[1]); json.Unmarshal([]byte(data), &r) != nil {
 				return nil, fmt.Errorf("the revocation in this line is damaged: %s", line)
@@ -123,3 +130,9 @@ var tokenShape = regexp.MustCompile(`ey[\w-]+\.ey[\w-]+\.[\w-]*`)
 
 // FindToken returns the first JWT within a text, such as a link, or "". It does not verify it.
 func FindToken(text string) string { return tokenShape.FindString(text) }
+
+// tokenPart matches how a JWT's header or claims begin, and the editor's addresses.
+var tokenPart = regexp.MustCompile(`eyJ(hbG|0eX|raW)|\.eyJ|token=|#(as|doc)=`)
+
+// HasPartOfToken reports whether a text that is meant as an id or a subject is a token or a link, whole or not.
+func HasPartOfToken(text string) bool { return tokenPart.MatchString(text) || FindToken(text) != "" }

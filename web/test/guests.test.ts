@@ -108,3 +108,16 @@ test("the Share dialog lists the links that were copied, and withdraws one", asy
   await typeAfter(a, "One.", " Two.");
   await shows(reader, ".ProseMirror", /Two\./);
 });
+
+test("a link that is opened again and again is stored once, and pushes out no other", async (t) => {
+  const [a] = await begin("often", "One.", ann);
+  const [first, second] = [await share(a, "read"), await share(a, "comment")];
+  const guest = await visit(t, "often", first);
+  const stored = (): Promise<string[]> => guest.evaluate(() => JSON.parse(localStorage["stet.tokens"]));
+  for (let i = 0; i < 3; i++) {
+    await guest.evaluate((token) => (location.hash = `token=${token}&doc=often`), second);
+    await guest.waitForFunction(() => !location.hash.includes("token="));
+    await eventually(async () => assert.ok(!(await stored()).includes(second)));
+  }
+  assert.equal((await stored()).length, 2);
+});

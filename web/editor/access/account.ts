@@ -8,6 +8,7 @@ import {
   hasExpired,
   higher,
   noteAnswer,
+  payloadOf,
   readToken,
   tokenFor,
   type Level,
@@ -143,9 +144,13 @@ export function forgetTokens(subject: string) {
   store(accounts().flatMap((account) => (subjects.includes(account.subject) ? [] : account.tokens)));
 }
 
-/** Stores a token in the place of another, if that is still there. */
-export const replaceToken = (old: string, fresh: string) =>
-  store([...new Set(storedTokens().map((token) => (token === old ? fresh : token)))]);
+/** Stores a link under a guest's name in the place of the one that was traded for it, if that is still there. Earlier trades go. */
+export function replaceToken(old: string, fresh: string) {
+  const [stored, { sub, jti }] = [storedTokens(), payloadOf(fresh)];
+  const isSameLink = (token: string) => jti && payloadOf(token).jti === jti && payloadOf(token).sub === sub;
+  const isOutdated = (token: string) => stored.includes(old) && readToken(token) && isSameLink(token);
+  store(stored.flatMap((token) => (token === old ? fresh : isOutdated(token) ? [] : token)));
+}
 
 /** The key in localStorage of the name that a guest goes by. See guest.tsx. */
 export const guestNameKey = ({ subject }: Account) => `stet.guest.${JSON.stringify(subject)}`;
