@@ -15,7 +15,6 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/align"
@@ -23,8 +22,7 @@ import (
 
 // A tableBlock is a block of a table. The end marker of a row has no column, and that of the table no row.
 type tableBlock struct {
-	at, n       int
-	marker      delta.Attributes
+	storedBlock
 	row, column string
 }
 
@@ -37,33 +35,19 @@ type StoredTable struct {
 
 // StoredTables returns a text's outermost tables, in order.
 func StoredTables(text delta.Delta) (tables []*StoredTable) {
-	var open *tableBlock
-	at := 0
-	for _, op := range text {
-		for rest, found := op.Insert, true; found; {
-			var words string
-			words, rest, found = strings.Cut(rest, Marker)
-			if at += utf8.RuneCountInString(words); open != nil {
-				open.n = at - open.at
-			}
-			if !found {
-				break
-			}
-			at++
-			path := parsePath(stringIn(op.Attributes, "in"))
-			depth := slices.IndexFunc(path, func(s pathStep) bool { return s.typ == "table" })
-			if depth < 0 {
-				open = nil
-				continue
-			}
-			if last := len(tables) - 1; open == nil || tables[last].id != path[depth].id || tables[last].depth != depth {
-				tables = append(tables, &StoredTable{id: path[depth].id, depth: depth})
-			}
-			path = append(path, pathStep{}, pathStep{})
-			open = &tableBlock{at: at - 1, marker: op.Attributes, row: path[depth+1].id, column: path[depth+2].id}
-			t := tables[len(tables)-1]
-			t.blocks = append(t.blocks, open)
+	var open *StoredTable
+	for b := range storedBlocks(text) {
+		depth := slices.IndexFunc(b.path, func(s pathStep) bool { return s.typ == "table" })
+		if depth < 0 {
+			open = nil
+			continue
 		}
+		if open == nil || open.id != b.path[depth].id || open.depth != depth {
+			open = &StoredTable{id: b.path[depth].id, depth: depth}
+			tables = append(tables, open)
+		}
+		path := append(b.path, pathStep{}, pathStep{})
+		open.blocks = append(open.blocks, &tableBlock{b, path[depth+1].id, path[depth+2].id})
 	}
 	for _, t := range tables {
 		t.separateMovedRows()
@@ -85,8 +69,6 @@ func (t *StoredTable) separateMovedRows() {
 		}
 	}
 }
-
-func (b *tableBlock) isEnd() bool { return b.marker.Get("end", "") != "" }
 
 func (t *StoredTable) hasSpans() bool {
 	return slices.ContainsFunc(t.blocks, func(b *tableBlock) bool {

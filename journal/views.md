@@ -32,7 +32,7 @@ away until it was released. Three things cure that:
    (`web/src/crossing.ts`). The engine has no copy of that rule. It needs only to know what the page shows, since the next difference
    corrects anything else.
 3. If the update deletes or moves the very passage that is being typed in, the page must drop it. **The next one leaves that passage
-   alone,** and brings all the rest. The passage catches up at the first pause.
+   alone,** and brings all the rest. The passage catches up at the first pause. [LS15](bugs/LS15-a-page-showed-half-of-an-edit.md) later replaced this rule.
 
 In `TestAHeldKeyKeepsNoCoEditorsTextAway` every update is crossed, and a co-editor's text is at most one round trip late.
 

@@ -18,6 +18,8 @@ type clash struct {
 
 var clashes = [...]clash{
 	{reshapesTable, reshapesTable, (*Manuscript).lookAtTables},
+	{addsToNote, reshapesNote, (*Manuscript).lookAtNotes},
+	{reshapesNote, addsToNote, (*Manuscript).lookAtNotes},
 	{setsInlineContent, setsInlineContent, (*Manuscript).lookAtInlineContent},
 	{dropsByVerdict, takesSuggestionOff, (*Manuscript).lookAtDroppedText},
 	{inserts, stopsFormat, (*Manuscript).lookAtBlockEnds},

@@ -3,6 +3,7 @@ package view
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -57,7 +58,9 @@ func TestAHeldKeyKeepsNoCoEditorsTextAway(t *testing.T) {
 						ben.key("z")
 					}
 					ben.receive()
-					if i > 0 && !strings.Contains(ben.shown.Text(), fmt.Sprintf("<%d>", i-1)) {
+					// An update is taken whole, so it waits while he erases the very letters that it deletes or moves.
+					waits := key == "Backspace" && slices.ContainsFunc(first.Patch, func(op delta.Op) bool { return op.Delete > 0 })
+					if i > 0 && !waits && !strings.Contains(ben.shown.Text(), fmt.Sprintf("<%d>", i-1)) {
 						t.Fatalf("after %d round trips he still shows %q", i+1, ben.shown.Text())
 					}
 				}

@@ -174,3 +174,25 @@ test("an accent that is typed after a paragraph's last reference joins its lette
   await meet(a, b);
   assert.equal(await b.shown(), "Goths^1é/(1:Gibbon)/Bury errs./End.");
 });
+
+test("a paragraph that is added to a note offline goes with it when its reference's paragraph is split", async () => {
+  const [a, b] = await desksWith(book);
+  await a.page.evaluate(() => doc.delete(doc.text().indexOf("\n\n"), 1)); // a note from a file has no end marker
+  await meet(a, b);
+  ben.network.online = false;
+  await b.after("Gibbon");
+  await b.type("\nSmith");
+  await a.before("came");
+  await a.keys("Enter");
+  ben.network.online = true;
+  await a.reads("Goths^1 /(1:Gibbon/Smith)/came./Bury errs./End.");
+});
+
+test("a cut from a note into the next paragraph, pasted as plain text, joins no other paragraphs", async () => {
+  const [a, b] = await desksWith(book);
+  await a.select("Gibbon", "Bury ");
+  await a.keys("Control+x");
+  await a.after("End");
+  await a.keys("Control+Shift+v");
+  await b.reads("Goths^1 came./errs./EndGibbon/Bury .");
+});

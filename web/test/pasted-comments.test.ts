@@ -70,3 +70,19 @@ test("a comment goes with a sentence that has a footnote, when that is pasted as
   await ann.keys("Control+Shift+v");
   assert.deepEqual(await ann.page.locator(".page [data-comment]").allTextContents(), ["blue owls"]);
 });
+
+for (const [verdict, result] of Object.entries({
+  Accept: "One. |Three.|code;|Last.Two [blue owls] sat.",
+  Reject: "One. Two [blue owls] sat.|Three.|code;|Last.",
+}))
+  test(`a comment outlasts ${verdict} all, if its words were copied, struck out and pasted`, async () => {
+    const { ann, reads } = await start();
+    await ann.press("Suggest");
+    await ann.select("Two", "sat.");
+    await ann.keys("Control+c", "Backspace");
+    await ann.after("Last.");
+    await ann.keys("Control+v");
+    await ann.review(2);
+    await ann.press(new RegExp(`^${verdict} all`));
+    await reads(result);
+  });

@@ -34,7 +34,7 @@ async function start(html: string) {
   return { ann, ben, has };
 }
 
-test("selected words gain nothing by a co-editor's move or typing", async () => {
+test("selected words gain nothing by a co-editor's move, and what he types among them is not deleted with them", async () => {
   const { ann, ben, has } = await start("<p>It turned at noon. Mara waited.</p><p>Gulls rose.</p><p>Nobody came.</p>");
   await ann.select("noon. Mara");
   await move(ben, "Mara waited.", "Nobody came.");
@@ -48,10 +48,12 @@ test("selected words gain nothing by a co-editor's move or typing", async () => 
   await has("text", "turn|ed at ");
   await ben.after("ed a");
   await ben.type("bou");
-  await has("text", "turn|ed a");
+  await has("text", "turn|ed about ");
+  await ann.type("XY");
+  await ben.reads("It XYbouGulls noon. /rose./Nobody came.Mara waited.");
 });
 
-test("a selected rule stays selected when it is moved, and the whole text only until there is more", async () => {
+test("a selected rule stays selected when it is moved, and so does the whole text", async () => {
   const { ann, ben, has } = await start("<p>One</p><hr><p>Two</p><p>Three</p>");
   await ann.page.evaluate(() => void editor.commands.setNodeSelection(5));
   await ben.page.evaluate(() => doc.move(doc.text().indexOf("One") + 3, 1, doc.text().indexOf("Two") + 3));
@@ -62,7 +64,34 @@ test("a selected rule stays selected when it is moved, and the whole text only u
   await ben.keys("Backspace");
   await has("all", "One|Two|^|Thre");
   await ben.type("ad");
-  await has("text", "One|Two|^|Thre");
+  await has("all", "One|Two|^|Thread");
+  await ann.type("XY");
+  await ben.reads("XYad");
+});
+
+for (const key of ["Control+c", "Control+x"])
+  test(`${key} takes all of a selection in which a co-editor has typed`, async () => {
+    const { ann, ben, has } = await start("<p>One</p><p>Two</p><p>Three</p>");
+    await ann.select("ne", "Thr");
+    await ben.after("Tw");
+    await ben.type("ent");
+    await has("text", "ne|Twento|Thr");
+    await ann.keys(key, "Control+v", "Control+v");
+    await ben.reads("One/Twento/Thrne/Twento/Three");
+  });
+
+test("an input method replaces a selection, less what a co-editor has typed in it", async () => {
+  const { ann, ben, has } = await start("<p>One two three.</p>");
+  await ann.select("two three");
+  await ben.after("two");
+  await ben.type("!");
+  await has("text", "two! three");
+  const session = await ann.page.context().newCDPSession(ann.page);
+  for (const text of ["n", "に"])
+    await session.send("Input.imeSetComposition", { text, selectionStart: 1, selectionEnd: 1 });
+  await session.send("Input.insertText", { text: "二" });
+  await ann.reads("One 二!.");
+  await ben.reads("One 二!.");
 });
 
 const rows = ["Name Fee", "Ada 100", "Bob 200", "Cy 300"].map((row) => `<tr><td>${row.replace(" ", "<td>")}`);

@@ -93,9 +93,6 @@ func (s *session) offerUpdate() {
 		}
 		s.hold(after, s.updateJSON(update))
 		s.events[len(s.events)-1].isUpdate, s.isQueued, s.offered = true, true, s.progressNow()
-		if update.Partial {
-			s.offered = s.shown
-		}
 	}
 	for i := range s.events {
 		if e, last := &s.events[i], &s.events[len(s.events)-1]; e.awaitsUpdate {

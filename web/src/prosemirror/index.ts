@@ -110,6 +110,7 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
           if (view.dragging && !(view.dragging as { node?: unknown }).node)
             view.dragging.slice = view.serializeForClipboard(view.state.selection.content()).slice;
         },
+        copy: (view) => bindings.get(view)?.noteCopy(),
         beforeinput(view, event) {
           const command = { historyUndo: undo, historyRedo: redo }[event.inputType];
           if (command) event.preventDefault();

@@ -86,10 +86,14 @@ export class PastedComments {
   }
 }
 
-/** Takes off a paste each comment that the manuscript has elsewhere, unless it was cut or lands within that. */
+/**
+ * Takes off a paste each comment that the manuscript has elsewhere, unless it was cut or lands within that. Words that are struck
+ * out are on their way to being deleted, so they do not count.
+ */
 function asCopy(lines: Lines, patch: Delta, away: Delta): Delta {
   if (lengths(patch).size === 0) return patch;
-  const [all, replaced, cut] = [lines.slice(), deletedBy(lines, patch), away].map(lengths);
+  const staying = (text: Delta) => text.filter(({ attributes }) => !attributes?.deletion);
+  const [all, replaced, cut] = [staying(lines.slice()), staying(deletedBy(lines, patch)), away].map(lengths);
   const out = new Builder();
   let at = 0;
   for (const op of patch) {

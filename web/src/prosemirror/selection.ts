@@ -16,7 +16,7 @@ export function keepSelection(tr: Transaction, selection: Selection) {
 
 /**
  * Carries the selection over a change. The patch tells more exactly where it belongs than the transaction's steps do.
- * A selection is a set of characters or cells. It may shrink, but gains no text, which the next key would delete.
+ * A selection may shrink, but takes in no text that was outside it. For what is typed inside it, see chosen.ts.
  */
 export function moveSelection(tr: Transaction, view: EditorView, change: Change, before: Layout, after: Layout) {
   const { selection } = view.state;
@@ -29,8 +29,8 @@ export function moveSelection(tr: Transaction, view: EditorView, change: Change,
   const $end = resolve(followPosition(change, before.toOffset(selection.to), true));
   const cursor = TextSelection.between($end, $end);
   if (isOfCells(selection)) tr.setSelection(followCells(tr, selection, change, before, after) ?? outsideTable(cursor));
-  else if (!selection.empty)
-    tr.setSelection(followCharacters(selection, change, before, after, !!view.dragging) ?? cursor);
+  else if (selection instanceof AllSelection) tr.setSelection(new AllSelection(tr.doc));
+  else if (!selection.empty) tr.setSelection(followCharacters(selection, change, before, after) ?? cursor);
   else {
     // A gap between blocks has no place in the manuscript, nor has a block that only a repair has added.
     const hasPlace = selection instanceof TextSelection && before.leafAt(selection.head)?.shown.block;
@@ -38,17 +38,16 @@ export function moveSelection(tr: Transaction, view: EditorView, change: Change,
   }
 }
 
-/** Selects the longest stretch that has only characters of a selection, if any is left. */
-function followCharacters(selection: Selection, change: Change, before: Layout, after: Layout, isDragged: boolean) {
+/** Selects the longest stretch that has nothing from outside a selection, if any of that is left. */
+function followCharacters(selection: Selection, change: Change, before: Layout, after: Layout) {
   const { doc } = after;
   const isBlank = (a: number, b: number) => a === b || !doc.textBetween(Math.min(a, b), Math.max(a, b), "", "leaf");
   const [start, end] = [before.toOffset(selection.from), before.toOffset(selection.to)];
-  // A drop deletes nothing, so what is typed into dragged words goes with them, as with any move.
-  const others = isDragged ? [...followRange(change, 0, start), ...followRange(change, end, Infinity)] : undefined;
+  const others = [...followRange(change, 0, start), ...followRange(change, end, Infinity)];
   const stretches: { from: number; to: number; last: number }[] = [];
   for (const [first, last] of followRange(change, start, end)) {
     const [previous, from, to] = [stretches.at(-1), positionOf(after, first), positionOf(after, last)];
-    if (previous && (isBlank(previous.to, from) || others?.every(([at]) => at < previous.last || at > first)))
+    if (previous && (isBlank(previous.to, from) || others.every(([at]) => at < previous.last || at > first)))
       Object.assign(previous, { to, last });
     else stretches.push({ from, to, last });
   }
@@ -56,7 +55,6 @@ function followCharacters(selection: Selection, change: Change, before: Layout, 
   const { from, to } = stretches.reduce((a, b) => (b.to - b.from > a.to - a.from ? b : a));
 
   const isAllOf = (pos: number, size: number) => isBlank(pos, from) && isBlank(to, pos + size);
-  if (selection instanceof AllSelection && isAllOf(0, doc.content.size)) return new AllSelection(doc);
   let found: Selection | undefined;
   if (selection instanceof NodeSelection) {
     doc.nodesBetween(from, to, (node, pos) => {

@@ -1,0 +1,14 @@
+# LP19: a paste in another tab was a copy
+
+**Found by** the tester of suggestions.
+
+**How it showed.** Ann cut a sentence in one tab and pasted it in another. Ben's offline correction stayed behind.
+
+**Cause.** Each page had a clipboard of its own.
+
+**Fix.** The pages of a laptop share the last cut. Sharing what was typed since, too, failed: words typed into the cut paragraph in the other tab then
+stayed behind.
+
+**Cost.** None is known.
+
+**Test.** `internal/view/pages_test.go`.

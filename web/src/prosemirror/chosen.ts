@@ -1,0 +1,50 @@
+// A selection is a set of characters. ProseMirror has only a range, which takes in what co-editors type inside it. That is
+// copied and moved with the rest. But it is not deleted with it, just as if the deletion had been made before it came.
+
+import { Builder, opLength, textOf, type Delta } from "../delta.js";
+import type { Lines } from "../lines.js";
+import { followRange, type Move } from "../moves.js";
+
+export type Stretch = [from: number, to: number];
+
+/** Where the characters of some stretches are after a change, in order. */
+export function followChosen(chosen: Stretch[], change: { patch: Delta; moves?: Move[] }): Stretch[] {
+  const joined: Stretch[] = [];
+  for (const [from, to] of chosen.flatMap((stretch) => followRange(change, ...stretch)).sort(([a], [b]) => a - b)) {
+    if (joined.at(-1)?.[1] === from) joined.at(-1)![1] = to;
+    else joined.push([from, to]);
+  }
+  return joined;
+}
+
+/**
+ * If a patch deletes words in a range that were not chosen, this returns one that spares those, and the offset for the cursor.
+ * A paragraph break alone is not spared.
+ */
+export function sparingOthers(lines: Lines, patch: Delta, [start, end]: Stretch, chosen: Stretch[]) {
+  const others = [...chosen, [end]]
+    .map(([to], i): Stretch => [Math.max(start, chosen[i - 1]?.[1] ?? 0), Math.min(end, to)])
+    .filter(([from, to]) => from < to && /[^\n]/.test(textOf(lines.slice(from, to))));
+  const out = new Builder();
+  let [was, now, isSpared] = [0, 0, false];
+  let cursor: number | undefined;
+  for (const op of patch) {
+    const next = was + (op.retain ?? op.delete ?? 0);
+    if (op.delete) {
+      cursor ??= now;
+      for (const [from, to] of others) {
+        const [first, last] = [Math.max(from, was), Math.min(to, next)];
+        if (first >= last) continue;
+        out.push({ delete: first - was }).push({ retain: last - first });
+        [was, now, isSpared] = [last, now + last - first, true];
+      }
+      out.push({ delete: next - was });
+    } else {
+      out.push(op);
+      now += opLength(op);
+      if (op.insert) cursor = now;
+    }
+    was = next;
+  }
+  return isSpared ? { patch: out.done(), cursor } : undefined;
+}
