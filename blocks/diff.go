@@ -13,25 +13,44 @@ import (
 // containers, so what co-editors add to them meanwhile stays in them. What the tree does not show stays as it is.
 // New containers get random ids, so that they stay apart from any that co-editors add beside them.
 func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
-	current, restore := WithoutDropped(current)
-	was := Read(current)
-	before, err := Write(was)
+	patch, _, err := DiffAltered(current, doc, nil)
+	return patch, err
+}
+
+// DiffAltered is Diff for Stet's own clients, which know what each node of the tree was. It also returns what the patch moves.
+func DiffAltered(current delta.Delta, doc *Node, origins Origins) (delta.Delta, []textdiff.Stretch, error) {
+	shown, restore := WithoutDropped(current)
+	was := Read(shown)
+	before, err := write(was)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if !hasNullNode(doc) { // or the comparison would give new containers the ids that an earlier writing gave to others
-		assignIDs(doc, rand.Uint64(), was)
+	if hasNullNode(doc) {
+		return nil, nil, errNullNode
 	}
-	if err := keepIDs(doc, was, textdiff.Diff); err != nil {
-		return nil, err
+	known := origins.nodes(was, doc)
+	for n, origin := range known {
+		n.id = origin.id
+	}
+	assignIDs(doc, rand.Uint64(), was) // or writing would give new containers the ids that an earlier writing gave to others
+	draft, err := write(doc)
+	if err != nil {
+		return nil, nil, err
+	}
+	labelsBefore, labelsAfter := labelBlocks(before.blocks, draft.blocks, known)
+	diff := func(a, b delta.Delta) textdiff.Change { return textdiff.DiffLabelled(a, b, labelsBefore, labelsAfter) }
+	if err := keepIDs(doc, was, diff); err != nil {
+		return nil, nil, err
 	}
 	assignIDs(doc, rand.Uint64(), was)
 	after, err := Write(doc)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	patch, _ := Rewrite(current, before, after)
-	return delta.Transform(restore, patch, false), nil
+	repaired := before.out.Delta()
+	change, _ := RewriteChange(shown, repaired, after, diff(repaired, after))
+	change = change.Rebase(restore, func(patch delta.Delta) delta.Delta { return delta.Transform(restore, patch, false) })
+	return change.Patch, change.Stretches(current), nil
 }
 
 // Rewrite returns the patch that makes a text read as after does. Before must be Write(Read(text)).

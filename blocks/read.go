@@ -15,13 +15,13 @@ func Read(d delta.Delta) *Node {
 	d, _ = WithoutDropped(d)
 	r := reader{open: []*Node{New("doc")}}
 	for _, op := range d {
-		marks := marksOf(op.Attributes)
+		r.run = run{stored: op.Attributes, marks: marksOf(op.Attributes)}
 		for i, words := range strings.Split(op.Insert, Marker) {
 			if i > 0 {
 				r.marker(op.Attributes)
 			}
 			if words != "" {
-				r.text(words, op.Attributes, marks)
+				r.text(words)
 			}
 		}
 	}
@@ -46,6 +46,27 @@ type reader struct {
 	// The last text node, which grows while the marks stay the same.
 	growing *Node
 	grown   strings.Builder
+
+	run       run
+	markBytes int // of the copies that ownMarks has made
+}
+
+// A run is the characters with the same marks that are being read.
+type run struct {
+	stored delta.Attributes
+	marks  []Mark
+	given  bool // some node has those marks
+}
+
+// ownMarks returns the run's marks for one node, so that altering them alters no other node. Only in a tree that is too
+// large to be written do nodes share them.
+func (r *reader) ownMarks() []Mark {
+	if !r.run.given || len(r.run.marks) == 0 || r.markBytes > maxMarkBytes {
+		r.run.given = true
+		return r.run.marks
+	}
+	r.markBytes += weigh(r.run.stored)
+	return marksOf(r.run.stored)
 }
 
 func (r *reader) marker(marks delta.Attributes) {
@@ -95,13 +116,13 @@ func (r *reader) appendToOpen(n *Node) {
 }
 
 // text adds what has no marker in it to the current block.
-func (r *reader) text(s string, stored delta.Attributes, marks []Mark) {
+func (r *reader) text(s string) {
 	if r.block == nil {
 		r.block = New("paragraph")
 		r.add(r.block)
 	}
 	special := LineBreak
-	atom := typeIn(stored, "atom")
+	atom := typeIn(r.run.stored, "atom")
 	if atom != "" {
 		special += Placeholder
 	}
@@ -109,34 +130,34 @@ func (r *reader) text(s string, stored delta.Attributes, marks []Mark) {
 		end := strings.IndexAny(s, special)
 		switch {
 		case end < 0:
-			r.words(s, marks)
+			r.words(s)
 			s = ""
 		case end > 0:
-			r.words(s[:end], marks)
+			r.words(s[:end])
 			s = s[end:]
 		case strings.HasPrefix(s, Placeholder):
-			r.inline(r.atom(atom, stored, marks))
+			r.inline(r.atom(atom))
 			s = s[len(Placeholder):]
 		case r.block.Type == "codeBlock":
-			r.words("\n", marks)
+			r.words("\n")
 			s = s[len(LineBreak):]
 		default:
-			r.inline(&Node{Type: "hardBreak", Marks: marks})
+			r.inline(&Node{Type: "hardBreak", Marks: r.ownMarks()})
 			s = s[len(LineBreak):]
 		}
 	}
 }
 
-func (r *reader) atom(typ string, stored delta.Attributes, marks []Mark) *Node {
-	n := &Node{Type: typ, Marks: marks}
-	setAttrs(n, stored, "atom.")
+func (r *reader) atom(typ string) *Node {
+	n := &Node{Type: typ, Marks: r.ownMarks()}
+	setAttrs(n, r.run.stored, "atom.")
 	n.Inline = kinds[typ] != inline && (typ != "image" || kinds[r.block.Type] != textBlock)
 	return n
 }
 
-func (r *reader) words(s string, marks []Mark) {
-	if r.growing == nil || !slices.EqualFunc(r.growing.Marks, marks, Mark.Equal) {
-		r.inline(Text("", marks...))
+func (r *reader) words(s string) {
+	if r.growing == nil || !slices.EqualFunc(r.growing.Marks, r.run.marks, Mark.Equal) {
+		r.inline(Text("", r.ownMarks()...))
 		r.growing = r.block.Content[len(r.block.Content)-1]
 	}
 	r.grown.WriteString(s)

@@ -16,6 +16,8 @@ import (
 // ErrTooLarge is returned for a tree whose marks, written out on all the text that they cover, would take over 256 MiB.
 var ErrTooLarge = errors.New("written out on all the text that they cover, its marks would take over 256 MiB")
 
+var errNullNode = errors.New("a node is null")
+
 const (
 	maxMarkBytes = 256 << 20
 	markOverhead = 32  // what each mark counts for besides its strings
@@ -54,7 +56,7 @@ type nesting struct {
 func write(doc *Node) (*writer, error) {
 	w := &writer{}
 	if hasNullNode(doc) {
-		return w, errors.New("a node is null")
+		return w, errNullNode
 	}
 	assignIDs(doc, 0)
 	for _, n := range doc.Content {
@@ -65,11 +67,16 @@ func write(doc *Node) (*writer, error) {
 
 func (w *writer) fail(err error) { w.err = cmp.Or(w.err, err) }
 
-func (w *writer) insert(s string, marks delta.Attributes) {
+// weigh returns what some marks count towards maxMarkBytes.
+func weigh(marks delta.Attributes) (n int) {
 	for _, a := range marks {
-		w.markBytes += markOverhead + len(a.Type) + len(a.Name) + len(a.Value)
+		n += markOverhead + len(a.Type) + len(a.Name) + len(a.Value)
 	}
-	if w.markBytes > maxMarkBytes {
+	return n
+}
+
+func (w *writer) insert(s string, marks delta.Attributes) {
+	if w.markBytes += weigh(marks); w.markBytes > maxMarkBytes {
 		w.fail(ErrTooLarge)
 		return
 	}

@@ -123,8 +123,12 @@ func (m *Manuscript) Edit(patch delta.Delta) error {
 // Update reads and edits in one step, so that no co-editor's edit can move the text in between. It calls f with the
 // whole text, and applies the patch that f returns. Like a hook, f must not call the laptop's methods.
 func (m *Manuscript) Update(f func(current delta.Delta) (patch delta.Delta)) error {
+	return m.update(func(current delta.Delta) view.Change { return view.Change{Patch: f(current)} })
+}
+
+func (m *Manuscript) update(f func(current delta.Delta) view.Change) error {
 	return m.edit(func(how view.Manner) ([]text.Edit, error) {
-		return m.writer.Edit(view.Change{Patch: f(links.WithoutScripts(m.doc.Delta()))}, how)
+		return m.writer.Edit(f(links.WithoutScripts(m.doc.Delta())), how)
 	})
 }
 

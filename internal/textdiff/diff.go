@@ -122,10 +122,7 @@ type Move struct{ From, To Span }
 // Diff compares two texts of one manuscript. Comparing words alone would turn each of two swapped paragraphs into the other,
 // keeping what they happen to share, and every mark on that. It would also take a cell for any other that reads the same. So it
 // first pairs the blocks, rows and columns, and compares words only within each pair. [Pair] has the rules.
-func Diff(a, b delta.Delta) Change {
-	d := differ{Change: Change{from: a, to: b}, byIDs: true, target: splitBlocks(b)}
-	return d.compare(splitBlocks(a))
-}
+func Diff(a, b delta.Delta) Change { return DiffLabelled(a, b, nil, nil) }
 
 func (d *differ) compare(a []Block) Change {
 	d.blocks(a, d.target, 0, false)

@@ -41,7 +41,7 @@ func (d *differ) keep(a, b []Block) {
 }
 
 func (d *differ) keepIfEqual(a, b []Block) bool {
-	equal := slices.EqualFunc(a, b, func(x, y Block) bool { return x.Text.Equal(y.Text) })
+	equal := slices.EqualFunc(a, b, func(x, y Block) bool { return x.Text.Equal(y.Text) && !d.strangers(x, y) })
 	if equal && len(a) > 0 {
 		d.add(a, b, nil)
 	}
@@ -50,14 +50,16 @@ func (d *differ) keepIfEqual(a, b []Block) bool {
 
 func (d *differ) keepOrMove(a, b []Block, moved bool) {
 	// If as many blocks are left, each is still itself, unless only the breaks between them have shifted.
-	if !moved && (len(a) != len(b) || len(a) > 1 && sameWords(a, b)) {
+	if !moved && (len(a) != len(b) || len(a) > 1 && sameWords(a, b)) && d.sameLabels(a, b) {
 		d.keep(a, b)
 		return
 	}
 	for i := range min(len(a), len(b)) {
-		if moved {
+		switch {
+		case d.strangers(a[i], b[i]):
+		case moved:
 			d.Moves = append(d.Moves, Move{a[i].span(), b[i].span()})
-		} else {
+		default:
 			d.keep(a[i:i+1], b[i:i+1])
 		}
 	}

@@ -169,8 +169,8 @@ export class Stet {
           this.#call<T>({ op, call: ++this.#serial, name }),
         query: <T>(session: string, query: object) =>
           this.#call<T | null>({ op: "query", call: ++this.#serial, session, query }),
-        tree: <T>(text: Delta, changed?: string) =>
-          this.#call<T>({ op: "tree", call: ++this.#serial, tree: { text, changed } }),
+        tree: <T>(text: Delta, changed?: string, origins?: number[]) =>
+          this.#call<T>({ op: "tree", call: ++this.#serial, tree: { text, changed, origins } }),
         written: () => this.#written(name),
         forget: (manuscript: Manuscript) => {
           this.#manuscripts.delete(manuscript);

@@ -22,6 +22,7 @@ import type {
 } from "./messages.js";
 import { protocol } from "./messages.js";
 import { checkedMoves, followPosition, moving, type Move } from "./moves.js";
+import { trace, type TreeChange } from "./origins.js";
 import { withoutScripts } from "./script-links.js";
 
 export type { Change, EditOptions, Status };
@@ -35,7 +36,7 @@ export interface Client {
   call<T>(op: "storage" | "copies" | "keepOffline" | "away"): Promise<T>;
   query<T>(session: string, query: object): Promise<T | null>;
   /** Gives a text's tree, or the patch that leads to a changed one. */
-  tree<T>(text: Delta, changed?: string): Promise<T>;
+  tree<T>(text: Delta, changed?: string, origins?: number[]): Promise<T>;
   /** Resolves once the disk has again all that it has failed to store, or has lost. */
   written(): Promise<void>;
   forget(manuscript: Manuscript): void;
@@ -182,6 +183,7 @@ export class Manuscript {
   /**
    * Lets `change` alter the tree in place, and makes the few edits that the difference needs. Co-editors' edits wait
    * meanwhile, so none is undone. If this object is edited meanwhile, `change` is called again with a new tree.
+   * A block whose node stays in the tree stays the same text, wherever it is put, so offline edits go with it.
    */
   async editTree(change: (doc: TreeNode) => void): Promise<void> {
     const release = this.deferWhile(() => true);
@@ -191,11 +193,12 @@ export class Manuscript {
         const [lines, text] = [this.lines, this.delta()];
         const doc = await this.#client.tree<TreeNode>(text);
         if (this.lines !== lines) continue;
+        const origins = trace(doc);
         const result: unknown = change(doc);
         if (result instanceof Promise || this.lines !== lines)
           throw new TypeError("stet: the function given to editTree must only alter the tree, and at once");
-        const patch = await this.#client.tree<Delta>(text, JSON.stringify(doc));
-        if (this.lines === lines) return this.edit(patch);
+        const { patch, moves } = await this.#client.tree<TreeChange>(text, JSON.stringify(doc), origins());
+        if (this.lines === lines) return this.edit(patch, { moves: moves ?? [] });
       }
     } finally {
       release();

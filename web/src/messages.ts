@@ -46,7 +46,7 @@ export type Request =
   | { op: "leave"; call: number; name: string; discard: boolean }
   | { op: "list"; call: number; name?: string }
   | { op: "images"; call: number; round: object }
-  | { op: "tree"; call: number; tree: { text: Delta; changed?: string } }
+  | { op: "tree"; call: number; tree: { text: Delta; changed?: string; origins?: number[] } }
   | { op: "resumed" }
   | { op: "tokens"; tokens: string[] };
 

@@ -14,6 +14,7 @@ import (
 type treeCall struct {
 	Text    delta.Delta
 	Changed string // JSON, which the application has made
+	Origins blocks.Origins
 }
 
 func (c treeCall) answer() (any, error) {
@@ -26,8 +27,8 @@ func (c treeCall) answer() (any, error) {
 	} else if !isSound(doc) || doc.Type != "doc" {
 		return nil, errors.New(`that is not a tree: its root must be a "doc", each node needs a type, and only those of the type "text" have text`)
 	}
-	patch, err := blocks.Diff(c.Text, doc)
-	return append(delta.Delta{}, patch...), err
+	patch, moves, err := blocks.DiffAltered(c.Text, doc, c.Origins)
+	return map[string]any{"patch": append(delta.Delta{}, patch...), "moves": moves}, err
 }
 
 func isSound(n *blocks.Node) bool {
