@@ -209,10 +209,16 @@ func (n *Notes) Retract(r Retraction, anybodys bool) (plan Plan, _ error) {
 		return plan, ErrNotOwn
 	}
 	var patch delta.Builder
+	afterFragment := false // which must not be joined to the next line, since the two may be halves of anybody's note
 	for _, line := range n.lines {
 		if !goes(line) {
 			patch.Retain(line.length, nil)
+			afterFragment = line.Thread == "" && !strings.HasSuffix(line.written, "\n")
 			continue
+		}
+		if afterFragment {
+			patch.Insert("\n", nil)
+			afterFragment = false
 		}
 		if plan.Gone == "" && r.Replacement != "" {
 			patch.Insert(r.Replacement+"\n", nil)
@@ -226,6 +232,8 @@ func (n *Notes) Retract(r Retraction, anybodys bool) (plan Plan, _ error) {
 
 // hasStarted reports whether a thread is the reader's. Anybody can put a line first, but only the starter's has the quote.
 func (n *Notes) hasStarted(thread []*note) bool {
+	disowned := n.disowned()
+	thread = slices.DeleteFunc(slices.Clone(thread), func(line *note) bool { return disowned[line] })
 	first := slices.IndexFunc(thread, func(line *note) bool { return line.Text != "" })
 	for i, line := range thread {
 		if (i == first || line.Quote != "") && !n.isOwn(line) {

@@ -52,6 +52,24 @@ func (n *Notes) superseded() map[*note]bool {
 	return older
 }
 
+// disowned returns the unsigned copies of remarks that are there under their author's signature too; see Disown.
+func (n *Notes) disowned() map[*note]bool {
+	unsigned, copies := map[string][]*note{}, map[*note]bool{}
+	for _, line := range n.lines {
+		if line.Signature == "" {
+			unsigned[line.message] = append(unsigned[line.message], line)
+		}
+	}
+	for _, line := range n.lines {
+		if twins := unsigned[line.message]; twins != nil && n.signerOf(line) != nil {
+			for _, twin := range twins {
+				copies[twin] = true
+			}
+		}
+	}
+	return copies
+}
+
 // Crossed says why a line that has been added would be refused now: its thread has been deleted, or started by somebody else.
 func (n *Notes) Crossed(a Action, added string) error {
 	others := n.filter(func(line *note) bool { return line.Thread == a.Thread && line.Text != "" && !line.is(added) })

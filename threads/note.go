@@ -30,13 +30,15 @@ type note struct {
 	message string // what the signature covers
 }
 
+const noteStart = `{"thread":`
+
 // linesOf divides a text, and leaves nothing out. A note that is added while a fallback appends another, with no line break
 // after it, ends up on the same line. No string in JSON has a bare quotation mark, so the joint cannot be part of a remark.
 func linesOf(text string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for rest := range strings.Lines(text) {
 			for rest != "" {
-				end := strings.Index(rest, `}{"thread":`) + 1
+				end := strings.Index(rest[1:], noteStart) + 1
 				if end == 0 {
 					end = len(rest)
 				}

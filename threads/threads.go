@@ -100,9 +100,9 @@ func (n *Notes) Read(text string) *Notes {
 func (n *Notes) Threads(ranges map[string][]text.Stretch) []Thread {
 	threads, index := []Thread{}, map[string]int{}
 	seen, wordings := map[[4]string]bool{}, map[[4]string]string{}
-	superseded := n.superseded()
+	superseded, disowned := n.superseded(), n.disowned()
 	for _, line := range n.lines {
-		if line.Thread == "" || superseded[line] || line.repeats(seen) {
+		if line.Thread == "" || superseded[line] || disowned[line] || line.repeats(seen) {
 			continue
 		}
 		remark := Remark{ID: line.ID, Text: line.Text, Time: line.time(), Edited: line.Edited, Author: Unverified + line.By}

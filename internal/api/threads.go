@@ -247,6 +247,9 @@ func (a *API) retract(r *request) error {
 		return fail(http.StatusForbidden, "the signature is not that of the token's holder")
 	}
 	notes := threads.Notes{Name: r.name + comments, Vouch: a.access.verifier().VouchTo(*caller)}
+	if err := notes.CheckReplacement(body); err != nil {
+		return err
+	}
 	return r.done(a.rewriteComments(r, func(v *importer.Laptop) (delta.Delta, error) {
 		plan, err := notes.Read(v.Doc().Text()).Retract(body, false)
 		return plan.Patch, err

@@ -60,12 +60,14 @@ func (o *Owner) handlePushPart(s *Session, part protocol.PushPart, now uint64) *
 		o.afterNextSave = append(o.afterNextSave, reply{s, protocol.More{Ask: p.id, Received: len(p.msg)}.Encode()})
 		return nil
 	}
-	o.dropLongPush(s)
-	push, err := protocol.DecodePush(p.msg) // the scratch space would keep its edits
-	if err != nil {
-		return protocol.Refuse(protocol.Malformed, "malformed message")
+	refusal := protocol.Refuse(protocol.Malformed, "malformed message")
+	if push, err := protocol.DecodePush(p.msg); err == nil { // the scratch space would keep its edits
+		refusal = o.handlePush(s, push, now)
 	}
-	return o.handlePush(s, push, now)
+	if refusal != underReview {
+		o.dropLongPush(s)
+	}
+	return refusal
 }
 
 func (o *Owner) dropLongPush(s *Session) {

@@ -286,6 +286,7 @@ func (m *manuscript) committed() {
 	m.saved, m.round.ledgerSaved = m.taken, m.round.ledgerTaken
 	m.answer()
 	m.serveArchive()
+	m.serveReviews()
 	m.adopt()
 	m.maintain(m.partition.set.Env.Now())
 	m.commitIfWaiting()

@@ -31,6 +31,7 @@ const (
 	Incompatible                 // the two speak no version of the protocol in common; no version may change this refusal
 	Overtaken                    // another import has been logged since this one read the text
 	NotArchived                  // the laptop may not leave yet, since the archive lacks its edits
+	Forbidden                    // a commenter's edit touches somebody else's remark or highlight
 )
 
 // A Refusal is the service's error.
@@ -43,6 +44,7 @@ type Refusal struct {
 	// With OfferFirst it is the service's newest cut plus 1, or 0 if the laptop's cut does not matter.
 	// With NotAdopted it is 0, unless the service has merged the state; see Merged.
 	// With Invalid it is the writer of the push, or 0.
+	// With Forbidden it is the item that is refused.
 	// With Denied it is 0, or the milliseconds after which the access hook should be asked again.
 	Number uint64
 

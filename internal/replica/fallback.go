@@ -77,7 +77,7 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 		check.mismatch = released
 	case m.condition == rejected:
 		check.mismatch = damaged
-	case m.hasForbidden(check.logged):
+	case m.hasForbidden(check.logged) || m.veto != nil:
 		check.mismatch = forbidden
 	}
 	return check
@@ -172,7 +172,10 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		current = fallback.Unmarked(base, current)
 	}
 	isOtherBook := check.mismatch == erased && !next.Ledger.SharesBook(m.state.Ledger)
-	isForbidden := m.hasForbidden(check.logged)
+	isForbidden := m.hasForbidden(check.logged) || m.veto != nil && m.addsOnly
+	if m.veto != nil {
+		notice.Reason += "; " + m.veto.reason
+	}
 	var patch delta.Delta
 	var moved fallback.Rearranged
 	switch {
@@ -184,9 +187,9 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		details = nil
 	case isForbidden:
 		notice.Reason += "; this laptop's remarks have been added, but nothing has been deleted"
-		patch, details = fallback.AddAtEnd(passagesOf(mine, read.typed), current), nil
+		patch, details = fallback.AddAtEnd(m.disowned(passagesOf(mine, read.typed), next.Ledger), current), nil
 	case m.onlyComments(check):
-		patch, notice.Skipped = moveAnchors(base, mine, current, check.mismatch == diverged)
+		patch, notice.Skipped = moveAnchors(m.withoutVetoed(base), m.withoutVetoed(mine), current, check.mismatch == diverged)
 	case m.state.Ledger.Index == 0 && m.member(next.Ledger).Count == 0:
 		notice = Notice{Kind: Reinserted, Reason: "the text was written before the manuscript's first sync"}
 		patch = appendTo(current, mine)

@@ -1,0 +1,34 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/host"
+)
+
+// serveReviews reads the comments for the next push of a commenter's that waits for that. See review.go in package owner.
+func (m *manuscript) serveReviews() {
+	r := m.owner.NextReview()
+	if r == nil {
+		return
+	}
+	s, name := m.partition.set, m.name
+	if !r.OfNotes {
+		name += auth.CommentsSuffix
+	}
+	m.background(func() func() {
+		ctx, cancel := s.Env.Timeout(host.StoreTimeout)
+		defer cancel()
+		var took time.Duration
+		comments, err := s.compactor.Read(ctx, name)
+		if err == nil {
+			took, err = s.compactor.WithText(comments.Archive, func() error { return r.Judge(comments.Ledger, comments.Archive) })
+		}
+		return func() {
+			m.owner.Reviewed(r, took, err)
+			m.commitIfWaiting()
+			m.serveReviews()
+		}
+	})
+}

@@ -1,0 +1,55 @@
+package replica
+
+// Only the owner can tell that a commenter's edit touches somebody else's remark or highlight. It names the first such edit, and
+// the laptop takes the fallback, which makes the others again in a form that is allowed.
+
+import (
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/text"
+	"github.com/stetsync/stet/threads"
+)
+
+// A veto is the owner's refusal of one edit.
+type veto struct {
+	reason string
+	mark   text.Key // that the edit sets, if any
+}
+
+func (m *Manuscript) editForbidden(e *protocol.Refusal) {
+	switch i := e.Number - m.loggedCount() - 1; {
+	case i >= uint64(len(m.outbox.items)):
+	case m.commentOnly && !m.onlyComments(outboxCheck{logged: int(i)}): // a former writer's edits wait, as they are
+		m.stop(protocol.Refuse(protocol.Denied, "%s", e.Reason))
+	default:
+		m.veto = &veto{e.Reason, m.outbox.items[i].edit.Key}
+		m.pushRefused(e)
+	}
+}
+
+// withoutVetoed takes the highlight that the laptop may not change out of a document.
+func (m *Manuscript) withoutVetoed(doc delta.Delta) delta.Delta {
+	if m.veto == nil {
+		return doc
+	}
+	kept := func(a delta.Attribute) bool { return a.Type != m.veto.mark.Type || a.Name != m.veto.mark.Name }
+	var out delta.Builder
+	for _, op := range doc {
+		out.Insert(op.Insert, keepAttributes(op.Attributes, kept))
+	}
+	return out.Delta()
+}
+
+// disowned takes other people's signatures off the remarks in some passages. Their words are kept, and read as unverified.
+func (m *Manuscript) disowned(passages []delta.Delta, next *manuscriptlog.Ledger) []delta.Delta {
+	isOwn := func(subject string) bool {
+		return manuscriptlog.SubjectOf(manuscriptlog.MemberName(subject, "")) == m.member(next).Subject()
+	}
+	for i, passage := range passages {
+		if lines := threads.Disown(passage.Text(), isOwn); lines != passage.Text() {
+			passages[i] = delta.Delta{{Insert: lines}}
+		}
+	}
+	return passages
+}
