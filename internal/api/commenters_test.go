@@ -12,6 +12,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/threads"
 )
 
@@ -139,5 +140,23 @@ func TestCommentersWhoWriteAtOnceAreAllSavedAndVerified(t *testing.T) {
 	listed := d.Do(200, d.ann, "GET", debated, "")
 	if verified, placed := strings.Count(listed, `"verified":true`), strings.Count(listed, `"at":4`); verified != 2+24 || placed != 12 {
 		t.Errorf("%d remarks are verified, and %d threads are on their words", verified, placed)
+	}
+}
+
+func TestACommenterMovesNoImportedHighlight(t *testing.T) {
+	knownbug.Open(t, "GR8", "[{4 6}] (unverified) Dee")
+	d := startDebate(t)
+	typeAs(d.Site, d.ann, "novel/comments", threads.Action{Thread: "old", Remark: "old", Quote: "It", Text: "Hm."}.Unsigned("Dee"))
+	d.save(d.book, delta.Op{Retain: 4}, delta.Op{Retain: 6, Attributes: delta.Attributes{{Type: threads.MarkType, Name: "old", Value: "true"}}})
+	d.expect("[] (unverified) Dee: Hm. " + undisturbed)
+}
+
+func TestAGuestBringsBackNoOtherGuestsRemark(t *testing.T) {
+	knownbug.Open(t, "GR9", "the signed line is back")
+	d := startDebate(t)
+	line := newSpeaker(d.Site, shareLink(d.Site, d.ann, "novel", "comment").Token).note("his", "yes", "Yes.", "")
+	notes := d.Synced(d.Laptop(client.Options{Token: shareLink(d.Site, d.ann, "novel", "comment").Token}), "novel/comments")
+	if d.save(notes, delta.Op{Retain: len(notes.Text())}, delta.Op{Insert: line}); strings.Contains(notes.Text(), line) {
+		t.Error("the signed line is back")
 	}
 }

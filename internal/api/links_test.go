@@ -112,7 +112,7 @@ func TestACommenterTakesBackOnlyTheirOwnWords(t *testing.T) {
 	anns := ann.note("a", "1", "Hers 😀", "Chapter")
 	reply, pushedIn := bo.note("a", "2", "Yes", ""), cy.note("a", "0", "First!", "")
 	bos := strings.TrimSpace(bo.note("b", "3", "His", "one")) + ann.note("b", "4", "No", "")
-	notes := s.Synced(s.Laptop(client.Options{Token: link}), "novel/comments")
+	notes := s.Synced(s.Laptop(client.Options{Token: ann.token}), "novel/comments")
 	apitest.Must(0, notes.Insert(0, pushedIn+anns+reply+bos))
 	apitest.Must(0, notes.WaitSaved(s.Ctx))
 	reads := func(want string) {

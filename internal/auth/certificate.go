@@ -12,7 +12,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 )
 
-// The service never reads a comment, and a laptop may write one offline. So a laptop signs its comments itself, with a
+// A laptop may write a comment offline. So it signs its comments itself, with a
 // key that the service has certified beforehand as that person's. Readers check both signatures, offline too.
 // web/src/signatures.ts and client/credentials.go are the laptop's end.
 

@@ -1,0 +1,14 @@
+# GR8: a commenter moved a writer's signed remark onto another sentence
+
+**Found by** the tester of access and erasure.
+
+**How it showed.** Ann's "Checked: true." stood on words that she had never marked.
+
+**Cause.** The owner checked whose an anchor is, but not whose a comment is.
+
+**Fix.** [It reads the comments](../reviewing-commenters.md), and refuses a mark whose thread another subject has started. The laptop drops that mark, and says so.
+
+**Still open.** A thread with no signature is nobody's: an honest laptop writes such ones before its key is certified.
+One sharer's guests are one subject. Their names cannot stand in, since a guest may take another between writing and sending.
+
+**Tests.** `TestACommenterMovesOnlyTheirOwnHighlights`. `TestACommenterMovesNoImportedHighlight` is expected to fail.
