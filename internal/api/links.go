@@ -77,7 +77,7 @@ func (a *API) share(r *request) error {
 		if err != nil {
 			return err
 		}
-		c.Book = auth.Book{Name: r.name, ID: l.NextBook(), Incarnation: l.Incarnation()}
+		c.Book = auth.BookOf(r.name, l)
 	}
 	if level := min(body.Level, r.claims.Level(r.name+comments)); level > auth.None {
 		c.Grants[r.name+comments] = level
@@ -92,12 +92,13 @@ func (a *API) share(r *request) error {
 }
 
 // isOutdated reports whether a token is a link whose book has been deleted.
-func (a *API) isOutdated(ctx context.Context, book auth.Book) (bool, error) {
+func (a *API) isOutdated(ctx context.Context, c auth.Claims) (bool, error) {
+	book := c.Book
 	if book.IsZero() {
 		return false, nil
 	}
 	for _, op := range []link.Op{link.Glance, link.Stat} { // a glance needs no commit, but may show a deletion that is never saved
-		if report, err := a.server.Call(ctx, book.Name, op, 0); err != nil || report.Ledger.NextBook() == book.ID {
+		if report, err := a.server.Call(ctx, book.Name, op, 0); err != nil || book.Is(report.Ledger, c.Subject) {
 			return false, err
 		}
 	}

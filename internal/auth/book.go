@@ -1,6 +1,12 @@
 package auth
 
-import "slices"
+import (
+	"slices"
+	"strings"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/wire"
+)
 
 // A Book is the manuscript that a link was made for. Once that is deleted, the link opens no later one of its name.
 // Other tokens, and links from before release 1.3, have the zero Book and go by names alone.
@@ -8,6 +14,35 @@ type Book struct {
 	Name        string `json:"name"`
 	ID          uint64 `json:"id"`          // its ledger's NextBook
 	Incarnation uint64 `json:"incarnation"` // and Incarnation, which tells the earlier of two books
+
+	// Birth tells it from a book that gets the same ID after a restore has lost this one. It is zero if the link came first.
+	Birth manuscriptlog.Position `json:"birth,omitzero"`
+}
+
+// BookOf returns the book that a name has, or the next that it will have.
+func BookOf(name string, l *manuscriptlog.Ledger) Book {
+	return Book{name, l.NextBook(), l.Incarnation(), l.Birth()}
+}
+
+// Is reports whether a ledger is the book's, for a guest with some subject. One that a restore has lost can come back by a merge,
+// and so without its birth. Only the sharer's laptops and their guests' can then show that it is theirs.
+func (b Book) Is(l *manuscriptlog.Ledger, guest string) bool {
+	isTheirs := func(m manuscriptlog.Member) bool { return m.IsOf(guest) || m.IsOf(strings.TrimPrefix(guest, GuestOf)) }
+	return b.ID == l.NextBook() && (b.Birth.Index == 0 || l.Descends(manuscriptlog.Place{Position: b.Birth}) ||
+		l.Edited == manuscriptlog.NoCut || slices.ContainsFunc(l.Members, isTheirs))
+}
+
+// Write appends the book to w.
+func (b Book) Write(w *wire.Writer) {
+	w.Text(b.Name)
+	w.Uint(b.ID)
+	w.Uint(b.Incarnation)
+	b.Birth.Write(w)
+}
+
+// ReadBook reads what Write wrote.
+func ReadBook(r *wire.Reader) Book {
+	return Book{r.Text(), r.Uint(), r.Uint(), manuscriptlog.ReadPosition(r)}
 }
 
 // IsZero reports whether the token goes by names alone.

@@ -112,7 +112,7 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		m := p.manuscript(r.Text())
 		s.Meter = m.meter(p.set.accounts.Open(s.Subject, r.Bool()))
 		s.Outside = r.Bool()
-		s.book = auth.Book{Name: r.Text(), ID: r.Uint(), Incarnation: r.Uint()}
+		s.book = auth.ReadBook(r)
 		m.join(s)
 	case kind == link.FrameCall:
 		c := call{link: l, number: number, op: link.Op(r.Byte()), id: r.Uint()}

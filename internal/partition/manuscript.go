@@ -205,7 +205,7 @@ func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segm
 		o.Editors = new(manuscriptlog.Editors)
 	}
 	m.owner = o
-	m.checkedUnder = bookState{max(ledger.Book(), 1), o.Recovering()}
+	m.checkedUnder = bookState{max(ledger.Book(), 1), o.Recovering(), ledger.Edited != manuscriptlog.NoCut}
 	m.saved, m.taken = ledger.Index, ledger.Index
 	m.cuts.windowEdits, m.cuts.lastChange = ledger.Window.Edits, env.Now()
 	if m.cuts.wokenAt > 0 {

@@ -33,8 +33,8 @@ func (m *manuscript) checkBook(s *session) {
 	s.awaitsBook = true
 	m.lookAtBook(s, func(book *manuscriptlog.Ledger) {
 		switch {
-		case s.book.Name == name && !m.isLinked(s.book, book):
-			s.close(refuseDeleted)
+		case s.book.Name == name && m.checkLink(s, book) != nil:
+			s.close(m.checkLink(s, book))
 		case !mayAdd:
 		case book.Exists():
 			s.CommentOnly, s.AddsOnly = false, true
@@ -92,10 +92,25 @@ func (m *manuscript) awaitsBook(s *session) bool {
 	return s.awaitsBook
 }
 
-// isLinked reports whether a link opens a book. One that is ahead of a store that has gone back in time may bring its own book back.
-func (m *manuscript) isLinked(linked auth.Book, book *manuscriptlog.Ledger) bool {
-	isAhead := linked.Incarnation > book.Incarnation()
-	return linked.ID == book.NextBook() || isAhead && (m.owner.Recovering() || !book.Exists())
+// checkLink returns a refusal unless a session's link opens a book. One that is ahead of a store that has gone back in time may
+// make its book again, or waits for that to be brought back.
+func (m *manuscript) checkLink(s *session, book *manuscriptlog.Ledger) *protocol.Refusal {
+	switch isAhead := s.book.Incarnation > book.Incarnation(); {
+	case s.book.Is(book, s.Subject), isAhead && !book.Exists():
+		return nil
+	case isAhead && m.owner.Recovering():
+		return refuseUntilBookIsBack
+	}
+	return refuseDeleted
+}
+
+// onlyBringsBack reports whether a message can get no text in answer during a recovery. An ask must lead to an offer.
+func onlyBringsBack(s *session, l *manuscriptlog.Ledger, msg []byte) bool {
+	if protocol.KindOf(msg) != protocol.MsgAsk {
+		return true
+	}
+	ask, err := protocol.DecodeAsk(msg)
+	return err == nil && ask.Write && ask.CanOffer && !s.CommentOnly && !l.Descends(ask.At)
 }
 
 var refuseUntilBookIsBack = protocol.Refuse(protocol.AskAgain, "the service is recovering, and no writer has brought this manuscript back yet")
@@ -103,8 +118,10 @@ var refuseUntilBookIsBack = protocol.Refuse(protocol.AskAgain, "the service is r
 // checkRights returns a refusal if a session may not send a message to the manuscript as that is now.
 func (m *manuscript) checkRights(s *session, msg []byte) *protocol.Refusal {
 	l := m.owner.Ledger()
-	if s.book.Name == m.name && !l.Erased && !m.isLinked(s.book, l) { // the owner tells of an erasure, once that is saved
-		return refuseDeleted
+	if s.book.Name == m.name && !l.Erased { // the owner tells of an erasure, once that is saved
+		if why := m.checkLink(s, l); why == refuseDeleted || why != nil && !onlyBringsBack(s, l, msg) {
+			return why
+		}
 	}
 	if !s.CommentOnly || l.Index > 0 || protocol.KindOf(msg) != protocol.MsgAsk {
 		return nil
@@ -122,14 +139,14 @@ func (m *manuscript) checkRights(s *session, msg []byte) *protocol.Refusal {
 // dismissIfBookChanged has links and commenters open the manuscript again, and so be checked again, once its name is another book's.
 func (m *manuscript) dismissIfBookChanged() {
 	l := m.owner.Ledger()
-	now := bookState{l.NextBook(), m.owner.Recovering()}
+	now := bookState{l.NextBook(), m.owner.Recovering(), l.Edited != manuscriptlog.NoCut}
 	if l.Erased || now == m.checkedUnder {
 		return
 	}
 	isOther := now.book != m.checkedUnder.book
 	m.checkedUnder = now
 	for _, s := range slices.Clone(m.sessions) {
-		if !s.book.IsZero() && (s.book.Name != m.name || !m.isLinked(s.book, l)) || isOther && (s.AddsOnly || s.awaitsBook) {
+		if !s.book.IsZero() && (s.book.Name != m.name || m.checkLink(s, l) != nil) || isOther && (s.AddsOnly || s.awaitsBook) {
 			s.close(link.RefuseMoved)
 		}
 	}
@@ -139,4 +156,5 @@ func (m *manuscript) dismissIfBookChanged() {
 type bookState struct {
 	book       uint64
 	recovering bool
+	edited     bool
 }

@@ -284,9 +284,7 @@ func (l *Laptop) connect(number uint32, name string, level auth.Level) *protocol
 	w.Text(name)
 	w.Bool(exempt(l.claims))
 	w.Bool(l.outside)
-	w.Text(c.book.Name)
-	w.Uint(c.book.ID)
-	w.Uint(c.book.Incarnation)
+	c.book.Write(&w)
 	l.channels[number], l.named[name] = c, c
 	l.served.Store(0)
 	c.route.open(c, link.FrameOpen, w)

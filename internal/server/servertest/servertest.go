@@ -130,9 +130,9 @@ func (g *Target) Link(c transport.Conn, name string) (send func(msg []byte)) {
 	}
 	open := wire.Writer{0, 0, 0}
 	open.Text(name)
-	open.Bool(false)          // it has limits
-	open.Bool(true)           // and is not the API's
-	open.Raw([]byte{0, 0, 0}) // nor a link's
+	open.Bool(false)         // it has limits
+	open.Bool(true)          // and is not the API's
+	auth.Book{}.Write(&open) // nor a link's
 	put(link.FrameHello, 0, []byte(link.Version))
 	put(link.FrameOpen, 1, open)
 	return func(msg []byte) { put(link.FrameData, 1, msg) }
