@@ -33,7 +33,9 @@ type note struct {
 const noteStart = `{"thread":`
 
 // StartsNote reports whether some inserted text does. A long note must be logged whole, or another could be added between its parts.
-func StartsNote(text string) bool { return strings.HasPrefix(strings.TrimPrefix(text, "\n"), noteStart) }
+func StartsNote(text string) bool {
+	return strings.HasPrefix(strings.TrimPrefix(text, "\n"), noteStart)
+}
 
 // linesOf divides a text, and leaves nothing out. A note that is added while a fallback appends another, with no line break
 // after it, ends up on the same line. No string in JSON has a bare quotation mark, so the joint cannot be part of a remark.

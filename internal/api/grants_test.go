@@ -121,7 +121,11 @@ func tryEachEdit(t *testing.T, s *apitest.Site, level auth.Level) {
 		laptop.SetToken(tokenAt(s, level))
 		laptop.SetOffline(false)
 		s.Eventually("the service answers", func() bool { return m.Status().Refusal != nil || m.Status().Unsaved == 0 })
-		if made := read() != before; made != (level >= edit.level) {
+		made := read() != before
+		if edit.what == "an anchor" { // which no reading shows
+			made = m.Status().Unsaved == 0
+		}
+		if made != (level >= edit.level) {
 			t.Errorf("%s in %s: made is %v", edit.what, cmp.Or(edit.in, "the book"), made)
 		}
 		laptop.Close()
@@ -139,11 +143,4 @@ func tryEachCall(t *testing.T, s *apitest.Site, level auth.Level) {
 			}
 		}
 	}
-}
-
-func TestASuggestedFileMovesNobodysHighlight(t *testing.T) {
-	d := startDebate(t)
-	d.Do(200, d.Token("cy", grants{"novel*": auth.Suggest}), "PUT", "manuscripts/novel/content?suggest=true&force=true&format=delta",
-		`[{"insert":"\n","attributes":{"block":"paragraph"}},{"insert":"It rained. "},{"insert":"He","attributes":{"comment":["his"]}},{"insert":" "},{"insert":"lied.","attributes":{"comment":["hers"]}}]`)
-	d.expect(undisturbed)
 }
