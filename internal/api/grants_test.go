@@ -103,10 +103,11 @@ func TestEachGrantAllowsJustItsOwnCallsAndEdits(t *testing.T) {
 
 // tryEachEdit gets past the laptop's own checks: it edits offline as a writer, and comes back with the level.
 func tryEachEdit(t *testing.T, s *apitest.Site, level auth.Level) {
-	judge := s.Laptop(client.Options{})
 	for i, edit := range editsFrom {
 		name := fmt.Sprint("book", i, edit.in)
 		read := func() string {
+			judge := s.Laptop(client.Options{}) // a new one has all that is saved
+			defer judge.Close()
 			m := s.Synced(judge, name)
 			if edit.in != "" && edit.level == auth.Write { // refused words may be added at the end
 				first := append(m.Delta(), delta.Op{})[0]
@@ -143,4 +144,11 @@ func tryEachCall(t *testing.T, s *apitest.Site, level auth.Level) {
 			}
 		}
 	}
+}
+
+func TestASuggestedFileMovesNobodysHighlight(t *testing.T) {
+	d := startDebate(t)
+	d.Do(200, d.Token("cy", grants{"novel*": auth.Suggest}), "PUT", "manuscripts/novel/content?suggest=true&force=true&format=delta",
+		`[{"insert":"\nIt rained. "},{"insert":"He","attributes":{"comment":["his"]}},{"insert":" "},{"insert":"lied.","attributes":{"comment":["hers"]}}]`)
+	d.expect(undisturbed)
 }

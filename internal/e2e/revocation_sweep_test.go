@@ -69,7 +69,7 @@ func TestNoServerServesATokenOnceItsRevocationIsConfirmed(t *testing.T) {
 					t.Errorf("a server that was %s for %v has sent a newer edit", kind, lengths[i])
 				}
 			}
-			if check(t, editor.WaitSynced(patient(t))); strings.Contains(editor.Text(), "Too late.") {
+			if strings.Contains(s.want(200, 0, "GET", manuscriptPath("novel", "content"), "").body, "Too late.") {
 				t.Fatalf("a server that was %s has saved a newer edit", kind)
 			}
 		}

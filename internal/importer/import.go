@@ -179,7 +179,7 @@ func (a *attempt) editText(ctx context.Context, v *Laptop) (p plan, err error) {
 		return p, err
 	}
 	if a.Suggest && len(p.patch) > 0 {
-		if p.patch, err = a.track(p.patch); err != nil {
+		if p.patch, err = a.track(ctx, p.patch); err != nil {
 			return p, err
 		}
 	}
