@@ -22,4 +22,8 @@ which read as a whole generation with no manifests.
 | Fail the status if nodes differ | Neither archive is whole midway through a change. |
 | A command changes the store's setting | The witness needs the place before the store answers, so the flags would stay too. |
 | Follow the store's place until every partition's owner wants another | A rehearsal on a copied disk, with its own `--archive`, would begin by writing the real one. |
-| **Follow it while some running node was given it** | A change takes 3 s of silence to begin. A wrong guess costs an upload, and no data. |
+| Follow it while some running node was given it | Built first. It took silence for consent, so one mistaken node changed the place while the others restarted. And a refused copy's flags counted (QJ1). |
+| **Write only where some node's witness has compared; change when the nodes say that they agree** | One announcement a second from each node. |
+
+A rolling change waits for every node in service, or for most if the old place has failed for 30 s. After a full stop most are enough, so that a rehearsal can run on two disks of three.
+Two paths are one place only if a node finds an object that the other has just put there. A listing would not do, since a copy of an archive has the same (QJ4).

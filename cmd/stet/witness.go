@@ -23,8 +23,9 @@ import (
 
 // startWitness compares a node's store with its archive whenever that is needed, until stop is called. The node must be Witnessed.
 func (o *serverOptions) startWitness(node *datanode.Node, trustDisk bool, onRefusal func(error)) (stop func()) {
-	h := &host.Host{Env: host.Real(nil), Store: node.Client(), Log: o.Logger}
+	h := &host.Host{Env: host.Real(nil), Store: node.Client(), Log: o.Logger, Addr: node.Addr()}
 	if o.Archive != nil {
+		o.Archive.Peers = archive.MeetPeers(h, *o.Archive, func(ctx context.Context) (int, error) { return countInService(ctx, node) })
 		(&witness.Witness{
 			Host: h, Archive: *o.Archive, Trusted: trustDisk, OnRefusal: onRefusal,
 			Node: func() witness.Node { return node.Core() },
@@ -37,6 +38,19 @@ func (o *serverOptions) startWitness(node *datanode.Node, trustDisk bool, onRefu
 		}).Start()
 	}
 	return h.Stop
+}
+
+func countInService(ctx context.Context, node *datanode.Node) (n int, _ error) {
+	layout, err := node.Client().Layout(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, member := range layout.Nodes {
+		if !member.Removed && !member.Absent {
+			n++
+		}
+	}
+	return n, nil
 }
 
 // noArchive is the value of --archive with which a store goes on without the one that it has had.

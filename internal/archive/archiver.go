@@ -20,11 +20,16 @@ type Config struct {
 	Every    time.Duration // the time between passes; 0 for DefaultEvery
 
 	// Open returns the Config of another place or other keys, for as long as those are the store's; see destination.go.
-	Open func(location string, keys []string) (Config, error)
+	Open  func(location string, keys []string) (Config, error)
+	Peers *Peers
+
+	isOpened bool // its Objects are from Open
 }
 
 // DefaultEvery leaves room for a failover and a slow upload, within the five seconds that a lost cluster may cost.
 const DefaultEvery = time.Second
+
+func (c Config) every() time.Duration { return cmp.Or(c.Every, DefaultEvery) }
 
 // Marks are how a shipper holds a pin on each manuscript of its partition; see journal/archive-pins.md. They belong to one
 // ownership of the partition, and fail once that has ended.
@@ -51,18 +56,16 @@ type Archiver struct {
 	deleting    atomic.Int32 // manifests that have been replaced
 
 	mu       sync.Mutex
-	shippers []*shipper               // by partition; nil if it is not owned here
-	heard    map[string]time.Duration // when a node last said that it was given a destination, by its id
+	shippers []*shipper // by partition; nil if it is not owned here
 }
 
 // New returns an archiver that ships nothing yet.
 func New(h *host.Host, cfg Config, eraseWithin time.Duration) *Archiver {
 	cfg.Every = cmp.Or(cfg.Every, min(DefaultEvery, eraseWithin/16))
 	a := &Archiver{
-		host: h, given: cfg, eraseWithin: eraseWithin, heard: map[string]time.Duration{},
+		host: h, given: cfg, eraseWithin: eraseWithin,
 		scout: scout{groups: map[int]*watched{}, down: map[int]bool{}}, shippers: make([]*shipper, h.Partitions),
 	}
-	a.answerPeers()
 	return a
 }
 
@@ -136,7 +139,7 @@ func (a *Archiver) Status() (all []Status) {
 	defer a.mu.Unlock()
 	for _, s := range a.shippers {
 		if s != nil {
-			all = append(all, Status{s.partition, s.cfg.Location, s.published, s.env.Now() - s.current, cmp.Or(s.failure, s.tidyFailure), s.unfinished})
+			all = append(all, Status{s.partition, s.cfg.Location, s.published, s.env.Now() - s.current, cmp.Or(s.failure, s.tidyFailure), cmp.Or(a.given.Peers.checkAlike(), s.moving, s.unfinished)})
 		}
 	}
 	return all

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,10 +10,10 @@ import (
 )
 
 // The archive's place and keys are the store's, so that nodes whose flags differ still write one archive. Flags only ask for a
-// change. That is made once no node is running with the old ones, and begins a generation, so the one before stays whole meanwhile.
+// change. That is made once the nodes agree (peers.go), and begins a generation.
 //
-// A node follows the store's destination only while it hears another that was given it. So a copy of a disk that is started with
-// an archive of its own never writes to the original's.
+// A node writes only to a place that some node's witness has compared the store with. So a copy of a disk that is started with an
+// archive of its own never writes to the original's. Nodes that are restarted in turn keep the old place up during the change (move.go).
 
 // A destination is a Config as the store keeps it.
 type destination struct {
@@ -31,7 +32,7 @@ func (c Config) destination() destination {
 func (d destination) id() string { return d.LockID + " " + d.Location }
 
 // follows reports whether the shipper's destination is not the one that its node was given.
-func (s *shipper) follows() bool { return s.cfg.destination().id() != s.given.destination().id() }
+func (s *shipper) follows() bool { return !s.given.self().wasGiven(s.cfg.destination()) }
 
 // settle finds out where the partition is to be shipped. If that is elsewhere, it names a successor and fails with errSuperseded.
 func (s *shipper) settle() error {
@@ -44,22 +45,68 @@ func (s *shipper) settle() error {
 		return err
 	}
 	s.inheritLag(stored)
-	to := s.given
-	switch current := stored.Current; {
-	case current != nil && current.id() == to.destination().id():
-	case current == nil || !s.isGivenToAnyNode(*current):
-		err = s.call(func(ctx context.Context) error { return s.change(ctx, current) })
-	case current.id() == s.cfg.destination().id():
+	var to Config
+	err = s.call(func(ctx context.Context) (err error) {
+		if to, err = s.given.choose(ctx, stored.Current); err != nil {
+			return err
+		} else if !s.given.self().trusts(to.Location) {
+			return errUntrusted
+		} else if stored.Current == nil || stored.Current.id() != to.destination().id() {
+			return s.change(ctx, stored.Current)
+		}
 		return nil
-	default:
-		to, err = s.given.Open(current.Location, current.Keys)
-		to.Every = s.given.Every
+	})
+	if errors.Is(err, errMustKnock) {
+		if err = KnockToTakeOver(s.env, s.host.Store, s.given, s.call); err == nil {
+			return s.settle()
+		}
 	}
-	if err != nil || to.destination().id() == s.cfg.destination().id() {
+	if err != nil || to.destination().id() == s.cfg.destination().id() && to.isOpened == s.cfg.isOpened {
 		return err
 	}
 	s.successor = &to
 	return errSuperseded
+}
+
+var errUntrusted = passing{errors.New("no node has compared the store with it yet")}
+
+// choose returns the store's destination if the node may follow that, and else the node's own if it may change to that.
+// Keys that no node was given since they all started are not used again.
+func (c Config) choose(ctx context.Context, current *destination) (Config, error) {
+	if current == nil {
+		return c, nil
+	}
+	if own := c.self(); own.wasGiven(*current) || own.trusts(current.Location) && slices.Contains(own.Locks, current.LockID) {
+		return c.open(*current)
+	}
+	if err := c.Peers.checkAgreed(ctx, mostNodes); err != nil {
+		return c, passing{err}
+	}
+	return c, nil
+}
+
+// open returns the Config of a destination. It reaches the node's own place by the node's own path.
+func (c Config) open(d destination) (to Config, err error) {
+	own := c.self()
+	if to = c; !own.wasGiven(d) {
+		to, err = c.Open(d.Location, d.Keys)
+	}
+	if to.isOpened = !slices.Contains(own.Names, d.Location); !to.isOpened {
+		to.Objects = c.Objects
+	}
+	to.Location, to.Every = d.Location, c.Every
+	return to, err
+}
+
+// Choose returns the archive that a store must be compared with. That is not the one which its node was given, while that is new
+// and the other nodes have yet to agree.
+func Choose(ctx context.Context, st store.Store, given Config) (Config, error) {
+	stored, err := readSetting(ctx, st)
+	last := stored.last(func(b begun) bool { return !b.IsSpare })
+	if err != nil || last == nil || last.Location == given.Location {
+		return given, err
+	}
+	return given.choose(ctx, cmp.Or(stored.Current, &destination{Location: last.Location}))
 }
 
 // change makes the node's destination the store's, unless another has been chosen meanwhile.
@@ -82,39 +129,6 @@ func (s *shipper) change(ctx context.Context, from *destination) error {
 			return err
 		}
 	}
-}
-
-const (
-	givenQuestion, givenAnswer = "archive given?", "archive given"
-	givenPatience              = 3 // times Config.Every
-)
-
-// answerPeers tells the other nodes, when they ask, that this one was given a destination.
-func (a *Archiver) answerPeers() {
-	own := a.given.destination().id()
-	a.host.Listen(givenQuestion, func(id []byte) {
-		if string(id) == own {
-			a.host.Env.Go(func() { a.host.Store.Announce(givenAnswer, []byte(own)) })
-		}
-	})
-	a.host.Listen(givenAnswer, func(id []byte) {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.heard[string(id)] = a.host.Env.Now()
-	})
-}
-
-func (s *shipper) isGivenToAnyNode(d destination) bool {
-	for began := s.env.Now(); s.env.Now()-began < givenPatience*s.cfg.Every; {
-		s.host.Store.Announce(givenQuestion, []byte(d.id()))
-		s.env.Sleep(s.cfg.Every / hurriedShare)
-		s.mu.Lock()
-		isHeard := s.heard[d.id()] >= began
-		if s.mu.Unlock(); isHeard {
-			return true
-		}
-	}
-	return false
 }
 
 // checkStaysLocked keeps a generation that anybody can read from following an encrypted one.

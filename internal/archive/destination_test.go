@@ -1,8 +1,11 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"log/slog"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,13 +14,26 @@ import (
 )
 
 // node returns the archiver of a store node that was given one of some places.
-func (r *rig) node(places map[string]Objects, given string) *Archiver {
+func (r *rig) node(places map[string]Objects, addr, given string) *Archiver {
 	open := func(location string, _ []string) (Config, error) {
 		return Config{Objects: places[location], Location: location, Every: time.Second}, nil
 	}
 	cfg, _ := open(given, nil)
 	cfg.Open = open
-	return New(&host.Host{Env: host.Real(nil), Store: r.store, Log: slog.New(slog.DiscardHandler), Partitions: rigPartitions}, cfg, time.Hour)
+	return r.meet(addr, cfg, 2)
+}
+
+// meet starts a node whose witness has accepted its own place.
+func (r *rig) meet(addr string, cfg Config, nodes int) *Archiver {
+	h := &host.Host{Env: host.Real(nil), Store: r.store, Addr: addr, Log: slog.New(slog.DiscardHandler), Partitions: rigPartitions}
+	r.Cleanup(h.Stop)
+	cfg.Peers = MeetPeers(h, cfg, func(context.Context) (int, error) { return nodes, nil })
+	cfg.Peers.Trust(cfg.Location)
+	return New(h, cfg, time.Hour)
+}
+
+func isBegun(objects *faulty) bool {
+	return slices.ContainsFunc(objects.Names(), func(name string) bool { return strings.Contains(name, "/") })
 }
 
 // ship has a node own a partition, until stop ends both.
@@ -26,7 +42,7 @@ func (r *rig) ship(a *Archiver, partition int) (stop func()) {
 	r.Cleanup(stopShipping)
 	return func() {
 		stopShipping()
-		a.host.StopListening()
+		a.host.Stop()
 	}
 }
 
@@ -46,7 +62,7 @@ func TestThePlaceChangesOnlyOnceNoNodeHasTheOldOne(t *testing.T) {
 	fresh := new(faulty)
 	places := map[string]Objects{"old": r.objects, "new": fresh}
 	r.fill(20)
-	unchanged, changed := r.node(places, "old"), r.node(places, "new")
+	unchanged, changed := r.node(places, "a", "old"), r.node(places, "b", "new")
 	stop, stopOne := r.ship(unchanged, 0), unchanged.Ship(1, r.marks[1])
 	r.awaitArchived(unchanged, 1)
 	stopOne()
@@ -56,11 +72,12 @@ func TestThePlaceChangesOnlyOnceNoNodeHasTheOldOne(t *testing.T) {
 	r.awaitArchived(unchanged, 0)
 	r.awaitArchived(changed, 1)
 	r.wantArchived(r.stored())
-	if s := changed.Status()[0]; len(fresh.Names()) > 0 || s.Location != "old" || s.Unfinished == nil {
+	if s := changed.Status()[0]; isBegun(fresh) || s.Location != "old" || s.Unfinished == nil {
 		t.Errorf("midway, the new place has %v, and the status is %+v", fresh.Names(), s)
 	}
 
 	stop()
+	r.node(places, "a", "new")
 	r.ship(changed, 0)
 	for changed.Status()[0].Location != "new" || changed.Status()[0].Unfinished != nil {
 		r.awaitArchived(changed, 0)

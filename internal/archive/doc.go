@@ -14,7 +14,7 @@
 //	G/0/manifests/answer           it is, though no manifest could say so
 //	G/3/packs/…0017-HASH           records, or a chapter of the index
 //
-// The store knows where its archive is (destination.go), and a pass counts only if it has gone there (readback.go).
+// The store knows where its archive is (destination.go) and can change that (move.go), and a pass counts only if it has gone there (readback.go).
 //
 // A restore reads the highest manifests, and puts each log together again (snapshot.go).
 //

@@ -99,6 +99,7 @@ func Exists(ctx context.Context, objects Objects) (bool, error) {
 type setting struct {
 	Begun   []begun           `json:"begun,omitempty"` // oldest first
 	Current *destination      `json:"current,omitempty"`
+	Move    *move             `json:"move,omitempty"`
 	Behind  map[int]time.Time `json:"behind,omitempty"` // by partition; see lag.go
 
 	// Either of these lets the store begin one generation in an archive that is not its own.
@@ -117,6 +118,8 @@ type begun struct {
 	Key      indexKey
 	Age      time.Duration // it is at least so old, by the monotonic clocks of the first partition's owners
 	Listed   bool          // the archive is known to have had it
+	Follows  Generation    `json:",omitzero"`  // the newest in the archive until then
+	IsSpare  bool          `json:",omitempty"` // it was begun for a move, and the store has not changed over to it
 }
 
 // restored is the state of an archive that a store was filled from.
@@ -170,6 +173,10 @@ func (s *setting) last(matches func(begun) bool) *begun {
 		}
 	}
 	return nil
+}
+
+func (s *setting) find(g Generation) *begun {
+	return s.last(func(b begun) bool { return b.Generation == g })
 }
 
 // LastLocation returns where a store last began an archive, or "".
@@ -233,8 +240,9 @@ func readStanding(ctx context.Context, objects Objects, st store.Store, location
 
 // judge sets own, or fails if the store must leave the archive alone.
 func (s *standing) judge(ctx context.Context, objects Objects, location string) error {
+	s.all = slices.DeleteFunc(s.all, func(g Generation) bool { return s.find(g) != nil && s.find(g).IsSpare && !s.whole[g] })
 	newest := s.newest()
-	here := s.last(func(b begun) bool { return b.Location == location })
+	here := s.last(func(b begun) bool { return b.Location == location && !b.IsSpare })
 	isUnlisted := here != nil && here.Number > newest.Number
 	switch {
 	case s.Supersedes:
@@ -246,11 +254,11 @@ func (s *standing) judge(ctx context.Context, objects Objects, location string) 
 		return nil
 	case len(s.all) == 0:
 		return nil
-	case s.Restored != nil:
+	case s.Restored != nil && s.find(newest) == nil:
 		return s.checkRestored(ctx, objects)
 	}
 	// Nodes may know one archive by different paths, so the location plays no part here.
-	if s.own = s.last(func(b begun) bool { return b.Generation == newest }); s.own == nil {
+	if s.own = s.find(newest); s.own == nil || s.own.IsSpare {
 		return ErrForeign
 	}
 	return nil
@@ -279,6 +287,9 @@ func (s *standing) checkRestored(ctx context.Context, objects Objects) error {
 func (s *shipper) join(ctx context.Context) (standing, error) {
 	for {
 		now, err := readStanding(ctx, s.objects, s.host.Store, s.cfg.Location)
+		if now.Move != nil {
+			s.noteMove(movingTo(now.Move.To))
+		}
 		switch {
 		case now.Current != nil && now.Current.id() != s.cfg.destination().id():
 			return now, errSuperseded
@@ -304,11 +315,20 @@ func (s *shipper) join(ctx context.Context) (standing, error) {
 
 // begin records a new generation in the store. The conditional append lets only one of the nodes do so.
 func (s *shipper) begin(ctx context.Context, now standing) error {
+	if _, err := s.addGeneration(ctx, &now); err != nil {
+		return err
+	}
+	now.Move = nil
+	return now.save(ctx, s.host.Store)
+}
+
+// addGeneration adds the next one to a setting, which it does not save.
+func (s *shipper) addGeneration(ctx context.Context, now *standing) (*begun, error) {
 	if now.mustKnock() {
-		return errMustKnock
+		return nil, errMustKnock
 	}
 	if err := s.checkStaysLocked(ctx, now.listing); err != nil {
-		return err
+		return nil, err
 	}
 	var key wire.Writer
 	for len(key) < indexKeyBytes {
@@ -318,10 +338,10 @@ func (s *shipper) begin(ctx context.Context, now standing) error {
 	if gone := now.last(func(b begun) bool { return b.Location == s.cfg.Location }); gone != nil && gone.Number >= g.Number {
 		g.Number = gone.Number + 1 // and that one is listed again, so that whatever is left of it will be deleted
 		if err := s.objects.Put(ctx, generationsDir+gone.String(), magic); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	now.Begun = append(now.Begun, begun{Generation: g, Location: s.cfg.Location, Time: s.host.Date().UTC(), Key: indexKey(key)})
+	now.Begun = append(now.Begun, begun{Generation: g, Follows: now.newest(), Location: s.cfg.Location, Time: s.host.Date().UTC(), Key: indexKey(key)})
 	now.Supersedes, now.Restored = false, nil
-	return now.save(ctx, s.host.Store)
+	return now.find(g), nil
 }

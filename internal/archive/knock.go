@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/stetsync/stet/internal/host"
@@ -27,15 +28,14 @@ func answerName(g Generation) string { return place{g, 0}.manifests() + "answer"
 
 // Knock asks whoever is writing a generation for a new manifest, and returns how long that may take.
 func Knock(ctx context.Context, cfg Config, g Generation) (time.Duration, error) {
-	return knockPatience * cmp.Or(cfg.Every, DefaultEvery), cfg.Objects.Put(ctx, knockName(g), magic)
+	return knockPatience * cfg.every(), cfg.Objects.Put(ctx, knockName(g), magic)
 }
 
 var errMustKnock = errors.New("the store has yet to find out whether another cluster is still writing the archive")
 
 // mustKnock reports whether the store has the operator's word to follow another's generation, and has yet to try that word.
 func (s *standing) mustKnock() bool {
-	isOwn := func(b begun) bool { return b.Generation == s.newest() }
-	return (s.Supersedes || s.Restored != nil) && !s.Unanswered && len(s.all) > 0 && s.last(isOwn) == nil
+	return (s.Supersedes || s.Restored != nil) && !s.Unanswered && len(s.all) > 0 && s.find(s.newest()) == nil
 }
 
 // KnockToTakeOver does nothing unless a store is about to take another's archive over. It then takes some seconds, and if a
@@ -48,8 +48,11 @@ func KnockToTakeOver(env host.Env, st store.Store, cfg Config, call func(step fu
 		if s, err = readStanding(ctx, cfg.Objects, st, cfg.Location); err != nil || !s.mustKnock() {
 			return err
 		}
-		if before, err = readReply(ctx, cfg.Objects, s.newest()); err == nil {
-			patience, err = Knock(ctx, cfg, s.newest())
+		before, err = readReply(ctx, cfg.Objects, s.inUse())
+		for _, g := range s.inUse() {
+			if err == nil {
+				patience, err = Knock(ctx, cfg, g)
+			}
 		}
 		return err
 	})
@@ -58,29 +61,44 @@ func KnockToTakeOver(env host.Env, st store.Store, cfg Config, call func(step fu
 	}
 	env.Sleep(patience)
 	return call(func(ctx context.Context) error {
-		after, err := readReply(ctx, cfg.Objects, s.newest())
+		after, err := readReply(ctx, cfg.Objects, s.inUse())
 		if err != nil {
 			return err
 		}
 		return changeSetting(ctx, st, func(s *setting) {
-			if s.Unanswered = after.pass <= before.pass && before.answer.Includes(after.answer); !s.Unanswered {
+			if s.Unanswered = after.passes <= before.passes && before.answer.Includes(after.answer); !s.Unanswered {
 				s.Supersedes, s.Restored = false, nil
 			}
 		})
 	})
 }
 
-// A reply is all that changes when a knock is answered.
+// inUse returns the generations that a cluster may be writing: the newest that is whole, and any after it.
+func (l listing) inUse() []Generation {
+	for i, g := range slices.Backward(l.all) {
+		if l.whole[g] {
+			return l.all[i:]
+		}
+	}
+	return l.all
+}
+
+// A reply is all that changes when a knock at any of some generations is answered.
 type reply struct {
-	pass   uint64
+	passes uint64
 	answer store.History
 }
 
-func readReply(ctx context.Context, objects Objects, g Generation) (r reply, err error) {
-	if r.pass, err = (place{g, 0}).highestPass(ctx, objects); err == nil {
-		r.answer, err = readAnswer(ctx, objects, g)
+func readReply(ctx context.Context, objects Objects, generations []Generation) (r reply, _ error) {
+	for _, g := range generations {
+		pass, err := place{g, 0}.highestPass(ctx, objects)
+		answer, err2 := readAnswer(ctx, objects, g)
+		if err = cmp.Or(err, err2); err != nil {
+			return r, err
+		}
+		r = reply{r.passes + pass, merged(r.answer, answer)}
 	}
-	return r, err
+	return r, nil
 }
 
 // readAnswer takes one that has rotted for none, since the next knock replaces it.

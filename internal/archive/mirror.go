@@ -53,6 +53,14 @@ type mirror struct {
 	copied  map[store.Log]uint64 // the last record, of logs that have been copied further than the cursors say
 }
 
+func (s *shipper) newMirror(own begun) *mirror {
+	m := &mirror{s: s, own: own, opened: s.env.Now()}
+	if m.place = (place{own.Generation, s.partition}); s.cfg.Lock != nil {
+		m.key = own.Key
+	}
+	return m
+}
+
 // openMirror finds out where the last shipper left off.
 func (s *shipper) openMirror() (*mirror, error) {
 	var standing standing
@@ -72,11 +80,8 @@ func (s *shipper) openMirror() (*mirror, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &mirror{s: s, own: *standing.own, opened: s.env.Now(), settingEnd: standing.end, verified: s.env.Now(), isWhole: standing.whole[standing.own.Generation]}
-	m.place = place{m.own.Generation, s.partition}
-	if s.cfg.Lock != nil {
-		m.key = m.own.Key
-	}
+	m := s.newMirror(*standing.own)
+	m.settingEnd, m.verified, m.isWhole = standing.end, s.env.Now(), standing.whole[m.generation]
 	if sealed, _ := decodeManifest(s.marks.Sealed()); sealed.place != m.place {
 		err = s.call(s.marks.Release) // any seal is for a generation that the store has left
 	} else if sealed.pass > last.pass {

@@ -53,10 +53,14 @@ func (m *mirror) readBackIfDue() error {
 			return err
 		}
 	}
-	return cmp.Or(m.s.put(m.manifestName(m.pass-1), m.published), m.uploadAgain())
+	vanished := m.uploadAgain()
+	if !errors.Is(vanished, errVanished) {
+		return vanished
+	}
+	return cmp.Or(m.s.put(m.manifestName(m.pass-1), m.published), vanished)
 }
 
-// uploadAgain trusts nothing that was uploaded before, and fails with errVanished.
+// uploadAgain trusts nothing that was uploaded before, and fails with errVanished. An empty draft keeps a successor from trusting it either.
 func (m *mirror) uploadAgain() error {
 	s := m.s
 	s.objects.damaged.Add(1)
@@ -65,5 +69,9 @@ func (m *mirror) uploadAgain() error {
 	s.unfinished = errVanished
 	s.mu.Unlock()
 	m.tidying = nil
-	return cmp.Or(m.startAfresh(), errVanished)
+	if err := m.startAfresh(); err != nil {
+		return err
+	}
+	m.isRewritten = false
+	return cmp.Or(m.saveDraft(), errVanished)
 }

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
 )
 
@@ -23,7 +22,8 @@ type shipper struct {
 	objects   *counted
 	partition int
 	marks     Marks
-	stopped   atomic.Bool
+	stopped   *atomic.Bool
+	spare     *mirror // only for prepareMove
 
 	// Only for the pass that is under way.
 	mirror       *mirror // nil until it is known what the archive holds
@@ -41,7 +41,8 @@ type shipper struct {
 	current              time.Duration // a restore would have all that was confirmed by then
 	failure, tidyFailure error
 	unfinished           error
-	knowsLag, isLagNoted bool // see lag.go
+	moving               error // how far a move has got; nil if there is none
+	knowsLag, isLagNoted bool  // see lag.go
 	replacedBy           *shipper
 }
 
@@ -50,7 +51,7 @@ var errUnseen = errors.New("it is not yet known to have all of this store: a fir
 func (a *Archiver) newShipper(partition int, marks Marks, cfg Config) *shipper {
 	return &shipper{
 		Archiver: a, env: a.host.Env, cfg: cfg, objects: &counted{cfg.Objects, &a.counts},
-		partition: partition, marks: marks, current: a.host.Env.Now(), unfinished: errUnseen,
+		partition: partition, marks: marks, current: a.host.Env.Now(), unfinished: errUnseen, stopped: new(atomic.Bool),
 	}
 }
 
@@ -59,6 +60,7 @@ func (s *shipper) start() {
 	s.shippers[s.partition] = s
 	s.schedule(s.env.Now())
 	s.besidePasses(notedLag*s.cfg.Every, s.noteLag)
+	s.besidePasses(s.cfg.Every, s.prepareMove)
 	if s.partition == 0 {
 		s.besidePasses(s.cfg.Every, s.answerMeanwhile)
 	}
@@ -167,6 +169,9 @@ func (s *shipper) stop() {
 	s.answer(ErrNotOwned)
 }
 
+// A passing error is one that a start or a failover brings. It is reported only if it lasts.
+type passing struct{ error }
+
 // run makes one pass, and schedules the next.
 func (s *shipper) run() {
 	err := host.Caught(s.pass)
@@ -183,6 +188,10 @@ func (s *shipper) run() {
 		s.schedule(s.began + s.cfg.Every/hurriedShare)
 		return
 	}
+	if _, mayPass := errors.AsType[passing](err); mayPass && s.env.Now()-s.current < host.StoreTimeout {
+		s.schedule(s.nextPass())
+		return
+	}
 	s.report(&s.failure, err, "the archive is falling behind")
 	if err == nil {
 		s.published = s.mirror.pass - 1
@@ -191,8 +200,7 @@ func (s *shipper) run() {
 		s.unfinished = fmt.Errorf("this store cannot be restored yet, since partition %d is not there; "+
 			"unless its first upload is under way, see that every node has the same, shared --archive", s.mirror.haveBegun)
 	} else if s.follows() {
-		s.unfinished = fmt.Errorf("%s has another --archive or --archive-encrypt-to, and nothing changes "+
-			"until every node has the same, shared --archive and the same keys", s.host.Addr)
+		s.unfinished = fmt.Errorf("%s has another --archive or --archive-encrypt-to than the store; %s", s.host.Addr, giveTheSame)
 	}
 	if err == nil && s.mirror.isWhole {
 		s.current = s.began
@@ -215,12 +223,10 @@ func (s *shipper) report(last *error, err error, warning string) {
 }
 
 func (s *shipper) pass() (err error) {
-	if s.mirror == nil || s.follows() && !s.scout.isDown(catalog.ArchiveLog.Group(s.host.Partitions)) {
+	if s.mirror == nil {
 		if err := s.settle(); err != nil {
 			return err
 		}
-	}
-	if s.mirror == nil {
 		if s.mirror, err = s.openMirror(); err != nil {
 			return err
 		}

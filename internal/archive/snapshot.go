@@ -132,11 +132,11 @@ func (s *Snapshot) openPart(m storedManifest) (_ *part, err error) {
 }
 
 // AllowNext lets a store that has been filled from the snapshot take the archive over, by beginning its next generation.
-// It does nothing to a store that has begun one anywhere.
+// It does nothing to a store that has done so already.
 func (s *Snapshot) AllowNext(ctx context.Context, st store.Store) error {
 	from := &restored{Generation: s.Generation, Passes: s.passes, Newest: s.newest}
 	return changeSetting(ctx, st, func(s *setting) {
-		if len(s.Begun) == 0 {
+		if s.last(func(b begun) bool { return b.Follows == from.Newest }) == nil {
 			s.Restored, s.Unanswered = from, false
 		}
 	})

@@ -86,3 +86,36 @@ func TestACopyOfAStoppedStoreIsKeptOut(t *testing.T) {
 		t.Error("the copy passes for the original")
 	}
 }
+
+func TestAStoreMayTakeOverAfterATrialWithAnArchiveOfItsOwn(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.pass())
+	snapshot, err := Open(t.Context(), r.objects, nil)
+	r.store = new(store.Memory)
+	r.takeOver()
+	trial := Config{Objects: new(Memory), Location: "trial", Every: time.Microsecond}
+	s := New(r.shippers[0].host, trial, time.Hour).newShipper(0, r.marks[0], trial)
+	r.ok(errors.Join(err, s.pass(), snapshot.AllowNext(t.Context(), r.store), second(Check(t.Context(), trial.Objects, r.store, "trial"))))
+	r.marks[0].sealed = nil
+	r.fill(20)
+	r.ok(r.pass())
+	r.wantArchived(r.stored())
+}
+
+func TestASuccessorGoesOnUploadingWhatHasVanished(t *testing.T) {
+	r := newRig(t)
+	r.fill(20)
+	r.ok(r.tidy())
+	for _, name := range r.objects.Names() {
+		if strings.Contains(name, "/1/") {
+			r.ok(r.objects.Delete(t.Context(), name))
+		}
+	}
+	m := r.shippers[1].mirror
+	if m.readBackAt = -readBackWhileIdle; !errors.Is(m.catchUp(), errVanished) {
+		t.Fatal("nothing is missed")
+	}
+	r.takeOver()
+	r.ok(r.pass())
+	r.wantArchived(r.stored())
+}

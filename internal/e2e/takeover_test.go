@@ -3,8 +3,12 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/lab/rig"
 )
 
 func TestAMistakenTakeOverIsRefusedWhileTheClusterAnswers(t *testing.T) {
@@ -20,4 +24,35 @@ func TestAMistakenTakeOverIsRefusedWhileTheClusterAnswers(t *testing.T) {
 		}
 	}
 	s.run("delete", "notes")
+}
+
+func TestOneNodeWithANewArchiveDoesNotVouchForOldDisks(t *testing.T) {
+	s := startWitnessed(t, 3)
+	s.writer("novel").add(firstDraft)
+	rig.Terminate(s.Stores...)
+	var old []string
+	for _, p := range s.Stores {
+		old = append(old, s.snapshot(p))
+	}
+	s.up(s.Stores...)
+	s.run("create", "notes")
+	s.awaitArchive()
+	rig.Kill(s.Stores...)
+	for i, p := range s.Stores {
+		check(t, p.SwapDisk(old[i]))
+	}
+	another, changed, rest := t.TempDir(), s.Stores[0], s.Stores[1:]
+	changed.Command = append(slices.Clip(changed.Command), "--archive", another)
+	s.Start(s.Stores...)
+	s.expectWithheld("behind its archive", rest...)
+	if got, err := s.read("novel", 15*time.Second); err == nil {
+		t.Errorf("a new laptop reads %q", got)
+	}
+
+	rig.Kill(rest...)
+	for _, p := range rest {
+		p.Command = append(slices.Clip(p.Command), "--archive", another)
+	}
+	s.up(rest...)
+	s.expect("novel", firstDraft)
 }

@@ -39,7 +39,9 @@ type Witness struct {
 	// OnRefusal, if set, is called each time that the store is found to be behind the archive, or not to be its store; or with ErrUnfilled.
 	OnRefusal func(error)
 
-	hasKnocked bool // and nobody else has answered; only hearings use it
+	// Only hearings use these.
+	place      archive.Config // the last one's; see archive.Choose
+	hasKnocked bool           // and nobody else has answered
 
 	mu       sync.Mutex
 	answered bool   // the archive has, since the start
@@ -94,9 +96,10 @@ func isRefusal(err error) bool {
 // the time that a hearing does, and a refusal would then stop a sound node. No restore can mend a store that has been used.
 var ErrUnfilled = errors.New("the archive was not written by this store, which is empty or still being restored")
 
-// generation returns the one that the store is writing, if any.
+// generation sets w.place, and returns the one that the store is writing there, if any.
 func (w *Witness) generation() (g archive.Generation, _ error) {
 	st := blamedStore{w.Host.Store}
+	w.place = w.Archive
 	err := w.call(func(ctx context.Context) (err error) {
 		use := catalog.CheckUsed(ctx, st) // first, since a restore gives its permission before it ends
 		if errors.Is(use, catalog.ErrRestoring) {
@@ -104,8 +107,13 @@ func (w *Witness) generation() (g archive.Generation, _ error) {
 		} else if errors.Is(use, errStore) {
 			return use
 		}
-		if g, err = archive.Check(ctx, w.Archive.Objects, st, w.Archive.Location); use != nil && errors.Is(err, archive.ErrForeign) {
+		if g, err = archive.Check(ctx, w.place.Objects, st, w.place.Location); use != nil && errors.Is(err, archive.ErrForeign) {
 			return ErrUnfilled
+		} else if err != nil {
+			return err
+		}
+		if w.place, err = archive.Choose(ctx, st, w.Archive); err == nil && w.place.Location != w.Archive.Location {
+			g, err = archive.Check(ctx, w.place.Objects, st, w.place.Location)
 		}
 		return err
 	})
@@ -113,18 +121,18 @@ func (w *Witness) generation() (g archive.Generation, _ error) {
 }
 
 // hear returns a history of the store that includes all that the archive has. The first time, it also makes sure that the
-// disks are not copies of those of a cluster that is running.
+// disks are not copies of those of a cluster that is running, nor restored beside one.
 func (w *Witness) hear() (store.History, error) {
 	generation, history, err := w.compare()
 	if err == nil && generation == (archive.Generation{}) {
-		if err = archive.KnockToTakeOver(w.Host.Env, blamedStore{w.Host.Store}, w.Archive, w.call); err == nil {
+		if err = archive.KnockToTakeOver(w.Host.Env, blamedStore{w.Host.Store}, w.place, w.call); err == nil {
 			generation, history, err = w.compare()
 		}
 	}
 	if err == nil && !w.hasKnocked && generation != (archive.Generation{}) {
 		var patience time.Duration
 		err = w.call(func(ctx context.Context) (err error) {
-			patience, err = archive.Knock(ctx, w.Archive, generation)
+			patience, err = archive.Knock(ctx, w.place, generation)
 			return err
 		})
 		if err != nil {
@@ -133,7 +141,10 @@ func (w *Witness) hear() (store.History, error) {
 		w.Host.Env.Sleep(patience)
 		_, history, err = w.compare()
 	}
-	w.hasKnocked = w.hasKnocked || err == nil
+	if err == nil {
+		w.hasKnocked = true
+		w.Archive.Peers.Trust(w.place.Location)
+	}
 	return history, err
 }
 
@@ -150,7 +161,7 @@ func (w *Witness) compareWith(generation archive.Generation) (history store.Hist
 	heads := make([]archive.Head, generation.Partitions)
 	for partition := 0; partition < len(heads) && err == nil; partition++ {
 		err = w.call(func(ctx context.Context) (err error) {
-			heads[partition], err = archive.ReadHead(ctx, w.Archive.Objects, generation, partition)
+			heads[partition], err = archive.ReadHead(ctx, w.place.Objects, generation, partition)
 			return err
 		})
 	}
@@ -238,8 +249,8 @@ func (w *Witness) conclude(history store.History, err error) {
 }
 
 func (w *Witness) explain(err error) string {
-	const fresh = "start it with a new, empty place for --archive"
-	at := w.Archive.Location
+	const fresh = "start it with a new, empty place for --archive, on every node"
+	at := w.place.Location
 	restore := "`stet restore " + at + "` with --take-over"
 	switch {
 	case err == nil:

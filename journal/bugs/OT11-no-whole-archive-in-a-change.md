@@ -8,6 +8,13 @@
 
 **Fix.** The store records the place and the keys. A node with other flags follows those, and fails the status, while it hears any node that has them. Then a new generation begins. See [one writer](../one-writer.md).
 
-**Cost.** Each change uploads everything again, even to a copy of the archive, and edits are not archived meanwhile. Nodes must spell the place alike.
+**Cost.** Each change uploads everything again, even to a copy of the archive.
 
 **Test.** `TestThePlaceChangesOnlyOnceNoNodeHasTheOldOne`, `TestTheOldKeyRestoresEverythingUntilTheNewOneDoes`.
+
+**A second fix.** Edits were still not archived during that upload. Two shippers cannot share a partition's marks, but a draft needs none. So the passes go on to the old place,
+each partition fills a draft at the new, and the store changes over once all have one. `TestTheOldPlaceIsKeptUpUntilTheNewHasEverything`, `TestTheOldKeyRestoresNewEditsDuringAChange`.
+
+**What cannot be fixed.** If every node restarts at once with new flags, as `stet serve` always does, the old place gets nothing more. Those disks and flags are just those of
+a rehearsal on a copy, which must never write there ([OT3](OT3-copied-disk-wrote-the-archive.md)). A knock does not tell the two apart while the original is stopped. Nor may a key be used
+that has been taken away. `TestALoneStoreKeepsItsOldPlaceUpDuringAChange` is expected to fail.
