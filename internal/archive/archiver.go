@@ -52,6 +52,7 @@ type Archiver struct {
 	counts      counts
 	eraseWithin time.Duration
 	scout       scout
+	setting     *settingCache
 	pacer       pacer
 	deleting    atomic.Int32 // manifests that have been replaced
 
@@ -64,8 +65,9 @@ func New(h *host.Host, cfg Config, eraseWithin time.Duration) *Archiver {
 	cfg.Every = cmp.Or(cfg.Every, min(DefaultEvery, eraseWithin/16))
 	a := &Archiver{
 		host: h, given: cfg, eraseWithin: eraseWithin,
-		scout: scout{groups: map[int]*watched{}, down: map[int]bool{}}, shippers: make([]*shipper, h.Partitions),
+		scout: scout{groups: map[int]*watched{}, down: map[int]bool{}, slowUntil: map[int]time.Duration{}}, shippers: make([]*shipper, h.Partitions),
 	}
+	a.cacheSetting()
 	return a
 }
 

@@ -37,8 +37,11 @@ func (s *shipper) follows() bool { return !s.given.self().wasGiven(s.cfg.destina
 // settle finds out where the partition is to be shipped. If that is elsewhere, it names a successor and fails with errSuperseded.
 func (s *shipper) settle() error {
 	var stored setting
-	err := s.call(func(ctx context.Context) (err error) {
-		stored, err = readSetting(ctx, s.host.Store)
+	if s.setting.isDown() {
+		s.scout.refresh(s) // it may be back
+	}
+	err := s.callGroup(s.settingGroup(), func(ctx context.Context) (err error) {
+		stored, err = readSetting(ctx, s.setting)
 		return err
 	})
 	if err != nil {

@@ -286,7 +286,7 @@ func (s *standing) checkRestored(ctx context.Context, objects Objects) error {
 // join returns a standing whose own generation is in the archive. It begins one if need be.
 func (s *shipper) join(ctx context.Context) (standing, error) {
 	for {
-		now, err := readStanding(ctx, s.objects, s.host.Store, s.cfg.Location)
+		now, err := readStanding(ctx, s.objects, s.setting, s.cfg.Location)
 		if now.Move != nil {
 			s.noteMove(movingTo(now.Move.To))
 		}

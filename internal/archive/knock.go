@@ -40,7 +40,7 @@ func (s *standing) mustKnock() bool {
 
 // KnockToTakeOver does nothing unless a store is about to take another's archive over. It then takes some seconds, and if a
 // cluster answers, the store is told ErrForeign from then on. Call gives each step its context.
-func KnockToTakeOver(env host.Env, st store.Store, cfg Config, call func(step func(context.Context) error) error) error {
+func KnockToTakeOver(env host.Env, st store.Store, cfg Config, call caller) error {
 	var s standing
 	var before reply
 	var patience time.Duration

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -77,12 +76,14 @@ func (s *shipper) openMirror() (*mirror, error) {
 			return s.openMirror()
 		}
 	}
-	if err != nil {
+	if err != nil && (standing.own == nil || !errors.Is(err, ErrDamaged)) {
 		return nil, err
 	}
 	m := s.newMirror(*standing.own)
 	m.settingEnd, m.verified, m.isWhole = standing.end, s.env.Now(), standing.whole[m.generation]
-	if sealed, _ := decodeManifest(s.marks.Sealed()); sealed.place != m.place {
+	if sealed, _ := decodeManifest(s.marks.Sealed()); err != nil {
+		last, err = m.doWithoutManifest()
+	} else if sealed.place != m.place {
 		err = s.call(s.marks.Release) // any seal is for a generation that the store has left
 	} else if sealed.pass > last.pass {
 		last, err = sealed, s.put(m.manifestName(sealed.pass), sealed.bytes)
@@ -90,7 +91,7 @@ func (s *shipper) openMirror() (*mirror, error) {
 	if err != nil {
 		return nil, err
 	}
-	m.isUnreleased, m.published, m.readBackAt = last.pass > 0, last.bytes, s.env.Now()
+	m.isUnreleased, m.published, m.readBackAt = last.bytes != nil, last.bytes, s.env.Now()
 	if err := m.resume(last); err != nil {
 		return nil, err
 	}
@@ -118,7 +119,7 @@ func (m *mirror) resume(from storedManifest) (err error) {
 	if draft, err := decodeManifest(data); err == nil && draft.place == m.place && draft.pass == m.pass && !m.s.draftIsAhead {
 		from = draft
 	}
-	if from.pass == 0 || from.lockID != m.lockID {
+	if from.bytes == nil || from.lockID != m.lockID {
 		return nil
 	}
 	next := m.pass
@@ -156,17 +157,13 @@ var errSuperseded = fmt.Errorf("%w by a new generation", errOvertaken)
 
 // verify fails if the store has begun another generation, or if the archive is no longer the store's.
 func (m *mirror) verify(every time.Duration) error {
-	if m.s.scout.isDown(catalog.ArchiveLog.Group(m.generation.Partitions)) {
+	if m.s.setting.isDown() {
 		return nil // it writes only to its own generation, and tidies nothing meanwhile
 	}
+	if end, err := m.s.settingEnd(); err != nil || end == m.settingEnd && m.s.env.Now()-m.verified < every {
+		return err
+	}
 	return m.s.call(func(ctx context.Context) error {
-		last, err := m.s.host.Store.Last(ctx, catalog.ArchiveLog)
-		if err != nil {
-			m.s.scout.refresh(m.s) // or it would never learn that this group is down
-			return err
-		} else if last.Pos == m.settingEnd && m.s.env.Now()-m.verified < every {
-			return nil
-		}
 		standing, err := m.s.join(ctx)
 		if err != nil {
 			return err
@@ -197,7 +194,7 @@ const ageSteps = 32
 // saveAge lets the first partition's next owner go on with the wait to delete the generations before.
 func (m *mirror) saveAge() error {
 	age, limit := m.knownFor(), m.s.eraseWithin
-	if m.partition != 0 || m.generation.Number == 1 || m.savedAge >= limit || age-m.savedAge < limit/ageSteps {
+	if m.partition != 0 || m.generation.Number == 1 || m.savedAge >= limit || age-m.savedAge < limit/ageSteps || m.s.setting.isDown() {
 		return nil
 	}
 	m.savedAge = age

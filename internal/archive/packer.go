@@ -70,6 +70,14 @@ func (p *packer) add(e extent, records []store.Record) error {
 	return p.uploadBeyond(queuedBytes)
 }
 
+// absorb takes over all that another packer has.
+func (p *packer) absorb(other *packer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	other.enqueue(&other.open)
+	p.queue, p.queued, p.uploaded = append(p.queue, other.queue...), p.queued+other.queued, append(p.uploaded, other.uploaded...)
+}
+
 // enqueue moves a load to the queue.
 func (p *packer) enqueue(l *load) {
 	if len(l.extents) > 0 {

@@ -59,11 +59,7 @@ func (m *mirror) catchUp() error {
 	if err := m.packer.uploadFull(); err != nil { // in an outage, a pass gets no further
 		return err
 	}
-	if !m.leftOut {
-		if err := m.finishTidying(); err != nil {
-			return err
-		}
-	}
+	isTidied := m.tidying != nil && m.tidying.isOver.Load()
 	m.leftOut = false
 	if _, err := m.copyChanges([]int{0}, beforeMark); err != nil {
 		return err
@@ -73,6 +69,13 @@ func (m *mirror) catchUp() error {
 	}
 	if err := m.followTrim(); err != nil {
 		return err
+	}
+	if isTidied && !m.leftOut {
+		if err := m.finishTidying(); err != nil {
+			return err
+		} else if m.needsAll { // it has started afresh
+			return m.catchUp()
+		}
 	}
 	if err := m.listen(); err != nil {
 		return err
@@ -184,8 +187,6 @@ type change struct {
 func (m *mirror) copyChanges(asking []int, at stage) (manuscripts map[string]bool, _ error) {
 	manuscripts = map[string]bool{}
 	cursors, drafted := slices.Clone(m.cursors), m.s.env.Now()
-	isHalfway := false
-	defer func() { m.needsAll = m.needsAll || isHalfway }()
 	for len(asking) > 0 {
 		pages := make([]store.Changes, len(cursors))
 		err := m.s.each(len(asking), askers, func(i int) (err error) {
@@ -196,7 +197,6 @@ func (m *mirror) copyChanges(asking []int, at stage) (manuscripts map[string]boo
 			return nil, err
 		}
 		changes := m.wanted(pages, at)
-		isHalfway = asking[0] != 0
 		if err := m.s.each(len(changes), copiers, func(i int) error { return m.copyLog(changes[i]) }); err != nil {
 			return nil, err
 		}
@@ -224,7 +224,6 @@ func (m *mirror) copyChanges(asking []int, at stage) (manuscripts map[string]boo
 			drafted = m.s.env.Now()
 		}
 	}
-	isHalfway = false
 	return manuscripts, nil
 }
 
@@ -286,19 +285,38 @@ func (m *mirror) copyLog(c change) error {
 	if next > c.End {
 		return add(nil)
 	}
-	return m.read(c.cursor, c.Log, next, math.MaxUint64, func(records []store.Record) error {
+	// A log of several pages is packed apart. If its group fails halfway, the pass can then go on without any of it.
+	var apart *packer
+	var unsent error
+	err := m.read(c.cursor, c.Log, next, math.MaxUint64, func(records []store.Record) error {
 		if records[0].Number != next {
 			keep = records[0].Number
 		}
 		next = records[len(records)-1].Number + 1
-		return add(records)
+		if c.Kind == store.Partition || apart == nil && sizeOf(records) < pageBytes {
+			return add(records)
+		}
+		apart = cmp.Or(apart, &packer{s: m.s, place: m.place, pass: m.pass})
+		unsent = apart.add(extentOf(c.Log, keep, records), records)
+		return unsent
 	})
+	if apart == nil || err != nil && unsent == nil {
+		return err
+	}
+	m.mu.Lock()
+	m.isDirty, m.copied[c.Log], m.needsAll = true, next-1, m.needsAll || unsent != nil
+	m.mu.Unlock()
+	if m.packer.absorb(apart); err != nil {
+		return err
+	}
+	return m.packer.uploadBeyond(queuedBytes)
 }
 
 // read is readLog, and notes in a cursor where its group stood.
 func (m *mirror) read(cursor int, log store.Log, from, to uint64, take func([]store.Record) error) error {
 	var trail store.Trail
-	err := m.s.readLog(&trail, log, from, to, take)
+	call := func(f func(context.Context) error) error { return m.s.callGroup(m.group(cursor), f) }
+	err := m.s.readLog(call, &trail, log, from, to, take)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.cursors[cursor].seen = merged(m.cursors[cursor].seen, trail.Seen())
@@ -306,10 +324,10 @@ func (m *mirror) read(cursor int, log store.Log, from, to uint64, take func([]st
 }
 
 // readLog calls take with each page of the records that a log still has between two numbers, the second left out.
-func (s *shipper) readLog(trail *store.Trail, log store.Log, from, to uint64, take func([]store.Record) error) error {
+func (s *shipper) readLog(call caller, trail *store.Trail, log store.Log, from, to uint64, take func([]store.Record) error) error {
 	for more := true; more && from < to; {
 		var page []store.Record
-		err := s.call(func(ctx context.Context) (err error) {
+		err := call(func(ctx context.Context) (err error) {
 			page, err = s.host.Store.ReadPage(trail.Follow(ctx), log, from, pageBytes)
 			return err
 		})

@@ -62,16 +62,34 @@ func (m *mirror) readBackIfDue() error {
 
 // uploadAgain trusts nothing that was uploaded before, and fails with errVanished. An empty draft keeps a successor from trusting it either.
 func (m *mirror) uploadAgain() error {
-	s := m.s
-	s.objects.damaged.Add(1)
-	s.host.Log.Error(errVanished.Error(), "archive", s.cfg.Location, "partition", m.partition)
-	s.mu.Lock()
-	s.unfinished = errVanished
-	s.mu.Unlock()
+	m.noteVanished()
 	m.tidying = nil
 	if err := m.startAfresh(); err != nil {
 		return err
 	}
 	m.isRewritten = false
 	return cmp.Or(m.saveDraft(), errVanished)
+}
+
+// doWithoutManifest is for a new owner that finds none which is sound. It returns an empty one, whose pass follows all that is left.
+func (m *mirror) doWithoutManifest() (last storedManifest, _ error) {
+	manifests, err := m.s.list(m.manifests())
+	packs, err2 := m.s.list(m.packs())
+	if err = cmp.Or(err, err2); err != nil {
+		return last, err
+	}
+	for _, name := range slices.Concat(manifests, packs) {
+		last.pass = max(last.pass, passIn(name))
+	}
+	m.noteVanished()
+	return last, m.s.call(m.s.marks.Release)
+}
+
+func (m *mirror) noteVanished() {
+	s := m.s
+	s.objects.damaged.Add(1)
+	s.host.Log.Error(errVanished.Error(), "archive", s.cfg.Location, "partition", m.partition)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unfinished = errVanished
 }

@@ -42,8 +42,10 @@ func newRig(t *testing.T) *rig {
 }
 
 // takeOver gives each partition a new shipper, and deposes the old.
-func (r *rig) takeOver() {
-	h := &host.Host{Env: host.Real(nil), Store: unheard{r.store}, Log: slog.New(slog.DiscardHandler), Partitions: rigPartitions}
+func (r *rig) takeOver() { r.takeOverThrough(r.store) }
+
+func (r *rig) takeOverThrough(st store.Store) {
+	h := &host.Host{Env: host.Real(nil), Store: st, Log: slog.New(slog.DiscardHandler), Partitions: rigPartitions}
 	a := New(h, Config{Objects: r.objects, Location: "here", Lock: r.lock, Every: time.Microsecond}, time.Hour)
 	r.shippers = nil
 	for p, old := range r.marks {
@@ -54,11 +56,6 @@ func (r *rig) takeOver() {
 		r.shippers = append(r.shippers, a.newShipper(p, r.marks[p], a.given))
 	}
 }
-
-// unheard is the store of a node that has no peers: those before it have stopped.
-type unheard struct{ store.Store }
-
-func (unheard) Announce(string, []byte) {}
 
 func (r *rig) ok(err error) {
 	if r.Helper(); err != nil {

@@ -2,8 +2,8 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"sync"
+	"time"
 
 	"github.com/stetsync/stet/internal/store"
 )
@@ -16,7 +16,8 @@ type scout struct {
 	begun, ended int // rounds
 	isBusy       bool
 	groups       map[int]*watched
-	down         map[int]bool // the groups that have failed to answer, and whether each is being asked again
+	down         map[int]bool          // the groups that have failed to answer, and whether each is being asked again
+	slowUntil    map[int]time.Duration // see callGroup
 }
 
 // watched is what the scout has seen of one group, without a break.
@@ -73,6 +74,7 @@ func (sc *scout) poll(s *shipper, group int) {
 	}
 	query := store.ChangeQuery{Group: group, OfAll: true, Partitions: s.host.Partitions, Since: w.upto, After: w.upto, Seen: w.seen}
 	if isProbed, isDown := sc.down[group]; isDown {
+		delete(sc.groups, group)
 		if !isProbed {
 			sc.probe(s, query)
 		}
@@ -82,9 +84,6 @@ func (sc *scout) poll(s *shipper, group int) {
 	var seen store.History
 	var err error
 	sc.without(func() { page, seen, err = s.changes(query) })
-	if err != nil && !errors.Is(err, store.ErrConflict) && !errors.Is(err, ErrNotOwned) {
-		sc.down[group] = false
-	}
 	if err != nil || page.More {
 		delete(sc.groups, group)
 		return
@@ -110,7 +109,7 @@ func (sc *scout) skip(group, partition int, c cursor) (upto uint64, seen store.H
 // changes returns a page of a group's changes, and where the group stood.
 func (s *shipper) changes(query store.ChangeQuery) (page store.Changes, _ store.History, err error) {
 	var trail store.Trail
-	err = s.call(func(ctx context.Context) error {
+	err = s.callGroup(query.Group, func(ctx context.Context) error {
 		page, err = s.host.Store.Changes(trail.Follow(ctx), query)
 		return err
 	})

@@ -172,6 +172,8 @@ func (s *shipper) stop() {
 // A passing error is one that a start or a failover brings. It is reported only if it lasts.
 type passing struct{ error }
 
+func (p passing) Unwrap() error { return p.error }
+
 // run makes one pass, and schedules the next.
 func (s *shipper) run() {
 	err := host.Caught(s.pass)
@@ -244,6 +246,9 @@ func (s *shipper) pass() (err error) {
 	}
 	return err
 }
+
+// A caller gives some work its context.
+type caller func(func(context.Context) error) error
 
 // call makes one call of the store, with a limit on its time.
 func (s *shipper) call(f func(context.Context) error) error {

@@ -119,3 +119,12 @@ func TestASuccessorGoesOnUploadingWhatHasVanished(t *testing.T) {
 	r.ok(r.pass())
 	r.wantArchived(r.stored())
 }
+
+func TestASuccessorThatFindsNoManifestUploadsEverything(t *testing.T) {
+	r := newRig(t)
+	r.fill(20)
+	r.ok(errors.Join(r.tidy(), r.objects.Delete(t.Context(), r.shippers[1].mirror.manifestName(1))))
+	r.takeOver()
+	r.ok(r.tidy())
+	r.wantArchived(r.stored())
+}

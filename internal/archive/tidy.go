@@ -70,13 +70,10 @@ func (m *mirror) startTidying() {
 	})
 }
 
-// finishTidying takes over the results of a tidying that has ended. It comes before a pass asks for changes: records that could
-// not be uploaded again had been trimmed, and the pass must learn of that.
+// finishTidying takes over the results of a tidying. Every group must have been heard since that ended: records that could
+// not be uploaded again had been trimmed, and the manifest needs what took their place.
 func (m *mirror) finishTidying() error {
 	t := m.tidying
-	if t == nil || !t.isOver.Load() {
-		return nil
-	}
 	m.tidying, m.isDirty = nil, m.isDirty || t.republish
 	if t.err == nil && t.unread == nil {
 		m.scrubbed = t.scrubbing.to
@@ -90,7 +87,6 @@ func (m *mirror) finishTidying() error {
 		m.chapters = slices.Concat(t.chapters, m.chapters[len(t.before.chapters):])
 		m.recent = slices.Clone(m.recent[len(t.before.recent):])
 		m.settled, m.isDirty, m.isRewritten = len(t.chapters), true, true
-		m.needsAll = true
 	default:
 		m.settled = len(t.before.chapters)
 	}
@@ -261,7 +257,7 @@ func (t *tidying) move(log store.Log, extents []extent) error {
 		for ; len(extents) > 0 && extents[0].from <= to; extents = extents[1:] {
 			to = max(to, extents[0].to)
 		}
-		err := t.s.readLog(new(store.Trail), log, from, to, func(records []store.Record) error {
+		err := t.s.readLog(t.s.call, new(store.Trail), log, from, to, func(records []store.Record) error {
 			t.s.pace(sizeOf(records))
 			return t.packer.add(extentOf(log, 0, records), records)
 		})

@@ -6,8 +6,8 @@
 
 **Cause.** The old manifest was put back, and only memory said that its packs were gone.
 
-**Fix.** An empty draft goes first, and the next owner goes on from that.
+**Fix.** An empty draft goes first, and the next owner goes on from that. One that finds no sound manifest used to fail for good, and now uploads everything too.
 
 **Cost.** One request.
 
-**Test.** `TestASuccessorGoesOnUploadingWhatHasVanished`.
+**Test.** `TestASuccessorGoesOnUploadingWhatHasVanished`, `TestASuccessorThatFindsNoManifestUploadsEverything`.
