@@ -30,7 +30,7 @@ type Doc struct {
 	typed   map[author][]int32 // each author's inserts, as indexes into edits, by rising tick
 	deletes []deletion
 	marks   []mark
-	sizes   map[char]int64 // of each slot's move
+	sizes   map[char][]int64 // of each slot's move; see sizesOf
 	hiding
 	invalid []error
 }
@@ -72,7 +72,7 @@ type mark struct {
 func New() *Doc {
 	return &Doc{
 		tree: newTree(), cuts: []numbering{{}}, laptops: map[string]*laptop{}, typed: map[author][]int32{},
-		sizes: map[char]int64{}, hiding: newHiding(),
+		sizes: map[char][]int64{}, hiding: newHiding(),
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 // The reading order follows from the moves by three rules:
 //
-//  1. Of a record's moves, the smallest holds it; of equals, the one with the highest stamp.
+//  1. Of a record's moves, the lowest in rank holds it (move_rank.go); of equals, the one with the highest stamp.
 //  2. A slot shows what it holds, by piece and then in stored order. What nothing holds shows where it is stored.
 //  3. Of slots that hold each other in a cycle, the first in stored order is freed: nothing holds it.
 //

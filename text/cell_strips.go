@@ -294,12 +294,12 @@ func (c *stripCoder) hideSize(size uint32) uint32 {
 }
 
 func (c *cellCoder) slotName(name slotName) slotName {
-	var size uint32
+	var r rank
 	var s Stamp
 	if !c.Reading {
-		size, s = name.parts()
+		r, s = name.rank(), name.stamp()
 	}
-	return newSlotName(c.upTo(size, MaxTick, forSize), c.wholeStamp(s))
+	return newSlotName(r.code(func(n, limit uint32) uint32 { return c.upTo(n, limit, forSize) }), c.wholeStamp(s))
 }
 
 // wholeStamp codes a stamp of the layer's cuts or older ones, with nothing to go on.

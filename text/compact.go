@@ -228,7 +228,7 @@ func (p pins) compactBirth(s Stamp, born int32) (Stamp, int32) {
 // it is kept while a pin is between the two, for then a replica with just that pin still knows all that has happened since.
 func (p pins) needRemoval(key *Key, cut uint32) bool {
 	if key.Type == moveType {
-		_, move := slotName(key.Name).parts()
+		move := slotName(key.Name).stamp()
 		return p.anyIn(int32(move.Cut)+1, int32(cut)) && !flaw.Planted(flaw.ForgetReleases)
 	}
 	return p.anyIn(int32(key.Since), int32(cut)) && !flaw.Planted(flaw.ForgetRemovals)

@@ -72,7 +72,7 @@ func (d *Doc) Origin(c Crossing, pos int) (origin int, parted bool) {
 		return 0, false
 	}
 	if slot, held := d.slotOf(at); held {
-		if _, move := d.fate(slot.run().fate).slot.parts(); move.Replica == typed.Replica && typed.less(move) {
+		if move := d.fate(slot.run().fate).slot.stamp(); move.Replica == typed.Replica && typed.less(move) {
 			return 0, false // their own writer has parted the two
 		}
 	}

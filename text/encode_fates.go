@@ -211,8 +211,11 @@ func (e *encoder) slotName(name slotName) {
 		return
 	}
 	e.slotNames.add(name)
-	size, s := name.parts()
-	e.at(colSlotSize).uint(uint64(size))
+	s := name.stamp()
+	name.rank().code(func(n, _ uint32) uint32 {
+		e.at(colSlotSize).uint(uint64(n))
+		return n
+	})
 	e.at(colSlotCut).uint(uint64(s.Cut))
 	e.replicaIDs.write(e.at(colSlotReplica), e.at(colHeader), s.Replica)
 	e.at(colSlotEra).uint(uint64(s.Era))
@@ -244,13 +247,13 @@ func (l *loader) readSlotName() slotName {
 	if back := int(l.at(colSlot).uint(uint64(len(*names)))); back > 0 {
 		return (*names)[len(*names)-back]
 	}
-	size := uint32(l.at(colSlotSize).uint(MaxTick))
+	r := endOfRank.code(func(_, limit uint32) uint32 { return uint32(l.at(colSlotSize).uint(uint64(limit))) })
 	s := Stamp{Cut: uint32(l.at(colSlotCut).uint(uint64(l.cut)))}
 	s.Replica, _ = l.replicaIDs.read(l.at(colSlotReplica), l.at(colHeader))
 	s.Era = uint32(l.at(colSlotEra).uint(MaxEra))
 	s.Tick = uint32(l.at(colSlotTick).uint(MaxTick))
 	l.checkClock(s)
-	*names = append(*names, newSlotName(size, s))
+	*names = append(*names, newSlotName(r, s))
 	return (*names)[len(*names)-1]
 }
 

@@ -2,7 +2,6 @@ package text
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/stetsync/stet/delta"
 )
@@ -70,62 +69,6 @@ func (d *Doc) shownOf(span Span, cut uint32) iter.Seq2[location, int] {
 				}
 			}
 		}
-	}
-}
-
-// LookAtBlockEnds is for marks that grow. One stops at a block's end, or it would cover all the blocks that a co-editor adds
-// there. The mend carries it on over the words that were typed there in the same block.
-func (d *Doc) LookAtBlockEnds(types Types) Mend {
-	type end struct {
-		Anchor
-		was     delta.Attribute // before the mark
-		typists side
-	}
-	var ends []end
-	d.applyDeferred()
-	p, arrival := d.writerFor(Author{Types: types}), d.NextArrival()
-	growing := p.Types.growingAtBlockEnds()
-	for e := range d.outbox.all() {
-		if e.Kind == Mark && e.Through && slices.Contains(growing, e.Key.Type) {
-			if last, ok := d.named(e.End, e.Stamp.Cut, false); ok {
-				was, _ := d.values(last.run().format, e.Key.Type)
-				ends = append(ends, end{Anchor{e.Stamp.Cut, e.End}, delta.Attribute{Type: e.Key.Type, Value: was}, arrivedSide})
-			}
-		} else if e.Kind != Insert {
-			continue
-		} else if last, ok := d.named(e.At, e.Stamp.Cut, false); ok && last.run().born != never {
-			for _, kind := range growing {
-				_, was := d.values(last.run().format, kind)
-				ends = append(ends, end{Anchor{e.Stamp.Cut, e.At}, delta.Attribute{Type: kind, Value: was}, unsentSide})
-			}
-		}
-	}
-	return func(by Author) ([]Edit, error) {
-		var marks []Marked
-		d.applyDeferred()
-		for _, e := range ends {
-			if !d.pins.has(e.Cut) || !p.hasBlocks() {
-				continue
-			}
-			last, ok := d.named(e.Name, e.Cut, false)
-			if !ok {
-				continue
-			}
-			_, now := d.values(last.run().format, e.was.Type)
-			if now == e.was.Value {
-				continue
-			}
-			pos := d.positionAfter(last)
-			for at, n := range d.visibleRange(pos, d.beforeMarker(pos, d.Len()-pos)) {
-				if arrival.sideOf(at) == noSide {
-					break
-				} else if _, has := d.values(at.run().format, e.was.Type); has == e.was.Value && arrival.sideOf(at) == e.typists {
-					marks = append(marks, Marked{pos, int(n), delta.Attribute{Type: e.was.Type, Value: now}})
-				}
-				pos += int(n)
-			}
-		}
-		return d.mendMarks(by, marks)
 	}
 }
 

@@ -40,8 +40,7 @@ func (d *Doc) Origins(p Point) []Origin {
 		storedBefore[r], last = last, r
 		if r.isSlot() {
 			name := d.fate(r.fate).slot
-			_, stamp := name.parts()
-			earlierSlots[name] = r.born < cut || isEarlier(stamp)
+			earlierSlots[name] = r.born < cut || isEarlier(name.stamp())
 		}
 	}
 	hasStayed := func(r *run) bool {

@@ -30,7 +30,7 @@ func (f *flattener) moveTo(place uint32, next format) {
 	}
 	for _, w := range f.come {
 		if w.isMove() && !w.removal { // a cut forgets a piece's stamp, but its name has that too
-			_, w.stamp = slotName(f.from.attrs[w.attr].Name).parts()
+			w.stamp = slotName(f.from.attrs[w.attr].Name).stamp()
 		}
 		a := f.attr(w.attr)
 		f.put(place, a.key, ink{a.value, f.who(w.stamp), w.stamp.Tick})

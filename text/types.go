@@ -1,7 +1,6 @@
 package text
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/stetsync/stet/delta"
@@ -57,17 +56,6 @@ func (types Types) of(a delta.Attribute) MarkType {
 
 // MayGrow reports false for the types of mark that are known by their names never to grow.
 func MayGrow(kind string) bool { return Types(nil).of(delta.Attribute{Type: kind}).Grows }
-
-// growingAtBlockEnds lists the types that take in what is typed after a block's last word, in order.
-func (types Types) growingAtBlockEnds() (kinds []string) {
-	for kind, t := range types {
-		if t.Grows && !t.InBlock && !t.Overlaps {
-			kinds = append(kinds, kind)
-		}
-	}
-	slices.Sort(kinds)
-	return kinds
-}
 
 // carrier returns the only character that marks of this type sit on, or "" if they cover any text.
 func (t MarkType) carrier() string {

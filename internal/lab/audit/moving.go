@@ -6,12 +6,15 @@ package audit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
+const mostSizes = 16
+
 // A move belongs to its slot, which is stored at the destination as a character is.
 type move struct {
-	size     uint64
+	sizes    []uint64 // by which it ranks; the last is above all others
 	pieces   []stretch
 	releases []stretch // which later moves have made
 }
@@ -38,12 +41,16 @@ func (s stretch) in(stored []*char) (i, j int) {
 
 // addRanges gives a new slot its pieces, and earlier ones their releases. It reports whether all that they name exists.
 func (p *replay) addRanges(e *Edit, slot *char) bool {
-	slot.move = &move{size: e.Claim.Size}
-	for _, r := range e.Ranges {
+	slot.move = &move{sizes: []uint64{e.Claim.Size, math.MaxUint64}}
+	for i, r := range e.Ranges {
 		s, loser := stretch{born: slot.born, from: p.find(e, r.At, 0), to: p.find(e, r.End, 0)}, p.find(e, r.From, 0)
 		switch {
 		case s.from == nil || s.to == nil || loser == nil:
 			return false
+		case loser == &p.root && i == 0 && r.At == r.End && s.from.move != nil: // it succeeds that move
+			smaller, _ := slices.BinarySearch(s.from.move.sizes, e.Claim.Size)
+			sizes := append(slices.Clone(s.from.move.sizes[:smaller]), e.Claim.Size)
+			slot.move.sizes = append(sizes[:min(len(sizes), mostSizes)], math.MaxUint64)
 		case loser == &p.root:
 			slot.move.pieces = append(slot.move.pieces, s)
 		case loser.move != nil:
@@ -69,7 +76,7 @@ func seats(stored []*char, holds func(birth) bool) []seat {
 		}
 	}
 	slices.SortFunc(slots, func(i, j int) int { // the weakest first
-		return cmp.Or(cmp.Compare(stored[j].move.size, stored[i].move.size), stored[i].stamp.compare(stored[j].stamp))
+		return cmp.Or(slices.Compare(stored[j].move.sizes, stored[i].move.sizes), stored[i].stamp.compare(stored[j].stamp))
 	})
 	for _, s := range slots {
 		slot := stored[s]

@@ -293,7 +293,6 @@ func TestACursorKeepsToHiddenWordsThroughACut(t *testing.T) {
 }
 
 func TestALetterAddedToACorrectedWordFollowsItsMove(t *testing.T) {
-	knownbug.Open(t, "QD2", "got  ¶Ones.¶End cat")
 	inEveryOrder(t, "¶One dog.¶End", func(ann, ben *hand) {
 		ann.on("dog", "replace", "cat")
 		ann.merge()
@@ -303,7 +302,6 @@ func TestALetterAddedToACorrectedWordFollowsItsMove(t *testing.T) {
 }
 
 func TestTheSmallerMoveWinsInTextThatWasMovedBefore(t *testing.T) {
-	knownbug.Open(t, "QD5", "got  ¶Two¶Three¶A long tail¶End")
 	inEveryOrder(t, "¶A¶Two¶Three¶End", func(ann, ben *hand) {
 		ann.on("¶A", "move", "Two")
 		ann.on("¶A", "type", " long tail")

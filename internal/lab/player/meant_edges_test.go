@@ -1,0 +1,161 @@
+package player
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/text"
+)
+
+// A meeting is what two writers do apart, and what all must read afterwards.
+type meeting struct {
+	first, want string
+	apart       func(ann, ben *hand)
+}
+
+func playMeetings(t *testing.T, all map[string]meeting) {
+	for name, c := range all {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inEveryOrder(t, c.first, c.apart, reads(c.want))
+		})
+	}
+}
+
+func TestACorrectionEndsWhereCoEditorsType(t *testing.T) {
+	corrected := func(then func(ann, ben *hand)) func(ann, ben *hand) {
+		return func(ann, ben *hand) {
+			ann.on("dog", "replace", "cat")
+			ann.merge()
+			ben.on("cat", "type", "s")
+			then(ann, ben)
+		}
+	}
+	const first = "¶One dog.¶End"
+	playMeetings(t, map[string]meeting{
+		"bold": {first, "¶One {bold:cats}.¶End", corrected(func(ann, _ *hand) { ann.on("cat", "mark", "bold") })},
+		"bold that is undone": {first, "¶One dogs.¶End", corrected(func(ann, _ *hand) {
+			ann.on("cat", "mark", "bold")
+			ann.merge()
+			ann.undo()
+			ann.undo()
+		})},
+		"the old word comes back where the new one has gone": {first, "¶One .¶Enddogs", corrected(func(ann, ben *hand) {
+			ben.on("cats", "move", "End")
+			ann.undo()
+		})},
+		"and without its bold": {first, "¶One dog.¶End", func(ann, ben *hand) {
+			ann.on("dog", "replace", "cat")
+			ann.merge()
+			ben.on("cat", "mark", "bold")
+			ann.undo()
+		}},
+	})
+}
+
+func TestAMoveSucceedsTheOneBeforeAndStillRanksByItsSize(t *testing.T) {
+	grown := func(then func(ann, ben *hand)) func(ann, ben *hand) {
+		return func(ann, ben *hand) {
+			ann.on("¶A", "move", "Two")
+			ann.on("¶A", "type", " long tail")
+			ann.merge()
+			then(ann, ben)
+		}
+	}
+	const first = "¶A¶Two¶Three¶End"
+	playMeetings(t, map[string]meeting{
+		"the larger is made twice": {first, "¶Two long tail¶Three¶End¶A", grown(func(ann, ben *hand) {
+			ben.on("¶A long tail", "move", "Three")
+			ben.on("¶A long tail", "move", "End")
+			ann.on(" long tail", "move", "Two")
+		})},
+		"it is undone and redone": {first, "¶Two¶Three¶A¶End long tail", grown(func(ann, ben *hand) {
+			ben.on("¶A long tail", "move", "Three")
+			ben.undo()
+			ben.redo()
+			ann.on(" long tail", "move", "End")
+		})},
+		"the smaller is undone": {first, "¶Two¶Three¶A long tail¶End", grown(func(ann, ben *hand) {
+			ben.on("¶A long tail", "move", "Three")
+			ann.on(" long tail", "move", "End")
+			ann.undo()
+		})},
+		"both start in moved words": {"¶A, cc dd ee¶Xy¶Two¶End", "¶AX¶¶Twoy, cc¶End dd ee", func(ann, ben *hand) {
+			ann.on("Xy", "move", "A")
+			ann.merge()
+			ben.on("y, cc dd ee", "move", "End")
+			ann.on("y, cc", "move", "Two")
+		}},
+		"it grows and moves over and over": {first, "¶Two¶Three¶A" + strings.Repeat("a", 20) + "¶End", func(ann, _ *hand) {
+			for i := range 20 {
+				ann.on("¶A", "type", "a")
+				ann.on("¶A"+strings.Repeat("a", i+1), "move", []string{"End", "Three"}[i%2])
+			}
+		}},
+	})
+}
+
+func TestBoldAtABlocksEndGrowsWithoutAMend(t *testing.T) {
+	b := newTable(0, "¶A fox¶End")
+	b.ann.on("fox", "mark", "bold")
+	b.ben.on("fox", "type", "es")
+	if got := b.merge(); got != "¶A {bold:foxes}¶End" || b.replay.Edits()["ann"] != 1 || b.replay.Edits()["ben"] != 1 {
+		t.Errorf("all read %s, after the edits %v", got, b.replay.Edits())
+	}
+}
+
+func TestNewBlocksKeepTheirFormats(t *testing.T) {
+	playMeetings(t, map[string]meeting{
+		"at the text's end": {"¶A fox", "¶A {bold:fox}¶New {italic:one}¶Two", func(ann, ben *hand) {
+			ann.on("fox", "mark", "bold")
+			ben.on("fox", "enter", "¶New {italic:one}¶Two")
+		}},
+		"unless the mark goes on past them": {"¶A fox¶End", "¶A {bold:fox¶New¶End}", func(ann, ben *hand) {
+			ann.on("fox¶End", "mark", "bold")
+			ben.on("fox", "enter", "¶New")
+		}},
+		"the next block is deleted": {"¶A fox¶Two¶End", "¶A {bold:fox}¶New¶End", func(ann, ben *hand) {
+			ann.on("fox", "mark", "bold")
+			ben.on("fox", "enter", "¶New")
+			ben.on("¶Two", "delete", "")
+		}},
+		"the next block is joined": {"¶A fox¶End", "¶A {bold:fox}¶NewEnd", func(ann, ben *hand) {
+			ann.on("fox", "mark", "bold")
+			ben.on("fox", "enter", "¶New")
+			ben.perform(gesture{verb: "delete", at: 10, n: 1})
+		}},
+		"their writer types on": {"¶A fox¶End", "¶A {bold:fox}¶New words¶More¶End", func(ann, ben *hand) {
+			ann.on("fox", "mark", "bold")
+			ben.on("fox", "enter", "¶New")
+			ben.sync()
+			ben.on("New", "type", " words\nMore")
+		}},
+		"the bold is undone": {"¶A fox¶End", "¶A fox¶{bold:New} one¶End", func(ann, ben *hand) {
+			ann.on("fox", "mark", "bold")
+			ben.on("fox", "enter", "¶{bold:New} one")
+			ann.merge()
+			ann.undo()
+		}},
+	})
+}
+
+func TestALateUndoOfWhatBothDeletedBringsItBackOnce(t *testing.T) {
+	for seed := range uint64(8) {
+		b := newTable(seed, "¶One two three.")
+		for _, h := range []*hand{b.ann, b.ben} {
+			h.on("three.", "type", " Mine.")
+			h.on("two ", "delete", "")
+		}
+		for range text.Grace + 1 + seed%4 {
+			b.merge()
+			orPanic(b.m.sync(b.m.order[0]))
+			orPanic(b.m.service.Cut())
+		}
+		b.merge()
+		b.ann.undo()
+		b.ben.undo()
+		if !reads("¶One two three. Mine. Mine.")(b) {
+			t.Errorf("seed %d:\n%s", seed, strings.Join(b.record, "\n"))
+		}
+	}
+}
