@@ -7,7 +7,8 @@ import (
 )
 
 // A move takes the gap after its passage, so that "word" still becomes "words" if a co-editor adds the "s" meanwhile. But a
-// paragraph that a co-editor starts there is no part of those words, and would split the sentence that they have gone to.
+// paragraph that a co-editor starts there is no part of those words, and would split the sentence that they have gone to. Nor is a new
+// chapter or row part of the one before it.
 
 // A side says whether a record is unsent, has just arrived, or neither. Writers on opposite sides had not seen each other's work.
 type side int
@@ -28,7 +29,7 @@ func (a Arrival) sideOf(at location) side {
 	return noSide
 }
 
-// LeaveBlocks releases from moves of words the blocks that were added at their ends meanwhile, and returns the unsent edits
+// LeaveBlocks releases from moves the blocks that were added at their ends meanwhile, and returns the unsent edits
 // that do so. It looks at the moves that are among some inserted characters and slots, or that hold any of those.
 func (d *Doc) LeaveBlocks(by Author, a Arrival, inserted []Span) []Edit {
 	if d.slots == 0 {
@@ -64,7 +65,7 @@ func (d *Doc) LeaveBlocks(by Author, a Arrival, inserted []Span) []Edit {
 	return p.edits
 }
 
-// blocksAtEnd returns what a slot shows from its first marker on, if that is from the other side and no older text follows.
+// blocksAtEnd returns what a slot shows from its first marker on, or from a peer if it starts with one, if that is from the other side and no older text follows.
 func (d *Doc) blocksAtEnd(slot location, a Arrival) (blocks piece, found bool) {
 	other := -a.sideOf(slot)
 	if other == noSide {
@@ -72,7 +73,10 @@ func (d *Doc) blocksAtEnd(slot location, a Arrival) (blocks piece, found bool) {
 	}
 	from, to := d.shownBy(slot)
 	pos := from + d.beforeMarker(from, to-from)
-	if pos == from || pos == to {
+	if pos == from && pos < to {
+		pos = d.peerAtEnd(from, to, a, other)
+	}
+	if pos == to {
 		return piece{}, false
 	}
 	for isOver := false; pos < to; {
@@ -97,6 +101,20 @@ func (d *Doc) blocksAtEnd(slot location, a Arrival) (blocks piece, found bool) {
 		}
 	}
 	return blocks, found
+}
+
+// peerAtEnd returns where one side has started the next chapter or row, within the new text that ends some blocks, or else their end.
+func (d *Doc) peerAtEnd(from, to int, a Arrival, writers side) int {
+	start := to
+	for start > from+1 && a.sideOf(d.seek(start-1)) != noSide {
+		start--
+	}
+	for _, pos := range (&editWriter{Doc: d}).positionsOf("\n", start, to-start) {
+		if a.sideOf(d.seek(pos)) == writers && d.startsPeer(from, pos) {
+			return pos
+		}
+	}
+	return to
 }
 
 // beforeMarker returns how many of the n characters from a position come before any marker.

@@ -31,10 +31,7 @@ func (d *Doc) LookAtBlockEnds() Mend {
 				marks = append(marks, d.spilledOver(added, arrival, typists, before)...)
 			}
 		}
-		for _, e := range marks {
-			p.write(e)
-		}
-		return p.edits, p.err
+		return d.writeAll(by, marks)
 	}
 }
 

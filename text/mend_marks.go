@@ -6,7 +6,7 @@ import (
 	"github.com/stetsync/stet/delta"
 )
 
-// A mark is a range, and the highest stamp wins. Three things that writers mean cannot be said in those terms, so the laptop that
+// A mark is a range, and the highest stamp wins. Some things that writers mean cannot be said in those terms, so the laptop that
 // reads a co-editor's edit while its own is unsent adds them. Each function here is called before such edits are applied.
 
 // A Mend is called afterwards, and returns the unsent edits that it has made.
@@ -22,6 +22,14 @@ func (d *Doc) mendMarks(by Author, marks []Marked) ([]Edit, error) {
 			m.Len += marks[0].Len
 		}
 		p.ensure(m.At, m.Len, m.Attribute)
+	}
+	return p.edits, p.err
+}
+
+func (d *Doc) writeAll(by Author, edits []Edit) ([]Edit, error) {
+	p := d.writerFor(by)
+	for _, e := range edits {
+		p.write(e)
 	}
 	return p.edits, p.err
 }
@@ -157,11 +165,7 @@ func (d *Doc) LookAtAnchors() Mend {
 				}
 			}
 		}
-		p := d.writerFor(by)
-		for _, e := range removals {
-			p.write(e)
-		}
-		return p.edits, p.err
+		return d.writeAll(by, removals)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // A move must beat the one that held its text before, and of two that have not seen each other the smaller must win. A size alone
-// cannot say both, so a move's rank is a list of rising sizes that ends with its own. Before that come the smaller sizes of the
+// cannot say both, so a move's rank is a list of sizes that ends with its own. Before that come those, if no larger, of the
 // move that it succeeds. If a paragraph of 13 characters is moved, and grows to 40:
 //
 //	13 28     a move of its new sentence, which beats
@@ -40,7 +40,11 @@ func (r rank) sizes() (sizes []uint32) {
 
 // succeededBy returns the rank of a move of some size that succeeds this one.
 func (r rank) succeededBy(size uint32) rank {
-	sizes := append(slices.DeleteFunc(r.sizes(), func(s uint32) bool { return s >= size }), size)
+	sizes := r.sizes()
+	if len(sizes) > 0 && sizes[len(sizes)-1] == size {
+		return r
+	}
+	sizes = append(slices.DeleteFunc(sizes, func(s uint32) bool { return s > size }), size)
 	return newRank(sizes[:min(len(sizes), maxRank)]...)
 }
 

@@ -26,6 +26,10 @@ var clashes = [...]clash{
 	{growsFormat, startsBlock, (*Manuscript).lookAtBlockEnds},
 	{formats, notesUndo, (*Manuscript).lookAtUndoneFormats},
 	{notesUndo, formats, (*Manuscript).lookAtUndoneFormats},
+	{notesCorrection, moves, (*Manuscript).lookAtMovedCorrections},
+	{moves, notesCorrection, (*Manuscript).lookAtMovedCorrections},
+	{notesCorrection, stopsMark, (*Manuscript).lookAtMarkedCorrections},
+	{stopsMark, notesCorrection, (*Manuscript).lookAtMarkedCorrections},
 	{inserts, addsAnchor, (*Manuscript).lookAtAnchors},
 	{addsAnchor, inserts, (*Manuscript).lookAtAnchors},
 }

@@ -1,23 +1,50 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
 
 // These clashes are between marks and a co-editor's edits. Package text explains each.
 
-func inserts(e text.Edit) bool     { return e.Kind == text.Insert }
-func startsBlock(e text.Edit) bool { return inserts(e) && strings.ContainsRune(e.Text, marker) }
-func formats(e text.Edit) bool     { return e.Kind == text.Mark && e.Key.Name == "" }
-func growsFormat(e text.Edit) bool { return formats(e) && !e.Through && text.MayGrow(e.Key.Type) }
-func notesUndo(e text.Edit) bool   { return e.NotesUndo() }
-func addsAnchor(e text.Edit) bool  { return e.AddsAnchor() }
+func inserts(e text.Edit) bool         { return e.Kind == text.Insert }
+func startsBlock(e text.Edit) bool     { return inserts(e) && strings.ContainsRune(e.Text, marker) }
+func formats(e text.Edit) bool         { return e.Kind == text.Mark && e.Key.Name == "" }
+func growsFormat(e text.Edit) bool     { return formats(e) && !e.Through && text.MayGrow(e.Key.Type) }
+func moves(e text.Edit) bool           { return e.Kind == text.Move }
+func stopsMark(e text.Edit) bool       { return e.Through && e.Key.Type != text.AnchorType }
+func notesCorrection(e text.Edit) bool { return e.NotesCorrection() }
+func notesUndo(e text.Edit) bool       { return e.NotesUndo() }
+func addsAnchor(e text.Edit) bool      { return e.AddsAnchor() }
 
 func (m *Manuscript) lookAtBlockEnds() func()     { return m.later(m.state.Doc.LookAtBlockEnds()) }
 func (m *Manuscript) lookAtUndoneFormats() func() { return m.later(m.state.Doc.LookAtUndoneFormats()) }
 func (m *Manuscript) lookAtAnchors() func()       { return m.later(m.state.Doc.LookAtAnchors()) }
+
+func (m *Manuscript) lookAtMovedCorrections() func() {
+	return m.later(m.state.Doc.LookAtMovedCorrections())
+}
+
+// A commenter may write this mend too, since it only carries on the laptop's own highlights.
+func (m *Manuscript) lookAtMarkedCorrections() func() {
+	mend := m.state.Doc.LookAtMarkedCorrections()
+	if !m.commentOnly {
+		return m.later(mend)
+	}
+	return func() {
+		if m.onlyHighlights() {
+			_, _ = m.Act(true, mend) // it does nothing if the laptop may not write
+		}
+	}
+}
+
+func (m *Manuscript) onlyHighlights() bool {
+	return !slices.ContainsFunc(m.outbox.items, func(it item) bool { return it.kind == manuscriptlog.Edits && !protocol.ChangesAnchor(&it.edit) })
+}
 
 func (m *Manuscript) later(mend text.Mend) func() {
 	return func() { m.mendBy(func(_ *text.Doc, by text.Author) ([]text.Edit, error) { return mend(by) }) }

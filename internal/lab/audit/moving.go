@@ -48,8 +48,12 @@ func (p *replay) addRanges(e *Edit, slot *char) bool {
 		case s.from == nil || s.to == nil || loser == nil:
 			return false
 		case loser == &p.root && i == 0 && r.At == r.End && s.from.move != nil: // it succeeds that move
-			smaller, _ := slices.BinarySearch(s.from.move.sizes, e.Claim.Size)
-			sizes := append(slices.Clone(s.from.move.sizes[:smaller]), e.Claim.Size)
+			earlier := s.from.move.sizes
+			kept, _ := slices.BinarySearch(earlier, e.Claim.Size+1)
+			if earlier[len(earlier)-2] == e.Claim.Size {
+				kept--
+			}
+			sizes := append(slices.Clone(earlier[:kept]), e.Claim.Size)
 			slot.move.sizes = append(sizes[:min(len(sizes), mostSizes)], math.MaxUint64)
 		case loser == &p.root:
 			slot.move.pieces = append(slot.move.pieces, s)

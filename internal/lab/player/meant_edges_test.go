@@ -159,3 +159,82 @@ func TestALateUndoOfWhatBothDeletedBringsItBackOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestACorrectionSharesOnlyWhatAllOfTheOldWordsGet(t *testing.T) {
+	const fox = "¶One¶End big fox."
+	replacedAnd := func(words, verb, with string) func(ann, ben *hand) {
+		return func(ann, ben *hand) {
+			ann.on("big fox", "replace", "two")
+			ben.on(words, verb, with)
+		}
+	}
+	playMeetings(t, map[string]meeting{
+		"the first is moved": {fox, "¶Onebig ¶End two.", replacedAnd("big ", "move", "One")},
+		"the last is moved":  {fox, "¶One fox¶End two.", replacedAnd(" fox", "cutpaste", "One")},
+		"both are moved":     {fox, "¶Onetwo¶End .", replacedAnd("big fox", "move", "One")},
+		"a link comes off": {"¶See {link=x:page 5} now", "¶See page 6 now", func(ann, ben *hand) {
+			ann.on("5", "replace", "{link=x:6}")
+			ben.on("page 5", "mark", "-link")
+		}},
+		"a link is undone": {"¶See page 5 now", "¶See page 6 now", func(ann, ben *hand) {
+			ann.on("5", "replace", "6")
+			ben.on("page 5", "mark", "link=x")
+			ben.merge()
+			ben.undo()
+		}},
+	})
+}
+
+func TestUndoBringsNoOldWordOutOfADeletedPassage(t *testing.T) {
+	deleted := func(verb, words string) func(ann, ben *hand) {
+		return func(ann, ben *hand) {
+			ann.on("End", "type", "!")
+			ann.on("Tom", verb, "Mary")
+			ann.merge()
+			ben.on(words, "delete", "")
+			ann.merge()
+			ann.undo()
+		}
+	}
+	const first = "¶One¶So Tom ran¶End"
+	playMeetings(t, map[string]meeting{
+		"replaced":                     {first, "¶One¶End!", deleted("replace", "¶So Mary ran")},
+		"typed over":                   {first, "¶One¶End!", deleted("overtype", "¶So Mary ran")},
+		"some of the new word is left": {first, "¶One¶Tom ran¶End!", deleted("overtype", "So M")},
+		"the deletion is undone too": {first, "¶One¶So Mary ran¶End!", func(ann, ben *hand) {
+			deleted("overtype", "¶So Mary ran")(ann, ben)
+			ben.undo()
+		}},
+	})
+}
+
+func TestNewBlocksStayInTheirChapters(t *testing.T) {
+	book := strings.NewReplacer("#", "{block=heading:¶}").Replace
+	first := book("#One¶Aa#Two¶Bb#Three¶Cc")
+	undone := func(meet func(*table)) func(ann, ben *hand) {
+		return func(ann, ben *hand) {
+			ann.on("¶Two¶Bb", "move", "Cc")
+			meet(ann.table)
+			ben.on("Bb", "enter", "¶New b")
+			ben.on("Cc", "enter", "¶New c")
+			ann.merge()
+			ann.undo()
+		}
+	}
+	playMeetings(t, map[string]meeting{
+		"a last chapter stays last": {first, book("#One¶Aa#Three¶Cc¶More#Two¶Bb#Four¶Dd"), func(ann, ben *hand) {
+			ann.on("¶Three¶Cc", "move", "Aa")
+			ben.on("Cc", "enter", book("¶More#Four¶Dd"))
+		}},
+		"a chapter is moved there": {first, book("#One¶Aa#Three¶Cc¶New#Two¶Bb"), func(ann, ben *hand) {
+			ann.on("¶Two¶Bb", "move", "Cc")
+			ben.on("Cc", "enter", "¶New")
+		}},
+		"a chapter is typed there": {first, first + book(" on¶New#Four¶Dd"), func(ann, ben *hand) {
+			ann.on("Cc", "enter", book("#Four¶Dd"))
+			ben.on("Cc", "enter", " on¶New")
+		}},
+		"a move is undone":            {first, book("#One¶Aa#Two¶Bb¶New b#Three¶Cc¶New c"), undone(func(*table) {})},
+		"one that both saw is undone": {first, book("#One¶Aa#Two¶Bb¶New b#Three¶Cc¶New c"), undone(func(b *table) { b.merge() })},
+	})
+}

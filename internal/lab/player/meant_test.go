@@ -186,7 +186,6 @@ func TestAnUndoneMoveSavesNothingFromADeletion(t *testing.T) {
 }
 
 func TestACorrectionOfAOneLetterWordStaysInItsComment(t *testing.T) {
-	knownbug.Open(t, "EG3", "got  ¶See {comment#c:page }6 now")
 	inEveryOrder(t, "¶See page 5 now", func(ann, ben *hand) {
 		ann.on("5", "replace", "6")
 		ben.on("page 5", "mark", "comment#c")
