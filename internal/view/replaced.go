@@ -13,10 +13,16 @@ func (s step) withoutDeletedReplacements(doc *text.Doc) step {
 	if !slices.ContainsFunc(s, isDeleted) {
 		return s
 	}
-	shown, deleted := map[int]bool{}, map[int]bool{} // by position: the ends of the step's typing, and those replacements
+	var replacements []text.ID
+	for _, a := range s {
+		replacements = append(replacements, a.replacement)
+	}
+	slices.Sort(replacements)
+	shown, deleted := map[int]bool{}, map[int]bool{} // by position: the ends of what may be left of new words, and those that are gone
 	for _, a := range s {
 		for place := range places(doc, a.ids) {
-			if a.kind == remove && place.Shown {
+			i, _ := slices.BinarySearch(replacements, place.First)
+			if isAnother := i < len(replacements) && replacements[i] <= place.Last(); a.kind == remove && place.Shown && !isAnother {
 				shown[place.At], shown[place.At+place.Len] = true, true
 			}
 		}

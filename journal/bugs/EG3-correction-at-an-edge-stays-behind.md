@@ -8,6 +8,7 @@
 
 **Fix.** A correction goes inside what it replaces, and co-editors type after the hidden rest; see [rule 7](../what-writers-mean.md), which also has the costs and what failed.
 
-**Still open** for a word of one character at a mark's end, which has no inside. Typing before it fails the mirror case.
+A word of one character has no inside, and typing before it fails the mirror case. Its correction leaves the note of [QD8](QD8-new-words-leave-with-rescued-text.md), and the later laptop
+carries on a mark that ends there (`LookAtMarkedCorrections`). A commenter's does so too.
 
-**Test.** `TestLaws`, "corrections follow marks"; `TestACorrectionOfAOneLetterWordStaysInItsComment` is expected to fail.
+**Tests.** `TestLaws`, "corrections follow marks"; `TestACorrectionOfAOneLetterWordStaysInItsComment`.

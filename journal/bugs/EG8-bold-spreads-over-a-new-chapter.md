@@ -6,6 +6,12 @@
 
 **Cause,** in release 1.2. `text.DefaultTypes` declares bold, italic, underline, strike and code without `InBlock`, so only undeclared marks stop at a block's end.
 
-**Fix.** A mark stops at its block's end, and a removal ends as its mark does; see [rule 2](../what-writers-mean.md), which also has the costs and what failed.
+**Fix.** Bold grows as in Peritext. The later laptop gives the new blocks back the formats that their writer saw, unless the mark goes on past them (`LookAtBlockEnds`).
+A mark on typed text ends on a fence, and needs no mend.
 
-**Test.** `TestEditsMadeApartMergeAsMeant`.
+**What failed.** At first bold stopped at a block's end, and a mend carried it on over a co-editor's words. Where no mend is written ([BE4](../mending-ties.md#what-is-left-be4)), that was worse than 1.2.
+Now such a merge reads as it did in 1.2.
+
+**Cost.** Two passes over the runs, when a new block crosses a growing mark. Plain typing no longer starts any.
+
+**Tests.** `TestEditsMadeApartMergeAsMeant`, `TestBoldAtABlocksEndGrowsWithoutAMend`, `TestNewBlocksKeepTheirFormats`.

@@ -6,6 +6,6 @@
 
 **Cause.** text/mend_marks.go `LookAtBlockEnds` gives up if the last character does not show.
 
-**Fix.** The mend no longer needs that character to show.
+**Fix.** Bold [grows by itself](EG8-bold-spreads-over-a-new-chapter.md) again.
 
 **Test.** `TestEditsMadeApartMergeAsMeant`.

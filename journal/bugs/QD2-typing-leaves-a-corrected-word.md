@@ -6,8 +6,9 @@
 
 **Cause.** text/author_place.go `landing` puts the typing after hidden records, but `reaches` ends a move of words before them, and a mark ends there too.
 
-**Fix.** Typing goes inside one's own erased letters only at a word's start.
+**Fix.** Typing goes inside one's own erased letters only at a word's start. A passage that ends with a correction ends where co-editors type, after the hidden
+rest of the old word (`restOfCorrection`). A move takes the whole old word along, so an undo of the correction finds it there. A mark takes the gap after it.
 
-**Still open** for letters that a co-editor adds to a word that was typed over: they go after the hidden rest of the old word, where a move or a mark of the new one does not reach.
+**Cost.** Two more edits for a growing mark that ends on a correction of the last ten minutes.
 
-**Test.** `TestEditsMadeApartMergeAsMeant`.
+**Tests.** `TestALetterAddedToACorrectedWordFollowsItsMove`, `TestACorrectionEndsWhereCoEditorsType`.

@@ -1,4 +1,4 @@
-# QD5 (open). The smaller of two moves can lose, if the text was moved before
+# QD5. The smaller of two moves can lose, if the text was moved before
 
 **Found by** the tester of [the new editing rules](../what-writers-mean.md), which caused it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A move outranks the one that holds its text by claiming no larger a size. So both claimed the old size, and their stamps decided.
 
-**Not tried.** Releasing the earlier move, as 1.2 did, would stop an undo from putting the text back.
+**Fix.** A move names the one that it succeeds, and keeps its true size: see [ranking moves](../ranking-moves.md), which has the other options.
 
-**Test.** `TestTheSmallerMoveWinsInTextThatWasMovedBefore` is expected to fail.
+**Tests.** `TestTheSmallerMoveWinsInTextThatWasMovedBefore`, `TestAMoveSucceedsTheOneBeforeAndStillRanksByItsSize`.

@@ -6,8 +6,9 @@
 
 **Cause.** internal/view/resolve.go `findInside` puts a replacement, and now also a paste, after the first white space, even if that is the next block's marker.
 
-**Fix.** A replacement never goes after a later block's marker.
+**Fix.** A replacement never goes after a later block's marker. No place inside the old words is safe from every partial move, since each gap goes with the character
+on its left. So a replacement of several words leaves an unseen note on that character. If a move brings that character back, the later laptop releases the new words from it (`LookAtMovedCorrections`).
 
-**Still open** for a paste over two words of which a co-editor moves the first.
+**Cost.** One more edit for such a replacement. A cut drops it once no pin is older. The mend has the gaps of [BE4](../mending-ties.md#what-is-left-be4).
 
-**Test.** `TestEditsMadeApartMergeAsMeant`.
+**Tests.** `TestEditsMadeApartMergeAsMeant`, `TestACorrectionSharesOnlyWhatAllOfTheOldWordsGet`.

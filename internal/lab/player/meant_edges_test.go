@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/text"
 )
 
@@ -201,6 +202,14 @@ func TestUndoBringsNoOldWordOutOfADeletedPassage(t *testing.T) {
 		"replaced":                     {first, "¶One¶End!", deleted("replace", "¶So Mary ran")},
 		"typed over":                   {first, "¶One¶End!", deleted("overtype", "¶So Mary ran")},
 		"some of the new word is left": {first, "¶One¶Tom ran¶End!", deleted("overtype", "So M")},
+		"the next replacement adjoins it": {"¶Tom ran. Tom sat.", "¶Tom sat.", func(ann, ben *hand) {
+			ann.patch(1, 3, unspell("Mary"), view.Manner{})
+			ann.patch(11, 3, unspell("Mary"), view.Manner{Group: true})
+			ann.merge()
+			ben.on("Mary ran. ", "delete", "")
+			ann.merge()
+			ann.undo()
+		}},
 		"the deletion is undone too": {first, "¶One¶So Mary ran¶End!", func(ann, ben *hand) {
 			deleted("overtype", "¶So Mary ran")(ann, ben)
 			ben.undo()
