@@ -6,7 +6,7 @@
 
 **Cause.** Lest both type a copy, closed text that two had hidden counted as deleted. The undo then did nothing, and went on to the step before.
 
-**Fix.** Exactly one of them may type it again: the one whose Hide was the largest, or of equals the higher replica (`Place.Keeper`). The other's undo does nothing, and stops there.
+**Fix.** Exactly one of them may type it again: the one whose Hide was the smallest, or of equals the lower replica (`Place.Keeper`). The other's undo does nothing, and stops there.
 
 **Cost.** A closed character cannot record an undo. So if only that writer undoes, the words return though the other's deletion stands, as in 1.2.
 
