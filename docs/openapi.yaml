@@ -876,6 +876,18 @@ paths:
                 properties:
                   unmeasured: { type: integer }
                   unexamined: { type: integer, description: "With admin on `*` and neither filter, only the 5,000 largest are examined. This counts the rest." }
+                  pinned: { type: integer, description: How many of those examined have such pins. }
+                  holders:
+                    type: array
+                    description: The 100 longest silent of the laptops that hold any pin in those, by name.
+                    items:
+                      type: object
+                      properties:
+                        name: { type: string }
+                        last_seen: { type: string, format: date-time, description: In any of them. }
+                        manuscripts: { type: integer }
+                        behind: { type: integer, description: Those in which it holds an old cut. }
+                  unlisted_holders: { type: integer }
                   manuscripts:
                     type: array
                     items:
@@ -971,6 +983,12 @@ paths:
                 type: object
                 properties:
                   healthy: { type: boolean, description: "Every store node answers, every partition has an owner, and nothing is stuck." }
+                  problems:
+                    type: array
+                    description: Why `stet status` fails, the gravest first.
+                    items:
+                      type: object
+                      properties: { part: { type: string, enum: [cluster, recovery, archive] }, text: { type: string } }
                   stuck:
                     type: array
                     description: Manuscripts that cannot be cut; up to ten of each node.

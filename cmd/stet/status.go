@@ -33,15 +33,12 @@ func init() {
 		if err := r.call(http.MethodGet, "cluster", nil, &c); err != nil {
 			return err
 		}
+		c.Judge()
 		err := r.print(c, func(w io.Writer) { printCluster(w, c) })
-		if err == nil && !c.Healthy {
-			return errors.New("the cluster is not healthy; see docs/operating.md")
-		}
-		if err == nil && c.Loss != nil && len(c.Loss.Waiting) > 0 {
-			return errors.New("edits wait for the laptops that hold what the store has lost; see stet recovery")
-		}
-		if a := c.Archive; err == nil && a != nil && !ignoreArchive && (a.Error != "" || a.Lag > worstArchiveLag.Seconds()) {
-			return errors.New("the archive is not keeping up, so losing the cluster now would cost more than seconds; --ignore-archive judges the rest alone")
+		for _, p := range c.Problems {
+			if err == nil && !(ignoreArchive && p.Part == "archive") {
+				return errors.New(statusAdvice[p.Part])
+			}
 		}
 		return err
 	})
@@ -50,8 +47,12 @@ func init() {
 	cmd.Flags().BoolVar(&ignoreArchive, "ignore-archive", false, "succeed even if the archive is failing or far behind")
 }
 
-// worstArchiveLag leaves room for a failover or a large import. The alert in docs/alerts.yml has the same.
-const worstArchiveLag = 30 * time.Second
+// statusAdvice is what status fails with, by the part that has a problem.
+var statusAdvice = map[string]string{
+	"cluster":  "the cluster is not healthy; see docs/operating.md",
+	"recovery": "edits wait for the laptops that hold what the store has lost; see stet recovery",
+	"archive":  "the archive is not keeping up, so losing the cluster now would cost more than seconds; --ignore-archive judges the rest alone",
+}
 
 func printLoss(w io.Writer, loss *api.Loss) {
 	fmt.Fprintf(w, "\nSAVED EDITS MAY HAVE BEEN LOST, as was noticed at %s.\n", loss.Noticed.Local().Format(time.DateTime))

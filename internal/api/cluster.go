@@ -84,6 +84,7 @@ func (a *API) callRoll() map[string]presence {
 // A Cluster is the state of the servers and the store.
 type Cluster struct {
 	Healthy    bool        `json:"healthy"`
+	Problems   []Problem   `json:"problems"`
 	Servers    []Server    `json:"servers"`
 	Partitions []Partition `json:"partitions"`
 	Store      Store       `json:"store"`
@@ -172,14 +173,12 @@ func (a *API) cluster(r *request) error {
 	probing.Go(func() { c.NewestBackup, _ = a.newestBackup(r.ctx) })
 	heard := a.callRoll()
 	probing.Wait()
-	c.Healthy = c.Store.Error == "" && c.Store.ZoneError == "" && !slices.ContainsFunc(c.Store.Nodes, func(n Node) bool { return n.Error != "" })
 	c.Archive = archiveOf(heard)
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {
 		s := heard[addr]
 		c.Releases[s.Release] = append(c.Releases[s.Release], addr)
 		if !s.OwnerOnly {
 			c.Servers = append(c.Servers, Server{addr, s.Laptops, len(s.Epochs), s.Draining, s.Zone, s.Problem})
-			c.Healthy = c.Healthy && s.Problem == ""
 		}
 		c.Saving.Edits += s.Saving.Edits
 		c.Saving.Backlog += s.Saving.Backlog
@@ -197,8 +196,8 @@ func (a *API) cluster(r *request) error {
 			}
 		}
 		c.Partitions = append(c.Partitions, p)
-		c.Healthy = c.Healthy && p.Owner != ""
 	}
+	c.Judge()
 	return r.reply(http.StatusOK, c)
 }
 
@@ -217,7 +216,6 @@ func (c *Cluster) addTroubles(heard map[string]presence) {
 			}
 		}
 	}
-	c.Healthy = c.Healthy && len(c.Stuck) == 0
 }
 
 // loss returns nil unless the cluster is recovering from one.

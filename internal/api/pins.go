@@ -93,6 +93,10 @@ type CostlyPins struct {
 	Manuscripts []PinnedManuscript `json:"manuscripts"`
 	Unmeasured  int                `json:"unmeasured"`          // smaller or stuck ones that might have been among them
 	Unexamined  int                `json:"unexamined,omitzero"` // smaller ones still, which may have no such pins at all
+	Pinned      int                `json:"pinned"`              // how many of those examined have such pins
+
+	Holders  []Holder `json:"holders"` // the longest silent first
+	Unlisted int      `json:"unlisted_holders"`
 }
 
 // A PinnedManuscript says what is stored for laptops that are behind. Their cuts share some of that, so the Pins'
@@ -144,11 +148,12 @@ func (a *API) costlyPins(r *request) error {
 	if err != nil {
 		return err
 	}
-	candidates := make([]PinnedManuscript, len(names))
+	candidates, holders := make([]PinnedManuscript, len(names)), holderTally{byName: map[string]Holder{}}
 	err = parallel(r.Context(), len(names), func(ctx context.Context, i int) error {
 		ledger, err := catalog.Ledger(ctx, names[i])
 		if err == nil {
 			candidates[i] = pinnedManuscript(names[i], ledger, filter)
+			holders.add(ledger, filter)
 		}
 		return err
 	})
@@ -158,7 +163,8 @@ func (a *API) costlyPins(r *request) error {
 	candidates = slices.DeleteFunc(candidates, func(m PinnedManuscript) bool { return len(m.Pins) == 0 })
 	slices.SortStableFunc(candidates, func(x, y PinnedManuscript) int { return y.Snapshot - x.Snapshot })
 
-	costliest := CostlyPins{Manuscripts: []PinnedManuscript{}, Unexamined: unexamined}
+	costliest := CostlyPins{Manuscripts: []PinnedManuscript{}, Unexamined: unexamined, Pinned: len(candidates)}
+	costliest.Holders, costliest.Unlisted = holders.longestSilent()
 	for i, m := range candidates {
 		found := costliest.Manuscripts
 		if len(found) == limit && m.Snapshot <= found[limit-1].Cost {

@@ -104,6 +104,7 @@ test("it shows nodes, lag, stored bytes and pins, and notices a node that stops"
   await shows(page, "#stored", /Manuscripts\s+[\d.]+ kB/);
   await shows(page, "#recovery", /No backup.*No recovery is under way/);
   await shows(page, "#pins .content", /^novel\s+Pins cost \d{3} B of its [\d.]+ kB[^]*ben\/<img src=x[^]*short story/);
+  await shows(page, "#pins .content", /longest silent first[^]*ben\/<img[^\n]*\s2\s+2\b/);
   assert.equal(await page.locator("main img").count(), 0);
   assert.equal(page.url(), `${url}/operator/`);
 

@@ -47,15 +47,9 @@ const storedIn = (cluster, kind) => cluster.store.stored_bytes[kind];
 const storedKinds = { manuscripts: "Manuscripts", versions: "Versions", images: "Images", logs: "Recent edits" };
 const storedInAll = (cluster) => sum(Object.keys(storedKinds), (kind) => storedIn(cluster, kind));
 
-export function health(cluster) {
-  const unowned = cluster.partitions.filter((partition) => !partition.owner).length;
-  const unready = cluster.store.nodes.filter((node) => node.error).length;
-  if (unowned > 0) return badge("bad", `No owner answers for ${unowned} of ${cluster.partitions.length} partitions`);
-  if (cluster.stuck.length > 0)
-    return badge("bad", `${counted(cluster.stuck.length, "manuscript is", "manuscripts are")} stuck`);
-  if (unready > 0) return badge("warn", `${counted(unready, "store node is", "store nodes are")} not ready`);
-  if (cluster.healthy && cluster.archive?.error) return badge("warn", "The archive is failing");
-  return cluster.healthy ? badge("good", "Healthy") : badge("bad", "The store cannot be read");
+export function health({ problems, loss }) {
+  if (problems.length > 0) return badge("bad", problems[0].text);
+  return loss ? badge("warn", "Recovering from a loss") : badge("good", "Healthy");
 }
 
 export function figures(cluster) {
@@ -72,8 +66,17 @@ export function figures(cluster) {
   ];
 }
 
-export function troubles({ stuck, limited }) {
-  const tables = [];
+export function troubles({ problems, loss, stuck, limited }) {
+  const tables = problems.slice(1).map(({ text }) => problem(text));
+  if (loss) tables.push(problem(`Saved edits may have been lost, as was noticed on ${date(loss.noticed)}.`));
+  if (loss?.waiting.length > 0)
+    tables.push(
+      table(
+        loss.waiting,
+        ["Manuscript whose edits wait", (m) => m.name],
+        ["Laptops away", (m) => number(m.laptops), "number"],
+      ),
+    );
   if (stuck.length > 0) tables.push(table(stuck, ["Stuck manuscript", (m) => m.name], ["Why", (m) => m.reason]));
   if (limited.length > 0)
     tables.push(table(limited, ["Subject that met a limit", (e) => e.subject], ["Limit", (e) => `--limit-${e.limit}`]));
@@ -83,6 +86,7 @@ export function troubles({ stuck, limited }) {
 function stateOf(node) {
   if (node.removed) return badge("warn", "Being removed");
   if (node.error) return badge("bad", `Not ready: ${node.error}`);
+  if (node.warning) return badge("warn", `Ready, but ${node.warning}`);
   return node.replicas === node.share ? badge("good", "Ready") : badge("warn", "Moving replicas");
 }
 
@@ -99,7 +103,7 @@ export function nodes(cluster) {
     ...(cluster.store.error ? [problem(`A read failed: ${cluster.store.error}`)] : [archive(cluster.archive)]),
     table(
       cluster.store.nodes,
-      ["Node", (node) => node.address],
+      ["Node", (node) => (node.zone ? `${node.address} (${node.zone})` : node.address)],
       ["State", stateOf],
       ["Lag", ifKnown((node) => counted(node.behind, "entry", "entries")), "number"],
       ["Partitions led", ifKnown((node) => number(node.leads)), "number optional"],
@@ -114,7 +118,11 @@ export function servers(cluster) {
     table(
       cluster.servers,
       ["Server", (server) => server.address],
-      ["State", (server) => (server.draining ? badge("warn", "Draining") : badge("good", "Up"))],
+      [
+        "State",
+        (server) =>
+          server.error ? badge("bad", server.error) : server.draining ? badge("warn", "Draining") : badge("good", "Up"),
+      ],
       ["Laptops", (server) => number(server.laptops), "number"],
     ),
     hint("A server that is down is not listed."),
@@ -158,18 +166,32 @@ function pinnedManuscript(m) {
       m.pins,
       ["Laptop", (pin) => pin.name],
       ["Id", (pin) => tag("code", "", pin.laptop)],
-      ["Last seen", (pin) => date(pin.since), "optional"],
+      ["Last opened it", (pin) => date(pin.since), "optional"],
       ["Its cut costs", (pin) => costOf(pin, m), "number"],
     ),
   );
 }
 
-export function pins({ manuscripts, unmeasured, unexamined }) {
+export function pins({ manuscripts, unmeasured, unexamined, pinned, holders, unlisted_holders }) {
   const parts = manuscripts.map(pinnedManuscript);
+  if (pinned > manuscripts.length)
+    parts.push(hint(`These are ${number(manuscripts.length)} of the ${counted(pinned, "manuscript")} with old cuts.`));
   if (unmeasured > 0)
     parts.push(hint(`Not measured: ${counted(unmeasured, "smaller or stuck manuscript")} with pins.`));
   if (unexamined > 0) parts.push(hint(`Not examined: ${counted(unexamined, "small manuscript")}.`));
   if (parts.length === 0) parts.push(tag("p", "", "No laptop holds an old cut."));
+  if (holders.length > 0)
+    parts.push(
+      tag("h3", "", "Who holds pins, the longest silent first"),
+      table(
+        holders,
+        ["Laptop", (holder) => holder.name],
+        ["Last seen anywhere", (holder) => ago(holder.last_seen)],
+        ["Manuscripts", (holder) => number(holder.manuscripts), "number"],
+        ["With an old cut", (holder) => number(holder.behind), "number"],
+      ),
+    );
+  if (unlisted_holders > 0) parts.push(hint(`Not listed: ${counted(unlisted_holders, "laptop")} seen since.`));
   return [...parts, hint(`Measured at ${new Date().toLocaleTimeString()}.`)];
 }
 
