@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +23,7 @@ const (
 
 // nodeLogger returns the log of a command that serves. Its reader cannot hold the node up, though much is logged under locks.
 func nodeLogger(cmd *cobra.Command, level slog.Level) *slog.Logger {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // or the node would end with its log's reader
 	q := &logQueue{out: cmd.ErrOrStderr()}
 	cobra.OnFinalize(func() { q.flush(logLinger) })
 	return slog.New(slog.NewTextHandler(q, &slog.HandlerOptions{Level: level}))

@@ -113,9 +113,12 @@ func (s *Set) erasuresIn(a manuscriptlog.Archive) (map[uint64]erasure, error) {
 		}
 	}
 	check()
+	var beforeAdoptions []uint64
 	err = eachEntry(a, a.Base, func(index uint64, e *manuscriptlog.Entry) error {
 		if at.Index = index; e.Kind == manuscriptlog.Term {
 			at.Term = e.Number
+		} else if e.Kind == manuscriptlog.Adopt {
+			beforeAdoptions = append(beforeAdoptions, index-1)
 		}
 		check()
 		if len(e.Edits) > 0 && noted[erasedEditID(e)] {
@@ -123,6 +126,16 @@ func (s *Set) erasuresIn(a manuscriptlog.Archive) (map[uint64]erasure, error) {
 		}
 		return nil
 	})
+	erased := s.PlaceOf(factErasure)
+	if err != nil || at.Index >= erased.Index {
+		return erasures, err
+	}
+	// An archive that was read before the erasure may lack the edits that it has noted.
+	if ledger, err = a.LedgerAt(at.Index); err == nil && ledger.Branch == erased.Branch {
+		for _, index := range append(beforeAdoptions, at.Index) {
+			erasures[index] = ofAll
+		}
+	}
 	return erasures, err
 }
 
@@ -163,7 +176,7 @@ func (s *Set) Erasures() (n int) {
 }
 
 // EraseAll erases every version, given the manuscript as it is stored and where its log ends. No later version is read from
-// a text that lacks any of those edits. It notes each writer's last, for searches, and counts itself, for readings under way.
+// a text that lacks any of those edits. It notes each writer's last and the end, for searches, and counts itself, for readings under way.
 func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscriptlog.Place) error {
 	if err := l.eraseBases(ctx, a); err != nil {
 		return err
@@ -183,6 +196,8 @@ func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscri
 			s.markHandled(id)
 		}
 		s.NoteErasure(end.Position)
+		s.forgetPlace(factErasure)
+		s.setPlace(end, factErasure)
 		s.Note(factErasedOn, end.Branch)
 		s.Note(factErasure, s.Erasures()+1)
 		return nil
