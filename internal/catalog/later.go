@@ -15,12 +15,15 @@ import (
 
 // A Deferral names manuscripts that their owner must look at again.
 type Deferral struct {
-	Until uint64 // the id of the mark that must be released first, or AfterRecovery
+	Until uint64 // the id of the mark that must be released first, AfterRecovery, or AfterTime plus a time
 	Names []string
 }
 
 // AfterRecovery is no mark's id. It defers manuscripts until the cluster is in no recovery.
 const AfterRecovery = 1
+
+// AfterTime is beyond every mark's id. Added to a Unix time, it defers manuscripts until then.
+const AfterTime = 1 << 63
 
 const (
 	laterPrefix    = "later "

@@ -47,14 +47,15 @@ func (k Kind) InStream() bool { return k <= Fallback }
 
 // An Entry is one record of a manuscript's log. Its kind says which fields it uses.
 type Entry struct {
-	Kind    Kind
-	Policy  text.Policy // of a Cut
-	Early   bool        // of a Cut: it does not count towards the closing of hidden text; see text.Doc.CompactEarly
-	Cut     uint32      // NoCut in a Grant or a Confirm that an adoption has voided
-	Member  int         // an index in Ledger.Members
-	Replica uint64      // the writer of an entry of a stream
-	Edits   []text.Edit // all by Replica, and under one cut
-	Granted []int       // of a Cut: indexes in Ledger.Members
+	Kind          Kind
+	Policy        text.Policy // of a Cut
+	Early         bool        // of a Cut: it does not count towards the closing of hidden text; see text.Doc.CompactEarly
+	SparesWriters bool        // of a Cut: see forgetGoneMembers
+	Cut           uint32      // NoCut in a Grant or a Confirm that an adoption has voided
+	Member        int         // an index in Ledger.Members
+	Replica       uint64      // the writer of an entry of a stream
+	Edits         []text.Edit // all by Replica, and under one cut
+	Granted       []int       // of a Cut: indexes in Ledger.Members
 
 	Shelving Shelving // of a Cut
 	Archived bool     // of a Seal: the archive has the log up to its checkpoint; see trail.go
@@ -88,8 +89,9 @@ func (e *Entry) Items() int {
 
 // These are added to the policy of a Cut.
 const (
-	flagEarly    = 4
-	flagShelving = 8 // its Shelving is not zero
+	flagEarly         = 4
+	flagShelving      = 8 // its Shelving is not zero
+	flagSparesWriters = 16
 )
 
 // These are added to the Size of a Seal.
@@ -159,6 +161,9 @@ func (e *Entry) writeHead(w *wire.Writer) {
 		flags := byte(e.Policy)
 		if e.Early {
 			flags |= flagEarly
+		}
+		if e.SparesWriters {
+			flags |= flagSparesWriters
 		}
 		if e.Shelving != (Shelving{}) {
 			w.Byte(flags | flagShelving)
@@ -234,8 +239,9 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Cut = r.Uint32() - 1
 		e.Expiry = r.Uint32()
 	case Cut:
-		flags := r.Upto(flagShelving | flagEarly | uint64(text.Off))
+		flags := r.Upto(flagSparesWriters | flagShelving | flagEarly | uint64(text.Off))
 		e.Policy, e.Early = text.Policy(flags%flagEarly), flags&flagEarly != 0
+		e.SparesWriters = flags&flagSparesWriters != 0
 		r.Require(e.Policy <= text.Off)
 		if flags&flagShelving != 0 {
 			e.Shelving.read(r)

@@ -1,6 +1,7 @@
 package manuscriptlog
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -248,23 +249,39 @@ func (l *Ledger) release(m *Member) {
 // It keeps those that have gone since the backup was made. After a restore they are members again and may send their
 // edits again, and only their counts in an adopted state tell which of those that state already has.
 // A subject whose laptops come and go by the thousand pushes out only its own.
-func (l *Ledger) forgetGoneMembers() {
-	backup := l.oldestBackedUp()
-	gone, goneOf := 0, map[string]int{}
-	for i := len(l.Members) - 1; i >= 0; i-- {
-		m := &l.Members[i]
-		if !m.Gone() {
-			continue
-		}
-		if goneOf[m.Subject()] == KeptGoneOfSubject {
-			l.Members = slices.Delete(l.Members, i, i+1)
-			continue
-		}
-		goneOf[m.Subject()]++
-		gone++
-		sinceBackup := backup != NoCut && m.releasedUnder >= backup
-		if gone > keptGone && !sinceBackup || gone > MaxMembers {
-			l.Members = slices.Delete(l.Members, i, i+1)
+//
+// A writer's laptop needs its row to tell which of its edits were saved, and one that has only looked, or served a call of
+// the API, never returns for it. So a cut that spares writers counts the two kinds apart, and keeps those that went last.
+// Any other keeps those that joined last.
+func (l *Ledger) forgetGoneMembers(sparesWriters bool) {
+	var gone []*Member
+	for i := range slices.Backward(l.Members) {
+		if m := &l.Members[i]; m.Gone() {
+			gone = append(gone, m)
 		}
 	}
+	kindOf := func(m *Member) int {
+		if sparesWriters && m.Last != (text.Stamp{}) && !m.IsImporter() {
+			return 0
+		}
+		return 1
+	}
+	if sparesWriters {
+		slices.SortStableFunc(gone, func(a, b *Member) int {
+			return cmp.Or(kindOf(a)-kindOf(b), cmp.Compare(b.releasedUnder, a.releasedUnder))
+		})
+	}
+	backup := l.oldestBackedUp()
+	ofKind, ofSubject, forgotten := [2]int{}, map[string]int{}, map[uint64]bool{}
+	for _, m := range gone {
+		if ofSubject[m.Subject()] == KeptGoneOfSubject {
+			forgotten[m.ID] = true
+			continue
+		}
+		ofSubject[m.Subject()]++
+		ofKind[kindOf(m)]++
+		sinceBackup := backup != NoCut && m.releasedUnder >= backup
+		forgotten[m.ID] = ofKind[kindOf(m)] > keptGone && !sinceBackup || ofKind[0]+ofKind[1] > MaxMembers
+	}
+	l.Members = slices.DeleteFunc(l.Members, func(m Member) bool { return forgotten[m.ID] })
 }

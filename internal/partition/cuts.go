@@ -85,6 +85,7 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 		for _, mark := range l.CostlyMarks() {
 			m.partition.later.add(mark, m.name)
 		}
+		m.wakeForExpiry()
 	}
 	return false
 }

@@ -3,6 +3,7 @@ package partition
 import (
 	"context"
 	"errors"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
-// A manuscript whose cut must wait for the end of a recovery, or for the release of a mark, does not wait in memory. Its name goes
+// A manuscript whose cut must wait for the end of a recovery, the release of a mark or the expiry of a pin does not wait in memory. Its name goes
 // on the partition's list, and it counts as clean. At every moment one of the store's logs has the name, so no takeover forgets it:
 //
 //	in the partition's log  ─▶  on the list                         ─▶  in the partition's log again
@@ -66,7 +67,21 @@ func withName(list []catalog.Deferral, until uint64, name string) []catalog.Defe
 }
 
 func (p *partition) isDue(until uint64) bool {
+	if until >= catalog.AfterTime && until-catalog.AfterTime >= uint64(p.set.SurelyNow().Unix()) {
+		return false
+	}
 	return !p.restore.Recovering && !p.marks.Live.Has(until)
+}
+
+// wakeForExpiry has a clean manuscript looked at again once a pin has expired. The time is rounded up by up to an eighth of the
+// wait, so that the list has few times, and a manuscript under few of them.
+func (m *manuscript) wakeForExpiry() {
+	s := m.partition.set
+	if at, ok := m.owner.NextExpiry(uint64(s.cfg.PinLimit.Seconds())); ok {
+		at = max(at, s.Stamp()+1)
+		step := uint64(1) << bits.Len64((at-s.Stamp())/16)
+		m.partition.later.add(catalog.AfterTime+(at+step-1)/step*step, m.name)
+	}
 }
 
 // wakeSome takes up a few of the manuscripts whose wait is over. It is called at each tick.

@@ -70,6 +70,7 @@ func (m *manuscript) maintain(now time.Duration) {
 	m.watchJob(now)
 	if !m.clean && m.isQuiet(now) && !m.holdsCuts(now) {
 		m.owner.RetireReleasedMarks()
+		m.expirePins()
 		m.commitIfWaiting()
 	}
 
@@ -137,6 +138,11 @@ func (m *manuscript) refreshPins() {
 	m.commitIfWaiting()
 }
 
+func (m *manuscript) expirePins() {
+	s := m.partition.set
+	m.owner.ExpirePins(uint64(s.SurelyNow().Unix()), uint64(s.cfg.PinLimit.Seconds()))
+}
+
 // nextTask returns the most urgent task that can start. If that needs a slot in a pool, the manuscript now holds one.
 func (m *manuscript) nextTask(now time.Duration) task {
 	ledger := m.owner.Ledger()
@@ -202,7 +208,7 @@ func (m *manuscript) unflushedBytes() int { return len(m.owner.Tail(m.flushed).D
 func (m *manuscript) logCut() {
 	s := m.partition.set
 	m.cuts.wasRequested, m.cuts.requested = m.cuts.requested, false
-	m.owner.ExpirePins(uint64(s.SurelyNow().Unix()), uint64(s.cfg.PinLimit.Seconds()))
+	m.expirePins()
 	if !m.owner.Cut(s.cfg.Policy, s.Stamp()) {
 		m.leavePool()
 		return

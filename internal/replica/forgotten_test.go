@@ -16,6 +16,20 @@ func (s *scene) reconnect(a *actor) {
 	s.ok(s.sync(a))
 }
 
+// crowd has more writers come and go than a ledger remembers. They leave the text as it was.
+func (s *scene) crowd() {
+	for seed := range uint64(130) {
+		passer := s.open(100+seed, nil)
+		s.ok(s.sync(passer))
+		s.save(passer, "x")
+		_, err := passer.Delete(0, 1)
+		s.ok(err)
+		s.ok(s.sync(passer))
+		passer.link.Close()
+		s.service.Retire(passer.id)
+	}
+}
+
 // A copy of Bob's disk stops in the middle of a delivery, at an edit of his. So its MAC is of a later ledger than its own.
 func TestAForgottenLaptopThatStoppedShortOfItsMACBringsNoDeletedTextBack(t *testing.T) {
 	s := newScene(t)
@@ -43,12 +57,7 @@ func TestAForgottenLaptopThatStoppedShortOfItsMACBringsNoDeletedTextBack(t *test
 	}
 
 	s.service.Retire(s.bob.id)
-	for seed := range uint64(130) {
-		passer := s.open(10+seed, nil)
-		s.ok(s.sync(passer))
-		passer.link.Close()
-		s.service.Retire(passer.id)
-	}
+	s.crowd()
 	for term := range uint64(20) {
 		s.replaceOwner(2 + term)
 		s.reconnect(s.ann)

@@ -34,12 +34,7 @@ func returnToAForgottenPlace(t *testing.T) (s *restored, told []Notice) {
 
 	s.startOldOwner(oldDisks, 2)
 	s.service.Retire(s.bob.id)
-	for seed := range uint64(130) {
-		passer := s.open(10+seed, nil)
-		s.ok(s.sync(passer))
-		passer.link.Close()
-		s.service.Retire(passer.id)
-	}
+	s.crowd()
 	for n := range uint64(20) {
 		s.startOldOwner(s.stored(), 3+n)
 		s.reconnect(s.ann)

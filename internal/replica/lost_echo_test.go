@@ -27,12 +27,7 @@ func (s *scene) saveUnheard(a *actor) {
 func (s *scene) forget(a *actor) {
 	s.service.Retire(a.ID())
 	s.ok(s.service.Cut())
-	for i := range uint64(130) {
-		passer := s.open(100+i, nil)
-		s.ok(s.sync(passer))
-		passer.link.Close()
-		s.service.Retire(passer.ID())
-	}
+	s.crowd()
 	s.ok(s.service.Cut())
 	if s.service.Ledger().Find(a.ID()) >= 0 {
 		s.Fatal("it is remembered")
