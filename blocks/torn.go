@@ -129,13 +129,20 @@ func (t *StoredTable) byIDs() (sorted []*tableBlock, columns []string) {
 	return sorted, columns
 }
 
+// ID returns the id of the table's container.
+func (t *StoredTable) ID() string { return t.id }
+
+// FollowsIDs reports whether each cell lies in the row and the column that it names.
+func (t *StoredTable) FollowsIDs() bool {
+	sorted, _ := t.byIDs()
+	return slices.Equal(sorted, t.blocks)
+}
+
 // earlier returns what the table was before a merge, if it followed its ids then.
 func (t *StoredTable) earlier(tables []*StoredTable) *StoredTable {
 	for _, was := range tables {
-		if was.id == t.id {
-			if sorted, _ := was.byIDs(); slices.Equal(sorted, was.blocks) {
-				return was
-			}
+		if was.id == t.id && was.FollowsIDs() {
+			return was
 		}
 	}
 	return nil

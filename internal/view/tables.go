@@ -6,21 +6,29 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/text"
 )
 
-// tablesBefore returns the text's tables, if a step moves, removes or brings back a block of one.
-func tablesBefore(doc *text.Doc, s step) []*blocks.StoredTable {
-	inTable := func(op delta.Op) bool { return strings.Contains(op.Attributes.Get("in", ""), "table:") }
+// tablesBefore returns the tables that may be mended after a step, if that adds, moves or removes cells. It leaves out for good
+// any that such a step finds out of order, since taking the step back must give just that.
+func (w *Writer) tablesBefore(s step) []*blocks.StoredTable {
+	endsCell := func(op delta.Op) bool {
+		return op.Attributes.Get("end", "") != "" && strings.Contains(op.Attributes.Get("in", ""), "table:")
+	}
 	reshapes := func(a action) bool {
-		return slices.ContainsFunc(a.text, inTable) || a.kind != format && slices.ContainsFunc(stretches(doc, a.ids), func(s stretch) bool {
-			return slices.ContainsFunc(doc.Range(s.at, s.n), inTable)
+		return slices.ContainsFunc(a.text, endsCell) || a.kind != insert && slices.ContainsFunc(stretches(w.doc, a.ids), func(s stretch) bool {
+			return slices.ContainsFunc(w.doc.Range(s.at, s.n), endsCell)
 		})
 	}
-	if !doc.MayHaveMark("end") || !slices.ContainsFunc(s, reshapes) {
+	if len(s) == 1 && len(s[0].text) > 0 && !strings.Contains(s[0].text.Text(), blocks.Marker) || // a key
+		!w.doc.MayHaveMark("end") || !slices.ContainsFunc(s, reshapes) {
 		return nil
 	}
-	return blocks.StoredTables(doc.Delta())
+	return slices.DeleteFunc(blocks.StoredTables(w.doc.Delta()), func(t *blocks.StoredTable) bool {
+		if !slices.Contains(w.unordered, t.ID()) && !t.FollowsIDs() {
+			w.unordered = append(w.unordered, t.ID())
+		}
+		return slices.Contains(w.unordered, t.ID())
+	})
 }
 
 // mendTables puts cells back in their rows and columns after a step that was planned for an earlier text, as an undo is.

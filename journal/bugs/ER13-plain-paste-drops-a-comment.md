@@ -9,7 +9,9 @@
 **Fix.** The binding keeps what it last cut, and a paste of those letters gets their comments back. A first try recognised an undone paste by the
 letters that the undo deletes. That failed, as an undo may move other text too; it now counts the comment's letters that come and go.
 
-**Cost.** A cut reads the deleted text once more. A plain paste in another tab, or after a reload, still has no comment: nothing there knows of the
-cut.
+The cut's comments and a hash of its letters are in `localStorage` until it is pasted, so that holds in another tab and after a reload. A plain
+paste gives a page nothing else of the clipboard.
+
+**Cost.** A cut reads the deleted text once more. In another browser, a plain paste has no comment.
 
 **Test.** `web/test/pasted-comments.test.ts`.

@@ -9,6 +9,8 @@
 **Fix.** The pages of a laptop share the last cut. Sharing what was typed since, too, failed: words typed into the cut paragraph in the other tab then
 stayed behind.
 
-**Cost.** None is known.
+A suggested cut's names are shared through `localStorage`.
+
+**Cost.** If all of the book's pages are closed between a plain cut and its paste, that is still a copy.
 
 **Test.** `internal/view/pages_test.go`.

@@ -32,8 +32,10 @@ export interface Stray {
    * - `returned`: words were deleted, and another writer's move or verdict has kept them.
    * - `vanished`: a passage was moved, and another writer deleted it.
    * - `joined`: a block was moved, or parted from the one before it, and another writer joined it to that one.
+   * - `doubled`: words were corrected, and another writer corrected them too. Both corrections stand.
+   * - `overtaken`: a passage was put before another, and another writer's move has left it after that one.
    */
-  kind: "stranded" | "returned" | "vanished" | "joined";
+  kind: "stranded" | "returned" | "vanished" | "joined" | "doubled" | "overtaken";
   /** Whether the first of those two acts is this writer's. If not, the second is. */
   mine: boolean;
   /** The first act, in its surroundings. */

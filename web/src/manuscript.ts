@@ -66,6 +66,7 @@ export class Manuscript {
 
   readonly #client: Client;
   readonly #listeners = new Map<keyof Events, Set<(value: never) => void>>();
+  readonly #unheardChanges: (() => void)[] = [];
   readonly #awaitingSaved = new Set<(status: Status) => void>();
   /** The text with only what the engine has sent or acknowledged. It is `lines` whenever nothing is pending. */
   #durable = this.lines;
@@ -83,6 +84,7 @@ export class Manuscript {
   #awaitedEdits = 0;
   /** See `deferWhile`. */
   readonly #deferrals = new Set<(change: Change) => boolean>();
+  #isBehind = false;
   /** How many calls of `saved` there have been, and the last that the engine has answered. */
   #savedCalls = 0;
   #savedCall = 0;
@@ -162,7 +164,7 @@ export class Manuscript {
     )
       state = "writing";
     else if (!connected) state = "offline";
-    else if (waiting > 0 || !caughtUp) state = "syncing";
+    else if (waiting > 0 || !caughtUp || this.#isBehind) state = "syncing";
     return { ...this.#engine, state, waiting, images, error };
   }
 
@@ -364,7 +366,7 @@ export class Manuscript {
   /** Whether all that is unsaved was made by other tabs, after a call of `saved`. */
   #isSavedUpTo(call: number, { connected, caughtUp, images }: Status): boolean {
     const isBusy = this.hasPending || this.#awaitedEdits > 0 || images > 0 || this.#client.images.isAdding(this.name);
-    return call <= this.#savedCall && connected && caughtUp && !isBusy;
+    return call <= this.#savedCall && connected && caughtUp && !this.#isBehind && !isBusy;
   }
 
   /** @internal Keeps the status at "writing" while an edit is being prepared, as a remark is signed. */
@@ -485,7 +487,7 @@ export class Manuscript {
   }
 
   /** @internal */
-  receive(events: Event[], { savedCall = 0, ...status }: SessionStatus): void {
+  receive(events: Event[], { savedCall = 0, behind = false, ...status }: SessionStatus): void {
     if (this.#failed) return;
     if (events.some(({ type }) => type === "update" || type === "peers")) this.#emit("incoming", undefined);
     // A service that this laptop has just caught up with may be a restored one, which lacks some images.
@@ -494,6 +496,7 @@ export class Manuscript {
     if (status.connected && !this.#engine.connected) this.#client.images.reconnected();
     this.#engine = status;
     this.#savedCall = savedCall;
+    this.#isBehind = behind;
     let isCurrent = true;
     for (const event of events) {
       if (event.type === "update") isCurrent = this.#receiveUpdate(event);
@@ -596,6 +599,7 @@ export class Manuscript {
     this.#answered++;
     const edits = this.#acknowledged + this.#pending.length;
     this.#client.send((this.#lastAnswer = { op: "answer", ...this.#header(), edits, taken, retains, later }));
+    this.#isBehind = later || (this.#isBehind && !taken);
     if (!taken) return false;
     if (this.#pending.length > 0) this.#durable = this.#durable.apply(update.patch);
     this.#pending.forEach((pending, i) => (pending.patch = fitted.placed[i]));
@@ -635,9 +639,12 @@ export class Manuscript {
   }
 
   #emit<K extends keyof Events>(type: K, value: Events[K]) {
-    for (const listener of [...(this.#listeners.get(type) ?? [])]) {
+    // If a listener edits, the others must first hear of the change before that one.
+    const calls = type === "change" ? this.#unheardChanges : [];
+    for (const listener of this.#listeners.get(type) ?? []) calls.push(() => listener(value as never));
+    while (calls.length > 0) {
       try {
-        listener(value as never);
+        calls.shift()!();
       } catch (error) {
         // A listener's bug must not leave the page and the engine out of step.
         queueMicrotask(() => {

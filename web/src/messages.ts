@@ -109,6 +109,8 @@ export type Reply =
 export interface SessionStatus extends EngineStatus {
   /** The last `saved` call for which the service has the laptop's earlier edits, and all of this session's. */
   savedCall?: number;
+  /** Whether the page has put off a change that it still lacks. */
+  behind?: boolean;
 }
 
 export interface EngineStatus {

@@ -136,3 +136,15 @@ test("changes that arrive while a manuscript is closed are shown when it is open
   await shows(b, ".change", /^It rainedsnowed all night.$/);
   await agree(go, a, b);
 });
+
+test("the same correction by two writers is pointed out to the later", async () => {
+  const [a, b] = await begin("doubled", story, ann, ben);
+  ben.network.online = false;
+  for (const page of [a, b]) await replace(page, "cat", "dog");
+  await a.evaluate(() => doc.saved());
+  ben.network.online = true;
+  await b.getByRole("button", { name: "See what changed" }).click();
+  await shows(b, ".stray", /changed the same words/);
+  await b.locator(".stray .quote").click();
+  await eventually(async () => assert.equal(await b.evaluate(() => getSelection()!.toString()), "dogdog"));
+});

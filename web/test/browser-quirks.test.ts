@@ -23,3 +23,20 @@ test("a picture that the browser pastes under a blob: address is reported as lef
   await shows(a.page, "body", /picture was not on the clipboard/);
   await b.reads("One*s*.");
 });
+
+test("a selection that changes once a drag has begun is not the one that is moved", async () => {
+  const [a, b] = await desksWith("<p>One two.</p><p>End</p>");
+  await a.select(" two");
+  await a.page.evaluate(() => {
+    const [{ view }, dataTransfer] = [editor, new DataTransfer()];
+    const send = (type: string, pos: number) => {
+      const { left: clientX, top } = view.coordsAtPos(pos);
+      view.dom.dispatchEvent(new DragEvent(type, { dataTransfer, clientX, clientY: top + 8, cancelable: true }));
+    };
+    send("dragstart", 6);
+    getSelection()!.extend(getSelection()!.anchorNode!, 4);
+    document.dispatchEvent(new Event("selectionchange"));
+    send("drop", 14);
+  });
+  await b.reads("One./End two");
+});

@@ -86,3 +86,17 @@ for (const [verdict, result] of Object.entries({
     await ann.press(new RegExp(`^${verdict} all`));
     await reads(result);
   });
+
+test("a comment goes with words that are pasted as plain text after a reload, once", async () => {
+  const { ann, reads } = await start();
+  await ann.select("owls sat.");
+  await ann.keys("Control+x");
+  await ann.page.evaluate(() => doc.saved());
+  await ann.page.reload();
+  assert.doesNotMatch(await ann.page.evaluate(() => JSON.stringify(localStorage)), /owls/);
+  for (const place of ["Three.", "Last."]) {
+    await ann.after(place);
+    await ann.keys("Control+Shift+v");
+  }
+  await reads("One. Two [blue ]|Three.[owls] sat.|code;|Last.owls sat.");
+});

@@ -62,3 +62,27 @@ test("saved() waits for another tab's earlier edit, and for this tab's later one
     if (isOwn) assert.equal(waiter.status.waiting, 0);
   }
 });
+
+test("a page that has put off a change is not told that all is saved", async (t) => {
+  const { network, waiter, typist } = await setUp(t);
+  network.online = true;
+  await waiter.saved();
+  let isOffered = false;
+  const release = waiter.deferWhile(() => (isOffered = true));
+  await typist.insert(0, "later ");
+  await typist.saved();
+  await eventually(() => assert.ok(isOffered));
+  const text = waiter.saved().then(() => waiter.text());
+  await sleep(200);
+  release();
+  assert.equal(await text, "later earlier ");
+});
+
+test("each listener hears of changes in order, though an earlier one edits", async (t) => {
+  const { waiter } = await setUp(t);
+  const heard: unknown[] = [];
+  waiter.on("change", ({ patch }) => void (patch[0].insert === "a" && waiter.insert(0, "b")));
+  waiter.on("change", ({ patch }) => heard.push(patch[0].insert));
+  await waiter.insert(0, "a");
+  assert.deepEqual(heard, ["a", "b"]);
+});

@@ -109,10 +109,13 @@ for (const [how, settle, listed] of [
     assert.deepEqual(kinds, listed);
   });
 
-test("a passage that both have moved is there once, and is no stray", async () => {
+test("a passage that both have moved is there once, and the move that gave way is pointed out", async () => {
   const book = await meet("both", moveFar, move);
   assert.equal(book.text().split(passage).length - 1, 1);
-  assert.deepEqual((await book.away()).strays, []);
+  assert.deepEqual(
+    (await book.away()).strays.map(({ kind }) => kind),
+    ["overtaken"],
+  );
 });
 
 for (const [how, online, offline] of [

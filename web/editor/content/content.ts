@@ -16,6 +16,7 @@ import { isSafeLink } from "../../src/prosemirror/index.js";
 import { starterKit, Suggestions } from "../../src/tiptap.js";
 import { Footnote, FootnoteReference } from "./footnotes.js";
 import { StoredImage } from "./images.js";
+import { LinePastes } from "./line-pastes.js";
 
 /** Some attributes end up in a style or a class, and a co-editor can set any value. The binding ignores one that fails. */
 function checked(attribute: Attribute | undefined, isAllowed: (value: unknown) => boolean): Attribute {
@@ -157,7 +158,7 @@ export function content(manuscript?: Manuscript): Extensions {
       Superscript.extend({ excludes: "superscript subscript" }),
       Subscript.extend({ excludes: "superscript subscript" }),
     ],
-    ...[CheckedCodeBlock, NumberedList, TaskList, Alignment, WordStyle, Shortcuts],
+    ...[CheckedCodeBlock, NumberedList, TaskList, Alignment, WordStyle, Shortcuts, LinePastes],
     // An item may start with any block, so that one writer's heading and another's list can both show.
     ...[ListItem, TaskItem.configure({ nested: true })].map((item) => item.extend({ content: "block+" })),
     ...[Table, TableRow, withCheckedWidths(TableCell), withCheckedWidths(TableHeader)],

@@ -103,6 +103,8 @@ export function AwayPanel({ report, ...props }: Props & { report?: AwayReport })
   );
 }
 
+const bothCorrected = "You and somebody else changed the same words, and both changes stand";
+
 /** For the writer of the first act, and for the other. */
 const headlines: Record<Stray["kind"], [mine: string, theirs: string]> = {
   stranded: [
@@ -114,6 +116,11 @@ const headlines: Record<Stray["kind"], [mine: string, theirs: string]> = {
     "Words that somebody deleted are back, as you moved or kept them",
   ],
   vanished: ["A passage that you moved has been deleted", "You deleted a passage that somebody had moved"],
+  doubled: [bothCorrected, bothCorrected],
+  overtaken: [
+    "Your move crossed somebody else’s, so this is not in the order that you chose",
+    "Somebody’s move crossed yours, so this is not in the order that they chose",
+  ],
   joined: [
     "Somebody joined two paragraphs that you have moved apart",
     "You joined two paragraphs that somebody had moved apart",

@@ -4,6 +4,7 @@ package away
 // move is a move: its marks and its struck copy only say where it came from.
 
 import (
+	"hash/maphash"
 	"slices"
 	"strings"
 
@@ -12,8 +13,52 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// noteFormats lists the text whose marks a patch has changed.
-func (r *Report) noteFormats(was *Reading, doc *text.Doc, patch delta.Delta) {
+// A formatRun ends at a position, and has a fingerprint of its marks other than suggestions.
+type formatRun struct {
+	end   int
+	marks int64
+}
+
+var seed = maphash.MakeSeed()
+
+func formatsOf(doc *text.Doc) (runs []formatRun) {
+	fingerprint := func(a delta.Attribute) int64 {
+		if blocks.IsSuggestion(a) {
+			return 0
+		}
+		return int64(maphash.Comparable(seed, a))
+	}
+	end := 0
+	for piece := range doc.Pieces(fingerprint) {
+		if end += piece.Len; len(runs) > 0 && runs[len(runs)-1].marks == piece.Weight {
+			runs = runs[:len(runs)-1]
+		}
+		runs = append(runs, formatRun{end, piece.Weight})
+	}
+	return runs
+}
+
+// reformatted returns the characters whose formats differ. A patch would not tell of those that it moves.
+func reformatted(was, now []formatRun, m matching) (list []Range) {
+	runAt := func(runs []formatRun, pos int) formatRun {
+		i, _ := slices.BinarySearchFunc(runs, pos+1, func(r formatRun, end int) int { return r.end - end })
+		return runs[i]
+	}
+	for _, x := range m.all {
+		for done := 0; done < x.Length; {
+			a, b := runAt(was, x.From+done), runAt(now, x.To+done)
+			next := min(x.Length, a.end-x.From, b.end-x.To)
+			if a.marks != b.marks {
+				list = append(list, Range{x.To + done, x.To + next})
+			}
+			done = next
+		}
+	}
+	return joined(list)
+}
+
+// noteSuggestions lists the text whose suggestions a patch has changed.
+func (r *Report) noteSuggestions(was *Reading, doc *text.Doc, patch delta.Delta) {
 	var gained []Range // its first suggestion, while the writer was away
 	r.changes = slices.DeleteFunc(r.changes, func(c change) bool {
 		if c.kind == suggested {
@@ -34,12 +79,10 @@ func (r *Report) noteFormats(was *Reading, doc *text.Doc, patch delta.Delta) {
 	}
 	note(suggested, except(suggestionsIn(doc), seen))
 
-	at, isFormat := 0, func(a delta.Attribute) bool { return !blocks.IsSuggestion(a) }
+	at := 0
 	for _, op := range patch {
-		if where := (Range{at, at + op.Retain}); op.Retain > 0 && slices.ContainsFunc(op.Attributes, isFormat) {
-			note(formatted, []Range{where})
-		} else if op.Retain > 0 && len(op.Attributes) > 0 {
-			note(formatted, without(where, unseen))
+		if op.Retain > 0 && slices.ContainsFunc(op.Attributes, blocks.IsSuggestion) {
+			note(formatted, without(Range{at, at + op.Retain}, unseen))
 		}
 		at += op.Len() - op.Delete
 	}

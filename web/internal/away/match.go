@@ -17,6 +17,8 @@ type Range struct {
 
 func (r Range) len() int { return r.To - r.From }
 
+func byStart(a, b Range) int { return cmp.Compare(a.From, b.From) }
+
 // A Reading is a text as it was at one moment.
 type Reading struct {
 	plain  []rune
@@ -24,11 +26,12 @@ type Reading struct {
 	newest text.ID // a character with this ID or a lower one was there, if only hidden
 
 	suggested []text.IDSpan // the characters that had a suggestion
+	formats   []formatRun
 }
 
 // Read returns a text as it is now.
 func Read(doc *text.Doc) *Reading {
-	r := &Reading{plain: []rune(doc.Text()), ids: doc.IDs(0, doc.Len()), newest: doc.NewestID()}
+	r := &Reading{plain: []rune(doc.Text()), ids: doc.IDs(0, doc.Len()), newest: doc.NewestID(), formats: formatsOf(doc)}
 	for _, where := range suggestionsIn(doc) {
 		r.suggested = append(r.suggested, doc.IDs(where.From, where.len())...)
 	}
@@ -150,7 +153,7 @@ func (p *place) ranges(doc *text.Doc) (list []Range) {
 
 // joined sorts ranges, and makes one of those that touch.
 func joined(list []Range) (out []Range) {
-	slices.SortFunc(list, func(a, b Range) int { return cmp.Compare(a.From, b.From) })
+	slices.SortFunc(list, byStart)
 	for _, r := range list {
 		if last := len(out) - 1; last >= 0 && r.From <= out[last].To {
 			out[last].To = max(out[last].To, r.To)

@@ -71,7 +71,10 @@ func (r *Report) Unseen(was *Reading, doc *text.Doc, patch delta.Delta) {
 	for _, passage := range m.movedPassages() {
 		news = append(news, change{place: placeOf(doc, passage), kind: moved})
 	}
-	r.noteFormats(was, doc, patch)
+	r.noteSuggestions(was, doc, patch)
+	for _, where := range reformatted(was.formats, formatsOf(doc), m) {
+		news = append(news, change{place: placeOf(doc, where), kind: formatted})
+	}
 	r.changes = append(r.changes, news...)
 	r.tidy(doc)
 	r.Revision++

@@ -16,6 +16,8 @@ import (
 //	returned  ¶A.¶B.¶C.    deletes A and B      moves A to the end   ¶C.¶A.
 //	vanished  ¶A.¶B.¶C.    moves A to the end   deletes key by key   ¶C.
 //	joined    ¶A.¶B.¶C.    moves B to the end   joins B to A         ¶A.¶C.B.
+//	doubled   ¶A cta.     makes it "cat"       does so too          ¶A catcat.
+//	overtaken ¶A.¶B.¶C.    puts C before B      puts B before A      ¶B.¶A.¶C.
 //
 // What is here decides only what is pointed out, and never what the text says.
 type stray struct {
@@ -31,6 +33,8 @@ const (
 	returned   = "returned"
 	vanished   = "vanished"
 	joinedOnto = "joined"
+	doubled    = "doubled"
+	overtaken  = "overtaken"
 )
 
 // FindStrays looks at a merge from both sides. The writer had mine, which has unsent edits, and read it as was. Catching up has
@@ -41,11 +45,12 @@ func (r *Report) FindStrays(mine *text.Doc, was *Reading, merged *text.Doc) {
 	own := base.of(true, was.plain, between(shared, mine), since(was, merged))
 	own.find()
 
+	logged := merged.Logged()
+	other := base.of(false, []rune(logged.Text()), between(shared, logged), between(logged, merged))
+	own.findDoubled(other)
 	// If the log turned out to have some of the writer's own edits, they would pass for somebody else's.
-	tookAway := len(own.made.moved) > 0 || slices.Contains(own.made.positions(), gone)
-	if tookAway && merged.Unsent() == mine.Unsent() {
-		logged := merged.Logged()
-		base.of(false, []rune(logged.Text()), between(shared, logged), between(logged, merged)).find()
+	if merged.Unsent() == mine.Unsent() {
+		other.find()
 	}
 }
 
@@ -70,7 +75,7 @@ func (s side) of(mine bool, own []rune, made, then matching) *side {
 func (s *side) find() {
 	s.findStranded()
 	s.findReturned()
-	s.findVanished()
+	s.findLostMoves()
 	s.findJoined()
 }
 
@@ -106,24 +111,53 @@ type typing struct {
 	words []rune // all of it
 }
 
-func (s *side) findStranded() {
+// typings returns those of which the merged text has something.
+func (s *side) typings() (all []typing) {
 	inOwn := s.made.positions()
-	var found []typing
 	for typed, from := range s.made.inverse().lost() {
 		t := typing{typed, Range{from, from}, s.own[typed.From:typed.To]}
 		for t.over.To < len(inOwn) && inOwn[t.over.To] == gone {
 			t.over.To++
 		}
-		if len(survivors(s.ownAt[typed.From:typed.To])) > 0 && s.isStranded(t) {
-			found = append(found, t)
+		if len(s.placesOf(t)) > 0 {
+			all = append(all, t)
 		}
 	}
+	return all
+}
+
+func (s *side) placesOf(t typing) []Range { return survivors(s.ownAt[t.From:t.To]) }
+
+func (s *side) spotOf(t typing) spot {
+	return spot{t.over, []Part{{removed, shorten(s.shared[t.over.From:t.over.To])}, {added, shorten(t.words)}}}
+}
+
+// findDoubled finds where both sides have replaced some of the same letters, or have added the same ones in one place.
+func (s *side) findDoubled(other *side) {
+	known := joined(survivors(s.ownAt))
+	theirs := slices.DeleteFunc(other.typings(), func(u typing) bool {
+		return other.isStranded(u) || len(except(other.placesOf(u), known)) == 0
+	})
+	slices.SortFunc(theirs, func(a, b typing) int { return a.over.To - b.over.To })
+	for _, t := range slices.DeleteFunc(s.typings(), s.isStranded) {
+		i, _ := slices.BinarySearchFunc(theirs, t.over.From, func(u typing, from int) int { return u.over.To - from })
+		for ; i < len(theirs) && theirs[i].over.From <= t.over.To; i++ {
+			u := theirs[i]
+			if max(t.over.From, u.over.From) < min(t.over.To, u.over.To) || slices.Equal(t.words, u.words) && hasWord(string(t.words)+" ") {
+				s.add(doubled, joined(append(s.placesOf(t), other.placesOf(u)...)), quote(plainText(s.shared), []spot{s.spotOf(t)}))
+				break
+			}
+		}
+	}
+}
+
+func (s *side) findStranded() {
+	found := slices.DeleteFunc(s.typings(), func(t typing) bool { return !s.isStranded(t) })
 	for _, group := range groupBy(found, s.belongTogether) {
 		var spots []spot
 		var where []Range
 		for _, t := range group {
-			spots = append(spots, spot{t.over, []Part{{removed, shorten(s.shared[t.over.From:t.over.To])}, {added, shorten(t.words)}}})
-			where = append(where, survivors(s.ownAt[t.From:t.To])...)
+			spots, where = append(spots, s.spotOf(t)), append(where, s.placesOf(t)...)
 		}
 		s.add(stranded, where, quote(plainText(s.shared), spots))
 	}
@@ -178,9 +212,9 @@ func (s *side) findReturned() {
 	}
 }
 
-// findVanished looks at every passage that has new neighbours at both ends. Of two that have changed places, the texts cannot
+// findLostMoves looks at every passage that has new neighbours at both ends. Of two that have changed places, the texts cannot
 // tell which was moved.
-func (s *side) findVanished() {
+func (s *side) findLostMoves() {
 	rank := map[int]int{} // of each match, by its position in the shared text
 	for i, x := range s.made.all {
 		rank[x.From] = i
@@ -192,6 +226,13 @@ func (s *side) findVanished() {
 		passage := Range{first.From, last.From + last.Length}
 		if !stayed && len(survivors(s.ownAt[passage.From:passage.To])) == 0 {
 			s.add(vanished, []Range{s.pointBefore(passage.From)}, s.quoteOwn(passage))
+		}
+		if i+1 < len(passages) && passages[i+1][0].To < last.To { // this side has put it before the next
+			next := passages[i+1][0]
+			here, there := survivors(s.ownAt[passage.From:passage.To]), survivors(s.ownAt[next.From:next.From+next.Length])
+			if len(here) > 0 && len(there) > 0 && slices.MinFunc(here, byStart).From > slices.MaxFunc(there, byStart).From {
+				s.add(overtaken, here, s.quoteOwn(passage))
+			}
 		}
 	}
 }

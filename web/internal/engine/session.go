@@ -58,6 +58,7 @@ type status struct {
 	Cut            uint32 `json:"cut"`
 	Away           int    `json:"away"`
 	Error          string `json:"error,omitempty"`
+	Behind         bool   `json:"behind,omitempty"`
 	SavedCall      int    `json:"savedCall,omitempty"`
 }
 
@@ -325,7 +326,7 @@ func (s *session) deliver() {
 		ReadOnly: s.access.ReadOnly || !s.laptop.CanEdit(), Missing: progress.missing, AwaitsOwnEdits: now.AwaitsOwnEdits,
 		Unwritten: s.unwritten(), PinExpires: now.PinExpires, CommentOnly: now.CommentOnly, MarksHidden: s.laptop.Doc().MarksHidden(),
 		CanUndo: s.page.CanUndo(), CanRedo: s.page.CanRedo(), Cut: s.laptop.Doc().Cut(), Away: s.reportRevision(),
-		SavedCall: progress.savedCall,
+		SavedCall: progress.savedCall, Behind: s.isBehind,
 	}
 	if why := s.refusal(); why != nil {
 		status.Error = why.Reason

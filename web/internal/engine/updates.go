@@ -11,6 +11,7 @@ import (
 type updates struct {
 	isQueued bool // the update that awaits an answer is still among the events
 	putOff   bool // the page wants none until it says that it is ready
+	isBehind bool // it has put one off, and has yet to take that
 	selects  int  // the number of its last select
 
 	// The laptop's progress when the page last had all of the text, and when the last update was made.
@@ -32,7 +33,7 @@ func (s *session) progressNow() progress {
 func (s *session) progressToTell() progress {
 	now := s.progressNow()
 	if s.page.IsCurrent() && !s.isQueued {
-		s.shown = now
+		s.shown, s.isBehind = now, false
 	}
 	if now.waiting == 0 {
 		now.waiting = s.shown.waiting
@@ -121,10 +122,10 @@ func (s *session) takeAnswer(r request) {
 	s.Answered++
 	if !r.Taken {
 		s.page.Dropped()
-		s.putOff, s.peersDue = r.Later, true
+		s.putOff, s.isBehind, s.peersDue = r.Later, s.isBehind || r.Later, true
 	} else if err := s.page.Taken(r.Retains); err != nil {
 		s.fail(err)
 	} else {
-		s.shown = s.offered
+		s.shown, s.isBehind = s.offered, false
 	}
 }

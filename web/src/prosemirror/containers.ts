@@ -109,13 +109,14 @@ export class Containers {
     return { step: { type, id }, unchanged };
   }
 
-  /** Returns the id that the cells above or below a new one have, unless its own row has that id already. */
+  /** Returns the id that the cells above or below a new one have, unless its own row has that in another place. */
   #columnId(cell: Frame): string | undefined {
     const idOf = (frame?: Frame) => frame && (this.#identities.get(frame) ?? this.#origins.get(frame)?.shown)?.step?.id;
     const row = cell.parent;
     for (const other of row?.parent?.frames ?? []) {
       const id = other.frames.length === row!.frames.length ? idOf(other.frames[cell.index]) : undefined;
-      if (id) return row!.frames.some((sibling) => idOf(sibling) === id) ? undefined : id;
+      if (id)
+        return row!.frames.some((sibling, i) => idOf(sibling) === id && idOf(other.frames[i]) !== id) ? undefined : id;
     }
     return undefined;
   }

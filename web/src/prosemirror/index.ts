@@ -8,7 +8,7 @@
  */
 
 import type { MarkSpec } from "prosemirror-model";
-import { Plugin, type Command, type EditorState, type Transaction } from "prosemirror-state";
+import { Plugin, TextSelection, type Command, type EditorState, type Transaction } from "prosemirror-state";
 import { AddMarkStep, RemoveMarkStep, type Step } from "prosemirror-transform";
 import { DecorationSet, type EditorView } from "prosemirror-view";
 import type { Manuscript } from "../manuscript.js";
@@ -52,6 +52,14 @@ function allows(manuscript: Manuscript, tr: Transaction): boolean {
   return manuscript.editable || (!manuscript.readOnly && tr.steps.every(anchors));
 }
 
+/** A drag may end with no event of its own. But while it lasts, no key or button is pressed. */
+function noteDrag(view: EditorView, { type }: Event) {
+  const binding = bindings.get(view);
+  if (binding)
+    binding.isDragging =
+      type === "dragstart" && view.state.selection instanceof TextSelection && !view.state.selection.empty;
+}
+
 const firstHalves = new WeakMap<EditorView, string>();
 
 /** The plugin replaces the editor's content with the manuscript's. It has its own undo: use no history plugin with it. */
@@ -70,6 +78,8 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
     filterTransaction(tr, state) {
       const { host, arriving } = key.getState(state)!;
       host.binding?.expect(tr);
+      // WebKit changes its selection once a drag has begun, and the drop deletes whatever is selected.
+      if (host.binding?.isDragging && tr.selectionSet && !tr.docChanged) return false;
       if (!tr.docChanged || isRemote(tr)) return true;
       // Another plugin may not answer a co-editor's change with one of its own: every replica would make that edit.
       return allows(manuscript, tr) && arriving?.isShown !== false && !host.binding?.isBehind;
@@ -105,8 +115,13 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
         return (letter === "y" || event.shiftKey ? redo : undo)(view.state, view.dispatch);
       },
       handleDOMEvents: {
+        dragstart: noteDrag,
+        dragend: noteDrag,
+        pointerdown: noteDrag,
+        keydown: noteDrag,
         // ProseMirror would delete the words as they are now, and insert them as they were when the drag began.
-        drop(view) {
+        drop(view, event) {
+          noteDrag(view, event);
           if (view.dragging && !(view.dragging as { node?: unknown }).node)
             view.dragging.slice = view.serializeForClipboard(view.state.selection.content()).slice;
         },

@@ -2,13 +2,18 @@
 // plain text, and stays behind when they are copied.
 
 import { applyFormat, Builder, namesIn, textOf, type Delta, type Op } from "../delta.js";
+import { hash } from "../hash.js";
 import type { Lines } from "../lines.js";
+import { BetweenTabs } from "./between-tabs.js";
 
 const commentsOn = (op?: Op) => namesIn(op?.attributes?.comment).filter(Boolean);
 
 /** An editor adds and drops markers and line breaks to make a paste fit. */
 const breaks = /[\n\u2028]/g;
 const lettersOf = (text: Delta) => textOf(text).replace(breaks, "");
+
+/** How far the search for the end of an inline node's letters goes. Each step costs a hash. */
+const longestLabel = 200;
 
 /** The text that a patch deletes, all in a row. */
 function deletedBy(lines: Lines, patch: Delta): Delta {
@@ -26,31 +31,50 @@ function lengths(text: Delta): Map<string, number> {
   return found;
 }
 
+/** Some text with only its comments, and "x" for each UTF-16 unit of its letters; and a hash of each part between inline nodes. */
+interface Cut {
+  shape: Delta;
+  hashes: string[];
+}
+
 export class PastedComments {
-  /** What was last cut, if it had a comment, and whether it is out of the manuscript now. */
-  #cut: Delta = [];
-  #isAway = false;
+  /** What was last cut, if it had a comment and is out of the manuscript now. */
+  readonly #away: BetweenTabs<Cut>;
+  /** The same, once this page has brought it back. */
+  #back?: Cut;
+
+  constructor(manuscript: string) {
+    this.#away = new BetweenTabs(manuscript, "comments");
+  }
 
   noteCut(lines: Lines, patch: Delta) {
     const cut = deletedBy(lines, patch);
-    this.#isAway = lengths(cut).size > 0;
-    this.#cut = this.#isAway ? cut : [];
+    this.#back = undefined;
+    if (lengths(cut).size === 0) return this.#away.set(undefined);
+    const shape = cut.map((op) =>
+      withComments({ insert: lettersOf([op]).replace(/[^\ufffc]/g, "x") }, commentsOn(op), true),
+    );
+    this.#away.set({ shape: new Builder().concat(shape).done(), hashes: lettersOf(cut).split("\ufffc").map(hash) });
   }
 
   /** After a cut is undone a paste is a copy, and a paste that is undone can be made again. */
   noteUndo(lines: Lines, patch: Delta) {
-    if (this.#cut.length === 0) return;
-    const [cut, added, removed] = [this.#cut, patch, deletedBy(lines, patch)].map(lengths);
-    const gains = (times: number) =>
-      [...cut].every(([id, n]) => (added.get(id) ?? 0) - (removed.get(id) ?? 0) === times * n);
-    if (gains(this.#isAway ? 1 : -1)) this.#isAway = !this.#isAway;
+    const away = this.#away.get();
+    const last = away ?? this.#back;
+    if (!last) return;
+    const [cut, added, removed] = [last.shape, patch, deletedBy(lines, patch)].map(lengths);
+    if ([...cut].some(([id, n]) => (added.get(id) ?? 0) - (removed.get(id) ?? 0) !== (away ? n : -n))) return;
+    this.#away.set(away ? undefined : last);
+    this.#back = away;
   }
 
   /** Returns the patch of a paste, with the comments that belong on what it inserts. */
   paste(lines: Lines, patch: Delta): Delta {
-    const sources = this.#isAway && this.#sourcesOf(patch);
-    if (!sources) return asCopy(lines, patch, this.#isAway ? this.#cut : []);
-    this.#isAway = false;
+    const away = this.#away.get();
+    const sources = away && this.#sourcesOf(patch, away);
+    if (!sources) return asCopy(lines, patch, away?.shape ?? []);
+    this.#away.set(undefined);
+    this.#back = away;
     const out = new Builder();
     let at = 0;
     for (const op of patch) {
@@ -69,15 +93,17 @@ export class PastedComments {
    * If some text is the one that was cut, returns the op that each UTF-16 unit of its letters came from.
    * In plain text an inline node, such as a mention, becomes some letters or none.
    */
-  #sourcesOf(text: Delta): Op[] | undefined {
-    const [letters, parts] = [lettersOf(text), lettersOf(this.#cut).split("\ufffc")];
-    const was = this.#cut.flatMap((op) => Array<Op>(lettersOf([op]).length).fill(op));
+  #sourcesOf(text: Delta, { shape, hashes }: Cut): Op[] | undefined {
+    const [letters, parts] = [lettersOf(text), lettersOf(shape).split("\ufffc")];
+    const was = shape.flatMap((op) => Array<Op>(lettersOf([op]).length).fill(op));
     const sources: Op[] = [];
     let next = 0;
     for (const [i, part] of parts.entries()) {
       const isLast = i === parts.length - 1;
-      const at = i === 0 ? 0 : isLast ? letters.length - part.length : letters.indexOf(part, sources.length);
-      if (at < sources.length || !letters.startsWith(part, at)) return undefined;
+      const last = Math.min(letters.length - part.length, i === 0 ? 0 : sources.length + longestLabel);
+      let at = isLast ? Math.max(sources.length, letters.length - part.length) : sources.length;
+      while (at <= last && hash(letters.slice(at, at + part.length)) !== hashes[i]) at++;
+      if (at > last) return undefined;
       while (sources.length < at) sources.push(was[next - 1]);
       while (sources.length < at + part.length) sources.push(was[next++]);
       next++;

@@ -1,6 +1,8 @@
 // Makes a table rectangular. It is not when, say, one writer has added a row while another added a column.
 
 import { Fragment, type Node } from "prosemirror-model";
+import { originalStyle, restyleOn } from "../suggestions/restyle.js";
+import { parsePath } from "./blocks.js";
 import { filler, lendMarker, type Shown } from "./shown.js";
 
 /** HTML allows no more. */
@@ -36,6 +38,13 @@ export function repairTable(children: readonly Shown[]): readonly Shown[] {
   return children.map((child) => repaired.get(child) ?? child);
 }
 
+/** While a merge is only suggested, the cells that it strikes out still take their places. */
+function spanNow({ node, marker, step }: Shown, name: string): unknown {
+  const was = node.attrs[name] > 1 && restyleOn(marker) && originalStyle(marker);
+  if (!was || !parsePath(was.in).some(({ id }) => id === step?.id)) return node.attrs[name];
+  return Math.min(node.attrs[name], Number(was[`in.${step!.id}.${name}`] ?? 1));
+}
+
 /** Cuts short the spans that overlap or overhang, and counts the columns that are covered in each row. */
 function layOut(rows: Shown[], longest: number) {
   const spanOf = (value: unknown) => (Number.isInteger(value) ? Math.min(Math.max(value as number, 1), longest) : 1);
@@ -50,9 +59,10 @@ function layOut(rows: Shown[], longest: number) {
     const fitted = row.children.map((cell) => {
       const { attrs } = cell.node;
       while (isCovered(x)) x++;
-      const rowspan = Math.min(spanOf(attrs.rowspan), rows.length - y);
+      const rowspan = Math.min(spanOf(spanNow(cell, "rowspan")), rows.length - y);
       let colspan = 0;
-      for (; colspan < spanOf(attrs.colspan) && !isCovered(x); colspan++) coveredUntil[x++] = y + rowspan;
+      const wanted = spanOf(spanNow(cell, "colspan"));
+      for (; colspan < wanted && !isCovered(x); colspan++) coveredUntil[x++] = y + rowspan;
       hasSpans ||= colspan > 1 || rowspan > 1;
       const stored = { colspan: 1, rowspan: 1, ...attrs };
       if (colspan === stored.colspan && rowspan === stored.rowspan) return cell;

@@ -1,62 +1,65 @@
-// The cells that a co-editor has added are no part of a row's or column's suggested move. They follow when that is accepted.
+// A row that is added while a column's suggestion is open has a cell in that column, which is no part of the suggestion. If the
+// cell is blank, it goes with the column. The engine then puts all cells in order: see blocks/torn.go.
 
 import type { Lines } from "../lines.js";
-import { blocksOf, isEndMarker } from "../prosemirror/blocks.js";
+import { blocksOf, isEndMarker, type Block } from "../prosemirror/blocks.js";
 import { remember } from "../remember.js";
 import { lengthOf } from "./dropped.js";
 import type { Piece } from "./find.js";
-import { replacing, type Moving, type Range, type Replacement } from "./moves.js";
+import type { Kind } from "./marks.js";
+import { columnOf } from "./ties.js";
 
-interface Row {
-  cells: Map<string, Range>;
+interface Cell {
   /** Where its end marker is. */
-  end?: number;
-  /** Set if it has some cell twice, as it does while another move is open. */
-  isAmbiguous?: boolean;
+  end: number;
+  /** Its two blocks, if it has only an empty paragraph. */
+  blank?: Block[];
 }
 
-/** Takes the text in which some pieces have been accepted, and returns the change that brings such cells along. */
-export function followingCells(lines: Lines, accepted: Piece[]): Moving | undefined {
-  const ends = accepted.filter(({ text, block }) => text === "\n" && isEndMarker(block));
-  const struck = new Set(ends.filter(({ mark }) => mark.kind === "deletion").map(({ block }) => block.marker!.in));
-  const moved = ends.filter(
-    ({ mark, block }) =>
-      mark.kind === "insertion" && block.path.at(-3)?.type === "table" && struck.has(block.marker!.in),
-  );
-  const tables = new Map(moved.map((cell) => [cell.block.path.at(-3)!.id, cell]));
-  const replacements = [...tables].flatMap(([table, { mark, block }]) => {
-    const rows = [...rowsOf(lines, table)].filter(([, row]) => row.end && !row.isAmbiguous);
-    const [, pattern] = rows.find(([id]) => (mark.row ? id !== mark.row : id === block.path.at(-2)!.id)) ?? [];
-    return pattern ? rows.flatMap(([, row]) => ordering(lines, row, [...pattern.cells.keys()])) : [];
+/** Takes the pieces of a verdict that drops some kind, and adds those that drop such cells. */
+export function withBlankCells(lines: Lines, pieces: Piece[], kind: Kind): Piece[] {
+  const ends = pieces.filter((piece) => piece.mark.kind === kind && columnOf(piece));
+  if (ends.length === 0) return pieces;
+  const dropped = new Set(ends.map(({ from }) => from));
+  const goes = ({ end }: Cell) => dropped.has(end);
+  const blanks = columnsIn(lines).flatMap((rows) => {
+    const pattern = rows.find((cells) => cells.some(goes));
+    if (!pattern) return [];
+    // Of a moved column's two cells, the one that has been written in stays.
+    const choose = (cells: Cell[]) =>
+      [...new Set([...cells.filter((_, i) => goes(pattern[i])), ...cells])]
+        .filter(({ blank }) => blank)
+        .slice(0, pattern.filter(goes).length);
+    const others = rows.filter((cells) => cells.length === pattern.length && !cells.some(goes)).map(choose);
+    // One cell is inserted when somebody types where a row was short.
+    const isColumn = kind === "deletion" || rows.filter((cells) => cells.some(goes)).length > 1;
+    return isColumn && others.every((cells) => cells.length > 0) ? others.flat() : [];
   });
-  return replacements.length > 0 ? replacing(replacements) : undefined;
+  const mark = { ...ends[0].mark, removal: {} };
+  return pieces.concat(
+    blanks.flatMap(({ end, blank }) =>
+      blank!.map((block, i) => ({ mark, block, text: "\n", from: end - 1 + i, to: end + i })),
+    ),
+  );
 }
 
-function rowsOf(lines: Lines, table: string): Map<string, Row> {
-  const rows = new Map<string, Row>();
-  let to = 0;
+/** Each column's cells, row by row. Merging and splitting also drop cells, so tables with spans are left out. */
+function columnsIn(lines: Lines): Cell[][][] {
+  const columns = new Map<string, Map<string, Cell[]>>();
+  const withSpans = new Set<string>();
+  let [at, previous] = [0, [] as Block[]];
   for (const block of blocksOf(lines.all)) {
-    const [from, depth] = [to, block.path.findIndex(({ type, id }) => type === "table" && id === table)];
-    const [step, cell] = depth < 0 ? [] : block.path.slice(depth + 1);
-    to += lengthOf(block);
-    if (!step) continue;
-    const row = remember(rows, step.id, (): Row => ({ cells: new Map() }));
-    if (cell) {
-      const range = remember(row.cells, cell.id, () => ({ from, to: from }));
-      row.isAmbiguous ||= range.to !== from;
-      range.to = to;
-    } else row.end = from;
+    const [table, row, cell] = block.path.slice(block.path.findLastIndex(({ type }) => type === "table"));
+    if (cell && /(col|row)span/.test(JSON.stringify(block.marker))) withSpans.add(table.id);
+    if (cell && isEndMarker(block) && block.path.at(-1) === cell) {
+      const own = previous.filter(
+        ({ path }) => path.some(({ id }) => id === row.id) && path.some(({ id }) => id === cell.id),
+      );
+      const isBlank = own.length === 1 && own[0] === previous[0] && own[0].textLength === 0 && !own[0].marker!.block;
+      const rows = remember(columns, `${table.id} ${cell.id}`, () => new Map<string, Cell[]>());
+      remember(rows, row.id, () => []).push({ end: at, blank: isBlank ? [own[0], block] : undefined });
+    }
+    [at, previous] = [at + lengthOf(block), [block, ...previous.slice(0, 1)]];
   }
-  return rows;
-}
-
-function ordering(lines: Lines, { cells, end }: Row, columns: string[]): Replacement[] {
-  if (cells.size !== columns.length || !columns.every((column) => cells.has(column))) return [];
-  const replacements: Replacement[] = [];
-  let at = end!;
-  for (const { from, to } of columns.map((column) => cells.get(column)!).reverse()) {
-    if (to === at) at = from;
-    else replacements.unshift({ from, to, text: [] }, { from: at, to: at, text: lines.slice(from, to), source: from });
-  }
-  return replacements;
+  return [...columns].flatMap(([name, rows]) => (withSpans.has(name.split(" ")[0]) ? [] : [[...rows.values()]]));
 }

@@ -27,7 +27,10 @@ function latestMoves(pieces: Piece[]) {
   const taken: Range[] = [];
   const size = ({ deletion }: (typeof moves)[number]) => deletion.at(-1)!.to - deletion[0].from;
   const isCarried = ({ deletion }: (typeof moves)[number]) => Number(!!deletion[0].attributes?.insertion);
-  moves.sort((a, b) => isCarried(a) - isCarried(b) || size(a) - size(b));
+  // A copy that has gone along with a block, but lies outside its words, would be left there by the block's return.
+  const isInNewBlock = ({ deletion: [{ block }] }: (typeof moves)[number]) =>
+    Number(suggestionsOn({ insert: "\n", attributes: block.marker }).some(({ kind }) => kind === "insertion"));
+  moves.sort((a, b) => isCarried(a) - isCarried(b) || size(a) - size(b) || isInNewBlock(b) - isInNewBlock(a));
   return moves.filter(({ insertion, deletion }) => {
     const own = [{ from: insertion[0].from, to: insertion.at(-1)!.to }, ...deletion];
     const isFree = () => !own.some((a) => taken.some((b) => a.from < b.to && b.from < a.to));

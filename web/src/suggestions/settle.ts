@@ -6,7 +6,7 @@ import type { Lines } from "../lines.js";
 import { blocksOf, type Block } from "../prosemirror/blocks.js";
 import { lengthOf, remainderOf, type Gap } from "./dropped.js";
 import type { Piece } from "./find.js";
-import { kinds, markerSuggestion, namesOf, without } from "./marks.js";
+import { kinds, markerSuggestion, namesOf, spell, suggestionsOn, without } from "./marks.js";
 import { cellOf, originalStyle, restyleOn, styleOf } from "./restyle.js";
 
 export type Verdict = "accept" | "reject";
@@ -105,6 +105,7 @@ function mendJoins(plans: Plan[]) {
         plan.inherits = unsettledOnMarker(previous!.plan);
       }
       if (opens) {
+        if (previous && cellOf(previous.plan.style) !== cellOf(plan.style)) plan.inherits ??= suggestionOnRest(plan);
         plan.keeps.push(...marks);
         plan.drops = plan.drops.filter((piece) => !isMarker(piece));
       }
@@ -119,6 +120,20 @@ function canJoin({ style = {} }: Plan, hasText: boolean, later: Plan): boolean {
   const holdsText = hasText || /^(paragraph|heading|codeBlock)$/.test(String(style.block ?? "paragraph"));
   const isSameType = style.block === later.style?.block;
   return style.end !== true && (holdsText || isSameType) && cellOf(style) === cellOf(later.style);
+}
+
+/** If a cell stays only for words that another has suggested, its marker becomes part of that suggestion. */
+function suggestionOnRest({ block, keeps, drops }: Plan): Attributes | undefined {
+  const { kind } = drops.find(isMarker)!.mark;
+  const has = (pieces: Piece[], at: number) => pieces.some(({ from, to }) => from < at && at <= to);
+  let at = 1;
+  const open = block.text.flatMap((op) => {
+    at += length([op]);
+    return has(drops, at) ? [] : [!has(keeps, at) && suggestionsOn(op).find((mark) => mark.kind === kind)];
+  });
+  return open[0] && open.every(Boolean)
+    ? { [`block.${kind}`]: `json:${spell({ ...open[0], move: undefined })}` }
+    : undefined;
 }
 
 function unsettledOnMarker({ block, keeps }: Plan): Attributes | undefined {

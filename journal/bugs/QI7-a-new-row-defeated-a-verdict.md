@@ -1,0 +1,14 @@
+# QI7: a new row defeated a verdict
+
+**Found by** a tester of the clients.
+
+**How it showed.** A column's deletion was suggested, and a row added. Accept all left a blank column.
+
+**Cause.** The new row's cell was no part of the suggestion.
+
+**Fix.** A verdict that drops a column drops its blank cells too. Copying the suggestion to the new cell was weighed, but would miss rows that are
+added offline.
+
+**Cost.** If somebody has written in that cell, the column stays. So it does in a table with merged cells.
+
+**Test.** `web/test/suggested-tables.test.ts`.
