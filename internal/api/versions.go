@@ -113,7 +113,11 @@ func noVersion(id string) error {
 }
 
 // reading returns the text of a version, or of the Present.
-func (h history) reading(c conversion.Converter, id string, p conversion.Purpose) (none versions.Reading, _ error) {
+func (h history) reading(c conversion.Converter, id string, p conversion.Purpose) (none versions.Ordered, _ error) {
+	shown := func(reading versions.Reading, order versions.Order) (versions.Ordered, error) {
+		reading, err := c.WithoutDropped(reading)
+		return versions.Ordered{Reading: reading, Order: order}, err
+	}
 	if id == Present {
 		if h.tooHeavy != nil {
 			return none, h.tooHeavy
@@ -126,7 +130,7 @@ func (h history) reading(c conversion.Converter, id string, p conversion.Purpose
 		if err != nil {
 			return none, err
 		}
-		return c.WithoutDropped(reading)
+		return shown(reading, state.Doc.StoredOrder())
 	}
 	v, err := h.version(id)
 	if err != nil {
@@ -141,9 +145,9 @@ func (h history) reading(c conversion.Converter, id string, p conversion.Purpose
 		return none, fail(http.StatusConflict, "the version is too heavily marked for a server to convert: %v", err)
 	}
 	if v.Reason == versions.Deletion {
-		return reading.Undropped(), nil // release 1.0 stored it with the marks that hide text
+		reading = reading.Undropped() // release 1.0 stored it with the marks that hide text
 	}
-	return c.WithoutDropped(reading)
+	return shown(reading, v.Order())
 }
 
 // storedHistory is history without the versions that the next cut would keep. It never loads the text.
@@ -233,11 +237,11 @@ func (a *API) saveVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		source, err := r.job.Source(h.stored.Ledger)
+		reading, err := h.reading(r.job.Slot.Converter(r.Context(), nil), Present, conversion.ToCompare)
 		if err != nil {
 			return err
 		}
-		reading, err := h.reading(r.job.Slot.Converter(r.Context(), nil), Present, conversion.ToCompare)
+		source, err := r.job.Source(h.stored.Ledger, reading.Order)
 		if err != nil {
 			return err
 		}
@@ -285,7 +289,7 @@ func (a *API) exportVersion(r *request) error {
 		if err != nil {
 			return nil, err
 		}
-		file := conversion.FileOf(reading, format)
+		file := conversion.FileOf(reading.Reading, format)
 		body, err := a.render(r, format, file)
 		if err == nil {
 			r.describeFile(format, file)
@@ -311,7 +315,7 @@ func (a *API) compareVersions(r *request) error {
 			return err
 		}
 		long := versions.Keys(slices.Concat(first.Long, second.Long))
-		comparison.Changes, err = r.job.Slot.Converter(r.Context(), nil).Compare(versions.Without(first.Text, long), versions.Without(second.Text, long))
+		comparison.Changes, err = r.job.Slot.Converter(r.Context(), nil).Compare(versions.Without(first.Text, long), versions.Without(second.Text, long), versions.Orders{first.Order, second.Order})
 		return err
 	})
 	if err != nil {

@@ -58,6 +58,7 @@ type work struct {
 	Author  suggest.Author
 	Choice  []byte // a versions.Choice as JSON, since gob takes 0 and an empty list for missing
 	Ignored map[versions.Key]bool
+	Orders  versions.Orders
 }
 
 // An outcome is what a step gives back.
@@ -357,12 +358,12 @@ func (c Converter) showsNothing(d delta.Delta) bool {
 }
 
 var comparing = defineStep("comparing", http.StatusConflict, func(w work) (outcome, error) {
-	return outcome{Changes: versions.Compare(w.text(0), w.text(1))}, nil
+	return outcome{Changes: versions.Compare(w.text(0), w.text(1), w.Orders)}, nil
 })
 
 // Compare is package versions'.
-func (c Converter) Compare(first, second delta.Delta) ([]versions.Change, error) {
-	out, err := c.run(comparing, work{Texts: texts(first, second)})
+func (c Converter) Compare(first, second delta.Delta, orders versions.Orders) ([]versions.Change, error) {
+	out, err := c.run(comparing, work{Texts: texts(first, second), Orders: orders})
 	return append([]versions.Change{}, out.Changes...), err
 }
 
@@ -400,7 +401,7 @@ var restoring = defineStep("restoring", http.StatusConflict, func(w work) (outco
 	if err := json.Unmarshal(w.Choice, &choice); err != nil {
 		return outcome{}, err
 	}
-	change, err := versions.ChangeBack(w.text(1), shown, w.Ignored, choice)
+	change, err := versions.ChangeBack(w.text(1), shown, w.Orders, w.Ignored, choice)
 	if err != nil {
 		return outcome{}, problem.New(http.StatusConflict, "%v, so nothing was restored; compare it again", err)
 	}
@@ -412,8 +413,8 @@ var restoring = defineStep("restoring", http.StatusConflict, func(w work) (outco
 
 // Restore returns the patch that brings back a version, or a part of it, and what that moves. A text that is too costly to compare is
 // replaced, since a restore is how one gets rid of such a text.
-func (c Converter) Restore(present, version delta.Delta, ignored map[versions.Key]bool, choice versions.Choice) (delta.Delta, []textdiff.Move, error) {
-	w := work{Texts: texts(present, version), Ignored: ignored}
+func (c Converter) Restore(version, present delta.Delta, orders versions.Orders, ignored map[versions.Key]bool, choice versions.Choice) (delta.Delta, []textdiff.Move, error) {
+	w := work{Texts: texts(present, version), Orders: orders, Ignored: ignored}
 	w.Choice, _ = json.Marshal(choice)
 	out, err := c.run(restoring, w)
 	patch := delta.Delta(out.Text)

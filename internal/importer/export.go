@@ -17,6 +17,7 @@ type Export struct {
 	ETag string
 
 	reading versions.Reading
+	order   versions.Order
 	ledger  *manuscriptlog.Ledger
 	file    versions.File
 }
@@ -32,7 +33,7 @@ func (im *Importer) Export(ctx context.Context, r *Request, format *convert.Form
 	if err != nil {
 		return nil, err
 	}
-	e := &Export{Document: conversion.FileOf(reading, format), ETag: reading.Text.Digest(), reading: reading, ledger: l}
+	e := &Export{Document: conversion.FileOf(reading, format), ETag: reading.Text.Digest(), reading: reading, order: v.Doc().StoredOrder(), ledger: l}
 	e.file = versions.File{Digest: e.ETag, Imports: l.Imports}
 	if bare := stamp(e.ETag); len(bare.receipts(l)) > 0 || l.HasUnknownImport() || l.HasImportOfRelease1() {
 		e.ETag = string(bare.afresh(e.ETag, l))
@@ -75,5 +76,5 @@ func (im *Importer) Keep(ctx context.Context, r *Request, e *Export) error {
 	if e.file.Comments != "" {
 		file = append(file, e.file)
 	}
-	return im.keepBase(ctx, r, e.reading.Text, r.source(e.ledger), &e.Lost, file...)
+	return im.keepBase(ctx, r, e.reading.Text, r.source(e.ledger, e.order), &e.Lost, file...)
 }

@@ -184,7 +184,7 @@ func (a *attempt) editText(ctx context.Context, v *Laptop) (p plan, err error) {
 		}
 	}
 	if len(p.patch) > 0 {
-		if _, err := a.keepVersion(ctx, a.request, versions.Import, v.reading.Pack(), a.request.source(a.ledger)); err != nil {
+		if _, err := a.keepVersion(ctx, a.request, versions.Import, v.reading.Pack(), v.source()); err != nil {
 			return p, err
 		}
 		if !a.Format.IsBlank(a.current) {
@@ -240,7 +240,7 @@ func (a *attempt) keepBody(ctx context.Context, p plan, laptop uint64, logs bool
 	if p.takenBack != nil || !a.WithVersion && !(logs && a.from != "" && !p.replaces) {
 		return nil
 	}
-	source := a.request.source(a.ledger)
+	source := a.request.source(a.ledger, nil)
 	source.Planned = len(p.patch) > 0
 	return a.keepBase(ctx, a.request, p.body, source, &a.file.Lost, a.stands)
 }

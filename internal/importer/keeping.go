@@ -76,7 +76,7 @@ const versionNotStored = "the file's version could not be stored, so it cannot b
 // KeepBefore keeps an automatic version of what a laptop shows, however heavily that is marked. It returns its ID, or 0.
 func (im *Importer) KeepBefore(ctx context.Context, v *Laptop, reason versions.Reason) (int, error) {
 	reading := versions.ReadAnyhow(v.Doc(), conversion.ToCompare.Affords).Pack()
-	kept, err := im.keepVersion(ctx, v.request, reason, reading, v.request.source(v.Ledger()))
+	kept, err := im.keepVersion(ctx, v.request, reason, reading, v.source())
 	return kept.ID, err
 }
 
@@ -120,11 +120,13 @@ func (im *Importer) CountErasures(ctx context.Context, r *Request) {
 }
 
 // Source describes what a request has read of a manuscript with the given ledger, for a version that must not be missed.
-func (r *Request) Source(l *manuscriptlog.Ledger) (versions.Source, error) {
-	return r.source(l), r.uncounted
+func (r *Request) Source(l *manuscriptlog.Ledger, order versions.Order) (versions.Source, error) {
+	return r.source(l, order), r.uncounted
 }
 
+func (v *Laptop) source() versions.Source { return v.request.source(v.Ledger(), v.Doc().StoredOrder()) }
+
 // source is the same, for one that may be.
-func (r *Request) source(l *manuscriptlog.Ledger) versions.Source {
-	return versions.Source{Ledger: l, Erasures: r.erasures}
+func (r *Request) source(l *manuscriptlog.Ledger, order versions.Order) versions.Source {
+	return versions.Source{Ledger: l, Erasures: r.erasures, Order: order}
 }

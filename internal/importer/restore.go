@@ -5,11 +5,8 @@ import (
 	"encoding/json"
 	"slices"
 
-	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/conversion"
-	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/textdiff"
 	"github.com/stetsync/stet/internal/versions"
@@ -46,11 +43,7 @@ type Restored struct {
 
 // Restore edits the manuscript as an import does, so it merges with whatever others are writing. It changes nothing unless
 // the manuscript still has the given Ledger.Incarnation.
-func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64, version versions.Reading, body Restoring) (result Restored, err error) {
-	isDeleted, err := im.deletedThreads(ctx, r, version)
-	if err != nil {
-		return result, err
-	}
+func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64, version versions.Ordered, body Restoring) (result Restored, err error) {
 	err = im.Change(ctx, r, func(v *Laptop) error {
 		if v.Ledger().Incarnation() != incarnation {
 			return catalog.ErrErased
@@ -68,7 +61,7 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 		var moves []textdiff.Move
 		hasImported := func(m manuscriptlog.Member) bool { return m.HasImported() }
 		if !body.Discard || slices.ContainsFunc(v.Ledger().Members, hasImported) {
-			if patch, moves, err = c.Restore(present, withoutDeleted(version.Text, present, isDeleted), versions.Keys(slices.Concat(v.reading.Long, version.Long)), body.Choice); err != nil {
+			if patch, moves, err = c.Restore(version.Text, present, versions.Orders{version.Order, v.Doc().StoredOrder()}, versions.Keys(slices.Concat(v.reading.Long, version.Long)), body.Choice); err != nil {
 				return err
 			}
 		}
@@ -78,7 +71,7 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 			if r.Key != "" { // by which a repeat finds this version
 				files = append(files, versions.File{ID: v.ID(), Digest: reading.Digest()})
 			}
-			before, err := im.keepVersion(ctx, r, versions.Restore, reading, r.source(v.Ledger()), files...)
+			before, err := im.keepVersion(ctx, r, versions.Restore, reading, v.source(), files...)
 			if err != nil {
 				return err
 			}
@@ -90,36 +83,9 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 		result.Length = v.Doc().Len()
 		result.Inserted, result.Deleted, result.Formatted = measure(patch)
 		v.receipt, v.logsAnyway = manuscriptlog.Receipt{Stamp: body.call(r), File: hashOf(version.Text.Digest())}, r.Key != ""
-		return v.restoreLongMarks(c, version, body)
+		return v.restoreLongMarks(c, version.Reading, body)
 	})
 	return result, err
-}
-
-// deletedThreads returns the comments of a version that have no thread now. A manuscript that has never had one has none of
-// those, since its program may keep what they say elsewhere.
-func (im *Importer) deletedThreads(ctx context.Context, r *Request, version versions.Reading) (map[string]bool, error) {
-	ids := document.CommentsIn(version.Text)
-	if len(ids) == 0 || !r.MayUseThreads(auth.Read) || r.Slot.ThreadsTooHeavy != nil {
-		return nil, nil
-	} else if l, err := im.ledger(ctx, r.threads()); err != nil || l.Edited == manuscriptlog.NoCut {
-		return nil, err
-	}
-	threads, err := im.ReadThreads(ctx, r)
-	for _, thread := range threads {
-		delete(ids, thread.ID)
-	}
-	return ids, err
-}
-
-// withoutDeleted returns a version without the highlights of deleted threads that the present has lost too.
-func withoutDeleted(version, present delta.Delta, isDeleted map[string]bool) delta.Delta {
-	gone, stays := map[versions.Key]bool{}, document.CommentsIn(present)
-	for id := range isDeleted {
-		if !stays[id] {
-			gone[versions.KeyOf(delta.Attribute{Type: "comment", Name: id})] = true
-		}
-	}
-	return versions.Without(version, gone)
 }
 
 // restoreLongMarks completes a restore that has brought back the Text of a version, or a passage of that. It sets the

@@ -249,7 +249,7 @@ func (s *Set) addMoment(replay *replayer, m moment, v Version) error {
 		// The deletion may be that of text which verdicts had hidden, and then the version is there to bring it back.
 		reading = reading.Undropped()
 	}
-	from := Source{Ledger: state.Ledger, Planned: m.reason == Gathered} // the log has never had that text
+	from := Source{Ledger: state.Ledger, Order: state.Doc.StoredOrder(), Planned: m.reason == Gathered} // the log has never had that text
 	if m.point.edit > 0 {
 		from.begun = &manuscriptlog.Entry{Member: replay.entry.Member, Edits: replay.entry.Edits[:m.point.edit]}
 	}

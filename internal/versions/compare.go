@@ -20,7 +20,8 @@ type Change struct {
 	From  int    `json:"from"`
 	To    int    `json:"to"`
 	Parts []Part `json:"parts"`
-	// Group is the same for Changes that are only restored together, such as the two ends of a move. Each ID stands for them all.
+	// Group is the same for Changes that share something, such as the two ends of a move. Restoring one restores that in the
+	// others too, so each ID stands for them all.
 	Group string `json:"group,omitempty"`
 }
 
@@ -47,8 +48,8 @@ const (
 )
 
 // Compare returns the differences between two readings, for people to read.
-func Compare(first, second delta.Delta) []Change {
-	changes, t := []Change{}, tiesOf(first, second)
+func Compare(first, second delta.Delta, orders Orders) []Change {
+	changes, t := []Change{}, tiesOf(first, second, orders)
 	ids, sizes := t.ids()
 	for i, p := range t.pairs {
 		if ids[i] == "" {
@@ -230,10 +231,13 @@ func join(list []difference, d difference) []difference {
 	return append(list, d)
 }
 
+func inWord(r rune) bool {
+	return unicode.In(r, unicode.Latin, unicode.Greek, unicode.Cyrillic, unicode.Digit)
+}
+
 // wholeWords widens replacements that start or end inside a word, so that people see "cat" replaced by "cot", and not
 // "a" by "o".
 func wholeWords(letters []rune, list []difference) (widened []difference) {
-	inWord := func(r rune) bool { return unicode.In(r, unicode.Latin, unicode.Greek, unicode.Cyrillic, unicode.Digit) }
 	done := 0
 	for i, d := range list {
 		limit := len(letters)

@@ -113,6 +113,8 @@ func readTime(r *wire.Reader) time.Time {
 	return time.Time{}
 }
 
+const orderFollows = "+" // which is no reason
+
 // encodeFrom returns the body of a write that adds all that the set holds beyond an extent.
 func (s *Set) encodeFrom(from extent) []byte {
 	var w wire.Writer
@@ -128,6 +130,10 @@ func (s *Set) encodeFrom(from extent) []byte {
 		if v.tally != nil {
 			w.Text("") // which is no reason
 			w.Bytes(v.tally)
+		}
+		if v.order != nil {
+			w.Text(orderFollows)
+			w.Bytes(v.order)
 		}
 		w.Text(string(v.Reason))
 		w.Text(v.Name)
@@ -156,6 +162,9 @@ func (s *Set) decodeWrite(body []byte) error {
 		v.parent = r.Int()
 		if v.Reason = Reason(r.Text()); v.Reason == "" {
 			v.tally, v.Reason = r.Bytes(), Reason(r.Text())
+		}
+		if v.Reason == orderFollows {
+			v.order, v.Reason = r.Bytes(), Reason(r.Text())
 		}
 		v.Name = r.Text()
 		v.Author = r.Text()

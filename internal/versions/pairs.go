@@ -17,6 +17,10 @@ type pair struct {
 	first, second delta.Delta
 }
 
+func (p pair) side(i int) delta.Delta { return [2]delta.Delta{p.first, p.second}[i] }
+
+func (p pair) differs() bool { return !p.first.Equal(p.second) }
+
 // pairParagraphs divides two readings into pairs, in order. Paragraphs are together if the one has kept a word of the other. Those
 // that are left between are paired from the top, and any that remain are a pair of their own.
 func pairParagraphs(first, second delta.Delta) (pairs []pair) {

@@ -75,6 +75,7 @@ func (s *Set) isPlaced(v Version) bool { return s.findPlace([]any{factVersion, v
 type Source struct {
 	Ledger   *manuscriptlog.Ledger // the manuscript's, from when it was read
 	Erasures int                   // Set.Erasures, from before that
+	Order    Order
 	// Planned means that it is an import's body, whose changes are still to be made. Only its receipt can say that they were.
 	Planned bool
 
@@ -96,6 +97,7 @@ func (s *Set) AddFrom(from Source, v Version, reading delta.Delta) (Version, err
 func (s *Set) addFrom(from Source, v Version, reading delta.Delta) (Version, error) {
 	last := s.lastID
 	v.Origin, v.tally = from.Ledger.Origin, tallyOf(from)
+	v.order = from.Order.encode()
 	v, err := s.add(v, reading)
 	switch isNew := v.ID > last; {
 	case err != nil:

@@ -15,7 +15,7 @@ type Choice struct {
 	Changes []string `json:"changes,omitzero"`
 
 	// From and To are a passage's positions in the version. Text that has since been added within it, or right at either end
-	// of it, is removed. But if they are those of a Change, just that is undone.
+	// of it, is removed, but for new paragraphs before or after it. If they are those of a Change, just that is undone.
 	From *int `json:"from,omitempty"`
 	To   *int `json:"to,omitempty"`
 }
@@ -26,13 +26,16 @@ func (c Choice) IsWhole() bool { return c.Changes == nil && c.From == nil && c.T
 // ErrChanged means that a chosen Change is no longer how the present differs from the version.
 var ErrChanged = errors.New("the text has changed there since it was compared")
 
+// ErrTorn means that restoring a passage would also undo changes to words outside it.
+var ErrTorn = errors.New("the passage has only part of some text that has been moved and changed, which can only be restored whole")
+
 // ChangeBack returns the change that makes the present text read as a version does, as far as that is chosen. Comments that have been
 // made since stay on the words that stay. It ignores some marks, as the comparison has.
-func ChangeBack(version, present delta.Delta, ignored map[Key]bool, c Choice) (textdiff.Change, error) {
+func ChangeBack(version, present delta.Delta, orders Orders, ignored map[Key]bool, c Choice) (textdiff.Change, error) {
 	wanted := Without(version, ignored)
 	if !c.IsWhole() {
 		var err error
-		if wanted, err = c.pick(wanted, Without(present, ignored)); err != nil {
+		if wanted, err = c.pick(wanted, Without(present, ignored), orders); err != nil {
 			return textdiff.Change{}, err
 		}
 	}
@@ -48,77 +51,124 @@ func ChangeBack(version, present delta.Delta, ignored map[Key]bool, c Choice) (t
 	return change, nil
 }
 
-// pick returns the present text with the chosen parts of the version, and with all that those are tied to.
-func (c Choice) pick(version, present delta.Delta) (delta.Delta, error) {
-	t := tiesOf(version, present)
+// pick returns the present text with the chosen parts of the version, and with the rest of each thing that those touch.
+func (c Choice) pick(version, present delta.Delta, orders Orders) (delta.Delta, error) {
+	t := tiesOf(version, present, orders)
+	whole, partly, err := c.pairsIn(t, version.Len())
+	if err != nil {
+		return nil, err
+	}
+	overlays, err := c.overlays(t, whole, partly)
+	if err != nil {
+		return nil, err
+	}
+	var all delta.Delta
+	for i, p := range t.pairs {
+		text := p.second
+		if o, mixed := overlays[i]; mixed {
+			text = o.text()
+		} else if whole[i] {
+			text = p.first
+		}
+		if i > 0 && len(text) > 0 && (isUnopened(p.first) || isUnopened(p.second)) {
+			text = p.opened(text, len(all) > 0)
+		}
+		all = append(all, text...)
+	}
+	return joined([]delta.Delta{all}), nil
+}
+
+// isUnopened reports whether a text starts without a marker, as only a first line can.
+func isUnopened(text delta.Delta) bool { return len(text) > 0 && text[0].Insert[0] != '\n' }
+
+// opened returns some text of a pair with its first marker, or without. One side lacks that, since nothing comes before it.
+func (p pair) opened(text delta.Delta, follows bool) delta.Delta {
+	words, marker := newCursor(text), delta.Delta{{Insert: "\n"}}
+	for _, side := range []delta.Delta{p.first, p.second, text} {
+		if len(side) > 0 && !isUnopened(side) {
+			marker = newCursor(side).take(1)
+		}
+	}
+	if !isUnopened(text) {
+		words.take(1)
+	}
+	if !follows {
+		return words.rest()
+	}
+	return append(marker, words.rest()...)
+}
+
+// pairsIn returns those that the choice has all of, and those that it has some of, given the version's length.
+func (c Choice) pairsIn(t ties, length int) (whole, partly map[int]bool, _ error) {
 	ids, _ := t.ids()
 	chosen, found := map[string]bool{}, map[string]bool{}
 	for _, id := range c.Changes {
 		chosen[id] = true
 	}
-	isPassage := func(p pair) bool { return p.from() == *c.From && p.to() == *c.To && !p.first.Equal(p.second) }
-	oneChange := c.Changes == nil && *c.To-*c.From < version.Len() && slices.ContainsFunc(t.pairs, isPassage)
-	texts, whole := make([]delta.Delta, len(t.pairs)), map[int]bool{}
+	isPassage := func(p pair) bool { return p.from() == *c.From && p.to() == *c.To && p.differs() }
+	byPlace := c.Changes == nil && *c.To-*c.From < length
+	oneChange := byPlace && slices.ContainsFunc(t.pairs, isPassage)
+	whole, partly = map[int]bool{}, map[int]bool{}
 	for i, p := range t.pairs {
-		if texts[i] = p.second; ids[i] != "" && chosen[ids[i]] {
+		if ids[i] != "" && chosen[ids[i]] {
 			found[ids[i]] = true
-		} else if c.Changes != nil || oneChange && !isPassage(p) {
+		} else if ids[i] == "" || c.Changes != nil || oneChange && !isPassage(p) {
 			continue
 		}
 		switch {
+		case byPlace && !oneChange && len(p.first) == 0 && (p.at == *c.From || p.at == *c.To):
 		case c.From == nil || *c.From <= p.from() && p.to() <= *c.To:
-			texts[i] = p.first
+			whole[i] = true
 		case *c.From <= p.to() && p.from() <= *c.To:
-			texts[i] = withPassage(p.first, p.second, *c.From-p.at, *c.To-p.at)
+			partly[i] = true
 		}
-		whole[t.leader[i]] = whole[t.leader[i]] || len(t.shared) > 0 && t.involves(texts[i], p.second)
 	}
 	if len(found) < len(chosen) {
-		return nil, ErrChanged
+		return nil, nil, ErrChanged
 	}
+	return whole, partly, nil
+}
+
+// overlays returns one for each pair of which only some is undone.
+func (c Choice) overlays(t ties, whole, partly map[int]bool) (map[int]overlay, error) {
+	undone, due := map[int]bool{}, []int{}
+	undo := func(thing int) {
+		if !undone[thing] {
+			undone[thing], due = true, append(due, thing)
+		}
+	}
+	overlays := map[int]overlay{}
 	for i, p := range t.pairs {
-		if whole[t.leader[i]] && t.involves(p.first, texts[i]) {
-			texts[i] = p.first
+		if partly[i] {
+			overlays[i] = overlayOf(p, t.in[i])
+			overlays[i].undoPassage(*c.From-p.at, *c.To-p.at)
 		}
-	}
-	return joined(texts), nil
-}
-
-// withPassage returns the present text with one passage as it is in a version.
-func withPassage(version, present delta.Delta, from, to int) delta.Delta {
-	// Words of a paragraph that has gone come back with the marker that opens it.
-	if letters := []rune(version.Text()); len(present) == 0 && 0 < from && from < min(to, len(letters)) && letters[from] != '\n' {
-		text := newCursor(version)
-		before := paragraphsOf(text.take(from))
-		if marker := newCursor(before[len(before)-1]).take(1); marker[0].Insert == "\n" {
-			return joined([]delta.Delta{marker, text.take(to - from)})
-		}
-	}
-	// Of the changes made since the version, keep those outside the passage.
-	var kept delta.Builder
-	at := 0
-	for _, op := range delta.Diff(version, present) {
-		if op.Insert != "" {
-			if at < from || at > to {
-				kept.Push(op)
+		for _, h := range t.in[i] {
+			if !whole[i] && !(partly[i] && overlays[i].has(h.span, true)) {
+				continue
+			} else if partly[i] && t.things[h.thing].reworded && overlays[i].has(h.span, false) {
+				return nil, ErrTorn
 			}
-			continue
+			undo(h.thing)
 		}
-		end := at + op.Len()
-		before := max(0, min(end, from)-at)
-		after := max(0, end-max(at, to))
-		kept.Push(resized(op, before))
-		kept.Retain(op.Len()-before-after, nil)
-		kept.Push(resized(op, after))
-		at = end
 	}
-	return delta.Compose(version, kept.Delta())
-}
-
-// resized returns a retain or a delete with another length.
-func resized(op delta.Op, n int) delta.Op {
-	if op.Delete > 0 {
-		return delta.Op{Delete: n}
+	for ; len(due) > 0; due = due[1:] {
+		for _, s := range t.things[due[0]].spans {
+			if whole[s.pair] {
+				continue
+			} else if _, made := overlays[s.pair]; !made {
+				overlays[s.pair] = overlayOf(t.pairs[s.pair], t.in[s.pair])
+			}
+			if t.things[due[0]].kind == "note" {
+				s = overlays[s.pair].withDeletedWords(s)
+			}
+			overlays[s.pair].undo(s)
+			for _, h := range t.in[s.pair] {
+				if h.side == s.side && h.from < s.to && s.from < h.to {
+					undo(h.thing)
+				}
+			}
+		}
 	}
-	return delta.Op{Retain: n, Attributes: op.Attributes}
+	return overlays, nil
 }

@@ -63,7 +63,7 @@ func TestAComparisonShowsSuggestionsCommentsAndNewParagraphsAsSuch(t *testing.T)
 		{"¶Yes¶End.", "¶No¶Chapter two¶End.", "removed(Yes) added(No) | added(¶Chapter two)"},
 		{"¶One.¶Two.¶End.", "¶One!¶End.", "same(One) removed(.) added(!) | removed(¶Two.)"},
 	} {
-		if got := describe(Compare(sketch(c.first), sketch(c.second))); got != c.want {
+		if got := describe(Compare(sketch(c.first), sketch(c.second), Orders{})); got != c.want {
 			t.Errorf("%s and %s differ by\n%s, and not\n%s", c.first, c.second, got, c.want)
 		}
 	}
@@ -81,11 +81,11 @@ func TestARestoreLeavesCommentsOnTheWordsThatItLeaves(t *testing.T) {
 	} {
 		version, present := sketch(c.version), sketch(c.present)
 		var ids []string
-		for _, change := range Compare(version, present) {
+		for _, change := range Compare(version, present, Orders{}) {
 			ids = append(ids, change.ID)
 		}
 		for _, choice := range []Choice{{}, {Changes: ids}, {From: new(0), To: new(version.Len())}} {
-			if got := delta.Compose(present, must(ChangeBack(version, present, nil, choice)).Patch); !got.Equal(sketch(c.want)) {
+			if got := delta.Compose(present, must(ChangeBack(version, present, Orders{}, nil, choice)).Patch); !got.Equal(sketch(c.want)) {
 				t.Errorf("restoring %s in %s gives %v", c.version, c.present, got)
 			}
 		}
@@ -95,7 +95,7 @@ func TestARestoreLeavesCommentsOnTheWordsThatItLeaves(t *testing.T) {
 func TestARestoreChangesOnlyWhatWasShown(t *testing.T) {
 	t.Parallel()
 	version := sketch("¶He left. She stayed.¶The end.")
-	shown := Compare(version, sketch("¶He ran. She sat.¶The end."))[0]
+	shown := Compare(version, sketch("¶He ran. She sat.¶The end."), Orders{})[0]
 	byID, byPlace := Choice{Changes: []string{shown.ID}}, Choice{From: &shown.From, To: &shown.To}
 	for _, c := range []struct {
 		choice        Choice
@@ -111,7 +111,7 @@ func TestARestoreChangesOnlyWhatWasShown(t *testing.T) {
 		{Choice{Changes: []string{}}, "¶He ran.", "¶He ran."},
 	} {
 		present := sketch(c.present)
-		change, err := ChangeBack(version, present, nil, c.choice)
+		change, err := ChangeBack(version, present, Orders{}, nil, c.choice)
 		if got := delta.Compose(present, change.Patch); errors.Is(err, ErrChanged) != (c.want == "") || err == nil && !got.Equal(sketch(c.want)) {
 			t.Errorf("in %s it gives %v, %v", c.present, got, err)
 		}

@@ -1,38 +1,52 @@
 package versions
 
 import (
+	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/stetsync/stet/delta"
 )
 
-// Some things lie in several pairs: the two ends of a move, a footnote and its reference, the cells of a row or a column.
-// Restoring only one of those would lose the thing, double it or tear it. So such pairs are tied, and are restored together.
-
-// A thing is one of those, or a run of words by which a move is known.
-type thing struct{ kind, name string }
-
-// ties says which of the pairs of two readings go together.
-type ties struct {
-	pairs  []pair
-	leader []int          // for each pair, the first that it is tied to, which may be itself
-	shared map[thing]bool // that tie some
-
-	columns [2]map[string][]string // of each table in either reading, in order
+// A thing lies in several pairs: the two ends of a move, a footnote and its reference, the cells of a row or a column.
+// Restoring only one of those would lose it, double it or tear it. So it is restored whole or not at all.
+type thing struct {
+	spans    []span
+	reworded bool   // as well as moved
+	kind     string // of its name, if it has one
 }
 
-func tiesOf(first, second delta.Delta) ties {
-	t := ties{pairs: pairParagraphs(first, second), shared: map[thing]bool{}, columns: [2]map[string][]string{columnsIn(first), columnsIn(second)}}
-	holders, balance := map[thing][]int{}, map[thing]int{}
+// A span is some of one side of a pair.
+type span struct{ pair, side, from, to int }
+
+// ties says which of the pairs of two readings share things.
+type ties struct {
+	pairs  []pair
+	things []thing
+	in     [][]held // for each pair, what it has of those
+	leader []int    // and the first pair that it is tied to, which may be itself
+}
+
+type held struct {
+	span
+	thing   int
+	inPlace bool // its words may be the other side's, with other marks
+}
+
+func tiesOf(first, second delta.Delta, orders Orders) ties {
+	t := ties{pairs: pairParagraphs(first, second)}
+	t.things, t.in = orders.moves(t.pairs), make([][]held, len(t.pairs))
+	named, columns := map[name][]span{}, [2]map[string][]string{columnsIn(first), columnsIn(second)}
 	for i, p := range t.pairs {
 		t.leader = append(t.leader, i)
-		for what, gained := range t.thingsIn(p) {
-			holders[what] = append(holders[what], i)
-			balance[what] += gained
+		if p.differs() {
+			p.eachThing(columns, func(n name, side, from, to int) { named[n] = append(named[n], span{i, side, from, to}) })
+		}
+	}
+	for n, spans := range named {
+		if spans[0].pair != spans[len(spans)-1].pair {
+			t.things = append(t.things, thing{spans: spans, kind: n.kind})
 		}
 	}
 	find := func(i int) int {
@@ -41,13 +55,10 @@ func tiesOf(first, second delta.Delta) ties {
 		}
 		return i
 	}
-	for what, pairs := range holders {
-		if len(pairs) < 2 || balance[what] != 0 { // words have moved only if both readings have them equally often
-			continue
-		}
-		t.shared[what] = true
-		for _, i := range pairs {
-			a, b := find(pairs[0]), find(i)
+	for n, thing := range t.things {
+		for _, s := range thing.spans {
+			t.in[s.pair] = append(t.in[s.pair], held{s, n, thing.kind == "move"})
+			a, b := find(thing.spans[0].pair), find(s.pair)
 			t.leader[max(a, b)] = min(a, b)
 		}
 	}
@@ -57,54 +68,32 @@ func tiesOf(first, second delta.Delta) ties {
 	return t
 }
 
-// thingsIn returns those in which a pair's sides differ. For words, it says how much more often the second has them.
-func (t ties) thingsIn(p pair) map[thing]int {
-	if p.first.Equal(p.second) {
-		return nil
-	}
-	things := map[thing]int{}
-	verdicts := []string{"deletion"}
-	if p.hasSuggestions() { // a suggested move has its words in both places
-		verdicts = append(verdicts, "insertion")
-	}
-	for _, goes := range verdicts {
-		for words, gained := range wordsGained(wordsWithout(p.first, goes), wordsWithout(p.second, goes)) {
-			if things[thing{goes, words}] = gained; len(verdicts) == 1 {
-				things[thing{"insertion", words}] = gained
-			}
-		}
-	}
-	was, is := frameOf(p.first), frameOf(p.second)
-	if was.unopened != is.unopened {
-		things[thing{kind: "first line"}] = 0
-	}
-	for id, n := range was.notes {
-		is.notes[id] -= n
-	}
-	for id, n := range is.notes {
-		if n != 0 {
-			things[thing{"note", id}] = 0
-		}
-	}
-	if !slices.Equal(was.cells, is.cells) {
-		for _, c := range slices.Concat(was.cells, is.cells) {
-			things[thing{"row", c.table + "/" + c.row}] = 0
-			if before, after := t.columns[0][c.table], t.columns[1][c.table]; !slices.Equal(before, after) {
-				things[thing{"columns", c.table}] = 0
-			}
-		}
-	}
-	return things
-}
+// A name is that of a thing which the text's marks identify.
+type name struct{ kind, id string }
 
-// involves reports whether two texts differ in anything that ties.
-func (t ties) involves(a, b delta.Delta) bool {
-	for what := range t.thingsIn(pair{first: a, second: b}) {
-		if t.shared[what] {
-			return true
+// eachThing calls f with the parts of each of those in which a pair's sides differ. It is given each table's columns in either reading.
+func (p pair) eachThing(columns [2]map[string][]string, f func(n name, side, from, to int)) {
+	frames, tables := [2]frame{frameOf(p.first), frameOf(p.second)}, map[name]bool{}
+	if !slices.Equal(frames[0].cells, frames[1].cells) {
+		for _, c := range slices.Concat(frames[0].cells, frames[1].cells) {
+			tables[name{"row", c.table + "/" + c.row}] = true
+			if !slices.Equal(columns[0][c.table], columns[1][c.table]) {
+				tables[name{"columns", c.table}] = true
+			}
 		}
 	}
-	return false
+	for side, own := range frames {
+		for n := range tables {
+			f(n, side, 0, p.side(side).Len())
+		}
+		for n, parts := range own.parts {
+			if len(parts) != len(frames[1-side].parts[n]) {
+				for _, part := range parts {
+					f(n, side, part.from, part.to)
+				}
+			}
+		}
+	}
 }
 
 // ids returns each pair's Change.ID, or "" if its sides are equal, and how many pairs each one leads.
@@ -112,7 +101,7 @@ func (t ties) ids() (ids []string, sizes []int) {
 	ids, sizes = make([]string, len(t.pairs)), make([]int, len(t.pairs))
 	together := make([]string, len(t.pairs))
 	for i, p := range t.pairs {
-		if leader := t.leader[i]; !p.first.Equal(p.second) {
+		if leader := t.leader[i]; p.differs() {
 			ids[i] = p.id()
 			together[leader] = shortHash(together[leader], ids[i])
 			sizes[leader]++
@@ -126,82 +115,57 @@ func (t ties) ids() (ids []string, sizes []int) {
 	return ids, sizes
 }
 
-func wordsWithout(text delta.Delta, mark string) string {
-	var words strings.Builder
-	for _, op := range text {
-		if !slices.ContainsFunc(op.Attributes, func(a delta.Attribute) bool { return a.Type == mark }) {
-			words.WriteString(op.Insert)
-		}
-	}
-	return words.String()
-}
-
-// runLength is how many words in a row are enough to know a passage by, though it was changed as well as moved.
-const runLength = 5
-
-// wordsGained says how much more often the second text has each sentence, run of words, and stretch that was added or removed.
-func wordsGained(first, second string) map[string]int {
-	gained := map[string]int{}
-	wordsOf := func(s string) []string {
-		return strings.FieldsFunc(strings.ToLower(s), func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) })
-	}
-	for i, text := range []string{first, second} {
-		for sentence := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == '\n' || unicode.Is(unicode.STerm, r) }) {
-			words := wordsOf(sentence)
-			for n := min(len(words), runLength); n > 0 && len(words) >= n; words = words[1:] {
-				gained[strings.Join(words[:n], " ")] += 2*i - 1
-			}
-		}
-	}
-	stretches, letters := map[string]int{}, []rune(first)
-	text := func(s string) delta.Delta { return new(delta.Builder).Insert(s, nil).Delta() }
-	for _, d := range differences(delta.DiffWords(text(first), text(second))) {
-		removed, added := wordsOf(string(letters[d.from:d.to])), wordsOf(string(d.added))
-		if len(added) == 0 && len(removed) > 0 {
-			stretches[strings.Join(removed, " ")]--
-		} else if len(removed) == 0 && len(added) > 0 {
-			stretches[strings.Join(added, " ")]++
-		}
-	}
-	for words, n := range gained {
-		if n != 0 {
-			stretches[words] = n
-		}
-	}
-	maps.DeleteFunc(stretches, func(_ string, n int) bool { return n == 0 })
-	return stretches
-}
-
 // A frame is what some paragraphs are part of.
 type frame struct {
-	unopened bool           // the first has no marker, as only a text's first line can
-	notes    map[string]int // how many references to each there are, and blocks in it
-	cells    []cell         // of each marker that is in a table
+	parts map[name][]span // each footnote's references and blocks, and what each block has of a suggested move
+	cells []cell          // of each marker that is in a table
 }
 
 type cell struct{ table, row, column string }
 
 func frameOf(text delta.Delta) frame {
-	f := frame{unopened: len(text) > 0 && text[0].Insert[0] != '\n', notes: map[string]int{}}
-	for _, op := range text {
-		if op.Attributes.Get("atom", "") == `"footnoteReference"` {
-			f.notes[op.Attributes.Get("atom.id", "")] += op.Len()
-		}
-		if !strings.Contains(op.Insert, "\n") {
-			continue
-		}
-		path := append(strings.Split(strings.Trim(op.Attributes.Get("in", ""), `"`), "/"), "")
+	f, at := frame{parts: map[name][]span{}}, 0
+	add := func(n name, length int) { f.parts[n] = append(f.parts[n], span{from: at, to: at + length}) }
+	for _, block := range paragraphsOf(text) {
+		start, marker := at, block[0].Attributes
+		path := append(strings.Split(strings.Trim(marker.Get("in", ""), `"`), "/"), "")
 		for i, step := range path {
 			switch typ, id, _ := strings.Cut(step, ":"); typ {
 			case "footnote":
-				f.notes[op.Attributes.Get(fmt.Sprintf("in.%s.id", id), "")]++
+				add(name{"note", marker.Get(fmt.Sprintf("in.%s.id", id), "")}, block.Len())
 			case "tableRow":
 				_, column, _ := strings.Cut(path[i+1], ":")
 				f.cells = append(f.cells, cell{path[max(i-1, 0)], id, column})
 			}
 		}
+		for _, op := range block {
+			if op.Attributes.Get("atom", "") == `"footnoteReference"` {
+				add(name{"note", op.Attributes.Get("atom.id", "")}, op.Len())
+			}
+			if id := suggestedMove(op.Attributes); id != "" {
+				if parts := f.parts[name{"move", id}]; len(parts) > 0 && at > start && parts[len(parts)-1].to == at {
+					parts[len(parts)-1].to += op.Len()
+				} else {
+					add(name{"move", id}, op.Len())
+				}
+			}
+			at += op.Len()
+		}
 	}
 	return f
+}
+
+// suggestedMove returns the id that the two halves of one share, or "". It is in a mark's name or its value; see docs/blocks.md.
+func suggestedMove(marks delta.Attributes) string {
+	var origin struct{ Move string }
+	for _, a := range marks {
+		if origin.Move == "" && isSuggestion(a) && json.Unmarshal([]byte(a.Name), &origin) != nil {
+			value := a.Value
+			_ = json.Unmarshal([]byte(value), &value) // which fails if it is not quoted
+			_ = json.Unmarshal([]byte(strings.TrimPrefix(value, "json:")), &origin)
+		}
+	}
+	return origin.Move
 }
 
 func columnsIn(text delta.Delta) map[string][]string {

@@ -12,22 +12,14 @@ import (
 
 func TestRestoringAPartOfAThingRestoresAllOfIt(t *testing.T) {
 	text := func(s string) delta.Delta { return delta.Delta{{Insert: s}} }
-	marked := func(s, mark string) delta.Delta {
-		return delta.Delta{{Insert: s, Attributes: delta.Attributes{{Type: mark, Value: "true"}}}}
-	}
 	edited := func(markdown string, edit func(doc *blocks.Node)) [2]delta.Delta {
 		file, _ := convert.Markdown.Parse([]byte(markdown))
 		edit(file.Tree)
 		after, _ := blocks.Write(file.Tree)
 		return [2]delta.Delta{file.Text, after}
 	}
-	const sample, table = "\nAlpha. Two blue owls sat. Beta.\nMiddle one stays.\nDelta is last.", "|Name|Fee|Due|\n|-|-|-|\n|Alice|100|May|\n|Alice|200|June|"
+	const table = "|Name|Fee|Due|\n|-|-|-|\n|Alice|100|May|\n|Alice|200|June|"
 	for name, texts := range map[string][2]delta.Delta{
-		"a moved sentence":  {text(sample), text("\nAlpha. Beta.\nMiddle one stays.\nDelta is last. Two blue owls sat.")},
-		"moved words":       {text(sample), text("\nAlpha. Two sat. Beta.\nMiddle one stays.\nDelta is blue owls last.")},
-		"a moved paragraph": {text(sample), text("\nDelta is last.\nAlpha. Two blue owls sat. Beta.\nMiddle one stays.")},
-		"a suggested move": {text(sample), slices.Concat(text("\nAlpha."), marked(" Two blue owls sat.", "deletion"),
-			text(" Beta.\nMiddle one stays.\nEpsilon is last."), marked(" Two blue owls sat.", "insertion"))},
 		"a first line": {text("First words here.\nSecond ones stay."), text("Second ones stay.")},
 		"a row":        edited(table, func(doc *blocks.Node) { doc.Content[0].Content = slices.Delete(doc.Content[0].Content, 1, 2) }),
 		"a column": edited(table, func(doc *blocks.Node) {
@@ -43,10 +35,13 @@ func TestRestoringAPartOfAThingRestoresAllOfIt(t *testing.T) {
 			return joined([]delta.Delta{d, text("\nSame.\nThe " + s + ".")})
 		}
 		version, present := ending(texts[0], "end"), ending(texts[1], "finish")
-		changes := Compare(version, present)
-		for _, c := range changes[:len(changes)-1] {
+		changes := Compare(version, present, Orders{})
+		if changes = changes[:len(changes)-1]; name == "a first line" {
+			changes = changes[:1] // the other is only the next line's marker
+		}
+		for _, c := range changes {
 			for _, choice := range []Choice{{Changes: []string{c.ID}}, {From: &c.From, To: &c.To}} {
-				back, err := ChangeBack(version, present, nil, choice)
+				back, err := ChangeBack(version, present, Orders{}, nil, choice)
 				if got := delta.Compose(present, back.Patch); err != nil || !got.Equal(ending(texts[0], "finish")) {
 					t.Errorf("%s: restoring %v gives %q, %v", name, c.Parts, got.Text(), err)
 				}
@@ -55,20 +50,12 @@ func TestRestoringAPartOfAThingRestoresAllOfIt(t *testing.T) {
 	}
 }
 
-func TestAChangeIsStaleIfTheOtherEndOfItsMoveHasChanged(t *testing.T) {
-	version, shown := delta.Delta{{Insert: "\nOwls sat. Alpha is first.\nThis stays.\nDelta is last."}}, "\nAlpha is first.\nThis stays.\nDelta is last. Owls sat."
-	choice := Choice{Changes: []string{Compare(version, delta.Delta{{Insert: shown}})[0].ID}}
-	if _, err := ChangeBack(version, delta.Delta{{Insert: shown + " Unseen."}}, nil, choice); err != ErrChanged {
-		t.Errorf("the error is %v", err)
-	}
-}
-
 func TestTheWordsOfADeletedParagraphComeBackInOne(t *testing.T) {
 	const was = "\nChapter One\nIt was a dark night.\nThe end."
 	present := delta.Delta{{Insert: "\nChapter One\nThe end."}}
 	for _, words := range []string{"It was a dark night.", "a dark"} {
 		from := strings.Index(was, words)
-		back, _ := ChangeBack(delta.Delta{{Insert: was}}, present, nil, Choice{From: &from, To: new(from + len(words))})
+		back, _ := ChangeBack(delta.Delta{{Insert: was}}, present, Orders{}, nil, Choice{From: &from, To: new(from + len(words))})
 		if got := delta.Compose(present, back.Patch).Text(); got != "\nChapter One\n"+words+"\nThe end." {
 			t.Errorf("it reads %q", got)
 		}

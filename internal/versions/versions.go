@@ -22,7 +22,9 @@
 //	bases.go      the texts with which a late laptop's is compared after a restore
 //	compare.go    comparing two readings
 //	pairs.go      which paragraphs of the two belong together
-//	ties.go       which of those are only restored together
+//	ties.go       what several of those share
+//	moves.go      which words have gone from one to another
+//	overlay.go    undoing a part of one
 //	restore.go    the patch that undoes some of their differences
 package versions
 
@@ -89,10 +91,11 @@ type Version struct {
 	parent int    // the ID of an earlier version, or 0 for the empty text
 	patch  []byte // from the parent
 	tally  []byte // or nil; see editors.go
+	order  []byte // or nil; see moves.go
 }
 
-// Bytes returns the stored size of the version's difference from its parent.
-func (v Version) Bytes() int { return len(v.patch) }
+// Bytes returns the stored size of the version's difference from its parent, and of its Order.
+func (v Version) Bytes() int { return len(v.patch) + len(v.order) }
 
 // Expired reports whether the version's time is up.
 func (v Version) Expired(now time.Time) bool { return v.Reason != Named && !now.Before(v.Expires) }

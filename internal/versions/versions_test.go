@@ -209,10 +209,14 @@ func TestABookThatIsWipedAndRestoredIsStoredOnce(t *testing.T) {
 }
 
 func TestAComparisonAccountsForBothReadingsAndEachChangeCanBeRestored(t *testing.T) {
-	for seed := range uint64(2000) {
+	for seed := range uint64(4000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		version := revise(random, nil, random.IntN(40))
 		present := revise(random, version, random.IntN(6))
+		opened := seed >= 2000
+		if marker := (delta.Delta{{Insert: "\nTitle\n"}}); opened {
+			version, present = joined([]delta.Delta{marker, version}), joined([]delta.Delta{marker, present})
+		}
 		letters := []rune(version.Text())
 		var rebuilt strings.Builder
 		done := 0
@@ -227,21 +231,22 @@ func TestAComparisonAccountsForBothReadingsAndEachChangeCanBeRestored(t *testing
 			}
 			return before, after
 		}
-		changes := Compare(version, present)
+		changes := Compare(version, present, Orders{})
 		for _, change := range changes {
 			before, after := sides(change)
 			if before != string(letters[change.From:change.To]) {
 				t.Fatalf("seed %d: %+v is not that part of %q", seed, change, version.Text())
 			}
 			rebuilt.WriteString(string(letters[done:change.From]))
-			restored := delta.Compose(present, must(ChangeBack(version, present, nil, Choice{Changes: []string{change.ID}})).Patch).Text()
+			restored := delta.Compose(present, must(ChangeBack(version, present, Orders{}, nil, Choice{Changes: []string{change.ID}})).Patch).Text()
 			want, at := "", 0
 			for _, other := range changes {
-				if _, stays := sides(other); other.ID != change.ID && (other.Group == "" || other.Group != change.Group) {
+				if _, stays := sides(other); other.ID != change.ID {
 					want, at = want+string(letters[at:other.From])+stays, other.To
 				}
 			}
-			if want += string(letters[at:]); restored != want {
+			// Nothing has been moved. Only a line that becomes the first, or ceases to be, may lose or gain its marker.
+			if want += string(letters[at:]); change.Group != "" || restored != want && (opened || !differByAMarker(restored, want)) {
 				t.Fatalf("seed %d: restoring %+v gives %q, not %q", seed, change, restored, want)
 			}
 			rebuilt.WriteString(after)
@@ -250,7 +255,7 @@ func TestAComparisonAccountsForBothReadingsAndEachChangeCanBeRestored(t *testing
 		if got := rebuilt.String() + string(letters[done:]); got != present.Text() {
 			t.Fatalf("seed %d: the changes lead to %q, not %q", seed, got, present.Text())
 		}
-		all := must(ChangeBack(version, present, nil, Choice{From: new(0), To: new(version.Len())})).Patch
+		all := must(ChangeBack(version, present, Orders{}, nil, Choice{From: new(0), To: new(version.Len())})).Patch
 		if since := newComments(version, present); !Without(delta.Compose(present, all), since).Equal(version) {
 			t.Fatalf("seed %d: restoring the whole as a passage does not give the version", seed)
 		}
@@ -287,4 +292,11 @@ func TestNamingAnOldVersionTakesOffItsHidingMarksAndSparesLaterOnes(t *testing.T
 	if set := must(log.Load(ctx)); !must(set.Read(first.ID)).Equal(plain) || !must(set.Read(second.ID)).Equal(later) {
 		t.Error("a version reads differently")
 	}
+}
+
+func differByAMarker(a, b string) bool {
+	for a != "" && b != "" && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	return a == "\n"+b || b == "\n"+a
 }

@@ -1,0 +1,157 @@
+package versions
+
+import "github.com/stetsync/stet/delta"
+
+// An overlay is the two sides of a pair laid over each other, so that any of their differences can be undone.
+type overlay struct {
+	letters [2][]rune
+	marks   [2][]*delta.Attributes
+	undone  [2][]bool
+	steps   [][2]int32 // each a position in both sides, or in one and absent
+}
+
+const absent = -1
+
+// overlayOf takes no letter of a thing for one of the other side.
+func overlayOf(p pair, things []held) (o overlay) {
+	var apart [2][]bool
+	var rest [2]delta.Delta
+	for side := range 2 {
+		for _, op := range p.side(side) {
+			for _, r := range op.Insert {
+				o.letters[side], o.marks[side] = append(o.letters[side], r), append(o.marks[side], &op.Attributes)
+			}
+		}
+		o.undone[side], apart[side] = make([]bool, len(o.letters[side])), make([]bool, len(o.letters[side])+1)
+	}
+	for _, h := range things {
+		for i := h.from; i < h.to && !h.inPlace; i++ {
+			apart[h.side][i] = true
+		}
+	}
+	for side, all := range o.letters {
+		var others []rune
+		for i, r := range all {
+			if !apart[side][i] {
+				others = append(others, r)
+			}
+		}
+		rest[side] = new(delta.Builder).Insert(string(others), nil).Delta()
+	}
+	var at [2]int32
+	step := func(sides ...int) {
+		next := [2]int32{absent, absent}
+		for _, side := range sides {
+			next[side] = at[side]
+			at[side]++
+		}
+		o.steps = append(o.steps, next)
+	}
+	passThings := func(sides ...int) {
+		for apart[0][at[0]] && o.letters[0][at[0]] != '\n' { // words come back before what was typed in their place, and blocks after it
+			step(0)
+		}
+		for _, side := range sides {
+			for apart[side][at[side]] {
+				step(side)
+			}
+		}
+	}
+	left := rest[0].Len()
+	for _, op := range append(delta.Diff(rest[0], rest[1]), delta.Op{Retain: left}) {
+		sides, n := []int{1, 0}, min(op.Len(), left)
+		if op.Insert != "" {
+			sides, n = sides[:1], op.Len()
+		} else if left -= n; op.Delete > 0 {
+			sides = sides[1:]
+		}
+		for range n {
+			passThings(sides...)
+			step(sides...)
+		}
+	}
+	passThings(1, 0)
+	return o
+}
+
+func (o overlay) undo(s span) {
+	for i := s.from; i < s.to; i++ {
+		o.undone[s.side][i] = true
+	}
+}
+
+// withDeletedWords widens a footnote's reference to the words that were deleted with it, or it would come back on others.
+func (o overlay) withDeletedWords(s span) span {
+	letters := o.letters[0]
+	if s.side != 0 || letters[s.from] == '\n' {
+		return s
+	}
+	gone := make([]bool, len(letters)+1)
+	for _, step := range o.steps {
+		if step[1] == absent {
+			gone[step[0]] = letters[step[0]] != '\n'
+		}
+	}
+	isBetweenWords := func(i int) bool { return i == 0 || i == len(letters) || !inWord(letters[i-1]) || !inWord(letters[i]) }
+	for i := s.from - 1; i >= 0 && gone[i]; i-- {
+		if isBetweenWords(i) {
+			s.from = i
+		}
+	}
+	for i := s.to; gone[i]; i++ {
+		if isBetweenWords(i + 1) {
+			s.to = i + 1
+		}
+	}
+	return s
+}
+
+// undoPassage undoes the changes between two positions in the first side, and what was added at either.
+func (o overlay) undoPassage(from, to int) {
+	at := 0
+	for _, s := range o.steps {
+		within := from <= at && (at < to || at == to && s[0] == absent)
+		if s[1] != absent {
+			o.undone[1][s[1]] = within
+		}
+		if s[0] != absent {
+			o.undone[0][at] = within
+			at++
+		}
+	}
+}
+
+// has reports whether a span has anything that is undone, or else any word that is not.
+func (o overlay) has(s span, undone bool) bool {
+	for i := s.from; i < s.to; i++ {
+		if r := o.letters[s.side][i]; o.undone[s.side][i] == undone && (undone || r != ' ' && r != '\n') {
+			return true
+		}
+	}
+	return false
+}
+
+// text returns the second side, with the first's wherever that is undone.
+func (o overlay) text() delta.Delta {
+	var out delta.Builder
+	var marker delta.Op // one that was left out, and is needed after all if any of its block's words follow
+	for _, s := range o.steps {
+		side, undone := 1, s[0] != absent && o.undone[0][s[0]] || s[1] != absent && o.undone[1][s[1]]
+		if s[1] == absent || s[0] != absent && undone {
+			side = 0
+		}
+		letter := delta.Op{Insert: string(o.letters[side][s[side]]), Attributes: *o.marks[side][s[side]]}
+		shows := undone == (side == 0)
+		switch {
+		case shows && letter.Insert != "\n":
+			out.Push(marker)
+			fallthrough
+		case shows:
+			out.Push(letter)
+			marker = delta.Op{}
+		case letter.Insert == "\n" && (s[side] == 0 || len(o.letters[1-side]) == 0):
+			marker = letter
+		}
+	}
+	return out.Delta()
+}
