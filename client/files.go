@@ -3,7 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,8 +13,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/unanswered"
 )
 
 // A File is a manuscript as it is exported or imported.
@@ -103,13 +105,32 @@ func (l *Laptop) callContent(ctx context.Context, method, name string, file File
 	return l.callAPI(ctx, method, "manuscripts/"+protocol.NameInPath(name)+"/content?"+query.Encode(), file.Data, header)
 }
 
-// callAPI tries each server until one answers, starting with the one that the laptop syncs with.
+// callAPI gives a change the key that it had before, if it has been tried and has not succeeded.
 func (l *Laptop) callAPI(ctx context.Context, method, path string, body []byte, header http.Header) ([]byte, http.Header, error) {
+	if method == http.MethodGet {
+		return l.callAnyServer(ctx, method, path, body, header)
+	}
+	try := unanswered.New(time.Now(), method, path, header, sha256.Sum256(body))
+	l.mu.Lock()
+	try = try.Among(l.unanswered)
+	l.unanswered = append(slices.DeleteFunc(l.unanswered, func(old unanswered.Try) bool { return old.Asked == try.Asked }), try)
+	l.mu.Unlock()
+	header.Set("Idempotency-Key", try.Key)
+	answer, header, err := l.callAnyServer(ctx, method, path, body, header)
+	if err == nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.unanswered = slices.DeleteFunc(l.unanswered, try.Settles)
+	}
+	return answer, header, err
+}
+
+// callAnyServer tries each until one answers, starting with the one that the laptop syncs with.
+func (l *Laptop) callAnyServer(ctx context.Context, method, path string, body []byte, header http.Header) ([]byte, http.Header, error) {
 	l.mu.Lock()
 	first, token, offline := max(slices.Index(l.servers, l.server), 0), l.options.Token, l.offline
 	l.mu.Unlock()
 	header.Set("Authorization", "Bearer "+token)
-	header.Set("Idempotency-Key", rand.Text()) // a server that gave no answer may have done it
 	failure := ErrOffline
 	for i := 0; i < len(l.servers) && !offline; i++ {
 		address := apiAddress(l.servers[(first+i)%len(l.servers)]) + path

@@ -31,6 +31,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/links"
 	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/unanswered"
 	"github.com/stetsync/stet/text"
 )
 
@@ -104,16 +105,17 @@ type Laptop struct {
 	closed      bool
 	polled      chan struct{} // if somebody waits for the next poll, which closes it
 
-	link      *link        // the connection or the attempt at one, or nil
-	linkErr   error        // see Status.LinkError
-	failures  int          // links that have ended since a manuscript last caught up
-	server    string       // the address that was dialled last
-	online    bool         // as the manuscripts were last told
-	http      *http.Client // for images, once there are any
-	doublings int          // of the patience for their calls; see progress.go
-	offline   bool         // see SetOffline
-	renewing  bool         // Options.Renew is running, or has just run
-	renewals  int          // how often it has answered a refusal since a manuscript last caught up
+	link       *link            // the connection or the attempt at one, or nil
+	linkErr    error            // see Status.LinkError
+	failures   int              // links that have ended since a manuscript last caught up
+	server     string           // the address that was dialled last
+	online     bool             // as the manuscripts were last told
+	http       *http.Client     // for images, once there are any
+	doublings  int              // of the patience for their calls; see progress.go
+	offline    bool             // see SetOffline
+	unanswered []unanswered.Try // calls to the API
+	renewing   bool             // Options.Renew is running, or has just run
+	renewals   int              // how often it has answered a refusal since a manuscript last caught up
 
 	timer   *time.Timer   // calls poll when the replica wants that
 	timerAt time.Duration // when it fires, or 0 if it has fired

@@ -5,8 +5,6 @@ import (
 	"hash/crc32"
 	"slices"
 	"strings"
-
-	"github.com/stetsync/stet/delta"
 )
 
 // Notes that are written apart have no order of their own. These rules say what they come to.
@@ -70,28 +68,10 @@ func (n *Notes) disowned() map[*note]bool {
 	return copies
 }
 
-// Crossed says why a line that has been added would be refused now: its thread has been deleted, or started by somebody else.
-func (n *Notes) Crossed(a Action, added string) error {
-	others := n.filter(func(line *note) bool { return line.Thread == a.Thread && line.Text != "" && !line.is(added) })
-	if a.Kind != Start && len(others) == 0 {
-		return ErrNotFound
-	} else if a.Kind == Start && slices.ContainsFunc(others, func(line *note) bool { return line.Quote != "" && !(line.Text == a.Text && n.isOwn(line)) }) {
-		return errInUse
-	}
-	return nil
+// Has reports whether there is a thread with an id.
+func (n *Notes) Has(thread string) bool {
+	_, exists := n.thread(thread)
+	return exists
 }
 
 func (n *note) is(line string) bool { return strings.TrimSpace(n.written) == strings.TrimSpace(line) }
-
-// Without returns the patch that deletes a line.
-func (n *Notes) Without(added string) delta.Delta {
-	var patch delta.Builder
-	for _, line := range n.lines {
-		if line.is(added) {
-			patch.Delete(line.length)
-		} else {
-			patch.Retain(line.length, nil)
-		}
-	}
-	return patch.Delta()
-}

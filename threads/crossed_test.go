@@ -1,7 +1,6 @@
 package threads
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -49,16 +48,5 @@ func TestOfTwoRewordingsTheLaterCounts(t *testing.T) {
 	}
 	if got := said(later + strings.Replace(earlier, `"reworded":1`, `"reworded":9`, 1)); !slices.Equal(got, []string{"ann: 300", "(unverified) ann: 200"}) {
 		t.Errorf("with a forged time it says %q", got)
-	}
-}
-
-func TestANoteThatHasCrossedAnotherCallIsFoundOut(t *testing.T) {
-	hers, his := after("", "ann", asking), after("", "bo", asking)
-	reply := after(hers, "bo", replying)[len(hers):]
-	if !errors.Is(readBy("bo", reply).Crossed(replying, reply), ErrNotFound) || readBy("bo", hers+reply).Crossed(replying, reply) != nil {
-		t.Error("a reply is misjudged")
-	}
-	if !errors.Is(readBy("bo", his+hers).Crossed(asking, his), ErrConflict) || readBy("bo", his).Crossed(asking, his) != nil {
-		t.Error("a start is misjudged")
 	}
 }

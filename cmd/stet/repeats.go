@@ -1,16 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/unanswered"
 )
 
 const wasRepeated = "An earlier try, which got no answer, had done this, so nothing was changed now. Run it again to do it a second time."
@@ -18,33 +21,58 @@ const wasRepeated = "An earlier try, which got no answer, had done this, so noth
 // callOnce is call for a change that must not be made twice. Its key stays in a file until it has succeeded, so that
 // running the same command again is a repeat.
 func (r *remote) callOnce(method, path string, body, answer any) error {
-	asked := sha256.New()
-	json.NewEncoder(asked).Encode([]any{method, path, r.header, body})
-	key, file, unkept := keyOf(fmt.Sprintf("%x", asked.Sum(nil)))
-	keyed := *r
-	keyed.header = http.Header{api.KeyHeader: {key}}
-	maps.Copy(keyed.header, r.header)
-	err := keyed.call(method, path, body, answer)
-	if err == nil {
-		os.Remove(file)
-	} else if unkept != nil {
-		return fmt.Errorf("%w; see whether it was done before you repeat it, since its key could not be kept (%v)", err, unkept)
+	try := unanswered.New(time.Now(), method, path, r.header, body)
+	kept, unkept := keptTries()
+	if try = try.Among(slices.Collect(maps.Values(kept))); unkept == nil {
+		unkept = keepTry(kept, try)
 	}
-	return err
+	keyed := *r
+	keyed.header = http.Header{api.KeyHeader: {try.Key}}
+	maps.Copy(keyed.header, r.header)
+	if err := keyed.call(method, path, body, answer); err != nil && unkept != nil {
+		return fmt.Errorf("%w; see whether it was done before you repeat it, since its key could not be kept (%v)", err, unkept)
+	} else if err != nil {
+		return err
+	}
+	for file, other := range kept {
+		if try.Settles(other) {
+			os.Remove(file)
+		}
+	}
+	return nil
 }
 
-// keyOf returns a call's key, even if it fails to keep that in the file.
-func keyOf(call string) (key, file string, _ error) {
-	key = rand.Text()
+func triesDirectory() (string, error) {
 	cache, err := os.UserCacheDir()
 	if err != nil {
-		return key, "", err
+		return "", err
 	}
-	file = filepath.Join(cache, "stet", "unanswered", call)
-	if kept, _ := os.ReadFile(file); len(kept) > 0 {
-		return string(kept), file, nil
-	} else if err := os.MkdirAll(filepath.Dir(file), 0o700); err != nil {
-		return key, file, err
+	dir := filepath.Join(cache, "stet", "unanswered")
+	return dir, os.MkdirAll(dir, 0o700)
+}
+
+// keptTries returns them by their files.
+func keptTries() (map[string]unanswered.Try, error) {
+	dir, err := triesDirectory()
+	if err != nil {
+		return nil, err
 	}
-	return key, file, os.WriteFile(file, []byte(key), 0o600)
+	kept := map[string]unanswered.Try{}
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		var try unanswered.Try
+		file := filepath.Join(dir, entry.Name())
+		if data, _ := os.ReadFile(file); json.Unmarshal(data, &try) == nil {
+			kept[file] = try
+		}
+	}
+	return kept, err
+}
+
+func keepTry(kept map[string]unanswered.Try, try unanswered.Try) error {
+	dir, err := triesDirectory()
+	file := filepath.Join(dir, try.Asked+"-"+rand.Text())
+	data, _ := json.Marshal(try)
+	kept[file] = try
+	return cmp.Or(err, os.WriteFile(file, data, 0o600))
 }

@@ -2,10 +2,11 @@ package api
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/http"
+	"slices"
 
 	"github.com/stetsync/stet/internal/importer"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
 )
 
@@ -44,14 +45,21 @@ func (a *API) addAnchors(r *request) error {
 	}
 	made := Anchors{[]string{}}
 	err := a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error {
-		for _, words := range body.Ranges {
-			anchor, err := v.AddAnchor(rand.Uint64(), words)
-			if err != nil {
+		random, names := r.random(), make([]uint64, len(body.Ranges))
+		for i, words := range body.Ranges {
+			names[i] = random()
+			made.Anchors = append(made.Anchors, v.AnchorFor(names[i], words.Text))
+		}
+		found, err := v.Doc().FindAnchors(made.Anchors)
+		isRepeat := slices.ContainsFunc(found, func(f text.Anchored) bool { return f.State != text.Gone })
+		for i, f := range found {
+			if f.State != text.Gone {
+				continue
+			} else if _, err := v.AddAnchor(names[i], body.Ranges[i]); err != nil && !isRepeat {
 				return err // and none is sent
 			}
-			made.Anchors = append(made.Anchors, anchor)
 		}
-		return nil
+		return err
 	})
 	if err != nil {
 		return err
@@ -99,10 +107,15 @@ func (a *API) dropAnchors(r *request) error {
 func (a *API) dropAllAnchors(r *request) error {
 	var result DroppedAnchors
 	err := a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error {
+		if first := v.Once(""); first != nil {
+			result.Dropped = int(first.Deleted)
+			return nil
+		}
 		_, err := v.Act(false, func(by text.Author) (edits []text.Edit, err error) {
 			result.Dropped, edits, err = v.Doc().DropAnyAnchors(by, maxAnchors)
 			return edits, err
 		})
+		v.Answer(manuscriptlog.Outcome{Deleted: uint64(result.Dropped)})
 		return err
 	})
 	if err != nil {

@@ -2,11 +2,13 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"strconv"
@@ -166,6 +168,8 @@ type request struct {
 	claims auth.Claims
 	name   string // of the manuscript
 
+	key uint64 // by which its repeat is known, or 0; see repeats.go
+
 	job *importer.Request // while it converts
 
 	*permission
@@ -218,6 +222,7 @@ func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
 	allowAnyPage(w)
 	err := cmp.Or(a.authenticate(r), r.checkFlags())
 	if err == nil {
+		r.identify(nil)
 		err = a.handleWithinLimits(route, r)
 	}
 	if (err == nil || err == errNotArchived) && r.Method != http.MethodGet && r.Method != http.MethodHead {
@@ -312,7 +317,12 @@ func (r *request) reply(status int, body any) error {
 }
 
 func (r *request) decode(body any) error {
-	d := json.NewDecoder(r.Body)
+	data, err := io.ReadAll(r.Body)
+	if err != nil {
+		return err
+	}
+	r.identify(data)
+	d := json.NewDecoder(bytes.NewReader(data))
 	d.DisallowUnknownFields()
 	if err := d.Decode(body); err != nil {
 		return fail(http.StatusBadRequest, "the body is not the JSON that openapi.yaml describes: %v", err)

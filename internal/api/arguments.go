@@ -7,9 +7,6 @@ import (
 	"net/http"
 )
 
-// KeyHeader has the sender's own name for a call, by which its repeat is known.
-const KeyHeader = "Idempotency-Key"
-
 // flags are the options of a query that are true or false.
 var flags = []string{"ahead", "all", "ask", "by_cut", "force", "stored_only", "suggest", "with_version"}
 

@@ -76,7 +76,7 @@ func converting(handle func(*API, *request) error) func(*API, *request) error {
 
 // convert runs f in a slot.
 func (a *API) convert(ctx context.Context, r *request, n needs, f func() error) error {
-	r.job = &importer.Request{Name: r.name, Token: r.token, Claims: r.claims, Key: r.Header.Get(KeyHeader)}
+	r.job = &importer.Request{Name: r.name, Token: r.token, Claims: r.claims, Key: r.key}
 	wanted := conversion.Needs{Texts: []string{r.name}, Body: n.body, Versions: n.versions}
 	if r.job.MayUseThreads(auth.Read) {
 		wanted.Texts = append(wanted.Texts, r.name+comments)

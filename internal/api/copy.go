@@ -35,10 +35,20 @@ func (a *API) copyManuscript(r *request) error {
 	if err := a.checkCopy(r, to); err != nil {
 		return err
 	}
+	before, err := a.ledger(r.ctx, to.name)
+	if err != nil {
+		return err
+	}
+	first := before.ReceiptOf(r.key)
+	if err := a.checkOriginal(r, to); first != nil && (err != nil || first.Incarnation != before.Incarnation()) { // either has gone since
+		return r.reply(http.StatusCreated, Copied{[]string{}})
+	} else if err != nil {
+		return err
+	}
 	ctx, cancel := r.outlasting(a.importTimeout())
 	defer cancel()
 	var result Copied
-	err := a.convert(ctx, r, needs{}, func() error {
+	err = a.convert(ctx, r, needs{}, func() error {
 		original, err := a.importer.ReadOriginal(ctx, r.job)
 		if err != nil {
 			return err
@@ -48,7 +58,7 @@ func (a *API) copyManuscript(r *request) error {
 			return err
 		}
 		job := &importer.Request{Name: to.name, Token: a.writersToken(to, to.name+comments), Claims: to.claims, Slot: r.job.Slot, Key: r.job.Key}
-		if job.IsCopied(r.name, made.Ledger) {
+		if made.Ledger.ReceiptOf(r.key) != nil {
 			missing, err := a.claim(ctx, to.name, blocks.Images(original.Text))
 			result.MissingImages = append([]string{}, missing...)
 			return imageError(err)
@@ -82,6 +92,10 @@ func (a *API) checkCopy(from, to *request) error {
 	} else if to.claims.Level(to.name) < auth.Write {
 		return fail(http.StatusForbidden, "this needs write access to %q", to.name)
 	}
+	return nil
+}
+
+func (a *API) checkOriginal(from, to *request) error {
 	if err := a.mustExist(from.ctx, from.name); err != nil || protocol.CheckName(from.name+comments) != nil {
 		return err
 	}

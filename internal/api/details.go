@@ -26,5 +26,10 @@ func (a *API) setDetails(r *request) error {
 	if err := r.decode(&change); err != nil {
 		return err
 	}
-	return r.done(a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error { return v.SetDetails(change) }))
+	return r.done(a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error {
+		if v.Once("") != nil {
+			return nil
+		}
+		return v.SetDetails(change)
+	}))
 }

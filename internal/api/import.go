@@ -74,6 +74,7 @@ func (a *API) importBody(r *request, format *convert.Format, body []byte) error 
 	if err := mayImport(r); err != nil { // the claims are now those that held at the body's end
 		return err
 	}
+	r.identify(body)
 	// It goes on if the caller hangs up, so as to leave no pin.
 	ctx, cancel := r.outlasting(a.importTimeout())
 	defer cancel()

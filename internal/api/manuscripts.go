@@ -224,6 +224,12 @@ func (a *API) cut(r *request) error {
 }
 
 func (a *API) create(r *request) error {
+	if made, err := a.isNoted(r); err != nil {
+		return err
+	} else if made {
+		report, err := a.server.Call(r.ctx, r.name, link.Stat, 0)
+		return a.describe(r, http.StatusCreated, report, err)
+	}
 	claimed, err := a.claimComments(r.ctx, r.name)
 	if err != nil {
 		return err
@@ -234,6 +240,8 @@ func (a *API) create(r *request) error {
 		return fail(http.StatusServiceUnavailable, "%q exists now, but the cluster's answer was lost, so it is not known whether this request made it", r.name)
 	case err == nil && !report.Done && !claimed && !isRevivedComments(r.name, report.Ledger):
 		return fail(http.StatusConflict, "%q exists already; choose another name, or import into it", r.name)
+	case err == nil:
+		_, err = a.noteCall(r.ctx, r, 0)
 	}
 	return a.describe(r, http.StatusCreated, report, err)
 }
@@ -407,6 +415,8 @@ func (a *API) delete(r *request) error {
 	book := targets[len(targets)-1]
 	if err := a.checkErasable(r.ctx, book); err != nil {
 		return err
+	} else if done, err := a.hasDeletedAnother(r); err != nil || done {
+		return r.done(err)
 	}
 	if len(targets) > 1 && manuscriptlog.IncarnationExists(book.incarnation) && !strings.HasSuffix(r.name, comments) {
 		a.noteDeletion(r.ctx, book)
@@ -431,6 +441,23 @@ func (a *API) delete(r *request) error {
 	}
 	r.w.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+// hasDeletedAnother reports whether the request repeats the deletion of an earlier manuscript of its name.
+func (a *API) hasDeletedAnother(r *request) (bool, error) {
+	if r.key == 0 {
+		return false, nil
+	}
+	l, err := a.ledger(r.ctx, r.name)
+	if err != nil {
+		return false, err
+	}
+	var book uint64
+	if l.Exists() {
+		book = l.Book()
+	}
+	meant, err := a.noteCall(r.ctx, r, book)
+	return l.Exists() && meant != book, err
 }
 
 // checkErasable fails if a name has never had a manuscript, since any comments under it are then those of one that is to come.

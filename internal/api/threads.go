@@ -122,7 +122,7 @@ func (a *API) startThread(r *request) error {
 	if err := action.Check(); err != nil {
 		return err
 	}
-	isChosen := body.ID != "" || r.Header.Get(KeyHeader) != ""
+	isChosen := body.ID != "" || r.key != 0
 	return r.posted(action.Thread, a.inTurn(r, action.Thread, func() error {
 		return a.start(r, action, text.Quote{At: body.At, Text: body.Quote}, isChosen)
 	}))
@@ -136,6 +136,8 @@ func (a *API) start(r *request, action threads.Action, words text.Quote, isChose
 		if isChosen { // it may be a repeat, or another's id
 			notes, err := a.importer.ReadNotes(ctx, r.job)
 			if err != nil {
+				return err
+			} else if l, err := a.ledger(ctx, r.name+comments); err != nil || l.ReceiptOf(r.key) != nil {
 				return err
 			} else if plan, err := notes.Plan(action, a.personOf(r)); len(plan.Patch) == 0 {
 				return err
@@ -225,13 +227,19 @@ func (a *API) deleteRemarks(r *request) error {
 			}
 			return nil
 		})
-		for i := 0; i < 2 && err == nil; i++ { // the second takes any reply that was saved while the first was planned
+		if err == nil {
 			err = takeBack()
 		}
 		if err != nil {
 			return err
 		}
-		return a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error { return v.Unhighlight(action.Thread) })
+		return a.annotate(r, r.name, func(ctx context.Context, v *importer.Laptop) error {
+			notes, err := a.importer.ReadNotes(ctx, r.job)
+			if err != nil || notes.Has(action.Thread) { // its id has been used again
+				return err
+			}
+			return v.Unhighlight(action.Thread)
+		})
 	}))
 }
 
@@ -251,6 +259,9 @@ func (a *API) retract(r *request) error {
 		return err
 	}
 	return r.done(a.rewriteComments(r, func(v *importer.Laptop) (delta.Delta, error) {
+		if v.Once(body.Thread) != nil {
+			return nil, nil
+		}
 		plan, err := notes.Read(v.Doc().Text()).Retract(body, false)
 		return plan.Patch, err
 	}))
@@ -279,6 +290,9 @@ func (a *API) planner(r *request, action threads.Action) func(v *importer.Laptop
 	action.Time = time.Now()
 	notes := threads.Notes{Name: r.name + comments, Vouch: a.access.vouchTo(r.token, r.claims)}
 	return func(v *importer.Laptop) (delta.Delta, error) {
+		if v.Once(action.Thread) != nil {
+			return nil, nil
+		}
 		notes.ID = v.Ledger().Book()
 		plan, err := notes.Read(v.Doc().Text()).Plan(action, a.personOf(r))
 		return plan.Patch, err
@@ -319,24 +333,13 @@ func (a *API) addNote(r *request, action threads.Action) error {
 	if err := cmp.Or(action.Check(), a.mustHaveComments(r)); err != nil {
 		return err
 	}
-	var line string
-	var laptop *importer.Laptop
-	err := a.annotate(r, r.name+comments, func(ctx context.Context, v *importer.Laptop) error {
+	return a.annotate(r, r.name+comments, func(ctx context.Context, v *importer.Laptop) error {
 		patch, err := a.planner(r, action)(v)
 		if err != nil {
 			return err
 		}
-		line, laptop = patch.Text(), v
 		return v.Apply(ctx, patch)
 	})
-	if err != nil || line == "" {
-		return err
-	}
-	saved := threads.Notes{Name: r.name + comments, Vouch: a.access.vouchTo(r.token, r.claims)}
-	if why := saved.Read(laptop.Doc().Text()).Crossed(action, line); why != nil {
-		return a.withdraw(r, line, why)
-	}
-	return nil
 }
 
 // takeBack makes an action that deletes.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/importer"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
 )
@@ -33,6 +34,10 @@ func (a *API) uncomment(r *request) error {
 	var result Uncommented
 	err := a.convert(ctx, r, needs{versions: true, turn: true}, func() error {
 		return a.importer.Change(ctx, r.job, func(v *importer.Laptop) error {
+			if first := v.Once(""); first != nil {
+				result = Uncommented{int(first.Deleted), int(first.Length), int(first.Before)}
+				return nil
+			}
 			unwanted, err := a.unwantedComments(ctx, r, v.Doc())
 			result = Uncommented{Removed: min(len(unwanted), uncommentMost), Left: max(len(unwanted)-uncommentMost, 0)}
 			if err != nil || len(unwanted) == 0 {
@@ -41,6 +46,7 @@ func (a *API) uncomment(r *request) error {
 			if result.Before, err = a.importer.KeepBefore(ctx, v, versions.Restore); err != nil {
 				return err
 			}
+			v.Answer(manuscriptlog.Outcome{Deleted: uint64(result.Removed), Length: uint64(result.Left), Before: uint64(result.Before)})
 			_, err = v.MarkUnseen(importer.Removals(unwanted[:result.Removed]))
 			return err
 		})

@@ -212,7 +212,13 @@ func (a *API) changeVersions(r *request, h history, status int, change func(*ver
 	var set *versions.Set
 	err := a.server.VersionsOf(r.name, h.stored.Ledger).Update(r.ctx, func(s *versions.Set) (err error) {
 		set = s
-		v, err = change(s)
+		id, made := s.Call(r.key)
+		if !made {
+			v, err = change(s)
+			s.NoteCall(r.key, uint64(v.ID))
+		} else if v, made = s.Get(int(id)); !made {
+			return fail(http.StatusNotFound, "this was done before, and its version %d has been erased since", id)
+		}
 		return err
 	})
 	switch {
@@ -245,8 +251,13 @@ func (a *API) saveVersion(r *request) error {
 		if err != nil {
 			return err
 		}
+		threads, err := a.threadsOf(r.ctx, r, reading.Reading)
+		if err != nil {
+			return err
+		}
 		v := versions.Version{Reason: versions.Named, Name: name, Author: r.claims.Subject, Time: a.importer.Now()}
 		return a.changeVersions(r, h, http.StatusCreated, func(s *versions.Set) (versions.Version, error) {
+			noteThreads(s, threads)
 			return s.AddFrom(source, v, reading.Pack())
 		})
 	}
@@ -306,7 +317,12 @@ func (a *API) compareVersions(r *request) error {
 		if err != nil {
 			return err
 		}
-		first, err := h.reading(r.job.Slot.Converter(r.Context(), nil), r.PathValue("id"), conversion.ToCompare)
+		var first versions.Ordered
+		if other == Present {
+			first, err = a.toRestore(r.Context(), r, h)
+		} else {
+			first, err = h.reading(r.job.Slot.Converter(r.Context(), nil), r.PathValue("id"), conversion.ToCompare)
+		}
 		if err != nil {
 			return err
 		}
@@ -325,7 +341,7 @@ func (a *API) compareVersions(r *request) error {
 }
 
 func (a *API) restoreVersion(r *request) error {
-	body := Restoring{Version: r.PathValue("id")}
+	body := Restoring{}
 	if err := r.decodeWithoutNull(&body); err != nil {
 		return err
 	}
@@ -342,12 +358,13 @@ func (a *API) restoreAs(r *request, body Restoring) error {
 	defer cancel()
 	var result Restored
 	err := a.convert(ctx, r, needs{versions: true, turn: !body.Discard}, func() (err error) {
-		if r.job.Key != "" { // first, since its version may have gone, and a discard cannot be taken back
+		if r.key != 0 { // first, since its version may have gone, and a discard cannot be taken back
 			ledger, err := a.ledger(ctx, r.name)
 			if err != nil {
 				return err
-			} else if result, err = a.importer.RestoredAlready(ctx, r.job, ledger, body); err != nil || result.Repeated {
-				return err
+			} else if first := ledger.ReceiptOf(r.key); first != nil {
+				result = importer.RestoredBefore(first.Outcome)
+				return nil
 			}
 		}
 		if body.Discard {
@@ -358,7 +375,7 @@ func (a *API) restoreAs(r *request, body Restoring) error {
 		if err != nil {
 			return err
 		}
-		version, err := h.reading(r.job.Slot.Converter(ctx, nil), r.PathValue("id"), conversion.ToCompare)
+		version, err := a.toRestore(ctx, r, h)
 		if err != nil {
 			return err
 		}
@@ -397,18 +414,30 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if err := limits.AccountOf(ctx).MayStore(); err != nil { // or the version would be refused once the text has gone
 		return Restored{}, err
 	}
-	incarnation := h.stored.Ledger.Incarnation()
+	incarnation, err := a.noteCall(ctx, r, h.stored.Ledger.Incarnation())
+	if err == nil && incarnation == h.stored.Ledger.Incarnation() {
+		err = a.discard(ctx, r, incarnation)
+	} else if err == nil && manuscriptlog.NextIncarnation(incarnation) != h.stored.Ledger.Incarnation() {
+		err = fail(http.StatusConflict, "this repeats a call that was broken off, and %q has been emptied again since; make a new call", r.name)
+	}
+	if err != nil {
+		return Restored{}, err
+	}
+	return a.importer.Restore(ctx, r.job, manuscriptlog.NextIncarnation(incarnation), version, body)
+}
+
+func (a *API) discard(ctx context.Context, r *request, incarnation uint64) error {
 	report, err := a.server.Call(ctx, r.name, link.Discard, incarnation)
 	switch {
 	case err != nil:
-		return Restored{}, err
+		return err
 	case !exists(report.Ledger):
-		return Restored{}, r.missing()
+		return r.missing()
 	case !report.Done:
-		return Restored{}, catalog.ErrErased
+		return catalog.ErrErased
 	}
 	r.job.Slot.TooHeavy = nil // that text is gone
-	return a.importer.Restore(ctx, r.job, manuscriptlog.NextIncarnation(incarnation), version, body)
+	return nil
 }
 
 func (a *API) eraseVersion(r *request) error {
@@ -416,11 +445,15 @@ func (a *API) eraseVersion(r *request) error {
 	if err != nil {
 		return err
 	}
+	if _, made := h.set.Call(r.key); made {
+		return r.done(nil)
+	}
 	gone, err := h.version(r.PathValue("id"))
 	if err != nil {
 		return err
 	}
 	err = a.server.Versions(r.name).Update(r.ctx, func(s *versions.Set) error {
+		s.NoteCall(r.key, 0)
 		s.NoteErasure(h.stored.Ledger.Position())
 		return s.Remove(func(v versions.Version) bool { return v.ID == gone.ID })
 	})
@@ -432,6 +465,9 @@ func (a *API) eraseVersion(r *request) error {
 
 // eraseVersions erases those of the manuscript's comments too.
 func (a *API) eraseVersions(r *request) error {
+	if made, err := a.isNoted(r); err != nil || made {
+		return r.done(err)
+	}
 	for _, name := range []string{r.name, r.name + comments} {
 		if protocol.CheckName(name) != nil {
 			continue
@@ -457,6 +493,6 @@ func (a *API) eraseVersions(r *request) error {
 			return err
 		}
 	}
-	r.w.WriteHeader(http.StatusNoContent)
-	return nil
+	_, err := a.noteCall(r.ctx, r, 0) // only now, so that a repeat finishes an erasure that was broken off
+	return r.done(err)
 }

@@ -402,7 +402,9 @@ var restoring = defineStep("restoring", http.StatusConflict, func(w work) (outco
 		return outcome{}, err
 	}
 	change, err := versions.ChangeBack(w.text(1), shown, w.Orders, w.Ignored, choice)
-	if err != nil {
+	if errors.Is(err, versions.ErrTorn) {
+		return outcome{}, problem.New(http.StatusConflict, "nothing was restored, since %v", err)
+	} else if err != nil {
 		return outcome{}, problem.New(http.StatusConflict, "%v, so nothing was restored; compare it again", err)
 	}
 	if len(hidden) > 0 { // which would shift their positions

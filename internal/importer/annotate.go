@@ -10,8 +10,16 @@ import (
 )
 
 // Annotate is Change for comments and anchors. Its edits are those of any laptop with the request's token, and have the same
-// limits. They leave no receipt, so they neither overtake an import nor count as one.
+// limits. They neither overtake an import nor count as one. They have no receipt, unless edit calls Once.
 func (im *Importer) Annotate(ctx context.Context, r *Request, edit func(*Laptop) error) error {
+	for {
+		if err := im.tryAnnotate(ctx, r, edit); !isOvertaken(err) {
+			return err
+		}
+	}
+}
+
+func (im *Importer) tryAnnotate(ctx context.Context, r *Request, edit func(*Laptop) error) error {
 	v, err := im.newLaptop(r, replica.Options{Name: manuscriptlog.Annotator, NoFallback: true})
 	if err != nil {
 		return err
@@ -22,8 +30,8 @@ func (im *Importer) Annotate(ctx context.Context, r *Request, edit func(*Laptop)
 	} else if err := edit(v); err != nil {
 		return err
 	}
-	v.Leave()
-	return v.until(ctx, func(s replica.Status) bool { return s.Left })
+	v.call.Minor = v.call.Topic != 0
+	return im.commit(ctx, v)
 }
 
 // Read returns the request's manuscript, with every edit that has been saved.

@@ -51,11 +51,6 @@ func CheckUnwritten(name string, l *manuscriptlog.Ledger) error {
 	return nil
 }
 
-// IsCopied reports whether the request repeats the copy that has made a manuscript with some ledger.
-func (r *Request) IsCopied(from string, l *manuscriptlog.Ledger) bool {
-	return receiptOf(l, r.call("copy", from, l.Incarnation())) != nil
-}
-
 func refuseTaken(name string) error {
 	return problem.New(http.StatusConflict, "%q exists already; choose another name, or delete it", name)
 }
@@ -100,13 +95,14 @@ func (im *Importer) CopyText(ctx context.Context, r *Request, book *manuscriptlo
 	return im.Change(ctx, r, func(v *Laptop) error {
 		if v.Ledger().Incarnation() != book.Incarnation() {
 			return catalog.ErrErased
-		} else if r.IsCopied(o.name, v.Ledger()) {
+		} else if v.Once("") != nil {
 			return nil
 		} else if err := CheckUnwritten(r.Name, v.Ledger()); err != nil {
 			return err
 		}
 		// Two copies must not both be kept, if a laptop brings back one that a restore has lost.
-		v.receipt = manuscriptlog.Receipt{Stamp: r.call("copy", o.name, book.Incarnation()), File: hashOf("copy")}
+		v.receipt = manuscriptlog.Receipt{Stamp: r.Key, File: hashOf("copy")}
+		v.Answer(manuscriptlog.Outcome{})
 		_, err := v.Act(false, func(by text.Author) ([]text.Edit, error) { return v.Doc().SetDetails(by, o.ledger.Details.List()) })
 		if err != nil {
 			return err

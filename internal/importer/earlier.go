@@ -51,7 +51,7 @@ func (a *attempt) findEarlier(ctx context.Context) error {
 		a.digest = v.Digest
 	}
 	if !a.isOnce() {
-		a.repeats = receiptOf(a.ledger, a.request.call("import", a.hash))
+		a.repeats = a.ledger.ReceiptOf(a.request.Key)
 		return nil
 	}
 	receipts := a.from.receipts(a.ledger)

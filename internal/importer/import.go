@@ -40,7 +40,7 @@ type Result struct {
 	Deleted   int  `json:"deleted"`
 	Formatted int  `json:"formatted"`
 
-	// Repeated means that an earlier call with the same key had replaced the text, and that this one left it alone.
+	// Repeated means that an earlier call with the same key had made the import. The counts are that one's.
 	Repeated bool `json:"repeated,omitempty"`
 
 	// Foreign means that the stamp it was imported under is none that this manuscript is known to have given.
@@ -105,8 +105,16 @@ func (im *Importer) Import(ctx context.Context, r *Request, u Upload, parsed *do
 	if tag := u.IfMatch; tag != "" && !strings.HasPrefix(parsed.Version, tag+".") { // or the file's own stamp says more
 		from = stamp(tag)
 	}
-	if err := im.checkNotDeleted(ctx, r.Name, from); err != nil {
+	l, err := im.ledger(ctx, r.Name)
+	if err != nil {
 		return result, err
+	} else if first := l.ReceiptOf(r.Key); first != nil && first.Incarnation != l.Incarnation() { // that text has been deleted since
+		result.repeat(first.Outcome)
+		result.Version, result.Lost = parsed.Version, parsed.Lost.Lines()
+		return result, nil
+	} else if l.Erased && from != "" && from != anyVersion {
+		return result, refuse(http.StatusPreconditionFailed, problem.Deleted, anyVersion, "to make it again, use --base '*' (If-Match: *)",
+			"%q has been deleted, perhaps since this was exported", r.Name)
 	}
 	var created bool
 	if r.mayWrite() {
@@ -128,7 +136,18 @@ func (im *Importer) Import(ctx context.Context, r *Request, u Upload, parsed *do
 			a.hash = hashOf(a.hash, "suggested")
 		}
 		p, err = a.editText(ctx, v)
-		result = Result{Created: created, Merged: p.merged, Length: v.Doc().Len(), Repeated: !a.isOnce() && a.repeats != nil, Foreign: a.isForeign()}
+		result = Result{Created: created, Merged: p.merged, Length: v.Doc().Len(), Foreign: a.isForeign()}
+		result.Inserted, result.Deleted, result.Formatted = measure(p.patch)
+		if u.Suggest {
+			result.Deleted = suggest.Struck(p.patch)
+			result.Formatted -= result.Deleted
+		}
+		if first := a.ledger.ReceiptOf(r.Key); first != nil {
+			result.repeat(first.Outcome)
+		} else if v.logsAnyway {
+			v.call.Key = r.Key
+			v.Answer(result.outcome())
+		}
 		return err
 	})
 	if err == nil {
@@ -140,26 +159,8 @@ func (im *Importer) Import(ctx context.Context, r *Request, u Upload, parsed *do
 	if err != nil {
 		return Result{}, err
 	}
-	result.Inserted, result.Deleted, result.Formatted = measure(p.patch)
-	if u.Suggest {
-		result.Deleted = suggest.Struck(p.patch)
-		result.Formatted -= result.Deleted
-	}
 	result.Version, result.Comments, result.Lost = string(stampOf(a.stands)), a.file.Exported.Encode(), a.file.Lost.Lines()
 	return result, nil
-}
-
-// checkNotDeleted keeps an old file from making a manuscript that has been deleted.
-func (im *Importer) checkNotDeleted(ctx context.Context, name string, from stamp) error {
-	if from == "" || from == anyVersion {
-		return nil
-	}
-	l, err := im.ledger(ctx, name)
-	if err == nil && l.Erased {
-		return refuse(http.StatusPreconditionFailed, problem.Deleted, anyVersion, "to make it again, use --base '*' (If-Match: *)",
-			"%q has been deleted, perhaps since this was exported", name)
-	}
-	return err
 }
 
 // editText plans the import, stores all that its receipt will vouch for, and makes its edits on a laptop.
@@ -193,14 +194,14 @@ func (a *attempt) editText(ctx context.Context, v *Laptop) (p plan, err error) {
 			}
 		}
 	}
-	logs := a.repeats == nil && (len(p.patch) > 0 || len(a.file.Threads) > 0 || !a.isOnce() && a.request.Key != "")
+	logs := a.repeats == nil && (len(p.patch) > 0 || len(a.file.Threads) > 0 || !a.isOnce() && a.request.Key != 0)
 	if err := a.keepBody(ctx, p, v.ID(), logs); err != nil {
 		return p, err
 	}
 	if err := a.apply(ctx, v, p); err != nil {
 		return p, err
 	}
-	v.receipt, v.logsAnyway = manuscriptlog.Receipt{Stamp: a.request.call("import", a.hash), File: a.hash}, logs
+	v.receipt, v.logsAnyway = manuscriptlog.Receipt{Stamp: a.request.Key, File: a.hash}, logs
 	if a.isOnce() {
 		v.receipt.Stamp = a.from.keyFor(a.ledger, a.Suggest)
 	}

@@ -69,7 +69,7 @@ type Request struct {
 	Token  string
 	Claims auth.Claims
 	Slot   *conversion.Slot
-	Key    string // by which a repeat is known, if the sender has given one
+	Key    uint64 // by which a repeat is known, or 0; see manuscriptlog.Call
 
 	erasures  int   // of all its versions, before the request read the manuscript; see CountErasures
 	uncounted error // why that is not known
@@ -84,10 +84,15 @@ func (im *Importer) Change(ctx context.Context, r *Request, edit func(*Laptop) e
 			if err := r.Slot.Enlarge(ctx); err != nil {
 				return err
 			}
-		} else if why, ok := errors.AsType[*protocol.Refusal](err); !ok || why.Code != protocol.Overtaken {
+		} else if !isOvertaken(err) {
 			return err
 		}
 	}
+}
+
+func isOvertaken(err error) bool {
+	why, ok := errors.AsType[*protocol.Refusal](err)
+	return ok && why.Code == protocol.Overtaken
 }
 
 var errOutgrown = errors.New("the manuscript has grown, and needs a large slot")
@@ -107,8 +112,16 @@ func (im *Importer) tryChange(ctx context.Context, r *Request, edit func(*Laptop
 	if err := edit(v); err != nil {
 		return err
 	}
-	if v.logsAnyway || v.Status().Unsaved > 0 {
+	return im.commit(ctx, v)
+}
+
+// commit saves a laptop's edits, with its receipt if it has one, and has it leave.
+func (im *Importer) commit(ctx context.Context, v *Laptop) error {
+	if v.receipt.Call = v.call; v.receipt != (manuscriptlog.Receipt{}) && (v.logsAnyway || v.Status().Unsaved > 0) {
 		lifetime := max(manuscriptlog.ReceiptLifetime, uint64(im.KeepVersions.Seconds())*31/30) // as versions are prolonged
+		if v.call.Minor && v.call.Key == 0 {                                                    // it matters only to calls that are under way
+			lifetime = 0
+		}
 		v.receipt.Expires = uint64(im.Now().Unix()) + lifetime
 		if err := v.EndImport(v.receipt); err != nil {
 			return problem.New(http.StatusRequestEntityTooLarge, "the change is too large, since %v; change less at a time", err)

@@ -36,6 +36,7 @@ type Laptop struct {
 	reading versions.Reading // what read has last found
 
 	receipt    manuscriptlog.Receipt // that Change logs with its edits
+	call       manuscriptlog.Call    // of that
 	logsAnyway bool                  // even if there are none
 }
 

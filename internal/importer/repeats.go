@@ -1,46 +1,52 @@
 package importer
 
 import (
-	"context"
-	"slices"
-
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
-// A call that replaces text starts from no version, so only its sender can tell its repeat from a second call. It does that with a
-// key. The call's receipt has a hash of that in place of a stamp's.
+// Only its sender can tell the repeat of a call from a second call. It does that with a key. The call's receipt has a hash of
+// that, and what was answered.
 
-// call returns that hash, given all that the call asks for, or 0 if it has no key.
-func (r *Request) call(asked ...any) uint64 {
-	if r.Key == "" {
-		return 0
+// Once makes the laptop's edits those of its request's call. If that has been made, it returns what was answered, and nothing may be
+// edited. Of two calls on one topic, which may be "", the later is planned again once the earlier is saved.
+func (v *Laptop) Once(topic string) (first *manuscriptlog.Outcome) {
+	key := v.request.Key
+	if made := v.Ledger().ReceiptOf(key); made != nil {
+		return &made.Outcome
 	}
-	return hashOf("call", hashOf(r.Claims.Subject), hashOf(r.Key), asked)
-}
-
-// receiptOf returns that of a call, if it has been made.
-func receiptOf(l *manuscriptlog.Ledger, call uint64) *manuscriptlog.Receipt {
-	if i := slices.IndexFunc(l.Receipts, func(r manuscriptlog.Receipt) bool { return r.Stamp == call }); i >= 0 && call != 0 {
-		return &l.Receipts[i]
+	v.call, v.logsAnyway = manuscriptlog.Call{Key: key, Topic: key}, key != 0
+	if topic != "" {
+		v.call.Topic = hashOf(topic)
 	}
 	return nil
 }
 
-// RestoredAlready returns the answer to a repeat of a restore. That is not Repeated if the ledger lacks the restore.
-func (im *Importer) RestoredAlready(ctx context.Context, r *Request, l *manuscriptlog.Ledger, body Restoring) (Restored, error) {
-	receipt := receiptOf(l, body.call(r))
-	if receipt == nil {
-		return Restored{}, nil
+// Answer follows Once, and says what a repeat is to be told.
+func (v *Laptop) Answer(o manuscriptlog.Outcome) {
+	if o.Incarnation = v.Ledger().Incarnation(); v.call.Key != 0 {
+		v.call.Outcome = o
 	}
-	set, err := im.Server.Versions(r.Name).Load(ctx)
-	if err != nil {
-		return Restored{}, err
+}
+
+func (r Restored) outcome() manuscriptlog.Outcome {
+	return manuscriptlog.Outcome{
+		Length: uint64(r.Length), Inserted: uint64(r.Inserted), Deleted: uint64(r.Deleted), Formatted: uint64(r.Formatted), Before: uint64(r.Before),
 	}
-	doc, err := im.Read(ctx, r)
-	if err != nil {
-		return Restored{}, err
-	}
-	file, _ := set.File(receipt.Laptop)
-	before, _ := set.Find(file.Digest)
-	return Restored{Repeated: true, Length: doc.Len(), Before: before.ID}, nil
+}
+
+// RestoredBefore returns the answer to the repeat of a restore.
+func RestoredBefore(o manuscriptlog.Outcome) Restored {
+	return Restored{int(o.Length), int(o.Inserted), int(o.Deleted), int(o.Formatted), int(o.Before), true}
+}
+
+func (r *Result) outcome() manuscriptlog.Outcome {
+	o := Restored{Length: r.Length, Inserted: r.Inserted, Deleted: r.Deleted, Formatted: r.Formatted}.outcome()
+	o.Created, o.Merged = r.Created, r.Merged
+	return o
+}
+
+// repeat makes the result that of an import's repeat.
+func (r *Result) repeat(o manuscriptlog.Outcome) {
+	r.Length, r.Inserted, r.Deleted, r.Formatted = int(o.Length), int(o.Inserted), int(o.Deleted), int(o.Formatted)
+	r.Created, r.Merged, r.Repeated = o.Created, o.Merged, true
 }

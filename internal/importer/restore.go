@@ -2,7 +2,6 @@ package importer
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 
 	"github.com/stetsync/stet/internal/catalog"
@@ -16,17 +15,11 @@ import (
 // Restoring is a request to restore a version, or a part of it.
 type Restoring struct {
 	versions.Choice
-	Version string `json:"-"` // its ID
 
 	// Discard throws the present text away unread, for a manuscript that is stuck. It needs admin access.
 	// It is off because that text is lost, so set it for nothing else. The gain was not measured. See
 	// journal/limits.md.
 	Discard bool `json:"discard,omitempty"`
-}
-
-func (body Restoring) call(r *Request) uint64 {
-	asked, _ := json.Marshal(body)
-	return r.call("restore", body.Version, string(asked))
 }
 
 // Restored says what restoring did, in characters.
@@ -37,7 +30,7 @@ type Restored struct {
 	Formatted int `json:"formatted"`
 	// Before is the ID of a version from just before. Restoring that one takes this back.
 	Before int `json:"before,omitempty"`
-	// Repeated means that an earlier call with the same key had done it, and that this one did nothing.
+	// Repeated means that an earlier call with the same key had done it. The rest is that one's answer.
 	Repeated bool `json:"repeated,omitempty"`
 }
 
@@ -48,9 +41,11 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 		if v.Ledger().Incarnation() != incarnation {
 			return catalog.ErrErased
 		}
-		if result, err = im.RestoredAlready(ctx, r, v.Ledger(), body); err != nil || result.Repeated {
-			return err
+		if first := v.Once(""); first != nil {
+			result = RestoredBefore(*first)
+			return nil
 		}
+		result = Restored{}
 		present, err := v.read()
 		if err != nil {
 			return err
@@ -66,12 +61,7 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 			}
 		}
 		if len(patch) > 0 || !slices.Equal(v.reading.Long, version.Long) {
-			reading := v.reading.Pack()
-			var files []versions.File
-			if r.Key != "" { // by which a repeat finds this version
-				files = append(files, versions.File{ID: v.ID(), Digest: reading.Digest()})
-			}
-			before, err := im.keepVersion(ctx, r, versions.Restore, reading, v.source(), files...)
+			before, err := im.keepVersion(ctx, r, versions.Restore, v.reading.Pack(), v.source())
 			if err != nil {
 				return err
 			}
@@ -82,7 +72,8 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 		}
 		result.Length = v.Doc().Len()
 		result.Inserted, result.Deleted, result.Formatted = measure(patch)
-		v.receipt, v.logsAnyway = manuscriptlog.Receipt{Stamp: body.call(r), File: hashOf(version.Text.Digest())}, r.Key != ""
+		v.receipt = manuscriptlog.Receipt{Stamp: r.Key, File: hashOf(version.Text.Digest())}
+		v.Answer(result.outcome())
 		return v.restoreLongMarks(c, version.Reading, body)
 	})
 	return result, err

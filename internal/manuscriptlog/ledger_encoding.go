@@ -88,7 +88,7 @@ func (c *ledgerCodec) ledger(l *Ledger) {
 	plain(c, &l.Erasures)
 	offset(c, &l.Edited, NoCut)
 	plain(c, &l.Window.Edits, &l.Window.Typed, &l.Window.Deleted, &l.Window.Marks, &l.Window.Weight)
-	hasImports, hides, shelves := l.Imports > 0, l.Hiding != Hiding{}, l.Shelving != Shelving{}
+	hasImports, hides, shelves := l.Imports > 0 || l.MinorCalls > 0, l.Hiding != Hiding{}, l.Shelving != Shelving{}
 	hasDetails := l.Details != nil
 	c.flags(&l.Erased, &l.Recovery.Open, &hasImports, &hides, &shelves, &l.Loose, &hasDetails)
 	if hasDetails {

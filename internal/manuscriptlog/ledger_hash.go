@@ -58,18 +58,18 @@ func (h *Hasher) Hash(l *Ledger) LedgerHash {
 			h.blocks[i] = space.sum(func(c *ledgerCodec) { rows(c, &block, membersPerBlock, c.member) })
 		}
 	}
-	if len(l.Receipts) > 0 && h.receipts == (LedgerHash{}) {
+	if l.hasReceipts() && h.receipts == (LedgerHash{}) {
 		h.receipts = space.sum(func(c *ledgerCodec) { c.receipts(l) })
 	}
 	rest := &space.rest
 	*rest = *l
-	rest.Members, rest.Receipts, rest.Details = nil, nil, nil
+	rest.Members, rest.Receipts, rest.minor, rest.Details = nil, nil, nil, nil
 	return space.sum(func(c *ledgerCodec) {
 		c.ledger(rest)
 		if l.Details != nil {
 			c.out[0].Bytes(l.Details.Sum()) // with its length, so that it cannot pass for one of the others
 		}
-		if len(l.Receipts) > 0 {
+		if l.hasReceipts() {
 			c.out[0].Raw(h.receipts[:])
 		}
 		for i := range h.blocks {

@@ -1,6 +1,10 @@
 package manuscriptlog
 
-import "github.com/stetsync/stet/text"
+import (
+	"unicode/utf8"
+
+	"github.com/stetsync/stet/text"
+)
 
 // A cut holds the old text, the new one, and that again as it is loaded back, with their garbage.
 const (
@@ -107,4 +111,14 @@ func (a Archive) start() (ledger *Ledger, encoded []byte, err error) {
 		return NewLedger(), nil, nil
 	}
 	return SplitSnapshot(a.Snapshot)
+}
+
+// LeastLength returns how many characters the snapshot's text has at least, without loading it.
+func (a Archive) LeastLength() (int, error) {
+	ledger, encoded, err := a.start()
+	if err != nil || encoded == nil || ledger.Window.Edits > 0 { // only a cut leaves no hidden text among the bytes
+		return 0, err
+	}
+	size, err := text.FootprintOf(encoded)
+	return int(size.Text / utf8.UTFMax), err
 }

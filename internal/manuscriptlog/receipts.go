@@ -18,6 +18,8 @@ type Receipt struct {
 	Expires uint64 // in Unix seconds; the first cut after that may forget the receipt
 
 	Harmless bool // if a restore has it made twice, as with comments, which are read once however often they are there
+
+	Call
 }
 
 // PartOfAFile is the File of an import that a laptop's fallback brings back. That adds its words, but makes none of its deletions.
@@ -99,7 +101,9 @@ func (l *Ledger) HasImportOfRelease1() bool {
 // addReceipts skips those that it has, since two laptops may bring one import back after a restore.
 func (l *Ledger) addReceipts(receipts []Receipt) {
 	for _, r := range receipts {
-		if !l.HasReceipt(r.Laptop) {
+		if r.Minor {
+			l.addMinor(r)
+		} else if !l.HasReceipt(r.Laptop) {
 			l.Imports++
 			l.Receipts = lastOf(append(l.Receipts, r), MaxReceipts)
 		}
@@ -108,11 +112,13 @@ func (l *Ledger) addReceipts(receipts []Receipt) {
 
 // forgetReceipts drops only the oldest, so that Forgotten says which are gone.
 func (l *Ledger) forgetReceipts(now uint64) {
-	for len(l.Receipts) > 0 && l.Receipts[0].Expires <= now {
-		l.Receipts = l.Receipts[1:]
-	}
-	if len(l.Receipts) == 0 {
-		l.Receipts = nil
+	for _, list := range []*[]Receipt{&l.Receipts, &l.minor} {
+		for len(*list) > 0 && (*list)[0].Expires <= now {
+			*list = (*list)[1:]
+		}
+		if len(*list) == 0 {
+			*list = nil
+		}
 	}
 }
 
@@ -124,7 +130,9 @@ func (r *Receipt) write(w *wire.Writer) {
 	w.Fixed(r.Stamp)
 	w.Fixed(r.File)
 	w.Uint(r.Expires)
-	w.Bool(r.Harmless)
+	if w.Flags(r.Harmless, r.Call != Call{}); r.Call != (Call{}) {
+		r.Call.write(w)
+	}
 }
 
 func (e *Entry) writeKind(w *wire.Writer) {
@@ -146,7 +154,11 @@ func (e *Entry) readKind(r *wire.Reader) {
 	r.Require(e.Kind < kinds)
 	if first&withReceipts != 0 {
 		e.Receipts = wire.List(r, func() Receipt {
-			return Receipt{Laptop: r.Fixed(), Stamp: r.Fixed(), File: r.Fixed(), Expires: r.Uint(), Harmless: r.Bool()}
+			receipt, hasCall := Receipt{Laptop: r.Fixed(), Stamp: r.Fixed(), File: r.Fixed(), Expires: r.Uint()}, false
+			if r.Flags(&receipt.Harmless, &hasCall); hasCall {
+				receipt.Call.read(r)
+			}
+			return receipt
 		})
 		r.Require(len(e.Receipts) > 0)
 	}
@@ -154,13 +166,25 @@ func (e *Entry) readKind(r *wire.Reader) {
 
 // receipts describes their part of a ledger's format.
 func (c *ledgerCodec) receipts(l *Ledger) {
-	plain(c, &l.Imports)
+	first := l.Imports // or 0, if the minor ones come before
+	if l.MinorCalls > 0 {
+		first = 0
+	}
+	if plain(c, &first); first == 0 {
+		c.minor(l)
+		plain(c, &l.Imports)
+	} else if !c.writing() {
+		l.Imports = first
+	}
 	rows(c, &l.Receipts, MaxReceipts, func(r, before *Receipt) {
 		c.random(&r.Laptop, 8)
 		c.random(&r.Stamp, 8)
 		c.random(&r.File, 8)
 		offset(c, &r.Expires, before.Expires)
-		c.flags(&r.Harmless)
+		hasCall := r.Call != Call{}
+		if c.flags(&r.Harmless, &hasCall); hasCall {
+			c.call(&r.Call)
+		}
 	})
-	c.require(0 < l.Imports && l.Imports <= MaxNumber && uint64(len(l.Receipts)) <= l.Imports)
+	c.require(l.Imports <= MaxNumber && uint64(len(l.Receipts)) <= l.Imports)
 }

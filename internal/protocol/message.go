@@ -176,6 +176,8 @@ type Push struct {
 	Whole bool
 	// Imports is sent if the entry has a receipt. The push is refused as Overtaken unless Ledger.Imports is still that.
 	Imports uint64
+	// MinorCalls is sent if that has a Topic. It is likewise refused if a later one has the same.
+	MinorCalls uint64
 }
 
 // Encode returns the message.
@@ -194,7 +196,9 @@ func (p *Push) Encode() []byte {
 	}
 	p.Entry.Write(&w)
 	if len(p.Entry.Receipts) > 0 {
-		w.Uint(p.Imports)
+		if w.Uint(p.Imports); p.Entry.Receipts[0].Topic != 0 {
+			w.Uint(p.MinorCalls)
+		}
 	}
 	return w
 }
@@ -215,8 +219,10 @@ func IsLeave(msg []byte) bool {
 func (p *Push) Decode(msg []byte) error {
 	r := p.decodeHead(msg)
 	p.Entry.Read(&r)
-	if p.Imports = 0; len(p.Entry.Receipts) > 0 {
-		p.Imports = r.Uint()
+	if p.Imports, p.MinorCalls = 0, 0; len(p.Entry.Receipts) > 0 {
+		if p.Imports = r.Uint(); p.Entry.Receipts[0].Topic != 0 {
+			p.MinorCalls = r.Uint()
+		}
 	}
 	r.Require(p.Entry.Items() > 0 && p.Number > 0 && p.Entry.Replica != 0)
 	return r.Done()

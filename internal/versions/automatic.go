@@ -153,7 +153,7 @@ func (k keeper) search() (found *search, due []moment, err error) {
 		known, err = k.log.Load(ctx)
 		return err
 	})
-	if errors.Is(err, errUndecodable) && len(found.moments) == 0 {
+	if errors.Is(err, ErrDamaged) && len(found.moments) == 0 {
 		return new(search), nil, nil // damaged versions must not stop every cut that follows a correction
 	}
 	if err == nil {
@@ -284,7 +284,10 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 		return nil, err
 	}
 	if len(a.Snapshot) > 0 {
-		s.start = &startLength{cut: ledger.Newest().Cut}
+		s.start = new(startLength)
+		if s.start.length, err = a.LeastLength(); err != nil {
+			return nil, err
+		}
 	}
 	f := newFinder(0, ledger.Members)
 	var moments, runs int // that were found up to the last adoption; the entries that it logs again do not precede those
@@ -304,9 +307,6 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 		}
 		switch e.Kind {
 		case manuscriptlog.Edits:
-			if len(a.Snapshot) > quickToLoad {
-				s.start.observe(e.Edits)
-			}
 			f.entry(index, e.Member, e.Edits)
 		case manuscriptlog.Fallback:
 			id, relogged := momentID(e.Replica, index, 0), momentID(fallbackNote, e.Replica, ledger.Members[e.Member].Count, 0)
@@ -414,24 +414,11 @@ func momentID(parts ...uint64) uint64 {
 }
 
 // A startLength is what is known of the length of the text at the start of an archive. Loading a book's snapshot to
-// find out would slow every cut. But an edit that names character number 90,000 shows that the book has at least
-// that many, which is enough to tell that deleting a sentence did not take half of it.
-//
-// Hidden characters have numbers too, and may be most of a short text's. So a snapshot that is quick to load is not guessed at.
+// find out would slow every cut. But the snapshot counts its bytes, which is enough to tell that deleting a sentence did not take
+// half of it.
 type startLength struct {
 	length int // a lower bound, unless it is exact
 	exact  bool
-	cut    uint32 // whose numbering that is
-}
-
-const quickToLoad = 16 << 10 // bytes
-
-func (s *startLength) observe(edits []text.Edit) {
-	for i := range edits {
-		if e := &edits[i]; !s.exact && e.Stamp.Cut == s.cut {
-			s.length = max(s.length, int(e.At.Number))
-		}
-	}
 }
 
 func (s *startLength) makeExact(a manuscriptlog.Archive) error {

@@ -12,7 +12,7 @@ import (
 
 // NoteDiscard ends the judging of versions by their Origin, for good. Damaged versions are never judged.
 func (l Log) NoteDiscard(ctx context.Context) error {
-	if _, err := l.Load(ctx); errors.Is(err, errUndecodable) {
+	if _, err := l.Load(ctx); errors.Is(err, ErrDamaged) {
 		return nil
 	}
 	return l.Update(ctx, func(s *Set) error {

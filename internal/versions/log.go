@@ -224,12 +224,13 @@ func (l Log) Load(ctx context.Context) (*Set, error) {
 	}
 	s, _, err := decodeLog(records)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errUndecodable, err)
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return s, nil
 }
 
-var errUndecodable = errors.New("the versions are damaged")
+// ErrDamaged means that the versions cannot be decoded.
+var ErrDamaged = errors.New("the versions are damaged")
 
 // Update changes the versions, and returns once the change is saved. If another server changes them first, it calls
 // change again. If nothing changes, it writes nothing.
@@ -241,7 +242,7 @@ func (l Log) Update(ctx context.Context, change func(*Set) error) error {
 		}
 		s, leftovers, err := decodeLog(records)
 		if err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		if err := l.compute(func() error { return change(s) }); err != nil {
 			return err

@@ -173,7 +173,7 @@ function Comparison(props: ComparisonProps) {
     setBusy(true);
     const body = { changes: chosen?.filter((change) => !isOnlyComments(change)).map(({ id }) => id), ...passage };
     const restoring = call(props, "POST", `/${version.id}/restore`, body).catch((error) => {
-      if (error.cause !== 409 || !chosen) throw error;
+      if (error.cause !== 409 || !chosen || !error.message.endsWith("compare it again")) throw error;
       throw new Error("Nothing was restored, since that text has changed meanwhile. The comparison now shows how.");
     });
     await act(

@@ -34,6 +34,8 @@ export interface ImportResult {
   formatted: number;
   /** Others had changed the manuscript since the file's version. */
   merged: boolean;
+  /** An earlier try, which got no answer, had done it. The numbers are that one's. */
+  repeated?: boolean;
   /** The `base` for importing the same file after further changes. */
   version: string;
   /** What could not be kept or suggested. Show it to somebody. */

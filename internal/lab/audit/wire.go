@@ -111,7 +111,12 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 		e.Kind -= 128
 		e.Receipts = list(r, func() uint64 {
 			laptop := r.fixed()
-			_, _, _, _ = r.fixed(), r.fixed(), r.uint(), r.byte()
+			if _, _, _, flags := r.fixed(), r.fixed(), r.uint(), r.byte(); flags&2 != 0 {
+				_, _, _ = r.fixed(), r.fixed(), r.byte()
+				for range 6 {
+					r.uint()
+				}
+			}
 			return laptop
 		})
 	}
