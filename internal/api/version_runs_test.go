@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"testing"
@@ -79,5 +80,28 @@ func TestDeletionsAddUpOverRestartsAndErasures(t *testing.T) {
 				n.cut()
 			}
 		})
+	}
+}
+
+// A cut goes on numbering hidden text, and here the snapshot is large too.
+func TestWipingAShortTextWithALongPastLeavesAVersion(t *testing.T) {
+	const poem = "A short poem, which is all that is left of the book."
+	n := newVersionedNovel(t, strings.Repeat(pageOfText("past"), 5))
+	var address strings.Builder
+	for range 150 {
+		address.WriteString(rand.Text())
+	}
+	past := n.doc.Len()
+	n.saved(n.doc.Insert(past, poem))
+	for i := range 10 {
+		n.saved(n.doc.Mark(past+2*i, 1, delta.Attribute{Type: "link", Value: delta.Quote(strings.Map(func(r rune) rune { return r + rune(i) }, address.String()))}))
+	}
+	n.saved(n.doc.Delete(0, past))
+	n.cut()
+	n.Do(204, n.Admin, "DELETE", "manuscripts/book/versions", "")
+	n.saved(n.doc.Insert(len(poem), "!"))
+	n.saved(n.doc.Delete(0, len(poem)+1))
+	if list := apitest.JSON[api.Versions](n.Do(200, n.Admin, "GET", "manuscripts/book/versions", "")).Versions; len(list) != 1 {
+		t.Errorf("the versions are %v", list)
 	}
 }

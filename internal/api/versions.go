@@ -202,8 +202,8 @@ func (r *request) versionName() (string, error) {
 	return name, nil
 }
 
-// changeVersions makes a change that yields one version, and answers with that.
-func (a *API) changeVersions(r *request, h history, status int, change func(*versions.Set) (versions.Version, error)) error {
+// changeVersions makes a change that names one version, and answers with that.
+func (a *API) changeVersions(r *request, h history, name string, status int, change func(*versions.Set) (versions.Version, error)) error {
 	account := limits.AccountOf(r.ctx)
 	if err := account.MayStore(); err != nil {
 		return err
@@ -230,6 +230,7 @@ func (a *API) changeVersions(r *request, h history, status int, change func(*ver
 		return err
 	}
 	account.Store(v.Bytes())
+	v.Name = name // as a repeat was first told
 	return r.reply(status, describeVersion(v, set.Editors(time.Now())[v.ID]))
 }
 
@@ -256,7 +257,7 @@ func (a *API) saveVersion(r *request) error {
 			return err
 		}
 		v := versions.Version{Reason: versions.Named, Name: name, Author: r.claims.Subject, Time: a.importer.Now()}
-		return a.changeVersions(r, h, http.StatusCreated, func(s *versions.Set) (versions.Version, error) {
+		return a.changeVersions(r, h, name, http.StatusCreated, func(s *versions.Set) (versions.Version, error) {
 			noteThreads(s, threads)
 			return s.AddFrom(source, v, reading.Pack())
 		})
@@ -282,7 +283,7 @@ func (a *API) nameVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		return a.changeVersions(r, h, http.StatusOK, func(s *versions.Set) (versions.Version, error) { return s.SetName(v.ID, name) })
+		return a.changeVersions(r, h, name, http.StatusOK, func(s *versions.Set) (versions.Version, error) { return s.SetName(v.ID, name) })
 	})
 }
 

@@ -76,6 +76,35 @@ test("a paste from Word has the characters that Word shows", async () => {
   await shows(a, "body", /has lost: hidden text/);
 });
 
+test("a paste from a web page has what the page showed", async () => {
+  const [a] = await begin("page", "Size:", ann);
+  await select(a, "Size:", true);
+  await paste(
+    a,
+    `<style>#on{display:inline} b{display:none}</style><span style="visibility:hidden">no<i style="visibility:visible">5</i></span>` +
+      `<span style="font-family:Symbol,serif">×</span><b id="on">3</b><span style="font-family:Symbol">µ</span>m`,
+  );
+  await reads(a, "Size:5×3µm");
+});
+
+test("restoring one end of a suggested move puts the text back", async () => {
+  const text = "Alpha. Two blue owls sat. Beta.\nMiddle one stays.\nDelta is last.";
+  const [a] = await begin("suggested", text, ann);
+  await keep("suggested");
+  await press(a, "Suggest");
+  await select(a, " Two blue owls sat.");
+  await a.keyboard.press("Control+x");
+  await select(a, "last.", true);
+  await a.keyboard.press("Control+v");
+  await eventually(async () => assert.match(await server.api("GET", "suggested", "/content"), /last\..*owls/));
+  await compare(a);
+  await shows(a, ".changes article", /These 2 places changed together/);
+  const { changes } = JSON.parse(await server.api("GET", "suggested", "/versions/1/changes"));
+  await server.api("POST", "suggested", "/versions/1/restore", JSON.stringify({ changes: [changes[1].id] }));
+  await reads(a, text);
+  assert.doesNotMatch(await server.api("GET", "suggested", "/content?format=delta"), /deletion/);
+});
+
 test("a file from LibreOffice merges with a change to its last note, and with a comment on its own change", async () => {
   const a = await openWithNotes("merged");
   const file = await server.api("GET", "merged", "/content?format=markdown&with_version=true");

@@ -79,6 +79,17 @@ func contentOf(note *blocks.Node) string {
 	return content.String()
 }
 
+// isStruck reports whether the deletion of all of a node's words is suggested.
+func isStruck(node *blocks.Node) bool {
+	for n := range node.All() {
+		isWords := strings.TrimSpace(n.Text) != "" || n.Type == "footnoteReference"
+		if isWords && !slices.ContainsFunc(n.Marks, func(m blocks.Mark) bool { return m.Type == "deletion" }) {
+			return false
+		}
+	}
+	return true
+}
+
 // Join makes them one again in a tree that has the export's ids. That has the content of whichever was changed. Those that were
 // reworded differently stay apart.
 func (r RepeatedNotes) Join(tree *blocks.Node) {
@@ -86,6 +97,17 @@ func (r RepeatedNotes) Join(tree *blocks.Node) {
 		return
 	}
 	kept, changed, renamed := map[string]*blocks.Node{}, map[string]bool{}, map[string]string{}
+	stands, struck := map[string]bool{}, map[string]bool{}
+	for n := range tree.All() {
+		if n.Type == "footnoteReference" && isStruck(n) {
+			struck[n.Attrs.String("id")] = true
+		}
+	}
+	for _, note := range tree.Content {
+		if id := note.Attrs.String("id"); note.Type == "footnote" && !struck[id] {
+			stands[cmp.Or(r.original[id], id)] = true
+		}
+	}
 	tree.Content = slices.DeleteFunc(tree.Content, func(note *blocks.Node) bool {
 		if note.Type != "footnote" {
 			return false
@@ -93,6 +115,7 @@ func (r RepeatedNotes) Join(tree *blocks.Node) {
 		id := note.Attrs.String("id")
 		original, differs := cmp.Or(r.original[id], id), contentOf(note) != r.exported[id]
 		switch first := kept[original]; {
+		case differs && stands[original] && struck[id] && isStruck(note): // as Word does with its reference
 		case first == nil:
 			kept[original], changed[original], renamed[id] = note, differs, original
 			return false

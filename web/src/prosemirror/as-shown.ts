@@ -26,7 +26,11 @@ export function asShown(html: string): { html: string; lost: string[] } {
   // A template keeps rows and cells that have no table, as a paste may.
   const page = document.createElement("template");
   page.innerHTML = html;
-  const rules = [...page.content.querySelectorAll("style")].flatMap(({ textContent }) => {
+  // A browser has applied a page's sheets to what it copies, and shows "×" and "µ" as themselves in any font.
+  const isFromOffice = /schemas-microsoft-com:office|class="?Mso|<meta[^>]*(Word|Excel|Office)|[;"']\s*mso-/i.test(
+    html,
+  );
+  const rules = [...(isFromOffice ? page.content.querySelectorAll("style") : [])].flatMap(({ textContent }) => {
     const sheet = new CSSStyleSheet();
     sheet.replaceSync(textContent);
     return [...sheet.cssRules].filter((rule) => rule instanceof CSSStyleRule);
@@ -37,31 +41,36 @@ export function asShown(html: string): { html: string; lost: string[] } {
   const inFont = (font: string, char: string) => {
     const written = char.charCodeAt(0);
     const code = written >> 8 === symbolArea >> 8 ? written - symbolArea : written;
+    if (!isFromOffice && written > 0x7e && code === written) return char;
     if (code <= 0x20 || code === 0xa0 || code > 0xff) return String.fromCharCode(code);
     const shown = symbolFonts[font].map(([first, chars]) => [...chars][code - first]).find(Boolean);
     if (!shown) lost.add("symbols of a special font");
     return shown ?? String.fromCharCode(symbolArea + code); // which nobody reads as a letter
   };
-  const visit = (node: Node, font: string) => {
-    if (node instanceof Text && Object.hasOwn(symbolFonts, font)) {
+  const drop = (node: ChildNode) => {
+    lost.add("hidden text");
+    changed = true;
+    node.remove();
+  };
+  const visit = (node: Node, font: string, visibility: string) => {
+    if (node instanceof Text && visibility === "hidden" && node.data.trim()) {
+      return drop(node);
+    } else if (node instanceof Text && Object.hasOwn(symbolFonts, font)) {
       node.data = node.data.replace(/[^]/g, (char) => inFont(font, char));
       changed = true;
     } else if (node instanceof HTMLElement) {
       const styles = [...rules.filter((rule) => node.matches(rule.selectorText)), node].map(({ style }) => style);
       const valueOf = (property: string) => styles.map((style) => style.getPropertyValue(property)).findLast(Boolean);
       const display = valueOf("display") ?? (node.hidden === true ? "none" : "");
-      const isHidden = display === "none" || valueOf("visibility") === "hidden";
-      if ((isHidden || /mso-hide:\s*all/.test(node.getAttribute("style") ?? "")) && node.textContent.trim()) {
-        lost.add("hidden text");
-        changed = true;
-        return node.remove();
-      }
+      const isHidden = display === "none" || /mso-hide:\s*all/.test(node.getAttribute("style") ?? "");
+      if (isHidden && node.textContent.trim()) return drop(node);
+      visibility = valueOf("visibility")?.replace("inherit", visibility) ?? visibility;
       const family = valueOf("font-family") ?? node.getAttribute("face");
       if (family && family !== "inherit") font = family.split(",")[0].replace(/["']/g, "").trim().toLowerCase();
     }
-    for (const child of [...node.childNodes]) visit(child, font);
+    for (const child of [...node.childNodes]) visit(child, font, visibility);
   };
   // What an editor has copied is content, even where its schema draws it as hidden.
-  if (!page.content.querySelector("[data-pm-slice]")) visit(page.content, "");
+  if (!page.content.querySelector("[data-pm-slice]")) visit(page.content, "", "visible");
   return { html: changed ? page.innerHTML : html, lost: [...lost] };
 }
