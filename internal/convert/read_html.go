@@ -84,6 +84,7 @@ type scope struct {
 	marks   []blocks.Mark
 	space   *regexp.Regexp // nil if spaces are kept
 	font    string         // if it is one of symbols
+	apart   *html.Node     // an element whose children are laid out side by side
 	inCode  bool
 	inQuote bool // within an odd number of <q>
 	inEnd   bool // within the list of footnotes
@@ -147,8 +148,12 @@ func (r *htmlReader) walk(n *html.Node, in scope) {
 			return
 		}
 		breakLine := func() {
-			if ownLines && r.open != nil {
+			switch {
+			case !ownLines || r.open == nil:
+			case !in.inCode:
 				r.held = &blocks.Node{Type: "hardBreak"}
+			case len(r.open.Content) > 0 && !strings.HasSuffix(r.open.Content[len(r.open.Content)-1].Text, "\n"):
+				r.held = blocks.Text("\n")
 			}
 		}
 		breakLine()
@@ -212,6 +217,9 @@ func (r *htmlReader) span(n *html.Node, in scope) {
 
 func (r *htmlReader) walkChildren(n *html.Node, in scope) {
 	for child := range n.ChildNodes() {
+		if in.apart == n && r.open != nil && r.held == nil {
+			r.held = blocks.Text(" ", in.marks...)
+		}
 		r.walk(child, in)
 	}
 }
@@ -242,17 +250,20 @@ func isBacklink(n *html.Node) bool {
 
 // holdsPhrase reports whether a link to or from a footnote is on some words of the text, and not only on a number or sign.
 func holdsPhrase(link *html.Node) bool {
-	words := 0
+	var letters []rune
 	for n := range link.Descendants() {
-		if n.Type == html.TextNode {
-			words += len(slices.DeleteFunc(strings.Fields(n.Data), func(s string) bool { return !strings.ContainsFunc(s, unicode.IsLetter) }))
-		}
-		if words > 1 {
-			return true
+		for _, r := range n.Data {
+			if n.Type == html.TextNode && unicode.IsLetter(r) {
+				if letters = append(letters, r); len(letters) > len("ccclxxxviii") {
+					return true
+				}
+			}
 		}
 	}
-	return false
+	return !lettersOfANumber.MatchString(string(letters)) && !(isBacklink(link) && strings.EqualFold(string(letters), "back"))
 }
+
+var lettersOfANumber = regexp.MustCompile(`^([a-zA-Z]|fn|c{0,3}(xc|xl|l?x{0,3})(ix|iv|v?i{0,3})|[IVXLC]+)$`)
 
 // inlineNode reads an element that is a break, an image or the like, and reports whether it was.
 func (r *htmlReader) inlineNode(n *html.Node, in scope) bool {
@@ -357,7 +368,7 @@ func (r *htmlReader) structure(n *html.Node, in scope) bool {
 		r.codeBlock(n, node("codeBlock", ""), in)
 	case tag == "hr":
 		r.block(n, node("horizontalRule", ""), in)
-	case (tag == "ul" || tag == "ol") && !in.inEnd:
+	case (tag == "ul" || tag == "ol") && !(in.inEnd && r.holdsNotes(n)):
 		r.list(n, in)
 	case tag == "li" && in.block == nil && listTypes[in.parent.Type]:
 		r.item(n, in)
@@ -380,6 +391,31 @@ func (r *htmlReader) structure(n *html.Node, in scope) bool {
 		return false
 	}
 	return true
+}
+
+// holdsNotes reports whether any of a list's items is a footnote, and lists it if not all are.
+func (r *htmlReader) holdsNotes(list *html.Node) (some bool) {
+	all := true
+	for item := range list.ChildNodes() {
+		isNote := false
+		for n := item; n != nil && !isNote; n = firstElement(n) {
+			isNote = r.noteTargets[attribute(n, "id")] || attribute(n, dataNote) != ""
+		}
+		some, all = some || isNote, all && (isNote || item.Type != html.ElementNode)
+	}
+	if some && !all {
+		r.Lost.Add("notes that nothing refers to became paragraphs, without their numbers")
+	}
+	return some
+}
+
+func firstElement(parent *html.Node) *html.Node {
+	for n := range parent.ChildNodes() {
+		if n.Type == html.ElementNode {
+			return n
+		}
+	}
+	return nil
 }
 
 func aligned(block *blocks.Node, side string) *blocks.Node {
@@ -568,6 +604,9 @@ func (r *htmlReader) text(s string, in scope) {
 	switch {
 	case s == "":
 	case in.inCode:
+		if s[0] == '\n' && r.held != nil && r.held.Text == "\n" {
+			r.held = nil
+		}
 		r.add(blocks.Text(s, in.marks...), in)
 	case r.open == nil && in.block == nil && strings.Trim(s, " \t\n\r\f") == "": // between blocks
 	case in.space == nil:

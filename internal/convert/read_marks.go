@@ -16,6 +16,8 @@ var markOfTag = map[string]string{
 	"sup": "superscript", "sub": "subscript",
 }
 
+const lostInCode = "formats and links within preformatted text were left out"
+
 // marked returns the scope inside an inline element.
 func (r *htmlReader) marked(n *html.Node, in scope) scope {
 	typ := markOfTag[n.Data]
@@ -26,7 +28,7 @@ func (r *htmlReader) marked(n *html.Node, in scope) scope {
 		return in
 	case in.inCode:
 		if address := attribute(n, "href"); typ != "" && typ != "code" || address != "" && address[0] != '#' {
-			r.Lost.Add("formats and links within preformatted text were left out")
+			r.Lost.Add(lostInCode)
 		}
 		return in
 	case attribute(n, "data-comment") != "":
@@ -42,7 +44,8 @@ func (r *htmlReader) marked(n *html.Node, in scope) scope {
 	case n.Data == "mark" || n.Data == "font":
 		r.Lost.Add(document.LostLooks)
 	}
-	if typ == "" || lookOf(attribute(n, "style"), isOwnStyle).turnsOff(typ) {
+	// A page may show deleted words in red, in place of a line. They are deleted all the same.
+	if typ == "" || n.Data != "del" && lookOf(attribute(n, "style"), isOwnStyle).turnsOff(typ) {
 		return in
 	}
 	mark := blocks.Mark{Type: typ, Attrs: readAttrs(n, typ)}

@@ -45,6 +45,7 @@ var (
 	}
 	keepsSpaces = regexp.MustCompile(`^white-space:(pre|break-spaces)`)
 	startsLine  = regexp.MustCompile(`^display:(block|flex|grid|list-item|table)`)
+	setsApart   = regexp.MustCompile(`^display:(inline-)?(flex|grid)`)
 	offsets     = map[string]*regexp.Regexp{
 		"superscript": regexp.MustCompile(`^(top:-|bottom:\+?)[.0]*[1-9]`), "subscript": regexp.MustCompile(`^(top:\+?|bottom:-)[.0]*[1-9]`),
 		relativeKey: regexp.MustCompile(`^position:relative`),
@@ -58,6 +59,7 @@ const (
 	spacesKey   = "spaces"
 	fontKey     = "font"
 	lineKey     = "line"
+	apartKey    = "apart"
 	lossKey     = "lost "
 	relativeKey = "relative"
 	offsetKey   = "offset " // with a key of offsets
@@ -97,6 +99,9 @@ declarations:
 			if pattern.MatchString(declaration) {
 				found[offsetKey+key] = setting{rank: rank}
 			}
+		}
+		if setsApart.MatchString(declaration) {
+			found[apartKey] = setting{on: true, rank: rank}
 		}
 		switch {
 		case name == "font-family":
@@ -139,7 +144,7 @@ func (l look) turnsOff(typ string) bool {
 // changesWords reports whether a look may bear on more than colours, fonts and layout.
 func (l look) changesWords() bool {
 	for key, s := range l {
-		if s.font != "" || s.on && key != lossKey+document.LostLooks && key != spacesKey && key != lineKey {
+		if s.font != "" || s.on && key != lossKey+document.LostLooks && key != spacesKey && key != lineKey && key != apartKey {
 			return true
 		}
 	}
@@ -199,11 +204,8 @@ func (s *styleSheet) read(css string) {
 
 // styled returns the scope that an element's classes and style give, and whether it stands on lines of its own.
 func (r *htmlReader) styled(n *html.Node, in scope) (_ scope, ownLines bool) {
-	if in.inCode {
-		return in, false
-	}
 	noteUnclear := func(name string) {
-		if selector := r.sheet.unclear[name]; selector != "" {
+		if selector := r.sheet.unclear[name]; selector != "" && !in.inCode {
 			r.Lost.Add(fmt.Sprintf("the style sheet's rule for %.40q was not applied", selector))
 		}
 	}
@@ -224,6 +226,17 @@ func (r *htmlReader) styled(n *html.Node, in scope) (_ scope, ownLines bool) {
 	}
 	if css := attribute(n, "style"); css != "" {
 		all = all.and(lookOf(css, isOwnStyle))
+	}
+	if in.inCode { // where colours, bold and italics only highlight the syntax
+		if all["strike"].on || all["superscript"].on || all["subscript"].on {
+			r.Lost.Add(lostInCode)
+		}
+		if all[lossKey+document.LostHiding].on {
+			r.Lost.Add(document.LostHiding)
+		}
+		return in, all[lineKey].on
+	} else if all[apartKey].on {
+		in.apart = n
 	}
 	if face := attribute(n, "face"); n.Data == "font" && face != "" {
 		in.font = symbolFontIn(face)

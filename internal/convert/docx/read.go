@@ -3,6 +3,7 @@ package docx
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"slices"
 	"strings"
 
@@ -453,30 +454,39 @@ func (f *flow) addItem(it item) {
 	f.lists = append(f.lists, openList{it, list})
 }
 
-// within returns the children with a name, also those that a content control or the like wraps.
-func (r *reader) within(parent *element, name string) (found []*element) {
-	for _, e := range parent.all() {
-		if e.name == name {
-			found = append(found, e)
-		} else if r.holdsText(e) {
-			found = append(found, r.within(e, name)...)
+// within yields the children with a name, also those that a content control or the like wraps. It heeds the comments between them.
+func (s *story) within(parent *element, name string) iter.Seq[*element] {
+	return func(yield func(*element) bool) {
+		for _, e := range parent.all() {
+			if e.name == name && !yield(e) {
+				return
+			} else if e.name == name || s.commentMark(e) || !s.holdsText(e) {
+				continue
+			}
+			for inner := range s.within(e, name) {
+				if !yield(inner) {
+					return
+				}
+			}
 		}
 	}
-	return found
 }
 
 func (s *story) table(e *element, depth int) *blocks.Node {
 	table := blocks.New("table")
 	s.noteProperties(e.child("tblPr"))
+	if s.styles[e.child("tblPr", "tblStyle").val()].formats {
+		s.Lost.Add("the formats that the styles of tables give, such as a bold first row, were left out")
+	}
 	above := map[int]*blocks.Node{} // the cell that a merged one in each column continues
-	for _, tr := range s.within(e, "tr") {
+	for tr := range s.within(e, "tr") {
 		s.noteProperties(tr.child("trPr"))
 		row := &blocks.Node{Type: "tableRow", Attrs: changesIn(tr.child("trPr"))}
 		column := max(tr.child("trPr", "gridBefore").number("val", 0), 0)
 		if column > 0 { // or its cells would stand under the wrong headings
 			appendTo(row, blocks.New("tableCell", blocks.New("paragraph")).Set("colspan", float64(column)))
 		}
-		for _, tc := range s.within(tr, "tc") {
+		for tc := range s.within(tr, "tc") {
 			s.noteProperties(tc.child("tcPr"))
 			content := s.flow(tc, depth)
 			s.labels = labels{} // Word may put a bookmark's end outside its cell

@@ -87,6 +87,7 @@ func (s *story) hyperlink(e *element, in *inline) {
 // A field is one that has begun and not ended. Its instruction is left out, and its result is kept as text.
 type field struct {
 	instruction []byte
+	struck      []byte       // what a tracked change deletes of that
 	address     string       // if it is a link
 	separated   bool         // its result has begun
 	answer      string       // if it is part of a form
@@ -144,7 +145,7 @@ func (s *story) fieldChar(e *element, in *inline, marks []blocks.Mark) {
 	case last < 0:
 	case e.attr("fldCharType") == "separate":
 		if f := &s.fields[last]; !f.separated {
-			f.address, f.separated = linkIn(string(f.instruction)), true
+			f.address, f.separated = linkIn(s.instructionOf(*f)), true
 		}
 	case e.attr("fldCharType") == "end":
 		switch f := s.fields[last]; {
@@ -154,11 +155,21 @@ func (s *story) fieldChar(e *element, in *inline, marks []blocks.Mark) {
 		case f.answer != "":
 			s.Lost.Add(lostFields)
 			s.add(blocks.Text(f.answer), in, marks)
-		case len(f.instruction) > 0:
-			s.noteBlankField(string(f.instruction))
+		case s.instructionOf(f) != "":
+			s.noteBlankField(s.instructionOf(f))
 		}
 		s.fields = s.fields[:last]
 	}
+}
+
+// instructionOf returns a field's, with its tracked changes made, unless they delete it all.
+func (s *story) instructionOf(f field) string {
+	if strings.TrimSpace(string(f.instruction)) == "" {
+		return string(f.struck)
+	} else if len(f.struck) > 0 {
+		s.Lost.Add("tracked changes to the addresses of links, or to other fields, were accepted")
+	}
+	return string(f.instruction)
 }
 
 var specialCharacters = map[string]string{"tab": "\t", "ptab": "\t", "noBreakHyphen": "\u2011", "softHyphen": "\u00ad"}
@@ -218,8 +229,10 @@ func (s *story) runParts(parent *element, in *inline, marks []blocks.Mark, font 
 		case "fldChar":
 			s.fieldChar(part, in, marks)
 		case "instrText", "delInstrText":
-			if last := len(s.fields) - 1; last >= 0 {
+			if last := len(s.fields) - 1; last >= 0 && part.name == "instrText" {
 				s.fields[last].instruction = append(s.fields[last].instruction, part.text...)
+			} else if last >= 0 {
+				s.fields[last].struck = append(s.fields[last].struck, part.text...)
 			}
 		case "footnoteReference", "endnoteReference":
 			s.note(part, in)

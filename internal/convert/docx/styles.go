@@ -16,6 +16,7 @@ type style struct {
 	role    role
 	level   int                 // of a heading
 	inherit map[string]*element // its properties for paragraphs and runs, by name
+	formats bool                // it sets some of those for runs, if only in a part of a table
 }
 
 // A role is what a style means for the structure.
@@ -72,6 +73,11 @@ func readStyles(root *element) (_ map[string]style, plain style) {
 				s.inherit[p.name] = value
 			}
 		}
+		for _, properties := range e.outermost("rPr") {
+			for _, p := range inherited {
+				s.formats = s.formats || p.name != "rFonts" && properties.child(p.name).on()
+			}
+		}
 		defined[e.attr("styleId")] = definition{s, e.child("basedOn").val()}
 	}
 	styles := map[string]style{}
@@ -79,6 +85,7 @@ func readStyles(root *element) (_ map[string]style, plain style) {
 		s := style{id: id, name: d.name, inherit: map[string]*element{}}
 		const longestChain = 20 // a chain may be a loop
 		for i, ok := 0, true; ok && i < longestChain; i++ {
+			s.formats = s.formats || d.formats
 			for name, value := range d.inherit {
 				s.inherit[name] = cmp.Or(s.inherit[name], value)
 			}
