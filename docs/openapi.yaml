@@ -81,6 +81,7 @@ paths:
       summary: Set the title, or some keys of the metadata
       description: An empty string removes one.
       x-level: write
+      parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true
         content:
@@ -96,6 +97,7 @@ paths:
         Answers 409 if it exists, and 503 if a fault leaves it unknown whether this request made it. The name of a deleted
         one can be used again.
       x-level: write
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "201": { $ref: "#/components/responses/Manuscript" }
         default: { $ref: "#/components/responses/Error" }
@@ -107,6 +109,7 @@ paths:
         of that name than the one that it found; it answers 503 if it cannot tell. If the cluster has ever been restored, a name that
         does not exist is deleted too, so that no laptop brings it back; the answer then has the header `Stet-Absent`. Otherwise that gets 404, and nothing is erased, not even NAME/comments.
       x-level: admin
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "204": { description: It is deleted, or was already. Its text leaves the disks within the erase time. }
         default: { $ref: "#/components/responses/Error" }
@@ -209,7 +212,7 @@ paths:
                 properties:
                   created: { type: boolean }
                   lost: { type: array, items: { type: string }, description: What the body had that could not be kept. }
-                  repeated: { type: boolean, description: "A call with the same key had replaced the text, so this one did not." }
+                  repeated: { type: boolean, description: "A call with the same key had made the import. The counts are that call's." }
                   foreign: { type: boolean, description: "The body's stamp seems to be another manuscript's. Keep it, if the file is to go there too." }
                   merged: { type: boolean, description: With changes made since the body's version. }
                   version: { type: string, description: What the body now stands for; send it with the next import of that file. }
@@ -249,6 +252,7 @@ paths:
       summary: Keep the present text as a named version
       description: Answers 409 if there are 500 named versions already, or they take 64 MiB.
       x-level: write
+      parameters: [$ref: "#/components/parameters/Key"]
       requestBody: &naming
         required: true
         content:
@@ -265,6 +269,7 @@ paths:
       operationId: eraseVersions
       summary: Erase every version of a manuscript and of its comments
       x-level: admin
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "204": { description: They are erased. Their text leaves the disks within the erase time. }
         default: { $ref: "#/components/responses/Error" }
@@ -277,6 +282,7 @@ paths:
       operationId: nameVersion
       summary: Name or rename a version; an automatic one then no longer expires
       x-level: write
+      parameters: [$ref: "#/components/parameters/Key"]
       requestBody: *naming
       responses:
         "200": { $ref: "#/components/responses/Version" }
@@ -285,6 +291,7 @@ paths:
       operationId: eraseVersion
       summary: Erase one version
       x-level: admin
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "204": { description: It is erased. Text that no other version has leaves the disks within the erase time. }
         default: { $ref: "#/components/responses/Error" }
@@ -325,7 +332,7 @@ paths:
                         id: { type: string, description: "For a restore. It changes if either side does, other than by comments." }
                         from: { type: integer, description: "Where it starts in this version, in characters." }
                         to: { type: integer }
-                        group: { type: string, description: "The same for passages that are only restored together: the ends of a move, a footnote and its reference, or the cells of a row or column." }
+                        group: { type: string, description: "The same for passages that share something: the ends of a move, a footnote and its reference, or the cells of a row or column." }
                         parts:
                           type: array
                           items:
@@ -346,7 +353,8 @@ paths:
       summary: Make the manuscript, or one passage, read as it does in a version
       description: |
         It makes ordinary edits, which merge with what others are writing. Like an import it is one commit, and has the same limits.
-        Comments that were made since the version stay on the words that stay. A passage brings the rest of its `group` with it.
+        Comments that were made since the version stay on the words that stay. What a passage shares with its `group` is restored there too, and nothing else is.
+        Only a part of some words that were both moved and changed gets 409.
       x-level: write
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
@@ -362,7 +370,7 @@ paths:
                   items: { type: string }
                   description: "Undo only the changes with these ids. If one is no longer a change against the present, the answer is 409, and nothing is restored."
                 from: { type: integer, description: "Where the passage starts in the version, in characters." }
-                to: { type: integer, description: "Text added since then between the two, or right at either, is removed. If the two are those of a change, just that is undone." }
+                to: { type: integer, description: "Text added since then between the two, or right at either, is removed, but for whole new paragraphs before or after. If the two are those of a change, just that is undone." }
                 discard: { type: boolean, description: "For a stuck manuscript: throw the present text away unread, keeping no version of it. Needs admin." }
       responses:
         "200":
@@ -377,7 +385,7 @@ paths:
                   deleted: { type: integer }
                   formatted: { type: integer }
                   before: { type: integer, description: A version from just before. Restoring that takes this back. }
-                  repeated: { type: boolean, description: "A call with the same key had done it, so this one did nothing. `before` is that call's." }
+                  repeated: { type: boolean, description: "A call with the same key had done it, so this one did nothing. The rest is that call's answer." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/manuscripts/{name}/images:
@@ -451,6 +459,7 @@ paths:
         While the manuscript is in a recovery, laptops may still bring threads back, so it gets 409 without `all`.
       x-level: admin
       parameters:
+        - $ref: "#/components/parameters/Key"
         - { name: all, in: query, schema: { type: boolean }, description: Take off those that have a thread too. }
       responses:
         "200":
@@ -630,6 +639,7 @@ paths:
       summary: Make a lasting anchor on each of some ranges
       description: The answer is 409, and none is made, if the text does not have some `quote` at its `at`. The body may have 1 MiB.
       x-level: comment
+      parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true
         content:
@@ -656,6 +666,7 @@ paths:
       summary: Drop every program's anchors
       description: One request drops up to 10,000, so repeat it until `dropped` is 0.
       x-level: admin
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "200":
           description: It is saved.
@@ -760,6 +771,7 @@ paths:
       summary: Delete a thread and its mark
       description: Only whoever started it, or a writer, can. One that does not exist gets 204 too.
       x-level: comment
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "204": { description: It is saved. }
         default: { $ref: "#/components/responses/Error" }
@@ -796,6 +808,7 @@ paths:
       operationId: reword
       summary: Reword a remark of one's own
       x-level: comment
+      parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true
         content: { application/json: { schema: { type: object, required: [text], properties: { text: { $ref: "#/components/schemas/Wording" } } } } }
@@ -807,6 +820,7 @@ paths:
       summary: Delete a reply
       description: Only its author, or a writer, can. The remark that starts a thread gets 409.
       x-level: comment
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "204": { description: It is saved. }
         default: { $ref: "#/components/responses/Error" }
@@ -818,6 +832,7 @@ paths:
       summary: Delete a thread that the caller started, or delete or replace a remark of theirs
       description: The clients call this for a commenter, whose laptop can only add to `NAME/comments`. A version of that is kept from before the change.
       x-level: comment
+      parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true
         content:
@@ -1166,9 +1181,9 @@ components:
       name: Idempotency-Key
       in: header
       description: |
-        A random string, new for each call, and the same when you repeat one that got no answer. The call is then made once. Without
-        it, repeating a restore or an import that replaces the text undoes what others have written in between. A key counts only for
-        the same subject and request, and is remembered as imports are.
+        A random string, new for each call, and the same when you repeat one that got no answer. The call is then made once, and
+        its repeat gets the same status, ids and counts. Without it, repeating a restore or an import that replaces the text undoes what others have written in between.
+        A key counts only for the same subject and request. A manuscript remembers at least its last 1,000, for at least 31 days.
       schema: { type: string }
     Name:
       name: name

@@ -1,0 +1,23 @@
+# HP5, HP9, QH1, QH2, QH4, QI1, QI2: a key did not make a call once
+
+**Found by** the testers of a publisher's backend, of the core and of the clients.
+
+**How it showed.** A repeat set an old title or wording again, or brought back a deleted remark or book. A discard that met its repeat left the book empty. Go drew a new key for a repeat, and JavaScript kept an old one for ever. Two servers' calls on one thread could cross.
+
+**Cause.** Only three calls had receipts, and those held no answer. A note's key was only its id, and went with it.
+
+**Fix.** A key is a hash of the whole request. Its receipt has what was answered, and is in the commit of the change: in the manuscript's log, or among its versions. A deletion or a discard first notes which text it means. Anchors' names follow from the key.
+
+Comments and titles get *minor* receipts, which are counted and kept apart, so they neither overtake imports nor push theirs out. The owner refuses a call that has not read an earlier one on its topic, and it is planned again. That replaced the second look of HP9.
+
+The clients keep a key until the call succeeds, a later one to the same target does, or a day passes without a try.
+
+| option | why or why not |
+| --- | --- |
+| Store each answer after the call | A server can die in between, and answers quote text. |
+| An import's receipt for every call | A program that sets a word count each minute would have every older export refused within 17 hours. |
+| **Minor receipts** | A second list in the ledger. |
+
+**Cost.** About 25 bytes in the ledger for each call on a thread or keyed call, for the last 1,000. A keyed creation or deletion writes once to the versions.
+
+**Tests.** `internal/api/repeats_cut_test.go`, which cuts 20 calls off at each write to the store; `TestAGoProgramsRepeatHasTheSameKeyUntilItGoesOn`; and `web/test/keys.test.ts`.
