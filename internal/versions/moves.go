@@ -129,12 +129,13 @@ func (p passage) spans(a, b arranged) (both []span) {
 		}
 	}
 	first, _ := widen(p.first, -1)
-	if last, toTheEdge := widen(p.last, 1); toTheEdge || first == p.first { // or the words on either side would be joined
-		p.last = last
+	last, toTheEdge := widen(p.last, 1)
+	if !toTheEdge && first != p.first { // or the words on either side would be joined
+		last = p.last
 	}
 	lacksMarker := true // though it is a whole paragraph
 	for side, t := range []arranged{a, b} {
-		from, to, pair := int(t.at[first[side]]), int(t.at[p.last[side]])+1, t.placeOf(first[side])[0]
+		from, to, pair := int(t.at[first[side]]), int(t.at[last[side]])+1, t.placeOf(first[side])[0]
 		lacksMarker = lacksMarker && from > t.starts[pair] && t.read[from-1] == '\n' && t.read[from] != '\n' && (to == len(t.read) || t.read[to] == '\n')
 		both = append(both, span{pair, side, from - t.starts[pair], to - t.starts[pair]})
 	}
