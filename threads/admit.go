@@ -82,12 +82,17 @@ func (n *Notes) touchesNote(patch delta.Delta) bool {
 	return false
 }
 
-// StartedByOthers returns the ids of the threads whose highlights a commenter may not change.
-func (n *Notes) StartedByOthers(subject string) map[string]bool {
+// guestOf is in the subject and the name of each shared link.
+const guestOf = "guest of "
+
+// StartedByOthers returns the ids of the threads whose highlights a commenter may not change. A laptop cannot sign until
+// its key is certified, so an unsigned thread goes by its name, which a guest may have changed since.
+func (n *Notes) StartedByOthers(subject, name string) map[string]bool {
 	others := map[string]bool{}
 	for _, line := range n.lines {
 		if was, seen := others[line.Thread]; line.Text != "" && (!seen || line.Quote != "") {
-			others[line.Thread] = was || line.isOthers(equals(subject))
+			hasOwnName := line.By == name || strings.HasPrefix(subject, guestOf) && strings.Contains(line.By, guestOf)
+			others[line.Thread] = was || line.isOthers(equals(subject)) || line.Signature == "" && !hasOwnName
 		}
 	}
 	return others

@@ -21,7 +21,8 @@ type debate struct {
 	*apitest.Site
 	t           *testing.T
 	ann, cy     string
-	book, notes *client.Manuscript // on Cy's laptop
+	laptop      *client.Laptop // Cy's
+	book, notes *client.Manuscript
 }
 
 const debated = "manuscripts/novel/threads"
@@ -32,8 +33,8 @@ func startDebate(t *testing.T) debate {
 	s.Do(200, d.ann, "PUT", "manuscripts/novel/content", "It rained. He lied.")
 	s.Do(201, d.ann, "POST", debated, `{"id":"hers","at":1,"quote":"It","text":"True."}`)
 	s.Do(201, d.cy, "POST", debated, `{"id":"his","at":12,"quote":"He","text":"Print?"}`)
-	laptop := s.Laptop(client.Options{Token: d.cy})
-	d.book, d.notes = s.Synced(laptop, "novel"), s.Synced(laptop, "novel/comments")
+	d.laptop = s.Laptop(client.Options{Token: d.cy})
+	d.book, d.notes = s.Synced(d.laptop, "novel"), s.Synced(d.laptop, "novel/comments")
 	return d
 }
 
@@ -144,11 +145,12 @@ func TestCommentersWhoWriteAtOnceAreAllSavedAndVerified(t *testing.T) {
 }
 
 func TestACommenterMovesNoImportedHighlight(t *testing.T) {
-	knownbug.Open(t, "GR8", "[{4 6}] (unverified) Dee")
 	d := startDebate(t)
 	typeAs(d.Site, d.ann, "novel/comments", threads.Action{Thread: "old", Remark: "old", Quote: "It", Text: "Hm."}.Unsigned("Dee"))
 	d.save(d.book, delta.Op{Retain: 4}, delta.Op{Retain: 6, Attributes: delta.Attributes{{Type: threads.MarkType, Name: "old", Value: "true"}}})
-	d.expect("[] (unverified) Dee: Hm. " + undisturbed)
+	typeAs(d.Site, d.cy, "novel/comments", threads.Action{Thread: "own", Remark: "own", Quote: "It", Text: "Ah."}.Unsigned("cy"))
+	d.save(d.book, delta.Op{Retain: 4}, delta.Op{Retain: 6, Attributes: delta.Attributes{{Type: threads.MarkType, Name: "own", Value: "true"}}})
+	d.expect("[{4 6}] (unverified) cy: Ah. [] (unverified) Dee: Hm. " + undisturbed)
 }
 
 func TestAGuestBringsBackNoOtherGuestsRemark(t *testing.T) {
@@ -159,4 +161,38 @@ func TestAGuestBringsBackNoOtherGuestsRemark(t *testing.T) {
 	if d.save(notes, delta.Op{Retain: len(notes.Text())}, delta.Op{Insert: line}); strings.Contains(notes.Text(), line) {
 		t.Error("the signed line is back")
 	}
+}
+
+func TestACommentersLaptopBringsBackTheRemarksThatARestoreLost(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		t.Run(fmt.Sprint("late=", late), func(t *testing.T) {
+			d := startDebate(t)
+			d.Do(201, d.ann, "POST", debated+"/his/remarks", `{"id":"yes","text":"Yes."}`)
+			his, restore := apitest.Must(d.book.Threads(d.Ctx)), backUpSite(d.Site)
+			d.Do(204, d.ann, "DELETE", debated+"/his/remarks/yes", "")
+			d.Do(201, d.ann, "POST", debated+"/his/remarks", `{"text":"No."}`)
+			d.Eventually("Cy has it", func() bool { return strings.Contains(d.notes.Text(), `"No."`) })
+			d.laptop.SetOffline(true)
+			apitest.Must(his.Start(4, "rained", "Sure?"))
+			if restore(); late {
+				d.Do(200, d.Admin, "DELETE", "recovery", "")
+			}
+			d.laptop.SetOffline(false)
+			d.Eventually("all is saved", func() bool { return d.book.Status().Unsaved+d.notes.Status().Unsaved == 0 })
+			d.expect(undisturbed + "ann: No. [{4 6}] cy: Sure? ")
+		})
+	}
+}
+
+func TestARetiredCommentersRemarksArriveVerified(t *testing.T) {
+	d := startDebate(t)
+	his := apitest.Must(d.book.Threads(d.Ctx))
+	d.laptop.SetOffline(true)
+	apitest.Must(his.Start(4, "rained", "Sure?"))
+	apitest.Must(his.Reply("his", "Well?"))
+	d.Do(200, d.Admin, "DELETE", "pins?subject=cy", "")
+	d.Do(204, d.ann, "PATCH", debated+"/hers/remarks/hers", `{"text":"False."}`)
+	d.laptop.SetOffline(false)
+	apitest.Must(0, his.WaitSaved(d.Ctx))
+	d.expect("[{1 2}] ann: False. [{12 2}] cy: Print? cy: Well? [{4 6}] cy: Sure? ")
 }

@@ -25,6 +25,7 @@ type Review struct {
 
 	from    *Session
 	subject string
+	person  string
 	laptop  uint64
 	entry   manuscriptlog.Entry
 	first   uint64 // the number of its first edit in the laptop's stream
@@ -50,7 +51,7 @@ func (o *Owner) review(s *Session, m *manuscriptlog.Member, e *manuscriptlog.Ent
 	if r := s.review; r != nil && r.first == m.Count+1 && r.begunAt >= o.reviews.lastAt {
 		return r.refusal
 	}
-	s.review = &Review{OfNotes: s.AddsOnly, from: s, subject: s.Subject, laptop: s.id, entry: *e, first: m.Count + 1}
+	s.review = &Review{OfNotes: s.AddsOnly, from: s, subject: s.Subject, person: s.Person, laptop: s.id, entry: *e, first: m.Count + 1}
 	o.push = protocol.Push{} // the review keeps its edits
 	o.reviews.waiting = append(o.reviews.waiting, s.review)
 	return underReview
@@ -92,7 +93,7 @@ func (r *Review) Judge(ledger *manuscriptlog.Ledger, comments manuscriptlog.Arch
 		r.judgeNotes(notes, state.Doc)
 		return nil
 	}
-	others := notes.StartedByOthers(r.subject)
+	others := notes.StartedByOthers(r.subject, r.person)
 	if i := slices.IndexFunc(r.entry.Edits, func(e text.Edit) bool { return isHighlight(e) && others[e.Key.Name] }); i >= 0 {
 		r.forbid(i, "a commenter may not change the highlight of somebody else's thread")
 	}

@@ -9,7 +9,8 @@
 **Fix.** [It reads the comments](../reviewing-commenters.md), and refuses a mark whose thread another subject has started. The laptop drops that mark, and says so.
 A suggested file could extend the highlight too. The import now leaves that out, and lists it.
 
-**Still open.** A thread with no signature is nobody's: an honest laptop writes such ones before its key is certified.
-One sharer's guests are one subject. Their names cannot stand in, since a guest may take another between writing and sending.
+A thread with no signature, such as an imported one, goes by its author's name.
 
-**Tests.** `TestACommenterMovesOnlyTheirOwnHighlights`, `TestASuggestedFileMovesNobodysHighlight`. `TestACommenterMovesNoImportedHighlight` is expected to fail.
+**Still open.** One sharer's guests are one subject. Their names cannot stand in, since a guest may take another between writing and sending.
+
+**Tests.** `TestACommenterMovesOnlyTheirOwnHighlights`, `TestASuggestedFileMovesNobodysHighlight`, `TestACommenterMovesNoImportedHighlight`.
