@@ -13,7 +13,7 @@ func TestACommenterOffersOnlyTheWordsThatTheyHaveRead(t *testing.T) {
 	knownbug.Open(t, "X26", "the forged words were adopted")
 	f := newForger(t)
 	stamp := f.ledger.Member(f.bob.id).Last
-	stamp.Tick++
+	stamp.Replica, stamp.Tick = stamp.Replica+1, 1
 	f.ok(f.doc.Apply(text.Edit{Stamp: stamp, Kind: text.Delete, Spans: f.doc.Passage(0, 3).Spans}))
 	snapshot := manuscriptlog.State{Ledger: f.ledger, Doc: f.doc}.Snapshot()
 	offer := protocol.Offer{Attestation: f.attestation, Part: protocol.Part{Ask: 1, Total: len(snapshot), Data: snapshot}}
