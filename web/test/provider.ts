@@ -31,7 +31,6 @@ export class IdentityProvider {
   async start(): Promise<this> {
     this.url = await listen((request, response) => {
       if (!this.reachable && request.url === "/token") return void request.destroy();
-      if (request.url!.startsWith("/auth?") && !request.url!.includes("nonce=")) return void response.end("No nonce.");
       // Its own sign-in page would wait for a font from the internet.
       response.setHeader("Content-Security-Policy", "default-src 'self' 'unsafe-inline'");
       this.#handle(request, response);

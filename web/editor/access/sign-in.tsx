@@ -62,7 +62,7 @@ function tokenOf(user: User): string {
 /** Leaves for the provider's page, which comes back to this address. */
 async function signIn() {
   const doc = new URLSearchParams(location.hash.slice(1)).get("doc");
-  await (await manager()).signinRedirect({ state: doc, nonce: crypto.randomUUID() });
+  await (await manager()).signinRedirect({ state: doc });
 }
 
 /** Takes the provider's answer out of the address, if that has one. Resolves with what went wrong, if anything did. */
