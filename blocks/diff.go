@@ -50,7 +50,7 @@ func DiffAltered(current delta.Delta, doc *Node, origins Origins) (delta.Delta, 
 	repaired := before.out.Delta()
 	change, _ := RewriteChange(shown, repaired, after, diff(repaired, after))
 	change = change.Rebase(restore, func(patch delta.Delta) delta.Delta { return delta.Transform(restore, patch, false) })
-	return change.Patch, change.Stretches(current), nil
+	return change.Patch, change.Stretches(current, repaired, after, unchangedInlines(before.blocks, draft.blocks, known)), nil
 }
 
 // Rewrite returns the patch that makes a text read as after does. Before must be Write(Read(text)).

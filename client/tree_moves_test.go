@@ -59,6 +59,31 @@ func TestAnOfflineCorrectionGoesWithTheNodeThatEditTreeMoves(t *testing.T) {
 			},
 			"This is the first of two. Take 2 mg with water. The end.",
 		},
+		"text nodes that are added to a distant paragraph": {
+			paragraphs("Packs of 30", "Take 5 mg a day.", "Keep it dry.", "It thins the blood."),
+			func(doc *blocks.Node) {
+				last := doc.Content[3]
+				last.Content = append(last.Content, blocks.Text(" "), doc.Content[1].Content[0])
+				doc.Content = slices.Delete(doc.Content, 1, 2)
+			},
+			"Packs of 30 Keep it dry. It thins the blood. Take 2 mg a day.",
+		},
+		"a paragraph that is copied, and then given other content": {
+			paragraphs("Take 5 mg a day.", "Drink water."),
+			func(doc *blocks.Node) {
+				doc.Content = slices.Insert(doc.Content, 1, paragraphs("Take 5 mg a day.")...)
+				doc.Content[0].Content = []*blocks.Node{blocks.Text("Take care!")}
+			},
+			"Take care! Take 2 mg a day. Drink water.",
+		},
+		"a paragraph that is copied, and then given other words": {
+			paragraphs("Take 5 mg a day.", "Drink water."),
+			func(doc *blocks.Node) {
+				doc.Content = slices.Insert(doc.Content, 1, paragraphs("Take 5 mg a day.")...)
+				doc.Content[0].Content[0].Text = "Read the leaflet."
+			},
+			"Read the leaflet. Take 2 mg a day. Drink water.",
+		},
 		"a tree that is built anew": {
 			paragraphs("Take 5 mg with water.", "Then lie down.", "Then get up again."),
 			func(doc *blocks.Node) {
