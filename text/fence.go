@@ -74,9 +74,9 @@ func (d *Doc) joinPatches() (notify func()) {
 }
 
 // IsUnseen reports whether one of an author's edits changes nothing that a reader sees: it is half of a fence, an unseen mark,
-// or the Hide with which an undo begins.
+// or a Hide that only repeats an earlier one.
 func IsUnseen(edits []Edit, i int) bool {
 	e := &edits[i]
 	return StartsWithFence(edits[i:]) || i > 0 && StartsWithFence(edits[i-1:]) ||
-		e.Kind == Mark && e.Key.Type == AnchorType || e.Kind == Hide && e.Claim.Size == MaxTick
+		e.Kind == Mark && e.Key.Type == AnchorType || e.Kind == Hide && e.Claim.Size == Weakest
 }

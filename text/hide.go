@@ -129,7 +129,7 @@ func (p *pleading) record(f *fate) (takesContent bool) {
 // each deletion and undo, and be replayed for each.
 func withoutRepeat(unsent list[*plea]) list[*plea] {
 	undo, rest := unsent.pop()
-	if undo.undoes == 0 || undo.claim != (Claim{}) {
+	if undo.undoes == 0 || undo.claim != (Claim{}) && undo.claim != (Claim{Size: Weakest}) {
 		return unsent
 	}
 	latest := []*plea{undo}

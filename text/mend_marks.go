@@ -3,6 +3,8 @@ package text
 import (
 	"iter"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/stetsync/stet/delta"
 )
 
@@ -12,8 +14,8 @@ import (
 // A Mend is called afterwards, and returns the unsent edits that it has made.
 type Mend func(Author) ([]Edit, error)
 
-// mendMarks writes marks, and joins those that carry on from each other.
-func (d *Doc) mendMarks(by Author, marks []Marked) ([]Edit, error) {
+// EnsureMarks writes marks where the text lacks them, joining those that carry on from each other, and returns the unsent edits.
+func (d *Doc) EnsureMarks(by Author, marks []Marked) ([]Edit, error) {
 	p := d.writerFor(by)
 	p.SparesHidden = true
 	for len(marks) > 0 {
@@ -21,7 +23,11 @@ func (d *Doc) mendMarks(by Author, marks []Marked) ([]Edit, error) {
 		for marks = marks[1:]; len(marks) > 0 && marks[0].Attribute == m.Attribute && marks[0].At == m.At+m.Len; marks = marks[1:] {
 			m.Len += marks[0].Len
 		}
-		p.ensure(m.At, m.Len, m.Attribute)
+		if m.Type != AnchorType {
+			p.ensure(m.At, m.Len, m.Attribute)
+		} else if !p.reads(m.At, m.Len, m.Attribute) {
+			p.mark(m.At, m.Len, Key{Type: m.Type, Name: m.Name}, m.Value, true)
+		}
 	}
 	return p.edits, p.err
 }
@@ -95,7 +101,8 @@ func (d *Doc) NoteUndo(by Author, at, n int) ([]Edit, error) {
 func (e *Edit) NotesUndo() bool { return e.Kind == Mark && e.Key == undoneKey }
 
 // LookAtUndoneFormats is for the undo of a format, which is a newer mark, and so may beat a co-editor's that it has not seen.
-// Where one side's undo has left a format as both had found it, the mend sets the other side's again.
+// Where one side's undo has left a format as both had found it, the mend sets the other side's again. Where both have changed it, the
+// mend records them as rivals.
 func (d *Doc) LookAtUndoneFormats() Mend {
 	type marked struct {
 		Span
@@ -105,35 +112,49 @@ func (d *Doc) LookAtUndoneFormats() Mend {
 	d.applyDeferred()
 	cut, listed := d.cut, map[marked]bool{}
 	for e := range d.outbox.all() {
-		if e.Kind != Mark || e.Key.Name != "" || e.IsDetail() {
+		kind, ok := e.FormatType()
+		if !ok {
 			continue
 		}
 		for at, n := range d.shownUnder(e) {
-			m := marked{Span: Span{d.name(at), uint32(n)}, kind: e.Key.Type}
+			m := marked{Span: Span{d.name(at), uint32(n)}, kind: kind}
 			if m.found, m.mine = d.values(at.run().format, m.kind); !listed[m] {
 				all, listed[m] = append(all, m), true
 			}
 		}
 	}
 	return func(by Author) ([]Edit, error) {
-		var marks []Marked
+		var marks, records []Marked
 		d.applyDeferred()
 		for _, m := range all {
 			for at, n := range d.shownOf(m.Span, cut) {
-				theirs, _ := d.values(at.run().format, m.kind)
+				f, pos := at.run().format, d.position(at)
+				theirs, shown := d.values(f, m.kind)
+				r, areRivals := d.rivalsIn(f, m.kind)
+				own, other := r.sides(by.Replica)
 				want := delta.Attribute{Type: m.kind}
-				switch theirUndo, myUndo := d.writesFor(at.run().format, d.intern(attr{key: undoneKey})); {
+				switch theirUndo, myUndo := d.writesFor(f, d.intern(attr{key: undoneKey})); {
+				case areRivals && myUndo != nil && r.startedFrom(m.mine):
+					want.Value = *other
+				case areRivals && theirUndo != nil && r.startedFrom(shown):
+					want.Value = *own
 				case theirUndo != nil && theirs == m.found:
 					want.Value = m.mine
 				case myUndo != nil && m.mine == m.found:
 					want.Value = theirs
+				case theirs != m.found && m.mine != m.found:
+					if !areRivals || r.Replica != by.Replica {
+						r.Found = xxhash.Sum64String(m.found)
+					}
+					records = append(records, rivals{r.Found, by.Replica, theirs, m.mine}.mark(pos, n, m.kind)...)
+					continue
 				default:
 					continue
 				}
-				marks = append(marks, Marked{d.position(at), n, want})
+				marks = append(marks, Marked{pos, n, want})
 			}
 		}
-		return d.mendMarks(by, marks)
+		return d.EnsureMarks(by, append(marks, records...))
 	}
 }
 
@@ -171,5 +192,5 @@ func (d *Doc) LookAtAnchors() Mend {
 
 // AddsAnchor reports whether the edit puts a lasting anchor on some text.
 func (e *Edit) AddsAnchor() bool {
-	return e.Kind == Mark && e.Key.Type == AnchorType && e.Value != "" && e.Key != markerKey
+	return e.Kind == Mark && e.Key.isAnchor() && e.Value != ""
 }

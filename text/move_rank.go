@@ -19,8 +19,8 @@ import (
 type rank string
 
 const (
-	endOfRank rank = "\x80" // above any size; by itself, the rank of no move at all
-	maxRank        = 16     // sizes; beyond that, stamps decide
+	endOfRank = rank("\x80") // above any size; by itself, the rank of no move at all
+	maxRank   = 16           // sizes; beyond that, stamps decide
 )
 
 func newRank(sizes ...uint32) rank {

@@ -44,7 +44,7 @@ func (d *Doc) UnsentAnchors(edits []Edit) (added map[string][]Stretch, dropped m
 		switch e := &edits[i]; {
 		case e.Kind == Insert && e.Text == FenceText: // see leaveAnchors
 			stops[e.Stamp] = true
-		case e.Kind != Mark || e.Key.Type != AnchorType || e.Key == markerKey || e.NotesUndo() || e.NotesCorrection():
+		case e.Kind != Mark || !e.Key.isAnchor():
 		case e.Value != "" && len(shown[e.Key.Name]) > 0:
 			added[e.Key.Name] = shown[e.Key.Name]
 		case e.Value == "" && len(shown[e.Key.Name]) == 0 && !stops[e.End.Stamp]:

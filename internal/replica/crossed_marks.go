@@ -18,9 +18,16 @@ func growsFormat(e text.Edit) bool     { return formats(e) && !e.Through && text
 func moves(e text.Edit) bool           { return e.Kind == text.Move }
 func stopsMark(e text.Edit) bool       { return e.Through && e.Key.Type != text.AnchorType }
 func notesCorrection(e text.Edit) bool { return e.NotesCorrection() }
-func notesUndo(e text.Edit) bool       { return e.NotesUndo() }
+func hides(e text.Edit) bool           { return e.Kind == text.Hide }
+func notesUndoneMove(e text.Edit) bool { return e.NotesUndoneMove() }
 func addsAnchor(e text.Edit) bool      { return e.AddsAnchor() }
 
+func contestsFormat(e text.Edit) bool {
+	_, ok := e.FormatType()
+	return ok || e.NotesUndo()
+}
+
+func (m *Manuscript) lookAtUndoneMoves() func()   { return m.later(m.state.Doc.LookAtUndoneMoves()) }
 func (m *Manuscript) lookAtBlockEnds() func()     { return m.later(m.state.Doc.LookAtBlockEnds()) }
 func (m *Manuscript) lookAtUndoneFormats() func() { return m.later(m.state.Doc.LookAtUndoneFormats()) }
 func (m *Manuscript) lookAtAnchors() func()       { return m.later(m.state.Doc.LookAtAnchors()) }

@@ -324,7 +324,7 @@ func kindOf(e Edit) string {
 	switch {
 	case e.Claim.Verdict:
 		return "verdicts"
-	case e.Undoes != 0 && e.Claim.Size != 0:
+	case e.Undoes != 0 && e.Claim.Size != 0 && e.Claim.Size < 1<<31-1:
 		return "pastes"
 	case e.Undoes != 0:
 		return "undos"

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/text"
 )
@@ -177,7 +176,6 @@ func TestNineWritersCanUndoOneDeletion(t *testing.T) {
 }
 
 func TestAnUndoneMoveSavesNothingFromADeletion(t *testing.T) {
-	knownbug.Open(t, "EG11", "got  ¶Two¶End")
 	inEveryOrder(t, "¶One¶Two¶End", func(ann, ben *hand) {
 		ann.on("¶Two", "move", "End")
 		ann.undo()
@@ -193,7 +191,6 @@ func TestACorrectionOfAOneLetterWordStaysInItsComment(t *testing.T) {
 }
 
 func TestAFormatThatIsUndoneAfterTheMergeGivesWayToTheOneThatItBeat(t *testing.T) {
-	knownbug.Open(t, "EG14", "got  ¶One\n")
 	inEveryOrder(t, "¶One", func(ann, ben *hand) {
 		ann.on("One", "mark", "link=ann")
 		ben.on("One", "mark", "link=ben")
