@@ -8,4 +8,11 @@
 
 **Fix.** An undo leaves an unseen note. Where it has left a format as both writers found it, the later laptop sets the other's again (`LookAtUndoneFormats`); see [rule 8](../what-writers-mean.md), which also has the costs and what failed.
 
-**Test.** `TestEditsMadeApartMergeAsMeant`.
+If the two marks meet before the undo, the loser leaves no trace. So the later laptop records both values in an unseen mark, and either writer's undo sets the other's (`text/rivals.go`).
+Keeping that in Ann's memory was weighed, but she may learn of the merge only from a snapshot.
+
+**Cost.** One mark for each such conflict, until that format is next set there or the text is erased. It holds the value that lost, such as a link's address.
+
+**Still open.** `Mark` also writes where the text has the mark already, and its undo leaves that part alone. A co-editor's removal there stays beaten: 1 of 2,000 histories.
+
+**Tests.** `TestEditsMadeApartMergeAsMeant`, `TestAnUndoneFormatGivesWayToItsRival`.

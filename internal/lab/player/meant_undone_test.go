@@ -3,6 +3,7 @@ package player
 import (
 	"testing"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/view"
 )
 
@@ -100,4 +101,32 @@ func TestAPasteTakesAlongWhatACoEditorHasCutToo(t *testing.T) {
 		ben.merge()
 		ann.undo()
 	}}})
+}
+
+func TestASecondReplacementStaysOutOfTheOldWord(t *testing.T) {
+	knownbug.Open(t, "EG27", "got  ¶dhenog")
+	inEveryOrder(t, "¶dog", func(ann, ben *hand) {
+		ann.on("dog", "replace", "cat")
+		ann.merge()
+		ben.on("cat", "replace", "hen")
+		ann.undo()
+	}, reads("¶doghen"))
+}
+
+func TestAnUndoneMarkSparesARemovalWhereItChangedNothing(t *testing.T) {
+	knownbug.Open(t, "EG14", "got  ¶One {bold:two}")
+	inEveryOrder(t, "¶One {bold:two}", func(ann, ben *hand) {
+		ann.on("One two", "mark", "bold")
+		ann.undo()
+		ben.on("two", "mark", "-bold")
+	}, reads("¶One two"))
+}
+
+func TestAMovedReplacementIsUndoneWhole(t *testing.T) {
+	inEveryOrder(t, "¶A dog¶End ", func(ann, ben *hand) {
+		ann.on("dog", "replace", "cat")
+		ann.merge()
+		ben.on("cat", "move", "End ")
+		ann.undo()
+	}, reads("¶A ¶End dog"))
 }
