@@ -80,16 +80,16 @@ func (d *Doc) Origin(c Crossing, pos int) (origin int, parted bool) {
 	return d.positionAfter(at), true
 }
 
-// Unparted returns how many of the n characters from a position come before any older text that is hidden, counting from just
-// after the character before them. What follows such text may have been typed in it, and must be there if that comes back.
-func (d *Doc) Unparted(a Arrival, at, n int) int {
-	count, level := -1, d.level(d.seek(at))
-	for from := range d.onwards(d.seek(at - 1)) {
+// Unparted returns how many of the n characters from a position come before any older text that is hidden, counting from
+// the earlier position to. What follows such text may have been typed in it, and must be there if that comes back.
+func (d *Doc) Unparted(a Arrival, at, n, to int) int {
+	count, level := to-at, d.level(d.seek(at))
+	for from := range d.onwards(d.seek(to)) {
 		switch r := from.run(); {
 		case r.visible():
 			count += int(r.length - from.offset)
 		case r.died == never && !r.isSlot() && r.born != never && !a.has(r, 0) && d.isNamed(r) && (count > 0 || d.level(from) == level):
-			return count
+			return max(0, count)
 		}
 		if count >= n {
 			break

@@ -105,8 +105,8 @@ func (d *Doc) additions(a Arrival) (all []addition) {
 	return append(all, addition{runs: runs})
 }
 
-// spilledOver returns the marks that set one side's new blocks back, where a mark of the other side ends with them. They take in
-// the gap too, since their writer may be typing on.
+// spilledOver returns the marks that set one side's new blocks back, where a mark of the other side ends with them. So too for its
+// words that have landed in the other side's new block. They take in the gap too, since their writer may be typing on.
 func (d *Doc) spilledOver(added addition, a Arrival, typists side, before []unsentFormat) (marks []Edit) {
 	var nextWas, nextIs growing
 	if added.next != nil {
@@ -115,14 +115,15 @@ func (d *Doc) spilledOver(added addition, a Arrival, typists side, before []unse
 	inNewBlock, latest := false, map[string]int{}
 	for _, at := range added.runs {
 		r := at.run()
-		if a.sideOf(at) != typists {
-			continue
-		} else if !inNewBlock {
+		if !inNewBlock {
 			var words []byte
 			if words, _, inNewBlock = bytes.Cut(d.contentAt(at, r.length-at.offset), []byte("\n")); !inNewBlock {
 				continue
 			}
 			at.offset += uint32(utf8.RuneCount(words))
+		}
+		if a.sideOf(at) != typists {
+			continue
 		}
 		was, is := d.growingIn(r.format)
 		if typists == unsentSide {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -12,7 +11,6 @@ import (
 // These clashes are between marks and a co-editor's edits. Package text explains each.
 
 func inserts(e text.Edit) bool         { return e.Kind == text.Insert }
-func startsBlock(e text.Edit) bool     { return inserts(e) && strings.ContainsRune(e.Text, marker) }
 func formats(e text.Edit) bool         { return e.Kind == text.Mark && e.Key.Name == "" }
 func growsFormat(e text.Edit) bool     { return formats(e) && !e.Through && text.MayGrow(e.Key.Type) }
 func moves(e text.Edit) bool           { return e.Kind == text.Move }

@@ -36,3 +36,17 @@ func TestAfterAFallbackUndoTakesBackTheLastDeletionAndNoOlderStep(t *testing.T) 
 		ann.reads("It rained. We left. Saved.")
 	}
 }
+
+func TestUndoTakesBackADeletionThatAFallbackHasHiddenAgain(t *testing.T) {
+	t.Parallel()
+	w, ann, _ := twoPeople(t, "It rained. We left.")
+	w.cuts(1, ann.laptop)
+	ann.did(ann.Delete(0, 11, Manner{}))
+	next := w.copy()
+	ann.laptop.replica += 100
+	ann.did(next.Hide(text.Author{Replica: ann.laptop.replica}, 0, 11, text.Claim{}))
+	ann.laptop.doc.Replace(next)
+	ann.laptop.doc.DoubtIDs()
+	ann.did(ann.Undo())
+	ann.reads("It rained. We left.")
+}

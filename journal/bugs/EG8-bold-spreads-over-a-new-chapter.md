@@ -12,6 +12,6 @@ A mark on typed text ends on a fence, and needs no mend.
 **What failed.** At first bold stopped at a block's end, and a mend carried it on over a co-editor's words. Where no mend is written ([BE4](../mending-ties.md#what-is-left-be4)), that was worse than 1.2.
 Now such a merge reads as it did in 1.2.
 
-**Cost.** Two passes over the runs, when a new block crosses a growing mark. Plain typing no longer starts any.
+**Cost.** Three passes over the runs, when typing crosses a growing mark.
 
 **Tests.** `TestEditsMadeApartMergeAsMeant`, `TestBoldAtABlocksEndGrowsWithoutAMend`, `TestNewBlocksKeepTheirFormats`.

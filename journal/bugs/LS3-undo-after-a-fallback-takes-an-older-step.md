@@ -6,6 +6,6 @@
 
 **Cause,** in release 1.2. internal/replica/fallback.go, `swapOutbox`, makes the edits again under a new writer, but `view.Writer` keeps its stacks. Their IDs name nothing, and `Writer.take` passes over such steps to an older one.
 
-**Fix.** The text counts each time that its IDs come from comparing, or that a fallback has made edits again (`Doubts`). A writer then gives up its steps and its clipboard, but for the newest deletions, whose undo takes nobody's words. So after a fallback less can be undone.
+**Fix.** The text counts each time that its IDs come from comparing, or that a fallback has made edits again (`Doubts`). A writer then gives up its steps and its clipboard, but for the newest deletions, whose undo takes nobody's words. So after a fallback less can be undone. A fallback hides under a new replica, so such an undo names that one.
 
-**Test.** `TestAfterAFallbackUndoTakesBackTheLastDeletionAndNoOlderStep`.
+**Test.** `TestAfterAFallbackUndoTakesBackTheLastDeletionAndNoOlderStep`, `TestUndoTakesBackADeletionThatAFallbackHasHiddenAgain`.

@@ -247,3 +247,24 @@ func TestNewBlocksStayInTheirChapters(t *testing.T) {
 		"one that both saw is undone": {first, book("#One¶Aa#Two¶Bb¶New b#Three¶Cc¶New c"), undone(func(b *table) { b.merge() })},
 	})
 }
+
+func TestAMendTakesNothingAlongAndNothingAway(t *testing.T) {
+	playMeetings(t, map[string]meeting{
+		"words take no format from the block that they leave": {"¶One", "¶One more¶{bold:New}", func(ann, ben *hand) {
+			ann.on("One", "enter", "¶New")
+			ann.on("New", "mark", "bold")
+			ben.on("One", "type", " more")
+		}},
+		"two writers' words stay in a deleted block": {"¶One¶Two¶She did sign", "¶Two¶One¶She did so so sign", func(ann, ben *hand) {
+			cal := ann.join("cal")
+			ann.on("did ", "type", "so ")
+			cal.on("did ", "type", "so ")
+			ben.on("¶One", "move", "Two")
+			ben.on("¶She did sign", "delete", "")
+			for _, h := range []*hand{ben, cal, ann, ben} {
+				h.sync()
+			}
+			ben.undo()
+		}},
+	})
+}
