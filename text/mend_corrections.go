@@ -12,14 +12,14 @@ import (
 //	[big ]two[fox]    a move of "big " alone would take "two" out of its sentence
 //	page [5]6         a comment that ends with "5" would leave out "6"
 
-// correctedKey is that of an unseen removal, on the character that a correction follows. It lasts as one of undoneKey does.
+// correctedKey is that of an unseen mark on the character that a correction follows.
 var correctedKey = Key{Type: AnchorType, Name: "corrected"}
 
 // NoteCorrection records that a correction follows a character which it replaces, and returns the unsent edits that do so.
 func (d *Doc) NoteCorrection(by Author, id ID) ([]Edit, error) {
 	p := d.writerFor(by)
 	if at, _ := d.record(IDSpan{id, 1}); at.leaf != nil && d.isNamed(at.run()) {
-		p.write(Edit{Kind: Mark, Key: correctedKey, Through: true, At: d.name(at), End: d.name(at)})
+		p.write(Edit{Kind: Mark, Key: correctedKey, Value: "true", Through: true, At: d.name(at), End: d.name(at)})
 	}
 	return p.edits, p.err
 }

@@ -10,20 +10,6 @@ import "slices"
 // Weakest is the size of a Hide that yields to every Keep with a size, and of a Keep that beats no other Hide.
 const Weakest = MaxTick
 
-// unmovedKey is that of an unseen removal on text whose move has been undone. It lasts as one of undoneKey does.
-var unmovedKey = Key{Type: AnchorType, Name: "unmoved"}
-
-// NoteUndoneMove records that for the n characters from position at, and returns the unsent edits that do so.
-func (d *Doc) NoteUndoneMove(by Author, at, n int) ([]Edit, error) {
-	p := d.writerFor(by)
-	p.SparesHidden = false
-	p.mark(at, n, unmovedKey, "", true)
-	return p.edits, p.err
-}
-
-// NotesUndoneMove reports whether NoteUndoneMove has made the edit.
-func (e *Edit) NotesUndoneMove() bool { return e.Kind == Mark && e.Key == unmovedKey }
-
 // LookAtUndoneMoves returns that mend.
 func (d *Doc) LookAtUndoneMoves() Mend {
 	arrival, savedEarlier := d.NextArrival(), false
@@ -34,14 +20,11 @@ func (d *Doc) LookAtUndoneMoves() Mend {
 	return func(by Author) ([]Edit, error) {
 		d.applyDeferred()
 		var claims []Claim
-		records, note := map[Claim][]segment{}, d.intern(attr{key: unmovedKey})
+		records, haveUndone := map[Claim][]segment{}, d.undoersOfMoves(arrival)
 		for at := (location{leaf: d.leaves[0]}).following(); at.leaf != nil; at = at.following() {
 			r := at.run()
-			if d.winner(r.format, note) == nil {
-				continue
-			}
 			claim, movers := d.rescued(r)
-			if movers == noSide || claim.Verdict || movers == arrivedSide && savedEarlier || d.isMovedBy(movers, arrival, at) {
+			if movers == noSide || !haveUndone[movers] || claim.Verdict || movers == arrivedSide && savedEarlier || d.isMovedBy(movers, arrival, at) {
 				continue
 			} else if movers == unsentSide {
 				claim.Size = Weakest
@@ -59,12 +42,29 @@ func (d *Doc) LookAtUndoneMoves() Mend {
 	}
 }
 
+// undoersOfMoves says which sides have made a move and cancelled it. That leaves two slots in a row, of which the first shows nothing.
+func (d *Doc) undoersOfMoves(a Arrival) map[side]bool {
+	sides := map[side]bool{}
+	if d.arranged() == nil {
+		return nil
+	}
+	for _, i := range d.order.slots {
+		slot := d.find(d.order.stretches[i].first)
+		if from, to := d.shownBy(slot); from == to {
+			if next := d.nextNamed(slot); next.run().isSlot() && a.sideOf(next) == a.sideOf(slot) {
+				sides[a.sideOf(slot)] = true
+			}
+		}
+	}
+	return sides
+}
+
 // rescued returns the side whose moves alone make a run show, if either's do, and the claim of the Hide that they cancel.
 func (d *Doc) rescued(r *run) (Claim, side) {
-	f := *d.fate(r.fate)
-	if !r.visible() || f.unsent.empty() {
+	if !r.visible() || d.fate(r.fate).unsent.empty() {
 		return Claim{}, noSide
 	}
+	f := *d.fate(r.fate)
 	movers, keeps := unsentSide, f.keeps.slice()
 	if !f.hidden() {
 		movers = arrivedSide

@@ -27,7 +27,7 @@ func rivalsKey(kind string) Key { return Key{Type: AnchorType, Name: rivalsPrefi
 
 // isAnchor reports whether an unseen mark is a lasting anchor's.
 func (k Key) isAnchor() bool {
-	return k.Type == AnchorType && !slices.Contains([]Key{markerKey, undoneKey, unmovedKey, correctedKey}, k) && !k.isOfRivals()
+	return k.Type == AnchorType && !slices.Contains([]Key{markerKey, undoneKey, correctedKey}, k) && !k.isOfRivals()
 }
 
 func (k Key) isOfRivals() bool {

@@ -25,7 +25,7 @@ var clashes = [...]clash{
 	{inserts, growsFormat, (*Manuscript).lookAtBlockEnds},
 	{growsFormat, inserts, (*Manuscript).lookAtBlockEnds},
 	{hides, moves, (*Manuscript).lookAtUndoneMoves},
-	{notesUndoneMove, hides, (*Manuscript).lookAtUndoneMoves},
+	{moves, hides, (*Manuscript).lookAtUndoneMoves},
 	{contestsFormat, contestsFormat, (*Manuscript).lookAtUndoneFormats},
 	{notesCorrection, moves, (*Manuscript).lookAtMovedCorrections},
 	{moves, notesCorrection, (*Manuscript).lookAtMovedCorrections},

@@ -17,7 +17,6 @@ func moves(e text.Edit) bool           { return e.Kind == text.Move }
 func stopsMark(e text.Edit) bool       { return e.Through && e.Key.Type != text.AnchorType }
 func notesCorrection(e text.Edit) bool { return e.NotesCorrection() }
 func hides(e text.Edit) bool           { return e.Kind == text.Hide }
-func notesUndoneMove(e text.Edit) bool { return e.NotesUndoneMove() }
 func addsAnchor(e text.Edit) bool      { return e.AddsAnchor() }
 
 func contestsFormat(e text.Edit) bool {

@@ -9,6 +9,6 @@
 **Fix.** A replacement never goes after a later block's marker. No place inside the old words is safe from every partial move, since each gap goes with the character
 on its left. So a replacement of several words leaves an unseen note on that character. If a move brings that character back, the later laptop releases the new words from it (`LookAtMovedCorrections`).
 
-**Cost.** One more edit for such a replacement. A cut drops it once no pin is older. The mend has the gaps of [BE4](../mending-ties.md#what-is-left-be4).
+**Cost.** One more edit for such a replacement. It goes with the hidden text. The mend has the gaps of [BE4](../mending-ties.md#what-is-left-be4).
 
 **Tests.** `TestEditsMadeApartMergeAsMeant`, `TestACorrectionSharesOnlyWhatAllOfTheOldWordsGet`.
