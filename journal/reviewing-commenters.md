@@ -19,5 +19,5 @@ A refused edit would hold up its laptop's outbox. So the refusal names the edit,
 
 ## Cost
 
-Each push of a commenter's remarks or highlights reads the comments and their partition's log from the store, and one manuscript's take turns.
+Each push of a commenter's remarks or highlights reads the comments and their partition's log from the store, and one manuscript's remarks take turns. [QK5](bugs/QK5-commenters-wait.md) has numbers.
 So a highlight is not saved while the comments cannot be read.

@@ -25,8 +25,26 @@ func (n *note) isOthers(isSubject func(string) bool) bool {
 	return err != nil || json.Unmarshal(claims, &certificate) != nil || !isSubject(certificate.Sub)
 }
 
-func equals(subject string) func(string) bool {
-	return func(other string) bool { return other == subject }
+// SpeaksFor returns whose signatures a subject's laptop may hold. A guest's may have been certified under any sharer's link.
+func SpeaksFor(subject string) func(string) bool {
+	return func(other string) bool {
+		return other == subject || strings.HasPrefix(subject, guestOf) && strings.HasPrefix(other, guestOf)
+	}
+}
+
+// skim is Read, but of a line with the usual form it takes only the thread. That is many times faster.
+func skim(text string) *Notes {
+	n := &Notes{text: text}
+	for written := range linesOf(text) {
+		rest, isUsual := strings.CutPrefix(written, noteStart+`"`)
+		thread, _, _ := strings.Cut(rest, `"`)
+		if isUsual && thread != "" && !strings.Contains(thread, `\`) && strings.HasSuffix(strings.TrimSpace(written), "}") {
+			n.lines = append(n.lines, &note{Thread: thread, written: written, length: utf8.RuneCountInString(written)})
+		} else {
+			n.lines = append(n.lines, parse("", written))
+		}
+	}
+	return n
 }
 
 var (
@@ -35,23 +53,26 @@ var (
 	errPrecedes = errors.New("a commenter may not put a remark before the start of its thread")
 )
 
-// Admit says why a commenter may not make a patch, which deletes nothing. It may add any text between the notes.
-func (n *Notes) Admit(subject string, patch delta.Delta) error {
+// Admit says why a commenter may not make a patch to some comments, which deletes nothing. It may add any text between the notes.
+func Admit(comments, subject string, patch delta.Delta) error {
+	n := skim(comments)
 	if n.touchesNote(patch) {
 		return errSpoils
 	}
 	isNote := func(line *note) bool { return line.Thread != "" }
-	old, after := n.filter(isNote), *n
-	after.Read(delta.Compose(new(delta.Builder).Insert(n.text, nil).Delta(), patch).Text())
+	old := n.filter(isNote)
+	after := skim(delta.Compose(new(delta.Builder).Insert(n.text, nil).Delta(), patch).Text())
 	startsLater := map[string]bool{}
 	for _, line := range old {
 		startsLater[line.Thread] = true
 	}
 	for _, line := range after.filter(isNote) {
-		switch {
-		case len(old) > 0 && line.is(old[0].written):
+		if len(old) > 0 && line.is(old[0].written) {
 			old, startsLater[line.Thread] = old[1:], false
-		case line.isOthers(equals(subject)):
+			continue
+		}
+		switch line = parse("", line.written); {
+		case line.isOthers(SpeaksFor(subject)):
 			return errReplays
 		case startsLater[line.Thread]:
 			return errPrecedes
@@ -85,18 +106,22 @@ func (n *Notes) touchesNote(patch delta.Delta) bool {
 // guestOf is in the subject and the name of each shared link.
 const guestOf = "guest of "
 
-// StartedByOthers returns the ids of the threads whose highlights a commenter may not change. A laptop cannot sign until
+// StartedByOthers returns those of some threads whose highlights a commenter may not change. A laptop cannot sign until
 // its key is certified, so an unsigned thread goes by its name, which a guest may have changed since.
-func (n *Notes) StartedByOthers(subject, name string) map[string]bool {
+func StartedByOthers(comments string, among map[string]bool, subject, name string) map[string]bool {
 	others := map[string]bool{}
-	for _, line := range n.lines {
+	for _, line := range skim(comments).filter(func(line *note) bool { return among[line.Thread] }) {
+		line = parse("", line.written)
 		if was, seen := others[line.Thread]; line.Text != "" && (!seen || line.Quote != "") {
 			hasOwnName := line.By == name || strings.HasPrefix(subject, guestOf) && strings.Contains(line.By, guestOf)
-			others[line.Thread] = was || line.isOthers(equals(subject)) || line.Signature == "" && !hasOwnName
+			others[line.Thread] = was || line.isOthers(SpeaksFor(subject)) || line.Signature == "" && !hasOwnName
 		}
 	}
 	return others
 }
+
+// Text returns what was last read.
+func (n *Notes) Text() string { return n.text }
 
 // Disown returns some lines as a commenter may add them: without the signatures of other subjects.
 func Disown(lines string, isSubject func(string) bool) string {

@@ -300,7 +300,7 @@ func (a *API) authorize(route route, r *request) error {
 	}
 	if r.name == "" {
 		return nil
-	} else if outdated, err := a.isOutdated(waiting, r.claims); err != nil || outdated {
+	} else if outdated, err := a.isOutdated(waiting, r.claims.Book); err != nil || outdated {
 		return cmp.Or(err, r.missing())
 	}
 	return nil

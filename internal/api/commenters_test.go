@@ -196,3 +196,16 @@ func TestARetiredCommentersRemarksArriveVerified(t *testing.T) {
 	apitest.Must(0, his.WaitSaved(d.Ctx))
 	d.expect("[{1 2}] ann: False. [{12 2}] cy: Print? cy: Well? [{4 6}] cy: Sure? ")
 }
+
+func TestAGuestsRemarksStayVerifiedUnderAnotherSharersLink(t *testing.T) {
+	d := startDebate(t)
+	laptop := d.Laptop(client.Options{Token: shareLink(d.Site, d.ann, "novel", "comment").Token})
+	theirs := apitest.Must(d.Synced(laptop, "novel").Threads(d.Ctx))
+	laptop.SetOffline(true)
+	apitest.Must(theirs.Start(4, "rained", "Sure?"))
+	name := theirs.List()[2].Remarks[0].Claimed()
+	laptop.SetToken(shareLink(d.Site, d.Admin, "novel", "comment").Token)
+	laptop.SetOffline(false)
+	apitest.Must(0, theirs.WaitSaved(d.Ctx))
+	d.expect(undisturbed + "[{4 6}] " + name + ": Sure? ")
+}

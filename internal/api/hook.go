@@ -52,7 +52,7 @@ func (a *API) askHook(r *request) error {
 
 // listing returns claims whose grants are what a request's list of manuscripts may show.
 func (a *API) listing(r *request) (auth.Claims, error) {
-	if outdated, err := a.isOutdated(r.ctx, r.claims); err != nil || outdated {
+	if outdated, err := a.isOutdated(r.ctx, r.claims.Book); err != nil || outdated {
 		return auth.Claims{}, err
 	}
 	hook := r.claims.Hook

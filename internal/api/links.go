@@ -92,13 +92,12 @@ func (a *API) share(r *request) error {
 }
 
 // isOutdated reports whether a token is a link whose book has been deleted.
-func (a *API) isOutdated(ctx context.Context, c auth.Claims) (bool, error) {
-	book := c.Book
+func (a *API) isOutdated(ctx context.Context, book auth.Book) (bool, error) {
 	if book.IsZero() {
 		return false, nil
 	}
 	for _, op := range []link.Op{link.Glance, link.Stat} { // a glance needs no commit, but may show a deletion that is never saved
-		if report, err := a.server.Call(ctx, book.Name, op, 0); err != nil || book.Is(report.Ledger, c.Subject) {
+		if report, err := a.server.Call(ctx, book.Name, op, 0); err != nil || book.Is(report.Ledger) {
 			return false, err
 		}
 	}

@@ -27,25 +27,24 @@ func backUpSite(s *apitest.Site) (restore func()) {
 	}
 }
 
-func TestAfterARestoreALinkOpensOnlyItsSharersBook(t *testing.T) {
+func TestAfterARestoreALinkOpensOnlyItsOwnBook(t *testing.T) {
 	s := start(t, 1)
 	ann, cal := s.Token("ann", grants{"*": auth.Write}), s.Token("cal", grants{"*": auth.Write})
 	s.Do(200, cal, "PUT", "manuscripts/kept/content", "A poem.")
 	restore, links := backUpSite(s), map[string]string{}
-	for _, name := range []string{"kept", "taken", "remade"} {
+	for _, name := range []string{"kept", "taken"} {
 		s.Do(200, ann, "PUT", "manuscripts/"+name+"/content?force=true", "A draft.")
 		links[name] = shareLink(s, ann, name, "write").Token
 	}
 	restore()
 	s.Do(200, s.Admin, "DELETE", "recovery", "")
 	typeAs(s, cal, "taken", "A secret.")
-	typeAs(s, ann, "remade", "A draft.")
+	typeAs(s, ann, "taken", "Nice.")
 
 	s.Do(404, links["taken"], "GET", "manuscripts/taken/content", "")
 	refusedOpening(t, s, links["taken"], "taken")
 	refusedOpening(t, s, links["taken"], "taken/comments")
 	typeAs(s, links["kept"], "kept", "More.")
-	typeAs(s, links["remade"], "remade", "More.")
 }
 
 func TestInARecoveryALinkReadsNoEarlierBookButBringsItsOwnBack(t *testing.T) {
@@ -72,4 +71,27 @@ func TestInARecoveryALinkReadsNoEarlierBookButBringsItsOwnBack(t *testing.T) {
 		return strings.Contains(text, "A draft.")
 	})
 	typeAs(s, link, "memoir", "More.")
+}
+
+func TestAGuestBringsBackABookThatARestoreLostWhole(t *testing.T) {
+	s := start(t, 1)
+	restore, guests := backUpSite(s), map[string]*client.Laptop{}
+	for _, name := range []string{"early", "late"} {
+		s.Do(200, s.Admin, "PUT", "manuscripts/"+name+"/content", "A draft.")
+		guests[name] = s.Laptop(client.Options{Token: shareLink(s, s.Admin, name, "write").Token})
+		s.Synced(guests[name], name)
+		guests[name].SetOffline(true)
+	}
+	restore()
+	bringBack := func(name string) {
+		m := s.Synced(s.Laptop(client.Options{}), name)
+		guests[name].SetOffline(false)
+		s.Eventually("it is back", func() bool { return strings.Contains(m.Text(), "A draft.") })
+	}
+	bringBack("early")
+	s.Do(200, s.Admin, "DELETE", "recovery", "")
+	m := s.Synced(guests["early"], "early")
+	apitest.Must(0, m.Insert(1, "More."))
+	apitest.Must(0, m.WaitSaved(s.Ctx))
+	bringBack("late")
 }

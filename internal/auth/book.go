@@ -2,7 +2,6 @@ package auth
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/wire"
@@ -24,12 +23,9 @@ func BookOf(name string, l *manuscriptlog.Ledger) Book {
 	return Book{name, l.NextBook(), l.Incarnation(), l.Birth()}
 }
 
-// Is reports whether a ledger is the book's, for a guest with some subject. One that a restore has lost can come back by a merge,
-// and so without its birth. Only the sharer's laptops and their guests' can then show that it is theirs.
-func (b Book) Is(l *manuscriptlog.Ledger, guest string) bool {
-	isTheirs := func(m manuscriptlog.Member) bool { return m.IsOf(guest) || m.IsOf(strings.TrimPrefix(guest, GuestOf)) }
-	return b.ID == l.NextBook() && (b.Birth.Index == 0 || l.Descends(manuscriptlog.Place{Position: b.Birth}) ||
-		l.Edited == manuscriptlog.NoCut || slices.ContainsFunc(l.Members, isTheirs))
+// Is reports whether a ledger is the book's, or is still empty and so may become that.
+func (b Book) Is(l *manuscriptlog.Ledger) bool {
+	return b.ID == l.NextBook() && (b.Birth.Index == 0 || l.Descends(manuscriptlog.Place{Position: b.Birth}) || l.Edited == manuscriptlog.NoCut)
 }
 
 // Write appends the book to w.

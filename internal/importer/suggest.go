@@ -50,7 +50,7 @@ func (a *attempt) spareHighlights(ctx context.Context, patch delta.Delta) (delta
 		return patch, nil
 	}
 	notes, err := a.ReadNotes(ctx, r)
-	others := notes.StartedByOthers(r.Claims.Subject, r.Claims.DisplayName())
+	others := threads.StartedByOthers(notes.Text(), document.CommentsIn(patch), r.Claims.Subject, r.Claims.DisplayName())
 	if !r.MayUseThreads(auth.Read) {
 		others = document.CommentsIn(patch)
 	}

@@ -30,7 +30,8 @@ type Review struct {
 	entry   manuscriptlog.Entry
 	first   uint64 // the number of its first edit in the laptop's stream
 
-	begunAt uint64 // the index up to which the log was saved
+	others  []*Review // of highlights, which share its reading
+	begunAt uint64    // the index up to which the log was saved
 	ended   bool
 	refusal *protocol.Refusal
 }
@@ -66,7 +67,12 @@ func (o *Owner) NextReview() *Review {
 	all.current = nil
 	if len(all.waiting) > 0 && o.saved >= all.lastAt {
 		all.current = all.waiting[0]
-		all.current.begunAt, all.waiting = o.saved, slices.Delete(all.waiting, 0, 1)
+		n := 1
+		if !slices.ContainsFunc(all.waiting, func(r *Review) bool { return r.OfNotes }) {
+			n = len(all.waiting)
+		}
+		all.current.begunAt, all.current.others = o.saved, slices.Clone(all.waiting[1:n])
+		all.waiting = slices.Delete(all.waiting, 0, n)
 	}
 	return all.current
 }
@@ -88,19 +94,29 @@ func (r *Review) Judge(ledger *manuscriptlog.Ledger, comments manuscriptlog.Arch
 	if err != nil {
 		return err
 	}
-	notes := new(threads.Notes).Read(state.Doc.Text())
+	notes := state.Doc.Text()
 	if r.OfNotes {
 		r.judgeNotes(notes, state.Doc)
 		return nil
 	}
-	others := notes.StartedByOthers(r.subject, r.person)
-	if i := slices.IndexFunc(r.entry.Edits, func(e text.Edit) bool { return isHighlight(e) && others[e.Key.Name] }); i >= 0 {
-		r.forbid(i, "a commenter may not change the highlight of somebody else's thread")
+	for _, each := range append(r.others, r) {
+		each.judgeHighlights(notes)
 	}
 	return nil
 }
 
-func (r *Review) judgeNotes(notes *threads.Notes, doc *text.Doc) {
+func (r *Review) judgeHighlights(notes string) {
+	named := map[string]bool{}
+	for _, e := range r.entry.Edits {
+		named[e.Key.Name] = true
+	}
+	others := threads.StartedByOthers(notes, named, r.subject, r.person)
+	if i := slices.IndexFunc(r.entry.Edits, func(e text.Edit) bool { return isHighlight(e) && others[e.Key.Name] }); i >= 0 {
+		r.forbid(i, "a commenter may not change the highlight of somebody else's thread")
+	}
+}
+
+func (r *Review) judgeNotes(notes string, doc *text.Doc) {
 	var patch delta.Delta
 	doc.Watch(func(next delta.Delta) { patch = delta.Compose(patch, next) })
 	err := doc.Batch(func() error {
@@ -112,7 +128,7 @@ func (r *Review) judgeNotes(notes *threads.Notes, doc *text.Doc) {
 		return nil
 	})
 	if err == nil {
-		err = notes.Admit(r.subject, patch)
+		err = threads.Admit(notes, r.subject, patch)
 	}
 	if err != nil {
 		r.forbid(0, err.Error())
@@ -125,12 +141,14 @@ func (r *Review) forbid(edit int, why string) {
 
 // Reviewed ends a review, given how long Judge took, and any error from that or from reading. The host then looks at Waiting.
 func (o *Owner) Reviewed(r *Review, took time.Duration, err error) {
-	if r.ended = true; err != nil {
-		r.refusal = protocol.Refuse(protocol.AskAgain, "the comments cannot be read just now")
-	}
-	if !r.from.closed {
-		r.from.Meter.Charge(askCost + took)
-		o.runnable = append(o.runnable, r.from)
+	for _, each := range append(r.others, r) {
+		if each.ended, each.begunAt = true, r.begunAt; err != nil {
+			each.refusal = protocol.Refuse(protocol.AskAgain, "the comments cannot be read just now")
+		}
+		if !each.from.closed {
+			each.from.Meter.Charge(askCost + took/time.Duration(1+len(r.others)))
+			o.runnable = append(o.runnable, each.from)
+		}
 	}
 }
 

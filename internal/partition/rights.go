@@ -96,10 +96,12 @@ func (m *manuscript) awaitsBook(s *session) bool {
 // make its book again, or waits for that to be brought back.
 func (m *manuscript) checkLink(s *session, book *manuscriptlog.Ledger) *protocol.Refusal {
 	switch isAhead := s.book.Incarnation > book.Incarnation(); {
-	case s.book.Is(book, s.Subject), isAhead && !book.Exists():
+	case s.book.Is(book), isAhead && !book.Exists():
 		return nil
-	case isAhead && m.owner.Recovering():
+	case (isAhead || s.book.ID == book.NextBook()) && m.owner.Recovering():
 		return refuseUntilBookIsBack
+	case s.book.ID == book.NextBook():
+		return protocol.Refuse(protocol.Denied, "the link is for a manuscript that the service has lost; ask for a new link")
 	}
 	return refuseDeleted
 }
@@ -119,7 +121,7 @@ var refuseUntilBookIsBack = protocol.Refuse(protocol.AskAgain, "the service is r
 func (m *manuscript) checkRights(s *session, msg []byte) *protocol.Refusal {
 	l := m.owner.Ledger()
 	if s.book.Name == m.name && !l.Erased { // the owner tells of an erasure, once that is saved
-		if why := m.checkLink(s, l); why == refuseDeleted || why != nil && !onlyBringsBack(s, l, msg) {
+		if why := m.checkLink(s, l); why != nil && (why != refuseUntilBookIsBack || !onlyBringsBack(s, l, msg)) {
 			return why
 		}
 	}

@@ -11,6 +11,6 @@ A suggested file could extend the highlight too. The import now leaves that out,
 
 A thread with no signature, such as an imported one, goes by its author's name.
 
-**Still open.** One sharer's guests are one subject. Their names cannot stand in, since a guest may take another between writing and sending.
+**Still open.** The owner cannot tell guests apart; see QK4. Their names cannot stand in, since a guest may take another between writing and sending.
 
 **Tests.** `TestACommenterMovesOnlyTheirOwnHighlights`, `TestASuggestedFileMovesNobodysHighlight`, `TestACommenterMovesNoImportedHighlight`.

@@ -11,6 +11,6 @@ without it, since after a restore it may have their only copy. Readers hide that
 
 **Attacked.** Two more ways worked, and are closed. `retract` took any line as a rewording. And two halves of a line could be put around a remark of one's own, which was then deleted.
 
-**Still open.** One sharer's guests are one subject.
+**Still open.** The owner cannot tell guests apart; see QK4.
 
 **Tests.** `TestACommenterBringsBackNobodysRemarkAsVerified`. `TestAGuestBringsBackNoOtherGuestsRemark` is expected to fail.

@@ -8,8 +8,9 @@
 
 **Fix.** A link also has the position of its book's first entry, which no other history has. A link that is ahead may offer a state, but is answered only once its book is back.
 
-**The guess that is left.** A lost book that comes back by a merge has a new first entry. So a link still opens a book of its id that has no edits, or that a laptop of its sharer or their guests has joined.
+**A failed guess (QK1, from the tester of the API).** A lost book that comes back by a merge has a new first entry. So at first a link also opened
+a book that its sharer had joined. One remark of Ann's on Cal's book then let her guests in. The guess is deleted.
 
-**Cost.** Otherwise such a book must be shared again. A link is about 60 bytes longer.
+**Cost.** Such a book must be shared again, and its guests are told so. A link is about 60 bytes longer.
 
-**Tests.** `TestAfterARestoreALinkOpensOnlyItsSharersBook`, `TestInARecoveryALinkReadsNoEarlierBookButBringsItsOwnBack`.
+**Tests.** `TestAfterARestoreALinkOpensOnlyItsOwnBook`, `TestInARecoveryALinkReadsNoEarlierBookButBringsItsOwnBack`.
