@@ -9,7 +9,7 @@ import (
 // last. It holds no pin. It is an edit that no reading shows, and a token that may only comment can make it. So keep the string
 // only once that is saved. It fails with [text.ErrMisquoted] if the words are not there.
 func (m *Manuscript) AddAnchor(at int, quote string) (anchor string, err error) {
-	err = m.do(func(c *replica.Manuscript) (err error) {
+	err = m.act(func(c *replica.Manuscript) (err error) {
 		anchor, err = c.AddAnchor(random(), text.Quote{At: at, Text: quote})
 		return err
 	})
@@ -26,5 +26,5 @@ func (m *Manuscript) FindAnchors(anchors ...string) ([]text.Anchored, error) {
 
 // DropAnchors frees the room that some anchors take. They then read as gone.
 func (m *Manuscript) DropAnchors(anchors ...string) error {
-	return m.do(func(c *replica.Manuscript) error { return c.DropAnchors(anchors) })
+	return m.act(func(c *replica.Manuscript) error { return c.DropAnchors(anchors) })
 }

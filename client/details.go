@@ -23,12 +23,12 @@ func (m *Manuscript) Metadata() map[string]string {
 
 // SetTitle is an edit, and so works offline. Of two titles, the one that the service saves later stays. "" removes it.
 func (m *Manuscript) SetTitle(title string) error {
-	return m.do(func(c *replica.Manuscript) error { return c.SetDetails(replica.DetailsChange{Title: &title}) })
+	return m.act(func(c *replica.Manuscript) error { return c.SetDetails(replica.DetailsChange{Title: &title}) })
 }
 
 // SetMetadata does the same for each of some keys, and leaves the others. [text.MaxMetadata] and its neighbours are the limits.
 func (m *Manuscript) SetMetadata(values map[string]string) error {
-	return m.do(func(c *replica.Manuscript) error { return c.SetDetails(replica.DetailsChange{Metadata: values}) })
+	return m.act(func(c *replica.Manuscript) error { return c.SetDetails(replica.DetailsChange{Metadata: values}) })
 }
 
 // Listed is a manuscript on the service.

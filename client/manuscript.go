@@ -36,6 +36,7 @@ type Manuscript struct {
 	refusal      *protocol.Refusal // at the last change of status
 	staleRefusal *protocol.Refusal // one that was for an earlier token, and so ends no wait
 	change       chan struct{}     // closed at the next change of status; nil if nobody waits
+	leavers      int               // calls of Leave that are waiting
 	discarded    bool              // it is to be removed at once
 	removed      chan error        // nil until it has been left; then holds the outcome of deleting it from the disk
 
@@ -94,6 +95,21 @@ func (m *Manuscript) do(f func(*replica.Manuscript) error) error {
 	return err
 }
 
+// act is do for an edit. That takes back a leaving for which no call waits any more.
+func (m *Manuscript) act(edit func(*replica.Manuscript) error) error {
+	return m.do(func(c *replica.Manuscript) error {
+		if m.leavers > 0 || !c.Stay() {
+			return edit(c)
+		}
+		made := c.Status().Made
+		err := edit(c)
+		if c.Status().Made == made {
+			c.Leave()
+		}
+		return err
+	})
+}
+
 // Insert types s before a position. It takes the formatting of where it lands.
 func (m *Manuscript) Insert(at int, s string) error {
 	return m.edit(func(how view.Manner) ([]text.Edit, error) { return m.writer.Insert(at, s, how) })
@@ -112,6 +128,9 @@ func (m *Manuscript) Delete(at, n int) error {
 
 // Mark sets an attribute on n characters, or removes it if its Value is empty.
 func (m *Manuscript) Mark(at, n int, a delta.Attribute) error {
+	if err := text.CheckDepth(a.Value); err != nil {
+		return err
+	}
 	return m.edit(func(how view.Manner) ([]text.Edit, error) { return m.writer.Mark(at, n, a, how) })
 }
 
@@ -147,7 +166,7 @@ func (m *Manuscript) edit(apply func(view.Manner) ([]text.Edit, error)) error {
 
 // write calls apply, which uses the writer, and reports whether that made any edit.
 func (m *Manuscript) write(apply func() ([]text.Edit, error)) (made bool, err error) {
-	err = m.do(func(c *replica.Manuscript) error {
+	err = m.act(func(c *replica.Manuscript) error {
 		if m.writer == nil {
 			m.writer = view.NewWriter(c)
 		}
@@ -284,19 +303,22 @@ func (m *Manuscript) KeepOffline() error {
 }
 
 // Leave waits until every edit is saved, tells the service to keep nothing more for this laptop's sake, and deletes
-// the manuscript from the disk. If ctx ends first it goes on all the same, even after a restart. It then waits for the
-// service to answer the note that the laptop keeps of its leaving, unless it is offline or no note has been answered for 10 s.
+// the manuscript from the disk. If ctx ends first it goes on all the same, even after a restart, unless an edit takes it back.
+// It then waits for the service to answer the note that the laptop keeps of its leaving, unless it is offline or no note has
+// been answered for 10 s.
 //
 // A manuscript that the service has deleted can be left too, unless it has unsent edits or images. Then Leave fails with
 // the *Refusal, and only [Manuscript.Discard] removes it.
 func (m *Manuscript) Leave(ctx context.Context) error {
 	err := m.do(func(c *replica.Manuscript) error {
 		c.Leave()
+		m.leavers++
 		return nil
 	})
 	if err != nil {
 		return err
 	}
+	defer m.laptop.do(func() { m.leavers-- })
 	if err := m.wait(ctx, true, func(Status) bool { return m.removed != nil }); err != nil {
 		return err
 	}

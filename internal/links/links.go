@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
 )
 
 // WithoutScripts returns a text or a patch without such links. Where a patch sets one, it removes the link that was there.
@@ -35,6 +36,7 @@ func WithoutScripts(d delta.Delta) delta.Delta {
 
 // SafeValue returns the value that a mark reads as, or "" if it is left out.
 func SafeValue(a delta.Attribute) string {
+	a.Value = text.Shallow(a.Value)
 	if a.Type == "link" || strings.HasSuffix(a.Type, ".href") {
 		address, isJSON := JSONIn(a.Type, a.Value)
 		if !isJSON {

@@ -17,6 +17,9 @@ const (
 	// edits wait on their laptops. The owner's room.go has the limits for other kinds of edit.
 	MaxWeight = 64 << 20
 
+	// LateWeight is the limit for an edit under an older cut, or with a deletion behind it.
+	LateWeight = MaxWeight * 3 / 2
+
 	// CommentersWeight is the limit for a token that may only comment. The rest is kept for the writers.
 	CommentersWeight = MaxWeight * 7 / 8
 

@@ -58,6 +58,7 @@ type disk struct {
 	// What the next write needs:
 	identityChanged bool
 	isOld           bool // the last write that it was loaded from is of release 1.0 or 1.1
+	isEarlier       bool // or of 1.2
 	mustReplace     bool
 	copy            []byte // see Write.Copy
 }
@@ -146,7 +147,7 @@ func (id *identity) write(w *wire.Writer) {
 	w.Raw(id.key[:])
 	w.Uint(id.formerID)
 	w.Uint(id.starts)
-	w.Flags(id.forked, id.keepsPin, id.commentOnly, id.neverPushed, id.addresses != "")
+	w.Flags(id.forked, id.keepsPin, id.commentOnly, id.neverPushed, id.addresses != "", id.typedUnaware)
 	w.Byte(byte(id.membership))
 	if id.addresses != "" {
 		w.Text(id.addresses)
@@ -158,7 +159,7 @@ func (id *identity) read(r *wire.Reader) {
 	id.formerID = r.Uint()
 	id.starts = r.Upto(1 << 36)
 	var hasAddresses bool
-	r.Flags(&id.forked, &id.keepsPin, &id.commentOnly, &id.neverPushed, &hasAddresses)
+	r.Flags(&id.forked, &id.keepsPin, &id.commentOnly, &id.neverPushed, &hasAddresses, &id.typedUnaware)
 	id.membership = membership(r.Upto(uint64(releasing)))
 	if id.addresses = ""; hasAddresses {
 		id.addresses = string(r.Raw(int(r.Upto(uint64(len(r.Rest))))))
@@ -265,6 +266,9 @@ func Open(writes [][]byte, o Options) (*Manuscript, error) {
 	if m.disk.isOld {
 		m.keepWhatOldEditsKept()
 	}
+	if m.disk.isEarlier {
+		m.typedUnaware = m.commentOnly && m.startsWithFirstWords()
+	}
 	m.hideOldVerdicts()
 	if m.condition != sound {
 		m.notify(Notice{Kind: Alarm, Reason: manuscriptlog.ErrDigest.Error()})
@@ -323,7 +327,7 @@ func (m *Manuscript) readWrite(data []byte, stored *storedItems) error {
 		return err
 	}
 	d.grown += len(data)
-	d.isOld = r.Format == wire.OldestVersion
+	d.isOld, d.isEarlier = r.Format == wire.OldestVersion, r.Format < 5
 	for r.More() {
 		switch part := r.Upto(partWhole); part {
 		case partIdentity:

@@ -23,6 +23,7 @@ const (
 	released           // the pin under which it wrote is gone
 	damaged            // its own state was wrong
 	forbidden          // the outbox has an edit that the laptop's role rules out
+	overfull           // it has more text than the service will take, most of which it goes on to delete
 )
 
 func (why mismatch) String() string {
@@ -34,6 +35,7 @@ func (why mismatch) String() string {
 		released:  "this laptop's pin was released",
 		damaged:   "its own state was damaged",
 		forbidden: "its token may only comment",
+		overfull:  "the manuscript had no room for text that this laptop has since deleted",
 	}[why]
 }
 
@@ -79,6 +81,8 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 		check.mismatch = damaged
 	case m.hasForbidden(check.logged) || m.veto != nil:
 		check.mismatch = forbidden
+	case m.isOverfull(next, check.logged):
+		check.mismatch = overfull
 	}
 	return check
 }
@@ -184,7 +188,9 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		details = nil
 	case isForbidden && m.commentOnly:
 		notice.Reason += "; what was typed before the first sync is only in this laptop's copy"
-		details = nil
+		if details = nil; m.state.Ledger.Index > 0 {
+			patch, notice.Skipped = moveAnchors(base, mine, current, false)
+		}
 	case isForbidden:
 		notice.Reason += "; this laptop's remarks have been added, but nothing has been deleted"
 		patch, details = fallback.AddAtEnd(m.disowned(passagesOf(mine, read.typed), next.Ledger), current), nil
@@ -219,10 +225,20 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		notice.Reason += "; text that has been deleted may be back"
 	}
 
+	if check.mismatch == damaged {
+		patch = withoutDeepMarks(patch)
+	}
+
 	author := text.Author{Replica: protocol.ReplicaID(m.id, r.nonce), Types: m.options.Types, Ignores: read.aside.has}
 	made := remaker{readings: read, doc: next.Doc, by: author}
 	made.do(func() ([]text.Edit, error) { return next.Doc.SetDetails(author, details) })
-	made.merge(moved, patch)
+	if check.mismatch == overfull {
+		deletions, rest := deletionsFirst(patch)
+		made.merge(moved, deletions)
+		made.do(func() ([]text.Edit, error) { return next.Doc.Edit(author, rest) })
+	} else {
+		made.merge(moved, patch)
+	}
 	if notice.Kind == Reinserted || !isOtherBook && !isForbidden {
 		made.keepAndAnchor(notice.Kind == Reinserted)
 	}

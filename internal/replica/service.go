@@ -1,9 +1,11 @@
 package replica
 
 // A service that has never heard of a laptop's manuscript may be its own, reinstalled, and then needs all that the laptop has.
-// Or it may be another, which must get none of it. Only the address tells, so the laptop stores that.
+// Or it may be another, which must get none of it. Only the address tells, so the laptop stores that. Earlier releases
+// did not, so for their copies every address is new: what has been sent cannot be taken back, and a refusal loses nothing.
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -22,7 +24,7 @@ func (m *Manuscript) noteAddresses() {
 // recognised its attestation.
 func (m *Manuscript) isAtAnotherService(next *manuscriptlog.Ledger) bool {
 	old, known := m.state.Ledger, strings.Fields(m.addresses)
-	if len(known) == 0 || slices.ContainsFunc(m.options.Addresses, func(a string) bool { return slices.Contains(known, a) }) {
+	if len(m.options.Addresses) == 0 || m.options.OwnsDisk || slices.ContainsFunc(m.options.Addresses, func(a string) bool { return slices.Contains(known, a) }) {
 		return false
 	}
 	isUnattested := m.declined == old.Place() && (m.reason == protocol.NeverAttested || strings.HasSuffix(m.reason, protocol.Unattested))
@@ -31,5 +33,6 @@ func (m *Manuscript) isAtAnotherService(next *manuscriptlog.Ledger) bool {
 
 func (m *Manuscript) refuseAnotherService() *protocol.Refusal {
 	return protocol.Refuse(protocol.Incompatible,
-		"this laptop's copy is from another service, at %s; give each service its own database, or discard this copy", m.addresses)
+		"this laptop's copy is from another service, at %s; give each service its own database, or discard this copy",
+		cmp.Or(m.addresses, "an address that was not recorded"))
 }

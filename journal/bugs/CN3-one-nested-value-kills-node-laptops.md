@@ -6,8 +6,8 @@
 
 **Cause.** The engine passed any value to the page.
 
-**Fix.** A page gets a value that nests over 500 deep as a string of its JSON. That covers books which have one already. New ones are not yet refused, so Go reads such a value differently.
+**Fix.** `text.CheckDepth` refuses a new value that nests over 500 deep, on both laptops and at the owner. Both read a stored one as a string of its JSON. The check is not in `Edit.Check`, which would change what old logs say. The owner lets the API's own laptops repeat a stored mark.
 
-**Cost.** None.
+**Cost.** If an earlier release left such a mark unsent, the laptop falls back without it, and keeps a copy.
 
-**Test.** `web/test/jams.test.ts`.
+**Test.** `web/test/jams.test.ts`, `web/test/old-laptops.test.ts` and `client/deep_marks_test.go`.

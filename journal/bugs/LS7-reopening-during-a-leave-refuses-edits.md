@@ -6,8 +6,8 @@
 
 **Cause.** Leaving could not be taken back.
 
-**Fix.** In JavaScript, opening takes it back until the Leave is queued, and `leave` rejects. Go has no call that opens, and still gives `ErrLeft`.
+**Fix.** In JavaScript, opening takes it back until the Leave is queued, and `leave` rejects. In Go an edit takes it back, unless a call of `Leave` is waiting.
 
 **Cost.** None.
 
-**Test.** "opening a manuscript takes back…" in `web/test/jams.test.ts`.
+**Test.** "opening a manuscript takes back…" in `web/test/jams.test.ts`; `client/staying_test.go`.

@@ -6,7 +6,7 @@
 
 **Cause.** WebKitGTK offers the paste no data, and inserts the picture itself.
 
-**Fix.** Such a picture is left out, and the writer is told to add its file.
+**Fix.** Such a picture is drawn on a canvas, since the page's policy forbids fetching it, and stored as a PNG. If that fails, the writer is told to add its file.
 
 **Cost.** None is known.
 

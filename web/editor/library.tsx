@@ -27,13 +27,18 @@ export function useLibrary(
   useEffect(() => {
     let isLatest = true;
     const refresh = () => void stet.list().then(setHeld, () => {});
-    const timer = setInterval(refresh, 2000);
+    let askAgainAt = Infinity;
+    const timer = setInterval(() => (refresh(), performance.now() > askAgainAt && ask()), 2000);
     refresh();
     const look = async () => {
-      const [listed, here] = await Promise.all([listOnServer(account), stet.list()]);
+      askAgainAt = Infinity;
+      const [{ listed, isPartial }, here] = await Promise.all([listOnServer(account), stet.list()]);
+      if (isPartial) askAgainAt = performance.now() + 2000;
       // A list may be late or cut short, so the server is asked about each that it leaves out.
       const fetched = here.filter(({ name, missing }) => !missing && !isComments(name) && !isNew(account, name));
-      const unlisted = fetched.map(({ name }) => name).filter((name) => !listed.some((one) => one.name === name));
+      const unlisted = (isPartial ? [] : fetched)
+        .map(({ name }) => name)
+        .filter((name) => !listed.some((one) => one.name === name));
       const answers = await Promise.all(unlisted.map((name) => statusOf(account, name)));
       if (isLatest) setServer({ listed, absent: unlisted.filter((_, i) => answers[i] === 404) });
     };

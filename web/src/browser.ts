@@ -12,7 +12,8 @@ import { setupFor, Stet, type Listener, type Options, type Transport } from "./c
 import { databasePrefix } from "./device.js";
 import { openImageStore } from "./images/indexeddb.js";
 import type { Setup } from "./messages.js";
-import { channelName, type FromTab, type FromWorker, type ToTabs } from "./tabs.js";
+import { Persistence } from "./persistence.js";
+import { channelName, enginePrefix, type FromTab, type FromWorker, type ToTabs } from "./tabs.js";
 
 export * from "./client.js";
 export { laptopsOnDevice, type StoredLaptop } from "./device.js";
@@ -29,7 +30,7 @@ const askEvery = 2000;
 /** Whether some tab runs a database's engine, or is starting it. */
 async function isLed(database: string): Promise<boolean> {
   const { held = [] } = await navigator.locks.query();
-  return held.some(({ name }) => name === channelName(database, "engine"));
+  return held.some(({ name }) => name === channelName(database, "engine queue"));
 }
 
 /** Starts a laptop. All tabs of one person at one service are one laptop, also offline. */
@@ -38,9 +39,10 @@ export function connect(options: BrowserOptions): Stet {
   const wasm = new URL(options.wasmUrl ?? new URL("./stet.wasm", import.meta.url), location.href);
   const setup = setupFor(options, databasePrefix(options.url), wasm.href);
   const keyStorage = () => localStorage;
-  return new Stet(options, openImageStore(setup.database), keyStorage, (listener) =>
-    whileShown(() => joinTabs(options, setup, listener)),
-  );
+  return new Stet(options, openImageStore(setup.database), keyStorage, (listener) => ({
+    ...whileShown(() => joinTabs(options, setup, listener)),
+    persistence: new Persistence(() => listener.persisted()),
+  }));
 }
 
 /**
@@ -87,6 +89,7 @@ function joinTabs(options: BrowserOptions, setup: Setup, listener: Listener): Tr
   let engine = ""; // the id of the one that is running
   let received = 0; // how many messages it has sent to this tab
   const hear = ({ data }: MessageEvent<ToTabs>) => {
+    if (!data.engine.startsWith(enginePrefix)) return;
     if (data.message === undefined) {
       if (data.engine === engine && (data.count ?? 0) <= received) return; // nothing has changed or been missed
     } else {

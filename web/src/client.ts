@@ -6,6 +6,7 @@ import type { ImageStore } from "./images/store.js";
 import { copy, library, type Listed } from "./library.js";
 import { Manuscript } from "./manuscript.js";
 import type { MarkType, Reply, Request, Setup, Summary } from "./messages.js";
+import type { Persistence } from "./persistence.js";
 import { Renewal } from "./renewal.js";
 import { Signatures, type SignatureOptions } from "./signatures.js";
 import { commentsOf, Threads, type ThreadsOptions } from "./threads.js";
@@ -54,8 +55,8 @@ export interface Options {
   pinExpiryDays?: number;
   /**
    * For an editor: the most comments to show on one character, and the most other marks; 64 suits. The rest stay in the
-   * manuscript, and `status.marksHidden` says so. Without it the text is exact, and a co-editor who nests thousands of
-   * comments can make it too large to open. All tabs of one laptop should give the same limit, which is at most 254.
+   * manuscript, and `status.marksHidden` says so. Without it the text is exact, unless thousands of nested comments
+   * make it too large to open; 64 then applies. All tabs of one laptop should give the same limit, which is at most 254.
    *
    * It is off because a limit gives a program that compares readings a wrong answer. Its gain was not measured. See
    * journal/bugs/EN3-long-comments-stop-exports.md.
@@ -67,6 +68,8 @@ export interface Options {
 
 /** @internal The way to whichever engine is running now. */
 export interface Transport {
+  /** If its disk may be cleared unasked. */
+  persistence?: Persistence;
   send(message: string): void;
   close(): Promise<void>;
 }
@@ -77,6 +80,8 @@ export interface Listener {
   ready(): void;
   message(message: string): void;
   fail(error: string): void;
+  /** The browser has promised to keep the disk. */
+  persisted(): void;
 }
 
 const subjectOf = (tokens: string[]) => tokens.map((token) => readToken(token)?.subject).find((s) => s !== undefined);
@@ -96,6 +101,7 @@ export function setupFor(options: Options, databasePrefix: string, wasm: string)
     types: options.types,
     pinExpiryDays: options.pinExpiryDays,
     markLimit: options.markLimit,
+    ownsDisk: options.database === undefined,
     wasm,
   };
 }
@@ -151,6 +157,7 @@ export class Stet {
       },
       message: (message) => this.#receive(JSON.parse(message)),
       fail: (error) => this.#fail(error),
+      persisted: () => void (this.#unsent?.length && this.#tellUnsent(this.#unsent)),
     });
   }
 
@@ -210,6 +217,14 @@ export class Stet {
    */
   get unsent(): Summary[] | undefined {
     return this.#unsent;
+  }
+
+  /**
+   * Whether there are `unsent` edits that the browser has not promised to keep. It may clear them if its disk fills, and Safari
+   * does after seven days without a visit. Tell a writer who is offline. Listeners of `unsent` are called when this changes.
+   */
+  get evictable(): boolean {
+    return !!this.#unsent?.length && this.#transport.persistence?.isPromised === false;
   }
 
   /** Whether closing this page now could lose work, in any manuscript, because that is not on the disk yet. */
@@ -359,8 +374,13 @@ export class Stet {
     for (const { name, hasPending } of this.#manuscripts)
       if (hasPending && !edits.some((summary) => summary.name === name)) edits.push({ name, waiting: 1 });
     const unsent = this.#withImages(edits);
+    if (unsent.length > 0)
+      this.#transport.persistence?.noteUnsent(() => [...this.#manuscripts].some(({ status }) => !status.connected));
     if (JSON.stringify(unsent) === JSON.stringify(this.#unsent)) return;
-    this.#unsent = unsent;
+    this.#tellUnsent((this.#unsent = unsent));
+  }
+
+  #tellUnsent(unsent: Summary[]) {
     for (const listener of [...this.#unsentListeners]) listener(unsent);
   }
 

@@ -1,8 +1,11 @@
 // Every tab starts a worker, but only the one that holds a Web Lock runs the engine and touches the database. All tabs
 // reach it over broadcast channels. When its tab closes the next worker takes over, under a new engine id.
 
-/** `to` is "engine", "tabs" or one tab's id. */
+/** `to` is "engine", "engine queue", "tabs" or one tab's id. */
 export const channelName = (database: string, to: string) => `stet ${database} ${to}`;
+
+/** Starts the id of each engine. A page ignores an earlier release's, which its own worker is about to replace. */
+export const enginePrefix = "v4 ";
 
 /** Without a message, it asks which engine is running. */
 export interface FromTab {

@@ -40,3 +40,14 @@ test("a selection that changes once a drag has begun is not the one that is move
   });
   await b.reads("One./End two");
 });
+
+test("a picture that can be read at its blob: address is stored", async () => {
+  const [a, b] = await desksWith("<p>One.</p>");
+  await a.after("One");
+  await a.page.evaluate(async () => {
+    const canvas = new OffscreenCanvas(7, 5);
+    canvas.getContext("2d")!.fillRect(0, 0, 7, 5);
+    editor.view.pasteHTML(`<img src="${URL.createObjectURL(await canvas.convertToBlob())}">`);
+  });
+  await b.page.waitForFunction(() => document.querySelector<HTMLImageElement>(".image img")?.naturalWidth === 7);
+});

@@ -55,23 +55,19 @@ test("a laptop gives another service nothing, and keeps its edits for its own", 
   );
 });
 
-const nested = "[".repeat(900) + "]".repeat(900);
-for (const [what, attributes, want] of [
-  ["a NUL in its type", { "strike\0": true }, { "strike\0": true }],
-  ["a deeply nested value", { data: { "": JSON.parse(nested) } }, { data: nested }],
-] as const)
-  test(`a mark with ${what} reads alike as a patch and in the text`, async (t) => {
-    const [writer, follower] = [await laptop(t).open(what), await laptop(t).open(what)];
-    await writer.insert(0, "Do not sign");
-    await eventually(() => assert.equal(follower.length, 11));
-    await writer.format(3, 3, attributes);
-    await writer.insert(11, ".").then(() => writer.saved());
-    await eventually(() => assert.equal(follower.length, 12));
-    for (const doc of [follower, await laptop(t).open(what)]) {
-      await doc.saved();
-      assert.deepEqual(doc.delta(3, 6)[0].attributes, want);
-    }
-  });
+test("a mark with a NUL in its type reads alike as a patch and in the text", async (t) => {
+  const [what, attributes] = ["nul", { "strike\0": true }];
+  const [writer, follower] = [await laptop(t).open(what), await laptop(t).open(what)];
+  await writer.insert(0, "Do not sign");
+  await eventually(() => assert.equal(follower.length, 11));
+  await writer.format(3, 3, attributes);
+  await writer.insert(11, ".").then(() => writer.saved());
+  await eventually(() => assert.equal(follower.length, 12));
+  for (const doc of [follower, await laptop(t).open(what)]) {
+    await doc.saved();
+    assert.deepEqual(doc.delta(3, 6)[0].attributes, attributes);
+  }
+});
 
 test("a manuscript opens as missing while the access hook stays down", async (t) => {
   const flags = (await startBackend({})).map((flag) => flag.replace(/127\.0\.0\.1:\d+/, "127.0.0.1:1"));
@@ -122,4 +118,34 @@ test("a remark is signed as soon as a refused token has been replaced", async (t
     (await threads.list()).map(({ remarks }) => remarks[0].verified),
     [false, true],
   );
+});
+
+test("a mark that nests too deep is refused, and holds up nothing", async (t) => {
+  const doc = await laptop(t).open("deep");
+  await doc.insert(0, "Do not sign");
+  const data = { "": JSON.parse("[".repeat(900) + "]".repeat(900)) };
+  await assert.rejects(doc.format(3, 3, { data }), /may nest 500 deep/);
+  await doc.insert(11, ".").then(() => doc.saved());
+  assert.deepEqual(doc.delta(), [{ insert: "Do not sign." }]);
+});
+
+test("a book that is buried in comments opens though no markLimit is set", async (t) => {
+  const book = await laptop(t, { markLimit: 1 }).open("buried");
+  await book.edit(
+    Array.from({ length: 9000 }, (_, i) => ({ insert: "x", attributes: i % 2 ? { bold: true } : undefined })),
+  );
+  const names = Array.from({ length: 60 }, (_, i) => [String(i).padStart(255, "0"), true]);
+  await book.format(0, book.length, { comment: Object.fromEntries(names) }).then(() => book.saved());
+  const opened = await laptop(t).open("buried");
+  assert.ok(opened.status.marksHidden);
+  await opened.insert(0, "Still writing.").then(() => opened.saved());
+});
+
+test("an edit with few ops but millions of marks is refused, and the engine lives", async (t) => {
+  const doc = await laptop(t).open("marked");
+  const marks = (value: number) => Object.fromEntries(Array.from({ length: 50 }, (_, i) => [`m${i}`, value]));
+  const patch = Array.from({ length: 30_000 }, (_, i) => ({ insert: "w", attributes: marks(1 + (i % 2)) }));
+  await assert.rejects(doc.edit(patch), /no memory/);
+  await doc.insert(0, "A word.");
+  assert.equal(doc.text(), "A word.");
 });

@@ -1,4 +1,4 @@
-// During an upgrade, tabs of release 1.0 and of this build share one laptop, and so one engine. They must refuse each other.
+// During an upgrade, tabs of an earlier release and of this build share one laptop, and so one engine.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
@@ -28,35 +28,35 @@ async function connectTab(release: string, database: string): Promise<Page> {
 const open = (page: Page, name: string) =>
   page.evaluate(`stet.open("${name}").then((book) => void (globalThis.book = book))`);
 
-test("a new tab refuses an old tab's engine, and gets that tab's edits once it has closed", async () => {
+test("a new tab takes the engine from an old one, with that tab's edits", async () => {
   ann.network.online = false;
-  const first = await connectTab(old, "old first");
-  await open(first, "one");
-  await first.evaluate(`book.insert(0, "old ")`);
-  const second = await connectTab(current, "old first");
-  await assert.rejects(open(second, "one"), /earlier version of the application; reload/);
-  await first.evaluate(`book.insert(4, "words")`);
-  await first.close();
+  const name = "one";
+  const first = await connectTab(old, name);
+  await open(first, name);
+  await first.evaluate(`book.insert(0, "old words")`);
+  const second = await connectTab(current, name);
+  await open(second, name);
+  await second.evaluate(`book.insert(0, "new and ")`);
+  await assert.rejects(first.evaluate(`book.insert(0, "lost")`));
   ann.network.online = true;
-  await eventually(() => open(second, "one"));
   await second.evaluate("book.saved()");
-  assert.match(await server.api("GET", "one", "/content"), /old words/);
+  assert.match(await server.api("GET", name, "/content"), /^new and old words/);
 });
 
-test("an old tab is refused by a new tab's engine, whether it opens a manuscript or has one open", async () => {
+test("a tab of 1.0 is refused by a new tab's engine, and cannot lead after it", async () => {
   ann.network.online = false;
   const leader = await connectTab(old, "new later");
   await open(leader, "two");
   await leader.evaluate(`book.insert(0, "kept")`);
-  const next = await connectTab(current, "new later");
-  const isQueued = `navigator.locks.query().then(({ pending }) => pending.some(({ name }) => name.includes("new later engine")))`;
-  await eventually(async () => assert.ok(await next.evaluate(isQueued)));
   const stale = await connectTab(old, "new later");
   await open(stale, "two");
-  await leader.close();
+  const next = await connectTab(current, "new later");
   await eventually(async () => assert.match(String(await stale.evaluate("book.status.error")), /reload them all/));
   await assert.rejects(stale.evaluate(`book.insert(0, "lost")`), /reading only/);
   await assert.rejects(open(stale, "two"), /reload them all/);
-  await open(next, "two");
-  assert.equal(await next.evaluate("book.text()"), "kept");
+  await next.close();
+  await assert.rejects(open(stale, "two"));
+  const last = await connectTab(current, "new later");
+  await open(last, "two");
+  assert.equal(await last.evaluate("book.text()"), "kept");
 });

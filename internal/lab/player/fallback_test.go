@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"testing"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/fallback"
@@ -19,6 +20,7 @@ const (
 // A fallbackWatch is what a laptop knew just before it took an answer that its outbox did not fit.
 type fallbackWatch struct {
 	logged, shown delta.Delta
+	removed string // see removedLetters
 }
 
 // watchFallback is a laptop's CatchingUp hook.
@@ -26,7 +28,7 @@ func (w *world) watchFallback(d *device, exactly bool) (done func()) {
 	if exactly || w.forged || w.lettersRepeat {
 		return func() {}
 	}
-	before := fallbackWatch{d.Doc().Logged().Delta(), d.Doc().Delta()}
+	before := fallbackWatch{d.Doc().Logged().Delta(), d.Doc().Delta(), removedLetters(d.Doc())}
 	unsent, told := d.Unsent(), len(d.notices)
 	return func() {
 		// If the log had some of the edits already, others may since have undone them.
@@ -52,6 +54,10 @@ func (w *world) checkFallback(d *device, before fallbackWatch, n replica.Notice)
 		made := len(after[letter]) == 0
 		if len(shown[letter]) > 0 {
 			change := was[0].Diff(shown[letter][0])
+			// The laptop has removed one copy of the letter, and shows another. If the fallback has too, it may mark what it adds.
+			if strings.ContainsRune(before.removed, letter) && strings.ContainsRune(removedLetters(d.Doc()), letter) {
+				change = slices.DeleteFunc(change, func(a delta.Attribute) bool { return a.Type == "recovered" })
+			}
 			made = !slices.ContainsFunc(after[letter], func(has delta.Attributes) bool { return !has.Apply(change).Equal(has) })
 		}
 		listed := slices.ContainsFunc(n.Skipped, func(s fallback.Skipped) bool { return !s.Present && strings.ContainsRune(s.Text, letter) })
@@ -66,6 +72,29 @@ func (w *world) checkFallback(d *device, before fallbackWatch, n replica.Notice)
 		if len(formats) > len(current[letter])+len(shown[letter]) {
 			w.fail(fmt.Errorf("%s's fallback has multiplied %q: from %s to %s", d.name, letter, markUp(before.shown), markUp(d.Doc().Delta())))
 		}
+	}
+}
+
+// removedLetters returns the logged characters that unsent edits have removed. It goes by which they are, not by how they read.
+func removedLetters(shown *text.Doc) (removed string) {
+	doc := shown.Logged()
+	letters, ids := []rune(doc.Text()), doc.IDs(0, doc.Len())
+	doc.Replace(shown.Clone())
+	for _, span := range ids {
+		for place := range doc.Places(span) {
+			if !place.Shown {
+				removed += string(letters[:place.Len])
+			}
+			letters = letters[place.Len:]
+		}
+	}
+	return removed
+}
+
+func TestAFallbackReplacesOneCopyOfALetterByAnother(t *testing.T) {
+	w, steps := randomHistory(newColdAuthor(2328, true))
+	if err := underEveryPolicy(steps, w); err != nil {
+		report(t, "seed 2328", steps, err)
 	}
 }
 

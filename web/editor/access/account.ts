@@ -210,13 +210,16 @@ export class ApiError extends Error {
 }
 
 /** The names that the server lists for a person. Tokens that grant the same are asked about once. */
-export async function listOnServer(account: Account): Promise<Listed[]> {
+export async function listOnServer(account: Account): Promise<{ listed: Listed[]; isPartial: boolean }> {
   const byGrants = new Map<string, string>();
   for (const token of account.tokens.toReversed())
     if (!hasExpired(token) || token === account.tokens[0])
       byGrants.set(JSON.stringify(readToken(token)!.grants), token);
   const lists = await Promise.allSettled([...byGrants.values()].map(listWith));
-  return lists.flatMap((list) => (list.status === "fulfilled" ? list.value : []));
+  return {
+    listed: lists.flatMap((list) => (list.status === "fulfilled" ? list.value : [])),
+    isPartial: lists.some((list) => list.status === "rejected" && !(list.reason.cause < 500)),
+  };
 }
 
 /** Up to about a thousand. */

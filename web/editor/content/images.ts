@@ -21,7 +21,7 @@ export const StoredImage = Image.extend<{ manuscript?: Manuscript; inline: boole
       new Plugin({
         props: {
           handleDOMEvents: { paste: (view, event) => takeImages(view, manuscript, event, event.clipboardData) },
-          transformPastedHTML: (html) => withoutBlobs(manuscript, html),
+          transformPastedHTML: (html, view) => withoutBlobs(view, manuscript, html),
           handleDrop: (view, event, _slice, isMove) =>
             !isMove && takeImages(view, manuscript, event, event.dataTransfer),
         },
@@ -99,14 +99,28 @@ function takeImages(view: EditorView, manuscript: Manuscript, event: Event, data
 const notOnClipboard = "a picture was not on the clipboard, and was left out; add it from its file";
 
 /** WebKit may offer a paste no data, and then paste a picture itself, under an address that dies with the page. */
-function withoutBlobs(manuscript: Manuscript | undefined, html: string): string {
+function withoutBlobs(view: EditorView, manuscript: Manuscript | undefined, html: string): string {
   if (!html.includes("blob:")) return html;
   const { body } = new DOMParser().parseFromString(html, "text/html");
   const images = body.querySelectorAll('img[src^="blob:"]');
   if (images.length === 0) return html;
   for (const img of images) img.remove();
-  manuscript?.report(notOnClipboard);
+  const addresses = [...images].map((img) => img.getAttribute("src")!);
+  if (manuscript)
+    void Promise.all(addresses.map(redraw)).then(
+      (files) => insertFiles(view, manuscript, files),
+      () => manuscript.report(notOnClipboard),
+    );
   return body.innerHTML;
+}
+
+/** The page's policy lets it show such an address, but not fetch it. */
+async function redraw(src: string): Promise<File> {
+  const img = Object.assign(document.createElement("img"), { src });
+  await img.decode();
+  const canvas = new OffscreenCanvas(img.naturalWidth, img.naturalHeight);
+  canvas.getContext("2d")!.drawImage(img, 0, 0);
+  return new File([await canvas.convertToBlob()], "a pasted picture", { type: "image/png" });
 }
 
 function moveCursorTo(view: EditorView, { clientX, clientY }: DragEvent) {

@@ -19,6 +19,7 @@ func (e *Engine) SetAccess(name string, access Access) {
 		return
 	}
 	m.access = access
+	m.laptop.DoubtWriting(access.HasReader)
 	if !access.ReadOnly {
 		m.laptop.SetReadOnly(false)
 		e.Touch(name)

@@ -1,12 +1,11 @@
 package engine
 
 import (
-	"encoding/json"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
 )
 
 // A page gets its text as JSON, which spells out every mark on every stretch. One long value under very many short
@@ -15,16 +14,18 @@ const maxMarkBytes = 128 << 20
 
 var errTooBulky = errors.New("the manuscript is too heavily marked to show; open it again, or else restore an earlier version of it")
 
-// reading returns what a page is to show. If that is too bulky and there is a limit on marks, it shows fewer comments,
+// reading returns what a page is to show. If that is too bulky, it takes a limit on marks and then shows fewer comments,
 // since nobody who may only comment must keep the writers out.
 func (m *manuscript) reading() (delta.Delta, error) {
 	doc := m.laptop.Doc()
-	if m.engine.config.MarkLimit == 0 {
+	if m.engine.config.MarkLimit == 0 && !m.isCrowded {
 		exact := doc.Exact()
 		if reading := exact.Delta(); !exact.GaveUp() && !tooBulky(reading) {
 			return reading, nil
 		}
-		return nil, errTooBulky
+		m.failSessions(errTooBulky)
+		doc.LimitMarks(text.UsualMarkLimit)
+		m.isCrowded = true
 	}
 	for {
 		if reading := doc.Delta(); !tooBulky(reading) {
@@ -50,10 +51,7 @@ func tooBulky(d delta.Delta) bool {
 	return false
 }
 
-// maxDepth is well within what JSON.stringify can take before its stack overflows.
-const maxDepth = 500
-
-// shallow gives a page each value that nests deeper as a string of its JSON.
+// shallow gives a page each value that nests too deep as a string of its JSON.
 func shallow(d delta.Delta) delta.Delta {
 	hasDeep := func(op delta.Op) bool { return slices.ContainsFunc(op.Attributes, isTooDeep) }
 	if !slices.ContainsFunc(d, hasDeep) {
@@ -63,33 +61,14 @@ func shallow(d delta.Delta) delta.Delta {
 	for i := range d {
 		marks := slices.Clone(d[i].Attributes)
 		for j, a := range marks {
-			if isTooDeep(a) {
-				marks[j].Value = string(marshal(a.Value))
-			}
+			marks[j].Value = text.Shallow(a.Value)
 		}
 		d[i].Attributes = marks
 	}
 	return d
 }
 
-func isTooDeep(a delta.Attribute) bool {
-	if len(a.Value) <= 2*maxDepth || strings.Count(a.Value, "[")+strings.Count(a.Value, "{") <= maxDepth {
-		return false
-	}
-	tokens := json.NewDecoder(strings.NewReader(a.Value))
-	tokens.UseNumber()
-	for depth := 0; depth <= maxDepth; {
-		switch token, err := tokens.Token(); {
-		case err != nil:
-			return false
-		case token == json.Delim('[') || token == json.Delim('{'):
-			depth++
-		case token == json.Delim(']') || token == json.Delim('}'):
-			depth--
-		}
-	}
-	return true
-}
+func isTooDeep(a delta.Attribute) bool { return text.CheckDepth(a.Value) != nil }
 
 // failSessions ends the sessions of all pages that have the manuscript open. It goes on syncing.
 func (m *manuscript) failSessions(why error) {

@@ -35,6 +35,7 @@ type Host interface {
 // Config is what an engine starts with.
 type Config struct {
 	Token, Name, URL string
+	OwnsDisk         bool       // see replica.Options
 	Tab              string     // the one that ends with this engine
 	Awaited          []string   // the tabs that are open now, and may have had sessions with the engine before
 	Types            text.Types // those that do not behave as an undeclared type would
@@ -160,7 +161,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 	default:
 		if s := e.sessions[sessionKey{tab, r.Session}]; s != nil {
 			s.typingUntil = e.now + typingPause
-			s.whenLoaded(func() { s.handle(r) })
+			s.whenLoaded(func() { s.handleIfRoom(r) })
 		} else if r.Op == "query" {
 			e.answer(tab, r.Call, nil, nil)
 		}
@@ -254,6 +255,8 @@ type manuscript struct {
 	cut          uint32        // when it was loaded, or last following
 	resnapshotAt time.Duration // when to replace the service's snapshot, or 0
 
+	isCrowded bool // it has taken a limit on marks by itself; see reading
+
 	generations view.Generations
 	attached    []*session
 	views       *view.Text    // nil while there is no session
@@ -294,7 +297,8 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Ac
 		opened, err = replica.Open(writes, replica.Options{
 			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.receivePresence,
 			PinExpiry: time.Duration(e.config.PinExpiryDays * 24 * float64(time.Hour)),
-			MarkLimit: e.config.MarkLimit, Cutting: m.cutting, CatchingUp: m.catchingUp, Random: e.random, Addresses: []string{e.config.URL},
+			MarkLimit: e.config.MarkLimit, Cutting: m.cutting, CatchingUp: m.catchingUp, Random: e.random,
+			Addresses: []string{e.config.URL}, OwnsDisk: e.config.OwnsDisk,
 		})
 	})
 	m.whenIdle(func() {
@@ -308,6 +312,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Ac
 func (m *manuscript) startSyncing(sessions []byte) {
 	e, name := m.engine, m.name
 	e.Add(name, m.laptop)
+	m.laptop.DoubtWriting(m.access.HasReader)
 	m.restore(sessions)
 	m.cut = m.laptop.Doc().Cut()
 	if i := e.stored(name); i >= 0 {

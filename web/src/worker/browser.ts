@@ -1,10 +1,11 @@
 // A tab's worker. See ../tabs.ts.
 
 import type { Setup } from "../messages.js";
-import { channelName, type FromTab, type FromWorker, type ToTabs } from "../tabs.js";
+import { channelName, enginePrefix, type FromTab, type FromWorker, type ToTabs } from "../tabs.js";
 import { fetchEngine } from "./fetch-engine.js";
 import { describe, Host } from "./host.js";
 import { openIndexedDB } from "./indexeddb.js";
+import { Probe } from "./probe.js";
 
 const tell = (failure: FromWorker): undefined => void postMessage(failure);
 
@@ -22,7 +23,7 @@ async function openTabs(database: string): Promise<string[]> {
 }
 
 async function lead(setup: Setup, wasm: WebAssembly.Module) {
-  const engine = crypto.randomUUID();
+  const engine = enginePrefix + crypto.randomUUID();
   const open = (to: string) => new BroadcastChannel(channelName(setup.database, to));
   const tabs = new Map<string, { channel: BroadcastChannel; count: number }>();
   const post = (tab: string, message?: string) => {
@@ -30,7 +31,8 @@ async function lead(setup: Setup, wasm: WebAssembly.Module) {
     to?.channel.postMessage({ engine, message, count: message === undefined ? to.count : ++to.count } satisfies ToTabs);
   };
   const [disk, present] = await Promise.all([openIndexedDB(setup.database), openTabs(setup.database)]);
-  const host = await Host.start(setup, { disk, wasm, WebSocket, tabs: present, post, fail });
+  const probe = navigator.userAgent.includes("Firefox/") ? new Probe(setup.url) : undefined;
+  const host = await Host.start(setup, { disk, wasm, WebSocket, probe, tabs: present, post, fail });
 
   const watch = (tab: string) => {
     const channel = open(tab);
@@ -54,6 +56,13 @@ async function lead(setup: Setup, wasm: WebAssembly.Module) {
   await new Promise(() => {}); // the lock is held for as long as the worker lives
 }
 
+/**
+ * Only an earlier release's worker can hold the engine's lock by now, and that ends when it loses it. The database's version
+ * keeps the two apart: it is raised only once that worker has closed its connection, and none can be opened again.
+ */
+const takeOver = (setup: Setup, wasm: WebAssembly.Module) =>
+  navigator.locks.request(channelName(setup.database, "engine"), { steal: true }, () => lead(setup, wasm));
+
 const refetchAfter = 2000;
 
 /**
@@ -65,7 +74,7 @@ async function awaitTurn(setup: Setup) {
     const wasm = await fetchEngine(setup.wasm, isRetry).catch((error) =>
       tell({ error: describe(error), goesOn: true }),
     );
-    if (wasm) return navigator.locks.request(channelName(setup.database, "engine"), () => lead(setup, wasm));
+    if (wasm) return navigator.locks.request(channelName(setup.database, "engine queue"), () => takeOver(setup, wasm));
     await new Promise((resolve) => setTimeout(resolve, refetchAfter));
   }
 }

@@ -4,6 +4,7 @@ import "go:wasm_exec";
 import type { Setup, Summary } from "../messages.js";
 import { limitTokens, hasExpired, levelWith, readToken, tokenFor } from "../token.js";
 import { DiskQueue, type Disk, type Write } from "./disk.js";
+import type { Probe } from "./probe.js";
 
 export interface Platform {
   disk: Disk;
@@ -11,6 +12,7 @@ export interface Platform {
   WebSocket: typeof WebSocket;
   /** While this says no, the engine is offline. */
   maySend?(): boolean;
+  probe?: Probe;
   /** The tabs that were open when this engine started. Each must speak to it, or be dropped. */
   tabs?: string[];
   post(tab: string, message: string): void;
@@ -62,6 +64,7 @@ export class Host {
   readonly #platform: Platform;
   #engine!: Engine;
   #socket?: WebSocket;
+  #hangups = 0;
   #timer?: ReturnType<typeof setTimeout>;
   /** Whether that is due already. */
   #pollsAtOnce = false;
@@ -170,7 +173,7 @@ export class Host {
 
   /** What the engine can call: the other side of `Host` in ../../internal/engine/engine.go. */
   #imports(stored: Summary[], leaveRecords?: string) {
-    const { name, url, types, pinExpiryDays, markLimit, tab } = this.#setup;
+    const { name, url, types, pinExpiryDays, markLimit, ownsDisk, tab } = this.#setup;
     const token = this.#tokens.join(" ");
     const { post, fail } = this.#platform;
     return {
@@ -181,6 +184,7 @@ export class Host {
         types,
         pinExpiryDays,
         markLimit,
+        ownsDisk,
         tab,
         awaited: this.#platform.tabs,
         stored,
@@ -235,10 +239,23 @@ export class Host {
   #dial(subprotocols: string[]) {
     if (this.#platform.maySend?.() === false)
       return queueMicrotask(() => this.#call((engine) => engine.disconnected()));
+    const [{ probe }, hangups] = [this.#platform, this.#hangups];
+    if (!probe) return this.#openSocket(subprotocols);
+    void probe.allowsDial().then((allows) => {
+      if (hangups !== this.#hangups) return;
+      if (allows) this.#openSocket(subprotocols);
+      else this.#call((engine) => engine.disconnected());
+    });
+  }
+
+  #openSocket(subprotocols: string[]) {
     const socket = (this.#socket = new this.#platform.WebSocket(this.#setup.url, subprotocols));
     socket.binaryType = "arraybuffer";
     socket.onerror = () => {}; // a close follows
-    socket.onopen = () => this.#call((engine) => engine.connected());
+    socket.onopen = () => {
+      void this.#platform.probe?.noteConnected();
+      this.#call((engine) => engine.connected());
+    };
     socket.onmessage = ({ data }) => this.#receive(new Uint8Array(data));
     socket.onclose = () => {
       this.#socket = undefined;
@@ -247,6 +264,7 @@ export class Host {
   }
 
   #hangup() {
+    this.#hangups++;
     if (!this.#socket) return;
     this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
     this.#socket.close();

@@ -19,7 +19,7 @@ export async function openIndexedDB(database: string): Promise<Disk> {
   let unchecked = false;
   let closed = () => {};
   const open = (): Promise<IDBPDatabase<Schema>> =>
-    openDB<Schema>(database, 3, {
+    openDB<Schema>(database, 4, {
       upgrade(db) {
         for (const store of stores) if (!db.objectStoreNames.contains(store)) db.createObjectStore(store);
       },
