@@ -90,3 +90,20 @@ func TestACommenterWhomAnEarlierReleaseHasJammedSyncsAgain(t *testing.T) {
 		t.Errorf("Ann reads %v, and the commenter is told %v", s.ann.Doc().Delta(), *told)
 	}
 }
+
+func TestAReaderWhoTypesAndMayThenOnlyCommentIsNotJammed(t *testing.T) {
+	s := sceneWith(t, "Some text.")
+	cat := s.open(3, nil)
+	cat.SetReadOnly(true)
+	s.ok(s.sync(cat))
+	cat.SetReadOnly(false)
+	_, err := cat.Insert(5, "stray ")
+	s.ok(err)
+	s.comment(cat, "text")
+	told := cat.listen()
+	s.connectCommenter(cat)
+	s.ok(s.sync(s.ann))
+	if anchored(s.ann, "text") != "text" || len(*told) != 1 || (*told)[0].Copy.Text() != "Some stray text." {
+		t.Errorf("Ann reads %v, and the commenter is told %v", s.ann.Doc().Delta(), *told)
+	}
+}

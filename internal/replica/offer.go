@@ -27,7 +27,7 @@ func (m *Manuscript) beginOffer(why *protocol.Refusal) {
 	cut := m.state.Ledger.Newest().Cut
 	switch {
 	case m.phase != asking:
-	case m.heldCut != cut && why.Number != 0 && why.Number != uint64(cut)+1:
+	case (m.heldCut != cut || m.typedUnaware) && why.Number != 0 && why.Number != uint64(cut)+1:
 		m.stop(protocol.Refuse(why.Code, "the service is recovering from a backup; this laptop can write once that has got further"))
 	default:
 		m.startOffering()

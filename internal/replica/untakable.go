@@ -21,7 +21,7 @@ func (m *Manuscript) hasForbidden(logged int) bool {
 		return false
 	}
 	edits := editsIn(m.outbox.items[logged:])
-	if m.commentOnly && len(edits) > 0 && (m.state.Ledger.Index == 0 || m.typedUnaware) {
+	if m.commentOnly && len(edits) > 0 && (m.state.Ledger.Index == 0 || m.typedUnaware && !m.onlyComments(outboxCheck{logged: logged})) {
 		return true
 	}
 	return m.addsOnly && protocol.TakesAway(edits)

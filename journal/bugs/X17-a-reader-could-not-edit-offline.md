@@ -6,7 +6,7 @@
 
 **Cause.** It held no pin, so its edits might not be placed exactly.
 
-**Fix.** It writes under the cut that it has. If that is the one granted, the edits merge exactly, and otherwise as after a released pin.
+**Fix.** It writes under the cut that it has. If that is the one granted, the edits merge exactly, and otherwise as after a released pin. The first try jammed a reader who had become only a commenter, so such text is now treated as that from before a first sync.
 
 **Cost.** Such edits may take the fallback.
 

@@ -149,3 +149,25 @@ test("an edit with few ops but millions of marks is refused, and the engine live
   await doc.insert(0, "A word.");
   assert.equal(doc.text(), "A word.");
 });
+
+test("a reader can type offline as soon as it has a token that writes, and no sooner", async (t) => {
+  await server.api("PUT", "promoted", "/content?format=markdown", "One.");
+  const network = await Network.to(server);
+  const stet = laptop(t, { url: network.url, token: server.token("rea", "read") });
+  const doc = await stet.open("promoted");
+  await doc.saved();
+  network.online = false;
+  for (const grant of [
+    ["--comment", "promoted"],
+    ["--write", "another"],
+  ]) {
+    stet.setToken(server.mint("rea", ...grant));
+    await stet.list().then(() => stet.list());
+    assert.ok(doc.readOnly);
+  }
+  stet.setToken(server.token("rea"));
+  await eventually(() => doc.insert(doc.length, " Two."));
+  network.online = true;
+  await doc.saved();
+  assert.match(await server.api("GET", "promoted", "/content?format=text"), /One. Two./);
+});

@@ -67,7 +67,7 @@ func writesOf(v js.Value) [][]byte {
 }
 
 func accessOf(v js.Value) engine.Access {
-	return engine.Access{ReadOnly: v.Get("readOnly").Bool(), HasReader: v.Get("hasReader").Bool()}
+	return engine.Access{ReadOnly: v.Get("readOnly").Bool(), HasReader: v.Get("hasReader").Bool(), Writes: v.Get("writes").Bool()}
 }
 
 func random() uint64 {

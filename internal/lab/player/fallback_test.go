@@ -20,7 +20,7 @@ const (
 // A fallbackWatch is what a laptop knew just before it took an answer that its outbox did not fit.
 type fallbackWatch struct {
 	logged, shown delta.Delta
-	removed string // see removedLetters
+	removed       string // see removedLetters
 }
 
 // watchFallback is a laptop's CatchingUp hook.

@@ -6,7 +6,10 @@ import "github.com/stetsync/stet/internal/protocol"
 type Access struct {
 	ReadOnly  bool // the best of them allows only reading
 	HasReader bool // one of them allows only reading, or may, so there is something to fall back on
+	Writes    bool // the best of them says that it allows writing
 }
+
+func (a Access) isDoubtful() bool { return a.HasReader || !a.Writes }
 
 // SetAccess follows a change of tokens. A reader that may now write asks for a grant.
 func (e *Engine) SetAccess(name string, access Access) {
@@ -19,7 +22,7 @@ func (e *Engine) SetAccess(name string, access Access) {
 		return
 	}
 	m.access = access
-	m.laptop.DoubtWriting(access.HasReader)
+	m.laptop.DoubtWriting(access.isDoubtful())
 	if !access.ReadOnly {
 		m.laptop.SetReadOnly(false)
 		e.Touch(name)

@@ -312,7 +312,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Ac
 func (m *manuscript) startSyncing(sessions []byte) {
 	e, name := m.engine, m.name
 	e.Add(name, m.laptop)
-	m.laptop.DoubtWriting(m.access.HasReader)
+	m.laptop.DoubtWriting(m.access.isDoubtful())
 	m.restore(sessions)
 	m.cut = m.laptop.Doc().Cut()
 	if i := e.stored(name); i >= 0 {

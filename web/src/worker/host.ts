@@ -24,6 +24,7 @@ export interface Platform {
 interface Access {
   readOnly: boolean;
   hasReader: boolean;
+  writes: boolean;
 }
 
 interface Engine {
@@ -123,6 +124,7 @@ export class Host {
     const onlyReads = (token: string) => levelWith(token, name) === "read";
     return {
       readOnly: onlyReads(tokenFor(tokens, name)),
+      writes: ["write", "admin"].includes(levelWith(tokenFor(tokens, name), name)),
       hasReader: tokens.some((token) => (onlyReads(token) || readToken(token)?.hookDecides) && !hasExpired(token)),
     };
   }
