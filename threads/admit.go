@@ -112,9 +112,9 @@ func StartedByOthers(comments string, among map[string]bool, subject, name strin
 	others := map[string]bool{}
 	for _, line := range skim(comments).filter(func(line *note) bool { return among[line.Thread] }) {
 		line = parse("", line.written)
-		if was, seen := others[line.Thread]; line.Text != "" && (!seen || line.Quote != "") {
+		if line.Text != "" && (line.Quote != "" || line.ID == line.Thread) { // a reply may outlast its thread
 			hasOwnName := line.By == name || strings.HasPrefix(subject, guestOf) && strings.Contains(line.By, guestOf)
-			others[line.Thread] = was || line.isOthers(SpeaksFor(subject)) || line.Signature == "" && !hasOwnName
+			others[line.Thread] = others[line.Thread] || line.isOthers(SpeaksFor(subject)) || line.Signature == "" && !hasOwnName
 		}
 	}
 	return others

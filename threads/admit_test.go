@@ -12,7 +12,7 @@ func TestJudgingAnEditParsesOnlyTheLinesThatItConcerns(t *testing.T) {
 	const lines = 2000
 	var all strings.Builder
 	for i := range lines {
-		all.WriteString(Action{Thread: fmt.Sprint(i), Text: "Hm."}.Unsigned("ann"))
+		all.WriteString(Action{Thread: fmt.Sprint(i), Quote: "It", Text: "Hm."}.Unsigned("ann"))
 	}
 	allocations := testing.AllocsPerRun(1, func() {
 		if !StartedByOthers(all.String(), map[string]bool{"7": true}, "cy", "cy")["7"] || Admit(all.String(), "cy", delta.Delta{{Insert: "x"}}) != nil {
@@ -21,5 +21,12 @@ func TestJudgingAnEditParsesOnlyTheLinesThatItConcerns(t *testing.T) {
 	})
 	if allocations > 10*lines {
 		t.Errorf("%d lines took %v allocations", lines, allocations)
+	}
+}
+
+func TestAReplyThatOutlastsItsThreadDoesNotOwnTheHighlight(t *testing.T) {
+	comments := Action{Thread: "gone", Remark: "r", Text: "Because."}.Unsigned("ann") + Action{Thread: "hers", Remark: "hers", Text: "Why?"}.Unsigned("ann")
+	if others := StartedByOthers(comments, map[string]bool{"gone": true, "hers": true}, "cy", "cy"); others["gone"] || !others["hers"] {
+		t.Errorf("others have started %v", others)
 	}
 }
