@@ -73,6 +73,11 @@ export class Signatures {
     if (!this.#closed && !this.#stored()) this.#startTrying();
   }
 
+  /** @internal Resolves once the laptop is certified, or its first attempt has failed. */
+  async ready(): Promise<void> {
+    await this.#credentials();
+  }
+
   /**
    * Signs a message, and says under which name. The message should say where it belongs, or it could be copied there
    * from elsewhere. The result is undefined if this laptop has never been certified.

@@ -182,7 +182,7 @@ export class Threads {
   /** Resolves when the service has every change so far, and this laptop has caught up; see `Manuscript.saved`. */
   async saved(): Promise<void> {
     await this.#last;
-    await Promise.all([this.#doc.saved(), this.manuscript.saved()]);
+    await Promise.all([this.#doc.saved(), this.manuscript.saved(), this.#signatures.ready()]);
   }
 
   /** Waits for the disk and stops following the threads. Their manuscript stays open. */

@@ -186,3 +186,6 @@ func (s *Site) Eventually(what string, ok func() bool) {
 		}
 	}
 }
+
+// Closing any httptest.Server closes the idle connections of http.DefaultTransport, which can break a parallel test's request.
+func init() { http.DefaultClient.Transport = http.DefaultTransport.(*http.Transport).Clone() }
