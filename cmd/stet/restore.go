@@ -229,6 +229,8 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	})
 	if err == nil && s.Repeated && o.takeOver {
 		err = o.settleArchive(ctx, client)
+	} else if a := o.source.archive; errors.Is(err, catalog.ErrNotEmpty) && len(revocations) > 0 && a != nil && a.IsOf(ctx, client) {
+		s.Repeated, err = true, backup.RevokeAgain(ctx, client, revocations) // the stores have taken the archive over since
 	}
 	switch {
 	case errors.Is(err, catalog.ErrNotEmpty) && o.source.archive != nil && errors.Is(catalog.CheckUsed(ctx, client), catalog.ErrRestoring):

@@ -96,3 +96,29 @@ func TestARestoreThatHasFinishedWritesNothingMore(t *testing.T) {
 		r.replace(catalog.PartitionLog(0), catalog.Record{Epoch: 2}.Encode()) // as its owner does
 	}
 }
+
+func TestTheCopyOfALostManifestRestoresAndNamesItsManuscripts(t *testing.T) {
+	r := newRig(t)
+	r.fill(20)
+	s := r.shippers[store.PartitionOf("novel", rigPartitions)]
+	loseManifest := func() {
+		r.ok(r.pass())
+		s.manifest = s.mirror.published
+		r.ok(errors.Join(s.copyManifest(), r.objects.Delete(t.Context(), s.mirror.manifestName(s.mirror.pass-1))))
+	}
+	var named []string
+	loseManifest()
+	if _, err := r.archived(); !errors.Is(err, ErrDamaged) {
+		t.Errorf("unless it may skip damage, it says %v", err)
+	}
+	r.leaveOut = func(d Damage) { named = d.Affected }
+	r.wantArchived(r.stored())
+
+	r.append(store.Log{Kind: store.Manuscript, Name: "novel"}, []byte("a file"))
+	loseManifest()
+	snapshot, err := OpenDamaged(t.Context(), r.objects, nil, r.leaveOut)
+	r.ok(err)
+	if r.ok(snapshot.eachPart(t.Context(), func(*part) error { return nil })); !slices.Equal(named, []string{"novel"}) {
+		t.Errorf("it names %q", named)
+	}
+}

@@ -134,12 +134,10 @@ func (x *index) finish(ctx context.Context, log store.Log, visit func(store.Log,
 	records, err := x.assemble(ctx, x.logs[log])
 	if err != nil {
 		damage := Damage{Err: err, Partition: x.partition, Log: log}
-		for other := range x.logs {
-			if log.Kind == store.Partition && other.Kind == store.Manuscript {
-				damage.Affected = append(damage.Affected, other.Name)
-			}
+		if log.Kind == store.Partition {
+			damage.Affected = x.withFiles()
 		}
-		if slices.Sort(damage.Affected); !x.snapshot.doesWithout(damage) {
+		if !x.snapshot.doesWithout(damage) {
 			return fmt.Errorf("%v %q: %w", log.Kind, log.Name, err)
 		} else if log.Kind != store.Setting || len(records) == 0 {
 			return nil

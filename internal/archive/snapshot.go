@@ -49,8 +49,9 @@ func Open(ctx context.Context, objects Objects, unlock Unlock) (*Snapshot, error
 type Damage struct {
 	Err       error
 	Partition int
-	Log       store.Log // the zero Log if all of the partition is lost, even its manuscripts' names
-	Affected  []string  // for a partition's log: the manuscripts that may lack their last edits
+	Log       store.Log // the zero Log if all of the partition is lost, or is read from an earlier manifest
+	AsOf      time.Time // of that one; or zero
+	Affected  []string  // then, or for a partition's log: the manuscripts that may lack their last edits
 }
 
 // OpenDamaged is Open for a snapshot that tells of what is damaged, and goes on with the rest. A setting keeps those of its records
@@ -65,7 +66,10 @@ func OpenDamaged(ctx context.Context, objects Objects, unlock Unlock, tell func(
 		var manifests []storedManifest
 		for partition := range g.Partitions {
 			m, err := place{g, partition}.requireManifest(ctx, objects, l.whole[g])
-			if s.doesWithout(Damage{Err: err, Partition: partition}) {
+			if tell != nil && errors.Is(err, ErrDamaged) { // eachPart tells of it
+				if m, err = (place{g, partition}).readCopy(ctx, objects); err != nil {
+					return nil, err
+				}
 				if m.pass, err = (place{g, partition}).highestPass(ctx, objects); err != nil {
 					return nil, err
 				}
@@ -140,6 +144,20 @@ func (s *Snapshot) AllowNext(ctx context.Context, st store.Store) error {
 			s.Restored, s.Unanswered = from, false
 		}
 	})
+}
+
+// IsOf reports whether a store wrote the snapshot, and still has all of it.
+func (s *Snapshot) IsOf(ctx context.Context, st store.Store) bool {
+	var written store.History
+	for partition := range s.passes {
+		head, err := ReadHead(ctx, s.objects, s.Generation, partition)
+		if err != nil {
+			return false
+		}
+		written = merged(head.History, written)
+	}
+	history, err := st.History(ctx)
+	return err == nil && history.Includes(written)
 }
 
 // fetchers is how many objects WriteBackup downloads at a time.
@@ -231,6 +249,8 @@ func (s *Snapshot) eachPart(ctx context.Context, read func(*part) error) error {
 		var p *part
 		if err == nil {
 			p, err = s.openPart(m)
+		} else if s.onDamage != nil && errors.Is(err, ErrDamaged) {
+			p, err = s.openCopy(ctx, at, err)
 		}
 		if err == nil {
 			err = read(p)
@@ -271,6 +291,17 @@ func (p *part) readStart(ctx context.Context, workers int, visitSetting func(bac
 		}
 		return nil
 	})
+}
+
+// withFiles returns the manuscripts that have a file, sorted.
+func (x *index) withFiles() (names []string) {
+	for log := range x.logs {
+		if log.Kind == store.Manuscript {
+			names = append(names, log.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // withoutFiles returns the manuscripts that are only in the partition's log so far, sorted.

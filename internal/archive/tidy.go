@@ -319,6 +319,9 @@ func (t *tidying) deleteGeneration(g Generation) error {
 	isEmpty := true
 	for partition := range g.Partitions {
 		p := place{g, partition}
+		if err := t.s.delete(p.copyName()); err != nil {
+			return err
+		}
 		for _, dir := range []string{p.manifests(), p.packs()} {
 			names, err := t.s.list(dir)
 			if err == nil {

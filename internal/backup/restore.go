@@ -90,6 +90,11 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 	})
 }
 
+// RevokeAgain adds the revocations that a store lacks, after its restore has finished.
+func RevokeAgain(ctx context.Context, to store.Store, revocations []auth.Revocation) error {
+	return step(ctx, func(ctx context.Context) error { return addRevocations(ctx, to, revocations, true) })
+}
+
 // addRevocations stores those that are missing. Servers that are running would take them for new ones, and so for the
 // tokens that have been issued since, unless they come as amendments.
 func addRevocations(ctx context.Context, to store.Store, revocations []auth.Revocation, isInUse bool) error {

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -55,4 +56,16 @@ func TestOneNodeWithANewArchiveDoesNotVouchForOldDisks(t *testing.T) {
 	}
 	s.up(rest...)
 	s.expect("novel", firstDraft)
+}
+
+func TestRevocationsCanBeAddedOnceTheArchiveIsTakenOver(t *testing.T) {
+	s := startWitnessed(t, 3)
+	s.run("revoke", "--subject", "ann")
+	check(t, os.WriteFile(s.Path("revoked"), []byte(s.run("revoke", "--list", "--json")), 0o600))
+	s.restore()
+	s.awaitArchive()
+	said, err := s.Run(patience, nil, s.Direct(rig.List(s.Stores), "restore", s.link, "--take-over", "--revocations", s.Path("revoked"))...)
+	if err != nil || !strings.Contains(said, "Repeated only the revocations") {
+		t.Errorf("%v: %s", err, said)
+	}
 }

@@ -12,4 +12,8 @@
 
 **Test.** `TestADamagedManifestCostsOnlyItsPartition`, `TestTheManuscriptsOfADamagedLogAreNamed`, `TestADamagedRevocationCostsNoOther`, `TestTheClustersKeyOutlastsItsSetting`.
 
-**Not solved.** A lost manifest takes its books' names with it. A generation that 1.2 began has no copies of the key.
+**A second fix.** A lost manifest still took its partition's books, and their names. Each is now copied within 10 s, and `--skip-damaged` restores and names the books from that.
+It costs a busy partition one upload in 10 s, where a copy in each pass would cost half as many requests again. Keeping the manifest before would be free, but could pass for the highest.
+`TestTheCopyOfALostManifestRestoresAndNamesItsManuscripts`.
+
+**Not solved.** What only the lost manifest had is lost with it. A generation that 1.2 began has no copies of the key.

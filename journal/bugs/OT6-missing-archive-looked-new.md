@@ -12,4 +12,6 @@
 
 **Test.** `TestAPlaceThatIsOutOfReachIsNotAnEmptyOne`, `TestAPassDoesNotCountInAPlaceThatLacksTheOneBefore`.
 
-**Not solved.** To empty disks, a bare mount point looks like a new archive. So the guide says to use a directory inside the share.
+**A second fix.** To empty disks, a bare mount point is just like the directory of a first installation, so nothing can be done then. But it can be seen earlier, while it is mounted.
+No archive is begun at a mount point now: `stet status` fails, and asks for a directory inside. `TestNoArchiveIsBegunAtAMountPoint`.
+An archive that 1.2 began at one goes on, and is at risk until it is moved into a directory.

@@ -10,11 +10,13 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/moby/sys/mountinfo"
 
 	"github.com/stetsync/stet/internal/archive"
 )
@@ -68,6 +70,15 @@ func (d *directoryObjects) enter(work func(*os.Root) error) error {
 	return work(root)
 }
 
+// isMountPoint reports whether a whole file system is mounted at a path. A directory that is bound into a container does not
+// count, since that does not start without it.
+func isMountPoint(dir string) bool {
+	dir, _ = filepath.Abs(dir)
+	dir, _ = filepath.EvalSymlinks(dir)
+	mounts, _ := mountinfo.GetMounts(mountinfo.SingleEntryFilter(dir))
+	return len(mounts) > 0 && mounts[0].Root == "/"
+}
+
 func holdsArchive(root *os.Root) bool {
 	entries, _ := fs.ReadDir(root.FS(), ".")
 	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return archive.IsFolder(e.Name()) })
@@ -75,6 +86,9 @@ func holdsArchive(root *os.Root) bool {
 
 func (d *directoryObjects) Put(ctx context.Context, name string, data []byte) error {
 	return d.within(ctx, len(data), func(root *os.Root) error {
+		if !d.isUsed.Load() && isMountPoint(d.path) {
+			return fmt.Errorf("%s is a mount point, which looks like a new archive whenever it is not mounted: make a directory inside it, and give that", d.path)
+		}
 		if err := makeFolder(root, path.Dir(name)); err != nil {
 			return err
 		}
