@@ -90,7 +90,7 @@ func AddMissing(mine, current delta.Delta) (patch delta.Delta) {
 	var table interner
 	minePars := table.split(mine)
 	out := newPatcher(table.split(current))
-	inCurrent := match(minePars, out.current)
+	inCurrent := match(minePars, table.split(Unmarked(mine, current)))
 
 	// A paragraph that current has in another place is not missing.
 	elsewhere := multisetOf(out.current)

@@ -181,17 +181,35 @@ func (l *Ledger) SharesBook(other *Ledger) bool {
 	return l.SharesIncarnation(other) || l.book == other.book && l.erasureID != other.erasureID
 }
 
+// TakesTextOf reports whether the saved text of another log may pass into this one. They must be of one book, and this log
+// must not have discarded that text.
+func (l *Ledger) TakesTextOf(other *Ledger) bool {
+	hasItsDiscards := l.Erasures > other.Erasures && (other.Origin == 0 || l.Descends(other.originPlace()))
+	return l.SharesIncarnation(other) || l.SharesBook(other) && !l.Erased && !other.Erased && !hasItsDiscards
+}
+
+// Discards reports whether this log has had all the edits of another, and has discarded them since.
+func (l *Ledger) Discards(other *Ledger) bool {
+	return l.Erasures > other.Erasures && l.SharesBook(other) && l.find(other.lastChange()) == present
+}
+
 // MayInherit reports whether this log may take over the deletions of another, and so become that one's manuscript. It must have no
 // edits of its own, and the other must have seen all of its deletions, and more.
 func (l *Ledger) MayInherit(other *Ledger) bool {
 	if l.Erased || l.Edited != NoCut || l.Erasures >= other.Erasures || other.Erasures > maxInherited {
 		return false
 	}
+	own := l.originPlace()
+	return l.erasureID == other.erasureID || own.Term == 0 || other.Descends(own)
+}
+
+// originPlace is where the log's own last erasure is.
+func (l *Ledger) originPlace() Place {
 	own := Place{Position: l.PositionAt(l.Origin), Branch: l.Branch}
 	if i := slices.IndexFunc(l.ended, func(b branch) bool { return b.shared >= l.Origin }); i >= 0 {
 		own.Branch = l.ended[i].id
 	}
-	return l.erasureID == other.erasureID || own.Term == 0 || other.Descends(own)
+	return own
 }
 
 // maxInherited leaves room to count later deletions.

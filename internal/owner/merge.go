@@ -68,7 +68,7 @@ func (o *Owner) beginMerge(f *Offer, why *protocol.Refusal) {
 
 // mayMerge reports whether an offer is a true state that this log lacks. None may undo a deletion of the manuscript.
 func (o *Owner) mayMerge(f *Offer) bool {
-	return f.damage == nil && f.ledgerAttested && !o.ledger.Erased && f.ledger.SharesIncarnation(o.ledger) &&
+	return f.damage == nil && f.ledgerAttested && !o.ledger.Erased && o.ledger.TakesTextOf(f.ledger) &&
 		!o.ledger.Descends(f.ledger.Place())
 }
 
@@ -117,8 +117,10 @@ func isMerge(e savedEntry) bool {
 
 // isFurther compares two bases. Indexes alone do not tell, since a log keeps its own when it adopts a longer one's state.
 func isFurther(a, b *manuscriptlog.Ledger) bool {
-	return a.Contains(b) || !b.Contains(a) && a.Index > b.Index
+	return hasSeen(a, b) || !hasSeen(b, a) && a.Index > b.Index
 }
+
+func hasSeen(a, b *manuscriptlog.Ledger) bool { return a.Contains(b) || a.Discards(b) }
 
 // prepare works out the edits that merge an offer.
 func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
@@ -142,10 +144,10 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	var from *manuscriptlog.Base
 	for i := range bases {
 		switch base := &bases[i]; {
-		case base.Ledger.Contains(f.ledger):
+		case hasSeen(base.Ledger, f.ledger):
 			m.base = base
 			return nil
-		case f.ledger.Contains(base.Ledger) && (from == nil || isFurther(base.Ledger, from.Ledger)):
+		case hasSeen(f.ledger, base.Ledger) && (from == nil || isFurther(base.Ledger, from.Ledger)):
 			from = base
 		}
 	}
@@ -173,7 +175,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 		bringIn = fallback.Rearranged.MergeMarking // this log has text of another lost one, and the offered state may have merged that too
 	}
 	var origins []text.Origin
-	if len(repeatsOf(m.ledger, f.ledger)) == 0 { // or else this log has typed some of the same
+	if len(repeatsOf(m.ledger, f.ledger)) == 0 && f.ledger.SharesIncarnation(from.Ledger) { // or else the same words were typed again
 		origins = from.Origins(f.ledger, offered)
 	}
 	moved := fallback.Retrace(baseText, mine, currentText, origins)

@@ -91,7 +91,7 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 // read may then be added: it would show a deleted book to the readers of the next, or the other way round.
 func (m *Manuscript) isReplacedIn(next *manuscriptlog.Ledger) bool {
 	switch old := m.state.Ledger; {
-	case next.SharesIncarnation(old):
+	case next.SharesIncarnation(old), next.TakesTextOf(old) && !next.MayContain(old):
 		return false
 	case next.MayContain(old): // its pin outlasts deletions that were only inherited
 		return m.heldCut != manuscriptlog.NoCut && !next.SharesCut(old, m.heldCut)
