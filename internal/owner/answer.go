@@ -76,7 +76,7 @@ func (o *Owner) beginAnswer(s *Session, archive manuscriptlog.Archive, byLog boo
 	s.Meter.Charge(byteCost * time.Duration(size))
 	s.answer = protocol.Answer{
 		ByLog: byLog, CommentOnly: s.CommentOnly, AddsOnly: s.AddsOnly, Recovering: o.Recovering(),
-		MAC: o.mac(o.saved), Archive: archive,
+		MAC: o.mac(o.saved), Ledger: protocol.SumOf(o.ledgerHashAt(o.saved)), Archive: archive,
 	}.Encode()
 	s.answerSent = 0
 	s.answerRead = 0

@@ -79,6 +79,9 @@ func (o *Owner) mac(index uint64) protocol.MAC {
 	if o.Attester == nil {
 		return protocol.MAC{}
 	}
-	i := slices.IndexFunc(o.stops, func(s stop) bool { return s.index == index })
-	return o.Attester.LedgerMAC(o.ledger.PositionAt(index), o.stops[i].ledger)
+	return o.Attester.LedgerMAC(o.ledger.PositionAt(index), o.ledgerHashAt(index))
+}
+
+func (o *Owner) ledgerHashAt(index uint64) manuscriptlog.LedgerHash {
+	return o.stops[slices.IndexFunc(o.stops, func(s stop) bool { return s.index == index })].ledger
 }

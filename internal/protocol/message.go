@@ -14,6 +14,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/text"
@@ -282,19 +283,30 @@ func readPart(r *wire.Reader, most uint64) Part {
 
 // An Answer is what the parts from the owner make when they are joined.
 type Answer struct {
-	ByLog       bool // the archive has no snapshot, and continues the laptop's own log
-	CommentOnly bool // the laptop's token may only comment
-	AddsOnly    bool // this is a manuscript of comments, from which that token may take nothing away
-	Recovering  bool // the manuscript adopts states
-	MAC         MAC  // of the position at which the archive ends
+	ByLog       bool      // the archive has no snapshot, and continues the laptop's own log
+	CommentOnly bool      // the laptop's token may only comment
+	AddsOnly    bool      // this is a manuscript of comments, from which that token may take nothing away
+	Recovering  bool      // the manuscript adopts states
+	MAC         MAC       // of the position at which the archive ends
+	Ledger      LedgerSum // likewise, if it is ByLog
 	Archive     manuscriptlog.Archive
+}
+
+// A LedgerSum lets a laptop check that some entries continue its own log, and not another that has used its position again.
+type LedgerSum uint64
+
+// SumOf shortens a ledger's hash.
+func SumOf(hash manuscriptlog.LedgerHash) LedgerSum {
+	return LedgerSum(binary.LittleEndian.Uint64(hash[:]))
 }
 
 // Encode returns the bytes to be sent in parts.
 func (a Answer) Encode() []byte {
 	w := make(wire.Writer, 0, a.Archive.Size()+32*(len(a.Archive.Segments)+2))
 	w.Flags(a.ByLog, a.CommentOnly, a.Recovering, a.AddsOnly)
-	w.Raw(a.MAC[:])
+	if w.Raw(a.MAC[:]); a.ByLog {
+		w.Fixed(uint64(a.Ledger))
+	}
 	a.Archive.Write(&w)
 	return w
 }
@@ -304,7 +316,9 @@ func DecodeAnswer(b []byte) (Answer, error) {
 	r := &wire.Reader{Rest: b}
 	var a Answer
 	r.Flags(&a.ByLog, &a.CommentOnly, &a.Recovering, &a.AddsOnly)
-	a.MAC = readMAC(r)
+	if a.MAC = readMAC(r); a.ByLog {
+		a.Ledger = LedgerSum(r.Fixed())
+	}
 	a.Archive = manuscriptlog.ReadArchive(r)
 	return a, r.Done()
 }

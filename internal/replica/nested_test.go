@@ -88,9 +88,10 @@ func TestCommentsThatAllOverlapAreCaughtUpWithInProportion(t *testing.T) {
 	const n = 3000
 	a := commentsLog(n, overlaps[1].place, false)
 	l, _ := Open(nil, Options{Random: rand.Uint64, ReadOnly: true})
+	end, _ := a.LedgerAt(a.Last())
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err := l.catchUp(protocol.Answer{ByLog: true, Archive: a})
+	err := l.catchUp(protocol.Answer{ByLog: true, Ledger: protocol.SumOf(end.Hash()), Archive: a})
 	runtime.ReadMemStats(&after)
 	if got := len(l.Doc().Range(n, 1)[0].Attributes); err != nil || got != n {
 		t.Fatalf("it shows %d of %d comments: %v", got, n, err)

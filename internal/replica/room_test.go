@@ -97,6 +97,7 @@ func TestAReturningCommenterGetsThroughThoughPinsHaveUsedTheCommentersRoom(t *te
 	s.comment(cat, "text")
 	s.ok(s.service.Cut())
 	s.service.Ledger().Weight = manuscriptlog.CommentersWeight // in place of so many pins
+	cat.condition = suspect                                    // so it reloads, since no entry leads to that weight
 	if s.connectCommenter(cat); !cat.Status().Settled {
 		t.Errorf("the commenter is back, and has %+v", cat.Status())
 	}
@@ -111,6 +112,7 @@ func TestADeletionInAFullManuscriptIsSavedThoughItsLaptopHasTypedFirst(t *testin
 			s.ok(s.service.Cut())
 			s.ok(s.sync(s.ann))
 			s.service.Ledger().Weight = manuscriptlog.MaxWeight // in place of writing so much
+			s.ann.Ledger().Weight = manuscriptlog.MaxWeight
 			_, err := s.ann.Insert(0, strings.Repeat("b", pasted))
 			s.ok(err)
 			retry := func() Status {

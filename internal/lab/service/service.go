@@ -94,6 +94,9 @@ func (k *Link) Send(msgs ...[]byte) {
 // Queue hands the owner a message, and saves nothing.
 func (k *Link) Queue(msg []byte) { k.service.owner.Receive(&k.session, msg) }
 
+// HoldLeave has a Leave release its pins and not be logged, as while an archive is out of reach.
+func (k *Link) HoldLeave() { k.session.HoldsLeave = true }
+
 // Close ends the session.
 func (k *Link) Close() { k.service.owner.Close(&k.session) }
 
