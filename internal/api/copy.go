@@ -70,8 +70,12 @@ func (a *API) copyManuscript(r *request) error {
 		} else if result.MissingImages, err = a.copyImages(ctx, r.name, to.name, blocks.Images(original.Text)); err != nil {
 			return imageError(err)
 		}
-		job.Token = r.token
-		return a.importer.CopyText(ctx, job, made.Ledger, original)
+		onText := *job
+		onText.Token = r.token
+		if err := a.importer.CopyText(ctx, &onText, made.Ledger, original); err != nil {
+			return cmp.Or(a.importer.UncopyThreads(ctx, job, original), err)
+		}
+		return nil
 	})
 	if err != nil {
 		return err

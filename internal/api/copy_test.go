@@ -148,8 +148,6 @@ func TestARepeatedCopyBringsBackNoRemarkThatIsGone(t *testing.T) {
 		s.Do(503, s.Admin, "POST", "manuscripts/novel/copy", `{"to":"copy"}`)
 		down.Store(false)
 		s.Do(204, bo, retract[0], novelThreads+retract[1], retract[2])
-		s.Do(409, s.Admin, "POST", "manuscripts/novel/copy", `{"to":"copy"}`)
-		s.Do(204, s.Admin, "DELETE", "manuscripts/copy", "")
 		s.Do(201, s.Admin, "POST", "manuscripts/novel/copy", `{"to":"copy"}`)
 		expectWholeCopy(t, s, "copy")
 		s.Do(204, s.Admin, "DELETE", "manuscripts/copy", "")

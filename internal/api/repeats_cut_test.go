@@ -72,6 +72,24 @@ func (s *mortalSite) send(server int, key, call string) string {
 	return fmt.Sprint(w.Code, " ", strings.Replace(w.Body.String(), `,"repeated":true`, "", 1))
 }
 
+// cutOff sends a call with a key, and restarts the servers after so many writes. It returns the answer, if that came first.
+func (s *mortalSite) cutOff(writes int64, call string) (first string) {
+	answered := make(chan string, 1)
+	s.store.left.Store(writes)
+	go func() { answered <- s.send(0, "key", call) }()
+	select {
+	case first = <-answered:
+	case <-s.store.dead:
+	}
+	if !strings.HasPrefix(first, "2") && s.store.left.Load() <= 0 {
+		first = ""
+	}
+	s.Stop()
+	s.store.left.Store(-1)
+	s.start(s.store.Store)
+	return first
+}
+
 func (s *mortalSite) edit(calls []string) {
 	for _, call := range calls {
 		s.send(0, "", call)
@@ -125,19 +143,8 @@ func TestACallThatIsCutOffAtAnyWriteAndRepeatedIsMadeOnce(t *testing.T) {
 			late.send(0, "", calls[0])
 			ifEarly, ifLate := early.state(), late.state()
 			for writes, first := int64(1), ""; first == ""; writes++ {
-				s, answered := startMortal(t, 1), make(chan string, 1)
-				s.store.left.Store(writes)
-				go func() { answered <- s.send(0, "key", calls[0]) }()
-				select {
-				case first = <-answered:
-				case <-s.store.dead:
-				}
-				if !strings.HasPrefix(first, "2") && s.store.left.Load() <= 0 {
-					first = ""
-				}
-				s.Stop()
-				s.store.left.Store(-1)
-				s.start(s.store.Store)
+				s := startMortal(t, 1)
+				first = s.cutOff(writes, calls[0])
 				s.edit(calls[1:])
 				again := s.send(0, "key", calls[0])
 				if got := s.state(); again[0] != '2' || first != "" && got != ifEarly || got != ifEarly && got != ifLate {

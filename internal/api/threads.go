@@ -131,7 +131,7 @@ func (a *API) startThread(r *request) error {
 // start marks the words before it stores the remark, so that one about the wrong words is never stored. If the remark is
 // refused, the mark comes off again.
 func (a *API) start(r *request, action threads.Action, words text.Quote, isChosen bool) error {
-	marked := false
+	marked, imports := false, uint64(0)
 	err := a.annotate(r, r.name, func(ctx context.Context, v *importer.Laptop) error {
 		if isChosen { // it may be a repeat, or another's id
 			notes, err := a.importer.ReadNotes(ctx, r.job)
@@ -145,19 +145,24 @@ func (a *API) start(r *request, action threads.Action, words text.Quote, isChose
 		}
 		action.Book = v.Ledger().FinalBook()
 		patch, err := threads.Highlight(v.Doc(), action.Thread, words)
+		if isChosen && (errors.Is(err, text.ErrMisquoted) || errors.Is(err, text.ErrRange)) && len(threads.Unhighlight(v.Doc(), action.Thread)) > 0 {
+			err = nil // a try that was broken off has marked the words
+		}
 		if err == nil {
 			err = a.ensureComments(ctx, target{r.name, v.Ledger().Incarnation()})
 		}
 		if err != nil {
 			return err
 		}
-		marked = true
+		marked, imports = true, v.Ledger().Imports
 		return v.Apply(ctx, patch)
 	})
 	if err != nil {
 		return err
-	} else if err = a.addNote(r, action); err == nil || !marked {
+	} else if err = a.addNote(r, action); !marked {
 		return err
+	} else if err == nil {
+		return a.keepHighlight(r, action.Thread, words, imports)
 	}
 	isTaken := errors.Is(err, threads.ErrConflict)
 	if refusal, ok := errors.AsType[*Error](err); !isTaken && !(ok && refusal.Status < http.StatusInternalServerError) {

@@ -34,7 +34,7 @@ func (a *API) uncomment(r *request) error {
 	var result Uncommented
 	err := a.convert(ctx, r, needs{versions: true, turn: true}, func() error {
 		return a.importer.Change(ctx, r.job, func(v *importer.Laptop) error {
-			if first := v.Once(""); first != nil {
+			if first := v.Once(bareHighlights); first != nil {
 				result = Uncommented{int(first.Deleted), int(first.Length), int(first.Before)}
 				return nil
 			}

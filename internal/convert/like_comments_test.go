@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 type queried struct {
 	word, rest string
 	thread     document.Thread // with no remarks once it is deleted
+	ending     delta.Delta     // a tracked change and a footnote, or neither
 }
 
 func documentOf(book []queried) *document.Document {
@@ -29,9 +31,38 @@ func documentOf(book []queried) *document.Document {
 			marks, d.Threads = delta.Attributes{{Type: "comment", Name: p.thread.ID, Value: "true"}}, append(d.Threads, p.thread)
 		}
 		text.Insert("\nThe ", nil).Insert(p.word, marks).Insert(p.rest, nil)
+		for _, op := range p.ending {
+			text.Push(op)
+		}
 	}
 	d.Text = text.Delta()
 	return d
+}
+
+// From this seed on, paragraphs have endings.
+const withNotes = 1 << 20
+
+func endingOf(i int, random *rand.Rand) delta.Delta {
+	change := []string{"", `<ins data-author="Cy"> Again.</ins>`, `<del data-author="Di"> Twice.</del>`}[random.IntN(3)]
+	note := []string{"", fmt.Sprintf("[^%d]\n\n[^%[1]d]: Ibid.", i), fmt.Sprintf("[^%d]\n\n[^%[1]d]: Page %[1]d.", i)}[random.IntN(3)]
+	return delta.Compose(must(Markdown.Parse([]byte("x"+change+note))).Text, delta.Delta{{Delete: 2}})
+}
+
+// withoutIDs leaves out those of notes, which a Word file does not have.
+func withoutIDs(text delta.Delta) delta.Delta {
+	var out delta.Builder
+	for _, op := range text {
+		out.Insert(op.Insert, slices.DeleteFunc(slices.Clone(op.Attributes), func(a delta.Attribute) bool { return a.Type == "in" || strings.HasSuffix(a.Type, ".id") }))
+	}
+	return out.Delta()
+}
+
+// seedsFor returns so many of each kind.
+func seedsFor(rounds uint64) (seeds []uint64) {
+	for seed := range rounds {
+		seeds = append(seeds, seed, withNotes+seed)
+	}
+	return seeds
 }
 
 // likeComments returns a file, what its author meant, and the manuscript as a co-editor has left it.
@@ -40,7 +71,10 @@ func likeComments(seed uint64) (file []byte, meant, current *document.Document) 
 	var book []queried
 	for i, rest := range []string{" ran down the wall.", " dried by noon.", " was her favourite.", " faded in the sun.", " came from Delft."} {
 		remarks := []document.Remark{{By: "Ann", Text: "US?", At: at}, {By: "Bo", Text: []string{"Yes.", "No."}[random.IntN(2)], At: at}}
-		book = append(book, queried{"colour", rest, document.Thread{ID: fmt.Sprint("t", i), Remarks: remarks[:1+random.IntN(2)]}})
+		book = append(book, queried{"colour", rest, document.Thread{ID: fmt.Sprint("t", i), Remarks: remarks[:1+random.IntN(2)]}, nil})
+		if seed >= withNotes {
+			book[i].ending = endingOf(i, random)
+		}
 	}
 	revised := func() *document.Document {
 		own := slices.Clone(book)
@@ -64,13 +98,13 @@ func likeComments(seed uint64) (file []byte, meant, current *document.Document) 
 // checkLikeComments judges each file as some program has saved it.
 func checkLikeComments(t *testing.T, rounds uint64, mayList bool, saved func(seed uint64, file []byte) *document.Document) {
 	outcomes := map[string]int{}
-	for seed := range rounds {
+	for _, seed := range seedsFor(rounds) {
 		written, meant, current := likeComments(seed)
 		file := saved(seed, written)
 		delete(file.Lost, document.LostLooks)
 		must(0, MatchThreads(file, current.Text, current.Threads))
 		switch added := file.Exported.NewLines(current.Threads, file.Threads, "", time.Now()); {
-		case file.Text.Equal(meant.Text) && added == "":
+		case withoutIDs(file.Text).Equal(withoutIDs(meant.Text)) && added == "":
 			outcomes["exact"]++
 		case mayList && len(file.Lost) > 0:
 			outcomes["listed"]++
@@ -104,7 +138,7 @@ func TestLikeCommentsComeThroughLibreOffice(t *testing.T) {
 	const rounds = 100
 	dir := t.TempDir()
 	args := []string{"-env:UserInstallation=file://" + dir + "/profile", "--headless", "--convert-to", "docx", "--outdir", dir + "/saved"}
-	for seed := range uint64(rounds) {
+	for _, seed := range seedsFor(rounds) {
 		file, _, _ := likeComments(seed)
 		args = append(args, filepath.Join(dir, fmt.Sprint(seed, ".docx")))
 		must(0, os.WriteFile(args[len(args)-1], file, 0o600))

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert/document"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 func replacingIn(file []byte, part string, oldNew ...string) []byte {
@@ -146,7 +145,6 @@ func TestANoteWhoseReferenceAndTextAreStruckIsStruckWhole(t *testing.T) {
 }
 
 func TestRepeatingAMergeOfMovedSectionsAddsNothing(t *testing.T) {
-	knownbug.Open(t, "UW2", "repeating it makes")
 	if _, err := checkMerged(4116, false); err != nil {
 		t.Error(err)
 	}

@@ -84,7 +84,7 @@ func MergeFile(base, mine, current delta.Delta, file *document.Document, earlier
 	}
 	merged := m.after(my, made, their.Patch)
 	if len(merged.Patch) > 0 {
-		if err := m.checkStructure(delta.Compose(m.current, merged.Patch)); err != nil {
+		if err := cmp.Or(m.checkStructure(delta.Compose(m.current, merged.Patch)), m.checkNotArranged(merged.Patch)); err != nil {
 			return nil, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/textdiff"
 )
 
 // A structure is what changes that never touch can break between them.
@@ -61,4 +62,16 @@ func (s *sides) checkStructure(result delta.Delta) error {
 		}
 	}
 	return nil
+}
+
+// checkNotArranged refuses a patch that adds or removes blocks, though both sides have the same ones in the same order already.
+// Where blocks are alike, two comparisons can describe one rearrangement as different moves, and it would be made twice.
+func (s *sides) checkNotArranged(patch delta.Delta) error {
+	rearranges := func(patch delta.Delta) bool {
+		return slices.ContainsFunc(textdiff.StepsByBlock([]rune(s.current.Text()), patch), func(step textdiff.Step) bool { return step.Whole })
+	}
+	if len(s.my.Moves)+len(s.their.Moves) == 0 || !rearranges(patch) || rearranges(textdiff.Diff(s.current, s.mine).Patch) {
+		return nil
+	}
+	return s.conflict(slices.Concat(s.my.Moves, s.their.Moves)[0].From.Start)
 }

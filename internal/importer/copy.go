@@ -78,10 +78,35 @@ func (im *Importer) CopyThreads(ctx context.Context, r *Request, book *manuscrip
 		v.logsAnyway = i < 0
 		notes := (&threads.Notes{Name: r.threads(), ID: l.Book()}).Read(v.Doc().Text())
 		lines, ok := o.notes.CopyTo(notes, o.ledger.Book(), book.Book(), o.highlights, countersign)
-		if !ok {
+		isAnothers := func(m manuscriptlog.Member) bool {
+			isOwn := func(made manuscriptlog.Receipt) bool { return made.Laptop == m.ID && made.Stamp == v.receipt.Stamp }
+			return m.Last.Tick > 0 && !slices.ContainsFunc(l.Receipts, isOwn)
+		}
+		if !ok && l.HasAllRows() && !slices.ContainsFunc(l.Members, isAnothers) { // it has only what an earlier try left
+			lines, _ = o.notes.CopyTo(&threads.Notes{Name: notes.Name, ID: notes.ID}, o.ledger.Book(), book.Book(), o.highlights, countersign)
+			return v.Apply(ctx, new(delta.Builder).Insert(lines, nil).Delete(v.Doc().Len()).Delta())
+		} else if !ok {
 			return problem.New(http.StatusConflict, "%q is an unfinished copy, with remarks that %q does not have now; choose another name, or delete it", r.Name, o.name)
 		}
 		return v.Apply(ctx, notes.Append(lines))
+	})
+}
+
+var aCopy = hashOf("copy") // the File of its text's receipt
+
+// UncopyThreads takes back CopyThreads if another text has taken the name since.
+func (im *Importer) UncopyThreads(ctx context.Context, r *Request, o *Original) error {
+	l, err := im.ledger(ctx, r.Name)
+	isCopy := func(made manuscriptlog.Receipt) bool {
+		return made.File == aCopy && l.Member(made.Laptop).Last.Tick > 0
+	}
+	if err != nil || l.Edited == manuscriptlog.NoCut || slices.ContainsFunc(l.Receipts, isCopy) {
+		return err
+	}
+	onThreads := *r
+	onThreads.Name = r.threads()
+	return im.Change(ctx, &onThreads, func(v *Laptop) error {
+		return v.Apply(ctx, new(threads.Notes).Read(v.Doc().Text()).Without(o.notes))
 	})
 }
 
@@ -101,7 +126,7 @@ func (im *Importer) CopyText(ctx context.Context, r *Request, book *manuscriptlo
 			return err
 		}
 		// Two copies must not both be kept, if a laptop brings back one that a restore has lost.
-		v.receipt = manuscriptlog.Receipt{Stamp: r.Key, File: hashOf("copy")}
+		v.receipt = manuscriptlog.Receipt{Stamp: r.Key, File: aCopy}
 		v.Answer(manuscriptlog.Outcome{})
 		_, err := v.Act(false, func(by text.Author) ([]text.Edit, error) { return v.Doc().SetDetails(by, o.ledger.Details.List()) })
 		if err != nil {

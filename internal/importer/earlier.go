@@ -71,11 +71,29 @@ func (a *attempt) findEarlier(ctx context.Context) error {
 	}
 	n, counted := a.from.imports()
 	if _, chosen := a.from.version(); !counted && !chosen {
+		// If the text is the tag's again, a repeat is just what a new file would be.
+		if len(receipts) == 0 && a.ledger.Forgotten() > 0 && a.set.Noted(factBare, a.from) && a.digest != a.current.Digest() {
+			a.doubt = "a file with this ETag was imported long ago"
+		}
 		return a.findOldImports(ctx)
 	} else if counted && n < a.ledger.Forgotten() {
 		a.doubt = "this file is so old that it may have been imported before"
 	}
 	return nil
+}
+
+// factBare is noted with each stamp that has no count, once a file has been imported under it. It outlasts the receipt.
+const factBare = "bare"
+
+func (a *attempt) noteBareStamp(ctx context.Context, p plan) error {
+	_, counted := a.from.imports()
+	if _, chosen := a.from.version(); counted || chosen || a.from == "" || a.from == anyVersion || len(p.patch) == 0 && a.repeats == nil || a.set.Noted(factBare, a.from) {
+		return nil
+	}
+	return a.Server.Versions(a.request.Name).Update(ctx, func(s *versions.Set) error {
+		s.Note(factBare, a.from)
+		return nil
+	})
 }
 
 // othersMade returns the texts of the other files, but for those that were only suggested if this one is not.

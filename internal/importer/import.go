@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -154,7 +155,7 @@ func (im *Importer) Import(ctx context.Context, r *Request, u Upload, parsed *do
 		err = a.storeThreads(ctx, p)
 	}
 	if err == nil {
-		err = p.takenBack
+		err = cmp.Or(p.takenBack, a.noteBareStamp(ctx, p))
 	}
 	if err != nil {
 		return Result{}, err

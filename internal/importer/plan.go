@@ -47,6 +47,9 @@ func (a *attempt) plan(ctx context.Context) (plan, error) {
 		p.patch, err = a.keepAnswered(ctx, p.patch)
 	}
 	if a.repeats != nil && (len(p.patch) > 0 && err == nil || codeOf(err) != "") {
+		if a.ledger.ReceiptOf(a.request.Key) != nil && len(a.bodies) > 0 { // its sender asks only for the answer that it missed
+			return plan{body: a.bodies[0].text, merged: true}, nil
+		}
 		return plan{takenBack: a.refuseRepeat("this file was imported before")}, nil
 	} else if err != nil {
 		return p, err

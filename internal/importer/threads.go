@@ -146,7 +146,7 @@ func (a *attempt) newLines(p plan, known []document.Thread, l *manuscriptlog.Led
 		}
 		earlier = append(earlier, said)
 	}
-	return a.file.WithEarlier(base, known, earlier).NewLines(known, a.file.Threads, a.request.Claims.Subject, time.Now())
+	return a.file.WithEarlier(base, known, earlier).NewLines(known, a.file.WithoutRewordedDeletions(base, known), a.request.Claims.Subject, time.Now())
 }
 
 // appliedComments returns the file's, but for any resolving that its sender may not do.

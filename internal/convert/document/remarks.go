@@ -123,3 +123,25 @@ func (t tally) take(r RemarkState) bool {
 	t.exact[r]--
 	return true
 }
+
+// WithoutRewordedDeletions returns the file's threads, less those that were exported with a base, have been deleted since, and have no
+// new remark. It lists any of those that the file has reworded.
+func (d *Document) WithoutRewordedDeletions(base ExportedComments, known []Thread) []Thread {
+	exported, present, byFirst := byID(base.Threads), byID(statesOf(known)), map[string][]string{}
+	for _, tags := range d.RemarkTags {
+		byFirst[tags[0]] = tags
+	}
+	return slices.DeleteFunc(slices.Clone(d.Threads), func(t Thread) bool {
+		was, tags, own := exported[t.ID], byFirst[RemarkTag(t.ID, 0)], map[string]bool{}
+		for i := range was.Remarks {
+			own[RemarkTag(t.ID, i)] = true
+		}
+		if len(present[t.ID].Remarks) > 0 || len(tags) != len(t.Remarks) || slices.ContainsFunc(tags, func(tag string) bool { return !own[tag] }) {
+			return false
+		}
+		if keys := countsOf(was); slices.ContainsFunc(t.Remarks, func(r Remark) bool { return keys[r.key()] == 0 }) {
+			d.Lost.Add(fmt.Sprintf("the comment %.40q has been deleted, so its new wording was left out", t.Remarks[0].Text))
+		}
+		return true
+	})
+}
