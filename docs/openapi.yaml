@@ -171,7 +171,7 @@ paths:
         An import is whole or absent, and safe to repeat. A repeat gets 412 if some of its changes have been taken back (`lost` says if that
         cannot be told). So does a body that may have been imported in a way that is no longer known, or whose version over 64 others have named
         (fewer for a long book). The answer's `base` makes those changes again. A manuscript remembers up to 1,000 imports, for 31 days
-        or as long as its versions. After that, a repeat under a bare ETag counts as new.
+        or as long as its versions. After that it is refused, unless it has a bare ETag and the text is that tag's again.
 
         The export's limit on marks applies to the manuscript (409) and to the body (413). So does another: the marks
         beyond the fourth on each character may add up to 8,388,608. A body may have 1,000 marks on one character, and

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/importer"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
@@ -43,12 +44,17 @@ func (a *API) addAnchors(r *request) error {
 	} else if len(body.Ranges) > maxNewAnchors {
 		return fail(http.StatusRequestEntityTooLarge, "a request may make at most %d anchors", maxNewAnchors)
 	}
-	made := Anchors{[]string{}}
+	made, writes := Anchors{[]string{}}, r.claims.Level(r.name) >= auth.Write
 	err := a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error {
 		random, names := r.random(), make([]uint64, len(body.Ranges))
 		for i, words := range body.Ranges {
 			names[i] = random()
 			made.Anchors = append(made.Anchors, v.AnchorFor(names[i], words.Text))
+		}
+		if v.Ledger().ReceiptOf(r.key) != nil {
+			return nil
+		} else if writes {
+			v.Once("")
 		}
 		found, err := v.Doc().FindAnchors(made.Anchors)
 		isRepeat := slices.ContainsFunc(found, func(f text.Anchored) bool { return f.State != text.Gone })
@@ -61,6 +67,9 @@ func (a *API) addAnchors(r *request) error {
 		}
 		return err
 	})
+	if err == nil && !writes && r.key != 0 { // a commenter's edits are admitted one by one, so the receipt follows them
+		err = a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error { v.Once(""); return nil })
+	}
 	if err != nil {
 		return err
 	}

@@ -93,3 +93,14 @@ func TestATitleThatWasSetOfflineDoesNotReplaceALaterOne(t *testing.T) {
 		t.Error("the title is", m.Title())
 	}
 }
+
+func TestARepeatIsAnsweredThoughItsChangeIsGone(t *testing.T) {
+	s := startWith(t, "One two.")
+	const anchoring = `{"ranges":[{"at":5,"quote":"two"}]}`
+	made := callWithKey(t, s, 201, "key", "POST", "/anchors", anchoring)
+	s.Do(204, s.Admin, "POST", "manuscripts/book/anchors/drop", made)
+	again := callWithKey(t, s, 201, "key", "POST", "/anchors", anchoring)
+	if found := s.Do(200, s.Admin, "POST", "manuscripts/book/anchors/find", made); again != made || !strings.Contains(found, "gone") {
+		t.Errorf("the repeat gets %s, and leaves %s", again, found)
+	}
+}

@@ -224,6 +224,9 @@ func (a *API) cut(r *request) error {
 }
 
 func (a *API) create(r *request) error {
+	if r.key != 0 { // which is noted only afterwards
+		defer a.importer.AwaitTurn(r.ctx, "\x00"+strconv.FormatUint(r.key, 16))()
+	}
 	if made, err := a.isNoted(r); err != nil {
 		return err
 	} else if made {

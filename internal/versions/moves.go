@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/align"
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/text"
 )
@@ -85,7 +86,7 @@ func (a arranged) placeOf(i int) [2]int {
 // A passage is some words that are together in two arranged texts: the positions of its first and last letters in each.
 type passage struct{ first, last [2]int }
 
-// moves returns the passages that one pair has in the first reading, and another in the second.
+// moves returns the passages that have gone to another pair, or to another place in theirs.
 func (orders Orders) moves(pairs []pair) (moves []thing) {
 	if len(orders[0]) <= 1 && len(orders[1]) <= 1 {
 		return nil
@@ -106,9 +107,15 @@ func (orders Orders) moves(pairs []pair) (moves []thing) {
 		passages[len(passages)-1].last = kept
 	}
 	isWord := func(r rune) bool { return !unicode.IsSpace(r) && !unicode.IsPunct(r) }
+	slices.SortFunc(passages, func(p, q passage) int { return int(a.at[p.first[0]] - a.at[q.first[0]]) })
+	within := slices.DeleteFunc(slices.Clone(passages), func(p passage) bool { return a.placeOf(p.first[0])[0] != b.placeOf(p.first[1])[0] })
+	stays := map[passage]bool{}
+	for _, p := range align.Chain(within, func(p passage) int { return int(b.at[p.first[1]]) }, func(p passage) int64 { return int64(p.last[0] - p.first[0] + 1) }) {
+		stays[p] = true
+	}
 	for _, p := range passages {
 		from, to, words := a.placeOf(p.first[0])[0], b.placeOf(p.first[1])[0], a.letters[p.first[0]:p.last[0]+1]
-		if from != to && slices.ContainsFunc(words, isWord) && pairs[from].differs() && pairs[to].differs() {
+		if !stays[p] && slices.ContainsFunc(words, isWord) && pairs[from].differs() && pairs[to].differs() {
 			moves = append(moves, thing{spans: p.spans(a, b), reworded: !slices.Equal(words, b.letters[p.first[1]:p.last[1]+1])})
 		}
 	}

@@ -162,6 +162,16 @@ func TestNoRestoreLosesOrDoublesAWordThatBothReadingsHave(t *testing.T) {
 			}
 		}
 		was, changes := strings.Fields(d.version.Text()), d.changes()
+		for range 5 {
+			first := random.IntN(len(was))
+			from, last := strings.Index(d.version.Text(), was[first]), was[min(first+random.IntN(6), len(was)-1)]
+			got, err := d.restore(Choice{From: &from, To: new(strings.Index(d.version.Text(), last) + len(last))})
+			for _, word := range was {
+				if n := strings.Count(got, word); err != ErrTorn && n != 1 && strings.Contains(d.Text(), word) {
+					t.Fatalf("seed %d: from %q\nand %q,\nrestoring %s to %s leaves %s %d times:\n%q", seed, d.version.Text(), d.Text(), was[first], last, word, n, got)
+				}
+			}
+		}
 		for _, c := range changes {
 			got, shown := must(d.restore(Choice{Changes: []string{c.ID}})), ""
 			for _, other := range changes {

@@ -29,6 +29,9 @@ func pairParagraphs(first, second delta.Delta) (pairs []pair) {
 	emit := func(toI, toJ int) {
 		if toI > i || toJ > j {
 			p := pair{at, joined(a[i:toI]), joined(b[j:toJ])}
+			if len(pairs) > 0 {
+				p.cedeMarker(&pairs[len(pairs)-1])
+			}
 			pairs, at, i, j = append(pairs, p), p.to(), toI, toJ
 		}
 	}
@@ -47,6 +50,22 @@ func pairParagraphs(first, second delta.Delta) (pairs []pair) {
 		emit(g.toI, g.toJ)
 	}
 	return pairs
+}
+
+// cedeMarker is for a pair that has a reading's first line, if that has no marker. The other side's goes with the lines before it.
+func (p *pair) cedeMarker(before *pair) {
+	isOpened := func(text delta.Delta) bool { return text[0].Insert[0] == '\n' }
+	if len(p.first) == 0 || len(p.second) == 0 || isOpened(p.first) == isOpened(p.second) {
+		return
+	}
+	from, to := &p.second, &before.second
+	if isOpened(p.first) {
+		from, to = &p.first, &before.first
+		p.at++
+	}
+	text := newCursor(*from)
+	*to = joined([]delta.Delta{*to, text.take(1)})
+	*from = text.rest()
 }
 
 // A group is paragraphs that share words: from i and j in the two readings, up to toI and toJ.

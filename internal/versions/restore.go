@@ -70,32 +70,9 @@ func (c Choice) pick(version, present delta.Delta, orders Orders) (delta.Delta, 
 		} else if whole[i] {
 			text = p.first
 		}
-		if i > 0 && len(text) > 0 && (isUnopened(p.first) || isUnopened(p.second)) {
-			text = p.opened(text, len(all) > 0)
-		}
 		all = append(all, text...)
 	}
 	return joined([]delta.Delta{all}), nil
-}
-
-// isUnopened reports whether a text starts without a marker, as only a first line can.
-func isUnopened(text delta.Delta) bool { return len(text) > 0 && text[0].Insert[0] != '\n' }
-
-// opened returns some text of a pair with its first marker, or without. One side lacks that, since nothing comes before it.
-func (p pair) opened(text delta.Delta, follows bool) delta.Delta {
-	words, marker := newCursor(text), delta.Delta{{Insert: "\n"}}
-	for _, side := range []delta.Delta{p.first, p.second, text} {
-		if len(side) > 0 && !isUnopened(side) {
-			marker = newCursor(side).take(1)
-		}
-	}
-	if !isUnopened(text) {
-		words.take(1)
-	}
-	if !follows {
-		return words.rest()
-	}
-	return append(marker, words.rest()...)
 }
 
 // pairsIn returns those that the choice has all of, and those that it has some of, given the version's length.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
 )
@@ -45,7 +47,9 @@ func tiesOf(first, second delta.Delta, orders Orders) ties {
 		}
 	}
 	for n, spans := range named {
-		if spans[0].pair != spans[len(spans)-1].pair {
+		if copies := named[name{"insertion", n.id}]; n.kind == "deletion" && len(spans) == 1 && len(copies) == 1 {
+			t.things = append(t.things, thing{spans: append(copies, spans...), kind: "move"})
+		} else if n.kind != "insertion" && n.kind != "deletion" && spans[0].pair != spans[len(spans)-1].pair {
 			t.things = append(t.things, thing{spans: spans, kind: n.kind})
 		}
 	}
@@ -138,6 +142,7 @@ func frameOf(text delta.Delta) frame {
 				f.cells = append(f.cells, cell{path[max(i-1, 0)], id, column})
 			}
 		}
+		f.addSentences(block, at)
 		for _, op := range block {
 			if op.Attributes.Get("atom", "") == `"footnoteReference"` {
 				add(name{"note", op.Attributes.Get("atom.id", "")}, op.Len())
@@ -153,6 +158,36 @@ func frameOf(text delta.Delta) frame {
 		}
 	}
 	return f
+}
+
+// addSentences adds the suggestions in a block that have all of it, or whole sentences. A file suggests a move by striking those and
+// inserting the same, under one name and at one time, and has no other way to say so.
+func (f frame) addSentences(block delta.Delta, at int) {
+	suggestion := func(op delta.Op) (kind, by string) {
+		for _, a := range op.Attributes {
+			if isSuggestion(a) && a.Type != "block.restyle" {
+				return a.Type[strings.LastIndexByte(a.Type, '.')+1:], a.Name
+			}
+		}
+		return "", ""
+	}
+	for rest := block; len(rest) > 0; {
+		kind, _ := suggestion(rest[0])
+		n := slices.IndexFunc(rest, func(op delta.Op) bool { other, _ := suggestion(op); return other != kind })
+		if n < 0 {
+			n = len(rest)
+		}
+		end := at + rest[:n].Len()
+		if _, by := suggestion(rest[n-1]); kind != "" {
+			words := strings.TrimSpace(rest[:n].Text())
+			last, _ := utf8.DecodeLastRuneInString(strings.TrimRight(words, `"'”’»)`))
+			isAll := n == len(rest) && len(block)-n <= 1 && strings.TrimSpace(block.Text()) == words
+			if words != "" && (isAll || unicode.Is(unicode.STerm, last) && strings.Contains(words, " ")) {
+				f.parts[name{kind, by + words}] = append(f.parts[name{kind, by + words}], span{from: at, to: end})
+			}
+		}
+		rest, at = rest[n:], end
+	}
 }
 
 // suggestedMove returns the id that the two halves of one share, or "". It is in a mark's name or its value; see docs/blocks.md.

@@ -12,14 +12,19 @@ import (
 
 func TestRestoringAPartOfAThingRestoresAllOfIt(t *testing.T) {
 	text := func(s string) delta.Delta { return delta.Delta{{Insert: s}} }
+	marked := func(s, mark string) delta.Delta {
+		return delta.Delta{{Insert: s, Attributes: delta.Attributes{{Type: mark, Value: "true"}}}}
+	}
 	edited := func(markdown string, edit func(doc *blocks.Node)) [2]delta.Delta {
 		file, _ := convert.Markdown.Parse([]byte(markdown))
 		edit(file.Tree)
 		after, _ := blocks.Write(file.Tree)
 		return [2]delta.Delta{file.Text, after}
 	}
-	const table = "|Name|Fee|Due|\n|-|-|-|\n|Alice|100|May|\n|Alice|200|June|"
+	const sample, table = "\nAlpha. Two blue owls sat. Beta.\nMiddle one stays.\nDelta is last.", "|Name|Fee|Due|\n|-|-|-|\n|Alice|100|May|\n|Alice|200|June|"
 	for name, texts := range map[string][2]delta.Delta{
+		"a suggested move": {text(sample), slices.Concat(text("\nAlpha."), marked(" Two blue owls sat.", "deletion"),
+			text(" Beta.\nMiddle one stays.\nDelta is last."), marked(" Two blue owls sat.", "insertion"))},
 		"a first line": {text("First words here.\nSecond ones stay."), text("Second ones stay.")},
 		"a row":        edited(table, func(doc *blocks.Node) { doc.Content[0].Content = slices.Delete(doc.Content[0].Content, 1, 2) }),
 		"a column": edited(table, func(doc *blocks.Node) {
@@ -36,10 +41,7 @@ func TestRestoringAPartOfAThingRestoresAllOfIt(t *testing.T) {
 		}
 		version, present := ending(texts[0], "end"), ending(texts[1], "finish")
 		changes := Compare(version, present, Orders{})
-		if changes = changes[:len(changes)-1]; name == "a first line" {
-			changes = changes[:1] // the other is only the next line's marker
-		}
-		for _, c := range changes {
+		for _, c := range changes[:len(changes)-1] {
 			for _, choice := range []Choice{{Changes: []string{c.ID}}, {From: &c.From, To: &c.To}} {
 				back, err := ChangeBack(version, present, Orders{}, nil, choice)
 				if got := delta.Compose(present, back.Patch); err != nil || !got.Equal(ending(texts[0], "finish")) {

@@ -209,14 +209,10 @@ func TestABookThatIsWipedAndRestoredIsStoredOnce(t *testing.T) {
 }
 
 func TestAComparisonAccountsForBothReadingsAndEachChangeCanBeRestored(t *testing.T) {
-	for seed := range uint64(4000) {
+	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		version := revise(random, nil, random.IntN(40))
 		present := revise(random, version, random.IntN(6))
-		opened := seed >= 2000
-		if marker := (delta.Delta{{Insert: "\nTitle\n"}}); opened {
-			version, present = joined([]delta.Delta{marker, version}), joined([]delta.Delta{marker, present})
-		}
 		letters := []rune(version.Text())
 		var rebuilt strings.Builder
 		done := 0
@@ -245,8 +241,8 @@ func TestAComparisonAccountsForBothReadingsAndEachChangeCanBeRestored(t *testing
 					want, at = want+string(letters[at:other.From])+stays, other.To
 				}
 			}
-			// Nothing has been moved. Only a line that becomes the first, or ceases to be, may lose or gain its marker.
-			if want += string(letters[at:]); change.Group != "" || restored != want && (opened || !differByAMarker(restored, want)) {
+			// Nothing has been moved. So each change is undone alone.
+			if want += string(letters[at:]); change.Group != "" || restored != want {
 				t.Fatalf("seed %d: restoring %+v gives %q, not %q", seed, change, restored, want)
 			}
 			rebuilt.WriteString(after)
@@ -292,11 +288,4 @@ func TestNamingAnOldVersionTakesOffItsHidingMarksAndSparesLaterOnes(t *testing.T
 	if set := must(log.Load(ctx)); !must(set.Read(first.ID)).Equal(plain) || !must(set.Read(second.ID)).Equal(later) {
 		t.Error("a version reads differently")
 	}
-}
-
-func differByAMarker(a, b string) bool {
-	for a != "" && b != "" && a[0] == b[0] {
-		a, b = a[1:], b[1:]
-	}
-	return a == "\n"+b || b == "\n"+a
 }

@@ -6,7 +6,7 @@
 
 **Cause.** A version was only text, so a move was guessed from words that went here and came there. Each paragraph that was tied so was reverted whole.
 
-**Fix.** A version records its stored order, which no move changes. Two readings are compared in that order, and words that are in other pairs of paragraphs have moved. A suggested move is known by the id in its marks. A restore takes only the thing itself from the other paragraphs. A first line ties nothing now: a line gains or loses its marker as it ceases or begins to be the first. New paragraphs beside a passage stay (part of KN121).
+**Fix.** A version records its stored order, which no move changes. Two readings are compared in that order, and words that are in other pairs of paragraphs have moved. A suggested move is known by the id in its marks. A restore takes only the thing itself from the other paragraphs. A first line ties nothing now: the next line's marker belongs to its change. (Adding or dropping that marker after the restore was tried first, and restored other than what was shown.) New paragraphs beside a passage stay (part of KN121).
 
 | option | why or why not |
 | --- | --- |
