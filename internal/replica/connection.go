@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/stetsync/stet/internal/protocol"
@@ -29,6 +30,10 @@ const (
 	healthyAfter = 30 * time.Second // a connection that has lasted so long brings the timeout back to baseTimeout
 	slowFactor   = 4                // the timeout is at least so many times a slow recent pong
 	slowHalfLife = time.Minute      // how long until such a pong counts half
+
+	// After calmAnswers in a row within calmDelay, what was slower was a passing overload, and not the link.
+	calmAnswers = 20
+	calmDelay   = 300 * time.Millisecond
 )
 
 // How long a laptop waits before it dials again. See pause.
@@ -61,6 +66,8 @@ type Connection struct {
 	pongTimeout time.Duration // baseTimeout, doubled for each pong that never came
 	rttTimeout  time.Duration // what this connection's round trip calls for
 	slowPongs   [2]pongDelay  // the two longest that pongs have lately taken
+	calm        int           // answers in a row that came within calmDelay
+	calmAt      time.Duration // when the last was counted
 
 	heard           time.Duration // when the present silence began
 	pinged          time.Duration // when the unanswered ping was sent, or 0 if there is none
@@ -157,7 +164,7 @@ func (c *Connection) Connected(now time.Duration) {
 	c.rttTimeout = min(max(baseTimeout, now-c.since), maxTimeout)
 	c.state = up
 	c.since = now
-	c.unansweredDials = 0
+	c.unansweredDials, c.calm = 0, 0
 	c.hurriedUntil = 0
 	c.heard = now
 	c.pinged = 0
@@ -215,6 +222,9 @@ func (c *Connection) jitter(most time.Duration) time.Duration {
 func (c *Connection) Heard(now time.Duration) {
 	if c.pinged > 0 {
 		c.notePongDelay(pongDelay{took: now - c.pinged, at: now})
+	}
+	if c.pinged > 0 || c.expects {
+		c.noteAnswer(now-cmp.Or(c.pinged, c.heard), now)
 	}
 	c.heard = now
 	c.pinged = 0
@@ -366,6 +376,24 @@ func (c *Connection) notePongDelay(pong pongDelay) {
 	}
 	if pong.took > quicker.faded(pong.at) {
 		*quicker = pong
+	}
+}
+
+// noteAnswer ends the patience of an overload that is over. Otherwise a server that died next would be waited for as long.
+func (c *Connection) noteAnswer(took, now time.Duration) {
+	if took > calmDelay {
+		c.calm = 0
+	} else if now-c.calmAt >= pingBusy { // those that were held up come together
+		c.calm, c.calmAt = c.calm+1, now
+	}
+	if c.calm < calmAnswers {
+		return
+	}
+	c.rttTimeout = min(c.rttTimeout, slowFactor*calmDelay)
+	for i, pong := range c.slowPongs {
+		if pong.faded(now) > calmDelay {
+			c.slowPongs[i] = pongDelay{took: calmDelay, at: now}
+		}
 	}
 }
 
