@@ -27,7 +27,7 @@ func (cp *Compactor) reserveMemory(ctx context.Context, a manuscriptlog.Archive,
 	var need, worst int64
 	err = compute(func() (err error) {
 		if need, worst, err = a.CutMemory(); err == nil && need > budget {
-			err = fmt.Errorf("it needs about %d MiB of memory, and --cut-memory-mib is %d", need>>20, budget>>20)
+			err = tooHeavyError{fmt.Errorf("it needs about %d MiB of memory, and --cut-memory-mib is %d", need>>20, budget>>20)}
 		}
 		return err
 	})
@@ -49,7 +49,7 @@ func (cp *Compactor) reserveMemory(ctx context.Context, a manuscriptlog.Archive,
 	err = compute(func() error {
 		err := a.Try(budget)
 		if errors.Is(err, text.ErrTooManyFormats) {
-			return fmt.Errorf("%w, and --cut-memory-mib is %d", err, budget>>20)
+			return tooHeavyError{fmt.Errorf("%w, and --cut-memory-mib is %d", err, budget>>20)}
 		}
 		return err
 	})
@@ -90,6 +90,11 @@ func (cp *Compactor) ReserveForOffer(offer *owner.Offer, stored manuscriptlog.Ar
 
 // ErrTooHeavy means that loading a manuscript's text would take more than Config.CutMemory.
 var ErrTooHeavy = errors.New("too heavy for this server to load")
+
+// A tooHeavyError is an ErrTooHeavy in other words.
+type tooHeavyError struct{ error }
+
+func (e tooHeavyError) Unwrap() []error { return []error{e.error, ErrTooHeavy} }
 
 // ReserveLoad waits until there is room for the API to load some manuscripts. Heavy loads share half as much memory as
 // cuts have, and do not wait for cuts, since an import may need one. Only a load that exceeds that half also takes the cuts'.

@@ -45,6 +45,17 @@ func (o *Owner) Lend(a manuscriptlog.Archive) {
 	o.archive = nil
 }
 
+// CannotThaw tells the laptops that wait for a thaw that it takes more memory than the server allows. They ask again later.
+func (o *Owner) CannotThaw(why error) {
+	for _, s := range o.needArchive {
+		if !s.closed {
+			refusal := protocol.Refuse(protocol.TooLarge, "the service cannot load this manuscript: %v; any edits stay on the laptop", why)
+			o.sendTo(s, forAsk(s.ask.Number, refusal).Encode())
+		}
+	}
+	o.needArchive = nil
+}
+
 // answer starts to bring a laptop up to date, unless it must first wait for the archive or for room.
 func (o *Owner) answer(s *Session) {
 	if s.closed || s.following || s.answer != nil {

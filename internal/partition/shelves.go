@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,11 @@ func (m *manuscript) thaw(a manuscriptlog.Archive) {
 		return func() {
 			if m.catchUp.reading, m.catchUp.thawing = false, false; err != nil {
 				m.fileFailed("thaw", err)
+				if errors.Is(err, compactor.ErrTooHeavy) {
+					m.owner.Lend(a) // some that have asked meanwhile may need no thaw
+					m.owner.CannotThaw(err)
+					m.cuts.trouble = "laptops cannot open it: " + firstLine(err) // and a cut needs as much
+				}
 				return
 			}
 			m.owner.TakeThawed(thawed, s.Stamp())

@@ -1,0 +1,40 @@
+package archive_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/server"
+)
+
+func TestALaptopIsToldIfColdPinsAreTooHeavyToThaw(t *testing.T) {
+	p := startPress(t, server.Config{Partitions: 1, ShelveFrom: 1, CutMemory: 4 << 20})
+	ann, bens := p.Synced(p.Laptop(client.Options{}), "book"), p.Laptop(client.Options{})
+	ben := p.Synced(bens, "book")
+	bens.SetOffline(true)
+	p.ok(ben.Insert(0, "Ben"))
+	p.Eventually("Ben's pin is cold", func() bool {
+		p.ok(ann.Insert(0, strings.Repeat("a", 1000)), ann.Delete(0, 900), ann.WaitSynced(p.Ctx))
+		p.awaitArchive()
+		p.cut("book")
+		return apitest.Must(p.Servers[0].Call(p.Ctx, "book", link.Stat, 0)).Ledger.Shelving.HotFrom > 0
+	})
+	p.ok(ann.Insert(0, strings.Repeat("x", 1<<20)), ann.WaitSaved(p.Ctx))
+
+	bens.SetOffline(false)
+	p.Eventually("Ben is told", func() bool {
+		refusal := ben.Status().Refusal
+		return refusal != nil && strings.Contains(refusal.Error(), "--cut-memory-mib is 4")
+	})
+	if stuck := p.Servers[0].Stuck(); len(stuck) != 1 {
+		t.Errorf("these are stuck: %v", stuck)
+	}
+
+	p.Stop()
+	p.cfg.CutMemory = 64 << 20
+	p.Start(p.cfg)
+	p.Eventually("his edit reaches Ann", func() bool { return strings.Contains(ann.Text(), "Ben") })
+}
