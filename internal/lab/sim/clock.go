@@ -51,6 +51,7 @@ type machine struct {
 	skew     time.Duration // its wall clock
 	resumes  time.Duration // it is paused until then
 	distance time.Duration // added to all its messages, each way
+	perByte  time.Duration // that each of its connections takes to send
 	process  *process      // nil while it is down
 }
 

@@ -60,6 +60,9 @@ type pipe struct {
 	moving bool
 	closed bool // it takes no more; the receiver is told after what is queued
 	told   bool
+
+	sent    int64         // bytes that have set out,
+	sending time.Duration // and when the last of them will have left
 }
 
 // connect opens a connection. Accept is given the far end, if the machine is up by the time that it is reached.
@@ -88,6 +91,15 @@ func (p *process) add(out *pipe) {
 }
 
 func (p *pipe) Queued() int { return p.queued }
+
+// Arrived is transport.Pipe's.
+func (p *pipe) Arrived() int64 {
+	in := p.back
+	if in.from.perByte == 0 {
+		return 0
+	}
+	return in.sent - int64(max(0, in.sending-p.w.now)/in.from.perByte)
+}
 
 func (p *pipe) Send(msg []byte) {
 	if !p.closed {
@@ -134,7 +146,13 @@ func (p *pipe) move() {
 	}
 	p.moving = true
 	n := len(p.queue)
-	p.w.travel(p.from, p.to, func() { p.w.after(0, p.receiver, func() { p.deliver(n) }) })
+	travel := func() { p.w.travel(p.from, p.to, func() { p.w.after(0, p.receiver, func() { p.deliver(n) }) }) }
+	if takes := time.Duration(p.queued) * p.from.perByte; takes > 0 {
+		p.sent, p.sending = p.sent+int64(p.queued), p.w.now+takes
+		p.w.after(takes, nil, travel)
+	} else {
+		travel()
+	}
 }
 
 func (p *pipe) deliver(n int) {

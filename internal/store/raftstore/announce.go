@@ -10,6 +10,7 @@ import (
 )
 
 // Announcements bypass Raft. A client sends each to a few nodes, the hubs, and listens at all of them.
+// While no hub answers, the removed nodes stand in, since they hold the groups until new ones are started.
 const (
 	hubs           = 3
 	relistenEvery  = time.Second
@@ -65,7 +66,7 @@ func (n *Node) broadcast(announcement []byte) {
 	r := wire.Reader{Rest: announcement}
 	name := r.Text()
 	t := n.topics[name]
-	if t == nil || t.tick == n.ticks && t.sent >= maxBroadcasts || strings.HasPrefix(name, store.EchoTopic) && n.zoneIsCutOff() {
+	if t == nil || t.tick == n.ticks && t.sent >= maxBroadcasts || strings.HasPrefix(name, store.EchoTopic) && n.isCutOff() {
 		return
 	}
 	if t.tick != n.ticks {
@@ -78,6 +79,14 @@ func (n *Node) broadcast(announcement []byte) {
 			c.conn.Send(msg)
 		}
 	}
+}
+
+// isCutOff reports whether a server that reaches only this node should send its laptops away.
+func (n *Node) isCutOff() bool {
+	if n.layout.Find(n.layout.Addr(n.ID)) != n.ID {
+		return !slices.ContainsFunc(n.replicas, n.hearsMajority)
+	}
+	return n.zoneIsCutOff()
 }
 
 // zoneIsCutOff reports whether there are other zones, the node hears none of them, and its own can do nothing without them.
@@ -121,23 +130,36 @@ func (l *Layout) hubsFirst() []string {
 	return append(first, rest...)
 }
 
+func (c *Client) hubs() []string {
+	if c.layout == nil {
+		return c.seeds[:min(len(c.seeds), hubs)]
+	}
+	addrs := c.layout.hubsFirst()
+	addrs = addrs[:min(len(addrs), hubs)]
+	if slices.ContainsFunc(addrs, func(addr string) bool { l := c.contact(addr).links[Urgent]; return l != nil && l.announced }) {
+		return addrs
+	}
+	for _, m := range c.layout.Nodes {
+		if m.Removed && !slices.Contains(addrs, m.Addr) {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return addrs
+}
+
 // tellHubs sends a frame to each hub. It releases the lock.
 func (c *Client) tellHubs(msg []byte) {
-	addrs := c.seeds
-	if c.layout != nil {
-		addrs = c.layout.hubsFirst()
-	}
 	var links, untold []*link
-	for _, addr := range addrs[:min(len(addrs), hubs)] {
+	for _, addr := range c.hubs() {
 		if l := c.link(addr, Urgent); l != nil && l.conn.Queued() < maxListenQueue {
 			links = append(links, l)
-			if !l.isHub && len(c.listeners) > 0 && msg[0] != frameListen {
+			if !l.announced && msg[0] != frameListen {
 				untold = append(untold, l)
 			}
-			l.isHub = true
 		}
 	}
 	// After an outage a relay refuses laptops until it hears itself, so a new connection does not wait for relistenEvery.
+	// The topics also name the cluster, so a node of another ignores what follows.
 	var topics []byte
 	if len(untold) > 0 {
 		topics = c.topics()

@@ -26,6 +26,7 @@ type leading struct {
 	yielding     bool // it is passing the group on to a rival, and so does not own the partition
 	proofs       map[uint64]proof
 	blankAt      map[uint64]uint64 // by member, the last index that it has acknowledged from a blank disk
+	longAfter    map[uint64]uint64 // by member, the index that the last long append followed
 	committed    uint64            // at the last tick; a member that has as much is keeping up
 	forwarded    int               // the tick at which a follower last passed a request on
 	news         []*pb.Message     // of commits, at most one for each member; see send

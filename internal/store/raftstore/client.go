@@ -57,21 +57,21 @@ type contact struct {
 }
 
 type link struct {
-	client  *Client
-	node    *contact
-	conn    transport.Conn
-	foreign bool // it has led to a node of another cluster
-	isHub   bool // tellHubs has used it
+	client    *Client
+	node      *contact
+	conn      transport.Conn
+	foreign   bool          // it has led to a node of another cluster
+	announced bool          // an announcement has come through it
+	receiving time.Duration // when the node last said that it has a long request in hand
 }
 
 func (l *link) isOpen() bool { return slices.Contains(l.node.links[:], l) }
 
-// arrivedOn adds up transport.Pipe.Arrived. Other connections deliver at once.
+func (l *link) isAtWork() bool { return l.isOpen() && l.client.env.Now()-l.receiving < firstPatience }
+
 func arrivedOn(links []*link) (bytes int64) {
 	for _, l := range links {
-		if pipe, ok := l.conn.(*transport.Pipe); ok {
-			bytes += pipe.Arrived()
-		}
+		bytes += arrived(l.conn)
 	}
 	return bytes
 }
@@ -277,6 +277,9 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 			}
 			sent, arrived := c.env.Now(), arrivedOn(asked)
 			wait(call.via, frame(frameRequest, w, body), patience)
+			for crossed := sent + time.Duration(len(body)/leastFlow)*tick; err == nil && !call.replied && call.via.isAtWork() && c.env.Now() < crossed; {
+				wait(nil, nil, tick)
+			}
 			// The answer may be on its way, or behind others. Asking again would only add to what the link must carry.
 			for cmd.op == opRead && err == nil && !call.replied && call.via.isOpen() && arrivedOn(asked) > arrived && c.env.Now()-sent < busyPatience {
 				arrived = arrivedOn(asked)
@@ -324,7 +327,10 @@ func (l *link) Receive(msg []byte) time.Duration {
 		case frameLayout, frameAgreedLayout:
 			l.hearLayout(r, kind == frameAgreedLayout)
 		case frameAnnounce:
+			l.announced = true
 			c.hear(r)
+		case frameReceiving:
+			l.receiving = c.env.Now()
 		case frameReply:
 			outcome, call := r.Byte(), c.calls[r.Uint()]
 			if l.foreign || call == nil || call.replied && call.outcome != elsewhere || outcome == elsewhere && call.via != l {

@@ -8,6 +8,7 @@
 //	client.go, announce.go    the store.Store that finds a node and retries
 //	serve.go                  a node's answers to it
 //	node.go, peer.go          the clock, and what nodes say to each other
+//	long.go                   why a long message is no silence
 //	replica.go                one node's part in one group: the library's Ready loop, and elections
 //	logs.go                   the state machine
 //	epochs.go                 which history it is in
@@ -106,6 +107,7 @@ const (
 	frameLayout       // to a node or a client that has an older one
 	frameAgreedLayout // to a client, once for each version; see checkLayout
 	frameEcho         // at once, for each status; see health.go
+	frameReceiving    // in place of the answers that a long message holds up; see long.go
 )
 
 func frame(kind byte, parts ...[]byte) []byte {

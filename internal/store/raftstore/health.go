@@ -68,20 +68,31 @@ func (p *peer) shortestTrip() time.Duration {
 }
 
 // judgeDelay returns the node's delay, and notes whether that makes it slow. A zone that is to lead may be far from the
-// others on purpose, so its nodes are compared only with each other.
+// others on purpose, so its nodes are compared only with each other. If there is just one, it is also compared with its own best:
+// distance is in every round trip, while a starved node answers at once now and then.
 func (n *Node) judgeDelay() time.Duration {
-	var trips, delays []time.Duration
-	isPreferred := n.Zone != "" && n.Zone == n.layout.LeaderZone
+	var trips, shortest, delays, neighbours []time.Duration
 	for _, p := range n.peers {
 		if !p.alive() {
 			continue
 		}
-		if trips = append(trips, max(p.trip(), p.theirTrip)); !isPreferred || p.zone == n.Zone {
-			delays = append(delays, p.delay)
+		trips = append(trips, max(p.trip(), p.theirTrip))
+		shortest, delays = append(shortest, p.shortestTrip()), append(delays, p.delay)
+		if p.zone == n.Zone {
+			neighbours = append(neighbours, p.delay)
 		}
 	}
-	delay := lowerMedian(trips)
-	if usual := lowerMedian(delays); usual > 0 && delay > max(slowDelay, slowerThan*usual) {
+	delay, usual, mustLast := lowerMedian(trips), lowerMedian(delays), 0
+	switch {
+	case n.Zone == "" || n.Zone != n.layout.LeaderZone:
+	case len(neighbours) > 0:
+		usual = lowerMedian(neighbours)
+	default:
+		usual, mustLast = max(usual, lowerMedian(shortest)), tripsKept // a change of distance looks the same until all the trips are new
+	}
+	if usual == 0 || delay <= max(slowDelay, slowerThan*usual) {
+		n.promptAt = n.ticks
+	} else if n.ticks-n.promptAt > mustLast {
 		if !n.slow() {
 			n.Logger.Warn("this node is far slower to reach than the others, so it hands over what it leads", "round trip", delay, "theirs", usual)
 		}

@@ -80,6 +80,7 @@ type Node struct {
 	kept          bool // it has succeeded
 	asideUntil    int  // the tick before which it should lead nothing
 	slowUntil     int  // likewise; see health.go
+	promptAt      int  // the last tick at which it did not look slow
 	ticks         int
 	layout        *Layout
 	saved         *Layout // the one on the disk; see saveLayout
@@ -318,6 +319,9 @@ func (n *Node) tick() {
 	n.do(func() {
 		n.env.After(tick, n.tick)
 		n.ticks++
+		for _, c := range n.conns {
+			c.watchFlow()
+		}
 		n.sendStatus()
 		n.saveLayout()
 		n.verifyMore()

@@ -47,6 +47,8 @@ type outbound struct {
 	conn   transport.Conn
 	dialed int // the tick
 	out    wire.Writer
+
+	receiving int // the last tick at which the peer said that a long message is still arriving; or 0
 }
 
 func (n *Node) peer(id uint64) *peer {
@@ -207,7 +209,9 @@ type inbound struct {
 	stranger *hello   // that of a node which was refused; it is empty if the node is not even of this shape
 	topics   []string // that a client listens to
 	copy     *copyOut // what a peer is copying
+	flow
 
+	refused       bool   // it is being closed, and what still arrives is ignored
 	agreedVersion uint64 // of the last frameAgreedLayout that a client was sent
 }
 
@@ -223,7 +227,9 @@ func (n *Node) Accept(conn transport.Conn) transport.Handler {
 
 func (c *inbound) Receive(msg []byte) time.Duration {
 	c.n.do(func() {
-		if !eachFrame(msg, c.handle) {
+		c.delivered = true
+		if !c.refused && !eachFrame(msg, c.handle) {
+			c.refused = true
 			c.conn.Close()
 		}
 	})
@@ -272,6 +278,10 @@ func (c *inbound) handle(kind byte, r *wire.Reader) {
 		c.peer.hearStatus(readHeartbeat(r))
 	case kind == frameEcho:
 		c.peer.hearEcho(time.Duration(r.Uint()))
+	case kind == frameReceiving:
+		if lane := int(r.Upto(Lanes - 1)); r.Err == nil {
+			c.peer.hearReceiving(lane)
+		}
 	case kind == frameLayout:
 		if l := readLayout(r); r.Err == nil {
 			n.adopt(l)
@@ -299,6 +309,7 @@ func (c *inbound) handleGroup(kind byte, group int, r *wire.Reader) {
 		if r.Require(proto.Unmarshal(r.Rest, m) == nil); r.Err != nil {
 			return
 		}
+		c.lane = n.layout.laneOf(group)
 		if g == nil && (m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgPreVote) {
 			g = n.createReplica(group, snapshotMeta{})
 		}

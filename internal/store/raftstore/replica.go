@@ -328,7 +328,9 @@ func (g *replica) transmit(m *pb.Message) {
 	w.Bool(g.vouched)
 	w, err := proto.MarshalOptions{}.MarshalAppend(w, m)
 	must(err)
-	g.n.scratch = w
+	if g.n.scratch = w; len(w) >= leastFlow && g.isOnItsWay(m) {
+		return
+	}
 	g.n.peer(m.GetTo()).send(g.n.layout.laneOf(g.group), frameRaft, w)
 }
 

@@ -123,6 +123,7 @@ func (c *inbound) serve(r *wire.Reader) {
 		q.reply(done, 0, point{}, status)
 		return
 	}
+	q.noteIfLong()
 	n.submit(q)
 }
 
@@ -238,6 +239,9 @@ func (g *replica) expireRequests() {
 	expired := func(q *request) bool { return g.n.ticks-q.arrived > requestPatience }
 	maps.DeleteFunc(g.waiting, func(_ uint64, q *request) bool { return expired(q) })
 	g.reads = slices.DeleteFunc(g.reads, expired)
+	for _, q := range g.waiting {
+		q.noteIfLong()
+	}
 }
 
 // read answers from the state as it is now. It fetches the data from the disk, without the lock.

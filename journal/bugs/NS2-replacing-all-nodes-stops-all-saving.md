@@ -1,0 +1,17 @@
+# NS2: adding three nodes and removing the old three stopped all saving
+
+**Found by** the tester of the cluster under stress, on real processes.
+
+**How it showed.** The old nodes ran on and owned every partition, but until a new one was started, the servers turned every laptop away.
+
+**Cause.** Announcements went only through the first three nodes that are not removed. A server that hears no echo counts itself cut off.
+
+**Fix.** While no hub has carried an announcement on its present connection, a client also uses the removed nodes. One of those echoes only if it hears a
+majority of one of its groups. Its address may belong to another cluster by now, so the client names its cluster first, and a node reads nothing more from a
+connection that it has refused.
+
+**Cost.** At its start, and while all hubs are down, a client dials every node that was ever removed.
+
+**Test.** `TestRemovedNodesCarryAnnouncementsUntilNewOnesStart`, in the simulator.
+
+**Not chosen.** Refusing the removal: the help allows this order.
