@@ -372,7 +372,11 @@ func patiently[T any](try func() (T, error)) (result T, err error) {
 }
 
 func (f *files) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return patiently(func() (vfs.File, error) { return f.FS.Open(name, options...) })
+	file, err := patiently(func() (vfs.File, error) { return f.FS.Open(name, options...) })
+	if err == nil && strings.HasSuffix(name, ".sst") {
+		file = tableFile{file}
+	}
+	return file, err
 }
 
 func (f *files) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
