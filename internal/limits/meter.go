@@ -110,6 +110,11 @@ func (m *Meter) Hold(pool Pool, bytes int) error {
 	return err
 }
 
+// SubjectHoldsUnder reports whether the subject is known to hold less than so many bytes of a pool on this node.
+func (m *Meter) SubjectHoldsUnder(pool Pool, bytes int64) bool {
+	return m != nil && m.Account.Count(pool, 0) < bytes
+}
+
 // Release gives back bytes that were held.
 func (m *Meter) Release(pool Pool, bytes int) {
 	if m != nil && !m.closed {

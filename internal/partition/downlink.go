@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
@@ -126,7 +127,7 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 	case s == nil:
 	case kind == link.FrameClose:
 		s.close(nil)
-	case kind == link.FrameData && p.backlog > maxBacklog && len(data) > 4<<10:
+	case kind == link.FrameData && len(data) > 4<<10 && p.isFullFor(s):
 		s.close(protocol.Refuse(protocol.AskAgain, "the service is busy"))
 	case kind == link.FrameData && protocol.IsPresence(data):
 		s.announce(data)
@@ -134,6 +135,11 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 	case kind == link.FrameData:
 		p.admit(s, data)
 	}
+}
+
+// isFullFor keeps half of the queue for subjects with less waiting than one laptop may have, so that a few cannot fill it.
+func (p *partition) isFullFor(s *session) bool {
+	return p.backlog > 2*maxBacklog || p.backlog > maxBacklog && !s.Meter.SubjectHoldsUnder(limits.Pushes, protocol.MaxQueued)
 }
 
 // announce passes a laptop's presence on. Of those that follow too soon, only the last counts.

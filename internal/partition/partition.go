@@ -19,7 +19,7 @@ import (
 const (
 	commitBudget = 256 << 10   // of large pushes in one commit; keystrokes never wait for it
 	commitBytes  = 1 << 20     // a commit takes in no more manuscripts after this
-	maxBacklog   = 64 << 20    // queued in a partition; beyond it, large pushes are told to come again
+	maxBacklog   = 64 << 20    // queued in a partition; beyond it, large pushes may be told to come again; see isFullFor
 	checkEvery   = time.Second // an idle partition looks at its log
 	stuckAfter   = 500 * time.Millisecond
 	bulkQueue    = 128 << 10
