@@ -6,3 +6,5 @@
 
 **Why it stays.** The founders cannot tell that from `TestAnOldDiskDoesNotReviveAMovedGroupWithAMemberThatMissedTheMove`, in which the silent nodes hold the group, and going on loses confirmed writes.
 An outage is better than a wrong answer. The changelog has the cost.
+
+**Test.** `TestALostDiskDoesNotWaitForNodesThatWereNeverStarted`, which is expected to fail.
