@@ -2,7 +2,6 @@ package text
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/stetsync/stet/delta"
@@ -152,9 +151,15 @@ func withoutRepeat(unsent list[*plea]) list[*plea] {
 	return rest
 }
 
+// repeats reports whether a plea does all that an earlier one does. A Hide that has seen more Keeps stands all the more.
 func (p *plea) repeats(other *plea) bool {
+	for w, tick := range other.seen {
+		if p.seen[w] < tick {
+			return false
+		}
+	}
 	return p.kind == other.kind && p.claim == other.claim && p.undoes == other.undoes &&
-		p.stamp.Cut == other.stamp.Cut && p.stamp.Replica == other.stamp.Replica && maps.Equal(p.seen, other.seen)
+		p.stamp.Cut == other.stamp.Cut && p.stamp.Replica == other.stamp.Replica
 }
 
 // replaceRun puts a run in the place of one with the same records.

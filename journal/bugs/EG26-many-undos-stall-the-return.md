@@ -8,6 +8,8 @@
 
 **Fix.** An unsent undo and its Hides take the place of equal ones just before them. A first version kept only the undo. By reading, that would show text which a ninth writer's Hide keeps hidden.
 
+It came back when undos got a claim: each Hide then listed the undo before it as seen, so none was equal. Now a Hide also repeats one that has seen less (`text/undone_hides_test.go`).
+
 **Cost.** None.
 
 **Test.** `TestUndoneHidesDoNotPileUp`.
