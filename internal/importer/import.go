@@ -217,6 +217,9 @@ func (a *attempt) apply(ctx context.Context, v *Laptop, p plan) error {
 			a.file.Lost.Add(doubt)
 		}
 	}
+	if err := v.exchangeRejected(ctx, p.patch); err != nil {
+		return err
+	}
 	return v.applyMoving(ctx, a.Format, p.patch, a.file.Moves)
 }
 

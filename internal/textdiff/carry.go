@@ -25,8 +25,8 @@ func (c Change) Carry(text delta.Delta) (_ Change, stranded []int) {
 	k.carryMoves(splitBlocks(text))
 	k.findStranded()
 	patch := k.behindUnsaidNodes(delta.Transform(unsaid, k.withUnsaidMarks(), false))
-	for _, deletions := range []delta.Delta{deleting(k.originals()), deleting(k.vacated)} {
-		patch = delta.Compose(patch, delta.Transform(patch, deletions, true))
+	for _, more := range []delta.Delta{k.verdicts(), deleting(k.originals()), deleting(k.vacated)} {
+		patch = delta.Compose(patch, delta.Transform(patch, more, true))
 	}
 	slices.Sort(k.stranded)
 	carried := Change{Doubtful: k.unsaid.spans(c.Doubtful), from: text}
@@ -204,6 +204,36 @@ func (k *carrier) behindUnsaidNodes(patch delta.Delta) delta.Delta {
 		steps = append(steps,
 			Step{From: s.From, To: s.To, Insert: s.Insert.Slice(0, head)},
 			Step{From: s.To + n, To: s.To + n, Insert: s.Insert.Slice(head, s.Insert.Len())})
+	}
+	return PatchOf(steps)
+}
+
+// verdicts returns the patch to the text that settles the suggestions which the view shows under other names, if the change
+// settles those. Word has no room for a suggested move's id, which is part of its marks' names.
+func (k *carrier) verdicts() delta.Delta {
+	var steps []Step
+	changes := k.change.steps
+	for i, s := range k.unsaid.steps {
+		for len(changes) > 0 && changes[0].To <= s.From {
+			changes = changes[1:]
+		}
+		for _, c := range changes {
+			if c.From >= s.To {
+				break
+			}
+			var settled delta.Attributes
+			for _, own := range s.Format {
+				isShown := func(a delta.Attribute) bool { return a.Type == own.Type && a.Value == "" }
+				stays := func(a delta.Attribute) bool { return isShown(a) && !slices.Contains(c.Format, a) }
+				isSuggestion := own.Value != "" && (own.Type == "insertion" || own.Type == "deletion")
+				if isSuggestion && slices.ContainsFunc(s.Format, isShown) && !slices.ContainsFunc(s.Format, stays) {
+					settled = append(settled, delta.Attribute{Type: own.Type, Name: own.Name})
+				}
+			}
+			if shift := k.unsaid.shift[i]; settled != nil {
+				steps = append(steps, Step{From: max(s.From, c.From) + shift, To: min(s.To, c.To) + shift, Format: settled})
+			}
+		}
 	}
 	return PatchOf(steps)
 }

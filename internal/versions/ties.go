@@ -147,7 +147,7 @@ func frameOf(text delta.Delta) frame {
 			if op.Attributes.Get("atom", "") == `"footnoteReference"` {
 				add(name{"note", op.Attributes.Get("atom.id", "")}, op.Len())
 			}
-			if id := suggestedMove(op.Attributes); id != "" {
+			if id := SuggestedMove(op.Attributes); id != "" {
 				if parts := f.parts[name{"move", id}]; len(parts) > 0 && at > start && parts[len(parts)-1].to == at {
 					parts[len(parts)-1].to += op.Len()
 				} else {
@@ -190,8 +190,8 @@ func (f frame) addSentences(block delta.Delta, at int) {
 	}
 }
 
-// suggestedMove returns the id that the two halves of one share, or "". It is in a mark's name or its value; see docs/blocks.md.
-func suggestedMove(marks delta.Attributes) string {
+// SuggestedMove returns the id that the two halves of one share, or "". It is in a mark's name or its value; see docs/blocks.md.
+func SuggestedMove(marks delta.Attributes) string {
 	var origin struct{ Move string }
 	for _, a := range marks {
 		if origin.Move == "" && isSuggestion(a) && json.Unmarshal([]byte(a.Name), &origin) != nil {

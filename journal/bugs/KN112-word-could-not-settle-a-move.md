@@ -1,0 +1,13 @@
+# KN112: a verdict in Word did not settle a suggested move
+
+**Found by** a reading of the documents, and then the test for it.
+
+**How it showed.** A move was rejected in Word. Its inserted half went, but the other stayed struck out, so Accept all would have deleted the only copy. An offline correction was left alone at the new place.
+
+**Cause.** The marks' names hold the move's id, which Word lacks. So they counted as something that the file cannot hold, and were kept. And the inserted half has the original characters.
+
+**Fix.** A verdict on a suggestion as the file shows it also takes off the manuscript's own mark. Before a rejection, the two halves change places, if they still read the same.
+
+**Cost.** An import that rejects a deletion lists the text's marks once more. Two moves for each one that is rejected.
+
+**Tests.** `internal/api/rejected_moves_test.go`.
