@@ -23,6 +23,7 @@ func TestALaptopThatCannotConfirmIsNotTakenForSilent(t *testing.T) {
 	if refusal := d.handleAsk(ann.session, ask, 10*limit); refusal == nil || refusal.Code != protocol.ConfirmFirst {
 		t.Fatalf("her ask got %v", refusal)
 	}
+	d.RefreshPins(10*limit, limit)
 	d.pass(time.Second)
 	if d.ExpirePins(11*limit, limit) != 0 {
 		t.Error("she is retired, though she has just asked")

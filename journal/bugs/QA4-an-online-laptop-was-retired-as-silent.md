@@ -6,9 +6,11 @@
 
 **Cause.** Its confirmation was behind the refused edit, so each ask got ConfirmFirst. That logged nothing, and it counted as unseen.
 
-**Fix.** That answer renews the grant that the laptop already has. Its text still stops following until the edit fits: a writer may catch up only
+**Fix.** The owner renews such a laptop's grant when it renews those of its followers. Its text still stops following until the edit fits: a writer may catch up only
 once it pins the newest cut, and it has no third pin.
 
-**Cost.** One small entry for each such ask.
+**What failed.** At first every ConfirmFirst logged the renewal. The audit then met grants of old cuts in plain use, which the protocol had ruled out.
+
+**Cost.** One small entry in each half of the pin's lifetime, or in six hours.
 
 **Test.** `TestALaptopThatCannotConfirmIsNotTakenForSilent`.
