@@ -79,7 +79,6 @@ func check(events []Event) *verdict {
 		}
 	}
 	v.deeds(shared)
-	v.fewLag()
 	v.tested["faults"], v.tested["repeated or late messages"] = len(shared["fault"]), len(shared["garbled"])
 	browsers := slices.ContainsFunc(shared["start"], func(e Event) bool { return e.Browser != "" })
 	v.demand(neededCases(plan(shared["plan"]), browsers)...)

@@ -204,7 +204,7 @@ func (p *replay) glyphs(holds func(birth) bool) (glyphs []string) {
 		values[i] = map[Key]string{}
 	}
 	for _, m := range p.marks { // by rising stamp, so the highest wins
-		if holds(m.born) {
+		if holds(m.born) && m.Key.Type != "stet:anchor" { // which no reading shows
 			for i, j := m.in(text); i < j; i++ {
 				if values[i] != nil {
 					values[i][m.Key] = m.Value

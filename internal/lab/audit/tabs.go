@@ -189,7 +189,7 @@ func (t *tabbed) typing() {
 		}
 	}
 	for _, r := range slices.Sorted(maps.Keys(logged)) {
-		if logged[r] > typed[r] && r != '\n' && r != '\u2060' { // a laptop writes a first marker and its fences by itself
+		if logged[r] > typed[r] && r != '\n' && !t.isDeletedFence(r) { // a laptop writes a first marker by itself
 			t.fail("once", "%s: %s typed %U %d times, but logged it %d times", t.name, t.browser, r, typed[r], logged[r])
 		}
 	}
@@ -199,6 +199,11 @@ func (t *tabbed) typing() {
 			t.fail("unchanged", "%s: %s deleted %U without being asked to", t.name, t.browser, r)
 		}
 	}
+}
+
+// isDeletedFence reports whether a character is the one that a laptop types and deletes to end a mark, and none is left.
+func (t *tabbed) isDeletedFence(r rune) bool {
+	return r == '\u2060' && !slices.ContainsFunc(t.replay.read(t.last, nil), func(glyph string) bool { return strings.ContainsRune(glyph, r) })
 }
 
 // links follows formatting by links, since no two have the same address.
@@ -289,8 +294,6 @@ func (t *tabbed) showing(fits func(Event) bool) {
 		}
 		switch {
 		case fits(e):
-		case e.Got == glance:
-			t.tested[laggingGlances]++
 		case t.doubtful(e):
 			t.tested["browsers' readings that may hold an edit that died unacknowledged"]++
 		default:
@@ -299,11 +302,9 @@ func (t *tabbed) showing(fits func(Event) bool) {
 	}
 }
 
-const allGlances, laggingGlances = "browsers' glances", "browsers' glances in which a passage may lag"
-
-// glanced demands what must hold even while a passage lags: the tab's own letters show, and no letter shows twice.
+// glanced demands that the tab's own letters show, and that no letter shows twice.
 func (t *tabbed) glanced(e Event, shown map[rune]int) {
-	t.tested[allGlances]++
+	t.tested["browsers' glances"]++
 	for _, a := range t.heldBy(e) {
 		for _, r := range a.Typed {
 			if marked(r) && shown[r] == 0 && (t.doomed[r] == 0 || t.doomed[r] > e.T) {
@@ -315,14 +316,6 @@ func (t *tabbed) glanced(e Event, shown map[rune]int) {
 		if n > 1+t.retyped[r] {
 			t.failf("once", e, "shows %U %d times", r, n)
 		}
-	}
-}
-
-// fewLag keeps the allowance for a lagging passage from hiding an error that is common. A passage lags only if somebody changes
-// it just as the tab edits there. That was so in one glance in eleven, on an overloaded machine.
-func (v *verdict) fewLag() {
-	if all, lagging := v.tested[allGlances], v.tested[laggingGlances]; lagging > 10+all/5 {
-		v.fail("reading", "%d of %d glances match no replay", lagging, all)
 	}
 }
 

@@ -136,14 +136,11 @@ async function write() {
     if (acknowledged === made) say({ What: "shown", N: made, Shows: view.shows(), Final, Got });
   }
 
-  // Until a page is told that all is saved, the passage that it has just typed in may lag.
   function glance() {
     read(false, doc.status.state === "saved" ? "" : "glance");
   }
 
-  // An update that has crossed the page's edits is followed by one that may leave out the passage being typed in, and that by a
-  // whole one. A redo is answered together with the next update, and here there is nothing to redo. So after two the page
-  // shows a text that its laptop has had, however slow the machine is.
+  // A redo is answered together with the next update, and here there is nothing to redo.
   async function catchUp() {
     await doc.redo();
     await doc.redo();
