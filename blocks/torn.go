@@ -80,8 +80,10 @@ func (t *StoredTable) hasSpans() bool {
 func (t *StoredTable) distinct() (rows, cells bool) {
 	ends := map[string]bool{}
 	cells = true
-	for _, b := range t.blocks {
-		if path := b.row + b.marker.Get("in", ""); b.isEnd() {
+	for i, b := range t.blocks {
+		last := t.blocks[max(0, i-1)]
+		endsNothing := b.column != "" && (last.column != b.column || last.isEnd() && slices.Equal(last.path, b.path))
+		if path := b.row + b.marker.Get("in", ""); b.isEnd() && !endsNothing {
 			if ends[path] && b.column == "" {
 				return false, false
 			}
@@ -92,8 +94,8 @@ func (t *StoredTable) distinct() (rows, cells bool) {
 }
 
 // byIDs returns its blocks and its columns in the right order. A row is where its end marker is, and the first row that has a
-// column says where that is.
-func (t *StoredTable) byIDs() (sorted []*tableBlock, columns []string) {
+// column says where that is, unless the blocks of a leading row do.
+func (t *StoredTable) byIDs(leading ...*tableBlock) (sorted []*tableBlock, columns []string) {
 	hasRows, hasCells := t.distinct()
 	if !hasRows {
 		return t.blocks, nil
@@ -116,7 +118,7 @@ func (t *StoredTable) byIDs() (sorted []*tableBlock, columns []string) {
 		return sorted, nil
 	}
 	previous := ""
-	for _, b := range sorted {
+	for _, b := range slices.Concat(leading, sorted) {
 		if _, seen := ranks[b.column]; !seen {
 			columns, ranks[b.column] = slices.Insert(columns, slices.Index(columns, previous)+1, b.column), 0
 		}
@@ -138,11 +140,59 @@ func (t *StoredTable) FollowsIDs() bool {
 	return slices.Equal(sorted, t.blocks)
 }
 
+// settlesColumnOf reports whether the suggested move of a column, which only an editor makes, has had its verdict.
+func (t *StoredTable) settlesColumnOf(was *StoredTable) bool {
+	_, before := was.distinct()
+	_, now := t.distinct()
+	return !before && now && t.rearrangedRow(was) != nil
+}
+
 // earlier returns what the table was before a merge, if it followed its ids then.
 func (t *StoredTable) earlier(tables []*StoredTable) *StoredTable {
 	for _, was := range tables {
-		if was.id == t.id && was.FollowsIDs() {
+		if was.id == t.id && (was.FollowsIDs() || t.settlesColumnOf(was)) {
 			return was
+		}
+	}
+	return nil
+}
+
+// wholeRows returns the blocks of each row that is in one piece, by its id. A row whose move is suggested is in two.
+func (t *StoredTable) wholeRows() map[string][]*tableBlock {
+	rows, start := map[string][]*tableBlock{}, 0
+	for i, b := range t.blocks {
+		if i+1 < len(t.blocks) && t.blocks[i+1].row == b.row {
+			continue
+		}
+		id, _, _ := strings.Cut(b.row, `"`)
+		if _, isTorn := rows[id]; isTorn || b.column != "" {
+			rows[id] = nil
+		} else {
+			rows[id] = t.blocks[start : i+1]
+		}
+		start = i + 1
+	}
+	return rows
+}
+
+// rearrangedRow returns a row in which a column has been moved, or a move settled. Rows that have missed that must follow it.
+func (t *StoredTable) rearrangedRow(was *StoredTable) []*tableBlock {
+	shared := func(row, other []*tableBlock) (columns []string) {
+		has := map[string]bool{}
+		for _, b := range other {
+			has[b.column] = true
+		}
+		for _, b := range row {
+			if has[b.column] {
+				columns = append(columns, b.column)
+			}
+		}
+		return slices.Compact(columns)
+	}
+	old, rows := was.wholeRows(), t.wholeRows()
+	for _, b := range t.blocks {
+		if b.column == "" && !slices.Equal(shared(rows[b.row], old[b.row]), shared(old[b.row], rows[b.row])) {
+			return rows[b.row]
 		}
 	}
 	return nil
@@ -151,10 +201,11 @@ func (t *StoredTable) earlier(tables []*StoredTable) *StoredTable {
 // MoveCellsHome calls move for each passage that a merge has left in the wrong row or column. Positions are in the text
 // as the moves before have left it. It is given the tables as they were before the merge.
 func (t *StoredTable) MoveCellsHome(before []*StoredTable, move func(at, n, to int)) {
-	sorted, _ := t.byIDs()
-	if slices.Equal(sorted, t.blocks) || t.earlier(before) == nil {
+	was := t.earlier(before)
+	if was == nil || t.FollowsIDs() {
 		return
 	}
+	sorted, _ := t.byIDs(t.rearrangedRow(was)...)
 	staying := align.Chain(sorted, func(b *tableBlock) int { return b.at }, nil)
 	to := t.blocks[0].at
 	for i := 0; i < len(sorted); i++ {

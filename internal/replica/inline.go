@@ -14,7 +14,7 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-const inlineContent = "atom.$content"
+const inlineContent = blocks.InlineContent
 
 func setsInlineContent(e text.Edit) bool { return e.Key.Type == inlineContent }
 
@@ -97,8 +97,12 @@ func tokensOf(value string) (tokens []token) {
 	return tokens
 }
 
-// mergeContent returns the base less what either side has deleted, with what either has added.
+// mergeContent returns the base less what either side has deleted, with what either has added. It compares words only if a
+// program has written a value without ids.
 func mergeContent(base, ours, theirs string) string {
+	if merged, ok := blocks.MergeInline(base, ours, theirs); ok {
+		return merged
+	}
 	codes := map[token]int32{}
 	encode := func(tokens []token) (encoded []int32) {
 		for _, t := range tokens {

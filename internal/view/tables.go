@@ -8,8 +8,8 @@ import (
 	"github.com/stetsync/stet/delta"
 )
 
-// tablesBefore returns the tables that may be mended after a step, if that adds, moves or removes cells. It leaves out for good
-// any that such a step finds out of order, since taking the step back must give just that.
+// tablesBefore returns the text's tables, if a step adds, moves or removes cells. It notes those that are out of order. No undo
+// will mend those, since taking the step back must give just that.
 func (w *Writer) tablesBefore(s step) []*blocks.StoredTable {
 	endsCell := func(op delta.Op) bool {
 		return op.Attributes.Get("end", "") != "" && strings.Contains(op.Attributes.Get("in", ""), "table:")
@@ -23,16 +23,21 @@ func (w *Writer) tablesBefore(s step) []*blocks.StoredTable {
 		!w.doc.MayHaveMark("end") || !slices.ContainsFunc(s, reshapes) {
 		return nil
 	}
-	return slices.DeleteFunc(blocks.StoredTables(w.doc.Delta()), func(t *blocks.StoredTable) bool {
-		if !slices.Contains(w.unordered, t.ID()) && !t.FollowsIDs() {
+	tables := blocks.StoredTables(w.doc.Delta())
+	for _, t := range tables {
+		if !w.wasUnordered(t) && !t.FollowsIDs() {
 			w.unordered = append(w.unordered, t.ID())
 		}
-		return slices.Contains(w.unordered, t.ID())
-	})
+	}
+	return tables
 }
 
-// mendTables puts cells back in their rows and columns after a step that was planned for an earlier text, as an undo is.
-// That knows nothing of the cells that co-editors have added or moved since.
+func (w *Writer) wasUnordered(t *blocks.StoredTable) bool {
+	return slices.Contains(w.unordered, t.ID())
+}
+
+// mendTables puts cells back in their rows and columns after a step that was planned for an earlier text, as an undo or a
+// suggestion is. That knows nothing of the cells that co-editors have added or moved since.
 func (w *Writer) mendTables(before []*blocks.StoredTable, d *doing) {
 	if len(before) == 0 || d.err != nil {
 		return

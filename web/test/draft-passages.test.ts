@@ -50,3 +50,17 @@ test("a comment on several cells is on each of them, and on none between", async
   await post(ann);
   await reads(ben, "A|[Mary]|Leeds|[Tom]|York|Z");
 });
+
+test("a half-written comment stays on its word through a co-editor's edit and a reload", async () => {
+  const [ann, ben] = await desksWith("<p>Tom woke.</p><p>Then Tom died.</p>");
+  await ann.select("Tom", "Tom", 1);
+  await ann.press("Comment");
+  await ann.page.getByPlaceholder("Add a comment").fill("Why?");
+  await ben.before("Tom");
+  await ben.type("Long after the dawn, ");
+  await meet(ann, ben);
+  await ann.page.evaluate(() => doc.insert(doc.length, "!")); // so that her disk has all
+  await ann.page.reload();
+  await post(ann);
+  await reads(ben, "Long after the dawn, Tom woke.|Then [Tom] died.!");
+});

@@ -74,3 +74,20 @@ for (const button of ["Move column left", "Move row up"])
     ben.network.online = true;
     await settles([a, b], "Reject", "[a1|a2|a3][b1|b2|b3]");
   });
+
+for (const [hers, isApart, verdict, result] of [
+  ["Move column left", true, "Accept", "[b2|b1|b3][a2|a1|a3]"],
+  ["Move column left", false, "Accept", "[b2|b1|b3][a2|a1|a3]"],
+  ["Move column left", true, "Reject", "[a1|a2|a3][b1|b2|b3]"],
+  ["Move column left", false, "Reject", "[a1|a2|a3][b1|b2|b3]"],
+  ["Move row up", true, "Reject", "[a1|a2|a3][b1|b2|b3]"],
+] as const)
+  test(`${verdict} of ${hers} and a row's move that was made ${isApart ? "apart" : "after it"}`, async () => {
+    const [a, b] = await suggesting();
+    ben.network.online = !isApart;
+    await pressIn(a, "b2", hers);
+    await (isApart ? a.page.evaluate(() => doc.saved()) : meet(a, b));
+    await pressIn(b, "b3", "Move row up");
+    ben.network.online = true;
+    await settles([a, b], verdict, result);
+  });

@@ -18,9 +18,9 @@ import { suggestingPlugin, withSuggestions } from "../src/prosemirror/index.js";
 import { findSuggestions } from "../src/suggestions/find.js";
 import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
 import { splitAtMarkers, suggestionsOn } from "../src/suggestions/marks.js";
-import { tiedGroups } from "../src/suggestions/ties.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
+import { piecesTiedTo } from "./one-action.js";
 import { editAtRandom, Generator, isRegular, pick, seeds, type Random } from "./random.js";
 import { installDOM } from "./schemas.js";
 
@@ -832,8 +832,7 @@ class Referee {
   }
 
   verdict(doc: Package.Manuscript, suggestions: ReturnType<typeof all>, drops: "insertion" | "deletion") {
-    const settled = tiedGroups(doc.lines).filter((group) => group.some((each) => suggestions.includes(each)));
-    const pieces = settled.flat().flatMap((suggestion) => findSuggestions(doc.lines).get(suggestion)!);
+    const pieces = piecesTiedTo(suggestions, findSuggestions(doc.lines));
     const goes = new Set(pieces.flatMap(({ mark, text }) => (mark.kind === drops ? lettersOf(text) : [])));
     for (const { mark, text } of pieces) {
       for (const letter of lettersOf(text)) {

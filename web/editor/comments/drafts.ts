@@ -110,8 +110,15 @@ export function useDrafts(editor: Editor, doc: Manuscript, subject: string, post
     const load = (key: string | null) => {
       if (!key?.startsWith(prefix)) return;
       const draft: Draft | null = JSON.parse(localStorage.getItem(key) ?? "null");
-      const more = draft?.more?.map((passage) => findAgain(doc, passage));
-      if (draft) drafts.set(draft.thread, { ...draft, more, passage: draft.passage && findAgain(doc, draft.passage) });
+      // Another tab's offsets may be for a text that this one has yet to see.
+      const own = draft && drafts.get(draft.thread);
+      const more = own?.more ?? draft?.more?.map((passage) => findAgain(doc, passage));
+      if (draft)
+        drafts.set(draft.thread, {
+          ...draft,
+          more,
+          passage: draft.passage && (own?.passage ?? findAgain(doc, draft.passage)),
+        });
       else drafts.delete(key.slice(prefix.length));
       redraw();
     };
@@ -127,10 +134,10 @@ export function useDrafts(editor: Editor, doc: Manuscript, subject: string, post
       }
       for (const draft of drafts.values()) {
         if (!draft.passage) continue;
-        const { words } = draft.passage;
+        const was = JSON.stringify(draft);
         draft.passage = followed(draft.passage);
         draft.more = draft.more?.map(followed);
-        if (draft.passage.words !== words) store(draft);
+        if (JSON.stringify(draft) !== was) store(draft);
         redraw();
       }
     });

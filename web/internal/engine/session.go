@@ -195,7 +195,7 @@ func (s *session) handle(r request) {
 		}
 		s.engine.Touch(s.name)
 		s.publish(s)
-		s.acknowledge(err, err != nil)
+		s.acknowledge(err, err != nil || r.Verdict) // a verdict may move cells
 	case "undo":
 		s.editUnseen(s.page.Undo)
 	case "redo":

@@ -14,6 +14,7 @@ import {
 import { applyFormat, Builder, namesIn, type Attributes, type Delta, type Value } from "../delta.js";
 import { hash } from "../hash.js";
 import type { MarkType as Behaviour } from "../messages.js";
+import { Typist, withIds } from "./inline-ids.js";
 import { isScriptLink, mayRunScript, withoutScriptLinks } from "./links.js";
 import { overlaps, storedMarkName, storedName } from "./names.js";
 import { remember } from "../remember.js";
@@ -44,6 +45,10 @@ function encodeValue(value: unknown): Value {
   if (typeof value === "string" && !value.startsWith("json:") && value.isWellFormed()) return value;
   return `json:${canonical(value)}`;
 }
+
+/** The engine spells a control character in up to six bytes, as JSON.stringify does. */
+const isTooLong = (value: Value) =>
+  typeof value === "string" && value.length > maxValueBytes / 8 && bytes(JSON.stringify(value)) > maxValueBytes - 100;
 
 function decodeValue(value: unknown): unknown {
   if (typeof value === "object") return undefined;
@@ -143,6 +148,7 @@ export interface InlineContent {
 }
 
 export class Codec {
+  readonly #typist = new Typist();
   /** The type of a block that has no other. */
   readonly paragraph: NodeType;
   /** What the engine must be told of the marks that do not behave as it would assume. */
@@ -231,10 +237,17 @@ export class Codec {
 
   #put(out: Attributes, key: string, value: unknown, what: string) {
     const encoded = encodeValue(value);
-    const mayBeTooLong = typeof encoded === "string" && encoded.length > maxValueBytes / 8;
-    // The engine spells a control character in up to six bytes, as JSON.stringify does.
-    if (mayBeTooLong && bytes(JSON.stringify(encoded)) > maxValueBytes - 100) this.losses.add(`${what} (over 16 kB)`);
+    if (isTooLong(encoded)) this.losses.add(`${what} (over 16 kB)`);
     else out[key] = encoded;
+  }
+
+  /** Says which letter is which in a change to an inline node's content, if there is room. */
+  addInlineIds(change: Attributes | undefined, stored: Attributes = {}) {
+    const key = "atom.$content";
+    const children = decodeValue(change?.[key]);
+    if (!Array.isArray(children)) return;
+    const value = encodeValue(withIds(decodeValue(stored[key]), children, this.#typist));
+    if (!isTooLong(value)) change![key] = value;
   }
 
   #readAttributes(type: NodeType | MarkType, stored: Attributes, prefix: string): Attrs {

@@ -347,6 +347,7 @@ class Writer {
       const n = Math.min(length - done, shown.left, stored.left, now.left);
       const [before, after, real] = [shown.take(n), now.take(n), stored.take(n)];
       const change = markChange(before.attributes, after.attributes, real.attributes);
+      this.#codec.addInlineIds(change, real.attributes);
       this.#out.keepText(from.textStart + was + done, n, change);
       done += n;
     }

@@ -12,7 +12,7 @@ import { columnOf } from "./ties.js";
 interface Cell {
   /** Where its end marker is. */
   end: number;
-  /** Its two blocks, if it has only an empty paragraph. */
+  /** Its two blocks, if the verdict leaves only an empty paragraph in it. */
   blank?: Block[];
 }
 
@@ -22,7 +22,10 @@ export function withBlankCells(lines: Lines, pieces: Piece[], kind: Kind): Piece
   if (ends.length === 0) return pieces;
   const dropped = new Set(ends.map(({ from }) => from));
   const goes = ({ end }: Cell) => dropped.has(end);
-  const blanks = columnsIn(lines).flatMap((rows) => {
+  const blanks = columnsIn(
+    lines,
+    pieces.filter(({ mark }) => mark.kind === kind),
+  ).flatMap((rows) => {
     const pattern = rows.find((cells) => cells.some(goes));
     if (!pattern) return [];
     // Of a moved column's two cells, the one that has been written in stays.
@@ -38,13 +41,15 @@ export function withBlankCells(lines: Lines, pieces: Piece[], kind: Kind): Piece
   const mark = { ...ends[0].mark, removal: {} };
   return pieces.concat(
     blanks.flatMap(({ end, blank }) =>
-      blank!.map((block, i) => ({ mark, block, text: "\n", from: end - 1 + i, to: end + i })),
+      [end - lengthOf(blank![0]), end].map((from, i) => ({ mark, block: blank![i], text: "\n", from, to: from + 1 })),
     ),
   );
 }
 
 /** Each column's cells, row by row. Merging and splitting also drop cells, so tables with spans are left out. */
-function columnsIn(lines: Lines): Cell[][][] {
+function columnsIn(lines: Lines, dropped: Piece[]): Cell[][][] {
+  const ends = new Map(dropped.map(({ from, to }) => [from, to]));
+  const allGoes = (from: number, to: number): boolean => from >= to || (ends.has(from) && allGoes(ends.get(from)!, to));
   const columns = new Map<string, Map<string, Cell[]>>();
   const withSpans = new Set<string>();
   let [at, previous] = [0, [] as Block[]];
@@ -55,9 +60,13 @@ function columnsIn(lines: Lines): Cell[][][] {
       const own = previous.filter(
         ({ path }) => path.some(({ id }) => id === row.id) && path.some(({ id }) => id === cell.id),
       );
-      const isBlank = own.length === 1 && own[0] === previous[0] && own[0].textLength === 0 && !own[0].marker!.block;
+      const isBlank =
+        own.length === 1 && own[0] === previous[0] && allGoes(at - own[0].textLength, at) && !own[0].marker!.block;
       const rows = remember(columns, `${table.id} ${cell.id}`, () => new Map<string, Cell[]>());
-      remember(rows, row.id, () => []).push({ end: at, blank: isBlank ? [own[0], block] : undefined });
+      remember(rows, JSON.stringify([row.id, block.marker![`in.${row.id}.insertion`]]), () => []).push({
+        end: at,
+        blank: isBlank ? [own[0], block] : undefined,
+      });
     }
     [at, previous] = [at + lengthOf(block), [block, ...previous.slice(0, 1)]];
   }

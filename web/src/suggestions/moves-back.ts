@@ -82,6 +82,7 @@ const rangeOf = (stretch: Letter[]): Range => ({ from: stretch[0].at, to: stretc
 export function movingBack(lines: Lines, pieces: Piece[]): { back?: Moving; others: Piece[] } {
   const replacements: Replacement[] = [];
   const [done, copies, erased] = [new Set<Piece>(), new Set<number>(), new Set<number>()];
+  const spareMarkers = new Set<number>();
   for (const { insertion: moved, deletion: struck } of latestMoves(pieces)) {
     const { mark } = moved[0];
     const copy = struck.flatMap((piece) => lettersIn(lines, piece));
@@ -91,6 +92,9 @@ export function movingBack(lines: Lines, pieces: Piece[]): { back?: Moving; othe
       mark,
     );
     for (const { at } of deletedFrom(copy, words, mark)) erased.add(at);
+    // If two have moved one block, each has left a copy of its marker. The words have gone back under the other's.
+    if (mark.move!.endsWith(withMarker) && markerBefore(lines, moved[0].from, "deletion"))
+      spareMarkers.add(moved[0].from - 1);
 
     const parts = stretchesOf(copy);
     const places = parts.flatMap((part) => part.map(() => part[0].at));
@@ -116,7 +120,8 @@ export function movingBack(lines: Lines, pieces: Piece[]): { back?: Moving; othe
       const from = followPosition(back, piece.from, false);
       // Back in their place, the words are kept as struck ones are.
       const kind = erased.has(piece.from) ? "insertion" : "deletion";
-      const mark: SuggestionMark = done.has(whole) ? { ...piece.mark, kind, move: undefined } : piece.mark;
+      let mark: SuggestionMark = done.has(whole) ? { ...piece.mark, kind, move: undefined } : piece.mark;
+      if (spareMarkers.has(piece.from) && mark.kind === "deletion") mark = { ...mark, kind: "insertion" };
       return { ...piece, mark, from, to: from + piece.to - piece.from };
     }),
   );
