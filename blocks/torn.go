@@ -198,6 +198,27 @@ func (t *StoredTable) rearrangedRow(was *StoredTable) []*tableBlock {
 	return nil
 }
 
+// LeftBehind returns a move that brings some cells back to their table, if a merge has parted any from its end marker. Those
+// that are put at a table's very start lie outside what a co-editor moves.
+func LeftBehind(before, tables []*StoredTable) (at, n, to int, ok bool) {
+	was, homes := map[string]int{}, map[string][]*StoredTable{}
+	for _, t := range before {
+		was[t.id]++
+	}
+	for _, t := range tables {
+		if slices.ContainsFunc(t.blocks, func(b *tableBlock) bool { return b.row == "" && b.isEnd() }) {
+			homes[t.id] = append(homes[t.id], t)
+		}
+	}
+	for _, t := range slices.Backward(tables) {
+		if home := homes[t.id]; was[t.id] == 1 && len(home) == 1 && home[0] != t && home[0].depth == t.depth {
+			first, last := t.blocks[0], t.blocks[len(t.blocks)-1]
+			return first.at, last.at + last.n - first.at, home[0].blocks[0].at, true
+		}
+	}
+	return 0, 0, 0, false
+}
+
 // MoveCellsHome calls move for each passage that a merge has left in the wrong row or column. Positions are in the text
 // as the moves before have left it. It is given the tables as they were before the merge.
 func (t *StoredTable) MoveCellsHome(before []*StoredTable, move func(at, n, to int)) {

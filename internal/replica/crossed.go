@@ -18,6 +18,8 @@ type clash struct {
 
 var clashes = [...]clash{
 	{reshapesTable, reshapesTable, (*Manuscript).lookAtTables},
+	{inserts, dropsByVerdict, (*Manuscript).lookAtTypedBlocks},
+	{dropsByVerdict, inserts, (*Manuscript).lookAtOwnVerdicts},
 	{addsToNote, reshapesNote, (*Manuscript).lookAtNotes},
 	{reshapesNote, addsToNote, (*Manuscript).lookAtNotes},
 	{setsInlineContent, setsInlineContent, (*Manuscript).lookAtInlineContent},

@@ -22,7 +22,16 @@ func (m *Manuscript) lookAtTables() (mend func()) {
 		if len(before) == 0 {
 			return
 		}
-		for _, table := range slices.Backward(blocks.StoredTables(m.state.Doc.Delta())) {
+		tables := blocks.StoredTables(m.state.Doc.Delta())
+		for range len(tables) {
+			at, n, to, ok := blocks.LeftBehind(before, tables)
+			if !ok {
+				break
+			}
+			m.mendBy(func(doc *text.Doc, by text.Author) ([]text.Edit, error) { return doc.Shift(by, at, n, to) })
+			tables = blocks.StoredTables(m.state.Doc.Delta())
+		}
+		for _, table := range slices.Backward(tables) {
 			table.MoveCellsHome(before, func(at, n, to int) {
 				m.mendBy(func(doc *text.Doc, by text.Author) ([]text.Edit, error) { return doc.Shift(by, at, n, to) })
 			})

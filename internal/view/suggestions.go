@@ -42,6 +42,11 @@ func (d *doing) keepSuggestionAround(pos int) {
 	}
 }
 
+// BlockAround returns where the block that has a character starts and ends.
+func BlockAround(doc *text.Doc, pos int) (start, end int) {
+	return max(0, blockStart(doc, pos+1)), blockEnd(doc, pos+1, doc.Len())
+}
+
 // SuggestionAround returns the run of each suggestion that is on both sides of a position, as far as its block goes.
 func SuggestionAround(doc *text.Doc, pos int) (at, n int) {
 	if pos == 0 {

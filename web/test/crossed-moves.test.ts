@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Delta } from "../src/delta.js";
 import { desksWith, meet } from "./desk.js";
-import { knownBug } from "./known-bug.js";
 import { ben } from "./stage.js";
 
 test("words that a co-editor accepts outlive their author's move of them, and its rejection", async () => {
@@ -81,9 +80,7 @@ test("a paragraph that a file strikes in one place and inserts in another gets o
   await a.reads("One./End./Two.");
 });
 
-knownBug(
-  "KN114",
-  "the typed word is alone",
+test(
   "a passage stays if somebody typed in it before its deletion was suggested",
   async () => {
     const [a, b] = await desksWith("<p>One. It rained hard.</p>");

@@ -48,7 +48,7 @@ test("each letter that is typed in an inline node is there once, unless it was e
         expected.add(letter);
         view.dispatch(tr.insertText(letter, 2 + at));
       }
-      if (i === 40) release = await network.hold();
+      if (i === 40) release = network.hold();
       if (i === 100) release!();
       if (random(2) === 0) await sleep(random(10));
     }

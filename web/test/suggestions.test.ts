@@ -159,14 +159,14 @@ test("a verdict takes no words that its giver did not see", async () => {
   await accept(ann, all(ann));
   await team.cut([ann]);
   await ben.insert(11, "NOT ");
-  assert.equal(await team.reading(), "Keep.[-NOT -]");
+  assert.equal(await team.reading(), "Keep.[- Lose NOT this.-]");
 
   // Nor does a click on a list that is out of date.
   const listed = all(ann);
-  await suggest(ben, [{ retain: 5 }, { retain: 4 }, { insert: "!" }], "Ann");
+  await suggest(ben, [{ retain: 5 }, { retain: 15 }, { insert: "!" }], "Ann");
   await team.meet();
   await accept(ann, listed);
-  assert.equal(await team.reading(), "Keep.[-NOT -][+!+]");
+  assert.equal(await team.reading(), "Keep.[- Lose NOT this.-][+!+]");
   await team.close();
 });
 

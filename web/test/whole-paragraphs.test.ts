@@ -1,0 +1,23 @@
+// All of a paragraph's words are cut, as after a triple click, and pasted on an empty line.
+
+import { test } from "node:test";
+import { desksWith, type Desk } from "./desk.js";
+import { ben } from "./stage.js";
+
+for (const [what, his, moved] of [
+  ["a word at its start", (b: Desk) => b.type("Oh "), "Oh Bravo."],
+  ["a new style", (b: Desk) => b.keys("Control+Alt+1"), "#Bravo."],
+] as const)
+  for (const closesGap of [true, false])
+    test(`${what} goes with a paragraph, if its old line ${closesGap ? "is deleted" : "stays"}`, async () => {
+      const [a, b] = await desksWith("<p>Alpha.</p><p>Bravo.</p><p>Charlie.</p><p>End.</p>");
+      ben.network.online = false;
+      await b.before("Bravo");
+      await his(b);
+      await a.select("Bravo.");
+      await a.keys("Control+x", closesGap ? "Backspace" : "Shift");
+      await a.after("Charlie.");
+      await a.keys("Enter", "Control+v");
+      ben.network.online = true;
+      await a.reads(`Alpha./${closesGap ? "" : "/"}Charlie./${moved}/End.`);
+    });
