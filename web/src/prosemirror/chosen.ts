@@ -19,9 +19,11 @@ export function followChosen(chosen: Stretch[], change: { patch: Delta; moves?: 
 
 /**
  * If a patch deletes words in a range that were not chosen, this returns one that spares those, and the offset for the cursor.
- * A paragraph break alone is not spared.
+ * A paragraph break alone is not spared, nor what a command inserts again as it rebuilds some blocks.
  */
-export function sparingOthers(lines: Lines, patch: Delta, [start, end]: Stretch, chosen: Stretch[]) {
+export function sparingOthers(lines: Lines, patch: Delta, [start, end]: Stretch, chosen: Stretch[], isPasted: boolean) {
+  const inserted = isPasted ? "" : textOf(patch);
+  const isRebuilt = (words: string) => words !== "" && inserted.includes(words);
   const others = [...chosen, [end]]
     .map(([to], i): Stretch => [Math.max(start, chosen[i - 1]?.[1] ?? 0), Math.min(end, to)])
     .filter(([from, to]) => from < to && /[^\n]/.test(textOf(lines.slice(from, to))));
@@ -34,7 +36,13 @@ export function sparingOthers(lines: Lines, patch: Delta, [start, end]: Stretch,
       cursor ??= now;
       for (const [from, to] of others) {
         const [first, last] = [Math.max(from, was), Math.min(to, next)];
-        if (first >= last) continue;
+        if (
+          first >= last ||
+          textOf(lines.slice(first, last))
+            .split(/[\n\u2028]/)
+            .some(isRebuilt)
+        )
+          continue;
         out.push({ delete: first - was }).push({ retain: last - first });
         [was, now, isSpared] = [last, now + last - first, true];
       }
