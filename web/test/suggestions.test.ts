@@ -812,9 +812,12 @@ class Referee {
     });
     const struckAfter = reader.read(Infinity).filter((part) => part.attributes?.deletion);
     const originals = textOf([...takenOut, ...struckAfter]);
+    // A note that has gone comes back with a reference to it.
+    const addsNote = patch.some(({ insert, attributes }) => insert && String(attributes?.in).includes("footnote:"));
+    const isBack = (letter: string) => addsNote && !textOf(before).includes(letter);
     for (const letter of lettersOf(textOf(patch))) {
       const times = this.timesInserted.get(letter) ?? 0;
-      if (times > 0 && !originals.includes(letter)) this.copied.push(letter);
+      if (times > 0 && !originals.includes(letter) && !isBack(letter)) this.copied.push(letter);
       this.timesInserted.set(letter, times + 1);
     }
   }
