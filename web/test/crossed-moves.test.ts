@@ -80,24 +80,21 @@ test("a paragraph that a file strikes in one place and inserts in another gets o
   await a.reads("One./End./Two.");
 });
 
-test(
-  "a passage stays if somebody typed in it before its deletion was suggested",
-  async () => {
-    const [a, b] = await desksWith("<p>One. It rained hard.</p>");
-    ben.network.online = false;
-    await b.before("hard");
-    await b.type("so ");
-    await a.press("Suggest");
-    await a.select(" It rained hard.");
-    await a.keys("Backspace");
-    await a.review(1);
-    await a.press(/^Accept all/);
-    ben.network.online = true;
-    await meet(a, b);
-    assert.match(await a.shown(), /so /);
-    assert.match(await a.shown(), /rained so hard/, "the typed word is alone");
-  },
-);
+test("a passage stays if somebody typed in it before its deletion was suggested", async () => {
+  const [a, b] = await desksWith("<p>One. It rained hard.</p>");
+  ben.network.online = false;
+  await b.before("hard");
+  await b.type("so ");
+  await a.press("Suggest");
+  await a.select(" It rained hard.");
+  await a.keys("Backspace");
+  await a.review(1);
+  await a.press(/^Accept all/);
+  ben.network.online = true;
+  await meet(a, b);
+  assert.match(await a.shown(), /so /);
+  assert.match(await a.shown(), /rained so hard/, "the typed word is alone");
+});
 
 test("cut and paste keep a mark that the editor cannot show", async () => {
   const [a, b] = await desksWith("<p>One two.</p><p>End.</p>");

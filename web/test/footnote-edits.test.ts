@@ -196,3 +196,12 @@ test("a cut from a note into the next paragraph, pasted as plain text, joins no 
   await a.keys("Control+Shift+v");
   await b.reads("Goths^1 came./errs./EndGibbon/Bury .");
 });
+
+test("a reference still shows when its move has been suggested twice", async () => {
+  const [a, b] = await desksWith(book);
+  const insertion = Object.fromEntries(
+    ["1.a", "2.b"].map((move) => [JSON.stringify({ author: "Ann", move }), true as const]),
+  );
+  await a.page.evaluate((insertion) => doc.format(doc.text().indexOf("\ufffc"), 1, { insertion }), insertion);
+  await b.reads(original.replace("^1", "[+^1+]"));
+});

@@ -420,7 +420,8 @@ export class Codec {
   }
 
   #addInOrder(marks: Mark[], mark?: Mark) {
-    if (!mark) return;
+    // Two moves by one author in one minute show alike, and a node may not have a mark twice.
+    if (!mark || (/^(insertion|deletion)$/.test(mark.type.name) && mark.isInSet(marks))) return;
     const rank = this.#ranks.get(mark.type)!;
     let at = marks.length;
     for (; at > 0 && this.#ranks.get(marks[at - 1].type)! > rank; at--) marks[at] = marks[at - 1];

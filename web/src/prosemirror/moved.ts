@@ -21,7 +21,8 @@ export function withMoves(
 ): Moving {
   if (patch.length === 0) return { patch };
   if (way.isCut) return { patch: withFirstMarker(lines, patch, way.isWholeBlock), clipboard: "cut" };
-  if (way.isPasted) return { patch: way.followsCut ? withFirstMarker(lines, patch, way.isWholeBlock) : patch, clipboard: "paste" };
+  if (way.isPasted)
+    return { patch: way.followsCut ? withFirstMarker(lines, patch, way.isWholeBlock) : patch, clipboard: "paste" };
   return { patch, moves: movesIn(lines, patch, moves, way.isDropped) };
 }
 
