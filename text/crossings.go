@@ -81,14 +81,15 @@ func (d *Doc) Origin(c Crossing, pos int) (origin int, parted bool) {
 }
 
 // Unparted returns how many of the n characters from a position come before any older text that is hidden, counting from
-// the earlier position to. What follows such text may have been typed in it, and must be there if that comes back.
-func (d *Doc) Unparted(a Arrival, at, n, to int) int {
-	count, level := to-at, d.level(d.seek(at))
+// the earlier position to. What follows such text may have been typed in it, and must be there if that comes back. A slot
+// goes whole, so what is hidden in one does not count.
+func (d *Doc) Unparted(a Arrival, c Crossing, at, n, to int) int {
+	count := to - at
 	for from := range d.onwards(d.seek(to)) {
 		switch r := from.run(); {
 		case r.visible():
 			count += int(r.length - from.offset)
-		case r.died == never && !r.isSlot() && r.born != never && !a.has(r, 0) && d.isNamed(r) && (count > 0 || d.level(from) == level):
+		case r.died == never && !r.isSlot() && r.born != never && !a.has(r, 0) && d.isNamed(r) && d.level(from)[0] == c.level:
 			return max(0, count)
 		}
 		if count >= n {

@@ -26,7 +26,7 @@ func (d *Doc) LookAtBlockEnds() Mend {
 			return nil, nil
 		}
 		var marks []Edit
-		for _, added := range d.additions(arrival) {
+		for _, added := range d.additions(arrival, before) {
 			for _, typists := range []side{arrivedSide, unsentSide} {
 				marks = append(marks, d.spilledOver(added, arrival, typists, before)...)
 			}
@@ -53,8 +53,8 @@ func (d *Doc) growingIn(f format) (logged, shown growing) {
 
 // An unsentFormat is how an unsent run shows, and how the next character of the log does.
 type unsentFormat struct {
-	first     Stamp
-	own, next growing
+	first, last Stamp
+	own, next   growing
 }
 
 // formatsOfUnsent returns them all, in order of stamp.
@@ -66,7 +66,7 @@ func (d *Doc) formatsOfUnsent() (all []unsentFormat) {
 		}
 		_, shown := d.growingIn(r.format)
 		if r.born == never {
-			all = append(all, unsentFormat{first: r.stamp, own: shown})
+			all = append(all, unsentFormat{first: r.stamp, last: r.stampAt(r.length - 1), own: shown})
 			continue
 		}
 		for ; done < len(all); done++ {
@@ -79,12 +79,23 @@ func (d *Doc) formatsOfUnsent() (all []unsentFormat) {
 
 // An addition is the visible runs that either side has stored in a row, and the older character after them, if there is one.
 type addition struct {
-	runs []location
+	runs []piece
 	next *run
 }
 
-func (d *Doc) additions(a Arrival) (all []addition) {
-	var runs []location
+// formatBefore returns the one that has a character, if that was there at the time.
+func formatBefore(all []unsentFormat, at location) (_ unsentFormat, found bool) {
+	s := at.run().stampAt(at.offset)
+	i, _ := slices.BinarySearchFunc(all, s, func(f unsentFormat, s Stamp) int { return f.last.Compare(s) })
+	if i == len(all) || s.less(all[i].first) {
+		return unsentFormat{}, false
+	}
+	return all[i], true
+}
+
+// additions divides unsent runs as they were before, since a mark may have made them alike.
+func (d *Doc) additions(a Arrival, before []unsentFormat) (all []addition) {
+	var runs []piece
 	for at := (location{leaf: d.leaves[0]}).following(); at.leaf != nil; at = at.following() {
 		r, old := at.run(), uint32(0)
 		if !r.visible() {
@@ -98,8 +109,12 @@ func (d *Doc) additions(a Arrival) (all []addition) {
 			}
 			runs = nil
 		}
-		if old < r.length {
-			runs = append(runs, location{at.leaf, at.runIndex, old})
+		for part := (piece{first: location{at.leaf, at.runIndex, old}}); part.first.offset < r.length; part.first.offset = part.last.offset + 1 {
+			part.last = at.end()
+			if f, found := formatBefore(before, part.first); found {
+				part.last.offset = min(part.last.offset, f.last.Tick-r.stamp.Tick)
+			}
+			runs = append(runs, part)
 		}
 	}
 	return append(all, addition{runs: runs})
@@ -113,11 +128,11 @@ func (d *Doc) spilledOver(added addition, a Arrival, typists side, before []unse
 		nextWas, nextIs = d.growingIn(added.next.format)
 	}
 	inNewBlock, latest := false, map[string]int{}
-	for _, at := range added.runs {
-		r := at.run()
+	for _, part := range added.runs {
+		at, r := part.first, part.first.run()
 		if !inNewBlock {
 			var words []byte
-			if words, _, inNewBlock = bytes.Cut(d.contentAt(at, r.length-at.offset), []byte("\n")); !inNewBlock {
+			if words, _, inNewBlock = bytes.Cut(d.contentAt(at, part.last.offset+1-at.offset), []byte("\n")); !inNewBlock {
 				continue
 			}
 			at.offset += uint32(utf8.RuneCount(words))
@@ -127,18 +142,18 @@ func (d *Doc) spilledOver(added addition, a Arrival, typists side, before []unse
 		}
 		was, is := d.growingIn(r.format)
 		if typists == unsentSide {
-			i, found := slices.BinarySearchFunc(before, r.stamp, func(f unsentFormat, s Stamp) int { return f.first.Compare(s) })
-			if i -= int(one(!found)); i < 0 {
+			f, found := formatBefore(before, at)
+			if !found {
 				continue
 			}
-			was, nextWas = before[i].own, before[i].next
+			was, nextWas = f.own, f.next
 		}
 		for _, kind := range kindsOf(was, is) {
 			goesOn := nextIs[kind] == is[kind] && (is[kind] != "" || nextWas[kind] != "")
 			if was[kind] == is[kind] || goesOn {
 				continue
 			}
-			e := Edit{Kind: Mark, Key: Key{Type: kind}, Value: was[kind], At: d.name(at), End: d.name(d.nextNamed(at.end()))}
+			e := Edit{Kind: Mark, Key: Key{Type: kind}, Value: was[kind], At: d.name(at), End: d.name(d.nextNamed(part.last))}
 			if i, begun := latest[kind]; begun && marks[i].End == e.At && marks[i].Value == e.Value {
 				marks[i].End = e.End
 			} else {

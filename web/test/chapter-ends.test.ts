@@ -99,3 +99,19 @@ test("undoing Replace all brings no word out of a passage that a co-editor has d
   await a.press("Undo");
   await b.reads("Tom woke./Tom slept.");
 });
+
+for (const [verdict, order] of [
+  ["Accept", `${one}/${three}/More./${two}`],
+  ["Reject", `${one}/${two}/${three}/More.`],
+])
+  test(`${verdict} all of a chapter's suggested move leaves a new last chapter at the end`, async () => {
+    const [a, b] = await desksWith(book);
+    ben.network.online = false;
+    await add(b, "third.", "More.\n# Four\nFourth.");
+    await a.press("Suggest");
+    await moveChapter(a, "Three", "up");
+    await benReturns(a, b);
+    await a.review();
+    await a.press(new RegExp(`^${verdict} all`));
+    await b.reads(`${order}/#Four/Fourth.`);
+  });

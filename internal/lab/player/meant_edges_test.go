@@ -111,6 +111,12 @@ func TestNewBlocksKeepTheirFormats(t *testing.T) {
 			ann.on("fox", "mark", "bold")
 			ben.on("fox", "enter", "¶New {italic:one}¶Two")
 		}},
+		"some of it is bold too": {"¶A fox", "¶A {bold:fox}¶New {bold:one} too", func(ann, ben *hand) {
+			ann.on("fox", "mark", "bold")
+			ben.on("fox", "enter", "¶New one")
+			ben.on("one", "mark", "bold")
+			ben.on("one", "enter", " too")
+		}},
 		"unless the mark goes on past them": {"¶A fox¶End", "¶A {bold:fox¶New¶End}", func(ann, ben *hand) {
 			ann.on("fox¶End", "mark", "bold")
 			ben.on("fox", "enter", "¶New")
@@ -238,6 +244,12 @@ func TestNewBlocksStayInTheirChapters(t *testing.T) {
 		"a chapter is moved there": {first, book("#One¶Aa#Three¶Cc¶New#Two¶Bb"), func(ann, ben *hand) {
 			ann.on("¶Two¶Bb", "move", "Cc")
 			ben.on("Cc", "enter", "¶New")
+		}},
+		"a corrected paragraph is moved there": {book("#One¶Aa bb cc#Two¶Bb"), book("#One#Two¶Bb¶Aa cc#Three"), func(ann, ben *hand) {
+			ben.on(" bb", "delete", "")
+			ben.merge()
+			ben.on("¶Aa cc", "move", "Bb")
+			ann.on("Bb", "enter", book("#Three"))
 		}},
 		"a chapter is typed there": {first, first + book(" on¶New#Four¶Dd"), func(ann, ben *hand) {
 			ann.on("Cc", "enter", book("#Four¶Dd"))
