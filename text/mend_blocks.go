@@ -55,14 +55,28 @@ func (d *Doc) LeaveBlocks(by Author, a Arrival, inserted []Span) []Edit {
 	for slots = slices.Compact(slots); len(slots) > 0 && p.err == nil; slots = slots[1:] {
 		slot := d.find(slots[0])
 		if blocks, found := d.blocksAtEnd(slot, a); found {
-			id := blocks.first.id()
+			id, unmarks := blocks.first.id(), d.withoutSuggestedMove(blocks, slot)
 			p.release(blocks, []slotName{d.fate(slot.run().fate).slot})
+			for _, e := range unmarks {
+				p.write(e)
+			}
 			if next, held := d.slotOf(d.find(id)); held && next.id() != slots[0] { // the words had been moved before
 				slots = append(slots, next.id())
 			}
 		}
 	}
 	return p.edits
+}
+
+// withoutSuggestedMove returns the marks that take some blocks out of the suggestion that a slot's move is, if it is one.
+func (d *Doc) withoutSuggestedMove(blocks piece, slot location) (marks []Edit) {
+	from, _ := d.shownBy(slot)
+	for _, id := range d.winners(nil, blocks.first.run().format) {
+		if before := d.position(blocks.first) - 1; isSuggestedMove(d.attrs[id]) && before >= from && d.reads(before, 1, d.attrs[id]) {
+			marks = append(marks, Edit{Kind: Mark, Key: d.key(id), At: d.name(blocks.first), End: d.name(d.nextNamed(blocks.last))})
+		}
+	}
+	return marks
 }
 
 // blocksAtEnd returns what a slot shows from its first marker on, or from a peer if it starts with one, if that is from the other side and no older text follows.
