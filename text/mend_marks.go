@@ -107,6 +107,7 @@ func (d *Doc) LookAtUndoneFormats() Mend {
 	type marked struct {
 		Span
 		kind, found, mine string
+		rivals            rivals
 	}
 	var all []marked
 	d.applyDeferred()
@@ -118,6 +119,7 @@ func (d *Doc) LookAtUndoneFormats() Mend {
 		}
 		for at, n := range d.shownUnder(e) {
 			m := marked{Span: Span{d.name(at), uint32(n)}, kind: kind}
+			m.rivals, _ = d.rivalsIn(at.run().format, kind)
 			if m.found, m.mine = d.values(at.run().format, m.kind); !listed[m] {
 				all, listed[m] = append(all, m), true
 			}
@@ -132,8 +134,13 @@ func (d *Doc) LookAtUndoneFormats() Mend {
 				theirs, shown := d.values(f, m.kind)
 				r, areRivals := d.rivalsIn(f, m.kind)
 				own, other := r.sides(by.Replica)
+				logged, _ := d.loggedRivalsIn(f, m.kind)
+				_, theirSide := logged.sides(by.Replica)
+				mySide, _ := m.rivals.sides(by.Replica)
 				want := delta.Attribute{Type: m.kind}
 				switch theirUndo, myUndo := d.writesFor(f, d.intern(attr{key: undoneKey})); {
+				case m.rivals.startedFrom(*mySide) && logged.startedFrom(*theirSide): // each has given way to the other
+					want.Value = *mySide
 				case areRivals && myUndo != nil && r.startedFrom(m.mine):
 					want.Value = *other
 				case areRivals && theirUndo != nil && r.startedFrom(shown):

@@ -50,8 +50,19 @@ func mayHaveRivals(kind string) bool {
 }
 
 // rivalsIn returns those that a format records for a type of mark.
-func (d *Doc) rivalsIn(f format, kind string) (r rivals, ok bool) {
-	value := d.value(f, &delta.Attribute{Type: AnchorType, Name: rivalsPrefix + kind})
+func (d *Doc) rivalsIn(f format, kind string) (_ rivals, ok bool) {
+	return parseRivals(d.value(f, &delta.Attribute{Type: AnchorType, Name: rivalsPrefix + kind}), kind)
+}
+
+// loggedRivalsIn is rivalsIn without the unsent edits.
+func (d *Doc) loggedRivalsIn(f format, kind string) (_ rivals, ok bool) {
+	if w, _ := d.writesFor(f, d.intern(attr{key: rivalsKey(kind)})); w != nil {
+		return parseRivals(d.attrs[w.attr].Value, kind)
+	}
+	return rivals{}, false
+}
+
+func parseRivals(value, kind string) (r rivals, ok bool) {
 	if value == "" || json.Unmarshal([]byte(value), &r) != nil {
 		return r, false
 	}
@@ -88,20 +99,19 @@ func (p *editWriter) forgetRivals(at, n int, kind string) {
 }
 
 // LookAtRivals is called before an undo turns some marks of a replica's into others. It returns what to set afterwards: the rival's
-// value, where the undo has gone back to what both found, and otherwise the record anew.
+// value, where the undo has gone back to what both found, and the record anew until both have.
 func (d *Doc) LookAtRivals(replica uint64, at, n int, from, to delta.Attributes) (values, records []Marked) {
 	for i, back := range to {
 		pos := at
 		for l, k := range d.visibleRange(at, n) {
 			r, ok := d.rivalsIn(l.run().format, back.Type)
-			switch own, other := r.sides(replica); {
-			case !ok || back.Name != "" || *own != from[i].Value:
-			case r.startedFrom(back.Value):
-				values = append(values, Marked{pos, int(k), delta.Attribute{Type: back.Type, Value: *other}})
-				records = append(records, Marked{pos, int(k), delta.Attribute{Type: AnchorType, Name: rivalsPrefix + back.Type}})
-			default:
-				*own = back.Value
-				records = append(records, r.mark(pos, int(k), back.Type)...)
+			if own, other := r.sides(replica); ok && back.Name == "" && *own == from[i].Value {
+				if *own = back.Value; r.startedFrom(*own) {
+					values = append(values, Marked{pos, int(k), delta.Attribute{Type: back.Type, Value: *other}})
+				}
+				if !r.startedFrom(*own) || !r.startedFrom(*other) {
+					records = append(records, r.mark(pos, int(k), back.Type)...)
+				}
 			}
 			pos += int(k)
 		}

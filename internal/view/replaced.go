@@ -2,34 +2,30 @@ package view
 
 import (
 	"slices"
+	"strings"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/text"
 )
 
-// withoutDeletedReplacements leaves out of an undo the replacements whose new words a co-editor has deleted. The old words would
-// come back alone, where their passage used to be. The new words are left as they are, so that there is no hole if it returns.
+// A replacement is what the actions that remove and restore some old words know of the new ones.
+type replacement struct {
+	last          text.ID // of the new words
+	inside        text.ID // the old character that they follow, if they follow one
+	before, after text.ID // the characters on either side of it all
+}
+
+// withoutDeletedReplacements leaves out of an undo the replacements that are in a passage which a co-editor has deleted. The old words would
+// come back alone, where that used to be. The new words are left as they are, so that there is no hole if it returns.
 func (s step) withoutDeletedReplacements(doc *text.Doc) step {
-	isDeleted := func(a action) bool { return a.kind == restore && doc.IsHiddenByAnother(a.replacement, a.hider) }
-	if !slices.ContainsFunc(s, isDeleted) {
+	gone := s.deletedReplacements(doc)
+	if len(gone) == 0 {
 		return s
 	}
-	var replacements []text.ID
-	for _, a := range s {
-		replacements = append(replacements, a.replacement)
-	}
-	slices.Sort(replacements)
-	shown, deleted := map[int]bool{}, map[int]bool{} // by position: the ends of what may be left of new words, and those that are gone
-	for _, a := range s {
-		for place := range places(doc, a.ids) {
-			i, _ := slices.BinarySearch(replacements, place.First)
-			if isAnother := i < len(replacements) && replacements[i] <= place.Last(); a.kind == remove && place.Shown && !isAnother {
-				shown[place.At], shown[place.At+place.Len] = true, true
-			}
-		}
-	}
+	deleted := map[int]bool{} // by position
 	for i, a := range s {
-		if pos, _ := doc.PositionAfter(a.replacement); isDeleted(a) && !shown[pos] {
-			s[i], deleted[pos] = action{kind: stay, after: a.replacement}, true
+		if pos, _ := doc.PositionAfter(a.replaced.last); a.kind == restore && gone[a.replaced] {
+			s[i], deleted[pos] = action{kind: stay, after: a.replaced.last}, true
 		}
 	}
 	for i, a := range s {
@@ -45,4 +41,54 @@ func (s step) withoutDeletedReplacements(doc *text.Doc) step {
 		}
 	}
 	return s
+}
+
+// deletedReplacements returns those that a co-editor has hidden with both their neighbours, so that the old words would have gone too.
+// One neighbour is enough in a Replace all, whose old words are the same everywhere. Whole blocks are never among them.
+func (s step) deletedReplacements(doc *text.Doc) map[replacement]bool {
+	old, times, gone := map[replacement]string{}, map[string]int{}, map[replacement]bool{}
+	var hider uint64
+	for _, a := range s {
+		if a.kind == restore && a.replaced.last != 0 {
+			old[a.replaced], hider = old[a.replaced]+a.text.Text(), a.hider
+		}
+	}
+	for _, words := range old {
+		times[words]++
+	}
+	for r, words := range old {
+		pos, _ := doc.PositionAfter(r.last)
+		isGone := func(id text.ID) bool {
+			at, _ := doc.PositionAfter(id)
+			return at == pos && doc.IsHiddenByAnother(id, hider)
+		}
+		before, after := isGone(r.before), isGone(r.after)
+		if isGone(r.last) && (before && after || (before || after) && times[words] > 1) && !strings.Contains(words, blocks.Marker) {
+			gone[r] = true
+		}
+	}
+	return gone
+}
+
+// clearOldWords ends an undo. What co-editors had typed within a replacement is by then within the old word, and is moved after that.
+func (d *doing) clearOldWords(s step) {
+	isOldWord := func(a action) bool { return a.kind == restore && a.size == 1 && a.replaced.inside != 0 }
+	if !slices.ContainsFunc(s, isOldWord) {
+		return
+	}
+	undone := map[int]bool{} // the positions that have new words of the step
+	for _, a := range s {
+		for place := range places(d.doc, a.ids) {
+			undone[place.At] = undone[place.At] || a.kind == remove
+		}
+	}
+	for _, a := range s {
+		if !isOldWord(a) || d.err != nil {
+			continue
+		}
+		head, rest := d.doc.Place(text.IDSpan{First: a.replaced.inside, Len: 1}), stretches(d.doc, a.ids)
+		if from := head.At + 1; head.Shown && len(rest) == 1 && from < rest[0].at && undone[from] && undone[rest[0].at] {
+			d.wrote(d.doc.ShiftWords(d.by, from, rest[0].at-from, rest[0].at+rest[0].n))
+		}
+	}
 }

@@ -208,6 +208,14 @@ func TestUndoBringsNoOldWordOutOfADeletedPassage(t *testing.T) {
 		"replaced":                     {first, "¶One¶End!", deleted("replace", "¶So Mary ran")},
 		"typed over":                   {first, "¶One¶End!", deleted("overtype", "¶So Mary ran")},
 		"some of the new word is left": {first, "¶One¶Tom ran¶End!", deleted("overtype", "So M")},
+		"just the new word is deleted": {first, "¶One¶So Tom ran¶End!", deleted("replace", "Mary")},
+		"it is replaced in turn": {first, "¶One¶So TomSue ran¶End", func(ann, ben *hand) {
+			ann.on("Tom", "overtype", "Mary")
+			ann.merge()
+			ben.on("Mary", "overtype", "Sue")
+			ann.merge()
+			ann.undo()
+		}},
 		"the next replacement adjoins it": {"¶Tom ran. Tom sat.", "¶Tom sat.", func(ann, ben *hand) {
 			ann.patch(1, 3, unspell("Mary"), view.Manner{})
 			ann.patch(11, 3, unspell("Mary"), view.Manner{Group: true})

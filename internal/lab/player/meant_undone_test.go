@@ -33,9 +33,11 @@ func TestAnUndoneFormatGivesWayToItsRival(t *testing.T) {
 		ann.on("One two", "mark", "link=ann")
 		ben.on("One", "mark", "link=ben")
 	}, map[string]sequel{
-		"he undoes":        {"¶{link=ann:One two}", func(_, ben *hand) { ben.undo() }},
-		"she undoes twice": {"¶{link=ben:One} two", func(ann, _ *hand) { ann.undo(); ann.undo() }},
-		"both undo":        {"¶{link=old:One} two", func(ann, ben *hand) { ben.undo(); ben.merge(); ann.undo(); ann.undo() }},
+		"he undoes":              {"¶{link=ann:One two}", func(_, ben *hand) { ben.undo() }},
+		"she undoes twice":       {"¶{link=ben:One} two", func(ann, _ *hand) { ann.undo(); ann.undo() }},
+		"both undo":              {"¶{link=old:One} two", func(ann, ben *hand) { ben.undo(); ben.merge(); ann.undo(); ann.undo() }},
+		"both undo apart":        {"¶{link=old:One} two", func(ann, ben *hand) { ben.undo(); ann.undo(); ann.undo() }},
+		"he is then the earlier": {"¶{link=old:One} two", func(ann, ben *hand) { ben.undo(); ann.undo(); ann.undo(); ben.sync() }},
 		"a later link is undone": {"¶{link=old:One} {link=ann:two}", func(ann, _ *hand) {
 			ann.on(" ", "mark", "-link")
 			ann.on("One", "mark", "link=old")
@@ -48,6 +50,7 @@ func TestAnUndoneFormatGivesWayToItsRival(t *testing.T) {
 		ben.on("One", "mark", "bold")
 	}, map[string]sequel{
 		"one of two bolds is undone": {"¶{bold:One}", func(ann, _ *hand) { ann.undo() }},
+		"both are undone apart":      {"¶One", func(ann, ben *hand) { ann.undo(); ben.undo() }},
 		"both bolds are undone":      {"¶One", func(ann, ben *hand) { ann.undo(); ann.merge(); ben.undo() }},
 	})
 	playMeetings(t, map[string]meeting{"she undoes before she hears of it": {"¶One", "¶{link=ben:One}", func(ann, ben *hand) {
