@@ -24,10 +24,16 @@ func contestsFormat(e text.Edit) bool {
 	return ok || e.NotesUndo()
 }
 
-func (m *Manuscript) lookAtUndoneMoves() func()   { return m.later(m.state.Doc.LookAtUndoneMoves()) }
-func (m *Manuscript) lookAtBlockEnds() func()     { return m.later(m.state.Doc.LookAtBlockEnds()) }
-func (m *Manuscript) lookAtUndoneFormats() func() { return m.later(m.state.Doc.LookAtUndoneFormats()) }
-func (m *Manuscript) lookAtAnchors() func()       { return m.later(m.state.Doc.LookAtAnchors()) }
+func (m *Manuscript) lookAtUndoneMoves() func() { return m.later(m.state.Doc.LookAtUndoneMoves()) }
+func (m *Manuscript) lookAtBlockEnds() func()   { return m.later(m.state.Doc.LookAtBlockEnds()) }
+func (m *Manuscript) lookAtAnchors() func()     { return m.later(m.state.Doc.LookAtAnchors()) }
+
+func (m *Manuscript) lookAtUndoneFormats() func() {
+	if m.arrivals.areOwnToo { // a format would be its own rival
+		return func() {}
+	}
+	return m.later(m.state.Doc.LookAtUndoneFormats())
+}
 
 func (m *Manuscript) lookAtMovedCorrections() func() {
 	return m.later(m.state.Doc.LookAtMovedCorrections())

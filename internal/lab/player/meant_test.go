@@ -22,10 +22,11 @@ func (h *hand) on(words, verb, with string) {
 	h.perform(g)
 }
 
-// inEveryOrder plays what two writers do apart, with either as the later in the log, either stamp higher, and with and without cuts.
+// inEveryOrder plays what two writers do apart, with either as the later in the log, either stamp higher, with and without cuts,
+// and whether or not the later one sends before it reads.
 func inEveryOrder(t *testing.T, first string, apart func(ann, ben *hand), judge func(*table) bool) {
 	t.Helper()
-	for seed := range uint64(24) {
+	for seed := range uint64(48) {
 		b := newTable(seed, first)
 		b.part()
 		apart(b.ann, b.ben)
@@ -34,6 +35,9 @@ func inEveryOrder(t *testing.T, first string, apart func(ann, ben *hand), judge 
 		for range seed % 3 {
 			orPanic(b.m.service.Cut())
 			early.sync()
+		}
+		if late := []*hand{b.ben, b.ann}[seed%2]; seed >= 24 {
+			orPanic(b.m.push(late.laptop))
 		}
 		if b.merge(); !judge(b) {
 			t.Fatalf("seed %d:\n%s", seed, strings.Join(b.record, "\n"))

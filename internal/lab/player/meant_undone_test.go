@@ -133,3 +133,21 @@ func TestAMovedReplacementIsUndoneWhole(t *testing.T) {
 		ann.undo()
 	}, reads("¶A ¶End dog"))
 }
+
+func TestAFormatIsNotItsOwnRival(t *testing.T) {
+	for cuts := range 9 {
+		b := newTable(0, "¶One")
+		b.ann.on("One", "mark", "bold")
+		for range cuts / 3 {
+			orPanic(b.m.service.Cut())
+		}
+		orPanic(b.m.push(b.ann.laptop))
+		for range cuts % 3 {
+			orPanic(b.m.service.Cut())
+		}
+		b.merge()
+		if b.ann.undo(); b.merge() != "¶One" {
+			t.Errorf("with %d cuts before the edit and %d after, all read %s", cuts/3, cuts%3, b.merge())
+		}
+	}
+}
