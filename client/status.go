@@ -28,8 +28,7 @@ var (
 	ErrCommentOnly error = replica.ErrCommentOnly
 	// ErrOthersAnchor means that a token which may not write would drop an anchor that another subject has made.
 	ErrOthersAnchor error = replica.ErrOthersAnchor
-	// ErrNotSynced is the error of an edit to a manuscript that the laptop has only read so far, if it still has verdicts
-	// of release 1.0 or 1.1. It must sync once first.
+	// ErrNotSynced is the error of an edit to a manuscript that the laptop has only read so far. It must sync once first.
 	ErrNotSynced error = replica.ErrNoGrant
 	// ErrLeft is the error of an edit while [Manuscript.Leave] waits, or once that has told the service.
 	ErrLeft error = replica.ErrLeft

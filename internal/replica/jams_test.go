@@ -16,6 +16,10 @@ func TestALaptopThatHasOnlyReadTakesEditsOffline(t *testing.T) {
 		cat.SetReadOnly(true)
 		s.ok(s.sync(cat))
 		cat = s.open(4, cat.disk)
+		if cat.CanEdit() {
+			t.Fatal("it takes edits before its host has vouched for its token")
+		}
+		cat.DoubtWriting(false)
 		_, err := cat.Insert(3, " and")
 		s.ok(err)
 		cat.save()
@@ -97,6 +101,7 @@ func TestAReaderWhoTypesAndMayThenOnlyCommentIsNotJammed(t *testing.T) {
 	cat.SetReadOnly(true)
 	s.ok(s.sync(cat))
 	cat.SetReadOnly(false)
+	cat.DoubtWriting(false)
 	_, err := cat.Insert(5, "stray ")
 	s.ok(err)
 	s.comment(cat, "text")

@@ -1,11 +1,9 @@
 package replica
 
 // A service that has never heard of a laptop's manuscript may be its own, reinstalled, and then needs all that the laptop has.
-// Or it may be another, which must get none of it. Only the address tells, so the laptop stores that. Earlier releases
-// did not, so for their copies every address is new: what has been sent cannot be taken back, and a refusal loses nothing.
+// Or it may be another, which must get none of it. Only the address tells, so the laptop stores that.
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -24,7 +22,7 @@ func (m *Manuscript) noteAddresses() {
 // recognised its attestation.
 func (m *Manuscript) isAtAnotherService(next *manuscriptlog.Ledger) bool {
 	old, known := m.state.Ledger, strings.Fields(m.addresses)
-	if len(m.options.Addresses) == 0 || m.options.OwnsDisk || slices.ContainsFunc(m.options.Addresses, func(a string) bool { return slices.Contains(known, a) }) {
+	if len(known) == 0 || slices.ContainsFunc(m.options.Addresses, func(a string) bool { return slices.Contains(known, a) }) {
 		return false
 	}
 	isUnattested := m.declined == old.Place() && (m.reason == protocol.NeverAttested || strings.HasSuffix(m.reason, protocol.Unattested))
@@ -33,6 +31,5 @@ func (m *Manuscript) isAtAnotherService(next *manuscriptlog.Ledger) bool {
 
 func (m *Manuscript) refuseAnotherService() *protocol.Refusal {
 	return protocol.Refuse(protocol.Incompatible,
-		"this laptop's copy is from another service, at %s; give each service its own database, or discard this copy",
-		cmp.Or(m.addresses, "an address that was not recorded"))
+		"this laptop's copy is from another service, at %s; give each service its own database, or discard this copy", m.addresses)
 }

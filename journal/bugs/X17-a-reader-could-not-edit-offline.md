@@ -13,3 +13,5 @@
 **Test.** `TestALaptopThatHasOnlyReadTakesEditsOffline`.
 
 **What is left.** JavaScript still waits where the tokens leave open whether it may write, since an edit that is never taken would also stop its reading. So does any laptop that hides old verdicts by edits which it never sends.
+
+Go does not read its token's grants. It took such edits for a while, and a tester (QM2) showed that they vanished or stopped its reading if it could not write. So it waits again.

@@ -101,7 +101,6 @@ export function setupFor(options: Options, databasePrefix: string, wasm: string)
     types: options.types,
     pinExpiryDays: options.pinExpiryDays,
     markLimit: options.markLimit,
-    ownsDisk: options.database === undefined,
     wasm,
   };
 }

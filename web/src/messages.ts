@@ -256,8 +256,6 @@ export interface Setup {
   types?: Record<string, MarkType>;
   pinExpiryDays?: number;
   markLimit?: number;
-  /** Whether the database is named after the service. */
-  ownsDisk: boolean;
   wasm: string;
   /** Under Node: the worker only reads the proofs, or its engine is held offline until it is told otherwise. */
   mode?: "proofs" | "held";

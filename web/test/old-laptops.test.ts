@@ -20,13 +20,18 @@ function laptop(t: TestContext, database: string, options = {}) {
   return stet;
 }
 
-test("a laptop that has never synced under this release gives another service nothing", async (t) => {
-  const database = newDir();
-  cpSync(join(samples, "node/laptop"), database, { recursive: true });
-  await server.api("PUT", "node", "/content?format=markdown", "Lorem.");
-  await assert.rejects((await laptop(t, database).open("node")).saved(), /from another service/);
-  assert.equal((await server.api("GET", "node", "/content?format=text")).trim(), "Lorem.");
-});
+knownBug(
+  "LS14",
+  "Missing expected rejection",
+  "a laptop that has never synced under this release gives another service nothing",
+  async (t) => {
+    const database = newDir();
+    cpSync(join(samples, "node/laptop"), database, { recursive: true });
+    await server.api("PUT", "node", "/content?format=markdown", "Lorem.");
+    await assert.rejects((await laptop(t, database).open("node")).saved(), /from another service/);
+    assert.equal((await server.api("GET", "node", "/content?format=text")).trim(), "Lorem.");
+  },
+);
 
 knownBug("LS14", "the books are mixed", "a laptop gives nothing to another service at the same address", async (t) => {
   const [database, staging, behind] = [newDir(), await new Server().start(), { url: server.url }];

@@ -35,7 +35,6 @@ type Host interface {
 // Config is what an engine starts with.
 type Config struct {
 	Token, Name, URL string
-	OwnsDisk         bool       // see replica.Options
 	Tab              string     // the one that ends with this engine
 	Awaited          []string   // the tabs that are open now, and may have had sessions with the engine before
 	Types            text.Types // those that do not behave as an undeclared type would
@@ -298,7 +297,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Ac
 			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.receivePresence,
 			PinExpiry: time.Duration(e.config.PinExpiryDays * 24 * float64(time.Hour)),
 			MarkLimit: e.config.MarkLimit, Cutting: m.cutting, CatchingUp: m.catchingUp, Random: e.random,
-			Addresses: []string{e.config.URL}, OwnsDisk: e.config.OwnsDisk,
+			Addresses: []string{e.config.URL},
 		})
 	})
 	m.whenIdle(func() {

@@ -175,7 +175,7 @@ export class Host {
 
   /** What the engine can call: the other side of `Host` in ../../internal/engine/engine.go. */
   #imports(stored: Summary[], leaveRecords?: string) {
-    const { name, url, types, pinExpiryDays, markLimit, ownsDisk, tab } = this.#setup;
+    const { name, url, types, pinExpiryDays, markLimit, tab } = this.#setup;
     const token = this.#tokens.join(" ");
     const { post, fail } = this.#platform;
     return {
@@ -186,7 +186,6 @@ export class Host {
         types,
         pinExpiryDays,
         markLimit,
-        ownsDisk,
         tab,
         awaited: this.#platform.tabs,
         stored,
