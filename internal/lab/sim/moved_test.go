@@ -115,7 +115,6 @@ func TestAnOldDiskDoesNotReviveAMovedGroupWithAMemberThatMissedTheMove(t *testin
 
 // A group moves from A to X while B is down. A's disk is replaced. Then B returns, with C on an old disk, while X is away.
 func TestAnOldDiskDoesNotUndoAMoveThatOnlyAnAbsentNodeKnowsOf(t *testing.T) {
-	knownbug.Open(t, "XA5", "the group goes on without what only")
 	w := newWorld(1, Options{})
 	err := w.run(func() {
 		w.latency = time.Millisecond
@@ -146,6 +145,8 @@ func TestAnOldDiskDoesNotUndoAMoveThatOnlyAnAbsentNodeKnowsOf(t *testing.T) {
 		if slices.ContainsFunc(c.nodes[:3], func(h *host) bool { return h.data.node.Leads(0) }) {
 			w.fail("the group goes on without what only %s has", x.name)
 		}
+		startAll(x)
+		c.settle()
 	})
 	if err != nil {
 		t.Error(err)

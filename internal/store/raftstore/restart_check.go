@@ -312,8 +312,12 @@ func (g *replica) tally() tally {
 	if t.steady {
 		t.missing = g.unheard(t.members.voters)
 	}
-	// One node cannot run the group by itself, and may be a new one that has yet to be started.
-	if silent := slices.DeleteFunc(g.unheard(g.elsewhere(t)), t.members.votes); len(silent) > 1 {
+	// One node cannot run the group by itself, but may alone have its last writes. So it is excused only where a loss is announced.
+	excused := 0
+	if t.blank > len(t.members.voters)/2 {
+		excused = 1
+	}
+	if silent := slices.DeleteFunc(g.unheard(g.elsewhere(t)), t.members.votes); len(silent) > excused {
 		t.missing, t.moved = slices.Compact(slices.Sorted(slices.Values(append(t.missing, silent...)))), true
 	}
 	return t
