@@ -9,7 +9,7 @@ import (
 
 // After the backup, Ben writes a paragraph, which is discarded. Ann then writes a chapter.
 func TestWhatWasSavedSinceALostDiscardComesBack(t *testing.T) {
-	for _, first := range []string{"Cy writes", "the discard is repeated", "the recovery ends", "Ben returns"} {
+	for _, first := range []string{"Cy writes", "another discard", "the recovery ends", "Ben returns"} {
 		t.Run(first, func(t *testing.T) {
 			t.Parallel()
 			s, ben := writtenNovel(t)
@@ -31,7 +31,7 @@ func TestWhatWasSavedSinceALostDiscardComesBack(t *testing.T) {
 			ann.typeAfter("chapter.", "\nUnsent.")
 
 			switch s.restore(backup); first {
-			case "the discard is repeated":
+			case "another discard":
 				discard()
 			case "the recovery ends":
 				s.endRecovery()
@@ -43,11 +43,11 @@ func TestWhatWasSavedSinceALostDiscardComesBack(t *testing.T) {
 			for _, l := range []*novelLaptop{cy, ann, dan, ben} {
 				l.sync()
 			}
-			want := paragraphsWith("One", "One red")
-			if first == "the discard is repeated" { // which leaves no base, so both forms are kept
-				want = paragraphsWith("One", "One red apple.\nOne")
+			if want := paragraphsWith("One", "One red"); first != "another discard" {
+				s.expectText(want + "\nA saved chapter.\nUnsent.")
+			} else { // which holds against all that was saved before it
+				s.expectText(want + "\nUnsent.")
 			}
-			s.expectText(want + "\nA saved chapter.\nUnsent.")
 		})
 	}
 }

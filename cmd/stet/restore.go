@@ -17,6 +17,7 @@ import (
 	"github.com/stetsync/stet/internal/backup/repository"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
 	"github.com/stetsync/stet/internal/store/raftstore"
@@ -229,8 +230,12 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	})
 	if err == nil && s.Repeated && o.takeOver {
 		err = o.settleArchive(ctx, client)
-	} else if a := o.source.archive; errors.Is(err, catalog.ErrNotEmpty) && len(revocations) > 0 && a != nil && a.IsOf(ctx, client) {
-		s.Repeated, err = true, backup.RevokeAgain(ctx, client, revocations) // the stores have taken the archive over since
+	} else if a := o.source.archive; errors.Is(err, catalog.ErrNotEmpty) && len(revocations) > 0 && a != nil && hasTakenOver(ctx, client, a) {
+		if err := backup.RevokeAgain(ctx, client, revocations); err != nil {
+			return err
+		}
+		s.Repeated = true
+		return printSummary(cmd.OutOrStdout(), o.json, "Repeated only the revocations, and restored nothing: these stores wrote that archive, with", o.source.location, s)
 	}
 	switch {
 	case errors.Is(err, catalog.ErrNotEmpty) && o.source.archive != nil && errors.Is(catalog.CheckUsed(ctx, client), catalog.ErrRestoring):
@@ -258,6 +263,12 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 			s.Time.Local().Format(time.DateTime))
 	}
 	return printSummary(cmd.OutOrStdout(), o.json, "Restored", o.source.location, s)
+}
+
+// hasTakenOver reports whether a store is in the recovery of a restore, and has written an archive since.
+func hasTakenOver(ctx context.Context, st store.Store, a *archive.Snapshot) bool {
+	r, _, err := recovery.Read(ctx, st)
+	return err == nil && r.ID != 0 && !r.Loss && time.Now().Before(r.Until) && a.IsOf(ctx, st)
 }
 
 // startNode starts the store in --data. An unfinished restore of an archive begins afresh, since that may have changed meanwhile.

@@ -23,7 +23,7 @@ type Config struct {
 	Open  func(location string, keys []string) (Config, error)
 	Peers *Peers
 
-	isOpened bool // its Objects are from Open
+	IsFollowed bool // it is the store's place, and not the one that the node was given
 }
 
 // DefaultEvery leaves room for a failover and a slow upload, within the five seconds that a lost cluster may cost.

@@ -64,7 +64,7 @@ func (s *shipper) settle() error {
 			return s.settle()
 		}
 	}
-	if err != nil || to.destination().id() == s.cfg.destination().id() && to.isOpened == s.cfg.isOpened {
+	if err != nil || to.destination().id() == s.cfg.destination().id() && to.IsFollowed == s.cfg.IsFollowed {
 		return err
 	}
 	s.successor = &to
@@ -82,7 +82,7 @@ func (c Config) choose(ctx context.Context, current *destination) (Config, error
 	if own := c.self(); own.wasGiven(*current) || own.trusts(current.Location) && slices.Contains(own.Locks, current.LockID) {
 		return c.open(*current)
 	}
-	if err := c.Peers.checkAgreed(ctx, mostNodes); err != nil {
+	if err := c.Peers.CheckAgreed(ctx); err != nil {
 		return c, passing{err}
 	}
 	return c, nil
@@ -94,7 +94,7 @@ func (c Config) open(d destination) (to Config, err error) {
 	if to = c; !own.wasGiven(d) {
 		to, err = c.Open(d.Location, d.Keys)
 	}
-	if to.isOpened = !slices.Contains(own.Names, d.Location); !to.isOpened {
+	if to.IsFollowed = !slices.Contains(own.Names, d.Location); !to.IsFollowed {
 		to.Objects = c.Objects
 	}
 	to.Location, to.Every = d.Location, c.Every

@@ -194,6 +194,9 @@ type share func(nodes int) int
 func allNodes(nodes int) int  { return nodes }
 func mostNodes(nodes int) int { return nodes/2 + 1 }
 
+// CheckAgreed fails unless most nodes are running, and all of those were given this one's destination.
+func (p *Peers) CheckAgreed(ctx context.Context) error { return p.checkAgreed(ctx, mostNodes) }
+
 // checkAgreed is checkAlike, and also fails unless enough nodes are running.
 func (p *Peers) checkAgreed(ctx context.Context, enough share) error {
 	if p == nil {

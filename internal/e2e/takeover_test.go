@@ -42,7 +42,8 @@ func TestOneNodeWithANewArchiveDoesNotVouchForOldDisks(t *testing.T) {
 	for i, p := range s.Stores {
 		check(t, p.SwapDisk(old[i]))
 	}
-	another, changed, rest := t.TempDir(), s.Stores[0], s.Stores[1:]
+	another, changed, rest := s.Path("another"), s.Stores[0], s.Stores[1:]
+	check(t, os.Mkdir(another, 0o700))
 	changed.Command = append(slices.Clip(changed.Command), "--archive", another)
 	s.Start(s.Stores...)
 	s.expectWithheld("behind its archive", rest...)
@@ -62,10 +63,36 @@ func TestRevocationsCanBeAddedOnceTheArchiveIsTakenOver(t *testing.T) {
 	s := startWitnessed(t, 3)
 	s.run("revoke", "--subject", "ann")
 	check(t, os.WriteFile(s.Path("revoked"), []byte(s.run("revoke", "--list", "--json")), 0o600))
+	repeat := func() (string, error) {
+		s.awaitArchive()
+		return s.Run(patience, nil, s.Direct(rig.List(s.Stores), "restore", s.link, "--take-over", "--revocations", s.Path("revoked"))...)
+	}
+	if said, err := repeat(); err == nil {
+		t.Errorf("stores that were never restored are told %s", said)
+	}
 	s.restore()
-	s.awaitArchive()
-	said, err := s.Run(patience, nil, s.Direct(rig.List(s.Stores), "restore", s.link, "--take-over", "--revocations", s.Path("revoked"))...)
-	if err != nil || !strings.Contains(said, "Repeated only the revocations") {
+	if said, err := repeat(); err != nil || !strings.Contains(said, "Repeated only the revocations") {
 		t.Errorf("%v: %s", err, said)
 	}
+}
+
+// The nodes never all stop, so each hears from the others that the old place was once the store's.
+func TestNodesThatRestartInTurnCanLeaveAnArchiveThatAnotherHasTaken(t *testing.T) {
+	s := startWitnessed(t, 3)
+	s.writer("novel").add(firstDraft)
+	s.awaitArchive()
+	check(t, os.WriteFile(s.archive+"/generations/00000009-0000000000000009-4", nil, 0o600))
+	another := s.Path("another")
+	check(t, os.Mkdir(another, 0o700))
+	for _, p := range s.Stores {
+		rig.Terminate(p)
+		p.Command = append(slices.Clip(p.Command), "--archive", another)
+		s.Start(p)
+		time.Sleep(4 * time.Second) // it cannot be ready while the others are refused
+	}
+	eventually(t, "the new archive has the novel", func() bool {
+		_, err := s.Run(patience, nil, "extract", another, "novel")
+		return err == nil
+	})
+	s.awaitStatus(true, another)
 }

@@ -181,11 +181,10 @@ func (l *Ledger) SharesBook(other *Ledger) bool {
 	return l.SharesIncarnation(other) || l.book == other.book && l.erasureID != other.erasureID
 }
 
-// TakesTextOf reports whether the saved text of another log may pass into this one. They must be of one book, and this log
-// must not have discarded that text.
+// TakesTextOf reports whether the saved text of another log may pass into this one. They must be of one book, and a discard
+// that this log has made since they parted holds.
 func (l *Ledger) TakesTextOf(other *Ledger) bool {
-	hasItsDiscards := l.Erasures > other.Erasures && (other.Origin == 0 || l.Descends(other.originPlace()))
-	return l.SharesIncarnation(other) || l.SharesBook(other) && !l.Erased && !other.Erased && !hasItsDiscards
+	return l.SharesIncarnation(other) || l.SharesBook(other) && !l.Erased && !other.Erased && other.hasMoreErasuresThan(l)
 }
 
 // Discards reports whether this log has had all the edits of another, and has discarded them since.
@@ -196,11 +195,13 @@ func (l *Ledger) Discards(other *Ledger) bool {
 // MayInherit reports whether this log may take over the deletions of another, and so become that one's manuscript. It must have no
 // edits of its own, and the other must have seen all of its deletions, and more.
 func (l *Ledger) MayInherit(other *Ledger) bool {
-	if l.Erased || l.Edited != NoCut || l.Erasures >= other.Erasures || other.Erasures > maxInherited {
-		return false
-	}
-	own := l.originPlace()
-	return l.erasureID == other.erasureID || own.Term == 0 || other.Descends(own)
+	return !l.Erased && l.Edited == NoCut && other.Erasures <= maxInherited && other.hasMoreErasuresThan(l)
+}
+
+// hasMoreErasuresThan reports whether this log has seen all of another's, and more.
+func (l *Ledger) hasMoreErasuresThan(other *Ledger) bool {
+	last := other.originPlace()
+	return l.Erasures > other.Erasures && (l.erasureID == other.erasureID || last.Term == 0 || l.Descends(last))
 }
 
 // originPlace is where the log's own last erasure is.

@@ -120,9 +120,22 @@ func (w *Witness) generation() (g archive.Generation, _ error) {
 	return g, err
 }
 
-// hear returns a history of the store that includes all that the archive has. The first time, it also makes sure that the
-// disks are not copies of those of a cluster that is running, nor restored beside one.
+// hear returns a history of the store that includes all that the archive has. An archive that the nodes have agreed to leave
+// cannot stand in their way, since it may be the very reason.
 func (w *Witness) hear() (store.History, error) {
+	history, err := w.hearPlace()
+	if err != nil && w.place.IsFollowed {
+		w.place = w.Archive
+		if err = w.call(w.Archive.Peers.CheckAgreed); err == nil {
+			w.Archive.Peers.Trust(w.place.Location)
+			return w.history()
+		}
+	}
+	return history, err
+}
+
+// hearPlace also makes sure, the first time, that the disks are not copies of those of a cluster that is running, nor restored beside one.
+func (w *Witness) hearPlace() (store.History, error) {
 	generation, history, err := w.compare()
 	if err == nil && generation == (archive.Generation{}) {
 		if err = archive.KnockToTakeOver(w.Host.Env, blamedStore{w.Host.Store}, w.place, w.call); err == nil {

@@ -35,3 +35,7 @@ paragraph of the base, and the laptop's copy has the words.
 `TestALateMergeKeepsWordsThatWereTypedAgainLongAgo`, marked as expected to fail.
 
 **Cost.** With ten words, 25.5% of these merges are exact, where 25.9% were. A paragraph that was deleted and brought back by undo in the lost log counts as typed too.
+
+**Tried again, for 1.3.** To keep what is in doubt without retyping, a paragraph that others had changed was added as recovered if any of its characters was untraced.
+The open test still lost its word, which the comparison of words traces to the old one. And two stories that had been exact got back a paragraph that a co-editor had
+deleted or changed. So it was taken out. Doubting compared words too would do that to every such paragraph, as the proof says.

@@ -32,3 +32,8 @@ a backup too, and must then be served. The one bit that differs must come from t
 
 **Attacked.** The offer of (3) could stall a sound laptop ([CB3](CB3-a-forgotten-laptop-waited-for-memory.md)), or take it for another cluster's
 ([CB4](CB4-a-sound-state-was-taken-for-another-clusters.md)). `bench/store-faults-local.sh`, whose servers start with absent spares, passes its 100 faults.
+
+**In 1.3** the operator gives that bit: empty nodes found nothing without `--archive`. So founders that are reinstalled with a command line of an earlier release, which had no archive,
+now exit (`TestFoundingAClusterTakesADecisionOnItsArchive`), and those with an archive are refused by it. What is left is a command line that still has `--archive none`, to which the proof
+applies as before. To refuse that flag at later starts would stop every unit and pod at its first restart. A separate command that founds a cluster would close it, at the price
+of a manual step in every installation; it was not built.

@@ -6,8 +6,10 @@
 
 **Cause.** Saved text passed only between logs with the same erasures, and a discard is logged as one.
 
-**Fix.** It passes between logs of one book, unless the receiving one has discarded that very text (`Ledger.TakesTextOf`). The state is merged by paragraphs against the backup. A state from before the discard then adds nothing.
+**Fix.** It passes between logs of one book, unless the receiving one has made a discard since they parted (`Ledger.TakesTextOf`). The state is merged by paragraphs against the backup. A state from before the discard then adds nothing.
 
-**Cost.** If the discard is repeated after the restore there is no base, so a changed paragraph is there in both forms.
+**Cost.** None.
 
 **Test.** `TestWhatWasSavedSinceALostDiscardComesBack`.
+
+**What stays.** If the operator repeats the discard before the laptop is back, the chapter is only in its copy. See [QM3](QM3-a-new-discard-was-taken-for-a-repeat.md).

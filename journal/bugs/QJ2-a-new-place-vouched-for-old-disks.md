@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `TestOneNodeWithANewArchiveDoesNotVouchForOldDisks`.
+
+**What failed.** At first the old place could refuse a changed node. Nodes that restarted in turn could then never leave an archive that another cluster had taken.
+`TestNodesThatRestartInTurnCanLeaveAnArchiveThatAnotherHasTaken`.

@@ -14,4 +14,4 @@ Of the two errors, Stet makes the one that loses nothing.
 **Test.** `TestALateLaptopWithoutABaseBringsNoDeletedTextBack` in `client`, marked as expected to fail.
 
 **The order is fixed.** Its unsent paragraphs were added first, with the mark, and so no longer matched its own. The saved ones then went after them. Matching now
-ignores the mark. `TestWhatWasSavedSinceALostDiscardComesBack` shows it where the discard is repeated. The title is as the paragraphs: with no base, nothing says which side changed it.
+ignores the mark. `TestAMissingParagraphGoesBeforeALaterOneThatWasRecovered`. The title is as the paragraphs: with no base, nothing says which side changed it.

@@ -29,3 +29,8 @@ See [WC6](WC6-a-book-with-another-books-comments.md).
 
 **Tests.** `client/lost_books_test.go` has three books in eight orders of return and four kinds of loss, comments, a second restore, and a forged count.
 `TestALateLaptopDoesNotAddTheNextBookToARestoredOne` and `TestADeletionThatWasUndoneLeavesLaterWordsInACopy` are for the first fix.
+
+**Tried again, for 1.3.** A discard no longer counts as another book ([QC2](QC2-text-since-a-lost-discard.md)). We then let saved text pass between any two books of a name.
+The later book came back, but seven tests failed, among them those that keep two books from being mixed. A guest's link is for one book, so that would also show text to strangers. It was taken out.
+To repeat the lost deletion instead would lose what has been saved in the earlier book since the restore. One name cannot hold both, so a fix needs a place where only an admin
+can read the other, which was not built. `TestTheLaterBookOfANameComesBackThoughTheEarlierIsWrittenIn` is expected to fail.
