@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/text"
 )
 
@@ -43,6 +44,9 @@ func TestAHeldKeyKeepsNoCoEditorsTextAway(t *testing.T) {
 	} {
 		for _, key := range []string{"a letter", "Backspace"} {
 			t.Run(name+", and he holds "+key, func(t *testing.T) {
+				if key == "Backspace" && slices.ContainsFunc(first.Patch, func(op delta.Op) bool { return op.Delete > 0 }) {
+					knownbug.Open(t, "LS15", "round trips he still shows")
+				}
 				ann, ben := twoTabs(t, start)
 				ben.selectAt(ben.find(" length"))
 				ann.edit(first, Manner{})
@@ -58,9 +62,7 @@ func TestAHeldKeyKeepsNoCoEditorsTextAway(t *testing.T) {
 						ben.key("z")
 					}
 					ben.receive()
-					// An update is taken whole, so it waits while he erases the very letters that it deletes or moves.
-					waits := key == "Backspace" && slices.ContainsFunc(first.Patch, func(op delta.Op) bool { return op.Delete > 0 })
-					if i > 0 && !waits && !strings.Contains(ben.shown.Text(), fmt.Sprintf("<%d>", i-1)) {
+					if i > 0 && !strings.Contains(ben.shown.Text(), fmt.Sprintf("<%d>", i-1)) {
 						t.Fatalf("after %d round trips he still shows %q", i+1, ben.shown.Text())
 					}
 				}

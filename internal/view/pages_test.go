@@ -54,3 +54,22 @@ func TestAPasteLeavesAMarkerThatTheCutHasLeft(t *testing.T) {
 	ann.settle()
 	ann.reads(t, "\nOne\nthree\nEndNoteTwo ")
 }
+
+func TestACutAndItsPasteInAnotherPageAreUndoneInEitherOrder(t *testing.T) {
+	t.Parallel()
+	for first := range 2 {
+		cutter, paster := twoTabs(t, "\nOne. Two.")
+		cutter.edit(Change{Patch: at(1, delta.Op{Delete: 5})}, Manner{Cut: true})
+		cutter.settle()
+		paster.settle()
+		paster.edit(Change{Patch: at(5, delta.Op{Insert: "One. "})}, Manner{Paste: true})
+		paster.settle()
+		for i := range 2 {
+			b := []*tab{cutter, paster}[i^first]
+			b.ask((*Page).Undo)
+			b.settle()
+		}
+		cutter.settle()
+		cutter.reads(t, "\nOne. Two.")
+	}
+}

@@ -14,3 +14,4 @@ deleted.
 held within a passage that a co-editor has deleted or moved, and each key crosses an update, the page waits for a pause or the passage's end.
 
 **Test.** `internal/view/pages_test.go`.
+Two cases of `TestAHeldKeyKeepsNoCoEditorsTextAway` show that wait, and are marked as expected to fail.

@@ -122,3 +122,32 @@ test("a selection of cells shrinks when others come between them, and leaves the
   await has("text", "");
   assert.equal(await ann.page.evaluate(() => editor.can().deleteRow()), false);
 });
+
+test("Delete row takes all of a cell in whose selected words a co-editor has typed", async () => {
+  const { ann, ben, has } = await start(fees);
+  await ann.select("200");
+  await ben.after("20");
+  await ben.type("7");
+  await has("text", "2070");
+  await ann.press("Delete row");
+  await ben.reads("Fees./[Name|Fee][Ada|100][Cy|300]/End.");
+});
+
+test("words that are selected again, or that an undo brings back, are typed over", async () => {
+  const { ann, ben, has } = await start("<p>It rained hard.</p>");
+  await ann.select("It", "hard");
+  await ben.after("rained");
+  await ben.keys("Backspace", "Backspace");
+  await has("text", "It rain hard");
+  await ben.keys("Control+z", "Control+z");
+  await has("text", "It rained hard");
+  await ann.type("New");
+  await ben.reads("New.");
+
+  await ann.keys("Control+a");
+  await ben.after("New");
+  await ben.type("er");
+  await has("all", "Newer.");
+  await ann.keys("Control+a", "X");
+  await ben.reads("X");
+});

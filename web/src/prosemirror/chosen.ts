@@ -4,29 +4,50 @@
 import { Builder, opLength, textOf, type Delta } from "../delta.js";
 import type { Lines } from "../lines.js";
 import { followRange, type Move } from "../moves.js";
+import { deletedBy } from "./pasted-comments.js";
 
 export type Stretch = [from: number, to: number];
 
-/** Where the characters of some stretches are after a change, in order. */
-export function followChosen(chosen: Stretch[], change: { patch: Delta; moves?: Move[] }): Stretch[] {
+/** The characters that a writer has selected. */
+export interface Chosen {
+  stretches: Stretch[];
+  /** What has been deleted since, which an undo may bring back: as if it was deleted forwards, and as if backwards. */
+  gone: string[];
+}
+
+/** Follows them through a change to some lines. */
+export function followChosen(
+  { stretches: chosen, gone }: Chosen,
+  lines: Lines,
+  change: { patch: Delta; moves?: Move[] },
+): Chosen {
+  const deleted = textOf(deletedBy(lines, change.patch));
   const joined: Stretch[] = [];
   for (const [from, to] of chosen.flatMap((stretch) => followRange(change, ...stretch)).sort(([a], [b]) => a - b)) {
     if (joined.at(-1)?.[1] === from) joined.at(-1)![1] = to;
     else joined.push([from, to]);
   }
-  return joined;
+  return { stretches: joined, gone: [(gone[0] ?? "") + deleted, deleted + (gone[1] ?? "")] };
 }
 
 /**
  * If a patch deletes words in a range that were not chosen, this returns one that spares those, and the offset for the cursor.
  * A paragraph break alone is not spared, nor what a command inserts again as it rebuilds some blocks.
  */
-export function sparingOthers(lines: Lines, patch: Delta, [start, end]: Stretch, chosen: Stretch[], isPasted: boolean) {
+export function sparingOthers(
+  lines: Lines,
+  patch: Delta,
+  [start, end]: Stretch,
+  { stretches: chosen, gone }: Chosen,
+  isPasted: boolean,
+) {
+  if (!deletesOnlyUpTo(lines, patch, end)) return undefined;
   const inserted = isPasted ? "" : textOf(patch);
   const isRebuilt = (words: string) => words !== "" && inserted.includes(words);
+  const isNew = (words: string) => /[^\n]/.test(words) && !gone.some((text) => text.includes(words));
   const others = [...chosen, [end]]
     .map(([to], i): Stretch => [Math.max(start, chosen[i - 1]?.[1] ?? 0), Math.min(end, to)])
-    .filter(([from, to]) => from < to && /[^\n]/.test(textOf(lines.slice(from, to))));
+    .filter(([from, to]) => from < to && isNew(textOf(lines.slice(from, to))));
   const out = new Builder();
   let [was, now, isSpared] = [0, 0, false];
   let cursor: number | undefined;
@@ -55,4 +76,15 @@ export function sparingOthers(lines: Lines, patch: Delta, [start, end]: Stretch,
     was = next;
   }
   return isSpared ? { patch: out.done(), cursor } : undefined;
+}
+
+/** A command that deletes the cell or note around the selection leaves no place for spared words. */
+function deletesOnlyUpTo(lines: Lines, patch: Delta, end: number): boolean {
+  let at = 0;
+  return patch.every((op) => {
+    at += op.retain ?? op.delete ?? 0;
+    return (
+      !op.delete || at <= end || !lines.slice(Math.max(end, at - op.delete), at).some((part) => part.attributes?.end)
+    );
+  });
 }

@@ -1,4 +1,4 @@
-# SM2: a reference moved twice was hidden
+# EZ1: a reference moved twice was hidden
 
 **Found by** the random histories of `web/test/suggestions.test.ts`.
 
