@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { eventually } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { acknowledged, agree, select, shows, textOf } from "./page.js";
 import { ann, begin, ben, go, server, typeAfter } from "./stage.js";
 
@@ -147,4 +148,14 @@ test("the same correction by two writers is pointed out to the later", async () 
   await shows(b, ".stray", /changed the same words/);
   await b.locator(".stray .quote").click();
   await eventually(async () => assert.equal(await b.evaluate(() => getSelection()!.toString()), "dogdog"));
+});
+
+knownBug("KN107", "she is not told", "the same correction by two writers is pointed out to the earlier", async () => {
+  const [a, b] = await begin("doubled-earlier", story, ann, ben);
+  ben.network.online = false;
+  for (const page of [a, b]) await replace(page, "cat", "dog");
+  await a.evaluate(() => doc.saved());
+  ben.network.online = true;
+  await agree(go, a, b);
+  assert.equal((await a.evaluate(() => doc.away())).strays.length, 1, "she is not told");
 });

@@ -174,9 +174,9 @@ let manuscripts = 0;
 type Book = keyof typeof books;
 type Check = (history: History, book: string) => Promise<void>;
 
-async function play(kind: Book, check: Check) {
+async function play(kind: Book, check: Check, chosen: Iterable<number> = seeds(20)) {
   const failures: string[] = [];
-  for (const seed of seeds(20)) {
+  for (const seed of chosen) {
     const title = `m${++manuscripts}`;
     const history = new History(await Promise.all(laptops.map((stet) => stet.open(title))), seeded(seed));
     const { editors, docs, log } = history;
@@ -234,14 +234,20 @@ for (const kind of texts)
 
 // 2. Suggestions, and then Accept all, give what the same actions give with Suggest off.
 
-law("accepting all gives what the edits would have", texts, async (history, book) => {
+const acceptingAll: Check = async (history, book) => {
   const twin = new Editor({ extensions: content(), content: book });
   await history.edit(4, anyEdit, history.editors[0], twin);
   const expected = shown(twin);
   twin.destroy();
   await history.settle(accept);
   assert.equal(shown(history.editors[0]), expected);
-});
+};
+
+law("accepting all gives what the edits would have", texts, acceptingAll);
+
+knownBug("EZ2", "abct/•kl", "accepting the move of a struck break drops that", () =>
+  play("mixed", acceptingAll, [10015]),
+);
 
 // 3. If only moves are suggested, any verdicts leave each letter once.
 
@@ -256,11 +262,17 @@ law("two verdicts apart leave each moved letter once", texts, async (history) =>
   assert.equal(sorted(lettersIn(history.editors[0])), alphabet);
 });
 
-law("verdicts card by card leave each moved letter once", texts, async (history) => {
+const cardByCard: Check = async (history) => {
   await history.takeTurns(3, moves);
   await history.settleEach([accept, reject]);
   assert.equal(sorted(lettersIn(history.editors[0])), alphabet);
-});
+};
+
+law("verdicts card by card leave each moved letter once", texts, cardByCard);
+
+knownBug("EZ3", "effggh", "a note's words that are moved twice are there once", () =>
+  play("mixed", cardByCard, [10685]),
+);
 
 law("words that are dragged while a co-editor types are there once", texts, async (history) => {
   const ben = history.docs[1];

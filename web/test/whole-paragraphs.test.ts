@@ -1,7 +1,9 @@
 // All of a paragraph's words are cut, as after a triple click, and pasted on an empty line.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
-import { desksWith, type Desk } from "./desk.js";
+import { desksWith, meet, type Desk } from "./desk.js";
+import { knownBug } from "./known-bug.js";
 import { ben } from "./stage.js";
 
 for (const [what, his, moved] of [
@@ -21,3 +23,18 @@ for (const [what, his, moved] of [
       ben.network.online = true;
       await a.reads(`Alpha./${closesGap ? "" : "/"}Charlie./${moved}/End.`);
     });
+
+knownBug("EW1", "stayed behind", "a word at its start goes with a paragraph whose move is suggested", async () => {
+  const [a, b] = await desksWith("<p>Alpha.</p><p>Bravo.</p><p>End.</p>");
+  ben.network.online = false;
+  await b.before("Bravo");
+  await b.type("Oh ");
+  await a.press("Suggest");
+  await a.select("Bravo.");
+  await a.keys("Control+x");
+  await a.after("End.");
+  await a.keys("Enter", "Control+v");
+  ben.network.online = true;
+  await meet(a, b);
+  assert.match(await a.shown(), /End.*Oh /, "it stayed behind");
+});
