@@ -8,7 +8,7 @@ writes, so no test that compares with the replay could see it. A tester of the e
 
 ## The rules
 
-No rule of merging has changed, and there is no new kind of edit.
+There is no new kind of edit. Testers then made us change how [moves rank](ranking-moves.md) in rule 4, and how [bold ends](bugs/EG8-bold-spreads-over-a-new-chapter.md) in rule 2.
 
 1. **Every deletion hides,** Backspace too.
 2. **A mark stops at its block's end, and a removal ends as its mark does.** A mark on typed text ends on a *fence*, a character that is typed and deleted for it.

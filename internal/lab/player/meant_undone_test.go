@@ -151,3 +151,17 @@ func TestAFormatIsNotItsOwnRival(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveIsRedoneWholeAfterACut(t *testing.T) {
+	b := newTable(0, "¶One¶Two¶End")
+	b.ann.on("¶Two", "move", "End")
+	b.ben.on("Two", "enter", "{bold: more}")
+	b.merge()
+	b.ann.undo()
+	b.merge()
+	orPanic(b.m.service.Cut())
+	b.merge()
+	if b.ann.redo(); b.merge() != "¶One¶End¶Two{bold: more}" {
+		t.Errorf("all read %s", b.merge())
+	}
+}
