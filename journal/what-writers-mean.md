@@ -53,6 +53,8 @@ The rules were measured apart on the first version, with `--away`.
 | the book at rest | 13,956 | +0% | +0.3% |
 | one paragraph moved to and fro 1,000 times | 1,119 | | 5,822 |
 
+With the later mends, of which one notes rival formats, `--hard 10` takes 158,288 bytes at most and 29,066 at rest.
+
 A fence is two more edits. A book now stays loosely packed for ten minutes after a Backspace, as it did after any other deletion.
 
 ## What failed
