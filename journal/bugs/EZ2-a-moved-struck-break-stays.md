@@ -5,9 +5,9 @@
 **How it showed.** In 9 of 360 histories of the book with lists, a table and a note, Accept all gave other blocks than the plain edits. No letter was
 wrong in the eight that were read.
 
-**Cause.** From reading: struck letters stay struck when they are moved, but the copy of a struck marker is only an insertion.
+**Cause.** A drag kept struck letters struck, but not struck markers. The cause of the rest is not known.
 
-**Fix.** None yet. It was found too late to try one.
+**Fix.** A drag keeps both, as a paste does. That left 6 of the 360.
 
 **Cost.** None.
 

@@ -245,8 +245,8 @@ const acceptingAll: Check = async (history, book) => {
 
 law("accepting all gives what the edits would have", texts, acceptingAll);
 
-knownBug("EZ2", "abct/•kl", "accepting the move of a struck break drops that", () =>
-  play("mixed", acceptingAll, [10015]),
+knownBug("EZ2", "(1:fa/i/", "accepting the move of a struck break drops that", () =>
+  play("mixed", acceptingAll, [10030]),
 );
 
 // 3. If only moves are suggested, any verdicts leave each letter once.
