@@ -101,3 +101,28 @@ func TestALongRecordDoesNotWaitForASilentNode(t *testing.T) {
 		s.settle()
 	})
 }
+
+func TestRemovedNodesStandInForAHubThatFallsSilent(t *testing.T) {
+	runSites(t, 3, "---", func(s *site) {
+		s.operate(func(e *env, client *raftstore.Client) (err error) {
+			ctx, _ := e.Timeout(settleWithin)
+			s.layout, err = client.ChangeNodes(ctx, []string{s.addHost().name, s.addHost().name, s.addHost().name}, s.addrs()[:3])
+			return err
+		})
+		hub := s.nodes[3]
+		hub.data.id, hub.data.layout = s.layout.Find(hub.name), s.layout
+		hub.start()
+		e, heard := s.w.newClientMachine("server"), s.w.now
+		client := s.newClient(e, "")
+		client.Listen(store.EchoTopic, func([]byte) { heard = s.w.now })
+		for i := range 50 {
+			if i == 25 {
+				hub.resumes = s.w.now + 5*time.Second
+			}
+			client.Announce(store.EchoTopic, nil)
+			if s.w.pass(200 * time.Millisecond); s.w.now-heard > 900*time.Millisecond {
+				s.w.fail("a server has not heard itself for %v", s.w.now-heard)
+			}
+		}
+	})
+}

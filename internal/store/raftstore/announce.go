@@ -130,13 +130,17 @@ func (l *Layout) hubsFirst() []string {
 	return append(first, rest...)
 }
 
+func (l *link) answers() bool {
+	return l.spoke && (l.owes == 0 || l.client.env.Now()-l.owes < firstPatience)
+}
+
 func (c *Client) hubs() []string {
 	if c.layout == nil {
 		return c.seeds[:min(len(c.seeds), hubs)]
 	}
 	addrs := c.layout.hubsFirst()
 	addrs = addrs[:min(len(addrs), hubs)]
-	if slices.ContainsFunc(addrs, func(addr string) bool { l := c.contact(addr).links[Urgent]; return l != nil && l.announced }) {
+	if slices.ContainsFunc(addrs, func(addr string) bool { l := c.contact(addr).links[Urgent]; return l != nil && l.answers() }) {
 		return addrs
 	}
 	for _, m := range c.layout.Nodes {
@@ -148,12 +152,15 @@ func (c *Client) hubs() []string {
 }
 
 // tellHubs sends a frame to each hub. It releases the lock.
-func (c *Client) tellHubs(msg []byte) {
+func (c *Client) tellHubs(msg []byte, isAnswered bool) {
 	var links, untold []*link
 	for _, addr := range c.hubs() {
 		if l := c.link(addr, Urgent); l != nil && l.conn.Queued() < maxListenQueue {
 			links = append(links, l)
-			if !l.announced && msg[0] != frameListen {
+			if isAnswered && l.owes == 0 {
+				l.owes = c.env.Now()
+			}
+			if !l.spoke && msg[0] != frameListen {
 				untold = append(untold, l)
 			}
 		}
@@ -182,7 +189,7 @@ func (c *Client) Announce(topic string, data []byte) {
 	w.Fixed(c.self)
 	w.Uint(c.said)
 	w.Raw(data)
-	c.tellHubs(frame(frameAnnounce, w))
+	c.tellHubs(frame(frameAnnounce, w), strings.HasPrefix(topic, store.EchoTopic))
 }
 
 // Listen implements store.Store.
@@ -208,7 +215,7 @@ func (c *Client) sendTopics() {
 			c.sendTopics()
 		})
 	}
-	c.tellHubs(c.topics())
+	c.tellHubs(c.topics(), true)
 }
 
 func (c *Client) topics() []byte {

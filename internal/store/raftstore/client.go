@@ -61,7 +61,8 @@ type link struct {
 	node      *contact
 	conn      transport.Conn
 	foreign   bool          // it has led to a node of another cluster
-	announced bool          // an announcement has come through it
+	spoke     bool          // anything has come through it
+	owes      time.Duration // since when it should have answered as a hub; or 0
 	receiving time.Duration // when the node last said that it has a long request in hand
 }
 
@@ -321,13 +322,12 @@ func (l *link) Receive(msg []byte) time.Duration {
 	c := l.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l.node.shunned = 0
+	l.node.shunned, l.spoke, l.owes = 0, true, 0
 	eachFrame(msg, func(kind byte, r *wire.Reader) {
 		switch kind {
 		case frameLayout, frameAgreedLayout:
 			l.hearLayout(r, kind == frameAgreedLayout)
 		case frameAnnounce:
-			l.announced = true
 			c.hear(r)
 		case frameReceiving:
 			l.receiving = c.env.Now()

@@ -106,7 +106,7 @@ const (
 
 	frameLayout       // to a node or a client that has an older one
 	frameAgreedLayout // to a client, once for each version; see checkLayout
-	frameEcho         // at once, for each status; see health.go
+	frameEcho         // at once, for each status (see health.go), and for a client's topics
 	frameReceiving    // in place of the answers that a long message holds up; see long.go
 )
 

@@ -265,7 +265,9 @@ func (c *inbound) handle(kind byte, r *wire.Reader) {
 		c.serve(r)
 	case kind == frameListen:
 		c.checkLayout(r)
-		c.listen(wire.List(r, r.Text))
+		if c.listen(wire.List(r, r.Text)); r.Err == nil {
+			c.conn.Send(frame(frameEcho))
+		}
 	case kind == frameAnnounce:
 		n.broadcast(r.Rest)
 	case kind == frameHello:
