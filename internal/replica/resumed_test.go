@@ -47,32 +47,41 @@ func TestALaptopNoticesThatItsPositionWasUsedAgain(t *testing.T) {
 	}
 }
 
+// Bob's Leave waits for the archive. He restarts twice, each time after a cut or none, and gets so many answers in each run.
 func TestALaptopThatRestartsWhileLeavingOffersItsState(t *testing.T) {
-	for _, cuts := range []int{0, 2} {
-		t.Run(fmt.Sprint(cuts, " cuts"), func(t *testing.T) {
-			s := &restored{scene: newScene(t)}
-			s.ok(s.sync(s.bob))
-			s.service.BackUp()
-			backup, err := s.service.Archive()
-			s.ok(err)
-			s.save(s.bob, "lost ")
-			s.ok(s.service.Cut())
-			s.ok(s.sync(s.bob))
+	for n := range 2 * 5 * 5 {
+		isCut, first, second := n%2 == 1, n/2%5, n/10
+		s := &restored{scene: newScene(t)}
+		talk := func(answers int) {
 			s.bob.link.HoldLeave()
-			s.bob.Leave()
-			s.ok(s.sync(s.bob))
-			for seed := range cuts {
+			for ; ; answers-- {
+				s.bob.save()
+				if s.bob.link.Send(s.bob.Poll()...); answers == 0 {
+					break
+				}
+				for _, msg := range s.bob.link.Inbox {
+					s.ok(s.bob.Receive(msg))
+				}
+				s.bob.link.Inbox = nil
+			}
+			if s.bob.link.Close(); isCut {
 				s.ok(s.service.Cut())
-				s.bob = s.open(uint64(10+seed), s.bob.disk)
-				s.bob.link.HoldLeave()
-				s.ok(s.sync(s.bob))
 			}
-			s.bob = s.open(3, s.bob.disk)
-			s.restart(backup, 2)
-			s.ok(s.sync(s.bob))
-			if s.service.Ledger().Recovery.Adoptions != 1 {
-				t.Errorf("its state is not adopted: %+v", s.bob.Status())
-			}
-		})
+			s.bob = s.open(s.service.Ledger().Index, s.bob.disk)
+		}
+		s.ok(s.sync(s.bob))
+		s.service.BackUp()
+		backup, err := s.service.Archive()
+		s.ok(err)
+		s.save(s.bob, "lost ")
+		s.ok(s.service.Cut())
+		s.ok(s.sync(s.bob))
+		s.bob.Leave()
+		talk(first)
+		talk(second)
+		s.restart(backup, 2)
+		if s.ok(s.sync(s.bob)); s.service.Ledger().Recovery.Adoptions != 1 {
+			t.Errorf("cut %v, %d and %d answers: its state is not adopted: %+v", isCut, first, second, s.bob.Status())
+		}
 	}
 }
