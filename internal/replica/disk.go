@@ -304,8 +304,8 @@ func (m *Manuscript) load(writes [][]byte) error {
 	if len(stored.items) > 0 && unlogged > uint64(len(stored.items)) || m.key == (protocol.Key{}) {
 		return errors.New("part of it is missing")
 	}
-	if m.heldCut = row.Held; m.membership == releasing && row.Gone() {
-		m.heldCut = m.state.Ledger.Newest().Cut // the leavers' row has taken that over, so it can still be offered
+	if m.heldCut = row.Held; m.membership == releasing && row.Held == manuscriptlog.NoCut {
+		m.heldCut = m.state.Ledger.Newest().Cut // the leavers' row or a new grant keeps that, so it can still be offered
 	}
 	for _, it := range stored.items[len(stored.items)-min(len(stored.items), int(unlogged)):] {
 		m.outbox.add(it)
