@@ -6,8 +6,7 @@
 
 **Cause.** The cut left the paragraph's marker, on which his word hung. So did a new style.
 
-**Fix.** A cut of all of a block's words takes its marker, and a paste on an empty line brings that.
-
-**Cost.** Not with Suggest on, nor in a cell or a note, whose markers must stay.
+**Fix.** None. A cut of all of a block's words was made to take its marker, and a paste on an empty line to bring that. It cured this, but was
+undone: see [QN1](QN1-cutting-a-paragraph-joined-others.md).
 
 **Test.** `web/test/whole-paragraphs.test.ts`.

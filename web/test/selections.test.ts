@@ -151,3 +151,13 @@ test("words that are selected again, or that an undo brings back, are typed over
   await ann.keys("Control+a", "X");
   await ben.reads("X");
 });
+
+test("a co-editor's passage is spared though one of its lines is the letter that is typed", async () => {
+  const { ann, ben, has } = await start("<p>One.</p><p>Two.</p>");
+  await ann.select("One", "Two");
+  await ben.after("One.");
+  await ben.type("\nHis.\nT");
+  await has("text", "One.|His.|T|Two");
+  await ann.type("T");
+  await ben.reads("His./T/T.");
+});

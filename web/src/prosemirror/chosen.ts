@@ -43,7 +43,7 @@ export function sparingOthers(
 ) {
   if (!deletesOnlyUpTo(lines, patch, end)) return undefined;
   const inserted = isPasted ? "" : textOf(patch);
-  const isRebuilt = (words: string) => words !== "" && inserted.includes(words);
+  const isRebuilt = (words: string) => words.split(/[\n\u2028]/).every((line) => inserted.includes(line));
   const isNew = (words: string) => /[^\n]/.test(words) && !gone.some((text) => text.includes(words));
   const others = [...chosen, [end]]
     .map(([to], i): Stretch => [Math.max(start, chosen[i - 1]?.[1] ?? 0), Math.min(end, to)])
@@ -57,13 +57,7 @@ export function sparingOthers(
       cursor ??= now;
       for (const [from, to] of others) {
         const [first, last] = [Math.max(from, was), Math.min(to, next)];
-        if (
-          first >= last ||
-          textOf(lines.slice(first, last))
-            .split(/[\n\u2028]/)
-            .some(isRebuilt)
-        )
-          continue;
+        if (first >= last || isRebuilt(textOf(lines.slice(first, last)))) continue;
         out.push({ delete: first - was }).push({ retain: last - first });
         [was, now, isSpared] = [last, now + last - first, true];
       }

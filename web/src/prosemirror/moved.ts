@@ -17,12 +17,11 @@ export type Moving = { patch: Delta } & Pick<EditOptions, "moves" | "clipboard">
 export function withMoves(
   lines: Lines,
   { patch, moves }: { patch: Delta; moves: Move[] },
-  way: Record<"isCut" | "isPasted" | "followsCut" | "isWholeBlock" | "isDropped", boolean>,
+  way: Record<"isCut" | "isPasted" | "followsCut" | "isDropped", boolean>,
 ): Moving {
   if (patch.length === 0) return { patch };
-  if (way.isCut) return { patch: withFirstMarker(lines, patch, way.isWholeBlock), clipboard: "cut" };
-  if (way.isPasted)
-    return { patch: way.followsCut ? withFirstMarker(lines, patch, way.isWholeBlock) : patch, clipboard: "paste" };
+  if (way.isCut) return { patch: withFirstMarker(lines, patch), clipboard: "cut" };
+  if (way.isPasted) return { patch: way.followsCut ? withFirstMarker(lines, patch) : patch, clipboard: "paste" };
   return { patch, moves: movesIn(lines, patch, moves, way.isDropped) };
 }
 
@@ -69,10 +68,10 @@ function movesIn(lines: Lines, patch: Delta, blocks: readonly Move[], isDropped:
 }
 
 /**
- * A cut of whole blocks can leave the first behind, empty, and a paste into an empty block goes under that block's marker.
+ * A cut of several blocks can leave the first behind, empty, and a paste into an empty block goes under that block's marker.
  * Either way the first block's style would not travel with its words. This returns the same patch with that marker replaced.
  */
-function withFirstMarker(lines: Lines, patch: Delta, isWholeBlock: boolean): Delta {
+function withFirstMarker(lines: Lines, patch: Delta): Delta {
   const reader = new Reader(patch);
   const start = patch[0].attributes ? 0 : (patch[0].retain ?? 0);
   const restyled = patch.find((op, i) => i <= 1 && op.retain === 1 && op.attributes && !patch[0].insert);
@@ -84,9 +83,7 @@ function withFirstMarker(lines: Lines, patch: Delta, isWholeBlock: boolean): Del
   const [first, after] = [lines.slice(at, at + 1)[0], textOf(lines.slice(end, end + 1))];
   const spansBlocks = (textOf(rest) + textOf(lines.slice(at + 1, end))).includes(marker);
   const isEmptied = first?.insert === marker && !first.attributes?.end && (after === marker || after === "");
-  // The last marker of a cell or a note must stay with that.
-  const travels = spansBlocks || (isWholeBlock && !/(table|footnote):/.test(String(first?.attributes?.in)));
-  if (!isEmptied || !travels || rest.some((op) => op.retain)) return patch;
+  if (!isEmptied || !spansBlocks || rest.some((op) => op.retain)) return patch;
   const attributes: Attributes | undefined = applyFormat(first.attributes, restyled?.attributes, "insert");
   return new Builder().concat([{ retain: at }, { insert: marker, attributes }, ...rest, { delete: 1 }]).done();
 }
