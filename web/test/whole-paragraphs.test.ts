@@ -35,3 +35,15 @@ test("two writers who cut one paragraph leave one empty line", async () => {
   await meet(a, b);
   assert.equal(await a.shown(), "Alpha.//End.");
 });
+
+test("a paragraph that is pasted outlives a co-editor's deletion of its words", async () => {
+  const [a, b] = await desksWith(book);
+  ben.network.online = false;
+  await b.select("Bravo.").then(() => b.keys("Backspace"));
+  await a.select("Bravo.").then(() => a.keys("Control+x"));
+  await a.after("End.");
+  await a.keys("Enter", "Control+v");
+  ben.network.online = true;
+  await meet(a, b);
+  assert.equal(await a.shown(), "Alpha.//End./Bravo.");
+});
