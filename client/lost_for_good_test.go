@@ -35,3 +35,40 @@ func TestTheLaterBookOfANameComesBackThoughTheEarlierIsWrittenIn(t *testing.T) {
 	ben.sync()
 	s.expectBack("The next book.")
 }
+
+func TestWhatWasSavedSinceADiscardOutlastsItsRepeatAfterARestore(t *testing.T) {
+	knownbug.Open(t, "QC2", `the service lacks "A saved chapter."`)
+	s, ben := writtenNovel(t)
+	ben.goOffline()
+	s.Do(201, s.Admin, "POST", "manuscripts/novel/versions", `{"name": "good"}`)
+	discard := func() { s.Do(200, s.Admin, "POST", "manuscripts/novel/versions/1/restore", `{"discard": true}`) }
+	backup := s.backUp()
+	discard()
+	ann := s.join("ann")
+	ann.typeAfter("nuts.", "\nA saved chapter.")
+	ann.sync()
+	ann.goOffline()
+	s.restore(backup)
+	discard()
+	ann.sync()
+	s.expectBack("A saved chapter.")
+}
+
+func TestARecoveredBookListsNoVersionOfTheOneBefore(t *testing.T) {
+	knownbug.Open(t, "WC6", "it has the earlier book's version")
+	s, ann := writtenNovel(t)
+	ann.goOffline()
+	s.Do(201, s.Admin, "POST", "manuscripts/novel/versions", `{"name": "Of the first"}`)
+	backup := s.backUp()
+	s.replaceNovel("\nThe next book.")
+	ben := s.join("ben")
+	ben.goOffline()
+	s.restore(backup)
+	ben.sync()
+	if got := s.read().Text(); got != "\nThe next book." {
+		t.Fatalf("the service has %q", got)
+	}
+	if strings.Contains(s.Do(200, s.Admin, "GET", "manuscripts/novel/versions", ""), "Of the first") {
+		t.Error("it has the earlier book's version")
+	}
+}

@@ -21,9 +21,9 @@ Each of these passed the fix's own cases and tests. The usual cause was a new ru
 | the referee of `suggestions.test.ts` | It trusts the product's `tiedGroups`. | Still weaker. |
 | `TestAComparisonAccountsForBothReadings…` | It trusts the product's groups, so QG1 passes. | Still weaker. |
 | the audit's reading of tabs | It excuses any U+2060. | Still weaker. |
-| `synced.test.ts` | It counts syncs, where it wanted one before each acknowledgement. | Still weaker. |
-| `everythingInWord` | It has no tracked row with untracked text. | Still narrower. |
-| the tests of a drill beside an idle cluster | None gives `--take-over` while the old cluster runs. | Still narrower. |
-| `TestEncryptionHidesNames…` | A plain generation now stays for `--erase-within`, which the test sets to 0. | Still weaker. |
+| `synced.test.ts` | It counts syncs, where it wanted one before each acknowledgement. | [Strict again](loosened-checks.md). |
+| `everythingInWord` | It has no tracked row with untracked text. | A test of its own has one. |
+| the tests of a drill beside an idle cluster | None gives `--take-over` while the old cluster runs. | `TestAMistakenTakeOver…` does. |
+| `TestEncryptionHidesNames…` | A plain generation now stays for `--erase-within`, which the test sets to 0. | The test keeps the setting. The wait remains. |
 
 The fixes of the archive and the cluster have hardly been tried in this way: one upgrade of a lone node with an archive, five kills and a restore lost nothing.

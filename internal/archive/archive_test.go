@@ -363,13 +363,22 @@ func TestEncryptionHidesNamesAndCannotBeDropped(t *testing.T) {
 	r.ok(r.pass())
 	key := indexKey(noise(indexKeyBytes))
 	r.lock, r.unlock = &Lock{ID: "a key", Encrypt: func(plain []byte) ([]byte, error) { return key.encrypt(plain), nil }}, key.decrypt
+	plain, env := r.objects.Names(), &skipping{Env: r.shippers[0].env}
 	for range 2 {
 		r.takeOver()
-		r.shippers[0].eraseWithin = 0 // the generation that is not encrypted stays for so long
+		r.shippers[0].env = env
 		r.replace(image(2), noise(10))
 		r.ok(r.tidy())
 		r.wantArchived(r.stored())
 	}
+	for _, name := range r.objects.Names() {
+		if !slices.Contains(plain, name) && (Holds(r.objects, name, words) || Holds(r.objects, name, []byte("book 1"))) {
+			t.Errorf("the new object %s can be read", name)
+		}
+	}
+	env.skipped.Store(int64(r.shippers[0].eraseWithin)) // the generation that is not encrypted stays for so long
+	r.ok(r.tidy())
+	r.wantArchived(r.stored())
 	if r.holds(words) || r.holds([]byte("book 1")) {
 		t.Error("text or names can be read")
 	}

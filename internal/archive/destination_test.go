@@ -32,8 +32,9 @@ func (r *rig) meet(addr string, cfg Config, nodes int) *Archiver {
 	return New(h, cfg, time.Hour)
 }
 
+// isBegun reports whether a place has anything but the probes by which nodes tell places apart.
 func isBegun(objects *faulty) bool {
-	return slices.ContainsFunc(objects.Names(), func(name string) bool { return strings.Contains(name, "/") })
+	return slices.ContainsFunc(objects.Names(), func(name string) bool { return !strings.HasPrefix(name, "probe-") })
 }
 
 // ship has a node own a partition, until stop ends both.

@@ -6,14 +6,16 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 )
 
-func TestALaptopIsToldIfColdPinsAreTooHeavyToThaw(t *testing.T) {
-	p := startPress(t, server.Config{Partitions: 1, ShelveFrom: 1, CutMemory: 4 << 20})
+// returnToAHeavyBook brings Ben back, whose pin is cold, once the book has outgrown the memory for cuts.
+func returnToAHeavyBook(t *testing.T) (p *press, ann, ben *client.Manuscript) {
+	p = startPress(t, server.Config{Partitions: 1, ShelveFrom: 1, CutMemory: 4 << 20})
 	ann, bens := p.Synced(p.Laptop(client.Options{}), "book"), p.Laptop(client.Options{})
-	ben := p.Synced(bens, "book")
+	ben = p.Synced(bens, "book")
 	bens.SetOffline(true)
 	p.ok(ben.Insert(0, "Ben"))
 	p.Eventually("Ben's pin is cold", func() bool {
@@ -25,6 +27,22 @@ func TestALaptopIsToldIfColdPinsAreTooHeavyToThaw(t *testing.T) {
 	p.ok(ann.Insert(0, strings.Repeat("x", 1<<20)), ann.WaitSaved(p.Ctx))
 
 	bens.SetOffline(false)
+	return p, ann, ben
+}
+
+func TestALaptopSyncsThoughColdPinsAreTooHeavyToThaw(t *testing.T) {
+	knownbug.Open(t, "EG25", "--cut-memory-mib is 4")
+	p, ann, ben := returnToAHeavyBook(t)
+	p.Eventually("his edit reaches Ann", func() bool {
+		if refusal := ben.Status().Refusal; refusal != nil && strings.Contains(refusal.Error(), "--cut-memory-mib") {
+			t.Fatal(refusal)
+		}
+		return strings.Contains(ann.Text(), "Ben")
+	})
+}
+
+func TestALaptopIsToldIfColdPinsAreTooHeavyToThaw(t *testing.T) {
+	p, ann, ben := returnToAHeavyBook(t)
 	p.Eventually("Ben is told", func() bool {
 		refusal := ben.Status().Refusal
 		return refusal != nil && strings.Contains(refusal.Error(), "--cut-memory-mib is 4")

@@ -210,3 +210,12 @@ func FuzzWordBody(f *testing.F) {
 		}
 	})
 }
+
+func TestAStruckRowWithPlainTextComesBackFromWordUnchanged(t *testing.T) {
+	want := must(HTML.Parse([]byte(`<table><tr><td>kept
+		<tr data-stet-attrs='{"deletion":{"author":"Ann"}}'><td><table><tr><td>inner</table></table>`)))
+	want.Version = want.Text.Digest()
+	if patch := must(Word.Patch(want.Text, nil, must(Word.Parse(Word.Render(want))))); patch != nil {
+		t.Errorf("importing it changes %v", patch)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -36,6 +37,9 @@ func TestCommentersGetNewRoomOnlyOnceTheirLastEditsAreWeighed(t *testing.T) {
 	o.Take(0, 0)
 	o.Saved()
 	expectRoom("during the cut", 0)
+	if o.NeedsCut() {
+		t.Error("commenters can hurry cuts by using up their shares")
+	}
 	o.Seal(manuscriptlog.Entry{Kind: manuscriptlog.Seal, Number: o.Unsealed()})
 	expectRoom("after it", manuscriptlog.WindowAnchors)
 }
@@ -202,4 +206,11 @@ func TestInvalidInsertionsFillATextOnlyUntilItIsWeighed(t *testing.T) {
 	f.Cut(text.Pinned, 0)
 	f.seal(60<<20, 60<<20)
 	f.expect(4, protocol.TooLarge, paste)
+}
+
+func TestChurnJustUnderTheLimitWaitsForNoCut(t *testing.T) {
+	knownbug.Open(t, "FM1", "must wait for a cut")
+	if got, refusal := newFiller(t, 63<<20, 63<<20).repeat(20, paste, unpaste); refusal != nil {
+		t.Errorf("after %d MiB the answer is %v", got, refusal)
+	}
 }

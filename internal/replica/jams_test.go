@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
@@ -110,5 +111,24 @@ func TestAReaderWhoTypesAndMayThenOnlyCommentIsNotJammed(t *testing.T) {
 	s.ok(s.sync(s.ann))
 	if anchored(s.ann, "text") != "text" || len(*told) != 1 || (*told)[0].Copy.Text() != "Some stray text." {
 		t.Errorf("Ann reads %v, and the commenter is told %v", s.ann.Doc().Delta(), *told)
+	}
+}
+
+func TestAPasteThatDoesNotFitHoldsUpNoLaterWord(t *testing.T) {
+	slow.Test(t)
+	knownbug.Open(t, "X16", "the later word waits")
+	s := sceneWith(t, "One.")
+	_, err := s.ann.Insert(4, strings.Repeat("\n"+strings.Repeat("a", 1023), (manuscriptlog.LateWeight+4<<20)/1024))
+	s.ok(err)
+	_, err = s.ann.Insert(0, "Two. ")
+	s.ok(err)
+	s.comeBack(s.ann)
+	for before := -1; before != s.ann.Status().Unsaved; s.up, s.down = nil, nil {
+		before = s.ann.Status().Unsaved
+		s.ok(s.sync(s.ann))
+	}
+	ben := s.open(3, nil)
+	if s.ok(s.sync(ben)); !strings.HasPrefix(ben.Doc().Text(), "Two. ") {
+		t.Errorf("the later word waits, with %+v", s.ann.Status())
 	}
 }

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { eventually, Laptop, Server } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { shows } from "./page.js";
 import { startSite } from "./site.js";
 
@@ -48,4 +49,22 @@ test("the editor's list is whole again once the connection returns", async () =>
   assert.doesNotMatch((await page.textContent("body"))!, /never-opened/);
   ann.network.online = true;
   await shows(page, "body", /never-opened/);
+});
+
+knownBug("X1", "the edit is gone", "an unsent edit outlasts the clearing of sites that have no promise", async () => {
+  ann.network.online = false;
+  const page = await ann.newPage();
+  const options = JSON.stringify({ url: ann.network.url, token: ann.token });
+  const opened = `import("/browser.js").then(({ connect }) => connect(${options}).open("cleared"))`;
+  const { origin } = new URL(await startSite());
+  await page.goto(origin);
+  await page.evaluate(`${opened}.then((book) => book.insert(0, "Unsent."))`);
+  await page.reload();
+  assert.equal(await page.evaluate(`${opened}.then((book) => book.text())`), "Unsent.");
+  await page.reload();
+  if (!(await page.evaluate("navigator.storage.persisted()"))) {
+    const browser = await ann.context.newCDPSession(page);
+    await browser.send("Storage.clearDataForOrigin", { origin, storageTypes: "all" });
+  }
+  assert.equal(await page.evaluate(`${opened}.then((book) => book.text())`), "Unsent.", "the edit is gone");
 });

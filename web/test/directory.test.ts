@@ -9,6 +9,7 @@ import { join } from "node:path";
 import { after, before, test, type TestContext } from "node:test";
 import type { Options } from "../src/node.js";
 import { eventually, newDir, Server } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { connect, imageOp, imagePath } from "./package.js";
 import { unpackClient, type Expected } from "./samples.js";
 
@@ -155,4 +156,10 @@ test("a directory that 1.1 gave to the wrong service sends it neither text nor i
   await stet.close();
   assert.deepEqual(new Set(link.asked.slice(link.asked.indexOf("/v1/proofs"))), new Set(["/v1/proofs"]));
   await syncs({ ...right, database: directory });
+});
+
+knownBug("KN140", "the option database", "a directory with a manuscript that never synced opens", async (t) => {
+  const { directory, right, syncs } = await sharedHost(t);
+  await writeWith("1.0.0", { ...right, database: directory }, "draft");
+  await syncs(right);
 });

@@ -37,7 +37,8 @@ test("a new tab takes the engine from an old one, with that tab's edits", async 
   const second = await connectTab(current, name);
   await open(second, name);
   await second.evaluate(`book.insert(0, "new and ")`);
-  await assert.rejects(first.evaluate(`book.insert(0, "lost")`));
+  await assert.rejects(first.evaluate(`book.insert(0, "lost")`), /reading only|Lock broken/);
+  assert.match(String(await first.evaluate("book.status.error")), /Lock broken/);
   ann.network.online = true;
   await second.evaluate("book.saved()");
   assert.match(await server.api("GET", name, "/content"), /^new and old words/);
@@ -55,7 +56,7 @@ test("a tab of 1.0 is refused by a new tab's engine, and cannot lead after it", 
   await assert.rejects(stale.evaluate(`book.insert(0, "lost")`), /reading only/);
   await assert.rejects(open(stale, "two"), /reload them all/);
   await next.close();
-  await assert.rejects(open(stale, "two"));
+  await assert.rejects(open(stale, "two"), /less than the existing version/);
   const last = await connectTab(current, "new later");
   await open(last, "two");
   assert.equal(await last.evaluate("book.text()"), "kept");

@@ -1,13 +1,13 @@
 // What the real client of 1.2 has left on a disk must neither jam this build nor go to the wrong service.
 
 import assert from "node:assert/strict";
-import { cpSync } from "node:fs";
+import { cpSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test, type TestContext } from "node:test";
-import { Network, newDir, Server } from "./harness.js";
+import { eventually, Network, newDir, Server } from "./harness.js";
 import { knownBug } from "./known-bug.js";
 import { connect } from "./package.js";
-import { unpackClient } from "./samples.js";
+import { unpackClient, type Expected } from "./samples.js";
 
 const samples = join(import.meta.dirname, "../../testdata/releases/1.2.0/web");
 let server: Server;
@@ -63,4 +63,34 @@ test("an unsent mark that nests too deep holds up no words", async (t) => {
   await draft.insert(6, " sign.").finally(() => old.close());
   await (await laptop(t, database).open("deep")).saved();
   assert.deepEqual((await laptop(t, newDir()).open("deep")).delta(), [{ insert: "Do not sign." }]);
+});
+
+test("a stored mark that nests too deep reads alike as a patch and in the text", async (t) => {
+  const network = await Network.to(server);
+  network.online = false;
+  const [database, url, nested] = [newDir(), network.url, "[".repeat(900) + "]".repeat(900)];
+  const old = (await unpackClient(join(samples, "client"))).connect({ url, token: server.admin, database });
+  const draft = await old.open("stored");
+  await draft.insert(0, "Do not sign");
+  await draft.format(3, 3, { data: { "": JSON.parse(nested) } }).finally(() => old.close());
+  const stet = laptop(t, database, { url });
+  const [writer, follower] = [await stet.open("stored"), await stet.open("stored")];
+  const marked = { insert: "not", attributes: { data: nested } };
+  assert.deepEqual(follower.delta(), [{ insert: "Do " }, marked, { insert: " sign" }]);
+  await writer.move(3, 3, 11);
+  await eventually(() => assert.deepEqual(follower.delta(), [{ insert: "Do  sign" }, marked]));
+});
+
+test("a laptop that has never synced under this release refills its reinstalled service", async (t) => {
+  const [database, data] = [newDir(), newDir()];
+  cpSync(join(samples, "node/laptop"), database, { recursive: true });
+  cpSync(join(samples, "server/secret"), join(data, "secret"));
+  const reinstalled = await new Server(data).start();
+  t.after(() => reinstalled.kill());
+  const expected: Expected = JSON.parse(readFileSync(join(samples, "expected.json"), "utf8"));
+  for (const disk of [database, newDir()]) {
+    const doc = await laptop(t, disk, { url: reinstalled.url, token: reinstalled.token("Nora") }).open("node");
+    await doc.saved();
+    assert.equal(doc.text().trim(), expected.laptop.map((op) => op.insert).join(""));
+  }
 });

@@ -49,12 +49,18 @@ test("every sync of a Node laptop's database is Node's own, also when it rewrite
     fs.fsyncSync = (descriptor) => (fsyncSync(descriptor), console.log("synced"));
     const { Database } = await import(${JSON.stringify(new URL("../lib/database.js", import.meta.url).href)});
     const database = await Database.open(${JSON.stringify(realpathSync(newDir()))});
-    for (let i = 0; i < 9; i++) database.write([["key", new Uint8Array(1 << 20).fill(i)]]);
+    for (let i = 0; i < 9; i++) database.write([["key", new Uint8Array(1 << 20).fill(i)]]), console.log("written");
     database.close();
     console.log("closed");`;
   const syncs = await syncsBeforeEachLine(t, [process.execPath, "--input-type=module", "-e", script]);
-  assert.deepEqual(syncs.pop(), []);
-  assert.deepEqual(new Set(syncs.map((paths) => paths.length)), new Set([1]));
-  const count = (ending: string) => syncs.filter(([path]) => path.endsWith(ending)).length;
-  assert.ok(count("-wal") >= 9 && count(".db") >= 2);
+  // Node's own syncs each have a line. So only "written" and "closed" follow none, and no line follows two.
+  assert.ok(syncs.every((paths) => paths.length <= 1));
+  const steps: string[][] = [[]];
+  for (const [path] of syncs) {
+    if (path) steps.at(-1)!.push(path);
+    else steps.push([]);
+  }
+  assert.deepEqual(steps.slice(10), [[]]);
+  for (const paths of steps.slice(0, 9)) assert.ok(paths.some((path) => path.endsWith("-wal")));
+  assert.ok(steps.flat().filter((path) => path.endsWith(".db")).length >= 2);
 });

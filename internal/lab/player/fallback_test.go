@@ -56,7 +56,7 @@ func (w *world) checkFallback(d *device, before fallbackWatch, n replica.Notice)
 			change := was[0].Diff(shown[letter][0])
 			// The laptop has removed one copy of the letter, and shows another. If the fallback has too, it may mark what it adds.
 			if strings.ContainsRune(before.removed, letter) && strings.ContainsRune(removedLetters(d.Doc()), letter) {
-				change = slices.DeleteFunc(change, func(a delta.Attribute) bool { return a.Type == "recovered" })
+				change = slices.DeleteFunc(change, func(a delta.Attribute) bool { return a == delta.Attribute{Type: fallback.MarkType} })
 			}
 			made = !slices.ContainsFunc(after[letter], func(has delta.Attributes) bool { return !has.Apply(change).Equal(has) })
 		}

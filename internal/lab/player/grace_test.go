@@ -114,3 +114,10 @@ func percentThatStray(t *testing.T, cuts int) float64 {
 	t.Logf("after %d cuts, %d of %d stray", cuts, count.Load(), n)
 	return float64(100*count.Load()) / float64(n)
 }
+
+func TestAWordThatIsKeptAfterTheGraceFollowsMoves(t *testing.T) {
+	knownbug.Open(t, "KN102", "some stray")
+	if percentThatStray(t, text.Grace+1) > 0 {
+		t.Error("some stray")
+	}
+}

@@ -53,8 +53,8 @@ func TestRequestsThatMeetAnElectionAreAnsweredWhenItEnds(t *testing.T) {
 		e := s.w.newClientMachine("reader")
 		client := s.newClient(e, s.nodes[1].name)
 		s.w.pass(s.w.between(0, time.Second))
-		waiting := 0
-		s.nodes[0].resumes = s.w.now + 3*time.Second
+		waiting, paused, answered := 0, s.w.now, s.w.now
+		s.nodes[0].resumes = paused + 3*time.Second
 		for s.nodes[1].data.node.Status().Problem == "" { // until it misses the leader
 			s.w.pass(time.Millisecond)
 		}
@@ -64,13 +64,16 @@ func TestRequestsThatMeetAnElectionAreAnsweredWhenItEnds(t *testing.T) {
 				e.Go(func() {
 					ctx, _ := e.Timeout(settleWithin)
 					if _, err := client.Last(ctx, log); err == nil {
-						waiting--
+						waiting, answered = waiting-1, s.w.now
 					}
 				})
 			}
 		}
 		if s.w.pass(20 * time.Millisecond); waiting > 0 {
 			s.w.fail("%d reads are still waiting", waiting)
+		}
+		if took := answered - paused; took > 680*time.Millisecond {
+			s.w.fail("the election and the answers took %v", took)
 		}
 		s.w.pass(3 * time.Second)
 	})
