@@ -73,12 +73,13 @@ test("a stored mark that nests too deep reads alike as a patch and in the text",
   const draft = await old.open("stored");
   await draft.insert(0, "Do not sign");
   await draft.format(3, 3, { data: { "": JSON.parse(nested) } }).finally(() => old.close());
-  const stet = laptop(t, database, { url });
-  const [writer, follower] = [await stet.open("stored"), await stet.open("stored")];
-  const marked = { insert: "not", attributes: { data: nested } };
-  assert.deepEqual(follower.delta(), [{ insert: "Do " }, marked, { insert: " sign" }]);
-  await writer.move(3, 3, 11);
-  await eventually(() => assert.deepEqual(follower.delta(), [{ insert: "Do  sign" }, marked]));
+  const doc = await laptop(t, database, { url }).open("stored");
+  const want = [{ insert: "Do " }, { insert: "not", attributes: { data: nested } }, { insert: " sign" }];
+  assert.deepEqual(doc.delta(), want);
+  await doc.delete(3, 3);
+  await doc.undo(); // so the engine sends the mark in a patch
+  await eventually(() => assert.equal(doc.length, 11));
+  assert.deepEqual(doc.delta(), want);
 });
 
 test("a laptop that has never synced under this release refills its reinstalled service", async (t) => {

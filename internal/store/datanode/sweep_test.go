@@ -306,9 +306,6 @@ func TestALoneNodeStartsWithoutReadingEverythingAndStillFindsDamage(t *testing.T
 }
 
 func TestDamageThatAStartDoesNotSeeIsRepaired(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes a minute under the race detector")
-	}
 	t.Parallel()
 	c := startTrio(t, 3)
 	models := shelve(t, c.client, largerThanChecked)
