@@ -140,15 +140,21 @@ func (p passage) spans(a, b arranged) (both []span) {
 	if !toTheEdge && first != p.first { // or the words on either side would be joined
 		last = p.last
 	}
-	lacksMarker := true // though it is a whole paragraph
+	var lines []span // the same with their line breaks, where they are whole ones
 	for side, t := range []arranged{a, b} {
 		from, to, pair := int(t.at[first[side]]), int(t.at[last[side]])+1, t.placeOf(first[side])[0]
-		lacksMarker = lacksMarker && from > t.starts[pair] && t.read[from-1] == '\n' && t.read[from] != '\n' && (to == len(t.read) || t.read[to] == '\n')
-		both = append(both, span{pair, side, from - t.starts[pair], to - t.starts[pair]})
+		s := span{pair, side, from - t.starts[pair], to - t.starts[pair]}
+		both = append(both, s)
+		switch endsLine := to == len(t.read) || t.read[to] == '\n'; {
+		case !endsLine || t.read[from] == '\n':
+		case s.from > 0 && t.read[from-1] == '\n':
+			lines = append(lines, span{pair, side, s.from - 1, s.to})
+		case from == 0 && to+1 == t.starts[pair+1]: // see cedeMarker
+			lines = append(lines, span{pair, side, s.from, s.to + 1})
+		}
 	}
-	if lacksMarker {
-		both[0].from--
-		both[1].from--
+	if len(lines) == len(both) {
+		return lines
 	}
 	return both
 }

@@ -82,6 +82,7 @@ func TestRestoringEitherEndOfAMovePutsItBack(t *testing.T) {
 		"words":                     newDraft(t, perch).move("blue owls ", "last"),
 		"a paragraph":               newDraft(t, perch).move("\nDelta is last.", "\nAlpha"),
 		"one with its last break":   newDraft(t, perch+"\nEnd.").move("Delta is last.\n", "Alpha"),
+		"a first line":              newDraft(t, "It rained.\nWe left at noon, all of us.\nEnd.").move("It rained.\n", "End"),
 		"a reworded one":            newDraft(t, perch).move(owls, "$").drop("blue owls").add("red hens", " sat"),
 		"one that was moved before": newDraft(t, perch).move(owls, "$").keep().move(owls, " Beta"),
 		"a suggested one":           suggested,

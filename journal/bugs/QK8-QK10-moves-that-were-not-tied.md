@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestNoRestoreLosesOrDoublesAWordThatBothReadingsHave` and `TestRestoringAPartOfAThingRestoresAllOfIt`.
+
+**QN4.** A tester of the editor then moved a first line that has no marker, and it came back joined to the second. Its line break follows it, and is now part of the move. `TestRestoringEitherEndOfAMovePutsItBack` has it.
