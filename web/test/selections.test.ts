@@ -161,3 +161,16 @@ test("a co-editor's passage is spared though one of its lines is the letter that
   await ann.type("T");
   await ben.reads("His./T/T.");
 });
+
+test("words that a co-editor cuts and pastes into a selection are spared", async () => {
+  const { ann, ben, has } = await start("<p>One two.</p><p>His words.</p>");
+  await ann.select("One two");
+  await ben.select(" words");
+  await ben.keys("Control+x");
+  await has("text", "One two");
+  await ben.after("One");
+  await ben.keys("Control+v");
+  await has("text", "One words two");
+  await ann.type("X");
+  await ben.reads("X words./His.");
+});

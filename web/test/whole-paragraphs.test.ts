@@ -47,3 +47,20 @@ test("a paragraph that is pasted outlives a co-editor's deletion of its words", 
   await meet(a, b);
   assert.equal(await a.shown(), "Alpha.//End./Bravo.");
 });
+
+knownBug(
+  "QN6",
+  "they have vanished",
+  "two pasted paragraphs outlive a co-editor's deletion of their words",
+  async () => {
+    const [a, b] = await desksWith(`<p>Top.</p>${book}`);
+    ben.network.online = false;
+    await b.select("Alpha", "Bravo.").then(() => b.keys("Backspace"));
+    await a.select("Alpha", "Bravo.").then(() => a.keys("Control+x"));
+    await a.after("End.");
+    await a.keys("Enter", "Control+v");
+    ben.network.online = true;
+    await meet(a, b);
+    assert.match(await a.shown(), /Alpha.*Bravo/, "they have vanished");
+  },
+);

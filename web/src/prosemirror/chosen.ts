@@ -4,14 +4,13 @@
 import { Builder, opLength, textOf, type Delta } from "../delta.js";
 import type { Lines } from "../lines.js";
 import { followRange, type Move } from "../moves.js";
-import { deletedBy } from "./pasted-comments.js";
 
 export type Stretch = [from: number, to: number];
 
 /** The characters that a writer has selected. */
 export interface Chosen {
   stretches: Stretch[];
-  /** What has been deleted since, which an undo may bring back: as if it was deleted forwards, and as if backwards. */
+  /** Those deleted since, which an undo may bring back: as if it was deleted forwards, and as if backwards. */
   gone: string[];
 }
 
@@ -21,7 +20,13 @@ export function followChosen(
   lines: Lines,
   change: { patch: Delta; moves?: Move[] },
 ): Chosen {
-  const deleted = textOf(deletedBy(lines, change.patch));
+  let [at, deleted] = [0, ""];
+  for (const op of change.patch) {
+    const start = at;
+    at += op.retain ?? op.delete ?? 0;
+    for (const [from, to] of op.delete ? chosen : [])
+      if (from < at && start < to) deleted += textOf(lines.slice(Math.max(from, start), Math.min(to, at)));
+  }
   const joined: Stretch[] = [];
   for (const [from, to] of chosen.flatMap((stretch) => followRange(change, ...stretch)).sort(([a], [b]) => a - b)) {
     if (joined.at(-1)?.[1] === from) joined.at(-1)![1] = to;

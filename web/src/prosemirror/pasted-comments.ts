@@ -16,7 +16,7 @@ const lettersOf = (text: Delta) => textOf(text).replace(breaks, "");
 const longestLabel = 200;
 
 /** The text that a patch deletes, all in a row. */
-export function deletedBy(lines: Lines, patch: Delta): Delta {
+function deletedBy(lines: Lines, patch: Delta): Delta {
   let at = 0;
   return patch.flatMap((op) => {
     at += op.retain ?? op.delete ?? 0;
