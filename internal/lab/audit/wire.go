@@ -403,7 +403,9 @@ func (c *channel) message(r *reader, add func(Event)) {
 			return
 		}
 		if c.answer = append(c.answer, r.b...); uint64(len(c.answer)) == total {
-			r = &reader{c.answer[1+macSize:]}
+			if r = (&reader{c.answer[1+macSize:]}); c.answer[0]&1 != 0 {
+				r.fixed() // the ledger's hash
+			}
 			if index, snapshot := r.uint(), r.bytes().b; len(snapshot) > 0 {
 				add(Event{What: "snapshot", Doc: c.doc, N: index})
 				if at := c.locate(snapshot); at.start > 0 {
