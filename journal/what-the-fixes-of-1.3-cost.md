@@ -21,5 +21,21 @@ get about two thirds of the deliveries. The books are `stetlab book --scale 0.1 
 
 A key's way through a cluster shows no change. By the medians, replaying takes 7% longer for the easy book and 16% for the hard one. The books are 0.8% and 1.3% larger at their peaks.
 
-Not timed: SQLite under Node on a quiet machine, and what came after 36dbd817. That is the clients' scan for links that run a script, the owner's check of a link's book,
-the servers' pings of owners, and Pebble's smaller manifests. Each bug's page has its other costs.
+## With the later fixes
+
+Ranked moves, the notes of rival formats, whole updates of pages and the store's long records came after that. So 52faf358 and a997ddc4 were run in the same way, with the seed 5822.
+
+| | 1.2 | with the fixes |
+| --- | --- | --- |
+| edits lost, wrong or doubled, of 299,695 a run | 0 | 0 |
+| a key reaches a co-editor: the worst p99 among one generator's seconds 10 to 15, ms | 373\*, 118\*, 38.9 | 377\*, 43.5, 60.9 |
+| the longest stall, ms | 443\*, 153\*, 57 | 447\*, 283, 247 |
+| the easy book's replay, s | 25.1\*, 24.9\*, 18.6 | 28.5\*, 20.8, 22.3 |
+| its stored bytes: most, last | 49,480; 24,331 | 49,866; 24,333 |
+| the hard book's replay, s | 19.9\*, 18.4\*, 16.5 | 27.0\*, 20.3, 20.0 |
+| its stored bytes: most, last | 87,041; 27,270 | 89,956; 27,299 |
+
+Half of these runs met a busy host, and 1.2's one valid run had the quietest. Against that run, replaying takes 12 to 20% longer for the easy book, and 22% for the hard one.
+Both valid runs with the fixes had a stall of a quarter of a second, which that run had not. Its cause is not known. The books are 0.8% and 3.3% larger at their peaks.
+
+Not timed: a key in a browser, and SQLite under Node on a quiet machine. Each bug's page has its other costs.
