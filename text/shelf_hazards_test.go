@@ -10,6 +10,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/compress"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 func TestLongCommentsOverAllBlocksAreStoredOnce(t *testing.T) {
@@ -152,5 +153,21 @@ func TestLooseCutsLeaveNothingBehind(t *testing.T) {
 	}
 	if tight, loose := sizes[0], sizes[1]; loose[0] <= tight[0] || loose[1] > tight[1]*101/100 {
 		t.Errorf("with tight cuts it takes %v bytes, and with loose ones %v", tight, loose)
+	}
+}
+
+func TestADeletedLinksAddressGoesThoughAPinHasSeenIt(t *testing.T) {
+	knownbug.Open(t, "X21", "the address is still stored")
+	b := newShelvedBook(t, 26_000, smallEffort)
+	b.wrote(b.Mark(shelfAuthor, 9000, 5, delta.Attribute{Type: "link", Value: `"secret"`}))
+	b.takeCut()
+	pin := b.Cut()
+	b.wrote(b.Delete(shelfAuthor, 8990, 30))
+	for range Grace + 2 {
+		b.wrote(b.Insert(shelfAuthor, 20_000, "x"))
+		b.takeCut(slices.Compact([]uint32{pin, b.Cut()})...)
+	}
+	if sure(Mentions(b.Snapshot(), "secret")) {
+		t.Error("the address is still stored")
 	}
 }

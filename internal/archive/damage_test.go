@@ -9,6 +9,7 @@ import (
 
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -120,5 +121,32 @@ func TestTheCopyOfALostManifestRestoresAndNamesItsManuscripts(t *testing.T) {
 	r.ok(err)
 	if r.ok(snapshot.eachPart(t.Context(), func(*part) error { return nil })); !slices.Equal(named, []string{"novel"}) {
 		t.Errorf("it names %q", named)
+	}
+}
+
+func TestABookThatOnlyALostManifestHadIsNamed(t *testing.T) {
+	knownbug.Open(t, "OT14", "the novel is not among")
+	r := newRig(t)
+	r.fill(20)
+	r.ok(r.pass())
+	s := r.shippers[store.PartitionOf("novel", rigPartitions)]
+	s.manifest = s.mirror.published
+	r.ok(s.copyManifest())
+	r.append(store.Log{Kind: store.Manuscript, Name: "novel"}, []byte("a file"))
+	r.ok(r.tidy())
+	r.ok(r.objects.Delete(t.Context(), s.mirror.manifestName(s.mirror.pass-1)))
+	if _, err := r.archived(); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("without its manifest, the archive says %v", err)
+	}
+
+	var named []string
+	snapshot, err := OpenDamaged(t.Context(), r.objects, nil, func(d Damage) {
+		if named = append(named, d.Affected...); d.AsOf.IsZero() {
+			t.Fatalf("the copy is not used: %+v", d)
+		}
+	})
+	r.ok(err)
+	if r.ok(snapshot.eachPart(t.Context(), func(*part) error { return nil })); !slices.Contains(named, "novel") {
+		t.Errorf("the novel is not among %q", named)
 	}
 }

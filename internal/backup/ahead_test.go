@@ -13,6 +13,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
@@ -224,4 +225,14 @@ func TestAVersionOfReleaseOneIsNoBaseJustBecauseItsTextWasThereBefore(t *testing
 			p.put(status, strings.Replace(file, "Three", "Thirty", 1))
 		})
 	}
+}
+
+func TestASoundFileOfReleaseOneIsMergedAfterARestore(t *testing.T) {
+	knownbug.Open(t, "TV4", "412 Precondition Failed, not 200")
+	p, _ := startNovel(t)
+	file := p.exportAsReleaseOne(0)
+	p.restoreKeepingVersions(p.backUp())
+	p.replace(p.person("ann", auth.Write), "One", "One day")
+	p.put(200, strings.Replace(file, "Three", "Thirty", 1))
+	p.expectNovel("One day is here. Two is here. Thirty is here.")
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/inside"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
@@ -245,4 +246,19 @@ func TestThePinsOfABackupOfFormat3LastUntilTheNextBackup(t *testing.T) {
 	l.names = []string{"idle", "busy", "newer"}
 	l.backUp()
 	l.awaitTidy()
+}
+
+func TestDeletedTextIsErasedDuringARecovery(t *testing.T) {
+	knownbug.Open(t, "KN155", "all still have their deleted text")
+	l := newQuickLibrary(t)
+	l.write("A first draft.", l.names...)
+	b := l.backUp()
+	l.Stop()
+	l.store = new(store.Memory)
+	restore(t, b, l.store, 2)
+	l.start()
+	l.write("The second one.", l.names...)
+	if l.awaitIdle(); l.all(catalog.Erasable) {
+		t.Error("they are at rest, and all still have their deleted text")
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/textdiff"
 )
 
@@ -338,5 +339,15 @@ func TestBookmarksAsWordLeavesThem(t *testing.T) {
 	body = regexp.MustCompile(`\b[A-G]\b`).ReplaceAllString(body, `<w:r><w:t>$0</w:t></w:r>`)
 	if got := must(Word.Parse(leastWordFile(body))).Labels; !slices.Equal(got, []string{"1", "1", "2 3", "5", "", "6", "7"}) {
 		t.Errorf("the labels are %q", got)
+	}
+}
+
+func TestNoImportIsRefusedWithoutAConflict(t *testing.T) {
+	knownbug.Open(t, "KN129", "was refused needlessly")
+	for seed := range uint64(1000) {
+		r := randomRound(seed)
+		if slices.Contains(must(r.play(Markdown, r.file(Markdown, false), false)), "refused needlessly") {
+			t.Fatalf("this was refused needlessly: %v", r)
+		}
 	}
 }

@@ -114,9 +114,8 @@ func TestAReaderWhoTypesAndMayThenOnlyCommentIsNotJammed(t *testing.T) {
 	}
 }
 
-func TestAPasteThatDoesNotFitHoldsUpNoLaterWord(t *testing.T) {
-	slow.Test(t)
-	knownbug.Open(t, "X16", "the later word waits")
+// pasteTooMuch has Ann paste more than fits, type a word, and send all that the service takes.
+func pasteTooMuch(t *testing.T) *scene {
 	s := sceneWith(t, "One.")
 	_, err := s.ann.Insert(4, strings.Repeat("\n"+strings.Repeat("a", 1023), (manuscriptlog.LateWeight+4<<20)/1024))
 	s.ok(err)
@@ -127,8 +126,41 @@ func TestAPasteThatDoesNotFitHoldsUpNoLaterWord(t *testing.T) {
 		before = s.ann.Status().Unsaved
 		s.ok(s.sync(s.ann))
 	}
-	ben := s.open(3, nil)
-	if s.ok(s.sync(ben)); !strings.HasPrefix(ben.Doc().Text(), "Two. ") {
+	return s
+}
+
+func (s *scene) catchUpBob() {
+	s.comeBack(s.bob)
+	for round := 0; !s.bob.Status().Settled; round++ {
+		if s.ok(s.sync(s.bob)); round == 1000 {
+			s.Fatalf("Bob does not catch up: %+v", s.bob.Status())
+		}
+		s.up, s.down = nil, nil
+	}
+}
+
+func TestALaptopWhoseEditWaitsForRoomGoesOnReading(t *testing.T) {
+	slow.Test(t)
+	knownbug.Open(t, "QA4", "Ann no longer follows")
+	s := pasteTooMuch(t)
+	for cuts, word := range []string{"O", "n", "e", "."} {
+		s.catchUpBob()
+		_, err := s.bob.Delete(0, 1)
+		s.ok(err)
+		s.catchUpBob()
+		s.comeBack(s.ann)
+		if s.ok(s.sync(s.ann)); strings.HasPrefix(s.ann.Doc().Text(), "Two. "+word) {
+			t.Fatalf("after %d cuts, Ann no longer follows: %+v", cuts, s.ann.Status())
+		}
+		s.ok(s.service.Cut())
+	}
+}
+
+func TestAPasteThatDoesNotFitHoldsUpNoLaterWord(t *testing.T) {
+	slow.Test(t)
+	knownbug.Open(t, "X16", "the later word waits")
+	s := pasteTooMuch(t)
+	if s.catchUpBob(); !strings.HasPrefix(s.bob.Doc().Text(), "Two. ") {
 		t.Errorf("the later word waits, with %+v", s.ann.Status())
 	}
 }

@@ -15,6 +15,7 @@ import { Codec } from "../src/prosemirror/codec.js";
 import { TreeReader } from "../src/prosemirror/read.js";
 import { importYjs } from "../src/yjs/index.js";
 import { newDir, seeded, Server } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { Generator, seeds } from "./random.js";
 import { fullSchema } from "./schemas.js";
 
@@ -370,3 +371,34 @@ test("Quill's indents and descriptions are kept or listed, and so is a caption w
   const { lost } = await importYjs(captioned.getXmlFragment("x"), { ...into("captioned"), schema });
   assert.match(lost.join(), /caption/);
 });
+
+knownBug("TW2", "bold(", "strong stays so with no schema given, though the editor's has bold too", async () => {
+  const schema = new Schema({ nodes: basic.spec.nodes, marks: basic.spec.marks.append({ bold: {} }) });
+  await expectGuessed("strong guessed", schema.node("paragraph", null, schema.text("Tea", [schema.mark("strong")])));
+});
+
+knownBug(
+  "TW3",
+  "shows doc(paragraph)",
+  "an image in a schema's own text block shows with no schema given",
+  async () => {
+    const schema = new Schema({ nodes: basic.spec.nodes.append({ banner: { group: "block", content: "inline*" } }) });
+    const image = schema.node("image", { src: "https://example.org/a.png" });
+    await expectGuessed("banner guessed", schema.node("banner", null, image));
+  },
+);
+
+knownBug("UD2", 'paragraph("guilty")', "struck words with no hash stay struck with no schema given", async () => {
+  const [plain, overlapping] = [undefined, ""].map(
+    (excludes) => new Schema({ nodes: basic.spec.nodes, marks: { deletion: { attrs: { author: {} }, excludes } } }),
+  );
+  const struck = plain.text("guilty", [plain.mark("deletion", { author: "ann" })]);
+  await expectGuessed("struck guessed", plain.node("paragraph", null, struck), overlapping);
+});
+
+async function expectGuessed(name: string, block: Node, schema = block.type.schema) {
+  const doc = block.type.schema.node("doc", null, block);
+  await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into(name));
+  const shown = String(await shownWith(schema, name));
+  assert.equal(shown, String(doc), `it shows ${shown}`);
+}
