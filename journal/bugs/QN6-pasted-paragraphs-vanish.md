@@ -4,10 +4,12 @@
 
 **How it showed.** As [QN3](QN3-a-pasted-paragraph-vanished.md), but for a cut of two whole paragraphs. Release 1.2 has it too.
 
-**Cause.** From reading: such a cut takes the first marker too, so the move is one character larger than the co-editor's deletion, which then holds.
+**Cause.** Such a cut takes the first marker too, so the move is one character larger than the co-editor's deletion, which then holds.
 
-**Fix.** None yet. It was found too late to try one.
+**Fix.** The paste's claim does not count that marker.
 
-**Cost.** None.
+**Cost.** None is known.
 
-**Test.** `web/test/whole-paragraphs.test.ts`, marked as expected to fail.
+**Still open.** Undoing such a cut removes the marker that it left, and so joins a co-editor's words on that line to the paragraph above. That was not tried.
+
+**Test.** `web/test/whole-paragraphs.test.ts`. The open part is marked as expected to fail.

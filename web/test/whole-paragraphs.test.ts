@@ -48,19 +48,26 @@ test("a paragraph that is pasted outlives a co-editor's deletion of its words", 
   assert.equal(await a.shown(), "Alpha.//End./Bravo.");
 });
 
-knownBug(
-  "QN6",
-  "they have vanished",
-  "two pasted paragraphs outlive a co-editor's deletion of their words",
-  async () => {
-    const [a, b] = await desksWith(`<p>Top.</p>${book}`);
-    ben.network.online = false;
-    await b.select("Alpha", "Bravo.").then(() => b.keys("Backspace"));
-    await a.select("Alpha", "Bravo.").then(() => a.keys("Control+x"));
-    await a.after("End.");
-    await a.keys("Enter", "Control+v");
-    ben.network.online = true;
-    await meet(a, b);
-    assert.match(await a.shown(), /Alpha.*Bravo/, "they have vanished");
-  },
-);
+test("two pasted paragraphs outlive a co-editor's deletion of their words", async () => {
+  const [a, b] = await desksWith(`<p>Top.</p>${book}`);
+  ben.network.online = false;
+  await b.select("Alpha", "Bravo.").then(() => b.keys("Backspace"));
+  await a.select("Alpha", "Bravo.").then(() => a.keys("Control+x"));
+  await a.after("End.");
+  await a.keys("Enter", "Control+v");
+  ben.network.online = true;
+  await meet(a, b);
+  assert.match(await a.shown(), /Alpha.*Bravo/, "they have vanished");
+});
+
+knownBug("QN6", "they are joined", "undoing a cut leaves a co-editor's words on the emptied line", async () => {
+  const [a, b] = await desksWith(`<p>Top.</p>${book}`);
+  await a.select("Alpha", "Bravo.").then(() => a.keys("Control+x"));
+  await meet(a, b);
+  await b.after("Top.");
+  await b.keys("ArrowRight", "X");
+  await a.reads("Top./X/End.");
+  await a.page.evaluate(() => doc.undo());
+  await meet(a, b);
+  assert.doesNotMatch(await a.shown(), /Top.X/, "they are joined");
+});
