@@ -6,8 +6,11 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/store"
 )
 
 func TestAParagraphOfARepeatedImportIsThereInOneForm(t *testing.T) {
@@ -48,4 +51,21 @@ func TestACommenterGoesOnThroughoutARecovery(t *testing.T) {
 		}
 		return status.Unsaved == 0
 	})
+}
+
+func TestTakeoversLeaveNothingInTheLedger(t *testing.T) {
+	knownbug.Open(t, "KN109", "twenty more takeovers have added")
+	s, disk := startNovelSite(t), new(store.Memory)
+	s.serveFrom(disk)
+	ann := s.join("ann")
+	check(t, ann.Insert(0, sevenParagraphs))
+	ann.sync()
+	var bytes [2]int
+	for i := range bytes {
+		s.outliveTerms(disk, ann)
+		bytes[i] = len(apitest.Must(s.Servers[0].Call(s.Ctx, "novel", link.Stat, 0)).Ledger.Encode())
+	}
+	if added := bytes[1] - bytes[0]; added > 60 { // its numbers may get longer
+		t.Errorf("twenty more takeovers have added %d bytes to %d", added, bytes[0])
+	}
 }

@@ -185,3 +185,16 @@ func TestAnAutomaticVersionBringsBackNoHighlightOfADeletedThread(t *testing.T) {
 		t.Error("the highlight is back")
 	}
 }
+
+func TestAWordCommentOnReplacedWordsIsOnNoStrayLetter(t *testing.T) {
+	knownbug.Open(t, "ER15", `it is on "s"`)
+	s := startWith(t, "Two blue owls sat.")
+	file := commentInWord(t, exportAs(s, "docx"), "blue owls", "Fay", "Sure?")
+	write(s, func(m *client.Manuscript) { // as the editor does, which spares the common "s"
+		check(t, m.Delete(5, len("blue owl")), m.Insert(5, "red hen"))
+	})
+	mustImport(t, s, "format=docx", file, "")
+	if under := textUnder(readBook(s), "comment", bookThreads(s)[0].ID); under != "red hens" && under != "" {
+		t.Errorf("it is on %q", under)
+	}
+}

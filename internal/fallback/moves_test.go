@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/text"
 )
@@ -180,5 +181,20 @@ func TestMovesLoseNoWord(t *testing.T) {
 			judge(others, exact)
 		}
 		t.Logf("%s: of %d that an offline change follows, %d have the exact words, and %d the exact text", name, n, sameWords, exactly)
+	}
+}
+
+func TestAnOfflineChangeAfterMergedMovesGivesTheExactText(t *testing.T) {
+	knownbug.Open(t, "KN136", "is not the exact")
+	for seed := range 1000 {
+		for name, how := range methods {
+			w := &typist{Rand: rand.New(rand.NewPCG(uint64(seed), 3))}
+			base := newDraft(t, w.words(60))
+			mine, merged, offline := base.copyFor(2).revise(w, 1+seed%3, bold), base.copyFor(2), base.copyFor(3).revise(w, 0, bold)
+			merged.bringIn(how, base, mine)
+			if got, exact := base.copyFor(0, merged.edits, offline.edits), base.copyFor(0, mine.edits, offline.edits); got.Text() != exact.Text() {
+				t.Fatalf("%s, seed %d: %q is not the exact %q", name, seed, got.Text(), exact.Text())
+			}
+		}
 	}
 }
