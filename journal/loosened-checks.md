@@ -24,7 +24,7 @@ Somebody who made none of these changes read each against the check before it. T
 | cafe0393 | no race detector in `e2e` and `chaos` | **Still weaker** for the Go laptops in those tests' own process. It never saw into the nodes. |
 | f6736bf1 | zones and repair skip short runs | Zones: as strict, since they run in one thread, and in `make test`. Repair: under the race detector again. |
 | be65d0de | the archive's 5 s | **Still weaker.** At 500 ms a request it was [7.3 s behind](archive.md), and nobody has traced that. The promise was narrowed in place of a fix. |
-| adeacabf, ecb2d248 | bugs became limits | Strict again. All thirteen are known issues with marked tests. |
+| adeacabf, ecb2d248 | bugs became limits | Strict again. XA5 is fixed, and the other twelve are known issues with marked tests. |
 | 089efa9f, d15248db | eight can undo | The judges follow the format, which stored logs need. `TestNineWritersCanUndoOneDeletion` checks what they had hidden, without them. |
 | 3118de45 | early cuts close superseded Hides | As strict. Nobody can undo those, and readings must still match. |
 | 2972b70e | a lost second book | Strict again, as WC5's marked test. |
