@@ -19,8 +19,10 @@ func (w *Writer) tablesBefore(s step) []*blocks.StoredTable {
 			return slices.ContainsFunc(w.doc.Range(s.at, s.n), endsCell)
 		})
 	}
+	// A short passage is sooner read than all the text's kinds of marks.
+	isLong := func(a action) bool { return count(a.ids) > 256 }
 	if len(s) == 1 && len(s[0].text) > 0 && !strings.Contains(s[0].text.Text(), blocks.Marker) || // a key
-		!w.doc.MayHaveMark("end") || !slices.ContainsFunc(s, reshapes) {
+		slices.ContainsFunc(s, isLong) && !w.doc.MayHaveMark("end") || !slices.ContainsFunc(s, reshapes) {
 		return nil
 	}
 	tables := blocks.StoredTables(w.doc.Delta())

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tests.** `TestARestoreSetsALongMarkOnceHoweverManyShortOnesAreUnderIt` and `TestAHeavilyMarkedParagraphOfOneRepeatedWordIsRestored`.
+
+**It came back for a while,** as a 503. The mending of tables asked at each edit whether the text has a cell, by a pass over all its different marks. That took 105 of 140 s.
+A profile of the small test had blamed the mends of a returning laptop, and sparing those changed nothing. A short edit now reads only its own characters.

@@ -143,6 +143,7 @@ test("the same correction by two writers is pointed out to the later", async () 
   ben.network.online = false;
   for (const page of [a, b]) await replace(page, "cat", "dog");
   await a.evaluate(() => doc.saved());
+  await a.close(); // or her cursor would be in his selection
   ben.network.online = true;
   await b.getByRole("button", { name: "See what changed" }).click();
   await shows(b, ".stray", /changed the same words/);
