@@ -4,32 +4,50 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
 )
 
-// These are the rules by which the service judges the edits of a token that may only comment. They go by the subject that a
-// signature claims, and verify none. A false claim gains nothing, since readers do verify.
+// These are the rules by which the service judges the edits of a token that may only comment. They go by the subject and the desks
+// that a note claims, and verify no signature. A false claim gains nothing, since readers do verify.
 
-// isOthers reports whether the note has a signature that is not a subject's.
-func (n *note) isOthers(isSubject func(string) bool) bool {
-	if n.Signature == "" {
+// A Sender is who makes an edit.
+type Sender struct {
+	Subject, Name string // as their token says
+	Desk          string // see Person.Desks
+}
+
+// DeskOf returns the desk of a laptop, given its id in one manuscript.
+func DeskOf(laptop uint64) string { return strconv.FormatUint(laptop, 36) }
+
+func (s Sender) isGuest() bool { return strings.HasPrefix(s.Subject, guestOf) }
+
+func (s Sender) hasWritten(n *note) bool { return slices.Contains(strings.Fields(n.Desks), s.Desk) }
+
+// isOthers reports whether the note has a signature that is not the sender's. Guests share subjects, and a guest's changes with
+// their link, so a guest's note that names no desk may be any guest's.
+func (n *note) isOthers(s Sender) bool {
+	if n.Signature == "" || s.hasWritten(n) {
 		return false
 	}
+	subject, ok := n.claimedSubject()
+	if s.isGuest() {
+		return n.Desks != "" || !strings.HasPrefix(subject, guestOf)
+	}
+	return !ok || subject != s.Subject
+}
+
+func (n *note) claimedSubject() (_ string, ok bool) {
 	var certificate struct{ Sub string }
 	_, rest, _ := strings.Cut(n.Signature, ".")
 	encoded, _, _ := strings.Cut(rest, ".")
 	claims, err := base64.RawURLEncoding.DecodeString(encoded)
-	return err != nil || json.Unmarshal(claims, &certificate) != nil || !isSubject(certificate.Sub)
-}
-
-// SpeaksFor returns whose signatures a subject's laptop may hold. A guest's may have been certified under any sharer's link.
-func SpeaksFor(subject string) func(string) bool {
-	return func(other string) bool {
-		return other == subject || strings.HasPrefix(subject, guestOf) && strings.HasPrefix(other, guestOf)
-	}
+	ok = err == nil && json.Unmarshal(claims, &certificate) == nil
+	return certificate.Sub, ok
 }
 
 // skim is Read, but of a line with the usual form it takes only the thread. That is many times faster.
@@ -54,7 +72,7 @@ var (
 )
 
 // Admit says why a commenter may not make a patch to some comments, which deletes nothing. It may add any text between the notes.
-func Admit(comments, subject string, patch delta.Delta) error {
+func Admit(comments string, from Sender, patch delta.Delta) error {
 	n := skim(comments)
 	if n.touchesNote(patch) {
 		return errSpoils
@@ -72,7 +90,7 @@ func Admit(comments, subject string, patch delta.Delta) error {
 			continue
 		}
 		switch line = parse("", line.written); {
-		case line.isOthers(SpeaksFor(subject)):
+		case line.isOthers(from):
 			return errReplays
 		case startsLater[line.Thread]:
 			return errPrecedes
@@ -107,14 +125,17 @@ func (n *Notes) touchesNote(patch delta.Delta) bool {
 const guestOf = "guest of "
 
 // StartedByOthers returns those of some threads whose highlights a commenter may not change. A laptop cannot sign until
-// its key is certified, so an unsigned thread goes by its name, which a guest may have changed since.
-func StartedByOthers(comments string, among map[string]bool, subject, name string) map[string]bool {
+// its key is certified, so an unsigned thread goes by its desk or its name, which a guest may have changed since.
+func StartedByOthers(comments string, among map[string]bool, from Sender) map[string]bool {
 	others := map[string]bool{}
 	for _, line := range skim(comments).filter(func(line *note) bool { return among[line.Thread] }) {
 		line = parse("", line.written)
 		if line.Text != "" && (line.Quote != "" || line.ID == line.Thread) { // a reply may outlast its thread
-			hasOwnName := line.By == name || strings.HasPrefix(subject, guestOf) && strings.Contains(line.By, guestOf)
-			others[line.Thread] = others[line.Thread] || line.isOthers(SpeaksFor(subject)) || line.Signature == "" && !hasOwnName
+			hasOwnName := line.By == from.Name
+			if from.isGuest() {
+				hasOwnName = line.Desks == "" && (hasOwnName || strings.Contains(line.By, guestOf))
+			}
+			others[line.Thread] = others[line.Thread] || line.isOthers(from) || line.Signature == "" && !hasOwnName && !from.hasWritten(line)
 		}
 	}
 	return others
@@ -123,11 +144,16 @@ func StartedByOthers(comments string, among map[string]bool, subject, name strin
 // Text returns what was last read.
 func (n *Notes) Text() string { return n.text }
 
-// Disown returns some lines as a commenter may add them: without the signatures of other subjects.
-func Disown(lines string, isSubject func(string) bool) string {
+// Disown returns some lines as a commenter may add them: without the signatures of others. A ledger may have only the start of
+// the sender's subject, so isSubject tells.
+func Disown(lines string, from Sender, isSubject func(string) bool) string {
 	var out strings.Builder
 	for written := range linesOf(lines) {
-		if line := parse("", written); line.Thread != "" && line.isOthers(isSubject) {
+		line := parse("", written)
+		if subject, ok := line.claimedSubject(); ok && isSubject(subject) {
+			from.Subject = subject
+		}
+		if line.Thread != "" && line.isOthers(from) {
 			line.Signature = ""
 			written = line.line()
 		}

@@ -15,7 +15,7 @@ func TestJudgingAnEditParsesOnlyTheLinesThatItConcerns(t *testing.T) {
 		all.WriteString(Action{Thread: fmt.Sprint(i), Quote: "It", Text: "Hm."}.Unsigned("ann"))
 	}
 	allocations := testing.AllocsPerRun(1, func() {
-		if !StartedByOthers(all.String(), map[string]bool{"7": true}, "cy", "cy")["7"] || Admit(all.String(), "cy", delta.Delta{{Insert: "x"}}) != nil {
+		if !StartedByOthers(all.String(), map[string]bool{"7": true}, Sender{Subject: "cy", Name: "cy"})["7"] || Admit(all.String(), Sender{Subject: "cy"}, delta.Delta{{Insert: "x"}}) != nil {
 			t.Error("a verdict is wrong")
 		}
 	})
@@ -26,7 +26,7 @@ func TestJudgingAnEditParsesOnlyTheLinesThatItConcerns(t *testing.T) {
 
 func TestAReplyThatOutlastsItsThreadDoesNotOwnTheHighlight(t *testing.T) {
 	comments := Action{Thread: "gone", Remark: "r", Text: "Because."}.Unsigned("ann") + Action{Thread: "hers", Remark: "hers", Text: "Why?"}.Unsigned("ann")
-	if others := StartedByOthers(comments, map[string]bool{"gone": true, "hers": true}, "cy", "cy"); others["gone"] || !others["hers"] {
+	if others := StartedByOthers(comments, map[string]bool{"gone": true, "hers": true}, Sender{Subject: "cy", Name: "cy"}); others["gone"] || !others["hers"] {
 		t.Errorf("others have started %v", others)
 	}
 }

@@ -82,6 +82,10 @@ type Person struct {
 	Name   string
 	Writes bool // their token may write to the comments, and not only add to them
 
+	// Desks says where they write, and is signed with each note, since an owner knows who sends an edit only by its token and its
+	// laptop. It is their laptop's desks in the comments and in the book, with a space between, or a digest of their token.
+	Desks string
+
 	// Sign returns their signature, or "" if they have no key. A remark is better unverified than lost.
 	Sign func(message string) string
 }
@@ -160,6 +164,7 @@ func (n *Notes) thread(id string) (_ Thread, exists bool) {
 
 // sign returns a note's line, with a new signature.
 func (n *Notes) sign(line *note, by Person) string {
+	line.Desks = cmp.Or(line.Desks, by.Desks)
 	line.Signature = by.Sign(parse(n.Name, line.line()).message)
 	return line.line()
 }

@@ -22,6 +22,7 @@ type note struct {
 	Edited    bool    `json:"edited,omitempty"`
 	Reworded  float64 `json:"reworded,omitempty"`  // when, so that the later of two wordings counts
 	Saw       string  `json:"saw,omitempty"`       // of a resolving: the remarks that it settles
+	Desks     string  `json:"desks,omitempty"`     // see Person.Desks; none before release 1.3
 	Signature string  `json:"signature,omitempty"` // an imported note has none
 	Book      string  `json:"book,omitempty"`      // see book.go
 
@@ -78,6 +79,9 @@ func parse(name, written string) *note {
 	}, ",")
 	if fields["reworded"] != nil {
 		n.message += "," + take("reworded", &n.Reworded)
+	}
+	if fields["desks"] != nil {
+		n.message += "," + take("desks", &n.Desks)
 	}
 	n.message += "]"
 	take("saw", &n.Saw)

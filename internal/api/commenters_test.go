@@ -153,7 +153,7 @@ func TestACommenterMovesNoImportedHighlight(t *testing.T) {
 	d.expect("[{4 6}] (unverified) cy: Ah. [] (unverified) Dee: Hm. " + undisturbed)
 }
 
-func TestAGuestBringsBackNoOtherGuestsRemark(t *testing.T) {
+func TestAGuestBringsBackNoOtherGuestsRemarkOfRelease12(t *testing.T) {
 	knownbug.Open(t, "GR9", "the signed line is back")
 	d := startDebate(t)
 	line := newSpeaker(d.Site, shareLink(d.Site, d.ann, "novel", "comment").Token).note("his", "yes", "Yes.", "")

@@ -168,5 +168,5 @@ func (a importHost) Vouch(r *importer.Request) threads.Vouch {
 }
 
 func (a importHost) Person(r *importer.Request) threads.Person {
-	return threads.Person{Name: r.Claims.DisplayName(), Writes: r.MayUseThreads(auth.Write), Sign: a.access.secret.KeyFor(r.Token, r.Claims).Sign}
+	return threads.Person{Name: r.Claims.DisplayName(), Writes: r.MayUseThreads(auth.Write), Desks: r.Desk(), Sign: a.access.secret.KeyFor(r.Token, r.Claims).Sign}
 }

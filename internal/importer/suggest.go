@@ -50,7 +50,8 @@ func (a *attempt) spareHighlights(ctx context.Context, patch delta.Delta) (delta
 		return patch, nil
 	}
 	notes, err := a.ReadNotes(ctx, r)
-	others := threads.StartedByOthers(notes.Text(), document.CommentsIn(patch), r.Claims.Subject, r.Claims.DisplayName())
+	from := threads.Sender{Subject: r.Claims.Subject, Name: r.Claims.DisplayName(), Desk: r.Desk()}
+	others := threads.StartedByOthers(notes.Text(), document.CommentsIn(patch), from)
 	if !r.MayUseThreads(auth.Read) {
 		others = document.CommentsIn(patch)
 	}

@@ -2,6 +2,8 @@ package importer
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 	"time"
 
@@ -24,6 +26,15 @@ func (r *Request) MayUseThreads(level auth.Level) bool {
 }
 
 func (r *Request) threads() string { return r.Name + auth.CommentsSuffix }
+
+// Desk tells a guest who has no laptop from other guests; see threads.Person. Anybody else is known by their subject.
+func (r *Request) Desk() string {
+	if !r.Claims.IsGuest() {
+		return ""
+	}
+	sum := sha256.Sum256([]byte(r.Token))
+	return hex.EncodeToString(sum[:8])
+}
 
 // ReadNotes returns the comments of the request's manuscript, which are empty if the token may not read them.
 func (im *Importer) ReadNotes(ctx context.Context, r *Request) (*threads.Notes, error) {

@@ -23,12 +23,11 @@ var underReview = new(protocol.Refusal)
 type Review struct {
 	OfNotes bool // it adds to the comments; otherwise it changes highlights in their book
 
-	from    *Session
-	subject string
-	person  string
-	laptop  uint64
-	entry   manuscriptlog.Entry
-	first   uint64 // the number of its first edit in the laptop's stream
+	from   *Session
+	sender threads.Sender
+	laptop uint64
+	entry  manuscriptlog.Entry
+	first  uint64 // the number of its first edit in the laptop's stream
 
 	others  []*Review // of highlights, which share its reading
 	begunAt uint64    // the index up to which the log was saved
@@ -52,7 +51,8 @@ func (o *Owner) review(s *Session, m *manuscriptlog.Member, e *manuscriptlog.Ent
 	if r := s.review; r != nil && r.first == m.Count+1 && r.begunAt >= o.reviews.lastAt {
 		return r.refusal
 	}
-	s.review = &Review{OfNotes: s.AddsOnly, from: s, subject: s.Subject, person: s.Person, laptop: s.id, entry: *e, first: m.Count + 1}
+	sender := threads.Sender{Subject: s.Subject, Name: s.Person, Desk: threads.DeskOf(s.id)}
+	s.review = &Review{OfNotes: s.AddsOnly, from: s, sender: sender, laptop: s.id, entry: *e, first: m.Count + 1}
 	o.push = protocol.Push{} // the review keeps its edits
 	o.reviews.waiting = append(o.reviews.waiting, s.review)
 	return underReview
@@ -110,7 +110,7 @@ func (r *Review) judgeHighlights(notes string) {
 	for _, e := range r.entry.Edits {
 		named[e.Key.Name] = true
 	}
-	others := threads.StartedByOthers(notes, named, r.subject, r.person)
+	others := threads.StartedByOthers(notes, named, r.sender)
 	if i := slices.IndexFunc(r.entry.Edits, func(e text.Edit) bool { return isHighlight(e) && others[e.Key.Name] }); i >= 0 {
 		r.forbid(i, "a commenter may not change the highlight of somebody else's thread")
 	}
@@ -128,7 +128,7 @@ func (r *Review) judgeNotes(notes string, doc *text.Doc) {
 		return nil
 	})
 	if err == nil {
-		err = threads.Admit(notes, r.subject, patch)
+		err = threads.Admit(notes, r.sender, patch)
 	}
 	if err != nil {
 		r.forbid(0, err.Error())

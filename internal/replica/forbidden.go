@@ -44,9 +44,9 @@ func (m *Manuscript) withoutVetoed(doc delta.Delta) delta.Delta {
 // disowned takes other people's signatures off the remarks in some passages. Their words are kept, and read as unverified.
 func (m *Manuscript) disowned(passages []delta.Delta, next *manuscriptlog.Ledger) []delta.Delta {
 	own := m.member(next)
-	isOwn := func(subject string) bool { return own.IsOf(subject) || threads.SpeaksFor(own.Subject())(subject) }
+	from := threads.Sender{Subject: own.Subject(), Desk: threads.DeskOf(m.id)}
 	for i, passage := range passages {
-		if lines := threads.Disown(passage.Text(), isOwn); lines != passage.Text() {
+		if lines := threads.Disown(passage.Text(), from, own.IsOf); lines != passage.Text() {
 			passages[i] = delta.Delta{{Insert: lines}}
 		}
 	}

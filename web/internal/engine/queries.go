@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strings"
 	"time"
 
 	"github.com/stetsync/stet/text"
@@ -61,9 +62,9 @@ func (s *session) answerTo(q query) (any, error) {
 	doc, ledger := s.laptop.Doc(), s.laptop.Ledger()
 	switch {
 	case q.Book:
-		return map[string]uint64{"present": ledger.Book(), "final": ledger.FinalBook()}, nil
+		return map[string]any{"present": ledger.Book(), "final": ledger.FinalBook(), "desk": threads.DeskOf(s.laptop.ID())}, nil
 	case q.Threads != nil:
-		s.comments.notes.ID = ledger.Book()
+		s.comments.notes.ID, s.comments.desk = ledger.Book(), threads.DeskOf(s.laptop.ID())
 		return s.comments.answer(s.name, doc, q.Threads)
 	case q.AnchorFor != nil:
 		return s.laptop.AnchorFor(q.AnchorFor.ID, q.AnchorFor.Text), nil
@@ -80,7 +81,10 @@ type threadsQuery struct {
 	At     int64 // its time, in Unix milliseconds
 	Name   string
 	Writes bool
-	Book   struct{ Present, Final uint64 }
+	Book   struct {
+		Present, Final uint64
+		Desk           string
+	}
 
 	Signatures map[string]string // by message
 	Checked    []signed          // since the last query
@@ -104,6 +108,7 @@ type threadsAnswer struct {
 // comments is what a session remembers between such queries.
 type comments struct {
 	notes   threads.Notes
+	desk    string
 	keys    string
 	signers map[[2]string]*threads.Signer
 }
@@ -135,7 +140,8 @@ func (c *comments) answer(name string, doc *text.Doc, q *threadsQuery) (answer t
 		answer.Threads, answer.Foreign = c.notes.Threads(nil), c.notes.Foreign(q.Book.Present)
 	} else {
 		q.Action.Time, q.Action.Book = time.UnixMilli(q.At), q.Book.Final
-		answer.Plan, err = c.notes.Plan(*q.Action, threads.Person{Name: q.Name, Writes: q.Writes, Sign: sign})
+		desks := strings.TrimSpace(c.desk + " " + q.Book.Desk)
+		answer.Plan, err = c.notes.Plan(*q.Action, threads.Person{Name: q.Name, Writes: q.Writes, Desks: desks, Sign: sign})
 	}
 	if needs.ToSign != "" || needs.ToCheck != nil {
 		return needs, nil
