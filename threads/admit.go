@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -20,9 +19,6 @@ type Sender struct {
 	Subject, Name string // as their token says
 	Desk          string // see Person.Desks
 }
-
-// DeskOf returns the desk of a laptop, given its id in one manuscript.
-func DeskOf(laptop uint64) string { return strconv.FormatUint(laptop, 36) }
 
 func (s Sender) isGuest() bool { return strings.HasPrefix(s.Subject, guestOf) }
 

@@ -63,10 +63,36 @@ func TestEachGuestOfALinkIsAPersonOfTheirOwn(t *testing.T) {
 			line := strings.TrimPrefix(notes.Text(), before)
 			for _, again := range []string{line, regexp.MustCompile(`"desks":"[^"]*",`).ReplaceAllString(line, "")} {
 				d.Do(204, d.ann, "DELETE", debated+"/"+id, "")
-				d.Eventually("it has gone", func() bool { return notes.Text() == before })
+				d.Eventually("it has gone", func() bool { return !strings.Contains(notes.Text(), `"Yes."`) })
 				d.save(notes, delta.Op{Retain: len(before)}, delta.Op{Insert: again})
 				d.expect(undisturbed + "[] (unverified) " + name + ": Yes. ")
 			}
+		})
+	}
+}
+
+// The laptop has read the lost log, and so goes on under a new key.
+func TestAGuestsThreadsStayTheirOwnAfterARestore(t *testing.T) {
+	for _, returns := range []string{"in the recovery", "late"} {
+		t.Run(returns, func(t *testing.T) {
+			d := startDebate(t)
+			link := shareLink(d.Site, d.ann, "novel", "comment").Token
+			laptop := d.Laptop(client.Options{Token: link})
+			book := d.Synced(laptop, "novel")
+			marias, restore := apitest.Must(book.Threads(d.Ctx)), backUpSite(d.Site)
+			id := apitest.Must(marias.Start(4, "rained", "Sure?"))
+			apitest.Must(0, marias.WaitSaved(d.Ctx))
+			laptop.SetOffline(true)
+			apitest.Must(marias.Reply(id, "Well?"))
+			if restore(); returns == "late" {
+				d.Do(200, d.Admin, "DELETE", "recovery", "")
+			}
+			laptop.SetOffline(false)
+			apitest.Must(0, marias.WaitSaved(d.Ctx))
+			d.Eventually("the highlight is back", func() bool { return strings.Contains(d.Do(200, d.ann, "GET", debated, ""), `"at":4`) })
+			d.save(book, delta.Op{Retain: 10}, delta.Op{Retain: 1, Attributes: delta.Attributes{{Type: threads.MarkType, Name: id, Value: "true"}}})
+			name := auth.Peek(link).Name
+			d.expect(undisturbed + "[{4 7}] " + name + ": Sure? " + name + ": Well? ")
 		})
 	}
 }

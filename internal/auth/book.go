@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -8,7 +9,7 @@ import (
 )
 
 // A Book is the manuscript that a link was made for. Once that is deleted, the link opens no later one of its name.
-// Other tokens, and links from before release 1.3, have the zero Book and go by names alone.
+// Other tokens have the zero Book and go by names alone.
 type Book struct {
 	Name        string `json:"name"`
 	ID          uint64 `json:"id"`          // its ledger's NextBook
@@ -23,9 +24,21 @@ func BookOf(name string, l *manuscriptlog.Ledger) Book {
 	return Book{name, l.NextBook(), l.Incarnation(), l.Birth()}
 }
 
+// anyOldBook is the ID for a link from before release 1.3, which names no book. No ledger has it.
+const anyOldBook = 1 << 40
+
+// bookOfOldLink returns the Book of such a link. It grants one name, and perhaps that one's comments.
+func bookOfOldLink(grants map[string]Level) Book {
+	return Book{Name: slices.Min(slices.Collect(maps.Keys(grants))), ID: anyOldBook, Incarnation: manuscriptlog.UnusedIncarnation}
+}
+
+func (b Book) hasID(id uint64) bool {
+	return b.ID == id || b.ID == anyOldBook && !manuscriptlog.FollowsDeletion(id)
+}
+
 // Is reports whether a ledger is the book's, or is still empty and so may become that.
 func (b Book) Is(l *manuscriptlog.Ledger) bool {
-	return b.ID == l.NextBook() && (b.Birth.Index == 0 || l.Descends(manuscriptlog.Place{Position: b.Birth}) || l.Edited == manuscriptlog.NoCut)
+	return b.hasID(l.NextBook()) && (b.Birth.Index == 0 || l.Descends(manuscriptlog.Place{Position: b.Birth}) || l.Edited == manuscriptlog.NoCut)
 }
 
 // Write appends the book to w.
@@ -48,7 +61,7 @@ func (b Book) IsZero() bool { return b.ID == 0 }
 func withoutOutdatedLinks(tokens []Claims) []Claims {
 	return slices.DeleteFunc(slices.Clone(tokens), func(c Claims) bool {
 		return slices.ContainsFunc(tokens, func(later Claims) bool {
-			return later.Book.Name == c.Book.Name && later.Book.ID != c.Book.ID && later.Book.Incarnation > c.Book.Incarnation
+			return later.Book.Name == c.Book.Name && !c.Book.hasID(later.Book.ID) && later.Book.Incarnation > c.Book.Incarnation
 		})
 	})
 }

@@ -135,6 +135,9 @@ func (s Secret) Verify(token string, now time.Time) (Claims, error) {
 	if j.IssuedAt != nil {
 		c.IssuedAt = j.IssuedAt.Time
 	}
+	if c.IsGuest() && c.Book.IsZero() && len(j.Grants) > 0 {
+		c.Book = bookOfOldLink(j.Grants)
+	}
 	if j.Grants == nil {
 		c.Hook = LeaveToHook(c.Subject)
 	} else if j.Hook != "" {

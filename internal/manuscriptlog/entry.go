@@ -38,6 +38,7 @@ const (
 	Inherit      // a lost log had deleted the manuscript Number times, last by the deletion ID; see Ledger.MayInherit
 
 	eraseText // only in an encoding: an Erase that KeepsDetails
+	eraseBook // only in an encoding: an Erase that EndsLinks
 
 	kinds
 )
@@ -62,6 +63,7 @@ type Entry struct {
 	Loose    bool     // of a Seal: see loose.go
 
 	KeepsDetails bool // of an Erase: it is a discard's, so the title and metadata stay
+	EndsLinks    bool // of an Erase: it is a deletion, by release 1.3 or later; see FollowsDeletion
 
 	Receipts []Receipt // of the imports that the entry makes, or brings back after a restore
 
@@ -136,6 +138,9 @@ func (e *Entry) Read(r *wire.Reader) {
 func (e *Entry) writeHead(w *wire.Writer) {
 	if e.KeepsDetails {
 		w.Byte(byte(eraseText))
+		return
+	} else if e.EndsLinks {
+		w.Byte(byte(eraseBook))
 		return
 	}
 	e.writeKind(w)
@@ -274,9 +279,9 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Number = r.Uint()
 	case Adopt:
 		e.Snapshot = r.Bytes()
-	case eraseText:
+	case eraseText, eraseBook:
 		r.Require(len(e.Receipts) == 0)
-		e.Kind, e.KeepsDetails = Erase, true
+		e.Kind, e.KeepsDetails, e.EndsLinks = Erase, e.Kind == eraseText, e.Kind == eraseBook
 	}
 	return 0
 }

@@ -51,7 +51,7 @@ func (o *Owner) review(s *Session, m *manuscriptlog.Member, e *manuscriptlog.Ent
 	if r := s.review; r != nil && r.first == m.Count+1 && r.begunAt >= o.reviews.lastAt {
 		return r.refusal
 	}
-	sender := threads.Sender{Subject: s.Subject, Name: s.Person, Desk: threads.DeskOf(s.id)}
+	sender := threads.Sender{Subject: s.Subject, Name: s.Person, Desk: s.desk}
 	s.review = &Review{OfNotes: s.AddsOnly, from: s, sender: sender, laptop: s.id, entry: *e, first: m.Count + 1}
 	o.push = protocol.Push{} // the review keeps its edits
 	o.reviews.waiting = append(o.reviews.waiting, s.review)

@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"net/url"
@@ -44,6 +45,12 @@ type Key [16]byte
 func (k Key) ID() uint64 {
 	sum := sha256.Sum256(k[:])
 	return binary.LittleEndian.Uint64(sum[:])
+}
+
+// Desk returns what the laptop's remarks name it by. It comes from the half that a laptop keeps when it takes a new key.
+func (k Key) Desk() string {
+	sum := sha256.Sum256(k[:8])
+	return base64.RawURLEncoding.EncodeToString(sum[:9])
 }
 
 // ReplicaID ties a writer's replica id to its laptop. It has 53 bits, so that JSON can carry it, and is never 0.

@@ -44,7 +44,7 @@ func (m *Manuscript) withoutVetoed(doc delta.Delta) delta.Delta {
 // disowned takes other people's signatures off the remarks in some passages. Their words are kept, and read as unverified.
 func (m *Manuscript) disowned(passages []delta.Delta, next *manuscriptlog.Ledger) []delta.Delta {
 	own := m.member(next)
-	from := threads.Sender{Subject: own.Subject(), Desk: threads.DeskOf(m.id)}
+	from := threads.Sender{Subject: own.Subject(), Desk: m.Desk()}
 	for i, passage := range passages {
 		if lines := threads.Disown(passage.Text(), from, own.IsOf); lines != passage.Text() {
 			passages[i] = delta.Delta{{Insert: lines}}

@@ -110,6 +110,7 @@ const (
 	kindMarkPin
 	kindInherit
 	kindEraseText
+	kindEraseBook
 )
 
 // The kinds of notice that a laptop may give when its edits could not be placed exactly.

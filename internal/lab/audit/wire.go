@@ -155,7 +155,7 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 	case kindAdopt:
 		e.state = r.bytes().b
 		e.Rest = []uint64{uint64(crc32.ChecksumIEEE(e.state))}
-	case kindEraseText:
+	case kindEraseText, kindEraseBook:
 		e.Kind = kindErase
 	case kindFallback, kindErase, kindRevive, kindEndRecovery:
 	default:

@@ -62,9 +62,9 @@ func (s *session) answerTo(q query) (any, error) {
 	doc, ledger := s.laptop.Doc(), s.laptop.Ledger()
 	switch {
 	case q.Book:
-		return map[string]any{"present": ledger.Book(), "final": ledger.FinalBook(), "desk": threads.DeskOf(s.laptop.ID())}, nil
+		return map[string]any{"present": ledger.Book(), "final": ledger.FinalBook(), "desk": s.laptop.Desk()}, nil
 	case q.Threads != nil:
-		s.comments.notes.ID, s.comments.desk = ledger.Book(), threads.DeskOf(s.laptop.ID())
+		s.comments.notes.ID, s.comments.desk = ledger.Book(), s.laptop.Desk()
 		return s.comments.answer(s.name, doc, q.Threads)
 	case q.AnchorFor != nil:
 		return s.laptop.AnchorFor(q.AnchorFor.ID, q.AnchorFor.Text), nil
