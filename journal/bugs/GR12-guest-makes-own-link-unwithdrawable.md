@@ -13,3 +13,7 @@ records which of the sharer's links it came through, and each of those has its o
 Guests keep a limit for the links that they pass on, since they are anonymous. The sharer can withdraw those for them.
 
 **Test.** `TestNobodyKeepsASharerFromWithdrawingALink`.
+
+**An attempt at the rest, undone.** Guests were paced as sharers are, and never refused. That works. But anybody with a public link could then add 86,400 revocations
+a day at each server, and fill the queue in which sharers wait. Records cannot be dropped when their links expire, since certificates outlast those.
+`TestAGuestIsNeverRefusedAWithdrawal` is expected to fail.

@@ -11,6 +11,8 @@ without it, since after a restore it may have their only copy. Readers hide that
 
 **Attacked.** Two more ways worked, and are closed. `retract` took any line as a rewording. And two halves of a line could be put around a remark of one's own, which was then deleted.
 
-**Still open.** The owner cannot tell guests apart; see QK4.
+**Guests** share a subject, so the owner tells them apart by [their desks](../desks.md).
 
-**Tests.** `TestACommenterBringsBackNobodysRemarkAsVerified`. `TestAGuestBringsBackNoOtherGuestsRemark` is expected to fail.
+**Still open.** A guest's note from before 1.3 names no desk, and so may be any guest's.
+
+**Tests.** `TestACommenterBringsBackNobodysRemarkAsVerified`, `TestEachGuestOfALinkIsAPersonOfTheirOwn`. `TestAGuestBringsBackNoOtherGuestsRemarkOfRelease12` is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** The owner compares subjects, and a guest's subject is their sharer's.
 
-**Fix.** A guest's laptop may add any guest's signature. Guests of one sharer could do so already.
+**A first fix** let a guest's laptop add any guest's signature. Any other change of subject still lost it.
 
-**Still open.** Any other change of subject does the same, and guests can bring back each other's remarks. A note that signed its laptop's id might mend both.
+**Fix.** A note [signs where it was written](../desks.md), and that laptop may add it under any token. Unsent notes of 1.2 have only the first fix.
 
-**Test.** `TestAGuestsRemarksStayVerifiedUnderAnotherSharersLink`.
+**Tests.** `TestAGuestsRemarksStayVerifiedUnderAnotherSharersLink`, `TestUnsentRemarksStayVerifiedUnderAnotherSubjectsToken`.
