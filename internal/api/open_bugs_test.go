@@ -103,7 +103,6 @@ func TestACommenterCannotTypeInAChapterThatIsCalledComments(t *testing.T) {
 }
 
 func TestALinkThatNamesNoBookOpensNoLaterOne(t *testing.T) {
-	knownbug.Open(t, "GR11", "200 OK, not 404")
 	s := startWith(t, "A poem.")
 	claims := apitest.Must(s.Secret.Verify(shareLink(s, s.Admin, "book", "read").Token, time.Now()))
 	claims.Book = auth.Book{} // as in release 1.2
@@ -122,7 +121,6 @@ func TestAGuestCanWithdrawEveryLinkThatItHasMade(t *testing.T) {
 }
 
 func TestAGuestsUnsentRemarksStayVerifiedOnceItSignsIn(t *testing.T) {
-	knownbug.Open(t, "QK4", "(unverified)")
 	d := startDebate(t)
 	laptop := d.Laptop(client.Options{Token: shareLink(d.Site, d.ann, "novel", "comment").Token})
 	theirs := apitest.Must(d.Synced(laptop, "novel").Threads(d.Ctx))

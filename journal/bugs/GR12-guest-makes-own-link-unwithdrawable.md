@@ -16,4 +16,4 @@ Guests keep a limit for the links that they pass on, since they are anonymous. T
 
 **An attempt at the rest, undone.** Guests were paced as sharers are, and never refused. That works. But anybody with a public link could then add 86,400 revocations
 a day at each server, and fill the queue in which sharers wait. Records cannot be dropped when their links expire, since certificates outlast those.
-`TestAGuestIsNeverRefusedAWithdrawal` is expected to fail.
+`TestAGuestCanWithdrawEveryLinkThatItHasMade` is expected to fail.

@@ -17,4 +17,4 @@ write remarks about a chapter that is called `comments`. If `handbook` exists, `
 
 **A failed attempt at the rest.** The owner refused a commenter's text if the manuscript had words but no note. The laptop's fallback then never finished saving.
 And by reading, one stray letter in empty comments would shut out every commenter. Nothing stored says what a writer meant, and the documents let comments hold any text.
-`TestACommenterTypesIntoNoChapterThatIsNamedLikeABooksComments` is expected to fail.
+`TestACommenterCannotTypeInAChapterThatIsCalledComments` is expected to fail.
