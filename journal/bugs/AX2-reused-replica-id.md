@@ -31,3 +31,6 @@ runs' characters, while a thief inserts, deletes and marks under those runs' sta
 A complete refusal would make each owner load the text, or store every id for as long as its cut is pinned. That is more risk than the bug.
 
 **Attacked again.** By reading. The argument holds. An id in use is among its laptop's last eight, a run's unsent edits come before the next run's, and authors are named by members. To take an id before its laptop does, a thief would have to know that one's nonce.
+
+**A longer id, tried for 1.3 and undone.** With all 64 bits `TestFormatOfALocalLog` fails, since a laptop computes its ids again from stored nonces. So the unsent runs
+of 1.2 would need the old rule beside the new one, and JSON could not carry an id as a number. That too is more risk than the bug.
