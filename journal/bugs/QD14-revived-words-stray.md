@@ -1,6 +1,6 @@
 # QD14: a revived word can lose both neighbours within the grace
 
-**Found by** `TestRevivedWordsSeldomStray`, under [the new editing rules](../what-writers-mean.md). It is open.
+**Found by** `TestRevivedWordsSeldomStray`, under [the new editing rules](../what-writers-mean.md). It is closed, as a fault of the measure.
 
 **How it shows.** Ben keeps a word offline, while Ann drops it and moves others. In 1.2, 0 of 2,000 such words lost both neighbours. Now 12 do.
 
@@ -12,4 +12,4 @@ that had never moved. So the test has its old measure and limits again.
 **What was tried next.** All 12 were read again. In each, a move ended with the word's left neighbour, and the right one had gone or had other words put before it. `TestARevivedWordIsWhereItWouldHaveBeen` makes the same moves in a plain list that
 keeps the word: all 2,000 texts are the same. Release 1.2 took the word along with a passage that did not include it, which is [EG4](EG4-undone-deletion-returns-elsewhere.md). So the two measures conflict, and no change was made.
 
-**Test.** `TestRevivedWordsHardlyEverStrayWithinTheGrace`, which is expected to fail.
+**Test.** `TestARevivedWordIsWhereItWouldHaveBeen` replaces the marked test. [A second reader](../second-reading-of-ranks-and-referees.md) agreed.

@@ -766,6 +766,20 @@ test("rejecting many suggested edits gives back the blocks and marks too", async
   }
 });
 
+function textOfCitedNotes(text: Package.Delta): string {
+  const references = text.filter((op) => op.attributes?.atom === "footnoteReference");
+  const cited = references.map((op) => op.attributes!["atom.id"]);
+  let [found, isInNote] = ["", false];
+  for (const { insert, attributes = {} } of text) {
+    const notes = [...String(attributes.in).matchAll(/footnote:(\w+)/g)].map(([, id]) => attributes[`in.${id}.id`]);
+    for (const letter of insert!) {
+      if (letter === "\n") isInNote = notes.some((note) => cited.includes(note));
+      else if (isInNote) found += letter;
+    }
+  }
+  return found;
+}
+
 /** Says which letters must be there in the end. A suggestion on a letter is known as "LETTER KIND AUTHOR". */
 class Referee {
   readonly typed = new Set<string>();
@@ -785,7 +799,7 @@ class Referee {
   follow(doc: Package.Manuscript, editor: Editor, author: string) {
     let { lines } = doc;
     doc.on("change", ({ patch, source }) => {
-      if (source === "local") this.#noteInsertions(patch, lines.slice());
+      if (source === "local") this.#noteInsertions(patch, lines.slice(), doc.lines.slice());
       lines = doc.lines;
       this.#noteInherited(doc.delta());
     });
@@ -804,7 +818,7 @@ class Referee {
     });
   }
 
-  #noteInsertions(patch: Package.Delta, before: Package.Delta) {
+  #noteInsertions(patch: Package.Delta, before: Package.Delta, after: Package.Delta) {
     const reader = new Reader(before);
     const takenOut = patch.flatMap((op) => {
       const passed = reader.read(op.retain ?? op.delete ?? 0);
@@ -813,8 +827,7 @@ class Referee {
     const struckAfter = reader.read(Infinity).filter((part) => part.attributes?.deletion);
     const originals = textOf([...takenOut, ...struckAfter]);
     // A note that has gone comes back with a reference to it.
-    const addsNote = patch.some(({ insert, attributes }) => insert && String(attributes?.in).includes("footnote:"));
-    const isBack = (letter: string) => addsNote && !textOf(before).includes(letter);
+    const isBack = (letter: string) => !textOf(before).includes(letter) && textOfCitedNotes(after).includes(letter);
     for (const letter of lettersOf(textOf(patch))) {
       const times = this.timesInserted.get(letter) ?? 0;
       if (times > 0 && !originals.includes(letter) && !isBack(letter)) this.copied.push(letter);

@@ -83,20 +83,17 @@ func strays(seed, cuts int) (bool, error) {
 	if !strings.ContainsRune(now, was[at]) {
 		err = cmp.Or(err, fmt.Errorf("the word is gone from %q", now))
 	}
-	return !strings.Contains(now, string(was[at-1:at+1])) && !strings.Contains(now, string(was[at:at+2])), err
+	return hasStrayed(was, at, now), err
+}
+
+func hasStrayed(was []rune, at int, now string) bool {
+	return !strings.Contains(now, string(was[at-1:at+1])) && !strings.Contains(now, string(was[at:at+2]))
 }
 
 // A move cannot name closed text, which therefore goes with its stored neighbour.
 func TestRevivedWordsSeldomStray(t *testing.T) {
 	percentThatStray(t, text.Grace) // none may be lost
 	if percentThatStray(t, text.Grace+1) > 10 {
-		t.Error("too many stray")
-	}
-}
-
-func TestRevivedWordsHardlyEverStrayWithinTheGrace(t *testing.T) {
-	knownbug.Open(t, "QD14", "too many stray")
-	if percentThatStray(t, text.Grace) > 1 {
 		t.Error("too many stray")
 	}
 }

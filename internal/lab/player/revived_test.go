@@ -11,6 +11,7 @@ import (
 
 // Ben keeps a word offline, while Ann drops it and moves others. A plain list says where it would be had it stayed in her text: it is in
 // each passage that has both of its neighbours, and in none that only begins or ends beside it. Words that are put at its place may go on either side.
+// But it may lose both neighbours only if it does so when they all go after it.
 func TestARevivedWordIsWhereItWouldHaveBeen(t *testing.T) {
 	inParallel(t, cmp.Or(*histories, 300), func(seed int) {
 		const length = 40
@@ -23,7 +24,7 @@ func TestARevivedWordIsWhereItWouldHaveBeen(t *testing.T) {
 		}
 		_ = w.take(syncsAndCuts(1, []string{"ann", "ben"})...)
 		at, possible := 1+r.IntN(length-2), [][]rune{[]rune(w.devices["ben"].Doc().Text())}
-		word := possible[0][at]
+		was, word := possible[0], possible[0][at]
 		_ = w.take(do("ben", "keep", at, 1), do("ann", "drop", at, 1))
 		_ = w.take(syncsAndCuts(text.Grace, []string{"ann"})...)
 		for range 1 + r.IntN(4) {
@@ -42,6 +43,8 @@ func TestARevivedWordIsWhereItWouldHaveBeen(t *testing.T) {
 		now := w.devices["ben"].Doc().Text()
 		if err != nil || !slices.ContainsFunc(possible, func(all []rune) bool { return string(all) == now }) {
 			t.Errorf("seed %d: %c is in %s, and not as in %s (%v)", seed, word, now, string(possible[0]), err)
+		} else if plain := string(possible[len(possible)-1]); hasStrayed(was, at, now) && !hasStrayed(was, at, plain) {
+			t.Errorf("seed %d: %c has strayed in %s, and not in %s", seed, word, now, plain)
 		}
 	})
 }
