@@ -128,10 +128,12 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Confirming once archived](confirming-once-archived.md) | Which calls wait for the archive? |
 | [Ranking moves](ranking-moves.md) | Which of two moves wins, in text that was moved before? |
 | [Reviewing commenters](reviewing-commenters.md) | How does an owner know whose a remark is? |
+| [Desks](desks.md) | Whose is a guest's remark? |
 | [Reading the proofs](reading-the-proofs.md) | Which bugs can really have no fix? |
 | [Loosened checks](loosened-checks.md) | Which are strict again, and which still weaker? |
 | [What they cost](what-the-fixes-of-1.3-cost.md) | Are keys or cuts slower, or books larger? |
 | [A second reading](second-reading-of-1.3.md) | What did they break, and which tests became weaker? |
+| [Ranks and referees](second-reading-of-ranks-and-referees.md) | Do the judges of the later fixes hold? |
 
 ## Testing
 

@@ -1,10 +1,10 @@
 // What a note says when it comes back with a pasted reference.
 
 import assert from "node:assert/strict";
+import { test } from "node:test";
 import { desksWith, meet } from "./desk.js";
-import { knownBug } from "./known-bug.js";
 
-knownBug("QR1", "(1:Gibbon lies)", "a note comes back with a co-editor's correction", async () => {
+test("a note comes back with a co-editor's correction", async () => {
   const note = '<aside data-footnote-text="a"><p>Gibbon lies</p></aside>';
   const [a, b] = await desksWith(`<p>Goths<sup data-footnote-id="a"></sup> came.</p>${note}<p>End.</p>`);
   await a.after("End.");

@@ -27,9 +27,9 @@ export function notesStayWithReferences(manuscript?: Manuscript): Plugin {
       return false;
     },
     appendTransaction(transactions, old, state) {
-      if (transactions.every(isTyping) || transactions.some((tr) => isRemote(tr) || tr.getMeta(placesNotes)))
-        return null;
+      if (transactions.every(isTyping)) return null;
       for (const { node } of partsOf(old.doc).filter(isNote)) if (isLive(node)) seen.set(node.attrs.id, node);
+      if (transactions.some((tr) => isRemote(tr) || tr.getMeta(placesNotes))) return null;
 
       const { tr } = state;
       const wereBare = idsOf(bareReferences(old));
