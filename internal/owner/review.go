@@ -111,8 +111,15 @@ func (r *Review) judgeHighlights(notes string) {
 		named[e.Key.Name] = true
 	}
 	others := threads.StartedByOthers(notes, named, r.sender)
-	if i := slices.IndexFunc(r.entry.Edits, func(e text.Edit) bool { return isHighlight(e) && others[e.Key.Name] }); i >= 0 {
+	forbidden := make([]byte, len(r.entry.Edits))
+	for i, e := range r.entry.Edits {
+		if isHighlight(e) && others[e.Key.Name] {
+			forbidden[i] = 1
+		}
+	}
+	if i := slices.Index(forbidden, 1); i >= 0 {
 		r.forbid(i, "a commenter may not change the highlight of somebody else's thread")
+		r.refusal.Later = string(forbidden[i+1:])
 	}
 }
 

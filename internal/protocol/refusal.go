@@ -50,6 +50,9 @@ type Refusal struct {
 
 	// MergedAt is then a place at which the log has that state's changes.
 	MergedAt manuscriptlog.Place
+
+	// Later has, with Forbidden, a byte for each of some items after the one that is refused: 1 if it is forbidden too, or else 0.
+	Later string
 }
 
 // Unattested ends the reason of a NotAdopted, if the offer's attestation is not this service's.
@@ -88,6 +91,8 @@ func (e *Refusal) Encode() []byte {
 	w.Text(e.Reason)
 	if e.IsMerge() {
 		e.MergedAt.Write(&w)
+	} else if e.Code == Forbidden {
+		w.Text(e.Later)
 	}
 	return w
 }
@@ -101,6 +106,8 @@ func DecodeRefusal(msg []byte) *Refusal {
 	e := &Refusal{Code: Code(r.Byte()), Ask: r.Uint(), Number: r.Upto(manuscriptlog.MaxNumber), Reason: r.Text()}
 	if e.IsMerge() {
 		e.MergedAt = manuscriptlog.ReadPlace(&r)
+	} else if e.Code == Forbidden {
+		e.Later = r.Text()
 	}
 	if r.Done() != nil {
 		return nil

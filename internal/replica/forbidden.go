@@ -1,6 +1,6 @@
 package replica
 
-// Only the owner can tell that a commenter's edit touches somebody else's remark or highlight. It names the first such edit, and
+// Only the owner can tell that a commenter's edit touches somebody else's remark or highlight. It names those of a push, and
 // the laptop takes the fallback, which makes the others again in a form that is allowed.
 
 import (
@@ -11,10 +11,10 @@ import (
 	"github.com/stetsync/stet/threads"
 )
 
-// A veto is the owner's refusal of one edit.
+// A veto is the owner's refusal of some edits.
 type veto struct {
 	reason string
-	mark   text.Key // that the edit sets, if any
+	marks  map[text.Key]bool // that they set, by type and name
 }
 
 func (m *Manuscript) editForbidden(e *protocol.Refusal) {
@@ -23,17 +23,23 @@ func (m *Manuscript) editForbidden(e *protocol.Refusal) {
 	case m.commentOnly && !m.onlyComments(outboxCheck{logged: int(i)}): // a former writer's edits wait, as they are
 		m.stop(protocol.Refuse(protocol.Denied, "%s", e.Reason))
 	default:
-		m.veto = &veto{e.Reason, m.outbox.items[i].edit.Key}
+		m.veto = &veto{e.Reason, map[text.Key]bool{}}
+		rest := m.outbox.items[i:]
+		for j := range min(len(rest), 1+len(e.Later)) {
+			if key := rest[j].edit.Key; j == 0 || e.Later[j-1] == 1 {
+				m.veto.marks[text.Key{Type: key.Type, Name: key.Name}] = true
+			}
+		}
 		m.pushRefused(e)
 	}
 }
 
-// withoutVetoed takes the highlight that the laptop may not change out of a document.
+// withoutVetoed takes the highlights that the laptop may not change out of a document.
 func (m *Manuscript) withoutVetoed(doc delta.Delta) delta.Delta {
 	if m.veto == nil {
 		return doc
 	}
-	kept := func(a delta.Attribute) bool { return a.Type != m.veto.mark.Type || a.Name != m.veto.mark.Name }
+	kept := func(a delta.Attribute) bool { return !m.veto.marks[text.Key{Type: a.Type, Name: a.Name}] }
 	var out delta.Builder
 	for _, op := range doc {
 		out.Insert(op.Insert, keepAttributes(op.Attributes, kept))

@@ -241,7 +241,7 @@ export class Threads {
         return { message, signature, signer: by && { ...by, own: signer.isOwn(signature) } };
       };
       const signatures: Record<string, string> = {};
-      const book = !action || action.kind === "start" ? await this.#book() : undefined;
+      const book = !action || ["start", "reword"].includes(action.kind) ? await this.#book() : undefined;
       const threads = { action, at: Date.now(), name, writes, book, keys, signatures, checked: [] as Signed[] };
       for (;;) {
         const { toSign, toCheck, result } = await manuscript.query({ threads }, (answer: Answer) => ({
