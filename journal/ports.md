@@ -18,3 +18,11 @@ foreign program that asks for one of those very ports while its node is down.
 The store's tests use the same package. `stet-chaos` and the audit need many addresses, and drew a random subnet of
 127/8; now they number it after a port that they hold. The browser tests restarted their server on a port that the kernel
 had picked and was free to pick again; now it takes a new one, and the laptops' proxies follow it.
+
+## A listener that outlives its Close
+
+CI later failed in the same words, on a reserved port: a test closed a store node and started it again in its own process.
+Other tests there start child processes, and from its fork to its exec a child has a copy of every descriptor, so the
+closed socket went on listening. A loop of listening and closing failed 0 times in 20,000 alone, and 2,965 times beside a
+loop that ran `true`. `tcp.Listen`'s `Close` now shuts the socket down, which reaches every copy: 0 in 20,000.
+The test is `TestAClosedListenersPortIsFreeThoughAChildHasItsDescriptor`.

@@ -20,6 +20,9 @@ const mostSpared = 4096
 
 type sparingListener struct{ net.Listener }
 
+// Close frees the port at once, though a child process that is being started has a copy of every descriptor.
+func (l sparingListener) Close() error { return closeWithCopies(l.Listener.(*net.TCPListener)) }
+
 // Accept turns away a connection that has taken a spared descriptor. The system gives out the lowest that is free, so
 // a high number means that all below it are in use.
 func (l sparingListener) Accept() (net.Conn, error) {

@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"net"
 	"syscall"
 	"time"
 
@@ -26,4 +27,13 @@ func descriptorLimit() uint64 {
 	limit := unix.Rlimit{Cur: unix.RLIM_INFINITY}
 	unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
 	return limit.Cur
+}
+
+// closeWithCopies shuts the socket down last, so that a waiting Accept gets net.ErrClosed.
+func closeWithCopies(l *net.TCPListener) error {
+	if copied, err := l.File(); err == nil {
+		defer copied.Close()
+		defer func() { unix.Shutdown(int(copied.Fd()), unix.SHUT_RD) }()
+	}
+	return l.Close()
 }

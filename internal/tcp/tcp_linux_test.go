@@ -5,6 +5,7 @@ import (
 	"net"
 	"testing"
 
+	"github.com/stetsync/stet/internal/ports"
 	"golang.org/x/sys/unix"
 )
 
@@ -27,5 +28,25 @@ func TestHurry(t *testing.T) {
 		t.Skip("this kernel has no such option:", err)
 	} else if least > 2*int(leastTimeout.Microseconds()) { // it is rounded up to the kernel's tick
 		t.Errorf("the least timeout is %d µs", least)
+	}
+}
+
+func TestAClosedListenersPortIsFreeThoughAChildHasItsDescriptor(t *testing.T) {
+	block, err := ports.ReserveAny()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer block.Release()
+	for range 2 {
+		l, err := Listen(block.Address(0))
+		if err != nil {
+			t.Fatal(err)
+		}
+		childs, err := l.(sparingListener).Listener.(*net.TCPListener).File()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer childs.Close()
+		l.Close()
 	}
 }

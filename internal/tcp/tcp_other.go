@@ -4,6 +4,7 @@ package tcp
 
 import (
 	"math"
+	"net"
 	"syscall"
 	"time"
 )
@@ -13,3 +14,5 @@ func hurry(syscall.RawConn, time.Duration) {}
 func giveUpAfter(syscall.RawConn, time.Duration) {}
 
 func descriptorLimit() uint64 { return math.MaxUint64 }
+
+func closeWithCopies(l *net.TCPListener) error { return l.Close() }
