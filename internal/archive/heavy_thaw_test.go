@@ -25,6 +25,8 @@ func returnToAHeavyBook(t *testing.T) (p *press, ann, ben *client.Manuscript) {
 		return apitest.Must(p.Servers[0].Call(p.Ctx, "book", link.Stat, 0)).Ledger.Shelving.HotFrom > 0
 	})
 	p.ok(ann.Insert(0, strings.Repeat("x", 1<<20)), ann.WaitSaved(p.Ctx))
+	p.Stop() // or the owner may serve Ben from what it has kept in memory
+	p.Start(p.cfg)
 
 	bens.SetOffline(false)
 	return p, ann, ben

@@ -12,3 +12,4 @@
 Running it beyond the allowance could end the node, and then the next owner.
 
 **Test.** `TestALaptopIsToldIfColdPinsAreTooHeavyToThaw`.
+It failed 7 times in 200, because Ben synced with no new thaw, from what the owner had in memory. Its setup now restarts the server: 0 in 200.

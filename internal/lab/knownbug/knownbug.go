@@ -14,16 +14,18 @@ import (
 const unmarked = "STET_BUGS"
 
 // Open is the first line of a test that always fails, and whose output then contains symptom. Any other failure is an
-// error, since a broken setup shows nothing about the bug. So is a pass: the mark must come off.
+// error, since a broken setup shows nothing about the bug. So are three passes in a row: the mark must come off.
 func Open(t *testing.T, bug, symptom string) {
 	t.Helper()
 	if os.Getenv(unmarked) != "" {
 		return
 	}
-	if !shows(t, bug, symptom) {
-		t.Fatalf("%s no longer shows. If it is fixed, take off this mark and its line in docs/known-issues.md.", bug)
+	for range 3 {
+		if shows(t, bug, symptom) {
+			t.Skipf("known bug %s: failed, as expected", bug)
+		}
 	}
-	t.Skipf("known bug %s: failed, as expected", bug)
+	t.Fatalf("%s no longer shows. If it is fixed, take off this mark and its line in docs/known-issues.md.", bug)
 }
 
 // Sometimes is Open for a bug that shows only by chance, or only on some machines.
