@@ -14,8 +14,11 @@ import { ago, Avatar, Icon, listen, Panel, plural, Tool, useRefresh } from "./ui
 
 export type Review = ReturnType<typeof useSuggestions>;
 
-/** A manuscript's suggestions a moment ago, and what can be done with them. While there are none, typing reads nothing. */
-export function useSuggestions(editor: Editor, doc: Manuscript, writer: string) {
+/**
+ * A manuscript's suggestions a moment ago, and what can be done with them. While there are none, typing reads nothing. They
+ * are read afresh when their panel opens.
+ */
+export function useSuggestions(editor: Editor, doc: Manuscript, writer: string, isPanelOpen: boolean) {
   const seen = useMemo(() => ({ any: false }), [doc]);
   const version = useRefresh(
     (refresh) => {
@@ -30,7 +33,7 @@ export function useSuggestions(editor: Editor, doc: Manuscript, writer: string) 
     [doc],
     200,
   );
-  const all = useMemo(() => proposalsIn(doc), [doc, version]);
+  const all = useMemo(() => proposalsIn(doc), [doc, version, isPanelOpen]);
   seen.any = all.length > 0;
   const cursorNow = () => offsetAt(editor.view, editor.state.selection.head);
   const cursor = useMemo(cursorNow, [version]);

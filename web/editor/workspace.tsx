@@ -154,7 +154,7 @@ function Open({
   const recovered = useRecovered(doc);
   const [finding, setFinding] = useState(0);
   const missed = useAwayReport(doc);
-  const review = useSuggestions(editor, doc, writerName(account));
+  const review = useSuggestions(editor, doc, writerName(account), panel === "suggestions");
   useLayoutEffect(() => {
     page.current!.append(editor.view.dom);
     if (!matchMedia("(pointer: coarse)").matches) editor.view.focus();

@@ -53,7 +53,10 @@ export class Desk {
 
   /** Opens the panel of suggestions, and waits until it has so many cards. */
   async review(cards?: number) {
-    await this.page.evaluate(() => doc.saved()).then(() => this.page.reload()); // so that the list is not a moment old
+    await this.page.evaluate(() => doc.saved());
+    // The list of a panel that is open already may be a moment old.
+    if (await this.page.getByRole("button", { name: "Suggestions", pressed: true }).count())
+      await this.press("Suggestions");
     await this.press("Suggestions");
     if (cards) await eventually(async () => assert.equal(await this.cards().count(), cards), 20_000);
   }

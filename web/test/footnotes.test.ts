@@ -106,7 +106,7 @@ for (const [verdict, result] of Object.entries({
     await a.keyboard.press("Backspace");
     await a.keyboard.type(" ");
     await eventually(async () => assert.equal(await textOf(b), await textOf(a)));
-    await b.evaluate(() => doc.saved()).then(() => b.reload()); // so that the list is not a moment old
+    await b.evaluate(() => doc.saved());
     await press(b, "Suggestions");
     await press(b, new RegExp(`^${verdict} all`));
     await reads(a, result);

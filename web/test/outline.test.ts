@@ -69,7 +69,8 @@ for (const verdict of ["Accept", "Reject"])
     await select(a, "second");
     await button(a, "Outline").click();
     await button(a, "Move chapter down").click();
-    await a.evaluate(() => doc.saved());
+    const suggested = await a.evaluate(() => doc.saved().then(() => doc.delta()));
+    await eventually(async () => assert.deepEqual(await b.evaluate(() => doc.delta()), suggested));
     await button(b, "Suggestions").click();
     await button(b, new RegExp(`^${verdict} all`)).click();
     await reads(

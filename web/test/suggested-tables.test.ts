@@ -1,5 +1,6 @@
 // Suggestions in a table that meet other edits of it, in real browsers.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { desksWith, meet, type Desk } from "./desk.js";
 import { ben } from "./stage.js";
@@ -91,3 +92,15 @@ for (const [hers, isApart, verdict, result] of [
     ben.network.online = true;
     await settles([a, b], verdict, result);
   });
+
+test("the panel opens with a suggestion that was made a moment before", async () => {
+  const [a] = await suggesting();
+  await a.after("Top.");
+  const cards = await a.page.evaluate(async () => {
+    editor.commands.insertContent("!");
+    document.querySelector<HTMLElement>("button[aria-label=Suggestions]")!.click();
+    while (!document.querySelector("aside.panel")) await new Promise((drawn) => setTimeout(drawn));
+    return document.querySelectorAll("article.suggestion").length;
+  });
+  assert.equal(cards, 1);
+});
