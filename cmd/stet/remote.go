@@ -94,7 +94,7 @@ func (r *remote) open(ctx context.Context, method, path string, body []byte) (io
 		return resp.Body, nil
 	}
 	defer resp.Body.Close()
-	var failure api.Error
+	failure := api.Error{Status: resp.StatusCode}
 	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(&failure) != nil || failure.Message == "" {
 		return nil, fmt.Errorf("%s answered %s, but not as Stet's API does; is it a Stet server?", r.base(), resp.Status)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -34,12 +35,32 @@ func (r *remote) callOnce(method, path string, body, answer any) error {
 	} else if err != nil {
 		return err
 	}
+	r.answered = keyed.answered
 	for file, other := range kept {
 		if try.Settles(other) {
 			os.Remove(file)
 		}
 	}
 	return nil
+}
+
+// change is callOnce for a call whose answer does not say whether it was a repeat.
+func (r *remote) change(method, path string, body, answer any) error {
+	try := unanswered.New(time.Now(), method, path, r.header, body)
+	kept, _ := keptTries()
+	isRepeat := try.Among(slices.Collect(maps.Values(kept))).Key != try.Key
+	err := r.callOnce(method, path, body, answer)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Status/100 == 4 && !isRepeat { // it has changed nothing
+		kept, _ = keptTries()
+		for file, other := range kept {
+			if other.Asked == try.Asked {
+				os.Remove(file)
+			}
+		}
+	} else if err == nil && isRepeat {
+		fmt.Fprintln(r.ErrOrStderr(), "This repeats a try that got no answer. If that had done it, nothing was changed now. Run it again to do it a second time.")
+	}
+	return err
 }
 
 func triesDirectory() (string, error) {

@@ -82,11 +82,7 @@ func (a *API) mustExist(ctx context.Context, name string) error {
 }
 
 func (a *API) removeImage(r *request, src string) error {
-	if err := a.server.Images(r.name).Remove(r.ctx, src); err != nil {
-		return err
-	}
-	r.w.WriteHeader(http.StatusNoContent)
-	return nil
+	return r.done(a.unlessNoted(r, func() error { return a.server.Images(r.name).Remove(r.ctx, src) }))
 }
 
 // ImageList names some images by their src.

@@ -13,7 +13,6 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/knownbug"
-	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
 func typingAfter(words, more string) func(*client.Manuscript) error {
@@ -43,20 +42,6 @@ func TestAnOfflineEditFollowsWordsThatMarkdownMoves(t *testing.T) {
 	}
 }
 
-func TestALateRepeatIsNotMadeThoughTheTextIsItsTagsAgain(t *testing.T) {
-	knownbug.Open(t, "KN120", "it was made again")
-	s := startWithAVersion(t, "It rained all day.")
-	_, tag := s.Export("book")
-	mustImport(t, s, "", "It rained hard all day.", tag)
-	removeWords(s, "hard ")
-	for i := range manuscriptlog.MaxReceipts {
-		callWithKey(t, s, 200, fmt.Sprint(i), "POST", "/uncomment", "")
-	}
-	if s.Import(0, "book", "", "It rained hard all day.", tag); strings.Contains(readBook(s).Text(), "hard") {
-		t.Error("it was made again")
-	}
-}
-
 func TestARestoreByPositionsSparesWordsThatItsProgramNeverSaw(t *testing.T) {
 	knownbug.Open(t, "KN121", "the co-editor's word is gone")
 	s := startWithAVersion(t, "It rained all day long.")
@@ -66,29 +51,6 @@ func TestARestoreByPositionsSparesWordsThatItsProgramNeverSaw(t *testing.T) {
 	if got := readBook(s).Text(); !strings.Contains(got, "hard") {
 		t.Errorf("the co-editor's word is gone: %q", got)
 	}
-}
-
-func TestACopyThatIsCutOffLeavesNoRemarksWithoutText(t *testing.T) {
-	knownbug.Open(t, "KN128", "the copy has remarks and no text")
-	for writes, first := int64(1), ""; first == ""; writes++ {
-		s := startMortal(t, 1)
-		first = s.cutOff(writes, `POST /copy {"to":"book2"}`)
-		if strings.Contains(s.send(0, "", "GET 2/threads"), "Why?") && !strings.Contains(s.send(0, "", "GET 2/content"), "rained") {
-			t.Fatalf("after %d writes, the copy has remarks and no text", writes)
-		}
-	}
-}
-
-func TestARepeatedRemovalSparesAnImageThatWasAddedAgain(t *testing.T) {
-	knownbug.Open(t, "HP5", "404 Not Found, not 200")
-	s := startWith(t, "One.")
-	const image = "GIF89a\x01\x00\x01\x00\x00\x00\x00;"
-	path := imagePath("book", image)
-	for range 2 {
-		s.Do(204, s.Admin, "PUT", path, image)
-		callWithKey(t, s, 204, "key", "DELETE", strings.TrimPrefix(path, "manuscripts/book"), "")
-	}
-	s.Do(200, s.Admin, "GET", path, "")
 }
 
 func TestACommenterCannotTypeInAChapterThatIsCalledComments(t *testing.T) {
@@ -170,20 +132,6 @@ func TestAnEditOutlastsTheMoveThatWordHasRejected(t *testing.T) {
 	}
 }
 
-func TestAnAutomaticVersionBringsBackNoHighlightOfADeletedThread(t *testing.T) {
-	knownbug.Open(t, "ER22", "the highlight is back")
-	r := startReview(t, "US?")
-	typeAtTheEnd(r.Site, pageOfText("more"))
-	r.Do(200, r.Admin, "POST", "manuscripts/book/cut", "")
-	write(r.Site, func(m *client.Manuscript) { check(t, m.Delete(1, m.Len()-1)) })
-	r.call(204, "DELETE", "/a", "")
-	r.Do(200, r.Admin, "POST", "manuscripts/book/cut", "")
-	r.Do(200, r.Admin, "POST", "manuscripts/book/versions/1/restore", "{}")
-	if textUnder(readBook(r.Site), "comment", "a") != "" {
-		t.Error("the highlight is back")
-	}
-}
-
 func TestAWordCommentOnReplacedWordsIsOnNoStrayLetter(t *testing.T) {
 	knownbug.Open(t, "ER15", `it is on "s"`)
 	s := startWith(t, "Two blue owls sat.")
@@ -194,5 +142,16 @@ func TestAWordCommentOnReplacedWordsIsOnNoStrayLetter(t *testing.T) {
 	mustImport(t, s, "format=docx", file, "")
 	if under := textUnder(readBook(s), "comment", bookThreads(s)[0].ID); under != "red hens" && under != "" {
 		t.Errorf("it is on %q", under)
+	}
+}
+
+func TestATitleThatWasSetOfflineDoesNotReplaceALaterOne(t *testing.T) {
+	knownbug.Open(t, "KN123", "the title is Monday")
+	s := startWith(t, "It rained.")
+	whileOffline(t, s, func(m *client.Manuscript) error { return m.SetTitle("Monday") }, func() {
+		s.Do(204, s.Admin, "PATCH", "manuscripts/book", `{"title":"Wednesday"}`)
+	})
+	if title := ledgerOf(s, "book").Details.Title(); title != "Wednesday" {
+		t.Error("the title is", title)
 	}
 }

@@ -252,13 +252,8 @@ func (a *API) saveVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		threads, err := a.threadsOf(r.ctx, r, reading.Reading)
-		if err != nil {
-			return err
-		}
 		v := versions.Version{Reason: versions.Named, Name: name, Author: r.claims.Subject, Time: a.importer.Now()}
 		return a.changeVersions(r, h, name, http.StatusCreated, func(s *versions.Set) (versions.Version, error) {
-			noteThreads(s, threads)
 			return s.AddFrom(source, v, reading.Pack())
 		})
 	}
@@ -392,8 +387,7 @@ func (a *API) restoreAs(r *request, body Restoring) error {
 	return r.reply(http.StatusOK, result)
 }
 
-// restoreByDiscarding never loads the present text. It deletes the manuscript, makes it again, and inserts the version.
-// Its versions, images, comment threads, title and metadata stay. If it fails part of the way, doing it again finishes the job.
+// restoreByDiscarding never loads the present text. The manuscript's versions, images, comment threads, title and metadata stay.
 func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restoring) (Restored, error) {
 	if r.claims.Level(r.name) < auth.Admin {
 		return Restored{}, fail(http.StatusForbidden, "discarding the present text needs admin access to %q", r.name)
@@ -412,33 +406,10 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if err != nil {
 		return Restored{}, err
 	}
-	if err := limits.AccountOf(ctx).MayStore(); err != nil { // or the version would be refused once the text has gone
+	if err := limits.AccountOf(ctx).MayStore(); err != nil {
 		return Restored{}, err
 	}
-	incarnation, err := a.noteCall(ctx, r, h.stored.Ledger.Incarnation())
-	if err == nil && incarnation == h.stored.Ledger.Incarnation() {
-		err = a.discard(ctx, r, incarnation)
-	} else if err == nil && manuscriptlog.NextIncarnation(incarnation) != h.stored.Ledger.Incarnation() {
-		err = fail(http.StatusConflict, "this repeats a call that was broken off, and %q has been emptied again since; make a new call", r.name)
-	}
-	if err != nil {
-		return Restored{}, err
-	}
-	return a.importer.Restore(ctx, r.job, manuscriptlog.NextIncarnation(incarnation), version, body)
-}
-
-func (a *API) discard(ctx context.Context, r *request, incarnation uint64) error {
-	report, err := a.server.Call(ctx, r.name, link.Discard, incarnation)
-	switch {
-	case err != nil:
-		return err
-	case !exists(report.Ledger):
-		return r.missing()
-	case !report.Done:
-		return catalog.ErrErased
-	}
-	r.job.Slot.TooHeavy = nil // that text is gone
-	return nil
+	return a.importer.Discard(ctx, r.job, h.stored.Ledger, version.Reading)
 }
 
 func (a *API) eraseVersion(r *request) error {
@@ -466,9 +437,6 @@ func (a *API) eraseVersion(r *request) error {
 
 // eraseVersions erases those of the manuscript's comments too.
 func (a *API) eraseVersions(r *request) error {
-	if made, err := a.isNoted(r); err != nil || made {
-		return r.done(err)
-	}
 	for _, name := range []string{r.name, r.name + comments} {
 		if protocol.CheckName(name) != nil {
 			continue
@@ -482,18 +450,15 @@ func (a *API) eraseVersions(r *request) error {
 		case err != nil:
 			return err
 		case exists(c.Ledger):
-			// The first step works even if the manuscript's log cannot be searched.
-			log := a.server.VersionsOf(name, c.Ledger)
-			if err = log.Clear(r.ctx); err == nil {
-				err = log.EraseAll(r.ctx, c.Archive, c.Ledger.Place())
-			}
+			err = a.server.VersionsOf(name, c.Ledger).EraseAll(r.ctx, c.Archive, c.Ledger.Place(), r.key)
 		case name == r.name:
-			err = r.missing()
+			if made, err := a.isNoted(r); err != nil || !made {
+				return cmp.Or(err, r.missing())
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
-	_, err := a.noteCall(r.ctx, r, 0) // only now, so that a repeat finishes an erasure that was broken off
-	return r.done(err)
+	return r.done(nil)
 }

@@ -24,7 +24,8 @@ type call struct {
 	early  bool   // it has not been carried out, and will be after that wait
 	ledger []byte // for its Report; see takeCalls
 
-	knowsLosses bool // see endAfterChecking
+	opening     *link.Opening // or nil
+	knowsLosses bool          // see endAfterChecking
 }
 
 func (c call) refuse(why *protocol.Refusal) { c.link.put(link.FrameClose, c.number, why.Encode()) }

@@ -17,6 +17,7 @@
 //	notes.go      what one search for them leaves for the next
 //	places.go     where in the manuscript's log each version belongs
 //	editors.go    whose edits each version covers
+//	threads.go    which threads of comments have been deleted
 //	files.go      what is known of exported and imported files
 //	facts.go      other things to remember, and what earlier releases noted of their imports
 //	unplaced.go   finding that place, in a restore, for the versions of release 1.0
