@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -14,33 +13,6 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/knownbug"
 )
-
-func typingAfter(words, more string) func(*client.Manuscript) error {
-	return func(m *client.Manuscript) error { return m.Insert(strings.Index(m.Text(), words)+len(words), more) }
-}
-
-func TestAnOfflineEditFollowsASuggestedImportsMove(t *testing.T) {
-	knownbug.Open(t, "KN111", "the edit has stayed behind")
-	const moved, rest = "It rained all day long.", "We stayed in by the fire.\n\nNobody came to see us."
-	s := startWith(t, moved+"\n\n"+rest)
-	whileOffline(t, s, typingAfter("rained", " hard"), func() {
-		mustImport(t, s, "format=markdown&suggest=true", rest+"\n\n"+moved, "*")
-	})
-	if got := readBook(s).Text(); !strings.HasSuffix(got, "It rained hard all day long.") {
-		t.Errorf("the edit has stayed behind: %q", got)
-	}
-}
-
-func TestAnOfflineEditFollowsWordsThatMarkdownMoves(t *testing.T) {
-	knownbug.Open(t, "KN119", "the edit has stayed behind")
-	s := startWith(t, "It rained on the hills all day.\n\nWe stayed in by the fire.")
-	whileOffline(t, s, typingAfter(" all", " that"), func() {
-		mustImport(t, s, "format=markdown", "It rained on the hills.\n\nWe stayed in by the fire all day.", "*")
-	})
-	if got := readBook(s).Text(); !strings.Contains(got, "fire all that day") {
-		t.Errorf("the edit has stayed behind: %q", got)
-	}
-}
 
 func TestARestoreByPositionsSparesWordsThatItsProgramNeverSaw(t *testing.T) {
 	knownbug.Open(t, "KN121", "the co-editor's word is gone")
@@ -110,39 +82,6 @@ func TestABookUnderManyOverlappingMarksIsExported(t *testing.T) {
 		check(t, m.Edit(book), m.Edit(delta.Delta{{Retain: len(book), Attributes: marks}}))
 	})
 	s.Do(200, s.Admin, "GET", content+"markdown", "")
-}
-
-func TestAnEditOutlastsTheMoveThatWordHasRejected(t *testing.T) {
-	knownbug.Open(t, "KN112", "the edit has gone with the move")
-	const words = " Two blue owls sat."
-	s := startWith(t, "Alpha."+words+"\n\nBeta.\n\nGamma."+words+" End.")
-	write(s, func(m *client.Manuscript) {
-		to := strings.LastIndex(m.Text(), words)
-		for kind, at := range map[string]int{"deletion": strings.Index(m.Text(), words), "insertion": to} {
-			check(t, m.Mark(at, len(words), delta.Attribute{Type: kind, Name: `{"author":"Ann","time":"2027-01-01T00:00:00Z","move":"1.a"}`, Value: "true"}))
-		}
-		check(t, m.Insert(to+len(" Two "), "old "))
-	})
-	file := exportAs(s, "docx")
-	body := wordPart(file, "document")
-	rejected := regexp.MustCompile(`<w:ins .*?</w:ins>|<w:del [^>]*>|</w:del>`).ReplaceAllString(body, "")
-	mustImport(t, s, "format=docx", editWordPart(t, file, "document", body, strings.ReplaceAll(rejected, "w:delText", "w:t")), "")
-	if got := readBook(s).Text(); !strings.Contains(got, "Alpha. Two old blue") {
-		t.Errorf("the edit has gone with the move: %q", got)
-	}
-}
-
-func TestAWordCommentOnReplacedWordsIsOnNoStrayLetter(t *testing.T) {
-	knownbug.Open(t, "ER15", `it is on "s"`)
-	s := startWith(t, "Two blue owls sat.")
-	file := commentInWord(t, exportAs(s, "docx"), "blue owls", "Fay", "Sure?")
-	write(s, func(m *client.Manuscript) { // as the editor does, which spares the common "s"
-		check(t, m.Delete(5, len("blue owl")), m.Insert(5, "red hen"))
-	})
-	mustImport(t, s, "format=docx", file, "")
-	if under := textUnder(readBook(s), "comment", bookThreads(s)[0].ID); under != "red hens" && under != "" {
-		t.Errorf("it is on %q", under)
-	}
 }
 
 func TestATitleThatWasSetOfflineDoesNotReplaceALaterOne(t *testing.T) {

@@ -12,7 +12,8 @@
 //	earlier.go   the files that were imported before it
 //	plan.go      what it changes, or why it is refused
 //	suggest.go   making that tracked changes
-//	rejected_moves.go  keeping the original words of a suggested move that it rejects
+//	suggested_moves.go  which half of a move that it suggests or rejects has the original characters
+//	moved_words.go  moving the phrases that it has moved
 //	threads.go   what a Word file's comments say
 //	annotate.go  the laptops through which the API reads, comments and anchors
 //	restore.go   restoring a version

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/conversion"
+	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/problem"
 )
@@ -19,6 +20,8 @@ type plan struct {
 	body     delta.Delta // the text that the file stands for, with the marks that its format cannot show
 	merged   bool
 	replaces bool // a text that the file was not exported from
+
+	exchange exchange // how the patch is made
 
 	takenBack error // the answer to a repeat whose changes the text no longer has; its comments may still be due
 }
@@ -164,6 +167,12 @@ func (a *attempt) mergeBody(base, mine delta.Delta, others ...delta.Delta) (plan
 	}
 	patch, err := merge(base, mine, a.current, a.file, others...)
 	if conversion.IsVerdict(err) {
+		// The file then goes on with the manuscript's ids, or its next import would split what both have added.
+		if same := convert.WithIDsOf(base, mine, a.current); same != nil {
+			if patch, err := merge(base, same, a.current, a.file, others...); err == nil && len(patch) == 0 {
+				return plan{body: same, merged: true}, nil
+			}
+		}
 		refusal := a.conflict("this was exported, and %v", err)
 		refusal.Message += "; to keep both as tracked changes, use --suggest (suggest=true)"
 		return plan{}, refusal
