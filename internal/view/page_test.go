@@ -32,7 +32,7 @@ func (b *tab) reads(t *testing.T, want string) {
 // Every update that Ben is sent crosses one of his keys.
 func TestAHeldKeyKeepsNoCoEditorsTextAway(t *testing.T) {
 	t.Parallel()
-	const start = "\nOne.\nTwo is a paragraph of some length.\nThree is a good deal longer than that, though.\nFour."
+	const start = "\nOne has twenty letters to erase.\nTwo is a paragraph of some length.\nThree is a good deal longer than that, though.\nFour."
 	two, three := strings.Index(start, "\nTwo"), strings.Index(start, "\nThree")
 	for name, first := range map[string]Change{
 		"nothing else happens":      {},
