@@ -1,0 +1,86 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/threads"
+)
+
+func (s *novelSite) joinAsGuest() *novelLaptop {
+	link := apitest.JSON[struct{ Token string }](s.Do(200, s.token("ann", auth.Write), "POST", "manuscripts/novel/share", `{"level":"comment"}`))
+	l := s.open(s.t.TempDir(), client.Options{Token: link.Token})
+	l.sync()
+	return l
+}
+
+// remarkOn starts a thread, and returns its highlight.
+func (l *novelLaptop) remarkOn(words string) delta.Attribute {
+	at, _ := l.find(words)
+	id := apitest.Must(apitest.Must(l.Threads(l.site.Ctx)).Start(at, words, "Hm."))
+	l.syncThreads()
+	return delta.Attribute{Type: threads.MarkType, Name: id, Value: "true"}
+}
+
+func (s *novelSite) expectMarked(a delta.Attribute, want string) {
+	s.t.Helper()
+	if got := markedText(s.read(), a); got != want {
+		s.t.Errorf("the mark is on %q, and not on %q", got, want)
+	}
+}
+
+func TestAGuestBringsBackOthersLostHighlightsAndMovesNone(t *testing.T) {
+	s, ann := writtenNovel(t)
+	ann.goOffline()
+	backup := s.backUp()
+	hal := s.joinAsGuest()
+	his := hal.remarkOn("pears")
+	hal.goOffline()
+	laptop := s.Laptop(client.Options{}) // it has the threads, and not the book
+	comments := novelLaptop{Manuscript: s.Synced(laptop, "novel/comments"), laptop: laptop, site: s}
+	gil := s.joinAsGuest()
+	gil.goOffline()
+
+	s.restore(backup)
+	comments.sync()
+	gil.sync()
+	s.expectMarked(his, "pears")
+	gil.mark("Two ", his)
+	gil.sync()
+	s.expectMarked(his, "pears")
+}
+
+func TestAGuestWhoHasLeftStillChangesTheirOwnHighlight(t *testing.T) {
+	s, _ := writtenNovel(t)
+	gil := s.joinAsGuest()
+	own := gil.remarkOn("pears")
+	check(t, gil.Leave(s.Ctx), gil.laptop.Close())
+	gil = s.open(gil.dir, client.Options{Token: gil.token})
+	gil.sync()
+	gil.mark("Two ", own)
+	gil.sync()
+	s.expectMarked(own, "Two pears")
+}
+
+func TestACommenterGoesOnThroughoutARecovery(t *testing.T) {
+	s, ann := writtenNovel(t)
+	s.restore(s.backUp())
+	ann.sync()
+	cat := s.open(t.TempDir(), client.Options{Token: s.token("cat", auth.Comment)})
+	cat.sync()
+	for i := range 600 {
+		comment := delta.Attribute{Type: "comment", Name: fmt.Sprint(i), Value: "true"}
+		check(t, cat.Mark(1, 1, comment), cat.Mark(1, 1, delta.Attribute{Type: comment.Type, Name: comment.Name}))
+	}
+	s.Eventually("her comments are saved, or must wait", func() bool {
+		status := cat.Status()
+		if status.Refusal != nil {
+			t.Fatal(status.Refusal)
+		}
+		return status.Unsaved == 0
+	})
+}
