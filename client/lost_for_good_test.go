@@ -13,16 +13,6 @@ func (s *novelSite) expectBack(words string) {
 	}
 }
 
-func TestALeaversEditsOutlastTheRestoreOfABackup(t *testing.T) {
-	knownbug.Open(t, "X7", `the service lacks "One red"`)
-	s, ann := writtenNovel(t)
-	backup := s.backUp()
-	ann.typeAfter("One", " red")
-	check(t, ann.Leave(s.Ctx))
-	s.restore(backup)
-	s.expectBack("One red")
-}
-
 func TestTheLaterBookOfANameComesBackThoughTheEarlierIsWrittenIn(t *testing.T) {
 	knownbug.Open(t, "WC5", `the service lacks "The next book."`)
 	s, ann := writtenNovel(t)

@@ -1,0 +1,43 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stetsync/stet/client"
+)
+
+// heldLeaver starts a site on which Ann has typed since the backup, and has tried to leave.
+func heldLeaver(t *testing.T) (s *novelSite, ann *novelLaptop, backup []byte) {
+	s, ann = writtenNovel(t)
+	backup = s.backUp()
+	ann.typeAfter("One", " red")
+	if why, _ := errors.AsType[*client.Refusal](ann.Leave(s.Ctx)); why == nil || why.Code != client.NotArchived {
+		t.Fatalf("leaving is refused with %v", why)
+	}
+	ann.goOffline()
+	return s, ann, backup
+}
+
+func TestALeaversEditsOutlastTheRestoreOfABackup(t *testing.T) {
+	s, ann, backup := heldLeaver(t)
+	check(t, ann.laptop.Close())
+	s.restore(backup)
+	ann = s.open(ann.dir, client.Options{Token: ann.token})
+	ann.visit()
+	s.expectBack("One red")
+}
+
+func TestALeaverIsLetGoByTheNextBackup(t *testing.T) {
+	s, ann, _ := heldLeaver(t)
+	s.backUp()
+	ann.laptop.SetOffline(false)
+	s.Eventually("she has left", func() bool { return ann.Status().Left })
+}
+
+func TestALeaverWhoWaitsForABackupCanWriteAgain(t *testing.T) {
+	s, ann, _ := heldLeaver(t)
+	ann.typeAfter("Two", " ripe")
+	ann.sync()
+	s.expectText(paragraphsWith("One", "One red", "Two", "Two ripe"))
+}
