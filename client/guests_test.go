@@ -8,6 +8,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/threads"
 )
 
@@ -66,14 +67,22 @@ func TestAGuestWhoHasLeftStillChangesTheirOwnHighlight(t *testing.T) {
 	s.expectMarked(own, "Two pears")
 }
 
-func TestACommenterGoesOnThroughoutARecovery(t *testing.T) {
+func TestACommenterGoesOnThroughoutARecovery(t *testing.T) { commentInARecovery(t, 6000) }
+
+func TestACommenterIsNeverStoppedByARecovery(t *testing.T) {
+	knownbug.Open(t, "KN138", "no more until its recovery ends")
+	commentInARecovery(t, 8500)
+}
+
+// commentInARecovery has a commenter add so many highlights, and remove each.
+func commentInARecovery(t *testing.T, highlights int) {
 	s, ann := writtenNovel(t)
 	s.restore(s.backUp())
 	ann.sync()
 	cat := s.open(t.TempDir(), client.Options{Token: s.token("cat", auth.Comment)})
 	cat.sync()
-	for i := range 600 {
-		comment := delta.Attribute{Type: "comment", Name: fmt.Sprint(i), Value: "true"}
+	for i := range highlights {
+		comment := delta.Attribute{Type: "comment", Name: fmt.Sprint(i % 600), Value: "true"}
 		check(t, cat.Mark(1, 1, comment), cat.Mark(1, 1, delta.Attribute{Type: comment.Type, Name: comment.Name}))
 	}
 	s.Eventually("her comments are saved, or must wait", func() bool {

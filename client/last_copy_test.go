@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // heldLeaver starts a site on which Ann has typed since the backup, and has tried to leave.
@@ -40,4 +41,13 @@ func TestALeaverWhoWaitsForABackupCanWriteAgain(t *testing.T) {
 	ann.typeAfter("Two", " ripe")
 	ann.sync()
 	s.expectText(paragraphsWith("One", "One red", "Two", "Two ripe"))
+}
+
+func TestAVersionOutlastsTheRestoreOfABackup(t *testing.T) {
+	knownbug.Open(t, "X7", `0 versions have "One apple."`)
+	s, _ := writtenNovel(t)
+	backup := s.backUp()
+	s.Do(201, s.Admin, "POST", "manuscripts/novel/versions", `{"name": "Sent out"}`)
+	s.restore(backup)
+	s.expectVersionsWith(s.Admin, "One apple.", 1)
 }

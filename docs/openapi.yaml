@@ -1330,6 +1330,7 @@ components:
         expires: { type: string, format: date-time, description: Absent if it is named. }
         length: { type: integer, description: Characters. }
         stored_bytes: { type: integer, description: "Of its difference from an earlier version, or of all of it." }
+        other_book: { type: boolean, description: "It is of an earlier or later book of this name, as can happen after a restore. Only admins get such a version." }
         subjects:
           type: array
           items: { type: string }

@@ -152,6 +152,9 @@ func listVersions(r *remote, args []string, storedOnly bool) error {
 			if v.Reason != versions.Named {
 				name, until = reasonLabels[v.Reason], v.Expires.Local().Format(time.DateOnly)
 			}
+			if v.OtherBook {
+				name += " (of another book)"
+			}
 			if v.Others {
 				v.Subjects = append(v.Subjects, "(perhaps others)")
 			}

@@ -33,11 +33,13 @@ type Version struct {
 	Length  int             `json:"length"`
 	Stored  int             `json:"stored_bytes"`
 
+	OtherBook bool `json:"other_book,omitempty"` // it is of another book of this name, so only admins see it
+
 	manuscriptlog.Editors // since the version before
 }
 
-func describeVersion(v versions.Version, editors manuscriptlog.Editors) Version {
-	return Version{v.ID, v.Reason, v.Name, v.Author, v.Time, v.Expires, v.Length, v.Bytes(), editors}
+func (h history) describe(v versions.Version, editors manuscriptlog.Editors) Version {
+	return Version{v.ID, v.Reason, v.Name, v.Author, v.Time, v.Expires, v.Length, v.Bytes(), v.IsOfAnotherBook(h.stored.Ledger), editors}
 }
 
 // Versions lists a manuscript's versions, newest first.
@@ -70,12 +72,19 @@ type history struct {
 	stored   catalog.Copy
 	set      *versions.Set
 	tooHeavy error // see request
+	isAdmin  bool  // the caller is
+}
+
+// shows reports whether the caller may know of a version.
+func (h history) shows(v versions.Version) bool {
+	return !v.Expired(time.Now()) && (h.isAdmin || !v.IsOfAnotherBook(h.stored.Ledger))
 }
 
 func (a *API) history(r *request) (h history, err error) {
 	if r.job.Slot.TooHeavy != nil {
 		return a.storedHistory(r.ctx, r)
 	}
+	h.isAdmin = r.claims.Level(r.name) == auth.Admin
 	if h.stored, err = a.importer.CatchUp(r.ctx, r.name); err != nil {
 		return h, err
 	}
@@ -102,7 +111,7 @@ func (a *API) loadVersions(ctx context.Context, c catalog.Copy) (*versions.Set, 
 func (h history) version(id string) (versions.Version, error) {
 	number, _ := strconv.Atoi(id)
 	v, ok := h.set.Get(number)
-	if !ok || v.Expired(time.Now()) {
+	if !ok || !h.shows(v) {
 		return v, noVersion(id)
 	}
 	return v, nil
@@ -152,7 +161,7 @@ func (h history) reading(c conversion.Converter, id string, p conversion.Purpose
 
 // storedHistory is history without the versions that the next cut would keep. It never loads the text.
 func (a *API) storedHistory(ctx context.Context, r *request) (h history, err error) {
-	h.tooHeavy = r.job.Slot.TooHeavy
+	h.tooHeavy, h.isAdmin = r.job.Slot.TooHeavy, r.claims.Level(r.name) == auth.Admin
 	if h.stored, err = a.server.Read(ctx, r.name); err != nil {
 		return h, err
 	}
@@ -183,8 +192,8 @@ func (a *API) listVersions(r *request) (err error) {
 	list := Versions{Versions: []Version{}, Stored: summary.Bytes}
 	editors := h.set.Editors(time.Now())
 	for _, v := range slices.Backward(h.set.List()) {
-		if !v.Expired(time.Now()) {
-			list.Versions = append(list.Versions, describeVersion(v, editors[v.ID]))
+		if h.shows(v) {
+			list.Versions = append(list.Versions, h.describe(v, editors[v.ID]))
 		}
 	}
 	return r.reply(http.StatusOK, list)
@@ -231,7 +240,7 @@ func (a *API) changeVersions(r *request, h history, name string, status int, cha
 	}
 	account.Store(v.Bytes())
 	v.Name = name // as a repeat was first told
-	return r.reply(status, describeVersion(v, set.Editors(time.Now())[v.ID]))
+	return r.reply(status, h.describe(v, set.Editors(time.Now())[v.ID]))
 }
 
 func (a *API) saveVersion(r *request) error {

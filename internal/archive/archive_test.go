@@ -183,13 +183,19 @@ func TestTheRestCanBeReadWithoutADamagedPack(t *testing.T) {
 	}
 }
 
+// loseCopy deletes the copy of the last manifest, and returns the name of the manifest itself.
+func (r *rig) loseCopy(m *mirror) string {
+	r.ok(r.objects.Delete(r.Context(), m.twins(m.pass - 1)[1]))
+	return m.manifestName(m.pass - 1)
+}
+
 func TestWhatVanishesIsUploadedAgain(t *testing.T) {
 	r := newRig(t)
 	r.fill(1200)
 	r.ok(r.tidy())
 	m := r.shippers[0].mirror
 	for what, name := range map[string]func() string{
-		"manifest": func() string { return m.manifestName(m.pass - 1) },
+		"manifest": func() string { return r.loseCopy(m) },
 		"chapter":  func() string { return m.packs() + m.chapters[0].String() },
 		"pack": func() string {
 			packs, _ := m.readChapter(t.Context(), r.objects, m.chapters[0], nil, m.contents)

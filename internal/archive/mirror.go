@@ -85,8 +85,8 @@ func (s *shipper) openMirror() (*mirror, error) {
 		last, err = m.doWithoutManifest()
 	} else if sealed.place != m.place {
 		err = s.call(s.marks.Release) // any seal is for a generation that the store has left
-	} else if sealed.pass > last.pass {
-		last, err = sealed, s.put(m.manifestName(sealed.pass), sealed.bytes)
+	} else if sealed.pass >= last.pass {
+		last, err = sealed, m.putManifest(sealed.pass, sealed.bytes)
 	}
 	if err != nil {
 		return nil, err
@@ -271,7 +271,7 @@ func (m *mirror) publish() error {
 	var isSamePlace bool
 	err := m.s.each(2, 2, func(i int) (err error) {
 		if i == 0 {
-			return m.s.put(m.manifestName(m.pass), m.sealing)
+			return m.putManifest(m.pass, m.sealing)
 		}
 		isSamePlace, err = m.readBack()
 		return err
@@ -291,6 +291,12 @@ func (m *mirror) publish() error {
 	return nil
 }
 
+// putManifest uploads one, and its copy.
+func (m *mirror) putManifest(pass uint64, manifest []byte) error {
+	names := m.twins(pass)
+	return m.s.each(len(names), len(names), func(i int) error { return m.s.put(names[i], manifest) })
+}
+
 // release gives up what came before the published manifest. It leaves isUnreleased set while the generation is not whole, since
 // a restore would still take the one before, and needs its pins.
 func (m *mirror) release() error {
@@ -306,7 +312,9 @@ func (m *mirror) release() error {
 		return err
 	}
 	if m.isUnreleased = false; m.pass > 2 {
-		m.s.deleteLater(m.manifestName(m.pass - 2)) // so that it cannot stand in for a lost one
+		for _, name := range m.twins(m.pass - 2) {
+			m.s.deleteLater(name) // so that it cannot stand in for a lost one
+		}
 	}
 	return nil
 }

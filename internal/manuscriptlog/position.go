@@ -187,6 +187,17 @@ func (l *Ledger) TakesTextOf(other *Ledger) bool {
 	return l.SharesIncarnation(other) || l.SharesBook(other) && !l.Erased && !other.Erased && other.hasMoreErasuresThan(l)
 }
 
+// ShutsOut reports whether this log cannot take the saved text of a lost one, though it has not deleted that. The text is of a later
+// book of the name, or follows a discard that was lost with it.
+func (l *Ledger) ShutsOut(other *Ledger) bool {
+	if l.Erased || other.Erased || l.TakesTextOf(other) || l.Descends(other.Place()) {
+		return false
+	} else if l.SharesBook(other) {
+		return other.Origin > 0 && !l.Descends(other.originPlace())
+	}
+	return other.hasMoreErasuresThan(l)
+}
+
 // Discards reports whether this log has had all the edits of another, and has discarded them since.
 func (l *Ledger) Discards(other *Ledger) bool {
 	return l.Erasures > other.Erasures && l.SharesBook(other) && l.find(other.lastChange()) == present

@@ -49,14 +49,19 @@ type reviews struct {
 	current  *Review // or the last
 	lastAt   uint64  // the index of the last notes that were logged after one
 	weighsAt uint64  // the index up to which one is to weigh the book
+
+	weighings map[string]int // how many have made room, by the subject that needed it
 }
+
+// maxWeighings bounds what one commenter can add in a recovery, since nothing is compacted until that ends.
+const maxWeighings = 15
 
 func isHighlight(e text.Edit) bool { return e.Kind == text.Mark && e.Key.Type == threads.MarkType }
 
 // review returns the verdict on the new part of a push, or underReview.
 func (o *Owner) review(s *Session, m *manuscriptlog.Member, e *manuscriptlog.Entry) *protocol.Refusal {
 	judges := s.Outside && (s.AddsOnly && len(e.Edits) > 0 || s.CommentOnly && slices.ContainsFunc(e.Edits, isHighlight))
-	weighs := s.CommentOnly && o.Recovering() && !o.anchors.hasRoom(s.Subject, len(e.Edits))
+	weighs := s.CommentOnly && o.Recovering() && !o.anchors.hasRoom(s.Subject, len(e.Edits)) && o.reviews.weighings[s.Subject] < maxWeighings
 	if !judges && !weighs {
 		return nil
 	}
@@ -193,8 +198,9 @@ func (r *Review) forbid(edit int, why string) {
 func (o *Owner) Reviewed(r *Review, took time.Duration, err error) {
 	weighed := 0
 	for _, each := range append(r.others, r) {
-		if each.judgeHighlights(); each.isLight {
+		if each.judgeHighlights(); each.isLight && each.weighs > 0 {
 			weighed = max(weighed, each.weighs)
+			o.reviews.countWeighing(each.sender.Subject)
 		}
 		if each.ended, each.begunAt = true, r.begunAt; err != nil {
 			each.refusal = protocol.Refuse(protocol.AskAgain, "the comments cannot be read just now")
@@ -210,6 +216,13 @@ func (o *Owner) Reviewed(r *Review, took time.Duration, err error) {
 			next.weighs = max(0, next.weighs-weighed)
 		}
 	}
+}
+
+func (all *reviews) countWeighing(subject string) {
+	if all.weighings == nil {
+		all.weighings = map[string]int{}
+	}
+	all.weighings[subject]++
 }
 
 func (o *Owner) dropReview(s *Session) {

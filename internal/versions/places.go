@@ -83,6 +83,7 @@ type Source struct {
 }
 
 func (from Source) describe(v *Version) {
+	v.book = from.Ledger.FinalBook()
 	v.Origin, v.tally, v.order = from.Ledger.Origin, tallyOf(from), from.Order.encode()
 }
 

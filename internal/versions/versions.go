@@ -22,6 +22,7 @@
 //	facts.go      other things to remember, and what earlier releases noted of their imports
 //	unplaced.go   finding that place, in a restore, for the versions of release 1.0
 //	bases.go      the texts with which a late laptop's is compared after a restore
+//	unmerged.go   saved text that a restore has shut out
 //	compare.go    comparing two readings
 //	pairs.go      which paragraphs of the two belong together
 //	ties.go       what several of those share
@@ -93,6 +94,7 @@ type Version struct {
 	// Origin is the manuscript's Ledger.Origin. See carry.go.
 	Origin uint64
 
+	book   uint64 // the manuscript's Ledger.FinalBook; 0 before release 1.3
 	parent int    // the ID of an earlier version, or 0 for the empty text
 	patch  []byte // from the parent
 	tally  []byte // or nil; see editors.go
@@ -103,6 +105,11 @@ type Version struct {
 func (v Version) Bytes() int { return len(v.patch) + len(v.order) }
 
 func (v Version) room() int { return max(v.Bytes(), leastRoom) }
+
+// IsOfAnotherBook reports whether the version is of an earlier or later book of a manuscript's name. A restore can bring that about.
+func (v Version) IsOfAnotherBook(l *manuscriptlog.Ledger) bool {
+	return v.book != 0 && v.book != l.Book()
+}
 
 // Expired reports whether the version's time is up.
 func (v Version) Expired(now time.Time) bool { return v.Reason != Named && !now.Before(v.Expires) }
@@ -249,7 +256,7 @@ func (s *Set) add(v Version, reading delta.Delta) (Version, error) {
 func (s *Set) equivalent(v Version) (Version, bool) {
 	old, ok := s.Find(v.Digest)
 	switch {
-	case !ok || old.Expired(v.Time) || old.Origin < v.Origin:
+	case !ok || old.Expired(v.Time) || old.Origin < v.Origin || old.book != 0 && old.book != v.book:
 		return old, false
 	case v.Reason == Named:
 		return old, old.ID == s.lastID && old.Name == v.Name
