@@ -82,8 +82,8 @@ func commentInARecovery(t *testing.T, highlights int) {
 	cat := s.open(t.TempDir(), client.Options{Token: s.token("cat", auth.Comment)})
 	cat.sync()
 	for i := range highlights {
-		comment := delta.Attribute{Type: "comment", Name: fmt.Sprint(i % 600), Value: "true"}
-		check(t, cat.Mark(1, 1, comment), cat.Mark(1, 1, delta.Attribute{Type: comment.Type, Name: comment.Name}))
+		comment := delta.Attribute{Type: "comment", Name: fmt.Sprint(i), Value: "true"}
+		check(t, cat.Mark(i%80, 1, comment), cat.Mark(i%80, 1, delta.Attribute{Type: comment.Type, Name: comment.Name}))
 	}
 	s.Eventually("her comments are saved, or must wait", func() bool {
 		status := cat.Status()

@@ -143,6 +143,7 @@ func TestTheWaitForALaptopsOwnEditsEnds(t *testing.T) {
 		s, _, ben := lostWord(t, false)
 		ctx, cancel := context.WithTimeout(s.Ctx, syncPatience)
 		defer cancel()
+		s.backUp()
 		check(t, ben.Leave(ctx))
 	})
 }
