@@ -147,16 +147,12 @@ func TestAnyDamageIsNamed(t *testing.T) {
 			if r.ok(r.objects.Put(t.Context(), name, data)); data == nil {
 				r.ok(r.objects.Delete(t.Context(), name))
 			}
-			named := name
-			if data == nil && strings.Contains(name, "manifests/") { // nothing else has its number
-				named = strings.TrimRight(name, "0123456789")
-			}
 			got, err := r.archived()
-			if strings.HasPrefix(name, generationsDir) { // only their names count, and either is enough
+			if !strings.Contains(name, "/packs/") { // a generation has two names, and a manifest a copy
 				if err != nil || !reflect.DeepEqual(got, want) {
 					t.Errorf("with %s %s, the archive is not whole: %v", name, how, err)
 				}
-			} else if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), named) {
+			} else if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), name) {
 				t.Errorf("with %s %s: %v", name, how, err)
 			}
 		}

@@ -44,17 +44,16 @@ func (o *Owner) hasOnlyCopy(s *Session) bool {
 	if !o.LacksArchive || !mayOffer(s) || o.ledger.Edited == manuscriptlog.NoCut || slices.ContainsFunc(o.followers, hasCopyToo) {
 		return false
 	}
-	if !o.hasNotedMarks {
-		o.noteMarks()
+	if !o.hasLoggedEdit && o.earlierMarks == nil {
+		o.earlierMarks = slices.Clone(*o.Marks)
 	}
+	// A ledger does not order a mark and the edits of its window. In that doubt, only those who have edited wait.
+	own := o.ledger.Member(s.id).Last
+	countsWindow := o.hasLoggedEdit || own.Tick > 0
 	return slices.ContainsFunc(o.earlierMarks, func(mark manuscriptlog.Mark) bool {
-		return !mark.Archive && o.Marks.Has(mark.ID) && o.ledger.CutOf(mark.ID) <= o.ledger.Edited
+		cut := o.ledger.CutOf(mark.ID)
+		return !mark.Archive && o.Marks.Has(mark.ID) && (cut < o.ledger.Edited || cut == o.ledger.Edited && countsWindow)
 	})
-}
-
-// noteMarks follows each edit. A backup whose mark comes later has it.
-func (o *Owner) noteMarks() {
-	o.earlierMarks, o.hasNotedMarks = append(o.earlierMarks[:0], *o.Marks...), true
 }
 
 // RepeatLeave releases the pins of a laptop that says again that it has left, unless a copy of it has asked since. A copy's numbers

@@ -16,8 +16,9 @@ That can take a day, so a laptop can now take its leaving back at any stage. It 
 | Put the state, encrypted, in the leave record | `Leave` would return at once, but it is one more way to recover, and the records are rewritten whole. |
 | Hold every leaver | A co-editor who follows has the same copy, and is held in turn. |
 
-**Cost.** On such a cluster, the last writer's `Leave` fails with `not archived`, and its laptop tries every 30 s. A new owner cannot order a mark and the edits of its window, so it may wait for one backup too many.
+**Cost.** On such a cluster, the last writer's `Leave` fails with `not archived`, and its laptop tries every 30 s. A new owner cannot order a mark and the edits of its window, so a laptop that has edited may wait for one backup too many, and one that has not is let go.
 
 **Tests.** `client/last_copy_test.go`. Tests that need a leaver without a copy now make a backup first, and restore the one before.
+The simulator makes no backup once its faults have stopped, so its operator now releases the marks as soon as a leaver waits.
 
 **What stays.** What no laptop ever held has no second copy. `TestAVersionOutlastsTheRestoreOfABackup` is expected to fail.
