@@ -141,7 +141,10 @@ func TestOneNodeDoesNotChangeThePlaceWhileTheOthersRestart(t *testing.T) {
 	stop()
 	odd := c.start("c", "typo")
 	c.own(odd)
-	r.await("it has decided", func() bool { return odd.Status()[0].Err != nil || isBegun(mistaken) })
+	r.await("it has decided", func() bool {
+		status := odd.Status()[0]
+		return status.Err != nil || status.Location == "old" || isBegun(mistaken) // it may have heard the last word of a
+	})
 	c.start("a", "old")
 	if c.wantKeptUp(odd); isBegun(mistaken) {
 		t.Errorf("the wrong place has %v", mistaken.Names())
