@@ -31,9 +31,12 @@ func TestARequestThatTimesOutGivesUpItsConnection(t *testing.T) {
 	if err := get(time.Minute); err != nil {
 		t.Fatal(err)
 	}
-	dead.Store(latest.Load())
-	if get(time.Second) == nil {
-		t.Fatal("the connection was not used again")
+	for tries := 1; ; tries++ { // net/http drops a connection whose writer reports 50 ms late, as on a busy machine
+		if dead.Store(latest.Load()); get(time.Second) != nil {
+			break
+		} else if tries == 10 {
+			t.Fatal("no connection was used again")
+		}
 	}
 	if err := get(20 * time.Second); err != nil {
 		t.Errorf("the next request: %v", err)
