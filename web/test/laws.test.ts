@@ -232,6 +232,25 @@ for (const kind of texts)
     () => play(kind, rejectingAfterAbsence(shown)),
   );
 
+law("a move that is rejected saves nothing from a deletion by hand", ["prose"], async (history) => {
+  const { editors, random } = history;
+  const from = 8 + random(8);
+  const [first, last] = [alphabet[from], alphabet[from + random(10)]];
+  const [suggester, rejectsFirst] = [random(2), random(3) === 0];
+  const deleter = editors[1 - suggester];
+  let expected = "";
+  deleter.commands.suggestAs();
+  await history.apart(async () => {
+    await act(editors[suggester], { way: pick(random, moves), first, last, target: "c", text: "" });
+    if (rejectsFirst) await history.settle(reject, suggester);
+    await act(deleter, { way: "delete", first, last, target: "c", text: "" });
+    expected = shown(deleter);
+  });
+  if (!rejectsFirst) await history.settle(reject, random(2));
+  await history.meet();
+  assert.equal(shown(deleter), expected);
+});
+
 // 2. Suggestions, and then Accept all, give what the same actions give with Suggest off.
 
 const acceptingAll: Check = async (history, book) => {

@@ -94,6 +94,69 @@ func TestADeletionThatCrossedAnUndoneMoveCanBeUndone(t *testing.T) {
 	}
 }
 
+func TestAMoveThatIsUndoneLaterSavesNothing(t *testing.T) {
+	for _, verb := range []string{"move", "cutpaste"} {
+		playSequels(t, "¶One¶Two¶End", func(ann, ben *hand) {
+			ann.on("¶Two", verb, "End")
+			ben.on("¶One¶Two", "delete", "")
+		}, map[string]sequel{
+			"she undoes":      {"¶End", func(ann, _ *hand) { ann.undo() }},
+			"and redoes":      {"¶End¶Two", func(ann, _ *hand) { ann.undo(); ann.merge(); ann.redo() }},
+			"and undoes":      {"¶End", func(ann, _ *hand) { ann.undo(); ann.redo(); ann.undo() }},
+			"he undoes first": {"¶One¶Two¶End", func(ann, ben *hand) { ben.undo(); ben.merge(); ann.undo() }},
+			"he undoes last":  {"¶One¶Two¶End", func(ann, ben *hand) { ann.undo(); ann.merge(); ben.undo() }},
+			"both undo apart": {"¶One¶Two¶End", func(ann, ben *hand) { ann.undo(); ben.undo() }},
+			"he has edited it since": {"¶Twelvo¶End", func(ann, ben *hand) {
+				ben.on("Tw", "type", "elv")
+				ben.merge()
+				ann.undo()
+			}},
+			"he undoes after her redo": {"¶One¶Two¶End", func(ann, ben *hand) {
+				ann.undo()
+				ann.redo()
+				ben.undo()
+				ben.merge()
+				ann.undo()
+			}},
+		})
+		playMeetings(t, map[string]meeting{
+			"he undoes before he has heard of the rescue": {"¶One¶Two¶End", "¶One¶Two¶End", func(ann, ben *hand) {
+				ann.on("¶Two", verb, "End")
+				ben.on("¶One¶Two", "delete", "")
+				ben.sync()
+				ann.sync()
+				ben.undo()
+				orPanic(ben.m.push(ben.laptop))
+				ann.sync()
+				ann.undo()
+			}},
+			"she undoes before she has": {"¶One¶Two¶End", "¶End", func(ann, ben *hand) {
+				ann.on("¶Two", verb, "End")
+				ben.on("¶One¶Two", "delete", "")
+				ann.sync()
+				ben.sync()
+				ann.undo()
+			}},
+			"two movers undo apart": {"¶One¶Two¶End", "¶End", func(ann, ben *hand) {
+				cal := ann.join("cal")
+				cal.on("¶Two", "move", "End")
+				ann.on("¶Two", verb, "End")
+				ben.on("¶One¶Two", "delete", "")
+				ann.merge()
+				ann.undo()
+				cal.undo()
+			}},
+			"one of two movers undoes": {"¶One¶Two¶End", "¶End¶Two", func(ann, ben *hand) {
+				ann.join("cal").on("¶Two", "move", "End")
+				ann.on("¶Two", verb, "End")
+				ben.on("¶One¶Two", "delete", "")
+				ann.merge()
+				ann.undo()
+			}},
+		})
+	}
+}
+
 func TestAPasteTakesAlongWhatACoEditorHasCutToo(t *testing.T) {
 	playSequels(t, "¶One¶She did sign¶End", func(ann, ben *hand) {
 		ben.on("did ", "type", "not ")
@@ -107,22 +170,42 @@ func TestAPasteTakesAlongWhatACoEditorHasCutToo(t *testing.T) {
 }
 
 func TestASecondReplacementStaysOutOfTheOldWord(t *testing.T) {
-	knownbug.Open(t, "EG27", "got  ¶dhenog")
 	inEveryOrder(t, "¶dog", func(ann, ben *hand) {
 		ann.on("dog", "replace", "cat")
 		ann.merge()
 		ben.on("cat", "replace", "hen")
 		ann.undo()
 	}, reads("¶doghen"))
+	playMeetings(t, map[string]meeting{
+		"of one letter": {"¶dog", "¶doghen", func(ann, ben *hand) {
+			ann.on("dog", "replace", "x")
+			ann.merge()
+			ben.on("x", "replace", "hen")
+			ann.undo()
+		}},
+		"a letter for the old word stays in it": {"¶dog", "¶drog", func(ann, ben *hand) {
+			ann.on("dog", "replace", "cat")
+			ben.on("d", "type", "r")
+			ann.undo()
+		}},
+	})
 }
 
 func TestAnUndoneMarkSparesARemovalWhereItChangedNothing(t *testing.T) {
-	knownbug.Open(t, "EG14", "got  ¶One {bold:two}")
 	inEveryOrder(t, "¶One {bold:two}", func(ann, ben *hand) {
 		ann.on("One two", "mark", "bold")
 		ann.undo()
 		ben.on("two", "mark", "-bold")
 	}, reads("¶One two"))
+}
+
+func TestAnUndoneRemovalOfACommentSparesAReplacement(t *testing.T) {
+	knownbug.Open(t, "EG28", "got  ¶{comment#c:One six}")
+	inEveryOrder(t, "¶{comment#c:One tw}o", func(ann, ben *hand) {
+		ann.on("tw", "mark", "-comment#c")
+		ann.undo()
+		ben.on("two", "replace", "six")
+	}, reads("¶{comment#c:One }six"))
 }
 
 func TestAMovedReplacementIsUndoneWhole(t *testing.T) {

@@ -1,0 +1,184 @@
+package text
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// A Hide that a move has cancelled leaves no trace. Yet once that move is undone or rejected, the deletion is right again. So an
+// unseen mark records the rescue, and whoever then finds the text as its deleter had it hides it.
+//
+// The deleter may undo without having seen that mark, which may then outrank any removal. So each undo of a deletion leaves a mark
+// of its own, whose key only that replica writes.
+
+// A rescue is the value of the first of those marks. All but its Hider are hashes.
+type rescue struct {
+	Hider string   `json:"hider"`
+	Moves []uint32 `json:"moves"` // that have saved the text
+	Seen  uint32   `json:"seen"`  // the sum of its other moves
+	Words uint32   `json:"words"` // once somebody has changed them, they are wanted
+}
+
+var rescueKey = Key{Type: AnchorType, Name: "rescued"}
+
+const restoredPrefix = "restored:"
+
+func hiderName(replica uint64) string { return strconv.FormatUint(uint64(uint32(replica)), 36) }
+
+func restoredKey(hider string) Key { return Key{Type: AnchorType, Name: restoredPrefix + hider} }
+
+// isRestored reports whether anybody has noted so in a format.
+func (d *Doc) isRestored(f format) bool {
+	return slices.ContainsFunc(d.writes(nil, f), func(w write) bool {
+		return w.isAnchor() && !d.winner(f, w.attr).removal && strings.HasPrefix(d.attrs[w.attr].Name, restoredPrefix)
+	})
+}
+
+// noted returns the value of an unseen mark in a format.
+func (d *Doc) noted(f format, key Key) string {
+	return d.value(f, &delta.Attribute{Type: key.Type, Name: key.Name})
+}
+
+// note sets an unseen mark on those of some records that lack it. Each segment is within one run.
+func (p *editWriter) note(records []segment, key Key, value string) {
+	var marks []Edit
+	var last location
+	for _, seg := range records {
+		at := p.find(seg.id)
+		if p.noted(at.run().format, key) == value {
+			continue
+		}
+		if len(marks) == 0 || p.nextNamed(last) != at {
+			marks = append(marks, Edit{Kind: Mark, Key: key, Value: value, Through: true, At: p.name(at)})
+		}
+		last = p.find(seg.id + seg.n - 1)
+		marks[len(marks)-1].End = p.name(last)
+	}
+	for _, e := range marks {
+		p.write(e)
+	}
+}
+
+// NoteRestored records that a replica no longer wants some characters deleted, and returns the unsent edits that do so.
+func (d *Doc) NoteRestored(by Author, ids []IDSpan, hider uint64) ([]Edit, error) {
+	p := d.writerFor(by)
+	p.applyDeferred()
+	records, _ := d.namedRecords(ids)
+	p.note(records, restoredKey(hiderName(hider)), "true")
+	return p.edits, p.err
+}
+
+// RecordsRescue reports whether the edit is the mark of a rescue.
+func (e *Edit) RecordsRescue() bool { return e.Kind == Mark && e.Key == rescueKey }
+
+// A rescuedText is the visible records that have one rescue, in stored order.
+type rescuedText struct {
+	rescue
+	records []segment
+}
+
+func (n slotName) hash() uint32 { return uint32(xxhash.Sum64String(string(n))) }
+
+// movesOf goes through the moves that have a record, or a slot that would show it but for the new ones. It lists the new, and sums the others.
+func (d *Doc) movesOf(at location, isNew func(slot location) bool) (moves []uint32, others uint32) {
+	for met := map[slotName]bool{}; at.leaf != nil; {
+		slots := d.standingMoves(at)
+		at = location{}
+		for _, slot := range slots {
+			switch name := d.fate(slot.run().fate).slot; {
+			case met[name]:
+			case isNew(slot):
+				met[name], moves = true, append(moves, name.hash())
+			default:
+				met[name], at, others = true, cmp.Or(at, slot), others+name.hash()
+			}
+		}
+	}
+	return moves, others
+}
+
+// appendRescued adds a run, unless its rescue from that deleter is on record, or the deleter is unknown.
+func (d *Doc) appendRescued(all []rescuedText, at location, r rescue) []rescuedText {
+	if earlier, _ := parseRescue(d.noted(at.run().format, rescueKey)); earlier.Hider == r.Hider || r.Hider == hiderName(0) {
+		return all
+	}
+	if n := len(all); n == 0 || all[n-1].Hider != r.Hider || all[n-1].Seen != r.Seen || !slices.Equal(all[n-1].Moves, r.Moves) {
+		all = append(all, rescuedText{rescue: r})
+	}
+	last := &all[len(all)-1]
+	last.records = append(last.records, segment{id: at.id(), n: at.run().length})
+	return all
+}
+
+func parseRescue(value string) (r rescue, ok bool) {
+	ok = value != "" && json.Unmarshal([]byte(value), &r) == nil
+	return r, ok
+}
+
+func (p *editWriter) recordRescues(all []rescuedText) {
+	const mostMoves = 100 // any one of them will do
+	for i := range all {
+		all[i].Words = p.hashOfWords(all[i].records)
+	}
+	for _, t := range all {
+		t.Moves = t.Moves[:min(len(t.Moves), mostMoves)]
+		value, _ := json.Marshal(t.rescue) // it has only numbers and strings
+		p.note(t.records, rescueKey, string(value))
+	}
+}
+
+func (d *Doc) hashOfWords(records []segment) uint32 {
+	sum := xxhash.New()
+	for _, seg := range records {
+		_, _ = sum.Write(d.contentAt(d.find(seg.id), seg.n)) // it never fails
+	}
+	return uint32(sum.Sum64())
+}
+
+// NoLongerSaved returns the characters that moves have saved from a deletion, if all of those have been cancelled since.
+func (d *Doc) NoLongerSaved() (ids []IDSpan) {
+	if d.slots == 0 || !d.mayHaveNote(rescueKey) {
+		return nil
+	}
+	d.applyDeferred()
+	var values []string
+	records, slots := map[string][]segment{}, map[uint32]bool{}
+	for r := range d.all() {
+		if r.isSlot() && r.died == never {
+			slots[d.fate(r.fate).slot.hash()] = true
+		} else if value := d.noted(r.format, rescueKey); value != "" && r.visible() {
+			if records[value] == nil {
+				values = append(values, value)
+			}
+			records[value] = append(records[value], segment{id: r.id, n: r.length})
+		}
+	}
+	for _, value := range values {
+		r, ok := parseRescue(value)
+		if !ok || r.Words != d.hashOfWords(records[value]) || !slices.ContainsFunc(r.Moves, func(move uint32) bool { return slots[move] }) {
+			continue
+		}
+		for _, seg := range records[value] {
+			at := d.find(seg.id)
+			_, moves := d.movesOf(at, func(location) bool { return false })
+			if moves == r.Seen && d.noted(at.run().format, restoredKey(r.Hider)) == "" {
+				for _, span := range d.IDs(d.position(at), int(seg.n)) {
+					ids = AppendIDs(ids, span)
+				}
+			}
+		}
+	}
+	return ids
+}
+
+// HideUnsaved is the Mend for a laptop that has cancelled a move before it heard of the rescue, or of another mover's undo.
+func (d *Doc) HideUnsaved(by Author) ([]Edit, error) {
+	return d.HideIDs(by, d.NoLongerSaved(), Claim{Size: Weakest})
+}
