@@ -248,3 +248,19 @@ func TestAMoveIsRedoneWholeAfterACut(t *testing.T) {
 		t.Errorf("all read %s", b.merge())
 	}
 }
+
+func TestARedoneMoveSavesNoMoreThanTheFirst(t *testing.T) {
+	for _, verb := range []string{"move", "cutpaste"} {
+		b := newTable(0, "¶He was not at all guilty.¶End")
+		b.join("cal").on("not at all ", "delete", "")
+		b.ann.on("¶He was not at all guilty.", verb, "End")
+		b.ann.undo()
+		b.ben.on("not ", "type", "X")
+		b.ben.on("at ", "type", "Y")
+		b.ben.sync()
+		b.ann.sync()
+		if b.ann.redo(); b.merge() != "¶End¶He was XYguilty." {
+			t.Errorf("after a %s all read %s", verb, b.merge())
+		}
+	}
+}
