@@ -84,6 +84,11 @@ func (v *Laptop) move(ctx context.Context, shifts []textdiff.Shift) (err error) 
 			_, err = v.Act(false, func(by text.Author) ([]text.Edit, error) { return v.Doc().Move(by, s.At, s.N, s.To) })
 		}
 	}
+	if err == nil && len(shifts) > 0 {
+		_, err = v.Act(false, func(by text.Author) ([]text.Edit, error) {
+			return v.DropSpentMoves(by, func(text.Stamp) bool { return true })
+		})
+	}
 	return err
 }
 

@@ -70,6 +70,8 @@ func (s stack) onlyRestoring() stack {
 type Generations struct {
 	current uint32
 	writers []*Writer
+
+	droppedUnder uint32 // see dropSpentMoves
 }
 
 func (g *Generations) newWriter(laptop Laptop) *Writer {

@@ -1,0 +1,195 @@
+package text
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// An Erasure says whether a cut erases hidden characters' wording; see wording.go. It may do so only if every Keep that can
+// still come carries that, as those of release 1.2 do not.
+type Erasure uint8
+
+const (
+	SparesWording Erasure = iota
+	BeginsErasing         // it is the first cut that erases, and all later ones must
+	GoesOnErasing
+)
+
+func (d *Doc) erase(e Erasure) { d.hasErased = e != SparesWording && d.settleWording(true) }
+
+// A rewording is what one record's format is to become.
+type rewording struct {
+	id     uint32
+	format format
+}
+
+// settleWording does a cut's part, if erases is set, and otherwise only takes in what Keeps have brought to a shelf. It reports
+// whether it has changed anything. No unsent Keep may show a record that the log hides.
+func (d *Doc) settleWording(erases bool) bool {
+	if !slices.ContainsFunc(d.attrs, func(a delta.Attribute) bool {
+		k := Key{Type: a.Type, Name: a.Name}
+		return k.isOfErasure() || erases && len(d.fates) > 0 && k.mayHaveWording()
+	}) {
+		return false
+	}
+	var changes []rewording
+	for r := range d.all() {
+		if r.format == r.gapFormat || r.deletionLogged() {
+			continue
+		}
+		next := *r
+		if next.format = d.withBroughtWording(r); erases {
+			next.format = d.withWordingErased(&next)
+		}
+		if !d.equal(next.format, r.format) {
+			changes = append(changes, rewording{r.id + r.length - 1, next.format})
+		}
+	}
+	for _, c := range changes {
+		d.rememberWording(d.find(c.id), d)
+		d.reword(c)
+	}
+	d.visibleCounts = nil
+	return len(changes) > 0
+}
+
+func (d *Doc) reword(c rewording) {
+	at := d.isolate(d.find(c.id), 1)
+	at.leaf.unshare()
+	at.run().format = c.format
+	d.balance(at.leaf)
+}
+
+// ownWrite returns a write with the stamp of a run's last record.
+func (d *Doc) ownWrite(r *run, a attr) write {
+	w := d.writeOf(a)
+	w.stamp = d.pins.rankOnly(r.stampAt(r.length - 1))
+	return w
+}
+
+// withWordingErased returns the format that a cut leaves on a run's last record.
+func (d *Doc) withWordingErased(r *run) format {
+	f, hidden := r.format, d.fate(r.fate).hidden()
+	for _, w := range d.endingOn(r) {
+		key := d.key(w.attr)
+		if hidden && !w.unsent && (attr{key, d.attrs[w.attr].Value}).isWording() {
+			f = d.put(f, d.ownWrite(r, attr{Key{Type: AnchorType, Name: erasedPrefix + key.Type}, "true"}), nil)
+		} else if !key.isOfErasure() {
+			continue
+		} else if key = (Key{Type: strings.TrimPrefix(key.Name, erasedPrefix)}); !hidden {
+			f = d.drop(f, w, nil)
+			continue
+		} else if logged, _ := d.writesFor(f, d.intern(attr{key: key})); logged != nil && !logged.removal {
+			continue
+		}
+		if removal := d.ownWrite(r, attr{key: key}); d.pins.needRemoval(&key, removal.stamp.Cut) {
+			f = d.put(f, removal, nil)
+		} else {
+			f = d.drop(f, removal, nil)
+		}
+	}
+	return f
+}
+
+// awaits reports whether a cut has erased a key of a format, and the log has not written it since. It is given an ownWrite.
+func (d *Doc) awaits(f format, own write) bool {
+	logged, _ := d.writesFor(f, own.attr)
+	flag := delta.Attribute{Type: AnchorType, Name: erasedPrefix + d.attrs[own.attr].Type}
+	return d.value(f, &flag) != "" && (logged == nil || logged.removal && !own.stamp.less(d.pins.rankOnly(logged.stamp)))
+}
+
+// bringWording is the part of a valid Keep that comes before its characters show.
+func (d *Doc) bringWording(e arrival) {
+	ids, wording := d.wordingByRecord(e.Wording(), e.Spans, e.Stamp.Cut)
+	for _, id := range ids {
+		for _, a := range wording[id] {
+			if d.isOutline {
+				d.noteBrought(id, a)
+			} else if at := d.find(id); d.value(at.run().format, &delta.Attribute{Type: AnchorType, Name: erasedPrefix + a.Type}) != "" {
+				d.applyDeferred()
+				d.bring(e, d.find(id), attr{Key{Type: a.Type}, a.Value})
+			}
+		}
+	}
+}
+
+// bring gives a value back to a record that has its flag, and so is a run by itself.
+func (d *Doc) bring(e arrival, at location, a attr) {
+	r := at.run()
+	f, w := r.format, d.ownWrite(r, a)
+	if _, unsent := d.writesFor(f, w.attr); d.awaits(f, w) && !r.deletionLogged() && (e.logged || unsent == nil) {
+		if !e.logged {
+			w.stamp, w.unsent, d.outbox.lends = e.Stamp, true, true
+		}
+		f = d.put(f, w, nil)
+	}
+	if e.logged {
+		f = d.withoutLent(f, w.attr)
+	}
+	d.rewordShowing(at, f)
+}
+
+// withoutLent returns a format without the value that an unsent Keep has given an attr's key.
+func (d *Doc) withoutLent(f format, attr uint32) format {
+	if _, unsent := d.writesFor(f, attr); unsent != nil {
+		if own := d.outbox.find(unsent.stamp); own != nil && own.Kind == Keep {
+			return d.drop(f, *unsent, nil)
+		}
+	}
+	return f
+}
+
+// recallLent follows a logged mark. It beats what an unsent Keep has brought, whatever their stamps.
+func (d *Doc) recallLent(c coverage) {
+	d.applyDeferred()
+	var changes []rewording
+	for at := d.find(c.first); at.leaf != nil; at = at.following() {
+		r := at.run()
+		if own := d.ownWrite(r, c.attr); !d.awaits(r.format, own) && d.withoutLent(r.format, own.attr) != r.format {
+			changes = append(changes, rewording{r.id, d.withoutLent(r.format, own.attr)})
+		}
+		if c.last-r.id < r.length {
+			break
+		}
+	}
+	for _, c := range changes {
+		d.rewordShowing(d.find(c.id), c.format)
+	}
+}
+
+// rewordShowing is reword for a record that may show.
+func (d *Doc) rewordShowing(at location, f format) {
+	id, was, shows := at.id(), at.run().format, at.run().visible()
+	if d.reword(rewording{id, f}); shows && d.watch != nil {
+		reader := d.patchReader()
+		d.notify(new(delta.Builder).Retain(d.position(d.find(id)), nil).Retain(1, reader.change(was, f)).Delta())
+	}
+}
+
+// rememberWording notes, for PassageOf, the wording that a document has for one of d's records. It is in memory only.
+func (d *Doc) rememberWording(at location, from *Doc) {
+	if d.localIDs == nil {
+		return
+	}
+	id := d.idOf(at)
+	if was, _ := from.record(IDSpan{id, 1}); was.leaf != nil {
+		if d.localIDs.wording == nil {
+			d.localIDs.wording = map[ID]delta.Attributes{}
+		}
+		d.localIDs.wording[id] = from.wordingOf(was.run(), from.localIDs.wording[id])
+	}
+}
+
+// inheritWording does that for each record whose wording is erased, once d has the IDs of the document that it replaces.
+func (d *Doc) inheritWording(from *Doc) {
+	if !slices.ContainsFunc(d.attrs, func(a delta.Attribute) bool { return Key{Type: a.Type, Name: a.Name}.isOfErasure() }) {
+		return
+	}
+	for r := range d.all() {
+		if slices.ContainsFunc(d.endingOn(r), func(w write) bool { return d.key(w.attr).isOfErasure() }) {
+			d.rememberWording(d.find(r.id), from)
+		}
+	}
+}
