@@ -51,6 +51,7 @@
 //   - author.go: how a user's action becomes edits.
 //   - fate.go and hide.go: Hides and Keeps. compact_fates.go has what a cut keeps of them.
 //   - move.go and arrange.go: moves, and the reading order that follows from them. order.go finds positions in that.
+//   - move_drop.go: when a move goes. wording.go: how the words in a node's attributes are erased.
 //   - shelf.go and sheet.go: how pins become layers. shelf_window.go applies edits to those, and cell.go codes them.
 //
 // The rest are data structures (tree.go, format.go), reading (read.go, display.go, cursor.go) and encodings
