@@ -50,11 +50,7 @@ func TestABookOfSteadyLengthLevelsOff(t *testing.T) {
 	s.Start(server.Config{Store: disk, Partitions: 1})
 	ann, ben := s.join("ann"), s.join("ben")
 	check(t, ann.Insert(0, numberedParagraphs(20)))
-	syncBoth := func() {
-		for _, l := range []*novelLaptop{ann, ben, ann} {
-			l.sync()
-		}
-	}
+	syncBoth := func() { s.settle(ann, ben) }
 	var sizes []uint64
 	for round := range rounds {
 		syncBoth()
@@ -77,7 +73,8 @@ func TestABookOfSteadyLengthLevelsOff(t *testing.T) {
 			s.importText(strings.Join(lines, "\n"))
 		}
 		syncBoth()
-		s.cut(ann, ben)
+		s.cut()
+		syncBoth()
 		s.backUp()
 		if round%10 == 5 {
 			ann.goOffline()
@@ -86,7 +83,8 @@ func TestABookOfSteadyLengthLevelsOff(t *testing.T) {
 			s.Start(server.Config{Store: disk, Partitions: 1})
 			syncBoth()
 		}
-		s.cut(ann, ben)
+		s.cut()
+		syncBoth()
 		ledger := apitest.Must(s.Servers[0].Call(s.Ctx, "novel", link.Stat, 0)).Ledger
 		sizes = append(sizes, ledger.Samples[len(ledger.Samples)-1].Stored)
 		if !isFull {
