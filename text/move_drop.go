@@ -107,6 +107,15 @@ func (d *Doc) finalMoves(p pins, isFinal func(Stamp) bool) map[slotName]finalMov
 			moves[name] = finalMove{d.name(d.find(r.id)), p.countUpTo(r.born)}
 		}
 	}
+	if d.mayHaveNote(rescueKey) { // NoLongerSaved goes by all the moves of such text
+		for r := range d.all() {
+			if r.visible() && d.noted(r.format, rescueKey) != "" {
+				for _, name := range d.movesOn(nil, r.format) {
+					delete(moves, name)
+				}
+			}
+		}
+	}
 	for e := range d.outbox.all() { // the log has yet to hear of these releases
 		for _, r := range e.Ranges {
 			if at, ok := d.named(r.From, e.Stamp.Cut, false); ok {
