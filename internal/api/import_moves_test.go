@@ -85,25 +85,6 @@ func TestAnOfflineEditFollowsWordsThatMarkdownMoves(t *testing.T) {
 	}
 }
 
-func TestAnEditOutlastsTheMoveThatWordHasRejected(t *testing.T) {
-	const words = " Two blue owls sat."
-	s := startWith(t, "Alpha."+words+"\n\nBeta.\n\nGamma."+words+" End.")
-	write(s, func(m *client.Manuscript) {
-		to := strings.LastIndex(m.Text(), words)
-		for kind, at := range map[string]int{"deletion": strings.Index(m.Text(), words), "insertion": to} {
-			check(t, m.Mark(at, len(words), delta.Attribute{Type: kind, Name: `{"author":"Ann","time":"2027-01-01T00:00:00Z","move":"1.a"}`, Value: "true"}))
-		}
-		check(t, m.Insert(to+len(" Two "), "old "))
-	})
-	file := exportAs(s, "docx")
-	body := wordPart(file, "document")
-	rejected := regexp.MustCompile(`<w:ins .*?</w:ins>|<w:del [^>]*>|</w:del>`).ReplaceAllString(body, "")
-	mustImport(t, s, "format=docx", editWordPart(t, file, "document", body, strings.ReplaceAll(rejected, "w:delText", "w:t")), "")
-	if got := readBook(s).Text(); !strings.Contains(got, "Alpha. Two old blue") {
-		t.Errorf("the edit has gone with the move: %q", got)
-	}
-}
-
 func TestAWordCommentOnReplacedWordsIsOnNoStrayLetter(t *testing.T) {
 	s := startWith(t, "Two blue owls sat.")
 	file := commentInWord(t, exportAs(s, "docx"), "blue owls", "Fay", "Sure?")
@@ -126,5 +107,48 @@ func TestAFileThatAddsTheSameListAsAnotherGoesOnWithIt(t *testing.T) {
 	mustImport(t, s, "", strings.Replace(file, "eggs", "eggs\n5. tea", 1), `"`+second.Version+`"`)
 	if got := exportAs(s, "html"); strings.Count(got, "<ol") != 1 || strings.Count(got, "<li") != 3 || !strings.Contains(got, "Preface") {
 		t.Error(got)
+	}
+}
+
+func startWithASuggestedMove(t *testing.T) *apitest.Site {
+	const words = " Two blue owls sat."
+	s := startWith(t, "Alpha."+words+"\n\nBeta.\n\nGamma."+words+" End.")
+	write(s, func(m *client.Manuscript) {
+		for kind, at := range map[string]int{"deletion": strings.Index(m.Text(), words), "insertion": strings.LastIndex(m.Text(), words)} {
+			check(t, m.Mark(at, len(words), delta.Attribute{Type: kind, Name: `{"author":"Ann","time":"2027-01-01T00:00:00Z","move":"1.a"}`, Value: "true"}))
+		}
+	})
+	return s
+}
+
+// rejectInWord rejects all, while a laptop types " just" at the new place offline. It returns the text.
+func rejectInWord(t *testing.T, s *apitest.Site) string {
+	whileOffline(t, s, func(m *client.Manuscript) error { return m.Insert(strings.LastIndex(m.Text(), " sat"), " just") }, func() {
+		file := exportAs(s, "docx")
+		body := wordPart(file, "document")
+		rejected := regexp.MustCompile(`<w:ins .*?</w:ins>|<w:del [^>]*>|</w:del>`).ReplaceAllString(body, "")
+		for range 2 {
+			mustImport(t, s, "format=docx", editWordPart(t, file, "document", body, strings.ReplaceAll(rejected, "w:delText", "w:t")), "")
+		}
+	})
+	return readBook(s).Text()
+}
+
+func TestAnEditOutlastsTheMoveThatWordHasRejected(t *testing.T) {
+	for want, edit := range map[string]func(m *client.Manuscript, at int) error{
+		"Two old blue owls": func(m *client.Manuscript, at int) error { return m.Insert(at, "old ") },
+		"Two unmarked blue owls": func(m *client.Manuscript, at int) error {
+			return m.Edit(delta.Delta{{Retain: at}, {Insert: "unmarked "}})
+		},
+		"Two owls": func(m *client.Manuscript, at int) error { return m.Delete(at, len("blue ")) },
+	} {
+		t.Run(want, func(t *testing.T) {
+			s := startWithASuggestedMove(t)
+			write(s, func(m *client.Manuscript) { check(t, edit(m, strings.LastIndex(m.Text(), "blue"))) })
+			rejectInWord(t, s)
+			if got := readBook(s); !got.Equal(delta.Delta{{Insert: "\nAlpha. " + want + " just sat.\nBeta.\nGamma. End."}}) {
+				t.Errorf("it reads %v", got)
+			}
+		})
 	}
 }

@@ -94,3 +94,46 @@ func TestATitleThatWasSetOfflineDoesNotReplaceALaterOne(t *testing.T) {
 		t.Error("the title is", title)
 	}
 }
+
+func TestAnOfflineEditFollowsASuggestedMoveOfAChangedParagraph(t *testing.T) {
+	knownbug.Open(t, "KN111", "the edit has stayed behind")
+	const rest = "We stayed in by the fire.\n\nNobody came to see us."
+	s := startWith(t, "It rained all day long.\n\n"+rest)
+	whileOffline(t, s, typingAfter("rained", " hard"), func() {
+		mustImport(t, s, "format=markdown&suggest=true", rest+"\n\nIt rained all day long!", "*")
+	})
+	if got := readBook(s).Text(); !strings.HasSuffix(got, "It rained hard all day long!") {
+		t.Errorf("the edit has stayed behind: %q", got)
+	}
+}
+
+func TestAnOfflineEditFollowsWordsThatMarkdownMovesAndChanges(t *testing.T) {
+	knownbug.Open(t, "KN119", "the edit has stayed behind")
+	s := startWith(t, "It rained on the hills all day.\n\nWe stayed in by the fire.")
+	whileOffline(t, s, typingAfter(" all", " that"), func() {
+		mustImport(t, s, "format=markdown", "It rained on the hills.\n\nWe stayed in by the fire all day long.", "*")
+	})
+	if got := readBook(s).Text(); !strings.Contains(got, "fire all that day") {
+		t.Errorf("the edit has stayed behind: %q", got)
+	}
+}
+
+func TestAnOfflineEditFollowsARejectedMoveWhoseStruckWordsWereTypedIn(t *testing.T) {
+	knownbug.Open(t, "KN112", "the edit has stayed behind")
+	s := startWithASuggestedMove(t)
+	write(s, func(m *client.Manuscript) {
+		check(t, m.Edit(delta.Delta{{Retain: strings.Index(m.Text(), "blue")}, {Insert: "old "}}))
+	})
+	if got := rejectInWord(t, s); !strings.Contains(got, "owls just sat.\nBeta") {
+		t.Errorf("the edit has stayed behind: %q", got)
+	}
+}
+
+func TestARepeatedUploadBringsBackNoImageThatWasRemoved(t *testing.T) {
+	knownbug.Open(t, "HP5", "200 OK, not 404")
+	s := startWith(t, "One.")
+	callWithKey(t, s, 204, "key", "PUT", smallestImagePath, smallestImage)
+	s.Do(204, s.Admin, "DELETE", imagePath("book", smallestImage), "")
+	callWithKey(t, s, 204, "key", "PUT", smallestImagePath, smallestImage)
+	s.Do(404, s.Admin, "GET", imagePath("book", smallestImage), "")
+}

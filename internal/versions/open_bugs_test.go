@@ -2,6 +2,7 @@ package versions
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,5 +30,14 @@ func TestEveryAutomaticVersionLastsItsTimeThoughTheRoomIsFull(t *testing.T) {
 	}
 	if gone := set.lastID - len(set.List()); gone > 0 {
 		t.Errorf("%d versions have been pushed out", gone)
+	}
+}
+
+func TestRestoringOneEndOfAMoveBackFromAnOldVersionRestoresBoth(t *testing.T) {
+	knownbug.Open(t, "ER8", "the owls are there 0 times")
+	d := newDraft(t, perch).move(owls, "$").keep().move(owls, " Beta")
+	d.order = nil // as before release 1.3
+	if times := strings.Count(must(d.restore(Choice{Changes: []string{d.changes()[0].ID}})), "owls"); times != 1 {
+		t.Errorf("the owls are there %d times", times)
 	}
 }

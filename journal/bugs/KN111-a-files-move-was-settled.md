@@ -12,3 +12,7 @@
 paragraph that was changed too.
 
 **Test.** `web/test/crossed-moves.test.ts`.
+
+**Offline edits.** If the token may write, both halves now get a move's id, and change places, so the inserted one has the original characters. They are shifted and not moved, so nothing that
+a co-editor has deleted comes back. It costs two slots for each paragraph. A token that may only suggest still moves no character, since its safety rests on that.
+The tests are `TestAnOfflineEditFollowsASuggestedImportsMove` and the last four of `web/test/suggested-imports.test.ts`.

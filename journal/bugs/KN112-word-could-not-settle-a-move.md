@@ -11,3 +11,6 @@
 **Cost.** An import that rejects a deletion lists the text's marks once more. Two moves for each one that is rejected.
 
 **Tests.** `internal/api/rejected_moves_test.go`.
+
+**Halves that differ.** Word shows a correction as part of the insertion, so rejecting that took it too. The struck copy now gets the same changes first, and then the two change places.
+The result has words that the file lacks, so the import counts as merged. Paragraphs that the same file moves are then typed again. `TestAnEditOutlastsTheMoveThatWordHasRejected`.
