@@ -53,13 +53,13 @@ func (o *Original) isCopiedTo(book, log *manuscriptlog.Ledger) bool {
 }
 
 // CheckCopy fails if the request's manuscript, which has the given ledger, has ever been edited. It makes an exception for the
-// repeat of a call, and for a copy of the same original that was broken off before its comments.
+// repeat of a call, and for a copy of the same original that has only one of its two commits. An archive may have either.
 func (im *Importer) CheckCopy(ctx context.Context, r *Request, book *manuscriptlog.Ledger, o *Original) error {
 	notes, err := im.ledger(ctx, r.threads())
 	switch {
 	case err != nil:
 		return err
-	case book.Edited == manuscriptlog.NoCut && notes.Edited == manuscriptlog.NoCut:
+	case book.Edited == manuscriptlog.NoCut && (notes.Edited == manuscriptlog.NoCut || o.isCopiedTo(book, notes)):
 		return nil
 	case o.isCopiedTo(book, book) && !o.isCopiedTo(book, notes):
 		return nil
