@@ -29,6 +29,8 @@ var clashes = [...]clash{
 	{hides, moves, (*Manuscript).lookAtUndoneMoves},
 	{moves, hides, (*Manuscript).lookAtUndoneMoves},
 	{decidesRescue, decidesRescue, (*Manuscript).lookAtRescues},
+	{removesMarker, disturbsNote, (*Manuscript).lookAtDeletedNotes}, // once it is settled which references are rescued
+	{disturbsNote, removesMarker, (*Manuscript).lookAtDeletedNotes},
 	{contestsFormat, contestsFormat, (*Manuscript).lookAtUndoneFormats},
 	{notesCorrection, moves, (*Manuscript).lookAtMovedCorrections},
 	{moves, notesCorrection, (*Manuscript).lookAtMovedCorrections},
