@@ -126,6 +126,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Node's database](nodes-database.md) | What replaced LevelDB? |
 | [One writer](one-writer.md) | Who may write to an archive? |
 | [Confirming once archived](confirming-once-archived.md) | Which calls wait for the archive? |
+| [Taking back a rescue](taking-back-a-rescue.md) | How does an undone move delete again what it had saved? |
 | [Ranking moves](ranking-moves.md) | Which of two moves wins, in text that was moved before? |
 | [Reviewing commenters](reviewing-commenters.md) | How does an owner know whose a remark is? |
 | [Desks](desks.md) | Whose is a guest's remark? |

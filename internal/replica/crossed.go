@@ -17,8 +17,8 @@ type clash struct {
 }
 
 var clashes = [...]clash{
+	{inserts, dropsByVerdict, (*Manuscript).lookAtTypedBlocks}, // first, for mendUnderOldCut
 	{reshapesTable, reshapesTable, (*Manuscript).lookAtTables},
-	{inserts, dropsByVerdict, (*Manuscript).lookAtTypedBlocks},
 	{dropsByVerdict, inserts, (*Manuscript).lookAtOwnVerdicts},
 	{addsToNote, reshapesNote, (*Manuscript).lookAtNotes},
 	{reshapesNote, addsToNote, (*Manuscript).lookAtNotes},
@@ -55,6 +55,14 @@ func (l *lookout) before(m *Manuscript, e *manuscriptlog.Entry) {
 		if slices.ContainsFunc(m.outbox.items, func(it item) bool { return it.kind == manuscriptlog.Edits && c.ours(it.edit) }) {
 			l[i] = c.look(m)
 		}
+	}
+}
+
+// mendUnderOldCut comes before any mend that would confirm a newer one.
+func (l *lookout) mendUnderOldCut() {
+	if mend := l[0]; mend != nil {
+		l[0] = nil
+		mend()
 	}
 }
 
