@@ -10,7 +10,16 @@ import (
 )
 
 func TestAParagraphOfARepeatedImportIsThereInOneForm(t *testing.T) {
+	repeatImportAfter(t, "One")
+}
+
+func TestAParagraphOfAnImportThatIsRepeatedBesideNewWordsIsThereInOneForm(t *testing.T) {
 	knownbug.Open(t, "KN135", `should have "limes." 1 times`)
+	repeatImportAfter(t, "pears.")
+}
+
+// repeatImportAfter has a co-editor type after some words, between a restore and the repeat of a lost import.
+func repeatImportAfter(t *testing.T, words string) {
 	s := startNovelSite(t)
 	s.importText("\nOne apple.\nTwo pears.")
 	monday := s.backUp()
@@ -22,7 +31,7 @@ func TestAParagraphOfARepeatedImportIsThereInOneForm(t *testing.T) {
 
 	s.restore(monday)
 	cyd := s.join("cyd")
-	cyd.typeAfter("One", " red")
+	cyd.typeAfter(words, " red")
 	cyd.sync()
 	s.importText(sevenParagraphs)
 	ann.sync()

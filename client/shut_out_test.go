@@ -7,6 +7,7 @@ import (
 
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 func (s *novelSite) expectBack(words string) {
@@ -85,4 +86,18 @@ func TestARecoveredBookListsNoVersionOfTheOneBefore(t *testing.T) {
 	if strings.Contains(s.Do(200, ben.token, "GET", "manuscripts/novel/versions", ""), "Of the first") {
 		t.Error("it has the earlier book's version")
 	}
+}
+
+func TestARecoveredBookListsNoOldThreadOfTheOneBefore(t *testing.T) {
+	knownbug.Open(t, "WC6", "Of the first.")
+	s, ann := writtenNovel(t)
+	ann.goOffline()
+	s.remarkAndGo("cyd", `{"thread":"t","id":"t","by":"cyd","at":1,"quote":"One","text":"Of the first."}`+"\n") // as release 1.1 wrote it
+	backup := s.backUp()
+	s.replaceNovel("\nThe next book.")
+	ben := s.join("ben")
+	ben.goOffline()
+	s.restore(backup)
+	ben.sync()
+	s.expectThreads()
 }

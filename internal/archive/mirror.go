@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/internal/store"
@@ -31,10 +32,10 @@ type mirror struct {
 	published  []byte        // the last manifest, or nil
 	readBackAt time.Duration // when the archive was last asked for that
 
-	sealing      []byte // the manifest, from when it may be in the partition's log until it has been published
-	isUnreleased bool   // what came before the published one is still held
-	drafted      bool   // the archive may have a draft
-	wasKnockedAt bool   // and the knock has yet to be deleted
+	sealing      []byte       // the manifest, from when it may be in the partition's log until it has been published
+	isUnreleased bool         // what came before the published one is still held
+	draft        atomic.Int32 // one of the states below
+	wasKnockedAt bool         // and the knock has yet to be deleted
 
 	// See outage.go.
 	leftOut  bool   // this pass has done without a group
@@ -51,6 +52,12 @@ type mirror struct {
 	isDirty bool                 // it has something that the published manifest lacks
 	copied  map[store.Log]uint64 // the last record, of logs that have been copied further than the cursors say
 }
+
+const (
+	draftGone   = iota
+	draftStored // perhaps
+	draftGoing
+)
 
 func (s *shipper) newMirror(own begun) *mirror {
 	m := &mirror{s: s, own: own, opened: s.env.Now()}
@@ -113,7 +120,9 @@ func (m *mirror) resume(from storedManifest) (err error) {
 		return err
 	}
 	data, err := m.s.get(m.manifests() + draftName)
-	if m.drafted = err == nil; !m.drafted && !errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		m.draft.Store(draftStored)
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if draft, err := decodeManifest(data); err == nil && draft.place == m.place && draft.pass == m.pass && !m.s.draftIsAhead {
@@ -259,7 +268,10 @@ func (m *mirror) saveDraft() error {
 	if err := m.flush(); err != nil {
 		return err
 	}
-	m.drafted = true
+	for pause := m.s.newPause(); m.draft.Load() == draftGoing; {
+		pause()
+	}
+	m.draft.Store(draftStored)
 	return m.s.put(m.manifests()+draftName, m.encode(m.key))
 }
 
@@ -281,12 +293,18 @@ func (m *mirror) publish() error {
 	}
 	m.pass++
 	m.packer.pass, m.published, m.sealing = m.pass, m.sealing, nil
-	m.isDirty, m.isRewritten, m.isUnreleased = false, false, true
-	if m.drafted {
-		m.drafted = m.s.delete(m.manifests()+draftName) != nil
-	}
+	m.isRewritten, m.isUnreleased = false, true
 	if !isSamePlace {
 		return m.uploadAgain()
+	}
+	if m.draft.CompareAndSwap(draftStored, draftGoing) { // a versioned bucket takes two requests for each time that it was saved
+		m.s.deleteLater(m.manifests()+draftName, func(err error) {
+			if err != nil {
+				m.draft.Store(draftStored)
+			} else {
+				m.draft.Store(draftGone)
+			}
+		})
 	}
 	return nil
 }
@@ -313,7 +331,7 @@ func (m *mirror) release() error {
 	}
 	if m.isUnreleased = false; m.pass > 2 {
 		for _, name := range m.twins(m.pass - 2) {
-			m.s.deleteLater(name) // so that it cannot stand in for a lost one
+			m.s.deleteLater(name, func(error) {}) // so that it cannot stand in for a lost one
 		}
 	}
 	return nil

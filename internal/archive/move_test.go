@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -185,4 +186,31 @@ func TestALoneStoreKeepsItsOldPlaceUpDuringAChange(t *testing.T) {
 	pair{rig: r}.own(a)
 	r.await("the upload stalls", func() bool { return a.Status()[1].Err != nil })
 	r.wantArchived(r.stored())
+}
+
+// slowToDelete deletes a draft only once it may.
+type slowToDelete struct {
+	Objects
+	may chan struct{}
+}
+
+func (s slowToDelete) Delete(ctx context.Context, name string) error {
+	if strings.HasSuffix(name, draftName) {
+		<-s.may
+	}
+	return s.Objects.Delete(ctx, name)
+}
+
+func TestPassesDoNotWaitForADraftToBeDeleted(t *testing.T) {
+	r := newRig(t)
+	s, slow := r.shippers[0], slowToDelete{r.objects, make(chan struct{})}
+	r.ok(r.tidy())
+	s.objects = &counted{slow, &s.counts}
+	r.ok(s.mirror.saveDraft())
+	r.fill(20)
+	var hasPassed atomic.Bool
+	go func() { hasPassed.Store(s.pass() == nil) }()
+	r.await("the pass has ended", hasPassed.Load)
+	close(slow.may)
+	r.await("the draft has gone", func() bool { return !hasDraft(r.objects)() })
 }

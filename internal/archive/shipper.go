@@ -243,6 +243,8 @@ func (s *shipper) pass() (err error) {
 		s.mirror, s.draftIsAhead = nil, true
 	} else if errors.Is(err, errSuperseded) {
 		s.mirror = nil
+	} else if err != nil && !errors.Is(err, errOvertaken) && !s.mirror.leftOut {
+		s.mirror.keepUpWithLog()
 	}
 	return err
 }
@@ -279,12 +281,12 @@ func (s *shipper) get(name string) (data []byte, err error) {
 	return data, err
 }
 
-// deleteLater keeps a deletion, which takes S3 two or three requests, from holding up the next pass. If it fails, tidying does it.
-func (s *shipper) deleteLater(name string) {
+// deleteLater keeps a deletion, which takes S3 two or three requests, from holding up the next pass.
+func (s *shipper) deleteLater(name string, then func(error)) {
 	s.deleting.Add(1)
 	s.env.Go(func() {
 		defer s.deleting.Add(-1)
-		_ = host.Caught(func() error { return s.delete(name) })
+		then(host.Caught(func() error { return s.delete(name) }))
 	})
 }
 

@@ -169,7 +169,11 @@ func (l *Ledger) Contains(other *Ledger) bool {
 }
 
 // MayContain is Descends for a whole ledger. If it is false, the other has entries of a log that was lost.
-func (l *Ledger) MayContain(other *Ledger) bool { return l.findState(other, other.Place()) != absent }
+// A machine that is resumed from a snapshot uses positions again, so it compares the laptops' streams too.
+func (l *Ledger) MayContain(other *Ledger) bool {
+	lacksEdits := l.HasAllRows() && l.SharesIncarnation(other) && l.findStreams(other) == absent
+	return l.findState(other, other.Place()) != absent && !lacksEdits
+}
 
 // SharesIncarnation reports whether two logs have had the very same deletions, so that their texts are of one manuscript.
 func (l *Ledger) SharesIncarnation(other *Ledger) bool {

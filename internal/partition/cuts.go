@@ -83,7 +83,7 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 	m.clean = m.cuts.eraseBy == 0 && l.Hiding.CutsLeft == 0 && m.flushed == m.saved
 	if m.clean {
 		for _, mark := range l.CostlyMarks() {
-			m.partition.later.add(mark, m.name)
+			m.partition.later.add(m.partition.marks.Live.Keeper(mark), m.name)
 		}
 		m.wakeForExpiry()
 	}

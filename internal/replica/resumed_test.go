@@ -11,22 +11,26 @@ import (
 
 // A machine that is resumed from a snapshot with its memory goes on in its term, so it uses Ann's position again.
 func TestALaptopNoticesThatItsPositionWasUsedAgain(t *testing.T) {
-	for _, isCut := range []bool{false, true} {
-		t.Run(fmt.Sprint("cut ", isCut), func(t *testing.T) {
+	for i := range 4 {
+		isCut, authorReturns := i%2 == 1, i < 2
+		t.Run(fmt.Sprint("cut ", isCut, ", author returns ", authorReturns), func(t *testing.T) {
 			s := newScene(t)
 			s.ok(s.sync(s.bob))
 			s.ok(s.sync(s.ann))
 			snapshot, err := s.service.Archive()
 			s.ok(err)
 			s.bob.link.Close()
-			s.save(s.ann, "lost ")
+			if s.save(s.ann, "lost "); !authorReturns {
+				s.ann = s.open(3, nil) // who has only read it
+				s.ok(s.sync(s.ann))
+			}
 			s.service, err = service.New(text.Pinned, snapshot, 1)
 			s.ok(err)
 			for _, a := range []*actor{s.ann, s.bob} {
 				a.link = s.service.Connect(true)
 				a.Reset()
 			}
-			for range 3 {
+			for range 6 {
 				s.save(s.bob, "later ")
 			}
 			if !s.service.Ledger().Has(s.ann.Ledger().Position()) {
