@@ -293,7 +293,7 @@ func (m *mirror) publish() error {
 	}
 	m.pass++
 	m.packer.pass, m.published, m.sealing = m.pass, m.sealing, nil
-	m.isRewritten, m.isUnreleased = false, true
+	m.isDirty, m.isRewritten, m.isUnreleased = m.packer.holdsAny(), false, true // see keepUpWithLog
 	if !isSamePlace {
 		return m.uploadAgain()
 	}

@@ -84,7 +84,7 @@ func (m *mirror) catchUp() error {
 		if err := m.copyToMark(); err != nil {
 			return err
 		}
-		m.sealing, m.isDirty = m.encode(m.key), false
+		m.sealing = m.encode(m.key)
 		if err := m.publish(); err != nil {
 			return err
 		}

@@ -419,33 +419,45 @@ func TestABackupThatOldDisksHaveForgottenIsStillRestoredExactly(t *testing.T) {
 	for name, isCut := range map[string]bool{"with a cut since": true, "with none": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := startPress(t)
-			ann := p.person("ann", auth.Write)
-			p.add(ann, "One brown fox.")
-			p.backUp()
-			putBack := p.copyDisks()
-			p.add(ann, " Two.")
-			p.cut(1)
-			forgotten := p.backUp()
-			if p.add(ann, " Three."); isCut {
-				p.cut(1)
-			}
-			ann.SetOffline(true)
-			putBack()
-			p.visit(ann)
-			p.Do(200, p.Admin, "DELETE", "manuscripts/novel/recovery", "")
-			p.comeBackAlone(ann)
-			for range 2 {
-				p.add(ann, " More.")
-				p.cut(1)
-			}
-			p.visit(ann)
-
-			p.restore(forgotten)
-			p.replace(p.person("ben", auth.Write), " brown", "")
-			if got := p.comeBack(ann); got != "One fox. Two. Three. More. More." || len(ann.told()) > 0 {
-				t.Errorf("it reads %q, and Ann is told %v", got, ann.told())
-			}
+			restoreForgotten(t, true, isCut)
 		})
+	}
+}
+
+func TestAFirstBackupThatOldDisksHaveForgottenIsRestoredExactly(t *testing.T) {
+	knownbug.Open(t, "KN137", "merged by paragraphs")
+	restoreForgotten(t, false, true)
+}
+
+// restoreForgotten restores a backup of which old disks know nothing, though they may know of an earlier one.
+func restoreForgotten(t *testing.T, hasEarlier, isCut bool) {
+	p := startPress(t)
+	ann := p.person("ann", auth.Write)
+	p.add(ann, "One brown fox.")
+	if hasEarlier {
+		p.backUp()
+	}
+	putBack := p.copyDisks()
+	p.add(ann, " Two.")
+	p.cut(1)
+	forgotten := p.backUp()
+	if p.add(ann, " Three."); isCut {
+		p.cut(1)
+	}
+	ann.SetOffline(true)
+	putBack()
+	p.visit(ann)
+	p.Do(200, p.Admin, "DELETE", "manuscripts/novel/recovery", "")
+	p.comeBackAlone(ann)
+	for range 2 {
+		p.add(ann, " More.")
+		p.cut(1)
+	}
+	p.visit(ann)
+
+	p.restore(forgotten)
+	p.replace(p.person("ben", auth.Write), " brown", "")
+	if got := p.comeBack(ann); got != "One fox. Two. Three. More. More." || len(ann.told()) > 0 {
+		t.Errorf("it reads %q, and Ann is told %v", got, ann.told())
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/service"
 	"github.com/stetsync/stet/text"
 )
@@ -48,6 +49,38 @@ func TestALaptopNoticesThatItsPositionWasUsedAgain(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestADeletionOutlastsASnapshotThoughItsAuthorIsGone(t *testing.T) {
+	knownbug.Open(t, "KN133", "the word is back")
+	s := newScene(t)
+	s.save(s.ann, "libel ")
+	s.ok(s.sync(s.bob))
+	snapshot, err := s.service.Archive()
+	s.ok(err)
+	s.bob.link.Close()
+	s.ok(s.sync(s.ann))
+	before, _, _ := strings.Cut(s.ann.Doc().Text(), "libel ")
+	_, err = s.ann.Delete(len([]rune(before)), len("libel "))
+	s.ok(err)
+	s.ok(s.sync(s.ann))
+	cyd := s.open(3, nil)
+	s.ok(s.sync(cyd))
+	s.service, err = service.New(text.Pinned, snapshot, 1)
+	s.ok(err)
+	for _, a := range []*actor{cyd, s.bob} {
+		a.link = s.service.Connect(true)
+		a.Reset()
+	}
+	for range 6 {
+		s.save(s.bob, "later ")
+	}
+	for _, a := range []*actor{cyd, cyd, s.bob} {
+		_ = s.sync(a) // Cyd's laptop raises an alarm
+	}
+	if strings.Contains(s.bob.Doc().Text(), "libel") {
+		t.Error("the word is back")
 	}
 }
 
