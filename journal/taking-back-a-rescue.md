@@ -28,6 +28,7 @@ The new Hide has the weakest claim, so the deleter's undo beats it in any order.
 
 - Comparing the moves of the slots that really show the text. A move into a passage that had been moved earlier then counted that one as seen: 2 of 2,000 histories.
 - Hiding after each step of a Reject. The marker goes back first, and the words then no longer read as recorded.
+- Leaving the record on text that stayed, because it had been edited, or pasted in its old place. A later undo of something else could then hide it. The record now comes off.
 
 ## Costs and gaps
 

@@ -107,7 +107,7 @@ func (d *Doc) finalMoves(p pins, isFinal func(Stamp) bool) map[slotName]finalMov
 			moves[name] = finalMove{d.name(d.find(r.id)), p.countUpTo(r.born)}
 		}
 	}
-	if d.mayHaveNote(rescueKey) { // NoLongerSaved goes by all the moves of such text
+	if d.mayHaveNote(rescueKey) { // EndRescues goes by all the moves of such text
 		for r := range d.all() {
 			if r.visible() && d.noted(r.format, rescueKey) != "" {
 				for _, name := range d.movesOn(nil, r.format) {

@@ -68,10 +68,14 @@ func (p *editWriter) note(records []segment, key Key, value string) {
 
 // NoteRestored records that a replica no longer wants some characters deleted, and returns the unsent edits that do so.
 func (d *Doc) NoteRestored(by Author, ids []IDSpan, hider uint64) ([]Edit, error) {
+	return d.noteIDs(by, ids, restoredKey(hiderName(hider)), "true")
+}
+
+func (d *Doc) noteIDs(by Author, ids []IDSpan, key Key, value string) ([]Edit, error) {
 	p := d.writerFor(by)
 	p.applyDeferred()
 	records, _ := d.namedRecords(ids)
-	p.note(records, restoredKey(hiderName(hider)), "true")
+	p.note(records, key, value)
 	return p.edits, p.err
 }
 
@@ -142,43 +146,62 @@ func (d *Doc) hashOfWords(records []segment) uint32 {
 	return uint32(sum.Sum64())
 }
 
-// NoLongerSaved returns the characters that moves have saved from a deletion, if all of those have been cancelled since.
-func (d *Doc) NoLongerSaved() (ids []IDSpan) {
+// EndRescues returns the characters that moves have saved from a deletion, if all of those have been cancelled since. If they are
+// to stay even so, it takes their record off instead, lest they vanish at some later time. It returns the unsent edits that do so.
+func (d *Doc) EndRescues(by Author) (unsaved []IDSpan, _ []Edit, _ error) {
 	if d.slots == 0 || !d.mayHaveNote(rescueKey) {
-		return nil
+		return nil, nil, nil
 	}
 	d.applyDeferred()
 	var values []string
 	records, slots := map[string][]segment{}, map[uint32]bool{}
 	for r := range d.all() {
-		if r.isSlot() && r.died == never {
-			slots[d.fate(r.fate).slot.hash()] = true
-		} else if value := d.noted(r.format, rescueKey); value != "" && r.visible() {
+		if r.isSlot() {
+			slots[d.fate(r.fate).slot.hash()] = r.died == never
+		} else if value := d.noted(r.format, rescueKey); value != "" && r.died == never && d.isNamed(r) {
 			if records[value] == nil {
 				values = append(values, value)
 			}
 			records[value] = append(records[value], segment{id: r.id, n: r.length})
 		}
 	}
+	var wanted []segment
 	for _, value := range values {
 		r, ok := parseRescue(value)
-		if !ok || r.Words != d.hashOfWords(records[value]) || !slices.ContainsFunc(r.Moves, func(move uint32) bool { return slots[move] }) {
+		shown := slices.DeleteFunc(slices.Clone(records[value]), func(seg segment) bool { return !d.find(seg.id).run().visible() })
+		if !ok || len(shown) == 0 || !slices.ContainsFunc(r.Moves, func(move uint32) bool { return slots[move] }) {
 			continue
 		}
+		isEdited := r.Words != d.hashOfWords(shown)
 		for _, seg := range records[value] {
 			at := d.find(seg.id)
-			_, moves := d.movesOf(at, func(location) bool { return false })
-			if moves == r.Seen && d.noted(at.run().format, restoredKey(r.Hider)) == "" {
+			switch _, moves := d.movesOf(at, func(location) bool { return false }); {
+			case moves != r.Seen:
+			case isEdited || d.noted(at.run().format, restoredKey(r.Hider)) != "":
+				wanted = append(wanted, seg)
+			case at.run().visible():
 				for _, span := range d.IDs(d.position(at), int(seg.n)) {
-					ids = AppendIDs(ids, span)
+					unsaved = AppendIDs(unsaved, span)
 				}
 			}
 		}
 	}
-	return ids
+	p := d.writerFor(by)
+	p.note(wanted, rescueKey, "")
+	return unsaved, p.edits, p.err
+}
+
+// ForgetRescues is for characters that the author wants though it does not move them. It returns the unsent edits that say so.
+func (d *Doc) ForgetRescues(by Author, ids []IDSpan) ([]Edit, error) {
+	return d.noteIDs(by, ids, rescueKey, "")
 }
 
 // HideUnsaved is the Mend for a laptop that has cancelled a move before it heard of the rescue, or of another mover's undo.
 func (d *Doc) HideUnsaved(by Author) ([]Edit, error) {
-	return d.HideIDs(by, d.NoLongerSaved(), Claim{Size: Weakest})
+	ids, edits, err := d.EndRescues(by)
+	if err != nil || len(ids) == 0 {
+		return edits, err
+	}
+	hides, err := d.HideIDs(by, ids, Claim{Size: Weakest})
+	return append(edits, hides...), err
 }

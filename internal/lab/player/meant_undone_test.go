@@ -111,6 +111,24 @@ func TestAMoveThatIsUndoneLaterSavesNothing(t *testing.T) {
 				ben.merge()
 				ann.undo()
 			}},
+			"it does not vanish once he takes that back": {"¶Two¶End", func(ann, ben *hand) {
+				ben.on("Tw", "type", "elv")
+				ben.merge()
+				ann.undo()
+				ben.merge()
+				ben.on("elv", "delete", "")
+				ben.on("End", "delete", "")
+				ben.undo()
+			}},
+			"he undoes much later": {"¶One¶Two¶End", func(ann, ben *hand) {
+				ann.undo()
+				for range 6 {
+					ann.merge()
+					orPanic(ann.m.service.Cut())
+				}
+				ann.merge()
+				ben.undo()
+			}},
 			"he undoes after her redo": {"¶One¶Two¶End", func(ann, ben *hand) {
 				ann.undo()
 				ann.redo()
@@ -155,6 +173,19 @@ func TestAMoveThatIsUndoneLaterSavesNothing(t *testing.T) {
 			}},
 		})
 	}
+}
+
+func TestAPasteInTheSamePlaceStillSaves(t *testing.T) {
+	playSequels(t, "¶One¶Two¶End", func(ann, ben *hand) {
+		ann.patch(4, 4, nil, view.Manner{Cut: true})
+		ann.patch(8, 0, unspell("¶Two"), view.Manner{Paste: true})
+		ben.on("¶Two", "delete", "")
+	}, map[string]sequel{"after the first is undone": {"¶One¶Two¶End", func(ann, _ *hand) {
+		ann.undo()
+		ann.patch(4, 0, unspell("¶Two"), view.Manner{Paste: true})
+		ann.on("End", "delete", "")
+		ann.undo()
+	}}})
 }
 
 func TestAPasteTakesAlongWhatACoEditorHasCutToo(t *testing.T) {
