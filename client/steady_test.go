@@ -47,6 +47,7 @@ func TestABookOfSteadyLengthLevelsOff(t *testing.T) {
 		importsPerRound = 1
 	}
 	s, disk, r := &novelSite{Site: apitest.New(t, 1), t: t}, new(store.Memory), rand.New(rand.NewPCG(1, 2))
+	s.Ctx = t.Context()
 	s.Start(server.Config{Store: disk, Partitions: 1})
 	ann, ben := s.join("ann"), s.join("ben")
 	check(t, ann.Insert(0, numberedParagraphs(20)))

@@ -111,6 +111,9 @@ func (w rewording) value(c char, k key) string {
 		if (c != m.to || m.through) && on.id.compare(e.id) < 0 {
 			on = write{e.id, m.value}
 		}
+		if c != m.to || m.through && c != m.from { // it covers more than the character
+			erased = false
+		}
 		if c != m.to && after.id.compare(e.id) < 0 {
 			after = write{e.id, m.value}
 		}

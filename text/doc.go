@@ -103,6 +103,7 @@ type state struct {
 	visibleCounts []int
 
 	standing map[slotName]bool // the slots that have not been dropped; nil until needed
+	flagged  map[Key][]uint32  // see flaggedWith
 
 	// The size of the formatTable when it last held nothing unused. See collectGarbage.
 	collectedNodes, collectedAttrs int

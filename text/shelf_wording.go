@@ -16,9 +16,11 @@ func (d *Doc) noteBrought(id uint32, a delta.Attribute) {
 	if id >= d.base || !d.fate(r.fate).blank && r.bytes == 0 {
 		return
 	}
+	d.applyDeferred()
+	r = *d.find(id).run()
 	note := attr{Key{Type: AnchorType, Name: broughtPrefix + a.Type}, a.Value}
 	w := d.writeOf(note)
-	if w.stamp = (Stamp{Cut: d.cut, Era: 1, Tick: 1}); d.winner(r.format, w.attr) == nil {
+	if w.stamp = (Stamp{Cut: d.cut, Era: 1, Tick: 1}); d.winner(r.format, w.attr) == nil && !d.isCovered(r.format, a.Type) {
 		d.reword(rewording{id, d.put(r.format, w, nil)})
 	}
 }
@@ -29,7 +31,7 @@ func (w *outline) dropOvertakenNotes() {
 	for r := range w.all() {
 		f := r.format
 		for _, note := range w.endingOn(r) {
-			if key := w.key(note.attr); key.isOfErasure() {
+			if key := w.key(note.attr); note.isAnchor() && strings.HasPrefix(key.Name, broughtPrefix) {
 				mark := w.winner(f, w.intern(attr{key: Key{Type: strings.TrimPrefix(key.Name, broughtPrefix)}}))
 				if r.deletionLogged() || mark != nil && r.stamp.less(mark.stamp) {
 					f = w.drop(f, note, nil)
@@ -55,7 +57,27 @@ func (d *Doc) withBroughtWording(r *run) format {
 			}
 		}
 	}
+	for _, flag := range d.endingOn(r) {
+		if kind, isFlag := strings.CutPrefix(d.attrs[flag.attr].Name, erasedPrefix); isFlag && flag.isAnchor() && d.isCovered(f, kind) {
+			f = d.drop(f, flag, nil)
+		}
+	}
 	return f
+}
+
+// isCovered reports whether a format has the note that unflag leaves in an outline.
+func (d *Doc) isCovered(f format, kind string) bool {
+	return d.noted(f, Key{Type: AnchorType, Name: coveredPrefix + kind}) != ""
+}
+
+// notesOfCovering returns a write for each key of such notes.
+func (d *Doc) notesOfCovering() (notes []write) {
+	for id, a := range d.attrs {
+		if a.Type == AnchorType && strings.HasPrefix(a.Name, coveredPrefix) {
+			notes = append(notes, newWrite(uint32(id), attr{d.key(uint32(id)), a.Value}))
+		}
+	}
+	return notes
 }
 
 // mayBeUnsettled reports whether settleWording may change a sheet, given the plane below it, which is at a pin.
@@ -131,6 +153,9 @@ func (t thawed) withWordingSettled(p pins, erases bool) (sheet, error) {
 	d := a.document(p)
 	if !d.settleWording(erases) {
 		return t.sheet, nil
+	}
+	for _, note := range d.notesOfCovering() {
+		gap = d.drop(gap, note, nil)
 	}
 	f := t.newFlattener(&d.state, gap)
 	for r := range d.all() {

@@ -28,10 +28,12 @@ const MaxWording = 4 * MaxValue
 const (
 	erasedPrefix  = "erased:"
 	broughtPrefix = "brought:" // only within a cut of a shelf
+	coveredPrefix = "covered:" // likewise
 )
 
 func (k Key) isOfErasure() bool {
-	return k.Type == AnchorType && (strings.HasPrefix(k.Name, erasedPrefix) || strings.HasPrefix(k.Name, broughtPrefix))
+	starts := func(prefix string) bool { return strings.HasPrefix(k.Name, prefix) }
+	return k.Type == AnchorType && (starts(erasedPrefix) || starts(broughtPrefix) || starts(coveredPrefix))
 }
 
 // mayHaveWording reports whether the key is an attribute of an inline node or a block, other than a suggestion.

@@ -2,6 +2,7 @@ package text
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/stetsync/stet/delta"
@@ -51,8 +52,14 @@ func (d *Doc) settleWording(erases bool) bool {
 		d.rememberWording(d.find(c.id), d)
 		d.reword(c)
 	}
-	d.visibleCounts = nil
-	return len(changes) > 0
+	d.visibleCounts, d.flagged = nil, nil
+	notes := d.notesOfCovering()
+	for r := range d.all() {
+		for _, note := range notes {
+			r.format, r.gapFormat = d.drop(r.format, note, nil), d.drop(r.gapFormat, note, nil)
+		}
+	}
+	return len(changes)+len(notes) > 0
 }
 
 func (d *Doc) reword(c rewording) {
@@ -76,7 +83,7 @@ func (d *Doc) withWordingErased(r *run) format {
 		key := d.key(w.attr)
 		if hidden && !w.unsent && (attr{key, d.attrs[w.attr].Value}).isWording() {
 			f = d.put(f, d.ownWrite(r, attr{Key{Type: AnchorType, Name: erasedPrefix + key.Type}, "true"}), nil)
-		} else if !key.isOfErasure() {
+		} else if !w.isAnchor() || !strings.HasPrefix(key.Name, erasedPrefix) {
 			continue
 		} else if key = (Key{Type: strings.TrimPrefix(key.Name, erasedPrefix)}); !hidden {
 			f = d.drop(f, w, nil)
@@ -107,9 +114,9 @@ func (d *Doc) bringWording(e arrival) {
 		for _, a := range wording[id] {
 			if d.isOutline {
 				d.noteBrought(id, a)
-			} else if at := d.find(id); d.value(at.run().format, &delta.Attribute{Type: AnchorType, Name: erasedPrefix + a.Type}) != "" {
+			} else if r, key := d.find(id).run(), (Key{Type: a.Type}); d.awaits(r.format, d.ownWrite(r, attr{key: key})) {
 				d.applyDeferred()
-				d.bring(e, d.find(id), attr{Key{Type: a.Type}, a.Value})
+				d.bring(e, d.find(id), attr{key, a.Value})
 			}
 		}
 	}
@@ -139,6 +146,48 @@ func (d *Doc) withoutLent(f format, attr uint32) format {
 		}
 	}
 	return f
+}
+
+// unflag follows a logged mark on more than one character, which no editor gives such a key. No Keep brings the key back there.
+// Or else a later cut would have to take a removal off a closed character that it only spans, which a shelf cannot do.
+func (d *Doc) unflag(c coverage, e arrival) {
+	if d.isOutline {
+		c.attr = attr{Key{Type: AnchorType, Name: coveredPrefix + c.key.Type}, "true"}
+		d.cover(c, e)
+		return
+	}
+	flag := attr{Key{Type: AnchorType, Name: erasedPrefix + c.key.Type}, "true"}
+	ids := d.flaggedWith(flag.key)
+	before := func(id uint32) int {
+		return sort.Search(len(ids), func(i int) bool { return !earlier(d.find(ids[i]), d.find(id)) })
+	}
+	from, to := before(c.first), before(c.last)
+	if c.last == sentinel.id {
+		to = len(ids)
+	} else if c.through && to < len(ids) && ids[to] == c.last {
+		to++
+	}
+	for _, id := range ids[from:to] {
+		d.reword(rewording{id, d.drop(d.find(id).run().format, d.writeOf(flag), nil)})
+	}
+	if from < to {
+		d.flagged[flag.key], d.visibleCounts = slices.Delete(ids, from, to), nil
+	}
+}
+
+// flaggedWith returns the ids of the records that have a flag, in stored order. The first call takes one pass over the runs.
+func (s *state) flaggedWith(flag Key) []uint32 {
+	if s.flagged == nil {
+		s.flagged = map[Key][]uint32{}
+		for r := range s.all() {
+			for _, w := range s.endingOn(r) {
+				if key := s.key(w.attr); key.isOfErasure() {
+					s.flagged[key] = append(s.flagged[key], r.id+r.length-1)
+				}
+			}
+		}
+	}
+	return s.flagged[flag]
 }
 
 // recallLent follows a logged mark. It beats what an unsent Keep has brought, whatever their stamps.
