@@ -215,14 +215,6 @@ func (a *API) stat(r *request) error {
 	return a.describe(r, http.StatusOK, report, err)
 }
 
-func (a *API) cut(r *request) error {
-	report, err := a.server.Call(r.ctx, r.name, link.Cut, 0)
-	if err == nil && !report.Done && exists(report.Ledger) {
-		return fail(http.StatusConflict, "%q takes no cut while it recovers from a restore; `stet recovery` shows and ends that", r.name)
-	}
-	return a.describe(r, http.StatusOK, report, err)
-}
-
 func (a *API) create(r *request) error {
 	if made, err := a.isNoted(r); err != nil {
 		return err

@@ -37,6 +37,8 @@ const (
 	// Glance is Stat without the wait for a commit. Its ledger may be a stale owner's, or have entries that are never saved, so
 	// it is good only for judging a manuscript's size.
 	Glance
+	// IsCutting is Done while a cut is under way or waits for its turn, unless the last try has failed.
+	IsCutting
 
 	// The rest are for the manuscript's partition, and load nothing. Their reports have an empty ledger.
 

@@ -104,6 +104,8 @@ func (m *manuscript) call(c call) {
 		if m.cuts.trouble == "" {
 			m.cuts.notBefore = 0 // somebody is waiting, so a book that is merely slow does not rest first
 		}
+	case c.op == link.IsCutting:
+		c.done = m.cuts.trouble == "" && !m.cuts.failed && (m.job != nil || m.cuts.queuedAt > 0 || m.mustRest(m.partition.set.Env.Now()))
 	case c.op == link.MayHaveSeenMarks:
 		c.done = !m.owner.LeftBeforeMarks(c.id) || m.isConnected(c.id)
 	case c.op == link.Retire:
