@@ -1,0 +1,47 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/inside"
+	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/text"
+)
+
+func TestADeletedImagesDescriptionIsErasedAndComesBackWithIt(t *testing.T) {
+	described := delta.Attribute{Type: "atom.alt", Value: `"a secret"`}
+	for _, by := range []string{"an undo", "an offline move"} {
+		t.Run(by, func(t *testing.T) {
+			s, ann := writtenNovel(t)
+			ann.typeAfter("Two", "\uFFFC")
+			ann.mark("\uFFFC", described)
+			ann.sync()
+			ann, ben := s.join("ann"), s.join("ben")
+			ben.goOffline()
+			s.Eventually("Ben is offline", func() bool { return !ben.Status().Online })
+			if at, n := ben.find("\nTwo\uFFFC pears."); by == "an offline move" {
+				check(t, ben.Move(at, n, 0))
+			}
+			ann.remove("\nTwo\uFFFC pears.\nThree plums.")
+			ann.sync()
+			s.cut()
+			s.settle(ann)
+			check(t, inside.Do(s.join("cyd").Manuscript, func(c *replica.Manuscript) error {
+				if apitest.Must(text.Mentions(c.Doc().Snapshot(), "secret")) {
+					t.Error("a newcomer is sent the description")
+				}
+				return nil
+			}))
+			if by == "an undo" {
+				apitest.Must(ann.Undo())
+			}
+			s.settle(ann, ben)
+			if read := s.read(); !slices.ContainsFunc(read, func(op delta.Op) bool { return slices.Contains(op.Attributes, described) }) {
+				t.Errorf("the novel reads %v", read)
+			}
+		})
+	}
+}
