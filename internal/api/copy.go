@@ -41,12 +41,16 @@ func (a *API) copyManuscript(r *request) error {
 	if err != nil {
 		return err
 	}
-	first := before.ReceiptOf(r.key)
-	if err := a.checkOriginal(r, to); first != nil && (err != nil || first.Incarnation != before.Incarnation()) { // either has gone since
+	first, finished := before.ReceiptOf(r.key), false
+	if first != nil {
 		notes, err := a.ledger(r.ctx, to.name+comments)
 		if err != nil {
 			return err
-		} else if first.Incarnation == before.Incarnation() && !slices.ContainsFunc(notes.Receipts, func(last manuscriptlog.Receipt) bool { return last.File == first.File }) {
+		}
+		finished = slices.ContainsFunc(notes.Receipts, func(last manuscriptlog.Receipt) bool { return last.File == first.File })
+	}
+	if err := a.checkOriginal(r, to); first != nil && (err != nil || first.Incarnation != before.Incarnation()) { // either has gone since
+		if first.Incarnation == before.Incarnation() && !finished {
 			return fail(http.StatusConflict, "%q was copied without its comments, which can no longer be read", r.name)
 		}
 		return r.reply(http.StatusCreated, Copied{[]string{}})
@@ -66,7 +70,10 @@ func (a *API) copyManuscript(r *request) error {
 			return err
 		}
 		job := &importer.Request{Name: to.name, Token: a.writersToken(to, to.name+comments), Claims: to.claims, Slot: r.job.Slot, Key: r.job.Key}
-		if err := a.importer.CheckCopy(ctx, job, made.Ledger, original); err != nil {
+		if finished {
+			result.MissingImages, err = a.claim(ctx, to.name, blocks.Images(original.Text))
+			return imageError(err)
+		} else if err := a.importer.CheckCopy(ctx, job, made.Ledger, original); err != nil {
 			return err
 		} else if _, err := a.ensure(ctx, to.name+comments); err != nil {
 			return err

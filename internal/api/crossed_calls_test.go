@@ -236,3 +236,36 @@ func TestALaptopIsToldOfTheTitleThatItsOwnReplacesUnseen(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyOverAnEmptyOneHasTheComments(t *testing.T) {
+	t.Parallel()
+	s := startMortal(t, 1)
+	const copying = `POST 2/copy {"to":"book3"}`
+	for _, call := range []string{"PUT 2", copying, "PUT 2/content It rained.", `POST 2/threads {"at":1,"quote":"It","text":"What?"}`, copying} {
+		s.send(0, "", call)
+	}
+	if listed := s.send(0, "", "GET 3/threads"); !strings.Contains(listed, "What?") {
+		t.Error(listed)
+	}
+}
+
+func TestARepeatedCopyTakesNothingFromTheNextBookOfItsOriginalsName(t *testing.T) {
+	t.Parallel()
+	s := startMortal(t, 1)
+	const copying = `POST /copy {"to":"book2"}`
+	first := s.send(0, "key", copying)
+	s.edit([]string{"DELETE", "PUT /content Another.", `POST /threads {"at":1,"quote":"An","text":"What?"}`})
+	if again, listed := s.send(0, "key", copying), s.send(0, "", "GET 2/threads"); again != first || strings.Contains(listed, "What?") {
+		t.Errorf("the repeat gets %s, and leaves %s", again, listed)
+	}
+}
+
+func TestADiscardBringsBackNoHighlightOfADeletedThread(t *testing.T) {
+	t.Parallel()
+	s := startMortal(t, 1)
+	s.send(0, "", "DELETE /threads/t")
+	s.send(0, "", `POST /versions/1/restore {"discard":true}`)
+	if book := readBook(s.Site); book.Text() != "\nIt rained all day." || textUnder(book, "comment", "t") != "" {
+		t.Error(book)
+	}
+}

@@ -64,27 +64,6 @@ func typingAfter(words, more string) func(*client.Manuscript) error {
 	return func(m *client.Manuscript) error { return m.Insert(strings.Index(m.Text(), words)+len(words), more) }
 }
 
-func TestAnOfflineEditFollowsASuggestedImportsMove(t *testing.T) {
-	const moved, rest = "It rained all day long.", "We stayed in by the fire.\n\nNobody came to see us."
-	s := startWith(t, moved+"\n\n"+rest)
-	whileOffline(t, s, typingAfter("rained", " hard"), func() {
-		mustImport(t, s, "format=markdown&suggest=true", rest+"\n\n"+moved, "*")
-	})
-	if got := readBook(s).Text(); !strings.HasSuffix(got, "It rained hard all day long.") {
-		t.Errorf("the edit has stayed behind: %q", got)
-	}
-}
-
-func TestAnOfflineEditFollowsWordsThatMarkdownMoves(t *testing.T) {
-	s := startWith(t, "It rained on the hills all day.\n\nWe stayed in by the fire.")
-	whileOffline(t, s, typingAfter(" all", " that"), func() {
-		mustImport(t, s, "format=markdown", "It rained on the hills.\n\nWe stayed in by the fire all day.", "*")
-	})
-	if got := readBook(s).Text(); !strings.Contains(got, "fire all that day") {
-		t.Errorf("the edit has stayed behind: %q", got)
-	}
-}
-
 func TestAWordCommentOnReplacedWordsIsOnNoStrayLetter(t *testing.T) {
 	s := startWith(t, "Two blue owls sat.")
 	file := commentInWord(t, exportAs(s, "docx"), "blue owls", "Fay", "Sure?")
@@ -107,48 +86,5 @@ func TestAFileThatAddsTheSameListAsAnotherGoesOnWithIt(t *testing.T) {
 	mustImport(t, s, "", strings.Replace(file, "eggs", "eggs\n5. tea", 1), `"`+second.Version+`"`)
 	if got := exportAs(s, "html"); strings.Count(got, "<ol") != 1 || strings.Count(got, "<li") != 3 || !strings.Contains(got, "Preface") {
 		t.Error(got)
-	}
-}
-
-func startWithASuggestedMove(t *testing.T) *apitest.Site {
-	const words = " Two blue owls sat."
-	s := startWith(t, "Alpha."+words+"\n\nBeta.\n\nGamma."+words+" End.")
-	write(s, func(m *client.Manuscript) {
-		for kind, at := range map[string]int{"deletion": strings.Index(m.Text(), words), "insertion": strings.LastIndex(m.Text(), words)} {
-			check(t, m.Mark(at, len(words), delta.Attribute{Type: kind, Name: `{"author":"Ann","time":"2027-01-01T00:00:00Z","move":"1.a"}`, Value: "true"}))
-		}
-	})
-	return s
-}
-
-// rejectInWord rejects all, while a laptop types " just" at the new place offline. It returns the text.
-func rejectInWord(t *testing.T, s *apitest.Site) string {
-	whileOffline(t, s, func(m *client.Manuscript) error { return m.Insert(strings.LastIndex(m.Text(), " sat"), " just") }, func() {
-		file := exportAs(s, "docx")
-		body := wordPart(file, "document")
-		rejected := regexp.MustCompile(`<w:ins .*?</w:ins>|<w:del [^>]*>|</w:del>`).ReplaceAllString(body, "")
-		for range 2 {
-			mustImport(t, s, "format=docx", editWordPart(t, file, "document", body, strings.ReplaceAll(rejected, "w:delText", "w:t")), "")
-		}
-	})
-	return readBook(s).Text()
-}
-
-func TestAnEditOutlastsTheMoveThatWordHasRejected(t *testing.T) {
-	for want, edit := range map[string]func(m *client.Manuscript, at int) error{
-		"Two old blue owls": func(m *client.Manuscript, at int) error { return m.Insert(at, "old ") },
-		"Two unmarked blue owls": func(m *client.Manuscript, at int) error {
-			return m.Edit(delta.Delta{{Retain: at}, {Insert: "unmarked "}})
-		},
-		"Two owls": func(m *client.Manuscript, at int) error { return m.Delete(at, len("blue ")) },
-	} {
-		t.Run(want, func(t *testing.T) {
-			s := startWithASuggestedMove(t)
-			write(s, func(m *client.Manuscript) { check(t, edit(m, strings.LastIndex(m.Text(), "blue"))) })
-			rejectInWord(t, s)
-			if got := readBook(s); !got.Equal(delta.Delta{{Insert: "\nAlpha. " + want + " just sat.\nBeta.\nGamma. End."}}) {
-				t.Errorf("it reads %v", got)
-			}
-		})
 	}
 }

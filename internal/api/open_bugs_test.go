@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -95,40 +96,6 @@ func TestATitleThatWasSetOfflineDoesNotReplaceALaterOne(t *testing.T) {
 	}
 }
 
-func TestAnOfflineEditFollowsASuggestedMoveOfAChangedParagraph(t *testing.T) {
-	knownbug.Open(t, "KN111", "the edit has stayed behind")
-	const rest = "We stayed in by the fire.\n\nNobody came to see us."
-	s := startWith(t, "It rained all day long.\n\n"+rest)
-	whileOffline(t, s, typingAfter("rained", " hard"), func() {
-		mustImport(t, s, "format=markdown&suggest=true", rest+"\n\nIt rained all day long!", "*")
-	})
-	if got := readBook(s).Text(); !strings.HasSuffix(got, "It rained hard all day long!") {
-		t.Errorf("the edit has stayed behind: %q", got)
-	}
-}
-
-func TestAnOfflineEditFollowsWordsThatMarkdownMovesAndChanges(t *testing.T) {
-	knownbug.Open(t, "KN119", "the edit has stayed behind")
-	s := startWith(t, "It rained on the hills all day.\n\nWe stayed in by the fire.")
-	whileOffline(t, s, typingAfter(" all", " that"), func() {
-		mustImport(t, s, "format=markdown", "It rained on the hills.\n\nWe stayed in by the fire all day long.", "*")
-	})
-	if got := readBook(s).Text(); !strings.Contains(got, "fire all that day") {
-		t.Errorf("the edit has stayed behind: %q", got)
-	}
-}
-
-func TestAnOfflineEditFollowsARejectedMoveWhoseStruckWordsWereTypedIn(t *testing.T) {
-	knownbug.Open(t, "KN112", "the edit has stayed behind")
-	s := startWithASuggestedMove(t)
-	write(s, func(m *client.Manuscript) {
-		check(t, m.Edit(delta.Delta{{Retain: strings.Index(m.Text(), "blue")}, {Insert: "old "}}))
-	})
-	if got := rejectInWord(t, s); !strings.Contains(got, "owls just sat.\nBeta") {
-		t.Errorf("the edit has stayed behind: %q", got)
-	}
-}
-
 func TestARepeatedUploadBringsBackNoImageThatWasRemoved(t *testing.T) {
 	knownbug.Open(t, "HP5", "200 OK, not 404")
 	s := startWith(t, "One.")
@@ -136,4 +103,47 @@ func TestARepeatedUploadBringsBackNoImageThatWasRemoved(t *testing.T) {
 	s.Do(204, s.Admin, "DELETE", imagePath("book", smallestImage), "")
 	callWithKey(t, s, 204, "key", "PUT", smallestImagePath, smallestImage)
 	s.Do(404, s.Admin, "GET", imagePath("book", smallestImage), "")
+}
+
+func TestAnOfflineEditFollowsASuggestedImportsMove(t *testing.T) {
+	knownbug.Open(t, "KN111", "the edit has stayed behind")
+	const moved, rest = "It rained all day long.", "We stayed in by the fire.\n\nNobody came to see us."
+	s := startWith(t, moved+"\n\n"+rest)
+	whileOffline(t, s, typingAfter("rained", " hard"), func() {
+		mustImport(t, s, "format=markdown&suggest=true", rest+"\n\n"+moved, "*")
+	})
+	if got := readBook(s).Text(); !strings.HasSuffix(got, "It rained hard all day long.") {
+		t.Errorf("the edit has stayed behind: %q", got)
+	}
+}
+
+func TestAnOfflineEditFollowsWordsThatMarkdownMoves(t *testing.T) {
+	knownbug.Open(t, "KN119", "the edit has stayed behind")
+	s := startWith(t, "It rained on the hills all day.\n\nWe stayed in by the fire.")
+	whileOffline(t, s, typingAfter(" all", " that"), func() {
+		mustImport(t, s, "format=markdown", "It rained on the hills.\n\nWe stayed in by the fire all day.", "*")
+	})
+	if got := readBook(s).Text(); !strings.Contains(got, "fire all that day") {
+		t.Errorf("the edit has stayed behind: %q", got)
+	}
+}
+
+func TestAnEditOutlastsTheMoveThatWordHasRejected(t *testing.T) {
+	knownbug.Open(t, "KN112", "the edit has gone with the move")
+	const words = " Two blue owls sat."
+	s := startWith(t, "Alpha."+words+"\n\nBeta.\n\nGamma."+words+" End.")
+	write(s, func(m *client.Manuscript) {
+		to := strings.LastIndex(m.Text(), words)
+		for kind, at := range map[string]int{"deletion": strings.Index(m.Text(), words), "insertion": to} {
+			check(t, m.Mark(at, len(words), delta.Attribute{Type: kind, Name: `{"author":"Ann","time":"2027-01-01T00:00:00Z","move":"1.a"}`, Value: "true"}))
+		}
+		check(t, m.Insert(to+len(" Two "), "old "))
+	})
+	file := exportAs(s, "docx")
+	body := wordPart(file, "document")
+	rejected := regexp.MustCompile(`<w:ins .*?</w:ins>|<w:del [^>]*>|</w:del>`).ReplaceAllString(body, "")
+	mustImport(t, s, "format=docx", editWordPart(t, file, "document", body, strings.ReplaceAll(rejected, "w:delText", "w:t")), "")
+	if got := readBook(s).Text(); !strings.Contains(got, "Alpha. Two old blue") {
+		t.Errorf("the edit has gone with the move: %q", got)
+	}
 }

@@ -23,7 +23,7 @@ func (a *API) toRestore(ctx context.Context, r *request, h history) (versions.Or
 
 // deletedThreads returns the marks of those among some ids. It returns none if that cannot be known.
 func (a *API) deletedThreads(ctx context.Context, r *request, ids map[string]bool) (map[versions.Key]bool, error) {
-	if len(ids) == 0 || !r.mayUseThreads(auth.Read) || r.job.Slot.ThreadsTooHeavy != nil {
+	if len(ids) == 0 || !r.mayUseThreads(auth.Read) || r.job.Slot.TooHeavy != nil || r.job.Slot.ThreadsTooHeavy != nil {
 		return nil, nil
 	}
 	present, err := a.importer.ReadThreads(ctx, r.job)

@@ -411,7 +411,7 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if _, err := h.version(r.PathValue("id")); err != nil {
 		return Restored{}, err
 	}
-	version, err := h.reading(r.job.Slot.Converter(ctx, nil), r.PathValue("id"), conversion.ToCompare)
+	version, err := a.toRestore(ctx, r, h)
 	if err != nil {
 		return Restored{}, err
 	}

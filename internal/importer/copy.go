@@ -45,7 +45,7 @@ func (im *Importer) ReadOriginal(ctx context.Context, r *Request) (*Original, er
 
 // receiptFor returns the File of both receipts of the original's copy into a manuscript.
 func (o *Original) receiptFor(book *manuscriptlog.Ledger) uint64 {
-	return hashOf("copy", o.name, o.ledger.Book(), book.Incarnation())
+	return hashOf("copy", o.name, o.ledger.Book(), book.Incarnation(), len(o.Text) > 0) // an empty one does not take the name
 }
 
 func (o *Original) isCopiedTo(book, log *manuscriptlog.Ledger) bool {

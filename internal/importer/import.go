@@ -185,9 +185,6 @@ func (a *attempt) editText(ctx context.Context, v *Laptop) (p plan, err error) {
 			return p, err
 		}
 	}
-	if len(v.reading.Long) == 0 { // those marks are set aside by their positions
-		a.planExchange(&p)
-	}
 	if len(p.patch) > 0 {
 		if _, err := a.keepVersion(ctx, a.request, versions.Import, v.reading.Pack(), v.source()); err != nil {
 			return p, err
@@ -220,12 +217,10 @@ func (a *attempt) apply(ctx context.Context, v *Laptop, p plan) error {
 			a.file.Lost.Add(doubt)
 		}
 	}
-	if len(p.exchange.halves) == 0 {
-		return v.applyMoving(ctx, a.Format, p.patch, a.file.Moves)
-	} else if err := v.makeExchange(ctx, p.exchange); err != nil {
+	if err := v.exchangeRejected(ctx, p.patch); err != nil {
 		return err
 	}
-	return v.applyMoving(ctx, a.Format, p.exchange.after, p.exchange.moves)
+	return v.applyMoving(ctx, a.Format, p.patch, a.file.Moves)
 }
 
 // keepBody settles what the file stands for from now on, and stores that if the file may come back.

@@ -12,8 +12,7 @@
 //	earlier.go   the files that were imported before it
 //	plan.go      what it changes, or why it is refused
 //	suggest.go   making that tracked changes
-//	suggested_moves.go  which half of a move that it suggests or rejects has the original characters
-//	moved_words.go  moving the phrases that it has moved
+//	rejected_moves.go  keeping the original words of a suggested move that it rejects
 //	threads.go   what a Word file's comments say
 //	annotate.go  the laptops through which the API reads, comments and anchors
 //	restore.go   restoring a version

@@ -67,14 +67,6 @@ func (v *Laptop) applyMoving(ctx context.Context, c conversion.Converter, patch 
 	if err != nil {
 		return err
 	}
-	shifted := v.reading.Text
-	if len(shifts) > 0 {
-		shifted = v.Doc().Delta()
-	}
-	shifts, rest = movingWords(shifted, rest)
-	if err := v.move(ctx, shifts); err != nil {
-		return err
-	}
 	return v.Apply(ctx, rest)
 }
 

@@ -21,8 +21,6 @@ type plan struct {
 	merged   bool
 	replaces bool // a text that the file was not exported from
 
-	exchange exchange // how the patch is made
-
 	takenBack error // the answer to a repeat whose changes the text no longer has; its comments may still be due
 }
 

@@ -13,6 +13,7 @@ paragraph that was changed too.
 
 **Test.** `web/test/crossed-moves.test.ts`.
 
-**Offline edits.** If the token may write, both halves now get a move's id, and change places, so the inserted one has the original characters. They are shifted and not moved, so nothing that
-a co-editor has deleted comes back. It costs two slots for each paragraph. A token that may only suggest still moves no character, since its safety rests on that.
-The tests are `TestAnOfflineEditFollowsASuggestedImportsMove` and the last four of `web/test/suggested-imports.test.ts`.
+**An attempt at the rest, undone (QU2, QU3).** If the token could write, both halves got a move's id and changed places, so that the inserted one had the original characters. An offline correction then followed,
+under either verdict. But a tester found more that was worse. After Reject all, a word typed at the paragraph's start was at its end, and an offline deletion of the paragraph was undone. Restoring the version
+from before deleted the originals, with their anchors. A real fix must move the marker too, record the suggestion on its slot, and teach restores to take such a move back.
+`TestAnOfflineEditFollowsASuggestedImportsMove` is expected to fail.

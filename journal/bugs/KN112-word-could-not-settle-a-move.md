@@ -12,5 +12,6 @@
 
 **Tests.** `internal/api/rejected_moves_test.go`.
 
-**Halves that differ.** Word shows a correction as part of the insertion, so rejecting that took it too. The struck copy now gets the same changes first, and then the two change places.
-The result has words that the file lacks, so the import counts as merged. Paragraphs that the same file moves are then typed again. `TestAnEditOutlastsTheMoveThatWordHasRejected`.
+**Halves that differ: an attempt, undone (QU1).** Word shows a correction as part of the insertion, so rejecting that takes it too. The struck copy was given the same changes first, and corrections then survived.
+But a verdict on a part of one half also makes the two differ. A tester rejected a move in two sittings, and lost a sentence that the file had. Nothing records which difference is a correction.
+`TestAnEditOutlastsTheMoveThatWordHasRejected` is expected to fail.

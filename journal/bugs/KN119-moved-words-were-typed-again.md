@@ -4,13 +4,12 @@
 
 **How it showed.** A Markdown file moved "all day" to another paragraph. A word that was typed between the two offline stayed behind.
 
-**Cause.** An import moved only whole blocks.
+**Cause.** An import moves only whole blocks.
 
-**Fix.** If a patch deletes a phrase that the text has once, and inserts just that phrase where the result has it once, those characters are moved. The text is the same either way. Restores get this too.
-One word, or a phrase that is changed as well, may be a coincidence, and is still typed again. So is all beyond 128 phrases.
+**An attempt, undone (QU4).** If a patch deleted a phrase that the text had once, and inserted just that phrase where the result had it once, those characters were moved. That cured the case, and 2,000 random
+patches gave the same text as before. But it is a guess. A tester's file changed two dates, so that one's new value was the other's old one. An offline correction of the first then changed the second, and read as sound.
+A word that is left behind at least shows.
 
-**Still open.** A block that is copied and then changed gives the same Markdown as one that is changed and then copied back.
+**Still open.** A file without labels does not say which words were moved, nor which of two like blocks is the copy.
 
-**Cost.** A slot for each phrase, and a search of both texts.
-
-**Tests.** `TestAnOfflineEditFollowsWordsThatMarkdownMoves` and `TestMovingWordsGivesTheTextThatThePatchDoes`.
+**Test.** `TestAnOfflineEditFollowsWordsThatMarkdownMoves` is expected to fail.

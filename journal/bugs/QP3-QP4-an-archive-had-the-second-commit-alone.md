@@ -11,3 +11,5 @@
 **Cost.** A keyed new thread adds a minor receipt to the book's ledger.
 
 **Test.** `TestARepeatMakesWhicheverOfItsTwoCommitsAnArchiveLacks`.
+
+**QP5,** from the same tester, had the same cause. A paused server marked the words after the call had been repeated elsewhere, and its thread deleted. The mark's receipt now overtakes that server. Its script passes; no Go test forces that order.

@@ -8,7 +8,7 @@ import type { Delta } from "../src/delta.js";
 import type * as Package from "../src/node.js";
 import { accept, reject, suggestionsIn } from "../src/suggestions/index.js";
 import { StetExtension } from "../src/tiptap.js";
-import { eventually, newDir, seeded, Server, sleep } from "./harness.js";
+import { newDir, seeded, Server, sleep } from "./harness.js";
 import { editAtRandom, Generator, isRegular, pick, seeds, type Random } from "./random.js";
 import { installDOM } from "./schemas.js";
 
@@ -142,25 +142,4 @@ for (const seed of seeds(5)) {
     await checker.importFile(doc.name, data, { format, base, force: true, suggest: true });
     assert.deepEqual(await settled(await read(), reject), await settled(current, reject));
   });
-}
-
-for (const [verdict, want] of [
-  [accept, "\nWe stayed in by the fire.\nNobody came to see us.\nIt rained hard all day."],
-  [reject, "\nIt rained hard all day.\nWe stayed in by the fire.\nNobody came to see us."],
-] as const) {
-  for (const half of [0, 1]) {
-    test(`to ${verdict === accept ? "accept" : "reject"} half ${half} of a file's move keeps a correction`, async () => {
-      const doc = await manuscriptOf([
-        { insert: "\nIt rained all day.\nWe stayed in by the fire.\nNobody came to see us." },
-      ]);
-      const file = "We stayed in by the fire.\n\nNobody came to see us.\n\nIt rained all day.";
-      const by = connect({ url: server.url, token: server.mint("w".repeat(60), "--write", "*"), database: newDir() });
-      await by.importFile(doc.name, file, { format: "markdown", suggest: true });
-      await by.close();
-      await eventually(() => assert.ok(suggestionsIn(doc).length > 0));
-      await doc.edit([{ retain: doc.text().lastIndexOf(" all") }, { insert: " hard" }]);
-      await verdict(doc, [suggestionsIn(doc).at(-half)!]);
-      assert.deepEqual(doc.delta(), [{ insert: want }]);
-    });
-  }
 }
