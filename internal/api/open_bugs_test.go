@@ -139,11 +139,35 @@ func TestAnEditOutlastsTheMoveThatWordHasRejected(t *testing.T) {
 		}
 		check(t, m.Insert(to+len(" Two "), "old "))
 	})
+	rejectAllInWord(t, s)
+	if got := readBook(s).Text(); !strings.Contains(got, "Alpha. Two old blue") {
+		t.Errorf("the edit has gone with the move: %q", got)
+	}
+}
+
+func rejectAllInWord(t *testing.T, s *apitest.Site) {
 	file := exportAs(s, "docx")
 	body := wordPart(file, "document")
 	rejected := regexp.MustCompile(`<w:ins .*?</w:ins>|<w:del [^>]*>|</w:del>`).ReplaceAllString(body, "")
 	mustImport(t, s, "format=docx", editWordPart(t, file, "document", body, strings.ReplaceAll(rejected, "w:delText", "w:t")), "")
-	if got := readBook(s).Text(); !strings.Contains(got, "Alpha. Two old blue") {
-		t.Errorf("the edit has gone with the move: %q", got)
+}
+
+func TestWordRejectsTwoMovesOfTheSameWords(t *testing.T) {
+	knownbug.Open(t, "QU9", "they are there 2 times")
+	half := func(kind, move, words string) delta.Op { // as the editor leaves them
+		name := fmt.Sprintf(`{"author":"Ann","time":"2027-01-01T00:00:00Z","move":%q}`, move)
+		return delta.Op{Insert: words, Attributes: delta.Attributes{{Type: kind, Name: name, Value: "true"}}}
+	}
+	s := start(t, 1)
+	write(s, func(m *client.Manuscript) {
+		check(t, m.Edit(delta.Delta{
+			{Insert: "\nAlpha."}, half("deletion", "1.a", " Two owls"),
+			{Insert: "\nBeta."}, half("insertion", "1.a", " Two"), half("deletion", "2.b", " owls"),
+			{Insert: "\nGamma."}, half("insertion", "2.b", " owls"),
+		}))
+	})
+	rejectAllInWord(t, s)
+	if times := strings.Count(readBook(s).Text(), "owls"); times != 1 {
+		t.Errorf("they are there %d times", times)
 	}
 }
