@@ -321,7 +321,9 @@ func TestAGenerationStaysUntilTheNextIsWhole(t *testing.T) {
 	r.ok(snapshot.AllowNext(t.Context(), r.store))
 	r.takeOver()
 	r.shippers[0].eraseWithin = 0
-	r.objects.fails = func(name string) bool { return strings.Contains(name, "/1/manifests/") }
+	r.objects.fails = func(name string) bool {
+		return strings.Contains(name, "/1/manifests/") || strings.Contains(name, "/1/copies/")
+	}
 	if r.tidy() == nil {
 		t.Fatal("the second partition was to fail")
 	}

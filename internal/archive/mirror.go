@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -179,7 +180,7 @@ func (m *mirror) verify(every time.Duration) error {
 		} else if standing.own.Generation != m.generation {
 			return errSuperseded
 		}
-		if m.isWhole && !standing.whole[m.generation] {
+		if m.partition == 0 && m.isWhole && !standing.whole[m.generation] {
 			if err := m.s.objects.Put(ctx, m.generation.wholeName(), magic); err != nil {
 				return err
 			}
@@ -216,19 +217,22 @@ func (m *mirror) saveAge() error {
 	})
 }
 
-// checkWhole finds out whether every partition has a manifest by now, and says so in the archive.
+// checkWhole finds out whether every partition has a manifest by now. The first says so in the archive.
 func (m *mirror) checkWhole() error {
-	for ; m.haveBegun < m.generation.Partitions; m.haveBegun++ {
-		var pass uint64
-		err := m.s.call(func(ctx context.Context) (err error) {
-			pass, err = place{m.generation, m.haveBegun}.highestPass(ctx, m.s.objects)
-			return err
-		})
-		if err != nil || pass == 0 {
-			return err
+	hasOne := make([]bool, m.generation.Partitions-m.haveBegun)
+	errNotYet := errors.New("it has none")
+	err := m.s.each(len(hasOne), askers, func(i int) error {
+		names, err := m.s.list(place{m.generation, m.haveBegun + i}.manifests())
+		if hasOne[i] = highestIn(names) > 0; !hasOne[i] {
+			return cmp.Or(err, errNotYet)
 		}
+		return err
+	})
+	if m.haveBegun += slices.Index(append(hasOne, false), false); err == errNotYet {
+		return nil
+	} else if err == nil && m.partition == 0 {
+		err = m.s.put(m.generation.wholeName(), magic)
 	}
-	err := m.s.put(m.generation.wholeName(), magic)
 	m.isWhole = err == nil
 	return err
 }

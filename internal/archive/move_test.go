@@ -214,3 +214,20 @@ func TestPassesDoNotWaitForADraftToBeDeleted(t *testing.T) {
 	close(slow.may)
 	r.await("the draft has gone", func() bool { return !hasDraft(r.objects)() })
 }
+
+func TestAMoveUploadsEachOfItsGenerationsNamesOnce(t *testing.T) {
+	r, fresh := newRig(t), new(faulty)
+	c := pair{r, map[string]Config{"old": {Objects: r.objects, Location: "old"}, "new": {Objects: fresh, Location: "new"}}}
+	var uploads atomic.Int32
+	fresh.fails = func(name string) bool {
+		if strings.HasPrefix(name, generationsDir) {
+			uploads.Add(1)
+		}
+		return false
+	}
+	owner, _ := c.restartInTurn("old", "new")
+	r.await("the move is over", func() bool { return owner.Status()[0].Location == "new" && hasSettled(owner)() })
+	if n := uploads.Load(); n != 2 {
+		t.Errorf("its two names have taken %d uploads", n)
+	}
+}
