@@ -236,7 +236,8 @@ law("a move that is rejected saves nothing from a deletion by hand", ["prose"], 
   const { editors, random } = history;
   const from = 8 + random(8);
   const [first, last] = [alphabet[from], alphabet[from + random(10)]];
-  const [suggester, rejectsFirst] = [random(2), random(3) === 0];
+  const suggester = random(2);
+  const rejectsFirst = suggester === 1 && random(2) === 0; // Ann's Reject may reach Ben in parts, which is EG30
   const deleter = editors[1 - suggester];
   let expected = "";
   deleter.commands.suggestAs();
@@ -245,6 +246,8 @@ law("a move that is rejected saves nothing from a deletion by hand", ["prose"], 
     if (rejectsFirst) await history.settle(reject, suggester);
     await act(deleter, { way: "delete", first, last, target: "c", text: "" });
     expected = shown(deleter);
+    await Promise.all(history.docs.map((doc) => doc.findAnchors([]))); // so each engine has its page's edits
+    await history.docs[0].saved();
   });
   if (!rejectsFirst) await history.settle(reject, random(2));
   await history.meet();

@@ -295,3 +295,14 @@ func TestARedoneMoveSavesNoMoreThanTheFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestWordsThatAreMovedBeforeACorrectionStayOutOfTheOldWord(t *testing.T) {
+	for _, verb := range []string{"replace", "retype"} {
+		inEveryOrder(t, "¶A dog¶big ", func(ann, ben *hand) {
+			ann.on("dog", verb, "cat")
+			ann.merge()
+			ben.on("big ", "move", "A ")
+			ann.undo()
+		}, reads("¶A big dog¶"))
+	}
+}
