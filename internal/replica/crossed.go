@@ -26,6 +26,8 @@ var clashes = [...]clash{
 	{dropsByVerdict, takesSuggestionOff, (*Manuscript).lookAtDroppedText},
 	{inserts, growsFormat, (*Manuscript).lookAtBlockEnds},
 	{growsFormat, inserts, (*Manuscript).lookAtBlockEnds},
+	{inserts, cutsOrMoves, (*Manuscript).lookAtTypedStarts},
+	{moves, inserts, (*Manuscript).lookAtEmptiedBlocks},
 	{hides, moves, (*Manuscript).lookAtUndoneMoves},
 	{moves, hides, (*Manuscript).lookAtUndoneMoves},
 	{decidesRescue, decidesRescue, (*Manuscript).lookAtRescues},

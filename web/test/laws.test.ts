@@ -267,8 +267,14 @@ const acceptingAll: Check = async (history, book) => {
 
 law("accepting all gives what the edits would have", texts, acceptingAll);
 
-knownBug("EZ2", "(1:fa/i/", "accepting the move of a struck break drops that", () =>
-  play("mixed", acceptingAll, [10030]),
+test("accepting the move of a struck break drops that", () =>
+  play("mixed", acceptingAll, [10030, 10325, 10495, 10578]));
+
+knownBug(
+  "EZ2",
+  "•(1:fg)",
+  "a note that is pasted in an item whose break is struck leaves the list with its words",
+  () => play("mixed", acceptingAll, [10524]),
 );
 
 // 3. If only moves are suggested, any verdicts leave each letter once.
@@ -292,9 +298,7 @@ const cardByCard: Check = async (history) => {
 
 law("verdicts card by card leave each moved letter once", texts, cardByCard);
 
-knownBug("EZ3", "effggh", "a note's words that are moved twice are there once", () =>
-  play("mixed", cardByCard, [10685]),
-);
+test("a note's words that are moved twice are there once", () => play("mixed", cardByCard, [10345, 10685]));
 
 law("words that are dragged while a co-editor types are there once", texts, async (history) => {
   const ben = history.docs[1];

@@ -70,7 +70,8 @@ class Team {
     const agree = (doc: Package.Manuscript) =>
       doc.status.state === "saved" && JSON.stringify(doc.delta()) === JSON.stringify(this.docs[0].delta());
     for (const end = Date.now() + 60_000; !this.docs.every(agree); await sleep(2)) {
-      assert.ok(Date.now() < end, "the laptops disagree");
+      if (Date.now() > end)
+        assert.fail(`${this.name}: they disagree: ${JSON.stringify(this.docs.map(({ status }) => status))}`);
     }
   }
 
