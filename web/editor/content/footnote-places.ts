@@ -41,9 +41,7 @@ export function notesStayWithReferences(manuscript?: Manuscript): Plugin {
       }
       if (!transactions.some(isDrop)) for (const id of bare) tr.insert(homeOf(tr.doc, id), seen.get(id)!);
 
-      // Wrapping and lifting blocks are not tracked, and so suggest no note's move.
-      const replaces = transactions.some(({ steps }) => steps.some((step) => step instanceof ReplaceStep));
-      const parted = !replaces && suggestingAs(state) !== undefined ? [] : partedBy(transactions, old.doc, state.doc);
+      const parted = partedBy(transactions, old.doc, state.doc);
       if (!transactions.some(isPaste)) bringHome(tr, parted, suggestingAs(state) !== undefined);
       if (parted.length > 0) {
         // A paste moves only what was cut, and would copy the note. A suggestion would leave the cursor after it.
