@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { desksWith, meet } from "./desk.js";
-import { ben } from "./stage.js";
+import { ben, server } from "./stage.js";
 
 const book = "<p>Alpha.</p><p>Bravo.</p><p>End.</p>";
 
@@ -67,3 +67,19 @@ test("undoing a cut leaves a co-editor's words on the emptied line", async () =>
   await a.page.evaluate(() => doc.redo());
   await b.reads("Top./X/End.");
 });
+
+for (const cuts of [0, 1])
+  test(`a cut that is pasted after its only tab was reloaded is a move (${cuts} cuts)`, async () => {
+    const [a, b] = await desksWith("<p>One. It rained</p><h2>all day. Two.</h2><p>End.</p>");
+    ben.network.online = false;
+    await b.select("rained").then(() => b.type("blew"));
+    await b.after("all ").then(() => b.type("that "));
+    await a.select(" It", "day.").then(() => a.keys("Control+x"));
+    const name = await a.page.evaluate(() => doc.saved().then(() => doc.name));
+    if (cuts > 0) await server.cut(name);
+    await a.page.reload();
+    await a.after("End.");
+    await a.keys("Control+v", "Control+v");
+    ben.network.online = true;
+    await b.reads("One. Two./End. It blew/#all that day. It rained/#all day.");
+  });
