@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -16,7 +17,6 @@ func heldLeaver(t *testing.T) (s *novelSite, ann *novelLaptop, backup []byte) {
 	if why, _ := errors.AsType[*client.Refusal](ann.Leave(s.Ctx)); why == nil || why.Code != client.NotArchived {
 		t.Fatalf("leaving is refused with %v", why)
 	}
-	ann.goOffline()
 	return s, ann, backup
 }
 
@@ -31,6 +31,7 @@ func TestALeaversEditsOutlastTheRestoreOfABackup(t *testing.T) {
 
 func TestALeaverIsLetGoByTheNextBackup(t *testing.T) {
 	s, ann, _ := heldLeaver(t)
+	ann.goOffline()
 	s.backUp()
 	ann.laptop.SetOffline(false)
 	s.Eventually("she has left", func() bool { return ann.Status().Left })
@@ -39,7 +40,9 @@ func TestALeaverIsLetGoByTheNextBackup(t *testing.T) {
 func TestALeaverWhoWaitsForABackupCanWriteAgain(t *testing.T) {
 	s, ann, _ := heldLeaver(t)
 	ann.typeAfter("Two", " ripe")
-	ann.sync()
+	ctx, cancel := context.WithTimeout(s.Ctx, syncPatience)
+	defer cancel()
+	check(t, ann.WaitSaved(ctx))
 	s.expectText(paragraphsWith("One", "One red", "Two", "Two ripe"))
 }
 

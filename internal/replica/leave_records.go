@@ -183,7 +183,7 @@ func (r *Laptop) noteGivenUpKey(d *openManuscript) {
 	if d.givenUp != nil {
 		d.givenUp.Manuscript = d.name
 		r.leaveRecords.add(*d.givenUp, nil)
-		d.givenUp = nil
+		d.givenUp, d.retryAt = nil, 0 // any refusal was of that key
 		r.storeLeaveRecords()
 	}
 }
