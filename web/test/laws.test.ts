@@ -320,8 +320,9 @@ function typeAfterEachLetter(doc: Manuscript) {
   return doc.edit(patch.done());
 }
 
-for (const unseen of ["the move", "the verdict", "either"])
-  law(`typing that has not seen ${unseen} follows its letter`, texts, async (history) => {
+const typingUnaware =
+  (unseen: string): Check =>
+  async (history) => {
     const verdict = pick(history.random, [accept, reject]);
     const move = () => history.edit(2, moves, history.editors[0]);
     if (unseen === "the verdict") await history.apart(move);
@@ -332,7 +333,14 @@ for (const unseen of ["the move", "the verdict", "either"])
     });
     await history.settle(verdict);
     assert.match(lettersIn(history.editors[0]), /^([a-z]!){26}$/);
-  });
+  };
+
+for (const unseen of ["the move", "the verdict", "either"])
+  law(`typing that has not seen ${unseen} follows its letter`, texts, typingUnaware(unseen));
+
+knownBug.sometimes("EZ6", "histories break it", "typing at the edge of a suggested move follows its letter", () =>
+  play("mixed", typingUnaware("the move"), [20075, 20386]),
+);
 
 // 5. Cells that share a row or a column always do. A cell's text names its column and its row.
 
