@@ -172,6 +172,9 @@ func (d *Doc) EndRescues(by Author) (unsaved []IDSpan, _ []Edit, _ error) {
 		if !ok || len(shown) == 0 || !slices.ContainsFunc(r.Moves, func(move uint32) bool { return slots[move] }) {
 			continue
 		}
+		if slices.ContainsFunc(shown, d.awaitsVerdict) { // a Reject takes several actions
+			continue
+		}
 		isEdited := r.Words != d.hashOfWords(shown)
 		for _, seg := range records[value] {
 			at := d.find(seg.id)
@@ -189,6 +192,12 @@ func (d *Doc) EndRescues(by Author) (unsaved []IDSpan, _ []Edit, _ error) {
 	p := d.writerFor(by)
 	p.note(wanted, rescueKey, "")
 	return unsaved, p.edits, p.err
+}
+
+// awaitsVerdict reports whether some records are a suggested move's words, or a suggested marker.
+func (d *Doc) awaitsVerdict(seg segment) bool {
+	r := d.find(seg.id).run()
+	return d.isSuggestedHere(r, true) || slices.ContainsFunc(d.attrsOf(r.format, true), func(a attr) bool { return a.key.Type == "block.insertion" })
 }
 
 // ForgetRescues is for characters that the author wants though it does not move them. It returns the unsent edits that say so.

@@ -21,7 +21,9 @@ func fillsOldWord(e text.Edit) bool    { return inserts(e) || moves(e) }
 func hides(e text.Edit) bool           { return e.Kind == text.Hide }
 func addsAnchor(e text.Edit) bool      { return e.AddsAnchor() }
 
-func decidesRescue(e text.Edit) bool { return moves(e) || e.RecordsRescue() || e.Undoes != 0 }
+func decidesRescue(e text.Edit) bool {
+	return moves(e) || e.RecordsRescue() || e.Undoes != 0 || dropsByVerdict(e)
+}
 
 func contestsFormat(e text.Edit) bool {
 	_, ok := e.FormatType()

@@ -19,5 +19,5 @@ what is left when somebody deletes the inserted half, or rejects it in Word, and
 
 - If the engine had the deletion before its page's move, the move's changes of marks were dropped. The words stayed struck, and Reject doubled them. `reformat` now reads hidden text's marks too
   (`TestAMoveThatCrossesADeletionChangesItsMarks`).
-- **EG30, open.** A Reject is several actions. In 1 of 300 histories the suggester had rejected before the deleter came back, and whole paragraphs stayed. The seed passes when it is run again,
-  so the likely cause is a mend between two of those actions. The law leaves out that order, since it depends on timing.
+- A Reject of several paragraphs is several actions, and has a marker of its own among the words meanwhile. A mend between two of them took that for an edit, and the words stayed: about 1 of 200 histories.
+  It now waits (`TestAMendWaitsForTheEndOfAReject`). Then none of 2,000 histories of that shape broke the law.

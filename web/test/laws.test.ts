@@ -237,7 +237,7 @@ law("a move that is rejected saves nothing from a deletion by hand", ["prose"], 
   const from = 8 + random(8);
   const [first, last] = [alphabet[from], alphabet[from + random(10)]];
   const suggester = random(2);
-  const rejectsFirst = suggester === 1 && random(2) === 0; // Ann's Reject may reach Ben in parts, which is EG30
+  const rejectsFirst = random(3) === 0;
   const deleter = editors[1 - suggester];
   let expected = "";
   deleter.commands.suggestAs();
@@ -251,6 +251,7 @@ law("a move that is rejected saves nothing from a deletion by hand", ["prose"], 
   });
   if (!rejectsFirst) await history.settle(reject, random(2));
   await history.meet();
+  for (const end = Date.now() + 30_000; shown(deleter) !== expected && Date.now() < end;) await sleep(2); // for a mend
   assert.equal(shown(deleter), expected);
 });
 

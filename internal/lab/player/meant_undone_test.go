@@ -306,3 +306,17 @@ func TestWordsThatAreMovedBeforeACorrectionStayOutOfTheOldWord(t *testing.T) {
 		}, reads("¶A big dog¶"))
 	}
 }
+
+// A Reject of several paragraphs types a suggested marker among their words, and drops it in its last action.
+func TestAMendWaitsForTheEndOfAReject(t *testing.T) {
+	playSequels(t, "¶One¶Two¶End", func(ann, ben *hand) {
+		ann.on("¶One¶Two", "move", "End")
+		ben.on("¶One¶Two", "delete", "")
+	}, map[string]sequel{"the move goes first": {"¶End", func(ann, ben *hand) {
+		ben.on("One", "enter", "{block.insertion=ben:¶}")
+		ben.merge()
+		ann.undo()
+		ann.merge()
+		ben.patch(4, 1, nil, view.Manner{Verdict: true})
+	}}})
+}
