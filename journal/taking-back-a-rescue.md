@@ -19,7 +19,7 @@ whose key only that replica writes. No race can lose that.
 Text is hidden again only if all of these hold, and otherwise it stays:
 
 - Its moves are just those that the deleter had seen.
-- It reads as it did when it was saved.
+- It reads as it did when it was saved, [marks and all](bugs/QV3-an-undone-move-deleted-what-was-wanted.md).
 - The deleter has not restored it.
 
 The new Hide has the weakest claim, so the deleter's undo beats it in any order.

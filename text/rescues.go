@@ -2,6 +2,7 @@ package text
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -23,7 +24,7 @@ type rescue struct {
 	Hider string   `json:"hider"`
 	Moves []uint32 `json:"moves"` // that have saved the text
 	Seen  uint32   `json:"seen"`  // the sum of its other moves
-	Words uint32   `json:"words"` // once somebody has changed them, they are wanted
+	Words uint32   `json:"words"` // with their marks; once somebody has changed them, they are wanted
 }
 
 var rescueKey = Key{Type: AnchorType, Name: "rescued"}
@@ -59,7 +60,11 @@ func (p *editWriter) note(records []segment, key Key, value string) {
 			marks = append(marks, Edit{Kind: Mark, Key: key, Value: value, Through: true, At: p.name(at)})
 		}
 		last = p.find(seg.id + seg.n - 1)
-		marks[len(marks)-1].End = p.name(last)
+		if e := &marks[len(marks)-1]; key == rescueKey { // so that typing on at the end counts as a change
+			e.Through, e.End = false, p.name(p.nextNamed(last))
+		} else {
+			e.End = p.name(last)
+		}
 	}
 	for _, e := range marks {
 		p.write(e)
@@ -141,7 +146,15 @@ func (p *editWriter) recordRescues(all []rescuedText) {
 func (d *Doc) hashOfWords(records []segment) uint32 {
 	sum := xxhash.New()
 	for _, seg := range records {
-		_, _ = sum.Write(d.contentAt(d.find(seg.id), seg.n)) // it never fails
+		at, marks := d.find(seg.id), uint64(0)
+		for _, a := range d.attrsOf(at.run().format, true) {
+			if !strings.Contains(a.key.Type, "insertion") && !strings.Contains(a.key.Type, "deletion") { // a Reject takes those off
+				marks += xxhash.Sum64String(a.key.Type + "#" + a.key.Name + "=" + a.value)
+			}
+		}
+		for _, b := range d.contentAt(at, seg.n) {
+			_, _ = sum.Write(binary.LittleEndian.AppendUint64([]byte{b}, marks)) // it never fails
+		}
 	}
 	return uint32(sum.Sum64())
 }
@@ -203,6 +216,30 @@ func (d *Doc) awaitsVerdict(seg segment) bool {
 // ForgetRescues is for characters that the author wants though it does not move them. It returns the unsent edits that say so.
 func (d *Doc) ForgetRescues(by Author, ids []IDSpan) ([]Edit, error) {
 	return d.noteIDs(by, ids, rescueKey, "")
+}
+
+// AdoptRescued is for a character that the author has just typed or marked. If it is in text that a move has saved, that is wanted, even
+// if the mover has undone meanwhile. It returns the unsent edits that say so.
+func (d *Doc) AdoptRescued(by Author, id ID) ([]Edit, error) {
+	if d.slots == 0 {
+		return nil, nil
+	}
+	at, _ := d.record(IDSpan{id, 1})
+	if at.leaf == nil || d.noted(at.run().format, rescueKey) == "" {
+		return nil, nil
+	}
+	var records []segment
+	var shown []interval
+	value := d.noted(at.run().format, rescueKey)
+	for r := range d.all() {
+		if r.visible() && d.noted(r.format, rescueKey) == value {
+			records, shown = append(records, segment{id: r.id, n: r.length}), append(shown, interval{d.position(d.find(r.id)), int(r.length)})
+		}
+	}
+	p := d.writerFor(by)
+	p.note(records, rescueKey, "")
+	p.keep(d.passageOf(shown...), 0, Claim{Size: Weakest})
+	return p.edits, p.err
 }
 
 // HideUnsaved is the Mend for a laptop that has cancelled a move before it heard of the rescue, or of another mover's undo.

@@ -120,6 +120,10 @@ func TestAMoveThatIsUndoneLaterSavesNothing(t *testing.T) {
 				ben.on("End", "delete", "")
 				ben.undo()
 			}},
+			"he has commented on it": {"¶{comment#c:Two}¶End", func(ann, ben *hand) { ben.on("Two", "mark", "comment#c"); ben.merge(); ann.undo() }},
+			"he has written on":      {"¶Two!¶End", func(ann, ben *hand) { ben.on("Two", "type", "!"); ben.merge(); ann.undo() }},
+			"he types in it apart":   {"¶Twelvo¶End", func(ann, ben *hand) { ben.on("Tw", "type", "elv"); ann.undo() }},
+			"he formats it apart":    {"¶{bold:Two}¶End", func(ann, ben *hand) { ben.on("Two", "mark", "bold"); ann.undo() }},
 			"he undoes much later": {"¶One¶Two¶End", func(ann, ben *hand) {
 				ann.undo()
 				for range 6 {
