@@ -50,6 +50,14 @@ type outboxCheck struct {
 	recovered bool
 }
 
+// reason tells the user why the fallback is taken.
+func (c outboxCheck) reason() string {
+	if c.mismatch == forked && c.recovered {
+		return diverged.String()
+	}
+	return c.mismatch.String()
+}
+
 // checkOutbox decides how much of the outbox a newer ledger has, and whether the rest can follow it unchanged.
 func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck) {
 	if !m.isWriter() {
@@ -171,7 +179,7 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		return r, nil
 	}
 	base, change, mine, current := read.base, read.change, read.mine, read.current
-	notice := Notice{Kind: FellBack, Reason: check.mismatch.String(), Copy: mine}
+	notice := Notice{Kind: FellBack, Reason: check.reason(), Copy: mine}
 	if check.mismatch == diverged && m.isMerged() {
 		current = fallback.Unmarked(base, current)
 	}
