@@ -50,14 +50,6 @@ type outboxCheck struct {
 	recovered bool
 }
 
-// reason tells the user why the fallback is taken.
-func (c outboxCheck) reason() string {
-	if c.mismatch == forked && c.recovered {
-		return diverged.String()
-	}
-	return c.mismatch.String()
-}
-
 // checkOutbox decides how much of the outbox a newer ledger has, and whether the rest can follow it unchanged.
 func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck) {
 	if !m.isWriter() {
@@ -179,7 +171,10 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		return r, nil
 	}
 	base, change, mine, current := read.base, read.change, read.mine, read.current
-	notice := Notice{Kind: FellBack, Reason: check.reason(), Copy: mine}
+	notice := Notice{Kind: FellBack, Reason: check.mismatch.String(), Copy: mine}
+	if check.mismatch == forked && check.recovered && m.commentOnly && m.formerID != 0 {
+		notice.Reason = diverged.String() // it took a new key for that, and an adoption has come since; see needsNewKey
+	}
 	if check.mismatch == diverged && m.isMerged() {
 		current = fallback.Unmarked(base, current)
 	}

@@ -7,8 +7,10 @@
 **Cause.** A commenter that finds the service behind takes a new key, and asks again. If a writer's state is adopted between the two asks, the log no longer looks
 behind. Only the changed key was left, and that was reported as a copy's.
 
-**Fix.** If a restore or an adoption has come between, a fork is reported as the service's going back. The fallback itself is the same.
+**Fix.** If a restore or an adoption has come between, a commenter's new key is put down to that. The fallback itself is the same.
 
-**Cost.** A disk that really is a copy, and first syncs after a restore, is told only of the restore.
+**What failed.** Saying so of every fork after a restore misled a writer whose disk really was an old copy.
+
+**Cost.** None.
 
 **Test.** `TestACommenterWhomAnAdoptionOvertakesIsNotTakenForACopy`.
