@@ -171,3 +171,22 @@ func TestWordRejectsTwoMovesOfTheSameWords(t *testing.T) {
 		t.Errorf("they are there %d times", times)
 	}
 }
+
+func TestAnUnsentRemarkOfRelease12StaysVerifiedUnderAnotherSubjectsToken(t *testing.T) {
+	knownbug.Open(t, "QK4", "under eve's token, the remark has lost its signature")
+	d := startDebate(t)
+	dee := d.Token("dee", grants{"novel*": auth.Comment})
+	for _, subject := range []string{"dee", "eve"} {
+		line := newSpeaker(d.Site, dee).note("his", subject, "Yes.", "")
+		laptop := d.Laptop(client.Options{Token: dee})
+		notes := d.Synced(laptop, "novel/comments")
+		laptop.SetOffline(true)
+		check(t, notes.Insert(len(notes.Text()), line))
+		laptop.SetToken(d.Token(subject, grants{"novel*": auth.Comment}))
+		laptop.SetOffline(false)
+		check(t, notes.WaitSaved(d.Ctx))
+		if !strings.Contains(notes.Text(), line) {
+			t.Fatalf("under %s's token, the remark has lost its signature", subject)
+		}
+	}
+}
