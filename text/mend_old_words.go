@@ -78,8 +78,13 @@ func (d *Doc) typedInCorrection(head location) (at, n, to int) {
 	if last == head || !end.run().visible() || d.level(head) != d.level(last) || d.level(head) != d.level(end) {
 		return 0, 0, 0
 	}
+	// The mend of a tie may have put there what was typed in the old word.
+	isOld := func(pos int) bool { return d.noted(d.seek(pos).run().format, oldWordKey) == oldLetters }
 	at = d.positionAfter(head)
-	return at, d.positionAfter(last) - at, d.positionAfter(end)
+	for n = d.positionAfter(last) - at; n > 0 && isOld(at+n-1); {
+		n--
+	}
+	return at, n, d.positionAfter(end)
 }
 
 func (d *Doc) mayHaveNote(key Key) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/text"
 )
 
@@ -72,6 +73,15 @@ func TestANoteLivesWhileAReferenceDoes(t *testing.T) {
 	crossing(t, start, hidingEach([2]int{2, 11}), copying, outlined, "¶A(1¶Note)¶D1")
 	crossing(t, start, deletion, movingText(3, 1, 14), outlined, "¶c¶Db")
 	crossing(t, start, hidingEach([2]int{7, 5}), copying, outlined, "¶A b1 c¶D1")
+}
+
+func TestANoteLivesIfItsReferenceWasSavedUnheard(t *testing.T) {
+	knownbug.Open(t, "QQ2", "it reads ¶c¶D1,")
+	start := delta.Delta{{Insert: "\nA b"}, noteReference, {Insert: " c"}, noteMarker, {Insert: "Note\nD"}}
+	deletion, copying := hidingEach([2]int{7, 5}, [2]int{1, 5}), patching(delta.Delta{{Retain: 14}, noteReference})
+	for _, isAnnFirst := range []bool{true, false} {
+		meeting{cuts: 6, isAnnFirst: isAnnFirst, isUnheard: true}.play(t, start, deletion, copying, outlined, "¶c¶D1(1¶Note)")
+	}
 }
 
 func TestNoBodyTextRunsOnIntoANote(t *testing.T) {
