@@ -95,7 +95,8 @@ func (m *Manuscript) rejoining(starts []blockStart, clashes func(blockStart, *te
 			at, end, ok := wordsAfter(doc, s.marker)
 			to, shows := doc.Shows(s.letter)
 			if ok && shows && (to < at || to > end) && clashes(s, logged) && m.mayMend() {
-				m.shift(doc, at, end-at, to)
+				edits, _ := doc.ShiftInto(text.Author{Replica: m.replica}, at, end-at, to) // it fails only if no stamps are left
+				m.queueMend(doc, edits)
 			}
 		}
 	}

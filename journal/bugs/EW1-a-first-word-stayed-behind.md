@@ -17,3 +17,5 @@ The cut and the paste stay as they were. The later laptop sees that one side typ
 the new words in front of that letter (`internal/replica/crossed_starts.go`). That deletes nothing, and claims nothing against a deletion.
 
 **Cost.** If the paste is undone after the mend, the new words stay at the new place. A new style stays on the emptied line. So do words that reach the mover between her cut and her paste.
+
+**Afterwards.** The law of undone moves showed that the mended words stayed behind when the move was undone, since their slot lay before it. It now lies in the gap after the first moved letter, and takes that letter too (`ShiftInto`).
