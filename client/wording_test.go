@@ -19,6 +19,8 @@ func TestADeletedImagesDescriptionIsErasedAndComesBackWithIt(t *testing.T) {
 			ann.typeAfter("Two", "\uFFFC")
 			ann.mark("\uFFFC", described)
 			ann.sync()
+			s.cut()
+			s.settle(ann)
 			ann, ben := s.join("ann"), s.join("ben")
 			ben.goOffline()
 			s.Eventually("Ben is offline", func() bool { return !ben.Status().Online })
@@ -43,5 +45,32 @@ func TestADeletedImagesDescriptionIsErasedAndComesBackWithIt(t *testing.T) {
 				t.Errorf("the novel reads %v", read)
 			}
 		})
+	}
+}
+
+func TestACutTakesBackNoChangeOfADeletedImage(t *testing.T) {
+	s, ann := writtenNovel(t)
+	ann.typeAfter("Two", "\uFFFC")
+	ann.mark("\uFFFC", delta.Attribute{Type: "atom.alt", Value: `"a draft"`})
+	ann.sync()
+	ben := s.join("ben")
+	for range 2 {
+		s.cut()
+		s.settle(ann, ben)
+	}
+	ben.goOffline()
+	s.Eventually("Ben is offline", func() bool { return !ben.Status().Online })
+	at, n := ben.find("\nTwo\uFFFC pears.")
+	check(t, ben.Move(at, n, 0))
+
+	final := delta.Attribute{Type: "atom.alt", Value: `"the final description"`}
+	ann.mark("\uFFFC", final)
+	ann.remove("\nTwo\uFFFC pears.\nThree plums.")
+	for range 2 {
+		s.settle(ann)
+		s.cut()
+	}
+	if s.settle(ann, ben); markedText(s.read(), final) != "\uFFFC" {
+		t.Errorf("the novel reads %v", s.read())
 	}
 }

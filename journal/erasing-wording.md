@@ -14,19 +14,21 @@ Only the last was built.
 | The deleter removes the marks, and a mend sets them again | A laptop that learns of its edits from a snapshot writes no mend, so the note is lost. |
 | A Keep is followed by ordinary marks | They beat a co-editor's offline change of the note, even where nothing was erased. |
 | A cut leaves a hash, which the Keep explains | A short value can be guessed from its hash. |
-| **A cut removes the value and leaves a flag, and the Keep carries the value** | A rescue brings the note back as its writer saw it. |
+| **A cut removes the value and leaves a flag, and the Keep carries the value** | It is exact only while every Keep has the same value. |
 
 The value that comes back has its character's own stamp, so any late mark beats it. A laptop remembers, in memory, what a cut erases. So its undo has what co-editors had written by then.
 
-Keeps of release 1.2 carry nothing. So cuts erase only once no pin is left from before the upgrade, and from the start in a book that its present owner has made.
-A laptop that began a book under 1.2 and never synced sends its first edits as one entry, up to 1 MiB, so that no cut parts a Hide from its Keep.
+So cuts erase only while no pin is older than the last change of any wording, which the ledger records. A mark that comes in the same entry as its character is no change.
+Keeps of release 1.2 carry nothing, so the upgrade counts as one. To judge each character by itself would erase more, but a thin laptop cannot tell what a cold pin has seen.
 
 On a shelf the value is in the layer that wrote it, and in each plane above. The cut thaws that one block, changes it with the code that replicas use, and slices it again.
 
 ## What failed
 
 The first rule passed 150 random histories. In 2,000 more, five of eight shards stopped at a shelf that differed from a replica. A forged mark spanned a closed character whose wording was erased, and
-the next cut took that mark off the one character. A layer can only give such a character the newer writes of the gap before it. Now a mark that spans a character ends its flag.
+the next cut took that mark off the one character. A layer can only give such a character the newer writes of the gap before it. Now any mark of the key ends its flag.
+
+At first every cut erased, and a Keep brought back what its writer had last seen. The replay said so too, so no random test objected. A tester showed that this [took back saved changes](bugs/QV1-a-cut-took-back-a-saved-change.md).
 
 ## The cost
 

@@ -86,7 +86,7 @@ func (w rewording) value(c char, k key) string {
 			case !w.erases[cut]:
 			case !w.hidden(c, func(edit int32) bool { return w.edits[edit].window < cut }):
 				erased = false
-			case isWording(k, on.value) && after.value == "", erased && on.value == "":
+			case isWording(k, on.value) && after.value == "":
 				on, erased = write{id: own}, true
 			}
 		}
@@ -111,7 +111,7 @@ func (w rewording) value(c char, k key) string {
 		if (c != m.to || m.through) && on.id.compare(e.id) < 0 {
 			on = write{e.id, m.value}
 		}
-		if c != m.to || m.through && c != m.from { // it covers more than the character
+		if c != m.to || m.through {
 			erased = false
 		}
 		if c != m.to && after.id.compare(e.id) < 0 {

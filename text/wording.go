@@ -16,7 +16,7 @@ import (
 //
 //	hidden       atom.alt = "A cat"
 //	after a cut  atom.alt is removed, and an unseen flag says so
-//	after a Keep atom.alt = "A cat", unless a mark has set or removed it since that cut
+//	after a Keep atom.alt = "A cat", unless a mark has set or removed it since
 //
 // The removal and the value that a Keep brings both have the character's own stamp, so any late mark that names it wins.
 // This file has what Keeps carry, wording_erase.go what cuts and Keeps do with that, and shelf_wording.go the same for a shelf.
@@ -42,6 +42,9 @@ func (k Key) mayHaveWording() bool {
 	return (base == "atom" || base == "block") && k.Name == "" && len(k.Type) <= MaxLabel-len(broughtPrefix) &&
 		!slices.Contains([]string{"", "insertion", "deletion", "restyle"}, name)
 }
+
+// MayReword reports whether the edit is a mark that can change a character's wording.
+func (e *Edit) MayReword() bool { return e.Kind == Mark && e.Key.mayHaveWording() }
 
 func (a attr) isWording() bool { return strings.HasPrefix(a.value, `"`) && a.key.mayHaveWording() }
 

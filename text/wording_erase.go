@@ -9,12 +9,12 @@ import (
 )
 
 // An Erasure says whether a cut erases hidden characters' wording; see wording.go. It may do so only if every Keep that can
-// still come carries that, as those of release 1.2 do not.
+// still come carries just that: each pin must be later than the last Edit that MayReword an older character.
 type Erasure uint8
 
 const (
 	SparesWording Erasure = iota
-	BeginsErasing         // it is the first cut that erases, and all later ones must
+	BeginsErasing         // the cut before did not erase
 	GoesOnErasing
 )
 
@@ -81,16 +81,13 @@ func (d *Doc) withWordingErased(r *run) format {
 	f, hidden := r.format, d.fate(r.fate).hidden()
 	for _, w := range d.endingOn(r) {
 		key := d.key(w.attr)
-		if hidden && !w.unsent && (attr{key, d.attrs[w.attr].Value}).isWording() {
-			f = d.put(f, d.ownWrite(r, attr{Key{Type: AnchorType, Name: erasedPrefix + key.Type}, "true"}), nil)
-		} else if !w.isAnchor() || !strings.HasPrefix(key.Name, erasedPrefix) {
-			continue
-		} else if key = (Key{Type: strings.TrimPrefix(key.Name, erasedPrefix)}); !hidden {
+		if !hidden && w.isAnchor() && strings.HasPrefix(key.Name, erasedPrefix) {
 			f = d.drop(f, w, nil)
-			continue
-		} else if logged, _ := d.writesFor(f, d.intern(attr{key: key})); logged != nil && !logged.removal {
+		}
+		if !hidden || w.unsent || !(attr{key, d.attrs[w.attr].Value}).isWording() {
 			continue
 		}
+		f = d.put(f, d.ownWrite(r, attr{Key{Type: AnchorType, Name: erasedPrefix + key.Type}, "true"}), nil)
 		if removal := d.ownWrite(r, attr{key: key}); d.pins.needRemoval(&key, removal.stamp.Cut) {
 			f = d.put(f, removal, nil)
 		} else {
@@ -148,8 +145,7 @@ func (d *Doc) withoutLent(f format, attr uint32) format {
 	return f
 }
 
-// unflag follows a logged mark on more than one character, which no editor gives such a key. No Keep brings the key back there.
-// Or else a later cut would have to take a removal off a closed character that it only spans, which a shelf cannot do.
+// unflag follows a logged mark. No Keep brings its key back where it reaches.
 func (d *Doc) unflag(c coverage, e arrival) {
 	if d.isOutline {
 		c.attr = attr{Key{Type: AnchorType, Name: coveredPrefix + c.key.Type}, "true"}

@@ -17,7 +17,7 @@ func TestRandomErasuresOfWordingReadAsTheReplayDoes(t *testing.T) {
 			shelf = newShelving(seed)
 		}
 		return playWith(shelf, 50*(seed/49)+seed%49, seed%4 == 0, true, func(h *randomHistory, l *laptop, hostile bool) {
-			h.erases = h.erases || seed%2 == 0 || h.IntN(40) == 0
+			h.erases = seed%2 == 0 || h.erases != (h.IntN(30) == 0)
 			a := delta.Attribute{Type: []string{"atom.alt", "atom.src"}[h.IntN(2)], Value: []string{"", "1", `"a"`, fmt.Sprintf(`"%d"`, len(h.log))}[min(3, h.IntN(6))]}
 			switch at := h.IntN(l.Len() + 1); {
 			case h.IntN(4) == 0:

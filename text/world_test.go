@@ -109,6 +109,8 @@ func (w *world) held() (cuts []uint32) {
 func (w *world) takeCut(early bool) {
 	if w.erases {
 		w.erasure = min(w.erasure+1, text.GoesOnErasing)
+	} else {
+		w.erasure = text.SparesWording
 	}
 	e := entry{rule: text.CutRule{Keep: w.policy.Pins(w.doc.Pins(), w.held()), Early: early, Erasure: w.erasure, Shelved: w.shelving != nil}}
 	next := w.doc

@@ -22,7 +22,7 @@ func TestCutsSpareWordingWhileAPinOfAnEarlierReleaseIsHeld(t *testing.T) {
 	}
 	var got []Wording
 	cut := func() {
-		got = append(got, l.NextWording(false))
+		got = append(got, l.NextWording())
 		apply(Entry{Kind: Cut, Wording: got[len(got)-1]})
 	}
 	apply(Entry{Kind: Cut})

@@ -268,7 +268,6 @@ func Open(writes [][]byte, o Options) (*Manuscript, error) {
 	}
 	if m.disk.isEarlier {
 		m.typedUnaware = m.commentOnly && m.startsWithFirstWords()
-		m.joinFirstKeeps()
 	}
 	m.hideOldVerdicts()
 	if m.condition != sound {

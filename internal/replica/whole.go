@@ -9,7 +9,6 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/text"
 )
 
 // Some edits make sense only together: those of a move, or of an import. Their items are joined in the outbox, stored as one,
@@ -129,15 +128,5 @@ func (m *Manuscript) sendParts() (more bool) {
 func (p *longPush) acknowledge(more protocol.More) {
 	if more.Ask == p.id {
 		p.received = max(p.received, min(more.Received, p.sent))
-	}
-}
-
-// joinFirstKeeps is for a manuscript that an earlier release has begun, and never synced. The service will take it for a new one, and erase
-// wording that its Keeps do not carry. So no cut may come between those and their Hides.
-func (m *Manuscript) joinFirstKeeps() {
-	isKeep := func(e text.Edit) bool { return e.Kind == text.Keep }
-	if m.state.Ledger.Edited == manuscriptlog.NoCut && m.membership != releasing && slices.ContainsFunc(m.Unsent(), isKeep) {
-		m.joinLast(m.outbox.edits)
-		m.disk.mustReplace = true
 	}
 }

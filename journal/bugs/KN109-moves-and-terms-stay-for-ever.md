@@ -11,6 +11,7 @@
 **Cost.** A writer's moves before the last 200 are undone by position.
 
 **Tests.** `text/move_drop_test.go`; in `client`, `TestEveryMoveIsUndoneAndRedoneThoughSpentOnesAreDropped` and `TestABookOfSteadyLengthLevelsOff`, whose full size is `-steady-actions 100000`.
+That has 1,000 backups and 100 takeovers. It stored 31,144 bytes after a tenth, and 31,896 at the end. Most of those are the ledger, which by then has its 1,000 receipts.
 
 ## Terms
 
