@@ -30,6 +30,8 @@ the next cut took that mark off the one character. A layer can only give such a 
 
 At first every cut erased, and a Keep brought back what its writer had last seen. The replay said so too, so no random test objected. A tester showed that this [took back saved changes](bugs/QV1-a-cut-took-back-a-saved-change.md).
 
+A cut that was pasted after a restart lost its image's source, since the new engine remembered nothing. The paste now supplies that (`TestThePasteOfAStoredCutBringsBackErasedWording`).
+
 ## The cost
 
 A Keep is longer by its wording. A cut takes one more pass over the runs, if the text has such attributes and any Hide or Keep. A shelved cut that erases something rewrites all the layers of that block. None of these was timed.

@@ -83,10 +83,9 @@ func (w rewording) value(c char, k key) string {
 	reach := func(window int32) {
 		for cut < min(window, w.cut) {
 			switch cut++; {
-			case !w.erases[cut]:
 			case !w.hidden(c, func(edit int32) bool { return w.edits[edit].window < cut }):
 				erased = false
-			case isWording(k, on.value) && after.value == "":
+			case w.erases[cut] && isWording(k, on.value) && after.value == "":
 				on, erased = write{id: own}, true
 			}
 		}

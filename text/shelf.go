@@ -236,7 +236,7 @@ func (s *Shelf) ThawAfter(edits []Edit, keep []uint32, effort Effort) (*Doc, err
 	}
 	a.formats.maxNodes = 0
 	d := a.document(p)
-	d.settleWording(false)
+	d.settleWording(false, false)
 	d = d.restricted(p)
 	d.digest, d.clock, d.seen = s.Digest(), clock, clock.clone()
 	if len(edits) == 0 && d.topDigest() != d.digest {

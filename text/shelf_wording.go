@@ -151,7 +151,7 @@ func (t thawed) withWordingSettled(p pins, erases bool) (sheet, error) {
 		return sheet{}, err
 	}
 	d := a.document(p)
-	if !d.settleWording(erases) {
+	if !d.settleWording(true, erases) {
 		return t.sheet, nil
 	}
 	for _, note := range d.notesOfCovering() {

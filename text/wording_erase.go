@@ -18,7 +18,7 @@ const (
 	GoesOnErasing
 )
 
-func (d *Doc) erase(e Erasure) { d.hasErased = e != SparesWording && d.settleWording(true) }
+func (d *Doc) erase(e Erasure) { d.hasErased = d.settleWording(true, e != SparesWording) }
 
 // A rewording is what one record's format is to become.
 type rewording struct {
@@ -26,9 +26,9 @@ type rewording struct {
 	format format
 }
 
-// settleWording does a cut's part, if erases is set, and otherwise only takes in what Keeps have brought to a shelf. It reports
+// settleWording takes in what Keeps have brought to a shelf, and at a cut does that one's part. It reports
 // whether it has changed anything. No unsent Keep may show a record that the log hides.
-func (d *Doc) settleWording(erases bool) bool {
+func (d *Doc) settleWording(atCut, erases bool) bool {
 	if !slices.ContainsFunc(d.attrs, func(a delta.Attribute) bool {
 		k := Key{Type: a.Type, Name: a.Name}
 		return k.isOfErasure() || erases && len(d.fates) > 0 && k.mayHaveWording()
@@ -41,8 +41,8 @@ func (d *Doc) settleWording(erases bool) bool {
 			continue
 		}
 		next := *r
-		if next.format = d.withBroughtWording(r); erases {
-			next.format = d.withWordingErased(&next)
+		if next.format = d.withBroughtWording(r); atCut {
+			next.format = d.formatAfterCut(&next, erases)
 		}
 		if !d.equal(next.format, r.format) {
 			changes = append(changes, rewording{r.id + r.length - 1, next.format})
@@ -76,15 +76,15 @@ func (d *Doc) ownWrite(r *run, a attr) write {
 	return w
 }
 
-// withWordingErased returns the format that a cut leaves on a run's last record.
-func (d *Doc) withWordingErased(r *run) format {
+// formatAfterCut returns the format that a cut leaves on a run's last record.
+func (d *Doc) formatAfterCut(r *run, erases bool) format {
 	f, hidden := r.format, d.fate(r.fate).hidden()
 	for _, w := range d.endingOn(r) {
 		key := d.key(w.attr)
 		if !hidden && w.isAnchor() && strings.HasPrefix(key.Name, erasedPrefix) {
 			f = d.drop(f, w, nil)
 		}
-		if !hidden || w.unsent || !(attr{key, d.attrs[w.attr].Value}).isWording() {
+		if !erases || !hidden || w.unsent || !(attr{key, d.attrs[w.attr].Value}).isWording() {
 			continue
 		}
 		f = d.put(f, d.ownWrite(r, attr{Key{Type: AnchorType, Name: erasedPrefix + key.Type}, "true"}), nil)
@@ -220,10 +220,7 @@ func (d *Doc) rememberWording(at location, from *Doc) {
 	}
 	id := d.idOf(at)
 	if was, _ := from.record(IDSpan{id, 1}); was.leaf != nil {
-		if d.localIDs.wording == nil {
-			d.localIDs.wording = map[ID]delta.Attributes{}
-		}
-		d.localIDs.wording[id] = from.wordingOf(was.run(), from.localIDs.wording[id])
+		d.localIDs.noteWording(id, from.wordingOf(was.run(), from.localIDs.wording[id]))
 	}
 }
 
@@ -237,4 +234,31 @@ func (d *Doc) inheritWording(from *Doc) {
 			d.rememberWording(d.find(r.id), from)
 		}
 	}
+}
+
+// LearnWording tells PassageOf the wording that some characters had, where a cut erased that before the document had IDs.
+func (d *Doc) LearnWording(ids []IDSpan, content delta.Delta) {
+	var span IDSpan
+	for _, op := range content {
+		isWorded := slices.ContainsFunc(op.Attributes, func(a delta.Attribute) bool { return attr{Key{Type: a.Type, Name: a.Name}, a.Value}.isWording() })
+		for left := op.Len(); left > 0 && span.Len+len(ids) > 0; {
+			if span.Len == 0 {
+				span, ids = ids[0], ids[1:]
+			}
+			n := min(left, span.Len)
+			for id := span.First; isWorded && id < span.First+ID(n); id++ {
+				if t := d.idsInUse(); len(t.wording[id]) == 0 {
+					t.noteWording(id, op.Attributes)
+				}
+			}
+			span, left = span.From(n), left-n
+		}
+	}
+}
+
+func (t *idTable) noteWording(id ID, wording delta.Attributes) {
+	if t.wording == nil {
+		t.wording = map[ID]delta.Attributes{}
+	}
+	t.wording[id] = wording
 }

@@ -1,9 +1,11 @@
 package view
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
 )
 
 func TestAStoredCutIsMovedOnlyByAPasteOfItsOwnWords(t *testing.T) {
@@ -24,5 +26,43 @@ func TestAStoredCutIsMovedOnlyByAPasteOfItsOwnWords(t *testing.T) {
 		if isMoved := idAt(l.doc, 6) == cut; !l.doc.Delta().Equal(want) || isMoved != (i == 0) {
 			t.Errorf("pasting %v gives %v, and is a move: %v", pasted, l.doc.Delta(), isMoved)
 		}
+	}
+}
+
+// A loneLaptop logs each edit at once.
+type loneLaptop struct {
+	doc     *text.Doc
+	replica uint64
+}
+
+func (l loneLaptop) Doc() *text.Doc { return l.doc }
+
+func (l loneLaptop) Act(_ bool, edit func(text.Author) ([]text.Edit, error)) ([]text.Edit, error) {
+	edits, err := edit(text.Author{Replica: l.replica})
+	return edits, errors.Join(err, l.doc.ApplyAll(edits))
+}
+
+func TestThePasteOfAStoredCutBringsBackErasedWording(t *testing.T) {
+	check := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	image := delta.Op{Insert: "\uFFFC", Attributes: delta.Attributes{{Type: "atom.src", Value: `"a.png"`}}}
+	doc := text.New()
+	var before, after Generations
+	first := NewText(loneLaptop{doc, 1}, &before).NewPage()
+	check(nil, first.Edit(Change{Patch: delta.Delta{{Insert: "\ntwo"}, image, {Insert: " one "}}}, Manner{}))
+	check(nil, first.Edit(Change{Patch: at(1, delta.Op{Delete: 4})}, Manner{Cut: true}))
+	check(doc.CompactBy(text.CutRule{Erasure: text.BeginsErasing}))
+
+	loaded, err := text.Load(doc.Snapshot())
+	check(nil, err)
+	after.RestoreCut(loaded, before.StoreCut(doc))
+	next := NewText(loneLaptop{loaded, 2}, &after).NewPage()
+	check(nil, next.Edit(Change{Patch: at(6, delta.Op{Insert: "two"}, image)}, Manner{Paste: true}))
+	if want := (delta.Delta{{Insert: "\n one two"}, image}); !loaded.Delta().Equal(want) {
+		t.Errorf("the text reads %v", loaded.Delta())
 	}
 }
