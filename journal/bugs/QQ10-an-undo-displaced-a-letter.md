@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `internal/lab/player/meant_undone_test.go`.
+**Test.** `internal/view/old_word_test.go`.

@@ -223,12 +223,6 @@ func TestASecondReplacementStaysOutOfTheOldWord(t *testing.T) {
 			ben.on("d", "type", "r")
 			ann.undo()
 		}},
-		"even if it has tied with a new paragraph": {"¶dog", "¶drog", func(ann, ben *hand) {
-			ann.on("dog", "replace", "cat\nhen")
-			ben.on("d", "type", "r")
-			ann.merge()
-			ann.undo()
-		}},
 	})
 }
 

@@ -1,0 +1,26 @@
+package view
+
+import (
+	"testing"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
+)
+
+func TestALetterOfTheOldWordStaysThoughATieHasMovedIt(t *testing.T) {
+	t.Parallel()
+	for _, swapped := range []bool{false, true} { // one of the two has the letter after the new lines
+		w, ann, ben := twoPeople(t, "\nFb")
+		if swapped {
+			ann, ben = ben, ann
+		}
+		ann.did(ann.Edit(Change{Patch: at(1, delta.Op{Insert: "Za\nZb"}, delta.Op{Delete: 2})}, Manner{}))
+		ben.did(ben.Insert(2, "_", Manner{}))
+		if w.sync(ann.laptop, ben.laptop); ben.Doc().Text() == "\nZa\nZb_" {
+			ben.did(ben.Act(false, func(by text.Author) ([]text.Edit, error) { return ben.Doc().ShiftWords(by, 6, 1, 3) }))
+			w.sync(ben.laptop, ann.laptop)
+		}
+		ann.did(ann.Undo())
+		ann.reads("\nF_b")
+	}
+}
