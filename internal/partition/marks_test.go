@@ -57,7 +57,8 @@ func (g *marked) cutKeeps(want ...uint32) {
 func TestTheArchiveKeepsAtMostTwoCutsAndForgetsNone(t *testing.T) {
 	g, ctx := newMarked(t, 400*time.Millisecond), t.Context()
 	trimAndTakeOver := func() {
-		end := g.log()[len(g.log())-1].Number
+		records := g.log() // once, since it may be trimmed at any time
+		end := records[len(records)-1].Number
 		g.do("other", link.Stat)
 		g.Until("the records so far are trimmed", func() bool { g.do("other", link.Stat); return g.log()[0].Number > end })
 		g.takeOver()
