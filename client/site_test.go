@@ -98,7 +98,6 @@ type novelLaptop struct {
 	laptop *client.Laptop
 	site   *novelSite
 	dir    string
-	token  string
 
 	mu      sync.Mutex
 	notices []client.Notice
@@ -114,7 +113,7 @@ func (s *novelSite) join(name string) *novelLaptop {
 
 // open starts a laptop from a directory. It is offline until it syncs.
 func (s *novelSite) open(dir string, o client.Options) *novelLaptop {
-	l := &novelLaptop{site: s, dir: dir, token: o.Token}
+	l := &novelLaptop{site: s, dir: dir}
 	o.Servers, o.Offline = s.URLs, true
 	o.Hooks = func(string) client.Hooks {
 		return client.Hooks{Notice: func(n client.Notice) {

@@ -116,7 +116,7 @@ const (
 	Deleted      RefusalCode = "deleted"      // the manuscript has been deleted
 	TooLarge     RefusalCode = "too large"    // the manuscript is full, or something else is over its limit
 	Incompatible RefusalCode = "incompatible" // the laptop or the server must be upgraded; Reason says which
-	NotArchived  RefusalCode = "not archived" // the manuscript will be left once the archive, or else a backup, has its edits
+	NotArchived  RefusalCode = "not archived" // the manuscript will be left once the service can reach its archive
 	Invalid      RefusalCode = "invalid"      // anything else, such as a name that is not allowed
 )
 

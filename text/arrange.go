@@ -78,9 +78,7 @@ func (s *state) divide(o *order) (holders []uint32) {
 			if r.visible() {
 				o.stretches[n].size.add(extent{int32(r.length), int32(r.wide)})
 			} else if r.isSlot() {
-				if r.died == never {
-					o.slots[s.fate(r.fate).slot] = int32(n)
-				}
+				o.slots[s.fate(r.fate).slot] = int32(n)
 				o.stretches[n].end = 1 // until placeAll knows
 				start(leaf, r.id, s.holder(r.gapFormat))
 			}

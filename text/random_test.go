@@ -40,12 +40,7 @@ func playRandomly(seed int, slow bool) error { return play(seed, slow, false) }
 
 func play(seed int, slow, moves bool) error { return playOn(nil, seed, slow, moves) }
 
-func playOn(shelf *shelving, seed int, slow, moves bool) error {
-	return playWith(shelf, seed, slow, moves, func(*randomHistory, *laptop, bool) {})
-}
-
-// playWith does more at each step.
-func playWith(shelf *shelving, seed int, slow, moves bool, more func(h *randomHistory, l *laptop, hostile bool)) (err error) {
+func playOn(shelf *shelving, seed int, slow, moves bool) (err error) {
 	defer func() {
 		if r := recover(); r != nil {
 			if err, _ = r.(failure); err == (failure{}) {
@@ -74,7 +69,6 @@ func playWith(shelf *shelving, seed int, slow, moves bool, more func(h *randomHi
 		if moves {
 			h.moveOrHide(l, hostile)
 		}
-		more(&h, l, hostile)
 		if step >= h.away[l] {
 			h.connect(l, step)
 		}

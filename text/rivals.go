@@ -27,12 +27,7 @@ func rivalsKey(kind string) Key { return Key{Type: AnchorType, Name: rivalsPrefi
 
 // isAnchor reports whether an unseen mark is a lasting anchor's.
 func (k Key) isAnchor() bool {
-	return k.Type == AnchorType && !slices.Contains([]Key{markerKey, undoneKey, correctedKey, splitKey}, k) && !k.isRecord() && !k.isOfErasure()
-}
-
-// isRecord reports whether an unseen mark is one that new text may take from its surroundings.
-func (k Key) isRecord() bool {
-	return k.isOfRivals() || k == rescueKey || k == suggestedKey || k == oldWordKey || strings.HasPrefix(k.Name, restoredPrefix)
+	return k.Type == AnchorType && !slices.Contains([]Key{markerKey, undoneKey, correctedKey}, k) && !k.isOfRivals()
 }
 
 func (k Key) isOfRivals() bool {

@@ -35,13 +35,6 @@ func TestACommandThatGotNoAnswerIsNotMadeTwice(t *testing.T) {
 	d.expect("versions restore book 1", "nothing was changed now")
 	d.expect("export book", "the second worst")
 	d.expect("versions restore book 1", "7 deleted")
-
-	d.expect("versions save book Second --server "+mute.URL, "error: 502")
-	d.coEdit("worst", "third ")
-	d.expect("versions save book Second", "Second")
-	if list := d.Do(200, d.Admin, "GET", "manuscripts/book/versions", ""); strings.Count(list, "Second") != 1 {
-		t.Errorf("the versions are %s", list)
-	}
 }
 
 func TestAnEmptyChoiceRestoresNothing(t *testing.T) {

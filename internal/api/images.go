@@ -82,7 +82,11 @@ func (a *API) mustExist(ctx context.Context, name string) error {
 }
 
 func (a *API) removeImage(r *request, src string) error {
-	return r.done(a.unlessNoted(r, func() error { return a.server.Images(r.name).Remove(r.ctx, src) }))
+	if err := a.server.Images(r.name).Remove(r.ctx, src); err != nil {
+		return err
+	}
+	r.w.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 // ImageList names some images by their src.

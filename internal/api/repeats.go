@@ -77,14 +77,3 @@ func (a *API) isNoted(r *request) (bool, error) {
 	_, noted := set.Call(r.key)
 	return noted, nil
 }
-
-// unlessNoted makes a change that has no room for a receipt, and notes the request afterwards.
-func (a *API) unlessNoted(r *request, change func() error) error {
-	if made, err := a.isNoted(r); err != nil || made {
-		return err
-	} else if err := change(); err != nil {
-		return err
-	}
-	_, err := a.noteCall(r.ctx, r, 0)
-	return err
-}

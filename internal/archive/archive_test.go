@@ -147,12 +147,16 @@ func TestAnyDamageIsNamed(t *testing.T) {
 			if r.ok(r.objects.Put(t.Context(), name, data)); data == nil {
 				r.ok(r.objects.Delete(t.Context(), name))
 			}
+			named := name
+			if data == nil && strings.Contains(name, "manifests/") { // nothing else has its number
+				named = strings.TrimRight(name, "0123456789")
+			}
 			got, err := r.archived()
-			if !strings.Contains(name, "/packs/") { // a generation has two names, and a manifest a copy
+			if strings.HasPrefix(name, generationsDir) { // only their names count, and either is enough
 				if err != nil || !reflect.DeepEqual(got, want) {
 					t.Errorf("with %s %s, the archive is not whole: %v", name, how, err)
 				}
-			} else if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), name) {
+			} else if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), named) {
 				t.Errorf("with %s %s: %v", name, how, err)
 			}
 		}
@@ -179,19 +183,13 @@ func TestTheRestCanBeReadWithoutADamagedPack(t *testing.T) {
 	}
 }
 
-// loseCopy deletes the copy of the last manifest, and returns the name of the manifest itself.
-func (r *rig) loseCopy(m *mirror) string {
-	r.ok(r.objects.Delete(r.Context(), m.twins(m.pass - 1)[1]))
-	return m.manifestName(m.pass - 1)
-}
-
 func TestWhatVanishesIsUploadedAgain(t *testing.T) {
 	r := newRig(t)
 	r.fill(1200)
 	r.ok(r.tidy())
 	m := r.shippers[0].mirror
 	for what, name := range map[string]func() string{
-		"manifest": func() string { return r.loseCopy(m) },
+		"manifest": func() string { return m.manifestName(m.pass - 1) },
 		"chapter":  func() string { return m.packs() + m.chapters[0].String() },
 		"pack": func() string {
 			packs, _ := m.readChapter(t.Context(), r.objects, m.chapters[0], nil, m.contents)
@@ -321,9 +319,7 @@ func TestAGenerationStaysUntilTheNextIsWhole(t *testing.T) {
 	r.ok(snapshot.AllowNext(t.Context(), r.store))
 	r.takeOver()
 	r.shippers[0].eraseWithin = 0
-	r.objects.fails = func(name string) bool {
-		return strings.Contains(name, "/1/manifests/") || strings.Contains(name, "/1/copies/")
-	}
+	r.objects.fails = func(name string) bool { return strings.Contains(name, "/1/manifests/") }
 	if r.tidy() == nil {
 		t.Fatal("the second partition was to fail")
 	}

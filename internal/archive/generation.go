@@ -268,9 +268,7 @@ func (s *standing) judge(ctx context.Context, objects Objects, location string) 
 func (s *standing) checkRestored(ctx context.Context, objects Objects) error {
 	from := s.Restored
 	at := slices.Index(s.all, from.Generation)
-	if at < 0 {
-		return s.checkOnlyDrafts(ctx, objects)
-	} else if s.newest() != from.Newest || slices.ContainsFunc(s.all[at+1:], func(g Generation) bool { return s.whole[g] }) {
+	if at < 0 || s.newest() != from.Newest || slices.ContainsFunc(s.all[at+1:], func(g Generation) bool { return s.whole[g] }) {
 		return ErrForeign
 	}
 	for partition, pass := range from.Passes {
@@ -280,18 +278,6 @@ func (s *standing) checkRestored(ctx context.Context, objects Objects) error {
 		}
 		if highest > pass {
 			return fmt.Errorf("%w as it is now: another cluster has written to it since", ErrForeign)
-		}
-	}
-	return nil
-}
-
-// checkOnlyDrafts lets a restored store into the place to which the lost one was moving its archive.
-func (l listing) checkOnlyDrafts(ctx context.Context, objects Objects) error {
-	for _, g := range l.all {
-		for partition := range g.Partitions {
-			if pass, err := (place{g, partition}).highestPass(ctx, objects); err != nil || pass > 0 || l.whole[g] {
-				return cmp.Or(err, ErrForeign)
-			}
 		}
 	}
 	return nil

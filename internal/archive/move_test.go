@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -142,10 +141,7 @@ func TestOneNodeDoesNotChangeThePlaceWhileTheOthersRestart(t *testing.T) {
 	stop()
 	odd := c.start("c", "typo")
 	c.own(odd)
-	r.await("it has decided", func() bool {
-		status := odd.Status()[0]
-		return status.Err != nil || status.Location == "old" || isBegun(mistaken) // it may have heard the last word of a
-	})
+	r.await("it has decided", func() bool { return odd.Status()[0].Err != nil || isBegun(mistaken) })
 	c.start("a", "old")
 	if c.wantKeptUp(odd); isBegun(mistaken) {
 		t.Errorf("the wrong place has %v", mistaken.Names())
@@ -186,48 +182,4 @@ func TestALoneStoreKeepsItsOldPlaceUpDuringAChange(t *testing.T) {
 	pair{rig: r}.own(a)
 	r.await("the upload stalls", func() bool { return a.Status()[1].Err != nil })
 	r.wantArchived(r.stored())
-}
-
-// slowToDelete deletes a draft only once it may.
-type slowToDelete struct {
-	Objects
-	may chan struct{}
-}
-
-func (s slowToDelete) Delete(ctx context.Context, name string) error {
-	if strings.HasSuffix(name, draftName) {
-		<-s.may
-	}
-	return s.Objects.Delete(ctx, name)
-}
-
-func TestPassesDoNotWaitForADraftToBeDeleted(t *testing.T) {
-	r := newRig(t)
-	s, slow := r.shippers[0], slowToDelete{r.objects, make(chan struct{})}
-	r.ok(r.tidy())
-	s.objects = &counted{slow, &s.counts}
-	r.ok(s.mirror.saveDraft())
-	r.fill(20)
-	var hasPassed atomic.Bool
-	go func() { hasPassed.Store(s.pass() == nil) }()
-	r.await("the pass has ended", hasPassed.Load)
-	close(slow.may)
-	r.await("the draft has gone", func() bool { return !hasDraft(r.objects)() })
-}
-
-func TestAMoveUploadsEachOfItsGenerationsNamesOnce(t *testing.T) {
-	r, fresh := newRig(t), new(faulty)
-	c := pair{r, map[string]Config{"old": {Objects: r.objects, Location: "old"}, "new": {Objects: fresh, Location: "new"}}}
-	var uploads atomic.Int32
-	fresh.fails = func(name string) bool {
-		if strings.HasPrefix(name, generationsDir) {
-			uploads.Add(1)
-		}
-		return false
-	}
-	owner, _ := c.restartInTurn("old", "new")
-	r.await("the move is over", func() bool { return owner.Status()[0].Location == "new" && hasSettled(owner)() })
-	if n := uploads.Load(); n != 2 {
-		t.Errorf("its two names have taken %d uploads", n)
-	}
 }

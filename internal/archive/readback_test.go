@@ -3,7 +3,6 @@ package archive
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 )
@@ -27,9 +26,7 @@ func TestAnIdleStoreMendsTheNamesOfItsGenerationAndItsManifests(t *testing.T) {
 	r := newRig(t)
 	r.fill(20)
 	r.ok(r.tidy())
-	all := r.objects.Names()
-	first := slices.IndexFunc(all, func(name string) bool { return strings.Contains(name, "/packs/") })
-	for _, name := range slices.Delete(all, first, first+1) { // one pack shows that the place is the same
+	for _, name := range slices.Delete(r.objects.Names(), 1, 2) { // one pack shows that the place is the same
 		r.ok(r.objects.Delete(t.Context(), name))
 	}
 	for _, s := range r.shippers {

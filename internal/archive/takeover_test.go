@@ -128,23 +128,3 @@ func TestASuccessorThatFindsNoManifestUploadsEverything(t *testing.T) {
 	r.ok(r.tidy())
 	r.wantArchived(r.stored())
 }
-
-func TestARestoredStoreTakesOverAPlaceThatHasOnlyDrafts(t *testing.T) {
-	r := newRig(t)
-	isOver := false
-	r.objects.fails = func(name string) bool { return !isOver && strings.Contains(name, "/packs/") }
-	if r.pass() == nil {
-		t.Fatal("the upload was not to end")
-	}
-	elsewhere := &Snapshot{Generation: Generation{1, 7, rigPartitions}}
-	restored := new(store.Memory)
-	r.ok(elsewhere.AllowNext(t.Context(), restored))
-	if !r.mayTakeOver(restored, func() error { return nil }) {
-		t.Error("it is kept out")
-	}
-	isOver = true
-	r.ok(r.pass())
-	if _, err := Check(t.Context(), r.objects, restored, "here"); !errors.Is(err, ErrForeign) {
-		t.Error("it may replace a whole archive from which it was not restored")
-	}
-}

@@ -74,11 +74,7 @@ func (l *quickLibrary) write(words string, names ...string) {
 	}
 	for _, name := range names {
 		m := l.Synced(laptop, name)
-		apitest.Must(0, errors.Join(m.Insert(0, words), inside.Do(m, deleteFirst)))
-		err := m.Leave(l.Ctx)
-		if why, _ := errors.AsType[*client.Refusal](err); why == nil || why.Code != client.NotArchived { // which releases its pins too
-			apitest.Must(0, err)
-		}
+		apitest.Must(0, errors.Join(m.Insert(0, words), inside.Do(m, deleteFirst), m.Leave(l.Ctx)))
 	}
 	apitest.Must(0, laptop.Close())
 }

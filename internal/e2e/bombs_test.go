@@ -20,7 +20,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/book"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/text"
@@ -103,11 +102,11 @@ func bystander(t *testing.T, s *service) (stop func()) {
 }
 
 // serveWithin2GB starts a stet serve that is told that it has 2 GB. The test fails if it and its children ever hold more together.
-func serveWithin2GB(t *testing.T, env ...string) *service {
+func serveWithin2GB(t *testing.T) *service {
 	const limit = 2_000_000_000
 	s := serveSmall(t)
 	rig.Kill(s.node)
-	s.node.Env = append(append(s.node.Env, env...), fmt.Sprint("GOMEMLIMIT=", limit))
+	s.node.Env = append(s.node.Env, fmt.Sprint("GOMEMLIMIT=", limit))
 	s.start()
 	var peak int64
 	var sampling sync.WaitGroup
@@ -262,18 +261,7 @@ func TestFilesFullOfImagesAreAnsweredOnASmallServer(t *testing.T) {
 func TestTheLongestTextIsAnsweredOnASmallServer(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	exportTheLongestText(t, serveWithin2GB(t))
-}
-
-// A collector that is short of processor time lets the heap reach its limit, as this one does.
-func TestTheLongestTextIsAnsweredThoughTheCollectorLags(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	knownbug.Sometimes(t, "KN124", "the server has held at most 0 MB") // which is said of a dead one
-	exportTheLongestText(t, serveWithin2GB(t, "GOGC=off"))
-}
-
-func exportTheLongestText(t *testing.T, s *service) {
+	s := serveWithin2GB(t)
 	laptop := must(client.Open(t.TempDir(), client.Options{Servers: []string{s.node.HTTP}, Token: s.token}))
 	defer laptop.Close()
 	m := must(laptop.Manuscript("bomb"))

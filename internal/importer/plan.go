@@ -9,7 +9,6 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/conversion"
-	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/problem"
 )
@@ -165,12 +164,6 @@ func (a *attempt) mergeBody(base, mine delta.Delta, others ...delta.Delta) (plan
 	}
 	patch, err := merge(base, mine, a.current, a.file, others...)
 	if conversion.IsVerdict(err) {
-		// The file then goes on with the manuscript's ids, or its next import would split what both have added.
-		if same := convert.WithIDsOf(base, mine, a.current); same != nil {
-			if patch, err := merge(base, same, a.current, a.file, others...); err == nil && len(patch) == 0 {
-				return plan{body: same, merged: true}, nil
-			}
-		}
 		refusal := a.conflict("this was exported, and %v", err)
 		refusal.Message += "; to keep both as tracked changes, use --suggest (suggest=true)"
 		return plan{}, refusal

@@ -1,10 +1,6 @@
 package owner
 
-import (
-	"slices"
-
-	"github.com/stetsync/stet/internal/manuscriptlog"
-)
+import "github.com/stetsync/stet/internal/manuscriptlog"
 
 // After a restore, people write under the newest cut of whichever state the service has so far. A further state can be
 // adopted only if it keeps that cut. So the log must keep the newest cut of every state that may be offered first:
@@ -30,30 +26,6 @@ func (o *Owner) takeOverPins(m manuscriptlog.Member, now uint64) {
 			})
 		}
 	}
-}
-
-// NotBackedUp is why a laptop for which hasOnlyCopy holds may not finish leaving. Its pins are released all the same.
-const NotBackedUp = "all is saved, but the service has no archive and its last backup is too old, so this copy is kept until the next"
-
-// hasOnlyCopy reports whether a restore could get some edits from nowhere but a session's laptop. A cluster with no backup has no restore.
-func (o *Owner) hasOnlyCopy(s *Session) bool {
-	mayOffer := func(s *Session) bool { return s.Outside && s.Write && !s.CommentOnly }
-	hasCopyToo := func(other *Session) bool {
-		return other.id != s.id && mayOffer(other) && !o.ledger.Member(other.id).Gone()
-	}
-	if !o.LacksArchive || !mayOffer(s) || o.ledger.Edited == manuscriptlog.NoCut || slices.ContainsFunc(o.followers, hasCopyToo) {
-		return false
-	}
-	if !o.hasLoggedEdit && o.earlierMarks == nil {
-		o.earlierMarks = slices.Clone(*o.Marks)
-	}
-	// A ledger does not order a mark and the edits of its window. In that doubt, only those who have edited wait.
-	own := o.ledger.Member(s.id).Last
-	countsWindow := o.hasLoggedEdit || own.Tick > 0
-	return slices.ContainsFunc(o.earlierMarks, func(mark manuscriptlog.Mark) bool {
-		cut := o.ledger.CutOf(mark.ID)
-		return !mark.Archive && o.Marks.Has(mark.ID) && (cut < o.ledger.Edited || cut == o.ledger.Edited && countsWindow)
-	})
 }
 
 // RepeatLeave releases the pins of a laptop that says again that it has left, unless a copy of it has asked since. A copy's numbers

@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -15,10 +14,7 @@ import (
 
 // Only the text of NAME/comments says whose a remark or a highlight is. So a commenter's push stays in its inbox until the host has
 // read that, without its lock. Reviews take turns, or two pushes could each add a harmless half of another's remark.
-// The API's own laptops are not judged: they make only what package threads plans.
-//
-// In a recovery the host may have to read the book too. A commenter's fallback puts back everybody's lost highlights, so a thread that
-// has none may be given one. And no cut comes to weigh what commenters have added, so a review does that; see room.go.
+// The API's own laptops need none: they make only what package threads plans.
 
 // underReview is no refusal. It leaves the message in the inbox, to be handled again.
 var underReview = new(protocol.Refusal)
@@ -33,46 +29,30 @@ type Review struct {
 	entry  manuscriptlog.Entry
 	first  uint64 // the number of its first edit in the laptop's stream
 
-	inRecovery bool
-	weighs     int  // how many of commenters' edits there had been, if this push has no room among them; or else 0
-	isLight    bool // the book has then been found to have room for more
-
-	taken   map[string]bool // the threads whose highlights it may not change
-	others  []*Review       // of highlights, which share its reading
-	begunAt uint64          // the index up to which the log was saved
+	others  []*Review // of highlights, which share its reading
+	begunAt uint64    // the index up to which the log was saved
 	ended   bool
 	refusal *protocol.Refusal
 }
 
 type reviews struct {
-	waiting  []*Review
-	current  *Review // or the last
-	lastAt   uint64  // the index of the last notes that were logged after one
-	weighsAt uint64  // the index up to which one is to weigh the book
-
-	weighings map[string]int // how many have made room, by the subject that needed it
+	waiting []*Review
+	current *Review // or the last
+	lastAt  uint64  // the index of the last notes that were logged after one
 }
-
-// maxWeighings bounds what one commenter can add in a recovery, since nothing is compacted until that ends.
-const maxWeighings = 15
 
 func isHighlight(e text.Edit) bool { return e.Kind == text.Mark && e.Key.Type == threads.MarkType }
 
 // review returns the verdict on the new part of a push, or underReview.
 func (o *Owner) review(s *Session, m *manuscriptlog.Member, e *manuscriptlog.Entry) *protocol.Refusal {
-	judges := s.Outside && (s.AddsOnly && len(e.Edits) > 0 || s.CommentOnly && slices.ContainsFunc(e.Edits, isHighlight))
-	weighs := s.CommentOnly && o.Recovering() && !o.anchors.hasRoom(s.Subject, len(e.Edits)) && o.reviews.weighings[s.Subject] < maxWeighings
-	if !judges && !weighs {
+	if !s.Outside || !(s.AddsOnly && len(e.Edits) > 0 || s.CommentOnly && slices.ContainsFunc(e.Edits, isHighlight)) {
 		return nil
 	}
 	if r := s.review; r != nil && r.first == m.Count+1 && r.begunAt >= o.reviews.lastAt {
 		return r.refusal
 	}
 	sender := threads.Sender{Subject: s.Subject, Name: s.Person, Desk: s.desk}
-	s.review = &Review{OfNotes: s.AddsOnly, from: s, sender: sender, laptop: s.id, entry: *e, first: m.Count + 1, inRecovery: o.Recovering()}
-	if weighs {
-		s.review.weighs, o.reviews.weighsAt = o.anchors.all, o.ledger.Index
-	}
+	s.review = &Review{OfNotes: s.AddsOnly, from: s, sender: sender, laptop: s.id, entry: *e, first: m.Count + 1}
 	o.push = protocol.Push{} // the review keeps its edits
 	o.reviews.waiting = append(o.reviews.waiting, s.review)
 	return underReview
@@ -85,7 +65,7 @@ func (o *Owner) NextReview() *Review {
 		return nil
 	}
 	all.current = nil
-	if len(all.waiting) > 0 && o.saved >= max(all.lastAt, all.weighsAt) {
+	if len(all.waiting) > 0 && o.saved >= all.lastAt {
 		all.current = all.waiting[0]
 		n := 1
 		if !slices.ContainsFunc(all.waiting, func(r *Review) bool { return r.OfNotes }) {
@@ -120,48 +100,20 @@ func (r *Review) Judge(ledger *manuscriptlog.Ledger, comments manuscriptlog.Arch
 		return nil
 	}
 	for _, each := range append(r.others, r) {
-		if each.from.Outside {
-			each.findTaken(notes)
-		}
+		each.judgeHighlights(notes)
 	}
 	return nil
 }
 
-func (r *Review) findTaken(notes string) {
+func (r *Review) judgeHighlights(notes string) {
 	named := map[string]bool{}
 	for _, e := range r.entry.Edits {
 		named[e.Key.Name] = true
 	}
-	r.taken = threads.StartedByOthers(notes, named, r.sender)
-	maps.DeleteFunc(r.taken, func(_ string, isTaken bool) bool { return !isTaken })
-}
-
-// NeedsBook reports whether JudgeInBook must follow Judge.
-func (r *Review) NeedsBook() bool {
-	return r.weighs > 0 || r.inRecovery && len(r.taken) > 0 || slices.ContainsFunc(r.others, (*Review).NeedsBook)
-}
-
-// JudgeInBook is Judge for the book itself.
-func (r *Review) JudgeInBook(book manuscriptlog.Archive) error {
-	state, err := book.At(book.Last())
-	if err != nil {
-		return err
-	}
-	isLight, shown := manuscriptlog.Weigh(state.Doc) < manuscriptlog.CommentersWeight, map[string]bool{}
-	for _, mark := range state.Doc.MarksWhere(func(a delta.Attribute) bool { return a.Type == threads.MarkType }) {
-		shown[mark.Name] = true
-	}
-	for _, each := range append(r.others, r) {
-		each.isLight = isLight
-		maps.DeleteFunc(each.taken, func(thread string, _ bool) bool { return each.inRecovery && !shown[thread] })
-	}
-	return nil
-}
-
-func (r *Review) judgeHighlights() {
+	others := threads.StartedByOthers(notes, named, r.sender)
 	forbidden := make([]byte, len(r.entry.Edits))
 	for i, e := range r.entry.Edits {
-		if isHighlight(e) && r.taken[e.Key.Name] {
+		if isHighlight(e) && others[e.Key.Name] {
 			forbidden[i] = 1
 		}
 	}
@@ -196,12 +148,7 @@ func (r *Review) forbid(edit int, why string) {
 
 // Reviewed ends a review, given how long Judge took, and any error from that or from reading. The host then looks at Waiting.
 func (o *Owner) Reviewed(r *Review, took time.Duration, err error) {
-	weighed := 0
 	for _, each := range append(r.others, r) {
-		if each.judgeHighlights(); each.isLight && each.weighs > 0 {
-			weighed = max(weighed, each.weighs)
-			o.reviews.countWeighing(each.sender.Subject)
-		}
 		if each.ended, each.begunAt = true, r.begunAt; err != nil {
 			each.refusal = protocol.Refuse(protocol.AskAgain, "the comments cannot be read just now")
 		}
@@ -210,19 +157,6 @@ func (o *Owner) Reviewed(r *Review, took time.Duration, err error) {
 			o.runnable = append(o.runnable, each.from)
 		}
 	}
-	if weighed > 0 && o.Recovering() {
-		o.anchors = anchorCount{all: max(0, o.anchors.all-weighed)}
-		for _, next := range o.reviews.waiting {
-			next.weighs = max(0, next.weighs-weighed)
-		}
-	}
-}
-
-func (all *reviews) countWeighing(subject string) {
-	if all.weighings == nil {
-		all.weighings = map[string]int{}
-	}
-	all.weighings[subject]++
 }
 
 func (o *Owner) dropReview(s *Session) {

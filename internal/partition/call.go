@@ -24,8 +24,7 @@ type call struct {
 	early  bool   // it has not been carried out, and will be after that wait
 	ledger []byte // for its Report; see takeCalls
 
-	opening     *link.Opening // or nil
-	knowsLosses bool          // see endAfterChecking
+	knowsLosses bool // see endAfterChecking
 }
 
 func (c call) refuse(why *protocol.Refusal) { c.link.put(link.FrameClose, c.number, why.Encode()) }
@@ -104,8 +103,6 @@ func (m *manuscript) call(c call) {
 		if m.cuts.trouble == "" {
 			m.cuts.notBefore = 0 // somebody is waiting, so a book that is merely slow does not rest first
 		}
-	case c.op == link.IsCutting:
-		c.done = m.cuts.trouble == "" && !m.cuts.failed && (m.job != nil || m.cuts.queuedAt > 0 || m.mustRest(m.partition.set.Env.Now()))
 	case c.op == link.MayHaveSeenMarks:
 		c.done = !m.owner.LeftBeforeMarks(c.id) || m.isConnected(c.id)
 	case c.op == link.Retire:

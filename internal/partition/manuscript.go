@@ -198,7 +198,6 @@ func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segm
 	o.Send = m.partition.send
 	o.Attester = protocol.NewAttester(m.partition.recovery.Key, m.name)
 	o.Shelves = m.partition.set.cfg.shelfRule()
-	o.LacksArchive = m.partition.set.cfg.AfterArchived == nil
 	o.LastRestore, o.ReportsLoss = m.partition.restore, true
 	o.Marks = &m.partition.marks.Live
 	o.Gap = m.partition.recovery.Gaps[m.name]

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/lab/knownbug"
-	"github.com/stetsync/stet/text"
 )
 
 func TestAFootnoteStaysInOnePiece(t *testing.T) {
@@ -27,68 +25,4 @@ func TestAFootnoteStaysInOnePiece(t *testing.T) {
 	crossing(t, start, movingText(8, 5, 4), add, read, "One/NoteAlso/Two/End")
 	crossing(t, start, movingText(8, 5, 17), add, read, "One/Two/End/NoteAlso")
 	crossing(t, start, add, add, read, "One/Two/NoteAlsoAlso/End")
-}
-
-var noteMarker = delta.Op{Insert: "\n", Attributes: delta.Attributes{{Type: "in", Value: `"footnote:f"`}, {Type: "in.f.id", Value: `"1"`}}}
-var noteReference = delta.Op{Insert: "\ufffc", Attributes: delta.Attributes{{Type: "atom", Value: blocks.NoteReference}, {Type: "atom.id", Value: `"1"`}}}
-
-// outlined gives each container in brackets.
-func outlined(d delta.Delta) string {
-	var draw func(*blocks.Node) string
-	draw = func(n *blocks.Node) string {
-		words := n.Text + n.Attrs.String("id")
-		for _, child := range n.Content {
-			words += draw(child)
-		}
-		if n.Type == "paragraph" {
-			return "¶" + words
-		} else if n.Type != "doc" && n.IsContainer() {
-			return "(" + words + ")"
-		}
-		return words
-	}
-	return draw(blocks.Read(d))
-}
-
-// hidingEach hides some passages, each given by its position and length.
-func hidingEach(passages ...[2]int) deed {
-	return func(doc *text.Doc, by text.Author) (all []text.Edit, _ error) {
-		for _, p := range passages {
-			edits, err := doc.Hide(by, p[0], p[1], text.Claim{})
-			if all = append(all, edits...); err != nil {
-				return all, err
-			}
-		}
-		return all, nil
-	}
-}
-
-func TestANoteLivesWhileAReferenceDoes(t *testing.T) {
-	t.Parallel()
-	start := delta.Delta{{Insert: "\nA b"}, noteReference, {Insert: " c"}, noteMarker, {Insert: "Note\nD"}}
-	deletion := hidingEach([2]int{7, 5}, [2]int{1, 5})
-	crossing(t, start, deletion, movingText(3, 2, 7), outlined, "¶cb1(1¶Note)¶D")
-	copying := patching(delta.Delta{{Retain: 14}, noteReference})
-	crossing(t, start, deletion, copying, outlined, "¶c(1¶Note)¶D1")
-	crossing(t, start, hidingEach([2]int{2, 11}), copying, outlined, "¶A(1¶Note)¶D1")
-	crossing(t, start, deletion, movingText(3, 1, 14), outlined, "¶c¶Db")
-	crossing(t, start, hidingEach([2]int{7, 5}), copying, outlined, "¶A b1 c¶D1")
-}
-
-func TestANoteLivesIfItsReferenceWasSavedUnheard(t *testing.T) {
-	knownbug.Open(t, "QQ2", "it reads ¶c¶D1,")
-	start := delta.Delta{{Insert: "\nA b"}, noteReference, {Insert: " c"}, noteMarker, {Insert: "Note\nD"}}
-	deletion, copying := hidingEach([2]int{7, 5}, [2]int{1, 5}), patching(delta.Delta{{Retain: 14}, noteReference})
-	for _, isAnnFirst := range []bool{true, false} {
-		meeting{cuts: 6, isAnnFirst: isAnnFirst, isUnheard: true}.play(t, start, deletion, copying, outlined, "¶c¶D1(1¶Note)")
-	}
-}
-
-func TestNoBodyTextRunsOnIntoANote(t *testing.T) {
-	t.Parallel()
-	start := delta.Delta{{Insert: "\nA"}, noteReference, noteMarker, {Insert: "Note\nD\nE"}}
-	crossing(t, start, hidingEach([2]int{8, 2}), hidingEach([2]int{10, 1}), outlined, "¶A1(1¶Note)¶E")
-	crossing(t, start, hidingEach([2]int{8, 1}), hidingEach([2]int{10, 2}), outlined, "¶A1(1¶NoteD)")
-	adding := patching(delta.Delta{{Retain: 2}, noteReference, noteMarker, {Insert: "Note"}})
-	crossing(t, delta.Delta{{Insert: "\nA\nD"}}, adding, hidingEach([2]int{2, 1}), outlined, "¶A1(1¶Note)¶D")
 }

@@ -45,7 +45,7 @@ func (m *Manuscript) startOffering() {
 // The service can still merge it, as it knows where the two parted.
 func (m *Manuscript) offersLate(next *manuscriptlog.Ledger) bool {
 	old := m.state.Ledger
-	lost := next.Branch != old.Branch && (next.TakesTextOf(old) || next.ShutsOut(old)) && !next.Descends(old.Place()) || next.MayInherit(old)
+	lost := next.Branch != old.Branch && next.TakesTextOf(old) && !next.Descends(old.Place()) || next.MayInherit(old)
 	return (lost || m.isInDoubt(next)) && m.isWriter() && !m.commentOnly && !m.options.NoFallback && m.canOffer()
 }
 

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/blocks"
-	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
 )
 
@@ -24,9 +23,6 @@ func (m *Manuscript) lookAtTables() (mend func()) {
 			return
 		}
 		tables := blocks.StoredTables(m.state.Doc.Delta())
-		if m.setMarkers(blocks.RejoinTables(before, tables)) {
-			tables = blocks.StoredTables(m.state.Doc.Delta())
-		}
 		for range len(tables) {
 			at, n, to, ok := blocks.LeftBehind(before, tables)
 			if !ok {
@@ -44,18 +40,4 @@ func (m *Manuscript) lookAtTables() (mend func()) {
 			}
 		}
 	}
-}
-
-// setMarkers makes some changes, which are in order, as a mend. It reports whether there are any.
-func (m *Manuscript) setMarkers(changes []blocks.MarkerChange) bool {
-	var patch delta.Builder
-	done := 0
-	for _, c := range changes {
-		patch.Retain(c.At-done, nil).Retain(1, c.Set)
-		done = c.At + 1
-	}
-	if done > 0 {
-		m.mendBy(func(doc *text.Doc, by text.Author) ([]text.Edit, error) { return doc.Edit(by, patch.Delta()) })
-	}
-	return done > 0
 }

@@ -3,10 +3,12 @@ package view
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/text"
 )
 
@@ -32,7 +34,7 @@ func (b *tab) reads(t *testing.T, want string) {
 // Every update that Ben is sent crosses one of his keys.
 func TestAHeldKeyKeepsNoCoEditorsTextAway(t *testing.T) {
 	t.Parallel()
-	const start = "\nOne has twenty letters to erase.\nTwo is a paragraph of some length.\nThree is a good deal longer than that, though.\nFour."
+	const start = "\nOne.\nTwo is a paragraph of some length.\nThree is a good deal longer than that, though.\nFour."
 	two, three := strings.Index(start, "\nTwo"), strings.Index(start, "\nThree")
 	for name, first := range map[string]Change{
 		"nothing else happens":      {},
@@ -42,10 +44,13 @@ func TestAHeldKeyKeepsNoCoEditorsTextAway(t *testing.T) {
 	} {
 		for _, key := range []string{"a letter", "Backspace"} {
 			t.Run(name+", and he holds "+key, func(t *testing.T) {
+				if key == "Backspace" && slices.ContainsFunc(first.Patch, func(op delta.Op) bool { return op.Delete > 0 }) {
+					knownbug.Open(t, "LS15", "round trips he still shows")
+				}
 				ann, ben := twoTabs(t, start)
 				ben.selectAt(ben.find(" length"))
 				ann.edit(first, Manner{})
-				ann.selectAt(ann.find(" is a good")) // out of his Backspace's reach
+				ann.selectAt(len("\nOne."))
 				for i := range 20 {
 					ann.key(fmt.Sprintf("<%d>", i))
 					ann.settle()

@@ -44,30 +44,11 @@ func (w *Writer) mendTables(before []*blocks.StoredTable, d *doing) {
 	if len(before) == 0 || d.err != nil {
 		return
 	}
-	tables := blocks.StoredTables(w.doc.Delta())
-	if changes := blocks.RejoinTables(before, tables); len(changes) > 0 {
-		w.setMarkers(changes, d)
-		tables = blocks.StoredTables(w.doc.Delta())
-	}
-	for _, table := range tables {
+	for _, table := range blocks.StoredTables(w.doc.Delta()) {
 		table.MoveCellsHome(before, func(at, n, to int) {
-			w.mend(d, step{{kind: move, ids: w.doc.IDs(at, n), after: w.doc.IDBefore(to), newest: w.doc.NewestID(), shifts: true}})
+			mend := w.do(step{{kind: move, ids: w.doc.IDs(at, n), after: w.doc.IDBefore(to), newest: w.doc.NewestID(), shifts: true}}, false)
+			d.edits, d.back = append(d.edits, mend.edits...), append(d.back, mend.back...)
 		})
 	}
-}
-
-// mend makes a step as the last part of another.
-func (w *Writer) mend(d *doing, s step) {
-	mend := w.do(s, false)
-	d.edits, d.back, w.ends = append(d.edits, mend.edits...), append(d.back, mend.back...), d.ends
-}
-
-func (w *Writer) setMarkers(changes []blocks.MarkerChange, d *doing) {
-	var s step
-	for _, c := range changes {
-		s = append(s, action{kind: format, ids: w.doc.IDs(c.At, 1), set: c.Set})
-	}
-	if len(s) > 0 && d.err == nil {
-		w.mend(d, s)
-	}
+	w.ends = d.ends
 }

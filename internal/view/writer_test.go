@@ -152,7 +152,7 @@ func TestAllThatCanBeUndoneComesBackAsItselfAndTheRestIsLetGo(t *testing.T) {
 	}
 	ann.reads(strings.Repeat("-", passages-maxSteps) + strings.Repeat("ab-", maxSteps))
 	if slices.ContainsFunc(ann.edits[made:], func(e text.Edit) bool {
-		return e.Kind != text.Keep && e.Key.Type != text.AnchorType && (e.Kind != text.Hide || e.Claim.Size != text.MaxTick)
+		return e.Kind != text.Keep && (e.Kind != text.Hide || e.Claim.Size != text.MaxTick)
 	}) {
 		t.Error("an undo has typed its text again")
 	}

@@ -21,7 +21,3 @@ The clients keep a key until the call succeeds, a later one to the same target d
 **Cost.** About 25 bytes in the ledger for each call on a thread or keyed call, for the last 1,000. A keyed creation or deletion writes once to the versions.
 
 **Tests.** `internal/api/repeats_cut_test.go`, which cuts 20 calls off at each write to the store; `TestAGoProgramsRepeatHasTheSameKeyUntilItGoesOn`; and `web/test/keys.test.ts`.
-
-**Later.** A creation logs its receipt in the commit that creates, and a revocation has its key in its record. `stet` sends a key with each of those calls, and says when it repeats one.
-Removing an image and retiring a laptop have no room for a receipt, so they are noted afterwards, which leaves a gap. Noting each upload of an image would write to the versions 10,000 times, and was not done.
-The tests are in `internal/api/crossed_calls_test.go`.

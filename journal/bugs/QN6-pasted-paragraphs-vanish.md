@@ -10,6 +10,6 @@
 
 **Cost.** None is known.
 
-**Its undo.** Undoing such a cut removed the marker that it had left, and so joined a co-editor's words on that line to the paragraph above. The undo now spares that marker if words follow it.
+**Still open.** Undoing such a cut removes the marker that it left, and so joins a co-editor's words on that line to the paragraph above. That was not tried.
 
-**Test.** `web/test/whole-paragraphs.test.ts`.
+**Test.** `web/test/whole-paragraphs.test.ts`. The open part is marked as expected to fail.

@@ -27,10 +27,3 @@ claimed to have seen the editor's own missing letters. An editor now takes a new
 
 The ids take about 45 bytes for each editor and 20 for each place typed in, and are dropped if the value would exceed 16 kB. Programs write none,
 and an emptied node has none, so those are still merged by words. The test is `web/test/inline-content.test.ts`.
-
-## Large values, and the top node
-
-An inline node that grew past 16 kB lost all of its words, with a notice: the value was left out, so the patch removed it. That edit is now taken back.
-
-The top node's attributes are now metadata, under `doc.NAME` (`web/src/prosemirror/top-node.ts`). A mark on the first marker would go with that block, when it is moved or deleted.
-The cost is metadata's limits: 512 bytes each, and no undo. The test is `web/test/top-node.test.ts`.

@@ -57,19 +57,3 @@ test("each letter that is typed in an inline node is there once, unless it was e
     for (const view of views) view.destroy();
   }
 });
-
-test("an inline node that would outgrow its room keeps the words that it has", async (t) => {
-  await installDOM();
-  const stet = connect({ url: (await Network.to({ url: "" })).url, token: "none", database: newDir() });
-  t.after(() => stet.close());
-  const [doc, notices, words] = [await stet.open("book"), [] as string[], "word ".repeat(3000)];
-  doc.on("notice", ({ message }) => notices.push(message));
-  const view = new EditorView(null, { state: EditorState.create({ schema, plugins: [stetPlugin(doc)] }) });
-  load(view);
-  view.dispatch(view.state.tr.insert(1, schema.node("sidenote", null, schema.text(words))));
-  view.dispatch(view.state.tr.insertText("more ".repeat(1000), 2));
-  view.dispatch(view.state.tr.insertText("A ", 2));
-  view.destroy();
-  assert.ok(view.state.doc.textContent === `A ${words}`, "its words are gone");
-  assert.deepEqual(notices, ["the sidenote's content (over 16 kB) could not be kept, so the last edit was taken back"]);
-});

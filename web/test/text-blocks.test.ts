@@ -68,6 +68,6 @@ test("a Yjs document whose items, cells and quotations hold text is imported as 
   assert.equal(String(shown(control)), String(doc));
 
   const fragment = prosemirrorToYDoc(doc).getXmlFragment("prosemirror");
-  const { lost } = await importYjs(fragment, { url: server.url, token: server.admin, name: "imported", guess: true });
+  const { lost } = await importYjs(fragment, { url: server.url, token: server.admin, name: "imported" });
   assert.equal(String(shown(await stet.open("imported"))), String(doc), `the losses listed were [${lost}]`);
 });

@@ -6,10 +6,11 @@ import { EditorState } from "prosemirror-state";
 import { EditorView } from "prosemirror-view";
 import { load, stetPlugin } from "../src/prosemirror/index.js";
 import { eventually, newDir, Server } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { connect } from "./package.js";
 import { installDOM } from "./schemas.js";
 
-async function setLanguage(t: TestContext, language: string) {
+async function setLanguage(t: TestContext) {
   await installDOM();
   const server = await new Server().start();
   const stet = connect({ url: server.url, token: server.admin, database: newDir() });
@@ -17,30 +18,28 @@ async function setLanguage(t: TestContext, language: string) {
   const [manuscript, notices] = [await stet.open("book"), [] as string[]];
   manuscript.on("notice", ({ message }) => notices.push(message));
   const nodes = basic.spec.nodes.update("doc", { content: "block+", attrs: { language: { default: "en" } } });
-  function show(page = manuscript) {
-    const state = EditorState.create({ schema: new Schema({ nodes }), plugins: [stetPlugin(page)] });
+  function show() {
+    const state = EditorState.create({ schema: new Schema({ nodes }), plugins: [stetPlugin(manuscript)] });
     const view = new EditorView(null, { state });
     load(view);
-    t.after(() => view.destroy());
     return view;
   }
-  const [view, other] = [show(), show(await stet.open("book"))];
-  view.dispatch(view.state.tr.setDocAttribute("language", language));
-  view.dispatch(view.state.tr.insertText("Oui"));
-  assert.equal(view.state.doc.attrs.language, language);
-  return { notices, show, other };
+  const view = show();
+  view.dispatch(view.state.tr.setDocAttribute("language", "fr"));
+  view.destroy();
+  return { notices, show };
 }
 
-test("a change to the top node's attributes is kept, and reaches other editors", async (t) => {
-  const { notices, show, other } = await setLanguage(t, "fr");
-  await eventually(() =>
-    assert.deepEqual([other.state.doc.attrs.language, other.state.doc.textContent], ["fr", "Oui"]),
-  );
-  await eventually(() => assert.equal(show().state.doc.attrs.language, "fr"));
-  assert.deepEqual(notices, []);
+knownBug("X27", "the language is lost", "a change to the top node's attributes is kept", async (t) => {
+  const view = (await setLanguage(t)).show();
+  view.destroy();
+  assert.equal(view.state.doc.attrs.language, "fr", "the language is lost");
 });
 
-test("an attribute of the top node that is too long to store is reported", async (t) => {
-  const { notices } = await setLanguage(t, "x".repeat(600));
-  await eventually(() => assert.match(notices.join(), /the document's language could not be kept/));
+test("a change to the top node's attributes, which are not stored, is reported", async (t) => {
+  const { notices } = await setLanguage(t);
+  await eventually(
+    () => assert.deepEqual(notices, ["the attributes of the document itself could not be kept"]),
+    20_000,
+  );
 });

@@ -1,7 +1,6 @@
 package repository
 
 import (
-	"os"
 	"strings"
 	"testing"
 )
@@ -13,27 +12,5 @@ func TestNoArchiveIsBegunAtAMountPoint(t *testing.T) {
 	}
 	if err == nil || !strings.Contains(err.Error(), "is a mount point") {
 		t.Errorf("it says %v", err)
-	}
-}
-
-func TestAListedMountPointThatIsBareIsNoNewArchive(t *testing.T) {
-	bare, plain := t.TempDir(), t.TempDir()
-	defer func(usual string) { fstab = usual }(fstab)
-	fstab = t.TempDir() + "/fstab"
-	if err := os.WriteFile(fstab, []byte("#nas:/old "+plain+" nfs\n\nnas:/stet\t"+bare+"/ nfs nofail 0 0\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	list := func(dir string) error {
-		objects, err := Objects(dir)
-		if err == nil {
-			_, err = objects.List(t.Context(), "generations")
-		}
-		return err
-	}
-	if err := list(bare); err == nil || !strings.Contains(err.Error(), "is not mounted") {
-		t.Errorf("the bare mount point says %v", err)
-	}
-	if err := list(plain); err != nil {
-		t.Error(err)
 	}
 }

@@ -116,7 +116,7 @@ func (r *Repository) Add(ctx context.Context, encrypted bool, write func(io.Writ
 	if err := r.files.put(ctx, name, func(out io.Writer) error { return write(io.MultiWriter(out, written)) }); err != nil {
 		return r.location + name, err
 	}
-	if err := cmp.Or(ReadBack(ctx, r.location+name, written.Sum(nil)), r.checkListed(ctx, name)); err != nil { // it must not pass for the newest
+	if err := ReadBack(ctx, r.location+name, written.Sum(nil)); err != nil { // it must not pass for the newest
 		return r.location + name, errors.Join(err, r.files.remove(context.WithoutCancel(ctx), name))
 	}
 	if named.Sub(now) > time.Second {
@@ -124,15 +124,6 @@ func (r *Repository) Add(ctx context.Context, encrypted bool, write func(io.Writ
 		r.files.put(ctx, name+dateInfix+now.Format(timeLayout), func(io.Writer) error { return nil })
 	}
 	return r.location + name, nil
-}
-
-// checkListed fails unless a restore would find a backup.
-func (r *Repository) checkListed(ctx context.Context, name string) error {
-	names, err := r.files.list(ctx)
-	if err == nil && !slices.Contains(names, name) {
-		return fmt.Errorf("the backup does not count, since %s does not list it; if that has a doubled slash, remove one", r.location)
-	}
-	return err
 }
 
 // ReadBack fails unless the backup at a location has a SHA-256.

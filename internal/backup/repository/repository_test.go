@@ -201,15 +201,3 @@ func TestBackupsFromBeforeOneThatIsDatedInTheFutureAreDeletedInTime(t *testing.T
 		}
 	})
 }
-
-type listsNothing struct{ storage }
-
-func (listsNothing) list(context.Context) ([]string, error) { return nil, nil }
-
-func TestABackupThatIsNotListedDoesNotCount(t *testing.T) {
-	r := must(At(t.TempDir()))
-	r.files = listsNothing{r.files}
-	if _, err := r.Add(t.Context(), false, writing("a backup", nil)); err == nil || !strings.Contains(err.Error(), "does not list it") {
-		t.Errorf("adding it gives %v", err)
-	}
-}

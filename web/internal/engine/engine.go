@@ -87,7 +87,6 @@ type request struct {
 	view.Manner
 	Taken, Later bool
 	Retains      []int
-	Erasures     []view.Erasure
 	Again        []request
 	Answer       *request
 	Pending      []delta.Delta

@@ -29,8 +29,6 @@ const storedAttribute = (type: NodeType | MarkType, name: string) =>
   type.name === "ordered_list" && name === "order" ? "start" : name;
 
 const maxValueBytes = 16 << 10;
-/** Ends the loss of a value that has more. */
-export const tooLong = " (over 16 kB)";
 const maxNameBytes = 200;
 const bytes = (s: string) => new TextEncoder().encode(s).length;
 
@@ -58,7 +56,7 @@ function decodeValue(value: unknown): unknown {
 }
 
 /** A co-editor can write any JSON. A value that would throw when it is made a string reads as missing. */
-export function parseJSON(json: string): unknown {
+function parseJSON(json: string): unknown {
   try {
     const value = JSON.parse(json);
     return isHarmless(value, maxNesting) ? value : undefined;
@@ -80,7 +78,7 @@ function explicitAttributes({ type, attrs }: Node | Mark): [name: string, value:
   return Object.entries(attrs).filter(([name, value]) => value !== undefined && !isEqual(value, defaultOf(type, name)));
 }
 
-export const isEqual = (a: unknown, b: unknown) => a === b || (typeof a === "object" && canonical(a) === canonical(b));
+const isEqual = (a: unknown, b: unknown) => a === b || (typeof a === "object" && canonical(a) === canonical(b));
 
 /** An attribute that has no default reads as null when it is missing. */
 function defaultOf(type: NodeType | MarkType, name: string): unknown {
@@ -110,7 +108,7 @@ function completeAttributes(type: NodeType | MarkType, valueOf: (name: string) =
   return attrs;
 }
 
-export function isValid(value: unknown, validate?: string | ((value: unknown) => void)): boolean {
+function isValid(value: unknown, validate?: string | ((value: unknown) => void)): boolean {
   if (typeof validate === "string") return validate.split("|").includes(value === null ? "null" : typeof value);
   try {
     validate?.(value);
@@ -155,7 +153,7 @@ export class Codec {
   readonly paragraph: NodeType;
   /** What the engine must be told of the marks that do not behave as it would assume. */
   readonly behaviours: Record<string, Behaviour> = {};
-  /** What could not be stored since `forgetLosses`, in words for the writer. */
+  /** What could not be stored since the caller last emptied this, in words for the writer. */
   readonly losses = new Set<string>();
 
   readonly #nodes = new Map<string, NodeType>();
@@ -165,8 +163,8 @@ export class Codec {
   /** Where each attribute is stored, by the mark's name. */
   readonly #attributeKeys = new Map<string, Map<string, string>>();
   readonly #recentMarks = new Map<string, Mark>();
-  #writtenMarks = new WeakMap<Mark, Attributes>();
-  #texts = new WeakMap<Node, Delta>();
+  readonly #writtenMarks = new WeakMap<Mark, Attributes>();
+  readonly #texts = new WeakMap<Node, Delta>();
 
   /** Whether a node or mark that the schema cannot draw is read as one that the schema lacks. */
   readonly triesDrawing: boolean;
@@ -194,12 +192,6 @@ export class Codec {
     const paragraph = textblocks.find((type) => type.name === "paragraph") ?? textblocks[0];
     if (!paragraph || schema.topNodeType.inlineContent) throw new Error("stet: the document must hold blocks of text");
     this.paragraph = paragraph;
-  }
-
-  /** What was written with a loss is forgotten too, so that writing it again names that again. */
-  forgetLosses() {
-    if (this.losses.size > 0) [this.#writtenMarks, this.#texts] = [new WeakMap(), new WeakMap()];
-    this.losses.clear();
   }
 
   nameOf(type: NodeType): string {
@@ -245,7 +237,7 @@ export class Codec {
 
   #put(out: Attributes, key: string, value: unknown, what: string) {
     const encoded = encodeValue(value);
-    if (isTooLong(encoded)) this.losses.add(what + tooLong);
+    if (isTooLong(encoded)) this.losses.add(`${what} (over 16 kB)`);
     else out[key] = encoded;
   }
 

@@ -86,7 +86,7 @@ func (p *peer) record(index uint64, e *manuscriptlog.Entry) {
 	}
 	if p.last = index; e.Kind == manuscriptlog.Cut {
 		p.cuts++
-		p.err = errors.Join(p.err, p.history.Add(new(script.LoggedCutLine("doc", p.cuts, e))))
+		p.err = errors.Join(p.err, p.history.Add(new(script.CutLine("doc", p.cuts, e.Early))))
 	}
 	for i := range e.Edits {
 		if e.Edits[i].Kind == text.Mark {
