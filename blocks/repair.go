@@ -21,6 +21,9 @@ func repair(n *Node, strict bool, cellsLeft *int) {
 		}
 		repair(n.Content[i], strict, cellsLeft)
 	}
+	if isCell(n) {
+		deferMerge(n)
+	}
 	if n.Type == "table" && !slices.ContainsFunc(n.Content, hasOwnCells) {
 		makeRectangular(n, cellsLeft)
 	}
@@ -51,6 +54,23 @@ func setSpan(cell *Node, name string, n int) {
 		cell.Set(name, float64(n))
 	} else if delete(cell.Attrs, name); len(cell.Attrs) == 0 {
 		cell.Attrs = nil
+	}
+}
+
+// deferMerge gives a cell its earlier spans while its merge is only suggested, since the struck cells still take their places.
+func deferMerge(cell *Node) {
+	for _, name := range []string{"colspan", "rowspan"} {
+		if span(cell, name) == 1 {
+			continue
+		}
+		mark := "in." + cell.id + "." + name
+		for n := range cell.All() {
+			note, _ := n.Attrs["restyle"].(map[string]any)
+			was, _ := note["was"].(map[string]any)
+			if now, _ := note["now"].(map[string]any); Attrs(now).Int(mark, 0) == span(cell, name) {
+				setSpan(cell, name, min(span(cell, name), Attrs(was).Int(mark, 1)))
+			}
+		}
 	}
 }
 

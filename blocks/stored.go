@@ -17,6 +17,18 @@ type storedBlock struct {
 
 func (b storedBlock) isEnd() bool { return b.marker.Get("end", "") != "" }
 
+// pathMark returns the mark that stores a path, or removes it if the path is empty.
+func pathMark(path []pathStep) delta.Attribute {
+	if len(path) == 0 {
+		return delta.Attribute{Type: "in"}
+	}
+	steps := make([]string, len(path))
+	for i, s := range path {
+		steps[i] = escapeType(s.typ) + ":" + s.id
+	}
+	return delta.Attribute{Type: "in", Value: delta.Quote(strings.Join(steps, "/"))}
+}
+
 func storedBlocks(text delta.Delta) iter.Seq[storedBlock] {
 	return func(yield func(storedBlock) bool) {
 		var open storedBlock

@@ -13,6 +13,7 @@ package blocks
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 
@@ -198,22 +199,38 @@ func (t *StoredTable) rearrangedRow(was *StoredTable) []*tableBlock {
 	return nil
 }
 
-// LeftBehind returns a move that brings some cells back to their table, if a merge has parted any from its end marker. Those
-// that are put at a table's very start lie outside what a co-editor moves.
-func LeftBehind(before, tables []*StoredTable) (at, n, to int, ok bool) {
-	was, homes := map[string]int{}, map[string][]*StoredTable{}
+func (t *StoredTable) endMarker() *tableBlock {
+	if i := slices.IndexFunc(t.blocks, func(b *tableBlock) bool { return b.row == "" && b.isEnd() }); i >= 0 {
+		return t.blocks[i]
+	}
+	return nil
+}
+
+// homesOf returns, for each table that was in one piece, the only piece that now has an end marker.
+func homesOf(before, tables []*StoredTable) map[string]*StoredTable {
+	was, ends, homes := map[string]int{}, map[string]int{}, map[string]*StoredTable{}
 	for _, t := range before {
 		was[t.id]++
 	}
 	for _, t := range tables {
-		if slices.ContainsFunc(t.blocks, func(b *tableBlock) bool { return b.row == "" && b.isEnd() }) {
-			homes[t.id] = append(homes[t.id], t)
+		if t.endMarker() != nil {
+			homes[t.id] = t
+			ends[t.id]++
 		}
 	}
+	maps.DeleteFunc(homes, func(id string, _ *StoredTable) bool { return was[id] != 1 || ends[id] != 1 })
+	return homes
+}
+
+// LeftBehind returns a move that brings some cells back to their table, if a merge has parted any from its end marker. Those
+// that are put at a table's very start lie outside what a co-editor moves. A piece that no end marker closes stays, since it may
+// have taken in the text after it.
+func LeftBehind(before, tables []*StoredTable) (at, n, to int, ok bool) {
+	homes := homesOf(before, tables)
 	for _, t := range slices.Backward(tables) {
-		if home := homes[t.id]; was[t.id] == 1 && len(home) == 1 && home[0] != t && home[0].depth == t.depth {
+		if home := homes[t.id]; home != nil && home != t && home.depth == t.depth && t.blocks[len(t.blocks)-1].isEnd() {
 			first, last := t.blocks[0], t.blocks[len(t.blocks)-1]
-			return first.at, last.at + last.n - first.at, home[0].blocks[0].at, true
+			return first.at, last.at + last.n - first.at, home.blocks[0].at, true
 		}
 	}
 	return 0, 0, 0, false

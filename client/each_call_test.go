@@ -81,7 +81,7 @@ func typeAndClose(ctx context.Context, dir, fileSystem, words string) (string, e
 		return "", err
 	}
 	defer l.Close()
-	m, err := l.Manuscript("novel")
+	m, err := l.Manuscript("a")
 	if err != nil {
 		return "", err
 	}
@@ -95,18 +95,31 @@ func TestNoOneFailedCallLosesAnEditOrPassesForDamage(t *testing.T) {
 	if _, err := typeAndClose(t.Context(), original, "", "One."); err != nil {
 		t.Fatal(err)
 	}
+	failEachCall(t, original, "One.")
+}
+
+func TestNoOneFailedCallOfAMigrationLosesAnEdit(t *testing.T) {
+	t.Parallel()
+	dirs := sampleDirs(t)
+	for _, dir := range dirs[:len(dirs)-1] {
+		failEachCall(t, dir, "one two")
+	}
+}
+
+// failEachCall starts, writes to and closes copies of a laptop that has some text, with another call failing each time.
+func failEachCall(t *testing.T, original, has string) {
 	for n := int64(1); ; n++ {
-		fs, name, dir := &onceFailingFS{VFS: vfs.Find("")}, "once"+strconv.FormatInt(n, 10), t.TempDir()
+		fs, name, dir := &onceFailingFS{VFS: vfs.Find("")}, t.Name()+strconv.FormatInt(n, 10), t.TempDir()
 		fs.callsLeft.Store(n)
 		vfs.Register(name, fs)
 		if err := os.CopyFS(dir, os.DirFS(original)); err != nil {
 			t.Fatal(err)
 		}
-		want := "One.Two."
+		want := has + "Two."
 		if _, err := typeAndClose(t.Context(), dir, name, "Two."); errors.Is(err, ErrDamaged) {
 			t.Errorf("call %d: %v", n, err)
 		} else if err != nil {
-			want = "One."
+			want = has
 		}
 		if got, err := typeAndClose(t.Context(), dir, "", "!"); err != nil || !strings.HasPrefix(got, want) {
 			t.Errorf("after call %d failed, it reads %q: %v", n, got, err)

@@ -59,6 +59,7 @@ func TestALeaverGivesBackItsImagesBeforeItDeletesThem(t *testing.T) {
 	go func() { left <- ann.Leave(s.Ctx) }()
 
 	s.restore(monday)
+	s.Do(200, s.Admin, "DELETE", "laptops/backup", "") // so that she need not wait for the next
 	ann.laptop.SetOffline(false)
 	check(t, <-left)
 	time.Sleep(2 * time.Second) // for any upload that is under way

@@ -1,20 +1,25 @@
 package client_test
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/stetsync/stet/client"
-	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/store"
 )
 
 func TestAParagraphOfARepeatedImportIsThereInOneForm(t *testing.T) {
+	repeatImportAfter(t, "One")
+}
+
+func TestAParagraphOfAnImportThatIsRepeatedBesideNewWordsIsThereInOneForm(t *testing.T) {
 	knownbug.Open(t, "KN135", `should have "limes." 1 times`)
+	repeatImportAfter(t, "pears.")
+}
+
+// repeatImportAfter has a co-editor type after some words, between a restore and the repeat of a lost import.
+func repeatImportAfter(t *testing.T, words string) {
 	s := startNovelSite(t)
 	s.importText("\nOne apple.\nTwo pears.")
 	monday := s.backUp()
@@ -26,31 +31,11 @@ func TestAParagraphOfARepeatedImportIsThereInOneForm(t *testing.T) {
 
 	s.restore(monday)
 	cyd := s.join("cyd")
-	cyd.typeAfter("One", " red")
+	cyd.typeAfter(words, " red")
 	cyd.sync()
 	s.importText(sevenParagraphs)
 	ann.sync()
 	s.expectWords("limes.", 1)
-}
-
-func TestACommenterGoesOnThroughoutARecovery(t *testing.T) {
-	knownbug.Open(t, "KN138", "no more until its recovery ends")
-	s, ann := writtenNovel(t)
-	s.restore(s.backUp())
-	ann.sync()
-	cat := s.open(t.TempDir(), client.Options{Token: s.token("cat", auth.Comment)})
-	cat.sync()
-	for i := range 600 {
-		comment := delta.Attribute{Type: "comment", Name: fmt.Sprint(i), Value: "true"}
-		check(t, cat.Mark(1, 1, comment), cat.Mark(1, 1, delta.Attribute{Type: comment.Type, Name: comment.Name}))
-	}
-	s.Eventually("her comments are saved, or must wait", func() bool {
-		status := cat.Status()
-		if status.Refusal != nil {
-			t.Fatal(status.Refusal)
-		}
-		return status.Unsaved == 0
-	})
 }
 
 func TestTakeoversLeaveNothingInTheLedger(t *testing.T) {

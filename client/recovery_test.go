@@ -58,6 +58,9 @@ func joinLeaver(s *novelSite, name string) (l *novelLaptop, leave func()) {
 
 func awaitLeft(l *novelLaptop) {
 	l.site.Eventually("the laptop has left", func() bool {
+		if why := l.Status().Refusal; why != nil && why.Code == client.NotArchived {
+			l.site.backUp()
+		}
 		l.laptop.SetToken(l.site.token("ben", auth.Write)) // so that it tries again at once, and not in 30 s
 		time.Sleep(100 * time.Millisecond)
 		return l.Status().Left

@@ -266,7 +266,7 @@ func TestAWordImportThatIsRepeatedAfterARestoreHasEachCommentOnce(t *testing.T) 
 	}
 }
 
-// Cyd writes before the repeat, so the merge has no text with just the import. It then guesses nothing.
+// Cyd writes just where the repeat then adds, so the merge has no text with just the import. It then guesses nothing.
 func TestAParagraphOfARepeatedImportIsMarkedIfItIsThereInBothForms(t *testing.T) {
 	s := startNovelSite(t)
 	s.importText("\nOne apple.\nTwo pears.")
@@ -279,7 +279,7 @@ func TestAParagraphOfARepeatedImportIsMarkedIfItIsThereInBothForms(t *testing.T)
 
 	s.restore(monday)
 	cyd := s.join("cyd")
-	cyd.typeAfter("One", " red")
+	cyd.typeAfter("pears.", " red")
 	cyd.sync()
 	s.importText(sevenParagraphs) // which replaces her word
 	ann.sync()

@@ -26,10 +26,17 @@ import (
 	"github.com/stetsync/stet/internal/server"
 )
 
+// leaveForGood leaves once a backup has the laptop's edits. That backup is then lost, so a restore takes an older one.
+func (l *novelLaptop) leaveForGood() error {
+	check(l.site.t, l.WaitSaved(l.site.Ctx))
+	l.site.backUp()
+	return l.Leave(l.site.Ctx)
+}
+
 // leaveAndRejoin leaves the novel, restarts the laptop, and opens the novel again, offline.
 func (l *novelLaptop) leaveAndRejoin(name string) *novelLaptop {
 	s := l.site
-	check(s.t, l.Leave(s.Ctx), l.laptop.Close())
+	check(s.t, l.leaveForGood(), l.laptop.Close())
 	return s.open(l.dir, client.Options{Token: s.token(name, auth.Write)})
 }
 
@@ -136,6 +143,7 @@ func TestTheWaitForALaptopsOwnEditsEnds(t *testing.T) {
 		s, _, ben := lostWord(t, false)
 		ctx, cancel := context.WithTimeout(s.Ctx, syncPatience)
 		defer cancel()
+		s.backUp()
 		check(t, ben.Leave(ctx))
 	})
 }
@@ -179,7 +187,7 @@ func TestALaptopThatHasLeftDoesNotReadWithoutItsOwnEdits(t *testing.T) {
 	ben := s.join("ben")
 	monday := s.backUp()
 	ben.typeAfter("Two", " ripe")
-	check(t, ben.Leave(s.Ctx), ben.laptop.Close())
+	check(t, ben.leaveForGood(), ben.laptop.Close())
 	ann.sync()
 	ann.goOffline()
 	s.restore(monday)
@@ -200,7 +208,7 @@ func TestAReadersWaitForItsOwnEditsEnds(t *testing.T) {
 			monday := s.backUp()
 			ben := s.join("ben")
 			ben.typeAfter("Two", " ripe")
-			check(t, ben.Leave(s.Ctx), ben.laptop.Close())
+			check(t, ben.leaveForGood(), ben.laptop.Close())
 			s.restore(monday)
 			ben = s.open(ben.dir, client.Options{Token: s.token("ben", auth.Write), ReadOnly: func(string) bool { return true }})
 			ben.laptop.SetOffline(false)
@@ -263,7 +271,7 @@ func TestALaptopThatLeftUnderRelease1DoesNotSyncWithoutItsOwnEdits(t *testing.T)
 	ben := s.join("ben")
 	monday := s.backUp()
 	ben.typeAfter("Two", " ripe")
-	check(t, ben.Leave(s.Ctx), ben.laptop.Close())
+	check(t, ben.leaveForGood(), ben.laptop.Close())
 	ann.sync()
 	ann.goOffline()
 	s.restore(monday)
@@ -306,7 +314,7 @@ func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftAndLostAccess(t *tes
 	for name, readable := range map[string]string{"she may only read it": "*", "she may not even read it": "other"} {
 		t.Run(name, func(t *testing.T) {
 			s, ann := writtenNovel(t)
-			ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { check(t, ann.Leave(s.Ctx), ann.laptop.Close()) })
+			ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { check(t, ann.leaveForGood(), ann.laptop.Close()) })
 			s.open(ann.dir, client.Options{Token: s.Token("ann", map[string]auth.Level{readable: auth.Read})}).laptop.SetOffline(false)
 			ctx, cancel := context.WithTimeout(s.Ctx, 2*time.Second)
 			defer cancel()
@@ -333,7 +341,7 @@ func TestALeavingEndsOnlyOnceItsNoteIsSealed(t *testing.T) {
 		return slowLine{c}, err
 	}})
 	ben.sync()
-	check(t, ben.Leave(s.Ctx), ben.laptop.Close())
+	check(t, ben.leaveForGood(), ben.laptop.Close())
 	if bytes.Contains(apitest.Must(os.ReadFile(filepath.Join(ben.dir, "stet.db"))), []byte("novel")) {
 		t.Error("the note still has the name")
 	}
@@ -360,7 +368,7 @@ func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhomTheHookAllows(t *testing.T
 		check(t, ann.laptop.Close())
 		ann = s.open(ann.dir, hooked)
 		ann.sync()
-		check(t, ann.Leave(s.Ctx), ann.laptop.Close())
+		check(t, ann.leaveForGood(), ann.laptop.Close())
 	})
 	publisher.Down.Store(true) // her note is vouched for by now
 	s.open(ann.dir, hooked).laptop.SetOffline(false)
@@ -370,7 +378,7 @@ func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhomTheHookAllows(t *testing.T
 func TestALaptopThatHasLeftACrowdedBookDoesNotWaitForACoEditorWhoHasLeftToo(t *testing.T) {
 	s, ann := writtenNovel(t)
 	s.crowd()
-	ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { check(t, ann.Leave(s.Ctx), ann.laptop.Close()) })
+	ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { check(t, ann.leaveForGood(), ann.laptop.Close()) })
 	s.open(ann.dir, client.Options{Token: s.token("ann", auth.Write)}).laptop.SetOffline(false)
 	ben.expectToSync(sevenParagraphs)
 }
@@ -379,7 +387,7 @@ func TestALaptopThatHasLeftACrowdedBookDoesNotWaitForACoEditorWhoHasLeftToo(t *t
 func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoLeftUnderRelease1(t *testing.T) {
 	knownbug.Open(t, "SX6", "he awaits his own edits: true")
 	s, ann := writtenNovel(t)
-	ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { check(t, ann.Leave(s.Ctx), ann.laptop.Close()) })
+	ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { check(t, ann.leaveForGood(), ann.laptop.Close()) })
 	s.join("ann")
 	ctx, cancel := context.WithTimeout(s.Ctx, time.Second)
 	defer cancel()

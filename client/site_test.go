@@ -98,6 +98,7 @@ type novelLaptop struct {
 	laptop *client.Laptop
 	site   *novelSite
 	dir    string
+	token  string
 
 	mu      sync.Mutex
 	notices []client.Notice
@@ -113,7 +114,7 @@ func (s *novelSite) join(name string) *novelLaptop {
 
 // open starts a laptop from a directory. It is offline until it syncs.
 func (s *novelSite) open(dir string, o client.Options) *novelLaptop {
-	l := &novelLaptop{site: s, dir: dir}
+	l := &novelLaptop{site: s, dir: dir, token: o.Token}
 	o.Servers, o.Offline = s.URLs, true
 	o.Hooks = func(string) client.Hooks {
 		return client.Hooks{Notice: func(n client.Notice) {

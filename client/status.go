@@ -77,6 +77,7 @@ type Status struct {
 
 func (m *Manuscript) status() Status {
 	s := m.core.Status()
+	following := s.Following && m.laptop.replica.Session(m.name) != 0 // the core hears of a session's end only after any task
 	return Status{
 		Made:           s.Made,
 		Acknowledged:   s.Acknowledged,
@@ -84,8 +85,8 @@ func (m *Manuscript) status() Status {
 		Unsaved:        s.Unsaved,
 		UnsentImages:   m.images.unsent,
 		Online:         m.laptop.online,
-		Following:      s.Following,
-		Settled:        s.Settled && !m.images.waiting(),
+		Following:      following,
+		Settled:        s.Settled && following && !m.images.waiting(),
 		Left:           s.Left,
 		PinExpires:     s.PinExpires,
 		CommentOnly:    s.CommentOnly,
@@ -116,7 +117,7 @@ const (
 	Deleted      RefusalCode = "deleted"      // the manuscript has been deleted
 	TooLarge     RefusalCode = "too large"    // the manuscript is full, or something else is over its limit
 	Incompatible RefusalCode = "incompatible" // the laptop or the server must be upgraded; Reason says which
-	NotArchived  RefusalCode = "not archived" // the manuscript will be left once the service can reach its archive
+	NotArchived  RefusalCode = "not archived" // the manuscript will be left once the archive, or else a backup, has its edits
 	Invalid      RefusalCode = "invalid"      // anything else, such as a name that is not allowed
 )
 

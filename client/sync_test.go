@@ -143,3 +143,11 @@ func TestUpdateReadsAndEditsInOneUndoableStep(t *testing.T) {
 		t.Errorf("undo gave %v, %v and %q", undone, err, m.Text())
 	}
 }
+
+func TestALaptopThatHasGoneOfflineIsNotSettledThoughATaskIsDue(t *testing.T) {
+	_, ann := writtenNovel(t)
+	defer ann.DelayTask()()
+	if ann.goOffline(); ann.Status().Settled || ann.Status().Following {
+		t.Errorf("offline, its status is %+v", ann.Status())
+	}
+}

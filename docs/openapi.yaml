@@ -171,7 +171,7 @@ paths:
         An import is whole or absent, and safe to repeat. A repeat gets 412 if some of its changes have been taken back (`lost` says if that
         cannot be told). So does a body that may have been imported in a way that is no longer known, or whose version over 64 others have named
         (fewer for a long book). The answer's `base` makes those changes again. A manuscript remembers up to 1,000 imports, for 31 days
-        or as long as its versions. After that it is refused, unless it has a bare ETag and the text is that tag's again.
+        or as long as its versions. After that it is refused.
 
         The export's limit on marks applies to the manuscript (409) and to the body (413). So does another: the marks
         beyond the fourth on each character may add up to 8,388,608. A body may have 1,000 marks on one character, and
@@ -371,7 +371,7 @@ paths:
                   description: "Undo only the changes with these ids. If one is no longer a change against the present, the answer is 409, and nothing is restored."
                 from: { type: integer, description: "Where the passage starts in the version, in characters." }
                 to: { type: integer, description: "Text added since then between the two, or right at either, is removed, but for whole new paragraphs before or after. If the two are those of a change, just that is undone." }
-                discard: { type: boolean, description: "For a stuck manuscript: throw the present text away unread, keeping no version of it. Needs admin." }
+                discard: { type: boolean, description: "For a stuck manuscript: throw the present text away unread, keeping no version of it. It is one commit too. Needs admin." }
       responses:
         "200":
           description: The edits are saved.
@@ -425,6 +425,7 @@ paths:
       summary: Store an image of up to 10 MiB
       description: Its type is taken from its bytes; any other gets 415. A manuscript can have 10,000 images and 1 GiB (409).
       x-level: write
+      parameters: [$ref: "#/components/parameters/Key"]
       requestBody: { required: true, content: *images }
       responses:
         "204": { description: It is saved. }
@@ -434,6 +435,7 @@ paths:
       summary: Erase an image now
       description: Remove it from the text first, or a laptop that has it will upload it again.
       x-level: admin
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "204": { description: It is gone. }
         default: { $ref: "#/components/responses/Error" }
@@ -585,7 +587,7 @@ paths:
     post:
       operationId: unshare
       summary: Revoke a link that came from the caller, and those made from it
-      description: It answers when `revoke` would. The guests of one link may withdraw 200 links in 30 days; the first sharer has no limit.
+      description: It answers when `revoke` would. It has no limit, but the guests of one link may make only 1,000 links in 30 days (429).
       x-level: any
       requestBody:
         required: true
@@ -620,7 +622,7 @@ paths:
     post:
       operationId: copy
       summary: Copy the text, title, metadata, images and comments
-      description: It needs `write` on the new name, and the same levels on both names' comments if there are any. Answers 409 if that name has been edited, or is an unfinished copy with remarks that have gone since.
+      description: It needs `write` on the new name, and the same levels on both names' comments if there are any. Answers 409 if that name has been edited. The comments are saved just after the text, and a repeat adds them if they are missing.
       x-level: read
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
@@ -858,6 +860,7 @@ paths:
       summary: Release a lost laptop's pins
       description: If it returns after all, its unsent edits are merged by paragraphs. Its token stays valid.
       x-level: admin
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "200": { $ref: "#/components/responses/Manuscript" }
         default: { $ref: "#/components/responses/Error" }
@@ -918,6 +921,7 @@ paths:
       summary: Release those pins, in every manuscript on which the token has admin
       description: It needs `subject` or `silent_days`, and leaves the backups' pin alone.
       x-level: any
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "200":
           description: Lines of progress, as from `retireEverywhere`.
@@ -931,6 +935,7 @@ paths:
       summary: Release the pins of all laptops with a name, in every manuscript on which the token has admin
       description: The token must have admin on something.
       x-level: any
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "200":
           description: One line of progress after another. The last has `finished` or `error`; after an error, ask again.
@@ -970,6 +975,7 @@ paths:
         An id that holds a whole token or link is refused with 400.
       x-level: operator
       parameters:
+        - $ref: "#/components/parameters/Key"
         - { name: ahead, in: query, description: "Also revoke the subject's tokens of the next minute, since a fast clock dates old ones so.", schema: { type: boolean } }
       requestBody:
         required: true
@@ -1151,6 +1157,7 @@ paths:
       summary: End the recovery, for good
       description: Cuts begin again. A laptop that returns later, ahead of the cluster, takes the paragraph fallback.
       x-level: operator
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "200": { $ref: "#/components/responses/Recovery" }
         default: { $ref: "#/components/responses/Error" }
@@ -1169,6 +1176,7 @@ paths:
       operationId: endManuscriptRecovery
       summary: End the recovery of one manuscript and its comments, for good
       x-level: admin
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "200": { $ref: "#/components/responses/Recovery" }
         default: { $ref: "#/components/responses/Error" }
@@ -1327,6 +1335,7 @@ components:
         expires: { type: string, format: date-time, description: Absent if it is named. }
         length: { type: integer, description: Characters. }
         stored_bytes: { type: integer, description: "Of its difference from an earlier version, or of all of it." }
+        other_book: { type: boolean, description: "It is of an earlier or later book of this name, as can happen after a restore. Only admins get such a version." }
         subjects:
           type: array
           items: { type: string }
@@ -1343,4 +1352,5 @@ components:
         time: { type: string, format: date-time, readOnly: true }
         sharer: { type: string, readOnly: true, description: "Whose link it was, if it was withdrawn by `unshare`." }
         via: { type: string, readOnly: true, description: "If a guest withdrew it, the id of the sharer's link from which theirs came." }
+        call: { type: string, readOnly: true, description: "A hash of the request, if that had an Idempotency-Key." }
         amends: { type: boolean, readOnly: true, description: "A server has added this one, for a token that a wrong clock had let escape an earlier one." }

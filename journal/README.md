@@ -26,6 +26,8 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Verdicts as Hides](verdicts-as-hides.md) | What replaced the mark `dropped`, who converts the stored ones, and what is a suggested move? | |
 | [Work in proportion](work-in-proportion.md) | Can a few bytes cost a replica seconds? | |
 | [Moves in the engine](moves-in-the-engine.md) | How are moves, Hides and Keeps held, read and bounded? | |
+| [Dropping moves](dropping-moves.md) | When can a slot go, and who can tell? | |
+| [Erasing wording](erasing-wording.md) | How are a deleted note's words erased, and brought back? | |
 | [What Hides cost](what-hides-cost.md) | What does an exact undo add while laptops are away? | |
 | [Cold layers](cold-layers.md) | How does the service store many pins, exactly, with moves and Hides? | |
 | [Dividing the shelf](dividing-the-shelf.md) | What do a cut and a return touch, and what do blocks cost? | |
@@ -126,12 +128,16 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Node's database](nodes-database.md) | What replaced LevelDB? |
 | [One writer](one-writer.md) | Who may write to an archive? |
 | [Confirming once archived](confirming-once-archived.md) | Which calls wait for the archive? |
+| [Taking back a rescue](taking-back-a-rescue.md) | How does an undone move delete again what it had saved? |
 | [Ranking moves](ranking-moves.md) | Which of two moves wins, in text that was moved before? |
 | [Reviewing commenters](reviewing-commenters.md) | How does an owner know whose a remark is? |
 | [Desks](desks.md) | Whose is a guest's remark? |
 | [Reading the proofs](reading-the-proofs.md) | Which bugs can really have no fix? |
 | [Loosened checks](loosened-checks.md) | Which are strict again, and which still weaker? |
+| [Contradictions](contradictions.md) | Which of two promises holds now? |
+| [Unexplained failures](unexplained-failures.md) | What is known of the runs that failed once? |
 | [What they cost](what-the-fixes-of-1.3-cost.md) | Are keys or cuts slower, or books larger? |
+| [The last checks](the-last-checks-of-1.3.md) | What did the audits say after the last fix? |
 | [A second reading](second-reading-of-1.3.md) | What did they break, and which tests became weaker? |
 | [Ranks and referees](second-reading-of-ranks-and-referees.md) | Do the judges of the later fixes hold? |
 

@@ -91,3 +91,73 @@ and a laptop that hears nothing dials again. With a sleep of 12 s inside the hol
 
 In `TestAServerDoesNotTakeUpAnEmptyStoreWhileAnotherAddressIsSilent`, at a load of 250, a server once heard from a node that it was cut off from. The rig listed a process only
 after starting it, and its proxies let an unlisted caller through. That cause is from reading. A proxy now waits for a start that is under way.
+
+## `open` does not wait for a slow server
+
+Two web tests failed once each at a load of over 300. A laptop hangs up after 600 ms without an answer to its dial or ping, and `open` then resolves with `status.missing`.
+Both failed in the same way with the first connection held for 2 s, and now pass with it.
+
+- "A laptop that has left waits for its own edits" now waits for `awaitsOwnEdits`, and checks before and after that no text is shown.
+- "A slow disk is not taken for a network that is down" could not tell a slow disk from a slow server. It now also checks that no thread both dials and syncs,
+  and excuses an empty first text only if the engine has dialed again. It fails with SQLite on the engine's thread.
+
+Other tests that read a text straight after a first `open` can fail likewise on such a machine.
+A third failure was [a bug](bugs/ZF1-an-image-that-turns-up-is-taken-for-sent.md).
+
+## The heavy thaw, a second time
+
+`TestALaptopIsToldIfColdPinsAreTooHeavyToThaw` failed once under the race detector. It passed 144 times alone, and also with pauses at seven places and on two starved cores.
+Among its package's other tests it failed again, and showed that Ben had simply synced. A thaw is weighed by the book's file. By reading, the megabyte that makes the book heavy
+reaches that only if it is flushed before a cut fails, and the pauses had all favoured the flush. The book is now cut with enough memory first, and the server then restarts with too little.
+The assertions are the same. That a thaw's weight leaves out the entries in memory is unchanged.
+
+## The small servers' tests, all at once
+
+Two slow tests failed in one run of CI, in which twenty tests of gigabytes began together, beside the browser's slow tests. One was [a bug](bugs/LM2-a-busy-server-cannot-export-a-large-book.md).
+
+`TestTheVersionsOfAHugeTextDoNotKillTheServer` gave a restore 50 s. The API's documents allow each step 25 s, and four times that on a busy server, and a restore has several steps.
+So the guard was wrong, and is now the package's usual patience. The server must still answer, stay alive and stay within 2 GB, and the text must be restored.
+
+Under the race detector three tests of `internal/api` outlasted their site's five minutes on a busy machine, and two of them take 120 s on a quiet one. That guard against a hang is now ten minutes.
+The third, `TestARestoreSetsALongMarkOnce…`, took 313 s with little beside it. It is left out under the race detector, and runs in `make test`.
+
+## A file that died without a word
+
+CI reported `eviction.test.ts` as "test failed" after 329 s, with no test named. One test had hung, and our limit of five minutes had ended the process.
+The hang was [a bug in the product](bugs/ZF2-clearing-a-site-ends-the-worker.md). After the fix, 490 clearings at random moments were all survived, with seven browsers' tests on five cores.
+That test now fails at once if the manuscript has an error.
+
+The limit did print which test it was, but above the line that CI's summary starts at. `web/test/reporter.js` now puts a dead file's exit status or signal, and its last errors, into the failure itself.
+
+## The other tests that read straight after `open`
+
+They were found by changing the built Node worker in two ways, and running the files that use it.
+
+| change | tests that failed |
+| --- | --- |
+| Each laptop's first dial is never answered. | 7 |
+| The connection is dropped whenever a book that is not on the disk is opened. | 6 more, one of them only in a second run, so some may be left |
+
+They now use `fetched`, which waits for the text if `open` gave up. "A slow disk is not taken for a network that is down" still checks that `open` waits for a server that answers.
+The two heavy books fail a page that is already open (X19), so those are opened again. The browser's worker and the slow tests were not tried in this way.
+
+The tests that depend on when a message arrives were repeated with about twelve files on five cores, and none failed: QY3's mark 480 times, EZ2's 240,
+typing that crosses a move or a paste 496, `crossing.test.ts` 10, and the two files on notes 3.
+
+Two margins are thin, and unchanged. Two tests in `tabs.test.ts` allow 5 s, and have taken up to 3.5 s in all. The slow test of a browser with 60 books has taken 458 s of its 900.
+
+## Kills that came faster than a cut may
+
+`TestVersionsSurviveKilledNodes` failed once in a full run, and 1 of 4 copies then had not ended after 70 s. It killed each node about every 5.8 s until every author had three drafts,
+and the first needs an operator's cut. After its first takeover or an outage, a node holds such a cut back for 5 s, as in 1.2, so on a busy machine none was ever taken. The test was wrong: no document promises a cut to a node
+that never lives that long. After a round of kills with no progress, it now waits for one more draft. The assertions are the same, and 8 of 8 copies passed within 19 s.
+
+## Three that are not mended
+
+A full run at fa2472b0, whose stages took half as long again as usual, failed three tests. Each had passed in the run before, on the same source.
+
+| test | what it said | what is known |
+| --- | --- | --- |
+| "offline work is sent under a renewed token that grants one more book" (`identity.test.ts`) | The offline words were not on the server after 30 s. | It then passed 12 times of 12. The cause is not known, and may be the product's. Its token lasts 2 s, which a slow page can outlast. |
+| `TestACommitOfManyRecordsIsArchivedWhole`, under the race detector | Its import got 503 after two minutes. | That is the import's own limit, so it measures speed there. |
+| `TestALongPartitionLogIsReadInPages`, under the race detector | A deadline was exceeded while it filled the log. | It failed under the race detector once before, on a busy disk, and takes about 10 s alone. |

@@ -65,5 +65,5 @@ At 80 ms on a simulated clock, 2,000 manuscripts take 36 round trips, against 25
 
 ## Limits
 
-- If old disks take the record of backups back too, the marks of the backups that it lacks are released. Their rows go at the first cut after that recovery. Make a backup before ending it.
+- If old disks take the record of backups back too, the marks of the backups that it lacks are released. Their rows go at the first cut after that recovery. Make a backup before ending it. See [KN137](bugs/KN137-forgotten-backups-lost-their-pins.md) for the fix.
 - Checking a backup of format 3 no longer reports the manuscripts that it failed to pin.

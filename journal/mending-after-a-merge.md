@@ -18,3 +18,16 @@ columns of a table with spans.
 
 The first version took all of a table's blocks to be equally deep. The binding's random histories made it panic, on a table that a co-editor had
 put in a quotation. `blocks/torn_test.go` now mends tables with any paths.
+
+## Comparing the two sides
+
+The first mends saw only the laptop's text and the merged one, and trusted every path. So they moved body text to wherever a stale marker pointed (QQ3, QQ8).
+Now paths are corrected first, from what each side had (`internal/replica/sides.go`).
+
+| rule for a new break | result in Chromium |
+| --- | --- |
+| It follows the letter that was before it. | 3 of 6 cuts and pastes. Probably the cut arrives as a commit of its own, so that the letter has gone by the paste. |
+| **That, or it follows the other side's block that it splits.** | 6 of 6. |
+
+A laptop that finds its own edits in a snapshot has no second side. It mends notes from the text as it was before those edits, and leaves
+the rest (QQ5).

@@ -43,12 +43,29 @@ in another block than the character that it was typed after. Each row has 2,000 
 
     go test ./internal/lab/player -run WrongBlock -v -ties 2000
 
+## Two more rules
+
+A snapshot has no order, but stamps still say whether words have passed over a marker. They cannot say whether the marker's writer saw the words, and meant to split there. So
+a marker that is put before words leaves an unseen removal on the first of them, which a cut keeps only while an older pin lasts. With that fact:
+
+1. A laptop that finds its text in a snapshot mends it too.
+2. Words go back before the first marker that they have passed over, even if that is older than the crossing. A co-editor used to mend them part of the way, and as the smaller move that beat the right one.
+
+| misplaced letters | two writers: before | rule 1 | both | three writers: before | rule 1 | both |
+| --- | --: | --: | --: | --: | --: | --: |
+| syncs only | 0 | 0 | 0 | 54 | 54 | 18 |
+| with cuts | 0 | 0 | 0 | 46 | 46 | 10 |
+| with laptops that send and hang up | 55 | 55 | 6 | 148 | 148 | 28 |
+| with cuts and moves of blocks | 42 | 42 | 42 | 104 | 104 | 71 |
+| with cuts, and laptops that send and hang up | 371 | 138 | 27 | 546 | 261 | 101 |
+
+Enter within a paragraph costs one more edit. The rule in the engine was again not built: its model still clashes with moves.
+
 ## What is left (BE4)
 
-- The later laptop learns that its text is logged only from a snapshot, which has no order. That takes a lost echo and then two cuts. It is most of the last row.
 - The later laptop may not edit: it is leaving, or its token may only comment. At first a commenter did mend in a manuscript of comments, where it may type.
   The owner refused the move, and none of its later comments was saved. An answer now tells it.
 - The words follow older text that is hidden, as when the new block's writer has first deleted the paragraph's last word.
-- Text that a laptop has read earlier, or has had acknowledged, lies between the two sides, so they make no crossing. That is a guess at the first row, whose cases were not sorted.
+- The last column, whose cases were not sorted.
 
-A mend costs a slot, which stays for ever. Words that are moved keep any format that they had from the other paragraph's marks, which a swap took off.
+A mend costs a slot. Words that are moved keep any format that they had from the other paragraph's marks, which a swap took off.

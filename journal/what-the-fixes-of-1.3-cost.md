@@ -39,3 +39,33 @@ Half of these runs met a busy host, and 1.2's one valid run had the quietest. Ag
 Both valid runs with the fixes had a stall of a quarter of a second, which that run had not. Its cause is not known. The books are 0.8% and 3.3% larger at their peaks.
 
 Not timed: a key in a browser, and SQLite under Node on a quiet machine. Each bug's page has its other costs.
+
+## With the last fixes
+
+Recorded rescues, the dropping of spent moves and the erasure of wording came last. 52faf358 and f4000e89 were run in the same way, with the seed 6933. The two replays ran side by side.
+
+| | 1.2 | with the fixes |
+| --- | --- | --- |
+| edits lost, wrong or doubled, of 300,408 a run | 0 | 0 |
+| a key reaches a co-editor: the worst p99 among one generator's seconds 10 to 15, ms | 90.1\*, 53.8, 53.8 | 58.4, 50.7, 66.6 |
+| the longest stall, ms | 103\*, 70, 53 | 68, 59, 76 |
+| the easy book's replay, s | 19.0\*, 18.0, 18.5 | 20.4, 19.9, 22.1 |
+| its stored bytes: most, last | 50,083; 24,395 | 48,439; 24,399 |
+| the hard book's replay, s | 15.0\*, 14.2, 14.6 | 17.4, 17.2, 19.1 |
+| its stored bytes: most, last | 83,738; 27,056 | 85,839; 27,259 |
+
+By the medians, replaying takes 10% longer than in 1.2 for the easy book, and 19% for the hard one. The stall of a quarter of a second did not show again.
+
+## Inline nodes, replacements beside moves, and clocks
+
+Those came after ca55b1ea, so it and ee4c1036 were run in the same way, with the seed 7044. The p99 here is of the whole run. A star marks a run that the generator called invalid.
+
+| | before | after |
+| --- | --- | --- |
+| edits lost, wrong or doubled | 0 | 0 |
+| a key reaches a co-editor, p99, ms | 59.9\*, 42.5, 50.2 | 84.0\*, 39.4, 44.0 |
+| the longest stall, ms | 120\*, 66, 118 | 188\*, 59, 78 |
+| the easy book's replay, s | 22.5\*, 22.2, 20.8 | 23.4\*, 20.3, 23.5 |
+| the hard book's replay, s | 20.2\*, 18.9, 17.8 | 20.4\*, 17.3, 21.2 |
+
+No difference shows beyond the runs' spread, and both books' replays print the same bytes. The load has no keys in inline nodes, so those were not timed.

@@ -49,8 +49,9 @@ type claim struct {
 // A plea is a claim on one character.
 type plea struct {
 	*claim
-	letter   rune  // for a Keep
-	previous int32 // the character's plea before this one
+	letter   rune              // for a Keep
+	wording  map[string]string // likewise, by type
+	previous int32             // the character's plea before this one
 
 	// For a Hide, what cuts have made of its generation.
 	superseded, forgotten bool
@@ -153,9 +154,10 @@ func (d *Doc) hide(l *Line, index int32) error {
 func (d *Doc) keep(l *Line, index int32) error {
 	chars, err := d.findAll(l)
 	letters := []rune(l.Text)
+	wording, errWording := wordingIn(l)
 	switch {
-	case err != nil:
-		return err
+	case err != nil || errWording != nil:
+		return errors.Join(err, errWording)
 	case len(letters) != len(chars) || !utf8.ValidString(l.Text):
 		return errors.New("it needs one letter for each character")
 	case l.Size < 0:
@@ -164,7 +166,7 @@ func (d *Doc) keep(l *Line, index int32) error {
 	keep := &claim{edit: index, window: d.edits[index].window, id: l.ID, keep: true, size: l.Size, verdict: l.Verdict, undoes: l.Undoes}
 	d.keeps[l.ID], d.keptIn[l.ID] = chars, keep.window
 	for i, c := range chars {
-		d.plead(c, plea{claim: keep, letter: letters[i]})
+		d.plead(c, plea{claim: keep, letter: letters[i], wording: wording[i]})
 		d.tree.setClosed(c, false) // even if the Keep loses: its author may have seen the character show
 	}
 	return nil
@@ -226,7 +228,7 @@ func (d *Doc) findKept(n Name, by Stamp) (char, error) {
 		return 0, fmt.Errorf("the Keep %v was not late for cut %d", n.stamp, by.cut())
 	}
 	c := chars[n.number]
-	if typed := d.edits[d.tree.nodes[c].edit]; uint64(typed.window) >= by.cut() || d.cuts[by.cut()].has(c) {
+	if typed := d.edits[d.tree.nodes[c].edit]; uint64(typed.window) >= by.cut() || d.cuts[by.cut()].has(c) || d.tree.nodes[c].slot {
 		return 0, fmt.Errorf("character %d of the Keep %v has another name under cut %d", n.number, n.stamp, by.cut())
 	}
 	return c, nil

@@ -84,18 +84,21 @@ func (d *Doc) read(r reader) delta.Delta {
 		if m.through && shown[m.to] {
 			c.end++
 		}
-		if r.holds(m.edit) && c.start < c.end {
+		if r.holds(m.edit) && c.start < c.end && (m.key.slot == root || shown[m.key.slot]) {
 			covers = append(covers, c)
 		}
 	}
 
 	var out delta.Delta
 	var text []rune
+	rewording := d.newRewording(r)
 	for _, p := range d.arrange(d.divide(stored, covers)) {
-		if len(out) == 0 || !slices.Equal(out[len(out)-1].Attributes, p.attributes) {
-			out, text = append(endOp(out, text), delta.Op{Attributes: p.attributes}), text[:0]
-		}
-		for _, c := range p.chars {
+		for i, c := range p.chars {
+			if i == 0 || i == len(p.chars)-1 { // a mark ends on a character with wording, so it is the last of its part
+				if attributes := rewording.apply(c, p.attributes); len(out) == 0 || !slices.Equal(out[len(out)-1].Attributes, attributes) {
+					out, text = append(endOp(out, text), delta.Op{Attributes: attributes}), text[:0]
+				}
+			}
 			text = append(text, d.letter(c, r))
 		}
 	}

@@ -78,7 +78,9 @@ func (s *state) divide(o *order) (holders []uint32) {
 			if r.visible() {
 				o.stretches[n].size.add(extent{int32(r.length), int32(r.wide)})
 			} else if r.isSlot() {
-				o.slots[s.fate(r.fate).slot] = int32(n)
+				if r.died == never {
+					o.slots[s.fate(r.fate).slot] = int32(n)
+				}
 				o.stretches[n].end = 1 // until placeAll knows
 				start(leaf, r.id, s.holder(r.gapFormat))
 			}

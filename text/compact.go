@@ -1,6 +1,7 @@
 package text
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -97,40 +98,54 @@ func (s *state) restricted(p pins) *Doc {
 	c.pause = s.pause
 	c.fates = newFateCompactor(&s.fateTable, &c.fateTable, c.pins)
 
-	// These describe the runs that have been dropped since one was last kept. An insert under any pin below oldestDropped
-	// is outranked by all of them, so it would have passed over them all.
-	var lastDropped *run
-	oldestDropped := int32(math.MaxInt32) // the lowest cut in their stamps
-
-	for r := range s.all() {
-		if r.born == never {
-			continue // it is unsent
+	for r, isRoot := range s.neededBy(c.pins) {
+		if isRoot {
+			c.keepRoot(r)
+		} else {
+			c.keep(s.withLoggedContent(*r), s.text)
 		}
-		typedUnder := int32(r.stamp.Cut)
-		if lastDropped != nil && c.pins.anyIn(typedUnder, oldestDropped-1) {
-			c.keepRoot(lastDropped) // some pin's insert stops between it and r
-		}
-		neededFrom := typedUnder
-		if flaw.Planted(flaw.LateArrivals) {
-			neededFrom = r.born
-		}
-		if last := s.lastNamed(r); last < unsent && !c.pins.anyIn(neededFrom, last) {
-			lastDropped = r
-			oldestDropped = min(oldestDropped, typedUnder)
-			continue
-		}
-		c.keep(s.withLoggedContent(*r), s.text)
-		lastDropped = nil
-		oldestDropped = math.MaxInt32
 	}
-	if lastDropped != nil && c.pins.anyIn(0, oldestDropped-1) {
-		c.keepRoot(lastDropped) // some pin's insert stops at the end of the text
-	}
-
 	next := &Doc{state: newState(history{cut: p[len(p)-1], pins: p}, c.builder, c.formats.to)}
 	next.collectedAttrs = s.collectedAttrs
 	next.collectGarbage()
 	return next
+}
+
+// neededBy yields the logged runs that some pin needs, and whether it needs only the gap after the last record, as a retention root.
+func (s *state) neededBy(p pins) iter.Seq2[*run, bool] {
+	return func(yield func(*run, bool) bool) {
+		// These describe the runs that have been dropped since one was last kept. An insert under any pin below oldestDropped
+		// is outranked by all of them, so it would have passed over them all.
+		var lastDropped *run
+		oldestDropped := int32(math.MaxInt32) // the lowest cut in their stamps
+
+		for r := range s.all() {
+			if r.born == never {
+				continue // it is unsent
+			}
+			typedUnder := int32(r.stamp.Cut)
+			if lastDropped != nil && p.anyIn(typedUnder, oldestDropped-1) && !yield(lastDropped, true) { // some pin's insert stops between it and r
+				return
+			}
+			neededFrom := typedUnder
+			if flaw.Planted(flaw.LateArrivals) {
+				neededFrom = r.born
+			}
+			if last := s.lastNamed(r); last < unsent && !p.anyIn(neededFrom, last) {
+				lastDropped = r
+				oldestDropped = min(oldestDropped, typedUnder)
+				continue
+			}
+			if !yield(r, false) {
+				return
+			}
+			lastDropped = nil
+			oldestDropped = math.MaxInt32
+		}
+		if lastDropped != nil && p.anyIn(0, oldestDropped-1) {
+			yield(lastDropped, true) // some pin's insert stops at the end of the text
+		}
+	}
 }
 
 // digested gives a document that has just been compacted its digest.

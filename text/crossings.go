@@ -10,6 +10,40 @@ import (
 type Arrival struct {
 	Cut   uint32
 	IsNew func(Stamp) bool // is asked about stamps of that cut or older; of one writer's, it is true of the latest
+
+	Own []Span // by their stamps, logged characters that Crossings is to count as unsent
+}
+
+func (a Arrival) isOwn(r *run) bool {
+	last := r.stampAt(r.length - 1)
+	return r.born == never || slices.ContainsFunc(a.Own, func(s Span) bool {
+		from := s.From.Stamp
+		return from.Cut == last.Cut && from.Replica == last.Replica && from.Tick <= last.Tick && last.Tick < from.Tick+s.Len
+	})
+}
+
+// splitKey is that of an unseen removal, which says that somebody who saw some words has put a marker before them. Like any removal, it is
+// kept for just as long as some laptop may not have seen it.
+var splitKey = Key{Type: AnchorType, Name: "split"}
+
+// NoteSplit records so, if the n characters from position at have a marker, and words follow. It returns the unsent edits that do so.
+func (d *Doc) NoteSplit(by Author, at, n int) ([]Edit, error) {
+	p := d.writerFor(by)
+	if words := d.beforeMarker(at, n); words < n && !p.endsBlock(at+n) {
+		p.mark(at+n, 1, splitKey, "", true)
+	}
+	return p.edits, p.err
+}
+
+// HasPassedOver reports whether the words at a position were typed at an earlier one, and only rank has put the text between before them.
+func (d *Doc) HasPassedOver(from, pos int) bool {
+	words := d.seek(pos)
+	for at := range d.visibleRange(from, pos-from) {
+		if d.level(at) != d.level(words) || !words.run().stamp.less(at.run().stamp) {
+			return false
+		}
+	}
+	return d.winner(words.run().format, d.intern(attr{key: splitKey})) == nil
 }
 
 // NextArrival returns the Arrival of all that the text lacks now. It takes one pass over the runs.
@@ -20,7 +54,7 @@ func (d *Doc) NextArrival() Arrival {
 			known[w] = max(known[w], r.stampAt(r.length-1).Tick)
 		}
 	}
-	return Arrival{d.cut, func(s Stamp) bool { return s.Tick > known[writer{s.Cut, s.Replica}] }}
+	return Arrival{Cut: d.cut, IsNew: func(s Stamp) bool { return s.Tick > known[writer{s.Cut, s.Replica}] }}
 }
 
 // A Crossing is a stretch in which text that has just arrived lies beside unsent text, so neither writer had seen the
@@ -78,6 +112,29 @@ func (d *Doc) Origin(c Crossing, pos int) (origin int, parted bool) {
 	}
 	at.offset = r.length - 1
 	return d.positionAfter(at), true
+}
+
+// FirstPassedOver is for the words at a position, which are to go back before an earlier marker. It returns the position of the first
+// marker that only its rank has put before them. That may be older than their crossing, and is the same for all who mend them.
+func (d *Doc) FirstPassedOver(marker, pos int) int {
+	words, first := d.seek(pos), marker
+	typed, level := words.run().stamp, d.level(words)
+	if words.offset > 0 || d.winner(words.run().format, d.intern(attr{key: splitKey})) != nil {
+		return marker
+	}
+	at := words.preceding()
+	for ; at.run().id != sentinel.id && (typed.less(at.run().stamp) || !d.isNamed(at.run())); at = at.preceding() {
+		if r := at.run(); r.visible() && d.level(at) == level {
+			from := d.position(at)
+			if n := d.beforeMarker(from, int(r.length)); n < int(r.length) {
+				first = min(first, from+n)
+			}
+		}
+	}
+	if start := d.positionAfter(at.end()); d.level(at) != level || start < first && (start == 0 || d.beforeMarker(start-1, 1) == 0) {
+		return marker // a move has parted them, or both sides may have written whole lines
+	}
+	return first
 }
 
 // Unparted returns how many of the n characters from a position come before any older text that is hidden, counting from
@@ -172,7 +229,7 @@ func (c *crossingFinder) turnAt(pos int, level int32) (t turn, ok bool) {
 	if o := c.arranged(); o != nil {
 		t.piece = o.stretches[r.stretch].piece
 	}
-	if t.unsent = r.born == never; !t.unsent {
+	if t.unsent = c.arrival.isOwn(r); !t.unsent {
 		old := int(c.arrival.firstIn(r))
 		if t.from += old; old == int(r.length) || pos < t.from {
 			return t, false

@@ -428,8 +428,8 @@ func (f *fate) fits(r *run, cut uint32) error {
 	_, earlier := f.lapses.pop()
 	before, _ := earlier.pop()
 	switch {
-	case f.slot != "" && (r.length != 1 || r.died != never):
-		return errors.New("a slot is long or deleted")
+	case f.slot != "" && r.length != 1:
+		return errors.New("a slot is long")
 	case r.deletionLogged() && (f.hidden() || !f.keeps.empty()):
 		return errors.New("a deleted character is hidden or kept")
 	case f.aliases.any(func(a alias) bool { return a.Number+r.length-1 > MaxText }):

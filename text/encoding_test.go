@@ -99,6 +99,19 @@ func TestStoredSamplesStayReadable(t *testing.T) {
 	}
 }
 
+// A state need not show every field of its edits. These hashes are of the edits that release 1.2 gave the encoder.
+func TestStoredBatchesHoldTheSameEdits(t *testing.T) {
+	for version, want := range map[string]uint32{"v2": 0x0f3a4405, "v3": 0x9dabb6e9} {
+		sum := crc32.NewIEEE()
+		for _, e := range sure(DecodeBatch(sure(os.ReadFile("testdata/" + version + ".batch")))) {
+			fmt.Fprintln(sum, e.Stamp, e.Kind, e.Through, e.At, e.End, e.Text, e.Spans, e.Key, e.Value, e.Claim, e.Ranges, e.Generation, e.Undoes, e.Seen)
+		}
+		if sum.Sum32() != want {
+			t.Errorf("%s.batch holds other edits", version)
+		}
+	}
+}
+
 func TestSmallThingsStaySmall(t *testing.T) {
 	d := New()
 	edits, _ := d.Insert(Author{Replica: math.MaxUint64}, 0, "x")

@@ -31,6 +31,7 @@ func (d *Doc) plead(e arrival) error {
 	if err := d.checkSpans(e); err != nil {
 		return err
 	}
+	d.bringWording(e)
 	var segments []segment
 	for _, span := range e.Spans {
 		x, first := d.lookup(span.From, span.Len, e.Stamp.Cut)

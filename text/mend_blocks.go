@@ -72,7 +72,7 @@ func (d *Doc) LeaveBlocks(by Author, a Arrival, inserted []Span) []Edit {
 func (d *Doc) withoutSuggestedMove(blocks piece, slot location) (marks []Edit) {
 	from, _ := d.shownBy(slot)
 	for _, id := range d.winners(nil, blocks.first.run().format) {
-		if before := d.position(blocks.first) - 1; isSuggestedMove(d.attrs[id]) && before >= from && d.reads(before, 1, d.attrs[id]) {
+		if before := d.position(blocks.first) - 1; IsSuggestedMove(d.attrs[id]) && before >= from && d.reads(before, 1, d.attrs[id]) {
 			marks = append(marks, Edit{Kind: Mark, Key: d.key(id), At: d.name(blocks.first), End: d.name(d.nextNamed(blocks.last))})
 		}
 	}

@@ -90,7 +90,10 @@ func (d *Doc) LookAtMarkedCorrections() Mend {
 		for _, c := range d.corrections(arrival) {
 			was, is := d.attrsOf(c.old.run().format, false), d.attrsOf(c.old.run().format, true)
 			if arrival.sideOf(c.first) == unsentSide {
-				was = before[c.first.run().stamp]
+				var known bool
+				if was, known = before[c.first.run().stamp]; !known { // a cut has closed what lay between them, so nothing says which marks are new
+					continue
+				}
 			}
 			has := d.attrsOf(c.first.run().format, true)
 			for i, a := range slices.Concat(is, was) {

@@ -2,6 +2,7 @@ package text
 
 import (
 	"iter"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -86,32 +87,66 @@ func (d *Doc) shownOf(span Span, cut uint32) iter.Seq2[location, int] {
 	}
 }
 
-// undoneKey is that of an unseen removal, which says that a format there has been undone. Like any removal, it is kept for just
-// as long as some laptop may send an edit that has not seen it.
-var undoneKey = Key{Type: AnchorType, Name: "undone"}
+const undonePrefix = "undone:"
 
-// NoteUndo records that a format of the n characters from position at has been undone, and returns the unsent edits that do so.
-func (d *Doc) NoteUndo(by Author, at, n int) ([]Edit, error) {
+// undoneKey is that of an unseen removal, which says that a format of some type has been undone there. Like any removal, it is kept
+// for just as long as some laptop may send an edit that has not seen it.
+func undoneKey(kind string) Key { return Key{Type: AnchorType, Name: undonePrefix + kind} }
+
+func (k Key) isOfUndo() bool { return k.Type == AnchorType && strings.HasPrefix(k.Name, undonePrefix) }
+
+// NoteUndo records that some marks of the n characters from position at have been undone, and returns the unsent edits that do so.
+func (d *Doc) NoteUndo(by Author, at, n int, marks delta.Attributes) ([]Edit, error) {
 	p := d.writerFor(by)
-	p.mark(at, n, undoneKey, "", true)
+	for _, mark := range marks {
+		if key := undoneKey(mark.Type); mark.Name == "" && checkAttr(attr{key: key}) == nil {
+			p.mark(at, n, key, "", true)
+		}
+	}
 	return p.edits, p.err
 }
 
 // NotesUndo reports whether NoteUndo has made the edit.
-func (e *Edit) NotesUndo() bool { return e.Kind == Mark && e.Key == undoneKey }
+func (e *Edit) NotesUndo() bool { return e.Kind == Mark && e.Key.isOfUndo() }
+
+type formatOfRun struct {
+	run  *run
+	kind string
+}
+
+// unsentUndos lists the formats that the outbox undoes, and says of each whether nothing there sets it afterwards.
+func (d *Doc) unsentUndos() map[formatOfRun]bool {
+	undos := map[formatOfRun]bool{}
+	for e := range d.outbox.all() {
+		if e.NotesUndo() {
+			for at := range d.shownUnder(e) {
+				undos[formatOfRun{at.run(), strings.TrimPrefix(e.Key.Name, undonePrefix)}] = true
+			}
+		} else if e.Kind == Mark && e.Key.Name == "" && !e.IsDetail() && len(undos) > 0 {
+			for at := range d.shownUnder(e) {
+				if f := (formatOfRun{at.run(), e.Key.Type}); undos[f] {
+					undos[f] = false
+				}
+			}
+		}
+	}
+	return undos
+}
 
 // LookAtUndoneFormats is for the undo of a format, which is a newer mark, and so may beat a co-editor's that it has not seen.
 // Where one side's undo has left a format as both had found it, the mend sets the other side's again. Where both have changed it, the
-// mend records them as rivals.
+// mend records them as rivals, and an undo yields to what is none.
 func (d *Doc) LookAtUndoneFormats() Mend {
 	type marked struct {
 		Span
 		kind, found, mine string
 		rivals            rivals
+
+		hasUndo, endsInUndo bool
 	}
 	var all []marked
 	d.applyDeferred()
-	cut, listed := d.cut, map[marked]bool{}
+	cut, listed, undos := d.cut, map[marked]bool{}, d.unsentUndos()
 	for e := range d.outbox.all() {
 		kind, ok := e.FormatType()
 		if !ok {
@@ -120,6 +155,7 @@ func (d *Doc) LookAtUndoneFormats() Mend {
 		for at, n := range d.shownUnder(e) {
 			m := marked{Span: Span{d.name(at), uint32(n)}, kind: kind}
 			m.rivals, _ = d.rivalsIn(at.run().format, kind)
+			m.endsInUndo, m.hasUndo = undos[formatOfRun{at.run(), kind}]
 			if m.found, m.mine = d.values(at.run().format, m.kind); !listed[m] {
 				all, listed[m] = append(all, m), true
 			}
@@ -138,23 +174,27 @@ func (d *Doc) LookAtUndoneFormats() Mend {
 				_, theirSide := logged.sides(by.Replica)
 				mySide, _ := m.rivals.sides(by.Replica)
 				want := delta.Attribute{Type: m.kind}
-				switch theirUndo, myUndo := d.writesFor(f, d.intern(attr{key: undoneKey})); {
+				switch theirUndo, _ := d.writesFor(f, d.intern(attr{key: undoneKey(m.kind)})); {
 				case m.rivals.startedFrom(*mySide) && logged.startedFrom(*theirSide): // each has given way to the other
 					want.Value = *mySide
-				case areRivals && myUndo != nil && r.startedFrom(m.mine):
+				case areRivals && m.hasUndo && r.startedFrom(m.mine):
 					want.Value = *other
 				case areRivals && theirUndo != nil && r.startedFrom(shown):
 					want.Value = *own
 				case theirUndo != nil && theirs == m.found:
 					want.Value = m.mine
-				case myUndo != nil && m.mine == m.found:
+				case m.hasUndo && m.mine == m.found:
 					want.Value = theirs
 				case theirs != m.found && m.mine != m.found:
 					if !areRivals || r.Replica != by.Replica {
 						r.Found = xxhash.Sum64String(m.found)
 					}
 					records = append(records, rivals{r.Found, by.Replica, theirs, m.mine}.mark(pos, n, m.kind)...)
-					continue
+					if isMergedElsewhere(m.kind) || m.kind == "in" || !m.endsInUndo && theirUndo == nil { // a path is several containers in one value
+						continue
+					} else if want.Value = m.mine; m.endsInUndo {
+						want.Value = theirs
+					}
 				default:
 					continue
 				}

@@ -11,6 +11,7 @@ type outbox struct {
 	array        []outgoing // the whole of the array under edits, to be used again once that is empty
 	count        int        // how many of edits are not done
 	staleFormats bool       // some unsent runs may lack logged writes; see Doc.logRun
+	lends        bool       // an unsent Keep may have brought wording back; see Doc.bring
 }
 
 type outgoing struct {
@@ -61,7 +62,7 @@ func (o *outbox) remove(e *outgoing) {
 			o.array = nil
 		}
 		o.edits = o.array[:0]
-		o.staleFormats = false
+		o.staleFormats, o.lends = false, false
 	}
 	for len(o.edits) > 0 && o.edits[0].done {
 		o.edits = o.edits[1:]

@@ -27,7 +27,12 @@ func rivalsKey(kind string) Key { return Key{Type: AnchorType, Name: rivalsPrefi
 
 // isAnchor reports whether an unseen mark is a lasting anchor's.
 func (k Key) isAnchor() bool {
-	return k.Type == AnchorType && !slices.Contains([]Key{markerKey, undoneKey, correctedKey}, k) && !k.isOfRivals()
+	return k.Type == AnchorType && !slices.Contains([]Key{markerKey, correctedKey, splitKey}, k) && !k.isOfUndo() && !k.isRecord() && !k.isOfErasure()
+}
+
+// isRecord reports whether an unseen mark is one that new text may take from its surroundings.
+func (k Key) isRecord() bool {
+	return k.isOfRivals() || k == rescueKey || k == suggestedKey || k == oldWordKey || strings.HasPrefix(k.Name, restoredPrefix)
 }
 
 func (k Key) isOfRivals() bool {
@@ -42,11 +47,16 @@ func (e *Edit) FormatType() (_ string, ok bool) {
 	return e.Key.Type, e.Kind == Mark && e.Key.Name == "" && !e.IsDetail()
 }
 
-// mayHaveRivals leaves out inline nodes, whose values hold words that must be erased, and suggestions, which verdicts settle.
+// mayHaveRivals leaves out inline nodes, whose values hold words that must be erased.
 func mayHaveRivals(kind string) bool {
 	base, _, _ := strings.Cut(kind, ".")
+	return base != "atom" && !isMergedElsewhere(kind)
+}
+
+// isMergedElsewhere is true of an inline node's content, which merges by its letters, and of suggestions, which verdicts settle.
+func isMergedElsewhere(kind string) bool {
 	last := kind[strings.LastIndexByte(kind, '.')+1:]
-	return base != "atom" && last != "insertion" && last != "deletion" && last != "restyle"
+	return kind == "atom.$content" || last == "insertion" || last == "deletion" || last == "restyle"
 }
 
 // rivalsIn returns those that a format records for a type of mark.

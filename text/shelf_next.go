@@ -32,6 +32,7 @@ func (s *Shelf) Next(edits []Edit, rule CutRule, effort Effort) (next *Shelf, in
 		lowest = min(lowest, p.lowest(i, len(s.layers)))
 	}
 	blocks := make([]stack, len(s.blocks))
+	p.erases, p.unsettled = rule.Erasure != SparesWording, slices.Repeat([]bool{rule.Erasure == BeginsErasing}, len(blocks))
 	limited := s.limited(effort, lowest)
 	p.cores = make(chan struct{}, max(1, limited.Cores))
 	err = limited.each(len(blocks), func(i int) (err error) {
@@ -42,6 +43,9 @@ func (s *Shelf) Next(edits []Edit, rule CutRule, effort Effort) (next *Shelf, in
 	})
 	if err == nil {
 		next, err = p.shelve(blocks)
+	}
+	if err == nil {
+		next, err = next.withWordingSettled(p.unsettled, p.erases, effort)
 	}
 	if err == nil {
 		next, err = next.rebalanced(effort)
@@ -57,6 +61,9 @@ type plan struct {
 	cores  chan struct{} // holds one for each that is rewriting
 
 	undivided bool // blocks that it joins stay one, however large
+
+	erases    bool
+	unsettled []bool // by block; see shelf_wording.go
 }
 
 // A layerGroup is some old layers that become one, where the old top's index stands for the window's own. The last is the
@@ -221,6 +228,8 @@ func (p *plan) rewrite(b *revision) (stack, error) {
 	} else if err := b.loadDownTo(lowest); err != nil {
 		return out, err
 	}
+	unsettled := &p.unsettled[b.block]
+	*unsettled = *unsettled || b.touchesErased()
 	var others helpers
 	errs := make([]error, len(p.groups))
 	for i := range p.groups {
@@ -239,7 +248,7 @@ func (p *plan) rewrite(b *revision) (stack, error) {
 		}
 		t := thawed{b.symbols, p.joined(b, g), b.text}
 		below, above := b.plane, b.above(b.plane, t.sheet, g.frame)
-		b.plane = above
+		b.plane, *unsettled = above, *unsettled || p.erases && b.mayBeUnsettled(below, t.sheet, g.pins[0])
 		select { // a return to one chapter rewrites many layers of few blocks
 		case p.cores <- struct{}{}:
 			t.symbols = b.fork()

@@ -68,8 +68,8 @@ func (t MarkType) carrier() string {
 	return ""
 }
 
-// isSuggestedMove reports whether a mark is that of words whose move is suggested. It reaches as far as the move does, so that
+// IsSuggestedMove reports whether a mark is that of words whose move is suggested. It reaches as far as the move does, so that
 // all that follows the words also goes back with them.
-func isSuggestedMove(a delta.Attribute) bool {
+func IsSuggestedMove(a delta.Attribute) bool {
 	return a.Type == "insertion" && strings.Contains(a.Name, `"move":`)
 }

@@ -14,6 +14,16 @@ type UnsentClaim struct {
 	Kept bool  // they show, and a verdict keeps them
 }
 
+// HasUnsentOf reports whether all that an earlier state had unsent is unsent still. Mends may have added more.
+func (d *Doc) HasUnsentOf(earlier *Doc) bool {
+	for e := range earlier.outbox.all() {
+		if d.outbox.find(e.Stamp) == nil {
+			return false
+		}
+	}
+	return true
+}
+
 // UnsentClaims divides some characters by their claims.
 func (d *Doc) UnsentClaims(ids []IDSpan) (claims []UnsentClaim) {
 	for _, span := range ids {

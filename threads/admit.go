@@ -137,6 +137,15 @@ func StartedByOthers(comments string, among map[string]bool, from Sender) map[st
 	return others
 }
 
+// Quotes returns how the words of some threads began.
+func Quotes(comments string, among map[string]bool) map[string]string {
+	quotes := map[string]string{}
+	for _, line := range slices.Backward(skim(comments).filter(func(line *note) bool { return among[line.Thread] })) {
+		quotes[line.Thread] = parse("", line.written).Quote // only the first line's counts, since anybody may add a later one
+	}
+	return quotes
+}
+
 // Text returns what was last read.
 func (n *Notes) Text() string { return n.text }
 

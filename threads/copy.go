@@ -4,7 +4,6 @@ import (
 	"maps"
 	"strings"
 
-	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
 )
 
@@ -36,21 +35,4 @@ func (n *Notes) CopyTo(to *Notes, book, toBook uint64, ranges map[string][]text.
 		}
 	}
 	return out.String(), len(stale) == 0
-}
-
-// Without returns the patch that deletes the threads which some other comments have too.
-func (n *Notes) Without(other *Notes) delta.Delta {
-	goes := map[string]bool{}
-	for _, line := range other.lines {
-		goes[line.Thread] = line.Thread != ""
-	}
-	var patch delta.Builder
-	for _, line := range n.lines {
-		if goes[line.Thread] {
-			patch.Delete(line.length)
-		} else {
-			patch.Retain(line.length, nil)
-		}
-	}
-	return patch.Delta()
 }

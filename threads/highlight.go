@@ -3,6 +3,7 @@ package threads
 import (
 	"fmt"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
@@ -35,4 +36,33 @@ func Unhighlight(doc *text.Doc, thread string) delta.Delta {
 		at = s.At + s.Len
 	}
 	return patch.Delta()
+}
+
+// OnTheirQuotes returns those of some threads that are highlighted on the words that they quote, which the book has only once.
+// A quote that may have been cut short says only how the highlight begins. The editor cuts by ProseMirror's positions, and so sooner.
+func OnTheirQuotes(doc *text.Doc, quotes map[string]string) map[string]bool {
+	all, ranges, found := letters(doc.Text()), doc.Stretches(MarkType), map[string]bool{}
+	for thread, quote := range quotes {
+		stretches := ranges[thread]
+		if len(stretches) == 0 {
+			continue
+		}
+		first, last := stretches[0], stretches[len(stretches)-1]
+		marked, quoted := letters(doc.Slice(first.At, last.At+last.Len).Text()), letters(quote)
+		fits := marked == quoted || utf8.RuneCountInString(quote) >= maxQuote/2 && strings.HasPrefix(marked, quoted)
+		if fits && strings.Index(all, quoted) == strings.LastIndex(all, quoted) {
+			found[thread] = true
+		}
+	}
+	return found
+}
+
+// letters leaves out what the editor quotes otherwise than the text has it: spaces, breaks, inline nodes, and half of a character.
+func letters(s string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsSpace(r) || r == '\ufffc' || r == utf8.RuneError {
+			return -1
+		}
+		return r
+	}, s)
 }

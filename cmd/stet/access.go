@@ -89,7 +89,7 @@ func init() {
 			}
 			what.ID = claims.ID
 		}
-		if err := r.call(http.MethodPost, fmt.Sprint("revocations?ahead=", !exact), what, &what); err != nil {
+		if err := r.change(http.MethodPost, fmt.Sprint("revocations?ahead=", !exact), what, &what); err != nil {
 			return err
 		}
 		return r.print(what, func(w io.Writer) { printRevocations(w, what) })

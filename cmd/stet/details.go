@@ -44,7 +44,7 @@ func setDetails(r *remote, args []string) error {
 		}
 		change.Metadata[key] = value
 	}
-	if err := r.call(http.MethodPatch, manuscriptPath(args[0]), change, nil); err != nil {
+	if err := r.change(http.MethodPatch, manuscriptPath(args[0]), change, nil); err != nil {
 		return err
 	}
 	return r.describe(http.MethodGet, manuscriptPath(args[0]))

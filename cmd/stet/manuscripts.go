@@ -39,7 +39,7 @@ func init() {
 			"copies. If it is created again, the words that they had not yet sent come back in it.",
 		Args: cobra.ExactArgs(1),
 	}, func(r *remote, args []string) error {
-		if err := r.call(http.MethodDelete, manuscriptPath(args[0]), nil, nil); err != nil {
+		if err := r.change(http.MethodDelete, manuscriptPath(args[0]), nil, nil); err != nil {
 			return err
 		}
 		if r.answered.Get(api.AbsentHeader) != "" {
@@ -88,7 +88,7 @@ func uncomment(r *remote, name string, all bool) error {
 	defer stop()
 	for more := true; more; more = total.Left > 0 {
 		var step api.Uncommented
-		if err := r.call(http.MethodPost, fmt.Sprint(manuscriptPath(name), "/uncomment?all=", all), nil, &step); err != nil {
+		if err := r.change(http.MethodPost, fmt.Sprint(manuscriptPath(name), "/uncomment?all=", all), nil, &step); err != nil {
 			return err
 		}
 		total = api.Uncommented{Removed: total.Removed + step.Removed, Left: step.Left, Before: cmp.Or(total.Before, step.Before)}
@@ -142,7 +142,11 @@ func list(r *remote, args []string) error {
 func (r *remote) describe(method, path string) error {
 	var m api.Manuscript
 	_, stop := showProgress(r.Command, "waiting for the manuscript's owner")
-	err := r.call(method, path, nil, &m)
+	call := r.call
+	if method == http.MethodPut || method == http.MethodDelete {
+		call = r.change
+	}
+	err := call(method, path, nil, &m)
 	stop()
 	if err != nil {
 		return err

@@ -11,11 +11,10 @@ import (
 )
 
 // collectBeforeTheLimit keeps garbage from getting the process killed. Go does not look at its control group's memory, and
-// would let the heap reach twice what is live.
+// would let the heap reach twice what is live. Its limit is soft, so this leaves room for a few copies of the longest text.
 func collectBeforeTheLimit() {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(allowedMemory() / 10 * 9)
-	}
+	all := allowedMemory()
+	debug.SetMemoryLimit(all - max(all/10, min(all/4, 512<<20)))
 }
 
 // returnMemoryAtRest gives the system back what a burst of work has left unused. Go would keep twice what is live, and

@@ -57,21 +57,28 @@ func (r *remote) base() string {
 	return base
 }
 
+func (r *remote) tokenFor(host string) (string, error) {
+	if token := cmp.Or(r.token, os.Getenv("STET_TOKEN")); token != "" {
+		return token, nil
+	}
+	// The local token is not sent to another machine unless it is asked for.
+	local := host == "127.0.0.1" || host == "localhost" || r.Flags().Changed("data")
+	b, err := os.ReadFile(filepath.Join(r.data, "token"))
+	if err != nil || !local {
+		return "", errors.New("no token: give --token or set STET_TOKEN, or name the directory of `stet serve` with --data")
+	}
+	return string(b), nil
+}
+
 // open sends a request, and returns the body of a successful answer.
 func (r *remote) open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
 	req, err := http.NewRequestWithContext(ctx, method, r.base()+"/v1/"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	token := cmp.Or(r.token, os.Getenv("STET_TOKEN"))
-	if token == "" {
-		// The local token is not sent to another machine unless it is asked for.
-		local := req.URL.Hostname() == "127.0.0.1" || req.URL.Hostname() == "localhost" || r.Flags().Changed("data")
-		b, err := os.ReadFile(filepath.Join(r.data, "token"))
-		if err != nil || !local {
-			return nil, errors.New("no token: give --token or set STET_TOKEN, or name the directory of `stet serve` with --data")
-		}
-		token = string(b)
+	token, err := r.tokenFor(req.URL.Hostname())
+	if err != nil {
+		return nil, err
 	}
 	maps.Copy(req.Header, r.header)
 	req.Header.Set("Authorization", "Bearer "+strings.TrimSpace(token))
@@ -94,7 +101,7 @@ func (r *remote) open(ctx context.Context, method, path string, body []byte) (io
 		return resp.Body, nil
 	}
 	defer resp.Body.Close()
-	var failure api.Error
+	failure := api.Error{Status: resp.StatusCode}
 	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(&failure) != nil || failure.Message == "" {
 		return nil, fmt.Errorf("%s answered %s, but not as Stet's API does; is it a Stet server?", r.base(), resp.Status)
 	}

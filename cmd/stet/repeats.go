@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/problem"
 	"github.com/stetsync/stet/internal/unanswered"
 )
 
@@ -21,25 +23,51 @@ const wasRepeated = "An earlier try, which got no answer, had done this, so noth
 // callOnce is call for a change that must not be made twice. Its key stays in a file until it has succeeded, so that
 // running the same command again is a repeat.
 func (r *remote) callOnce(method, path string, body, answer any) error {
-	try := unanswered.New(time.Now(), method, path, r.header, body)
+	_, err := r.callAs(unanswered.New(time.Now(), method, path, r.header, body), false, method, path, body, answer)
+	return err
+}
+
+// change is callOnce for a call whose answer does not say whether it was a repeat. These are short, and the same on any service, so
+// only one with the same token is taken for a repeat.
+func (r *remote) change(method, path string, body, answer any) error {
+	token, _ := r.tokenFor("localhost")
+	repeated, err := r.callAs(unanswered.New(time.Now(), method, path, token, body), true, method, path, body, answer)
+	if tookEffect(err) && repeated && !r.json {
+		fmt.Fprintln(r.ErrOrStderr(), "This repeats a try that got no answer. If that had done it, nothing was changed now. Run it again to do it a second time.")
+	}
+	return err
+}
+
+// tookEffect reports whether a call's answer says so.
+func tookEffect(err error) bool {
+	refusal, answered := errors.AsType[*api.Error](err)
+	return err == nil || answered && refusal.Code == problem.NotArchived
+}
+
+// callAs forgets a first try that is refused, if that means that it has changed nothing. An import may have saved its text and not its comments.
+func (r *remote) callAs(fresh unanswered.Try, isRefusedWhole bool, method, path string, body, answer any) (repeated bool, _ error) {
 	kept, unkept := keptTries()
-	if try = try.Among(slices.Collect(maps.Values(kept))); unkept == nil {
+	try := fresh.Among(slices.Collect(maps.Values(kept)))
+	if repeated = try.Key != fresh.Key; unkept == nil {
 		unkept = keepTry(kept, try)
 	}
 	keyed := *r
 	keyed.header = http.Header{api.KeyHeader: {try.Key}}
 	maps.Copy(keyed.header, r.header)
-	if err := keyed.call(method, path, body, answer); err != nil && unkept != nil {
-		return fmt.Errorf("%w; see whether it was done before you repeat it, since its key could not be kept (%v)", err, unkept)
-	} else if err != nil {
-		return err
-	}
+	err := keyed.call(method, path, body, answer)
+	r.answered = keyed.answered
+	refusal, answered := errors.AsType[*api.Error](err)
+	changedNothing := isRefusedWhole && answered && refusal.Status/100 == 4 && !repeated
+	done := err == nil || isRefusedWhole && tookEffect(err)
 	for file, other := range kept {
-		if try.Settles(other) {
+		if done && try.Settles(other) || changedNothing && other.Key == try.Key {
 			os.Remove(file)
 		}
 	}
-	return nil
+	if !done && unkept != nil && !changedNothing {
+		err = fmt.Errorf("%w; see whether it was done before you repeat it, since its key could not be kept (%v)", err, unkept)
+	}
+	return repeated, err
 }
 
 func triesDirectory() (string, error) {

@@ -35,6 +35,36 @@ func TestACommandThatGotNoAnswerIsNotMadeTwice(t *testing.T) {
 	d.expect("versions restore book 1", "nothing was changed now")
 	d.expect("export book", "the second worst")
 	d.expect("versions restore book 1", "7 deleted")
+
+	d.expect("versions save book Second --server "+mute.URL, "error: 502")
+	d.coEdit("worst", "third ")
+	d.expect("versions save book Second", "Second")
+	if list := d.Do(200, d.Admin, "GET", "manuscripts/book/versions", ""); strings.Count(list, "Second") != 1 {
+		t.Errorf("the versions are %s", list)
+	}
+}
+
+func TestAnErasureThatIsNotYetArchivedCanBeMadeAgain(t *testing.T) {
+	d := newDesk(t)
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	behind := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodDelete {
+			d.Handler(0).ServeHTTP(w, r)
+			return
+		}
+		d.Handler(0).ServeHTTP(httptest.NewRecorder(), r)
+		w.Header().Set(api.MarkHeader, "2")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		w.Write([]byte(`{"error":"this has taken effect","code":"not_archived"}`))
+	}))
+	defer behind.Close()
+	for _, name := range []string{"First", "Second"} {
+		d.expect("versions save book "+name, name)
+		d.expect("versions erase book --all --server "+behind.URL, "error: has taken effect")
+		if list := d.Do(200, d.Admin, "GET", "manuscripts/book/versions", ""); strings.Contains(list, name) {
+			t.Errorf("the versions are %s", list)
+		}
+	}
 }
 
 func TestAnEmptyChoiceRestoresNothing(t *testing.T) {

@@ -108,7 +108,7 @@ func init() {
 		if all == (len(args) == 2) {
 			return errors.New("give either a version's number or --all")
 		}
-		if err := r.call(http.MethodDelete, versionPath(args[0], args[1:]...), nil, nil); err != nil {
+		if err := r.change(http.MethodDelete, versionPath(args[0], args[1:]...), nil, nil); err != nil {
 			return err
 		}
 		what := "every version"
@@ -152,6 +152,9 @@ func listVersions(r *remote, args []string, storedOnly bool) error {
 			if v.Reason != versions.Named {
 				name, until = reasonLabels[v.Reason], v.Expires.Local().Format(time.DateOnly)
 			}
+			if v.OtherBook {
+				name += " (of another book)"
+			}
 			if v.Others {
 				v.Subjects = append(v.Subjects, "(perhaps others)")
 			}
@@ -164,7 +167,7 @@ func listVersions(r *remote, args []string, storedOnly bool) error {
 
 func nameVersion(r *remote, method, path, name string) error {
 	var v api.Version
-	if err := r.call(method, path, api.Naming{Name: name}, &v); err != nil {
+	if err := r.change(method, path, api.Naming{Name: name}, &v); err != nil {
 		return err
 	}
 	return r.print(v, func(w io.Writer) { fmt.Fprintf(w, "Version %d is %q, with %d characters.\n", v.ID, v.Name, v.Length) })

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/stetsync/stet/blocks"
@@ -25,7 +26,8 @@ type Copied struct {
 	MissingImages []string `json:"missing_images"`
 }
 
-// copyManuscript writes to many logs, and no commit spans them. The text goes last, in one entry, so a copy that has any has everything.
+// copyManuscript writes to many logs, and no commit spans them. The images go first, then the text, which takes the name, and then the
+// comments. A repeat makes what is missing.
 func (a *API) copyManuscript(r *request) error {
 	var body Copying
 	if err := r.decode(&body); err != nil {
@@ -39,8 +41,18 @@ func (a *API) copyManuscript(r *request) error {
 	if err != nil {
 		return err
 	}
-	first := before.ReceiptOf(r.key)
+	first, finished := before.ReceiptOf(r.key), false
+	if first != nil {
+		notes, err := a.ledger(r.ctx, to.name+comments)
+		if err != nil {
+			return err
+		}
+		finished = slices.ContainsFunc(notes.Receipts, func(last manuscriptlog.Receipt) bool { return last.File == first.File })
+	}
 	if err := a.checkOriginal(r, to); first != nil && (err != nil || first.Incarnation != before.Incarnation()) { // either has gone since
+		if first.Incarnation == before.Incarnation() && !finished {
+			return fail(http.StatusConflict, "%q was copied without its comments, which can no longer be read", r.name)
+		}
 		return r.reply(http.StatusCreated, Copied{[]string{}})
 	} else if err != nil {
 		return err
@@ -58,24 +70,28 @@ func (a *API) copyManuscript(r *request) error {
 			return err
 		}
 		job := &importer.Request{Name: to.name, Token: a.writersToken(to, to.name+comments), Claims: to.claims, Slot: r.job.Slot, Key: r.job.Key}
-		if made.Ledger.ReceiptOf(r.key) != nil {
-			missing, err := a.claim(ctx, to.name, blocks.Images(original.Text))
-			result.MissingImages = append([]string{}, missing...)
+		if finished {
+			result.MissingImages, err = a.claim(ctx, to.name, blocks.Images(original.Text))
 			return imageError(err)
-		} else if err := importer.CheckUnwritten(to.name, made.Ledger); err != nil {
+		} else if err := a.importer.CheckCopy(ctx, job, made.Ledger, original); err != nil {
+			return err
+		} else if _, err := a.ensure(ctx, to.name+comments); err != nil {
 			return err
 		}
-		if err := a.importer.CopyThreads(ctx, job, made.Ledger, original, a.access.secret.Countersigner(a.access.verifier())); err != nil {
-			return err
-		} else if result.MissingImages, err = a.copyImages(ctx, r.name, to.name, blocks.Images(original.Text)); err != nil {
+		if made.Ledger.Edited != manuscriptlog.NoCut { // any image that it lacks now may have been removed since
+			result.MissingImages, err = a.claim(ctx, to.name, blocks.Images(original.Text))
+		} else {
+			result.MissingImages, err = a.copyImages(ctx, r.name, to.name, blocks.Images(original.Text))
+		}
+		if err != nil {
 			return imageError(err)
 		}
 		onText := *job
 		onText.Token = r.token
 		if err := a.importer.CopyText(ctx, &onText, made.Ledger, original); err != nil {
-			return cmp.Or(a.importer.UncopyThreads(ctx, job, original), err)
+			return err
 		}
-		return nil
+		return a.importer.CopyThreads(ctx, job, made.Ledger, original, a.access.secret.Countersigner(a.access.verifier()))
 	})
 	if err != nil {
 		return err
@@ -123,7 +139,7 @@ func (a *API) copyImages(ctx context.Context, from, to string, sources []string)
 			missing = append(missing, src)
 		} else if err != nil {
 			return nil, err
-		} else if err := a.storeImage(ctx, to, data); err != nil {
+		} else if err := a.storeImage(ctx, to, data, 0); err != nil {
 			return nil, err
 		}
 	}

@@ -131,9 +131,9 @@ func TestACopyThatIsBrokenOffHasNoTextAndCanBeRepeated(t *testing.T) {
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/copy/content?format=text", ""); got != "" {
 		t.Errorf("the copy reads %q", got)
 	}
-	s.Do(409, s.Admin, "POST", "manuscripts/other/copy", `{"to":"copy"}`)
 	s.Do(201, s.Admin, "POST", novelThreads+"/t/remarks", `{"text":"Because."}`)
 	s.Do(201, s.Admin, "POST", "manuscripts/novel/copy", `{"to":"copy"}`)
+	s.Do(409, s.Admin, "POST", "manuscripts/other/copy", `{"to":"copy"}`)
 	expectWholeCopy(t, s, "copy")
 }
 

@@ -22,6 +22,24 @@ func TestTwoGuestsWhoGiveOneNameAreTwoPeople(t *testing.T) {
 	s.Do(204, first, "PATCH", remark, `{"text":"Keep this."}`)
 }
 
+func TestAGuestCanWithdrawEveryLinkThatItHasMade(t *testing.T) {
+	s := startWith(t, "A poem.")
+	ann := s.Token("ann", grants{"book": auth.Write})
+	share := func(token string) string { return shareLink(s, token, "book", "read").Token }
+	guest := share(ann)
+	links := []string{share(guest)}
+	for range 999 {
+		links = append(links, share(guest))
+	}
+	for _, token := range []string{guest, links[0]} {
+		s.Do(429, token, "POST", "manuscripts/book/share", `{"level":"read"}`)
+	}
+	share(share(ann))
+	for _, link := range links {
+		s.Do(204, guest, "POST", "unshare", marshal(api.Link{Token: link}))
+	}
+}
+
 func TestNobodyKeepsASharerFromWithdrawingALink(t *testing.T) {
 	s := start(t, 1)
 	ann := s.Token("ann", grants{"novel": auth.Write})
@@ -34,7 +52,6 @@ func TestNobodyKeepsASharerFromWithdrawingALink(t *testing.T) {
 		unshare(204, hostile, share(hostile))
 		unshare(204, ann, share(ann))
 	}
-	unshare(429, hostile, share(hostile))
 	unshare(204, other, share(other))
 	unshare(204, ann, hostile)
 	s.Do(401, hostile, "GET", "manuscripts", "")

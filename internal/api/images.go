@@ -66,7 +66,7 @@ func (a *API) putImage(r *request, src string) error {
 	if err := a.mustExist(ctx, r.name); err != nil {
 		return err
 	}
-	if err := a.storeImage(ctx, r.name, data); err != nil {
+	if err := a.storeImage(ctx, r.name, data, r.key); err != nil {
 		return err
 	}
 	r.w.WriteHeader(http.StatusNoContent)
@@ -82,11 +82,7 @@ func (a *API) mustExist(ctx context.Context, name string) error {
 }
 
 func (a *API) removeImage(r *request, src string) error {
-	if err := a.server.Images(r.name).Remove(r.ctx, src); err != nil {
-		return err
-	}
-	r.w.WriteHeader(http.StatusNoContent)
-	return nil
+	return r.done(a.server.Images(r.name).Once(r.key).Remove(r.ctx, src))
 }
 
 // ImageList names some images by their src.

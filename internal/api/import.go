@@ -153,7 +153,7 @@ func (a importHost) StoreImages(ctx context.Context, name string, file *document
 		if data := file.Images[missing[i]]; data == nil {
 			file.Lost.Add("images that neither the file nor this manuscript holds cannot be shown")
 		} else {
-			err = a.storeImage(ctx, name, data)
+			err = a.storeImage(ctx, name, data, 0)
 		}
 	}
 	return imageError(err)

@@ -38,6 +38,7 @@ func (a *API) handleWithinLimits(route route, r *request) error {
 		return err
 	}
 	r.changing.Store(r.Method != http.MethodGet && r.Method != http.MethodHead)
+	r.steps = steps
 	r.ctx, cancel = context.WithTimeout(steps, stepTimeout)
 	defer cancel()
 	err := confirming(route)(a, r)
@@ -60,7 +61,7 @@ func paceCreation(ctx context.Context, account *limits.Account) error {
 }
 
 // storeImage stores an image, within the subject's quota.
-func (a *API) storeImage(ctx context.Context, name string, data []byte) error {
+func (a *API) storeImage(ctx context.Context, name string, data []byte, key uint64) error {
 	account := limits.AccountOf(ctx)
 	if err := account.MayStore(); err != nil {
 		return err
@@ -69,7 +70,7 @@ func (a *API) storeImage(ctx context.Context, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	err = a.server.Images(name).During(age).WithCheck(func(ctx context.Context) error { return a.mustExist(ctx, name) }).Put(ctx, data)
+	err = a.server.Images(name).Once(key).During(age).WithCheck(func(ctx context.Context) error { return a.mustExist(ctx, name) }).Put(ctx, data)
 	if err == nil {
 		account.Store(len(data))
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
@@ -11,15 +12,18 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/store"
 )
 
 const (
 	defaultShare = 30 * 24 * time.Hour
 	maxLineage   = 8
 
-	// maxUnshared bounds the links that the guests of one link withdraw within defaultShare. Every server and laptop keeps
-	// each revocation, and whoever may read can make links. The first sharer is never refused, but is slowed beyond it.
+	// Every server and laptop keeps each revocation, and no withdrawal is refused. So within defaultShare, the guests of one
+	// link make only so many links, and a first sharer is slowed beyond so many withdrawals.
+	maxPassedOn = 1000
 	maxUnshared = 200
 )
 
@@ -88,7 +92,43 @@ func (a *API) share(r *request) error {
 	if r.claims.Hook.IsUnbounded() { // a provider's token lasts minutes; what ends this link is the backend's word
 		c.Expires = now.Add(min(lasts, defaultShare)).UTC().Truncate(time.Second)
 	}
+	if r.claims.IsGuest() {
+		if err := a.countPassedOn(r.ctx, c); err != nil {
+			return err
+		}
+	}
 	return r.reply(http.StatusOK, Shared{a.access.secret.Mint(c), c.ID, body.Level, c.Expires})
+}
+
+// countPassedOn counts a link that a guest has made, against the first sharer's link from which it comes.
+func (a *API) countPassedOn(ctx context.Context, made auth.Claims) error {
+	for log := catalog.PassedOnLog(made.Origins[1].ID); ; {
+		var links struct {
+			Since time.Time `json:"since"`
+			Count int       `json:"count"`
+			Last  string    `json:"last"` // or two servers' records could be taken for one append
+		}
+		last, err := a.store.Last(ctx, log)
+		if err == nil && last.Number > 0 {
+			err = json.Unmarshal(last.Data, &links)
+		}
+		switch {
+		case err != nil:
+			return err
+		case made.IssuedAt.Sub(links.Since) >= defaultShare:
+			links.Since, links.Count = made.IssuedAt, 0
+		case links.Count >= maxPassedOn:
+			return fail(http.StatusTooManyRequests, "this link's guests have made %d links within 30 days; pass on your own, or ask whoever shared it", links.Count)
+		}
+		links.Count, links.Last = links.Count+1, made.ID
+		data, _ := json.Marshal(links)
+		end, err := a.store.Append(ctx, log, last.Pos, data)
+		if err == nil && end.Number%64 == 0 {
+			return a.store.Trim(ctx, log, end.Number, end)
+		} else if !errors.Is(err, store.ErrConflict) {
+			return err
+		}
+	}
 }
 
 // isOutdated reports whether a token is a link whose book has been deleted.
@@ -166,16 +206,15 @@ func (a *API) revokeLink(r *request, link auth.Claims) error {
 	withdrawal := auth.Revocation{ID: link.ID, Time: time.Now().UTC().Truncate(time.Second), Sharer: link.Origins[0].Subject}
 	if r.claims.IsGuest() {
 		withdrawal.Via = r.claims.Lineage()[1].ID
+		return a.access.record(r.ctx, withdrawal, &r.claims)
 	}
 	recent := 0
 	for _, earlier := range a.access.all() {
-		if earlier.Sharer == withdrawal.Sharer && earlier.Via == withdrawal.Via && withdrawal.Time.Sub(earlier.Time) < defaultShare {
+		if earlier.Sharer == withdrawal.Sharer && earlier.Via == "" && withdrawal.Time.Sub(earlier.Time) < defaultShare {
 			recent++
 		}
 	}
-	if recent >= maxUnshared && r.claims.IsGuest() {
-		return fail(http.StatusTooManyRequests, "this link's guests have withdrawn %d links within 30 days; whoever shared it can withdraw any or all of them", recent)
-	} else if recent >= maxUnshared {
+	if recent >= maxUnshared {
 		if err := a.unsharing.Wait(r.ctx); err != nil {
 			return err
 		}

@@ -313,7 +313,7 @@ func TestAfterTheWorstCommenterOnALongBook(t *testing.T) {
 func TestAfterACommenterHasFilledABookWritersSaveAndAnAdminClearsUp(t *testing.T) {
 	slow.Test(t)
 	s := apitest.New(t, 1)
-	s.Ctx = t.Context() // before the server starts, or that would stop after the site's five minutes
+	s.Ctx = t.Context() // before the server starts, or that would stop after the site's ten minutes
 	s.Start(server.Config{KeepVersions: time.Hour})
 	ann := s.Synced(s.Laptop(client.Options{MarkLimit: 1}), "book")
 	noErrors(t, ann.Edit(markedBook().Slice(0, 20_000)))

@@ -215,35 +215,24 @@ func (a *API) stat(r *request) error {
 	return a.describe(r, http.StatusOK, report, err)
 }
 
-func (a *API) cut(r *request) error {
-	report, err := a.server.Call(r.ctx, r.name, link.Cut, 0)
-	if err == nil && !report.Done && exists(report.Ledger) {
-		return fail(http.StatusConflict, "%q takes no cut while it recovers from a restore; `stet recovery` shows and ends that", r.name)
-	}
-	return a.describe(r, http.StatusOK, report, err)
-}
-
 func (a *API) create(r *request) error {
-	if r.key != 0 { // which is noted only afterwards
-		defer a.importer.AwaitTurn(r.ctx, "\x00"+strconv.FormatUint(r.key, 16))()
-	}
 	if made, err := a.isNoted(r); err != nil {
 		return err
-	} else if made {
-		report, err := a.server.Call(r.ctx, r.name, link.Stat, 0)
+	} else if report, err := a.server.Call(r.ctx, r.name, link.Stat, 0); made || err != nil || report.Ledger.ReceiptOf(r.key) != nil {
 		return a.describe(r, http.StatusCreated, report, err)
 	}
 	claimed, err := a.claimComments(r.ctx, r.name)
 	if err != nil {
 		return err
 	}
-	report, err := a.ensure(r.ctx, r.name)
+	report, err := a.ensureWith(r.ctx, r.name, a.importer.Creation(r.claims.Subject, r.key))
 	switch {
+	case err == nil && report.Ledger.ReceiptOf(r.key) != nil:
 	case err == nil && report.Repeated:
 		return fail(http.StatusServiceUnavailable, "%q exists now, but the cluster's answer was lost, so it is not known whether this request made it", r.name)
 	case err == nil && !report.Done && !claimed && !isRevivedComments(r.name, report.Ledger):
 		return fail(http.StatusConflict, "%q exists already; choose another name, or import into it", r.name)
-	case err == nil:
+	case err == nil: // comments that were only claimed
 		_, err = a.noteCall(r.ctx, r, 0)
 	}
 	return a.describe(r, http.StatusCreated, report, err)
@@ -252,6 +241,11 @@ func (a *API) create(r *request) error {
 // ensure creates a manuscript if there is none, and then waits a little for its file, so that lists show it.
 // The report is Done if this call may have made it, and then Repeated if that is not certain.
 func (a *API) ensure(ctx context.Context, name string) (link.Report, error) {
+	return a.ensureWith(ctx, name, nil)
+}
+
+// ensureWith has a link.Opening logged if it makes the manuscript.
+func (a *API) ensureWith(ctx context.Context, name string, opening []byte) (link.Report, error) {
 	report, err := a.server.Call(ctx, name, link.Stat, 0)
 	if err != nil || exists(report.Ledger) {
 		return link.Report{Ledger: report.Ledger}, err
@@ -272,7 +266,7 @@ func (a *API) ensure(ctx context.Context, name string) (link.Report, error) {
 				return link.Report{}, err
 			}
 		}
-		if report, err = a.server.Call(ctx, name, link.Create, report.Ledger.Incarnation()); err != nil {
+		if report, err = a.server.CallWith(ctx, name, link.Create, report.Ledger.Incarnation(), opening); err != nil {
 			return report, err
 		} else if report.Repeated && !exists(report.Ledger) {
 			return report, catalog.ErrErased
@@ -523,9 +517,17 @@ func (a *API) retire(r *request) error {
 	if err != nil {
 		return fail(http.StatusBadRequest, "a laptop's id is hexadecimal; `stet stat` shows them")
 	}
-	report, err := a.server.Call(r.ctx, r.name, link.Retire, id)
-	if err == nil && exists(report.Ledger) && report.Ledger.Find(id) < 0 {
-		return fail(http.StatusNotFound, "%q knows no laptop %x; `stet stat` shows those that hold pins", r.name, id)
+	err = a.unlessNoted(r, func() error {
+		report, err := a.server.Call(r.ctx, r.name, link.Retire, id)
+		if err == nil && !exists(report.Ledger) {
+			return r.missing()
+		} else if err == nil && report.Ledger.Find(id) < 0 {
+			return fail(http.StatusNotFound, "%q knows no laptop %x; `stet stat` shows those that hold pins", r.name, id)
+		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	return a.describe(r, http.StatusOK, report, err)
+	return a.stat(r)
 }

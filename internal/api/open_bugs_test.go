@@ -13,49 +13,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/knownbug"
-	"github.com/stetsync/stet/internal/manuscriptlog"
 )
-
-func typingAfter(words, more string) func(*client.Manuscript) error {
-	return func(m *client.Manuscript) error { return m.Insert(strings.Index(m.Text(), words)+len(words), more) }
-}
-
-func TestAnOfflineEditFollowsASuggestedImportsMove(t *testing.T) {
-	knownbug.Open(t, "KN111", "the edit has stayed behind")
-	const moved, rest = "It rained all day long.", "We stayed in by the fire.\n\nNobody came to see us."
-	s := startWith(t, moved+"\n\n"+rest)
-	whileOffline(t, s, typingAfter("rained", " hard"), func() {
-		mustImport(t, s, "format=markdown&suggest=true", rest+"\n\n"+moved, "*")
-	})
-	if got := readBook(s).Text(); !strings.HasSuffix(got, "It rained hard all day long.") {
-		t.Errorf("the edit has stayed behind: %q", got)
-	}
-}
-
-func TestAnOfflineEditFollowsWordsThatMarkdownMoves(t *testing.T) {
-	knownbug.Open(t, "KN119", "the edit has stayed behind")
-	s := startWith(t, "It rained on the hills all day.\n\nWe stayed in by the fire.")
-	whileOffline(t, s, typingAfter(" all", " that"), func() {
-		mustImport(t, s, "format=markdown", "It rained on the hills.\n\nWe stayed in by the fire all day.", "*")
-	})
-	if got := readBook(s).Text(); !strings.Contains(got, "fire all that day") {
-		t.Errorf("the edit has stayed behind: %q", got)
-	}
-}
-
-func TestALateRepeatIsNotMadeThoughTheTextIsItsTagsAgain(t *testing.T) {
-	knownbug.Open(t, "KN120", "it was made again")
-	s := startWithAVersion(t, "It rained all day.")
-	_, tag := s.Export("book")
-	mustImport(t, s, "", "It rained hard all day.", tag)
-	removeWords(s, "hard ")
-	for i := range manuscriptlog.MaxReceipts {
-		callWithKey(t, s, 200, fmt.Sprint(i), "POST", "/uncomment", "")
-	}
-	if s.Import(0, "book", "", "It rained hard all day.", tag); strings.Contains(readBook(s).Text(), "hard") {
-		t.Error("it was made again")
-	}
-}
 
 func TestARestoreByPositionsSparesWordsThatItsProgramNeverSaw(t *testing.T) {
 	knownbug.Open(t, "KN121", "the co-editor's word is gone")
@@ -66,29 +24,6 @@ func TestARestoreByPositionsSparesWordsThatItsProgramNeverSaw(t *testing.T) {
 	if got := readBook(s).Text(); !strings.Contains(got, "hard") {
 		t.Errorf("the co-editor's word is gone: %q", got)
 	}
-}
-
-func TestACopyThatIsCutOffLeavesNoRemarksWithoutText(t *testing.T) {
-	knownbug.Open(t, "KN128", "the copy has remarks and no text")
-	for writes, first := int64(1), ""; first == ""; writes++ {
-		s := startMortal(t, 1)
-		first = s.cutOff(writes, `POST /copy {"to":"book2"}`)
-		if strings.Contains(s.send(0, "", "GET 2/threads"), "Why?") && !strings.Contains(s.send(0, "", "GET 2/content"), "rained") {
-			t.Fatalf("after %d writes, the copy has remarks and no text", writes)
-		}
-	}
-}
-
-func TestARepeatedRemovalSparesAnImageThatWasAddedAgain(t *testing.T) {
-	knownbug.Open(t, "HP5", "404 Not Found, not 200")
-	s := startWith(t, "One.")
-	const image = "GIF89a\x01\x00\x01\x00\x00\x00\x00;"
-	path := imagePath("book", image)
-	for range 2 {
-		s.Do(204, s.Admin, "PUT", path, image)
-		callWithKey(t, s, 204, "key", "DELETE", strings.TrimPrefix(path, "manuscripts/book"), "")
-	}
-	s.Do(200, s.Admin, "GET", path, "")
 }
 
 func TestACommenterCannotTypeInAChapterThatIsCalledComments(t *testing.T) {
@@ -111,12 +46,27 @@ func TestALinkThatNamesNoBookOpensNoLaterOne(t *testing.T) {
 	s.Do(404, s.Secret.Mint(claims), "GET", "manuscripts/book/content", "")
 }
 
-func TestAGuestCanWithdrawEveryLinkThatItHasMade(t *testing.T) {
-	knownbug.Open(t, "GR12", "429 Too Many Requests, not 204")
+func TestOneSharerCannotLengthenTheRevocationsWithoutBound(t *testing.T) {
+	knownbug.Open(t, "GR12", "one reader has added 205 revocations")
 	s := startWith(t, "A poem.")
-	guest := shareLink(s, s.Token("ann", grants{"book": auth.Write}), "book", "read").Token
-	for range 201 {
-		s.Do(204, guest, "POST", "unshare", marshal(api.Link{Token: shareLink(s, guest, "book", "read").Token}))
+	ann := s.Token("ann", grants{"book": auth.Read})
+	for range 205 { // beyond 200 they are only paced
+		s.Do(204, ann, "POST", "unshare", marshal(api.Link{Token: shareLink(s, ann, "book", "read").Token}))
+	}
+	if n := len(apitest.JSON[api.Revocations](s.Do(200, s.Admin, "GET", "revocations", "")).All); n > 200 {
+		t.Errorf("one reader has added %d revocations", n)
+	}
+}
+
+func TestAWriterSuggestsNothingInAnothersName(t *testing.T) {
+	knownbug.Open(t, "X26", "Ben's suggestion is saved as Ann's")
+	s := startWith(t, "A poem.")
+	bens := s.Synced(s.Laptop(client.Options{Token: s.Token("ben", grants{"book": auth.Write})}), "book")
+	forged := delta.Attribute{Type: "deletion", Name: `{"author":"ann"}`, Value: "true"}
+	check(t, bens.Mark(3, 4, forged))
+	s.Eventually("it is saved or refused", func() bool { return bens.Status().Unsaved == 0 || bens.Status().Refusal != nil })
+	if textUnder(readBook(s), forged.Type, forged.Name) != "" {
+		t.Error("Ben's suggestion is saved as Ann's")
 	}
 }
 
@@ -150,6 +100,40 @@ func TestABookUnderManyOverlappingMarksIsExported(t *testing.T) {
 	s.Do(200, s.Admin, "GET", content+"markdown", "")
 }
 
+func TestATitleThatWasSetOfflineDoesNotReplaceALaterOne(t *testing.T) {
+	knownbug.Open(t, "KN123", "the title is Monday")
+	s := startWith(t, "It rained.")
+	whileOffline(t, s, func(m *client.Manuscript) error { return m.SetTitle("Monday") }, func() {
+		s.Do(204, s.Admin, "PATCH", "manuscripts/book", `{"title":"Wednesday"}`)
+	})
+	if title := ledgerOf(s, "book").Details.Title(); title != "Wednesday" {
+		t.Error("the title is", title)
+	}
+}
+
+func TestAnOfflineEditFollowsASuggestedImportsMove(t *testing.T) {
+	knownbug.Open(t, "KN111", "the edit has stayed behind")
+	const moved, rest = "It rained all day long.", "We stayed in by the fire.\n\nNobody came to see us."
+	s := startWith(t, moved+"\n\n"+rest)
+	whileOffline(t, s, typingAfter("rained", " hard"), func() {
+		mustImport(t, s, "format=markdown&suggest=true", rest+"\n\n"+moved, "*")
+	})
+	if got := readBook(s).Text(); !strings.HasSuffix(got, "It rained hard all day long.") {
+		t.Errorf("the edit has stayed behind: %q", got)
+	}
+}
+
+func TestAnOfflineEditFollowsWordsThatMarkdownMoves(t *testing.T) {
+	knownbug.Open(t, "KN119", "the edit has stayed behind")
+	s := startWith(t, "It rained on the hills all day.\n\nWe stayed in by the fire.")
+	whileOffline(t, s, typingAfter(" all", " that"), func() {
+		mustImport(t, s, "format=markdown", "It rained on the hills.\n\nWe stayed in by the fire all day.", "*")
+	})
+	if got := readBook(s).Text(); !strings.Contains(got, "fire all that day") {
+		t.Errorf("the edit has stayed behind: %q", got)
+	}
+}
+
 func TestAnEditOutlastsTheMoveThatWordHasRejected(t *testing.T) {
 	knownbug.Open(t, "KN112", "the edit has gone with the move")
 	const words = " Two blue owls sat."
@@ -161,38 +145,34 @@ func TestAnEditOutlastsTheMoveThatWordHasRejected(t *testing.T) {
 		}
 		check(t, m.Insert(to+len(" Two "), "old "))
 	})
-	file := exportAs(s, "docx")
-	body := wordPart(file, "document")
-	rejected := regexp.MustCompile(`<w:ins .*?</w:ins>|<w:del [^>]*>|</w:del>`).ReplaceAllString(body, "")
-	mustImport(t, s, "format=docx", editWordPart(t, file, "document", body, strings.ReplaceAll(rejected, "w:delText", "w:t")), "")
+	rejectAllInWord(t, s)
 	if got := readBook(s).Text(); !strings.Contains(got, "Alpha. Two old blue") {
 		t.Errorf("the edit has gone with the move: %q", got)
 	}
 }
 
-func TestAnAutomaticVersionBringsBackNoHighlightOfADeletedThread(t *testing.T) {
-	knownbug.Open(t, "ER22", "the highlight is back")
-	r := startReview(t, "US?")
-	typeAtTheEnd(r.Site, pageOfText("more"))
-	r.Do(200, r.Admin, "POST", "manuscripts/book/cut", "")
-	write(r.Site, func(m *client.Manuscript) { check(t, m.Delete(1, m.Len()-1)) })
-	r.call(204, "DELETE", "/a", "")
-	r.Do(200, r.Admin, "POST", "manuscripts/book/cut", "")
-	r.Do(200, r.Admin, "POST", "manuscripts/book/versions/1/restore", "{}")
-	if textUnder(readBook(r.Site), "comment", "a") != "" {
-		t.Error("the highlight is back")
-	}
+func rejectAllInWord(t *testing.T, s *apitest.Site) {
+	file := exportAs(s, "docx")
+	body := wordPart(file, "document")
+	rejected := regexp.MustCompile(`<w:ins .*?</w:ins>|<w:del [^>]*>|</w:del>`).ReplaceAllString(body, "")
+	mustImport(t, s, "format=docx", editWordPart(t, file, "document", body, strings.ReplaceAll(rejected, "w:delText", "w:t")), "")
 }
 
-func TestAWordCommentOnReplacedWordsIsOnNoStrayLetter(t *testing.T) {
-	knownbug.Open(t, "ER15", `it is on "s"`)
-	s := startWith(t, "Two blue owls sat.")
-	file := commentInWord(t, exportAs(s, "docx"), "blue owls", "Fay", "Sure?")
-	write(s, func(m *client.Manuscript) { // as the editor does, which spares the common "s"
-		check(t, m.Delete(5, len("blue owl")), m.Insert(5, "red hen"))
-	})
-	mustImport(t, s, "format=docx", file, "")
-	if under := textUnder(readBook(s), "comment", bookThreads(s)[0].ID); under != "red hens" && under != "" {
-		t.Errorf("it is on %q", under)
+func TestAnUnsentRemarkOfRelease12StaysVerifiedUnderAnotherSubjectsToken(t *testing.T) {
+	knownbug.Open(t, "QK4", "under eve's token, the remark has lost its signature")
+	d := startDebate(t)
+	dee := d.Token("dee", grants{"novel*": auth.Comment})
+	for _, subject := range []string{"dee", "eve"} {
+		line := newSpeaker(d.Site, dee).note("his", subject, "Yes.", "")
+		laptop := d.Laptop(client.Options{Token: dee})
+		notes := d.Synced(laptop, "novel/comments")
+		laptop.SetOffline(true)
+		check(t, notes.Insert(len(notes.Text()), line))
+		laptop.SetToken(d.Token(subject, grants{"novel*": auth.Comment}))
+		laptop.SetOffline(false)
+		check(t, notes.WaitSaved(d.Ctx))
+		if !strings.Contains(notes.Text(), line) {
+			t.Fatalf("under %s's token, the remark has lost its signature", subject)
+		}
 	}
 }

@@ -278,7 +278,7 @@ func (a *API) retireEverywhere(r *request) error {
 	for batch := range slices.Chunk(names, maxPage) {
 		retired := make([]string, len(batch))
 		err := parallel(r.Context(), len(batch), func(ctx context.Context, i int) error {
-			found, err := a.retireMatching(ctx, catalog, batch[i], filter)
+			found, err := a.retireMatching(ctx, catalog, batch[i], r.key, filter)
 			if found {
 				retired[i] = batch[i]
 			}
@@ -311,7 +311,7 @@ func (a *API) releaseMarks(r *request, laptop string) error {
 }
 
 // retireMatching retires laptops in one manuscript, and reports whether there were any.
-func (a *API) retireMatching(ctx context.Context, catalog *catalog.Catalog, name string, filter pinFilter) (found bool, err error) {
+func (a *API) retireMatching(ctx context.Context, catalog *catalog.Catalog, name string, key uint64, filter pinFilter) (found bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	ledger, err := catalog.Ledger(ctx, name)
@@ -333,8 +333,13 @@ func (a *API) retireMatching(ctx context.Context, catalog *catalog.Catalog, name
 		return false, err
 	}
 	ids = slices.DeleteFunc(ids, func(id uint64) bool { return !filter.matches(report.Ledger, report.Ledger.Member(id)) })
-	return len(ids) > 0, parallel(ctx, len(ids), func(ctx context.Context, i int) error {
-		_, err := a.server.Call(ctx, name, link.Retire, ids[i])
-		return err
+	if len(ids) == 0 {
+		return false, nil
+	}
+	return true, a.unlessNoted(&request{ctx: ctx, name: name, key: key}, func() error {
+		return parallel(ctx, len(ids), func(ctx context.Context, i int) error {
+			_, err := a.server.Call(ctx, name, link.Retire, ids[i])
+			return err
+		})
 	})
 }

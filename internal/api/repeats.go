@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -8,12 +9,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/threads"
 )
 
 // A call with a key is made once. Its receipt is in the same commit as its change: in a manuscript's log, or among its versions.
-// One that erases a text first notes which text it means.
+// One that erases a text, or ends a recovery, first notes which it means.
 
 // KeyHeader has the sender's own name for a call, by which its repeat is known.
 const KeyHeader = "Idempotency-Key"
@@ -63,6 +66,28 @@ func (a *API) noteCall(ctx context.Context, r *request, number uint64) (first ui
 	return first, err
 }
 
+// noteEnding is noteCall for a request that ends the cluster's recovery. Those are too rare to be forgotten.
+func (a *API) noteEnding(r *request, loss uint32) (first uint32, _ error) {
+	key := binary.BigEndian.AppendUint64(nil, r.key)
+	for r.key != 0 {
+		notes, err := a.store.Read(r.ctx, catalog.EndedRecoveriesLog, 0)
+		if err != nil {
+			return 0, err
+		}
+		var end store.Pos
+		for _, note := range notes {
+			if meant, ok := bytes.CutPrefix(note.Data, key); ok && len(meant) == 4 {
+				return binary.BigEndian.Uint32(meant), nil
+			}
+			end = note.Pos
+		}
+		if _, err = a.store.Append(r.ctx, catalog.EndedRecoveriesLog, end, binary.BigEndian.AppendUint32(key, loss)); !errors.Is(err, store.ErrConflict) {
+			return loss, err
+		}
+	}
+	return loss, nil
+}
+
 // isNoted reports whether noteCall has noted the request.
 func (a *API) isNoted(r *request) (bool, error) {
 	if r.key == 0 {
@@ -76,4 +101,15 @@ func (a *API) isNoted(r *request) (bool, error) {
 	}
 	_, noted := set.Call(r.key)
 	return noted, nil
+}
+
+// unlessNoted makes a change that has no room for a receipt, and notes the request afterwards.
+func (a *API) unlessNoted(r *request, change func() error) error {
+	if made, err := a.isNoted(r); err != nil || made {
+		return err
+	} else if err := change(); err != nil {
+		return err
+	}
+	_, err := a.noteCall(r.ctx, r, 0)
+	return err
 }

@@ -1,18 +1,27 @@
 package api_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -40,10 +49,11 @@ func (s *mortalStore) Append(ctx context.Context, log store.Log, after store.Pos
 type mortalSite struct {
 	*apitest.Site
 	store *mortalStore
+	ids   map[string]string // see fill
 }
 
 func startMortal(t *testing.T, servers int) *mortalSite {
-	s := &mortalSite{Site: apitest.New(t, servers)}
+	s := &mortalSite{Site: apitest.New(t, servers), ids: map[string]string{}}
 	s.start(new(store.Memory))
 	for _, call := range []string{
 		`PUT /content It rained all <span data-comment="bare">day</span>.`, `POST /threads {"id":"t","at":4,"quote":"rained","text":"Why?"}`,
@@ -63,18 +73,65 @@ func (s *mortalSite) start(disk store.Store) {
 	s.Start(server.Config{Store: s.store, Partitions: 1})
 }
 
-// send takes a method, a path from the book's and a body. It returns the status and the answer.
+// send takes a method, a path from the book's unless it starts with /v1, and a body. It returns the status and the answer.
 func (s *mortalSite) send(server int, key, call string) string {
-	part := append(strings.SplitN(call, " ", 3), "", "")
-	req, w := httptest.NewRequest(part[0], "/v1/manuscripts/book"+part[1], strings.NewReader(part[2])), httptest.NewRecorder()
+	req, w := requestOf(s.fill(call)), httptest.NewRecorder()
 	req.Header = http.Header{"Authorization": {"Bearer " + s.Admin}, api.KeyHeader: {key}, "If-Match": {"*"}}
 	s.Handler(server).ServeHTTP(w, req)
 	return fmt.Sprint(w.Code, " ", strings.Replace(w.Body.String(), `,"repeated":true`, "", 1))
 }
 
+func requestOf(call string) *http.Request {
+	part := append(strings.SplitN(call, " ", 3), "", "")
+	if !strings.HasPrefix(part[1], "/v1/") {
+		part[1] = "/v1/manuscripts/book" + part[1]
+	}
+	return httptest.NewRequest(part[0], part[1], strings.NewReader(part[2]))
+}
+
+const smallestImage = "GIF89a\x01\x00\x01\x00\x00\x00\x00;"
+
+var smallestImagePath = strings.TrimPrefix(imagePath("book", smallestImage), "manuscripts/book")
+
+// fill makes what each $name in a call stands for, once, and puts that in its place.
+func (s *mortalSite) fill(call string) string {
+	for name, create := range map[string]func() string{
+		"$anchors": func() string { return s.send(0, "", `POST /anchors {"ranges":[{"at":11,"quote":"all"}]}`)[4:] },
+		"$link":    func() string { return shareLink(s.Site, s.Admin, "book", "read").Token },
+		"$image": func() string {
+			s.Do(204, s.Admin, "PUT", imagePath("book", smallestImage), smallestImage)
+			return smallestImagePath
+		},
+		"$laptop": func() string {
+			away := s.Laptop(client.Options{Token: s.Token("ann", grants{"book": auth.Write})})
+			s.Synced(away, "book")
+			away.SetOffline(true)
+			members := ledgerOf(s.Site, "book").Members
+			return fmt.Sprintf("%x", members[slices.IndexFunc(members, func(m manuscriptlog.Member) bool { return m.Subject() == "ann" })].ID)
+		},
+		"$backup": func() string {
+			summary, _, err := backup.Check(s.Ctx, strings.NewReader(s.Do(200, s.Admin, "POST", "backups", "")), true, func(int, int) {})
+			return apitest.Must(summary, err).ID
+		},
+		"$retraction": func() string {
+			r := api.Retraction{Thread: "t", Note: "r"}
+			r.Signature = s.Secret.KeyFor(s.Admin, apitest.Must(s.Secret.Verify(s.Admin, time.Now()))).Sign(r.Message("book/comments"))
+			return marshal(r)
+		},
+	} {
+		if !strings.Contains(call, name) {
+			continue
+		} else if s.ids[name] == "" {
+			s.ids[name] = create()
+		}
+		call = strings.ReplaceAll(call, name, s.ids[name])
+	}
+	return call
+}
+
 // cutOff sends a call with a key, and restarts the servers after so many writes. It returns the answer, if that came first.
 func (s *mortalSite) cutOff(writes int64, call string) (first string) {
-	answered := make(chan string, 1)
+	answered, call := make(chan string, 1), s.fill(call)
 	s.store.left.Store(writes)
 	go func() { answered <- s.send(0, "key", call) }()
 	select {
@@ -99,10 +156,10 @@ func (s *mortalSite) edit(calls []string) {
 	}
 }
 
-var shownOfBook = regexp.MustCompile(`^\d+|"(title|named","name|text)":"[^"]*"|"resolved":\w+|"insert":"[^"]*"|"comment"`)
+var shownOfBook = regexp.MustCompile(`^\d+|"(title|named","name|text)":"[^"]*"|"resolved":\w+|"insert":"[^"]*"|"comment"|"ann\b`)
 
 func (s *mortalSite) state() (all string) {
-	for _, path := range []string{"", "/content?format=delta", "/threads", "/versions", "2/content?format=delta", "2/threads"} {
+	for _, path := range []string{"", "/content?format=delta", "/threads", "/versions", "2/content?format=delta", "2/threads", "/v1/revocations", smallestImagePath} {
 		all += fmt.Sprintln(shownOfBook.FindAllString(s.send(0, "", "GET "+path), -1))
 	}
 	return all + s.send(0, "", "DELETE /anchors")
@@ -130,11 +187,52 @@ var writingCalls = [][]string{
 	{`DELETE /threads/t`, `POST /threads {"id":"t","at":4,"quote":"rained","text":"Again."}`},
 	{`POST /anchors {"ranges":[{"at":4,"quote":"rained"}]}`},
 	{`DELETE /anchors`, `POST /anchors {"ranges":[{"at":4,"quote":"rained"}]}`},
+	{`POST /anchors/drop $anchors`},
+	{`POST /versions/1/restore {"discard":true}`},
+	{`PUT 2`},
+	{`POST /retract $retraction`},
+	{`POST /images {"images":[]}`},
+	{"PUT " + smallestImagePath + " " + smallestImage, "DELETE " + smallestImagePath},
+	{`DELETE $image`, "PUT $image " + smallestImage},
+	{`POST /cut`},
+	{`POST /share {"level":"read"}`},
+	{`POST /v1/unshare {"token":"$link"}`},
+	{`POST /v1/revocations {"subject":"ann"}`},
+	{`DELETE /laptops/$laptop`},
+	{`DELETE /v1/pins?subject=ann $laptop`},
+	{`DELETE /v1/laptops/ann $laptop`},
+	{`POST /v1/backups`},
+	{`POST /v1/backups/$backup/confirm`},
+	{`DELETE /recovery`},
+	{`DELETE /v1/recovery`},
 }
+
+func TestEveryWritingCallIsAmongThoseThatAreCutOff(t *testing.T) {
+	spec, mux, left := apitest.Must(os.ReadFile("../../docs/openapi.yaml")), http.NewServeMux(), map[string]bool{}
+	path := ""
+	for _, line := range regexp.MustCompile(`(?m)^  (/v1/.*):$|^    (put|post|patch|delete):$`).FindAllStringSubmatch(string(spec), -1) {
+		if path = cmp.Or(line[1], path); line[2] != "" {
+			pattern := strings.ToUpper(line[2]) + " " + path
+			mux.Handle(pattern, http.NotFoundHandler())
+			left[pattern] = true
+		}
+	}
+	for _, calls := range writingCalls {
+		_, pattern := mux.Handler(requestOf(strings.Replace(calls[0], "$image", smallestImagePath, 1)))
+		delete(left, pattern)
+	}
+	storeNothing := []string{"POST /v1/certificates", "POST /v1/guest", "POST /v1/manuscripts/{name}/anchors/find", "POST /v1/proofs"}
+	if got := slices.Sorted(maps.Keys(left)); !slices.Equal(got, storeNothing) {
+		t.Errorf("writingCalls lacks some of %q", got)
+	}
+}
+
+// These answer with the manuscript as it is now, or with a new link or backup.
+var answersAfresh = regexp.MustCompile(`^PUT 2|/cut|/share|/laptops|/pins|/backups$`)
 
 func TestACallThatIsCutOffAtAnyWriteAndRepeatedIsMadeOnce(t *testing.T) {
 	for _, calls := range writingCalls {
-		t.Run(calls[0], func(t *testing.T) {
+		t.Run(strings.TrimSuffix(calls[0], smallestImage), func(t *testing.T) {
 			t.Parallel()
 			early, late := startMortal(t, 1), startMortal(t, 1)
 			early.send(0, "", calls[0])
@@ -149,7 +247,7 @@ func TestACallThatIsCutOffAtAnyWriteAndRepeatedIsMadeOnce(t *testing.T) {
 				again := s.send(0, "key", calls[0])
 				if got := s.state(); again[0] != '2' || first != "" && got != ifEarly || got != ifEarly && got != ifLate {
 					t.Fatalf("after %d writes and %q, the repeat gets %s and leaves\n%s\nnot\n%s\nor\n%s", writes, first, again, got, ifEarly, ifLate)
-				} else if counts, _, _ := strings.Cut(first, `"formatted"`); !strings.HasPrefix(again, counts) {
+				} else if counts, _, _ := strings.Cut(first, `"formatted"`); !strings.HasPrefix(again, counts) && !answersAfresh.MatchString(calls[0]) {
 					t.Errorf("it is answered %s, and then %s", first, again)
 				}
 				s.Stop()

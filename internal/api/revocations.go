@@ -263,7 +263,7 @@ func (a *Access) record(ctx context.Context, r auth.Revocation, by *auth.Claims)
 		end, err := a.refresh(ctx)
 		if err == nil && by != nil && a.isRevoked(*by) {
 			return unauthorized(auth.ErrRevoked)
-		} else if err == nil {
+		} else if _, made := a.firstOf(r); err == nil && !made {
 			_, err = a.store.Append(ctx, backup.Revocations, end, data)
 		}
 		if err == nil {
@@ -285,7 +285,7 @@ func (a *API) revoke(r *request) error {
 		return fail(http.StatusBadRequest, "that is a token or a link, or a part of one, so nothing was revoked; give the token's id (jti), which `stet revoke --id LINK` finds")
 	}
 	thisSecond := time.Now().UTC().Truncate(time.Second)
-	body.Time, body.Amends, body.Sharer, body.Via = thisSecond, false, "", ""
+	body.Time, body.Amends, body.Sharer, body.Via, body.Call = thisSecond, false, "", "", r.key
 	// "ahead" also catches an unused token from a clock that is up to a minute fast. It is off because it refuses the
 	// subject's tokens of the next minute, and backends written for 1.0 renew at once: as the default it failed four
 	// tests. Turn it on if the subject can wait a minute. The gain was not measured. See
@@ -306,7 +306,18 @@ func (a *API) revoke(r *request) error {
 		// Tokens are dated in whole seconds, so only one from the next second can be told from those that are revoked.
 		time.Sleep(time.Until(thisSecond.Add(time.Second)))
 	}
+	body, _ = a.access.firstOf(body)
 	return r.reply(http.StatusCreated, body)
+}
+
+// firstOf returns the revocation that another repeats, or else that one.
+func (a *Access) firstOf(r auth.Revocation) (_ auth.Revocation, isRepeat bool) {
+	for _, first := range a.all() {
+		if r.Call != 0 && first.Call == r.Call {
+			return first, true
+		}
+	}
+	return r, false
 }
 
 // Revocations lists what has been revoked.

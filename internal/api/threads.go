@@ -137,8 +137,15 @@ func (a *API) start(r *request, action threads.Action, words text.Quote, isChose
 			notes, err := a.importer.ReadNotes(ctx, r.job)
 			if err != nil {
 				return err
-			} else if l, err := a.ledger(ctx, r.name+comments); err != nil || l.ReceiptOf(r.key) != nil {
+			} else if l, err := a.ledger(ctx, r.name+comments); err != nil {
 				return err
+			} else if l.ReceiptOf(r.key) != nil {
+				// An archive can have the remark without the mark, since partitions reach it at different moments.
+				patch, misquoted := threads.Highlight(v.Doc(), action.Thread, words)
+				if misquoted != nil || !notes.Has(action.Thread) || len(threads.Unhighlight(v.Doc(), action.Thread)) > 0 || v.Once("") != nil {
+					return nil
+				}
+				return v.Apply(ctx, patch)
 			} else if plan, err := notes.Plan(action, a.personOf(r)); len(plan.Patch) == 0 {
 				return err
 			}
@@ -155,6 +162,7 @@ func (a *API) start(r *request, action threads.Action, words text.Quote, isChose
 			return err
 		}
 		marked, imports = true, v.Ledger().Imports
+		v.Once("") // marking twice does no harm
 		return v.Apply(ctx, patch)
 	})
 	if err != nil {

@@ -57,7 +57,7 @@ func (s *typicalShelf) save(l *client.Laptop) error {
 func TestTwoAbsentLaptopsDoNotFillATypicalManuscript(t *testing.T) {
 	slow.Test(t)
 	if testing.Short() {
-		t.Skip("under the race detector it outlasts the site's five minutes")
+		t.Skip("under the race detector it takes over five minutes")
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	s := newTypicalShelf(t, random)

@@ -23,6 +23,7 @@ import (
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/versions"
 )
 
 // pageOfText is a page of text, which is enough for its deletion to be a large one.
@@ -421,8 +422,10 @@ func TestACutSpendsNoMoreOnVersionsThanErasingInTimeAllows(t *testing.T) {
 	}
 	n.saved(nil)
 	n.cut()
-	if kept := apitest.Must(s.Servers[0].Versions("book").Summary(s.Ctx)).Count; kept < fewest || kept > most {
-		t.Errorf("one cut has made %d versions", kept)
+	isStep := func(v versions.Version) bool { return strings.HasPrefix(v.Digest, ".") }
+	all := apitest.Must(s.Servers[0].Versions("book").Load(s.Ctx)).List()
+	if read := len(slices.DeleteFunc(all, isStep)); read < fewest || read > most || len(all) != drafts {
+		t.Errorf("one cut has made %d versions, and read the whole text for %d", len(all), read)
 	}
 }
 

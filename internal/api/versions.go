@@ -33,11 +33,13 @@ type Version struct {
 	Length  int             `json:"length"`
 	Stored  int             `json:"stored_bytes"`
 
+	OtherBook bool `json:"other_book,omitempty"` // it is of another book of this name, so only admins see it
+
 	manuscriptlog.Editors // since the version before
 }
 
-func describeVersion(v versions.Version, editors manuscriptlog.Editors) Version {
-	return Version{v.ID, v.Reason, v.Name, v.Author, v.Time, v.Expires, v.Length, v.Bytes(), editors}
+func (h history) describe(v versions.Version, editors manuscriptlog.Editors) Version {
+	return Version{v.ID, v.Reason, v.Name, v.Author, v.Time, v.Expires, v.Length, v.Bytes(), v.IsOfAnotherBook(h.stored.Ledger), editors}
 }
 
 // Versions lists a manuscript's versions, newest first.
@@ -70,12 +72,19 @@ type history struct {
 	stored   catalog.Copy
 	set      *versions.Set
 	tooHeavy error // see request
+	isAdmin  bool  // the caller is
+}
+
+// shows reports whether the caller may know of a version.
+func (h history) shows(v versions.Version) bool {
+	return !v.Expired(time.Now()) && (h.isAdmin || !v.IsOfAnotherBook(h.stored.Ledger))
 }
 
 func (a *API) history(r *request) (h history, err error) {
 	if r.job.Slot.TooHeavy != nil {
 		return a.storedHistory(r.ctx, r)
 	}
+	h.isAdmin = r.claims.Level(r.name) == auth.Admin
 	if h.stored, err = a.importer.CatchUp(r.ctx, r.name); err != nil {
 		return h, err
 	}
@@ -102,7 +111,7 @@ func (a *API) loadVersions(ctx context.Context, c catalog.Copy) (*versions.Set, 
 func (h history) version(id string) (versions.Version, error) {
 	number, _ := strconv.Atoi(id)
 	v, ok := h.set.Get(number)
-	if !ok || v.Expired(time.Now()) {
+	if !ok || !h.shows(v) {
 		return v, noVersion(id)
 	}
 	return v, nil
@@ -152,7 +161,7 @@ func (h history) reading(c conversion.Converter, id string, p conversion.Purpose
 
 // storedHistory is history without the versions that the next cut would keep. It never loads the text.
 func (a *API) storedHistory(ctx context.Context, r *request) (h history, err error) {
-	h.tooHeavy = r.job.Slot.TooHeavy
+	h.tooHeavy, h.isAdmin = r.job.Slot.TooHeavy, r.claims.Level(r.name) == auth.Admin
 	if h.stored, err = a.server.Read(ctx, r.name); err != nil {
 		return h, err
 	}
@@ -183,8 +192,8 @@ func (a *API) listVersions(r *request) (err error) {
 	list := Versions{Versions: []Version{}, Stored: summary.Bytes}
 	editors := h.set.Editors(time.Now())
 	for _, v := range slices.Backward(h.set.List()) {
-		if !v.Expired(time.Now()) {
-			list.Versions = append(list.Versions, describeVersion(v, editors[v.ID]))
+		if h.shows(v) {
+			list.Versions = append(list.Versions, h.describe(v, editors[v.ID]))
 		}
 	}
 	return r.reply(http.StatusOK, list)
@@ -231,7 +240,7 @@ func (a *API) changeVersions(r *request, h history, name string, status int, cha
 	}
 	account.Store(v.Bytes())
 	v.Name = name // as a repeat was first told
-	return r.reply(status, describeVersion(v, set.Editors(time.Now())[v.ID]))
+	return r.reply(status, h.describe(v, set.Editors(time.Now())[v.ID]))
 }
 
 func (a *API) saveVersion(r *request) error {
@@ -252,13 +261,8 @@ func (a *API) saveVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		threads, err := a.threadsOf(r.ctx, r, reading.Reading)
-		if err != nil {
-			return err
-		}
 		v := versions.Version{Reason: versions.Named, Name: name, Author: r.claims.Subject, Time: a.importer.Now()}
 		return a.changeVersions(r, h, name, http.StatusCreated, func(s *versions.Set) (versions.Version, error) {
-			noteThreads(s, threads)
 			return s.AddFrom(source, v, reading.Pack())
 		})
 	}
@@ -392,8 +396,7 @@ func (a *API) restoreAs(r *request, body Restoring) error {
 	return r.reply(http.StatusOK, result)
 }
 
-// restoreByDiscarding never loads the present text. It deletes the manuscript, makes it again, and inserts the version.
-// Its versions, images, comment threads, title and metadata stay. If it fails part of the way, doing it again finishes the job.
+// restoreByDiscarding never loads the present text. The manuscript's versions, images, comment threads, title and metadata stay.
 func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restoring) (Restored, error) {
 	if r.claims.Level(r.name) < auth.Admin {
 		return Restored{}, fail(http.StatusForbidden, "discarding the present text needs admin access to %q", r.name)
@@ -408,37 +411,14 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if _, err := h.version(r.PathValue("id")); err != nil {
 		return Restored{}, err
 	}
-	version, err := h.reading(r.job.Slot.Converter(ctx, nil), r.PathValue("id"), conversion.ToCompare)
+	version, err := a.toRestore(ctx, r, h)
 	if err != nil {
 		return Restored{}, err
 	}
-	if err := limits.AccountOf(ctx).MayStore(); err != nil { // or the version would be refused once the text has gone
+	if err := limits.AccountOf(ctx).MayStore(); err != nil {
 		return Restored{}, err
 	}
-	incarnation, err := a.noteCall(ctx, r, h.stored.Ledger.Incarnation())
-	if err == nil && incarnation == h.stored.Ledger.Incarnation() {
-		err = a.discard(ctx, r, incarnation)
-	} else if err == nil && manuscriptlog.NextIncarnation(incarnation) != h.stored.Ledger.Incarnation() {
-		err = fail(http.StatusConflict, "this repeats a call that was broken off, and %q has been emptied again since; make a new call", r.name)
-	}
-	if err != nil {
-		return Restored{}, err
-	}
-	return a.importer.Restore(ctx, r.job, manuscriptlog.NextIncarnation(incarnation), version, body)
-}
-
-func (a *API) discard(ctx context.Context, r *request, incarnation uint64) error {
-	report, err := a.server.Call(ctx, r.name, link.Discard, incarnation)
-	switch {
-	case err != nil:
-		return err
-	case !exists(report.Ledger):
-		return r.missing()
-	case !report.Done:
-		return catalog.ErrErased
-	}
-	r.job.Slot.TooHeavy = nil // that text is gone
-	return nil
+	return a.importer.Discard(ctx, r.job, h.stored.Ledger, version.Reading)
 }
 
 func (a *API) eraseVersion(r *request) error {
@@ -466,9 +446,6 @@ func (a *API) eraseVersion(r *request) error {
 
 // eraseVersions erases those of the manuscript's comments too.
 func (a *API) eraseVersions(r *request) error {
-	if made, err := a.isNoted(r); err != nil || made {
-		return r.done(err)
-	}
 	for _, name := range []string{r.name, r.name + comments} {
 		if protocol.CheckName(name) != nil {
 			continue
@@ -482,18 +459,15 @@ func (a *API) eraseVersions(r *request) error {
 		case err != nil:
 			return err
 		case exists(c.Ledger):
-			// The first step works even if the manuscript's log cannot be searched.
-			log := a.server.VersionsOf(name, c.Ledger)
-			if err = log.Clear(r.ctx); err == nil {
-				err = log.EraseAll(r.ctx, c.Archive, c.Ledger.Place())
-			}
+			err = a.server.VersionsOf(name, c.Ledger).EraseAll(r.ctx, c.Archive, c.Ledger.Place(), r.key)
 		case name == r.name:
-			err = r.missing()
+			if made, err := a.isNoted(r); err != nil || !made {
+				return cmp.Or(err, r.missing())
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
-	_, err := a.noteCall(r.ctx, r, 0) // only now, so that a repeat finishes an erasure that was broken off
-	return r.done(err)
+	return r.done(nil)
 }

@@ -147,20 +147,41 @@ func TestAnyDamageIsNamed(t *testing.T) {
 			if r.ok(r.objects.Put(t.Context(), name, data)); data == nil {
 				r.ok(r.objects.Delete(t.Context(), name))
 			}
-			named := name
-			if data == nil && strings.Contains(name, "manifests/") { // nothing else has its number
-				named = strings.TrimRight(name, "0123456789")
-			}
 			got, err := r.archived()
-			if strings.HasPrefix(name, generationsDir) { // only their names count, and either is enough
+			if !strings.Contains(name, "/packs/") { // a generation has two names, and a manifest a copy
 				if err != nil || !reflect.DeepEqual(got, want) {
 					t.Errorf("with %s %s, the archive is not whole: %v", name, how, err)
 				}
-			} else if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), named) {
+			} else if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), name) {
 				t.Errorf("with %s %s: %v", name, how, err)
 			}
 		}
 		r.ok(r.objects.Put(t.Context(), name, sound))
+	}
+}
+
+func TestDamageToAManifestAndItsCopyIsNamed(t *testing.T) {
+	for _, how := range []string{"changed", "empty", "missing"} {
+		t.Run(how, func(t *testing.T) {
+			r := newRig(t)
+			for range 2 {
+				r.fill(20)
+				r.ok(r.pass())
+			}
+			m := r.shippers[0].mirror
+			flipped := bytes.Clone(m.published)
+			flipped[len(flipped)/2] ^= 1
+			named := m.manifestName(m.pass - 1)
+			for _, name := range m.twins(m.pass - 1) {
+				if r.ok(r.objects.Put(t.Context(), name, map[string][]byte{"changed": flipped}[how])); how == "missing" {
+					r.ok(r.objects.Delete(t.Context(), name))
+					named = m.manifests() // nothing else has its number
+				}
+			}
+			if _, err := r.archived(); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), named) {
+				t.Errorf("with both %s: %v", how, err)
+			}
+		})
 	}
 }
 
@@ -183,13 +204,19 @@ func TestTheRestCanBeReadWithoutADamagedPack(t *testing.T) {
 	}
 }
 
+// loseCopy deletes the copy of the last manifest, and returns the name of the manifest itself.
+func (r *rig) loseCopy(m *mirror) string {
+	r.ok(r.objects.Delete(r.Context(), m.twins(m.pass - 1)[1]))
+	return m.manifestName(m.pass - 1)
+}
+
 func TestWhatVanishesIsUploadedAgain(t *testing.T) {
 	r := newRig(t)
 	r.fill(1200)
 	r.ok(r.tidy())
 	m := r.shippers[0].mirror
 	for what, name := range map[string]func() string{
-		"manifest": func() string { return m.manifestName(m.pass - 1) },
+		"manifest": func() string { return r.loseCopy(m) },
 		"chapter":  func() string { return m.packs() + m.chapters[0].String() },
 		"pack": func() string {
 			packs, _ := m.readChapter(t.Context(), r.objects, m.chapters[0], nil, m.contents)
@@ -319,7 +346,9 @@ func TestAGenerationStaysUntilTheNextIsWhole(t *testing.T) {
 	r.ok(snapshot.AllowNext(t.Context(), r.store))
 	r.takeOver()
 	r.shippers[0].eraseWithin = 0
-	r.objects.fails = func(name string) bool { return strings.Contains(name, "/1/manifests/") }
+	r.objects.fails = func(name string) bool {
+		return strings.Contains(name, "/1/manifests/") || strings.Contains(name, "/1/copies/")
+	}
 	if r.tidy() == nil {
 		t.Fatal("the second partition was to fail")
 	}

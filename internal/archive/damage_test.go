@@ -9,7 +9,6 @@ import (
 
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/catalog"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -30,7 +29,9 @@ func TestADamagedManifestCostsOnlyItsPartition(t *testing.T) {
 	r := newRig(t)
 	r.fill(20)
 	r.ok(r.pass())
-	r.ok(r.objects.Put(t.Context(), r.shippers[0].mirror.manifestName(1), []byte("rot")))
+	for _, name := range r.shippers[0].mirror.twins(1) {
+		r.ok(r.objects.Put(t.Context(), name, []byte("rot")))
+	}
 	var told []Damage
 	r.leaveOut = func(d Damage) { told = append(told, d) }
 	if r.wantArchived(r.stored().of(1)); len(told) == 0 || told[0].Partition != 0 {
@@ -98,55 +99,30 @@ func TestARestoreThatHasFinishedWritesNothingMore(t *testing.T) {
 	}
 }
 
-func TestTheCopyOfALostManifestRestoresAndNamesItsManuscripts(t *testing.T) {
-	r := newRig(t)
-	r.fill(20)
-	s := r.shippers[store.PartitionOf("novel", rigPartitions)]
-	loseManifest := func() {
-		r.ok(r.pass())
-		s.manifest = s.mirror.published
-		r.ok(errors.Join(s.copyManifest(), r.objects.Delete(t.Context(), s.mirror.manifestName(s.mirror.pass-1))))
-	}
-	var named []string
-	loseManifest()
-	if _, err := r.archived(); !errors.Is(err, ErrDamaged) {
-		t.Errorf("unless it may skip damage, it says %v", err)
-	}
-	r.leaveOut = func(d Damage) { named = d.Affected }
-	r.wantArchived(r.stored())
-
-	r.append(store.Log{Kind: store.Manuscript, Name: "novel"}, []byte("a file"))
-	loseManifest()
-	snapshot, err := OpenDamaged(t.Context(), r.objects, nil, r.leaveOut)
-	r.ok(err)
-	if r.ok(snapshot.eachPart(t.Context(), func(*part) error { return nil })); !slices.Equal(named, []string{"novel"}) {
-		t.Errorf("it names %q", named)
-	}
-}
-
-func TestABookThatOnlyALostManifestHadIsNamed(t *testing.T) {
-	knownbug.Open(t, "OT14", "the novel is not among")
-	r := newRig(t)
-	r.fill(20)
-	r.ok(r.pass())
-	s := r.shippers[store.PartitionOf("novel", rigPartitions)]
-	s.manifest = s.mirror.published
-	r.ok(s.copyManifest())
-	r.append(store.Log{Kind: store.Manuscript, Name: "novel"}, []byte("a file"))
-	r.ok(r.tidy())
-	r.ok(r.objects.Delete(t.Context(), s.mirror.manifestName(s.mirror.pass-1)))
-	if _, err := r.archived(); !errors.Is(err, ErrDamaged) {
-		t.Fatalf("without its manifest, the archive says %v", err)
-	}
-
-	var named []string
-	snapshot, err := OpenDamaged(t.Context(), r.objects, nil, func(d Damage) {
-		if named = append(named, d.Affected...); d.AsOf.IsZero() {
-			t.Fatalf("the copy is not used: %+v", d)
-		}
-	})
-	r.ok(err)
-	if r.ok(snapshot.eachPart(t.Context(), func(*part) error { return nil })); !slices.Contains(named, "novel") {
-		t.Errorf("the novel is not among %q", named)
+func TestALostOrRottenManifestCostsNothing(t *testing.T) {
+	for i, damage := range []string{"it is lost", "its copy is lost", "it rots", "its copy rots"} {
+		t.Run(damage, func(t *testing.T) {
+			twin, rots := i%2, i >= 2
+			r := newRig(t)
+			r.fill(20)
+			r.ok(r.pass())
+			r.append(store.Log{Kind: store.Image, Name: "novel\x00last"}, noise(10))
+			r.ok(r.tidy())
+			m := r.shippers[store.PartitionOf("novel", rigPartitions)].mirror
+			name := m.twins(m.pass - 1)[twin]
+			if r.ok(r.objects.Delete(t.Context(), name)); rots {
+				r.ok(r.objects.Put(t.Context(), name, noise(50)))
+			}
+			r.wantArchived(r.stored())
+			if head, err := ReadHead(t.Context(), r.objects, m.generation, m.partition); err != nil || head.Pass != m.pass-1 {
+				t.Errorf("a store that starts finds pass %d of %d, and %v", head.Pass, m.pass-1, err)
+			}
+			r.ok(r.tidy())
+			for _, name := range m.twins(m.pass - 1) {
+				if data, _ := r.objects.Get(t.Context(), name); !bytes.Equal(data, m.published) {
+					t.Errorf("%s is not mended", name)
+				}
+			}
+		})
 	}
 }

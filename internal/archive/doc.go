@@ -12,7 +12,7 @@
 //	G/3/manifests/draft            how far a long pass has got
 //	G/0/manifests/knock            a store that starts asks whether G is still being written; see knock.go
 //	G/0/manifests/answer           it is, though no manifest could say so
-//	G/3/copy                       a recent manifest, in case the highest is lost; see copy.go
+//	G/3/copies/…0017               that manifest again, in case it is lost
 //	G/3/packs/…0017-HASH           records, or a chapter of the index
 //
 // The store knows where its archive is (destination.go) and can change that (move.go), and a pass counts only if it has gone there (readback.go).

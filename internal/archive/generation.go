@@ -20,9 +20,14 @@ import (
 // though it is behind, begins the next. The one before stays until that is whole.
 type Generation struct {
 	Number     int    // from 1
-	ID         uint64 // random
+	ID         uint64 // random, but for its lineage
 	Partitions int
 }
+
+// lineageBits are those of an ID that a generation has from the store's last, or from the one that the store was restored from.
+const lineageBits = 1<<64 - 1<<32
+
+func (g Generation) lineage() uint64 { return g.ID & lineageBits }
 
 const (
 	generationsDir   = "generations/"
@@ -243,7 +248,8 @@ func (s *standing) judge(ctx context.Context, objects Objects, location string) 
 	s.all = slices.DeleteFunc(s.all, func(g Generation) bool { return s.find(g) != nil && s.find(g).IsSpare && !s.whole[g] })
 	newest := s.newest()
 	here := s.last(func(b begun) bool { return b.Location == location && !b.IsSpare })
-	isUnlisted := here != nil && here.Number > newest.Number
+	hasLeft := here != s.last(func(b begun) bool { return !b.IsSpare }) // so the place may have been emptied
+	isUnlisted := here != nil && !hasLeft && here.Number > newest.Number
 	switch {
 	case s.Supersedes:
 		return nil
@@ -268,7 +274,9 @@ func (s *standing) judge(ctx context.Context, objects Objects, location string) 
 func (s *standing) checkRestored(ctx context.Context, objects Objects) error {
 	from := s.Restored
 	at := slices.Index(s.all, from.Generation)
-	if at < 0 || s.newest() != from.Newest || slices.ContainsFunc(s.all[at+1:], func(g Generation) bool { return s.whole[g] }) {
+	if at < 0 {
+		return s.checkOnlyDrafts(ctx, objects, from.Generation)
+	} else if s.newest() != from.Newest || slices.ContainsFunc(s.all[at+1:], func(g Generation) bool { return s.whole[g] }) {
 		return ErrForeign
 	}
 	for partition, pass := range from.Passes {
@@ -278,6 +286,21 @@ func (s *standing) checkRestored(ctx context.Context, objects Objects) error {
 		}
 		if highest > pass {
 			return fmt.Errorf("%w as it is now: another cluster has written to it since", ErrForeign)
+		}
+	}
+	return nil
+}
+
+// checkOnlyDrafts lets a restored store into the place to which the lost one was moving its archive.
+func (l listing) checkOnlyDrafts(ctx context.Context, objects Objects, from Generation) error {
+	for _, g := range l.all {
+		if g.lineage() != from.lineage() {
+			return ErrForeign
+		}
+		for partition := range g.Partitions {
+			if pass, err := (place{g, partition}).highestPass(ctx, objects); err != nil || pass > 0 || l.whole[g] {
+				return cmp.Or(err, ErrForeign)
+			}
 		}
 	}
 	return nil
@@ -335,6 +358,11 @@ func (s *shipper) addGeneration(ctx context.Context, now *standing) (*begun, err
 		key.Fixed(s.env.Random())
 	}
 	g := Generation{now.newest().Number + 1, s.env.Random(), s.host.Partitions}
+	if now.Restored != nil {
+		g.ID = g.ID&^lineageBits | now.Restored.lineage()
+	} else if n := len(now.Begun); n > 0 {
+		g.ID = g.ID&^lineageBits | now.Begun[n-1].lineage()
+	}
 	if gone := now.last(func(b begun) bool { return b.Location == s.cfg.Location }); gone != nil && gone.Number >= g.Number {
 		g.Number = gone.Number + 1 // and that one is listed again, so that whatever is left of it will be deleted
 		if err := s.objects.Put(ctx, generationsDir+gone.String(), magic); err != nil {

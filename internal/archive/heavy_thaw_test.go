@@ -13,7 +13,7 @@ import (
 
 // returnToAHeavyBook brings Ben back, whose pin is cold, once the book has outgrown the memory for cuts.
 func returnToAHeavyBook(t *testing.T) (p *press, ann, ben *client.Manuscript) {
-	p = startPress(t, server.Config{Partitions: 1, ShelveFrom: 1, CutMemory: 4 << 20})
+	p = startPress(t, server.Config{Partitions: 1, ShelveFrom: 1, CutMemory: 64 << 20})
 	ann, bens := p.Synced(p.Laptop(client.Options{}), "book"), p.Laptop(client.Options{})
 	ben = p.Synced(bens, "book")
 	bens.SetOffline(true)
@@ -25,7 +25,9 @@ func returnToAHeavyBook(t *testing.T) (p *press, ann, ben *client.Manuscript) {
 		return apitest.Must(p.Servers[0].Call(p.Ctx, "book", link.Stat, 0)).Ledger.Shelving.HotFrom > 0
 	})
 	p.ok(ann.Insert(0, strings.Repeat("x", 1<<20)), ann.WaitSaved(p.Ctx))
-	p.Stop() // or the owner may serve Ben from what it has kept in memory
+	p.cut("book") // a thaw is weighed by the book's file, which need not have the latest edits until a cut
+	p.Stop()      // or the owner may serve Ben from what it has kept in memory
+	p.cfg.CutMemory = 4 << 20
 	p.Start(p.cfg)
 
 	bens.SetOffline(false)

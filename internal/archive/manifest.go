@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,14 +26,24 @@ const (
 )
 
 func (p place) manifests() string { return fmt.Sprintf("%v/%d/manifests/", p.generation, p.partition) }
+func (p place) copies() string    { return fmt.Sprintf("%v/%d/copies/", p.generation, p.partition) }
 func (p place) packs() string     { return fmt.Sprintf("%v/%d/packs/", p.generation, p.partition) }
 
 func (p place) manifestName(pass uint64) string { return p.manifests() + fmt.Sprintf(passFormat, pass) }
 
-// highestPass returns the number of the highest manifest, or 0.
+// twins returns the names of a pass's manifest and of its copy. Without either, a partition's packs do not even say whose they are.
+func (p place) twins(pass uint64) []string {
+	return []string{p.manifestName(pass), p.copies() + fmt.Sprintf(passFormat, pass)}
+}
+
+// highestPass returns the number of the highest manifest or copy, or 0.
 func (p place) highestPass(ctx context.Context, objects Objects) (uint64, error) {
 	names, err := objects.List(ctx, p.manifests())
-	return highestIn(names), err
+	if err != nil {
+		return 0, err
+	}
+	copies, err := objects.List(ctx, p.copies())
+	return max(highestIn(names), highestIn(copies)), err
 }
 
 func highestIn(manifests []string) (highest uint64) {
@@ -151,19 +162,29 @@ func (p place) readManifest(ctx context.Context, objects Objects) (storedManifes
 		} else if pass <= tried {
 			return storedManifest{}, missing(p.manifestName(tried))
 		}
-		data, err := objects.Get(ctx, p.manifestName(pass))
-		if errors.Is(err, fs.ErrNotExist) { // the next may have just replaced it
-			tried = pass
+		m, err := p.readEither(ctx, objects, pass)
+		if tried = pass; err != nil || m.pass > 0 { // or else the next may have just replaced it
+			return m, err
+		}
+	}
+}
+
+// readEither returns a pass's manifest or its copy, whichever is sound. Its pass is 0 if neither is there.
+func (p place) readEither(ctx context.Context, objects Objects, pass uint64) (_ storedManifest, damage error) {
+	for _, name := range p.twins(pass) {
+		data, err := objects.Get(ctx, name)
+		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
 			return storedManifest{}, err
 		}
 		m, err := decodeManifest(data)
-		if err != nil || m.place != p || m.pass != pass {
-			return storedManifest{}, unreadable(p.manifestName(pass), err)
+		if err == nil && m.place == p && m.pass == pass {
+			return m, nil
 		}
-		return m, nil
+		damage = cmp.Or(damage, unreadable(name, err))
 	}
+	return storedManifest{}, damage
 }
 
 // requireManifest is readManifest for a generation that may be known to be whole, and must then have one.

@@ -1,12 +1,14 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/internal/store"
@@ -31,10 +33,10 @@ type mirror struct {
 	published  []byte        // the last manifest, or nil
 	readBackAt time.Duration // when the archive was last asked for that
 
-	sealing      []byte // the manifest, from when it may be in the partition's log until it has been published
-	isUnreleased bool   // what came before the published one is still held
-	drafted      bool   // the archive may have a draft
-	wasKnockedAt bool   // and the knock has yet to be deleted
+	sealing      []byte       // the manifest, from when it may be in the partition's log until it has been published
+	isUnreleased bool         // what came before the published one is still held
+	draft        atomic.Int32 // one of the states below
+	wasKnockedAt bool         // and the knock has yet to be deleted
 
 	// See outage.go.
 	leftOut  bool   // this pass has done without a group
@@ -51,6 +53,12 @@ type mirror struct {
 	isDirty bool                 // it has something that the published manifest lacks
 	copied  map[store.Log]uint64 // the last record, of logs that have been copied further than the cursors say
 }
+
+const (
+	draftGone   = iota
+	draftStored // perhaps
+	draftGoing
+)
 
 func (s *shipper) newMirror(own begun) *mirror {
 	m := &mirror{s: s, own: own, opened: s.env.Now()}
@@ -85,8 +93,8 @@ func (s *shipper) openMirror() (*mirror, error) {
 		last, err = m.doWithoutManifest()
 	} else if sealed.place != m.place {
 		err = s.call(s.marks.Release) // any seal is for a generation that the store has left
-	} else if sealed.pass > last.pass {
-		last, err = sealed, s.put(m.manifestName(sealed.pass), sealed.bytes)
+	} else if sealed.pass >= last.pass {
+		last, err = sealed, m.putManifest(sealed.pass, sealed.bytes)
 	}
 	if err != nil {
 		return nil, err
@@ -113,7 +121,9 @@ func (m *mirror) resume(from storedManifest) (err error) {
 		return err
 	}
 	data, err := m.s.get(m.manifests() + draftName)
-	if m.drafted = err == nil; !m.drafted && !errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		m.draft.Store(draftStored)
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if draft, err := decodeManifest(data); err == nil && draft.place == m.place && draft.pass == m.pass && !m.s.draftIsAhead {
@@ -170,7 +180,7 @@ func (m *mirror) verify(every time.Duration) error {
 		} else if standing.own.Generation != m.generation {
 			return errSuperseded
 		}
-		if m.isWhole && !standing.whole[m.generation] {
+		if m.partition == 0 && m.isWhole && !standing.whole[m.generation] {
 			if err := m.s.objects.Put(ctx, m.generation.wholeName(), magic); err != nil {
 				return err
 			}
@@ -207,19 +217,22 @@ func (m *mirror) saveAge() error {
 	})
 }
 
-// checkWhole finds out whether every partition has a manifest by now, and says so in the archive.
+// checkWhole finds out whether every partition has a manifest by now. The first says so in the archive.
 func (m *mirror) checkWhole() error {
-	for ; m.haveBegun < m.generation.Partitions; m.haveBegun++ {
-		var pass uint64
-		err := m.s.call(func(ctx context.Context) (err error) {
-			pass, err = place{m.generation, m.haveBegun}.highestPass(ctx, m.s.objects)
-			return err
-		})
-		if err != nil || pass == 0 {
-			return err
+	hasOne := make([]bool, m.generation.Partitions-m.haveBegun)
+	errNotYet := errors.New("it has none")
+	err := m.s.each(len(hasOne), askers, func(i int) error {
+		names, err := m.s.list(place{m.generation, m.haveBegun + i}.manifests())
+		if hasOne[i] = highestIn(names) > 0; !hasOne[i] {
+			return cmp.Or(err, errNotYet)
 		}
+		return err
+	})
+	if m.haveBegun += slices.Index(append(hasOne, false), false); err == errNotYet {
+		return nil
+	} else if err == nil && m.partition == 0 {
+		err = m.s.put(m.generation.wholeName(), magic)
 	}
-	err := m.s.put(m.generation.wholeName(), magic)
 	m.isWhole = err == nil
 	return err
 }
@@ -259,7 +272,10 @@ func (m *mirror) saveDraft() error {
 	if err := m.flush(); err != nil {
 		return err
 	}
-	m.drafted = true
+	for pause := m.s.newPause(); m.draft.Load() == draftGoing; {
+		pause()
+	}
+	m.draft.Store(draftStored)
 	return m.s.put(m.manifests()+draftName, m.encode(m.key))
 }
 
@@ -271,7 +287,7 @@ func (m *mirror) publish() error {
 	var isSamePlace bool
 	err := m.s.each(2, 2, func(i int) (err error) {
 		if i == 0 {
-			return m.s.put(m.manifestName(m.pass), m.sealing)
+			return m.putManifest(m.pass, m.sealing)
 		}
 		isSamePlace, err = m.readBack()
 		return err
@@ -281,14 +297,26 @@ func (m *mirror) publish() error {
 	}
 	m.pass++
 	m.packer.pass, m.published, m.sealing = m.pass, m.sealing, nil
-	m.isDirty, m.isRewritten, m.isUnreleased = false, false, true
-	if m.drafted {
-		m.drafted = m.s.delete(m.manifests()+draftName) != nil
-	}
+	m.isDirty, m.isRewritten, m.isUnreleased = m.packer.holdsAny(), false, true // see keepUpWithLog
 	if !isSamePlace {
 		return m.uploadAgain()
 	}
+	if m.draft.CompareAndSwap(draftStored, draftGoing) { // a versioned bucket takes two requests for each time that it was saved
+		m.s.deleteLater(m.manifests()+draftName, func(err error) {
+			if err != nil {
+				m.draft.Store(draftStored)
+			} else {
+				m.draft.Store(draftGone)
+			}
+		})
+	}
 	return nil
+}
+
+// putManifest uploads one, and its copy.
+func (m *mirror) putManifest(pass uint64, manifest []byte) error {
+	names := m.twins(pass)
+	return m.s.each(len(names), len(names), func(i int) error { return m.s.put(names[i], manifest) })
 }
 
 // release gives up what came before the published manifest. It leaves isUnreleased set while the generation is not whole, since
@@ -306,7 +334,9 @@ func (m *mirror) release() error {
 		return err
 	}
 	if m.isUnreleased = false; m.pass > 2 {
-		m.s.deleteLater(m.manifestName(m.pass - 2)) // so that it cannot stand in for a lost one
+		for _, name := range m.twins(m.pass - 2) {
+			m.s.deleteLater(name, func(error) {}) // so that it cannot stand in for a lost one
+		}
 	}
 	return nil
 }

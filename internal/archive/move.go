@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -91,6 +92,9 @@ func (s *shipper) isHopeless() bool {
 // fillSpare brings the partition's draft up to date. The last partition to have one ends the move.
 func (s *shipper) fillSpare(stored setting) (err error) {
 	g := stored.Move.Generation
+	if !stored.find(g).Listed {
+		return s.nameSpare(stored.Move)
+	}
 	if s.spare == nil || s.spare.generation != g {
 		if s.spare, err = s.openSpare(stored); err != nil {
 			return err
@@ -113,6 +117,23 @@ func (s *shipper) fillSpare(stored setting) (err error) {
 	})
 }
 
+// nameSpare is the first partition's job, since some servers take uploads of one name in turn.
+func (s *shipper) nameSpare(m *move) error {
+	if s.partition != 0 {
+		return nil
+	}
+	cfg, err := s.given.open(m.To)
+	if err == nil {
+		err = s.newShipper(s.partition, nil, cfg).put(generationsDir+m.Generation.String(), magic)
+	}
+	if err != nil {
+		return err
+	}
+	return s.call(func(ctx context.Context) error {
+		return changeSetting(ctx, s.host.Store, func(now *setting) { now.find(m.Generation).Listed = true })
+	})
+}
+
 func (s *shipper) openSpare(stored setting) (*mirror, error) {
 	s.given.Peers.Trust(stored.Move.To.Location) // the generation is this store's own
 	cfg, err := s.given.open(stored.Move.To)
@@ -121,10 +142,10 @@ func (s *shipper) openSpare(stored setting) (*mirror, error) {
 	}
 	next := s.newShipper(s.partition, nil, cfg)
 	next.stopped = s.stopped
-	m := next.newMirror(*stored.find(stored.Move.Generation))
-	if err := next.put(generationsDir+m.generation.String(), magic); err != nil {
-		return nil, err
+	if names, err := next.list(generationsDir); err != nil || !slices.Contains(names, stored.Move.Generation.String()) {
+		return nil, cmp.Or(err, errors.New("this node finds nothing of what has been written there (every node must see the same bucket or directory, with no doubled slash)"))
 	}
+	m := next.newMirror(*stored.find(stored.Move.Generation))
 	if err := m.resume(storedManifest{}); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -141,7 +142,10 @@ func TestOneNodeDoesNotChangeThePlaceWhileTheOthersRestart(t *testing.T) {
 	stop()
 	odd := c.start("c", "typo")
 	c.own(odd)
-	r.await("it has decided", func() bool { return odd.Status()[0].Err != nil || isBegun(mistaken) })
+	r.await("it has decided", func() bool {
+		status := odd.Status()[0]
+		return status.Err != nil || status.Location == "old" || isBegun(mistaken) // it may have heard the last word of a
+	})
 	c.start("a", "old")
 	if c.wantKeptUp(odd); isBegun(mistaken) {
 		t.Errorf("the wrong place has %v", mistaken.Names())
@@ -181,5 +185,100 @@ func TestALoneStoreKeepsItsOldPlaceUpDuringAChange(t *testing.T) {
 	a := r.meet("a", Config{Objects: fresh, Location: "new", Every: 20 * time.Millisecond}, 1)
 	pair{rig: r}.own(a)
 	r.await("the upload stalls", func() bool { return a.Status()[1].Err != nil })
+	r.wantArchived(r.stored())
+}
+
+// slowToDelete deletes a draft only once it may.
+type slowToDelete struct {
+	Objects
+	may chan struct{}
+}
+
+func (s slowToDelete) Delete(ctx context.Context, name string) error {
+	if strings.HasSuffix(name, draftName) {
+		<-s.may
+	}
+	return s.Objects.Delete(ctx, name)
+}
+
+func TestPassesDoNotWaitForADraftToBeDeleted(t *testing.T) {
+	r := newRig(t)
+	s, slow := r.shippers[0], slowToDelete{r.objects, make(chan struct{})}
+	r.ok(r.tidy())
+	s.objects = &counted{slow, &s.counts}
+	r.ok(s.mirror.saveDraft())
+	r.fill(20)
+	var hasPassed atomic.Bool
+	go func() { hasPassed.Store(s.pass() == nil) }()
+	r.await("the pass has ended", hasPassed.Load)
+	close(slow.may)
+	r.await("the draft has gone", func() bool { return !hasDraft(r.objects)() })
+}
+
+func TestAMoveUploadsEachOfItsGenerationsNamesOnce(t *testing.T) {
+	r, fresh := newRig(t), new(faulty)
+	c := pair{r, map[string]Config{"old": {Objects: r.objects, Location: "old"}, "new": {Objects: fresh, Location: "new"}}}
+	var uploads atomic.Int32
+	fresh.fails = func(name string) bool {
+		if strings.HasPrefix(name, generationsDir) {
+			uploads.Add(1)
+		}
+		return false
+	}
+	owner, _ := c.restartInTurn("old", "new")
+	r.await("the move is over", func() bool { return owner.Status()[0].Location == "new" && hasSettled(owner)() })
+	if n := uploads.Load(); n != 2 {
+		t.Errorf("its two names have taken %d uploads", n)
+	}
+}
+
+func TestNoDraftIsMadeInAPlaceThatTheNodesDoNotShare(t *testing.T) {
+	r, unshared := newRig(t), new(faulty)
+	r.ok(r.pass())
+	stored, err := readSetting(t.Context(), r.store)
+	r.ok(err)
+	s, g := r.shippers[1], Generation{1, 7, rigPartitions}
+	s.given = Config{Objects: unshared, Location: "new"}
+	stored.Begun = append(stored.Begun, begun{Generation: g, Location: "new", Listed: true, IsSpare: true}) // by the first partition's node
+	stored.Move = &move{To: s.given.destination(), Generation: g}
+	if err := s.fillSpare(stored); err == nil || isBegun(unshared) {
+		t.Errorf("it is told %v, and has written %q", err, unshared.Names())
+	}
+}
+
+func TestTheArchiveMayGoBackToAPlaceThatHasBeenEmptied(t *testing.T) {
+	r, emptied := newRig(t), new(faulty)
+	c := pair{r, map[string]Config{"old": {Objects: r.objects, Location: "old"}, "new": {Objects: new(faulty), Location: "new"}}}
+	owner, stopAll := c.restartInTurn("old", "new")
+	r.await("the move is over", func() bool { return owner.Status()[0].Location == "new" && hasSettled(owner)() })
+	stopAll()
+	c.flags["old"] = Config{Objects: emptied, Location: "old"}
+	if _, err := Check(t.Context(), emptied, r.store, "old"); err != nil {
+		t.Fatal(err)
+	}
+	owner = c.start("a", "old")
+	c.start("b", "old")
+	c.own(owner)
+	r.await("it is back", func() bool { return owner.Status()[0].Location == "old" && hasSettled(owner)() })
+	r.objects = emptied
+	c.wantKeptUp(owner)
+}
+
+func TestTheOldPlaceIsKeptUpDuringAMoveToAnotherServer(t *testing.T) {
+	knownbug.Open(t, "QZ4", "that it should have")
+	r, fresh := newRig(t), new(faulty)
+	stall(fresh, "")
+	before := pair{r, map[string]Config{"old": {Objects: r.objects, Location: "old"}}}
+	// With its new environment, a node looks for the old place at the new server.
+	after := pair{r, map[string]Config{"old": {Objects: new(faulty), Location: "old"}, "new": {Objects: fresh, Location: "new"}}}
+	old := before.start("a", "old")
+	stop := before.own(old)
+	before.wantKeptUp(old)
+	before.start("b", "old")
+	stop()
+	r.fill(20)
+	owner := after.start("a", "new")
+	after.own(owner)
+	r.await("it has tried a pass", func() bool { return owner.Status()[1].Err != nil })
 	r.wantArchived(r.stored())
 }

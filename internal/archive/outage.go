@@ -34,6 +34,13 @@ func (m *mirror) followTrim() error {
 	return m.add(catalog.PartitionLog(m.partition), keep, nil)
 }
 
+// keepUpWithLog takes step 1 after a pass has failed, while the packer has room, so that an outage of the archive leaves no gap.
+func (m *mirror) keepUpWithLog() {
+	if !m.needsAll && m.packer.queued < queuedBytes-pageBytes {
+		_, _ = m.copyChanges([]int{0}, beforeMark) // the next pass reports any failure
+	}
+}
+
 // leavesOut reports whether this pass does without a cursor's group.
 func (m *mirror) leavesOut(cursor int) bool {
 	isLeftOut := !m.needsAll && m.s.scout.isDown(m.group(cursor))

@@ -70,6 +70,8 @@ func (p *packer) add(e extent, records []store.Record) error {
 	return p.uploadBeyond(queuedBytes)
 }
 
+func (p *packer) holdsAny() bool { return len(p.open.extents)+len(p.queue)+len(p.uploaded) > 0 }
+
 // absorb takes over all that another packer has.
 func (p *packer) absorb(other *packer) {
 	p.mu.Lock()

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -109,4 +110,23 @@ func TestAGroupThatFailsWhileTheArchiveIsBehindHoldsUpNoOther(t *testing.T) {
 	}
 	st.pages.Store(0)
 	r.wantTheRestArchived(r.stored())
+}
+
+func TestAGroupThatFailsInAnOutageOfTheArchiveHoldsUpNoOther(t *testing.T) {
+	for _, fails := range []string{"/packs/", "/manifests/"} {
+		t.Run(fails, func(t *testing.T) {
+			r, st := withFailingGroup(t)
+			r.objects.fails = func(name string) bool { return strings.Contains(name, fails) }
+			r.append(imageIn(false), noise(10))
+			for range 3 {
+				r.replace(catalog.PartitionLog(1), catalog.Record{Epoch: 1}.Encode())
+				if r.shippers[1].pass() == nil {
+					t.Fatal("a pass counts in the outage")
+				}
+			}
+			r.objects.fails = nil
+			st.pages.Store(0)
+			r.wantTheRestArchived(r.stored())
+		})
+	}
 }

@@ -57,7 +57,7 @@ func (m *mirror) readBackIfDue() error {
 	if !errors.Is(vanished, errVanished) {
 		return vanished
 	}
-	return cmp.Or(m.s.put(m.manifestName(m.pass-1), m.published), vanished)
+	return cmp.Or(m.putManifest(m.pass-1, m.published), vanished)
 }
 
 // uploadAgain trusts nothing that was uploaded before, and fails with errVanished. An empty draft keeps a successor from trusting it either.

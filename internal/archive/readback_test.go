@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -26,7 +27,9 @@ func TestAnIdleStoreMendsTheNamesOfItsGenerationAndItsManifests(t *testing.T) {
 	r := newRig(t)
 	r.fill(20)
 	r.ok(r.tidy())
-	for _, name := range slices.Delete(r.objects.Names(), 1, 2) { // one pack shows that the place is the same
+	all := r.objects.Names()
+	first := slices.IndexFunc(all, func(name string) bool { return strings.Contains(name, "/packs/") })
+	for _, name := range slices.Delete(all, first, first+1) { // one pack shows that the place is the same
 		r.ok(r.objects.Delete(t.Context(), name))
 	}
 	for _, s := range r.shippers {

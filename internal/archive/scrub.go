@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 )
 
@@ -40,13 +41,12 @@ func (t *tidying) inspect(r ref, isStored bool) error {
 
 // inspectManifest is done each time, since nothing of a partition can be restored without that. If a later one has replaced it,
 // all is well.
-func (t *tidying) inspectManifest() error {
-	name := t.before.manifestName(t.before.pass - 1)
+func (t *tidying) inspectManifest(name string) error {
 	data, isRead := t.readBack(name)
 	if !isRead {
 		return nil
 	}
-	if m, err := decodeManifest(data); err != nil || m.manifestName(m.pass) != name {
+	if m, err := decodeManifest(data); err != nil || !slices.Contains(m.twins(m.pass), name) {
 		return t.noteDamage(unreadable(name, nil))
 	}
 	return nil

@@ -16,7 +16,7 @@ func TestWhatRotsIsUploadedAgain(t *testing.T) {
 	env := &skipping{Env: s.env}
 	s.env = env
 	for what, find := range map[string]func() (string, ref){
-		"manifest": func() (string, ref) { return m.manifestName(m.pass - 1), ref{} },
+		"manifest": func() (string, ref) { return r.loseCopy(m), ref{} },
 		"chapter":  func() (string, ref) { return m.packs() + m.chapters[0].String(), m.chapters[0] },
 		"pack": func() (string, ref) {
 			packs, _ := m.readChapter(t.Context(), r.objects, m.chapters[0], nil, m.contents)

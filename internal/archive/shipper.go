@@ -24,7 +24,6 @@ type shipper struct {
 	marks     Marks
 	stopped   *atomic.Bool
 	spare     *mirror // only for prepareMove
-	copied    []byte  // only for copyManifest
 
 	// Only for the pass that is under way.
 	mirror       *mirror // nil until it is known what the archive holds
@@ -38,7 +37,6 @@ type shipper struct {
 	writers              int           // how many were waiting then
 	waiting              []*waiter
 	writing              Generation // once it is known
-	manifest             []byte     // the last that it has published there
 	published            uint64
 	current              time.Duration // a restore would have all that was confirmed by then
 	failure, tidyFailure error
@@ -63,7 +61,6 @@ func (s *shipper) start() {
 	s.schedule(s.env.Now())
 	s.besidePasses(notedLag*s.cfg.Every, s.noteLag)
 	s.besidePasses(s.cfg.Every, s.prepareMove)
-	s.besidePasses(copyEvery*s.cfg.Every, s.copyManifest)
 	if s.partition == 0 {
 		s.besidePasses(s.cfg.Every, s.answerMeanwhile)
 	}
@@ -199,7 +196,7 @@ func (s *shipper) run() {
 	}
 	s.report(&s.failure, err, "the archive is falling behind")
 	if err == nil {
-		s.published, s.manifest = s.mirror.pass-1, s.mirror.published
+		s.published = s.mirror.pass - 1
 	}
 	if s.unfinished = nil; err == nil && !s.mirror.isWhole {
 		s.unfinished = fmt.Errorf("this store cannot be restored yet, since partition %d is not there; "+
@@ -236,7 +233,7 @@ func (s *shipper) pass() (err error) {
 			return err
 		}
 		s.mu.Lock()
-		s.writing, s.manifest = s.mirror.generation, nil
+		s.writing = s.mirror.generation
 		s.mu.Unlock()
 	}
 	if err = s.mirror.catchUp(); errors.Is(err, errVanished) {
@@ -246,6 +243,8 @@ func (s *shipper) pass() (err error) {
 		s.mirror, s.draftIsAhead = nil, true
 	} else if errors.Is(err, errSuperseded) {
 		s.mirror = nil
+	} else if err != nil && !errors.Is(err, errOvertaken) && !s.mirror.leftOut {
+		s.mirror.keepUpWithLog()
 	}
 	return err
 }
@@ -282,12 +281,12 @@ func (s *shipper) get(name string) (data []byte, err error) {
 	return data, err
 }
 
-// deleteLater keeps a deletion, which takes S3 two or three requests, from holding up the next pass. If it fails, tidying does it.
-func (s *shipper) deleteLater(name string) {
+// deleteLater keeps a deletion, which takes S3 two or three requests, from holding up the next pass.
+func (s *shipper) deleteLater(name string, then func(error)) {
 	s.deleting.Add(1)
 	s.env.Go(func() {
 		defer s.deleting.Add(-1)
-		_ = host.Caught(func() error { return s.delete(name) })
+		then(host.Caught(func() error { return s.delete(name) }))
 	})
 }
 

@@ -128,3 +128,60 @@ func TestASuccessorThatFindsNoManifestUploadsEverything(t *testing.T) {
 	r.ok(r.tidy())
 	r.wantArchived(r.stored())
 }
+
+func TestARestoredStoreTakesOverAPlaceThatHasOnlyDrafts(t *testing.T) {
+	r := newRig(t)
+	isOver := false
+	r.objects.fails = func(name string) bool { return !isOver && strings.Contains(name, "/packs/") }
+	if r.pass() == nil {
+		t.Fatal("the upload was not to end")
+	}
+	elsewhere := &Snapshot{Generation: r.shippers[0].writing}
+	elsewhere.Generation.ID++
+	restored := new(store.Memory)
+	r.ok(elsewhere.AllowNext(t.Context(), restored))
+	if !r.mayTakeOver(restored, func() error { return nil }) {
+		t.Error("it is kept out")
+	}
+	isOver = true
+	r.ok(r.pass())
+	if _, err := Check(t.Context(), r.objects, restored, "here"); !errors.Is(err, ErrForeign) {
+		t.Error("it may replace a whole archive from which it was not restored")
+	}
+}
+
+func TestOnlyTheMovingClustersHeirTakesOverItsDrafts(t *testing.T) {
+	r, fresh := newRig(t), new(faulty)
+	c := pair{r, map[string]Config{"old": {Objects: r.objects, Location: "old"}, "new": {Objects: fresh, Location: "new"}}}
+	stall(fresh, "")
+	c.restartInTurn("old", "new")
+	r.await("the upload has begun", func() bool { return isBegun(fresh) })
+	other := &rig{T: t, store: new(store.Memory), objects: new(faulty)}
+	other.takeOver()
+	other.ok(other.pass())
+	for from, want := range map[*faulty]error{r.objects: nil, other.objects: ErrForeign} {
+		snapshot, err := Open(t.Context(), from, nil)
+		r.ok(err)
+		restored := new(store.Memory)
+		r.ok(snapshot.AllowNext(t.Context(), restored))
+		if _, err := Check(t.Context(), fresh, restored, "new"); !errors.Is(err, want) {
+			t.Errorf("a restored store is told %v, and not %v", err, want)
+		}
+	}
+}
+
+// It would also do if the restore were refused. As it is, that succeeds, and the store then serves nothing.
+func TestARestoredStoreTakesOverAPlaceWhoseFirstUploadIsHalfDone(t *testing.T) {
+	knownbug.Open(t, "QZ7", ErrForeign.Error())
+	r := newRig(t)
+	stall(r.objects, "")
+	if r.fill(20); r.pass() == nil {
+		t.Fatal("the upload was not to end")
+	}
+	elsewhere := &Snapshot{Generation: r.shippers[0].writing}
+	elsewhere.Generation.ID++
+	restored := new(store.Memory)
+	r.ok(elsewhere.AllowNext(t.Context(), restored))
+	_, err := Check(t.Context(), r.objects, restored, "here")
+	r.ok(err)
+}

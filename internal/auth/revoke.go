@@ -43,6 +43,9 @@ type Revocation struct {
 
 	// Amends is set on one that a server has added by itself, to move the time of an earlier one. See Sightings.
 	Amends bool `json:"amends,omitempty"`
+
+	// Call is a hash of the request with its Idempotency-Key, if it had one.
+	Call uint64 `json:"call,omitempty,string"`
 }
 
 // ErrRevoked means that a token is genuine, but has been withdrawn.

@@ -74,9 +74,19 @@ func (l *quickLibrary) write(words string, names ...string) {
 	}
 	for _, name := range names {
 		m := l.Synced(laptop, name)
-		apitest.Must(0, errors.Join(m.Insert(0, words), inside.Do(m, deleteFirst), m.Leave(l.Ctx)))
+		apitest.Must(0, errors.Join(m.Insert(0, words), inside.Do(m, deleteFirst)))
+		apitest.Must(0, releasePins(l.Ctx, m))
 	}
 	apitest.Must(0, laptop.Close())
+}
+
+// releasePins leaves a manuscript, but does not mind if its copy must stay until the next backup.
+func releasePins(ctx context.Context, m *client.Manuscript) error {
+	err := m.Leave(ctx)
+	if why, _ := errors.AsType[*client.Refusal](err); why != nil && why.Code == client.NotArchived {
+		return nil
+	}
+	return err
 }
 
 // awaitIdle returns once no manuscript is in memory, nor in a partition's log.
@@ -260,5 +270,28 @@ func TestDeletedTextIsErasedDuringARecovery(t *testing.T) {
 	l.write("The second one.", l.names...)
 	if l.awaitIdle(); l.all(catalog.Erasable) {
 		t.Error("they are at rest, and all still have their deleted text")
+	}
+}
+
+// No cut comes during a recovery, so only the partition knows that the backup is newer than the edit.
+func TestALeaverIsLetGoThoughItsBookHasLeftMemory(t *testing.T) {
+	l := newQuickLibrary(t)
+	l.write("Once upon a time", "book0")
+	first := l.backUp()
+	l.Stop()
+	l.store = new(store.Memory)
+	apitest.Must(backup.Restore(l.Ctx, bytes.NewReader(first), backup.Target{Store: l.store, Partitions: 2, Recovery: time.Hour}, func(int, int) {}))
+	l.start()
+	laptop := l.Laptop(client.Options{})
+	m := l.Synced(laptop, "book0")
+	if apitest.Must(0, m.Insert(0, "O")); m.Leave(l.Ctx) == nil {
+		t.Fatal("the only copy has gone")
+	}
+	laptop.SetOffline(true)
+	l.backUp()
+	l.awaitIdle()
+	laptop.SetOffline(false)
+	if err := m.Leave(l.Ctx); err != nil {
+		t.Error(err)
 	}
 }

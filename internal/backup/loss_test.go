@@ -258,17 +258,29 @@ func TestAStateOfAnEarlierRecoveryDoesNotSpoilALaterOne(t *testing.T) {
 	for name, deleted := range map[string]bool{"that has no edits": false, "in which the book was deleted": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			returnFromAnEarlierRecovery(t, deleted, "")
+			returnFromAnEarlierRecovery(t, deleted, "", "")
 		})
 	}
 }
 
 func TestUnsentEditsOfAnEarlierRecoveryDoNotSpoilALaterOne(t *testing.T) {
-	knownbug.Open(t, "XF2", `Ben. One fox.\nOne brown fox. Ann.`)
-	returnFromAnEarlierRecovery(t, false, "Ben. ")
+	returnFromAnEarlierRecovery(t, false, "Ben. ", "manuscripts/novel/recovery")
 }
 
-func returnFromAnEarlierRecovery(t *testing.T, deleted bool, unsent string) {
+func TestUnsentEditsOfAnEarlierRecoveryDoubleNoParagraph(t *testing.T) {
+	knownbug.Open(t, "XF2", `One fox.\nBen. One brown fox. Ann.`)
+	if got := returnFromAnEarlierRecovery(t, false, "Ben. ", "manuscripts/novel/recovery"); got != "Ben. One fox. Ann." {
+		t.Errorf("it reads %q", got)
+	}
+}
+
+func TestUnsentEditsDoNotSpoilALaterRecoveryThoughTheEndOfTheirOwnIsLost(t *testing.T) {
+	knownbug.Open(t, "XF2", `Ben. One fox.\nOne brown fox. Ann.`)
+	returnFromAnEarlierRecovery(t, false, "Ben. ", "")
+}
+
+// Deleting ending, if there is one, logs the end of the first recovery.
+func returnFromAnEarlierRecovery(t *testing.T, deleted bool, unsent, ending string) (got string) {
 	p := startPress(t)
 	ann := p.person("ann", auth.Write)
 	p.add(ann, "One brown fox.")
@@ -286,9 +298,11 @@ func returnFromAnEarlierRecovery(t *testing.T, deleted bool, unsent string) {
 		p.ok(ben.novel.Insert(0, unsent))
 	}
 	p.restore(b)
-	p.Do(200, p.Admin, "DELETE", "recovery", "")
 	cyd := p.person("cyd", auth.Write)
-	cyd.SetOffline(true)
+	if cyd.SetOffline(true); ending != "" {
+		p.Do(200, p.Admin, "DELETE", ending, "")
+	}
+	p.Do(200, p.Admin, "DELETE", "recovery", "")
 	putBack := p.copyDisks()
 	if !deleted {
 		p.ok(ann.novel.Insert(ann.novel.Len(), " Ann."))
@@ -304,12 +318,14 @@ func returnFromAnEarlierRecovery(t *testing.T, deleted bool, unsent string) {
 		p.replace(cyd, " brown", "")
 		want = "One fox. Ann."
 	}
-	if got := p.comeBack(ben, ann); unsent == "" && got != want || len(ann.told()) > 0 {
+	got = p.comeBack(ben, ann)
+	if unsent == "" && got != want || unsent != "" && !(strings.Contains(got, unsent) && strings.Contains(got, " Ann.")) || len(ann.told()) > 0 {
 		t.Errorf("it reads %q, and Ann is told %v", got, ann.told())
 	}
 	if copies, _ := ben.Copies(); deleted && (len(ben.told()) != 1 || len(copies) != 1 || copies[0].Delta.Text() != "Another book.") {
 		t.Errorf("Ben is told %v, and has the copies %v", ben.told(), copies)
 	}
+	return got
 }
 
 // Ben has only opened the book, and has missed a restore. Cyd then starts so often that the log forgets the writer that he knows.
@@ -405,5 +421,52 @@ func TestTheFirstCutAfterARecoveryNeedNotMakeAllItsVersions(t *testing.T) {
 	p.cut(0)
 	if made := count() - before; made >= drafts {
 		t.Errorf("the cut had to make %d versions first", made)
+	}
+}
+
+func TestABackupThatOldDisksHaveForgottenIsStillRestoredExactly(t *testing.T) {
+	for name, isCut := range map[string]bool{"with a cut since": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			restoreForgotten(t, true, isCut)
+		})
+	}
+}
+
+func TestAFirstBackupThatOldDisksHaveForgottenIsRestoredExactly(t *testing.T) {
+	knownbug.Open(t, "KN137", "merged by paragraphs")
+	restoreForgotten(t, false, true)
+}
+
+// restoreForgotten restores a backup of which old disks know nothing, though they may know of an earlier one.
+func restoreForgotten(t *testing.T, hasEarlier, isCut bool) {
+	p := startPress(t)
+	ann := p.person("ann", auth.Write)
+	p.add(ann, "One brown fox.")
+	if hasEarlier {
+		p.backUp()
+	}
+	putBack := p.copyDisks()
+	p.add(ann, " Two.")
+	p.cut(1)
+	forgotten := p.backUp()
+	if p.add(ann, " Three."); isCut {
+		p.cut(1)
+	}
+	ann.SetOffline(true)
+	putBack()
+	p.visit(ann)
+	p.Do(200, p.Admin, "DELETE", "manuscripts/novel/recovery", "")
+	p.comeBackAlone(ann)
+	for range 2 {
+		p.add(ann, " More.")
+		p.cut(1)
+	}
+	p.visit(ann)
+
+	p.restore(forgotten)
+	p.replace(p.person("ben", auth.Write), " brown", "")
+	if got := p.comeBack(ann); got != "One fox. Two. Three. More. More." || len(ann.told()) > 0 {
+		t.Errorf("it reads %q, and Ann is told %v", got, ann.told())
 	}
 }

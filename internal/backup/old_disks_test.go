@@ -45,7 +45,7 @@ func (p *restorablePress) passDays() {
 }
 
 func (p *restorablePress) leave(who *pressPerson) {
-	p.ok(who.novel.Leave(p.Ctx))
+	p.ok(releasePins(p.Ctx, who.novel))
 	p.ok(who.Close())
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -58,6 +59,8 @@ type series struct {
 	Written bool  `json:"written"` // that one's stream is whole
 
 	Marks manuscriptlog.Marks `json:"marks"` // oldest first; see catalog.ReadBackupMarks
+
+	Recovery *uint32 `json:"recovery,omitempty"` // recovery.Setting.LastLoss, when the newest was confirmed; nil before release 1.3
 
 	end store.Pos
 }
@@ -226,13 +229,22 @@ func superseded(err error) error {
 
 // Confirm says that a backup is durably stored, and releases the pins of the one before. It may be repeated.
 func Confirm(ctx context.Context, st store.Store, owners Owners, id string) error {
-	_, err := changeSeries(ctx, st, owners, func(s *series) error {
+	var lastLoss uint32
+	err := step(ctx, func(ctx context.Context) error {
+		setting, _, err := recovery.Read(ctx, st)
+		lastLoss = setting.LastLoss()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	_, err = changeSeries(ctx, st, owners, func(s *series) error {
 		switch mark := s.Begun.mark(); {
 		case s.Begun.ID == id && s.Written:
 			if s.Marks.Has(mark.ID) { // or else it is of format 3
 				s.Marks = manuscriptlog.Marks{mark}
 			}
-			s.Newest, s.Begun, s.Written = s.Begun, Label{}, false
+			s.Newest, s.Begun, s.Written, s.Recovery = s.Begun, Label{}, false, &lastLoss
 		case s.Newest.ID != id || id == "":
 			return ErrSuperseded
 		}

@@ -129,8 +129,9 @@ func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) 
 	if err != nil {
 		return err
 	}
+	id := 1 + rand.Uint32N(math.MaxUint32)
 	if summary.Pinned { // it may be restored again
-		s.Newest, s.Marks = summary.Label, manuscriptlog.Marks{summary.mark()}
+		s.Newest, s.Marks, s.Recovery = summary.Label, manuscriptlog.Marks{summary.mark()}, &id
 		if err := s.save(ctx, to.Store); err != nil {
 			return err
 		}
@@ -142,7 +143,7 @@ func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) 
 	if now.Before(summary.Time) { // a new machine's clock may not have been set, and the recovery must not be over already
 		now = summary.Time
 	}
-	setting := recovery.Setting{Key: key, ID: 1 + rand.Uint32N(math.MaxUint32), Began: now, Until: now.Add(to.Recovery)}
+	setting := recovery.Setting{Key: key, ID: id, Began: now, Until: now.Add(to.Recovery)}
 	_, err = recovery.Change(ctx, to.Store, func(r *recovery.Setting) { *r = setting })
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -60,6 +61,14 @@ func ReadBackupMarks(ctx context.Context, s store.Store) (manuscriptlog.Marks, s
 		return nil, store.Pos{}, err
 	}
 	marks, err := BackupMarksIn(last.Data)
+	var series struct{ Recovery *uint32 }
+	if len(marks) == 0 || json.Unmarshal(last.Data, &series) != nil || series.Recovery == nil {
+		return marks, last.Pos, err
+	}
+	setting, _, err := recovery.Read(ctx, s)
+	if id := setting.LastLoss(); id != *series.Recovery { // the record may have gone back too
+		marks = append(marks, manuscriptlog.Mark{ID: manuscriptlog.MarkID(uint64(id)), Time: uint64(max(0, setting.Began.Unix())), Lost: true})
+	}
 	return marks, last.Pos, err
 }
 

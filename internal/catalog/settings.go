@@ -28,6 +28,14 @@ func UsageLog(subject string) store.Log {
 
 func isUsage(log store.Log) bool { return strings.HasPrefix(log.Name, usagePrefix) }
 
+// PassedOnLog counts the links that the guests of one link have made. It is a kind of usage.
+func PassedOnLog(link string) store.Log {
+	return store.Log{Kind: store.Setting, Name: fmt.Sprintf("%slinks/%x", usagePrefix, sha256.Sum256([]byte(link)))}
+}
+
+// EndedRecoveriesLog says which recovery each keyed call that ended one has meant.
+var EndedRecoveriesLog = store.Log{Kind: store.Setting, Name: "ended recoveries"}
+
 // BackupsLog is where package backup notes which backups hold pins. It is empty if the cluster has never begun one.
 var BackupsLog = store.Log{Kind: store.Setting, Name: "backups"}
 

@@ -254,6 +254,9 @@ func imagesInEdits(edits []text.Edit) (sources []string) {
 		if e := &edits[i]; e.Kind == text.Mark {
 			sources = append(sources, imagesIn(delta.Attribute{Name: e.Key.Name, Value: e.Value})...)
 		}
+		for _, mark := range edits[i].Wording() {
+			sources = append(sources, imagesIn(mark.Attribute)...)
+		}
 	}
 	return sources
 }

@@ -2,8 +2,10 @@ package compactor
 
 import (
 	"context"
+	"strings"
 	"time"
 
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -27,7 +29,12 @@ func (j *Job) keepVersions(a manuscriptlog.Archive) error {
 	before := j.Computed.Load()
 	err := log.KeepAllMoments(timeout, cp.cfg.EraseWithin/8, a, cp.Date(), cp.cfg.KeepVersions)
 	j.Versioning = time.Duration(j.Computed.Load() - before)
-	return err
+	if err != nil || !strings.HasSuffix(j.File.Name(), auth.CommentsSuffix) {
+		return err
+	}
+	ctx, cancel := timeout()
+	defer cancel()
+	return log.NoteThreads(ctx, a)
 }
 
 // Versions returns the log of a manuscript's versions. Its heavy work shares the cores that cuts may use.

@@ -364,6 +364,9 @@ var comparing = defineStep("comparing", http.StatusConflict, func(w work) (outco
 // Compare is package versions'.
 func (c Converter) Compare(first, second delta.Delta, orders versions.Orders) ([]versions.Change, error) {
 	out, err := c.run(comparing, work{Texts: texts(first, second), Orders: orders})
+	for i, change := range out.Changes { // an empty list must not be null in JSON
+		out.Changes[i].Parts = append([]versions.Part{}, change.Parts...)
+	}
 	return append([]versions.Change{}, out.Changes...), err
 }
 

@@ -202,7 +202,11 @@ func (f *Format) Render(d *document.Document) []byte {
 		if f == Plain {
 			return []byte(d.Text.Text())
 		}
-		d.Tree = blocks.Read(d.Text)
+		shown := d.Text
+		if f == Word {
+			shown = withCopiesInserted(shown)
+		}
+		d.Tree = blocks.Read(shown)
 		if d.Version != "" {
 			d.Tag = tagOf(d.Tree)
 		}

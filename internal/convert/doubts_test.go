@@ -186,7 +186,15 @@ func TestANumberedTableThatNowReadsAsAnotherDidIsToldFromOneRenumbered(t *testin
 }
 
 func TestRepeatingAnImportThatPickedOtherIDsChangesNothing(t *testing.T) {
+	repeatWithOtherIDs(t, delta.Delta{{Retain: 2}, {Insert: "zz"}})
+}
+
+func TestRepeatingAnImportThatPickedOtherIDsChangesNothingBesideANewQuotation(t *testing.T) {
 	knownbug.Open(t, "UA4", "both have changed the text near")
+	repeatWithOtherIDs(t, delta.Delta{{Retain: 1, Attributes: delta.Attributes{{Type: "in", Value: `"blockquote:q"`}}}})
+}
+
+func repeatWithOtherIDs(t *testing.T, since delta.Delta) {
 	base := sketch(t, "Intro.,A|B/one|,End.")
 	patch, _ := edit(HTML, base, blocks.Read(sketch(t, "Intro.,A|B/one|/two|2,End.")))
 	mine := delta.Compose(base, patch)
@@ -205,7 +213,10 @@ func TestRepeatingAnImportThatPickedOtherIDsChangesNothing(t *testing.T) {
 		}
 		earlier = append(earlier, op)
 	}
-	current := delta.Compose(delta.Compose(base, earlier), delta.Delta{{Retain: 2}, {Insert: "zz"}})
+	current := delta.Compose(delta.Compose(base, earlier), since)
+	if same := WithIDsOf(base, mine, current); same != nil {
+		mine = same
+	}
 	if patch, err := Merge(base, mine, current); err != nil || len(patch) > 0 {
 		t.Errorf("the repeat gives %v, %v", patch, err)
 	}

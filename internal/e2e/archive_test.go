@@ -69,7 +69,7 @@ func TestAnArchiveFromTheCommandLine(t *testing.T) {
 	manifests := must(filepath.Glob(archive + "/*/0/manifests/????????????"))
 	manifest := manifests[len(manifests)-1]
 	sound := must(os.ReadFile(manifest))
-	check(t, os.WriteFile(manifest, sound[:len(sound)/2], 0o600))
+	check(t, os.WriteFile(manifest, sound[:len(sound)/2], 0o600), os.RemoveAll(filepath.Join(manifest, "../../copies")))
 	refuses(strings.TrimPrefix(manifest, archive+"/"), archive, "--key-file", keyFile)
 	check(t, os.WriteFile(manifest, sound, 0o600), restore(archive, "--key-file", keyFile, "--take-over"))
 	start(s.Servers)

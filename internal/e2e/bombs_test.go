@@ -20,6 +20,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/book"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/text"
@@ -102,11 +103,11 @@ func bystander(t *testing.T, s *service) (stop func()) {
 }
 
 // serveWithin2GB starts a stet serve that is told that it has 2 GB. The test fails if it and its children ever hold more together.
-func serveWithin2GB(t *testing.T) *service {
+func serveWithin2GB(t *testing.T, env ...string) *service {
 	const limit = 2_000_000_000
 	s := serveSmall(t)
 	rig.Kill(s.node)
-	s.node.Env = append(s.node.Env, fmt.Sprint("GOMEMLIMIT=", limit))
+	s.node.Env = append(append(s.node.Env, env...), fmt.Sprint("GOMEMLIMIT=", limit))
 	s.start()
 	var peak int64
 	var sampling sync.WaitGroup
@@ -261,7 +262,18 @@ func TestFilesFullOfImagesAreAnsweredOnASmallServer(t *testing.T) {
 func TestTheLongestTextIsAnsweredOnASmallServer(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	s := serveWithin2GB(t)
+	exportTheLongestText(t, serveWithin2GB(t))
+}
+
+// A collector that is short of processor time lets the heap reach its limit, as this one does.
+func TestTheLongestTextIsAnsweredThoughTheCollectorLags(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	knownbug.Sometimes(t, "KN124", "the server has held at most 0 MB") // which is said of a dead one
+	exportTheLongestText(t, serveWithin2GB(t, "GOGC=off"))
+}
+
+func exportTheLongestText(t *testing.T, s *service) {
 	laptop := must(client.Open(t.TempDir(), client.Options{Servers: []string{s.node.HTTP}, Token: s.token}))
 	defer laptop.Close()
 	m := must(laptop.Manuscript("bomb"))
@@ -402,13 +414,20 @@ func TestTheVersionsOfAHugeTextDoNotKillTheServer(t *testing.T) {
 			m := must(laptop.Manuscript("bomb"))
 			check(t, m.WaitSynced(patient(t)), m.Edit(huge), m.WaitSaved(patient(t)))
 
-			survivesRequest(t, s, mallory, "GET", "manuscripts/bomb/versions/present/content?format=delta", nil)
+			survives := func(method, path, body string) { // a step may take 100 s on a busy server, and a restore has several
+				_, _, err := callWithin(patience, s.node, mallory, method, "manuscripts/bomb/"+path, []byte(body))
+				stillRuns(t, s, method+" "+path)
+				check(t, err)
+			}
+			survives("GET", "versions/present/content?format=delta", "")
 			for _, name := range []string{"first", "second"} {
 				check(t, m.Insert(0, name), m.WaitSaved(patient(t)))
-				survivesRequest(t, s, mallory, "POST", "manuscripts/bomb/versions", []byte(`{"name":"`+name+`"}`))
+				survives("POST", "versions", `{"name":"`+name+`"}`)
 			}
-			survivesRequest(t, s, mallory, "POST", "manuscripts/bomb/versions/2/restore", []byte(`{"from":0,"to":1}`))
-			expectStatus(t, 200, s.node, mallory, "POST", "manuscripts/bomb/versions/1/restore", "{}")
+			survives("POST", "versions/2/restore", `{"from":0,"to":1}`)
+			if status, answer, err := callWithin(patience, s.node, mallory, "POST", "manuscripts/bomb/versions/1/restore", []byte("{}")); status != 200 {
+				t.Fatalf("the restore gets %d: %s %v", status, answer, err)
+			}
 			if got := expectStatus(t, 200, s.node, mallory, "GET", "manuscripts/bomb/content", ""); got != "Hello.\n" {
 				t.Errorf("the restored text is %.40q", got)
 			}

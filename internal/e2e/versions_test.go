@@ -61,7 +61,12 @@ func TestVersionsSurviveKilledNodes(t *testing.T) {
 			check(t, must(os.FindProcess(pid)).Kill())
 			eventually(t, "the node is restarted", func() bool { return c.info().Nodes[i].PID != pid })
 		}
-		fewest = min(drafts[0].Load(), drafts[1].Load(), drafts[2].Load())
+		// After its first takeover or an outage, a node holds a cut back for five seconds. A round may not let it live that long.
+		before := fewest
+		eventually(t, "the slowest author has another draft", func() bool {
+			fewest = min(drafts[0].Load(), drafts[1].Load(), drafts[2].Load())
+			return fewest > before || t.Failed()
+		})
 	}
 	done()
 	authors.Wait()

@@ -18,7 +18,7 @@ import (
 const (
 	clockTopic     = "clock"
 	clockEvery     = 10 * time.Second // between announcements, unless some node has yet to hear one
-	clockLasts     = time.Minute      // then an announcement is forgotten
+	clockLasts     = time.Minute      // then an announcement gives way to any newer; a node that is cut off goes on by it
 	clockTolerance = time.Minute      // clocks this close agree
 
 	// clockWait is how long a node that has just started waits to hear another.
@@ -40,12 +40,18 @@ type heardClock struct {
 	at   time.Duration
 }
 
+// HearClocks starts to hear the nodes' time. A server does only that, so that it never seconds a node's wrong clock.
+func (h *Host) HearClocks() {
+	c := &h.clocks
+	c.compared, c.heard, c.started = true, map[string]heardClock{}, h.Env.Now()
+	h.Listen(clockTopic, h.hearClock)
+}
+
 // CompareClocks starts to tell other nodes the time, and to hear theirs. With hasPeers, there are sure to be some.
 func (h *Host) CompareClocks(hasPeers bool) {
 	c := &h.clocks
-	c.compared, c.hasPeers = true, hasPeers
-	c.heard, c.started = map[string]heardClock{}, h.Env.Now()
-	h.Listen(clockTopic, h.hearClock)
+	c.hasPeers = hasPeers
+	h.HearClocks()
 	h.Every(5*Tick, func() {
 		c.mu.Lock()
 		now := h.Env.Now()
@@ -83,14 +89,16 @@ func (h *Host) hearClock(data []byte) {
 	c := &h.clocks
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.heard[addr] = heardClock{wall, h.Env.Now()}
+	now := h.Env.Now()
+	maps.DeleteFunc(c.heard, func(_ string, other heardClock) bool { return now-other.at > clockLasts })
+	c.heard[addr] = heardClock{wall, now}
 	if wantsAnswer {
 		c.announced = 0
 	}
 }
 
 // WallRange returns the earliest and the latest that the time may be. Things end by the first, and are dated by the second.
-// Both are this node's own time, unless no other clock is near that.
+// Both are this node's own time, unless no other clock is near that. A fast one gives way to two that agree.
 func (h *Host) WallRange() (earliest, latest time.Time) {
 	own, now := h.Env.Wall(), h.Env.Now()
 	if !h.clocks.compared {
@@ -100,11 +108,7 @@ func (h *Host) WallRange() (earliest, latest time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var first, last time.Time // of the other clocks
-	for addr, other := range c.heard {
-		if now-other.at > clockLasts {
-			delete(c.heard, addr)
-			continue
-		}
+	for _, other := range c.heard {
 		t := other.wall.Add(now - other.at)
 		if first.IsZero() || t.Before(first) {
 			first = t
@@ -118,6 +122,8 @@ func (h *Host) WallRange() (earliest, latest time.Time) {
 		return time.Unix(0, 0), own
 	case len(c.heard) == 0:
 		return own, own
+	case own.Sub(last) > clockTolerance && len(c.heard) > 1 && last.Sub(first) <= clockTolerance:
+		return last, last // a date that is ahead would make a laptop seem to have been here since a later recovery began
 	case own.Sub(last) > clockTolerance:
 		return last, own
 	case first.Sub(own) > clockTolerance:

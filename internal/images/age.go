@@ -69,7 +69,7 @@ func (s Set) NoteDropped(ctx context.Context, src string, age Age) error {
 			h = header{State: removed, Seen: new(im.Seen.older(age))}
 		default: // an upload that is going on starts again
 			h = header{State: removed, Seen: &age}
-			if err := s.charge(ctx, Usage{Notes: 1}); err != nil {
+			if err := s.charge(ctx, im, Usage{Notes: 1}); err != nil {
 				return err
 			}
 		}

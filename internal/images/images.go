@@ -5,6 +5,8 @@ package images
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,7 +45,8 @@ type Set struct {
 	store      store.Store
 	manuscript string
 	check      func(context.Context) error
-	uploadedAt Age // see During
+	uploadedAt Age    // see During
+	call       uint64 // see Once
 }
 
 // Of returns a manuscript's images, given the store that holds the manuscript.
@@ -56,6 +59,24 @@ func Of(s store.Store, manuscript string) Set {
 func (s Set) WithCheck(check func(context.Context) error) Set {
 	s.check = check
 	return s
+}
+
+// Once returns the same set, but has Put and Remove do nothing to an image that a call with this key has changed before.
+// The key is in the very record that makes the change. The key 0 stands for none.
+func (s Set) Once(key uint64) Set {
+	s.call = key
+	return s
+}
+
+// maxCalls is how many keys an image remembers.
+const maxCalls = 1000
+
+// noting returns the keys for a record that completes the set's call.
+func (s Set) noting(im *image) []uint64 {
+	if s.call == 0 {
+		return im.Calls
+	}
+	return append(slices.Clip(im.Calls[max(0, len(im.Calls)+1-maxCalls):]), s.call)
 }
 
 const chunkBytes = 512 << 10
@@ -71,6 +92,8 @@ type header struct {
 	// When it was first found unused, in Unix seconds, and the manuscript's newest cut then.
 	Since int64  `json:"since,omitempty"`
 	Cut   uint32 `json:"cut,omitempty"`
+
+	Calls []uint64 `json:"calls,omitempty"` // the keys of those that have stored or removed it; each record hands them on
 }
 
 type state string
@@ -121,6 +144,9 @@ func (s Set) look(ctx context.Context, log store.Log) (*image, error) {
 
 // advance appends a record, or returns store.ErrConflict if somebody else has since the image was looked at.
 func (s Set) advance(ctx context.Context, im *image, h header, data []byte) error {
+	if h.Calls == nil {
+		h.Calls = im.Calls
+	}
 	line, _ := json.Marshal(h)
 	end, err := s.store.Append(ctx, im.log, im.end, append(append(line, '\n'), data...))
 	if err == nil {
@@ -143,12 +169,14 @@ func (s Set) Put(ctx context.Context, data []byte) error {
 	if _, err := blocks.ImageType(data); err != nil {
 		return err
 	}
-	log, charged := s.logOf(blocks.ImageSource(data)), false
+	log := s.logOf(blocks.ImageSource(data))
 	return retrying(func() error {
 		im, err := s.look(ctx, log)
-		if err == nil && !charged && (im.State == absent || im.State == removed) {
-			charged = true
-			err = s.charge(ctx, Usage{Count: 1, Bytes: len(data)})
+		if err != nil || slices.Contains(im.Calls, s.call) {
+			return err
+		}
+		if im.State == absent || im.State == removed {
+			err = s.charge(ctx, im, Usage{Count: 1, Bytes: len(data)})
 		}
 		for err == nil && !im.whole() {
 			next := 0
@@ -166,7 +194,7 @@ func (s Set) Put(ctx context.Context, data []byte) error {
 		}
 		if err := s.check(ctx); err != nil {
 			if !im.whole() {
-				s.remove(ctx, im) // or else a sweep will
+				s.Once(0).remove(ctx, im) // or else a sweep will
 			}
 			return err
 		}
@@ -176,7 +204,7 @@ func (s Set) Put(ctx context.Context, data []byte) error {
 		} else if im.Seen != nil {
 			age = age.older(*im.Seen)
 		}
-		return s.advance(ctx, im, header{State: stored, Size: len(data), Age: age}, nil)
+		return s.advance(ctx, im, header{State: stored, Size: len(data), Age: age, Calls: s.noting(im)}, nil)
 	})
 }
 
@@ -225,7 +253,7 @@ func (s Set) Claim(ctx context.Context, src string) (present bool, err error) {
 func (s Set) Remove(ctx context.Context, src string) error {
 	return retrying(func() error {
 		im, err := s.look(ctx, s.logOf(src))
-		if err != nil || im.State == absent {
+		if err != nil || im.State == absent || im.State != removed && slices.Contains(im.Calls, s.call) {
 			return err
 		}
 		return s.remove(ctx, im)
@@ -235,7 +263,7 @@ func (s Set) Remove(ctx context.Context, src string) error {
 // remove also finishes a removal that a crash interrupted.
 func (s Set) remove(ctx context.Context, im *image) error {
 	if im.State != removed {
-		if err := s.advance(ctx, im, header{State: removed, Seen: im.Seen}, nil); err != nil {
+		if err := s.advance(ctx, im, header{State: removed, Seen: im.Seen, Calls: s.noting(im)}, nil); err != nil {
 			return err
 		}
 	} else if records, err := s.store.Read(ctx, im.log, 0); err != nil || len(records) == 1 {
@@ -315,26 +343,32 @@ type Usage struct {
 
 func (s Set) usageLog() store.Log { return store.Log{Kind: store.Image, Name: s.manuscript} }
 
+// A tally is a record of the usage's log.
+type tally struct {
+	Usage
+	Uploads []uint64 `json:"uploads,omitempty"` // the last that were charged, so that one which starts again is not charged again
+	Time    int64    `json:"time"`              // keeps two charges of one size from being taken for the same append
+}
+
+// maxUploads is how many a tally lists.
+const maxUploads = 64
+
 // Usage returns how much the images take.
 func (s Set) Usage(ctx context.Context) (Usage, error) {
-	u, _, err := s.usage(ctx)
-	return u, err
+	t, _, err := s.usage(ctx)
+	return t.Usage, err
 }
 
-func (s Set) usage(ctx context.Context) (u Usage, end store.Pos, err error) {
+func (s Set) usage(ctx context.Context) (t tally, end store.Pos, err error) {
 	last, err := s.store.Last(ctx, s.usageLog())
 	if err == nil && last.Number > 0 {
-		err = json.Unmarshal(last.Data, &u)
+		err = json.Unmarshal(last.Data, &t)
 	}
-	return u, last.Pos, err
+	return t, last.Pos, err
 }
 
-func (s Set) setUsage(ctx context.Context, after store.Pos, u Usage) error {
-	// The time keeps two uploads of one size from being taken for the same append.
-	data, _ := json.Marshal(struct {
-		Usage
-		Time int64 `json:"time"`
-	}{u, time.Now().UnixNano()})
+func (s Set) setUsage(ctx context.Context, after store.Pos, u Usage, uploads ...uint64) error {
+	data, _ := json.Marshal(tally{u, uploads, time.Now().UnixNano()})
 	end, err := s.store.Append(ctx, s.usageLog(), after, data)
 	if err == nil && end.Number%64 == 0 {
 		return s.store.Trim(ctx, s.usageLog(), end.Number, end)
@@ -342,16 +376,21 @@ func (s Set) setUsage(ctx context.Context, after store.Pos, u Usage) error {
 	return err
 }
 
-func (s Set) charge(ctx context.Context, more Usage) error {
+// charge pays for an image's next record. An upload is known by the place in the log at which it starts.
+func (s Set) charge(ctx context.Context, im *image, more Usage) error {
+	sum := sha256.Sum256(fmt.Append(nil, im.log.Name, " ", im.end.Number))
+	upload := binary.BigEndian.Uint64(sum[:])
 	return retrying(func() error {
-		u, end, err := s.usage(ctx)
-		if err != nil {
+		t, end, err := s.usage(ctx)
+		if err != nil || more.Count > 0 && slices.Contains(t.Uploads, upload) {
 			return err
 		}
-		u = Usage{u.Count + more.Count, u.Bytes + more.Bytes, u.Notes + more.Notes}
+		u := Usage{t.Count + more.Count, t.Bytes + more.Bytes, t.Notes + more.Notes}
 		if more.Count > 0 && (u.Count > MaxCount || u.Bytes > MaxBytes) || u.Notes > maxNotes {
 			return ErrFull
+		} else if more.Count > 0 {
+			t.Uploads = append(t.Uploads[max(0, len(t.Uploads)+1-maxUploads):], upload)
 		}
-		return s.setUsage(ctx, end, u)
+		return s.setUsage(ctx, end, u, t.Uploads...)
 	})
 }

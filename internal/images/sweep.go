@@ -89,7 +89,7 @@ func (s Set) Sweep(ctx context.Context, logs []store.Log, now time.Time, uses fu
 		}
 		needsCut = needsCut || im.State == unused && im.Cut == u.Newest
 	}
-	if left != usage {
+	if left != usage.Usage {
 		if err := s.setUsage(ctx, usageEnd, left); !errors.Is(err, store.ErrConflict) {
 			return needsCut, err
 		}

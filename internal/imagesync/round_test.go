@@ -26,6 +26,8 @@ func TestSteps(t *testing.T) {
 		"commenter":             {Round{Held: sent, Shown: a, Asked: no(403)}, Step{}},
 		"lost":                  {Round{Held: sent, Shown: a, Asked: lacks}, Step{Lost: a, Upload: a}},
 		"uploaded":              {Round{Held: sent, Shown: a, Asked: lacks, Uploaded: put(204)}, Step{Sent: a}},
+		"not held, so not sent": {Round{Shown: a, Asked: lacks, Uploaded: map[string]Answer{"a": {}}}, Step{}},
+		"copied and uploaded":   {Round{Shown: a, Asked: lacks, Uploaded: put(204)}, Step{Sent: a}},
 		"too many calls":        {Round{Held: unsent, Shown: none, Asked: no(429)}, Step{Again: true}},
 		"no quota":              {Round{Held: unsent, Shown: a, Asked: lacks, Uploaded: put(429)}, Step{Again: true, Refusal: refusal}},
 		"refused and taken out": {Round{Held: unsent, Shown: none, Asked: no(403)}, Step{GivenUp: a}},

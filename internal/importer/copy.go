@@ -43,74 +43,59 @@ func (im *Importer) ReadOriginal(ctx context.Context, r *Request) (*Original, er
 	return o, err
 }
 
-// CheckUnwritten fails if a manuscript has ever been edited. One that has not may be what a copy left when it was broken off.
-func CheckUnwritten(name string, l *manuscriptlog.Ledger) error {
-	if l.Edited != manuscriptlog.NoCut {
-		return refuseTaken(name)
+// receiptFor returns the File of both receipts of the original's copy into a manuscript.
+func (o *Original) receiptFor(book *manuscriptlog.Ledger) uint64 {
+	return hashOf("copy", o.name, o.ledger.Book(), book.Incarnation(), len(o.Text) > 0) // an empty one does not take the name
+}
+
+func (o *Original) isCopiedTo(book, log *manuscriptlog.Ledger) bool {
+	return slices.ContainsFunc(log.Receipts, func(r manuscriptlog.Receipt) bool { return r.File == o.receiptFor(book) })
+}
+
+// CheckCopy fails if the request's manuscript, which has the given ledger, has ever been edited. It makes an exception for the
+// repeat of a call, and for a copy of the same original that has only one of its two commits. An archive may have either.
+func (im *Importer) CheckCopy(ctx context.Context, r *Request, book *manuscriptlog.Ledger, o *Original) error {
+	notes, err := im.ledger(ctx, r.threads())
+	switch {
+	case err != nil:
+		return err
+	case book.Edited == manuscriptlog.NoCut && (notes.Edited == manuscriptlog.NoCut || o.isCopiedTo(book, notes)):
+		return nil
+	case o.isCopiedTo(book, book) && !o.isCopiedTo(book, notes):
+		return nil
 	}
-	return nil
+	if book, err = im.ledger(ctx, r.Name); err != nil || book.ReceiptOf(r.Key) != nil && o.isCopiedTo(book, book) {
+		return err
+	}
+	return refuseTaken(r.Name)
 }
 
 func refuseTaken(name string) error {
 	return problem.New(http.StatusConflict, "%q exists already; choose another name, or delete it", name)
 }
 
-// CopyThreads is a copy's first commit, to the comments of the request's manuscript, which has the given ledger. Its receipt
-// names the original. So a repeat goes on from here, and a copy of anything else is refused.
+// CopyThreads is a copy's last commit, to the comments of the request's manuscript. The text has taken the name by then, so these
+// never land in another book.
 func (im *Importer) CopyThreads(ctx context.Context, r *Request, book *manuscriptlog.Ledger, o *Original, countersign func(signature, message string) string) error {
-	if _, err := im.Host.Ensure(ctx, r.threads()); err != nil {
-		return err
-	}
 	onThreads := *r
 	onThreads.Name = r.threads()
 	return im.Change(ctx, &onThreads, func(v *Laptop) error {
+		l := v.Ledger()
 		if now, err := im.ledger(ctx, r.Name); err != nil {
 			return err
 		} else if now.Incarnation() != book.Incarnation() {
 			return catalog.ErrErased
+		} else if o.isCopiedTo(book, l) {
+			return nil
 		}
-		l := v.Ledger()
-		v.receipt.Stamp, v.receipt.File = hashOf("copy", book.Incarnation(), l.Incarnation()), hashOf(o.name, o.ledger.Book())
-		i := slices.IndexFunc(l.Receipts, func(earlier manuscriptlog.Receipt) bool { return earlier.Stamp == v.receipt.Stamp })
-		if i < 0 && l.Edited != manuscriptlog.NoCut || i >= 0 && l.Receipts[i].File != v.receipt.File {
-			return refuseTaken(r.Name)
-		}
-		v.logsAnyway = i < 0
+		v.receipt.Stamp, v.receipt.File, v.logsAnyway = hashOf("copy"), o.receiptFor(book), true
 		notes := (&threads.Notes{Name: r.threads(), ID: l.Book()}).Read(v.Doc().Text())
-		lines, ok := o.notes.CopyTo(notes, o.ledger.Book(), book.Book(), o.highlights, countersign)
-		isAnothers := func(m manuscriptlog.Member) bool {
-			isOwn := func(made manuscriptlog.Receipt) bool { return made.Laptop == m.ID && made.Stamp == v.receipt.Stamp }
-			return m.Last.Tick > 0 && !slices.ContainsFunc(l.Receipts, isOwn)
-		}
-		if !ok && l.HasAllRows() && !slices.ContainsFunc(l.Members, isAnothers) { // it has only what an earlier try left
-			lines, _ = o.notes.CopyTo(&threads.Notes{Name: notes.Name, ID: notes.ID}, o.ledger.Book(), book.Book(), o.highlights, countersign)
-			return v.Apply(ctx, new(delta.Builder).Insert(lines, nil).Delete(v.Doc().Len()).Delta())
-		} else if !ok {
-			return problem.New(http.StatusConflict, "%q is an unfinished copy, with remarks that %q does not have now; choose another name, or delete it", r.Name, o.name)
-		}
+		lines, _ := o.notes.CopyTo(notes, o.ledger.Book(), book.Book(), o.highlights, countersign) // others may have commented since the text came
 		return v.Apply(ctx, notes.Append(lines))
 	})
 }
 
-var aCopy = hashOf("copy") // the File of its text's receipt
-
-// UncopyThreads takes back CopyThreads if another text has taken the name since.
-func (im *Importer) UncopyThreads(ctx context.Context, r *Request, o *Original) error {
-	l, err := im.ledger(ctx, r.Name)
-	isCopy := func(made manuscriptlog.Receipt) bool {
-		return made.File == aCopy && l.Member(made.Laptop).Last.Tick > 0
-	}
-	if err != nil || l.Edited == manuscriptlog.NoCut || slices.ContainsFunc(l.Receipts, isCopy) {
-		return err
-	}
-	onThreads := *r
-	onThreads.Name = r.threads()
-	return im.Change(ctx, &onThreads, func(v *Laptop) error {
-		return v.Apply(ctx, new(threads.Notes).Read(v.Doc().Text()).Without(o.notes))
-	})
-}
-
-// CopyText is a copy's last commit. It has the text, the title and the metadata.
+// CopyText is a copy's first commit. It has the text, the title and the metadata.
 func (im *Importer) CopyText(ctx context.Context, r *Request, book *manuscriptlog.Ledger, o *Original) error {
 	if now, err := im.ledger(ctx, o.name); err != nil {
 		return err
@@ -120,13 +105,13 @@ func (im *Importer) CopyText(ctx context.Context, r *Request, book *manuscriptlo
 	return im.Change(ctx, r, func(v *Laptop) error {
 		if v.Ledger().Incarnation() != book.Incarnation() {
 			return catalog.ErrErased
-		} else if v.Once("") != nil {
+		} else if o.isCopiedTo(book, book) || v.Once("") != nil {
 			return nil
-		} else if err := CheckUnwritten(r.Name, v.Ledger()); err != nil {
-			return err
+		} else if v.Ledger().Edited != manuscriptlog.NoCut {
+			return refuseTaken(r.Name)
 		}
 		// Two copies must not both be kept, if a laptop brings back one that a restore has lost.
-		v.receipt = manuscriptlog.Receipt{Stamp: r.Key, File: aCopy}
+		v.receipt = manuscriptlog.Receipt{Stamp: r.Key, File: o.receiptFor(book)}
 		v.Answer(manuscriptlog.Outcome{})
 		_, err := v.Act(false, func(by text.Author) ([]text.Edit, error) { return v.Doc().SetDetails(by, o.ledger.Details.List()) })
 		if err != nil {

@@ -71,8 +71,7 @@ func (a *attempt) findEarlier(ctx context.Context) error {
 	}
 	n, counted := a.from.imports()
 	if _, chosen := a.from.version(); !counted && !chosen {
-		// If the text is the tag's again, a repeat is just what a new file would be.
-		if len(receipts) == 0 && a.ledger.Forgotten() > 0 && a.set.Noted(factBare, a.from) && a.digest != a.current.Digest() {
+		if len(receipts) == 0 && a.ledger.Forgotten() > 0 && a.set.Noted(factBare, a.from) {
 			a.doubt = "a file with this ETag was imported long ago"
 		}
 		return a.findOldImports(ctx)

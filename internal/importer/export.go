@@ -35,7 +35,7 @@ func (im *Importer) Export(ctx context.Context, r *Request, format *convert.Form
 	}
 	e := &Export{Document: conversion.FileOf(reading, format), ETag: reading.Text.Digest(), reading: reading, order: v.Doc().StoredOrder(), ledger: l}
 	e.file = versions.File{Digest: e.ETag, Imports: l.Imports}
-	if bare := stamp(e.ETag); len(bare.receipts(l)) > 0 || l.HasUnknownImport() || l.HasImportOfRelease1() {
+	if bare := stamp(e.ETag); len(bare.receipts(l)) > 0 || l.Forgotten() > 0 || l.HasUnknownImport() || l.HasImportOfRelease1() {
 		e.ETag = string(bare.afresh(e.ETag, l))
 	}
 	if format == convert.Plain {

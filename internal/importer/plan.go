@@ -9,6 +9,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/conversion"
+	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/problem"
 )
@@ -35,9 +36,8 @@ func refuse(status int, code problem.Code, base stamp, advice, format string, ar
 func (a *attempt) plan(ctx context.Context) (plan, error) {
 	if a.Suggest && a.repeats != nil {
 		return a.suggestNothing()
-	} else if !a.isOnce() && a.repeats != nil { // only its comments may still be due
-		patch, err := a.patchTo(a.current)
-		return plan{body: delta.Compose(a.current, patch), merged: len(patch) > 0, replaces: true}, err
+	} else if !a.isOnce() && a.repeats != nil {
+		return a.replaceNothing()
 	}
 	p, err := a.merge(ctx)
 	if a.repeats != nil && len(a.bodies) > 0 && a.bodies[0].Import != nil && (err != nil || len(p.patch) > 0) {
@@ -47,8 +47,11 @@ func (a *attempt) plan(ctx context.Context) (plan, error) {
 		p.patch, err = a.keepAnswered(ctx, p.patch)
 	}
 	if a.repeats != nil && (len(p.patch) > 0 && err == nil || codeOf(err) != "") {
-		if a.ledger.ReceiptOf(a.request.Key) != nil && len(a.bodies) > 0 { // its sender asks only for the answer that it missed
+		missedAnswer := a.ledger.ReceiptOf(a.request.Key) != nil // its sender asks for no more than that
+		if missedAnswer && len(a.bodies) > 0 {
 			return plan{body: a.bodies[0].text, merged: true}, nil
+		} else if missedAnswer { // a book's first import stores no body
+			return a.replaceNothing()
 		}
 		return plan{takenBack: a.refuseRepeat("this file was imported before")}, nil
 	} else if err != nil {
@@ -64,6 +67,12 @@ func (a *attempt) plan(ctx context.Context) (plan, error) {
 			"the import would delete %d of the manuscript's %d characters", deleted, a.current.Len())
 	}
 	return p, nil
+}
+
+// replaceNothing is the plan for the repeat of an import that has replaced the text. Only its comments may still be due.
+func (a *attempt) replaceNothing() (plan, error) {
+	patch, err := a.patchTo(a.current)
+	return plan{body: delta.Compose(a.current, patch), merged: len(patch) > 0, replaces: true}, err
 }
 
 func (a *attempt) refuseRepeat(evidence string) error {
@@ -164,6 +173,12 @@ func (a *attempt) mergeBody(base, mine delta.Delta, others ...delta.Delta) (plan
 	}
 	patch, err := merge(base, mine, a.current, a.file, others...)
 	if conversion.IsVerdict(err) {
+		// The file then goes on with the manuscript's ids, or its next import would split what both have added.
+		if same := convert.WithIDsOf(base, mine, a.current); same != nil {
+			if patch, err := merge(base, same, a.current, a.file, others...); err == nil && len(patch) == 0 {
+				return plan{body: same, merged: true}, nil
+			}
+		}
 		refusal := a.conflict("this was exported, and %v", err)
 		refusal.Message += "; to keep both as tracked changes, use --suggest (suggest=true)"
 		return plan{}, refusal

@@ -1,7 +1,9 @@
 package importer
 
 import (
+	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 )
 
 // Only its sender can tell the repeat of a call from a second call. It does that with a key. The call's receipt has a hash of
@@ -26,6 +28,16 @@ func (v *Laptop) Answer(o manuscriptlog.Outcome) {
 	if o.Incarnation = v.Ledger().Incarnation(); v.call.Key != 0 {
 		v.call.Outcome = o
 	}
+}
+
+// Creation returns the body of a link.Create that logs the receipt of a call, or nil if that has no key.
+func (im *Importer) Creation(subject string, key uint64) []byte {
+	if key == 0 {
+		return nil
+	}
+	receipt := manuscriptlog.Receipt{Laptop: newMember(), Expires: im.receiptExpiry(), Call: manuscriptlog.Call{Key: key, Topic: key, Minor: true}}
+	entry := manuscriptlog.Entry{Kind: manuscriptlog.Confirm, Replica: protocol.ReplicaID(receipt.Laptop, 0), Receipts: []manuscriptlog.Receipt{receipt}}
+	return link.Opening{Member: manuscriptlog.MemberName(subject, manuscriptlog.Annotator), Entry: entry}.Encode()
 }
 
 func (r Restored) outcome() manuscriptlog.Outcome {

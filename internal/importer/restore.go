@@ -7,7 +7,6 @@ import (
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/textdiff"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
 )
@@ -50,15 +49,10 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 		if err != nil {
 			return err
 		}
-		// After a discard, whatever co-editors have sent meanwhile stays, after the version. But if another restore has come
-		// first, that may have been of this very version.
-		c, patch := r.Slot.Converter(ctx, nil), version.Text
-		var moves []textdiff.Move
-		hasImported := func(m manuscriptlog.Member) bool { return m.HasImported() }
-		if !body.Discard || slices.ContainsFunc(v.Ledger().Members, hasImported) {
-			if patch, moves, err = c.Restore(version.Text, present, versions.Orders{version.Order, v.Doc().StoredOrder()}, versions.Keys(slices.Concat(v.reading.Long, version.Long)), body.Choice); err != nil {
-				return err
-			}
+		c, orders := r.Slot.Converter(ctx, nil), versions.Orders{version.Order, v.Doc().StoredOrder()}
+		patch, moves, err := c.Restore(version.Text, present, orders, versions.Keys(slices.Concat(v.reading.Long, version.Long)), body.Choice)
+		if err != nil {
+			return err
 		}
 		if len(patch) > 0 || !slices.Equal(v.reading.Long, version.Long) {
 			before, err := im.keepVersion(ctx, r, versions.Restore, v.reading.Pack(), v.source())

@@ -15,7 +15,7 @@ import (
 // A stamp says where a file started. It has one of these forms:
 //
 //	DIGEST.iN.ID   a file's: its text, how many imports the manuscript had had, and the ID of its versions.File
-//	DIGEST.iN      an ETag, if the bare digest would be taken for an earlier file's
+//	DIGEST.iN      an ETag, if the bare digest might be taken for an earlier file's
 //	DIGEST         any other ETag, and a file of release 1.0 or 1.1
 //	DIGEST.N       a file of release 1.1
 //	N              the ID of a version, which the sender has chosen

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/wire"
 )
 
 // An Op is something that an operator asks of a manuscript's owner.
@@ -22,7 +23,7 @@ const (
 
 	PinAgain    // pin its newest cut for a backup that is about to read it; the id is a Ledger.PinRequest
 	EndRecovery // adopt no more states for this manuscript, and cut it again
-	Discard     // erase its text and make it again, empty, in one commit; its versions and images stay
+	Discard     // erase its text and make it again, with any Opening that follows, in one commit; its versions and images stay
 	HoldCuts    // take no cut unasked for the given seconds, or with 0 go on again; it is forgotten if the owner changes
 
 	// MayHaveSeenMarks is Done unless the given laptop is known to have read no mark that was logged since the newest cut.
@@ -36,6 +37,8 @@ const (
 	// Glance is Stat without the wait for a commit. Its ledger may be a stale owner's, or have entries that are never saved, so
 	// it is good only for judging a manuscript's size.
 	Glance
+	// IsCutting is Done while a cut is under way or waits for its turn, unless the last try has failed.
+	IsCutting
 
 	// The rest are for the manuscript's partition, and load nothing. Their reports have an empty ledger.
 
@@ -68,3 +71,24 @@ type Caller func(ctx context.Context, name string, op Op, id uint64) (Report, er
 
 // UnlessFailing, as the id of AwaitArchive, has it give up at once if the archive is failing, or far behind.
 const UnlessFailing = 1
+
+// An Opening is logged in the commit of a Create or a Discard: one entry with a receipt, written for an empty text.
+type Opening struct {
+	Member string // the name of its laptop
+	Entry  manuscriptlog.Entry
+}
+
+// Encode returns the call's body.
+func (r Opening) Encode() (w wire.Writer) {
+	w.Text(r.Member)
+	r.Entry.Write(&w)
+	return w
+}
+
+// ReadOpening is the inverse of Encode.
+func ReadOpening(from *wire.Reader) *Opening {
+	r := &Opening{Member: from.Text()}
+	r.Entry.Read(from)
+	from.Require(len(r.Entry.Receipts) == 1)
+	return r
+}

@@ -21,7 +21,7 @@ func (e *Entry) blank(isCold bool) {
 		edit := &e.Edits[i]
 		edit.Text = strings.Repeat("x", utf8.RuneCountInString(edit.Text))
 		if !isCold || edit.IsDetail() { // the ledger has those
-			edit.Key.Name, edit.Value = blanked(edit.Key.Name), blanked(edit.Value)
+			relabel(edit, blanked)
 		}
 	}
 }
@@ -60,7 +60,24 @@ func labelsOf(doc *text.Doc) labels {
 // restore undoes the blanking of an entry's marks, as far as it can.
 func (l labels) restore(e *Entry) {
 	for i := range e.Edits {
-		edit := &e.Edits[i]
-		edit.Key.Name, edit.Value = cmp.Or(l[edit.Key.Name], edit.Key.Name), cmp.Or(l[edit.Value], edit.Value)
+		relabel(&e.Edits[i], func(label string) string { return cmp.Or(l[label], label) })
 	}
+}
+
+// relabel changes each name and value of a mark that an edit has.
+func relabel(edit *text.Edit, change func(string) string) {
+	if edit.Kind != text.Keep {
+		edit.Key.Name, edit.Value = change(edit.Key.Name), change(edit.Value)
+		return
+	}
+	wording, room := edit.Wording(), text.MaxWording-len(edit.Value)
+	for _, lengthens := range []bool{false, true} { // a value stays if its hash would not fit
+		for i, mark := range wording {
+			value := change(mark.Value)
+			if growth := len(value) - len(mark.Value); (growth > 0) == lengthens && growth <= room {
+				wording[i].Value, room = value, room-growth
+			}
+		}
+	}
+	edit.SetWording(wording)
 }

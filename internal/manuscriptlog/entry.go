@@ -52,6 +52,7 @@ type Entry struct {
 	Policy        text.Policy // of a Cut
 	Early         bool        // of a Cut: it does not count towards the closing of hidden text; see text.Doc.CompactEarly
 	SparesWriters bool        // of a Cut: see forgetGoneMembers
+	Wording       Wording     // of a Cut
 	Cut           uint32      // NoCut in a Grant or a Confirm that an adoption has voided
 	Member        int         // an index in Ledger.Members
 	Replica       uint64      // the writer of an entry of a stream
@@ -94,6 +95,7 @@ const (
 	flagEarly         = 4
 	flagShelving      = 8 // its Shelving is not zero
 	flagSparesWriters = 16
+	flagWording       = 32 // times its Wording
 )
 
 // These are added to the Size of a Seal.
@@ -163,7 +165,7 @@ func (e *Entry) writeHead(w *wire.Writer) {
 		w.Uint32(e.Cut + 1)
 		w.Uint32(e.Expiry)
 	case Cut:
-		flags := byte(e.Policy)
+		flags := byte(e.Policy) | byte(e.Wording)*flagWording
 		if e.Early {
 			flags |= flagEarly
 		}
@@ -244,9 +246,9 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Cut = r.Uint32() - 1
 		e.Expiry = r.Uint32()
 	case Cut:
-		flags := r.Upto(flagSparesWriters | flagShelving | flagEarly | uint64(text.Off))
+		flags := r.Upto(3*flagWording | flagSparesWriters | flagShelving | flagEarly | uint64(text.Off))
 		e.Policy, e.Early = text.Policy(flags%flagEarly), flags&flagEarly != 0
-		e.SparesWriters = flags&flagSparesWriters != 0
+		e.SparesWriters, e.Wording = flags&flagSparesWriters != 0, Wording(flags/flagWording)
 		r.Require(e.Policy <= text.Off)
 		if flags&flagShelving != 0 {
 			e.Shelving.read(r)

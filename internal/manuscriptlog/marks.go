@@ -30,6 +30,9 @@ type Mark struct {
 	Archive bool   `json:"-"`    // it is for a pass of the archive, and not for a file
 
 	Complete bool `json:"-"` // that pass is known to be published
+
+	// Lost means that it stands for any backups that the store has forgotten in a loss. Adopted states bring their rows back, so it keeps those too.
+	Lost bool `json:"-"`
 }
 
 // Marks are those of a partition that have not been released.
@@ -40,13 +43,25 @@ func (ms Marks) Has(id uint64) bool {
 	return slices.ContainsFunc(ms, func(m Mark) bool { return m.ID == id })
 }
 
+// Keeper returns the id of the mark whose release frees the row of a backup's mark.
+func (ms Marks) Keeper(id uint64) uint64 {
+	if i := slices.IndexFunc(ms, func(m Mark) bool { return m.Lost }); i >= 0 && !ms.Has(id) {
+		return ms[i].ID
+	}
+	return id
+}
+
+func (ms Marks) keep(row *Member) bool {
+	return ms.Has(row.Ask) || !row.IsArchive() && !row.Gone() && ms.Has(ms.Keeper(row.Ask))
+}
+
 // Write appends the marks to w.
 func (ms Marks) Write(w *wire.Writer) {
 	w.Int(len(ms))
 	for _, m := range ms {
 		w.Uint(m.ID)
 		w.Uint(m.Time)
-		w.Flags(m.Archive, m.Complete)
+		w.Flags(m.Archive, m.Complete, m.Lost)
 	}
 }
 
@@ -54,7 +69,7 @@ func (ms Marks) Write(w *wire.Writer) {
 func ReadMarks(r *wire.Reader) Marks {
 	return wire.List(r, func() Mark {
 		m := Mark{ID: r.Uint(), Time: r.Uint()}
-		r.Flags(&m.Archive, &m.Complete)
+		r.Flags(&m.Archive, &m.Complete, &m.Lost)
 		return m
 	})
 }
@@ -131,7 +146,7 @@ func (l *Ledger) MarkEntry(mark Mark, cut uint32, live Marks) *Entry {
 	if mark.Archive {
 		e.ID, last = archiveID, markIDs-1
 	}
-	isTaken := func(m *Member) bool { return live.Has(m.Ask) && (m.Ask != InheritedMark || !m.Gone()) }
+	isTaken := func(m *Member) bool { return live.keep(m) && (m.Ask != InheritedMark || !m.Gone()) }
 	for e.ID < last && isTaken(l.Member(e.ID)) {
 		e.ID++
 	}
@@ -166,7 +181,7 @@ func (l *Ledger) IsBeyondAMark(cut uint32, live Marks) bool {
 // IsReleased reports whether a row is a mark's or the leavers', and none of the live marks needs it.
 func (l *Ledger) IsReleased(m *Member, live Marks) bool {
 	if m.IsBackup() {
-		return !live.Has(m.Ask)
+		return !live.keep(m)
 	}
 	return m.ID == LeaversID(m.Granted) && !l.IsBeyondAMark(m.Granted, live)
 }

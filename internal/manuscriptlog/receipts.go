@@ -48,7 +48,7 @@ func (m *Member) HasImported() bool { return path.Base(m.Name) == Importer && m.
 // ReceiptLifetime is the least seconds for which a receipt is kept.
 const ReceiptLifetime = 31 * 24 * 60 * 60
 
-// MaxReceipts is how many a ledger keeps. A manuscript keeps no more automatic versions, and an import needs its file's.
+// MaxReceipts is how many a ledger keeps.
 const MaxReceipts = 1000
 
 // Forgotten returns how many imports came before those whose receipts the ledger has.

@@ -223,6 +223,7 @@ func checkTrail(each func(func(uint64, *Entry) error) error, cuts int, l *Ledger
 			if isHash(e.Edits[i].Key.Name) || isHash(e.Edits[i].Value) {
 				most += 2 * uint64(hashLength) // what it stands for may be shorter
 			}
+			most += uint64(hashLength * len(e.Edits[i].Wording()))
 		}
 		if e.Kind == Cut {
 			cuts--

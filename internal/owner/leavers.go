@@ -1,6 +1,8 @@
 package owner
 
-import "github.com/stetsync/stet/internal/manuscriptlog"
+import (
+	"github.com/stetsync/stet/internal/manuscriptlog"
+)
 
 // After a restore, people write under the newest cut of whichever state the service has so far. A further state can be
 // adopted only if it keeps that cut. So the log must keep the newest cut of every state that may be offered first:

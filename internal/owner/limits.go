@@ -21,6 +21,9 @@ const (
 	thawedCost  = time.Microsecond      // for a byte of a snapshot that is made from a shelf
 	askCost     = time.Millisecond
 	joinCost    = 10 * time.Millisecond // a new row in the ledger, which every later cut copies
+
+	// maxThawedCost is within a subject's burst. A laptop that is slowed for longer than its turn would need another thaw.
+	maxThawedCost = 8 * time.Second
 )
 
 // chargeEntry charges for an entry at once, except for its passes over the text, which wait for chargePasses.

@@ -146,3 +146,19 @@ func TestFormattingTheHeaviestBookWithoutPauseIsDelayedBySecondsAndDelaysNobodyE
 		t.Errorf("she was delayed %d times, and %d edits still wait", d.delayed, ann.unsaved())
 	}
 }
+
+// A laptop that is slowed for longer than its turn needs another thaw, and so would never save.
+func TestOneThawOfAHugeBookSlowsNoLaptop(t *testing.T) {
+	w := newDesk(t, heaviestBook).join("cy")
+	w.pass(time.Minute)
+	thawed := manuscriptlog.Thawed{Archive: manuscriptlog.Archive{Snapshot: make([]byte, 15<<20)}}
+	thawed.Base = w.ledger.Index
+	thaw := func() bool {
+		w.needArchive = []*Session{w.session}
+		w.TakeThawed(thawed, 0)
+		return w.session.Meter.Slowed()
+	}
+	if first, second := thaw(), thaw(); first || !second {
+		t.Errorf("it is slowed after one thaw: %v, and after two: %v", first, second)
+	}
+}

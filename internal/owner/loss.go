@@ -2,6 +2,7 @@ package owner
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -63,7 +64,7 @@ func (o *Owner) awaited() (n int) {
 	l, begun := o.ledger, o.ledger.HasBranch(o.restoreID())
 	lost := o.LastRestore.Loss && o.Recovering()
 	mayHaveLost := o.JustStarted && !o.Recovering()
-	if o.wait.over || !lost && !mayHaveLost {
+	if o.wait.over || !lost && !mayHaveLost || lost && l.Find(o.waitID()) >= 0 {
 		return 0
 	}
 	for i := range l.Members {
@@ -84,6 +85,7 @@ func (o *Owner) endWait(laptop uint64) {
 	o.wait.over = true
 	if m := o.ledger.Member(laptop); o.LastRestore.Loss && !m.Gone() {
 		o.renewPin(m, min(m.Held, m.Granted), o.grantTime(o.now))
+		o.noteWaitIsOver(o.now)
 	}
 }
 
@@ -95,6 +97,18 @@ func (o *Owner) grantTime(now uint64) uint64 {
 		return max(now, r.Began+1)
 	}
 	return now
+}
+
+// noteWaitIsOver follows a grant. If its date cannot tell the next owner, a row that holds no pin does.
+func (o *Owner) noteWaitIsOver(now uint64) {
+	if r := o.LastRestore; r.Loss && o.Recovering() && o.grantTime(now) <= r.Began && o.ledger.Find(o.waitID()) < 0 {
+		o.logRepeatedLeave(o.waitID(), 1, leaverName, 0)
+	}
+}
+
+// waitID is that row's, and differs for each loss.
+func (o *Owner) waitID() uint64 {
+	return protocol.ReplicaID(uint64(o.LastRestore.ID), uint64(o.LastRestore.Report)) | 1<<63
 }
 
 // waitsForLaptops reports whether a writer's ask must wait for other laptops.
@@ -153,7 +167,11 @@ func (o *Owner) checkFork(f *Offer, reached manuscriptlog.Place) error {
 
 // mayAdoptEarlierBranch is for a state that was lost before the last branch began, as when one loss begins two recoveries. It would
 // shut out any state that was lost from that last branch. So it is adopted only if it has edits that must otherwise be merged.
+// Unsent ones do not count if their laptop has missed a whole recovery.
 func (o *Owner) mayAdoptEarlierBranch(f *Offer) bool {
-	bringsEdits := f.from.ask.Backlog > 0 || !o.ledger.Contains(f.ledger)
+	isLate := slices.ContainsFunc(f.since.forked, func(e savedEntry) bool {
+		return e.Kind == manuscriptlog.EndRecovery || e.Kind == manuscriptlog.EndAfterLoss
+	})
+	bringsEdits := f.from.ask.Backlog > 0 && !isLate || !o.ledger.Contains(f.ledger)
 	return bringsEdits && o.mayMerge(f)
 }

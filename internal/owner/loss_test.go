@@ -3,7 +3,6 @@ package owner
 import (
 	"testing"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 )
@@ -14,7 +13,6 @@ func TestTheNextOwnerKnowsThatAWaitEndedInItsFirstSecond(t *testing.T) {
 }
 
 func TestTheNextOwnerKnowsThatAWaitEndedThoughTheLossIsDatedFarAhead(t *testing.T) {
-	knownbug.Open(t, "TQ3", "Carl waits again")
 	checkWaitStaysOver(t, 3600)
 }
 

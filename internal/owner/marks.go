@@ -38,6 +38,7 @@ func (o *Owner) pinForMarks(cuts []manuscriptlog.Pin) {
 		row, inherited := o.ledger.RowOf(mark.ID), mark.ID == manuscriptlog.InheritedMark
 		switch {
 		case inherited && (row != nil || cut == manuscriptlog.NoCut):
+		case mark.Lost && o.ledger.Adopted == o.ledger.Checkpoint && o.Recovering(): // its cut is the furthest state's
 		case row != nil && (row.Oldest() == cut || cut == manuscriptlog.NoCut):
 		default:
 			o.log(o.ledger.MarkEntry(mark, cut, *o.Marks))

@@ -40,6 +40,7 @@ type merge struct {
 	isNew      bool                  // it is the offered state
 	from       *manuscriptlog.Ledger // of the base that it was then merged against
 	edits      []text.Edit
+	unmerged   *manuscriptlog.Base // the offered state, if the log shuts it out
 }
 
 // Merging reports whether the offer cannot be adopted, and waits to be merged.
@@ -47,6 +48,19 @@ func (f *Offer) Merging() bool { return f.merge != nil }
 
 // WhyMerging returns why an offer that is Merging could not be adopted.
 func (f *Offer) WhyMerging() string { return f.merge.why.Reason }
+
+// Unmerged returns the offered state, and whose laptop has brought it, if Prepare has found that the log shuts it out. The host
+// keeps it as a version, before it calls Adopt.
+func (f *Offer) Unmerged() (_ *manuscriptlog.Base, subject string) {
+	if f.merge == nil {
+		return nil, ""
+	}
+	return f.merge.unmerged, f.from.Subject
+}
+
+func (f *Offer) isShutOutBy(l *manuscriptlog.Ledger) bool {
+	return f.damage == nil && f.ledgerAttested && l.ShutsOut(f.ledger)
+}
 
 // beginMerge has the host prepare an offer once more.
 func (o *Owner) beginMerge(f *Offer, why *protocol.Refusal) {
@@ -151,7 +165,14 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 			from = base
 		}
 	}
-	if from == nil {
+	if f.isShutOutBy(m.ledger) {
+		offered, err := f.load()
+		if err == nil {
+			whole, err := manuscriptlog.ReadWhole(offered)
+			m.unmerged = &manuscriptlog.Base{Ledger: f.ledger, Text: func() (delta.Delta, error) { return whole, err }}
+		}
+		return err
+	} else if from == nil {
 		return nil
 	}
 
@@ -204,7 +225,7 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 	case m.unreadable != nil || o.ledger.Checkpoint != m.ledger.Checkpoint || o.ledger.Imports != m.ledger.Imports ||
 		slices.ContainsFunc(senders, hasResent):
 		return protocol.Refuse(protocol.AskAgain, "the manuscript cannot be merged just now")
-	case o.ledger.Find(m.member) >= 0:
+	case o.ledger.Find(m.member) >= 0 || f.isShutOutBy(m.ledger):
 		return m.why
 	case m.base == nil:
 		return o.leaveToLaptop(f)

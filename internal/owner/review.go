@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,7 +15,11 @@ import (
 
 // Only the text of NAME/comments says whose a remark or a highlight is. So a commenter's push stays in its inbox until the host has
 // read that, without its lock. Reviews take turns, or two pushes could each add a harmless half of another's remark.
-// The API's own laptops need none: they make only what package threads plans.
+// The API's own laptops are not judged: they make only what package threads plans.
+//
+// In a recovery the host may have to read the book too. A commenter's fallback puts back everybody's lost highlights, so a thread that
+// has none may be given one on the words that it quotes. And no cut comes to weigh what commenters have added, so a review
+// does that; see room.go.
 
 // underReview is no refusal. It leaves the message in the inbox, to be handled again.
 var underReview = new(protocol.Refusal)
@@ -29,30 +34,47 @@ type Review struct {
 	entry  manuscriptlog.Entry
 	first  uint64 // the number of its first edit in the laptop's stream
 
-	others  []*Review // of highlights, which share its reading
-	begunAt uint64    // the index up to which the log was saved
+	inRecovery bool
+	weighs     int  // how many of commenters' edits there had been, if this push has no room among them; or else 0
+	isLight    bool // the book has then been found to have room for more
+
+	taken   map[string]bool   // the threads whose highlights it may not change
+	quotes  map[string]string // what those are about, in a recovery
+	others  []*Review         // of highlights, which share its reading
+	begunAt uint64            // the index up to which the log was saved
 	ended   bool
 	refusal *protocol.Refusal
 }
 
 type reviews struct {
-	waiting []*Review
-	current *Review // or the last
-	lastAt  uint64  // the index of the last notes that were logged after one
+	waiting  []*Review
+	current  *Review // or the last
+	lastAt   uint64  // the index of the last notes that were logged after one
+	weighsAt uint64  // the index up to which one is to weigh the book
+
+	weighings map[string]int // how many have made room, by the subject that needed it
 }
+
+// maxWeighings bounds what one commenter can add in a recovery, since nothing is compacted until that ends.
+const maxWeighings = 15
 
 func isHighlight(e text.Edit) bool { return e.Kind == text.Mark && e.Key.Type == threads.MarkType }
 
 // review returns the verdict on the new part of a push, or underReview.
 func (o *Owner) review(s *Session, m *manuscriptlog.Member, e *manuscriptlog.Entry) *protocol.Refusal {
-	if !s.Outside || !(s.AddsOnly && len(e.Edits) > 0 || s.CommentOnly && slices.ContainsFunc(e.Edits, isHighlight)) {
+	judges := s.Outside && (s.AddsOnly && len(e.Edits) > 0 || s.CommentOnly && slices.ContainsFunc(e.Edits, isHighlight))
+	weighs := s.CommentOnly && o.Recovering() && !o.anchors.hasRoom(s.Subject, len(e.Edits)) && o.reviews.weighings[s.Subject] < maxWeighings
+	if !judges && !weighs {
 		return nil
 	}
 	if r := s.review; r != nil && r.first == m.Count+1 && r.begunAt >= o.reviews.lastAt {
 		return r.refusal
 	}
 	sender := threads.Sender{Subject: s.Subject, Name: s.Person, Desk: s.desk}
-	s.review = &Review{OfNotes: s.AddsOnly, from: s, sender: sender, laptop: s.id, entry: *e, first: m.Count + 1}
+	s.review = &Review{OfNotes: s.AddsOnly, from: s, sender: sender, laptop: s.id, entry: *e, first: m.Count + 1, inRecovery: o.Recovering()}
+	if weighs {
+		s.review.weighs, o.reviews.weighsAt = o.anchors.all, o.ledger.Index
+	}
 	o.push = protocol.Push{} // the review keeps its edits
 	o.reviews.waiting = append(o.reviews.waiting, s.review)
 	return underReview
@@ -65,7 +87,7 @@ func (o *Owner) NextReview() *Review {
 		return nil
 	}
 	all.current = nil
-	if len(all.waiting) > 0 && o.saved >= all.lastAt {
+	if len(all.waiting) > 0 && o.saved >= max(all.lastAt, all.weighsAt) {
 		all.current = all.waiting[0]
 		n := 1
 		if !slices.ContainsFunc(all.waiting, func(r *Review) bool { return r.OfNotes }) {
@@ -100,20 +122,68 @@ func (r *Review) Judge(ledger *manuscriptlog.Ledger, comments manuscriptlog.Arch
 		return nil
 	}
 	for _, each := range append(r.others, r) {
-		each.judgeHighlights(notes)
+		if each.from.Outside {
+			each.findTaken(notes)
+		}
 	}
 	return nil
 }
 
-func (r *Review) judgeHighlights(notes string) {
+func (r *Review) findTaken(notes string) {
 	named := map[string]bool{}
 	for _, e := range r.entry.Edits {
 		named[e.Key.Name] = true
 	}
-	others := threads.StartedByOthers(notes, named, r.sender)
+	r.taken = threads.StartedByOthers(notes, named, r.sender)
+	maps.DeleteFunc(r.taken, func(_ string, isTaken bool) bool { return !isTaken })
+	if r.inRecovery && len(r.taken) > 0 {
+		r.quotes = threads.Quotes(notes, r.taken)
+	}
+}
+
+// NeedsBook reports whether JudgeInBook must follow Judge.
+func (r *Review) NeedsBook() bool {
+	return r.weighs > 0 || r.inRecovery && len(r.taken) > 0 || slices.ContainsFunc(r.others, (*Review).NeedsBook)
+}
+
+// JudgeInBook is Judge for the book itself.
+func (r *Review) JudgeInBook(book manuscriptlog.Archive) error {
+	state, err := book.At(book.Last())
+	if err != nil {
+		return err
+	}
+	isLight := manuscriptlog.Weigh(state.Doc) < manuscriptlog.CommentersWeight
+	for _, each := range append(r.others, r) {
+		if each.isLight = isLight; len(each.quotes) > 0 {
+			each.allowLostHighlights(state.Doc)
+		}
+	}
+	return nil
+}
+
+// allowLostHighlights lets the push highlight the threads that have no highlight, if it does no more than put each on its quote.
+func (r *Review) allowLostHighlights(book *text.Doc) {
+	for thread := range book.Stretches(threads.MarkType) {
+		delete(r.quotes, thread)
+	}
+	if len(r.quotes) == 0 {
+		return
+	}
+	book = book.Clone()
+	for _, e := range r.entry.Edits {
+		if isHighlight(e) && r.quotes[e.Key.Name] != "" && (e.Value == "" || book.Apply(e) != nil) {
+			delete(r.quotes, e.Key.Name)
+		}
+	}
+	for thread := range threads.OnTheirQuotes(book, r.quotes) {
+		delete(r.taken, thread)
+	}
+}
+
+func (r *Review) judgeHighlights() {
 	forbidden := make([]byte, len(r.entry.Edits))
 	for i, e := range r.entry.Edits {
-		if isHighlight(e) && others[e.Key.Name] {
+		if isHighlight(e) && r.taken[e.Key.Name] {
 			forbidden[i] = 1
 		}
 	}
@@ -148,7 +218,12 @@ func (r *Review) forbid(edit int, why string) {
 
 // Reviewed ends a review, given how long Judge took, and any error from that or from reading. The host then looks at Waiting.
 func (o *Owner) Reviewed(r *Review, took time.Duration, err error) {
+	weighed := 0
 	for _, each := range append(r.others, r) {
+		if each.judgeHighlights(); each.isLight && each.weighs > 0 {
+			weighed = max(weighed, each.weighs)
+			o.reviews.countWeighing(each.sender.Subject)
+		}
 		if each.ended, each.begunAt = true, r.begunAt; err != nil {
 			each.refusal = protocol.Refuse(protocol.AskAgain, "the comments cannot be read just now")
 		}
@@ -157,6 +232,19 @@ func (o *Owner) Reviewed(r *Review, took time.Duration, err error) {
 			o.runnable = append(o.runnable, each.from)
 		}
 	}
+	if weighed > 0 && o.Recovering() {
+		o.anchors = anchorCount{all: max(0, o.anchors.all-weighed)}
+		for _, next := range o.reviews.waiting {
+			next.weighs = max(0, next.weighs-weighed)
+		}
+	}
+}
+
+func (all *reviews) countWeighing(subject string) {
+	if all.weighings == nil {
+		all.weighings = map[string]int{}
+	}
+	all.weighings[subject]++
 }
 
 func (o *Owner) dropReview(s *Session) {

@@ -24,7 +24,8 @@ type call struct {
 	early  bool   // it has not been carried out, and will be after that wait
 	ledger []byte // for its Report; see takeCalls
 
-	knowsLosses bool // see endAfterChecking
+	opening     *link.Opening // or nil
+	knowsLosses bool          // see endAfterChecking
 }
 
 func (c call) refuse(why *protocol.Refusal) { c.link.put(link.FrameClose, c.number, why.Encode()) }
@@ -103,6 +104,8 @@ func (m *manuscript) call(c call) {
 		if m.cuts.trouble == "" {
 			m.cuts.notBefore = 0 // somebody is waiting, so a book that is merely slow does not rest first
 		}
+	case c.op == link.IsCutting:
+		c.done = m.cuts.trouble == "" && !m.cuts.failed && (m.job != nil || m.cuts.queuedAt > 0 || m.mustRest(m.partition.set.Env.Now()))
 	case c.op == link.MayHaveSeenMarks:
 		c.done = !m.owner.LeftBeforeMarks(c.id) || m.isConnected(c.id)
 	case c.op == link.Retire:

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server/servertest"
@@ -14,10 +15,11 @@ import (
 	"github.com/stetsync/stet/internal/wire"
 )
 
-func TestAFewSubjectsCannotKeepOthersOutOfAPartitionsQueue(t *testing.T) {
+// stalledQueue returns a function that sends a subject's largest push to a partition that takes none, and reports whether it was queued.
+func stalledQueue(t *testing.T) (*servertest.Target, func(subject string) bool) {
 	g, c := servertest.Start(t, unreadFiles{new(store.Memory), t.Context()}), new(servertest.Tap)
 	h, sessions := g.AcceptLink(c), uint64(0)
-	queues := func(subject string) bool {
+	return g, func(subject string) bool {
 		open := wire.Writer{0}
 		open.Text(subject)
 		open.Text(subject)
@@ -37,6 +39,22 @@ func TestAFewSubjectsCannotKeepOthersOutOfAPartitionsQueue(t *testing.T) {
 		h.Receive(w)
 		return g.Backlog() > before
 	}
+}
+
+func TestDozensOfSubjectsCannotKeepOthersOutOfAPartitionsQueue(t *testing.T) {
+	knownbug.Open(t, "X28", "Ann's message is turned away")
+	_, queues := stalledQueue(t)
+	for i := range 100 {
+		for queues(fmt.Sprint("mallory", i)) {
+		}
+	}
+	if !queues("ann") {
+		t.Error("Ann's message is turned away")
+	}
+}
+
+func TestAFewSubjectsCannotKeepOthersOutOfAPartitionsQueue(t *testing.T) {
+	g, queues := stalledQueue(t)
 	for i := range 8 {
 		for queues(fmt.Sprint("mallory", i)) {
 		}

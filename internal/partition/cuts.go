@@ -39,6 +39,7 @@ type cutState struct {
 	queuedAt  time.Duration   // since when it has waited for such a slot; or 0
 	notBefore time.Duration   // it rests until then; flushes go on
 	slow      bool            // its last cut was
+	failed    bool            // its last job did, for any reason
 	abandoned int             // cuts in a row that were given up
 	trouble   string          // why its last cut failed, if that was not the store's fault
 	roots     int             // at its last cut here, for the metrics
@@ -64,6 +65,7 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 	}
 
 	if !l.Erased && l.Index > 0 {
+		closesHidden := m.closesHiddenIn(0)
 		frees, snapshot := m.estimateCut()
 		crowd := max(1, float64(len(m.sessions))/crowdSize)
 		worthWhileBusy := frees >= max(float64(cfg.CutMin), cfg.CutShare*snapshot*crowd)
@@ -76,14 +78,14 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 		if !m.isQuiet(now) || wastesWork {
 			return false
 		}
-		if m.closesHiddenIn(0) || m.isWorthAQuietCut() && !m.closesHiddenIn(cfg.Settle) {
+		if closesHidden || m.isWorthAQuietCut() && !m.closesHiddenIn(cfg.Settle) {
 			return true
 		}
 	}
 	m.clean = m.cuts.eraseBy == 0 && l.Hiding.CutsLeft == 0 && m.flushed == m.saved
 	if m.clean {
 		for _, mark := range l.CostlyMarks() {
-			m.partition.later.add(mark, m.name)
+			m.partition.later.add(m.partition.marks.Live.Keeper(mark), m.name)
 		}
 		m.wakeForExpiry()
 	}
@@ -96,8 +98,7 @@ func (m *manuscript) isQuiet(now time.Duration) bool {
 
 // closesHiddenIn reports whether a cut after some wait would count towards closing hidden text.
 func (m *manuscript) closesHiddenIn(wait time.Duration) bool {
-	h := &m.owner.Ledger().Hiding
-	return h.CutsLeft > 0 && !h.WouldBeEarly(m.partition.set.Stamp()+uint64(wait.Seconds()))
+	return m.owner.Ledger().Hiding.CutsLeft > 0 && !m.owner.WouldCutEarly(m.partition.set.Stamp(), uint64(wait.Seconds()))
 }
 
 func (m *manuscript) isWorthAQuietCut() bool {

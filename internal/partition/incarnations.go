@@ -40,7 +40,7 @@ func (m *manuscript) create(c *call) {
 	case l.Erased && l.Sealed < l.Origin:
 		c.early, c.seal = true, l.Origin
 	default:
-		c.done = m.owner.Create()
+		c.done = m.logCreate(c)
 	}
 }
 
@@ -71,9 +71,16 @@ func (m *manuscript) discardText(c *call) {
 		m.pastIncarnations.from = l.Incarnation()
 	}
 	m.logErase(true)
-	m.owner.Create()
+	m.logCreate(c)
 	m.pastIncarnations.to = l.Incarnation()
 	c.done, c.seal = true, l.Origin
+}
+
+func (m *manuscript) logCreate(c *call) (isNew bool) {
+	if isNew = m.owner.Create(); isNew && c.opening != nil {
+		m.owner.LogOpening(c.opening.Member, c.opening.Entry)
+	}
+	return isNew
 }
 
 func (m *manuscript) logErase(keepDetails bool) {

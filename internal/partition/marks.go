@@ -3,6 +3,7 @@ package partition
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,28 @@ type markState struct {
 
 	// Readings of the backups' marks may overtake each other, so they are numbered.
 	readings, lastRead int
+
+	// These are the owner.Owner.EarlierMarks of the manuscripts that are not in memory.
+	inherited manuscriptlog.Marks            // at the takeover, for those that have not been edited since
+	earlier   map[string]manuscriptlog.Marks // for those that have been, under a newer mark that is still live
+}
+
+func (ms *markState) takeEarlier(name string) manuscriptlog.Marks {
+	marks, isKept := ms.earlier[name]
+	if delete(ms.earlier, name); !isKept {
+		return slices.Clone(ms.inherited)
+	}
+	return marks
+}
+
+func (ms *markState) keepEarlier(name string, marks manuscriptlog.Marks) {
+	if ms.hasNewer(marks) {
+		ms.earlier[name] = marks
+	}
+}
+
+func (ms *markState) hasNewer(marks manuscriptlog.Marks) bool {
+	return slices.ContainsFunc(marks, func(m manuscriptlog.Mark) bool { return ms.Live.Has(m.ID) && !ms.inherited.Has(m.ID) })
 }
 
 // A markChange is applied, and is done once that is saved. Both are called with the lock.
@@ -118,6 +141,7 @@ func (p *partition) readBackupMarks(c *call) {
 		p.changeMarks(markChange{done: done, apply: func(marks *catalog.Marks) error {
 			if reading > ms.lastRead {
 				ms.lastRead, marks.Live = reading, append(slices.DeleteFunc(marks.Live, isOfFile), files...)
+				maps.DeleteFunc(ms.earlier, func(_ string, marks manuscriptlog.Marks) bool { return !ms.hasNewer(marks) })
 			}
 			return nil
 		}})

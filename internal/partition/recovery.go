@@ -107,7 +107,7 @@ func (m *manuscript) adopt() {
 		return
 	}
 	m.adopting = true
-	base := m.owner.Tail(0).After
+	base, versions := m.owner.Tail(0).After, s.compactor.VersionsOf(m.name, m.owner.Ledger())
 	m.background(func() func() {
 		ctx, cancel := s.Env.Timeout(host.StoreTimeout)
 		defer cancel()
@@ -124,6 +124,11 @@ func (m *manuscript) adopt() {
 			defer release()
 			// An offer that makes this panic stays marked as unsound, and is turned down.
 			_, _ = s.compactor.Compute(func() error { offer.Prepare(archive); return nil })
+			if state, subject := offer.Unmerged(); state != nil {
+				ctx, cancel := s.Env.Timeout(compactor.JobTimeout)
+				defer cancel()
+				err = versions.KeepUnmerged(ctx, *state, subject, s.Date())
+			}
 		}
 		return func() {
 			m.adopting = false

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
 )
 
@@ -21,9 +22,18 @@ func (m *manuscript) serveReviews() {
 		ctx, cancel := s.Env.Timeout(host.StoreTimeout)
 		defer cancel()
 		var took time.Duration
-		comments, err := s.compactor.Read(ctx, name)
-		if err == nil {
-			took, err = s.compactor.WithText(comments.Archive, func() error { return r.Judge(comments.Ledger, comments.Archive) })
+		read := func(name string, judge func(catalog.Copy) error) error {
+			c, err := s.compactor.Read(ctx, name)
+			if err != nil {
+				return err
+			}
+			more, err := s.compactor.WithText(c.Archive, func() error { return judge(c) })
+			took += more
+			return err
+		}
+		err := read(name, func(comments catalog.Copy) error { return r.Judge(comments.Ledger, comments.Archive) })
+		if err == nil && r.NeedsBook() {
+			err = read(m.name, func(book catalog.Copy) error { return r.JudgeInBook(book.Archive) })
 		}
 		return func() {
 			m.owner.Reviewed(r, took, err)

@@ -30,7 +30,7 @@ const (
 	NotAdopted                   // the laptop's offer is turned down
 	Incompatible                 // the two speak no version of the protocol in common; no version may change this refusal
 	Overtaken                    // another import has been logged since this one read the text
-	NotArchived                  // the laptop may not leave yet, since the archive lacks its edits
+	NotArchived                  // the laptop may not leave yet, since the archive, or else the backup, lacks its edits
 	Forbidden                    // a commenter's edit touches somebody else's remark or highlight
 )
 

@@ -31,6 +31,9 @@ func (r Setting) Open(now time.Time) bool {
 	return r.ID != 0 && r.Until.After(r.Began) && now.Before(r.Until)
 }
 
+// LastLoss changes with each restore and each loss.
+func (r Setting) LastLoss() uint32 { return r.ID + r.Report }
+
 // Log holds the setting in its last record.
 var Log = store.Log{Kind: store.Setting, Name: "recovery"}
 

@@ -43,6 +43,12 @@ func (rl *Relay) send(name string, request []byte, reply func(link.Report, error
 
 // Call is Ask for real goroutines. It waits, and tries again while the owner is changing.
 func (rl *Relay) Call(ctx context.Context, name string, op link.Op, id uint64) (link.Report, error) {
+	return rl.CallWith(ctx, name, op, id, nil)
+}
+
+// CallWith is Call for an Op that takes a body.
+func (rl *Relay) CallWith(ctx context.Context, name string, op link.Op, id uint64, body []byte) (link.Report, error) {
+	request := append(callOf(name, op, id), body...)
 	type result struct {
 		link.Report
 		err error
@@ -52,7 +58,7 @@ func (rl *Relay) Call(ctx context.Context, name string, op link.Op, id uint64) (
 			return link.Report{}, err
 		}
 		done := make(chan result, 1)
-		rl.Ask(name, op, id, func(r link.Report, err error) { done <- result{r, err} })
+		rl.send(name, request, func(r link.Report, err error) { done <- result{r, err} })
 		select {
 		case r := <-done:
 			if why := new(protocol.Refusal); !errors.As(r.err, &why) || rl.Stopped() {

@@ -149,3 +149,38 @@ func TestACommenterThatReturnsFirstAfterARestoreGoesOnAndLetsAWritersStateIn(t *
 		}
 	}
 }
+
+func TestACommenterWhomAnAdoptionOvertakesIsNotTakenForACopy(t *testing.T) {
+	s := &restored{scene: newScene(t)}
+	s.ok(s.sync(s.bob))
+	s.save(s.bob, "unsent ")
+	cat := s.newCommenter()
+	s.service.BackUp()
+	s.service.Commit()
+	backup, err := s.service.Archive()
+	s.ok(err)
+	s.save(s.bob, "lost ")
+	s.ok(s.sync(cat))
+	s.comment(cat, "unsent")
+
+	s.restart(backup, 2)
+	told := cat.listen()
+	cat.link = s.service.ConnectCommenter()
+	cat.Reset()
+	for round := 0; cat.formerID == 0; round++ {
+		cat.save()
+		cat.link.Send(cat.Poll()...)
+		for _, msg := range cat.link.Inbox {
+			s.ok(cat.Receive(msg))
+		}
+		if cat.link.Inbox = nil; round == 8 {
+			t.Fatal("the commenter keeps its key")
+		}
+	}
+	s.ok(s.sync(s.bob))
+	s.ok(s.sync(cat))
+	s.ok(s.sync(s.bob))
+	if len(*told) != 1 || (*told)[0].Reason != diverged.String() || anchored(s.bob, "unsent") != "unsent" {
+		t.Errorf("the commenter is told %v, and Bob reads %v", *told, s.bob.Doc().Delta())
+	}
+}

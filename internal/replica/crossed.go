@@ -17,8 +17,12 @@ type clash struct {
 }
 
 var clashes = [...]clash{
+	{inserts, dropsByVerdict, (*Manuscript).lookAtTypedBlocks}, // first, for mendUnderOldCut
+	{addsBreak, movesOrRewraps, (*Manuscript).lookAtBreaks},    // before any mend goes by paths
+	{movesOrRewraps, addsBreak, (*Manuscript).lookAtBreaks},
 	{reshapesTable, reshapesTable, (*Manuscript).lookAtTables},
-	{inserts, dropsByVerdict, (*Manuscript).lookAtTypedBlocks},
+	{setsRowspan, changesRows, (*Manuscript).lookAtSpans},
+	{changesRows, setsRowspan, (*Manuscript).lookAtSpans},
 	{dropsByVerdict, inserts, (*Manuscript).lookAtOwnVerdicts},
 	{addsToNote, reshapesNote, (*Manuscript).lookAtNotes},
 	{reshapesNote, addsToNote, (*Manuscript).lookAtNotes},
@@ -26,13 +30,20 @@ var clashes = [...]clash{
 	{dropsByVerdict, takesSuggestionOff, (*Manuscript).lookAtDroppedText},
 	{inserts, growsFormat, (*Manuscript).lookAtBlockEnds},
 	{growsFormat, inserts, (*Manuscript).lookAtBlockEnds},
+	{inserts, cutsOrMoves, (*Manuscript).lookAtTypedStarts},
+	{moves, inserts, (*Manuscript).lookAtEmptiedBlocks},
 	{hides, moves, (*Manuscript).lookAtUndoneMoves},
 	{moves, hides, (*Manuscript).lookAtUndoneMoves},
+	{decidesRescue, decidesRescue, (*Manuscript).lookAtRescues},
+	{removesMarker, disturbsNote, (*Manuscript).lookAtDeletedNotes}, // once it is settled which references are rescued
+	{disturbsNote, removesMarker, (*Manuscript).lookAtDeletedNotes},
 	{contestsFormat, contestsFormat, (*Manuscript).lookAtUndoneFormats},
 	{notesCorrection, moves, (*Manuscript).lookAtMovedCorrections},
 	{moves, notesCorrection, (*Manuscript).lookAtMovedCorrections},
 	{notesCorrection, stopsMark, (*Manuscript).lookAtMarkedCorrections},
 	{stopsMark, notesCorrection, (*Manuscript).lookAtMarkedCorrections},
+	{fillsOldWord, notesOldWord, (*Manuscript).lookAtOldWords},
+	{notesOldWord, fillsOldWord, (*Manuscript).lookAtOldWords},
 	{inserts, addsAnchor, (*Manuscript).lookAtAnchors},
 	{addsAnchor, inserts, (*Manuscript).lookAtAnchors},
 }
@@ -50,6 +61,14 @@ func (l *lookout) before(m *Manuscript, e *manuscriptlog.Entry) {
 		if slices.ContainsFunc(m.outbox.items, func(it item) bool { return it.kind == manuscriptlog.Edits && c.ours(it.edit) }) {
 			l[i] = c.look(m)
 		}
+	}
+}
+
+// mendUnderOldCut comes before any mend that would confirm a newer one.
+func (l *lookout) mendUnderOldCut() {
+	if mend := l[0]; mend != nil {
+		l[0] = nil
+		mend()
 	}
 }
 

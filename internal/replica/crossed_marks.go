@@ -16,8 +16,14 @@ func growsFormat(e text.Edit) bool     { return formats(e) && !e.Through && text
 func moves(e text.Edit) bool           { return e.Kind == text.Move }
 func stopsMark(e text.Edit) bool       { return e.Through && e.Key.Type != text.AnchorType }
 func notesCorrection(e text.Edit) bool { return e.NotesCorrection() }
+func notesOldWord(e text.Edit) bool    { return e.NotesOldWord() }
+func fillsOldWord(e text.Edit) bool    { return inserts(e) || moves(e) }
 func hides(e text.Edit) bool           { return e.Kind == text.Hide }
 func addsAnchor(e text.Edit) bool      { return e.AddsAnchor() }
+
+func decidesRescue(e text.Edit) bool {
+	return moves(e) || e.RecordsRescue() || e.Undoes != 0 || dropsByVerdict(e)
+}
 
 func contestsFormat(e text.Edit) bool {
 	_, ok := e.FormatType()
@@ -25,6 +31,8 @@ func contestsFormat(e text.Edit) bool {
 }
 
 func (m *Manuscript) lookAtUndoneMoves() func() { return m.later(m.state.Doc.LookAtUndoneMoves()) }
+func (m *Manuscript) lookAtRescues() func()     { return m.later(m.state.Doc.HideUnsaved) }
+func (m *Manuscript) lookAtOldWords() func()    { return m.later(m.state.Doc.ClearOldWords) }
 func (m *Manuscript) lookAtBlockEnds() func()   { return m.later(m.state.Doc.LookAtBlockEnds()) }
 func (m *Manuscript) lookAtAnchors() func()     { return m.later(m.state.Doc.LookAtAnchors()) }
 

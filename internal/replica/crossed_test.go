@@ -24,35 +24,58 @@ func crossingIn(t *testing.T, orders []bool, start delta.Delta, ann, bob deed, r
 	for _, cuts := range []int{0, 1, 6} {
 		for _, isAnnFirst := range orders {
 			t.Run(fmt.Sprintf("%d cuts, Ann first %v", cuts, isAnnFirst), func(t *testing.T) {
-				s := &scene{TB: t}
-				var err error
-				s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
-				s.ok(err)
-				do := func(a *actor, d deed) {
-					_, err := a.Act(false, func(by text.Author) ([]text.Edit, error) { return d(a.Doc(), by) })
-					s.ok(err)
-				}
-				first, later := s.open(1, nil), s.open(2, nil)
-				do(first, patching(start))
-				s.ok(s.sync(first))
-				s.ok(s.sync(later))
-				do(first, ann)
-				do(later, bob)
-				if !isAnnFirst {
-					first, later = later, first
-				}
-				s.ok(s.sync(first))
-				for range cuts {
-					s.ok(s.service.Cut())
-					s.ok(s.sync(first))
-				}
-				for _, a := range []*actor{later, first} {
-					s.ok(s.sync(a))
-					if got := read(a.Doc().Delta()); got != want {
-						t.Errorf("it reads %.200s, not %.200s", got, want)
-					}
-				}
+				meeting{cuts: cuts, isAnnFirst: isAnnFirst}.play(t, start, ann, bob, read, want)
+				meeting{cuts: cuts, isAnnFirst: isAnnFirst, isOffline: true}.play(t, start, ann, bob, read, want)
 			})
+		}
+	}
+}
+
+// A meeting is one way for the later laptop to catch up.
+type meeting struct {
+	cuts       int
+	isAnnFirst bool
+	isUnheard  bool // it loses its connection just after sending, before the cuts
+	isOffline  bool // it hears nothing until after the cuts
+}
+
+func (m meeting) play(t *testing.T, start delta.Delta, ann, bob deed, read func(delta.Delta) string, want string) {
+	s := &scene{TB: t}
+	var err error
+	s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s.ok(err)
+	do := func(a *actor, d deed) {
+		_, err := a.Act(false, func(by text.Author) ([]text.Edit, error) { return d(a.Doc(), by) })
+		s.ok(err)
+	}
+	first, later := s.open(1, nil), s.open(2, nil)
+	do(first, patching(start))
+	s.ok(s.sync(first))
+	s.ok(s.sync(later))
+	do(first, ann)
+	do(later, bob)
+	if !m.isAnnFirst {
+		first, later = later, first
+	}
+	if m.isOffline {
+		later.link.Close()
+	}
+	s.ok(s.sync(first))
+	if m.isUnheard {
+		s.bob = first
+		s.saveUnheard(later)
+	}
+	for range m.cuts {
+		s.ok(s.service.Cut())
+		s.ok(s.sync(first))
+	}
+	if m.isUnheard || m.isOffline {
+		s.comeBack(later)
+	}
+	for _, a := range []*actor{later, first} {
+		s.ok(s.sync(a))
+		if got := read(a.Doc().Delta()); got != want {
+			t.Errorf("it reads %.200s, not %.200s, after %+v", got, want, m)
 		}
 	}
 }

@@ -32,9 +32,6 @@ func (m *Manuscript) applyToState(e *manuscriptlog.Entry) error {
 			return err
 		}
 	}
-	if e.Kind == manuscriptlog.Cut {
-		m.showOldVerdicts()
-	}
 	if e.Kind != manuscriptlog.Cut || m.options.Cutting == nil {
 		return m.state.Apply(e)
 	}

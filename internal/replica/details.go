@@ -71,3 +71,34 @@ func onlyNewDetails(changes []text.Detail, next *manuscriptlog.Ledger) (added []
 	added, _ = new(metadata.Details).With(changes...).MergeInto(next.Details, nil)
 	return added, !next.Details.With(added...).Equal(next.Details.With(changes...))
 }
+
+// noteOverwritten keeps each value that a co-editor has set since the log had some details, and that an edit of the laptop's is about
+// to replace. Nothing says which is the newer, and no version has either. A laptop that follows the log was not away.
+func (m *Manuscript) noteOverwritten(seen *metadata.Details) {
+	logged := m.state.Ledger.Details
+	if logged.Equal(seen) || m.phase == following {
+		return
+	}
+	own := detailsIn(m.outbox.items)
+	changes, _ := logged.MergeInto(seen, seen)
+	for _, theirs := range changes {
+		if slices.Contains(own, theirs) {
+			theirs.Value = ""
+		}
+		if slices.ContainsFunc(own, func(d text.Detail) bool { return d.Name == theirs.Name }) {
+			m.overwritten = m.overwritten.With(theirs)
+		}
+	}
+}
+
+// reportOverwritten tells the user of those, once the laptop has caught up.
+func (m *Manuscript) reportOverwritten() {
+	for _, theirs := range m.overwritten.List() {
+		what := "the title"
+		if theirs.Name != "" {
+			what = fmt.Sprintf("%q", theirs.Name)
+		}
+		m.notify(Notice{Kind: Dropped, Reason: fmt.Sprintf("your change of %s replaces %q, which was set while you were away", what, theirs.Value)})
+	}
+	m.overwritten = nil
+}

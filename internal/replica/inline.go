@@ -11,6 +11,7 @@ import (
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/align"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
 )
 
@@ -47,8 +48,66 @@ func (m *Manuscript) lookAtInlineContent() (mend func()) {
 		logged := m.state.Doc.Logged()
 		for _, c := range changes {
 			_, marks, ok := marksOn(logged, c.node)
-			if theirs := marks.Get(inlineContent, ""); ok && theirs != c.base && theirs != c.ours {
+			switch theirs := marks.Get(inlineContent, ""); {
+			case !ok || theirs == c.ours:
+			case theirs == c.base: // it may have been written again, and so outrank ours
+				m.setInlineContent(c.node, c.ours, c.ours, theirs)
+			default:
 				m.setInlineContent(c.node, mergeContent(c.base, c.ours, theirs), c.ours, theirs)
+			}
+		}
+	}
+}
+
+// lookAtInlineValues is for an answer that has some of the laptop's own edits. Those may hide co-editors' values, so the mend merges
+// each that the entries have. With fromOwnEdit, it is given the mends that have dealt with those before the laptop's first.
+func (m *Manuscript) lookAtInlineValues(archive manuscriptlog.Archive, fromOwnEdit bool) (mend func(earlier []text.Edit)) {
+	nodeOf := func(e text.Edit) text.Anchor { return text.Anchor{Cut: e.Stamp.Cut, Name: e.At} }
+	writers, ours := map[uint64]bool{}, map[text.Anchor]string{}
+	var nodes []text.Anchor
+	for _, it := range m.outbox.items {
+		writers[it.replica] = true
+		if node := nodeOf(it.edit); it.kind == manuscriptlog.Edits && setsInlineContent(it.edit) {
+			if _, isListed := ours[node]; !isListed {
+				nodes = append(nodes, node)
+			}
+			ours[node] = it.edit.Value
+		}
+	}
+	if len(nodes) == 0 {
+		return func([]text.Edit) {}
+	}
+	var theirs []text.Edit
+	read := min(max(m.state.Ledger.Index, archive.Base), archive.Last())
+	_ = archive.Each(read, archive.Last(), func(e *manuscriptlog.Entry) error { // they have been read once already
+		fromOwnEdit = fromOwnEdit && !(e.Kind == manuscriptlog.Edits && writers[e.Replica])
+		for _, edit := range e.Edits {
+			if setsInlineContent(edit) && !fromOwnEdit && !writers[e.Replica] {
+				edit.Value = strings.Clone(edit.Value)
+				theirs = append(theirs, edit)
+			}
+		}
+		return nil
+	})
+	return func(earlier []text.Edit) {
+		theirs = append(theirs, slices.DeleteFunc(slices.Clone(earlier), func(e text.Edit) bool { return !setsInlineContent(e) })...)
+		for _, node := range nodes {
+			pos, marks, ok := marksOn(m.state.Doc, node)
+			merged, isCrossed := marks.Get(inlineContent, ""), false
+			add := func(value string) {
+				if both, ok := blocks.MergeInline("", merged, value); ok && len(both) <= text.MaxValue {
+					merged = both
+				}
+			}
+			for _, e := range theirs {
+				if at, shows := m.state.Doc.Shows(nodeOf(e)); ok && shows && at == pos {
+					add(e.Value)
+					isCrossed = true
+				}
+			}
+			if isCrossed {
+				add(ours[node])
+				m.setInlineContent(node, merged, "", "")
 			}
 		}
 	}

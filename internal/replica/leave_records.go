@@ -55,9 +55,12 @@ func (r *Laptop) LeaveRecords() []byte {
 	w.Fixed(r.leaveRecords.repeated)
 	for _, f := range r.leaveRecords.records {
 		f.Write(&w)
-		w.Flags(f.bookmark != nil)
-		if f.bookmark != nil {
+		hasDesk := f.bookmark != nil && f.bookmark.desk != 0
+		if w.Flags(f.bookmark != nil, hasDesk); f.bookmark != nil {
 			f.bookmark.write(&w)
+		}
+		if hasDesk {
+			w.Fixed(f.bookmark.desk)
 		}
 	}
 	return w.Sum()
@@ -84,9 +87,11 @@ func (r *Laptop) LoadLeaveRecords(stored []byte) {
 	r.leaveRecords.repeated = reader.Fixed()
 	for reader.More() {
 		n := keptRecord{LeaveRecord: protocol.ReadLeaveRecord(&reader)}
-		var hasBookmark bool
-		if reader.Flags(&hasBookmark); hasBookmark {
-			n.bookmark = readBookmark(&reader)
+		var hasBookmark, hasDesk bool
+		if reader.Flags(&hasBookmark, &hasDesk); hasBookmark {
+			if n.bookmark = readBookmark(&reader); hasDesk {
+				n.bookmark.desk = reader.Fixed()
+			}
 		}
 		r.leaveRecords.records = append(r.leaveRecords.records, n)
 	}
@@ -178,7 +183,7 @@ func (r *Laptop) noteGivenUpKey(d *openManuscript) {
 	if d.givenUp != nil {
 		d.givenUp.Manuscript = d.name
 		r.leaveRecords.add(*d.givenUp, nil)
-		d.givenUp = nil
+		d.givenUp, d.retryAt = nil, 0 // any refusal was of that key
 		r.storeLeaveRecords()
 	}
 }

@@ -27,11 +27,15 @@ func (m *Manuscript) beginOffer(why *protocol.Refusal) {
 	cut := m.state.Ledger.Newest().Cut
 	switch {
 	case m.phase != asking:
-	case (m.heldCut != cut || m.typedUnaware) && why.Number != 0 && why.Number != uint64(cut)+1:
+	case !m.newestCutIsKept() && why.Number != 0 && why.Number != uint64(cut)+1:
 		m.stop(protocol.Refuse(why.Code, "the service is recovering from a backup; this laptop can write once that has got further"))
 	default:
 		m.startOffering()
 	}
+}
+
+func (m *Manuscript) newestCutIsKept() bool {
+	return m.cutIsKept || m.heldCut == m.state.Ledger.Newest().Cut && !m.typedUnaware
 }
 
 func (m *Manuscript) startOffering() {
@@ -45,7 +49,7 @@ func (m *Manuscript) startOffering() {
 // The service can still merge it, as it knows where the two parted.
 func (m *Manuscript) offersLate(next *manuscriptlog.Ledger) bool {
 	old := m.state.Ledger
-	lost := next.Branch != old.Branch && next.TakesTextOf(old) && !next.Descends(old.Place()) || next.MayInherit(old)
+	lost := next.Branch != old.Branch && (next.TakesTextOf(old) || next.ShutsOut(old)) && !next.Descends(old.Place()) || next.MayInherit(old)
 	return (lost || m.isInDoubt(next)) && m.isWriter() && !m.commentOnly && !m.options.NoFallback && m.canOffer()
 }
 

@@ -280,9 +280,9 @@ func (m *Manuscript) nextPush(end int) protocol.Push {
 
 // pushSize is at least the bytes that an edit takes in a push.
 func pushSize(e *text.Edit) int {
-	size := 24 + len(e.Text) + 24*(len(e.Spans)+len(e.Seen)+3*len(e.Ranges))
+	size := 24 + len(e.Text) + len(e.Value) + 24*(len(e.Spans)+len(e.Seen)+3*len(e.Ranges))
 	if e.Kind == text.Mark {
-		size += 32 + len(e.Key.Type) + len(e.Key.Name) + len(e.Value)
+		size += 32 + len(e.Key.Type) + len(e.Key.Name)
 	}
 	return size
 }

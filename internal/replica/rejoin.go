@@ -25,6 +25,7 @@ type bookmark struct {
 	name   uint64 // see hashName
 	place  manuscriptlog.Place
 	last   text.Stamp // of its last edit
+	desk   uint64     // the half of its key that its remarks name, or 0 if release 1.2 has left; see protocol.Key.Desk
 	others []coEditor // who may have those on a disk, as no import does
 }
 
@@ -45,7 +46,7 @@ func (m *Manuscript) newBookmark(name string) *bookmark {
 	if row.Last == (text.Stamp{}) || m.refusal != nil {
 		return nil
 	}
-	b := &bookmark{laptop: m.id, name: hashName(m.id, name), place: ledger.Place(), last: row.Last}
+	b := &bookmark{laptop: m.id, name: hashName(m.id, name), place: ledger.Place(), last: row.Last, desk: binary.LittleEndian.Uint64(m.key[:])}
 	for i := range ledger.Members {
 		if other := &ledger.Members[i]; other.IsLaptop() && !other.IsImporter() && !other.Gone() {
 			b.others = append(b.others, coEditor{other.ID, other.Ask})
@@ -76,6 +77,15 @@ func readBookmark(r *wire.Reader) *bookmark {
 		b.others = append(b.others, coEditor{r.Fixed(), r.Uint()})
 	}
 	return b
+}
+
+// returnTo gives a manuscript the bookmark of an earlier copy, if there is one. If it is new, it takes up that one's desk.
+func (m *Manuscript) returnTo(b *bookmark) {
+	if m.bookmark = b; b != nil && b.desk != 0 && m.starts == 1 {
+		binary.LittleEndian.PutUint64(m.key[:], b.desk)
+		m.id = m.key.ID()
+		m.useWriter(m.nonce)
+	}
 }
 
 // mayComeBack reports whether a log lacks the laptop's edits, and a co-editor who may have them is still away.

@@ -23,6 +23,9 @@ func (m *Manuscript) lookAtTables() (mend func()) {
 			return
 		}
 		tables := blocks.StoredTables(m.state.Doc.Delta())
+		if m.setMarkers(blocks.RejoinTables(before, tables)) {
+			tables = blocks.StoredTables(m.state.Doc.Delta())
+		}
 		for range len(tables) {
 			at, n, to, ok := blocks.LeftBehind(before, tables)
 			if !ok {
@@ -38,6 +41,29 @@ func (m *Manuscript) lookAtTables() (mend func()) {
 			if patch := table.MissingCells(before); len(patch) > 0 {
 				m.mendBy(func(doc *text.Doc, by text.Author) ([]text.Edit, error) { return doc.Edit(by, patch) })
 			}
+		}
+	}
+}
+
+func setsRowspan(e text.Edit) bool { return strings.HasSuffix(e.Key.Type, ".rowspan") }
+func changesRows(e text.Edit) bool {
+	return reshapesTable(e) || e.NotesHiddenMarker() || setsRowspan(e)
+}
+
+// lookAtSpans prepares to count again the rows that cells span.
+func (m *Manuscript) lookAtSpans() (mend func()) {
+	if !m.state.Doc.MayHaveMark("end") || m.arrivals.areOwnToo {
+		return func() {}
+	}
+	ours := blocks.StoredTables(m.state.Doc.Delta())
+	return func() {
+		tables := blocks.StoredTables(m.state.Doc.Delta())
+		if !blocks.HasSpans(ours) && !blocks.HasSpans(tables) {
+			return
+		}
+		theirs := blocks.StoredTables(m.state.Doc.Logged().Delta())
+		for _, table := range tables {
+			m.setMarkers(table.CountSpans(ours, theirs))
 		}
 	}
 }

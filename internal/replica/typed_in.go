@@ -15,6 +15,7 @@ import (
 
 // A typedBlock is a block in which the laptop has unsent text, as it was before the merge.
 type typedBlock struct {
+	start   int
 	ids     []text.IDSpan
 	letters []rune
 	typed   []int // where each insertion starts
@@ -42,17 +43,21 @@ func (m *Manuscript) lookAtTypedBlocks() (mend func()) {
 	for _, pos := range typed {
 		if pos >= end {
 			start, end = view.BlockAround(doc, pos)
-			all = append(all, typedBlock{ids: doc.IDs(start, end-start), letters: []rune(doc.Slice(start, end).Text())})
+			all = append(all, typedBlock{start: start, ids: doc.IDs(start, end-start), letters: []rune(doc.Slice(start, end).Text())})
 		}
 		b := &all[len(all)-1]
 		if b.typed = append(b.typed, pos-start); len(strikesAt(doc, pos)) > 0 {
 			b.struck = append(b.struck, pos-start)
 		}
 	}
+	var before *text.Doc
+	if m.arrivals.mayClose {
+		before = doc.Clone()
+	}
 	return func() {
 		if m.state.Doc.MayHaveMark("deletion") {
 			for _, b := range all {
-				m.keepStruckAround(b)
+				m.keepStruckAround(b, before)
 			}
 		}
 	}
@@ -96,9 +101,9 @@ func (m *Manuscript) lookAtOwnVerdicts() (mend func()) {
 	}
 }
 
-// keepStruckAround keeps what has been dropped around typing that has taken a strike. If it is too late for that, the typing
-// stands alone, and so loses the strike.
-func (m *Manuscript) keepStruckAround(b typedBlock) {
+// keepStruckAround keeps what has been dropped around typing that has taken a strike. If that has closed, only the text before the
+// merge has names for it. If it is too late even so, the typing stands alone, and so loses the strike.
+func (m *Manuscript) keepStruckAround(b typedBlock, before *text.Doc) {
 	doc := m.state.Doc
 	var ids []text.IDSpan
 	for _, span := range b.ids {
@@ -130,9 +135,14 @@ func (m *Manuscript) keepStruckAround(b typedBlock) {
 			continue
 		}
 		length := doc.Len()
-		m.mendBy(func(_ *text.Doc, by text.Author) ([]text.Edit, error) {
-			return doc.Unhide(by, doc.PassageOf(passage, string(b.letters[from:to])), 0, asVerdict)
-		})
+		if before != nil && before.Cut() == m.heldCut && m.mayMend() {
+			edits, _ := before.Keep(text.Author{Replica: m.replica}, b.start+from, to-from, asVerdict) // it fails only if no stamps are left
+			m.queueMend(before, edits)
+		} else {
+			m.mendBy(func(_ *text.Doc, by text.Author) ([]text.Edit, error) {
+				return doc.Unhide(by, doc.PassageOf(passage, string(b.letters[from:to])), 0, asVerdict)
+			})
+		}
 		if doc.Len() == length && !wasStruck {
 			m.unstrike(slices.DeleteFunc(slices.Clone(passage), isGone), strikes)
 		}

@@ -67,22 +67,37 @@ func oldVerdictsIn(doc *text.Doc) (reading delta.Delta, hidden [][2]int) {
 	return reading, hidden
 }
 
-// hideOldVerdicts lays over a reader's text the Hides that a writer will store. They are in no outbox, and are never sent.
+// settleOldVerdicts is for a laptop that has caught up.
+func (m *Manuscript) settleOldVerdicts() {
+	m.convertOldVerdicts()
+	m.hideOldVerdicts()
+}
+
+// hideOldVerdicts lays over the text the Hides that a writer will store once it has caught up. They are in no outbox, and are never sent.
+// They are another replica's, so that the laptop's own edits neither count them nor undo them.
 func (m *Manuscript) hideOldVerdicts() {
-	if m.isWriter() || len(m.outbox.items) > 0 {
-		return
-	}
 	_, hidden := oldVerdictsIn(m.state.Doc)
 	for _, passage := range slices.Backward(hidden) {
-		_, _ = m.state.Doc.Hide(text.Author{Replica: m.replica}, passage[0], passage[1], asVerdict) // it fails only if no stamps are left
+		m.hasLaidHides = true
+		_, _ = m.state.Doc.Hide(text.Author{Replica: ^m.replica}, passage[0], passage[1], asVerdict) // it fails only if no stamps are left
 	}
 }
 
-// showOldVerdicts takes those Hides away. No pin would carry them past a cut, and the laptop may be about to write.
-func (m *Manuscript) showOldVerdicts() {
-	if doc := m.state.Doc; len(m.outbox.items) == 0 && doc.Unsent() > 0 {
-		doc.Replace(doc.Logged())
+// showOldVerdicts takes those Hides away. No pin would carry them past a cut, and the log must echo unsent edits in their order.
+func (m *Manuscript) showOldVerdicts() error {
+	if !m.hasLaidHides {
+		return nil
 	}
+	if err := m.finishCut(); err != nil {
+		return err
+	}
+	next := m.state.Doc.Logged()
+	if err := overlay(next, m.outbox.items); err != nil {
+		return err
+	}
+	m.state.Doc.Replace(next)
+	m.hasLaidHides = false
+	return nil
 }
 
 // convertOldVerdicts hides all that the mark Dropped hides, and takes that mark off everywhere. The laptop must have caught up,

@@ -224,6 +224,18 @@ func (d *differ) columnsOf(t *table, rows []row) []Item {
 	return items
 }
 
+// nameRenamed names each column by the cells below its first, if none of the other table starts as it does.
+func nameRenamed(columns, others []Item) {
+	firsts := holders(others, indexes(Span{0, len(others)}), func(it Item) []string { return it.Names[:min(len(it.Names), 1)] })
+	for i, it := range columns {
+		if len(it.Names) == 0 {
+			continue
+		} else if _, kept := firsts[it.Names[0]]; !kept {
+			columns[i].Names = append(it.Names, strings.TrimPrefix(it.Text, it.Names[0]))
+		}
+	}
+}
+
 // A columnMatch says what has become of a column.
 type columnMatch struct {
 	to              int
@@ -242,9 +254,15 @@ func (d *differ) pairColumns(a, b []unit, matches []Match) map[[2]*table]map[int
 	all := map[[2]*table]map[int]columnMatch{}
 	for tables, rows := range shared {
 		all[tables] = map[int]columnMatch{}
-		columns, doubtful := Pair(d.columnsOf(tables[0], rows[0]), d.columnsOf(tables[1], rows[1]))
+		was, is := d.columnsOf(tables[0], rows[0]), d.columnsOf(tables[1], rows[1])
+		nameRenamed(was, is)
+		nameRenamed(is, was)
+		columns, doubtful := Pair(was, is)
+		reordered := slices.ContainsFunc(columns, func(m Match) bool { return m.Moved })
 		for _, m := range columns {
-			all[tables][m.A.Start] = columnMatch{m.B.Start, m.Moved, doubtful[m.A.Start]}
+			// A column may have gone, and another have come with the same figures.
+			guessed := reordered && len(is[m.B.Start].Names) > 1 && len(is[m.B.Start].Labels) == 0
+			all[tables][m.A.Start] = columnMatch{m.B.Start, m.Moved, doubtful[m.A.Start] || guessed}
 		}
 	}
 	return all

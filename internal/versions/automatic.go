@@ -31,8 +31,18 @@ type moment struct {
 
 const nobody = -1
 
+func (m moment) author(l *manuscriptlog.Ledger) string {
+	if m.member == nobody || m.member >= len(l.Members) {
+		return ""
+	}
+	return l.Members[m.member].Name
+}
+
 // maxMoments is how many versions one write adds at most, and how many a cut still makes once it has spent its work.
 const maxMoments = 16
+
+// maxPerCut is how many versions a cut makes from the whole text.
+const maxPerCut = 1000
 
 // KeepMoments stores a version from just before each large deletion and each fallback in a manuscript's archive, unless
 // that has been done. Whoever lists the versions calls it, so that a writer who has just lost a chapter need not wait for
@@ -42,10 +52,10 @@ func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.
 }
 
 // KeepAllMoments is KeepMoments for a cut, which discards the log afterwards and so may leave nothing for later. Each of
-// its steps has a timeout of its own. Once it has done about as much work as the cut affords, it makes only the most needed,
-// and gathers the rest.
+// its steps has a timeout of its own. Once it has done about as much work as the cut affords, it reads the whole text only for
+// the most needed. See gather.go for the rest.
 func (l Log) KeepAllMoments(timeout func() (context.Context, context.CancelFunc), affords work, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
-	return keeper{l, a, now, lifetime, maxAutomatic, min(affords, workOfACut), timeout}.keep()
+	return keeper{l, a, now, lifetime, maxPerCut, min(affords, workOfACut), timeout}.keep()
 }
 
 // A keeper makes the versions that an archive calls for.
@@ -60,7 +70,7 @@ type keeper struct {
 }
 
 func (k keeper) keep() error {
-	err := k.step(func(ctx context.Context) error { return k.log.keepBasesIn(ctx, k.archive, k.now, k.lifetime) })
+	err := k.timed(func(ctx context.Context) error { return k.log.keepBasesIn(ctx, k.archive, k.now, k.lifetime) })
 	if err != nil {
 		return err
 	}
@@ -71,14 +81,18 @@ func (k keeper) keep() error {
 	}
 }
 
-func (k keeper) step(do func(context.Context) error) error {
+func (k keeper) version(reason Reason) Version {
+	return Version{Reason: reason, Time: k.now, Expires: k.now.Add(k.lifetime)}
+}
+
+func (k keeper) timed(do func(context.Context) error) error {
 	ctx, cancel := k.timeout()
 	defer cancel()
 	return do(ctx)
 }
 
 func (k keeper) update(change func(*Set) error) error {
-	return k.step(func(ctx context.Context) error { return k.log.Update(ctx, change) })
+	return k.timed(func(ctx context.Context) error { return k.log.Update(ctx, change) })
 }
 
 func (k keeper) keepMoments() error {
@@ -103,7 +117,7 @@ func (k keeper) keepMoments() error {
 			s.recent, recent = recent, knownReading{} // it may take hundreds of megabytes, so only the latest is held
 			for made = 0; made < min(len(due), maxMoments) && s.work < workOfAWrite; made++ {
 				m := due[made]
-				if err := s.addMoment(&replay, m, Version{Reason: m.reason, Time: k.now, Expires: k.now.Add(k.lifetime)}); err != nil {
+				if err := s.addMoment(&replay, m, k.version(m.reason)); err != nil {
 					return err
 				}
 			}
@@ -120,7 +134,7 @@ func (k keeper) keepMoments() error {
 		}
 		due, left = due[made:], left-spent
 	}
-	if k.most == maxAutomatic { // or the next call makes the rest
+	if k.most == maxPerCut { // or the next call makes the rest
 		recent = knownReading{}
 		rest := slices.DeleteFunc(found.moments, func(m moment) bool { return kept[m.id] || found.known.hasHandled(m) })
 		if err := k.gather(found, rest); err != nil {
@@ -149,7 +163,7 @@ func (k keeper) search() (found *search, due []moment, err error) {
 	if err := k.log.compute(searchOnce); err != nil || len(found.moments) == 0 && !found.crossesCut {
 		return found, nil, err
 	}
-	err = k.step(func(ctx context.Context) (err error) {
+	err = k.timed(func(ctx context.Context) (err error) {
 		known, err = k.log.Load(ctx)
 		return err
 	})
@@ -176,7 +190,7 @@ func (k keeper) withoutErased(moments []moment) ([]moment, error) {
 		return moments, nil
 	}
 	var bases *Set
-	err := k.step(func(ctx context.Context) (err error) {
+	err := k.timed(func(ctx context.Context) (err error) {
 		bases, err = k.log.bases().Load(ctx)
 		return err
 	})
@@ -203,7 +217,7 @@ func (s *search) thatFit() []moment {
 			usual = append(usual, m)
 		}
 	}
-	return mostNeeded(append(usual, mostNeeded(whole, maxMoments)...), maxAutomatic)
+	return mostNeeded(append(usual, mostNeeded(whole, maxMoments)...), maxPerCut)
 }
 
 // mostNeeded returns up to n moments, in order. Those within their writer's share come first, and then the largest. It
@@ -240,19 +254,15 @@ func (s *Set) addMoment(replay *replayer, m moment, v Version) error {
 	if err != nil || state.Doc.Len() == 0 {
 		return err
 	}
-	if m.member != nobody && m.member < len(state.Ledger.Members) {
-		v.Author = state.Ledger.Members[m.member].Name
-	}
+	v.Author = m.author(state.Ledger)
 	reading := ReadAnyhow(state.Doc, withinMaxMarkBytes)
 	s.work += workToRead(reading)
 	if m.reason == Deletion || m.reason == Gathered {
 		// The deletion may be that of text which verdicts had hidden, and then the version is there to bring it back.
 		reading = reading.Undropped()
 	}
-	from := Source{Ledger: state.Ledger, Order: state.Doc.StoredOrder(), Planned: m.reason == Gathered} // the log has never had that text
-	if m.point.edit > 0 {
-		from.begun = &manuscriptlog.Entry{Member: replay.entry.Member, Edits: replay.entry.Edits[:m.point.edit]}
-	}
+	from := replay.source()
+	from.Planned = m.reason == Gathered // the log has never had that text
 	_, err = s.addFrom(from, v, reading.Pack())
 	return err
 }

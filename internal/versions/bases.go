@@ -113,11 +113,7 @@ func (s *Set) appendBase(v Version, reading delta.Delta) error {
 
 // eraseBases erases the bases, and keeps the manuscript's ledger in their place. A state that has not grown from that one may have
 // the erased text, so none is stored later, whether the archive has it already or a laptop has yet to offer it.
-func (l Log) eraseBases(ctx context.Context, a manuscriptlog.Archive) error {
-	ledger, err := a.LedgerAt(a.Last())
-	if err != nil {
-		return err
-	}
+func (l Log) eraseBases(ctx context.Context, ledger *manuscriptlog.Ledger) error {
 	ledger.Details = nil // no cut would erase them here
 	return l.bases().clear(ctx, func(s *Set) error { return s.appendBase(Version{Reason: Named, Name: string(ledger.Encode())}, nil) })
 }

@@ -42,3 +42,8 @@ func (s *Set) calls() (indexes []int) {
 	}
 	return indexes
 }
+
+func (s *Set) hasCall(key uint64) bool {
+	_, noted := s.Call(key)
+	return noted
+}

@@ -14,7 +14,7 @@ func TestALogThatWasReadBeforeAnErasureGivesNoVersion(t *testing.T) {
 	early := l.archive()
 	l.made(l.doc.Insert(authorOf(0), 0, "x"))
 	l.send(0)
-	must(0, log.EraseAll(t.Context(), l.archive(), must(l.archive().LedgerAt(l.entries.Last)).Place()))
+	must(0, log.EraseAll(t.Context(), l.archive(), must(l.archive().LedgerAt(l.entries.Last)).Place(), 0))
 
 	must(0, log.KeepAllMoments(noTimeout, workOfACut, early, time.Now(), time.Hour))
 	if n := must(log.Summary(t.Context())).Count; n != 0 {

@@ -37,7 +37,7 @@ type FileImport struct {
 
 // What one manuscript's files may take. Beyond that the oldest go, those of exports first.
 const (
-	maxFiles     = 2 * maxAutomatic
+	maxFiles     = 2000
 	maxFileBytes = 8 << 20
 )
 

@@ -7,11 +7,11 @@ import (
 	"sort"
 )
 
-// A cut can afford only so many versions, and the log goes with it. So that no large deletion's words are lost, it gathers
-// all the others in one version: the text at the last of them, as it would be had none of them been made. That takes one
-// replay, however many they are.
+// A cut can afford to read the whole text only so often, and the log goes with it. The other deletions get steps; see steps.go. If even
+// those are too many or too heavy, it gathers what is left in one version, so that no words are lost: the text at the last of them, as it
+// would be had none of them been made. That takes one replay, however many they are.
 
-// gather makes that version for some moments, in each window of the log that has any.
+// gather does both for some moments, in each window of the log that has any.
 func (k keeper) gather(found *search, moments []moment) error {
 	moments = slices.DeleteFunc(moments, func(m moment) bool { return m.run == nil })
 	slices.SortStableFunc(moments, byPoint)
@@ -24,7 +24,15 @@ func (k keeper) gather(found *search, moments []moment) error {
 			if erasures, err := s.erasuresIn(k.archive); err != nil || !maps.Equal(erasures, found.erasures) {
 				return cmp.Or(err, ErrErasedMeanwhile)
 			}
-			return k.addGathered(s, moments[:n])
+			replay := replayer{archive: k.archive}
+			rest, err := s.addSteps(&replay, moments[:n], k.version(Deletion), k.affords)
+			if replay.close(); err == nil && len(rest) > 0 {
+				err = k.addGathered(s, rest)
+			}
+			if err != nil {
+				return err
+			}
+			return s.dropExcess()
 		})
 		if err != nil {
 			return err
@@ -50,8 +58,5 @@ func (k keeper) addGathered(s *Set, moments []moment) error {
 	defer replay.close()
 	last := moments[len(moments)-1]
 	all := moment{id: momentID(moments[0].id, last.id), state: last.state, reason: Gathered, member: nobody}
-	if err := s.addMoment(&replay, all, Version{Reason: Gathered, Time: k.now, Expires: k.now.Add(k.lifetime)}); err != nil {
-		return err
-	}
-	return s.dropExcess()
+	return s.addMoment(&replay, all, k.version(Gathered))
 }

@@ -10,14 +10,14 @@ import (
 )
 
 func TestTheWordsOfEveryLargeDeletionAreInSomeVersionHoweverLittleACutAffords(t *testing.T) {
-	const drafts = maxAutomatic + 100
+	const drafts = maxSteps + 100
 	draft := func(i int) string { return fmt.Sprint("<", pageNumbered(i), ">") }
 	l, log := newDraftedLog("ann", "ben"), Of(new(store.Memory), "novel")
 	for i := range drafts {
 		l.draft(i%2, draft(i))
 		l.draft(i%2, "typo")
 	}
-	must(0, keeper{log, l.archive(), time.Now(), time.Hour, maxAutomatic, time.Nanosecond, noTimeout}.keep())
+	must(0, keeper{log, l.archive(), time.Now(), time.Hour, maxPerCut, time.Nanosecond, noTimeout}.keep())
 	set, kept := must(log.Load(t.Context())), map[string]bool{}
 	for _, v := range set.List() {
 		for words := range strings.SplitAfterSeq(must(set.Read(v.ID)).Text(), ">") {

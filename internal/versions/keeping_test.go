@@ -65,8 +65,13 @@ func TestVersionsLastTheirTimeThoughManyOthersFollow(t *testing.T) {
 	}
 }
 
+// roomful is how many versions from madeAt there is room for.
+const roomful = 1000
+
+var padding = make([]byte, minAutomaticBytes/roomful-40)
+
 func madeAt(reason Reason, after time.Duration) Version {
-	return Version{Reason: reason, Time: noon.Add(after), Expires: noon.Add(after + DefaultLifetime)}
+	return Version{Reason: reason, Time: noon.Add(after), Expires: noon.Add(after + DefaultLifetime), order: padding}
 }
 
 // Mallory deletes the book, and then pastes and deletes other text until the versions are over their limit.
@@ -74,7 +79,7 @@ func TestABurstOfVersionsPushesOutOnlyItsOwn(t *testing.T) {
 	var s Set
 	must(s.Add(madeAt(Import, 0), delta.Delta{{Insert: "An outline."}}))
 	book := must(s.Add(madeAt(Deletion, 24*time.Hour), delta.Delta{{Insert: "The whole book."}}))
-	for i := range maxAutomatic + 10 {
+	for i := range roomful + 10 {
 		must(s.Add(madeAt(Deletion, 24*time.Hour+time.Duration(i)*time.Second), delta.Delta{{Insert: fmt.Sprint("Noise ", i)}}))
 	}
 	export := must(s.Add(madeAt(Export, 25*time.Hour), delta.Delta{{Insert: "What is left."}}))
@@ -83,7 +88,7 @@ func TestABurstOfVersionsPushesOutOnlyItsOwn(t *testing.T) {
 			t.Errorf("the version of the %s: %v", v.Reason, err)
 		}
 	}
-	if count, _ := s.measure(false); count != maxAutomatic {
+	if count, _ := s.measure(false); count < roomful || count > roomful+1 {
 		t.Errorf("there are %d versions", count)
 	}
 }
@@ -108,7 +113,7 @@ func TestABurstSparesAnEarlierOne(t *testing.T) {
 	var s Set
 	must(s.Add(madeAt(Deletion, 0), delta.Delta{{Insert: "One draft."}}))
 	second := must(s.Add(madeAt(Deletion, 0), delta.Delta{{Insert: "Another."}}))
-	for i := range maxAutomatic {
+	for i := range roomful {
 		must(s.Add(madeAt(Deletion, time.Hour+time.Duration(i/maxMoments)*time.Second), delta.Delta{{Insert: fmt.Sprint("Noise ", i)}}))
 	}
 	if _, kept := s.Get(second.ID); !kept {
@@ -125,7 +130,7 @@ func TestAStreamOfVersionsSparesEarlierOnes(t *testing.T) {
 	for _, c := range []struct {
 		deleter     string
 		noiseBefore int
-	}{{"mallory/desk", 0}, {"ann/desk", maxAutomatic}} {
+	}{{"mallory/desk", 0}, {"ann/desk", roomful}} {
 		ctx, log, minutes := t.Context(), Of(new(store.Memory), "novel"), 0
 		var drafts []int
 		keep := func(s *Set, author, words string) int {
@@ -142,7 +147,7 @@ func TestAStreamOfVersionsSparesEarlierOnes(t *testing.T) {
 		must(0, log.Update(ctx, func(s *Set) error {
 			stream(s, c.noiseBefore)
 			drafts = []int{keep(s, c.deleter, "One draft."), keep(s, c.deleter, "Another.")}
-			stream(s, maxAutomatic)
+			stream(s, roomful)
 			return nil
 		}))
 		for _, id := range drafts {
@@ -150,5 +155,18 @@ func TestAStreamOfVersionsSparesEarlierOnes(t *testing.T) {
 				t.Errorf("a draft that %s deleted after %d others: %v", c.deleter, c.noiseBefore, err)
 			}
 		}
+	}
+}
+
+func TestSmallVersionsLastTheirTimeThoughTheyAreOverAThousand(t *testing.T) {
+	const imports = maxChain + 100
+	set := new(Set)
+	for i := range imports {
+		v := madeAt(Import, time.Duration(i)*time.Minute)
+		v.order = nil
+		must(set.Add(v, delta.Delta{{Insert: fmt.Sprint(pageNumbered(0), i)}}))
+	}
+	if kept, chain := len(set.List()), chainOf(set.versions[len(set.versions)-1], set.versions); kept != imports || chain > maxChain {
+		t.Errorf("%d of %d are kept, and the last takes %d patches to read", kept, imports, chain)
 	}
 }

@@ -113,7 +113,7 @@ func readTime(r *wire.Reader) time.Time {
 	return time.Time{}
 }
 
-const orderFollows = "+" // which is no reason
+const orderFollows, bookFollows = "+", "#" // which are no reasons
 
 // encodeFrom returns the body of a write that adds all that the set holds beyond an extent.
 func (s *Set) encodeFrom(from extent) []byte {
@@ -134,6 +134,10 @@ func (s *Set) encodeFrom(from extent) []byte {
 		if v.order != nil {
 			w.Text(orderFollows)
 			w.Bytes(v.order)
+		}
+		if v.book != 0 {
+			w.Text(bookFollows)
+			w.Uint(v.book)
 		}
 		w.Text(string(v.Reason))
 		w.Text(v.Name)
@@ -165,6 +169,9 @@ func (s *Set) decodeWrite(body []byte) error {
 		}
 		if v.Reason == orderFollows {
 			v.order, v.Reason = r.Bytes(), Reason(r.Text())
+		}
+		if v.Reason == bookFollows {
+			v.book, v.Reason = r.Uint(), Reason(r.Text())
 		}
 		v.Name = r.Text()
 		v.Author = r.Text()

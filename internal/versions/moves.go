@@ -56,12 +56,15 @@ type arranged struct {
 	starts  []int // of each pair in that, and the end
 }
 
-// arrange fails if the order is that of another text.
+// arrange fails if the order is that of another text. One that is not known is taken to have no moves.
 func (o Order) arrange(pairs []pair, side int) (a arranged, ok bool) {
 	a.starts = []int{0}
 	for _, p := range pairs {
 		a.read = append(a.read, []rune(p.side(side).Text())...)
 		a.starts = append(a.starts, len(a.read))
+	}
+	if o == nil {
+		o = Order{{Len: len(a.read)}}
 	}
 	for _, s := range o {
 		if max(s.At, len(a.letters))+s.Len > len(a.read) {

@@ -77,6 +77,8 @@ func TestRestoringEitherEndOfAMovePutsItBack(t *testing.T) {
 	for kind, at := range map[string]int{"deletion": suggested.at(owls), "insertion": suggested.at(owls + "$")} {
 		suggested.log(suggested.Mark(drafter, at, len(owls), delta.Attribute{Type: kind, Name: `{"author":"Ben","move":"m"}`, Value: "true"}))
 	}
+	old := newDraft(t, perch).move(owls, "$").drop("blue").add("grey", " owls")
+	old.order = nil
 	for name, d := range map[string]*draft{
 		"a sentence":                newDraft(t, perch).move(owls, "$"),
 		"words":                     newDraft(t, perch).move("blue owls ", "last"),
@@ -86,6 +88,7 @@ func TestRestoringEitherEndOfAMovePutsItBack(t *testing.T) {
 		"a reworded one":            newDraft(t, perch).move(owls, "$").drop("blue owls").add("red hens", " sat"),
 		"one that was moved before": newDraft(t, perch).move(owls, "$").keep().move(owls, " Beta"),
 		"a suggested one":           suggested,
+		"since release 1.2":         old,
 	} {
 		for _, c := range d.changes() {
 			for _, choice := range []Choice{{Changes: []string{c.ID}}, {From: &c.From, To: &c.To}} {

@@ -177,11 +177,25 @@ func (s *Set) Erasures() (n int) {
 
 // EraseAll erases every version, given the manuscript as it is stored and where its log ends. No later version is read from
 // a text that lacks any of those edits. It notes each writer's last and the end, for searches, and counts itself, for readings under way.
-func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscriptlog.Place) error {
-	if err := l.eraseBases(ctx, a); err != nil {
+// It notes a call's key, if that is not 0, in the same write, and does nothing for its repeat.
+func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscriptlog.Place, key uint64) error {
+	if s, err := l.Load(ctx); err != nil && !errors.Is(err, ErrDamaged) {
+		return err
+	} else if err == nil && s.hasCall(key) {
+		return l.Update(ctx, func(*Set) error { return nil }) // which removes any records that the first try has left
+	}
+	ledger, err := a.LedgerAt(a.Last())
+	if err != nil { // they go even if the manuscript's log cannot be searched
+		return errors.Join(err, l.Clear(ctx))
+	} else if err := l.eraseBases(ctx, ledger); err != nil {
 		return err
 	}
-	return l.clear(ctx, func(s *Set) error {
+	errRepeat := errors.New("the call's repeat was quicker")
+	err = l.clear(ctx, func(s *Set) error {
+		if s.hasCall(key) {
+			return errRepeat
+		}
+		s.NoteCall(key, 0)
 		last := map[uint64]uint64{} // by replica
 		err := eachEntry(a, a.Base, func(_ uint64, e *manuscriptlog.Entry) error {
 			if len(e.Edits) > 0 {
@@ -202,4 +216,8 @@ func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscri
 		s.Note(factErasure, s.Erasures()+1)
 		return nil
 	})
+	if errors.Is(err, errRepeat) {
+		return nil
+	}
+	return err
 }

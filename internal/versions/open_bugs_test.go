@@ -1,23 +1,64 @@
 package versions
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/store"
 )
 
-// A version from before 1.3 has no Orders.
-func TestRestoringOneEndOfARewordedMoveFromAnOldVersionRestoresBoth(t *testing.T) {
-	knownbug.Open(t, "ER8", "the owls are there 2 times")
-	version := delta.Delta{{Insert: "\nAlpha is first. Two blue owls sat.\nMiddle one stays.\nDelta is last."}}
-	present := delta.Delta{{Insert: "\nAlpha is first.\nMiddle one stays.\nDelta is last. Two grey owls sat."}}
-	back, err := ChangeBack(version, present, Orders{}, nil, Choice{Changes: []string{Compare(version, present, Orders{})[0].ID}})
-	if err != nil {
+func TestEachLargeDeletionGetsAVersionHoweverManyThereAre(t *testing.T) {
+	knownbug.Open(t, "LD4", "drafts were deleted, and")
+	const drafts = maxSteps + 100
+	l := newDraftedLog("ann")
+	for i := range drafts {
+		l.draft(0, pageNumbered(i))
+	}
+	if kept := len(keptByAPoorCut(t, l).List()); kept != drafts {
+		t.Errorf("%d drafts were deleted, and %d have a version", drafts, kept)
+	}
+}
+
+func TestEveryAutomaticVersionLastsItsTimeThoughTheRoomIsFull(t *testing.T) {
+	knownbug.Open(t, "BB3", "have been pushed out")
+	set := new(Set)
+	for i := range roomful + 10 {
+		must(set.Add(madeAt(Deletion, time.Duration(i)*time.Minute), delta.Delta{{Insert: fmt.Sprint("Draft ", i)}}))
+	}
+	if gone := set.lastID - len(set.List()); gone > 0 {
+		t.Errorf("%d versions have been pushed out", gone)
+	}
+}
+
+func TestRestoringOneEndOfAMoveBackFromAnOldVersionRestoresBoth(t *testing.T) {
+	knownbug.Open(t, "ER8", "the owls are there 0 times")
+	d := newDraft(t, perch).move(owls, "$").keep().move(owls, " Beta")
+	d.order = nil // as before release 1.3
+	if times := strings.Count(must(d.restore(Choice{Changes: []string{d.changes()[0].ID}})), "owls"); times != 1 {
+		t.Errorf("the owls are there %d times", times)
+	}
+}
+
+func TestUnmergedTextIsKeptThoughTheNamedVersionsAreFull(t *testing.T) {
+	knownbug.Open(t, "WC5", "no version has the lost text")
+	ctx, log, lost := t.Context(), Of(new(store.Memory), "book"), delta.Delta{{Insert: "A saved chapter."}}
+	err := log.Update(ctx, func(s *Set) error {
+		for i := range maxNamed {
+			must(s.Add(Version{Reason: Named, Name: fmt.Sprint(i), Time: noon}, delta.Delta{{Insert: fmt.Sprint("Draft ", i)}}))
+		}
+		return nil
+	})
+	state := manuscriptlog.Base{Ledger: manuscriptlog.NewLedger(), Text: func() (delta.Delta, error) { return lost, nil }}
+	if err := errors.Join(err, log.KeepUnmerged(ctx, state, "ann", noon)); err != nil {
 		t.Fatal(err)
 	}
-	if times := strings.Count(delta.Compose(present, back.Patch).Text(), "owls"); times != 1 {
-		t.Errorf("the owls are there %d times", times)
+	if _, isKept := must(log.Load(ctx)).Find(lost.Digest()); !isKept {
+		t.Error("no version has the lost text")
 	}
 }

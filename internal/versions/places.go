@@ -82,6 +82,11 @@ type Source struct {
 	begun *manuscriptlog.Entry // the part of the ledger's next entry that the reading has, or nil
 }
 
+func (from Source) describe(v *Version) {
+	v.book = from.Ledger.FinalBook()
+	v.Origin, v.tally, v.order = from.Ledger.Origin, tallyOf(from), from.Order.encode()
+}
+
 // AddFrom is Add for a reading of the manuscript. It fails with ErrErasedMeanwhile if that may have text which has been erased.
 func (s *Set) AddFrom(from Source, v Version, reading delta.Delta) (Version, error) {
 	if from.Erasures != s.Erasures() {
@@ -96,8 +101,7 @@ func (s *Set) AddFrom(from Source, v Version, reading delta.Delta) (Version, err
 
 func (s *Set) addFrom(from Source, v Version, reading delta.Delta) (Version, error) {
 	last := s.lastID
-	v.Origin, v.tally = from.Ledger.Origin, tallyOf(from)
-	v.order = from.Order.encode()
+	from.describe(&v)
 	v, err := s.add(v, reading)
 	switch isNew := v.ID > last; {
 	case err != nil:

@@ -68,6 +68,15 @@ func (r *replayer) stateAt(p point) (manuscriptlog.State, error) {
 	})
 }
 
+// source describes the state that stateAt has last returned.
+func (r *replayer) source() Source {
+	from := Source{Ledger: r.state.Ledger, Order: r.state.Doc.StoredOrder()}
+	if r.at.edit > 0 {
+		from.begun = &manuscriptlog.Entry{Member: r.entry.Member, Edits: r.entry.Edits[:r.at.edit]}
+	}
+	return from
+}
+
 // advance goes on to the next entry, or to a point before that.
 func (r *replayer) advance(to point) (err error) {
 	if r.entry == nil {

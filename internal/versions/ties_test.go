@@ -8,6 +8,7 @@ import (
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 func TestRestoringAPartOfAThingRestoresAllOfIt(t *testing.T) {
@@ -47,6 +48,21 @@ func TestRestoringAPartOfAThingRestoresAllOfIt(t *testing.T) {
 				if got := delta.Compose(present, back.Patch); err != nil || !got.Equal(ending(texts[0], "finish")) {
 					t.Errorf("%s: restoring %v gives %q, %v", name, c.Parts, got.Text(), err)
 				}
+			}
+		}
+	}
+}
+
+func TestRestoringOneChangeKeepsAQuotedTableWhole(t *testing.T) {
+	knownbug.Open(t, "RF1", "the table is torn")
+	file, _ := convert.Markdown.Parse([]byte("|Year|Sold|\n|-|-|\n|2020|15|\n|2021|30|"))
+	quoted, _ := blocks.Write(blocks.New("doc", blocks.New("blockquote", file.Tree.Content[0])))
+	for _, texts := range [][2]delta.Delta{{file.Text, quoted}, {quoted, file.Text}} {
+		version, present := texts[0], texts[1]
+		for _, c := range Compare(version, present, Orders{}) {
+			back, err := ChangeBack(version, present, Orders{}, nil, Choice{Changes: []string{c.ID}})
+			if got := delta.Compose(present, back.Patch); err != nil || !got.Equal(version) {
+				t.Fatalf("the table is torn: restoring %v gives %v, %v", c.Parts, got, err)
 			}
 		}
 	}

@@ -15,7 +15,7 @@ const (
 	// little has to be done again.
 	workOfAWrite work = 2 * time.Second
 
-	// No cut affords more than this, or it might be given up. It is enough for maxAutomatic versions of a book with
+	// No cut affords more than this, or it might be given up. It is enough for maxPerCut versions of a book with
 	// 600,000 characters and 250,000 marks.
 	workOfACut work = 150 * time.Second
 )

@@ -82,3 +82,22 @@ func TestACutThatCrossesADeletionIsPastedAsAMove(t *testing.T) {
 	w.sync(ann.laptop, ben.laptop)
 	ann.reads("End. A cats. ")
 }
+
+// A suggested move is such a move, so its words would otherwise stay struck.
+func TestAMoveThatCrossesADeletionChangesItsMarks(t *testing.T) {
+	t.Parallel()
+	w, ann, ben := twoPeople(t, "A big cat")
+	page := ben.laptop.open()
+	ann.replace("big ", "", Manner{})
+	w.sync(ann.laptop, ben.laptop)
+	moved := delta.Op{Insert: "big ", Attributes: delta.Attributes{bold}}
+	page.edit(Change{Patch: delta.Delta{moved, {Retain: 2}, {Delete: 4}}, Moves: []Move{{2, 0, 4}}}, Manner{})
+	page.settle()
+	if got := ben.laptop.doc.Delta(); !got.Equal(delta.Delta{moved, {Insert: "A cat"}}) {
+		t.Errorf("it reads %v", got)
+	}
+	page.ask((*Page).Undo)
+	page.settle()
+	w.sync(ann.laptop, ben.laptop)
+	ann.reads("A cat")
+}

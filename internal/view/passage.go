@@ -148,6 +148,27 @@ func blockStart(doc *text.Doc, pos int) int {
 	return -1
 }
 
+// markerBefore returns the marks of the last marker before a position.
+func markerBefore(doc *text.Doc, pos int) delta.Attributes {
+	if at := blockStart(doc, pos); at >= 0 {
+		return doc.Range(at, 1)[0].Attributes
+	}
+	return nil
+}
+
+// continues reports whether the block before a position is in the containers of a path.
+func continues(doc *text.Doc, pos int, path string) bool {
+	marker := markerBefore(doc, pos)
+	return marker.Get("in", "") == path && marker.Get("end", "") == ""
+}
+
+// isWholeNotes reports whether a passage is footnotes and nothing else. A note lives by its references, wherever it is put.
+func isWholeNotes(doc *text.Doc, ids []text.IDSpan) bool {
+	s := stretches(doc, ids)
+	return len(s) == 1 && isMarker(doc, ids[0].First) &&
+		blocks.IsWholeNotes(markerBefore(doc, s[0].at), doc.Range(s[0].at, s[0].n+1), s[0].n)
+}
+
 func startsBlock(passage delta.Delta) bool {
 	return len(passage) > 0 && strings.HasPrefix(passage[0].Insert, blocks.Marker)
 }

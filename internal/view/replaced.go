@@ -1,7 +1,9 @@
 package view
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/stetsync/stet/blocks"
@@ -76,19 +78,23 @@ func (d *doing) clearOldWords(s step) {
 	if !slices.ContainsFunc(s, isOldWord) {
 		return
 	}
-	undone := map[int]bool{} // the positions that have new words of the step
+	var undone []text.IDSpan
 	for _, a := range s {
-		for place := range places(d.doc, a.ids) {
-			undone[place.At] = undone[place.At] || a.kind == remove
+		if a.kind == remove {
+			undone = append(undone, a.ids...)
 		}
 	}
+	slices.SortFunc(undone, func(a, b text.IDSpan) int { return cmp.Compare(a.First, b.First) })
+	isUndone := func(id text.ID) bool {
+		i := sort.Search(len(undone), func(i int) bool { return undone[i].Last() >= id })
+		return i < len(undone) && undone[i].First <= id
+	}
 	for _, a := range s {
-		if !isOldWord(a) || d.err != nil {
-			continue
+		if isOldWord(a) && d.err == nil {
+			d.wrote(d.doc.NoteOldWord(d.by, a.replaced.inside, a.ids[len(a.ids)-1].Last(), a.replaced.last, isUndone))
 		}
-		head, rest := d.doc.Place(text.IDSpan{First: a.replaced.inside, Len: 1}), stretches(d.doc, a.ids)
-		if from := head.At + 1; head.Shown && len(rest) == 1 && from < rest[0].at && undone[from] && undone[rest[0].at] {
-			d.wrote(d.doc.ShiftWords(d.by, from, rest[0].at-from, rest[0].at+rest[0].n))
-		}
+	}
+	if d.err == nil {
+		d.wrote(d.doc.ClearOldWords(d.by))
 	}
 }

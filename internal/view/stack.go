@@ -70,6 +70,9 @@ func (s stack) onlyRestoring() stack {
 type Generations struct {
 	current uint32
 	writers []*Writer
+	lastCut *lastCut
+
+	droppedUnder uint32 // see dropSpentMoves
 }
 
 func (g *Generations) newWriter(laptop Laptop) *Writer {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
 )
 
 // tablesBefore returns the text's tables, if a step adds, moves or removes cells. It notes those that are out of order. No undo
@@ -44,11 +45,67 @@ func (w *Writer) mendTables(before []*blocks.StoredTable, d *doing) {
 	if len(before) == 0 || d.err != nil {
 		return
 	}
-	for _, table := range blocks.StoredTables(w.doc.Delta()) {
-		table.MoveCellsHome(before, func(at, n, to int) {
-			mend := w.do(step{{kind: move, ids: w.doc.IDs(at, n), after: w.doc.IDBefore(to), newest: w.doc.NewestID(), shifts: true}}, false)
-			d.edits, d.back = append(d.edits, mend.edits...), append(d.back, mend.back...)
-		})
+	tables := blocks.StoredTables(w.doc.Delta())
+	if changes := blocks.RejoinTables(before, tables); len(changes) > 0 {
+		w.setMarkers(changes, d)
+		tables = blocks.StoredTables(w.doc.Delta())
 	}
-	w.ends = d.ends
+	for _, table := range tables {
+		table.MoveCellsHome(before, func(at, n, to int) {
+			w.mend(d, step{{kind: move, ids: w.doc.IDs(at, n), after: w.doc.IDBefore(to), newest: w.doc.NewestID(), shifts: true}})
+		})
+		w.setMarkers(table.RecountSpans(before), d)
+	}
+}
+
+// mend makes a step as the last part of another.
+func (w *Writer) mend(d *doing, s step) {
+	mend := w.do(s, false)
+	d.edits, d.back, w.ends = append(d.edits, mend.edits...), append(d.back, mend.back...), d.ends
+}
+
+func (w *Writer) setMarkers(changes []blocks.MarkerChange, d *doing) {
+	var s step
+	for _, c := range changes {
+		s = append(s, action{kind: format, ids: w.doc.IDs(c.At, 1), set: c.Set})
+	}
+	if len(s) > 0 && d.err == nil {
+		w.mend(d, s)
+	}
+}
+
+// lookAtBreaks is called before an undo, a redo or a paste, which knows nothing of the paragraphs that co-editors have added since. It returns
+// what then puts those in the cell or note that the text before them has gone to, or in the body.
+func (w *Writer) lookAtBreaks(s step, isPaste bool) (mend func(*doing)) {
+	newest, rewraps := w.doc.NewestID(), func(mark delta.Attribute) bool { return mark.Type == "in" }
+	var own []text.IDSpan
+	for _, a := range s {
+		if a.kind == move || slices.ContainsFunc(a.was, rewraps) {
+			newest, own = min(newest, a.newest), appendAll(own, a.ids)
+		}
+	}
+	if newest == w.doc.NewestID() || !w.doc.MayHaveMark("end") && !w.doc.MayHaveMark("atom") {
+		return func(*doing) {}
+	}
+	follows, known := map[text.ID]text.ID{}, newView(own)
+	for _, b := range blocks.Breaks(w.doc.Delta()) {
+		if id := idAt(w.doc, b.At); b.Continues && id > newest {
+			follows[id] = w.doc.IDBefore(b.At)
+		}
+	}
+	isKnown := func(pos int) bool {
+		_, ok := known.positionAfter(idAt(w.doc, pos))
+		return ok && pos < w.doc.Len()
+	}
+	belongs := func(b blocks.Break) bool {
+		previous, isNew := follows[idAt(w.doc, b.At)]
+		at, _ := w.doc.PositionAfter(previous)
+		isNext := at == b.At && (!b.FollowsNote || w.doc.IDBefore(at) == previous) // hidden text may lie past a note's unmarked end
+		return isNew && !isKnown(b.At) && (isNext && !isPaste || isKnown(b.At-1) && isKnown(b.At+1))
+	}
+	return func(d *doing) {
+		if len(follows) > 0 {
+			w.setMarkers(blocks.RejoinBreaks(w.doc.Delta(), belongs), d)
+		}
+	}
 }

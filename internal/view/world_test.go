@@ -1,6 +1,8 @@
 package view
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"testing"
 
@@ -228,7 +230,12 @@ func (b *tab) receive() {
 	}
 	b.update = nil
 	c, fits := u.Change, true
+	var erasures []Erasure
 	for _, edit := range b.sent[b.knows:] {
+		if less, more := erased(c, edit); u.Again && more != nil {
+			c, erasures = less, append(erasures, more...)
+			continue
+		}
 		if c, fits = stretched(c, edit); !fits {
 			b.dropped++
 			b.requests = append(b.requests, b.page.Dropped)
@@ -241,7 +248,8 @@ func (b *tab) receive() {
 			retains = append(retains, c.Patch[i].Retain)
 		}
 	}
-	b.requests = append(b.requests, func() { b.laptop.world.must(b.page.Taken(retains)) })
+	b.requests = append(b.requests, func() { b.laptop.world.must(b.page.Taken(retains, erasures...)) })
+	c.Patch = slices.DeleteFunc(slices.Clone(c.Patch), func(op delta.Op) bool { return op.Len() == 0 })
 	next := delta.Compose(b.shown, c.Patch)
 	for _, m := range c.Moves {
 		if was, now := b.shown.Slice(m.From, m.From+m.Length).Text(), next.Slice(m.To, m.To+m.Length).Text(); was != now {
@@ -298,6 +306,32 @@ func stretched(c Change, edit delta.Delta) (_ Change, fits bool) {
 		from, to = from+op.Retain+op.Delete, to+op.Len()-op.Delete
 	}
 	return c, from <= start
+}
+
+// erased likewise fits an update to the deletion of one letter that it deletes or moves.
+func erased(c Change, edit delta.Delta) (_ Change, erasures []Erasure) {
+	if len(edit) != 2 || edit[0].Retain == 0 || edit[0].Attributes != nil || edit[1].Delete != 1 {
+		return c, nil
+	}
+	c = Change{Patch: slices.Clone(c.Patch), Moves: slices.Clone(c.Moves)}
+	was, now := edit[0].Retain, math.MaxInt
+	for i, m := range c.Moves {
+		if m.From <= was && was < m.From+m.Length {
+			now, c.Moves[i].Length = m.To+was-m.From, m.Length-1
+		}
+	}
+	for i, m := range c.Moves {
+		c.Moves[i].From, c.Moves[i].To = m.From-max(0, cmp.Compare(m.From, was)), m.To-max(0, cmp.Compare(m.To, now))
+	}
+	for i, op := range c.Patch {
+		if 0 <= was && was < op.Delete {
+			erasures, c.Patch[i].Delete = append(erasures, Erasure{i, was, 1}), op.Delete-1
+		} else if op.Insert != "" && 0 <= now && now < op.Len() {
+			erasures, c.Patch[i].Insert = append(erasures, Erasure{i, now, 1}), string(slices.Delete([]rune(op.Insert), now, now+1))
+		}
+		was, now = was-op.Retain-op.Delete, now-(op.Len()-op.Delete)
+	}
+	return c, erasures
 }
 
 // moving returns the change that moves n characters to a position, which is outside them.

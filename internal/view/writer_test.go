@@ -151,10 +151,13 @@ func TestAllThatCanBeUndoneComesBackAsItselfAndTheRestIsLetGo(t *testing.T) {
 		ann.did(ann.Undo())
 	}
 	ann.reads(strings.Repeat("-", passages-maxSteps) + strings.Repeat("ab-", maxSteps))
-	if slices.ContainsFunc(ann.edits[made:], func(e text.Edit) bool {
-		return e.Kind != text.Keep && (e.Kind != text.Hide || e.Claim.Size != text.MaxTick)
-	}) {
+	rest := slices.DeleteFunc(slices.Clone(ann.edits[made:]), func(e text.Edit) bool {
+		return e.Kind == text.Keep || e.Kind == text.Hide && e.Claim.Size == text.MaxTick
+	})
+	if slices.ContainsFunc(rest, func(e text.Edit) bool { return e.Kind != text.Mark || e.Key.Type != text.AnchorType }) {
 		t.Error("an undo has typed its text again")
+	} else if len(rest) > maxSteps {
+		t.Errorf("%d undos have left %d unseen marks", maxSteps, len(rest))
 	}
 }
 

@@ -262,7 +262,7 @@ func (w *Witness) conclude(history store.History, err error) {
 }
 
 func (w *Witness) explain(err error) string {
-	const fresh = "start it with a new, empty place for --archive, on every node"
+	const fresh = "start it with a new, empty place for --archive, under another name, on every node"
 	at := w.place.Location
 	restore := "`stet restore " + at + "` with --take-over"
 	switch {

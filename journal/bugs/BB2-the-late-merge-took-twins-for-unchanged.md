@@ -39,3 +39,5 @@ paragraph of the base, and the laptop's copy has the words.
 **Tried again, for 1.3.** To keep what is in doubt without retyping, a paragraph that others had changed was added as recovered if any of its characters was untraced.
 The open test still lost its word, which the comparison of words traces to the old one. And two stories that had been exact got back a paragraph that a co-editor had
 deleted or changed. So it was taken out. Doubting compared words too would do that to every such paragraph, as the proof says.
+
+**And once more,** by the simplest rule: a character whose age is forgotten counts as typed. The open test then passed, but four stories of late merges failed. It is retyping by another name, so it was taken out.

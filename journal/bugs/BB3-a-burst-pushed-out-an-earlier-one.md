@@ -20,3 +20,16 @@ features say. No bounded room can hold an unbounded stream of different texts. E
 
 **Attacked.** By reading, and with 1,001 versions by one writer. The shares hold. But the limit breaks D74 as it is frozen, so it is **still open**:
 `TestEveryAutomaticVersionLastsItsTimeThoughTheRoomIsFull` is marked as expected to fail. Deletions may not be refused (B4, D25), so only storage without a bound could close it.
+
+**The bound.** Plain use met the count, and not the bytes: an import every 20 minutes made 1,000 versions in a fortnight. So the count went, and each version counts as at least 1 KiB, which allows 16,384.
+A version whose parent takes 1,000 patches to read is stored whole, so reading costs no more than before. With a book of 590,000 characters, on a busy machine:
+
+| versions | bytes | loading them | adding one |
+| --: | --: | --: | --: |
+| 2,000 | 0.4 MB | 1 ms | 14 ms |
+| 8,000 | 1.3 MB | 8 ms | 21 ms |
+| 16,000 | 2.5 MB | 27 ms | 50 ms |
+| full | 2.5 MB | 46 ms | 560 ms |
+
+Spilling into further logs was designed, and not built. A writer who moves half a book before each deletion makes 100 kB of versions from 2 kB of edits, so no quota on edits bounds
+them, and the further logs would need a bound too. `TestSmallVersionsLastTheirTimeThoughTheyAreOverAThousand` is the test. The tests of thinning now pad their versions, so that 1,000 fill the room.

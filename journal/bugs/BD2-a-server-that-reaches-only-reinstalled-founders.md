@@ -35,5 +35,16 @@ a backup too, and must then be served. The one bit that differs must come from t
 
 **In 1.3** the operator gives that bit: empty nodes found nothing without `--archive`. So founders that are reinstalled with a command line of an earlier release, which had no archive,
 now exit (`TestFoundingAClusterTakesADecisionOnItsArchive`), and those with an archive are refused by it. What is left is a command line that still has `--archive none`, to which the proof
-applies as before. To refuse that flag at later starts would stop every unit and pod at its first restart. A separate command that founds a cluster would close it, at the price
-of a manual step in every installation; it was not built.
+applies as before. To refuse that flag at later starts would stop every unit and pod at its first restart.
+
+**Built, and not kept: a consent that is not in the command line.** In `checkArchiveChosen`, `--archive none` let an empty node found a cluster only if its directory had a file named `found`,
+as a founding command would leave. That is two lines. With one real node, once each:
+
+| disk | as shipped | with the change |
+| --- | --- | --- |
+| empty, as after a reinstallation | serves at once | exits |
+| empty, with the file | | serves |
+| has data, and no file | | serves |
+
+So it closes the case, but the first row is also every first installation with no archive. `--archive none` would no longer found a cluster, as the guides say that it does, and the chart has no
+volume to put the file on before its pods start. An init container that wrote it would do so after a reinstallation too. We kept the default that is safe, which is an archive.

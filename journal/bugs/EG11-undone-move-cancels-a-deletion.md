@@ -13,9 +13,7 @@ When that is Ann's laptop, Ben must still be able to undo. So her Hide has the w
 
 **Cost.** An undo's Keep is remembered while an older pin lasts, as a move's is. A delivery of a move takes three passes over the runs, if a deletion is unsent.
 
-**Still open** if Ann undoes after the two have met, when both have seen the paragraph come back. [LP4](LP4-a-suggested-move-outlives-a-deletion.md) is the same. Two ways were worked out, and not built:
+**The rest.** If Ann undoes after the two have met, [a record of the rescue](../taking-back-a-rescue.md) tells her laptop what to hide.
 
-- Remembering a cancelled Hide, so that an edit can withdraw the Keep. No pin bounds how long, and every fate, snapshot and shelf would have to hold it.
-- A lasting mark on the saved text, by which the undo hides it. If Ben undoes his deletion without having seen the mark, only a mend can take that off. Where none is written, her undo would delete a paragraph that nobody wants gone. That is worse.
-
-**Tests.** `TestAnUndoneMoveSavesNothingFromADeletion`, `TestADeletionThatCrossedAnUndoneMoveCanBeUndone` and `TestLaws`. `TestLawsOfUndoneMoves` is expected to fail: 39 of 2,000 histories break it, where 79 did.
+**Tests.** `TestAnUndoneMoveSavesNothingFromADeletion`, `TestADeletionThatCrossedAnUndoneMoveCanBeUndone`, `TestAMoveThatIsUndoneLaterSavesNothing` and
+`TestLawsOfUndoneMoves`. Of 2,000 histories, 79 broke that law at first, 39 with the mend, and none with the record.

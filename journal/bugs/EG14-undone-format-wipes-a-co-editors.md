@@ -13,6 +13,10 @@ Keeping that in Ann's memory was weighed, but she may learn of the merge only fr
 
 **Cost.** One mark for each such conflict, until that format is next set there or the text is erased. It holds the value that lost, such as a link's address.
 
-**Still open.** `Mark` also writes where the text has the mark already, and its undo leaves that part alone. A co-editor's removal there stays beaten: 1 of 2,000 histories.
+**The rest.** `Mark` also wrote where the text had the format already, and its undo left that part alone, so a co-editor's removal there stayed beaten. It now writes only
+where it changes something, as a patch does.
 
-**Tests.** `TestEditsMadeApartMergeAsMeant`, `TestAnUndoneFormatGivesWayToItsRival`.
+**Still open, as EG28.** The notes and rivals are only for marks without a name, and for text that both writers had. So a comment that an undo puts back beats the removal that
+came with a co-editor's new word: 2 of 2,000 histories. The editor never undoes comments.
+
+**Tests.** `TestEditsMadeApartMergeAsMeant`, `TestAnUndoneFormatGivesWayToItsRival`, `TestAnUndoneMarkSparesARemovalWhereItChangedNothing`.

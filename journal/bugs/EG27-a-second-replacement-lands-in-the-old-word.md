@@ -1,4 +1,4 @@
-# EG27 (open). A replacement of a replacement lands inside the old word
+# EG27. A replacement of a replacement lands inside the old word
 
 **Found by** the law that words stay whole, with three writers: 3 of 2,000 histories.
 
@@ -8,4 +8,9 @@
 
 **What was weighed.** After the hidden rest, his word would be outside a link or comment that ends with "cat". A mend cannot tell his word from a letter that he has added to "dog" itself.
 
-**Test.** `TestASecondReplacementStaysOutOfTheOldWord` is expected to fail.
+**Fix.** The undo records that difference, in an unseen mark with one value on the old word and another on the correction. What is typed in the correction takes the second, as it would take bold.
+The undo itself, or the later laptop, moves that after the old word (`text/mend_old_words.go`).
+
+**Cost.** Two marks for each undone replacement of a word, and a pass over the runs for each such undo.
+
+**Test.** `TestASecondReplacementStaysOutOfTheOldWord`. None of the 2,000 histories breaks the law now.

@@ -13,3 +13,6 @@ A version has no ids of characters, so a move is known by its words: a sentence,
 **Cost.** Other changes in a tied paragraph are undone with it. A comparison compares each changed paragraph's words once more.
 
 **Tests.** `TestRestoringAPartOfAThingRestoresAllOfIt`, the two after it, and `web/test/whole-things.test.ts`.
+
+**Versions with no order.** [QG1](QG1-a-move-was-guessed-from-words.md) replaced the words with a stored order, which a version from before 1.3 lacks. It is now taken to have had no moves. In 600 random histories, most of which
+had moves before the version too, restoring a passage lost or doubled a word in 527 before, and in 83 now. Ignoring moves of one word, for fear of false ties, gave 338. The test is `TestRestoringEitherEndOfAMovePutsItBack`.

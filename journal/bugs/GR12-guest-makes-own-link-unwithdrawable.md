@@ -16,4 +16,22 @@ Guests keep a limit for the links that they pass on, since they are anonymous. T
 
 **An attempt at the rest, undone.** Guests were paced as sharers are, and never refused. That works. But anybody with a public link could then add 86,400 revocations
 a day at each server, and fill the queue in which sharers wait. Records cannot be dropped when their links expire, since certificates outlast those.
-`TestAGuestCanWithdrawEveryLinkThatItHasMade` is expected to fail.
+
+**The guests' part, fixed.** The limit was on the wrong call. Refusing a withdrawal leaves a link open, and refusing to make one harms nobody, since a guest can pass on their own.
+So the store counts the links that the guests of each link make, and no withdrawal is refused. Those can be no more than the links.
+
+| option | revocations that one public link can add in 30 days | a withdrawal is refused |
+| --- | --: | --- |
+| Limit withdrawals | 200 | yes |
+| Pace them | 2,592,000 at each server | no |
+| The 201st withdraws all that were passed on (not built) | 201 | no, but any guest could shut out the others |
+| **Limit the making** | 1,000 | no |
+
+It is 1,000 and not 200, since the Share dialog makes a link whenever it is opened or changed.
+
+**Cost.** A write to the store for each link that a guest makes, and one small log for each link that is passed on. A hostile guest can use up the others' 1,000.
+The count is in no backup, and links that guests made before 1.3 were never counted.
+
+**Test.** `TestAGuestCanWithdrawEveryLinkThatItHasMade`. `TestNobodyKeepsASharerFromWithdrawingALink` no longer expects a guest's 201st withdrawal to be refused.
+
+**Still open.** A sharer is not limited in the same way, since a backend may share a link with each of its readers. `TestOneSharerCannotLengthenTheRevocationsWithoutBound` is expected to fail.

@@ -1,16 +1,15 @@
-# GR15: a deleted inline note and an image's description outlast `--erase-within` (open)
+# GR15: a deleted inline note and an image's description outlasted `--erase-within` (in part open)
 
 **Found by** the tester of access and erasure.
 
-**How it shows.** With a laptop away, both are still in the store and the archive, and are sent to a new reader.
+**How it showed.** With a laptop away, both were still in the store and the archive, and were sent to a new reader.
 
-**Cause.** They are values of `atom.*` marks. A cut erases a hidden character's letter, since every Keep brings that along, but not its marks.
+**Cause.** They are values of `atom.*` marks. A cut erased a hidden character's letter, since every Keep brings that along, but not its marks.
 
-**Considered, and not built.**
+**Fix.** A Keep carries the strings in `atom.*` and `block.*`, and a cut erases them. [The decision](../erasing-wording.md) has the options and the cost.
 
-- The laptop that hides a node could remove those marks too. But a co-editor who moved the node offline keeps it under an older cut, and nothing that
-  they write outranks the removal. They would get an empty node, which is a loss.
-- A Keep could carry the marks, and a cut erase them. That is the right rule. It changes the edit, the cut, the shelf and the replay together,
-  and must spare text that a Keep from an earlier release may yet bring back.
+**What is left.** Nothing of this is erased while a pin is held from an earlier release, or from before the last change to any node's attributes. Typing in an inline note is such a change. [X21](X21-a-deleted-links-address-stays.md) has the other marks.
+The audit reads the new Keeps, but its replay erases no wording.
 
-**Test.** Its script is in `testdata/cases`.
+**Tests.** `TestADeletedImagesDescriptionIsErasedAndComesBackWithIt` in `client`, and `wording_test.go` in `text` and `manuscriptlog`.
+`TestADeletedImagesDescriptionIsErasedThoughAnotherImageHasChanged` is expected to fail.

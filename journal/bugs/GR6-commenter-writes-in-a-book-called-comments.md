@@ -18,3 +18,8 @@ write remarks about a chapter that is called `comments`. If `handbook` exists, `
 **A failed attempt at the rest.** The owner refused a commenter's text if the manuscript had words but no note. The laptop's fallback then never finished saving.
 And by reading, one stray letter in empty comments would shut out every commenter. Nothing stored says what a writer meant, and the documents let comments hold any text.
 `TestACommenterCannotTypeInAChapterThatIsCalledComments` is expected to fail.
+
+**A second attempt, not kept.** The editor and a copy refuse such a name already. So an import was refused too, unless it was a Delta, if its name ended in `/comments` and that book existed.
+The marked test's chapter could then not be made. But three tests that import comments failed, and the run had not ended after 160 s. Release 1.2 takes those imports, so programs would break.
+It would also protect no chapter that exists, none that is made before its book, and none that a laptop makes.
+A cure needs the manuscript's maker to say which it is, in its log.

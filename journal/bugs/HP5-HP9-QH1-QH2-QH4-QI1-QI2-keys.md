@@ -21,3 +21,15 @@ The clients keep a key until the call succeeds, a later one to the same target d
 **Cost.** About 25 bytes in the ledger for each call on a thread or keyed call, for the last 1,000. A keyed creation or deletion writes once to the versions.
 
 **Tests.** `internal/api/repeats_cut_test.go`, which cuts 20 calls off at each write to the store; `TestAGoProgramsRepeatHasTheSameKeyUntilItGoesOn`; and `web/test/keys.test.ts`.
+
+**Later.** A creation logs its receipt in the commit that creates, and a revocation has its key in its record. `stet` sends a key with each of those calls, and says when it repeats one.
+Removing an image and retiring a laptop have no room for a receipt, so they are noted afterwards, which leaves a gap. Noting each upload of an image would write to the versions 10,000 times, and was not done.
+The tests are in `internal/api/crossed_calls_test.go`.
+
+**The calls that still ignored a key.** An image's own log has room for receipts after all. Each record hands on the keys of the last 1,000 calls that stored or removed it, so the key is in the
+record that makes the change. A call that changes nothing leaves no key, and needs none: its repeat is then the one time that it takes effect.
+A call that ends a recovery first notes which loss it means, as a deletion notes its text. Retiring everywhere is noted in each manuscript where it retires somebody.
+That costs 20 bytes for each key in each of an image's records, and one more write for each of the others. The tests are in `internal/api/repeats_late_test.go`.
+
+**Still open.** Retiring is noted afterwards. Noting first which visit of the laptop is meant would be worse: if the server died before it retired, and a stolen laptop then synced,
+the repeat would succeed and retire nobody. The cure is a receipt in the entry. `TestARetirementThatIsCutOffIsNotMadeAgain` is expected to fail.

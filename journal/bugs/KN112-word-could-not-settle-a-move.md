@@ -11,3 +11,7 @@
 **Cost.** An import that rejects a deletion lists the text's marks once more. Two moves for each one that is rejected.
 
 **Tests.** `internal/api/rejected_moves_test.go`.
+
+**Halves that differ: an attempt, undone (QU1, QU8).** Word shows a correction as part of the insertion, so rejecting that takes it too. The struck copy was given the same changes first, and corrections then survived.
+But a verdict on a part of one half also makes the two differ. A tester rejected a move in two sittings, and lost a sentence that the file had. Nothing records which difference is a correction.
+`TestAnEditOutlastsTheMoveThatWordHasRejected` is expected to fail.

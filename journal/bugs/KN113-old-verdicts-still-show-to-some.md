@@ -7,9 +7,11 @@
 **Cause.** A reader lays Hides of its own over such text, and takes them away before each cut. Commenters, laptops with expiring pins and writers that
 have yet to sync do not.
 
-**Fix.** None for those. Giving them the same Hides was weighed but not built: their unsent edits would lie on Hides that are never sent, and a
-commenter may send none.
+**Fix.** Every laptop lays those Hides, in the name of another replica, so its own edits neither count them nor undo them. It takes them away before each cut and each echo, by
+rebuilding its text from the log and the outbox. An edit that lay on them is as valid without them.
 
-**Cost.** None.
+**Cost.** Until a writer has synced, each comment rebuilds the commenter's text once.
 
-**Test.** `internal/replica/old_verdicts_open_test.go`, marked as expected to fail.
+**Still open** beyond 50,000 passages, since each takes an edit.
+
+**Tests.** `internal/replica/laid_hides_test.go`.

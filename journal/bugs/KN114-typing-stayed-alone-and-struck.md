@@ -9,7 +9,9 @@ Accept all to delete.
 
 **Fix.** The later of the two laptops writes that Keep, for the passage as far as its paragraph goes.
 
-**Cost.** If the typist returns after the grace, the passage has no names left. His word then stands alone but is not struck, as after a plain
-deletion. A laptop with unsent verdicts copies the book twice when a co-editor's typing arrives.
+If the typist returns after the grace, the newest cut has no names for the passage. But his own pin has, until he confirms. So his laptop writes the Keep on a copy of the text
+as it was before the merge, and queues it before the confirmation, like any late edit. No clock decides that.
 
-**Test.** `internal/replica/typed_in_test.go` and `web/test/crossed-moves.test.ts`.
+**Cost.** A laptop with unsent typing copies the book once when an answer brings a cut. One with unsent verdicts copies the book twice when a co-editor's typing arrives.
+
+**Tests.** `TestLateTypingKeepsAPassageThatHasClosed`, `internal/replica/typed_in_test.go` and `web/test/crossed-moves.test.ts`.

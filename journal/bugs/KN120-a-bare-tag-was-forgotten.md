@@ -11,3 +11,6 @@
 **Cost.** One more write and eight bytes for each such import.
 
 **Tests.** `TestARepeatUnderABareTagIsRefusedOnceItsReceiptHasGone`.
+
+**The rest.** Once a ledger has forgotten any receipt, every export's tag has the count, as the API allows. So a bare tag that is noted and has no receipt is always an old one, and is refused
+even if the text is its own again. `TestALateRepeatIsNotMadeThoughTheTextIsItsTagsAgain` shows that, and that a fresh export still comes back.

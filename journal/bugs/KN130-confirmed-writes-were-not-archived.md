@@ -11,3 +11,7 @@
 **Cost.** A write takes a pass longer.
 
 **Test.** `TestAWriteIsAnsweredOnceItIsArchivedOrElseSaysSo`.
+
+**A slow archive (open).** At 500 ms a request, 80 images of 256 kB in one partition take 6.1 s, since eight are uploaded at a time. With 32 at a time they took 2.9 s.
+That only moves the size of burst that is too much, and has four times as many reads compete with keystrokes, which we could not measure. So it was not kept.
+`TestABurstOfImagesReachesADistantArchiveInTime` is expected to fail.

@@ -17,3 +17,7 @@ only after a pass has heard every group. Each node remembers the setting.
 **What is left.** The group fails while the archive is over a round (20 s) behind, as in its own outage or first upload. Entries have then left the partition's log for files that cannot be read,
 and a pass would pair old files with a log that does not continue them. Holding the trims would let an outage of the archive fill the log and stop all saving.
 `TestAGroupThatFailsWhileTheArchiveIsBehindHoldsUpNoOther` is expected to fail. It first passed, and so showed a mistake in this fix: the scout still spoke for a group that was down.
+
+**A second fix.** A pass that fails now still reads the partition's log into the packer's queue, while that has under 3 MiB. So an outage of the archive leaves no gap.
+`TestAGroupThatFailsInAnOutageOfTheArchiveHoldsUpNoOther`. A new owner, a first upload and a full queue still do, which the marked test shows.
+Our first form cleared `isDirty` before the manifest was published, and `TestLostAndLateUploadsAndStaleShippers` caught that.

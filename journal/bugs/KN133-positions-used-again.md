@@ -12,4 +12,7 @@
 
 **Test.** `TestALaptopNoticesThatItsPositionWasUsedAgain`, with an owner that restarts in its old term. No real machine was resumed.
 
-**What is left.** No recovery begins, so text whose author never returns is not brought back by those who only read it.
+**A second fix.** Text whose author never returned was dropped by those who had only read it. `Ledger.MayContain` now compares every editor's stream, and not just the laptop's own,
+unless the ledger has forgotten rows. So a writer brings the text back, and a reader keeps a copy. The same test shows it.
+
+**What is left.** No recovery begins, so there is no base, and deletions are not made. `TestADeletionOutlastsASnapshotThoughItsAuthorIsGone` is expected to fail.

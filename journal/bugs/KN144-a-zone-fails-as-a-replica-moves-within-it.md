@@ -8,3 +8,6 @@
 reports and the stored members all assume one set of voters. It was not built.
 
 **Test.** `TestAZoneMayFailAsAReplicaMovesWithinIt`, which is expected to fail.
+
+**Removing first was then built,** for only those moves that would make a zone indispensable. The marked test passed. But `TestDeadNodesAreReplacedWithinTheirZones` and
+`TestAnyZoneMayFailWithFiveReplicas` failed: for 220 ms a group had two voters, or two of four in one zone. It was undone.

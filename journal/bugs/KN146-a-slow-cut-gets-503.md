@@ -1,10 +1,11 @@
-# KN146: after 60 of 61 MiB are deleted, a cut's call can get 503 (open)
+# KN146, QT1, KN125: a slow cut's call got 503
 
-**Found by** [the audit of cold pins](../audit-of-cold-pins.md), on a starved machine.
+**Found by** [the audit of cold pins](../audit-of-cold-pins.md), on a starved machine, after 60 of 61 MiB were deleted. Cuts of a heavily marked paragraph, and of 50 versions, did the same.
 
-**Cause.** From reading: the API gives the call 30 s, as it does any step, and that cut takes 7 to 11 s of processor time. The cut itself goes on, and nothing is lost.
+**Cause.** The API gave the call 30 s, as it does any step. The cut itself went on.
 
-**What was considered.** Waiting for as long as the caller does. But the owner never answers a call whose cut fails, so for a stuck book the 503 would become a hang.
-The owner must first refuse such calls, with the reason. That was not built.
+**Fix.** The server asks the owner every 3 s whether it is at work on a cut, and gives up only after 30 s without a yes. A book whose last try has failed says no, so its 503 does not become a hang.
 
-**Test.** Only the audit's probe "a cut of what is left", which needs a starved machine to fail.
+**Cost.** One more kind of call between nodes. No cut is quicker, and the audit's probe was not run again.
+
+**Test.** `TestACallWaitsForACutThatTakesOverHalfAMinute`, which is slow.

@@ -34,3 +34,9 @@ work a version out only when it is read. That needs a new format, since a versio
 just those undone. Each draft is there, with its formats and in its place, and can be restored as a passage. That needs no new format, and costs a cut that is
 over its limits one replay and one version. `TestTheWordsOfEveryLargeDeletionAreInSomeVersionHoweverLittleACutAffords` has 1,100 drafts. What stays open is that
 such a deletion has no version of the whole text from just before it.
+
+**Steps.** The idea that was left to try was then built (`steps.go`). Once a cut has spent its work, it watches its replay, and stores the patches between two deletions as the next version.
+That has no digest, and takes no pass over the text. A cut that afforded 6 s of work gave each of 2,000 deletions in a book of 590,000 characters a version, in 7 s. Texts of over three million characters get steps too.
+`TestEachLargeDeletionGetsTheWholeTextThoughTheCutHasSpentItsWork` compares each with the text as it was, under random marks and moves. It costs such a cut 2 to 10 s more of work.
+
+Gathering remains for what is beyond about 2,000 steps or that work, and for deeply nested comments, whose patches have no bound. `TestEachLargeDeletionGetsAVersionHoweverManyThereAre` is expected to fail.

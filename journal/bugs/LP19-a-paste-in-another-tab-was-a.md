@@ -11,6 +11,8 @@ stayed behind.
 
 A suggested cut's names are shared through `localStorage`.
 
-**Cost.** If all of the book's pages are closed between a plain cut and its paste, that is still a copy.
+The last cut is also in the engine's checkpoint, so that it outlasts every tab: the names of its letters, and a hash of those and their formats. The words are not stored, since they may never be pasted.
 
-**Test.** `internal/view/pages_test.go`.
+**Cost.** With other formats such a paste is a copy. While a cut is unpasted, each write has a small checkpoint.
+
+**Test.** `internal/view/pages_test.go` and `stored_cut_test.go`; `web/test/whole-paragraphs.test.ts`.

@@ -10,8 +10,9 @@ fees.
 **Fix.** Every update is whole. After a drop it retains the last letter typed, and moves the rest of the text around that. Partial updates are
 deleted.
 
-**Cost.** If a key crosses the move of its own paragraph, the page is sent all the text that the paragraph has passed. While Backspace or Delete is
-held within a passage that a co-editor has deleted or moved, and each key crosses an update, the page waits for a pause or the passage's end.
+**Cost.** If a key crosses the move of its own paragraph, the page is sent all the text that the paragraph has passed.
 
-**Test.** `internal/view/pages_test.go`.
-Two cases of `TestAHeldKeyKeepsNoCoEditorsTextAway` show that wait, and are marked as expected to fail.
+**What that broke.** While Backspace was held in a passage that a co-editor had deleted or moved, there was no last letter to retain, and the page dropped every update.
+It now takes the second one less the letters that it has erased, and tells the engine which. Retaining the passage instead would show its old marks, or half an edit again.
+
+**Test.** `internal/view/pages_test.go`, `TestAHeldKeyKeepsNoCoEditorsTextAway` and `web/test/crossing.test.ts`.

@@ -18,3 +18,6 @@ each partition fills a draft at the new, and the store changes over once all hav
 **What cannot be fixed.** If every node restarts at once with new flags, as `stet serve` always does, the old place gets nothing more. Those disks and flags are just those of
 a rehearsal on a copy, which must never write there ([OT3](OT3-copied-disk-wrote-the-archive.md)). A knock does not tell the two apart while the original is stopped. Nor may a key be used
 that has been taken away. `TestALoneStoreKeepsItsOldPlaceUpDuringAChange` is expected to fail.
+
+**Tried again.** We let a node trust the store's old place without a witness. The marked test still failed, since the node also needs a way to open a place and keys that it was not given.
+We went no further, since that is just what a rehearsal must never do. Another flag could name the old place, but would not mend the default.

@@ -16,4 +16,8 @@
 It costs a busy partition one upload in 10 s, where a copy in each pass would cost half as many requests again. Keeping the manifest before would be free, but could pass for the highest.
 `TestTheCopyOfALostManifestRestoresAndNamesItsManuscripts`.
 
-**Not solved.** What only the lost manifest had is lost with it. A generation that 1.2 began has no copies of the key.
+**A third fix, which replaces the second.** That copy lacked the last 10 s, and [filled a versioned bucket](QS1-a-versioned-bucket-kept-every-copy.md). Now each pass uploads its manifest under two names at once,
+and every reader takes either. Nothing is lost, and no flag is needed. The timer, and the restore from an older manifest, are deleted.
+It costs an upload and a deletion in each pass. `TestALostOrRottenManifestCostsNothing`.
+
+A generation that 1.2 began has no copies of the key.

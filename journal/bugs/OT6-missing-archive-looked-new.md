@@ -15,3 +15,7 @@
 **A second fix.** To empty disks, a bare mount point is just like the directory of a first installation, so nothing can be done then. But it can be seen earlier, while it is mounted.
 No archive is begun at a mount point now: `stet status` fails, and asks for a directory inside. `TestNoArchiveIsBegunAtAMountPoint`.
 An archive that 1.2 began at one goes on, and is at risk until it is moved into a directory.
+
+**A third fix** uses the one record that a replaced machine has. A directory that holds no archive is out of reach if `/etc/fstab` lists it and nothing is mounted there.
+Mount units and mounts by hand are not seen, so those stay open. `TestAListedMountPointThatIsBareIsNoNewArchive`.
+`TestABareMountPointThatIsNotListedIsNoNewArchive` is expected to fail. It can pass only once a new archive must be asked for.

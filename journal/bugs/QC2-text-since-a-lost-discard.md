@@ -12,4 +12,5 @@
 
 **Test.** `TestWhatWasSavedSinceALostDiscardComesBack`.
 
-**What stays.** If the operator repeats the discard before the laptop is back, the chapter is only in its copy. See [QM3](QM3-a-new-discard-was-taken-for-a-repeat.md).
+**The rest.** If the operator repeats the discard before the laptop is back, nothing tells that from a new one ([QM3](QM3-a-new-discard-was-taken-for-a-repeat.md)).
+So the discard holds, and the laptop's state is kept as a named version, as in [WC5](WC5-two-books-of-one-name.md). `TestWhatWasSavedSinceADiscardOutlastsItsRepeatAfterARestore`.

@@ -22,3 +22,6 @@ For KN121, demanding a change's id was rejected: it would stop every program tha
 **Cost.** About 12 bytes in each version for each move that the book has had. A comparison compares the texts once more if either has any.
 
 **Tests.** `internal/versions/moves_test.go` and `web/test/whole-things.test.ts`. `TestAComparisonAccountsForBothReadingsAndEachChangeCanBeRestored` no longer believes the product's groups.
+
+**KN121, built and undone.** Positions say nothing of what their program saw, so the only safe rule is to refuse a restore by positions alone that would delete anything. That spared the co-editor's word. It also failed
+four tests of documented uses, among them `stet versions restore --passage`: nearly every restore of a reworded passage deletes something. The deleted words are in the version that the answer names, and a program that sends `changes` is safe.

@@ -6,8 +6,11 @@
 
 **Cause.** The owner erases the text without reading it, and a laptop then inserts the version.
 
-**Fix.** None yet. One commit needs an entry that erases and inserts, which every replica, the archive and a recovery would have to learn. An ordinary restore in its place would have to load the text, which a discard exists to avoid. The version is not lost.
+**A wrong guess** was that one commit needs a new kind of entry. A commit can hold several entries, and an erased text is always the same: empty, at cut 0.
 
-**Cost.** None.
+**Fix.** The API writes the version's edits for an empty text, and sends them with its call. The owner logs them, with their receipt, in the commit that erases.
+No stored format changes. The note of which text the call meant is no longer needed. A version that is too large is now refused before anything is erased.
 
-**Tests.** `TestADiscardThatIsCutOffLeavesSomeText` is expected to fail.
+**Cost.** A call between nodes can carry up to 64 MiB, and does not wait in the queue for large pushes. Only an admin can make one.
+
+**Tests.** `TestADiscardThatIsCutOffLeavesSomeText` and `TestADiscardThatMeetsItsRepeatLeavesTheVersion`.

@@ -8,7 +8,8 @@
 
 **Fix.** A repeat uses the mark that is there. A start that finds an import made or under way commits once more, on the topic that `uncomment` has, and marks again if need be. A refused copy takes its remarks back. A repeated one replaces them, if nobody else has written there.
 
-A refused copy's remarks can still be read for a moment, or for good if its server dies just then.
+That left the remarks for good if the server died before it took them back. So the order was then turned round: the text takes the name, and the comments follow, as in a Word import.
+Taking back and replacing both went. The price is that a broken copy can have its text and lack its comments, until it is repeated.
 
 **Cost.** A new thread asks for the book's ledger once more.
 

@@ -12,3 +12,7 @@ added offline.
 **Cost.** If somebody has written in that cell, the column stays. So it does in a table with merged cells.
 
 **Test.** `web/test/suggested-tables.test.ts`.
+
+**What failed.** Leaving out only tables with a `colspan` cured the case of a `rowspan` in another column. But accepting a merge of two blank cells
+then dropped their whole column, so it was undone. Leaving out just the columns that have a span, or a suggested one, was not built.
+`web/test/open-notes.test.ts` has a marked test.

@@ -6,8 +6,8 @@
 
 **Cause.** The span held at once, though the struck cell still took its place.
 
-**Fix.** The binding shows the earlier span until the verdict.
+**Fix.** The binding shows the earlier span until the verdict. So does `blocks.Read`, and with it every export.
 
-**Cost.** An export with the suggestion open still has both the span and the struck cell.
+**Cost.** In a file, the suggestion only moves the words. Accepting it there merges no cells.
 
 **Test.** `web/test/suggested-tables.test.ts`.

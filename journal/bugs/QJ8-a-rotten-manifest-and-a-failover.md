@@ -12,4 +12,5 @@
 
 **Test.** `TestASuccessorThatFindsNoManifestUploadsEverything`.
 
-A cold start that comes first still refuses, since nothing shows that its disks are not old. Its log names the way out.
+A cold start that came first still refused, since nothing showed that its disks were not old. It now reads [the manifest's copy](OT14-one-manifest-cost-everything.md), which shows the same.
+`TestALostOrRottenManifestCostsNothing`. If both are damaged it refuses, and its log names the way out.

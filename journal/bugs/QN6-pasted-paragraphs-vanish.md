@@ -10,6 +10,6 @@
 
 **Cost.** None is known.
 
-**Still open.** Undoing such a cut removes the marker that it left, and so joins a co-editor's words on that line to the paragraph above. That was not tried.
+**Its undo.** Undoing such a cut removed the marker that it had left, and so joined a co-editor's words on that line to the paragraph above. The undo now spares that marker if words follow it.
 
-**Test.** `web/test/whole-paragraphs.test.ts`. The open part is marked as expected to fail.
+**Test.** `web/test/whole-paragraphs.test.ts`.

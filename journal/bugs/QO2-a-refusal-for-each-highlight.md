@@ -11,5 +11,7 @@ A refusal named one edit, so the laptop dropped one highlight each time, and bac
 
 **Test.** `TestOneRefusalTakesBackAllOfOtherPeoplesHighlights`.
 
-**Still open.** The other highlights wait for their author, or for a writer who has edited since. Letting them through during a recovery was considered and not built:
-any commenter could then place other people's highlights for 14 days. The case is in `testdata/cases`.
+**The rest.** The other highlights still waited for their author. Letting all through in a recovery would let any commenter move them for 14 days. So the owner then reads the book too,
+and allows a highlight for a thread that has none, [on the words that it quotes](X26-a-commenter-offers-other-words.md#highlights). That costs a reading of the book, charged to the commenter, for a push that would have been refused.
+Nothing attests what a commenter has read, so after the recovery such highlights are refused as before.
+`TestAGuestBringsBackOthersLostHighlightsAndMovesNone`.

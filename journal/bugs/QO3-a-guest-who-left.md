@@ -4,4 +4,6 @@
 
 **Cause.** A desk comes from the manuscript's key, which leaving forgets. The signing key stays, so the thread still reads as the guest's own.
 
-**Open.** Nothing was tried. The exact cure is that page's first option, a connection that proves that it has the signing key. The case is in `testdata/cases`.
+**Fix.** The bookmark, which a laptop keeps of each book that it has edited and left, now has the desk's half of the key. A new copy takes it up.
+
+**Cost.** 8 bytes for each such book. **Test.** `TestAGuestWhoHasLeftStillChangesTheirOwnHighlight`.

@@ -20,8 +20,8 @@ Counting an equal date as back would have been shorter, but a grant from just be
 **A second way.** No grant followed the adoption if the laptop went away in that instant. Now the adoption's own commit renews that laptop's pin, with such a date.
 The test is `TestTheNextOwnerKnowsThatAnAdoptionHasEndedTheWait`, in internal/replica.
 
-**What is left.** The next owner still waits if the only grants were made before a date that a clock further ahead gave the loss. `stet recovery` then lists that laptop as away.
-Passing such a date on would hide every loss until then. `TestTheNextOwnerKnowsThatAWaitEndedThoughTheLossIsDatedFarAhead` is expected to fail.
+**A third fix.** A date that is further ahead cannot be passed on, since it would hide every loss until then. So the owner then logs the fact: a row with no pin, whose id comes from the loss's.
+`TestTheNextOwnerKnowsThatAWaitEndedThoughTheLossIsDatedFarAhead`. `stet recovery` still goes by dates, and lists that laptop as away until then.
 
 **Attacked.** The case that showed it passed three times of three on real processes. A laptop that was away at the loss was still listed and awaited. Nothing was found. Wrong clocks were not tried.
 

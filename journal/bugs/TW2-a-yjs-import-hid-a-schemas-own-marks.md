@@ -20,3 +20,6 @@ tracked changes for a schema's own, and they no longer showed (UD2). Its other m
 so no import that sees only the document is right for both. "a document that uses only strong shows it, though its schema has bold too", in web/test/yjs.test.ts, is expected to fail.
 
 **Closed in 1.2.** The importer takes the schema, and without one lists each name that it changed.
+
+**Closed in 1.3,** with TW3 and UD2. A listed guess was still a wrong text by default. An import that would have to guess is now refused before it stores anything, and `--guess` gives the old behaviour.
+The cost is that a script with no schema must add one of the two. The tests are the three "…refused with no schema given" in web/test/yjs.test.ts.

@@ -19,3 +19,5 @@ The bug stays open because an import without that flag still hides the image.
 None is given for an inline node with text, such as a formula, that is alone in its block, nor then for an image in a block of the same type ([XC4](XC4-a-yjs-import-does-not-name-all-its-guesses.md)).
 
 **Closed in 1.2.** The importer takes the schema. Without one it lists each type that the document shows to be neither a block nor inline.
+
+**Closed in 1.3.** It [refuses instead](TW2-a-yjs-import-hid-a-schemas-own-marks.md).

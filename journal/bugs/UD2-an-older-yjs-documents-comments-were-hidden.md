@@ -22,3 +22,5 @@ The bug stays open because an import without that flag still hides the marks. Th
 All showed exactly, except an overlapping `highlight` from 1.2.12, which the command does not name ([XC4](XC4-a-yjs-import-does-not-name-all-its-guesses.md)).
 
 **Closed in 1.2.** The importer takes the schema, and without one lists every guess, `link` included.
+
+**Closed in 1.3.** It [refuses instead](TW2-a-yjs-import-hid-a-schemas-own-marks.md).

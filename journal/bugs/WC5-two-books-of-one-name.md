@@ -33,4 +33,10 @@ See [WC6](WC6-a-book-with-another-books-comments.md).
 **Tried again, for 1.3.** A discard no longer counts as another book ([QC2](QC2-text-since-a-lost-discard.md)). We then let saved text pass between any two books of a name.
 The later book came back, but seven tests failed, among them those that keep two books from being mixed. A guest's link is for one book, so that would also show text to strangers. It was taken out.
 To repeat the lost deletion instead would lose what has been saved in the earlier book since the restore. One name cannot hold both, so a fix needs a place where only an admin
-can read the other, which was not built. `TestTheLaterBookOfANameComesBackThoughTheEarlierIsWrittenIn` is expected to fail.
+can read the other.
+
+**The third fix** is that place. A version now records its book ([WC6](WC6-a-book-with-another-books-comments.md)), and only admins get another book's. So an attested state that the log shuts out,
+though nobody has deleted it, is kept as a named version of its own book (`Ledger.ShutsOut`). An admin can export it under any name. Nothing is kept of a book that was deleted, nor after
+`stet versions erase --all`, nor beyond the limits of named versions; its laptops still keep copies. It costs a version for each different text that laptops bring.
+`TestTheLaterBookOfANameIsKeptForAdminsIfTheEarlierIsWrittenIn`.
+`TestUnmergedTextIsKeptThoughTheNamedVersionsAreFull` is expected to fail.

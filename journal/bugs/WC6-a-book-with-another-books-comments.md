@@ -23,3 +23,5 @@ manuscript of comments where it was written, so exporting both and importing the
 **What it does not do.** Threads with no id show as before. Whoever may read `NAME/comments` as a text still sees every line.
 
 **Tests.** `client/lost_threads_test.go`, through Go and HTTP, and `web/test/threads.test.ts`.
+
+**Versions, in 1.3.** Each now records the same id, in up to 7 bytes, and only admins get another book's. `TestARecoveredBookListsNoVersionOfTheOneBefore`.

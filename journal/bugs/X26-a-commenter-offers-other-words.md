@@ -13,3 +13,28 @@ a "Yes." that Ann had deleted came back as verified, and her "No." as unverified
 The service cannot tell a deletion that it has lost from one that is forged. A cure needs the attestation to cover the words.
 
 **Test.** `TestACommenterOffersOnlyTheWordsThatTheyHaveRead` is expected to fail.
+
+## Highlights
+
+**Found by** the fixer of [QO2](QO2-a-refusal-for-each-highlight.md), whose fix opened it. In a recovery, a commenter could put anybody's thread that had no highlight on any words, so that an "Agreed." stood beside something else.
+
+**Cause.** The owner asked whether the thread had a highlight, and not where the new one went.
+
+**Fix.** It applies the push to a copy of the book. The highlight must then be on just the words that the thread's first line quotes, and the book must have those only once. A push that removes any of it is refused.
+Undoing QO2's fix would have closed the hole too, but would lose every highlight that only a commenter holds.
+
+**Cost.** A copy of the book for each such push. A lost highlight whose words have been edited since, or stand twice, waits for its author or a writer.
+So does one on several selections. A quote is cut short, so with 100 characters or more the highlight's end is not checked. And if the quoted words were deleted, the thread can be put on the book's only other copy of them.
+
+**Test.** `TestInARecoveryAGuestPutsOthersHighlightsOnNoOtherWords`. All five of its cases fail without the fix. The fix caused [RA1](RA1-the-editors-quotes-did-not-match.md).
+
+## Authors of tracked changes
+
+A writer can give a tracked change any name. It is in the mark, which nobody signs.
+
+**Tried, and not kept.** The owner refused an `insertion` or `deletion` from a laptop unless its author was the token's name. That cured the marked test, and failed 12 others,
+each of which sets up a suggestion under another name, as the documents allow. Honest laptops write other people's names too, by reading: in undoing a verdict, in moving or pasting suggested words,
+in the fallback, and after a change of name with edits unsent. A refused edit holds up all that follow it, so that is worse than the bug.
+A cure needs signed suggestions, as remarks are, and readers that show the others as unverified.
+
+**Test.** `TestAWriterSuggestsNothingInAnothersName` is expected to fail.

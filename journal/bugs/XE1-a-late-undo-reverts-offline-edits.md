@@ -15,3 +15,22 @@ When Cy returned, the deleted words were back, the bold was gone, and "250" stoo
 Going by the pins that the laptop last saw would not be safe either: it may be cut off before its undo is sent, and Cy may return meanwhile.
 
 **Tests**, in web/test/suggestions.test.ts. "a late undo of an accepted suggestion keeps…" passes. "a late undo of a verdict keeps…" is expected to fail.
+
+## Keeping hidden text open while a laptop is away
+
+Since undo goes by identity, what is left is an undo after the grace, which types a copy (`TestALateUndoBringsBackTheSameCharacters`). KN102 has the same cause.
+[An experiment](../../experiments/open-while-away/README.md) makes every cut early while some laptop's pin is three cuts old. That test then passes. KN102's does not: 3 of 200 words stray.
+
+| most stored bytes, `stetlab book` | as it is | kept open |
+| --- | --: | --: |
+| `--scale 0.05 --away` | 29,073 | 29,907 |
+| `--scale 0.05 --hard 3` | 84,705 | 84,652 |
+| `--scale 0.1 --copy-edit 10` | 31,851 | 32,082 |
+| the first, if Hides have no generations: half way | 29,884 | 44,593 |
+| and at the end | 31,472 | 76,808 |
+
+So generations close nearly all of it, as long as the same few replicas write. But verdicts have none, and each replica leaves its last 400 steps. Those pile up for as long as one laptop stays away, and a pin's cost
+no longer levels off. It was not taken.
+
+The exact rule would keep open only what an absent pin saw, which the book at that pin bounds. It was not built. A fate would need the window of its Hide, thin laptops would have to know what cold pins saw,
+and both replays would need the pins.

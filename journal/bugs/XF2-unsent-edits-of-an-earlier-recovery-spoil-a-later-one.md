@@ -1,4 +1,4 @@
-# XF2: unsent edits from before an ended recovery shut out a later loss's laptop (open)
+# XF2: unsent edits from before an ended recovery shut out a later loss's laptop (partly open)
 
 **Found by** a tester of the fixes, on real processes.
 
@@ -11,4 +11,9 @@ One is there twice, with a word that a co-editor deleted. She is told, and nothi
 
 **Tried.** Counting only saved edits. This test then passes, but UB1's case with unsent edits fails.
 
-**Test.** `TestUnsentEditsOfAnEarlierRecoveryDoNotSpoilALaterOne`, in internal/backup, is expected to fail.
+**Fix.** What tells Ben from UB1's laptop is that he has missed a whole recovery. So unsent edits do not count if the log has the end of one since the fork. Ann is then exact, and Ben, who is late, takes the fallback.
+
+**Tests.** `TestUnsentEditsOfAnEarlierRecoveryDoNotSpoilALaterOne`. An end is logged only with the book's next entry, and the loss may take that too:
+`TestUnsentEditsDoNotSpoilALaterRecoveryThoughTheEndOfTheirOwnIsLost` is expected to fail.
+
+A second reader found that the first test's text is no better: Ben's fallback doubles the paragraph, with the deleted word. `TestUnsentEditsOfAnEarlierRecoveryDoubleNoParagraph` is expected to fail.

@@ -8,3 +8,6 @@
 An outage is better than a wrong answer. The changelog has the cost.
 
 **Test.** `TestALostDiskDoesNotWaitForNodesThatWereNeverStarted`, which is expected to fail.
+
+**A trial that may lead to a fix.** An added node [gets no share](../../experiments/unstarted-nodes/README.md) until it has been heard, as in a cluster with zones. Both of those tests then pass.
+It still needs a way to add and remove in one step, `stet nodes --wait` to wait for such nodes, and the simulator's long runs.

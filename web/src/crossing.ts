@@ -5,19 +5,26 @@
 //     edit     types "ab" at 15
 //     taken    retain 10, insert "X", retain 22, delete 2
 //
-// The engine is told the new lengths, so it has no copy of this rule.
+// Backspace may be held in a passage that the update deletes or moves. So an update that comes again is taken less those letters.
+//
+// The engine is told the new lengths, so it has no copy of these rules.
 //
 // Where both insert at one place, the order is the engine's to say, for the writer may type at the seam. So the update is
 // dropped, unless the edit only adds letters to the stretch before. Those stay by their left neighbour, as a held key needs.
 
 import { Builder, opLength, type Delta } from "./delta.js";
 import type { Change } from "./manuscript.js";
-import type { Update } from "./messages.js";
+import type { Answer, Update } from "./messages.js";
 import type { Move } from "./moves.js";
 
 export interface Crossing {
   patch: Delta;
   moves?: Move[];
+}
+
+interface Past extends Pick<Answer, "erasures"> {
+  update: Crossing;
+  placed: Delta;
 }
 
 /** One of an update's retains. `from` is where it starts in the old text, and `to` in the new. */
@@ -45,7 +52,7 @@ function stretchesOf(patch: Delta): Stretch[] {
 /** Reports whether a patch inserts among the ops that follow, or precede, one of its retains. */
 function insertsBeside(patch: Delta, { index }: Stretch, side: 1 | -1): boolean {
   do index += side;
-  while (patch[index]?.delete || patch[index]?.retain === 0);
+  while (patch[index] && !patch[index].retain && !patch[index].insert);
   return !!patch[index]?.insert;
 }
 
@@ -53,7 +60,7 @@ function insertsBeside(patch: Delta, { index }: Stretch, side: 1 | -1): boolean 
  * Returns an update as it applies after an edit, with the same ops, or nothing if the two touch. `placed` is the edit's
  * typing and deleting where that is after the update, and such of its formatting as is in text that stays.
  */
-export function pastEdit(update: Crossing, edit: Delta): { update: Crossing; placed: Delta } | undefined {
+export function pastEdit(update: Crossing, edit: Delta): Past | undefined {
   const stretches = stretchesOf(update.patch);
   const placed = new Builder();
   let [at, done, i] = [0, 0, 0];
@@ -92,20 +99,61 @@ export function pastEdit(update: Crossing, edit: Delta): { update: Crossing; pla
   return { update: { patch, moves }, placed: placed.done() };
 }
 
+type Erasure = NonNullable<Answer["erasures"]>[number];
+
+/** Finds the op that deletes all of some characters of the old text, or that inserts all of some of the new. */
+function erasureIn(patch: Delta, kind: "delete" | "insert", offset: number, n: number): Erasure | undefined {
+  for (const [index, op] of patch.entries()) {
+    const length = op.retain ?? (op[kind] ? opLength(op) : 0);
+    if (offset < length) return op[kind] && offset + n <= length ? { op: index, offset, n } : undefined;
+    offset -= length;
+  }
+  return undefined;
+}
+
+/** Does as `pastEdit` for an edit that only deletes some of what the update deletes or moves. */
+export function pastErasure(update: Crossing, edit: Delta): Past | undefined {
+  const [at, n] = [edit[0].retain ?? 0, edit.at(-1)!.delete];
+  if (!n || edit.length > (at > 0 ? 2 : 1) || edit[0].attributes) return undefined;
+  const move = update.moves?.find(({ from, length }) => from < at + n && at < from + length);
+  if (move && (at < move.from || at + n > move.from + move.length)) return undefined;
+  const arrival = move ? move.to + at - move.from : Infinity;
+  const [deleted, inserted] = [erasureIn(update.patch, "delete", at, n), erasureIn(update.patch, "insert", arrival, n)];
+  if (!deleted || (move && !inserted)) return undefined;
+
+  const patch = update.patch.with(deleted.op, { delete: update.patch[deleted.op].delete! - n });
+  if (inserted) {
+    const op = patch[inserted.op];
+    patch[inserted.op] = { ...op, insert: [...op.insert!].toSpliced(inserted.offset, n).join("") };
+  }
+  const moves = update.moves
+    ?.map((each) => ({
+      from: each.from - (each.from > at ? n : 0),
+      to: each.to - (each.to > arrival ? n : 0),
+      length: each.length - (each === move ? n : 0),
+    }))
+    .filter(({ length }) => length > 0);
+  const placed = new Builder().concat(inserted ? [{ retain: arrival }, { delete: n }] : []).done();
+  return { update: { patch, moves }, placed, erasures: inserted ? [deleted, inserted] : [deleted] };
+}
+
 /**
  * Returns what an update changes in a page that has made some edits since, and so many selects in all; or nothing if it must be
- * dropped. `retains` are for the answer, and `placed` are the edits after the update.
+ * dropped. `retains` and `erasures` are for the answer, and `placed` are the edits after the update.
  */
 export function fit(
   update: Update,
   edits: readonly { patch: Delta }[],
   selects: number,
-): { change: Change; retains?: number[]; placed: Delta[] } | undefined {
+): ({ change: Change; placed: Delta[] } & Pick<Answer, "retains" | "erasures">) | undefined {
   let fitted: Crossing = update;
   const placed: Delta[] = [];
+  const erasures: Erasure[] = [];
   for (const { patch } of edits) {
-    const past = patch.length > 0 ? pastEdit(fitted, patch) : { update: fitted, placed: patch };
+    let past = patch.length > 0 ? pastEdit(fitted, patch) : { update: fitted, placed: patch };
+    if (update.again) past ??= pastErasure(fitted, patch);
     if (!past) return undefined;
+    erasures.push(...(past.erasures ?? []));
     fitted = past.update;
     placed.push(past.placed);
   }
@@ -113,7 +161,7 @@ export function fit(
   if (fitted.moves) change.moves = fitted.moves;
   if (fitted !== update) {
     change.patch = new Builder().concat(fitted.patch).done();
-    return { change, retains: fitted.patch.flatMap((op) => op.retain ?? []), placed };
+    return { change, retains: fitted.patch.flatMap((op) => op.retain ?? []), erasures, placed };
   }
   if (update.caret !== undefined && (update.undo || update.selects === selects)) change.caret = update.caret;
   return { change, placed };

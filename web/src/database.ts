@@ -197,7 +197,7 @@ function sync(path: string, flags: string) {
 }
 
 /** Makes the names in a directory survive a loss of power, where the system lets a program do that. */
-function syncDirectory(directory: string) {
+export function syncDirectory(directory: string): void {
   try {
     sync(directory, "r");
   } catch (error) {

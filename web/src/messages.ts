@@ -59,6 +59,8 @@ export interface Answer {
   taken: boolean;
   /** The lengths that it gave the update's retains, if its edits had crossed that. */
   retains?: number[];
+  /** What it has left out of the update's other ops, having deleted that meanwhile. */
+  erasures?: { op: number; offset: number; n: number }[];
   /** It wants no update until it says `ready`. */
   later?: boolean;
 }
@@ -72,6 +74,8 @@ export interface Update {
   /** Where that ends, or else where the text that the page's cursor was in at the last of its `selects` has come back. */
   caret?: number;
   selects: number;
+  /** The page has dropped the last, and may take this one with erasures. */
+  again?: boolean;
 }
 
 /** Where a page stands after a change of engine. `page` is the id of its first session. */

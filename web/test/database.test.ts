@@ -168,10 +168,38 @@ test("while its images cannot be read, a laptop does not say that all is saved",
   await assert.rejects(doc.saved(), /images cannot be read/);
   await eventually(() => assert.deepEqual([stet.unsent?.[0].waiting, doc.status.state], [1, "syncing"]));
 
-  fs.rmSync(images);
+  fs.symlinkSync(aside, `${aside}.link`);
+  fs.renameSync(`${aside}.link`, images);
+  await eventually(() => doc.saved(), 90_000);
+  await server.api("GET", "novel", imagePath(src));
+});
+
+test("an image is not saved while its directory is away", async (t) => {
+  const server = await new Server().start();
+  t.after(() => server.kill());
+  const options = { ...offline(), token: server.admin };
+  const first = connect(options);
+  const written = await first.open("novel");
+  const src = await written.addImage(new Blob(["GIF89a unsent"]));
+  await written.edit([imageOp(src)]);
+  await first.close();
+
+  const [images, aside] = [join(options.database, "images"), join(options.database, "aside")];
+  fs.renameSync(images, aside);
+  const stet = connect({ ...options, url: server.url });
+  t.after(() => stet.close());
+  const doc = await stet.open("novel");
+  await assert.rejects(doc.saved(), /images is missing. Put it back/);
+
   fs.renameSync(aside, images);
   await eventually(() => doc.saved(), 90_000);
   await server.api("GET", "novel", imagePath(src));
+  await stet.close();
+
+  fs.rmSync(images, { recursive: true }); // it has nothing unsent now
+  const last = connect({ ...options, url: server.url });
+  t.after(() => last.close());
+  await (await last.open("novel")).saved();
 });
 
 test("a slow disk is not taken for a network that is down", { skip }, async (t) => {
@@ -181,11 +209,23 @@ test("a slow disk is not taken for a network that is down", { skip }, async (t) 
   const script = `
     const { connect } = await import(${JSON.stringify(new URL("../lib/node.js", import.meta.url).href)});
     const stet = connect(${JSON.stringify({ url: server.url, token: server.admin, database: newDir() })});
-    console.log((await stet.open("novel")).text());
+    const doc = await stet.open("novel");
+    const first = doc.text();
+    while (doc.status.missing) await new Promise((resolve) => setTimeout(resolve, 40));
+    console.log(JSON.stringify([first, doc.text()]));
     process.kill(process.pid);`;
-  const slowly = ["-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=fsync", "-e", "inject=fsync:delay_enter=2s"];
-  const shown = await new Promise((resolve) =>
+  const log = join(newDir(), "calls");
+  const slowly = ["-f", "--seccomp-bpf", "-o", log, "-e", "trace=fsync,connect", "-e", "inject=fsync:delay_enter=2s"];
+  const shown = await new Promise<string>((resolve) =>
     execFile("strace", [...slowly, process.execPath, "--input-type=module", "-e", script], (_, out) => resolve(out)),
   );
-  assert.equal(shown, "\nA book.\n");
+  const [first, last] = JSON.parse(shown);
+  assert.equal(last, "\nA book.");
+  const calls = fs.readFileSync(log, "utf8");
+  const threadsOf = (call: string) => [...calls.matchAll(new RegExp(`^(\\d+) +${call}\\(`, "gm"))].map(([, id]) => id);
+  const [dials, syncs] = [threadsOf("connect"), threadsOf("fsync")];
+  assert.ok(dials.length > 0 && syncs.length > 0);
+  assert.ok(!dials.some((thread) => syncs.includes(thread)), "a thread that dials waits for the disk");
+  // On a busy machine the server itself may be so slow that the engine hangs up and dials again.
+  if (dials.filter((thread) => thread === dials[0]).length === 1) assert.equal(first, last);
 });

@@ -11,6 +11,7 @@ export class Desk {
 
   shown = async () => drawn(await this.page.evaluate(() => editor.getJSON()));
   reads = (expected: string) => eventually(async () => assert.equal(await this.shown(), expected), 20_000);
+  waitsFor = (part: RegExp) => eventually(async () => assert.match(await this.shown(), part), 20_000);
   press = (name: string | RegExp) => this.page.getByRole("button", { name, exact: true }).first().click();
   type = (text: string) => this.page.keyboard.type(text);
   cards = () => this.page.locator("article.suggestion");

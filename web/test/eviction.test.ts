@@ -16,10 +16,10 @@ async function typeOffline(page: Page) {
 }
 
 /**
- * How many writes of a manuscript a database has. It fails if that is not there, and does not make it. It cannot ask
+ * How many writes of a manuscript Ann's database has. It fails if that is not there, and does not make it. It cannot ask
  * `indexedDB.databases()` first, which Chromium 156 may never answer while a cleared database is being made again.
  */
-const storedWrites = (page: Page, database: string, name: string) =>
+const storedWrites = (page: Page, name: string) =>
   page.evaluate(
     async ([database, name]) => {
       const resultOf = <T>(request: IDBRequest<T>) =>
@@ -33,22 +33,62 @@ const storedWrites = (page: Page, database: string, name: string) =>
       const writes = db.transaction("writes").objectStore("writes");
       return resultOf(writes.count(IDBKeyRange.bound([name, 0], [name, Infinity]))).finally(() => db.close());
     },
-    [database, name],
+    [`stet:${new URL(ann.network.url).host}:Ann`, name],
   );
+
+async function clearData(page: Page) {
+  const tools = await ann.context.newCDPSession(page);
+  await tools.send("Storage.clearDataForOrigin", { origin: ann.network.url, storageTypes: "indexeddb" });
+}
+
+/** Closes a page, and checks that the next one sends what `typeOffline` typed. */
+async function isKept(page: Page, name: string) {
+  await page.close();
+  ann.network.online = true;
+  const again = await ann.open(name);
+  await agree(go, again);
+  assert.equal(await textOf(again), "One. Unsent.\n");
+}
 
 test("unsent edits are stored again when the site's data is cleared under an idle page", async () => {
   const [page] = await begin("cleared", "One.\n", ann);
   await typeOffline(page);
-  const database = `stet:${new URL(ann.network.url).host}:Ann`;
-  const tools = await ann.context.newCDPSession(page);
-  await tools.send("Storage.clearDataForOrigin", { origin: ann.network.url, storageTypes: "indexeddb" });
-  await eventually(async () => assert.ok((await storedWrites(page, database, "cleared")) > 0));
-  await page.close();
-  ann.network.online = true;
-  const again = await ann.open("cleared");
-  await agree(go, again);
-  assert.equal(await textOf(again), "One. Unsent.\n");
+  await clearData(page);
+  await eventually(async () => assert.ok((await storedWrites(page, "cleared")) > 0));
+  await isKept(page, "cleared");
 });
+
+// Clearing a site's data aborts whatever transaction is running. Here that is always one that follows a reopening.
+for (const [when, type, method] of [
+  ["is made again", "IDBDatabase", "createObjectStore"],
+  ["is read again", "IDBObjectStore", "openKeyCursor"],
+] as const)
+  test(`unsent edits are stored again after an abort while a cleared database ${when}`, async () => {
+    const [page] = await begin(method, "One.\n", ann);
+    await typeOffline(page);
+    const [worker] = page.workers();
+    await worker.evaluate(
+      ([type, method]) => {
+        const { prototype } = globalThis[type];
+        const real = Reflect.get(prototype, method);
+        Reflect.set(prototype, method, function (this: unknown, ...args: unknown[]) {
+          Reflect.set(prototype, method, real);
+          const made: IDBObjectStore | IDBRequest = Reflect.apply(real, this, args);
+          queueMicrotask(() => made.transaction!.abort());
+          Reflect.set(globalThis, "hasAborted", true);
+          return made;
+        });
+      },
+      [type, method] as const,
+    );
+    await clearData(page);
+    await eventually(async () => {
+      assert.equal(await page.evaluate(() => doc.status.error), undefined);
+      assert.ok(await worker.evaluate(() => "hasAborted" in globalThis));
+      assert.ok((await storedWrites(page, method)) > 0);
+    });
+    await isKept(page, method);
+  });
 
 test("a writer with edits that cannot be sent is told that the browser may clear them", async () => {
   const [page] = await begin("evictable", "One.\n", ann);
@@ -80,17 +120,12 @@ test("nobody is warned by a browser that has promised", async () => {
 test("closing waits until the edits that a cleared database had are stored again", async () => {
   const [page] = await begin("closing", "One.\n", ann);
   await typeOffline(page);
-  const tools = await ann.context.newCDPSession(page);
   const closing = await page.evaluateHandle(() => ({
-    done: new Promise((done) => doc.on("status", ({ state }) => state === "writing" && done(0))).then(() =>
-      doc.close(),
-    ),
+    done: new Promise((done, fail) =>
+      doc.on("status", ({ state, error }) => (error ? fail(new Error(error)) : state === "writing" && done(0))),
+    ).then(() => doc.close()),
   }));
-  await tools.send("Storage.clearDataForOrigin", { origin: ann.network.url, storageTypes: "indexeddb" });
+  await clearData(page);
   await closing.evaluate(({ done }) => done);
-  await page.close();
-  ann.network.online = true;
-  const again = await ann.open("closing");
-  await agree(go, again);
-  assert.equal(await textOf(again), "One. Unsent.\n");
+  await isKept(page, "closing");
 });

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { eventually, Laptop } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { comment, select, shows } from "./page.js";
 import { ann, begin, server, typeAfter } from "./stage.js";
 
@@ -107,6 +108,16 @@ test("the Share dialog lists the links that were copied, and withdraws one", asy
   await a.keyboard.press("Escape");
   await typeAfter(a, "One.", " Two.");
   await shows(reader, ".ProseMirror", /Two\./);
+});
+
+knownBug("KN152", "the link is not listed", "the Share dialog lists a link that another browser made", async (t) => {
+  const [a] = await begin("listed", "One.", ann);
+  await share(a, "write", "Cy");
+  const other = await visit(t, "listed", server.token("Ann", "admin"));
+  await share(other, "read", "Dee");
+  await press(other, "Share");
+  await shows(other, "dialog li", /Dee/);
+  assert.match(await other.locator("dialog").innerText(), /Cy\s+can write/, "the link is not listed");
 });
 
 test("a link that is opened again and again is stored once, and pushes out no other", async (t) => {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, before, test, type TestContext } from "node:test";
-import { eventually, Network, newDir, Server } from "./harness.js";
+import { eventually, Network, newDir, openWhole, Server } from "./harness.js";
 import { connect } from "./package.js";
 import { startBackend } from "./provider.js";
 
@@ -136,7 +136,7 @@ test("a book that is buried in comments opens though no markLimit is set", async
   );
   const names = Array.from({ length: 60 }, (_, i) => [String(i).padStart(255, "0"), true]);
   await book.format(0, book.length, { comment: Object.fromEntries(names) }).then(() => book.saved());
-  const opened = await laptop(t).open("buried");
+  const opened = await openWhole(laptop(t), "buried");
   assert.ok(opened.status.marksHidden);
   await opened.insert(0, "Still writing.").then(() => opened.saved());
 });

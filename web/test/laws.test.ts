@@ -2,7 +2,7 @@
 // oracle is needed. STET_SCALE multiplies the histories, and STET_SEED is the first.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { after, before, mock, test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
 import { Editor } from "@tiptap/core";
 import { moveTableColumn, moveTableRow } from "@tiptap/pm/tables";
@@ -21,6 +21,11 @@ import { pick, seeds, type Random } from "./random.js";
 import { installDOM } from "./schemas.js";
 
 let server: Server, network: Network, laptops: Stet[];
+
+// A seed gives one history. So suggestions are all of one minute, and their ids follow from the seed.
+let ids = seeded(0);
+Math.random = () => ids(2 ** 24) / 2 ** 24;
+mock.method(Date.prototype, "toISOString", () => "2027-01-01T00:00:00.000Z");
 
 before(async () => {
   await installDOM();
@@ -113,8 +118,21 @@ class History {
     this.log.push(`met: ${shown(this.editors[0])}`);
   }
 
+  /** Waits until each engine has its page's edits, and each page what came of them. That needs a pause in all typing. */
+  async rest() {
+    await Promise.all(this.docs.map((doc) => doc.findAnchors([])));
+  }
+
+  /** Ben is cut off for some work. All that Ann does is in the log before anything of his. */
   async apart(work: () => unknown) {
-    await Promise.resolve(network.hold()).then((release) => Promise.resolve().then(work).finally(release));
+    const release = network.hold();
+    try {
+      await work();
+      await this.rest();
+      await this.docs[0].saved();
+    } finally {
+      release();
+    }
     await this.meet();
   }
 
@@ -145,6 +163,7 @@ class History {
         text: this.fresh.splice(0, 2).join(""),
       };
       for (const editor of editors) await act(editor, action);
+      if (n > 1) await this.rest();
       this.log.push(`${action.way} ${action.first}-${last} to ${target}: ${shown(editors[0])}`);
     }
   }
@@ -178,6 +197,7 @@ async function play(kind: Book, check: Check, chosen: Iterable<number> = seeds(2
   const failures: string[] = [];
   for (const seed of chosen) {
     const title = `m${++manuscripts}`;
+    ids = seeded(~seed);
     const history = new History(await Promise.all(laptops.map((stet) => stet.open(title))), seeded(seed));
     const { editors, docs, log } = history;
     await sleep(0);
@@ -232,6 +252,27 @@ for (const kind of texts)
     () => play(kind, rejectingAfterAbsence(shown)),
   );
 
+law("a move that is rejected saves nothing from a deletion by hand", ["prose"], async (history) => {
+  const { editors, random } = history;
+  const from = 8 + random(8);
+  const [first, last] = [alphabet[from], alphabet[from + random(10)]];
+  const suggester = random(2);
+  const rejectsFirst = random(3) === 0;
+  const deleter = editors[1 - suggester];
+  let expected = "";
+  deleter.commands.suggestAs();
+  await history.apart(async () => {
+    await act(editors[suggester], { way: pick(random, moves), first, last, target: "c", text: "" });
+    if (rejectsFirst) await history.settle(reject, suggester);
+    await act(deleter, { way: "delete", first, last, target: "c", text: "" });
+    expected = shown(deleter);
+  });
+  if (!rejectsFirst) await history.settle(reject, random(2));
+  await history.meet();
+  for (const end = Date.now() + 30_000; shown(deleter) !== expected && Date.now() < end;) await sleep(2); // for a mend
+  assert.equal(shown(deleter), expected);
+});
+
 // 2. Suggestions, and then Accept all, give what the same actions give with Suggest off.
 
 const acceptingAll: Check = async (history, book) => {
@@ -245,8 +286,14 @@ const acceptingAll: Check = async (history, book) => {
 
 law("accepting all gives what the edits would have", texts, acceptingAll);
 
-knownBug("EZ2", "(1:fa/i/", "accepting the move of a struck break drops that", () =>
-  play("mixed", acceptingAll, [10030]),
+test("accepting the move of a struck break drops that", () =>
+  play("mixed", acceptingAll, [10030, 10325, 10495, 10578]));
+
+knownBug(
+  "EZ2",
+  "•(1:fg)",
+  "a note that is pasted in an item whose break is struck leaves the list with its words",
+  () => play("mixed", acceptingAll, [10524]),
 );
 
 // 3. If only moves are suggested, any verdicts leave each letter once.
@@ -270,9 +317,7 @@ const cardByCard: Check = async (history) => {
 
 law("verdicts card by card leave each moved letter once", texts, cardByCard);
 
-knownBug("EZ3", "effggh", "a note's words that are moved twice are there once", () =>
-  play("mixed", cardByCard, [10685]),
-);
+test("a note's words that are moved twice are there once", () => play("mixed", cardByCard, [10345, 10685]));
 
 law("words that are dragged while a co-editor types are there once", texts, async (history) => {
   const ben = history.docs[1];
@@ -286,16 +331,17 @@ law("words that are dragged while a co-editor types are there once", texts, asyn
 
 // 4. What is typed after a letter that is not struck ends after that letter, under either verdict.
 
-function typeAfterEachLetter(doc: Manuscript) {
+function typeAfterEachLetter(doc: Manuscript, letters = /[a-z]/) {
   const patch = new Builder();
   for (const { insert, attributes } of doc.delta())
     for (const char of insert!)
-      patch.concat([{ retain: 1 }, { insert: /[a-z]/.test(char) && !attributes?.deletion ? "!" : "" }]);
+      patch.concat([{ retain: 1 }, { insert: letters.test(char) && !attributes?.deletion ? "!" : "" }]);
   return doc.edit(patch.done());
 }
 
-for (const unseen of ["the move", "the verdict", "either"])
-  law(`typing that has not seen ${unseen} follows its letter`, texts, async (history) => {
+const typingUnaware =
+  (unseen: string): Check =>
+  async (history) => {
     const verdict = pick(history.random, [accept, reject]);
     const move = () => history.edit(2, moves, history.editors[0]);
     if (unseen === "the verdict") await history.apart(move);
@@ -306,7 +352,85 @@ for (const unseen of ["the move", "the verdict", "either"])
     });
     await history.settle(verdict);
     assert.match(lettersIn(history.editors[0]), /^([a-z]!){26}$/);
-  });
+  };
+
+for (const unseen of ["the move", "the verdict", "either"])
+  law(`typing that has not seen ${unseen} follows its letter`, texts, typingUnaware(unseen));
+
+for (const verdict of [accept, reject])
+  test(`typing that Ann's engine has, and her page has not, follows her move (${verdict.name})`, () =>
+    play(
+      "mixed",
+      async (history) => {
+        const dragged = new Promise((resolve) => {
+          const stop = history.docs[0].on("incoming", () => {
+            stop();
+            resolve(act(history.editors[0], { way: "drag", first: "h", last: "k", target: "z", text: "" }));
+          });
+        });
+        await typeAfterEachLetter(history.docs[1], /[a-y]/); // two who write at one place may come in either order
+        await dragged;
+        await history.meet();
+        await history.settle(verdict);
+        assert.match(lettersIn(history.editors[0]), /^([a-y]!|z){26}$/);
+      },
+      [0],
+    ));
+
+/** Ann cuts a paragraph's words. Before she pastes them, Ben's typing there reaches her engine, and perhaps her page. */
+const typingBeforeThePaste =
+  (typed: string, isShown: boolean, verdict: typeof accept, expected: string): Check =>
+  async (history) => {
+    const [[editor], [ann, ben]] = [history.editors, history.docs];
+    const [{ view }, at] = [editor, liveLetters(editor)];
+    editor.commands.setTextSelection({ from: at.get("i")! - 1, to: at.get("n")! });
+    const html = view.serializeForClipboard(view.state.selection.content()).dom.innerHTML;
+    const paste = () => {
+      editor.commands.setTextSelection(liveLetters(editor).get("z")!);
+      view.pasteHTML(html, new window.Event("paste") as ClipboardEvent);
+    };
+    await history.apart(async () => {
+      view.dispatch(view.state.tr.deleteSelection().setMeta("uiEvent", "cut"));
+      await ben.insert(ben.text().indexOf("l"), typed);
+      await ann.saved();
+      const stop = ann.on("incoming", () => (stop(), isShown || paste()));
+    });
+    if (isShown) paste();
+    await history.meet();
+    await history.settle(verdict);
+    assert.equal(shown(editor), expected);
+  };
+
+for (const typed of ["X", "\nX"])
+  for (const isShown of [false, true])
+    test(`${JSON.stringify(typed)} that reaches the ${isShown ? "page" : "engine"} before a paste follows the move`, async () => {
+      const words = `ijk${typed.replace("\n", "/")}lmn`;
+      await play("prose", typingBeforeThePaste(typed, isShown, accept, `abcdefgh//opqrst/uvwxyz${words}`), [0]);
+      await play("prose", typingBeforeThePaste(typed, isShown, reject, `abcdefgh/${words}/opqrst/uvwxyz`), [0]);
+    });
+
+knownBug("QY3", "ijk[-X-]lmn", "a rejected deletion leaves no strike on words that are just arriving", () =>
+  play(
+    "prose",
+    async (history) => {
+      const [[editor], [ann, ben]] = [history.editors, history.docs];
+      let rejected: Promise<void> | undefined;
+      await history.apart(async () => {
+        await act(editor, { way: "delete", first: "i", last: "n", target: "a", text: "" });
+        await ben.insert(ben.text().indexOf("l"), "X");
+        await ann.saved();
+        const stop = ann.on("incoming", () => (stop(), (rejected = reject(ann, suggestionsIn(ann)))));
+      });
+      await rejected;
+      await history.meet();
+      assert.equal(shown(editor), "abcdefgh/ijkXlmn/opqrst/uvwxyz");
+    },
+    [0],
+  ),
+);
+
+test("typing at the edge of a suggested move follows its letter", () =>
+  play("mixed", typingUnaware("the move"), [20075, 20386]));
 
 // 5. Cells that share a row or a column always do. A cell's text names its column and its row.
 

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type * as Package from "../src/node.js";
-import { newDir, Server } from "./harness.js";
+import { newDir, openWhole, Server } from "./harness.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
 
@@ -26,7 +26,7 @@ test("a book opens though a few comments with long names cover it", async (t) =>
   await book.format(0, book.length, { comment: Object.fromEntries(names) });
   await book.saved();
 
-  const opened = await ben.open("book");
+  const opened = await openWhole(ben, "book");
   assert.ok(opened.status.marksHidden);
   assert.deepEqual(opened.delta(1, 2)[0].attributes?.bold, true);
   await opened.insert(0, "Still writing.");

@@ -7,7 +7,7 @@ import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
 import type * as Package from "../src/node.js";
 import { openSQLite } from "../src/worker/sqlite.js";
-import { eventually, Network, newDir, seeded, Server } from "./harness.js";
+import { eventually, fetched, Network, newDir, seeded, Server } from "./harness.js";
 
 const built = new URL("../lib/node.js", import.meta.url).href;
 const { connect }: typeof Package = await import(built);
@@ -39,7 +39,7 @@ test("every acknowledged edit survives kill -9, and is sent later", async (t) =>
   const doc = await again.open("crash");
   assert.ok(last >= 50 && doc.text().startsWith(Array.from({ length: last + 1 }, (_, i) => `${i} `).join("")));
   await doc.saved();
-  assert.equal((await other.open("crash")).text(), doc.text());
+  assert.equal((await fetched(other.open("crash"))).text(), doc.text());
   await assert.rejects(laptop({ database }).open("crash"), /in use by another client/);
 });
 
@@ -99,7 +99,7 @@ test("bad input is an error, and a laptop can leave", async (t) => {
   await doc.close();
   await stet.leave("errors");
   assert.deepEqual(await stet.list(), []);
-  assert.equal((await stet.open("errors")).text(), "kept");
+  assert.equal((await fetched(stet.open("errors"))).text(), "kept");
 });
 
 test("a closed manuscript's waiting edits are not denied, and its fallback is announced later", async (t) => {
@@ -197,5 +197,5 @@ test("leaving keeps the copy until its edits are saved, also across a restart", 
   network.online = true;
   await stet.leave("leaving");
   assert.deepEqual(await stet.list(), []);
-  assert.equal((await other.open("leaving")).text(), "saved and unsent");
+  assert.equal((await fetched(other.open("leaving"))).text(), "saved and unsent");
 });

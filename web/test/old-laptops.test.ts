@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { cpSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test, type TestContext } from "node:test";
-import { eventually, Network, newDir, Server } from "./harness.js";
+import { eventually, fetched, Network, newDir, Server } from "./harness.js";
 import { knownBug } from "./known-bug.js";
 import { connect } from "./package.js";
 import { unpackClient, type Expected } from "./samples.js";
@@ -62,7 +62,7 @@ test("an unsent mark that nests too deep holds up no words", async (t) => {
   await draft.format(3, 3, { data: { "": JSON.parse("[".repeat(900) + "]".repeat(900)) } });
   await draft.insert(6, " sign.").finally(() => old.close());
   await (await laptop(t, database).open("deep")).saved();
-  assert.deepEqual((await laptop(t, newDir()).open("deep")).delta(), [{ insert: "Do not sign." }]);
+  assert.deepEqual((await fetched(laptop(t, newDir()).open("deep"))).delta(), [{ insert: "Do not sign." }]);
 });
 
 test("a stored mark that nests too deep reads alike as a patch and in the text", async (t) => {

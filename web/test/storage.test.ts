@@ -9,7 +9,7 @@ import net from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { Database } from "../src/database.js";
-import { eventually, Network, newDir, Server, sleep } from "./harness.js";
+import { eventually, fetched, Network, newDir, Server, sleep } from "./harness.js";
 import { connect, imageOp, imagePath, run } from "./package.js";
 import { withoutSeals } from "./without-seals.js";
 
@@ -136,6 +136,7 @@ test("a laptop that has left waits for its own edits after a restore, and takes 
   await hers.insert(0, "One.").then(() => hers.saved());
   execFileSync(lost.binary, ["backup", backup, "--server", lost.url, "--token", lost.admin], { stdio: "pipe" });
   let his = await ben.open("left");
+  await eventually(() => assert.equal(his.text(), "One."));
   await his.insert(4, " Two.").then(() => his.saved());
   await his.close();
   await ben.leave("left");
@@ -150,7 +151,9 @@ test("a laptop that has left waits for its own edits after a restore, and takes 
   t.after(() => found.kill());
   ben = startBen(found);
   his = await ben.open("left");
-  assert.deepEqual([his.text(), his.status.missing, his.status.awaitsOwnEdits], ["", true, true]);
+  assert.deepEqual([his.text(), his.status.missing], ["", true]);
+  await eventually(() => assert.ok(his.status.awaitsOwnEdits)); // `open` does not wait for a server that is slow
+  assert.deepEqual([his.text(), his.status.missing], ["", true]);
   await his.insert(0, " Four.");
   ann = startAnn(found);
   await ann.open("left");
@@ -201,7 +204,7 @@ test("a manuscript whose local copy is damaged can be discarded, and fetched aga
   const stet = connect(options);
   t.after(() => stet.close());
   await stet.discard("damaged");
-  assert.equal((await stet.open("damaged")).text(), "All of this is saved.");
+  assert.equal((await fetched(stet.open("damaged"))).text(), "All of this is saved.");
 });
 
 test("discarding a manuscript also removes the copies that its fallbacks kept", async (t) => {

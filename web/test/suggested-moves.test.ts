@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { desksWith, meet, type Desk } from "./desk.js";
 import { sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { comment } from "./page.js";
 import { ben } from "./stage.js";
 
@@ -94,7 +93,7 @@ test("a sentence that two people have moved apart is there once when all is reje
   await a.reads(withSentence());
 });
 
-knownBug("LP4", "the deleted sentence is back", "a rejected move does not undo a deletion by hand", async () => {
+test("a rejected move does not undo a deletion by hand", async () => {
   const [a, b] = await desksWith(book);
   ben.network.online = false;
   await suggestMove(a);

@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { desksWith, meet, type Desk } from "./desk.js";
-import { ben } from "./stage.js";
+import { drawn } from "./drawn.js";
+import { ben, server } from "./stage.js";
 
 const book = `<p>Top.</p><table>${["a", "b"].map((row) => `<tr><td>${row}1<td>${row}2<td>${row}3`).join("")}</table><p>End.</p>`;
 
@@ -60,6 +61,8 @@ test("a suggested merge of cells shifts no others, and is made when it is accept
   await a.page.evaluate((ends) => void editor.commands.setCellSelection(ends), ends);
   await a.press("Merge or split");
   await b.reads("Top./[a1|a2/[+b2+]|a3][b1|[-b2-]|b3]/End.");
+  const exported = await server.api("GET", await a.page.evaluate(() => doc.name), "/content?format=prosemirror");
+  assert.equal(drawn(JSON.parse(exported)), await b.shown());
   await pressIn(a, "a1", "Row above");
   await settles([a, b], "Accept", "[||][a1|a2/b2|a3][b1|b3]");
 });

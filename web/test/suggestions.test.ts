@@ -20,6 +20,7 @@ import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index
 import { splitAtMarkers, suggestionsOn } from "../src/suggestions/marks.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { piecesTiedTo } from "./one-action.js";
 import { editAtRandom, Generator, isRegular, pick, seeds, type Random } from "./random.js";
 import { installDOM } from "./schemas.js";
@@ -70,7 +71,8 @@ class Team {
     const agree = (doc: Package.Manuscript) =>
       doc.status.state === "saved" && JSON.stringify(doc.delta()) === JSON.stringify(this.docs[0].delta());
     for (const end = Date.now() + 60_000; !this.docs.every(agree); await sleep(2)) {
-      assert.ok(Date.now() < end, "the laptops disagree");
+      if (Date.now() > end)
+        assert.fail(`${this.name}: they disagree: ${JSON.stringify(this.docs.map(({ status }) => status))}`);
     }
   }
 
@@ -634,9 +636,9 @@ function watch(editor: Editor, listener: (added: string[], removed: string[], be
   });
 }
 
-test("whatever is suggested, rejecting gives the old text and accepting the new", async () => {
-  for (const seed of seeds(10)) {
-    const team = await Team.open(`alone ${seed}`, 1);
+async function suggestAlone(chosen: number[]) {
+  for (const seed of chosen) {
+    const team = await Team.open(`alone ${seed} of ${chosen.length}`, 1);
     const [[doc], [editor]] = [team.docs, team.editors];
     const generator = generatorFor(editor, seeded(seed), letterSource());
     fill(editor, generator);
@@ -671,7 +673,11 @@ test("whatever is suggested, rejecting gives the old text and accepting the new"
     await team.reading();
     await team.close();
   }
-});
+}
+
+test("whatever is suggested, rejecting gives the old text and accepting the new", () => suggestAlone(seeds(10)));
+
+knownBug.sometimes("EZ7", "seed 375", "a note that is put back revives no struck letter", () => suggestAlone([375]));
 
 /** All of a document but how a line break is spelled: its blocks, their attributes, and its text with its marks. */
 function whole(node: Node): string {
@@ -766,18 +772,14 @@ test("rejecting many suggested edits gives back the blocks and marks too", async
   }
 });
 
-function textOfCitedNotes(text: Package.Delta): string {
-  const references = text.filter((op) => op.attributes?.atom === "footnoteReference");
-  const cited = references.map((op) => op.attributes!["atom.id"]);
-  let [found, isInNote] = ["", false];
-  for (const { insert, attributes = {} } of text) {
-    const notes = [...String(attributes.in).matchAll(/footnote:(\w+)/g)].map(([, id]) => attributes[`in.${id}.id`]);
-    for (const letter of insert!) {
-      if (letter === "\n") isInNote = notes.some((note) => cited.includes(note));
-      else if (isInNote) found += letter;
-    }
-  }
-  return found;
+/** Each letter that is in a note, with that note's id. */
+function lettersInNotes(text: Package.Delta): { letter: string; note: unknown }[] {
+  let notes: unknown[] = [];
+  return splitAtMarkers(text).flatMap(({ insert, attributes = {} }) => {
+    if (insert === "\n")
+      notes = [...String(attributes.in).matchAll(/footnote:(\w+)/g)].map(([, id]) => attributes[`in.${id}.id`]);
+    return notes.flatMap((note) => lettersOf(insert!).map((letter) => ({ letter, note })));
+  });
 }
 
 /** Says which letters must be there in the end. A suggestion on a letter is known as "LETTER KIND AUTHOR". */
@@ -798,8 +800,10 @@ class Referee {
 
   follow(doc: Package.Manuscript, editor: Editor, author: string) {
     let { lines } = doc;
+    const seen = new Set<string>();
     doc.on("change", ({ patch, source }) => {
-      if (source === "local") this.#noteInsertions(patch, lines.slice(), doc.lines.slice());
+      for (const each of lettersInNotes(lines.slice())) seen.add(JSON.stringify(each));
+      if (source === "local") this.#noteInsertions(patch, lines.slice(), doc.lines.slice(), seen);
       lines = doc.lines;
       this.#noteInherited(doc.delta());
     });
@@ -818,7 +822,7 @@ class Referee {
     });
   }
 
-  #noteInsertions(patch: Package.Delta, before: Package.Delta, after: Package.Delta) {
+  #noteInsertions(patch: Package.Delta, before: Package.Delta, after: Package.Delta, seen: Set<string>) {
     const reader = new Reader(before);
     const takenOut = patch.flatMap((op) => {
       const passed = reader.read(op.retain ?? op.delete ?? 0);
@@ -826,8 +830,15 @@ class Referee {
     });
     const struckAfter = reader.read(Infinity).filter((part) => part.attributes?.deletion);
     const originals = textOf([...takenOut, ...struckAfter]);
-    // A note that has gone comes back with a reference to it.
-    const isBack = (letter: string) => !textOf(before).includes(letter) && textOfCitedNotes(after).includes(letter);
+    // A note that has gone comes back with a reference to it, with letters that this writer has seen in it.
+    const cited = after.flatMap(({ attributes }) =>
+      attributes?.atom === "footnoteReference" ? [attributes["atom.id"]] : [],
+    );
+    const revived = lettersInNotes(after).filter(
+      (each) => cited.some((id) => id === each.note) && seen.has(JSON.stringify(each)),
+    );
+    const isBack = (letter: string) =>
+      !textOf(before).includes(letter) && revived.some((each) => each.letter === letter);
     for (const letter of lettersOf(textOf(patch))) {
       const times = this.timesInserted.get(letter) ?? 0;
       if (times > 0 && !originals.includes(letter) && !isBack(letter)) this.copied.push(letter);

@@ -8,7 +8,7 @@ import type * as Package from "../src/node.js";
 import { Codec } from "../src/prosemirror/codec.js";
 import { TreeReader } from "../src/prosemirror/read.js";
 import { importYjs } from "../src/yjs/index.js";
-import { newDir, Server } from "./harness.js";
+import { fetched, newDir, Server } from "./harness.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
 
@@ -68,6 +68,6 @@ test("a Yjs document whose items, cells and quotations hold text is imported as 
   assert.equal(String(shown(control)), String(doc));
 
   const fragment = prosemirrorToYDoc(doc).getXmlFragment("prosemirror");
-  const { lost } = await importYjs(fragment, { url: server.url, token: server.admin, name: "imported" });
-  assert.equal(String(shown(await stet.open("imported"))), String(doc), `the losses listed were [${lost}]`);
+  const { lost } = await importYjs(fragment, { url: server.url, token: server.admin, name: "imported", guess: true });
+  assert.equal(String(shown(await fetched(stet.open("imported")))), String(doc), `the losses listed were [${lost}]`);
 });

@@ -4,7 +4,7 @@ import { after, before, test, type TestContext } from "node:test";
 import { keyFile } from "../src/key-file.js";
 import type { Thread } from "../src/node.js";
 import { Signatures } from "../src/signatures.js";
-import { eventually, Network, newDir, Server } from "./harness.js";
+import { eventually, fetched, Network, newDir, Server } from "./harness.js";
 import { connect } from "./package.js";
 
 let server: Server;
@@ -14,8 +14,10 @@ after(() => server.kill());
 async function open(t: TestContext, name: string, token: string, database = newDir(), url = server.url) {
   const stet = connect({ url, token, database });
   t.after(() => stet.close());
-  const doc = await stet.open(name);
-  return { stet, doc, threads: await stet.threads(doc) };
+  const doc = await fetched(stet.open(name));
+  const threads = await stet.threads(doc);
+  await fetched(threads.manuscript);
+  return { stet, doc, threads };
 }
 
 const said = (threads: Thread[]) => threads.flatMap(({ remarks }) => remarks.map((r) => `${r.author}: ${r.text}`));

@@ -6,11 +6,10 @@ import { EditorState } from "prosemirror-state";
 import { EditorView } from "prosemirror-view";
 import { load, stetPlugin } from "../src/prosemirror/index.js";
 import { eventually, newDir, Server } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { connect } from "./package.js";
 import { installDOM } from "./schemas.js";
 
-async function setLanguage(t: TestContext) {
+async function setLanguage(t: TestContext, language: string) {
   await installDOM();
   const server = await new Server().start();
   const stet = connect({ url: server.url, token: server.admin, database: newDir() });
@@ -18,28 +17,30 @@ async function setLanguage(t: TestContext) {
   const [manuscript, notices] = [await stet.open("book"), [] as string[]];
   manuscript.on("notice", ({ message }) => notices.push(message));
   const nodes = basic.spec.nodes.update("doc", { content: "block+", attrs: { language: { default: "en" } } });
-  function show() {
-    const state = EditorState.create({ schema: new Schema({ nodes }), plugins: [stetPlugin(manuscript)] });
+  function show(page = manuscript) {
+    const state = EditorState.create({ schema: new Schema({ nodes }), plugins: [stetPlugin(page)] });
     const view = new EditorView(null, { state });
     load(view);
+    t.after(() => view.destroy());
     return view;
   }
-  const view = show();
-  view.dispatch(view.state.tr.setDocAttribute("language", "fr"));
-  view.destroy();
-  return { notices, show };
+  const [view, other] = [show(), show(await stet.open("book"))];
+  view.dispatch(view.state.tr.setDocAttribute("language", language));
+  view.dispatch(view.state.tr.insertText("Oui"));
+  assert.equal(view.state.doc.attrs.language, language);
+  return { notices, show, other };
 }
 
-knownBug("X27", "the language is lost", "a change to the top node's attributes is kept", async (t) => {
-  const view = (await setLanguage(t)).show();
-  view.destroy();
-  assert.equal(view.state.doc.attrs.language, "fr", "the language is lost");
+test("a change to the top node's attributes is kept, and reaches other editors", async (t) => {
+  const { notices, show, other } = await setLanguage(t, "fr");
+  await eventually(() =>
+    assert.deepEqual([other.state.doc.attrs.language, other.state.doc.textContent], ["fr", "Oui"]),
+  );
+  await eventually(() => assert.equal(show().state.doc.attrs.language, "fr"));
+  assert.deepEqual(notices, []);
 });
 
-test("a change to the top node's attributes, which are not stored, is reported", async (t) => {
-  const { notices } = await setLanguage(t);
-  await eventually(
-    () => assert.deepEqual(notices, ["the attributes of the document itself could not be kept"]),
-    20_000,
-  );
+test("an attribute of the top node that is too long to store is reported", async (t) => {
+  const { notices } = await setLanguage(t, "x".repeat(600));
+  await eventually(() => assert.match(notices.join(), /the document's language could not be kept/));
 });

@@ -14,8 +14,7 @@ import type * as Package from "../src/node.js";
 import { Codec } from "../src/prosemirror/codec.js";
 import { TreeReader } from "../src/prosemirror/read.js";
 import { importYjs } from "../src/yjs/index.js";
-import { newDir, seeded, Server } from "./harness.js";
-import { knownBug } from "./known-bug.js";
+import { fetched, newDir, seeded, Server } from "./harness.js";
 import { Generator, seeds } from "./random.js";
 import { fullSchema } from "./schemas.js";
 
@@ -33,12 +32,12 @@ after(async () => {
   await server.kill();
 });
 
-const into = (name: string) => ({ url: server.url, token: server.admin, name });
+const into = (name: string) => ({ url: server.url, token: server.admin, name, guess: true });
 const exported = async (name: string, format: string) =>
   (await server.api("GET", name, `/content?format=${format}`)).trim();
 
 async function shownWith(schema: Schema, name: string): Promise<Node> {
-  const manuscript = await stet.open(name);
+  const manuscript = await fetched(stet.open(name));
   const { top } = new TreeReader(new Codec(schema)).read(manuscript.lines.all);
   await manuscript.close();
   return schema.topNodeType.create(null, Fragment.from(top.map(({ node }) => node)));
@@ -101,7 +100,7 @@ test("the command takes ProseMirror's own schema, stores images, and says what i
   );
   ydoc.getMap("settings").set("font", "serif");
 
-  const { status, stderr } = runCommand("basic", [Y.encodeStateAsUpdate(ydoc)]);
+  const { status, stderr } = runCommand("basic", [Y.encodeStateAsUpdate(ydoc)], "--guess");
   assert.equal(status, 0, stderr);
   assert.match(
     stderr,
@@ -121,7 +120,7 @@ test("a link that could run a script is not shown, even inside an inline node or
   await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("citation"));
   for (const format of ["html", "markdown"])
     assert.doesNotMatch(await exported("citation", format), /(href="|\]\()javascript/);
-  const manuscript = await stet.open("citation");
+  const manuscript = await fetched(stet.open("citation"));
   await manuscript.insert(manuscript.length, "\n", { "block.$marks": `json:${JSON.stringify([link])}` });
   const spec = { ...fullSchema.spec, nodes: fullSchema.spec.nodes.update("doc", { content: "block+", marks: "_" }) };
   const shown = await shownWith(new Schema(spec), "citation");
@@ -224,7 +223,7 @@ test("the command names what it had to guess of a schema, and is exact once it i
   const doc = plain.node("doc", null, [plain.node("paragraph", null, words), plain.node("banner", null, image)]);
   const updates = [Y.encodeStateAsUpdate(prosemirrorToYDoc(doc))];
 
-  const advised = runCommand("told", updates).stderr.match(/--(overlapping|inline) \w+$/gm)!;
+  const advised = runCommand("told", updates, "--guess").stderr.match(/--(overlapping|inline) \w+$/gm)!;
   assert.deepEqual(advised, [...names.map((name) => `--overlapping ${name}`), "--inline image"]);
   const { status, stderr } = runCommand("told", updates, "--force", ...advised.flatMap((flag) => flag.split(" ")));
   assert.deepEqual([status, stderr], [0, ""]);
@@ -372,33 +371,34 @@ test("Quill's indents and descriptions are kept or listed, and so is a caption w
   assert.match(lost.join(), /caption/);
 });
 
-knownBug("TW2", "bold(", "strong stays so with no schema given, though the editor's has bold too", async () => {
+test("strong is refused with no schema given, since that may have bold too", async () => {
   const schema = new Schema({ nodes: basic.spec.nodes, marks: basic.spec.marks.append({ bold: {} }) });
-  await expectGuessed("strong guessed", schema.node("paragraph", null, schema.text("Tea", [schema.mark("strong")])));
+  await expectOnlyWithSchema(
+    "strong guessed",
+    schema.node("paragraph", null, schema.text("Tea", [schema.mark("strong")])),
+  );
 });
 
-knownBug(
-  "TW3",
-  "shows doc(paragraph)",
-  "an image in a schema's own text block shows with no schema given",
-  async () => {
-    const schema = new Schema({ nodes: basic.spec.nodes.append({ banner: { group: "block", content: "inline*" } }) });
-    const image = schema.node("image", { src: "https://example.org/a.png" });
-    await expectGuessed("banner guessed", schema.node("banner", null, image));
-  },
-);
+test("an image in a schema's own text block is refused with no schema given", async () => {
+  const schema = new Schema({ nodes: basic.spec.nodes.append({ banner: { group: "block", content: "inline*" } }) });
+  const image = schema.node("image", { src: "https://example.org/a.png" });
+  await expectOnlyWithSchema("banner guessed", schema.node("banner", null, image));
+});
 
-knownBug("UD2", 'paragraph("guilty")', "struck words with no hash stay struck with no schema given", async () => {
+test("struck words with no hash are refused with no schema given", async () => {
   const [plain, overlapping] = [undefined, ""].map(
     (excludes) => new Schema({ nodes: basic.spec.nodes, marks: { deletion: { attrs: { author: {} }, excludes } } }),
   );
   const struck = plain.text("guilty", [plain.mark("deletion", { author: "ann" })]);
-  await expectGuessed("struck guessed", plain.node("paragraph", null, struck), overlapping);
+  await expectOnlyWithSchema("struck guessed", plain.node("paragraph", null, struck), overlapping);
 });
 
-async function expectGuessed(name: string, block: Node, schema = block.type.schema) {
+async function expectOnlyWithSchema(name: string, block: Node, schema = block.type.schema) {
   const doc = block.type.schema.node("doc", null, block);
-  await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into(name));
+  const fragment = prosemirrorToYDoc(doc).getXmlFragment("prosemirror");
+  const options = { url: server.url, token: server.admin, name };
+  await assert.rejects(importYjs(fragment, options), /nothing was imported/);
+  await importYjs(fragment, { ...options, schema });
   const shown = String(await shownWith(schema, name));
   assert.equal(shown, String(doc), `it shows ${shown}`);
 }

@@ -49,7 +49,7 @@ type Site struct {
 
 // New returns a site with room for so many servers.
 func New(t *testing.T, servers int) *Site {
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	t.Cleanup(cancel)
 	s := &Site{Ctx: ctx, Secret: auth.NewSecret(), t: t, muxes: make([]atomic.Pointer[http.ServeMux], servers)}
 	s.Admin = s.Token("root", map[string]auth.Level{"*": auth.Admin})

@@ -10,13 +10,11 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/moby/sys/mountinfo"
 
 	"github.com/stetsync/stet/internal/archive"
 )
@@ -66,17 +64,10 @@ func (d *directoryObjects) enter(work func(*os.Root) error) error {
 		d.isUsed.Store(true)
 	} else if d.isUsed.Load() {
 		return fmt.Errorf("%s no longer holds the archive: it may not be mounted", d.path)
+	} else if awaitsMount(d.path) {
+		return fmt.Errorf("%s lists %s, which is not mounted: mount it", fstab, d.path)
 	}
 	return work(root)
-}
-
-// isMountPoint reports whether a whole file system is mounted at a path. A directory that is bound into a container does not
-// count, since that does not start without it.
-func isMountPoint(dir string) bool {
-	dir, _ = filepath.Abs(dir)
-	dir, _ = filepath.EvalSymlinks(dir)
-	mounts, _ := mountinfo.GetMounts(mountinfo.SingleEntryFilter(dir))
-	return len(mounts) > 0 && mounts[0].Root == "/"
 }
 
 func holdsArchive(root *os.Root) bool {

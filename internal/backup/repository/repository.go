@@ -123,7 +123,19 @@ func (r *Repository) Add(ctx context.Context, encrypted bool, write func(io.Writ
 		// The backup is whole even if this fails. It then counts as of the day and week in its name.
 		r.files.put(ctx, name+dateInfix+now.Format(timeLayout), func(io.Writer) error { return nil })
 	}
-	return r.location + name, nil
+	return r.location + name, r.checkListed(ctx, name)
+}
+
+// checkListed fails unless a restore would find a backup. It removes one that a good listing lacks, since nothing would ever prune that.
+func (r *Repository) checkListed(ctx context.Context, name string) error {
+	names, err := r.files.list(ctx)
+	if err != nil {
+		return fmt.Errorf("the backup is stored, but does not count, since %s cannot be listed: %w", r.location, err)
+	} else if !slices.Contains(names, name) {
+		err := fmt.Errorf("the backup does not count, since %s does not list it; if that has a doubled slash, remove one", r.location)
+		return errors.Join(err, r.files.remove(context.WithoutCancel(ctx), name))
+	}
+	return nil
 }
 
 // ReadBack fails unless the backup at a location has a SHA-256.

@@ -201,3 +201,42 @@ func TestBackupsFromBeforeOneThatIsDatedInTheFutureAreDeletedInTime(t *testing.T
 		}
 	})
 }
+
+type listsNothing struct{ storage }
+
+func (listsNothing) list(context.Context) ([]string, error) { return nil, nil }
+
+func TestABackupThatIsNotListedDoesNotCount(t *testing.T) {
+	r := must(At(t.TempDir()))
+	files := r.files
+	r.files = listsNothing{files}
+	if _, err := r.Add(t.Context(), false, writing("a backup", nil)); err == nil || !strings.Contains(err.Error(), "does not list it") {
+		t.Errorf("adding it gives %v", err)
+	}
+	if left := must(files.list(t.Context())); len(left) > 0 {
+		t.Errorf("%q stays, though nothing can prune it", left)
+	}
+}
+
+// failsToList lists only an empty place.
+type failsToList struct{ storage }
+
+func (f failsToList) list(ctx context.Context) ([]string, error) {
+	if names, err := f.storage.list(ctx); len(names) == 0 {
+		return nil, err
+	}
+	return nil, errors.New("slow down")
+}
+
+func TestASoundBackupOutlastsAFailedListing(t *testing.T) {
+	dir := t.TempDir()
+	r := must(At(dir))
+	r.files = failsToList{r.files}
+	location, err := r.Add(t.Context(), false, writing("a backup", nil))
+	if err == nil {
+		t.Error("it counts")
+	}
+	if newest, err := Resolve(t.Context(), dir); newest != location {
+		t.Errorf("a restore finds %q, %v", newest, err)
+	}
+}

@@ -47,6 +47,11 @@ func (p *replay) addRanges(e *Edit, slot *char) bool {
 		switch {
 		case s.from == nil || s.to == nil || loser == nil:
 			return false
+		case s.from == &p.root: // it drops that slot, and its own
+			slot.deaths = []birth{slot.born}
+			if loser.move != nil {
+				loser.deaths = append(loser.deaths, slot.born)
+			}
 		case loser == &p.root && i == 0 && r.At == r.End && s.from.move != nil: // it succeeds that move
 			earlier := s.from.move.sizes
 			kept, _ := slices.BinarySearch(earlier, e.Claim.Size+1)

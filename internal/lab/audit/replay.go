@@ -151,7 +151,7 @@ func (p *replay) inOrder() []*char {
 // stored returns the visible characters and the slots, in stored order.
 func (p *replay) stored(holds func(birth) bool) (text []*char) {
 	for _, c := range p.inOrder() {
-		if c.shows(holds) || c.move != nil && holds(c.born) {
+		if c.shows(holds) || c.move != nil && holds(c.born) && !c.deleted(holds) {
 			text = append(text, c)
 		}
 	}

@@ -91,6 +91,9 @@ func (r *reader) edits(writer, count uint64) (edits []Edit) {
 			e.Spans, e.Claim.Size, e.Generation, e.Seen = spans(), r.uint(), r.uint(), list(r, func() Stamp { return name().Stamp })
 		case opKeep:
 			e.Spans, e.Claim.Size, e.Undoes, e.Text = spans(), r.uint(), r.uint(), r.text()
+			if e.Through {
+				e.Through, e.Value = false, r.text()
+			}
 		default:
 			panic(fmt.Sprint("an edit of kind ", e.Op))
 		}

@@ -359,6 +359,9 @@ func (s *trial) listRevocations() {
 
 // backup goes by the command's exit status, and then reads each shared manuscript out of the file.
 func (s *trial) backup() {
+	if s.o.cold {
+		s.write(event{Kind: "archive", Start: now()}) // so nobody may wait for this backup
+	}
 	s.backingUp.Lock()
 	defer s.backingUp.Unlock()
 	file, server := fmt.Sprint(s.Dir, "/backups/", s.counter.Add(1), ".stet"), pick(s.Servers)

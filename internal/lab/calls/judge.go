@@ -41,6 +41,8 @@ type verdict struct {
 	disaster event // if there was one; its Run is when the restored backup began
 	recovery int64 // when that ended
 	retiring bool
+
+	hasArchive bool
 }
 
 func (v *verdict) fail(rule string, e *event, format string, args ...any) {
@@ -504,7 +506,7 @@ func (v *verdict) judgeRest() {
 			case "insert":
 				typed[e.Doc+e.Text[:4]] = e.Start
 			case "notice":
-				if v.counts["notices: "+e.Key]++; !v.retiring || exact(e.Doc) || e.Key != "fallback" {
+				if v.counts["notices: "+e.Key]++; (!v.retiring || exact(e.Doc) || e.Key != "fallback") && !v.awaitsBackup(e) {
 					v.fail("a laptop had a notice: "+e.Key, e, "%s", e.Note)
 				}
 			case "refused":
@@ -512,7 +514,7 @@ func (v *verdict) judgeRest() {
 			case "stuck":
 				v.fail("stuck", e, "%s %s", who, e.Note)
 			case "leave":
-				if v.counts["leaves"]++; e.Note != "" {
+				if v.counts["leaves"]++; e.Note != "" && !v.awaitsBackup(e) {
 					v.fail("a laptop could not leave", e, "%s", e.Note)
 				}
 			}
@@ -588,6 +590,8 @@ func judge(r *run, docs ...string) *verdict {
 			v.recovery = e.End
 		case "retire":
 			v.retiring = true
+		case "archive":
+			v.hasArchive = true
 		}
 	}
 	versions := v.judgeVersions()
@@ -633,4 +637,29 @@ func show(dir, pattern string) {
 			fmt.Println(line)
 		}
 	}
+}
+
+// awaitsBackup reports whether a leaver was rightly told to keep its copy: there is no archive, and the book has changed since the last backup.
+func (v *verdict) awaitsBackup(told *event) bool {
+	if v.hasArchive || !strings.HasSuffix(told.Note, "its last backup is too old, so this copy is kept until the next") {
+		return false
+	}
+	if !slices.ContainsFunc(v.api, func(e event) bool { return e.Kind == "backup" && e.Start < max(told.Start, told.End) }) {
+		return false // with no backup there is no restore
+	}
+	var backedUp int64
+	for _, e := range v.api {
+		if e.Kind == "backup" && e.ok() && e.End < told.Start {
+			backedUp = max(backedUp, e.Start)
+		}
+	}
+	isNewer := func(e event) bool {
+		return e.Doc == told.Doc && slices.Contains([]string{"insert", "delete", "mark"}, e.Kind) && e.Start > backedUp && e.Start < max(told.Start, told.End)
+	}
+	for _, events := range v.laptops {
+		if slices.ContainsFunc(events, isNewer) {
+			return true
+		}
+	}
+	return false
 }

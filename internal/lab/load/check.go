@@ -16,6 +16,7 @@ import (
 	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/wire"
@@ -109,7 +110,16 @@ func (r *run) readAfresh(ctx context.Context, checker *client.Laptop, name strin
 		return nil, err
 	}
 	v, err := look(m)
-	return &v, errors.Join(err, m.Leave(ctx))
+	return &v, errors.Join(err, releasePin(ctx, m))
+}
+
+// releasePin leaves a manuscript, but does not mind if its copy must stay until the next backup.
+func releasePin(ctx context.Context, m *client.Manuscript) error {
+	err := m.Leave(ctx)
+	if why, ok := errors.AsType[*client.Refusal](err); ok && why.Reason == owner.NotBackedUp {
+		return nil
+	}
+	return err
 }
 
 // check compares the records with what the cluster has stored, if that could be read, and with every seat.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/text"
 )
 
@@ -116,5 +117,21 @@ func TestAWordThatIsKeptAfterTheGraceFollowsMoves(t *testing.T) {
 	knownbug.Open(t, "KN102", "some stray")
 	if percentThatStray(t, text.Grace+1) > 0 {
 		t.Error("some stray")
+	}
+}
+
+func TestLateTypingKeepsAPassageThatHasClosed(t *testing.T) {
+	for _, ends := range [][2]string{{"!", "¶New"}, {"¶New", "!"}} { // the mend of a tie is under the newest cut
+		inEveryOrder(t, "¶One. It rains. End", func(ann, ben *hand) {
+			ben.on("It ", "type", "sure ")
+			ben.on("End", "enter", ends[0])
+			ann.on("End", "enter", ends[1])
+			ann.on("It rains. ", "mark", "deletion#ann")
+			ann.patch(6, 10, nil, view.Manner{Verdict: true})
+			for range text.Grace + 3 {
+				ann.sync()
+				orPanic(ann.m.service.Cut())
+			}
+		}, reads("¶One. {deletion#ann:It sure rains. }End!¶New"))
 	}
 }

@@ -55,7 +55,7 @@ const byTheService = "the service"
 func (m *manuscript) logged(index uint64, e *manuscriptlog.Entry) {
 	ledger := m.service.Ledger()
 	if e.Kind == manuscriptlog.Cut && m.onLine != nil {
-		m.onLine(index, script.CutLine(m.name, ledger.Newest().Cut, e.Early))
+		m.onLine(index, script.LoggedCutLine(m.name, ledger.Newest().Cut, e))
 	}
 	if len(e.Edits) == 0 {
 		return

@@ -65,10 +65,47 @@ func TestTiesAtABlocksEndAreMended(t *testing.T) {
 	}
 }
 
-// The laptop cannot tell from a snapshot that its text came second, and so that Ann had not seen it.
 func TestATieIsMendedThoughCutsComeBeforeTheEcho(t *testing.T) {
-	knownbug.Open(t, "BE4", `all read "¶One¶Ab"`)
 	playScenario(t, "¶One", "cuts 1 ann ben; cut; ann: sync; ann: insert One ¶A; ben: insert One b; ann: sync; ben: push; cuts 2 ann", 0, "¶Oneb¶A")
+}
+
+func TestASnapshotTellsATieFromWhatWasMeant(t *testing.T) {
+	for name, c := range map[string]struct {
+		ben, ann, after, want string
+		sees                  bool
+	}{
+		"his words":             {"b", "¶A", "One", "¶Oneb¶A", false},
+		"her words":             {"¶B", "a", "One", "¶Onea¶B", false},
+		"she splits before his": {"b", "¶A", "One", "¶One¶Ab", true},
+		"she adds to his block": {"¶B", "a", "B", "¶One¶Ba", true},
+	} {
+		for seed := range uint64(48) {
+			b := newTable(seed, "¶One")
+			b.part()
+			b.ben.on("One", "enter", c.ben)
+			if c.sees {
+				orPanic(b.m.push(b.ben.laptop))
+				b.maybeCut()
+				b.ann.sync()
+			}
+			b.ann.on(c.after, "enter", c.ann)
+			b.ann.sync()
+			orPanic(b.m.push(b.ben.laptop))
+			for range 2 + seed%5 {
+				orPanic(b.m.service.Cut())
+				b.ann.sync()
+			}
+			if !b.same(b.merge(), c.want) {
+				t.Fatalf("%s, seed %d:\n%s", name, seed, strings.Join(b.record, "\n"))
+			}
+		}
+	}
+}
+
+// Ann reads his words while only a part of what they have passed over is unsent.
+func TestEveryMenderTakesWordsAllTheWayBack(t *testing.T) {
+	playScenario(t, "¶One", "cuts 1 ann ben; cut; ann: sync; ann: insert One ¶A; ann: sync; ben: insert One b; ben: push; "+
+		"ann: insert A ¶C; ann: sync; ben: insert b d", 0, "¶Onebd¶A¶C")
 }
 
 func TestWhatIsNoTieIsLeftAlone(t *testing.T) {
@@ -213,6 +250,17 @@ func TestFewLettersEndInTheWrongBlock(t *testing.T) {
 			if float64(wrong) > style.limit*float64(all) {
 				defer t.Fail()
 			}
+		}
+	}
+}
+
+func TestNoLetterEndsInTheWrongBlock(t *testing.T) {
+	knownbug.Open(t, "BE4", "are misplaced")
+	for seed := range 2000 {
+		if misplaced, _, err := typeAtBlocksEnds(seed, 3, tieStyle{cuts: true, lag: true}); err != nil {
+			t.Fatal(err)
+		} else if misplaced > 0 {
+			t.Fatalf("seed %d: %d letters are misplaced", seed, misplaced)
 		}
 	}
 }

@@ -56,6 +56,7 @@ func (w *world) backUp(done func()) {
 func (w *world) noteBackup() manuscriptlog.Mark {
 	mark := manuscriptlog.Mark{ID: manuscriptlog.MarkID(w.Uint64())}
 	w.setBackupMarks(append(w.backupMarks(), mark)...)
+	w.hasMarked = true
 	return mark
 }
 

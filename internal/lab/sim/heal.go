@@ -9,6 +9,7 @@ import (
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -103,10 +104,22 @@ func first(checks ...func() error) error {
 func (w *world) within(limit time.Duration, wrong func() error) {
 	for end := w.now + limit; ; {
 		w.pass(time.Second)
+		w.letLeaversGo()
 		if err := wrong(); err == nil {
 			return
 		} else if w.now > end {
 			w.fail("%v after the faults stopped, %v", limit.Round(time.Second), err)
+		}
+	}
+}
+
+// letLeaversGo has an operator release the backups' marks sooner than strayPin would, if a laptop waits for the next backup.
+func (w *world) letLeaversGo() {
+	for _, h := range w.histories {
+		for _, c := range w.books(h) {
+			if why := c.Status().Refusal; w.healed && why != nil && why.Reason == owner.NotBackedUp && len(w.backupMarks()) > 0 {
+				w.setBackupMarks()
+			}
 		}
 	}
 }

@@ -207,7 +207,7 @@ func (h *history) grow(next *manuscriptlog.Entry) {
 	}
 	switch e.Kind {
 	case manuscriptlog.Cut:
-		e.lines = append(e.lines, script.CutLine("", h.ledger.Newest().Cut, e.Early))
+		e.lines = append(e.lines, script.LoggedCutLine("", h.ledger.Newest().Cut, &e.Entry))
 	case manuscriptlog.Erase:
 		h.erase(e)
 	}

@@ -111,6 +111,7 @@ type world struct {
 	healed    bool
 	backups   []backup // those that are complete, the newest last
 	backingUp bool
+	hasMarked bool // some backup has begun, so a leaver may have to wait for the next
 	forgot    bool // the store has gone back, and nobody has said so
 	forgotKey bool // and so far that it has not even the cluster's key
 

@@ -65,7 +65,10 @@ func startNode(t testing.TB, cfg Config) *Node {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { n.Close() })
+	t.Cleanup(func() {
+		n.Close()
+		<-n.stopped // Close gives up on a slow disk, and the directory cannot be removed while it is written
+	})
 	return n
 }
 

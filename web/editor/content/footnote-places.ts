@@ -45,7 +45,10 @@ export function notesStayWithReferences(manuscript?: Manuscript): Plugin {
       if (!transactions.some(isPaste)) bringHome(tr, parted, suggestingAs(state) !== undefined);
       if (parted.length > 0) {
         // A paste moves only what was cut, and would copy the note. A suggestion would leave the cursor after it.
+        const length = manuscript?.length;
         queueMicrotask(() => {
+          // Making a list or a quotation is not tracked, and so suggests no note's move.
+          if (suggestingAs(state) !== undefined && manuscript?.length === length && view.state.doc.eq(tr.doc)) return;
           const later = bringHome(view.state.tr, parted).setMeta("appendedTransaction", transactions[0]);
           if (later.docChanged && !view.isDestroyed) view.dispatch(later);
         });

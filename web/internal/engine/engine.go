@@ -87,6 +87,7 @@ type request struct {
 	view.Manner
 	Taken, Later bool
 	Retains      []int
+	Erasures     []view.Erasure
 	Again        []request
 	Answer       *request
 	Pending      []delta.Delta

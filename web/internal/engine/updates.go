@@ -112,8 +112,9 @@ func (s *session) updateJSON(u *view.Update) []byte {
 		Moves   []view.Move `json:"moves,omitempty"`
 		Undo    bool        `json:"undo,omitempty"`
 		Caret   *int        `json:"caret,omitempty"`
+		Again   bool        `json:"again,omitempty"`
 		Selects int         `json:"selects"`
-	}{"update", u.Moves, u.Undo, u.Caret, s.selects})
+	}{"update", u.Moves, u.Undo, u.Caret, u.Again, s.selects})
 	return append(shallow(u.Patch).AppendJSON(append(rest[:len(rest)-1], `,"patch":`...)), '}')
 }
 
@@ -123,7 +124,7 @@ func (s *session) takeAnswer(r request) {
 	if !r.Taken {
 		s.page.Dropped()
 		s.putOff, s.isBehind, s.peersDue = r.Later, s.isBehind || r.Later, true
-	} else if err := s.page.Taken(r.Retains); err != nil {
+	} else if err := s.page.Taken(r.Retains, r.Erasures...); err != nil {
 		s.fail(err)
 	} else {
 		s.shown, s.isBehind = s.offered, false

@@ -29,6 +29,8 @@ const storedAttribute = (type: NodeType | MarkType, name: string) =>
   type.name === "ordered_list" && name === "order" ? "start" : name;
 
 const maxValueBytes = 16 << 10;
+/** Ends the loss of a value that has more. */
+export const tooLong = " (over 16 kB)";
 const maxNameBytes = 200;
 const bytes = (s: string) => new TextEncoder().encode(s).length;
 
@@ -56,7 +58,7 @@ function decodeValue(value: unknown): unknown {
 }
 
 /** A co-editor can write any JSON. A value that would throw when it is made a string reads as missing. */
-function parseJSON(json: string): unknown {
+export function parseJSON(json: string): unknown {
   try {
     const value = JSON.parse(json);
     return isHarmless(value, maxNesting) ? value : undefined;
@@ -78,7 +80,7 @@ function explicitAttributes({ type, attrs }: Node | Mark): [name: string, value:
   return Object.entries(attrs).filter(([name, value]) => value !== undefined && !isEqual(value, defaultOf(type, name)));
 }
 
-const isEqual = (a: unknown, b: unknown) => a === b || (typeof a === "object" && canonical(a) === canonical(b));
+export const isEqual = (a: unknown, b: unknown) => a === b || (typeof a === "object" && canonical(a) === canonical(b));
 
 /** An attribute that has no default reads as null when it is missing. */
 function defaultOf(type: NodeType | MarkType, name: string): unknown {
@@ -108,7 +110,7 @@ function completeAttributes(type: NodeType | MarkType, valueOf: (name: string) =
   return attrs;
 }
 
-function isValid(value: unknown, validate?: string | ((value: unknown) => void)): boolean {
+export function isValid(value: unknown, validate?: string | ((value: unknown) => void)): boolean {
   if (typeof validate === "string") return validate.split("|").includes(value === null ? "null" : typeof value);
   try {
     validate?.(value);
@@ -153,7 +155,7 @@ export class Codec {
   readonly paragraph: NodeType;
   /** What the engine must be told of the marks that do not behave as it would assume. */
   readonly behaviours: Record<string, Behaviour> = {};
-  /** What could not be stored since the caller last emptied this, in words for the writer. */
+  /** What could not be stored since `forgetLosses`, in words for the writer. */
   readonly losses = new Set<string>();
 
   readonly #nodes = new Map<string, NodeType>();
@@ -163,8 +165,8 @@ export class Codec {
   /** Where each attribute is stored, by the mark's name. */
   readonly #attributeKeys = new Map<string, Map<string, string>>();
   readonly #recentMarks = new Map<string, Mark>();
-  readonly #writtenMarks = new WeakMap<Mark, Attributes>();
-  readonly #texts = new WeakMap<Node, Delta>();
+  #writtenMarks = new WeakMap<Mark, Attributes>();
+  #texts = new WeakMap<Node, Delta>();
 
   /** Whether a node or mark that the schema cannot draw is read as one that the schema lacks. */
   readonly triesDrawing: boolean;
@@ -192,6 +194,12 @@ export class Codec {
     const paragraph = textblocks.find((type) => type.name === "paragraph") ?? textblocks[0];
     if (!paragraph || schema.topNodeType.inlineContent) throw new Error("stet: the document must hold blocks of text");
     this.paragraph = paragraph;
+  }
+
+  /** What was written with a loss is forgotten too, so that writing it again names that again. */
+  forgetLosses() {
+    if (this.losses.size > 0) [this.#writtenMarks, this.#texts] = [new WeakMap(), new WeakMap()];
+    this.losses.clear();
   }
 
   nameOf(type: NodeType): string {
@@ -237,7 +245,7 @@ export class Codec {
 
   #put(out: Attributes, key: string, value: unknown, what: string) {
     const encoded = encodeValue(value);
-    if (isTooLong(encoded)) this.losses.add(`${what} (over 16 kB)`);
+    if (isTooLong(encoded)) this.losses.add(what + tooLong);
     else out[key] = encoded;
   }
 

@@ -14,7 +14,10 @@ const containerOf = ({ path }: Block) => path.findLast(({ type }) => type === "f
 /** The id of the note that a block is in, if any. An end marker does not say. */
 export const noteAround = (block: Block) => block.marker?.[`in.${containerOf(block)}.id`];
 
-/** Takes the pieces that are being accepted. A note's deletion is turned down if it would leave a reference without one. */
+/**
+ * Takes the pieces that are being accepted. A note's deletion is turned down if it would leave a reference without one. Words that
+ * have been moved out of it still go, since they are only copies.
+ */
 export function sparingCitedNotes(lines: Lines, pieces: Piece[]): Piece[] {
   const struck = pieces.filter(({ mark }) => mark.kind === "deletion");
   if (!struck.some(({ text, block }) => text === "\n" && containerOf(block))) return pieces;
@@ -39,5 +42,7 @@ export function sparingCitedNotes(lines: Lines, pieces: Piece[]): Piece[] {
     if (!spared.has(block) || (isEndMarker(block) && block.path.at(-1)!.id === open)) open = undefined;
   }
   const kept = (piece: Piece): Piece => ({ ...piece, mark: { ...piece.mark, kind: "insertion" } });
-  return pieces.map((piece) => (piece.mark.kind === "deletion" && spared.has(piece.block) ? kept(piece) : piece));
+  const copies = new Set(struck.filter(({ mark }) => mark.move).map(({ from }) => from));
+  const isSpared = ({ mark, block, from }: Piece) => mark.kind === "deletion" && spared.has(block) && !copies.has(from);
+  return pieces.map((piece) => (isSpared(piece) ? kept(piece) : piece));
 }

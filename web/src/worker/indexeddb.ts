@@ -14,13 +14,24 @@ const stores = ["writes", "copies", "sessions", "summaries"] as const;
 
 const allOf = (name: string) => IDBKeyRange.bound([name, 0], [name, Infinity]);
 
+/**
+ * `idb` makes a promise for the end of every transaction, and a rejection that nobody handles ends the worker. An abort,
+ * as when a site's data is cleared, fails the requests too, so that is where it is heard of. The library's shortcuts,
+ * such as `db.get`, leave that promise unhandled, and so must not be used.
+ */
+function mayAbort<T extends { done: Promise<void> }>(tx: T): T {
+  tx.done.catch(() => {});
+  return tx;
+}
+
 export async function openIndexedDB(database: string): Promise<Disk> {
   /** Set once a commit has failed, or the browser has closed the connection, as it does when a site's data is cleared. */
   let unchecked = false;
   let closed = () => {};
   const open = (): Promise<IDBPDatabase<Schema>> =>
     openDB<Schema>(database, 4, {
-      upgrade(db) {
+      upgrade(db, _from, _to, tx) {
+        mayAbort(tx);
         for (const store of stores) if (!db.objectStoreNames.contains(store)) db.createObjectStore(store);
       },
       terminated() {
@@ -29,11 +40,11 @@ export async function openIndexedDB(database: string): Promise<Disk> {
       },
     });
   let db = await open();
+  const reading = <Name extends (typeof stores)[number]>(store: Name) => mayAbort(db.transaction(store)).store;
 
   /** The number of each log's last write, as it was last read, or written with success. */
   const ends = new Map<string, number>();
-  const endOf = async (name: string) =>
-    (await db.transaction("writes").store.openKeyCursor(allOf(name), "prev"))?.key[1] ?? 0;
+  const endOf = async (name: string) => (await reading("writes").openKeyCursor(allOf(name), "prev"))?.key[1] ?? 0;
   let lastCopyTime = 0;
   return {
     onClose(listener) {
@@ -57,18 +68,18 @@ export async function openIndexedDB(database: string): Promise<Disk> {
       for (const [name, end] of changed) ends.set(name, end);
       return [...changed.keys()];
     },
-    summaries: async () => (await db.getAll("summaries")).map((json) => JSON.parse(json)),
+    summaries: async () => (await reading("summaries").getAll()).map((json) => JSON.parse(json)),
     async read(name) {
-      const [writes, end] = await Promise.all([db.getAll("writes", allOf(name)), endOf(name)]);
+      const [writes, end] = await Promise.all([reading("writes").getAll(allOf(name)), endOf(name)]);
       ends.set(name, end);
       return writes;
     },
     async copies(name) {
-      const { store } = db.transaction("copies");
+      const store = reading("copies");
       const [keys, values] = await Promise.all([store.getAllKeys(allOf(name)), store.getAll(allOf(name))]);
       return keys.map(([, time], i) => ({ time, delta: JSON.parse(values[i]) }));
     },
-    sessions: (name) => db.get("sessions", name),
+    sessions: async (name) => reading("sessions").get(name),
     async commit(writes) {
       const after = new Map<string, number>();
       try {

@@ -16,7 +16,8 @@ Y.encodeStateAsUpdate returns and Hocuspocus stores.
 
   --field FIELD       the shared type to take, if several have text
   --schema MODULE     a JavaScript module that exports your editor's ProseMirror schema, as "schema" or by
-                      default. Without it, some things are guessed, and each guess is listed
+                      default. Without it, a document that leaves anything open is refused
+  --guess             without --schema: guess what is open, and list each guess
   --overlapping MARK  without --schema: a mark that may overlap in yours; repeat it for each
   --inline NODE       without --schema: a node that is inline in yours; repeat it for each
   --server URL        default: $STET_SERVER, or http://127.0.0.1:7380
@@ -83,6 +84,7 @@ async function main() {
       token: { type: "string", default: process.env.STET_TOKEN ?? "" },
       // Off by default; see `force` in ImportOptions.
       force: { type: "boolean" },
+      guess: { type: "boolean" },
       help: { type: "boolean" },
     },
   });
@@ -99,9 +101,10 @@ async function main() {
   if (!source) throw new Error(`choose one of ${JSON.stringify(withText)} with --field`);
 
   const url = values.server.includes("://") ? values.server : `http://${values.server}`;
-  const { token, force, overlapping, inline } = values;
+  const { token, force, guess, overlapping, inline } = values;
   const schema = values.schema === undefined ? undefined : await loadSchema(values.schema);
-  const { length, lost, guessed } = await importYjs(source, { url, token, name, force, schema, overlapping, inline });
+  const options = { url, token, name, force, guess, schema, overlapping, inline };
+  const { length, lost, guessed } = await importYjs(source, options);
   for (const other of fields.keys()) if (other !== field) lost.push(`the shared type "${other}" was left out`);
   for (const line of lost) console.error(`Not kept: ${line}`);
   const again = "in your schema, your editor will not show it until you import again with --force";

@@ -9,6 +9,7 @@
 import * as Y from "yjs";
 import { maxImageBytes, prefix, sourceOf, typeOf } from "../images/source.js";
 import { pathOf } from "../paths.js";
+import { storedNames } from "../prosemirror/names.js";
 import { readText } from "./text.js";
 import { descendants, Losses, type TreeNode } from "./tree.js";
 import { noGuesses, readFragment, type Guesses, type SchemaFacts } from "./xml.js";
@@ -29,6 +30,13 @@ export interface ImportOptions extends SchemaFacts {
    * was not measured. No journal entry covers it; journal/adoption.md has the import itself.
    */
   force?: boolean;
+  /**
+   * Without `schema`, guess what the document leaves open instead of refusing it.
+   *
+   * It is off because an editor does not show what was guessed wrongly, so struck words can read as text. Turn it on once
+   * you have checked the guesses that the refusal lists. See journal/bugs/TW2-a-yjs-import-hid-a-schemas-own-marks.md.
+   */
+  guess?: boolean;
 }
 
 export interface Imported {
@@ -36,7 +44,7 @@ export interface Imported {
   length: number;
   /** What the document had that could not be kept. Show it to somebody. */
   lost: string[];
-  /** Without `schema`, what had to be guessed. If one is wrong, import again with `schema` and `force`. */
+  /** With `guess`, what had to be guessed. If one is wrong, import again with `schema` and `force`. */
   guessed: Guesses;
 }
 
@@ -51,6 +59,7 @@ export async function importYjs(source: Y.XmlFragment | Y.Text, options: ImportO
   const lost = new Losses();
   const [doc, guessed] =
     source instanceof Y.Text ? [readText(source, lost), noGuesses()] : readFragment(source, options, lost);
+  if (!options.guess) refuseAny(guessed);
   const images = await takeOutImages(doc);
   dropOversizedAttributes(doc, lost);
 
@@ -63,6 +72,19 @@ export async function importYjs(source: Y.XmlFragment | Y.Text, options: ImportO
   );
   const result: Imported = await response.json();
   return { length: result.length, lost: [...lost.lines(), ...result.lost], guessed };
+}
+
+function refuseAny({ overlapping, inline, renamed }: Guesses): void {
+  const open = [
+    ...overlapping.map((mark) => `"${mark}" does not overlap`),
+    ...inline.map((node) => `"${node}" is not inline`),
+    ...renamed.map((type) => `it has no "${storedNames.get(type)}" besides "${type}"`),
+  ];
+  if (open.length === 0) return;
+  throw new Error(
+    "stet: nothing was imported, since Yjs does not record the schema. Give yours (--schema), " +
+      `or use guess (--guess) if all of this is true of it: ${open.join("; ")}`,
+  );
 }
 
 const alreadyExists = 409;

@@ -1,0 +1,12 @@
+# EZ7: restructured notes are copied (open)
+
+**Found by** `make suggestions`.
+
+**How it shows.** In seed 375 of one writer's commands, a note becomes a quotation and is put back as a copy, with a letter that had been struck. In seed 510, rejecting leaves a note's
+paragraph without its style. In 3 of 100 concurrent histories (16, 24 and 47, but not each time), an edit copied letters that were still in the text.
+
+The referee now excuses a letter in a revived note only if that writer had seen it in the same note.
+
+**What failed.** See [EZ2](EZ2-a-moved-struck-break-stays.md).
+
+**Test.** `web/test/suggestions.test.ts`, marked as expected to fail.

@@ -1,0 +1,15 @@
+import * as R from "../OT-lib/rig.mjs";
+const { at, say, must } = R;
+const s = await new R.Alone("s").up("--archive", "none"), N = +(process.env.N ?? 300), names = Array.from({ length: N }, (_, i) => `book${1000 + i}`);
+const each = async (list, f) => { const q = [...list]; await Promise.all(Array.from({ length: 16 }, async () => { while (q.length) await f(q.shift()); })); };
+const ok = async (...a) => { const r = await s.call(...a); if (r.status >> 2 != 50 && r.status != 204) throw new Error(JSON.stringify(r)); };
+await each(names, async (n) => { await ok("PUT", `manuscripts/${n}/content?format=markdown&force=true`, "Hello world"); await ok("POST", `manuscripts/${n}/threads`, JSON.stringify({ at: 1, quote: "Hello", text: "A remark" })); });
+await must(s.stet("backup", at("b.stet")));
+const backup = s.stet("backup", at("b.stet")); let done; backup.then(() => (done = true));
+if (R.control) await backup;
+const deleted = []; await each(names.filter((_, i) => i % 2).reverse(), async (n) => { if (R.control || !done) await ok("DELETE", `manuscripts/${n}`), deleted.push(n); });
+say((await must(backup)).all, "deleted meanwhile:", deleted.length); await s.stop();
+const r = await R.restored("r", at("b.stet")), bad = [];
+await each(names, async (n) => { const text = await r.text(n), t = await r.call("GET", `manuscripts/${n}/threads`), c = await r.text(n + "/comments");
+  if (text === 404 ? c !== 404 : !t.body.includes("A remark")) bad.push([n, text, t.body.trim(), c, (await r.call("POST", `manuscripts/${n}/threads`, JSON.stringify({ at: 7, quote: "world", text: "New" }))).body.slice(0, 200)]); });
+R.finish(!bad.length, [bad.length, bad.slice(0, 3)], "each book with its comments, or neither");
