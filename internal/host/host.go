@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stetsync/stet/internal/overload"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/transport"
 )
@@ -44,6 +45,9 @@ type Host struct {
 	Addr       string // where other servers dial this one
 	Partitions int
 
+	Meter overload.Meter // how late this server is; see MeasureLateness
+
+	probing atomic.Bool
 	clocks  clocks
 	stopped atomic.Bool
 
@@ -70,6 +74,9 @@ func (h *Host) StopListening() {
 func (h *Host) Every(d time.Duration, f func()) {
 	h.Env.After(d, func() {
 		if !h.Stopped() {
+			if d == Tick && !h.probing.Load() {
+				h.Meter.Probe(h.Env.Now(), Tick)
+			}
 			f()
 			h.Every(d, f)
 		}

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"github.com/stetsync/stet/internal/transport"
@@ -24,6 +25,9 @@ func (e *realEnv) Random() uint64        { return rand.Uint64() }
 func (e *realEnv) SpareCores() float64   { return SpareCores() }
 func (e *realEnv) Go(f func())           { go f() }
 func (e *realEnv) Sleep(d time.Duration) { time.Sleep(d) }
+
+// Yield waits behind all goroutines that are ready. One that a timer has just started would go ahead of them.
+func (e *realEnv) Yield() { runtime.Gosched() }
 
 func (e *realEnv) After(d time.Duration, f func()) func() {
 	t := time.AfterFunc(d, f)
