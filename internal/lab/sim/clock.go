@@ -53,6 +53,8 @@ type machine struct {
 	distance time.Duration // added to all its messages, each way
 	perByte  time.Duration // that each of its connections takes to send
 	process  *process      // nil while it is down
+
+	processor *processor // nil if its work takes no time
 }
 
 // A process is one run of a machine's program. Nothing of it runs once it has ended.
@@ -103,6 +105,8 @@ func (w *world) pass(d time.Duration) {
 			// Whatever came due during a pause runs in any order, as goroutines would.
 			e.at = e.on.resumes + w.between(0, time.Millisecond)
 			heap.Push(&w.events, e)
+		case e.on != nil && e.on.processor != nil:
+			w.lineUp(e)
 		default:
 			e.do()
 		}

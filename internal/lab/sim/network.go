@@ -79,6 +79,7 @@ func (w *world) connect(from *process, h transport.Handler, to *machine, accept 
 		}
 		far.add(out.back)
 		w.after(0, far, func() {
+			w.chargeForConnection(to)
 			out.receiver, out.handler, out.moving = far, accept(out.back), false
 			out.move()
 		})
@@ -105,6 +106,7 @@ func (p *pipe) Send(msg []byte) {
 	if !p.closed {
 		p.w.made++ // messages that travel together are one event, but a storm of them is spinning too
 		p.w.mix(msg)
+		p.w.chargeForMessage(p.from, msg)
 		p.queue, p.queued = append(p.queue, bytes.Clone(msg)), p.queued+len(msg)
 		p.move()
 	}
@@ -162,6 +164,7 @@ func (p *pipe) deliver(n int) {
 	for ; n > 0 && len(p.queue) > 0 && !p.told && !p.receiver.ended(); n-- {
 		msg := p.queue[0]
 		p.queue, p.queued = p.queue[1:], p.queued-len(msg)
+		p.w.chargeForMessage(p.to, msg)
 		if pause := p.handler.Receive(msg); pause > 0 {
 			p.w.after(p.to.lasts(pause), p.receiver, func() { p.deliver(n - 1) })
 			return

@@ -3,6 +3,7 @@
 // failure exactly.
 //
 //	clock.go, network.go, store.go   the world
+//	processor.go                     what work costs in it, if a story says so
 //	epochs.go                        its store's groups and histories
 //	server.go, laptop.go             hosts for the real code
 //	datanode.go                      the same for the replicated store, and its own faults
