@@ -60,7 +60,7 @@ type series struct {
 
 	Marks manuscriptlog.Marks `json:"marks"` // oldest first; see catalog.ReadBackupMarks
 
-	Recovery *uint32 `json:"recovery,omitempty"` // recovery.Setting.LastLoss, when the newest was confirmed; nil before release 1.3
+	Recovery *uint32 `json:"recovery,omitempty"` // recovery.Setting.LastLoss, when the newest was confirmed; nil before release 1.4
 
 	end store.Pos
 }

@@ -20,7 +20,7 @@ import (
 )
 
 // These tests run the real programs of earlier releases, which they build from the repository's history.
-var releaseCommits = map[string]string{"1.0.0": "29e7528", "1.1.0": "e42997f6", "1.2.0": "52faf358"}
+var releaseCommits = map[string]string{"1.0.0": "29e7528", "1.1.0": "e42997f6", "1.2.0": "52faf358", "1.3.0": "c815019e"}
 
 type earlierRelease struct{ stet, laptop string }
 

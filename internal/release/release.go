@@ -22,11 +22,11 @@ import (
 // These are strings, so that the tests of upgrading can link a later release with go build -ldflags=-X.
 var (
 	// Version is the release's number, with "-dev" until it is made. The npm package and the chart have the same.
-	Version = "1.3.0-dev"
+	Version = "1.4.0-dev"
 
-	// Releases 1.0 and 1.1 speak sync 3 and node 1, and release 1.2 sync 4 and node 2.
-	syncVersions = "5-5"
-	nodeVersions = "3-3"
+	// The changelog has the versions that each earlier release speaks.
+	syncVersions = "6-6"
+	nodeVersions = "4-4"
 )
 
 var (

@@ -13,7 +13,7 @@ import { acknowledged, shows, textOf } from "./page.js";
 import { unpackClient, type Expected, type Storage } from "./samples.js";
 
 const releases = join(import.meta.dirname, "../../testdata/releases");
-const spoken: Record<string, number> = { "1.0.0": 3, "1.1.0": 3, "1.2.0": 4 };
+const spoken: Record<string, number> = { "1.0.0": 3, "1.1.0": 3, "1.2.0": 4, "1.3.0": 5 };
 const current: typeof Package = await import(join(import.meta.dirname, "../lib/node.js"));
 
 function copyOf(dir: string) {

@@ -314,7 +314,7 @@ func frames(message []byte, each func(channel, kind uint64, r *reader)) {
 }
 
 const (
-	subprotocol = "stet.v5"
+	subprotocol = "stet.v6"
 	macSize     = 6
 )
 
