@@ -96,6 +96,7 @@ const total = (field) => results.reduce((sum, r) => sum + r[field], 0);
 console.log(JSON.stringify({
   edits: total("edits"),
   edits_per_s: Math.round(total("edits") / seconds),
+  announcements: total("announcements"),
   unseen: total("unseen"),
   wrong: total("wrong"),
   seen_ms: percentiles(results.map((r) => r.seen)),

@@ -12,13 +12,14 @@ const cameBack = new Map(); // laptop -> when
 const seen = [];
 const late = [];
 let edits = 0;
+let announcements = 0; // of cursors that have moved
 let measuredFrom = Infinity;
 
 function socketOf(laptop, url) {
   if (!sockets.has(laptop)) sockets.set(laptop, new Map());
   const own = sockets.get(laptop);
   if (!own.has(url)) {
-    const settings = { WebSocketPolyfill: WebSocket, messageReconnectTimeout: 3_600_000, autoConnect: !away.has(laptop) };
+    const settings = { WebSocketPolyfill: WebSocket, autoConnect: !away.has(laptop) };
     own.set(url, new HocuspocusProviderWebsocket({ url, ...settings }));
   }
   return own.get(url);
@@ -32,7 +33,8 @@ class Copy {
     Object.assign(this, { manuscript, laptop, doc: new Y.Doc() });
     this.text = this.doc.getText();
     const websocketProvider = socketOf(laptop, manuscript.url);
-    this.provider = new HocuspocusProvider({ name, document: this.doc, awareness: null, websocketProvider });
+    this.provider = new HocuspocusProvider({ name, document: this.doc, websocketProvider });
+    this.provider.setAwarenessField("user", { name: laptop, color: "#3a7bd5" });
     this.provider.attach();
     this.doc.on("afterTransaction", () => this.awaited.length > 0 && this.notice());
   }
@@ -76,8 +78,18 @@ class Copy {
       e.clock = Y.getState(this.doc.store, e.client);
     });
     if (due !== undefined) edits++;
+    this.select(step.op === "insert" ? at + step.text.length : at, step.op.endsWith("mark") ? len : 0);
     if (e.clock === before && !e.deleted) return; // it was formatted so already, and Yjs sends nothing
     for (const other of this.manuscript.copies.values()) if (other !== this) other.awaited.push(e);
+  }
+
+  // select announces a selection as y-prosemirror does: only if its ends are now before other characters than they were.
+  select(at, len) {
+    const [anchor, head] = [at, at + len].map((i) => Y.createRelativePositionFromTypeIndex(this.text, i));
+    if (Y.compareRelativePositions(anchor, this.cursor?.anchor ?? null) && Y.compareRelativePositions(head, this.cursor.head)) return;
+    this.cursor = { anchor, head };
+    this.provider.setAwarenessField("cursor", this.cursor);
+    if (measuredFrom < Infinity) announcements++;
   }
 
   get settled() {
@@ -154,4 +166,4 @@ await until(() => allCopies().every((c) => c.settled), patience);
 const unseen = allCopies().reduce((n, c) => n + c.awaited.length, 0);
 const diverged = () => [...manuscripts.values()].filter(differs).length;
 if (unseen === 0) await until(() => diverged() === 0, patience); // Yjs tidies formatting with edits of its own
-process.send({ edits, seen, late, unseen, wrong: unseen === 0 ? diverged() : 0 });
+process.send({ edits, announcements, seen, late, unseen, wrong: unseen === 0 ? diverged() : 0 });

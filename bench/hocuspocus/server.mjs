@@ -9,7 +9,6 @@ const server = new Server({
   address: "127.0.0.1",
   port: 0,
   quiet: true,
-  timeout: 3_600_000, // without awareness an idle client is silent, and would be dropped
   extensions: [new SQLite({ database: process.argv[2], schema: `${pragmas} ${schema}` })],
 });
 await server.listen();

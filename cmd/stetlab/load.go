@@ -56,6 +56,9 @@ func init() {
 	f.SortFlags = false
 	o.clusterFlags(f)
 	f.StringVar(&o.script, "script", "", "a timed script to play, in place of the built-in workload")
+	// --presence costs the servers what real editors do. It is off so that make bench can be compared with release 1.1. Turn it on to
+	// size a cluster; stetlab load books always has it. See journal/presence-in-the-load.md.
+	f.BoolVar(&o.Presence, "presence", false, "have the laptops announce their cursors, as the editor does")
 	f.StringVar(&o.history, "history", "", "write every edit and cut to this file")
 	f.StringVar(&o.reads, "reads", "", "write every laptop's final reading to this file")
 	o.resultFlags(f)

@@ -10,15 +10,15 @@ import (
 // A Book is what the light laptops of one manuscript share: enough to tell how many characters a cut numbers.
 type Book struct {
 	mu     sync.Mutex
-	growth []int // of the text, for each window
+	growth map[uint32]int // of the text, by window; a laptop that has never had an answer writes in window NoCut
 }
 
 // add counts characters that were inserted in a window, or deleted if n is negative.
 func (b *Book) add(window uint32, n int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for len(b.growth) <= int(window) {
-		b.growth = append(b.growth, 0)
+	if b.growth == nil {
+		b.growth = map[uint32]int{}
 	}
 	b.growth[window] += n
 }
@@ -28,8 +28,10 @@ func (b *Book) add(window uint32, n int) {
 func (b *Book) length(cut uint32) (n int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, growth := range b.growth[:min(int(cut), len(b.growth))] {
-		n += growth
+	for window, growth := range b.growth {
+		if window < cut {
+			n += growth
+		}
 	}
 	return max(n, 0)
 }

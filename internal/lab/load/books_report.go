@@ -108,7 +108,7 @@ func (s *Summary) writeBooksResult(w io.Writer) error {
 	l.add("us_per_edit", 1e6*cores/rate)
 	l.add("writes_per_edit", s.Highest["laptop_writes"]/s.Counts["edits"])
 	from(s.Highest, "server_mb", "store_mb", "store_written_mb", "archive_written_mb", "archive_lag_s", "cut_s", "limited", "takeovers")
-	from(s.Counts, "cuts", "connections", "node_restarts", "load_cores")
+	from(s.Counts, "cuts", "announcements", "presences", "connections", "node_restarts", "load_cores")
 
 	level := true
 	for _, gauge := range []string{"stored_mb", "store_disk_mb", "roots"} {

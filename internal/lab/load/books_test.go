@@ -41,7 +41,7 @@ func TestTheBooksAreEditedValidlyAndAllLaptopsComeBack(t *testing.T) {
 	apitest.Must(0, b.Plan())
 	b.Scale *= 100 // the same manuscripts and typing, with that many more replacements and moves
 	s := apitest.Must(Run(t.Context(), Config{
-		Cluster: cluster.Info{Servers: site.URLs, Token: site.Admin}, Shard: Shard{Of: 1}, Dir: t.TempDir(), LaptopsPerDisk: 1, Slice: BookSlice,
+		Cluster: cluster.Info{Servers: site.URLs, Token: site.Admin}, Shard: Shard{Of: 1}, Dir: t.TempDir(), LaptopsPerDisk: 1, Slice: BookSlice, Presence: true,
 		Start: func(context.Context) (time.Time, error) { return time.Now(), nil }, Patience: time.Minute,
 	}, &b))
 	var result struct {
@@ -50,7 +50,7 @@ func TestTheBooksAreEditedValidlyAndAllLaptopsComeBack(t *testing.T) {
 	var line bytes.Buffer
 	apitest.Must(0, s.WriteResult(&line))
 	apitest.Must(0, json.Unmarshal(line.Bytes(), &result))
-	if s.Verdict() != nil || s.Counts["manuscripts"] != 50 || result.Back.Count != 150 || s.Counts["edits"] < 1000 {
+	if s.Verdict() != nil || s.Counts["manuscripts"] != 50 || result.Back.Count != 150 || s.Counts["edits"] < 1000 || s.Counts["presences"] == 0 {
 		t.Errorf("%s%v", &line, s.Problems)
 	}
 }

@@ -48,6 +48,8 @@ type seat struct {
 	m      *client.Manuscript
 	typist typist
 
+	presence presence
+
 	// The client's lock guards these.
 	core      core
 	edits     int      // made
@@ -174,6 +176,9 @@ func (l *laptop) servers() []string {
 }
 
 func (l *laptop) close() {
+	for _, s := range l.seats {
+		s.presence.stop()
+	}
 	if l.client != nil {
 		l.client.Close()
 	}
@@ -199,6 +204,7 @@ func (l *laptop) start() error {
 	for name, s := range l.seats {
 		if err == nil {
 			s.m, err = l.client.Manuscript(name)
+			s.show()
 		}
 	}
 	return err
@@ -239,6 +245,9 @@ func (l *laptop) work() {
 
 // do takes a step. One goroutine at a time may call it.
 func (l *laptop) do(e event) {
+	if l.run.ctx.Err() != nil {
+		return
+	}
 	if err := l.take(e); err != nil {
 		l.run.fail(fmt.Errorf("laptop %s: %w", l.name, err))
 	}
@@ -284,12 +293,14 @@ func (l *laptop) open(d *doc, at time.Duration) (s *seat, err error) {
 	l.seats[d.name] = s
 	d.join(s, at)
 	if l.part != nil {
+		defer s.show()
 		return s, s.startLight()
 	}
 	if l.client == nil {
 		err = l.start()
 	} else {
 		s.m, err = l.client.Manuscript(d.name)
+		s.show()
 	}
 	if err != nil || l.offline.Load() {
 		return s, err
@@ -339,9 +350,9 @@ func (s *seat) edit(e event) {
 			s.stripe.waits[waitLagCalm].observe(s.run.now() - e.at)
 		}
 	}
+	var edits []text.Edit
 	err := s.locked(func() error {
 		c := s.core
-		var edits []text.Edit
 		var err error
 		counted := 1
 		if e.act != nil {
@@ -367,6 +378,9 @@ func (s *seat) edit(e event) {
 	if err != nil {
 		s.run.problem("refused", 1, "%s by %s: %v", s.doc.name, s.name, err)
 	}
+	if len(edits) > 0 && s.run.shows.Load() {
+		s.presence.edited(&edits[len(edits)-1])
+	}
 }
 
 // leave gives the manuscript up for good.
@@ -383,6 +397,7 @@ func (s *seat) leave() error {
 
 func (s *seat) hooks() client.Hooks {
 	h := client.Hooks{Status: func(client.Status) { s.changed(s.core.Status()) }, Notice: s.noticed}
+	h.Presence = func(p client.Presence) { s.presence.heard(p.Laptop, len(p.Data) == 0) }
 	inside.Attach(&h, inside.Hooks{
 		Opened: func(c *replica.Manuscript) { s.core, s.typist.cursor = c, nil; s.doc.reached(s, false, false) },
 		Entry:  func(index uint64, e *manuscriptlog.Entry) { s.doc.received(s, index, e) },
@@ -418,6 +433,7 @@ func (s *seat) changed(status replica.Status) {
 		s.returning = 0
 	}
 	s.doc.reached(s, status.Following, status.Settled)
+	s.presence.follow(status.Following)
 }
 
 func (s *seat) noticed(n client.Notice) {
