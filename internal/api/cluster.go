@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/limits"
-	"github.com/stetsync/stet/internal/partition"
+	"github.com/stetsync/stet/internal/manuscript"
 	"github.com/stetsync/stet/internal/recovery"
 	"github.com/stetsync/stet/internal/release"
 	"github.com/stetsync/stet/internal/server"
@@ -92,7 +92,7 @@ type Cluster struct {
 
 	Releases map[string][]string `json:"releases"` // for each, the addresses of the servers and store nodes that run it
 
-	Stuck   []partition.Stuck  `json:"stuck"`   // manuscripts; up to ten of each node
+	Stuck   []manuscript.Stuck `json:"stuck"`   // manuscripts; up to ten of each node
 	Limited []limits.Encounter `json:"limited"` // subjects that have met a limit within the last minute, likewise
 
 	Burdened int `json:"burdened,omitempty"` // open manuscripts whose laptops an archive would spare the absent ones' pins
@@ -105,8 +105,8 @@ type Cluster struct {
 
 // A Loss says that the store has lost saved edits, and is recovering them from laptops.
 type Loss struct {
-	Noticed time.Time        `json:"noticed"`
-	Waiting []partition.Wait `json:"waiting"` // up to ten of each node
+	Noticed time.Time         `json:"noticed"`
+	Waiting []manuscript.Wait `json:"waiting"` // up to ten of each node
 }
 
 // Saving says how the owners kept up with the edits during the roll call.
@@ -202,7 +202,7 @@ func (a *API) cluster(r *request) error {
 }
 
 func (c *Cluster) addTroubles(heard map[string]presence) {
-	c.Stuck, c.Limited = []partition.Stuck{}, []limits.Encounter{}
+	c.Stuck, c.Limited = []manuscript.Stuck{}, []limits.Encounter{}
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {
 		c.Stuck = append(c.Stuck, heard[addr].Stuck...)
 		c.Burdened += heard[addr].Burdened
@@ -226,7 +226,7 @@ func (a *API) loss(ctx context.Context) *Loss {
 	if err != nil || !setting.Loss || !setting.Open(time.Now()) {
 		return nil
 	}
-	return &Loss{Noticed: setting.Began.UTC(), Waiting: []partition.Wait{}}
+	return &Loss{Noticed: setting.Began.UTC(), Waiting: []manuscript.Wait{}}
 }
 
 func probe(ctx context.Context, s store.Store) Store {

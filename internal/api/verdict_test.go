@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stetsync/stet/internal/manuscript"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/partition"
 )
 
 func TestTheVerdictNamesItsCause(t *testing.T) {
@@ -13,7 +13,7 @@ func TestTheVerdictNamesItsCause(t *testing.T) {
 		"The zones are unsafe: a has a majority": {Store: Store{ZoneError: "a has a majority"}},
 		"The store cannot be read":               {Store: Store{Error: "timeout"}},
 		"1 server cannot reach every owner":      {Servers: []Server{{}, {Error: "no route"}}},
-		"Edits wait for the laptops":             {Loss: &Loss{Waiting: []partition.Wait{{Name: "novel"}}}},
+		"Edits wait for the laptops":             {Loss: &Loss{Waiting: []manuscript.Wait{{Name: "novel"}}}},
 		"The archive is 120 s behind":            {Archive: &Archive{Lag: 120}},
 	} {
 		if c.Judge(); len(c.Problems) != 1 || !strings.HasPrefix(c.Problems[0].Text, want) {

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/lab/rig"
-	"github.com/stetsync/stet/internal/partition"
+	"github.com/stetsync/stet/internal/manuscript"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -25,8 +25,8 @@ var timeSites = flag.Bool("sites", false, "run the tests that time zones, slow n
 const gate = 50 * time.Millisecond
 
 func newTimedCluster(t *testing.T, stores, partitions int) *storeService {
-	return newStoreCluster(t, stores, "--partitions", fmt.Sprint(partitions), "--erase-within", partition.DefaultEraseWithin.String(),
-		"--settle", partition.DefaultSettle.String(), "--cut-min", fmt.Sprint(partition.DefaultCutMin))
+	return newStoreCluster(t, stores, "--partitions", fmt.Sprint(partitions), "--erase-within", manuscript.DefaultEraseWithin.String(),
+		"--settle", manuscript.DefaultSettle.String(), "--cut-min", fmt.Sprint(manuscript.DefaultCutMin))
 }
 
 // A typingPool is laptops that each type ten keys a second into a manuscript of their own, and time how long each takes to be saved.

@@ -12,35 +12,14 @@ func BoundLogs(t *testing.T, bytes int) {
 	t.Cleanup(func() { maxLogBytes = before })
 }
 
-const (
-	MinBacklog    = minBacklog
-	ShortcutFrom  = shortcutFrom
-	ShortcutCrowd = shortcutCrowd
-	BulkQueue     = bulkQueue
-)
-
-// HeldBytes returns how much waits for its turn in the first partition.
-func (s *Set) HeldBytes() int {
-	p := s.partitions()[0]
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.held
-}
-
-// HasShortcut reports whether a manuscript of the first partition has one.
-func (s *Set) HasShortcut(name string) bool {
-	p := s.partitions()[0]
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.manuscripts[name].owner.Shortcut.Base > 0
-}
+const BulkQueue = bulkQueue
 
 // Holds reports whether a manuscript of the first partition is in memory.
 func (s *Set) Holds(name string) bool {
 	p := s.partitions()[0]
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.manuscripts[name] != nil
+	return p.table.Has(name)
 }
 
 // MissTime makes the first partition's last tick seem to have been so long ago.

@@ -3,8 +3,6 @@ package partition
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/stetsync/stet/internal/catalog"
@@ -41,24 +39,4 @@ func (p *partition) setAside(ctx context.Context, m *catalog.Recent, records []s
 		r.Loss = true
 		r.AddGap(m.Name, manuscriptlog.Gap{Branch: h.Ledger.Branch, Last: max(m.Last, r.Gaps[m.Name].Last)})
 	})
-}
-
-// loadIncomplete takes up the partition's manuscripts that have had a gap, so that the server's state names those that wait.
-func (p *partition) loadIncomplete() {
-	for _, name := range slices.Sorted(maps.Keys(p.recovery.Gaps)) {
-		if catalog.PartitionOf(name, p.set.Partitions) == p.number {
-			p.manuscript(name).load()
-		}
-	}
-}
-
-// closedGaps returns those of the partition's that have been filled or given up. The setting must forget them, or the next
-// recovery would wait for them again. It goes by the files, since a Catalog may have read the partition's log earlier.
-func (p *partition) closedGaps() map[string]manuscriptlog.Gap {
-	closed := maps.Clone(p.recovery.Gaps)
-	maps.DeleteFunc(closed, func(name string, _ manuscriptlog.Gap) bool {
-		m := p.manuscripts[name]
-		return m == nil || m.head == nil || p.recovery.Lacks(name, m.head.Ledger)
-	})
-	return closed
 }

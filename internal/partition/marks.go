@@ -3,14 +3,12 @@ package partition
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
-	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -26,28 +24,6 @@ type markState struct {
 
 	// Readings of the backups' marks may overtake each other, so they are numbered.
 	readings, lastRead int
-
-	// These are the owner.Owner.EarlierMarks of the manuscripts that are not in memory.
-	inherited manuscriptlog.Marks            // at the takeover, for those that have not been edited since
-	earlier   map[string]manuscriptlog.Marks // for those that have been, under a newer mark that is still live
-}
-
-func (ms *markState) takeEarlier(name string) manuscriptlog.Marks {
-	marks, isKept := ms.earlier[name]
-	if delete(ms.earlier, name); !isKept {
-		return slices.Clone(ms.inherited)
-	}
-	return marks
-}
-
-func (ms *markState) keepEarlier(name string, marks manuscriptlog.Marks) {
-	if ms.hasNewer(marks) {
-		ms.earlier[name] = marks
-	}
-}
-
-func (ms *markState) hasNewer(marks manuscriptlog.Marks) bool {
-	return slices.ContainsFunc(marks, func(m manuscriptlog.Mark) bool { return ms.Live.Has(m.ID) && !ms.inherited.Has(m.ID) })
 }
 
 // A markChange is applied, and is done once that is saved. Both are called with the lock.
@@ -62,10 +38,10 @@ func (p *partition) changeMarks(c markChange) {
 		return
 	}
 	p.marks.waiting = append(p.marks.waiting, c)
-	p.commitSoon(&manuscript{})
+	p.commitAnyway()
 }
 
-// takeMarks follows take. It returns the marks if the commit must state them.
+// takeMarks follows the table's Take. It returns the marks if the commit must state them.
 func (p *partition) takeMarks() *catalog.Marks {
 	ms := &p.marks
 	for _, c := range ms.waiting {
@@ -116,13 +92,13 @@ func isUnderWay(m manuscriptlog.Mark) bool  { return m.Archive && !m.Complete }
 
 // readBackupMarks brings the log's copy of the backup files' marks up to date, and then answers the call, if there is one.
 // A backup makes that call whenever it has changed them. In case it dies first, each round looks too.
-func (p *partition) readBackupMarks(c *call) {
+func (p *partition) readBackupMarks(c *caller) {
 	ms, env := &p.marks, p.set.Env
 	ms.readings++
 	reading := ms.readings
 	done := func(_ store.Pos, err error) {
 		if c != nil {
-			c.answerForPartition(err)
+			c.answerForPartition(true, err)
 		}
 	}
 	env.Go(func() {
@@ -130,7 +106,7 @@ func (p *partition) readBackupMarks(c *call) {
 		defer cancel()
 		files, end, err := catalog.ReadBackupMarks(ctx, p.store)
 		p.mu.Lock()
-		defer p.unlock()
+		defer p.Unlock()
 		if err != nil || end.Number == 0 { // a record that has been lost releases nothing
 			done(end, err)
 			return
@@ -141,7 +117,7 @@ func (p *partition) readBackupMarks(c *call) {
 		p.changeMarks(markChange{done: done, apply: func(marks *catalog.Marks) error {
 			if reading > ms.lastRead {
 				ms.lastRead, marks.Live = reading, append(slices.DeleteFunc(marks.Live, isOfFile), files...)
-				maps.DeleteFunc(ms.earlier, func(_ string, marks manuscriptlog.Marks) bool { return !ms.hasNewer(marks) })
+				p.table.NoteMarks()
 			}
 			return nil
 		}})
@@ -149,7 +125,7 @@ func (p *partition) readBackupMarks(c *call) {
 }
 
 // forgetArchive releases the marks of an archive that this server no longer ships to.
-func (p *partition) forgetArchive(c call) {
+func (p *partition) forgetArchive(c caller) {
 	p.changeMarks(markChange{
 		apply: func(marks *catalog.Marks) error {
 			if p.set.cfg.Archive == nil {
@@ -157,26 +133,8 @@ func (p *partition) forgetArchive(c call) {
 			}
 			return nil
 		},
-		done: func(_ store.Pos, err error) { c.answerForPartition(err) },
+		done: func(_ store.Pos, err error) { c.answerForPartition(true, err) },
 	})
-}
-
-// call carries out a request that loads no manuscript, and reports whether it was one of those.
-func (p *partition) call(c call, name string) bool {
-	switch c.op {
-	case link.ReadMarks:
-		p.readBackupMarks(&c)
-	case link.AwaitArchive:
-		p.awaitArchive(c)
-	case link.ForgetArchive:
-		p.forgetArchive(c)
-	case link.Defer:
-		p.later.add(c.id, name)
-		c.answerForPartition(nil)
-	default:
-		return false
-	}
-	return true
 }
 
 // A Marker logs the passes of the archive for one ownership of one partition. Its calls block, and fail once that has ended.
@@ -260,7 +218,7 @@ func (m *Marker) change(ctx context.Context, apply func(*catalog.Marks) error) (
 		},
 		done: func(end store.Pos, err error) { outcome.Store(&result{end, err}) },
 	})
-	m.p.unlock()
+	m.p.Unlock()
 	for wait := time.Millisecond; ; wait = min(wait*5/4, host.Tick) { // an Env can block only by sleeping
 		if r := outcome.Load(); r != nil {
 			return r.end, r.err

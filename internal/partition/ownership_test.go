@@ -8,6 +8,14 @@ import (
 	"github.com/stetsync/stet/internal/host"
 )
 
+// A stoppedEnv has only a clock, which only the test moves.
+type stoppedEnv struct {
+	host.Env
+	now time.Duration
+}
+
+func (e *stoppedEnv) Now() time.Duration { return e.now }
+
 func TestComplaintsDuringATakeoverDoNotCount(t *testing.T) {
 	o, steppedAside := &stoppedEnv{now: time.Hour}, false
 	s := &Set{Host: &host.Host{Env: o, Log: slog.New(slog.DiscardHandler)}, cfg: Config{StepAside: func(time.Duration) { steppedAside = true }}}

@@ -1,49 +1,59 @@
 package partition
 
+import (
+	"cmp"
+	"slices"
+
+	"github.com/stetsync/stet/internal/manuscript"
+)
+
 // Totals are sums over a Set's partitions and their open manuscripts.
 type Totals struct {
-	Partitions, Manuscripts int
-	Stored, Backlog         int // bytes
-	Roots                   int
-	OldestPin               int // seconds for which the longest-absent laptop has held an old cut
+	Partitions int
+	manuscript.Totals
+}
+
+// EachTable visits the manuscripts of each partition, under its lock.
+func (s *Set) EachTable(visit func(*manuscript.Table)) {
+	for _, p := range s.partitions() {
+		p.mu.Lock()
+		visit(p.table)
+		p.mu.Unlock()
+	}
 }
 
 // Totals visits every open manuscript.
-func (s *Set) Totals() Totals {
-	partitions, now := s.partitions(), int(s.Env.Wall().Unix())
-	t := Totals{Partitions: len(partitions)}
-	for _, p := range partitions {
-		p.mu.Lock()
-		t.Manuscripts += len(p.list)
-		t.Backlog += p.backlog
-		for _, d := range p.list {
-			t.Roots += d.cuts.roots
-			if d.head != nil {
-				t.Stored += d.head.Stored
-			}
-			if d.owner == nil {
-				continue
-			}
-			ledger := d.owner.Ledger()
-			for i := range ledger.Members {
-				if member := &ledger.Members[i]; ledger.IsBehind(member) && !member.IsArchive() {
-					t.OldestPin = max(t.OldestPin, now-int(member.Seen))
-				}
-			}
-		}
-		p.mu.Unlock()
-	}
-	return t
+func (s *Set) Totals() (sum Totals) {
+	s.EachTable(func(t *manuscript.Table) {
+		sum.Partitions++
+		sum.Add(t)
+	})
+	return sum
 }
 
 // Backlog returns the bytes that wait to be ordered.
 func (s *Set) Backlog() (bytes int) {
-	for _, p := range s.partitions() {
-		p.mu.Lock()
-		bytes += p.backlog
-		p.mu.Unlock()
-	}
+	s.EachTable(func(t *manuscript.Table) { bytes += t.Backlog() })
 	return bytes
+}
+
+// Stuck returns the manuscripts that cannot be cut, by name.
+func (s *Set) Stuck() (stuck []manuscript.Stuck) {
+	s.EachTable(func(t *manuscript.Table) { stuck = append(stuck, t.Stuck()...) })
+	slices.SortFunc(stuck, func(a, b manuscript.Stuck) int { return cmp.Compare(a.Name, b.Name) })
+	return stuck
+}
+
+// Waits returns the first few manuscripts that wait for the laptops that may hold their lost edits.
+func (s *Set) Waits(most int) (waits []manuscript.Wait) {
+	s.EachTable(func(t *manuscript.Table) { waits = append(waits, t.Waits(most-len(waits))...) })
+	return waits
+}
+
+// Burdened returns how many of the manuscripts in memory would be shelved, if only there were an archive.
+func (s *Set) Burdened() (n int) {
+	s.EachTable(func(t *manuscript.Table) { n += t.Burdened() })
+	return n
 }
 
 // Epochs returns those of the partitions that have been taken over, by their numbers.

@@ -6,7 +6,7 @@
 //
 //	a restore                                   backup/restore.go
 //	disks that are empty, damaged or trusted    store/raftstore/loss.go
-//	a file or a laptop that the log lacks       partition/loss.go and gaps.go; owner/loss.go
+//	a file or a laptop that the log lacks       partition/loss.go and gaps.go; manuscript/maintain.go; owner/loss.go
 //
 // 2. Tell what was lost. That is only ever a comparison of ids:
 //

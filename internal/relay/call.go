@@ -14,7 +14,7 @@ import (
 
 // Ask sends a request to a manuscript's owner, and calls reply once. The id is a laptop's for Retire, and as
 // each Op says for others. For Create, Erase and Discard it is the Ledger.Incarnation that is meant,
-// or 0 for any; see incarnations.go in package partition.
+// or 0 for any; see incarnations.go in package manuscript.
 func (rl *Relay) Ask(name string, op link.Op, id uint64, reply func(link.Report, error)) {
 	rl.send(name, callOf(name, op, id), reply)
 }

@@ -2,7 +2,7 @@ package server
 
 import (
 	"github.com/stetsync/stet/internal/limits"
-	"github.com/stetsync/stet/internal/partition"
+	"github.com/stetsync/stet/internal/manuscript"
 )
 
 // A State is what a server is doing.
@@ -14,8 +14,8 @@ type State struct {
 	Problem   string         // see ReachProblem
 	Epochs    map[int]uint64 // of the partitions that it owns; of two claims, the higher is the newer
 
-	Stuck   []partition.Stuck  // the first few
-	Waiting []partition.Wait   // likewise
+	Stuck   []manuscript.Stuck // the first few
+	Waiting []manuscript.Wait  // likewise
 	Limited []limits.Encounter // the latest few
 
 	Archive  *ArchiveState // nil if it has none

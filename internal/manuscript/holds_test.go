@@ -1,4 +1,4 @@
-package partition
+package manuscript
 
 import (
 	"math/rand/v2"
@@ -45,9 +45,9 @@ func TestEditsThatNeedACutAreHeldNoLongerThanOthers(t *testing.T) {
 		{"at the limit of a stall", time.Second, 4 * time.Second, false},
 		{"in a failover", time.Hour, time.Hour, false},
 	} {
-		s := &Set{cfg: Config{EraseWithin: time.Hour}}
+		s := &Node{cfg: Config{EraseWithin: time.Hour}}
 		s.firstTakeover.Store(int64(c.takeover))
-		m := &manuscript{partition: &partition{set: s}, owner: ownerOutOfRoom(t), cuts: cutState{inherited: true}}
+		m := &manuscript{table: &Table{node: s}, owner: ownerOutOfRoom(t), cuts: cutState{inherited: true}}
 		if held := m.holdsCuts(c.at); held != c.held {
 			t.Errorf("%s, the cut is held: %v", c.name, held)
 		}

@@ -1,4 +1,4 @@
-package partition_test
+package manuscript_test
 
 import (
 	"math/rand/v2"
@@ -11,7 +11,7 @@ import (
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/link"
-	"github.com/stetsync/stet/internal/partition"
+	"github.com/stetsync/stet/internal/manuscript"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server/servertest"
 	"github.com/stetsync/stet/internal/store"
@@ -19,7 +19,7 @@ import (
 
 func TestBacklogsThatWaitAreAllMerged(t *testing.T) {
 	g := servertest.Start(t, new(store.Memory))
-	const laptops, edits = 6, 8 * partition.MinBacklog // more than one push each
+	const laptops, edits = 6, 8 * manuscript.MinBacklog // more than one push each
 	var away []*client.Laptop
 	var copies []*client.Manuscript
 	for range laptops {
@@ -42,7 +42,8 @@ func TestBacklogsThatWaitAreAllMerged(t *testing.T) {
 	for _, m := range copies {
 		g.Until("every laptop has every edit", func() bool { return m.Len() == laptops*edits && m.Status().Settled })
 	}
-	if held := g.HeldBytes(); held != 0 {
+	held := -1
+	if g.EachTable(func(only *manuscript.Table) { held = only.HeldBytes() }); held != 0 {
 		t.Errorf("%d bytes are still counted as held", held)
 	}
 }
@@ -51,7 +52,7 @@ func TestACrowdOfNewLaptopsGetsAShortcutUntilTheNextCut(t *testing.T) {
 	g := servertest.Start(t, new(store.Memory))
 	_, author := g.OpenLaptop(false)
 	var noise strings.Builder
-	for range 2 * partition.ShortcutFrom {
+	for range 2 * manuscript.ShortcutFrom {
 		noise.WriteByte(byte('!' + rand.N(90)))
 	}
 	edit := func(s string) {
@@ -76,12 +77,13 @@ func TestACrowdOfNewLaptopsGetsAShortcutUntilTheNextCut(t *testing.T) {
 	cut()
 	edit("after the cut")
 
-	g.Until("there is a shortcut", func() bool {
-		for key := range byte(2 * partition.ShortcutCrowd) {
+	g.Until("there is a shortcut", func() (has bool) {
+		for key := range byte(2 * manuscript.ShortcutCrowd) {
 			g.AcceptLaptop(new(servertest.Tap)).Receive(slices.Concat(servertest.AuthFrame, servertest.OpenFrame(1, "book"), servertest.DataFrame(servertest.Hello(key)), servertest.DataFrame(servertest.AskToRead(1))))
 		}
 		time.Sleep(host.Tick)
-		return g.HasShortcut("book")
+		g.EachTable(func(only *manuscript.Table) { has = only.HasShortcut("book") })
+		return has
 	})
 	edit("after the shortcut")
 	check()

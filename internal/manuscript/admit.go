@@ -1,4 +1,4 @@
-package partition
+package manuscript
 
 import (
 	"slices"
@@ -35,7 +35,7 @@ type line struct {
 }
 
 type turn struct {
-	session *session
+	session *Session
 	length  time.Duration
 }
 
@@ -48,7 +48,7 @@ func (l *line) add(t turn, now time.Duration) {
 }
 
 // due returns a session whose turn has come, or nil. One that no longer waits takes no time.
-func (l *line) due(now time.Duration) *session {
+func (l *line) due(now time.Duration) *Session {
 	for len(l.turns) > 0 && l.next <= now {
 		t := l.turns[0]
 		l.turns[0] = turn{}
@@ -63,24 +63,24 @@ func (l *line) due(now time.Duration) *session {
 
 // admit passes a laptop's message to its manuscript, unless it has to wait for a turn. Only pushes wait behind a
 // message that does. Any other, or too much, ends the wait, so all stay in order.
-func (p *partition) admit(s *session, msg []byte) {
+func (t *Table) admit(s *Session, msg []byte) {
 	m, edits := s.manuscript, 0
 	if !s.asked {
 		edits, s.asked = protocol.Backlog(msg)
 	}
-	room := p.held < maxHeld && s.heldBytes+len(msg) < protocol.MaxMessage
+	room := t.held < maxHeld && s.heldBytes+len(msg) < protocol.MaxMessage
 	switch push := protocol.IsPush(msg); {
 	case room && edits >= minBacklog:
 		length := readTurn
 		if s.backlog = edits; m.owner != nil {
 			length += time.Duration(m.owner.Ledger().Weight) * turnPerByte
 		}
-		p.wait(&p.toRead, s, msg, min(length, readWithin/4))
+		t.wait(&t.toRead, s, msg, min(length, readWithin/4))
 	case room && push && s.held != nil:
 		s.hold(msg)
 	case room && push && s.backlog > 0:
 		edits, s.backlog = s.backlog, 0
-		p.wait(&p.toPush, s, msg, min(time.Duration(edits)*turnPerEdit, longestTurn))
+		t.wait(&t.toPush, s, msg, min(time.Duration(edits)*turnPerEdit, longestTurn))
 	default:
 		if s.pass(); s.manuscript != nil {
 			m.receive(s, msg)
@@ -88,46 +88,46 @@ func (p *partition) admit(s *session, msg []byte) {
 	}
 }
 
-func (p *partition) wait(l *line, s *session, msg []byte, length time.Duration) {
+func (t *Table) wait(l *line, s *Session, msg []byte, length time.Duration) {
 	s.hold(msg)
-	if l.add(turn{s, length}, p.set.Env.Now()); len(l.turns) == 1 {
-		p.serve(l)
+	if l.add(turn{s, length}, t.node.Env.Now()); len(l.turns) == 1 {
+		t.serve(l)
 	}
 }
 
 // serve runs again and again, until the line is empty.
-func (p *partition) serve(l *line) {
-	now := p.set.Env.Now()
+func (t *Table) serve(l *line) {
+	now := t.node.Env.Now()
 	for s := l.due(now); s != nil; s = l.due(now) {
 		s.pass()
 	}
 	if len(l.turns) > 0 {
-		p.set.Env.After(l.next-now, func() {
-			p.mu.Lock()
-			defer p.unlock()
-			if p.phase != stopped {
-				p.serve(l)
+		t.node.Env.After(l.next-now, func() {
+			t.log.Lock()
+			defer t.log.Unlock()
+			if !t.released {
+				t.serve(l)
 			}
 		})
 	}
 }
 
-func (s *session) hold(msg []byte) {
+func (s *Session) hold(msg []byte) {
 	size := len(msg) + protocol.QueueOverhead
 	s.held = append(s.held, slices.Clone(msg)) // or it would keep all that came with it
 	s.heldBytes += size
-	s.link.partition.held += size
+	s.table.held += size
 }
 
 // unhold returns the session's held messages, and forgets them.
-func (s *session) unhold() (held [][]byte) {
-	s.link.partition.held -= s.heldBytes
+func (s *Session) unhold() (held [][]byte) {
+	s.table.held -= s.heldBytes
 	held, s.held, s.heldBytes = s.held, nil, 0
 	return held
 }
 
 // pass hands them to its manuscript.
-func (s *session) pass() {
+func (s *Session) pass() {
 	for _, msg := range s.unhold() {
 		if s.manuscript != nil {
 			s.manuscript.receive(s, msg)

@@ -1,4 +1,4 @@
-package partition
+package manuscript
 
 import (
 	"context"
@@ -66,36 +66,39 @@ func withName(list []catalog.Deferral, until uint64, name string) []catalog.Defe
 	return list
 }
 
-func (p *partition) isDue(until uint64) bool {
-	if until >= catalog.AfterTime && until-catalog.AfterTime >= uint64(p.set.SurelyNow().Unix()) {
+// Defer has a manuscript looked at once a mark is released.
+func (t *Table) Defer(name string, mark uint64) { t.later.add(mark, name) }
+
+func (t *Table) isDue(until uint64) bool {
+	if until >= catalog.AfterTime && until-catalog.AfterTime >= uint64(t.node.SurelyNow().Unix()) {
 		return false
 	}
-	return !p.restore.Recovering && !p.marks.Live.Has(until)
+	return !t.restore.Recovering && !t.marks.Has(until)
 }
 
 // wakeForExpiry has a clean manuscript looked at again once a pin has expired. The time is rounded up by up to an eighth of the
 // wait, so that the list has few times, and a manuscript under few of them.
 func (m *manuscript) wakeForExpiry() {
-	s := m.partition.set
-	if at, ok := m.owner.NextExpiry(uint64(s.cfg.PinLimit.Seconds())); ok {
-		at = max(at, s.Stamp()+1)
-		step := uint64(1) << bits.Len64((at-s.Stamp())/16)
-		m.partition.later.add(catalog.AfterTime+(at+step-1)/step*step, m.name)
+	node := m.table.node
+	if at, ok := m.owner.NextExpiry(uint64(node.cfg.PinLimit.Seconds())); ok {
+		at = max(at, node.Stamp()+1)
+		step := uint64(1) << bits.Len64((at-node.Stamp())/16)
+		m.table.later.add(catalog.AfterTime+(at+step-1)/step*step, m.name)
 	}
 }
 
 // wakeSome takes up a few of the manuscripts whose wait is over. It is called at each tick.
-func (p *partition) wakeSome(now time.Duration) {
-	l := &p.later
+func (t *Table) wakeSome(now time.Duration) {
+	l := &t.later
 	if !l.isRead && !l.reading {
-		p.readLater()
+		t.readLater()
 	}
 	l.awake = slices.DeleteFunc(l.awake, func(m *manuscript) bool { return m.isThroughWaking(now) })
-	room := min(wakePerTick*p.share(), maxAwake*p.share()-len(l.awake))
+	room := min(wakePerTick*t.node.Share(), maxAwake*t.node.Share()-len(l.awake))
 	for i := range l.waiting {
 		d := &l.waiting[i]
-		for ; room > 0 && len(d.Names) > 0 && p.isDue(d.Until); room-- {
-			m := p.manuscript(d.Names[0])
+		for ; room > 0 && len(d.Names) > 0 && t.isDue(d.Until); room-- {
+			m := t.manuscript(d.Names[0])
 			d.Names = d.Names[1:]
 			delete(l.has, deferred{d.Until, m.name})
 			m.clean, m.cuts.wokenAt = false, now
@@ -108,29 +111,29 @@ func (p *partition) wakeSome(now time.Duration) {
 
 // isThroughWaking reports whether the list can do without a woken manuscript. One that could not be read goes back on it.
 func (m *manuscript) isThroughWaking(now time.Duration) bool {
-	switch p := m.partition; {
+	switch t := m.table; {
 	case m.clean:
 		return true
-	case now < m.cuts.wokenAt+max(p.set.cfg.Settle, retryFile) || m.loading:
+	case now < m.cuts.wokenAt+max(t.node.cfg.Settle, retryFile) || m.loading:
 		return false
 	case m.owner == nil:
-		p.later.merge(catalog.AfterRecovery, m.name)
+		t.later.merge(catalog.AfterRecovery, m.name)
 		return true
 	default: // it is in use again, and waits for no turn to be cut
-		return m.round.ledgerSaved == p.round.number && m.cuts.queuedAt == 0
+		return m.round.ledgerSaved == t.round && m.cuts.queuedAt == 0
 	}
 }
 
 // readLater merges the stored list into the one in memory.
-func (p *partition) readLater() {
-	l, env := &p.later, p.set.Env
+func (t *Table) readLater() {
+	l, env := &t.later, t.node.Env
 	l.reading = true
 	env.Go(func() {
 		ctx, cancel := env.Timeout(host.StoreTimeout)
 		defer cancel()
-		list, end, err := catalog.ReadDeferrals(ctx, p.store, p.number)
-		p.mu.Lock()
-		defer p.mu.Unlock()
+		list, end, err := catalog.ReadDeferrals(ctx, t.node.Store, t.number)
+		t.log.Lock()
+		defer t.log.Unlock()
 		l.reading, l.isRead, l.end, l.stored = false, err == nil, end, countNames(list)
 		for _, d := range list {
 			for _, name := range d.Names {
@@ -147,10 +150,10 @@ func countNames(list []catalog.Deferral) (n int) {
 	return n
 }
 
-// saveLater comes before a trim, without the lock. It writes the list afresh once most of the stored names are no longer needed.
-func (p *partition) saveLater(ctx context.Context) error {
-	l := &p.later
-	p.mu.Lock()
+// SaveLater comes before a trim, without the lock. It writes the list afresh once most of the stored names are no longer needed.
+func (t *Table) SaveLater(ctx context.Context) error {
+	l := &t.later
+	t.log.Lock()
 	isRead, end, added := l.isRead, l.end, l.unsaved
 	list, write, stored := added, catalog.AppendDeferrals, l.stored
 	if isRead {
@@ -159,16 +162,16 @@ func (p *partition) saveLater(ctx context.Context) error {
 	if isRead && l.stored > 2*(len(l.has)+len(l.awake)) {
 		list, write, stored = l.needed(), catalog.ReplaceDeferrals, 0
 	}
-	p.mu.Unlock()
+	t.log.Unlock()
 	if len(list) == 0 {
 		return nil
 	} else if !isRead {
 		return errors.New("the list of deferred manuscripts has not been read")
 	}
 
-	end, err := write(ctx, p.store, p.number, end, list)
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	end, err := write(ctx, t.node.Store, t.number, end, list)
+	t.log.Lock()
+	defer t.log.Unlock()
 	l.isRead, l.end, l.stored = err == nil, end, stored+countNames(list)
 	if err != nil {
 		l.unsaved = append(l.unsaved, added...)

@@ -1,4 +1,4 @@
-package partition
+package manuscript
 
 // looseFrom is the least weight of a manuscript that is ever stored loosely. A lighter one is packed in a millisecond or two.
 const looseFrom = 16 << 10

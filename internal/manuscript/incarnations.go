@@ -1,4 +1,4 @@
-package partition
+package manuscript
 
 import (
 	"slices"
@@ -32,7 +32,7 @@ type pastIncarnations struct {
 }
 
 // means reports whether a call is for an incarnation.
-func (c *call) means(incarnation uint64) bool { return c.id == 0 || c.id == incarnation }
+func (c *call) means(incarnation uint64) bool { return c.ID == 0 || c.ID == incarnation }
 
 func (m *manuscript) create(c *call) {
 	switch l := m.owner.Ledger(); {
@@ -50,13 +50,13 @@ func (m *manuscript) erase(c *call) {
 	l, past := m.owner.Ledger(), &m.pastIncarnations
 	restored := m.owner.LastRestore.ID != 0
 	switch {
-	case c.means(l.Incarnation()) || past.to == l.Incarnation() && past.from <= c.id && c.id < past.to:
+	case c.means(l.Incarnation()) || past.to == l.Incarnation() && past.from <= c.ID && c.ID < past.to:
 		if l.Exists() || restored {
 			past.deleted = l.Incarnation()
 			m.logErase(false)
 			c.done = true
 		}
-	case c.id <= past.deleted, !manuscriptlog.IncarnationExists(c.id) && !restored:
+	case c.ID <= past.deleted, !manuscriptlog.IncarnationExists(c.ID) && !restored:
 		c.done = true
 	}
 	c.seal = l.Origin
@@ -77,8 +77,8 @@ func (m *manuscript) discardText(c *call) {
 }
 
 func (m *manuscript) logCreate(c *call) (isNew bool) {
-	if isNew = m.owner.Create(); isNew && c.opening != nil {
-		m.owner.LogOpening(c.opening.Member, c.opening.Entry)
+	if isNew = m.owner.Create(); isNew && c.Opening != nil {
+		m.owner.LogOpening(c.Opening.Member, c.Opening.Entry)
 	}
 	return isNew
 }
@@ -110,10 +110,10 @@ func (m *manuscript) wouldMakeComments(msg []byte) bool {
 
 // statBook asks the owner of the book whose comments these are. It blocks, and needs no lock.
 func (m *manuscript) statBook() (link.Report, error) {
-	s := m.partition.set
-	ctx, cancel := s.Env.Timeout(host.StoreTimeout)
+	node := m.table.node
+	ctx, cancel := node.Env.Timeout(host.StoreTimeout)
 	defer cancel()
-	return s.cfg.Call(ctx, strings.TrimSuffix(m.name, auth.CommentsSuffix), link.Stat, 0)
+	return node.cfg.Call(ctx, strings.TrimSuffix(m.name, auth.CommentsSuffix), link.Stat, 0)
 }
 
 // awaitsCheck reports whether a message must wait while the owner looks at the book. A laptop may make any name that
@@ -129,7 +129,7 @@ func (m *manuscript) awaitsCheck(msg []byte) bool {
 			defer func() { m.creation = unchecked }()
 			if err != nil {
 				for _, session := range slices.Clone(m.sessions) {
-					session.close(protocol.Refuse(protocol.AskAgain, "the manuscript cannot be made just now"))
+					session.Close(protocol.Refuse(protocol.AskAgain, "the manuscript cannot be made just now"))
 				}
 			}
 			m.creation = checked

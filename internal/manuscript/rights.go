@@ -1,4 +1,4 @@
-package partition
+package manuscript
 
 import (
 	"slices"
@@ -24,24 +24,24 @@ const lookAgainAfter = 2 * time.Second
 var refuseDeleted = protocol.Refuse(protocol.Deleted, "the manuscript has been deleted")
 
 // checkBook looks at the book of a session on its comments, if the session's rights depend on that.
-func (m *manuscript) checkBook(s *session) {
+func (m *manuscript) checkBook(s *Session) {
 	name, isComments := strings.CutSuffix(m.name, auth.CommentsSuffix)
 	mayAdd := s.CommentOnly && protocol.CheckName(name) == nil && !strings.HasSuffix(name, auth.CommentsSuffix)
-	if !isComments || !mayAdd && (s.book.IsZero() || s.book.Name != name) {
+	if !isComments || !mayAdd && (s.Book.IsZero() || s.Book.Name != name) {
 		return
 	}
 	s.awaitsBook = true
 	m.lookAtBook(s, func(book *manuscriptlog.Ledger) {
 		switch {
-		case s.book.Name == name && m.checkLink(s, book) != nil:
-			s.close(m.checkLink(s, book))
+		case s.Book.Name == name && m.checkLink(s, book) != nil:
+			s.Close(m.checkLink(s, book))
 		case !mayAdd:
 		case book.Exists():
 			s.CommentOnly, s.AddsOnly = false, true
 		case m.owner.Recovering():
-			s.close(refuseUntilBookIsBack)
+			s.Close(refuseUntilBookIsBack)
 		case book.Erased:
-			s.close(refuseDeleted)
+			s.Close(refuseDeleted)
 		default:
 			m.reopenOnceBookExists(s)
 		}
@@ -49,12 +49,12 @@ func (m *manuscript) checkBook(s *session) {
 }
 
 // lookAtBook calls use with the ledger of the book whose comments these are, unless the session has ended by then.
-func (m *manuscript) lookAtBook(s *session, use func(*manuscriptlog.Ledger)) {
+func (m *manuscript) lookAtBook(s *Session, use func(*manuscriptlog.Ledger)) {
 	m.background(func() func() {
 		book, err := m.statBook()
 		return func() {
 			if s.manuscript == m && err != nil {
-				s.close(protocol.Refuse(protocol.AskAgain, "the comments' manuscript cannot be read just now"))
+				s.Close(protocol.Refuse(protocol.AskAgain, "the comments' manuscript cannot be read just now"))
 			} else if s.manuscript == m {
 				use(book.Ledger)
 			}
@@ -65,17 +65,17 @@ func (m *manuscript) lookAtBook(s *session, use func(*manuscriptlog.Ledger)) {
 }
 
 // reopenOnceBookExists is for comments that have been stored ahead of their book.
-func (m *manuscript) reopenOnceBookExists(s *session) {
-	p := m.partition
-	p.set.Env.After(lookAgainAfter, func() {
-		p.mu.Lock()
-		defer p.unlock()
-		if s.manuscript != m || p.phase == stopped {
+func (m *manuscript) reopenOnceBookExists(s *Session) {
+	t := m.table
+	t.node.Env.After(lookAgainAfter, func() {
+		t.log.Lock()
+		defer t.log.Unlock()
+		if s.manuscript != m || t.released {
 			return
 		}
 		m.lookAtBook(s, func(book *manuscriptlog.Ledger) {
 			if book.Exists() {
-				s.close(link.RefuseMoved)
+				s.Close(link.RefuseMoved)
 			} else {
 				m.reopenOnceBookExists(s)
 			}
@@ -84,7 +84,7 @@ func (m *manuscript) reopenOnceBookExists(s *session) {
 }
 
 // awaitsBook reports whether a session's messages must wait for checkBook, which its first one starts.
-func (m *manuscript) awaitsBook(s *session) bool {
+func (m *manuscript) awaitsBook(s *Session) bool {
 	if !s.hasSpoken {
 		s.hasSpoken = true
 		m.checkBook(s)
@@ -94,20 +94,20 @@ func (m *manuscript) awaitsBook(s *session) bool {
 
 // checkLink returns a refusal unless a session's link opens a book. One that is ahead of a store that has gone back in time may
 // make its book again, or waits for that to be brought back.
-func (m *manuscript) checkLink(s *session, book *manuscriptlog.Ledger) *protocol.Refusal {
-	switch isAhead := s.book.Incarnation > book.Incarnation(); {
-	case s.book.Is(book), isAhead && !book.Exists():
+func (m *manuscript) checkLink(s *Session, book *manuscriptlog.Ledger) *protocol.Refusal {
+	switch isAhead := s.Book.Incarnation > book.Incarnation(); {
+	case s.Book.Is(book), isAhead && !book.Exists():
 		return nil
-	case (isAhead || s.book.ID == book.NextBook()) && m.owner.Recovering():
+	case (isAhead || s.Book.ID == book.NextBook()) && m.owner.Recovering():
 		return refuseUntilBookIsBack
-	case s.book.ID == book.NextBook():
+	case s.Book.ID == book.NextBook():
 		return protocol.Refuse(protocol.Denied, "the link is for a manuscript that the service has lost; ask for a new link")
 	}
 	return refuseDeleted
 }
 
 // onlyBringsBack reports whether a message can get no text in answer during a recovery. An ask must lead to an offer.
-func onlyBringsBack(s *session, l *manuscriptlog.Ledger, msg []byte) bool {
+func onlyBringsBack(s *Session, l *manuscriptlog.Ledger, msg []byte) bool {
 	if protocol.KindOf(msg) != protocol.MsgAsk {
 		return true
 	}
@@ -118,9 +118,9 @@ func onlyBringsBack(s *session, l *manuscriptlog.Ledger, msg []byte) bool {
 var refuseUntilBookIsBack = protocol.Refuse(protocol.AskAgain, "the service is recovering, and no writer has brought this manuscript back yet")
 
 // checkRights returns a refusal if a session may not send a message to the manuscript as that is now.
-func (m *manuscript) checkRights(s *session, msg []byte) *protocol.Refusal {
+func (m *manuscript) checkRights(s *Session, msg []byte) *protocol.Refusal {
 	l := m.owner.Ledger()
-	if s.book.Name == m.name && !l.Erased { // the owner tells of an erasure, once that is saved
+	if s.Book.Name == m.name && !l.Erased { // the owner tells of an erasure, once that is saved
 		if why := m.checkLink(s, l); why != nil && (why != refuseUntilBookIsBack || !onlyBringsBack(s, l, msg)) {
 			return why
 		}
@@ -148,8 +148,8 @@ func (m *manuscript) dismissIfBookChanged() {
 	isOther := now.book != m.checkedUnder.book
 	m.checkedUnder = now
 	for _, s := range slices.Clone(m.sessions) {
-		if !s.book.IsZero() && (s.book.Name != m.name || m.checkLink(s, l) != nil) || isOther && (s.AddsOnly || s.awaitsBook) {
-			s.close(link.RefuseMoved)
+		if !s.Book.IsZero() && (s.Book.Name != m.name || m.checkLink(s, l) != nil) || isOther && (s.AddsOnly || s.awaitsBook) {
+			s.Close(link.RefuseMoved)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package partition
+package manuscript
 
 import (
 	"slices"
@@ -27,7 +27,7 @@ const (
 type catchUpState struct {
 	reading      bool
 	thawing      bool          // as part of that
-	queued       bool          // it is in partition.readers
+	queued       bool          // it is in Table.readers
 	notBefore    time.Duration // for the next reading
 	newcomers    int           // new laptops that have lately been sent the file
 	shortcutEnds time.Duration
@@ -36,26 +36,26 @@ type catchUpState struct {
 
 // serveArchive reads the file for laptops that are further behind than the entries in memory.
 func (m *manuscript) serveArchive() {
-	s := m.partition.set
-	if !m.owner.NeedsArchive() || m.catchUp.reading || s.Env.Now() < max(m.retryAt, m.catchUp.notBefore) {
+	node := m.table.node
+	if !m.owner.NeedsArchive() || m.catchUp.reading || node.Env.Now() < max(m.retryAt, m.catchUp.notBefore) {
 		return
 	}
-	p := m.partition
-	if p.readings >= maxReadings {
+	t := m.table
+	if t.readings >= maxReadings {
 		if !m.catchUp.queued {
 			m.catchUp.queued = true
-			p.readers = append(p.readers, m)
+			t.readers = append(t.readers, m)
 		}
 		return
 	}
-	p.readings++
+	t.readings++
 	m.catchUp.reading = true
 	base := m.owner.Tail(0).After
 	m.background(func() func() {
-		ctx, cancel := s.Env.Timeout(host.StoreTimeout)
+		ctx, cancel := node.Env.Timeout(host.StoreTimeout)
 		defer cancel()
 		h, a, err := m.file.Read(ctx)
-		p.endReading()
+		t.endReading()
 		return func() {
 			m.catchUp.reading = false
 			switch {
@@ -65,7 +65,7 @@ func (m *manuscript) serveArchive() {
 				m.reload(compactor.ErrDiverged)
 			case m.owner.MustThaw(a):
 				m.thaw(a)
-			case m.wantsShortcut(a) && s.shortcutting.CompareAndSwap(false, true):
+			case m.wantsShortcut(a) && node.shortcutting.CompareAndSwap(false, true):
 				m.makeShortcut(a)
 			default:
 				m.sendArchive(a)
@@ -75,13 +75,13 @@ func (m *manuscript) serveArchive() {
 }
 
 // endReading passes a reading's slot on. It takes the lock.
-func (p *partition) endReading() {
-	p.mu.Lock()
-	defer p.unlock()
-	p.readings--
-	for len(p.readers) > 0 && p.readings < maxReadings && p.phase != stopped {
-		m := p.readers[0]
-		p.readers = slices.Delete(p.readers, 0, 1)
+func (t *Table) endReading() {
+	t.log.Lock()
+	defer t.log.Unlock()
+	t.readings--
+	for len(t.readers) > 0 && t.readings < maxReadings && !t.released {
+		m := t.readers[0]
+		t.readers = slices.Delete(t.readers, 0, 1)
 		m.catchUp.queued = false
 		if m.owner != nil {
 			m.serveArchive()
@@ -95,14 +95,14 @@ func (m *manuscript) fileDiverged(h catalog.Head, base uint64) bool {
 }
 
 func (m *manuscript) sendArchive(a manuscriptlog.Archive) {
-	m.catchUp.notBefore = m.partition.set.Env.Now() + time.Duration(a.Size())*time.Second/archiveRate
+	m.catchUp.notBefore = m.table.node.Env.Now() + time.Duration(a.Size())*time.Second/archiveRate
 	m.owner.Lend(a)
 	m.serveArchive()
 }
 
 // wantsShortcut counts the new laptops that wait, with those of the last moment.
 func (m *manuscript) wantsShortcut(a manuscriptlog.Archive) bool {
-	l, now := m.owner.Ledger(), m.partition.set.Env.Now()
+	l, now := m.owner.Ledger(), m.table.node.Env.Now()
 	if now > m.catchUp.notBefore+host.Tick {
 		m.catchUp.newcomers = 0
 	}
@@ -113,11 +113,11 @@ func (m *manuscript) wantsShortcut(a manuscriptlog.Archive) bool {
 
 // makeShortcut holds the server's one slot for this work. If it fails, the laptops get the archive as it is.
 func (m *manuscript) makeShortcut(a manuscriptlog.Archive) {
-	s, whole := m.partition.set, a
+	node, whole := m.table.node, a
 	whole.Segments = append(slices.Clip(a.Segments), m.owner.Tail(a.Last()))
 	m.catchUp.reading, m.catchUp.newcomers = true, 0
 	m.background(func() func() {
-		defer s.shortcutting.Store(false)
+		defer node.shortcutting.Store(false)
 		var shortcut manuscriptlog.Archive
 		err := host.Caught(func() error {
 			state, err := whole.Follow(whole.Last())
@@ -128,7 +128,7 @@ func (m *manuscript) makeShortcut(a manuscriptlog.Archive) {
 		})
 		return func() {
 			if m.catchUp.reading = false; err == nil {
-				m.owner.Shortcut, m.catchUp.shortcutEnds = shortcut, s.Env.Now()+shortcutFor
+				m.owner.Shortcut, m.catchUp.shortcutEnds = shortcut, node.Env.Now()+shortcutFor
 			}
 			m.sendArchive(a)
 		}

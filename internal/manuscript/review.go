@@ -1,4 +1,4 @@
-package partition
+package manuscript
 
 import (
 	"time"
@@ -14,20 +14,20 @@ func (m *manuscript) serveReviews() {
 	if r == nil {
 		return
 	}
-	s, name := m.partition.set, m.name
+	node, name := m.table.node, m.name
 	if !r.OfNotes {
 		name += auth.CommentsSuffix
 	}
 	m.background(func() func() {
-		ctx, cancel := s.Env.Timeout(host.StoreTimeout)
+		ctx, cancel := node.Env.Timeout(host.StoreTimeout)
 		defer cancel()
 		var took time.Duration
 		read := func(name string, judge func(catalog.Copy) error) error {
-			c, err := s.compactor.Read(ctx, name)
+			c, err := node.compactor.Read(ctx, name)
 			if err != nil {
 				return err
 			}
-			more, err := s.compactor.WithText(c.Archive, func() error { return judge(c) })
+			more, err := node.compactor.WithText(c.Archive, func() error { return judge(c) })
 			took += more
 			return err
 		}

@@ -1,4 +1,4 @@
-package partition
+package manuscript
 
 import (
 	"testing"
@@ -9,9 +9,9 @@ func TestTurnsAreShortenedToBoundTheWait(t *testing.T) {
 	const length = 40 * time.Millisecond
 	for _, n := range []int{1, 10, 10_000} {
 		l := line{within: pushWithin}
-		l.add(turn{new(session), longestTurn}, 0) // it has gone
+		l.add(turn{new(Session), longestTurn}, 0) // it has gone
 		for range n {
-			l.add(turn{&session{held: [][]byte{nil}}, length}, 0)
+			l.add(turn{&Session{held: [][]byte{nil}}, length}, 0)
 		}
 		var last time.Duration
 		for range n {

@@ -1,4 +1,4 @@
-package partition
+package manuscript
 
 import (
 	"testing"
@@ -12,9 +12,9 @@ import (
 func TestOneWrongClockEndsNoRecoveryAndDatesNoPinEarly(t *testing.T) {
 	const month = 30 * 24 * time.Hour
 	st := new(store.Memory)
-	start := func(addr string, skew time.Duration) *Set { return &Set{Host: hosttest.Skewed(t, st, addr, skew)} }
-	recovering := func(s *Set, until time.Duration) bool {
-		return (&partition{set: s, recovery: recovery.Setting{ID: 1, Until: time.Now().Add(until)}}).lastRestore().Recovering
+	start := func(addr string, skew time.Duration) *Node { return &Node{Host: hosttest.Skewed(t, st, addr, skew)} }
+	recovering := func(s *Node, until time.Duration) bool {
+		return (&Table{node: s, recovery: &recovery.Setting{ID: 1, Until: time.Now().Add(until)}}).lastRestore().Recovering
 	}
 	eventually := func(what string, ok func() bool) {
 		for end := time.Now().Add(time.Minute); !ok(); time.Sleep(10 * time.Millisecond) {
@@ -30,7 +30,7 @@ func TestOneWrongClockEndsNoRecoveryAndDatesNoPinEarly(t *testing.T) {
 	}
 	right, slow := start("right", 0), start("slow", -month)
 	start("right too", 0)
-	for _, s := range []*Set{fast, right} {
+	for _, s := range []*Node{fast, right} {
 		eventually("a recovery that is over ends", func() bool { return !recovering(s, -time.Second*5) })
 		if !recovering(s, time.Hour) {
 			t.Errorf("%s ends a recovery early", s.Addr)

@@ -1,4 +1,4 @@
-package partition
+package manuscript
 
 import (
 	"errors"
@@ -26,27 +26,27 @@ func (cfg *Config) shelfRule() owner.ShelfRule {
 
 // watchArchive lets a cut's job find out whether the archive has all that is saved now.
 func (m *manuscript) watchArchive(j *compactor.Job) (stop func()) {
-	s := m.partition.set
-	if j.Cut == 0 || j.Ledger.Shelving.Stage < manuscriptlog.Trailing || s.cfg.AfterArchived == nil {
+	node := m.table.node
+	if j.Cut == 0 || j.Ledger.Shelving.Stage < manuscriptlog.Trailing || node.cfg.AfterArchived == nil {
 		return func() {}
 	}
 	var archived atomic.Bool
-	deadline := s.Env.Now() + min(archivePatience, s.cfg.EraseWithin/8)
+	deadline := node.Env.Now() + min(archivePatience, node.cfg.EraseWithin/8)
 	j.Archived = func() bool {
-		for !archived.Load() && s.Env.Now() < deadline {
-			s.Env.Sleep(archivePoll)
+		for !archived.Load() && node.Env.Now() < deadline {
+			node.Env.Sleep(archivePoll)
 		}
 		return archived.Load()
 	}
-	return s.cfg.AfterArchived(m.partition.number, func(err error) { archived.Store(err == nil) })
+	return node.cfg.AfterArchived(m.table.number, func(err error) { archived.Store(err == nil) })
 }
 
 // thaw is sendArchive for a file that laptops cannot take as it is.
 func (m *manuscript) thaw(a manuscriptlog.Archive) {
-	s := m.partition.set
+	node := m.table.node
 	m.owner.Lend(a)
 	if m.job != nil && m.job.Cut > 0 && m.owner.IsFolding() { // a thaw would do all that work again, in as much memory
-		m.catchUp.notBefore = s.Env.Now() + retryFile
+		m.catchUp.notBefore = node.Env.Now() + retryFile
 		return
 	}
 	work := m.owner.Thawing(a)
@@ -56,7 +56,7 @@ func (m *manuscript) thaw(a manuscriptlog.Archive) {
 	}
 	m.catchUp.reading, m.catchUp.thawing = true, true
 	m.background(func() func() {
-		thawed, err := s.compactor.Thaw(a, work)
+		thawed, err := node.compactor.Thaw(a, work)
 		return func() {
 			if m.catchUp.reading, m.catchUp.thawing = false, false; err != nil {
 				m.fileFailed("thaw", err)
@@ -67,27 +67,10 @@ func (m *manuscript) thaw(a manuscriptlog.Archive) {
 				}
 				return
 			}
-			m.owner.TakeThawed(thawed, s.Stamp())
-			m.catchUp.thawedEnds = s.Env.Now() + thawedFor
+			m.owner.TakeThawed(thawed, node.Stamp())
+			m.catchUp.thawedEnds = node.Env.Now() + thawedFor
 			m.sendArchive(a)
-			m.maintain(s.Env.Now()) // a cut that is due goes before the next thaw
+			m.maintain(node.Env.Now()) // a cut that is due goes before the next thaw
 		}
 	})
-}
-
-// Burdened returns how many of the manuscripts in memory would be shelved, if only there were an archive.
-func (s *Set) Burdened() (n int) {
-	if s.cfg.shelfRule().Archive {
-		return 0
-	}
-	for _, p := range s.partitions() {
-		p.mu.Lock()
-		for _, m := range p.list {
-			if m.owner != nil && m.owner.BurdensLaptops(s.cfg.Policy) {
-				n++
-			}
-		}
-		p.mu.Unlock()
-	}
-	return n
 }

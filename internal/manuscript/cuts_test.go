@@ -1,4 +1,4 @@
-package partition
+package manuscript
 
 import (
 	"slices"
@@ -38,8 +38,8 @@ func TestTheRestAfterManyVersionsEndsWhenTextMustBeErased(t *testing.T) {
 		{"it made no versions", 0, began + wait, false, ended + host.StoreTimeout + 4*took},
 		{"it failed", versioning, began + wait, true, ended + host.StoreTimeout + 4*took},
 	} {
-		s := &Set{cfg: Config{EraseWithin: DefaultEraseWithin}, Host: &host.Host{Env: &stoppedEnv{now: ended}}}
-		m := &manuscript{partition: &partition{set: s}, cuts: cutState{eraseBy: c.eraseBy}}
+		s := &Node{cfg: Config{EraseWithin: DefaultEraseWithin}, Host: &host.Host{Env: &stoppedEnv{now: ended}}}
+		m := &manuscript{table: &Table{node: s}, cuts: cutState{eraseBy: c.eraseBy}}
 		j := &compactor.Job{Versioning: c.versioning, Failed: c.failed}
 		j.Computed.Store(int64(took))
 		if m.restAfterCut(j, nil); m.cuts.notBefore != c.restsUntil || !m.cuts.slow {
@@ -77,8 +77,8 @@ func TestAQuietManuscriptIsCutUntilItsHiddenTextIsClosed(t *testing.T) {
 			t.Fatal(err)
 		}
 		env := &stoppedEnv{now: time.Hour}
-		s := &Set{cfg: Config{Settle: c.settle, CutMin: 1 << 20}, Host: &host.Host{Env: env}}
-		m := &manuscript{partition: &partition{set: s}, owner: o}
+		s := &Node{cfg: Config{Settle: c.settle, CutMin: 1 << 20}, Host: &host.Host{Env: env}}
+		m := &manuscript{table: &Table{node: s}, owner: o}
 		var cuts []int
 		for ; env.now < 2*time.Hour; env.now += time.Second {
 			if m.wantsCut(env.now) {
@@ -110,8 +110,8 @@ func TestABusyManuscriptIsCutSoonerOnceALaptopFallsSilent(t *testing.T) {
 	link := connect(1)
 	ledger := served.Ledger()
 	ledger.Samples, ledger.Window.Edits = []manuscriptlog.Sample{{Stored: 400_000}}, 10_000
-	s := &Set{cfg: Config{Settle: time.Minute, CutMin: DefaultCutMin, CutShare: DefaultCutShare}, Host: &host.Host{Env: &stoppedEnv{}}}
-	m := &manuscript{partition: &partition{set: s}, owner: served.Owner()}
+	s := &Node{cfg: Config{Settle: time.Minute, CutMin: DefaultCutMin, CutShare: DefaultCutShare}, Host: &host.Host{Env: &stoppedEnv{}}}
+	m := &manuscript{table: &Table{node: s}, owner: served.Owner()}
 
 	connected := m.wantsCut(0)
 	link.Close()

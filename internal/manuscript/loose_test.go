@@ -1,4 +1,4 @@
-package partition
+package manuscript
 
 import (
 	"testing"
@@ -20,8 +20,8 @@ func TestALooseManuscriptEndsWithOneTightCut(t *testing.T) {
 			t.Fatal(err)
 		}
 		env := &stoppedEnv{now: time.Hour}
-		s := &Set{cfg: Config{Settle: time.Minute, CutMin: 1 << 20}, Host: &host.Host{Env: env}}
-		m, got := &manuscript{partition: &partition{set: s}, owner: o}, ""
+		s := &Node{cfg: Config{Settle: time.Minute, CutMin: 1 << 20}, Host: &host.Host{Env: env}}
+		m, got := &manuscript{table: &Table{node: s}, owner: o}, ""
 		for ; env.now < 2*time.Hour; env.now += time.Second {
 			if m.wantsCut(env.now) {
 				o.Cut(text.Pinned, s.Stamp())
