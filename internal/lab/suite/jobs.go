@@ -1,0 +1,187 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A job is one process. Its name is one of these:
+//
+//	go:PACKAGE:TEST     with the tag that lets tests plant flaws
+//	slow:PACKAGE:TEST   the same, for a test that calls slow.Test
+//	race:PACKAGE        under the race detector, with -short; one process, so that a race between two tests is seen
+//	web:FILE            a file in web/test
+//	make:TARGET         any other check
+//	build:…             what those need
+type job struct {
+	name    string
+	dir     string
+	command []string
+	env     []string
+	needs   []*job
+	pkg     *pkg // whose tests it runs, if any
+	width   int  // the most cores that one of its Go programs uses
+	online  bool // it needs the machine's network, for a registry
+	patient bool // it waits for nothing on a real clock, so it can do with the cycles that others leave
+
+	cost     cost
+	measured bool // or else the cost is a guess
+}
+
+func (j *job) kind() string {
+	kind, _, _ := strings.Cut(j.name, ":")
+	return kind
+}
+
+// These test other processes, which the race detector does not see into.
+// So the Go laptops that they open in their own process go unchecked.
+var ofProcesses = []string{"internal/e2e", "internal/lab/chaos"}
+
+var onlyComputes = regexp.MustCompile(
+	`^(text|blocks|delta|replay|threads|internal/(compress|convert|fallback|replica|textdiff|lab/player|lab/sim))$`).MatchString
+
+// allJobs returns every check. The builds are among what they need.
+func allJobs(packages []*pkg) (jobs []*job, _ error) {
+	root, err := os.Getwd()
+	if err != nil {
+		return nil, err
+	}
+	programs := build("programs", "make", "browser-tools")
+	built := []string{"BUILT=1", "STET_BIN=" + filepath.Join(root, "bin")}
+
+	for _, way := range []struct{ kind, flag string }{{"go", "-tags=flaws"}, {"race", "-race"}} {
+		shared := build(way.kind, "go", "build", way.flag)
+		shared.command = append(shared.command, commonImports(packages)...)
+		for _, p := range packages {
+			ofProcesses := slices.Contains(ofProcesses, p.dir)
+			if p.testUses == nil || way.kind == "race" && ofProcesses {
+				continue
+			}
+			binary := filepath.Join(root, outDir, way.kind, p.dir, "tests")
+			compile := buildTests(way.kind, way.flag, p, binary)
+			if compile.needs = []*job{shared}; slices.Contains(p.testUses, "./web") { // it embeds the editor
+				compile.needs = append(compile.needs, programs)
+			}
+			for _, j := range goJobs(way.kind, p, binary) {
+				j.dir, j.pkg, j.patient, j.needs = p.dir, p, onlyComputes(p.dir), []*job{compile}
+				if ofProcesses {
+					j.needs, j.env = append(j.needs, programs), append(j.env, built...)
+				}
+				jobs = append(jobs, j)
+			}
+		}
+	}
+
+	others, err := webJobs()
+	helm := build("helm", "make", "bin/helm")
+	others = append(others,
+		&job{name: "make:lint-go", command: []string{"make", "lint-go"}, width: 8, online: true, patient: true},
+		&job{name: "make:lint-web", command: []string{"make", "lint-web"}, width: 4, patient: true},
+		&job{name: "make:test-cases", command: []string{"make", "test-cases"}, width: 4},
+		&job{name: "make:test-chart", command: []string{"make", "test-chart"}, width: 4, needs: []*job{helm}},
+		// Following the guide packs the package, which builds it again. So that has a copy of its own.
+		&job{name: "make:test-guide", width: 4, online: true, command: []string{"bash", "-eo", "pipefail", "-c",
+			`mkdir "$TMPDIR/stet"; tar -cf - --exclude=./out --exclude=./data --exclude='./bin/helm*' . | tar -xf - -C "$TMPDIR/stet"; make -C "$TMPDIR/stet" test-guide`}},
+	)
+	for _, j := range others {
+		j.needs, j.env = append(j.needs, programs), built
+	}
+	return append(jobs, others...), err
+}
+
+func build(name string, command ...string) *job {
+	return &job{name: "build:" + name, command: command, width: 32, online: true, patient: true}
+}
+
+// commonImports is built first, or each package's build would compile it again, while the others do.
+func commonImports(packages []*pkg) (common []string) {
+	users := map[string]int{}
+	for _, p := range packages {
+		if slices.Contains(p.testUses, "./web") {
+			continue
+		}
+		for _, dep := range p.testUses {
+			if users[dep]++; users[dep] == 3 && !strings.HasPrefix(dep, "vendor/") {
+				common = append(common, dep)
+			}
+		}
+	}
+	return common
+}
+
+// buildTests leaves vetting to the linter. It fails if the binary has other tests than were found in the source.
+func buildTests(kind, flag string, p *pkg, binary string) *job {
+	j := build(kind+":"+p.dir, "go", "test", "-c", "-vet=off", flag, "-o", binary, "./"+p.dir)
+	if j.width = 4; kind == "race" {
+		return j
+	}
+	var names string
+	for _, t := range p.tests {
+		names += t.name + "\n"
+	}
+	j.env = []string{"BINARY=" + binary, "NAMES=" + names, "STET_BIN=unused"}
+	j.command = append([]string{"bash", "-ec", `"$@"; diff <(printf %s "$NAMES" | sort) <("$BINARY" -test.list '^(Test|Fuzz|Example)' | sort)`, "-"}, j.command...)
+	return j
+}
+
+func goJobs(kind string, p *pkg, binary string) (jobs []*job) {
+	command := func(flags ...string) []string {
+		return append([]string{binary, "-test.paniconexit0", "-test.v"}, flags...)
+	}
+	if kind == "race" {
+		return []*job{{name: "race:" + p.dir, command: command("-test.short", "-test.timeout=30m"), width: 8}}
+	}
+	for _, t := range p.tests {
+		kind, limit := "go", "20m"
+		if t.slow {
+			kind, limit = "slow", "30m"
+		}
+		jobs = append(jobs, &job{
+			name: kind + ":" + p.dir + ":" + t.name, command: command("-test.run=^"+t.name+"$", "-test.timeout="+limit),
+			env: []string{"STET_SLOW=1"}, width: 4,
+		})
+	}
+	return jobs
+}
+
+func webJobs() (jobs []*job, _ error) {
+	quick, _ := filepath.Glob("web/test/*.test.ts")
+	slow, _ := filepath.Glob("web/test/slow/*.test.ts")
+	if len(quick) == 0 {
+		return nil, errors.New("suite must be run from the root of the repository")
+	}
+	for _, file := range append(quick, slow...) {
+		file = strings.TrimPrefix(filepath.ToSlash(file), "web/")
+		name := strings.TrimSuffix(strings.TrimPrefix(file, "test/"), ".test.ts")
+		jobs = append(jobs, &job{name: "web:" + name, dir: "web", command: []string{"npm", "run", "--silent", "test-files", "--", file}, width: 4})
+	}
+	return jobs, nil
+}
+
+// choose returns the wanted jobs so many times each, and once all that they need. A job comes after those that it needs.
+func choose(all []*job, times int, wanted func(*job) bool) (chosen []*job) {
+	added := map[*job]bool{}
+	var addNeeds func(*job)
+	addNeeds = func(j *job) {
+		for _, need := range j.needs {
+			if !added[need] {
+				added[need] = true
+				addNeeds(need)
+				chosen = append(chosen, need)
+			}
+		}
+	}
+	for _, j := range all {
+		if wanted(j) {
+			addNeeds(j)
+			for range times {
+				chosen = append(chosen, new(*j))
+			}
+		}
+	}
+	return chosen
+}
