@@ -1,5 +1,5 @@
 // Follows docs/integrating.md in an empty directory. Every command and file comes from that page, and only the server's
-// port is changed. It needs the npm registry, so `make test-guide` runs it, and `make test` does not.
+// port is changed. It needs the npm registry, so it runs apart from the others, by `make test-guide`.
 
 import assert from "node:assert/strict";
 import { execFile, type ExecFileException } from "node:child_process";
