@@ -5,8 +5,8 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
+	"net/http"
 	"strings"
 	"sync"
 	"time"
@@ -22,11 +22,10 @@ import (
 const DefaultTTL = 2 * time.Minute
 
 const (
-	askWithin        = 5 * time.Second        // includes the wait for a turn
+	askWithin        = 5 * time.Second        // from when it is sent; it may have waited as long for its turn
 	rememberNone     = 2 * time.Second        // a refusal is soon forgotten, so that a person who has been let in does not wait
 	restAfterFailure = 500 * time.Millisecond // before the same question is asked again
 	maxRemembered    = 100_000
-	turnsEach        = connections / 8 // one subject's questions at a time, so that nobody keeps the others waiting
 )
 
 // ErrNoAnswer means that the backend could not be asked. It is no refusal. It hides the cause, which is logged, since
@@ -40,11 +39,11 @@ type Access struct {
 	ttl      time.Duration
 	log      *slog.Logger
 	warn     rate.Sometimes
+	turns    *turns
 	Calls    *prometheus.CounterVec
 
 	mu      sync.Mutex
 	answers *simplelru.LRU[question, *answer]
-	turns   map[string]*turns // of the subjects that have questions under way
 }
 
 type question struct{ subject, manuscript string }
@@ -56,19 +55,13 @@ type answer struct {
 	asking  chan struct{} // closed when the call under way ends; nil if there is none
 }
 
-// turns bounds how many questions about one subject are under way at once.
-type turns struct {
-	taken  chan struct{} // holds one value for each
-	wanted int           // questions that have a turn or wait for one
-}
-
 // NewAccess returns an access hook.
 func NewAccess(e *Endpoint, ttl time.Duration, log *slog.Logger) *Access {
 	answers, _ := simplelru.NewLRU[question, *answer](maxRemembered, nil) // only a size below 1 fails
 	return &Access{
 		endpoint: e, ttl: ttl, log: log, warn: rate.Sometimes{Interval: 10 * time.Second},
 		Calls:   newCalls("stet_access_hook_calls_total", "Questions to the access hook."),
-		answers: answers, turns: map[string]*turns{},
+		answers: answers, turns: newTurns(),
 	}
 }
 
@@ -109,12 +102,12 @@ func (a *Access) renew(q question, known *answer) {
 		return
 	}
 	known.asking = make(chan struct{})
-	asked := time.Now()
+	isRenewal := known.level != auth.None && time.Now().Before(known.expires)
 	a.mu.Unlock()
 	var reply struct {
 		Level auth.Level `json:"level"`
 	}
-	err := a.ask(AccessCheck, q, &reply)
+	asked, err := a.ask(AccessCheck, q, isRenewal, &reply)
 	a.mu.Lock()
 	close(known.asking)
 	known.asking = nil
@@ -135,7 +128,7 @@ func (a *Access) Grants(subject string) (map[string]auth.Level, error) {
 	var reply struct {
 		Grants map[string]auth.Level `json:"grants"`
 	}
-	if a.ask(AccessList, question{subject: subject}, &reply) != nil {
+	if _, err := a.ask(AccessList, question{subject: subject}, false, &reply); err != nil {
 		return nil, ErrNoAnswer
 	}
 	return reply.Grants, nil
@@ -152,48 +145,37 @@ func (a *Access) Forget(subjects map[string]bool) {
 	}
 }
 
-func (a *Access) ask(kind string, q question, reply any) error {
-	ctx, cancel := context.WithTimeout(context.Background(), askWithin)
-	defer cancel()
-	err := a.inTurn(ctx, q.subject, func() error {
-		message := Message{kind, time.Now().UTC(), Data{Subject: q.subject, Manuscript: q.manuscript}}
-		body, err := a.endpoint.post(ctx, "msg_"+rand.Text(), message)
-		if err != nil {
-			return err
-		}
-		return json.Unmarshal(body, reply)
-	})
+// ask returns when the question was sent.
+func (a *Access) ask(kind string, q question, isRenewal bool, reply any) (time.Time, error) {
+	end, err := a.turns.take(q.subject, isRenewal)
+	asked := time.Now()
+	if err == nil {
+		err = a.post(Message{kind, asked.UTC(), Data{Subject: q.subject, Manuscript: q.manuscript}}, reply)
+		end(err)
+	}
 	if err != nil {
 		a.Calls.WithLabelValues("failed").Inc()
 		a.warn.Do(func() { a.log.Warn("the access hook has failed", "type", kind, "error", err) })
-		return err
+		return asked, err
 	}
 	a.Calls.WithLabelValues("ok").Inc()
-	return nil
+	return asked, nil
 }
 
-func (a *Access) inTurn(ctx context.Context, subject string, f func() error) error {
-	a.mu.Lock()
-	t := a.turns[subject]
-	if t == nil {
-		t = &turns{taken: make(chan struct{}, turnsEach)}
-		a.turns[subject] = t
+func (a *Access) post(m Message, reply any) error {
+	ctx, cancel := context.WithTimeout(context.Background(), askWithin)
+	defer cancel()
+	body, err := a.endpoint.post(ctx, "msg_"+rand.Text(), m)
+	if err != nil {
+		return err
 	}
-	t.wanted++
-	a.mu.Unlock()
-	defer func() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		t.wanted--
-		if t.wanted == 0 {
-			delete(a.turns, subject)
-		}
-	}()
-	select {
-	case t.taken <- struct{}{}:
-		defer func() { <-t.taken }()
-		return f()
-	case <-ctx.Done():
-		return fmt.Errorf("%q has too many questions waiting", subject)
+	return json.Unmarshal(body, reply)
+}
+
+// isOverloaded reports whether a question failed for want of time, or the backend has asked for fewer.
+func isOverloaded(err error) bool {
+	if r, ok := errors.AsType[refusal](err); ok {
+		return r.status == http.StatusTooManyRequests || r.status == http.StatusGatewayTimeout
 	}
+	return errors.Is(err, context.DeadlineExceeded)
 }

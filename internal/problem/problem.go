@@ -34,6 +34,9 @@ const (
 // NotArchived is no refusal. The call has taken effect, but the archive is not known to have it.
 const NotArchived Code = "not_archived"
 
+// Busy is the refusal of a server that has more calls waiting than it can soon answer.
+const Busy Code = "busy"
+
 // An Earlier is an import whose file may be the one that has now come again.
 type Earlier struct {
 	Base string    `json:"base"` // the If-Match that says so
