@@ -11,13 +11,22 @@ import json
 import math
 import pathlib
 import sys
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+Point = tuple[float, float]
+Series = tuple[str, str, bool, Sequence[Point]]  # its label, its colour, whether it is faint, and its points
+Row = dict[str, Any]
+Runs = dict[str, list[Row]]
 
 WIDTH, HEIGHT, LEFT, RIGHT = 760, 280, 60, 150
 COLOURS = ["#1b6ca8", "#d9730d", "#777777", "#2f8f5b"]
 
 
-def panel(top, title, x_label, series, rules=(), shaded=(), linear=False):
-    """One chart, with a logarithmic y axis by default. A series is (label, colour, faint, points)."""
+def panel(
+    top: int, title: str, x_label: str, series: Sequence[Series], rules: Sequence[float] = (), shaded: Sequence[Point] = (), linear: bool = False
+) -> None:
+    """One chart, with a logarithmic y axis by default."""
     series = [(*s[:3], [p for p in s[3] if p[1] > 0]) for s in series]
     xs, ys = zip(*(p for s in series for p in s[3]))
     low, high = min([*ys, *rules]) / 1.2, max([*ys, *rules]) * 1.2
@@ -48,11 +57,11 @@ def panel(top, title, x_label, series, rules=(), shaded=(), linear=False):
             print(f'<text x="{WIDTH - RIGHT + 10}" y="{legend}" fill="{colour}">{label}</text>')
 
 
-def footprint(runs):
-    def series(field):
+def footprint(runs: Runs) -> None:
+    def series(field: str) -> Iterator[Series]:
         for (name, rows), colour in zip(runs.items(), COLOURS):
             floor = max(rows, key=lambda r: r["phase"] == "quiet")["floor"]
-            points = lambda rows: [(r["typed"] / 1e6, r[field] / floor) for r in rows if r["typed"] > 0]
+            points = lambda rows, floor=floor: [(r["typed"] / 1e6, r[field] / floor) for r in rows if r["typed"] > 0]
             yield "", colour, True, points(rows)
             yield name, colour, False, points([r for r in rows if "floor" in r])
 
@@ -61,7 +70,7 @@ def footprint(runs):
     panel(HEIGHT, "The disk of a laptop that stays online, × the final floor", label, list(series("writer")))
 
 
-def timeline(runs):
+def timeline(runs: Runs) -> None:
     (rows,) = runs.values()
     points = lambda wait, field: [(r["t"], r[wait + "_ms"][field]) for r in rows if wait + "_ms" in r]
     waits = list(zip(["seen", "saved", "local"], COLOURS))
@@ -70,7 +79,7 @@ def timeline(runs):
     panel(HEIGHT, "A second", "seconds", [(l, c, False, points(w, "count")) for l, (w, c) in zip(["deliveries", "edits saved"], waits)])
 
 
-def fleet(runs, charts=7):
+def fleet(runs: Runs, charts: int = 7) -> None:
     rows = next(iter(runs.values()))
     faults = [(r["t"] - 5, r["t"]) for r in rows if r["faults"]]
     gauge = lambda name, rows=rows: [(r["t"], r.get(name, 0)) for r in rows]
@@ -96,20 +105,20 @@ def fleet(runs, charts=7):
             panel(i * HEIGHT, title, label, series, rules, faults, linear)
 
 
-def fleet_brief(runs):
+def fleet_brief(runs: Runs) -> None:
     fleet(runs, charts=3)
 
 
-def cuts(runs):
+def cuts(runs: Runs) -> None:
     rows = sorted((r for rows in runs.values() for r in rows if r.get("msg") == "cut"), key=lambda r: int(r["cut"]))
     names = sorted({r["manuscript"] for r in rows})
     panels = [("Retention roots, thousands", "roots"), ("The snapshot, kB", "bytes"), ("Mark runs, thousands", "mark_runs")]
     for i, (title, field) in enumerate(panels):
-        points = lambda name: [(int(r["cut"]), int(r[field]) / 1000) for r in rows if r["manuscript"] == name]
+        points = lambda name, field=field: [(int(r["cut"]), int(r[field]) / 1000) for r in rows if r["manuscript"] == name]
         panel(i * HEIGHT, title, "the manuscript's cuts", [(n, COLOURS[j % 4], False, points(n)) for j, n in enumerate(names)], linear=True)
 
 
-def parse(line):
+def parse(line: str) -> Row:
     return dict(word.split("=", 1) for word in line.split() if "=" in word) if sys.argv[1] == "cuts" else json.loads(line)
 
 

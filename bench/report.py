@@ -17,11 +17,11 @@ import sys
 stetlab, directories = sys.argv[1], [pathlib.Path(d) for d in sys.argv[2:]]
 
 
-def files(pattern):
+def files(pattern: str) -> list[pathlib.Path]:
     return sorted(f for d in directories for f in d.rglob(pattern))
 
 
-def used(log, start, end):
+def used(log: pathlib.Path, start: float, end: float) -> dict[str, float] | None:
     """Returns what one machine's counters rose by between two times."""
     lines = log.read_text().splitlines()
     samples = [lines[i:i + 3] for i in range(0, len(lines) - 2, 3) if start <= float(lines[i]) <= end]
@@ -29,7 +29,7 @@ def used(log, start, end):
         return None
     first, last = samples[0], samples[-1]
 
-    def rise(line):
+    def rise(line: int) -> list[int]:
         return [int(b) - int(a) for a, b in zip(first[line].split()[1:], last[line].split()[1:])]
 
     user, nice, system, _, _, irq, softirq, stolen = rise(1)[:8]

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"net/netip"
@@ -36,6 +37,10 @@ func TestMain(m *testing.M) {
 	}
 	if dir := os.Getenv(returnerEnv); dir != "" {
 		returner(dir)
+		return
+	}
+	if flag.Parse(); *buildReleases {
+		must(0, compileReleases())
 		return
 	}
 	dir := must(os.MkdirTemp("", "stet-e2e-"))

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -24,21 +25,55 @@ var releaseCommits = map[string]string{"1.0.0": "29e7528", "1.1.0": "e42997f6", 
 
 type earlierRelease struct{ stet, laptop string }
 
+var buildReleases = flag.Bool("build-releases", false, "run no test, but build the earlier releases below $STET_BIN")
+
+func isInHistory(commit string) bool {
+	return exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run() == nil
+}
+
 func buildRelease(t *testing.T, commit string) earlierRelease {
-	if exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run() != nil {
+	if !isInHistory(commit) {
 		if os.Getenv("CI") == "true" {
 			t.Fatalf("this checkout lacks commit %s, so the upgrade from that release cannot be tested; fetch the whole history (git fetch --unshallow)", commit)
 		}
 		t.Skipf("this checkout lacks commit %s; the samples in testdata/releases still cover its data", commit)
 	}
-	dir := t.TempDir()
-	check(t, os.CopyFS(filepath.Join(dir, "cmd/oldlaptop"), os.DirFS("testdata/oldlaptop")))
-	build := exec.Command("sh", "-ec", `git archive "$1" | tar -x -C "$2"; cd "$2"; go build -trimpath -o bin/ ./cmd/stet ./cmd/oldlaptop`, "sh", commit, dir)
+	dir := builtRelease(commit)
+	if _, err := os.Stat(dir); err != nil || os.Getenv("STET_BIN") == "" {
+		dir = t.TempDir()
+		check(t, compileRelease(commit, dir))
+	}
+	return earlierRelease{filepath.Join(dir, "stet"), filepath.Join(dir, "oldlaptop")}
+}
+
+func builtRelease(commit string) string {
+	return filepath.Join(os.Getenv("STET_BIN"), "releases", commit)
+}
+
+func compileRelease(commit, dir string) error {
+	source := must(os.MkdirTemp("", "release"))
+	defer os.RemoveAll(source)
+	if err := os.CopyFS(filepath.Join(source, "cmd/oldlaptop"), os.DirFS("testdata/oldlaptop")); err != nil {
+		return err
+	}
+	build := exec.Command("sh", "-ec", `git archive "$1" | tar -x -C "$2"; cd "$2"; go build -trimpath -o "$3/" ./cmd/stet ./cmd/oldlaptop`, "sh", commit, source, dir)
 	build.Dir = root
 	if said, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, said)
+		return fmt.Errorf("%w\n%s", err, said)
 	}
-	return earlierRelease{filepath.Join(dir, "bin/stet"), filepath.Join(dir, "bin/oldlaptop")}
+	return nil
+}
+
+// compileReleases does once, for "make test", what each test would otherwise do for itself.
+func compileReleases() error {
+	for _, commit := range releaseCommits {
+		if isInHistory(commit) {
+			if err := compileRelease(commit, builtRelease(commit)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // An oldLaptop is a process of testdata/oldlaptop.

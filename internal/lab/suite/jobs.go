@@ -66,8 +66,11 @@ func allJobs(packages []*pkg) (jobs []*job, _ error) {
 			if compile.needs = []*job{shared}; slices.Contains(p.testUses, "./web") { // it embeds the editor
 				compile.needs = append(compile.needs, programs)
 			}
-			for _, j := range goJobs(way.kind, p, binary) {
-				j.dir, j.pkg, j.patient, j.needs = p.dir, p, onlyComputes(p.dir), []*job{compile}
+			// The programs of earlier releases may need modules that this one does not, and a test has no network.
+			releases := build("releases", binary, "-build-releases")
+			releases.dir, releases.env, releases.needs = p.dir, built, []*job{compile}
+			for _, j := range goJobs(way.kind, p, binary, releases) {
+				j.dir, j.pkg, j.patient, j.needs = p.dir, p, onlyComputes(p.dir), append(j.needs, compile)
 				if ofProcesses {
 					j.needs, j.env = append(j.needs, programs), append(j.env, built...)
 				}
@@ -81,11 +84,12 @@ func allJobs(packages []*pkg) (jobs []*job, _ error) {
 	others = append(others,
 		&job{name: "make:lint-go", command: []string{"make", "lint-go"}, width: 8, online: true, patient: true},
 		&job{name: "make:lint-web", command: []string{"make", "lint-web"}, width: 4, patient: true},
+		&job{name: "make:lint-python", command: []string{"make", "lint-python"}, width: 4, online: true, patient: true},
 		&job{name: "make:test-cases", command: []string{"make", "test-cases"}, width: 4},
 		&job{name: "make:test-chart", command: []string{"make", "test-chart"}, width: 4, needs: []*job{helm}},
 		// Following the guide packs the package, which builds it again. So that has a copy of its own.
 		&job{name: "make:test-guide", width: 4, online: true, command: []string{"bash", "-eo", "pipefail", "-c",
-			`mkdir "$TMPDIR/stet"; tar -cf - --exclude=./out --exclude=./data --exclude='./bin/helm*' . | tar -xf - -C "$TMPDIR/stet"; make -C "$TMPDIR/stet" test-guide`}},
+			`mkdir "$TMPDIR/stet"; tar -cf - --exclude=./out --exclude=./data --exclude=./bin/helm --exclude=./bin/releases . | tar -xf - -C "$TMPDIR/stet"; make -C "$TMPDIR/stet" test-guide`}},
 	)
 	for _, j := range others {
 		j.needs, j.env = append(j.needs, programs), built
@@ -128,7 +132,7 @@ func buildTests(kind, flag string, p *pkg, binary string) *job {
 	return j
 }
 
-func goJobs(kind string, p *pkg, binary string) (jobs []*job) {
+func goJobs(kind string, p *pkg, binary string, releases *job) (jobs []*job) {
 	command := func(flags ...string) []string {
 		return append([]string{binary, "-test.paniconexit0", "-test.v"}, flags...)
 	}
@@ -140,10 +144,13 @@ func goJobs(kind string, p *pkg, binary string) (jobs []*job) {
 		if t.slow {
 			kind, limit = "slow", "30m"
 		}
-		jobs = append(jobs, &job{
+		j := &job{
 			name: kind + ":" + p.dir + ":" + t.name, command: command("-test.run=^"+t.name+"$", "-test.timeout="+limit),
 			env: []string{"STET_SLOW=1"}, width: 4,
-		})
+		}
+		if jobs = append(jobs, j); t.usesReleases {
+			j.needs = []*job{releases}
+		}
 	}
 	return jobs
 }

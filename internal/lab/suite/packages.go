@@ -29,8 +29,9 @@ type pkg struct {
 }
 
 type goTest struct {
-	name string
-	slow bool
+	name         string
+	slow         bool
+	usesReleases bool // it runs the programs of earlier releases
 }
 
 // listPackages reads the source, and builds nothing.
@@ -99,7 +100,7 @@ func testsIn(name string, source []byte) (tests []goTest, _ error) {
 	for _, declaration := range file.Decls {
 		if f, ok := declaration.(*ast.FuncDecl); ok && f.Recv == nil && testFunction.MatchString(f.Name.Name) && f.Name.Name != "TestMain" {
 			body := source[files.Position(f.Pos()).Offset:files.Position(f.End()).Offset]
-			tests = append(tests, goTest{f.Name.Name, slowCall.Match(body)})
+			tests = append(tests, goTest{f.Name.Name, slowCall.Match(body), releaseCall.Match(body)})
 		}
 	}
 	for _, example := range doc.Examples(file) {
@@ -110,7 +111,10 @@ func testsIn(name string, source []byte) (tests []goTest, _ error) {
 	return tests, nil
 }
 
-var slowCall = regexp.MustCompile(`(?m)^\s*slow\.Test\(t\)`)
+var (
+	slowCall    = regexp.MustCompile(`(?m)^\s*slow\.Test\(t\)`)
+	releaseCall = regexp.MustCompile(`\bbuildRelease\(`)
+)
 
 func output(ctx context.Context, command ...string) (string, error) {
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)

@@ -32,7 +32,7 @@ func ExampleUnchecked() {}
 func ExampleA_b() {
 	// Output: b
 }`))
-	if want := []goTest{{"TestQuick", false}, {"TestLong", true}, {"FuzzIt", false}, {"ExampleA_b", false}}; err != nil || !slices.Equal(found, want) {
+	if want := []goTest{{name: "TestQuick"}, {name: "TestLong", slow: true}, {name: "FuzzIt"}, {name: "ExampleA_b"}}; err != nil || !slices.Equal(found, want) {
 		t.Errorf("found %v, %v", found, err)
 	}
 }
