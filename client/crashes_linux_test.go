@@ -25,6 +25,7 @@ const crashDirVariable = "STET_TEST_CRASH_DIR"
 // A writer types offline while her disk fills and empties, and is killed at random. Where this user may mount one, the
 // disk is a small file system of its own. A limit on the size of files also stops writes part of the way.
 func TestFailedWritesAndKillsLoseNothingAcknowledged(t *testing.T) {
+	t.Parallel()
 	if dir := os.Getenv(crashDirVariable); dir != "" {
 		typeUntilKilled(dir, strings.Fields(os.Getenv(crashDirVariable+"_IMAGES")))
 	}

@@ -13,6 +13,7 @@ import (
 
 // Ann has set some details before the backup, some after it, and one offline. Cy sets another before she returns.
 func TestTitlesAndMetadataOutlastDisasters(t *testing.T) {
+	t.Parallel()
 	const exact = "Second map[cy:1 saved:1 unsent:1]"
 	for name, c := range map[string]struct {
 		strike func(s *novelSite, ann *novelLaptop, monday []byte) error

@@ -76,6 +76,7 @@ func TestADeletionThatWasUndoneLeavesLaterWordsInACopy(t *testing.T) {
 
 // A restore brings a deleted book back, and its recovery ends before Ben returns with the next book of that name.
 func TestALateLaptopDoesNotAddTheNextBookToARestoredOne(t *testing.T) {
+	t.Parallel()
 	s, ann := writtenNovel(t)
 	ann.goOffline()
 	monday := s.backUp()

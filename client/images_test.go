@@ -46,6 +46,7 @@ func (s *novelSite) hasImage(manuscript, src string) bool {
 
 // Ann adds 20 images after the backup. The cluster is lost, and she leaves the book while it is down.
 func TestALeaverGivesBackItsImagesBeforeItDeletesThem(t *testing.T) {
+	t.Parallel()
 	s, ann := writtenNovel(t)
 	monday := s.backUp()
 	var sources []string

@@ -9,6 +9,7 @@ import (
 
 // Ann returns after the recovery, so the service merges her state. Ben has edited the same paragraph offline.
 func TestALateMergeLeavesAnOfflineCoEditorsEditsInPlace(t *testing.T) {
+	t.Parallel()
 	addWord := func(_ *novelSite, ann *novelLaptop) { ann.typeAfter("Two pears", " today") }
 	for name, c := range map[string]struct {
 		lostLog func(s *novelSite, ann *novelLaptop)
@@ -102,6 +103,7 @@ func TestAMoveThatIsMadeAgainTakesOfflineEditsAlong(t *testing.T) {
 
 // The restore's base has gone with a cut, as no versions are kept. So it is Ann's laptop that brings the import's words back.
 func TestAnImportThatALaptopBringsBackIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
 	s := startNovelSite(t)
 	s.importText(sevenParagraphs)
 	file := s.exportWith("Two pears.", "\n\nAnd a half.")

@@ -210,6 +210,7 @@ func TestOffersThatNeverComeKeepNoLaptopOut(t *testing.T) {
 
 // Cat may only comment. She anchors one comment to the same letter 210,000 times, within the default limits.
 func TestOnlyTimeOrAnOperatorEndsARecovery(t *testing.T) {
+	t.Parallel()
 	s, ann := writtenNovel(t)
 	monday := s.backUp()
 	ann.typeAfter("Two", " ripe")
@@ -237,6 +238,7 @@ func TestOnlyTimeOrAnOperatorEndsARecovery(t *testing.T) {
 // Mallory's state is empty, and keeps 850,000 cuts. The server is then restarted. "other" is in the same partition as
 // the novel, and Mallory has never opened it.
 func TestAForgedStateLeavesItsPartitionReadable(t *testing.T) {
+	t.Parallel()
 	s, ann := writtenNovel(t)
 	other := s.Synced(ann.laptop, "other")
 	check(t, other.Insert(0, "Another book."), other.WaitSaved(s.Ctx))

@@ -163,6 +163,7 @@ func TestAnImportOfRelease1IsNotMadeAgainIfItsVersionIsNotKept(t *testing.T) {
 
 // With no versions there are no bases, and a ledger remembers only the last few laptops that have left.
 func TestAnImportThatWasBroughtBackIsKnownAfterItsLedgerHasForgottenIt(t *testing.T) {
+	t.Parallel()
 	for _, late := range []bool{false, true} {
 		t.Run(fmt.Sprint("after the recovery: ", late), func(t *testing.T) {
 			t.Parallel()

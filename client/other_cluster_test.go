@@ -67,6 +67,7 @@ func TestWhatLaptopsSavedInAnotherClusterComesBack(t *testing.T) {
 
 // Ben was retired so long ago that the ledger has forgotten his place and his stream too. But his state is this cluster's.
 func TestALaptopWhosePlaceIsForgottenBringsNoDeletedTextBack(t *testing.T) {
+	t.Parallel()
 	s, right := startNovelSite(t), new(store.Memory)
 	s.serveFrom(right)
 	ann := s.join("ann")

@@ -122,6 +122,7 @@ func TestALeaverDoesNotDropWhatOnlyItHolds(t *testing.T) {
 // Four laptops stop reading the lost log at four points, and return after the recovery. None has an unsent edit, and
 // nobody has written since the restore. So the one that read furthest holds the right text.
 func TestLaptopsWithoutABaseDoNotEachAddTheirOwnVersion(t *testing.T) {
+	t.Parallel()
 	for _, furthestFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("furthest first: ", furthestFirst), func(t *testing.T) {
 			s, ann := writtenNovel(t)
@@ -156,6 +157,7 @@ func TestLaptopsWithoutABaseDoNotEachAddTheirOwnVersion(t *testing.T) {
 // Ben's edits were saved, and his laptop is lost with the cluster. Ann has read them all. Cyd then changes another
 // paragraph, far from Ben's, so that nothing conflicts.
 func TestALateLaptopBringsBackSavedEditsAndUndoesNone(t *testing.T) {
+	t.Parallel()
 	bold := delta.Attribute{Type: "bold", Value: "true"}
 	for name, lose := range map[string]func(s *novelSite, work, cydWrites func(), ann, ben *novelLaptop){
 		"after the recovery": func(s *novelSite, work, cydWrites func(), _, _ *novelLaptop) {
@@ -390,6 +392,7 @@ func TestALaptopKeepsNoNameOfWhatItHasLeft(t *testing.T) {
 
 // Laptops that stopped at different points of the lost log all return at once, after the recovery.
 func TestLateLaptopsThatReturnTogetherMergeEachChangeOnce(t *testing.T) {
+	t.Parallel()
 	s, ann := writtenNovel(t)
 	monday := s.backUp()
 	var laptops []*novelLaptop
@@ -417,6 +420,7 @@ func TestLateLaptopsThatReturnTogetherMergeEachChangeOnce(t *testing.T) {
 
 // Ann and Ben have both rewritten a paragraph, so the service's merge marks hers. She has gone on with it offline.
 func TestUnsentEditsGoIntoAParagraphThatAMergeHasMarked(t *testing.T) {
+	t.Parallel()
 	s, ann := writtenNovel(t)
 	monday := s.backUp()
 	ann.typeAfter("Three", " LIBELLOUS")

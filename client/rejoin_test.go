@@ -376,6 +376,7 @@ func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhomTheHookAllows(t *testing.T
 }
 
 func TestALaptopThatHasLeftACrowdedBookDoesNotWaitForACoEditorWhoHasLeftToo(t *testing.T) {
+	t.Parallel()
 	s, ann := writtenNovel(t)
 	s.crowd()
 	ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { check(t, ann.leaveForGood(), ann.laptop.Close()) })

@@ -34,6 +34,7 @@ func (s *novelSite) settle(laptops ...*novelLaptop) {
 }
 
 func TestEveryMoveIsUndoneAndRedoneThoughSpentOnesAreDropped(t *testing.T) {
+	t.Parallel()
 	const rounds, moves = 4, 150
 	s := startNovelSite(t)
 	s.importText(sevenParagraphs)

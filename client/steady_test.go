@@ -41,6 +41,7 @@ func numberedParagraphs(n int) string {
 // A round has 75 moves, 7 undos and redos, a tie, 10 imports and a backup. Only at full size do the ledger's bounded lists fill up
 // in the first tenth. A shorter run leaves the ledger out, and compares the end with the first half.
 func TestABookOfSteadyLengthLevelsOff(t *testing.T) {
+	t.Parallel()
 	rounds, importsPerRound := *steadyActions/100, 10
 	isFull := rounds/10*importsPerRound >= manuscriptlog.MaxReceipts
 	if !isFull {

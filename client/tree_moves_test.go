@@ -111,6 +111,7 @@ func TestAnOfflineCorrectionGoesWithTheNodeThatEditTreeMoves(t *testing.T) {
 }
 
 func TestEditTreeShufflesAThousandParagraphs(t *testing.T) {
+	t.Parallel()
 	s, ann := writtenNovel(t)
 	var lines []string
 	for i := range 1000 {

@@ -10,6 +10,7 @@ import (
 )
 
 func TestRandomDropsOfSpentMovesChangeNoReading(t *testing.T) {
+	t.Parallel()
 	trySeeds(t, *histories/2, playDropping)
 }
 

@@ -20,6 +20,7 @@ var rootHistories = flag.Int("root-histories", 10, "random histories in which to
 // A witness's insert goes after a character that its pin can name, and stops in one place. So there is at most one
 // root for each pin and such character.
 func TestEveryRootIsNeeded(t *testing.T) {
+	t.Parallel()
 	roots := 0
 	for seed := range *rootHistories {
 		rnd := rand.New(rand.NewPCG(uint64(seed), 0))

@@ -10,6 +10,7 @@ import (
 // An owner refuses the replica id of another laptop's last eight runs, and forgets older ones. Those write no more, and all
 // that they wrote is logged. So whatever a thief writes under such an id, no honest edit fails, and all read as the replay does.
 func TestTheReplicaIDOfARunThatHasEndedIsOfNoUseToAThief(t *testing.T) {
+	t.Parallel()
 	for seed := range *histories / 4 {
 		h := randomHistory{
 			world: newWorld(text.Pinned), Rand: rand.New(rand.NewPCG(uint64(seed), 1)),

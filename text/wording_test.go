@@ -11,6 +11,7 @@ import (
 )
 
 func TestRandomErasuresOfWordingReadAsTheReplayDoes(t *testing.T) {
+	t.Parallel()
 	trySeeds(t, *histories/2, func(seed int) error {
 		var shelf *shelving
 		if seed%3 == 2 {

@@ -32,6 +32,7 @@ func allSucceed(t *testing.T, err error) {
 // Somebody who may only comment lays very many comments over the text. The writers must still be able to save their
 // edits, and to export their book.
 func TestACommenterCannotStopTheWriters(t *testing.T) {
+	t.Parallel()
 	s := apitest.New(t, 1).Start(server.Config{})
 	laptopOf := func(subject string, level auth.Level) *client.Laptop {
 		return s.Laptop(client.Options{Token: s.Token(subject, map[string]auth.Level{"novel": level}), MarkLimit: text.UsualMarkLimit})
@@ -114,6 +115,7 @@ func TestAnAbsentLaptopKeepsNoImageThatItNeverSaw(t *testing.T) {
 // Ben is away, and may move the images that he has seen. One was uploaded before he left. Of the other he has seen only
 // the reference. Those stay for him, while a hundred that come and go afterwards leave nothing.
 func TestAnAbsentLaptopKeepsTheImagesThatItSaw(t *testing.T) {
+	t.Parallel()
 	s := apitest.New(t, 1).Start(server.Config{})
 	ann, ben := s.Laptop(client.Options{}), s.Laptop(client.Options{})
 	m := s.Synced(ann, "novel")

@@ -234,6 +234,7 @@ func (m mute) Announce(topic string, data []byte) {
 }
 
 func TestRevokingClosesConnectionsOnEveryServerAndLasts(t *testing.T) {
+	t.Parallel()
 	for name, st := range map[string]store.Store{"announced": new(store.Memory), "polled": mute{new(store.Memory)}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

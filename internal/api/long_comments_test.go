@@ -105,6 +105,7 @@ func callForAnswer(s *apitest.Site, method, path, body string) (status int, star
 // A guest who may only comment puts 112,000 comments on single letters, and then 100 on the whole text. The service may
 // refuse them. If it takes them, the author must at least be able to delete, as docs/guarantees.md says of a full manuscript.
 func TestACommenterCannotFreezeAManuscript(t *testing.T) {
+	t.Parallel()
 	const letters = 2000
 	s := startService(t)
 	laptop := s.Laptop(client.Options{MarkLimit: 64})
@@ -144,6 +145,7 @@ func TestACommenterCannotFreezeAManuscript(t *testing.T) {
 
 // Nobody is hostile here. The book has 120,000 marks, half as many as the full-size one, and then 65 comments on all of it.
 func TestSixtyFiveCommentsDoNotFreezeABook(t *testing.T) {
+	t.Parallel()
 	s := startService(t)
 	var formats, comments delta.Attributes
 	for _, kind := range []string{"bold", "code", "italic", "smallCaps", "strike", "underline"} {
@@ -242,6 +244,7 @@ func TestACommenterCannotExhaustALaptopWithDefaultOptions(t *testing.T) {
 
 // Sixty comments cover nearly all of a book, which is too much for a Delta. None may be lost or cut short by anything.
 func TestLongCommentsSurviveImportsAndVersions(t *testing.T) {
+	t.Parallel()
 	s := startService(t)
 	m := s.Synced(s.Laptop(client.Options{}), "book")
 	var book strings.Builder
@@ -301,6 +304,7 @@ func TestLongCommentsSurviveImportsAndVersions(t *testing.T) {
 
 // A commenter lays comments over a whole book, and tries again after every cut, until she is refused for good.
 func TestAfterTheWorstCommenterWritersSaveAndAnAdminClearsUp(t *testing.T) {
+	t.Parallel()
 	theWorstCommenter(t, markedBook().Slice(0, 1600))
 }
 

@@ -15,6 +15,7 @@ import (
 )
 
 func TestACutThatDoesNotFitInMemoryWaitsAndIsReported(t *testing.T) {
+	t.Parallel()
 	const comments = 2000
 	plain := delta.Delta{{Insert: strings.Repeat("x", 2*comments)}}
 	for name, c := range map[string]struct {
@@ -59,6 +60,7 @@ func TestACutThatDoesNotFitInMemoryWaitsAndIsReported(t *testing.T) {
 
 // The API must not load a text that would take the node's memory. The book's versions are still there, and are the way out.
 func TestATextThatDoesNotFitInMemoryIsNotLoadedForTheAPI(t *testing.T) {
+	t.Parallel()
 	const comments = 8000
 	for name, fill := range map[string]func(*client.Manuscript){
 		"a long text": func(m *client.Manuscript) { allSucceed(t, m.Insert(0, strings.Repeat("x", 2<<20))) },

@@ -125,6 +125,7 @@ func (s *deafStore) Read(ctx context.Context, log store.Log, from uint64) ([]sto
 }
 
 func TestAServerThatCannotReadTheRevocationsServesNobodyUntilItCan(t *testing.T) {
+	t.Parallel()
 	logs := &deafStore{Store: new(store.Memory)}
 	s := apitest.New(t, 2).Start(server.Config{Store: logs, Partitions: 4})
 	m := s.Synced(s.Laptop(client.Options{}), "novel")

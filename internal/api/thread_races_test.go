@@ -62,6 +62,7 @@ func TestANewThreadDoesNotReviveCommentsThatAreBeingDeleted(t *testing.T) {
 }
 
 func TestACallThatMeetsALimitChangesNothing(t *testing.T) {
+	t.Parallel()
 	config := limits.Defaults
 	config.Laptops, config.Manuscripts, config.StoredMiB = 1, 1, 1
 	s := apitest.New(t, 1).Start(server.Config{Limits: config})

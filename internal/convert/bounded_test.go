@@ -12,6 +12,7 @@ import (
 // Each file is well within the limits, and an ordinary one of its size is read in under a second.
 // Parsing cannot be stopped, so it is done in a process of its own.
 func TestASmallFileIsReadOrRefusedInBoundedTime(t *testing.T) {
+	t.Parallel()
 	for name, parse := range map[string]func(){
 		"footnotes_within_footnotes": func() { // 1.5 MB
 			Markdown.Parse([]byte(strings.Repeat("[^a]:", 300_000) + " x\n"))

@@ -25,6 +25,7 @@ func textOf(root *html.Node) delta.Delta {
 }
 
 func TestLongPagesWhoseTagsAreClosedAreRead(t *testing.T) {
+	t.Parallel()
 	for _, paragraph := range []string{
 		`<font face="Times New Roman" color="#0000%02d"><p>one <b>two</b></p></font>`,
 		`<p><em class="a style with a long name %d">one <abbr title="1 > 0">two</abbr><!-- <b> --></em>`,

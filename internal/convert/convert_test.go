@@ -163,6 +163,7 @@ func TestNothingHostileIsImported(t *testing.T) {
 }
 
 func TestBadInputIsAnError(t *testing.T) {
+	t.Parallel()
 	manyMarks := `<span data-stet-marks='[` + strings.Repeat(`{"type":"a"},`, 10_000) + `{"type":"a"}]'>`
 	for f, inputs := range map[*Format][]string{
 		Markdown:    {"\xff", strings.Repeat(">", 1<<20), strings.Repeat("- ", 1<<19) + "x", strings.Repeat("_a* ", 1<<18), strings.Repeat("[a]: b\n", 1<<16)},
@@ -381,6 +382,7 @@ func TestNothingHostileIsExported(t *testing.T) {
 }
 
 func TestImportingAnExportChangesOnlyWhatWasEdited(t *testing.T) {
+	t.Parallel()
 	g := generator{Rand: rand.New(rand.NewPCG(4, 4)), hostile: true, custom: true}
 	for range documents() / 4 {
 		d := g.text()
@@ -399,6 +401,7 @@ func TestImportingAnExportChangesOnlyWhatWasEdited(t *testing.T) {
 
 // The file has lost a stretch of the manuscript, and gained one of another.
 func TestAnImportMakesEveryChangeOrSaysThatItCouldNot(t *testing.T) {
+	t.Parallel()
 	for _, f := range formats {
 		g := generator{Rand: rand.New(rand.NewPCG(7, 7))}
 		cases, inexact := documents()/2, 0

@@ -284,6 +284,7 @@ func (g *drafter) importDraft(f *Format, base, mine, current delta.Delta) (resul
 }
 
 func TestAFileChangedInOnePlaceChangesNothingElse(t *testing.T) {
+	t.Parallel()
 	for _, f := range formats {
 		for seed := range uint64(documents() / 5) {
 			g := drafter{Rand: rand.New(rand.NewPCG(*firstSeed+seed, 1))}
@@ -335,6 +336,7 @@ func meaning(text delta.Delta) (lines []string) {
 }
 
 func TestMovesAndConcurrentEditsAreExactListedOrRefused(t *testing.T) {
+	t.Parallel()
 	checkRevisions(t, documents()/4)
 }
 

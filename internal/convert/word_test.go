@@ -80,6 +80,7 @@ func TestAWordFileKeepsTheTreeTheImagesAndTheThreads(t *testing.T) {
 }
 
 func TestAWordFileKeepsEveryWordOfAnyDocument(t *testing.T) {
+	t.Parallel()
 	g := generator{Rand: rand.New(rand.NewPCG(5, 5)), custom: true}
 	for range documents() {
 		d := g.text()

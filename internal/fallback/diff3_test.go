@@ -158,6 +158,7 @@ func withOwnEdges(v version) (out version) {
 
 // Paragraphs are not moved in these cases, since two diffs may differ, both rightly, on which of two swapped ones has moved.
 func TestMergeAgreesWithDiff3(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.LookPath("diff3"); err != nil {
 		t.Skip("it compares with the program diff3, which is not installed")
 	}

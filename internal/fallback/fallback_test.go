@@ -220,6 +220,7 @@ func withoutRecovered(v version) version {
 }
 
 func TestMergeKeepsWhatEitherSideChanged(t *testing.T) {
+	t.Parallel()
 	for seed := range *cases {
 		w := newWriter(seed)
 		base, mine, current := w.versions(16, true)

@@ -160,6 +160,7 @@ func TestReplayLosesNoWordAndListsWhatItSkips(t *testing.T) { judgeByTheExactMer
 
 // The service's merge has only the laptop's text, and not its change.
 func TestMergeLosesNoWordAndListsWhatItSkips(t *testing.T) {
+	t.Parallel()
 	judgeByTheExactMerge(t, func(base, change, current delta.Delta) (delta.Delta, []Skipped) {
 		return merge(base, delta.Compose(base, change), current)
 	})

@@ -69,16 +69,19 @@ func (a *author) cut() {
 }
 
 func TestRandomHistoriesWithColdPinsReadAsTheReplay(t *testing.T) {
+	t.Parallel()
 	history := func(seed int) (*world, []step) { return randomHistory(newColdAuthor(seed, false)) }
 	playRandom(t, 400, history, coldEdits, pinsFetched, thinReadings, unshelved, warmedUp, forgedInvalid, undosAfterCuts, droppedAtEnd)
 }
 
 func TestRandomDisastersWithColdPinsDropNoText(t *testing.T) {
+	t.Parallel()
 	history := func(seed int) (*world, []step) { return randomHistory(newColdAuthor(seed, true)) }
 	playRandom(t, 150, history, coldEdits, fallbacks, adoptions)
 }
 
 func TestRandomRestoresWithColdPinsAreExact(t *testing.T) {
+	t.Parallel()
 	history := func(seed int) (*world, []step) {
 		w, steps := restoredHistory(newColdAuthor(seed, false), 1)
 		if w.disaster {
@@ -90,6 +93,7 @@ func TestRandomRestoresWithColdPinsAreExact(t *testing.T) {
 }
 
 func TestRandomRestoresOfAnOlderBackupWithColdPinsDropNoText(t *testing.T) {
+	t.Parallel()
 	history := func(seed int) (*world, []step) { return restoredHistory(newColdAuthor(seed, false), 2) }
 	playRandom(t, 100, history, mergedEdits, fallbacks)
 }

@@ -98,6 +98,7 @@ func (c *calendar) revise(l *laptop, passages int) {
 // A new visitor looks at the book every day and never returns. Three writers revise it, and each spends three weeks
 // in every ten offline.
 func TestAYearOfVisitorsLevelsOff(t *testing.T) {
+	t.Parallel()
 	c := newCalendar(t)
 	var writers []*laptop
 	for _, name := range []string{"ann", "ben", "cyd"} {

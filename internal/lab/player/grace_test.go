@@ -93,6 +93,7 @@ func hasStrayed(was []rune, at int, now string) bool {
 
 // A move cannot name closed text, which therefore goes with its stored neighbour.
 func TestRevivedWordsSeldomStray(t *testing.T) {
+	t.Parallel()
 	percentThatStray(t, text.Grace) // none may be lost
 	if percentThatStray(t, text.Grace+1) > 10 {
 		t.Error("too many stray")

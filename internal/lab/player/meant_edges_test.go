@@ -55,6 +55,7 @@ func TestACorrectionEndsWhereCoEditorsType(t *testing.T) {
 }
 
 func TestAMoveSucceedsTheOneBeforeAndStillRanksByItsSize(t *testing.T) {
+	t.Parallel()
 	grown := func(then func(ann, ben *hand)) func(ann, ben *hand) {
 		return func(ann, ben *hand) {
 			ann.on("¶A", "move", "Two")
@@ -193,6 +194,7 @@ func TestACorrectionSharesOnlyWhatAllOfTheOldWordsGet(t *testing.T) {
 }
 
 func TestUndoBringsNoOldWordOutOfADeletedPassage(t *testing.T) {
+	t.Parallel()
 	deleted := func(verb, words string) func(ann, ben *hand) {
 		return func(ann, ben *hand) {
 			ann.on("End", "type", "!")
@@ -232,6 +234,7 @@ func TestUndoBringsNoOldWordOutOfADeletedPassage(t *testing.T) {
 }
 
 func TestNewBlocksStayInTheirChapters(t *testing.T) {
+	t.Parallel()
 	book := strings.NewReplacer("#", "{block=heading:¶}").Replace
 	first := book("#One¶Aa#Two¶Bb#Three¶Cc")
 	undone := func(meet func(*table)) func(ann, ben *hand) {

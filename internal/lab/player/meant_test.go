@@ -50,6 +50,7 @@ func reads(want string) func(*table) bool {
 }
 
 func TestEditsMadeApartMergeAsMeant(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		first, want string
 		apart       func(ann, ben *hand)

@@ -29,6 +29,7 @@ func playSequels(t *testing.T, first string, apart func(ann, ben *hand), all map
 }
 
 func TestAnUndoneFormatGivesWayToItsRival(t *testing.T) {
+	t.Parallel()
 	playSequels(t, "¶{link=old:One} two", func(ann, ben *hand) {
 		ann.on("One two", "mark", "link=first")
 		ann.on("One two", "mark", "link=ann")
@@ -64,6 +65,7 @@ func TestAnUndoneFormatGivesWayToItsRival(t *testing.T) {
 }
 
 func TestADeletionThatCrossedAnUndoneMoveCanBeUndone(t *testing.T) {
+	t.Parallel()
 	for _, verb := range []string{"move", "cutpaste"} {
 		apart := func(ann, ben *hand) {
 			ann.on("¶Two", verb, "End")
@@ -96,6 +98,7 @@ func TestADeletionThatCrossedAnUndoneMoveCanBeUndone(t *testing.T) {
 }
 
 func TestAMoveThatIsUndoneLaterSavesNothing(t *testing.T) {
+	t.Parallel()
 	for _, verb := range []string{"move", "cutpaste"} {
 		playSequels(t, "¶One¶Two¶End", func(ann, ben *hand) {
 			ann.on("¶Two", verb, "End")

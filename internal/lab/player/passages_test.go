@@ -114,6 +114,7 @@ func countInterleaved(t *testing.T, style writingStyle) int64 {
 }
 
 func TestPassagesWrittenApartStayWhole(t *testing.T) {
+	t.Parallel()
 	for _, style := range writingStyles {
 		if countInterleaved(t, style) > 0 {
 			t.Fail()

@@ -105,6 +105,7 @@ func TestATimedScriptIsRefused(t *testing.T) {
 
 // One push or pull moves everything, even when that takes many messages and windows.
 func TestALargePushAndPull(t *testing.T) {
+	t.Parallel()
 	rnd, paste := rand.New(rand.NewPCG(1, 4)), make([]rune, 300_000)
 	for i := range paste {
 		paste[i] = 0x20000 + rnd.Int32N(40_000)
@@ -125,6 +126,7 @@ func TestALargePushAndPull(t *testing.T) {
 }
 
 func TestASmallManuscriptReadsAlikeAndEndsClean(t *testing.T) {
+	t.Parallel()
 	options := book.Options{Seed: 2, Scale: 0.005, Away: true, Cuts: 40, Rest: true}
 	if testing.Short() {
 		options.Scale = 0.001

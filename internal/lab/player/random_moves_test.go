@@ -82,17 +82,20 @@ var rareInMoving = []string{
 }
 
 func TestRandomMovesReadAsTheReplay(t *testing.T) {
+	t.Parallel()
 	history := func(seed int) (*world, []step) { return randomHistory(newMovingAuthor(seed, false)) }
 	playRandom(t, 1000, history, append(rareInMoving, lettersJudged, droppedAtEnd, rootsKept, cutWithUnsent, crashLostEdits,
 		forgedRefused, forgedInvalid, forgedValid)...)
 }
 
 func TestRandomDisastersWithMovesDropNoText(t *testing.T) {
+	t.Parallel()
 	history := func(seed int) (*world, []step) { return randomHistory(newMovingAuthor(seed, true)) }
 	playRandom(t, 300, history, fallbacks, adoptions, mergedEdits, changesMade, changesListed, undosAfterCuts)
 }
 
 func TestRandomRestoresWithMovesAreExact(t *testing.T) {
+	t.Parallel()
 	history := func(seed int) (*world, []step) {
 		w, steps := restoredHistory(newMovingAuthor(seed, false), 1)
 		if w.disaster {
@@ -104,6 +107,7 @@ func TestRandomRestoresWithMovesAreExact(t *testing.T) {
 }
 
 func TestRandomRestoresOfAnOlderBackupWithMovesDropNoText(t *testing.T) {
+	t.Parallel()
 	history := func(seed int) (*world, []step) { return restoredHistory(newMovingAuthor(seed, false), 2) }
 	playRandom(t, 150, history, adoptions, mergedEdits, fallbacks, movesMade, hidesMade)
 }

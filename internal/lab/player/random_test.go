@@ -417,6 +417,7 @@ func playRandom(t *testing.T, n int, history func(seed int) (*world, []step), wa
 }
 
 func TestRandomHistoriesReadAsTheReplay(t *testing.T) {
+	t.Parallel()
 	playRandom(t, 1000, ordinaryHistory, droppedAtEnd, droppedUnderPin, rootsKept, lateEdits, cutWithUnsent, crashLostEdits,
 		laptopsLeft, forgedRefused, forgedInvalid, forgedValid)
 }
@@ -424,6 +425,7 @@ func TestRandomHistoriesReadAsTheReplay(t *testing.T) {
 // After retirements, restored backups, clones, rollbacks, older backups and second restores, edits cannot always be placed exactly. But no text may
 // be dropped, every laptop must read as the replay of what it has, and all must come to agree.
 func TestRandomDisastersDropNoText(t *testing.T) {
+	t.Parallel()
 	playRandom(t, 300, disastrousHistory, fallbacks, adoptions, voidedGrants, mergedEdits, changesMade, changesListed)
 }
 

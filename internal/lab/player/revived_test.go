@@ -13,6 +13,7 @@ import (
 // each passage that has both of its neighbours, and in none that only begins or ends beside it. Words that are put at its place may go on either side.
 // But it may lose both neighbours only if it does so when they all go after it.
 func TestARevivedWordIsWhereItWouldHaveBeen(t *testing.T) {
+	t.Parallel()
 	inParallel(t, cmp.Or(*histories, 300), func(seed int) {
 		const length = 40
 		r, w := rand.New(rand.NewPCG(uint64(seed), 9)), newWorld(text.Pinned)

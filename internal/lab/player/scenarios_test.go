@@ -63,6 +63,7 @@ var scenarios = []struct{ name, start, ann, ben, want string }{
 }
 
 func TestScenariosOfMoving(t *testing.T) {
+	t.Parallel()
 	by := func(name, steps string) string {
 		return strings.ReplaceAll(name+": "+strings.ReplaceAll(steps, "; ", "; "+name+": "), name+": cuts", "cuts")
 	}
@@ -153,6 +154,7 @@ func TestManyWritersHideOneWordAndUndoThat(t *testing.T) {
 }
 
 func TestScenariosOfVerdicts(t *testing.T) {
+	t.Parallel()
 	for _, s := range verdictScenarios {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()

@@ -124,6 +124,7 @@ func (fam family) each(t *testing.T, depth int, f func([]step)) {
 }
 
 func TestEverySmallHistoryReadsAsTheReplay(t *testing.T) {
+	t.Parallel()
 	for _, fam := range families {
 		t.Run(fam.name, func(t *testing.T) {
 			depth := fam.depth

@@ -39,6 +39,7 @@ var tieOrders = map[string]string{
 
 // Ann and Ben type at the bar, and either may be the later in the log. § is a new block's marker, as is ¶.
 func TestTiesAtABlocksEndAreMended(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ start, ann, ben, want string }{
 		{"¶One|¶Two", "b", "§A", "¶Oneb§A¶Two"},
 		{"¶One|", "b", "§A", "¶Oneb§A"},
@@ -233,6 +234,7 @@ func typeAtBlocksEnds(seed, writers int, style tieStyle) (misplaced, typed int, 
 }
 
 func TestFewLettersEndInTheWrongBlock(t *testing.T) {
+	t.Parallel()
 	for _, writers := range []int{2, 3} {
 		for _, style := range []tieStyle{{limit: 0.01}, {cuts: true, limit: 0.01}, {lag: true, limit: 0.01}, {cuts: true, moves: true, limit: 0.02}, {cuts: true, lag: true, limit: 0.06}} {
 			var mu sync.Mutex

@@ -36,6 +36,7 @@ func check(err error) {
 }
 
 func TestRealTypingEndsWithItsRecordedText(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"friendsforever", "automerge-paper"} {
 		if testing.Short() && name == "automerge-paper" {
 			continue

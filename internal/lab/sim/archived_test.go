@@ -9,6 +9,7 @@ import (
 )
 
 func TestSomeSeedsWithAnArchive(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2 * len(disasters)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

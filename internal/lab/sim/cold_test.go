@@ -10,6 +10,7 @@ import (
 var coldSeeds = flag.Uint64("cold-seeds", 32, "how many seeds to run with pins that go cold almost at once")
 
 func TestSeedsWithColdPins(t *testing.T) {
+	t.Parallel()
 	first, n := *from, *coldSeeds
 	if *seed != 0 {
 		first, n = *seed, 1

@@ -25,6 +25,7 @@ func strikeOften(t *testing.T, event calamity) {
 
 // The disks that are trusted the second time are from before the first, so they do not know which terms that has used.
 func TestADiskIsTrustedTwice(t *testing.T) {
+	t.Parallel()
 	strikeOften(t, calamity{"old disks are trusted twice", false, func(c *cluster, s *scribe) *scribe {
 		w, old := c.w, map[*host][raftstore.Lanes]contents{}
 		var hosts []*host
@@ -134,6 +135,7 @@ func TestAServerThatMissedARemovalDoubtsTheReinstalledFounder(t *testing.T) {
 }
 
 func TestAReinstalledFounderDoesNotTakeOverAClusterWithOneReplica(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		w := newWorld(seed, Options{})
 		err := w.run(func() {

@@ -300,6 +300,7 @@ func runCalamity(seed uint64, o Options, event calamity) Result {
 }
 
 func TestLossSeeds(t *testing.T) {
+	t.Parallel()
 	n := *lossSeeds
 	if testing.Short() {
 		n = 5
@@ -485,6 +486,7 @@ func TestTheNodesAreNotChangedBeforeEveryGroupHasBegun(t *testing.T) {
 
 // A new node loses power just after it has acknowledged its copy, for which it may be made a voter. Then one other disk is emptied.
 func TestANewVoterIsNotTakenForAnEmptiedDisk(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name                     string
 		followersSync, afterCopy time.Duration

@@ -84,6 +84,7 @@ func (g growth) startWithoutTheAdded() {
 }
 
 func TestFoundersWithReplacedDisksDoNotFoundAMovedGroupAgain(t *testing.T) {
+	t.Parallel()
 	runGrowth(t, func(g growth) {
 		g.replaceDisks(g.founders...)
 		g.w.stop(g.nodes...)
@@ -92,6 +93,7 @@ func TestFoundersWithReplacedDisksDoNotFoundAMovedGroupAgain(t *testing.T) {
 }
 
 func TestAnOldDiskDoesNotReviveAMovedGroupWithMembersThatHaveForgottenIt(t *testing.T) {
+	t.Parallel()
 	runGrowth(t, func(g growth) {
 		old := g.founders[2]
 		g.replaceDisks(g.founders[:2]...)
@@ -103,6 +105,7 @@ func TestAnOldDiskDoesNotReviveAMovedGroupWithMembersThatHaveForgottenIt(t *test
 
 // A founder that was down while its groups moved has the same disk as one that went back to before that.
 func TestAnOldDiskDoesNotReviveAMovedGroupWithAMemberThatMissedTheMove(t *testing.T) {
+	t.Parallel()
 	runGrowth(t, func(g growth) {
 		g.replaceDisks(g.founders[0])
 		g.w.stop(g.founders[1:]...)
@@ -164,6 +167,7 @@ func (g growth) beginRemoval(count int) {
 }
 
 func TestAnOldDiskDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
+	t.Parallel()
 	runGrowth(t, func(g growth) {
 		old := g.founders[2]
 		g.replaceDisks(g.founders[:2]...)
@@ -182,6 +186,7 @@ func TestAnOldDiskDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
 // The old disk has also lost its last writes. Its replicas then count as blank, and wait only for the active nodes.
 // In about one seed of twenty, an empty replica hears it first, after its restart check and before it has caught up.
 func TestAnOldAndDamagedDiskDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
+	t.Parallel()
 	runGrowthAfter(t, 40, func(*cluster) {}, func(g growth) {
 		old := g.founders[2]
 		g.replaceDisks(g.founders[:2]...)
@@ -206,6 +211,7 @@ func TestAnOldAndDamagedDiskDoesNotReviveAGroupThatRemovedNodesStillHold(t *test
 
 // One founder is cut off from before the growth, and removed as dead. It has not restarted, so it has no restart check.
 func TestAFrozenNodeDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
+	t.Parallel()
 	isolate := func(c *cluster) {
 		for _, other := range c.nodes {
 			c.w.cut(c.nodes[2].machine, other.machine, time.Hour)
@@ -225,6 +231,7 @@ func TestAFrozenNodeDoesNotReviveAGroupThatRemovedNodesStillHold(t *testing.T) {
 }
 
 func TestATrustedDiskDoesNotStartAGroupThatRemovedNodesStillHold(t *testing.T) {
+	t.Parallel()
 	runGrowth(t, func(g growth) {
 		g.mayLose = true // a trusted disk always reports one
 		trusted := g.founders[0]
@@ -239,6 +246,7 @@ func TestATrustedDiskDoesNotStartAGroupThatRemovedNodesStillHold(t *testing.T) {
 }
 
 func TestAGroupComesBackFromTwoEmptyDisksThoughRemovedNodesAreGone(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		w := newWorld(seed, Options{})
 		err := w.run(func() {
@@ -305,6 +313,7 @@ func TestAWhollyLostGroupStartsAgain(t *testing.T) {
 
 // While one of four nodes is dead, the others restart, so each has groups that wait for it. A node is added, and they restart again.
 func TestAChangeOfNodesOutlastsARestartWhileGroupsWait(t *testing.T) {
+	t.Parallel()
 	changes := 0
 	for dead := range 4 {
 		w := newWorld(uint64(dead), Options{})

@@ -112,6 +112,7 @@ func TestAnUpgradeWaitsForRemovedNodesThatStillVote(t *testing.T) {
 }
 
 func TestAClusterOfRelease1SurvivesEachCalamityOnceUpgraded(t *testing.T) {
+	t.Parallel()
 	for _, event := range calamities {
 		t.Run(event.name, func(t *testing.T) {
 			t.Parallel()

@@ -256,6 +256,7 @@ func (s *storeClients) stillStored(c *cluster) error {
 }
 
 func TestStoreSeeds(t *testing.T) {
+	t.Parallel()
 	n := *storeSeeds
 	if testing.Short() {
 		n = 10
@@ -303,6 +304,7 @@ func TestStoreSeed(t *testing.T) {
 }
 
 func TestAStoreSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		first, second := runStore(seed, Options{}), runStore(seed, Options{})
 		if first.Hash != second.Hash {
@@ -327,6 +329,7 @@ func TestPlantedStoreBugsAreCaught(t *testing.T) {
 }
 
 func TestANodeThatNoRelayCanReachHandsItsPartitionsOver(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		w := newWorld(seed, Options{Raft: true, Disaster: None})
 		err := w.run(func() {

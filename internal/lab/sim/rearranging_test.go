@@ -13,6 +13,7 @@ import (
 var movingSeeds = flag.Uint64("moving-seeds", 90, "how many seeds to run with moves, undos and verdicts")
 
 func TestSeedsWithMoves(t *testing.T) {
+	t.Parallel()
 	if *seed != 0 {
 		if r := Run(*seed, Options{Moves: true, Trace: os.Stdout}); r.Err != nil {
 			t.Fatal(r.Err)

@@ -61,6 +61,7 @@ var rare = []string{
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	n := *seeds
 	if testing.Short() {
 		n = 12
@@ -104,6 +105,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSomeSeedsWithRaft(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		if testing.Short() && seed > 3 {
 			break
@@ -141,6 +143,7 @@ func TestSeed(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(len(disasters)) {
 		if plain, traced := Run(seed, Options{}), Run(seed, Options{Trace: io.Discard}); plain.Hash != traced.Hash {
 			t.Errorf("seed %d ran in two ways", seed)

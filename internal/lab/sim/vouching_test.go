@@ -126,6 +126,7 @@ func TestMostDisksGoBackAndNothingOldIsServed(t *testing.T) {
 }
 
 func TestOrdinaryFaultsNeedNoWitness(t *testing.T) {
+	t.Parallel()
 	for seed := range *vouchingSeeds {
 		w := newWorld(seed, Options{})
 		err := w.run(func() {
