@@ -29,9 +29,6 @@ func restoreAfter(t *testing.T, text, change delta.Delta) {
 
 // Set on each piece of text that it covers, each long mark would take 2,400 edits, and all of them over a million.
 func TestARestoreSetsALongMarkOnceHoweverManyShortOnesAreUnderIt(t *testing.T) {
-	if testing.Short() {
-		t.Skip("under the race detector it takes over five minutes")
-	}
 	bold, long := delta.Attributes{{Type: "bold", Value: "true"}}, commented("", 450).Attributes
 	both := bold.Apply(long)
 	var text delta.Builder
