@@ -47,7 +47,7 @@ const (
 
 // Dial connects the pipe and a handler to a node, and returns once the connection is over. What was sent before waits.
 func (p *Pipe) Dial(addr string, config *tls.Config, h Handler) error {
-	conn, err := net.DialTimeout("tcp", addr, connectWithin)
+	conn, err := names.connect(addr)
 	if err == nil {
 		conn, err = handshake(tls.Client(conn, offerVersions(config)))
 	}

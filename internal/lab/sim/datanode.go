@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ type cluster struct {
 	operator  *env                 // made when it is first needed
 	applied   map[[2]uint64]string // what each entry of each group did, on the first replica to apply it
 	reached   map[int]uint64       // the last of those, by group
+
+	misled map[string]string // names that lead to other nodes than they should
 
 	forgetful *host // has lost data, and not yet made up for it; the store promises nothing if a second does
 	mayLose   bool  // the store may have cause to report a loss
@@ -474,7 +477,7 @@ func (d disk) Write(changes []raftstore.Change, done func()) {
 }
 
 func (e *env) DialStore(addr string, h transport.Handler) transport.Conn {
-	to := e.w.cluster.host(addr)
+	to := e.w.cluster.host(cmp.Or(e.w.cluster.misled[addr], addr))
 	return e.w.connect(e.process, h, to.machine, func(c *pipe) transport.Handler { return to.data.node.Accept(c) })
 }
 

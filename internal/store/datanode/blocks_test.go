@@ -45,3 +45,22 @@ func TestDamageInALongRecordIsFoundWithoutPebblesSearch(t *testing.T) {
 		}
 	}
 }
+
+func TestFullMemtablesLeaveRoomInTheBlockCache(t *testing.T) {
+	t.Parallel()
+	d := must(openDisk(vfs.NewMem(), "db", slog.New(slog.DiscardHandler), func(error) {}))
+	defer d.close()
+	for i := range 3 * memTableBytes >> 16 { // memtables start small, and double
+		d.writeNow(raftstore.Change{Key: []byte{byte(i >> 8), byte(i)}, Value: make([]byte, 1<<16)})
+	}
+	must(0, d.db.Flush())
+	v := d.View()
+	defer v.Close()
+	before := d.db.Metrics().BlockCache
+	for range 1000 {
+		must(v.Get([]byte{0, 1}))
+	}
+	if after := d.db.Metrics().BlockCache; after.Hits-before.Hits < 1000 {
+		t.Errorf("rereading a key hit the cache %d times, and missed it %d times", after.Hits-before.Hits, after.Misses-before.Misses)
+	}
+}

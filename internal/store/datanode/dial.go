@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,8 +32,11 @@ func Dial(ctx context.Context, addrs []string, secret auth.Secret) (*raftstore.C
 	defer refuse(nil)
 	addrs = slices.Compact(slices.Sorted(slices.Values(addrs)))
 	var incompatible sync.Map // addresses; one node of the wrong release must not keep a client from the others
+	var unknownName atomic.Pointer[net.DNSError]
 	network := &env{tls: secret.NodeTLS(), failed: func(addr string, err error) {
-		if bad := new(tls.CertificateVerificationError); errors.As(err, &bad) {
+		if bad, isName := errors.AsType[*net.DNSError](err); isName {
+			unknownName.Store(bad)
+		} else if bad := new(tls.CertificateVerificationError); errors.As(err, &bad) {
 			refuse(fmt.Errorf("the store node at %s has another secret: %w", addr, err))
 		} else if bad := new(net.AddrError); errors.As(err, &bad) {
 			refuse(err)
@@ -54,7 +58,9 @@ func Dial(ctx context.Context, addrs []string, secret auth.Secret) (*raftstore.C
 		}()
 	}
 	layout, err := poll(ctx, addrs, answers)
-	if err != nil {
+	if bad := unknownName.Load(); err != nil && bad != nil {
+		return nil, fmt.Errorf("%w; %w", err, bad)
+	} else if err != nil {
 		return nil, err
 	}
 	client := raftstore.NewClient(network, addrs, "")

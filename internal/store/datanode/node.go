@@ -93,7 +93,7 @@ type Node struct {
 
 	damage          atomic.Pointer[error] // that awaits repair
 	repairs, scrubs atomic.Uint64
-	incompatible    sync.Map // the addresses that dialFailed has logged
+	dialFailures    sync.Map // when dialFailed last logged each address
 }
 
 // A run is the node on one set of files.
@@ -209,12 +209,13 @@ func (n *Node) env() *env {
 	return e
 }
 
-// dialFailed logs, once for each address, the one failure that waiting does not mend.
+// dialFailed logs the failures that are not simply a node being down, once a minute for each address.
 func (n *Node) dialFailed(addr string, err error) {
-	if !errors.Is(err, transport.ErrIncompatible) {
+	if _, isName := errors.AsType[*net.DNSError](err); !isName && !errors.Is(err, transport.ErrIncompatible) {
 		return
 	}
-	if _, logged := n.incompatible.LoadOrStore(addr, true); !logged {
+	if last, logged := n.dialFailures.Load(addr); !logged || time.Since(last.(time.Time)) > time.Minute {
+		n.dialFailures.Store(addr, time.Now())
 		n.cfg.Logger.Error("cannot work with a store node", "address", addr, "error", err)
 	}
 }

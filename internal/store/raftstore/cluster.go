@@ -173,7 +173,7 @@ func CallersLayout(msg []byte, addr string) (layout *Layout) {
 	return layout
 }
 
-// greet decides whether the node at the other end is a peer. If not, its connection stays open, and is ignored.
+// greet decides whether the node at the other end is a peer. If not, its connection is ignored, and later closed.
 func (c *inbound) greet(h hello) {
 	n, theirs := c.n, h.layout
 	isEmpty, hasData := n.unsettled && !n.unnamed(), !h.unsettled || len(h.proposed) > 0
@@ -181,9 +181,9 @@ func (c *inbound) greet(h hello) {
 		n.refound()
 	}
 	if h.to != n.ID || theirs.Shape() != n.layout.Shape() {
-		n.Logger.Error("refusing a node that disagrees about the cluster; check --peers, --index, --replicas and --partitions",
+		n.logRefusal(h, "refusing a node that disagrees about the cluster; check where the names lead, and --peers, --index, --replicas and --partitions",
 			"node", h.from, "it expects node", h.to, "it has", theirs.Shape(), "this is node", n.ID, "this has", n.layout.Shape())
-		c.stranger = &hello{}
+		c.refuse(&hello{})
 		return
 	}
 	if n.unsettled && !n.unnamed() && theirs.Version > 1 {
@@ -194,9 +194,9 @@ func (c *inbound) greet(h hello) {
 	}
 	if theirs.Cluster != n.layout.Cluster {
 		if !h.unsettled {
-			n.Logger.Error("refusing a node of another cluster, such as one from before a restore", "address", theirs.Addr(h.from))
+			n.logRefusal(h, "refusing a node of another cluster, such as one from before a restore", "address", theirs.Addr(h.from))
 		}
-		c.stranger = &h
+		c.refuse(&h)
 		return
 	}
 	n.adopt(theirs) // this node may not even know the sender's address

@@ -20,6 +20,7 @@
 //	loss.go                   what happens when more than one has forgotten
 //	witness.go                when the archive must say that they have not
 //	cluster.go                why a node of another cluster does none either
+//	misdial.go                connections that have reached the wrong node
 //	naming.go                 how a cluster from before there were ids gets one
 //	layout.go, balance.go     where replicas and leaders should be, and how they get there
 //	steward.go, health.go     zones; nodes that are dead, slow or flapping
@@ -108,6 +109,7 @@ const (
 	frameAgreedLayout // to a client, once for each version; see checkLayout
 	frameEcho         // at once, for each status (see health.go), and for a client's topics
 	frameReceiving    // in place of the answers that a long message holds up; see long.go
+	frameIntroduction // to a client; see misdial.go
 )
 
 func frame(kind byte, parts ...[]byte) []byte {
