@@ -11,7 +11,6 @@ func TestNodesThatComeBackOnEachOthersAddressesAreDialedAgain(t *testing.T) {
 	runSites(t, 3, "---", func(s *site) {
 		e := s.w.newClientMachine("server")
 		client := s.newClient(e, "")
-		client.Expect(s.layout)
 		reached := func() (id uint64) {
 			s.operate(func(e *env, _ *raftstore.Client) error {
 				ctx, _ := e.Timeout(settleWithin)
@@ -21,6 +20,7 @@ func TestNodesThatComeBackOnEachOthersAddressesAreDialedAgain(t *testing.T) {
 			})
 			return id
 		}
+		reached() // so that it has the layout
 		s.exit(s.nodes...)
 		s.misled = map[string]string{"store0": "store1", "store1": "store2", "store2": "store0"}
 		startAll(s.nodes...)

@@ -54,11 +54,11 @@ func TestFullMemtablesLeaveRoomInTheBlockCache(t *testing.T) {
 		d.writeNow(raftstore.Change{Key: []byte{byte(i >> 8), byte(i)}, Value: make([]byte, 1<<16)})
 	}
 	must(0, d.db.Flush())
-	v := d.View()
-	defer v.Close()
 	before := d.db.Metrics().BlockCache
 	for range 1000 {
+		v := d.View()
 		must(v.Get([]byte{0, 1}))
+		v.Close()
 	}
 	if after := d.db.Metrics().BlockCache; after.Hits-before.Hits < 1000 {
 		t.Errorf("rereading a key hit the cache %d times, and missed it %d times", after.Hits-before.Hits, after.Misses-before.Misses)
