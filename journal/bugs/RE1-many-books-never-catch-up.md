@@ -22,7 +22,7 @@ owner waits.
 
 **Tests.** In `client`: `TestALaptopWithManyBooksCatchesUp` (6 s, one connection), `TestALaptopWithManyBooksReceivesEachOnce`
 (400 kbit/s: 42.2 MB for 42 MB of books) and `TestABookWithUnsentEditsCatchesUpFirst`.
-`web/test/slow/links.test.ts` does the same in Chromium, and with the client of 1.0.
+`web/test/slow/many-books.test.ts` does the same in Chromium, and `links.test.ts` with the client of 1.0.
 `TestAskingAgainAndAgainQueuesOneWindow` now acknowledges each first part, or it would queue no window to bound.
 
 **Attacked.** By reading, for a turn that is never given back: tasks, stale parts, refusals, closed channels. None was found, but see [BL1](BL1-more-offers-than-channels.md).

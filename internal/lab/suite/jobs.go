@@ -44,6 +44,8 @@ var ofProcesses = []string{"internal/e2e", "internal/lab/chaos"}
 var onlyComputes = regexp.MustCompile(
 	`^(text|blocks|delta|replay|threads|internal/(compress|convert|fallback|replica|textdiff|lab/player|lab/sim))$`).MatchString
 
+var smallHeaps = regexp.MustCompile(`^(text|blocks|internal/(convert|fallback|lab/player|lab/sim))$`).MatchString
+
 // allJobs returns every check. The builds are among what they need.
 func allJobs(packages []*pkg) (jobs []*job, _ error) {
 	root, err := os.Getwd()
@@ -71,6 +73,9 @@ func allJobs(packages []*pkg) (jobs []*job, _ error) {
 			releases.dir, releases.env, releases.needs = p.dir, built, []*job{compile}
 			for _, j := range goJobs(way.kind, p, binary, releases) {
 				j.dir, j.pkg, j.patient, j.needs = p.dir, p, onlyComputes(p.dir), append(j.needs, compile)
+				if smallHeaps(p.dir) {
+					j.env = append(j.env, "GOGC=400") // their heaps are so small that collecting takes a third of their time
+				}
 				if ofProcesses {
 					j.needs, j.env = append(j.needs, programs), append(j.env, built...)
 				}

@@ -64,46 +64,6 @@ describe("images", { concurrency: true }, () => {
   }
 });
 
-test("a browser that comes back with unsent words in 60 full-size books saves them all", async (t) => {
-  const names = Array.from({ length: 60 }, (_, i) => `book${i}`);
-  const bookBytes = 700_000;
-  const ann = await Laptop.start(server, server.token("Ann"));
-  t.after(() => ann.kill());
-  const page = await ann.open("desk");
-  const visit = (name: string) => page.goto(page.url().replace(/desk|book\d+/, name)).then(() => page.reload());
-  const shown = (name: string) =>
-    page.waitForFunction((name) => doc.name === name && doc.status.state !== "writing", name);
-  for (const name of names) {
-    await visit(name);
-    await eventually(() => shown(name));
-    await page.evaluate(() => doc.insert(0, "Title").then(() => doc.saved()));
-  }
-  ann.network.online = false;
-  for (const name of names) {
-    await visit(name);
-    await eventually(() => shown(name));
-    await page.evaluate(() => doc.insert(0, "unsent!"));
-    const ben = connect({ url: server.url, token: server.admin, database: newDir() });
-    const theirs = await ben.open(name);
-    await theirs.saved();
-    await theirs.insert(theirs.length, randomBytes(bookBytes).toString("base64"));
-    await theirs.saved();
-    await ben.close();
-    await server.cut(name);
-  }
-  await visit("desk");
-
-  Object.assign(ann.network, { rate: 10_000_000, received: 0, online: true });
-  const began = Date.now();
-  for (const name of names)
-    await eventually(
-      async () => assert.ok((await server.api("GET", name, "/content")).includes("unsent!"), name),
-      180_000,
-    );
-  t.diagnostic(`${(Date.now() - began) / 1000} s, ${ann.network.received} bytes`);
-  assert.ok(ann.network.received < 2 * names.length * bookBytes);
-});
-
 test("a Node laptop that comes back with unsent words in 60 full-size books saves them all", async (t) => {
   const [network, bookBytes] = [await Network.to(server), 700_000];
   const ann = connect({ url: network.url, token: server.token("Old Ann"), database: newDir() });
