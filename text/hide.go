@@ -12,7 +12,8 @@ import (
 type pleading struct {
 	*Doc
 	*plea
-	echo bool
+	echo   bool
+	isStep bool // of a graft
 
 	place   uint32 // in the edit, from 1, of the next record
 	content []byte // of a Keep, from that record on
@@ -41,21 +42,30 @@ func (d *Doc) plead(e arrival) error {
 	if e.logged {
 		p.window = int32(d.cut)
 	}
+	p.visitAll(segments)
+	return nil
+}
+
+// visitAll applies the plea to some records, and tells the watcher.
+func (p *pleading) visitAll(segments []segment) {
 	for _, seg := range segments {
 		for id, end := seg.id, seg.id+seg.n; id < end; {
 			timeslice.Check()
-			at := d.find(id)
+			at := p.find(id)
 			n := min(at.run().length-at.offset, end-id, maxRun)
 			p.visit(at, n)
 			id += n
 		}
 	}
-	if e.Kind == Keep {
-		d.indexAliases(e.Stamp, p.window, p.aliased)
+	switch {
+	case p.kind != Keep:
+	case p.isStep: // one Keep may be several steps, so its index is made afresh
+		p.aliases = nil
+	default:
+		p.indexAliases(p.stamp, p.window, p.aliased)
 	}
-	d.collectFates()
-	d.notify(d.flipPatch(p.flips))
-	return nil
+	p.collectFates()
+	p.notify(p.flipPatch(p.flips))
 }
 
 // visit applies the plea to n records of one run.

@@ -32,10 +32,17 @@ func (d *Doc) dropSlots(e arrival) {
 		}
 	}
 	for _, name := range names {
-		if at, ok := d.named(name, e.Stamp.Cut, e.logged); ok && at.run().isSlot() && died < at.run().died {
-			at.leaf.unshare()
-			at.run().died = died
+		if at, ok := d.named(name, e.Stamp.Cut, e.logged); ok {
+			d.dropSlot(at, died)
 		}
+	}
+}
+
+// dropSlot does nothing to a record that is not a slot.
+func (d *Doc) dropSlot(at location, died int32) {
+	if at.run().isSlot() && died < at.run().died {
+		at.leaf.unshare()
+		at.run().died = died
 	}
 	d.standing, d.holders = nil, nil
 }

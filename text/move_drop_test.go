@@ -59,6 +59,10 @@ func playDropping(seed int) error {
 	if seed%3 == 2 {
 		shelf = newShelving(seed)
 	}
+	return playDroppingOn(shelf, seed)
+}
+
+func playDroppingOn(shelf *shelving, seed int) error {
 	cancelled := map[text.Stamp]bool{} // only its writer can tell when the log has heard of that
 	return playWith(shelf, 50*(seed/49)+seed%49, seed%4 == 0, true, func(h *randomHistory, l *laptop, hostile bool) {
 		finalFor := func(replica uint64) func(text.Stamp) bool {

@@ -111,11 +111,17 @@ func (d *Doc) bringWording(e arrival) {
 		for _, a := range wording[id] {
 			if d.isOutline {
 				d.noteBrought(id, a)
-			} else if r, key := d.find(id).run(), (Key{Type: a.Type}); d.awaits(r.format, d.ownWrite(r, attr{key: key})) {
-				d.applyDeferred()
-				d.bring(e, d.find(id), attr{key, a.Value})
+			} else {
+				d.bringIfAwaited(e, id, attr{Key{Type: a.Type}, a.Value})
 			}
 		}
+	}
+}
+
+func (d *Doc) bringIfAwaited(e arrival, id uint32, a attr) {
+	if r := d.find(id).run(); d.awaits(r.format, d.ownWrite(r, attr{key: a.key})) {
+		d.applyDeferred()
+		d.bring(e, d.find(id), a)
 	}
 }
 

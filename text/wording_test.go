@@ -16,23 +16,27 @@ func TestRandomErasuresOfWordingReadAsTheReplayDoes(t *testing.T) {
 		if seed%3 == 2 {
 			shelf = newShelving(seed)
 		}
-		return playWith(shelf, 50*(seed/49)+seed%49, seed%4 == 0, true, func(h *randomHistory, l *laptop, hostile bool) {
-			h.erases = seed%2 == 0 || h.erases != (h.IntN(30) == 0)
-			a := delta.Attribute{Type: []string{"atom.alt", "atom.src"}[h.IntN(2)], Value: []string{"", "1", `"a"`, fmt.Sprintf(`"%d"`, len(h.log))}[min(3, h.IntN(6))]}
-			switch at := h.IntN(l.Len() + 1); {
-			case h.IntN(4) == 0:
-				l.insert(at, "\uFFFC")
-				l.mark(at, 1, a)
-			case h.IntN(3) == 0:
-				l.mark(at, min(l.Len()-at, 6), a)
-			case hostile && h.IntN(4) == 0:
-				h.attacks += 4
-				stamp := text.Stamp{Cut: l.held[0], Era: uint32(1 + h.IntN(9)), Tick: 1, Replica: 1000 + h.attacks + 2}
-				from := text.Name{Number: uint32(1 + h.IntN(12))}
-				_ = h.append("attacker", text.Edit{Stamp: stamp, Kind: text.Mark, At: from, End: from.Plus(uint32(h.IntN(3))),
-					Through: h.IntN(3) > 0, Key: text.Key{Type: a.Type}, Value: a.Value})
-			}
-		})
+		return playErasing(shelf, seed)
+	})
+}
+
+func playErasing(shelf *shelving, seed int) error {
+	return playWith(shelf, 50*(seed/49)+seed%49, seed%4 == 0, true, func(h *randomHistory, l *laptop, hostile bool) {
+		h.erases = seed%2 == 0 || h.erases != (h.IntN(30) == 0)
+		a := delta.Attribute{Type: []string{"atom.alt", "atom.src"}[h.IntN(2)], Value: []string{"", "1", `"a"`, fmt.Sprintf(`"%d"`, len(h.log))}[min(3, h.IntN(6))]}
+		switch at := h.IntN(l.Len() + 1); {
+		case h.IntN(4) == 0:
+			l.insert(at, "\uFFFC")
+			l.mark(at, 1, a)
+		case h.IntN(3) == 0:
+			l.mark(at, min(l.Len()-at, 6), a)
+		case hostile && h.IntN(4) == 0:
+			h.attacks += 4
+			stamp := text.Stamp{Cut: l.held[0], Era: uint32(1 + h.IntN(9)), Tick: 1, Replica: 1000 + h.attacks + 2}
+			from := text.Name{Number: uint32(1 + h.IntN(12))}
+			_ = h.append("attacker", text.Edit{Stamp: stamp, Kind: text.Mark, At: from, End: from.Plus(uint32(h.IntN(3))),
+				Through: h.IntN(3) > 0, Key: text.Key{Type: a.Type}, Value: a.Value})
+		}
 	})
 }
 
