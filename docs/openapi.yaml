@@ -14,6 +14,7 @@ info:
     A boolean in a query is `true` or `false`. Any other value gets 400.
     Any operation may answer 429 if the token's subject has met a limit (see operating.md), 408 if its body stands still for
     30 seconds, and 503 if the server cannot tell whether the token is revoked. Every answer has the header `Stet-Api`.
+    A server that has more calls waiting than it can soon answer gives 503 with the `code` `busy` and `Retry-After`. Wait that long, and repeat the call.
     A step of a conversion that takes over 25 seconds (60 for an import's comparison), or 1.25 GiB besides six times its file or images (or half of a small machine's memory), is ended: with 413
     if the body is the cause, and otherwise with 409. A server that is short of processor time waits up to four times as long, and then answers 503.
 
@@ -1244,7 +1245,7 @@ components:
             type: object
             properties:
               error: { type: string, description: What went wrong and what to do next. }
-              code: { enum: [conflict, repeat, deleted, no_version, too_much, which_file, not_archived], description: "Why an import was refused; or, with `not_archived`, that the call has taken effect." }
+              code: { enum: [conflict, repeat, deleted, no_version, too_much, which_file, busy, not_archived], description: "Why an import was refused; or, with `not_archived`, that the call has taken effect." }
               reason: { type: string, description: "With a `code`: what went wrong, without the advice." }
               base: { type: string, description: An If-Match that lets the import through. }
               earlier:

@@ -58,6 +58,19 @@ func (a *API) receiveBody(route route, r *request) error {
 	return err
 }
 
+// smallUpload is the most of a file or an image that is read before its request has a place.
+const smallUpload = 64 << 10
+
+// receiveSmallUpload lets a request wait for its place with its body read. Only then does net/http notice if the caller hangs up.
+func (r *request) receiveSmallUpload() error {
+	if _, isUnread := r.Body.(*body); !isUnread || r.ContentLength < 0 || r.ContentLength > smallUpload {
+		return nil
+	}
+	data, err := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(data))
+	return err
+}
+
 // A body is charged to its subject as it arrives. It fails if it stands still, or if its token is revoked.
 type body struct {
 	io.ReadCloser

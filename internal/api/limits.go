@@ -37,6 +37,9 @@ func (a *API) handleWithinLimits(route route, r *request) error {
 	if err := a.authorize(route, r); err != nil {
 		return err
 	}
+	if err := r.receiveSmallUpload(); err != nil {
+		return err
+	}
 	r.changing.Store(r.Method != http.MethodGet && r.Method != http.MethodHead)
 	r.steps = steps
 	r.ctx, cancel = context.WithTimeout(steps, stepTimeout)
