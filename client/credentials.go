@@ -17,6 +17,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/stetsync/stet/internal/apicall"
 	"github.com/stetsync/stet/internal/auth"
 )
 
@@ -132,12 +133,11 @@ func (l *Laptop) post(ctx context.Context, path string, body, answer any) error 
 		return ErrOffline
 	}
 	data, _ := json.Marshal(body)
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, apiAddress(cmp.Or(last, l.servers[0]))+path, bytes.NewReader(data))
+	req, err := apicall.NewRequest(ctx, http.MethodPost, apiAddress(cmp.Or(last, l.servers[0])), path, token, data)
 	if err != nil {
 		return err
 	}
-	req.Header.Set("Authorization", "Bearer "+token)
-	resp, err := l.httpClient().Do(req)
+	resp, err := apicall.Do(l.httpClient(), req)
 	if err != nil {
 		return err
 	}

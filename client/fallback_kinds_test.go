@@ -94,6 +94,26 @@ func TestOnlyTypedWordsGoIntoTheNextBookOfAName(t *testing.T) {
 	}
 }
 
+func TestALaptopKeepsACopyOfABookWhoseNameIsUsedAgain(t *testing.T) {
+	s, ann := writtenNovel(t)
+	reader := s.Laptop(client.Options{Token: s.Token("ben", map[string]auth.Level{"novel": auth.Read}), ReadOnly: func(string) bool { return true }})
+	ann.typeAfter("Three ", "ripe ")
+	ann.sync()
+	s.Synced(reader, "novel")
+	ann.goOffline()
+	reader.SetOffline(true)
+	s.replaceNovel("\nLast night's text.")
+
+	ann.sync()
+	s.expectText("\nLast night's text.")
+	ann.expectOnlyInACopy("Three ripe plums")
+	reader.SetOffline(false)
+	s.Synced(reader, "novel")
+	if copies := apitest.Must(reader.Copies()); len(copies) != 1 || !strings.Contains(copies[0].Delta.Text(), "Three ripe plums") {
+		t.Errorf("the reader has the copies %v", copies)
+	}
+}
+
 func TestUnsentEditsSurviveADiscardAfterARestore(t *testing.T) {
 	s, ann := writtenNovel(t)
 	version := apitest.JSON[struct{ ID any }](s.Do(201, s.Admin, "POST", "manuscripts/novel/versions", `{"name": "good"}`))

@@ -1,13 +1,13 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/stetsync/stet/internal/apicall"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/unanswered"
 )
@@ -130,16 +131,14 @@ func (l *Laptop) callAnyServer(ctx context.Context, method, path string, body []
 	l.mu.Lock()
 	first, token, offline := max(slices.Index(l.servers, l.server), 0), l.options.Token, l.offline
 	l.mu.Unlock()
-	header.Set("Authorization", "Bearer "+token)
 	failure := ErrOffline
 	for i := 0; i < len(l.servers) && !offline; i++ {
-		address := apiAddress(l.servers[(first+i)%len(l.servers)]) + path
-		req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
+		req, err := apicall.NewRequest(ctx, method, apiAddress(l.servers[(first+i)%len(l.servers)]), path, token, body)
 		if err != nil {
 			return nil, nil, err
 		}
-		req.Header = header
-		resp, err := l.httpClient().Do(req)
+		maps.Copy(req.Header, header)
+		resp, err := apicall.Do(l.httpClient(), req)
 		if failure = err; err == nil {
 			answer, err := readContent(resp)
 			return answer, resp.Header, err

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/apicall"
 	"github.com/stetsync/stet/internal/imagesync"
 	"github.com/stetsync/stet/internal/protocol"
 )
@@ -298,24 +298,22 @@ func (m *Manuscript) callImages(ctx context.Context, method, src string, body []
 	if !online {
 		return none, ErrOffline
 	}
-	name := protocol.NameInPath(m.name)
-	address := apiAddress(server) + "manuscripts/" + name + "/images"
+	path := "manuscripts/" + protocol.NameInPath(m.name) + "/images"
 	if src != "" {
-		address += "/" + strings.TrimPrefix(src, blocks.ImagePrefix)
+		path += "/" + strings.TrimPrefix(src, blocks.ImagePrefix)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	moving := new(progress)
 	go l.watchCall(ctx, cancel, moving)
-	req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
+	req, err := apicall.NewRequest(ctx, method, apiAddress(server), path, token, body)
 	if err != nil {
 		return none, err
 	}
 	if len(body) > 0 {
 		req.Body = io.NopCloser(moving.of(req.Body))
 	}
-	req.Header.Set("Authorization", "Bearer "+token)
-	resp, err := l.httpClient().Do(req)
+	resp, err := apicall.Do(l.httpClient(), req)
 	if err != nil {
 		return none, err
 	}

@@ -11,9 +11,13 @@ info:
     (`novel/ch 1` is `novel%2Fch%201`). The comment threads of NAME live in the manuscript NAME/comments, which is
     shared and deleted with it and left out of lists.
 
-    A boolean in a query is `true` or `false`. Any other value gets 400.
+    Some proxies decode `%2F`, which turns one call into another. So repeat the path in the header `Stet-Path`, from after `/v1/`, escaped as
+    you send it and without its query. Without that, a deletion or a version's export gets 409 if it could have been meant for another manuscript that exists.
+
+    Nothing is ignored. A parameter, a field, a body or a write's condition that the operation does not take gets 400, and so does a boolean other than `true` or `false`.
     Any operation may answer 429 if the token's subject has met a limit (see operating.md), 408 if its body stands still for
-    30 seconds, and 503 if the server cannot tell whether the token is revoked. Every answer has the header `Stet-Api`.
+    30 seconds, and 503 if the server cannot tell whether the token is revoked.
+    Every answer has the header `Stet-Api`, and none is a redirect. One without it is a proxy's: Stet's clients report it with the `code` `not_stet`.
     A step of a conversion that takes over 25 seconds (60 for an import's comparison), or 1.25 GiB besides six times its file or images (or half of a small machine's memory), is ended: with 413
     if the body is the cause, and otherwise with 409. A server that is short of processor time waits up to four times as long, and then answers 503.
 
@@ -930,6 +934,8 @@ paths:
   /v1/laptops/{laptop}:
     parameters:
       - { name: laptop, in: path, required: true, description: "A pin's `name`.", schema: { type: string } }
+      - { name: subject, in: query, description: As for `/v1/pins`., schema: { type: string } }
+      - { name: silent_days, in: query, description: As for `/v1/pins`., schema: { type: number } }
     delete:
       operationId: retireEverywhere
       summary: Release the pins of all laptops with a name, in every manuscript on which the token has admin

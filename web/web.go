@@ -5,6 +5,7 @@ package web
 import (
 	"compress/gzip"
 	"embed"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"io/fs"
@@ -47,6 +48,12 @@ func handler(files fs.FS, provider func() string) http.Handler {
 			return
 		}
 
+		if name == "/signed-in.html" { // where the editor sends a writer to pass a gateway
+			h.Set("Cache-Control", "no-store")
+			http.ServeFileFS(w, r, files, "static"+name)
+			return
+		}
+
 		// The build leaves every file gzipped.
 		file, err := files.Open("static/app" + name + ".gz")
 		if err != nil {
@@ -61,7 +68,7 @@ func handler(files fs.FS, provider func() string) http.Handler {
 
 		// On a first visit both the page and its service worker ask for every file. The tag lets the browser download
 		// each once.
-		tag, err := tagOf(file.(io.ReadSeeker))
+		tag, sizes, err := describe(file.(io.ReadSeeker))
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
@@ -75,9 +82,12 @@ func handler(files fs.FS, provider func() string) http.Handler {
 		var body io.Reader = file
 		if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
 			h.Set("Content-Encoding", "gzip")
+			h.Set("Content-Length", fmt.Sprint(sizes.packed))
 		} else if body, err = gzip.NewReader(body); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
+		} else {
+			h.Set("Content-Length", fmt.Sprint(sizes.unpacked))
 		}
 		if kind := mime.TypeByExtension(path.Ext(name)); kind != "" {
 			h.Set("Content-Type", kind)
@@ -88,15 +98,19 @@ func handler(files fs.FS, provider func() string) http.Handler {
 	})
 }
 
-// tagOf returns an ETag for a gzip file, which ends with its content's checksum and length.
-func tagOf(file io.ReadSeeker) (string, error) {
+// lengths are sent with a file, or the service worker could keep one that a proxy has broken off.
+type lengths struct{ packed, unpacked int64 }
+
+// describe returns an ETag for a gzip file, which ends with its content's checksum and length.
+func describe(file io.ReadSeeker) (tag string, sizes lengths, _ error) {
 	var trailer [8]byte
-	if _, err := file.Seek(-int64(len(trailer)), io.SeekEnd); err != nil {
-		return "", err
+	at, err := file.Seek(-int64(len(trailer)), io.SeekEnd)
+	if err != nil {
+		return "", sizes, err
 	}
 	if _, err := io.ReadFull(file, trailer[:]); err != nil {
-		return "", err
+		return "", sizes, err
 	}
-	_, err := file.Seek(0, io.SeekStart)
-	return fmt.Sprintf(`W/"%x"`, trailer), err
+	_, err = file.Seek(0, io.SeekStart)
+	return fmt.Sprintf(`W/"%x"`, trailer), lengths{at + int64(len(trailer)), int64(binary.LittleEndian.Uint32(trailer[4:]))}, err
 }

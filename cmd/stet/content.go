@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/apicall"
 	"github.com/stetsync/stet/internal/convert"
 )
 
@@ -111,7 +112,7 @@ func (o importOptions) run(r *remote, name, file string) error {
 	if o.suggest {
 		if err := r.call(http.MethodGet, "manuscripts?limit=1", nil, nil); err != nil {
 			return err
-		} else if r.answered.Get(api.MarkHeader) == "1" {
+		} else if r.answered.Get(apicall.MarkHeader) == "1" {
 			return errors.New("nothing was changed: the server is of an earlier release, which may ignore --suggest and edit outright; upgrade it, or use its own `stet`")
 		}
 	}

@@ -7,10 +7,9 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
-)
 
-// apiClient follows no redirect. Go would repeat a POST or a DELETE as a GET, whose success says nothing.
-var apiClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	"github.com/stetsync/stet/internal/apicall"
+)
 
 // Some calls work through every manuscript before they answer. So when nothing has moved for silenceAllowed, a command
 // asks whether the server is alive, and goes on waiting if it says so as quickly. That ends after longestSilence,
@@ -31,7 +30,7 @@ func sendPatiently(req *http.Request, healthURL string) (*http.Response, error) 
 	if req.ContentLength > 0 {
 		req.Body = watchedBody{req.Body, w, func() {}}
 	}
-	resp, err := apiClient.Do(req)
+	resp, err := apicall.Do(http.DefaultClient, req)
 	if err != nil {
 		cancel(err)
 		return nil, err
@@ -67,7 +66,7 @@ func isAlive(ctx context.Context, healthURL string, within time.Duration) bool {
 	if err != nil {
 		return false
 	}
-	resp, err := apiClient.Do(req)
+	resp, err := http.DefaultTransport.RoundTrip(req)
 	if err != nil {
 		return false
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -10,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +20,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/apicall"
+	"github.com/stetsync/stet/internal/problem"
 	"github.com/stetsync/stet/internal/protocol"
 )
 
@@ -72,25 +74,24 @@ func (r *remote) tokenFor(host string) (string, error) {
 
 // open sends a request, and returns the body of a successful answer.
 func (r *remote) open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
-	req, err := http.NewRequestWithContext(ctx, method, r.base()+"/v1/"+path, bytes.NewReader(body))
+	server, err := url.Parse(r.base())
 	if err != nil {
 		return nil, err
 	}
-	token, err := r.tokenFor(req.URL.Hostname())
+	token, err := r.tokenFor(server.Hostname())
+	if err != nil {
+		return nil, err
+	}
+	req, err := apicall.NewRequest(ctx, method, r.base()+"/v1/", path, strings.TrimSpace(token), body)
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(req.Header, r.header)
-	req.Header.Set("Authorization", "Bearer "+strings.TrimSpace(token))
 	resp, err := sendPatiently(req, r.base()+"/healthz")
 	if err != nil {
 		return nil, fmt.Errorf("%w; start `stet serve`, or name a running server with --server", err)
 	}
-	if to, err := resp.Location(); err == nil && resp.StatusCode/100 == 3 {
-		resp.Body.Close()
-		return nil, fmt.Errorf("nothing was done, since %s redirects to %s://%s; if that is the server, name it with --server", r.base(), to.Scheme, to.Host)
-	}
-	if resp.StatusCode < 300 && resp.Header.Get(api.MarkHeader) != "" {
+	if resp.StatusCode < 300 {
 		for _, line := range resp.Header.Values(api.LostHeader) {
 			fmt.Fprintln(r.ErrOrStderr(), "Not kept:", line)
 		}
@@ -103,7 +104,9 @@ func (r *remote) open(ctx context.Context, method, path string, body []byte) (io
 	defer resp.Body.Close()
 	failure := api.Error{Status: resp.StatusCode}
 	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(&failure) != nil || failure.Message == "" {
-		return nil, fmt.Errorf("%s answered %s, but not as Stet's API does; is it a Stet server?", r.base(), resp.Status)
+		return nil, fmt.Errorf("%s answered %d, with a reason that cannot be read", r.base(), resp.StatusCode)
+	} else if failure.Code == problem.NotStet {
+		return nil, fmt.Errorf("%s (see --server)", failure.Message)
 	}
 	return nil, &failure
 }

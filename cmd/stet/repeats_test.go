@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/apicall"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/recovery"
@@ -53,7 +53,7 @@ func TestAnErasureThatIsNotYetArchivedCanBeMadeAgain(t *testing.T) {
 			return
 		}
 		d.Handler(0).ServeHTTP(httptest.NewRecorder(), r)
-		w.Header().Set(api.MarkHeader, "2")
+		w.Header().Set(apicall.MarkHeader, "2")
 		w.WriteHeader(http.StatusServiceUnavailable)
 		w.Write([]byte(`{"error":"this has taken effect","code":"not_archived"}`))
 	}))
@@ -90,7 +90,7 @@ func TestAServerThatMayIgnoreSuggestGetsNoFile(t *testing.T) {
 	d := newDesk(t)
 	proxy := httputil.NewSingleHostReverseProxy(apitest.Must(url.Parse(d.URLs[0])))
 	proxy.ModifyResponse = func(r *http.Response) error {
-		r.Header.Set(api.MarkHeader, "1")
+		r.Header.Set(apicall.MarkHeader, "1")
 		return nil
 	}
 	older := httptest.NewServer(proxy)

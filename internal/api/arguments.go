@@ -2,23 +2,72 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
+	"maps"
 	"net/http"
+	"net/url"
+	"slices"
+	"strings"
 )
 
-// flags are the options of a query that are true or false.
+// A call that ignored a part of its request would answer another question than was asked, and seem to have succeeded.
+
+// parameters has all that each route takes in its query. Most take none.
+var parameters = map[string][]string{
+	"GET /v1/manuscripts":                              {"after", "limit", "prefix"},
+	"GET /v1/manuscripts/{name}/content":               {"format", "with_version"},
+	importRoute:                                        {"ask", "file_name", "force", "format", "suggest", "with_version"},
+	"GET /v1/manuscripts/{name}/versions":              {"stored_only"},
+	versionContentRoute:                                {"format"},
+	"GET /v1/manuscripts/{name}/versions/{id}/changes": {"with"},
+	"POST /v1/manuscripts/{name}/uncomment":            {"all"},
+	"GET /v1/pins":                                     {"by_cut", "limit", "silent_days", "subject"},
+	"DELETE /v1/pins":                                  {"silent_days", "subject"},
+	"DELETE /v1/laptops/{laptop}":                      {"silent_days", "subject"},
+	"POST /v1/revocations":                             {"ahead"},
+}
+
+// flags are those that are true or false. Any other value is refused, since either guess may be the harsher one.
 var flags = []string{"ahead", "all", "ask", "by_cut", "force", "stored_only", "suggest", "with_version"}
 
-// checkFlags refuses any other value, since either guess may be the harsher one.
-func (r *request) checkFlags() error {
-	query := r.URL.Query()
-	for _, name := range flags {
-		for _, value := range query[name] {
-			if value != "true" && value != "false" || value != query.Get(name) {
-				return fail(http.StatusBadRequest, "%s must be either true or false, not %.20q", name, query[name])
-			}
+// bodiless are the routes that take no body, besides every GET and DELETE.
+var bodiless = []string{
+	"PUT /v1/manuscripts/{name}", "POST /v1/manuscripts/{name}/cut", "POST /v1/manuscripts/{name}/uncomment",
+	"POST /v1/backups", "POST /v1/backups/{id}/confirm",
+}
+
+func takesBody(pattern string) bool {
+	return !strings.HasPrefix(pattern, "GET ") && !strings.HasPrefix(pattern, "DELETE ") && !slices.Contains(bodiless, pattern)
+}
+
+// saysNothing reports whether a body is one that libraries send for a call with no arguments.
+func saysNothing(body []byte) bool {
+	return slices.Contains([]string{"", "{}", "null", `""`}, string(bytes.TrimSpace(body)))
+}
+
+// checkArguments refuses a query or a condition that the route would ignore.
+func (r *request) checkArguments(route route) error {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return fail(http.StatusBadRequest, "the query cannot be read (%.100v); escape its values", err)
+	}
+	known := parameters[route.pattern]
+	for _, name := range slices.Sorted(maps.Keys(query)) {
+		switch values := slices.Compact(query[name]); {
+		case !slices.Contains(known, name):
+			return fail(http.StatusBadRequest, "this call has no parameter %.40q; it takes %s", name, cmp.Or(strings.Join(known, ", "), "none"))
+		case slices.Contains(flags, name) && (len(values) > 1 || values[0] != "true" && values[0] != "false"):
+			return fail(http.StatusBadRequest, "%s must be either true or false, not %.20q", name, values)
+		case len(values) > 1:
+			return fail(http.StatusBadRequest, "%s may have only one value", name)
 		}
+	}
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		return nil
+	} else if r.Header.Get("If-None-Match") != "" || r.Header.Get("If-Match") != "" && route.pattern != importRoute {
+		return fail(http.StatusBadRequest, "nothing was done, since this call cannot check that condition; only an import takes one, in If-Match")
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -55,6 +56,9 @@ func (a *API) receiveBody(route route, r *request) error {
 	}
 	data, err := io.ReadAll(http.MaxBytesReader(r.w, in, limit))
 	r.Body = io.NopCloser(bytes.NewReader(data))
+	if err == nil && !takesBody(route.pattern) && !saysNothing(data) {
+		return fail(http.StatusBadRequest, "this call takes no body; openapi.yaml has what it takes")
+	}
 	return err
 }
 
@@ -109,6 +113,12 @@ type stream struct {
 
 // stream returns the body for what the request has asked to read.
 func (r *request) stream() *stream { return &stream{w: r.w, allowed: r.allowed} }
+
+// send answers with a whole body. In HTTP/1.0, which nginx speaks by default, only its length shows whether it was broken off.
+func (r *request) send(body []byte) {
+	r.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	r.stream().Write(body)
+}
 
 func (s *stream) Write(b []byte) (written int, err error) {
 	s.started = true

@@ -84,8 +84,7 @@ type SignIn struct {
 // serveSignIn needs no token.
 func (a *API) serveSignIn(w http.ResponseWriter, req *http.Request) {
 	r, p := &request{Request: req, w: w}, a.access.Provider
-	w.Header().Set("Cache-Control", "no-store")
-	allowAnyPage(w)
+	markAnswer(w)
 	switch {
 	case p == nil || p.ClientID == "":
 		w.WriteHeader(http.StatusNoContent)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/images"
@@ -48,8 +47,7 @@ func (a *API) getImage(r *request, src string) error {
 	}
 	mediaType, _ := blocks.ImageType(data)
 	r.w.Header().Set("Content-Type", mediaType)
-	r.w.Header().Set("Content-Length", strconv.Itoa(len(data)))
-	r.stream().Write(data)
+	r.send(data)
 	return nil
 }
 

@@ -41,6 +41,9 @@ func (a *API) handleWithinLimits(route route, r *request) error {
 	r.steps = steps
 	r.ctx, cancel = context.WithTimeout(steps, stepTimeout)
 	defer cancel()
+	if err := a.refuseIfAmbiguous(route, r); err != nil {
+		return err
+	}
 	err := confirming(route)(a, r)
 	if allowed.Err() == nil { // a stream that a revocation has broken off stays so
 		http.NewResponseController(r.w).SetWriteDeadline(time.Now().Add(silentFor)) // for the answer's end

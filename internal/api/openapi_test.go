@@ -129,3 +129,29 @@ func TestTheOpenAPIFileHasExactlyTheFields(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOpenAPIFileHasExactlyWhatEachRouteTakes(t *testing.T) {
+	spec := readSpec(t)
+	for _, r := range routes {
+		method, path, _ := strings.Cut(r.pattern, " ")
+		operation := at(spec, spec, "paths", path, strings.ToLower(method))
+		shared, _ := at(spec, spec, "paths", path)["parameters"].([]any)
+		own, _ := operation["parameters"].([]any)
+		var documented []string
+		for _, p := range slices.Concat(shared, own) {
+			if p := at(spec, p.(node)); p["in"] == "query" {
+				name := p["name"].(string)
+				documented = append(documented, name)
+				if isFlag := at(spec, p, "schema")["type"] == "boolean"; isFlag != slices.Contains(flags, name) {
+					t.Errorf("%s: is %s a flag?", r.pattern, name)
+				}
+			}
+		}
+		if slices.Sort(documented); !slices.Equal(documented, parameters[r.pattern]) {
+			t.Errorf("%s takes %v, and %v are documented", r.pattern, parameters[r.pattern], documented)
+		}
+		if hasBody := operation["requestBody"] != nil; hasBody != takesBody(r.pattern) {
+			t.Errorf("%s: a body is documented: %v", r.pattern, hasBody)
+		}
+	}
+}

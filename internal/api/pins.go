@@ -185,7 +185,7 @@ func (a *API) costlyPins(r *request) error {
 		slices.SortStableFunc(found, func(x, y PinnedManuscript) int { return y.Cost - x.Cost })
 		costliest.Manuscripts = found[:min(len(found), limit)]
 	}
-	if r.URL.Query().Get("by_cut") == "true" {
+	if r.flag("by_cut") {
 		a.measureCuts(r.Context(), catalog, costliest.Manuscripts, filter)
 	}
 	return r.reply(http.StatusOK, costliest)

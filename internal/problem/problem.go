@@ -34,6 +34,9 @@ const (
 // NotArchived is no refusal. The call has taken effect, but the archive is not known to have it.
 const NotArchived Code = "not_archived"
 
+// NotStet is a client's own code, for an answer that came from a proxy or a gateway.
+const NotStet Code = "not_stet"
+
 // An Earlier is an import whose file may be the one that has now come again.
 type Earlier struct {
 	Base string    `json:"base"` // the If-Match that says so

@@ -24,6 +24,7 @@ import { ignoreRepeatedPresses } from "./repeats.js";
 import { Sidebar } from "./sidebar.js";
 import { findProvider, finishSignIn, renewerFor, SignInButton } from "./access/sign-in.js";
 import { listen, Tool } from "./ui.js";
+import { GatewayBanner } from "./sync/gateway.js";
 import { UnsentBanners, useUnsent } from "./sync/unsent.js";
 import { Workspace } from "./workspace.js";
 
@@ -121,6 +122,7 @@ function Desk({ account, doc }: { account: Account; doc?: string }) {
         <main class="blank">
           <h1>Choose a manuscript</h1>
           <p>Any that you open is kept on this laptop, so you can go on with it offline.</p>
+          {!!unsent?.length && <GatewayBanner />}
           <UnsentBanners account={account} unsent={unsent} />
         </main>
       )}

@@ -8,6 +8,7 @@ import { existsSync, readdirSync, statSync } from "node:fs";
 import { writeFile } from "node:fs/promises";
 import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fetchApi } from "./api.js";
 import type { Options } from "./client.js";
 
 const proofsPerCall = 128; // a body may have 16 KiB
@@ -98,7 +99,7 @@ export class Claim {
     // The application may start with tokens that have expired.
     const renewed = async () => Promise.race([getToken!(), sleep(patience, "", { signal, ref: false })]);
     for (const token of [...tokens, ...(getToken ? [renewed] : [])]) {
-      const response = await fetch(new URL("v1/proofs", url.replace(/\/?$/, "/")), {
+      const response = await fetchApi(url, "proofs", {
         method: "POST",
         headers: { Authorization: `Bearer ${typeof token === "string" ? token : await token()}` },
         body: JSON.stringify({ proofs }),

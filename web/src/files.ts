@@ -1,5 +1,6 @@
 // Imports and exports. The service converts, so these need a connection, and see only what it has saved.
 
+import type { Call } from "./api.js";
 import { fetchOnce } from "./keys.js";
 import { pathOf } from "./paths.js";
 import { callWith } from "./token.js";
@@ -63,19 +64,19 @@ export interface Service {
   refused?(): void;
 }
 
-const call = (service: Service, name: string, query: Record<string, string>, init: RequestInit = {}) =>
+const call = (service: Service, name: string, query: Record<string, string>, init: Call = {}) =>
   callOn(service, name, `/content?${new URLSearchParams({ ...query, with_version: "true" })}`, init);
 
 /** @internal Calls the HTTP API about a manuscript. */
-export const callOn = (service: Service, name: string, path: string, init: RequestInit) =>
+export const callOn = (service: Service, name: string, path: string, init: Call) =>
   callApi(service, name, pathOf(name, path), init);
 
 /** @internal Calls the HTTP API, with the best token for a name. */
-export async function callApi(service: Service, name: string, path: string, init: RequestInit) {
-  const url = new URL(`v1/${path}`, service.url.replace(/\/?$/, "/"));
+export async function callApi(service: Service, name: string, path: string, init: Call) {
   const response = await callWith(
     () => service.tokenFor(name),
-    (token) => fetchOnce(url, { ...init, headers: { ...init.headers, Authorization: `Bearer ${token}` } }),
+    (token) =>
+      fetchOnce(service.url, path, { ...init, headers: { ...init.headers, Authorization: `Bearer ${token}` } }),
   );
   if (response.status === 401) service.refused?.();
   if (!response.ok && response.status !== 304)

@@ -19,9 +19,10 @@ export class Renewal {
   #failed = false;
   /** Whether the service refuses something that a new token might allow. */
   #refused = false;
-  /** When the present token should be renewed, and the earliest time for the next attempt. Unix milliseconds. */
+  /** When the present token should be renewed, in Unix milliseconds. */
   #due = Infinity;
-  #notBefore = 0;
+  /** The earliest time for the next attempt, by `performance.now`, since the date may be set back. */
+  #notBefore = -Infinity;
   #pause = firstPause;
 
   constructor(getToken: () => string | Promise<string>, use: (token: string) => void) {
@@ -39,7 +40,7 @@ export class Renewal {
 
   setRefused(refused: boolean): void {
     // A refusal shows that the network is back, so attempts that failed while it was away call for no pause.
-    if (refused && !this.#refused && this.#failed) this.#notBefore = 0;
+    if (refused && !this.#refused && this.#failed) this.#notBefore = -Infinity;
     this.#refused = refused;
     this.#schedule();
   }
@@ -58,14 +59,14 @@ export class Renewal {
     if (this.#asking || this.#stopped) return;
     clearTimeout(this.#timer);
     // Never below 0: a browser wraps a very negative timeout around, to as much as 25 days.
-    const wait = Math.max(0, Math.max(this.#refused ? 0 : this.#due, this.#notBefore) - Date.now());
+    const wait = Math.max(0, this.#refused ? 0 : this.#due - Date.now(), this.#notBefore - performance.now());
     if (wait > longestTimeout) this.#timer = setTimeout(() => this.#schedule(), longestTimeout);
     else this.#timer = setTimeout(() => void this.#ask(), wait);
   }
 
   async #ask() {
     // An attempt that was followed by a long rest has helped.
-    const rested = Date.now() > this.#notBefore + 2 * this.#pause;
+    const rested = performance.now() > this.#notBefore + 2 * this.#pause;
     this.#pause = rested ? firstPause : Math.min(2 * this.#pause, longestPause);
     this.#asking = true;
     const giveUp = new Promise<never>((_, reject) => {
@@ -81,7 +82,7 @@ export class Renewal {
     }
     clearTimeout(this.#timer);
     this.#asking = false;
-    this.#notBefore = Date.now() + this.#pause;
+    this.#notBefore = performance.now() + this.#pause;
     this.#schedule();
   }
 }

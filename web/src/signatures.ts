@@ -2,6 +2,7 @@
 // it. So a laptop signs what it writes, with a key that the service has certified as its user's, and readers check that.
 // Both work offline, once the laptop has reached the service.
 
+import { fetchApi } from "./api.js";
 import { callWith, decodeBase64, payloadOf, readToken } from "./token.js";
 
 /** Who signed something, as their token said. */
@@ -180,7 +181,7 @@ export class Signatures {
   async #ask(key: JsonWebKey): Promise<Credentials> {
     const { url, token } = this.#options;
     const response = await callWith(token, (chosen) =>
-      fetch(new URL("v1/certificates", url.replace(/\/?$/, "/")), {
+      fetchApi(url, "certificates", {
         method: "POST",
         headers: { Authorization: `Bearer ${chosen}`, "Content-Type": "application/json" },
         body: JSON.stringify({ key: key.x }),

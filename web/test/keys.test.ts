@@ -10,14 +10,14 @@ import { fetchOnce } from "../src/keys.js";
 test("an unanswered call keeps its key until its caller goes on, or a day passes", async (t) => {
   let status = 503;
   const server = createServer((request, response) =>
-    response.writeHead(status).end(request.headers["idempotency-key"]),
+    response.writeHead(status, { "Stet-Api": "2" }).end(request.headers["idempotency-key"]),
   );
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close());
   const keyOf = async (book: string, body: string, answer: number) => {
     status = answer;
-    const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}/${book}/content?force=true`;
-    return (await fetchOnce(url, { method: "PUT", body })).text();
+    const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+    return (await fetchOnce(url, `${book}/content?force=true`, { method: "PUT", body })).text();
   };
   const first = await keyOf("novel", "A", 503);
   await keyOf("other", "B", 200);

@@ -1,6 +1,7 @@
 // Who is signed in. A link brings a token in its fragment, which never reaches a server or its logs.
 
 import type { Listed } from "../../src/browser.js";
+import { fetchApi } from "../../src/api.js";
 import { fetchOnce } from "../../src/keys.js";
 import {
   callWith,
@@ -100,7 +101,7 @@ export function route(): Route {
 /** Asks the service about a person's tokens, and puts those that it takes first. One of them may be waiting for room. */
 async function tryTokens(subject: string, tokens: string[], waiting?: string | null) {
   const isTaken = async (token: string) => {
-    const response = await fetch("v1/manuscripts?limit=1&prefix=%00", {
+    const response = await fetchApi(serviceUrl, "manuscripts?limit=1&prefix=%00", {
       headers: { Authorization: `Bearer ${token}` },
     });
     noteAnswer(token, response.status);
@@ -190,7 +191,7 @@ export async function api(
   const sent = body instanceof Blob ? body : JSON.stringify(body);
   const call = (token: string) => {
     const headers = { ...more, Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
-    return fetchOnce(`v1/${path}`, { method, headers, body: sent });
+    return fetchOnce(serviceUrl, path, { method, headers, body: sent });
   };
   const response = await callWith(() => account.token, call).catch(() => {
     throw new Error("The server cannot be reached. Try again when you are online.");

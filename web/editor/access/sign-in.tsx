@@ -3,6 +3,7 @@
 import { LogOut } from "lucide";
 import { ErrorResponse, UserManager, WebStorageStateStore, type User } from "oidc-client-ts";
 import { useEffect, useState } from "preact/hooks";
+import { fetchApi } from "../../src/api.js";
 import { storageKeyFor } from "../../src/signatures.js";
 import { hasExpired, payloadOf, readToken } from "../../src/token.js";
 import { accounts, forgetTokens, linkTo, replaceProviderToken, serviceUrl, type Account } from "./account.js";
@@ -28,7 +29,7 @@ let known: Provider | undefined;
 /** Resolves with undefined if the server has no provider, and fails if it cannot be asked. */
 export async function findProvider(): Promise<Provider | undefined> {
   if (known) return known;
-  const response = await fetch("v1/sign-in");
+  const response = await fetchApi(serviceUrl, "sign-in", {});
   if (!response.ok) throw new Error("The identity provider cannot be reached.");
   return (known = response.status === 204 ? undefined : await response.json());
 }

@@ -7,6 +7,7 @@ import { textOf, type Delta } from "../../src/delta.js";
 import { markLimit, pinExpiryDays } from "../access/account.js";
 import { EvictionWarning } from "./eviction.js";
 import { useFallbacks, type Fallbacks } from "./fallbacks.js";
+import { GatewayBanner } from "./gateway.js";
 import { downloadVersion } from "./my-version.js";
 import { download, Icon, plural, Tool, useRefresh } from "../ui.js";
 import type { Unsent } from "./unsent.js";
@@ -125,6 +126,7 @@ export function Notices(props: Work & { subject: string; schema: Schema; childre
   const current = doc.length > 0 ? () => saveText(doc.delta()) : undefined;
   return (
     <div class="notices">
+      {!doc.status.connected && <GatewayBanner />}
       {error && banner("alarm", "This manuscript is not syncing; your work stays on this laptop.", error, current)}
       {notesError &&
         banner("alarm", "Your comments are not syncing; they stay on this laptop.", notesError, () =>

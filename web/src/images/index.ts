@@ -5,6 +5,7 @@
 
 import type { Delta } from "../delta.js";
 import type { Summary } from "../messages.js";
+import { fetchApi } from "../api.js";
 import { pathOf } from "../paths.js";
 import { remember } from "../remember.js";
 import { callWith, levelWith } from "../token.js";
@@ -371,16 +372,19 @@ export class Images {
   /** Calls the API for one image, or for all if `src` is empty. */
   async #call(method: string, name: string, src: string, body?: string | Bytes): Promise<Response> {
     if (!this.#service.maySend()) throw new Error("the laptop is held offline");
-    const path = `v1/${pathOf(name)}/images${src && `/${src.slice(prefix.length)}`}`;
+    const path = `${pathOf(name)}/images${src && `/${src.slice(prefix.length)}`}`;
     const response = await callWith(
       () => this.#service.tokenFor(name),
-      (token) =>
-        this.#transfers.fetch(new URL(path, this.#service.url.replace(/\/?$/, "/")), {
+      (token) => {
+        const bytes = typeof body === "string" ? new TextEncoder().encode(body) : body;
+        const call = {
           method,
-          body: typeof body === "string" ? new TextEncoder().encode(body) : body,
+          body: bytes,
           headers: { Authorization: `Bearer ${token}` },
           signal: this.#closing.signal,
-        }),
+        };
+        return fetchApi(this.#service.url, path, call, (url, call) => this.#transfers.fetch(url, call));
+      },
     );
     if (response.ok && src) this.#transfers.passed();
     return response;

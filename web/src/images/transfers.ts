@@ -7,6 +7,8 @@
 // After a silence the idle connections may be dead too, and a page cannot close them. So until the service has answered
 // again, a call is given up sooner, and that doubles nothing.
 
+import { isFromService, markHeader } from "../api.js";
+
 type Bytes = Uint8Array<ArrayBuffer>;
 
 const [silentFor, silentIfMoved] = [30, 5]; // seconds
@@ -65,8 +67,8 @@ export class Transfers {
 // A DOM that is emulated under Node has no workers.
 const isBrowser = () => typeof XMLHttpRequest === "function" && typeof Worker === "function";
 
-const answerOf = (parts: BlobPart[], status: number, statusText: string) =>
-  new Response(status === 204 ? null : new Blob(parts), { status, statusText });
+const answerOf = (parts: BlobPart[], status: number, mark: string | null) =>
+  new Response(status === 204 ? null : new Blob(parts), { status, headers: mark ? { [markHeader]: mark } : {} });
 
 /** A browser's `fetch` says nothing of an upload's progress. */
 function sendByRequest(url: URL, { method, headers, body, signal }: Call, moved: () => void): Promise<Response> {
@@ -77,7 +79,7 @@ function sendByRequest(url: URL, { method, headers, body, signal }: Call, moved:
     request.responseType = "arraybuffer";
     for (const [name, value] of Object.entries(headers)) request.setRequestHeader(name, value);
     request.upload.onprogress = request.onprogress = moved;
-    request.onload = () => resolve(answerOf([request.response], request.status, request.statusText));
+    request.onload = () => resolve(answerOf([request.response], request.status, request.getResponseHeader(markHeader)));
     request.onerror = request.onabort = () => reject(signal.reason ?? new Error("the server cannot be reached"));
     signal.addEventListener("abort", () => request.abort());
     request.send(body);
@@ -91,13 +93,14 @@ async function sendByFetch(url: URL, { body, ...call }: Call, moved: () => void)
     headers: { ...call.headers, "Content-Length": String(body.length) },
   };
   const response = await fetch(url, { ...call, ...upload });
+  if (!isFromService(response)) return response;
   const reader = response.body?.getReader();
   const parts: BlobPart[] = [];
   for (let next = await reader?.read(); next?.value; next = await reader?.read()) {
     parts.push(next.value);
     moved();
   }
-  return answerOf(parts, response.status, response.statusText);
+  return answerOf(parts, response.status, response.headers.get(markHeader));
 }
 
 function inPieces(bytes: Bytes, moved: () => void): ReadableStream<Bytes> {

@@ -8,6 +8,7 @@
 
 import * as Y from "yjs";
 import { maxImageBytes, prefix, sourceOf, typeOf } from "../images/source.js";
+import { fetchApi } from "../api.js";
 import { pathOf } from "../paths.js";
 import { storedNames } from "../prosemirror/names.js";
 import { readText } from "./text.js";
@@ -91,9 +92,8 @@ const alreadyExists = 409;
 const hasOtherText = 428;
 
 async function put({ url, token, name }: ImportOptions, path: string, body?: BodyInit, harmless: number[] = []) {
-  const manuscript = `${url.replace(/\/$/, "")}/v1/${pathOf(name)}`;
   const headers = { Authorization: `Bearer ${token.trim()}` };
-  const response = await fetch(manuscript + path, { method: "PUT", headers, body });
+  const response = await fetchApi(url, pathOf(name, path), { method: "PUT", headers, body });
   if (response.ok || harmless.includes(response.status)) return response;
   if (response.status === hasOtherText)
     throw new Error(`stet: ${name} has other text already; use force to replace it`);

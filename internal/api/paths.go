@@ -1,0 +1,68 @@
+package api
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/stetsync/stet/internal/apicall"
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// A name is one segment of a path, so its slashes are escaped. But some proxies decode them, and one call then reads as another:
+//
+//	DELETE /v1/manuscripts/manual%2Fversions    deletes the chapter "manual/versions"
+//	DELETE /v1/manuscripts/manual/versions      erases the versions of "manual"
+//
+// So clients repeat the path in a header, which no proxy decodes.
+
+// withPathAsSent gives a path its escapes back. It changes nothing else, so no header can take a call past a proxy's rules.
+func withPathAsSent(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		if sent := req.Header.Get(apicall.PathHeader); sent != "" {
+			meant, err := url.ParseRequestURI("/v1/" + sent)
+			if err != nil || meant.Path != req.URL.Path {
+				markAnswer(w)
+				(&request{w: w}).reply(http.StatusBadRequest, fail(http.StatusBadRequest,
+					"nothing was done, since the path %.300q is not the one in the header %s; have the proxy pass paths unchanged", req.URL.EscapedPath(), apicall.PathHeader))
+				return
+			}
+			req = req.Clone(req.Context())
+			req.URL.RawPath = meant.RawPath
+		}
+		next.ServeHTTP(w, req)
+	}
+}
+
+// refuseIfAmbiguous is for a caller that has not repeated its path. It refuses a call that a proxy may have made out of the
+// deletion or the export of another manuscript. Any other call would lack its body, or get an answer of another shape.
+func (a *API) refuseIfAmbiguous(route route, r *request) error {
+	path := strings.TrimPrefix(r.URL.EscapedPath(), "/v1/")
+	if r.name == "" || r.Header.Get(apicall.PathHeader) != "" || strings.Contains(strings.ToUpper(path), "%2F") {
+		return nil
+	}
+	other := strings.TrimPrefix(r.URL.Path, "/v1/manuscripts/")
+	if route.pattern == versionContentRoute {
+		other = strings.TrimSuffix(other, "/content")
+	} else if r.Method != http.MethodDelete {
+		return nil
+	}
+	if other == r.name || protocol.CheckName(other) != nil {
+		return nil
+	}
+	if ledger, err := a.ledger(r.ctx, other); err != nil || !ledger.Exists() {
+		return err
+	}
+	return fail(http.StatusConflict, "nothing was done, since this is a call on %q, or one on %q whose %%2F a proxy has decoded; "+
+		"repeat the path from after /v1/, as you sent it, in the header %s", r.name, other, apicall.PathHeader)
+}
+
+// nameInPath returns the manuscript's name. A browser takes "." and ".." for steps in the path, even if they are escaped, and the
+// router takes "/" for its end. So those may be followed by a tab, which no name has.
+func nameInPath(req *http.Request) string {
+	name := req.PathValue("name")
+	if name == ".\t" || name == "..\t" || name == "/\t" {
+		return strings.TrimSuffix(name, "\t")
+	}
+	return name
+}

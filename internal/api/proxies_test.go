@@ -1,0 +1,134 @@
+package api_test
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/apicall"
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// decodingProxy passes paths on decoded and cleaned, as nginx does if its proxy_pass has a path.
+func decodingProxy(t *testing.T, s *apitest.Site) string {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.URL.Path, r.URL.RawPath = path.Clean(r.URL.Path), ""
+		s.Handler(0).ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
+func statusOf(req *http.Request) int {
+	resp := apitest.Must(apicall.Do(http.DefaultClient, req))
+	resp.Body.Close()
+	return resp.StatusCode
+}
+
+func TestAProxyThatDecodesPathsChangesNoCall(t *testing.T) {
+	s := startWithAVersion(t, "The whole book.")
+	proxy := decodingProxy(t, s)
+	deletion := func(name string) *http.Request {
+		return apitest.Must(apicall.NewRequest(s.Ctx, "DELETE", proxy+"/v1/", "manuscripts/"+protocol.NameInPath(name), s.Admin, nil))
+	}
+	for name, want := range map[string]int{"book/versions": 204, "book/versions/1": 204, "x/../book": 400, "book/": 400} {
+		chapter := "manuscripts/" + protocol.NameInPath(name)
+		s.Do(201, s.Admin, "PUT", chapter, "")
+		if got := statusOf(deletion(name)); got != want {
+			t.Errorf("deleting %q gets %d, not %d", name, got, want)
+		}
+		s.Do(map[int]int{204: 404, 400: 200}[want], s.Admin, "GET", chapter, "")
+	}
+
+	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fversions%2F1/content", "A chapter.")
+	file, err := s.Laptop(client.Options{Servers: []string{proxy}}).Fetch(s.Ctx, "book/versions/1", "text", "")
+	if err != nil || string(file.Data) != "\nA chapter." {
+		t.Errorf("the chapter reads %q (%v)", file.Data, err)
+	}
+	bare := deletion("book/versions/1")
+	if bare.Header.Del(apicall.PathHeader); statusOf(bare) != 409 {
+		t.Error("a deletion that may mean either was not refused")
+	}
+	s.Do(409, s.Admin, "GET", "manuscripts/book/versions/1/content", "")
+	if list := s.Do(200, s.Admin, "GET", "manuscripts/book/versions", ""); !strings.Contains(list, "First") {
+		t.Fatalf("the book's versions are %s", list)
+	}
+
+	meant := apitest.Must(apicall.NewRequest(s.Ctx, "DELETE", proxy+"/v1/", "manuscripts/book/versions/1", s.Admin, nil))
+	if got := statusOf(meant); got != 204 {
+		t.Errorf("erasing the version gets %d", got)
+	}
+	s.Do(200, s.Admin, "GET", "manuscripts/book%2Fversions%2F1", "")
+}
+
+func TestAGatewaysAnswerIsNotTakenForTheServices(t *testing.T) {
+	s := startWith(t, "The old man.")
+	for status, want := range map[int]int{200: 502, 204: 502, 302: 502, 304: 502, 404: 502, 413: 413, 503: 503} {
+		gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Location", s.URLs[0]+r.URL.RequestURI())
+			w.WriteHeader(status)
+			io.WriteString(w, "{}")
+		}))
+		defer gateway.Close()
+		l := s.Laptop(client.Options{Servers: []string{gateway.URL}})
+		_, fetching := l.Fetch(s.Ctx, "book", "text", "")
+		_, importing := l.Import(s.Ctx, "book", client.File{Format: "markdown", Data: []byte("The sea."), Version: "*"}, client.ImportOptions{})
+		for _, err := range []error{fetching, importing} {
+			if refusal, ok := errors.AsType[*client.FileError](err); !ok || refusal.Status != want || refusal.Code != "not_stet" {
+				t.Errorf("a gateway's %d gives %v", status, err)
+			}
+		}
+	}
+}
+
+// Without a length, an answer in HTTP/1.0 ends wherever its connection does.
+func TestEveryFileSaysHowLongItIs(t *testing.T) {
+	s := startWithAVersion(t, strings.Repeat("The old man and the sea. ", 2000))
+	for _, file := range []string{"content", "content?format=docx&with_version=true", "versions/1/content", "versions/1/changes", "versions"} {
+		conn := apitest.Must(net.Dial("tcp", strings.TrimPrefix(s.URLs[0], "http://")))
+		defer conn.Close()
+		fmt.Fprintf(conn, "GET /v1/manuscripts/book/%s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", file, s.Admin)
+		resp := apitest.Must(http.ReadResponse(bufio.NewReader(conn), nil))
+		if body := apitest.Must(io.ReadAll(resp.Body)); resp.StatusCode != 200 || resp.ContentLength != int64(len(body)) {
+			t.Errorf("%s: %s, with %d bytes and the length %d", file, resp.Status, len(body), resp.ContentLength)
+		}
+	}
+}
+
+func TestNoPartOfARequestIsIgnored(t *testing.T) {
+	s := startWithAVersion(t, "The old man.")
+	for _, c := range [][3]string{
+		{"GET", content + "text&at=2020-01-01T00:00:00Z"},
+		{"GET", content + "text&format=html"},
+		{"GET", "manuscripts?q=sea"},
+		{"GET", "manuscripts?prefix=100%"},
+		{"GET", "manuscripts?prefix=a;b"},
+		{"GET", "manuscripts/book/versions/1/content?with_version=true"},
+		{"DELETE", "manuscripts/book?dry_run=true"},
+		{"DELETE", "manuscripts/book/versions?id=2"},
+		{"DELETE", "manuscripts/book/versions", `{"ids": [2]}`},
+		{"PUT", "manuscripts/other", "Its first words."},
+	} {
+		s.Do(400, s.Admin, c[0], c[1], c[2])
+	}
+	for method, condition := range map[string]string{"DELETE manuscripts/book": "If-Match", "PUT " + content + "text&force=true": "If-None-Match"} {
+		method, path, _ := strings.Cut(method, " ")
+		req := apitest.Must(apicall.NewRequest(s.Ctx, method, s.URLs[0]+"/v1/", path, s.Admin, nil))
+		if req.Header.Set(condition, `"old"`); statusOf(req) != 400 {
+			t.Errorf("%s ignores %s", method, condition)
+		}
+	}
+	s.Do(201, s.Admin, "PUT", "manuscripts/other", "{}")
+	if text := s.Do(200, s.Admin, "GET", "manuscripts/book/versions/1/content?format=text&format=text", ""); text != "\nThe old man." {
+		t.Errorf("the version reads %q", text)
+	}
+}
