@@ -42,9 +42,16 @@ func takesBody(pattern string) bool {
 	return !strings.HasPrefix(pattern, "GET ") && !strings.HasPrefix(pattern, "DELETE ") && !slices.Contains(bodiless, pattern)
 }
 
-// saysNothing reports whether a body is one that libraries send for a call with no arguments.
-func saysNothing(body []byte) bool {
-	return slices.Contains([]string{"", "{}", "null", `""`}, string(bytes.TrimSpace(body)))
+// checkBody refuses one that the route would ignore, unless it is what libraries send for a call with no arguments.
+func (r *request) checkBody(route route) error {
+	if takesBody(route.pattern) || r.ContentLength == 0 {
+		return nil
+	}
+	body, err := io.ReadAll(r.Body)
+	if err == nil && !slices.Contains([]string{"", "{}", "null", `""`}, string(bytes.TrimSpace(body))) {
+		return fail(http.StatusBadRequest, "this call takes no body; openapi.yaml has what it takes")
+	}
+	return err
 }
 
 // checkArguments refuses a query or a condition that the route would ignore.
@@ -66,7 +73,7 @@ func (r *request) checkArguments(route route) error {
 	}
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		return nil
-	} else if r.Header.Get("If-None-Match") != "" || r.Header.Get("If-Match") != "" && route.pattern != importRoute {
+	} else if tag := r.Header.Get("If-Match"); r.Header.Get("If-None-Match") != "" || tag != "" && tag != "*" && route.pattern != importRoute {
 		return fail(http.StatusBadRequest, "nothing was done, since this call cannot check that condition; only an import takes one, in If-Match")
 	}
 	return nil

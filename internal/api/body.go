@@ -56,9 +56,6 @@ func (a *API) receiveBody(route route, r *request) error {
 	}
 	data, err := io.ReadAll(http.MaxBytesReader(r.w, in, limit))
 	r.Body = io.NopCloser(bytes.NewReader(data))
-	if err == nil && !takesBody(route.pattern) && !saysNothing(data) {
-		return fail(http.StatusBadRequest, "this call takes no body; openapi.yaml has what it takes")
-	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -41,7 +42,7 @@ func (a *API) handleWithinLimits(route route, r *request) error {
 	r.steps = steps
 	r.ctx, cancel = context.WithTimeout(steps, stepTimeout)
 	defer cancel()
-	if err := a.refuseIfAmbiguous(route, r); err != nil {
+	if err := cmp.Or(r.checkBody(route), a.refuseIfAmbiguous(route, r)); err != nil {
 		return err
 	}
 	err := confirming(route)(a, r)

@@ -22,7 +22,9 @@ import (
 func decodingProxy(t *testing.T, s *apitest.Site) string {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r.URL.Path, r.URL.RawPath = path.Clean(r.URL.Path), ""
-		s.Handler(0).ServeHTTP(w, r)
+		if r.URL.Path != "/v1/sync" { // which needs the site's own listener
+			s.Handler(0).ServeHTTP(w, r)
+		}
 	}))
 	t.Cleanup(proxy.Close)
 	return proxy.URL

@@ -13,8 +13,8 @@ import (
 	"github.com/stetsync/stet/internal/textdiff"
 )
 
-// Overlay is MergeFile for a patch that will only be suggested. It has no conflicts: where both have changed the same words,
-// it gives mine. With the base "The old man slept.":
+// Overlay is MergeFile for a patch that will only be suggested. Where both have changed the same words it gives mine,
+// and lists the conflict in the file's Lost. With the base "The old man slept.":
 //
 //	mine                  current                          result
 //	The old man woke.     The young man snored.            The young man woke.
@@ -58,6 +58,7 @@ func (s *sides) overlay() delta.Delta {
 		s.overrideFormats(my, theirs, undone)
 	}
 	s.undoSplits(theirs, undone)
+	s.noteConflicts(theirs, undone)
 	s.noteStrayJoins(mine, theirs, undone)
 	standing := patchOf(slices.DeleteFunc(theirs, func(c *change) bool { return undone[c] }), 0)
 	return delta.Compose(delta.Compose(s.baseText, standing), s.after(textdiff.Change{Patch: patchOf(mine, 0)}, nil, standing).Patch)
@@ -75,6 +76,22 @@ func (s *sides) undoSplits(theirs []*change, undone map[*change]bool) {
 		}
 	}
 }
+
+// noteConflicts lists each change of theirs that accepting the suggestions would take back.
+func (s *sides) noteConflicts(theirs []*change, undone map[*change]bool) {
+	for i, c := range theirs {
+		if !undone[c] || i > 0 && undone[theirs[i-1]] && theirs[i-1].To == c.From {
+			continue
+		}
+		did := "changed"
+		if c.Format == nil && len(c.Insert) == 0 && !s.hasMoved(c) {
+			did = "deleted"
+		}
+		s.lost.Add(fmt.Sprintf(inConflict, did, excerpt(s.base, min(c.From+excerptReach, (c.From+c.To)/2))))
+	}
+}
+
+const inConflict = "in conflict: others have since %s the text at %q, and accepting what is suggested there takes that back"
 
 // noteStrayJoins lists where I join a block to one that they have moved or deleted, since it then follows another.
 func (s *sides) noteStrayJoins(mine, theirs []*change, undone map[*change]bool) {

@@ -42,6 +42,25 @@ func TestAnOverlayHasTheFilesWordingWhereBothHaveChangedIt(t *testing.T) {
 }
 
 // Every word is unique. Both sides reword, delete, add and move paragraphs.
+func TestAnOverlayListsEachChangeOfTheirsThatItTakesBack(t *testing.T) {
+	read := func(s string) delta.Delta { return parse(t, Markdown, "It stays as it was.\n\n"+s+"\n\nSo does the last.") }
+	base, mine := read("The mayor recieved a bribe."), read("The mayor received a bribe.")
+	for current, want := range map[string]string{
+		"":                              "deleted the text at",
+		"Nothing was ever proved.":      "the text at",
+		"The mayor refused a bribe.":    "changed the text at",
+		"The mayor recieved a warning.": "",
+		"The mayor received a bribe.":   "",
+	} {
+		var file document.Document
+		Overlay(base, mine, read(current), &file)
+		conflicts := slices.DeleteFunc(file.Lost.Lines(), func(line string) bool { return !strings.HasPrefix(line, "in conflict") })
+		if said := strings.Join(conflicts, "\n"); (said == "") != (want == "") || want != "" && !(strings.Contains(said, want) && strings.Contains(said, "recieved")) {
+			t.Errorf("over %q it lists %q", current, file.Lost.Lines())
+		}
+	}
+}
+
 func TestAnOverlayHasEachOfMyWordsOnceAndTheirsWhereIChangedNothing(t *testing.T) {
 	for seed := range uint64(10 * documents()) {
 		r, made := rand.New(rand.NewPCG(seed, 9)), 0

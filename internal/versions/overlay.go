@@ -1,6 +1,11 @@
 package versions
 
-import "github.com/stetsync/stet/delta"
+import (
+	"unicode"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/align"
+)
 
 // An overlay is the two sides of a pair laid over each other, so that any of their differences can be undone.
 type overlay struct {
@@ -12,10 +17,12 @@ type overlay struct {
 
 const absent = -1
 
-// overlayOf takes no letter of a thing for one of the other side.
-func overlayOf(p pair, things []held) (o overlay) {
+// overlayOf returns a pair's. It takes no letter of a thing for one of the other side.
+func (t ties) overlayOf(index int) (o overlay) {
+	p, things := t.pairs[index], t.in[index]
 	var apart [2][]bool
-	var rest [2]delta.Delta
+	var rest [2][]rune
+	var inRest [2][]int32
 	for side := range 2 {
 		for _, op := range p.side(side) {
 			for _, r := range op.Insert {
@@ -30,13 +37,20 @@ func overlayOf(p pair, things []held) (o overlay) {
 		}
 	}
 	for side, all := range o.letters {
-		var others []rune
 		for i, r := range all {
-			if !apart[side][i] {
-				others = append(others, r)
+			if inRest[side] = append(inRest[side], int32(len(rest[side]))); !apart[side][i] {
+				rest[side] = append(rest[side], r)
 			}
 		}
-		rest[side] = new(delta.Builder).Insert(string(others), nil).Delta()
+	}
+	var stay []align.Match
+	for _, m := range within(t.stay, p.at, p.to()) {
+		for i, j := m.A-p.at, m.B-t.seconds[index]; i < m.A+m.N-p.at; i, j = i+1, j+1 {
+			isHere := min(i, j) >= 0 && i < len(o.letters[0]) && j < len(o.letters[1])
+			if isHere && !apart[0][i] && !apart[1][j] && !unicode.IsSpace(o.letters[0][i]) {
+				stay = align.Append(stay, align.Match{A: int(inRest[0][i]), B: int(inRest[1][j]), N: 1})
+			}
+		}
 	}
 	var at [2]int32
 	step := func(sides ...int) {
@@ -57,21 +71,34 @@ func overlayOf(p pair, things []held) (o overlay) {
 			}
 		}
 	}
-	left := rest[0].Len()
-	for _, op := range append(delta.Diff(rest[0], rest[1]), delta.Op{Retain: left}) {
-		sides, n := []int{1, 0}, min(op.Len(), left)
+	for _, op := range diffAround(rest[0], rest[1], stay) {
+		sides := []int{1, 0}
 		if op.Insert != "" {
-			sides, n = sides[:1], op.Len()
-		} else if left -= n; op.Delete > 0 {
+			sides = sides[:1]
+		} else if op.Delete > 0 {
 			sides = sides[1:]
 		}
-		for range n {
+		for range op.Len() {
 			passThings(sides...)
 			step(sides...)
 		}
 	}
 	passThings(1, 0)
 	return o
+}
+
+// diffAround compares what two texts have between some letters that they are known to share. Its ops cover all of both.
+func diffAround(a, b []rune, shared []align.Match) (ops []delta.Op) {
+	align.Each(align.Gap{A1: len(a), B1: len(b)}, shared, func(g align.Gap, m align.Match) {
+		left := g.A1 - g.A0
+		if was, is := string(a[g.A0:g.A1]), string(b[g.B0:g.B1]); was != is {
+			for _, op := range delta.Diff(new(delta.Builder).Insert(was, nil).Delta(), new(delta.Builder).Insert(is, nil).Delta()) {
+				ops, left = append(ops, op), left-op.Retain-op.Delete
+			}
+		}
+		ops = append(ops, delta.Op{Retain: left + m.N})
+	})
+	return ops
 }
 
 func (o overlay) undo(s span) {

@@ -4,10 +4,10 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/align"
 )
 
 // A pair is some whole paragraphs of one reading, and what stands in their place in another. Either may be empty. A comparison
@@ -21,35 +21,148 @@ func (p pair) side(i int) delta.Delta { return [2]delta.Delta{p.first, p.second}
 
 func (p pair) differs() bool { return !p.first.Equal(p.second) }
 
-// pairParagraphs divides two readings into pairs, in order. Paragraphs are together if the one has kept a word of the other. Those
-// that are left between are paired from the top, and any that remain are a pair of their own.
-func pairParagraphs(first, second delta.Delta) (pairs []pair) {
-	a, b := paragraphsOf(first), paragraphsOf(second)
-	at, i, j := 0, 0, 0
-	emit := func(toI, toJ int) {
-		if toI > i || toJ > j {
-			p := pair{at, joined(a[i:toI]), joined(b[j:toJ])}
-			if len(pairs) > 0 {
-				p.cedeMarker(&pairs[len(pairs)-1])
+// pairParagraphs divides two readings into pairs, in order. Paragraphs are together if the one has kept some words of the other.
+// It also returns where the words that have stayed in order are read.
+func pairParagraphs(a, b *arranged, kept []piece) ([]pair, []align.Match) {
+	d := divider{texts: [2]*arranged{a, b}}
+	for _, g := range d.groupsOf(kept) {
+		d.pairRest(g.from)
+		d.emit(g.to)
+	}
+	d.pairRest([2]int{len(a.blocks), len(b.blocks)})
+	a.divide(d.pairs, 0)
+	b.divide(d.pairs, 1)
+	return d.pairs, d.stay
+}
+
+// A divider makes pairs from the top down.
+type divider struct {
+	texts [2]*arranged
+	moved [2]map[int]bool // the blocks that have words which have gone elsewhere, or come from there
+	stay  []align.Match
+	pairs []pair
+	next  [2]int // block of each text
+	at    int    // where that of the first is
+}
+
+// emit makes a pair of the next blocks, if there are any.
+func (d *divider) emit(to [2]int) {
+	if to == d.next {
+		return
+	}
+	p := pair{d.at, joined(d.texts[0].blocks[d.next[0]:to[0]]), joined(d.texts[1].blocks[d.next[1]:to[1]])}
+	if len(d.pairs) > 0 {
+		p.cedeMarker(&d.pairs[len(d.pairs)-1])
+	}
+	d.pairs, d.at, d.next = append(d.pairs, p), p.to(), to
+}
+
+func step(at [2]int, n int) [2]int { return [2]int{at[0] + n, at[1] + n} }
+
+// pairRest pairs the next blocks, which share no words. Those of a table go by their ids.
+func (d *divider) pairRest(to [2]int) {
+	var keys [2][]int32
+	numbers, from := map[string]int32{}, d.next
+	for side, t := range d.texts {
+		for i := from[side]; i < to[side]; i++ {
+			key := t.seating.seats[i].last()
+			if key == "" {
+				keys[side] = append(keys[side], int32(-1-side))
+				continue
+			} else if isEnd(t.blocks[i]) {
+				key += "."
 			}
-			pairs, at, i, j = append(pairs, p), p.to(), toI, toJ
+			if numbers[key] == 0 {
+				numbers[key] = int32(len(numbers) + 1)
+			}
+			keys[side] = append(keys[side], numbers[key])
 		}
 	}
-	for _, g := range append(groupsOf(a, b), group{len(a), len(b), len(a), len(b)}) {
-		for i < g.i && j < g.j && a[i].Equal(b[j]) { // such as blank ones, and the ends of a table's cells
-			emit(i+1, j+1)
+	if len(numbers) > 0 {
+		for _, m := range align.All(keys[0], keys[1]) {
+			d.pairUnseated([2]int{from[0] + m.A, from[1] + m.B})
+			for range m.N {
+				d.emit(step(d.next, 1))
+			}
 		}
-		alike := 0
-		for alike < min(g.i-i, g.j-j) && a[g.i-1-alike].Equal(b[g.j-1-alike]) {
-			alike++
-		}
-		both := min(g.i-i, g.j-j) - alike
-		emit(i+both, j+both)
-		emit(g.i-alike, g.j-alike)
-		emit(g.i, g.j)
-		emit(g.toI, g.toJ)
 	}
-	return pairs
+	d.pairUnseated(to)
+}
+
+// pairUnseated pairs the next blocks, which neither words nor ids pair. Equal ones at either end stay, such as blank ones. A row, a cell
+// and what has moved are each a pair of their own. Other paragraphs are paired from the top, and any that remain are a pair of their own.
+func (d *divider) pairUnseated(end [2]int) {
+	areEqual := func(at [2]int) bool { return d.texts[0].blocks[at[0]].Equal(d.texts[1].blocks[at[1]]) }
+	areLeft := func(to [2]int) bool { return d.next[0] < to[0] && d.next[1] < to[1] }
+	for areLeft(end) && areEqual(d.next) {
+		d.emit(step(d.next, 1))
+	}
+	to := end
+	for areLeft(to) && areEqual(step(to, -1)) {
+		to = step(to, -1)
+	}
+	rests := [2][]rest{d.restsOf(0, to[0]), d.restsOf(1, to[1])}
+	for d.next != to {
+		var heads [2]rest
+		for side := range rests {
+			if len(rests[side]) > 0 && rests[side][0].end == d.next[side] {
+				rests[side] = rests[side][1:]
+			}
+			if heads[side] = (rest{order: math.MaxInt}); len(rests[side]) > 0 {
+				heads[side] = rests[side][0]
+			}
+		}
+		both, side := d.next, 0
+		for heads[0].isPlain() && heads[1].isPlain() && both[0] < heads[0].end && both[1] < heads[1].end &&
+			d.texts[0].seating.seats[both[0]].last() == d.texts[1].seating.seats[both[1]].last() {
+			both = step(both, 1)
+		}
+		if both == d.next {
+			if x, y := heads[0], heads[1]; y.order < x.order || y.order == x.order && x.isPlain() && !y.isPlain() {
+				side = 1
+			}
+			both[side] = heads[side].end
+		}
+		d.emit(both)
+	}
+	d.emit(end)
+}
+
+// A rest is some neighbouring blocks that only one reading has there, for one reason.
+type rest struct {
+	end   int
+	part  string // the row or cell that it is, of a table that stays
+	moved bool
+	order int // among the other reading's: a row goes after the cells that end the row before, and before those that start the next
+}
+
+func (r rest) isPlain() bool { return r.part == "" && !r.moved }
+
+// restsOf divides the next blocks of one text.
+func (d *divider) restsOf(side, to int) (rests []rest) {
+	t, from := d.texts[side], d.next[side]
+	var before, after seat
+	if from > 0 {
+		before = t.seating.seats[from-1]
+	}
+	if to < len(t.blocks) {
+		after = t.seating.seats[to]
+	}
+	hasWords := false // the last
+	for i := from; i < to; i++ {
+		s, worded := t.seating.seats[i], hasAWord([]rune(t.blocks[i].Text()))
+		r := rest{end: i + 1, moved: d.moved[side][i], order: s.shares(after) - s.shares(before)}
+		if n := max(s.shares(before), s.shares(after)); n%levels != tableLevel && n < len(s) {
+			r.part = s[n]
+		}
+		last := len(rests) - 1
+		if last < 0 || rests[last].part != r.part || r.part == "" && worded && hasWords && rests[last].moved != r.moved {
+			rests, hasWords = append(rests, r), worded
+		} else {
+			rests[last].end, rests[last].moved, hasWords = r.end, rests[last].moved || r.moved, hasWords || worded
+		}
+	}
+	return rests
 }
 
 // cedeMarker is for a pair that has a reading's first line, if that has no marker. The other side's goes with the lines before it.
@@ -68,35 +181,44 @@ func (p *pair) cedeMarker(before *pair) {
 	*from = text.rest()
 }
 
-// A group is paragraphs that share words: from i and j in the two readings, up to toI and toJ.
-type group struct{ i, j, toI, toJ int }
+// A group is the blocks of both readings that share words.
+type group struct{ from, to [2]int }
 
-func groupsOf(a, b []delta.Delta) (groups []group) {
-	first, second := plain(slices.Concat(a...)), plain(slices.Concat(b...))
-	rest, i, j := first.Text(), -1, -1
-	enter := func(paragraph *int, char rune) {
-		if char == '\n' || *paragraph < 0 {
-			*paragraph++
+// groupsOf goes by the words that have stayed in order. If two passages have changed places, the one that a move has taken has moved.
+func (d *divider) groupsOf(kept []piece) (groups []group) {
+	type passage struct {
+		at, blocks [2]int
+		n          int
+		weight     int64
+	}
+	var all []passage
+	a, b := d.texts[0], d.texts[1]
+	for _, p := range kept {
+		for x, y, end := p.A, p.B, p.A+p.N; x < end; {
+			i, j := indexIn(a.stored, x), indexIn(b.stored, y)
+			n := min(end-x, a.stored[i+1]-x, b.stored[j+1]-y)
+			if weight := int64(n); hasAWord(a.letters[x : x+n]) {
+				if a.order[i].Slot == b.order[j].Slot {
+					weight <<= 31
+				}
+				all = append(all, passage{[2]int{int(a.at[x]), int(b.at[y])}, [2]int{a.blockAt(x), b.blockAt(y)}, n, weight})
+			}
+			x, y = x+n, y+n
 		}
 	}
-	for _, op := range append(delta.DiffWords(first, second), delta.Op{Retain: len(rest)}) {
-		for _, char := range op.Insert {
-			enter(&j, char)
+	slices.SortFunc(all, func(p, q passage) int { return p.at[0] - q.at[0] })
+	stay := align.Chain(all, func(p passage) int { return p.at[1] }, func(p passage) int64 { return p.weight })
+	d.moved = [2]map[int]bool{{}, {}}
+	for _, p := range all {
+		if len(stay) == 0 || stay[0] != p {
+			d.moved[0][p.blocks[0]], d.moved[1][p.blocks[1]] = true, true
+			continue
 		}
-		for n := op.Retain + op.Delete; n > 0 && rest != ""; n-- {
-			char, size := utf8.DecodeRuneInString(rest)
-			rest = rest[size:]
-			if enter(&i, char); op.Delete > 0 {
-				continue
-			}
-			if enter(&j, char); !unicode.IsLetter(char) && !unicode.IsDigit(char) {
-				continue
-			}
-			if last := len(groups) - 1; last < 0 || groups[last].toI <= i && groups[last].toJ <= j {
-				groups = append(groups, group{i: i, j: j})
-			}
-			groups[len(groups)-1].toI, groups[len(groups)-1].toJ = i+1, j+1
+		if last := len(groups) - 1; last < 0 || groups[last].to[0] <= p.blocks[0] && groups[last].to[1] <= p.blocks[1] {
+			groups = append(groups, group{from: p.blocks})
 		}
+		d.stay = append(d.stay, align.Match{A: p.at[0], B: p.at[1], N: p.n})
+		groups[len(groups)-1].to, stay = step(p.blocks, 1), stay[1:]
 	}
 	return groups
 }

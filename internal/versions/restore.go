@@ -58,7 +58,7 @@ func (c Choice) pick(version, present delta.Delta, orders Orders) (delta.Delta, 
 	if err != nil {
 		return nil, err
 	}
-	overlays, err := c.overlays(t, whole, partly)
+	overlays, undone, err := c.overlays(t, whole, partly)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +72,18 @@ func (c Choice) pick(version, present delta.Delta, orders Orders) (delta.Delta, 
 		}
 		all = append(all, text...)
 	}
-	return joined([]delta.Delta{all}), nil
+	if all = joined([]delta.Delta{all}); all.Equal(version) {
+		return all, nil
+	}
+	reordered := map[string]int{}
+	for i, thing := range t.things {
+		if thing.kind == "order" && undone[i] {
+			reordered[thing.id] = 0
+		} else if thing.kind == "order" {
+			reordered[thing.id] = 1
+		}
+	}
+	return mendTables(all, [2]delta.Delta{version, present}, reordered), nil
 }
 
 // pairsIn returns those that the choice has all of, and those that it has some of, given the version's length.
@@ -106,8 +117,8 @@ func (c Choice) pairsIn(t ties, length int) (whole, partly map[int]bool, _ error
 	return whole, partly, nil
 }
 
-// overlays returns one for each pair of which only some is undone.
-func (c Choice) overlays(t ties, whole, partly map[int]bool) (map[int]overlay, error) {
+// overlays returns one for each pair of which only some is undone, and the things that are.
+func (c Choice) overlays(t ties, whole, partly map[int]bool) (map[int]overlay, map[int]bool, error) {
 	undone, due := map[int]bool{}, []int{}
 	undo := func(thing int) {
 		if !undone[thing] {
@@ -117,14 +128,14 @@ func (c Choice) overlays(t ties, whole, partly map[int]bool) (map[int]overlay, e
 	overlays := map[int]overlay{}
 	for i, p := range t.pairs {
 		if partly[i] {
-			overlays[i] = overlayOf(p, t.in[i])
+			overlays[i] = t.overlayOf(i)
 			overlays[i].undoPassage(*c.From-p.at, *c.To-p.at)
 		}
 		for _, h := range t.in[i] {
 			if !whole[i] && !(partly[i] && overlays[i].has(h.span, true)) {
 				continue
 			} else if partly[i] && t.things[h.thing].reworded && overlays[i].has(h.span, false) {
-				return nil, ErrTorn
+				return nil, nil, ErrTorn
 			}
 			undo(h.thing)
 		}
@@ -134,7 +145,7 @@ func (c Choice) overlays(t ties, whole, partly map[int]bool) (map[int]overlay, e
 			if whole[s.pair] {
 				continue
 			} else if _, made := overlays[s.pair]; !made {
-				overlays[s.pair] = overlayOf(t.pairs[s.pair], t.in[s.pair])
+				overlays[s.pair] = t.overlayOf(s.pair)
 			}
 			if t.things[due[0]].kind == "note" {
 				s = overlays[s.pair].withDeletedWords(s)
@@ -147,5 +158,5 @@ func (c Choice) overlays(t ties, whole, partly map[int]bool) (map[int]overlay, e
 			}
 		}
 	}
-	return overlays, nil
+	return overlays, undone, nil
 }

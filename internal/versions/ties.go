@@ -9,14 +9,15 @@ import (
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/align"
 )
 
 // A thing lies in several pairs: the two ends of a move, a footnote and its reference, the cells of a row or a column.
 // Restoring only one of those would lose it, double it or tear it. So it is restored whole or not at all.
 type thing struct {
 	spans    []span
-	reworded bool   // as well as moved
-	kind     string // of its name, if it has one
+	reworded bool // as well as moved
+	name          // if it has one
 }
 
 // A span is some of one side of a pair.
@@ -24,10 +25,12 @@ type span struct{ pair, side, from, to int }
 
 // ties says which of the pairs of two readings share things.
 type ties struct {
-	pairs  []pair
-	things []thing
-	in     [][]held // for each pair, what it has of those
-	leader []int    // and the first pair that it is tied to, which may be itself
+	pairs   []pair
+	seconds []int         // where each is in the second reading
+	stay    []align.Match // the words that are in the same order in both
+	things  []thing
+	in      [][]held // for each pair, what it has of those
+	leader  []int    // and the first pair that it is tied to, which may be itself
 }
 
 type held struct {
@@ -37,20 +40,27 @@ type held struct {
 }
 
 func tiesOf(first, second delta.Delta, orders Orders) ties {
-	t := ties{pairs: pairParagraphs(first, second)}
-	t.things, t.in = orders.moves(t.pairs), make([][]held, len(t.pairs))
-	named, columns := map[name][]span{}, [2]map[string][]string{columnsIn(first), columnsIn(second)}
+	a, b := orders.arrange(first, second)
+	kept := keptPieces(a, b)
+	var t ties
+	t.pairs, t.stay = pairParagraphs(a, b, kept)
+	t.seconds = b.starts
+	tables := tablesOf(t.pairs, [2]seating{a.seating, b.seating})
+	t.things, t.in = movesIn(t.pairs, a, b, kept, t.stay), make([][]held, len(t.pairs))
+	named := map[name][]span{}
 	for i, p := range t.pairs {
 		t.leader = append(t.leader, i)
 		if p.differs() {
-			p.eachThing(columns, func(n name, side, from, to int) { named[n] = append(named[n], span{i, side, from, to}) })
+			add := func(n name, side, from, to int) { named[n] = append(named[n], span{i, side, from, to}) }
+			p.eachThing(add)
+			tables.eachThing(p, add)
 		}
 	}
 	for n, spans := range named {
 		if copies := named[name{"insertion", n.id}]; n.kind == "deletion" && len(spans) == 1 && len(copies) == 1 {
-			t.things = append(t.things, thing{spans: append(copies, spans...), kind: "move"})
-		} else if n.kind != "insertion" && n.kind != "deletion" && spans[0].pair != spans[len(spans)-1].pair {
-			t.things = append(t.things, thing{spans: spans, kind: n.kind})
+			t.things = append(t.things, thing{spans: append(copies, spans...), name: name{kind: "move"}})
+		} else if isSpread := spans[0].pair != spans[len(spans)-1].pair; n.kind == "row" || isSpread && n.kind != "insertion" && n.kind != "deletion" {
+			t.things = append(t.things, thing{spans: spans, name: n})
 		}
 	}
 	find := func(i int) int {
@@ -75,21 +85,10 @@ func tiesOf(first, second delta.Delta, orders Orders) ties {
 // A name is that of a thing which the text's marks identify.
 type name struct{ kind, id string }
 
-// eachThing calls f with the parts of each of those in which a pair's sides differ. It is given each table's columns in either reading.
-func (p pair) eachThing(columns [2]map[string][]string, f func(n name, side, from, to int)) {
-	frames, tables := [2]frame{frameOf(p.first), frameOf(p.second)}, map[name]bool{}
-	if !slices.Equal(frames[0].cells, frames[1].cells) {
-		for _, c := range slices.Concat(frames[0].cells, frames[1].cells) {
-			tables[name{"row", c.table + "/" + c.row}] = true
-			if !slices.Equal(columns[0][c.table], columns[1][c.table]) {
-				tables[name{"columns", c.table}] = true
-			}
-		}
-	}
+// eachThing calls f with the parts of each of those in which a pair's sides differ, apart from tables.
+func (p pair) eachThing(f func(n name, side, from, to int)) {
+	frames := [2]frame{frameOf(p.first), frameOf(p.second)}
 	for side, own := range frames {
-		for n := range tables {
-			f(n, side, 0, p.side(side).Len())
-		}
 		for n, parts := range own.parts {
 			if len(parts) != len(frames[1-side].parts[n]) {
 				for _, part := range parts {
@@ -122,24 +121,16 @@ func (t ties) ids() (ids []string, sizes []int) {
 // A frame is what some paragraphs are part of.
 type frame struct {
 	parts map[name][]span // each footnote's references and blocks, and what each block has of a suggested move
-	cells []cell          // of each marker that is in a table
 }
-
-type cell struct{ table, row, column string }
 
 func frameOf(text delta.Delta) frame {
 	f, at := frame{parts: map[name][]span{}}, 0
 	add := func(n name, length int) { f.parts[n] = append(f.parts[n], span{from: at, to: at + length}) }
 	for _, block := range paragraphsOf(text) {
 		start, marker := at, block[0].Attributes
-		path := append(strings.Split(strings.Trim(marker.Get("in", ""), `"`), "/"), "")
-		for i, step := range path {
-			switch typ, id, _ := strings.Cut(step, ":"); typ {
-			case "footnote":
+		for _, step := range pathOf(marker) {
+			if id, isNote := strings.CutPrefix(step, "footnote:"); isNote {
 				add(name{"note", marker.Get(fmt.Sprintf("in.%s.id", id), "")}, block.Len())
-			case "tableRow":
-				_, column, _ := strings.Cut(path[i+1], ":")
-				f.cells = append(f.cells, cell{path[max(i-1, 0)], id, column})
 			}
 		}
 		f.addSentences(block, at)
@@ -201,14 +192,4 @@ func SuggestedMove(marks delta.Attributes) string {
 		}
 	}
 	return origin.Move
-}
-
-func columnsIn(text delta.Delta) map[string][]string {
-	columns, seen := map[string][]string{}, map[cell]bool{}
-	for _, c := range frameOf(text).cells {
-		if c.row = ""; c.column != "" && !seen[c] {
-			columns[c.table], seen[c] = append(columns[c.table], c.column), true
-		}
-	}
-	return columns
 }

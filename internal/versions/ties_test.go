@@ -8,7 +8,6 @@ import (
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 func TestRestoringAPartOfAThingRestoresAllOfIt(t *testing.T) {
@@ -54,7 +53,6 @@ func TestRestoringAPartOfAThingRestoresAllOfIt(t *testing.T) {
 }
 
 func TestRestoringOneChangeKeepsAQuotedTableWhole(t *testing.T) {
-	knownbug.Open(t, "RF1", "the table is torn")
 	file, _ := convert.Markdown.Parse([]byte("|Year|Sold|\n|-|-|\n|2020|15|\n|2021|30|"))
 	quoted, _ := blocks.Write(blocks.New("doc", blocks.New("blockquote", file.Tree.Content[0])))
 	for _, texts := range [][2]delta.Delta{{file.Text, quoted}, {quoted, file.Text}} {
