@@ -109,9 +109,10 @@ func TestALaptopKeepsACopyOfABookWhoseNameIsUsedAgain(t *testing.T) {
 	ann.expectOnlyInACopy("Three ripe plums")
 	reader.SetOffline(false)
 	s.Synced(reader, "novel")
-	if copies := apitest.Must(reader.Copies()); len(copies) != 1 || !strings.Contains(copies[0].Delta.Text(), "Three ripe plums") {
-		t.Errorf("the reader has the copies %v", copies)
-	}
+	s.Eventually("the reader has a copy too", func() bool {
+		copies := apitest.Must(reader.Copies())
+		return len(copies) == 1 && strings.Contains(copies[0].Delta.Text(), "Three ripe plums")
+	})
 }
 
 func TestUnsentEditsSurviveADiscardAfterARestore(t *testing.T) {

@@ -44,7 +44,7 @@ func Do(client *http.Client, req *http.Request) (*http.Response, error) {
 		return resp, err
 	}
 	resp.Body.Close()
-	said := fmt.Sprintf("%s answered %d, but not as Stet's API does; is it a Stet server, or a gateway that wants you to sign in?", req.URL.Host, resp.StatusCode)
+	said := fmt.Sprintf("%s answered %d, but not as Stet's API does; is it a Stet server? A gateway may want you to sign in", req.URL.Host, resp.StatusCode)
 	if to, err := resp.Location(); err == nil && resp.StatusCode/100 == 3 {
 		said = fmt.Sprintf("nothing was done, since %s redirects to %s://%s; if that is the server, use its address", req.URL.Host, to.Scheme, to.Host)
 	}

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -20,6 +22,7 @@ type copier struct {
 	store store.Store
 	pins  *pinner // nil if it takes none
 
+	names          []string               // of all the manuscripts, sorted
 	attached       map[string][]store.Log // by manuscript, as they were listed at the start
 	fetching       chan struct{}          // has a place for each of the fetchers
 	fetchingImages chan struct{}          // fewer if the store is far, since images are large
@@ -37,13 +40,19 @@ func (c *copier) copyAll(ctx context.Context, stored *catalog.Catalog) (err erro
 		return err
 	}
 	all := stored.Names
-	left, err := c.pass(ctx, stored, all)
-	if err == nil && len(left) > 0 {
-		if err := forEach(ctx, callers, left, inSteps(c.pins.pin)); err != nil {
+	c.names = all
+	books := slices.DeleteFunc(slices.Clone(all), c.goesWithItsBook)
+	left, err := c.pass(ctx, stored, books)
+	if err == nil && len(left) > 0 && c.pins != nil {
+		var names []string
+		for _, book := range left {
+			names = append(names, c.withComments(book)...)
+		}
+		if err := forEach(ctx, callers, names, inSteps(c.pins.pin)); err != nil {
 			return err
 		}
 		err = step(ctx, func(ctx context.Context) (err error) {
-			stored, err = catalog.OpenFor(ctx, c.store, left)
+			stored, err = catalog.OpenFor(ctx, c.store, names)
 			return err
 		})
 		if err == nil {
@@ -59,19 +68,49 @@ func (c *copier) copyAll(ctx context.Context, stored *catalog.Catalog) (err erro
 	return c.copyRemainingLogs(ctx, all)
 }
 
-var errUnpinned = errors.New("its newest cut is not pinned")
+// withComments returns the names of the manuscripts that are copied as one, since they are deleted as one.
+func (c *copier) withComments(book string) []string {
+	if c.goesWithItsBook(book + auth.CommentsSuffix) {
+		return []string{book, book + auth.CommentsSuffix}
+	}
+	return []string{book}
+}
 
-// pass writes those of the manuscripts that are pinned, and returns the others.
-func (c *copier) pass(ctx context.Context, stored *catalog.Catalog, names []string) (left []string, err error) {
+func (c *copier) goesWithItsBook(name string) bool {
+	book, isComments := strings.CutSuffix(name, auth.CommentsSuffix)
+	if !isComments || strings.HasSuffix(book, auth.CommentsSuffix) {
+		return false
+	}
+	_, hasBook := slices.BinarySearch(c.names, book)
+	_, hasComments := slices.BinarySearch(c.names, name)
+	return hasBook && hasComments
+}
+
+var (
+	errUnpinned = errors.New("its newest cut is not pinned")
+	errParted   = errors.New("a deletion may have come between the reads of a book and its comments")
+)
+
+// areParted reports whether a book and its comments have had different deletions. A discard looks the same, and so does a
+// deletion that was broken off.
+func areParted(both []catalog.Copy) bool {
+	return len(both) == 2 && both[0].Ledger.Index > 0 && both[1].Ledger.Index > 0 && both[0].Ledger.Incarnation() != both[1].Ledger.Incarnation()
+}
+
+// pass writes those of the books that are pinned, and returns the others.
+func (c *copier) pass(ctx context.Context, stored *catalog.Catalog, books []string) (left []string, err error) {
 	var mu sync.Mutex
-	err = forEach(ctx, readers*c.reach, names, func(ctx context.Context, name string) error {
-		err := c.copy(ctx, func(ctx context.Context) (catalog.Copy, error) { return c.read(ctx, stored, name, c.pins != nil) })
-		if !errors.Is(err, errUnpinned) {
+	err = forEach(ctx, readers*c.reach, books, func(ctx context.Context, book string) error {
+		read := func(ctx context.Context, name string) (catalog.Copy, error) {
+			return c.read(ctx, stored, name, c.pins != nil)
+		}
+		err := c.copy(ctx, book, read, func(both []catalog.Copy) bool { return !areParted(both) })
+		if !errors.Is(err, errUnpinned) && !errors.Is(err, errParted) {
 			return err
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		left = append(left, name)
+		left = append(left, book)
 		return nil
 	})
 	return left, err
@@ -97,50 +136,94 @@ func (c *copier) read(ctx context.Context, stored *catalog.Catalog, name string,
 // maxTries is far more than pinning takes, unless an operator keeps asking for cuts.
 const maxTries = 20
 
-// copyRestless writes a manuscript that is cut often. The last try takes it as it is, and Check reports that.
-func (c *copier) copyRestless(ctx context.Context, name string) error {
+// deletionPause is how long a book whose comments alone are deleted is left between tries, for its deletion to finish.
+const deletionPause = 100 * time.Millisecond
+
+// copyRestless writes a book that is cut often, or is being deleted. The last try takes it as it is, and Check reports a missing pin.
+// If two reads in a row agree on the deletions, the book and its comments were like that at one moment.
+func (c *copier) copyRestless(ctx context.Context, book string) error {
+	var last [2]uint64
 	for try := 1; ; try++ {
-		err := c.copy(ctx, func(ctx context.Context) (m catalog.Copy, err error) {
-			err = c.pins.pinAndRead(ctx, name, func(stored *catalog.Catalog) (err error) {
-				m, err = c.read(ctx, stored, name, try < maxTries)
+		read := func(ctx context.Context, name string) (m catalog.Copy, _ error) {
+			from := func(stored *catalog.Catalog) (err error) {
+				m, err = c.read(ctx, stored, name, c.pins != nil && try < maxTries)
 				return err
-			})
+			}
+			if c.pins != nil {
+				err := c.pins.pinAndRead(ctx, name, from)
+				return m, err
+			}
+			stored, err := catalog.OpenOf(ctx, c.store, name)
+			if err == nil {
+				err = from(stored)
+			}
 			return m, err
+		}
+		isHalfDeleted := false
+		err := c.copy(ctx, book, read, func(both []catalog.Copy) bool {
+			if !areParted(both) || try == maxTries {
+				return true
+			}
+			before := last
+			last = [2]uint64{both[0].Ledger.Incarnation(), both[1].Ledger.Incarnation()}
+			isHalfDeleted = both[1].Ledger.Erased && !both[0].Ledger.Erased
+			return last == before && !isHalfDeleted
 		})
-		if !errors.Is(err, errUnpinned) {
+		if !errors.Is(err, errUnpinned) && !errors.Is(err, errParted) {
 			return err
+		} else if isHalfDeleted {
+			time.Sleep(deletionPause)
 		}
 	}
 }
 
-// copy writes the manuscript that readText returns, with its attached logs. Those are read after the text, since a cut moves
-// text to the versions. If a deletion has come between, they may have been cleared, so it starts again.
-func (c *copier) copy(ctx context.Context, readText func(context.Context) (catalog.Copy, error)) error {
+// copy writes a book and its comments as readText returns them, if they fit each other, with their attached logs. Those are read
+// after the texts, since a cut moves text to the versions. If a deletion has come between, they may have been cleared, so it starts again.
+func (c *copier) copy(ctx context.Context, book string, readText func(context.Context, string) (catalog.Copy, error), fit func([]catalog.Copy) bool) error {
 	for {
-		var m catalog.Copy
-		err := step(ctx, func(ctx context.Context) (err error) {
-			m, err = readText(ctx)
-			return err
-		})
-		if err != nil {
-			return err
+		var texts []catalog.Copy
+		for _, name := range c.withComments(book) {
+			err := step(ctx, func(ctx context.Context) error {
+				m, err := readText(ctx, name)
+				texts = append(texts, m)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if !fit(texts) {
+			return errParted
 		}
 		logs := &heldLogs{w: c.w}
-		if err := c.fetch(ctx, c.logsOf(m.Name), logs.add); err != nil {
-			return err
-		}
-		if logs.bytes > 0 && m.Ledger.Index > 0 { // clearing them leaves a record
-			err = step(ctx, func(ctx context.Context) error { return m.CheckAttached(ctx, c.store) })
-		}
-		switch {
+		switch err := c.attach(ctx, texts, logs); {
 		case err == nil:
-			return errors.Join(logs.flush(), c.w.manuscript(m))
+			err = logs.flush()
+			for _, m := range texts {
+				err = errors.Join(err, c.w.manuscript(m))
+			}
+			return err
 		case !errors.Is(err, catalog.ErrErased):
 			return err
 		case logs.bytes > maxHeld:
 			return fmt.Errorf("%w, when some of its images were already written; make the backup again", err)
 		}
 	}
+}
+
+// attach fetches the logs of some manuscripts, and checks that they still belong to those.
+func (c *copier) attach(ctx context.Context, texts []catalog.Copy, logs *heldLogs) error {
+	for _, m := range texts {
+		before := logs.bytes
+		err := c.fetch(ctx, c.logsOf(m.Name), logs.add)
+		if err == nil && logs.bytes > before && m.Ledger.Index > 0 { // clearing them leaves a record
+			err = step(ctx, func(ctx context.Context) error { return m.CheckAttached(ctx, c.store) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // logsOf includes the versions even if they were not listed, since the first may have been kept since.

@@ -29,6 +29,6 @@ export async function fetchApi<C extends Call>(
   if (isFromService(response)) return response;
   void response.body?.cancel().catch(() => {});
   const said = response.type === "opaqueredirect" ? "with a redirect" : response.status;
-  const error = `${url.host} answered ${said}, but not as Stet's API does; is it a Stet server, or a gateway that wants you to sign in?`;
+  const error = `${url.host} answered ${said}, but not as Stet's API does; is it a Stet server? A gateway may want you to sign in`;
   return Response.json({ error, code: "not_stet" }, { status: statusFor(response.status) });
 }

@@ -43,7 +43,7 @@ async function startGateway(t: TestContext, route: (request: http.IncomingMessag
 }
 
 test("a gateway's own answer is never taken for a book, or for its absence", async (t) => {
-  await server.api("PUT", "ferry", "/content", "The ferry left at noon.");
+  await server.api("PUT", "ferry", "/content?format=text", "The ferry left at noon.");
   let answer: Answer;
   const { url } = await startGateway(t, (request) => (request.url === "/sign-in" ? [200] : answer));
   const stet = connect({ url, token: server.admin, database: newDir() });
@@ -57,7 +57,7 @@ test("a gateway's own answer is never taken for a book, or for its absence", asy
 });
 
 test("behind a proxy that decodes slashes, files and images reach the manuscript that they are for", async (t) => {
-  await server.api("PUT", "manual/versions/1", "/content", "A chapter.");
+  await server.api("PUT", "manual/versions/1", "/content?format=text", "A chapter.");
   const { url } = await startGateway(t, (request) => request.url!.replaceAll("%2F", "/"));
   const stet = connect({ url, token: server.admin, database: newDir() });
   t.after(() => stet.close());
@@ -70,7 +70,7 @@ test("behind a proxy that decodes slashes, files and images reach the manuscript
 });
 
 test("once a gateway's session has ended, the editor offers its sign-in, and then saves", async (t) => {
-  await server.api("PUT", "novel", "/content", "The ferry left at noon.");
+  await server.api("PUT", "novel", "/content?format=text", "The ferry left at noon.");
   let session = "monday";
   const gateway = await startGateway(t, ({ url, headers }) => {
     if (headers.cookie === `gate=${session}`) return url!;

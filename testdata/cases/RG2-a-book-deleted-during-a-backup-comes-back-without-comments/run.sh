@@ -1,2 +1,0 @@
-#!/bin/bash
-exec node "$(dirname "$0")/case.mjs"
