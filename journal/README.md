@@ -98,7 +98,8 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Blocks](blocks.md) | How is a tree stored as text? | |
 | [Images](images.md) | Where are they stored, and when may they go? | |
 | [Versions](versions.md) | How does anybody go back, if history is discarded? | |
-| [Restoring what was shown](restoring-what-was-shown.md) | How does a restore spare words that the writer never saw? | |
+| [Restoring what was shown](restoring-what-was-shown.md) | How does a restore spare words that the writer never saw? | in part, [which block is which](which-block-is-which.md) |
+| [Which block is which](which-block-is-which.md) | How does restoring one change leave a co-editor's beside it? | |
 | [Imports and files](imports-and-files.md), [taking turns](imports-take-turns.md) | How does an import avoid undoing or doubling work? | in part, [receipts](receipts.md) |
 | [Receipts](receipts.md) | How is an import made exactly once, through crashes and restores? | |
 | [What is not understood is listed](unknown-is-listed.md) | How does an import avoid changing what a file says? | |

@@ -370,7 +370,8 @@ async function gateway() {
   const port = Number(new URL(server.url).port);
   const proxy = http.createServer((request, response) => {
     const { method, url: path, headers } = request;
-    if (gate.answer) return void response.writeHead(gate.answer[0]).end(gate.answer[1]);
+    const mark = gate.answer?.[1].startsWith("{") ? { "Stet-Api": "2" } : {}; // JSON stands for the service's own
+    if (gate.answer) return void response.writeHead(gate.answer[0], mark).end(gate.answer[1]);
     const far = http.request({ host: "127.0.0.1", port, method, path, headers }, (answer) =>
       answer.pipe(response.writeHead(answer.statusCode!, answer.headers)),
     );
@@ -594,7 +595,7 @@ test("an image that is put in the text while the service refuses it is not calle
     if (!String(url).includes("/images")) return realFetch(url, init);
     if (init?.method === "POST") return ++rounds > 1 ? new Response("", { status: 502 }) : realFetch(url, init);
     await doc.edit([imageOp(src)]);
-    return Response.json({ error: "no room" }, { status: 429 });
+    return Response.json({ error: "no room" }, { status: 429, headers: { "Stet-Api": "2" } });
   });
   src = await doc.addImage(new Blob(["GIF89a refused meanwhile"]));
   await eventually(() => assert.ok(rounds > 1));

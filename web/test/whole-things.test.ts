@@ -127,3 +127,31 @@ test("restored words lack the highlight of a thread that has been deleted", asyn
   await reads(a, "Two blue owls sat.");
   assert.doesNotMatch(await server.api("GET", "unmarked", "/content?format=delta"), /comment/);
 });
+
+test("restoring a row or a paragraph leaves a co-editor's correction beside it", async () => {
+  const file = (rows: string, paragraphs: string) => `|Name|Fee|\n|-|-|\n${rows}\n\n${paragraphs}\n\nThe end.`;
+  const put = (body: string) => server.api("PUT", "beside", "/content?force=true", body, "text/markdown");
+  await put(file("|Boris|10|\n|Clara|10|", "The old dog slept.\n\nThe red fox ran."));
+  const a = await ann.open("beside");
+  await shows(a, ".ProseMirror", /Boris/);
+  await keep("beside");
+  await select(a, "Boris");
+  await a.evaluate(() => editor.chain().deleteRow().run());
+  await select(a, "The old dog slept.");
+  await a.keyboard.press("Backspace");
+  await a.keyboard.press("Delete");
+  for (const [was, is] of Object.entries({ Clara: "Carla", red: "grey" })) {
+    await select(a, was);
+    await a.keyboard.type(is);
+  }
+  await a.evaluate(() => doc.saved());
+  await compare(a);
+  for (const words of ["Boris", "old dog"]) {
+    const change = a.locator(".changes article", { hasText: words });
+    await change.getByRole("button", { name: "Restore this passage" }).click();
+    await change.waitFor({ state: "detached" });
+  }
+  await eventually(async () =>
+    assert.match(await textOf(a), /Boris\s+10\s+Carla\s+10\s+The old dog slept.\nThe grey fox ran/),
+  );
+});

@@ -1,0 +1,7 @@
+# ED1: restoring one passage undid a co-editor's work elsewhere
+
+**How it showed.** Ann restored a column, and Ben's new row went. She restored a row, and his correction in the next was undone. She restored a paragraph that she had deleted or moved, and his "grey fox" in the next was red again.
+
+**Cause and fix.** Changes were paired by a plain diff of words. [They are now paired by the identity of their blocks](../which-block-is-which.md).
+
+**Tests.** `internal/versions/identity_test.go`, and `web/test/whole-things.test.ts` in a browser.

@@ -1,0 +1,20 @@
+# PU5: behind a proxy that decodes `%2F`, deleting one book erased another's versions
+
+**How it showed.** nginx decodes paths if its `proxy_pass` has one. `stet delete manual/versions` then erased the versions of `manual`, and said that it had deleted the chapter.
+
+**Cause.** Decoded, the two calls are the same bytes.
+
+| option | why or why not |
+| --- | --- |
+| Put the name in the query | Every path would change, and every program with it. |
+| Require the name in a header | Every program that calls the API by itself would stop. |
+| Refuse names that end as a route does | Such books exist, and `x/../manual` is decoded and then cleaned into `manual`. |
+| Route by a header | A caller could pass a proxy's rules on paths. |
+| **Repeat the path in a header, and use it only to put the escapes back** | The clients now work behind such a proxy. If the two differ in more, the call is refused. |
+
+A program that sends no `Stet-Path` works as before, with one exception. Its deletion, or its export of a version, gets 409 if the path is also that of another manuscript which exists.
+Nothing can tell those two apart. Any other decoded call lacks its body, or gets an answer of another shape.
+
+**Cost.** Such a program's deletions within a manuscript ask one more owner. If it deletes `manual%2Fversions` behind that proxy when there is no such chapter, it still erases the versions: send the header.
+
+**Tests.** `TestAProxyThatDecodesPathsChangesNoCall`, `web/test/gateways.test.ts`.
