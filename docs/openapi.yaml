@@ -591,7 +591,7 @@ paths:
     post:
       operationId: unshare
       summary: Revoke a link that came from the caller, and those made from it
-      description: It answers when `revoke` would. It has no limit, but the guests of one link may make only 1,000 links in 30 days (429).
+      description: It answers when `revoke` would. It has no limit, but the guests of one link may make only 1,000 links in 30 days, and a subject without admin 10,000 (429).
       x-level: any
       requestBody:
         required: true
@@ -906,9 +906,12 @@ paths:
                       type: object
                       properties:
                         name: { type: string }
-                        last_seen: { type: string, format: date-time, description: In any of them. }
+                        last_seen: { type: string, format: date-time, description: "In any of them. Once a laptop has gone, this can be up to six hours too early." }
                         manuscripts: { type: integer }
                         behind: { type: integer, description: Those in which it holds an old cut. }
+                        connected: { type: boolean, description: A laptop of this name is connected now. }
+                        away: { type: integer, description: The pins of this name whose laptop is not connected to that manuscript. }
+                        away_since: { type: string, format: date-time, description: When the longest silent of those was last seen. }
                   unlisted_holders: { type: integer }
                   manuscripts:
                     type: array
@@ -1320,6 +1323,7 @@ components:
               since: { type: string, format: date-time, description: When it was last granted a cut. }
               expires: { type: string, format: date-time, description: When it may be released if the laptop stays silent. Absent if it asked for no expiry. }
               cold: { type: boolean, description: "Only the service keeps what it needs, so it costs co-editors nothing." }
+              connected: { type: boolean, description: "The laptop is connected to this manuscript now. Only a `GET` says so." }
               cut_bytes: { type: integer, description: Only from `costlyPins` with `by_cut`. }
         samples:
           type: array

@@ -25,16 +25,13 @@ func (s Sender) isGuest() bool { return strings.HasPrefix(s.Subject, guestOf) }
 func (s Sender) hasWritten(n *note) bool { return slices.Contains(strings.Fields(n.Desks), s.Desk) }
 
 // isOthers reports whether the note has a signature that is not the sender's. Guests share subjects, and a guest's changes with
-// their link, so a guest's note that names no desk may be any guest's.
+// their link, so only its desk says that a note is a guest's own. Those from before release 1.3 name none.
 func (n *note) isOthers(s Sender) bool {
 	if n.Signature == "" || s.hasWritten(n) {
 		return false
 	}
 	subject, ok := n.claimedSubject()
-	if s.isGuest() {
-		return n.Desks != "" || !strings.HasPrefix(subject, guestOf)
-	}
-	return !ok || subject != s.Subject
+	return s.isGuest() || !ok || subject != s.Subject
 }
 
 func (n *note) claimedSubject() (_ string, ok bool) {
@@ -121,16 +118,13 @@ func (n *Notes) touchesNote(patch delta.Delta) bool {
 const guestOf = "guest of "
 
 // StartedByOthers returns those of some threads whose highlights a commenter may not change. A laptop cannot sign until
-// its key is certified, so an unsigned thread goes by its desk or its name, which a guest may have changed since.
+// its key is certified, so an unsigned thread goes by its desk or its name. A guest's goes by its desk alone, since guests choose their names.
 func StartedByOthers(comments string, among map[string]bool, from Sender) map[string]bool {
 	others := map[string]bool{}
 	for _, line := range skim(comments).filter(func(line *note) bool { return among[line.Thread] }) {
 		line = parse("", line.written)
 		if line.Text != "" && (line.Quote != "" || line.ID == line.Thread) { // a reply may outlast its thread
-			hasOwnName := line.By == from.Name
-			if from.isGuest() {
-				hasOwnName = line.Desks == "" && (hasOwnName || strings.Contains(line.By, guestOf))
-			}
+			hasOwnName := line.By == from.Name && !from.isGuest()
 			others[line.Thread] = others[line.Thread] || line.isOthers(from) || line.Signature == "" && !hasOwnName && !from.hasWritten(line)
 		}
 	}

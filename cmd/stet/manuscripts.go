@@ -168,10 +168,11 @@ func (r *remote) describe(method, path string) error {
 		}
 		fmt.Fprintf(w, "Cuts\t%d\nEdits since\t%d\nLaptops online\t%d\n", m.Cut, m.Edits, m.Connected)
 		if len(m.Pins) > 0 {
-			fmt.Fprintln(w, "\nLAPTOP\tNAME\tPINS CUT\tSINCE")
+			fmt.Fprintln(w, "\nLAPTOP\tNAME\tPINS CUT\tSINCE\tCONNECTED")
 		}
 		for _, p := range m.Pins {
-			fmt.Fprintf(w, "%s\t%s\t%d\t%s\n", p.Laptop, plain(p.Name), p.Cut, p.Since.Local().Format(time.DateTime))
+			fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\n", p.Laptop, plain(p.Name), p.Cut, p.Since.Local().Format(time.DateTime),
+				map[bool]string{true: "yes", false: "no"}[p.Connected])
 		}
 	})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/threads"
 )
 
@@ -154,7 +153,6 @@ func TestACommenterMovesNoImportedHighlight(t *testing.T) {
 }
 
 func TestAGuestBringsBackNoOtherGuestsRemarkOfRelease12(t *testing.T) {
-	knownbug.Open(t, "GR9", "the signed line is back")
 	d := startDebate(t)
 	line := newSpeaker(d.Site, shareLink(d.Site, d.ann, "novel", "comment").Token).note("his", "yes", "Yes.", "")
 	notes := d.Synced(d.Laptop(client.Options{Token: shareLink(d.Site, d.ann, "novel", "comment").Token}), "novel/comments")

@@ -22,8 +22,9 @@ const (
 	maxLineage   = 8
 
 	// Every server and laptop keeps each revocation, and no withdrawal is refused. So within defaultShare, the guests of one
-	// link make only so many links, and a first sharer is slowed beyond so many withdrawals.
+	// link make only so many links, and so does a subject without admin. A first sharer is slowed beyond so many withdrawals.
 	maxPassedOn = 1000
+	maxShared   = 10_000
 	maxUnshared = 200
 )
 
@@ -93,16 +94,19 @@ func (a *API) share(r *request) error {
 		c.Expires = now.Add(min(lasts, defaultShare)).UTC().Truncate(time.Second)
 	}
 	if r.claims.IsGuest() {
-		if err := a.countPassedOn(r.ctx, c); err != nil {
-			return err
-		}
+		err = a.countLink(r.ctx, catalog.PassedOnLog(c.Origins[1].ID), c, maxPassedOn, "this link's guests have made %d links within 30 days; pass on your own, or ask whoever shared it")
+	} else if has < auth.Admin {
+		err = a.countLink(r.ctx, catalog.SharedLog(r.claims.Subject), c, maxShared, "this subject has made %d links within 30 days; a program that makes more needs admin access")
+	}
+	if err != nil {
+		return err
 	}
 	return r.reply(http.StatusOK, Shared{a.access.secret.Mint(c), c.ID, body.Level, c.Expires})
 }
 
-// countPassedOn counts a link that a guest has made, against the first sharer's link from which it comes.
-func (a *API) countPassedOn(ctx context.Context, made auth.Claims) error {
-	for log := catalog.PassedOnLog(made.Origins[1].ID); ; {
+// countLink counts one that has been made in a log, or refuses it if that has the most.
+func (a *API) countLink(ctx context.Context, log store.Log, made auth.Claims, most int, refusal string) error {
+	for {
 		var links struct {
 			Since time.Time `json:"since"`
 			Count int       `json:"count"`
@@ -117,8 +121,8 @@ func (a *API) countPassedOn(ctx context.Context, made auth.Claims) error {
 			return err
 		case made.IssuedAt.Sub(links.Since) >= defaultShare:
 			links.Since, links.Count = made.IssuedAt, 0
-		case links.Count >= maxPassedOn:
-			return fail(http.StatusTooManyRequests, "this link's guests have made %d links within 30 days; pass on your own, or ask whoever shared it", links.Count)
+		case links.Count >= most:
+			return fail(http.StatusTooManyRequests, refusal, links.Count)
 		}
 		links.Count, links.Last = links.Count+1, made.ID
 		data, _ := json.Marshal(links)

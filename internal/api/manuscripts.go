@@ -200,7 +200,7 @@ func (a *API) describe(r *request, status int, report link.Report, err error) er
 		Edits: l.Window.Edits, Connected: report.Connected, Pins: []Pin{}, Samples: []Sample{},
 	}
 	for _, member := range l.MembersUnder(report.Marks) {
-		m.Pins = append(m.Pins, pinOf(l, &member))
+		m.Pins = append(m.Pins, pinOf(l, &member, report.Present))
 	}
 	for _, s := range l.Samples {
 		m.Samples = append(m.Samples, Sample{unix(s.Time), s.Stored, s.Uncompacted})
@@ -211,7 +211,7 @@ func (a *API) describe(r *request, status int, report link.Report, err error) er
 func unix(seconds uint64) time.Time { return time.Unix(int64(seconds), 0).UTC() }
 
 func (a *API) stat(r *request) error {
-	report, err := a.server.Call(r.ctx, r.name, link.Stat, 0)
+	report, err := a.server.Call(r.ctx, r.name, link.Stat, link.WithPresence)
 	return a.describe(r, http.StatusOK, report, err)
 }
 
@@ -518,7 +518,7 @@ func (a *API) retire(r *request) error {
 		return fail(http.StatusBadRequest, "a laptop's id is hexadecimal; `stet stat` shows them")
 	}
 	err = a.unlessNoted(r, func() error {
-		report, err := a.server.Call(r.ctx, r.name, link.Retire, id)
+		report, err := a.server.CallWith(r.ctx, r.name, link.Retire, id, a.importer.Retirement(id, r.key))
 		if err == nil && !exists(report.Ledger) {
 			return r.missing()
 		} else if err == nil && report.Ledger.Find(id) < 0 {

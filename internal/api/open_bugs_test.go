@@ -12,7 +12,10 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
 )
 
 func TestARestoreByPositionsSparesWordsThatItsProgramNeverSaw(t *testing.T) {
@@ -46,15 +49,24 @@ func TestALinkThatNamesNoBookOpensNoLaterOne(t *testing.T) {
 	s.Do(404, s.Secret.Mint(claims), "GET", "manuscripts/book/content", "")
 }
 
+// No withdrawal is refused, so the bound is on the links that can be withdrawn.
 func TestOneSharerCannotLengthenTheRevocationsWithoutBound(t *testing.T) {
-	knownbug.Open(t, "GR12", "one reader has added 205 revocations")
-	s := startWith(t, "A poem.")
-	ann := s.Token("ann", grants{"book": auth.Read})
-	for range 205 { // beyond 200 they are only paced
-		s.Do(204, ann, "POST", "unshare", marshal(api.Link{Token: shareLink(s, ann, "book", "read").Token}))
+	t.Parallel()
+	st := new(store.Memory)
+	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1})
+	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
+	for _, subject := range []string{"ann", "root"} {
+		apitest.Must(st.Append(s.Ctx, catalog.SharedLog(subject), store.Pos{}, fmt.Appendf(nil, `{"since":%s,"count":9998}`, marshal(time.Now()))))
 	}
-	if n := len(apitest.JSON[api.Revocations](s.Do(200, s.Admin, "GET", "revocations", "")).All); n > 200 {
-		t.Errorf("one reader has added %d revocations", n)
+	ann := func() string { return s.Token("ann", grants{"book": auth.Read}) }
+	links := []string{shareLink(s, ann(), "book", "read").Token, shareLink(s, ann(), "book", "read").Token}
+	s.Do(429, ann(), "POST", "manuscripts/book/share", `{"level":"read"}`)
+	for _, link := range links {
+		s.Do(204, ann(), "POST", "unshare", marshal(api.Link{Token: link}))
+	}
+	s.Do(429, ann(), "POST", "manuscripts/book/share", `{"level":"read"}`)
+	for _, other := range []string{s.Admin, s.Admin, s.Admin, s.Token("ben", grants{"book": auth.Read})} {
+		shareLink(s, other, "book", "read")
 	}
 }
 

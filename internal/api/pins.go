@@ -27,13 +27,15 @@ type Pin struct {
 	Expires time.Time `json:"expires,omitzero"` // as the laptop has asked, if it stays silent
 	Cold    bool      `json:"cold,omitempty"`   // only the service keeps what it needs
 
+	Connected bool `json:"connected,omitempty"` // to this manuscript, now
+
 	// Cost is how much smaller the snapshot would be without the listed pins on this cut. It is nil unless it was measured.
 	Cost *int `json:"cut_bytes,omitempty"`
 }
 
-func pinOf(l *manuscriptlog.Ledger, m *manuscriptlog.Member) Pin {
+func pinOf(l *manuscriptlog.Ledger, m *manuscriptlog.Member, present []uint64) Pin {
 	p := Pin{Laptop: strconv.FormatUint(m.ID, 16), Name: m.Name, Cut: min(m.Held, m.Granted), Since: unix(m.Seen)}
-	p.Cold = p.Cut < l.Shelving.HotFrom
+	p.Cold, p.Connected = p.Cut < l.Shelving.HotFrom, slices.Contains(present, m.ID)
 	if m.Expiry > 0 {
 		p.Expires = unix(m.Seen + uint64(m.Expiry))
 	}
@@ -151,10 +153,12 @@ func (a *API) costlyPins(r *request) error {
 	candidates, holders := make([]PinnedManuscript, len(names)), holderTally{byName: map[string]Holder{}}
 	err = parallel(r.Context(), len(names), func(ctx context.Context, i int) error {
 		ledger, err := catalog.Ledger(ctx, names[i])
-		if err == nil {
-			candidates[i] = pinnedManuscript(names[i], ledger, filter)
-			holders.add(ledger, filter)
+		if err != nil {
+			return err
 		}
+		present, err := a.presentAt(ctx, names[i], ledger, filter)
+		candidates[i] = pinnedManuscript(names[i], ledger, filter, present)
+		holders.add(ledger, filter, present)
 		return err
 	})
 	if err != nil {
@@ -191,14 +195,14 @@ func (a *API) costlyPins(r *request) error {
 	return r.reply(http.StatusOK, costliest)
 }
 
-func pinnedManuscript(name string, l *manuscriptlog.Ledger, filter pinFilter) PinnedManuscript {
+func pinnedManuscript(name string, l *manuscriptlog.Ledger, filter pinFilter, present []uint64) PinnedManuscript {
 	m := PinnedManuscript{Name: name}
 	if n := len(l.Samples); n > 0 {
 		m.Snapshot = int(l.Samples[n-1].Stored)
 	}
 	for i := range l.Members {
 		if member := &l.Members[i]; l.IsBehind(member) && filter.matches(l, member) {
-			m.Pins = append(m.Pins, pinOf(l, member))
+			m.Pins = append(m.Pins, pinOf(l, member, present))
 		}
 	}
 	slices.SortStableFunc(m.Pins, func(x, y Pin) int { return cmp.Compare(x.Cut, y.Cut) })
@@ -338,7 +342,7 @@ func (a *API) retireMatching(ctx context.Context, catalog *catalog.Catalog, name
 	}
 	return true, a.unlessNoted(&request{ctx: ctx, name: name, key: key}, func() error {
 		return parallel(ctx, len(ids), func(ctx context.Context, i int) error {
-			_, err := a.server.Call(ctx, name, link.Retire, ids[i])
+			_, err := a.server.CallWith(ctx, name, link.Retire, ids[i], a.importer.Retirement(ids[i], key))
 			return err
 		})
 	})

@@ -2,12 +2,14 @@ package api_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
@@ -32,4 +34,23 @@ func TestOnlyASearchForPinsReadsAllOfALargeLibrary(t *testing.T) {
 			t.Errorf("asking for %q gives %+v", query, got)
 		}
 	}
+}
+
+func TestAConnectedLaptopIsToldFromOneThatHasGone(t *testing.T) {
+	s := startWith(t, "It rained.")
+	for i, subject := range []string{"eve", "eve", "fay"} {
+		l := s.Laptop(client.Options{Token: s.Token(subject, grants{"book": auth.Write}), Name: "laptop"})
+		check(t, s.Synced(l, "book").Insert(1, "So. "))
+		s.Synced(l, "book")
+		l.SetOffline(i > 0)
+	}
+	s.Eventually("only Eve's first laptop is connected", func() bool {
+		said := map[string]string{}
+		for _, h := range apitest.JSON[api.CostlyPins](s.Do(200, s.Admin, "GET", "pins", "")).Holders {
+			said[h.Name] = fmt.Sprint(h.Connected, h.Away)
+		}
+		pins := apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/book", "")).Pins
+		pins = slices.DeleteFunc(pins, func(p api.Pin) bool { return !p.Connected })
+		return said["eve/laptop"] == "true 1" && said["fay/laptop"] == "false 1" && len(pins) == 1 && pins[0].Name == "eve/laptop"
+	})
 }

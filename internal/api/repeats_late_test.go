@@ -12,7 +12,6 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/images"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/recovery"
 )
 
@@ -92,7 +91,6 @@ func TestARepeatRetiresNoLaptopThatHasComeBack(t *testing.T) {
 }
 
 func TestARetirementThatIsCutOffIsNotMadeAgain(t *testing.T) {
-	knownbug.Open(t, "HP5", "she is retired again")
 	for writes, first := int64(1), ""; first == ""; writes++ {
 		s := startMortal(t, 1)
 		visit := s.annsLaptop(t)

@@ -6,11 +6,12 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/server"
 )
 
 func TestAnOfflineEditStaysInAHalfThatMarkdownSplitsOffAndChanges(t *testing.T) {
-	knownbug.Open(t, "RF2", "the edit has left its sentence")
 	const rest = "I did not expect to see you here so early in the day."
 	s := startWith(t, "Good morning, Holme. "+rest)
 	whileOffline(t, s, typingAfter("Holme", "s"), func() {
@@ -18,6 +19,20 @@ func TestAnOfflineEditStaysInAHalfThatMarkdownSplitsOffAndChanges(t *testing.T) 
 	})
 	if got := readBook(s).Text(); got != "\nFine morning, Holmes.\n"+rest {
 		t.Errorf("the edit has left its sentence: %q", got)
+	}
+}
+
+func TestAnOfflineEditStaysInALastHalfThatMarkdownJoinsOrSplitsAndChanges(t *testing.T) {
+	const first = "I did not expect to see you here so early in the day."
+	for _, c := range [][2]string{{" ", "\n\n"}, {"\n\n", " "}} {
+		s := apitest.New(t, 1).Start(server.Config{})
+		s.Do(200, s.Admin, "PUT", content+"markdown", first+c[0]+"Good morning, Holme, sir.")
+		whileOffline(t, s, typingAfter("Holme", "s"), func() {
+			mustImport(t, s, "format=markdown", first+c[1]+"Good morning, Holme, madam.", "*")
+		})
+		if got := readBook(s).Text(); !strings.HasSuffix(got, "Good morning, Holmes, madam.") {
+			t.Errorf("the edit has left its sentence: %q", got)
+		}
 	}
 }
 
@@ -32,7 +47,6 @@ func TestAnOfflineEditFollowsAColumnThatMarkdownMovesAndRenames(t *testing.T) {
 }
 
 func TestAnOfflineEditFollowsARenamedColumnWithAChangedCell(t *testing.T) {
-	knownbug.Open(t, "RF3", "the edit has left its cell")
 	s := startWith(t, "|City|Sold|\n|-|-|\n|Paris|fifteen copies|\n|Rome|thirty copies|\n|Oslo|two copies|")
 	whileOffline(t, s, typingAfter("Rome", ", Ohio"), func() {
 		mustImport(t, s, "format=markdown", "|Sold|Town|\n|-|-|\n|fifteen copies|Paris|\n|thirty copies|Rome|\n|two copies|Bergen|", "*")

@@ -28,7 +28,7 @@ func TestOneWhoWorksElsewhereIsListedAfterThoseWhoAreAway(t *testing.T) {
 		{{ID: 1 << 40, Name: "ben", Seen: 100}},
 		{{ID: 2 << 40, Name: "ben", Seen: 900}, {ID: 3 << 40, Name: "cleo", Seen: 500}},
 	} {
-		tally.add(&manuscriptlog.Ledger{Pins: []manuscriptlog.Pin{{}}, Members: members}, pinFilter{})
+		tally.add(&manuscriptlog.Ledger{Pins: []manuscriptlog.Pin{{}}, Members: members}, pinFilter{}, nil)
 	}
 	got, _ := tally.longestSilent()
 	if len(got) != 2 || got[0].Name != "cleo" || got[1].Manuscripts != 2 || got[1].LastSeen.Unix() != 900 {

@@ -24,7 +24,8 @@ func BookOf(name string, l *manuscriptlog.Ledger) Book {
 	return Book{name, l.NextBook(), l.Incarnation(), l.Birth()}
 }
 
-// anyOldBook is the ID for a link from before release 1.3, which names no book. No ledger has it.
+// anyOldBook is the ID for a link from before release 1.3, which names no book. No ledger has it. Nothing says whether such a link
+// came before or after a deletion, so it opens only the first book of its name.
 const anyOldBook = 1 << 40
 
 // bookOfOldLink returns the Book of such a link. It grants one name, and perhaps that one's comments.
@@ -33,11 +34,14 @@ func bookOfOldLink(grants map[string]Level) Book {
 }
 
 func (b Book) hasID(id uint64) bool {
-	return b.ID == id || b.ID == anyOldBook && !manuscriptlog.FollowsDeletion(id)
+	return b.ID == id || b.ID == anyOldBook && id == manuscriptlog.FirstBook
 }
 
 // Is reports whether a ledger is the book's, or is still empty and so may become that.
 func (b Book) Is(l *manuscriptlog.Ledger) bool {
+	if b.ID == anyOldBook && l.WasErasedInFormat3() {
+		return false
+	}
 	return b.hasID(l.NextBook()) && (b.Birth.Index == 0 || l.Descends(manuscriptlog.Place{Position: b.Birth}) || l.Edited == manuscriptlog.NoCut)
 }
 

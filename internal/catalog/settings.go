@@ -33,6 +33,9 @@ func PassedOnLog(link string) store.Log {
 	return store.Log{Kind: store.Setting, Name: fmt.Sprintf("%slinks/%x", usagePrefix, sha256.Sum256([]byte(link)))}
 }
 
+// SharedLog counts the links that a subject has made.
+func SharedLog(subject string) store.Log { return PassedOnLog("subject " + subject) }
+
 // EndedRecoveriesLog says which recovery each keyed call that ended one has meant.
 var EndedRecoveriesLog = store.Log{Kind: store.Setting, Name: "ended recoveries"}
 

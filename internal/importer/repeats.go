@@ -40,6 +40,15 @@ func (im *Importer) Creation(subject string, key uint64) []byte {
 	return link.Opening{Member: manuscriptlog.MemberName(subject, manuscriptlog.Annotator), Entry: entry}.Encode()
 }
 
+// Retirement returns the body of a link.Retire with a key, or nil. One call may retire several laptops, so each has a receipt of its own.
+func (im *Importer) Retirement(laptop, key uint64) []byte {
+	if key == 0 {
+		return nil
+	}
+	receipt := manuscriptlog.Receipt{Expires: im.receiptExpiry(), Call: manuscriptlog.Call{Key: hashOf(key, laptop), Minor: true}}
+	return link.Opening{Entry: manuscriptlog.Entry{Kind: manuscriptlog.Retire, Receipts: []manuscriptlog.Receipt{receipt}}}.Encode()
+}
+
 func (r Restored) outcome() manuscriptlog.Outcome {
 	return manuscriptlog.Outcome{
 		Length: uint64(r.Length), Inserted: uint64(r.Inserted), Deleted: uint64(r.Deleted), Formatted: uint64(r.Formatted), Before: uint64(r.Before),

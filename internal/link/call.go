@@ -18,7 +18,7 @@ const (
 	Stat   Op = iota
 	Create    // make it, empty
 	Cut       // take a cut now, and answer when its snapshot is saved
-	Retire    // release a laptop's pins
+	Retire    // release a laptop's pins, in an entry with the receipt of any Opening that follows
 	Erase     // delete it, and answer when its file, versions and images are gone
 
 	PinAgain    // pin its newest cut for a backup that is about to read it; the id is a Ledger.PinRequest
@@ -61,6 +61,7 @@ type Report struct {
 	Marks     manuscriptlog.Marks // of its partition
 	Stored    int                 // bytes in its file, and in the partition's log beyond that
 	Connected int                 // laptops
+	Present   []uint64            // their ids, if the call was WithPresence
 
 	// Repeated means that Call sent the request more than once. So it may have been done, though Done is false.
 	Repeated bool
@@ -68,6 +69,9 @@ type Report struct {
 
 // A Caller asks something of a manuscript's owner, and waits for the answer.
 type Caller func(ctx context.Context, name string, op Op, id uint64) (Report, error)
+
+// WithPresence, as the id of Stat or Glance, has it say which laptops are connected.
+const WithPresence = 1
 
 // UnlessFailing, as the id of AwaitArchive, has it give up at once if the archive is failing, or far behind.
 const UnlessFailing = 1

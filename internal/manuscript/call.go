@@ -25,7 +25,7 @@ type Request struct {
 type Caller interface {
 	Refuse(why *protocol.Refusal)
 	// Report has the fields of a link.Report, with the ledger encoded.
-	Report(done bool, stored, connected int, ledger []byte)
+	Report(done bool, stored, connected int, present []uint64, ledger []byte)
 }
 
 // A call is a request that is being carried out.
@@ -59,7 +59,7 @@ func (m *manuscript) call(c call) {
 		return
 	}
 	if c.Op == link.Glance {
-		c.Caller.Report(false, 0, 0, l.Encode())
+		c.Caller.Report(false, 0, 0, m.presentFor(c), l.Encode())
 		return
 	}
 	endsRecovery := c.Op == link.EndRecovery || c.Op == link.Erase || c.Op == link.Discard
@@ -98,6 +98,9 @@ func (m *manuscript) call(c call) {
 		c.done = m.cuts.trouble == "" && !m.cuts.failed && (m.job != nil || m.cuts.queuedAt > 0 || m.mustRest(m.table.node.Env.Now()))
 	case c.Op == link.MayHaveSeenMarks:
 		c.done = !m.owner.LeftBeforeMarks(c.ID) || m.isConnected(c.ID)
+	case c.Op == link.Retire && c.Opening != nil:
+		receipt := c.Opening.Entry.Receipts[0]
+		c.done = l.ReceiptOf(receipt.Key) == nil && m.owner.Retire(c.ID, receipt)
 	case c.Op == link.Retire:
 		c.done = m.owner.Retire(c.ID)
 	case c.Op == link.Discard:
@@ -111,6 +114,16 @@ func (m *manuscript) call(c call) {
 
 func (m *manuscript) isConnected(laptop uint64) bool {
 	return slices.ContainsFunc(m.sessions, func(s *Session) bool { return s.Laptop() == laptop })
+}
+
+// presentFor returns the ids of the connected laptops, if a call asks for them.
+func (m *manuscript) presentFor(c call) (ids []uint64) {
+	if (c.Op == link.Stat || c.Op == link.Glance) && c.ID == link.WithPresence {
+		for _, s := range m.sessions {
+			ids = append(ids, s.Laptop())
+		}
+	}
+	return ids
 }
 
 // takeCalls has the next commit answer the calls that wait for no cut. Their ledger is noted now, when that commit has all of it.
@@ -152,7 +165,7 @@ func (m *manuscript) answer() {
 		} else if n := len(l.Samples); n > 0 {
 			stored += int(l.Samples[n-1].Stored)
 		}
-		c.Caller.Report(c.done, stored, len(m.sessions), c.ledger)
+		c.Caller.Report(c.done, stored, len(m.sessions), m.presentFor(c), c.ledger)
 	}
 	m.answering = nil
 	for _, c := range due {

@@ -64,7 +64,7 @@ type Entry struct {
 	Loose    bool     // of a Seal: see loose.go
 
 	KeepsDetails bool // of an Erase: it is a discard's, so the title and metadata stay
-	EndsLinks    bool // of an Erase: it is a deletion, by release 1.3 or later; see FollowsDeletion
+	EndsLinks    bool // of an Erase: it is a deletion, by release 1.3 or later; see nextErasureID
 
 	Receipts []Receipt // of the imports that the entry makes, or brings back after a restore
 

@@ -8,13 +8,16 @@ func (l *Ledger) NextBook() uint64 {
 	return 1 + uint64(l.book)
 }
 
-// FollowsDeletion reports whether a Book's name has been deleted since the upgrade to release 1.3, so that no older link is for it.
-func FollowsDeletion(book uint64) bool { return book > 1 && book%2 == 1 }
+// FirstBook is the Book of a name that has never been deleted, and of any that WasErasedInFormat3.
+const FirstBook = 1
+
+// WasErasedInFormat3 reports whether the last erasure was by release 1.0 or 1.1, whose deletions and discards look alike.
+func (l *Ledger) WasErasedInFormat3() bool { return l.Erasures > 0 && l.erasureID == 0 }
 
 // nextErasureID is odd until the first Erase that EndsLinks, and even from then on. It is never 0.
 func (l *Ledger) nextErasureID(e *Entry) uint32 {
 	id := l.Position().hash() | 1
-	if e.EndsLinks || FollowsDeletion(1+uint64(l.erasureID)) {
+	if e.EndsLinks || l.erasureID != 0 && l.erasureID%2 == 0 {
 		return max(id-1, 2)
 	}
 	return id

@@ -16,11 +16,15 @@ type caller struct {
 
 func (c caller) Refuse(why *protocol.Refusal) { c.link.put(link.FrameClose, c.number, why.Encode()) }
 
-func (c caller) Report(done bool, stored, connected int, ledger []byte) {
+func (c caller) Report(done bool, stored, connected int, present []uint64, ledger []byte) {
 	var w wire.Writer
 	w.Bool(done)
 	w.Int(stored)
 	w.Int(connected)
+	w.Int(len(present))
+	for _, id := range present {
+		w.Fixed(id)
+	}
 	c.link.partition.marks.Live.Write(&w)
 	w.Raw(ledger)
 	c.link.put(link.FrameData, c.number, w)
@@ -32,7 +36,7 @@ func (c caller) answerForPartition(done bool, err error) {
 		c.Refuse(link.RefuseMoved)
 		return
 	}
-	c.Report(done, 0, 0, manuscriptlog.NewLedger().Encode())
+	c.Report(done, 0, 0, nil, manuscriptlog.NewLedger().Encode())
 }
 
 // readRequest reads a FrameCall.
@@ -41,7 +45,7 @@ func readRequest(r *wire.Reader) (name string, q manuscript.Request) {
 	name = r.Text()
 	if q.Op == link.RepeatLeave {
 		q.Ask, q.Writer, q.LeftAt = r.Uint(), r.Bool(), manuscriptlog.ReadPlace(r)
-	} else if (q.Op == link.Create || q.Op == link.Discard) && r.More() {
+	} else if (q.Op == link.Create || q.Op == link.Discard || q.Op == link.Retire) && r.More() {
 		if q.Opening = link.ReadOpening(r); r.Err != nil {
 			q.Op = link.Stat // so its caller learns that nothing was done
 		}

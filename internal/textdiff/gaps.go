@@ -270,25 +270,54 @@ func (p *pairing) takeInHalves(m *Match, inA, inB []int) {
 		return
 	}
 	grow := func(parts []Item, of []*Match, among []int, span *Span, other []Item) {
-		isHalf := func(at, beside int, whole Item, isEnd func(s, end string) bool) bool {
+		isHalf := func(at, beside int, whole Item, isLast bool) bool {
+			isEnd := map[bool]func(s, end string) bool{false: strings.HasPrefix, true: strings.HasSuffix}[isLast]
 			if _, inGap := slices.BinarySearch(among, at); !inGap || of[at] != nil || !parts[at].prose {
 				return false
 			}
 			half, words := strings.TrimSpace(parts[at].Text), wordsIn(whole.Text)
 			isRest := span.End-span.Start < len(other) && slices.ContainsFunc(wordsIn(half), func(word string) bool { return slices.Contains(words, word) })
 			return isRest || half != "" && half != whole.Text && !hasCopies([]Item{parts[at], parts[beside]}) &&
-				(isEnd(strings.TrimSpace(whole.Text), half) && !isEnd(parts[beside].Text, half) || hasCopies([]Item{parts[at], whole}))
+				(isEnd(strings.TrimSpace(whole.Text), half) && !isEnd(parts[beside].Text, half) || hasCopies([]Item{parts[at], whole}) ||
+					isChangedHalf(words, wordsIn(half), wordsIn(parts[beside].Text), isLast))
 		}
-		for isHalf(span.Start-1, span.Start, other[0], strings.HasPrefix) {
+		for isHalf(span.Start-1, span.Start, other[0], false) {
 			of[span.Start-1], span.Start = m, span.Start-1
 		}
-		for isHalf(span.End, span.End-1, other[len(other)-1], strings.HasSuffix) {
+		for isHalf(span.End, span.End-1, other[len(other)-1], true) {
 			of[span.End], span.End = m, span.End+1
 		}
 	}
 	was, is := p.a[m.A.Start:m.A.End], p.b[m.B.Start:m.B.End]
 	grow(p.b, p.ofB, inB, &m.B, was)
 	grow(p.a, p.ofA, inA, &m.A, is)
+}
+
+// isChangedHalf reports whether a half is mostly the words that its neighbour lacks of one end of the whole, and has most of those.
+func isChangedHalf(whole, half, neighbour []string, isLast bool) bool {
+	if isLast {
+		whole, neighbour = slices.Clone(whole), slices.Clone(neighbour)
+		slices.Reverse(whole)
+		slices.Reverse(neighbour)
+	}
+	edge := neighbour[:min(len(neighbour), 2)]
+	n := 0
+	for n+len(edge) <= len(whole) && !slices.Equal(whole[n:n+len(edge)], edge) {
+		n++
+	}
+	if n+len(edge) > len(whole) {
+		return false
+	}
+	lost, same := map[string]int{}, 0
+	for _, word := range whole[:n] {
+		lost[word]++
+	}
+	for _, word := range half {
+		if lost[word]--; lost[word] >= 0 {
+			same++
+		}
+	}
+	return same > 0 && 2*same >= max(n, len(half))
 }
 
 // pairLeftOver takes an item that has gone here and come there for one that has moved.

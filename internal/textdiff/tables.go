@@ -199,15 +199,21 @@ func (t *table) counts() bool {
 	return true
 }
 
-// columnsOf names each column of a table by its cells in some rows, which the other table has too.
-func (d *differ) columnsOf(t *table, rows []row) []Item {
-	items := make([]Item, t.columns)
+// columnsOf names each column of a table by its cells in some rows, which the other table has too. It also returns the
+// words of those below the first, by column and row.
+func (d *differ) columnsOf(t *table, rows []row) ([]Item, []map[int]string) {
+	items, below := make([]Item, t.columns), make([]map[int]string, t.columns)
+	for i := range below {
+		below[i] = map[int]string{}
+	}
 	texts := make([]strings.Builder, t.columns)
 	for n, r := range rows {
 		for _, c := range r.cells {
 			it := &items[c.column]
 			if n == 0 {
 				it.Names = []string{c.text}
+			} else if c.text != "" {
+				below[c.column][n] = c.text
 			}
 			if !d.byIDs {
 				it.Labels = append(it.Labels, labelsOf(c.body)...)
@@ -221,7 +227,7 @@ func (d *differ) columnsOf(t *table, rows []row) []Item {
 		text := strings.TrimRight(texts[i].String(), marker)
 		items[i].Text, items[i].Gist = text, text
 	}
-	return items
+	return items, below
 }
 
 // nameRenamed names each column by the cells below its first, if none of the other table starts as it does.
@@ -232,6 +238,37 @@ func nameRenamed(columns, others []Item) {
 			continue
 		} else if _, kept := firsts[it.Names[0]]; !kept {
 			columns[i].Names = append(it.Names, strings.TrimPrefix(it.Text, it.Names[0]))
+		}
+	}
+}
+
+// nameAlike gives two renamed columns a name in common if most of their cells are the same, and that is so of no other.
+func nameAlike(columns [2][]Item, below [2][]map[int]string) {
+	var alike [][2]int
+	uses := [2]map[int]int{{}, {}}
+	for i, x := range below[0] {
+		for j, y := range below[1] {
+			if len(columns[0][i].Names) < 2 || len(columns[1][j].Names) < 2 {
+				continue
+			}
+			same := 0
+			for row, words := range x {
+				if y[row] == words {
+					same++
+				}
+			}
+			if 2*same > max(len(x), len(y)) {
+				alike = append(alike, [2]int{i, j})
+				uses[0][i]++
+				uses[1][j]++
+			}
+		}
+	}
+	for n, both := range alike {
+		for side, i := range both {
+			if uses[0][both[0]] == 1 && uses[1][both[1]] == 1 {
+				columns[side][i].Names = append(columns[side][i].Names, strconv.Itoa(n))
+			}
 		}
 	}
 }
@@ -254,9 +291,11 @@ func (d *differ) pairColumns(a, b []unit, matches []Match) map[[2]*table]map[int
 	all := map[[2]*table]map[int]columnMatch{}
 	for tables, rows := range shared {
 		all[tables] = map[int]columnMatch{}
-		was, is := d.columnsOf(tables[0], rows[0]), d.columnsOf(tables[1], rows[1])
+		was, wasBelow := d.columnsOf(tables[0], rows[0])
+		is, isBelow := d.columnsOf(tables[1], rows[1])
 		nameRenamed(was, is)
 		nameRenamed(is, was)
+		nameAlike([2][]Item{was, is}, [2][]map[int]string{wasBelow, isBelow})
 		columns, doubtful := Pair(was, is)
 		reordered := slices.ContainsFunc(columns, func(m Match) bool { return m.Moved })
 		for _, m := range columns {

@@ -19,11 +19,9 @@ So for that time it can read the earlier book too.
 **Not chosen.** A deletion could record a revocation of the name's links. That would cover old links too. But it compares clocks, and every
 server would keep a record of each deletion for ever.
 
-**Links from before 1.3** name no book. But any deletion by 1.3 is later than all of them. So it is a new kind of entry, from which on a name's erasures have even ids
-in place of odd ones, and an old link opens no book that follows such an id. No clock is compared, and the ledger does not grow.
-
-**Still open.** If the deletion too was before 1.3, nothing records whether the link came before or after it.
+**Links from before 1.3** name no book. At first only a deletion by 1.3 ended them, since nothing records whether such a link came before or after an earlier one. That left the doubt
+to the guest's advantage. Now such a link opens only the first book of its name. One that was made for a later book stops working, as does one whose book 1.0 or 1.1 discarded, and has to be shared again.
 
 **Cost.** Sharing, and a guest's calls, ask the book's owner once more. A link is about 70 bytes longer, and has the name once more.
 
-**Tests.** `TestALinkOpensNoLaterBookOfItsName`, `TestAChannelThatOutlastsItsLinksBookReadsNoLaterOne`, `TestALinkThatNamesNoBookGoesOnWorking`, `TestALinkOfRelease12EndsWithItsBook`.
+**Tests.** `TestALinkOpensNoLaterBookOfItsName`, `TestAChannelThatOutlastsItsLinksBookReadsNoLaterOne`, `TestALinkThatNamesNoBookGoesOnWorking`, `TestALinkOfRelease12EndsWithItsBook`, `TestAnOldLinkOpensNoBookThatFollowsAnOldDeletion`.

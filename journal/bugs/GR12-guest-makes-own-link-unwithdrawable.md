@@ -34,4 +34,11 @@ The count is in no backup, and links that guests made before 1.3 were never coun
 
 **Test.** `TestAGuestCanWithdrawEveryLinkThatItHasMade`. `TestNobodyKeepsASharerFromWithdrawingALink` no longer expects a guest's 201st withdrawal to be refused.
 
-**Still open.** A sharer is not limited in the same way, since a backend may share a link with each of its readers. `TestOneSharerCannotLengthenTheRevocationsWithoutBound` is expected to fail.
+**The sharers' part, fixed** in the same way. A subject without `admin` on the book may make 10,000 links in 30 days. A backend that shares one with each of its readers needs `admin`, which can do worse anyway.
+
+| option | why not |
+| --- | --- |
+| Refuse new links after many withdrawals | Links cost nothing to make beforehand. |
+| After many withdrawals, revoke all of the sharer's links at once | One busy month would shut out all of a backend's readers. |
+
+That costs a write to the store for each such link. `TestOneSharerCannotLengthenTheRevocationsWithoutBound` used to expect 205 withdrawals to leave 200 records, which no cure can do. It now checks the bound on making.

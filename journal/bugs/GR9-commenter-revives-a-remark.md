@@ -13,6 +13,7 @@ without it, since after a restore it may have their only copy. Readers hide that
 
 **Guests** share a subject, so the owner tells them apart by [their desks](../desks.md).
 
-**Still open.** A guest's note from before 1.3 names no desk, and so may be any guest's.
+**Notes from before 1.3** name no desk, and at first counted as any guest's. Now they count as no guest's. So a guest can no longer move the highlight of a thread that they started before 1.3,
+and what they left unsent then is saved unverified, with no highlight. No word is lost.
 
-**Tests.** `TestACommenterBringsBackNobodysRemarkAsVerified`, `TestEachGuestOfALinkIsAPersonOfTheirOwn`. `TestAGuestBringsBackNoOtherGuestsRemarkOfRelease12` is expected to fail.
+**Tests.** `TestACommenterBringsBackNobodysRemarkAsVerified`, `TestEachGuestOfALinkIsAPersonOfTheirOwn`. `TestAGuestBringsBackNoOtherGuestsRemarkOfRelease12`.

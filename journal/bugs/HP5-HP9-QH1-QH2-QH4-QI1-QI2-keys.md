@@ -31,5 +31,5 @@ record that makes the change. A call that changes nothing leaves no key, and nee
 A call that ends a recovery first notes which loss it means, as a deletion notes its text. Retiring everywhere is noted in each manuscript where it retires somebody.
 That costs 20 bytes for each key in each of an image's records, and one more write for each of the others. The tests are in `internal/api/repeats_late_test.go`.
 
-**Still open.** Retiring is noted afterwards. Noting first which visit of the laptop is meant would be worse: if the server died before it retired, and a stolen laptop then synced,
-the repeat would succeed and retire nobody. The cure is a receipt in the entry. `TestARetirementThatIsCutOffIsNotMadeAgain` is expected to fail.
+**Retiring** was noted only afterwards, so a server could die in between. Noting first which visit of the laptop is meant would be worse: if the server died before it retired, and a stolen laptop then synced,
+the repeat would succeed and retire nobody. So the entry that retires a laptop now has a minor receipt, for the call and that laptop. The test is `TestARetirementThatIsCutOffIsNotMadeAgain`.

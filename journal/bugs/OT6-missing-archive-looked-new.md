@@ -17,5 +17,5 @@ No archive is begun at a mount point now: `stet status` fails, and asks for a di
 An archive that 1.2 began at one goes on, and is at risk until it is moved into a directory.
 
 **A third fix** uses the one record that a replaced machine has. A directory that holds no archive is out of reach if `/etc/fstab` lists it and nothing is mounted there.
-Mount units and mounts by hand are not seen, so those stay open. `TestAListedMountPointThatIsBareIsNoNewArchive`.
+So is one that a mount unit of systemd names. Mounts by hand or by a script are not seen, so those stay open. `TestAListedMountPointThatIsBareIsNoNewArchive`, `TestABareMountPointOfAUnitIsNoNewArchive`.
 `TestABareMountPointThatIsNotListedIsNoNewArchive` is expected to fail. It can pass only once a new archive must be asked for.

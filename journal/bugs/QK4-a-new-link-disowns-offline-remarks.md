@@ -11,3 +11,6 @@
 **Fix.** A note [signs where it was written](../desks.md), and that laptop may add it under any token. Unsent notes of 1.2 have only the first fix.
 
 **Tests.** `TestAGuestsRemarksStayVerifiedUnderAnotherSharersLink`, `TestUnsentRemarksStayVerifiedUnderAnotherSubjectsToken`.
+
+**The rest cannot be had with [GR9](GR9-commenter-revives-a-remark.md).** To the owner, an unsent note of 1.2 under another subject's token is the same bytes as a replay of somebody's deleted one. Letting it through was the first fix, for guests,
+and that was GR9's hole, so it has been taken out. Only the page, which has the key, could sign such a note again. `TestAnUnsentRemarkOfRelease12StaysVerifiedUnderAnotherSubjectsToken` is expected to fail.

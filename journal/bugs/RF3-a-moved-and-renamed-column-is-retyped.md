@@ -10,6 +10,7 @@
 
 **Cost.** A deleted column and a new one with the same figures look the same as a moved one. So a renamed column with no label is in doubt if any column has moved.
 
-**Still open.** One that is moved, renamed and also changed below is typed again. `Pair` doubts it, but `pairColumns` passes on only the doubts of columns that stay. Passing on the others was not tried.
+**A second fix,** for a column that is also changed below: two renamed columns are one if most of their cells are the same, and that is so of no other. One cell in common would not do, since figures repeat.
+A column in which a file changes most cells, and its header, and its place, is a new one.
 
-**Test.** `TestAnOfflineEditFollowsAColumnThatMarkdownMovesAndRenames`. `TestAnOfflineEditFollowsARenamedColumnWithAChangedCell` is expected to fail.
+**Tests.** `TestAnOfflineEditFollowsAColumnThatMarkdownMovesAndRenames`, `TestAnOfflineEditFollowsARenamedColumnWithAChangedCell`.

@@ -132,6 +132,29 @@ test("it shows nodes, lag, stored bytes and pins, and notices a node that stops"
   await page.close();
 });
 
+test("it tells a connected laptop from others of its name, and from those who have gone", async (t) => {
+  for (const [who, stays] of [
+    ["ida", true],
+    ["ida", false],
+    ["joe", false],
+  ] as const) {
+    const laptop = connect({ url, token: tokenOf(who), name: "editor", database: newDir() });
+    const doc = await laptop.open("diary");
+    await doc.insert(0, "Words. ");
+    await doc.saved();
+    if (stays) t.after(() => laptop.close());
+    else await laptop.close();
+  }
+  const page = await browser.newPage();
+  t.after(() => page.close());
+  await page.goto(`${url}/operator/#token=${info.token}`);
+  await eventually(async () => {
+    const text = await page.locator("#pins .content").innerText();
+    assert.match(text, /ida\/editor\s+connected now\s+1 pin, the oldest seen/);
+    assert.match(text, /joe\/editor\s+(?!connected)\w[^\t]*\t1 pin, the oldest seen/);
+  }, pinsPatience);
+});
+
 test("it lists every laptop that is away, with its id and cost, without being asked again", async () => {
   const page = await browser.newPage();
   await page.goto(`${url}/operator/#token=${info.token}`);

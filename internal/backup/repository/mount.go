@@ -8,8 +8,11 @@ import (
 	"github.com/moby/sys/mountinfo"
 )
 
-// fstab is the machine's list of what should be mounted.
-var fstab = "/etc/fstab"
+// Where a machine says what should be mounted.
+var (
+	fstab      = "/etc/fstab"
+	mountUnits = []string{"/etc/systemd/system/*.mount", "/run/systemd/system/*.mount", "/usr/lib/systemd/system/*.mount"}
+)
 
 // isMountPoint reports whether a whole file system is mounted at a path. A directory that is bound into a container does not
 // count, since that does not start without it.
@@ -23,18 +26,35 @@ func isMountPoint(dir string) bool {
 func awaitsMount(dir string) bool {
 	given, _ := filepath.Abs(dir)
 	dir = realPath(dir)
-	list, _ := os.ReadFile(fstab)
-	for line := range strings.Lines(string(list)) {
-		fields := strings.Fields(line)
-		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") {
-			continue
-		}
-		if at := filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")); at == dir || at == given {
+	for _, at := range mountPoints() {
+		if at = filepath.Clean(at); at == dir || at == given {
 			mounted, err := mountinfo.Mounted(dir)
 			return err == nil && !mounted
 		}
 	}
 	return false
+}
+
+// mountPoints returns those that the machine lists.
+func mountPoints() (all []string) {
+	list, _ := os.ReadFile(fstab)
+	for line := range strings.Lines(string(list)) {
+		if fields := strings.Fields(line); len(fields) >= 2 && !strings.HasPrefix(fields[0], "#") {
+			all = append(all, strings.ReplaceAll(fields[1], `\040`, " "))
+		}
+	}
+	for _, pattern := range mountUnits {
+		files, _ := filepath.Glob(pattern)
+		for _, file := range files {
+			unit, _ := os.ReadFile(file)
+			for line := range strings.Lines(string(unit)) {
+				if key, at, _ := strings.Cut(line, "="); strings.TrimSpace(key) == "Where" {
+					all = append(all, strings.TrimSpace(at))
+				}
+			}
+		}
+	}
+	return all
 }
 
 func realPath(dir string) string {

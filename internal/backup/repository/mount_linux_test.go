@@ -41,6 +41,18 @@ func TestAListedMountPointThatIsBareIsNoNewArchive(t *testing.T) {
 	}
 }
 
+func TestABareMountPointOfAUnitIsNoNewArchive(t *testing.T) {
+	bare, units := t.TempDir(), t.TempDir()
+	defer func(usual []string) { mountUnits = usual }(mountUnits)
+	mountUnits = []string{units + "/*.mount"}
+	if err := os.WriteFile(units+"/archive.mount", []byte("[Mount]\nWhat=nas:/stet\nWhere = "+bare+"\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := must(Objects(bare)).List(t.Context(), "generations"); err == nil || !strings.Contains(err.Error(), "is not mounted") {
+		t.Errorf("it says %v", err)
+	}
+}
+
 func TestABareMountPointThatIsNotListedIsNoNewArchive(t *testing.T) {
 	knownbug.Open(t, "OT6", "it is taken for a new archive")
 	point := t.TempDir() + "/archive"

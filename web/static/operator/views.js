@@ -166,11 +166,14 @@ function pinnedManuscript(m) {
       m.pins,
       ["Laptop", (pin) => pin.name],
       ["Id", (pin) => tag("code", "", pin.laptop)],
-      ["Last opened it", (pin) => date(pin.since), "optional"],
+      ["Last opened it", (pin) => (pin.connected ? "connected now" : date(pin.since)), "optional"],
       ["Its cut costs", (pin) => costOf(pin, m), "number"],
     ),
   );
 }
+
+const awayOf = ({ away, away_since }) =>
+  away ? `${counted(away, "pin")}, the oldest seen ${ago(away_since)}` : "none";
 
 export function pins({ manuscripts, unmeasured, unexamined, pinned, holders, unlisted_holders }) {
   const parts = manuscripts.map(pinnedManuscript);
@@ -185,13 +188,14 @@ export function pins({ manuscripts, unmeasured, unexamined, pinned, holders, unl
       tag("h3", "", "Who holds pins, the longest silent first"),
       table(
         holders,
-        ["Laptop", (holder) => holder.name],
-        ["Last seen anywhere", (holder) => ago(holder.last_seen)],
+        ["Laptops called", (holder) => holder.name],
+        ["Last seen anywhere", (holder) => (holder.connected ? "connected now" : ago(holder.last_seen))],
+        ["Not connected", awayOf],
         ["Manuscripts", (holder) => number(holder.manuscripts), "number"],
         ["With an old cut", (holder) => number(holder.behind), "number"],
       ),
     );
-  if (unlisted_holders > 0) parts.push(hint(`Not listed: ${counted(unlisted_holders, "laptop")} seen since.`));
+  if (unlisted_holders > 0) parts.push(hint(`Not listed: ${counted(unlisted_holders, "name")} seen since.`));
   return [...parts, hint(`Measured at ${new Date().toLocaleTimeString()}.`)];
 }
 

@@ -3,12 +3,10 @@ package auth
 import (
 	"testing"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
 func TestAnOldLinkOpensNoBookThatFollowsAnOldDeletion(t *testing.T) {
-	knownbug.Open(t, "GR11", "after a deletion by 1.2, the link opens the next book")
 	for _, release := range []string{"1.3", "1.2"} {
 		ledger := manuscriptlog.NewLedger()
 		for _, e := range []manuscriptlog.Entry{
