@@ -37,6 +37,9 @@ const NotArchived Code = "not_archived"
 // Busy is the refusal of a server that has more calls waiting than it can soon answer.
 const Busy Code = "busy"
 
+// NotStet is a client's own code, for an answer that came from a proxy or a gateway.
+const NotStet Code = "not_stet"
+
 // An Earlier is an import whose file may be the one that has now come again.
 type Earlier struct {
 	Base string    `json:"base"` // the If-Match that says so
