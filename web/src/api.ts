@@ -18,7 +18,7 @@ const busyFor = 30_000;
 
 /** Sends a call, and again whenever the service says when to come back. */
 async function whileBusy(send: () => Promise<Response>): Promise<Response> {
-  for (const began = performance.now(); ; ) {
+  for (const began = performance.now(); ;) {
     const response = await send();
     const pause = 1000 * Number(response.headers.get("Retry-After"));
     const isBusy = response.status === 503 && isFromService(response) && pause > 0;

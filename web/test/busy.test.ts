@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { fetchApi } from "../src/api.ts";
+import { fetchApi } from "../src/api.js";
 
 async function triesAfter(headers: Record<string, string>) {
   const answers = [new Response(null, { status: 503, headers }), new Response("", { headers: { "Stet-Api": "1" } })];
