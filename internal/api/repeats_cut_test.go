@@ -86,6 +86,9 @@ func requestOf(call string) *http.Request {
 	if !strings.HasPrefix(part[1], "/v1/") {
 		part[1] = "/v1/manuscripts/book" + part[1]
 	}
+	if part[0] == "DELETE" { // what follows its path only has fill make something
+		part[2] = ""
+	}
 	return httptest.NewRequest(part[0], part[1], strings.NewReader(part[2]))
 }
 

@@ -77,10 +77,18 @@ func (s *sides) undoSplits(theirs []*change, undone map[*change]bool) {
 	}
 }
 
-// noteConflicts lists each change of theirs that accepting the suggestions would take back.
+// noteConflicts lists each change of theirs that accepting the suggestions would take back. One that is itself only suggested
+// stays in view, and may well be the file's own from last time.
 func (s *sides) noteConflicts(theirs []*change, undone map[*change]bool) {
+	isOutright := func(op delta.Op) bool { return !slices.ContainsFunc(op.Attributes, blocks.IsSuggestion) }
+	conflicts := func(c *change) bool {
+		if c.Format != nil {
+			return undone[c] && isOutright(delta.Op{Attributes: c.Format})
+		}
+		return undone[c] && (len(c.Insert) == 0 || slices.ContainsFunc(c.Insert, isOutright))
+	}
 	for i, c := range theirs {
-		if !undone[c] || i > 0 && undone[theirs[i-1]] && theirs[i-1].To == c.From {
+		if !conflicts(c) || i > 0 && conflicts(theirs[i-1]) && theirs[i-1].To == c.From {
 			continue
 		}
 		did := "changed"

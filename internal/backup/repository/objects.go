@@ -65,7 +65,7 @@ func (d *directoryObjects) enter(work func(*os.Root) error) error {
 	} else if d.isUsed.Load() {
 		return fmt.Errorf("%s no longer holds the archive: it may not be mounted", d.path)
 	} else if awaitsMount(d.path) {
-		return fmt.Errorf("%s lists %s, which is not mounted: mount it", fstab, d.path)
+		return fmt.Errorf("%s or a mount unit lists %s, which is not mounted: mount it", fstab, d.path)
 	}
 	return work(root)
 }
