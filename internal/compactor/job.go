@@ -10,6 +10,7 @@ import (
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/text"
 )
 
@@ -44,7 +45,7 @@ type Job struct {
 var errAbandoned = errors.New("the job has been given up")
 
 // ErrDiverged means that a manuscript's file and its owner's log are not the same history.
-var ErrDiverged = errors.New("the manuscript's file does not match its log")
+var ErrDiverged = owner.ErrDiverged
 
 // Abandon has the job stop at its next step.
 func (j *Job) Abandon() { j.abandoned.Store(true) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/link"
@@ -62,14 +63,14 @@ func (cp *Compactor) reserveMemory(ctx context.Context, a manuscriptlog.Archive,
 
 // ReserveForOffer waits until there is room to load an offered text and the stored one.
 // It fails with ErrTooHeavy only if not even the first fits alone, since the offer may be the only copy.
-func (cp *Compactor) ReserveForOffer(offer *owner.Offer, stored manuscriptlog.Archive) (release func(), err error) {
+func (cp *Compactor) ReserveForOffer(measure func() int64, stored manuscriptlog.Archive) (release func(), err error) {
 	budget := cp.cfg.CutMemory
 	if budget == 0 {
 		return func() {}, nil
 	}
 	var offered, beside int64
 	_, _ = cp.Compute(func() (err error) { // preparing the offer will say what is wrong with either
-		offered = offer.Memory()
+		offered = measure()
 		beside, _, err = stored.CutMemory()
 		return err
 	})
@@ -89,7 +90,7 @@ func (cp *Compactor) ReserveForOffer(offer *owner.Offer, stored manuscriptlog.Ar
 }
 
 // ErrTooHeavy means that loading a manuscript's text would take more than Config.CutMemory.
-var ErrTooHeavy = errors.New("too heavy for this server to load")
+var ErrTooHeavy = owner.ErrTooHeavy
 
 // A tooHeavyError is an ErrTooHeavy in other words.
 type tooHeavyError struct{ error }
@@ -168,3 +169,18 @@ func (cp *Compactor) ReserveLoad(ctx context.Context, names ...string) (release 
 
 // lightLoad is the share of that memory up to which a load needs no turn. The API bounds how many run at once.
 const lightLoad = 8
+
+// WithText does work that loads a stored archive's text, once there is memory for it.
+func (cp *Compactor) WithText(stored manuscriptlog.Archive, work func() error) (took time.Duration, _ error) {
+	ctx, cancel := cp.Env.Timeout(JobTimeout)
+	defer cancel()
+	release, err := cp.reserveMemory(ctx, stored, func(f func() error) error {
+		_, err := cp.Compute(f)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	return cp.Compute(work)
+}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/text"
 )
 
@@ -24,7 +23,7 @@ func TestHeavyOffersTakeTurnsWithCuts(t *testing.T) {
 		}
 	}
 
-	release, err := cp.ReserveForOffer(new(owner.Offer), manuscriptlog.Archive{Base: state.Ledger.Index, Snapshot: state.Snapshot()})
+	release, err := cp.ReserveForOffer(func() int64 { return 0 }, manuscriptlog.Archive{Base: state.Ledger.Index, Snapshot: state.Snapshot()})
 	if err != nil {
 		t.Fatal(err)
 	}

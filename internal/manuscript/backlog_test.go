@@ -12,6 +12,7 @@ import (
 	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscript"
+	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server/servertest"
 	"github.com/stetsync/stet/internal/store"
@@ -52,7 +53,7 @@ func TestACrowdOfNewLaptopsGetsAShortcutUntilTheNextCut(t *testing.T) {
 	g := servertest.Start(t, new(store.Memory))
 	_, author := g.OpenLaptop(false)
 	var noise strings.Builder
-	for range 2 * manuscript.ShortcutFrom {
+	for range 2 * owner.ShortcutFrom {
 		noise.WriteByte(byte('!' + rand.N(90)))
 	}
 	edit := func(s string) {

@@ -63,7 +63,7 @@ func (m *manuscript) call(c call) {
 		return
 	}
 	endsRecovery := c.Op == link.EndRecovery || c.Op == link.Erase || c.Op == link.Discard
-	if endsRecovery && !c.knowsLosses && m.owner.LastRestore.Recovering {
+	if endsRecovery && !c.knowsLosses && m.host.LastRestore.Recovering {
 		m.endAfterChecking(c)
 		return
 	}

@@ -72,7 +72,7 @@ func TestAQuietManuscriptIsCutUntilItsHiddenTextIsClosed(t *testing.T) {
 		ledger := manuscriptlog.NewLedger()
 		ledger.Index, ledger.Hiding.CutsLeft = 1, text.Grace+1
 		ledger.Members = slices.Repeat([]manuscriptlog.Member{{ID: 1 << 60, Granted: manuscriptlog.NoCut}}, c.laptops)
-		o, err := owner.New(ledger, manuscriptlog.Segment{}, nil, 1)
+		o, err := owner.New(ledger, manuscriptlog.Segment{}, nil, 1, &owner.Host{Marks: new(manuscriptlog.Marks)})
 		if err != nil {
 			t.Fatal(err)
 		}

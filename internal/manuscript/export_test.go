@@ -2,7 +2,6 @@ package manuscript
 
 const (
 	MinBacklog    = minBacklog
-	ShortcutFrom  = shortcutFrom
 	ShortcutCrowd = shortcutCrowd
 )
 
@@ -10,4 +9,6 @@ const (
 func (t *Table) HeldBytes() int { return t.held }
 
 // HasShortcut reports whether a manuscript has one.
-func (t *Table) HasShortcut(name string) bool { return t.manuscripts[name].owner.Shortcut.Base > 0 }
+func (t *Table) HasShortcut(name string) bool {
+	return t.node.Env.Now() < t.manuscripts[name].catchUp.shortcutEnds
+}

@@ -48,7 +48,7 @@ func (m *manuscript) create(c *call) {
 // A call that names an incarnation is done if nothing of that incarnation is left.
 func (m *manuscript) erase(c *call) {
 	l, past := m.owner.Ledger(), &m.pastIncarnations
-	restored := m.owner.LastRestore.ID != 0
+	restored := m.host.LastRestore.ID != 0
 	switch {
 	case c.means(l.Incarnation()) || past.to == l.Incarnation() && past.from <= c.ID && c.ID < past.to:
 		if l.Exists() || restored {

@@ -25,7 +25,7 @@ func newStillTable(manuscripts int) *Table {
 	table.later.isRead = true
 	for i := range manuscripts {
 		m := table.manuscript(fmt.Sprint(i))
-		m.owner, _ = owner.New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1)
+		m.owner, _ = owner.New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, &owner.Host{Marks: new(manuscriptlog.Marks)})
 		m.clean = true
 	}
 	return table

@@ -7,7 +7,7 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
-// earlierMarks are the owner.Owner.EarlierMarks of the manuscripts that are not in memory.
+// earlierMarks are the owner.Host.EarlierMarks of the manuscripts that are not in memory.
 type earlierMarks struct {
 	inherited manuscriptlog.Marks            // at the takeover, for those that have not been edited since
 	kept      map[string]manuscriptlog.Marks // for those that have been, under a newer mark that is still live

@@ -13,9 +13,9 @@
 //	incarnations.go  making and deleting one
 //	maintain.go      writing its file, and the steps of a cut
 //	cuts.go          when a cut is due; loose.go, holds.go and pools.go say how tight, how soon and in whose turn
-//	catchup.go       reading its file for laptops; shelves.go, if that holds a shelf
-//	review.go        reading the comments for a commenter's push
-//	recovery.go      adopting a laptop's state
+//	shelves.go       what a cut waits for, if old pins are on a shelf
+//	jobs.go          doing the jobs that its owner lists; catchup.go paces those that read its file
+//	recovery.go      following the cluster's recovery
 //	round.go         letting the partition trim its log
 //	later.go         waiting for days, out of memory
 package manuscript

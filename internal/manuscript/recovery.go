@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/internal/catalog"
-	"github.com/stetsync/stet/internal/compactor"
-	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
@@ -27,7 +25,7 @@ func (t *Table) NoteRecovery() {
 	t.restore = now
 	for _, m := range t.list {
 		if m.owner != nil {
-			m.owner.LastRestore, m.clean = now, false
+			m.host.LastRestore, m.clean = now, false
 		}
 	}
 }
@@ -45,93 +43,29 @@ func (m *manuscript) endAfterChecking(c call) {
 	})
 }
 
-// adopt takes up the furthest state that a laptop has offered, if there is one. The slow part is done without the lock,
-// and the adoption itself is one commit.
-func (m *manuscript) adopt() {
-	node, offer := m.table.node, m.owner.NextOffer()
-	if m.adopting || node.Env.Now() < m.retryAt {
-		return
+// afterAdopting follows a job of that lane.
+func (m *manuscript) afterAdopting(j *owner.Job, err error) {
+	log := m.table.node.Log
+	switch {
+	case errors.Is(err, owner.ErrTooHeavy):
+		log.Error("a laptop's state must wait for an owner with more memory", "manuscript", m.name, "error", err)
+		m.startJobs(owner.Adopting)
+	case errors.Is(err, owner.ErrLoss):
+		m.table.log.ReportLoss(m.name, err.Error())
+	case err != nil && j.Kind == owner.KeepBase:
+		m.fileFailed("keep a base of", err)
+	case err != nil:
+		m.fileFailed("read", err)
+	case j.Kind == owner.KeepBase:
+		m.startJobs(owner.Adopting)
+	default:
+		if j.Adopted {
+			log.Info("adopted a laptop's state", "manuscript", m.name, "reached", m.owner.Ledger().Recovery.Reached.Index)
+		} else if j.WhyMerging != "" {
+			log.Warn("a laptop's state cannot be adopted, and is merged by paragraphs", "manuscript", m.name, "why", j.WhyMerging)
+		}
+		m.table.commitSoon(m)
 	}
-	if m.owner.Merged != nil && (node.cfg.KeepVersions > 0 || !m.owner.MergedIsSaved()) {
-		m.keepMerged()
-		return
-	}
-	if offer == nil {
-		return
-	}
-	m.adopting = true
-	base, versions := m.owner.Tail(0).After, node.compactor.VersionsOf(m.name, m.owner.Ledger())
-	m.background(func() func() {
-		ctx, cancel := node.Env.Timeout(host.StoreTimeout)
-		defer cancel()
-		h, archive, err := m.file.Read(ctx)
-		if err == nil {
-			offer.Past = h.Past
-			offer.Bases, err = node.compactor.Versions(m.name).Bases(ctx, node.SurelyNow())
-		}
-		var release func()
-		if err == nil {
-			release, err = node.compactor.ReserveForOffer(offer, archive)
-		}
-		if err == nil {
-			defer release()
-			// An offer that makes this panic stays marked as unsound, and is turned down.
-			_, _ = node.compactor.Compute(func() error { offer.Prepare(archive); return nil })
-			if state, subject := offer.Unmerged(); state != nil {
-				ctx, cancel := node.Env.Timeout(compactor.JobTimeout)
-				defer cancel()
-				err = versions.KeepUnmerged(ctx, *state, subject, node.Date())
-			}
-		}
-		return func() {
-			m.adopting = false
-			switch {
-			case errors.Is(err, compactor.ErrTooHeavy):
-				m.owner.Park(offer, err)
-				node.Log.Error("a laptop's state must wait for an owner with more memory", "manuscript", m.name, "error", err)
-				m.adopt()
-			case err != nil:
-				m.fileFailed("read", err)
-			case m.fileDiverged(h, base):
-				m.reload(compactor.ErrDiverged)
-			case m.owner.ProvesLoss(offer):
-				m.adopting = true // the laptop offers again to the next owner
-				m.table.log.ReportLoss(m.name, "a laptop has read entries that the store lacks")
-			default:
-				if wasMerging := offer.Merging(); m.owner.Adopt(offer) {
-					node.Log.Info("adopted a laptop's state", "manuscript", m.name, "reached", m.owner.Ledger().Recovery.Reached.Index)
-				} else if offer.Merging() && !wasMerging {
-					node.Log.Warn("a laptop's state cannot be adopted, and is merged by paragraphs", "manuscript", m.name, "why", offer.WhyMerging())
-				}
-				m.table.commitSoon(m)
-			}
-		}
-	})
-}
-
-// keepMerged stores the state that was last merged as a base, once its edits are saved. If the owner dies in between, the
-// same changes may be merged again, which adds nothing unless somebody has changed those paragraphs meanwhile.
-func (m *manuscript) keepMerged() {
-	if !m.owner.MergedIsSaved() {
-		return
-	}
-	node, base, ledger := m.table.node, m.owner.Merged, m.owner.Ledger().Clone()
-	log := node.compactor.VersionsOf(m.name, ledger)
-	m.adopting = true
-	m.background(func() func() {
-		ctx, cancel := node.Env.Timeout(compactor.JobTimeout)
-		defer cancel()
-		err := log.KeepBases(ctx, []manuscriptlog.Base{*base}, node.Date(), node.cfg.KeepVersions)
-		return func() {
-			m.adopting = false
-			if err != nil {
-				m.fileFailed("keep a base of", err)
-				return
-			}
-			m.owner.Merged = nil
-			m.adopt()
-		}
-	})
 }
 
 // loadIncomplete takes up the partition's manuscripts that have had a gap, so that the server's state names those that wait.

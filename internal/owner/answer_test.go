@@ -45,7 +45,7 @@ func TestALaptopThatWaitedForRoomAcrossACutMissesNoEntry(t *testing.T) {
 		t.Fatal("the second laptop did not have to wait")
 	}
 	d.Close(slow)
-	d.Lend(file)
+	d.lend(file)
 
 	answer, err := protocol.DecodeAnswer(waiting.answer)
 	if err == nil {

@@ -12,7 +12,7 @@ func (d *desk) converse(key protocol.Key) (ask func(number uint64) *protocol.Ref
 	s := &Session{Write: true}
 	d.Receive(s, protocol.Hello{Key: key}.Encode())
 	return func(number uint64) (refusal *protocol.Refusal) {
-		d.Send = func(_ []*Session, msg []byte, _ bool) { refusal = protocol.DecodeRefusal(msg) }
+		d.host.Send = func(_ []*Session, msg []byte, _ bool) { refusal = protocol.DecodeRefusal(msg) }
 		d.Receive(s, protocol.Ask{Number: number, Write: true, Holds: manuscriptlog.NoCut}.Encode())
 		d.Take(1<<20, 0)
 		d.Saved()
@@ -23,7 +23,7 @@ func (d *desk) converse(key protocol.Key) (ask func(number uint64) *protocol.Ref
 func TestAHeldUpAskTakesNoPinAfterARestoreOrADeletion(t *testing.T) {
 	const firstAsk = manuscriptlog.AsksPerStart + 1
 	for name, forget := range map[string]func(*desk){
-		"restore":  func(d *desk) { d.LastRestore.ID += 2 },
+		"restore":  func(d *desk) { d.host.LastRestore.ID += 2 },
 		"deletion": func(d *desk) { d.Erase(false); d.Create() },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -68,7 +68,7 @@ func (o *Owner) deliver(to []*Session, after, last uint64) {
 	for _, s := range o.stops {
 		if after < s.index && (s.index == last || s.index < last && s.always) {
 			follows := uint32(o.ledger.PositionAt(after).Term)
-			o.Send(to, protocol.Entries{Follows: follows, MAC: o.mac(s.index), Segment: o.between(after, s.index)}.Encode(), false)
+			o.host.Send(to, protocol.Entries{Follows: follows, MAC: o.mac(s.index), Segment: o.between(after, s.index)}.Encode(), false)
 			after = s.index
 		}
 	}
@@ -76,10 +76,10 @@ func (o *Owner) deliver(to []*Session, after, last uint64) {
 
 // mac attests the ledger at a stop.
 func (o *Owner) mac(index uint64) protocol.MAC {
-	if o.Attester == nil {
+	if o.host.Attester == nil {
 		return protocol.MAC{}
 	}
-	return o.Attester.LedgerMAC(o.ledger.PositionAt(index), o.ledgerHashAt(index))
+	return o.host.Attester.LedgerMAC(o.ledger.PositionAt(index), o.ledgerHashAt(index))
 }
 
 func (o *Owner) ledgerHashAt(index uint64) manuscriptlog.LedgerHash {

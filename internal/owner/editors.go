@@ -19,3 +19,9 @@ func (o *Owner) subjectOf(m *manuscriptlog.Member) string {
 	}
 	return subject
 }
+
+// TakeEditors returns whose edits have been logged since its last call, if Host.NotesEditors is set.
+func (o *Owner) TakeEditors() (editors manuscriptlog.Editors) {
+	editors, o.editors = o.editors, manuscriptlog.Editors{}
+	return editors
+}

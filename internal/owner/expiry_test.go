@@ -8,7 +8,7 @@ import (
 
 func TestOnlyAnImportsPinExpiresUnasked(t *testing.T) {
 	const day = 24 * 60 * 60
-	o, err := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1)
+	o, err := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, newHost())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,24 +15,24 @@ import (
 var errForgotten = errors.New("the service has forgotten that state's place")
 
 // extendPast shows the Past the entries that have come since. If that fails, it stays as it is, and knows less.
-func (f *Offer) extendPast(a manuscriptlog.Archive) {
-	if past, err := f.Past.Extend(a, a.Last()); err == nil {
-		f.Past = past
+func (f *offer) extendPast(a manuscriptlog.Archive) {
+	if past, err := f.past.Extend(a, a.Last()); err == nil {
+		f.past = past
 	}
 }
 
 // settleBases leaves a merge only the stored bases whose effect the log has, also where its ledger has forgotten their places.
-func (f *Offer) settleBases(stored manuscriptlog.Archive) {
+func (f *offer) settleBases(stored manuscriptlog.Archive) {
 	if m := f.merge; m.ledger.NeedsPast() {
 		stored.Segments = append(slices.Clip(stored.Segments), m.tail)
 		f.extendPast(stored)
-		f.Bases = f.Past.InEffect(f.Bases, m.ledger)
+		f.bases = f.past.InEffect(f.bases, m.ledger)
 	}
 }
 
 // answerFromPast turns down an offer that only asks, with what is known of its place.
-func (o *Owner) answerFromPast(f *Offer) *protocol.Refusal {
-	if last := f.Past.Last(); !f.Past.IsEmpty() && last < o.ledger.Adopted {
+func (o *Owner) answerFromPast(f *offer) *protocol.Refusal {
+	if last := f.past.Last(); !f.past.IsEmpty() && last < o.ledger.Adopted {
 		if last < o.base {
 			return protocol.Refuse(protocol.AskAgain, "the manuscript cannot be read just now")
 		}
@@ -41,9 +41,9 @@ func (o *Owner) answerFromPast(f *Offer) *protocol.Refusal {
 	switch {
 	case f.damage == errUnattested:
 		return notAdopted(protocol.NeverAttested)
-	case f.ledgerAttested && f.Past.ShowsLost(o.ledger, f.ledger.Place()):
+	case f.ledgerAttested && f.past.ShowsLost(o.ledger, f.ledger.Place()):
 		return notAdopted(protocol.LostLongAgo)
-	case f.ledgerAttested && f.Past.Has(f.ledger.Position()):
+	case f.ledgerAttested && f.past.Has(f.ledger.Position()):
 		return notAdopted(protocol.SavedLongAgo)
 	}
 	return notAdopted(errForgotten.Error())

@@ -13,7 +13,7 @@ func TestAnOwnerWhoseClockIsBehindWaitsOneStepAtMost(t *testing.T) {
 	for wait, early := range map[uint64]bool{manuscriptlog.GraceStep - 1: true, manuscriptlog.GraceStep: false} {
 		ledger := manuscriptlog.NewLedger()
 		ledger.Hiding = manuscriptlog.Hiding{CutsLeft: 2, LastStep: lastStep}
-		o, err := New(ledger, manuscriptlog.Segment{}, nil, 1)
+		o, err := New(ledger, manuscriptlog.Segment{}, nil, 1, newHost())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -31,7 +31,7 @@ func TestAnOwnerWhoseClockIsBehindCountsACutWhenItIsDue(t *testing.T) {
 	const lastStep, behind = 10_000, manuscriptlog.GraceStep
 	ledger := manuscriptlog.NewLedger()
 	ledger.Hiding = manuscriptlog.Hiding{CutsLeft: 2, LastStep: lastStep}
-	o, err := New(ledger, manuscriptlog.Segment{}, nil, 1)
+	o, err := New(ledger, manuscriptlog.Segment{}, nil, 1, newHost())
 	if err != nil {
 		t.Fatal(err)
 	}

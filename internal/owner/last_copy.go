@@ -36,11 +36,11 @@ func (o *Owner) mayKeepFor(s *Session) func(other *Session) bool {
 // isAheadOfBackup reports whether a session's laptop has edits that a restore would lack. A cluster with no backup has no restore.
 func (o *Owner) isAheadOfBackup(s *Session) bool {
 	l := o.ledger
-	if !o.LacksArchive || !s.keepsCopy() || l.Edited == manuscriptlog.NoCut {
+	if !o.host.LacksArchive || !s.keepsCopy() || l.Edited == manuscriptlog.NoCut {
 		return false
 	}
-	return slices.ContainsFunc(*o.Marks, func(mark manuscriptlog.Mark) bool {
-		return !mark.Archive && (mark.Lost || o.EarlierMarks.Has(mark.ID)) && l.CutOf(mark.ID) <= l.Edited
+	return slices.ContainsFunc(*o.host.Marks, func(mark manuscriptlog.Mark) bool {
+		return !mark.Archive && (mark.Lost || o.earlierMarks.Has(mark.ID)) && l.CutOf(mark.ID) <= l.Edited
 	})
 }
 
@@ -51,7 +51,7 @@ func (o *Owner) hasOnlyCopy(s *Session) bool {
 
 // seeksKeeper sets a session aside if its next message is a Leave that must wait for a follower's word, and reports whether it has.
 func (o *Owner) seeksKeeper(s *Session, msg []byte, now uint64) bool {
-	if !o.LacksArchive || !protocol.IsLeave(msg) {
+	if !o.host.LacksArchive || !protocol.IsLeave(msg) {
 		s.search = nil
 		return false
 	}
@@ -87,3 +87,6 @@ func (o *Owner) admitLeavers(now uint64) {
 		return isOver || s.closed
 	})
 }
+
+// EarlierMarks returns the Host.EarlierMarks of the manuscript's next owner.
+func (o *Owner) EarlierMarks() manuscriptlog.Marks { return o.earlierMarks }

@@ -20,12 +20,12 @@ func TestOnlyAFollowerThatAnswersIsASecondCopy(t *testing.T) {
 	}{
 		"he answers":        {answer, false},
 		"she stays":         {stay, false},
-		"he sleeps":         {func(_, ben *writer) { ben.AdmitReturns(keeperPatience) }, true},
+		"he sleeps":         {func(_, ben *writer) { ben.Tick(keeperPatience) }, true},
 		"his link is ended": {func(_, ben *writer) { ben.Close(ben.session) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(t, 0)
-			d.LacksArchive, *d.Marks = true, manuscriptlog.Marks{{ID: manuscriptlog.MarkID(1)}}
+			d.host.LacksArchive, *d.host.Marks = true, manuscriptlog.Marks{{ID: manuscriptlog.MarkID(1)}}
 			ann, ben := d.join("ann"), d.join("ben")
 			ann.session.Outside, ben.session.Outside = true, true
 			ann.send(text.Edit{Kind: text.Insert, Text: "red"})
@@ -35,7 +35,7 @@ func TestOnlyAFollowerThatAnswersIsASecondCopy(t *testing.T) {
 			d.pass(time.Second)
 			id := ann.session.id
 			c.then(ann, ben)
-			d.AdmitReturns(0)
+			d.Tick(0)
 			d.pass(time.Second)
 			if isHeld := slices.Contains(*refusals, protocol.NotArchived); isHeld != c.isHeld || !d.ledger.Member(id).Gone() {
 				t.Errorf("she is told %v, and her row is %+v", *refusals, d.ledger.Member(id))

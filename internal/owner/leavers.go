@@ -22,7 +22,7 @@ func (o *Owner) takeOverPins(m manuscriptlog.Member, now uint64) {
 		return
 	}
 	for _, cut := range []uint32{m.Held, m.Granted} {
-		if id := manuscriptlog.LeaversID(cut); o.ledger.IsBeyondAMark(cut, *o.Marks) && !o.ledger.Member(id).Pins(cut) {
+		if id := manuscriptlog.LeaversID(cut); o.ledger.IsBeyondAMark(cut, *o.host.Marks) && !o.ledger.Member(id).Pins(cut) {
 			o.log(&manuscriptlog.Entry{
 				Kind: manuscriptlog.Grant, ID: id, Number: 1, Name: "backup/leavers", Time: now, Cut: cut, Expiry: leaversExpiry,
 			})

@@ -38,7 +38,7 @@ func TestALongLedgerListsOnlyThoseWhoLeftInTheLostLog(t *testing.T) {
 	rows, before := len(d.ledger.Members), d.ledger.Place()
 	lost := before
 	lost.Index += 1000 // beyond what this owner logs in the same term
-	d.LastRestore = Restore{ID: 7, Recovering: true}
+	d.host.LastRestore = Restore{ID: 7, Recovering: true}
 	if d.NoteLeaver(1<<41, 1, before); len(d.ledger.Members) != rows {
 		t.Error("one that was forgotten is listed again")
 	}

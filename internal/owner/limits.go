@@ -58,9 +58,8 @@ func (o *Owner) slowDown(s *Session) bool {
 	return true
 }
 
-// Resume takes up the sessions whose subjects are out of debt again. The host calls it several times a second, and
-// then looks at Waiting.
-func (o *Owner) Resume() {
+// resume takes up the sessions whose subjects are out of debt again.
+func (o *Owner) resume() {
 	o.slowed = slices.DeleteFunc(o.slowed, func(s *Session) (remove bool) {
 		if s.closed {
 			return true

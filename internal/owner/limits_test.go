@@ -25,11 +25,13 @@ type desk struct {
 	delayed  int // times that a limit was met
 }
 
+func newHost() *Host { return &Host{Marks: new(manuscriptlog.Marks)} }
+
 func newDesk(t *testing.T, weight uint64) *desk {
 	d := &desk{t: t}
-	d.Owner, _ = New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1)
+	d.Owner, _ = New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, newHost())
 	d.ledger.Weight = weight
-	d.Send = func(_ []*Session, msg []byte, _ bool) {
+	d.host.Send = func(_ []*Session, msg []byte, _ bool) {
 		if refusal := protocol.DecodeRefusal(msg); refusal != nil {
 			t.Fatal(refusal)
 		}
@@ -43,7 +45,7 @@ func newDesk(t *testing.T, weight uint64) *desk {
 // pass lets time go by, with a commit every 50 ms.
 func (d *desk) pass(duration time.Duration) {
 	for end := d.now + duration; d.now < end; d.now += 50 * time.Millisecond {
-		d.Resume()
+		d.resume()
 		d.Take(1<<20, 0)
 		d.Saved()
 	}
@@ -155,7 +157,7 @@ func TestOneThawOfAHugeBookSlowsNoLaptop(t *testing.T) {
 	thawed.Base = w.ledger.Index
 	thaw := func() bool {
 		w.needArchive = []*Session{w.session}
-		w.TakeThawed(thawed, 0)
+		w.takeThawed(thawed, 0)
 		return w.session.Meter.Slowed()
 	}
 	if first, second := thaw(), thaw(); first || !second {

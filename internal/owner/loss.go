@@ -28,18 +28,18 @@ func (o *Owner) presentBranch() uint32 {
 // one whose recovery the store may have forgotten too.
 func (o *Owner) claimsLoss(at manuscriptlog.Place) bool {
 	mayBeLater := !o.Recovering() && !o.ledger.HasBranch(at.Branch)
-	return o.ReportsLoss && (at.Branch == o.presentBranch() || mayBeLater) && !o.ledger.Descends(at)
+	return o.host.ReportsLoss && (at.Branch == o.presentBranch() || mayBeLater) && !o.ledger.Descends(at)
 }
 
 func askForProof() *protocol.Refusal {
 	return protocol.Refuse(protocol.OfferFirst, "this laptop has read further than the service")
 }
 
-// ProvesLoss reports whether a prepared offer shows that the store has lost saved entries, unless another owner has
-// taken over. The host then begins a recovery, in place of calling Adopt.
+// provesLoss reports whether a prepared offer shows that the store has lost saved entries, unless another owner has
+// taken over. The host then begins a recovery, and nothing is adopted.
 //
 // The state must have been on the present branch. Each recovery begins a new one, so a loss can be proved only once.
-func (o *Owner) ProvesLoss(f *Offer) bool {
+func (o *Owner) provesLoss(f *offer) bool {
 	if f.damage != nil {
 		return false
 	}
@@ -50,7 +50,7 @@ func (o *Owner) ProvesLoss(f *Offer) bool {
 
 // Incomplete reports whether the log is known to lack saved entries, which a laptop may yet bring back. It then answers
 // no ask, so that nobody reads it as if those edits had not been made.
-func (o *Owner) Incomplete() bool { return o.Recovering() && !o.ledger.Fills(o.Gap) }
+func (o *Owner) Incomplete() bool { return o.Recovering() && !o.ledger.Fills(o.host.Gap) }
 
 // A lossWait is what an owner remembers while writers wait.
 type lossWait struct {
@@ -62,15 +62,15 @@ type lossWait struct {
 // awaited returns how many laptops may yet bring back lost edits, or 0 if writers need not wait for them.
 func (o *Owner) awaited() (n int) {
 	l, begun := o.ledger, o.ledger.HasBranch(o.restoreID())
-	lost := o.LastRestore.Loss && o.Recovering()
-	mayHaveLost := o.JustStarted && !o.Recovering()
+	lost := o.host.LastRestore.Loss && o.Recovering()
+	mayHaveLost := o.host.JustStarted && !o.Recovering()
 	if o.wait.over || !lost && !mayHaveLost || lost && l.Find(o.waitID()) >= 0 {
 		return 0
 	}
 	for i := range l.Members {
 		switch m := &l.Members[i]; {
 		case !m.IsLaptop():
-		case lost && begun && m.Seen > o.LastRestore.Began:
+		case lost && begun && m.Seen > o.host.LastRestore.Began:
 			return 0 // an earlier owner has ended the wait
 		case !m.Gone() && m.Expiry == 0 && !m.IsImporter() && !o.wait.back[m.ID]:
 			n++
@@ -83,7 +83,7 @@ func (o *Owner) awaited() (n int) {
 // wait is over, and the laptop may be gone before it asks for one.
 func (o *Owner) endWait(laptop uint64) {
 	o.wait.over = true
-	if m := o.ledger.Member(laptop); o.LastRestore.Loss && !m.Gone() {
+	if m := o.ledger.Member(laptop); o.host.LastRestore.Loss && !m.Gone() {
 		o.renewPin(m, min(m.Held, m.Granted), o.grantTime(o.now))
 		o.noteWaitIsOver(o.now)
 	}
@@ -93,7 +93,7 @@ func (o *Owner) endWait(laptop uint64) {
 // or the loss was dated by a clock that is a little ahead. A date that is far ahead is not passed on: it would hide later losses.
 func (o *Owner) grantTime(now uint64) uint64 {
 	const mostAhead = 10 // seconds
-	if r := o.LastRestore; r.Loss && o.Recovering() && r.Began <= now+mostAhead {
+	if r := o.host.LastRestore; r.Loss && o.Recovering() && r.Began <= now+mostAhead {
 		return max(now, r.Began+1)
 	}
 	return now
@@ -101,14 +101,14 @@ func (o *Owner) grantTime(now uint64) uint64 {
 
 // noteWaitIsOver follows a grant. If its date cannot tell the next owner, a row that holds no pin does.
 func (o *Owner) noteWaitIsOver(now uint64) {
-	if r := o.LastRestore; r.Loss && o.Recovering() && o.grantTime(now) <= r.Began && o.ledger.Find(o.waitID()) < 0 {
+	if r := o.host.LastRestore; r.Loss && o.Recovering() && o.grantTime(now) <= r.Began && o.ledger.Find(o.waitID()) < 0 {
 		o.logRepeatedLeave(o.waitID(), 1, leaverName, 0)
 	}
 }
 
 // waitID is that row's, and differs for each loss.
 func (o *Owner) waitID() uint64 {
-	return protocol.ReplicaID(uint64(o.LastRestore.ID), uint64(o.LastRestore.Report)) | 1<<63
+	return protocol.ReplicaID(uint64(o.host.LastRestore.ID), uint64(o.host.LastRestore.Report)) | 1<<63
 }
 
 // waitsForLaptops reports whether a writer's ask must wait for other laptops.
@@ -118,7 +118,7 @@ func (o *Owner) waitID() uint64 {
 // laptops are back that the ledger lists, or an operator has retired them, or has ended the recovery.
 func (o *Owner) waitsForLaptops(m *manuscriptlog.Member, a protocol.Ask) bool {
 	if o.awaited() == 0 {
-		o.wait.over = o.wait.over || o.LastRestore.Loss && o.Recovering() // a grant in the second of the loss does not show that
+		o.wait.over = o.wait.over || o.host.LastRestore.Loss && o.Recovering() // a grant in the second of the loss does not show that
 		return false
 	}
 	if o.wait.back == nil {
@@ -152,10 +152,10 @@ func (o *Owner) Awaited() int {
 //	the lost log:  ... ann#7 | term 2, ann#8, ann#9, cut 5
 //	this log:      ... ann#7 | ann#8, ben#3                    its leader was cut off, and committed neither
 //	afterwards:    ... ann#7 | ann#8, ben#3, Restore, Adopt(Ann's state), ben#3
-func (o *Owner) checkFork(f *Offer, reached manuscriptlog.Place) error {
+func (o *Owner) checkFork(f *offer, reached manuscriptlog.Place) error {
 	own, fork := o.ledger, f.since.fork
 	switch {
-	case !o.LastRestore.Loss || f.ledger.Branch != reached.Branch && !o.mayAdoptEarlierBranch(f):
+	case !o.host.LastRestore.Loss || f.ledger.Branch != reached.Branch && !o.mayAdoptEarlierBranch(f):
 		return errors.New("the offered state lacks some of what the service has")
 	case !f.since.meets:
 		return errors.New("the service has taken a cut that the offered state lacks")
@@ -168,7 +168,7 @@ func (o *Owner) checkFork(f *Offer, reached manuscriptlog.Place) error {
 // mayAdoptEarlierBranch is for a state that was lost before the last branch began, as when one loss begins two recoveries. It would
 // shut out any state that was lost from that last branch. So it is adopted only if it has edits that must otherwise be merged.
 // Unsent ones do not count if their laptop has missed a whole recovery.
-func (o *Owner) mayAdoptEarlierBranch(f *Offer) bool {
+func (o *Owner) mayAdoptEarlierBranch(f *offer) bool {
 	isLate := slices.ContainsFunc(f.since.forked, func(e savedEntry) bool {
 		return e.Kind == manuscriptlog.EndRecovery || e.Kind == manuscriptlog.EndAfterLoss
 	})

@@ -24,11 +24,11 @@ func checkWaitStaysOver(t *testing.T, ahead uint64) {
 	ledger, term := manuscriptlog.NewLedger(), uint64(0)
 	takeOver := func(r Restore) *Owner {
 		term++
-		o, err := New(ledger, manuscriptlog.Segment{}, nil, term)
+		o, err := New(ledger, manuscriptlog.Segment{}, nil, term, newHost())
 		if err != nil {
 			t.Fatal(err)
 		}
-		o.LastRestore = r
+		o.host.LastRestore = r
 		return o
 	}
 	isGranted := func(o *Owner, laptop uint64, holds uint32) bool {

@@ -18,7 +18,7 @@ func anyCut(uint32) bool { return true }
 
 // cutsOfMarks returns the cut that each live mark keeps, or one with NoCut.
 func (o *Owner) cutsOfMarks() (cuts []manuscriptlog.Pin) {
-	for _, mark := range *o.Marks {
+	for _, mark := range *o.host.Marks {
 		cut := manuscriptlog.Pin{Cut: manuscriptlog.NoCut}
 		if kept := o.ledger.Pin(o.ledger.CutOf(mark.ID)); kept != nil {
 			cut = *kept
@@ -30,7 +30,7 @@ func (o *Owner) cutsOfMarks() (cuts []manuscriptlog.Pin) {
 
 // pinForMarks makes the rows say what cutsOfMarks has returned. An Adopt may have come between, which replaces both the cuts and the rows.
 func (o *Owner) pinForMarks(cuts []manuscriptlog.Pin) {
-	for i, mark := range *o.Marks {
+	for i, mark := range *o.host.Marks {
 		cut := cuts[i].Cut
 		if kept := o.ledger.Pin(cut); kept == nil || kept.ID != cuts[i].ID {
 			cut = manuscriptlog.NoCut
@@ -41,7 +41,7 @@ func (o *Owner) pinForMarks(cuts []manuscriptlog.Pin) {
 		case mark.Lost && o.ledger.Adopted == o.ledger.Checkpoint && o.Recovering(): // its cut is the furthest state's
 		case row != nil && (row.Oldest() == cut || cut == manuscriptlog.NoCut):
 		default:
-			o.log(o.ledger.MarkEntry(mark, cut, *o.Marks))
+			o.log(o.ledger.MarkEntry(mark, cut, *o.host.Marks))
 		}
 	}
 }
@@ -50,12 +50,12 @@ func (o *Owner) pinForMarks(cuts []manuscriptlog.Pin) {
 // whether the request, from Ledger.PinRequest, is still for a live mark and the newest cut.
 func (o *Owner) PinAgain(request uint64) bool {
 	l := o.ledger
-	i := slices.IndexFunc(*o.Marks, func(mark manuscriptlog.Mark) bool { return l.PinRequest(mark.ID) == request })
+	i := slices.IndexFunc(*o.host.Marks, func(mark manuscriptlog.Mark) bool { return l.PinRequest(mark.ID) == request })
 	if i < 0 {
 		return false
 	}
-	if mark := (*o.Marks)[i]; !l.IsPinnedBy(mark.ID) {
-		o.log(l.MarkEntry(mark, l.Newest().Cut, *o.Marks))
+	if mark := (*o.host.Marks)[i]; !l.IsPinnedBy(mark.ID) {
+		o.log(l.MarkEntry(mark, l.Newest().Cut, *o.host.Marks))
 	}
 	return true
 }
@@ -70,7 +70,7 @@ func (o *Owner) RetireReleasedMarks() {
 
 func (o *Owner) retireReleased(ofCut func(uint32) bool) {
 	for i := range o.ledger.Members {
-		if m := &o.ledger.Members[i]; !m.Gone() && ofCut(m.Oldest()) && o.ledger.IsReleased(m, *o.Marks) {
+		if m := &o.ledger.Members[i]; !m.Gone() && ofCut(m.Oldest()) && o.ledger.IsReleased(m, *o.host.Marks) {
 			o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Retire, Member: i})
 		}
 	}
@@ -78,10 +78,10 @@ func (o *Owner) retireReleased(ofCut func(uint32) bool) {
 
 // ArchivedCut returns the newest cut of the state that the archive is known to have.
 func (o *Owner) ArchivedCut() (cut uint32, ok bool) {
-	i := slices.IndexFunc(*o.Marks, func(mark manuscriptlog.Mark) bool { return mark.Complete })
+	i := slices.IndexFunc(*o.host.Marks, func(mark manuscriptlog.Mark) bool { return mark.Complete })
 	if i < 0 {
 		return manuscriptlog.NoCut, false
 	}
-	cut = o.ledger.CutOf((*o.Marks)[i].ID)
+	cut = o.ledger.CutOf((*o.host.Marks)[i].ID)
 	return cut, cut != manuscriptlog.NoCut
 }

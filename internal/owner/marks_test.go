@@ -29,19 +29,19 @@ func (b *markedBook) step(r *rand.Rand) string {
 		b.Cut(text.Pinned, 0)
 		b.append(&manuscriptlog.Entry{Kind: manuscriptlog.Seal, Number: l.Checkpoint})
 		return "cut"
-	case n < 8 && len(*b.Marks) < 5:
+	case n < 8 && len(*b.host.Marks) < 5:
 		mark := manuscriptlog.Mark{ID: manuscriptlog.MarkID(r.Uint64()), Archive: b.reading != 0 || r.IntN(2) == 0}
-		*b.Marks, b.restores[mark.ID] = append(*b.Marks, mark), b.newest()
+		*b.host.Marks, b.restores[mark.ID] = append(*b.host.Marks, mark), b.newest()
 		if !mark.Archive {
 			b.reading = mark.ID
 		}
 		return "mark"
-	case n < 10 && len(*b.Marks) > 0:
-		i := r.IntN(len(*b.Marks))
-		if delete(b.restores, (*b.Marks)[i].ID); b.reading == (*b.Marks)[i].ID {
+	case n < 10 && len(*b.host.Marks) > 0:
+		i := r.IntN(len(*b.host.Marks))
+		if delete(b.restores, (*b.host.Marks)[i].ID); b.reading == (*b.host.Marks)[i].ID {
 			b.reading = 0
 		}
-		*b.Marks = slices.Delete(*b.Marks, i, i+1)
+		*b.host.Marks = slices.Delete(*b.host.Marks, i, i+1)
 		return "release"
 	case n < 13 && b.reading != 0 && l.IsPinnedBy(b.reading):
 		b.restores[b.reading], b.reading = b.newest(), 0
@@ -92,7 +92,7 @@ func TestACutKeepsAllThatSomeRestoreNeedsAndNoMore(t *testing.T) {
 	t.Parallel()
 	taken := map[string]bool{}
 	for seed := range uint64(2000) {
-		o, _ := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1)
+		o, _ := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, newHost())
 		b, r, story := &markedBook{Owner: o, restores: map[uint64]uint32{}}, rand.New(rand.NewPCG(seed, 0)), []string{}
 		for range 60 {
 			what := b.step(r)

@@ -29,12 +29,12 @@ type merge struct {
 	why      *protocol.Refusal     // it is not adopted
 	ledger   *manuscriptlog.Ledger // the owner's, when the merge began
 	tail     manuscriptlog.Segment // the entries in memory then
-	last     *manuscriptlog.Base   // and its Merged
+	last     *manuscriptlog.Base   // and its merged
 	restored manuscriptlog.Archive // and its restored
 	shared   []uint64              // indexes that may serve as bases, where no backup gives one
 	member   uint64                // the id under which the edits are logged
 
-	// Prepare sets these.
+	// prepare sets these.
 	unreadable error                 // the archive is not whole just now
 	base       *manuscriptlog.Base   // one that includes the offered state, after the edits; nil if there is no base to merge by
 	isNew      bool                  // it is the offered state
@@ -43,45 +43,42 @@ type merge struct {
 	unmerged   *manuscriptlog.Base // the offered state, if the log shuts it out
 }
 
-// Merging reports whether the offer cannot be adopted, and waits to be merged.
-func (f *Offer) Merging() bool { return f.merge != nil }
+// isMerging reports whether the offer cannot be adopted, and waits to be merged.
+func (f *offer) isMerging() bool { return f.merge != nil }
 
-// WhyMerging returns why an offer that is Merging could not be adopted.
-func (f *Offer) WhyMerging() string { return f.merge.why.Reason }
-
-// Unmerged returns the offered state, and whose laptop has brought it, if Prepare has found that the log shuts it out. The host
-// keeps it as a version, before it calls Adopt.
-func (f *Offer) Unmerged() (_ *manuscriptlog.Base, subject string) {
+// unmerged returns the offered state, and whose laptop has brought it, if prepare has found that the log shuts it out. It is
+// kept as a version, before the laptop is answered.
+func (f *offer) unmerged() (_ *manuscriptlog.Base, subject string) {
 	if f.merge == nil {
 		return nil, ""
 	}
 	return f.merge.unmerged, f.from.Subject
 }
 
-func (f *Offer) isShutOutBy(l *manuscriptlog.Ledger) bool {
+func (f *offer) isShutOutBy(l *manuscriptlog.Ledger) bool {
 	return f.damage == nil && f.ledgerAttested && l.ShutsOut(f.ledger)
 }
 
-// beginMerge has the host prepare an offer once more.
-func (o *Owner) beginMerge(f *Offer, why *protocol.Refusal) {
+// beginMerge has an offer prepared once more.
+func (o *Owner) beginMerge(f *offer, why *protocol.Refusal) {
 	var key protocol.Key
 	binary.LittleEndian.PutUint64(key[:], o.term)
 	binary.LittleEndian.PutUint64(key[8:], o.ledger.Index)
 	f.merge = &merge{
-		why: why, ledger: o.ledger.Clone(), tail: o.between(o.base, o.ledger.Index), last: o.Merged, restored: o.restored, member: key.ID(),
+		why: why, ledger: o.ledger.Clone(), tail: o.between(o.base, o.ledger.Index), last: o.merged, restored: o.restored, member: key.ID(),
 	}
 	// A restore is logged, and so gives a base, only with the next entry.
 	isUnlogged := !o.ledger.HasBranch(o.restoreID()) && !f.ledger.HasBranch(o.restoreID())
-	if o.LastRestore.Loss || isUnlogged || o.ledger.Edited == manuscriptlog.NoCut {
+	if o.host.LastRestore.Loss || isUnlogged || o.ledger.Edited == manuscriptlog.NoCut {
 		f.merge.shared = []uint64{o.ledger.Index} // which serves if nobody has written since the two logs parted
 	}
-	if o.LastRestore.Loss && f.since != nil && f.since.meets {
+	if o.host.LastRestore.Loss && f.since != nil && f.since.meets {
 		f.merge.shared = append(f.merge.shared, f.since.fork.Index)
 	}
 }
 
 // mayMerge reports whether an offer is a true state that this log lacks. None may undo a deletion of the manuscript.
-func (o *Owner) mayMerge(f *Offer) bool {
+func (o *Owner) mayMerge(f *offer) bool {
 	return f.damage == nil && f.ledgerAttested && !o.ledger.Erased && o.ledger.TakesTextOf(f.ledger) &&
 		!o.ledger.Descends(f.ledger.Place())
 }
@@ -95,7 +92,7 @@ func (o *Owner) mayBeMadeAgain(at manuscriptlog.Place) bool {
 }
 
 // makeAgain makes the manuscript if an offer shows that the lost log did, and it is too late to adopt that.
-func (o *Owner) makeAgain(f *Offer) {
+func (o *Owner) makeAgain(f *offer) {
 	if f.damage == nil && f.ledgerAttested && !o.Recovering() && o.mayBeMadeAgain(f.ledger.Place()) &&
 		f.ledger.Descends(o.reached()) && o.ledger.Sealed >= o.ledger.Origin {
 		o.Create()
@@ -107,8 +104,8 @@ func (o *Owner) makeAgain(f *Offer) {
 // A cluster that was started afresh is filled by states that it never attested, so it takes a writer's word. One that has been restored
 // does not, or a forged state could keep the true ones out. Nor does that word bar an adoption, should a loss be proved later.
 // It returns a refusal only if the writer may make no more manuscripts.
-func (o *Owner) inherit(f *Offer) *protocol.Refusal {
-	isBelieved := f.ledgerAttested || o.LastRestore.ID == 0
+func (o *Owner) inherit(f *offer) *protocol.Refusal {
+	isBelieved := f.ledgerAttested || o.host.LastRestore.ID == 0
 	if !isBelieved || f.damage != nil && f.damage != errUnattested || !o.ledger.MayInherit(f.ledger) {
 		return nil
 	}
@@ -137,13 +134,13 @@ func isFurther(a, b *manuscriptlog.Ledger) bool {
 func hasSeen(a, b *manuscriptlog.Ledger) bool { return a.Contains(b) || a.Discards(b) }
 
 // prepare works out the edits that merge an offer.
-func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
+func (m *merge) prepare(f *offer, stored manuscriptlog.Archive) error {
 	stored.Segments = append(slices.Clip(stored.Segments), m.tail)
 	bases, err := stored.Bases()
 	if err != nil {
 		return err
 	}
-	bases = append(bases, manuscriptlog.InEffect(f.Bases, m.ledger)...)
+	bases = append(bases, manuscriptlog.InEffect(f.bases, m.ledger)...)
 	if earlier, err := m.restored.Bases(); err == nil {
 		bases = append(bases, earlier...)
 	}
@@ -217,7 +214,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 }
 
 // finishMerge logs a merge that has been prepared, and returns the laptop's answer.
-func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
+func (o *Owner) finishMerge(f *offer) *protocol.Refusal {
 	m := f.merge
 	senders := m.mayResend(f)
 	hasResent := func(id uint64) bool { return o.ledger.Member(id).Count != m.ledger.Member(id).Count }
@@ -249,7 +246,7 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 	}
 	if m.isNew {
 		m.base.Since = o.ledger.Place()
-		o.Merged, o.mergedAt = m.base, o.ledger.Index
+		o.merged, o.mergedAt = m.base, o.ledger.Index
 	}
 	answer := notAdopted("its saved edits have been merged by paragraphs")
 	if m.base.Note != "" && m.base.Ledger.Place() == f.ledger.Place() {
@@ -264,7 +261,7 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 
 // leaveToLaptop turns down an offer that cannot be merged. Its laptop will add what the text lacks, but may log no receipts, so
 // those go first. They claim only that each import may have been made, which is true whether or not the laptop gets that far.
-func (o *Owner) leaveToLaptop(f *Offer) *protocol.Refusal {
+func (o *Owner) leaveToLaptop(f *offer) *protocol.Refusal {
 	m := f.merge
 	receipts := slices.DeleteFunc(f.ledger.ReceiptsBeyond(o.ledger, o.now), func(r manuscriptlog.Receipt) bool { return r.Harmless })
 	for i := range receipts {
@@ -283,7 +280,7 @@ func (o *Owner) leaveToLaptop(f *Offer) *protocol.Refusal {
 // mayResend returns the laptops whose edits a merge brings in, and whose streams have not gone another way since the restore.
 // One that has not read the lost log would send those again, and the text would have them twice. So they are retired, and
 // fall back, as the others must anyway. The fallback sees what the text has already.
-func (m *merge) mayResend(f *Offer) (ids []uint64) {
+func (m *merge) mayResend(f *offer) (ids []uint64) {
 	for i := range f.ledger.Members {
 		lost := &f.ledger.Members[i]
 		own := m.ledger.Member(lost.ID)
@@ -320,8 +317,8 @@ func (o *Owner) logMerge(s *Session, m *merge, receipts []manuscriptlog.Receipt)
 	entries := []manuscriptlog.Entry{{Kind: manuscriptlog.Confirm, Cut: cut, Receipts: receipts}}
 	if len(m.edits) > 0 {
 		entries = append(entries, manuscriptlog.Entry{Kind: manuscriptlog.Fallback})
-		if o.Editors != nil {
-			o.Editors.Others = true
+		if o.host.NotesEditors {
+			o.editors.Others = true
 		}
 	}
 	for edits := range slices.Chunk(m.edits, editsPerEntry) {
@@ -337,5 +334,5 @@ func (o *Owner) logMerge(s *Session, m *merge, receipts []manuscriptlog.Receipt)
 	s.Meter.Store(len(o.rows) - before)
 }
 
-// MergedIsSaved reports whether Merged is set, and the edits of its merge are saved. Only then may the host store it.
-func (o *Owner) MergedIsSaved() bool { return o.Merged != nil && o.mergedAt <= o.saved }
+// HoldsBase reports whether the owner has merged a state that is stored nowhere.
+func (o *Owner) HoldsBase() bool { return o.merged != nil }

@@ -21,7 +21,7 @@ const (
 )
 
 // load checks the offer's ledger, and only then loads its text.
-func (f *Offer) load() (*text.Doc, error) {
+func (f *offer) load() (*text.Doc, error) {
 	ledger, encoded, err := manuscriptlog.SplitSnapshot(f.snapshot)
 	if err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func (f *Offer) load() (*text.Doc, error) {
 	return doc, doc.Verify()
 }
 
-func (f *Offer) checkLedger() error {
+func (f *offer) checkLedger() error {
 	l := f.ledger
 	f.ledgerAttested = f.attestation.Position == l.Position() && f.attester.VerifyLedger(f.attestation, l.Hash())
 	switch {
@@ -62,13 +62,13 @@ func (f *Offer) checkLedger() error {
 
 var errUnattested = errors.New(protocol.Unattested)
 
-// Memory returns about how many bytes the offer's text takes once it is loaded, or 0 if Prepare will refuse to load it.
-func (f *Offer) Memory() int64 {
+// memory returns about how many bytes the offer's text takes once it is loaded, or 0 if prepare will refuse to load it.
+func (f *offer) memory() int64 {
 	ledger, encoded, err := manuscriptlog.SplitSnapshot(f.snapshot)
 	if err != nil {
 		return 0
 	}
-	trial := Offer{attestation: f.attestation, attester: f.attester, ledger: ledger}
+	trial := offer{attestation: f.attestation, attester: f.attester, ledger: ledger}
 	if trial.checkLedger() != nil {
 		return 0
 	}
@@ -80,13 +80,13 @@ func (f *Offer) Memory() int64 {
 }
 
 // budget returns how many bytes the offer's text may take to load.
-func (f *Offer) budget() int64 {
+func (f *offer) budget() int64 {
 	weight := min(f.ledger.Weight+f.ledger.Window.Weight, maxOfferedMemory/memoryPerWeight)
 	return memoryPerWeight * int64(weight)
 }
 
 // restoreColdPins sets the snapshot to be adopted, given the offer's text.
-func (f *Offer) restoreColdPins(doc *text.Doc, stored manuscriptlog.Archive) (err error) {
+func (f *offer) restoreColdPins(doc *text.Doc, stored manuscriptlog.Archive) (err error) {
 	if f.whole = f.snapshot; len(doc.Pins()) == len(f.ledger.Pins) {
 		return nil
 	}

@@ -24,9 +24,9 @@ import (
 // underReview is no refusal. It leaves the message in the inbox, to be handled again.
 var underReview = new(protocol.Refusal)
 
-// A Review is the reading of one push.
-type Review struct {
-	OfNotes bool // it adds to the comments; otherwise it changes highlights in their book
+// A review is the reading of one push.
+type review struct {
+	ofNotes bool // it adds to the comments; otherwise it changes highlights in their book
 
 	from   *Session
 	sender threads.Sender
@@ -40,15 +40,15 @@ type Review struct {
 
 	taken   map[string]bool   // the threads whose highlights it may not change
 	quotes  map[string]string // what those are about, in a recovery
-	others  []*Review         // of highlights, which share its reading
+	others  []*review         // of highlights, which share its reading
 	begunAt uint64            // the index up to which the log was saved
 	ended   bool
 	refusal *protocol.Refusal
 }
 
 type reviews struct {
-	waiting  []*Review
-	current  *Review // or the last
+	waiting  []*review
+	current  *review // or the last
 	lastAt   uint64  // the index of the last notes that were logged after one
 	weighsAt uint64  // the index up to which one is to weigh the book
 
@@ -71,7 +71,7 @@ func (o *Owner) review(s *Session, m *manuscriptlog.Member, e *manuscriptlog.Ent
 		return r.refusal
 	}
 	sender := threads.Sender{Subject: s.Subject, Name: s.Person, Desk: s.desk}
-	s.review = &Review{OfNotes: s.AddsOnly, from: s, sender: sender, laptop: s.id, entry: *e, first: m.Count + 1, inRecovery: o.Recovering()}
+	s.review = &review{ofNotes: s.AddsOnly, from: s, sender: sender, laptop: s.id, entry: *e, first: m.Count + 1, inRecovery: o.Recovering()}
 	if weighs {
 		s.review.weighs, o.reviews.weighsAt = o.anchors.all, o.ledger.Index
 	}
@@ -80,29 +80,61 @@ func (o *Owner) review(s *Session, m *manuscriptlog.Member, e *manuscriptlog.Ent
 	return underReview
 }
 
-// NextReview returns one that the host must now Judge and give to Reviewed, or nil. The host asks after each Saved and Reviewed.
-func (o *Owner) NextReview() *Review {
-	all := &o.reviews
-	if r := all.current; r != nil && (!r.ended || r.from.review == r && slices.Contains(o.runnable, r.from)) {
-		return nil
-	}
-	all.current = nil
-	if len(all.waiting) > 0 && o.saved >= max(all.lastAt, all.weighsAt) {
-		all.current = all.waiting[0]
-		n := 1
-		if !slices.ContainsFunc(all.waiting, func(r *Review) bool { return r.OfNotes }) {
-			n = len(all.waiting)
-		}
-		all.current.begunAt, all.current.others = o.saved, slices.Clone(all.waiting[1:n])
-		all.waiting = slices.Delete(all.waiting, 0, n)
-	}
-	return all.current
+// isBusy reports whether the current review is under way, or its verdict has yet to be used.
+func (all *reviews) isBusy(runnable []*Session) bool {
+	r := all.current
+	return r != nil && (!r.ended || r.from.review == r && slices.Contains(runnable, r.from))
 }
 
-// Judge reads the push against the comments, as they were saved at some time since NextReview. It does not touch the owner.
-func (r *Review) Judge(ledger *manuscriptlog.Ledger, comments manuscriptlog.Archive) error {
+func (all *reviews) dropEnded(runnable []*Session) {
+	if !all.isBusy(runnable) {
+		all.current = nil
+	}
+}
+
+func (o *Owner) mayReview() bool {
+	all := &o.reviews
+	return len(all.waiting) > 0 && !all.isBusy(o.runnable) && o.saved >= max(all.lastAt, all.weighsAt)
+}
+
+// startReview takes the next push, with all others if they are only of highlights.
+func (o *Owner) startReview() *Job {
+	all := &o.reviews
+	r, n := all.waiting[0], 1
+	if !slices.ContainsFunc(all.waiting, func(r *review) bool { return r.ofNotes }) {
+		n = len(all.waiting)
+	}
+	r.begunAt, r.others = o.saved, slices.Clone(all.waiting[1:n])
+	all.current, all.waiting = r, slices.Delete(all.waiting, 0, n)
+
+	var took time.Duration
+	read := func(w Workshop, itsComments bool, judge func(*manuscriptlog.Ledger, manuscriptlog.Archive) error) error {
+		ledger, a, err := w.ReadSaved(itsComments)
+		if err != nil {
+			return err
+		}
+		more, err := w.WithText(a, func() error { return judge(ledger, a) })
+		took += more
+		return err
+	}
+	return &Job{
+		run: func(w Workshop) error {
+			if err := read(w, !r.ofNotes, r.judge); err != nil || !r.needsBook() {
+				return err
+			}
+			return read(w, false, r.judgeInBook)
+		},
+		done: func(_ uint64, err error) error {
+			o.reviewed(r, took, err)
+			return err
+		},
+	}
+}
+
+// judge reads the push against the comments, as they were saved at some time since it began. It does not touch the owner.
+func (r *review) judge(ledger *manuscriptlog.Ledger, comments manuscriptlog.Archive) error {
 	last := comments.Last()
-	if r.OfNotes { // so that its pin is loaded, even if that is cold
+	if r.ofNotes { // so that its pin is loaded, even if that is cold
 		e := r.entry
 		e.Member = ledger.Find(r.laptop)
 		if err := ledger.Clone().Apply(&e); err != nil {
@@ -117,7 +149,7 @@ func (r *Review) Judge(ledger *manuscriptlog.Ledger, comments manuscriptlog.Arch
 		return err
 	}
 	notes := state.Doc.Text()
-	if r.OfNotes {
+	if r.ofNotes {
 		r.judgeNotes(notes, state.Doc)
 		return nil
 	}
@@ -129,7 +161,7 @@ func (r *Review) Judge(ledger *manuscriptlog.Ledger, comments manuscriptlog.Arch
 	return nil
 }
 
-func (r *Review) findTaken(notes string) {
+func (r *review) findTaken(notes string) {
 	named := map[string]bool{}
 	for _, e := range r.entry.Edits {
 		named[e.Key.Name] = true
@@ -141,13 +173,13 @@ func (r *Review) findTaken(notes string) {
 	}
 }
 
-// NeedsBook reports whether JudgeInBook must follow Judge.
-func (r *Review) NeedsBook() bool {
-	return r.weighs > 0 || r.inRecovery && len(r.taken) > 0 || slices.ContainsFunc(r.others, (*Review).NeedsBook)
+// needsBook reports whether judgeInBook must follow judge.
+func (r *review) needsBook() bool {
+	return r.weighs > 0 || r.inRecovery && len(r.taken) > 0 || slices.ContainsFunc(r.others, (*review).needsBook)
 }
 
-// JudgeInBook is Judge for the book itself.
-func (r *Review) JudgeInBook(book manuscriptlog.Archive) error {
+// judgeInBook is judge for the book itself.
+func (r *review) judgeInBook(_ *manuscriptlog.Ledger, book manuscriptlog.Archive) error {
 	state, err := book.At(book.Last())
 	if err != nil {
 		return err
@@ -162,7 +194,7 @@ func (r *Review) JudgeInBook(book manuscriptlog.Archive) error {
 }
 
 // allowLostHighlights lets the push highlight the threads that have no highlight, if it does no more than put each on its quote.
-func (r *Review) allowLostHighlights(book *text.Doc) {
+func (r *review) allowLostHighlights(book *text.Doc) {
 	for thread := range book.Stretches(threads.MarkType) {
 		delete(r.quotes, thread)
 	}
@@ -180,7 +212,7 @@ func (r *Review) allowLostHighlights(book *text.Doc) {
 	}
 }
 
-func (r *Review) judgeHighlights() {
+func (r *review) judgeHighlights() {
 	forbidden := make([]byte, len(r.entry.Edits))
 	for i, e := range r.entry.Edits {
 		if isHighlight(e) && r.taken[e.Key.Name] {
@@ -193,7 +225,7 @@ func (r *Review) judgeHighlights() {
 	}
 }
 
-func (r *Review) judgeNotes(notes string, doc *text.Doc) {
+func (r *review) judgeNotes(notes string, doc *text.Doc) {
 	var patch delta.Delta
 	doc.Watch(func(next delta.Delta) { patch = delta.Compose(patch, next) })
 	err := doc.Batch(func() error {
@@ -212,12 +244,12 @@ func (r *Review) judgeNotes(notes string, doc *text.Doc) {
 	}
 }
 
-func (r *Review) forbid(edit int, why string) {
+func (r *review) forbid(edit int, why string) {
 	r.refusal = &protocol.Refusal{Code: protocol.Forbidden, Reason: why, Number: r.first + uint64(edit)}
 }
 
-// Reviewed ends a review, given how long Judge took, and any error from that or from reading. The host then looks at Waiting.
-func (o *Owner) Reviewed(r *Review, took time.Duration, err error) {
+// reviewed ends a review, given how long judge took, and any error from that or from reading.
+func (o *Owner) reviewed(r *review, took time.Duration, err error) {
 	weighed := 0
 	for _, each := range append(r.others, r) {
 		if each.judgeHighlights(); each.isLight && each.weighs > 0 {
@@ -248,6 +280,6 @@ func (all *reviews) countWeighing(subject string) {
 }
 
 func (o *Owner) dropReview(s *Session) {
-	o.reviews.waiting = slices.DeleteFunc(o.reviews.waiting, func(r *Review) bool { return r.from == s })
+	o.reviews.waiting = slices.DeleteFunc(o.reviews.waiting, func(r *review) bool { return r.from == s })
 	s.review = nil
 }

@@ -17,7 +17,7 @@ import (
 // Overlap is known only once a cut is sealed. Until then commenters must not get the room of the next window too, since two
 // windows of theirs can bury a text so deep that its writers are stopped.
 func TestCommentersGetNewRoomOnlyOnceTheirLastEditsAreWeighed(t *testing.T) {
-	o, err := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1)
+	o, err := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, newHost())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +46,7 @@ func TestCommentersGetNewRoomOnlyOnceTheirLastEditsAreWeighed(t *testing.T) {
 
 // A hostile commenter makes every edit a late one. Cuts must not give it new room, nor may it pile up more comments.
 func TestCommentersOverdrawByOneWindowUntilTheTextIsLighter(t *testing.T) {
-	o, err := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1)
+	o, err := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, newHost())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -92,7 +92,7 @@ func TestCommentersGetNoOverdraftInATextThatShowsAllItsWeight(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	o, err := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1)
+	o, err := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, newHost())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,7 +18,7 @@ import (
 // A Cut must record exactly the marks that are before it in the log. So the marks change only as the last step of ordering a
 // commit, under the lock that orders Cuts, and that commit takes every Cut which has been ordered so far.
 type markState struct {
-	catalog.Marks              // with the changes of the commit that is under way; every owner.Owner points to its Live
+	catalog.Marks              // with the changes of the commit that is under way; every owner.Host points to its Live
 	waiting       []markChange // for the next commit
 	taken         []markChange // in the one that is under way
 

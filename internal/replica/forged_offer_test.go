@@ -60,7 +60,7 @@ func newForger(tb testing.TB) *forger {
 
 // useOldMAC gives the forger the MAC that release 1.0 would have, which says nothing of the ledger.
 func (f *forger) useOldMAC() {
-	f.attestation.MAC = f.service.Owner().Attester.MAC(f.attestation.Position)
+	f.attestation.MAC = f.service.Host.Attester.MAC(f.attestation.Position)
 }
 
 // offer reports whether the forger's ledger is adopted, with the given bytes for its text.

@@ -35,7 +35,7 @@ func newLateForger(t *testing.T, inBackup string, lost ...string) *lateForger {
 		f.macs = append(f.macs, f.bob.attestation)
 	}
 	f.restart(backup, 2)
-	f.service.Owner().LastRestore.Recovering = false
+	f.service.Host.LastRestore.Recovering = false
 	f.ok(f.sync(f.ann))
 	return f
 }
@@ -145,7 +145,7 @@ func TestALaptopOffersAgainIfItsMergeHasBeenLost(t *testing.T) {
 	want := s.bob.Doc().Text()
 
 	s.restart(backup, 2)
-	s.service.Owner().LastRestore.Recovering = false
+	s.service.Host.LastRestore.Recovering = false
 	for range 8 {
 		if s.bob.save(); s.bob.isMerged() {
 			break
@@ -161,7 +161,7 @@ func TestALaptopOffersAgainIfItsMergeHasBeenLost(t *testing.T) {
 	}
 
 	s.restart(backup, 3)
-	s.service.Owner().LastRestore.ID++
+	s.service.Host.LastRestore.ID++
 	s.ok(s.sync(s.bob))
 	s.ok(s.sync(s.ann))
 	if got := s.ann.Doc().Text(); got != want {

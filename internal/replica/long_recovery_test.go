@@ -84,7 +84,7 @@ func TestTypingDoesNotEndARecovery(t *testing.T) {
 
 			s, err = service.New(text.Pinned, backup, 2)
 			ok(err)
-			s.Owner().LastRestore = owner.Restore{ID: 7, Recovering: true}
+			s.Host.LastRestore = owner.Restore{ID: 7, Recovering: true}
 			ben := openTalkingLaptop(t, 2, s)
 			for key := 0; key < keystrokes && ben.Status().Settled; key += 2 { // the service may make him wait
 				_, err = ben.Insert(ben.Doc().Len(), "x")

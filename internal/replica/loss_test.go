@@ -30,13 +30,13 @@ func (s *restored) stored() manuscriptlog.Archive {
 // startUnaware starts an owner that knows of no loss.
 func (s *restored) startUnaware(stored manuscriptlog.Archive, term uint64) {
 	s.restart(stored, term)
-	s.service.Owner().LastRestore = owner.Restore{}
+	s.service.Host.LastRestore = owner.Restore{}
 }
 
 // startAfterLoss starts one in the recovery that a proof has begun.
 func (s *restored) startAfterLoss(term uint64) {
 	s.restart(s.stored(), term)
-	s.service.Owner().LastRestore.Loss = true
+	s.service.Host.LastRestore.Loss = true
 }
 
 func (s *restored) checkExact(words ...string) {
@@ -104,7 +104,7 @@ func TestJustAfterAStartALaptopThatIsBehindWaitsForTheOthers(t *testing.T) {
 	}
 	start := func(s *restored, stored manuscriptlog.Archive) {
 		s.startUnaware(stored, 2)
-		s.service.Owner().JustStarted = true
+		s.service.Host.JustStarted = true
 		s.save(s.ann, "early ")
 	}
 	t.Run("the disks are old", func(t *testing.T) {
@@ -119,7 +119,7 @@ func TestJustAfterAStartALaptopThatIsBehindWaitsForTheOthers(t *testing.T) {
 	})
 	for name, end := range map[string]func(*restored){
 		"one that is up to date is back": func(s *restored) { s.ok(s.sync(s.bob)) },
-		"the time is up":                 func(s *restored) { s.service.Owner().JustStarted = false },
+		"the time is up":                 func(s *restored) { s.service.Host.JustStarted = false },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, stored := behind(t)
@@ -158,17 +158,17 @@ func TestAForgottenPositionProvesNoLoss(t *testing.T) {
 		s.ok(forged.Ledger.Apply(&manuscriptlog.Entry{Kind: manuscriptlog.Term, Number: attested.Term}))
 	}
 	o, snapshot, link := s.service.Owner(), forged.Snapshot(), s.service.Connect(true)
-	o.ReportsLoss = true
+	s.service.Host.ReportsLoss = true
 	ask := protocol.Ask{Number: 1, Write: true, CanOffer: true, At: forged.Ledger.Place(), Holds: manuscriptlog.NoCut}
 	link.Send(protocol.Hello{Key: protocol.Key{9}}.Encode(), ask.Encode())
 	link.Queue(protocol.Offer{
-		Attestation: protocol.Attestation{Position: attested, MAC: o.Attester.MAC(attested)},
+		Attestation: protocol.Attestation{Position: attested, MAC: s.service.Host.Attester.MAC(attested)},
 		Part:        protocol.Part{Ask: 1, Total: len(snapshot), Data: snapshot},
 	}.Encode())
 	o.Take(1<<20, 0)
-	if offer := o.NextOffer(); offer != nil {
-		if offer.Prepare(stored); o.ProvesLoss(offer) {
-			t.Error("a recovery would begin, and nothing is lost")
+	if o.Ready().Has(owner.Adopt) {
+		if err := s.service.Do(owner.Adopt); err != nil {
+			t.Errorf("a recovery would begin, and nothing is lost: %v", err)
 		}
 	}
 }

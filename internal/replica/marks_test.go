@@ -11,15 +11,15 @@ import (
 func TestAnAdoptionKeepsTheRestoredCutForTheMarks(t *testing.T) {
 	t.Parallel()
 	s := newRestored(t)
-	o, restored := s.service.Owner(), s.service.Ledger().Newest().Cut
-	*o.Marks = manuscriptlog.Marks{{ID: manuscriptlog.MarkID(1 << 20), Archive: true, Complete: true}}
+	host, restored := &s.service.Host, s.service.Ledger().Newest().Cut
+	*host.Marks = manuscriptlog.Marks{{ID: manuscriptlog.MarkID(1 << 20), Archive: true, Complete: true}}
 	s.ok(s.sync(s.bob))
 	s.ok(s.sync(s.ann))
-	o.LastRestore.Recovering = false
+	host.LastRestore.Recovering = false
 	s.ok(s.service.Cut())
 
 	l := s.service.Ledger()
-	if archived, _ := o.ArchivedCut(); l.Adopted == 0 || archived != restored || !slices.Contains(l.Kept(), restored) {
+	if archived, _ := s.service.Owner().ArchivedCut(); l.Adopted == 0 || archived != restored || !slices.Contains(l.Kept(), restored) {
 		t.Errorf("cut %d was restored. The archive is said to have %d, and %v are kept", restored, archived, l.Kept())
 	}
 	if lost := l.Member(manuscriptlog.BackupID); lost.ID == 0 || !lost.Gone() {

@@ -50,7 +50,7 @@ func (s *shelf) startServices(term uint64, restore owner.Restore) {
 		if err != nil {
 			s.t.Fatal(err)
 		}
-		one.Owner().LastRestore = restore
+		one.Host.LastRestore = restore
 		s.services[name] = one
 	}
 }

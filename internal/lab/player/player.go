@@ -61,7 +61,7 @@ func (p *Player) manuscript(name string) (m *manuscript, err error) {
 	if m, err = newManuscript(name, p.policy, p.random.Uint64); err != nil {
 		return nil, err
 	}
-	m.service.Owner().Shelves = owner.ShelfRule{From: owner.ShelveFrom, Archive: true}
+	m.service.Host.Shelves = owner.ShelfRule{From: owner.ShelveFrom, Archive: true}
 	m.service.Archives = func() bool { return true }
 	if p.history != nil {
 		m.onLine = func(_ uint64, l replay.Line) { p.record(l) }
