@@ -139,7 +139,7 @@ test("it tells a connected laptop from others of its name, and from those who ha
     ["joe", false],
   ] as const) {
     const laptop = connect({ url, token: tokenOf(who), name: "editor", database: newDir() });
-    const doc = await laptop.open("diary");
+    const doc = await laptop.open("notes");
     await doc.insert(0, "Words. ");
     await doc.saved();
     if (stays) t.after(() => laptop.close());
