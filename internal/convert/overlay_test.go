@@ -43,7 +43,9 @@ func TestAnOverlayHasTheFilesWordingWhereBothHaveChangedIt(t *testing.T) {
 
 // Every word is unique. Both sides reword, delete, add and move paragraphs.
 func TestAnOverlayListsEachChangeOfTheirsThatItTakesBack(t *testing.T) {
-	read := func(s string) delta.Delta { return parse(t, Markdown, "It stays as it was.\n\n"+s+"\n\nSo does the last.") }
+	read := func(s string) delta.Delta {
+		return parse(t, Markdown, "It stays as it was.\n\n"+s+"\n\nSo does the last.")
+	}
 	base, mine := read("The mayor recieved a bribe."), read("The mayor received a bribe.")
 	for current, want := range map[string]string{
 		"":                              "deleted the text at",
