@@ -51,6 +51,10 @@ func readRequest(r *wire.Reader) (name string, q manuscript.Request) {
 
 // call carries out a request that loads no manuscript, and hands any other to the table.
 func (p *partition) call(c caller, name string, q manuscript.Request) {
+	if why := p.checkName(name); why != nil {
+		c.Refuse(why)
+		return
+	}
 	switch q.Op {
 	case link.ReadMarks:
 		p.readBackupMarks(&c)
