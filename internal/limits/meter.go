@@ -110,6 +110,14 @@ func (m *Meter) Hold(pool Pool, bytes int) error {
 	return err
 }
 
+// Inherit is Hold for bytes that another session has just released, which are in memory whatever the limit.
+func (m *Meter) Inherit(pool Pool, bytes int) {
+	if m != nil {
+		m.held[pool] += bytes
+		m.Account.Count(pool, bytes)
+	}
+}
+
 // SubjectHoldsUnder reports whether the subject is known to hold less than so many bytes of a pool on this node.
 func (m *Meter) SubjectHoldsUnder(pool Pool, bytes int64) bool {
 	return m != nil && m.Account.Count(pool, 0) < bytes

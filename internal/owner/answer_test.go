@@ -47,7 +47,7 @@ func TestALaptopThatWaitedForRoomAcrossACutMissesNoEntry(t *testing.T) {
 	d.Close(slow)
 	d.lend(file)
 
-	answer, err := protocol.DecodeAnswer(waiting.answer)
+	answer, err := protocol.DecodeAnswer(waiting.answer.slice(0, waiting.answer.size()))
 	if err == nil {
 		err = answer.Archive.Each(left.Index, d.saved, func(*manuscriptlog.Entry) error { return nil })
 	}

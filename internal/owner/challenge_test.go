@@ -12,7 +12,7 @@ func (d *desk) converse(key protocol.Key) (ask func(number uint64) *protocol.Ref
 	s := &Session{Write: true}
 	d.Receive(s, protocol.Hello{Key: key}.Encode())
 	return func(number uint64) (refusal *protocol.Refusal) {
-		d.host.Send = func(_ []*Session, msg []byte, _ bool) { refusal = protocol.DecodeRefusal(msg) }
+		d.hear = func(msg []byte) { refusal = protocol.DecodeRefusal(msg) }
 		d.Receive(s, protocol.Ask{Number: number, Write: true, Holds: manuscriptlog.NoCut}.Encode())
 		d.Take(1<<20, 0)
 		d.Saved()

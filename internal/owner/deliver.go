@@ -51,24 +51,21 @@ func (t *typing) note(s *Session, index uint64) {
 	t.last = index
 }
 
-// GetsEcho reports, during a Send, that the message tells this laptop only what it has said itself. It need not be hurried.
-func (s *Session) GetsEcho() bool { return s.getsEcho }
-
 // deliverCommit sends the followers what has just been saved.
 func (o *Owner) deliverCommit() {
+	var echo *Session
 	if t := o.typing; t.after <= o.saved && o.taken <= t.last {
-		t.by.getsEcho = true
-		defer func() { t.by.getsEcho = false }()
+		echo = t.by
 	}
-	o.deliver(o.followers, o.saved, o.taken)
+	o.deliver(o.saved, o.taken, func(msg []byte) { o.host.Laptops.SendToFollowers(msg, echo) })
 }
 
 // deliver sends the entries with after < index <= last. The last must be a stop.
-func (o *Owner) deliver(to []*Session, after, last uint64) {
+func (o *Owner) deliver(after, last uint64, send func(msg []byte)) {
 	for _, s := range o.stops {
 		if after < s.index && (s.index == last || s.index < last && s.always) {
 			follows := uint32(o.ledger.PositionAt(after).Term)
-			o.host.Send(to, protocol.Entries{Follows: follows, MAC: o.mac(s.index), Segment: o.between(after, s.index)}.Encode(), false)
+			send(protocol.Entries{Follows: follows, MAC: o.mac(s.index), Segment: o.between(after, s.index)}.Encode())
 			after = s.index
 		}
 	}
@@ -84,4 +81,18 @@ func (o *Owner) mac(index uint64) protocol.MAC {
 
 func (o *Owner) ledgerHashAt(index uint64) manuscriptlog.LedgerHash {
 	return o.stops[slices.IndexFunc(o.stops, func(s stop) bool { return s.index == index })].ledger
+}
+
+// follow has a session sent each entry as soon as that is saved.
+func (o *Owner) follow(s *Session) {
+	s.following = true
+	enlist(&o.followers, s, placeOf)
+	o.host.Laptops.SetFollowing(s, true)
+}
+
+// stopFollowing ends that, for one that follows.
+func (o *Owner) stopFollowing(s *Session) {
+	s.following = false
+	delist(&o.followers, s, placeOf)
+	o.host.Laptops.SetFollowing(s, false)
 }

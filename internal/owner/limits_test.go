@@ -22,16 +22,24 @@ type desk struct {
 	t        *testing.T
 	accounts *limits.Accounts
 	now      time.Duration
-	delayed  int // times that a limit was met
+	hear     func(msg []byte) // is told each message, whoever gets it
+	delayed  int              // times that a limit was met
 }
+
+type deskLaptops struct{ *desk }
+
+func (d deskLaptops) Send(_ *Session, msg []byte)             { d.hear(msg) }
+func (d deskLaptops) SendPart(_ *Session, part protocol.Part) { d.hear(part.Encode()) }
+func (d deskLaptops) SetFollowing(*Session, bool)             {}
+func (d deskLaptops) SendToFollowers(msg []byte, _ *Session)  { d.hear(msg) }
 
 func newHost() *Host { return &Host{Marks: new(manuscriptlog.Marks)} }
 
 func newDesk(t *testing.T, weight uint64) *desk {
 	d := &desk{t: t}
 	d.Owner, _ = New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, newHost())
-	d.ledger.Weight = weight
-	d.host.Send = func(_ []*Session, msg []byte, _ bool) {
+	d.ledger.Weight, d.host.Laptops = weight, deskLaptops{d}
+	d.hear = func(msg []byte) {
 		if refusal := protocol.DecodeRefusal(msg); refusal != nil {
 			t.Fatal(refusal)
 		}

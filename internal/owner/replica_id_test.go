@@ -23,7 +23,7 @@ func takeReplicaID(t *testing.T, restartsSince uint64) {
 	}
 
 	var refusal *protocol.Refusal
-	d.host.Send = func(_ []*Session, msg []byte, _ bool) {
+	d.hear = func(msg []byte) {
 		if why := protocol.DecodeRefusal(msg); why != nil {
 			refusal = why
 		}

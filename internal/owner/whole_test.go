@@ -15,7 +15,7 @@ import (
 // refusals has a desk collect their codes.
 func (d *desk) refusals() *[]protocol.Code {
 	codes := new([]protocol.Code)
-	d.host.Send = func(_ []*Session, msg []byte, _ bool) {
+	d.hear = func(msg []byte) {
 		if refusal := protocol.DecodeRefusal(msg); refusal != nil {
 			*codes = append(*codes, refusal.Code)
 		}

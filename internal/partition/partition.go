@@ -45,11 +45,13 @@ type partition struct {
 	outbox Outbox        // or nil
 	epoch  atomic.Uint64 // the number of its first record; 0 while it is taking over
 
-	mu     sync.Mutex
-	phase  phase
-	table  *manuscript.Table
-	links  []*downlink
-	unsent []*downlink // those with frames to send
+	mu        sync.Mutex
+	phase     phase
+	table     *manuscript.Table
+	links     []*downlink
+	unsent    []*downlink // those with frames to send
+	audiences uint64      // so far
+	scratch   wire.Writer // for pace
 
 	marks       markState
 	savedSeal   []byte // marks.Sealed, as of the last commit that succeeded

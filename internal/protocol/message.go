@@ -302,12 +302,19 @@ func SumOf(hash manuscriptlog.LedgerHash) LedgerSum {
 
 // Encode returns the bytes to be sent in parts.
 func (a Answer) Encode() []byte {
-	w := make(wire.Writer, 0, a.Archive.Size()+32*(len(a.Archive.Segments)+2))
+	w := a.appendHead(make(wire.Writer, 0, a.Archive.Size()+32*(len(a.Archive.Segments)+2)))
+	a.Archive.Write(&w)
+	return w
+}
+
+// Head returns those that come before the archive's.
+func (a Answer) Head() []byte { return a.appendHead(nil) }
+
+func (a Answer) appendHead(w wire.Writer) wire.Writer {
 	w.Flags(a.ByLog, a.CommentOnly, a.Recovering, a.AddsOnly)
 	if w.Raw(a.MAC[:]); a.ByLog {
 		w.Fixed(uint64(a.Ledger))
 	}
-	a.Archive.Write(&w)
 	return w
 }
 

@@ -1,0 +1,112 @@
+package partition_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/server/servertest"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/transport"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// linkReaders connects as a relay does, and returns once so many readers follow "book".
+func linkReaders(t testing.TB, s *server.Server, readers int) (*servertest.Tap, transport.Handler) {
+	tap := new(servertest.Tap)
+	h := s.AcceptLink(tap)
+	var hello, frames wire.Writer
+	transport.PutFrame(&hello, link.FrameHello, 0, []byte(link.Version))
+	h.Receive(hello)
+	open := wire.Writer{0, 0, 0}
+	open.Text("book")
+	open.Bool(true) // it has no limits
+	open.Bool(true) // and is not the API's
+	auth.Book{}.Write(&open)
+	for i := range uint64(readers) {
+		transport.PutFrame(&frames, link.FrameOpen, i+1, open)
+		transport.PutFrame(&frames, link.FrameData, i+1, servertest.Hello(1))
+		transport.PutFrame(&frames, link.FrameData, i+1, servertest.AskToRead(1))
+	}
+	h.Receive(frames)
+	must(s.Call(t.Context(), "book", link.Stat, 0)) // its commit answers them
+	return tap, h
+}
+
+func TestADeliveryGoesOnceToEachRelay(t *testing.T) {
+	t.Parallel()
+	g := servertest.Start(t, new(store.Memory))
+	_, m := g.OpenLaptop(false)
+	write := func(text string) {
+		g.OK(m.Insert(0, text))
+		g.OK(m.WaitSynced(t.Context()))
+	}
+	write("Before.")
+	few, _ := linkReaders(t, g.Server, 1)
+	crowd, _ := linkReaders(t, g.Server, 5000)
+	g.Until("all are answered", func() bool { return few.Count("Before.") == 1 && crowd.Count("Before.") == 5000 })
+	before := crowd.Size()
+	write("Afterwards.")
+	g.Until("it is delivered", func() bool { return few.Count("Afterwards.") == 1 && crowd.Count("Afterwards.") == 1 })
+	if sent := crowd.Size() - before; sent > 2000 {
+		t.Errorf("one edit took %d bytes on the link of 5,000 readers", sent)
+	}
+}
+
+// The relay's lists must follow the owner's, whoever goes and in whatever order.
+func TestOnlyThoseWhoStillFollowGetADelivery(t *testing.T) {
+	t.Parallel()
+	g := servertest.Start(t, new(store.Memory))
+	_, m := g.OpenLaptop(false)
+	g.OK(m.WaitSynced(t.Context()))
+	stranger, _ := g.Follow(100, "another book")
+	taps, handlers := map[byte]*servertest.Tap{}, map[byte]transport.Handler{}
+	for key := range byte(6) {
+		taps[key], handlers[key] = g.Follow(key+1, "book")
+	}
+	hasGone := map[byte]bool{}
+	for turn, key := range []byte{0, 4, 5, 2} {
+		if hasGone[key] = true; turn%2 == 0 {
+			handlers[key].Closed()
+		} else {
+			handlers[key].Receive(servertest.DataFrame(servertest.Hello(50))) // it is another laptop, which has yet to ask
+		}
+		must(g.Call(t.Context(), "book", link.Stat, 0))
+		text := fmt.Sprint("Edit number ", turn)
+		g.OK(m.Insert(0, text))
+		g.OK(m.WaitSynced(t.Context()))
+		must(g.Call(t.Context(), "book", link.Stat, 0)) // its answer comes after the delivery
+		for key, tap := range taps {
+			if got := tap.Count(text); got > 1 || got == 0 != hasGone[key] {
+				t.Errorf("reader %d has got edit %d %d times; it has gone: %v", key, turn, got, hasGone[key])
+			}
+		}
+	}
+	if stranger.Count("Edit") > 0 {
+		t.Error("the reader of another book has got an edit")
+	}
+}
+
+// BenchmarkAudience times what the partition's lock is held for, as a relay's readers come and as the relay dies.
+func BenchmarkAudience(b *testing.B) {
+	for _, readers := range []int{1000, 10_000, 30_000} {
+		b.Run(fmt.Sprint(readers), func(b *testing.B) {
+			s := server.Start(server.Config{Addr: "self", Store: new(store.Memory), Partitions: 1, Alone: true}, nil, nil)
+			defer s.Stop()
+			must(s.Call(b.Context(), "book", link.Create, 0))
+			var coming, going time.Duration
+			for b.Loop() {
+				began := time.Now()
+				_, h := linkReaders(b, s, readers)
+				came := time.Now()
+				h.Closed()
+				coming, going = coming+came.Sub(began), going+time.Since(came)
+			}
+			b.ReportMetric(coming.Seconds()*1000/float64(b.N), "ms-to-come")
+			b.ReportMetric(going.Seconds()*1000/float64(b.N), "ms-to-go")
+		})
+	}
+}

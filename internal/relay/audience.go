@@ -1,0 +1,85 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// An audience is the channels of one route that follow one manuscript. Its owner says who joins and who leaves, and then sends
+// each delivery once.
+type audience struct {
+	number   uint64
+	channels []*channel
+}
+
+// following is a channel's place in one.
+type following struct {
+	audience *audience // or nil
+	place    int
+}
+
+func (r *route) join(c *channel, number uint64) {
+	a := r.audiences[number]
+	if a == nil {
+		if a = (&audience{number: number}); r.audiences == nil {
+			r.audiences = map[uint64]*audience{}
+		}
+		r.audiences[number] = a
+	}
+	c.follows, a.channels = following{a, len(a.channels)}, append(a.channels, c)
+}
+
+// leave gives the channel's place, if it has one, to the last.
+func (r *route) leave(c *channel) {
+	a, place := c.follows.audience, c.follows.place
+	if a == nil {
+		return
+	}
+	last := len(a.channels) - 1
+	a.channels[place], a.channels[last].follows.place = a.channels[last], place
+	a.channels, c.follows = slices.Delete(a.channels, last, last+1), following{}
+	if last == 0 {
+		delete(r.audiences, a.number)
+	}
+}
+
+// forget drops a channel that has ended.
+func (r *route) forget(c *channel) {
+	delete(r.channels, c.session)
+	r.leave(c)
+}
+
+// maxBatch bounds the deliveries that are sorted before any is made, since a short message may have many for a crowd.
+const maxBatch = 4096
+
+// sort notes who is to get one of the owner's frames. It needs the route's lock.
+func (u *uplink) sort(kind byte, number uint64, data []byte) {
+	switch r := u.route; kind {
+	case link.FramePong:
+		r.stuck = number == 1
+	case link.FrameEcho:
+		u.echo = number
+	case link.FrameAudience:
+		if a := r.audiences[number]; a != nil {
+			for _, c := range a.channels {
+				u.batch = append(u.batch, delivery{to: c, kind: link.FrameData, echo: c.session == u.echo, data: data})
+			}
+		}
+		u.echo = 0
+	case link.FrameFollow:
+		if c := r.channels[number]; c != nil {
+			if r.leave(c); len(data) > 0 {
+				r.join(c, (&wire.Reader{Rest: data}).Uint())
+			}
+		}
+	default:
+		if c := r.channels[number]; c != nil {
+			u.batch = append(u.batch, delivery{to: c, kind: kind, data: data})
+			if kind == link.FrameClose || c.reply != nil {
+				r.forget(c)
+			}
+		}
+	}
+}
