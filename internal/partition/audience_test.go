@@ -7,11 +7,14 @@ import (
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/server/servertest"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/transport"
 	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/text"
 )
 
 // linkReaders connects as a relay does, and returns once so many readers follow "book".
@@ -21,13 +24,8 @@ func linkReaders(t testing.TB, s *server.Server, readers int) (*servertest.Tap, 
 	var hello, frames wire.Writer
 	transport.PutFrame(&hello, link.FrameHello, 0, []byte(link.Version))
 	h.Receive(hello)
-	open := wire.Writer{0, 0, 0}
-	open.Text("book")
-	open.Bool(true) // it has no limits
-	open.Bool(true) // and is not the API's
-	auth.Book{}.Write(&open)
 	for i := range uint64(readers) {
-		transport.PutFrame(&frames, link.FrameOpen, i+1, open)
+		transport.PutFrame(&frames, link.FrameOpen, i+1, openFrame(false))
 		transport.PutFrame(&frames, link.FrameData, i+1, servertest.Hello(1))
 		transport.PutFrame(&frames, link.FrameData, i+1, servertest.AskToRead(1))
 	}
@@ -40,8 +38,8 @@ func TestADeliveryGoesOnceToEachRelay(t *testing.T) {
 	t.Parallel()
 	g := servertest.Start(t, new(store.Memory))
 	_, m := g.OpenLaptop(false)
-	write := func(text string) {
-		g.OK(m.Insert(0, text))
+	write := func(words string) {
+		g.OK(m.Insert(0, words))
 		g.OK(m.WaitSynced(t.Context()))
 	}
 	write("Before.")
@@ -75,12 +73,12 @@ func TestOnlyThoseWhoStillFollowGetADelivery(t *testing.T) {
 			handlers[key].Receive(servertest.DataFrame(servertest.Hello(50))) // it is another laptop, which has yet to ask
 		}
 		must(g.Call(t.Context(), "book", link.Stat, 0))
-		text := fmt.Sprint("Edit number ", turn)
-		g.OK(m.Insert(0, text))
+		words := fmt.Sprint("Edit number ", turn)
+		g.OK(m.Insert(0, words))
 		g.OK(m.WaitSynced(t.Context()))
 		must(g.Call(t.Context(), "book", link.Stat, 0)) // its answer comes after the delivery
 		for key, tap := range taps {
-			if got := tap.Count(text); got > 1 || got == 0 != hasGone[key] {
+			if got := tap.Count(words); got > 1 || got == 0 != hasGone[key] {
 				t.Errorf("reader %d has got edit %d %d times; it has gone: %v", key, turn, got, hasGone[key])
 			}
 		}
@@ -109,4 +107,66 @@ func BenchmarkAudience(b *testing.B) {
 			b.ReportMetric(going.Seconds()*1000/float64(b.N), "ms-to-go")
 		})
 	}
+}
+
+// A wakingLink tells of each write to it.
+type wakingLink struct {
+	servertest.Tap
+	wrote chan struct{}
+}
+
+func (c *wakingLink) Send([]byte) { c.wrote <- struct{}{} }
+
+// BenchmarkKeystroke takes one from a relay's link, through a commit in memory, and back.
+func BenchmarkKeystroke(b *testing.B) {
+	for _, readers := range []int{1, 10_000} {
+		b.Run(fmt.Sprint(readers), func(b *testing.B) {
+			s := server.Start(server.Config{Addr: "self", Store: new(store.Memory), Partitions: 1, Alone: true, CutMin: 1 << 30}, nil, nil)
+			defer s.Stop()
+			at := must(s.Call(b.Context(), "book", link.Create, 0)).Ledger.Place()
+			linkReaders(b, s, readers)
+
+			conn := &wakingLink{wrote: make(chan struct{}, 8)}
+			h := s.AcceptLink(conn)
+			exchange := func(kind byte, number uint64, data ...[]byte) {
+				var w wire.Writer
+				for _, each := range data {
+					transport.PutFrame(&w, kind, number, each)
+					kind = link.FrameData
+				}
+				h.Receive(w)
+				<-conn.wrote
+			}
+			key := protocol.Key{7}
+			ask := protocol.Ask{Number: 1, Write: true, Holds: manuscriptlog.NoCut}
+			exchange(link.FrameHello, 0, []byte(link.Version))
+			exchange(link.FrameOpen, 1, openFrame(true), protocol.Hello{Key: key}.Encode(), ask.Encode())
+			push := protocol.Push{At: at, Number: 1, Starts: true, Entry: manuscriptlog.Entry{Kind: manuscriptlog.Confirm, Replica: protocol.ReplicaID(key.ID(), 0)}}
+			exchange(link.FrameData, 1, push.Encode())
+
+			edits := []text.Edit{{Kind: text.Insert, Text: "x"}}
+			push.Starts, push.Entry.Kind, push.Entry.Edits = false, manuscriptlog.Edits, edits
+			b.ReportAllocs()
+			for b.Loop() {
+				push.Number++
+				edits[0].Stamp = text.NextStamp(0, push.Entry.Replica, edits[0].Stamp, edits[0].Stamp)
+				exchange(link.FrameData, 1, push.Encode())
+			}
+			if saved := must(s.Call(b.Context(), "book", link.Stat, 0)).Ledger.Member(key.ID()).Count; saved != push.Number {
+				b.Fatalf("%d of %d pushes are saved", saved, push.Number)
+			}
+		})
+	}
+}
+
+// openFrame is the data of a FrameOpen of "book".
+func openFrame(write bool) (w wire.Writer) {
+	w.Flags(write, false)
+	w.Text("ann")
+	w.Text("Ann")
+	w.Text("book")
+	w.Bool(true) // it has no limits
+	w.Bool(true) // and is not the API's
+	auth.Book{}.Write(&w)
+	return w
 }
