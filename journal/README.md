@@ -38,6 +38,8 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Loose cuts](loose-cuts.md) | How does a cut of a whole book get down to tens of milliseconds? | |
 | [Readable code](readable-code.md) | What are the names in older entries called now? | |
 | [A package for each job](a-package-for-each-job.md) | How was the server split, and what were its names? | |
+| [A manuscript and its partition](a-manuscript-and-its-partition.md) | Where is the line between them, how does an owner ask for slow work, and what shows that nothing changed? | |
+| [An audience at the owner](an-audience-at-the-owner.md) | What does a reader cost the node that owns its manuscript? | |
 
 ## Sync and recovery
 
