@@ -21,6 +21,8 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/inside"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
@@ -95,6 +97,7 @@ func (n *versionedNovel) suggest(kind, words, value string) {
 // drop accepts a suggested deletion, or rejects a suggested insertion, as docs/blocks.md says.
 func (n *versionedNovel) drop(kind, words string) {
 	n.t.Helper()
+	n.saved(inside.Do(n.doc, func(m *replica.Manuscript) error { m.LeaveOldVerdicts(); return nil }))
 	a, b := uint32(0x811c9dc5), uint32(0x1b873593)
 	for _, r := range "\x00" + kind + suggestionMark + "\x00" + words {
 		a, b = (a^uint32(r))*0x01000193, (b^uint32(r))*0x01000193

@@ -67,10 +67,15 @@ func oldVerdictsIn(doc *text.Doc) (reading delta.Delta, hidden [][2]int) {
 	return reading, hidden
 }
 
+// LeaveOldVerdicts is for a test in which this laptop stands for one of those releases, however often it connects again.
+func (m *Manuscript) LeaveOldVerdicts() { m.leavesOldVerdicts = true }
+
 // settleOldVerdicts is for a laptop that has caught up.
 func (m *Manuscript) settleOldVerdicts() {
-	m.convertOldVerdicts()
-	m.hideOldVerdicts()
+	if !m.leavesOldVerdicts {
+		m.convertOldVerdicts()
+		m.hideOldVerdicts()
+	}
 }
 
 // hideOldVerdicts lays over the text the Hides that a writer will store once it has caught up. They are in no outbox, and are never sent.
