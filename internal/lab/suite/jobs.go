@@ -23,7 +23,7 @@ type job struct {
 	command []string
 	env     []string
 	needs   []*job
-	pkg     *pkg // whose tests it runs, if any
+	pkg     *pkg // whose tests it builds or runs, if any
 	width   int  // the most cores that one of its Go programs uses
 	online  bool // it needs the machine's network, for a registry
 	patient bool // it waits for nothing on a real clock, so it can do with the cycles that others leave
@@ -56,8 +56,7 @@ func allJobs(packages []*pkg) (jobs []*job, _ error) {
 	built := []string{"BUILT=1", "STET_BIN=" + filepath.Join(root, "bin")}
 
 	for _, way := range []struct{ kind, flag string }{{"go", "-tags=flaws"}, {"race", "-race"}} {
-		shared := build(way.kind, "go", "build", way.flag)
-		shared.command = append(shared.command, commonImports(packages)...)
+		shared := build(way.kind, "go", "build", way.flag, "testing") // shareImports adds the rest
 		for _, p := range packages {
 			ofProcesses := slices.Contains(ofProcesses, p.dir)
 			if p.testUses == nil || way.kind == "race" && ofProcesses {
@@ -65,7 +64,7 @@ func allJobs(packages []*pkg) (jobs []*job, _ error) {
 			}
 			binary := filepath.Join(root, outDir, way.kind, p.dir, "tests")
 			compile := buildTests(way.kind, way.flag, p, binary)
-			if compile.needs = []*job{shared}; slices.Contains(p.testUses, "./web") { // it embeds the editor
+			if compile.pkg, compile.needs = p, []*job{shared}; embedsEditor(p) {
 				compile.needs = append(compile.needs, programs)
 			}
 			// The programs of earlier releases may need modules that this one does not, and a test has no network.
@@ -106,20 +105,25 @@ func build(name string, command ...string) *job {
 	return &job{name: "build:" + name, command: command, width: 32, online: true, patient: true}
 }
 
-// commonImports is built first, or each package's build would compile it again, while the others do.
-func commonImports(packages []*pkg) (common []string) {
-	users := map[string]int{}
-	for _, p := range packages {
-		if slices.Contains(p.testUses, "./web") {
+func embedsEditor(p *pkg) bool { return slices.Contains(p.testUses, "./web") }
+
+// shareImports has what several of the chosen packages import built first, or each would compile it while the others do.
+func shareImports(chosen []*job) {
+	users := map[*job]map[string]int{}
+	for _, j := range chosen {
+		if j.kind() != "build" || j.pkg == nil || embedsEditor(j.pkg) {
 			continue
 		}
-		for _, dep := range p.testUses {
-			if users[dep]++; users[dep] == 3 && !strings.HasPrefix(dep, "vendor/") {
-				common = append(common, dep)
+		shared := j.needs[0]
+		if users[shared] == nil {
+			users[shared] = map[string]int{}
+		}
+		for _, dep := range j.pkg.testUses {
+			if users[shared][dep]++; users[shared][dep] == 2 && !strings.HasPrefix(dep, "vendor/") {
+				shared.command = append(shared.command, dep)
 			}
 		}
 	}
-	return common
 }
 
 // buildTests leaves vetting to the linter. It fails if the binary has other tests than were found in the source.

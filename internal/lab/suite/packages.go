@@ -54,7 +54,7 @@ func listPackages(ctx context.Context) (all []*pkg, _ error) {
 		dir, isTest := strings.CutSuffix(strings.TrimPrefix(e.ImportPath, "./"), ".test")
 		uses := []string{"./" + dir}
 		for _, dep := range e.Deps {
-			if dep, _, _ = strings.Cut(dep, " "); dep != "./"+dir+"_test" { // "p [q.test]" is p, compiled for the tests of q
+			if dep, _, _ = strings.Cut(dep, " "); dep != "./"+dir && dep != "./"+dir+"_test" { // "p [q.test]" is p, compiled for the tests of q
 				uses = append(uses, dep)
 			}
 		}
