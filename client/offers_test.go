@@ -238,7 +238,6 @@ func TestOnlyTimeOrAnOperatorEndsARecovery(t *testing.T) {
 // Mallory's state is empty, and keeps 850,000 cuts. The server is then restarted. "other" is in the same partition as
 // the novel, and Mallory has never opened it.
 func TestAForgedStateLeavesItsPartitionReadable(t *testing.T) {
-	t.Parallel()
 	s, ann := writtenNovel(t)
 	other := s.Synced(ann.laptop, "other")
 	check(t, other.Insert(0, "Another book."), other.WaitSaved(s.Ctx))

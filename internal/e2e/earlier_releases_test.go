@@ -23,7 +23,10 @@ import (
 // These tests run the real programs of earlier releases, which they build from the repository's history.
 var releaseCommits = map[string]string{"1.0.0": "29e7528", "1.1.0": "e42997f6", "1.2.0": "52faf358", "1.3.0": "c815019e"}
 
-type earlierRelease struct{ stet, laptop string }
+type earlierRelease struct {
+	stet, laptop     string
+	asksAboutArchive bool // it founds no cluster without that flag
+}
 
 var buildReleases = flag.Bool("build-releases", false, "run no test, but build the earlier releases below $STET_BIN")
 
@@ -43,7 +46,8 @@ func buildRelease(t *testing.T, commit string) earlierRelease {
 		dir = t.TempDir()
 		check(t, compileRelease(commit, dir))
 	}
-	return earlierRelease{filepath.Join(dir, "stet"), filepath.Join(dir, "oldlaptop")}
+	before := []string{releaseCommits["1.0.0"], releaseCommits["1.1.0"], releaseCommits["1.2.0"]}
+	return earlierRelease{filepath.Join(dir, "stet"), filepath.Join(dir, "oldlaptop"), !slices.Contains(before, commit)}
 }
 
 func builtRelease(commit string) string {
@@ -121,7 +125,16 @@ func (s *installation) use(binary string) {
 	s.Stet = binary
 	for _, node := range s.Nodes() {
 		node.Command[0] = binary
-		node.Command = slices.DeleteFunc(node.Command, func(arg string) bool { return arg == rig.NoArchive }) // no earlier release needs it
+	}
+}
+
+// useRelease is use for nodes that have not started yet.
+func (s *installation) useRelease(r earlierRelease) {
+	if s.use(r.stet); r.asksAboutArchive {
+		return
+	}
+	for _, node := range s.Nodes() {
+		node.Command = slices.DeleteFunc(node.Command, func(arg string) bool { return arg == rig.NoArchive })
 	}
 }
 
@@ -134,7 +147,7 @@ func (s *installation) awaitGoodStatus() {
 // that Ben has deleted since. Ben is online, and has saved more than the backup has.
 func (r earlierRelease) writeUnder(t *testing.T) (s *installation, ann, ben *oldLaptop) {
 	s = install(t, "cluster")
-	s.use(r.stet)
+	s.useRelease(r)
 	s.start()
 	ann, ben = r.open(s, "ann"), r.open(s, "ben")
 	ann.do("sync", "after||Rain fell all day. She left. The end.", "sync", "offline", "after|fell| hard", "bold|fell hard all")
@@ -246,7 +259,7 @@ func (r earlierRelease) restoreItsBackup(t *testing.T) {
 
 func (r earlierRelease) serveItsDirectory(t *testing.T) {
 	s := install(t, "lone")
-	s.use(r.stet)
+	s.useRelease(r)
 	s.start()
 	ann := r.open(s, "ann")
 	ann.do("sync", "after||Rain fell.", "sync", "offline", "bold|fell")

@@ -17,7 +17,7 @@ func TestUpgradingFromTheFirstReleaseWithAJoinedNodeThatHasLostItsDisk(t *testin
 	old, s := buildRelease(t, releaseCommits["1.0.0"]), install(t, "cluster")
 	founders := slices.Clone(s.Stores)
 	joined := s.AddStoreNode()
-	s.use(old.stet)
+	s.useRelease(old)
 	s.Start(s.Nodes()...)
 	check(t, s.Ready(founders...))
 	s.stet(s.Direct(rig.List(founders), "nodes", "add", joined.Link, "--wait")...)

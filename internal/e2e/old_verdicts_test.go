@@ -44,7 +44,7 @@ func TestUnsentVerdictsOfEarlierReleasesHold(t *testing.T) {
 		t.Run(order[0]+" is first", func(t *testing.T) {
 			t.Parallel()
 			s := install(t, "lone")
-			s.use(old.stet)
+			s.useRelease(old)
 			s.start()
 			laptops := map[string]*oldLaptop{"ann": old.open(s, "ann"), "ben": old.open(s, "ben")}
 			mark := func(who, mark string, before ...string) {
