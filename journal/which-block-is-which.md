@@ -30,6 +30,27 @@ A row or a column that one reading lacks is a thing of its own, and ties nothing
 | Compare each block only with its counterpart | A split paragraph's first half then looked new, and restoring it doubled the words. |
 | **The plain diff or that, whichever has fewer edits** | Chosen. |
 
+## Figures
+
+In 3,000 random histories on six paragraphs of Newton's *Opticks*, Ann deletes or moves one, and Ben edits its neighbour with words from the same pages. Ann then restores hers. These count the restores that touched Ben's edit.
+
+| Ann | Ben | histories | before | now |
+| --- | --- | --: | --: | --: |
+| deletes | changes a word | 387 | 11 | 0 |
+| deletes | changes the first word | 397 | 58 | 4 |
+| deletes | adds a sentence at either end | 715 | 340 | 47 |
+| moves | any of those | 1,501 | 975 | 0 |
+
+The 51 that are left look like joins: his new words repeat a phrase of hers, or a word that so short a text has only once. Of 2,000 splits and joins with up to three changed words, 3 are shown as two changes, where 1 was.
+
+| processor time for 2.2 million characters, once, on a crowded machine | before | now |
+| --- | --: | --: |
+| comparing, with 10 changed words | 0.7 s | 1.0 s |
+| with 1,200 | 1.1 s | 1.5 s |
+| with 20,000 | 1.7 s | 2.1 s |
+| restoring one of 1,200 | 1.1 s | 1.4 s |
+| comparing one paragraph with 2,400 that were split from it | 1.9 s | 2.8 s |
+
 ## Wrong guesses
 
 - **The lighter of two swapped passages has moved.** Ann moved a long paragraph past Ben's short one, so his was "moved and reworded", and restoring it took his word back.

@@ -94,7 +94,7 @@ func (d *differ) unitsOf(all []Block, outer int) (units []unit) {
 			n++
 		}
 		switch b, text := all[0], all[0].words(); {
-		case path != "":
+		case path != "" && !(n == 1 && b.isEnd() && pathOf(b.marks()) == path): // which is all that is left if two writers delete its rows
 			units = append(units, d.rowsOf(tableOf(all[:n], outer), heading)...)
 		case b.isEnd():
 			units = append(units, unit{Item: Item{Kind: "end", Names: []string{pathOf(b.marks())}, Text: text, Gist: text}, blocks: all[:1]})

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -260,6 +261,59 @@ func TestMergedCellsAreRestoredTogether(t *testing.T) {
 			if !got.Equal(want) {
 				t.Errorf("%s: restoring %v gives\n%s", name, c.Parts, cellsOf(got))
 			}
+		}
+	}
+}
+
+// Merges and programs can leave any paths, so these are random.
+func TestRestoringEveryChangeGivesTheVersionWhateverItsTablesAreLike(t *testing.T) {
+	t.Parallel()
+	steps := []string{"table:t", "table:u", "tableRow:a", "tableRow:b", "tableCell:x", "tableCell:y", "blockquote:q", "table", "", "footnote:f"}
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		block := func() delta.Delta {
+			var path []string
+			for k := range random.IntN(6) {
+				if random.IntN(5) == 0 {
+					path = append(path, steps[random.IntN(len(steps))])
+				} else {
+					path = append(path, steps[k%levels*2+random.IntN(2)])
+				}
+			}
+			var marks delta.Attributes
+			if random.IntN(3) == 0 {
+				marks = append(marks, delta.Attribute{Type: "end", Value: "true"})
+			}
+			if path != nil {
+				marks = append(marks, delta.Attribute{Type: "in", Value: delta.Quote(strings.Join(path, "/"))})
+			}
+			if random.IntN(5) == 0 {
+				marks = append(marks, delta.Attribute{Type: "in.x.rowspan", Value: strconv.Itoa(random.IntN(5) - 1)})
+			}
+			return new(delta.Builder).Insert("\n", marks).Insert([]string{"", "a", "b c", "a b c d e"}[random.IntN(4)], nil).Delta()
+		}
+		var was []delta.Delta
+		for range random.IntN(8) {
+			was = append(was, block())
+		}
+		is := slices.Clone(was)
+		for range random.IntN(4) {
+			if k := random.IntN(len(is) + 1); k < len(is) && random.IntN(2) == 0 {
+				is = slices.Delete(is, k, k+1)
+			} else {
+				is = slices.Insert(is, k, block())
+			}
+		}
+		if random.IntN(4) == 0 {
+			random.Shuffle(len(is), func(i, j int) { is[i], is[j] = is[j], is[i] })
+		}
+		version, present, ids := joined(was), joined(is), []string{}
+		for _, c := range Compare(version, present, Orders{}) {
+			ids = append(ids, c.ID)
+			must(ChangeBack(version, present, Orders{}, nil, Choice{Changes: []string{c.ID}}))
+		}
+		if got := delta.Compose(present, must(ChangeBack(version, present, Orders{}, nil, Choice{Changes: ids})).Patch); !got.Equal(version) {
+			t.Fatalf("seed %d: restoring %v\nin %v\ngives %v", seed, version, present, got)
 		}
 	}
 }

@@ -62,3 +62,12 @@ func TestUnmergedTextIsKeptThoughTheNamedVersionsAreFull(t *testing.T) {
 		t.Error("no version has the lost text")
 	}
 }
+
+func TestRestoringAParagraphSparesNewWordsThatRepeatIt(t *testing.T) {
+	knownbug.Open(t, "ED1", "his sentence is gone")
+	const hers = "\nThe dog slept by the fire all day."
+	d := newDraft(t, "\nThe fox ran."+hers+"\nThe end.").drop(hers).add(" It hid by the fire all night.", "\nThe end")
+	if got := must(d.restore(groupWith(d.changes(), Removed, "dog slept"))); !strings.Contains(got, "It hid") {
+		t.Errorf("his sentence is gone: %q", got)
+	}
+}

@@ -4,4 +4,7 @@
 
 **Cause and fix.** Changes were paired by a plain diff of words. [They are now paired by the identity of their blocks](../which-block-is-which.md).
 
+**Still open.** New words that repeat a phrase of the deleted paragraph beside them look like what a join has left of it. Only ids of characters in versions could tell.
+`TestRestoringAParagraphSparesNewWordsThatRepeatIt` is expected to fail.
+
 **Tests.** `internal/versions/identity_test.go`, and `web/test/whole-things.test.ts` in a browser.
