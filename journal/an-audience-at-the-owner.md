@@ -50,6 +50,21 @@ One reader's meter counts the body, and hands it on, so no subject is charged fo
 
 The last row was a wrong guess. Those searches begin only when readers wait for the file or for a long answer, which this benchmark's do not.
 
+`bench/overload/opens.py` has real processes, and slow readers who open 30 full-size books at once. This is one run of each, on four cores where it
+wants eight, of a machine whose load average was near 300. Only the memory and the counts can be trusted.
+
+| | 3,000 readers: before | after | 12,000: before | after |
+| --- | --: | --: | --: | --: |
+| the largest store node, MB | 809 | 164 | 1,548 | 175 |
+| the largest server, MB | 94 | 93 | 235 | 205 |
+| refusals | 0 | 0 | 26,894 | 0 |
+| the slowest open, s | 12.6 | 8.2 | never | 23.2 |
+| the neighbours' p99, s | 1.4 | 1.1 | 7.5 | **12.6** |
+| how late the load itself ran, s | 0.4 | 0.1 | 1.3 | 10.6 |
+
+Both miss the script's bounds on the neighbours' waits and on dials. The worse p99 may be the load's own lateness, or the price of refusing nobody. A quiet machine
+must settle that. `crowd.py` has not been run since, and the shared window has not been measured by itself.
+
 ## What is left
 
 - A reader that has announced its presence also announces that it has gone. That costs the owner one frame for each server, but the servers still the square of the audience.
