@@ -26,7 +26,7 @@ type verdict struct {
 }
 
 var (
-	goVerdict   = regexp.MustCompile(`(?m)^--- (PASS|FAIL|SKIP): (\S+) \(`)
+	goVerdict   = regexp.MustCompile(`(?m)(?:^|\S)--- (PASS|FAIL|SKIP): (\S+) \(`) // a test may leave a line unfinished
 	nodeVerdict = regexp.MustCompile(`(?m)^(✔|✖|﹣|▶) (.+) \([\d.]+ms\)`)
 	outcomes    = map[string]outcome{"PASS": passed, "FAIL": failed, "SKIP": skipped, "✔": passed, "▶": passed, "✖": failed, "﹣": skipped}
 )
