@@ -37,3 +37,9 @@ func (e *realEnv) After(d time.Duration, f func()) func() {
 func (e *realEnv) Timeout(d time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), d)
 }
+
+// SpareCores returns the second of Cores.
+func SpareCores() float64 {
+	_, idle := Cores()
+	return idle
+}

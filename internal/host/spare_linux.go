@@ -13,8 +13,10 @@ import (
 
 const sampleEvery = 200 * time.Millisecond
 
+type cores struct{ used, spare float64 }
+
 var spare struct {
-	cores atomic.Pointer[float64] // nil until it is known
+	cores atomic.Pointer[cores] // nil until they are known
 
 	mu      sync.Mutex
 	sampled time.Time
@@ -22,15 +24,15 @@ var spare struct {
 	used    float64 // seconds, by this process
 }
 
-// SpareCores returns how many of the cores that the process may run on have lately been idle, or infinity if that is not known.
-// A container's quota leaves cores idle that cannot be had, so it is at most what the process has left of GOMAXPROCS, which follows the quota.
+// Cores returns how many the process has lately used, and how many of those that it may run on have been idle, or infinity if that is not known.
+// A container's quota leaves cores idle that cannot be had, so the second is at most what the process has left of GOMAXPROCS, which follows the quota.
 // It does not wait for the system, so the answer is that of the call before.
-func SpareCores() float64 {
+func Cores() (used, idle float64) {
 	go sampleSpare()
-	if cores := spare.cores.Load(); cores != nil {
-		return *cores
+	if c := spare.cores.Load(); c != nil {
+		return c.used, c.spare
 	}
-	return math.Inf(1)
+	return 0, math.Inf(1)
 }
 
 func sampleSpare() {
@@ -61,8 +63,8 @@ func sampleSpare() {
 	}
 	used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 	if spare.idle > 0 {
-		left := float64(runtime.GOMAXPROCS(0)) - (used-spare.used)/elapsed.Seconds()
-		spare.cores.Store(new(min((idle-spare.idle)/elapsed.Seconds(), left)))
+		busy := (used - spare.used) / elapsed.Seconds()
+		spare.cores.Store(&cores{busy, min((idle-spare.idle)/elapsed.Seconds(), float64(runtime.GOMAXPROCS(0))-busy)})
 	}
 	spare.sampled, spare.idle, spare.used = time.Now(), idle, used
 }

@@ -4,5 +4,5 @@ package host
 
 import "math"
 
-// SpareCores is not known on this system.
-func SpareCores() float64 { return math.Inf(1) }
+// Cores are not known on this system.
+func Cores() (used, idle float64) { return 0, math.Inf(1) }

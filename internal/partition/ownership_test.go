@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/overload"
 )
 
 // A stoppedEnv has only a clock, which only the test moves.
@@ -18,7 +19,7 @@ func (e *stoppedEnv) Now() time.Duration { return e.now }
 
 func TestComplaintsDuringATakeoverDoNotCount(t *testing.T) {
 	o, steppedAside := &stoppedEnv{now: time.Hour}, false
-	s := &Set{Host: &host.Host{Env: o, Log: slog.New(slog.DiscardHandler)}, cfg: Config{StepAside: func(time.Duration) { steppedAside = true }}}
+	s := &Set{Host: &host.Host{Env: o, Log: slog.New(slog.DiscardHandler)}, cfg: Config{Complain: func(r overload.Reach) { steppedAside = steppedAside || r == overload.Unreached }}}
 	s.owned = []*partition{newPartition(s, 0)}
 	complainForASecond := func() {
 		for range time.Second / host.Tick {

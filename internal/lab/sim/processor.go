@@ -14,6 +14,7 @@ type processor struct {
 	used    time.Duration // of one core, so far
 	busy    time.Duration // for how long it has had work, so far
 	free    time.Duration // when the work that has begun is done
+	reading reading       // the last that Cores took
 	line    []*event
 	serving bool // an event will take the next from the line
 }
@@ -73,3 +74,20 @@ func (w *world) serve(m *machine) {
 	}
 	p.serving = false
 }
+
+// Yield has nothing to do, as a simulated timer waits in the same line as all other work.
+func (e *env) Yield() {}
+
+// Cores is raftstore.Env's. It covers the time since the last call.
+func (e *env) Cores() (used, spare float64) {
+	p := e.host.processor
+	if p == nil {
+		return 0, 1
+	}
+	last, now := p.reading, reading{e.w.now, p.used, p.busy - max(0, p.free-e.w.now)}
+	p.reading = now
+	elapsed := float64(max(1, now.at-last.at))
+	return float64(now.used-last.used) / elapsed, p.cores * (1 - float64(now.busy-last.busy)/elapsed)
+}
+
+type reading struct{ at, used, busy time.Duration }

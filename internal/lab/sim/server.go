@@ -55,7 +55,7 @@ func (h *host) start() {
 	default:
 		w.cluster.open(e, func() { h.server.FollowLeadership() })
 		cfg.Store, cfg.Leads, cfg.OwnerOnly = raftstore.NewClient(e, []string{h.name}, h.name), h.data.node.Leads, true
-		cfg.StepAside, cfg.MostJustReturned = h.data.node.StepAside, h.data.node.MostJustReturned
+		cfg.Complain, cfg.MostJustReturned = h.data.node.Complain, h.data.node.MostJustReturned
 		h.useArchive(e, &cfg, h.data.node)
 	}
 	h.server = server.New(e, cfg)

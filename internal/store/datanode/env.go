@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/store/raftstore"
 	"github.com/stetsync/stet/internal/transport"
 )
@@ -22,10 +24,12 @@ type env struct {
 
 var origin = time.Now().Add(-time.Minute)
 
-func (*env) Now() time.Duration          { return time.Since(origin) }
-func (*env) Random() uint64              { return rand.Uint64() }
-func (*env) Go(f func())                 { go f() }
-func (*env) NewSignal() raftstore.Signal { return make(signal, 1) }
+func (*env) Now() time.Duration           { return time.Since(origin) }
+func (*env) Random() uint64               { return rand.Uint64() }
+func (*env) Go(f func())                  { go f() }
+func (*env) Yield()                       { runtime.Gosched() }
+func (*env) Cores() (used, spare float64) { return host.Cores() }
+func (*env) NewSignal() raftstore.Signal  { return make(signal, 1) }
 
 func (*env) After(d time.Duration, f func()) func() {
 	t := time.AfterFunc(d, f)

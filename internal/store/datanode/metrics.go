@@ -48,6 +48,11 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	for kind := range store.Kinds {
 		gauge("live_bytes", "Data in records that have not been trimmed.", prometheus.Labels{"kind": kind.String()}, status.LiveBytes[kind])
 	}
+	gauge("relieved", "Whether others lead for the node, since it is slow or has lately been.", nil, one[status.Slow])
+	gauge("load_bytes", "Bytes a second in the partitions that the node leads.", nil, int(status.Measures.Load))
+	gauge("late_microseconds", "How long the node's work waits, at least a third of the time.", nil, int(status.Measures.Late.Microseconds()))
+	gauge("round_trip_microseconds", "The round trip to the middle one of the node's peers.", nil, int(status.Measures.Trip.Microseconds()))
+	counter("reliefs", "Partitions that the node has handed over for being slow.", uint64(status.Reliefs))
 	counter("elections_won", "Times that the node became a group's leader.", uint64(status.Elections))
 	counter("repairs", "Times that damaged files were replaced by a copy of the other replicas.", n.repairs.Load())
 	counter("scrubs", "Complete readings of the disk in search of damage.", n.scrubs.Load())

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/overload"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
 	"github.com/stetsync/stet/internal/tcp"
@@ -452,8 +453,8 @@ func (n *Node) Leads(partition int) bool { return n.running.Load().Leads(partiti
 // MostJustReturned reports whether most of the store may have just restarted without this node.
 func (n *Node) MostJustReturned() bool { return n.running.Load().MostJustReturned() }
 
-// StepAside hands all that the node leads to others, for so long.
-func (n *Node) StepAside(d time.Duration) { n.running.Load().StepAside(d) }
+// Complain tells the node what relays' complaints show of it.
+func (n *Node) Complain(reach overload.Reach) { n.running.Load().Complain(reach) }
 
 // Health returns nil if the node is a full, current member of all of its groups.
 func (n *Node) Health() error {

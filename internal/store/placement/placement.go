@@ -119,7 +119,9 @@ func (p Plan) Place() {
 	}
 	for pl.moveFollower(p.extremes(takers, p.Replicas)) || p.HasZones() && pl.moveAnyFollower(takers) {
 	}
-	pl.orderFollowers()
+	if pl.orderFollowers(); p.HasZones() {
+		pl.spreadHeirs()
+	}
 }
 
 type placer struct {

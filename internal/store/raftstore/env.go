@@ -22,8 +22,9 @@
 //	cluster.go                why a node of another cluster does none either
 //	misdial.go                connections that have reached the wrong node
 //	naming.go                 how a cluster from before there were ids gets one
-//	layout.go, balance.go     where replicas and leaders should be, and how they get there
-//	steward.go, health.go     zones; nodes that are dead, slow or flapping
+//	layout.go, balance.go     where replicas should be, and how they get there
+//	leaders.go                when a leader hands a group over
+//	steward.go, health.go     zones; dead and flapping nodes; what each measures of itself
 //	copy.go                   filling a replica that the Raft log cannot
 //
 // Nothing here does I/O or starts a goroutine, except through an Env and a Disk. So the same code runs in package
@@ -46,6 +47,10 @@ type Env interface {
 	Go(f func())
 	After(d time.Duration, f func()) (cancel func())
 	NewSignal() Signal
+	// Yield lets all work that is ready go first. A timer's own would be ahead of the messages that have arrived.
+	Yield()
+	// Cores returns how many the process has lately used, and how many more it could have had.
+	Cores() (used, spare float64)
 	// DialStore opens a connection to a node, which gives it to Node.Accept.
 	DialStore(addr string, h transport.Handler) transport.Conn
 }
