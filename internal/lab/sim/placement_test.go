@@ -215,7 +215,7 @@ func makeEveryNodeLate(s *busyStore) {
 	for _, h := range s.nodes[1:] {
 		s.w.cut(s.nodes[0].machine, h.machine, time.Hour)
 	}
-	s.during(2 * time.Second)
+	s.during(3 * time.Second) // as docs/guarantees.md has it
 	s.expectTakeovers("once one had died", 4, 4)
 }
 
