@@ -35,6 +35,7 @@ type cluster struct {
 	mayLose   bool  // the store may have cause to report a loss
 	mayFork   bool  // an index of a group may be used twice
 	witnessed bool  // the nodes have an archive
+	hasGrown  bool  // every group has more replicas than at first
 	changing  bool  // the operator is changing the nodes
 	onCommit  func(by *machine, log store.Log, r store.Record)
 }
@@ -204,7 +205,7 @@ func (c *cluster) mayForget(h *host) bool {
 	if f := c.forgetful; f != nil && !c.changing && f.data.writing == 0 && !f.damaged && c.unsettled() == nil && !f.data.verifying() {
 		c.forgetful, f.data.repairing = nil, false
 	}
-	if c.forgetful == nil && c.first.Replicas() > 1 {
+	if c.forgetful == nil && (c.first.Replicas() > 1 || c.hasGrown) {
 		c.forgetful = h
 		c.mayLose = c.mayLose || c.unsettled() != nil // another node may still be as empty as it began
 	}

@@ -285,7 +285,7 @@ func (n *Node) open() (_ *run, err error) {
 		if err != nil {
 			return nil, err
 		}
-		d.alone = n.alone()
+		d.alone = n.Alone()
 		r.disks, disks[lane] = append(r.disks, d), d
 	}
 	if err := cmp.Or(syncDir(n.cfg.FS, n.path(liveDir)), syncDir(n.cfg.FS, n.cfg.Dir)); err != nil {
@@ -321,10 +321,10 @@ func (r *run) close() {
 	}
 }
 
-// openOrJoin starts the node on its files. If those are empty, it may have to ask the cluster which node it is.
+// openOrJoin starts the node on its files. If those are empty, or from when it was alone, it may have to ask the cluster which node it is.
 func (n *Node) openOrJoin(ctx context.Context) (*run, error) {
 	r, err := n.open()
-	if !errors.Is(err, raftstore.ErrEmpty) {
+	if !errors.Is(err, raftstore.ErrEmpty) && !errors.Is(err, raftstore.ErrMayHaveGrown) {
 		return r, err
 	}
 	if err := n.join(ctx); err != nil {
@@ -486,7 +486,7 @@ func (n *Node) Drain() {
 	core.StepAside(time.Hour)
 	ctx, cancel := context.WithTimeout(context.Background(), closeWithin)
 	defer cancel()
-	for n.core.Layout.Replicas() > 1 && core.Status().Leads != [raftstore.Lanes]int{} && sleep(ctx, 10*time.Millisecond) {
+	for alone := n.Alone(); !alone && core.Status().Leads != [raftstore.Lanes]int{} && sleep(ctx, 10*time.Millisecond); {
 	}
 }
 

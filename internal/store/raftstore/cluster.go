@@ -89,7 +89,7 @@ func (n *Node) takePartitions(existing *Layout) (changed bool) {
 	if !n.AnyPartitions || len(existing.Homes) == len(n.Layout.Homes) {
 		return false
 	}
-	first, err := NewLayout(n.Layout.founderAddrs(), n.Layout.Replicas(), len(existing.Homes))
+	first, err := NewLayout(n.Layout.founderAddrs(), n.Layout.FoundingReplicas(), len(existing.Homes))
 	if changed = err == nil && first.Shape() == existing.Shape(); changed {
 		n.Layout = first
 	}

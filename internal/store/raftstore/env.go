@@ -24,6 +24,7 @@
 //	naming.go                 how a cluster from before there were ids gets one
 //	layout.go, balance.go     where replicas should be, and how they get there
 //	leaders.go                when a leader hands a group over
+//	growth.go                 from one replica to three or five
 //	steward.go, health.go     zones; dead and flapping nodes; what each measures of itself
 //	copy.go                   filling a replica that the Raft log cannot
 //

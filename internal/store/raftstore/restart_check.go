@@ -329,6 +329,8 @@ func (g *replica) tally() tally {
 // It may then be on any node that has been active since this disk was written, and the layout on the disk tells which those are.
 func (g *replica) elsewhere(t tally) []uint64 {
 	switch layout := g.n.layout; {
+	case len(t.members.voters) == 1 && layout.Replicas() > 1 && t.blank == 0 && !flaw.Planted(flaw.StillAlone):
+		return layout.homesOf(g.group) // see growth.go
 	case layout.Version == 1 || t.blank == 0 || t.proof.index > 0:
 		return nil
 	case t.blank <= len(t.members.voters)/2:
@@ -386,7 +388,7 @@ func (g *replica) conclude() {
 	if t.members.index == 0 {
 		return // nobody has heard of the group
 	}
-	if n.unsettled && !g.found() {
+	if n.awaitsCall() || n.unsettled && !g.found() {
 		return
 	}
 	if !t.members.has(n.ID) && t.agreeing > len(t.members.voters)/2 {

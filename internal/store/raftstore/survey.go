@@ -31,8 +31,12 @@ type NodeState struct {
 	flapping []uint64
 }
 
+const mustJoin = "restart it with --join and --advertise in place of --peers, so that it asks the others before it believes its disk"
+
 // Settled reports whether the node is ready, and has just the replicas that it should.
-func (n NodeState) Settled() bool { return n.Problem == "" && n.Replicas == n.Share }
+func (n NodeState) Settled() bool {
+	return (n.Problem == "" || n.Problem == mustJoin) && n.Replicas == n.Share
+}
 
 // LeadersSettled reports whether every node leads as many partitions as it should, unless a Warning says why not.
 func LeadersSettled(l *Layout, nodes []NodeState) bool {
@@ -65,6 +69,8 @@ func (c *Client) Survey(ctx context.Context, l *Layout) []NodeState {
 				s = Status{Problem: "its address leads to another node, " + other}
 			} else if plan.HasZones() && m.Zone == "" && !m.Removed {
 				s.Problem = cmp.Or(s.Problem, "its zone is not known; start it with --zone")
+			} else if s.MustJoin && !m.Removed {
+				s.Problem = cmp.Or(s.Problem, mustJoin)
 			}
 			nodes[i].Replicas, nodes[i].Leads, nodes[i].Problem = s.Replicas, s.Leads[Urgent], s.Problem
 			nodes[i].groups, nodes[i].flapping = s.Groups, s.Flapping
