@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stetsync/stet/internal/overload"
 	"github.com/stetsync/stet/internal/release"
 	"github.com/stetsync/stet/internal/tcp"
 )
@@ -41,6 +42,7 @@ const (
 	connectWithin   = time.Second
 	handshakeWithin = 10 * time.Second
 	deliverWithin   = 3 * time.Second // or the connection is given up, as a new one is quicker than TCP's back-off
+	hurryFor        = 5 * time.Second
 	maxMessage      = 1 << 30
 	longMessage     = 32 << 10
 )
@@ -209,13 +211,20 @@ func (p *Pipe) HandTo(h Handler, back *Pipe) {
 func (p *Pipe) drain(write func(batch []byte) error) {
 	defer p.Close()
 	var spare []byte
+	var hurryUntil time.Time
 	for {
 		p.mu.Lock()
 		for len(p.buf) == 0 && !p.closed {
 			p.wake.Wait()
 		}
 		p.mu.Unlock()
-		runtime.Gosched() // the other partitions of a beat are about to send too, and can share this write
+		// The other partitions of a beat are about to send too, and can share this write. But on a node that is behind, the
+		// write would wait for all other work, and a heartbeat with it.
+		if began := time.Now(); began.After(hurryUntil) {
+			if runtime.Gosched(); time.Since(began) > overload.OnTime {
+				hurryUntil = time.Now().Add(hurryFor)
+			}
+		}
 		p.mu.Lock()
 		batch := p.buf
 		p.buf = spare[:0]

@@ -198,12 +198,29 @@ func overloadOnePartition(s *busyStore) {
 	s.expectTakeovers("from then on", 0, 0)
 }
 
-// Every node has a second's work to do at once, again and again, so that none hears another for that long.
+// Now one node and now two have a second's work to do at once, while the others listen.
+func makeSomeNodesBusy(s *busyStore) {
+	s.offer(0.5, s.nodes...)
+	for round := range 6 {
+		for i := range 1 + round%2 {
+			s.w.charge(s.nodes[(round+i)%3].machine, 900*time.Millisecond)
+		}
+		s.during(4 * time.Second)
+		s.expectTakeovers("while some were busy", 0, 0)
+	}
+	s.w.charge(s.nodes[0].machine, time.Hour)
+	s.during(3 * time.Second)
+	if led := s.nodes[1].data.node.Status().Leads[0] + s.nodes[2].data.node.Status().Leads[0]; led != len(s.demand) {
+		s.w.fail("one node is stuck, and the others lead %d partitions", led)
+	}
+}
+
+// Every node is stopped at once, again and again, so that none hears another for a second.
 func makeEveryNodeLate(s *busyStore) {
 	s.offer(0.5, s.nodes...)
 	for range 8 {
 		for _, h := range s.nodes {
-			s.w.charge(h.machine, s.w.between(time.Second, 1200*time.Millisecond))
+			h.resumes = s.w.now + s.w.between(time.Second, 1200*time.Millisecond)
 		}
 		s.during(s.w.between(1500*time.Millisecond, 3*time.Second))
 		s.expectTakeovers("while all were late", 0, 0)
@@ -280,6 +297,7 @@ var placementStories = []struct {
 	catches    flaw.Flaw
 }{
 	{"nodes that are all late blame nobody", "---", 12, makeEveryNodeLate, flaw.BlameWhileLate},
+	{"a busy node is not taken for dead", "---", 12, makeSomeNodesBusy, flaw.SilentWhileBusy},
 	{"complaints of every node move nothing", "---", 12, complainOfEveryNodeAndThenOfTwo, ""},
 	{"an even overload moves nothing", "---", 12, overloadEveryNode, flaw.MoveWithoutRoom},
 	{"a starved node is relieved, and does not flap", "---", 18, takeHalfOfANodesCores, flaw.TakeAllBack},

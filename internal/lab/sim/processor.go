@@ -78,6 +78,17 @@ func (w *world) serve(m *machine) {
 // Yield has nothing to do, as a simulated timer waits in the same line as all other work.
 func (e *env) Yield() {}
 
+// Interrupt is raftstore.Env's. It waits in no line, but cannot run during a pause.
+func (e *env) Interrupt(d time.Duration, f func()) {
+	if e.host.processor != nil {
+		e.w.after(e.host.lasts(d), nil, func() {
+			if !e.process.ended() && e.host.resumes <= e.w.now {
+				f()
+			}
+		})
+	}
+}
+
 // Cores is raftstore.Env's. It covers the time since the last call.
 func (e *env) Cores() (used, spare float64) {
 	p := e.host.processor

@@ -31,6 +31,8 @@ func (*env) Yield()                       { runtime.Gosched() }
 func (*env) Cores() (used, spare float64) { return host.Cores() }
 func (*env) NewSignal() raftstore.Signal  { return make(signal, 1) }
 
+func (*env) Interrupt(d time.Duration, f func()) { time.AfterFunc(d, f) }
+
 func (*env) After(d time.Duration, f func()) func() {
 	t := time.AfterFunc(d, f)
 	return func() { t.Stop() }

@@ -8,7 +8,7 @@
 //	client.go, announce.go    the store.Store that finds a node and retries
 //	serve.go                  a node's answers to it
 //	node.go, peer.go          the clock, and what nodes say to each other
-//	long.go                   why a long message is no silence
+//	long.go, busy.go          why neither a long message nor a busy node is a silence
 //	replica.go                one node's part in one group: the library's Ready loop, and elections
 //	logs.go                   the state machine
 //	epochs.go                 which history it is in
@@ -50,6 +50,8 @@ type Env interface {
 	NewSignal() Signal
 	// Yield lets all work that is ready go first. A timer's own would be ahead of the messages that have arrived.
 	Yield()
+	// Interrupt is After, ahead of the work that is ready. It may do nothing where work takes no time.
+	Interrupt(d time.Duration, f func())
 	// Cores returns how many the process has lately used, and how many more it could have had.
 	Cores() (used, spare float64)
 	// DialStore opens a connection to a node, which gives it to Node.Accept.
@@ -116,6 +118,7 @@ const (
 	frameEcho         // at once, for each status (see health.go), and for a client's topics
 	frameReceiving    // in place of the answers that a long message holds up; see long.go
 	frameIntroduction // to a client; see misdial.go
+	frameBusy         // in place of a tick that is late; see busy.go
 )
 
 func frame(kind byte, parts ...[]byte) []byte {

@@ -50,17 +50,26 @@ func (c *inbound) watchFlow() {
 		p.heard = n.ticks
 		p.hearOf()
 	}
-	for _, g := range n.replicas {
-		if g != nil && g.leader == p.id && n.layout.laneOf(g.group) == c.lane {
+	p.countAsHeartbeats(c.lane)
+}
+
+// countAsHeartbeats keeps the groups that the peer leads from missing it.
+func (p *peer) countAsHeartbeats(lane int) {
+	for _, g := range p.n.replicas {
+		if g != nil && g.leader == p.id && p.n.layout.laneOf(g.group) == lane {
 			g.silence = 0
 		}
 	}
 }
 
-// hearReceiving keeps the groups that this node leads from missing the peer. It confirms no read, as it names none.
 func (p *peer) hearReceiving(lane int) {
+	p.lanes[lane].receiving, p.since = p.n.ticks, p.n.env.Now()
+	p.countAsAnswers(lane)
+}
+
+// countAsAnswers keeps the groups that this node leads from missing the peer. It confirms no read, as it names none.
+func (p *peer) countAsAnswers(lane int) {
 	n := p.n
-	p.lanes[lane].receiving, p.since = n.ticks, n.env.Now()
 	for _, g := range n.replicas {
 		if g != nil && g.leader == n.ID && n.layout.laneOf(g.group) == lane {
 			_ = g.touch().Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(p.id), To: new(n.ID), Term: new(g.term)})
