@@ -68,7 +68,9 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | --- | --- | --- |
 | [The Raft store](raft-store.md) | Why does the owner lead its own Raft group? | |
 | [Sweeping what changed](sweeping-what-changed.md) | How is deleted text erased without rewriting a whole disk? | |
-| [Zones and healing](zones-and-healing.md) | How does the store ride out a zone, and a dead or slow node? | |
+| [Zones and healing](zones-and-healing.md) | How does the store ride out a zone, and a dead or slow node? | in part, [who leads](who-leads.md) |
+| [Who leads](who-leads.md) | When should a partition move, if a store node is slow, hot or overloaded? | |
+| [More replicas](more-replicas.md) | How does `stet serve` become a cluster without a backup? | |
 | [Convoys](convoys.md) | What do more partitions cost, and why are there 24? | |
 | [Quicker failover](quick-failover.md) | Where did the time go when a node failed? | |
 | [Half the wait](half-the-wait.md) | Does the new store meet the gate, and what should an overloaded relay do? | |

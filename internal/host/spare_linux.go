@@ -13,10 +13,10 @@ import (
 
 const sampleEvery = 200 * time.Millisecond
 
-type cores struct{ used, spare float64 }
+type usage struct{ used, spare float64 }
 
 var spare struct {
-	cores atomic.Pointer[cores] // nil until they are known
+	cores atomic.Pointer[usage] // nil until they are known
 
 	mu      sync.Mutex
 	sampled time.Time
@@ -57,14 +57,14 @@ func sampleSpare() {
 			idle += core.Idle + core.Iowait
 		}
 	}
-	var usage unix.Rusage
-	if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil {
+	var spent unix.Rusage
+	if unix.Getrusage(unix.RUSAGE_SELF, &spent) != nil {
 		return
 	}
-	used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	used := time.Duration(spent.Utime.Nano() + spent.Stime.Nano()).Seconds()
 	if spare.idle > 0 {
 		busy := (used - spare.used) / elapsed.Seconds()
-		spare.cores.Store(&cores{busy, min((idle-spare.idle)/elapsed.Seconds(), float64(runtime.GOMAXPROCS(0))-busy)})
+		spare.cores.Store(&usage{busy, min((idle-spare.idle)/elapsed.Seconds(), float64(runtime.GOMAXPROCS(0))-busy)})
 	}
 	spare.sampled, spare.idle, spare.used = time.Now(), idle, used
 }
