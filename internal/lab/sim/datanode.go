@@ -193,6 +193,8 @@ func (c *cluster) unsettled() error {
 			return fmt.Errorf("%s is not ready: %s", h.name, status.Problem)
 		case status.Replicas != due:
 			return fmt.Errorf("%s has %d replicas, not %d", h.name, status.Replicas, due)
+		case slices.ContainsFunc(status.Groups, func(g raftstore.GroupStatus) bool { return len(g.Voters) != c.layout.Replicas() }):
+			return fmt.Errorf("%s has a group whose voters are still changing", h.name) // stet nodes --wait waits for that too
 		case status.Layout.Version != c.layout.Version && !m.Removed:
 			return fmt.Errorf("%s has layout %d, not %d", h.name, status.Layout.Version, c.layout.Version)
 		}
