@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/overload"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
 	"github.com/stetsync/stet/internal/tcp"
@@ -284,7 +285,7 @@ func (n *Node) open() (_ *run, err error) {
 		if err != nil {
 			return nil, err
 		}
-		d.alone = n.alone()
+		d.alone = n.Alone()
 		r.disks, disks[lane] = append(r.disks, d), d
 	}
 	if err := cmp.Or(syncDir(n.cfg.FS, n.path(liveDir)), syncDir(n.cfg.FS, n.cfg.Dir)); err != nil {
@@ -320,10 +321,10 @@ func (r *run) close() {
 	}
 }
 
-// openOrJoin starts the node on its files. If those are empty, it may have to ask the cluster which node it is.
+// openOrJoin starts the node on its files. If those are empty, or from when it was alone, it may have to ask the cluster which node it is.
 func (n *Node) openOrJoin(ctx context.Context) (*run, error) {
 	r, err := n.open()
-	if !errors.Is(err, raftstore.ErrEmpty) {
+	if !errors.Is(err, raftstore.ErrEmpty) && !errors.Is(err, raftstore.ErrMayHaveGrown) {
 		return r, err
 	}
 	if err := n.join(ctx); err != nil {
@@ -452,8 +453,8 @@ func (n *Node) Leads(partition int) bool { return n.running.Load().Leads(partiti
 // MostJustReturned reports whether most of the store may have just restarted without this node.
 func (n *Node) MostJustReturned() bool { return n.running.Load().MostJustReturned() }
 
-// StepAside hands all that the node leads to others, for so long.
-func (n *Node) StepAside(d time.Duration) { n.running.Load().StepAside(d) }
+// Complain tells the node what relays' complaints show of it.
+func (n *Node) Complain(reach overload.Reach) { n.running.Load().Complain(reach) }
 
 // Health returns nil if the node is a full, current member of all of its groups.
 func (n *Node) Health() error {
@@ -485,7 +486,7 @@ func (n *Node) Drain() {
 	core.StepAside(time.Hour)
 	ctx, cancel := context.WithTimeout(context.Background(), closeWithin)
 	defer cancel()
-	for n.core.Layout.Replicas() > 1 && core.Status().Leads != [raftstore.Lanes]int{} && sleep(ctx, 10*time.Millisecond) {
+	for alone := n.Alone(); !alone && core.Status().Leads != [raftstore.Lanes]int{} && sleep(ctx, 10*time.Millisecond); {
 	}
 }
 
