@@ -161,3 +161,5 @@ A full run at fa2472b0, whose stages took half as long again as usual, failed th
 | "offline work is sent under a renewed token that grants one more book" (`identity.test.ts`) | The offline words were not on the server after 30 s. | It then passed 12 times of 12. The cause is not known, and may be the product's. Its token lasts 2 s, which a slow page can outlast. |
 | `TestACommitOfManyRecordsIsArchivedWhole`, under the race detector | Its import got 503 after two minutes. | That is the import's own limit, so it measures speed there. |
 | `TestALongPartitionLogIsReadInPages`, under the race detector | A deadline was exceeded while it filled the log. | It failed under the race detector once before, on a busy disk, and takes about 10 s alone. |
+
+[Scheduling the tests](scheduling-tests.md) goes on from here.
