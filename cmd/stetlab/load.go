@@ -36,7 +36,8 @@ type loadFlags struct {
 	startAt                       int64
 	processes                     int
 	quiet, child, piped           bool
-	meets                         bool // it waits for the other shards
+	meetIn                        string // the manuscript in which it meets the other shards; or ""
+	meeting                       *load.Meeting
 }
 
 var loadCmd = &cobra.Command{
@@ -208,9 +209,12 @@ func (o *loadFlags) workload(cmd *cobra.Command) (load.Workload, float64, error)
 	if !cmd.Flags().Changed("light") && o.builtin.Rate > fullRate {
 		o.builtin.LightShare = 1 - fullRate/o.builtin.Rate
 	}
-	o.meets = o.builtin.Prefix != "" && o.Shard.Of > 1
+	fresh := strconv.FormatInt(time.Now().UnixMilli(), 36) + "/"
 	if o.builtin.Prefix == "" {
-		o.builtin.Prefix = "load-" + strconv.FormatInt(time.Now().UnixMilli(), 36) + "/"
+		o.builtin.Prefix = "load-" + fresh
+	} else if o.Shard.Of > 1 && !o.child && o.startAt == 0 {
+		o.meetIn = o.builtin.Prefix + "shards"
+		o.builtin.Prefix += fresh // an earlier try may have left manuscripts unfinished
 	}
 	if o.books != nil {
 		o.books.Prefix = o.builtin.Prefix
@@ -235,8 +239,8 @@ func (o *loadFlags) start(ctx context.Context) (time.Time, error) {
 		return load.AskParent(ctx)
 	case o.startAt != 0:
 		return time.Unix(o.startAt, 0), nil
-	case o.meets:
-		return load.Meet(ctx, o.Cluster, o.TLS, o.builtin.Prefix+"shards", o.Shard)
+	case o.meeting != nil:
+		return o.meeting.Wait(ctx)
 	}
 	return time.Now().Add(100 * time.Millisecond), nil
 }
@@ -257,6 +261,12 @@ func (o *loadFlags) run(cmd *cobra.Command) error {
 	}
 	if err := o.findCluster(cmd); err != nil {
 		return err
+	}
+	if o.meetIn != "" {
+		if o.meeting, err = load.Join(cmd.Context(), o.Config, o.meetIn); err != nil {
+			return err
+		}
+		defer o.meeting.Close()
 	}
 	if o.Start = o.start; o.child || o.piped || o.script == "-" {
 		o.processes = 1
@@ -295,6 +305,8 @@ func (o *loadFlags) run(cmd *cobra.Command) error {
 		return err
 	case o.child:
 		return s.Save(o.summary)
+	case o.meeting != nil:
+		s.Counts["rejoins"] = float64(o.meeting.Tries - 1)
 	}
 	return o.print(cmd, s)
 }

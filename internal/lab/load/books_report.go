@@ -17,6 +17,42 @@ const BookSlice = 5
 // describe notes what the result is judged by.
 func (b *Books) describe(s *Summary) {
 	s.Highest["scale"], s.Highest["erase_within_s"] = b.Scale, b.EraseWithin.Seconds()
+	if b.ReconnectAt > 0 && b.ReconnectAt < b.Duration {
+		s.Upsets = append(s.Upsets, Upset{Reconnects: true, At: b.ReconnectAt.Seconds()})
+	}
+	for _, at := range b.FaultAt {
+		s.Upsets = append(s.Upsets, Upset{At: at.Seconds()})
+	}
+	slices.SortFunc(s.Upsets, func(u, v Upset) int { return cmp.Compare(u.At, v.At) })
+}
+
+// An Upset is a fault or the reconnection. Its times are in seconds.
+type Upset struct {
+	Reconnects bool    `json:"reconnects,omitempty"`
+	At         float64 `json:"at"`
+	Lasted     float64 `json:"lasted"` // until the end of the last second in which saving was not normal, before any next upset
+}
+
+// slowSave is the p99 of a second in which saving is not normal, in milliseconds. Nor is one in which nothing is saved.
+const slowSave = 1000
+
+// noteSaves takes the saves of the second that ends at t.
+func (s *Summary) noteSaves(t float64, saved Waits) {
+	if saved.P99 <= slowSave && (saved.Count > 0 || t > s.Highest["seconds"]) {
+		return
+	}
+	for i, u := range slices.Backward(s.Upsets) {
+		if u.At < t {
+			s.Upsets[i].Lasted = t - u.At
+			return
+		}
+	}
+}
+
+// IsCalm reports whether all the time between two seconds of the run is.
+func (s *Summary) IsCalm(from, to float64) bool {
+	upsets := func(u Upset) bool { return to > u.At && from < u.At+upsetFor.Seconds() }
+	return from >= 0 && to <= s.Highest["seconds"] && !slices.ContainsFunc(s.Upsets, upsets)
 }
 
 // An unerased window has deleted text in it, and the cut that ends it is not yet saved.

@@ -31,6 +31,8 @@ func (b *Books) stage(ctx context.Context, r *run) (iter.Seq[event], time.Durati
 	var casts []bookCast
 	for i := range b.docs {
 		if p := &b.docs[i]; r.Shard.has(i) {
+			r.count("characters", p.size)
+			r.count("marks", p.marks)
 			casts = append(casts, bookCast{hire(r, b.Seed, i, &p.docPlan, r.newDoc(fmt.Sprint(b.Prefix, i), p.busy)), p})
 		}
 	}

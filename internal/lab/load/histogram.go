@@ -86,6 +86,26 @@ func (h Histogram) Waits() Waits {
 	return w
 }
 
+// Mean returns the mean wait in milliseconds, taking each to be in the middle of its bucket.
+func (h Histogram) Mean() float64 {
+	var sum, count float64
+	for b, n := range h.Counts {
+		sum, count = sum+float64(n)*float64(ceiling(max(0, b-1))+1+ceiling(b))/2, count+float64(n)
+	}
+	return sum / max(1, count) / 1000
+}
+
+// Quantile returns the wait, in milliseconds, within which a share of all were.
+func (h Histogram) Quantile(share float64) float64 {
+	left := share * float64(h.Waits().Count)
+	for _, b := range slices.Sorted(maps.Keys(h.Counts)) {
+		if left -= float64(h.Counts[b]); left <= 0 {
+			return float64(min(ceiling(b), h.Max)) / 1000
+		}
+	}
+	return 0
+}
+
 // A meter is a histogram that is being filled, from any goroutine.
 type meter struct {
 	counts [buckets]atomic.Int32

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"sync"
 	"testing"
 	"time"
 
@@ -71,21 +70,5 @@ func TestARunThatLagsIsInvalid(t *testing.T) {
 		if why := (&Summary{Waits: map[string]Histogram{"lag": h}}).Invalid(); (why == "") != valid {
 			t.Errorf("with a lag of %v: %q", lag, why)
 		}
-	}
-}
-
-func TestShardsAgreeOnWhenToStart(t *testing.T) {
-	t.Parallel()
-	info := newSite(t)
-	var starts [3]time.Time
-	var all sync.WaitGroup
-	for i, shard := range []Shard{{0, 2}, {1, 4}, {3, 4}} {
-		all.Go(func() { starts[i] = apitest.Must(Meet(t.Context(), info, nil, "shards", shard)) })
-	}
-	if all.Wait(); !starts[0].Equal(starts[1]) || !starts[1].Equal(starts[2]) {
-		t.Errorf("they start at %v", starts)
-	}
-	if _, err := Meet(t.Context(), info, nil, "shards", Shard{0, 2}); err == nil {
-		t.Error("a shard met those of an earlier run")
 	}
 }

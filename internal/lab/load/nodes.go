@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,6 +18,15 @@ import (
 type monitor struct {
 	http  http.Client
 	nodes []*watched
+	calm  bool // the time since the last sample has been
+}
+
+// A NodeUse is what a node did while a run of Books was calm.
+type NodeUse struct {
+	Role    string             `json:"role"`
+	Address string             `json:"address"`
+	Seconds float64            `json:"seconds"` // between the readings that count
+	Risen   map[string]float64 `json:"risen"`   // its counters and histograms, by their names and labels
 }
 
 type watched struct {
@@ -24,6 +34,8 @@ type watched struct {
 	last      map[string]float64 // the latest reading
 	risen     map[string]float64 // the counters, since the first
 	restarts  int
+	readAt    time.Time // if it answered the last sample
+	use       NodeUse
 }
 
 const (
@@ -57,7 +69,8 @@ func newMonitor(nodes []cluster.Node, config *tls.Config) *monitor {
 		default:
 			url = "http://" + n.HTTP
 		}
-		m.nodes = append(m.nodes, &watched{risen: map[string]float64{}, role: n.Role, url: strings.TrimSuffix(url, "/") + "/metrics"})
+		m.nodes = append(m.nodes, &watched{risen: map[string]float64{}, role: n.Role, url: strings.TrimSuffix(url, "/") + "/metrics",
+			use: NodeUse{Role: n.Role, Address: n.HTTP, Risen: map[string]float64{}}})
 	}
 	return m
 }
@@ -68,8 +81,11 @@ func (m *monitor) sample(ctx context.Context) map[string]float64 {
 	for _, n := range m.nodes {
 		wg.Go(func() {
 			now := Scrape(ctx, &m.http, n.url)
+			previous := n.readAt
+			n.readAt = time.Now()
 			switch {
 			case now[metricStarted] == 0:
+				n.readAt = time.Time{}
 				return
 			case n.last == nil:
 			case now[metricCPU] < n.last[metricCPU] || now[metricStarted] > n.last[metricStarted]+1:
@@ -79,6 +95,9 @@ func (m *monitor) sample(ctx context.Context) map[string]float64 {
 			default:
 				for _, name := range counters {
 					n.risen[name] += now[name] - n.last[name]
+				}
+				if m.calm && n.last != nil && !previous.IsZero() {
+					n.use.add(n.last, now, n.readAt.Sub(previous))
 				}
 			}
 			n.last = now
@@ -103,6 +122,27 @@ func (m *monitor) sample(ctx context.Context) map[string]float64 {
 		totals["node_restarts"] += float64(n.restarts)
 	}
 	return totals
+}
+
+func (u *NodeUse) add(before, after map[string]float64, took time.Duration) {
+	u.Seconds += took.Seconds()
+	for labelled, value := range after {
+		name, _, _ := strings.Cut(labelled, "{")
+		rises := slices.Contains([]string{"_total", "_sum", "_count", "_bucket"}, name[max(0, strings.LastIndex(name, "_")):])
+		if rises && value > before[labelled] && !strings.HasPrefix(name, "go_") {
+			u.Risen[labelled] += value - before[labelled]
+		}
+	}
+}
+
+// uses leaves out the nodes that never answered twice running in calm time.
+func (m *monitor) uses() (all []NodeUse) {
+	for _, n := range m.nodes {
+		if n.use.Seconds > 0 {
+			all = append(all, n.use)
+		}
+	}
+	return all
 }
 
 // sumOf adds up a metric over its labels.

@@ -85,7 +85,9 @@ func Spread(ctx context.Context, cfg Config, processes int, command []string) (*
 			cmd.Args = append(cmd.Args, "--quiet")
 		}
 		done.Go(func() {
-			if err := runChild(cmd, sync.OnceFunc(staged.Done), start); err != nil {
+			ready := sync.OnceFunc(staged.Done)
+			defer ready() // after any failure, so that the other machines are not told to start
+			if err := runChild(cmd, ready, start); err != nil {
 				fail(fmt.Errorf("shard %v: %w", shard, err))
 			}
 		})
@@ -105,13 +107,22 @@ func Spread(ctx context.Context, cfg Config, processes int, command []string) (*
 			}
 		}
 	}
-	return Merge(summaries)
+	all := NewSummary()
+	for _, file := range summaries {
+		s, err := ReadSummary(file)
+		if err != nil {
+			return nil, err
+		}
+		if all.Add(s); cfg.Shard.Of == 1 && cfg.Slice > 0 {
+			all.Processes = append(all.Processes, &Summary{Shards: s.Shards, Counts: s.Counts, Highest: s.Highest, Waits: s.Waits, Upsets: s.Upsets})
+		}
+	}
+	return all, nil
 }
 
 func runChild(cmd *exec.Cmd, staged func(), start func() (time.Time, error)) error {
 	runtime.LockOSThread() // see cluster.Adopt
 	defer runtime.UnlockOSThread()
-	defer staged()
 	cluster.Adopt(cmd)
 	in, errIn := cmd.StdinPipe()
 	out, errOut := cmd.StdoutPipe()

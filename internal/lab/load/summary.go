@@ -8,8 +8,9 @@ import (
 	"io"
 	"maps"
 	"math"
-	"os"
 	"slices"
+
+	"github.com/stetsync/stet/internal/jsonl"
 )
 
 // A wait is one of the things that are timed. bench/load.md defines each.
@@ -52,6 +53,11 @@ type Summary struct {
 	Busiest  map[string]Histogram `json:"busiest"` // seen, by manuscript
 	Seconds  []Second             `json:"seconds"`
 	Problems []string             `json:"problems,omitempty"` // the first few
+
+	// These are only for Books, and for its table of where the time goes.
+	Upsets    []Upset    `json:"upsets,omitempty"`
+	Nodes     []NodeUse  `json:"nodes,omitempty"`
+	Processes []*Summary `json:"processes,omitempty"` // of a run that one machine has played; they are not merged
 }
 
 // A Second holds the waits that ended in one second of a run, and the last reading of some gauges.
@@ -86,20 +92,31 @@ func (s *Summary) second(i int) *Second {
 func Merge(files []string) (*Summary, error) {
 	all := NewSummary()
 	for _, file := range files {
-		var s Summary
-		data, err := os.ReadFile(file)
-		if err == nil {
-			err = json.Unmarshal(data, &s)
-		}
-		if err == nil && (len(s.Shards) == 0 || slices.ContainsFunc(s.Shards, func(s Shard) bool { return s.Of < 1 })) {
-			err = errors.New("it is not a summary")
-		}
+		s, err := ReadSummary(file)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", file, err)
+			return nil, err
 		}
-		all.Add(&s)
+		all.Add(s)
 	}
 	return all, nil
+}
+
+// ReadSummary reads what Save has written.
+func ReadSummary(file string) (*Summary, error) {
+	f, err := jsonl.Open(file)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	s := NewSummary()
+	err = jsonl.Each(f, func(line []byte) error { return json.Unmarshal(line, s) })
+	if err == nil && (len(s.Shards) == 0 || slices.ContainsFunc(s.Shards, func(s Shard) bool { return s.Of < 1 })) {
+		err = errors.New("it is not a summary")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
+	}
+	return s, nil
 }
 
 // Add adds the summary of another shard.
@@ -117,6 +134,13 @@ func (s *Summary) Add(other *Summary) {
 		addWaits(s.second(i).Waits, second.Waits)
 		maps.Copy(s.second(i).Gauges, second.Gauges)
 	}
+	for i, u := range other.Upsets {
+		if i == len(s.Upsets) {
+			s.Upsets = append(s.Upsets, u)
+		}
+		s.Upsets[i].Lasted = max(s.Upsets[i].Lasted, u.Lasted)
+	}
+	s.Nodes = append(s.Nodes, other.Nodes...)
 	s.Problems = append(s.Problems, other.Problems[:min(len(other.Problems), maxProblems-len(s.Problems))]...)
 }
 
@@ -135,13 +159,13 @@ func (s *Summary) Whole() error {
 	return nil
 }
 
-// Save writes the summary to a file.
+// Save writes the summary to a file, which is compressed if its name ends in .gz.
 func (s *Summary) Save(file string) error {
-	data, err := json.Marshal(s)
+	f, err := jsonl.Create(file)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(file, data, 0o644)
+	return errors.Join(json.NewEncoder(f).Encode(s), f.Close())
 }
 
 // failures are the counts that must be 0.
