@@ -69,6 +69,8 @@ type partition struct {
 	mustCommit bool          // the next is needed even if no manuscript has anything for it
 	sections   wire.Writer   // of the commit under way, which alone uses this
 
+	timed timedPushes
+
 	round            round
 	inherited        int       // bytes that the log had at the takeover, until the first trim
 	trimmed          store.Pos // the first record that the last trim kept
@@ -185,6 +187,7 @@ func (p *partition) commit(seat *store.Seat) {
 	p.savedSeal = p.marks.Sealed
 	finishChanges(&p.marks.taken, end, nil)
 	p.table.Saved()
+	p.timeCommit(started)
 	s.metrics.CommitSeconds.Observe((s.Env.Now() - started).Seconds())
 	s.metrics.LogBytes.Add(float64(len(p.sections)))
 	if cap(p.sections) > keptBytes {

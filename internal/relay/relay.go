@@ -33,6 +33,8 @@ type Config struct {
 // Metrics are what a Relay counts.
 type Metrics struct {
 	Deliveries, BytesIn, BytesOut, Shed prometheus.Counter
+
+	OwnerSeconds prometheus.Observer // from passing a push on until its entry is back
 }
 
 // A Relay is one server's.

@@ -27,6 +27,8 @@ type Config struct {
 
 // Metrics are what an Endpoint counts.
 type Metrics struct {
+	WriteSeconds prometheus.Observer // that entries wait for their write
+
 	Writes  prometheus.Counter
 	Crowded prometheus.Counter // connections closed for Config.Anonymous
 }
