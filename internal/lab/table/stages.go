@@ -61,5 +61,5 @@ func (t *table) stages() {
 	measured("waiting for the write", write)
 	t.row("**in all**", seen.Mean(), seen.Waits().P50, seen.Waits().P99)
 	measured("of which from the server until the owner's answer", owner)
-	t.say("\nThe two rows of trips are what the others leave over. The nodes' percentiles are up to 41%% too high.")
+	t.say("\nThe two rows of trips are what the others leave over, so an error in those can make them negative. The nodes' percentiles are up to 41%% too high.")
 }

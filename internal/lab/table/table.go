@@ -98,6 +98,8 @@ func number(f float64) string {
 		return "not measured"
 	case f == math.Round(f) || math.Abs(f) >= 30:
 		return fmt.Sprintf("%.0f", f)
+	case math.Abs(f) < 0.1:
+		return fmt.Sprintf("%.2f", f)
 	}
 	return fmt.Sprintf("%.1f", f)
 }

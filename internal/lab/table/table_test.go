@@ -3,12 +3,14 @@ package table
 import (
 	"context"
 	"fmt"
-	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/cluster"
@@ -82,17 +84,19 @@ func TestTheTableSaysWhoWasLastAndWhy(t *testing.T) {
 	}
 }
 
-// One socket in sixteen is timed, at random, so among these that none is has a chance under one in a billion.
+// Sockets are chosen for timing at random, one in eight. That none of these is has a chance under one in a billion.
 func TestAServerTimesEachStageOfAKey(t *testing.T) {
 	t.Parallel()
 	site := apitest.New(t, 1).Start(server.Config{})
-	b := load.Builtin{Prefix: "p/", Laptops: 400, Docs: 100, Rate: 2000, Duration: time.Second, LightShare: 1}
+	b := load.Builtin{Prefix: "p/", Laptops: 300, Docs: 10, Rate: 2000, Duration: time.Second, LightShare: 1, FullSize: 1000}
 	apitest.Must(0, b.Plan())
 	apitest.Must(load.Run(t.Context(), load.Config{
 		Cluster: cluster.Info{Servers: site.URLs, Token: site.Admin}, Shard: load.Shard{Of: 1}, Dir: t.TempDir(), LaptopsPerDisk: 100,
 		Start: func(context.Context) (time.Time, error) { return time.Now(), nil }, Patience: time.Minute,
 	}, &b))
-	node := load.NodeUse{Risen: load.Scrape(t.Context(), http.DefaultClient, site.URLs[0]+"/metrics")}
+	metrics := httptest.NewServer(promhttp.HandlerFor(site.Servers[0].Metrics(), promhttp.HandlerOpts{}))
+	defer metrics.Close()
+	node := load.NodeUse{Risen: load.Scrape(t.Context(), metrics.Client(), metrics.URL)}
 	for _, name := range []string{"owner", "queue", "commit", "write"} {
 		if s := stageOf(name, node); s.count == 0 || !(s.mean() > 0 && s.mean() <= s.quantile(1)) {
 			t.Errorf("%s: %+v", name, s)
