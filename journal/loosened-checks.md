@@ -141,3 +141,12 @@ The tester of the fixes, who wrote none of these, read them.
 | `test-node` leaves out five files | They need a browser, and still run in `npm test`. |
 | `TestVersionsSurviveKilledNodes`, by another reader | The old test was wrong. The same assertions, but **weaker** faults: at most three rounds of kills, and a held cut may end between them. |
 | four typists in an inline node; ZF1; RA2; clearing a site's data | Stricter. |
+
+## After release 1.3
+
+Each was read by somebody who had not written the change.
+
+| check | verdict |
+| --- | --- |
+| `TestDamageThatAStartDoesNotSeeIsRepaired` | As strict. Its assertions are the same. It only keeps the other nodes from sending a copy of the group, which would mend the damage before anybody had read it. |
+| the renewal of a token | A new test, and no old one is changed. |

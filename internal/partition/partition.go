@@ -45,11 +45,13 @@ type partition struct {
 	outbox Outbox        // or nil
 	epoch  atomic.Uint64 // the number of its first record; 0 while it is taking over
 
-	mu     sync.Mutex
-	phase  phase
-	table  *manuscript.Table
-	links  []*downlink
-	unsent []*downlink // those with frames to send
+	mu        sync.Mutex
+	phase     phase
+	table     *manuscript.Table
+	links     []*downlink
+	unsent    []*downlink // those with frames to send
+	audiences uint64      // so far
+	scratch   wire.Writer // for pace
 
 	marks       markState
 	savedSeal   []byte // marks.Sealed, as of the last commit that succeeded
@@ -68,6 +70,8 @@ type partition struct {
 	checked    time.Duration // when it last appended, or looked at the end
 	mustCommit bool          // the next is needed even if no manuscript has anything for it
 	sections   wire.Writer   // of the commit under way, which alone uses this
+
+	timed timedPushes
 
 	round            round
 	inherited        int       // bytes that the log had at the takeover, until the first trim
@@ -185,6 +189,7 @@ func (p *partition) commit(seat *store.Seat) {
 	p.savedSeal = p.marks.Sealed
 	finishChanges(&p.marks.taken, end, nil)
 	p.table.Saved()
+	p.timeCommit(started)
 	s.metrics.CommitSeconds.Observe((s.Env.Now() - started).Seconds())
 	s.metrics.LogBytes.Add(float64(len(p.sections)))
 	if cap(p.sections) > keptBytes {

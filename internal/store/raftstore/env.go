@@ -8,7 +8,7 @@
 //	client.go, announce.go    the store.Store that finds a node and retries
 //	serve.go                  a node's answers to it
 //	node.go, peer.go          the clock, and what nodes say to each other
-//	long.go                   why a long message is no silence
+//	long.go, busy.go          why neither a long message nor a busy node is a silence
 //	replica.go                one node's part in one group: the library's Ready loop, and elections
 //	logs.go                   the state machine
 //	epochs.go                 which history it is in
@@ -22,8 +22,10 @@
 //	cluster.go                why a node of another cluster does none either
 //	misdial.go                connections that have reached the wrong node
 //	naming.go                 how a cluster from before there were ids gets one
-//	layout.go, balance.go     where replicas and leaders should be, and how they get there
-//	steward.go, health.go     zones; nodes that are dead, slow or flapping
+//	layout.go, balance.go     where replicas should be, and how they get there
+//	leaders.go                when a leader hands a group over
+//	growth.go                 from one replica to three or five
+//	steward.go, health.go     zones; dead and flapping nodes; what each measures of itself
 //	copy.go                   filling a replica that the Raft log cannot
 //
 // Nothing here does I/O or starts a goroutine, except through an Env and a Disk. So the same code runs in package
@@ -46,6 +48,12 @@ type Env interface {
 	Go(f func())
 	After(d time.Duration, f func()) (cancel func())
 	NewSignal() Signal
+	// Yield lets all work that is ready go first. A timer's own would be ahead of the messages that have arrived.
+	Yield()
+	// Interrupt is After, ahead of the work that is ready. It may do nothing where work takes no time.
+	Interrupt(d time.Duration, f func())
+	// Cores returns how many the process has lately used, and how many more it could have had.
+	Cores() (used, spare float64)
 	// DialStore opens a connection to a node, which gives it to Node.Accept.
 	DialStore(addr string, h transport.Handler) transport.Conn
 }
@@ -110,6 +118,7 @@ const (
 	frameEcho         // at once, for each status (see health.go), and for a client's topics
 	frameReceiving    // in place of the answers that a long message holds up; see long.go
 	frameIntroduction // to a client; see misdial.go
+	frameBusy         // in place of a tick that is late; see busy.go
 )
 
 func frame(kind byte, parts ...[]byte) []byte {
