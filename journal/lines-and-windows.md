@@ -36,10 +36,12 @@ A question's 5 s now start when it is sent. That alone cures the case, since 48 
 So the number under way is an `overload.Window`, from 64 down to 4.
 
 - **It shrinks on missing answers, and not on slow ones.** A backend that takes 3 s for each, and has room for 60, would otherwise fall from 20 answers a second to 1.3.
+- **It shrinks by one for each miss.** I first halved it, and let it grow only on answers within half of the 5 s. That same backend then stayed at 32 for good, after four misses,
+  and had answered 552 of 600 after 45 s.
 - **A question that was given up keeps its turn for as long again,** since the backend is probably still at it.
 - **A missing answer does not count if a later question was answered,** and a subject has only an eighth of the window. So one person's questions that hang the backend slow nobody else.
 - **Renewals go first,** and subjects take turns.
-- **It starts wide open.** Starting at 16 would spare a very slow backend the first wave, but would cut the roomy, slow one to a quarter. The price: one that answers 5 a second was asked 246 times for 150 answers.
+- **It starts wide open.** Starting at 16 would spare a very slow backend the first wave, but would cut the roomy, slow one to a quarter. The price: one that answers 5 a second was asked 213 times for 150 answers.
 
 | the case of PU9, on a crowded machine | saved | the backend was asked | its queue at the end |
 | --- | --- | --: | --: |

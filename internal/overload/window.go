@@ -8,36 +8,32 @@ import "time"
 // The caller does the locking.
 type Window struct {
 	least, most, size float64
-	patience          time.Duration // after which an answer is missing
-
-	shrunkAt     time.Duration
-	lastAnswered time.Duration // when the newest of the answered questions was asked
+	prompt            time.Duration // an answer within this time shows that the service has room
+	lastAnswered      time.Duration // when the newest of the answered questions was asked
 }
 
 // NewWindow returns one that is wide open.
-func NewWindow(least, most int, patience time.Duration) *Window {
-	return &Window{least: float64(least), most: float64(most), size: float64(most), patience: patience, shrunkAt: -1}
+func NewWindow(least, most int, prompt time.Duration) *Window {
+	return &Window{least: float64(least), most: float64(most), size: float64(most), prompt: prompt}
 }
 
 // Size returns how many questions may be under way.
 func (w *Window) Size() int { return int(w.size) }
 
-// Answered widens the window: twofold in a round of prompt answers, by one in a round of slow ones, and not at all once they take
-// half of the patience.
+// Answered widens the window: twofold in a round of prompt answers, and by one in a round of slow ones.
 func (w *Window) Answered(asked, now time.Duration) {
 	w.lastAnswered = max(w.lastAnswered, asked)
-	switch took := now - asked; {
-	case took < w.patience/10:
+	if now-asked < w.prompt {
 		w.size = min(w.size+1, w.most)
-	case took < w.patience/2:
+	} else {
 		w.size = min(w.size+1/w.size, w.most)
 	}
 }
 
-// Missed halves the window, once for all the questions that were under way together. If one that was asked a while later has been
-// answered, the fault lies with this question and not with the service.
-func (w *Window) Missed(asked, now time.Duration) {
-	if asked > w.shrunkAt && w.lastAnswered <= asked+w.patience/10 {
-		w.size, w.shrunkAt = max(w.size/2, w.least), now
+// Missed narrows the window by one, so that after a round it is as wide as what was answered. But if a question that was asked a
+// while later has been answered, the fault lies with this one and not with the service.
+func (w *Window) Missed(asked time.Duration) {
+	if w.lastAnswered <= asked+w.prompt {
+		w.size = max(w.size-1, w.least)
 	}
 }
