@@ -37,7 +37,9 @@ function unpackDebians() {
   const apt = (...args) =>
     execFileSync("apt-get", ["-qq", ...settings.flatMap((s) => ["-o", s]), ...args], { stdio: "inherit" });
   apt("update");
-  apt("install", "--download-only", "--reinstall", "--no-install-recommends", "chromium", "fonts-dejavu-core");
+  // The browser looks for the files of chromium-common beside itself, so it is no use that the machine has them.
+  const packages = ["chromium", "chromium-common", "fonts-dejavu-core"];
+  apt("install", "--download-only", "--reinstall", "--no-install-recommends", ...packages);
   for (const name of readdirSync(archives)) {
     if (name.endsWith(".deb")) execFileSync("dpkg-deb", ["--extract", join(archives, name), files]);
   }
