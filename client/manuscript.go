@@ -437,7 +437,7 @@ func (m *Manuscript) changed() {
 var cutSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 
 // cutting does the work of a cut in the background.
-func (m *Manuscript) cutting(cut replica.Background) {
+func (m *Manuscript) cutting(cut *text.Cut) {
 	go func() {
 		select {
 		case cutSlots <- struct{}{}:

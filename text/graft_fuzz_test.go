@@ -3,6 +3,7 @@ package text
 import (
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -121,5 +122,15 @@ func TestAGraftOfVeryManyNestedMarksIsRefused(t *testing.T) {
 	}
 	if g.paints = g.paints[:20]; d.ApplyGraft(g) != nil || len(d.Marks()) != 20 {
 		t.Error("a few are refused too")
+	}
+}
+
+// Laptops' disks hold grafts, so one that a release has made must always do the same.
+func TestAStoredGraftReadsAsItDid(t *testing.T) {
+	d := sure(Load(sure(os.ReadFile("testdata/v6.graft-stock"))))
+	sure(0, d.ApplyGraft(sure(DecodeGraft(sure(os.ReadFile("testdata/v6.graft"))))))
+	got, digest := d.Text(), sure(d.CompactBy(CutRule{Shelved: true}))
+	if got != "\nTwlateo \nThre\nFour.\nOne \uFFFC." || digest.String() != "bb4bbcec46276dad0713bdcb44dad9e9" {
+		t.Errorf("it reads %v, with the digest %v", d.Delta(), digest)
 	}
 }

@@ -26,9 +26,12 @@ func returnToAHeavyBook(t *testing.T) (p *press, ann, ben *client.Manuscript) {
 	})
 	p.ok(ann.Insert(0, strings.Repeat("x", 1<<20)), ann.WaitSaved(p.Ctx))
 	p.cut("book") // a thaw is weighed by the book's file, which need not have the latest edits until a cut
-	p.Stop()      // or the owner may serve Ben from what it has kept in memory
+	annIsHere := func() { p.ok(ann.Insert(0, "a"), ann.WaitSynced(p.Ctx)) }
+	annIsHere()
+	p.Stop() // or the owner may serve Ben from what it has kept in memory
 	p.cfg.CutMemory = 4 << 20
 	p.Start(p.cfg)
+	annIsHere()
 
 	bens.SetOffline(false)
 	return p, ann, ben
@@ -51,6 +54,7 @@ func TestALaptopIsToldIfColdPinsAreTooHeavyToThaw(t *testing.T) {
 		refusal := ben.Status().Refusal
 		return refusal != nil && strings.Contains(refusal.Error(), "--cut-memory-mib is 4")
 	})
+	p.ok(ann.Insert(0, "Ann goes on"), ann.WaitSynced(p.Ctx))
 	if stuck := p.Servers[0].Stuck(); len(stuck) != 1 {
 		t.Errorf("these are stuck: %v", stuck)
 	}

@@ -28,7 +28,7 @@ func (cp *Compactor) reserveMemory(ctx context.Context, a manuscriptlog.Archive,
 	var need, worst int64
 	err = compute(func() (err error) {
 		if need, worst, err = a.CutMemory(); err == nil && need > budget {
-			err = tooHeavyError{fmt.Errorf("it needs about %d MiB of memory, and --cut-memory-mib is %d", need>>20, budget>>20)}
+			err = needsMore(need, budget)
 		}
 		return err
 	})
@@ -50,7 +50,7 @@ func (cp *Compactor) reserveMemory(ctx context.Context, a manuscriptlog.Archive,
 	err = compute(func() error {
 		err := a.Try(budget)
 		if errors.Is(err, text.ErrTooManyFormats) {
-			return tooHeavyError{fmt.Errorf("%w, and --cut-memory-mib is %d", err, budget>>20)}
+			return overlapsTooMuch(err, budget)
 		}
 		return err
 	})
@@ -183,4 +183,50 @@ func (cp *Compactor) WithText(stored manuscriptlog.Archive, work func() error) (
 	}
 	defer release()
 	return cp.Compute(work)
+}
+
+// WithShelf is WithText for work that keeps within the memory that it is given. Trying the text first would load every cold pin that
+// has edits. So the work gets the usual memory, with up to so much to spare, and only if that is too little does it get all.
+func (cp *Compactor) WithShelf(stored manuscriptlog.Archive, spare int64, work func(manuscriptlog.Memory) error) (took time.Duration, err error) {
+	budget, need := cp.cfg.CutMemory, int64(0)
+	if budget == 0 {
+		return cp.Compute(func() error { return work(manuscriptlog.Memory{Spare: spare}) })
+	} else if !stored.StaysShelved() {
+		return cp.WithText(stored, func() error { return work(manuscriptlog.Memory{}) })
+	}
+	if _, err := cp.Compute(func() (err error) {
+		need, _, err = stored.CutMemory()
+		return err
+	}); err != nil {
+		return 0, err
+	} else if need > budget {
+		return 0, needsMore(need, budget)
+	}
+	ctx, cancel := cp.Env.Timeout(JobTimeout)
+	defer cancel()
+	within := func(need, spare int64) (time.Duration, error) {
+		if need+spare > budget/smallWork {
+			if err := cp.cutMemory.Acquire(ctx, need+spare); err != nil {
+				return 0, fmt.Errorf("waiting for memory: %w", err)
+			}
+			defer cp.cutMemory.Release(need + spare)
+		}
+		return cp.Compute(func() error { return work(manuscriptlog.MemoryWithin(need, spare)) })
+	}
+	need = max(need, budget/smallWork)
+	if took, err = within(need, max(0, min(spare, budget/2-need))); errors.Is(err, text.ErrTooManyFormats) { // half is left for a graft
+		took, err = within(budget, 0)
+	}
+	if errors.Is(err, text.ErrTooManyFormats) {
+		err = overlapsTooMuch(err, budget)
+	}
+	return took, err
+}
+
+func needsMore(need, budget int64) error {
+	return tooHeavyError{fmt.Errorf("it needs about %d MiB of memory, and --cut-memory-mib is %d", need>>20, budget>>20)}
+}
+
+func overlapsTooMuch(err error, budget int64) error {
+	return tooHeavyError{fmt.Errorf("%w, and --cut-memory-mib is %d", err, budget>>20)}
 }

@@ -40,6 +40,8 @@ const (
 	eraseText // only in an encoding: an Erase that KeepsDetails
 	eraseBook // only in an encoding: an Erase that EndsLinks
 
+	Graft // the Number entries before it have edits under cold pins, and Graft is what those do to a thin laptop; see grafts.go
+
 	kinds
 )
 
@@ -77,6 +79,7 @@ type Entry struct {
 	Weight        uint64 // of a Seal: the text's, at its checkpoint
 	LeastText     uint64 // of a Seal: it showed at least so many bytes then
 	Snapshot      []byte // of an Adopt; shares the bytes that the entry was read from
+	Graft         []byte // of a Graft, likewise; a trail leaves it out
 }
 
 // Items returns how many numbers of its laptop's stream the entry takes.
@@ -216,6 +219,9 @@ func (e *Entry) writeHead(w *wire.Writer) {
 		w.Uint(e.Number)
 	case Adopt:
 		w.Bytes(e.Snapshot)
+	case Graft:
+		w.Uint(e.Number)
+		w.Bytes(e.Graft)
 	}
 }
 
@@ -281,6 +287,9 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Number = r.Uint()
 	case Adopt:
 		e.Snapshot = r.Bytes()
+	case Graft:
+		e.Number = r.Upto(MaxNumber)
+		e.Graft = r.Bytes()
 	case eraseText, eraseBook:
 		r.Require(len(e.Receipts) == 0)
 		e.Kind, e.KeepsDetails, e.EndsLinks = Erase, e.Kind == eraseText, e.Kind == eraseBook
@@ -290,3 +299,6 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 
 // MaxNumber bounds indexes and the numbers of asks and items, so that adding to one cannot overflow.
 const MaxNumber = 1 << 62
+
+// CountEdits returns how many edits the next entry in r has, without reading them.
+func CountEdits(r *wire.Reader) int { return new(Entry).readHead(r) }

@@ -22,6 +22,15 @@ func (a Archive) CutMemory() (usual, worst int64, err error) {
 	return usual, usual + nestedMarkBytes*int64(size.Marks), err
 }
 
+// Memory is what work on a shelf may take, in bytes. With the zero value it has no limit, and nothing to spare.
+type Memory struct {
+	Formats int64 // of one copy of the text; beyond that it fails with text.ErrTooManyFormats
+	Spare   int64 // for thawing several snapshots at once
+}
+
+// MemoryWithin returns that for work which has so many bytes in all, and some to spare.
+func MemoryWithin(bytes, spare int64) Memory { return Memory{bytes / (cutCopies + 1), spare} }
+
 // layersMemory is what a shelf's pins add to a text that is thawed from it: the hot ones, and a few returning laptops'.
 func (a Archive) layersMemory() int64 {
 	const mostTimesHot = 5

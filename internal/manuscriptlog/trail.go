@@ -50,6 +50,9 @@ func (t *trail) note(e *Entry, l *Ledger) {
 		*t = trail{rows: empty}
 		return
 	}
+	if e.Kind == Graft { // it has letters and labels, and the service has no use for it
+		e = &Entry{Kind: Graft, Number: e.Number}
+	}
 	t.rows.Add(e)
 	if e.Kind == Cut {
 		t.earlier, t.rows = append(t.earlier, t.rows), empty

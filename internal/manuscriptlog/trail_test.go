@@ -62,10 +62,13 @@ func TestATrailHasNoDeletedWordsAndYetCompletesAState(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	thawed, err := Archive{Base: thin.Ledger.Index, Snapshot: snapshot}.Thaw([]uint32{1})
-	state, err2 := thawed.Follow(thawed.Last())
-	if err != nil || err2 != nil || state.Doc.Text() != "nëwer words" || !slices.Contains(state.Doc.Pins(), 1) || slices.Contains(thin.Doc.Pins(), 1) {
-		t.Errorf("%v, %v; pins %v became %v", err, err2, thin.Doc.Pins(), thawed.Pins)
+	thawed, err := Archive{Base: thin.Ledger.Index, Snapshot: snapshot}.Thaw(ThawOrder{End: thin.Ledger.Index, Own: []uint32{1}}, Memory{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	state, err := thawed[0].Follow(thawed[0].Last())
+	if err != nil || state.Doc.Text() != "nëwer words" || !slices.Contains(state.Doc.Pins(), 1) || slices.Contains(thin.Doc.Pins(), 1) {
+		t.Errorf("%v; pins %v became %v", err, thin.Doc.Pins(), thawed[0].Pins)
 	}
 	if title := state.Ledger.Details.Title(); title != "Emma" {
 		t.Errorf("the title is %q", title)

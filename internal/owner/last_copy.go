@@ -8,7 +8,7 @@ import (
 )
 
 // With backups and no archive, only laptops have a second copy of the edits since the last backup, so the last of them may not leave.
-// A follower may have fallen asleep unnoticed. It counts once it has sent back an empty Prepare, which came after the entries.
+// A follower may have fallen asleep unnoticed. It counts once it has sent back a Vouch, which came after the entries.
 
 // NotBackedUp is why a laptop for which hasOnlyCopy holds may not finish leaving. Its pins are released all the same.
 const NotBackedUp = "all is saved, but the service has no archive and its last backup is too old, so this copy is kept until the next"
@@ -62,13 +62,13 @@ func (o *Owner) seeksKeeper(s *Session, msg []byte, now uint64) bool {
 	for _, other := range o.followers {
 		if o.mayKeepFor(s)(other) {
 			other.probes = append(other.probes, s.search)
-			o.sendTo(other, protocol.Prepare{}.Encode())
+			o.sendTo(other, protocol.Vouch())
 		}
 	}
 	return true
 }
 
-// noteKeeper takes a follower's answer to the oldest Prepare that it owes a leaver.
+// noteKeeper takes a follower's answer to the oldest Vouch that it owes a leaver.
 func (o *Owner) noteKeeper(s *Session) {
 	if len(s.probes) > 0 {
 		s.probes[0].found, s.probes = append(s.probes[0].found, s), s.probes[1:]

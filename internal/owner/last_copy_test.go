@@ -12,7 +12,7 @@ import (
 
 // Ann has typed since the backup, and leaves. Ben is connected, as far as the owner knows.
 func TestOnlyAFollowerThatAnswersIsASecondCopy(t *testing.T) {
-	answer := func(_, ben *writer) { ben.Receive(ben.session, protocol.Prepare{}.Encode()) }
+	answer := func(_, ben *writer) { ben.Receive(ben.session, protocol.Vouch()) }
 	stay := func(ann, _ *writer) { ann.Receive(ann.session, protocol.Hello{Key: protocol.Key{7}}.Encode()) }
 	for name, c := range map[string]struct {
 		then   func(ann, ben *writer)

@@ -22,7 +22,7 @@ const (
 	askCost     = time.Millisecond
 	joinCost    = 10 * time.Millisecond // a new row in the ledger, which every later cut copies
 
-	// maxThawedCost is within a subject's burst. A laptop that is slowed for longer than its turn would need another thaw.
+	// maxThawedCost is within a subject's burst. A laptop that is slowed for long may need another thaw. A graft costs no more.
 	maxThawedCost = 8 * time.Second
 )
 

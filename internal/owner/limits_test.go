@@ -157,7 +157,7 @@ func TestFormattingTheHeaviestBookWithoutPauseIsDelayedBySecondsAndDelaysNobodyE
 	}
 }
 
-// A laptop that is slowed for longer than its turn needs another thaw, and so would never save.
+// A laptop that is slowed for long needs another thaw, and so would never save.
 func TestOneThawOfAHugeBookSlowsNoLaptop(t *testing.T) {
 	w := newDesk(t, heaviestBook).join("cy")
 	w.pass(time.Minute)
@@ -165,7 +165,7 @@ func TestOneThawOfAHugeBookSlowsNoLaptop(t *testing.T) {
 	thawed.Base = w.ledger.Index
 	thaw := func() bool {
 		w.needArchive = []*Session{w.session}
-		w.takeThawed(thawed, 0)
+		w.takeThawed([]manuscriptlog.Thawed{thawed}, protocol.MAC{})
 		return w.session.Meter.Slowed()
 	}
 	if first, second := thaw(), thaw(); first || !second {

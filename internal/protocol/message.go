@@ -22,18 +22,19 @@ import (
 
 // A message's first byte says what it is.
 const (
-	MsgHello    = iota + 1 // from a laptop
-	MsgAsk                 // from a laptop
-	MsgPush                // from a laptop
-	MsgMore                // from either
-	MsgPresence            // from either
-	MsgPart                // from the owner
-	MsgEntries             // from the owner
-	MsgSaved               // from the owner
-	MsgRefusal             // from the owner
-	MsgOffer               // from a laptop
-	MsgPushPart            // from a laptop
-	MsgPrepare             // from either
+	MsgHello     = iota + 1 // from a laptop
+	MsgAsk                  // from a laptop
+	MsgPush                 // from a laptop
+	MsgMore                 // from either
+	MsgPresence             // from either
+	MsgPart                 // from the owner
+	MsgEntries              // from the owner
+	MsgSaved                // from the owner
+	MsgRefusal              // from the owner
+	MsgOffer                // from a laptop
+	MsgPushPart             // from a laptop
+	MsgVouch                // from either
+	MsgPushFirst            // from the owner
 )
 
 // Sizes that bound every queue.
@@ -42,6 +43,7 @@ const (
 	MaxPresence = 1 << 10   // what a laptop tells its co-editors
 	PushBytes   = 32 << 10  // a push stops growing here
 	PushWindow  = 256 << 10 // pushed or offered, and not yet answered
+	ColdWindow  = 1 << 20   // pushed under a cold pin, likewise
 	PartBytes   = 64 << 10  // of an answer or an offer, in one message, at most
 	PieceBytes  = 16 << 10  // what this build puts in one, since only a whole message shows that a link is alive
 	LongAnswer  = 64 << 10  // a laptop acknowledges each part of an answer that is longer
@@ -108,7 +110,6 @@ type Ask struct {
 	Expiry   uint32 // seconds of silence after which its pin may be released; 0 for never
 	Backlog  int    // edits that it will push once it has caught up; only a hint
 	Clears   bool   // its edits were refused for want of room, and one of those in its backlog makes room
-	Aside    bool   // it goes on following, and wants only a snapshot with the pins of a Prepare
 
 	// Holds is the cut that the laptop writes under, or NoCut. If the laptop has yet to see its confirmation of that
 	// cut in the log, Confirms is the number of that item, and Count that of the last item which it has seen there.
@@ -126,7 +127,7 @@ func (a Ask) Encode() []byte {
 	w := wire.Writer{MsgAsk}
 	w.Uint(a.Number)
 	a.At.Write(&w)
-	w.Flags(a.Write, a.Reload, a.CanOffer, a.Clears, a.Aside)
+	w.Flags(a.Write, a.Reload, a.CanOffer, a.Clears)
 	w.Uint32(a.Expiry)
 	w.Int(a.Backlog)
 	w.Uint32(a.Holds + 1)
@@ -140,7 +141,7 @@ func DecodeAsk(msg []byte) (a Ask, err error) {
 	r := open(msg, MsgAsk)
 	a.Number = r.Upto(manuscriptlog.MaxNumber)
 	a.At = manuscriptlog.ReadPlace(&r)
-	r.Flags(&a.Write, &a.Reload, &a.CanOffer, &a.Clears, &a.Aside)
+	r.Flags(&a.Write, &a.Reload, &a.CanOffer, &a.Clears)
 	a.Expiry = r.Uint32()
 	a.Backlog = r.Int()
 	a.Holds = r.Uint32() - 1
@@ -214,6 +215,15 @@ func DecodePush(msg []byte) (*Push, error) {
 func IsLeave(msg []byte) bool {
 	r := new(Push).decodeHead(msg)
 	return manuscriptlog.Kind(r.Byte()) == manuscriptlog.Leave && r.Err == nil
+}
+
+// EditsIn returns how many edits a message has, if it is a push. It decodes none.
+func EditsIn(msg []byte) int {
+	r := new(Push).decodeHead(msg)
+	if n := manuscriptlog.CountEdits(&r); r.Err == nil {
+		return n
+	}
+	return 0
 }
 
 // Decode is DecodePush into p, reusing the space of its edits.

@@ -178,7 +178,7 @@ func TestAReaderSeesNoTextThatAnEarlierReleaseHasDropped(t *testing.T) {
 		}
 	}
 	check("at first", "is so")
-	for _, cutting := range []func(Background){nil, func(Background) {}, func(Background) {}} {
+	for _, cutting := range []func(*text.Cut){nil, func(*text.Cut) {}, func(*text.Cut) {}} {
 		reader.options.Cutting = cutting
 		s.ok(s.service.Cut())
 		check("after a cut", "is so")

@@ -7,13 +7,6 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// Background is slow work during which a manuscript can be used: a *text.Cut, or loading cold pins. A host calls either Work,
-// or else Step until that reports the end.
-type Background interface {
-	Work()
-	Step() bool
-}
-
 // A pendingCut is a cut that a laptop has taken, and whose work it has left to its host.
 type pendingCut struct {
 	*text.Cut
@@ -51,14 +44,9 @@ func (m *Manuscript) FinishCut() {
 	if m.cutting != nil && m.cutting.Ready() {
 		_ = m.fail(m.finishCut()) // it has raised an alarm, and will ask again
 	}
-	if m.fetch.isLoaded() {
-		_ = m.fail(m.finishFetch())
-	}
 }
 
-func (m *Manuscript) cutIsReady() bool {
-	return m.cutting != nil && m.cutting.Ready() || m.fetch.isLoaded()
-}
+func (m *Manuscript) cutIsReady() bool { return m.cutting != nil && m.cutting.Ready() }
 
 // finishCut completes the pending cut, if there is one, and checks its digest. It does the work itself if need be.
 func (m *Manuscript) finishCut() error {
@@ -77,15 +65,15 @@ func (m *Manuscript) finishCut() error {
 // loadState sets the state from the laptop's disk. That may hold a Seal which was stored before the laptop's own digest
 // was known, and differs from it. The disk is sound all the same, so the laptop keeps its edits and reloads.
 func (m *Manuscript) loadState(a manuscriptlog.Archive) (err error) {
-	m.state, err = a.Follow(a.Last())
-	if !errors.Is(err, manuscriptlog.ErrDigest) {
+	if m.state, err = a.Load(); err != nil {
 		return err
 	}
-	m.condition = suspect
-	return a.Each(m.state.Ledger.Index, a.Last(), func(e *manuscriptlog.Entry) error {
-		if e.Kind == manuscriptlog.Seal {
+	return m.state.Resume(a, func(e *manuscriptlog.Entry) error {
+		err := m.state.Apply(e)
+		if errors.Is(err, manuscriptlog.ErrDigest) {
+			m.condition = suspect
 			return m.state.ApplyBesideText(e)
 		}
-		return m.state.Apply(e)
+		return err
 	})
 }

@@ -10,7 +10,7 @@ import (
 
 // passCut has Ann type past a cut and its Seal, and returns the work that she has left.
 func (s *scene) passCut() (work func()) {
-	s.ann.options.Cutting = func(c Background) { work = c.Work }
+	s.ann.options.Cutting = func(c *text.Cut) { work = c.Work }
 	s.ok(s.service.Cut())
 	s.ok(s.sync(s.ann))
 	s.edit(s.ann)

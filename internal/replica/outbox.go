@@ -156,15 +156,20 @@ func (m *Manuscript) queueEdits(edits []text.Edit, action uint64) {
 
 // noteIfNeverPushed is called before edits are queued.
 func (m *Manuscript) noteIfNeverPushed() {
-	if m.outbox.edits == 0 && m.phase != following && m.phase != confirming {
+	if m.outbox.edits == 0 && m.phase != following && m.phase != confirming && !m.pushesFirst {
 		m.neverPushed, m.disk.identityChanged = true, true
 	}
 }
 
-// startPushing enters a phase in which the laptop pushes. The disk must first cease to say that it never has.
+// startPushing enters a phase in which the laptop pushes.
 func (m *Manuscript) startPushing(next phase) {
-	m.outbox.forgetReceipts()
+	m.beginPushing()
 	m.enter(next)
+}
+
+// beginPushing starts from the first item of the outbox. The disk must first cease to say that the laptop has never pushed.
+func (m *Manuscript) beginPushing() {
+	m.outbox.forgetReceipts()
 	if m.neverPushed {
 		m.neverPushed, m.disk.identityChanged = false, true
 		m.disk.pushesAfter = m.disk.next()
@@ -225,9 +230,9 @@ func (m *Manuscript) Push(n int) [][]byte {
 	if m.formerID != 0 || m.disk.durable < max(1, m.disk.pushesAfter) || o.sent == len(o.items) {
 		return m.takeMessages()
 	}
-	flying := o.bytesInFlight()
+	flying, window := o.bytesInFlight(), m.pushWindow()
 	end := o.sent + min(n, len(o.items)-o.sent)
-	for o.sent < end && flying < protocol.PushWindow && o.long.msg == nil && o.items[o.sent].write <= m.disk.durable {
+	for o.sent < end && flying < window && o.long.msg == nil && o.items[o.sent].write <= m.disk.durable {
 		if !m.greeted {
 			m.hello()
 		}

@@ -129,11 +129,11 @@ func TestAFollowerWritesWhatItVouchesFor(t *testing.T) {
 	s := newScene(t)
 	s.ok(s.sync(s.bob))
 	s.save(s.ann, "red ")
-	for _, msg := range append(s.bob.link.Inbox, protocol.Prepare{}.Encode()) {
+	for _, msg := range append(s.bob.link.Inbox, protocol.Vouch()) {
 		s.ok(s.bob.Receive(msg))
 	}
 	hasVouched := func() bool {
-		return slices.ContainsFunc(s.bob.Poll(), func(msg []byte) bool { return protocol.KindOf(msg) == protocol.MsgPrepare })
+		return slices.ContainsFunc(s.bob.Poll(), func(msg []byte) bool { return protocol.IsVouch(msg) })
 	}
 	w, _ := s.bob.Flush()
 	if hasVouched() || !w.Sync {

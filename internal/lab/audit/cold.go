@@ -35,16 +35,16 @@ func (m *manuscript) countCold() (unfolded int) {
 
 const underColdPin = " under a cold pin"
 
-// countThin counts a manuscript's cuts that let pins be cold, and the laptops that asked for such a pin. Only a thin one lacks it.
+// countThin counts a manuscript's cuts that let pins be cold, and the grafts that laptops were sent for edits under such a pin.
 func (v *verdict) countThin(events map[string][]Event) {
 	for _, e := range events["entry"] {
 		if e.Entry.HotFrom > 0 {
 			v.tested["cuts of a thin manuscript"]++
 		}
 	}
-	for _, e := range events["fetch"] {
-		if v.tested["fetches of a cold pin"]++; e.Browser != "" {
-			v.tested["browsers' fetches of a cold pin"]++
+	for _, e := range events["graft"] {
+		if v.tested["grafts sent to laptops"]++; e.Browser != "" {
+			v.tested["grafts sent to browsers"]++
 		}
 	}
 }
@@ -58,12 +58,12 @@ func neededColdCases(plan string, browsers bool) []string {
 	case "restores", "recovery":
 		return needed
 	}
-	needed = append(needed, "fetches of a cold pin")
+	needed = append(needed, "grafts sent to laptops")
 	for _, kind := range []string{"insertions", "marks", "moves", "undos", "pastes", "verdicts"} {
 		needed = append(needed, kind+underColdPin)
 	}
 	if browsers {
-		needed = append(needed, "browsers' edits"+underColdPin, "browsers' fetches of a cold pin")
+		needed = append(needed, "browsers' edits"+underColdPin, "grafts sent to browsers")
 	}
 	return needed
 }

@@ -111,6 +111,7 @@ const (
 	kindInherit
 	kindEraseText
 	kindEraseBook
+	kindGraft
 )
 
 // The kinds of notice that a laptop may give when its edits could not be placed exactly.
@@ -152,7 +153,7 @@ const glance = "glance"
 //	  snapshot Doc, N (index), likewise; these two are Restored if the cluster that sent them has been
 //	  history  Doc; after a restore, the log from index N on follows the lost log's state at index Reached
 //	  offer    Doc, N (the attested index), when a laptop begins one
-//	  fetch    Doc, when a laptop asks for a cold pin that it lacks
+//	  graft    Doc, each time that a laptop is sent one
 //	from the auditor
 //	  plan     Text, the flag that chose the run, if any did
 //	  cold     pins go cold almost at once in this run

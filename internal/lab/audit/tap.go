@@ -54,7 +54,7 @@ func (g *auditor) tap(laptop string, servers ...string) string {
 		restored := g.restored.Load() // no server lives through a restore, so no connection does
 		add := func(e Event) {
 			e.Restored = restored && e.What != "push"
-			if (e.What == "push" || e.What == "offer" || e.What == "fetch") && r.Header.Get("Origin") != "" {
+			if (e.What == "push" || e.What == "offer" || e.What == "graft") && r.Header.Get("Origin") != "" {
 				e.Browser = laptop
 			}
 			g.rec.add(e)

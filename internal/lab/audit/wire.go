@@ -158,6 +158,8 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 	case kindAdopt:
 		e.state = r.bytes().b
 		e.Rest = []uint64{uint64(crc32.ChecksumIEEE(e.state))}
+	case kindGraft:
+		e.Rest = []uint64{r.uint(), uint64(crc32.ChecksumIEEE(r.bytes().b))}
 	case kindEraseText, kindEraseBook:
 		e.Kind = kindErase
 	case kindFallback, kindErase, kindRevive, kindEndRecovery:
@@ -368,6 +370,8 @@ func (c *channel) message(r *reader, add func(Event)) {
 		switch e.Kind {
 		case kindRestore:
 			add(Event{What: "history", Doc: c.doc, N: index, Reached: e.Rest[1]})
+		case kindGraft:
+			add(Event{What: "graft", Doc: c.doc})
 		case kindAdopt:
 			add(Event{What: "history", Doc: c.doc, N: index, Reached: c.locate(e.state).index})
 		}
@@ -376,12 +380,6 @@ func (c *channel) message(r *reader, add func(Event)) {
 	case msgHello:
 		id := sha256.Sum256(r.take(16))
 		c.laptop = binary.LittleEndian.Uint64(id[:])
-	case msgAsk:
-		const wantsColdPins = 16
-		_, _, _, _, _ = r.uint(), r.uint(), r.uint(), r.uint(), r.uint() // its number and its place
-		if r.byte()&wantsColdPins != 0 {
-			add(Event{What: "fetch", Doc: c.doc})
-		}
 	case msgPush:
 		item := r.pushHead()
 		e := r.entry(r.edits)

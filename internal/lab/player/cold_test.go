@@ -2,13 +2,20 @@ package player
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
 const (
-	pinsFetched    = "cold pins fetched by a follower"
+	graftsTaken    = "grafts taken by a thin laptop"
+	graftsOnUnsent = "grafts taken under unsent edits"
+	sharedGrafts   = "grafts of several laptops' edits"
+	ownGrafts      = "batches taken by a laptop that had edits in them, as others had"
+	pushesFirst    = "pushes sent while the laptop's pin was being thawed"
+	failedGrafts   = "grafts that could not be made"
+	graftsCutShort = "owners lost while they made a graft"
 	coldCuts       = "cuts with cold pins"
 	coldEdits      = "entries with edits under a cold pin"
 	thinReadings   = "readings checked on a laptop that lacks pins"
@@ -34,6 +41,11 @@ func (w *world) noteShelving(e *manuscriptlog.Entry) {
 	isThin := e.Kind == manuscriptlog.Adopt && manuscriptlog.Archive{Snapshot: e.Snapshot}.HoldsShelf()
 	w.seen.note(coldCuts, e.Shelving.HotFrom > 0)
 	w.seen.note(coldEdits, l.IsCold(e))
+	if w.seen.note(sharedGrafts, e.Kind == manuscriptlog.Graft && len(w.returners) > 1); l.IsCold(e) {
+		w.returners = slices.Compact(append(w.returners, e.Member))
+	} else {
+		w.returners = nil
+	}
 	w.seen.note(thinAdoptions, isThin)
 	w.seen.note(trailsOverCuts, isThin && l.Newest().Cut > w.newestCut)
 	w.seen.note(unshelved, e.Kind == manuscriptlog.Cut && w.shelving.Stage != manuscriptlog.Plain && e.Shelving.Stage == manuscriptlog.Plain)
@@ -41,6 +53,17 @@ func (w *world) noteShelving(e *manuscriptlog.Entry) {
 	if e.Kind != manuscriptlog.Term && e.Kind != manuscriptlog.Restore { // which come in the same commit as an Adopt
 		w.shelving, w.newestCut = l.Shelving, l.Newest().Cut
 	}
+}
+
+// noteTaken is told each entry that a laptop stores.
+func (w *world) noteTaken(d *device, e *manuscriptlog.Entry) {
+	isThin := e.Kind == manuscriptlog.Graft && d.Doc().Pins()[0] >= d.Ledger().Shelving.HotFrom
+	w.seen.note(graftsTaken, isThin)
+	w.seen.note(graftsOnUnsent, isThin && d.Doc().Unsent() > 0)
+	w.seen.note(ownGrafts, e.Kind == manuscriptlog.Graft && !isThin && d.ownInBatch && d.othersInBatch)
+	isCold := d.Ledger().IsCold(e)
+	isOwn := isCold && e.Member == d.Ledger().Find(d.ID())
+	d.ownInBatch, d.othersInBatch = isCold && (d.ownInBatch || isOwn), isCold && (d.othersInBatch || !isOwn)
 }
 
 // newColdAuthor has pins go cold almost at once. Two in three histories have moves and undos.
@@ -71,7 +94,7 @@ func (a *author) cut() {
 func TestRandomHistoriesWithColdPinsReadAsTheReplay(t *testing.T) {
 	t.Parallel()
 	history := func(seed int) (*world, []step) { return randomHistory(newColdAuthor(seed, false)) }
-	playRandom(t, 400, history, coldEdits, pinsFetched, thinReadings, unshelved, warmedUp, forgedInvalid, undosAfterCuts, droppedAtEnd)
+	playRandom(t, 400, history, coldEdits, graftsTaken, thinReadings, unshelved, warmedUp, forgedInvalid, undosAfterCuts, droppedAtEnd)
 }
 
 func TestRandomDisastersWithColdPinsDropNoText(t *testing.T) {

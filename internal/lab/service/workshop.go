@@ -34,6 +34,10 @@ func (w workshop) WithText(_ manuscriptlog.Archive, work func() error) (time.Dur
 	return w.Compute(work)
 }
 
+func (w workshop) WithShelf(_ manuscriptlog.Archive, spare int64, work func(manuscriptlog.Memory) error) (time.Duration, error) {
+	return 0, work(manuscriptlog.Memory{Spare: spare})
+}
+
 func (workshop) ReserveForOffer(func() int64, manuscriptlog.Archive) (release func(), _ error) {
 	return func() {}, nil
 }

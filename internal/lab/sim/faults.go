@@ -101,6 +101,9 @@ func (w *world) misbehave(d time.Duration) {
 	if w.Dense {
 		w.thicken(d)
 	}
+	if w.Mondays {
+		w.haveMondays(d)
+	}
 	if w.Imports {
 		w.keepImporting()
 	}
@@ -117,6 +120,28 @@ func (w *world) thicken(d time.Duration) {
 	for at := time.Second; at < d; at += w.between(0, 2*time.Second) {
 		w.after(at, nil, func() { oneOf(w, w.laptops...).goAway(w.between(time.Second, 8*time.Second), 0) })
 		w.after(at, nil, func() { w.operate(w.histories[0].name, link.Cut, 0, func(link.Report) {}) })
+	}
+}
+
+// haveMondays has all laptops but the first leave one after another, among many cuts, and return together. Something often
+// fails just then, while the owner holds their edits, makes their graft or thaws their pins.
+func (w *world) haveMondays(d time.Duration) {
+	const leaving, weekend = 2 * time.Second, 8 * time.Second
+	for at := time.Second; at < d; at += w.between(300*time.Millisecond, 1500*time.Millisecond) {
+		w.after(at, nil, func() { w.operate(w.histories[0].name, link.Cut, 0, func(link.Report) {}) })
+	}
+	for friday := 2 * time.Second; friday+weekend < d; friday += weekend + 2*time.Second {
+		for _, l := range w.laptops[1:] {
+			left := w.between(0, leaving)
+			w.after(friday+left, nil, func() { l.goAway(weekend-left+w.between(0, 10*w.latency), 0) })
+		}
+		w.after(friday+weekend+w.between(0, 300*time.Millisecond+30*w.latency), nil, func() {
+			if w.chance(0.3) {
+				w.strike(0)
+			} else if w.chance(0.6) {
+				oneOf(w, faults...)(w, oneOf(w, w.servers...), oneOf(w, w.laptops...))
+			}
+		})
 	}
 }
 

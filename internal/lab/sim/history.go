@@ -166,6 +166,8 @@ func (e *entry) follows(other *entry) bool {
 	return e == other
 }
 
+const sharedGraft = "a graft has several laptops' edits"
+
 // grow adds the entry that the ledger has just taken.
 func (h *history) grow(next *manuscriptlog.Entry) {
 	w, e := h.w, &entry{Entry: *next, at: h.ledger.Position(), parent: h.tip, source: h.tip}
@@ -210,6 +212,14 @@ func (h *history) grow(next *manuscriptlog.Entry) {
 		e.lines = append(e.lines, script.LoggedCutLine("", h.ledger.Newest().Cut, &e.Entry))
 	case manuscriptlog.Erase:
 		h.erase(e)
+	case manuscriptlog.Graft:
+		first := e
+		for range e.Number {
+			first = first.parent
+		}
+		if first.Member != e.parent.Member {
+			w.paths[sharedGraft]++
+		}
 	}
 	if len(e.Edits) == 0 && e.Kind != manuscriptlog.Erase {
 		e.reading = e.source.reading

@@ -11,6 +11,7 @@ import (
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/transport"
 	"github.com/stetsync/stet/internal/view"
+	"github.com/stetsync/stet/text"
 )
 
 // A laptop hosts a replica.Laptop.
@@ -93,7 +94,7 @@ func (c *book) open() {
 }
 
 // cutting does the work of a cut some time later, and tells the replica later still.
-func (c *book) cutting(cut replica.Background) {
+func (c *book) cutting(cut *text.Cut) {
 	l, w := c.laptop, c.laptop.w
 	some := func() time.Duration {
 		most := []time.Duration{time.Millisecond, 100 * time.Millisecond, 2 * time.Second}[w.cuts.IntN(3)]

@@ -81,6 +81,7 @@ type Options struct {
 	Archive  bool     // the cluster has one; total_loss.go says what that makes of the disasters
 	Imports  bool     // servers also import
 	Cold     bool     // every manuscript is shelved as soon as a laptop is away; with Archive, its pin then goes cold
+	Mondays  bool     // with Cold: most laptops stay away until their pins are cold, and return together
 	Moves    bool     // writers also move, hide and keep text; TestSeedsWithMoves sets it
 }
 
@@ -221,7 +222,7 @@ func (w *world) build(verify func(token string, now time.Time) (auth.Claims, err
 		w.after(0, nil, w.store.replaceLostLeaders)
 	}
 	books := oneOf(w, 1, 1, 2, 3)
-	if w.Dense {
+	if w.Dense || w.Mondays {
 		books = 1
 	}
 	for i := range books {
@@ -233,7 +234,7 @@ func (w *world) build(verify func(token string, now time.Time) (auth.Claims, err
 	for i := range 2 + w.IntN(4) {
 		w.addLaptop(i > 1 && w.chance(0.3)).start()
 	}
-	for w.Dense && len(w.laptops) < 5 {
+	for (w.Dense || w.Mondays) && len(w.laptops) < 5 {
 		w.addLaptop(false).start()
 	}
 	w.say(nil, "disaster: %s; %d servers, %d partitions, %d laptops; erase within %v, settle %v, cut at %d bytes, %v",

@@ -18,8 +18,8 @@ var (
 		protocol.OfferFirst: "offer first", protocol.NotAdopted: "not adopted", protocol.Incompatible: "incompatible",
 		protocol.NotArchived: "not archived",
 	}
-	entryNames   = strings.Fields("edits confirm leave fallback grant cut seal retire term erase revive begin-backup end-backup restore adopt end-recovery end-after-loss mark-pin")
-	messageNames = strings.Fields("? hello ask push more presence part entries saved refusal offer")
+	entryNames   = strings.Fields("edits confirm leave fallback grant cut seal retire term erase revive begin-backup end-backup restore adopt end-recovery end-after-loss mark-pin inherit - - graft")
+	messageNames = strings.Fields("? hello ask push more presence part entries saved refusal offer push-part vouch push-first")
 )
 
 func frames(msg []byte) (list []protocol.Frame) {

@@ -77,11 +77,11 @@ func (e *Engine) sliceFor(m *manuscript) time.Duration {
 
 // A cut's work needs no task, since the manuscript can be used meanwhile.
 type cut struct {
-	replica.Background
+	*text.Cut
 	manuscript *manuscript
 }
 
-func (m *manuscript) cutting(c replica.Background) {
+func (m *manuscript) cutting(c *text.Cut) {
 	m.slowSinceCut = false
 	m.engine.cuts = append(m.engine.cuts, cut{c, m})
 }
@@ -94,10 +94,9 @@ func (e *Engine) stepCut() bool {
 	}
 	c := e.cuts[i]
 	e.cuts = slices.Delete(e.cuts, i, i+1)
-	_, isCut := c.Background.(*text.Cut)
 	switch m := c.manuscript; {
 	case e.docs[m.name] != m: // it has been left
-	case isCut && m.slowSinceCut: // the last step would apply those slow edits again, all at once
+	case m.slowSinceCut: // the last step would apply those slow edits again, all at once
 		m.startTask(c.Work)
 	case c.Step():
 		e.Touch(m.name)
