@@ -126,9 +126,10 @@ func shareImports(chosen []*job) {
 	}
 }
 
-// buildTests leaves vetting to the linter. It fails if the binary has other tests than were found in the source.
+// buildTests leaves vetting to the linter, and out what only a debugger reads.
+// It fails if the binary has other tests than were found in the source.
 func buildTests(kind, flag string, p *pkg, binary string) *job {
-	j := build(kind+":"+p.dir, "go", "test", "-c", "-vet=off", flag, "-o", binary, "./"+p.dir)
+	j := build(kind+":"+p.dir, "go", "test", "-c", "-vet=off", "-ldflags=-w", flag, "-o", binary, "./"+p.dir)
 	if j.width = 4; kind == "race" {
 		return j
 	}
