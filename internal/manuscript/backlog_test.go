@@ -78,13 +78,17 @@ func TestACrowdOfNewLaptopsGetsAShortcutUntilTheNextCut(t *testing.T) {
 	cut()
 	edit("after the cut")
 
-	g.Until("there is a shortcut", func() (has bool) {
+	var crowd []*servertest.Tap
+	g.Until("a new laptop is sent a shortcut", func() bool {
 		for key := range byte(2 * manuscript.ShortcutCrowd) {
-			g.AcceptLaptop(new(servertest.Tap)).Receive(slices.Concat(servertest.AuthFrame, servertest.OpenFrame(1, "book"), servertest.DataFrame(servertest.Hello(key)), servertest.DataFrame(servertest.AskToRead(1))))
+			tap := new(servertest.Tap)
+			g.AcceptLaptop(tap).Receive(slices.Concat(servertest.AuthFrame, servertest.OpenFrame(1, "book"), servertest.DataFrame(servertest.Hello(key)), servertest.DataFrame(servertest.AskToRead(1))))
+			crowd = append(crowd, tap)
 		}
 		time.Sleep(host.Tick)
-		g.EachTable(func(only *manuscript.Table) { has = only.HasShortcut("book") })
-		return has
+		report, err := g.Call(t.Context(), "book", link.Stat, 0)
+		g.OK(err)
+		return slices.ContainsFunc(crowd, func(tap *servertest.Tap) bool { return tap.AnswerBase() > report.Ledger.Checkpoint })
 	})
 	edit("after the shortcut")
 	check()

@@ -167,8 +167,7 @@ func (p *partition) commit(seat *store.Seat) {
 	}
 	started, round, end := s.Env.Now(), p.round.number, p.end
 	p.sections, p.mustCommit = p.sections[:0], false
-	taken := p.table.Take(&p.sections, len(p.marks.waiting) > 0)
-	marks := p.takeMarks()
+	taken, marks := p.take()
 	p.committing, p.checked = started, started
 	p.Unlock()
 	s.beat.load.Count(taken)
@@ -196,6 +195,12 @@ func (p *partition) commit(seat *store.Seat) {
 		p.sections = nil
 	}
 	p.endCommit()
+}
+
+// take fills the sections of a commit. It returns how many manuscripts it has served, and the marks if the commit must state them.
+func (p *partition) take() (manuscripts int, _ *catalog.Marks) {
+	manuscripts = p.table.Take(&p.sections, len(p.marks.waiting) > 0)
+	return manuscripts, p.takeMarks()
 }
 
 // endCommit releases the lock.

@@ -151,6 +151,18 @@ func (c *Tap) PartsReceived() map[uint32]int {
 	return received
 }
 
+// AnswerBase returns the index at which the first answer that it has been sent begins, or 0.
+func (c *Tap) AnswerBase() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for f, rest, err := protocol.NextFrame(c.got); err == nil; f, rest, err = protocol.NextFrame(rest) {
+		if part, err := protocol.DecodePart(f.Data); err == nil && protocol.KindOf(f.Data) == protocol.MsgPart {
+			return (&wire.Reader{Rest: part.Data[len(protocol.Answer{}.Head()):]}).Uint()
+		}
+	}
+	return 0
+}
+
 // OpenLaptop starts a new laptop on "book".
 func (g *Target) OpenLaptop(offline bool) (*client.Laptop, *client.Manuscript) {
 	l, err := client.Open(g.TempDir(), client.Options{Servers: []string{g.URL}, Token: "token", Offline: offline})
