@@ -6,7 +6,8 @@ set -eu
 here=$(dirname "$0")
 dir=$(mktemp -d "${TMPDIR:-/tmp}/stet-rehearsal.XXXXXX")
 results=${RESULTS:-$dir/results}
-export BIN=$dir/bin STORES=$(echo 127.0.1.{1..3}) SERVERS=$(echo 127.0.1.{11..13}) LOADS=$(echo 127.0.1.{21..23}) BUCKET=
+STORES=$(echo 127.0.1.{1..3}) SERVERS=$(echo 127.0.1.{11..13}) LOADS=$(echo 127.0.1.{21..23})
+export BIN=$dir/bin STORES SERVERS LOADS BUCKET=
 mkdir "$BIN"
 cp "$here/../bin/stet" "$here/../bin/stetlab" "$BIN"
 if weed=$(command -v weed); then

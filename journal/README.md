@@ -166,6 +166,9 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The leads without a case](leads.md) | What became of the suspicions that nobody had tried? | |
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
 | [The peak with real books](books.md) | What breaks on the way to 300,000 laptops? | |
+| [Where the time goes](where-the-time-goes.md) | How far is the peak at full size from the limit, and why? | |
+| [Presence in the load](presence-in-the-load.md) | What do cursors cost, and what is the baseline after 1.3? | |
+| [Writing the library](writing-the-library.md) | Why does a full-size run take 14 minutes to start? | |
 | [Power cuts](power-cuts.md) | Does a machine that loses its unsynced writes lose a confirmed file? | |
 | [Attacking moves](attacking-moves.md) | Who judges a move, if a merge can match the replay and still be wrong? | |
 | [The baseline](baseline.md) | What is speed compared with? | |
