@@ -74,7 +74,6 @@ func TestTwoMovesOfTheSameWordsComeBackFromWordAsTheyWere(t *testing.T) {
 
 // If Ben's mark of insertion outlasts his struck copy, then rejecting all in the editor leaves its words nowhere.
 func TestWordAcceptsOnlyTheSecondMoveOfTheSameWords(t *testing.T) {
-	knownbug.Open(t, "RA5", `half of the accepted move is left on " owls"`)
 	bens := func(op delta.Op) delta.Op {
 		last := &op.Attributes[len(op.Attributes)-1]
 		last.Name = strings.Replace(last.Name, "Ann", "Ben", 1)

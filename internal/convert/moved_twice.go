@@ -29,7 +29,8 @@ func suggestedMove(a delta.Attribute) (id string, rank int) {
 // movedWords is the two halves of a move, letter by letter.
 type movedWords struct {
 	struck, arrived []rune
-	at              []int              // of each struck one, or -1 if it is an insertion already
+	places          []int              // of each struck one
+	isInserted      []bool             // of each struck one, whether it is an insertion already
 	earlier         []*delta.Attribute // of each that has arrived, the earlier move that had brought it
 }
 
@@ -41,8 +42,8 @@ func withCopiesInserted(text delta.Delta) delta.Delta {
 			continue
 		}
 		for i, mark := range m.earlier {
-			if mark != nil && m.at[i] >= 0 {
-				inserted[m.at[i]] = mark
+			if mark != nil && !m.isInserted[i] {
+				inserted[m.places[i]] = mark
 			}
 		}
 	}
@@ -55,6 +56,46 @@ func withCopiesInserted(text delta.Delta) delta.Delta {
 		end = at + 1
 	}
 	return delta.Compose(text, patch.Delta())
+}
+
+// withSecondMovesSettled completes a patch that deletes the struck copy of a second move, which is to accept that. Word shows only the
+// first move on its words, so nobody could take the second off them there, and to reject that alone would drop them.
+func withSecondMovesSettled(current, patch delta.Delta) delta.Delta {
+	moves := movedWordsIn(current)
+	if len(moves) == 0 {
+		return patch
+	}
+	after := delta.Compose(current, patch)
+	left := movedWordsIn(after)
+	isAccepted := func(id string) bool {
+		m := moves[id]
+		return m != nil && len(m.struck) > 0 && left[id] != nil && len(left[id].struck) == 0 && deletesAll(patch, m.places)
+	}
+	var settling delta.Builder
+	for _, op := range after {
+		var off delta.Attributes
+		first, _ := firstInsertion(op.Attributes)
+		for _, a := range op.Attributes {
+			if id, _ := suggestedMove(a); a.Type == "insertion" && a != *first && isAccepted(id) {
+				off = append(off, delta.Attribute{Type: a.Type, Name: a.Name})
+			}
+		}
+		settling.Retain(op.Len(), off)
+	}
+	return delta.Compose(patch, settling.Delta())
+}
+
+// deletesAll reports whether a patch deletes the characters at some positions, which are in order.
+func deletesAll(patch delta.Delta, places []int) bool {
+	end := 0
+	for _, op := range patch {
+		for end += op.Retain + op.Delete; len(places) > 0 && places[0] < end; places = places[1:] {
+			if op.Delete == 0 {
+				return false
+			}
+		}
+	}
+	return len(places) == 0
 }
 
 // movedWordsIn returns the moves that follow another, by their ids.
@@ -75,10 +116,8 @@ func movedWordsIn(text delta.Delta) map[string]*movedWords {
 			m := moves[id]
 			for i, letter := range []rune(op.Insert) {
 				switch {
-				case a.Type == "deletion" && first != nil:
-					m.struck, m.at = append(m.struck, letter), append(m.at, -1)
 				case a.Type == "deletion":
-					m.struck, m.at = append(m.struck, letter), append(m.at, at+i)
+					m.struck, m.places, m.isInserted = append(m.struck, letter), append(m.places, at+i), append(m.isInserted, first != nil)
 				case firstRank == onlySuggested: // it has no copy
 				case firstRank < rank:
 					m.arrived, m.earlier = append(m.arrived, letter), append(m.earlier, first)

@@ -65,6 +65,9 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	if file.SaysLevels {
 		change.Patch = withLevels(current, change.Patch)
 	}
+	if f == Word {
+		change.Patch = withSecondMovesSettled(current, change.Patch)
+	}
 	file.Outline, file.Doubts = change.Outline(), doubtsIn(c.exported, c.change)
 	change = change.Rebase(restore, func(patch delta.Delta) delta.Delta { return delta.Transform(restore, patch, false) })
 	file.Moves = change.Moves

@@ -1,4 +1,4 @@
-# RA5: words that were moved twice end up nowhere
+# RA5: words that were moved twice ended up nowhere
 
 **Found by** the tester who attacked the fix of QU9. That fix did not cause it.
 
@@ -8,6 +8,8 @@
 **Cause.** The file names one insertion for each run, Ann's. So the import removes Ben's struck copy, but leaves his mark of insertion.
 Rejecting that lone half drops the words, and Ann's move has nothing to put back.
 
-**Open.** It was found too late for an attempt.
+**Fix.** An import from Word that deletes all of a second move's struck copy also takes that move off its words, which the file could not show (`internal/convert/moved_twice.go`).
 
-**Test.** `TestWordAcceptsOnlyTheSecondMoveOfTheSameWords` is expected to fail, on the mark that the import leaves. Rejecting all in that very text, with the package, was seen to lose the word.
+Having *Reject* spare the words of a half that has no copy was weighed. But deleting a struck copy in the editor is how a writer deletes the words that it stands for, and a copy that Word has rejected would be doubled.
+
+**Test.** `TestWordAcceptsOnlyTheSecondMoveOfTheSameWords`.
