@@ -45,6 +45,20 @@ export class Desk {
   before = async (words: string) => this.#select(await this.#find(words, 0));
   after = async (words: string) => this.#select((await this.#find(words, 0)) + words.length);
 
+  /** Clicks with the mouse just before a position, and waits until the editor has the selection that this makes. */
+  async #click(pos: number, clickCount: number, made: (at: [from: number, to: number]) => boolean) {
+    const { left, top, bottom } = await this.page.evaluate((pos) => editor.view.coordsAtPos(pos), pos);
+    await this.page.mouse.click(left + 1, (top + bottom) / 2, { clickCount });
+    await eventually(async () =>
+      assert.ok(made(await this.page.evaluate(() => [editor.state.selection.from, editor.state.selection.to] as any))),
+    );
+  }
+
+  async tripleClick(words: string) {
+    const pos = await this.#find(words, 0);
+    await this.#click(pos + 1, 3, ([from, to]) => from <= pos && pos + words.length <= to);
+  }
+
   /** Cuts the selection, and pastes it after some words. */
   async moveAfter(words: string) {
     await this.keys("Control+x");
@@ -69,6 +83,20 @@ export const meet = (a: Desk, b: Desk) =>
     const [ours, theirs] = await Promise.all(states);
     assert.deepEqual([ours[0], ours], ["saved", theirs]);
   }, 20_000);
+
+/** Ben is offline while each of the two does something. `isBenFirst` has his edits saved before hers. */
+export async function apart([a, b]: Desk[], hers: Deed, his: Deed, isBenFirst = false): Promise<Desk[]> {
+  const [first, later] = isBenFirst ? [b, ann] : [a, ben];
+  later.network.online = false;
+  await his(b);
+  await hers(a);
+  await first.page.evaluate(() => doc.saved());
+  later.network.online = true;
+  await meet(a, b);
+  return [a, b];
+}
+
+export type Deed = (desk: Desk) => Promise<unknown>;
 
 let books = 0;
 

@@ -2,20 +2,11 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Desk, desksWith, meet } from "./desk.js";
+import { apart, Desk, desksWith, meet, type Deed } from "./desk.js";
 import { shows } from "./page.js";
-import { ann, ben } from "./stage.js";
+import { ann } from "./stage.js";
 
-async function apart(book: string, hers: (ann: Desk) => Promise<void>, his: (ben: Desk) => Promise<void>) {
-  const [a, b] = await desksWith(book);
-  ben.network.online = false;
-  await his(b);
-  await hers(a);
-  await a.page.evaluate(() => doc.saved());
-  ben.network.online = true;
-  await meet(a, b);
-  return b;
-}
+const bensAfter = async (book: string, hers: Deed, his: Deed) => (await apart(await desksWith(book), hers, his))[1];
 
 const pressing = (words: string, button: string) => (desk: Desk) => desk.after(words).then(() => desk.press(button));
 const rows = `<table>${["h", "a", "b", "c", "d"].map((row) => `<tr><td>${row}1<td>${row}2`).join("")}</table>`;
@@ -28,7 +19,7 @@ for (const [book, button, passed, deletion] of [
   [columns, "Move column right", "c1", "Delete column"],
 ])
   test(`${button} does not bring back what it passes, if a co-editor has deleted that`, async () => {
-    const shown = await (await apart(book, pressing("b2", button), pressing(passed, deletion))).shown();
+    const shown = await (await bensAfter(book, pressing("b2", button), pressing(passed, deletion))).shown();
     const left = [..."habcd"].filter((name) => name !== passed[0]);
     const grid =
       book === rows ? left.map((row) => [row + 1, row + 2]) : [1, 2].map((n) => left.map((name) => name + n));
@@ -36,7 +27,7 @@ for (const [book, button, passed, deletion] of [
   });
 
 test("a writer is told if a co-editor's move of a row has overtaken his own", async () => {
-  const b = await apart(rows, pressing("b1", "Move row up"), pressing("c1", "Move row up"));
+  const b = await bensAfter(rows, pressing("b1", "Move row up"), pressing("c1", "Move row up"));
   await b.press("See what changed");
   await shows(b.page, ".stray", /Your move crossed.*c1/s);
 });
@@ -48,7 +39,7 @@ test("two writers move different chapters, and both moves hold or the later is t
     await desk.press(new RegExp(`^Move chapter ${way}`));
   };
   const book = "<h1>One</h1><p>A long chapter.</p><h1>Two</h1><p>b.</p><h1>Three</h1><p>Also long.</p><h1>Four</h1>";
-  const b = await apart(book, moving("One", "down"), moving("Three", "up"));
+  const b = await bensAfter(book, moving("One", "down"), moving("Three", "up"));
   if (/Three.*Two.*One/.test(await b.shown())) return;
   await b.press("See what changed");
   await shows(b.page, ".stray", /Your move crossed.*Three/s);
@@ -66,7 +57,7 @@ for (const isSuggested of [false, true])
       await tab.keys("Control+v");
       await meet(a, tab);
     };
-    const b = await apart("<p>One. It rained hard.</p><p>End.</p>", hers, (b) =>
+    const b = await bensAfter("<p>One. It rained hard.</p><p>End.</p>", hers, (b) =>
       b.select("rained").then(() => b.type("blew")),
     );
     if (isSuggested) await b.review().then(() => b.press(/^Accept all/));

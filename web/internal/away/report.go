@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/text"
@@ -163,6 +164,8 @@ func (r *Report) tidy(doc *text.Doc) {
 			parts := []Range{stretch}
 			if rest := without(stretch, fresh); kind == formatted || kind == moved && len(rest) == 0 {
 				parts = rest
+			} else if kind != moved && onlyEndsContainers(doc, stretch) {
+				parts = nil
 			} else if kind == suggested {
 				parts = without(stretch, others)
 			}
@@ -178,6 +181,16 @@ func (r *Report) tidy(doc *text.Doc) {
 		l.place = placeOf(doc, l.Range)
 		r.changes = append(r.changes, l.change)
 	}
+}
+
+// onlyEndsContainers reports whether a range has nothing but end markers, which no reader sees.
+func onlyEndsContainers(doc *text.Doc, r Range) bool {
+	for pos := r.From; pos < r.To; pos++ {
+		if op := doc.Range(pos, 1)[0]; op.Insert != blocks.Marker || op.Attributes.Get("end", "") == "" {
+			return false
+		}
+	}
+	return true
 }
 
 // DismissChanges forgets what others changed.

@@ -4,13 +4,14 @@
 // (suggestions/track.ts) and then shows the manuscript, in which the deleted text is back.
 
 import { Mark, Schema, type DOMOutputSpec, type MarkSpec, type NodeSpec, type ResolvedPos } from "prosemirror-model";
-import { Plugin, PluginKey, type Command, type EditorState, type Transaction } from "prosemirror-state";
+import { Plugin, PluginKey, TextSelection, type Command, type EditorState, type Transaction } from "prosemirror-state";
 import { ReplaceStep } from "prosemirror-transform";
 import type { EditorView } from "prosemirror-view";
 import { opLength, type Delta } from "../delta.js";
 import { kinds, originNow, type Kind, type Origin } from "../suggestions/marks.js";
 import { admitAnnotations } from "./annotations.js";
 import { colorOf } from "./cursors.js";
+import { readSelection } from "./long-text.js";
 import { isDrop, isPaste } from "./paste.js";
 
 const key = new PluginKey<string | undefined>("stet-suggesting");
@@ -37,8 +38,23 @@ export function suggestingPlugin(): Plugin {
     key,
     state: { init: () => undefined, apply: (tr, author) => (tr.getMeta(key) ?? { author }).author },
     appendTransaction: markTyping,
-    props: { handleTextInput: prepareTyping },
+    props: { handleTextInput: prepareTyping, handleDOMEvents: { keydown: skipStruck } },
   });
+}
+
+/** Struck text is as good as gone, so Backspace and Delete first take the cursor past it, as far as its block goes. */
+function skipStruck(view: EditorView, { key }: KeyboardEvent) {
+  if ((key !== "Backspace" && key !== "Delete") || view.composing || suggestingAs(view.state) === undefined) return;
+  readSelection(view);
+  const { doc, selection, tr } = view.state;
+  if (!(selection instanceof TextSelection) || !selection.empty) return;
+  let pos = selection.head;
+  for (;;) {
+    const next = key === "Delete" ? doc.resolve(pos).nodeAfter : doc.resolve(pos).nodeBefore;
+    if (!next?.marks.some(({ type }) => type.name === "deletion")) break;
+    pos += key === "Delete" ? next.nodeSize : -next.nodeSize;
+  }
+  if (pos !== selection.head) view.dispatch(tr.setSelection(TextSelection.create(doc, pos)));
 }
 
 /**
