@@ -121,15 +121,18 @@ func MergeInline(base, ours, theirs string) (merged string, ok bool) {
 	if slices.Equal(letters, a.letters) && maps.Equal(seen, a.ids.Seen) {
 		return ours, true
 	}
-	return spellInline(letters, inlineIDs{Root: a.ids.Root, Seen: seen}), true
+	return spellInline(letters, &inlineIDs{Root: a.ids.Root, Seen: seen}), true
 }
 
-func spellInline(letters []inlineLetter, ids inlineIDs) string {
+// spellInline gives the value ids, unless those are nil.
+func spellInline(letters []inlineLetter, ids *inlineIDs) string {
 	if len(letters) == 0 {
 		return ""
 	}
 	for _, l := range letters {
-		if last := len(ids.Runs) - 1; last >= 0 && l.letterID == (letterID{ids.Runs[last][0], ids.Runs[last][1] + ids.Runs[last][2]}) {
+		if ids == nil {
+			break
+		} else if last := len(ids.Runs) - 1; last >= 0 && l.letterID == (letterID{ids.Runs[last][0], ids.Runs[last][1] + ids.Runs[last][2]}) {
 			ids.Runs[last][2]++
 		} else {
 			ids.Runs = append(ids.Runs, [3]int64{l.author, l.serial, 1})
@@ -149,7 +152,9 @@ func spellInline(letters []inlineLetter, ids inlineIDs) string {
 		}
 		children = append(children, child)
 	}
-	children[0]["$ids"] = ids
+	if ids != nil {
+		children[0]["$ids"] = ids
+	}
 	value, _ := encodeValue(children) // it was all read from JSON
 	return value
 }

@@ -125,6 +125,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | entry | question |
 | --- | --- |
 | [What writers mean](what-writers-mean.md) | Which edits does an undo, a paste, a move or a format write? |
+| [What hangs on a marker](a-marker-follows-its-words.md) | How do a paragraph's start, style and notes follow a cut and paste of its words? |
 | [One action, one verdict](one-action-one-verdict.md) | Which suggestions are settled together? |
 | [Mending after a merge](mending-after-a-merge.md) | Who puts a torn table right? |
 | [Node's database](nodes-database.md) | What replaced LevelDB? |

@@ -1,10 +1,8 @@
 package text
 
 import (
+	"cmp"
 	"iter"
-	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/stetsync/stet/delta"
 )
@@ -42,10 +40,18 @@ func (d *Doc) writeAll(by Author, edits []Edit) ([]Edit, error) {
 }
 
 // values returns what the log gives a type of mark in a format, and what shows with the unsent edits.
-func (d *Doc) values(f format, kind string) (logged, shown string) {
-	l, u := d.writesFor(f, d.intern(attr{key: Key{Type: kind}}))
-	if l != nil {
-		logged = d.attrs[l.attr].Value
+func (d *Doc) values(f format, l label) (logged, shown string) {
+	if l.name != "" { // it has a key for each cut under which it was set
+		for _, w := range d.writes(nil, f) {
+			if a := d.attrs[w.attr]; !w.unsent && labelOf(a) == l {
+				logged = cmp.Or(a.Value, logged)
+			}
+		}
+		return logged, d.value(f, &delta.Attribute{Type: l.kind, Name: l.name})
+	}
+	w, u := d.writesFor(f, d.intern(attr{key: Key{Type: l.kind}}))
+	if w != nil {
+		logged = d.attrs[w.attr].Value
 	}
 	if u != nil {
 		return logged, d.attrs[u.attr].Value
@@ -87,122 +93,14 @@ func (d *Doc) shownOf(span Span, cut uint32) iter.Seq2[location, int] {
 	}
 }
 
-const undonePrefix = "undone:"
-
-// undoneKey is that of an unseen removal, which says that a format of some type has been undone there. Like any removal, it is kept
-// for just as long as some laptop may send an edit that has not seen it.
-func undoneKey(kind string) Key { return Key{Type: AnchorType, Name: undonePrefix + kind} }
-
-func (k Key) isOfUndo() bool { return k.Type == AnchorType && strings.HasPrefix(k.Name, undonePrefix) }
-
-// NoteUndo records that some marks of the n characters from position at have been undone, and returns the unsent edits that do so.
-func (d *Doc) NoteUndo(by Author, at, n int, marks delta.Attributes) ([]Edit, error) {
-	p := d.writerFor(by)
-	for _, mark := range marks {
-		if key := undoneKey(mark.Type); mark.Name == "" && checkAttr(attr{key: key}) == nil {
-			p.mark(at, n, key, "", true)
-		}
+// within returns those of n records in one run that have arrived.
+func (a Arrival) within(at location, n int) (location, int) {
+	if at.run().born == never {
+		return at, 0
 	}
-	return p.edits, p.err
-}
-
-// NotesUndo reports whether NoteUndo has made the edit.
-func (e *Edit) NotesUndo() bool { return e.Kind == Mark && e.Key.isOfUndo() }
-
-type formatOfRun struct {
-	run  *run
-	kind string
-}
-
-// unsentUndos lists the formats that the outbox undoes, and says of each whether nothing there sets it afterwards.
-func (d *Doc) unsentUndos() map[formatOfRun]bool {
-	undos := map[formatOfRun]bool{}
-	for e := range d.outbox.all() {
-		if e.NotesUndo() {
-			for at := range d.shownUnder(e) {
-				undos[formatOfRun{at.run(), strings.TrimPrefix(e.Key.Name, undonePrefix)}] = true
-			}
-		} else if e.Kind == Mark && e.Key.Name == "" && !e.IsDetail() && len(undos) > 0 {
-			for at := range d.shownUnder(e) {
-				if f := (formatOfRun{at.run(), e.Key.Type}); undos[f] {
-					undos[f] = false
-				}
-			}
-		}
-	}
-	return undos
-}
-
-// LookAtUndoneFormats is for the undo of a format, which is a newer mark, and so may beat a co-editor's that it has not seen.
-// Where one side's undo has left a format as both had found it, the mend sets the other side's again. Where both have changed it, the
-// mend records them as rivals, and an undo yields to what is none.
-func (d *Doc) LookAtUndoneFormats() Mend {
-	type marked struct {
-		Span
-		kind, found, mine string
-		rivals            rivals
-
-		hasUndo, endsInUndo bool
-	}
-	var all []marked
-	d.applyDeferred()
-	cut, listed, undos := d.cut, map[marked]bool{}, d.unsentUndos()
-	for e := range d.outbox.all() {
-		kind, ok := e.FormatType()
-		if !ok {
-			continue
-		}
-		for at, n := range d.shownUnder(e) {
-			m := marked{Span: Span{d.name(at), uint32(n)}, kind: kind}
-			m.rivals, _ = d.rivalsIn(at.run().format, kind)
-			m.endsInUndo, m.hasUndo = undos[formatOfRun{at.run(), kind}]
-			if m.found, m.mine = d.values(at.run().format, m.kind); !listed[m] {
-				all, listed[m] = append(all, m), true
-			}
-		}
-	}
-	return func(by Author) ([]Edit, error) {
-		var marks, records []Marked
-		d.applyDeferred()
-		for _, m := range all {
-			for at, n := range d.shownOf(m.Span, cut) {
-				f, pos := at.run().format, d.position(at)
-				theirs, shown := d.values(f, m.kind)
-				r, areRivals := d.rivalsIn(f, m.kind)
-				own, other := r.sides(by.Replica)
-				logged, _ := d.loggedRivalsIn(f, m.kind)
-				_, theirSide := logged.sides(by.Replica)
-				mySide, _ := m.rivals.sides(by.Replica)
-				want := delta.Attribute{Type: m.kind}
-				switch theirUndo, _ := d.writesFor(f, d.intern(attr{key: undoneKey(m.kind)})); {
-				case m.rivals.startedFrom(*mySide) && logged.startedFrom(*theirSide): // each has given way to the other
-					want.Value = *mySide
-				case areRivals && m.hasUndo && r.startedFrom(m.mine):
-					want.Value = *other
-				case areRivals && theirUndo != nil && r.startedFrom(shown):
-					want.Value = *own
-				case theirUndo != nil && theirs == m.found:
-					want.Value = m.mine
-				case m.hasUndo && m.mine == m.found:
-					want.Value = theirs
-				case theirs != m.found && m.mine != m.found:
-					if !areRivals || r.Replica != by.Replica {
-						r.Found = xxhash.Sum64String(m.found)
-					}
-					records = append(records, rivals{r.Found, by.Replica, theirs, m.mine}.mark(pos, n, m.kind)...)
-					if isMergedElsewhere(m.kind) || m.kind == "in" || !m.endsInUndo && theirUndo == nil { // a path is several containers in one value
-						continue
-					} else if want.Value = m.mine; m.endsInUndo {
-						want.Value = theirs
-					}
-				default:
-					continue
-				}
-				marks = append(marks, Marked{pos, n, want})
-			}
-		}
-		return d.EnsureMarks(by, append(marks, records...))
-	}
+	old := min(n, max(0, int(a.firstIn(at.run()))-int(at.offset)))
+	at.offset += uint32(old)
+	return at, n - old
 }
 
 // LookAtAnchors is for lasting anchors. The mend takes each off the text that was typed among its words by somebody who had not
@@ -226,9 +124,8 @@ func (d *Doc) LookAtAnchors() Mend {
 				}
 			} else if e.AddsAnchor() {
 				for at, n := range d.shownUnder(e) {
-					if old := max(0, int(arrival.firstIn(at.run()))-int(at.offset)); at.run().born != never && old < n {
-						at.offset += uint32(old)
-						remove(e.Key, at, n-old)
+					if at, n = arrival.within(at, n); n > 0 {
+						remove(e.Key, at, n)
 					}
 				}
 			}

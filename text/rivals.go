@@ -3,6 +3,7 @@ package text
 import (
 	"encoding/json"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,7 +24,26 @@ type rivals struct {
 
 const rivalsPrefix = "rivals:"
 
-func rivalsKey(kind string) Key { return Key{Type: AnchorType, Name: rivalsPrefix + kind} }
+func labelOf(a delta.Attribute) label { return label{a.Type, a.Name} }
+
+func (l label) with(value string) delta.Attribute {
+	return delta.Attribute{Type: l.kind, Name: l.name, Value: value}
+}
+
+// String gives a hash in place of the name, which may have to be erased.
+func (l label) String() string {
+	if l.name == "" {
+		return l.kind
+	}
+	return l.kind + " #" + strconv.FormatUint(xxhash.Sum64String(l.name), 36)
+}
+
+// isUndoable is false of unseen marks, and of suggestions on text, which verdicts settle.
+func (l label) isUndoable() bool {
+	return l.name == "" || l.kind != AnchorType && l.kind != "dropped" && !isMergedElsewhere(l.kind)
+}
+
+func rivalsKey(l label) Key { return Key{Type: AnchorType, Name: rivalsPrefix + l.String()} }
 
 // isAnchor reports whether an unseen mark is a lasting anchor's.
 func (k Key) isAnchor() bool {
@@ -32,19 +52,27 @@ func (k Key) isAnchor() bool {
 
 // isRecord reports whether an unseen mark is one that new text may take from its surroundings.
 func (k Key) isRecord() bool {
-	return k.isOfRivals() || k == rescueKey || k == suggestedKey || k == oldWordKey || strings.HasPrefix(k.Name, restoredPrefix)
+	return k.isOfRivals() || k == rescueKey || k == suggestedKey || k == oldWordKey || k == styleKey || strings.HasPrefix(k.Name, restoredPrefix)
 }
 
 func (k Key) isOfRivals() bool {
 	return k.Type == AnchorType && strings.HasPrefix(k.Name, rivalsPrefix)
 }
 
-// FormatType returns the type of unnamed mark that an edit sets, or records the rivals for.
-func (e *Edit) FormatType() (_ string, ok bool) {
+// SetsFormat reports whether an edit sets a format that may have a rival, or records rivals.
+func (e *Edit) SetsFormat() bool {
+	_, ok := e.format()
+	return ok
+}
+
+// format returns which that is. It leaves out the record of a named one, which does not have the name.
+func (e *Edit) format() (_ label, ok bool) {
 	if e.Key.isOfRivals() {
-		return strings.TrimPrefix(e.Key.Name, rivalsPrefix), true
+		kind := strings.TrimPrefix(e.Key.Name, rivalsPrefix)
+		return label{kind: kind}, !strings.Contains(kind, " #")
 	}
-	return e.Key.Type, e.Kind == Mark && e.Key.Name == "" && !e.IsDetail()
+	l := label{e.Key.Type, e.Key.Name}
+	return l, e.Kind == Mark && l.isUndoable() && !e.IsDetail()
 }
 
 // mayHaveRivals leaves out inline nodes, whose values hold words that must be erased.
@@ -60,14 +88,14 @@ func isMergedElsewhere(kind string) bool {
 }
 
 // rivalsIn returns those that a format records for a type of mark.
-func (d *Doc) rivalsIn(f format, kind string) (_ rivals, ok bool) {
-	return parseRivals(d.value(f, &delta.Attribute{Type: AnchorType, Name: rivalsPrefix + kind}), kind)
+func (d *Doc) rivalsIn(f format, l label) (_ rivals, ok bool) {
+	return parseRivals(d.noted(f, rivalsKey(l)), l.kind)
 }
 
 // loggedRivalsIn is rivalsIn without the unsent edits.
-func (d *Doc) loggedRivalsIn(f format, kind string) (_ rivals, ok bool) {
-	if w, _ := d.writesFor(f, d.intern(attr{key: rivalsKey(kind)})); w != nil {
-		return parseRivals(d.attrs[w.attr].Value, kind)
+func (d *Doc) loggedRivalsIn(f format, l label) (_ rivals, ok bool) {
+	if w, _ := d.writesFor(f, d.intern(attr{key: rivalsKey(l)})); w != nil {
+		return parseRivals(d.attrs[w.attr].Value, l.kind)
 	}
 	return rivals{}, false
 }
@@ -90,19 +118,22 @@ func (r *rivals) sides(replica uint64) (own, other *string) {
 }
 
 // mark returns the unseen mark for some characters. It records nothing if the values are too long for one.
-func (r rivals) mark(at, n int, kind string) []Marked {
+func (r rivals) mark(at, n int, l label) []Marked {
 	value, _ := json.Marshal(r) // it has only numbers and strings
-	if !mayHaveRivals(kind) || checkAttr(attr{rivalsKey(kind), string(value)}) != nil {
+	if !mayHaveRivals(l.kind) || checkAttr(attr{rivalsKey(l), string(value)}) != nil {
 		return nil
 	}
-	return []Marked{{at, n, delta.Attribute{Type: AnchorType, Name: rivalsPrefix + kind, Value: string(value)}}}
+	return []Marked{{at, n, delta.Attribute{Type: AnchorType, Name: rivalsKey(l).Name, Value: string(value)}}}
 }
 
 // forgetRivals goes with each mark that an author sets.
-func (p *editWriter) forgetRivals(at, n int, kind string) {
-	for l := range p.visibleRange(at, n) {
-		if _, ok := p.rivalsIn(l.run().format, kind); ok {
-			p.mark(at, n, rivalsKey(kind), "", false)
+func (p *editWriter) forgetRivals(at, n int, l label) {
+	if p.OnlyComments || !l.isUndoable() {
+		return
+	}
+	for s := range p.visibleRange(at, n) {
+		if _, ok := p.rivalsIn(s.run().format, l); ok {
+			p.mark(at, n, rivalsKey(l), "", false)
 			return
 		}
 	}
@@ -114,13 +145,13 @@ func (d *Doc) LookAtRivals(replica uint64, at, n int, from, to delta.Attributes)
 	for i, back := range to {
 		pos := at
 		for l, k := range d.visibleRange(at, n) {
-			r, ok := d.rivalsIn(l.run().format, back.Type)
-			if own, other := r.sides(replica); ok && back.Name == "" && *own == from[i].Value {
+			r, ok := d.rivalsIn(l.run().format, labelOf(back))
+			if own, other := r.sides(replica); ok && *own == from[i].Value {
 				if *own = back.Value; r.startedFrom(*own) {
-					values = append(values, Marked{pos, int(k), delta.Attribute{Type: back.Type, Value: *other}})
+					values = append(values, Marked{pos, int(k), labelOf(back).with(*other)})
 				}
 				if !r.startedFrom(*own) || !r.startedFrom(*other) {
-					records = append(records, r.mark(pos, int(k), back.Type)...)
+					records = append(records, r.mark(pos, int(k), labelOf(back))...)
 				}
 			}
 			pos += int(k)

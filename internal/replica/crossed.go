@@ -20,6 +20,10 @@ var clashes = [...]clash{
 	{inserts, dropsByVerdict, (*Manuscript).lookAtTypedBlocks}, // first, for mendUnderOldCut
 	{addsBreak, movesOrRewraps, (*Manuscript).lookAtBreaks},    // before any mend goes by paths
 	{movesOrRewraps, addsBreak, (*Manuscript).lookAtBreaks},
+	{changesStart, cutsOrMoves, (*Manuscript).lookAtChangedStarts},
+	{cutsOrMoves, changesStart, (*Manuscript).lookAtLeftMarkers},
+	{addsWords, removesMarker, (*Manuscript).lookAtOwnWords}, // once it is settled which words stay there
+	{removesMarker, addsWords, (*Manuscript).lookAtOthersWords},
 	{reshapesTable, reshapesTable, (*Manuscript).lookAtTables},
 	{setsRowspan, changesRows, (*Manuscript).lookAtSpans},
 	{changesRows, setsRowspan, (*Manuscript).lookAtSpans},
@@ -30,13 +34,12 @@ var clashes = [...]clash{
 	{dropsByVerdict, takesSuggestionOff, (*Manuscript).lookAtDroppedText},
 	{inserts, growsFormat, (*Manuscript).lookAtBlockEnds},
 	{growsFormat, inserts, (*Manuscript).lookAtBlockEnds},
-	{inserts, cutsOrMoves, (*Manuscript).lookAtTypedStarts},
-	{moves, inserts, (*Manuscript).lookAtEmptiedBlocks},
 	{hides, moves, (*Manuscript).lookAtUndoneMoves},
 	{moves, hides, (*Manuscript).lookAtUndoneMoves},
 	{decidesRescue, decidesRescue, (*Manuscript).lookAtRescues},
 	{removesMarker, disturbsNote, (*Manuscript).lookAtDeletedNotes}, // once it is settled which references are rescued
 	{disturbsNote, removesMarker, (*Manuscript).lookAtDeletedNotes},
+	{reshapesNote, reshapesNote, (*Manuscript).lookAtStrayNotes},
 	{contestsFormat, contestsFormat, (*Manuscript).lookAtUndoneFormats},
 	{notesCorrection, moves, (*Manuscript).lookAtMovedCorrections},
 	{moves, notesCorrection, (*Manuscript).lookAtMovedCorrections},

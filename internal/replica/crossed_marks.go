@@ -25,10 +25,7 @@ func decidesRescue(e text.Edit) bool {
 	return moves(e) || e.RecordsRescue() || e.Undoes != 0 || dropsByVerdict(e)
 }
 
-func contestsFormat(e text.Edit) bool {
-	_, ok := e.FormatType()
-	return ok || e.NotesUndo()
-}
+func contestsFormat(e text.Edit) bool { return e.SetsFormat() || e.NotesUndo() }
 
 func (m *Manuscript) lookAtUndoneMoves() func() { return m.later(m.state.Doc.LookAtUndoneMoves()) }
 func (m *Manuscript) lookAtRescues() func()     { return m.later(m.state.Doc.HideUnsaved) }

@@ -1,103 +1,197 @@
 package replica
 
-// Words that are typed at a block's start hang on its marker. If a co-editor moves all of the block's words but leaves the
-// marker, the later laptop sends the new words after the others:
+// A block's style, and words that are typed at its start, hang on its marker. If a co-editor cuts or moves all of the block's words
+// but not the marker, the later laptop sends both after those:
 //
-//	both have                 ¶Bravo.¶End.
-//	Ann cuts and pastes       ¶¶End.¶Bravo.
-//	Ben types                 ¶Oh Bravo.¶End.
-//	merged                    ¶Oh ¶End.¶Bravo.
-//	mended                    ¶¶End.¶Oh Bravo.
+//	both have                   ¶Bravo.¶End.
+//	Ann cuts and pastes         ¶¶End.¶Bravo.
+//	Ben types, makes a heading  #Oh Bravo.¶End.
+//	merged                      #Oh ¶End.¶Bravo.
+//	mended                      #¶End.#Oh Bravo.
+//
+// That is what she would have got had his edits come first.
 
 import (
 	"slices"
 
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/view"
 	"github.com/stetsync/stet/text"
 )
 
-func cutsOrMoves(e text.Edit) bool { return hides(e) || moves(e) }
-
-// A blockStart is a marker and the letter after it, as both writers had them.
-type blockStart struct{ marker, letter text.Anchor }
-
-// loggedStarts leaves out the markers whose blocks the log does not have, or has empty.
-func loggedStarts(doc *text.Doc, markers []text.Anchor) (starts []blockStart) {
-	if len(markers) == 0 {
-		return nil
-	}
-	logged := doc.Logged()
-	for _, a := range markers {
-		if at, end, ok := wordsAfter(logged, a); ok && at < end {
-			starts = append(starts, blockStart{a, logged.Anchor(at + 1)})
-		}
-	}
-	return starts
+func cutsOrMoves(e text.Edit) bool { return e.NotesHiddenMarker() || moves(e) }
+func restyles(e text.Edit) bool    { return e.Kind == text.Mark && blocks.IsStyle(e.Key.Type) }
+func changesStart(e text.Edit) bool {
+	return inserts(e) || restyles(e) || e.NotesStyle()
 }
 
-// wordsAfter returns the rest of a marker's block, if the marker shows.
-func wordsAfter(doc *text.Doc, marker text.Anchor) (at, end int, ok bool) {
-	if at, ok = doc.Shows(marker); ok {
-		_, end = view.BlockAround(doc, at)
-	}
-	return at + 1, end, ok
-}
-
-// isTypedIn reports whether a text has words between the two, in one block.
-func (s blockStart) isTypedIn(doc *text.Doc) bool {
-	at, end, ok := wordsAfter(doc, s.marker)
-	letter, shows := doc.Shows(s.letter)
-	return ok && shows && at < letter && letter < end
-}
-
-// lookAtTypedStarts is for the laptop whose typing is the later.
-func (m *Manuscript) lookAtTypedStarts() (mend func()) {
+// lookAtChangedStarts is for the laptop whose typing or style is the later.
+func (m *Manuscript) lookAtChangedStarts() (mend func()) {
 	doc := m.state.Doc
-	var markers []text.Anchor
+	var positions []int
+	var noted []text.Anchor
 	for _, e := range m.Unsent() {
-		if !inserts(e) {
-			continue
-		}
-		pos, ok := doc.Shows(text.Anchor{Cut: e.Stamp.Cut, Name: text.Name{Stamp: e.Stamp}})
-		if ok && pos > 0 && lettersOf(doc, pos-1, pos)[0] == marker {
-			markers = append(markers, doc.Anchor(pos))
-		}
-	}
-	starts := slices.DeleteFunc(loggedStarts(doc, markers), func(s blockStart) bool { return !s.isTypedIn(doc) })
-	return m.rejoining(starts, func(s blockStart, logged *text.Doc) bool {
-		at, end, ok := wordsAfter(logged, s.marker)
-		return ok && at == end
-	})
-}
-
-// lookAtEmptiedBlocks is for the laptop whose move is the later.
-func (m *Manuscript) lookAtEmptiedBlocks() (mend func()) {
-	doc := m.state.Doc
-	var markers []text.Anchor
-	pos, last := 0, rune(0)
-	for _, c := range doc.Text() + string(marker) {
-		if c == marker && last == marker {
-			markers = append(markers, doc.Anchor(pos))
-		}
-		pos, last = pos+1, c
-	}
-	return m.rejoining(loggedStarts(doc, markers), blockStart.isTypedIn)
-}
-
-// rejoining returns the mend of those starts at which the log turns out to have the other half of the clash.
-func (m *Manuscript) rejoining(starts []blockStart, clashes func(blockStart, *text.Doc) bool) (mend func()) {
-	if len(starts) == 0 {
-		return func() {}
-	}
-	return func() {
-		doc, logged := m.state.Doc, m.state.Doc.Logged()
-		for _, s := range starts {
-			at, end, ok := wordsAfter(doc, s.marker)
-			to, shows := doc.Shows(s.letter)
-			if ok && shows && (to < at || to > end) && clashes(s, logged) && m.mayMend() {
-				edits, _ := doc.ShiftInto(text.Author{Replica: m.replica}, at, end-at, to) // it fails only if no stamps are left
-				m.queueMend(doc, edits)
+		switch named := (text.Anchor{Cut: e.Stamp.Cut, Name: e.At}); {
+		case e.NotesStyle():
+			if _, shows := doc.Shows(named); !shows {
+				noted = append(noted, named)
+			}
+		case restyles(e):
+			if pos, ok := doc.Shows(named); ok {
+				positions = append(positions, pos)
+			}
+		case inserts(e):
+			pos, ok := doc.Shows(text.Anchor{Cut: e.Stamp.Cut, Name: text.Name{Stamp: e.Stamp}})
+			if ok && pos > 0 && isEdge(doc, pos-1) {
+				positions = append(positions, pos-1)
 			}
 		}
 	}
+	var base, ours *text.Doc
+	if slices.Sort(positions); len(positions) > 0 {
+		base, ours = doc.Logged(), doc.Clone()
+	}
+	return func() {
+		doc := m.state.Doc
+		for _, letter := range noted {
+			if pos, shows := doc.Shows(letter); shows {
+				m.setMarkers(view.RestyleAsNoted(doc, doc.IDBefore(pos+1)))
+			}
+		}
+		for _, pos := range slices.Compact(positions) {
+			if at, ok := base.Shows(ours.Anchor(pos + 1)); ok {
+				m.followWords(base, at, ours)
+			}
+		}
+	}
+}
+
+// lookAtLeftMarkers is for the laptop whose cut or move is the later.
+func (m *Manuscript) lookAtLeftMarkers() (mend func()) {
+	doc := m.state.Doc
+	base, styled := doc.Logged(), doc.PastedStyles()
+	var left []int
+	pos, last := 0, rune(0)
+	for _, c := range base.Text() {
+		if last == marker && c != marker {
+			after, _ := doc.Locate(base.Anchor(pos))
+			if first, shows := doc.Shows(base.Anchor(pos + 1)); !shows || first != after {
+				left = append(left, pos-1)
+			}
+		}
+		pos, last = pos+1, c
+	}
+	return func() {
+		for _, letter := range m.state.Doc.PastedStyles() {
+			if !slices.Contains(styled, letter) {
+				m.setMarkers(view.RestyleAsNoted(m.state.Doc, letter))
+			}
+		}
+		if len(left) > 0 {
+			theirs := m.state.Doc.Logged()
+			for _, at := range left {
+				m.followWords(base, at, theirs)
+			}
+		}
+	}
+}
+
+// followWords takes the position of a marker in what both sides had. If the merge has taken all of that block's words from it, this
+// sends after them what one side has done to its start.
+func (m *Manuscript) followWords(base *text.Doc, at int, changed *text.Doc) {
+	doc := m.state.Doc
+	b, isLeft := findLeftBlock(base, at, side{changed, doc})
+	if !isLeft || !m.mayMend() {
+		return
+	}
+	from, n := b.leftWords()
+	letter, to, shows := b.firstMoved(n)
+	if !shows && !doc.StartsClipboard(base.Anchor(at+2)) {
+		return
+	}
+	if b.isRestyled && shows {
+		m.setMarkers(view.Restyle(doc, to, b.restyling))
+	} else if b.isRestyled {
+		m.mendBy(func(_ *text.Doc, by text.Author) ([]text.Edit, error) {
+			return doc.NoteStyle(by, letter, b.restyling.String())
+		})
+	}
+	if shows && n > 0 {
+		m.joinSuggestedMoves(from, n, to)
+	}
+	edits, _ := doc.ShiftInto(text.Author{Replica: m.replica}, from, n, letter) // it fails only if no stamps are left
+	m.queueMend(doc, edits)
+}
+
+// joinSuggestedMoves gives some words the moves that are suggested for the letter at a position, so that a verdict on those takes them along.
+func (m *Manuscript) joinSuggestedMoves(at, n, letter int) {
+	marks := slices.DeleteFunc(slices.Clone(m.state.Doc.Range(letter, 1)[0].Attributes), func(a delta.Attribute) bool { return !text.IsSuggestedMove(a) })
+	if len(marks) > 0 {
+		m.mendBy(func(doc *text.Doc, by text.Author) ([]text.Edit, error) {
+			return doc.Edit(by, new(delta.Builder).Retain(at, nil).Retain(n, marks).Delta())
+		})
+	}
+}
+
+// A leftBlock is one whose start a side has changed, and none of whose old words follow its marker in the merge.
+type leftBlock struct {
+	side
+	start, first, end int // on that side: its marker, its first old letter, and its end
+	line, lineEnd     int // in the merge: what follows the marker, up to the next
+
+	restyling  blocks.Restyling
+	isRestyled bool
+}
+
+func findLeftBlock(base *text.Doc, at int, s side) (b leftBlock, ok bool) {
+	start, hasMarker := s.Shows(base.Anchor(at + 1))
+	line, isKnown := s.merged.Locate(base.Anchor(at + 1))
+	if !hasMarker || !isKnown || !isEdge(base, at) || isEdge(base, at+1) {
+		return b, false
+	}
+	b = leftBlock{side: s, start: start, line: line}
+	b.restyling, b.isRestyled = blocks.Restyled(base.Range(at, 1)[0].Attributes, s.Range(start, 1)[0].Attributes)
+	if first, shows := s.Shows(base.Anchor(at + 2)); shows && first == start+1 && !b.isRestyled {
+		return b, false
+	}
+	_, b.lineEnd = view.BlockAround(s.merged, line-1)
+	_, b.end = view.BlockAround(s.Doc, start)
+	b.first = b.end
+	for pos := at + 1; !isEdge(base, pos); pos++ {
+		letter := base.Anchor(pos + 1)
+		if b.isInLine(s.merged.Shows(letter)) {
+			return b, false
+		}
+		if now, shows := s.Shows(letter); shows && now > start {
+			b.first = min(b.first, now)
+		}
+	}
+	return b, b.first < b.end
+}
+
+func (b leftBlock) isInLine(pos int, shows bool) bool {
+	return shows && b.line <= pos && pos < b.lineEnd
+}
+
+// leftWords returns where the merge has the new words at the block's start, as far as it has left them behind.
+func (b leftBlock) leftWords() (at, n int) {
+	for ; b.start+1+n < b.first; n++ {
+		pos, shows := b.inMerge(b.start + 1 + n)
+		if !b.isInLine(pos, shows) || n > 0 && pos != at+n {
+			break
+		}
+		at = pos - n
+	}
+	return at, n
+}
+
+// firstMoved returns the first letter after those that shows elsewhere. If none does, it returns the first old one.
+func (b leftBlock) firstMoved(left int) (letter text.Anchor, pos int, shows bool) {
+	for i := b.start + 1 + left; i < b.end; i++ {
+		if pos, shows = b.inMerge(i); shows && !b.isInLine(pos, shows) {
+			return b.Anchor(i + 1), pos, true
+		}
+	}
+	return b.Anchor(b.first + 1), 0, false
 }

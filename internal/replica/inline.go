@@ -3,14 +3,11 @@ package replica
 // The children of an inline node are one value, so of two concurrent changes only one would stay. The later laptop merges them.
 
 import (
-	"encoding/json"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/align"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
 )
@@ -53,14 +50,14 @@ func (m *Manuscript) lookAtInlineContent() (mend func()) {
 			case theirs == c.base: // it may have been written again, and so outrank ours
 				m.setInlineContent(c.node, c.ours, c.ours, theirs)
 			default:
-				m.setInlineContent(c.node, mergeContent(c.base, c.ours, theirs), c.ours, theirs)
+				m.setInlineContent(c.node, blocks.MergeInlineEdits(c.base, c.ours, theirs), c.ours, theirs)
 			}
 		}
 	}
 }
 
 // lookAtInlineValues is for an answer that has some of the laptop's own edits. Those may hide co-editors' values, so the mend merges
-// each that the entries have. With fromOwnEdit, it is given the mends that have dealt with those before the laptop's first.
+// each that the entries have before the last of those. A later one is its own writer's to merge, if that had not seen the laptop's. With fromOwnEdit, it is given the mends that have dealt with those before the laptop's first.
 func (m *Manuscript) lookAtInlineValues(archive manuscriptlog.Archive, fromOwnEdit bool) (mend func(earlier []text.Edit)) {
 	nodeOf := func(e text.Edit) text.Anchor { return text.Anchor{Cut: e.Stamp.Cut, Name: e.At} }
 	writers, ours := map[uint64]bool{}, map[text.Anchor]string{}
@@ -78,11 +75,17 @@ func (m *Manuscript) lookAtInlineValues(archive manuscriptlog.Archive, fromOwnEd
 		return func([]text.Edit) {}
 	}
 	var theirs []text.Edit
+	unread := map[text.Stamp]bool{} // the laptop's own values, which the entries so far lack
+	for _, e := range m.Unsent() {
+		if setsInlineContent(e) {
+			unread[e.Stamp] = true
+		}
+	}
 	read := min(max(m.state.Ledger.Index, archive.Base), archive.Last())
 	_ = archive.Each(read, archive.Last(), func(e *manuscriptlog.Entry) error { // they have been read once already
 		fromOwnEdit = fromOwnEdit && !(e.Kind == manuscriptlog.Edits && writers[e.Replica])
 		for _, edit := range e.Edits {
-			if setsInlineContent(edit) && !fromOwnEdit && !writers[e.Replica] {
+			if delete(unread, edit.Stamp); setsInlineContent(edit) && !fromOwnEdit && !writers[e.Replica] && len(unread) > 0 {
 				edit.Value = strings.Clone(edit.Value)
 				theirs = append(theirs, edit)
 			}
@@ -131,82 +134,4 @@ func (m *Manuscript) setInlineContent(node text.Anchor, merged, ours, theirs str
 		patch.Push(delta.Compose(m.state.Doc.Range(pos, 1), delta.Delta{setting(ours)})[0])
 	}
 	m.mendBy(func(doc *text.Doc, by text.Author) ([]text.Edit, error) { return doc.Edit(by, patch.Delta()) })
-}
-
-// A token is a word or another character, with the JSON of its text node less the text; or the JSON of any other node.
-type token struct{ text, node string }
-
-var wordOrOther = regexp.MustCompile(`(?s)[\p{Latin}\p{Greek}\p{Cyrillic}\p{M}\p{N}]+|.`)
-
-func tokensOf(value string) (tokens []token) {
-	var spelled string
-	var children []blocks.Node
-	_ = json.Unmarshal([]byte(value), &spelled) // what is malformed reads as empty
-	_ = json.Unmarshal([]byte(strings.TrimPrefix(spelled, "json:")), &children)
-	for _, child := range children {
-		words := wordOrOther.FindAllString(child.Text, -1)
-		if child.Text = ""; len(words) == 0 {
-			words = []string{""}
-		}
-		node, _ := json.Marshal(&child)
-		for _, word := range words {
-			tokens = append(tokens, token{word, string(node)})
-		}
-	}
-	return tokens
-}
-
-// mergeContent returns the base less what either side has deleted, with what either has added. It compares words only if a
-// program has written a value without ids.
-func mergeContent(base, ours, theirs string) string {
-	if merged, ok := blocks.MergeInline(base, ours, theirs); ok {
-		return merged
-	}
-	codes := map[token]int32{}
-	encode := func(tokens []token) (encoded []int32) {
-		for _, t := range tokens {
-			if codes[t] == 0 {
-				codes[t] = int32(len(codes) + 1)
-			}
-			encoded = append(encoded, codes[t])
-		}
-		return encoded
-	}
-	old := tokensOf(base)
-	deleted, added := make([]bool, len(old)), make([][]token, len(old)+1)
-	for _, side := range [][]token{tokensOf(theirs), tokensOf(ours)} {
-		a, b := encode(old), encode(side)
-		align.Each(align.Whole(a, b), align.All(a, b), func(g align.Gap, _ align.Match) {
-			for i := g.A0; i < g.A1; i++ {
-				deleted[i] = true
-			}
-			if fresh := side[g.B0:g.B1]; !slices.Equal(added[g.A0], fresh) {
-				added[g.A0] = append(added[g.A0], fresh...)
-			}
-		})
-	}
-	var merged []token
-	for i := range added {
-		if merged = append(merged, added[i]...); i < len(old) && !deleted[i] {
-			merged = append(merged, old[i])
-		}
-	}
-	return spellContent(merged)
-}
-
-func spellContent(tokens []token) string {
-	if len(tokens) == 0 {
-		return ""
-	}
-	var children []*blocks.Node
-	for i, t := range tokens {
-		if i == 0 || t.text == "" || tokens[i-1].node != t.node {
-			children = append(children, new(blocks.Node))
-			_ = json.Unmarshal([]byte(t.node), children[len(children)-1]) // it was marshalled from one
-		}
-		children[len(children)-1].Text += t.text
-	}
-	spelled, _ := json.Marshal(children)
-	value, _ := json.Marshal("json:" + string(spelled))
-	return string(value)
 }

@@ -134,7 +134,7 @@ func TestEachOfFourTypistsLettersIsInAnInlineNodeOnce(t *testing.T) {
 }
 
 func TestAnInlineNodeKeepsAnEarlierValueThatReplacedAnUnheardEdit(t *testing.T) {
-	knownbug.Open(t, "RH2", "it reads AB|")
+	t.Parallel()
 	s := &scene{TB: t}
 	var err error
 	s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)

@@ -49,3 +49,29 @@ func (m *Manuscript) gatherNote(first text.Anchor, pieces []blocks.StoredNote) {
 		return doc.Shift(by, stray.At, stray.End-stray.At, to)
 	})
 }
+
+// lookAtStrayNotes prepares to bring home each note that the merge alone has parted from its reference.
+func (m *Manuscript) lookAtStrayNotes() (mend func()) {
+	var ours []blocks.PlacedNote
+	if m.state.Doc.MayHaveMark("atom") {
+		ours = blocks.PlacedNotes(m.state.Doc.Delta())
+	}
+	return func() {
+		doc := m.state.Doc
+		if !doc.MayHaveMark("atom") {
+			return
+		}
+		notes := blocks.PlacedNotes(doc.Delta())
+		if !slices.ContainsFunc(notes, func(n blocks.PlacedNote) bool { return !n.IsHome }) {
+			return
+		}
+		wasHome := map[string]bool{}
+		for _, n := range slices.Concat(ours, blocks.PlacedNotes(doc.Logged().Delta())) {
+			isHome, isListed := wasHome[n.ID]
+			wasHome[n.ID] = n.IsHome && (isHome || !isListed)
+		}
+		blocks.BringNotesHome(notes, wasHome, func(at, n, to int) {
+			m.mendBy(func(_ *text.Doc, by text.Author) ([]text.Edit, error) { return doc.Shift(by, at, n, to) })
+		})
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 func TestAReplacementStaysOutOfWordsThatMoveAway(t *testing.T) {
@@ -19,7 +18,7 @@ func TestAReplacementStaysOutOfWordsThatMoveAway(t *testing.T) {
 }
 
 func TestARedoneMoveLeavesANewParagraphAtItsOldPlace(t *testing.T) {
-	knownbug.Open(t, "RF8", `it reads "\ne\nX\nfab\ncd "`)
+	t.Parallel()
 	_, ann, _ := twoPeople(t, "\nab\ncd e\nf")
 	page := ann.laptop.open()
 	page.edit(Change{Patch: delta.Delta{{Retain: 1}, {Insert: "e\nf"}, {Retain: 6}, {Insert: "\nX"}, {Delete: 3}}, Moves: []Move{{7, 1, 3}}}, Manner{})

@@ -8,20 +8,32 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// mergeInline gives the content that a page sets on an inline node what the page has yet to see of that. The page's own
-// earlier keys count too, since an update that has crossed them takes them off the page until the next.
-func (p *Page) mergeInline(a *action) {
-	i := slices.IndexFunc(a.set, func(mark delta.Attribute) bool { return mark.Type == blocks.InlineContent })
-	if i < 0 || count(a.ids) != 1 {
+// mergeInline gives the content that a page sets on inline nodes what the page has yet to see of them. See Change.Replaced.
+func (p *Page) mergeInline(s step, c Change) {
+	if len(c.Replaced) == 0 {
 		return
 	}
-	place := p.text.doc.Place(a.ids[0])
-	if !place.Shown || !slices.ContainsFunc(p.lacks, func(n news) bool { return common(n.IDSpan, a.ids[0]).Len > 0 }) {
-		return
+	replaced, pos := map[text.ID]string{}, 0
+	for _, op := range c.Patch {
+		if op.Retain == 1 && slices.ContainsFunc(op.Attributes, isInlineContent) && len(replaced) < len(c.Replaced) {
+			replaced[idAt(p.view, pos)] = c.Replaced[len(replaced)]
+		}
+		pos += op.Retain + op.Delete
 	}
-	present := p.text.doc.Range(place.At, 1)[0].Attributes.Get(blocks.InlineContent, "")
-	if merged, ok := blocks.MergeInline("", a.set[i].Value, present); ok && len(merged) <= text.MaxValue {
-		a.set = slices.Clone(a.set)
-		a.set[i].Value = merged
+	for k, a := range s {
+		i := slices.IndexFunc(a.set, isInlineContent)
+		if i < 0 || count(a.ids) != 1 {
+			continue
+		}
+		base, isKnown := replaced[a.ids[0].First]
+		if place := p.text.doc.Place(a.ids[0]); isKnown && place.Shown {
+			present := p.text.doc.Range(place.At, 1)[0].Attributes.Get(blocks.InlineContent, "")
+			if merged := blocks.RebaseInline(base, a.set[i].Value, present); len(merged) <= text.MaxValue {
+				s[k].set = slices.Clone(a.set)
+				s[k].set[i].Value = merged
+			}
+		}
 	}
 }
+
+func isInlineContent(mark delta.Attribute) bool { return mark.Type == blocks.InlineContent }

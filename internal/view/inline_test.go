@@ -8,7 +8,6 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // inlineLetters returns the capitals in a page's inline node, which has no others.
@@ -56,7 +55,7 @@ func TestAKeyInAnInlineNodeOutlastsAnUpdateThatHasNothingNew(t *testing.T) {
 }
 
 func TestAnInlineNodeGoesBackToAnEarlierValueWhileOthersTypeElsewhere(t *testing.T) {
-	knownbug.Open(t, "RH1", "she reads AB")
+	t.Parallel()
 	ann, ben := twoTabs(t, "\n\ufffc")
 	ann.keyInline('A')
 	ann.settle()

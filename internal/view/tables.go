@@ -51,9 +51,7 @@ func (w *Writer) mendTables(before []*blocks.StoredTable, d *doing) {
 		tables = blocks.StoredTables(w.doc.Delta())
 	}
 	for _, table := range tables {
-		table.MoveCellsHome(before, func(at, n, to int) {
-			w.mend(d, step{{kind: move, ids: w.doc.IDs(at, n), after: w.doc.IDBefore(to), newest: w.doc.NewestID(), shifts: true}})
-		})
+		table.MoveCellsHome(before, func(at, n, to int) { w.shift(d, at, n, to) })
 		w.setMarkers(table.RecountSpans(before), d)
 	}
 }
@@ -64,10 +62,16 @@ func (w *Writer) mend(d *doing, s step) {
 	d.edits, d.back, w.ends = append(d.edits, mend.edits...), append(d.back, mend.back...), d.ends
 }
 
+// shift is mend for a move that the writer has not asked for.
+func (w *Writer) shift(d *doing, at, n, to int) {
+	w.mend(d, step{{kind: move, ids: w.doc.IDs(at, n), after: w.doc.IDBefore(to), newest: w.doc.NewestID(), shifts: true}})
+}
+
 func (w *Writer) setMarkers(changes []blocks.MarkerChange, d *doing) {
 	var s step
 	for _, c := range changes {
 		s = append(s, action{kind: format, ids: w.doc.IDs(c.At, 1), set: c.Set})
+		w.restyled = append(w.restyled, news{IDSpan: w.doc.IDs(c.At, 1)[0], marks: c.Set})
 	}
 	if len(s) > 0 && d.err == nil {
 		w.mend(d, s)
@@ -107,5 +111,34 @@ func (w *Writer) lookAtBreaks(s step, isPaste bool) (mend func(*doing)) {
 		if len(follows) > 0 {
 			w.setMarkers(blocks.RejoinBreaks(w.doc.Delta(), belongs), d)
 		}
+	}
+}
+
+// lookAtRejectedBreaks is called before a verdict. A break within words that it moves back is a co-editor's, and has been given the cell or
+// note that those had gone to. It returns what then gives that the one that they are back in, or the body.
+func (w *Writer) lookAtRejectedBreaks(s step) (mend func(*doing)) {
+	within := map[text.ID]bool{}
+	for _, a := range s {
+		if a.kind != move {
+			continue
+		}
+		ids := newView(a.ids)
+		for i, letter := range []rune(a.text.Text()) {
+			if i > 0 && string(letter) == blocks.Marker {
+				within[idAt(ids, i)] = true
+			}
+		}
+	}
+	if len(within) == 0 {
+		return func(*doing) {}
+	}
+	continued := map[text.ID]bool{}
+	for _, b := range blocks.Breaks(w.doc.Delta()) {
+		if id := idAt(w.doc, b.At); b.Continues && within[id] {
+			continued[id] = true
+		}
+	}
+	return func(d *doing) {
+		w.setMarkers(blocks.RejoinBreaks(w.doc.Delta(), func(b blocks.Break) bool { return continued[idAt(w.doc, b.At)] }), d)
 	}
 }

@@ -28,6 +28,9 @@ type Change struct {
 	// Touched is the text that a page's patch deletes or formats, all in a row. A co-editor may have hidden that on the way, and a
 	// cut have erased it, and a Keep must carry its text.
 	Touched string `json:"touched,omitempty"`
+
+	// Replaced has the content that the page showed, as JSON, for each op that sets that of one inline node. The text may have a newer one.
+	Replaced []string `json:"replaced,omitempty"`
 }
 
 // A Move says that the Length characters which a patch deletes at From, in the old text, are those that it inserts at To, in

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
 )
@@ -181,6 +182,9 @@ func (b *tab) edit(c Change, m Manner) {
 	for _, op := range c.Patch {
 		if part := shown.read(op.Retain + op.Delete); op.Delete > 0 || len(op.Attributes) > 0 {
 			c.Touched += part.Text()
+			if op.Retain == 1 && slices.ContainsFunc(op.Attributes, isInlineContent) {
+				c.Replaced = append(c.Replaced, part[0].Attributes.Get(blocks.InlineContent, ""))
+			}
 		}
 	}
 	b.shown, b.sent = delta.Compose(b.shown, c.Patch), append(b.sent, c.Patch)

@@ -16,7 +16,8 @@ Keeping that in Ann's memory was weighed, but she may learn of the merge only fr
 **The rest.** `Mark` also wrote where the text had the format already, and its undo left that part alone, so a co-editor's removal there stayed beaten. It now writes only
 where it changes something, as a patch does.
 
-**Still open, as EG28.** The notes and rivals are only for marks without a name, and for text that both writers had. So a comment that an undo puts back beats the removal that
-came with a co-editor's new word: 2 of 2,000 histories. The editor never undoes comments.
+**Comments, and new words (EG28).** The notes and rivals were only for marks without a name, and for text that both writers had. So a comment that an undo put back beat a co-editor's removal, or the one that came with a new word.
+They are now for named marks too, under a hash of the name, and an undo's mend covers what has arrived within it. Of 8,000 histories, 13 broke the law before and 1 does now, in which a comment on moved words reaches a new paragraph (EG29).
+A commenter writes none of this, since the service takes no such marks from one.
 
-**Tests.** `TestEditsMadeApartMergeAsMeant`, `TestAnUndoneFormatGivesWayToItsRival`, `TestAnUndoneMarkSparesARemovalWhereItChangedNothing`.
+**Tests.** `TestEditsMadeApartMergeAsMeant`, `TestAnUndoneFormatGivesWayToItsRival`, `TestAnUndoneMarkSparesARemovalWhereItChangedNothing`, `TestAnUndoneRemovalOfACommentSparesAReplacement`.

@@ -19,3 +19,5 @@ the new words in front of that letter (`internal/replica/crossed_starts.go`). Th
 **Cost.** If the paste is undone after the mend, the new words stay at the new place. A new style stays on the emptied line. So do words that reach the mover between her cut and her paste.
 
 **Afterwards.** The law of undone moves showed that the mended words stayed behind when the move was undone, since their slot lay before it. It now lies in the gap after the first moved letter, and takes that letter too (`ShiftInto`).
+
+The other two costs are [mended since](../a-marker-follows-its-words.md).

@@ -1,4 +1,4 @@
-# RH1: a program's return to an earlier inline value is dropped (open)
+# RH1: a program's return to an earlier inline value was dropped
 
 **Found by** the tester of the fixes. New in 1.3: 35 of 150 tries, against none before 6622602e. Release 1.2 was not tried.
 
@@ -7,6 +7,6 @@ A value without `$ids` is not affected.
 
 **Cause.** While an update is on its way to a page, `mergeInline` in `internal/view/inline.go` merges a new value with the page's own earlier one. By its ids "A" has not seen "B", so that is kept.
 
-**No fix has been tried.** The change that caused it, 6622602e, is kept, since [the old bug](X27-cut-and-paste-dropped-marks.md) lost typed keys.
+**Fix.** A page says which value its edit has replaced, and the engine merges from that; see [X27](X27-cut-and-paste-dropped-marks.md#the-value-that-was-replaced).
 
-**Test.** `TestAnInlineNodeGoesBackToAnEarlierValueWhileOthersTypeElsewhere`, which is expected to fail.
+**Test.** `TestAnInlineNodeGoesBackToAnEarlierValueWhileOthersTypeElsewhere`.

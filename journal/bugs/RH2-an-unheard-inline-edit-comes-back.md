@@ -1,4 +1,4 @@
-# RH2: an unheard edit of an inline node comes back (open)
+# RH2: an unheard edit of an inline node came back
 
 **Found by** the tester of the fixes. It is older than 6622602e. Release 1.2 was not tried.
 
@@ -8,6 +8,6 @@ A cut comes, Ann returns, and it reads "AB". It is right if she hears first, or 
 **Cause,** by reading. `internal/replica/inline.go` merges her saved value with his, whose ids do not say that he has seen "B".
 In a story in Go with six cuts, the tester found the result right before 6622602e and wrong after it. On the real system both were wrong.
 
-**No fix has been tried.**
+**Fix.** She merges only the values that are in the log before one of her own. A later one is its writer's to merge, if that had not seen hers, as with every other mend.
 
-**Test.** `TestAnInlineNodeKeepsAnEarlierValueThatReplacedAnUnheardEdit`, which is expected to fail.
+**Test.** `TestAnInlineNodeKeepsAnEarlierValueThatReplacedAnUnheardEdit`.

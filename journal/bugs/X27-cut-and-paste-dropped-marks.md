@@ -55,8 +55,22 @@ Both need a value that is written twice, which merging makes common: two laptops
 With the second fix alone, 5 histories of about 500 failed. With both, none of 528 did, a quarter of them with the hold. The test is strict again. `TestAnInlineNodeKeepsWordsThatARepeatedValueOutranks` and
 `TestAKeyInAnInlineNodeOutlastsAnUpdateThatHasNothingNew` force the two stories. Random histories in Go, 7,000 of them, had found neither.
 
-**Still open.** A snapshot has only the value that won, so if that is the laptop's own, nobody merges the other. That has a marked test. An import must stay one entry, and writes the file's value as it is. An emptied node, or one near 16 kB, has no room for ids. Those are merged by words, or not at all.
-A program's write that crosses a writer's has a marked test in `web/test/inline-content.test.ts`.
+## The value that was replaced
+
+The second try adds no ids to a program's value. A page says which value each edit has replaced, and the engine merges the three: by ids if the new one has those of the replaced one, and otherwise by words (`blocks/inline_edits.go`).
+If the text still has the replaced value, the new one is stored just as it is, so a lone program reads back what it wrote. An emptied node needs no ids for this.
+
+Asking that of the present value too lost letters at once among four editors. It may be a co-editor's that has yet to be merged, and only its ids tell that from a deletion.
+
+RC1 came from a page that was set back to an older value by an update which crossed its edit, so that its next edit seemed to replace that. A page now drops such an update.
+
+**Still open.** A snapshot has only the value that won. So if a laptop loses its connection just after sending, and catches up from a snapshot, nobody merges a value that its own has hidden. That has a marked test. An import must stay one entry, and writes the file's value as it is.
+
+| option for those | why not |
+| --- | --- |
+| Each writer also keeps its value in an unseen mark of its own. | Every key would be sent and stored twice, and cuts would have to erase the words in those marks too. |
+| The writer whose value was hidden merges it. | It cannot tell that from a program's return to an earlier value (RH2), and may be away. |
+| The content is stored as characters. | It is the only exact cure, and changes every reader and converter. |
 
 ## Large values, and the top node
 

@@ -13,6 +13,7 @@
 // dropped, unless the edit only adds letters to the stretch before. Those stay by their left neighbour, as a held key needs.
 
 import { Builder, opLength, type Delta } from "./delta.js";
+import { setsInlineContent } from "./lines.js";
 import type { Change } from "./manuscript.js";
 import type { Answer, Update } from "./messages.js";
 import type { Move } from "./moves.js";
@@ -68,6 +69,10 @@ export function pastEdit(update: Crossing, edit: Delta): Past | undefined {
     const n = op.retain ?? op.delete ?? 0;
     const [start, end] = [at, (at += n)];
     if (op.retain && !op.attributes) continue;
+    // The engine merges each value of an inline node by the one that it replaced, so the page must not go back to one that lacks its own.
+    const setsToo = (s: Stretch) =>
+      s.from < end && start < s.from + s.length && setsInlineContent(update.patch[s.index] ?? {});
+    if (op.retain && setsInlineContent(op) && stretches.some(setsToo)) return undefined;
     while (stretches[i].from + stretches[i].length < end || (op.insert && !stretches[i].isPlain)) i++;
     const stretch = stretches[i];
     if (start < stretch.from && op.retain) continue;

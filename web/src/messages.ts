@@ -25,6 +25,8 @@ export type Request =
       verdict?: boolean;
       /** The text that the patch deletes or formats. The engine may no longer have that. */
       touched?: string;
+      /** The content that the page showed, for each op that sets that of one inline node. */
+      replaced?: string[];
       types?: Record<string, MarkType>;
     }
   // These two are acknowledged as an edit is.

@@ -8,7 +8,6 @@ import { EditorState } from "prosemirror-state";
 import { EditorView } from "prosemirror-view";
 import { load, stetPlugin } from "../src/prosemirror/index.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { connect } from "./package.js";
 import { seeds } from "./random.js";
 import { installDOM } from "./schemas.js";
@@ -105,9 +104,7 @@ test("an inline node that would outgrow its room keeps the words that it has", a
   assert.deepEqual(notices, ["the sidenote's content (over 16 kB) could not be kept, so the last edit was taken back"]);
 });
 
-const programAndWriter = "a program that rewrites an inline node keeps what a writer types there at that moment";
-
-knownBug.sometimes("X27", "words are lost", programAndWriter, async (t) => {
+test("a program that rewrites an inline node keeps what a writer types there at that moment", async (t) => {
   await installDOM();
   const stet = connect({ url: (await Network.to({ url: "" })).url, token: "none", database: newDir() });
   t.after(() => stet.close());

@@ -1,11 +1,12 @@
 // Rejections and undos that cross a co-editor's work in a table or a note, in real browsers.
 
 import assert from "node:assert/strict";
+import { test } from "node:test";
 import { desksWith, meet } from "./desk.js";
 import { knownBug } from "./known-bug.js";
 import { ben, server } from "./stage.js";
 
-knownBug("RC7", "the paragraph is a table", "a rejected move gives back a co-editor's paragraph", async () => {
+test("a rejected move gives back a co-editor's paragraph", async () => {
   const [a, b] = await desksWith("<p>One two</p><p>Top.</p><table><tr><td>a1<td>a2</table><p>End.</p>");
   ben.network.online = false;
   await b.after("One");

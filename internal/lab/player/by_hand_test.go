@@ -29,7 +29,7 @@ func (w *world) handStep(d *device, s step) (err error) {
 		return nil
 	}
 	if d.writer == nil {
-		d.writer = view.NewWriter(watchedLaptop{w, d})
+		d.writer, d.brought = view.NewWriter(watchedLaptop{w, d}), map[text.ID]rune{}
 	}
 	hand, doc := d.writer, d.Doc()
 	was, length := doc.Delta(), doc.Len()
@@ -70,8 +70,13 @@ func (w *world) handStep(d *device, s step) (err error) {
 	removed := only(was.Text(), func(letter rune) bool { // a fallback may have doubled it
 		return strings.Count(now, string(letter)) < strings.Count(was.Text(), string(letter))
 	})
-	w.mayGo(removed)
-	w.mean(d, edits, removed)
+	hiddenAgain := ""
+	if s.op == "undo" || s.op == "redo" {
+		hiddenAgain = only(d.broughtAndHiddenBy(edits), func(letter rune) bool { return !strings.ContainsRune(was.Text()+now, letter) })
+	}
+	d.noteBrought(was.Text())
+	w.mayGo(removed + hiddenAgain)
+	w.mean(d, edits, removed+hiddenAgain)
 	kinds := map[text.Kind]bool{}
 	for _, e := range edits {
 		if kinds[e.Kind] = true; e.Kind == text.Insert && s.op != "write-in" {
@@ -89,4 +94,31 @@ func (w *world) handStep(d *device, s step) (err error) {
 		return nil
 	}
 	return d.shows(s.op, want...)
+}
+
+// noteBrought notes the letters that a step has brought to the laptop's screen.
+func (d *device) noteBrought(was string) {
+	for pos, letter := range []rune(d.Doc().Text()) {
+		if !strings.ContainsRune(was, letter) {
+			d.brought[d.Doc().IDBefore(pos+1)] = letter
+		}
+	}
+}
+
+// broughtAndHiddenBy returns those of such letters that some edits hide. An undo takes them away even if a co-editor has hidden them
+// for now, which the screen does not show.
+func (d *device) broughtAndHiddenBy(edits []text.Edit) (letters string) {
+	for _, e := range edits {
+		if e.Kind != text.Hide || e.Generation == 0 && !e.Claim.Verdict { // the Hide with which an undo of a deletion starts
+			continue
+		}
+		for _, span := range d.Doc().IDsOf(text.Names{Cut: e.Stamp.Cut, Spans: e.Spans}) {
+			for id := span.First; id <= span.Last(); id++ {
+				if letter, ok := d.brought[id]; ok {
+					letters += string(letter)
+				}
+			}
+		}
+	}
+	return letters
 }

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/view"
 )
 
@@ -239,7 +238,6 @@ func TestAnUndoneMarkSparesARemovalWhereItChangedNothing(t *testing.T) {
 }
 
 func TestAnUndoneRemovalOfACommentSparesAReplacement(t *testing.T) {
-	knownbug.Open(t, "EG28", "got  ¶{comment#c:One six}")
 	inEveryOrder(t, "¶{comment#c:One tw}o", func(ann, ben *hand) {
 		ann.on("tw", "mark", "-comment#c")
 		ann.undo()

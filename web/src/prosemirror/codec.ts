@@ -12,6 +12,7 @@ import {
   type Schema,
 } from "prosemirror-model";
 import { applyFormat, Builder, namesIn, type Attributes, type Delta, type Value } from "../delta.js";
+import { inlineContent } from "../lines.js";
 import { hash } from "../hash.js";
 import type { MarkType as Behaviour } from "../messages.js";
 import { Typist, withIds } from "./inline-ids.js";
@@ -251,7 +252,7 @@ export class Codec {
 
   /** Says which letter is which in a change to an inline node's content, if there is room. */
   addInlineIds(change: Attributes | undefined, stored: Attributes = {}) {
-    const key = "atom.$content";
+    const key = inlineContent;
     const children = decodeValue(change?.[key]);
     if (!Array.isArray(children)) return;
     const value = encodeValue(withIds(decodeValue(stored[key]), children, this.#typist));
