@@ -41,13 +41,8 @@ func (d *Doc) writeAll(by Author, edits []Edit) ([]Edit, error) {
 
 // values returns what the log gives a type of mark in a format, and what shows with the unsent edits.
 func (d *Doc) values(f format, l label) (logged, shown string) {
-	if l.name != "" { // it has a key for each cut under which it was set
-		for _, w := range d.writes(nil, f) {
-			if a := d.attrs[w.attr]; !w.unsent && labelOf(a) == l {
-				logged = cmp.Or(a.Value, logged)
-			}
-		}
-		return logged, d.value(f, &delta.Attribute{Type: l.kind, Name: l.name})
+	if a := l.with(""); l.name != "" {
+		return d.loggedValue(f, &a), d.value(f, &a)
 	}
 	w, u := d.writesFor(f, d.intern(attr{key: Key{Type: l.kind}}))
 	if w != nil {
@@ -57,6 +52,23 @@ func (d *Doc) values(f format, l label) (logged, shown string) {
 		return logged, d.attrs[u.attr].Value
 	}
 	return logged, logged
+}
+
+// loggedValue is value without the unsent edits. A named mark has a key for each cut under which it was set.
+func (p *formatTable) loggedValue(f format, a *delta.Attribute) string {
+	if f == 0 {
+		return ""
+	}
+	switch n := &p.nodes[f]; {
+	case compareLabels(a, &p.attrs[n.attr]) < 0:
+		return p.loggedValue(n.left, a)
+	case compareLabels(a, &p.attrs[n.attr]) > 0:
+		return p.loggedValue(n.right, a)
+	case n.unsent || n.removal:
+		return cmp.Or(p.loggedValue(n.right, a), p.loggedValue(n.left, a))
+	default:
+		return cmp.Or(p.loggedValue(n.right, a), p.attrs[n.attr].Value)
+	}
 }
 
 // shownUnder yields the first record and the length of each visible run that a mark covers.
