@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -109,6 +110,12 @@ type stream struct {
 
 // stream returns the body for what the request has asked to read.
 func (r *request) stream() *stream { return &stream{w: r.w, allowed: r.allowed} }
+
+// send answers with a whole body. In HTTP/1.0, which nginx speaks by default, only its length shows whether it was broken off.
+func (r *request) send(body []byte) {
+	r.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	r.stream().Write(body)
+}
 
 func (s *stream) Write(b []byte) (written int, err error) {
 	s.started = true

@@ -71,6 +71,8 @@ type partition struct {
 	mustCommit bool          // the next is needed even if no manuscript has anything for it
 	sections   wire.Writer   // of the commit under way, which alone uses this
 
+	timed timedPushes
+
 	round            round
 	inherited        int       // bytes that the log had at the takeover, until the first trim
 	trimmed          store.Pos // the first record that the last trim kept
@@ -165,8 +167,7 @@ func (p *partition) commit(seat *store.Seat) {
 	}
 	started, round, end := s.Env.Now(), p.round.number, p.end
 	p.sections, p.mustCommit = p.sections[:0], false
-	taken := p.table.Take(&p.sections, len(p.marks.waiting) > 0)
-	marks := p.takeMarks()
+	taken, marks := p.take()
 	p.committing, p.checked = started, started
 	p.Unlock()
 	s.beat.load.Count(taken)
@@ -187,12 +188,19 @@ func (p *partition) commit(seat *store.Seat) {
 	p.savedSeal = p.marks.Sealed
 	finishChanges(&p.marks.taken, end, nil)
 	p.table.Saved()
+	p.timeCommit(started)
 	s.metrics.CommitSeconds.Observe((s.Env.Now() - started).Seconds())
 	s.metrics.LogBytes.Add(float64(len(p.sections)))
 	if cap(p.sections) > keptBytes {
 		p.sections = nil
 	}
 	p.endCommit()
+}
+
+// take fills the sections of a commit. It returns how many manuscripts it has served, and the marks if the commit must state them.
+func (p *partition) take() (manuscripts int, _ *catalog.Marks) {
+	manuscripts = p.table.Take(&p.sections, len(p.marks.waiting) > 0)
+	return manuscripts, p.takeMarks()
 }
 
 // endCommit releases the lock.
