@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stetsync/stet/internal/overload"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -77,6 +78,8 @@ func (c *Client) Survey(ctx context.Context, l *Layout) []NodeState {
 			nodes[i].Zone = cmp.Or(s.Zone, m.Zone)
 			if s.Slow {
 				nodes[i].Warning = "it is slow, so others lead for it"
+			} else if s.Measures.Slow != overload.NotSlow && s.Leads[Urgent] > 0 {
+				nodes[i].Warning = "it is slow, and no other node has room for its partitions"
 			} else if m.Absent && !m.Removed && err == nil {
 				nodes[i].Warning = "it has been away, and gets a share again once it has stayed a while"
 			}
