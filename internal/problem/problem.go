@@ -34,6 +34,9 @@ const (
 // NotArchived is no refusal. The call has taken effect, but the archive is not known to have it.
 const NotArchived Code = "not_archived"
 
+// Busy is the refusal of a server that has more calls waiting than it can soon answer.
+const Busy Code = "busy"
+
 // NotStet is a client's own code, for an answer that came from a proxy or a gateway.
 const NotStet Code = "not_stet"
 
