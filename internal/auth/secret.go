@@ -97,6 +97,11 @@ func (s Secret) derive(purpose string) []byte {
 	return must(hkdf.Key(sha256.New, s.key[:], nil, "stet "+purpose, 32))
 }
 
+// TicketKey returns the key with which all servers seal TLS session tickets in one period.
+func (s Secret) TicketKey(period int64) [32]byte {
+	return [32]byte(s.derive(fmt.Sprint("session tickets ", period)))
+}
+
 // nodeName is the name in the certificate that every node presents, whatever its address.
 const nodeName = "node.stet.invalid"
 

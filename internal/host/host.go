@@ -46,6 +46,7 @@ type Host struct {
 	Partitions int
 
 	Meter overload.Meter // how late this server is; see MeasureLateness
+	Door  overload.Door  // for new connections
 
 	probing atomic.Bool
 	clocks  clocks

@@ -6,21 +6,35 @@ import (
 	"github.com/stetsync/stet/internal/overload"
 )
 
-// MeasureLateness feeds the host's Meter at every overload.ProbeEvery, until the host stops. Without it the meter has only
-// the timers that run at every Tick, which is enough to see a pause, and costs the simulator no events.
+// A scheduler is an Env that has real goroutines and cores.
+type scheduler interface {
+	Yield()
+	Cores() int
+}
+
+// MeasureLateness feeds the host's Meter and turns its Door at every overload.ProbeEvery, until the host stops. Without it
+// the door is open, and the meter has only the timers that run at every Tick. That is enough to see a pause, and costs the
+// simulator no events.
 func (h *Host) MeasureLateness() {
 	h.probing.Store(true)
-	h.Env.After(overload.ProbeEvery, func() {
-		if scheduler, ok := h.Env.(interface{ Yield() }); ok {
-			scheduler.Yield()
-		}
-		if h.Stopped() {
-			h.Meter.Probe(h.Env.Now(), 0)
-			return
-		}
-		h.Meter.Probe(h.Env.Now(), overload.ProbeEvery)
-		h.MeasureLateness()
-	})
+	h.Env.After(overload.ProbeEvery, h.probe)
+}
+
+func (h *Host) probe() {
+	cores := 1
+	if s, ok := h.Env.(scheduler); ok {
+		s.Yield()
+		cores = s.Cores()
+	}
+	now := h.Env.Now()
+	if h.Stopped() {
+		h.Meter.Probe(now, 0)
+		h.Door.Unguard()
+		return
+	}
+	h.Meter.Probe(now, overload.ProbeEvery)
+	h.Door.Turn(now, h.Meter.Delay(now), cores)
+	h.Env.After(overload.ProbeEvery, h.probe)
 }
 
 // Listened returns the time on the clock by which others' silences are measured. See overload.Meter.

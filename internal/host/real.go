@@ -29,6 +29,8 @@ func (e *realEnv) Sleep(d time.Duration) { time.Sleep(d) }
 // Yield waits behind all goroutines that are ready. One that a timer has just started would go ahead of them.
 func (e *realEnv) Yield() { runtime.Gosched() }
 
+func (e *realEnv) Cores() int { return runtime.GOMAXPROCS(0) }
+
 func (e *realEnv) After(d time.Duration, f func()) func() {
 	t := time.AfterFunc(d, f)
 	return func() { t.Stop() }

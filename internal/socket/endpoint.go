@@ -1,4 +1,4 @@
-// Package socket holds laptops' WebSockets for a relay, tens of thousands at a time. It limits TLS handshakes, bounds what
+// Package socket holds laptops' WebSockets for a relay, tens of thousands at a time. It admits new ones as there is time, bounds what
 // a connection can make the server hold, and reads and writes in rounds, since a system call costs more than a keystroke.
 //
 // It uses the real clock and network. The simulator leaves it out, and connects its laptops straight to the relay.
@@ -9,6 +9,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/stetsync/stet/internal/host"
+	"github.com/stetsync/stet/internal/overload"
 	"github.com/stetsync/stet/internal/relay"
 	"github.com/stetsync/stet/internal/transport"
 )
@@ -18,6 +20,7 @@ const DefaultWriteInterval = 8 * time.Millisecond
 
 // Config is an Endpoint's settings. All must be set.
 type Config struct {
+	Host          *host.Host
 	Accept        func(transport.Conn) *relay.Laptop
 	WriteInterval time.Duration        // the least between writes to a laptop that gets many edits
 	Anonymous     int                  // connections at a time that have shown no token
@@ -29,6 +32,9 @@ type Config struct {
 type Metrics struct {
 	Writes  prometheus.Counter
 	Crowded prometheus.Counter // connections closed for Config.Anonymous
+
+	Waited  func(overload.Outcome) // a connection has waited at the door
+	Flooded prometheus.Counter     // handshakes refused by the gate
 }
 
 // An Endpoint is the side of one server that laptops connect to.
@@ -36,12 +42,14 @@ type Endpoint struct {
 	cfg             Config
 	batcher         *writeBatcher
 	unauthenticated unauthenticated
+	sideDoor        sideDoor
 }
 
 // New returns an endpoint. It serves through an HTTP server: see ServeSync.
 func New(cfg Config) *Endpoint {
 	e := &Endpoint{cfg: cfg, batcher: newWriteBatcher(cfg.WriteInterval)}
 	e.batcher.congestion.queueDelay = cfg.QueueDelay
+	e.batcher.waited = e.waited
 	return e
 }
 
@@ -49,3 +57,6 @@ func New(cfg Config) *Endpoint {
 func (e *Endpoint) WriteInterval() time.Duration {
 	return time.Duration(e.batcher.congestion.reported.Load())
 }
+
+// waited tells the server's meter how long a round has kept laptops waiting.
+func (e *Endpoint) waited(round time.Duration) { e.cfg.Host.Meter.Waited(e.cfg.Host.Env.Now(), round) }

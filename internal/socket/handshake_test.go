@@ -3,6 +3,7 @@ package socket
 import (
 	"crypto/tls"
 	"fmt"
+	"hash/maphash"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -11,20 +12,33 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/stetsync/stet/internal/auth"
 )
 
-// serveThrough starts a site behind a gate, or behind the real one if that is nil, and returns its address.
+// serveThrough starts a site behind a gate, or behind the real one if that is nil, and returns its address. Its side door is shut.
 func serveThrough(t *testing.T, g *gate) string {
-	example := httptest.NewTLSServer(nil)
-	example.Close()
-	site, listen := httptest.NewUnstartedServer(http.NotFoundHandler()), TLSListener
-	if g != nil {
-		listen = g.listen
+	e := newEndpoint()
+	e.sideDoor.seed, e.sideDoor.all = maphash.MakeSeed(), rate.NewLimiter(0, 0)
+	return serveTLS(t, e, g, auth.NewSecret())
+}
+
+func serveTLS(t *testing.T, e *Endpoint, g *gate, secret auth.Secret) string {
+	site, pair := httptest.NewUnstartedServer(http.NotFoundHandler()), examplePair()
+	if site.Config.ConnState = ConnState; g == nil {
+		site.Listener = e.TLSListener(site.Listener, pair, secret.TicketKey)
+	} else {
+		site.Listener = e.listen(site.Listener, g, &tickets{pair: pair, key: secret.TicketKey})
 	}
-	site.Listener, site.Config.ConnState = listen(site.Listener, example.TLS.Certificates[0]), ConnState
 	site.Start()
 	t.Cleanup(site.Close)
 	return site.Listener.Addr().String()
+}
+
+func examplePair() tls.Certificate {
+	example := httptest.NewTLSServer(nil)
+	example.Close()
+	return example.TLS.Certificates[0]
 }
 
 var trusting = &tls.Config{InsecureSkipVerify: true}

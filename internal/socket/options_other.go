@@ -5,3 +5,5 @@ package socket
 import "net"
 
 func keepLittleUnsent(net.Conn) {}
+
+func hasHungUp(net.Conn) bool { return false }
