@@ -32,6 +32,7 @@ import (
 	"github.com/stetsync/stet/internal/links"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/unanswered"
+	"github.com/stetsync/stet/internal/wsdial"
 	"github.com/stetsync/stet/text"
 )
 
@@ -105,17 +106,20 @@ type Laptop struct {
 	closed      bool
 	polled      chan struct{} // if somebody waits for the next poll, which closes it
 
-	link       *link            // the connection or the attempt at one, or nil
-	linkErr    error            // see Status.LinkError
-	failures   int              // links that have ended since a manuscript last caught up
-	server     string           // the address that was dialled last
-	online     bool             // as the manuscripts were last told
-	http       *http.Client     // for images, once there are any
-	doublings  int              // of the patience for their calls; see progress.go
-	offline    bool             // see SetOffline
-	unanswered []unanswered.Try // calls to the API
-	renewing   bool             // Options.Renew is running, or has just run
-	renewals   int              // how often it has answered a refusal since a manuscript last caught up
+	link       *link // or nil
+	dialer     wsdial.Dialer
+	stopDial   context.CancelFunc // or nil if there is no dial
+	dials      int                // so far
+	linkErr    error              // see Status.LinkError
+	failures   int                // connections and dials that have ended since a manuscript last caught up
+	server     string             // the address in use, or else the one that was dialled last
+	online     bool               // as the manuscripts were last told
+	http       *http.Client       // for images, once there are any
+	doublings  int                // of the patience for their calls; see progress.go
+	offline    bool               // see SetOffline
+	unanswered []unanswered.Try   // calls to the API
+	renewing   bool               // Options.Renew is running, or has just run
+	renewals   int                // how often it has answered a refusal since a manuscript last caught up
 
 	timer   *time.Timer   // calls poll when the replica wants that
 	timerAt time.Duration // when it fires, or 0 if it has fired
@@ -154,6 +158,7 @@ func Open(dir string, o Options) (*Laptop, error) {
 // Open starts one of the laptops on a shared disk. Each has its own prefix.
 func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 	l := &Laptop{options: o, offline: o.Offline, disk: d, prefix: prefix, manuscripts: map[string]*Manuscript{}}
+	l.dialer.Net, l.dialer.Proxy, l.dialer.TLS = o.Dial, http.ProxyFromEnvironment, o.TLS
 	for _, server := range o.Servers {
 		address, err := syncURL(server, o.TLS != nil)
 		if err != nil {
@@ -456,6 +461,9 @@ func (l *Laptop) poll() {
 	if ready.Hangup {
 		l.hangup()
 	}
+	if ready.Abandon {
+		l.abandon()
+	}
 	if ready.Dial {
 		l.dial(ready.Server)
 	}
@@ -470,8 +478,13 @@ func (l *Laptop) poll() {
 			go l.send(k)
 		}
 	}
+	if l.replica.Online() && l.link != nil {
+		l.server = l.link.server
+	}
 	if online := l.replica.Online(); online != l.online {
-		l.online = online
+		if l.online = online; online {
+			l.linkErr = nil
+		}
 		ready.Changed = slices.Collect(maps.Keys(l.manuscripts))
 	}
 	for _, name := range ready.Changed {

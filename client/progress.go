@@ -40,7 +40,7 @@ func (r progressReader) Read(b []byte) (int, error) {
 // watchCall cancels a call that makes no progress, or that the laptop is taken offline during. It returns when ctx ends.
 func (l *Laptop) watchCall(ctx context.Context, cancel context.CancelCauseFunc, p *progress) {
 	l.mu.Lock()
-	link, doublings := l.link, l.doublings
+	dials, doublings := l.dials, l.doublings
 	l.mu.Unlock()
 	for silence := time.Duration(0); ; {
 		select {
@@ -54,7 +54,7 @@ func (l *Laptop) watchCall(ctx context.Context, cancel context.CancelCauseFunc, 
 		}
 		l.mu.Lock()
 		patience := silentFor
-		if l.link != link {
+		if l.dials != dials {
 			patience = silentIfMoved
 		}
 		silent, offline := silence >= patience<<doublings, l.offline

@@ -134,10 +134,16 @@ func laptop(origin time.Time, online *atomic.Int64) {
 	hangup := func() {}
 	for was := false; ; {
 		ready := r.Poll(time.Since(origin))
-		if ready.Hangup || ready.Dial {
+		if ready.Dial && r.Online() { // it has only one socket
+			hangup()
+			r.Disconnected(time.Since(origin))
+			ready.Send = nil
+		}
+		if ready.Hangup || ready.Abandon {
 			hangup()
 		}
 		if ready.Dial {
+			hangup()
 			hangup = connect(r, &conn, events)
 		}
 		for _, msg := range ready.Send {

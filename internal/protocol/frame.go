@@ -9,6 +9,12 @@ import (
 // HurryFor is for how long a server sends a laptop's receipts at once, after a ping that has data.
 const HurryFor = 2 * time.Second
 
+// A ping from a server may have one of these as its data.
+const (
+	PleaseMove  = 1 // another server has more room, so the laptop should try one
+	CannotServe = 2 // the laptop should look for another until it finds one, or gets a pong from this one
+)
+
 // MaxFrames bounds one WebSocket message from a laptop.
 const MaxFrames = MaxMessage + 128<<10
 

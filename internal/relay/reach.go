@@ -25,9 +25,10 @@ type dialFunc = func(addr string, h transport.Handler) transport.Conn
 
 // A watchedOwner is guarded by the relay's lock.
 type watchedOwner struct {
-	pinged time.Duration
-	missed int
-	probe  *probe
+	pinged    time.Duration // by the Listened clock
+	announced time.Duration
+	missed    int
+	probe     *probe
 }
 
 // A probe is a link that only carries pings.
@@ -68,12 +69,15 @@ func (rl *Relay) ping(owner link.NewOwner, dial dialFunc) (missed int) {
 	rl.mu.Lock()
 	defer rl.mu.Unlock()
 	rl.forgetOwners()
-	now, w := rl.Env.Now(), rl.owners[owner.Addr]
+	now, w := rl.Listened(), rl.owners[owner.Addr]
+	if w != nil {
+		w.announced = rl.Env.Now()
+	}
 	switch {
 	case w == nil:
-		w = new(watchedOwner)
+		w = &watchedOwner{announced: rl.Env.Now()}
 		rl.owners[owner.Addr] = w
-	case now-w.pinged < link.OwningEvery/2: // announcements that were held up come together
+	case now-w.pinged < link.OwningEvery/2: // announcements that were held up come together, and a late relay may not have read the answer
 		return 0
 	case w.probe.answered.Swap(false):
 		w.missed = 0
@@ -99,11 +103,19 @@ func (rl *Relay) ping(owner link.NewOwner, dial dialFunc) (missed int) {
 
 func (rl *Relay) forgetOwners() {
 	for addr, w := range rl.owners {
-		if rl.Env.Now()-w.pinged > forgetAfter {
+		if rl.Env.Now()-w.announced > forgetAfter {
 			w.probe.conn.Close()
 			delete(rl.owners, addr)
 		}
 	}
+}
+
+// reaches reports whether an owner is running, and has answered one of the last two pings.
+func (rl *Relay) reaches(addr string) bool {
+	rl.mu.Lock()
+	defer rl.mu.Unlock()
+	w := rl.owners[addr]
+	return w != nil && w.missed == 0 && rl.Listened()-w.pinged < 2*link.OwningEvery
 }
 
 // ReachProblem names the running owners that the relay cannot reach, or returns "".

@@ -5,7 +5,7 @@
 //
 // An operator's calls take the same routes (call.go).
 //
-// A laptop's lock is taken before a route's or the relay's.
+// A laptop's lock is taken before a route's, and that before the relay's.
 package relay
 
 import (
@@ -32,7 +32,7 @@ type Config struct {
 
 // Metrics are what a Relay counts.
 type Metrics struct {
-	Deliveries, BytesIn, BytesOut, Shed prometheus.Counter
+	Deliveries, BytesIn, BytesOut, Shed, Invited prometheus.Counter
 }
 
 // A Relay is one server's.
@@ -51,12 +51,15 @@ type Relay struct {
 	mu       sync.Mutex
 	laptops  []*Laptop
 	draining bool
+	isolation
 	sharing
+	owners map[string]*watchedOwner // by address; see reach.go
 }
 
 // New returns a relay that has yet to Start.
 func New(h *host.Host, cfg Config, accounts *limits.Accounts, metrics Metrics) *Relay {
 	rl := &Relay{Host: h, cfg: cfg, metrics: metrics, accounts: accounts}
+	rl.relays = map[uint64]otherRelay{}
 	for n := range h.Partitions {
 		rl.routes = append(rl.routes, &route{relay: rl, partition: n, channels: map[uint64]*channel{}})
 	}
@@ -66,7 +69,7 @@ func New(h *host.Host, cfg Config, accounts *limits.Accounts, metrics Metrics) *
 // Start begins to watch the owners and the other relays.
 func (rl *Relay) Start() {
 	if !rl.cfg.Alone && !rl.cfg.OwnerOnly {
-		rl.startSharing()
+		rl.watchOthers()
 	}
 	rl.Listen(link.OwnersTopic, rl.hearOwner)
 	rl.Every(host.Tick, func() {
@@ -120,7 +123,7 @@ func (rl *Relay) DismissAll() {
 // Stop closes the links to the owners. The host must have stopped.
 func (rl *Relay) Stop() {
 	for _, r := range rl.routes {
-		r.stop()
+		r.stop(refuseElsewhere)
 	}
 }
 

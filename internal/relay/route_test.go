@@ -37,7 +37,7 @@ func (o *orphanage) newRelay() *Relay {
 	unread := prometheus.NewCounter(prometheus.CounterOpts{})
 	accounts := limits.New(limits.Defaults, limits.Host{Now: o.Now, Met: func(limits.Limit) {}})
 	h := &host.Host{Env: o, Store: o, Log: slog.New(slog.DiscardHandler)}
-	return New(h, Config{}, accounts, Metrics{Deliveries: unread, BytesIn: unread, BytesOut: unread, Shed: unread})
+	return New(h, Config{}, accounts, Metrics{Deliveries: unread, BytesIn: unread, BytesOut: unread, Shed: unread, Invited: unread})
 }
 
 func (o *orphanage) Announce(string, []byte) {}

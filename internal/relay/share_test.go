@@ -7,6 +7,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/host"
 	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/overload"
 	"github.com/stetsync/stet/internal/transport"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -18,7 +19,6 @@ func (o *orphanage) After(time.Duration, func()) func() { return func() {} }
 func TestLaptopsAreSharedOutOnlyOnceTheyAreServed(t *testing.T) {
 	o := &orphanage{now: time.Hour}
 	rl := o.newRelay()
-	rl.relays = map[uint64]otherRelay{}
 	r := &route{relay: rl, channels: map[uint64]*channel{}}
 	r.link = &uplink{route: r, conn: new(wiretap)}
 	rl.routes = []*route{r}
@@ -35,7 +35,7 @@ func TestLaptopsAreSharedOutOnlyOnceTheyAreServed(t *testing.T) {
 	}
 	sentAway := func(during time.Duration) (all []*Laptop) {
 		for end := o.now + during; o.now < end; o.now += host.Tick {
-			rl.hearRelay([]byte{1, 0, 0, 0, 0, 0, 0, 0, 0}) // a server without laptops
+			rl.hearRelay([]byte{1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}) // a server without laptops
 			all = append(all, rl.surplus(o.now)...)
 		}
 		return all
@@ -62,11 +62,13 @@ func TestLaptopsAreSharedOutOnlyOnceTheyAreServed(t *testing.T) {
 func TestARelayDoesNotTakeItsOwnPauseForBeingCutOff(t *testing.T) {
 	o := &orphanage{now: time.Hour}
 	rl := o.newRelay()
-	rl.routes, rl.shared, rl.echoed = []*route{{relay: rl}}, o.now, o.now
+	rl.routes, rl.echoed = []*route{{relay: rl}}, o.now
+	rl.Meter.Probe(o.now, host.Tick-overload.OnTime)
 	o.now += 5 * time.Second
 	for deaf := host.Tick; deaf <= deafAfter+host.Tick; deaf += host.Tick {
 		o.now += host.Tick
-		if rl.share(); rl.isolated != (deaf > deafAfter) {
+		rl.Meter.Probe(o.now, host.Tick)
+		if rl.checkIsolation(); rl.isolated != (deaf > deafAfter) {
 			t.Fatalf("having run for %v without an echo, isolated is %v", deaf, rl.isolated)
 		}
 	}

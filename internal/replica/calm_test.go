@@ -26,7 +26,7 @@ func TestPromptAnswersEndThePatienceOfAnOverload(t *testing.T) {
 			conn.Heard(now)
 		}
 		died := now
-		for !conn.Tick(now) {
+		for conn.Tick(now); conn.seeking == content; conn.Tick(now) {
 			now = conn.Take(time.Hour).Wake
 		}
 		if now-died != c.leavesIn {

@@ -13,7 +13,7 @@ func TestOneLatePongDoesNotMakeALaptopPatient(t *testing.T) {
 		c.pinged = now
 		now += 500 * time.Millisecond
 		c.Heard(now)
-		if got := c.pongWithin(); got != want {
+		if got := c.pongWithin(now); got != want {
 			t.Errorf("it waits %v for a pong, not %v", got, want)
 		}
 	}

@@ -55,6 +55,7 @@ func (h *host) save() time.Duration {
 			if h.at = ready.Server; h.at != h.silent {
 				h.session = h.service.Connect(true)
 				h.Connected(h.now)
+				continue
 			}
 		}
 		if h.at == h.silent {
@@ -155,7 +156,7 @@ func TestLaptopsReturnSoonAfterAPartitionAndDoNotStorm(t *testing.T) {
 					h.Durable(w.Name, w.Number)
 					ready.Wake = h.now
 				}
-				if ready.Hangup {
+				if ready.Abandon {
 					gets = time.Hour
 				}
 				if ready.Dial {
@@ -224,7 +225,7 @@ func TestAWatcherSoonLeavesAPausedServerAndAnIdleOneSeldomPings(t *testing.T) {
 		h, pings := newHost(t, 3, 1), 0
 		h.save()
 		paused := h.now + c.quiet
-		for ready := h.Poll(h.now); !ready.Hangup; ready = h.Poll(h.now) {
+		for ready := h.Poll(h.now); h.conn.seeking == content; ready = h.Poll(h.now) {
 			if len(ready.Send) > 0 && h.now <= paused {
 				pings++
 				h.Receive(protocol.Frame{Kind: protocol.FramePong}.Append(nil), h.now)
@@ -252,9 +253,12 @@ func hangups(seed uint64, loss float64) (n int) {
 	// await runs the connection until a reply comes, and reports whether it has lasted.
 	await := func(reply time.Duration) bool {
 		for {
-			hungUp := c.Tick(now)
+			c.Tick(now)
+			hungUp := c.seeking != content
 			orders := c.Take(reply)
-			if orders.Dial {
+			if hungUp {
+				c.Hangup(now)
+			} else if orders.Dial {
 				c.Connected(now)
 			}
 			if hungUp || now >= reply {

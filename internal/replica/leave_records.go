@@ -74,7 +74,7 @@ func (r *Laptop) AwaitsSeal(laptop uint64, leftAt, now time.Duration) (until tim
 	i := f.find(laptop)
 	until = max(leftAt, f.answeredAt) + leaveRecordPause
 	isUnanswered := i >= 0 && f.records[i].Epoch == 0 && f.records[i].putOff == 0
-	return until, f.sealed || isUnanswered && now < until && r.conn.Online()
+	return until, f.sealed || isUnanswered && now < until && r.Online()
 }
 
 // LoadLeaveRecords gives a new laptop what LeaveRecords has returned. If that is damaged, it is ignored, since no edit
@@ -199,7 +199,7 @@ func (r *Laptop) sendLeaveRecord(now time.Duration) {
 	if f.sealed {
 		r.storeLeaveRecords()
 	}
-	if len(f.records) == 0 || !r.conn.Online() {
+	if len(f.records) == 0 || !r.Online() {
 		return
 	}
 	if now >= f.sendAt {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stetsync/stet/internal/flaw"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/overload"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
@@ -126,6 +127,18 @@ func (o *outbox) bytesInFlight() (n int) {
 	return n
 }
 
+// restIsSmall reports whether all that is not pushed are edits, which leave room for more in one push.
+func (o *outbox) restIsSmall() bool {
+	room := protocol.PushBytes
+	for i := o.sent; i < len(o.items) && room > 0; i++ {
+		if o.items[i].kind != manuscriptlog.Edits {
+			return false
+		}
+		room -= pushSize(&o.items[i].edit)
+	}
+	return room > 0
+}
+
 // rewind has all that is not known to be saved sent again.
 func (o *outbox) rewind() {
 	o.sent = o.saved
@@ -215,8 +228,11 @@ func overlay(doc *text.Doc, items []item) error {
 }
 
 // Push returns the messages that send up to n more items of the outbox: those that are durable, as far as the
-// window allows. Poll calls it when that is due.
-func (m *Manuscript) Push(n int) [][]byte {
+// window allows.
+func (m *Manuscript) Push(n int) [][]byte { return m.push(n, false) }
+
+// push is Push. If it gathers, it keeps a last, small push of edits back while earlier ones are unanswered.
+func (m *Manuscript) push(n int, gathers bool) [][]byte {
 	o := &m.outbox
 	if m.sendParts() {
 		return m.takeMessages()
@@ -228,6 +244,9 @@ func (m *Manuscript) Push(n int) [][]byte {
 	flying := o.bytesInFlight()
 	end := o.sent + min(n, len(o.items)-o.sent)
 	for o.sent < end && flying < protocol.PushWindow && o.long.msg == nil && o.items[o.sent].write <= m.disk.durable {
+		if gathers && !overload.MayPush(len(o.inFlight)) && o.restIsSmall() {
+			break
+		}
 		if !m.greeted {
 			m.hello()
 		}

@@ -89,7 +89,7 @@ func (r *Laptop) waitsForTurn(d *openManuscript) bool {
 
 // callQueue gives out the turns that are free.
 func (r *Laptop) callQueue(now time.Duration) {
-	if len(r.queue) == 0 {
+	if len(r.queue) == 0 || r.lost {
 		return
 	}
 	r.asking = slices.DeleteFunc(r.asking, func(d *openManuscript) bool { return r.linkFree >= d.askedAt+heldUpAfter })

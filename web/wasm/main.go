@@ -24,6 +24,7 @@ type host struct{ js.Value }
 func (h host) Post(tab string, message []byte) { h.Call("post", tab, toJS(message)) }
 func (h host) Read(name string)                { h.Call("read", name) }
 func (h host) Dial()                           { h.Call("dial", strings.Join(release.Sync.Names(), " ")) }
+func (h host) Abandon()                        { h.Call("abandon") }
 func (h host) Hangup()                         { h.Call("hangup") }
 func (h host) Send(message []byte)             { h.Call("send", toJS(message)) }
 func (h host) Write(w replica.DocWrite) {
@@ -98,6 +99,8 @@ func main() {
 			wake := e.Poll(now())
 			return (wake - now()).Milliseconds() + 1
 		}),
+		"greeting":  js.FuncOf(func(js.Value, []js.Value) any { return toJS(e.Greeting(now())) }),
+		"isWelcome": js.FuncOf(func(_ js.Value, a []js.Value) any { return replica.IsWelcome(fromJS(a[0])) }),
 	}
 	for name, f := range map[string]func(args []js.Value){
 		"request": func(a []js.Value) {
@@ -116,6 +119,7 @@ func main() {
 		"diskFailed":   func(a []js.Value) { e.DiskFailed(a[0].String(), a[1].String(), now()) },
 		"diskLost":     func(a []js.Value) { e.DiskLost(a[0].String(), now()) },
 		"removed":      func(a []js.Value) { e.Removed(a[0].String(), a[1].String()) },
+		"dialFailed":   func([]js.Value) { e.DialFailed(now()) },
 		"connected":    func([]js.Value) { e.Connected(now()) },
 		"disconnected": func([]js.Value) { e.Disconnected(now()) },
 		"receive":      func(a []js.Value) { e.Receive(fromJS(a[0]), now()) },

@@ -37,6 +37,9 @@ type tab struct {
 	in   []byte
 	key  protocol.Key
 
+	dialed   chan dialed // or nil
+	stopDial func()
+
 	channel            uint32
 	asks, last         uint64
 	open, follows, had bool
@@ -69,50 +72,108 @@ func (g *group) tab(b *book, leave float64, counted bool) {
 		if orders.Hangup {
 			t.hangUp()
 		}
-		if orders.Dial {
-			ctx, cancel := context.WithTimeout(context.Background(), t.c.Take(now+time.Hour).Wake-now)
-			conn, err := dial(ctx, "tcp", g.Servers[orders.Server])
-			if err == nil {
-				err = t.upgrade(ctx, conn)
-			}
-			if err == nil {
-				t.c.Connected(clock())
-			} else if t.hangUp(); ctx.Err() == nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-				t.c.Disconnected(clock())
-			} else {
-				t.c.Take(1<<62 - 1)
-				t.c.Tick(clock())
-			}
-			cancel()
-		} else if t.conn == nil {
-			time.Sleep(orders.Wake - now)
-		} else if t.exchange(orders) != nil {
-			t.hangUp()
-			t.c.Disconnected(clock())
+		if orders.Abandon {
+			t.stopDial()
+			t.dialed = nil
 		}
+		if orders.Dial {
+			t.dial(dial, g.Servers[orders.Server])
+		}
+		if t.dialed != nil && t.conn != nil {
+			orders.Wake = min(orders.Wake, now+20*time.Millisecond) // it cannot wait for both sockets
+		}
+		wait := orders.Wake - now
+		if t.conn != nil {
+			if wait = 0; t.exchange(orders) != nil {
+				t.hangUp()
+				t.c.Disconnected(clock())
+			}
+		}
+		t.awaitDial(wait)
 	}
 }
 
-func (t *tab) upgrade(ctx context.Context, conn net.Conn) error {
+// A dialed is the outcome of a dial: a connection and what has been read from it, or nil.
+type dialed struct {
+	conn net.Conn
+	in   []byte
+}
+
+func (t *tab) dial(dial func(context.Context, string, string) (net.Conn, error), server string) {
+	ctx, cancel := context.WithCancel(context.Background())
+	outcome, greeting := make(chan dialed), t.c.Greeting(clock())
+	t.dialed, t.stopDial = outcome, cancel
+	go func() {
+		var d dialed
+		conn, err := dial(ctx, "tcp", server)
+		if err == nil {
+			context.AfterFunc(ctx, func() { conn.Close() }) // which never happens to the dial that becomes the connection
+			if d, err = t.upgrade(conn, greeting); err != nil {
+				conn.Close()
+			}
+		}
+		select {
+		case outcome <- d:
+		case <-ctx.Done():
+		}
+	}()
+}
+
+func (t *tab) awaitDial(wait time.Duration) {
+	var d dialed
+	select {
+	case d = <-t.dialed:
+	default:
+		if wait <= 0 {
+			return
+		}
+		select {
+		case d = <-t.dialed:
+		case <-time.After(wait):
+			return
+		}
+	}
+	if t.dialed = nil; d.conn == nil {
+		t.c.DialFailed(clock())
+		return
+	}
+	t.hangUp()
+	t.conn, t.in = d.conn, d.in
+	t.c.Connected(clock())
+}
+
+func (t *tab) upgrade(conn net.Conn, greeting []byte) (dialed, error) {
 	if t.ReadKB > 0 {
 		conn.(*net.TCPConn).SetReadBuffer(32 << 10)
 	}
-	if t.conn = conn; secure != nil {
-		t.conn = tls.Client(conn, secure)
+	if secure != nil {
+		conn = tls.Client(conn, secure)
 	}
-	deadline, _ := ctx.Deadline()
-	t.conn.SetDeadline(deadline)
-	fmt.Fprintf(t.conn, "GET /v1/sync HTTP/1.1\r\nHost: stet\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"+
+	fmt.Fprintf(conn, "GET /v1/sync HTTP/1.1\r\nHost: stet\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"+
 		"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Protocol: %s\r\n\r\n", release.Sync.Names()[0])
-	r := bufio.NewReaderSize(t.conn, 512)
+	r := bufio.NewReaderSize(conn, 512)
 	answer, err := http.ReadResponse(r, nil)
-	if err == nil && answer.StatusCode != http.StatusSwitchingProtocols {
-		err = errors.New(answer.Status)
+	if err != nil {
+		return dialed{}, err
+	} else if answer.StatusCode != http.StatusSwitchingProtocols {
+		return dialed{}, errors.New(answer.Status)
+	}
+	if greeting != nil {
+		conn.Write(masked(greeting))
+		if first, err := r.Peek(4); err != nil || !replica.IsWelcome(first[2:]) { // a pong has two bytes
+			return dialed{}, errors.New("it cannot serve")
+		}
 	}
 	rest, _ := r.Peek(r.Buffered())
-	t.in = append(make([]byte, 0, 2048), rest...)
-	t.conn.SetDeadline(time.Time{})
-	return err
+	return dialed{conn, append(make([]byte, 0, 2048), rest...)}, nil
+}
+
+// masked returns a WebSocket message whose mask is all zeros.
+func masked(msg []byte) []byte {
+	if len(msg) > 125 {
+		return append([]byte{0x82, 0x80 | 126, byte(len(msg) >> 8), byte(len(msg)), 0, 0, 0, 0}, msg...)
+	}
+	return append([]byte{0x82, 0x80 | byte(len(msg)), 0, 0, 0, 0}, msg...)
 }
 
 func (t *tab) hangUp() {
@@ -162,11 +223,7 @@ func (t *tab) speak(now time.Duration) time.Duration {
 // exchange writes, and then reads once. It speaks just enough WebSocket.
 func (t *tab) exchange(orders replica.Orders) error {
 	for _, msg := range orders.Send {
-		head := []byte{0x82, 0x80 | byte(len(msg)), 0, 0, 0, 0}
-		if len(msg) > 125 {
-			head = []byte{0x82, 0x80 | 126, byte(len(msg) >> 8), byte(len(msg)), 0, 0, 0, 0}
-		}
-		if _, err := t.conn.Write(append(head, msg...)); err != nil {
+		if _, err := t.conn.Write(masked(msg)); err != nil {
 			return err
 		}
 	}
@@ -216,11 +273,13 @@ func (t *tab) receive(msg []byte, s *second) {
 		switch mine := t.open && f.Channel == t.channel; {
 		case err != nil:
 			return
-		case f.Kind == protocol.FramePing:
-			t.c.Send(protocol.Frame{Kind: protocol.FramePong})
+		case f.Kind == protocol.FramePing || f.Kind == protocol.FramePong:
+			t.c.HeardPing(f, len(t.answer) == 0, now)
 		case f.Kind == protocol.FrameClose && (mine || f.Channel == 0):
-			if t.refused(f.Data, now); f.Channel == 0 || protocol.DecodeRefusal(f.Data).Code == protocol.Unavailable {
+			if t.refused(f.Data, now); f.Channel == 0 {
 				t.c.Hangup(now)
+			} else if protocol.DecodeRefusal(f.Data).Code == protocol.Unavailable {
+				t.c.TryAnother(now)
 			}
 		case f.Kind == protocol.FrameData && mine:
 			t.c.HeardNews(now)

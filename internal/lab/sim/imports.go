@@ -61,10 +61,11 @@ func (im *importer) poll() {
 		im.replica.Durable(write.Name, write.Number)
 		ready.Wake = now
 	}
-	if ready.Hangup {
+	if ready.Hangup || ready.Dial {
 		im.hangUp()
 	}
 	if ready.Dial {
+		ready.Send = nil // they were for the connection before
 		c := &importLink{importer: im}
 		c.out = w.connect(im.process, c, im.host.machine, func(back *pipe) transport.Handler { return im.host.server.AcceptOwnLaptop(back) })
 		im.out, ready.Wake = c.out, now

@@ -26,6 +26,7 @@ type laptop struct {
 	// These last for one run of its program.
 	replica *replica.Laptop
 	conn    *connection
+	dialing *connection
 	timer   *event
 	writes  []replica.DocWrite // that wait for the disk
 	renewal *event
@@ -69,7 +70,7 @@ func (l *laptop) start() {
 		return
 	}
 	l.w.say(l.machine, "starts")
-	l.process, l.conn, l.timer, l.writes, l.renewal = &process{machine: l.machine}, nil, nil, nil, nil
+	l.process, l.conn, l.dialing, l.timer, l.writes, l.renewal = &process{machine: l.machine}, nil, nil, nil, nil, nil
 	l.replica = replica.NewLaptop(len(l.w.servers), l.token(), l.w.Uint64)
 	l.replica.LoadLeaveRecords(l.leaveRecords)
 	l.replica.SetOffline(l.offline, l.now())
@@ -166,6 +167,11 @@ func (l *laptop) poll() {
 		l.conn.out.Close()
 		l.conn = nil
 	}
+	if ready.Abandon {
+		w.say(l.machine, "gives up its dial")
+		l.dialing.out.Close()
+		l.dialing = nil
+	}
 	if ready.Dial {
 		l.dial(w.servers[ready.Server])
 	}
@@ -248,7 +254,7 @@ type connection struct {
 func (l *laptop) dial(h *host) {
 	l.w.say(l.machine, "dials %s", h.name)
 	c := &connection{laptop: l}
-	l.conn, c.out = c, l.w.connect(l.process, c, h.machine, func(back *pipe) transport.Handler {
+	l.dialing, c.out = c, l.w.connect(l.process, c, h.machine, func(back *pipe) transport.Handler {
 		back.Send(nil) // the handshake
 		return h.server.AcceptLaptop(back)
 	})
@@ -283,12 +289,13 @@ func (c *connection) replay() {
 }
 
 func (c *connection) Receive(msg []byte) time.Duration {
-	switch l := c.laptop; {
-	case l.conn != c:
+	l := c.laptop
+	if l.dialing == c {
+		c.answered(msg)
+	} else if l.conn != c {
 		return 0
-	case len(msg) == 0:
-		l.replica.Connected(l.now())
-	default:
+	}
+	if l.conn == c && len(msg) > 0 {
 		l.w.traceFrames(l.machine, "gets", msg)
 		for _, f := range frames(msg) {
 			if why := protocol.DecodeRefusal(f.Data); why != nil {
@@ -305,8 +312,34 @@ func (c *connection) Receive(msg []byte) time.Duration {
 	return 0
 }
 
+// answered takes a dial's handshake, which is empty, or the answer to its greeting.
+func (c *connection) answered(msg []byte) {
+	l := c.laptop
+	if len(msg) == 0 {
+		if greeting := l.replica.Greeting(l.now()); greeting != nil {
+			c.send(greeting)
+			return
+		}
+	} else if !replica.IsWelcome(msg) {
+		c.out.Close()
+		l.dialing = nil
+		l.replica.DialFailed(l.now())
+		return
+	}
+	if l.conn != nil {
+		l.w.count(l.machine, "a laptop moves to a server that has answered")
+		l.conn.out.Close()
+	}
+	l.conn, l.dialing = c, nil
+	l.replica.Connected(l.now())
+}
+
 func (c *connection) Closed() {
-	if l := c.laptop; l.conn == c {
+	if l := c.laptop; l.dialing == c {
+		l.dialing = nil
+		l.replica.DialFailed(l.now())
+		l.poll()
+	} else if l.conn == c {
 		l.w.say(l.machine, "is disconnected")
 		l.conn = nil
 		l.replica.Disconnected(l.now())

@@ -28,6 +28,7 @@ type Host interface {
 	Remove(name string, copies bool, checkpoint []byte)     // with its copies or not, leaving any checkpoint; answered by Removed
 	KeepLeaveRecords(notes []byte)                          // for the next engine's Config
 	Dial()
+	Abandon()
 	Hangup()
 	Send(message []byte)
 }
@@ -414,7 +415,13 @@ func (e *Engine) Connected(now time.Duration) {
 	e.Laptop.Connected(now)
 }
 
-// Disconnected reports that dialing has failed or the connection has broken.
+// DialFailed reports that the dial has.
+func (e *Engine) DialFailed(now time.Duration) {
+	e.Laptop.DialFailed(now)
+	e.offline = !e.Online()
+}
+
+// Disconnected reports that the connection has broken.
 func (e *Engine) Disconnected(now time.Duration) {
 	e.offline = true
 	e.Laptop.Disconnected(now)
@@ -471,9 +478,13 @@ func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 	}
 	wake = e.reportSealed(wake)
 	if ready.Hangup {
-		e.offline = true
 		e.host.Hangup()
 	}
+	if ready.Abandon {
+		e.host.Abandon()
+	}
+	wasOffline := e.offline
+	e.offline = !e.Online() && (e.offline || ready.Hangup || ready.Abandon)
 	if ready.Dial {
 		e.host.Dial()
 	}
@@ -489,7 +500,7 @@ func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 	for _, t := range ready.Tasks {
 		e.docs[t.Name].addTask(t)
 	}
-	if ready.Hangup {
+	if ready.Hangup || e.offline != wasOffline {
 		return now
 	}
 	return wake

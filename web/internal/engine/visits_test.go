@@ -78,6 +78,7 @@ func (h *stalledHost) Remove(name string, _ bool, _ []byte) { h.later(func() { h
 func (*stalledHost) Copy(string, []byte)     {}
 func (*stalledHost) Describe(string, []byte) {}
 func (*stalledHost) KeepLeaveRecords([]byte) {}
+func (*stalledHost) Abandon()                {}
 func (*stalledHost) Hangup()                 {}
 
 func (h *stalledHost) run(d time.Duration) {
