@@ -151,12 +151,17 @@ func TestAnErasedManuscriptLeavesTheStoreButNotTheLaptop(t *testing.T) {
 	f.eventually("only the paragraph that it changed comes back", func() bool { return other.Text() == "\nunsent" })
 }
 
-// A mute is a laptop's connection that only counts its closing.
-type mute struct{ closed *atomic.Int32 }
+// A mute is a laptop's connection that only counts the invitations to move.
+type mute struct{ invited *atomic.Int32 }
 
-func (mute) Send([]byte) {}
+func (mute) Close()      {}
 func (mute) Queued() int { return 0 }
-func (m mute) Close()    { m.closed.Add(1) }
+
+func (m mute) Send(msg []byte) {
+	if f, _, _ := protocol.NextFrame(msg); f.Kind == protocol.FramePing && f.Data[0] == protocol.PleaseMove {
+		m.invited.Add(1)
+	}
+}
 
 func TestAServerThatJoinsIsSentLaptops(t *testing.T) {
 	f := startFleet(t, 1)

@@ -54,6 +54,7 @@ type group struct {
 	ReadKB                float64      // a tab reads at most so much a second
 	Link                  *link        // each laptop has one of its own; see phone.go
 	Servers               []string     // in place of the plan's
+	InOrder               bool         // writers try them from the first on
 	Call                  *call
 
 	following atomic.Int64
@@ -150,7 +151,7 @@ func (g *group) newLight(b *book, i int, reads bool) *writer {
 		urls = append(urls, map[bool]string{false: "ws://", true: "wss://"}[p.TLS]+s+"/v1/sync")
 	}
 	w.Laptop = light.New(light.Options{
-		URLs: urls, Token: token, Dial: dial, TLS: secure, Name: "laptop", Manuscript: b.name, ReadOnly: reads, Book: &b.light, Writer: i, Writers: max(1, g.Writers),
+		URLs: urls, InOrder: g.InOrder, Token: token, Dial: dial, TLS: secure, Name: "laptop", Manuscript: b.name, ReadOnly: reads, Book: &b.light, Writer: i, Writers: max(1, g.Writers),
 		OnEntry: func(_ uint64, e *manuscriptlog.Entry) {
 			for i := 0; reads && i < len(e.Edits); i++ {
 				if t, ok := b.made.Load(e.Edits[i].Stamp); ok {
