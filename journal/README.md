@@ -38,6 +38,8 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Loose cuts](loose-cuts.md) | How does a cut of a whole book get down to tens of milliseconds? | |
 | [Readable code](readable-code.md) | What are the names in older entries called now? | |
 | [A package for each job](a-package-for-each-job.md) | How was the server split, and what were its names? | |
+| [A manuscript and its partition](a-manuscript-and-its-partition.md) | Where is the line between them, how does an owner ask for slow work, and what shows that nothing changed? | |
+| [An audience at the owner](an-audience-at-the-owner.md) | What does a reader cost the node that owns its manuscript? | |
 
 ## Sync and recovery
 
@@ -68,7 +70,9 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | --- | --- | --- |
 | [The Raft store](raft-store.md) | Why does the owner lead its own Raft group? | |
 | [Sweeping what changed](sweeping-what-changed.md) | How is deleted text erased without rewriting a whole disk? | |
-| [Zones and healing](zones-and-healing.md) | How does the store ride out a zone, and a dead or slow node? | |
+| [Zones and healing](zones-and-healing.md) | How does the store ride out a zone, and a dead or slow node? | in part, [who leads](who-leads.md) |
+| [Who leads](who-leads.md) | When should a partition move, if a store node is slow, hot or overloaded? | |
+| [More replicas](more-replicas.md) | How does `stet serve` become a cluster without a backup? | |
 | [Convoys](convoys.md) | What do more partitions cost, and why are there 24? | |
 | [Quicker failover](quick-failover.md) | Where did the time go when a node failed? | |
 | [Half the wait](half-the-wait.md) | Does the new store meet the gate, and what should an overloaded relay do? | |
@@ -98,7 +102,8 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Blocks](blocks.md) | How is a tree stored as text? | |
 | [Images](images.md) | Where are they stored, and when may they go? | |
 | [Versions](versions.md) | How does anybody go back, if history is discarded? | |
-| [Restoring what was shown](restoring-what-was-shown.md) | How does a restore spare words that the writer never saw? | |
+| [Restoring what was shown](restoring-what-was-shown.md) | How does a restore spare words that the writer never saw? | in part, [which block is which](which-block-is-which.md) |
+| [Which block is which](which-block-is-which.md) | How does restoring one change leave a co-editor's beside it? | |
 | [Imports and files](imports-and-files.md), [taking turns](imports-take-turns.md) | How does an import avoid undoing or doubling work? | in part, [receipts](receipts.md) |
 | [Receipts](receipts.md) | How is an import made exactly once, through crashes and restores? | |
 | [What is not understood is listed](unknown-is-listed.md) | How does an import avoid changing what a file says? | |

@@ -45,9 +45,9 @@ func TestALaptopThatWaitedForRoomAcrossACutMissesNoEntry(t *testing.T) {
 		t.Fatal("the second laptop did not have to wait")
 	}
 	d.Close(slow)
-	d.Lend(file)
+	d.lend(file)
 
-	answer, err := protocol.DecodeAnswer(waiting.answer)
+	answer, err := protocol.DecodeAnswer(waiting.answer.slice(0, waiting.answer.size()))
 	if err == nil {
 		err = answer.Archive.Each(left.Index, d.saved, func(*manuscriptlog.Entry) error { return nil })
 	}
