@@ -6,16 +6,16 @@ import (
 )
 
 const (
-	// A server is slow once its delay has been over slowDelay, and over slowerThan times that of most others, for slowFor.
-	slowDelay  = 2 * OnTime
-	slowerThan = 3
-	slowFor    = 2 * time.Second
+	// A server is slow once its delay has been over slowDelay, and over laterThan times that of most others, for lateFor.
+	slowDelay = 2 * OnTime
+	laterThan = 3
+	lateFor   = 2 * time.Second
 
 	spreadFor = 30 * time.Second // after another server has joined
 
 	// A server that was slow takes laptops back once it has been well for this long, and for twice as long each further time.
-	firstRest   = 15 * time.Second
-	longestRest = 16 * time.Minute
+	firstWait   = 15 * time.Second
+	longestWait = 16 * time.Minute
 )
 
 // A Standing is what an editing server tells the others.
@@ -69,15 +69,15 @@ func (s *Spread) Surplus(now time.Duration, own Standing, others []Standing) int
 // judge reports whether this server is slow.
 func (s *Spread) judge(now time.Duration, own Standing, others []Standing) bool {
 	switch {
-	case len(others) == 0 || own.Delay <= max(slowDelay, slowerThan*medianDelay(others)):
+	case len(others) == 0 || own.Delay <= max(slowDelay, laterThan*medianDelay(others)):
 		s.lateSince = 0
 	case s.lateSince == 0:
 		s.lateSince = now
 	}
-	slow := s.lateSince > 0 && now-s.lateSince >= slowFor
+	slow := s.lateSince > 0 && now-s.lateSince >= lateFor
 	switch {
 	case slow && s.wasSlow == 0:
-		s.wasSlow, s.invitations, s.rest = now, 4*own.Laptops, min(max(2*s.rest, firstRest), longestRest)
+		s.wasSlow, s.invitations, s.rest = now, 4*own.Laptops, min(max(2*s.rest, firstWait), longestWait)
 	case slow:
 		s.wasSlow = now
 	case s.wasSlow > 0 && now-s.wasSlow >= s.rest:
