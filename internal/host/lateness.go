@@ -32,8 +32,8 @@ func (h *Host) probe() {
 		h.Door.Unguard()
 		return
 	}
-	h.Meter.Probe(now, overload.ProbeEvery)
-	h.Door.Turn(now, h.Meter.Delay(now), cores)
+	worst := h.Meter.Probe(now, overload.ProbeEvery)
+	h.Door.Turn(now, max(worst, h.Meter.Delay(now)), cores) // the mean follows slowly when turns are long
 	h.Env.After(overload.ProbeEvery, h.probe)
 }
 

@@ -37,16 +37,17 @@ type Meter struct {
 }
 
 // Probe says that the timer has run, behind all other work that was ready, and that it is set to run again after next.
-// With 0, it will not.
-func (m *Meter) Probe(now, next time.Duration) {
+// With 0, it will not. It returns the longest wait since the last Probe.
+func (m *Meter) Probe(now, next time.Duration) (worst time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.noteOverdueProbe(now)
 	m.delay += (m.worst - m.delay) / smoothing
-	m.worst, m.due = 0, 0
+	worst, m.worst, m.due = m.worst, 0, 0
 	if next > 0 {
 		m.due = now + next
 	}
+	return worst
 }
 
 // Waited says that work which is begun now has been ready for so long. It is for queues that the scheduler does not see.

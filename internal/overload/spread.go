@@ -22,7 +22,7 @@ const (
 type Standing struct {
 	Laptops int
 	Delay   time.Duration
-	Returns int // a change means that it has room again, as if it had just joined
+	Rests   bool // it has been slow, and wants no laptops yet; once it does, it counts as having joined
 }
 
 // A Spread decides when an editing server invites laptops to try another: while it is far later than the others, and while it
@@ -37,7 +37,6 @@ type Spread struct {
 	lateSince time.Duration // or 0
 	wasSlow   time.Duration // when it last was; 0 once it has returned
 	rest      time.Duration
-	returns   int
 }
 
 // Joined says that another server has, or has returned, while this one has so many laptops.
@@ -46,15 +45,15 @@ func (s *Spread) Joined(now time.Duration, laptops int) { s.joined, s.invitation
 // Invited says that so many were.
 func (s *Spread) Invited(laptops int) { s.invitations -= laptops }
 
-// Returns is for this server's Standing.
-func (s *Spread) Returns() int { return s.returns }
+// Rests is for this server's Standing.
+func (s *Spread) Rests() bool { return s.wasSlow > 0 }
 
 // Surplus returns how many laptops to invite now. It is called ten times a second.
 func (s *Spread) Surplus(now time.Duration, own Standing, others []Standing) int {
 	slow := s.judge(now, own, others)
 	all, takers := own.Laptops, 1
 	for _, other := range others {
-		if other.Delay <= max(slowDelay, own.Delay) {
+		if !other.Rests && other.Delay <= max(slowDelay, own.Delay) {
 			all, takers = all+other.Laptops, takers+1
 		}
 	}
@@ -81,7 +80,7 @@ func (s *Spread) judge(now time.Duration, own Standing, others []Standing) bool 
 	case slow:
 		s.wasSlow = now
 	case s.wasSlow > 0 && now-s.wasSlow >= s.rest:
-		s.wasSlow, s.returns = 0, s.returns+1
+		s.wasSlow = 0
 	}
 	return slow
 }
