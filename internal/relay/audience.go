@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
 )
 
@@ -62,6 +63,9 @@ func (u *uplink) sort(kind byte, number uint64, data []byte) {
 	case link.FrameEcho:
 		u.echo = number
 	case link.FrameAudience:
+		if protocol.KindOf(data) == protocol.MsgEntries {
+			r.relay.heardEntries.Store(true)
+		}
 		if a := r.audiences[number]; a != nil {
 			for _, c := range a.channels {
 				u.batch = append(u.batch, delivery{to: c, kind: link.FrameData, echo: c.session == u.echo, data: data})
