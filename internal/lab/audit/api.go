@@ -172,7 +172,7 @@ func (t troublemaker) impatientImports() {
 	for i := range 5 {
 		body, repeats := fmt.Sprintf("Draft %d.\n", i)+noise(t.Rand, 20)+"\n", sync.WaitGroup{}
 		for range 3 {
-			repeats.Go(func() { t.as(t.admin, "PUT", contentPath("repeated"), asJSON([]Piece{{Insert: body}})) })
+			repeats.Go(func() { t.as(t.admin, "PUT", importPath("repeated"), asJSON([]Piece{{Insert: body}})) })
 		}
 		repeats.Wait()
 		t.probe("an import that is repeated before it has been answered", textOf(t.export("repeated")), body)
@@ -195,14 +195,14 @@ func (t troublemaker) stalledImport() {
 		decode(t.api("GET", pathOf("stalled"), ""), &stat)
 		return slices.ContainsFunc(stat.Pins, func(p pin) bool { return !slices.Contains([]string{"backup", "backup/leavers", "archive"}, p.Name) })
 	}
-	go func() { status, _ := call("PUT", p.HTTP, contentPath("stalled"), t.admin, body); answered <- status }()
+	go func() { status, _ := call("PUT", p.HTTP, importPath("stalled"), t.admin, body); answered <- status }()
 	t.expect("an import to begin", func() bool { // it runs only in moments, so as not to end unseen
 		rig.Resume(p)
 		time.Sleep(5 * time.Millisecond)
 		rig.Pause(p)
 		return pinned()
 	})
-	t.api("PUT", contentPath("stalled"), body)
+	t.api("PUT", importPath("stalled"), body)
 	rig.Resume(p)
 	t.probe("the answer to an import that was overtaken", <-answered, "200|503")
 	t.probe("the characters that it leaves", len([]rune(textOf(t.export("stalled")))), "1000001")
@@ -256,7 +256,7 @@ func (g *auditor) hostileText() {
 		}
 	}
 	g.same("the text after refused imports", g.export("typed"), before)
-	status, _ := g.as(g.admin, "GET", contentPath("never-made"), "")
+	status, _ := g.as(g.admin, "GET", exportPath("never-made"), "")
 	g.probe("a manuscript that only refused imports named", status, "404")
 
 	// Only marks with the value true are comments' anchors, which a server can set aside.
@@ -267,8 +267,8 @@ func (g *auditor) hostileText() {
 			sure(m.Mark(0, m.Len(), delta.Attribute{Type: "comment", Name: name, Value: c.value}))
 		}
 		l.synced(c.doc)
-		for _, call := range [][2]string{{"GET", "delta"}, {"GET", "html"}, {"GET", "markdown"}, {"PUT", "markdown"}} {
-			status, _ := g.as(g.admin, call[0], pathOf(c.doc)+"/content?force=true&format="+call[1], "new")
+		for _, call := range [][3]string{{"GET", "delta"}, {"GET", "html"}, {"GET", "markdown"}, {"PUT", "markdown&force=true", "new"}} {
+			status, _ := g.as(g.admin, call[0], pathOf(c.doc)+"/content?format="+call[1], call[2])
 			g.probe(call[0]+" of "+c.doc+", with 900 marks on 10,000 lines, as "+call[1], status, c.status)
 		}
 		l.synced(c.doc)
@@ -282,7 +282,7 @@ func (g *auditor) hostileText() {
 // undo takes back a deletion that cuts have since dropped, and not what a co-editor typed after it.
 func (g *auditor) undo() {
 	bold := map[string]any{"bold": true}
-	g.api("PUT", contentPath("undone"), asJSON([]Piece{{Insert: "one "}, {"two", bold}, {Insert: " three"}}))
+	g.api("PUT", importPath("undone"), asJSON([]Piece{{Insert: "one "}, {"two", bold}, {Insert: " three"}}))
 	l, other := g.guest("undoer", client.Options{Token: g.admin}), g.guest("bystander", client.Options{Token: g.admin})
 	m := l.synced("undone")
 	sure(errors.Join(m.Delete(4, 4), other.synced("undone").Insert(0, "zero ")))
@@ -389,7 +389,7 @@ func (g *auditor) sharing() {
 
 	g.as(ann, "DELETE", pathOf("shelf/a1"), "")
 	for doc, want := range map[string]string{"shelf/a1": "404", "shelf/a1/comments": "404", "shelf/a1/notes": "200"} {
-		status, _ := g.as(g.admin, "GET", contentPath(doc), "")
+		status, _ := g.as(g.admin, "GET", exportPath(doc), "")
 		g.probe(doc+", once shelf/a1 is deleted", status, want)
 	}
 	lists("what is left", ann, "", "shelf/a1/notes:admin shelf/a2:admin shelf/b:read")

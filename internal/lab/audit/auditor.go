@@ -151,9 +151,10 @@ func (g *auditor) api(method, path, body string) (answer []byte) {
 	return answer
 }
 
-func contentPath(doc string) string { return pathOf(doc) + "/content?format=delta&force=true" }
+func exportPath(doc string) string { return pathOf(doc) + "/content?format=delta" }
+func importPath(doc string) string { return exportPath(doc) + "&force=true" }
 
-func (g *auditor) export(doc string) []Piece { return exported(g.api("GET", contentPath(doc), "")) }
+func (g *auditor) export(doc string) []Piece { return exported(g.api("GET", exportPath(doc), "")) }
 
 func exported(answer []byte) (pieces []Piece) {
 	if bytes.HasPrefix(answer, []byte("{")) {

@@ -107,7 +107,7 @@ func (g *auditor) laptopTLS() {
 	mu.Lock()
 	g.probe("an eavesdropper hears bytes, and among them words", fmt.Sprint(len(heard) > 0, bytes.Contains(heard, []byte("trusting")) || bytes.Contains(heard, []byte("/v1/sync"))), "true false")
 	mu.Unlock()
-	status, _ := call("GET", p.HTTP, contentPath("secure"), g.admin, "")
+	status, _ := call("GET", p.HTTP, exportPath("secure"), g.admin, "")
 	g.probe("plain HTTP to a server with a certificate", status, "0|400")
 	g.probe("a command that does not know the signer", g.try(patience, "export", "secure", "--server", "https://"+p.HTTP), "failed: .*certificate.*")
 }
@@ -196,7 +196,7 @@ func (t troublemaker) refusedData() {
 	defer rig.Kill(p)
 	l = t.guest("vera", o)
 	l.synced("book")
-	_, answer := call("GET", p.HTTP, contentPath("book"), t.admin, "")
+	_, answer := call("GET", p.HTTP, exportPath("book"), t.admin, "")
 	t.same("the text once that node is restored, and its laptop is back", exported(answer), []Piece{{Insert: "unsent since " + text}})
 	sure(l.Close())
 }

@@ -202,7 +202,7 @@ func (g *auditor) importsWhileTyping() {
 func (g *auditor) discard() {
 	const doc = "discarded"
 	write := g.token("dora", "--write", doc)
-	g.api("PUT", contentPath(doc), `[{"insert":"one\ntwo\nthree"}]`)
+	g.api("PUT", importPath(doc), `[{"insert":"one\ntwo\nthree"}]`)
 	var version struct{ ID int }
 	decode(g.api("POST", pathOf(doc)+"/versions", `{"name":"good"}`), &version)
 	restore := fmt.Sprint(pathOf(doc), "/versions/", version.ID, "/restore")

@@ -113,7 +113,7 @@ func (c *clerk) work() {
 	if len(c.dossiers) == 0 || c.t.IntN(10) == 0 {
 		c.opened++
 		d := &dossier{doc: fmt.Sprint(c.name, c.opened)}
-		d.content = c.at(contentPath(d.doc))
+		d.content = c.at(exportPath(d.doc))
 		if deed, _ := c.attempt("new manuscript", "PUT", pathOf(d.doc), ""); c.record(deed, stateOf(""), d.content) && c.importFile(d) {
 			c.dossiers = append(c.dossiers, d)
 		}
@@ -128,7 +128,7 @@ func (c *clerk) work() {
 
 func (c *clerk) importFile(d *dossier) bool {
 	d.text = noise(c.t.Rand, 1+c.t.IntN(40)) + "\n" + d.text
-	deed, _ := c.attempt("import", "PUT", contentPath(d.doc), asJSON([]Piece{{Insert: d.text}}))
+	deed, _ := c.attempt("import", "PUT", importPath(d.doc), asJSON([]Piece{{Insert: d.text}}))
 	return c.record(deed, stateOf(d.text), d.content)
 }
 

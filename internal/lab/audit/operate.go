@@ -32,7 +32,7 @@ func stockOf(i int) (doc, text string) {
 func (g *auditor) stock() {
 	for i := range stocked {
 		doc, text := stockOf(i)
-		g.api("PUT", contentPath(doc), asJSON([]Piece{{Insert: text}}))
+		g.api("PUT", importPath(doc), asJSON([]Piece{{Insert: text}}))
 	}
 }
 
@@ -40,7 +40,7 @@ func (g *auditor) probeStock(what, server string) {
 	intact := 0
 	for i := range stocked {
 		doc, text := stockOf(i)
-		if status, answer := call("GET", server, contentPath(doc), g.admin, ""); status == 200 && textOf(exported(answer)) == text {
+		if status, answer := call("GET", server, exportPath(doc), g.admin, ""); status == 200 && textOf(exported(answer)) == text {
 			intact++
 		}
 	}
@@ -68,7 +68,7 @@ func (t troublemaker) backups(docs []string, done func() bool) {
 		t.Start(p)
 		t.await(p)
 		for _, doc := range docs {
-			if status, answer := call("GET", p.HTTP, contentPath(doc), t.admin, ""); status != 200 {
+			if status, answer := call("GET", p.HTTP, exportPath(doc), t.admin, ""); status != 200 {
 				t.probe("a backup's "+doc, status, "200")
 			} else {
 				t.rec.add(Event{What: "backup", Doc: doc, T: began, Until: ended, Shows: exported(answer)})
@@ -144,7 +144,7 @@ func (t troublemaker) grow() {
 	t.misfits()
 	t.changeNodes()
 	t.probeStock("after growing", t.Servers[0].HTTP)
-	status, _ := call("GET", t.Servers[1].HTTP, contentPath("one"), revoked, "")
+	status, _ := call("GET", t.Servers[1].HTTP, exportPath("one"), revoked, "")
 	t.probe("a revocation after growing", status, "401")
 	for _, p := range []*process{t.Servers[t.IntN(3)], t.Stores[3]} {
 		t.hit("kill", p)
@@ -228,12 +228,12 @@ func (g *auditor) deletion() {
 	l.SetOffline(false)
 	g.expect("a deleted manuscript to be refused", func() bool { r := m.Status().Refusal; return r != nil && r.Code == client.Deleted })
 	g.expect("a deleted manuscript to be missing", func() bool {
-		status, _ := call("GET", g.Servers[2].HTTP, contentPath("doomed"), g.admin, "")
+		status, _ := call("GET", g.Servers[2].HTTP, exportPath("doomed"), g.admin, "")
 		return status == 404
 	})
 	g.expect("a deleted manuscript to leave the disks", func() bool { time.Sleep(3 * time.Second); return !strings.Contains(g.scan(), saved) })
 	sure(l.Close())
-	g.api("PUT", contentPath("doomed"), `[{"insert":"anew\n"}]`)
+	g.api("PUT", importPath("doomed"), `[{"insert":"anew\n"}]`)
 	o.Offline = true
 	l = must(client.Open(g.Dir+"/dora", o))
 	m = must(l.Manuscript("doomed"))

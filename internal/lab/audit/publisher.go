@@ -37,7 +37,7 @@ func runPublisher(g *auditor) {
 	}
 	g.Start(g.Servers...)
 	g.ready()
-	g.api("PUT", contentPath("vault"), `[{"insert":"private"}]`)
+	g.api("PUT", importPath("vault"), `[{"insert":"private"}]`)
 
 	var stories sync.WaitGroup
 	for _, story := range []func(){
@@ -155,7 +155,7 @@ func (p *publisher) signIn(sub string, changes fields) string {
 // reach says what a token gets of a manuscript, over HTTP and on the wire.
 func (g *auditor) reach(token, doc string) string {
 	server := g.Servers[0].HTTP
-	status, _ := call("GET", server, contentPath(doc), token, "")
+	status, _ := call("GET", server, exportPath(doc), token, "")
 	return fmt.Sprint(status, ", ", speak(server, opening(token, doc, anyHello, askToRead), nil))
 }
 
@@ -309,7 +309,7 @@ func (p *publisher) demotion() {
 
 	p.allow("dee", doc, "none")
 	time.Sleep(accessTTL + time.Second)
-	p.api("PUT", contentPath(doc), `[{"insert":"secret one"}]`)
+	p.api("PUT", importPath(doc), `[{"insert":"secret one"}]`)
 	p.api("POST", pathOf(doc)+"/cut", "")
 	waits(m)
 	p.probe("what somebody reads who has been shut out", m.Text(), "one two")
@@ -367,7 +367,7 @@ func claimsOf(token string) (claims struct{ Exp int64 }) {
 
 func (p *publisher) links() {
 	const doc = "linked"
-	p.api("PUT", contentPath(doc), `[{"insert":"text"}]`)
+	p.api("PUT", importPath(doc), `[{"insert":"text"}]`)
 	p.allow("lynn", doc, "admin")
 	p.allow("lynn", "vault", "admin")
 	lynn := p.signIn("lynn", nil)

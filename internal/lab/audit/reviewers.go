@@ -28,8 +28,8 @@ func (g *auditor) suggester() {
 		adding("\n", fields{"block.$marks": `json:[{"type":"insertion","attrs":` + forged + "}]"}),
 	} {
 		doc := fmt.Sprint("suggested", i)
-		g.api("PUT", contentPath(doc), asJSON(before))
-		status, _ := g.as(token, "PUT", contentPath(doc)+"&suggest=true", asJSON(file))
+		g.api("PUT", importPath(doc), asJSON(before))
+		status, _ := g.as(token, "PUT", importPath(doc)+"&suggest=true", asJSON(file))
 		after := g.export(doc)
 		names := func(who string) bool { return strings.Contains(asJSON(after), who) }
 		g.probe(doc+", and whether it names its sender and somebody else", fmt.Sprint(status, names("sam"), names("Forged")), fmt.Sprint(200, i > 0, false))
@@ -51,7 +51,7 @@ func withoutSuggestions(pieces []Piece) (rest []Piece) {
 // othersRemarks has each level try to reword, replace and delete what somebody else has said.
 func (g *auditor) othersRemarks() {
 	const doc = "discussed"
-	g.api("PUT", contentPath(doc), `[{"insert":"one two"}]`)
+	g.api("PUT", importPath(doc), `[{"insert":"one two"}]`)
 	threads := pathOf(doc) + "/threads"
 	g.api("POST", threads, `{"id":"t","at":0,"quote":"one","text":"Why?"}`)
 	g.api("POST", threads+"/t/remarks", `{"id":"r","text":"Because."}`)

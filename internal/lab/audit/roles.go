@@ -47,7 +47,7 @@ func (g *auditor) commenter(level string) {
 	} {
 		attempts.Go(func() {
 			doc := "reviewed " + level + " " + what
-			g.api("PUT", contentPath(doc), `[{"insert":"one two"}]`)
+			g.api("PUT", importPath(doc), `[{"insert":"one two"}]`)
 			l := g.guest(doc, client.Options{Token: write})
 			m := l.synced(doc)
 			l.SetOffline(true)
@@ -70,7 +70,7 @@ func (g *auditor) commenter(level string) {
 	attempts.Wait()
 
 	doc := "reviewed-" + level
-	g.api("PUT", contentPath(doc), `[{"insert":"one two"}]`)
+	g.api("PUT", importPath(doc), `[{"insert":"one two"}]`)
 	g.api("POST", pathOf(doc)+"/versions", `{"name":"first"}`)
 	l := g.guest("cora-"+level, client.Options{Token: comment})
 	sure(errors.Join(l.synced(doc).Mark(0, 3, anchor("c")), l.synced(doc+"/comments").Insert(0, "why?")))
@@ -91,14 +91,14 @@ func (g *auditor) commenter(level string) {
 // retiredCommenter comments offline and loses her pin. Her fallback must save the comment, and change no text.
 func (g *auditor) retiredCommenter() {
 	const doc = "late review"
-	g.api("PUT", contentPath(doc), `[{"insert":"one two\nthree four\nfive six\nseven"}]`)
+	g.api("PUT", importPath(doc), `[{"insert":"one two\nthree four\nfive six\nseven"}]`)
 	l := g.guest("carl", client.Options{Token: g.token("carl", "--comment", doc)})
 	m := l.synced(doc)
 	l.SetOffline(true)
 	sure(errors.Join(m.Mark(0, 3, anchor("a")), m.Mark(19, 4, anchor("b"))))
 	g.probe("retiring a commenter", g.try(patience, "retire", "--everywhere", "carl/carl"), "ok: .*")
 	const edited = "one two\nthree four\nfive and six\nseven"
-	g.api("PUT", contentPath(doc), asJSON([]Piece{{Insert: edited}}))
+	g.api("PUT", importPath(doc), asJSON([]Piece{{Insert: edited}}))
 	g.api("POST", pathOf(doc)+"/cut", "")
 	l.saves(doc)
 	g.same("the text after a commenter's fallback", g.export(doc), []Piece{{"one", fields{"comment": []any{"a"}}},
@@ -109,7 +109,7 @@ func (g *auditor) retiredCommenter() {
 // formerWriter has unsent edits when she is made a reader, and reads on through cuts. Later she may write again.
 func (g *auditor) formerWriter() {
 	const doc = "formerly"
-	g.api("PUT", contentPath(doc), `[{"insert":"one two three"}]`)
+	g.api("PUT", importPath(doc), `[{"insert":"one two three"}]`)
 	write := client.Options{Token: g.token("fay", "--write", doc)}
 	l := g.guest("fay", write)
 	m := l.synced(doc)
@@ -119,7 +119,7 @@ func (g *auditor) formerWriter() {
 	l = g.guest("fay", client.Options{Token: g.token("fay", "--read", doc), ReadOnly: func(string) bool { return true }})
 	m = must(l.Manuscript(doc))
 	for _, text := range []string{"one three", "zero one three", "zero one three four"} {
-		g.api("PUT", contentPath(doc), asJSON([]Piece{{Insert: text}}))
+		g.api("PUT", importPath(doc), asJSON([]Piece{{Insert: text}}))
 		g.api("POST", pathOf(doc)+"/cut", "")
 		time.Sleep(time.Second)
 	}
@@ -136,9 +136,9 @@ func (g *auditor) formerWriter() {
 func (g *auditor) othersImages() {
 	const gif = "GIF89a\x01\x00\x01\x00\x00\x00\x00;"
 	hash, ivy := fmt.Sprintf("%x", sha256.Sum256([]byte(gif))), g.token("ivy", "--admin", "album", "--admin", "album/*")
-	g.api("PUT", contentPath("album2"), `[{"insert":"private"}]`)
+	g.api("PUT", importPath("album2"), `[{"insert":"private"}]`)
 	g.api("PUT", pathOf("album2")+"/images/"+hash, gif)
-	g.as(ivy, "PUT", contentPath("album"), asJSON([]Piece{{"\ufffc", fields{"atom": "image", "atom.src": "stet:sha256:" + hash}}}))
+	g.as(ivy, "PUT", importPath("album"), asJSON([]Piece{{"\ufffc", fields{"atom": "image", "atom.src": "stet:sha256:" + hash}}}))
 	for _, path := range []string{pathOf("album"), pathOf("album2"), pathOf("album/../album2")} {
 		status, _ := g.as(ivy, "GET", path+"/images/"+hash, "")
 		g.probe("another's image at "+path, status, "40[34]")
@@ -166,7 +166,7 @@ func (n lone) guest(name string, o client.Options) *guest {
 }
 
 func (n lone) text(doc string) string {
-	_, answer := call("GET", n.HTTP, contentPath(doc), n.admin, "")
+	_, answer := call("GET", n.HTTP, exportPath(doc), n.admin, "")
 	return textOf(exported(answer))
 }
 
@@ -211,7 +211,7 @@ func (g *auditor) quotas() {
 		eventually(func() bool { return m.Status().Refusal != nil || m.Status().Unsaved == 0 })
 	}
 	refusal("more than may be stored", m, "limit-stored-mib")
-	status, _ := call("PUT", n.HTTP, contentPath("m1"), g.token("hoarder", "--write", "*"), `[{"insert":"more"}]`)
+	status, _ := call("PUT", n.HTTP, importPath("m1"), g.token("hoarder", "--write", "*"), `[{"insert":"more"}]`)
 	g.probe("an import after that, and what it leaves", fmt.Sprint(status, " ", n.text("m1")), "429 ")
 
 	rig.Terminate(n.process)
@@ -238,7 +238,7 @@ func (n lone) pinned(doc string) []string {
 	var stat struct{ Pins []struct{ Name string } }
 	for round := range 3 {
 		time.Sleep(3 * time.Second)
-		call("PUT", n.HTTP, contentPath(doc), n.admin, asJSON([]Piece{{Insert: n.text(doc) + fmt.Sprint("\n", round)}}))
+		call("PUT", n.HTTP, importPath(doc), n.admin, asJSON([]Piece{{Insert: n.text(doc) + fmt.Sprint("\n", round)}}))
 		_, answer := call("POST", n.HTTP, pathOf(doc)+"/cut", n.admin, "")
 		decode(answer, &stat)
 	}
@@ -255,7 +255,7 @@ func (g *auditor) expiringPins() {
 	const doc = "browsed"
 	n := g.startLone("expiring")
 	defer rig.Kill(n.process)
-	call("PUT", n.HTTP, contentPath(doc), g.admin, `[{"insert":"one\ntwo\nthree\nfour\nfive\nsix\nseven\neight"}]`)
+	call("PUT", n.HTTP, importPath(doc), g.admin, `[{"insert":"one\ntwo\nthree\nfour\nfive\nsix\nseven\neight"}]`)
 	laptops := map[string]*guest{}
 	for _, name := range []string{"looker", "typist", "keeper", "stayer", "latecomer", "plain"} {
 		o := client.Options{Token: g.admin, PinExpiry: 2 * time.Second}

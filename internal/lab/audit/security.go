@@ -70,7 +70,7 @@ func (g *auditor) nodePorts() {
 func (g *auditor) refused(what, token string) {
 	for _, s := range g.Servers {
 		var status int
-		eventually(func() bool { status, _ = call("GET", s.HTTP, contentPath("vault"), token, ""); return status == 401 })
+		eventually(func() bool { status, _ = call("GET", s.HTTP, exportPath("vault"), token, ""); return status == 401 })
 		g.probe(what+" exports", status, "401")
 		g.probe(what+" reads", speak(s.HTTP, opening(token, "vault", anyHello, askToRead), nil), "refusal [345]")
 	}

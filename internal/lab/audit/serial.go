@@ -32,7 +32,7 @@ var instalmentPart = regexp.MustCompile(`(part\d+)x[abc]\b`)
 
 // startSerial returns a function that ends the writing, and probes the outcome.
 func (g *auditor) startSerial(willBeRestored bool) (finish func()) {
-	g.api("PUT", contentPath(serialName), `[{"insert":"\nfirst\nsecond\nthird\nlast"}]`)
+	g.api("PUT", importPath(serialName), `[{"insert":"\nfirst\nsecond\nthird\nlast"}]`)
 	s := &serial{auditor: g, laptop: g.guest("binder", client.Options{Token: g.token("binder", "--write", serialName)}),
 		willBeRestored: willBeRestored, seen: map[string]bool{}, status: map[string]int{}, unsure: map[string]bool{}}
 	m, stop := s.laptop.synced(serialName), make(chan struct{})

@@ -88,7 +88,7 @@ func (t troublemaker) leaflets(done func() bool) {
 		b.mu.Lock()
 		b.leaflets[doc] = time.Now()
 		b.mu.Unlock()
-		t.api("PUT", contentPath(doc), `[{"insert":"news"}]`)
+		t.api("PUT", importPath(doc), `[{"insert":"news"}]`)
 	}
 	eventually(func() bool {
 		b.mu.Lock()
