@@ -374,8 +374,8 @@ func (p *publisher) links() {
 	writing, reading := p.share(lynn, doc, "write"), p.share(lynn, doc, "read")
 	passedOn := p.share(writing, doc, "write")
 	statuses := func(token string) (all []int) {
-		for _, c := range [][2]string{{"GET", "/content"}, {"PUT", "/content?force=true"}, {"POST", "/cut"}} {
-			status, _ := p.as(token, c[0], pathOf(doc)+c[1], "text")
+		for _, c := range [][3]string{{"GET", "/content"}, {"PUT", "/content?force=true", "text"}, {"POST", "/cut"}} {
+			status, _ := p.as(token, c[0], pathOf(doc)+c[1], c[2])
 			all = append(all, status)
 		}
 		return all
