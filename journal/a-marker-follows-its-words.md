@@ -36,5 +36,5 @@ Only the later laptop knows that neither writer saw the other. So words that are
 
 ## What is left
 
-First words whose writer has come back between the cut and a reload stay behind, since the paste cannot tell their move from an older one.
+If a co-editor comes back between the cut and a reload, their new note and their words at the very end stay behind. The paste knows those by their IDs, which a reload does not keep.
 In 1 of 3,000 histories of the law, several corrections at the start end in another order, when they cross a paste that is on its way.

@@ -78,13 +78,12 @@ func (d *Doc) ShiftInto(by Author, at, n int, letter Anchor) ([]Edit, error) {
 	})
 }
 
-// LeadIn returns where the words start that ShiftInto has put before the letter at a position, or else that position. It passes over
-// moves whose IDs are no higher than newest.
-func (d *Doc) LeadIn(pos int, newest ID) int {
+// LeadIn returns where the words start that ShiftInto has put before the letter at a position, or else that position.
+func (d *Doc) LeadIn(pos int) int {
 	d.applyDeferred()
 	letter := d.seek(pos)
 	holder, held := d.slotOf(letter)
-	if !held || d.idOf(holder) <= newest {
+	if !held {
 		return pos
 	}
 	at := letter
@@ -93,7 +92,7 @@ func (d *Doc) LeadIn(pos int, newest ID) int {
 	}
 	start, isOwn := pos, false
 	for ; at.run().isSlot(); at = d.nextNamed(at) {
-		if from, to := d.shownBy(at); d.idOf(at) > newest && from < to && to <= pos {
+		if from, to := d.shownBy(at); from < to && to <= pos {
 			start = min(start, from)
 		}
 		isOwn = isOwn || at.id() == holder.id()

@@ -12,16 +12,16 @@ import (
 
 // leadIn returns where a part of a move starts, given the position of its first letter.
 func (d *doing) leadIn(a action, pos int) int {
-	if a.hider == 0 {
+	if !a.opensBlock {
 		return pos
 	}
-	return d.doc.LeadIn(pos, a.newest)
+	return d.doc.LeadIn(pos)
 }
 
 // Restyle returns what gives a co-editor's style to the block that has a letter, if words that were moved from there on are all that it has.
 func Restyle(doc *text.Doc, pos int, r blocks.Restyling) []blocks.MarkerChange {
 	start, end := BlockAround(doc, pos)
-	if doc.LeadIn(pos, 0) != start+1 || !doc.WereMovedTogether(start+1, end-1) {
+	if doc.LeadIn(pos) != start+1 || !doc.WereMovedTogether(start+1, end-1) {
 		return nil
 	}
 	if set := r.For(doc.Range(start, 1)[0].Attributes); len(set) > 0 {

@@ -26,6 +26,8 @@ type StoredCut struct {
 	Sum     string
 	Markers []int
 	Spare   int
+
+	OpensBlock bool `json:",omitzero"`
 }
 
 // wordsOf returns what a patch inserts, less the markers, and a sum of its letters and formats. That leaves out comments and the
@@ -64,7 +66,7 @@ func (g *Generations) unpasted(doc *text.Doc) *clipboard {
 func (g *Generations) StoreCut(doc *text.Doc) *StoredCut {
 	if c := g.unpasted(doc); c != nil {
 		if names, ok := doc.NamesOf(c.ids); ok && len(c.ids) > 0 {
-			return &StoredCut{names, c.hider, c.sum, c.markers, c.spare}
+			return &StoredCut{names, c.hider, c.sum, c.markers, c.spare, c.opensBlock}
 		}
 	}
 	return nil
@@ -73,7 +75,7 @@ func (g *Generations) StoreCut(doc *text.Doc) *StoredCut {
 // RestoreCut takes what StoreCut has returned for the same text.
 func (g *Generations) RestoreCut(doc *text.Doc, s *StoredCut) {
 	if s != nil {
-		c := clipboard{ids: doc.IDsOf(s.Names), sum: s.Sum, markers: s.Markers, spare: s.Spare, hider: s.Hider}
+		c := clipboard{ids: doc.IDsOf(s.Names), sum: s.Sum, markers: s.Markers, spare: s.Spare, opensBlock: s.OpensBlock, hider: s.Hider}
 		c.newest, c.generation, c.fate = doc.NewestID(), g.next(), new(fate)
 		g.lastCut = &lastCut{doc, doc.Doubts(), c}
 	}

@@ -16,7 +16,10 @@ cancels just those Hides of it. If no words would be left, it keeps the mover's 
 | --- | --- |
 | Keep all that the mover has. | "Gibbon, page 12", which looks right and is not. It was "Gibbon, chapter 3page 12" after the deleter's undo, even with no cut. |
 | **Cancel only the note's deletion.** | "Gibbon, ". No saved correction is reversed. |
+| A cut erases hidden letters only once they close. | Built. "Gibbon, chapter 3" if the mover is back within three cuts, and "Gibbon, " after four or more, as before. It changes the digest of every cut that has hidden text, and keeps all deleted words for ten minutes more, so it was dropped. |
 | The deleter's open editor adds the rest from its undo stack. | Not built. It would help only until that page is closed. |
+
+So the cure for a long absence is to keep deleted words for as long as any laptop is away, which is what Stet promises not to do.
 
 **Cost.** One more copy and reading of the text for each note that comes back.
 

@@ -22,12 +22,9 @@ const pressing =
 
 const addNote = (b: Desk, words: string) => b.keys("Control+Alt+f").then(() => b.type(words));
 
-/** Types at its start, makes it a heading, and gives it a note. */
-const revise: Deed = async (b) => {
-  await b.before("Bravo").then(() => b.type("Oh "));
-  await b.keys("Control+Alt+2");
-  await b.after("Bravo").then(() => addNote(b, "Note."));
-};
+/** Types at its start, and makes it a heading. */
+const reviseStart: Deed = (b) => b.before("Bravo").then(() => b.type("Oh ").then(() => b.keys("Control+Alt+2")));
+const revise = inTurn(reviseStart, (b) => b.after("Bravo").then(() => addNote(b, "Note.")));
 const revised = "#Oh Bravo^1 too./(1:Note.)";
 
 const removeLineAbove: Deed = (a) => a.before("Charlie").then(() => a.keys("ArrowUp", "Backspace"));
@@ -62,6 +59,12 @@ test("they follow if he comes back between the cut and the paste", async () => {
   await paste(a);
   await meet(a, b);
   assert.equal(await a.shown(), `Alpha./#/Charlie./${revised}/End.`);
+});
+
+test("its start and style follow if he comes back between the cut and a reload", async () => {
+  const [a, b] = await apart(await desksWith(book), cut, reviseStart);
+  await inTurn(reload, paste)(a);
+  await b.reads("Alpha./#/Charlie./#Oh Bravo too./End.");
 });
 
 test("they go home if the move is undone after the merge", async () => {
@@ -99,14 +102,13 @@ for (const [verdict, expected] of [
   [/^Reject all/, "Alpha./#Oh Bravo too./Charlie./End."],
 ] as const)
   test(`its start and style follow a suggested move, and then ${verdict.source.slice(1)}`, async () => {
-    const his: Deed = (b) => b.before("Bravo").then(() => b.type("Oh ").then(() => b.keys("Control+Alt+2")));
     const hers = inTurn(
       (a) => a.press("Suggest"),
       cut,
       paste,
       (a) => a.press("Suggest"),
     );
-    const [a, b] = await apart(await desksWith(book), hers, his);
+    const [a, b] = await apart(await desksWith(book), hers, reviseStart);
     await b.review().then(() => b.press(verdict));
     await a.reads(expected);
   });
