@@ -365,10 +365,10 @@ test("changes from Word are settled in the editor, and the editor's go out to Wo
   const html = `<h1><del data-author="Eve">Title</del></h1><p ${who("deletion")}>Text <ins data-author="Eve">new</ins></p>
     <table><tr><td>stays<tr ${who("deletion")}><td><del data-author="Eve">goes</del></table><p>End</p>`;
   const throughWord = async (from: string, to: string) => {
-    const url = (name: string) => `${server.url}/v1/manuscripts/${name}/content?format=docx&force=true`;
+    const url = (name: string) => `${server.url}/v1/manuscripts/${name}/content?format=docx`;
     const headers = { Authorization: `Bearer ${server.admin}` };
     const body = await (await fetch(url(from), { headers })).arrayBuffer();
-    assert.ok((await fetch(url(to), { method: "PUT", headers, body })).ok);
+    assert.ok((await fetch(`${url(to)}&force=true`, { method: "PUT", headers, body })).ok);
   };
   await server.api("PUT", "html", "/content?format=html", html);
   await throughWord("html", "from word");
