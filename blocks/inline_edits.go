@@ -4,6 +4,7 @@ package blocks
 // comparing that with the value that it has replaced.
 
 import (
+	"reflect"
 	"regexp"
 	"slices"
 
@@ -20,7 +21,9 @@ func MergeInlineEdits(base, ours, theirs string) string {
 
 // RebaseInline returns what an edit from one value to another makes of the present one.
 func RebaseInline(was, now, present string) string {
-	if present != was && readInline(now).accountsFor(readInline(was)) {
+	if reflect.DeepEqual(decodeValue(was), decodeValue(present)) { // a page may spell the same JSON otherwise
+		return now
+	} else if readInline(now).accountsFor(readInline(was)) {
 		return MergeInlineEdits(was, now, present)
 	}
 	return mergeInlineWords(was, now, present)

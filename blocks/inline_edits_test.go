@@ -29,3 +29,11 @@ func TestAnEditOfAnInlineNodeIsMadeToItsPresentValue(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInlineNodeThatNobodyElseHasChangedIsStoredAsItIsWritten(t *testing.T) {
+	t.Parallel()
+	const was, present, now = `"json:[{\"text\":\"<\"}]"`, `"json:[{\"text\":\"\u003c\"}]"`, `"json:[{\"type\":\"text\",\"text\":\">\"}]"`
+	if got := RebaseInline(was, now, present); got != now {
+		t.Errorf("it gives %s", got)
+	}
+}

@@ -56,6 +56,13 @@ test("Backspace after a suggested cut of a paragraph's words strikes its line", 
   await a.reads("One.X/End.");
 });
 
+test("Backspace and Delete strike the first letter beyond struck words", async () => {
+  const a = await suggesting("<p>One two three.</p>");
+  await a.select("two").then(() => a.keys("Backspace"));
+  await a.after("two").then(() => a.keys("Backspace", "Delete"));
+  await a.reads("One[- two -]three.");
+});
+
 test("two paragraphs that are moved side by side have a verdict each, and two that are moved together have one", async () => {
   const a = await suggesting("<p>Top.</p><p>One.</p><p>Two.</p><p>Mid.</p><p>Three.</p><p>End.</p>");
   await a.select("One.", "Two.").then(() => a.keys("Control+x"));
