@@ -168,6 +168,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
 | [The peak with real books](books.md) | What breaks on the way to 300,000 laptops? | |
 | [Where the time goes](where-the-time-goes.md) | How far is the peak at full size from the limit, and why? | |
+| [A zone on separate machines](a-zone-on-separate-machines.md) | Does the policy for overload hold at a quarter of the full size? | |
 | [Presence in the load](presence-in-the-load.md) | What do cursors cost, and what is the baseline after 1.3? | |
 | [Writing the library](writing-the-library.md) | Why does a full-size run take 14 minutes to start? | |
 | [Power cuts](power-cuts.md) | Does a machine that loses its unsynced writes lose a confirmed file? | |
