@@ -136,7 +136,9 @@ func (w *world) haveMondays(d time.Duration) {
 			w.after(friday+left, nil, func() { l.goAway(weekend-left+w.between(0, 10*w.latency), 0) })
 		}
 		w.after(friday+weekend+w.between(0, 300*time.Millisecond+30*w.latency), nil, func() {
-			if w.chance(0.3) {
+			if w.healed { // nothing would mend it
+				return
+			} else if w.chance(0.3) {
 				w.strike(0)
 			} else if w.chance(0.6) {
 				oneOf(w, faults...)(w, oneOf(w, w.servers...), oneOf(w, w.laptops...))
