@@ -591,7 +591,7 @@ paths:
     post:
       operationId: unshare
       summary: Revoke a link that came from the caller, and those made from it
-      description: It answers when `revoke` would. It has no limit, but the guests of one link may make only 1,000 links in 30 days, and a subject without admin 10,000 (429).
+      description: It answers when `revoke` would. It has no limit, but the guests of one link may make only 1,000 links in 30 days, and a subject without admin, or all of one sharer's guests, 10,000 (429).
       x-level: any
       requestBody:
         required: true

@@ -95,8 +95,9 @@ func (a *API) share(r *request) error {
 	}
 	if r.claims.IsGuest() {
 		err = a.countLink(r.ctx, catalog.PassedOnLog(c.Origins[1].ID), c, maxPassedOn, "this link's guests have made %d links within 30 days; pass on your own, or ask whoever shared it")
-	} else if has < auth.Admin {
-		err = a.countLink(r.ctx, catalog.SharedLog(r.claims.Subject), c, maxShared, "this subject has made %d links within 30 days; a program that makes more needs admin access")
+	}
+	if err == nil && has < auth.Admin { // all of a sharer's guests have one subject
+		err = a.countLink(r.ctx, catalog.SharedLog(r.claims.Subject), c, maxShared, "this subject has made %d links within 30 days; pass on one of those, or use a token with admin access")
 	}
 	if err != nil {
 		return err

@@ -55,12 +55,16 @@ func TestOneSharerCannotLengthenTheRevocationsWithoutBound(t *testing.T) {
 	st := new(store.Memory)
 	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1})
 	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
-	for _, subject := range []string{"ann", "root"} {
+	for _, subject := range []string{"ann", auth.GuestOf + "ann", "root"} {
 		apitest.Must(st.Append(s.Ctx, catalog.SharedLog(subject), store.Pos{}, fmt.Appendf(nil, `{"since":%s,"count":9998}`, marshal(time.Now()))))
 	}
 	ann := func() string { return s.Token("ann", grants{"book": auth.Read}) }
 	links := []string{shareLink(s, ann(), "book", "read").Token, shareLink(s, ann(), "book", "read").Token}
 	s.Do(429, ann(), "POST", "manuscripts/book/share", `{"level":"read"}`)
+	for _, link := range links { // she may be her own guest
+		shareLink(s, link, "book", "read")
+	}
+	s.Do(429, links[0], "POST", "manuscripts/book/share", `{"level":"read"}`)
 	for _, link := range links {
 		s.Do(204, ann(), "POST", "unshare", marshal(api.Link{Token: link}))
 	}

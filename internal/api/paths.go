@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"strings"
@@ -19,19 +20,45 @@ import (
 // withPathAsSent gives a path its escapes back. It changes nothing else, so no header can take a call past a proxy's rules.
 func withPathAsSent(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
-		if sent := req.Header.Get(apicall.PathHeader); sent != "" {
-			meant, err := url.ParseRequestURI("/v1/" + sent)
-			if err != nil || meant.Path != req.URL.Path {
+		if sent := cmp.Or(req.Header.Get(apicall.PathHeader), strings.TrimPrefix(req.URL.RawPath, "/v1/")); sent != "" {
+			meant, fits := withEscapesOf(req.URL, sent)
+			if !fits {
 				markAnswer(w)
 				(&request{w: w}).reply(http.StatusBadRequest, fail(http.StatusBadRequest,
 					"nothing was done, since the path %.300q is not the one in the header %s; have the proxy pass paths unchanged", req.URL.EscapedPath(), apicall.PathHeader))
 				return
 			}
 			req = req.Clone(req.Context())
-			req.URL.RawPath = meant.RawPath
+			req.URL = meant
 		}
 		next.ServeHTTP(w, req)
 	}
+}
+
+// withEscapesOf returns an address whose path has the segments of one that was sent. That must be the same path, in which a proxy has
+// decoded every slash or none.
+func withEscapesOf(arrived *url.URL, sent string) (_ *url.URL, fits bool) {
+	escaped, err := canonical("/v1/" + sent)
+	if err != nil {
+		return nil, false
+	}
+	meant := *arrived
+	meant.RawPath = escaped
+	own, _ := canonical(cmp.Or(arrived.RawPath, arrived.EscapedPath()))
+	return &meant, meant.EscapedPath() == escaped && (own == escaped || !strings.Contains(own, "%2F"))
+}
+
+// canonical escapes each segment of a path whole. Go ignores all of a path's escapes if it lacks any, such as a space's.
+func canonical(path string) (string, error) {
+	segments := strings.Split(path, "/")
+	for i, segment := range segments {
+		plain, err := url.PathUnescape(segment)
+		if err != nil {
+			return "", err
+		}
+		segments[i] = strings.ReplaceAll(url.PathEscape(plain), ".", "%2E")
+	}
+	return strings.Join(segments, "/"), nil
 }
 
 // refuseIfAmbiguous is for a caller that has not repeated its path. It refuses a call that a proxy may have made out of the

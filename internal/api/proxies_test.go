@@ -72,6 +72,39 @@ func TestAProxyThatDecodesPathsChangesNoCall(t *testing.T) {
 	s.Do(200, s.Admin, "GET", "manuscripts/book%2Fversions%2F1", "")
 }
 
+func TestACarelessPathInTheHeaderChangesNoCall(t *testing.T) {
+	s := start(t, 1)
+	const book, chapter = "manuscripts/my%20caf%C3%A9", "manuscripts/my%20caf%C3%A9%2Fversions"
+	s.Do(200, s.Admin, "PUT", book+"/content", "The whole book.")
+	s.Do(201, s.Admin, "POST", book+"/versions", `{"name":"First"}`)
+	for _, c := range []struct {
+		address, header string
+		want            int
+	}{
+		{s.URLs[0], "manuscripts/my café%2Fversions", 204},
+		{decodingProxy(t, s), "manuscripts/my café%2fversions", 204},
+		{s.URLs[0], "manuscripts/my%20caf%C3%A9/versions", 400},
+		{s.URLs[0], "manuscripts/my%20caf%C3%A9%2Fversions%", 400},
+	} {
+		s.Do(201, s.Admin, "PUT", chapter, "")
+		req := apitest.Must(apicall.NewRequest(s.Ctx, "DELETE", c.address+"/v1/", chapter, s.Admin, nil))
+		req.Header.Set(apicall.PathHeader, c.header)
+		if got := statusOf(req); got != c.want || !strings.Contains(s.Do(200, s.Admin, "GET", book+"/versions", ""), "First") {
+			t.Fatalf("with %q it gets %d, or has erased the book's versions", c.header, got)
+		}
+		s.Do(map[int]int{204: 404, 400: 204}[c.want], s.Admin, map[int]string{204: "GET", 400: "DELETE"}[c.want], chapter, "")
+	}
+
+	// So may the address itself be careless.
+	s.Do(201, s.Admin, "PUT", chapter, "")
+	req, w := httptest.NewRequest("DELETE", "/v1/manuscripts/my%20café%2Fversions", nil), httptest.NewRecorder()
+	req.Header.Set("Authorization", "Bearer "+s.Admin)
+	if s.Handler(0).ServeHTTP(w, req); w.Code != 204 {
+		t.Errorf("with a raw letter it gets %d: %s", w.Code, w.Body)
+	}
+	s.Do(404, s.Admin, "GET", chapter, "")
+}
+
 func TestAGatewaysAnswerIsNotTakenForTheServices(t *testing.T) {
 	s := startWith(t, "The old man.")
 	for status, want := range map[int]int{200: 502, 204: 502, 302: 502, 304: 502, 404: 502, 413: 413, 503: 503} {

@@ -35,6 +35,7 @@ The count is in no backup, and links that guests made before 1.3 were never coun
 **Test.** `TestAGuestCanWithdrawEveryLinkThatItHasMade`. `TestNobodyKeepsASharerFromWithdrawingALink` no longer expects a guest's 201st withdrawal to be refused.
 
 **The sharers' part, fixed** in the same way. A subject without `admin` on the book may make 10,000 links in 30 days. A backend that shares one with each of its readers needs `admin`, which can do worse anyway.
+All of one sharer's guests together have another 10,000. At first they did not, so a reader who was her own guest could make 1,000 from each of her links.
 
 | option | why not |
 | --- | --- |

@@ -17,4 +17,7 @@ Nothing can tell those two apart. Any other decoded call lacks its body, or gets
 
 **Cost.** Such a program's deletions within a manuscript ask one more owner. If it deletes `manual%2Fversions` behind that proxy when there is no such chapter, it still erases the versions: send the header.
 
-**Tests.** `TestAProxyThatDecodesPathsChangesNoCall`, `web/test/gateways.test.ts`.
+**The first fix could cause the bug itself,** with no proxy. Go ignores all of a path's escapes if it has a raw space, and HTTP libraries escape those in an address but not in a header. A header with a plain slash
+did the same. So did a raw `é` in the address, in earlier releases too. Each segment is now escaped anew, and the header can never take an escape away.
+
+**Tests.** `TestAProxyThatDecodesPathsChangesNoCall`, `TestACarelessPathInTheHeaderChangesNoCall`, `web/test/gateways.test.ts`.
