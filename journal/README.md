@@ -33,6 +33,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Dividing the shelf](dividing-the-shelf.md) | What do a cut and a return touch, and what do blocks cost? | |
 | [Thin laptops](thin-laptops.md) | How does a laptop do without the pins of those that are away, and still stand in for a backup? | |
 | [Thin laptops on a real cluster](thin-laptops-on-a-cluster.md) | Why did a cluster store four times what a replay did, and what else stood between cold pins and the default? | |
+| [Grafts](grafts.md) | How do many long-absent laptops return at once, without their co-editors loading any old pin? | |
 | [Coding a layer](coding-a-layer.md) | What does each guess of the coder gain? | |
 | [Four hazards of a shelf](hazards-of-a-shelf.md) | Can erased addresses, long labels or forged states harm a shelf? | |
 | [Loose cuts](loose-cuts.md) | How does a cut of a whole book get down to tens of milliseconds? | |
@@ -88,6 +89,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [When a keystroke waits](a-keystroke.md) | How long should a batch gather? | |
 | [Sockets](sockets.md), [cost](cost.md) | What does a keystroke cost a server? | |
 | [The tail](tail.md), [the peak](peak.md) | Where do the slowest edits wait? | in part, [the Raft store](raft-store.md) |
+| [Lines and windows](lines-and-windows.md) | What do the API and the access hook do when they are asked too much? | |
 | [Bulk work](bulk-work.md) | What if thousands return at once? | |
 
 ## The product
@@ -128,6 +130,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | entry | question |
 | --- | --- |
 | [What writers mean](what-writers-mean.md) | Which edits does an undo, a paste, a move or a format write? |
+| [What hangs on a marker](a-marker-follows-its-words.md) | How do a paragraph's start, style and notes follow a cut and paste of its words? |
 | [One action, one verdict](one-action-one-verdict.md) | Which suggestions are settled together? |
 | [Mending after a merge](mending-after-a-merge.md) | Who puts a torn table right? |
 | [Node's database](nodes-database.md) | What replaced LevelDB? |
@@ -164,6 +167,9 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The leads without a case](leads.md) | What became of the suspicions that nobody had tried? | |
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
 | [The peak with real books](books.md) | What breaks on the way to 300,000 laptops? | |
+| [Where the time goes](where-the-time-goes.md) | How far is the peak at full size from the limit, and why? | |
+| [Presence in the load](presence-in-the-load.md) | What do cursors cost, and what is the baseline after 1.3? | |
+| [Writing the library](writing-the-library.md) | Why does a full-size run take 14 minutes to start? | |
 | [Power cuts](power-cuts.md) | Does a machine that loses its unsynced writes lose a confirmed file? | |
 | [Attacking moves](attacking-moves.md) | Who judges a move, if a merge can match the replay and still be wrong? | |
 | [The baseline](baseline.md) | What is speed compared with? | |

@@ -8,8 +8,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/stetsync/stet/internal/problem"
 )
@@ -34,9 +37,37 @@ func NewRequest(ctx context.Context, method, address, path, token string, body [
 	return req, nil
 }
 
-// Do sends a request. In place of an answer that is not the service's it returns a refusal with the code problem.NotStet.
-// It follows no redirect, which would repeat a POST or a DELETE as a GET.
+// busyFor is how long a call is repeated while the service says that it is busy.
+const busyFor = 30 * time.Second
+
+// Do sends a request of NewRequest's, and again whenever the service says when to come back.
 func Do(client *http.Client, req *http.Request) (*http.Response, error) {
+	for began := time.Now(); ; {
+		resp, err := send(client, req)
+		if err != nil || resp.StatusCode != http.StatusServiceUnavailable {
+			return resp, err
+		}
+		seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16)
+		pause := time.Duration(seconds) * time.Second
+		if pause == 0 || time.Since(began)+pause > busyFor {
+			return resp, nil
+		}
+		resp.Body.Close()
+		select {
+		case <-time.After(pause + rand.N(pause)): // those that were refused together come back apart
+		case <-req.Context().Done():
+			return nil, context.Cause(req.Context())
+		}
+		req = req.Clone(req.Context())
+		if req.Body, err = req.GetBody(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// send sends a request once. In place of an answer that is not the service's it returns a refusal with the code problem.NotStet.
+// It follows no redirect, which would repeat a POST or a DELETE as a GET.
+func send(client *http.Client, req *http.Request) (*http.Response, error) {
 	direct := *client
 	direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	resp, err := direct.Do(req)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stetsync/stet/internal/flaw"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/overload"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
@@ -126,6 +127,18 @@ func (o *outbox) bytesInFlight() (n int) {
 	return n
 }
 
+// restIsSmall reports whether all that is not pushed are edits, which leave room for more in one push.
+func (o *outbox) restIsSmall() bool {
+	room := protocol.PushBytes
+	for i := o.sent; i < len(o.items) && room > 0; i++ {
+		if o.items[i].kind != manuscriptlog.Edits {
+			return false
+		}
+		room -= pushSize(&o.items[i].edit)
+	}
+	return room > 0
+}
+
 // rewind has all that is not known to be saved sent again.
 func (o *outbox) rewind() {
 	o.sent = o.saved
@@ -156,15 +169,20 @@ func (m *Manuscript) queueEdits(edits []text.Edit, action uint64) {
 
 // noteIfNeverPushed is called before edits are queued.
 func (m *Manuscript) noteIfNeverPushed() {
-	if m.outbox.edits == 0 && m.phase != following && m.phase != confirming {
+	if m.outbox.edits == 0 && m.phase != following && m.phase != confirming && !m.pushesFirst {
 		m.neverPushed, m.disk.identityChanged = true, true
 	}
 }
 
-// startPushing enters a phase in which the laptop pushes. The disk must first cease to say that it never has.
+// startPushing enters a phase in which the laptop pushes.
 func (m *Manuscript) startPushing(next phase) {
-	m.outbox.forgetReceipts()
+	m.beginPushing()
 	m.enter(next)
+}
+
+// beginPushing starts from the first item of the outbox. The disk must first cease to say that the laptop has never pushed.
+func (m *Manuscript) beginPushing() {
+	m.outbox.forgetReceipts()
 	if m.neverPushed {
 		m.neverPushed, m.disk.identityChanged = false, true
 		m.disk.pushesAfter = m.disk.next()
@@ -215,8 +233,11 @@ func overlay(doc *text.Doc, items []item) error {
 }
 
 // Push returns the messages that send up to n more items of the outbox: those that are durable, as far as the
-// window allows. Poll calls it when that is due.
-func (m *Manuscript) Push(n int) [][]byte {
+// window allows.
+func (m *Manuscript) Push(n int) [][]byte { return m.push(n, false) }
+
+// push is Push. If it gathers, it keeps a last, small push of edits back while earlier ones are unanswered.
+func (m *Manuscript) push(n int, gathers bool) [][]byte {
 	o := &m.outbox
 	if m.sendParts() {
 		return m.takeMessages()
@@ -225,9 +246,12 @@ func (m *Manuscript) Push(n int) [][]byte {
 	if m.formerID != 0 || m.disk.durable < max(1, m.disk.pushesAfter) || o.sent == len(o.items) {
 		return m.takeMessages()
 	}
-	flying := o.bytesInFlight()
+	flying, window := o.bytesInFlight(), m.pushWindow()
 	end := o.sent + min(n, len(o.items)-o.sent)
-	for o.sent < end && flying < protocol.PushWindow && o.long.msg == nil && o.items[o.sent].write <= m.disk.durable {
+	for o.sent < end && flying < window && o.long.msg == nil && o.items[o.sent].write <= m.disk.durable {
+		if gathers && !overload.MayPush(len(o.inFlight)) && o.restIsSmall() {
+			break
+		}
 		if !m.greeted {
 			m.hello()
 		}
