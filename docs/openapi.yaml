@@ -139,6 +139,8 @@ paths:
         the first, the answer is 409. The manuscript still syncs; remove some marks, or the text under them.
       x-level: read
       parameters:
+        - { name: force, in: query, description: "It changes no export, and is taken so that one address serves an import too.", schema: { type: boolean } }
+        - { name: suggest, in: query, description: Likewise., schema: { type: boolean } }
         - name: with_version
           in: query
           description: |

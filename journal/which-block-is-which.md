@@ -56,7 +56,8 @@ The 51 that are left look like joins: his new words repeat a phrase of hers, or 
 - **The lighter of two swapped passages has moved.** Ann moved a long paragraph past Ben's short one, so his was "moved and reworded", and restoring it took his word back.
 - **The depth of moves says which.** A paragraph that leaves a chapter which was itself moved last year has the same depth before and after. The move's name does not.
 - **The diff that keeps more words is right.** If Ben typed "all day", and Ann's deleted paragraph had those words, the wrong one kept more. Counting the places that differ cured it.
-- **A selection can have its own diff.** With the new pairs it lost a word in one of 600 random histories, by matching line breaks in its place. It now starts from the shared letters.
+- **A selection can have its own diff.** With the new pairs it lost a word in one of 600 random histories, by matching line breaks in its place. Making it always start from the shared words was wrong too:
+  it then paired other spaces than the comparison had shown, and "One, two, four" came back as "One,two,  four". It now uses the diff that was shown, unless that passes over shared words.
 
 ## What is left
 

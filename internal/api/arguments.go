@@ -17,7 +17,7 @@ import (
 // parameters has all that each route takes in its query. Most take none.
 var parameters = map[string][]string{
 	"GET /v1/manuscripts":                              {"after", "limit", "prefix"},
-	"GET /v1/manuscripts/{name}/content":               {"format", "with_version"},
+	"GET /v1/manuscripts/{name}/content":               {"force", "format", "suggest", "with_version"}, // so that one address serves an import too
 	importRoute:                                        {"ask", "file_name", "force", "format", "suggest", "with_version"},
 	"GET /v1/manuscripts/{name}/versions":              {"stored_only"},
 	versionContentRoute:                                {"format"},

@@ -163,6 +163,7 @@ func TestNoPartOfARequestIsIgnored(t *testing.T) {
 		}
 	}
 	s.Do(201, s.Admin, "PUT", "manuscripts/other", "{}")
+	s.Do(200, s.Admin, "GET", content+"text&force=true&suggest=true", "")
 	if text := s.Do(200, s.Admin, "GET", "manuscripts/book/versions/1/content?format=text&format=text", ""); text != "\nThe old man." {
 		t.Errorf("the version reads %q", text)
 	}

@@ -2,6 +2,7 @@ package versions
 
 import (
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/align"
@@ -47,7 +48,7 @@ func (t ties) overlayOf(index int) (o overlay) {
 	for _, m := range within(t.stay, p.at, p.to()) {
 		for i, j := m.A-p.at, m.B-t.seconds[index]; i < m.A+m.N-p.at; i, j = i+1, j+1 {
 			isHere := min(i, j) >= 0 && i < len(o.letters[0]) && j < len(o.letters[1])
-			if isHere && !apart[0][i] && !apart[1][j] && !unicode.IsSpace(o.letters[0][i]) {
+			if isHere && !apart[0][i] && !apart[1][j] && o.letters[0][i] == o.letters[1][j] {
 				stay = align.Append(stay, align.Match{A: int(inRest[0][i]), B: int(inRest[1][j]), N: 1})
 			}
 		}
@@ -71,7 +72,7 @@ func (t ties) overlayOf(index int) (o overlay) {
 			}
 		}
 	}
-	for _, op := range diffAround(rest[0], rest[1], stay) {
+	for _, op := range diffAsShown(rest[0], rest[1], stay) {
 		sides := []int{1, 0}
 		if op.Insert != "" {
 			sides = sides[:1]
@@ -85,6 +86,27 @@ func (t ties) overlayOf(index int) (o overlay) {
 	}
 	passThings(1, 0)
 	return o
+}
+
+// diffAsShown is the diff that a comparison shows, in which a person selects a passage. But if that passes over words which the
+// texts are known to share, restoring the passage would lose them, so it then goes around those.
+func diffAsShown(a, b []rune, shared []align.Match) []delta.Op {
+	shown := diffAround(a, b, nil)
+	partners, i, j := make([]int32, len(a)), 0, 0 // each is one more than a position in b
+	for _, op := range shown {
+		for range op.Retain {
+			partners[i], i, j = int32(j+1), i+1, j+1
+		}
+		i, j = i+op.Delete, j+utf8.RuneCountInString(op.Insert)
+	}
+	for _, m := range shared {
+		for n := range m.N {
+			if !unicode.IsSpace(a[m.A+n]) && partners[m.A+n] != int32(m.B+n+1) {
+				return diffAround(a, b, shared)
+			}
+		}
+	}
+	return shown
 }
 
 // diffAround compares what two texts have between some letters that they are known to share. Its ops cover all of both.

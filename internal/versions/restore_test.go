@@ -117,3 +117,15 @@ func TestARestoreChangesOnlyWhatWasShown(t *testing.T) {
 		}
 	}
 }
+
+func TestASelectionComesBackWithTheSpacesThatItWasShownWith(t *testing.T) {
+	const was = "\nOne, two, three, four.\nThe end."
+	present := sketch("¶One, four.¶The end at last.")
+	for words, want := range map[string]string{"two, ": "One, two, four.", "three, ": "One, three, four."} {
+		from := strings.Index(was, words)
+		back := must(ChangeBack(sketch(was), present, Orders{}, nil, Choice{From: &from, To: new(from + len(words))}))
+		if got := delta.Compose(present, back.Patch).Text(); got != "\n"+want+"\nThe end at last." {
+			t.Errorf("restoring %q gives %q", words, got)
+		}
+	}
+}

@@ -9,4 +9,6 @@ A test compares the table with `openapi.yaml`. It found two parameters that work
 
 **Two first tries failed existing tests.** Refusing `If-Match: *` broke callers that send it with every call; it asks only that the manuscript exists. And a body must be refused after the token's level, or 400 hides 403.
 
+**A third broke three of our own programs,** which export and import at one address with `force=true`. Others' would too. So an export takes `force` and `suggest`, which cannot change what it answers.
+
 **Tests.** `TestNoPartOfARequestIsIgnored`, `TestTheOpenAPIFileHasExactlyWhatEachRouteTakes`.
