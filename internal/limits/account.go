@@ -181,7 +181,13 @@ const (
 // first, so that a few subjects cannot take it all. A laptop that is turned away asks again a moment later.
 const nodeShare = 512 << 20
 
-func (p Pool) isShared() bool { return p == Answers || p == Offers }
+// socketsShare does the same for what a relay's sockets hold. There a subject's first is what one laptop has under way.
+const (
+	socketsShare = 1 << 30
+	oneLaptops   = 2 << 20
+)
+
+func (p Pool) isShared() bool { return p == Answers || p == Offers || p == Sockets }
 
 var errNodeBusy = errors.New("too many laptops are catching up on this node at once")
 
@@ -200,7 +206,11 @@ func (a *Account) Hold(pool Pool, bytes int) error {
 		a.Count(pool, -bytes)
 		return a.refuse(Buffered, "has more than %d MiB waiting on this node", most>>20)
 	}
-	if all := a.accounts.held[pool].Load(); all > held && (all > nodeShare || all > nodeShare/2 && !first) {
+	share := int64(nodeShare)
+	if pool == Sockets {
+		share, first = socketsShare, held <= oneLaptops
+	}
+	if all := a.accounts.held[pool].Load(); all > held && (all > share || all > share/2 && !first) {
 		a.Count(pool, -bytes)
 		return errNodeBusy
 	}

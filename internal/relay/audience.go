@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/protocol"
@@ -52,6 +53,39 @@ func (r *route) forget(c *channel) {
 	r.leave(c)
 }
 
+// crowd is an audience whose writes take a few milliseconds.
+const crowd = 256
+
+// A crowdSender is a connection that can keep a crowd's frames from holding up other laptops'.
+type crowdSender interface{ SendToCrowd(frames []byte) }
+
+// deliverToCrowd is deliver for news that a crowd gets.
+func (l *Laptop) deliverToCrowd(frames []byte) {
+	if conn, ok := l.conn.(crowdSender); ok && l.relay.TrustsTokens() {
+		conn.SendToCrowd(frames)
+		l.checkQueue()
+	} else {
+		l.deliver(frames)
+	}
+}
+
+// endIfFarBehind closes a channel that its laptop cannot keep up with, and reports whether it is closed. The laptop reads of
+// that after all that is queued, and so asks again just when its link is free.
+func (c *channel) endIfFarBehind(now time.Duration, bytes int) bool {
+	l := c.laptop
+	if !c.lag.IsFar(now, bytes, l.conn.Queued() <= freeQueue) {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.channels[c.number] == c {
+		l.relay.metrics.Shed.Inc()
+		l.close(c)
+		l.refuse(c.number, link.RefuseMoved)
+	}
+	return true
+}
+
 // maxBatch bounds the deliveries that are sorted before any is made, since a short message may have many for a crowd.
 const maxBatch = 4096
 
@@ -68,7 +102,7 @@ func (u *uplink) sort(kind byte, number uint64, data []byte) {
 		}
 		if a := r.audiences[number]; a != nil {
 			for _, c := range a.channels {
-				u.batch = append(u.batch, delivery{to: c, kind: link.FrameData, echo: c.session == u.echo, data: data})
+				u.batch = append(u.batch, delivery{to: c, kind: link.FrameData, echo: c.session == u.echo, data: data, audience: len(a.channels)})
 			}
 		}
 		u.echo = 0

@@ -21,6 +21,12 @@ import (
 // freeMessage is how much of an unfinished message is not counted.
 const freeMessage = 4 << 10
 
+// What the kernel may hold for a connection, beyond what is on its way. The rest waits where it is counted.
+const (
+	unsentToCaller = 64 << 10
+	unsentToLaptop = 256 << 10 // a whole book
+)
+
 // unauthenticated holds the connections that have shown no token. When it is full it closes the oldest. Were it to turn away the
 // newest, whoever had filled it could keep everybody out; as it is, a laptop is in it for only one round trip.
 //
@@ -111,9 +117,9 @@ func (e *Endpoint) Admit(r *http.Request) (done func()) {
 	}
 	e.unauthenticated.leave(conn)
 	if raw, ok := conn.(*tls.Conn); ok {
-		keepLittleUnsent(raw.NetConn())
+		keepLittleUnsent(raw.NetConn(), unsentToCaller)
 	} else {
-		keepLittleUnsent(conn)
+		keepLittleUnsent(conn, unsentToCaller)
 	}
 	return func() { e.addUnauthenticated(closable{key: conn, close: func() { conn.Close() }, returned: true}) }
 }

@@ -50,14 +50,14 @@ type Endpoint struct {
 // New returns an endpoint. It serves through an HTTP server: see ServeSync.
 func New(cfg Config) *Endpoint {
 	e := &Endpoint{cfg: cfg, batcher: newWriteBatcher(cfg.WriteInterval)}
-	e.batcher.congestion.queueDelay = cfg.QueueDelay
+	e.batcher.congestion.QueueDelay = func() time.Duration { return cfg.QueueDelay() - cfg.Host.Meter.Delay(cfg.Host.Env.Now()) }
 	e.batcher.waited = e.waited
 	return e
 }
 
 // WriteInterval returns the present time between writes to a busy laptop.
 func (e *Endpoint) WriteInterval() time.Duration {
-	return time.Duration(e.batcher.congestion.reported.Load())
+	return e.batcher.congestion.Last()
 }
 
 // waited tells the server's meter how long a round has kept laptops waiting.

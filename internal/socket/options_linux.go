@@ -9,8 +9,8 @@ import (
 
 // keepLittleUnsent makes a write wait for only a little of what is before it. Otherwise the kernel takes megabytes, and
 // wakes the writer once a third of them have gone, so that a slow reader cannot be told from one that has stopped.
-func keepLittleUnsent(conn net.Conn) {
-	withDescriptor(conn, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 64<<10) })
+func keepLittleUnsent(conn net.Conn, bytes int) {
+	withDescriptor(conn, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
 // hasHungUp reports whether a connection is known to be closed at either end. It reads nothing.

@@ -4,6 +4,6 @@ package socket
 
 import "net"
 
-func keepLittleUnsent(net.Conn) {}
+func keepLittleUnsent(net.Conn, int) {}
 
 func hasHungUp(net.Conn) bool { return false }

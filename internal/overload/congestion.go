@@ -1,87 +1,112 @@
-package socket
+package overload
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/stetsync/stet/internal/flaw"
 )
 
-// congestion sets the interval between a laptop's writes from the state of the server's network.
+// Congestion sets the interval between a laptop's writes from the state of the server's network. It is safe for concurrent use.
 //
 // TCP's own congestion control cannot do this. It acts on each connection, and each sends far less than its least
-// window allows: only their sum is too much. So the server lengthens the interval while it sees either sign of trouble,
-// and lets it shrink once it sees neither:
+// window allows: only their sum is too much. There are two signs of that, and each has an innocent cause too:
 //
-//   - Its round trips to all other servers have grown, so packets are queueing at its own end. This comes before any
-//     is dropped, and sending less is sure to help. The longer the queue, the larger the step.
-//   - A sample of laptops' sockets are retransmitting. That may be the fault of their own links, and then a long
-//     interval only adds to their wait. So it takes the interval less far.
+//	sign                                           or else                            the interval goes up to
+//	round trips to all other nodes have grown      this machine or theirs has paused  25 ms
+//	a sample of laptops' sockets retransmit        their own links are bad            50 ms
+//	both                                                                              250 ms
 //
-// If the server simply has too much to send, shrinking brings the trouble back every few seconds. See overload.
-type congestion struct {
-	least      time.Duration
-	queueDelay func() time.Duration
+// The interval shrinks once there is neither. If the server simply has too much to send, that brings the trouble back
+// every few seconds; see overflow.
+type Congestion struct {
+	Least time.Duration // the interval when all is well
+
+	// QueueDelay returns by how much round trips have grown, less what the server's own lateness explains.
+	QueueDelay func() time.Duration
 
 	messages, writes, losses atomic.Int64 // on the sampled sockets, since the last adjustment
-	reported                 atomic.Int64 // the interval, for the metrics
 
-	// These are only for the running round.
+	mu       sync.Mutex
 	interval time.Duration
 	adjusted time.Duration
 	troubled time.Duration // when it last saw either sign
-	overload overflow
+	lost     time.Duration // when it last saw losses; or 0
+	overflow overflow
 }
+
+// SampleOneIn is the share of sockets that report to a Congestion.
+const SampleOneIn = 8
 
 const (
 	adjustEvery   = 100 * time.Millisecond
 	recoverWithin = 4 * time.Second // from the longest interval to none
 
 	queuedFrom     = 20 * time.Millisecond
-	queuedInterval = 250 * time.Millisecond // the longest
+	queuedInterval = 25 * time.Millisecond
+	fullInterval   = 250 * time.Millisecond
+	lossesCountFor = time.Second
 
-	sampleOneIn   = 8  // sockets
 	lossyOneIn    = 33 // writes; laptops' own links lose some at the best of times
 	leastLosses   = 5  // in one adjustment, or a few bad links would slow a small server
 	lossyInterval = 50 * time.Millisecond
 )
 
-// observe counts a write to a sampled socket, and whether TCP has had to resend anything since the one before.
-func (c *congestion) observe(lost bool) {
+// Sent counts a message for a sampled socket.
+func (c *Congestion) Sent() { c.messages.Add(1) }
+
+// Wrote counts a write to a sampled socket, and whether TCP has had to resend anything since the one before.
+func (c *Congestion) Wrote(lost bool) {
 	c.writes.Add(1)
 	if lost {
 		c.losses.Add(1)
 	}
 }
 
-func (c *congestion) currentInterval(now time.Duration) time.Duration {
+// Last returns what Interval last did.
+func (c *Congestion) Last() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.interval
+}
+
+// Interval returns the present time between writes to a busy laptop.
+func (c *Congestion) Interval(now time.Duration) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.interval = max(c.interval, c.Least)
 	elapsed := now - c.adjusted
 	if elapsed < adjustEvery {
 		return c.interval
 	}
 	// Near an interval that was too short it goes gently, and after that faster and faster.
-	shrink := 2 * queuedInterval.Seconds() * (now - c.troubled).Seconds() / math.Pow(recoverWithin.Seconds(), 2)
-	next := max(c.least, c.interval-time.Duration(shrink*float64(elapsed)))
+	shrink := 2 * fullInterval.Seconds() * (now - c.troubled).Seconds() / math.Pow(recoverWithin.Seconds(), 2)
+	next := max(c.Least, c.interval-time.Duration(shrink*float64(elapsed)))
 	writes, losses := c.writes.Swap(0), c.losses.Swap(0)
 	lossy := losses >= leastLosses && losses*lossyOneIn >= writes
 	if lossy {
 		next = max(next, min(2*c.interval, lossyInterval))
-		c.troubled = now
+		c.troubled, c.lost = now, now
 	}
-	excess := c.queueDelay() - queuedFrom
+	excess := c.QueueDelay() - queuedFrom
 	if excess > 0 {
-		next = max(next, min(c.interval+2*excess, queuedInterval))
-		c.troubled = now
+		longest := queuedInterval
+		if c.lost > 0 && now-c.lost < lossesCountFor || flaw.Planted(flaw.PauseIsCongestion) {
+			longest = fullInterval
+		}
+		if next <= longest {
+			next, c.troubled = max(next, min(c.interval+2*excess, longest)), now
+		}
 	}
-	c.overload.count(c.messages.Swap(0), elapsed)
-	c.overload.watch(now, c.interval, excess > 0, lossy)
-	next = max(next, c.overload.floor)
-
-	c.interval, c.adjusted = next, now
-	c.reported.Store(int64(next))
-	return next
+	c.overflow.count(c.messages.Swap(0), elapsed)
+	c.overflow.watch(now, c.interval, excess > 0, lossy)
+	c.interval, c.adjusted = max(next, c.overflow.floor), now
+	return c.interval
 }
 
-// overload keeps the interval from shrinking back to one that was too short, for as long as there is as much to send.
+// overflow keeps the interval from shrinking back to one that was too short, for as long as there is as much to send.
 //
 // Each overflow of the queue costs some laptops a second in TCP's timeouts, so trying a shorter interval is dear. But
 // one overflow proves nothing, as a pause of the machine looks the same. So it acts on the second in a row:
@@ -128,7 +153,7 @@ func (o *overflow) watch(now, interval time.Duration, queued, lossy bool) {
 		return
 	}
 	if o.overflowed > 0 && now-o.overflowed < recursWithin {
-		o.floor = min(max(floorFactor*o.beganAt, lossyInterval), queuedInterval)
+		o.floor = min(max(floorFactor*o.beganAt, lossyInterval), fullInterval)
 		o.floorDemand = o.demand
 	}
 	o.overflowed = now
