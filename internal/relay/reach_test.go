@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/link"
+	"github.com/stetsync/stet/internal/overload"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/transport"
 )
 
@@ -70,5 +73,33 @@ func TestAnnouncementsThatComeTogetherCountAsOne(t *testing.T) {
 	f := newFirewall()
 	if f.announceOwner(30, time.Millisecond); f.ReachProblem() != "" || f.complaints > 0 {
 		t.Error("the owner was given no time to answer")
+	}
+}
+
+func TestLaptopsAreNotSentElsewhereForAnOwnerThatIsOnlySlow(t *testing.T) {
+	for open, want := range map[bool]protocol.Code{true: protocol.Moved, false: protocol.Unavailable} {
+		f := newFirewall()
+		r := &route{relay: f.Relay, channels: map[uint64]*channel{}, state: connected}
+		r.link, f.open = &uplink{route: r, addr: "a:7401", conn: new(wiretap)}, open
+		r.open(new(channel), link.FrameOpen, nil)
+		f.announceOwner(5, link.OwningEvery)
+		if why := r.reasonToReset(f.now); why == nil || why.Code != want {
+			t.Errorf("the owner answers pings: %v, and the laptops are told: %v", open, why)
+		}
+	}
+}
+
+func TestARelayThatIsLateComplainsOfNobody(t *testing.T) {
+	f := newFirewall()
+	r := &route{relay: f.Relay, channels: map[uint64]*channel{}, state: connected}
+	r.link = &uplink{route: r, addr: "a:7401", conn: new(wiretap), epoch: 1}
+	r.open(new(channel), link.FrameOpen, nil)
+	for range 6 { // it runs only once a second
+		f.Meter.Probe(f.now, overload.ProbeEvery)
+		f.announceOwner(1, link.OwningEvery)
+		r.found(catalog.Record{Addr: "a:7401", Epoch: 1}, nil)
+	}
+	if why := r.reasonToReset(f.now); why != nil || f.complaints > 0 || f.ReachProblem() != "" {
+		t.Errorf("it has complained %d times, and tells its laptops: %v", f.complaints, why)
 	}
 }
