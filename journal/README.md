@@ -89,6 +89,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [When a keystroke waits](a-keystroke.md) | How long should a batch gather? | |
 | [Sockets](sockets.md), [cost](cost.md) | What does a keystroke cost a server? | |
 | [The tail](tail.md), [the peak](peak.md) | Where do the slowest edits wait? | in part, [the Raft store](raft-store.md) |
+| [Slowness is not failure](slowness-is-not-failure.md) | What do laptops and servers do when answers are late, or a crowd dials? | |
 | [Lines and windows](lines-and-windows.md) | What do the API and the access hook do when they are asked too much? | |
 | [Bulk work](bulk-work.md) | What if thousands return at once? | |
 

@@ -67,7 +67,7 @@ where it took megabytes that nobody counted. With 1,000 such readers the server 
 
 ## Results
 
-RESULTS
+`internal/lab/sim/crowd_test.go` holds the door, moving and the late relay on fixed seeds, each beside a planted flaw.
 
 ## What is not done
 
