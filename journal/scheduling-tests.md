@@ -25,12 +25,13 @@ the race detector. Each stage waited for its longest package, and the slow tests
 | gotestsum | It reruns failures, which we do not want, and neither isolates nor schedules, least of all the web tests. |
 | Bays of four cores, with each test pinned to one and 1.25 times its use reserved | The first design, run only on six cores. For 18,000 of the processor seconds it predicted 13 minutes, before builds, linters and 20 slow tests. Reserved cycles that a test does not use are lost, and a burst has only its own bay to draw on. |
 | The same, with each test alone under the race detector too | It no longer sees a race between two tests. |
-| **One pool, and two priorities** | Chosen. Tests on a real clock may together use 7/8 of the cores, by their averages. Builds, linters and tests that only compute run at nice 10, and fill the rest. `GOMAXPROCS` bounds a burst, and nothing is pinned. |
+| **One pool, and two priorities** | Chosen. Tests on a real clock may together use 7/8 of the cores, by their averages. Builds, linters and tests that only compute run at nice 10, or 4 if they are long, and fill the rest. `GOMAXPROCS` bounds a burst, and nothing is pinned. |
 
 - **Builds are jobs too,** so the race tests compile while npm installs. The tests are found in the source, so the whole graph is known at
   the start, and the longest chain goes first. A package's build fails if its binary lists other tests than were found.
 - **Each job has its own network,** so no two meet on a port. That broke four tests, which build earlier releases and so fetch a module. Those are now built once, beforehand.
-- **Each job has its own session.** A kernel with autogroups shares the cores among sessions first, so a niceness counts only if the session has it too.
+- **Jobs share a session.** At first each had its own. But a kernel with autogroups shares the cores among sessions first, so a package of eight
+  threads would have weighed as much as the smallest job. That is by reading: our runs were in a control group, where autogroups do not apply.
 - **A test without a row** in `.ci/costs.tsv` is taken to be possibly 100 s long, and starts early. Three quarters of the tests take under 3 s, and have none.
 
 ## Where the time goes
@@ -57,10 +58,19 @@ the 23 minutes that each took say little. The changes below came between the two
 | The browser's return with 60 books has its own file | The longest web file took 629 s, of which that test took 394. |
 | The linters use the tag that the tests are built with | 577 s of processor time became 363, with whatever the cache had gained. |
 
+**On a quiet machine** (e8ab1af1, a fresh clone, Go's cache nearly empty) the run took **14 min 14 s** and 21,617 s of processor time, of which builds took 2,464.
+Its three failures were real ones. For the last 89 s only `text` under the race detector was running, and a fifth of all time was the kernel's. These followed:
+
+| change | what it gains by itself |
+| --- | --- |
+| `GORACE=clear_shadow_mmap_threshold` | The detector maps its shadow anew for each allocation over 32 kB, and the faults and the lock stall the whole process. Four tests took 6.0, 13.0, 8.8 and 5.0 s of processor time, and then 2.4, 5.7, 7.6 and 4.8. |
+| Five more parallel tests in `text` | Its serial part had taken 294 s, 100 of them in one new test. Not measured again. |
+| Nice 4 for long patient jobs | `text` and `sim` got 1.1 and 1.5 cores, though they could use eight. Not measured again. |
+
 **Tried, with no gain worth having.** Switching off Chromium's own interface saved 5%. In a profile of one web file, Chromium has three quarters of the time, and
 no part of ours stands out. `TestABookFullOfLinks…` is flat too: comparing takes 21%, collecting 22%, rendering and parsing 9% each, and the
 test's own sampling of memory 16%. An import of that book still takes over a minute. `TestACommitOfManyRecords…` and `TestALongPartitionLog…`, which had timed out under the race detector,
-have no hot spot either. They were starved: the second needs 4.5 s alone, and the two took 34 of 120 s and 40 of 90 s in the crowded run.
+have no hot spot either. They were starved, and the second paid for the detector's mapping: it needs 4.5 s alone, and the two took 34 of 120 s and 40 of 90 s in the crowded run.
 
 **A wrong guess.** We held back a quarter of the cores for the peaks of the timed tests. But with about half of the cores that it
 counted on, the first run starved no test. So it is now an eighth.

@@ -13,9 +13,15 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-func TestRandomMovesReadAsTheReplayDoes(t *testing.T) { tryHistories(t, *histories, false, true) }
+func TestRandomMovesReadAsTheReplayDoes(t *testing.T) {
+	t.Parallel()
+	tryHistories(t, *histories, false, true)
+}
 
-func TestRandomMovesWithUnfinishedCuts(t *testing.T) { tryHistories(t, *histories/2, true, true) }
+func TestRandomMovesWithUnfinishedCuts(t *testing.T) {
+	t.Parallel()
+	tryHistories(t, *histories/2, true, true)
+}
 
 // Each rule is needed, and the random histories get far enough to show it. Without some, an honest edit is invalid.
 func TestEveryFlawOfHidingIsCaught(t *testing.T) {

@@ -18,9 +18,6 @@ import (
 // A job starts as this program, which reads its confines from this variable, enters them, and then runs the job's command.
 const childVariable = "STET_SUITE_CHILD"
 
-// patientNice leaves a job about a tenth of a core that another wants.
-const patientNice = 10
-
 func confine(cmd *exec.Cmd, c confines) error {
 	c.Command = cmd.Path
 	encoded, err := json.Marshal(c)
@@ -28,7 +25,8 @@ func confine(cmd *exec.Cmd, c confines) error {
 	if cmd.Cancel != nil {
 		cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	}
-	a := &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGTERM}
+	// Not a session of its own: a kernel may share the cores among sessions first, whatever their threads and priorities.
+	a := &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 	if cmd.SysProcAttr = a; c.OwnNetwork {
 		a.Cloneflags = syscall.CLONE_NEWNET
 	}
@@ -60,23 +58,10 @@ func enterIfChild() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	if c.Patient {
-		lowerPriority()
-	}
+	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, c.Nice) // it fails if the priority is lower already
 	// As root, Chromium would give itself six times the weight of its neighbours. Nobody else can, so a failure does not matter.
 	_ = unix.Prctl(unix.PR_CAPBSET_DROP, unix.CAP_SYS_NICE, 0, 0, 0)
 	os.Exit(runAndReap(c.Command))
-}
-
-// lowerPriority does so for the session too, since a kernel may share the cores among sessions first.
-func lowerPriority() {
-	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, patientNice) // it fails if the priority is lower already
-	go func() {
-		// Without root, only ten such writes a second are allowed.
-		for errors.Is(os.WriteFile("/proc/self/autogroup", fmt.Append(nil, patientNice), 0), syscall.EAGAIN) {
-			time.Sleep(100 * time.Millisecond)
-		}
-	}()
 }
 
 // runAndReap adopts the command's orphans. So their processor time is counted, and none outlives the job.

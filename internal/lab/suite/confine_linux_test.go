@@ -26,7 +26,7 @@ func TestAJobHasItsUserItsPriorityAndItsOwnNetwork(t *testing.T) {
 	}
 	ours, _ := os.Readlink("/proc/self/ns/net")
 	script := fmt.Sprintf(`test $GOMAXPROCS = 2; test $(nice) -ge %d; test $(id -u) = %d; test "$(readlink /proc/self/ns/net)" != %q
-		grep -q 127.0.0.1 /proc/net/fib_trie`, patientNice, os.Getuid(), ours)
+		grep -q 127.0.0.1 /proc/net/fib_trie`, 10, os.Getuid(), ours)
 	if e, said := runJob(t, &job{command: []string{"sh", "-exc", script}, patient: true}, true); e.err != nil {
 		t.Errorf("%v\n%s", e.err, said)
 	}

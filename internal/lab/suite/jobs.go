@@ -147,7 +147,9 @@ func goJobs(kind string, p *pkg, binary string, releases *job) (jobs []*job) {
 		return append([]string{binary, "-test.paniconexit0", "-test.v"}, flags...)
 	}
 	if kind == "race" {
-		return []*job{{name: "race:" + p.dir, command: command("-test.short", "-test.timeout=30m"), width: 8}}
+		// The detector clears its record of each allocation over 32 kB by mapping it anew, which stalls the process's other threads.
+		env := []string{"GORACE=clear_shadow_mmap_threshold=33554432 " + os.Getenv("GORACE")}
+		return []*job{{name: "race:" + p.dir, command: command("-test.short", "-test.timeout=30m"), env: env, width: 8}}
 	}
 	for _, t := range p.tests {
 		kind, limit := "go", "20m"

@@ -101,14 +101,14 @@ func TestTheReportShowsEachFailureAndEndsWithTheCount(t *testing.T) {
 
 func TestRecordingKeepsOnlyTheRowsThatMatter(t *testing.T) {
 	dir := t.TempDir()
-	file := write(t, dir+"/kept", "go:a:TestGone\t9\t9\t100\ngo:a:TestNotRun\t8\t8\t100\ngo:a:TestNowCheap\t9\t9\t100\n")
-	run := write(t, dir+"/run", "build:go\t40\t99\t900\t40\ngo:a:TestNowCheap\t1\t1\t100\t41\ngo:a:TestLarge\t1\t1\t900\t41\nweb:a\t1\t2\t100\t42\n")
+	file := write(t, dir+"/kept", "go:a:TestGone\t9\t9\t100\ngo:a:TestNotRun\t8\t8\t100\ngo:a:TestNowCheap\t9\t9\t100\nrace:a\t10\t30\t100\n")
+	run := write(t, dir+"/run", "build:go\t40\t99\t900\t40\ngo:a:TestNowCheap\t1\t1\t100\t41\ngo:a:TestLarge\t1\t1\t900\t41\nweb:a\t1\t2\t100\t42\nrace:a\t90\t60\t100\t99\n")
 	known, err := readCosts(file)
-	jobs := []*job{{name: "web:a"}, {name: "go:a:TestNotRun"}, {name: "go:a:TestNowCheap"}, {name: "go:a:TestLarge"}, {name: "go:a:TestNew"}}
+	jobs := []*job{{name: "web:a"}, {name: "race:a", patient: true}, {name: "go:a:TestNotRun"}, {name: "go:a:TestNowCheap"}, {name: "go:a:TestLarge"}, {name: "go:a:TestNew"}}
 	if err = errors.Join(err, known.update(file, run, jobs)); err != nil {
 		t.Fatal(err)
 	}
-	if got, _ := os.ReadFile(file); string(got) != "go:a:TestLarge\t1.0\t1.0\t900\ngo:a:TestNotRun\t8.0\t8.0\t100\nweb:a\t1.0\t2.0\t100\n" {
+	if got, _ := os.ReadFile(file); string(got) != "go:a:TestLarge\t1.0\t1.0\t900\ngo:a:TestNotRun\t8.0\t8.0\t100\nrace:a\t20.0\t60.0\t100\nweb:a\t1.0\t2.0\t100\n" {
 		t.Errorf("it holds:\n%s", got)
 	}
 }
