@@ -7,7 +7,19 @@ So somebody who wrote none of it read the changes, tried each suspicion with the
 
 Each was where a new shortcut met an old rule that its author had not had in mind. All were suspected from reading, and the random runs met none of the first three.
 
-FOUND
+| what went wrong | why | now |
+| --- | --- | --- |
+| A returning laptop's words came twice, and a MiB of a paste that it had deleted stayed. | The paste could never fit, which calls for the fallback. But the laptop had pushed first, and its answer was from before that. | Fixed; see below. |
+| A lone store that was told to grow onto mistyped addresses never started again. | The change cannot be undone, and a sole voter then waits for its other homes. | [Fixed](more-replicas.md): the new nodes must be waiting. |
+| One address can take every place at a server's door. | The gate that is fair among addresses comes after the door, which serves the newest first. | Open, as DR1. |
+| Every `stetlab audit` stopped at its first export. | It sent `force`, and the API had begun to refuse that there. `make test` runs no whole audit. | The audit sends only what each call takes. |
+
+**The paste.** Our first fix was the general one: a laptop that has pushed first drops an answer that calls for the fallback, and asks again behind its pushes. The test still failed.
+The start of the paste was now in a paragraph that a co-editor had changed too, where the fallback deletes nothing. So a laptop that can tell beforehand does not push first at all.
+Each half fixes one of the test's two cases. If only others' edits have used the room, and they have changed that very paragraph, the fallback's own rule applies.
+From reading, and not tried: an unsent key for which the metadata has no room is now pushed before it can be dropped, which costs a refusal and its wait.
+
+**The door.** Asking the gate first, or giving the place back when it refuses, would turn an honest crowd behind one address from waiting into redialing. That is what the door is there to prevent, so it needs measuring.
 
 ## What held
 
@@ -18,7 +30,10 @@ FOUND
 | A copied disk that pushes first; a batch whose session has ended | read | `handlePush` judges each push when it is logged, so they are as any late message. Edits that came before a revocation may be logged a graft's time after it. |
 | A cut and a graft that wait for each other | read | Each condition that holds a graft back makes a cut due. |
 | The API's lines and the hook's turns | read | No turn or place is kept on any path, and no answer outlives its time. |
-RUNS
+| Real nodes that fail under movers and backends, with cold pins; and with every disk lost and the archive restored | an outside audit, one run of each | No violation. |
+| The same before grafts, with leavers and one name deleted and made at once | one run | Only three leavings refused as `not archived`, which [the guarantees](../docs/guarantees.md#with-no-archive) allow and that audit does not know. |
+| Sign-in, the hook, roles and limits | `stetlab audit --publisher`, seed 7104 | All 1,246 probes pass. |
+| Cold laptops that return together | the simulator, 300 seeds from 710000 | One failed, by the harness's fault; see below. |
 
 A store node that is stuck, but whose timers run, says that it is busy for 1.7 s, and is found that much later. One that is killed, paused or cut off is not.
 
@@ -34,7 +49,7 @@ A store node that is stuck, but whose timers run, says that it is busy for 1.7 s
 | `TestAForgottenPositionProvesNoLoss` runs the whole job | Stricter, as any error fails it; mutated. |
 | `HasShortcut` went by the host's timer | **Looser:** it held even if the owner kept no shortcut. Now a new laptop must be sent one; mutated. |
 | `TestAFullCommitTakesEveryOrderedCutBeforeAMark` moved to the table | **Looser:** nothing reached the partition's line that sets the flag. `TestAFullCommitWithAMarkTakesEveryOrderedCheckpoint` does; mutated. |
-| `TestAServerThatJoinsIsSentLaptops` counts invitations, not closed sockets | Half of what it was. MOVING |
+| `TestAServerThatJoinsIsSentLaptops` counts invitations, not closed sockets | Half of what it was. `TestAnInvitationIsTriedOnceAndAServerThatCannotServeUntilItCan` has the laptop's half. No test has both. |
 | The gate's tests shut the side door, and have no door | **Looser** than the product, which is how the flood above got past them. |
 | Tests of patience wait for the search to begin, not for a hang-up | As strict: the same times, to the moment from which the next dial is paced as before. |
 | `TestARelayDoesNotTakeItsOwnPauseForBeingCutOff`, `TestComplaintsDuringATakeoverDoNotCount` | As strict, through the new clock and callback. |
