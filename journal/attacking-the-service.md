@@ -34,8 +34,13 @@ From reading, and not tried: an unsent key for which the metadata has no room is
 | The same before grafts, with leavers and one name deleted and made at once | one run | Only three leavings refused as `not archived`, which [the guarantees](../docs/guarantees.md#with-no-archive) allow and that audit does not know. |
 | Sign-in, the hook, roles and limits | `stetlab audit --publisher`, seed 7104 | All 1,246 probes pass. |
 | Cold laptops that return together | the simulator, 300 seeds from 710000 | One failed, by the harness's fault; see below. |
+| The real store under laptops | the simulator, 250 seeds from 720000 | All pass. |
+| `stetlab audit`, seed 7107 | on four cores, which a second audit shared for a while | **It failed:** four waits for more entries ran out during that while, though some were saved in every 10 s. It broke no other rule. Nodes handed over 10 partitions or more for being slow. |
 
 A store node that is stuck, but whose timers run, says that it is busy for 1.7 s, and is found that much later. One that is killed, paused or cut off is not.
+
+**Not finished:** `stetlab audit --cold --web web`. Three runs and a short look were starved or stopped before their verdicts. In the last, the probe "and the pin; a reader holds none" saw
+a pin called `backup/leavers`, which its pattern does not allow. That pin is older than these changes; whether it belongs there was not looked into.
 
 **Not tried:** crowds across a thaw or an import, beyond what the audits do; the door on a real server under a real flood; any timing, since the machine's load was over 100.
 
