@@ -69,6 +69,40 @@ where it took megabytes that nobody counted. With 1,000 such readers the server 
 
 `internal/lab/sim/crowd_test.go` holds the door, moving and the late relay on fixed seeds, each beside a planted flaw.
 
+**The figures are single runs on four cores of a crowded machine,** so the scripts of `bench/overload` were scaled down. "Before" is bc7aec28, and "after" is 622e6ae7,
+which has the store nodes' changes too. No run lost or doubled a letter.
+
+| `restart.py laptops`: all reconnect | laptops | servers' cores before it | ordinary waits after | dials each | takeovers | the load's own lag, p99 |
+| --- | --: | --: | --: | --: | --: | --: |
+| before | 8,000 | 74% | 26 s | 6.8 | 20 | 0.8 s |
+| only the door | 6,000 | 65% | 8 s | 3.5 | 0 | 0.5 s |
+| after | 8,000 | 76% | 15 s | 4.5 | 0 | 3.4 s |
+| after, on cores that others took | 10,000 | 93% | never | 10.3 | 59 | 13.8 s |
+
+The laptops had only two cores for their own handshakes, which is part of those 15 s. In the last run the stores were starved as well, so it shows little.
+
+`overload.py servers` had 8,000 laptops, a unit of 4,000 keys a second, an eighth of a core for the server, and one core for all three stores:
+
+| load | offered a second | saved | median wait | dials |
+| --: | --: | --: | --: | --: |
+| 1 | 4,000 | 3,700 | 0.4 s | 0 |
+| 2 | 8,000 | 8,200 | 1.3 s | 0 |
+| 4 | 16,000 | 17,500 | 2.2 s | 0 |
+| 8 | 32,000 | 29,100 | 3.4 s | 0 |
+
+Waits were ordinary 3 s after the drop, no partition moved, and the server took 144 MB at most. The old code was not run at this scale.
+
+`zone.py` has run only at a light load: 1,200 laptops, with servers 13% busy. Displaced laptops dialled once and waited 0.94 s at most, and the others in surviving partitions 0.11 s.
+It had 8 takeovers for 8 partitions. **The return stalled somebody for 663 ms, against a bound of 500.** It has not run at the 70% that it is meant for.
+
+On 31 machines at a quarter of full size, before the changes to congestion and slow readers, a zone's loss no longer stopped saving, and p99 was back in 16 s.
+**But the zone's return took p99 to 4.7 s for 12 s.** Servers invited 54,000 laptops where 25,000 had to move. A hundredth at each tick is a tenth each second,
+from every server at once, and a laptop picks a returned server only one time in three. I suspect that rate. The next step is to pace invitations by the takers' delay.
+
+**`make trials` failed** on the crowded machine: 9 of 21 faults were over their limits, and the load called the run invalid. In seven, even local edits had waited 1.1 to 4.5 s.
+After the two outages of the store, saving resumed in 4.07 and 4.13 s, where 4 are allowed. Six of the nine were run again, and held: 1.0 to 1.3 s for the four faults of a server,
+and 2.9 and 3.9 s for the outages, where the old code took 3.1 and 3.8. It needs a quiet machine.
+
 ## What is not done
 
 - Opening a manuscript on an admitted connection does not wait at the door. It costs the server little and the owner much, so that belongs at the owner.

@@ -23,6 +23,10 @@ The gain is about as large as the difference between runs, and a cut-off laptop 
 **Why no patience meets the bounds.** The last row still has four dials for each laptop. A server's packets to the store are lost too. After 0.9 s without its own echo it sends every laptop elsewhere, as
 the 2 s for a cut-off server need. In the third row, servers sent laptops away 882 times, and 379 more connections broke.
 
+**Now** laptops keep their connections, gather their keys, and are [no longer sent away](../slowness-is-not-failure.md). In one run they dialled 2,575 times: 802 in the first 5 s, and 15 in the last.
+At its end 395 followed their books, and 3,338 edits were unsaved. So it settles, after about 25 s, but the bound of one dial each is missed.
+A run whose processes were also starved of cores did not settle: 3,015 dials, 29 following and 31,449 unsaved.
+
 **What is left to try.** A server could send its packets for the store ahead of those for laptops.
 
 **Test.** The case NS6 in `testdata/cases`, which is expected to fail.
