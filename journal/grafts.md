@@ -79,15 +79,36 @@ The engine alone, on the hard book with 30 away (`bench/shelf`). The machine was
 
 Of that pass, 10 s are decoding and 8 joining sheets. The other 37 are for each answer: assembling a document, compacting it and encoding it.
 
-On a real cluster at a tenth of the size, with everything on four crowded cores, all 29 were saved after 2.8 s and up to date after 8.8 s. A co-editor was sent 24 kB.
+A real cluster **at a tenth of the size** (`bench/away.sh DIR -away 30 -scale 0.1 write others`), three times each in turn. The nodes, the 29 laptops and both co-editors shared four cores of a crowded machine.
+
+| | turns | grafts |
+| --- | --- | --- |
+| half are saved, s | 23.8, 23.9, 23.4 | 3.5, 3.3, 5.0 |
+| 90% are | 58.3, 58.8, 54.1 | 3.5, 4.7, 5.9 |
+| the last is | 64.7, 66.0, 60.4 | **3.5, 5.8, 6.1** |
+| the last is up to date | the same | 7.5, 5.9, 6.3 |
+| sent to a co-editor, kB | 4,445, 4,438, 4,445 | **23** |
+| co-editors' keys meanwhile, p99 in ms | 21, 28, 20 | **434, 429, 350** |
+| the largest node, MiB | 186, 192, 191 | 451, 393, 407 |
+
+**Keys got worse.** We suppose that the graft, the thaws and 29 laptops loading at once took all four cores, where turns did one thing at a time. That was not isolated, and a run with cores to spare must settle it.
+
+**The full-size book has not been run on a real cluster with grafts.** On a quiet machine of 32 cores, writing it had not ended after 17 minutes, which was all the time that we had. Nor have 1,000 returned to the copy edit, which takes ten minutes to write.
+Write each once, and run the returns on copies of the directory. A lone laptop now waits for a graft where it waited for a thaw; for 100,000 keystrokes the spike's took 4.7 s, so we expect no gain there.
 
 ## What was checked
 
 - The engine's random histories, with forgers, moves, Hides, erased wording and dropped slots. A follower never applies a cold edit. After each graft it reads as the replay does, and at each cut it has the bytes of a replica that held the pins.
 - 1,500 histories each of the player's four families with cold pins, and of two new ones in which up to six laptops return together while owners fail, grafts fail, cuts come and the log is restored.
   They found one fault: an adopted state may have cold pins and no shelf. Seeds 582 and 585 of the restores fail as they did before, in histories that shrink to no cold pin at all.
-- The simulator's cold seeds, and new ones with such returns and a fault just after each.
+- The simulator's cold seeds, and 700 new ones with such returns and a fault just after each. They had 729 grafts, of which 240 were of several laptops.
+- One audit with cold pins and browsers, in which 497 grafts were sent and all 14,217 readings were the replay's. **It did not pass,** for two other reasons. The browser's probes ran out of time on four cores. And a verdict
+  also hid a rescued letter elsewhere, which the audit's typist does not expect.
+- A minute of fuzzing the decoder, with 1.9 million inputs.
 - A story for one of the flaws found that a thinned copy shared its table of marks with the original.
+
+**What all that missed.** We had reasoned that a laptop whose pushes the owner takes has no cause to fall back. But one with a deleted paste that can never fit does. It pushed the start of that first, and then made the same edits again from
+an answer that lacked them, so its words came twice. An attacker found it within the hour. Such a laptop now asks again behind its pushes, and takes no fallback from an answer that ends before them.
 
 ## Still to do
 
