@@ -27,6 +27,10 @@ With an archive, the witness refuses that too. The price is that a store with on
 **Even numbers.** One voter that became two would stop if either failed, for as long as the third was not started. So learners are promoted in pairs.
 The rule that keeps a zone from having half of the voters also forbade the step from three to four in three zones. A pair passes through that in two ticks.
 
+**A mistyped address.** My first command took any. A tester named two nodes that did not exist: it succeeded, and after its next restart the founder waited for them for ever.
+Nodes that wait to join now announce their addresses, and the command refuses one that it has not heard, or cannot connect to.
+If a new node is lost before it has copied anything, start an empty one at its address, or start the founder once with `--trust-disk`.
+
 **Who is alone.** Draining, repair and the comparing of clocks read that from the flags. They now read the newest layout.
 
 ## Tests

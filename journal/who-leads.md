@@ -33,6 +33,8 @@ It can now charge for processor time. These were all wrong in my first rule.
 | One partition is too much for any node | It went round the three, 7 and 10 times in 40 s. Its bytes made it look cheaper than it was. | What has been moved once stays for five minutes, and its neighbours leave. |
 | Half of a node's cores are taken | It gave four partitions where two would do, since its backlog outlasted each step. Then it took two back. | A step waits for the backlog, and is skipped while the lateness falls. Nothing returns to a node that still has fewer cores. |
 | Its cores come back | Two leaders granted its asks within 60 ms, as it turned from one to the other. | 300 ms lie between asks. |
+| A node gets an eighth of its core | Nothing moved. Its heartbeats were so rare that its followers thought themselves behind, and its measures were smoothed by ticks, which were 1.5 s apart. | The leader judges who keeps up. Measures follow the clock, and a grant need not wait for a tick. |
+| All three are overloaded | One seed in four moved a partition, at 81 ms against the peers' 23 and 52. | The usual lateness of two peers is their geometric mean, and not the lower. |
 | Every node is paused for a second | One pause counted as a second of slowness. | That second starts at the first late sample. |
 
 I had guessed that a rest which doubles at each relapse would be enough against flapping. That only makes the flaps rarer. What ends them is evidence
@@ -77,12 +79,30 @@ Only a partition's first home now asks for it back. Before, any node that was ea
 
 ## Real processes
 
-These are single runs on four cores of a crowded machine, which the laptops shared.
+Three runs of each, in turn, on a machine that ran nothing else. Laptops and servers were as before, so they still sent without limit and hung up early.
+The scripts are in `bench/overload`.
 
-| | takeovers before | with the new rule | and with "busy" |
-| --- | --: | --: | --: |
-| `overload.py stores` | 58 | 24 | 0 |
-| `uneven.py hot` | 90, 77 | 8 | not run |
+| | before | after |
+| --- | --- | --- |
+| `overload.py stores`: takeovers | 105, 10, 104 | **0, 0, 0** |
+| keys saved a second, of 96,000 | 48,200; 70,300; 34,100 | 70,300; 71,300; 77,600 |
+| waits ordinary again, s after the drop | 17, 11, never | 11, 11, 14 |
+| `uneven.py hot`: takeovers | 71, 77, 91 | 7, 10, 10 |
+| saved within 1 s, of 20,000 a second | 1,700; 6,900; 1,700 | 20,000; 19,400; 19,900 |
+| p99, s | 10.6, 8.2, 10.6 | 0.79, 1.12, 0.79. **The bound is 0.79, 0.61 and 0.66, and all three miss it.** |
+| `uneven.py slow-store`: takeovers | 11, 23, 26 | 10, 10, 10 |
+| p99 in the first 10 s, s | 2.2, 1.3, 0.9 | **4.1, 2.2, 2.9** |
+| p99 after 25 s, ms | 116, 98, 116 | 90, 116, 116 |
+| `restart.py stores`: takeovers, of which 24 are needed | 44, 40, 44 | 48, 44, 40 |
+| recovers | never | never: the servers' handshakes are the limit |
+
+By itself the new rule took the even overload from 58 takeovers to 24, and "busy" took it to 0. Those were single runs on a crowded machine.
+
+**The hot node's bound is missed** because its four partitions have the same two followers. So three nodes carry them, and one carries two.
+
+**One at a time was too slow for a node with a thirteenth of a core.** Each step waited 2 s for the last to show, and all eight had to go. A node that is out of cores, and gets under two fifths of
+what the taker uses, now does not wait. In the simulator a node with an eighth of its core
+is then relieved within 15 s. The table is from before that change, and from before the geometric mean, and real processes have not been timed since.
 
 ## What is left
 

@@ -30,9 +30,19 @@ func TestServeGrowsIntoAClusterInPlace(t *testing.T) {
 	w := s.writer("essay")
 	w.add("Two.\n")
 
-	b, c := s.join(), s.join()
-	for args, refusal := range map[string]string{"3": "3 replicas need as many nodes", "2": "3 or 5", b.Link: "number of replicas first"} {
-		if said, err := s.Run(patience, nil, s.Direct(a.Link, "nodes", "replicas", args)...); err == nil || !strings.Contains(said, refusal) {
+	join := func() *rig.Process {
+		p := s.AddStoreNode()
+		p.Command[slices.Index(p.Command, "--join")+1], p.MayExit = a.Link, true
+		s.Start(p)
+		eventually(t, "it waits to join", func() bool { return s.logged(p, "waiting to be added") })
+		return p
+	}
+	b, c := join(), join()
+	for args, refusal := range map[string]string{
+		"3": "3 replicas need as many nodes", "2": "3 or 5", b.Link: "number of replicas first",
+		"3 " + s.server.HTTP + " " + b.Link: "no node is waiting to join as " + s.server.HTTP,
+	} {
+		if said, err := s.Run(patience, nil, s.Direct(a.Link, strings.Fields("nodes replicas "+args)...)...); err == nil || !strings.Contains(said, refusal) {
 			t.Errorf("stet nodes replicas %s gave %v: %s", args, err, said)
 		}
 	}
@@ -50,7 +60,7 @@ func TestServeGrowsIntoAClusterInPlace(t *testing.T) {
 	s.up(a)
 	s.awaitStatus(true, a.Link)
 
-	d, e := s.join(), s.join()
+	d, e := join(), join()
 	s.nodes(s.Stores[:3], "replicas", "5", d.Link, e.Link, "--wait")
 	rig.Kill(b, c)
 	w.add("Five.\n")

@@ -177,6 +177,17 @@ func takeHalfOfANodesCores(s *busyStore) {
 	s.expectAllAtHome()
 }
 
+func takeNearlyAllOfANodesCores(s *busyStore) {
+	s.offer(0.4, s.nodes...)
+	s.during(3 * time.Second)
+	starved := oneOf(s.w, s.nodes...)
+	starved.processor.cores /= 8
+	s.during(15 * time.Second)
+	s.expectTakeovers("once it was starved", 5, 6)
+	s.during(30 * time.Second)
+	s.expectTakeovers("once it had been relieved", 0, 1)
+}
+
 func heatOneNode(s *busyStore) {
 	s.offer(0.05, s.nodes...)
 	s.offer(1.8, s.nodes[0])
@@ -303,6 +314,7 @@ var placementStories = []struct {
 	{"complaints of every node move nothing", "---", 12, complainOfEveryNodeAndThenOfTwo, ""},
 	{"an even overload moves nothing", "---", 12, overloadEveryNode, flaw.MoveWithoutRoom},
 	{"a starved node is relieved, and does not flap", "---", 18, takeHalfOfANodesCores, flaw.TakeAllBack},
+	{"a node with hardly any cores is relieved in time", "---", 18, takeNearlyAllOfANodesCores, ""},
 	{"a hot node's partitions are spread, and stay", "------", 24, heatOneNode, flaw.TakeAllBack},
 	{"a partition that is too much for any node stays", "---", 12, overloadOnePartition, flaw.MoveWithoutRoom},
 	{"only a lost zone's partitions move, evenly", "aabbcc", 24, loseAZoneUnderLoad, ""},
