@@ -169,6 +169,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
 | [The peak with real books](books.md) | What breaks on the way to 300,000 laptops? | |
 | [Where the time goes](where-the-time-goes.md) | How far is the peak at full size from the limit, and why? | |
+| [A zone on separate machines](a-zone-on-separate-machines.md) | Does the policy for overload hold at a quarter of the full size? | |
 | [Presence in the load](presence-in-the-load.md) | What do cursors cost, and what is the baseline after 1.3? | |
 | [Writing the library](writing-the-library.md) | Why does a full-size run take 14 minutes to start? | |
 | [Power cuts](power-cuts.md) | Does a machine that loses its unsynced writes lose a confirmed file? | |
@@ -179,6 +180,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [What the fixes of 1.1 changed](release-1.1.md) | What did they cost in formats, availability, bytes and time? | in part, [the changelog](../CHANGELOG.md) |
 | [One rig](one-rig.md), [one runner](one-runner.md), [ports](ports.md) | How do tests start and break processes? | |
 | [A second reading](a-second-reading.md) | Did any changed test become weaker? | |
+| [Attacking the service of 1.4](attacking-the-service.md) | What did the redesigns get wrong, and is each changed test as strict? | |
 | [Flaky tests](flaky-tests.md) | Why did tests fail only now and then? | |
 | [Checks side by side](checks-side-by-side.md) | How do the tests survive a redesign? | |
 | [Scheduling the tests](scheduling-tests.md) | How does every check run in a quarter of an hour, with none starved? | |
