@@ -36,7 +36,8 @@ If a new node is lost before it has copied anything, start an empty one at its a
 ## Tests
 
 `TestReplicasAreRaisedAmidFaults` is the store's random histories, with every fault, from one replica and from three. Disks forget only once the groups have grown,
-since one replica promises nothing about that. `TestServeGrowsIntoAClusterInPlace` follows the manual on real processes, with the old disk.
+since one replica promises nothing about that. At first its operator started the new nodes only once the command had answered, and 2 seeds of 1,000 hung:
+the founder crashed in between, and waited for them. The command now demands that they run first, and so does the story. `TestServeGrowsIntoAClusterInPlace` follows the manual on real processes, with the old disk.
 
 ## Not done
 

@@ -16,7 +16,23 @@ var growthSeeds = flag.Uint64("growth-seeds", 60, "how many seeds to run in whic
 
 const grewToFive, grewToThree = "the store keeps five replicas", "the store keeps three replicas"
 
-// grow has the operator ask for more replicas, and start the nodes that they need. It goes on until it knows the outcome.
+// awaitAdding is a node that has been started with --join. It learns who it is from any node that has the new layout,
+// whether or not the operator has had an answer.
+func (c *cluster) awaitAdding(h *host) {
+	for _, other := range c.nodes {
+		if other.process == nil {
+			continue
+		}
+		if l := other.data.node.Status().Layout; l != nil && l.Find(h.name) != 0 {
+			h.data.id, h.data.layout = l.Find(h.name), l
+			c.w.after(c.w.while(), nil, h.start)
+			return
+		}
+	}
+	c.w.after(200*time.Millisecond, nil, func() { c.awaitAdding(h) })
+}
+
+// grow has the operator start the nodes that more replicas need, and ask for those. It goes on until it knows the outcome.
 func (c *cluster) grow(replicas int) {
 	w := c.w
 	var add []string
@@ -24,6 +40,9 @@ func (c *cluster) grow(replicas int) {
 		add = append(add, c.addHost().name)
 	}
 	c.changing = true
+	for _, name := range add {
+		c.awaitAdding(c.host(name))
+	}
 	e := w.newClientMachine("operator")
 	client := raftstore.NewClient(e, c.addrs(), "")
 	e.Go(func() {
@@ -34,11 +53,6 @@ func (c *cluster) grow(replicas int) {
 			}
 		}
 		w.count(nil, map[int]string{3: grewToThree, 5: grewToFive}[replicas])
-		for _, name := range add {
-			h := c.host(name)
-			h.data.id, h.data.layout = c.layout.Find(name), c.layout
-			w.after(w.while(), nil, h.start)
-		}
 		if c.first.Founders == 1 { // from its next start it has --join
 			c.nodes[0].data.layout = c.layout
 		}
@@ -48,8 +62,8 @@ func (c *cluster) grow(replicas int) {
 
 // keepGrowing takes the cluster to five replicas, sooner or later, if it can grow at all.
 func (c *cluster) keepGrowing() {
-	w := c.w
-	if !c.changing && c.layout.Replicas() > c.first.Replicas() && c.unsettled() == nil {
+	w, isUnadded := c.w, func(h *host) bool { return h.data.id == 0 }
+	if !c.changing && c.layout.Replicas() > c.first.Replicas() && !slices.ContainsFunc(c.nodes, isUnadded) && c.unsettled() == nil {
 		c.hasGrown = true
 	}
 	mayGrow := c.layout.Replicas() == 3 || c.layout.Replicas() == 1 && len(c.nodes) == 1
