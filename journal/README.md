@@ -179,6 +179,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [What the fixes of 1.1 changed](release-1.1.md) | What did they cost in formats, availability, bytes and time? | in part, [the changelog](../CHANGELOG.md) |
 | [One rig](one-rig.md), [one runner](one-runner.md), [ports](ports.md) | How do tests start and break processes? | |
 | [A second reading](a-second-reading.md) | Did any changed test become weaker? | |
+| [Attacking the fixes of 1.4](attacking-the-fixes-of-1.4.md) | What did the fixes of proxies, restores and moves break, and are their tests as strict? | |
 | [Flaky tests](flaky-tests.md) | Why did tests fail only now and then? | |
 | [Checks side by side](checks-side-by-side.md) | How do the tests survive a redesign? | |
 | [Scheduling the tests](scheduling-tests.md) | How does every check run in a quarter of an hour, with none starved? | |
