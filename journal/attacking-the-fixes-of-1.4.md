@@ -23,7 +23,7 @@ Each probe ran on both commits, and only the differences were read. That needs n
 | An undone correction at such a paragraph's start gave its word back torn: "woOh T" for "Oh Two". | 3 of 600, from 0 | Fixed: 0 |
 | The mover's undo also took back a co-editor's move of that paragraph. | 1 of 600, from 0 | Fixed: 0 |
 | A heading that was only suggested followed its words outright, and no rejection took it off. | always | Fixed |
-| Rejecting a move took away the line that other suggested words shared, so those joined the paragraph above. | always | Fixed |
+| Rejecting a move took away the line that other suggested words shared, so those joined the paragraph above. | always | Fixed. If those words were accepted first, the break is still the move's, and goes with it. |
 | One reader, as her own guest, could still add ten million revocations a month. | by reading | Fixed: 20,000 |
 
 Four of them have one cause. A mend changes something on a writer's behalf, and that writer's undo or a verdict knows only the first change. The batch's own law ended at the merge.
