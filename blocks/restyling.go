@@ -24,10 +24,11 @@ func IsStyle(markType string) bool {
 	return family == "block" || family == "in"
 }
 
-// Restyled returns the change from one state of a marker to another, if there is one.
+// Restyled returns the change from one state of a marker to another, if there is one that is not merely suggested.
 func Restyled(was, now delta.Attributes) (_ Restyling, ok bool) {
 	r := Restyling{styleOf(was), styleOf(now)}
-	return r, !r.Was.Equal(r.Now)
+	suggested := now.Get("block.restyle", "")
+	return r, !r.Was.Equal(r.Now) && (suggested == "" || suggested == was.Get("block.restyle", ""))
 }
 
 // For returns what to set on another marker. Wherever that differs from how the first one was, it keeps its own.

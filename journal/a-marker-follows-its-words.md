@@ -34,7 +34,27 @@ Only the later laptop knows that neither writer saw the other. So words that are
 - The paste set the style, and its own page never showed it. A page was not told of the marks that a mend sets within its own edit. That was so for mended tables too.
 - Comparing sides also finds a *suggested* move, whose struck copy is new letters. The first words would have stayed at the new place after a rejection, so they now take the move's mark.
 
+## What an attack found
+
+A tester played undos after the merge, 600 histories of each kind.
+
+| histories that end wrongly | before the rule | its first version | now |
+| --- | --: | --: | --: |
+| the co-editor undoes a style | 0 | 311 | 0 |
+| the co-editor undoes other edits | 31 | 32 | 5 |
+| both undo | 0 | 3 | 0 |
+| the mover undoes | 0 | 1 | 0 |
+
+- An undo of a style reset only the old marker. It now remembers the block's letters, and resets the marker that they have been moved to as well.
+- First words were hung on the first letter that showed. If that was a correction's, undoing the correction tore the old word in two. They now hang on the old first letter, though it is hidden.
+- If the co-editor had moved the paragraph too, the mend could move his slot into itself.
+
+## Cost
+
+In a book of a million letters with 200 notes and a table, on a crowded machine, the best and the median of five merges: a key that crosses a join, 5 and 15 ms; a join that crosses a key, 18 and 60 ms;
+a move that crosses a key, 4 and 13 ms. Keys that cross each other take 0.1 ms.
+
 ## What is left
 
-If a co-editor comes back between the cut and a reload, their new note and their words at the very end stay behind. The paste knows those by their IDs, which a reload does not keep.
+If a co-editor comes back between the cut and a reload, their new note and their words at the very end stay behind. The paste knows those by their IDs, which a reload does not keep. See also [ED15](bugs/ED15-first-words-of-a-rearranged-paragraph-stay.md).
 In 1 of 3,000 histories of the law, several corrections at the start end in another order, when they cross a paste that is on its way.

@@ -3,7 +3,10 @@ package text
 // A block's style, and words that are typed at its start, hang on its marker. A writer who cuts or moves all of the block's words
 // leaves that behind. So the later laptop hangs both on the first letter instead, whether that shows or is on a clipboard.
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // styleKey is an unseen mark on the first letter of a clipboard that a co-editor has not deleted. It has that one's change to the style of the block.
 var styleKey = Key{Type: AnchorType, Name: "style"}
@@ -19,6 +22,12 @@ func (d *Doc) letterAt(a Anchor) (_ location, ok bool) {
 	}
 	at, _ := d.resolve(a.Name, a.Cut, false)
 	return at, at.run().died == never && d.isNamed(at.run())
+}
+
+// IsHidden reports whether a character does not show, and can be brought back.
+func (d *Doc) IsHidden(a Anchor) bool {
+	at, ok := d.letterAt(a)
+	return ok && !at.run().visible()
 }
 
 // StartsClipboard reports whether a character is hidden, and was the first of a passage that may yet be pasted.
@@ -67,7 +76,16 @@ func (d *Doc) ShiftInto(by Author, at, n int, letter Anchor) ([]Edit, error) {
 		holder, _ := p.slotOf(to)
 		taken, succeeds := Range{At: p.name(to)}, p.succeeding(holder, 1)
 		after := taken.At
-		for _, r := range p.reaches(at, n, false, true) {
+		var around []slotName // these may hold the letter, now or after an undo, and must not be moved into themselves
+		for l, held := to, true; held; l, held = p.slotOf(l) {
+			around = p.movesOn(around, l.run().format)
+		}
+		takesSlots := true
+		for slot, held := p.slotOf(p.seek(at)); held; slot, held = p.slotOf(slot) {
+			from, end := p.shownBy(slot)
+			takesSlots = takesSlots && (from < at || end > at+n || !slices.Contains(around, p.fate(slot.run().fate).slot))
+		}
+		for _, r := range p.reaches(at, n, false, takesSlots) {
 			p.write(Edit{Kind: Move, At: after, Claim: Claim{Size: r.size}, Ranges: append(r.succeeds, Range{At: r.at, End: r.end})})
 			after = p.name(p.lastInserted())
 			taken.End = cmp.Or(taken.End, after)
@@ -78,10 +96,11 @@ func (d *Doc) ShiftInto(by Author, at, n int, letter Anchor) ([]Edit, error) {
 	})
 }
 
-// LeadIn returns where the words start that ShiftInto has put before the letter at a position, or else that position.
-func (d *Doc) LeadIn(pos int) int {
+// LeadIn returns where the words start that ShiftInto has put before a letter, or else where that is. It must show, or be hidden.
+func (d *Doc) LeadIn(id ID) int {
 	d.applyDeferred()
-	letter := d.seek(pos)
+	letter, _ := d.record(IDSpan{id, 1})
+	pos := d.position(letter)
 	holder, held := d.slotOf(letter)
 	if !held {
 		return pos

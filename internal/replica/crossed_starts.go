@@ -107,15 +107,22 @@ func (m *Manuscript) followWords(base *text.Doc, at int, changed *text.Doc) {
 	}
 	from, n := b.leftWords()
 	letter, to, shows := b.firstMoved(n)
-	if !shows && !doc.StartsClipboard(base.Anchor(at+2)) {
+	first := base.Anchor(at + 2)
+	if !shows && !doc.StartsClipboard(first) {
 		return
 	}
-	if b.isRestyled && shows {
+	if b.isRestyled && shows && isEdge(doc, to-1) {
 		m.setMarkers(view.Restyle(doc, to, b.restyling))
-	} else if b.isRestyled {
+	} else if b.isRestyled && !shows {
 		m.mendBy(func(_ *text.Doc, by text.Author) ([]text.Edit, error) {
 			return doc.NoteStyle(by, letter, b.restyling.String())
 		})
+	}
+	// If the first letter has been replaced, the words go before it all the same, or an undo would bring it back on their wrong side.
+	if pos, _ := doc.Locate(first); doc.IsHidden(first) && (!shows || pos == to) {
+		if letter = first; !shows {
+			n = max(0, min(n, pos-from))
+		}
 	}
 	if shows && n > 0 {
 		m.joinSuggestedMoves(from, n, to)

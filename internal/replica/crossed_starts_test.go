@@ -67,6 +67,7 @@ func TestABlocksStyleFollowsAllOfItsWords(t *testing.T) {
 		"to a line with another style":   {inTurn(setting(9, "block", "`"), toEmptyLine), heading, "¶A¶#¶B¶`Oh One.¶C"},
 		"only some of them":              {movingText(3, 3, 10), heading, "¶A¶#Oh .¶B¶One¶C"},
 		"they are only joined":           {inTurn(hidingEach([2]int{2, 1}), movingText(10, 1, 1)), heading, "¶CAOh One.¶B¶¶"},
+		"but not one that is suggested":  {toEmptyLine, inTurn(setting(2, "block", "#"), setting(2, "block.restyle", "json:{}")), "¶A¶#¶B¶One.¶C"},
 		"into a list":                    {toEmptyLine, setting(2, "in", "bulletList:l"), "¶A¶bulletList:l¶B¶bulletList:lOne.¶C"},
 	} {
 		t.Run(name, func(t *testing.T) { crossing(t, start, c.ann, c.bob, styled, c.want) })

@@ -5,3 +5,8 @@
 **Tried.** Taking the later of two twins, in place of leaving both in doubt. The counts were the same, so twins are not the cause.
 
 **Test.** `TestAnOfflineChangeAfterMergedMovesGivesTheExactText` is expected to fail.
+
+## AU4
+
+An independent audit once found two letters out of order with their neighbours, after a whole cluster was lost and restored from its archive. Nothing was doubled. Its record is gone, and the same faults,
+played again on real processes, showed nothing wrong. So it is not traced, and has no test of its own. A late merge is the only known cause that fits.

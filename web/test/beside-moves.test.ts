@@ -73,6 +73,18 @@ test("two paragraphs that are moved side by side have a verdict each, and two th
   await a.reads("Top.//Mid./[-Three.-]/End./One./Two./[+Three.+]");
 });
 
+test("a verdict on a move or on the words beside it leaves the line that they share", async () => {
+  const a = await suggesting("<p>One.</p><p>Two.</p><p>End.</p>");
+  await a.tripleClick("One.").then(() => a.keys("Control+x"));
+  await a.after("Two.").then(() => a.keys("Enter", "Control+v"));
+  await a.type(" More.");
+  await a.review(4);
+  await a.cards().filter({ hasText: "One." }).first().getByRole("button", { name: "Reject" }).click();
+  await a.reads("One./Two./[+ More.+]/End.");
+  await a.review(1).then(() => a.press(/^Reject all/));
+  await a.reads("One./Two./End.");
+});
+
 test("a chapter with a note from a file that is moved while a writer is away is shown as one move", async () => {
   const note = '<sup data-footnote-id="n"></sup></p><aside data-footnote-text="n"><p>Note.</p></aside>';
   const [a, b] = await desksWith(

@@ -31,7 +31,25 @@ export function byAction(pieces: Piece[]): Piece[][] {
     end = Math.max(end, ...moves.map((move) => ends.get(halfOf(move))!));
     parts.at(-1)!.push(piece);
   }
-  return parts;
+  return withSharedBreaksApart(parts);
+}
+
+/** A break that opens the words of several parts belongs to none, or a verdict on one would join the others to the block before. */
+function withSharedBreaksApart(parts: Piece[][]): Piece[][] {
+  const shared = new Set(
+    parts
+      .slice(1)
+      .flatMap(([first], i) =>
+        isWords(first) && parts[i].findLast(isWords)?.block === first.block ? first.block : [],
+      ),
+  );
+  // The breaks of a table or a note are settled with that.
+  const isShared = ({ text, block }: Piece) =>
+    text === "\n" && shared.has(block) && !block.path.some(({ type }) => type === "table" || type === "footnote");
+  return parts.flatMap((part) => [
+    ...part.filter(isShared).map((piece) => [piece]),
+    part.filter((piece) => !isShared(piece)),
+  ]);
 }
 
 /** Takes from some pieces the break that opens the block of the next words, if that is suggested as those are. */

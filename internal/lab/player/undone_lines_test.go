@@ -1,0 +1,63 @@
+package player
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/view"
+)
+
+const threeLines = "¶One¶Two three¶End"
+
+func TestAnUndoTakesOffAStyleThatHasFollowedItsWords(t *testing.T) {
+	b := newTable(0, threeLines)
+	b.ben.perform(gesture{verb: "mark", at: 4, n: 1, with: "block=heading"})
+	b.ann.moveWordsOf(1, 1, func() {})
+	b.merge()
+	b.ben.undo()
+	if got := b.merge(); got != "¶One¶End¶Two three" {
+		t.Errorf("the style is still there: %s", got)
+	}
+}
+
+func TestAnUndoneCorrectionAtAMovedStartGivesTheWordBackWhole(t *testing.T) {
+	b := newTable(0, threeLines)
+	b.ben.perform(gesture{verb: "type", at: 5, with: "Oh "})
+	b.ben.patch(8, 3, unspell("Six"), view.Manner{})
+	b.ann.moveWordsOf(1, 1, func() {
+		b.ann.sync()
+		b.ben.sync()
+	})
+	b.merge()
+	b.ben.undo()
+	if got := b.merge(); !strings.HasSuffix(got, "¶Oh Two three") {
+		t.Errorf("the word is torn: %s", got)
+	}
+}
+
+func TestAParagraphThatIsTypedInAndMovedStaysMovedWhileItsWordsAreCut(t *testing.T) {
+	b := newTable(0, threeLines)
+	b.ben.perform(gesture{verb: "move", at: 4, n: 10, to: 18})
+	b.ben.perform(gesture{verb: "type", at: 9, with: "Oh "})
+	b.ann.patch(5, 9, nil, view.Manner{Cut: true})
+	b.ann.patch(4, 1, nil, view.Manner{})
+	b.ben.sync()
+	b.merge()
+	b.ann.undo()
+	b.ann.undo()
+	if got := b.merge(); got != "¶One¶End¶Oh Two three" {
+		t.Errorf("all read %s", got)
+	}
+}
+
+func TestFirstWordsFollowAParagraphThatTheirWriterHasRearranged(t *testing.T) {
+	knownbug.Open(t, "ED15", "they have stayed behind")
+	b := newTable(0, "¶One¶Two six¶End")
+	b.ben.perform(gesture{verb: "move", at: 9, n: 3, to: 5})
+	b.ben.perform(gesture{verb: "type", at: 5, with: "Oh "})
+	b.ann.moveWordsOf(1, 1, func() { b.merge() })
+	if got := b.merge(); got != "¶One¶End¶Oh sixTwo " {
+		t.Errorf("they have stayed behind: %s", got)
+	}
+}
