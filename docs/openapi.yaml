@@ -139,6 +139,8 @@ paths:
         the first, the answer is 409. The manuscript still syncs; remove some marks, or the text under them.
       x-level: read
       parameters:
+        - { name: force, in: query, description: "It changes no export, and is taken so that one address serves an import too.", schema: { type: boolean } }
+        - { name: suggest, in: query, description: Likewise., schema: { type: boolean } }
         - name: with_version
           in: query
           description: |
@@ -592,7 +594,7 @@ paths:
     post:
       operationId: unshare
       summary: Revoke a link that came from the caller, and those made from it
-      description: It answers when `revoke` would. It has no limit, but the guests of one link may make only 1,000 links in 30 days, and a subject without admin 10,000 (429).
+      description: It answers when `revoke` would. It has no limit, but the guests of one link may make only 1,000 links in 30 days, and a subject without admin, or all of one sharer's guests, 10,000 (429).
       x-level: any
       requestBody:
         required: true
