@@ -63,7 +63,7 @@ Its three failures were real ones. For the last 89 s only `text` under the race 
 
 | change | what it gains by itself |
 | --- | --- |
-| `GORACE=clear_shadow_mmap_threshold` | The detector maps its shadow anew for each allocation over 32 kB, and the faults and the lock stall the whole process. Four tests took 6.0, 13.0, 8.8 and 5.0 s of processor time, and then 2.4, 5.7, 7.6 and 4.8. |
+| `GORACE=clear_shadow_mmap_threshold` | The detector maps its shadow anew for each allocation over 32 kB, and the faults and the lock stall the whole process. Four tests took 6.0, 13.0, 8.8 and 5.0 s of processor time, and then 2.4, 5.7, 7.6 and 4.8. `api` fell from 1,411 s to 917, and `datanode` from 482 to 157. The slowest test of `api` fell from 375 of its 600 s to 147, and the two that had timed out to 8 and 4 s. Those later runs had four cores and not eight, which is part of the gain. |
 | Five more parallel tests in `text` | Its serial part had taken 294 s, 100 of them in one new test. Not measured again. |
 | Nice 4 for long patient jobs | `text` and `sim` got 1.1 and 1.5 cores, though they could use eight. Not measured again. |
 
@@ -81,6 +81,9 @@ counted on, the first run starved no test. So it is now an eighth.
 | --- | --- | --- | --- |
 | Seven tests of lapsed verdicts in `internal/api` | **Test.** Today's laptop stands for one of release 1.1. After a stall it catches up again, and then rightly converts the old verdict that it has just written. | Two failed at idle priority. With a forced reconnection seven failed, those two with the same words. | The laptop is told to leave old verdicts alone. With the reconnection, all pass. |
 | `TestAForgedStateLeavesItsPartitionReadable` | **Our change.** It had been made parallel, and its 850,000 pins then outlasted 20 s under the race detector. | The second run | It runs alone again. |
+
+A run as `nobody`, on two cores, with empty caches and no Chromium on the path, passed a sample of 33 tests, once the browser's own files were
+unpacked even where the machine has them. A whole run on two cores was not made; the costs predict four hours.
 
 ## Does everything still run?
 
