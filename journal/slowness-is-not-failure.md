@@ -99,8 +99,8 @@ On 31 machines at a quarter of full size, before the changes to congestion and s
 **But the zone's return took p99 to 4.7 s for 12 s.** Servers invited 54,000 laptops where 25,000 had to move. A hundredth at each tick is a tenth each second,
 from every server at once, and a laptop picks a returned server only one time in three. I suspect that rate. The next step is to pace invitations by the takers' delay.
 
-**`make trials` failed** on the crowded machine: 9 of 21 faults were over their limits, and the load called the run invalid. In seven, even local edits had waited 1.1 to 4.5 s.
-After the two outages of the store, saving resumed in 4.07 and 4.13 s, where 4 are allowed. Six of the nine were run again, and held: 1.0 to 1.3 s for the four faults of a server,
+**`make trials` failed** on the crowded machine: 10 of 21 faults were over their limits, and the load called the run invalid. In eight, even local edits had waited 1.1 to 4.5 s.
+After the two outages of the store, saving resumed in 4.07 and 4.13 s, where 4 are allowed. Six of the ten were run again, and held: 1.0 to 1.3 s for the four faults of a server,
 and 2.9 and 3.9 s for the outages, where the old code took 3.1 and 3.8. It needs a quiet machine.
 
 ## What is not done
