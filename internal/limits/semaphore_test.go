@@ -62,7 +62,7 @@ func TestTooManyCallsAreRefusedAtOnceAndTheRestAreAnswered(t *testing.T) {
 		for _, times := range []int{2, 8} {
 			synctest.Test(t, func(t *testing.T) {
 				d := newDesk()
-				d.offer(subject, times*capacity, 10*time.Second)
+				d.offer(subject, times*capacity, 20*time.Second) // what joined before the line was strict is served first
 				if answered, _, late := d.offer(subject, times*capacity, 10*time.Second); answered < int64(capacity)*9 || late > 0 {
 					t.Errorf("%s, at %d times the capacity: %d calls are answered in 10 s, and %d too late", subject, times, answered, late)
 				}
@@ -91,6 +91,26 @@ func TestABurstIsAnsweredWhole(t *testing.T) {
 	})
 }
 
+func TestWorkersWhoWaitForTheirAnswersAreNeverRefused(t *testing.T) {
+	for _, workers := range []int{64, 300} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDesk()
+			for range workers {
+				d.calls.Go(func() {
+					for _, takes := range []time.Duration{2 * time.Second, time.Second, 200 * time.Millisecond, 200 * time.Millisecond} {
+						if err := d.Do(d.request("operator"), func() error { time.Sleep(takes); return nil }); err != nil {
+							d.refused.Add(1)
+						}
+					}
+				})
+			}
+			if d.calls.Wait(); d.refused.Load() > 0 {
+				t.Errorf("%d workers are refused %d times", workers, d.refused.Load())
+			}
+		})
+	}
+}
+
 func TestOnePersonsFloodHasNobodyElseRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDesk()
@@ -109,8 +129,8 @@ func TestOnePersonsFloodHasNobodyElseRefused(t *testing.T) {
 func TestWorkThatHasBegunIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDesk()
-		d.calls.Go(func() { d.offer("operator", 400, 10*time.Second) })
-		time.Sleep(8 * time.Second)
+		d.calls.Go(func() { d.offer("operator", 400, 20*time.Second) })
+		time.Sleep(15 * time.Second)
 		var begun sync.WaitGroup
 		for range 30 {
 			begun.Go(func() {

@@ -11,9 +11,9 @@ const LongestLine = time.Second
 // A Line bounds by time the calls that wait for one of a few places. Without that, a line that is fed faster than it is served
 // grows until its head is as old as a caller's patience, and from then on serves only those who have left.
 //
-// A burst is let in whole, since it clears by itself. Once somebody has waited for LongestLine, the line takes only what it can
-// serve in that time, and goes on so until it has refused nobody for as long. One call for each place may always wait, however
-// long those take. Nobody is put out again.
+// A burst is let in whole, since it clears by itself. So are workers who each wait for their answer, since they add no more. But if
+// somebody has waited for LongestLine and the line then doubles, it takes only what it can serve in that time, and goes on so until
+// it has refused nobody for as long. One call for each place may always wait, however long those take. Nobody is put out again.
 //
 // The caller does the waiting and the locking.
 type Line struct {
@@ -21,6 +21,7 @@ type Line struct {
 
 	waiting     list.List     // when each joined
 	held        time.Duration // for how long a place has lately been held, on average
+	stoodAt     int           // how many waited when the oldest was first found to have waited too long; or 0
 	strictUntil time.Duration
 }
 
@@ -30,10 +31,16 @@ type Ticket *list.Element
 // Refuses reports whether a new call is to be turned away.
 func (l *Line) Refuses(now time.Duration) bool {
 	waiting := l.waiting.Len()
-	if waiting < l.Places || l.held*time.Duration(waiting)/time.Duration(l.Places) <= LongestLine {
+	isStrict := now < l.strictUntil
+	if waiting < l.Places || !isStrict && now-l.waiting.Front().Value.(time.Duration) < LongestLine {
+		l.stoodAt = 0
 		return false
 	}
-	if oldest := l.waiting.Front().Value.(time.Duration); now-oldest < LongestLine && now >= l.strictUntil {
+	if l.stoodAt == 0 {
+		l.stoodAt = waiting
+	}
+	isGrowing := waiting > 2*l.stoodAt+l.Places
+	if !isStrict && !isGrowing || l.held*time.Duration(waiting)/time.Duration(l.Places) <= LongestLine {
 		return false
 	}
 	l.strictUntil = now + LongestLine
