@@ -56,5 +56,5 @@ a move that crosses a key, 4 and 13 ms. Keys that cross each other take 0.1 ms.
 
 ## What is left
 
-If a co-editor comes back between the cut and a reload, their new note and their words at the very end stay behind. The paste knows those by their IDs, which a reload does not keep. See also [ED15](bugs/ED15-first-words-of-a-rearranged-paragraph-stay.md).
+If a co-editor comes back between the cut and a reload, their new note and their words at the very end stay behind. The paste knows those by their IDs, which a reload does not keep. See also [YK3](bugs/YK3-first-words-of-a-rearranged-paragraph-stay.md).
 In 1 of 3,000 histories of the law, several corrections at the start end in another order, when they cross a paste that is on its way.

@@ -14,7 +14,7 @@ import (
 )
 
 func TestHellosThatTheGateRefusesTakeNoPlaceAtTheDoor(t *testing.T) {
-	knownbug.Open(t, "DR1", "the laptop still waits")
+	knownbug.Open(t, "DW1", "the laptop still waits")
 	e, g := newEndpoint(), newGate(0, 100)
 	e.sideDoor.seed, e.sideDoor.all, g.repeats = maphash.MakeSeed(), rate.NewLimiter(0, 0), rate.NewLimiter(0, 0)
 	addr := serveTLS(t, e, g, auth.NewSecret())

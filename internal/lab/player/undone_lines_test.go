@@ -52,7 +52,7 @@ func TestAParagraphThatIsTypedInAndMovedStaysMovedWhileItsWordsAreCut(t *testing
 }
 
 func TestFirstWordsFollowAParagraphThatTheirWriterHasRearranged(t *testing.T) {
-	knownbug.Open(t, "ED15", "they have stayed behind")
+	knownbug.Open(t, "YK3", "they have stayed behind")
 	b := newTable(0, "¶One¶Two six¶End")
 	b.ben.perform(gesture{verb: "move", at: 9, n: 3, to: 5})
 	b.ben.perform(gesture{verb: "type", at: 5, with: "Oh "})

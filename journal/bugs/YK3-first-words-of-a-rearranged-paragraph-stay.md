@@ -1,4 +1,4 @@
-# ED15: first words of a rearranged paragraph stay behind (open)
+# YK3: first words of a rearranged paragraph stay behind (open)
 
 **Found by** the tester who attacked [the fix of ED3](../a-marker-follows-its-words.md), in 5 of 600 histories in which the co-editor also moves text. Before that fix 31 were wrong.
 This is one of the five. In the others, which were not traced, the co-editor undoes and two paragraphs end joined.
