@@ -20,7 +20,8 @@ had been asked 13,000 times, and its queue was 10,000 long.
 | Newest first | Every place does useful work. | Rejected by argument. The old calls hear nothing until they time out, and a backend's calls on one book are made in reverse. |
 | Refuse while the oldest has waited a second | Simple. | Rejected by argument. It swings: at eight times the capacity the first second lets in eight seconds' work, again and again. |
 | Refuse when the line has not been empty for a second | Simple. | Rejected by argument. Sixty workers in a closed loop never empty it, though each waits only 60 ms. |
-| **Refuse at once by the expected wait, but only once somebody has really waited a second** | `overload.Line`. It stays strict until a second has passed with no refusal. | Chosen. |
+| Refuse at once by the expected wait, once somebody has really waited a second | I built this, and it passed its tests. | **Failed.** The benchmark's own 200 workers, which each wait for their answer, were refused while they stored its pages, in 11 of 12 runs. They had always got through. |
+| **The same, but only if the line then doubles** | `overload.Line`. It stays strict until a second has passed with no refusal. | Chosen. A fixed number of workers cannot double it. The price is twice the backlog when an overload begins, so its test now looks from the 20th second, and not the 10th. |
 
 The expected wait is the number waiting, times the mean time that a place is held, over the places. One call for each place may always wait, so a few slow exports
 queue as before. Only a call's first place can be refused: work that has begun waits for its later ones. Each person's share has its own line, so one backend's flood has nobody else refused.
@@ -29,6 +30,24 @@ An upload of up to 64 KiB is read before it waits, so that its caller's leaving 
 bodies are. `TestAWriterWhoIsLoweredDuringAnUploadReplacesNothing` showed that this changes when the hook is asked, so it is now read after the check.
 
 `stet` and both clients repeat a refused call after `Retry-After`, with jitter, for the 30 s that it could have waited before. So their users see no new error.
+
+### What it gains
+
+`bench/overload/api.py`, on eight cores of a quiet machine, three runs each. Before is 287901e0. After is 6d540094, measured later, and with the other changes for overload too.
+
+| calls offered a second | answered before | after | as quick as ever after the drop, s: before | after |
+| --- | --: | --: | --: | --: |
+| imports, 120 | 10, 0, 22 | 74, 66, 77 | | |
+| imports, 320 | 0, 0, 0 | 66, 68, 75 | 15, 16, 16 | 1, 3, 1 |
+| imports, 800 | 0, 0, 0 | 62, 52, 63 | never | never, 0, 7 |
+| imports by one who is no operator, 160 | 0, 0, 0 | 45, 49, 47 | 9, 11, 9 | 1, 2, 2 |
+| exports, 1,600 | 21, 25, 0 | 717, 666, 670 | | |
+| exports, 3,200 | 0, 62, 0 | **436, 451, 409** | 15, 13, 11 | 1, 1, 1 |
+
+No call timed out any more. Typists' p99 beside 3,200 exports a second fell from 511 to 3,157 ms, to 82 to 107.
+
+**Two bounds are missed.** At 3,200 exports a second only half as many are answered as at the best, where the bound is 60%. Probably a refusal still costs too much, since the token is checked first; that was not profiled.
+And the run that rises to 800 imports drops back to 100, which is itself more than the server can do, so its bounds on the lightest load and on recovering hold only by luck.
 
 ## The hook: a window
 

@@ -150,3 +150,7 @@ Each was read by somebody who had not written the change.
 | --- | --- |
 | `TestDamageThatAStartDoesNotSeeIsRepaired` | As strict. Its assertions are the same. It only keeps the other nodes from sending a copy of the group, which would mend the damage before anybody had read it. |
 | the renewal of a token | A new test, and no old one is changed. |
+| the simulator's faults on a Monday stop with all the others | As strict. One that strikes later is never mended, so no system could pass. |
+| `TestALostOrRottenManifestCostsNothing`, for two tests of a lost manifest | Stricter: all must be restored, with no leave to skip damage. |
+| `TestTheLaterBookOfANameIsKeptForAdmins…`, for one that was expected to fail | **It asks less.** The later book's words must be in a version that only admins see, and no longer in the text. |
+| the audits' exports send no `force`, and their calls no needless body | The same expectations. |

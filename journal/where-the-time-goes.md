@@ -117,3 +117,43 @@ The price is that a trip is known only together with its trip back, and only as 
 | **in all** | 7.0 | 6 | 14.3 | 6.8 to 7.0 |
 
 The wait for the write is the longest stage even at this load. So small a run batches little, which is why it is 30 times its limit in cores.
+
+## One machine, at scale 0.1, after the first changes for overload
+
+`make bench-books SCALE=0.1` at 6d540094, once, on 32 virtual EPYC cores that ran nothing else: 30,192 laptops with presence, and 26,984 edits a second. No edit of 2.4 million was lost, wrong or doubled.
+**The run is invalid,** as its steps were 5.8 ms late at p99. Nothing has yet been done for the cost of an edit, and it is about [the baseline's](presence-in-the-load.md).
+
+| | measured | the limit | how the limit was counted |
+| --- | --: | --: | --- |
+| a key to a co-editor, calm: typical; the slowest 1%, ms | 17.7; 54 | 1.4; 2.7 | three round trips of 0.12 ms and a sync of 1 ms; twice that |
+| cores, calm | 9.5: servers 5.7, stores 3.8 | 1.1 | 40 µs for each edit (an estimate) |
+| written to disks, calm, MB/s | 53 | 5.4 | three copies of 1.05 MB/s of log and 0.74 of files |
+| the archive is behind, at most, s | 1.2 | 5 | the promise |
+| after all reconnect, saving is normal, s | 8, with no takeover | 3 | the handshakes (an estimate) |
+
+| seconds until | half | 90% | the last | why the last was last |
+| --- | --: | --: | --: | --- |
+| the books are written and cut | 166 | 167 | 167 | It was not far behind. |
+| at the end, all is saved | 0.6 | 0.8 | 0.8 | It was not far behind. |
+| every manuscript is checked | 19.5 | 22.7 | 22.7 | It had 1.69 times the median's edits. |
+
+| share of the cores, the load's included | computing | sending, and other system calls | on disk | stolen | waiting |
+| --- | --: | --: | --: | --: | --: |
+| until 90% had written their books | 21% | 8% | 3% | 0% | 67% |
+| while calm | 40% | 39% | 1% | 0% | 20% |
+
+| a key's wait, ms | mean | typical | the slowest 1% |
+| --- | --: | --: | --: |
+| the load is late in making it | 0.6 | 0.1 | 5.8 |
+| from the laptop to its server, and later from a server to the co-editor | 3.8 | | |
+| to the owner, and later back to a server | 2.2 | | |
+| waiting for the commit | 5.6 | 5.7 | 22.6 |
+| the commit | 3.9 | 4.0 | 16.0 |
+| waiting for the write | 3.5 | 2.8 | 22.6 |
+
+**`make bench` has become about a tenth dearer.** These ran in turn, all valid and with nothing lost or wrong. Which change did it is not known, and the host was busier in the newer commit's runs.
+
+| | cores | p50 / p99, ms |
+| --- | --- | --- |
+| the baseline, dd555f8b | 5.10, 5.76, 5.36 | 22 / 39, 23 / 64, 21 / 37 |
+| 6d540094 | 5.67, 5.95, 5.92 | 22 / 40, 23 / 44, 23 / 44 |
