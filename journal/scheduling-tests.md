@@ -81,6 +81,9 @@ counted on, the first run starved no test. So it is now an eighth.
 | --- | --- | --- | --- |
 | Seven tests of lapsed verdicts in `internal/api` | **Test.** Today's laptop stands for one of release 1.1. After a stall it catches up again, and then rightly converts the old verdict that it has just written. | Two failed at idle priority. With a forced reconnection seven failed, those two with the same words. | The laptop is told to leave old verdicts alone. With the reconnection, all pass. |
 | `TestAForgedStateLeavesItsPartitionReadable` | **Our change.** It had been made parallel, and its 850,000 pins then outlasted 20 s under the race detector. | The second run | It runs alone again. |
+| `triple-click.test.ts`, after a reload | **Test.** Its helper found a position in one call to the page, and put the cursor there in the next. A co-editor's three letters arrived between the two. | The paste was three letters early. A reloaded page lacked those letters at first in 16 of 18 tries. When they came after the cursor was set, all 18 were right. | The helper finds and selects in one step. |
+
+At 6d540094 three runs in fresh clones took 12 min 1 s, the first with an empty cache of Go's, 11 min 2 s and 10 min 57 s. The first two passed all 4,915 tests. The third failed that last one, so the count of passing runs began again.
 
 A run as `nobody`, on two cores, with empty caches and no Chromium on the path, passed a sample of 33 tests, once the browser's own files were
 unpacked even where the machine has them. A whole run on two cores was not made; the costs predict four hours.

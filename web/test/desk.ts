@@ -23,27 +23,34 @@ export class Desk {
     }
   }
 
-  /** Where some words are, for the first time, or with an `nth` of -1 for the last. A reference is "^". */
-  #find(words: string, nth: number): Promise<number> {
-    const find = ([words, nth]: readonly [string, number]) => {
-      const found: number[] = [];
-      editor.state.doc.descendants((node, pos) => {
-        const text = node.isTextblock ? node.textBetween(0, node.content.size, "", "^") : "";
-        for (let i = -1; (i = text.indexOf(words, i + 1)) >= 0;) found.push(pos + 1 + i);
+  /**
+   * Where some words are, for the first time, or with an `nth` of -1 for the last: the start of `first` and the end of `last`.
+   * A reference is "^". It selects between two of those `ends` in the same step, since a co-editor's edit may arrive at any other time.
+   */
+  #find(first: string, last = first, nth = 0, ends?: [from: number, to: number]): Promise<number[]> {
+    const find = ([first, last, nth, ends]: readonly [string, string, number, number[] | undefined]) => {
+      const [start, startOfLast] = [first, last].map((words) => {
+        const found: number[] = [];
+        editor.state.doc.descendants((node, pos) => {
+          const text = node.isTextblock ? node.textBetween(0, node.content.size, "", "^") : "";
+          for (let i = -1; (i = text.indexOf(words, i + 1)) >= 0;) found.push(pos + 1 + i);
+        });
+        if (found.at(nth) === undefined) throw new Error(`"${words}" is not in "${editor.state.doc.textContent}"`);
+        return found.at(nth)!;
       });
-      if (found.at(nth) === undefined) throw new Error(`"${words}" is not in "${editor.state.doc.textContent}"`);
-      return found.at(nth)!;
+      const range = [start, startOfLast + last.length];
+      if (ends) {
+        editor.commands.setTextSelection({ from: range[ends[0]], to: range[ends[1]] });
+        editor.view.focus();
+      }
+      return range;
     };
-    return eventually(() => this.page.evaluate(find, [words, nth] as const));
+    return eventually(() => this.page.evaluate(find, [first, last, nth, ends] as const));
   }
 
-  #select = (from: number, to = from) =>
-    this.page.evaluate((range) => (editor.commands.setTextSelection(range), editor.view.focus()), { from, to });
-
-  select = async (first: string, last = first, nth = 0) =>
-    this.#select(await this.#find(first, nth), (await this.#find(last, nth)) + last.length);
-  before = async (words: string) => this.#select(await this.#find(words, 0));
-  after = async (words: string) => this.#select((await this.#find(words, 0)) + words.length);
+  select = async (first: string, last = first, nth = 0) => void (await this.#find(first, last, nth, [0, 1]));
+  before = async (words: string) => void (await this.#find(words, words, 0, [0, 0]));
+  after = async (words: string) => void (await this.#find(words, words, 0, [1, 1]));
 
   /** Clicks with the mouse just before a position, and waits until the editor has the selection that this makes. */
   async #click(pos: number, clickCount: number, made: (at: [from: number, to: number]) => boolean) {
@@ -55,7 +62,7 @@ export class Desk {
   }
 
   async tripleClick(words: string) {
-    const pos = await this.#find(words, 0);
+    const [pos] = await this.#find(words);
     await this.#click(pos + 1, 3, ([from, to]) => from <= pos && pos + words.length <= to);
   }
 
