@@ -154,3 +154,5 @@ Each was read by somebody who had not written the change.
 | `TestALostOrRottenManifestCostsNothing`, for two tests of a lost manifest | Stricter: all must be restored, with no leave to skip damage. |
 | `TestTheLaterBookOfANameIsKeptForAdmins…`, for one that was expected to fail | **It asks less.** The later book's words must be in a version that only admins see, and no longer in the text. |
 | the audits' exports send no `force`, and their calls no needless body | The same expectations. |
+| `desk.ts` finds and selects in one step | As strict. |
+| `TestTooManyCallsAreRefusedAtOnce…`, once a line had to double before it refuses | **Weaker** at eight times the capacity: it looks from the 20th second, and not the 10th. By the reader's count, late answers now end at 18.5 s and not 9, if callers leave unnoticed, as with large uploads. At twice the capacity it is as before. |

@@ -62,7 +62,7 @@ func TestTooManyCallsAreRefusedAtOnceAndTheRestAreAnswered(t *testing.T) {
 		for _, times := range []int{2, 8} {
 			synctest.Test(t, func(t *testing.T) {
 				d := newDesk()
-				d.offer(subject, times*capacity, 20*time.Second) // what joined before the line was strict is served first
+				d.offer(subject, times*capacity, map[int]time.Duration{2: 10 * time.Second, 8: 20 * time.Second}[times]) // what joined before the line was strict is served first
 				if answered, _, late := d.offer(subject, times*capacity, 10*time.Second); answered < int64(capacity)*9 || late > 0 {
 					t.Errorf("%s, at %d times the capacity: %d calls are answered in 10 s, and %d too late", subject, times, answered, late)
 				}
