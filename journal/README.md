@@ -185,6 +185,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Flaky tests](flaky-tests.md) | Why did tests fail only now and then? | |
 | [Checks side by side](checks-side-by-side.md) | How do the tests survive a redesign? | |
 | [Scheduling the tests](scheduling-tests.md) | How does every check run in a quarter of an hour, with none starved? | |
+| [Code that was not kept](code-that-was-not-kept.md) | What did the first build of this release's designs reach, and why is it gone? | |
 | [The editor's loose ends](editor-loose-ends.md) | Do the things that were seen, but not counted as bugs, break a promise? | |
 
 ## Measurements

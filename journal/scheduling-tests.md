@@ -110,3 +110,10 @@ Of the 1,970 Go tests and 553 web titles in the source of c815019e, six are gone
 
 One more had come to skip itself under the race detector, and no longer does.
 
+
+## A busy host
+
+A virtual machine's host can take a third or a half of its cores' time, for many minutes. The costs are averages on a quiet machine, so the timed tests
+then claimed more than there was. One such run [was refused](code-that-was-not-kept.md). The scheduler now reads the stolen time every 10 s,
+and counts on fewer cores: all of them up to 5% stolen, and half of them from 30%. It never goes below half, so that a run on the worst host still ends within an hour.
+No test's limit has changed. A busy host cannot be had on demand, so only the rule is tested, and not its effect.
