@@ -43,6 +43,7 @@ paths:
       x-level: any
       parameters:
         - { name: prefix, in: query, schema: { type: string } }
+        - { name: trashed, in: query, description: "List those in the trash instead, on which the token has admin access.", schema: { type: boolean } }
         - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 200 } }
       responses:
@@ -69,6 +70,7 @@ paths:
                           description: The last edit's time, or up to 40 s later. After a restore or an upgrade it is the last cut's, if any.
                         stored_bytes: { type: integer, description: In its file; the last moments' edits are not counted. }
                         version_bytes: { type: integer, description: What its versions take besides. }
+                        erase_time: { type: string, format: date-time, description: When it leaves the trash for good. }
                   next: { type: string, description: Absent on the last page. }
         default: { $ref: "#/components/responses/Error" }
 
@@ -117,6 +119,32 @@ paths:
       parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "204": { description: It is deleted, or was already. Its text leaves the disks within the erase time. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/trash:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: trash
+      summary: Put a manuscript and its comments in the trash
+      description: |
+        It is erased after the server's `--keep-deleted`, or by a DELETE. Until then laptops are refused as if it were deleted, and keep
+        their pins. Calls on it get 404 with the code `in_trash`, and those that would make a manuscript of its name get 409.
+      x-level: admin
+      parameters: [$ref: "#/components/parameters/Key"]
+      responses:
+        "204": { description: "It is in the trash, or was already." }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/untrash:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: untrash
+      summary: Bring a manuscript back from the trash
+      description: Its comments, versions, images, anchors and links come back too. Laptops merge as if they had been offline.
+      x-level: admin
+      parameters: [$ref: "#/components/parameters/Key"]
+      responses:
+        "204": { description: "It is back, or was not in the trash." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/manuscripts/{name}/content:
@@ -1256,7 +1284,7 @@ components:
             type: object
             properties:
               error: { type: string, description: What went wrong and what to do next. }
-              code: { enum: [conflict, repeat, deleted, no_version, too_much, which_file, busy, not_archived], description: "Why an import was refused; or, with `not_archived`, that the call has taken effect." }
+              code: { enum: [conflict, repeat, deleted, no_version, too_much, which_file, in_trash, busy, not_archived], description: "Why an import was refused; or, with `not_archived`, that the call has taken effect." }
               reason: { type: string, description: "With a `code`: what went wrong, without the advice." }
               base: { type: string, description: An If-Match that lets the import through. }
               earlier:

@@ -23,7 +23,7 @@ func init() {
 		Short:   "List the manuscripts that the token may read",
 		Example: "  stet list novel/",
 		Args:    cobra.MaximumNArgs(1),
-	}, list)
+	}, list).Flags().Bool("trashed", false, "list those in the trash, with when each will be erased")
 
 	remoteCommand(&cobra.Command{
 		Use:   "create NAME",
@@ -36,9 +36,17 @@ func init() {
 		Use:   "delete NAME",
 		Short: "Delete a manuscript and its comments",
 		Long: "Delete a manuscript, its comments and its versions, for good. Laptops stop syncing it and keep their\n" +
-			"copies. If it is created again, the words that they had not yet sent come back in it.",
+			"copies. If it is created again, the words that they had not yet sent come back in it.\n" +
+			"On a terminal it asks first, and offers \"stet trash\".",
 		Args: cobra.ExactArgs(1),
 	}, func(r *remote, args []string) error {
+		if yes, _ := r.Flags().GetBool("yes"); !yes && isAttended(r.Command) {
+			if toTrash, err := askBeforeErasing(r.InOrStdin(), r.ErrOrStderr(), args[0]); err != nil {
+				return err
+			} else if toTrash {
+				return trash(r, args[0])
+			}
+		}
 		if err := r.change(http.MethodDelete, manuscriptPath(args[0]), nil, nil); err != nil {
 			return err
 		}
@@ -48,7 +56,7 @@ func init() {
 			})
 		}
 		return r.print(map[string]string{"deleted": args[0]}, func(w io.Writer) { fmt.Fprintf(w, "Deleted %q.\n", args[0]) })
-	})
+	}).Flags().BoolP("yes", "y", false, "do not ask")
 
 	remoteCommand(&cobra.Command{
 		Use:   "stat NAME",
@@ -114,7 +122,12 @@ func list(r *remote, args []string) error {
 	all := api.Page{Manuscripts: []api.Listed{}}
 	_, stop := showProgress(r.Command, "listing")
 	defer stop()
-	for query := (url.Values{"prefix": args, "limit": {"1000"}}); ; {
+	query, when := url.Values{"prefix": args, "limit": {"1000"}}, "CHANGED"
+	if trashed, _ := r.Flags().GetBool("trashed"); trashed {
+		query.Set("trashed", "true")
+		when = "ERASED AT"
+	}
+	for {
 		var page api.Page
 		if err := r.call(http.MethodGet, "manuscripts?"+query.Encode(), nil, &page); err != nil {
 			return err
@@ -127,11 +140,11 @@ func list(r *remote, args []string) error {
 	}
 	stop()
 	return r.print(all, func(w io.Writer) {
-		fmt.Fprintln(w, "NAME\tACCESS\tSTORED\tVERSIONS\tCHANGED\tTITLE")
+		fmt.Fprintf(w, "NAME\tACCESS\tSTORED\tVERSIONS\t%s\tTITLE\n", when)
 		for _, m := range all.Manuscripts {
 			changed := "-"
-			if !m.Changed.IsZero() {
-				changed = m.Changed.Local().Format(time.DateTime)
+			if at := cmp.Or(m.EraseTime, m.Changed); !at.IsZero() {
+				changed = at.Local().Format(time.DateTime)
 			}
 			fmt.Fprintf(w, "%s\t%v\t%s\t%s\t%s\t%s\n", plain(m.Name), m.Level, byteSize(int64(m.Stored)), byteSize(int64(m.VersionBytes)), changed, plain(m.Title))
 		}

@@ -16,7 +16,7 @@ import (
 
 // parameters has all that each route takes in its query. Most take none.
 var parameters = map[string][]string{
-	"GET /v1/manuscripts":                              {"after", "limit", "prefix"},
+	"GET /v1/manuscripts":                              {"after", "limit", "prefix", "trashed"},
 	"GET /v1/manuscripts/{name}/content":               {"force", "format", "suggest", "with_version"}, // so that one address serves an import too
 	importRoute:                                        {"ask", "file_name", "force", "format", "suggest", "with_version"},
 	"GET /v1/manuscripts/{name}/versions":              {"stored_only"},
@@ -30,11 +30,12 @@ var parameters = map[string][]string{
 }
 
 // flags are those that are true or false. Any other value is refused, since either guess may be the harsher one.
-var flags = []string{"ahead", "all", "ask", "by_cut", "force", "stored_only", "suggest", "with_version"}
+var flags = []string{"ahead", "all", "ask", "by_cut", "force", "stored_only", "suggest", "trashed", "with_version"}
 
 // bodiless are the routes that take no body, besides every GET and DELETE.
 var bodiless = []string{
 	"PUT /v1/manuscripts/{name}", "POST /v1/manuscripts/{name}/cut", "POST /v1/manuscripts/{name}/uncomment",
+	"POST /v1/manuscripts/{name}/trash", "POST /v1/manuscripts/{name}/untrash",
 	"POST /v1/backups", "POST /v1/backups/{id}/confirm",
 }
 

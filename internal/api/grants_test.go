@@ -30,7 +30,7 @@ var callsFrom = map[auth.Level][]string{
 	auth.Suggest: {"PUT ~/content?suggest=true"},
 	auth.Write: {"PUT ~", "PATCH ~", "PUT ~/content", "POST ~/versions", "PATCH ~/versions/{id}", "POST ~/versions/{id}/restore",
 		"POST ~/images", "PUT ~/images/{hash}"},
-	auth.Admin: {"DELETE ~", "DELETE ~/versions", "DELETE ~/versions/{id}", "DELETE ~/images/{hash}", "POST ~/cut", "POST ~/uncomment",
+	auth.Admin: {"DELETE ~", "POST ~/trash", "POST ~/untrash", "DELETE ~/versions", "DELETE ~/versions/{id}", "DELETE ~/images/{hash}", "POST ~/cut", "POST ~/uncomment",
 		"DELETE ~/anchors", "DELETE ~/laptops/{id}", "GET pins", "DELETE pins?subject=x", "DELETE laptops/{laptop}",
 		"GET ~/recovery", "DELETE ~/recovery"},
 	operator: {"GET revocations", "POST revocations", "GET cluster", "GET backup", "POST backups", "POST backups/{id}/confirm",

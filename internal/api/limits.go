@@ -48,7 +48,7 @@ func (a *API) handleWithinLimits(route route, r *request) error {
 	if err := cmp.Or(r.checkBody(route), a.refuseIfAmbiguous(route, r)); err != nil {
 		return err
 	}
-	err := confirming(route)(a, r)
+	err := a.explainMissing(r, confirming(route)(a, r))
 	if allowed.Err() == nil { // a stream that a revocation has broken off stays so
 		http.NewResponseController(r.w).SetWriteDeadline(time.Now().Add(silentFor)) // for the answer's end
 	}

@@ -50,6 +50,7 @@ type Listed struct {
 	Level        auth.Level `json:"level"`
 	Stored       int        `json:"stored_bytes"`
 	VersionBytes int        `json:"version_bytes"`
+	EraseTime    time.Time  `json:"erase_time,omitzero"` // if it is in the trash
 }
 
 // A nameCache holds the names of all files, so that a large cluster is not listed again for every page.
@@ -87,6 +88,10 @@ func (a *API) list(r *request) (err error) {
 	if err != nil || limit < 1 || limit > maxPage {
 		return fail(http.StatusBadRequest, "limit must be from 1 to %d", maxPage)
 	}
+	trashed, least := r.flag("trashed"), auth.Read
+	if trashed {
+		least = auth.Admin
+	}
 	claims, err := a.listing(r)
 	if err != nil {
 		return err
@@ -106,7 +111,7 @@ func (a *API) list(r *request) (err error) {
 		var batch []Listed
 		for ; more() && len(batch) < min(limit-len(page.Manuscripts), defaultPage); at++ {
 			name := names[at]
-			if level := claims.Level(name); level >= auth.Read && !strings.HasSuffix(name, comments) && protocol.CheckName(name) == nil {
+			if level := claims.Level(name); level >= least && !strings.HasSuffix(name, comments) && protocol.CheckName(name) == nil {
 				batch = append(batch, Listed{Name: name, Level: level})
 				page.Next = name
 			}
@@ -115,8 +120,10 @@ func (a *API) list(r *request) (err error) {
 		exists := make([]bool, len(batch))
 		err := parallel(r.ctx, len(batch), func(ctx context.Context, i int) error {
 			head, err := catalog.FileOf(a.store, batch[i].Name).Head(ctx)
-			if err != nil || !head.Ledger.Exists() {
+			if err != nil || !head.Ledger.Exists() || head.Ledger.InTrash() != trashed || head.Ledger.TrashedUntil == manuscriptlog.Doomed {
 				return err
+			} else if trashed {
+				batch[i].EraseTime = unix(head.Ledger.TrashedUntil)
 			}
 			exists[i], batch[i].Stored, batch[i].Details = true, head.Stored, detailsOf(head.Ledger)
 			if changed := head.LastChange(); changed > 0 {
@@ -174,7 +181,8 @@ type Sample struct {
 	Uncompacted uint64    `json:"uncompacted_bytes"`
 }
 
-func exists(l *manuscriptlog.Ledger) bool { return l.Exists() }
+// exists is false for a manuscript in the trash, as far as most calls are concerned.
+func exists(l *manuscriptlog.Ledger) bool { return l.InUse() }
 
 func (r *request) missing() error { return problem.NoManuscript(r.name) }
 
@@ -247,7 +255,10 @@ func (a *API) ensure(ctx context.Context, name string) (link.Report, error) {
 // ensureWith has a link.Opening logged if it makes the manuscript.
 func (a *API) ensureWith(ctx context.Context, name string, opening []byte) (link.Report, error) {
 	report, err := a.server.Call(ctx, name, link.Stat, 0)
-	if err != nil || exists(report.Ledger) {
+	if err == nil && report.Ledger.InTrash() {
+		err = inTrash(http.StatusConflict, name)
+	}
+	if err != nil || report.Ledger.Exists() {
 		return link.Report{Ledger: report.Ledger}, err
 	}
 	account := limits.AccountOf(ctx)
@@ -260,7 +271,7 @@ func (a *API) ensureWith(ctx context.Context, name string, opening []byte) (link
 	if _, err := a.claimComments(ctx, name); err != nil {
 		return link.Report{}, err
 	}
-	for !exists(report.Ledger) {
+	for !report.Ledger.Exists() {
 		if report.Ledger.Erased {
 			if err := errors.Join(a.clearLeftovers(ctx, name, report.Ledger), a.reviveComments(ctx, target{name, report.Ledger.Incarnation()})); err != nil {
 				return link.Report{}, err
@@ -268,7 +279,7 @@ func (a *API) ensureWith(ctx context.Context, name string, opening []byte) (link
 		}
 		if report, err = a.server.CallWith(ctx, name, link.Create, report.Ledger.Incarnation(), opening); err != nil {
 			return report, err
-		} else if report.Repeated && !exists(report.Ledger) {
+		} else if report.Repeated && !report.Ledger.Exists() {
 			return report, catalog.ErrErased
 		}
 	}
@@ -423,7 +434,7 @@ func (a *API) delete(r *request) error {
 		if last, err = a.server.Call(r.ctx, t.name, link.Erase, t.incarnation); err != nil {
 			return err
 		}
-		if !last.Done && exists(last.Ledger) {
+		if !last.Done && last.Ledger.Exists() {
 			return fail(http.StatusServiceUnavailable, "%q has been made anew since this request began, and is left as it is; look at it before you delete it again", t.name)
 		}
 	}

@@ -100,6 +100,7 @@ var smallestImagePath = strings.TrimPrefix(imagePath("book", smallestImage), "ma
 func (s *mortalSite) fill(call string) string {
 	for name, create := range map[string]func() string{
 		"$anchors": func() string { return s.send(0, "", `POST /anchors {"ranges":[{"at":11,"quote":"all"}]}`)[4:] },
+		"$trashed": func() string { s.send(0, "", "POST /trash"); return "{}" },
 		"$link":    func() string { return shareLink(s.Site, s.Admin, "book", "read").Token },
 		"$image": func() string {
 			s.Do(204, s.Admin, "PUT", imagePath("book", smallestImage), smallestImage)
@@ -154,7 +155,7 @@ func (s *mortalSite) edit(calls []string) {
 	for _, call := range calls {
 		s.send(0, "", call)
 	}
-	if ledgerOf(s.Site, "book").Exists() {
+	if ledgerOf(s.Site, "book").InUse() {
 		typeAtTheEnd(s.Site, " Bob's.")
 	}
 }
@@ -176,6 +177,8 @@ var writingCalls = [][]string{
 	{`POST /copy {"to":"book2"}`},
 	{`PATCH  {"title":"Rain"}`, `PATCH  {"title":"Snow"}`},
 	{`DELETE`, `DELETE`, `PUT /content Another book.`},
+	{`POST /trash`, `POST /untrash`},
+	{`POST /untrash $trashed`, `POST /untrash`, `POST /trash`},
 	{`POST /versions {"name":"Second"}`},
 	{`PATCH /versions/1 {"name":"Draft"}`, `PATCH /versions/1 {"name":"Final"}`},
 	{`DELETE /versions/1`},

@@ -69,7 +69,7 @@ func (r *Restore) Put(ctx context.Context, c Copy) error {
 	r.mu.Lock()
 	if l := c.Ledger; l.Sealed < l.Checkpoint {
 		r.unsealed[c.Name] = l
-	} else if Erasable(l) || l.Hiding.CutsLeft > 0 || len(l.CostlyMarks()) > 0 {
+	} else if Erasable(l) || l.InTrash() || l.Hiding.CutsLeft > 0 || len(l.CostlyMarks()) > 0 {
 		r.deferred = append(r.deferred, c.Name)
 	}
 	r.mu.Unlock()

@@ -39,6 +39,8 @@ const (
 	Glance
 	// IsCutting is Done while a cut is under way or waits for its turn, unless the last try has failed.
 	IsCutting
+	// Trash logs the entry of the Opening that follows, unless its receipt is there. The id is an incarnation, and it is Done if that is the present one.
+	Trash
 
 	// The rest are for the manuscript's partition, and load nothing. Their reports have an empty ledger.
 

@@ -80,6 +80,8 @@ func (m *manuscript) call(c call) {
 		}
 		c.done = m.owner.Recovering()
 	case !l.Exists():
+	case c.Op == link.Trash:
+		m.trash(&c)
 	case c.Op == link.PinAgain:
 		c.done = m.owner.PinAgain(c.ID)
 	case c.Op == link.LogRestore:

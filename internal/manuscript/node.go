@@ -11,6 +11,7 @@
 //	charges.go       what each subject owes
 //	call.go          operators' calls
 //	incarnations.go  making and deleting one
+//	trash.go         putting it in the trash, and erasing it from there
 //	maintain.go      writing its file, and the steps of a cut
 //	cuts.go          when a cut is due; loose.go, holds.go and pools.go say how tight, how soon and in whose turn
 //	shelves.go       what a cut waits for, if old pins are on a shelf

@@ -41,6 +41,7 @@ const (
 	eraseBook // only in an encoding: an Erase that EndsLinks
 
 	Graft // the Number entries before it have edits under cold pins, and Graft is what those do to a thin laptop; see grafts.go
+	Trash // the manuscript is in the trash until the time Number, or with 0 is not; see trash.go
 
 	kinds
 )
@@ -158,7 +159,7 @@ func (e *Entry) writeHead(w *wire.Writer) {
 		w.Int(len(e.Edits))
 	case Confirm, BackupEnd:
 		w.Uint32(e.Cut + 1)
-	case Leave, Term, EndAfterLoss:
+	case Leave, Term, EndAfterLoss, Trash:
 		w.Uint(e.Number)
 	case Grant:
 		w.Fixed(e.ID)
@@ -242,7 +243,7 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Cut = r.Uint32() - 1
 	case Leave:
 		e.Number = r.Upto(MaxNumber)
-	case Term, EndAfterLoss:
+	case Term, EndAfterLoss, Trash:
 		e.Number = r.Uint()
 	case Grant:
 		e.ID = r.Fixed()

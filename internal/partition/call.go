@@ -45,7 +45,7 @@ func readRequest(r *wire.Reader) (name string, q manuscript.Request) {
 	name = r.Text()
 	if q.Op == link.RepeatLeave {
 		q.Ask, q.Writer, q.LeftAt = r.Uint(), r.Bool(), manuscriptlog.ReadPlace(r)
-	} else if (q.Op == link.Create || q.Op == link.Discard || q.Op == link.Retire) && r.More() {
+	} else if (q.Op == link.Create || q.Op == link.Discard || q.Op == link.Retire || q.Op == link.Trash) && r.More() {
 		if q.Opening = link.ReadOpening(r); r.Err != nil {
 			q.Op = link.Stat // so its caller learns that nothing was done
 		}

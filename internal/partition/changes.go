@@ -52,6 +52,8 @@ func (p *partition) reportChange(n catalog.Section) {
 	changed, deleted, by := false, false, n.Editors
 	err := n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {
 		switch e.Kind {
+		case manuscriptlog.Trash:
+			changed, deleted = true, e.Number != 0
 		case manuscriptlog.Edits, manuscriptlog.Erase, manuscriptlog.Revive, manuscriptlog.Adopt:
 			changed, deleted = true, e.Kind == manuscriptlog.Erase
 			by.Others = by.Others || e.Kind == manuscriptlog.Adopt || e.Kind == manuscriptlog.Edits && by.IsEmpty()

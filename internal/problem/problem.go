@@ -34,6 +34,9 @@ const (
 // NotArchived is no refusal. The call has taken effect, but the archive is not known to have it.
 const NotArchived Code = "not_archived"
 
+// InTrash is the refusal of a call on a manuscript that is in the trash, or of a new one with its name.
+const InTrash Code = "in_trash"
+
 // Busy is the refusal of a server that has more calls waiting than it can soon answer.
 const Busy Code = "busy"
 

@@ -8,14 +8,17 @@ export interface Listed extends Details {
   name: string;
   /** When it was last edited, or some seconds later, as in `2027-01-05T09:30:00Z`. It is absent if that is not known. */
   changed?: string;
+  /** When it will be erased, if it is in the trash. */
+  eraseTime?: string;
 }
 
 /** @internal */
-export async function* library(service: Service, prefix: string): AsyncGenerator<Listed> {
+export async function* library(service: Service, prefix: string, trashed = false): AsyncGenerator<Listed> {
   for (let after: string | undefined = ""; after !== undefined;) {
-    const response = await callApi(service, prefix, `manuscripts?${new URLSearchParams({ prefix, after })}`, {});
-    const page: { manuscripts: Listed[]; next?: string } = await response.json();
-    yield* page.manuscripts;
+    const query = new URLSearchParams({ prefix, after, ...(trashed && { trashed: "true" }) });
+    const response = await callApi(service, prefix, `manuscripts?${query}`, {});
+    const page: { manuscripts: (Listed & { erase_time?: string })[]; next?: string } = await response.json();
+    for (const { erase_time, ...row } of page.manuscripts) yield erase_time ? { ...row, eraseTime: erase_time } : row;
     after = page.next;
   }
 }
