@@ -18,6 +18,7 @@ import (
 // any step and begun again by any owner.
 type Job struct {
 	compactor *Compactor
+	due       time.Duration // its place in the line for a core, which each of its pieces keeps
 	Pool      *Pool
 	File      catalog.File
 	Head      *catalog.Head // the file's, if known; the job leaves the new one here
@@ -55,7 +56,7 @@ func (j *Job) compute(work func() error) error {
 	if j.Cut == j.Ledger.Origin {
 		return host.Caught(work) // erasing waits for no core
 	}
-	took, err := j.compactor.computeIn(j.Pool, func() error {
+	took, err := j.compactor.computeIn(j.Pool, j.due, func() error {
 		if j.abandoned.Load() {
 			return nil
 		}
@@ -85,7 +86,7 @@ const JobTimeout = 6 * host.StoreTimeout
 
 // Run does a job. It blocks.
 func (cp *Compactor) Run(j *Job) error {
-	j.compactor = cp
+	j.compactor, j.due = cp, cp.Env.Now()+yieldsFor(j.Ledger.Weight+j.Ledger.Window.Weight)
 	return j.run()
 }
 
