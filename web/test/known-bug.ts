@@ -1,4 +1,4 @@
-// Marks the tests that are expected to fail, because they show one of docs/known-issues.md.
+// Marks the tests that are expected to fail, because they show one of testdata/known-bugs.md.
 // To see them fail, set STET_BUGS=1.
 
 import { test, type TestContext, type TestOptions } from "node:test";

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests that are expected to fail, because they show one of docs/known-issues.md.
+// Package knownbug marks the tests that are expected to fail, because they show one of testdata/known-bugs.md.
 //
 // Such a test still runs, in a process of its own, since some bugs end the process. To see it fail, set STET_BUGS=1.
 package knownbug
@@ -25,7 +25,7 @@ func Open(t *testing.T, bug, symptom string) {
 			t.Skipf("known bug %s: failed, as expected", bug)
 		}
 	}
-	t.Fatalf("%s no longer shows. If it is fixed, take off this mark and its line in docs/known-issues.md.", bug)
+	t.Fatalf("%s no longer shows. If it is fixed, take off this mark and its line in testdata/known-bugs.md.", bug)
 }
 
 // Sometimes is Open for a bug that shows only by chance, or only on some machines.
