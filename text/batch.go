@@ -7,7 +7,7 @@ import (
 	"github.com/stetsync/stet/internal/timeslice"
 )
 
-// The columns of a batch. docs/formats.md describes them.
+// The columns of a batch. README.md describes them.
 const (
 	batchHeader = iota
 	batchShape

@@ -13,7 +13,7 @@ import (
 	"github.com/stetsync/stet/internal/compress"
 )
 
-// This file is the container that snapshots and batches share. docs/formats.md describes its bytes.
+// This file is the container that snapshots and batches share. README.md describes its bytes.
 
 // ErrCorrupt is wrapped by every error about bytes that are not a sound snapshot or batch.
 var ErrCorrupt = errors.New("damaged or unknown encoding")

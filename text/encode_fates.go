@@ -7,7 +7,7 @@ import (
 
 // A snapshot gives each piece's fate in two parts. Its shape is all but the sizes of its Hides and the name of its slot,
 // so that there are few, and each is spelled out only once. A closing is no part of either: it is told as the run's death.
-// docs/formats.md has the details.
+// README.md has the details.
 
 // A fateContext is what both the encoder and the loader know of the fates so far.
 type fateContext struct {

@@ -15,7 +15,7 @@ import (
 //	set bold; run of 1; run of 1, deleted; unset bold; 1 more; run of 1, resuming the first; end
 //
 // Marks often start and end where others do, or where a run does. Told this way, such a place is stored only once.
-// docs/formats.md has the details.
+// README.md has the details.
 
 // The events.
 const (

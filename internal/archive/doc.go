@@ -19,5 +19,5 @@
 //
 // A restore reads the highest manifests, and puts each log together again (snapshot.go).
 //
-// journal/archive.md has the reasons, and docs/formats.md the bytes.
+// journal/archive.md has the reasons, and README.md the bytes.
 package archive

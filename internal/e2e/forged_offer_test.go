@@ -33,7 +33,7 @@ func snapshotWithManyPins(honest []byte) []byte {
 		ledger.Pins = append(ledger.Pins, pin)
 	}
 
-	// The text, as docs/formats.md has it: no pieces, marks or bytes; the pins; no replicas; a digest; the end.
+	// The text, as text/README.md has it: no pieces, marks or bytes; the pins; no replicas; a digest; the end.
 	column := wire.Writer{0, 0, 0, 0}
 	column.Int(pins)
 	column.Raw(bytes.Repeat([]byte{1}, pins))
@@ -115,7 +115,7 @@ func TestAnOfferDoesNotKillTheOwner(t *testing.T) {
 
 	const columns, frames, frame = 47, 16, 16 << 20
 	zeros := bytes.Repeat(must(zstd.NewWriter(nil, zstd.WithWindowSize(1<<20))).EncodeAll(make([]byte, frame), nil), frames)
-	doc := wire.Writer{0xD2, columns} // see docs/formats.md
+	doc := wire.Writer{0xD2, columns} // see text/README.md
 	for range columns {
 		doc.Int(4*len(zeros) + 1)
 		doc.Int(frames * frame)

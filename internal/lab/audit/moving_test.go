@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// The answers are worked out by hand from docs/formats.md.
+// The answers are worked out by hand from replay/README.md.
 func TestMovesRankByTheirListsOfSizes(t *testing.T) {
 	upTo16 := []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16}
 	// Each row has the sizes of two lines of moves of one letter. Each move succeeds the one before it in its line.

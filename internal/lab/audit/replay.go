@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// A replay is Peritext over RGA, never compacted, written from "A history" in docs/formats.md. It takes every edit that anybody made,
+// A replay is Peritext over RGA, never compacted, written from "A history" in docs/formats.md and replay/README.md. It takes every edit that anybody made,
 // each with the index at which it was logged, and reads as any subset of them.
 type replay struct {
 	root     char
