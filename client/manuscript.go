@@ -263,6 +263,7 @@ func (m *Manuscript) Locate(a text.Anchor) (pos int, ok bool) {
 }
 
 // Announce tells the co-editors something that is never stored, such as where the cursor is; see Hooks.Presence.
+// Those who come later are told too. Of a larger crowd, 64 to 128 are shown, writers first.
 func (m *Manuscript) Announce(data []byte) error {
 	if len(data) > protocol.MaxPresence {
 		return fmt.Errorf("an announcement may have at most %d bytes", protocol.MaxPresence)

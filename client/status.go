@@ -38,7 +38,7 @@ var (
 type Hooks struct {
 	Status   func(Status)   // it has changed
 	Notice   func(Notice)   // something that the user should be told
-	Presence func(Presence) // a co-editor has announced something, or gone
+	Presence func(Presence) // a co-editor is there, has announced something new, or has gone; all go while the laptop is offline
 
 	inside inside.Hooks
 }

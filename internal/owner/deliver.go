@@ -88,6 +88,7 @@ func (o *Owner) follow(s *Session) {
 	s.following = true
 	enlist(&o.followers, s, placeOf)
 	o.host.Laptops.SetFollowing(s, true)
+	o.handRoster(s)
 }
 
 // stopFollowing ends that, for one that follows.

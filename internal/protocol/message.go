@@ -35,6 +35,7 @@ const (
 	MsgPushPart             // from a laptop
 	MsgVouch                // from either
 	MsgPushFirst            // from the owner
+	MsgCursor               // from either
 )
 
 // Sizes that bound every queue.
@@ -64,9 +65,6 @@ func KindOf(msg []byte) byte {
 	}
 	return msg[0]
 }
-
-// IsPresence reports whether a laptop's message is only for its co-editors, so that a later one can take its place.
-func IsPresence(msg []byte) bool { return KindOf(msg) == MsgPresence }
 
 // IsPush reports whether a laptop's message is part of its stream.
 func IsPush(msg []byte) bool { return KindOf(msg) == MsgPush || KindOf(msg) == MsgPushPart }
@@ -423,32 +421,4 @@ func DecodeSaved(msg []byte) (Saved, error) {
 	r := open(msg, MsgSaved)
 	s := Saved{r.Uint(), r.Uint()}
 	return s, r.Done()
-}
-
-// EncodeAnnouncement returns the message by which a laptop tells its co-editors something that is never stored.
-func EncodeAnnouncement(data []byte) []byte { return append([]byte{MsgPresence}, data...) }
-
-// A Presence is an announcement as the owner passes it on. The laptop has gone if Data is empty.
-type Presence struct {
-	Laptop        uint64
-	Subject, Name string // from the laptop's token
-	Data          []byte
-}
-
-// Encode returns the message.
-func (p Presence) Encode() []byte {
-	w := wire.Writer{MsgPresence}
-	w.Fixed(p.Laptop)
-	w.Text(p.Subject)
-	w.Text(p.Name)
-	w.Raw(p.Data)
-	return w
-}
-
-// DecodePresence is the inverse of Encode.
-func DecodePresence(msg []byte) (Presence, error) {
-	r := open(msg, MsgPresence)
-	p := Presence{Laptop: r.Fixed(), Subject: r.Text(), Name: r.Text()}
-	p.Data = r.Rest
-	return p, r.Err
 }

@@ -117,6 +117,7 @@ func FuzzOwnerReceive(f *testing.F) {
 	s = newScene(f)
 	push := s.bob.Push(9)[1]
 	f.Add(push, []byte{protocol.MsgPresence, 1})
+	f.Add(push, protocol.Cursor{Count: 1, Selection: protocol.Selection{IsSet: true}}.Encode())
 	part := func(from, to int) []byte {
 		return protocol.PushPart{Part: protocol.Part{Ask: 7, Offset: from, Total: len(push), Data: push[from:to]}}.Encode()
 	}

@@ -259,6 +259,7 @@ func (m *Manuscript) push(n int, gathers bool) [][]byte {
 		msg := p.Encode()
 		f := inFlight{items: p.Entry.Items(), bytes: len(msg) + protocol.QueueOverhead}
 		m.sendPush(msg)
+		m.announcer.Pushed(&p)
 		o.inFlight = append(o.inFlight, f)
 		o.sent += f.items
 		flying += f.bytes

@@ -27,8 +27,8 @@ var origin = time.Now()
 func clock() time.Duration { return time.Since(origin) + 1 }
 
 // A tab is a reader that does not decode the text, so that one core can run thousands. It dials, pings and gives up by the
-// real rules, and like a browser hears only whole messages. With Presence it follows web/internal/engine/presence.go as
-// of release 1.3: it announces itself when it has caught up, every 20 s, and whenever it hears of a peer that it did not know.
+// real rules, and like a browser hears only whole messages. With Presence it announces itself whenever it has caught up,
+// as a page does.
 type tab struct {
 	*group
 	book *book
@@ -45,8 +45,8 @@ type tab struct {
 	open, follows, had bool
 	answer             []byte
 	since              time.Time // from when it has not been following
-	peers              map[uint64]bool
-	announceAt, askAt  time.Duration
+	announced          bool
+	askAt              time.Duration
 }
 
 func (g *group) tab(b *book, leave float64, counted bool) {
@@ -189,7 +189,7 @@ func (t *tab) endSession() {
 		t.following.Add(-1)
 		t.since = time.Now()
 	}
-	t.open, t.follows, t.answer, t.peers, t.announceAt = false, false, nil, nil, 0
+	t.open, t.follows, t.answer, t.announced = false, false, nil, false
 }
 
 func (t *tab) send(msg []byte) { t.c.Send(protocol.Frame{Channel: t.channel, Data: msg}) }
@@ -210,14 +210,11 @@ func (t *tab) speak(now time.Duration) time.Duration {
 		t.send(protocol.Hello{Key: t.key, Name: "tab"}.Encode())
 		t.send(ask.Encode())
 	}
-	if !t.Presence || !t.follows {
-		return now + time.Hour
-	}
-	if now >= t.announceAt {
+	if t.Presence && t.follows && !t.announced {
 		t.send(protocol.EncodeAnnouncement([]byte("{}"))) // the least that a page says: it has no cursor
-		t.announceAt = now + 20*time.Second
+		t.announced = true
 	}
-	return t.announceAt
+	return now + time.Hour
 }
 
 // exchange writes, and then reads once. It speaks just enough WebSocket.
@@ -292,9 +289,8 @@ func (t *tab) receive(msg []byte, s *second) {
 				t.receivePart(f.Data)
 			case protocol.MsgRefusal:
 				t.refused(f.Data, now)
-			case protocol.MsgPresence:
+			case protocol.MsgPresence, protocol.MsgCursor:
 				announcements++
-				t.receivePresence(f.Data)
 			}
 		}
 	}
@@ -304,21 +300,6 @@ func (t *tab) refused(why []byte, now time.Duration) {
 	t.count("refused: "+protocol.DecodeRefusal(why).Reason, time.Now(), 1)
 	if t.endSession(); t.asks > 3 {
 		t.askAt = now + rand.N(min(50*time.Millisecond<<min(t.asks-3, 10), 5*time.Second))
-	}
-}
-
-func (t *tab) receivePresence(msg []byte) {
-	if !t.Presence || len(msg) < 9 {
-		return
-	}
-	id := binary.LittleEndian.Uint64(msg[1:])
-	if msg[len(msg)-1] != '}' { // it has gone
-		delete(t.peers, id)
-	} else if !t.peers[id] && id != t.key.ID() {
-		if t.peers == nil {
-			t.peers = map[uint64]bool{}
-		}
-		t.peers[id], t.announceAt = true, 0
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -18,6 +19,24 @@ func (m *Manuscript) Pos() int { return min(m.cursor, m.section.length) }
 
 // Move moves the cursor.
 func (m *Manuscript) Move(pos int) { m.cursor = pos }
+
+// A caret is a replica.Caret. With no text, it can compare only names.
+type caret struct{ protocol.Selection }
+
+func (c *caret) Current() protocol.Selection    { return c.Selection }
+func (c *caret) IsAt(s protocol.Selection) bool { return c.Selection == s }
+
+// Select shows co-editors the laptop's selection.
+func (m *Manuscript) Select(anchor, head int) {
+	m.caret.Selection = protocol.Selection{IsSet: true, Cut: m.holds, Anchor: m.section.name(anchor - 1), Head: m.section.name(head - 1)}
+	m.announcer.Moved()
+}
+
+// SelectAfter puts the caret where an insertion or a deletion has left it. Select would name that place otherwise.
+func (m *Manuscript) SelectAfter(edits []text.Edit) {
+	m.caret.Selection = protocol.CaretAfter(edits)
+	m.announcer.Moved()
+}
 
 // Insert types s before a position. Like the other ways to edit, it returns the edits that it made.
 func (m *Manuscript) Insert(at int, s string) (edits []text.Edit, _ error) {

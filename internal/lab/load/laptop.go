@@ -48,8 +48,6 @@ type seat struct {
 	m      *client.Manuscript
 	typist typist
 
-	presence presence
-
 	// The client's lock guards these.
 	core      core
 	edits     int      // made
@@ -176,9 +174,6 @@ func (l *laptop) servers() []string {
 }
 
 func (l *laptop) close() {
-	for _, s := range l.seats {
-		s.presence.stop()
-	}
 	if l.client != nil {
 		l.client.Close()
 	}
@@ -351,7 +346,8 @@ func (s *seat) edit(e event) {
 		}
 	}
 	var edits []text.Edit
-	err := s.locked(func() error {
+	clicked := false
+	step := func() error {
 		c := s.core
 		var err error
 		counted := 1
@@ -360,9 +356,13 @@ func (s *seat) edit(e event) {
 			counted = len(edits)
 		} else if e.step != nil {
 			step := *e.step
-			edits, err = step.EditIn(c, lengthOf(c))
+			if edits, err = step.EditIn(c, lengthOf(c)); len(edits) > 0 && s.run.shows.Load() {
+				selectAfter(c, step, edits)
+			}
 		} else {
+			s.typist.selects = s.run.shows.Load()
 			edits, err = s.typist.edit(c)
+			clicked = s.typist.clicked != nil
 		}
 		if len(edits) == 0 {
 			return err
@@ -374,12 +374,14 @@ func (s *seat) edit(e event) {
 			s.actions = append(s.actions, action{c.Status().Made, s.edits, e.at, e.at})
 		}
 		return err
-	})
+	}
+	err := s.locked(step)
+	if clicked { // which has left in a write of its own
+		s.stripe.announced.Add(1)
+		err = s.locked(step)
+	}
 	if err != nil {
 		s.run.problem("refused", 1, "%s by %s: %v", s.doc.name, s.name, err)
-	}
-	if len(edits) > 0 && s.run.shows.Load() {
-		s.presence.edited(&edits[len(edits)-1])
 	}
 }
 
@@ -397,7 +399,7 @@ func (s *seat) leave() error {
 
 func (s *seat) hooks() client.Hooks {
 	h := client.Hooks{Status: func(client.Status) { s.changed(s.core.Status()) }, Notice: s.noticed}
-	h.Presence = func(p client.Presence) { s.presence.heard(p.Laptop, len(p.Data) == 0) }
+	h.Presence = func(client.Presence) { s.stripe.presences.Add(1) }
 	inside.Attach(&h, inside.Hooks{
 		Opened: func(c *replica.Manuscript) { s.core, s.typist.cursor = c, nil; s.doc.reached(s, false, false) },
 		Entry:  func(index uint64, e *manuscriptlog.Entry) { s.doc.received(s, index, e) },
@@ -433,7 +435,6 @@ func (s *seat) changed(status replica.Status) {
 		s.returning = 0
 	}
 	s.doc.reached(s, status.Following, status.Settled)
-	s.presence.follow(status.Following)
 }
 
 func (s *seat) noticed(n client.Notice) {

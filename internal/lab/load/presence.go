@@ -1,51 +1,32 @@
 package load
 
 import (
-	"encoding/json"
-	"math/rand/v2"
-	"sync"
 	"time"
+	"unicode/utf8"
 
+	"github.com/stetsync/stet/internal/lab/light"
+	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/text"
 )
 
-// These are the editor's, in web/internal/engine/presence.go.
-const (
-	repeatEvery = 20 * time.Second
-	forgetAfter = 3 * repeatEvery
-)
+// A seat makes the calls that the editor does, in web/internal/engine: it announces itself once, and selects before and after each
+// edit. What of that is sent, replica.Announcer decides for both.
 
-// noCursor is the presence of somebody who has only read.
-var noCursor = []byte("{}")
-
-// A presence has a seat tell its co-editors what the editor would, and when. Until start it does nothing.
-type presence struct {
-	mu        sync.Mutex // taken after the laptop's lock
-	announce  func([]byte)
-	stripe    *stripe
-	said      []byte
-	timer     *time.Timer          // until it says that again
-	peers     map[uint64]time.Time // when it last heard from each
-	following bool
-}
+// noState is what the editor announces.
+var noState = []byte("{}")
 
 // beginPresence has every seat show itself, once the stage is set.
 func (r *run) beginPresence() {
 	if !r.Presence {
 		return
 	}
-	each := func(f func(*seat)) {
-		parallel(r.ctx, 32, r.laptops, func(l *laptop) {
-			for _, s := range l.seats {
-				f(s)
-			}
-		})
-	}
 	r.shows.Store(true)
-	each((*seat).show)
-	// Real laptops have come at different times. So once these have answered each other, their repeats are spread out.
-	r.sleep(time.Second)
-	each(func(s *seat) { s.presence.repeatIn(rand.N(repeatEvery)) })
+	parallel(r.ctx, 32, r.laptops, func(l *laptop) {
+		for _, s := range l.seats {
+			s.show()
+		}
+	})
+	r.sleep(time.Second) // real laptops have come at different times
 }
 
 // show starts a seat's presence, if the run's has begun. After a restart of its laptop, it starts it again.
@@ -53,101 +34,40 @@ func (s *seat) show() {
 	switch m := s.m; {
 	case !s.run.shows.Load():
 	case s.light != nil:
-		s.presence.start(s.stripe, s.light.Announce)
+		s.light.Announce(noState)
 	case m != nil:
-		s.presence.start(s.stripe, func(data []byte) { _ = m.Announce(data) }) // it fails only once the laptop is closed
+		_ = m.Announce(noState) // it fails only once the laptop is closed
 	}
 }
 
-// start takes the laptop's way to announce, which must say the same again whenever the laptop has caught up.
-func (p *presence) start(stripe *stripe, announce func([]byte)) {
-	p.mu.Lock()
-	if p.stripe, p.announce = stripe, announce; p.timer == nil {
-		p.timer = time.AfterFunc(repeatEvery, func() { p.say(nil) })
+// A selector is either kind of laptop.
+type selector interface{ Select(anchor, head int) }
+
+// clicks selects the place of a step, and reports whether it has: a key at the caret needs no click.
+func (t *typist) clicks(c core, s script.Step, length int) bool {
+	isKey := s.Op == script.Insert && s.At == t.cursor.Pos() || s.Op == script.Delete && s.Len == 1 && s.At+1 == t.cursor.Pos()
+	if isKey && t.atCaret {
+		return false
 	}
-	p.mu.Unlock()
-	p.say(noCursor)
+	from := min(s.At, length)
+	to := min(from+s.Len, length)
+	if isKey {
+		from = to
+	}
+	c.(selector).Select(from, to)
+	t.atCaret = isKey
+	return true
 }
 
-func (p *presence) stop() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.announce = nil; p.timer != nil {
-		p.timer.Stop()
-	}
-}
-
-// say announces something, or with nil what it said last. The caller may not have the laptop's lock.
-func (p *presence) say(data []byte) {
-	p.mu.Lock()
-	if data != nil {
-		p.said = data
-	}
-	data, announce := p.said, p.announce
-	if announce != nil {
-		p.timer.Reset(repeatEvery)
-		p.stripe.announced.Add(1)
-	}
-	p.mu.Unlock()
-	if announce != nil {
-		announce(data)
-	}
-}
-
-func (p *presence) repeatIn(d time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.announce != nil {
-		p.timer.Reset(d)
-	}
-}
-
-// edited announces the selection that an edit leaves.
-func (p *presence) edited(e *text.Edit) {
-	anchor, head := e.At, e.End
-	if e.Kind == text.Insert {
-		anchor = text.Name{Stamp: e.LastStamp()}
-	} else if len(e.Spans) > 0 {
-		anchor = e.Spans[0].From
-	}
-	if e.Kind != text.Mark {
-		head = anchor
-	}
-	data, _ := json.Marshal(struct { // it has only numbers
-		Selection [2]text.Anchor `json:"selection"`
-	}{[2]text.Anchor{{Cut: e.Stamp.Cut, Name: anchor}, {Cut: e.Stamp.Cut, Name: head}}})
-	p.say(data)
-}
-
-// heard notes a co-editor's announcement. A newcomer has not heard of this laptop, and so is answered.
-func (p *presence) heard(laptop uint64, gone bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.announce == nil {
+// selectAfter leaves the selection where a step would. A mark leaves it as it is.
+func selectAfter(c core, s script.Step, edits []text.Edit) {
+	if s.Op != script.Insert && s.Op != script.Delete {
 		return
 	}
-	if p.stripe.presences.Add(1); gone {
-		delete(p.peers, laptop)
+	if m, isLight := c.(*light.Manuscript); isLight {
+		m.SelectAfter(edits)
 		return
 	}
-	if p.peers == nil {
-		p.peers = map[uint64]time.Time{}
-	}
-	now := time.Now()
-	if last, known := p.peers[laptop]; !known || now.Sub(last) > forgetAfter {
-		p.timer.Reset(0)
-	}
-	p.peers[laptop] = now
-}
-
-// follow takes the laptop's status. One that is behind forgets its co-editors, and announces itself when it has caught up.
-func (p *presence) follow(following bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !following {
-		clear(p.peers)
-	} else if !p.following && p.announce != nil {
-		p.timer.Reset(repeatEvery)
-	}
-	p.following = following
+	at := s.At + utf8.RuneCountInString(s.Text)
+	c.(selector).Select(at, at)
 }

@@ -38,6 +38,10 @@ type typist struct {
 	retype bool    // it does nothing but replace passages, marks and all
 	cursor cursor
 	ahead  string // what is still to be typed at this place
+
+	selects bool         // as the editor does; see presence.go
+	atCaret bool         // its selection is at its cursor
+	clicked *script.Step // the next, for which it has just selected; or nil
 }
 
 // A cursor is a position that moves with the text around it.
@@ -46,7 +50,7 @@ type cursor interface {
 	Move(pos int)
 }
 
-// edit takes the typist's next step.
+// edit takes the typist's next step, or only clicks for it.
 func (t *typist) edit(c core) ([]text.Edit, error) {
 	switch m := c.(type) {
 	case *light.Manuscript:
@@ -60,10 +64,20 @@ func (t *typist) edit(c core) ([]text.Edit, error) {
 		}
 	}
 	length := lengthOf(c)
-	s := t.next(length)
+	var s script.Step
+	if t.clicked != nil {
+		s, t.clicked = *t.clicked, nil
+	} else if s = t.next(length); t.selects && t.clicks(c, s, length) {
+		t.clicked = new(script.Step)
+		*t.clicked = s
+		return nil, nil
+	}
 	edits, err := s.EditIn(c, length)
 	if len(edits) > 0 && s.Op == script.Insert {
 		t.cursor.Move(s.At + utf8.RuneCountInString(s.Text))
+	}
+	if len(edits) > 0 && t.selects {
+		selectAfter(c, s, edits)
 	}
 	return edits, err
 }
@@ -72,6 +86,7 @@ func (t *typist) next(length int) script.Step {
 	if t.ahead == "" || t.jumps > 0 && t.rng.Float64() < t.jumps {
 		t.ahead = excerpt(t.rng, 10+t.rng.IntN(150))
 		t.cursor.Move(t.rng.IntN(length + 1))
+		t.atCaret = false
 	}
 	at := t.cursor.Pos()
 	switch p := t.rng.IntN(1000); {

@@ -296,7 +296,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Ac
 	var opened *replica.Manuscript
 	m.startTask(func() {
 		opened, err = replica.Open(writes, replica.Options{
-			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.receivePresence,
+			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice,
 			PinExpiry: time.Duration(e.config.PinExpiryDays * 24 * float64(time.Hour)),
 			MarkLimit: e.config.MarkLimit, Cutting: m.cutting, CatchingUp: m.catchingUp, Random: e.random,
 			Addresses: []string{e.config.URL},

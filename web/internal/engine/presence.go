@@ -5,22 +5,15 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
 
-// Nothing stores presence, so each laptop repeats its own, and forgets a co-editor that falls silent.
-const (
-	repeatEvery = 20 * time.Second
-	forgetAfter = 3 * repeatEvery
-)
-
-// An announcement is what a laptop tells its co-editors. It has no name: the service adds the one in the laptop's token.
+// An announcement is what a laptop tells its co-editors, beside its cursor. It has no name: the service adds the one in the laptop's token.
 type announcement struct {
-	Selection *[2]text.Anchor `json:"selection,omitempty"`
-	State     json.RawMessage `json:"state,omitempty"` // the application's own
+	State json.RawMessage `json:"state,omitempty"` // the application's own
 }
 
 // encode escapes no more than JSON needs, so that the state stays as short as the page found it.
@@ -32,6 +25,7 @@ func (g announcement) encode() []byte {
 	return bytes.TrimSpace(b.Bytes())
 }
 
+// A peer is a replica.CoEditor as pages see it.
 type peer struct {
 	ID        string          `json:"id"`
 	Subject   string          `json:"subject"`
@@ -39,54 +33,56 @@ type peer struct {
 	Selection *[2]int         `json:"selection,omitempty"` // as it was last sent
 	State     json.RawMessage `json:"state,omitempty"`
 
-	cursors  cursors
-	unplaced *[2]text.Anchor // a cursor can arrive before the text that it is in
-	heard    time.Duration
+	data    []byte             // from which State is
+	cursors []*text.Cursor     // the anchor and the head, or none
+	placed  protocol.Selection // from which those are; a cursor can arrive before the text that it is in
 }
 
 type presence struct {
-	selection    cursors
-	announced    json.RawMessage // the application's state,
-	announcer    *session        // which lasts while this is open
-	announceAt   time.Duration
-	peers        map[uint64]*peer
-	peersChanged bool
+	announced   json.RawMessage // the application's state,
+	announcer   *session        // which lasts while this is open
+	isAnnounced bool            // the laptop has been given that
+	peers       map[uint64]*peer
+	changes     uint64 // of the co-editors, when the peers were last complete; or 0
 }
 
-// cursors are the anchor and the head of a selection, or none.
-type cursors []*text.Cursor
-
-func (c *cursors) set(doc *text.Doc, anchor, head int) {
-	c.close()
-	*c = cursors{doc.Cursor(anchor, text.Left), doc.Cursor(head, text.Left)}
-}
-
-func (c cursors) close() {
-	for _, cursor := range c {
+func (p *peer) dropCursors() {
+	for _, cursor := range p.cursors {
 		cursor.Close()
 	}
+	p.cursors, p.Selection = nil, nil
 }
 
-func (p *presence) forget(id uint64) {
-	if other := p.peers[id]; other != nil {
-		other.cursors.close()
-		delete(p.peers, id)
-		p.peersChanged = true
+// update reports whether the peer has changed.
+func (p *peer) update(other *replica.CoEditor, doc *text.Doc) (changed bool) {
+	if !bytes.Equal(p.data, other.Data) || p.Subject != other.Subject || p.Name != other.Name {
+		var g announcement
+		_ = json.Unmarshal(other.Data, &g) // other applications may say other things
+		p.Subject, p.Name, p.State, p.data, changed = other.Subject, other.Name, g.State, other.Data, true
 	}
-}
-
-func (p *presence) clear() {
-	p.selection.close()
-	for id := range p.peers {
-		p.forget(id)
+	selection := other.Cursor.Selection
+	if selection == p.placed {
+		return changed
 	}
-	*p = presence{}
+	anchor, head, ok := selection.Locate(doc)
+	if !ok && selection.IsSet {
+		return changed
+	}
+	if p.dropCursors(); ok {
+		p.cursors = []*text.Cursor{doc.Cursor(anchor, text.Left), doc.Cursor(head, text.Left)}
+	}
+	p.placed = selection
+	return true
 }
 
-// selectAt notes where this laptop's writer is.
-func (m *manuscript) selectAt(anchor, head int) {
-	m.selection.set(m.laptop.Doc(), anchor, head)
-	m.announceAt = 0
+// endPresence follows the last page that closes.
+func (m *manuscript) endPresence() {
+	for _, other := range m.peers {
+		other.dropCursors()
+	}
+	m.presence = presence{}
+	m.laptop.Deselect()
+	m.engine.Announce(m.name, []byte{})
 }
 
 // peersNow lists the co-editors, with their positions in the text as it is.
@@ -102,61 +98,51 @@ func (p *presence) peersNow() []*peer {
 	return peers
 }
 
-func (m *manuscript) receivePresence(p protocol.Presence) {
-	if len(m.attached) == 0 {
-		return
-	}
-	m.peersChanged = true
-	if len(p.Data) == 0 {
-		m.forget(p.Laptop)
-		return
-	}
-	other := m.peers[p.Laptop]
-	if other == nil {
-		if m.peers == nil {
-			m.peers = map[uint64]*peer{}
-		}
-		other = &peer{ID: laptopID(p.Laptop)}
-		m.peers[p.Laptop], m.announceAt = other, 0 // the newcomer has not heard of us
-	}
-	var g announcement
-	_ = json.Unmarshal(p.Data, &g) // other applications may say other things, and are shown without a cursor
-	other.Subject, other.Name, other.State = p.Subject, p.Name, g.State
-	other.unplaced, other.heard = g.Selection, m.engine.now
-}
-
 func (m *manuscript) exchangePresence() {
 	if len(m.attached) == 0 {
 		return
 	}
 	if m.announcer != nil && !slices.Contains(m.attached, m.announcer) {
-		m.announced, m.announcer, m.announceAt = nil, nil, 0
+		m.announced, m.announcer, m.isAnnounced = nil, nil, false
 	}
-	e, doc, following := m.engine, m.laptop.Doc(), m.laptop.Status().Following
-	if !following {
-		m.announceAt = 0
-	} else if e.now >= m.announceAt {
-		g := announcement{State: m.announced}
-		if m.selection != nil {
-			g.Selection = &[2]text.Anchor{doc.Anchor(m.selection[0].Pos()), doc.Anchor(m.selection[1].Pos())}
+	if !m.isAnnounced {
+		m.engine.Announce(m.name, announcement{m.announced}.encode())
+		m.isAnnounced = true
+	}
+	if m.updatePeers() {
+		for _, s := range m.attached {
+			s.peersDue = true
 		}
-		e.Announce(m.name, g.encode())
-		m.announceAt = e.now + repeatEvery
 	}
-	for id, other := range m.peers {
-		if !following || e.now > other.heard+forgetAfter {
-			m.forget(id)
-		} else if other.unplaced != nil {
-			anchor, ok1 := doc.Locate(other.unplaced[0])
-			head, ok2 := doc.Locate(other.unplaced[1])
-			if ok1 && ok2 {
-				other.cursors.set(doc, anchor, head)
-				other.unplaced, m.peersChanged = nil, true
+}
+
+// updatePeers reports whether they have changed.
+func (m *manuscript) updatePeers() (changed bool) {
+	coEditors, changes := m.laptop.CoEditors()
+	if !m.laptop.Status().Following {
+		coEditors, changes = nil, 0
+	} else if changes == m.presence.changes {
+		return false
+	}
+	m.presence.changes = changes
+	for id, p := range m.peers {
+		if coEditors[id] == nil {
+			p.dropCursors()
+			delete(m.peers, id)
+			changed = true
+		}
+	}
+	for id, other := range coEditors {
+		p := m.peers[id]
+		if p == nil {
+			if p = (&peer{ID: laptopID(id)}); m.peers == nil {
+				m.peers = map[uint64]*peer{}
 			}
+			m.peers[id] = p
+		}
+		if changed = p.update(other, m.laptop.Doc()) || changed; p.placed != other.Cursor.Selection {
+			m.presence.changes = 0
 		}
 	}
-	for _, s := range m.attached {
-		s.peersDue = s.peersDue || m.peersChanged
-	}
-	m.peersChanged = false
+	return changed
 }
