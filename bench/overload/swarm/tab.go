@@ -279,7 +279,7 @@ func (t *tab) receive(msg []byte, s *second) {
 				t.c.TryAnother(now)
 			}
 		case f.Kind == protocol.FrameData && mine:
-			t.c.HeardNews(now)
+			t.c.HeardNews(f.Data, now)
 			switch protocol.KindOf(f.Data) {
 			case protocol.MsgEntries:
 				if e, err := protocol.DecodeEntries(f.Data); err == nil {
