@@ -16,7 +16,7 @@ import (
 //
 //	sign                                           or else                            the interval goes up to
 //	round trips to all other nodes have grown      this machine or theirs has paused  25 ms
-//	a sample of laptops' sockets retransmit        their own links are bad            50 ms
+//	a sample of laptops' sockets lose packets      their own links are bad            50 ms
 //	both                                                                              250 ms
 //
 // The interval shrinks once there is neither. If the server simply has too much to send, that brings the trouble back
@@ -57,7 +57,7 @@ const (
 // Sent counts a message for a sampled socket.
 func (c *Congestion) Sent() { c.messages.Add(1) }
 
-// Wrote counts a write to a sampled socket, and whether TCP has had to resend anything since the one before.
+// Wrote counts a write to a sampled socket, and whether it has lost a packet since the one before.
 func (c *Congestion) Wrote(lost bool) {
 	c.writes.Add(1)
 	if lost {

@@ -20,3 +20,11 @@ func TestOnlyWritesThatAreDueGoInARound(t *testing.T) {
 		t.Fatalf("the last round is %v, want the busy socket", round)
 	}
 }
+
+func TestAPacketThatArrivedTwiceWasNotLost(t *testing.T) {
+	for _, c := range [][4]uint32{{5, 5, 0, 0}, {5, 4, 1, 0}, {5, 2, 1, 2}, {1, 3, 0, 0}} {
+		if got := really(c[0], c[1], c[2]); got != c[3] {
+			t.Errorf("of %d resent, with %d duplicates and %d on their way, %d were lost", c[0], c[1], c[2], got)
+		}
+	}
+}
