@@ -22,3 +22,16 @@ func TestTheWaitFollowsTheRateAndTheSpareCores(t *testing.T) {
 		}
 	}
 }
+
+func TestAThinProcessWaitsByTheLoadOfItsCluster(t *testing.T) {
+	for _, c := range []struct {
+		rate, among int
+		ms          int64
+	}{{1000, 1, 0}, {1000, 4, 3}, {1000, 100, 12}, {100, 1000, 12}, {50, 1000, 0}} {
+		l := Load{Full: 4000, FullInAll: 8000, Among: func() float64 { return float64(c.among) }}
+		l.Count(c.rate)
+		if got := l.Wait(time.Second, 12*time.Millisecond); got.Milliseconds() != c.ms {
+			t.Errorf("at %d a second, as one of %d, it is %v and not %d ms", c.rate, c.among, got, c.ms)
+		}
+	}
+}

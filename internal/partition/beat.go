@@ -9,8 +9,11 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
-// fullLoad is how many manuscripts a node commits in a second, once it lingers for as long as it may.
-const fullLoad = 6000
+// fullLoad is how many manuscripts a node commits in a second, once it lingers for as long as it may. So it does if all together commit fullLoadInAll.
+const (
+	fullLoad      = 6000
+	fullLoadInAll = 18_000
+)
 
 // A beat has a node's partitions start their commits together, so that they share messages, syncs and writes to laptops.
 //

@@ -25,6 +25,7 @@ type Config struct {
 	WriteInterval time.Duration        // the least between writes to a laptop that gets many edits
 	Anonymous     int                  // connections at a time that have shown no token
 	QueueDelay    func() time.Duration // at this server's own end of the network
+	Servers       func() float64       // in the cluster; it takes no lock
 	Metrics       Metrics
 }
 
@@ -52,6 +53,7 @@ func New(cfg Config) *Endpoint {
 	e := &Endpoint{cfg: cfg, batcher: newWriteBatcher(cfg.WriteInterval)}
 	e.batcher.congestion.QueueDelay = func() time.Duration { return cfg.QueueDelay() - cfg.Host.Meter.Delay(cfg.Host.Env.Now()) }
 	e.batcher.waited = e.waited
+	e.batcher.load.FullInAll, e.batcher.load.Among = fullFramesInAll, cfg.Servers
 	return e
 }
 

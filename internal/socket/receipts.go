@@ -8,10 +8,10 @@ import (
 // Only co-editors wait for a keystroke. So on a busy server its author's receipt waits for the next write to that laptop, which
 // saves about half of them a write of their own. It leaves in time for "Saved" to show within 150 ms, and before the laptop pings.
 const (
-	holdReceipt = 90 * time.Millisecond
-	holdFrom    = 0.5 // of batching.Load.Share; a shorter hold would seldom meet a write, so it is all or nothing
-	heldBytes   = 256 // at most, for one laptop; one that has more is not a person typing
-	sweepEvery  = 2 * time.Millisecond
+	holdReceipt = 80 * time.Millisecond
+	holdFrom    = 0.5                   // of batching.Load.Share; a shorter hold would seldom meet a write, so it is all or nothing
+	heldBytes   = 256                   // at most, for one laptop; one that has more is not a person typing
+	sweepEvery  = 10 * time.Millisecond // so a receipt may wait this much longer
 )
 
 // heldReceipts are the sockets that have some, the oldest first. A sweep is running unless there are none.
