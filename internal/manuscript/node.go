@@ -35,6 +35,8 @@ import (
 
 // Config is a Node's settings. Those that server.Config has too are explained there.
 type Config struct {
+	LongestRest time.Duration // between the commits of a manuscript with a large audience; see audience.go
+
 	Policy       text.Policy
 	EraseWithin  time.Duration
 	PinLimit     time.Duration

@@ -54,6 +54,49 @@ func TestADeliveryGoesOnceToEachRelay(t *testing.T) {
 	}
 }
 
+// It asserts an upper bound, so a slow machine cannot fail it.
+func TestALargeAudienceGetsManyKeysWithEachDelivery(t *testing.T) {
+	t.Parallel()
+	const readers, rest, keys = 5000, 50 * time.Millisecond, 300
+	s := server.Start(server.Config{Addr: "self", Store: new(store.Memory), Partitions: 1, Alone: true, CutMin: 1 << 30, Linger: rest}, nil, nil)
+	defer s.Stop()
+	g := &servertest.Target{T: t, Server: s}
+	at := must(s.Call(t.Context(), "book", link.Create, 0)).Ledger.Place()
+	crowd, _ := linkReaders(t, s, readers)
+
+	writer := new(servertest.Tap)
+	h := s.AcceptLink(writer)
+	send := func(kind byte, number uint64, data []byte) {
+		var w wire.Writer
+		transport.PutFrame(&w, kind, number, data)
+		h.Receive(w)
+	}
+	key := protocol.Key{7}
+	send(link.FrameHello, 0, []byte(link.Version))
+	send(link.FrameOpen, 1, openFrame(true))
+	send(link.FrameData, 1, protocol.Hello{Key: key}.Encode())
+	send(link.FrameData, 1, protocol.Ask{Number: 1, Write: true, Holds: manuscriptlog.NoCut}.Encode())
+	push := protocol.Push{At: at, Number: 1, Starts: true, Entry: manuscriptlog.Entry{Kind: manuscriptlog.Confirm, Replica: protocol.ReplicaID(key.ID(), 0)}}
+	send(link.FrameData, 1, push.Encode())
+	must(s.Call(t.Context(), "book", link.Stat, 0))
+
+	began, edits := time.Now(), []text.Edit{{Kind: text.Insert, Text: "<key>"}}
+	push.Starts, push.Entry.Kind, push.Entry.Edits = false, manuscriptlog.Edits, edits
+	before, last := crowd.Sends.Load(), text.Stamp{}
+	for range keys {
+		push.Number++
+		edits[0].Stamp = text.NextStamp(0, push.Entry.Replica, last, last)
+		last = edits[0].LastStamp()
+		send(link.FrameData, 1, push.Encode())
+		time.Sleep(time.Millisecond)
+	}
+	g.Until("every key is delivered", func() bool { return crowd.Count("<key>") == keys })
+	// Each round may add a commit of its own, and so may each tick.
+	if got, most := crowd.Sends.Load()-before, 5+2*int64(time.Since(began)/rest); got > most {
+		t.Errorf("%d keys took %d deliveries; at most %d should", keys, got, most)
+	}
+}
+
 // The relay's lists must follow the owner's, whoever goes and in whatever order.
 func TestOnlyThoseWhoStillFollowGetADelivery(t *testing.T) {
 	t.Parallel()

@@ -66,6 +66,7 @@ func (g *Target) Until(what string, done func() bool) {
 type Tap struct {
 	Backlog atomic.Int64 // what it claims has not left yet
 	Closed  atomic.Bool
+	Sends   atomic.Int64
 	mu      sync.Mutex
 	got     []byte
 }
@@ -77,6 +78,7 @@ func (c *Tap) Send(msg []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.got = append(c.got, msg...)
+	c.Sends.Add(1)
 }
 
 // Size returns how many bytes it has been sent.
