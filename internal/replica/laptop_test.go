@@ -224,6 +224,8 @@ func TestAWatcherSoonLeavesAPausedServerAndAnIdleOneSeldomPings(t *testing.T) {
 	} {
 		h, pings := newHost(t, 3, 1), 0
 		h.save()
+		h.Poll(h.now)
+		h.Receive(protocol.Frame{Channel: h.channel, Data: protocol.Entries{}.Encode()}.Append(nil), h.now) // its own receipt is no news
 		paused := h.now + c.quiet
 		for ready := h.Poll(h.now); h.conn.seeking == content; ready = h.Poll(h.now) {
 			if len(ready.Send) > 0 && h.now <= paused {
