@@ -69,19 +69,42 @@ function whileShown(join: () => Transport): Transport {
   };
 }
 
-function joinTabs(options: BrowserOptions, setup: Setup, listener: Listener): Transport {
-  const worker = options.workerUrl
-    ? new Worker(options.workerUrl, { type: "module" })
-    : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
-  worker.onerror = (event) => listener.fail(event.message || "the worker could not be loaded; set workerUrl");
-  worker.onmessage = async ({ data }: MessageEvent<FromWorker>) => {
-    // A laptop that cannot start at all says so. But a tab that another has served may have edits to keep.
-    if (data.goesOn && ((await isLed(setup.database)) || engine)) return;
-    worker.terminate();
-    listener.fail(data.error);
+/**
+ * Runs a worker, and returns a function that ends it. A browser may freeze a tab in the background, worker and all, and
+ * lets it keep its locks. So a frozen tab has no worker. It keeps its own lock, and with that its sessions.
+ */
+function workerWhileAwake(start: () => Worker): () => void {
+  let worker: Worker | undefined = start();
+  const ending = new AbortController();
+  const stop = () => {
+    worker?.terminate();
+    worker = undefined;
   };
+  const { signal } = ending;
+  document.addEventListener("freeze", stop, { signal });
+  document.addEventListener("resume", () => (worker ??= start()), { signal });
+  return () => {
+    ending.abort();
+    stop();
+  };
+}
+
+function joinTabs(options: BrowserOptions, setup: Setup, listener: Listener): Transport {
   const tab = crypto.randomUUID();
-  worker.postMessage({ ...setup, tab });
+  const endWorker = workerWhileAwake(() => {
+    const worker = options.workerUrl
+      ? new Worker(options.workerUrl, { type: "module" })
+      : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+    worker.onerror = (event) => listener.fail(event.message || "the worker could not be loaded; set workerUrl");
+    worker.onmessage = async ({ data }: MessageEvent<FromWorker>) => {
+      // A laptop that cannot start at all says so. But a tab that another has served may have edits to keep.
+      if (data.goesOn && ((await isLed(setup.database)) || engine)) return;
+      endWorker();
+      listener.fail(data.error);
+    };
+    worker.postMessage({ ...setup, tab });
+    return worker;
+  });
 
   const open = (to: string) => new BroadcastChannel(channelName(setup.database, to));
   const [toEngine, fromEngine, toAll] = [open("engine"), open(tab), open("tabs")];
@@ -119,7 +142,7 @@ function joinTabs(options: BrowserOptions, setup: Setup, listener: Listener): Tr
     send: (message) => post({ tab, engine, message }),
     async close() {
       isClosed = true;
-      worker.terminate();
+      endWorker();
       for (const channel of [toEngine, fromEngine, toAll]) channel.close();
       release();
     },
