@@ -72,10 +72,32 @@ writeFileSync("lib/THIRD-PARTY-LICENSES", thirdPartyLicenses());
 // STET_DEBUG leaves the editor unminified, and the symbols in stet.wasm above. It is off because the files are then
 // larger. Set it to debug or profile. Neither gain nor cost was measured, and no journal entry or guide covers it.
 const inMemory = { ...common, outdir: "static/app", write: false, minify: !process.env.STET_DEBUG };
-const editor = await build({ ...inMemory, entryPoints: ["editor/main.tsx"], loader: { ".woff2": "file" } });
-const files = new Map(editor.outputFiles.map((file) => [basename(file.path), file.contents]));
-for (const path of ["editor/index.html", "editor/icon.svg", "lib/worker.js", "lib/stet.wasm"])
-  files.set(basename(path), readFileSync(path));
+const files = new Map();
+
+/** A file's name says what is in it. So during an upgrade no server can answer a page with another release's. */
+function addByContent(name, data) {
+  const hash = createHash("sha256").update(data).digest("hex").slice(0, 12);
+  const named = name.replace(".", `-${hash}.`);
+  files.set(named, data);
+  return named;
+}
+
+const [workerFile, engineFile] = ["worker.js", "stet.wasm"].map((name) =>
+  addByContent(name, readFileSync(`lib/${name}`)),
+);
+const editor = await build({
+  ...inMemory,
+  entryPoints: ["editor/main.tsx"],
+  loader: { ".woff2": "file" },
+  define: { WORKER_FILE: JSON.stringify(workerFile), ENGINE_FILE: JSON.stringify(engineFile) },
+});
+let page = readFileSync("editor/index.html", "utf8");
+for (const { path, contents } of editor.outputFiles) {
+  const name = basename(path);
+  if (name.endsWith(".woff2")) files.set(name, contents);
+  else page = page.replace(`"${name}"`, `"${addByContent(name, contents)}"`);
+}
+files.set("index.html", page).set("icon.svg", readFileSync("editor/icon.svg"));
 
 const version = [...files.values()].reduce((hash, data) => hash.update(data), createHash("sha256")).digest("hex");
 const needed = [...files.keys()]

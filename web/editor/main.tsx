@@ -19,6 +19,7 @@ import {
   markLimit,
 } from "./access/account.js";
 import { useGuestName } from "./access/guest.js";
+import { engineFiles } from "./engine-files.js";
 import { useLibrary } from "./library.js";
 import { ignoreRepeatedPresses } from "./repeats.js";
 import { Sidebar } from "./sidebar.js";
@@ -27,6 +28,8 @@ import { listen, Tool } from "./ui.js";
 import { GatewayBanner } from "./sync/gateway.js";
 import { UnsentBanners, useUnsent } from "./sync/unsent.js";
 import { Workspace } from "./workspace.js";
+
+const laptopOptions = { ...engineFiles, url: serviceUrl, pinExpiryDays, markLimit };
 
 function App({ problem }: { problem?: string }) {
   const [hasProvider, setHasProvider] = useState<boolean>();
@@ -74,10 +77,7 @@ const SignInPage = ({ problem }: { problem?: string }) => (
 );
 
 function Desk({ account, doc }: { account: Account; doc?: string }) {
-  const stet = useMemo(
-    () => connect({ url: serviceUrl, token: account.tokens, getToken: renewerFor(account), pinExpiryDays, markLimit }),
-    [],
-  );
+  const stet = useMemo(() => connect({ ...laptopOptions, token: account.tokens, getToken: renewerFor(account) }), []);
   useGuestName(account);
   const latest = useRef(account);
   latest.current = account;

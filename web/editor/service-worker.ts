@@ -15,10 +15,22 @@ const scope = self as unknown as {
 };
 const cacheName = `stet-editor-${VERSION}`;
 
+/**
+ * During an upgrade any file may be asked of another release's server. That lacks those whose names say what is in them,
+ * but has a page of its own. Either way the installation fails, and the next visit tries again.
+ */
+async function install() {
+  const page = await fetch("./");
+  const named = [...(await page.clone().text()).matchAll(/"(main[\w-]*\.(?:js|css))"/g)].map(([, name]) => name);
+  if (!page.ok || named.length === 0 || !named.every((name) => FILES.includes(name)))
+    throw new Error("the page is another release's");
+  const cache = await caches.open(cacheName);
+  await cache.addAll(FILES.filter((name) => name !== "./"));
+  await cache.put("./", page);
+}
+
 // A new version waits until every tab has closed, so that all tabs, and the engine that they share, are of one version.
-scope.addEventListener("install", (event) =>
-  event.waitUntil(caches.open(cacheName).then((cache) => cache.addAll(FILES))),
-);
+scope.addEventListener("install", (event) => event.waitUntil(install()));
 
 scope.addEventListener("activate", (event) => {
   const prune = async () => {

@@ -204,7 +204,7 @@ const kB = (pattern: RegExp) =>
 console.log(
   JSON.stringify({
     download_kB_gzipped: {
-      engine: kB(/^(stet\.wasm|worker)/),
+      engine: kB(/^(stet|worker)-/),
       editor: kB(/^(main|index|icon|service)/),
       fonts: kB(/-latin-wght/),
     },

@@ -1,7 +1,7 @@
 // Whose laptop this is, and what it tells them about work that the server does not have.
 
 import assert from "node:assert/strict";
-import { statSync } from "node:fs";
+import { readdirSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import type { Page } from "playwright-core";
@@ -173,7 +173,13 @@ test("a manuscript that is not on the laptop says so, and a new one can be made 
 test("a first visit downloads the engine once", async () => {
   await begin("visit");
   await laptop.open("visit", server.token("Ann"));
-  const engine = statSync(join(import.meta.dirname, "../static/app/stet.wasm.gz")).size;
+  const app = join(import.meta.dirname, "../static/app");
+  const engine = statSync(
+    join(
+      app,
+      readdirSync(app).find((name) => name.endsWith(".wasm.gz"))!,
+    ),
+  ).size;
   const { received } = laptop.network;
   assert.ok(received > engine && received < 2 * engine, `${received} bytes came, and the engine is ${engine}`);
 });

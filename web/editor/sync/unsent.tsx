@@ -7,6 +7,7 @@ import { accounts, linkTo, serviceUrl, type Account, pinExpiryDays, markLimit } 
 import { forgetFallbacks } from "./fallbacks.js";
 import { renewerFor, SessionBanner } from "../access/sign-in.js";
 import { commentsOf, isComments } from "../../src/threads.js";
+import { engineFiles } from "../engine-files.js";
 import { Dialog, plural } from "../ui.js";
 
 /** A manuscript with unsent edits. Those of its comments count as its own. */
@@ -55,7 +56,14 @@ function watchOthers(except: string, report: (laptops: StoredLaptop[]) => void):
       else if (account && unsent.length > 0 && !running)
         senders.set(
           subject,
-          connect({ url: serviceUrl, token: account.tokens, getToken: renewerFor(account), pinExpiryDays, markLimit }),
+          connect({
+            ...engineFiles,
+            url: serviceUrl,
+            token: account.tokens,
+            getToken: renewerFor(account),
+            pinExpiryDays,
+            markLimit,
+          }),
         );
     }
     // Only a laptop that is running knows what the service has refused.
@@ -101,7 +109,7 @@ function obstacleTo(subject: string, { name, error }: Summary): string | undefin
 async function discard({ subject, name }: Unsent) {
   const { database } = (await laptopsOnDevice(serviceUrl)).find((laptop) => laptop.subject === subject)!;
   const token = accounts().find((account) => account.subject === subject)?.tokens ?? "";
-  const stet = connect({ url: serviceUrl, token, database });
+  const stet = connect({ ...engineFiles, url: serviceUrl, token, database });
   try {
     await stet.discard(name);
     await stet.discard(commentsOf(name));
