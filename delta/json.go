@@ -89,6 +89,12 @@ func (a Attributes) appendJSON(b []byte, isInsert bool) []byte {
 	return append(b, '}')
 }
 
+// AppendValue appends the value of an attribute to b, as a Delta's JSON has it.
+func AppendValue(b []byte, v string) []byte { return appendValue(b, v) }
+
+// AppendQuoted appends what Quote returns to b.
+func AppendQuoted(b []byte, s string) []byte { return appendString(b, s) }
+
 func appendValue(b []byte, v string) []byte {
 	switch {
 	case v == "":

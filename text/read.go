@@ -99,6 +99,31 @@ func (d *Doc) read(p *formatReader, at, n int) delta.Delta {
 	return ops
 }
 
+// NumberedRuns is Delta without its garbage. It returns a table of marks, and yields each run of the visible text with the
+// numbers of those that show on it, in Delta's order. Neighbours may have the same marks. Nothing that it gives may be
+// changed, and what it yields holds only until the next run.
+func (d *Doc) NumberedRuns() (marks []delta.Attribute, runs iter.Seq2[[]byte, []uint32]) {
+	return d.attrs, func(yield func([]byte, []uint32) bool) {
+		p := d.displayReader()
+		var numbers []uint32
+		for s, k := range d.visibleRange(0, d.Len()) {
+			timeslice.Check()
+			p.giveUpIfDue()
+			ids := p.shown(s.run().format)
+			p.listed += len(ids)
+			numbers = numbers[:0]
+			for i, id := range ids {
+				if p.givesValue(ids, i) {
+					numbers = append(numbers, id)
+				}
+			}
+			if !yield(d.contentAt(s, k), numbers) {
+				return
+			}
+		}
+	}
+}
+
 // Slice is Range from one position up to another, which makes a Doc a delta.Source.
 func (d *Doc) Slice(from, to int) delta.Delta { return d.Range(from, d.clamp(to)-d.clamp(from)) }
 

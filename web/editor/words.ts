@@ -1,6 +1,7 @@
 // Counting words. Each block is counted once, for as long as it stays the same, so a keystroke costs one paragraph.
 
 import type { Node } from "prosemirror-model";
+import { lettersOf } from "../src/prosemirror/lazy.js";
 
 // Chinese and Japanese are counted by the character. Otherwise a word is a letter or digit and all up to a space or dash.
 const unspaced = String.raw`\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}`;
@@ -8,6 +9,7 @@ const word = new RegExp(String.raw`[${unspaced}]|[\p{L}\p{N}][^\s–—${unspace
 
 /** The text between two positions in a node, without tracked deletions, and with a space for each break or image. */
 function textOf(node: Node, from = 0, to = node.content.size): string {
+  if (lettersOf(node)) return node.textBetween(from, to);
   let text = "";
   node.nodesBetween(from, to, (child, pos) => {
     if (!child.isText) text += " ";

@@ -63,13 +63,15 @@ function gather(marks: Iterable<[string, Value | null]>, form: "insert" | "retai
     types.get(type)!.push([at < 0 ? "" : key.slice(at + separator.length), value]);
   }
   if (types.size === 0) return undefined;
-  const join = (same: [string, Value | null][]) => {
-    const [[name, value]] = same;
-    if (same.length === 1 && name === "" && (value === null || typeof value !== "object")) return value;
-    const isList = form === "insert" && same.every(([name, value]) => name !== "" && value === true);
-    return isList ? same.map(([name]) => name) : Object.fromEntries(same);
-  };
-  return Object.fromEntries([...types].map(([type, same]) => [type, join(same)]));
+  return Object.fromEntries([...types].map(([type, same]) => [type, spellMarks(same, form)]));
+}
+
+/** @internal Spells the marks of one type, which are in the order of their names. */
+export function spellMarks(same: [name: string, Value | null][], form: "insert" | "retain"): Attributes[string] {
+  const [[name, value]] = same;
+  if (same.length === 1 && name === "" && (value === null || typeof value !== "object")) return value;
+  const isList = form === "insert" && same.every(([name, value]) => name !== "" && value === true);
+  return isList ? same.map(([name]) => name) : Object.fromEntries(same);
 }
 
 /** Lists each mark by itself. The name of an unnamed one is "". */

@@ -6,13 +6,14 @@
 // The page gets one update at a time, and answers whether it has taken it.
 
 import type { Delta } from "./delta.js";
+import type { Line } from "./lines.js";
 import type { Move } from "./moves.js";
 
 /** Numbers these messages. A page and an engine that differ in it refuse each other, as they may during an upgrade. */
 export const protocol = 2;
 
 export type Request =
-  | ({ op: "open"; session: string; page: string; name: string; protocol: number } & Partial<Resumption>)
+  | ({ op: "open"; session: string; page: string; name: string; protocol: number; packed?: true } & Partial<Resumption>)
   | {
       op: "edit";
       session: string;
@@ -107,6 +108,8 @@ export type Reply =
   | { session: string; events: Event[]; status: SessionStatus }
   /** Some of the text, which comes before the `doc` of the session's "loaded". */
   | { session: string; part: Delta }
+  /** The same for a long one, which is not JSON on the way: see packed.ts. */
+  | { session: string; lines: Line[] }
   | { call: number; value?: unknown; error?: string }
   | { unsent: Summary[]; needsToken: boolean }
   /** A manuscript that no page has open has caught up with the service. */

@@ -12,7 +12,8 @@ import { Table, TableCell, TableHeader, TableRow } from "@tiptap/extension-table
 import { TextAlign } from "@tiptap/extension-text-align";
 import { StarterKit } from "@tiptap/starter-kit";
 import type { Manuscript } from "../../src/browser.js";
-import { isSafeLink } from "../../src/prosemirror/index.js";
+import { isRemote, isSafeLink } from "../../src/prosemirror/index.js";
+import { lettersOf } from "../../src/prosemirror/lazy.js";
 import { starterKit, Suggestions } from "../../src/tiptap.js";
 import { Footnote, FootnoteReference } from "./footnotes.js";
 import { StoredImage } from "./images.js";
@@ -65,6 +66,22 @@ const withCheckedWidths = (cell: typeof TableCell) =>
       return { ...attributes, colwidth: checked(attributes.colwidth, areWidths) };
     },
   });
+
+/** Its plugin looks for broken tables in every run of new text. The binding has repaired those of a long text's first reading. */
+const QuickTable = Table.extend({
+  addProseMirrorPlugins() {
+    const plugins = this.parent!();
+    for (const { spec } of plugins) {
+      const append = spec.appendTransaction;
+      if (!append) continue;
+      spec.appendTransaction = (all, old, state) => {
+        const isFirstReading = old.doc.content.size <= 2 && all.every(isRemote);
+        return isFirstReading && state.doc.children.some(lettersOf) ? null : append(all, old, state);
+      };
+    }
+    return plugins;
+  },
+});
 
 const CheckedCodeBlock = CodeBlock.extend({
   addAttributes() {
@@ -161,7 +178,7 @@ export function content(manuscript?: Manuscript): Extensions {
     ...[CheckedCodeBlock, NumberedList, TaskList, Alignment, WordStyle, Shortcuts, LinePastes],
     // An item may start with any block, so that one writer's heading and another's list can both show.
     ...[ListItem, TaskItem.configure({ nested: true })].map((item) => item.extend({ content: "block+" })),
-    ...[Table, TableRow, withCheckedWidths(TableCell), withCheckedWidths(TableHeader)],
+    ...[QuickTable, TableRow, withCheckedWidths(TableCell), withCheckedWidths(TableHeader)],
     ...[StoredImage.configure({ manuscript }), Mention, FootnoteReference, Footnote.configure({ manuscript })],
     Suggestions,
   ];

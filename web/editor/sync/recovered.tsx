@@ -9,6 +9,7 @@ import {
   type Manuscript,
   type RecoveredParagraph,
 } from "../../src/browser.js";
+import { hasMark } from "../../src/packed.js";
 import { Panel, plural, useRefresh } from "../ui.js";
 
 /** The manuscript's recovered paragraphs, a moment ago. While there are none, typing does not make it read the text. */
@@ -25,7 +26,7 @@ export function useRecovered(doc: Manuscript): RecoveredParagraph[] {
   );
   const paragraphs = useMemo(() => {
     // Nearly every manuscript has none, and copying a whole book would hold up its opening.
-    const hasAny = doc.lines.all.some((line) => line.ops.some((op) => op.attributes?.recovered));
+    const hasAny = doc.lines.all.some((line) => hasMark(line, "recovered"));
     return hasAny ? findRecovered(doc.delta()) : [];
   }, [doc, version]);
   seen.any = paragraphs.length > 0;

@@ -38,11 +38,13 @@ func (m *manuscript) reading() (delta.Delta, error) {
 	}
 }
 
+func bulk(a *delta.Attribute) int { return len(a.Type) + len(a.Name) + len(a.Value) }
+
 func tooBulky(d delta.Delta) bool {
 	bytes := 0
 	for _, op := range d {
-		for _, a := range op.Attributes {
-			bytes += len(a.Type) + len(a.Name) + len(a.Value)
+		for i := range op.Attributes {
+			bytes += bulk(&op.Attributes[i])
 		}
 		if bytes > maxMarkBytes {
 			return true

@@ -94,6 +94,7 @@ type request struct {
 	Pending      []delta.Delta
 	Shown, Base  *delta.Delta
 	Discard      bool
+	Packed       bool // the page can read what pack makes
 	Types        text.Types
 	Selection    [2]int
 	State        json.RawMessage `json:",omitzero"`
