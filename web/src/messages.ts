@@ -43,6 +43,7 @@ export type Request =
   | { op: "saved"; session: string; call: number }
   // See ../internal/engine/queries.go.
   | { op: "query"; session: string; call: number; query: object }
+  | { op: "preview"; session: string; preview: { shown: Delta; drawing: string } }
   | { op: "heard"; session: string; notice: Notice }
   | { op: "dismiss"; session: string; changes: boolean; strays: number[] }
   | { op: "storage" | "copies" | "keepOffline" | "away"; call: number; name: string }

@@ -134,3 +134,14 @@ export async function comment(page: Page, words: string, remark: string) {
   await page.keyboard.press("Enter");
   await shows(page, ".remark", new RegExp(remark.replace(/\W/g, ".")));
 }
+
+/** All that is stored beside the logs of a laptop's database. */
+export const storedSessions = (page: Page, database: string): Promise<string> =>
+  page.evaluate(async (database) => {
+    const result = <T>(request: IDBRequest<T>) =>
+      new Promise<T>((resolve) => (request.onsuccess = () => resolve(request.result)));
+    const db = await result(indexedDB.open(database));
+    const all = await result(db.transaction("sessions").objectStore("sessions").getAll());
+    db.close();
+    return all.join();
+  }, database);

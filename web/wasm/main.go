@@ -41,6 +41,8 @@ func (h host) Remove(name string, copies bool, checkpoint []byte) {
 
 func (h host) Describe(name string, summary []byte) { h.Call("describe", name, string(summary)) }
 
+func (h host) KeepPreview(name string, preview []byte) { h.Call("keepPreview", name, string(preview)) }
+
 func (h host) KeepLeaveRecords(notes []byte) {
 	h.Call("keepLeaveRecords", base64.StdEncoding.EncodeToString(notes))
 }

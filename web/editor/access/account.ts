@@ -76,13 +76,19 @@ function accountOf(subject: string, tokens: string[], doc: string): Account {
 export const linkTo = (account: Pick<Account, "subject">, doc?: string) =>
   `#${new URLSearchParams({ as: account.subject, ...(doc && { doc }) })}`;
 
-/** Reads the address. A token in it is stored, and taken out so that it is not passed on by mistake. */
-export function route(): Route {
+/** Who and what the address is for. */
+export function addressed(): { token: string | null; doc?: string; subject?: string } {
   const params = new URLSearchParams(location.hash.slice(1));
   const [token, doc, known] = [params.get("token"), params.get("doc") || undefined, accounts()];
   const subject = token
     ? readToken(token)?.subject
     : (known.find(({ subject }) => subject === params.get("as")) ?? known[0])?.subject;
+  return { token, doc, subject };
+}
+
+/** Reads the address. A token in it is stored, and taken out so that it is not passed on by mistake. */
+export function route(): Route {
+  const [{ token, doc, subject }, known] = [addressed(), accounts()];
   if (subject === undefined) return { broken: !!token };
 
   const theirs = known.find((account) => account.subject === subject)?.tokens ?? [];

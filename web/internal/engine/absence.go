@@ -57,6 +57,7 @@ func (m *manuscript) hasPage() bool {
 
 // watch has the text report its changes, for as long as a session or the report needs them.
 func (m *manuscript) watch() {
+	m.preview.inDoubt = true
 	if len(m.attached) > 0 || m.unseen {
 		m.laptop.Doc().Watch(func(patch delta.Delta) { m.changes = append(m.changes, patch) })
 	} else {

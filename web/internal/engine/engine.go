@@ -25,6 +25,7 @@ type Host interface {
 	Checkpoint(name string, number uint64, sessions []byte) // in one commit with the writes just before it; answered by Checkpointed
 	Copy(name string, doc []byte)                           // to be kept aside, likewise
 	Describe(name string, summary []byte)                   // to be stored for the next engine's Config, likewise
+	KeepPreview(name string, preview []byte)                // likewise; it replaces the last, and Remove or nil erases it
 	Remove(name string, copies bool, checkpoint []byte)     // with its copies or not, leaving any checkpoint; answered by Removed
 	KeepLeaveRecords(notes []byte)                          // for the next engine's Config
 	Dial()
@@ -99,6 +100,7 @@ type request struct {
 	Selection    [2]int
 	State        json.RawMessage `json:",omitzero"`
 	Tree         treeCall        `json:",omitzero"`
+	Preview      previewRequest  `json:",omitzero"`
 	Changes      bool
 	Strays       []int
 	Notice       notice
@@ -264,6 +266,7 @@ type manuscript struct {
 	views       *view.Text    // nil while there is no session
 	changes     []delta.Delta // that no session has been given yet
 	unheard     []notice      // for the next page that opens it; they are stored with the sessions
+	preview     preview
 	presence
 	absence
 	checkpoints

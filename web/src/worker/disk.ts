@@ -19,6 +19,8 @@ export interface Write {
   sessions?: string;
   /** In place of data: a Summary, as JSON. It replaces the last. */
   summary?: string;
+  /** In place of data: see ../previews.ts. It replaces the last, and "" or a removal erases that. Only a browser has any. */
+  preview?: string;
 }
 
 export interface Disk {

@@ -5,7 +5,8 @@ import type { Disk } from "./disk.js";
 interface Schema extends DBSchema {
   writes: { key: [string, number]; value: Uint8Array };
   copies: { key: [string, number]; value: string };
-  sessions: { key: string; value: string };
+  /** A name in an array is the key of a preview. Pages read those: see ../previews.ts. */
+  sessions: { key: string | [string]; value: string };
   /** Pages read these too: see ../device.ts. */
   summaries: { key: string; value: string };
 }
@@ -87,13 +88,15 @@ export async function openIndexedDB(database: string): Promise<Disk> {
         const tx = db.transaction(stores, "readwrite", { durability: "strict" });
         const requests: Promise<unknown>[] = [tx.done];
         try {
-          for (const { name, data, replace, copy, dropCopies, sessions, summary } of writes) {
+          for (const { name, data, replace, copy, dropCopies, sessions, summary, preview } of writes) {
             if (replace)
               requests.push(tx.objectStore("writes").delete(allOf(name)), tx.objectStore("sessions").delete(name));
             if (replace && !data) {
               requests.push(tx.objectStore("summaries").delete(name));
               after.set(name, 0);
             }
+            if (preview) requests.push(tx.objectStore("sessions").put(preview, [name]));
+            else if (preview === "" || (replace && !data)) requests.push(tx.objectStore("sessions").delete([name]));
             if (dropCopies) requests.push(tx.objectStore("copies").delete(allOf(name)));
             if (summary) requests.push(tx.objectStore("summaries").put(summary, name));
             if (sessions) requests.push(tx.objectStore("sessions").put(sessions, name));
