@@ -63,6 +63,7 @@ const (
 // Metrics are what a Node counts.
 type Metrics struct {
 	Edits, FileBytes, Reclaimed, Cuts prometheus.Counter
+	Resumed                           prometheus.Counter
 	Failures, Diverged                prometheus.Counter
 	CutSeconds                        prometheus.Histogram
 }

@@ -85,7 +85,7 @@ func (o *Owner) ledgerHashAt(index uint64) manuscriptlog.LedgerHash {
 
 // follow has a session sent each entry as soon as that is saved.
 func (o *Owner) follow(s *Session) {
-	s.following = true
+	s.following, s.followsFrom = true, o.mac(o.saved)
 	enlist(&o.followers, s, placeOf)
 	o.host.Laptops.SetFollowing(s, true)
 	o.handRoster(s)

@@ -395,6 +395,14 @@ func (e Entries) Encode() []byte {
 	return e.Segment.Append(w)
 }
 
+// MACOf returns the MAC of a message, if that is Entries.
+func MACOf(msg []byte) (_ MAC, ok bool) {
+	r := open(msg, MsgEntries)
+	r.Uint32()
+	mac := readMAC(&r)
+	return mac, r.Err == nil
+}
+
 // DecodeEntries is the inverse of Encode.
 func DecodeEntries(msg []byte) (Entries, error) {
 	r := open(msg, MsgEntries)

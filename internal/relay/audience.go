@@ -14,15 +14,20 @@ import (
 type audience struct {
 	number   uint64
 	channels []*channel
+	mac      protocol.MAC // of the last entries that they were all sent
 }
 
 // following is a channel's place in one.
 type following struct {
 	audience *audience // or nil
 	place    int
+	who      []byte // for the next owner
 }
 
-func (r *route) join(c *channel, number uint64) {
+// join reads a FrameFollow.
+func (r *route) join(c *channel, frame []byte) {
+	in := wire.Reader{Rest: frame}
+	number := in.Uint()
 	a := r.audiences[number]
 	if a == nil {
 		if a = (&audience{number: number}); r.audiences == nil {
@@ -30,7 +35,8 @@ func (r *route) join(c *channel, number uint64) {
 		}
 		r.audiences[number] = a
 	}
-	c.follows, a.channels = following{a, len(a.channels)}, append(a.channels, c)
+	copy(a.mac[:], in.Raw(len(a.mac)))
+	c.follows, a.channels = following{a, len(a.channels), slices.Clone(in.Rest)}, append(a.channels, c)
 }
 
 // leave gives the channel's place, if it has one, to the last.
@@ -97,10 +103,14 @@ func (u *uplink) sort(kind byte, number uint64, data []byte) {
 	case link.FrameEcho:
 		u.echo = number
 	case link.FrameAudience:
-		if protocol.KindOf(data) == protocol.MsgEntries {
+		mac, isEntries := protocol.MACOf(data)
+		if isEntries {
 			r.relay.heardEntries.Store(true)
 		}
 		if a := r.audiences[number]; a != nil {
+			if isEntries {
+				a.mac = mac
+			}
 			for _, c := range a.channels {
 				u.batch = append(u.batch, delivery{to: c, kind: link.FrameData, echo: c.session == u.echo, data: data, audience: len(a.channels)})
 			}
@@ -109,12 +119,13 @@ func (u *uplink) sort(kind byte, number uint64, data []byte) {
 	case link.FrameFollow:
 		if c := r.channels[number]; c != nil {
 			if r.leave(c); len(data) > 0 {
-				r.join(c, (&wire.Reader{Rest: data}).Uint())
+				r.join(c, data)
 			}
 		}
 	default:
 		if c := r.channels[number]; c != nil {
 			u.batch = append(u.batch, delivery{to: c, kind: kind, data: data})
+			c.hasVouched = c.hasVouched || kind == link.FrameData && protocol.IsVouch(data)
 			if kind == link.FrameClose || c.reply != nil {
 				r.forget(c)
 			}

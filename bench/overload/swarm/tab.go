@@ -288,7 +288,11 @@ func (t *tab) receive(msg []byte, s *second) {
 			case protocol.MsgPart:
 				t.receivePart(f.Data)
 			case protocol.MsgRefusal:
-				t.refused(f.Data, now)
+				if t.follows && protocol.DecodeRefusal(f.Data).Code == protocol.Moved { // its session goes on
+					t.announced = false
+				} else {
+					t.refused(f.Data, now)
+				}
 			case protocol.MsgPresence, protocol.MsgCursor:
 				announcements++
 			}

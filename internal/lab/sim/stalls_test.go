@@ -17,7 +17,7 @@ func (w *world) longestStall(d time.Duration) (longest time.Duration) {
 				longest = max(longest, w.now-at)
 			} else if !c.laptop.reader && w.now > at+500*time.Millisecond {
 				typedAt[c] = w.now
-				c.laptop.do(func() { c.edit(); c.laptop.replica.Touch(c.history.name) })
+				c.editSoon()
 			}
 		}
 	}
@@ -33,6 +33,16 @@ func TestOneFaultStallsSavingNoLongerThanIsGuaranteed(t *testing.T) {
 		"killed":  func(s *site, h *host, lasts time.Duration) { s.exit(h); s.w.after(lasts, nil, h.start) },
 		"paused":  func(s *site, h *host, lasts time.Duration) { h.resumes = s.w.now + lasts },
 		"cut off": func(s *site, h *host, lasts time.Duration) { s.cutOff(lasts, h) },
+		"deaf": func(s *site, h *host, lasts time.Duration) {
+			for _, other := range s.w.machines() {
+				s.w.cut(other, h.machine, lasts)
+			}
+		},
+		"mute": func(s *site, h *host, lasts time.Duration) {
+			for _, other := range s.w.machines() {
+				s.w.cut(h.machine, other, lasts)
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
