@@ -121,3 +121,24 @@ func TestAClientHearsItsFirstAnnouncementAfterAnOutage(t *testing.T) {
 		}
 	})
 }
+
+// An owner holds writers back for two seconds after most of the store has returned, in case their disks are old.
+func TestOnlyRestartsMakeANodeDoubtItsPeersDisks(t *testing.T) {
+	runSites(t, 3, "---", func(s *site) {
+		h, others := s.nodes[0], s.nodes[1:]
+		s.w.pass(30 * time.Second)
+		s.cutOff(3*time.Second, h)
+		if s.w.pass(5 * time.Second); h.data.node.MostJustReturned() {
+			s.w.fail("a node that was cut off takes that for its peers' return")
+		}
+		s.cutOff(3*time.Second, h)
+		s.exit(others...)
+		for _, other := range others {
+			other.start()
+		}
+		if s.w.pass(5 * time.Second); !h.data.node.MostJustReturned() {
+			s.w.fail("it has missed that they restarted meanwhile")
+		}
+		s.settle()
+	})
+}
