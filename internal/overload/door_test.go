@@ -1,6 +1,8 @@
 package overload
 
 import (
+	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -66,5 +68,55 @@ func TestTheLineIsBounded(t *testing.T) {
 	}
 	if l.Waiting() != maxWaiting || l.outcomes[0] != Crowded || l.outcomes[1] != Crowded {
 		t.Errorf("%d wait, and the outcomes are %v", l.Waiting(), l.outcomes)
+	}
+}
+
+// flooded plays 100 turns of 24 places. Before each, an honest caller knocks, and then a flood. It returns how many of the honest got in.
+func flooded(honest string, perTurn int, flood func(n int) string) (got int) {
+	d, n := &shutDoor().Door, 0
+	knock := func(addr string, answer func(Outcome)) {
+		c := Caller{HasLeft: func() bool { return false }, Answer: answer}
+		c.Source, c.Network = PrefixesOf(netip.MustParseAddr(addr))
+		d.Knock(0, c)
+	}
+	for range 100 {
+		knock(honest, func(o Outcome) {
+			if o == Admitted {
+				got++
+			}
+		})
+		for range perTurn {
+			n++
+			knock(flood(n), func(Outcome) {})
+		}
+		d.Turn(0, time.Second/4, 8)
+	}
+	return got
+}
+
+func TestAFloodGetsOnlyThePlacesThatNobodyElseWants(t *testing.T) {
+	for name, got := range map[string]int{
+		"one address":      flooded("192.0.2.1", 200, func(int) string { return "203.0.113.1" }),
+		"the next address": flooded("192.0.2.1", 200, func(int) string { return "::ffff:192.0.2.2" }),
+		"all of a /64":     flooded("2001:db8:1::1", 200, func(n int) string { return fmt.Sprintf("2001:db8::%x", n) }),
+		"all of a /48":     flooded("2001:db8:1::1", 200, func(n int) string { return fmt.Sprintf("2001:db8:0:%x::1", n) }),
+	} {
+		if got != 100 {
+			t.Errorf("%s: %d of 100 others got in", name, got)
+		}
+	}
+}
+
+func TestAFloodPushesOnlyItsOwnOutOfTheLine(t *testing.T) {
+	l := shutDoor()
+	var outcome Outcome
+	c := Caller{HasLeft: func() bool { return false }, Answer: func(o Outcome) { outcome = o }}
+	c.Source, c.Network = PrefixesOf(netip.MustParseAddr("192.0.2.1"))
+	l.Knock(0, c)
+	for n := range 2 * maxWaiting {
+		l.knock(0, n, false)
+	}
+	if l.Turn(0, time.Minute, 1); outcome != Admitted {
+		t.Errorf("the oldest caller is %q", outcome)
 	}
 }

@@ -19,6 +19,8 @@ import (
 func (e *Endpoint) enter(conn net.Conn) bool {
 	answer := make(chan overload.Outcome, 1)
 	caller := overload.Caller{HasLeft: func() bool { return hasHungUp(conn) }, Answer: func(o overload.Outcome) { answer <- o }}
+	from, _ := conn.RemoteAddr().(*net.TCPAddr)
+	caller.Source, caller.Network = overload.PrefixesOf(from.AddrPort().Addr())
 	if e.cfg.Host.Door.Knock(e.cfg.Host.Env.Now(), caller) {
 		return true
 	}

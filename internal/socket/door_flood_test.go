@@ -10,11 +10,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 func TestHellosThatTheGateRefusesTakeNoPlaceAtTheDoor(t *testing.T) {
-	knownbug.Open(t, "DW1", "the laptop still waits")
 	e, g := newEndpoint(), newGate(0, 100)
 	e.sideDoor.seed, e.sideDoor.all, g.repeats = maphash.MakeSeed(), rate.NewLimiter(0, 0), rate.NewLimiter(0, 0)
 	addr := serveTLS(t, e, g, auth.NewSecret())
