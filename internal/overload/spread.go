@@ -11,7 +11,7 @@ const (
 	laterThan = 3
 	lateFor   = 2 * time.Second
 
-	spreadFor = 30 * time.Second // after another server has joined
+	spreadFor = 90 * time.Second // after another server has joined
 
 	// A server that was slow takes laptops back once it has been well for this long, and for twice as long each further time.
 	firstWait   = 15 * time.Second
@@ -26,7 +26,8 @@ type Standing struct {
 }
 
 // A Spread decides when an editing server invites laptops to try another: while it is far later than the others, and while it
-// has more than its share after another has joined. It invites a hundredth of them at a time.
+// has more than its share after another has joined. A slow one invites a tenth of them each second. One that only has too many is in no hurry:
+// it invites a thirtieth, and waits while the emptiest server is late with those that it has just got.
 //
 // A laptop picks the next server itself, so some moves are in vain, and all are if it knows no other. So each cause is
 // good for only so many invitations.
@@ -51,18 +52,24 @@ func (s *Spread) Rests() bool { return s.wasSlow > 0 }
 // Surplus returns how many laptops to invite now. It is called ten times a second.
 func (s *Spread) Surplus(now time.Duration, own Standing, others []Standing) int {
 	slow := s.judge(now, own, others)
-	all, takers := own.Laptops, 1
+	all, takers, emptiest := own.Laptops, 1, own
 	for _, other := range others {
 		if !other.Rests && other.Delay <= max(slowDelay, own.Delay) {
 			all, takers = all+other.Laptops, takers+1
+			if other.Laptops < emptiest.Laptops {
+				emptiest = other
+			}
 		}
 	}
 	share := all / takers
 	hasTooMany := now-s.joined <= spreadFor && own.Laptops > share+share/10+10
-	if !slow && !hasTooMany {
-		return 0
+	oneIn := 100
+	if !slow {
+		if oneIn = 300; !hasTooMany || emptiest.Delay > max(OnTime, own.Delay) {
+			return 0
+		}
 	}
-	return max(0, min(1+own.Laptops/100, own.Laptops, s.invitations))
+	return max(0, min(1+own.Laptops/oneIn, own.Laptops, s.invitations))
 }
 
 // judge reports whether this server is slow.

@@ -12,6 +12,8 @@ const (
 	maxDialTimeout = 5 * time.Second
 	longDials      = 13
 
+	mostDeadInARow = 4 // with a third of them dead and listed at random, one laptop in 250 meets more
+
 	healthyAfter = 30 * time.Second // a connection that has lasted so long brings the timeout back to baseTimeout
 	slowFactor   = 4                // the timeout is at least so many times a slow recent pong
 	slowHalfLife = time.Minute      // how long until such a pong counts half
@@ -24,6 +26,7 @@ const (
 // patience is how long a laptop waits before it dials another server. Too little costs a dial, and no connection.
 type patience struct {
 	unansweredDials int // since the last connection
+	mayBeDead       int // so many of those may have gone to a lost zone, and say nothing of the link
 
 	// The wait for a pong goes by whichever of these calls for the longest.
 	pongTimeout time.Duration // baseTimeout, doubled for each pong that was not waited for
@@ -94,5 +97,5 @@ func (p *patience) dialWithin(now time.Duration) time.Duration {
 	if p.unansweredDials%longDials == longDials-1 {
 		return maxTimeout
 	}
-	return min(max(p.pongWithin(now)<<min(p.unansweredDials, 4), 2*p.dialTook), max(maxDialTimeout, 2*p.dialTook), maxTimeout)
+	return min(max(p.pongWithin(now)<<min(max(0, p.unansweredDials-p.mayBeDead), 4), 2*p.dialTook), max(maxDialTimeout, 2*p.dialTook), maxTimeout)
 }

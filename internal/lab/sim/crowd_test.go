@@ -330,3 +330,30 @@ func TestLaptopsLeaveAStarvedServerAndReturnOnlyAfterItsRest(t *testing.T) {
 		}
 	})
 }
+
+func TestALostZonesLaptopsSoonFindAServerAndLaterGoHome(t *testing.T) {
+	mustRunCrowd(t, 12, 1500, func(c *crowd) {
+		w, zone := c.w, c.w.servers[:4]
+		inZone := func() (n int) {
+			for _, h := range zone {
+				n += c.on(h)
+			}
+			return n
+		}
+		displaced := inZone()
+		for _, h := range zone {
+			h.resumes = w.now + 20*time.Second
+		}
+		lost := w.now
+		for c.during(0); inZone() > 0; {
+			w.pass(100 * time.Millisecond)
+		}
+		took, dials := w.now-lost, c.dials
+		w.pass(lost + 20*time.Second - w.now)
+		c.during(30 * time.Second) // they first work off what came during the pause, and rest
+		t.Logf("%d were displaced for up to %v, with %d dials; %d went back, in %d moves", displaced, took, dials, inZone(), c.connections)
+		if took > 3*time.Second || dials > displaced*11/10 || inZone() < displaced*2/3 || c.connections > inZone()*12/10 {
+			w.fail("that is too slow, or too many")
+		}
+	})
+}
