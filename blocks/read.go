@@ -12,7 +12,15 @@ import (
 // Read returns a document's tree, whose root has the type "doc". Every text has one: what concurrent edits have left
 // incomplete, such as a table's row that lacks a cell, is repaired in the tree, alike on every replica.
 func Read(d delta.Delta) *Node {
-	d, _ = WithoutDropped(d)
+	doc, _ := ReadMarkers(d)
+	return doc
+}
+
+// ReadMarkers is Read for Stet's own clients. For each child of the root, it also returns which of the text's markers has
+// opened that, counting from 1. That is 0 for a container, a block that takes no text or has no marker, and for all if some
+// text does not show. Where several neighbours have markers that follow each other, each reads alike without the others.
+func ReadMarkers(d delta.Delta) (_ *Node, markers []int) {
+	d, hidden := WithoutDropped(d)
 	r := reader{open: []*Node{New("doc")}}
 	for _, op := range d {
 		r.run = run{stored: op.Attributes, marks: marksOf(op.Attributes)}
@@ -32,7 +40,11 @@ func Read(d delta.Delta) *Node {
 	}
 	cellsLeft := maxFilled
 	repair(doc, false, &cellsLeft)
-	return doc
+	markers = make([]int, len(doc.Content))
+	if len(hidden) == 0 {
+		copy(markers, r.topMarkers)
+	}
+	return doc, markers
 }
 
 type reader struct {
@@ -46,6 +58,9 @@ type reader struct {
 	// The last text node, which grows while the marks stay the same.
 	growing *Node
 	grown   strings.Builder
+
+	markers    int   // so far
+	topMarkers []int // see ReadMarkers
 
 	run       run
 	markBytes int // of the copies that ownMarks has made
@@ -71,6 +86,7 @@ func (r *reader) ownMarks() []Mark {
 
 func (r *reader) marker(marks delta.Attributes) {
 	r.endText()
+	r.markers++
 	r.path = parsePath(stringIn(marks, "in"))
 	r.pathFrom = marks
 	r.block = nil
@@ -83,6 +99,10 @@ func (r *reader) marker(marks delta.Attributes) {
 	r.add(block)
 	if kinds[block.Type] != noText {
 		r.block = block
+	}
+	if r.block != nil && len(r.path) == 0 {
+		unopened := len(r.open[0].Content) - 1 - len(r.topMarkers)
+		r.topMarkers = append(append(r.topMarkers, make([]int, unopened)...), r.markers)
 	}
 }
 

@@ -19,7 +19,8 @@ type treeCall struct {
 
 func (c treeCall) answer() (any, error) {
 	if c.Changed == "" {
-		return blocks.Read(c.Text), nil
+		doc, markers := blocks.ReadMarkers(c.Text)
+		return map[string]any{"doc": doc, "markers": markers}, nil
 	}
 	var doc *blocks.Node
 	if err := json.Unmarshal([]byte(c.Changed), &doc); err != nil {
