@@ -1,4 +1,4 @@
-// Opens the full-size manuscript in the editor and types into it. `make bench-browser` runs it.
+// Opens the full-size manuscript in the editor and types into it. `make bench-editor` runs it.
 //
 // Opening is from the start of navigation, in a newly started browser, to the end of the first frame that has the text.
 // A keystroke is from the key event's time stamp to the end of the page thread's work on the first frame that has its

@@ -1,14 +1,25 @@
 // The full-size manuscript.
 
-import { execSync } from "node:child_process";
+import { exec, execSync } from "node:child_process";
+import { promisify } from "node:util";
 import { length, type Delta } from "../src/delta.js";
 import { bin, GoLaptop, type Server } from "./harness.js";
 
-/** The text at the end of the whole history. That takes a while to play, so it is kept in out/. */
+const fileOf = (seed: number, marks: string) => `out/book-${seed}-${marks}.json`;
+
+/** Playing the whole history takes a minute, so the result is kept in out/. */
+function play(seed: number, marks: string): string {
+  const file = fileOf(seed, marks);
+  const last = `bin/stetlab book --seed ${seed} --marks ${marks} --cuts 20 | bin/stetlab replay - | grep '"op":"read"' | tail -1`;
+  return `mkdir -p out; [ -s ${file} ] || ${last} > ${file}`;
+}
+
+/** Makes `book` quick. Several can be prepared side by side. */
+export const prepareBook = (seed: number, marks: string) => promisify(exec)(play(seed, marks), { cwd: bin("..") });
+
+/** The text at the end of the whole history. */
 export function book(seed: number, marks: string): Delta {
-  const file = `out/book-${seed}-${marks}.json`;
-  const play = `bin/stetlab book --seed ${seed} --marks ${marks} --cuts 20 | bin/stetlab replay - | grep '"op":"read"' | tail -1`;
-  const command = `mkdir -p out; [ -s ${file} ] || ${play} > ${file}; cat ${file}`;
+  const command = `${play(seed, marks)}; cat ${fileOf(seed, marks)}`;
   return JSON.parse(execSync(command, { cwd: bin(".."), maxBuffer: 1 << 28, encoding: "utf8" })).delta;
 }
 
