@@ -8,7 +8,7 @@
 //	visit    a newcomer opens it
 //	browse   so does the editor in Chromium, and types; run "make browser-tools" first, and this from the repository's root
 //	first    the first to leave returns with a long backlog, while two co-editors type
-//	others   so do all the others at once, with a few edits each
+//	others   so do all the others at once, with a few edits each; with -within 1m -backlog 20000 it is a Monday morning
 package main
 
 import (
@@ -44,6 +44,9 @@ var (
 	away       = flag.Int("away", 1, "laptops that leave")
 	scale      = flag.Float64("scale", 1, "of the book")
 	keystrokes = flag.Int("keystrokes", 100_000, "that the first to leave brings back")
+	backlog    = flag.Int("backlog", 0, "more keystrokes that each of the others brings back")
+	within     = flag.Duration("within", 0, "the others set out one after another over this time")
+	nice       = flag.Int("nice", 19, "how far the returning laptops yield the cores; see nice(1)")
 	paced      = flag.Bool("paced", true, "slow down after a laptop has left, until the next cut")
 )
 
@@ -270,6 +273,10 @@ func (r run) peakMiB() (most int) {
 func main() {
 	flag.Parse()
 	r := run{must(cluster.ReadInfo(context.Background(), filepath.Join(*dir, cluster.InfoFile)))}
+	if flag.Arg(0) == returnersStep {
+		r.returners()
+		return
+	}
 	steps := map[string]func(){
 		"write": r.write, "visit": r.visit, "browse": r.browse,
 		"first":  func() { r.beside(r.returnFirst) },
