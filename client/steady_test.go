@@ -7,8 +7,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/archive"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
@@ -16,6 +18,9 @@ import (
 )
 
 var steadyActions = flag.Int("steady-actions", 1000, "moves, ties, API writes and undos for a book of steady length; the full size is 100000")
+
+// It is off by default, as the archive's pin makes the sizes depend on timing. The player has the same in small.
+var steadyAway = flag.Bool("steady-away", false, "a laptop is away from that book throughout, with a cold pin")
 
 // paragraphAt returns the paragraph that has a position.
 func paragraphAt(all string, pos int) (at, n int) {
@@ -49,10 +54,18 @@ func TestABookOfSteadyLengthLevelsOff(t *testing.T) {
 	}
 	s, disk, r := &novelSite{Site: apitest.New(t, 1), t: t}, new(store.Memory), rand.New(rand.NewPCG(1, 2))
 	s.Ctx = t.Context()
-	s.Start(server.Config{Store: disk, Partitions: 1})
+	cfg := server.Config{Store: disk, Partitions: 1}
+	if *steadyAway {
+		cfg.ShelveFrom, cfg.Archive = 1, &archive.Config{Objects: new(archive.Memory), Every: 20 * time.Millisecond}
+	}
+	s.Start(cfg)
 	ann, ben := s.join("ann"), s.join("ben")
 	check(t, ann.Insert(0, numberedParagraphs(20)))
 	syncBoth := func() { s.settle(ann, ben) }
+	if *steadyAway {
+		syncBoth()
+		s.join("cy").goOffline()
+	}
 	var sizes []uint64
 	for round := range rounds {
 		syncBoth()
@@ -82,13 +95,16 @@ func TestABookOfSteadyLengthLevelsOff(t *testing.T) {
 			ann.goOffline()
 			ben.goOffline()
 			s.Stop()
-			s.Start(server.Config{Store: disk, Partitions: 1})
+			s.Start(cfg)
 			syncBoth()
 		}
 		s.cut()
 		syncBoth()
 		ledger := apitest.Must(s.Servers[0].Call(s.Ctx, "novel", link.Stat, 0)).Ledger
 		sizes = append(sizes, ledger.Samples[len(ledger.Samples)-1].Stored)
+		if *steadyAway && round > 2 && round%(rounds/10) == 0 {
+			t.Logf("round %d: %d bytes; pins %v, hot from %d", round, sizes[round], ledger.Kept(), ledger.Shelving.HotFrom)
+		}
 		if !isFull {
 			sizes[round] -= uint64(len(ledger.Encode()))
 		}

@@ -51,10 +51,8 @@ func (d *Doc) dropSlot(at location, died int32) {
 func (s *state) stands(piece uint32) bool {
 	if s.standing == nil {
 		s.standing = make(map[slotName]bool, s.slots)
-		for r := range s.all() {
-			if r.isSlot() && r.died == never {
-				s.standing[s.fate(r.fate).slot] = true
-			}
+		for name := range s.standingSlots() {
+			s.standing[name] = true
 		}
 	}
 	return s.standing[slotName(s.attrs[piece].Name)]
@@ -64,8 +62,15 @@ func (s *state) stands(piece uint32) bool {
 // unsent edits that do so. It is given all the cuts that laptops hold, and no edit under those reads differently for it.
 // It is told which moves are final, so that nobody will cancel them or make them again.
 //
-// It takes three passes over the runs. It does nothing if the document lacks one of the cuts, and so the records which that can name.
+// It takes a few passes over the runs. It does nothing if the document lacks one of the cuts, and so the records which that can name.
 func (d *Doc) DropSpentMoves(by Author, held []uint32, isFinal func(move Stamp) bool) ([]Edit, error) {
+	spent, _ := d.SpentMoves(held, isFinal)
+	return d.DropMoves(by, spent)
+}
+
+// SpentMoves returns the moves that DropSpentMoves would drop, and those that it does not take for final. No late edit gives a spent move
+// anything to hold, so it may be dropped under any later cut. But a new mend may; see RT1 among the known bugs.
+func (d *Doc) SpentMoves(held []uint32, isFinal func(move Stamp) bool) (spent, open []Stamp) {
 	if d.applyDeferred(); d.slots == 0 || slices.ContainsFunc(held, func(cut uint32) bool { return !d.pins.has(cut) }) {
 		return nil, nil
 	}
@@ -76,9 +81,45 @@ func (d *Doc) DropSpentMoves(by Author, held []uint32, isFinal func(move Stamp) 
 	slices.Sort(all)
 	all = slices.Compact(all)
 	moves := d.finalMoves(all, isFinal)
+	for name := range d.standingSlots() {
+		if _, isFinal := moves[name]; !isFinal {
+			open = append(open, name.stamp())
+		}
+	}
 	d.spareHolders(all, moves)
+	for _, name := range slices.Sorted(maps.Keys(moves)) {
+		spent = append(spent, name.stamp())
+	}
+	return spent, open
+}
+
+func (s *state) standingSlots() iter.Seq2[slotName, *run] {
+	return func(yield func(slotName, *run) bool) {
+		for r := range s.all() {
+			if r.isSlot() && r.died == never && !yield(s.fate(r.fate).slot, r) {
+				return
+			}
+		}
+	}
+}
+
+// DropMoves drops some of the moves that SpentMoves has returned, here or on a replica with more pins.
+func (d *Doc) DropMoves(by Author, spent []Stamp) ([]Edit, error) {
+	if len(spent) == 0 {
+		return nil, nil
+	}
+	isSpent, slots := make(map[Stamp]bool, len(spent)), map[slotName]Name{}
+	for _, move := range spent {
+		isSpent[move] = true
+	}
+	d.applyDeferred()
+	for name, r := range d.standingSlots() {
+		if isSpent[name.stamp()] {
+			slots[name] = d.name(d.find(r.id))
+		}
+	}
 	var ranges [][]Range // by edit
-	for _, own := range d.rangesToDrop(moves) {
+	for _, own := range d.rangesToDrop(slots) {
 		if last := len(ranges) - 1; last >= 0 && len(ranges[last])+len(own) <= MaxSpans {
 			ranges[last] = append(ranges[last], own...)
 		} else {
@@ -100,18 +141,14 @@ type Coeditors interface {
 
 // A finalMove is one that nobody will cancel, and that each pin has either seen whole or cannot name.
 type finalMove struct {
-	slot  Name
 	epoch int // how many pins cannot name it
 }
 
 func (d *Doc) finalMoves(p pins, isFinal func(Stamp) bool) map[slotName]finalMove {
 	moves := map[slotName]finalMove{}
-	for r := range d.all() {
-		if !r.isSlot() || r.died != never || p.anyIn(int32(r.stamp.Cut), r.born) {
-			continue
-		}
-		if name := d.fate(r.fate).slot; isFinal(name.stamp()) {
-			moves[name] = finalMove{d.name(d.find(r.id)), p.countUpTo(r.born)}
+	for name, r := range d.standingSlots() {
+		if !p.anyIn(int32(r.stamp.Cut), r.born) && isFinal(name.stamp()) {
+			moves[name] = finalMove{p.countUpTo(r.born)}
 		}
 	}
 	if d.mayHaveNote(rescueKey) { // EndRescues goes by all the moves of such text
@@ -133,7 +170,8 @@ func (d *Doc) finalMoves(p pins, isFinal func(Stamp) bool) map[slotName]finalMov
 	return moves
 }
 
-// spareHolders removes each move that is the lowest of its epoch on some record or gap, other than a spent slot of that epoch.
+// spareHolders removes each move that is the lowest of its epoch on some record or gap, other than a spent slot of that epoch
+// and the gap after that, if no text can land there.
 // A move of another epoch does not count against it, since a laptop that knows only one of the two can release text from that one.
 func (d *Doc) spareHolders(p pins, moves map[slotName]finalMove) {
 	if len(moves) == 0 {
@@ -147,10 +185,11 @@ func (d *Doc) spareHolders(p pins, moves map[slotName]finalMove) {
 	var spared []int
 	epochs, touched := make([]markHeap, len(p)+1), map[int]bool{} // of indexes in names
 	lowest := slices.Repeat([]int{-1}, len(epochs))
-	follower := pieceFollower{formatTable: &d.formatTable}
+	follower, endsScan := pieceFollower{formatTable: &d.formatTable}, d.slotsBeforeLateText(p)
 	for r, isRoot := range d.neededBy(p) {
 		slot, isFinalSlot := slices.BinarySearch(names, d.fate(r.fate).slot)
-		for _, f := range []format{r.format, r.gapFormat}[one(isRoot || r.deletionLogged()):] {
+		for nth, f := range []format{r.format, r.gapFormat}[one(isRoot || r.deletionLogged()):] {
+			isFinalSlot = isFinalSlot && (nth == 0 || !endsScan[r.id])
 			for name, begins := range follower.moveTo(f) {
 				if i, isFinal := slices.BinarySearch(names, name); isFinal {
 					found[i].inForce, found[i].hasPiece, touched[moves[name].epoch] = begins, true, true
@@ -192,14 +231,29 @@ func (d *Doc) spareHolders(p pins, moves map[slotName]finalMove) {
 	}
 }
 
-// rangesToDrop returns, for each of some moves, the range that drops it and those that release its pieces.
-func (d *Doc) rangesToDrop(moves map[slotName]finalMove) (all [][]Range) {
-	if len(moves) == 0 {
-		return nil
+// slotsBeforeLateText returns the ids of the slots after which some pin's insert would stop, having passed over them as newer.
+func (d *Doc) slotsBeforeLateText(p pins) map[uint32]bool {
+	ids, last := map[uint32]bool{}, new(run)
+	comesBefore := func(typedUnder uint32) {
+		if last.isSlot() && p.anyIn(int32(typedUnder), int32(last.stamp.Cut)-1) {
+			ids[last.id] = true
+		}
 	}
-	names := slices.Sorted(maps.Keys(moves))
+	for r, isRoot := range d.neededBy(p) {
+		if !isRoot {
+			comesBefore(r.stamp.Cut)
+			last = r
+		}
+	}
+	comesBefore(0)
+	return ids
+}
+
+// rangesToDrop returns, for each of some moves, the range that drops it and those that release its pieces.
+func (d *Doc) rangesToDrop(slots map[slotName]Name) (all [][]Range) {
+	names := slices.Sorted(maps.Keys(slots))
 	for _, name := range names {
-		all = append(all, []Range{{From: moves[name].slot}})
+		all = append(all, []Range{{From: slots[name]}})
 	}
 	follower := pieceFollower{formatTable: &d.formatTable}
 	for at := d.nextNamed(d.find(sentinel.id)); at.id() != sentinel.id; at = d.nextNamed(at.end()) {

@@ -187,18 +187,19 @@ func (cp *Compactor) WithText(stored manuscriptlog.Archive, work func() error) (
 
 // WithShelf is WithText for work that keeps within the memory that it is given. Trying the text first would load every cold pin that
 // has edits. So the work gets the usual memory, with up to so much to spare, and only if that is too little does it get all.
-func (cp *Compactor) WithShelf(stored manuscriptlog.Archive, spare int64, work func(manuscriptlog.Memory) error) (took time.Duration, err error) {
+func (cp *Compactor) WithShelf(stored manuscriptlog.Archive, load manuscriptlog.Load, spare int64, work func(manuscriptlog.Memory) error) (took time.Duration, err error) {
 	budget, need := cp.cfg.CutMemory, int64(0)
 	if budget == 0 {
 		return cp.Compute(func() error { return work(manuscriptlog.Memory{Spare: spare}) })
-	} else if !stored.StaysShelved() {
-		return cp.WithText(stored, func() error { return work(manuscriptlog.Memory{}) })
 	}
-	if _, err := cp.Compute(func() (err error) {
-		need, _, err = stored.CutMemory()
+	staysShelved := false
+	if err := host.Caught(func() (err error) {
+		need, staysShelved, err = stored.ShelfMemory(load)
 		return err
 	}); err != nil {
 		return 0, err
+	} else if !staysShelved {
+		return cp.WithText(stored, func() error { return work(manuscriptlog.Memory{}) })
 	} else if need > budget {
 		return 0, needsMore(need, budget)
 	}

@@ -31,9 +31,30 @@ type Memory struct {
 // MemoryWithin returns that for work which has so many bytes in all, and some to spare.
 func MemoryWithin(bytes, spare int64) Memory { return Memory{bytes / (cutCopies + 1), spare} }
 
+// A Load is what a ledger knows of the entries that follow a snapshot.
+type Load struct{ checkpoint, window uint64 }
+
+// Load returns that of the log up to here.
+func (l *Ledger) Load() Load { return Load{l.Checkpoint, l.Window.Weight} }
+
+// ShelfMemory returns CutMemory's usual figure, if the text is on a shelf in the snapshot and after every entry. It is given the Load at the
+// archive's end, and reads the entries only if they have a checkpoint.
+func (a Archive) ShelfMemory(load Load) (usual int64, staysShelved bool, err error) {
+	if load.checkpoint > a.Base {
+		if staysShelved = a.staysShelved(); staysShelved {
+			usual, _, err = a.CutMemory()
+		}
+		return usual, staysShelved, err
+	}
+	usual, _, err = Archive{Base: a.Base, Snapshot: a.Snapshot}.CutMemory()
+	return usual + cutCopies*bytesPerWeight*int64(load.window), a.HoldsShelf(), err
+}
+
+// mostTimesHot is how much a text that is thawed is taken to weigh at most, against one with only the hot pins.
+const mostTimesHot = 5
+
 // layersMemory is what a shelf's pins add to a text that is thawed from it: the hot ones, and a few returning laptops'.
 func (a Archive) layersMemory() int64 {
-	const mostTimesHot = 5
 	ledger, encoded, _ := a.start()
 	shelf, err := text.OpenShelf(encoded)
 	if err != nil {

@@ -164,10 +164,11 @@ func (o *Owner) startThaw(stored manuscriptlog.Archive) *Job {
 		spare = spareForThaws
 	}
 	var all []manuscriptlog.Thawed
+	load := o.ledger.Load()
 	return &Job{
 		Kind: Thaw, FileSize: stored.Size(),
 		run: func(w Workshop) error {
-			_, err := w.WithShelf(stored, spare, func(memory manuscriptlog.Memory) (err error) {
+			_, err := w.WithShelf(a, load, spare, func(memory manuscriptlog.Memory) (err error) {
 				all, err = a.Thaw(order, memory)
 				return err
 			})

@@ -36,6 +36,7 @@ const (
 	MsgVouch                // from either
 	MsgPushFirst            // from the owner
 	MsgCursor               // from either
+	MsgSpent                // from either
 )
 
 // Sizes that bound every queue.

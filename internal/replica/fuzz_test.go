@@ -121,6 +121,7 @@ func FuzzOwnerReceive(f *testing.F) {
 	part := func(from, to int) []byte {
 		return protocol.PushPart{Part: protocol.Part{Ask: 7, Offset: from, Total: len(push), Data: push[from:to]}}.Encode()
 	}
+	f.Add(push, protocol.Inquiry{At: s.bob.Ledger().Place(), OpenMoves: manuscriptlog.OpenMoves{From: 1, Earlier: []text.Stamp{{Tick: 1}}}}.Encode())
 	f.Add(part(0, 9), part(9, len(push)))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		s := newScene(t)
@@ -150,6 +151,7 @@ func FuzzLaptopReceive(f *testing.F) {
 	for _, msg := range append(s.down, protocol.Refuse(protocol.CannotFollow, "why").Encode(), []byte{protocol.MsgSaved, 3, 1}) {
 		f.Add(msg)
 	}
+	f.Add(protocol.Spent{At: s.ann.Ledger().Place(), Moves: []text.Stamp{{Tick: 1}}}.Encode())
 	f.Fuzz(func(t *testing.T, msg []byte) {
 		s := newScene(t)
 		s.bob.Ask()

@@ -127,6 +127,8 @@ func (w *world) movingStep(d *device, s step) error {
 	case "generation":
 		d.generation = uint32(s.number(0))
 		return nil
+	case "drop-spent":
+		return w.dropSpent(d)
 	case "paste":
 		return w.paste(d, s)
 	case "type":

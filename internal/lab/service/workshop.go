@@ -34,7 +34,7 @@ func (w workshop) WithText(_ manuscriptlog.Archive, work func() error) (time.Dur
 	return w.Compute(work)
 }
 
-func (w workshop) WithShelf(_ manuscriptlog.Archive, spare int64, work func(manuscriptlog.Memory) error) (time.Duration, error) {
+func (w workshop) WithShelf(_ manuscriptlog.Archive, _ manuscriptlog.Load, spare int64, work func(manuscriptlog.Memory) error) (time.Duration, error) {
 	return 0, work(manuscriptlog.Memory{Spare: spare})
 }
 
