@@ -14,7 +14,7 @@ Only the last was built. The others failed on paper.
 | A cut folds moves into the stored order | Every cut has an older pin, whose edits name ranges of the old order. Both orders would have to merge. |
 | A slot closes as hidden text does, and a late edit opens it again | A late undo would have to cancel a newer write, which a shelf's layers cannot hold. |
 | A cut drops what no pin can reach | Its numbers would depend on pins, which a history does not list and a thin laptop lacks. No cut knows what can be undone. |
-| **A writer drops them, with an ordinary edit** | A thin laptop cannot tell, so nothing is dropped while pins are cold. |
+| **A writer drops them, with an ordinary edit** | A thin laptop cannot tell, so it [asks the service](#while-pins-are-cold). |
 
 The only new rule of merging is that a slot can be deleted. It keeps its rank as a tombstone, so a late move that succeeds it ranks as before, in any order of delivery.
 The same edit releases its pieces range by range. A release of the whole text would have been shorter, but would put every dropped move on every character.
@@ -36,9 +36,33 @@ Bytes of a text of 1,190 characters in 30 paragraphs, with a drop and two cuts a
 | of chapters, whole trees at once | 4,735 | 7,535 | 6,139 |
 | of words, while the text is rewritten | 1,973 | 2,154 | 2,149 |
 
+## While pins are cold
+
+A thin laptop has forgotten the deleted text that only an absent one sees. A move may hold nothing else, and what that laptop has typed there belongs at its slot.
+
+| option | verdict |
+| --- | --- |
+| The thin writer drops what seems spent. | Ten lines, and every reading is still the replay's. But the absent laptop's edits then read otherwise than with a hot pin: in 32 random histories, before the run stopped at about 150. |
+| The service *dissolves* moves, with a new kind of edit. This was the design. | Its spike kept CP4 at 3.8 kB through 24,000 moves, where 12,000 had taken 57.6. It needs a second rule in the replay and in the format, for ever. The service cannot know what a writer may undo, so each move's undo would end with a grace. |
+| The service writes the writers' kind of edit. | The same about undo. And every checker and every adoption would meet edits that no laptop has made. Not built. |
+| Each cut lists the moves that the cold pins need. | That depends on which moves are final, and takes a thaw at every cut. Not built. |
+| A writer remembers what each cut makes it forget. | It cannot for an import, or after a restart. Not built. |
+| **The writer asks, the service looks with every pin, and the writer drops.** | One message each way, and no change to what is stored. A lost one only puts a drop off. |
+
+The writer says which of its own moves it may yet undo, and drops what both it and the service take for spent, one cut later. An import ends before its answer comes, so the next import is given it.
+An inquiry costs a thaw. So a writer asks only once there is a new move that seems spent for each 64 KiB of the text's weight, and at most once under a cut.
+
+The new random histories compare all waiting edits with and without each drop. They found two faults that hot pins had too.
+
+- **Late text can land after a spent slot,** since it passes over all that is newer. The move that held that gap was dropped. It is now spared, as one on a retention root was.
+- **A mend can give text back to a spent move** (RT1). It releases a returning writer's new paragraph from one move after another, and a drop that it has not seen takes one of those away. Nothing is lost, and all read alike.
+  It needs the two within one round trip. It is open, and the histories count it: STEADYRT
+
+STEADYTABLE
+
 ## What is left
 
 Text that stays moved needs its slot. 5,000 moves of random words, with no rewriting, took 30,000 characters from 5 kB to 89 kB. Only a fold would help there.
 A closed laptop's last moves stay until it next writes, and so do all moves of text that one has rescued from a deletion.
 
-A drop takes three passes over the runs. It is tried once under each cut, in a step that moves or deletes a passage, and never for a key.
+A drop takes a few passes over the runs. It is tried once under each cut, in a step that moves or deletes a passage, and never for a key.
