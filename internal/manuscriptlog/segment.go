@@ -1,6 +1,7 @@
 package manuscriptlog
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -126,6 +127,9 @@ func (s Segment) Pack() (Segment, error) {
 	var edits []text.Edit
 	err := s.Each(s.After, func(_ uint64, e *Entry) error {
 		e.writeHead(&heads)
+		if cap(edits)-len(edits) < len(e.Edits) { // append would grow a long list by only a quarter
+			edits = slices.Grow(edits, max(len(edits), len(e.Edits)))
+		}
 		edits = append(edits, e.Edits...)
 		return nil
 	})

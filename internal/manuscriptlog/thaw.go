@@ -53,10 +53,11 @@ func (a Archive) Thaw(order ThawOrder, memory Memory) ([]Thawed, error) {
 	if asStored.Loose = ledger.Loose; len(keeps) > 1 { // each is for one laptop, and many wait
 		asStored = text.Effort{Loose: true}
 	}
+	head := snapshotParts{ledger: w.ledger, trail: w.trail}.head()
 	pack := func(i int, doc *text.Doc) error {
 		all[i] = shared
 		all[i].Pins = doc.Pins()
-		all[i].Snapshot = snapshotParts{ledger: w.ledger, trail: w.trail, text: doc.SnapshotWith(asStored)}.encode()
+		all[i].Snapshot = withText(head, doc.SnapshotWith(asStored))
 		return nil
 	}
 	if len(keeps) > 1 && w.shelf != nil {
