@@ -56,9 +56,7 @@ The new random histories compare all waiting edits with and without each drop. T
 
 - **Late text can land after a spent slot,** since it passes over all that is newer. The move that held that gap was dropped. It is now spared, as one on a retention root was.
 - **A mend can give text back to a spent move** (RT1). It releases a returning writer's new paragraph from one move after another, and a drop that it has not seen takes one of those away. Nothing is lost, and all read alike.
-  It needs the two within one round trip. It is open, and the histories count it: STEADYRT
-
-STEADYTABLE
+  It needs the two within one round trip. It is open, and the histories count it: 5 of 6,145 drops by a thin laptop, in 5,000 histories.
 
 ## What is left
 
