@@ -167,6 +167,13 @@ paths:
         the first, the answer is 409. The manuscript still syncs; remove some marks, or the text under them.
       x-level: read
       parameters:
+        - name: at
+          in: query
+          description: |
+            The newest text that is kept from that time or before. It needs write access, and gets 409 unless the cluster has `--keep-history`.
+            It is exact on each full hour, to 40 s, and otherwise up to an hour old. `Memento-Datetime` says since when the text read so, and
+            `Stet-Exact` whether it still did. It has no ETag. Before all that is kept, the answer is 404 with the code `not_kept`.
+          schema: { type: string, format: date-time }
         - { name: force, in: query, description: "It changes no export, and is taken so that one address serves an import too.", schema: { type: boolean } }
         - { name: suggest, in: query, description: Likewise., schema: { type: boolean } }
         - name: with_version
@@ -262,6 +269,41 @@ paths:
                   formatted: { type: integer }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/manuscripts/{name}/authors:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: authors
+      summary: Who entered each character, and when
+      description: |
+        It gets 409 unless the cluster has `--keep-authors`. Positions count code points, as in a Delta. Moved words keep their author.
+        A run has only `at` and `text` if it is from before the option was on, or from a log that was lost in a disaster.
+      x-level: write
+      parameters:
+        - { name: from, in: query, schema: { type: integer, default: 0 } }
+        - { name: to, in: query, description: "At most 100,000 further, which is the default.", schema: { type: integer } }
+      responses:
+        "200":
+          description: Runs that cover the range once, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  length: { type: integer, description: Of the whole text. }
+                  runs:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        at: { type: integer }
+                        text: { type: string }
+                        subject: { type: string, description: Of the token with which they were saved. }
+                        time: { type: string, format: date-time, description: "The start of the hour in which they were saved, to 40 s." }
+                        via:
+                          enum: [typing, edit, import, merge, undo]
+                          description: "`import` covers a copy and a restored version, `merge` is the fallback, and `undo` has brought back text long after its deletion."
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/manuscripts/{name}/versions:
     parameters: [$ref: "#/components/parameters/Name"]
     get:
@@ -270,6 +312,7 @@ paths:
       description: It includes the version from before any large deletion that has been saved, but adds at most 16 at a time. See features.md.
       x-level: read
       parameters:
+        - { name: hourly, in: query, description: "Also those of reason `hour`, and all by their `time`. It needs write access, as does reading one.", schema: { type: boolean } }
         - { name: stored_only, in: query, description: "For a stuck manuscript: do not read the edits since its last cut.", schema: { type: boolean } }
       responses:
         "200":
@@ -1284,7 +1327,7 @@ components:
             type: object
             properties:
               error: { type: string, description: What went wrong and what to do next. }
-              code: { enum: [conflict, repeat, deleted, no_version, too_much, which_file, in_trash, busy, not_archived], description: "Why an import was refused; or, with `not_archived`, that the call has taken effect." }
+              code: { enum: [conflict, repeat, deleted, no_version, too_much, which_file, in_trash, not_kept, busy, not_archived], description: "Why an import was refused; or, with `not_archived`, that the call has taken effect." }
               reason: { type: string, description: "With a `code`: what went wrong, without the advice." }
               base: { type: string, description: An If-Match that lets the import through. }
               earlier:
@@ -1369,10 +1412,11 @@ components:
       type: object
       properties:
         id: { type: integer }
-        reason: { enum: [named, deletion, gathered, import, restore, fallback, export], description: "A `gathered` one has the words of many large deletions, all still in place." }
+        reason: { enum: [named, deletion, gathered, import, restore, fallback, export, hour], description: "A `gathered` one has the words of many large deletions, all still in place." }
         name: { type: string, description: Only if it is named. }
         author: { type: string, description: "Who named it, or whose change it precedes." }
-        time: { type: string, format: date-time, description: When it was stored. }
+        time: { type: string, format: date-time, description: "When it was stored; with `until`, since when the text read so." }
+        until: { type: string, format: date-time, description: "Only for one from the end of an hour: when the text next changed." }
         expires: { type: string, format: date-time, description: Absent if it is named. }
         length: { type: integer, description: Characters. }
         stored_bytes: { type: integer, description: "Of its difference from an earlier version, or of all of it." }

@@ -45,8 +45,8 @@ go on editing and importing it. For a file that names none, FILE.stet records th
 	// settle each. Turn it on for a file that is not the writer's own word. See journal/suggested-imports.md.
 	flags.BoolVar(&o.suggest, "suggest", false, "make the file's changes as tracked changes, also where others have changed the same words")
 
-	var format string
-	remoteCommand(&cobra.Command{
+	var format, at string
+	exporting := remoteCommand(&cobra.Command{
 		Use:   "export NAME [FILE]",
 		Short: "Write a manuscript as Markdown, HTML, Word or JSON",
 		Long: "Write a manuscript to a file, or to the standard output. It names the version that it is of, for `stet import`.\n" +
@@ -57,8 +57,13 @@ go on editing and importing it. For a file that names none, FILE.stet records th
 		if r.json {
 			format = cmp.Or(format, convert.Delta.Name)
 		}
+		if at != "" {
+			return exportPast(r, args[0], append(args, "-")[1], format, at)
+		}
 		return export(r, args[0], append(args, "-")[1], format)
-	}).Flags().StringVar(&format, "format", "", formatUsage)
+	}).Flags()
+	exporting.StringVar(&format, "format", "", formatUsage)
+	exporting.StringVar(&at, "at", "", "as it read at this time, such as 2027-01-05T15:00:00Z, if the service keeps history; the file names no version")
 }
 
 func export(r *remote, name, file, formatName string) error {

@@ -36,13 +36,15 @@ func init() {
 	// off because it misses the versions since the last cut. Turn it on before a discard. No journal entry covers it;
 	// see docs/operating.md.
 	var storedOnly bool
-	add(&cobra.Command{
+	listing := add(&cobra.Command{
 		Use:   "list NAME",
 		Short: "List the versions, newest first",
 		Args:  cobra.ExactArgs(1),
 	}, func(r *remote, args []string) error {
 		return listVersions(r, args, storedOnly)
-	}).Flags().BoolVar(&storedOnly, "stored-only", false, "for a stuck manuscript: do not read the edits since its last cut, nor list versions of those")
+	}).Flags()
+	listing.Bool("hourly", false, "also list those from the end of each hour, if the service keeps history")
+	listing.BoolVar(&storedOnly, "stored-only", false, "for a stuck manuscript: do not read the edits since its last cut, nor list versions of those")
 
 	add(&cobra.Command{
 		Use:   "save NAME LABEL",
@@ -133,12 +135,14 @@ var reasonLabels = map[versions.Reason]string{
 	versions.Import:   "(before an import)",
 	versions.Restore:  "(before a restore)",
 	versions.Fallback: "(before a merge by paragraphs)",
+	versions.Hour:     "(at the end of an hour)",
 	versions.Export:   "(as exported)",
 }
 
 func listVersions(r *remote, args []string, storedOnly bool) error {
 	var list api.Versions
-	if err := r.call(http.MethodGet, fmt.Sprint(versionPath(args[0]), "?stored_only=", storedOnly), nil, &list); err != nil {
+	hourly, _ := r.Flags().GetBool("hourly")
+	if err := r.call(http.MethodGet, fmt.Sprint(versionPath(args[0]), "?stored_only=", storedOnly, "&hourly=", hourly), nil, &list); err != nil {
 		return err
 	}
 	return r.print(list, func(w io.Writer) {

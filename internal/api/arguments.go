@@ -17,9 +17,10 @@ import (
 // parameters has all that each route takes in its query. Most take none.
 var parameters = map[string][]string{
 	"GET /v1/manuscripts":                              {"after", "limit", "prefix", "trashed"},
-	"GET /v1/manuscripts/{name}/content":               {"force", "format", "suggest", "with_version"}, // so that one address serves an import too
+	"GET /v1/manuscripts/{name}/content":               {"at", "force", "format", "suggest", "with_version"}, // so that one address serves an import too
 	importRoute:                                        {"ask", "file_name", "force", "format", "suggest", "with_version"},
-	"GET /v1/manuscripts/{name}/versions":              {"stored_only"},
+	"GET /v1/manuscripts/{name}/versions":              {"hourly", "stored_only"},
+	"GET /v1/manuscripts/{name}/authors":               {"from", "to"},
 	versionContentRoute:                                {"format"},
 	"GET /v1/manuscripts/{name}/versions/{id}/changes": {"with"},
 	"POST /v1/manuscripts/{name}/uncomment":            {"all"},
@@ -30,7 +31,7 @@ var parameters = map[string][]string{
 }
 
 // flags are those that are true or false. Any other value is refused, since either guess may be the harsher one.
-var flags = []string{"ahead", "all", "ask", "by_cut", "force", "stored_only", "suggest", "trashed", "with_version"}
+var flags = []string{"ahead", "all", "ask", "by_cut", "force", "hourly", "stored_only", "suggest", "trashed", "with_version"}
 
 // bodiless are the routes that take no body, besides every GET and DELETE.
 var bodiless = []string{

@@ -106,6 +106,7 @@ func TestTheOpenAPIFileHasExactlyTheFields(t *testing.T) {
 		"/v1/manuscripts/{name} patch requestBody":                        DetailsChange{},
 		"/v1/manuscripts/{name}/copy post requestBody":                    Copying{},
 		"/v1/manuscripts/{name}/copy post responses 201":                  Copied{},
+		"/v1/manuscripts/{name}/authors get responses 200":                Authors{},
 		"/v1/unshare post requestBody":                                    Link{},
 		"/v1/proofs post requestBody":                                     Proofs{},
 		"/v1/proofs post responses 200":                                   Proven{},

@@ -14,6 +14,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/conversion"
+	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/importer"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/link"
@@ -29,6 +30,7 @@ type Version struct {
 	Name    string          `json:"name,omitempty"`
 	Author  string          `json:"author"`
 	Time    time.Time       `json:"time"`
+	Until   time.Time       `json:"until,omitzero"` // if it is hourly: the text read so from its Time until then
 	Expires time.Time       `json:"expires,omitzero"`
 	Length  int             `json:"length"`
 	Stored  int             `json:"stored_bytes"`
@@ -39,7 +41,7 @@ type Version struct {
 }
 
 func (h history) describe(v versions.Version, editors manuscriptlog.Editors) Version {
-	return Version{v.ID, v.Reason, v.Name, v.Author, v.Time, v.Expires, v.Length, v.Bytes(), v.IsOfAnotherBook(h.stored.Ledger), editors}
+	return Version{v.ID, v.Reason, v.Name, v.Author, v.Time, v.Until, v.Expires, v.Length, v.Bytes(), v.IsOfAnotherBook(h.stored.Ledger), editors}
 }
 
 // Versions lists a manuscript's versions, newest first.
@@ -71,20 +73,20 @@ const Present = "present"
 type history struct {
 	stored   catalog.Copy
 	set      *versions.Set
-	tooHeavy error // see request
-	isAdmin  bool  // the caller is
+	tooHeavy error      // see request
+	level    auth.Level // the caller's
 }
 
 // shows reports whether the caller may know of a version.
 func (h history) shows(v versions.Version) bool {
-	return !v.Expired(time.Now()) && (h.isAdmin || !v.IsOfAnotherBook(h.stored.Ledger))
+	return !v.Expired(time.Now()) && (h.level == auth.Admin || !v.IsOfAnotherBook(h.stored.Ledger)) && (h.level >= auth.Write || v.Reason != versions.Hour)
 }
 
 func (a *API) history(r *request) (h history, err error) {
 	if r.job.Slot.TooHeavy != nil {
 		return a.storedHistory(r.ctx, r)
 	}
-	h.isAdmin = r.claims.Level(r.name) == auth.Admin
+	h.level = r.claims.Level(r.name)
 	if h.stored, err = a.importer.CatchUp(r.ctx, r.name); err != nil {
 		return h, err
 	}
@@ -161,7 +163,7 @@ func (h history) reading(c conversion.Converter, id string, p conversion.Purpose
 
 // storedHistory is history without the versions that the next cut would keep. It never loads the text.
 func (a *API) storedHistory(ctx context.Context, r *request) (h history, err error) {
-	h.tooHeavy, h.isAdmin = r.job.Slot.TooHeavy, r.claims.Level(r.name) == auth.Admin
+	h.tooHeavy, h.level = r.job.Slot.TooHeavy, r.claims.Level(r.name)
 	if h.stored, err = a.server.Read(ctx, r.name); err != nil {
 		return h, err
 	}
@@ -177,9 +179,14 @@ func (a *API) listVersions(r *request) (err error) {
 	// "stored_only" lists the versions of a stuck manuscript, since it reads no edits; the gain was not measured. It is
 	// off because it misses the versions since the last cut. Turn it on before a discard. No journal entry covers it;
 	// see docs/operating.md.
-	if r.flag("stored_only") {
+	switch {
+	case r.flag("hourly") && r.claims.Level(r.name) < auth.Write:
+		return fail(http.StatusForbidden, "hourly versions need write access to %q", r.name)
+	case r.flag("stored_only"):
 		h, err = a.storedHistory(r.ctx, r)
-	} else {
+	case r.flag("hourly"):
+		h, err = a.hourlyHistory(r)
+	default:
 		h, err = a.history(r)
 	}
 	if err != nil {
@@ -192,9 +199,12 @@ func (a *API) listVersions(r *request) (err error) {
 	list := Versions{Versions: []Version{}, Stored: summary.Bytes}
 	editors := h.set.Editors(time.Now())
 	for _, v := range slices.Backward(h.set.List()) {
-		if h.shows(v) {
+		if h.shows(v) && (v.Reason != versions.Hour || r.flag("hourly")) {
 			list.Versions = append(list.Versions, h.describe(v, editors[v.ID]))
 		}
+	}
+	if r.flag("hourly") { // those are stored late
+		slices.SortStableFunc(list.Versions, func(a, b Version) int { return b.Time.Compare(a.Time) })
 	}
 	return r.reply(http.StatusOK, list)
 }
@@ -301,17 +311,21 @@ func (a *API) exportVersion(r *request) error {
 		if err != nil {
 			return nil, err
 		}
-		reading, err := h.reading(r.job.Slot.Converter(r.Context(), nil), r.PathValue("id"), conversion.ToRender)
-		if err != nil {
-			return nil, err
-		}
-		file := conversion.FileOf(reading.Reading, format)
-		body, err := a.render(r, format, file)
-		if err == nil {
-			r.describeFile(format, file)
-		}
-		return body, err
+		return a.renderVersion(r, h, r.PathValue("id"), format)
 	})
+}
+
+func (a *API) renderVersion(r *request, h history, id string, format *convert.Format) ([]byte, error) {
+	reading, err := h.reading(r.job.Slot.Converter(r.Context(), nil), id, conversion.ToRender)
+	if err != nil {
+		return nil, err
+	}
+	file := conversion.FileOf(reading.Reading, format)
+	body, err := a.render(r, format, file)
+	if err == nil {
+		r.describeFile(format, file)
+	}
+	return body, err
 }
 
 func (a *API) compareVersions(r *request) error {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,7 +45,7 @@ func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (
 	group.SetLimit(v.workers)
 	var done, deletedComments atomic.Int64
 	var kind byte
-	pasts := map[string][]byte{} // that wait for their manuscripts
+	pasts, histories := map[string][]byte{}, map[string][]byte{} // that wait for their manuscripts
 	for err == nil && kind != frameEnd && working.Err() == nil {
 		var payload []byte
 		switch kind, payload, err = r.frame(); kind {
@@ -53,11 +54,15 @@ func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (
 			group.Go(func() error { return v.visitLog(working, payload) })
 		case framePast:
 			pasts[nameIn(payload)] = payload
+		case frameHistory:
+			histories[nameIn(payload)] = payload
 		case frameManuscript:
-			past := pasts[nameIn(payload)]
-			delete(pasts, nameIn(payload))
+			name := nameIn(payload)
+			past, history := pasts[name], histories[name]
+			delete(pasts, name)
+			delete(histories, name)
 			group.Go(func() error {
-				c, err := v.visitManuscript(working, payload, past)
+				c, err := v.visitManuscript(working, payload, past, history, summary.Time)
 				if err == nil && c.Ledger.Erased && strings.HasSuffix(c.Name, auth.CommentsSuffix) {
 					deletedComments.Add(1)
 				}
@@ -103,8 +108,9 @@ func (v visitor) visitLog(ctx context.Context, payload []byte) error {
 	return nil
 }
 
-func (v visitor) visitManuscript(ctx context.Context, payload, past []byte) (catalog.Copy, error) {
-	c, err := decodeManuscript(payload, past)
+func (v visitor) visitManuscript(ctx context.Context, payload, past, history []byte, made time.Time) (catalog.Copy, error) {
+	c, err := decodeManuscript(payload, past, history)
+	c.Dates = c.Dates.At(uint64(max(0, made.Unix())))
 	if err == nil && v.manuscript != nil {
 		err = step(ctx, func(ctx context.Context) error { return v.manuscript(ctx, c) })
 	}

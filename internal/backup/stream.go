@@ -34,6 +34,7 @@ const (
 	frameEnd                   // last; with the number of manuscripts, if the header could only estimate it
 	framePadding               // means nothing
 	framePast                  // somewhere before a manuscript's frame: its name and its Past, if it has one
+	frameHistory               // likewise its History, if that is kept
 )
 
 const maxFrame = 1 << 31
@@ -152,14 +153,22 @@ func (w *writer) manuscript(c catalog.Copy) error {
 			return err
 		}
 	}
+	if c.IsKept {
+		var payload wire.Writer
+		payload.Text(c.Name)
+		c.History.Write(&payload)
+		if err := w.frame(frameHistory, payload); err != nil {
+			return err
+		}
+	}
 	return w.frame(frameManuscript, encodeManuscript(c))
 }
 
-// nameIn returns the name that starts the payload of a frameManuscript or a framePast.
+// nameIn returns the name that starts the payload of a frameManuscript, or of a frame that goes with one.
 func nameIn(payload []byte) string { return (&wire.Reader{Rest: payload}).Text() }
 
-// decodeManuscript takes the payloads of a frameManuscript, and of its framePast or nil.
-func decodeManuscript(payload, past []byte) (c catalog.Copy, err error) {
+// decodeManuscript takes the payloads of a frameManuscript, and of its framePast and its frameHistory or nil.
+func decodeManuscript(payload, past, history []byte) (c catalog.Copy, err error) {
 	r := wire.Reader{Rest: payload}
 	c.Name = r.Text()
 	if c.Ledger, err = manuscriptlog.DecodeLedger(r.Bytes()); err == nil {
@@ -169,6 +178,12 @@ func decodeManuscript(payload, past []byte) (c catalog.Copy, err error) {
 		r = wire.Reader{Rest: past}
 		r.Text()
 		c.Past = manuscriptlog.ReadPast(&r)
+		err = r.Done()
+	}
+	if err == nil && history != nil {
+		r = wire.Reader{Rest: history}
+		r.Text()
+		c.History = catalog.ReadHistory(&r)
 		err = r.Done()
 	}
 	if err = errors.Join(err, protocol.CheckName(c.Name)); err != nil {

@@ -168,6 +168,7 @@ type Copy struct {
 	Ledger  *manuscriptlog.Ledger // where the archive ends
 	Archive manuscriptlog.Archive
 	Past    manuscriptlog.Past // up to the archive's snapshot; it may be empty
+	History                    // its last date may be Pending
 }
 
 // CheckAttached fails with ErrErased if the manuscript's versions and images may have been cleared since it was copied.
@@ -181,12 +182,13 @@ func (c *Catalog) Read(ctx context.Context, name string) (Copy, error) {
 	if err != nil {
 		return Copy{}, err
 	}
-	whole := Copy{name, h.Ledger, a, h.Past}
+	whole := Copy{name, h.Ledger, a, h.Past, h.History}
 	if r := c.ahead(name, h); r != nil {
 		rest, err := r.Tail.From(h.Ledger.Index)
 		if err != nil {
 			return Copy{}, err
 		}
+		whole.noteDate(h.Ledger, r.Ledger, manuscriptlog.Pending)
 		whole.Ledger, whole.Archive.Segments = r.Ledger, append(slices.Clip(a.Segments), rest)
 	}
 	return whole, c.CheckComplete(name, whole.Ledger)

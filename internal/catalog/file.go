@@ -19,7 +19,7 @@ import (
 // counts only if that is there; if it is large, chunks come first. Only saved entries are ever written, so even
 // a stale owner writes nothing wrong, and the conditional append keeps the writes in one line.
 //
-// A snapshot's write may start with one more chunk, which its head does not claim, and which holds its extras.
+// A snapshot's write, or the first after a restore, may start with one more chunk, which its head does not claim, and which holds its extras.
 type File struct {
 	store store.Store
 	log   store.Log
@@ -28,9 +28,10 @@ type File struct {
 const (
 	kindChunk = 0 // the first byte of a record; that of a head is its format
 
-	inlineBytes = 16 << 10 // a larger write goes in chunks, so that reading a head stays cheap
-	chunkBytes  = 256 << 10
-	isDated     = 1 << 20 // is added to a head's number of chunks if its time follows
+	inlineBytes  = 16 << 10 // a larger write goes in chunks, so that reading a head stays cheap
+	chunkBytes   = 256 << 10
+	isDated      = 1 << 20 // is added to a head's number of chunks if its time follows
+	keepsHistory = 1 << 19 // likewise, if History.IsKept; only with isDated
 
 	// A larger ledger does not fit in a head. The head then has none, and its write starts with the ledger.
 	maxHeadLedger = store.MaxRecord - inlineBytes - 64
@@ -58,6 +59,9 @@ func (h *Head) Date(next *manuscriptlog.Ledger, now uint64) {
 	if h.Changed = h.LastChange(); !h.Ledger.Exists() || next.HasChangedSince(h.Ledger) {
 		h.Changed = now
 	}
+	if h.Dates != nil {
+		h.noteDate(h.Ledger, next, h.Changed)
+	}
 }
 
 // The Extras of a snapshot are what the service knows beyond its ledger. It can do without them.
@@ -65,17 +69,22 @@ type Extras struct {
 	// NotedFrom is nil, or an older cut than the snapshot's. The cuts since have noted every reference to an image that they dropped.
 	NotedFrom *uint32
 	Past      manuscriptlog.Past // empty unless the ledger NeedsPast
+	History                      // every head says whether it IsKept, and adds a date; only a restore stores dates here
 }
 
 // encode returns their chunk, or nil if there are none.
 func (x Extras) encode() []byte {
-	if x.NotedFrom == nil && x.Past.IsEmpty() {
+	hasHistory := len(x.Authors)+len(x.Dates) > 0
+	if x.NotedFrom == nil && x.Past.IsEmpty() && !hasHistory {
 		return nil
 	}
 	w := wire.Writer{kindChunk}
 	w.Uint32(*cmp.Or(x.NotedFrom, new(uint32(manuscriptlog.NoCut))))
-	if !x.Past.IsEmpty() {
+	if !x.Past.IsEmpty() || hasHistory {
 		x.Past.Write(&w)
+	}
+	if hasHistory {
+		x.History.Write(&w)
 	}
 	return w
 }
@@ -96,7 +105,7 @@ func decodeHead(b []byte) (h Head, err error) {
 	r.Require(r.Version() == nil)
 	h.Start, h.Base, h.Stored, h.chunks = r.Uint(), r.Uint(), int(r.Upto(1<<50))+len(b), r.Int()
 	if h.chunks&isDated != 0 {
-		h.chunks, h.Changed = h.chunks&^isDated, r.Uint()
+		h.chunks, h.IsKept, h.Changed = h.chunks&^(isDated|keepsHistory), h.chunks&keepsHistory != 0, r.Uint()
 	}
 	if ledger := r.Bytes(); len(ledger) > 0 || h.chunks == 0 || r.Err != nil {
 		h.Ledger, err = manuscriptlog.DecodeLedger(ledger)
@@ -163,20 +172,25 @@ func decodeFile(records []store.Record) (h Head, a manuscriptlog.Archive, err er
 	if err != nil || records[0].Number > max(h.Start, 1) {
 		return h, a, cmp.Or(err, fmt.Errorf("%w: its start is missing", ErrDamagedFile))
 	}
+	var before *manuscriptlog.Ledger
+	isKept := h.IsKept
 	for i, r := range records {
 		if r.Number < h.Start || !isHead(r) {
 			continue
 		}
-		write, err := assemble(records[:i+1])
+		head, write, err := assemble(records[:i+1])
 		if err != nil {
 			return h, a, fmt.Errorf("%w: record %d: %w", ErrDamagedFile, r.Number, err)
 		}
-		if len(write.Snapshot) > 0 {
-			a, h.Extras = write, readExtras(records[:i+1], h.Start)
+		if len(write.Snapshot) > 0 || before == nil {
+			a, h.Extras, before = write, readExtras(records[:i+1], h.Start), nil
 		} else {
 			a.Segments = append(a.Segments, write.Segments...)
 		}
+		h.noteDate(before, head.Ledger, head.Changed)
+		before = head.Ledger
 	}
+	h.IsKept = isKept
 	return h, a, nil
 }
 
@@ -195,19 +209,21 @@ func readExtras(records []store.Record, start uint64) (x Extras) {
 	if r.More() {
 		x.Past = manuscriptlog.ReadPast(&r)
 	}
+	if r.More() {
+		x.History = ReadHistory(&r)
+	}
 	if r.Done() != nil {
 		return Extras{}
 	}
 	return x
 }
 
-// assemble returns the write whose head is the last record.
-func assemble(records []store.Record) (manuscriptlog.Archive, error) {
-	h, err := gather(records)
-	if err != nil {
-		return manuscriptlog.Archive{}, err
+// assemble returns the head that is the last record, and its write.
+func assemble(records []store.Record) (h Head, a manuscriptlog.Archive, err error) {
+	if h, err = gather(records); err == nil {
+		a, err = manuscriptlog.DecodeArchive(h.inline)
 	}
-	return manuscriptlog.DecodeArchive(h.inline)
+	return h, a, err
 }
 
 // gather returns the head that is the last record, with its ledger, and with all of its write inline.
@@ -232,7 +248,7 @@ func gather(records []store.Record) (Head, error) {
 
 // Write adds an archive that ends where the ledger does.
 func (f File) Write(ctx context.Context, h Head, a manuscriptlog.Archive, ledger *manuscriptlog.Ledger) (_ Head, err error) {
-	if len(a.Snapshot) > 0 {
+	if len(a.Snapshot) > 0 || h.End.Number == 0 && len(h.Dates) > 0 {
 		chunk := h.Extras.encode()
 		h.Start, h.Base, h.Stored = h.End.Number+1, a.Base, len(chunk)
 		if chunk != nil {
@@ -241,7 +257,7 @@ func (f File) Write(ctx context.Context, h Head, a manuscriptlog.Archive, ledger
 			}
 		}
 	}
-	h.Extras = Extras{} // a head stays in memory
+	h.Extras = Extras{History: History{IsKept: h.IsKept}} // a head stays in memory
 	inline, chunks := a.Encode(), 0
 	headLedger := ledger.Encode()
 	if len(headLedger) > maxHeadLedger {
@@ -263,11 +279,15 @@ func (f File) Write(ctx context.Context, h Head, a manuscriptlog.Archive, ledger
 	w.Uint(h.Start)
 	w.Uint(h.Base)
 	w.Int(h.Stored)
-	if h.Changed == 0 {
-		w.Int(chunks)
-	} else {
+	switch {
+	case h.IsKept:
+		w.Int(chunks | isDated | keepsHistory)
+		w.Uint(h.Changed)
+	case h.Changed > 0:
 		w.Int(chunks | isDated)
 		w.Uint(h.Changed)
+	default:
+		w.Int(chunks)
 	}
 	w.Bytes(headLedger)
 	w.Raw(inline)
@@ -291,7 +311,7 @@ func (f File) Replace(ctx context.Context, old Head, a manuscriptlog.Archive, le
 	if err != nil || len(records) < n || records[n-1].Pos != h.End {
 		return h, errors.Join(errors.New("the new snapshot cannot be read back"), err)
 	}
-	if back, err := assemble(records[:n]); err != nil || !bytes.Equal(back.Encode(), a.Encode()) {
+	if _, back, err := assemble(records[:n]); err != nil || !bytes.Equal(back.Encode(), a.Encode()) {
 		return h, errors.Join(errors.New("the new snapshot reads back changed"), err)
 	}
 	return h, f.Trim(ctx, h)

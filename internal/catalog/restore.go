@@ -73,7 +73,11 @@ func (r *Restore) Put(ctx context.Context, c Copy) error {
 		r.deferred = append(r.deferred, c.Name)
 	}
 	r.mu.Unlock()
-	_, err := FileOf(r.store, c.Name).Write(ctx, Head{Extras: Extras{Past: c.Past}}, c.Archive, c.Ledger)
+	h := Head{Extras: Extras{Past: c.Past}}
+	if c.IsKept {
+		h.History, h.Changed = c.History, c.Dates.Last()
+	}
+	_, err := FileOf(r.store, c.Name).Write(ctx, h, c.Archive, c.Ledger)
 	return err
 }
 

@@ -24,6 +24,7 @@ type Config struct {
 	Policy       text.Policy
 	EraseWithin  time.Duration
 	KeepVersions time.Duration
+	Keeping      func() (_ catalog.Keeping, isKnown bool)
 	Cutters      int
 	CutCores     int
 	CutMemory    int64

@@ -37,6 +37,9 @@ type Job struct {
 	Failed             bool          // in computing, so the store is not to blame
 	Versioning         time.Duration // the part of computed that made versions
 
+	keeping catalog.Keeping // see history.go
+	authors []byte
+
 	// The manuscript uses these while the job runs.
 	Computed  atomic.Int64 // the time that its finished pieces of work took
 	computing atomic.Int64 // since when it has been at the present one; or 0
@@ -121,9 +124,15 @@ func (j *Job) run() (err error) {
 		}
 	}
 
+	if err := j.noteKeeping(&h); err != nil {
+		return err
+	}
 	h.Date(j.Ledger, j.compactor.Stamp())
 	before := h.Stored
 	if j.Cut > 0 {
+		if len(h.Dates) == 0 { // this is the file's first write
+			h.Dates = manuscriptlog.Dates{{Index: j.Ledger.Index, Time: h.Changed}}
+		}
 		a.Segments = append(slices.Clip(a.Segments), fresh)
 		h, err = j.compact(ctx, h, a)
 		j.Written, j.Reclaimed = h.Stored, max(0, before-h.Stored)
@@ -157,7 +166,7 @@ func (j *Job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.Archi
 		}
 	}
 	adopts := j.Ledger.Adopted > a.Base // a state whose cuts' notes were lost with their log
-	a, dropped, err := j.compacted(ctx, a)
+	a, dropped, err := j.compacted(ctx, a, h.History)
 	if err != nil {
 		return h, err
 	}
@@ -170,7 +179,7 @@ func (j *Job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.Archi
 	if err != nil {
 		return h, err
 	}
-	h.Extras = catalog.Extras{Past: past}
+	h.Extras = catalog.Extras{Past: past, History: catalog.History{Authors: j.authors, IsKept: h.IsKept}}
 	if noted && !adopts && holdsOlderCut(j.Ledger) {
 		h.NotedFrom = &from
 	}
@@ -185,7 +194,7 @@ func (j *Job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.Archi
 }
 
 // compacted is the part of a cut that needs the text in memory.
-func (j *Job) compacted(ctx context.Context, a manuscriptlog.Archive) (next manuscriptlog.Archive, dropped references, err error) {
+func (j *Job) compacted(ctx context.Context, a manuscriptlog.Archive, was catalog.History) (next manuscriptlog.Archive, dropped references, err error) {
 	if j.Cut == j.Ledger.Origin { // erasing loads nothing
 		err = j.compute(func() (err error) {
 			next, j.Seal, j.Stats, err = a.CompactErased(j.Cut)
@@ -199,6 +208,8 @@ func (j *Job) compacted(ctx context.Context, a manuscriptlog.Archive) (next manu
 	}
 	defer release()
 	if err := j.keepVersions(a); err != nil {
+		return a, nil, err
+	} else if err := j.keepHistory(a, was); err != nil {
 		return a, nil, err
 	}
 	compact := a.Compact

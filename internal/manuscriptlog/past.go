@@ -139,7 +139,7 @@ func (p Past) Write(w *wire.Writer) {
 	w.Uint(p.mixed)
 }
 
-// ReadPast reads what Write wrote, which must be the last thing in r.
+// ReadPast reads what Write wrote, or the shorter Past of an earlier release, which is the last thing in r.
 func ReadPast(r *wire.Reader) (p Past) {
 	p.last = r.Uint()
 	var index uint64

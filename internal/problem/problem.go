@@ -37,6 +37,9 @@ const NotArchived Code = "not_archived"
 // InTrash is the refusal of a call on a manuscript that is in the trash, or of a new one with its name.
 const InTrash Code = "in_trash"
 
+// NotKept is the refusal of a call for a past that the cluster does not keep.
+const NotKept Code = "not_kept"
+
 // Busy is the refusal of a server that has more calls waiting than it can soon answer.
 const Busy Code = "busy"
 

@@ -113,7 +113,7 @@ func readTime(r *wire.Reader) time.Time {
 	return time.Time{}
 }
 
-const orderFollows, bookFollows = "+", "#" // which are no reasons
+const orderFollows, bookFollows, untilFollows = "+", "#", "@" // which are no reasons
 
 // encodeFrom returns the body of a write that adds all that the set holds beyond an extent.
 func (s *Set) encodeFrom(from extent) []byte {
@@ -138,6 +138,10 @@ func (s *Set) encodeFrom(from extent) []byte {
 		if v.book != 0 {
 			w.Text(bookFollows)
 			w.Uint(v.book)
+		}
+		if v.IsHourly() {
+			w.Text(untilFollows)
+			writeTime(&w, v.Until)
 		}
 		w.Text(string(v.Reason))
 		w.Text(v.Name)
@@ -172,6 +176,9 @@ func (s *Set) decodeWrite(body []byte) error {
 		}
 		if v.Reason == bookFollows {
 			v.book, v.Reason = r.Uint(), Reason(r.Text())
+		}
+		if v.Reason == untilFollows {
+			v.Until, v.Reason = readTime(r), Reason(r.Text())
 		}
 		v.Name = r.Text()
 		v.Author = r.Text()

@@ -20,6 +20,7 @@ const (
 	discardNote // see NoteDiscard; it is never forgotten
 	erasedEditNote
 	fallbackNote
+	hourNote
 )
 
 // An openRun is one that its writer may go on with after a cut, or an erasure of versions.

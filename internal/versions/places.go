@@ -85,6 +85,9 @@ type Source struct {
 func (from Source) describe(v *Version) {
 	v.book = from.Ledger.FinalBook()
 	v.Origin, v.tally, v.order = from.Ledger.Origin, tallyOf(from), from.Order.encode()
+	if v.Reason == Hour { // lists leave it out, so the next version must still name its editors
+		v.tally = nil
+	}
 }
 
 // AddFrom is Add for a reading of the manuscript. It fails with ErrErasedMeanwhile if that may have text which has been erased.

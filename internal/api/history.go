@@ -1,0 +1,193 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"sort"
+	"strconv"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/authors"
+	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/problem"
+	"github.com/stetsync/stet/internal/versions"
+)
+
+// A book's past needs write access, or every guest could read months of deleted text.
+
+// The headers of an export from the past.
+const (
+	SinceHeader = "Memento-Datetime" // since when the text read so
+	ExactHeader = "Stet-Exact"       // whether it still did at the time that was asked for
+)
+
+// mustKeep returns the cluster's setting, unless an option that a call needs is off.
+func (a *API) mustKeep(r *request, option string, isOn func(catalog.Keeping) bool) (catalog.Keeping, error) {
+	keeping, isKnown := a.server.KeepingFor(r.name)
+	switch {
+	case r.claims.Level(r.name) < auth.Write:
+		return keeping, fail(http.StatusForbidden, "the past of %q needs write access", r.name)
+	case !isKnown:
+		return keeping, fail(http.StatusServiceUnavailable, "the store's settings have not been read yet; try again")
+	case !isOn(keeping):
+		if err := a.mustExist(r.ctx, r.name); err != nil {
+			return keeping, err
+		}
+		return keeping, &Error{Status: http.StatusConflict, Code: problem.NotKept, Message: fmt.Sprintf(
+			"this is not kept; an operator turns it on by starting a server with %s, and it covers neither comments nor earlier work", option)}
+	}
+	return keeping, nil
+}
+
+// hourlyHistory is history with the hourly versions that the next cut would keep.
+func (a *API) hourlyHistory(r *request) (history, error) {
+	h, err := a.history(r)
+	keeping, _ := a.server.KeepingFor(r.name)
+	if err != nil || keeping.History == 0 || h.tooHeavy != nil {
+		return h, err
+	}
+	h.stored.Dates = h.stored.Dates.At(uint64(a.importer.Now().Unix()))
+	within := func() (context.Context, context.CancelFunc) { return context.WithCancel(r.ctx) }
+	if err := a.server.VersionsOf(r.name, h.stored.Ledger).KeepHours(within, stepTimeout, h.stored.Archive, h.stored.Ledger, h.stored.Dates, keeping.History); err != nil {
+		return h, err
+	}
+	h.set, err = a.loadVersions(r.ctx, h.stored)
+	return h, err
+}
+
+// textAt returns the ID of the newest reading that was saved by a time, or Present.
+func (h history) textAt(at, now time.Time) (id string, since time.Time, isExact bool, _ error) {
+	earliest := now
+	if last := h.stored.Dates.At(uint64(now.Unix())).Last(); last != manuscriptlog.Undated {
+		earliest = unix(last)
+	}
+	if !at.Before(earliest) {
+		return Present, earliest, true, nil
+	}
+	var best versions.Version
+	for _, v := range h.set.List() {
+		if !v.IsHourly() || !h.shows(v) || v.IsOfAnotherBook(h.stored.Ledger) {
+			continue
+		} else if !v.Time.After(at) && !v.Time.Before(best.Time) {
+			best = v
+		} else if v.Time.Before(earliest) {
+			earliest = v.Time
+		}
+	}
+	if best.ID == 0 {
+		return "", since, false, &Error{Status: http.StatusNotFound, Code: problem.NotKept, Message: "nothing is kept from then; the earliest is from " + earliest.Format(time.RFC3339)}
+	}
+	return strconv.Itoa(best.ID), best.Time, at.Before(best.Until), nil
+}
+
+// exportPast answers an export with the parameter "at".
+func (a *API) exportPast(r *request) error {
+	query := r.URL.Query()
+	at, err := time.Parse(time.RFC3339, query.Get("at"))
+	if err != nil || at.After(a.importer.Now().Add(time.Minute)) {
+		return fail(http.StatusBadRequest, "at must be a time like 2027-01-05T15:00:00Z, and not in the future; write a + as %%2B")
+	}
+	for name := range query {
+		if name != "at" && name != "format" && query.Get(name) != "false" {
+			return fail(http.StatusBadRequest, "an export from the past is whole and names no version, so it takes no %s", name)
+		}
+	}
+	format, err := r.exportFormat()
+	if err != nil {
+		return err
+	} else if _, err := a.mustKeep(r, "--keep-history", func(k catalog.Keeping) bool { return k.History > 0 }); err != nil {
+		return err
+	}
+	return a.sendFile(r, needs{versions: true}, func() ([]byte, error) {
+		h, err := a.hourlyHistory(r)
+		if err != nil {
+			return nil, err
+		}
+		id, since, isExact, err := h.textAt(at, a.importer.Now())
+		if err != nil {
+			return nil, err
+		}
+		body, err := a.renderVersion(r, h, id, format)
+		if err == nil {
+			r.w.Header().Set(SinceHeader, since.Format(http.TimeFormat))
+			r.w.Header().Set(ExactHeader, strconv.FormatBool(isExact))
+		}
+		return body, err
+	})
+}
+
+// MaxAuthored is how many characters one request may ask about.
+const MaxAuthored = 100_000
+
+// Authors says who has entered a part of a text.
+type Authors struct {
+	Runs   []AuthorRun `json:"runs"`
+	Length int         `json:"length"` // of the whole text
+}
+
+// An AuthorRun is some characters with one author. It lacks what is not known.
+type AuthorRun struct {
+	At      int       `json:"at"`
+	Text    string    `json:"text"`
+	Subject string    `json:"subject,omitempty"`
+	Time    time.Time `json:"time,omitzero"` // the start of the hour in which they were saved
+	Via     string    `json:"via,omitempty"`
+}
+
+func (a *API) authors(r *request) error {
+	query := r.URL.Query()
+	from, err := strconv.ParseUint(cmp.Or(query.Get("from"), "0"), 10, 31)
+	to, err2 := strconv.ParseUint(cmp.Or(query.Get("to"), fmt.Sprint(from+MaxAuthored)), 10, 32)
+	if err != nil || err2 != nil || to < from || to-from > MaxAuthored {
+		return fail(http.StatusBadRequest, "from and to must be positions, in order, and at most %d apart", MaxAuthored)
+	} else if _, err := a.mustKeep(r, "--keep-authors", func(k catalog.Keeping) bool { return k.Authors }); err != nil {
+		return err
+	}
+	var answer Authors
+	err = a.convert(r.ctx, r, needs{}, func() (err error) {
+		if r.job.Slot.TooHeavy != nil {
+			return r.job.Slot.TooHeavy
+		}
+		c, err := a.server.Read(r.ctx, r.name)
+		if err != nil {
+			return err
+		} else if !exists(c.Ledger) {
+			return r.missing()
+		}
+		answer, err = authorsOf(c, a.importer.Now(), int(from), int(to))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusOK, answer)
+}
+
+func authorsOf(c catalog.Copy, now time.Time, from, to int) (Authors, error) {
+	record, _ := authors.Decode(c.Authors) // a damaged one knows nothing
+	doc, runs, err := record.Read(c.Archive, c.Dates.At(uint64(now.Unix())))
+	if err != nil {
+		return Authors{}, err
+	}
+	answer := Authors{[]AuthorRun{}, doc.Len()}
+	if to = min(to, doc.Len()); from >= to {
+		return answer, nil
+	}
+	letters := []rune(doc.Text())
+	for _, run := range runs[sort.Search(len(runs), func(i int) bool { return runs[i].At+runs[i].Len > from }):] {
+		if run.At >= to {
+			break
+		}
+		at := max(from, run.At)
+		shown := AuthorRun{At: at, Text: string(letters[at:min(to, run.At+run.Len)]), Subject: run.Subject, Via: run.Via.String()}
+		if run.Hour > 0 {
+			shown.Time = unix(uint64(run.Hour) * 3600)
+		}
+		answer.Runs = append(answer.Runs, shown)
+	}
+	return answer, nil
+}
