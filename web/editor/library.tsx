@@ -6,7 +6,7 @@ import { levelOn, tokenFor } from "../src/token.js";
 import { api, isNew, linkTo, listOnServer, pathOf, setNew, type Account } from "./access/account.js";
 import { forgetFallbacks } from "./sync/fallbacks.js";
 import { commentsOf, isComments } from "../src/threads.js";
-import { Confirm, listen, Prompt } from "./ui.js";
+import { Confirm, Dialog, listen, Prompt } from "./ui.js";
 
 /** The manuscripts that an account's tokens grant by name. */
 export const grantedByName = ({ grants }: Account) =>
@@ -22,7 +22,7 @@ export function useLibrary(
   closeCurrent: () => Promise<void>,
 ) {
   const [held, setHeld] = useState<Summary[]>([]);
-  const [server, setServer] = useState({ listed: [] as Listed[], absent: [] as string[] });
+  const [server, setServer] = useState({ listed: [] as Listed[], trashed: [] as Listed[], absent: [] as string[] });
   const [changes, setChanges] = useState(0);
   useEffect(() => {
     let isLatest = true;
@@ -32,7 +32,11 @@ export function useLibrary(
     refresh();
     const look = async () => {
       askAgainAt = Infinity;
-      const [{ listed, isPartial }, here] = await Promise.all([listOnServer(account), stet.list()]);
+      const [{ listed, isPartial }, { listed: trashed }, here] = await Promise.all([
+        listOnServer(account),
+        listOnServer(account, true),
+        stet.list(),
+      ]);
       if (isPartial) askAgainAt = performance.now() + 2000;
       // A list may be late or cut short, so the server is asked about each that it leaves out.
       const fetched = here.filter(({ name, missing }) => !missing && !isComments(name) && !isNew(account, name));
@@ -40,7 +44,7 @@ export function useLibrary(
         .map(({ name }) => name)
         .filter((name) => !listed.some((one) => one.name === name));
       const answers = await Promise.all(unlisted.map((name) => statusOf(account, name)));
-      if (isLatest) setServer({ listed, absent: unlisted.filter((_, i) => answers[i] === 404) });
+      if (isLatest) setServer({ listed, trashed, absent: unlisted.filter((_, i) => answers[i] === 404) });
     };
     const ask = () => void look().catch(() => {});
     const stop = listen(window, "focus", ask); // the writer may be back from importing one
@@ -54,9 +58,10 @@ export function useLibrary(
     ...grantedByName(account),
     ...(current ? [current] : []),
   ];
-  const names = [...new Set(known)].filter((name) => !isComments(name));
+  const isTrashed = (name: string) => server.trashed.some((one) => one.name === name);
+  const names = [...new Set(known)].filter((name) => !isComments(name) && !isTrashed(name));
   // This laptop's own may be newer than the list's, or unsent.
-  const titled = [...server.listed, ...held.filter(({ missing }) => !missing)];
+  const titled = [...server.listed, ...server.trashed, ...held.filter(({ missing }) => !missing)];
   const titles = new Map(titled.map(({ name, title }) => [name, title]));
   const titleOf = (name: string) => titles.get(name) || name;
   names.sort((a, b) => titleOf(a).localeCompare(titleOf(b)));
@@ -68,6 +73,9 @@ export function useLibrary(
     names: names.filter((name) => !server.absent.includes(name)),
     /** Those that the server has deleted. A laptop keeps its copy until its writer removes that. */
     deleted: names.filter((name) => server.absent.includes(name)),
+    /** Those in the trash that this account may bring back. */
+    trashed: server.trashed,
+    isTrashed,
     titleOf,
     isHeld: (name: string) => held.some((summary) => summary.name === name && !summary.missing),
     refresh: () => setChanges((n) => n + 1),
@@ -92,7 +100,7 @@ export const prefixFor = ({ grants }: Account) =>
 const longestName = 200 - commentsOf("").length;
 
 export function NewManuscript({
-  library: { account, names, deleted },
+  library: { account, names, deleted, isTrashed },
   onClose,
 }: {
   library: Library;
@@ -105,6 +113,7 @@ export function NewManuscript({
     if (isComments(name)) return "Give it a name that does not end in “/comments”.";
     if (!["write", "admin"].includes(levelOn(account, name)))
       return `Your link lets you make only names that start with “${prefixFor(account)}”.`;
+    if (isTrashed(name)) return "The trash has a manuscript of that name. Bring that back, or delete it for good.";
     if (deleted.includes(name)) return "This laptop has a deleted manuscript of that name. Remove that first.";
     if (!names.includes(name)) setNew(account, name, true);
     location.hash = linkTo(account, name);
@@ -128,7 +137,13 @@ interface Removal {
   onClose(): void;
 }
 
-/** Deletes a manuscript for everybody, unless that has been done, and removes this laptop's copy. */
+export const untrash = ({ account, refresh }: Library, name: string) =>
+  api(accountFor(account, name), "POST", pathOf(name, "/untrash")).finally(refresh);
+
+/**
+ * Puts a manuscript in the trash, which leaves this laptop's copy with any unsent edits. Or it deletes one for everybody, unless that has
+ * been done, and removes the copy.
+ */
 export function RemoveManuscript({ library, name, onProblem, onClose }: Removal) {
   const { stet, account, current, closeCurrent } = library;
   const isDeleted = library.deleted.includes(name);
@@ -139,15 +154,35 @@ export function RemoveManuscript({ library, name, onProblem, onClose }: Removal)
     await forgetFallbacks(stet, account.subject, name);
     setNew(account, name, false);
   };
+  const trash = async () => {
+    await api(accountFor(account, name), "POST", pathOf(name, "/trash"));
+    if (name === current) await closeCurrent();
+  };
+  const run = (action: () => Promise<void>) =>
+    void action()
+      .catch((error) => onProblem(error.message))
+      .finally(library.refresh);
+  if (!isDeleted && !library.isTrashed(name))
+    return (
+      <Dialog title={`Delete “${name}”?`} onClose={onClose}>
+        <p>
+          In the trash nobody can open it, but it can be brought back for a time. Deleting it for good erases its text,
+          comments, versions and images from the server and this laptop, and cannot be undone.
+        </p>
+        <footer>
+          <button class="primary" onClick={onClose}>
+            Keep it
+          </button>
+          <button onClick={() => (onClose(), run(trash))}>Move to the trash</button>
+          <button onClick={() => (onClose(), run(remove))}>Delete for good</button>
+        </footer>
+      </Dialog>
+    );
   return (
     <Confirm
       title={`${isDeleted ? "Remove" : "Delete"} “${name}”?`}
       action={isDeleted ? "Remove for good" : "Delete for good"}
-      onConfirm={() =>
-        void remove()
-          .catch((error) => onProblem(error.message))
-          .finally(library.refresh)
-      }
+      onConfirm={() => run(remove)}
       onClose={onClose}
     >
       {isDeleted

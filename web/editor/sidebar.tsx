@@ -1,9 +1,9 @@
-import { Cloud, Pencil, Plus, Trash2 } from "lucide";
+import { ArchiveRestore, Cloud, Pencil, Plus, Trash2 } from "lucide";
 import { useState } from "preact/hooks";
 import { levelOn } from "../src/token.js";
 import { accounts, linkTo, writerName, type Account } from "./access/account.js";
 import { GuestNamePrompt, isGuest } from "./access/guest.js";
-import { grantedByName, NewManuscript, prefixFor, RemoveManuscript, type Library } from "./library.js";
+import { grantedByName, NewManuscript, prefixFor, RemoveManuscript, untrash, type Library } from "./library.js";
 import { SignOut } from "./access/sign-in.js";
 import { Avatar, Icon, plural, Tool } from "./ui.js";
 import type { Unsent } from "./sync/unsent.js";
@@ -71,6 +71,26 @@ export function Sidebar({ library, unsent = [], onChoose }: { library: Library; 
         <p class="problem" role="alert">
           {problem}
         </p>
+      )}
+      {library.trashed.length > 0 && (
+        <details class="trash">
+          <summary>Trash</summary>
+          <ul>
+            {library.trashed.map(({ name, eraseTime }) => (
+              <li key={name}>
+                <span title={`${name} will be erased on ${new Date(eraseTime!).toLocaleDateString()}`}>
+                  {library.titleOf(name)}
+                </span>
+                <Tool
+                  icon={ArchiveRestore}
+                  label="Bring it back"
+                  onClick={() => (setProblem(""), untrash(library, name).catch((error) => setProblem(error.message)))}
+                />
+                <Tool icon={Trash2} label="Delete it for good" onClick={() => (setProblem(""), setDoomed(name))} />
+              </li>
+            ))}
+          </ul>
+        </details>
       )}
       {library.deleted.length > 0 && (
         <details>

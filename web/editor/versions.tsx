@@ -15,6 +15,7 @@ interface Version {
   name?: string;
   author: string;
   time: string;
+  until?: string;
   expires?: string;
   length: number;
 }
@@ -27,16 +28,24 @@ const reasons = {
   restore: "Before a restore",
   fallback: "Before offline edits were merged",
   export: "As exported",
+  hour: "At the end of an hour’s work",
 };
 
 const titleOf = (version: Version) => version.name ?? reasons[version.reason];
 const dateOf = (time: string) => new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+
+/** Whether a version is of a day, given as 2027-01-05. One from the end of an hour is of all the days on which the text read so. */
+function isOfDay({ time, until = time }: Version, day: string) {
+  const [start, end] = ["00:00", "24:00"].map((clock) => Date.parse(`${day}T${clock}`));
+  return Date.parse(time) < end && Date.parse(until) >= start;
+}
 
 interface Props {
   doc: Manuscript;
   account: Account;
   /** Whether Suggest is on, which a restore knows nothing of. */
   suggesting: boolean;
+  onAuthors(): void;
   onClose(): void;
 }
 
@@ -54,15 +63,19 @@ export function Versions(props: Props) {
   const [list, setList] = useState<{ versions: Version[]; stored_bytes: number }>();
   const [chosenId, choose] = useState<number>();
   const [name, setName] = useState("");
+  const [day, setDay] = useState("");
   const [message, setMessage] = useState<{ text: string; problem?: boolean }>();
   /** How many actions have finished. Each may have changed the list, and the present text. */
   const [finished, setFinished] = useState(0);
   const complain = (error: Error) => setMessage({ text: error.message, problem: true });
   useEffect(() => {
-    call(props, "GET")
+    let isCurrent = true;
+    call(props, "GET", day && doc.editable ? "?hourly=true" : "")
       .then((response) => response.json())
-      .then(setList, complain);
-  }, [finished]);
+      .then((answer) => isCurrent && setList(answer), complain);
+    return () => void (isCurrent = false);
+  }, [finished, !day]);
+  const listed = list?.versions.filter((version) => (day ? isOfDay(version, day) : version.reason !== "hour"));
 
   const act = async (action: Promise<unknown>, success?: string) => {
     setMessage(undefined);
@@ -88,19 +101,25 @@ export function Versions(props: Props) {
             <button disabled={!name.trim()}>Keep</button>
           </form>
         )}
+        <div class="past">
+          <label>
+            On a day <input type="date" value={day} onInput={(event) => setDay(event.currentTarget.value)} />
+          </label>
+          {doc.editable && <button onClick={props.onAuthors}>Who wrote this?</button>}
+        </div>
         {message && (
           <p class={message.problem ? "problem" : "done"} role="alert">
             {message.text}
           </p>
         )}
         <ul class="versions">
-          {list?.versions.map((version) => (
+          {listed?.map((version) => (
             <li key={version.id}>
               <button aria-current={version === chosen} onClick={() => choose(version.id)}>
                 <b class={version.reason}>{titleOf(version)}</b>
                 <small title={dateOf(version.time)}>
                   {[
-                    ago(Date.parse(version.time)),
+                    day ? dateOf(version.time) : ago(Date.parse(version.time)),
                     version.author.split("/").at(-1),
                     plural(version.length, "character"),
                   ]
@@ -111,7 +130,12 @@ export function Versions(props: Props) {
             </li>
           ))}
         </ul>
-        {list && (
+        {day && listed?.length === 0 && (
+          <p class="hint">
+            None is from that day. The text may not have changed since, or the server may keep no history.
+          </p>
+        )}
+        {list && !day && (
           <p class="hint">
             {list.versions.length > 0 ? `They take ${bytes(list.stored_bytes)} on the server.` : "There are none yet."}{" "}
             A named version is kept until it is erased. The server also keeps one for a time from just before each large
@@ -124,7 +148,7 @@ export function Versions(props: Props) {
           key={chosen.id}
           {...props}
           version={chosen}
-          others={list!.versions.filter((version) => version !== chosen)}
+          others={list!.versions.filter((one) => one !== chosen && (one.reason !== "hour" || listed!.includes(one)))}
           finished={finished}
           act={act}
           problem={message?.problem ? message.text : undefined}
@@ -201,7 +225,9 @@ function Comparison(props: ComparisonProps) {
       <header>
         <h2>{titleOf(version)}</h2>
         <p class="hint">
-          Stored {dateOf(version.time)}.
+          {version.until
+            ? `It read so from ${dateOf(version.time)} to ${dateOf(version.until)}.`
+            : `Stored ${dateOf(version.time)}.`}
           {version.expires && ` Kept until ${dateOf(version.expires)}, unless it is named.`}
         </p>
         <div class="actions">

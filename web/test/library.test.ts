@@ -80,3 +80,20 @@ test("a browser that holds 32 links opens another in the same tab", async (t) =>
   await eventually(async () => assert.match(await server.api("GET", "book32", "/content"), /Last\. Typed\./), 20_000);
   assert.deepEqual(laptop.errors, []);
 });
+
+test("a manuscript goes to the trash and comes back, with what another laptop has typed meanwhile", async () => {
+  const [a, b] = await begin("binned", "Words.", ann, ben);
+  await press(a, "Delete this manuscript");
+  await press(a, "Move to the trash");
+  await shows(a, ".blank h1", /Choose a manuscript/);
+  await shows(b, ".notices", /in the trash/);
+  await select(b, "Words.", true);
+  await b.keyboard.type(" More.");
+  await assert.rejects(server.api("GET", "binned", ""), /in_trash/);
+
+  await a.locator(".trash summary").click();
+  assert.doesNotMatch(await a.locator(".sidebar > ul").first().innerText(), /binned/);
+  await press(a, "Bring it back");
+  await shows(a, ".sidebar > ul", /binned/);
+  await eventually(async () => assert.match(await server.api("GET", "binned", "/content"), /Words\. More\./), 120_000);
+});

@@ -216,13 +216,17 @@ export class ApiError extends Error {
   }
 }
 
-/** The names that the server lists for a person. Tokens that grant the same are asked about once. */
-export async function listOnServer(account: Account): Promise<{ listed: Listed[]; isPartial: boolean }> {
+/** The names that the server lists for a person, or those in the trash. Tokens that grant the same are asked about once. */
+export async function listOnServer(
+  account: Account,
+  trashed = false,
+): Promise<{ listed: Listed[]; isPartial: boolean }> {
   const byGrants = new Map<string, string>();
   for (const token of account.tokens.toReversed())
     if (!hasExpired(token) || token === account.tokens[0])
       byGrants.set(JSON.stringify(readToken(token)!.grants), token);
-  const lists = await Promise.allSettled([...byGrants.values()].map(listWith));
+  const tokens = [...byGrants].filter(([grants]) => !trashed || grants.includes('"admin"')).map(([, token]) => token);
+  const lists = await Promise.allSettled(tokens.map((token) => listWith(token, trashed)));
   return {
     listed: lists.flatMap((list) => (list.status === "fulfilled" ? list.value : [])),
     isPartial: lists.some((list) => list.status === "rejected" && !(list.reason.cause < 500)),
@@ -230,13 +234,13 @@ export async function listOnServer(account: Account): Promise<{ listed: Listed[]
 }
 
 /** Up to about a thousand. */
-async function listWith(token: string): Promise<Listed[]> {
+async function listWith(token: string, trashed: boolean): Promise<Listed[]> {
   const listed: Listed[] = [];
   for (let after = ""; ;) {
     const { manuscripts, next } = await (
-      await api({ token }, "GET", `manuscripts?${new URLSearchParams({ after })}`)
+      await api({ token }, "GET", `manuscripts?${new URLSearchParams({ after, ...(trashed && { trashed: "true" }) })}`)
     ).json();
-    listed.push(...manuscripts);
+    for (const { erase_time: eraseTime, ...row } of manuscripts) listed.push({ ...row, eraseTime });
     if (!(after = next) || listed.length >= 1000) return listed;
   }
 }

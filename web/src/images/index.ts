@@ -201,6 +201,14 @@ export class Images {
     return result;
   }
 
+  /** Resolves once the disk has every image that an open text shows. It rejects if it cannot get one just now. */
+  async holdAll(name: string): Promise<void> {
+    await this.ready;
+    await this.#visit(name);
+    const lacking = (await this.#summaryOf(name))?.images?.filter((src) => !this.#has({ name, src })).length;
+    if (lacking) throw new Error(`stet: ${name} lacks ${lacking} of its images; they cannot be fetched or stored`);
+  }
+
   /** Removes a manuscript's images from this laptop at once. */
   async discard(name: string): Promise<void> {
     await this.ready;
