@@ -1199,6 +1199,26 @@ paths:
             application/octet-stream: {}
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/backup/copy:
+    post:
+      operationId: copyFromBackup
+      summary: Copy one manuscript out of a backup
+      description: |
+        The copy has the text, title, metadata, images, comments and versions, but not the anchors or authors. The name must be free,
+        and may be the original's. No recovery begins, and laptops treat it as a new book. `stet copy --backup` sends only that book.
+      x-level: operator
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - { name: from, in: query, required: true, description: Its name in the backup., schema: { type: string } }
+        - { name: to, in: query, required: true, schema: { type: string } }
+      requestBody:
+        required: true
+        description: A backup that is not encrypted, of up to 128 MiB.
+        content: { application/octet-stream: {} }
+      responses:
+        "201": { description: As for a copy of a manuscript. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/backups:
     post:
       operationId: beginBackup

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,13 +22,19 @@ func init() {
 		Args:    cobra.MinimumNArgs(1),
 	}, setDetails).Flags().String("title", "", "the new title")
 
-	remoteCommand(&cobra.Command{
+	var source backupSource
+	copying := remoteCommand(&cobra.Command{
 		Use:   "copy NAME NEW-NAME",
 		Short: "Copy a manuscript, with its images and comments",
 		Long: "Copy a manuscript's text, title, metadata, images and comments, but not its versions or anchors. If that is\n" +
-			"broken off, the copy has no text yet. Run it again.",
-		Args: cobra.ExactArgs(2),
-	}, copyManuscript)
+			"broken off, the copy has no text yet. Run it again.\n\n" +
+			"With --backup the original is read from a backup or an archive, and its versions are copied too. The two names may then be\n" +
+			"the same, if the manuscript has been deleted. That needs an operator's token.",
+		Example: "  stet copy novel novel-monday --backup monday.stet",
+		Args:    cobra.ExactArgs(2),
+	}, func(r *remote, args []string) error { return copyManuscript(r, args, &source) })
+	copying.Flags().String("backup", "", "a backup or an archive, as for \"stet restore\"")
+	source.register(copying)
 }
 
 func setDetails(r *remote, args []string) error {
@@ -50,10 +57,17 @@ func setDetails(r *remote, args []string) error {
 	return r.describe(http.MethodGet, manuscriptPath(args[0]))
 }
 
-func copyManuscript(r *remote, args []string) error {
+func copyManuscript(r *remote, args []string, source *backupSource) (err error) {
+	path, body := manuscriptPath(args[0])+"/copy", any(api.Copying{To: args[1]})
+	if from := r.Flags().Lookup("backup"); from.Changed {
+		path = "backup/copy?" + url.Values{"from": {args[0]}, "to": {args[1]}}.Encode()
+		if body, err = excerptOf(r.Command, source, from.Value.String(), args[0]); err != nil {
+			return err
+		}
+	}
 	var result api.Copied
 	_, stop := showProgress(r.Command, "copying")
-	err := r.callOnce(http.MethodPost, manuscriptPath(args[0])+"/copy", api.Copying{To: args[1]}, &result)
+	err = r.callOnce(http.MethodPost, path, body, &result)
 	stop()
 	if err != nil {
 		return err

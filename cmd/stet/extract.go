@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/convert"
@@ -69,17 +71,10 @@ func extract(cmd *cobra.Command, source *backupSource, name, file, formatName st
 		return fmt.Errorf("%q is not a known format; `stet export --help` lists them", formatName)
 	}
 	format = format.ForExport()
-	var excerpt backup.Excerpt
-	_, err := source.read(cmd, "reading", func(in io.Reader, update backup.Progress) (_ backup.Summary, err error) {
-		excerpt, err = backup.Extract(cmd.Context(), in, name, update)
-		return backup.Summary{}, err
-	})
-	switch {
-	case excerpt.Manuscript == nil && err != nil:
+	excerpt, err := source.extract(cmd, name)
+	if excerpt.Manuscript == nil {
 		return err
-	case excerpt.Manuscript == nil:
-		return fmt.Errorf("the backup has no manuscript %q; `stet extract %s` lists those that it has", name, source.location)
-	case err != nil:
+	} else if err != nil {
 		fmt.Fprintf(cmd.ErrOrStderr(), "stet: the text is sound, but images and comments may be missing: %v\n", err)
 	}
 	doc, err := documentOf(cmd.Context(), excerpt)
@@ -94,6 +89,34 @@ func extract(cmd *cobra.Command, source *backupSource, name, file, formatName st
 		_, err := w.Write(body)
 		return err
 	})
+}
+
+// extract returns an error if it has found no manuscript. After damage it may return both.
+func (s *backupSource) extract(cmd *cobra.Command, name string) (excerpt backup.Excerpt, err error) {
+	_, err = s.read(cmd, "reading", func(in io.Reader, update backup.Progress) (_ backup.Summary, err error) {
+		excerpt, err = backup.Extract(cmd.Context(), in, name, update)
+		return backup.Summary{}, err
+	})
+	if excerpt.Manuscript == nil && err == nil {
+		err = fmt.Errorf("the backup has no manuscript %q; `stet extract %s` lists those that it has", name, s.location)
+	}
+	return excerpt, err
+}
+
+// excerptOf returns a backup of one manuscript, out of a larger one.
+func excerptOf(cmd *cobra.Command, source *backupSource, location, name string) ([]byte, error) {
+	if err := source.find(cmd, location); err != nil {
+		return nil, err
+	}
+	excerpt, err := source.extract(cmd, name)
+	var stream bytes.Buffer
+	if err == nil {
+		err = excerpt.Write(cmd.Context(), &stream)
+	}
+	if err == nil && stream.Len() > api.MaxCopiedBackup {
+		err = fmt.Errorf("with its images and versions %q takes over %d MiB; restore the backup into a spare directory, and export it from there", name, api.MaxCopiedBackup>>20)
+	}
+	return stream.Bytes(), err
 }
 
 func documentOf(ctx context.Context, excerpt backup.Excerpt) (*document.Document, error) {

@@ -24,6 +24,7 @@ var parameters = map[string][]string{
 	versionContentRoute:                                {"format"},
 	"GET /v1/manuscripts/{name}/versions/{id}/changes": {"with"},
 	"POST /v1/manuscripts/{name}/uncomment":            {"all"},
+	copyBackupRoute:                                    {"from", "to"},
 	"GET /v1/pins":                                     {"by_cut", "limit", "silent_days", "subject"},
 	"DELETE /v1/pins":                                  {"silent_days", "subject"},
 	"DELETE /v1/laptops/{laptop}":                      {"silent_days", "subject"},

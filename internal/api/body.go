@@ -23,7 +23,7 @@ const silentFor = 30 * time.Second
 // smallBody returns the most that a route's body may have, or false if its handler reads the body and sets the limit.
 func smallBody(route route) (limit int64, ok bool) {
 	switch {
-	case strings.HasPrefix(route.pattern, "PUT /v1/manuscripts/{name}/"):
+	case strings.HasPrefix(route.pattern, "PUT /v1/manuscripts/{name}/"), route.pattern == copyBackupRoute:
 		return 0, false
 	case route.pattern == "POST /v1/manuscripts/{name}/images":
 		return 100 * images.MaxCount, true

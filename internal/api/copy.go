@@ -26,8 +26,6 @@ type Copied struct {
 	MissingImages []string `json:"missing_images"`
 }
 
-// copyManuscript writes to many logs, and no commit spans them. The images go first, then the text, which takes the name, and then the
-// comments. A repeat makes what is missing.
 func (a *API) copyManuscript(r *request) error {
 	var body Copying
 	if err := r.decode(&body); err != nil {
@@ -37,6 +35,24 @@ func (a *API) copyManuscript(r *request) error {
 	if err := a.checkCopy(r, to); err != nil {
 		return err
 	}
+	return a.copy(r, to, copySource{
+		check: func() error { return a.checkOriginal(r, to) },
+		read:  func(ctx context.Context) (*importer.Original, error) { return a.importer.ReadOriginal(ctx, r.job) },
+		image: a.server.Images(r.name).Get,
+	})
+}
+
+// A copySource is a manuscript of the cluster, or of a backup.
+type copySource struct {
+	check     func() error // that it may still be read
+	read      func(context.Context) (*importer.Original, error)
+	image     func(ctx context.Context, src string) ([]byte, error)
+	afterText func(context.Context) error // if set, it copies more; it may be called again
+}
+
+// copy writes to many logs, and no commit spans them. The images go first, then the text, which takes the name, and then the
+// comments. A repeat makes what is missing.
+func (a *API) copy(r, to *request, from copySource) error {
 	before, err := a.ledger(r.ctx, to.name)
 	if err != nil {
 		return err
@@ -49,7 +65,7 @@ func (a *API) copyManuscript(r *request) error {
 		}
 		finished = slices.ContainsFunc(notes.Receipts, func(last manuscriptlog.Receipt) bool { return last.File == first.File })
 	}
-	if err := a.checkOriginal(r, to); first != nil && (err != nil || first.Incarnation != before.Incarnation()) { // either has gone since
+	if err := from.check(); first != nil && (err != nil || first.Incarnation != before.Incarnation()) { // either has gone since
 		if first.Incarnation == before.Incarnation() && !finished {
 			return fail(http.StatusConflict, "%q was copied without its comments, which can no longer be read", r.name)
 		}
@@ -61,7 +77,7 @@ func (a *API) copyManuscript(r *request) error {
 	defer cancel()
 	var result Copied
 	err = a.convert(ctx, r, needs{}, func() error {
-		original, err := a.importer.ReadOriginal(ctx, r.job)
+		original, err := from.read(ctx)
 		if err != nil {
 			return err
 		}
@@ -81,7 +97,7 @@ func (a *API) copyManuscript(r *request) error {
 		if made.Ledger.Edited != manuscriptlog.NoCut { // any image that it lacks now may have been removed since
 			result.MissingImages, err = a.claim(ctx, to.name, blocks.Images(original.Text))
 		} else {
-			result.MissingImages, err = a.copyImages(ctx, r.name, to.name, blocks.Images(original.Text))
+			result.MissingImages, err = a.copyImages(ctx, from.image, to.name, blocks.Images(original.Text))
 		}
 		if err != nil {
 			return imageError(err)
@@ -90,6 +106,11 @@ func (a *API) copyManuscript(r *request) error {
 		onText.Token = r.token
 		if err := a.importer.CopyText(ctx, &onText, made.Ledger, original); err != nil {
 			return err
+		}
+		if from.afterText != nil {
+			if err := from.afterText(ctx); err != nil {
+				return err
+			}
 		}
 		return a.importer.CopyThreads(ctx, job, made.Ledger, original, a.access.secret.Countersigner(a.access.verifier()))
 	})
@@ -127,14 +148,14 @@ func (a *API) checkOriginal(from, to *request) error {
 }
 
 // copyImages returns those that neither manuscript has.
-func (a *API) copyImages(ctx context.Context, from, to string, sources []string) (missing []string, _ error) {
+func (a *API) copyImages(ctx context.Context, get func(context.Context, string) ([]byte, error), to string, sources []string) (missing []string, _ error) {
 	needed, err := a.claim(ctx, to, sources)
 	if err != nil {
 		return nil, err
 	}
 	missing = []string{}
 	for _, src := range needed {
-		data, err := a.server.Images(from).Get(ctx, src)
+		data, err := get(ctx, src)
 		if errors.Is(err, images.ErrNotFound) {
 			missing = append(missing, src)
 		} else if err != nil {

@@ -34,7 +34,7 @@ var callsFrom = map[auth.Level][]string{
 	auth.Admin: {"DELETE ~", "POST ~/trash", "POST ~/untrash", "DELETE ~/versions", "DELETE ~/versions/{id}", "DELETE ~/images/{hash}", "POST ~/cut", "POST ~/uncomment",
 		"DELETE ~/anchors", "DELETE ~/laptops/{id}", "GET pins", "DELETE pins?subject=x", "DELETE laptops/{laptop}",
 		"GET ~/recovery", "DELETE ~/recovery"},
-	operator: {"GET revocations", "POST revocations", "GET cluster", "GET backup", "POST backups", "POST backups/{id}/confirm",
+	operator: {"GET revocations", "POST revocations", "GET cluster", "GET backup", "POST backup/copy", "POST backups", "POST backups/{id}/confirm",
 		"GET recovery", "DELETE recovery"},
 }
 

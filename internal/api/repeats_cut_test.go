@@ -101,6 +101,7 @@ func (s *mortalSite) fill(call string) string {
 	for name, create := range map[string]func() string{
 		"$anchors": func() string { return s.send(0, "", `POST /anchors {"ranges":[{"at":11,"quote":"all"}]}`)[4:] },
 		"$trashed": func() string { s.send(0, "", "POST /trash"); return "{}" },
+		"$stream":  func() string { return s.Do(200, s.Admin, "GET", "backup", "") },
 		"$link":    func() string { return shareLink(s.Site, s.Admin, "book", "read").Token },
 		"$image": func() string {
 			s.Do(204, s.Admin, "PUT", imagePath("book", smallestImage), smallestImage)
@@ -163,7 +164,7 @@ func (s *mortalSite) edit(calls []string) {
 var shownOfBook = regexp.MustCompile(`^\d+|"(title|named","name|text)":"[^"]*"|"resolved":\w+|"insert":"[^"]*"|"comment"|"ann\b`)
 
 func (s *mortalSite) state() (all string) {
-	for _, path := range []string{"", "/content?format=delta", "/threads", "/versions", "2/content?format=delta", "2/threads", "/v1/revocations", smallestImagePath} {
+	for _, path := range []string{"", "/content?format=delta", "/threads", "/versions", "2/content?format=delta", "2/threads", "2/versions", "/v1/revocations", smallestImagePath} {
 		all += fmt.Sprintln(shownOfBook.FindAllString(s.send(0, "", "GET "+path), -1))
 	}
 	return all + s.send(0, "", "DELETE /anchors")
@@ -207,6 +208,7 @@ var writingCalls = [][]string{
 	{`DELETE /laptops/$laptop`},
 	{`DELETE /v1/pins?subject=ann $laptop`},
 	{`DELETE /v1/laptops/ann $laptop`},
+	{`POST /v1/backup/copy?from=book&to=book2 $stream`},
 	{`POST /v1/backups`},
 	{`POST /v1/backups/$backup/confirm`},
 	{`DELETE /recovery`},

@@ -18,6 +18,7 @@ import (
 type Original struct {
 	Text       delta.Delta
 	name       string
+	isBackup   bool
 	ledger     *manuscriptlog.Ledger
 	highlights map[string][]text.Stretch
 	notes      *threads.Notes
@@ -29,18 +30,42 @@ func (im *Importer) ReadOriginal(ctx context.Context, r *Request) (*Original, er
 	if err != nil {
 		return nil, err
 	}
-	reading, err := conversion.Read(v.Doc(), conversion.ToCompare)
+	o, err := originalOf(r.Name, v.Ledger(), v.Doc())
+	if err == nil {
+		o.notes, err = im.ReadNotes(ctx, r)
+	}
+	return o, err
+}
+
+// OriginalIn reads a manuscript out of a backup, with its comments or nil. The request only vouches for those.
+func (im *Importer) OriginalIn(r *Request, book catalog.Copy, comments *catalog.Copy) (*Original, error) {
+	state, err := book.Archive.At(book.Ledger.Index)
+	notes := &threads.Notes{Name: (&Request{Name: book.Name}).threads(), Vouch: im.Host.Vouch(r)}
+	if err == nil && comments != nil {
+		notes, err = readNotes(notes, *comments)
+	}
+	if err != nil {
+		return nil, problem.New(http.StatusBadRequest, "the backup's %q cannot be loaded: %v", book.Name, err)
+	}
+	o, err := originalOf(book.Name, state.Ledger, state.Doc)
+	if err == nil {
+		o.notes, o.isBackup = notes, true
+	}
+	return o, err
+}
+
+func originalOf(name string, l *manuscriptlog.Ledger, doc *text.Doc) (*Original, error) {
+	reading, err := conversion.Read(doc, conversion.ToCompare)
 	if err != nil {
 		return nil, err
 	}
-	o := &Original{Text: reading.Text, name: r.Name, ledger: v.Ledger(), highlights: v.Doc().Stretches(threads.MarkType)}
+	o := &Original{Text: reading.Text, name: name, ledger: l, highlights: doc.Stretches(threads.MarkType)}
 	if len(reading.Long) > 0 {
 		if o.Text, err = reading.Whole(conversion.ToRender.Affords); err != nil {
-			return nil, problem.New(http.StatusConflict, "too many comments overlap for a server to copy %q: %v; remove some", r.Name, err)
+			return nil, problem.New(http.StatusConflict, "too many comments overlap for a server to copy %q: %v; remove some", name, err)
 		}
 	}
-	o.notes, err = im.ReadNotes(ctx, r)
-	return o, err
+	return o, nil
 }
 
 // receiptFor returns the File of both receipts of the original's copy into a manuscript.
@@ -99,7 +124,7 @@ func (im *Importer) CopyThreads(ctx context.Context, r *Request, book *manuscrip
 func (im *Importer) CopyText(ctx context.Context, r *Request, book *manuscriptlog.Ledger, o *Original) error {
 	if now, err := im.ledger(ctx, o.name); err != nil {
 		return err
-	} else if now.Incarnation() != o.ledger.Incarnation() { // so its images and comments may have gone before they were read
+	} else if now.Incarnation() != o.ledger.Incarnation() && !o.isBackup { // so its images and comments may have gone before they were read
 		return problem.New(http.StatusConflict, "%q was deleted, or its text discarded, while it was being copied", o.name)
 	}
 	return im.Change(ctx, r, func(v *Laptop) error {

@@ -48,6 +48,10 @@ func (im *Importer) ReadNotes(ctx context.Context, r *Request) (*threads.Notes, 
 	if err != nil || !stored.Ledger.Exists() {
 		return notes, err
 	}
+	return readNotes(notes, stored)
+}
+
+func readNotes(notes *threads.Notes, stored catalog.Copy) (*threads.Notes, error) {
 	state, err := stored.Archive.At(stored.Ledger.Index)
 	if err != nil {
 		return notes, err

@@ -64,7 +64,7 @@ async function downloadText({ open, images }: Laptop, name: string, signal?: Abo
     await doc.saved();
     await doc.keepOffline();
     await pinIsPermanent(doc, signal);
-    await images.holdAll(name);
+    await Promise.all([doc.keepOffline(), images.holdAll(name)]); // this time it only brings the disk up to date
   } finally {
     signal?.removeEventListener("abort", close);
     await doc.close();

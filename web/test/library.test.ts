@@ -83,7 +83,7 @@ test("a browser that holds 32 links opens another in the same tab", async (t) =>
 
 test("a manuscript goes to the trash and comes back, with what another laptop has typed meanwhile", async () => {
   const [a, b] = await begin("binned", "Words.", ann, ben);
-  await press(a, "Delete this manuscript");
+  await a.locator(".sidebar li", { hasText: "binned" }).getByLabel("Delete this manuscript").press("Enter");
   await press(a, "Move to the trash");
   await shows(a, ".blank h1", /Choose a manuscript/);
   await shows(b, ".notices", /in the trash/);

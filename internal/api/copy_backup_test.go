@@ -1,0 +1,45 @@
+package api_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
+)
+
+func TestADeletedBookIsCopiedOutOfABackup(t *testing.T) {
+	s := start(t, 1)
+	writeOriginal(s)
+	s.Do(201, s.Admin, "POST", "manuscripts/novel/versions", `{"name":"With the image"}`)
+	whole := s.Do(200, s.Admin, "GET", "backup", "")
+	s.Do(201, s.Admin, "POST", "backup/copy?from=novel&to=copy", whole)
+	expectWholeCopy(t, s, "copy")
+
+	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content?force=true", "# One\n\nNo image.")
+	stream, threads := s.Do(200, s.Admin, "GET", "backup", ""), threadsOf(s, "novel")
+	s.Do(409, s.Admin, "POST", "backup/copy?from=novel&to=novel", stream)
+	s.Do(404, s.Admin, "POST", "backup/copy?from=none&to=other", stream)
+	s.Do(400, s.Admin, "POST", "backup/copy?from=novel&to=other", stream[:len(stream)-1])
+	s.Do(400, s.Admin, "POST", "backup/copy?from=novel&to=other%2Fcomments", stream)
+	s.Do(400, s.Admin, "POST", "backup/copy?from=novel", stream)
+	s.Do(404, s.Admin, "GET", "manuscripts/other", "")
+
+	s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+	s.Do(201, s.Admin, "POST", "backup/copy?from=novel&to=novel", stream)
+	if got := s.Synced(s.Laptop(client.Options{}), "novel").Text(); got != "\nOne\nNo image." || threadsOf(s, "novel") != threads {
+		t.Errorf("it reads %q, with the threads %s", got, threadsOf(s, "novel"))
+	}
+	kept := apitest.JSON[api.Versions](s.Do(200, s.Admin, "GET", "manuscripts/novel/versions", "")).Versions
+	named := kept[len(kept)-1]
+	if len(kept) != 2 || named.Name != "With the image" || named.OtherBook {
+		t.Fatalf("its versions are %+v", kept)
+	}
+	s.Do(200, s.Admin, "POST", "manuscripts/novel/versions/"+marshal(named.ID)+"/restore", "{}")
+	expectWholeCopy(t, s, "copy")
+	s.Do(200, s.Admin, "GET", "manuscripts/novel"+copiedImagePath, "")
+	if recovery := s.Do(200, s.Admin, "GET", "recovery", ""); strings.Contains(recovery, `"open":true`) {
+		t.Errorf("the recovery is %s", recovery)
+	}
+}
