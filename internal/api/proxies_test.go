@@ -142,7 +142,7 @@ func TestEveryFileSaysHowLongItIs(t *testing.T) {
 func TestNoPartOfARequestIsIgnored(t *testing.T) {
 	s := startWithAVersion(t, "The old man.")
 	for _, c := range [][3]string{
-		{"GET", content + "text&at=2020-01-01T00:00:00Z"},
+		{"GET", content + "text&when=2020-01-01T00:00:00Z"},
 		{"GET", content + "text&format=html"},
 		{"GET", "manuscripts?q=sea"},
 		{"GET", "manuscripts?prefix=100%"},
