@@ -67,7 +67,7 @@ type crowdSender interface{ SendToCrowd(frames []byte) }
 
 // deliverToCrowd is deliver for news that a crowd gets.
 func (l *Laptop) deliverToCrowd(frames []byte) {
-	if conn, ok := l.conn.(crowdSender); ok && l.relay.TrustsTokens() {
+	if conn, ok := l.conn.(crowdSender); ok && l.mayPass() {
 		conn.SendToCrowd(frames)
 		l.checkQueue()
 	} else {

@@ -49,6 +49,7 @@ type Relay struct {
 	turn         int          // the route that may look for its owner next
 	newOwner     atomic.Int64 // when one last found another
 	trustedUntil atomic.Int64 // see TrustTokensUntil; 0 for ever
+	withholds    atomic.Bool  // from some laptop; see distrust.go
 
 	mu       sync.Mutex
 	laptops  []*Laptop
@@ -76,6 +77,7 @@ func (rl *Relay) Start() {
 	rl.Listen(link.OwnersTopic, rl.hearOwner)
 	rl.Every(host.Tick, func() {
 		rl.tickRoutes()
+		rl.readmit()
 		rl.accounts.Tick()
 	})
 }
