@@ -18,6 +18,7 @@ info:
     Any operation may answer 429 if the token's subject has met a limit (see operating.md), 408 if its body stands still for
     30 seconds, and 503 if the server cannot tell whether the token is revoked.
     Every answer has the header `Stet-Api`, and none is a redirect. One without it is a proxy's: Stet's clients report it with the `code` `not_stet`.
+    Its `Stet-Request-Id` is in the server's log with each change, each failure of the cluster and each call that takes over 5 seconds.
     A server that has more calls waiting than it can soon answer gives 503 with the `code` `busy` and `Retry-After`. Wait that long, and repeat the call.
     A step of a conversion that takes over 25 seconds (60 for an import's comparison), or 1.25 GiB besides six times its file or images (or half of a small machine's memory), is ended: with 413
     if the body is the cause, and otherwise with 409. A server that is short of processor time waits up to four times as long, and then answers 503.
@@ -176,6 +177,14 @@ paths:
           schema: { type: string, format: date-time }
         - { name: force, in: query, description: "It changes no export, and is taken so that one address serves an import too.", schema: { type: boolean } }
         - { name: suggest, in: query, description: Likewise., schema: { type: boolean } }
+        - name: section
+          in: query
+          description: |
+            Only the section with this title. With none the answer is 404 with the `code` `no_section`, and with several 409.
+            A part names no version and has no ETag.
+          schema: { type: string }
+        - { name: from, in: query, description: "With `to`, only the blocks that have any of this range.", schema: { type: integer } }
+        - { name: to, in: query, schema: { type: integer } }
         - name: with_version
           in: query
           description: |
@@ -194,6 +203,8 @@ paths:
           description: The text, with every edit saved before the request.
           headers:
             ETag: { description: "The version, a digest of the text and its formatting. It has a suffix if an import may have been made under the bare digest already.", schema: { type: string } }
+            Stet-Revision: { $ref: "#/components/headers/Revision" }
+            Stet-Range: { description: "Of a part, as FROM-TO.", schema: { type: string } }
             Stet-Lost: { description: Once for each kind of thing that the file lacks., schema: { type: string } }
           content: &formats
             text/markdown: { schema: { type: string } }
@@ -302,6 +313,146 @@ paths:
                         via:
                           enum: [typing, edit, import, merge, undo]
                           description: "`import` covers a copy and a restored version, `merge` is the fallback, and `undo` has brought back text long after its deletion."
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/outline:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: outline
+      summary: List the sections
+      description: Each reaches from a heading to the next that is not below it. A heading in a list, a table or a quotation starts none.
+      x-level: read
+      responses:
+        "200":
+          description: In order. Positions count the code points of the format `text`.
+          headers: { Stet-Revision: { $ref: "#/components/headers/Revision" } }
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  sections:
+                    type: array
+                    items:
+                      type: object
+                      properties: { title: { type: string }, level: { type: integer }, from: { type: integer }, to: { type: integer } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/suggestions:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: listSuggestions
+      summary: List the tracked changes
+      description: A suggestion is what one call of `edits` has made in one place, or else all of an author's that touches. Over 16 MiB of them get 409.
+      x-level: read
+      responses:
+        "200":
+          description: In order.
+          headers: { Stet-Revision: { $ref: "#/components/headers/Revision" } }
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  suggestions:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: { type: string, description: "Unless `edits` has made it, this changes with its words and the 16 characters on each side." }
+                        author: { type: string }
+                        time: { type: string }
+                        at: { type: integer }
+                        inserted: { type: string }
+                        deleted: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/edits:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: edit
+      summary: Change words by quoting them, stream a suggestion, or settle some
+      description: |
+        All edits are found in one reading of the present text, and saved together. One that does not fit is skipped. No version is kept.
+        A verdict, or a replacement without `suggest`, needs `write`. The body may have 1 MiB, and its key lasts an hour or 1,000 such calls.
+      x-level: suggest
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [edits]
+              properties:
+                suggest: { type: boolean, description: "Make replacements tracked changes, under the token's name." }
+                edits:
+                  type: array
+                  minItems: 1
+                  maxItems: 64
+                  items:
+                    type: object
+                    description: It has `replace`, `append` or `verdict`.
+                    properties:
+                      prefix: { type: string, description: "With `quote` and `suffix`, it must occur exactly once in the format `text`. Give 32 characters on each side." }
+                      quote: { type: string, description: "Within one block, with no inline node. Leave it out to insert." }
+                      suffix: { type: string }
+                      replace: { type: string, description: "It takes the quote's first format. A newline starts a paragraph in the same list or cell; the rest of a block keeps its style." }
+                      suggestion: { type: string, description: "The id, for `append` or `verdict`." }
+                      offset: { type: integer, description: How many code points the suggestion inserts so far. }
+                      append: { type: string, description: "A chunk for an open suggestion that the same name has made with `replace`. Send one at a time; a repeat adds nothing." }
+                      verdict: { enum: [accept, reject] }
+      responses:
+        "200":
+          description: One result for each edit, even if all were skipped.
+          headers: { Stet-Revision: { $ref: "#/components/headers/Revision" } }
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        status:
+                          enum: [applied, not_found, ambiguous, overlaps, unsupported]
+                          description: |
+                            `overlaps`: an earlier edit of the call is in the way, or it would strike words that are struck already.
+                            `unsupported`: no quote can be that, or only an editor can give the verdict, as on a move, a table's cells, a note or a block's style.
+                        suggestion: { type: string, description: The id of one that it has made. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/changes:
+    get:
+      operationId: changes
+      summary: List the manuscripts that have changed since a cursor
+      description: |
+        It has those that the token may list, at least once each, and may lack the last 40 seconds. Ignore a revision that is no higher than one you have had.
+        Cursors never expire. One from before a restore gets 410: start again with none, and forget the revisions. Start again too when the token gains grants.
+      x-level: any
+      parameters:
+        - { name: cursor, in: query, description: "That of the page before. Without it, all are listed.", schema: { type: string } }
+      responses:
+        "200":
+          description: One page, in no order. It may be empty, and still have more.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        manuscript: { type: string }
+                        revision: { type: integer }
+                        changed: { type: string, format: date-time }
+                        deleted: { type: boolean }
+                  cursor: { type: string }
+                  has_more: { type: boolean }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/manuscripts/{name}/versions:
@@ -1302,6 +1453,8 @@ components:
       required: true
       description: Up to 200 bytes of UTF-8. The names `.` and `..` may be followed by `%09`, so that a browser does not take them for steps in the path. The name `/` must be.
       schema: { type: string }
+  headers:
+    Revision: { description: "The number of the text's last change, as in /v1/changes.", schema: { type: integer } }
   responses:
     Recovery:
       description: The state of recovery, in the cluster or in one manuscript.

@@ -26,6 +26,7 @@ var (
 	stet      = flag.String("stet", "bin/stet", "the binary")
 	seed      = flag.Uint64("seed", 1, "of the texts and the places in them")
 	onlySizes = flag.String("sizes", "", "a pattern for the inputs: small, usual, tenfold or marked")
+	archive   = flag.Bool("archive", true, "give the server one, for which each write through the API waits")
 	only      = flag.String("only", "", "a pattern for the groups of features")
 )
 
@@ -68,6 +69,7 @@ var groups = []struct {
 }{
 	{"files", files}, {"versions", versions}, {"operating", operating},
 	{"editing", editing}, {"replacing", replacing}, {"away", away}, {"images", images}, {"annotating", annotating},
+	{"calls", calls}, {"library", library},
 }
 
 // A table holds the cells of each row, by input.
@@ -125,7 +127,10 @@ func try(in input, text delta.Delta, results *table, run func(*trial)) (failure 
 	t.url = "http://" + listener.Addr().String()
 	listener.Close()
 	check(os.Mkdir(t.path("archive"), 0o700))
-	server := exec.Command(*stet, "serve", "--data", t.path("data"), "--archive", t.path("archive"), "--listen", listener.Addr().String())
+	server := exec.Command(*stet, "serve", "--data", t.path("data"), "--listen", listener.Addr().String())
+	if *archive {
+		server.Args = append(server.Args, "--archive", t.path("archive"))
+	}
 	check(server.Start())
 	defer server.Wait()
 	defer server.Process.Kill()

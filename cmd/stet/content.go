@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -46,7 +47,7 @@ go on editing and importing it. For a file that names none, FILE.stet records th
 	flags.BoolVar(&o.suggest, "suggest", false, "make the file's changes as tracked changes, also where others have changed the same words")
 
 	var format, at string
-	exporting := remoteCommand(&cobra.Command{
+	exportCommand := remoteCommand(&cobra.Command{
 		Use:   "export NAME [FILE]",
 		Short: "Write a manuscript as Markdown, HTML, Word or JSON",
 		Long: "Write a manuscript to a file, or to the standard output. It names the version that it is of, for `stet import`.\n" +
@@ -61,9 +62,12 @@ go on editing and importing it. For a file that names none, FILE.stet records th
 			return exportPast(r, args[0], append(args, "-")[1], format, at)
 		}
 		return export(r, args[0], append(args, "-")[1], format)
-	}).Flags()
+	})
+	exporting := exportCommand.Flags()
 	exporting.StringVar(&format, "format", "", formatUsage)
 	exporting.StringVar(&at, "at", "", "as it read at this time, such as 2027-01-05T15:00:00Z, if the service keeps history; the file names no version")
+	exporting.String("section", "", "write only the section with this title, and name no version")
+	exportCommand.MarkFlagsMutuallyExclusive("at", "section")
 }
 
 func export(r *remote, name, file, formatName string) error {
@@ -73,6 +77,9 @@ func export(r *remote, name, file, formatName string) error {
 	}
 	if format == convert.Text && formatName == "" {
 		format = convert.Markdown // so that a .txt file can come back
+	}
+	if section := r.Flags().Lookup("section"); section != nil && section.Changed {
+		return r.download(contentPath(name, format)+"&section="+url.QueryEscape(section.Value.String()), file)
 	}
 	return r.download(fmt.Sprintf("%s&with_version=%t", contentPath(name, format), format != convert.Text), file)
 }

@@ -17,7 +17,7 @@ import (
 // parameters has all that each route takes in its query. Most take none.
 var parameters = map[string][]string{
 	"GET /v1/manuscripts":                              {"after", "limit", "prefix", "trashed"},
-	"GET /v1/manuscripts/{name}/content":               {"at", "force", "format", "suggest", "with_version"}, // so that one address serves an import too
+	"GET /v1/manuscripts/{name}/content":               {"at", "force", "format", "from", "section", "suggest", "to", "with_version"}, // so that one address serves an import too
 	importRoute:                                        {"ask", "file_name", "force", "format", "suggest", "with_version"},
 	"GET /v1/manuscripts/{name}/versions":              {"hourly", "stored_only"},
 	"GET /v1/manuscripts/{name}/authors":               {"from", "to"},
@@ -25,6 +25,7 @@ var parameters = map[string][]string{
 	"GET /v1/manuscripts/{name}/versions/{id}/changes": {"with"},
 	"POST /v1/manuscripts/{name}/uncomment":            {"all"},
 	copyBackupRoute:                                    {"from", "to"},
+	"GET /v1/changes":                                  {"cursor"},
 	"GET /v1/pins":                                     {"by_cut", "limit", "silent_days", "subject"},
 	"DELETE /v1/pins":                                  {"silent_days", "subject"},
 	"DELETE /v1/laptops/{laptop}":                      {"silent_days", "subject"},

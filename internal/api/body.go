@@ -31,7 +31,8 @@ func smallBody(route route) (limit int64, ok bool) {
 		return 8 * maxJSON, true // all the metadata, however JSON spells it
 	case strings.HasSuffix(route.pattern, "/restore"):
 		return maxChoice, true
-	case strings.Contains(route.pattern, "/threads"), strings.Contains(route.pattern, "/anchors"), strings.HasSuffix(route.pattern, "/retract"):
+	case strings.Contains(route.pattern, "/threads"), strings.Contains(route.pattern, "/anchors"), strings.HasSuffix(route.pattern, "/retract"),
+		strings.HasSuffix(route.pattern, "/edits"):
 		return maxAnnotation, true
 	}
 	return maxJSON, true

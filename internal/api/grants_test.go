@@ -22,12 +22,12 @@ const operator = auth.Admin + 1
 
 // callsFrom lists each call under the lowest level that may make it. A manuscript's path is written as ~.
 var callsFrom = map[auth.Level][]string{
-	auth.None: {"GET manuscripts", "POST unshare", "POST guest", "POST certificates", "POST proofs"},
+	auth.None: {"GET manuscripts", "POST unshare", "POST guest", "POST certificates", "POST proofs", "GET changes"},
 	auth.Read: {"GET ~", "POST ~/copy", "GET ~/content", "GET ~/versions", "GET ~/versions/{id}/content", "GET ~/versions/{id}/changes",
-		"GET ~/images/{hash}", "POST ~/share", "GET ~/threads", "POST ~/anchors/find"},
+		"GET ~/images/{hash}", "POST ~/share", "GET ~/threads", "POST ~/anchors/find", "GET ~/outline", "GET ~/suggestions"},
 	auth.Comment: {"POST ~/retract", "POST ~/threads", "PATCH ~/threads/{thread}", "DELETE ~/threads/{thread}", "POST ~/threads/{thread}/remarks",
 		"PATCH ~/threads/{thread}/remarks/{remark}", "DELETE ~/threads/{thread}/remarks/{remark}", "POST ~/anchors", "POST ~/anchors/drop"},
-	auth.Suggest: {"PUT ~/content?suggest=true"},
+	auth.Suggest: {"PUT ~/content?suggest=true", "POST ~/edits"},
 	auth.Write: {"GET ~/authors", "GET ~/content?at=2020-01-01T00:00:00Z", "GET ~/versions?hourly=true",
 		"PUT ~", "PATCH ~", "PUT ~/content", "POST ~/versions", "PATCH ~/versions/{id}", "POST ~/versions/{id}/restore",
 		"POST ~/images", "PUT ~/images/{hash}"},

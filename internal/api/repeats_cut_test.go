@@ -175,6 +175,8 @@ var writingCalls = [][]string{
 	{`PUT /content?force=true It snowed.`},
 	{`PUT /content?force=true It snowed, briefly.`, `DELETE`},
 	{`POST /versions/1/restore {}`},
+	{`POST /edits {"edits":[{"prefix":"rained","replace":" hard"},{"quote":"snow","replace":""}]}`},
+	{`POST /edits {"suggest":true,"edits":[{"prefix":"rained","replace":" hard"}]}`, `POST /edits {"edits":[{"quote":" hard","replace":""}]}`},
 	{`POST /copy {"to":"book2"}`},
 	{`PATCH  {"title":"Rain"}`, `PATCH  {"title":"Snow"}`},
 	{`DELETE`, `DELETE`, `PUT /content Another book.`},

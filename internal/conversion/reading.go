@@ -3,6 +3,7 @@ package conversion
 import (
 	"net/http"
 
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/problem"
@@ -46,4 +47,17 @@ func FileOf(reading versions.Reading, format *convert.Format) *document.Document
 		file.Lost.Add("so many long marks overlap that each is shown only where it starts; importing this file leaves them as they are")
 	}
 	return file
+}
+
+// PartOf returns a range of a text for export.
+func PartOf(doc *text.Doc, from, to int, format *convert.Format) (*document.Document, error) {
+	if format == convert.Plain {
+		return &document.Document{Text: new(delta.Builder).Insert(doc.TextAt(from, to-from), nil).Delta()}, nil
+	} else if ToCompare.Affords(doc.Pieces) == nil {
+		return &document.Document{Text: doc.Slice(from, to)}, nil
+	}
+	reading, err := Read(doc, ToRender)
+	file := FileOf(reading, format)
+	file.Text = file.Text.Slice(from, to)
+	return file, err
 }

@@ -45,7 +45,7 @@ func (im *Importer) Read(ctx context.Context, r *Request) (*text.Doc, error) {
 
 // follow returns a laptop that has caught up as a reader, and hung up.
 func (im *Importer) follow(ctx context.Context, r *Request) (*Laptop, error) {
-	v, err := im.newLaptop(r, replica.Options{ReadOnly: true})
+	v, err := im.newLaptop(r, replica.Options{ReadOnly: true, From: r.Warm.take()})
 	if err != nil {
 		return nil, err
 	}

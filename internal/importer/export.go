@@ -44,6 +44,9 @@ func (im *Importer) Export(ctx context.Context, r *Request, format *convert.Form
 	return e, nil
 }
 
+// Revision is that of the text.
+func (e *Export) Revision() uint64 { return e.ledger.Revision() }
+
 // FollowsFromTag reports whether all exports with this ETag give the same file. A reply to a comment changes no tag, and
 // neither does an image that arrives late.
 func (e *Export) FollowsFromTag(format *convert.Format) bool {

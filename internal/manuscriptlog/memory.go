@@ -108,9 +108,19 @@ func (a Archive) LoadMemory() (usual, worst, besides int64, err error) {
 
 // LoadsWithin reports whether the ledger alone shows that loading its text takes no more than so many bytes.
 func (l *Ledger) LoadsWithin(memory int64) bool {
-	const mostPerWeight = 16
 	exact := l.Sealed == l.Checkpoint && l.Weight < light
-	return exact && int64(mostPerWeight*(l.Weight+l.Window.Weight)+nestedMarkBytes*l.Window.Marks) <= memory
+	return exact && l.mostToLoad() <= memory
+}
+
+// GrowsWithin reports whether the ledger shows that its text takes no more than so many bytes beyond that of an earlier one.
+func (l *Ledger) GrowsWithin(earlier *Ledger, memory int64) bool {
+	isWeighed := l.Sealed == l.Checkpoint || l.Checkpoint <= earlier.Index
+	return isWeighed && l.mostToLoad()-earlier.mostToLoad() <= memory
+}
+
+func (l *Ledger) mostToLoad() int64 {
+	const mostPerWeight = 16
+	return int64(mostPerWeight*(l.Weight+l.Window.Weight) + nestedMarkBytes*l.Window.Marks)
 }
 
 // TryToLoad is Try for one copy of the text.

@@ -32,8 +32,13 @@ const Importer = "(import)"
 // Annotator is likewise the name of each with which it comments or anchors. Such a one is treated as an importer, but logs no receipt.
 const Annotator = "(comment)"
 
-// IsAPIName reports whether a member's name is one of those two.
-func IsAPIName(name string) bool { return path.Base(name) == Importer || path.Base(name) == Annotator }
+// Editor is likewise the name of each with which it makes small edits.
+const Editor = "(edit)"
+
+// IsAPIName reports whether a member's name is one of those three.
+func IsAPIName(name string) bool {
+	return slices.Contains([]string{Importer, Annotator, Editor}, path.Base(name))
+}
 
 // ImportSilence is the seconds after which an import that is not connected is taken for dead. One that is not gets no harm
 // from that: it has saved nothing, or all.

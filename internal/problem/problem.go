@@ -43,6 +43,9 @@ const NotKept Code = "not_kept"
 // Busy is the refusal of a server that has more calls waiting than it can soon answer.
 const Busy Code = "busy"
 
+// NoSection says that the manuscript is there, but no such heading.
+const NoSection Code = "no_section"
+
 // NotStet is a client's own code, for an answer that came from a proxy or a gateway.
 const NotStet Code = "not_stet"
 

@@ -62,15 +62,20 @@ const maxAuthor = 150
 
 // spell writes an origin as an editor does.
 func (o origin) spell() string {
-	name := []rune(o.Author)
-	for name = name[:min(len(name), maxAuthor)]; len(delta.Quote(string(name))) > maxAuthor; {
-		name = name[:len(name)-1]
-	}
-	spelled := `{"author":` + delta.Quote(string(name))
+	spelled := `{"author":` + delta.Quote(fit(o.Author, maxAuthor))
 	if at, err := time.Parse(time.RFC3339, o.Time); err == nil {
 		spelled += `,"time":"` + at.Format(time.RFC3339) + `"`
 	}
 	return spelled + "}"
+}
+
+// fit cuts a name to so many bytes of JSON.
+func fit(author string, bytes int) string {
+	name := []rune(author)
+	for name = name[:min(len(name), bytes)]; len(delta.Quote(string(name))) > bytes; {
+		name = name[:len(name)-1]
+	}
+	return string(name)
 }
 
 // originOf reads one of some marks. Anybody can put anything in those, and what is not understood is left empty.

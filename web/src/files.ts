@@ -15,6 +15,18 @@ export interface ExportedFile {
   lost: string[];
 }
 
+/** A part has no `version`, so it cannot be imported over the whole by mistake. */
+export interface FetchOptions {
+  known?: string;
+  /** Only the section with this title. */
+  section?: string;
+  /** Only the blocks that have any of this range, in code points. */
+  from?: number;
+  to?: number;
+  /** The whole text as it read then, if the service keeps history. */
+  at?: Date;
+}
+
 export interface ImportOptions {
   format: FileFormat | "text";
   /**
@@ -93,9 +105,12 @@ export async function exportFile(service: Service, name: string, format: FileFor
 }
 
 /** @internal */
-export async function fetchFile(service: Service, name: string, format: FileFormat | "text", known?: string) {
+export async function fetchFile(service: Service, name: string, format: FileFormat | "text", options: FetchOptions) {
+  const { known, at, ...part } = options;
+  const query = new URLSearchParams({ format, ...(at && { at: at.toISOString() }) });
+  for (const [key, value] of Object.entries(part)) if (value !== undefined) query.set(key, String(value));
   const headers: Record<string, string> = known ? { "If-None-Match": `"${known}"` } : {};
-  const response = await callOn(service, name, `/content?${new URLSearchParams({ format })}`, { headers });
+  const response = await callOn(service, name, `/content?${query}`, { headers });
   return response.status === 304 ? undefined : fileIn(response);
 }
 

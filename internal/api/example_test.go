@@ -1,0 +1,46 @@
+package api_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+)
+
+func TestTheBackendInPythonIndexesAndProofreads(t *testing.T) {
+	s, index := start(t, 1), filepath.Join(t.TempDir(), "index.db")
+	run := func(args ...string) string {
+		cmd := exec.CommandContext(s.Ctx, "python3", append([]string{"../../examples/backend/backend.py", index}, args...)...)
+		cmd.Env = append(os.Environ(), "no_proxy=*", "STET_SERVER="+s.URLs[0], "STET_TOKEN="+s.Token("proofreader", grants{"*": auth.Suggest}))
+		out, err := cmd.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return string(out)
+	}
+	finds := func(words, want string) {
+		s.Eventually("the index has "+words, func() bool { run("update"); return run("search", words) == want })
+	}
+	const name, path = "moby/dick", "manuscripts/moby%2Fdick"
+	s.Do(200, s.Admin, "PUT", path+"/content", "Café.\n\n# Loomings\n\nCall me teh sailor.\n\n# The Chase\n\nWe recieve a white whale.")
+	s.Do(200, s.Admin, "POST", path+"/cut", "")
+	finds("white whale", "moby/dick: The Chase\n")
+
+	ann := s.Laptop(client.Options{})
+	open := apitest.Must(ann.Suggestions(s.Ctx, name))
+	if len(open) != 2 || open[0].Inserted != "the" || open[1].Inserted != "receive" || open[1].Author != "proofreader" {
+		t.Fatalf("it suggests %+v", open)
+	}
+	apitest.Must(ann.Edit(s.Ctx, name, []client.Edit{client.Reject(open[0].ID), client.Accept(open[1].ID)}, client.EditOptions{}))
+	s.Do(200, s.Admin, "POST", path+"/cut", "")
+	finds("receive a white", "moby/dick: The Chase\n")
+	if open := apitest.Must(ann.Suggestions(s.Ctx, name)); len(open) > 0 {
+		t.Errorf("it suggests again %+v", open)
+	}
+	s.Do(204, s.Admin, "DELETE", path, "")
+	finds("white whale", "")
+}

@@ -1,0 +1,257 @@
+// Package edits plans small changes that name their place by quoting it, and finds a text's sections. It does no I/O.
+//
+//	edits.go     the three shapes of an edit, and what becomes of each
+//	wording.go   the formats that new words take
+//	sections.go  the outline, and whole blocks
+package edits
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/suggest"
+	"github.com/stetsync/stet/text"
+)
+
+// Max is how many edits one call may have.
+const Max = 64
+
+// An Edit has a Replace, an Append or a Verdict.
+type Edit struct {
+	// Prefix, Quote and Suffix must occur exactly once in a row.
+	Prefix  string  `json:"prefix,omitempty"`
+	Quote   string  `json:"quote,omitempty"`
+	Suffix  string  `json:"suffix,omitempty"`
+	Replace *string `json:"replace,omitempty"`
+
+	Suggestion string `json:"suggestion,omitempty"` // the ID for either of the others
+	Offset     *int   `json:"offset,omitempty"`     // how many characters that inserts so far
+	Append     string `json:"append,omitempty"`
+	Verdict    string `json:"verdict,omitempty"`
+}
+
+// Check returns an error unless the edit has exactly one shape.
+func (e Edit) Check() error {
+	quotes, appends := e.Prefix+e.Quote+e.Suffix != "", e.Offset != nil || e.Append != ""
+	switch {
+	case e.Suggestion == "" && quotes && e.Replace != nil && !appends && e.Verdict == "":
+		return nil
+	case e.Suggestion == "" || quotes || e.Replace != nil:
+	case e.Verdict == "" && e.Offset != nil && *e.Offset >= 0 && e.Append != "", !appends && (e.Verdict == "accept" || e.Verdict == "reject"):
+		return nil
+	}
+	return errors.New(`it needs "replace" with a "quote", "prefix" or "suffix"; or a "suggestion" with "offset" and "append", or with the "verdict" accept or reject`)
+}
+
+// A Status says what became of an edit.
+type Status string
+
+const (
+	Applied     Status = "applied"
+	NotFound    Status = "not_found"
+	Ambiguous   Status = "ambiguous"
+	Overlaps    Status = "overlaps" // an earlier edit of the call, or words that are struck already
+	Unsupported Status = "unsupported"
+)
+
+// A Result is that of one edit.
+type Result struct {
+	Status     Status `json:"status"`
+	Suggestion string `json:"suggestion,omitempty"` // the ID of one that it has made
+}
+
+// A Call is some edits that are made together.
+type Call struct {
+	Edits   []Edit
+	Suggest bool
+	By      suggest.Author
+	Seed    uint64 // of its suggestions' IDs; the same for its repeat
+}
+
+func (c Call) signature(edit int) (name, id string) { return c.By.Signature(c.Seed + uint64(edit)<<16) }
+
+// A Step is the patch of one edit.
+type Step struct {
+	from, to  int // what it depends on
+	Patch     delta.Delta
+	IsVerdict bool
+}
+
+func (s Step) overlaps(other Step) bool {
+	return s.from < other.to && other.from < s.to || s.from == other.from && s.to == other.to
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// A planner finds all of a call's edits in one reading.
+type planner struct {
+	Call
+	doc  *text.Doc
+	text []byte
+	open []*suggest.Open
+}
+
+// Plan returns what becomes of each edit, which must have passed Check, and the steps to apply in turn.
+func (c Call) Plan(doc *text.Doc) (results []Result, steps []Step, err error) {
+	p := planner{Call: c, doc: doc}
+	if slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.Suggestion != "" }) {
+		if p.open, err = suggest.Find(doc); err != nil {
+			return nil, nil, err
+		}
+	}
+	if slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.Suggestion == "" }) {
+		buffer := buffers.Get().(*[]byte)
+		defer buffers.Put(buffer)
+		*buffer = doc.AppendText((*buffer)[:0])
+		p.text = *buffer
+	}
+	for i, e := range c.Edits {
+		step, result := p.plan(i, e)
+		if len(step.Patch) > 0 && slices.ContainsFunc(steps, step.overlaps) {
+			result = Result{Status: Overlaps}
+		} else if len(step.Patch) > 0 {
+			steps = append(steps, step)
+		}
+		results = append(results, result)
+	}
+	slices.SortFunc(steps, func(a, b Step) int { return cmp.Or(b.from-a.from, b.to-a.to) }) // so none shifts the next
+	return results, steps, nil
+}
+
+func (p *planner) plan(i int, e Edit) (Step, Result) {
+	if e.Suggestion == "" {
+		return p.replace(i, e)
+	}
+	at := slices.IndexFunc(p.open, func(o *suggest.Open) bool { return o.ID == e.Suggestion })
+	if at < 0 {
+		return skip(NotFound)
+	} else if e.Verdict == "" {
+		return p.extend(p.open[at], e)
+	}
+	s, ok := p.open[at].Settle(p.doc, p.open, e.Verdict == "accept")
+	if !ok {
+		return skip(Unsupported)
+	}
+	return Step{s.From, s.To, s.Patch, true}, Result{Status: Applied}
+}
+
+func skip(s Status) (Step, Result) { return Step{}, Result{Status: s} }
+
+func (p *planner) replace(i int, e Edit) (Step, Result) {
+	words := []byte(e.Prefix + e.Quote + e.Suffix)
+	found := bytes.Index(p.text, words)
+	switch {
+	case found < 0:
+		return skip(NotFound)
+	case bytes.Contains(p.text[found+1:], words):
+		return skip(Ambiguous)
+	case strings.ContainsAny(e.Quote, "\n\ufffc"):
+		return skip(Unsupported)
+	case e.Quote == *e.Replace:
+		return skip(Applied)
+	}
+	from, n := countRunes(p.text[:found+len(e.Prefix)]), utf8.RuneCountInString(e.Quote)
+	patch, result, signature := new(delta.Builder).Retain(from, nil), Result{Status: Applied}, ""
+	if !p.Suggest {
+		patch.Delete(n)
+	} else if signature, result.Suggestion = p.signature(i); p.isStruck(from, n) {
+		return skip(Overlaps)
+	} else {
+		patch.Retain(n, delta.Attributes{suggest.Deletion(signature)})
+	}
+	if !write(patch, p.doc, from, from+n, *e.Replace, signature) {
+		return skip(Unsupported)
+	}
+	return Step{from: from, to: from + n, Patch: patch.Delta()}, result
+}
+
+// countRunes is utf8.RuneCount for valid text, which that would copy.
+func countRunes(b []byte) (n int) {
+	for _, c := range b {
+		if utf8.RuneStart(c) {
+			n++
+		}
+	}
+	return n
+}
+
+// isStruck takes one character at a time, since a Delta of many repeats all the marks that overlap.
+func (p *planner) isStruck(from, n int) bool {
+	for pos := from; pos < from+n; pos++ {
+		if suggest.IsStruck(marksAt(p.doc, pos)) {
+			return true
+		}
+	}
+	return false
+}
+
+// extend adds a chunk to a stream. One that is there already is a repeat.
+func (p *planner) extend(o *suggest.Open, e Edit) (Step, Result) {
+	signature, at := o.Stream(p.By)
+	sofar := []rune(o.Inserted)
+	switch {
+	case signature == "" || *e.Offset > len(sofar):
+		return skip(NotFound)
+	case strings.HasPrefix(string(sofar[*e.Offset:]), e.Append):
+		return skip(Applied)
+	case *e.Offset < len(sofar):
+		return skip(NotFound)
+	}
+	patch := new(delta.Builder).Retain(at, nil)
+	if !write(patch, p.doc, at, at, e.Append, signature) {
+		return skip(Unsupported)
+	}
+	return Step{from: at, to: at, Patch: patch.Delta()}, Result{Status: Applied}
+}
+
+// A receipt has room for four numbers, so each result takes three bits.
+const (
+	codeBits  = 3
+	perNumber = Max / 4
+)
+
+// statuses is in the order of their codes, which are stored. The code after the last is Applied with a suggestion.
+var statuses = []Status{Applied, NotFound, Ambiguous, Overlaps, Unsupported}
+
+// Pack returns what a repeat of the call needs in order to give the same results.
+func Pack(results []Result) (numbers [4]uint64) {
+	for i, r := range results {
+		code := slices.Index(statuses, r.Status)
+		if r.Suggestion != "" {
+			code = len(statuses)
+		}
+		numbers[i/perNumber] |= uint64(code) << (i % perNumber * codeBits)
+	}
+	return numbers
+}
+
+// Unpack is the inverse of Pack.
+func (c Call) Unpack(numbers [4]uint64) []Result {
+	results := make([]Result, len(c.Edits))
+	for i := range results {
+		if code := int(numbers[i/perNumber] >> (i % perNumber * codeBits) & (1<<codeBits - 1)); code < len(statuses) {
+			results[i].Status = statuses[code]
+		} else {
+			results[i].Status = Applied
+			_, results[i].Suggestion = c.signature(i)
+		}
+	}
+	return results
+}
+
+// Check returns an error for the first edit that has no shape.
+func (c Call) Check() error {
+	for i, e := range c.Edits {
+		if err := e.Check(); err != nil {
+			return fmt.Errorf("edit %d has no shape: %w", i, err)
+		}
+	}
+	return nil
+}
