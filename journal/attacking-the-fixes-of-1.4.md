@@ -30,7 +30,7 @@ Four of them have one cause. A mend changes something on a writer's behalf, and 
 
 **Restores.** One writer's edit could be restored alone in 6,936 histories, and in 6,896 before. It became so in 86, and stopped being so in 46. About half of those are a new paragraph just where a moved one was, which
 nothing puts in order. In others a line with no words, such as `* * *`, was changed, and is now shown as deleted and typed again.
-In one history a restore now doubles words: [YK2](bugs/YK2-a-short-half-is-restored-twice.md), which is open. The probe flagged 29 more on both commits, where it found a word inside another, as "ran" in "rang".
+In one history a restore now doubles words: [YK2](bugs/YK2-a-short-half-is-restored-twice.md), since fixed. The probe flagged 29 more on both commits, where it found a word inside another, as "ran" in "rang".
 
 **Seen, the same on both commits, and not traced.** Formats leave a trace in 6 of 600 histories in which two writers undo up to four of them. A price that is typed in a row, while a co-editor suggests and accepts its deletion,
 comes back struck, in the first column.

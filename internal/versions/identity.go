@@ -305,9 +305,12 @@ func (m *matcher) believed(g align.Gap, pieces []piece, counterparts []link) []p
 func (m *matcher) isCarried(p piece, around align.Gap) bool {
 	a, b := m.texts[0].letters, m.texts[1].letters
 	words := wordsOf(a[p.A : p.A+p.N])
-	before := hasAWord(a[around.A0:p.A]) && hasAWord(b[around.B0:p.B])
-	after := hasAWord(a[p.A+p.N:around.A1]) && hasAWord(b[p.B+p.N:around.B1])
 	own := m.between(p.link, link{p.i + 1, p.j + 1})
+	// What differs in other blocks says nothing of words that start or end theirs in both texts.
+	opens := !hasAWord(a[own.A0:p.A]) && !hasAWord(b[own.B0:p.B])
+	closes := !hasAWord(a[p.A+p.N:own.A1]) && !hasAWord(b[p.B+p.N:own.B1])
+	before := !opens && hasAWord(a[around.A0:p.A]) && hasAWord(b[around.B0:p.B])
+	after := !closes && hasAWord(a[p.A+p.N:around.A1]) && hasAWord(b[p.B+p.N:around.B1])
 	isAtAnEnd := around.A0 <= own.A0 && !hasAWord(a[own.A0:p.A]) || around.A1 >= own.A1 && !hasAWord(a[p.A+p.N:own.A1])
 	isAll := around.B0 <= own.B0 && around.B1 >= own.B1 && !hasAWord(b[own.B0:p.B]) && !hasAWord(b[p.B+p.N:own.B1])
 	return len(words) >= inARow || !before && !after && (isAtAnEnd || isAll) || !(before && after) && slices.ContainsFunc(words, m.isUnique)
