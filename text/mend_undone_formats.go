@@ -129,7 +129,9 @@ func (d *Doc) LookAtUndoneFormats() Mend {
 			case m.rivals.startedFrom(*mySide) && logged.startedFrom(*theirSide): // each has given way to the other
 				want.Value = *mySide
 			case areRivals && m.hasUndo && r.startedFrom(m.mine):
-				want.Value = *other
+				if want.Value, *own = *other, m.mine; !r.startedFrom(*other) { // so that the rival's undo does not give way to it in turn
+					records = append(records, r.mark(pos, n, m.format)...)
+				}
 			case areRivals && m.hasUndo && r.startedFrom(*own) && withdrawn != m.withdrawn && d.withdrawal(f, m.format, *own).less(withdrawn):
 				want.Value = *own // it has given way to one that is undone too
 			case areRivals && theirUndo != nil && r.startedFrom(shown):

@@ -59,6 +59,9 @@ func (k Key) isOfRivals() bool {
 	return k.Type == AnchorType && strings.HasPrefix(k.Name, rivalsPrefix)
 }
 
+// RecordsRivals reports whether an edit only says what two writers have wanted of a format.
+func (e *Edit) RecordsRivals() bool { return e.Kind == Mark && e.Key.isOfRivals() }
+
 // SetsFormat reports whether an edit sets a format that may have a rival, or records rivals.
 func (e *Edit) SetsFormat() bool {
 	_, ok := e.format()
@@ -139,9 +142,12 @@ func (p *editWriter) forgetRivals(at, n int, l label) {
 	}
 }
 
-// LookAtRivals is called before an undo turns some marks of a replica's into others. It returns what to set afterwards: the rival's
+// LookAtRivals is called before an undo or a redo turns some marks of a replica's into others. It returns what to set afterwards: the rival's
 // value, where the undo has gone back to what both found, and the record anew until both have.
-func (d *Doc) LookAtRivals(replica uint64, at, n int, from, to delta.Attributes) (values, records []Marked) {
+//
+// Where a co-editor has set the format since, an undo changes nothing, and becomes that one's rival. Their undo would otherwise
+// bring back what has been taken back.
+func (d *Doc) LookAtRivals(replica uint64, at, n int, from, to delta.Attributes, isUndo bool) (values, records []Marked) {
 	for i, back := range to {
 		pos := at
 		for l, k := range d.visibleRange(at, n) {
@@ -153,6 +159,9 @@ func (d *Doc) LookAtRivals(replica uint64, at, n int, from, to delta.Attributes)
 				if !r.startedFrom(*own) || !r.startedFrom(*other) {
 					records = append(records, r.mark(pos, int(k), labelOf(back))...)
 				}
+			} else if has := d.value(l.run().format, &back); isUndo && !ok && has != from[i].Value && labelOf(back).isUndoable() && back.Type != "in" {
+				r = rivals{Found: xxhash.Sum64String(from[i].Value), Replica: replica, Earlier: has, Later: back.Value}
+				records = append(records, r.mark(pos, int(k), labelOf(back))...)
 			}
 			pos += int(k)
 		}
