@@ -59,18 +59,57 @@ func (m *Manuscript) lookAtChangedStarts() (mend func()) {
 				m.setMarkers(view.RestyleAsNoted(doc, doc.IDBefore(pos+1)))
 			}
 		}
+		isOwn := func(pos int) bool { _, isOld := base.Shows(ours.Anchor(pos + 1)); return !isOld }
+		followed := map[int]bool{}
 		for _, pos := range slices.Compact(positions) {
-			if at, ok := base.Shows(ours.Anchor(pos + 1)); ok {
-				m.followWords(base, at, ours)
+			if at, ok := oldMarkerOf(base, ours, pos); ok && !followed[at] {
+				followed[at] = true
+				m.followWords(base, at, writersSide{side{ours, doc}, isOwn})
 			}
 		}
 	}
 }
 
+// oldMarkerOf returns where a side's marker was in what both sides had. For a new one, it returns that of the block's first old letter.
+func oldMarkerOf(base, changed *text.Doc, pos int) (at int, ok bool) {
+	for own := pos; pos == own || !isEdge(changed, pos); pos++ {
+		if at, ok = base.Shows(changed.Anchor(pos + 1)); ok {
+			at, _ = view.BlockAround(base, at)
+			return at, true
+		}
+	}
+	return 0, false
+}
+
+// A writersSide is the one that has changed a block's start.
+type writersSide struct {
+	side
+	hasTyped func(pos int) bool // whether the other side lacked the character there
+}
+
+// markerOf returns where the side has the marker of an old block's words. It is a new one if the side has put that, and only new words, before
+// the first of them: by Enter at the block's start, or by pasting them on a new line.
+func (s writersSide) markerOf(base *text.Doc, at int) (start int, isNew, ok bool) {
+	start, ok = s.Shows(base.Anchor(at + 1))
+	for at++; !isEdge(base, at); at++ {
+		first, shows := s.Shows(base.Anchor(at + 1))
+		if !shows {
+			continue
+		}
+		for pos := first - 1; pos >= 0 && s.hasTyped(pos); pos-- {
+			if isEdge(s.Doc, pos) {
+				return pos, !ok || pos != start, true
+			}
+		}
+		break
+	}
+	return start, false, ok
+}
+
 // lookAtLeftMarkers is for the laptop whose cut or move is the later.
 func (m *Manuscript) lookAtLeftMarkers() (mend func()) {
 	doc := m.state.Doc
-	base, styled := doc.Logged(), doc.PastedStyles()
+	base, styled, newest := doc.Logged(), doc.PastedStyles(), doc.NewestID()
 	var left []int
 	pos, last := 0, rune(0)
 	for _, c := range base.Text() {
@@ -89,9 +128,13 @@ func (m *Manuscript) lookAtLeftMarkers() (mend func()) {
 			}
 		}
 		if len(left) > 0 {
-			theirs := m.state.Doc.Logged()
+			theirs := side{m.state.Doc.Logged(), m.state.Doc}
+			hasArrived := func(pos int) bool { // base cannot tell, since it knows no names of a newer cut
+				pos, shows := theirs.inMerge(pos)
+				return shows && theirs.merged.IDBefore(pos+1) > newest
+			}
 			for _, at := range left {
-				m.followWords(base, at, theirs)
+				m.followWords(base, at, writersSide{theirs, hasArrived})
 			}
 		}
 	}
@@ -99,9 +142,9 @@ func (m *Manuscript) lookAtLeftMarkers() (mend func()) {
 
 // followWords takes the position of a marker in what both sides had. If the merge has taken all of that block's words from it, this
 // sends after them what one side has done to its start.
-func (m *Manuscript) followWords(base *text.Doc, at int, changed *text.Doc) {
+func (m *Manuscript) followWords(base *text.Doc, at int, changed writersSide) {
 	doc := m.state.Doc
-	b, isLeft := findLeftBlock(base, at, side{changed, doc})
+	b, isLeft := findLeftBlock(base, at, changed)
 	if !isLeft || !m.mayMend() {
 		return
 	}
@@ -119,7 +162,7 @@ func (m *Manuscript) followWords(base *text.Doc, at int, changed *text.Doc) {
 		})
 	}
 	// If the first letter has been replaced, the words go before it all the same, or an undo would bring it back on their wrong side.
-	if pos, _ := doc.Locate(first); doc.IsHidden(first) && (!shows || pos == to) {
+	if pos, _ := doc.Locate(first); doc.IsHidden(first) && (!shows || pos == to) && !b.isRearranged {
 		if letter = first; !shows {
 			n = max(0, min(n, pos-from))
 		}
@@ -149,28 +192,43 @@ type leftBlock struct {
 
 	restyling  blocks.Restyling
 	isRestyled bool
+
+	isRearranged bool // the side has moved some of its words to its start, which saves those from a cut until the paste
 }
 
-func findLeftBlock(base *text.Doc, at int, s side) (b leftBlock, ok bool) {
-	start, hasMarker := s.Shows(base.Anchor(at + 1))
-	line, isKnown := s.merged.Locate(base.Anchor(at + 1))
-	if !hasMarker || !isKnown || !isEdge(base, at) || isEdge(base, at+1) {
+func findLeftBlock(base *text.Doc, at int, s writersSide) (b leftBlock, ok bool) {
+	if !isEdge(base, at) || isEdge(base, at+1) {
 		return b, false
 	}
-	b = leftBlock{side: s, start: start, line: line}
-	b.restyling, b.isRestyled = blocks.Restyled(base.Range(at, 1)[0].Attributes, s.Range(start, 1)[0].Attributes)
+	start, isNew, hasMarker := s.markerOf(base, at)
+	marker := base.Anchor(at + 1)
+	if isNew {
+		marker = s.Anchor(start + 1)
+	}
+	line, isKnown := s.merged.Locate(marker)
+	if !hasMarker || !isKnown {
+		return b, false
+	}
+	b = leftBlock{side: s.side, start: start, line: line}
+	if !isNew { // no undo would take a new marker's style back from another
+		b.restyling, b.isRestyled = blocks.Restyled(base.Range(at, 1)[0].Attributes, s.Range(start, 1)[0].Attributes)
+	}
 	if first, shows := s.Shows(base.Anchor(at + 2)); shows && first == start+1 && !b.isRestyled {
 		return b, false
 	}
 	_, b.lineEnd = view.BlockAround(s.merged, line-1)
 	_, b.end = view.BlockAround(s.Doc, start)
 	b.first = b.end
+	opening, _ := s.Shows(base.Anchor(at + 2))
 	for pos := at + 1; !isEdge(base, pos); pos++ {
 		letter := base.Anchor(pos + 1)
+		now, shows := s.Shows(letter)
 		if b.isInLine(s.merged.Shows(letter)) {
-			return b, false
+			if b.isRearranged = shows && now < opening && s.merged.StartsClipboard(base.Anchor(at+2)); !b.isRearranged {
+				return b, false
+			}
 		}
-		if now, shows := s.Shows(letter); shows && now > start {
+		if shows && now > start {
 			b.first = min(b.first, now)
 		}
 	}

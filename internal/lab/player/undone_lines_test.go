@@ -52,12 +52,36 @@ func TestAParagraphThatIsTypedInAndMovedStaysMovedWhileItsWordsAreCut(t *testing
 }
 
 func TestFirstWordsFollowAParagraphThatTheirWriterHasRearranged(t *testing.T) {
-	knownbug.Open(t, "YK3", "they have stayed behind")
 	b := newTable(0, "¶One¶Two six¶End")
 	b.ben.perform(gesture{verb: "move", at: 9, n: 3, to: 5})
 	b.ben.perform(gesture{verb: "type", at: 5, with: "Oh "})
 	b.ann.moveWordsOf(1, 1, func() { b.merge() })
 	if got := b.merge(); got != "¶One¶End¶Oh sixTwo " {
 		t.Errorf("they have stayed behind: %s", got)
+	}
+}
+
+func TestUndoneMovesOfOneParagraphJoinNoOthers(t *testing.T) {
+	knownbug.Open(t, "YK3", "two paragraphs are joined")
+	b := newTable(0, "¶One¶Two¶End")
+	b.ben.perform(gesture{verb: "move", at: 4, n: 4, to: 12})
+	b.ann.moveWordsOf(1, 1, func() { b.merge() })
+	b.merge()
+	b.ben.undo()
+	if got := b.merge(); !strings.Contains(got, "¶Two") {
+		t.Errorf("two paragraphs are joined: %s", got)
+	}
+}
+
+func TestAnUndoneCorrectionAfterANewBreakGivesItsWordBackWhole(t *testing.T) {
+	knownbug.Open(t, "YK8", "the word is torn")
+	b := newTable(0, "¶One¶Two six¶End")
+	b.ben.perform(gesture{verb: "enter", at: 9, with: "¶Oh "})
+	b.ben.perform(gesture{verb: "replace", at: 13, n: 3, with: "ten"})
+	b.ann.moveWordsOf(1, 0, func() {})
+	b.merge()
+	b.ben.undo()
+	if got := b.merge(); !strings.Contains(got, "six") {
+		t.Errorf("the word is torn: %s", got)
 	}
 }
