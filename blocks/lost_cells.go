@@ -8,7 +8,12 @@ package blocks
 //	merged                [Item|Price][15|]
 //	mended                [Item|Price][|15]
 
-import "slices"
+import (
+	"slices"
+	"strings"
+
+	"github.com/stetsync/stet/delta"
+)
 
 // A storedCell is the blocks of one cell, the last of which is its end marker. A row's end marker counts as a cell with no column.
 type storedCell []*tableBlock
@@ -39,12 +44,14 @@ func (t *StoredTable) LostMarkers(merged []*StoredTable, hasWords func(first, la
 			}
 		}
 	}
-	isSuggested := func(b *tableBlock) bool { return slices.ContainsFunc(b.marker, IsSuggestion) }
+	isMoving := func(b *tableBlock) bool { // a verdict leaves the cell's other half
+		return slices.ContainsFunc(b.marker, func(a delta.Attribute) bool { return IsSuggestion(a) && strings.Contains(a.Value, `\"move\":`) })
+	}
 	lost := slices.DeleteFunc(t.cells(), func(c storedCell) bool { return has[place{c[0].row, c[0].column}] })
 	rows, columns := map[string]bool{}, map[string]bool{}
 	for _, c := range lost {
 		row, column := c[0].row, c[0].column
-		if len(has) == 0 || column == "" || slices.ContainsFunc(c, isSuggested) || !hasWords(c[0].at, c[len(c)-1].at) {
+		if len(has) == 0 || column == "" || slices.ContainsFunc(c, isMoving) || !hasWords(c[0].at, c[len(c)-1].at) {
 			continue
 		}
 		rows[row] = !has[place{row, ""}]

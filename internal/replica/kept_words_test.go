@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
 )
 
 func typingAt(pos int, words string) deed {
@@ -31,6 +32,19 @@ func TestWordsInADeletedRowOrColumnKeepTheirCell(t *testing.T) {
 		"the whole table":     {hidingEach([2]int{2, 21}), typingAt(20, "!"), "T!E"},
 	} {
 		t.Run(name, func(t *testing.T) { crossing(t, start, c.ann, c.bob, asTree, c.want) })
+	}
+}
+
+func TestWordsInARowThatAVerdictDropsKeepTheirCell(t *testing.T) {
+	t.Parallel()
+	verdict := func(doc *text.Doc, by text.Author) ([]text.Edit, error) { return doc.Hide(by, 12, 10, asVerdict) }
+	for _, kind := range []string{"deletion", "insertion"} {
+		start := slices.Concat(delta.Delta{{Insert: "\nT"}}, rowOf("1", "ABC"), rowOf("2", "abc"), delta.Delta{tableMarker("", true), {Insert: "\nE"}})
+		for _, marker := range []int{12, 14, 15, 17, 18, 20, 21} {
+			suggested := delta.Attributes{{Type: "in.2." + kind, Value: delta.Quote(`json:{"author":"Ann"}`)}}
+			start = delta.Compose(start, delta.Delta{{Retain: marker}, {Retain: 1, Attributes: suggested}})
+		}
+		crossing(t, start, verdict, typingAt(20, "!"), asTree, "TA|B|C|/||!|/E")
 	}
 }
 

@@ -25,6 +25,19 @@ for (const isBenFirst of [false, true]) {
     assert.equal(await a.shown(), "[Item|Size|Price][||15][Jam|small|20]/End.");
   });
 
+  test(`so it does if the row's deletion is suggested and accepted ${when}`, async () => {
+    const hers: Deed = async (a) => {
+      await a.press("Suggest");
+      await a.after("Tea");
+      await a.press("Delete row");
+      await a.press("Suggestions");
+      await a.press(/^Accept all/);
+      await a.reads("[Item|Size|Price][Jam|small|20]/End.");
+    };
+    const [a] = await apart(await desksWith(prices), hers, (b) => b.after("10").then(() => b.type("5")), isBenFirst);
+    assert.equal(await a.shown(), "[Item|Size|Price][||5][Jam|small|20]/End.");
+  });
+
   test(`a sentence in a deleted paragraph stays out of the note above ${when}`, async () => {
     const hers: Deed = (a) => a.tripleClick("Two.").then(() => a.keys("Backspace", "Backspace"));
     const [a] = await apart(
