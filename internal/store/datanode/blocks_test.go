@@ -4,10 +4,12 @@ package datanode
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"log/slog"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -32,7 +34,7 @@ func TestDamageInALongRecordIsFoundWithoutPebblesSearch(t *testing.T) {
 		t.Fatalf("sound tables are taken for damaged: %v", err)
 	}
 
-	path := d.pathOf(d.tables()[0])
+	path := slices.MaxFunc(d.dataFiles(), func(a, b dataFile) int { return cmp.Compare(a.size, b.size) }).path
 	table := must(os.ReadFile(path))
 	table[len(table)/2] ^= 1
 	must(0, os.WriteFile(path, table, 0o600))
