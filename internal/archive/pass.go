@@ -32,8 +32,8 @@ var errOvertaken = errors.New("the pass was overtaken")
 
 const (
 	pageBytes  = 1 << 20 // of one log are read at a time, and one record more
-	copiers    = 8       // logs are read and uploaded at a time
-	askers     = 32      // groups are asked for their changes at a time
+	copiers    = 8       // logs are read and uploaded at a time, at least; see copiersFor
+	askers     = 128     // groups are asked for their changes at a time
 	draftEvery = 5       // times Config.Every
 )
 
@@ -197,7 +197,7 @@ func (m *mirror) copyChanges(asking []int, at stage) (manuscripts map[string]boo
 			return nil, err
 		}
 		changes := m.wanted(pages, at)
-		if err := m.s.each(len(changes), copiers, func(i int) error { return m.copyLog(changes[i]) }); err != nil {
+		if err := m.s.each(len(changes), copiersFor(changes), func(i int) error { return m.copyLog(changes[i]) }); err != nil {
 			return nil, err
 		}
 		for _, c := range changes {
@@ -225,6 +225,24 @@ func (m *mirror) copyChanges(asking []int, at stage) (manuscripts map[string]boo
 		}
 	}
 	return manuscripts, nil
+}
+
+// copiersFor returns how many of some changes are copied at a time. Each takes a trip to the store, however small it is. So with a fixed
+// number, a slow node could not copy a second's changes in a second, and each pass would find more.
+func copiersFor(changes []change) int {
+	const trips, most, mostBytes = 4, 256, 2 * copiers * pageBytes
+	var sizes []int
+	for _, c := range changes {
+		sizes = append(sizes, min(c.Bytes, pageBytes))
+	}
+	slices.Sort(sizes)
+	n := 0
+	for bytes := 0; n < min(len(sizes)/trips, most); n++ {
+		if bytes += sizes[len(sizes)-1-n]; bytes > mostBytes { // the largest may all be read at once
+			break
+		}
+	}
+	return max(copiers, n)
 }
 
 // wanted returns those changes, in a page for each cursor, that are to be copied.
