@@ -11,7 +11,7 @@ import (
 type distant struct{ Objects }
 
 func (d distant) Put(ctx context.Context, name string, data []byte) error {
-	time.Sleep(500 * time.Millisecond)
+	time.Sleep(time.Second)
 	return d.Objects.Put(ctx, name, data)
 }
 
