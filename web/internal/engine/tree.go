@@ -20,7 +20,10 @@ type treeCall struct {
 func (c treeCall) answer() (any, error) {
 	if c.Changed == "" {
 		doc, markers := blocks.ReadMarkers(c.Text)
-		return map[string]any{"doc": doc, "markers": markers}, nil
+		return struct {
+			*blocks.Node
+			Markers []int `json:"markers"`
+		}{doc, markers}, nil
 	}
 	var doc *blocks.Node
 	if err := json.Unmarshal([]byte(c.Changed), &doc); err != nil {
