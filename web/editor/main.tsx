@@ -30,7 +30,7 @@ import { GatewayBanner } from "./sync/gateway.js";
 import { UnsentBanners, useUnsent } from "./sync/unsent.js";
 import { Workspace } from "./workspace.js";
 
-const laptopOptions = { ...engineFiles, url: serviceUrl, pinExpiryDays, markLimit };
+const laptopOptions = { ...engineFiles, url: serviceUrl, pinExpiryDays, markLimit, opensEarly: true };
 
 function App({ problem }: { problem?: string }) {
   const [hasProvider, setHasProvider] = useState<boolean>();

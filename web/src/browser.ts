@@ -11,6 +11,7 @@
 import { setupFor, Stet, type Listener, type Options, type Transport } from "./client.js";
 import { databasePrefix } from "./device.js";
 import { openImageStore } from "./images/indexeddb.js";
+import { readKept } from "./kept.js";
 import type { Setup } from "./messages.js";
 import { Persistence } from "./persistence.js";
 import { channelName, enginePrefix, type FromTab, type FromWorker, type ToTabs } from "./tabs.js";
@@ -22,6 +23,14 @@ export interface BrowserOptions extends Options {
   /** Where the package's `worker.js` and `stet.wasm` are served, if your bundler does not find them by itself. */
   workerUrl?: string;
   wasmUrl?: string;
+  /**
+   * For an editor: keeps a second copy of each long manuscript, from which `open` resolves before the engine has loaded.
+   * `status.opening` is set meanwhile, and edits show at once, but resolve only when the engine has them on the disk.
+   *
+   * It is off because `open` then no longer proves that the laptop can start, and the copy takes up to 6 MB for a book.
+   * Set it where writers wait for books to open, as Stet's editor does. See journal/opening-at-once.md for the gain.
+   */
+  opensEarly?: boolean;
 }
 
 /** A page that was stopped may have missed the engine's last messages, or a change of engine. So it keeps asking. */
@@ -39,8 +48,13 @@ export function connect(options: BrowserOptions): Stet {
   const wasm = new URL(options.wasmUrl ?? new URL("./stet.wasm", import.meta.url), location.href);
   const setup = setupFor(options, databasePrefix(options.url), wasm.href);
   const keyStorage = () => localStorage;
+  // A running engine answers as soon, and its text may be changing.
+  const isFirst = options.opensEarly && isLed(setup.database).then((led) => !led);
   return new Stet(options, openImageStore(setup.database), keyStorage, (listener) => ({
     ...whileShown(() => joinTabs(options, setup, listener)),
+    ...(isFirst && {
+      readKept: async (name) => ((await isFirst) ? readKept(setup.database, name, setup.markLimit) : undefined),
+    }),
     persistence: new Persistence(() => listener.persisted()),
   }));
 }

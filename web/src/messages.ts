@@ -13,7 +13,7 @@ import type { Move } from "./moves.js";
 export const protocol = 2;
 
 export type Request =
-  | ({ op: "open"; session: string; page: string; name: string; protocol: number; packed?: true } & Partial<Resumption>)
+  | ({ op: "open"; session: string; page: string; name: string; protocol: number } & Opening & Partial<Resumption>)
   | {
       op: "edit";
       session: string;
@@ -53,6 +53,15 @@ export type Request =
   | { op: "tree"; call: number; tree: { text: Delta; changed?: string; origins?: number[] } }
   | { op: "resumed" }
   | { op: "tokens"; tokens: string[] };
+
+interface Opening {
+  /** The page can read packed.ts. */
+  packed?: true;
+  /** It wants a reading kept (kept.ts), if the text is at least so long. */
+  keepFrom?: number;
+  /** It has opened from the kept reading that `page` names, and so does not send its text. */
+  early?: true;
+}
 
 /** What a page has done with an update. */
 export interface Answer {
@@ -111,6 +120,8 @@ export type Reply =
   | { session: string; part: Delta }
   /** The same for a long one, which is not JSON on the way: see packed.ts. */
   | { session: string; lines: Line[] }
+  /** The engine does not know the kept reading that the page has opened from. */
+  | { session: string; unknown: true }
   | { call: number; value?: unknown; error?: string }
   | { unsent: Summary[]; needsToken: boolean }
   /** A manuscript that no page has open has caught up with the service. */
@@ -124,6 +135,8 @@ export interface SessionStatus extends EngineStatus {
 }
 
 export interface EngineStatus {
+  /** Set while a manuscript that was opened early waits for the engine; see `opensEarly` in the options. */
+  opening?: boolean;
   /** Whether the service is reachable, and has accepted the token for this manuscript. */
   connected: boolean;
   /** Whether this laptop has all that the service has. */

@@ -143,5 +143,5 @@ export const storedSessions = (page: Page, database: string): Promise<string> =>
     const db = await result(indexedDB.open(database));
     const all = await result(db.transaction("sessions").objectStore("sessions").getAll());
     db.close();
-    return all.join();
+    return all.map((value) => (typeof value === "string" ? value : new TextDecoder().decode(value))).join();
   }, database);

@@ -38,7 +38,7 @@ test("a preview shows until the editor does, and never lacks an acknowledged edi
   const first = await begin(name, "\n", ann).then(([page]) => page);
   await first.evaluate((book) => doc.edit([{ insert: book }, { delete: 1 }]), book);
   const other = await bystander();
-  await eventually(async () => assert.match(await stored(other), /left at noon/));
+  await eventually(async () => assert.match(await stored(other), /"drawing":"[^"]*left at noon/));
   await first.close();
 
   // No engine can start while this lock is held.
@@ -70,8 +70,9 @@ test("a preview shows until the editor does, and never lacks an acknowledged edi
   assert.ok(unmade > 200, `only ${unmade} of 251 paragraphs are left packed`);
 
   await page.evaluate(() => doc.edit([{ retain: 19 }, { insert: "dawn" }, { delete: 4 }]));
-  assert.doesNotMatch(await stored(other), /left at noon/);
-  await eventually(async () => assert.match(await stored(other), /left at dawn/));
+  assert.doesNotMatch(await stored(other), /"drawing":"[^"]*left at noon/);
+  await eventually(async () => assert.match(await stored(other), /"drawing":"[^"]*left at dawn/));
+  await eventually(async () => assert.match(await stored(other), /\["The ferry left/)); // the kept reading
 
   await page.getByRole("button", { name: "Delete this manuscript" }).press("Enter");
   await page.getByRole("button", { name: "Delete for good" }).press("Enter");

@@ -1,7 +1,7 @@
 // Lays a long manuscript's first screen over the page, until the editor has that. It takes no keys.
 
 import { databasePrefix } from "../../src/device.js";
-import { erasePreviews, readPreview } from "../../src/previews.js";
+import { eraseKept, readPreview } from "../../src/kept.js";
 import { accounts, addressed, serviceUrl } from "../access/account.js";
 
 const databaseOf = (subject: string) => databasePrefix(serviceUrl) + encodeURIComponent(subject);
@@ -40,8 +40,8 @@ const coverStyles = `
   .toolbar { height: 42px; }
   .scroller { visibility: visible; overflow: hidden; scrollbar-gutter: stable; color: var(--ink); background: var(--paper); }`;
 
-/** Erases the previews of somebody who has signed out, and of their guests. */
+/** Erases the previews and kept readings of somebody who has signed out, and of their guests. */
 export async function forgetPreviews(subject: string) {
   const gone = [subject, `guest of ${subject}`].filter((each) => !isSignedIn(each));
-  await Promise.all(gone.map((each) => erasePreviews(databaseOf(each)).catch(console.warn)));
+  await Promise.all(gone.map((each) => eraseKept(databaseOf(each)).catch(console.warn)));
 }

@@ -25,7 +25,7 @@ type Host interface {
 	Checkpoint(name string, number uint64, sessions []byte) // in one commit with the writes just before it; answered by Checkpointed
 	Copy(name string, doc []byte)                           // to be kept aside, likewise
 	Describe(name string, summary []byte)                   // to be stored for the next engine's Config, likewise
-	KeepPreview(name string, preview []byte)                // likewise; it replaces the last, and Remove or nil erases it
+	Keep(name, kind string, part int, data []byte)          // of a preview or a reading, likewise; part 0 replaces all, and Remove or no data erases them
 	Remove(name string, copies bool, checkpoint []byte)     // with its copies or not, leaving any checkpoint; answered by Removed
 	KeepLeaveRecords(notes []byte)                          // for the next engine's Config
 	Dial()
@@ -95,6 +95,8 @@ type request struct {
 	Pending      []delta.Delta
 	Shown, Base  *delta.Delta
 	Discard      bool
+	Early        bool // it has opened from the kept reading that Page names, and so does not send its text
+	KeepFrom     *int // the length from which it wants a reading kept
 	Packed       bool // the page can read what pack makes
 	Types        text.Types
 	Selection    [2]int
@@ -267,6 +269,7 @@ type manuscript struct {
 	changes     []delta.Delta // that no session has been given yet
 	unheard     []notice      // for the next page that opens it; they are stored with the sessions
 	preview     preview
+	kept        keptReading
 	presence
 	absence
 	checkpoints
@@ -557,5 +560,6 @@ func (m *manuscript) advance() {
 		m.exchangePresence()
 		m.estimateMemory()
 		m.afterCatchingUp()
+		m.keepIfDue()
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // A page may have the laptop keep a preview: how it draws the start of the text. The next page can show that before any
 // engine has loaded, but only if the checkpoint has its seal. The commit that changes those words takes the seal away.
-// So no preview lacks an edit that the laptop has acknowledged, whenever that was killed. See web/src/previews.ts.
+// So no preview lacks an edit that the laptop has acknowledged, whenever that was killed. See web/src/kept.ts.
 
 // A seal says which text a preview shows.
 type seal struct {
@@ -58,9 +58,9 @@ func (m *manuscript) storePreview() *seal {
 	isFollowed := len(m.attached) > 0
 	if p.seal != nil && (p.inDoubt || !isFollowed) && sealOf(m.laptop.Doc().Range(0, p.seal.Length)) != *p.seal {
 		*p = preview{}
-		m.engine.host.KeepPreview(m.name, nil)
+		m.engine.host.Keep(m.name, "preview", 0, nil)
 	} else if p.unstored != nil {
-		m.engine.host.KeepPreview(m.name, p.unstored)
+		m.engine.host.Keep(m.name, "preview", 0, p.unstored)
 	}
 	p.inDoubt, p.unstored = false, nil
 	return p.seal

@@ -20,7 +20,7 @@ type previewDisk struct {
 	isChecking          bool
 }
 
-func (d *previewDisk) KeepPreview(_ string, preview []byte) { d.preview = preview }
+func (d *previewDisk) Keep(_, _ string, _ int, preview []byte) { d.preview = preview }
 
 func (d *previewDisk) Checkpoint(name string, number uint64, stored []byte) {
 	d.checkpoint = stored

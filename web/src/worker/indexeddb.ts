@@ -1,12 +1,13 @@
 import { openDB, type DBSchema, type IDBPDatabase } from "idb";
+import { keysUnder } from "../kept.js";
 import type { Disk } from "./disk.js";
 
 // Writes and copies are keyed by a manuscript's name and then a number that rises.
 interface Schema extends DBSchema {
   writes: { key: [string, number]; value: Uint8Array };
   copies: { key: [string, number]; value: string };
-  /** A name in an array is the key of a preview. Pages read those: see ../previews.ts. */
-  sessions: { key: string | [string]; value: string };
+  /** A name, a kind and a part are the key of what is kept for pages, which read it themselves: see ../kept.ts. */
+  sessions: { key: string | [string, string, number]; value: string | Uint8Array };
   /** Pages read these too: see ../device.ts. */
   summaries: { key: string; value: string };
 }
@@ -80,7 +81,7 @@ export async function openIndexedDB(database: string): Promise<Disk> {
       const [keys, values] = await Promise.all([store.getAllKeys(allOf(name)), store.getAll(allOf(name))]);
       return keys.map(([, time], i) => ({ time, delta: JSON.parse(values[i]) }));
     },
-    sessions: async (name) => reading("sessions").get(name),
+    sessions: async (name) => reading("sessions").get(name) as Promise<string | undefined>,
     async commit(writes) {
       const after = new Map<string, number>();
       try {
@@ -88,15 +89,17 @@ export async function openIndexedDB(database: string): Promise<Disk> {
         const tx = db.transaction(stores, "readwrite", { durability: "strict" });
         const requests: Promise<unknown>[] = [tx.done];
         try {
-          for (const { name, data, replace, copy, dropCopies, sessions, summary, preview } of writes) {
+          for (const { name, data, replace, copy, dropCopies, sessions, summary, kept } of writes) {
             if (replace)
               requests.push(tx.objectStore("writes").delete(allOf(name)), tx.objectStore("sessions").delete(name));
             if (replace && !data) {
               requests.push(tx.objectStore("summaries").delete(name));
+              requests.push(tx.objectStore("sessions").delete(keysUnder(name)));
               after.set(name, 0);
             }
-            if (preview) requests.push(tx.objectStore("sessions").put(preview, [name]));
-            else if (preview === "" || (replace && !data)) requests.push(tx.objectStore("sessions").delete([name]));
+            if (kept?.part === 0) requests.push(tx.objectStore("sessions").delete(keysUnder(name, kept.kind)));
+            if (kept?.data.length)
+              requests.push(tx.objectStore("sessions").put(kept.data, [name, kept.kind, kept.part]));
             if (dropCopies) requests.push(tx.objectStore("copies").delete(allOf(name)));
             if (summary) requests.push(tx.objectStore("summaries").put(summary, name));
             if (sessions) requests.push(tx.objectStore("sessions").put(sessions, name));
