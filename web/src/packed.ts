@@ -12,10 +12,10 @@ class PackedLine implements Line {
   #ops: Delta | string;
 
   constructor(head: string, marks: string) {
-    let isStyled: boolean;
-    [this.text, this.length, this.types, isStyled] = JSON.parse(head);
+    let marker: Delta | undefined;
+    [this.text, this.length, this.types, marker] = JSON.parse(head);
     this.#ops = marks;
-    if (this.text.endsWith("\n")) this.style = isStyled ? this.ops.at(-1)!.attributes : unstyled;
+    if (this.text.endsWith("\n")) this.style = marker?.[0].attributes ?? unstyled;
   }
 
   get ops(): Delta {

@@ -11,8 +11,8 @@ import (
 )
 
 // A page is sent a long text in a form that it need not parse until it wants a line's marks. A part starts with its
-// session's id, and then has two rows of JSON for each line. The first is [text, length, types of mark, whether its "\n"
-// has marks]. The second is [marks, runs]: a type's place, a name and a value for each mark; and for each run, its length
+// session's id, and then has two rows of JSON for each line. The first is [text, length, types of mark, its "\n" as a
+// Delta if that has marks]. The second is [marks, runs]: a type's place, a name and a value for each mark; and for each run, its length
 // in UTF-16 units made negative, and then its marks' places. The other end is web/src/packed.ts.
 
 const (
@@ -60,13 +60,13 @@ func pack(doc *text.Doc, head []byte) (parts [][]byte) {
 			}
 			p.add(content[:end], marks)
 			content = content[end:]
-			if part = p.endLine(part, len(marks) > 0); len(part) > bytesPerPart {
+			if part = p.endLine(part, marks); len(part) > bytesPerPart {
 				parts, part = append(parts, part), newPart()
 			}
 		}
 	}
 	if len(p.text) > 0 {
-		part = p.endLine(part, false)
+		part = p.endLine(part, nil)
 	}
 	return append(parts, part)
 }
@@ -100,25 +100,36 @@ func (p *packer) list(number uint32) {
 	}
 	p.marks = append(appendNumber(append(p.marks, ','), kind), ',')
 	p.marks = append(delta.AppendQuoted(p.marks, a.Name), ',')
-	from := len(p.marks)
-	p.marks = delta.AppendValue(p.marks, text.Shallow(a.Value))
-	for i, c := range p.marks[from:] {
-		if c == '\n' { // a peer's JSON may have white space, which must not end the row
-			p.marks[from+i] = ' '
-		}
-	}
+	p.marks = oneRow(delta.AppendValue(p.marks, text.Shallow(a.Value)), len(p.marks))
 	p.listed++
 	p.places[number] = p.listed
 }
 
-func (p *packer) endLine(b []byte, isStyled bool) []byte {
+func (p *packer) endLine(b []byte, style []uint32) []byte {
 	b = append(delta.AppendQuoted(append(b, "\n["...), string(p.text)), ',')
 	b = append(appendNumber(b, utf8.RuneCount(p.text)), ',')
-	b = strconv.AppendBool(append(appendList(b, p.typeList), ','), isStyled)
+	b = appendList(b, p.typeList)
+	if len(style) > 0 {
+		marker := delta.Op{Insert: "\n"}
+		for _, number := range style {
+			marker.Attributes = append(marker.Attributes, p.numbered[number])
+		}
+		b = oneRow(shallow(delta.Delta{marker}).AppendJSON(append(b, ',')), len(b))
+	}
 	b = append(appendList(append(b, "]\n["...), p.marks), ',')
 	b = append(appendList(b, p.runs), ']')
 	clear(p.types)
 	p.typeList, p.text, p.marks, p.runs, p.listedBefore = p.typeList[:0], p.text[:0], p.marks[:0], p.runs[:0], p.listed
+	return b
+}
+
+// oneRow takes the line breaks out of some JSON at the end of b. A peer's value may have them as white space.
+func oneRow(b []byte, from int) []byte {
+	for i := from; i < len(b); i++ {
+		if b[i] == '\n' {
+			b[i] = ' '
+		}
+	}
 	return b
 }
 
