@@ -40,13 +40,20 @@ func formatsOf(doc *text.Doc) (runs []formatRun) {
 
 // reformatted returns the characters whose formats differ. A patch would not tell of those that it moves.
 func reformatted(was, now []formatRun, m matching) (list []Range) {
-	runAt := func(runs []formatRun, pos int) formatRun {
+	runsFrom := func(runs []formatRun, pos int) []formatRun {
 		i, _ := slices.BinarySearchFunc(runs, pos+1, func(r formatRun, end int) int { return r.end - end })
-		return runs[i]
+		return runs[i:]
 	}
 	for _, x := range m.all {
+		was, now := runsFrom(was, x.From), runsFrom(now, x.To)
 		for done := 0; done < x.Length; {
-			a, b := runAt(was, x.From+done), runAt(now, x.To+done)
+			for was[0].end <= x.From+done {
+				was = was[1:]
+			}
+			for now[0].end <= x.To+done {
+				now = now[1:]
+			}
+			a, b := was[0], now[0]
 			next := min(x.Length, a.end-x.From, b.end-x.To)
 			if a.marks != b.marks {
 				list = append(list, Range{x.To + done, x.To + next})
@@ -116,6 +123,9 @@ func halvesOfMoves(doc *text.Doc, kinds ...string) []Range {
 
 // marked returns the text that has any of some marks.
 func marked(doc *text.Doc, is func(delta.Attribute) bool) (list []Range) {
+	if all, _ := doc.NumberedRuns(); !slices.ContainsFunc(all, is) {
+		return nil
+	}
 	count := func(a delta.Attribute) int64 {
 		if is(a) {
 			return 1

@@ -20,6 +20,7 @@ type absence struct {
 	report   *away.Report  // nil until a page has asked for one
 	unseen   bool          // others' changes are going unseen,
 	before   *away.Reading // and this is the text before the next of them
+	isEnding bool          // the next is the last, so the text need not be read again after it
 	seenTill time.Duration // the last time that a page showed the manuscript live; 0 for never, or before a sleep
 }
 
@@ -95,7 +96,9 @@ func (m *manuscript) noteChange(patch delta.Delta, byOthers bool) {
 	if byOthers {
 		m.report.Unseen(m.before, m.laptop.Doc(), patch)
 	}
-	m.before = away.Read(m.laptop.Doc())
+	if !m.isEnding {
+		m.before = away.Read(m.laptop.Doc())
+	}
 }
 
 // catchingUp is replica.Options.CatchingUp.
@@ -114,12 +117,14 @@ func (m *manuscript) catchingUp(exactly bool) (done func()) {
 	before := m.before
 	return func() {
 		showsNothingNew := len(delta.ComposeAll(m.changes)) == 0
+		m.isEnding = true
 		theirs := m.publish(nil) // empty too if it is too bulky to show
 		// Though nothing new shows, this writer's edits may have undone others'.
 		if mine != nil && (showsNothingNew || len(theirs) > 0) {
 			m.report.FindStrays(mine, before, m.laptop.Doc())
 		}
 		m.setUnseen(false)
+		m.isEnding = false
 	}
 }
 
