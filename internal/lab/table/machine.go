@@ -31,14 +31,14 @@ type reading struct {
 	use use
 }
 
-// A use is the seconds that cores have spent in each way.
-type use struct{ computing, sending, disk, stolen, idle float64 }
+// A use is the seconds that cores have spent in each way, and the bytes that have reached the disks.
+type use struct{ computing, sending, disk, stolen, idle, written float64 }
 
 func (u use) total() float64 { return u.computing + u.sending + u.disk + u.stolen + u.idle }
 
 // plus returns u with so many times v added.
 func (u use) plus(v use, times float64) use {
-	return use{u.computing + times*v.computing, u.sending + times*v.sending, u.disk + times*v.disk, u.stolen + times*v.stolen, u.idle + times*v.idle}
+	return use{u.computing + times*v.computing, u.sending + times*v.sending, u.disk + times*v.disk, u.stolen + times*v.stolen, u.idle + times*v.idle, u.written + times*v.written}
 }
 
 func readMachine(dir string) (*machine, error) {
@@ -50,13 +50,14 @@ func readMachine(dir string) (*machine, error) {
 	defer f.Close()
 	lines := bufio.NewScanner(f)
 	for lines.Scan() {
-		const tick = 0.01 // seconds, in /proc/stat
+		const tick, sector = 0.01, 512 // seconds, in /proc/stat; bytes
 		var role string
-		var at, user, nice, system, idle, disk, irq, softirq, stolen, guest float64
-		_, err := fmt.Sscan(strings.Trim(lines.Text(), "\x00"), &at, &role, &user, &nice, &system, &idle, &disk, &irq, &softirq, &stolen, &guest)
-		if err == nil { // or else a power cut has torn it
+		var at, user, nice, system, idle, disk, irq, softirq, stolen, guest, niceGuest, sectors float64
+		fields, _ := fmt.Sscan(strings.Trim(lines.Text(), "\x00"), &at, &role, &user, &nice, &system, &idle, &disk, &irq, &softirq, &stolen, &guest, &niceGuest, &sectors)
+		if fields >= 11 { // or else a power cut has torn it
 			m.role = role
-			m.readings = append(m.readings, reading{at, use{}.plus(use{user + nice, system + irq + softirq, disk, stolen, idle}, tick)})
+			ticks := use{computing: user + nice, sending: system + irq + softirq, disk: disk, stolen: stolen, idle: idle}
+			m.readings = append(m.readings, reading{at, use{written: sectors * sector}.plus(ticks, tick)})
 		}
 	}
 	if err := lines.Err(); err != nil || len(m.readings) == 0 {
@@ -72,7 +73,7 @@ func readMachine(dir string) (*machine, error) {
 func (m *machine) during(counts func(from, to float64) bool) (u use, seconds float64) {
 	for i := 1; i < len(m.readings); i++ {
 		a, b := m.readings[i-1], m.readings[i]
-		if restarted := b.use.total() < a.use.total(); !restarted && counts(a.at, b.at) {
+		if restarted := b.use.total() < a.use.total() || b.use.written < a.use.written; !restarted && counts(a.at, b.at) {
 			u, seconds = u.plus(b.use, 1).plus(a.use, -1), seconds+b.at-a.at
 		}
 	}

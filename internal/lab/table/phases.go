@@ -152,3 +152,14 @@ func (t *table) spread() {
 		}
 	}
 }
+
+// reachedDisks returns the bytes a second that the stores' machines wrote while the run was calm.
+func (t *table) reachedDisks() (rate float64) {
+	roles := t.byRole()
+	for _, m := range slices.Concat(roles["store"], roles["all"]) {
+		if u, seconds := m.during(t.isCalm); seconds > 0 {
+			rate += u.written / seconds
+		}
+	}
+	return rate
+}

@@ -180,7 +180,11 @@ func (t *table) limits() {
 	t.row("cores, calm", fmt.Sprintf("%s: servers %s, stores %s", number(t.rate("", cpu)), number(t.rate("server", cpu)), number(t.rate("store", cpu))),
 		leastPerEdit*t.rate("", "stet_edits_total"), fmt.Sprintf("%.0f µs for each of %s edits a second (an estimate)", leastPerEdit*1e6, number(t.rate("", "stet_edits_total"))))
 	log, files := t.rate("", "stet_log_written_bytes_total")/1e6, t.rate("", "stet_file_written_bytes_total")/1e6
-	t.row("written to disks, calm, MB/s", t.rate("", "stet_store_written_bytes_total")/1e6, 3*(log+files), fmt.Sprintf("three copies of %.2f MB/s of log and %.2f of files", log, files))
+	copies := fmt.Sprintf("three copies of %.2f MB/s of log and %.2f of files", log, files)
+	t.row("written to disks, calm, MB/s, by the stores' processes", t.rate("", "stet_store_written_bytes_total")/1e6, 3*(log+files), copies)
+	if written := t.reachedDisks(); written > 0 { // a process may be charged for much more; see journal/bytes-written.md
+		t.row("the same, by their machines' devices", written/1e6, 3*(log+files), "the same")
+	}
 	t.row("the archive is behind, at most, s", s.Highest["archive_lag_s"], 5, "the promise")
 	for _, u := range s.Upsets {
 		limit, how := 2, "0.6 s of silence, an election and a handshake (an estimate)"

@@ -22,7 +22,7 @@ import (
 func folder(t *testing.T, name, role string, stolen int, s *load.Summary) string {
 	dir, lines := filepath.Join(t.TempDir(), name), ""
 	for i := range 200 {
-		if lines += fmt.Sprintln(1000+i, role, 10*i, 0, 0, (90-stolen)*i, 0, 0, 0, stolen*i, 0, 0); i == 50 {
+		if lines += fmt.Sprintln(1000+i, role, 10*i, 0, 0, (90-stolen)*i, 0, 0, 0, stolen*i, 0, 0, 62_500*i); i == 50 {
 			lines += "1050.5 " + role + " 7 0\n\x00\x00" // a power cut
 		}
 	}
@@ -59,7 +59,7 @@ func TestTheTableSaysWhoWasLastAndWhy(t *testing.T) {
 	var out strings.Builder
 	apitest.Must(0, Write(&out, dirs, Hardware{RoundTrip: 3 * time.Millisecond, Sync: 2 * time.Millisecond}))
 	for _, want := range []string{
-		"No edit of 400 was lost", "| 11 | three round trips", "| 2.5: servers 0, stores 2.5 | 0.4 |", "MB/s | 50 | 6 |",
+		"No edit of 400 was lost", "| 11 | three round trips", "| 2.5: servers 0, stores 2.5 | 0.4 |", "processes | 50 | 6 |", "devices | 32 | 6 |",
 		"cut | 30 | 90 | 90 | A slower machine: b had 1.00 times the median's marks. Its cores were 50% idle and 40% stolen.",
 		"saving is normal | 2 | 9 | 9 | Waiting for the cluster: a ",
 		"all is saved | 1 | 8 | 8 | More work: c had 2.00 times",
