@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
@@ -175,6 +176,7 @@ func (o *Owner) noteEdits(s *Session, edits []text.Edit, count uint64) {
 // handRoster tells a new follower who is there.
 func (o *Owner) handRoster(to *Session) {
 	to.typed = protocol.Cursor{} // after an adoption, its stream may be shorter
+	to.Meter.Charge(byteCost * time.Duration(o.roster.bytes))
 	for _, s := range o.roster.shown {
 		if s.id == to.id {
 			continue
