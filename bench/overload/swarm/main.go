@@ -49,7 +49,7 @@ type group struct {
 	Key                   int          // letters in one keystroke; 1 by default
 	Join                  []float64    // they open the manuscripts between these two times; by default before the start
 	Leave, Reconnect      float64      // when tabs close; when writers hang up and dial again
-	Presence              bool         // tabs announce themselves as the JavaScript package does
+	Presence              bool         // all announce themselves as the JavaScript package does
 	Visitors, Stay        float64      // so many more tabs come each second, for so long
 	ReadKB                float64      // a tab reads at most so much a second
 	Link                  *link        // each laptop has one of its own; see phone.go
@@ -173,6 +173,9 @@ func (g *group) newLight(b *book, i int, reads bool) *writer {
 		},
 		OnFailure: func(err error) { failed.Store(err.Error(), true) },
 	})
+	if g.Presence {
+		w.Announce([]byte("{}"))
+	}
 	return w
 }
 
@@ -184,7 +187,9 @@ func (g *group) press(w *writer, due time.Time) {
 	w.Do(func(m *light.Manuscript) {
 		g.waited("lag", due)
 		edits, _ := m.Insert(m.Len(), strings.Repeat(string(w.letter), max(1, g.Key)))
-		w.typed += max(1, g.Key)
+		if w.typed += max(1, g.Key); g.Presence {
+			m.SelectAfter(edits)
+		}
 		for _, e := range edits {
 			if w.unsaved = append(w.unsaved, due); g.Probes > 0 {
 				w.book.made.Store(e.Stamp, due)
@@ -299,11 +304,14 @@ func main() {
 				w := g.newLight(b, i, false)
 				g.writers, writers = append(g.writers, w), append(writers, func() { w.SetOffline(false) })
 			}
-			for range g.Probes {
-				readers = append(readers, func() { g.newLight(b, 0, true).SetOffline(false) })
-			}
-			for range g.Tabs {
-				readers = append(readers, func() { go g.tab(b, g.Leave, true) })
+			// Servers write to an audience in the order in which it came, so the probes are spread through it.
+			for i, probes := 0, 0; i <= g.Tabs; i++ {
+				for ; probes < g.Probes && (probes+1)*g.Tabs <= i*g.Probes; probes++ {
+					readers = append(readers, func() { g.newLight(b, 0, true).SetOffline(false) })
+				}
+				if i < g.Tabs {
+					readers = append(readers, func() { go g.tab(b, g.Leave, true) })
+				}
 			}
 		}
 		joins := append(writers, readers...)
