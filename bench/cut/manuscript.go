@@ -60,7 +60,7 @@ func newManuscript(content delta.Delta, stage manuscriptlog.Stage) *manuscript {
 	}
 	m.cut(false)
 	m.cut(false)
-	if m.stage = stage; stage != manuscriptlog.Plain {
+	if m.stage = stage; stage != manuscriptlog.Plain && !*alone {
 		m.log(manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: absentee, Number: 1, Cut: m.doc.Cut()})
 		m.replaceAll(m.doc.Len() / 40) // an eighth of the book
 		m.cut(false)
