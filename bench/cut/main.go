@@ -30,7 +30,7 @@ var (
 	windows = flag.String("window", "typing,replace,version", "ten minutes of typing; with a word replaced all over; so often that a version is kept")
 	scale   = flag.Float64("scale", 1, "of the books: 1 is 600,000 characters")
 	tight   = flag.Bool("tight", false, "pack every snapshot as one at rest is")
-	alone   = flag.Bool("alone", false, "shelve the book though nobody is away, as no owner does; see journal/returns-at-full-size.md")
+	alone   = flag.Bool("alone", false, "shelve the book though nobody is away, as an owner does with a heavy one that stays busy")
 	image   = flag.Bool("image", false, "give the books an image, whose uses each cut must follow")
 	cuts    = flag.Int("cuts", 20, "to take the mean of")
 	cache   = flag.String("cache", "", "a directory in which to keep the books for the next run")

@@ -18,7 +18,7 @@ const (
 )
 
 func (cfg *Config) shelfRule() owner.ShelfRule {
-	return owner.ShelfRule{From: cfg.ShelveFrom, Archive: cfg.AfterArchived != nil}
+	return owner.ShelfRule{From: cfg.ShelveFrom, Archive: cfg.AfterArchived != nil, BusyFrom: owner.ShelveBusyFrom}
 }
 
 // watchArchive lets a cut's job find out whether the archive has all that is saved now.

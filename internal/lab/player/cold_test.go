@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/text"
 )
 
 const (
@@ -119,4 +120,38 @@ func TestRandomRestoresOfAnOlderBackupWithColdPinsDropNoText(t *testing.T) {
 	t.Parallel()
 	history := func(seed int) (*world, []step) { return restoredHistory(newColdAuthor(seed, false), 2) }
 	playRandom(t, 100, history, mergedEdits, fallbacks)
+}
+
+func TestRandomHistoriesOfBooksThatAreShelvedForBeingBusy(t *testing.T) {
+	t.Parallel()
+	history := func(seed int) (*world, []step) {
+		a := newColdAuthor(seed, false)
+		if a.do("", "shelve", "busy"); seed%2 == 0 {
+			return randomHistory(a)
+		}
+		return restoredHistory(a, 1)
+	}
+	playRandom(t, 100, history, unshelved, coldEdits, adoptions)
+}
+
+// The first backup's pin stays hot, so that a restore of it is still exact.
+func TestABusyBookIsShelvedUntilItRests(t *testing.T) {
+	w := newWorld(text.Pinned)
+	check(w.take(do("", "shelve", "busy"), do("ann", "live"), do("", "backup")))
+	w.service.Archives = func() bool { return true }
+	var shelved []bool
+	for _, types := range []bool{true, true, false, true, true, true, true, true, true, true, false, true} {
+		if types {
+			check(w.take(do("ann", "insert", 0, "word "), do("ann", "live")))
+		}
+		check(w.take(do("", "cut"), do("ann", "live")))
+		l := w.service.Ledger()
+		if shelved = append(shelved, l.Shelving.Stage != manuscriptlog.Plain); l.Shelving.HotFrom > 0 {
+			t.Fatalf("pins are cold at cut %d", l.Newest().Cut)
+		}
+	}
+	if want := []bool{7: true, true, true, false, false}; !slices.Equal(shelved, want) {
+		t.Errorf("the cuts were shelved thus: %v", shelved)
+	}
+	check(w.take(do("", "settle")))
 }
