@@ -12,7 +12,7 @@ info:
     shared and deleted with it and left out of lists.
 
     Some proxies decode `%2F`, which turns one call into another. So repeat the path in the header `Stet-Path`, from after `/v1/`, escaped as
-    you send it and without its query. Without that, a deletion or a version's export gets 409 if it could have been meant for another manuscript that exists.
+    you send it and without its query. Without that, a deletion or a version's export gets 409 if it could have been meant for another manuscript that exists, or did.
 
     Nothing is ignored. A parameter, a field, a body or a write's condition that the operation does not take gets 400, and so does a boolean other than `true` or `false`.
     Any operation may answer 429 if the token's subject has met a limit (see operating.md), 408 if its body stands still for

@@ -77,7 +77,7 @@ func (a *API) refuseIfAmbiguous(route route, r *request) error {
 	if other == r.name || protocol.CheckName(other) != nil {
 		return nil
 	}
-	if ledger, err := a.ledger(r.ctx, other); err != nil || !ledger.Exists() {
+	if ledger, err := a.ledger(r.ctx, other); err != nil || !ledger.Exists() && !ledger.Erased { // a deletion is often repeated
 		return err
 	}
 	return fail(http.StatusConflict, "nothing was done, since this is a call on %q, or one on %q whose %%2F a proxy has decoded; "+

@@ -15,6 +15,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/apicall"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/protocol"
 )
 
@@ -70,6 +71,27 @@ func TestAProxyThatDecodesPathsChangesNoCall(t *testing.T) {
 		t.Errorf("erasing the version gets %d", got)
 	}
 	s.Do(200, s.Admin, "GET", "manuscripts/book%2Fversions%2F1", "")
+}
+
+// checkBareDeletion deletes the chapter book/versions through a proxy that decodes paths, as a program that sends no header for that does.
+func checkBareDeletion(t *testing.T, s *apitest.Site) {
+	req := apitest.Must(apicall.NewRequest(s.Ctx, "DELETE", decodingProxy(t, s)+"/v1/", "manuscripts/book%2Fversions", s.Admin, nil))
+	req.Header.Del(apicall.PathHeader)
+	if status := statusOf(req); !strings.Contains(s.Do(200, s.Admin, "GET", "manuscripts/book/versions", ""), "First") {
+		t.Errorf("it gets %d, and has erased the book's versions", status)
+	}
+}
+
+func TestDeletingAChapterAgainErasesNoVersions(t *testing.T) {
+	s := startWithAVersion(t, "The whole book.")
+	s.Do(201, s.Admin, "PUT", "manuscripts/book%2Fversions", "")
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book%2Fversions", "")
+	checkBareDeletion(t, s)
+}
+
+func TestDeletingAChapterThatNeverExistedErasesNoVersions(t *testing.T) {
+	knownbug.Open(t, "PU5", "has erased the book's versions")
+	checkBareDeletion(t, startWithAVersion(t, "The whole book."))
 }
 
 func TestACarelessPathInTheHeaderChangesNoCall(t *testing.T) {

@@ -12,12 +12,14 @@
 | Route by a header | A caller could pass a proxy's rules on paths. |
 | **Repeat the path in a header, and use it only to put the escapes back** | The clients now work behind such a proxy. If the two differ in more, the call is refused. |
 
-A program that sends no `Stet-Path` works as before, with one exception. Its deletion, or its export of a version, gets 409 if the path is also that of another manuscript which exists.
+A program that sends no `Stet-Path` works as before, with one exception. Its deletion, or its export of a version, gets 409 if the path is also that of another manuscript which exists, or did.
 Nothing can tell those two apart. Any other decoded call lacks its body, or gets an answer of another shape.
 
-**Cost.** Such a program's deletions within a manuscript ask one more owner. If it deletes `manual%2Fversions` behind that proxy when there is no such chapter, it still erases the versions: send the header.
+**Cost.** Such a program's deletions within a manuscript ask one more owner. If it deletes `manual%2Fversions` behind that proxy when there has never been such a chapter, it still erases the versions: send the header.
+At first that was also so for a chapter that had been deleted, which a repeated call would meet. For one that never existed the service has nothing to go by: the call is, byte for byte, the documented erasure.
 
 **The first fix could cause the bug itself,** with no proxy. Go ignores all of a path's escapes if it has a raw space, and HTTP libraries escape those in an address but not in a header. A header with a plain slash
 did the same. So did a raw `é` in the address, in earlier releases too. Each segment is now escaped anew, and the header can never take an escape away.
 
-**Tests.** `TestAProxyThatDecodesPathsChangesNoCall`, `TestACarelessPathInTheHeaderChangesNoCall`, `web/test/gateways.test.ts`.
+**Tests.** `TestAProxyThatDecodesPathsChangesNoCall`, `TestACarelessPathInTheHeaderChangesNoCall`, `TestDeletingAChapterAgainErasesNoVersions`, `web/test/gateways.test.ts`.
+`TestDeletingAChapterThatNeverExistedErasesNoVersions` is expected to fail.
