@@ -23,3 +23,7 @@ And by reading, one stray letter in empty comments would shut out every commente
 The marked test's chapter could then not be made. But three tests that import comments failed, and the run had not ended after 160 s. Release 1.2 takes those imports, so programs would break.
 It would also protect no chapter that exists, none that is made before its book, and none that a laptop makes.
 A cure needs the manuscript's maker to say which it is, in its log.
+
+**A third attempt** ([kept aside](../../experiments/vouching/README.md)) went by shape: a text that starts with a block's marker, and has words but no note, is a chapter. The commenter is denied, so no fallback goes round, and may not give
+empty comments that shape. The marked test passed, and so did about 110 others of comments and suggestions. But a program that keeps remarks of its own as paragraphs has just that shape, and the documents allow it.
+Its commenters would all be shut out. And a chapter of plain text, with no marker, would still be open.

@@ -35,6 +35,11 @@ A writer can give a tracked change any name. It is in the mark, which nobody sig
 **Tried, and not kept.** The owner refused an `insertion` or `deletion` from a laptop unless its author was the token's name. That cured the marked test, and failed 12 others,
 each of which sets up a suggestion under another name, as the documents allow. Honest laptops write other people's names too, by reading: in undoing a verdict, in moving or pasting suggested words,
 in the fallback, and after a change of name with edits unsent. A refused edit holds up all that follow it, so that is worse than the bug.
+
+**A second attempt** ([kept aside](../../experiments/vouching/README.md)) let a laptop write another's name only for a suggestion that its author had written before, which is all that those honest cases need.
+The marked test passed, and of about 110 tests of comments and suggestions only three failed or hung. But a name is only an author and a minute, so Ben copied that of Ann's deletion onto other words, and they were saved as hers.
+The owner has no text, and cannot tell that from a paste. Its list of names would also have had to outlast a takeover.
+
 A cure needs signed suggestions, as remarks are, and readers that show the others as unverified.
 
 **Test.** `TestAWriterSuggestsNothingInAnothersName` is expected to fail.
