@@ -21,6 +21,7 @@ No seed fails now that passed before.
 **Cost.** One unseen mark where an undo finds a co-editor's value. No new kind of record.
 
 **Still open.** The record has one value for each of two sides, and setting the format again removes it. In the failures that were read, one writer has set that format twice, or undoes it after a rival has won.
+Two more cases in the mend, for an undo that goes back to its writer's own earlier value, cut the second row from 35 to 18 of 3,000. They were not kept, since each such case leaves others.
 The cure is for each character to keep every value that has not been undone, with its writer. That is a new merge rule for marks, and keeps addresses that cuts now erase.
 
 **Tests.** `undone_formats_test.go` in `internal/lab/player`. Its `TestLawsOfFormatsThatOneWriterSetsTwice` is expected to fail.
