@@ -1,9 +1,11 @@
 // IndexedDB whose writes fail at random, in a Chromium that is killed at random.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { pause, Promises, roundsPerDisk } from "./crashes.js";
-import { Laptop, Network, seeded, Server, sleep } from "./harness.js";
+import { eventually, Laptop, Network, seeded, Server, sleep } from "./harness.js";
+import { storedSessions } from "./page.js";
 import { seeds } from "./random.js";
 import { startSite } from "./site.js";
 
@@ -13,7 +15,12 @@ const site = await startSite();
 async function startWriter(laptop: Laptop, promises: Promises): Promise<Page> {
   const page = await laptop.newPage();
   await page.goto(site);
-  const script = promises.script({ url: laptop.network.url, token: "", database: "laptop" });
+  const script = promises.script({
+    url: laptop.network.url,
+    token: "",
+    database: "laptop",
+    opensEarly: promises.least > 0,
+  });
   await new Promise<void>((resolve, reject) => {
     page.on("console", (message) => {
       try {
@@ -58,6 +65,25 @@ for (const seed of seeds(1))
       }
       await laptop.kill();
     }
+    await startWriter(await laptop.boot(), promises);
+    t.diagnostic(JSON.stringify(promises.counts));
+  });
+
+for (const seed of seeds(1))
+  test(`nothing is lost or doubled by kills while a long text opens early, seed ${seed}`, async (t) => {
+    const [below, promises] = [seeded(seed), new Promises(50_000)];
+    const laptop = new Laptop(await Network.to(new Server()), "");
+    t.after(() => laptop.kill());
+    const first = await startWriter(await laptop.boot(), promises);
+    await eventually(async () => assert.equal((await storedSessions(first, "laptop")).match(/"Reading":/g)?.length, 2));
+    // She types from the moment that the text shows. The engine loads, takes her keys and writes them within about a second.
+    for (let round = 0; round < roundsPerDisk; round++) {
+      await laptop.kill();
+      const page = await startWriter(await laptop.boot(), promises);
+      if (below(3) === 0) for (const worker of page.workers()) await worker.evaluate(abortOneIn(4));
+      await sleep(below(300 * (round + 1)));
+    }
+    await laptop.kill();
     await startWriter(await laptop.boot(), promises);
     t.diagnostic(JSON.stringify(promises.counts));
   });
