@@ -19,7 +19,7 @@ type AuthorRun struct {
 	Via     string    // typing, edit, import, merge or undo
 }
 
-// Authors asks the service who entered up to 100,000 characters of what it has saved. That needs write access, and a service that
+// Authors asks the service who entered a range of what it has saved. That needs write access, and a service that
 // keeps authors. A refusal is a [FileError].
 func (l *Laptop) Authors(ctx context.Context, name string, from, to int) ([]AuthorRun, error) {
 	path := fmt.Sprint("manuscripts/", protocol.NameInPath(name), "/authors?from=", from, "&to=", to)

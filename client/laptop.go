@@ -346,14 +346,14 @@ func (l *Laptop) SetOffline(offline bool) {
 }
 
 // SetToken replaces the token, and tries again whatever was refused.
-func (l *Laptop) SetToken(token string) {
-	l.do(func() {
-		for _, m := range l.manuscripts {
-			m.staleRefusal = m.refusal
-		}
-		l.options.Token = token
-		l.replica.SetToken(token)
-	})
+func (l *Laptop) SetToken(token string) { l.do(func() { l.useToken(token) }) }
+
+func (l *Laptop) useToken(token string) {
+	for _, m := range l.manuscripts {
+		m.staleRefusal = m.refusal
+	}
+	l.options.Token = token
+	l.replica.SetToken(token)
 }
 
 // Close writes all that is pending to the disk and releases it. It does not wait for the network: unsaved edits are

@@ -15,7 +15,11 @@ func (l *Laptop) Trash(ctx context.Context, name string) error {
 
 // Untrash brings a manuscript back from the trash. It is no error if it is not there.
 func (l *Laptop) Untrash(ctx context.Context, name string) error {
-	return l.callWithoutBody(ctx, name, "/untrash")
+	if err := l.callWithoutBody(ctx, name, "/untrash"); err != nil {
+		return err
+	}
+	l.do(func() { l.useToken(l.options.Token) }) // so that it asks again at once
+	return nil
 }
 
 func (l *Laptop) callWithoutBody(ctx context.Context, name, call string) error {

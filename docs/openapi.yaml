@@ -291,7 +291,7 @@ paths:
       x-level: write
       parameters:
         - { name: from, in: query, schema: { type: integer, default: 0 } }
-        - { name: to, in: query, description: "At most 100,000 further, which is the default.", schema: { type: integer } }
+        - { name: to, in: query, description: By default the end., schema: { type: integer } }
       responses:
         "200":
           description: Runs that cover the range once, in order.

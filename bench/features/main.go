@@ -67,10 +67,12 @@ var groups = []struct {
 	name string
 	run  func(*trial)
 }{
-	{"files", files}, {"versions", versions}, {"operating", operating},
+	{"files", files}, {"versions", versions}, {"operating", operating}, {"past", past},
 	{"editing", editing}, {"replacing", replacing}, {"away", away}, {"images", images}, {"annotating", annotating},
 	{"calls", calls}, {"library", library},
 }
+
+var serverFlags = map[string][]string{"past": {"--keep-authors", "--keep-history", "2160h"}}
 
 // A table holds the cells of each row, by input.
 type table struct {
@@ -98,7 +100,7 @@ func main() {
 			if !regexp.MustCompile(*only).MatchString(group.name) {
 				continue
 			}
-			if failure := try(in, text, results, group.run); failure != nil {
+			if failure := try(in, text, results, group.run, serverFlags[group.name]); failure != nil {
 				fmt.Fprintln(os.Stderr, failure)
 				results.put("the rest of "+group.name, in.name, "FAILED")
 				status = 1
@@ -117,7 +119,7 @@ func main() {
 }
 
 // try runs one group on one input, and returns why it has stopped early, if it has.
-func try(in input, text delta.Delta, results *table, run func(*trial)) (failure any) {
+func try(in input, text delta.Delta, results *table, run func(*trial), flags []string) (failure any) {
 	defer func() { failure = recover() }()
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
 	defer cancel()
@@ -131,6 +133,7 @@ func try(in input, text delta.Delta, results *table, run func(*trial)) (failure 
 	if *archive {
 		server.Args = append(server.Args, "--archive", t.path("archive"))
 	}
+	server.Args = append(server.Args, flags...)
 	check(server.Start())
 	defer server.Wait()
 	defer server.Process.Kill()

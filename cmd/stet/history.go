@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"time"
 
@@ -59,13 +60,9 @@ func init() {
 }
 
 func showAuthors(r *remote, name string, from, to int) error {
-	all, end := api.Authors{Runs: []api.AuthorRun{}}, cmp.Or(to, 1<<31-1)
-	for at := from; at == from || at < min(end, all.Length); at += api.MaxAuthored {
-		var page api.Authors
-		if err := r.call(http.MethodGet, fmt.Sprint(manuscriptPath(name), "/authors?from=", at, "&to=", min(end, at+api.MaxAuthored)), nil, &page); err != nil {
-			return err
-		}
-		all.Runs, all.Length = append(all.Runs, page.Runs...), page.Length
+	var all api.Authors
+	if err := r.call(http.MethodGet, fmt.Sprint(manuscriptPath(name), "/authors?from=", from, "&to=", cmp.Or(to, math.MaxInt32)), nil, &all); err != nil {
+		return err
 	}
 	return r.print(all, func(w io.Writer) {
 		fmt.Fprintln(w, "AT\tWHO\tHOUR\tHOW\tTEXT")

@@ -71,7 +71,7 @@ func TestTheCommandReadsThePast(t *testing.T) {
 	t.Setenv("STET_TOKEN", d.Admin)
 	d.Do(200, d.Admin, "PUT", "manuscripts/book/content", strings.Repeat("word ", 25_000)+"end")
 	d.expect("authors book --from 125001", `import  "end"`)
-	d.expect("authors book --json", `{"at":100000,`)
+	d.expect("authors book --json", `"length":125004`)
 	d.expect("export book --at Tuesday", "error: --at must be")
 	d.expect("export book --at 2020-01-01T00:00:00+01:00", "error: nothing is kept from then")
 	d.Eventually("the present is its past", func() bool {

@@ -3,7 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"sort"
 	"strconv"
@@ -120,9 +122,6 @@ func (a *API) exportPast(r *request) error {
 	})
 }
 
-// MaxAuthored is how many characters one request may ask about.
-const MaxAuthored = 100_000
-
 // Authors says who has entered a part of a text.
 type Authors struct {
 	Runs   []AuthorRun `json:"runs"`
@@ -141,30 +140,32 @@ type AuthorRun struct {
 func (a *API) authors(r *request) error {
 	query := r.URL.Query()
 	from, err := strconv.ParseUint(cmp.Or(query.Get("from"), "0"), 10, 31)
-	to, err2 := strconv.ParseUint(cmp.Or(query.Get("to"), fmt.Sprint(from+MaxAuthored)), 10, 32)
-	if err != nil || err2 != nil || to < from || to-from > MaxAuthored {
-		return fail(http.StatusBadRequest, "from and to must be positions, in order, and at most %d apart", MaxAuthored)
+	to, err2 := strconv.ParseUint(cmp.Or(query.Get("to"), strconv.Itoa(math.MaxInt32)), 10, 31)
+	if err != nil || err2 != nil || to < from {
+		return fail(http.StatusBadRequest, "from and to must be positions, in order")
 	} else if _, err := a.mustKeep(r, "--keep-authors", func(k catalog.Keeping) bool { return k.Authors }); err != nil {
 		return err
 	}
-	var answer Authors
-	err = a.convert(r.ctx, r, needs{}, func() (err error) {
+	return a.sendFile(r, needs{}, func() ([]byte, error) {
 		if r.job.Slot.TooHeavy != nil {
-			return r.job.Slot.TooHeavy
+			return nil, r.job.Slot.TooHeavy
 		}
 		c, err := a.server.Read(r.ctx, r.name)
-		if err != nil {
-			return err
-		} else if !exists(c.Ledger) {
-			return r.missing()
+		if err == nil && !r.job.Slot.Holds(c.Ledger) { // it has grown since the request got its slot
+			err = cmp.Or(r.job.Slot.Enlarge(r.ctx), r.job.Slot.TooHeavy)
 		}
-		answer, err = authorsOf(c, a.importer.Now(), int(from), int(to))
-		return err
+		if err != nil {
+			return nil, err
+		} else if !exists(c.Ledger) {
+			return nil, r.missing()
+		}
+		answer, err := authorsOf(c, a.importer.Now(), int(from), int(to))
+		if err != nil {
+			return nil, err
+		}
+		r.w.Header().Set("Content-Type", "application/json")
+		return json.Marshal(answer)
 	})
-	if err != nil {
-		return err
-	}
-	return r.reply(http.StatusOK, answer)
 }
 
 func authorsOf(c catalog.Copy, now time.Time, from, to int) (Authors, error) {

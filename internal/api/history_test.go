@@ -238,7 +238,7 @@ func TestAuthorsOutlastCutsARestoreAndAnAdoption(t *testing.T) {
 			if runs := apitest.JSON[api.Authors](part).Runs; len(runs) != 2 || runs[0].At != 8 || runs[0].Text+runs[1].Text != "t.It" {
 				t.Errorf("a part has %s", part)
 			}
-			for _, query := range []string{"from=-1", "from=5&to=4", "to=100001", "from=x"} {
+			for _, query := range []string{"from=-1", "from=5&to=4", "to=9999999999", "from=x"} {
 				s.Do(400, s.Admin, "GET", "manuscripts/book/authors?"+query, "")
 			}
 			s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")

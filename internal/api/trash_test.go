@@ -129,9 +129,9 @@ func TestTimeInTheTrashIsTimeOffline(t *testing.T) {
 			s.Do(404, s.Admin, "GET", "manuscripts/book/content", "")
 			check(t, laptops[0].Trash(s.Ctx, "book"), laptops[0].Untrash(s.Ctx, "book"))
 
-			for _, l := range laptops {
+			for _, l := range laptops[1:] {
 				l.SetOffline(false)
-				l.SetToken(s.Admin) // it tries again at once
+				l.SetToken(s.Admin) // it tries again at once, as the first does by itself
 			}
 			whole := fmt.Sprintf("\nA:%s\nB:%s\nC:%s", want[0], want[1], want[2])
 			for _, m := range books {

@@ -137,9 +137,6 @@ interface Removal {
   onClose(): void;
 }
 
-export const untrash = ({ account, refresh }: Library, name: string) =>
-  api(accountFor(account, name), "POST", pathOf(name, "/untrash")).finally(refresh);
-
 /**
  * Puts a manuscript in the trash, which leaves this laptop's copy with any unsent edits. Or it deletes one for everybody, unless that has
  * been done, and removes the copy.

@@ -3,7 +3,7 @@ import { useState } from "preact/hooks";
 import { levelOn } from "../src/token.js";
 import { accounts, linkTo, writerName, type Account } from "./access/account.js";
 import { GuestNamePrompt, isGuest } from "./access/guest.js";
-import { grantedByName, NewManuscript, prefixFor, RemoveManuscript, untrash, type Library } from "./library.js";
+import { grantedByName, NewManuscript, prefixFor, RemoveManuscript, type Library } from "./library.js";
 import { SignOut } from "./access/sign-in.js";
 import { Avatar, Icon, plural, Tool } from "./ui.js";
 import type { Unsent } from "./sync/unsent.js";
@@ -29,6 +29,11 @@ export function Sidebar({ library, unsent = [], onChoose }: { library: Library; 
     const waiting = unsent.filter(({ subject }) => subject === other.subject).map(({ name }) => name);
     const all = [...new Set([...grantedByName(other), ...waiting])];
     return all.length > 0 ? all : [""];
+  };
+
+  const bringBack = (name: string) => {
+    setProblem("");
+    library.stet.untrash(name).then(library.refresh, (error) => setProblem(`It is still in the trash (${error.message}).`));
   };
 
   const entry = (name: string) => {
@@ -84,7 +89,7 @@ export function Sidebar({ library, unsent = [], onChoose }: { library: Library; 
                 <Tool
                   icon={ArchiveRestore}
                   label="Bring it back"
-                  onClick={() => (setProblem(""), untrash(library, name).catch((error) => setProblem(error.message)))}
+                  onClick={() => bringBack(name)}
                 />
                 <Tool icon={Trash2} label="Delete it for good" onClick={() => (setProblem(""), setDoomed(name))} />
               </li>

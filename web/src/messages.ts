@@ -52,6 +52,7 @@ export type Request =
   | { op: "images"; call: number; round: object }
   | { op: "tree"; call: number; tree: { text: Delta; changed?: string; origins?: number[] } }
   | { op: "resumed" }
+  | { op: "retry" }
   | { op: "tokens"; tokens: string[] };
 
 interface Opening {

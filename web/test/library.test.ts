@@ -89,11 +89,13 @@ test("a manuscript goes to the trash and comes back, with what another laptop ha
   await shows(b, ".notices", /in the trash/);
   await select(b, "Words.", true);
   await b.keyboard.type(" More.");
+  await b.waitForFunction(() => doc.text().includes("More.") && doc.status.state !== "writing");
   await assert.rejects(server.api("GET", "binned", ""), /in_trash/);
 
   await a.locator(".trash summary").click();
   assert.doesNotMatch(await a.locator(".sidebar > ul").first().innerText(), /binned/);
   await press(a, "Bring it back");
   await shows(a, ".sidebar > ul", /binned/);
-  await eventually(async () => assert.match(await server.api("GET", "binned", "/content"), /Words\. More\./), 120_000);
+  await b.reload(); // or it would ask again only within half a minute
+  await eventually(async () => assert.match(await server.api("GET", "binned", "/content"), /Words\. More\./));
 });

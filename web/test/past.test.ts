@@ -44,7 +44,11 @@ test("books are downloaded with their comments and images, and work offline afte
   await server.api("PUT", "two", "/content?format=markdown&force=true", `Book two.\n\n![dot](${src})`);
   await two.setTitle("The Second");
   await two.saved();
+  const binned = await author.open("binned");
+  await binned.saved();
   await author.trash("binned");
+  await eventually(async () => assert.match(binned.status.error ?? "", /in the trash/));
+  await binned.setTitle("Back");
   for await (const row of author.library("", { trashed: true })) assert.ok(row.name === "binned" && row.eraseTime);
 
   const options = { url: network.url, token: server.token("Cy"), database: newDir(), pinExpiryDays: 1 };
@@ -69,5 +73,6 @@ test("books are downloaded with their comments and images, and work offline afte
   assert.equal((await (await stet.open("two")).image(src)).size, gif.size);
 
   await author.untrash("binned");
+  await eventually(async () => assert.match(await server.api("GET", "binned", ""), /"title":"Back"/));
   await eventually(async () => assert.equal((await author.authors("binned", { from: 1, to: 5 })).runs[0].text, "Book"));
 });

@@ -121,8 +121,11 @@ func (e *Engine) Request(tab string, message []byte) error {
 		return err
 	}
 	switch r.Op {
-	case "token":
-		if r.Token != e.config.Token {
+	case "token", "retry": // either has the laptop ask again for whatever was refused
+		if r.Op == "retry" {
+			r.Token = e.config.Token
+		}
+		if r.Token != e.config.Token || r.Op == "retry" {
 			e.config.Token = r.Token
 			e.SetToken(r.Token)
 			e.round++
