@@ -45,7 +45,7 @@ func (a *attempt) findEarlier(ctx context.Context) error {
 	a.digest, a.file.StoredLabels = a.from.digest(), a.origin.Labels
 	if id, is := a.from.version(); is {
 		v, kept := a.set.Get(id)
-		if !kept {
+		if !kept || v.Reason == versions.Hour { // which not every importer may know of
 			return problem.New(http.StatusPreconditionFailed, "there is no version %d; it may have expired, and `stet versions list` shows those there are", id)
 		}
 		a.digest = v.Digest

@@ -33,7 +33,9 @@ export function Sidebar({ library, unsent = [], onChoose }: { library: Library; 
 
   const bringBack = (name: string) => {
     setProblem("");
-    library.stet.untrash(name).then(library.refresh, (error) => setProblem(`It is still in the trash (${error.message}).`));
+    library.stet
+      .untrash(name)
+      .then(library.refresh, (error) => setProblem(`It is still in the trash (${error.message}).`));
   };
 
   const entry = (name: string) => {
@@ -86,11 +88,7 @@ export function Sidebar({ library, unsent = [], onChoose }: { library: Library; 
                 <span title={`${name} will be erased on ${new Date(eraseTime!).toLocaleDateString()}`}>
                   {library.titleOf(name)}
                 </span>
-                <Tool
-                  icon={ArchiveRestore}
-                  label="Bring it back"
-                  onClick={() => bringBack(name)}
-                />
+                <Tool icon={ArchiveRestore} label="Bring it back" onClick={() => bringBack(name)} />
                 <Tool icon={Trash2} label="Delete it for good" onClick={() => (setProblem(""), setDoomed(name))} />
               </li>
             ))}
