@@ -122,6 +122,25 @@ func (l *Laptop) Read(ctx context.Context, name, format string, o ReadOptions) (
 	return l.fetch(ctx, name, File{Format: format}, query)
 }
 
+// RevertOptions say how Revert goes about it.
+type RevertOptions struct {
+	DryRun bool `json:"dry_run"` // only say what would be done
+}
+
+// Reverted says what a revert did.
+type Reverted struct {
+	Inserted, Deleted, Formatted int // characters
+
+	Before  int                     // a version from just before
+	Skipped []struct{ Near string } // the places that were left, since they have been worked on
+}
+
+// Revert takes back the import or restore that followed a version, and keeps all later work. Repeating this is safe.
+func (l *Laptop) Revert(ctx context.Context, name string, version int, o RevertOptions) (answer Reverted, _ error) {
+	_, err := l.callJSON(ctx, http.MethodPost, pathOf(name, "/versions/"+strconv.Itoa(version)+"/revert"), o, &answer)
+	return answer, err
+}
+
 // A Change says that a manuscript has reached a revision. Ignore it if you have had one as high.
 type Change struct {
 	Manuscript string

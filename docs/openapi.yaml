@@ -617,6 +617,36 @@ paths:
                   repeated: { type: boolean, description: "A call with the same key had done it, so this one did nothing. The rest is that call's answer." }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/manuscripts/{name}/versions/{id}/revert:
+    parameters: *version
+    post:
+      operationId: revertVersion
+      summary: Take back the import or restore that followed a version, and keep all later work
+      description: |
+        A change to words that have been worked on since is skipped. The answer is 409 if the version precedes neither, or if the text that was left is not
+        the present one and no version has it. That is kept for a whole restore, and for an import that names its version or has `with_version`, unless it only suggests.
+      x-level: write
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, properties: { dry_run: { type: boolean, description: Only say what would be done. } } } } }
+      responses:
+        "200":
+          description: As for a restore.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  length: { type: integer }
+                  inserted: { type: integer }
+                  deleted: { type: integer }
+                  formatted: { type: integer }
+                  before: { type: integer }
+                  repeated: { type: boolean, description: Then `skipped` is empty. }
+                  skipped: { type: array, items: { type: object, properties: { near: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/manuscripts/{name}/images:
     parameters: [$ref: "#/components/parameters/Name"]
     post:

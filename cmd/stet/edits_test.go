@@ -25,3 +25,15 @@ func TestAWordIsSuggestedInOneSectionAndAccepted(t *testing.T) {
 	}
 	d.Eventually("the feed has it", func() bool { return strings.Contains(operate("changes"), "book") })
 }
+
+func TestAnImportIsReverted(t *testing.T) {
+	d := newDesk(t)
+	d.expect("export book f.md", "")
+	d.editFile("f.md", "worst", "wurst")
+	d.expect("import book f.md", "inserted")
+	d.coEdit("best", "very ")
+	d.expect("versions list book", "before an import")
+	d.expect("versions revert book 2 --dry-run", "would have")
+	d.expect("versions revert book 2", "To take this back")
+	d.expect("export book", "It was teh very best of times.\n\nIt was the worst of times.\n")
+}

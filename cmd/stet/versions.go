@@ -96,6 +96,12 @@ func init() {
 	// the present text is lost. Turn it on only for a stuck manuscript. See journal/limits.md.
 	restore.Flags().BoolVar(&discard, "discard", false, "for a stuck manuscript: throw the present text away unread, keeping no version of it")
 
+	add(&cobra.Command{
+		Use:   "revert NAME VERSION",
+		Short: "Take back the import or restore that followed a version, and keep all later work",
+		Args:  cobra.ExactArgs(2),
+	}, revertVersion).Flags().Bool("dry-run", false, "only say what would be done")
+
 	// --all rids the disks of deleted text, whichever version has it; the gain was not measured. It is off because
 	// named versions go too, for good. Turn it on when some text must go. See journal/versions.md and
 	// docs/operating.md.
@@ -248,14 +254,33 @@ func restoreVersion(r *remote, name, version, passage string, changes []string, 
 	if err != nil {
 		return err
 	}
+	return r.print(result, func(w io.Writer) { describeRestored(w, name, "has", result) })
+}
+
+func describeRestored(w io.Writer, name, has string, result api.Restored) {
+	fmt.Fprintf(w, "%q %s %d characters: %d inserted, %d deleted, %d reformatted.\n",
+		name, has, result.Length, result.Inserted, result.Deleted, result.Formatted)
+	if result.Repeated {
+		fmt.Fprintln(w, wasRepeated)
+	}
+	if result.Before != 0 {
+		fmt.Fprintf(w, "To take this back, restore version %d.\n", result.Before)
+	}
+}
+
+func revertVersion(r *remote, args []string) error {
+	var result api.Reverted
+	dryRun, _ := r.Flags().GetBool("dry-run")
+	_, stop := showProgress(r.Command, "reverting")
+	err := r.callOnce(http.MethodPost, versionPath(args[0], args[1], "revert"), api.Reverting{DryRun: dryRun}, &result)
+	stop()
+	if err != nil {
+		return err
+	}
 	return r.print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "%q has %d characters: %d inserted, %d deleted, %d reformatted.\n",
-			name, result.Length, result.Inserted, result.Deleted, result.Formatted)
-		if result.Repeated {
-			fmt.Fprintln(w, wasRepeated)
-		}
-		if result.Before != 0 {
-			fmt.Fprintf(w, "To take this back, restore version %d.\n", result.Before)
+		describeRestored(w, args[0], map[bool]string{false: "has", true: "would have"}[dryRun], result.Restored)
+		for _, place := range result.Skipped {
+			fmt.Fprintf(w, "Skipped, since it has been worked on: %q\n", place.Near)
 		}
 	})
 }

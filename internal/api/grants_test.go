@@ -29,7 +29,7 @@ var callsFrom = map[auth.Level][]string{
 		"PATCH ~/threads/{thread}/remarks/{remark}", "DELETE ~/threads/{thread}/remarks/{remark}", "POST ~/anchors", "POST ~/anchors/drop"},
 	auth.Suggest: {"PUT ~/content?suggest=true", "POST ~/edits"},
 	auth.Write: {"GET ~/authors", "GET ~/content?at=2020-01-01T00:00:00Z", "GET ~/versions?hourly=true",
-		"PUT ~", "PATCH ~", "PUT ~/content", "POST ~/versions", "PATCH ~/versions/{id}", "POST ~/versions/{id}/restore",
+		"PUT ~", "PATCH ~", "PUT ~/content", "POST ~/versions", "PATCH ~/versions/{id}", "POST ~/versions/{id}/restore", "POST ~/versions/{id}/revert",
 		"POST ~/images", "PUT ~/images/{hash}"},
 	auth.Admin: {"DELETE ~", "POST ~/trash", "POST ~/untrash", "DELETE ~/versions", "DELETE ~/versions/{id}", "DELETE ~/images/{hash}", "POST ~/cut", "POST ~/uncomment",
 		"DELETE ~/anchors", "DELETE ~/laptops/{id}", "GET pins", "DELETE pins?subject=x", "DELETE laptops/{laptop}",

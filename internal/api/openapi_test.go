@@ -123,6 +123,8 @@ func TestTheOpenAPIFileHasExactlyTheFields(t *testing.T) {
 		"/v1/manuscripts/{name}/versions/{id}/changes get responses 200":  Comparison{},
 		"/v1/manuscripts/{name}/versions/{id}/restore post requestBody":   Restoring{},
 		"/v1/manuscripts/{name}/versions/{id}/restore post responses 200": Restored{},
+		"/v1/manuscripts/{name}/versions/{id}/revert post requestBody":    Reverting{},
+		"/v1/manuscripts/{name}/versions/{id}/revert post responses 200":  Reverted{},
 		"/v1/recovery get responses 200":                                  Recovery{},
 		"/v1/cluster get responses 200":                                   Cluster{},
 	} {

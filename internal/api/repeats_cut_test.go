@@ -50,6 +50,8 @@ type mortalSite struct {
 	*apitest.Site
 	store *mortalStore
 	ids   map[string]string // see fill
+
+	versionsLast time.Duration
 }
 
 func startMortal(t *testing.T, servers int) *mortalSite {
@@ -70,7 +72,14 @@ func startMortal(t *testing.T, servers int) *mortalSite {
 func (s *mortalSite) start(disk store.Store) {
 	s.store = &mortalStore{Store: disk, dead: make(chan struct{})}
 	s.store.left.Store(1 << 60)
-	s.Start(server.Config{Store: s.store, Partitions: 1})
+	s.Start(server.Config{Store: s.store, Partitions: 1, KeepVersions: s.versionsLast})
+}
+
+// keepVersions restarts the site with automatic ones.
+func (s *mortalSite) keepVersions() {
+	s.Stop()
+	s.versionsLast = time.Hour
+	s.start(s.store.Store)
 }
 
 // send takes a method, a path from the book's unless it starts with /v1, and a body. It returns the status and the answer.
@@ -103,6 +112,11 @@ func (s *mortalSite) fill(call string) string {
 		"$trashed": func() string { s.send(0, "", "POST /trash"); return "{}" },
 		"$stream":  func() string { return s.Do(200, s.Admin, "GET", "backup", "") },
 		"$link":    func() string { return shareLink(s.Site, s.Admin, "book", "read").Token },
+		"$import": func() string {
+			s.keepVersions()
+			s.send(0, "", "PUT /content?with_version=true&force=true It snowed all day.")
+			return "2"
+		},
 		"$image": func() string {
 			s.Do(204, s.Admin, "PUT", imagePath("book", smallestImage), smallestImage)
 			return smallestImagePath
@@ -177,6 +191,7 @@ var writingCalls = [][]string{
 	{`POST /versions/1/restore {}`},
 	{`POST /edits {"edits":[{"prefix":"rained","replace":" hard"},{"quote":"snow","replace":""}]}`},
 	{`POST /edits {"suggest":true,"edits":[{"prefix":"rained","replace":" hard"}]}`, `POST /edits {"edits":[{"quote":" hard","replace":""}]}`},
+	{`POST /versions/$import/revert {}`},
 	{`POST /copy {"to":"book2"}`},
 	{`PATCH  {"title":"Rain"}`, `PATCH  {"title":"Snow"}`},
 	{`DELETE`, `DELETE`, `PUT /content Another book.`},

@@ -3,6 +3,7 @@
 //	slots.go    the memory that a request may hold in the server
 //	steps.go    the steps that run in child processes
 //	suggest.go  those of an import that is only suggested
+//	revert.go   that of a revert
 //	packed.go   how texts cross to those
 //	bulk.go     what a text's marks may cost
 //	reading.go  reading a text within that
@@ -71,6 +72,7 @@ type outcome struct {
 	Findings document.Findings
 	Shifts   []textdiff.Shift
 	Blank    bool
+	Skipped  []string
 	Changes  []versions.Change
 }
 

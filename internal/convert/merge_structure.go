@@ -52,7 +52,7 @@ func (s *sides) checkStructure(result delta.Delta) error {
 	for _, id := range slices.Sorted(maps.Keys(merged.dangling)) {
 		_, inMine := mine.dangling[id]
 		if _, inTheirs := theirs.dangling[id]; !inMine && !inTheirs {
-			return &Conflict{Near: excerpt(chars, merged.dangling[id])}
+			return &Conflict{Near: excerpt(chars, merged.dangling[id]), at: merged.dangling[id]}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(merged.stretches)) {

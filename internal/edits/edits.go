@@ -1,12 +1,12 @@
 // Package edits plans small changes that name their place by quoting it, and finds a text's sections. It does no I/O.
 //
 //	edits.go     the three shapes of an edit, and what becomes of each
+//	search.go    finding a quote
 //	wording.go   the formats that new words take
 //	sections.go  the outline, and whole blocks
 package edits
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -145,12 +145,11 @@ func (p *planner) plan(i int, e Edit) (Step, Result) {
 func skip(s Status) (Step, Result) { return Step{}, Result{Status: s} }
 
 func (p *planner) replace(i int, e Edit) (Step, Result) {
-	words := []byte(e.Prefix + e.Quote + e.Suffix)
-	found := bytes.Index(p.text, words)
+	found, isOnly := search(p.text, []byte(e.Prefix+e.Quote+e.Suffix))
 	switch {
 	case found < 0:
 		return skip(NotFound)
-	case bytes.Contains(p.text[found+1:], words):
+	case !isOnly:
 		return skip(Ambiguous)
 	case strings.ContainsAny(e.Quote, "\n\ufffc"):
 		return skip(Unsupported)
@@ -170,16 +169,6 @@ func (p *planner) replace(i int, e Edit) (Step, Result) {
 		return skip(Unsupported)
 	}
 	return Step{from: from, to: from + n, Patch: patch.Delta()}, result
-}
-
-// countRunes is utf8.RuneCount for valid text, which that would copy.
-func countRunes(b []byte) (n int) {
-	for _, c := range b {
-		if utf8.RuneStart(c) {
-			n++
-		}
-	}
-	return n
 }
 
 // isStruck takes one character at a time, since a Delta of many repeats all the marks that overlap.

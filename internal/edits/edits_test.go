@@ -175,6 +175,24 @@ func TestSections(t *testing.T) {
 	}
 }
 
+func TestSearchFindsWhatThePlainOneDoes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 5000 {
+		var all strings.Builder
+		for letters := []rune("aé𝄞 bcdef")[:1+random.IntN(9)]; all.Len() < 600; {
+			all.WriteString(strings.Repeat(string(letters[random.IntN(len(letters))]), 1+random.IntN(20)))
+		}
+		text, from := all.String(), random.IntN(600)
+		words := text[from:min(from+1+random.IntN(300), len(text))] + []string{"", "", "a"}[random.IntN(3)]
+		want := strings.Index(text, words)
+		if at, isOnly := search([]byte(text), []byte(words)); at != want || at >= 0 && isOnly == strings.Contains(text[at+1:], words) {
+			t.Fatalf("%q in %q: %d, %v", words, text, at, isOnly)
+		} else if countRunes([]byte(text)) != len([]rune(text)) {
+			t.Fatalf("%q is miscounted", text)
+		}
+	}
+}
+
 func FuzzPlan(f *testing.F) {
 	f.Add(`[{"insert":"\na"},{"insert":"b\n","attributes":{"deletion":["#h"],"deletion.#h":"{}","block.insertion":"?"}}]`, `[{"quote":"a","replace":"\n"}]`)
 	f.Fuzz(func(t *testing.T, written, edits string) {

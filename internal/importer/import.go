@@ -74,6 +74,9 @@ type attempt struct {
 	comments
 
 	stands versions.File // for the file, once it has been imported
+
+	result       delta.Delta // the text then
+	resultDigest string
 }
 
 // replacesAnything reports whether the sender has asked for the file's text, whatever the manuscript has.
@@ -185,8 +188,9 @@ func (a *attempt) editText(ctx context.Context, v *Laptop) (p plan, err error) {
 			return p, err
 		}
 	}
-	if len(p.patch) > 0 {
-		if _, err := a.keepVersion(ctx, a.request, versions.Import, v.reading.Pack(), v.source()); err != nil {
+	a.result = delta.Compose(a.current, p.patch)
+	if a.resultDigest = a.result.Digest(); len(p.patch) > 0 {
+		if _, err := a.keepBeforeChange(ctx, v, versions.Import, a.resultDigest); err != nil {
 			return p, err
 		}
 		if !a.Format.IsBlank(a.current) {
@@ -237,7 +241,7 @@ func (a *attempt) keepBody(ctx context.Context, p plan, laptop uint64, logs bool
 	}
 	a.stands.Import = &versions.FileImport{
 		Author: a.request.Claims.Subject, Time: a.Now(), Name: a.FileName, Named: a.file.Version, From: string(a.from),
-		Result: delta.Compose(a.current, p.patch).Digest(), HasThreads: len(a.file.Threads) > 0, ThreadImports: a.threadImports,
+		Result: a.resultDigest, HasThreads: len(a.file.Threads) > 0, ThreadImports: a.threadImports,
 	}
 	if a.Format.HoldsThreads {
 		a.stands.Comments = a.appliedComments().Encode()
@@ -247,6 +251,11 @@ func (a *attempt) keepBody(ctx context.Context, p plan, laptop uint64, logs bool
 	}
 	source := a.request.source(a.ledger, nil)
 	source.Planned = len(p.patch) > 0
+	if source.Planned && p.merged && !a.Suggest { // for a revert; otherwise that is the body, or a matter of rejecting
+		if err := a.keepBase(ctx, a.request, a.result, source, new(document.Losses)); err != nil {
+			return err
+		}
+	}
 	return a.keepBase(ctx, a.request, p.body, source, &a.file.Lost, a.stands)
 }
 

@@ -29,7 +29,16 @@ func (im *Importer) CatchUp(ctx context.Context, name string) (catalog.Copy, err
 func (im *Importer) Now() time.Time { return time.Unix(im.Server.Date().Unix(), 0).UTC() }
 
 // keepVersion keeps an automatic version of a reading, with the files that stand for it, unless those are turned off or it is empty.
-func (im *Importer) keepVersion(ctx context.Context, r *Request, reason versions.Reason, reading delta.Delta, from versions.Source, files ...versions.File) (kept versions.Version, err error) {
+func (im *Importer) keepVersion(ctx context.Context, r *Request, reason versions.Reason, reading delta.Delta, from versions.Source, files ...versions.File) (versions.Version, error) {
+	return im.keepVersionAnd(ctx, r, reason, reading, from, func(s *versions.Set, _ versions.Version) {
+		for _, f := range files {
+			s.AddFile(f)
+		}
+	})
+}
+
+// keepVersionAnd stores more in the same write.
+func (im *Importer) keepVersionAnd(ctx context.Context, r *Request, reason versions.Reason, reading delta.Delta, from versions.Source, more func(*versions.Set, versions.Version)) (kept versions.Version, err error) {
 	if im.KeepVersions == 0 || len(reading) == 0 {
 		return kept, nil
 	} else if r.uncounted != nil {
@@ -43,9 +52,8 @@ func (im *Importer) keepVersion(ctx context.Context, r *Request, reason versions
 	v := versions.Version{Reason: reason, Author: r.Claims.Subject, Time: im.Now()}
 	v.Expires = v.Time.Add(im.KeepVersions)
 	err = im.Server.VersionsOf(r.Name, from.Ledger).Update(ctx, func(s *versions.Set) (err error) {
-		kept, err = s.AddFrom(from, v, reading)
-		for _, f := range files {
-			s.AddFile(f)
+		if kept, err = s.AddFrom(from, v, reading); err == nil {
+			more(s, kept)
 		}
 		return err
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/conversion"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -55,7 +56,7 @@ func (im *Importer) Restore(ctx context.Context, r *Request, incarnation uint64,
 			return err
 		}
 		if len(patch) > 0 || !slices.Equal(v.reading.Long, version.Long) {
-			before, err := im.keepVersion(ctx, r, versions.Restore, v.reading.Pack(), v.source())
+			before, err := im.keepBeforeChange(ctx, v, versions.Restore, delta.Compose(present, patch).Digest())
 			if err != nil {
 				return err
 			}

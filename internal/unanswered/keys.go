@@ -24,7 +24,7 @@ type Try struct {
 	Last   time.Time
 }
 
-var changesText = regexp.MustCompile(`/(content\?.*|versions/\d+/restore)$`)
+var changesText = regexp.MustCompile(`/(content\?.*|versions/\d+/(restore|revert))$`)
 
 // New returns the first try of a call, given all else that it says.
 func New(now time.Time, method, path string, says ...any) Try {

@@ -54,6 +54,23 @@ export interface Feed {
   hasMore: boolean;
 }
 
+/** What a revert did. The numbers are characters. */
+export interface Reverted {
+  inserted: number;
+  deleted: number;
+  formatted: number;
+  /** A version from just before. */
+  before?: number;
+  /** The places that were left, since they have been worked on. */
+  skipped: { near: string }[];
+}
+
+/** @internal */
+export async function revert(service: Service, name: string, version: number, dryRun: boolean): Promise<Reverted> {
+  const body = JSON.stringify({ dry_run: dryRun });
+  return (await callOn(service, name, `/versions/${version}/revert`, { method: "POST", body })).json();
+}
+
 /** @internal */
 export async function edit(
   service: Service,

@@ -15,7 +15,7 @@ const unanswered = new Map<string, Try>();
 /** After so long without a try, asking the same is a new call. */
 const keyLifetime = 24 * 60 * 60 * 1000;
 
-const targetOf = (url: string) => url.replace(/\/(content\?.*|versions\/\d+\/restore)$/, "/content");
+const targetOf = (url: string) => url.replace(/\/(content\?.*|versions\/\d+\/(restore|revert))$/, "/content");
 
 /** @internal `fetchApi`, with the header `Idempotency-Key` on a change. */
 export async function fetchOnce(service: string, path: string, init: Call): Promise<Response> {

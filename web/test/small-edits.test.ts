@@ -39,6 +39,17 @@ test("a program reads a chapter, streams a suggestion and finds the book in the 
   });
 });
 
+test("an import is reverted, and a later edit stays", async () => {
+  await stet.importFile("essay", "One fine day.", { format: "markdown" });
+  await stet.importFile("essay", "One foul day.", { format: "markdown", base: "*" });
+  await stet.edit("essay", [{ prefix: "day.", replace: " Later." }]);
+  const { versions }: { versions: { id: number; reason: string }[] } = JSON.parse(
+    await server.api("GET", "essay", "/versions"),
+  );
+  assert.deepEqual((await stet.revert("essay", versions.find(({ reason }) => reason === "import")!.id)).skipped, []);
+  assert.equal(await read("essay", "text"), "\nOne fine day. Later.");
+});
+
 test("a verdict through the service leaves what an editor's does", async () => {
   const book: Delta = [
     { insert: "\n", attributes: { block: "heading" } },
