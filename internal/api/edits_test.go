@@ -14,6 +14,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
 const editsPath = "manuscripts/book/edits"
@@ -127,6 +128,28 @@ func TestWarmAndColdAnswersAreEqualThroughCutsRestoresAndReusedNames(t *testing.
 				}
 			}
 		})
+	}
+}
+
+func TestTheReceiptsOfManyEditsDoNotMakeEachWorthACut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes a thousand calls")
+	}
+	t.Parallel()
+	s := startMortal(t, 1)
+	edit := func(i int) {
+		s.send(0, fmt.Sprint(i), fmt.Sprintf(`POST /edits {"edits":[{"suffix":" Cut.","replace":" %d"}]}`, i))
+	}
+	for i := range manuscriptlog.MaxReceipts {
+		edit(i)
+	}
+	s.send(0, "", "POST /cut")
+	before := ledgerOf(s.Site, "book").Newest().Cut
+	for i := range 50 {
+		edit(-1 - i)
+	}
+	if cuts := ledgerOf(s.Site, "book").Newest().Cut - before; cuts > 10 {
+		t.Errorf("50 edits have caused %d cuts", cuts)
 	}
 }
 

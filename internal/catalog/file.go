@@ -47,6 +47,8 @@ type Head struct {
 	Changed uint64 // in Unix seconds, when an edit last reached the file; 0 if none has since a restore or an upgrade
 	Extras         // only reading the whole file finds them
 
+	LedgerBytes int // of Stored, that this head's ledger takes
+
 	chunks int // before it, that hold its write
 	inline []byte
 }
@@ -109,6 +111,7 @@ func decodeHead(b []byte) (h Head, err error) {
 	}
 	if ledger := r.Bytes(); len(ledger) > 0 || h.chunks == 0 || r.Err != nil {
 		h.Ledger, err = manuscriptlog.DecodeLedger(ledger)
+		h.LedgerBytes = len(ledger)
 	}
 	h.inline = r.Rest
 	if err != nil {
@@ -238,7 +241,9 @@ func gather(records []store.Record) (Head, error) {
 	}
 	if h.Ledger == nil {
 		r := wire.Reader{Rest: h.inline}
-		if h.Ledger, err = manuscriptlog.DecodeLedger(r.Bytes()); err != nil {
+		ledger := r.Bytes()
+		h.LedgerBytes = len(ledger)
+		if h.Ledger, err = manuscriptlog.DecodeLedger(ledger); err != nil {
 			return h, fmt.Errorf("%w: %w", ErrDamagedFile, err)
 		}
 		h.inline = r.Rest
@@ -260,7 +265,7 @@ func (f File) Write(ctx context.Context, h Head, a manuscriptlog.Archive, ledger
 	h.Extras = Extras{History: History{IsKept: h.IsKept}} // a head stays in memory
 	inline, chunks := a.Encode(), 0
 	headLedger := ledger.Encode()
-	if len(headLedger) > maxHeadLedger {
+	if h.LedgerBytes = len(headLedger); h.LedgerBytes > maxHeadLedger {
 		var w wire.Writer
 		w.Bytes(headLedger)
 		inline, headLedger = append(w, inline...), nil
