@@ -1,16 +1,21 @@
 // Times each feature of the JavaScript package, in Node and in the editor in Chromium, and checks every answer against a
 // second laptop. bench/features has the other interfaces, and `make bench-features` runs both. N is an input's `count`.
+// With --calls it times only the service's calls.
 
 import assert from "node:assert/strict";
 import { parseArgs } from "node:util";
-import type { Manuscript } from "../src/client.js";
+import type { Manuscript, SmallEdit, Stet } from "../src/client.js";
 import { textOf, type Delta } from "../src/delta.js";
 import { book, upload } from "./book.js";
 import { eventually, Laptop, newDir, Server } from "./harness.js";
 import { connect } from "./package.js";
 
 const { values: flags } = parseArgs({
-  options: { seed: { type: "string", default: "1" }, sizes: { type: "string", default: "" } },
+  options: {
+    seed: { type: "string", default: "1" },
+    sizes: { type: "string", default: "" },
+    calls: { type: "boolean" },
+  },
 });
 const marked = book(Number(flags.seed), "visible");
 const prose = textOf(marked);
@@ -51,6 +56,26 @@ const edits: Record<string, (doc: Manuscript, n: number) => Promise<unknown>> = 
   },
 };
 
+/** The service's own calls, on the copy "calls". Each but the first is made 20 times. */
+async function timeCalls(stet: Stet, time: <T>(row: string, work: () => Promise<T>) => Promise<T>) {
+  const read = async () => (await stet.fetchFile("calls", "text", { to: 20_000 }))!.data;
+  await time("Node: read a part, cold", read);
+  const twenty = (row: string, call: (i: number) => Promise<unknown>) =>
+    time(`Node: 20 × ${row}`, async () => {
+      for (let i = 0; i < 20; i++) await call(i);
+    });
+  const made = async (edit: SmallEdit) =>
+    assert.equal((await stet.edit("calls", [edit], { suggest: true })).results[0].status, "applied");
+  await twenty("one tracked word", (i) => made({ suffix: `<${i}>`, replace: "WORD" }));
+  await twenty("read 20,000 characters", read);
+  await twenty("outline", () => stet.outline("calls"));
+  await twenty("list the suggestions", () => stet.suggestions("calls"));
+  const ours = (await stet.suggestions("calls")).suggestions.filter(({ inserted }) => inserted === "WORD");
+  await twenty("a verdict", (i) => made({ suggestion: ours[i].id, verdict: "accept" }));
+  const { cursor } = await stet.changes();
+  await twenty("poll the feed", () => stet.changes(cursor));
+}
+
 const table = new Map<string, Record<string, number>>();
 
 for (const { name, count, text } of inputs) {
@@ -66,6 +91,10 @@ for (const { name, count, text } of inputs) {
     await (await upload(server, copy, text)).kill();
     await server.cut(copy);
   }
+  await (
+    await upload(server, "calls", [...text, { insert: Array.from({ length: 20 }, (_, i) => `<${i}>`).join(" ") }])
+  ).kill();
+  await server.cut("calls");
   const [ann, ben] = ["Ann", "Ben"].map((who) =>
     connect({ url: server.url, token: server.token(who), database: newDir() }),
   );
@@ -73,6 +102,13 @@ for (const { name, count, text } of inputs) {
     const other = await ben.open(copy);
     await eventually(() => assert.ok(JSON.stringify(other.delta()) === json, "the laptops read differently"));
   };
+
+  await timeCalls(ann, time);
+  if (flags.calls) {
+    await Promise.all([ann.close(), ben.close()]);
+    await server.kill();
+    continue;
+  }
 
   const mine = await time("Node: open on a new laptop", () => ann.open("node"));
   const threads = await ann.threads(mine);
