@@ -102,6 +102,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [A flood and a backlog](a-flood-and-a-backlog.md) | Why did an attacked book hold up another tab? | |
 | [Small files](small-files.md) | Why were small imports and exports slower than in 1.0? | |
 | [Browser speed](browser-speed.md) | How does a whole book open and type quickly? | |
+| [Opening at once](opening-at-once.md) | How does a book show its text, and take keys, before the engine has loaded? | |
 | [Blocks](blocks.md) | How is a tree stored as text? | |
 | [Images](images.md) | Where are they stored, and when may they go? | |
 | [Versions](versions.md) | How does anybody go back, if history is discarded? | |
