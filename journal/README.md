@@ -123,6 +123,8 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Deleting threads](deleting-threads.md) | How does a service that reads no text protect others' comments? | |
 | [Moving footnotes](moving-footnotes.md) | Do moves remove the rules for pasted notes? | |
 | [One interface to threads](threads-interface.md) | How do Go, a page and HTTP share the rules of comments, and whose name counts? | |
+| [A book's past](a-books-past.md) | How are authors and hourly history kept, if no entry has a time and cuts forget the stamps? | |
+| [The trash](the-trash.md) | How does a deleted book come back whole, with offline edits, and how is one copied out of a backup? | |
 | [Titles and copies](titles-and-copies.md) | Where does a title live, so that it merges offline and a list loads no text? | |
 | [Anchors that last](lasting-anchors.md) | How does a program find its words again, with no pin? | |
 | [Drafts](drafts.md) | Where does a half-written comment live? | |

@@ -58,6 +58,9 @@ async function call({ doc, account }: Props, method: string, rest = "", body?: u
   return api(account, method, pathOf(doc.name, `/versions${rest}`), body);
 }
 
+/** Waits for an action, and says how it went. */
+type Act = <T>(action: Promise<T>, success?: string | ((result: T) => string)) => Promise<void>;
+
 export function Versions(props: Props) {
   const { doc, onClose } = props;
   const [list, setList] = useState<{ versions: Version[]; stored_bytes: number }>();
@@ -77,9 +80,12 @@ export function Versions(props: Props) {
   }, [finished, !day]);
   const listed = list?.versions.filter((version) => (day ? isOfDay(version, day) : version.reason !== "hour"));
 
-  const act = async (action: Promise<unknown>, success?: string) => {
+  const act: Act = async (action, success) => {
     setMessage(undefined);
-    await action.then(() => success && setMessage({ text: success }), complain);
+    await action.then(
+      (result) => success && setMessage({ text: typeof success === "string" ? success : success(result) }),
+      complain,
+    );
     setFinished((n) => n + 1);
   };
   const save = (event: Event) => {
@@ -165,7 +171,7 @@ interface ComparisonProps extends Props {
   finished: number;
   /** For a narrow screen, on which the comparison hides the panel. */
   problem?: string;
-  act(action: Promise<unknown>, success?: string): Promise<void>;
+  act: Act;
   onBack(): void;
 }
 
@@ -173,7 +179,7 @@ function Comparison(props: ComparisonProps) {
   const { doc, account, version, others, finished, act, onBack } = props;
   const [against, setAgainst] = useState("present");
   const [changes, setChanges] = useState<Change[] | Error>();
-  const [asking, setAsking] = useState<"name" | "erase">();
+  const [asking, setAsking] = useState<"name" | "erase" | "revert">();
   const [selected, setSelected] = useState<Passage>();
   const [busy, setBusy] = useState(false);
   const [unconfirmed, setUnconfirmed] = useState<() => void>();
@@ -200,7 +206,7 @@ function Comparison(props: ComparisonProps) {
       if (error.cause !== 409 || !chosen || !error.message.endsWith("compare it again")) throw error;
       throw new Error("Nothing was restored, since that text has changed meanwhile. The comparison now shows how.");
     });
-    await act(
+    await act<unknown>(
       isWhole ? restoring.then(onBack) : restoring,
       `${isWhole ? `“${titleOf(version)}”` : "The passage"} has been restored.`,
     );
@@ -210,6 +216,22 @@ function Comparison(props: ComparisonProps) {
     const go = () => void restore(chosen, passage, isWhole);
     if (props.suggesting || !chosen) setUnconfirmed(() => go);
     else go();
+  };
+  const followed = version.reason === "import" || version.reason === "restore" ? version.reason : undefined;
+  const revert = async () => {
+    setBusy(true);
+    await act(
+      call(props, "POST", `/${version.id}/revert`, {}).then(async (response) => {
+        const { skipped } = (await response.json()) as { skipped: { near: string }[] };
+        onBack();
+        const near = skipped.slice(0, 5).map(({ near }) => `“${near}”`);
+        return skipped.length > 0
+          ? `The ${followed} has been taken back, but for ${plural(skipped.length, "change")} to words that have been worked on since, near ${near.join(", ")}.`
+          : `The ${followed} has been taken back. Later work is kept.`;
+      }),
+      (said) => said,
+    );
+    setBusy(false);
   };
   const save = () =>
     call(props, "GET", `/${version.id}/content?format=html`).then(async (response) =>
@@ -239,6 +261,11 @@ function Comparison(props: ComparisonProps) {
               onClick={() => askToRestore(shown && (selected ? shown.filter(isSelected) : shown), selected, !selected)}
             >
               {selected ? "Restore the selection" : "Restore this version"}
+            </button>
+          )}
+          {mayWrite && followed && (
+            <button disabled={busy} onClick={() => setAsking("revert")}>
+              Take back the {followed}
             </button>
           )}
           {mayWrite && <button onClick={() => setAsking("name")}>{version.name ? "Rename" : "Name it"}</button>}
@@ -313,6 +340,17 @@ function Comparison(props: ComparisonProps) {
           {props.suggesting &&
             "Suggest is on, but a restore changes the text at once, with nothing to accept or reject. "}
           The present text is kept as a version.
+        </Confirm>
+      )}
+      {asking === "revert" && (
+        <Confirm
+          title={`Take back the ${followed}?`}
+          action="Take it back"
+          onConfirm={revert}
+          onClose={() => setAsking(undefined)}
+        >
+          Its changes are undone at once, without tracking, and all that people have written since stays. The present
+          text is kept as a version.
         </Confirm>
       )}
       {asking === "erase" && (

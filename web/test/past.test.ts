@@ -30,6 +30,25 @@ test("the editor says who wrote a paragraph, and lists the versions of a day", a
   assert.deepEqual(laptop.errors, []);
 });
 
+test("the editor takes an import back, and keeps what was typed since", async (t) => {
+  await server.api("PUT", "tale", "/content?format=markdown", "The cat sat on the mat.\n\nThe end.");
+  const file = await server.api("GET", "tale", "/content?format=markdown&with_version=true");
+  await server.api("PUT", "tale", "/content?format=markdown", file.replace("cat", "walrus"));
+  const laptop = await Laptop.start(server, server.token("Ann"));
+  t.after(laptop.kill);
+  const page = await laptop.open("tale");
+  await select(page, "The end", true);
+  await page.keyboard.type(" at last");
+  await eventually(async () => assert.match(await server.api("GET", "tale", "/content"), /at last/));
+  await page.evaluate(() => doc.saved());
+  await page.getByLabel("Versions").click();
+  await page.getByRole("button", { name: /Before an import/ }).click();
+  await page.getByRole("button", { name: "Take back the import" }).click();
+  await page.getByRole("button", { name: "Take it back" }).click();
+  await shows(page, ".panel .done", /Later work is kept/);
+  await shows(page, ".ProseMirror", /The cat sat on the mat.*The end at last/s);
+});
+
 test("books are downloaded with their comments and images, and work offline after a restart", async (t) => {
   const network = await Network.to(server);
   const gif = new Blob([Buffer.from("GIF89a\x01\x00\x01\x00\x00\x00\x00;", "latin1")]);
