@@ -1,5 +1,7 @@
 package text
 
+import "github.com/stetsync/stet/delta"
+
 // TextAt returns the n visible characters from a position, or as many as there are. It reads no marks.
 func (d *Doc) TextAt(at, n int) string {
 	at = d.clamp(at)
@@ -42,4 +44,12 @@ func (d *Doc) LineAround(pos int) (from, to int) {
 		}
 	}
 	return from, to
+}
+
+// RangeWithin is Range with all marks, but gives up soon after it has listed so many.
+func (d *Doc) RangeWithin(at, n, marks int) (_ delta.Delta, ok bool) {
+	r := d.Exact()
+	r.reader.giveUpAt = marks
+	part := r.Slice(at, at+n)
+	return part, !r.GaveUp()
 }

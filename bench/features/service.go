@@ -51,6 +51,10 @@ func versions(t *trial) {
 	})
 	t.time("command: restore that version", func() { t.command("versions", "restore", "book", fmt.Sprint(id)) })
 	expect(t.plainText() == before, "the restored text")
+	check(ann.Insert(ann.Len(), "§"))
+	check(ann.WaitSaved(t.ctx))
+	t.time("command: revert that restore", func() { t.command("versions", "revert", "book", fmt.Sprint(id+1)) })
+	expect(strings.Count(t.plainText(), newWord) >= t.count-1 && strings.Contains(t.plainText(), "§"), "the reverted text")
 }
 
 func operating(t *trial) {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
@@ -75,6 +76,19 @@ func TestBadEditsAndPartsAreRefusedAndChangeNothing(t *testing.T) {
 	s.Do(400, s.Admin, "GET", "changes?cursor=AQ", "")
 	if got := readBook(s).Text(); got != "\nA\nword\nA" || ledgerOf(s, "none").Exists() {
 		t.Errorf("it reads %q", got)
+	}
+}
+
+func TestAPartUnderThousandsOfCommentsIsReadAsTheWholeIs(t *testing.T) {
+	s := start(t, 1)
+	changeOnLaptop(s, "book", func(m *client.Manuscript) {
+		apitest.Must(0, m.Insert(0, strings.Repeat("a", 1000)))
+		for i := range 1000 {
+			apitest.Must(0, m.Mark(i, 1000-i, delta.Attribute{Type: "comment", Name: fmt.Sprint(i), Value: "true"}))
+		}
+	})
+	if s.Do(200, s.Admin, "GET", content+"delta&from=1", "") != s.Do(200, s.Admin, "GET", content+"delta", "") {
+		t.Error("they differ")
 	}
 }
 

@@ -53,8 +53,10 @@ func FileOf(reading versions.Reading, format *convert.Format) *document.Document
 func PartOf(doc *text.Doc, from, to int, format *convert.Format) (*document.Document, error) {
 	if format == convert.Plain {
 		return &document.Document{Text: new(delta.Builder).Insert(doc.TextAt(from, to-from), nil).Delta()}, nil
-	} else if ToCompare.Affords(doc.Pieces) == nil {
-		return &document.Document{Text: doc.Slice(from, to)}, nil
+	}
+	const fewMarks = 1 << 18 // with more, the whole text is measured first
+	if part, ok := doc.RangeWithin(from, to-from, fewMarks); ok && ToCompare.Affords(versions.PiecesOf(part)) == nil {
+		return &document.Document{Text: part}, nil
 	}
 	reading, err := Read(doc, ToRender)
 	file := FileOf(reading, format)
