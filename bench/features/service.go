@@ -49,12 +49,14 @@ func versions(t *trial) {
 	t.time("HTTP: compare a version, N changes", func() {
 		expect(bytes.Contains(t.call("GET", fmt.Sprintf("book/versions/%d/changes", id), nil), []byte(newWord)), "the changes")
 	})
+	revised := t.plainText()
 	t.time("command: restore that version", func() { t.command("versions", "restore", "book", fmt.Sprint(id)) })
 	expect(t.plainText() == before, "the restored text")
+	t.until(func() bool { return ann.Len() == len([]rune(before)) })
 	check(ann.Insert(ann.Len(), "§"))
 	check(ann.WaitSaved(t.ctx))
 	t.time("command: revert that restore", func() { t.command("versions", "revert", "book", fmt.Sprint(id+1)) })
-	expect(strings.Count(t.plainText(), newWord) >= t.count-1 && strings.Contains(t.plainText(), "§"), "the reverted text")
+	expect(t.plainText() == revised+"§", "the reverted text")
 }
 
 func operating(t *trial) {

@@ -2,11 +2,15 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { Editor } from "@tiptap/core";
+import { content } from "../editor/content/content.js";
 import type { Delta } from "../src/delta.js";
 import type * as Package from "../src/node.js";
 import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
+import { StetExtension } from "../src/tiptap.js";
 import { eventually, newDir, seeded, Server } from "./harness.js";
 import { connect } from "./package.js";
+import { installDOM } from "./schemas.js";
 
 let server: Server;
 let stet: Package.Stet;
@@ -37,6 +41,27 @@ test("a program reads a chapter, streams a suggestion and finds the book in the 
     const { changes } = await stet.changes();
     assert.equal(changes.find(({ manuscript }) => manuscript === "novel")?.revision, revision);
   });
+});
+
+test("a stream goes on while somebody types beside it in the editor", async () => {
+  await installDOM();
+  await stet.importFile("tale", "Once. The end.", { format: "markdown" });
+  const [{ suggestion }] = (await stet.edit("tale", [{ prefix: "Once.", replace: " So" }], { suggest: true })).results;
+  const manuscript = await stet.open("tale");
+  await eventually(() => assert.equal(manuscript.text(), "\nOnce. So The end."));
+  const editor = new Editor({ extensions: [...content(), StetExtension.configure({ manuscript })] });
+  await eventually(() => assert.equal(editor.getText(), "Once. So The end."));
+  editor.chain().insertContentAt(5, "!").selectAll().setBold().run();
+  await eventually(async () => assert.match(await read("tale", "delta"), /bold/));
+  await manuscript.saved();
+  const { results } = await stet.edit("tale", [{ suggestion: suggestion!, offset: 3, append: " on." }]);
+  assert.equal(results[0].status, "applied");
+  await eventually(() => assert.equal(editor.getText(), "Once!. So on. The end."));
+  assert.deepEqual(
+    suggestionsIn(manuscript).map(({ inserted }) => inserted),
+    [" So on."],
+  );
+  editor.destroy();
 });
 
 test("an import is reverted, and a later edit stays", async () => {
