@@ -69,7 +69,7 @@ RC1 came from a page that was set back to an older value by an update which cros
 | option for those | why not |
 | --- | --- |
 | Each writer also keeps its value in an unseen mark of its own. | Every key would be sent and stored twice, and cuts would have to erase the words in those marks too. |
-| The writer whose value was hidden merges it. | It cannot tell that from a program's return to an earlier value (RH2), and may be away. |
+| The writer whose value was hidden merges it. | [Built](../../experiments/both-writers-merge/README.md), for values of which each has letters that the other has not seen, so a program's return to an earlier one (RH2) is safe. The marked test passed. But merges order letters differently, and four typists had not settled after two rounds, in 14 of 20 histories. And the letters are still lost if that writer is away too. |
 | The content is stored as characters. | It is the only exact cure, and changes every reader and converter. |
 
 ## Large values, and the top node
