@@ -87,6 +87,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Limits](limits.md) | How is one writer kept from stopping the others? | in part, [coats](coats.md) |
 | [Coats](coats.md) | What should a short mark be charged, by an owner that has no text? | |
 | [When a keystroke waits](a-keystroke.md) | How long should a batch gather? | |
+| [Presence at the owner](presence-at-the-owner.md), [fewer packets](fewer-packets.md) | How can cursors, crowds and thin servers cost less, and what is left? | |
 | [Sockets](sockets.md), [cost](cost.md) | What does a keystroke cost a server? | |
 | [The tail](tail.md), [the peak](peak.md) | Where do the slowest edits wait? | in part, [the Raft store](raft-store.md) |
 | [Slowness is not failure](slowness-is-not-failure.md) | What do laptops and servers do when answers are late, or a crowd dials? | |

@@ -50,7 +50,8 @@ Pacing the writes at the servers would have left them a delivery for each commit
 | after | 1.34 | 4.7 | 63 / 127 | 53 / 139 |
 
 **Those waits flatter both.** The readers that timed the edits had come first, and so were written to first. They are now spread through the audience.
-CROWD
+With that, with presence, and with 10,000 readers on three servers that share two cores, the crowd waited 127 / 234 and 116 / 255 ms in two runs. The servers took 1.5 cores.
+The neighbours' median went from 8 ms to 34 and 22.
 
 ## The profile
 
@@ -74,4 +75,10 @@ Functions that were only renamed aside, none had grown by more than about two po
 
 ## What stands in the way
 
-AIMS
+| aim | reached | in the way |
+| --- | --- | --- |
+| Half of the baseline's cores at a tenth of the size | Not measured here: it takes a quiet machine. Presence was a fifth of the baseline, and is nearly gone. | Over half of a server's time is the kernel's, in writes that co-editors must get. A store node pays for a round of Raft in each partition at each beat: three take a core at 4,000 edits a second. |
+| `make bench` at 0.8 of release 1.1's cores | Not measured here. It has no presence, so only the waits can help it. | The same. Longer waits would save cores, but the aim also forbids a longer p99. |
+| Three times Hocuspocus's edits for each core | Not run: its limit is a p99 of 50 ms, which this machine missed at any load. | Stet syncs each beat on three nodes that share those two cores, and the peer syncs nothing. |
+| No lone receipts, and pings only after long silence | Receipts that leave alone are still 6% of a server's time. | "Saved" must show within 150 ms. A watcher must find a dead server within 2.6 s for a minute after news, which takes a ping every 2 s. |
+| 30,000 readers within 250 ms at p99 | 10,000 readers at about that, on two cores of servers. | A write costs about 13 µs here, so 30,000 readers take four cores at the longest rest, and as many for the load. |

@@ -46,6 +46,17 @@ On the standard mix at 2,500 edits a second, loopback carried 8.6 kB for each ed
 **The load now does more than it did.** It used to announce only after an edit. It now also clicks before each jump, mark and cut, and to return from one, in a write of its own.
 Both kinds of laptop run the clients' own `replica.Announcer`.
 
+### One message for many
+
+The first build sent each announcement and cursor as a message of its own. That was linear, but a third of a crowd that changes servers is handed 230 each, and a relay makes its deliveries
+one after another, with the neighbours' behind them. Now a roster is one message, and a crowd of 500 or more gets its news in one, with the next entries or after a rest.
+
+| a server dies under 10,000 readers and 100 writers; one run of each | neighbours' p99, ms | the crowd's p99 | back, p50 / p99 |
+| --- | --: | --: | --- |
+| no presence | 127 | 430 | 469 / 938 |
+| a message for each | 860 | 1,447 | 1,217 / 1,721 |
+| **one for many** | 180 | 1,023 | 608 / 1,327 |
+
 ## The price
 
 - In a crowd of over 64, some who only read are not shown.

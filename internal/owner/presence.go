@@ -20,11 +20,15 @@ const (
 	shownIdleFor  = 60       // seconds without an edit, after which one gives way to a writer
 )
 
+// Crowd is so many followers that each message to them all takes the servers milliseconds.
+const Crowd = 500
+
 type roster struct {
 	byLaptop map[uint64]*Session // all that have announced something
 	shown    []*Session
-	waiting  []*Session // the rest
-	bytes    int        // that a newcomer is handed, at most
+	waiting  []*Session      // the rest
+	bytes    int             // that a newcomer is handed, at most
+	news     protocol.Roster // that a crowd has yet to be told
 }
 
 // presence is a session's part in that.
@@ -111,8 +115,24 @@ func (o *Owner) tellGone(s *Session) {
 }
 
 func (o *Owner) tellCoEditors(of *Session, msg []byte) {
-	if len(o.followers) > 1 || len(o.followers) == 1 && !of.following {
+	switch r, n := &o.roster, len(o.followers); {
+	case n >= Crowd || o.HasNews():
+		if r.news = r.news.Add(msg); len(r.news) >= protocol.PieceBytes {
+			o.TellNews()
+		}
+	case n > 1 || n == 1 && !of.following:
 		o.host.Laptops.SendToFollowers(msg, of)
+	}
+}
+
+// HasNews reports whether a crowd has yet to hear of some presence. It does with the next entries, or when the host calls TellNews.
+func (o *Owner) HasNews() bool { return len(o.roster.news) > 0 }
+
+// TellNews sends that. It must come before any entry that is saved later, or a cursor would undo what that entry implies.
+func (o *Owner) TellNews() {
+	if o.HasNews() {
+		o.host.Laptops.SendToFollowers(o.roster.news, nil)
+		o.roster.news = nil
 	}
 }
 
@@ -177,12 +197,20 @@ func (o *Owner) noteEdits(s *Session, edits []text.Edit, count uint64) {
 func (o *Owner) handRoster(to *Session) {
 	to.typed = protocol.Cursor{} // after an adoption, its stream may be shorter
 	to.Meter.Charge(byteCost * time.Duration(o.roster.bytes))
+	var all protocol.Roster
 	for _, s := range o.roster.shown {
 		if s.id == to.id {
 			continue
 		}
-		if o.sendTo(to, s.announcement); s.cursor.IsSet {
-			o.sendTo(to, s.cursorMessage())
+		if all = all.Add(s.announcement); s.cursor.IsSet {
+			all = all.Add(s.cursorMessage())
 		}
+		if len(all) >= protocol.PieceBytes {
+			o.sendTo(to, all)
+			all = nil
+		}
+	}
+	if all != nil {
+		o.sendTo(to, all)
 	}
 }

@@ -13,17 +13,26 @@ import (
 type hall struct {
 	*desk
 	messages int // to one laptop or to all, each counted once
+	sends    int // the same, where a Roster counts as one
 	shown    map[uint64]bool
 }
 
 func newHall(t *testing.T) *hall {
 	h := &hall{desk: newDesk(t, 0), shown: map[uint64]bool{}}
-	h.hear = func(msg []byte) {
+	note := func(msg []byte) error {
 		h.messages++
 		if p, err := protocol.DecodePresence(msg); err == nil && len(p.Data) > 0 {
 			h.shown[p.Laptop] = true
 		} else if err == nil {
 			delete(h.shown, p.Laptop)
+		}
+		return nil
+	}
+	h.hear = func(msg []byte) {
+		if h.sends++; protocol.KindOf(msg) != protocol.MsgRoster {
+			_ = note(msg)
+		} else if err := protocol.Roster(msg).Each(note); err != nil {
+			t.Fatal(err)
 		}
 	}
 	h.enter(0, "")
@@ -60,7 +69,8 @@ func TestACrowdComesAndGoesInLinearTime(t *testing.T) {
 			if backwards {
 				i = size - 1 - i
 			}
-			if h.Close(crowd[i]); len(h.shown) != min(maxOnlookers, len(h.followers)-1) {
+			h.Close(crowd[i])
+			if h.TellNews(); len(h.shown) != min(maxOnlookers, len(h.followers)-1) {
 				t.Fatalf("%d are shown of %d", len(h.shown), len(h.followers)-1)
 			}
 		}
@@ -106,5 +116,23 @@ func TestARosterOfLongAnnouncementsIsBoundedInBytes(t *testing.T) {
 	h.hear = func(msg []byte) { handed += len(msg) }
 	if h.enter(1000, ""); handed > maxShownBytes || handed < maxShownBytes/2 {
 		t.Errorf("a newcomer was handed %d bytes", handed)
+	}
+}
+
+func TestACrowdHearsOfManyChangesInOneMessageBeforeTheNextEntries(t *testing.T) {
+	h := newHall(t)
+	var all []*Session
+	for n := range 2 * Crowd {
+		all = append(all, h.enter(n+1, "{}"))
+	}
+	h.sends = 0
+	for _, s := range all[:30] {
+		h.Close(s)
+	}
+	if h.Saved(); h.sends != 1 || len(h.shown) != maxOnlookers || h.shown[all[0].id] || h.HasNews() {
+		t.Errorf("after %d messages, %d are shown", h.sends, len(h.shown))
+	}
+	if h.enter(0, ""); h.sends != 2 {
+		t.Errorf("a newcomer was handed the roster in %d messages", h.sends-1)
 	}
 }

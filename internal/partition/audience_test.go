@@ -8,6 +8,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/server/servertest"
@@ -52,6 +53,18 @@ func TestADeliveryGoesOnceToEachRelay(t *testing.T) {
 	if sent := crowd.Size() - before; sent > 2000 {
 		t.Errorf("one edit took %d bytes on the link of 5,000 readers", sent)
 	}
+}
+
+func TestACrowdHearsOfPresenceThoughNobodyTypes(t *testing.T) {
+	t.Parallel()
+	g := servertest.Start(t, new(store.Memory))
+	crowd, _ := linkReaders(t, g.Server, owner.Crowd)
+	_, visitor := g.Follow(2, "book")
+	visitor.Receive(servertest.DataFrame(servertest.Presence("a visitor")))
+	g.Until("the crowd hears of it", func() bool { return crowd.Count("a visitor") == 1 })
+	visitor.Closed()
+	gone := protocol.Presence{Laptop: protocol.Key{2}.ID()}.Encode()[:9]
+	g.Until("and of its going", func() bool { return crowd.Count(string(gone)) == 2 })
 }
 
 // It asserts an upper bound, so a slow machine cannot fail it.

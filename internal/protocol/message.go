@@ -37,6 +37,7 @@ const (
 	MsgPushFirst            // from the owner
 	MsgCursor               // from either
 	MsgSpent                // from either
+	MsgRoster               // from the owner
 )
 
 // Sizes that bound every queue.

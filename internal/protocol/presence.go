@@ -7,7 +7,38 @@ import (
 )
 
 // IsPresence reports whether a message is only for co-editors, so that it may wait, and a later one of its kind can take its place.
-func IsPresence(msg []byte) bool { return KindOf(msg) == MsgPresence || KindOf(msg) == MsgCursor }
+func IsPresence(msg []byte) bool {
+	kind := KindOf(msg)
+	return kind == MsgPresence || kind == MsgCursor || kind == MsgRoster
+}
+
+// A Roster is a message that holds others, each a Presence or a Cursor. Servers pay for each message, so many go as one. It may be nil.
+type Roster []byte
+
+// Add returns the roster with one more.
+func (r Roster) Add(msg []byte) Roster {
+	w := wire.Writer(r)
+	if len(w) == 0 {
+		w.Byte(MsgRoster)
+	}
+	w.Bytes(msg)
+	return Roster(w)
+}
+
+// Each calls f with them in turn, until it fails.
+func (r Roster) Each(f func(msg []byte) error) error {
+	reader := open(r, MsgRoster)
+	for reader.Err == nil && reader.More() {
+		msg := reader.Bytes()
+		if reader.Require(KindOf(msg) == MsgPresence || KindOf(msg) == MsgCursor); reader.Err != nil {
+			break
+		}
+		if err := f(msg); err != nil {
+			return err
+		}
+	}
+	return reader.Err
+}
 
 // EncodeAnnouncement returns the message by which a laptop tells its co-editors something that is never stored.
 func EncodeAnnouncement(data []byte) []byte { return append([]byte{MsgPresence}, data...) }

@@ -29,3 +29,17 @@ func FuzzDecodeCursor(f *testing.F) {
 		}
 	})
 }
+
+func FuzzRoster(f *testing.F) {
+	two := Roster(nil).Add(Presence{Data: []byte("here")}.Encode()).Add(Cursor{}.Encode())
+	f.Add([]byte(two))
+	f.Add([]byte(Roster(nil).Add(two)))
+	f.Fuzz(func(t *testing.T, msg []byte) {
+		_ = Roster(msg).Each(func(inner []byte) error {
+			if !IsPresence(inner) || KindOf(inner) == MsgRoster {
+				t.Errorf("a roster holds a message of kind %d", KindOf(inner))
+			}
+			return nil
+		})
+	})
+}

@@ -293,7 +293,7 @@ func (t *tab) receive(msg []byte, s *second) {
 				} else {
 					t.refused(f.Data, now)
 				}
-			case protocol.MsgPresence, protocol.MsgCursor:
+			case protocol.MsgPresence, protocol.MsgCursor, protocol.MsgRoster:
 				announcements++
 			}
 		}

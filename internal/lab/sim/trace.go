@@ -19,7 +19,7 @@ var (
 		protocol.NotArchived: "not archived",
 	}
 	entryNames   = strings.Fields("edits confirm leave fallback grant cut seal retire term erase revive begin-backup end-backup restore adopt end-recovery end-after-loss mark-pin inherit - - graft")
-	messageNames = strings.Fields("? hello ask push more presence part entries saved refusal offer push-part vouch push-first cursor")
+	messageNames = strings.Fields("? hello ask push more presence part entries saved refusal offer push-part vouch push-first cursor spent roster")
 )
 
 func frames(msg []byte) (list []protocol.Frame) {
