@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/text"
@@ -39,7 +41,18 @@ func (b *Books) stage(ctx context.Context, r *run) (iter.Seq[event], time.Durati
 	longestFirst := slices.Clone(casts)
 	slices.SortStableFunc(longestFirst, func(c, d bookCast) int { return d.plan.marks - c.plan.marks })
 	var done atomic.Int64
-	parallel(ctx, r.workers(2*stageWorkers)/4+1, longestFirst, func(c bookCast) {
+	const shortPerBook = 4 // a short manuscript's time is its round trips, so more are under way
+	workers := shortPerBook * (r.workers(2*stageWorkers)/shortPerBook + 1)
+	room := semaphore.NewWeighted(int64(workers))
+	parallel(ctx, workers, longestFirst, func(c bookCast) {
+		share := int64(1)
+		if c.full {
+			share = shortPerBook
+		}
+		if room.Acquire(ctx, share) != nil {
+			return
+		}
+		defer room.Release(share)
 		c.setUp(r)
 		if n := int(done.Add(1)); n*20/len(casts) > (n-1)*20/len(casts) {
 			r.say("%4.0f s  %d of %d manuscripts are ready", r.now().Seconds(), n, len(casts))
