@@ -1,0 +1,42 @@
+package manuscript
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/compactor"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
+)
+
+func TestACutThatOnlyTidiesLetsOthersGoFirstForAWhile(t *testing.T) {
+	const now = time.Hour
+	table := &Table{node: &Node{cfg: Config{Settle: DefaultSettle, EraseWithin: DefaultEraseWithin}}}
+	queued := func(change func(*manuscript)) *manuscript {
+		o, err := owner.New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, &owner.Host{Marks: new(manuscriptlog.Marks)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		m := &manuscript{table: table, owner: o, cuts: cutState{queuedAt: now - time.Second}}
+		change(m)
+		return m
+	}
+	for _, c := range []struct {
+		name   string
+		change func(*manuscript)
+		first  bool
+	}{
+		{"it only tidies too", func(*manuscript) {}, false},
+		{"it was asked for", func(m *manuscript) { m.cuts.requested = true }, true},
+		{"it is being edited", func(m *manuscript) { m.cuts.lastChange = now }, true},
+		{"its deleted text is due", func(m *manuscript) { m.cuts.eraseBy = now }, true},
+		{"it has hidden text", func(m *manuscript) { m.owner.Ledger().Hiding.CutsLeft = 1 }, true},
+		{"it has waited long", func(m *manuscript) { m.cuts.queuedAt = now - DefaultEraseWithin/8 }, true},
+		{"it is writing its file", func(m *manuscript) { m.cuts.requested, m.job = true, new(compactor.Job) }, false},
+	} {
+		share := poolShare{queue: []*manuscript{queued(func(*manuscript) {}), queued(c.change)}}
+		if next := share.next(now); next < 0 || (next == 1) != c.first {
+			t.Errorf("%s: the next is %d", c.name, next)
+		}
+	}
+}
