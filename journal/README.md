@@ -175,7 +175,10 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Where the time goes](where-the-time-goes.md) | How far is the peak at full size from the limit, and why? | |
 | [A zone on separate machines](a-zone-on-separate-machines.md) | Does the policy for overload hold at a quarter of the full size? | |
 | [Presence in the load](presence-in-the-load.md) | What do cursors cost, and what is the baseline after 1.3? | |
-| [Writing the library](writing-the-library.md) | Why does a full-size run take 14 minutes to start? | |
+| [Writing the library](writing-the-library.md) | Why did a full-size run take 14 minutes to start? When may cuts use more cores? | |
+| [Bytes written](bytes-written.md) | What does a store node really write, and how do snapshots stay out of its sweeps? | |
+| [The archive at the peak](archive-at-the-peak.md) | Why did it fall behind an idle bucket? | |
+| [Answering before the sync](answering-before-the-sync.md) | Is Raft's early answer to an append safe? | |
 | [Power cuts](power-cuts.md) | Does a machine that loses its unsynced writes lose a confirmed file? | |
 | [Attacking moves](attacking-moves.md) | Who judges a move, if a merge can match the replay and still be wrong? | |
 | [The baseline](baseline.md) | What is speed compared with? | |

@@ -1,29 +1,33 @@
 # Writing the library
 
 A run of `stetlab load books` first writes its manuscripts. [At full size](where-the-time-goes.md) that took 14 minutes, and seven shards gave up. The aim is five minutes.
-**It has not been met: the stage is as fast as it was.** This is what is known, and what was done about the shards.
+**That has not been shown, and nor has a gain of three times: it is about 1.4 on one machine and on 31.** The later changes below were measured only on four cores.
 
-## Where its time goes
+## The limit was the cores that cuts may use
 
-On one machine of 32 cores it takes 37 to 47 s at scale 0.02, and 167 to 245 s at 0.1. That is about seven books a second whether 130 or 390 are under way, with the cores 72% idle.
-So three store nodes have some limit on throughput that is not cores.
+On one machine of 32 cores it wrote about seven books a second, with the cores 72% idle. My first guess was the disk, since it wrote 35 times the text; but [that figure is too high](bytes-written.md).
+`stet cluster` gives each node four cores, and cuts had a quarter of those. So three cores did all the cutting, which is half of the stores' work. At full size, two of each node's eight did.
 
-| at scale 0.02, with about 170 MB of text | | measured on |
-| --- | --- | --- |
-| the books, and the short manuscripts | two thirds of the time, and a third | 32 quiet cores |
-| written to the disk, in a whole run | **6 GB, 35 times the text;** the disk was busy for 27 to 30 s of about 60 | the same |
-| the stores' processor time | 203 s. Cuts take 86, of which packing is 44 and unpacking 28. Reading Pebble takes 12 | 4 crowded cores |
-| written by one store node | 1.8 GB, for about 280 MB of logs and 140 of files | the same |
+| change | measured on | before, s | after, s |
+| --- | --- | --: | --: |
+| Cuts borrow idle cores, and light ones go first | 32 quiet cores, scale 0.02 | 38, 34, 34 | 24, 30, 25 |
+| The same | 31 machines, scale 0.25, one run each, with other changes between | 558 | 410 |
+| [Large records in blob files](bytes-written.md) | 4 shared cores, scale 0.01, one run each, with other changes between | 46 | 39 |
+| The load has four short manuscripts under way in place of a book | 4 shared cores, which were full; scale 0.005 | 21, 26 | 24, 23 |
+| Cuts that only tidy up wait for the others | the same, with `--settle 4s` so that they fall within the stage | 30, 29 | 25, 26 |
 
-Two limits fit these figures. Neither has been isolated.
+**Borrowing.** Five times a second the pool takes what it has used and what was idle, less half a core, up to three quarters of all. A piece of work cannot be interrupted, so a core returns when its piece ends,
+and the slow pool borrows none. Threads of a low priority were not tried: one that is off its core would hold up the Go collector's pauses, and so every keystroke.
+A cut now keeps its place in the line for all of its pieces, and a book lets lighter ones pass for up to 2 s.
 
-1. **The disk.** The stage writes about 150 MB/s at scale 0.02. At full size that is 25 GB for each of 12 nodes, or three minutes at this rate.
-   A book passes through a partition's log and then through its file, and Pebble writes each several times. Keeping large records out of its tables would help the stage as it would the peak.
-2. **Cuts have a quarter of a node's cores,** and queue for those in order (`compactor.Pool`). That is why they wait while cores idle: on a node of eight, two cut, and one more takes the heaviest books.
-   A cut queues anew for each piece of its work, so a short manuscript's, of a few milliseconds, waits twice or more behind books of 400 ms. On 4 cores a book's cut took 6 s for under 1 s of work.
-   At full size, 4,300 s of cutting on 24 to 36 cores is two to three minutes at best. `host.SpareCores` could say when to lend more. But only two fifths of those stores' cores were idle, so that gives at most 1.7 times.
+**Tidying.** On 31 machines the short manuscripts took over half of the stage, at 5 s each, though one takes 50 ms on an idle node. Counting cuts showed why. Two minutes after its first cut, every manuscript has a second,
+to drop what its writer's pin had kept, and most books a third. So a stage that lasts over two minutes doubles its own work, and all of the load's workers end up in the line of the slowest node.
+Those cuts now let others go first for up to 150 s, unless text is due to be erased. If typing begins meanwhile, they are not needed.
 
-The rest of the 14 minutes was probably the starved node, and its 134 takeovers.
+## What stands in the way
+
+On the 31 machines, while books were written, the stores were 10 to 20% idle, and hosts took up to a third of some. Cuts were 59% of their processes' time: block sorting 25%, and undoing it 17%, partly to check each snapshot before it is the only copy.
+On one machine the three stores have 12 cores, and at scale 0.02 their work was 200 s (measured on crowded cores). So even all 12, with none kept for keystrokes, would gain little over twice. Beyond that it takes a cheaper packing.
 
 ## What failed
 

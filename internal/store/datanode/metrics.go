@@ -58,6 +58,6 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	counter("scrubs", "Complete readings of the disk in search of damage.", n.scrubs.Load())
 	if self, err := procfs.Self(); err == nil {
 		used, _ := self.IO()
-		counter("written_bytes", "Bytes that the process has sent to its disk.", used.WriteBytes)
+		counter("written_bytes", "Bytes that the kernel has charged the process for writing. The disk may have got fewer.", used.WriteBytes)
 	}
 }
