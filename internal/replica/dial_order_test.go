@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestALostZonesLaptopsDialTheOtherZonesEvenly(t *testing.T) {
@@ -27,6 +28,16 @@ func TestALostZonesLaptopsDialTheOtherZonesEvenly(t *testing.T) {
 					t.Errorf("of %d servers listed %s, number %d gets %d, where the share is %d", servers, name, s, n, share)
 				}
 			}
+		}
+	}
+}
+
+func TestOnlyALaptopWithNoConnectionWaitsOutTheDoorAtItsSecondDial(t *testing.T) {
+	p := patience{pongTimeout: baseTimeout}
+	for dials, want := range [][2]time.Duration{{baseTimeout, baseTimeout}, {2 * baseTimeout, maxDialTimeout}} {
+		p.unansweredDials = dials
+		if got := [2]time.Duration{p.dialWithin(0, true), p.dialWithin(0, false)}; got != want {
+			t.Errorf("after %d silent dials it waits %v with and without a connection, not %v", dials, got, want)
 		}
 	}
 }

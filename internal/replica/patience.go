@@ -12,8 +12,6 @@ const (
 	maxDialTimeout = 5 * time.Second
 	longDials      = 13
 
-	mostDeadInARow = 4 // with a third of them dead and listed at random, one laptop in 250 meets more
-
 	healthyAfter = 30 * time.Second // a connection that has lasted so long brings the timeout back to baseTimeout
 	slowFactor   = 4                // the timeout is at least so many times a slow recent pong
 	slowHalfLife = time.Minute      // how long until such a pong counts half
@@ -26,7 +24,6 @@ const (
 // patience is how long a laptop waits before it dials another server. Too little costs a dial, and no connection.
 type patience struct {
 	unansweredDials int // since the last connection
-	mayBeDead       int // so many of those may have gone to a lost zone, and say nothing of the link
 
 	// The wait for a pong goes by whichever of these calls for the longest.
 	pongTimeout time.Duration // baseTimeout, doubled for each pong that was not waited for
@@ -93,9 +90,16 @@ func (p *patience) noteAnswer(took, now time.Duration) {
 }
 
 // dialWithin returns how long to wait for a dial.
-func (p *patience) dialWithin(now time.Duration) time.Duration {
-	if p.unansweredDials%longDials == longDials-1 {
+//
+// A laptop that holds a silent connection has cause to think that servers are dead, and moves on briskly. One that has none, and has met one silent
+// server, is more likely in a crowd at the next one's door. There a new dial only costs both ends more of the time that they lack.
+func (p *patience) dialWithin(now time.Duration, isConnected bool) time.Duration {
+	longest := min(max(maxDialTimeout, 2*p.dialTook), maxTimeout)
+	switch {
+	case p.unansweredDials%longDials == longDials-1:
 		return maxTimeout
+	case p.unansweredDials > 0 && !isConnected:
+		return longest
 	}
-	return min(max(p.pongWithin(now)<<min(max(0, p.unansweredDials-p.mayBeDead), 4), 2*p.dialTook), max(maxDialTimeout, 2*p.dialTook), maxTimeout)
+	return min(max(p.pongWithin(now)<<min(p.unansweredDials, 4), 2*p.dialTook), longest)
 }
