@@ -68,6 +68,15 @@ At 12,000 edits a second with presence: 80 + 113 µs and 10.7 packets for each e
 **There is no top item left that code can remove.** Raft's messages already share one write for each peer and beat, and news of a commit already waits for the next append.
 Growing the stacks of commits' goroutines takes 2 to 4% of a store node, and was left.
 
+### On separate machines
+
+A run at a quarter of the full size (222de055, with the four changes above) was profiled while calm. A server's process took 0.5 of its three cores, but its machine was 52% busy, and 38% in the kernel.
+So most of a server's cost there lies outside the process, probably in the virtual network's handling of each packet. Within it, writing took 45%, links 21% and reading 18%.
+Each second's p99 was 140 to 250 ms. Other tenants took 14% of the servers' cores, and 43% of one. The run has no times by stage, so **that tail is not explained.**
+
+Fewer packets would take one of these, none of which was built. Crowds of 300 get about 30% of all writes (an estimate), and resting them for 24 ms would halve that, for 12 ms at p99.
+A heartbeat from the server would take two packets where a ping takes three.
+
 ### Why `make bench` seemed a tenth dearer
 
 It [had taken](where-the-time-goes.md) 5.1 to 5.8 cores at dd555f8b, and 5.7 to 6.0 at 6d540094 on a busier host. At a fifth of its size, one run of each gave 1.93 cores for the older and 1.80 for 476850d3.
