@@ -188,7 +188,7 @@ func (g *group) press(w *writer, due time.Time) {
 		g.waited("lag", due)
 		edits, _ := m.Insert(m.Len(), strings.Repeat(string(w.letter), max(1, g.Key)))
 		if w.typed += max(1, g.Key); g.Presence {
-			m.SelectAfter(edits)
+			m.SelectAfter(edits, m.Len())
 		}
 		for _, e := range edits {
 			if w.unsaved = append(w.unsaved, due); g.Probes > 0 {

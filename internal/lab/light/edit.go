@@ -21,7 +21,10 @@ func (m *Manuscript) Pos() int { return min(m.cursor, m.section.length) }
 func (m *Manuscript) Move(pos int) { m.cursor = pos }
 
 // A caret is a replica.Caret. With no text, it can compare only names.
-type caret struct{ protocol.Selection }
+type caret struct {
+	protocol.Selection
+	at int // about where its head is, to name that again under the next cut
+}
 
 func (c *caret) Current() protocol.Selection    { return c.Selection }
 func (c *caret) IsAt(s protocol.Selection) bool { return c.Selection == s }
@@ -29,12 +32,13 @@ func (c *caret) IsAt(s protocol.Selection) bool { return c.Selection == s }
 // Select shows co-editors the laptop's selection.
 func (m *Manuscript) Select(anchor, head int) {
 	m.caret.Selection = protocol.Selection{IsSet: true, Cut: m.holds, Anchor: m.section.name(anchor - 1), Head: m.section.name(head - 1)}
+	m.caret.at = head
 	m.announcer.Moved()
 }
 
-// SelectAfter puts the caret where an insertion or a deletion has left it. Select would name that place otherwise.
-func (m *Manuscript) SelectAfter(edits []text.Edit) {
-	m.caret.Selection = protocol.CaretAfter(edits)
+// SelectAfter puts the caret at the position where an insertion or a deletion has left it. Select would name that otherwise.
+func (m *Manuscript) SelectAfter(edits []text.Edit, at int) {
+	m.caret = caret{protocol.CaretAfter(edits), at}
 	m.announcer.Moved()
 }
 

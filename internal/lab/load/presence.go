@@ -64,10 +64,10 @@ func selectAfter(c core, s script.Step, edits []text.Edit) {
 	if s.Op != script.Insert && s.Op != script.Delete {
 		return
 	}
-	if m, isLight := c.(*light.Manuscript); isLight {
-		m.SelectAfter(edits)
-		return
-	}
 	at := s.At + utf8.RuneCountInString(s.Text)
-	c.(selector).Select(at, at)
+	if m, isLight := c.(*light.Manuscript); isLight {
+		m.SelectAfter(edits, at)
+	} else {
+		c.(selector).Select(at, at)
+	}
 }
