@@ -113,6 +113,9 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Receipts](receipts.md) | How is an import made exactly once, through crashes and restores? | |
 | [What is not understood is listed](unknown-is-listed.md) | How does an import avoid changing what a file says? | |
 | [Suggested imports](suggested-imports.md) | How can a file, or a token, only suggest? | |
+| [Small edits](small-edits.md) | How does a backend change one word in milliseconds, stream text and settle suggestions? | |
+| [The feed](the-feed.md) | How does a backend learn of every change, if nothing is stored for that? | |
+| [Reverting](revert.md) | How is an import taken back without the typing since? | |
 | [Labels](labels.md) | How does an import know which block is which? | |
 | [While you were away](while-you-were-away.md) | What is a returning writer told? | in part, [the next](away-by-identity.md) |
 | [The report by identity](away-by-identity.md) | How is a move told from a deletion and an insertion? | |

@@ -124,6 +124,7 @@ func library(t *trial) {
 	var mu sync.Mutex
 	var waits []time.Duration
 	var made [books]atomic.Int64
+	var failed atomic.Int64
 	var all sync.WaitGroup
 	began, before := time.Now(), t.metric("process_cpu_seconds_total")
 	for p := range uint64(programs) {
@@ -132,7 +133,10 @@ func library(t *trial) {
 				book, at := int(books*random.Float64()*random.Float64()), 1+random.IntN(len(letters)-50)
 				body := must(json.Marshal(map[string]any{"suggest": true, "edits": []any{map[string]string{"suffix": string(letters[at : at+40]), "replace": "¤"}}}))
 				wait := timed(func() {
-					answer, _ := t.tryCall("POST", fmt.Sprint("copy", book, "/edits"), body)
+					answer, err := t.tryCall("POST", fmt.Sprint("copy", book, "/edits"), body)
+					if err != nil {
+						failed.Add(1)
+					}
 					made[book].Add(int64(strings.Count(string(answer), "applied")))
 				})
 				mu.Lock()
@@ -142,6 +146,7 @@ func library(t *trial) {
 		})
 	}
 	all.Wait()
+	expect(failed.Load() == 0, "calls have failed")
 	took, spent, memory, applied := time.Since(began), t.metric("process_cpu_seconds_total")-before, t.metric("process_resident_memory_bytes"), 0.0
 	for i := range books {
 		applied += float64(made[i].Load())
@@ -149,7 +154,7 @@ func library(t *trial) {
 	}
 	t.spread("100 books: one tracked word", waits)
 	t.results.put("100 books: edits a second", t.name, fmt.Sprintf("%.0f", applied/took.Seconds()))
-	t.results.put("100 books: calls that changed nothing", t.name, fmt.Sprint(len(waits)-int(applied)))
+	t.results.put("100 books: quotes that were skipped", t.name, fmt.Sprint(len(waits)-int(applied)))
 	t.results.put("100 books: the server's processor for each", t.name, fmt.Sprintf("%.1f", 1000*spent/float64(len(waits))))
 	t.results.put("100 books: the server's MB", t.name, fmt.Sprintf("%.0f", memory/1e6))
 }

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
@@ -207,7 +208,13 @@ func TestAFollowerOfTheFeedEndsWithEachLastRevision(t *testing.T) {
 						s.send(0, "", fmt.Sprintf("POST %d/cut", n)) // which writes its file now
 					}
 				}
-				s.Eventually(fmt.Sprint("the feed has ", want), func() bool { f.poll(s.Site, token); return maps.Equal(f.revisions, want) })
+				for f.poll(s.Site, token); !maps.Equal(f.revisions, want); f.poll(s.Site, token) {
+					select { // some files are written only after most of the time that Eventually would wait
+					case <-time.After(50 * time.Millisecond):
+					case <-s.Ctx.Done():
+						t.Fatalf("the feed has %v, not %v", f.revisions, want)
+					}
+				}
 			}
 			for i := range 30 {
 				call := fmt.Sprintf([]string{"PUT %d/content Words.", `POST %d/edits {"edits":[{"suffix":".","replace":"s"}]}`, "POST %d/cut", "DELETE %d"}[random.IntN(4)], random.IntN(4))
