@@ -68,7 +68,20 @@ The book is 600,000 characters of prose. The marked one has 250,000 marks.
 | command: outline (once) | 24 | 20 | 21 | 31 |
 | command: list the suggestions (once) | 30 | 21 | 26 | 55 |
 | command: the feed (once) | 24 | 18 | 22 | 24 |
-NODE
+
+From Node, with an archive and nobody typing (`web/test/features.ts --calls`), as the mean of 20. Its marked book is another, with a made-up history.
+
+| | a page | a book | ten books | marked |
+| --- | --: | --: | --: | --: |
+| one tracked word | 98 | 100 | 102 | 99 |
+| a verdict | 99 | 99 | 109 | 101 |
+| 20,000 characters as text | 6.3 | 6.4 | 6.5 | 5.2 |
+| outline | 4.2 | 4.3 | 4.5 | 4.8 |
+| list the suggestions | 5.2 | 4.4 | 7.0 | 18 |
+| poll the feed | 2.8 | 1.7 | 2.0 | 0.9 |
+
+With an archive, nearly all of a write's time is the wait for that.
+
 ## What was worst
 
 The machine's load changed between runs, so trust the shares of the profile and the counts.
@@ -83,10 +96,18 @@ The rest of that last figure is the Markdown writer, which reads each paragraph 
 
 ## Many books
 
-`bench/features -only library`: 64 programs correct 100 books, each as fast as it is answered. The busiest book gets 6% of the calls. Every applied edit is then found once.
+`bench/features -only library`: 64 programs correct 100 books, each as fast as it is answered. Unevenly, the busiest book gets 6% of the calls. Every applied edit is then found once.
+The server, its store and the programs shared three cores with each other and with other work.
 
-LIBRARY
-The states took 272 MB by the cache's count, and the server 429 MB in all. The count is four bytes for each unit of a text's weight, and the heap's profile showed less than half of that.
+| | edits a second | the server's processor for each, ms | p50 | p99 |
+| --- | --: | --: | --: | --: |
+| unevenly, with the plain search | 342 | 2.9 | 70 | 1,336 |
+| unevenly, three runs | 684, 718, 675 | 2.2, 2.0, 2.0 | 33, 32, 33 | 1,018, 1,053, 1,077 |
+| evenly | 890 | 1.8 | 53 | 369 |
+
+**The aim of 1,000 a second was not reached there.** It would take two cores of the server's own, and the server got about one and a half.
+
+The states took 272 MB by the cache's count, and the server 420 to 490 MB in all. The count is four bytes for each unit of a text's weight, and the heap's profile showed less than half of that.
 
 What stands in the way is the ledger, and no longer the text. Each call leaves a row until the next cut. Encoding and decoding the ledger for the first look takes 20% of the
 processor, and hashing it for the laptop's answer 18%. A call is also four commits in a row (grant, confirmation, edits, leave), and one book's calls take turns. So the busiest book

@@ -12,7 +12,7 @@ So it lists states and not events: at least once, with a revision that rises for
 | option | why not |
 | --- | --- |
 | A log of events, with or without patches | Each keystroke would pay for it, cursors would expire, and patches would keep deleted text. |
-| Reading the partitions' logs | It would be seconds sooner, but those are trimmed within a minute. |
+| Reading the partitions' logs | It would be seconds sooner, but those are soon trimmed. |
 | The list, ordered by `changed` | Clocks differ, a deletion leaves no row, and a restore sets the times back unseen. |
 
 The price is the delay until a file is written, which is at most 40 s.
@@ -27,5 +27,6 @@ side of a page's end. Those files are now listed too. A page also stops taking g
 | The design's trial, 24 partitions | a cursor of 352 characters; changes showed within 25 s; an empty poll took 1 ms, and 500 books 18 ms |
 | `stet serve`, 4 partitions | a cursor of 72 characters; an empty poll takes 0.5 ms, and 2,500 books 54 ms in three pages |
 | 100 edits, and then `kill -9` | the old cursor listed all 100, at the revisions that their calls had answered |
-RESTORE
+| a restore of that cluster's backup | the cursor got 410 |
+
 `TestAFollowerOfTheFeedEndsWithEachLastRevision` follows through calls that are cut off, restarts and a restore.

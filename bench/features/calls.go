@@ -109,8 +109,15 @@ func calls(t *trial) {
 	t.repeat("Go: poll the feed", 20, func() { must(laptop.Changes(t.ctx, cursor)) })
 }
 
-// library has many programs correct copies of the book as fast as the server answers. A few copies are far busier than the rest.
-func library(t *trial) {
+// unevenLibrary has a few books that are far busier than the rest.
+func unevenLibrary(t *trial) {
+	library(t, "100 books, unevenly: ", func(random *rand.Rand) float64 { return random.Float64() * random.Float64() })
+}
+
+func evenLibrary(t *trial) { library(t, "100 books, evenly: ", (*rand.Rand).Float64) }
+
+// library has many programs correct copies of the book as fast as the server answers.
+func library(t *trial, row string, choose func(*rand.Rand) float64) {
 	if t.name != "usual" {
 		return
 	}
@@ -130,7 +137,7 @@ func library(t *trial) {
 	for p := range uint64(programs) {
 		all.Go(func() {
 			for random := rand.New(rand.NewPCG(*seed, p)); time.Since(began) < lasts; {
-				book, at := int(books*random.Float64()*random.Float64()), 1+random.IntN(len(letters)-50)
+				book, at := int(books*choose(random)), 1+random.IntN(len(letters)-50)
 				body := must(json.Marshal(map[string]any{"suggest": true, "edits": []any{map[string]string{"suffix": string(letters[at : at+40]), "replace": "¤"}}}))
 				wait := timed(func() {
 					answer, err := t.tryCall("POST", fmt.Sprint("copy", book, "/edits"), body)
@@ -152,11 +159,11 @@ func library(t *trial) {
 		applied += float64(made[i].Load())
 		expect(strings.Count(string(t.call("GET", fmt.Sprint("copy", i, "/content?format=text"), nil)), "¤") == int(made[i].Load()), "the corrections")
 	}
-	t.spread("100 books: one tracked word", waits)
-	t.results.put("100 books: edits a second", t.name, fmt.Sprintf("%.0f", applied/took.Seconds()))
-	t.results.put("100 books: quotes that were skipped", t.name, fmt.Sprint(len(waits)-int(applied)))
-	t.results.put("100 books: the server's processor for each", t.name, fmt.Sprintf("%.1f", 1000*spent/float64(len(waits))))
-	t.results.put("100 books: the server's MB", t.name, fmt.Sprintf("%.0f", memory/1e6))
+	t.spread(row+"one tracked word", waits)
+	t.results.put(row+"edits a second", t.name, fmt.Sprintf("%.0f", applied/took.Seconds()))
+	t.results.put(row+"quotes that were skipped", t.name, fmt.Sprint(len(waits)-int(applied)))
+	t.results.put(row+"the server's processor for each", t.name, fmt.Sprintf("%.1f", 1000*spent/float64(len(waits))))
+	t.results.put(row+"the server's MB", t.name, fmt.Sprintf("%.0f", memory/1e6))
 }
 
 func (t *trial) metric(name string) float64 {

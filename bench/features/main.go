@@ -69,7 +69,7 @@ var groups = []struct {
 }{
 	{"files", files}, {"versions", versions}, {"operating", operating}, {"past", past},
 	{"editing", editing}, {"replacing", replacing}, {"away", away}, {"images", images}, {"annotating", annotating},
-	{"calls", calls}, {"library", library},
+	{"calls", calls}, {"library, unevenly", unevenLibrary}, {"library, evenly", evenLibrary},
 }
 
 var serverFlags = map[string][]string{"past": {"--keep-authors", "--keep-history", "2160h"}}

@@ -201,7 +201,7 @@ func TestAFollowerOfTheFeedEndsWithEachLastRevision(t *testing.T) {
 				want := map[string]int{}
 				for n := range 3 {
 					name := fmt.Sprint("book", n)
-					if l := ledgerOf(s.Site, name); l.Erased {
+					if l := ledgerOf(s.Site, name); l.Erased || l.InTrash() {
 						want[name] = -int(l.Revision())
 					} else if l.Exists() {
 						want[name] = int(l.Revision())
@@ -217,7 +217,7 @@ func TestAFollowerOfTheFeedEndsWithEachLastRevision(t *testing.T) {
 				}
 			}
 			for i := range 30 {
-				call := fmt.Sprintf([]string{"PUT %d/content Words.", `POST %d/edits {"edits":[{"suffix":".","replace":"s"}]}`, "POST %d/cut", "DELETE %d"}[random.IntN(4)], random.IntN(4))
+				call := fmt.Sprintf([]string{"PUT %d/content Words.", `POST %d/edits {"edits":[{"suffix":".","replace":"s"}]}`, "POST %d/cut", "DELETE %d", "POST %d/trash", "POST %d/untrash"}[random.IntN(6)], random.IntN(4))
 				if i%10 == 9 {
 					s.cutOff(1+random.Int64N(4), call)
 				} else {
@@ -225,6 +225,7 @@ func TestAFollowerOfTheFeedEndsWithEachLastRevision(t *testing.T) {
 				}
 				f.poll(s.Site, token)
 			}
+			s.send(0, "", "POST 0/untrash")
 			s.send(0, "", "PUT 0/content Before.")
 			restore := backUpSite(s.Site)
 			s.send(0, "", "PUT 0/content Lost.")
