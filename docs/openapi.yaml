@@ -374,7 +374,7 @@ paths:
       summary: Change words by quoting them, stream a suggestion, or settle some
       description: |
         All edits are found in one reading of the present text, and saved together. One that does not fit is skipped. No version is kept.
-        A verdict, or a replacement without `suggest`, needs `write`. The body may have 1 MiB, and its key lasts an hour or 1,000 such calls.
+        A verdict, or a replacement without `suggest`, needs `write`. The body may have 1 MiB and add 1,000 paragraphs. Its key lasts an hour or 1,000 such calls.
       x-level: suggest
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:

@@ -51,8 +51,8 @@ func (a *API) edit(r *request) error {
 	writes := r.claims.Level(r.name) >= auth.Write
 	isOutright := func(e edits.Edit) bool { return e.Verdict != "" || e.Replace != nil && !body.Suggest }
 	switch err := call.Check(); {
-	case len(body.Edits) > edits.Max:
-		return fail(http.StatusRequestEntityTooLarge, "a request may have at most %d edits", edits.Max)
+	case !call.IsSmall():
+		return fail(http.StatusRequestEntityTooLarge, "a request may have at most %d edits, and add %d paragraphs", edits.Max, edits.MaxBreaks)
 	case len(body.Edits) == 0:
 		return fail(http.StatusBadRequest, `"edits" must have at least one`)
 	case err != nil:

@@ -69,6 +69,7 @@ func TestBadEditsAndPartsAreRefusedAndChangeNothing(t *testing.T) {
 	}
 	s.Do(413, s.Admin, "POST", editsPath, `{"edits":[`+strings.Repeat(good, 64)+`{}]}`)
 	s.Do(413, s.Admin, "POST", editsPath, `{"edits":[{"quote":"word","replace":"`+strings.Repeat("x", 1<<20)+`"}]}`)
+	s.Do(413, s.Admin, "POST", editsPath, `{"edits":[{"quote":"word","replace":"`+strings.Repeat(`\n`, 1001)+`"}]}`)
 	s.Do(404, s.Admin, "POST", "manuscripts/none/edits", `{"edits":[{"quote":"a","replace":""}]}`)
 	s.Do(404, s.Admin, "GET", "manuscripts/none/outline", "")
 	for query, status := range map[string]int{"section=B": 404, "section=A": 409, "section=A&to=1": 400, "from=2&to=1": 400, "from=x": 400, "from=-1": 400, "to=1&with_version=true": 400, "to=1&at=2020-01-01T00:00:00Z": 400, "from=99": 200} {
@@ -90,6 +91,18 @@ func TestAPartUnderThousandsOfCommentsIsReadAsTheWholeIs(t *testing.T) {
 	})
 	if s.Do(200, s.Admin, "GET", content+"delta&from=1", "") != s.Do(200, s.Admin, "GET", content+"delta", "") {
 		t.Error("they differ")
+	}
+}
+
+func TestTheLargestEditIsMadeAndRejected(t *testing.T) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"markdown", "*A* word.")
+	laptop := s.Laptop(client.Options{})
+	longest := client.Replace("", "A", "", strings.Repeat(strings.Repeat("x", 1000)+"\n", 1000))
+	made := apitest.Must(laptop.Edit(s.Ctx, "book", []client.Edit{longest}, client.EditOptions{Suggest: true})).Results[0]
+	apitest.Must(laptop.Edit(s.Ctx, "book", []client.Edit{client.Reject(made.Suggestion)}, client.EditOptions{}))
+	if got, _ := s.Export("book"); made.Status != "applied" || got != "*A* word.\n" {
+		t.Errorf("%v leaves %.100q", made, got)
 	}
 }
 

@@ -20,8 +20,13 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// Max is how many edits one call may have.
-const Max = 64
+// What one call may have. More is a matter for an import.
+const (
+	Max       = 64   // edits
+	MaxBreaks = 1000 // new paragraphs
+
+	maxMarks = 1 << 18 // on the pieces of one quote
+)
 
 // An Edit has a Replace, an Append or a Verdict.
 type Edit struct {
@@ -160,25 +165,18 @@ func (p *planner) replace(i int, e Edit) (Step, Result) {
 	patch, result, signature := new(delta.Builder).Retain(from, nil), Result{Status: Applied}, ""
 	if !p.Suggest {
 		patch.Delete(n)
-	} else if signature, result.Suggestion = p.signature(i); p.isStruck(from, n) {
+	} else if quoted, ok := p.doc.RangeWithin(from, n, maxMarks); !ok {
+		return skip(Unsupported)
+	} else if slices.ContainsFunc(quoted, func(op delta.Op) bool { return suggest.IsStruck(op.Attributes) }) {
 		return skip(Overlaps)
 	} else {
+		signature, result.Suggestion = p.signature(i)
 		patch.Retain(n, delta.Attributes{suggest.Deletion(signature)})
 	}
 	if !write(patch, p.doc, from, from+n, *e.Replace, signature) {
 		return skip(Unsupported)
 	}
 	return Step{from: from, to: from + n, Patch: patch.Delta()}, result
-}
-
-// isStruck takes one character at a time, since a Delta of many repeats all the marks that overlap.
-func (p *planner) isStruck(from, n int) bool {
-	for pos := from; pos < from+n; pos++ {
-		if suggest.IsStruck(marksAt(p.doc, pos)) {
-			return true
-		}
-	}
-	return false
 }
 
 // extend adds a chunk to a stream. One that is there already is a repeat.
@@ -243,4 +241,13 @@ func (c Call) Check() error {
 		}
 	}
 	return nil
+}
+
+// IsSmall reports whether the call is within Max and MaxBreaks.
+func (c Call) IsSmall() bool {
+	breaks := 0
+	for _, e := range c.Edits {
+		breaks += strings.Count(*cmp.Or(e.Replace, &e.Append), "\n")
+	}
+	return len(c.Edits) <= Max && breaks <= MaxBreaks
 }

@@ -20,7 +20,7 @@ type Settlement struct {
 
 // Settle returns the verdict on one of all that Find has returned, or false if only an editor can give it.
 func (o *Open) Settle(doc *text.Doc, all []*Open, accepts bool) (_ Settlement, ok bool) {
-	if o.isTied || slices.ContainsFunc(o.spans, func(s span) bool { return s.isTied(doc, all) }) {
+	if o.isTied || o.isCopied(doc, all) || slices.ContainsFunc(o.spans, func(s span) bool { return s.isTied(doc) }) {
 		return Settlement{}, false
 	}
 	dropped := insertion
@@ -57,21 +57,29 @@ func (o *Open) Settle(doc *text.Doc, all []*Open, accepts bool) (_ Settlement, o
 
 func marksAt(doc *text.Doc, pos int) delta.Attributes { return doc.Range(pos, 1)[0].Attributes }
 
-func (s span) isTied(doc *text.Doc, all []*Open) bool {
+func (s span) isTied(doc *text.Doc) bool {
 	switch {
 	case s.Move != "" || s.kind == restyle || strings.HasPrefix(s.mark.Type, "in."):
 		return true
 	case s.text == blocks.Marker:
 		marks := marksAt(doc, s.from)
 		return isEnd(marks) || cellOf(marks) != "" || marks.Get(restyle, "") != ""
-	case strings.ContainsRune(s.text, '\ufffc') && slices.ContainsFunc(doc.Slice(s.from, s.to), citesNote):
-		return true
 	}
-	// A file moves a paragraph by striking all of it, and inserting the same words.
-	isCopy := func(other span) bool {
-		return other.kind != s.kind && other.text == s.text && other.Author == s.Author && other.Time == s.Time && other.fillsBlock(doc)
+	return strings.ContainsRune(s.text, '\ufffc') && slices.ContainsFunc(doc.Slice(s.from, s.to), citesNote)
+}
+
+// isCopied reports whether the suggestion has half of a file's move, which strikes a whole paragraph and inserts the same words.
+func (o *Open) isCopied(doc *text.Doc, all []*Open) bool {
+	otherHalves := map[[4]string]bool{}
+	for _, s := range o.spans {
+		if s.text != blocks.Marker && s.fillsBlock(doc) {
+			otherHalves[[4]string{map[string]string{insertion: deletion, deletion: insertion}[s.kind], s.Author, s.Time, s.text}] = true
+		}
 	}
-	return s.fillsBlock(doc) && slices.ContainsFunc(all, func(o *Open) bool { return slices.ContainsFunc(o.spans, isCopy) })
+	isOtherHalf := func(s span) bool {
+		return otherHalves[[4]string{s.kind, s.Author, s.Time, s.text}] && s.fillsBlock(doc)
+	}
+	return slices.ContainsFunc(all, func(other *Open) bool { return slices.ContainsFunc(other.spans, isOtherHalf) })
 }
 
 func citesNote(op delta.Op) bool { return op.Attributes.Get("atom", "") == blocks.NoteReference }
