@@ -176,6 +176,10 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
 | [The peak with real books](books.md) | What breaks on the way to 300,000 laptops? | |
 | [Where the time goes](where-the-time-goes.md) | How far is the peak at full size from the limit, and why? | |
+| [Sessions outlive their owner](sessions-outlive-their-owner.md) | What must a laptop do when its partition changes hands? | |
+| [Dialling after a zone](dialling-after-a-zone.md) | Whom does a laptop dial, and for how long, after a zone's loss or in a crowd? | |
+| [A deaf leader](a-deaf-leader.md) | Why did one trial stall, and how is a stuck node told from a busy one? | |
+| [Overload: what holds](overload-what-holds.md) | Which aims for overload are met? | |
 | [A zone on separate machines](a-zone-on-separate-machines.md) | Does the policy for overload hold at a quarter of the full size? | |
 | [Presence in the load](presence-in-the-load.md) | What do cursors cost, and what is the baseline after 1.3? | |
 | [Writing the library](writing-the-library.md) | Why did a full-size run take 14 minutes to start? When may cuts use more cores? | |

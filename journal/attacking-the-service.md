@@ -11,7 +11,7 @@ Each was where a new shortcut met an old rule that its author had not had in min
 | --- | --- | --- |
 | A returning laptop's words came twice, and a MiB of a paste that it had deleted stayed. | The paste could never fit, which calls for the fallback. But the laptop had pushed first, and its answer was from before that. | Fixed; see below. |
 | A lone store that was told to grow onto mistyped addresses never started again. | The change cannot be undone, and a sole voter then waits for its other homes. | [Fixed](more-replicas.md): the new nodes must be waiting. |
-| One address can take every place at a server's door. | The gate that is fair among addresses comes after the door, which serves the newest first. | Open, as DW1. |
+| One address can take every place at a server's door. | The gate that is fair among addresses comes after the door, which serves the newest first. | [Fixed](dialling-after-a-zone.md#the-door-is-shared-among-addresses-dw1), as DW1. |
 | Every `stetlab audit` stopped at its first export. | It sent `force`, and the API had begun to refuse that there. `make test` runs no whole audit. | The audit sends only what each call takes. |
 
 **The paste.** Our first fix was the general one: a laptop that has pushed first drops an answer that calls for the fallback, and asks again behind its pushes. The test still failed.

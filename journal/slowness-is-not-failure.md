@@ -113,5 +113,5 @@ and 2.9 and 3.9 s for the outages, where the old code took 3.1 and 3.8. It needs
 ## The trials, on twelve cores of their own
 
 `stetlab chaos --trials --seed 1402` at 5192585e, beside an audit on other cores, was valid, and lost nothing. **One of its 21 trials failed:** a leader that can send but not hear stalled saving for 4.5 s, where the limit is 3.
-It is not traced. A late node's word that it is busy may be what keeps its peers waiting. After all stores were killed, saving resumed in 3.8 s, against a limit of 4.
+It has [since been traced](a-deaf-leader.md). After all stores were killed, saving resumed in 3.8 s, against a limit of 4.
 That audit, with cold pins and browsers, was stopped after six minutes, and gave no verdict.

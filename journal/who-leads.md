@@ -53,7 +53,7 @@ it measures lateness, and a connection's writer then yielded once more.
 | An owner carries on if the same node wins again | The conditional append makes that safe. But a takeover is also where an owner learns that most of the store has restarted. |
 | **A timer that takes no lock says "busy" while a tick is overdue** | Go runs timers ahead of its queue. A dead, paused or cut-off node says nothing, so it is found as soon as before. |
 
-The price is that a process whose store is stuck, but whose timers run, is replaced after 2.3 s and not 0.6. A writer also stops yielding for 5 s once that has taken 25 ms.
+The price is that a process whose store is stuck, but whose timers run, was replaced after 2.3 s and not 0.6, [until a probe told the two apart](a-deaf-leader.md). A writer also stops yielding for 5 s once that has taken 25 ms.
 
 ## Complaints
 

@@ -27,6 +27,8 @@ the 2 s for a cut-off server need. In the third row, servers sent laptops away 8
 At its end 395 followed their books, and 3,338 edits were unsaved. So it settles, after about 25 s, but the bound of one dial each is missed.
 A run whose processes were also starved of cores did not settle: 3,015 dials, 29 following and 31,449 unsaved.
 
+**A third attempt** had laptops [learn from one silence](../../experiments/patient-laptops/README.md). They dialled 904 times, against 1,904 without it, and 610 of those were in the first 5 s. It would slow the next failover, and was not taken.
+
 **What is left to try.** A server could send its packets for the store ahead of those for laptops.
 
 **Test.** The case NS6 in `testdata/cases`, which is expected to fail.
