@@ -53,6 +53,20 @@ Pacing the writes at the servers would have left them a delivery for each commit
 With that, with presence, and with 10,000 readers on three servers that share two cores, the crowd waited 127 / 234 and 116 / 255 ms in two runs. The servers took 1.5 cores.
 The neighbours' median went from 8 ms to 34 and 22.
 
+### Together, with presence at the owner
+
+`bench/books.sh --scale 0.015` for 30 s, with two servers, in turn. Only the first pair is fair: in the second, the newer was more starved.
+
+| | cores: servers + stores | µs, packets and kB for each edit | p50 / p99, ms | the load's lag at p99 |
+| --- | --- | --- | --- | --: |
+| before (476850d3) | 1.15 + 1.46 | 690, 27.1, 9.8 | 16 / 70 | 18 |
+| after | 0.96 + 1.52 | 656, 24.6, 3.2 | 19 / 95 | 18 |
+| before | 1.12 + 1.48 | 687, 25.2, 9.6 | 29 / 97 | 29 |
+| after | 0.74 + 1.27 | 532, 18.2, 2.7 | 36 / 184 | 40 |
+
+So servers saved a sixth, and the whole only 5%. **The waits were longer in both pairs;** whether the machine or the changes did that is not known.
+At this scale the stores' cost for each beat and the one crowd's writes outweigh all else, and the cluster's load is too low to lengthen any wait.
+
 ## The profile
 
 At 12,000 edits a second with presence: 80 + 113 µs and 10.7 packets for each edit, of which 4.2 are writes to laptops.
@@ -86,7 +100,7 @@ Functions that were only renamed aside, none had grown by more than about two po
 
 | aim | reached | in the way |
 | --- | --- | --- |
-| Half of the baseline's cores at a tenth of the size | Not measured here: it takes a quiet machine. Presence was a fifth of the baseline, and is nearly gone. | Over half of a server's time is the kernel's, in writes that co-editors must get. A store node pays for a round of Raft in each partition at each beat: three take a core at 4,000 edits a second. |
+| Half of the baseline's cores at a tenth of the size | Missed as far as is known. That size was not run, and at 0.015 these changes left 0.95. Presence was a fifth of the baseline's cores. | Over half of a server's time is the kernel's, in writes that co-editors must get. A store node pays for a round of Raft in each partition at each beat: three take a core at 4,000 edits a second. |
 | `make bench` at 0.8 of release 1.1's cores | Not measured here. It has no presence, so only the waits can help it. | The same. Longer waits would save cores, but the aim also forbids a longer p99. |
 | Three times Hocuspocus's edits for each core | Not run: its limit is a p99 of 50 ms, which this machine missed at any load. | Stet syncs each beat on three nodes that share those two cores, and the peer syncs nothing. |
 | No lone receipts, and pings only after long silence | Receipts that leave alone are still 6% of a server's time. | "Saved" must show within 150 ms. A watcher must find a dead server within 2.6 s for a minute after news, which takes a ping every 2 s. |
