@@ -104,10 +104,13 @@ The server, its store and the programs shared three cores with each other and wi
 | unevenly, with the plain search | 342 | 2.9 | 70 | 1,336 |
 | unevenly, three runs | 684, 718, 675 | 2.2, 2.0, 2.0 | 33, 32, 33 | 1,018, 1,053, 1,077 |
 | evenly | 890 | 1.8 | 53 | 369 |
+| unevenly, at a load of up to 190 | 390 | 2.4 | 60 | 1,481 |
+| evenly, likewise | 753 | 1.8 | 65 | 505 |
 
-**The aim of 1,000 a second was not reached there.** It would take two cores of the server's own, and the server got about one and a half.
+**The aim of 1,000 a second was not reached there.** It would take two cores of the server's own, and the server got one and a half at most.
+The rate follows the other work on the machine, so the first row does not show what the search gains.
 
-The states took 272 MB by the cache's count, and the server 420 to 490 MB in all. The count is four bytes for each unit of a text's weight, and the heap's profile showed less than half of that.
+The states took 272 MB by the cache's count, and the server 370 to 490 MB in all. The count is four bytes for each unit of a text's weight, and the heap's profile showed less than half of that.
 
 What stands in the way is the ledger, and no longer the text. Each call leaves a row until the next cut. Encoding and decoding the ledger for the first look takes 20% of the
 processor, and hashing it for the laptop's answer 18%. A call is also four commits in a row (grant, confirmation, edits, leave), and one book's calls take turns. So the busiest book
