@@ -30,7 +30,8 @@ const (
 	largeValue = 64 << 10
 
 	// A file of its own costs a value three syncs. A node that takes a copy has too many for that, and leaves them in the tables.
-	blobsPerSecond, blobsAtOnce = 40, memTables * memTableBytes / largeValue
+	// Nor may one flush make more than a memtable can hold, or writes could wait seconds for it.
+	blobsPerSecond, blobsAtOnce = 40, memTableBytes / largeValue
 )
 
 const tableSuffix, blobSuffix = ".sst", ".blob"
