@@ -106,6 +106,6 @@ The first key's three openings were 779, 996 and 1,322 for the marked book (Yjs:
 | a key's own paint | A profile gave the binding 8 of a key's 36: 3.3 to store it, 3.5 to read the text again, and 1 to announce the cursor. Chromium took 17. The study's shortcut would save about 3, and adds a second way to read. |
 | an ordinary book's memory | The engine is 13 MB of WebAssembly with its own heap, beside the page's text. Packing saved only 14 MiB where there are few marks. What the rest is was not measured. |
 | `editTree` | Reading the whole tree takes 350 to 540, since the text goes to Go as JSON and the tree comes back. The callback may look at any node at once, so it cannot be read on demand. |
-| catching up costs what changed | It is cheaper, but still in proportion to the book. The report reads all formats twice. After a cut the laptop loads the service's whole snapshot, which is over half of the cost. |
+| catching up costs what changed | It is cheaper, but still in proportion to the book. The report reads all formats twice. After a cut the laptop loads the service's whole snapshot, which is about half of the cost. |
 | a laptop with 10,000 manuscripts | **Not built, and not attempted.** A browser already keeps at most 256 closed ones loaded, and visits the rest in turn. A Go laptop past 4,096 channels rests each for 39 s. One stream of changes needs a new message through the relay and every partition. |
-| the crash tests and the browser's audit | The browser's and Node's crash tests pass at a small scale, with 11 seeds of kills while opening early. The full `make crashes` was not run. `make audit-browser` was started on three busy cores, where it waited in vain for entries and gave no verdict. Its pages do not open early. |
+| the crash tests and the browser's audit | The browser's and Node's crash tests pass at a small scale, with eight seeds of kills while opening early. The full `make crashes` was not run. **The browser's audit failed,** in one run at `--rate 40` on three busy cores. Five of its waits ran out, probably for lack of processor time, and a Go laptop reported that an undo took away a co-editor's letter. That was not traced. No other rule was broken, in 419,354 acknowledged edits. Its pages do not open early. |
