@@ -30,6 +30,9 @@ One store node, by Pebble's own counts. `bench/books.sh --scale 0.01 --seed 11 -
 
 The two sweeps in calm time rewrote 33 and 34 MB of files and snapshots, which was nearly all of them. They now rewrote 8 and 18: the small records, some twice as tables were joined.
 
+With `--erase-within 40s`, at scale 0.003 for 100 s, a node sweeps about 35 times. Its compactions of files and snapshots wrote 406 MB before, and 83 after. Erasure was in time in both,
+and the three disks grew alike, from 43 to 50 MB. The load called only the first run level: stored bytes were 11 MB throughout it, and went from 10 to 11 in the second.
+
 | option | outcome |
 | --- | --- |
 | Pebble's blob files as they come | They do not erase: a dead value stays until all in its file are dead. |
