@@ -17,34 +17,8 @@ type Effort struct {
 	// nothing is left large by accident; see journal/loose-cuts.md.
 	Loose bool
 
-	// Shared, if it is set, also bounds the cores of all the calls that have it.
-	Shared *SharedCores
-
 	sizes *shelfSizes // tests choose small ones
 }
-
-// SharedCores lets calls use several cores only while so many are not in use. Each always has one, so none waits for another.
-type SharedCores struct {
-	Most func() int
-	busy atomic.Int32
-}
-
-// take counts one more core as busy, if that is allowed or must be.
-func (c *SharedCores) take(must bool) bool {
-	if c != nil && int(c.busy.Add(1)) > c.Most() && !must {
-		c.release()
-		return false
-	}
-	return true
-}
-
-func (c *SharedCores) release() {
-	if c != nil {
-		c.busy.Add(-1)
-	}
-}
-
-func (c *SharedCores) isOverdrawn() bool { return c != nil && int(c.busy.Load()) > c.Most() }
 
 // shelfSizes are counted in items, which are strips and changes. They affect only cost, and any shelf can be read with any.
 type shelfSizes struct {
@@ -66,33 +40,19 @@ func (e Effort) size() *shelfSizes { return cmp.Or(e.sizes, &usualSizes) }
 // each calls f for every number below n, on several cores, and returns the first error in that order.
 func (e Effort) each(n int, f func(i int) error) error {
 	errs := make([]error, n)
-	var next, helping atomic.Int64
-	doOne := func() bool {
-		i := next.Add(1) - 1
-		if i >= int64(n) {
-			return false
-		} else if errs[i] = f(int(i)); errs[i] != nil {
-			next.Store(int64(n))
-		}
-		return true
-	}
-	help := func() {
-		defer helping.Add(-1)
-		defer e.Shared.release()
-		for doOne() && !e.Shared.isOverdrawn() {
+	var next atomic.Int64
+	work := func() {
+		for i := next.Add(1) - 1; i < int64(n); i = next.Add(1) - 1 {
+			if errs[i] = f(int(i)); errs[i] != nil {
+				next.Store(int64(n))
+			}
 		}
 	}
 	var others helpers
-	func() {
-		e.Shared.take(true)
-		defer e.Shared.release()
-		for more := true; more; more = doOne() {
-			for helping.Load()+1 < min(int64(e.Cores), int64(n)-next.Load()) && e.Shared.take(false) {
-				helping.Add(1)
-				others.start(help)
-			}
-		}
-	}()
+	for range min(e.Cores, n) - 1 {
+		others.start(work)
+	}
+	work()
 	others.wait()
 	return cmp.Or(errs...)
 }

@@ -41,7 +41,7 @@ func (a Archive) Thaw(order ThawOrder, memory Memory) ([]Thawed, error) {
 			index, shared = c.end, Thawed{}
 		}
 	}
-	w, err := a.wholeWith(index, packing{loose: true, formats: memory.Formats, isAwaited: true})
+	w, err := a.wholeWith(index, packing{loose: true, formats: memory.Formats})
 	if err != nil {
 		return nil, err
 	}
