@@ -91,9 +91,9 @@ A real cluster **at a tenth of the size** (`bench/away.sh DIR -away 30 -scale 0.
 | co-editors' keys meanwhile, p99 in ms | 21, 28, 20 | **434, 429, 350** |
 | the largest node, MiB | 186, 192, 191 | 451, 393, 407 |
 
-**Keys got worse.** We suppose that the graft, the thaws and 29 laptops loading at once took all four cores, where turns did one thing at a time. That was not isolated, and a run with cores to spare must settle it.
+**Keys got worse.** We suppose that the graft, the thaws and 29 laptops loading at once took all four cores, where turns did one thing at a time. It turned out to be [the benchmark](returns-at-full-size.md#why-the-keys-were-slow).
 
-**The full-size book has not been run on a real cluster with grafts.** On a quiet machine of 32 cores, writing it had not ended after 17 minutes, which was all the time that we had. Nor have 1,000 returned to the copy edit, which takes ten minutes to write.
+**The full-size book was run only [later](returns-at-full-size.md).** On a quiet machine of 32 cores, writing it had not ended after 17 minutes, which was all the time that we had. Nor have 1,000 returned to the copy edit, which takes ten minutes to write.
 Write each once, and run the returns on copies of the directory. A lone laptop now waits for a graft where it waited for a thaw; for 100,000 keystrokes the spike's took 4.7 s, so we expect no gain there.
 
 ## What was checked

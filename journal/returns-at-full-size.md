@@ -2,7 +2,7 @@
 
 [Grafts](grafts.md) had been run only at a tenth of the size, where co-editors' keys got fifteen times slower. This page is about running them whole, and about the other aims for late laptops.
 
-All runs had **four cores of a crowded machine** for three store nodes, a server, two co-editors and every returning laptop. Each was made once. So the times are upper bounds, and small differences mean nothing.
+All runs had **four cores of a crowded machine** for three store nodes, a server, two co-editors and every returning laptop. Each row is one run. Two runs of the same thing differ by half, so only large differences in time mean anything.
 Write a book once (`bench/away.sh DIR -away 30 write`, which took 16 minutes), and run the returns on copies of the directory.
 
 ## Why the keys were slow
@@ -30,7 +30,9 @@ That makes the product no faster. We also looked for three faults in the service
 | --- | --- | --- | --- | --: |
 | before | 5.5, 9.7 | 11.2, 25.0 | 7, 364 | 1,879 |
 | weighed from the ledger, and [keys joined](../text/typing.go) | 4.1, 9.7 | 6.8, 18.7 | 6, 320 | 1,147 |
-MONDAY3
+| and the trail packed once, on a busier machine | 6.1, 8.7 | 11.9, 21.1 | 13, 179 | 702 |
+
+With only 11 returning over 20 s, and nothing else of ours on those cores, the p99 was 59 ms.
 
 A key that is held as an edit takes 250 bytes, where the ledger weighs it as one. So the node had been taking far more memory than it had reserved.
 
@@ -47,9 +49,38 @@ Where the owner's time went in the second row, of 103 s of processor time in a m
 | under the partition's lock, gathering batches and logging them | 0.6 |
 
 **So each batch costs a pass over the shelf,** and a dozen small batches cost a dozen times what one large one does. Keeping the decoded cells between batches would end that, for about 25 bytes an item: gigabytes for the full-size book. We did not build it.
-The lock is not what holds keys up. A graft and a thaw each took half of the node's cores, so together they left none. They now share three quarters, and one that is alone gets all of those.
+The lock is not what holds keys up: that is about 20 ms for each batch, and a co-editor takes about as long to apply one. We believe that it is the cores, of which a graft and a thaw each take half.
 
-FULL
+## The full size
+
+29 return at once to the hard book. The aims are 10 s, 30 s, 100 kB and 50 ms.
+
+| | the machine's load, of 32 cores | saved, s | up to date: half, 90%, last, s | to a co-editor, kB | keys: p50, p99, ms |
+| --- | --: | --: | --- | --: | --- |
+| before the keys were joined | 43 | **8.8** | 40, 41, 41 | 37 | 4, 51 |
+| as it is now | 125 | 12.8 | 50, 57, 57 | 43 | 6, 68 |
+| [grafts and thaws share three cores](../experiments/shared-cores/README.md) | 89 | 12.8 | 42, 46, 46 | 39 | 6, 56 |
+
+All are saved by one graft, so saving has no tail. The owner's node takes 2.9 GiB. Reading waits for one pass that [the engine needs 58 s of processor time for](grafts.md#measured), on two cores, and then for 29 laptops
+to load on four. The limit is 10 s of decoding and a second for each laptop, which is 10 s on these cores. What stands in the way is that each answer is assembled, compacted and encoded by itself.
+
+Sharing the cores was meant to keep one free for keys, and to give a lone job three. We landed it, saw 12.8 s against 8.8, and took it out. Then a run without it also took 12.8. So nothing is known,
+and the simpler rule stays. If it is tried again, the graft should have the first claim: the thaw starts sooner, and keeps the cores.
+
+**One returns with 100,000 keystrokes** (`first`). All saw them after 13.1 s, and after 24.9 while other loads had those cores too. Release 1.3 took 5 to 6 s on eight quiet cores, so the two cannot be compared.
+Joining the keys was the attempt, but it spares only applying them. Edits all over the book need every cell decoded, once for the graft and again at the same time for the laptop's own answer. One pass for both would halve that.
+
+**1,000 return to the copy edit** (`-book copy-edit -away 1000`), both times with the shared cores. Each laptop is closed once it is up to date, as they would hold over 20 GB.
+
+| s | half | 90% | the last |
+| --- | --: | --: | --: |
+| a co-editor sees their words (second run) | 3.9 | 3.9 | 111 |
+| they know that they are saved | 6.8, 4.8 | 58, 18 | 127, 136 |
+| they are up to date | 135, 110 | 148, 134 | 155, 146 |
+
+Keys meanwhile had a p99 of 38 ms both times, a co-editor was sent 520 kB, and the owner's node took 250 MiB. In an earlier run, which ran out of memory, the laptops had used 600 s of processor time when the owner had used 46.
+So the tail is a thousand laptops loading on four cores. We infer that the last are those which ask once a thawed snapshot is at hand: they are not told to push first, and so push only after they have loaded it.
+On a machine of its own that takes a laptop under a second, but it has not been run so.
 
 ## A cut that costs what changed
 
@@ -70,7 +101,21 @@ FULL
 
 It needs an archive, as every shelf does. No pin goes cold for it, or a backup's would be released, and its restore would no longer be exact.
 
-CODER
+## Stored bytes
+
+One absent laptop adds 103 kB to the typical book, of which the cells are 88 and the spelled values 15. The aim of 1.5 times the floor needs about half of that gone. The design found the hard book's places within 2% of their bound,
+and the typical book's bytes in old formats and labels (59 kB), Hides' sizes (21), places (20) and stamps (3). We asked whether the coder wastes any, with [four variants](../experiments/shelf-coder/README.md) at a fifth of the size.
+
+| | the layers' cells, bytes |
+| --- | --: |
+| as it is | 21,280 |
+| no short cut for answers that hardly vary | 21,280 |
+| more of a number's digits are learnt | 21,311 |
+| weights learn half as fast | 21,295 |
+| four times the counters | 21,204 |
+| all four | 21,237 |
+
+It does not. The generator's marks and sizes are random, and the bytes are that randomness. Fewer bytes would take keeping fewer facts, and [rounding the sizes](what-hides-cost.md#a-second-attempt) has been shown to change readings.
 
 ## Takeovers' terms
 
@@ -78,4 +123,20 @@ A takeover adds 7 bytes to a ledger: 120 of them took it from 304 to 1,048, with
 ([the patch](../experiments/forgetting/short-terms.patch)). Twenty takeovers added 188 bytes with it, and 188 without. We had taken terms for 64 bits, but they have 35, and both lengths take five bytes.
 Any exact test of an old position needs each term's end and some bits to tell it from a fork's. So this can shrink, but it cannot level off. A takeover each day adds 2.6 kB a year.
 
-TABLE
+## The aims
+
+| | the aim | measured | |
+| --- | --: | --: | --- |
+| 29 return: the last is saved | 10 s | 8.8 and 12.8 | met in the quieter run |
+| the last reads the present | 30 s | 41 and 57 | **missed** on four cores |
+| sent to each co-editor | 100 kB | 37 and 43 | met |
+| their keys meanwhile, p99 | 50 ms | 51 and 68 | **missed,** narrowly |
+| 1,000 return: the last is saved | 30 s | 127 and 136; 90% are seen in 4 | **missed,** with all on four cores |
+| 100,000 keystrokes are seen by all | 3 s | 13 | **missed** |
+| a cut after typing, all marks visible | 70 ms | 64 | met from the fifth in a row, with an archive |
+| the typical book with one away | 1.5 × | 1.82, unchanged | **missed** |
+| a Monday: the others' keys, p99 | 100 ms | 179 | **missed.** It had one book, and no library around it |
+| a book of steady length, with one away | 10% | STEADY | see [dropping moves](dropping-moves.md#while-pins-are-cold) |
+| takeovers' terms level off | | 7 bytes each | **missed** |
+| random histories read as the replay | a million | HISTORIES | **fewer were run.** So were the simulator's usual seeds, but no audit |
+| sizes, and `stetlab replay` | no worse | REPLAY | |
