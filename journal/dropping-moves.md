@@ -56,7 +56,16 @@ The new random histories compare all waiting edits with and without each drop. T
 
 - **Late text can land after a spent slot,** since it passes over all that is newer. The move that held that gap was dropped. It is now spared, as one on a retention root was.
 - **A mend can give text back to a spent move** (RT1). It releases a returning writer's new paragraph from one move after another, and a drop that it has not seen takes one of those away. Nothing is lost, and all read alike.
-  It needs the two within one round trip. It is open, and the histories count it: 5 of 6,145 drops by a thin laptop, in 5,000 histories.
+  It needs the two within one round trip. It is open, and the histories count it: 12 of 21,899 drops by a thin laptop, in 14,500 histories. No other drop changed a reading.
+
+The book of steady length was run once with a laptop away throughout (`-steady-actions 100000 -steady-away`, 34 minutes).
+
+| thousands of actions | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| kB, one round later but for the last | 36.4 | 37.5 | 36.4 | 40.5 | 38.7 | 37.1 | 39.9 | 40.3 | 40.2 | 38.6 |
+
+**That test fails, narrowly:** it had 34,901 bytes after exactly a tenth and 38,643 at the end, which is 10.7% more, where it allows 10. Neighbouring rounds differ by 4%, but there is a drift of about 3 kB, which was not traced.
+Terms are 0.6 kB of it. The rest may be the ledger's 1,000 receipts, whose numbers get longer. In the player, a text with one away never has more slots after its twentieth move than before.
 
 ## What is left
 

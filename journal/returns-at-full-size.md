@@ -2,7 +2,7 @@
 
 [Grafts](grafts.md) had been run only at a tenth of the size, where co-editors' keys got fifteen times slower. This page is about running them whole, and about the other aims for late laptops.
 
-All runs had **four cores of a crowded machine** for three store nodes, a server, two co-editors and every returning laptop. Each row is one run. Two runs of the same thing differ by half, so only large differences in time mean anything.
+All runs but the one comparison that says otherwise had **four cores of a crowded machine** for three store nodes, a server, two co-editors and every returning laptop. Each row is one run. Two runs of the same thing differ by half, so only large differences in time mean anything.
 Write a book once (`bench/away.sh DIR -away 30 write`, which took 16 minutes), and run the returns on copies of the directory.
 
 ## Why the keys were slow
@@ -17,7 +17,7 @@ They now have a process of their own, at a low priority. With the same nodes, at
 
 That makes the product no faster. We also looked for three faults in the service.
 
-- **Does a key wait for a returner's job?** No. Only edits under a cold pin are held, and a push needs neither a core of the compactor nor its memory. A job that is waiting does put off a cut,
+- **Does a key wait for a returner's job?** Not by our reading of the code. Only edits under a cold pin are held, and a push needs neither a core of the compactor nor its memory. A job that is waiting does put off a cut,
   which a key needs only when the book is nearly full. And a laptop that reconnects from further back than the owner's memory waits for the thaw that is under way.
 - **Is the window decoded again and again?** Yes: three times for a graft, and five for a thaw. Two of those only weighed the job, and waited for a core to do so. The ledger now gives that weight.
 - **Is it quadratic?** Yes. Each graft and thaw applies all the earlier cold edits of the window, and no cut folds them while laptops keep coming. That is still so, but it now costs by the stretch of typing, and not by the key.
@@ -34,6 +34,13 @@ That makes the product no faster. We also looked for three faults in the service
 
 With only 11 returning over 20 s, and nothing else of ours on those cores, the p99 was 59 ms.
 
+The first and the last row were also run **on 32 quiet cores,** three times each in turn, with all 29 setting out within 30 s.
+
+| | the last is saved, s | and up to date, s | keys' p99, ms | the owner's node, MiB |
+| --- | --- | --- | --- | --- |
+| before | 26.7, 18.1, 9.4 | 28.7, 25.6, 16.6 | 905, 870, 827 | 3,273, 2,088, 2,044 |
+| now | **3.8, 4.5, 4.4** | 15.0, 15.5, 15.2 | **398, 221, 467** | 719, 747, 745 |
+
 A key that is held as an edit takes 250 bytes, where the ledger weighs it as one. So the node had been taking far more memory than it had reserved.
 
 Where the owner's time went in the second row, of 103 s of processor time in a minute:
@@ -49,7 +56,10 @@ Where the owner's time went in the second row, of 103 s of processor time in a m
 | under the partition's lock, gathering batches and logging them | 0.6 |
 
 **So each batch costs a pass over the shelf,** and a dozen small batches cost a dozen times what one large one does. Keeping the decoded cells between batches would end that, for about 25 bytes an item: gigabytes for the full-size book. We did not build it.
-The lock is not what holds keys up: that is about 20 ms for each batch, and a co-editor takes about as long to apply one. We believe that it is the cores, of which a graft and a thaw each take half.
+
+**Keys still stall, and we had wrongly blamed the cores:** on the quiet machine 18 of 430 took over 100 ms in every run. The cause was not isolated. A batch's original edits are decoded and counted twice under the partition's lock,
+committed whole, and then decoded, counted and stored by each co-editor, all in front of the next key. By the profiles that is about 2 µs an edit in all, or 200 ms for five backlogs. A batch of over 512 KiB also makes followers ask again.
+Smaller batches would shorten the stall, but take more passes. Logging a backlog's keys already joined would cure both.
 
 ## The full size
 
@@ -115,7 +125,7 @@ and the typical book's bytes in old formats and labels (59 kB), Hides' sizes (21
 | four times the counters | 21,204 |
 | all four | 21,237 |
 
-It does not. The generator's marks and sizes are random, and the bytes are that randomness. Fewer bytes would take keeping fewer facts, and [rounding the sizes](what-hides-cost.md#a-second-attempt) has been shown to change readings.
+It seems not to. The generator's marks and sizes are random, and we take the bytes for that randomness. Fewer bytes would take keeping fewer facts, and [rounding the sizes](what-hides-cost.md#a-second-attempt) has been shown to change readings.
 
 ## Takeovers' terms
 
@@ -135,8 +145,8 @@ Any exact test of an old position needs each term's end and some bits to tell it
 | 100,000 keystrokes are seen by all | 3 s | 13 | **missed** |
 | a cut after typing, all marks visible | 70 ms | 64 | met from the fifth in a row, with an archive |
 | the typical book with one away | 1.5 × | 1.82, unchanged | **missed** |
-| a Monday: the others' keys, p99 | 100 ms | 179 | **missed.** It had one book, and no library around it |
-| a book of steady length, with one away | 10% | STEADY | see [dropping moves](dropping-moves.md#while-pins-are-cold) |
+| a Monday: the others' keys, p99 | 100 ms | 221 to 467 on quiet cores, from 870 | **missed.** It had one book, and no library around it |
+| a book of steady length, with one away | 10% | 10.7% | **missed,** narrowly; see [dropping moves](dropping-moves.md#while-pins-are-cold). With nobody away it was not run again at full size |
 | takeovers' terms level off | | 7 bytes each | **missed** |
-| random histories read as the replay | a million | HISTORIES | **fewer were run.** So were the simulator's usual seeds, but no audit |
-| sizes, and `stetlab replay` | no worse | REPLAY | |
+| random histories read as the replay | a million | 28,047, with cold pins | **far fewer.** No reading differed, but three seeds lose a letter after undos (RT2), as they did before this work. The simulator ran its usual seeds, and no audit was run |
+| sizes, and `stetlab replay` | no worse | sizes within 0.1% or smaller; 3 to 10% more processor time | three scripts, three times each, against c815019e. **The time is missed,** or else noise: the start of this work was within 5% of either |

@@ -6,7 +6,7 @@
 
 **Cause.** No slot was ever dropped, nor any of a move's marks.
 
-**Fix.** [Writers drop spent moves](../dropping-moves.md), those of mends included. That book now has 14 kB halfway and 15 kB at the end, with its last 1,700 moves still in it.
+**Fix.** [Writers drop spent moves](../dropping-moves.md), those of mends included, and [also while pins are cold](../dropping-moves.md#while-pins-are-cold). That book now has 14 kB halfway and 15 kB at the end, with its last 1,700 moves still in it.
 
 **Cost.** A writer's moves before the last 200 are undone by position.
 
