@@ -56,11 +56,11 @@ func (o *Owner) Resume(s *Session, b Bookmark) bool {
 	return true
 }
 
-// isOrdinary reports whether the manuscript exists, and has done with every restore and loss.
+// isOrdinary reports whether the manuscript is neither deleted nor in the trash, and has done with every restore and loss.
 func (o *Owner) isOrdinary() bool {
 	l := o.ledger
 	hasLoggedRestore := o.restoreID() == 0 || l.HasBranch(o.restoreID())
-	return o.host.Attester != nil && !l.Erased && hasLoggedRestore && !l.Recovery.Open && !o.Recovering() && !o.Incomplete()
+	return o.host.Attester != nil && !l.Erased && !l.InTrash() && hasLoggedRestore && !l.Recovery.Open && !o.Recovering() && !o.Incomplete()
 }
 
 // indexOf finds a MAC at the end of the saved log, or where this owner took that over.
