@@ -11,10 +11,14 @@ import (
 
 // runOwnerChange has four laptops on two servers write one book, which is never cut, and gives the story the node that owns it.
 func runOwnerChange(seed uint64, story func(s *site, owner *host, books []*book)) error {
+	return runOwnerChangeUnder(server.Config{Partitions: 1, Verify: verify}, seed, story)
+}
+
+func runOwnerChangeUnder(cfg server.Config, seed uint64, story func(s *site, owner *host, books []*book)) error {
 	w := newWorld(seed, Options{Raft: true, Disaster: None})
 	return w.run(func() {
 		w.latency = time.Millisecond
-		w.config = server.Config{Partitions: 1, Verify: verify}
+		w.config = cfg
 		w.store, w.cluster = newCellar(w), w.newCluster(3, 3, 1)
 		w.cluster.onCommit = w.store.record
 		for _, h := range w.cluster.nodes {
@@ -113,5 +117,30 @@ func TestASessionThatMissedItsOwnersLastCommitAsksAgain(t *testing.T) {
 	defer flaw.Plant(t, flaw.ResumeAnywhere)()
 	if err := runOwnerChange(0, story); err == nil || !strings.Contains(err.Error(), "left behind") {
 		t.Errorf("an owner that %s ends in: %v", flaw.ResumeAnywhere, err)
+	}
+}
+
+// The next owner must first read the ledger of a book that has long been quiet, and the announcements come meanwhile.
+func TestCoEditorsOfAQuietBookSeeEachOtherAgainAtItsNextOwner(t *testing.T) {
+	cfg := server.Config{Partitions: 1, Verify: verify, Settle: time.Second, EraseWithin: 16 * time.Second}
+	for seed := range uint64(3) {
+		err := runOwnerChangeUnder(cfg, seed, func(s *site, owner *host, books []*book) {
+			w := s.w
+			for _, c := range books {
+				c.laptop.do(func() { c.laptop.replica.Announce(c.history.name, []byte("here")) })
+			}
+			w.pass(time.Minute)
+			asks := asksOf(books)
+			s.exit(owner)
+			w.pass(4 * time.Second)
+			for _, c := range books {
+				if others, _ := c.CoEditors(); len(others) != len(books)-1 || asksOf(books) != asks {
+					w.fail("%v sees %d co-editors, after %d asks", c, len(others), asksOf(books)-asks)
+				}
+			}
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }
