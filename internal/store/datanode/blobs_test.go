@@ -198,3 +198,17 @@ func TestLargeValuesInTheTablesOfAnEarlierReleaseAreKeptAndErased(t *testing.T) 
 		}
 	})
 }
+
+// A blob file that is shorter than a large value counts as damaged, which holds only while nothing is compressed.
+func TestALargeValueThatCouldBeCompressedIsNotTakenForDamage(t *testing.T) {
+	t.Parallel()
+	withBulkDisk(vfs.Default, t.TempDir(), func(d *disk) {
+		d.writeNow(raftstore.Change{Key: numbered(0), Value: make([]byte, largeValue)})
+		must(0, errors.Join(d.sweep(t.Context()), d.scrub(t.Context(), math.MaxUint64, 0)))
+		v := d.View()
+		defer v.Close()
+		if len(d.blobFiles()) != 1 || len(must(v.Get(numbered(0)))) != largeValue {
+			t.Errorf("there are %d blob files", len(d.blobFiles()))
+		}
+	})
+}
