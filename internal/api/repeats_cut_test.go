@@ -191,7 +191,7 @@ var writingCalls = [][]string{
 	{`POST /versions/1/restore {}`},
 	{`POST /edits {"edits":[{"prefix":"rained","replace":" hard"},{"quote":"snow","replace":""}]}`},
 	{`POST /edits {"suggest":true,"edits":[{"prefix":"rained","replace":" hard"}]}`, `POST /edits {"edits":[{"quote":" hard","replace":""}]}`},
-	{`POST /versions/$import/revert {}`},
+	{`POST /versions/$import/revert {}`, `POST /edits {"edits":[{"quote":"rained","replace":"snowed"}]}`},
 	{`POST /copy {"to":"book2"}`},
 	{`PATCH  {"title":"Rain"}`, `PATCH  {"title":"Snow"}`},
 	{`DELETE`, `DELETE`, `PUT /content Another book.`},
@@ -262,6 +262,7 @@ func TestACallThatIsCutOffAtAnyWriteAndRepeatedIsMadeOnce(t *testing.T) {
 			early, late := startMortal(t, 1), startMortal(t, 1)
 			early.send(0, "", calls[0])
 			early.edit(calls[1:])
+			late.fill(calls[0]) // as cutOff does, before the co-editor comes
 			late.edit(calls[1:])
 			late.send(0, "", calls[0])
 			ifEarly, ifLate := early.state(), late.state()
