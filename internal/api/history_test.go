@@ -283,3 +283,25 @@ func TestWithNothingKeptAFileHasOnlyItsText(t *testing.T) {
 		t.Errorf("it has %+v, and %d versions", h.History, kept)
 	}
 }
+
+func TestSnapshotsAreTheSameWhateverIsKept(t *testing.T) {
+	t.Parallel()
+	var snapshots [][]byte
+	for _, keeping := range []catalog.Keeping{{}, keepingAll} {
+		s := startDated(t, keeping)
+		s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "# One\n\nIt *rained* all day.")
+		for i, subject := range []string{"ann", "ben", "ann"} {
+			s.pass(1)
+			s.Do(200, s.lastingToken(subject, auth.Write), "POST", editsPath, fmt.Sprintf(`{"edits":[{"prefix":"all","replace":" %d"}]}`, i))
+			s.cut()
+		}
+		c := apitest.Must(s.Servers[0].Read(s.Ctx, "book"))
+		if (c.Authors != nil) != keeping.Authors {
+			t.Fatalf("with %+v the authors are %x", keeping, c.Authors)
+		}
+		snapshots = append(snapshots, apitest.Must(c.Archive.At(c.Archive.Base)).Doc.Snapshot())
+	}
+	if !slices.Equal(snapshots[0], snapshots[1]) {
+		t.Errorf("with nothing kept it is %x, and with all %x", snapshots[0], snapshots[1])
+	}
+}
