@@ -26,12 +26,13 @@ type typist struct {
 type desk struct {
 	*view.Writer
 	clipboard string
-	touched   map[rune]bool // the letters that this run has typed or deleted, which are all that its undo may take away
+	touched   map[rune]bool // the letters that this run has typed or deleted, which its undo may take away
+	moved     map[rune]bool // its undo may delete these again, if the move had saved them from a co-editor's deletion
 }
 
 func (t *typist) desk(doc string, l *replica.Manuscript) *desk {
 	if t.desks[doc] == nil {
-		t.desks[doc] = &desk{Writer: view.NewWriter(l), touched: map[rune]bool{}}
+		t.desks[doc] = &desk{Writer: view.NewWriter(l), touched: map[rune]bool{}, moved: map[rune]bool{}}
 	}
 	return t.desks[doc]
 }
@@ -64,6 +65,9 @@ func (t *typist) act(doc string, l *replica.Manuscript) (Event, error) {
 		n = min(n*n, len(before)-at)
 		rest, to := slices.Concat(before[:at], before[at+n:]), t.IntN(len(before)-n+1)
 		want = func() string { return string(rest[:to]) + string(before[at:at+n]) + string(rest[to:]) }
+		for _, r := range before[at : at+n] {
+			d.moved[r] = true
+		}
 		switch {
 		case t.IntN(3) == 0:
 			e.Got, e.Deleted = undoing, string(before[at:at+n])
@@ -129,11 +133,14 @@ func (d *desk) undo(doc *text.Doc, steps int, e *Event) (edits []text.Edit, err 
 		for _, r := range doc.Text() {
 			gone[r]--
 		}
+		endsRescue := slices.ContainsFunc(more, func(e text.Edit) bool { return e.Kind == text.Hide && e.Claim.Size == text.Weakest })
 		for r, n := range gone {
-			if n > 0 {
+			switch {
+			case n <= 0:
+			case d.touched[r]:
 				e.Deleted += string(r)
-			}
-			if n > 0 && !d.touched[r] {
+			case endsRescue && d.moved[r]: // it is not noted, so the letter counts as lost unless somebody else has deleted it
+			default:
 				err = fmt.Errorf("an undo takes away %U, which is a co-editor's", r)
 			}
 		}
