@@ -92,10 +92,19 @@ test("a manuscript goes to the trash and comes back, with what another laptop ha
   await b.waitForFunction(() => doc.text().includes("More.") && doc.status.state !== "writing");
   await assert.rejects(server.api("GET", "binned", ""), /in_trash/);
 
+  // The service's list may be some seconds late, and the editor asks again when it gets the focus.
+  const isListed = (expected: boolean) =>
+    eventually(async () => {
+      await a.evaluate(() => dispatchEvent(new Event("focus")));
+      await eventually(async () => {
+        assert.equal(/binned/.test(await a.locator(".sidebar > ul").first().innerText()), expected);
+        assert.equal(await a.locator(".trash summary").count(), expected ? 0 : 1);
+      }, 5000);
+    });
+  await isListed(false);
   await a.locator(".trash summary").click();
-  assert.doesNotMatch(await a.locator(".sidebar > ul").first().innerText(), /binned/);
   await press(a, "Bring it back");
-  await shows(a, ".sidebar > ul", /binned/);
+  await isListed(true);
   await b.reload(); // or it would ask again only within half a minute
   await eventually(async () => assert.match(await server.api("GET", "binned", "/content"), /Words\. More\./));
 });
