@@ -8,13 +8,13 @@
  * @module
  */
 
-import { setupFor, Stet, type Listener, type Options, type Transport } from "./client.js";
+import { setupFor, Stet, type EarlyOpening, type Listener, type Options, type Transport } from "./client.js";
 import { databasePrefix } from "./device.js";
 import { openImageStore } from "./images/indexeddb.js";
 import { readKept } from "./kept.js";
 import type { Setup } from "./messages.js";
 import { Persistence } from "./persistence.js";
-import { channelName, enginePrefix, type FromTab, type FromWorker, type ToTabs } from "./tabs.js";
+import { channelName, earlyLock, enginePrefix, type FromTab, type FromWorker, type ToTabs } from "./tabs.js";
 
 export * from "./client.js";
 export { laptopsOnDevice, type StoredLaptop } from "./device.js";
@@ -48,13 +48,8 @@ export function connect(options: BrowserOptions): Stet {
   const wasm = new URL(options.wasmUrl ?? new URL("./stet.wasm", import.meta.url), location.href);
   const setup = setupFor(options, databasePrefix(options.url), wasm.href);
   const keyStorage = () => localStorage;
-  // A running engine answers as soon, and its text may be changing.
-  const isFirst = options.opensEarly && isLed(setup.database).then((led) => !led);
   return new Stet(options, openImageStore(setup.database), keyStorage, (listener) => ({
     ...whileShown(() => joinTabs(options, setup, listener)),
-    ...(isFirst && {
-      readKept: async (name) => ((await isFirst) ? readKept(setup.database, name, setup.markLimit) : undefined),
-    }),
     persistence: new Persistence(() => listener.persisted()),
   }));
 }
@@ -75,6 +70,7 @@ function whileShown(join: () => Transport): Transport {
   addEventListener("pagehide", ({ persisted }) => void (persisted && leave()), { signal });
   addEventListener("pageshow", () => (joined ??= join()), { signal });
   return {
+    early: joined.early && { read: async (name) => joined?.early?.read(name), end: () => joined?.early?.end() },
     send: (message) => joined?.send(message),
     close() {
       closing.abort();
@@ -101,6 +97,17 @@ function workerWhileAwake(start: () => Worker): () => void {
     ending.abort();
     stop();
   };
+}
+
+/** Lets a tab read what is kept, if no engine is running. One that is answers as soon, and its text may be changing. */
+function beforeEngine({ database, markLimit }: Setup, tab: string): EarlyOpening {
+  let end = () => {};
+  const ended = new Promise<void>((resolve) => (end = resolve));
+  // A browser takes these two in order. So an engine that is not running yet will find the lock held.
+  void navigator.locks.request(channelName(database, earlyLock(tab)), () => ended);
+  const isLate = isLed(database);
+  void isLate.then((late) => late && end());
+  return { end, read: async (name) => ((await isLate) ? undefined : readKept(database, name, tab, markLimit)) };
 }
 
 function joinTabs(options: BrowserOptions, setup: Setup, listener: Listener): Transport {
@@ -152,10 +159,13 @@ function joinTabs(options: BrowserOptions, setup: Setup, listener: Listener): Tr
     await closed;
     clearInterval(asking);
   });
+  const early = options.opensEarly ? beforeEngine(setup, tab) : undefined;
   return {
+    early,
     send: (message) => post({ tab, engine, message }),
     async close() {
       isClosed = true;
+      early?.end();
       endWorker();
       for (const channel of [toEngine, fromEngine, toAll]) channel.close();
       release();

@@ -22,8 +22,10 @@ interface Checkpoint {
   Reading?: {
     ID: string;
     Patches: number;
+    Sum: number;
     Length: number;
     Limit: number;
+    TooNewFor?: string[];
     ReadOnly: boolean;
     CommentOnly: boolean;
     Title: string;
@@ -59,14 +61,26 @@ const read = (database: string, name: string, kind: "preview" | "reading") =>
       resultOf(store.get(name)),
     ]);
     if (parts.length === 0 || !checkpoint) return undefined;
-    const decoder = new TextDecoder();
-    return { parts: parts.map((part) => decoder.decode(part)), ...(JSON.parse(checkpoint) as Checkpoint) };
+    return { parts: parts as Uint8Array[], ...(JSON.parse(checkpoint) as Checkpoint) };
   });
+
+const decode = (part: Uint8Array) => new TextDecoder().decode(part);
+
+/** The CRC-32 of some parts in a row. A browser keeps a large value in a file of its own, and does not check that. */
+function checksum(parts: Uint8Array[]): number {
+  const table = Int32Array.from({ length: 256 }, (_, n) => {
+    for (let bit = 0; bit < 8; bit++) n = (n >>> 1) ^ (n & 1 ? 0xedb88320 : 0);
+    return n;
+  });
+  let sum = -1;
+  for (const part of parts) for (let i = 0; i < part.length; i++) sum = table[(sum ^ part[i]) & 0xff] ^ (sum >>> 8);
+  return ~sum >>> 0;
+}
 
 export async function readPreview(database: string, name: string): Promise<string | undefined> {
   const stored = await read(database, name, "preview");
   if (!stored?.Preview) return undefined;
-  const { sum, drawing } = JSON.parse(stored.parts[0]);
+  const { sum, drawing } = JSON.parse(decode(stored.parts[0]));
   return stored.Preview.Sum === sum ? drawing : undefined;
 }
 
@@ -76,12 +90,18 @@ function composeAll(patches: Delta[]): Delta {
   return compose(composeAll(patches.slice(0, half)), composeAll(patches.slice(half)));
 }
 
-export async function readKept(database: string, name: string, markLimit = 0): Promise<KeptReading | undefined> {
+export async function readKept(
+  database: string,
+  name: string,
+  tab: string,
+  markLimit = 0,
+): Promise<KeptReading | undefined> {
   const stored = await read(database, name, "reading");
   if (stored?.Reading?.Limit !== markLimit) return undefined;
-  const { ID, Patches, Length, ReadOnly, CommentOnly, Title, Metadata } = stored.Reading;
-  const [first, ...patches] = stored.parts;
-  if (patches.length !== Patches || !first.startsWith(JSON.stringify(ID))) return undefined; // the disk has refused some
+  const { ID, Patches, Sum, Length, TooNewFor, ReadOnly, CommentOnly, Title, Metadata } = stored.Reading;
+  if (TooNewFor?.includes(tab)) return undefined; // an engine has started meanwhile
+  if (stored.parts.length !== 1 + Patches || checksum(stored.parts) !== Sum) return undefined; // the disk has refused or damaged some
+  const [first, ...patches] = stored.parts.map(decode);
   const packed = new Lines(unpack(first).lines);
   const since = composeAll(patches.map((json): Delta => JSON.parse(json)));
   const lines = since.length > 0 ? packed.apply(since) : packed;

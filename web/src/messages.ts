@@ -121,7 +121,7 @@ export type Reply =
   | { session: string; part: Delta }
   /** The same for a long one, which is not JSON on the way: see packed.ts. */
   | { session: string; lines: Line[] }
-  /** The engine does not know the kept reading that the page has opened from. */
+  /** The engine needs the text of a page that has opened early. The page opens that session again. */
   | { session: string; unknown: true }
   | { call: number; value?: unknown; error?: string }
   | { unsent: Summary[]; needsToken: boolean }

@@ -4,6 +4,9 @@
 /** `to` is "engine", "engine queue", "tabs" or one tab's id. */
 export const channelName = (database: string, to: string) => `stet ${database} ${to}`;
 
+/** A `to` for the lock of a tab that may have opened manuscripts early. An engine that finds it held keeps sessions for those. */
+export const earlyLock = (tab: string) => `${tab} early`;
+
 /** Starts the id of each engine. A page ignores an earlier release's, which its own worker is about to replace. */
 export const enginePrefix = "v4 ";
 

@@ -39,6 +39,7 @@ type Config struct {
 	Token, Name, URL string
 	Tab              string     // the one that ends with this engine
 	Awaited          []string   // the tabs that are open now, and may have had sessions with the engine before
+	Early            []string   // those of them that may have opened from kept readings
 	Types            text.Types // those that do not behave as an undeclared type would
 	MarkLimit        int        // on the marks that pages are shown on one character; 0 for none
 	PinExpiryDays    float64    // for manuscripts that are only looked at; 0 for never

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"hash/crc32"
 	"strconv"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 // patch of each commit since then. The checkpoint counts those, so a page uses them only if they make the text that the log does.
 // Such a page is like one whose engine has died. It sends its edits when there is one, and that goes on with a session
 // which began at the very text that the page read. The page merges nothing. See web/src/kept.ts.
+//
+// That session is always there. A page opens early only from a reading that was stored before its tab joined, and only if no
+// engine was running then. So every later engine has the tab in Config.Early, and makes the session before the text can change.
 
 const (
 	// With more patches than these the text is packed anew, since a page must apply them all.
@@ -25,8 +29,11 @@ const (
 type storedReading struct {
 	ID             string // starts the packed text too
 	Patches, Bytes int
+	Sum            uint32 // the CRC-32 of the packed text and its patches
+	Cut            uint32 // when it was packed
 	Length         int
-	Limit          int // on marks
+	Limit          int      // on marks
+	TooNewFor      []string `json:",omitempty"` // the early tabs of the engine that has stored it
 
 	// What a page must know before the engine can tell it.
 	ReadOnly, CommentOnly bool
@@ -37,7 +44,7 @@ type storedReading struct {
 type keptReading struct {
 	id             string // empty if there is none
 	patches, bytes int
-	cut            uint32        // when it was packed or loaded
+	sum, cut       uint32
 	dueAt          time.Duration // when to pack the text, or 0
 
 	// These wait for the next checkpoint.
@@ -100,7 +107,7 @@ func (m *manuscript) keepIfDue() {
 		for _, part := range parts {
 			packed = append(packed, part...)
 		}
-		m.kept = keptReading{id: id, packed: packed, cut: m.laptop.Doc().Cut()}
+		m.kept = keptReading{id: id, packed: packed, sum: crc32.ChecksumIEEE(packed), cut: m.laptop.Doc().Cut()}
 		m.checkpointDue = true
 		m.watch()
 	})
@@ -116,6 +123,7 @@ func (m *manuscript) storeKept() *storedReading {
 	if len(k.changes) > 0 {
 		patch, k.changes = shallow(delta.ComposeAll(k.changes)).AppendJSON(nil), nil
 		k.patches++
+		k.sum = crc32.Update(k.sum, crc32.IEEETable, patch)
 		if k.bytes += len(patch); k.bytes > maxPatchBytes || k.patches > maxPatches {
 			m.outgrow()
 		}
@@ -132,55 +140,44 @@ func (m *manuscript) storeKept() *storedReading {
 	}
 	details := m.laptop.Details()
 	return &storedReading{
-		ID: k.id, Patches: k.patches, Bytes: k.bytes, Length: doc.Len(), Limit: m.engine.config.MarkLimit,
+		ID: k.id, Patches: k.patches, Bytes: k.bytes, Sum: k.sum, Cut: k.cut, Length: doc.Len(),
+		Limit: m.engine.config.MarkLimit, TooNewFor: m.engine.config.Early,
 		ReadOnly: m.access.ReadOnly || !m.laptop.CanEdit(), CommentOnly: m.laptop.Status().CommentOnly,
 		Title: details.Title(), Metadata: details.Metadata(),
 	}
 }
 
 // restoreKept takes up a kept reading. The text may change before a page that has read it can be served. So there is a
-// session from now on for each that has asked, and for this engine's own tab if that has not spoken yet.
+// session from now on for each early tab, until that has asked for all it wants.
 func (m *manuscript) restoreKept(stored *storedReading) {
 	if stored == nil {
 		return
 	}
 	e, doc := m.engine, m.laptop.Doc()
-	m.kept = keptReading{id: stored.ID, patches: stored.Patches, bytes: stored.Bytes, cut: doc.Cut()}
+	m.kept = keptReading{id: stored.ID, patches: stored.Patches, bytes: stored.Bytes, sum: stored.Sum, cut: stored.Cut}
 	if stored.Length != doc.Len() || stored.Limit != e.config.MarkLimit {
 		m.dropKept()
 		return
 	}
 	m.watch()
-	page := m.kept.page()
-	tabs := map[string]bool{e.config.Tab: true}
-	for key := range e.sessions {
-		tabs[key.tab] = true
-	}
-	for tab := range tabs {
-		if state := (sessionState{Tab: tab, Page: page}); e.expects(state) && m.sessionOf(state) == nil {
-			m.awaitPage(state)
+	for _, tab := range e.config.Early {
+		if state := (sessionState{Tab: tab, Page: m.kept.page()}); e.expects(state) && m.sessionOf(state) == nil {
+			s := &session{manuscript: m, sessionState: state, dormant: true, isUnclaimed: true}
+			s.attach()
+			s.page = m.views.NewPage()
 		}
 	}
 }
 
-// awaitPage makes a session for a page that shows the text as it is now.
-func (m *manuscript) awaitPage(state sessionState) *session {
-	s := &session{manuscript: m, sessionState: state, dormant: true, isUnclaimed: true}
-	s.attach()
-	s.page = m.views.NewPage()
-	return s
-}
-
-// openEarly opens a session for a page that has read a kept reading. If nobody knows any longer what that was, the page is
-// asked to open it again with its text, as after a change of engine.
+// openEarly opens a session for a page that has read a kept reading. Unless this engine has made one for it, the page is
+// asked to open it again with its text, as after any change of engine.
 func (s *session) openEarly(r request) {
 	old := s.sessionOf(s.sessionState)
-	if old == nil && s.kept.id != "" && len(s.kept.changes) == 0 && s.kept.page() == s.Page {
-		old = s.awaitPage(s.sessionState)
-	}
 	if old == nil || !old.isUnclaimed || !old.canResume(r) {
 		s.engine.host.Post(s.Tab, marshal(map[string]any{"session": s.id, "unknown": true}))
-		s.close()
+		if old == nil { // otherwise this keeps the stored one until the page asks again, under the same id
+			s.close()
+		}
 		return
 	}
 	s.attach()

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,10 +96,10 @@ func (d *keptDisk) check() {
 	}
 }
 
-// restart kills the laptop, and starts an engine in the tab "own" that some tabs have yet to speak to.
+// restart kills the laptop, and starts an engine in the tab "own" that some early tabs have yet to speak to.
 func (d *keptDisk) restart(awaited ...string) {
 	d.restarts++
-	config := Config{Tab: "own", Awaited: awaited, Stored: []Summary{{Name: "book"}}}
+	config := Config{Tab: "own", Awaited: awaited, Early: slices.Clone(awaited), Stored: []Summary{{Name: "book"}}}
 	d.Engine, d.now, d.due = New(d, config, rand.New(rand.NewPCG(d.restarts, 9)).Uint64), 0, nil
 	d.posted.Reset()
 }
@@ -148,16 +149,21 @@ func TestAKeptReadingIsTheLogsTextInEveryCommit(t *testing.T) {
 }
 
 func TestEditsMadeBeforeTheEngineAreMergedExactly(t *testing.T) {
-	const open = `{"op":"open","protocol":2,"session":"3","page":%q,"name":"book","early":true,"again":[
-		{"op":"edit","patch":[{"retain":8},{"insert":" too"}]},{"op":"edit","patch":[{"insert":"No! "}]},{"op":"undo"}]}`
+	const (
+		open = `{"op":"open","protocol":2,"session":"3","page":%q,"name":"book",%s,"again":[
+			{"op":"edit","patch":[{"retain":8},{"insert":" too"}]},{"op":"edit","patch":[{"insert":"No! "}]},{"op":"undo"}]}`
+		withText = `"shown":[{"insert":"No! One.\nTwo too."}],"base":[{"insert":"One.\nTwo."}],
+			"pending":[[{"retain":8},{"insert":" too"}],[{"insert":"No! "}],[]]`
+	)
 	for name, c := range map[string]struct {
 		tab             string
-		isLate, isKnown bool // the engine has caught up before the page speaks; it can still go on
+		isLate, isOther bool // an engine has caught up before the page speaks; that has died
 	}{
-		"at once":            {"own", false, true},
-		"late":               {"own", true, true},
-		"another tab":        {"other", false, true},
+		"at once":            {"own", false, false},
+		"late":               {"own", true, false},
+		"another tab":        {"other", false, false},
 		"another tab's late": {"other", true, false},
+		"the second engine":  {"other", true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ann, s := newKeptDisk(t)
@@ -167,23 +173,59 @@ func TestEditsMadeBeforeTheEngineAreMergedExactly(t *testing.T) {
 			if c.isLate {
 				ann.run(10 * time.Second)
 			}
-			ann.request(c.tab, open, page)
+			if c.isOther {
+				ann.restart("own", "other")
+			}
+			ann.request(c.tab, open, page, `"early":true`)
 			ann.request("own", `{"op":"resumed"}`)
 			ann.request("other", `{"op":"resumed"}`)
 			ann.run(10 * time.Second)
-
-			want, acks := "One.\nAnd Two too.", 3
-			if !c.isKnown {
-				want, acks = "One.\nAnd Two.", 0
+			if asks := strings.Contains(ann.posted.String(), `"unknown"`); asks != c.isOther {
+				t.Fatalf("the page was told %s", ann.posted.String())
+			} else if asks {
+				ann.request(c.tab, open, page, withText)
+				ann.run(10 * time.Second)
 			}
+
 			posted := ann.posted.String()
-			if got := ann.stored().Text(); got != want || strings.Count(posted, `{"error":"","type":"ack"}`) != acks ||
-				strings.Contains(posted, `"unknown"`) == c.isKnown || strings.Contains(posted, "fallback") {
+			if got := ann.stored().Text(); got != "One.\nAnd Two too." || strings.Count(posted, `{"error":"","type":"ack"}`) != 3 ||
+				strings.Contains(posted, "fallback") {
 				t.Errorf("the disk has %q, and the page was told %s", got, posted)
 			}
-			if n := len(ann.docs["book"].attached); n != min(acks, 1) {
+			if n := len(ann.docs["book"].attached); n != 1 {
 				t.Errorf("there are %d sessions", n)
 			}
 		})
+	}
+}
+
+// An early tab gets a session only for the reading that an engine has found.
+func TestAnEarlyTabIsWarnedOffALaterReading(t *testing.T) {
+	ann, _ := newKeptDisk(t)
+	ann.restart("other")
+	ann.request("own", `{"op":"open","protocol":2,"session":"1","name":"book"}`)
+	ann.request("own", `{"op":"edit","session":"1","patch":[{"retain":5},{"insert":"And "}]}`)
+	ann.run(10 * time.Second)
+	if _, reading := ann.reading(); reading.Text() != "One.\nAnd Two." || !strings.Contains(string(ann.checkpoint), `"TooNewFor":["other"]`) {
+		t.Errorf("the reading is %v, and the checkpoint %s", reading, ann.checkpoint)
+	}
+}
+
+func TestDeletedWordsLeaveAReadingThoughTheLaptopStopsJustAfterTheCut(t *testing.T) {
+	ann, s := newKeptDisk(t)
+	ann.ask(`{"op":"edit","session":"2","patch":[{"delete":5}]}`)
+	before := ann.checkpoint
+	packed, patches := ann.packed, ann.patches
+	if err := s.Cut(); err != nil {
+		t.Fatal(err)
+	}
+	ann.restart()
+	ann.run(10 * time.Second)
+
+	ann.checkpoint, ann.packed, ann.patches = before, packed, patches
+	ann.restart()
+	ann.run(10 * time.Second)
+	if got := ann.packed.Text(); packed.Text() != "One.\nTwo." || got != "Two." {
+		t.Errorf("the packed text was %q, and is %q", packed.Text(), got)
 	}
 }
