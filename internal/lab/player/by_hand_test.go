@@ -74,7 +74,7 @@ func (w *world) handStep(d *device, s step) (err error) {
 	if s.op == "undo" || s.op == "redo" {
 		hiddenAgain = only(d.broughtAndHiddenBy(edits), func(letter rune) bool { return !strings.ContainsRune(was.Text()+now, letter) })
 	}
-	d.noteBrought(was.Text())
+	d.noteBrought(was.Text(), edits)
 	w.mayGo(removed + hiddenAgain)
 	w.mean(d, edits, removed+hiddenAgain)
 	kinds := map[text.Kind]bool{}
@@ -96,8 +96,19 @@ func (w *world) handStep(d *device, s step) (err error) {
 	return d.shows(s.op, want...)
 }
 
-// noteBrought notes the letters that a step has brought to the laptop's screen.
-func (d *device) noteBrought(was string) {
+// noteBrought notes the letters that a step has brought to the laptop's screen, or would have if a co-editor had not hidden them too.
+func (d *device) noteBrought(was string, edits []text.Edit) {
+	for _, e := range edits {
+		if e.Kind != text.Keep || e.Undoes == 0 {
+			continue
+		}
+		letters := []rune(e.Text)
+		for _, span := range d.Doc().IDsOf(text.Names{Cut: e.Stamp.Cut, Spans: e.Spans}) {
+			for id := span.First; id <= span.Last(); id, letters = id+1, letters[1:] {
+				d.brought[id] = letters[0]
+			}
+		}
+	}
 	for pos, letter := range []rune(d.Doc().Text()) {
 		if !strings.ContainsRune(was, letter) {
 			d.brought[d.Doc().IDBefore(pos+1)] = letter
