@@ -56,7 +56,8 @@ type author struct {
 	earlyCuts bool
 	breaks    bool // they type line breaks, and so have ties to mend
 
-	archiveEvery int // cuts, if there is an archive
+	archiveEvery int  // cuts, if there is an archive
+	keyByKey     bool // each letter is an edit of its own, so that the service has keys to join
 }
 
 // newAuthor draws the kinds of trouble that one history will have.
@@ -181,6 +182,11 @@ func (a *author) edit(by string) {
 	d := a.w.devices[by]
 	n := d.Doc().Len()
 	switch k := a.IntN(10); {
+	case a.keyByKey && k < 4:
+		at := a.IntN(n + 1)
+		for i, letter := range []rune(a.text() + a.text()) {
+			a.do(by, "insert", at+i, string(letter))
+		}
 	case n == 0 || k < 4 && n < a.length:
 		a.do(by, "insert", a.IntN(n+1), a.text())
 	case a.moves != nil && !a.oneIn(3):

@@ -7,8 +7,7 @@ import (
 
 // mondays makes a history in which most laptops are away until their pins are cold, and then all return together, more than once.
 // Thaws and grafts take a while, and whatever can go wrong meanwhile does. With restores, the log is lost at some point of a return.
-func mondays(seed int, restores bool) (*world, []step) {
-	a := newColdAuthor(seed, false)
+func mondays(a *author, restores bool) (*world, []step) {
 	a.do("", "slow")
 	for range 3 + a.IntN(4) {
 		a.join()
@@ -86,11 +85,22 @@ func (a *author) returnOneStep(turn int) {
 }
 
 func TestRandomReturnsOfManyLaptopsReadAsTheReplay(t *testing.T) {
-	history := func(seed int) (*world, []step) { return mondays(seed, false) }
+	history := func(seed int) (*world, []step) { return mondays(newColdAuthor(seed, false), false) }
 	playRandom(t, 100, history, graftsTaken, graftsOnUnsent, sharedGrafts, ownGrafts, pushesFirst, failedGrafts, graftsCutShort)
 }
 
 func TestRandomRestoresDuringReturnsAreExact(t *testing.T) {
-	history := func(seed int) (*world, []step) { return mondays(seed, true) }
+	history := func(seed int) (*world, []step) { return mondays(newColdAuthor(seed, false), true) }
 	playRandom(t, 60, history, graftsTaken, sharedGrafts, graftsCutShort, thinAdoptions)
+}
+
+func TestRandomHistoriesThatAreTypedKeyByKey(t *testing.T) {
+	history := func(seed int) (*world, []step) {
+		a := newColdAuthor(seed, false)
+		if a.keyByKey = true; seed%3 == 0 {
+			return restoredHistory(a, 1)
+		}
+		return mondays(a, seed%3 == 1)
+	}
+	playRandom(t, 60, history, graftsTaken, sharedGrafts, thinAdoptions)
 }
