@@ -35,6 +35,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Thin laptops on a real cluster](thin-laptops-on-a-cluster.md) | Why did a cluster store four times what a replay did, and what else stood between cold pins and the default? | |
 | [Grafts](grafts.md) | How do many long-absent laptops return at once, without their co-editors loading any old pin? | |
 | [Returns at full size](returns-at-full-size.md) | What holds up 29 or 1,000 returning laptops, and when is a busy book shelved? | |
+| [Attacking returns](attacking-returns.md) | Why did a drop seem to misplace a paragraph, and does the rest hold? | |
 | [Coding a layer](coding-a-layer.md) | What does each guess of the coder gain? | |
 | [Four hazards of a shelf](hazards-of-a-shelf.md) | Can erased addresses, long labels or forged states harm a shelf? | |
 | [Loose cuts](loose-cuts.md) | How does a cut of a whole book get down to tens of milliseconds? | |

@@ -55,8 +55,8 @@ An inquiry costs a thaw. So a writer asks only once there is a new move that see
 The new random histories compare all waiting edits with and without each drop. They found two faults that hot pins had too.
 
 - **Late text can land after a spent slot,** since it passes over all that is newer. The move that held that gap was dropped. It is now spared, as one on a retention root was.
-- **A mend can give text back to a spent move** (RT1). It releases a returning writer's new paragraph from one move after another, and a drop that it has not seen takes one of those away. Nothing is lost, and all read alike.
-  It needs the two within one round trip. It is open, and the histories count it: 12 of 21,899 drops by a thin laptop, in 14,500 histories. No other drop changed a reading.
+- **A mend could give text back to a spent move** (RT1). It released a returning writer's new paragraph from the last move alone, so a drop that it had not seen changed where that stood: in 12 of 21,899 drops by a thin laptop.
+  [The mend was at fault,](attacking-returns.md#rt1-the-mend-was-wrong-and-the-drop-only-showed-it) and now takes the paragraph out of the earlier moves too.
 
 The book of steady length was run once with a laptop away throughout (`-steady-actions 100000 -steady-away`, 34 minutes).
 

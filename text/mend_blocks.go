@@ -56,7 +56,7 @@ func (d *Doc) LeaveBlocks(by Author, a Arrival, inserted []Span) []Edit {
 		slot := d.find(slots[0])
 		if blocks, found := d.blocksAtEnd(slot, a); found {
 			id, unmarks := blocks.first.id(), d.withoutSuggestedMove(blocks, slot)
-			p.release(blocks, []slotName{d.fate(slot.run().fate).slot})
+			p.release(blocks, append(d.emptiedMoves(blocks, a, a.sideOf(slot)), d.fate(slot.run().fate).slot))
 			for _, e := range unmarks {
 				p.write(e)
 			}
@@ -66,6 +66,24 @@ func (d *Doc) LeaveBlocks(by Author, a Arrival, inserted []Span) []Edit {
 		}
 	}
 	return p.edits
+}
+
+// emptiedMoves returns one side's moves of some blocks that show nothing, as later ones have taken all their words. The blocks leave
+// those too, or they would stand alone where the words have only been on their way. And such a move may be spent, and dropped meanwhile.
+func (d *Doc) emptiedMoves(blocks piece, a Arrival, movers side) (emptied []slotName) {
+	o, met := d.arranged(), map[slotName]bool{}
+	for at := range d.runsOf(blocks) {
+		for _, name := range d.movesOn(nil, at.run().format) {
+			if i, known := o.slots[name]; known && !met[name] && len(emptied) < maxReleases {
+				slot := d.find(o.stretches[i].first)
+				if from, to := d.shownBy(slot); from == to && a.sideOf(slot) == movers {
+					emptied = append(emptied, name)
+				}
+			}
+			met[name] = true
+		}
+	}
+	return emptied
 }
 
 // withoutSuggestedMove returns the marks that take some blocks out of the suggestion that a slot's move is, if it is one.

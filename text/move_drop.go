@@ -69,7 +69,7 @@ func (d *Doc) DropSpentMoves(by Author, held []uint32, isFinal func(move Stamp) 
 }
 
 // SpentMoves returns the moves that DropSpentMoves would drop, and those that it does not take for final. No late edit gives a spent move
-// anything to hold, so it may be dropped under any later cut. But a new mend may; see RT1 among the known bugs.
+// anything to hold, nor does a mend (see emptiedMoves), so it may be dropped under any later cut.
 func (d *Doc) SpentMoves(held []uint32, isFinal func(move Stamp) bool) (spent, open []Stamp) {
 	if d.applyDeferred(); d.slots == 0 || slices.ContainsFunc(held, func(cut uint32) bool { return !d.pins.has(cut) }) {
 		return nil, nil

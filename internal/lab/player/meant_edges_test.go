@@ -97,6 +97,31 @@ func TestAMoveSucceedsTheOneBeforeAndStillRanksByItsSize(t *testing.T) {
 	})
 }
 
+func TestANewBlockLeavesEveryMoveThatItsWriterHadNotSeen(t *testing.T) {
+	t.Parallel()
+	const first = "¶A fox¶One¶Two¶End"
+	playMeetings(t, map[string]meeting{
+		"the words are moved twice": {first, "¶A¶New¶One¶Two fox¶End", func(ann, ben *hand) {
+			ann.on(" fox", "move", "One")
+			ann.on(" fox", "move", "Two")
+			ben.on("fox", "enter", "¶New")
+		}},
+		"he has seen the first": {first, "¶A¶One¶New¶Two fox¶End", func(ann, ben *hand) {
+			ann.on(" fox", "move", "One")
+			ann.merge()
+			ann.on(" fox", "move", "Two")
+			ben.on("fox", "enter", "¶New")
+		}},
+		"the second is undone": {first, "¶A¶New¶One fox¶Two¶End", func(ann, ben *hand) {
+			ann.on(" fox", "move", "One")
+			ann.on(" fox", "move", "Two")
+			ben.on("fox", "enter", "¶New")
+			ann.merge()
+			ann.undo()
+		}},
+	})
+}
+
 func TestBoldAtABlocksEndGrowsWithoutAMend(t *testing.T) {
 	b := newTable(0, "¶A fox¶End")
 	b.ann.on("fox", "mark", "bold")

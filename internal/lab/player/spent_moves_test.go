@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/replay"
 	"github.com/stetsync/stet/text"
 )
@@ -15,11 +14,10 @@ import (
 const (
 	thinDrops       = "drops of spent moves by a laptop that lacks a pin"
 	dropsBeforeLate = "such drops while edits under a cold pin were waiting"
-	racedMends      = "drops that a mend had not seen, and that changed its effect (RT1)"
 )
 
 // dropSpent has a laptop drop the spent moves, as one does that can undo none of its own. All edits that have yet to be logged must then
-// read as they would have without that, unless a laptop that is up to date has just released some text, which is the known bug RT1.
+// read as they would have without that.
 func (w *world) dropSpent(d *device) error {
 	edits := w.act(d, func(by text.Author) ([]text.Edit, error) {
 		return d.DropSpentMoves(by, func(text.Stamp) bool { return true })
@@ -29,10 +27,6 @@ func (w *world) dropSpent(d *device) error {
 	}
 	isThin, isLate := d.Doc().Pins()[0] > d.Ledger().Held()[0], false
 	with, without := w.replayAt(w.service.Ledger().Position()), w.replayAt(w.service.Ledger().Position())
-	var unseen []replay.Line
-	for _, l := range w.log[len(w.logs[d.Ledger().Position()]):] {
-		unseen = append(unseen, l.Line)
-	}
 	add := func(doc *replay.Doc, lines []replay.Line) {
 		for i := range lines {
 			w.fail(doc.Add(&lines[i]))
@@ -44,20 +38,12 @@ func (w *world) dropSpent(d *device) error {
 		if other := w.devices[name]; other != d {
 			add(with, other.wrote[other.logged:])
 			add(without, other.wrote[other.logged:])
-			unseen = append(unseen, other.wrote[other.logged:]...)
 			isLate = isLate || len(other.wrote) > other.logged && other.Doc().Cut() < d.Doc().Pins()[0]
 		}
 	}
 	w.seen.note(thinDrops, isThin)
 	w.seen.note(dropsBeforeLate, isThin && isLate)
-	isNewRelease := func(l replay.Line) bool {
-		return l.ID[0] >= uint64(d.Doc().Cut()) && slices.ContainsFunc(l.Ranges, func(r replay.Range) bool { return r.Release != replay.Edge() && r.From != replay.Edge() })
-	}
-	switch got, want := with.Read(), without.Read(); {
-	case got.Equal(want):
-	case slices.ContainsFunc(unseen, isNewRelease):
-		w.seen.note(racedMends, true)
-	default:
+	if got, want := with.Read(), without.Read(); !got.Equal(want) {
 		return fmt.Errorf("%w: after %s's drop, the waiting edits give %s, not %s", errMisread, d.name, markUp(got), markUp(want))
 	}
 	return nil
@@ -170,15 +156,14 @@ func TestAMoveStaysForLateTextAfterASpentSlot(t *testing.T) {
 	}
 }
 
-// Eve's mend gives her line break back to the move that Ann drops at the same moment.
+// Eve's mend must not give her line break back to the move that Ann drops at the same moment.
 func TestAMendIsNotChangedByADropThatItHasNotSeen(t *testing.T) {
-	knownbug.Open(t, "RT1", "the drop has changed")
 	w, cut, live := newWorld(text.Pinned), do("", "cut", "archived"), do("ann", "live")
-	check(w.take(do("ann", "insert", 0, "\nB"), live, do("eve", "sync"), do("ann", "insert", 2, "C"), do("ann", "move", 0, 1, 3), cut, live,
+	err := w.take(do("ann", "insert", 0, "\nB"), live, do("eve", "sync"), do("ann", "insert", 2, "C"), do("ann", "move", 0, 1, 3), cut, live,
 		do("ann", "insert", 4, "F"), do("ann", "move", 0, 1, 5), do("ann", "insert", 1, "HIJ\n"), do("ann", "insert", 0, "\nK"), do("ann", "hide", 9, 2),
-		do("eve", "insert", 2, "NO\n"), do("ann", "paste", 0, 2), live, cut, cut, live, do("eve", "sync"), do("ann", "drop-spent")))
-	if w.seen[racedMends] > 0 {
-		t.Error("the drop has changed where Eve's line break is")
+		do("eve", "insert", 2, "NO\n"), do("ann", "paste", 0, 2), live, cut, cut, live, do("eve", "sync"), do("ann", "drop-spent"))
+	if ann := w.devices["ann"]; err != nil || len(ann.Unsent()) == 0 {
+		t.Errorf("Ann's drop has %d edits: %v", len(ann.Unsent()), err)
 	}
 }
 
