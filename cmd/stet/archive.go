@@ -14,7 +14,7 @@ import (
 
 	"github.com/stetsync/stet/internal/archive"
 	"github.com/stetsync/stet/internal/backup"
-	"github.com/stetsync/stet/internal/backup/repository"
+	"github.com/stetsync/stet/internal/repository"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )

@@ -22,7 +22,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
-	"github.com/stetsync/stet/internal/backup/repository"
+	"github.com/stetsync/stet/internal/repository"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
 	"github.com/stetsync/stet/internal/store/raftstore"

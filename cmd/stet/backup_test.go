@@ -18,7 +18,7 @@ import (
 
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/backup/repository"
+	"github.com/stetsync/stet/internal/repository"
 	"github.com/stetsync/stet/internal/server"
 )
 

@@ -14,9 +14,11 @@ import (
 
 var sourceTree = os.DirFS("../..")
 
+// notOurs are the folders that a build, a run or a tool fills.
+var notOurs = []string{".git", "node_modules", "bin", "data", "dist", "lib", "out"}
+
 // readPages returns the repository's Markdown files, by path.
 func readPages(t *testing.T) map[string]string {
-	notOurs := []string{".git", "node_modules", "bin", "data", "dist", "lib", "out"}
 	pages := map[string]string{}
 	err := fs.WalkDir(sourceTree, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {

@@ -28,9 +28,9 @@ import (
 
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/backup"
-	"github.com/stetsync/stet/internal/backup/repository"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/recovery"
+	"github.com/stetsync/stet/internal/repository"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"

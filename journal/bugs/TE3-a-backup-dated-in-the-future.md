@@ -9,6 +9,6 @@
 **Fix.** Names are made as before, so that release 1.0 still finds the newest. A backup whose name is ahead gets an empty file beside it with its true
 time, which pruning and the schedule go by.
 
-**Test.** `TestRetentionGoesOnAfterABackupThatIsDatedInTheFuture`, in internal/backup/repository.
+**Test.** `TestRetentionGoesOnAfterABackupThatIsDatedInTheFuture`, in internal/repository.
 
 **Cost.** One more file for each such backup. If that cannot be written, the backup counts as of the week in its name.

@@ -12,7 +12,7 @@ for repeats. A supervisor that restarts the command is another, which the comman
 It goes on past a file that it cannot delete. And a schedule does not repeat a backup if only the pruning or the summary has failed.
 
 **Tests.** `TestABackupThatIsRepeatedInALoopLeavesTheDailyOnes` and `TestAScheduleDoesNotRepeatABackupThatIsComplete`, in cmd/stet;
-`TestAnHourlyScheduleKeepsItsHoursThroughRepeatsAndABackupThatCannotBeDeleted`, in internal/backup/repository.
+`TestAnHourlyScheduleKeepsItsHoursThroughRepeatsAndABackupThatCannotBeDeleted`, in internal/repository.
 
 **Cost.** Without `--every` the period is a day. A series that another scheduler runs more often keeps up to twice as many backups, and repeats can
 still push out its hourly ones.

@@ -8,4 +8,4 @@
 
 **Fix.** That for [TE3](TE3-a-backup-dated-in-the-future.md), which was made meanwhile: pruning goes by each backup's true time. It has no further cost.
 
-**Test.** `TestBackupsFromBeforeOneThatIsDatedInTheFutureAreDeletedInTime`, in internal/backup/repository.
+**Test.** `TestBackupsFromBeforeOneThatIsDatedInTheFutureAreDeletedInTime`, in internal/repository.
