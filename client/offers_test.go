@@ -70,7 +70,7 @@ func (s *novelSite) look() (manuscriptlog.State, protocol.Attestation) {
 	defer w.conn.Close()
 	w.send(protocol.Ask{Number: 1, Holds: manuscriptlog.NoCut}.Encode())
 	answer := apitest.Must(protocol.DecodeAnswer(apitest.Must(protocol.DecodePart(w.next())).Data))
-	state := apitest.Must(answer.Archive.At(answer.Archive.Last()))
+	state := apitest.Must(answer.StoredLog.At(answer.StoredLog.Last()))
 	return state, protocol.Attestation{Position: state.Ledger.Position(), MAC: answer.MAC}
 }
 

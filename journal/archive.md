@@ -62,7 +62,7 @@ That still let a drill replace the archive of a cluster that had saved nothing s
 | --- | --- |
 | A flag for the real restore | A drill rehearses the real command, flag and all. |
 | A heartbeat in the archive | An idle cluster would upload for ever, and a clock would judge the last beat. |
-| **The restored store [knocks](../internal/archive/knock.go), and a running cluster answers with a manifest** | An idle cluster makes one GET a second, and the first start after a restore takes 5 s more. |
+| **The restored store [knocks](../internal/archive/challenge.go), and a running cluster answers with a manifest** | An idle cluster makes one GET a second, and the first start after a restore takes 5 s more. |
 
 An old generation is deleted once the new one is whole and `--erase-within` old. That age was at first one node's wall clock less another's. In seeds 238 and 491 of `TestSeedsWithColdPins`
 the deleting node was 24 and 61 minutes slow, and erased words stayed. The age is now at least the time for which the shipper has known the generation, by its monotonic clock.

@@ -53,7 +53,7 @@ a pin called `backup/leavers`, which its pattern does not allow. That pin is old
 | `TestUnacknowledgedAnswersAreBoundedAndExpire` writes between its readers | As strict; mutated. Otherwise they would share one body, which `TestACrowdsAnswersAreHeldOnce` bounds. |
 | `TestAForgottenPositionProvesNoLoss` runs the whole job | Stricter, as any error fails it; mutated. |
 | `HasShortcut` went by the host's timer | **Looser:** it held even if the owner kept no shortcut. Now a new laptop must be sent one; mutated. |
-| `TestAFullCommitTakesEveryOrderedCutBeforeAMark` moved to the table | **Looser:** nothing reached the partition's line that sets the flag. `TestAFullCommitWithAMarkTakesEveryOrderedCheckpoint` does; mutated. |
+| `TestAFullCommitTakesEveryOrderedCutBeforeAPoint` moved to the table | **Looser:** nothing reached the partition's line that sets the flag. `TestAFullCommitWithAPointTakesEveryOrderedCheckpoint` does; mutated. |
 | `TestAServerThatJoinsIsSentLaptops` counts invitations, not closed sockets | Half of what it was. `TestAnInvitationIsTriedOnceAndAServerThatCannotServeUntilItCan` has the laptop's half. No test has both. |
 | The gate's tests shut the side door, and have no door | **Looser** than the product, which is how the flood above got past them. |
 | Tests of patience wait for the search to begin, not for a hang-up | As strict: the same times, to the moment from which the next dial is paced as before. |

@@ -199,7 +199,7 @@ By somebody who wrote none of them, nor the code that they check. The three test
 | `TestAWrongDigestIsNoticedHoweverTheCutEnds` | **No**: it asked for the reload, but not the alarm | Now stricter | With that added it failed for a restart, **a fault in the product**, fixed in 30c53c2 |
 | `TestNoAskOutlivesALeave` | Yes | An addition | Trusting a repeated Leave, or not leaving again: caught. A first Leave that does not outdate an ask: **not caught**, until `TestAnAskThatALeaveOvertakesGetsNoPin` |
 | The store's tests, after waves | Yes | Unchanged, but for one addition | Reads without a barrier: caught by `TestOldDisk`, but **not under `-short`** until `TestEveryNodeReadsWhatAnotherHasJustAppended` |
-| `TestBeat`, `TestFindMessage`, `TestHurry`, `TestAnAnnouncerThatReachesOneNodeIsHeardByAll` | Yes | Additions. `TestHurry` skips on kernels before 6.15 | reading |
+| `TestGroupCommit`, `TestFindMessage`, `TestHurry`, `TestAnAnnouncerThatReachesOneNodeIsHeardByAll` | Yes | Additions. `TestHurry` skips on kernels before 6.15 | reading |
 | `TestGrants` | Yes: each new story breaks one condition of a good one | Stricter | reading |
 | `TestLaws`, with `TestOneCopyDoesNotStandForTwoPassages` | Yes | **No**, as the table above says: the order of mine is not asked for where a salvage chose one. Every letter still is, and it now demands all of theirs, in order | reading |
 | `internal/backup/salvage_test.go` | Yes | Yes: the same draws and checks unless `prose` is set | reading |
@@ -251,7 +251,7 @@ None of these runs cuts the power or restores a backup.
 | `TestAnAskThatALeaveOvertakesGetsNoPin` | Yes | An addition | A Leave that outdates no ask: caught |
 | `TestFormatsAreFreedDuringACut` | Yes | An addition | Renumbering in frozen leaves: caught |
 | `TestEveryNodeReadsWhatAnotherHasJustAppended` | Yes | An addition | Reads without a barrier: caught |
-| `TestBeat`, `TestFindMessage`, `TestHurry` | Yes | Additions | reading; they pass, and `TestHurry` was not skipped |
+| `TestGroupCommit`, `TestFindMessage`, `TestHurry` | Yes | Additions | reading; they pass, and `TestHurry` was not skipped |
 | 0c2d813: the tests of tabs move | Yes | The same: only imports, exports and comments differ, and `npm test` takes the new file | the lines removed were compared with those added |
 
 # The fifth audit: backups and restores

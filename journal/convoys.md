@@ -9,7 +9,7 @@ Raft and the store's logic 14%, sockets 13% and the scheduler 5%. Per beat, the 
 
 ## What was tried
 
-`BenchmarkBeat` in `datanode` has one of three nodes append 3 kB, divided among its partitions, over TLS and with real syncs. These are ms of
+`BenchmarkGroupCommit` in `datanode` has one of three nodes append 3 kB, divided among its partitions, over TLS and with real syncs. These are ms of
 processor for all three nodes, in three runs taken in turn. The virtual machine was busy, and each beat starts with cold caches, so only the ratios mean much.
 
 | partitions | 3 | 12 | 24 |

@@ -94,7 +94,7 @@ const (
 	askKind = iota
 	askPin
 	askResumes
-	askTrail
+	askRecent
 	askEra
 	askTick
 	askWhole
@@ -344,17 +344,17 @@ func toFront[T any](list []T, position int, item T, most int) []T {
 	return list
 }
 
-// A copy editor may go through a book hundreds of times in one window, and each pass leaves a trail of stamps.
+// A copy editor may go through a book hundreds of times in one window, and each pass leaves a series of stamps.
 const (
-	fewTrails, manyTrails = 48, 1024 // are remembered of marks, and of text
+	fewRecent, manyRecent = 48, 1024 // are remembered of marks, and of text
 	nearTicks             = 100
 )
 
-// nearestTrail returns which of some stamps, from 1, another most likely follows, or 0 if none has its writer.
-func nearestTrail(trails []Stamp, s Stamp) (nearest int) {
+// nearestRecent returns which of some stamps, from 1, another most likely follows, or 0 if none has its writer.
+func nearestRecent(recent []Stamp, s Stamp) (nearest int) {
 	best := int64(math.MaxInt64)
-	for i := 0; i < len(trails) && best > 1 && (i < fewTrails || best > nearTicks); i++ {
-		t := &trails[i]
+	for i := 0; i < len(recent) && best > 1 && (i < fewRecent || best > nearTicks); i++ {
+		t := &recent[i]
 		ahead := int64(s.Tick) - int64(t.Tick)
 		if far := max(ahead, -8*ahead); far < best && t.Cut == s.Cut && t.Replica == s.Replica {
 			nearest, best = i+1, far
@@ -363,10 +363,10 @@ func nearestTrail(trails []Stamp, s Stamp) (nearest int) {
 	return nearest
 }
 
-// followTrail puts a stamp first among some trails. It takes the place of the one that it was coded from, if that is near.
-func followTrail(trails []Stamp, from int, s Stamp, most int) []Stamp {
-	if from > 0 && ticksBetween(trails[from-1], s) > nearTicks {
+// noteRecent puts a stamp first among the recent ones. It takes the place of the one that it was coded from, if that is near.
+func noteRecent(recent []Stamp, from int, s Stamp, most int) []Stamp {
+	if from > 0 && ticksBetween(recent[from-1], s) > nearTicks {
 		from = 0
 	}
-	return toFront(trails, from, s, most)
+	return toFront(recent, from, s, most)
 }

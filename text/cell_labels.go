@@ -109,37 +109,37 @@ func serialOf(name string, since uint32) (_ serial, ok bool) {
 
 const digits = "0123456789"
 
-// codeName codes a name that is not near at hand. Each pass through a text leaves a trail of rising serials, as it does of
+// codeName codes a name that is not near at hand. Each pass through a text leaves a series of rising serials, as it does of
 // ticks, so a serial is coded from the nearest that has its stem.
 func (s *sweep) codeName(name string, since uint32) (string, uint32) {
 	const most, near = 48, 30
 	s.traits |= spellsTelling
 	want, isSerial := serialOf(name, since)
-	trail, best := 0, int64(math.MaxInt64)
+	which, best := 0, int64(math.MaxInt64)
 	for i := 0; i < len(s.serials) && isSerial && best > 1; i++ {
 		ahead := int64(want.number) - int64(s.serials[i].number)
 		if far := max(ahead, -8*ahead); far < best && s.serials[i].stem == want.stem {
-			trail, best = i+1, far
+			which, best = i+1, far
 		}
 	}
 	apart := min(s.place-s.namePlace, 60)
 	if s.namePlace = s.place; len(s.serials) > 0 {
-		trail = min(int(s.Number(askSerial, uint32(trail), apart/4, s.z.class)), len(s.serials))
+		which = min(int(s.Number(askSerial, uint32(which), apart/4, s.z.class)), len(s.serials))
 	}
-	if trail == 0 {
+	if which == 0 {
 		name, since = s.spell(wordNames, name), s.codeSince(since, s.lastSince, apart)
 		want, isSerial = serialOf(name, since)
 	} else {
-		from := s.serials[trail-1]
-		step := s.Signed(askSerialStep, want.number-from.number-1, uint32(bits.Len(uint(trail))), from.since)
+		from := s.serials[which-1]
+		step := s.Signed(askSerialStep, want.number-from.number-1, uint32(bits.Len(uint(which))), from.since)
 		want, isSerial = serial{from.stem, (from.number + 1 + step) % maxSerial, s.codeSince(since, from.since, 64+uint32(bits.Len32(step)))}, true
 		if name, since = want.stem+strconv.Itoa(int(want.number)), want.since; step > near {
-			trail = 0
+			which = 0
 		}
 		s.spend(uint64(len(name)))
 	}
 	if s.lastSince = since; isSerial {
-		s.serials = toFront(s.serials, trail, want, most)
+		s.serials = toFront(s.serials, which, want, most)
 	}
 	return name, since
 }

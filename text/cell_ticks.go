@@ -88,22 +88,22 @@ func (s *sweep) codeTicks() {
 		}
 	}
 	var group []*loggedWrite
-	var trails []Stamp
+	var recent []Stamp
 	for i := 1; i < len(s.writes); i++ {
 		w := &s.writes[i]
 		switch {
 		case w.tick == 0 || w.passage != 0 && first[w.passage] != uint32(i):
 			continue
 		case w.passage == 0:
-			s.codeLoneTick(w, trails)
+			s.codeLoneTick(w, recent)
 		default:
 			group = group[:0]
 			for j := uint32(i); j != 0; j = following[j] {
 				group = append(group, &s.writes[j])
 			}
-			w = s.codeGroupTicks(group, s.passages[w.passage].next.Tick, trails)
+			w = s.codeGroupTicks(group, s.passages[w.passage].next.Tick, recent)
 		}
-		trails = followTrail(trails, nearestTrail(trails, s.stamp(w.ink)), s.stamp(w.ink), fewTrails)
+		recent = noteRecent(recent, nearestRecent(recent, s.stamp(w.ink)), s.stamp(w.ink), fewRecent)
 	}
 	for i := range s.out[:len(s.out)*int(one(s.Reading))] {
 		if c := &s.out[i]; c.tick != 0 {
@@ -115,18 +115,18 @@ func (s *sweep) codeTicks() {
 }
 
 // codeLoneTick codes the tick of a write that was not made along with its text.
-func (s *sweep) codeLoneTick(w *loggedWrite, trails []Stamp) {
-	trail := int(s.Number(askTrail, uint32(nearestTrail(trails, s.stamp(w.ink))), 1, one(w.passage == 0)))
-	if trail == 0 || trail > len(trails) {
+func (s *sweep) codeLoneTick(w *loggedWrite, recent []Stamp) {
+	which := int(s.Number(askRecent, uint32(nearestRecent(recent, s.stamp(w.ink))), 1, one(w.passage == 0)))
+	if which == 0 || which > len(recent) {
 		w.tick = s.whole(w.tick, forTick)
 	} else {
-		from := trails[trail-1].Tick
-		w.tick = from + s.Signed(askTick, w.tick-from, 2+one(trail == 1), s.kindHash(w.key)+one(w.value == removed))
+		from := recent[which-1].Tick
+		w.tick = from + s.Signed(askTick, w.tick-from, 2+one(which == 1), s.kindHash(w.key)+one(w.value == removed))
 	}
 }
 
 // codeGroupTicks codes the ticks of one passage's writes, given the tick that follows it. It returns the last write.
-func (s *sweep) codeGroupTicks(group []*loggedWrite, next uint32, trails []Stamp) *loggedWrite {
+func (s *sweep) codeGroupTicks(group []*loggedWrite, next uint32, recent []Stamp) *loggedWrite {
 	turn := func(w *loggedWrite) uint32 { return (w.end + 1) * one(w.value != removed) }
 	slices.SortStableFunc(group, func(a, b *loggedWrite) int {
 		return cmp.Or(cmp.Compare(turn(a), turn(b)), cmp.Compare(s.kindHash(a.key), s.kindHash(b.key)))
@@ -151,7 +151,7 @@ func (s *sweep) codeGroupTicks(group []*loggedWrite, next uint32, trails []Stamp
 		} else if back := s.Number(askMarkTick, min(next-w.tick, reach)%reach, ^(x + tied + (next-base)<<2), ^x); back != 0 {
 			w.tick = next - back
 		} else {
-			s.codeLoneTick(w, trails)
+			s.codeLoneTick(w, recent)
 			continue
 		}
 		next, misses = max(next, w.tick+1), misses<<1|one(w.tick != next)

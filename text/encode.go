@@ -227,9 +227,9 @@ func (e *encoder) stamp(first int, s Stamp) {
 	e.replicaIDs.write(e.at(first), e.at(colHeader), s.Replica)
 	expected := e.expected(writer{s.Cut, s.Replica})
 	if e.fated {
-		t := e.trailsOf(writer{s.Cut, s.Replica}, expected)
+		t := e.recentOf(writer{s.Cut, s.Replica}, expected)
 		i := t.nearest(s)
-		e.at(trailColumn(first)).uint(uint64(i))
+		e.at(recentColumn(first)).uint(uint64(i))
 		expected = t[i]
 		t.follow(s)
 	}

@@ -204,10 +204,10 @@ func (l *loader) readWindow(column int, from int32) int32 {
 func (l *loader) readStamp(first int, cut uint32) Stamp {
 	replica, _ := l.replicaIDs.read(l.at(first), l.at(colHeader))
 	from := l.expected(writer{cut, replica})
-	var t *trails
+	var t *recentStamps
 	var i int
 	if l.fated {
-		t, i = l.trailsOf(writer{cut, replica}, from), int(l.at(trailColumn(first)).uint(maxTrails))
+		t, i = l.recentOf(writer{cut, replica}, from), int(l.at(recentColumn(first)).uint(maxSeries))
 		from = t[i]
 	}
 	from.Cut = cut

@@ -98,8 +98,8 @@ const (
 	_
 	_
 	colHideSize
-	colRunTrail
-	colMarkTrail
+	colRunRecent
+	colMarkRecent
 	colSlot
 	colSlotSize
 	colSlotCut
@@ -198,7 +198,7 @@ type snapshotContext struct {
 	left     map[writer]Stamp // where each writer's last run left off
 
 	fateContext
-	trails map[writer]*trails
+	recent map[writer]*recentStamps
 }
 
 type openRun struct {

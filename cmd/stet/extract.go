@@ -51,7 +51,7 @@ func init() {
 func listBackup(cmd *cobra.Command, source *backupSource) error {
 	sizes := map[string]int{}
 	_, err := source.read(cmd, "reading", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
-		return backup.Each(cmd.Context(), in, update, func(c catalog.Copy) { sizes[c.Name] = len(c.Archive.Encode()) })
+		return backup.Each(cmd.Context(), in, update, func(c catalog.Copy) { sizes[c.Name] = len(c.StoredLog.Encode()) })
 	})
 	if err != nil {
 		return err
@@ -121,7 +121,7 @@ func excerptOf(cmd *cobra.Command, source *backupSource, location, name string) 
 
 func documentOf(ctx context.Context, excerpt backup.Excerpt) (*document.Document, error) {
 	manuscript := excerpt.Manuscript
-	state, err := manuscript.Archive.At(manuscript.Ledger.Index)
+	state, err := manuscript.StoredLog.At(manuscript.Ledger.Index)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +132,7 @@ func documentOf(ctx context.Context, excerpt backup.Excerpt) (*document.Document
 		}
 	}
 	if comments := excerpt.Comments; comments != nil {
-		if state, err = comments.Archive.At(comments.Ledger.Index); err != nil {
+		if state, err = comments.StoredLog.At(comments.Ledger.Index); err != nil {
 			return nil, err
 		}
 		doc.Threads = document.ReadThreads(state.Doc.Text())

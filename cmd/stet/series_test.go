@@ -335,7 +335,7 @@ func (s *oldGroupStore) stands(log store.Log) (store.Store, store.History, uint6
 	return s.Store, store.History{first: s.appends[group].Load()}, first
 }
 
-// answered notes an answer about a log. The disks themselves are given a trail of their own, which nobody reads.
+// answered notes an answer about a log. The disks themselves are given a read set of their own, which nobody reads.
 func (s *oldGroupStore) answered(ctx context.Context, log store.Log) {
 	_, history, epoch := s.stands(log)
 	store.NoteAnswer(ctx, epoch, history[epoch])
@@ -346,7 +346,7 @@ func (s *oldGroupStore) holding(log store.Log) store.Store {
 	return disks
 }
 
-func unfollowed(ctx context.Context) context.Context { return new(store.Trail).Follow(ctx) }
+func unfollowed(ctx context.Context) context.Context { return new(store.ReadSet).Follow(ctx) }
 
 func (s *oldGroupStore) History(ctx context.Context) (store.History, error) {
 	all := store.History{}

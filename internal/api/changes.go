@@ -80,11 +80,11 @@ func (a *API) changes(r *request) error {
 	if err != nil {
 		return err
 	}
-	pages, trails := make([]store.Changes, len(places)), make([]store.Trail, len(places))
+	pages, reads := make([]store.Changes, len(places)), make([]store.ReadSet, len(places))
 	err = parallel(r.ctx, len(places), func(ctx context.Context, i int) (err error) {
 		p := places[i]
 		query := store.ChangeQuery{Group: a.partitions + i, Partitions: a.partitions, OfAll: true, Since: p.upto, After: p.upto, Seen: p.seen}
-		pages[i], err = a.store.Changes(trails[i].Follow(ctx), query)
+		pages[i], err = a.store.Changes(reads[i].Follow(ctx), query)
 		return err
 	})
 	if errors.Is(err, store.ErrConflict) {
@@ -109,13 +109,13 @@ func (a *API) changes(r *request) error {
 		taken, feed.HasMore = append(taken, i), feed.HasMore || pages[i].More
 	}
 	err = parallel(r.ctx, len(feed.Changes), func(ctx context.Context, i int) error {
-		return a.describeChange(trails[groups[i]].Follow(ctx), &feed.Changes[i]) // so the cursor is void once a revision is
+		return a.describeChange(reads[groups[i]].Follow(ctx), &feed.Changes[i]) // so the cursor is void once a revision is
 	})
 	if err != nil {
 		return err
 	}
 	for _, i := range taken {
-		places[i] = feedPlace{pages[i].Upto, trails[i].Seen()}
+		places[i] = feedPlace{pages[i].Upto, reads[i].Seen()}
 	}
 	feed.Changes = slices.DeleteFunc(feed.Changes, func(c Changed) bool { return c.Manuscript == "" })
 	feed.Cursor = encodeCursor(places)

@@ -26,7 +26,7 @@ func TestDeletionsThatWereUndoneAndMovedPastCanBeGathered(t *testing.T) {
 		}
 	})
 	stored, log := apitest.Must(s.Servers[0].Read(s.Ctx, "book")), versions.Of(new(store.Memory), "book")
-	check(t, log.KeepAllMoments(func() (context.Context, context.CancelFunc) { return s.Ctx, func() {} }, time.Nanosecond, stored.Archive, time.Now(), time.Hour))
+	check(t, log.KeepAllMoments(func() (context.Context, context.CancelFunc) { return s.Ctx, func() {} }, time.Nanosecond, stored.StoredLog, time.Now(), time.Hour))
 	all := ""
 	for _, log := range []versions.Log{log, s.Servers[0].Versions("book")} { // the server may have cut some away already
 		set := apitest.Must(log.Load(s.Ctx))

@@ -54,7 +54,7 @@ func (a *API) hourlyHistory(r *request) (history, error) {
 	}
 	h.stored.Dates = h.stored.Dates.At(uint64(a.importer.Now().Unix()))
 	within := func() (context.Context, context.CancelFunc) { return context.WithCancel(r.ctx) }
-	if err := a.server.VersionsOf(r.name, h.stored.Ledger).KeepHours(within, stepTimeout, h.stored.Archive, h.stored.Ledger, h.stored.Dates, keeping.History); err != nil {
+	if err := a.server.VersionsOf(r.name, h.stored.Ledger).KeepHours(within, stepTimeout, h.stored.StoredLog, h.stored.Ledger, h.stored.Dates, keeping.History); err != nil {
 		return h, err
 	}
 	h.set, err = a.loadVersions(r.ctx, h.stored)
@@ -170,7 +170,7 @@ func (a *API) authors(r *request) error {
 
 func authorsOf(c catalog.Copy, now time.Time, from, to int) (Authors, error) {
 	record, _ := authors.Decode(c.Authors) // a damaged one knows nothing
-	doc, runs, err := record.Read(c.Archive, c.Dates.At(uint64(now.Unix())))
+	doc, runs, err := record.Read(c.StoredLog, c.Dates.At(uint64(now.Unix())))
 	if err != nil {
 		return Authors{}, err
 	}

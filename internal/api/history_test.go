@@ -299,7 +299,7 @@ func TestSnapshotsAreTheSameWhateverIsKept(t *testing.T) {
 		if (c.Authors != nil) != keeping.Authors {
 			t.Fatalf("with %+v the authors are %x", keeping, c.Authors)
 		}
-		snapshots = append(snapshots, apitest.Must(c.Archive.At(c.Archive.Base)).Doc.Snapshot())
+		snapshots = append(snapshots, apitest.Must(c.StoredLog.At(c.StoredLog.Base)).Doc.Snapshot())
 	}
 	if !slices.Equal(snapshots[0], snapshots[1]) {
 		t.Errorf("with nothing kept it is %x, and with all %x", snapshots[0], snapshots[1])

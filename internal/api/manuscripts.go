@@ -207,7 +207,7 @@ func (a *API) describe(r *request, status int, report link.Report, err error) er
 		Images: images.Count, ImageBytes: images.Bytes,
 		Edits: l.Window.Edits, Connected: report.Connected, Pins: []Pin{}, Samples: []Sample{},
 	}
-	for _, member := range l.MembersUnder(report.Marks) {
+	for _, member := range l.MembersUnder(report.BackupPoints) {
 		m.Pins = append(m.Pins, pinOf(l, &member, report.Present))
 	}
 	for _, s := range l.Samples {

@@ -250,7 +250,7 @@ func (a *API) measurePins(ctx context.Context, catalog *catalog.Catalog, name st
 			return stored.Ledger.IsBehind(now) && filter.matches(stored.Ledger, now) && (cut == anyCut || now.Oldest() == cut)
 		})
 	}
-	return a.server.PinCosts(stored.Archive, choices...)
+	return a.server.PinCosts(stored.StoredLog, choices...)
 }
 
 // Retiring is one line of the progress of retiring laptops everywhere.
@@ -274,7 +274,7 @@ func (a *API) retireEverywhere(r *request) error {
 	if filter == (pinFilter{}) {
 		return fail(http.StatusBadRequest, "give a subject or silent_days, or this would retire every laptop")
 	}
-	if err := a.releaseMarks(r, filter.name); err != nil {
+	if err := a.releasePoints(r, filter.name); err != nil {
 		return err
 	}
 	r.w.Header().Set("Content-Type", "application/x-ndjson")
@@ -302,8 +302,8 @@ func (a *API) retireEverywhere(r *request) error {
 	return nil
 }
 
-// releaseMarks follows a request to retire the backups or the archive everywhere. Most manuscripts have no row for those, and only their marks can go.
-func (a *API) releaseMarks(r *request, laptop string) error {
+// releasePoints follows a request to retire the backups or the archive everywhere. Most manuscripts have no row for those, and only their points can go.
+func (a *API) releasePoints(r *request, laptop string) error {
 	switch {
 	case r.claims.Grants["*"] < auth.Admin:
 	case laptop == manuscriptlog.BackupName:

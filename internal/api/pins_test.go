@@ -21,7 +21,7 @@ func TestOnlyASearchForPinsReadsAllOfALargeLibrary(t *testing.T) {
 	st := new(store.Memory)
 	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 2})
 	for i := range 5009 {
-		apitest.Must(catalog.FileOf(st, fmt.Sprint("note", i)).Write(s.Ctx, catalog.Head{}, manuscriptlog.Archive{}, manuscriptlog.NewLedger()))
+		apitest.Must(catalog.FileOf(st, fmt.Sprint("note", i)).Write(s.Ctx, catalog.Head{}, manuscriptlog.StoredLog{}, manuscriptlog.NewLedger()))
 	}
 	away := s.Laptop(client.Options{})
 	m := s.Synced(away, "the book")

@@ -37,7 +37,7 @@ func (a *API) deletedThreads(ctx context.Context, r *request, ids map[string]boo
 	if err != nil {
 		return nil, err
 	}
-	wasDeleted, err := a.server.Versions(stored.Name).DeletedThreads(ctx, stored.Archive)
+	wasDeleted, err := a.server.Versions(stored.Name).DeletedThreads(ctx, stored.StoredLog)
 	if err != nil {
 		return nil, err
 	}

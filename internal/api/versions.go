@@ -133,7 +133,7 @@ func (h history) reading(c conversion.Converter, id string, p conversion.Purpose
 		if h.tooHeavy != nil {
 			return none, h.tooHeavy
 		}
-		state, err := h.stored.Archive.At(h.stored.Archive.Last())
+		state, err := h.stored.StoredLog.At(h.stored.StoredLog.Last())
 		if err != nil {
 			return none, err
 		}
@@ -473,7 +473,7 @@ func (a *API) eraseVersions(r *request) error {
 		case err != nil:
 			return err
 		case exists(c.Ledger):
-			err = a.server.VersionsOf(name, c.Ledger).EraseAll(r.ctx, c.Archive, c.Ledger.Place(), r.key)
+			err = a.server.VersionsOf(name, c.Ledger).EraseAll(r.ctx, c.StoredLog, c.Ledger.Place(), r.key)
 		case name == r.name:
 			if made, err := a.isNoted(r); err != nil || !made {
 				return cmp.Or(err, r.missing())

@@ -84,8 +84,8 @@ func TestASuccessorGoesOnWithALongPass(t *testing.T) {
 	r := newRig(t)
 	r.shippers[0].host.Store = paged{r.store}
 	r.fill(1200)
-	for _, marks := range r.marks {
-		marks.isStuck = true
+	for _, points := range r.points {
+		points.isStuck = true
 	}
 	if _ = r.pass(); !errors.Is(second(r.archived()), ErrEmpty) {
 		t.Fatal("a pass that has not ended can be restored")
@@ -118,7 +118,7 @@ func TestDiscardedRecordsLeaveAndThenAllIsQuiet(t *testing.T) {
 	if n := r.uploadedBy(r.tidy); n > sharedBytes/2 {
 		t.Errorf("emptying one shared pack uploads %d bytes", n)
 	}
-	for range 3 { // an owner trims the marks, and that must not keep the archive busy
+	for range 3 { // an owner trims the backup points, and that must not keep the archive busy
 		for p := range rigPartitions {
 			r.replace(catalog.PartitionLog(p), catalog.Record{Epoch: 1}.Encode())
 		}

@@ -31,12 +31,12 @@ const DefaultEvery = time.Second
 
 func (c Config) every() time.Duration { return cmp.Or(c.Every, DefaultEvery) }
 
-// Marks are how a shipper holds a pin on each manuscript of its partition; see journal/archive-pins.md. They belong to one
+// BackupPoints are how a shipper holds a pin on each manuscript of its partition; see journal/archive-pins.md. They belong to one
 // ownership of the partition, and fail once that has ended.
-type Marks interface {
-	// Mark logs a new mark, and returns the last record whose entries come before it.
-	Mark(ctx context.Context) (store.Pos, error)
-	// Seal logs the manifest that will be published for the newest mark. It may be repeated.
+type BackupPoints interface {
+	// LogPoint logs a new point, and returns the last record whose entries come before it.
+	LogPoint(ctx context.Context) (store.Pos, error)
+	// Seal logs the manifest that will be published for the newest point. It may be repeated.
 	Seal(ctx context.Context, manifest []byte) error
 	// Release says that the sealed manifest has been published. It may be repeated, and even then fails if the ownership
 	// has ended: a shipper that has been deposed must not tidy by its successor's manifest.
@@ -51,7 +51,7 @@ type Archiver struct {
 	given       Config // by the node's flags
 	counts      counts
 	eraseWithin time.Duration
-	scout       scout
+	poller      poller
 	setting     *settingCache
 	pacer       pacer
 	deleting    atomic.Int32 // manifests that have been replaced
@@ -65,17 +65,17 @@ func New(h *host.Host, cfg Config, eraseWithin time.Duration) *Archiver {
 	cfg.Every = cmp.Or(cfg.Every, min(DefaultEvery, eraseWithin/16))
 	a := &Archiver{
 		host: h, given: cfg, eraseWithin: eraseWithin,
-		scout: scout{groups: map[int]*watched{}, down: map[int]bool{}, slowUntil: map[int]time.Duration{}}, shippers: make([]*shipper, h.Partitions),
+		poller: poller{groups: map[int]*watched{}, down: map[int]bool{}, slowUntil: map[int]time.Duration{}}, shippers: make([]*shipper, h.Partitions),
 	}
 	a.cacheSetting()
 	return a
 }
 
 // Ship begins to ship a partition that the server has taken over. Neither it nor stop blocks.
-func (a *Archiver) Ship(partition int, marks Marks) (stop func()) {
+func (a *Archiver) Ship(partition int, points BackupPoints) (stop func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	s := a.newShipper(partition, marks, a.given)
+	s := a.newShipper(partition, points, a.given)
 	s.start()
 	return s.stop
 }

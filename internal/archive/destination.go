@@ -38,7 +38,7 @@ func (s *shipper) follows() bool { return !s.given.self().wasGiven(s.cfg.destina
 func (s *shipper) settle() error {
 	var stored setting
 	if s.setting.isDown() {
-		s.scout.refresh(s) // it may be back
+		s.poller.refresh(s) // it may be back
 	}
 	err := s.callGroup(s.settingGroup(), func(ctx context.Context) (err error) {
 		stored, err = readSetting(ctx, s.setting)
@@ -59,8 +59,8 @@ func (s *shipper) settle() error {
 		}
 		return nil
 	})
-	if errors.Is(err, errMustKnock) {
-		if err = KnockToTakeOver(s.env, s.host.Store, s.given, s.call); err == nil {
+	if errors.Is(err, errMustChallenge) {
+		if err = ChallengeToTakeOver(s.env, s.host.Store, s.given, s.call); err == nil {
 			return s.settle()
 		}
 	}
@@ -114,7 +114,7 @@ func Choose(ctx context.Context, st store.Store, given Config) (Config, error) {
 
 // change makes the node's destination the store's, unless another has been chosen meanwhile.
 func (s *shipper) change(ctx context.Context, from *destination) error {
-	next, to := s.newShipper(s.partition, s.marks, s.given), s.given.destination()
+	next, to := s.newShipper(s.partition, s.points, s.given), s.given.destination()
 	for {
 		standing, err := readStanding(ctx, next.objects, s.host.Store, to.Location)
 		switch current := standing.Current; {

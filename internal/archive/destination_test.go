@@ -39,7 +39,7 @@ func isBegun(objects *faulty) bool {
 
 // ship has a node own a partition, until stop ends both.
 func (r *rig) ship(a *Archiver, partition int) (stop func()) {
-	stopShipping := a.Ship(partition, &loggedMarks{store: r.store, partition: partition})
+	stopShipping := a.Ship(partition, &loggedPoints{store: r.store, partition: partition})
 	r.Cleanup(stopShipping)
 	return func() {
 		stopShipping()
@@ -64,7 +64,7 @@ func TestThePlaceChangesOnlyOnceNoNodeHasTheOldOne(t *testing.T) {
 	places := map[string]Objects{"old": r.objects, "new": fresh}
 	r.fill(20)
 	unchanged, changed := r.node(places, "a", "old"), r.node(places, "b", "new")
-	stop, stopOne := r.ship(unchanged, 0), unchanged.Ship(1, r.marks[1])
+	stop, stopOne := r.ship(unchanged, 0), unchanged.Ship(1, r.points[1])
 	r.awaitArchived(unchanged, 1)
 	stopOne()
 

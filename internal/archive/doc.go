@@ -10,7 +10,7 @@
 //	generations/G.whole            each of its partitions has had a manifest
 //	G/3/manifests/…0017            partition 3 after its 17th pass
 //	G/3/manifests/draft            how far a long pass has got
-//	G/0/manifests/knock            a store that starts asks whether G is still being written; see knock.go
+//	G/0/manifests/knock            a store that starts asks whether G is still being written; see challenge.go
 //	G/0/manifests/answer           it is, though no manifest could say so
 //	G/3/copies/…0017               that manifest again, in case it is lost
 //	G/3/packs/…0017-HASH           records, or a chapter of the index

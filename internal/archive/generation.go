@@ -110,7 +110,7 @@ type setting struct {
 	// Either of these lets the store begin one generation in an archive that is not its own.
 	Supersedes bool      `json:"supersedes,omitempty"`
 	Restored   *restored `json:"restored,omitempty"`
-	Unanswered bool      `json:"unanswered,omitempty"` // it has knocked since, in vain
+	Unanswered bool      `json:"unanswered,omitempty"` // it has sent a challenge since, in vain
 
 	end store.Pos
 }
@@ -347,8 +347,8 @@ func (s *shipper) begin(ctx context.Context, now standing) error {
 
 // addGeneration adds the next one to a setting, which it does not save.
 func (s *shipper) addGeneration(ctx context.Context, now *standing) (*begun, error) {
-	if now.mustKnock() {
-		return nil, errMustKnock
+	if now.mustChallenge() {
+		return nil, errMustChallenge
 	}
 	if err := s.checkStaysLocked(ctx, now.listing); err != nil {
 		return nil, err

@@ -59,7 +59,7 @@ func highestIn(manifests []string) (highest uint64) {
 type manifest struct {
 	place
 	pass   uint64    // 1, 2, 3 and so on in each place
-	time   time.Time // of its mark
+	time   time.Time // of its point
 	tidied time.Time // when tidying last began
 
 	cursors   []cursor // for the partition's own group, and then for each of the groups that hold files

@@ -33,10 +33,10 @@ type mirror struct {
 	published  []byte        // the last manifest, or nil
 	readBackAt time.Duration // when the archive was last asked for that
 
-	sealing      []byte       // the manifest, from when it may be in the partition's log until it has been published
-	isUnreleased bool         // what came before the published one is still held
-	draft        atomic.Int32 // one of the states below
-	wasKnockedAt bool         // and the knock has yet to be deleted
+	sealing       []byte       // the manifest, from when it may be in the partition's log until it has been published
+	isUnreleased  bool         // what came before the published one is still held
+	draft         atomic.Int32 // one of the states below
+	wasChallenged bool         // and the challenge has yet to be deleted
 
 	// See outage.go.
 	leftOut  bool   // this pass has done without a group
@@ -79,8 +79,8 @@ func (s *shipper) openMirror() (*mirror, error) {
 		}
 		return err
 	})
-	if errors.Is(err, errMustKnock) {
-		if err = KnockToTakeOver(s.env, s.host.Store, s.cfg, s.call); err == nil {
+	if errors.Is(err, errMustChallenge) {
+		if err = ChallengeToTakeOver(s.env, s.host.Store, s.cfg, s.call); err == nil {
 			return s.openMirror()
 		}
 	}
@@ -89,10 +89,10 @@ func (s *shipper) openMirror() (*mirror, error) {
 	}
 	m := s.newMirror(*standing.own)
 	m.settingEnd, m.verified, m.isWhole = standing.end, s.env.Now(), standing.whole[m.generation]
-	if sealed, _ := decodeManifest(s.marks.Sealed()); err != nil {
+	if sealed, _ := decodeManifest(s.points.Sealed()); err != nil {
 		last, err = m.doWithoutManifest()
 	} else if sealed.place != m.place {
-		err = s.call(s.marks.Release) // any seal is for a generation that the store has left
+		err = s.call(s.points.Release) // any seal is for a generation that the store has left
 	} else if sealed.pass >= last.pass {
 		last, err = sealed, m.putManifest(sealed.pass, sealed.bytes)
 	}
@@ -281,7 +281,7 @@ func (m *mirror) saveDraft() error {
 
 // publish ends a pass. If it fails, it is repeated before anything else is done.
 func (m *mirror) publish() error {
-	if err := m.s.call(func(ctx context.Context) error { return m.s.marks.Seal(ctx, m.sealing) }); err != nil {
+	if err := m.s.call(func(ctx context.Context) error { return m.s.points.Seal(ctx, m.sealing) }); err != nil {
 		return err
 	}
 	var isSamePlace bool
@@ -330,7 +330,7 @@ func (m *mirror) release() error {
 			return err
 		}
 	}
-	if err := m.s.call(m.s.marks.Release); err != nil {
+	if err := m.s.call(m.s.points.Release); err != nil {
 		return err
 	}
 	if m.isUnreleased = false; m.pass > 2 {

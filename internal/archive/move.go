@@ -9,7 +9,7 @@ import (
 )
 
 // A move is a change of destination that is under way. The passes go on to the old one, and beside them each shipper fills a
-// draft in a spare generation at the new. A draft needs no mark. Once every partition has one, the store changes over, and the
+// draft in a spare generation at the new. A draft needs no backup point. Once every partition has one, the store changes over, and the
 // first pass there has only the last moments to upload.
 type move struct {
 	To         destination
@@ -157,7 +157,7 @@ func (m *mirror) updateDraft() error {
 	if err := m.packer.uploadFull(); err != nil {
 		return err
 	}
-	if _, err := m.copyOtherLogs(beforeMark); err != nil || !m.isDirty {
+	if _, err := m.copyOtherLogs(beforePoint); err != nil || !m.isDirty {
 		return err
 	}
 	err := m.saveDraft()

@@ -37,18 +37,18 @@ func (m *mirror) followTrim() error {
 // keepUpWithLog takes step 1 after a pass has failed, while the packer has room, so that an outage of the archive leaves no gap.
 func (m *mirror) keepUpWithLog() {
 	if !m.needsAll && m.packer.queued < queuedBytes-pageBytes {
-		_, _ = m.copyChanges([]int{0}, beforeMark) // the next pass reports any failure
+		_, _ = m.copyChanges([]int{0}, beforePoint) // the next pass reports any failure
 	}
 }
 
 // leavesOut reports whether this pass does without a cursor's group.
 func (m *mirror) leavesOut(cursor int) bool {
-	isLeftOut := !m.needsAll && m.s.scout.isDown(m.group(cursor))
+	isLeftOut := !m.needsAll && m.s.poller.isDown(m.group(cursor))
 	m.leftOut = m.leftOut || isLeftOut
 	return isLeftOut
 }
 
-func (sc *scout) isDown(group int) bool {
+func (sc *poller) isDown(group int) bool {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	_, isDown := sc.down[group]
@@ -63,7 +63,7 @@ func (s *shipper) callGroup(group int, f func(context.Context) error) error {
 	if group < s.host.Partitions { // no pass can do without the partition's own
 		return s.call(f)
 	}
-	sc, limit, began := &s.scout, groupPatience, s.env.Now()
+	sc, limit, began := &s.poller, groupPatience, s.env.Now()
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	if began < sc.slowUntil[group] {
@@ -106,7 +106,7 @@ func (a *Archiver) settingGroup() int { return catalog.ArchiveLog.Group(a.host.P
 
 // cacheSetting keeps the cache filled, even on a node that owns nothing.
 func (a *Archiver) cacheSetting() {
-	a.setting = &settingCache{Store: a.host.Store, isDown: func() bool { return a.scout.isDown(a.settingGroup()) }}
+	a.setting = &settingCache{Store: a.host.Store, isDown: func() bool { return a.poller.isDown(a.settingGroup()) }}
 	read := func() {
 		a.host.Env.Go(func() {
 			ctx, cancel := a.host.Env.Timeout(host.StoreTimeout)
@@ -128,8 +128,8 @@ func (s *shipper) settingEnd() (end store.Pos, err error) {
 	return end, err
 }
 
-// probe asks a group that is down in the background, so that no round waits for it. The caller holds the lock.
-func (sc *scout) probe(s *shipper, query store.ChangeQuery) {
+// askAgain asks a group that is down in the background, so that no round waits for it. The caller holds the lock.
+func (sc *poller) askAgain(s *shipper, query store.ChangeQuery) {
 	sc.down[query.Group] = true
 	s.env.Go(func() {
 		err := host.Caught(func() error {

@@ -64,7 +64,7 @@ func TestEditsAreArchivedWhileAGroupOfFilesIsDown(t *testing.T) {
 		end := apitest.Must(st.Last(p.Ctx, st.log)).Number
 		p.Eventually("the archive has "+text+", which only its file has in the store", func() bool {
 			m := p.archived("novel").Manuscript
-			return st.kept.Load() > end && strings.Contains(apitest.Must(m.Archive.At(m.Ledger.Index)).Doc.Text(), text)
+			return st.kept.Load() > end && strings.Contains(apitest.Must(m.StoredLog.At(m.Ledger.Index)).Doc.Text(), text)
 		})
 	}
 	if isConfirmed.Load() || p.Servers[0].Archiver.Status()[0].Err == nil {

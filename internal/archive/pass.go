@@ -15,16 +15,16 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
-// A pass leaves the archive with each manuscript exactly as it was at a mark in the partition's log. So the cut that the mark
+// A pass leaves the archive with each manuscript exactly as it was at a backup point in the partition's log. So the cut that the point
 // keeps is the archive's newest, and no manuscript need be looked at or pinned by itself. The logs cannot be read at one moment,
 // so that rests on the order:
 //
 //  1. The partition's log. What has been trimmed from it was in the files by then.
-//  2. All other logs that have changed. So the files have what the log lacks, and nothing from after the mark, which comes next.
-//  3. The mark.
-//  4. The partition's log again, up to the mark and no further. If a trim has left a gap, the pass starts over.
-//  5. Images, versions and settings again, since an entry before the mark may refer to one that step 2 was too early for.
-//     If a deletion after the mark may have cleared any of those, the pass starts over.
+//  2. All other logs that have changed. So the files have what the log lacks, and nothing from after the point, which comes next.
+//  3. The point.
+//  4. The partition's log again, up to the point and no further. If a trim has left a gap, the pass starts over.
+//  5. Images, versions and settings again, since an entry before the point may refer to one that step 2 was too early for.
+//     If a deletion after the point may have cleared any of those, the pass starts over.
 //
 // Starting over keeps all that has been copied, so each try has less to do. outage.go has the rule for a group that is down.
 
@@ -61,10 +61,10 @@ func (m *mirror) catchUp() error {
 	}
 	isTidied := m.tidying != nil && m.tidying.isOver.Load()
 	m.leftOut = false
-	if _, err := m.copyChanges([]int{0}, beforeMark); err != nil {
+	if _, err := m.copyChanges([]int{0}, beforePoint); err != nil {
 		return err
 	}
-	if _, err := m.copyOtherLogs(beforeMark); err != nil {
+	if _, err := m.copyOtherLogs(beforePoint); err != nil {
 		return err
 	}
 	if err := m.followTrim(); err != nil {
@@ -81,7 +81,7 @@ func (m *mirror) catchUp() error {
 		return err
 	}
 	if m.isDirty {
-		if err := m.copyToMark(); err != nil {
+		if err := m.copyToPoint(); err != nil {
 			return err
 		}
 		m.sealing = m.encode(m.key)
@@ -96,22 +96,22 @@ func (m *mirror) catchUp() error {
 	return m.release()
 }
 
-// copyToMark takes steps 3 to 5, and uploads what is left.
-func (m *mirror) copyToMark() error {
+// copyToPoint takes steps 3 to 5, and uploads what is left.
+func (m *mirror) copyToPoint() error {
 	if err := m.verify(verifyWhileBusy); err != nil {
 		return err
 	}
-	var mark store.Pos
+	var point store.Pos
 	m.time = m.s.env.Wall()
 	err := m.s.call(func(ctx context.Context) (err error) {
-		mark, err = m.s.marks.Mark(ctx)
+		point, err = m.s.points.LogPoint(ctx)
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	log := catalog.PartitionLog(m.partition)
-	err = m.read(0, log, m.logEnd+1, mark.Number+1, func(records []store.Record) error {
+	err = m.read(0, log, m.logEnd+1, point.Number+1, func(records []store.Record) error {
 		if records[0].Number != m.logEnd+1 {
 			return errOvertaken
 		}
@@ -119,29 +119,29 @@ func (m *mirror) copyToMark() error {
 	})
 	if err != nil {
 		return err
-	} else if m.logEnd != mark.Number {
+	} else if m.logEnd != point.Number {
 		return errOvertaken
 	}
-	late, err := m.copyOtherLogs(afterMark)
+	late, err := m.copyOtherLogs(afterPoint)
 	if err != nil {
 		return err
 	}
-	if err := m.checkNotErased(late, mark); err != nil {
+	if err := m.checkNotErased(late, point); err != nil {
 		return err
 	}
 	return m.flush()
 }
 
-// checkNotErased fails if the partition's log erases any of some manuscripts after the mark.
-func (m *mirror) checkNotErased(manuscripts map[string]bool, mark store.Pos) error {
+// checkNotErased fails if the partition's log erases any of some manuscripts after the point.
+func (m *mirror) checkNotErased(manuscripts map[string]bool, point store.Pos) error {
 	if len(manuscripts) == 0 {
 		return nil
 	}
 	return m.s.call(func(ctx context.Context) error {
-		records, err := m.s.host.Store.Read(ctx, catalog.PartitionLog(m.partition), mark.Number+1)
+		records, err := m.s.host.Store.Read(ctx, catalog.PartitionLog(m.partition), point.Number+1)
 		if err != nil {
 			return err
-		} else if len(records) > 0 && records[0].Number != mark.Number+1 {
+		} else if len(records) > 0 && records[0].Number != point.Number+1 {
 			return errOvertaken
 		}
 		return catalog.EachSection(records, func(_ uint64, n catalog.Section) error {
@@ -161,7 +161,7 @@ func (m *mirror) checkNotErased(manuscripts map[string]bool, mark store.Pos) err
 // copyOtherLogs is copyChanges for the groups that hold all but the partitions' logs. A manuscript's file, its versions and each
 // of its images may be in any of those.
 func (m *mirror) copyOtherLogs(at stage) (manuscripts map[string]bool, _ error) {
-	m.s.scout.refresh(m.s)
+	m.s.poller.refresh(m.s)
 	var asking []int
 	for i := 1; i < len(m.cursors); i++ {
 		if !m.leavesOut(i) {
@@ -171,10 +171,10 @@ func (m *mirror) copyOtherLogs(at stage) (manuscripts map[string]bool, _ error) 
 	return m.copyChanges(asking, at)
 }
 
-// A stage says which side of the mark changes are copied on. After it, files are left out, so the cursors must not move.
+// A stage says which side of the point changes are copied on. After it, files are left out, so the cursors must not move.
 type stage bool
 
-const beforeMark, afterMark stage = false, true
+const beforePoint, afterPoint stage = false, true
 
 type change struct {
 	store.Change
@@ -182,7 +182,7 @@ type change struct {
 	isBulk bool // it is part of a first upload
 }
 
-// copyChanges copies what has changed in the groups of some cursors, a page of each at a time. After the mark, it returns the
+// copyChanges copies what has changed in the groups of some cursors, a page of each at a time. After the point, it returns the
 // manuscripts whose images or versions it has copied.
 func (m *mirror) copyChanges(asking []int, at stage) (manuscripts map[string]bool, _ error) {
 	manuscripts = map[string]bool{}
@@ -201,10 +201,10 @@ func (m *mirror) copyChanges(asking []int, at stage) (manuscripts map[string]boo
 			return nil, err
 		}
 		for _, c := range changes {
-			if at == afterMark && c.Kind > store.Setting {
+			if at == afterPoint && c.Kind > store.Setting {
 				manuscript, _, _ := strings.Cut(c.Name, "\x00")
 				manuscripts[manuscript] = true
-			} else if at == beforeMark && m.copied[c.Log] <= c.End {
+			} else if at == beforePoint && m.copied[c.Log] <= c.End {
 				delete(m.copied, c.Log)
 			}
 		}
@@ -212,12 +212,12 @@ func (m *mirror) copyChanges(asking []int, at stage) (manuscripts map[string]boo
 			if cursors[i].after = pages[i].Upto; !pages[i].More {
 				cursors[i].since = pages[i].Upto
 			}
-			if at == beforeMark {
+			if at == beforePoint {
 				m.cursors[i].since, m.cursors[i].after = cursors[i].since, cursors[i].after
 			}
 		}
 		asking = slices.DeleteFunc(asking, func(i int) bool { return !pages[i].More })
-		if at == beforeMark && m.isDirty && len(asking) > 0 && m.s.env.Now()-drafted >= draftEvery*m.s.cfg.Every {
+		if at == beforePoint && m.isDirty && len(asking) > 0 && m.s.env.Now()-drafted >= draftEvery*m.s.cfg.Every {
 			if err := m.saveDraft(); err != nil {
 				return nil, err
 			}
@@ -252,7 +252,7 @@ func (m *mirror) wanted(pages []store.Changes, at stage) (changes []change) {
 			switch {
 			case c.Kind == store.Partition && c.Log != catalog.PartitionLog(m.partition):
 			case c.Kind == store.Setting && !catalog.IsPortable(c.Log) && !recovery.IsCopyOfKey(c.Log):
-			case c.Kind == store.Manuscript && at == afterMark:
+			case c.Kind == store.Manuscript && at == afterPoint:
 			default:
 				changes = append(changes, change{c, i, m.cursors[i].since == 0})
 			}
@@ -264,7 +264,7 @@ func (m *mirror) wanted(pages []store.Changes, at stage) (changes []change) {
 // ask returns the next page of a group's changes. It fails unless the group still has all that has been read from it.
 func (m *mirror) ask(i int, from cursor) (store.Changes, error) {
 	from.seen = m.cursors[i].seen
-	if upto, seen, isKnown := m.s.scout.skip(m.group(i), m.partition, from); isKnown {
+	if upto, seen, isKnown := m.s.poller.skip(m.group(i), m.partition, from); isKnown {
 		m.cursors[i].seen = seen
 		return store.Changes{Upto: upto}, nil
 	}
@@ -332,21 +332,21 @@ func (m *mirror) copyLog(c change) error {
 
 // read is readLog, and notes in a cursor where its group stood.
 func (m *mirror) read(cursor int, log store.Log, from, to uint64, take func([]store.Record) error) error {
-	var trail store.Trail
+	var reads store.ReadSet
 	call := func(f func(context.Context) error) error { return m.s.callGroup(m.group(cursor), f) }
-	err := m.s.readLog(call, &trail, log, from, to, take)
+	err := m.s.readLog(call, &reads, log, from, to, take)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.cursors[cursor].seen = merged(m.cursors[cursor].seen, trail.Seen())
+	m.cursors[cursor].seen = merged(m.cursors[cursor].seen, reads.Seen())
 	return err
 }
 
 // readLog calls take with each page of the records that a log still has between two numbers, the second left out.
-func (s *shipper) readLog(call caller, trail *store.Trail, log store.Log, from, to uint64, take func([]store.Record) error) error {
+func (s *shipper) readLog(call caller, reads *store.ReadSet, log store.Log, from, to uint64, take func([]store.Record) error) error {
 	for more := true; more && from < to; {
 		var page []store.Record
 		err := call(func(ctx context.Context) (err error) {
-			page, err = s.host.Store.ReadPage(trail.Follow(ctx), log, from, pageBytes)
+			page, err = s.host.Store.ReadPage(reads.Follow(ctx), log, from, pageBytes)
 			return err
 		})
 		if err != nil {

@@ -98,7 +98,7 @@ func TestAGroupThatFailsJustAfterATidyingHoldsUpNoOther(t *testing.T) {
 func TestAPartitionIsTakenOverWhileTheSettingsGroupIsDown(t *testing.T) {
 	r, st := withFailingGroup(t)
 	st.pages.Store(0)
-	r.shippers[1] = r.shippers[0].newShipper(1, r.marks[1], r.shippers[0].given)
+	r.shippers[1] = r.shippers[0].newShipper(1, r.points[1], r.shippers[0].given)
 	r.wantTheRestArchived(r.stored())
 }
 

@@ -48,7 +48,7 @@ func (m *mirror) readBackIfDue() error {
 	}
 	// Release fails if a successor has replaced it. It must wait for a whole generation, but until then nothing is replaced.
 	if m.isWhole {
-		if err := m.s.call(m.s.marks.Release); err != nil {
+		if err := m.s.call(m.s.points.Release); err != nil {
 			m.readBackAt = 0
 			return err
 		}
@@ -82,7 +82,7 @@ func (m *mirror) doWithoutManifest() (last storedManifest, _ error) {
 		last.pass = max(last.pass, passIn(name))
 	}
 	m.noteVanished()
-	return last, m.s.call(m.s.marks.Release)
+	return last, m.s.call(m.s.points.Release)
 }
 
 func (m *mirror) noteVanished() {

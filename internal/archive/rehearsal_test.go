@@ -26,7 +26,7 @@ func TestNoNodeShipsToAPlaceThatNoWitnessHasAccepted(t *testing.T) {
 			cfg.Peers = MeetPeers(h, cfg, func(context.Context) (int, error) { return 2, nil })
 			cfg.Peers.Trust("own")
 		}
-		return New(h, cfg, time.Hour).newShipper(0, &loggedMarks{store: r.store}, cfg)
+		return New(h, cfg, time.Hour).newShipper(0, &loggedPoints{store: r.store}, cfg)
 	}
 	archived := func() []string {
 		return slices.DeleteFunc(slices.Sorted(slices.Values(r.objects.Names())), func(name string) bool { return strings.HasPrefix(name, "probe-") })

@@ -20,7 +20,7 @@ import (
 )
 
 // A rig takes the passes of two partitions one at a time, over logs that the test writes itself. Manuscripts, with their real
-// owners and marks, are tested in server_test.go.
+// owners and backup points, are tested in server_test.go.
 type rig struct {
 	*testing.T
 	store    *store.Memory
@@ -29,7 +29,7 @@ type rig struct {
 	unlock   Unlock
 	leaveOut func(Damage)
 	shippers []*shipper
-	marks    [rigPartitions]*loggedMarks
+	points   [rigPartitions]*loggedPoints
 }
 
 const rigPartitions = 2
@@ -48,12 +48,12 @@ func (r *rig) takeOverThrough(st store.Store) {
 	h := &host.Host{Env: host.Real(nil), Store: st, Log: slog.New(slog.DiscardHandler), Partitions: rigPartitions}
 	a := New(h, Config{Objects: r.objects, Location: "here", Lock: r.lock, Every: time.Microsecond}, time.Hour)
 	r.shippers = nil
-	for p, old := range r.marks {
-		r.marks[p] = &loggedMarks{store: r.store, partition: p}
+	for p, old := range r.points {
+		r.points[p] = &loggedPoints{store: r.store, partition: p}
 		if old != nil && old.store == r.store {
-			old.deposed, r.marks[p].sealed = true, old.sealed
+			old.deposed, r.points[p].sealed = true, old.sealed
 		}
-		r.shippers = append(r.shippers, a.newShipper(p, r.marks[p], a.given))
+		r.shippers = append(r.shippers, a.newShipper(p, r.points[p], a.given))
 	}
 }
 
@@ -169,16 +169,16 @@ func (r *rig) uploadedBy(work func() error) int64 {
 	return r.shippers[0].Totals().Bytes - before
 }
 
-// loggedMarks write an empty record for each mark.
-type loggedMarks struct {
+// loggedPoints write an empty record for each backup point.
+type loggedPoints struct {
 	store     store.Store
 	partition int
 	sealed    []byte
 	deposed   bool
-	isStuck   bool // no mark can be logged
+	isStuck   bool // no backup point can be logged
 }
 
-func (m *loggedMarks) Mark(ctx context.Context) (store.Pos, error) {
+func (m *loggedPoints) LogPoint(ctx context.Context) (store.Pos, error) {
 	if m.deposed || m.isStuck || m.sealed != nil {
 		return store.Pos{}, errors.New("no mark may be logged now")
 	}
@@ -189,7 +189,7 @@ func (m *loggedMarks) Mark(ctx context.Context) (store.Pos, error) {
 	return last.Pos, err
 }
 
-func (m *loggedMarks) Seal(_ context.Context, manifest []byte) error {
+func (m *loggedPoints) Seal(_ context.Context, manifest []byte) error {
 	if m.deposed {
 		return ErrNotOwned
 	}
@@ -197,8 +197,8 @@ func (m *loggedMarks) Seal(_ context.Context, manifest []byte) error {
 	return nil
 }
 
-func (m *loggedMarks) Release(ctx context.Context) error { return m.Seal(ctx, nil) }
-func (m *loggedMarks) Sealed() []byte                    { return m.sealed }
+func (m *loggedPoints) Release(ctx context.Context) error { return m.Seal(ctx, nil) }
+func (m *loggedPoints) Sealed() []byte                    { return m.sealed }
 
 // faulty objects fail some uploads. Those arrive all the same when deliver is called.
 type faulty struct {

@@ -227,13 +227,13 @@ func TestTheArchivesCutIsKeptWhileCutsAndTrimsOvertakePasses(t *testing.T) {
 		if seen[cut] = true; cut+1 < present.Newest().Cut && !slices.Contains(present.Held(), cut) {
 			t.Fatalf("the archive is at cut %d, but cut %d keeps only %v", cut, present.Newest().Cut, present.Held())
 		}
-		if text := apitest.Must(m.Archive.At(m.Ledger.Index)).Doc.Text(); !strings.HasPrefix(typed, strings.TrimSuffix(text, "x")) {
+		if text := apitest.Must(m.StoredLog.At(m.Ledger.Index)).Doc.Text(); !strings.HasPrefix(typed, strings.TrimSuffix(text, "x")) {
 			t.Fatalf("the archive reads %q", text)
 		}
 	}
 }
 
-// interrupted calls a function, once, when the archive next reads a partition's log up to its mark.
+// interrupted calls a function, once, when the archive next reads a partition's log up to its point.
 type interrupted struct {
 	store.Store
 	asked atomic.Int32 // the group that the archive last asked for its changes
@@ -254,7 +254,7 @@ func (s *interrupted) ReadPage(ctx context.Context, log store.Log, from uint64, 
 	return s.Store.ReadPage(ctx, log, from, bytes)
 }
 
-func TestADeletionJustAfterAMarkTakesNoImageFromTheArchivedText(t *testing.T) {
+func TestADeletionJustAfterAPointTakesNoImageFromTheArchivedText(t *testing.T) {
 	st := &interrupted{Store: new(store.Memory)}
 	p := startPress(t, server.Config{Partitions: 1, Store: st})
 	const image = "GIF89a of a swordfish"
@@ -318,7 +318,7 @@ func TestACommitOfManyRecordsIsArchivedWhole(t *testing.T) {
 	p.put("novel", text)
 	p.awaitArchive()
 	m := p.archived("novel").Manuscript
-	if got := apitest.Must(m.Archive.At(m.Ledger.Index)).Doc.Text(); strings.Count(got, "long") != strings.Count(text, "long") {
+	if got := apitest.Must(m.StoredLog.At(m.Ledger.Index)).Doc.Text(); strings.Count(got, "long") != strings.Count(text, "long") {
 		t.Errorf("the archive has %d characters of %d", len(got), len(text))
 	}
 }

@@ -21,7 +21,7 @@ type shipper struct {
 	cfg       Config // for another, it is replaced, so that nothing that it has begun goes to the wrong place
 	objects   *counted
 	partition int
-	marks     Marks
+	points    BackupPoints
 	stopped   *atomic.Bool
 	spare     *mirror // only for prepareMove
 
@@ -48,10 +48,10 @@ type shipper struct {
 
 var errUnseen = errors.New("it is not yet known to have all of this store: a first upload is under way, or a node has just taken over")
 
-func (a *Archiver) newShipper(partition int, marks Marks, cfg Config) *shipper {
+func (a *Archiver) newShipper(partition int, points BackupPoints, cfg Config) *shipper {
 	return &shipper{
 		Archiver: a, env: a.host.Env, cfg: cfg, objects: &counted{cfg.Objects, &a.counts},
-		partition: partition, marks: marks, current: a.host.Env.Now(), unfinished: errUnseen, stopped: new(atomic.Bool),
+		partition: partition, points: points, current: a.host.Env.Now(), unfinished: errUnseen, stopped: new(atomic.Bool),
 	}
 }
 
@@ -80,7 +80,7 @@ func (s *shipper) besidePasses(pause time.Duration, work func() error) {
 
 // handOver starts the successor. The caller holds the lock.
 func (s *shipper) handOver() {
-	next := s.newShipper(s.partition, s.marks, *s.successor)
+	next := s.newShipper(s.partition, s.points, *s.successor)
 	next.waiting, next.current = s.waiting, s.current
 	s.waiting, s.replacedBy = nil, next
 	s.stopped.Store(true)
@@ -128,7 +128,7 @@ func (s *shipper) nextPass() time.Duration {
 		}
 		return soonest
 	}
-	return s.began.Truncate(s.cfg.Every) + s.cfg.Every // a server's partitions pass together, so that they share the scout's rounds
+	return s.began.Truncate(s.cfg.Every) + s.cfg.Every // a server's partitions pass together, so that they share the poller's rounds
 }
 
 // await is AfterArchived. The caller holds the lock.

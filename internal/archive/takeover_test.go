@@ -19,10 +19,10 @@ type meanwhile struct {
 
 func (m meanwhile) Sleep(time.Duration) { m.work() }
 
-// mayTakeOver has a store knock while the rig's cluster does some work.
+// mayTakeOver has a store send a challenge while the rig's cluster does some work.
 func (r *rig) mayTakeOver(st store.Store, work func() error) bool {
 	s := r.shippers[0]
-	r.ok(KnockToTakeOver(meanwhile{s.env, func() { r.ok(work()) }}, st, s.cfg, s.call))
+	r.ok(ChallengeToTakeOver(meanwhile{s.env, func() { r.ok(work()) }}, st, s.cfg, s.call))
 	_, err := Check(r.Context(), r.objects, st, "here")
 	if !errors.Is(err, ErrForeign) {
 		r.ok(err)
@@ -63,7 +63,7 @@ func TestAClusterAnswersDuringItsFirstUpload(t *testing.T) {
 	}
 	s := r.shippers[0]
 	copied, err := r.store.History(t.Context())
-	r.ok(errors.Join(err, second(Knock(t.Context(), s.cfg, s.writing)), s.answerMeanwhile()))
+	r.ok(errors.Join(err, second(Challenge(t.Context(), s.cfg, s.writing)), s.answerMeanwhile()))
 	head, err := ReadHead(t.Context(), r.objects, s.writing, 0)
 	if r.ok(err); copied.Includes(head.History) {
 		t.Error("a copy of the disk still has all that the archive has")
@@ -80,7 +80,7 @@ func TestACopyOfAStoppedStoreIsKeptOut(t *testing.T) {
 	r.ok(r.pass())
 	s := r.shippers[0]
 	copied, err := r.store.History(t.Context())
-	r.ok(errors.Join(err, second(Knock(t.Context(), s.cfg, s.writing))))
+	r.ok(errors.Join(err, second(Challenge(t.Context(), s.cfg, s.writing))))
 	head, err := ReadHead(t.Context(), r.objects, s.writing, 0)
 	if r.ok(err); copied.Includes(head.History) {
 		t.Error("the copy passes for the original")
@@ -94,9 +94,9 @@ func TestAStoreMayTakeOverAfterATrialWithAnArchiveOfItsOwn(t *testing.T) {
 	r.store = new(store.Memory)
 	r.takeOver()
 	trial := Config{Objects: new(Memory), Location: "trial", Every: time.Microsecond}
-	s := New(r.shippers[0].host, trial, time.Hour).newShipper(0, r.marks[0], trial)
+	s := New(r.shippers[0].host, trial, time.Hour).newShipper(0, r.points[0], trial)
 	r.ok(errors.Join(err, s.pass(), snapshot.AllowNext(t.Context(), r.store), second(Check(t.Context(), trial.Objects, r.store, "trial"))))
-	r.marks[0].sealed = nil
+	r.points[0].sealed = nil
 	r.fill(20)
 	r.ok(r.pass())
 	r.wantArchived(r.stored())

@@ -68,14 +68,14 @@ type stamped struct {
 	Label
 }
 
-// Fold returns the record at a later checkpoint, given the one at an archive's snapshot.
-func (r Record) Fold(a manuscriptlog.Archive, dates manuscriptlog.Dates, checkpoint uint64) (Record, error) {
+// Fold returns the record at a later checkpoint, given the one at a stored log's snapshot.
+func (r Record) Fold(a manuscriptlog.StoredLog, dates manuscriptlog.Dates, checkpoint uint64) (Record, error) {
 	_, err := r.follow(a, dates, checkpoint, false)
 	return r, err
 }
 
-// Read returns the text at an archive's end, and labels that cover it once, in order.
-func (r Record) Read(a manuscriptlog.Archive, dates manuscriptlog.Dates) (*text.Doc, []Shown, error) {
+// Read returns the text at a stored log's end, and labels that cover it once, in order.
+func (r Record) Read(a manuscriptlog.StoredLog, dates manuscriptlog.Dates) (*text.Doc, []Shown, error) {
 	state, err := r.follow(a, dates, a.Last(), true)
 	if err != nil {
 		return nil, nil, err
@@ -98,7 +98,7 @@ func (r Record) Read(a manuscriptlog.Archive, dates manuscriptlog.Dates) (*text.
 }
 
 // follow brings the record up to an index. Unless the text is needed, it spares that the work of a cut there.
-func (r *Record) follow(a manuscriptlog.Archive, dates manuscriptlog.Dates, last uint64, needsText bool) (manuscriptlog.State, error) {
+func (r *Record) follow(a manuscriptlog.StoredLog, dates manuscriptlog.Dates, last uint64, needsText bool) (manuscriptlog.State, error) {
 	state, err := a.AtKeeping(a.Base, r.cut)
 	if err != nil {
 		return state, err

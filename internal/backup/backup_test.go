@@ -47,7 +47,7 @@ func texts(ctx context.Context, st store.Store) map[string]string {
 	all, catalog := map[string]string{}, apitest.Must(catalog.Open(ctx, st))
 	for _, name := range catalog.Names {
 		c := apitest.Must(catalog.Read(ctx, name))
-		all[name] = apitest.Must(c.Archive.At(c.Ledger.Index)).Doc.Text()
+		all[name] = apitest.Must(c.StoredLog.At(c.Ledger.Index)).Doc.Text()
 	}
 	return all
 }

@@ -27,9 +27,9 @@ func Check(ctx context.Context, from io.Reader, deep bool, progress Progress) (S
 	var found Findings
 	var setting recovery.Setting
 	v := visitor{workers: runtime.GOMAXPROCS(0), recovery: &setting}
-	var mark uint64
+	var point uint64
 	v.begin = func(_ context.Context, summary Summary) error {
-		mark = summary.mark().ID
+		point = summary.point().ID
 		return nil
 	}
 	v.manuscript = func(ctx context.Context, c catalog.Copy) error {
@@ -45,7 +45,7 @@ func Check(ctx context.Context, from io.Reader, deep bool, progress Progress) (S
 		if unreadable != nil {
 			found.Unreadable = append(found.Unreadable, fmt.Sprintf("%q: %v", c.Name, unreadable))
 		}
-		if !c.Ledger.IsPinnedBy(mark) {
+		if !c.Ledger.IsPinnedBy(point) {
 			found.Unpinned = append(found.Unpinned, c.Name)
 		}
 		return nil
@@ -77,11 +77,11 @@ func replay(c catalog.Copy) (err error) {
 			err = fmt.Errorf("replaying it panics: %v", panicked)
 		}
 	}()
-	state, err := c.Archive.At(c.Ledger.Index)
+	state, err := c.StoredLog.At(c.Ledger.Index)
 	if err == nil && !bytes.Equal(state.Ledger.Encode(), c.Ledger.Encode()) {
 		return errors.New("its log and its ledger disagree")
 	} else if err != nil {
 		return err
 	}
-	return c.Archive.VerifyShelf()
+	return c.StoredLog.VerifyShelf()
 }

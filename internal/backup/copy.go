@@ -30,7 +30,7 @@ type copier struct {
 }
 
 // copyAll writes each manuscript in a state whose newest cut is pinned. The first pass writes those that have not been cut
-// since the mark. The others are pinned again, and the second finds them so, unless a cut has come between. The few that are left go one by one.
+// since the backup point. The others are pinned again, and the second finds them so, unless a cut has come between. The few that are left go one by one.
 func (c *copier) copyAll(ctx context.Context, stored *catalog.Catalog) (err error) {
 	if c.reach, err = reach(ctx, c.store, stored.Names); err != nil {
 		return err
@@ -127,7 +127,7 @@ func (c *copier) read(ctx context.Context, stored *catalog.Catalog, name string,
 		return stored.ReadRaw(ctx, name)
 	case err != nil || !needsPin:
 		return m, err
-	case !m.Ledger.IsPinnedBy(c.pins.mark):
+	case !m.Ledger.IsPinnedBy(c.pins.point):
 		return m, errUnpinned
 	}
 	return m, c.pins.deferOldPins(ctx, name, m.Ledger)

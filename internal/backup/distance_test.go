@@ -32,7 +32,7 @@ func TestABackupFromAfarTakesFewRoundTrips(t *testing.T) {
 		st := new(store.Memory)
 		apitest.Must(0, catalog.CheckLayout(t.Context(), st, 1))
 		for i := range manuscripts {
-			apitest.Must(catalog.FileOf(st, fmt.Sprint(i)).Write(t.Context(), catalog.Head{}, manuscriptlog.Archive{}, manuscriptlog.NewLedger()))
+			apitest.Must(catalog.FileOf(st, fmt.Sprint(i)).Write(t.Context(), catalog.Head{}, manuscriptlog.StoredLog{}, manuscriptlog.NewLedger()))
 		}
 		began := time.Now()
 		err := backup.Write(t.Context(), io.Discard, farStore{st}, nil)

@@ -34,9 +34,9 @@ func readHeld(ctx context.Context, st store.Store) (ids []string, end store.Pos,
 	return ids, last.Pos, err
 }
 
-// noteMade checks that the store still has every answer on a backup's trail, and records the backup. The context must follow
-// that trail. A store that takes no writes can still be backed up, but the next backup cannot show that it holds this one.
-func noteMade(ctx context.Context, st store.Store, id string, trail *store.Trail) error {
+// noteMade checks that the store still has every answer in a backup's read set, and records the backup. The context must follow
+// that read set. A store that takes no writes can still be backed up, but the next backup cannot show that it holds this one.
+func noteMade(ctx context.Context, st store.Store, id string, reads *store.ReadSet) error {
 	for {
 		var ids []string
 		var end store.Pos
@@ -45,7 +45,7 @@ func noteMade(ctx context.Context, st store.Store, id string, trail *store.Trail
 			if ids, end, err = readHeld(ctx, st); err != nil {
 				return err
 			}
-			read = trail.Seen() // which now has where every group stands, and so includes those other backups
+			read = reads.Seen() // which now has where every group stands, and so includes those other backups
 			now, err := st.History(ctx)
 			if err == nil && !now.Includes(read) {
 				err = ErrWentBack

@@ -156,7 +156,7 @@ func TestNoBackupLoadsAnIdleManuscript(t *testing.T) {
 	}
 }
 
-func TestIdleManuscriptsAreCutAgainWhenTheirMarkIsReleased(t *testing.T) {
+func TestIdleManuscriptsAreCutAgainWhenTheirPointIsReleased(t *testing.T) {
 	for name, release := range map[string]func(*quickLibrary){
 		"by the next backup": func(l *quickLibrary) { l.backUp() },
 		"by an operator": func(l *quickLibrary) {
@@ -213,7 +213,7 @@ func TestDeletedTextWaitsOutARecoveryOutOfMemory(t *testing.T) {
 	l.awaitTidy()
 }
 
-// Releases 1.0 and 1.1 logged a backup's pin in each manuscript, and knew no marks.
+// Releases 1.0 and 1.1 logged a backup's pin in each manuscript, and knew no backup points.
 func TestThePinsOfABackupOfFormat3LastUntilTheNextBackup(t *testing.T) {
 	l := newQuickLibrary(t)
 	l.Stop()
@@ -236,7 +236,7 @@ func TestThePinsOfABackupOfFormat3LastUntilTheNextBackup(t *testing.T) {
 		e.Write(&rows)
 		apitest.Must(0, state.Apply(&e))
 	}
-	file := manuscriptlog.Archive{Segments: []manuscriptlog.Segment{{Last: state.Ledger.Index, Data: rows}}}
+	file := manuscriptlog.StoredLog{Segments: []manuscriptlog.Segment{{Last: state.Ledger.Index, Data: rows}}}
 	for _, name := range l.names {
 		apitest.Must(catalog.FileOf(l.store, name).Write(l.Ctx, catalog.Head{}, file, state.Ledger))
 	}

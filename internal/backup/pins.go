@@ -22,18 +22,18 @@ import (
 // The newest backup holds a pin on the cut that it has of each manuscript, as a laptop would. Every later state then
 // keeps that cut, so edits that are written on the restored backup can be placed in any state that a laptop brings back.
 //
-// It takes those pins by one mark in each partition; see marks.go in package manuscriptlog. While it is being made the one
-// before keeps its mark too, since nobody knows yet which of them a restore would use:
+// It takes those pins by one backup point in each partition; see backup_points.go in package manuscriptlog. While it is being made the one
+// before keeps its point too, since nobody knows yet which of them a restore would use:
 //
-//	                    marks
+//	                    points
 //	Monday's is newest  Monday
 //	Write               Monday, Tuesday    if this fails, the next Write drops Tuesday's
 //	Confirm             Tuesday            it is stored, and is now the newest
 //
 // A backup that was written and never confirmed may be stored all the same, and be the one that a restore takes. So its
-// mark stays until some later backup is confirmed.
+// point stays until some later backup is confirmed.
 
-// maxUnconfirmed bounds the marks of such backups. Beyond it, the oldest gives way.
+// maxUnconfirmed bounds the points of such backups. Beyond it, the oldest gives way.
 const maxUnconfirmed = 16
 
 // Owners passes a request to a manuscript's owner, as a server does.
@@ -47,9 +47,9 @@ type Label struct {
 	Time time.Time `json:"time"` // when it began
 }
 
-// mark returns the backup's mark, which is the same in a cluster that is restored from it.
-func (l Label) mark() manuscriptlog.Mark {
-	return manuscriptlog.Mark{ID: manuscriptlog.MarkID(xxhash.Sum64String(l.ID)), Time: uint64(max(0, l.Time.Unix()))}
+// point returns the backup's point, which is the same in a cluster that is restored from it.
+func (l Label) point() manuscriptlog.BackupPoint {
+	return manuscriptlog.BackupPoint{ID: manuscriptlog.BackupPointID(xxhash.Sum64String(l.ID)), Time: uint64(max(0, l.Time.Unix()))}
 }
 
 // A series is the cluster's record of which backups hold pins.
@@ -58,7 +58,7 @@ type series struct {
 	Begun   Label `json:"begun"`   // the last that has begun since
 	Written bool  `json:"written"` // that one's stream is whole
 
-	Marks manuscriptlog.Marks `json:"marks"` // oldest first; see catalog.ReadBackupMarks
+	BackupPoints manuscriptlog.BackupPoints `json:"marks"` // oldest first; see catalog.ReadBackupPoints
 
 	Recovery *uint32 `json:"recovery,omitempty"` // recovery.Setting.LastLoss, when the newest was confirmed; nil before release 1.4
 
@@ -78,7 +78,7 @@ func readSeries(ctx context.Context, first store.Store) (s series, err error) {
 			return err
 		}
 		if err = json.Unmarshal(last.Data, &s); err == nil {
-			s.Marks, err = catalog.BackupMarksIn(last.Data)
+			s.BackupPoints, err = catalog.BackupPointsIn(last.Data)
 		}
 		return err
 	})
@@ -116,25 +116,25 @@ type pinner struct {
 	store  store.Store
 	owners Owners
 	series series
-	mark   uint64
+	point  uint64
 }
 
-// beginPinning returns once every partition has logged the backup's mark.
+// beginPinning returns once every partition has logged the backup's point.
 func beginPinning(ctx context.Context, st store.Store, owners Owners, backup Label) (*pinner, error) {
 	s, err := changeSeries(ctx, st, owners, func(s *series) error {
 		if !s.Written {
-			s.Marks = slices.DeleteFunc(s.Marks, func(m manuscriptlog.Mark) bool { return m == s.Begun.mark() })
+			s.BackupPoints = slices.DeleteFunc(s.BackupPoints, func(m manuscriptlog.BackupPoint) bool { return m == s.Begun.point() })
 		}
-		if len(s.Marks) > 1+maxUnconfirmed {
-			s.Marks = slices.Delete(s.Marks, 1, 2)
+		if len(s.BackupPoints) > 1+maxUnconfirmed {
+			s.BackupPoints = slices.Delete(s.BackupPoints, 1, 2)
 		}
-		s.Begun, s.Written, s.Marks = backup, false, append(s.Marks, backup.mark())
+		s.Begun, s.Written, s.BackupPoints = backup, false, append(s.BackupPoints, backup.point())
 		return nil
 	})
-	return &pinner{st, owners, s, backup.mark().ID}, err
+	return &pinner{st, owners, s, backup.point().ID}, err
 }
 
-// changeSeries saves a change to the series, and has every partition's owner log the marks that it then has.
+// changeSeries saves a change to the series, and has every partition's owner log the points that it then has.
 func changeSeries(ctx context.Context, st store.Store, owners Owners, change func(*series) error) (s series, err error) {
 	for err = store.ErrConflict; errors.Is(err, store.ErrConflict); {
 		if s, err = readSeries(ctx, st); err != nil {
@@ -149,7 +149,7 @@ func changeSeries(ctx context.Context, st store.Store, owners Owners, change fun
 	if err != nil {
 		return s, err
 	}
-	return s, tellOwners(ctx, st, owners, link.ReadMarks)
+	return s, tellOwners(ctx, st, owners, link.ReadBackupPoints)
 }
 
 // tellOwners makes a request of each partition.
@@ -172,13 +172,13 @@ func tellOwners(ctx context.Context, st store.Store, owners Owners, op link.Op) 
 	})
 }
 
-// pin moves the mark's row to a manuscript's newest cut, unless it is cut again meanwhile.
+// pin moves the point's row to a manuscript's newest cut, unless it is cut again meanwhile.
 func (p *pinner) pin(ctx context.Context, name string) error {
 	report, err := p.owners.Call(ctx, name, link.Stat, 0)
 	if err == nil {
-		report, err = p.owners.Call(ctx, name, link.PinAgain, report.Ledger.PinRequest(p.mark))
+		report, err = p.owners.Call(ctx, name, link.PinAgain, report.Ledger.PinRequest(p.point))
 	}
-	if err == nil && !report.Marks.Has(p.mark) {
+	if err == nil && !report.BackupPoints.Has(p.point) {
 		err = superseded(p.series.checkCurrent(ctx, p.store))
 	}
 	return err
@@ -187,9 +187,9 @@ func (p *pinner) pin(ctx context.Context, name string) error {
 // deferOldPins has a manuscript cut again once the pins of older backups are released. Its owner sees to that by itself, unless
 // they are of format 3, or its list has been lost.
 func (p *pinner) deferOldPins(ctx context.Context, name string, l *manuscriptlog.Ledger) error {
-	for _, mark := range l.CostlyMarks() {
-		if mark == manuscriptlog.InheritedMark || !p.series.Marks.Has(mark) && !l.RowOf(mark).IsArchive() {
-			_, err := p.owners.Call(ctx, name, link.Defer, mark)
+	for _, point := range l.CostlyBackupPoints() {
+		if point == manuscriptlog.InheritedBackupPoint || !p.series.BackupPoints.Has(point) && !l.RowOf(point).IsArchive() {
+			_, err := p.owners.Call(ctx, name, link.Defer, point)
 			return err
 		}
 	}
@@ -239,10 +239,10 @@ func Confirm(ctx context.Context, st store.Store, owners Owners, id string) erro
 		return err
 	}
 	_, err = changeSeries(ctx, st, owners, func(s *series) error {
-		switch mark := s.Begun.mark(); {
+		switch point := s.Begun.point(); {
 		case s.Begun.ID == id && s.Written:
-			if s.Marks.Has(mark.ID) { // or else it is of format 3
-				s.Marks = manuscriptlog.Marks{mark}
+			if s.BackupPoints.Has(point.ID) { // or else it is of format 3
+				s.BackupPoints = manuscriptlog.BackupPoints{point}
 			}
 			s.Newest, s.Begun, s.Written, s.Recovery = s.Begun, Label{}, false, &lastLoss
 		case s.Newest.ID != id || id == "":
@@ -253,16 +253,16 @@ func Confirm(ctx context.Context, st store.Store, owners Owners, id string) erro
 	return err
 }
 
-// ReleaseFiles releases the marks of all backup files, until the next is made. One that is being made fails.
+// ReleaseFiles releases the points of all backup files, until the next is made. One that is being made fails.
 func ReleaseFiles(ctx context.Context, st store.Store, owners Owners) error {
 	_, err := changeSeries(ctx, st, owners, func(s *series) error {
-		s.Begun, s.Written, s.Marks = Label{}, false, s.Marks[:0]
+		s.Begun, s.Written, s.BackupPoints = Label{}, false, s.BackupPoints[:0]
 		return nil
 	})
 	return err
 }
 
-// ReleaseArchive releases the marks of an archive that the cluster no longer has.
+// ReleaseArchive releases the points of an archive that the cluster no longer has.
 func ReleaseArchive(ctx context.Context, st store.Store, owners Owners) error {
 	return tellOwners(ctx, st, owners, link.ForgetArchive)
 }

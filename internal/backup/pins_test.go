@@ -70,15 +70,15 @@ func (l *library) write(owners backup.Owners) (id string, b []byte) {
 	return verify(l.t, out.Bytes()).ID, out.Bytes()
 }
 
-// expectPins takes the cut that each mark keeps of each manuscript, as in "0/2 0/1 0/0".
+// expectPins takes the cut that each point keeps of each manuscript, as in "0/2 0/1 0/0".
 func (l *library) expectPins(want string) {
 	l.t.Helper()
 	got := ""
 	for _, name := range books {
 		report := apitest.Must(l.Servers[0].Call(l.Ctx, name, link.Stat, 0))
 		var cuts []string
-		for _, mark := range report.Marks {
-			cut := report.Ledger.CutOf(mark.ID)
+		for _, point := range report.BackupPoints {
+			cut := report.Ledger.CutOf(point.ID)
 			if cuts = append(cuts, fmt.Sprint(cut)); report.Ledger.Pin(cut) == nil {
 				l.t.Fatalf("%s does not keep cut %d", name, cut)
 			}
@@ -138,7 +138,7 @@ func TestAManuscriptThatIsCutAfterItsPinIsPinnedAgain(t *testing.T) {
 	l.cut("b", "c")
 	l.write(l.Servers[0])
 	var cuts atomic.Int32
-	_, b := l.write(afterPin{l.cuttingAfterMarks("a"), func() {
+	_, b := l.write(afterPin{l.cuttingAfterPoints("a"), func() {
 		if cuts.Add(1) <= 3 {
 			l.cut("a")
 		}
@@ -147,10 +147,10 @@ func TestAManuscriptThatIsCutAfterItsPinIsPinnedAgain(t *testing.T) {
 	expectPinned(t, b)
 }
 
-// cuttingAfterMarks returns owners that cut a manuscript as soon as its partition has logged a mark, so that it must be pinned again.
-func (l *library) cuttingAfterMarks(book string) backup.Owners {
+// cuttingAfterPoints returns owners that cut a manuscript as soon as its partition has logged a point, so that it must be pinned again.
+func (l *library) cuttingAfterPoints(book string) backup.Owners {
 	return ownersFunc(func(ctx context.Context, name string, op link.Op, id uint64) (link.Report, error) {
-		if op == link.ReadMarks && catalog.PartitionOf(name, 2) == catalog.PartitionOf(book, 2) {
+		if op == link.ReadBackupPoints && catalog.PartitionOf(name, 2) == catalog.PartitionOf(book, 2) {
 			defer l.cut(book)
 		}
 		return l.Servers[0].Call(ctx, name, op, id)
@@ -200,7 +200,7 @@ func (c cuttingOwners) Call(ctx context.Context, name string, op link.Op, id uin
 func TestAManuscriptThatIsCutWithoutPauseStopsNoBackup(t *testing.T) {
 	l := newLibrary(t)
 	var out bytes.Buffer
-	if err := backup.Write(l.Ctx, &out, l.store, cuttingOwners{l.cuttingAfterMarks("b"), "b"}); err != nil {
+	if err := backup.Write(l.Ctx, &out, l.store, cuttingOwners{l.cuttingAfterPoints("b"), "b"}); err != nil {
 		t.Fatal(err)
 	}
 	summary, found, err := backup.Check(l.Ctx, &out, true, quiet)
@@ -214,7 +214,7 @@ func TestOfTwoBackupsAtOnceTheEarlierFails(t *testing.T) {
 	l := newLibrary(t)
 	var later atomic.Value
 	var started atomic.Bool
-	err := backup.Write(l.Ctx, io.Discard, l.store, afterPin{l.cuttingAfterMarks("a"), func() {
+	err := backup.Write(l.Ctx, io.Discard, l.store, afterPin{l.cuttingAfterPoints("a"), func() {
 		if !started.Swap(true) {
 			id, _ := l.write(l.Servers[0])
 			later.Store(id)

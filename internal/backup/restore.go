@@ -30,7 +30,7 @@ type Target struct {
 	Now    func(context.Context) time.Time
 	Revoke []auth.Revocation // those that the backup lacks are added, before any server can start
 
-	Archived bool // the stream is made of an archive, which therefore holds a mark on what is restored
+	Archived bool // the stream is made of an archive, which therefore holds a backup point on what is restored
 
 	// BeforeFinish, unless it is nil, is called once all is stored and before any server can start. It may be called again.
 	BeforeFinish func(context.Context, store.Store) error
@@ -76,8 +76,8 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 		if err := beginRecovery(ctx, to, summary, key); err != nil {
 			return err
 		}
-		trail := new(store.Trail)
-		if err := noteMade(trail.Follow(ctx), to.Store, summary.ID, trail); err != nil {
+		reads := new(store.ReadSet)
+		if err := noteMade(reads.Follow(ctx), to.Store, summary.ID, reads); err != nil {
 			return err
 		}
 		if to.BeforeFinish != nil {
@@ -131,7 +131,7 @@ func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) 
 	}
 	id := 1 + rand.Uint32N(math.MaxUint32)
 	if summary.Pinned { // it may be restored again
-		s.Newest, s.Marks, s.Recovery = summary.Label, manuscriptlog.Marks{summary.mark()}, &id
+		s.Newest, s.BackupPoints, s.Recovery = summary.Label, manuscriptlog.BackupPoints{summary.point()}, &id
 		if err := s.save(ctx, to.Store); err != nil {
 			return err
 		}

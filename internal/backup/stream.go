@@ -29,7 +29,7 @@ const magicFormat = "stet backup %d"
 const (
 	frameHeader     = iota + 1 // first: a header, as JSON
 	frameLog                   // a setting, or a log that is attached to a manuscript: its kind, name and records
-	frameManuscript            // a name, a ledger and an archive
+	frameManuscript            // a name, a ledger and a stored log
 	frameFailure               // why the backup could not be finished
 	frameEnd                   // last; with the number of manuscripts, if the header could only estimate it
 	framePadding               // means nothing
@@ -139,7 +139,7 @@ func encodeManuscript(c catalog.Copy) []byte {
 	var w wire.Writer
 	w.Text(c.Name)
 	w.Bytes(c.Ledger.Encode())
-	w.Raw(c.Archive.Encode())
+	w.Raw(c.StoredLog.Encode())
 	return w
 }
 
@@ -172,7 +172,7 @@ func decodeManuscript(payload, past, history []byte) (c catalog.Copy, err error)
 	r := wire.Reader{Rest: payload}
 	c.Name = r.Text()
 	if c.Ledger, err = manuscriptlog.DecodeLedger(r.Bytes()); err == nil {
-		c.Archive, err = manuscriptlog.DecodeArchive(r.Rest)
+		c.StoredLog, err = manuscriptlog.DecodeStoredLog(r.Rest)
 	}
 	if err == nil && past != nil {
 		r = wire.Reader{Rest: past}

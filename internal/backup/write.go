@@ -26,8 +26,8 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 	summary := Summary{Label: Label{rand.Text(), time.Now().UTC().Truncate(time.Second)}, Pinned: owners != nil}
 	var settings []Log
 	var holds []string
-	trail := new(store.Trail)
-	ctx = trail.Follow(ctx)
+	reads := new(store.ReadSet)
+	ctx = reads.Follow(ctx)
 	err := step(ctx, func(ctx context.Context) (err error) {
 		if err = catalog.CheckUsed(ctx, st); err == nil {
 			holds, _, err = readHeld(ctx, st)
@@ -55,7 +55,7 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 	stopPadding := w.pad()
 	err = (&copier{w: w, store: st, pins: pins}).copyAll(ctx, stored)
 	if err == nil {
-		err = noteMade(ctx, st, summary.ID, trail)
+		err = noteMade(ctx, st, summary.ID, reads)
 	}
 	if err == nil && pins != nil {
 		err = pins.finish(ctx)

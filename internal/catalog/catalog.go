@@ -164,11 +164,11 @@ func (c *Catalog) Ledger(ctx context.Context, name string) (*manuscriptlog.Ledge
 
 // A Copy is all that is stored of a manuscript.
 type Copy struct {
-	Name    string
-	Ledger  *manuscriptlog.Ledger // where the archive ends
-	Archive manuscriptlog.Archive
-	Past    manuscriptlog.Past // up to the archive's snapshot; it may be empty
-	History                    // its last date may be Pending
+	Name      string
+	Ledger    *manuscriptlog.Ledger // where the stored log ends
+	StoredLog manuscriptlog.StoredLog
+	Past      manuscriptlog.Past // up to the stored log's snapshot; it may be empty
+	History                      // its last date may be Pending
 }
 
 // CheckAttached fails with ErrErased if the manuscript's versions and images may have been cleared since it was copied.
@@ -189,7 +189,7 @@ func (c *Catalog) Read(ctx context.Context, name string) (Copy, error) {
 			return Copy{}, err
 		}
 		whole.noteDate(h.Ledger, r.Ledger, manuscriptlog.Pending)
-		whole.Ledger, whole.Archive.Segments = r.Ledger, append(slices.Clip(a.Segments), rest)
+		whole.Ledger, whole.StoredLog.Segments = r.Ledger, append(slices.Clip(a.Segments), rest)
 	}
 	return whole, c.CheckComplete(name, whole.Ledger)
 }
@@ -203,5 +203,5 @@ func (c *Catalog) ReadRaw(ctx context.Context, name string) (Copy, error) {
 	for _, r := range records {
 		raw.Bytes(r.Data)
 	}
-	return Copy{Name: name, Ledger: manuscriptlog.NewLedger(), Archive: manuscriptlog.Archive{Snapshot: raw}}, err
+	return Copy{Name: name, Ledger: manuscriptlog.NewLedger(), StoredLog: manuscriptlog.StoredLog{Snapshot: raw}}, err
 }

@@ -27,7 +27,7 @@ func (s *relapsingStore) Read(ctx context.Context, log store.Log, from uint64) (
 func storeWith(t *testing.T, filed, logged uint64) store.Store {
 	st, ledger := new(store.Memory), manuscriptlog.NewLedger()
 	ledger.Index = filed
-	_, errFile := FileOf(st, "a").Write(t.Context(), Head{}, manuscriptlog.Archive{Base: filed, Snapshot: []byte("a snapshot")}, ledger)
+	_, errFile := FileOf(st, "a").Write(t.Context(), Head{}, manuscriptlog.StoredLog{Base: filed, Snapshot: []byte("a snapshot")}, ledger)
 	var sections wire.Writer
 	if ledger.Index = logged; logged > filed {
 		Section{Name: "a", Entries: manuscriptlog.Segment{After: filed, Last: logged, Data: []byte("rows")}, Ledger: ledger.Encode()}.Write(&sections)
@@ -44,8 +44,8 @@ func TestAReadThatSpansALossHasAllThatSurvived(t *testing.T) {
 		s := &relapsingStore{storeWith(t, 7, logged), storeWith(t, 3, 5)}
 		if c, err := Read(t.Context(), s, 1, "a"); err != nil {
 			t.Errorf("%s: %v", name, err)
-		} else if c.Archive.Last() != 5 {
-			t.Errorf("%s: the copy ends at entry %d, but 5 survived", name, c.Archive.Last())
+		} else if c.StoredLog.Last() != 5 {
+			t.Errorf("%s: the copy ends at entry %d, but 5 survived", name, c.StoredLog.Last())
 		}
 	}
 }

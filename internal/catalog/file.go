@@ -14,7 +14,7 @@ import (
 	"github.com/stetsync/stet/internal/wire"
 )
 
-// A File is a manuscript's own log in the store. Each write to it is a manuscriptlog.Archive: the entries since the write
+// A File is a manuscript's own log in the store. Each write to it is a manuscriptlog.StoredLog: the entries since the write
 // before, or else a snapshot and all since, which makes the earlier writes needless. A write ends with a head, and
 // counts only if that is there; if it is large, chunks come first. Only saved entries are ever written, so even
 // a stale owner writes nothing wrong, and the conditional append keeps the writes in one line.
@@ -139,21 +139,21 @@ func (f File) Head(ctx context.Context) (Head, error) {
 }
 
 // Read returns the whole manuscript.
-func (f File) Read(ctx context.Context) (Head, manuscriptlog.Archive, error) {
+func (f File) Read(ctx context.Context) (Head, manuscriptlog.StoredLog, error) {
 	records, err := f.store.Read(ctx, f.log, 0)
 	if err != nil {
-		return Head{}, manuscriptlog.Archive{}, err
+		return Head{}, manuscriptlog.StoredLog{}, err
 	}
 	return decodeFile(records)
 }
 
 // ReadFile returns the manuscript that the records of its file hold.
-func ReadFile(records []store.Record) (manuscriptlog.Archive, error) {
+func ReadFile(records []store.Record) (manuscriptlog.StoredLog, error) {
 	_, a, err := decodeFile(records)
 	return a, err
 }
 
-func decodeFile(records []store.Record) (h Head, a manuscriptlog.Archive, err error) {
+func decodeFile(records []store.Record) (h Head, a manuscriptlog.StoredLog, err error) {
 	h.Ledger = manuscriptlog.NewLedger()
 	if len(records) == 0 {
 		return h, a, nil
@@ -222,9 +222,9 @@ func readExtras(records []store.Record, start uint64) (x Extras) {
 }
 
 // assemble returns the head that is the last record, and its write.
-func assemble(records []store.Record) (h Head, a manuscriptlog.Archive, err error) {
+func assemble(records []store.Record) (h Head, a manuscriptlog.StoredLog, err error) {
 	if h, err = gather(records); err == nil {
-		a, err = manuscriptlog.DecodeArchive(h.inline)
+		a, err = manuscriptlog.DecodeStoredLog(h.inline)
 	}
 	return h, a, err
 }
@@ -251,8 +251,8 @@ func gather(records []store.Record) (Head, error) {
 	return h, nil
 }
 
-// Write adds an archive that ends where the ledger does.
-func (f File) Write(ctx context.Context, h Head, a manuscriptlog.Archive, ledger *manuscriptlog.Ledger) (_ Head, err error) {
+// Write adds a stored log that ends where the ledger does.
+func (f File) Write(ctx context.Context, h Head, a manuscriptlog.StoredLog, ledger *manuscriptlog.Ledger) (_ Head, err error) {
 	if len(a.Snapshot) > 0 || h.End.Number == 0 && len(h.Dates) > 0 {
 		chunk := h.Extras.encode()
 		h.Start, h.Base, h.Stored = h.End.Number+1, a.Base, len(chunk)
@@ -303,7 +303,7 @@ func (f File) Write(ctx context.Context, h Head, a manuscriptlog.Archive, ledger
 }
 
 // Replace writes a snapshot, reads it back, and only then discards what came before.
-func (f File) Replace(ctx context.Context, old Head, a manuscriptlog.Archive, ledger *manuscriptlog.Ledger) (Head, error) {
+func (f File) Replace(ctx context.Context, old Head, a manuscriptlog.StoredLog, ledger *manuscriptlog.Ledger) (Head, error) {
 	if flaw.Planted(flaw.EarlyTrim) {
 		_ = f.store.Trim(ctx, f.log, old.End.Number, old.End)
 	}

@@ -24,13 +24,13 @@ func hugeLedger() *manuscriptlog.Ledger {
 // Until the file is written, its partition's log cannot be trimmed.
 func TestAFileTakesALedgerThatIsLargerThanARecord(t *testing.T) {
 	ctx, f, ledger := t.Context(), FileOf(new(store.Memory), "a"), hugeLedger()
-	want := manuscriptlog.Archive{Base: 3, Snapshot: []byte("a snapshot")}
+	want := manuscriptlog.StoredLog{Base: 3, Snapshot: []byte("a snapshot")}
 	h, err := f.Replace(ctx, Head{}, want, ledger)
 	if err != nil {
 		t.Fatal(err)
 	}
 	want.Segments = []manuscriptlog.Segment{{After: 3, Last: 5, Data: []byte("rows")}}
-	if _, err := f.Write(ctx, h, manuscriptlog.Archive{Segments: want.Segments}, ledger); err != nil {
+	if _, err := f.Write(ctx, h, manuscriptlog.StoredLog{Segments: want.Segments}, ledger); err != nil {
 		t.Fatal(err)
 	}
 	if h, err := f.Head(ctx); err != nil || !bytes.Equal(h.Ledger.Encode(), ledger.Encode()) {
@@ -47,7 +47,7 @@ func TestARestoreTakesALedgerThatIsLargerThanARecord(t *testing.T) {
 	ledger.Index, ledger.Checkpoint = 3, 3 // so that it is in the middle of a cut
 	r, err := BeginRestore(ctx, st, 1, "monday")
 	if err == nil {
-		err = r.Put(ctx, Copy{Name: "a", Ledger: ledger, Archive: manuscriptlog.Archive{Base: 3, Snapshot: []byte("a snapshot")}})
+		err = r.Put(ctx, Copy{Name: "a", Ledger: ledger, StoredLog: manuscriptlog.StoredLog{Base: 3, Snapshot: []byte("a snapshot")}})
 	}
 	if err == nil {
 		err = r.Finish(ctx)

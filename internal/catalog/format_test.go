@@ -27,8 +27,8 @@ func TestFormatOfAPartition(t *testing.T) {
 
 func TestFormatOfAFile(t *testing.T) {
 	f := FileOf(new(store.Memory), "a")
-	h, err := f.Write(t.Context(), Head{}, manuscriptlog.Archive{Base: 3, Snapshot: make([]byte, inlineBytes)}, manuscriptlog.NewLedger())
-	_, err2 := f.Write(t.Context(), h, manuscriptlog.Archive{Segments: []manuscriptlog.Segment{{After: 3, Last: 5, Data: []byte("rows")}}}, h.Ledger)
+	h, err := f.Write(t.Context(), Head{}, manuscriptlog.StoredLog{Base: 3, Snapshot: make([]byte, inlineBytes)}, manuscriptlog.NewLedger())
+	_, err2 := f.Write(t.Context(), h, manuscriptlog.StoredLog{Segments: []manuscriptlog.Segment{{After: 3, Last: 5, Data: []byte("rows")}}}, h.Ledger)
 	records, err3 := f.store.Read(t.Context(), f.log, 0)
 	if err := errors.Join(err, err2, err3); err != nil {
 		t.Fatal(err)

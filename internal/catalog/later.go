@@ -11,18 +11,18 @@ import (
 )
 
 // An owner tends only the manuscripts that it has in memory. Some need a cut that must wait for days: until a recovery ends, or
-// until the next backup releases a mark. It notes their names in a list, and lets them go.
+// until the next backup releases a backup point. It notes their names in a list, and lets them go.
 
 // A Deferral names manuscripts that their owner must look at again.
 type Deferral struct {
-	Until uint64 // the id of the mark that must be released first, AfterRecovery, or AfterTime plus a time
+	Until uint64 // the id of the backup point that must be released first, AfterRecovery, or AfterTime plus a time
 	Names []string
 }
 
-// AfterRecovery is no mark's id. It defers manuscripts until the cluster is in no recovery.
+// AfterRecovery is no backup point's id. It defers manuscripts until the cluster is in no recovery.
 const AfterRecovery = 1
 
-// AfterTime is beyond every mark's id. Added to a Unix time, it defers manuscripts until then.
+// AfterTime is beyond every backup point's id. Added to a Unix time, it defers manuscripts until then.
 const AfterTime = 1 << 63
 
 const (

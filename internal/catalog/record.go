@@ -14,12 +14,12 @@ import (
 
 // A Record is one append to a partition's log. A new owner's first is empty, and fences the old owner.
 type Record struct {
-	Addr  string // the owner's
-	Epoch uint64 // the number of its first record
-	Nonce uint64 // in that one, so that no two takeovers look like one append repeated
-	more  bool   // the commit goes on in the next record, and counts only if that follows
-	marks bool   // the commit starts with the partition's Marks
-	data  []byte // then come its sections
+	Addr   string // the owner's
+	Epoch  uint64 // the number of its first record
+	Nonce  uint64 // in that one, so that no two takeovers look like one append repeated
+	more   bool   // the commit goes on in the next record, and counts only if that follows
+	points bool   // the commit starts with the partition's BackupPoints
+	data   []byte // then come its sections
 }
 
 // Encode returns the record as it is stored.
@@ -28,7 +28,7 @@ func (c Record) Encode() []byte {
 	w.Text(c.Addr)
 	w.Uint(c.Epoch)
 	w.Uint(c.Nonce)
-	w.Flags(c.more, c.marks)
+	w.Flags(c.more, c.points)
 	w.Raw(c.data)
 	return w
 }
@@ -40,7 +40,7 @@ func ReadRecord(b []byte) (Record, error) {
 		return Record{}, err
 	}
 	c := Record{Addr: r.Text(), Epoch: r.Uint(), Nonce: r.Uint()}
-	r.Flags(&c.more, &c.marks)
+	r.Flags(&c.more, &c.points)
 	c.data = r.Rest
 	return c, r.Err
 }
@@ -131,8 +131,8 @@ func EachSection(records []store.Record, f func(number uint64, n Section) error)
 	})
 }
 
-// eachCommit is EachSection for whole commits. The marks are nil in most.
-func eachCommit(records []store.Record, f func(number uint64, marks, sections []byte) error) error {
+// eachCommit is EachSection for whole commits. The backup points are nil in most.
+func eachCommit(records []store.Record, f func(number uint64, points, sections []byte) error) error {
 	var commit Record
 	for _, stored := range records {
 		c, err := ReadRecord(stored.Data)
@@ -145,14 +145,14 @@ func eachCommit(records []store.Record, f func(number uint64, marks, sections []
 		if commit = c; c.more {
 			continue
 		}
-		r, marks := wire.Reader{Rest: c.data}, []byte(nil)
-		if c.marks {
-			marks = r.Bytes()
+		r, points := wire.Reader{Rest: c.data}, []byte(nil)
+		if c.points {
+			points = r.Bytes()
 		}
 		if r.Err != nil {
 			return fmt.Errorf("record %d: %w", stored.Number, r.Err)
 		}
-		if err := f(stored.Number, marks, r.Rest); err != nil {
+		if err := f(stored.Number, points, r.Rest); err != nil {
 			return err
 		}
 	}
@@ -249,11 +249,11 @@ func (m *Recent) fold() (*manuscriptlog.Ledger, error) {
 	return ledger, since.Each(0, func(_ uint64, e *manuscriptlog.Entry) error { return ledger.Apply(e) })
 }
 
-// AppendCommit splits sections over as many records as they need, each with the address and epoch of c. The marks may be nil.
-func AppendCommit(ctx context.Context, s store.Store, partition int, c Record, end store.Pos, marks *Marks, sections []byte) (first, _ store.Pos, err error) {
-	if c.marks = marks != nil; c.marks {
+// AppendCommit splits sections over as many records as they need, each with the address and epoch of c. The backup points may be nil.
+func AppendCommit(ctx context.Context, s store.Store, partition int, c Record, end store.Pos, points *BackupPoints, sections []byte) (first, _ store.Pos, err error) {
+	if c.points = points != nil; c.points {
 		var w wire.Writer
-		w.Bytes(marks.encode())
+		w.Bytes(points.encode())
 		sections = append(w, sections...)
 	}
 	for c.more = true; c.more && err == nil; {

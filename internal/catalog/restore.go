@@ -19,7 +19,7 @@ import (
 type Restore struct {
 	// Filled means that an earlier run got as far as Finish. Servers may be at work, so nothing more may be put.
 	Filled bool
-	// Archived is set before Finish if an archive has what is restored. That then holds a mark, until a later pass is complete.
+	// Archived is set before Finish if an archive has what is restored. That then holds a backup point, until a later pass is complete.
 	Archived bool
 
 	store      store.Store
@@ -69,7 +69,7 @@ func (r *Restore) Put(ctx context.Context, c Copy) error {
 	r.mu.Lock()
 	if l := c.Ledger; l.Sealed < l.Checkpoint {
 		r.unsealed[c.Name] = l
-	} else if Erasable(l) || l.InTrash() || l.Hiding.CutsLeft > 0 || len(l.CostlyMarks()) > 0 {
+	} else if Erasable(l) || l.InTrash() || l.Hiding.CutsLeft > 0 || len(l.CostlyBackupPoints()) > 0 {
 		r.deferred = append(r.deferred, c.Name)
 	}
 	r.mu.Unlock()
@@ -77,7 +77,7 @@ func (r *Restore) Put(ctx context.Context, c Copy) error {
 	if c.IsKept {
 		h.History, h.Changed = c.History, c.Dates.Last()
 	}
-	_, err := FileOf(r.store, c.Name).Write(ctx, h, c.Archive, c.Ledger)
+	_, err := FileOf(r.store, c.Name).Write(ctx, h, c.StoredLog, c.Ledger)
 	return err
 }
 
@@ -135,10 +135,10 @@ func (r *Restore) startLog(ctx context.Context, partition int, unsealed []string
 	if !r.Archived {
 		return nil
 	}
-	live, _, err := ReadBackupMarks(ctx, r.store)
+	live, _, err := ReadBackupPoints(ctx, r.store)
 	if err == nil {
-		live = append(live, manuscriptlog.Mark{ID: manuscriptlog.MarkID(r.claim.Sum), Archive: true, Complete: true})
-		_, _, err = AppendCommit(ctx, r.store, partition, Record{Epoch: 1}, end, &Marks{Live: live}, nil)
+		live = append(live, manuscriptlog.BackupPoint{ID: manuscriptlog.BackupPointID(r.claim.Sum), Archive: true, Complete: true})
+		_, _, err = AppendCommit(ctx, r.store, partition, Record{Epoch: 1}, end, &BackupPoints{Live: live}, nil)
 	}
 	return err
 }

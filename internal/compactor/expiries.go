@@ -103,9 +103,9 @@ func (cp *Compactor) listVersions(ctx context.Context, owned map[int]uint64) (*e
 
 func (cp *Compactor) followChanges(ctx context.Context, e *expiries) error {
 	for i := 0; i < len(e.cursors); {
-		c, trail := &e.cursors[i], new(store.Trail)
+		c, reads := &e.cursors[i], new(store.ReadSet)
 		query := store.ChangeQuery{Group: cp.Partitions + i, OfAll: true, Partitions: cp.Partitions, Since: c.after, After: c.after, Seen: c.seen}
-		page, err := cp.Store.Changes(trail.Follow(ctx), query)
+		page, err := cp.Store.Changes(reads.Follow(ctx), query)
 		if err != nil {
 			return err
 		}
@@ -114,7 +114,7 @@ func (cp *Compactor) followChanges(ctx context.Context, e *expiries) error {
 				e.due[changed.Name] = time.Time{}
 			}
 		}
-		if *c = (cursor{page.Upto, trail.Seen()}); !page.More {
+		if *c = (cursor{page.Upto, reads.Seen()}); !page.More {
 			i++
 		}
 	}

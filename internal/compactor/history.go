@@ -34,8 +34,8 @@ func (j *Job) noteKeeping(h *catalog.Head) error {
 	return nil
 }
 
-// keepHistory runs before a cut discards an archive's log, and leaves the next record of authors in the job.
-func (j *Job) keepHistory(a manuscriptlog.Archive, was catalog.History) error {
+// keepHistory runs before a cut discards a stored log's entries, and leaves the next record of authors in the job.
+func (j *Job) keepHistory(a manuscriptlog.StoredLog, was catalog.History) error {
 	cp := j.compactor
 	if j.keeping.History > 0 {
 		timeout := func() (context.Context, context.CancelFunc) { return cp.Env.Timeout(JobTimeout) }

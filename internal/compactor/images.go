@@ -120,12 +120,12 @@ func (cp *Compactor) imageUses(ctx context.Context, name string, now time.Time) 
 	if err := cp.retireDeadImports(ctx, name, c.Ledger, now); err != nil {
 		return u, err
 	}
-	release, err := cp.reserveMemory(ctx, c.Archive, host.Caught)
+	release, err := cp.reserveMemory(ctx, c.StoredLog, host.Caught)
 	if err != nil {
 		return u, err
 	}
 	defer release()
-	ever, atEnd, err := imagesShown(c.Archive, c.Ledger.Index)
+	ever, atEnd, err := imagesShown(c.StoredLog, c.Ledger.Index)
 	if err != nil {
 		return u, err
 	}
@@ -139,7 +139,7 @@ func (cp *Compactor) imageUses(ctx context.Context, name string, now time.Time) 
 	}
 	earliest, latest := cp.WallRange()
 	u.Doubt = latest.Sub(earliest)
-	files, _, err := catalog.ReadBackupMarks(ctx, cp.Store) // the archive keeps its own images for as long as it needs them
+	files, _, err := catalog.ReadBackupPoints(ctx, cp.Store) // the archive keeps its own images for as long as it needs them
 	if err != nil {
 		return u, err
 	}
@@ -193,8 +193,8 @@ func (r references) addVisible(doc *text.Doc) {
 	}
 }
 
-// imagesShown returns the references that an archive's text has had at any time up to an index, and those that it has there.
-func imagesShown(a manuscriptlog.Archive, index uint64) (ever, atEnd references, err error) {
+// imagesShown returns the references that a stored log's text has had at any time up to an index, and those that it has there.
+func imagesShown(a manuscriptlog.StoredLog, index uint64) (ever, atEnd references, err error) {
 	if may, err := mayShowImages(a, index); !may || err != nil {
 		return nil, nil, err
 	}
@@ -227,7 +227,7 @@ func imagesShown(a manuscriptlog.Archive, index uint64) (ever, atEnd references,
 }
 
 // mayShowImages saves a book without images from being loaded.
-func mayShowImages(a manuscriptlog.Archive, index uint64) (may bool, err error) {
+func mayShowImages(a manuscriptlog.StoredLog, index uint64) (may bool, err error) {
 	oldest := uint32(manuscriptlog.NoCut) // an edit can bring back only what its own pin keeps
 	err = a.Each(a.Base, index, func(e *manuscriptlog.Entry) error {
 		may = may || e.Kind == manuscriptlog.Adopt || len(imagesInEdits(e.Edits)) > 0
@@ -262,7 +262,7 @@ func imagesInEdits(edits []text.Edit) (sources []string) {
 }
 
 // droppedImages returns the references of which the text will no longer tell, or not from how early on, after a checkpoint.
-func droppedImages(a manuscriptlog.Archive, checkpoint uint64) (references, error) {
+func droppedImages(a manuscriptlog.StoredLog, checkpoint uint64) (references, error) {
 	// A Cut shows the same images, and makes none younger. So it need be taken only if some have been dropped just before it.
 	isCut := false
 	err := a.Each(max(a.Base, checkpoint-1), max(a.Base, checkpoint), func(e *manuscriptlog.Entry) error {
@@ -277,7 +277,7 @@ func droppedImages(a manuscriptlog.Archive, checkpoint uint64) (references, erro
 	return droppedBy(a, checkpoint)
 }
 
-func droppedBy(a manuscriptlog.Archive, index uint64) (references, error) {
+func droppedBy(a manuscriptlog.StoredLog, index uint64) (references, error) {
 	ever, atEnd, err := imagesShown(a, index)
 	maps.DeleteFunc(ever, func(src string, first uint32) bool {
 		cut, shown := atEnd[src]
@@ -306,7 +306,7 @@ func (j *Job) noteDroppedImages(dropped references) (all bool, _ error) {
 }
 
 // firstNoted returns the oldest cut of whose holders it is known which images they can have seen, given a whole file.
-func firstNoted(h catalog.Head, a manuscriptlog.Archive) (uint32, error) {
+func firstNoted(h catalog.Head, a manuscriptlog.StoredLog) (uint32, error) {
 	if h.NotedFrom != nil {
 		return *h.NotedFrom, nil
 	}

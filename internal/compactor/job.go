@@ -25,7 +25,7 @@ type Job struct {
 	Ledger    *manuscriptlog.Ledger
 	Tail      manuscriptlog.Segment // ends where the ledger does
 	Cut       uint64                // the index of a cut to compact at; or 0
-	Loose     bool                  // see manuscriptlog.Archive.CompactLoosely
+	Loose     bool                  // see manuscriptlog.StoredLog.CompactLoosely
 
 	// Archived, if set, waits briefly, and reports whether the archive has all of Tail.
 	Archived func() bool
@@ -97,7 +97,7 @@ func (j *Job) run() (err error) {
 	ctx, cancel := j.compactor.Env.Timeout(JobTimeout)
 	defer cancel()
 	var h catalog.Head
-	var a manuscriptlog.Archive
+	var a manuscriptlog.StoredLog
 	switch {
 	case j.Cut > 0:
 		h, a, err = j.File.Read(ctx)
@@ -141,7 +141,7 @@ func (j *Job) run() (err error) {
 		}
 	} else if fresh.After < fresh.Last {
 		if fresh, err = fresh.Pack(); err == nil {
-			h, err = j.File.Write(ctx, h, manuscriptlog.Archive{Segments: []manuscriptlog.Segment{fresh}}, j.Ledger)
+			h, err = j.File.Write(ctx, h, manuscriptlog.StoredLog{Segments: []manuscriptlog.Segment{fresh}}, j.Ledger)
 		}
 		j.Written = h.Stored - before
 	}
@@ -149,8 +149,8 @@ func (j *Job) run() (err error) {
 	return err
 }
 
-// compact does the cut's work on the whole archive, and replaces the file with the result.
-func (j *Job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.Archive) (catalog.Head, error) {
+// compact does the cut's work on the whole stored log, and replaces the file with the result.
+func (j *Job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.StoredLog) (catalog.Head, error) {
 	var from uint32
 	var past manuscriptlog.Past
 	if j.Ledger.Origin <= a.Base { // or else the cuts' numbers have started again
@@ -194,7 +194,7 @@ func (j *Job) compact(ctx context.Context, h catalog.Head, a manuscriptlog.Archi
 }
 
 // compacted is the part of a cut that needs the text in memory.
-func (j *Job) compacted(ctx context.Context, a manuscriptlog.Archive, was catalog.History) (next manuscriptlog.Archive, dropped references, err error) {
+func (j *Job) compacted(ctx context.Context, a manuscriptlog.StoredLog, was catalog.History) (next manuscriptlog.StoredLog, dropped references, err error) {
 	if j.Cut == j.Ledger.Origin { // erasing loads nothing
 		err = j.compute(func() (err error) {
 			next, j.Seal, j.Stats, err = a.CompactErased(j.Cut)

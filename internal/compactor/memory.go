@@ -19,8 +19,8 @@ import (
 // smallWork is the share of that memory up to which work needs no turn. The pools bound how much of it runs at once.
 const smallWork = 64
 
-// reserveMemory waits until there is room to load and cut an archive's text. It passes its heavy work to compute.
-func (cp *Compactor) reserveMemory(ctx context.Context, a manuscriptlog.Archive, compute func(func() error) error) (release func(), err error) {
+// reserveMemory waits until there is room to load and cut a stored log's text. It passes its heavy work to compute.
+func (cp *Compactor) reserveMemory(ctx context.Context, a manuscriptlog.StoredLog, compute func(func() error) error) (release func(), err error) {
 	budget := cp.cfg.CutMemory
 	if budget == 0 {
 		return func() {}, nil
@@ -63,7 +63,7 @@ func (cp *Compactor) reserveMemory(ctx context.Context, a manuscriptlog.Archive,
 
 // ReserveForOffer waits until there is room to load an offered text and the stored one.
 // It fails with ErrTooHeavy only if not even the first fits alone, since the offer may be the only copy.
-func (cp *Compactor) ReserveForOffer(measure func() int64, stored manuscriptlog.Archive) (release func(), err error) {
+func (cp *Compactor) ReserveForOffer(measure func() int64, stored manuscriptlog.StoredLog) (release func(), err error) {
 	budget := cp.cfg.CutMemory
 	if budget == 0 {
 		return func() {}, nil
@@ -108,7 +108,7 @@ func (cp *Compactor) ReserveLoad(ctx context.Context, names ...string) (release 
 		return fmt.Errorf("%q is %w: %s, and --cut-memory-mib is %d", name, ErrTooHeavy, why, budget>>20)
 	}
 	var least int64
-	doubtful := map[string]manuscriptlog.Archive{}
+	doubtful := map[string]manuscriptlog.StoredLog{}
 	for _, name := range names {
 		report, err := cp.cfg.Call(ctx, name, link.Stat, 0)
 		if err != nil {
@@ -120,14 +120,14 @@ func (cp *Compactor) ReserveLoad(ctx context.Context, names ...string) (release 
 		if err != nil {
 			return nil, err
 		}
-		usual, worst, besides, err := c.Archive.LoadMemory()
+		usual, worst, besides, err := c.StoredLog.LoadMemory()
 		switch {
 		case err != nil:
 			continue // whoever loads it will say what is wrong
 		case usual > budget:
 			return nil, tooHeavy(name, fmt.Sprintf("it needs about %d MiB of memory", usual>>20))
 		case worst > budget/2:
-			doubtful[name] = c.Archive
+			doubtful[name] = c.StoredLog
 		}
 		least += usual + besides
 		need += worst + besides
@@ -170,8 +170,8 @@ func (cp *Compactor) ReserveLoad(ctx context.Context, names ...string) (release 
 // lightLoad is the share of that memory up to which a load needs no turn. The API bounds how many run at once.
 const lightLoad = 8
 
-// WithText does work that loads a stored archive's text, once there is memory for it.
-func (cp *Compactor) WithText(stored manuscriptlog.Archive, work func() error) (took time.Duration, _ error) {
+// WithText does work that loads a stored log's text, once there is memory for it.
+func (cp *Compactor) WithText(stored manuscriptlog.StoredLog, work func() error) (took time.Duration, _ error) {
 	ctx, cancel := cp.Env.Timeout(JobTimeout)
 	defer cancel()
 	release, err := cp.reserveMemory(ctx, stored, func(f func() error) error {
@@ -187,7 +187,7 @@ func (cp *Compactor) WithText(stored manuscriptlog.Archive, work func() error) (
 
 // WithShelf is WithText for work that keeps within the memory that it is given. Trying the text first would load every cold pin that
 // has edits. So the work gets the usual memory, with up to so much to spare, and only if that is too little does it get all.
-func (cp *Compactor) WithShelf(stored manuscriptlog.Archive, load manuscriptlog.Load, spare int64, work func(manuscriptlog.Memory) error) (took time.Duration, err error) {
+func (cp *Compactor) WithShelf(stored manuscriptlog.StoredLog, load manuscriptlog.Load, spare int64, work func(manuscriptlog.Memory) error) (took time.Duration, err error) {
 	budget, need := cp.cfg.CutMemory, int64(0)
 	if budget == 0 {
 		return cp.Compute(func() error { return work(manuscriptlog.Memory{Spare: spare}) })

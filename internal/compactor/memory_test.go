@@ -23,7 +23,7 @@ func TestHeavyOffersTakeTurnsWithCuts(t *testing.T) {
 		}
 	}
 
-	release, err := cp.ReserveForOffer(func() int64 { return 0 }, manuscriptlog.Archive{Base: state.Ledger.Index, Snapshot: state.Snapshot()})
+	release, err := cp.ReserveForOffer(func() int64 { return 0 }, manuscriptlog.StoredLog{Base: state.Ledger.Index, Snapshot: state.Snapshot()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,7 +7,7 @@ import (
 
 // PinCosts returns, for each choice of laptops, how many bytes a cut of a manuscript would save if those were retired first,
 // beyond what it would save anyway. It takes all those cuts on copies, so it costs as much as they would.
-func (cp *Compactor) PinCosts(stored manuscriptlog.Archive, choices ...func(*manuscriptlog.Member) bool) ([]int, error) {
+func (cp *Compactor) PinCosts(stored manuscriptlog.StoredLog, choices ...func(*manuscriptlog.Member) bool) ([]int, error) {
 	ctx, cancel := cp.Env.Timeout(JobTimeout)
 	defer cancel()
 	release, err := cp.reserveMemory(ctx, stored, host.Caught)

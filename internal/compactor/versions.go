@@ -17,8 +17,8 @@ import (
 
 // This file is what an owner does for package versions.
 
-// keepVersions runs before a cut discards an archive's log. If it fails, so does the cut, which is tried again.
-func (j *Job) keepVersions(a manuscriptlog.Archive) error {
+// keepVersions runs before a cut discards a stored log's entries. If it fails, so does the cut, which is tried again.
+func (j *Job) keepVersions(a manuscriptlog.StoredLog) error {
 	cp := j.compactor
 	if cp.cfg.KeepVersions == 0 {
 		return nil

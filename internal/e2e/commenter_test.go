@@ -37,7 +37,7 @@ func joinByHand(s *service, token, manuscript string) *handLaptop {
 	check(s.t, l.conn.WriteMessage(websocket.BinaryMessage, opening))
 	part := must(l.call(protocol.Ask{Number: 1, Write: true, Holds: manuscriptlog.NoCut}.Encode(), protocol.MsgPart))
 	answer := must(protocol.DecodeAnswer(must(protocol.DecodePart(part)).Data))
-	l.ledger, l.mac = must(answer.Archive.LedgerAt(answer.Archive.Last())), answer.MAC
+	l.ledger, l.mac = must(answer.StoredLog.LedgerAt(answer.StoredLog.Last())), answer.MAC
 	return l
 }
 

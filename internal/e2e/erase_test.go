@@ -53,9 +53,9 @@ func (c *testCluster) stored() (records [][]byte, text string) {
 				check(c.t, catalog.EachSection(log, func(_ uint64, n catalog.Section) error { return typed(n.Entries) }))
 				continue
 			}
-			archive := must(catalog.ReadFile(log))
-			text += must(archive.At(archive.Base)).Doc.Text()
-			for _, segment := range archive.Segments {
+			storedLog := must(catalog.ReadFile(log))
+			text += must(storedLog.At(storedLog.Base)).Doc.Text()
+			for _, segment := range storedLog.Segments {
 				check(c.t, typed(segment))
 			}
 		}

@@ -39,7 +39,7 @@ func (im *Importer) ReadOriginal(ctx context.Context, r *Request) (*Original, er
 
 // OriginalIn reads a manuscript out of a backup, with its comments or nil. The request only vouches for those.
 func (im *Importer) OriginalIn(r *Request, book catalog.Copy, comments *catalog.Copy) (*Original, error) {
-	state, err := book.Archive.At(book.Ledger.Index)
+	state, err := book.StoredLog.At(book.Ledger.Index)
 	notes := &threads.Notes{Name: (&Request{Name: book.Name}).threads(), Vouch: im.Host.Vouch(r)}
 	if err == nil && comments != nil {
 		notes, err = readNotes(notes, *comments)

@@ -22,7 +22,7 @@ func (im *Importer) CatchUp(ctx context.Context, name string) (catalog.Copy, err
 	if err != nil || !c.Ledger.Exists() || im.KeepVersions == 0 {
 		return c, err
 	}
-	return c, im.Server.VersionsOf(name, c.Ledger).KeepMoments(ctx, c.Archive, im.Now(), im.KeepVersions)
+	return c, im.Server.VersionsOf(name, c.Ledger).KeepMoments(ctx, c.StoredLog, im.Now(), im.KeepVersions)
 }
 
 // Now is the time as a version stores it.
@@ -114,7 +114,7 @@ func (im *Importer) hasEffectOf(ctx context.Context, name string, l *manuscriptl
 		if err != nil {
 			return manuscriptlog.Past{}, err
 		}
-		return c.Past.Extend(c.Archive, c.Archive.Last())
+		return c.Past.Extend(c.StoredLog, c.StoredLog.Last())
 	}
 	return im.Server.Versions(name).HasEffectOf(ctx, l, readPast, at, im.Now())
 }

@@ -52,7 +52,7 @@ func (im *Importer) ReadNotes(ctx context.Context, r *Request) (*threads.Notes, 
 }
 
 func readNotes(notes *threads.Notes, stored catalog.Copy) (*threads.Notes, error) {
-	state, err := stored.Archive.At(stored.Ledger.Index)
+	state, err := stored.StoredLog.At(stored.Ledger.Index)
 	if err != nil {
 		return notes, err
 	}

@@ -44,10 +44,10 @@ const (
 
 	// The rest are for the manuscript's partition, and load nothing. Their reports have an empty ledger.
 
-	ReadMarks     // log the marks that the cluster's record of backups now has
-	AwaitArchive  // is Done once the archive, if there is one, has all that is saved; and not if ArchivePatience runs out first
-	ForgetArchive // release the archive's marks, unless the owner ships to one
-	Defer         // look at the manuscript once the given mark is released; it may be forgotten if the owner changes soon
+	ReadBackupPoints // log the backup points that the cluster's record of backups now has
+	AwaitArchive     // is Done once the archive, if there is one, has all that is saved; and not if ArchivePatience runs out first
+	ForgetArchive    // release the archive's points, unless the owner ships to one
+	Defer            // look at the manuscript once the given backup point is released; it may be forgotten if the owner changes soon
 )
 
 // ArchivePatience is how long a call or a leaving waits for the archive, before it is told that the archive lacks it.
@@ -58,12 +58,12 @@ var RefuseNotArchived = protocol.Refuse(protocol.NotArchived, "all is saved, but
 
 // A Report is the owner's answer, once what was asked is saved.
 type Report struct {
-	Done      bool // false if there was nothing to do: it exists already, is not there, the laptop or backup holds no pin, or a recovery forbids cuts
-	Ledger    *manuscriptlog.Ledger
-	Marks     manuscriptlog.Marks // of its partition
-	Stored    int                 // bytes in its file, and in the partition's log beyond that
-	Connected int                 // laptops
-	Present   []uint64            // their ids, if the call was WithPresence
+	Done         bool // false if there was nothing to do: it exists already, is not there, the laptop or backup holds no pin, or a recovery forbids cuts
+	Ledger       *manuscriptlog.Ledger
+	BackupPoints manuscriptlog.BackupPoints // of its partition
+	Stored       int                        // bytes in its file, and in the partition's log beyond that
+	Connected    int                        // laptops
+	Present      []uint64                   // their ids, if the call was WithPresence
 
 	// Repeated means that Call sent the request more than once. So it may have been done, though Done is false.
 	Repeated bool

@@ -45,7 +45,7 @@ func (m *manuscript) tellNewsSoon() {
 }
 
 // rests reports whether laptops' messages must wait, and sees that they are committed afterwards. What the owner has ordered
-// by itself never does, since a Cut must be taken before the marks change.
+// by itself never does, since a Cut must be taken before the backup points change.
 func (m *manuscript) rests() bool {
 	if m.rest.until == 0 || m.owner.Ledger().Index > m.taken {
 		return false

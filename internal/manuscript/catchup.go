@@ -12,7 +12,7 @@ import (
 // This file paces the jobs that read a manuscript's file for laptops; see reading.go in package owner.
 
 const (
-	archiveRate = 64 << 20 // bytes a second, at most, are read from one file for laptops that are behind
+	storedLogRate = 64 << 20 // bytes a second, at most, are read from one file for laptops that are behind
 
 	maxReadings = 16 // of files, at a time in one partition, since each is held whole in memory
 
@@ -106,6 +106,6 @@ func (m *manuscript) afterShortcut(j *owner.Job, err error) {
 }
 
 func (m *manuscript) restAfterReading(j *owner.Job) {
-	m.catchUp.notBefore = m.table.node.Env.Now() + time.Duration(j.FileSize)*time.Second/archiveRate
+	m.catchUp.notBefore = m.table.node.Env.Now() + time.Duration(j.FileSize)*time.Second/storedLogRate
 	m.startJobs(owner.Read)
 }

@@ -72,7 +72,7 @@ func TestAQuietManuscriptIsCutUntilItsHiddenTextIsClosed(t *testing.T) {
 		ledger := manuscriptlog.NewLedger()
 		ledger.Index, ledger.Hiding.CutsLeft = 1, text.Grace+1
 		ledger.Members = slices.Repeat([]manuscriptlog.Member{{ID: 1 << 60, Granted: manuscriptlog.NoCut}}, c.laptops)
-		o, err := owner.New(ledger, manuscriptlog.Segment{}, nil, 1, &owner.Host{Marks: new(manuscriptlog.Marks)})
+		o, err := owner.New(ledger, manuscriptlog.Segment{}, nil, 1, &owner.Host{BackupPoints: new(manuscriptlog.BackupPoints)})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -98,7 +98,7 @@ func TestAQuietManuscriptIsCutUntilItsHiddenTextIsClosed(t *testing.T) {
 
 func TestABusyManuscriptIsCutSoonerOnceALaptopFallsSilent(t *testing.T) {
 	t.Parallel()
-	served, err := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	served, err := service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,7 +14,7 @@ import (
 
 // ownerOutOfRoom returns an owner whose writer's edit waits for a cut.
 func ownerOutOfRoom(t *testing.T) *owner.Owner {
-	s, _ := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s, _ := service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	laptop, _ := replica.Open(nil, replica.Options{Random: rand.New(rand.NewPCG(1, 0)).Uint64})
 	link := s.Connect(true)
 	s.Owner().Ledger().Window.Weight = 2 * manuscriptlog.MaxWeight

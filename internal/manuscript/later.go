@@ -12,7 +12,7 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
-// A manuscript whose cut must wait for the end of a recovery, the release of a mark or the expiry of a pin does not wait in memory. Its name goes
+// A manuscript whose cut must wait for the end of a recovery, the release of a backup point or the expiry of a pin does not wait in memory. Its name goes
 // on the partition's list, and it counts as clean. At every moment one of the store's logs has the name, so no takeover forgets it:
 //
 //	in the partition's log  ─▶  on the list                         ─▶  in the partition's log again
@@ -66,14 +66,14 @@ func withName(list []catalog.Deferral, until uint64, name string) []catalog.Defe
 	return list
 }
 
-// Defer has a manuscript looked at once a mark is released.
-func (t *Table) Defer(name string, mark uint64) { t.later.add(mark, name) }
+// Defer has a manuscript looked at once a backup point is released.
+func (t *Table) Defer(name string, point uint64) { t.later.add(point, name) }
 
 func (t *Table) isDue(until uint64) bool {
 	if until >= catalog.AfterTime && until-catalog.AfterTime >= uint64(t.node.SurelyNow().Unix()) {
 		return false
 	}
-	return !t.restore.Recovering && !t.marks.Has(until)
+	return !t.restore.Recovering && !t.points.Has(until)
 }
 
 // wakeForExpiry has a clean manuscript looked at again once a pin has expired. The time is rounded up by up to an eighth of the

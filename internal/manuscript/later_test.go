@@ -21,11 +21,11 @@ func (stillLog) CommitSoon() {}
 // newStillTable returns one that holds so many empty manuscripts, and does nothing by itself.
 func newStillTable(manuscripts int) *Table {
 	node := &Node{cfg: Config{Settle: time.Hour}, Host: &host.Host{Env: &stoppedEnv{}, Partitions: 16}}
-	table := node.NewTable(0, stillLog{}, new(manuscriptlog.Marks), new(recovery.Setting))
+	table := node.NewTable(0, stillLog{}, new(manuscriptlog.BackupPoints), new(recovery.Setting))
 	table.later.isRead = true
 	for i := range manuscripts {
 		m := table.manuscript(fmt.Sprint(i))
-		m.owner, _ = owner.New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, &owner.Host{Marks: new(manuscriptlog.Marks)})
+		m.owner, _ = owner.New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, &owner.Host{BackupPoints: new(manuscriptlog.BackupPoints)})
 		m.clean = true
 	}
 	return table
@@ -33,10 +33,10 @@ func newStillTable(manuscripts int) *Table {
 
 func TestAReleaseWakesManuscriptsAFewAtATime(t *testing.T) {
 	t.Parallel()
-	table, mark := newStillTable(2*maxAwake), manuscriptlog.MarkID(1)
-	*table.marks = manuscriptlog.Marks{{ID: mark}}
+	table, point := newStillTable(2*maxAwake), manuscriptlog.BackupPointID(1)
+	*table.points = manuscriptlog.BackupPoints{{ID: point}}
 	for _, m := range table.list {
-		table.later.add(mark, m.name)
+		table.later.add(point, m.name)
 	}
 	expectAfter := func(ticks, woken int) {
 		t.Helper()
@@ -48,7 +48,7 @@ func TestAReleaseWakesManuscriptsAFewAtATime(t *testing.T) {
 		}
 	}
 	expectAfter(1, 0)
-	*table.marks = nil
+	*table.points = nil
 	expectAfter(1, wakePerTick)
 	expectAfter(maxAwake, maxAwake)
 	if stored := countNames(table.later.needed()); stored != len(table.list) {
@@ -58,7 +58,7 @@ func TestAReleaseWakesManuscriptsAFewAtATime(t *testing.T) {
 	expectAfter(2, maxAwake+1)
 }
 
-func TestAFullCommitTakesEveryOrderedCutBeforeAMark(t *testing.T) {
+func TestAFullCommitTakesEveryOrderedCutBeforeAPoint(t *testing.T) {
 	t.Parallel()
 	table := newStillTable(1)
 	m, full := table.list[0], make(wire.Writer, commitBytes)

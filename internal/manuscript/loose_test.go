@@ -15,7 +15,7 @@ func TestALooseManuscriptEndsWithOneTightCut(t *testing.T) {
 	for cutsLeft, want := range map[uint32]string{0: "tight ", text.Grace: "loose loose tight "} {
 		ledger := manuscriptlog.NewLedger()
 		ledger.Index, ledger.Weight, ledger.Loose, ledger.Hiding.CutsLeft = 1, looseFrom, true, cutsLeft
-		o, err := owner.New(ledger, manuscriptlog.Segment{}, nil, 1, &owner.Host{Marks: new(manuscriptlog.Marks)})
+		o, err := owner.New(ledger, manuscriptlog.Segment{}, nil, 1, &owner.Host{BackupPoints: new(manuscriptlog.BackupPoints)})
 		if err != nil {
 			t.Fatal(err)
 		}

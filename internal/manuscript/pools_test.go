@@ -13,7 +13,7 @@ func TestACutThatOnlyTidiesLetsOthersGoFirstForAWhile(t *testing.T) {
 	const now = time.Hour
 	table := &Table{node: &Node{cfg: Config{Settle: DefaultSettle, EraseWithin: DefaultEraseWithin}}}
 	queued := func(change func(*manuscript)) *manuscript {
-		o, err := owner.New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, &owner.Host{Marks: new(manuscriptlog.Marks)})
+		o, err := owner.New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, &owner.Host{BackupPoints: new(manuscriptlog.BackupPoints)})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -14,7 +14,7 @@ func (s *Session) Resume(b owner.Bookmark) {
 	case m.owner == nil || m.awaitsBook(s):
 		m.early = append(m.early, func() { s.Resume(b) })
 	case m.checkRights(s, nil) == nil && m.owner.Resume(&s.Session, b):
-		m.round.dozesUntil = 0
+		m.round.skipsUntil = 0
 		m.table.node.metrics.Resumed.Inc()
 	default:
 		s.Close(link.RefuseMoved)

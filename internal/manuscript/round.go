@@ -55,7 +55,7 @@ func (t *Table) DoneWithRound() bool {
 // roundState is a manuscript's part in the rounds.
 type roundState struct {
 	turnAt     time.Duration // when it does its two things in this round
-	dozesUntil time.Duration // ticks leave it alone until then
+	skipsUntil time.Duration // ticks leave it alone until then
 	mustFlush  uint64        // the last entry that may be in a record from before this round
 	used       bool          // a laptop or an operator has asked for it in this round
 	cleanFor   int           // rounds, since its file was last verified
@@ -89,7 +89,7 @@ func (m *manuscript) startRound(now time.Duration) (unneeded bool) {
 	m.round.mustFlush = m.taken
 	delay := time.Duration(t.node.Env.Random() % uint64(t.node.RoundLength()*3/4+1))
 	m.round.turnAt = t.node.NextTick(now + delay)
-	m.round.dozesUntil = min(m.round.dozesUntil, m.round.turnAt)
+	m.round.skipsUntil = min(m.round.skipsUntil, m.round.turnAt)
 
 	unneeded = !m.round.used && m.idle() && !m.owner.IsOverdrawn()
 	m.round.used = false

@@ -32,8 +32,8 @@ func inEffect(bases []Base, descends func(Place) bool) (kept []Base) {
 	return kept
 }
 
-// Bases returns those that an archive's own entries give.
-func (a Archive) Bases() (bases []Base, err error) {
+// Bases returns those that a stored log's own entries give.
+func (a StoredLog) Bases() (bases []Base, err error) {
 	err = a.Each(a.Base, a.Last(), func(e *Entry) (err error) {
 		var base Base
 		switch index, snapshot := e.Number, e.Snapshot; {
@@ -86,7 +86,7 @@ func (b Base) Origins(l *Ledger, doc *text.Doc) []text.Origin {
 }
 
 // BaseAt returns the state at an index from Base to Last, as a base.
-func (a Archive) BaseAt(index uint64) (Base, error) {
+func (a StoredLog) BaseAt(index uint64) (Base, error) {
 	ledger, err := a.LedgerAt(index)
 	return Base{Ledger: ledger, Text: func() (delta.Delta, error) { return readState(a.At(index)) }}, err
 }

@@ -18,7 +18,7 @@ const (
 	Pending = math.MaxInt64 // since the entries have yet to reach the file; see Dates.At
 )
 
-// Dates are those of an archive's changes, in order. The first covers its snapshot too.
+// Dates are those of a stored log's changes, in order. The first covers its snapshot too.
 type Dates []Date
 
 // At returns the dates, with the present time for one that is Pending.

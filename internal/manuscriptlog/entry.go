@@ -34,7 +34,7 @@ const (
 	Adopt        // the state becomes Snapshot, which a laptop had from the lost log
 	EndRecovery  // no more states are adopted, and cuts go on
 	EndAfterLoss // the same, once the loss whose report is Number was known; see Ledger.BranchFor
-	MarkPin      // the row ID keeps Cut for the Mark whose id is Number
+	MarkPin      // the row ID keeps Cut for the BackupPoint whose id is Number
 	Inherit      // a lost log had deleted the manuscript Number times, last by the deletion ID; see Ledger.MayInherit
 
 	eraseText // only in an encoding: an Erase that KeepsDetails
@@ -278,7 +278,7 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Cut = r.Uint32() - 1
 		e.Time = r.Uint()
 	case MarkPin:
-		e.ID = r.Upto(markIDs - 1)
+		e.ID = r.Upto(pointIDs - 1)
 		r.Require(e.ID >= BackupID)
 		e.Number = r.Uint()
 		e.Cut = r.Uint32() - 1

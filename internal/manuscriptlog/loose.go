@@ -9,7 +9,7 @@ import "github.com/stetsync/stet/text"
 const flagLoose = 1 << 41
 
 // CompactLoosely is Compact in far less time, and half as many bytes again or more.
-func (a Archive) CompactLoosely(index uint64) (next Archive, seal Entry, stats text.Stats, err error) {
+func (a StoredLog) CompactLoosely(index uint64) (next StoredLog, seal Entry, stats text.Stats, err error) {
 	w, err := a.wholeWith(index, packing{loose: true, at: index})
 	if err != nil {
 		return a, seal, stats, err

@@ -14,9 +14,9 @@ const (
 	copiesOfText    = 10       // that a reading makes on its way to a file and back, with their garbage
 )
 
-// CutMemory returns about how many bytes it takes to load and cut the archive's text. That is the usual figure, unless
+// CutMemory returns about how many bytes it takes to load and cut the stored log's text. That is the usual figure, unless
 // very many marks overlap; then it may be the worst.
-func (a Archive) CutMemory() (usual, worst int64, err error) {
+func (a StoredLog) CutMemory() (usual, worst int64, err error) {
 	size, err := a.footprint()
 	usual = cutCopies*size.Bytes + a.layersMemory()
 	return usual, usual + nestedMarkBytes*int64(size.Marks), err
@@ -38,15 +38,15 @@ type Load struct{ checkpoint, window uint64 }
 func (l *Ledger) Load() Load { return Load{l.Checkpoint, l.Window.Weight} }
 
 // ShelfMemory returns CutMemory's usual figure, if the text is on a shelf in the snapshot and after every entry. It is given the Load at the
-// archive's end, and reads the entries only if they have a checkpoint.
-func (a Archive) ShelfMemory(load Load) (usual int64, staysShelved bool, err error) {
+// stored log's end, and reads the entries only if they have a checkpoint.
+func (a StoredLog) ShelfMemory(load Load) (usual int64, staysShelved bool, err error) {
 	if load.checkpoint > a.Base {
 		if staysShelved = a.staysShelved(); staysShelved {
 			usual, _, err = a.CutMemory()
 		}
 		return usual, staysShelved, err
 	}
-	usual, _, err = Archive{Base: a.Base, Snapshot: a.Snapshot}.CutMemory()
+	usual, _, err = StoredLog{Base: a.Base, Snapshot: a.Snapshot}.CutMemory()
 	return usual + cutCopies*bytesPerWeight*int64(load.window), a.HoldsShelf(), err
 }
 
@@ -54,7 +54,7 @@ func (a Archive) ShelfMemory(load Load) (usual int64, staysShelved bool, err err
 const mostTimesHot = 5
 
 // layersMemory is what a shelf's pins add to a text that is thawed from it: the hot ones, and a few returning laptops'.
-func (a Archive) layersMemory() int64 {
+func (a StoredLog) layersMemory() int64 {
 	ledger, encoded, _ := a.start()
 	shelf, err := text.OpenShelf(encoded)
 	if err != nil {
@@ -65,7 +65,7 @@ func (a Archive) layersMemory() int64 {
 }
 
 // footprint is that of the snapshot, with all that the entries add.
-func (a Archive) footprint() (size text.Footprint, _ error) {
+func (a StoredLog) footprint() (size text.Footprint, _ error) {
 	ledger, encoded, err := a.start()
 	if err != nil {
 		return size, err
@@ -101,7 +101,7 @@ func (a Archive) footprint() (size text.Footprint, _ error) {
 }
 
 // LoadMemory is CutMemory for one copy of the text. Converting it takes some more besides.
-func (a Archive) LoadMemory() (usual, worst, besides int64, err error) {
+func (a StoredLog) LoadMemory() (usual, worst, besides int64, err error) {
 	size, err := a.footprint()
 	return size.Bytes, size.Bytes + nestedMarkBytes*int64(size.Marks)/cutCopies, copiesOfText * size.Text, err
 }
@@ -124,10 +124,10 @@ func (l *Ledger) mostToLoad() int64 {
 }
 
 // TryToLoad is Try for one copy of the text.
-func (a Archive) TryToLoad(memory int64) error { return a.Try(memory * cutCopies) }
+func (a StoredLog) TryToLoad(memory int64) error { return a.Try(memory * cutCopies) }
 
-// Try loads the archive's text and drops it. It gives up if overlapping marks would make a cut take over so many bytes.
-func (a Archive) Try(memory int64) error {
+// Try loads the stored log's text and drops it. It gives up if overlapping marks would make a cut take over so many bytes.
+func (a StoredLog) Try(memory int64) error {
 	ledger, encoded, err := a.start()
 	if err != nil {
 		return err
@@ -145,8 +145,8 @@ func (a Archive) Try(memory int64) error {
 	})
 }
 
-// start returns the parts of the archive's snapshot. If there is none, the text is nil.
-func (a Archive) start() (ledger *Ledger, encoded []byte, err error) {
+// start returns the parts of the stored log's snapshot. If there is none, the text is nil.
+func (a StoredLog) start() (ledger *Ledger, encoded []byte, err error) {
 	if len(a.Snapshot) == 0 {
 		return NewLedger(), nil, nil
 	}
@@ -154,7 +154,7 @@ func (a Archive) start() (ledger *Ledger, encoded []byte, err error) {
 }
 
 // LeastLength returns how many characters the snapshot's text has at least, without loading it.
-func (a Archive) LeastLength() (int, error) {
+func (a StoredLog) LeastLength() (int, error) {
 	ledger, encoded, err := a.start()
 	if err != nil || encoded == nil || ledger.Window.Edits > 0 { // only a cut leaves no hidden text among the bytes
 		return 0, err

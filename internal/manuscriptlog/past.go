@@ -22,8 +22,8 @@ const maxPast = 100_000
 // shortTerm saves half of the bytes. Two terms at one index are the same once in four billion times.
 func shortTerm(term uint64) uint64 { return uint64(uint32(term)) }
 
-// Extend takes the Past of an archive's snapshot, which may be empty, and returns that of a later checkpoint.
-func (p Past) Extend(a Archive, checkpoint uint64) (Past, error) {
+// Extend takes the Past of a stored log's snapshot, which may be empty, and returns that of a later checkpoint.
+func (p Past) Extend(a StoredLog, checkpoint uint64) (Past, error) {
 	if p.last == a.Base {
 		p.terms = slices.Clone(p.terms)
 	} else if ledger, _, err := a.start(); err != nil {

@@ -24,10 +24,10 @@ type OpenMoves struct {
 	Earlier []text.Stamp // and these
 }
 
-// SpentMoves returns those that a writer with every pin would drop at the archive's end.
+// SpentMoves returns those that a writer with every pin would drop at the stored log's end.
 //
 // It returns none while the pins outweigh the memory that work on a shelf is given. Spent moves add to the hot part, so they end that.
-func (a Archive) SpentMoves(open OpenMoves, memory Memory) ([]text.Stamp, error) {
+func (a StoredLog) SpentMoves(open OpenMoves, memory Memory) ([]text.Stamp, error) {
 	const anyway = 1 << 20
 	w, err := a.wholeWith(a.Last(), packing{loose: true, formats: memory.Formats})
 	if err != nil || w.shelf != nil && w.shelf.Weights(0).Content > anyway+mostTimesHot*w.shelf.Weights(w.ledger.Shelving.HotFrom).Content {

@@ -6,9 +6,9 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// Thawed is an archive that a laptop can follow, made from one that holds a shelf.
+// Thawed is a stored log that a laptop can follow, made from one that holds a shelf.
 type Thawed struct {
-	Archive
+	StoredLog
 	Pins []uint32 // of its snapshot
 
 	HasGrafts bool // its entries have edits under other pins, with their grafts
@@ -19,13 +19,13 @@ type ThawOrder struct {
 	End uint64   // the index at which their answers end. No checkpoint may follow it
 	Own []uint32 // the cold pins that laptops hold, each one. With none, it is for those that hold none
 
-	// Grafts says that such laptops can take the archive's grafts, so that the snapshot may come before their batches. That is far less work.
+	// Grafts says that such laptops can take the stored log's grafts, so that the snapshot may come before their batches. That is far less work.
 	Grafts bool
 }
 
-// Thaw returns archives that have the hot pins. Each of the order's pins is in one of them. Their
+// Thaw returns stored logs that have the hot pins. Each of the order's pins is in one of them. Their
 // snapshots follow the newest checkpoint, and every edit that one of them could not take.
-func (a Archive) Thaw(order ThawOrder, memory Memory) ([]Thawed, error) {
+func (a StoredLog) Thaw(order ThawOrder, memory Memory) ([]Thawed, error) {
 	ledger, cold, err := a.coldEdits(order.End)
 	if err != nil {
 		return nil, err
@@ -45,7 +45,7 @@ func (a Archive) Thaw(order ThawOrder, memory Memory) ([]Thawed, error) {
 	if err != nil {
 		return nil, err
 	}
-	if shared.Archive, err = a.between(index, order.End, nil); err != nil {
+	if shared.StoredLog, err = a.between(index, order.End, nil); err != nil {
 		return nil, err
 	}
 
@@ -78,7 +78,7 @@ type coldEntry struct {
 }
 
 // coldEdits returns the ledger at an index, and the cold entries since its checkpoint.
-func (a Archive) coldEdits(last uint64) (l *Ledger, cold []coldEntry, err error) {
+func (a StoredLog) coldEdits(last uint64) (l *Ledger, cold []coldEntry, err error) {
 	if l, _, err = a.start(); err != nil {
 		return nil, nil, err
 	}
@@ -104,7 +104,7 @@ func (a Archive) coldEdits(last uint64) (l *Ledger, cold []coldEntry, err error)
 }
 
 // share returns the pins of each snapshot. Those cold pins share one that together at most double what a laptop holds.
-func (a Archive) share(own []uint32, l *Ledger) (keeps [][]uint32) {
+func (a StoredLog) share(own []uint32, l *Ledger) (keeps [][]uint32) {
 	hot, own := l.Hot(l.Kept()), slices.Compact(slices.Sorted(slices.Values(among(own, l.Kept()))))
 	_, encoded, _ := a.start()
 	if shelf, err := text.OpenShelf(encoded); err == nil { // or else the snapshot has them all anyway

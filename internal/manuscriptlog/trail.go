@@ -11,7 +11,7 @@ import (
 // A trail is the log from a checkpoint that the archive has, up to where a state stands.
 //
 // A laptop that lacks the cold pins is no longer a whole backup. But the archive has those, and the trail has all that has happened
-// to them since. So the two together are, and Archive.Complete puts them together.
+// to them since. So the two together are, and StoredLog.Complete puts them together.
 //
 // A cut must erase deleted text, and which letters were typed makes no difference to where edits land. So a snapshot holds the
 // entries before its checkpoint blanked; see blank.go. Usually it has none, as the archive is only seconds behind.
@@ -27,8 +27,8 @@ func (t *trail) start() uint64 {
 	return t.rows.After
 }
 
-func (t *trail) log() Archive {
-	return Archive{Base: t.start(), Segments: append(slices.Clip(t.earlier), t.rows)}
+func (t *trail) log() StoredLog {
+	return StoredLog{Base: t.start(), Segments: append(slices.Clip(t.earlier), t.rows)}
 }
 
 func (t *trail) clone() *trail {
@@ -113,7 +113,7 @@ func readTrail(r *wire.Reader, l *Ledger) *trail {
 
 // Archived is given what Compact has returned, if the archive has since been found to have the log up to that checkpoint. It
 // takes the trail out of the snapshot, and has the Seal tell the laptops to do likewise.
-func (a Archive) Archived(seal Entry) (Archive, Entry, error) {
+func (a StoredLog) Archived(seal Entry) (StoredLog, Entry, error) {
 	parts, err := readSnapshot(a.Snapshot)
 	if err != nil || parts.ledger.Shelving.Stage < Trailing {
 		return a, seal, err
@@ -130,8 +130,8 @@ var ErrTrailTooShort = errors.New("the offered state needs a later archive than 
 var errFalseTrail = errors.New("its trail does not lead to it")
 
 // Complete is given the snapshot of a thin laptop that has read a lost log, and its text. It returns that state with all of its pins,
-// by going along the trail from where this archive meets it. The ledger must have been attested; all else is in doubt.
-func (a Archive) Complete(snapshot []byte, thin *text.Doc) ([]byte, error) {
+// by going along the trail from where this stored log meets it. The ledger must have been attested; all else is in doubt.
+func (a StoredLog) Complete(snapshot []byte, thin *text.Doc) ([]byte, error) {
 	offered, err := readSnapshot(snapshot)
 	if err != nil {
 		return nil, err
@@ -191,8 +191,8 @@ func (a Archive) Complete(snapshot []byte, thin *text.Doc) ([]byte, error) {
 	return packed.Snapshot, err
 }
 
-// lastSharedWith returns the last index at which the archive's state is one that another log has had, and its index there; or zeros.
-func (a Archive) lastSharedWith(other *Ledger) (own, theirs uint64, _ error) {
+// lastSharedWith returns the last index at which the stored log's state is one that another log has had, and its index there; or zeros.
+func (a StoredLog) lastSharedWith(other *Ledger) (own, theirs uint64, _ error) {
 	l, _, err := a.start()
 	if err != nil {
 		return 0, 0, err

@@ -13,8 +13,8 @@ import (
 // oldLink is put on "old" just before that is deleted.
 var oldLink = delta.Attribute{Type: "link", Value: `"https://old"`}
 
-// thinState returns an archive, and a thin state that is two cuts further. Since the archive's end, "SECRET" has come and gone.
-func thinState(t testing.TB) (Archive, State) {
+// thinState returns a stored log, and a thin state that is two cuts further. Since the stored log's end, "SECRET" has come and gone.
+func thinState(t testing.TB) (StoredLog, State) {
 	s, log := NewState(), Segment{}
 	add := func(e Entry) {
 		if log.Add(&e); s.Apply(&e) != nil {
@@ -34,8 +34,8 @@ func thinState(t testing.TB) (Archive, State) {
 	cut(Shelving{}, false)
 	add(Entry{Kind: Grant, ID: 2 << 40, Cut: 1})
 	cut(Shelving{Stage: Trailing}, true)
-	add(Entry{Kind: MarkPin, ID: archiveID, Number: MarkID(1), Cut: 2})
-	archive := Archive{Segments: []Segment{log}}
+	add(Entry{Kind: MarkPin, ID: archiveID, Number: BackupPointID(1), Cut: 2})
+	storedLog := StoredLog{Segments: []Segment{log}}
 	edit(s.Doc.Insert(ann, 4, "SECRETnëwer "))
 	edit(s.Doc.Mark(ann, 5, 4, delta.Attribute{Type: "link", Value: `"https://SECRET"`}))
 	edit(s.Doc.Mark(ann, 5, 4, delta.Attribute{Type: "comment", Name: "SECRET", Value: "true"}))
@@ -45,12 +45,12 @@ func thinState(t testing.TB) (Archive, State) {
 	for range 2 {
 		cut(Shelving{Stage: Thin, HotFrom: 2, Unarchived: 500}, false)
 	}
-	return archive, s
+	return storedLog, s
 }
 
 func TestATrailHasNoDeletedWordsAndYetCompletesAState(t *testing.T) {
 	t.Parallel()
-	archive, thin := thinState(t)
+	storedLog, thin := thinState(t)
 	offer := thin.Snapshot()
 	parts, _ := readSnapshot(offer)
 	for _, segment := range parts.trail.earlier {
@@ -58,11 +58,11 @@ func TestATrailHasNoDeletedWordsAndYetCompletesAState(t *testing.T) {
 			t.Errorf("the trail has %q: %v", rows.Data, err)
 		}
 	}
-	snapshot, err := archive.Complete(offer, thin.Doc)
+	snapshot, err := storedLog.Complete(offer, thin.Doc)
 	if err != nil {
 		t.Fatal(err)
 	}
-	thawed, err := Archive{Base: thin.Ledger.Index, Snapshot: snapshot}.Thaw(ThawOrder{End: thin.Ledger.Index, Own: []uint32{1}}, Memory{})
+	thawed, err := StoredLog{Base: thin.Ledger.Index, Snapshot: snapshot}.Thaw(ThawOrder{End: thin.Ledger.Index, Own: []uint32{1}}, Memory{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -87,22 +87,22 @@ func TestAFalseOrShortTrailIsRefused(t *testing.T) {
 		"without edits":    func(e *Entry) { e.Edits = nil },
 		"with more work":   func(e *Entry) { e.Edits = slices.Repeat(e.Edits, 50) },
 	} {
-		archive, thin := thinState(t)
+		storedLog, thin := thinState(t)
 		log := thin.trail.log()
 		*thin.trail = trail{rows: Segment{After: log.Base, Last: log.Base}}
 		_ = log.Each(log.Base, log.Last(), func(e *Entry) error { forge(e); thin.trail.rows.Add(e); return nil })
-		if _, err := archive.Complete(thin.Snapshot(), thin.Doc); !errors.Is(err, errFalseTrail) {
+		if _, err := storedLog.Complete(thin.Snapshot(), thin.Doc); !errors.Is(err, errFalseTrail) {
 			t.Errorf("%s: %v", name, err)
 		}
 		thin.trail = nil
-		if _, err := archive.Complete(thin.Snapshot(), thin.Doc); !errors.Is(err, ErrTrailTooShort) {
+		if _, err := storedLog.Complete(thin.Snapshot(), thin.Doc); !errors.Is(err, ErrTrailTooShort) {
 			t.Errorf("with no trail: %v", err)
 		}
 	}
 }
 
 func FuzzTrail(f *testing.F) {
-	archive, thin := thinState(f)
+	storedLog, thin := thinState(f)
 	honest := thin.trail.log()
 	rows := Segment{}
 	_ = honest.Each(honest.Base, honest.Last(), func(e *Entry) error { rows.Add(e); return nil })
@@ -110,8 +110,8 @@ func FuzzTrail(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		forged := thin.Logged()
 		forged.trail = &trail{rows: Segment{After: honest.Base, Last: honest.Last(), Data: data}}
-		if snapshot, err := archive.Complete(forged.Snapshot(), forged.Doc); err == nil {
-			if err := (Archive{Snapshot: snapshot}).VerifyShelf(); err != nil {
+		if snapshot, err := storedLog.Complete(forged.Snapshot(), forged.Doc); err == nil {
+			if err := (StoredLog{Snapshot: snapshot}).VerifyShelf(); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -16,7 +16,7 @@ func TestTheLeastWeightIsNeverAboveTheTextsBytes(t *testing.T) {
 		}
 	}
 	r, s, by := rand.New(rand.NewPCG(1, 2)), NewState(), text.Author{Replica: 7}
-	var stored Archive
+	var stored StoredLog
 	log := func(e Entry) {
 		segment := Segment{After: s.Ledger.Index, Last: s.Ledger.Index}
 		segment.Add(&e)

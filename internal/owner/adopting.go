@@ -39,13 +39,13 @@ func (f *offer) prepareIn(w Workshop, file File) (err error) {
 	if f.bases, err = w.Bases(); err != nil {
 		return err
 	}
-	release, err := w.ReserveForOffer(f.memory, file.Archive)
+	release, err := w.ReserveForOffer(f.memory, file.StoredLog)
 	if err != nil {
 		return err
 	}
 	defer release()
 	// An offer that makes this panic stays marked as unsound, and is turned down.
-	_, _ = w.Compute(func() error { f.prepare(file.Archive); return nil })
+	_, _ = w.Compute(func() error { f.prepare(file.StoredLog); return nil })
 	if state, subject := f.unmerged(); state != nil {
 		return w.KeepUnmerged(*state, subject)
 	}

@@ -25,7 +25,7 @@ func TestALaptopThatWaitedForRoomAcrossACutMissesNoEntry(t *testing.T) {
 	d.pass(time.Second)
 	ann.send(ann.keystroke())
 	d.pass(time.Second)
-	file, _, _, err := manuscriptlog.Archive{Segments: []manuscriptlog.Segment{d.Tail(0)}}.Compact(d.ledger.Checkpoint)
+	file, _, _, err := manuscriptlog.StoredLog{Segments: []manuscriptlog.Segment{d.Tail(0)}}.Compact(d.ledger.Checkpoint)
 	if err != nil || file.Base <= left.Index || file.Last() == file.Base {
 		t.Fatalf("the file has entries %d to %d, and the laptop left at %d (%v)", file.Base, file.Last(), left.Index, err)
 	}
@@ -49,7 +49,7 @@ func TestALaptopThatWaitedForRoomAcrossACutMissesNoEntry(t *testing.T) {
 
 	answer, err := protocol.DecodeAnswer(waiting.answer.slice(0, waiting.answer.size()))
 	if err == nil {
-		err = answer.Archive.Each(left.Index, d.saved, func(*manuscriptlog.Entry) error { return nil })
+		err = answer.StoredLog.Each(left.Index, d.saved, func(*manuscriptlog.Entry) error { return nil })
 	}
 	if err != nil || !answer.ByLog {
 		t.Errorf("the answer does not go on from the laptop's place: %v", err)

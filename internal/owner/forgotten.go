@@ -15,14 +15,14 @@ import (
 var errForgotten = errors.New("the service has forgotten that state's place")
 
 // extendPast shows the Past the entries that have come since. If that fails, it stays as it is, and knows less.
-func (f *offer) extendPast(a manuscriptlog.Archive) {
+func (f *offer) extendPast(a manuscriptlog.StoredLog) {
 	if past, err := f.past.Extend(a, a.Last()); err == nil {
 		f.past = past
 	}
 }
 
 // settleBases leaves a merge only the stored bases whose effect the log has, also where its ledger has forgotten their places.
-func (f *offer) settleBases(stored manuscriptlog.Archive) {
+func (f *offer) settleBases(stored manuscriptlog.StoredLog) {
 	if m := f.merge; m.ledger.NeedsPast() {
 		stored.Segments = append(slices.Clip(stored.Segments), m.tail)
 		f.extendPast(stored)
@@ -36,7 +36,7 @@ func (o *Owner) answerFromPast(f *offer) *protocol.Refusal {
 		if last < o.base {
 			return protocol.Refuse(protocol.AskAgain, "the manuscript cannot be read just now")
 		}
-		f.extendPast(manuscriptlog.Archive{Base: last, Segments: []manuscriptlog.Segment{o.between(last, o.ledger.Index)}})
+		f.extendPast(manuscriptlog.StoredLog{Base: last, Segments: []manuscriptlog.Segment{o.between(last, o.ledger.Index)}})
 	}
 	switch {
 	case f.damage == errUnattested:

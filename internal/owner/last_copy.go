@@ -39,8 +39,8 @@ func (o *Owner) isAheadOfBackup(s *Session) bool {
 	if !o.host.LacksArchive || !s.keepsCopy() || l.Edited == manuscriptlog.NoCut {
 		return false
 	}
-	return slices.ContainsFunc(*o.host.Marks, func(mark manuscriptlog.Mark) bool {
-		return !mark.Archive && (mark.Lost || o.earlierMarks.Has(mark.ID)) && l.CutOf(mark.ID) <= l.Edited
+	return slices.ContainsFunc(*o.host.BackupPoints, func(point manuscriptlog.BackupPoint) bool {
+		return !point.Archive && (point.Lost || o.earlierPoints.Has(point.ID)) && l.CutOf(point.ID) <= l.Edited
 	})
 }
 
@@ -88,5 +88,5 @@ func (o *Owner) admitLeavers(now uint64) {
 	})
 }
 
-// EarlierMarks returns the Host.EarlierMarks of the manuscript's next owner.
-func (o *Owner) EarlierMarks() manuscriptlog.Marks { return o.earlierMarks }
+// EarlierPoints returns the Host.EarlierPoints of the manuscript's next owner.
+func (o *Owner) EarlierPoints() manuscriptlog.BackupPoints { return o.earlierPoints }

@@ -25,7 +25,7 @@ func TestOnlyAFollowerThatAnswersIsASecondCopy(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(t, 0)
-			d.host.LacksArchive, *d.host.Marks = true, manuscriptlog.Marks{{ID: manuscriptlog.MarkID(1)}}
+			d.host.LacksArchive, *d.host.BackupPoints = true, manuscriptlog.BackupPoints{{ID: manuscriptlog.BackupPointID(1)}}
 			ann, ben := d.join("ann"), d.join("ben")
 			ann.session.Outside, ben.session.Outside = true, true
 			ann.send(text.Edit{Kind: text.Insert, Text: "red"})

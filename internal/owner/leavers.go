@@ -7,8 +7,8 @@ import (
 // After a restore, people write under the newest cut of whichever state the service has so far. A further state can be
 // adopted only if it keeps that cut. So the log must keep the newest cut of every state that may be offered first:
 //
-//	the backup's                      by the backup's mark, and likewise the archive's
-//	that of a manuscript it lacks     by the same mark, which keeps a new manuscript's empty cut 0
+//	the backup's                      by the backup's point, and likewise the archive's
+//	that of a manuscript it lacks     by the same backup point, which keeps a new manuscript's empty cut 0
 //	a writer's                        by its pin
 //	that of a laptop that is leaving  by a row that takes over its pin until the next backup, since the laptop may never
 //	                                  hear that its Leave was logged
@@ -22,7 +22,7 @@ func (o *Owner) takeOverPins(m manuscriptlog.Member, now uint64) {
 		return
 	}
 	for _, cut := range []uint32{m.Held, m.Granted} {
-		if id := manuscriptlog.LeaversID(cut); o.ledger.IsBeyondAMark(cut, *o.host.Marks) && !o.ledger.Member(id).Pins(cut) {
+		if id := manuscriptlog.LeaversID(cut); o.ledger.IsBeyondABackupPoint(cut, *o.host.BackupPoints) && !o.ledger.Member(id).Pins(cut) {
 			o.log(&manuscriptlog.Entry{
 				Kind: manuscriptlog.Grant, ID: id, Number: 1, Name: "backup/leavers", Time: now, Cut: cut, Expiry: leaversExpiry,
 			})

@@ -33,7 +33,7 @@ func (d deskLaptops) SendPart(_ *Session, part protocol.Part) { d.hear(part.Enco
 func (d deskLaptops) SetFollowing(*Session, bool)             {}
 func (d deskLaptops) SendToFollowers(msg []byte, _ *Session)  { d.hear(msg) }
 
-func newHost() *Host { return &Host{Marks: new(manuscriptlog.Marks)} }
+func newHost() *Host { return &Host{BackupPoints: new(manuscriptlog.BackupPoints)} }
 
 func newDesk(t *testing.T, weight uint64) *desk {
 	d := &desk{t: t}
@@ -161,10 +161,10 @@ func TestFormattingTheHeaviestBookWithoutPauseIsDelayedBySecondsAndDelaysNobodyE
 func TestOneThawOfAHugeBookSlowsNoLaptop(t *testing.T) {
 	w := newDesk(t, heaviestBook).join("cy")
 	w.pass(time.Minute)
-	thawed := manuscriptlog.Thawed{Archive: manuscriptlog.Archive{Snapshot: make([]byte, 15<<20)}}
+	thawed := manuscriptlog.Thawed{StoredLog: manuscriptlog.StoredLog{Snapshot: make([]byte, 15<<20)}}
 	thawed.Base = w.ledger.Index
 	thaw := func() bool {
-		w.needArchive = []*Session{w.session}
+		w.needStoredLog = []*Session{w.session}
 		w.takeThawed([]manuscriptlog.Thawed{thawed}, protocol.MAC{})
 		return w.session.Meter.Slowed()
 	}

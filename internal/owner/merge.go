@@ -26,16 +26,16 @@ import (
 
 // A merge is the second round of work on an offer, once it is known that it cannot be adopted.
 type merge struct {
-	why      *protocol.Refusal     // it is not adopted
-	ledger   *manuscriptlog.Ledger // the owner's, when the merge began
-	tail     manuscriptlog.Segment // the entries in memory then
-	last     *manuscriptlog.Base   // and its merged
-	restored manuscriptlog.Archive // and its restored
-	shared   []uint64              // indexes that may serve as bases, where no backup gives one
-	member   uint64                // the id under which the edits are logged
+	why      *protocol.Refusal       // it is not adopted
+	ledger   *manuscriptlog.Ledger   // the owner's, when the merge began
+	tail     manuscriptlog.Segment   // the entries in memory then
+	last     *manuscriptlog.Base     // and its merged
+	restored manuscriptlog.StoredLog // and its restored
+	shared   []uint64                // indexes that may serve as bases, where no backup gives one
+	member   uint64                  // the id under which the edits are logged
 
 	// prepare sets these.
-	unreadable error                 // the archive is not whole just now
+	unreadable error                 // the stored log is not whole just now
 	base       *manuscriptlog.Base   // one that includes the offered state, after the edits; nil if there is no base to merge by
 	isNew      bool                  // it is the offered state
 	from       *manuscriptlog.Ledger // of the base that it was then merged against
@@ -134,7 +134,7 @@ func isFurther(a, b *manuscriptlog.Ledger) bool {
 func hasSeen(a, b *manuscriptlog.Ledger) bool { return a.Contains(b) || a.Discards(b) }
 
 // prepare works out the edits that merge an offer.
-func (m *merge) prepare(f *offer, stored manuscriptlog.Archive) error {
+func (m *merge) prepare(f *offer, stored manuscriptlog.StoredLog) error {
 	stored.Segments = append(slices.Clip(stored.Segments), m.tail)
 	bases, err := stored.Bases()
 	if err != nil {

@@ -86,7 +86,7 @@ func (f *offer) budget() int64 {
 }
 
 // restoreColdPins sets the snapshot to be adopted, given the offer's text.
-func (f *offer) restoreColdPins(doc *text.Doc, stored manuscriptlog.Archive) (err error) {
+func (f *offer) restoreColdPins(doc *text.Doc, stored manuscriptlog.StoredLog) (err error) {
 	if f.whole = f.snapshot; len(doc.Pins()) == len(f.ledger.Pins) {
 		return nil
 	}

@@ -28,7 +28,7 @@ func (o *Owner) startRead() *Job {
 		} else if o.divergesFrom(file, base) {
 			return ErrDiverged
 		}
-		a, l := file.Archive, o.ledger
+		a, l := file.StoredLog, o.ledger
 		switch j.FileSize = a.Size(); {
 		case o.mustThaw(a):
 			o.lend(a)
@@ -49,8 +49,8 @@ func (o *Owner) divergesFrom(file File, base uint64) bool {
 }
 
 // startShortcut returns the job that makes a snapshot of the saved log, without segments. Laptops that hold nothing get it in place
-// of the archive, until the next cut or until the entries after it are forgotten. If it fails, they get the archive as it is.
-func (o *Owner) startShortcut(stored manuscriptlog.Archive) *Job {
+// of the stored log, until the next cut or until the entries after it are forgotten. If it fails, they get the stored log as it is.
+func (o *Owner) startShortcut(stored manuscriptlog.StoredLog) *Job {
 	whole := stored
 	whole.Segments = append(slices.Clip(stored.Segments), o.Tail(stored.Last()))
 	var snapshot []byte
@@ -67,7 +67,7 @@ func (o *Owner) startShortcut(stored manuscriptlog.Archive) *Job {
 		},
 		done: func(_ uint64, err error) error {
 			if err == nil {
-				o.shortcut = manuscriptlog.Archive{Base: whole.Last(), Snapshot: snapshot}
+				o.shortcut = manuscriptlog.StoredLog{Base: whole.Last(), Snapshot: snapshot}
 			}
 			o.lend(stored)
 			return err

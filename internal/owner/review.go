@@ -108,7 +108,7 @@ func (o *Owner) startReview() *Job {
 	all.current, all.waiting = r, slices.Delete(all.waiting, 0, n)
 
 	var took time.Duration
-	read := func(w Workshop, itsComments bool, judge func(*manuscriptlog.Ledger, manuscriptlog.Archive) error) error {
+	read := func(w Workshop, itsComments bool, judge func(*manuscriptlog.Ledger, manuscriptlog.StoredLog) error) error {
 		ledger, a, err := w.ReadSaved(itsComments)
 		if err != nil {
 			return err
@@ -132,7 +132,7 @@ func (o *Owner) startReview() *Job {
 }
 
 // judge reads the push against the comments, as they were saved at some time since it began. It does not touch the owner.
-func (r *review) judge(ledger *manuscriptlog.Ledger, comments manuscriptlog.Archive) error {
+func (r *review) judge(ledger *manuscriptlog.Ledger, comments manuscriptlog.StoredLog) error {
 	last := comments.Last()
 	if r.ofNotes { // so that its pin is loaded, even if that is cold
 		e := r.entry
@@ -179,7 +179,7 @@ func (r *review) needsBook() bool {
 }
 
 // judgeInBook is judge for the book itself.
-func (r *review) judgeInBook(_ *manuscriptlog.Ledger, book manuscriptlog.Archive) error {
+func (r *review) judgeInBook(_ *manuscriptlog.Ledger, book manuscriptlog.StoredLog) error {
 	state, err := book.At(book.Last())
 	if err != nil {
 		return err

@@ -29,7 +29,7 @@ type answer struct {
 	place, seat int // of its session, in Owner.answering and in body.readers
 }
 
-// A body is an encoded archive that lacks its last segment.
+// A body is an encoded stored log that lacks its last segment.
 type body struct {
 	bytes      []byte
 	snapshot   []byte // within those
@@ -70,11 +70,11 @@ func (a *answer) slice(from, to int) (data []byte) {
 
 // holdAnswer sets a session's answer, unless its meter has no room for that.
 func (o *Owner) holdAnswer(s *Session, whole protocol.Answer) error {
-	archive, a := whole.Archive, new(answer)
-	if size := archive.Size(); size <= protocol.LongAnswer {
+	storedLog, a := whole.StoredLog, new(answer)
+	if size := storedLog.Size(); size <= protocol.LongAnswer {
 		a.head = whole.Encode()
 	} else {
-		b, tail := o.bodyFor(archive)
+		b, tail := o.bodyFor(storedLog)
 		if a.charged = partsCost + len(tail.Data); b == nil {
 			a.charged += size
 		}
@@ -82,7 +82,7 @@ func (o *Owner) holdAnswer(s *Session, whole protocol.Answer) error {
 			return err
 		}
 		if b == nil {
-			b = newBody(archive)
+			b = newBody(storedLog)
 			o.bodies = append(o.bodies, b)
 			o.answerBytes += len(b.bytes)
 		}
@@ -103,8 +103,8 @@ func (o *Owner) holdAnswer(s *Session, whole protocol.Answer) error {
 	return nil
 }
 
-// bodyFor returns a body that a few entries in memory make the same as an archive, and those entries. If it is nil, they are none.
-func (o *Owner) bodyFor(a manuscriptlog.Archive) (*body, manuscriptlog.Segment) {
+// bodyFor returns a body that a few entries in memory make the same as a stored log, and those entries. If it is nil, they are none.
+func (o *Owner) bodyFor(a manuscriptlog.StoredLog) (*body, manuscriptlog.Segment) {
 	last := a.Last()
 	none := manuscriptlog.Segment{After: last, Last: last}
 	for _, b := range slices.Backward(o.bodies) {
@@ -121,7 +121,7 @@ func (o *Owner) bodyFor(a manuscriptlog.Archive) (*body, manuscriptlog.Segment) 
 	return nil, none
 }
 
-func newBody(a manuscriptlog.Archive) *body {
+func newBody(a manuscriptlog.StoredLog) *body {
 	b := &body{base: a.Base, last: a.Last()}
 	b.bytes, b.snapshot = a.EncodeOpen()
 	return b

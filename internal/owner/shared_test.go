@@ -70,7 +70,7 @@ func TestACrowdsAnswersAreHeldOnce(t *testing.T) {
 			t.Fatalf("%d readers of %d bytes: the owner holds %d, and the meters count %d", readers-i, book, d.answerBytes, charged)
 		}
 		var log []byte
-		answer := d.download(s).Archive
+		answer := d.download(s).StoredLog
 		for _, segment := range answer.Segments {
 			log = append(log, segment.Data...)
 		}
@@ -92,10 +92,10 @@ func TestAnswersWithOtherSnapshotsShareNothing(t *testing.T) {
 	d := newDesk(t, 0)
 	for _, letter := range []string{"a", "b"} {
 		s, snapshot := new(Session), []byte(strings.Repeat(letter, 2*protocol.LongAnswer))
-		if err := d.holdAnswer(s, protocol.Answer{Archive: manuscriptlog.Archive{Snapshot: snapshot}}); err != nil {
+		if err := d.holdAnswer(s, protocol.Answer{StoredLog: manuscriptlog.StoredLog{Snapshot: snapshot}}); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := protocol.DecodeAnswer(s.answer.slice(0, s.answer.size())); err != nil || !slices.Equal(got.Archive.Snapshot, snapshot) {
+		if got, err := protocol.DecodeAnswer(s.answer.slice(0, s.answer.size())); err != nil || !slices.Equal(got.StoredLog.Snapshot, snapshot) {
 			t.Errorf("the answer has another snapshot than %q (%v)", letter, err)
 		}
 	}

@@ -67,7 +67,7 @@ func (o *Owner) startInquiry() *Job {
 			if file, err = w.ReadFile(); err != nil {
 				return err
 			}
-			a := file.Archive.With(tail)
+			a := file.StoredLog.With(tail)
 			end = a.Last()
 			took, err = w.WithShelf(a, load, 0, func(memory manuscriptlog.Memory) (err error) {
 				spent, err = a.SpentMoves(q.OpenMoves, memory)

@@ -19,7 +19,7 @@ func TestTwoMarksWithOneStampReadAsInTheReplay(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	s, err := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s, err := service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	check(err)
 	history := replay.New()
 	s.OnEntry = func(_ uint64, e *manuscriptlog.Entry) {
@@ -55,7 +55,7 @@ func TestTwoMarksWithOneStampReadAsInTheReplay(t *testing.T) {
 	mark(2, 5, 5, "c2", "true")
 	mark(1, 0, 4, "c1", "")
 
-	stored, err := s.Archive()
+	stored, err := s.StoredLog()
 	check(err)
 	state, err := stored.At(stored.Last())
 	check(err)

@@ -28,7 +28,7 @@ type view struct {
 	pins     []uint32 // the cold one that the laptop then held, if any
 }
 
-// A thawed is what laptops get in place of an archive that holds a shelf.
+// A thawed is what laptops get in place of a stored log that holds a shelf.
 type thawed struct {
 	manuscriptlog.Thawed
 	mac protocol.MAC // of its end
@@ -60,8 +60,8 @@ func (o *Owner) noteCold(e *manuscriptlog.Entry) bool {
 	return !goesOn && !o.returns.isLogging
 }
 
-// mustThaw reports whether the stored archive may be of no use to a laptop as it is. An adopted state may hold a shelf too.
-func (o *Owner) mustThaw(a manuscriptlog.Archive) bool {
+// mustThaw reports whether the stored log may be of no use to a laptop as it is. An adopted state may hold a shelf too.
+func (o *Owner) mustThaw(a manuscriptlog.StoredLog) bool {
 	return o.ledger.Shelving.HotFrom > 0 || o.ledger.Adopted > a.Base && a.With(o.Tail(a.Last())).AdoptsShelf() || a.HoldsShelf()
 }
 
@@ -132,8 +132,8 @@ func (o *Owner) thawedForPresent(s *Session) (best *thawed) {
 
 // nextThaw returns whom the next thaw is for, and where it ends. Those that take grafts go first, as theirs is little work.
 func (o *Owner) nextThaw() (order manuscriptlog.ThawOrder, end view) {
-	oldest := o.needArchive[0].view
-	for _, s := range o.needArchive {
+	oldest := o.needStoredLog[0].view
+	for _, s := range o.needStoredLog {
 		if s.view.index == 0 || o.takesGrafts(s) {
 			end = o.viewNow()
 			return manuscriptlog.ThawOrder{End: end.index, Grafts: s.view.index > 0}, end
@@ -141,7 +141,7 @@ func (o *Owner) nextThaw() (order manuscriptlog.ThawOrder, end view) {
 			oldest = s.view
 		}
 	}
-	for _, s := range o.needArchive {
+	for _, s := range o.needStoredLog {
 		if s.view.lastCold == oldest.lastCold {
 			if order.Own = append(order.Own, s.view.pins...); s.view.index >= end.index {
 				end = s.view
@@ -152,10 +152,10 @@ func (o *Owner) nextThaw() (order manuscriptlog.ThawOrder, end view) {
 	return order, end
 }
 
-// startThaw is for the laptops that still wait after an archive with a shelf has been lent. It returns the job that thaws it for some of
+// startThaw is for the laptops that still wait after a stored log with a shelf has been lent. It returns the job that thaws it for some of
 // them, or nil if none needs one.
-func (o *Owner) startThaw(stored manuscriptlog.Archive) *Job {
-	if !o.needsArchive() || stored.Last() < o.base || o.ledger.Checkpoint > o.saved {
+func (o *Owner) startThaw(stored manuscriptlog.StoredLog) *Job {
+	if !o.needsStoredLog() || stored.Last() < o.base || o.ledger.Checkpoint > o.saved {
 		return nil
 	}
 	order, end := o.nextThaw()
@@ -206,7 +206,7 @@ func (o *Owner) takeThawed(all []manuscriptlog.Thawed, mac protocol.MAC) {
 	}
 
 	served := map[*thawed][]*Session{}
-	for _, s := range o.needArchive {
+	for _, s := range o.needStoredLog {
 		if t, _ := o.thawedFor(s); t != nil {
 			served[t] = append(served[t], s)
 		}

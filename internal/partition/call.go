@@ -25,7 +25,7 @@ func (c caller) Report(done bool, stored, connected int, present []uint64, ledge
 	for _, id := range present {
 		w.Fixed(id)
 	}
-	c.link.partition.marks.Live.Write(&w)
+	c.link.partition.points.Live.Write(&w)
 	w.Raw(ledger)
 	c.link.put(link.FrameData, c.number, w)
 }
@@ -60,8 +60,8 @@ func (p *partition) call(c caller, name string, q manuscript.Request) {
 		return
 	}
 	switch q.Op {
-	case link.ReadMarks:
-		p.readBackupMarks(&c)
+	case link.ReadBackupPoints:
+		p.readBackupPoints(&c)
 	case link.AwaitArchive:
 		p.awaitArchive(c, q.ID == link.UnlessFailing)
 	case link.ForgetArchive:

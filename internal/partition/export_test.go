@@ -30,5 +30,5 @@ func (s *Set) MissTime(d time.Duration) {
 	p.tenure.seen -= int64(d)
 }
 
-// Marker returns that of the first partition, as a shipper would get it.
-func (s *Set) Marker() *Marker { return &Marker{s.partitions()[0]} }
+// PointLogger returns that of the first partition, as a shipper would get it.
+func (s *Set) PointLogger() *PointLogger { return &PointLogger{s.partitions()[0]} }

@@ -95,7 +95,7 @@ func TestAManuscriptThatCannotBeCutHoldsUpNoOtherAndCanBeDeleted(t *testing.T) {
 	snapshot.Bytes(ledger.Encode())
 	snapshot.Bytes(nil) // no aliases
 	snapshot.Text("not a text")
-	_, err := catalog.FileOf(s, "book").Write(ctx, catalog.Head{}, manuscriptlog.Archive{Base: 1, Snapshot: snapshot.Sum()}, ledger)
+	_, err := catalog.FileOf(s, "book").Write(ctx, catalog.Head{}, manuscriptlog.StoredLog{Base: 1, Snapshot: snapshot.Sum()}, ledger)
 	g := servertest.Start(t, s)
 	g.OK(err)
 	g.Ask("book", link.Cut, 0, func(link.Report, error) {})

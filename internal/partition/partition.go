@@ -53,8 +53,8 @@ type partition struct {
 	audiences uint64      // so far
 	scratch   wire.Writer // for pace
 
-	marks       markState
-	savedSeal   []byte // marks.Sealed, as of the last commit that succeeded
+	points      pointState
+	savedSeal   []byte // points.Sealed, as of the last commit that succeeded
 	stopArchive func() // or nil
 
 	recovery        recovery.Setting // the cluster's setting
@@ -65,7 +65,7 @@ type partition struct {
 	reportingLoss   bool
 
 	end        store.Pos     // of the log, after the last commit that succeeded; the next is conditional on it
-	committer  bool          // a commit is under way or waits for its beat, as one does whenever a manuscript is waiting, until the partition stops
+	committer  bool          // a commit is under way or waits for its group commit, as one does whenever a manuscript is waiting, until the partition stops
 	committing time.Duration // since when the current append has been out; or 0
 	checked    time.Duration // when it last appended, or looked at the end
 	mustCommit bool          // the next is needed even if no manuscript has anything for it
@@ -81,7 +81,7 @@ type partition struct {
 
 func newPartition(s *Set, number int) *partition {
 	p := &partition{set: s, number: number, store: s.Store}
-	p.table = s.node.NewTable(number, p, &p.marks.Live, &p.recovery)
+	p.table = s.node.NewTable(number, p, &p.points.Live, &p.recovery)
 	if s.cfg.Outbox != nil {
 		p.outbox = s.cfg.Outbox(catalog.OutboxLog(number))
 	}
@@ -128,8 +128,8 @@ func (p *partition) stop(err error) {
 		l.conn.Close()
 	}
 	p.table.Release()
-	finishChanges(&p.marks.taken, store.Pos{}, errDeposed)
-	finishChanges(&p.marks.waiting, store.Pos{}, errDeposed)
+	finishChanges(&p.points.taken, store.Pos{}, errDeposed)
+	finishChanges(&p.points.waiting, store.Pos{}, errDeposed)
 	stopArchive := p.stopArchive
 	p.mu.Unlock()
 	if stopArchive != nil {
@@ -146,7 +146,7 @@ func (p *partition) stop(err error) {
 func (p *partition) CommitSoon() {
 	if !p.committer {
 		p.committer = true
-		p.set.beat.join(p.commit)
+		p.set.groupCommit.join(p.commit)
 	}
 }
 
@@ -156,10 +156,10 @@ func (p *partition) commitAnyway() {
 	p.CommitSoon()
 }
 
-// commit saves what the manuscripts have queued, and joins the next beat if there is more.
-func (p *partition) commit(seat *store.Seat) {
+// commit saves what the manuscripts have queued, and joins the next group commit if there is more.
+func (p *partition) commit(entry *store.BatchEntry) {
 	s := p.set
-	defer seat.GiveUp()
+	defer entry.GiveUp()
 	p.mu.Lock()
 	if p.phase != owning {
 		p.endCommit()
@@ -167,12 +167,12 @@ func (p *partition) commit(seat *store.Seat) {
 	}
 	started, round, end := s.Env.Now(), p.round.number, p.end
 	p.sections, p.mustCommit = p.sections[:0], false
-	taken, marks := p.take()
+	taken, points := p.take()
 	p.committing, p.checked = started, started
 	p.Unlock()
-	s.beat.load.Count(taken)
+	s.groupCommit.load.Count(taken)
 
-	first, end, err := p.append(seat, end, marks, p.sections)
+	first, end, err := p.append(entry, end, points, p.sections)
 	if err != nil {
 		p.stop(err)
 		return
@@ -185,8 +185,8 @@ func (p *partition) commit(seat *store.Seat) {
 	if round == p.round.number && p.round.first.Number == 0 {
 		p.round.first = first
 	}
-	p.savedSeal = p.marks.Sealed
-	finishChanges(&p.marks.taken, end, nil)
+	p.savedSeal = p.points.Sealed
+	finishChanges(&p.points.taken, end, nil)
 	p.table.Saved()
 	p.timeCommit(started)
 	s.metrics.CommitSeconds.Observe((s.Env.Now() - started).Seconds())
@@ -197,16 +197,16 @@ func (p *partition) commit(seat *store.Seat) {
 	p.endCommit()
 }
 
-// take fills the sections of a commit. It returns how many manuscripts it has served, and the marks if the commit must state them.
-func (p *partition) take() (manuscripts int, _ *catalog.Marks) {
-	manuscripts = p.table.Take(&p.sections, len(p.marks.waiting) > 0)
-	return manuscripts, p.takeMarks()
+// take fills the sections of a commit. It returns how many manuscripts it has served, and the backup points if the commit must state them.
+func (p *partition) take() (manuscripts int, _ *catalog.BackupPoints) {
+	manuscripts = p.table.Take(&p.sections, len(p.points.waiting) > 0)
+	return manuscripts, p.takePoints()
 }
 
 // endCommit releases the lock.
 func (p *partition) endCommit() {
 	if p.committer = p.phase == owning && (p.mustCommit || p.table.Waiting()); p.committer {
-		p.set.beat.join(p.commit)
+		p.set.groupCommit.join(p.commit)
 	}
 	released := p.phase == releasing
 	p.Unlock()
@@ -216,11 +216,11 @@ func (p *partition) endCommit() {
 }
 
 // append writes one commit, and returns where its first and last records are.
-func (p *partition) append(seat *store.Seat, end store.Pos, marks *catalog.Marks, sections []byte) (first, _ store.Pos, err error) {
+func (p *partition) append(entry *store.BatchEntry, end store.Pos, points *catalog.BackupPoints, sections []byte) (first, _ store.Pos, err error) {
 	records := 1 + len(sections)/store.MaxRecord // an import or an adoption may take many
 	ctx, cancel := p.set.Env.Timeout(host.StoreTimeout * time.Duration(records))
 	defer cancel()
-	return catalog.AppendCommit(seat.Use(ctx), p.store, p.number, catalog.Record{Addr: p.set.Addr, Epoch: p.epoch.Load()}, end, marks, sections)
+	return catalog.AppendCommit(entry.Use(ctx), p.store, p.number, catalog.Record{Addr: p.set.Addr, Epoch: p.epoch.Load()}, end, points, sections)
 }
 
 func (p *partition) tick() {

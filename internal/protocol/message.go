@@ -293,13 +293,13 @@ func readPart(r *wire.Reader, most uint64) Part {
 
 // An Answer is what the parts from the owner make when they are joined.
 type Answer struct {
-	ByLog       bool      // the archive has no snapshot, and continues the laptop's own log
+	ByLog       bool      // the stored log has no snapshot, and continues the laptop's own log
 	CommentOnly bool      // the laptop's token may only comment
 	AddsOnly    bool      // this is a manuscript of comments, from which that token may take nothing away
 	Recovering  bool      // the manuscript adopts states
-	MAC         MAC       // of the position at which the archive ends
+	MAC         MAC       // of the position at which the stored log ends
 	Ledger      LedgerSum // likewise, if it is ByLog
-	Archive     manuscriptlog.Archive
+	StoredLog   manuscriptlog.StoredLog
 }
 
 // A LedgerSum lets a laptop check that some entries continue its own log, and not another that has used its position again.
@@ -312,12 +312,12 @@ func SumOf(hash manuscriptlog.LedgerHash) LedgerSum {
 
 // Encode returns the bytes to be sent in parts.
 func (a Answer) Encode() []byte {
-	w := a.appendHead(make(wire.Writer, 0, a.Archive.Size()+32*(len(a.Archive.Segments)+2)))
-	a.Archive.Write(&w)
+	w := a.appendHead(make(wire.Writer, 0, a.StoredLog.Size()+32*(len(a.StoredLog.Segments)+2)))
+	a.StoredLog.Write(&w)
 	return w
 }
 
-// Head returns those that come before the archive's.
+// Head returns those that come before the stored log's.
 func (a Answer) Head() []byte { return a.appendHead(nil) }
 
 func (a Answer) appendHead(w wire.Writer) wire.Writer {
@@ -336,7 +336,7 @@ func DecodeAnswer(b []byte) (Answer, error) {
 	if a.MAC = readMAC(r); a.ByLog {
 		a.Ledger = LedgerSum(r.Fixed())
 	}
-	a.Archive = manuscriptlog.ReadArchive(r)
+	a.StoredLog = manuscriptlog.ReadStoredLog(r)
 	return a, r.Done()
 }
 

@@ -33,7 +33,7 @@ func (rl *Relay) send(name string, request []byte, reply func(link.Report, error
 			return
 		}
 		r := &wire.Reader{Rest: data}
-		report := link.Report{Done: r.Bool(), Stored: int(r.Uint()), Connected: r.Int(), Present: wire.List(r, r.Fixed), Marks: manuscriptlog.ReadMarks(r)}
+		report := link.Report{Done: r.Bool(), Stored: int(r.Uint()), Connected: r.Int(), Present: wire.List(r, r.Fixed), BackupPoints: manuscriptlog.ReadBackupPoints(r)}
 		var err error
 		report.Ledger, err = manuscriptlog.DecodeLedger(r.Rest)
 		reply(report, err)

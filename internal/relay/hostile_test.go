@@ -121,7 +121,7 @@ func TestALaptopThatTakesManyLongAnswersAtOnceAndReadsNoneIsCutOff(t *testing.T)
 	ledger.Index = 1
 	rand.NewChaCha8([32]byte{}).Read(noise)
 	for i := range books {
-		if _, err := catalog.FileOf(s, fmt.Sprint("book", i)).Write(t.Context(), catalog.Head{}, manuscriptlog.Archive{Base: 1, Snapshot: noise}, ledger); err != nil {
+		if _, err := catalog.FileOf(s, fmt.Sprint("book", i)).Write(t.Context(), catalog.Head{}, manuscriptlog.StoredLog{Base: 1, Snapshot: noise}, ledger); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -117,7 +117,7 @@ func TestACommenterThatReturnsFirstAfterARestoreGoesOnAndLetsAWritersStateIn(t *
 	cat := s.newCommenter()
 	s.service.BackUp()
 	s.service.Commit()
-	backup, err := s.service.Archive()
+	backup, err := s.service.StoredLog()
 	s.ok(err)
 
 	s.comment(cat, "early")
@@ -157,7 +157,7 @@ func TestACommenterWhomAnAdoptionOvertakesIsNotTakenForACopy(t *testing.T) {
 	cat := s.newCommenter()
 	s.service.BackUp()
 	s.service.Commit()
-	backup, err := s.service.Archive()
+	backup, err := s.service.StoredLog()
 	s.ok(err)
 	s.save(s.bob, "lost ")
 	s.ok(s.sync(cat))

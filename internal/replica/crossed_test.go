@@ -42,7 +42,7 @@ type meeting struct {
 func (m meeting) play(t *testing.T, start delta.Delta, ann, bob deed, read func(delta.Delta) string, want string) {
 	s := &scene{TB: t}
 	var err error
-	s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	s.ok(err)
 	do := func(a *actor, d deed) {
 		_, err := a.Act(false, func(by text.Author) ([]text.Edit, error) { return d(a.Doc(), by) })
@@ -161,7 +161,7 @@ func TestAReaderSeesNoTextThatAnEarlierReleaseHasDropped(t *testing.T) {
 	t.Parallel()
 	s := &scene{TB: t}
 	var err error
-	s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	s.ok(err)
 	ann, reader := s.open(1, nil), s.open(2, nil)
 	reader.options.ReadOnly = true

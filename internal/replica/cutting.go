@@ -64,7 +64,7 @@ func (m *Manuscript) finishCut() error {
 
 // loadState sets the state from the laptop's disk. That may hold a Seal which was stored before the laptop's own digest
 // was known, and differs from it. The disk is sound all the same, so the laptop keeps its edits and reloads.
-func (m *Manuscript) loadState(a manuscriptlog.Archive) (err error) {
+func (m *Manuscript) loadState(a manuscriptlog.StoredLog) (err error) {
 	if m.state, err = a.Load(); err != nil {
 		return err
 	}

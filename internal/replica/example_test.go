@@ -13,7 +13,7 @@ import (
 
 // A laptop misses two cuts, which drop the word that it is making bold. Its edits still land exactly.
 func Example() {
-	server, _ := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	server, _ := service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	sync := func(l *replica.Manuscript) {
 		link := server.Connect(true)
 		defer link.Close()

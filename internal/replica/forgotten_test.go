@@ -82,8 +82,8 @@ func TestAForgottenLaptopThatStoppedShortOfItsMACBringsNoDeletedTextBack(t *test
 
 // replaceOwner has another owner take the log up.
 func (s *scene) replaceOwner(term uint64) {
-	archive, err := s.service.Archive()
+	storedLog, err := s.service.StoredLog()
 	s.ok(err)
-	s.service, err = service.New(text.Pinned, archive, term)
+	s.service, err = service.New(text.Pinned, storedLog, term)
 	s.ok(err)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // startOldOwner starts an owner with an odd term, so that the ledger forgets as it did in format 3. No option does that.
-func (s *scene) startOldOwner(stored manuscriptlog.Archive, n uint64) {
+func (s *scene) startOldOwner(stored manuscriptlog.StoredLog, n uint64) {
 	var err error
 	s.service, err = service.New(text.Pinned, stored, n)
 	s.ok(err)
@@ -24,7 +24,7 @@ func (s *scene) startOldOwner(stored manuscriptlog.Archive, n uint64) {
 // No Past is stored, as after a cut by release 1.0. Package client has the tests with one.
 func returnToAForgottenPlace(t *testing.T) (s *restored, told []Notice) {
 	s = &restored{scene: newScene(t)}
-	s.startOldOwner(manuscriptlog.Archive{}, 1)
+	s.startOldOwner(manuscriptlog.StoredLog{}, 1)
 	s.ann, s.bob = s.open(1, nil), s.open(2, nil)
 	s.ok(s.sync(s.ann))
 	s.ok(s.sync(s.bob))

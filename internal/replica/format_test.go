@@ -12,7 +12,7 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// The two writes have every part, and in them are an archive and a snapshot.
+// The two writes have every part, and in them are a stored log and a snapshot.
 // They are spelled out here, so that only a change of format can change their bytes.
 func TestFormatOfALocalLog(t *testing.T) {
 	m := &Manuscript{identity: identity{key: protocol.Key{1, 15: 2}, starts: 3, forked: true}, state: manuscriptlog.NewState()}

@@ -35,7 +35,7 @@ type actor struct {
 func newScene(tb testing.TB) *scene {
 	s := &scene{TB: tb}
 	var err error
-	s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	s.ok(err)
 	s.ann, s.bob = s.open(1, nil), s.open(2, nil)
 	s.edit(s.ann)
@@ -132,9 +132,9 @@ func FuzzOwnerReceive(f *testing.F) {
 		s.ok(s.service.Cut())
 		s.edit(s.ann)
 		s.ok(s.sync(s.ann))
-		archive, err := s.service.Archive()
+		storedLog, err := s.service.StoredLog()
 		s.ok(err)
-		state, err := archive.At(archive.Last())
+		state, err := storedLog.At(storedLog.Last())
 		s.ok(err)
 		if !s.ann.Status().Settled || !state.Doc.Delta().Equal(s.ann.Doc().Delta()) {
 			t.Errorf("Ann has %v and the service %v", s.ann.Doc().Delta(), state.Doc.Delta())
@@ -191,13 +191,13 @@ func FuzzOpenLaptop(f *testing.F) {
 func FuzzArchive(f *testing.F) {
 	s := newScene(f)
 	s.sync(s.bob)
-	archive, err := s.service.Archive()
+	storedLog, err := s.service.StoredLog()
 	s.ok(err)
-	f.Add(archive.Encode())
-	archive.Segments = append(archive.Segments[:len(archive.Segments)-1], s.service.Owner().Tail(0))
-	f.Add(archive.Encode())
+	f.Add(storedLog.Encode())
+	storedLog.Segments = append(storedLog.Segments[:len(storedLog.Segments)-1], s.service.Owner().Tail(0))
+	f.Add(storedLog.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		a, err := manuscriptlog.DecodeArchive(b)
+		a, err := manuscriptlog.DecodeStoredLog(b)
 		if err != nil {
 			return
 		}

@@ -17,6 +17,6 @@ func (m *Manuscript) Bequeath() (_ manuscriptlog.State, ok bool) {
 
 func (m *Manuscript) inherit(s manuscriptlog.State) {
 	m.state = s
-	m.disk.rebase(manuscriptlog.Archive{Base: s.Ledger.Index})
+	m.disk.rebase(manuscriptlog.StoredLog{Base: s.Ledger.Index})
 	m.disk.flushed, m.disk.mustReplace = s.Ledger.Index, false
 }

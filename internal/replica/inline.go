@@ -58,7 +58,7 @@ func (m *Manuscript) lookAtInlineContent() (mend func()) {
 
 // lookAtInlineValues is for an answer that has some of the laptop's own edits. Those may hide co-editors' values, so the mend merges
 // each that the entries have before the last of those. A later one is its own writer's to merge, if that had not seen the laptop's. With fromOwnEdit, it is given the mends that have dealt with those before the laptop's first.
-func (m *Manuscript) lookAtInlineValues(archive manuscriptlog.Archive, fromOwnEdit bool) (mend func(earlier []text.Edit)) {
+func (m *Manuscript) lookAtInlineValues(storedLog manuscriptlog.StoredLog, fromOwnEdit bool) (mend func(earlier []text.Edit)) {
 	nodeOf := func(e text.Edit) text.Anchor { return text.Anchor{Cut: e.Stamp.Cut, Name: e.At} }
 	writers, ours := map[uint64]bool{}, map[text.Anchor]string{}
 	var nodes []text.Anchor
@@ -81,8 +81,8 @@ func (m *Manuscript) lookAtInlineValues(archive manuscriptlog.Archive, fromOwnEd
 			unread[e.Stamp] = true
 		}
 	}
-	read := min(max(m.state.Ledger.Index, archive.Base), archive.Last())
-	_ = archive.Each(read, archive.Last(), func(e *manuscriptlog.Entry) error { // they have been read once already
+	read := min(max(m.state.Ledger.Index, storedLog.Base), storedLog.Last())
+	_ = storedLog.Each(read, storedLog.Last(), func(e *manuscriptlog.Entry) error { // they have been read once already
 		fromOwnEdit = fromOwnEdit && !(e.Kind == manuscriptlog.Edits && writers[e.Replica])
 		for _, edit := range e.Edits {
 			if delete(unread, edit.Stamp); setsInlineContent(edit) && !fromOwnEdit && !writers[e.Replica] && len(unread) > 0 {

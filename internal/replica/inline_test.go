@@ -30,7 +30,7 @@ func playInInlineNode(t *testing.T, story string) {
 	for _, ids := range [][2]uint64{{1, 2}, {2, 1}} {
 		s := &scene{TB: t}
 		var err error
-		s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+		s.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 		s.ok(err)
 		ann, bob := s.open(ids[0], nil), s.open(ids[1], nil)
 		var want []rune
@@ -100,7 +100,7 @@ func TestEachOfFourTypistsLettersIsInAnInlineNodeOnce(t *testing.T) {
 	for seed := range uint64(20) {
 		s, random := &scene{TB: t}, rand.New(rand.NewPCG(seed, 0))
 		var err error
-		s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+		s.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 		s.ok(err)
 		typists := []*actor{s.open(1, nil), s.open(2, nil), s.open(3, nil), s.open(4, nil)}
 		read := func(a *actor) string { return strings.TrimSuffix(asTree(a.Doc().Delta()), "|") }
@@ -137,7 +137,7 @@ func TestAnInlineNodeKeepsAnEarlierValueThatReplacedAnUnheardEdit(t *testing.T) 
 	t.Parallel()
 	s := &scene{TB: t}
 	var err error
-	s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	s.ok(err)
 	ann, bob := s.open(1, nil), s.open(2, nil)
 	set := func(a *actor, letters string) {

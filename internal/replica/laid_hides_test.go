@@ -16,7 +16,7 @@ import (
 func TestAWriterSeesNoDroppedTextBeforeItSyncs(t *testing.T) {
 	s := &scene{TB: t}
 	var err error
-	s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	s.ok(err)
 	ann := s.open(1, nil)
 	s.ok(s.sync(ann))
@@ -32,7 +32,7 @@ func TestEditsCanFollowHidesThatAreNeverSent(t *testing.T) {
 	for _, kind := range []string{"commenter", "visitor", "offline writer"} {
 		s := &scene{TB: t}
 		var err error
-		s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+		s.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 		s.ok(err)
 		ann, other := s.open(1, nil), s.open(2, nil)
 		s.ok(s.sync(ann))
@@ -70,7 +70,7 @@ func TestNoDroppedTextShowsHoweverManyPassagesItHas(t *testing.T) {
 	knownbug.Open(t, "KN113", "passages show")
 	s := &scene{TB: t}
 	var err error
-	s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	s.ok(err)
 	ann := s.open(1, nil)
 	_, err = ann.Edit(slices.Repeat(delta.Delta{{Insert: "is "}, {Insert: "not ", Attributes: delta.Attributes{struck, oldVerdict}}}, maxOldVerdicts+1))

@@ -28,7 +28,7 @@ type host struct {
 func newHost(t *testing.T, servers int, seed uint64) *host {
 	h := &host{Laptop: NewLaptop(servers, "", rand.New(rand.NewPCG(seed, 0)).Uint64), t: t, silent: -1}
 	var err error
-	if h.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1); err != nil {
+	if h.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1); err != nil {
 		t.Fatal(err)
 	}
 	if h.laptop, err = h.Open("doc", nil, Options{}); err != nil {

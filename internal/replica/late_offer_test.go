@@ -26,7 +26,7 @@ func newLateForger(t *testing.T, inBackup string, lost ...string) *lateForger {
 	f := &lateForger{restored: &restored{scene: newScene(t)}}
 	f.ok(f.sync(f.bob))
 	f.save(f.bob, inBackup)
-	backup, err := f.service.Archive()
+	backup, err := f.service.StoredLog()
 	f.ok(err)
 	f.ann.link.Close()
 	for _, words := range lost {
@@ -138,7 +138,7 @@ func TestMergesDoNotFillTheLedger(t *testing.T) {
 func TestALaptopOffersAgainIfItsMergeHasBeenLost(t *testing.T) {
 	s := &restored{scene: newScene(t)}
 	s.ok(s.sync(s.bob))
-	backup, err := s.service.Archive()
+	backup, err := s.service.StoredLog()
 	s.ok(err)
 	s.ann.link.Close()
 	s.save(s.bob, "Lost twice.\n")

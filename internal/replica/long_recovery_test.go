@@ -68,7 +68,7 @@ func TestTypingDoesNotEndARecovery(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			s, err := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+			s, err := service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 			ok(err)
 			ann := openTalkingLaptop(t, 1, s)
 			_, err = ann.Insert(0, "\nA libel, since deleted.\nNotes: ")
@@ -76,7 +76,7 @@ func TestTypingDoesNotEndARecovery(t *testing.T) {
 			ann.talk()
 			s.BackUp()
 			s.Commit()
-			backup, err := s.Archive()
+			backup, err := s.StoredLog()
 			ok(err)
 			_, err = ann.Delete(0, len("\nA libel, since deleted."))
 			ok(err)

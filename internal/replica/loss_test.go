@@ -11,7 +11,7 @@ import (
 )
 
 // beforeLoss returns a scene in which Ann and Bob are up to date, and what the store holds then.
-func beforeLoss(t *testing.T) (*restored, manuscriptlog.Archive) {
+func beforeLoss(t *testing.T) (*restored, manuscriptlog.StoredLog) {
 	s := &restored{scene: newScene(t)}
 	s.ok(s.sync(s.bob))
 	s.ok(s.sync(s.ann))
@@ -21,14 +21,14 @@ func beforeLoss(t *testing.T) (*restored, manuscriptlog.Archive) {
 	return s, s.stored()
 }
 
-func (s *restored) stored() manuscriptlog.Archive {
-	stored, err := s.service.Archive()
+func (s *restored) stored() manuscriptlog.StoredLog {
+	stored, err := s.service.StoredLog()
 	s.ok(err)
 	return stored
 }
 
 // startUnaware starts an owner that knows of no loss.
-func (s *restored) startUnaware(stored manuscriptlog.Archive, term uint64) {
+func (s *restored) startUnaware(stored manuscriptlog.StoredLog, term uint64) {
 	s.restart(stored, term)
 	s.service.Host.LastRestore = owner.Restore{}
 }
@@ -96,13 +96,13 @@ func TestJustAfterAStartALaptopThatIsBehindWaitsForTheOthers(t *testing.T) {
 		s.ok(s.service.Cut())
 		s.ok(s.sync(s.bob))
 	}
-	behind := func(t *testing.T) (*restored, manuscriptlog.Archive) {
+	behind := func(t *testing.T) (*restored, manuscriptlog.StoredLog) {
 		s, _ := beforeLoss(t)
 		s.ann.link.Close()
 		cut(s)
 		return s, s.stored()
 	}
-	start := func(s *restored, stored manuscriptlog.Archive) {
+	start := func(s *restored, stored manuscriptlog.StoredLog) {
 		s.startUnaware(stored, 2)
 		s.service.Host.JustStarted = true
 		s.save(s.ann, "early ")
@@ -146,7 +146,7 @@ func TestAForgottenPositionProvesNoLoss(t *testing.T) {
 		rows.Add(&manuscriptlog.Entry{Kind: manuscriptlog.Cut})
 		rows.Add(&manuscriptlog.Entry{Kind: manuscriptlog.Term, Number: 3 + 2*term})
 	}
-	stored := manuscriptlog.Archive{Segments: []manuscriptlog.Segment{rows}}
+	stored := manuscriptlog.StoredLog{Segments: []manuscriptlog.Segment{rows}}
 	s.startUnaware(stored, 2)
 	early, attested := manuscriptlog.Position{Index: 2, Term: 1}, manuscriptlog.Position{Index: 6, Term: 5}
 	if l := s.service.Ledger(); !l.Has(early) || l.Has(attested) || l.Lacks(attested) {

@@ -25,7 +25,7 @@ var overlaps = []struct {
 }
 
 // commentsLog returns a log of n such comments, and perhaps a cut.
-func commentsLog(n int, place func(i, n int) (first, last int), cut bool) manuscriptlog.Archive {
+func commentsLog(n int, place func(i, n int) (first, last int), cut bool) manuscriptlog.StoredLog {
 	stamp := func(tick int) text.Stamp { return text.Stamp{Era: 1, Tick: uint32(1 + tick), Replica: 1} }
 	var edits []text.Edit
 	for at := 0; at < 2*n; at += text.MaxText {
@@ -51,7 +51,7 @@ func commentsLog(n int, place func(i, n int) (first, last int), cut bool) manusc
 	for _, e := range entries {
 		e.Write(&log)
 	}
-	return manuscriptlog.Archive{Segments: []manuscriptlog.Segment{{Last: uint64(len(entries)), Data: log}}}
+	return manuscriptlog.StoredLog{Segments: []manuscriptlog.Segment{{Last: uint64(len(entries)), Data: log}}}
 }
 
 // cutComments returns the work of a server's cut after such a log, which returns the size of the snapshot.
@@ -91,7 +91,7 @@ func TestCommentsThatAllOverlapAreCaughtUpWithInProportion(t *testing.T) {
 	end, _ := a.LedgerAt(a.Last())
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err := l.catchUp(protocol.Answer{ByLog: true, Ledger: protocol.SumOf(end.Hash()), Archive: a})
+	err := l.catchUp(protocol.Answer{ByLog: true, Ledger: protocol.SumOf(end.Hash()), StoredLog: a})
 	runtime.ReadMemStats(&after)
 	if got := len(l.Doc().Range(n, 1)[0].Attributes); err != nil || got != n {
 		t.Fatalf("it shows %d of %d comments: %v", got, n, err)

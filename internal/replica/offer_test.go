@@ -38,7 +38,7 @@ func TestAnOfferedClockCannotStopOthersWriting(t *testing.T) {
 			for range 20 {
 				s.sync(s.ann)
 			}
-			stored, err := s.service.Archive()
+			stored, err := s.service.StoredLog()
 			s.ok(err)
 			state, err := stored.At(stored.Last())
 			s.ok(err)

@@ -46,7 +46,7 @@ func newShelf(t *testing.T) *shelf {
 func (s *shelf) startServices(term uint64, restore owner.Restore) {
 	s.services = map[string]*service.Service{}
 	for name := range s.books {
-		one, err := service.New(text.Pinned, manuscriptlog.Archive{}, term)
+		one, err := service.New(text.Pinned, manuscriptlog.StoredLog{}, term)
 		if err != nil {
 			s.t.Fatal(err)
 		}

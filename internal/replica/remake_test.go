@@ -13,7 +13,7 @@ import (
 func sceneWith(t *testing.T, words string) *scene {
 	s := &scene{TB: t}
 	var err error
-	s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	s.ok(err)
 	s.ann, s.bob = s.open(1, nil), s.open(2, nil)
 	s.save(s.ann, words)

@@ -20,7 +20,7 @@ func TestALaptopNoticesThatItsPositionWasUsedAgain(t *testing.T) {
 			s := newScene(t)
 			s.ok(s.sync(s.bob))
 			s.ok(s.sync(s.ann))
-			snapshot, err := s.service.Archive()
+			snapshot, err := s.service.StoredLog()
 			s.ok(err)
 			s.bob.link.Close()
 			if s.save(s.ann, "lost "); !authorReturns {
@@ -59,7 +59,7 @@ func TestADeletionOutlastsASnapshotThoughItsAuthorIsGone(t *testing.T) {
 	s := newScene(t)
 	s.save(s.ann, "libel ")
 	s.ok(s.sync(s.bob))
-	snapshot, err := s.service.Archive()
+	snapshot, err := s.service.StoredLog()
 	s.ok(err)
 	s.bob.link.Close()
 	s.ok(s.sync(s.ann))
@@ -110,7 +110,7 @@ func TestALaptopThatRestartsWhileLeavingOffersItsState(t *testing.T) {
 		}
 		s.ok(s.sync(s.bob))
 		s.service.BackUp()
-		backup, err := s.service.Archive()
+		backup, err := s.service.StoredLog()
 		s.ok(err)
 		s.save(s.bob, "lost ")
 		s.ok(s.service.Cut())

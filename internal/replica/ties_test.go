@@ -27,9 +27,9 @@ func TestAnOutboxWithASwappedPassageStillMerges(t *testing.T) {
 		}
 		s := &scene{TB: t}
 		s.ok(json.Unmarshal([]byte(line), &sample))
-		archive, err := manuscriptlog.DecodeArchive(sample.Archive)
+		storedLog, err := manuscriptlog.DecodeStoredLog(sample.Archive)
 		s.ok(err)
-		s.service, err = service.New(text.Pinned, archive, 2)
+		s.service, err = service.New(text.Pinned, storedLog, 2)
 		s.ok(err)
 		s.bob, s.ann = s.open(8, sample.Disk), s.open(9, nil)
 		s.bob.options.OnNotice = func(n Notice) { t.Errorf("%s: Bob is told: %s", sample.Name, n.Reason) }
@@ -45,7 +45,7 @@ func TestAnOutboxWithASwappedPassageStillMerges(t *testing.T) {
 func TestALaptopThatMayOnlyAddMendsNoTie(t *testing.T) {
 	s := &scene{TB: t}
 	var err error
-	s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	s.ok(err)
 	s.ann, s.bob = s.open(1, nil), s.open(2, nil)
 	s.ok(s.sync(s.ann))
@@ -74,7 +74,7 @@ func assertPassagesStayWhole(t *testing.T, begin func(*scene)) {
 	for seed := range uint64(8) {
 		s := &scene{TB: t}
 		var err error
-		s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+		s.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 		s.ok(err)
 		s.ann, s.bob = s.open(2*seed+1, nil), s.open(2*seed+2, nil)
 		s.sync(s.ann)

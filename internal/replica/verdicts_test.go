@@ -53,7 +53,7 @@ func TestVerdictsOfEarlierReleasesBecomeHidesAndKeeps(t *testing.T) {
 				t.Run(fmt.Sprintf("Bob %s, sent %v, %d cuts", c.name, annIsSent, cuts), func(t *testing.T) {
 					s := &scene{TB: t}
 					var err error
-					s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+					s.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 					s.ok(err)
 					s.ann, s.bob = s.open(1, nil), s.open(2, nil)
 					s.save(s.ann, "is not so")

@@ -50,21 +50,21 @@ func ReadHistory(r *wire.Reader) History {
 	return h
 }
 
-// A Trail notes where in their groups' histories some calls were answered. The zero Trail is empty and ready to use.
-type Trail struct {
+// A ReadSet notes where in their groups' histories some calls were answered. The zero ReadSet is empty and ready to use.
+type ReadSet struct {
 	mu   sync.Mutex
 	seen History
 }
 
-type trailKey struct{}
+type readSetKey struct{}
 
-// Follow returns a context whose calls of any store leave their mark on the trail, in place of any other trail.
-func (t *Trail) Follow(ctx context.Context) context.Context {
-	return context.WithValue(ctx, trailKey{}, t)
+// Follow returns a context whose calls of any store are noted in this read set, in place of any other.
+func (t *ReadSet) Follow(ctx context.Context) context.Context {
+	return context.WithValue(ctx, readSetKey{}, t)
 }
 
 // Seen returns the least history that includes every answer so far. It has only the epochs in which there was one.
-func (t *Trail) Seen() History {
+func (t *ReadSet) Seen() History {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return maps.Clone(t.seen)
@@ -72,7 +72,7 @@ func (t *Trail) Seen() History {
 
 // NoteAnswer is for a store to call with each answer that it gives: how far the group had got, and in which epoch.
 func NoteAnswer(ctx context.Context, epoch, index uint64) {
-	if t, ok := ctx.Value(trailKey{}).(*Trail); ok {
+	if t, ok := ctx.Value(readSetKey{}).(*ReadSet); ok {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if t.seen == nil {

@@ -10,12 +10,12 @@ import (
 func TestACopyIncludesOnlyWhatCameBeforeIt(t *testing.T) {
 	first, log := new(Memory), Log{Setting, "a"}
 	appendTo := func(m *Memory) History {
-		var trail Trail
+		var reads ReadSet
 		last, _ := m.Last(t.Context(), log)
-		if _, err := m.Append(trail.Follow(t.Context()), log, last.Pos, []byte("the same")); err != nil {
+		if _, err := m.Append(reads.Follow(t.Context()), log, last.Pos, []byte("the same")); err != nil {
 			t.Fatal(err)
 		}
-		return trail.Seen()
+		return reads.Seen()
 	}
 	before := appendTo(first)
 	old := first.Clone()

@@ -36,7 +36,7 @@ type Store interface {
 	// List returns the names of the logs of one kind, sorted. It has all that existed when it was called, but is not atomic.
 	List(ctx context.Context, kind Kind) ([]string, error)
 	// History returns every epoch of every group. It includes all that any call had been answered when it was called, unless
-	// the store has gone back in time. A Trail collects those answers.
+	// the store has gone back in time. A ReadSet collects those answers.
 	History(ctx context.Context) (History, error)
 	// Changes returns some of the logs that have changed since a moment, at a cost that follows the changes in their group.
 	// It returns ErrConflict if the group's history does not include the one that the caller has seen.

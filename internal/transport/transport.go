@@ -218,7 +218,7 @@ func (p *Pipe) drain(write func(batch []byte) error) {
 			p.wake.Wait()
 		}
 		p.mu.Unlock()
-		// The other partitions of a beat are about to send too, and can share this write. But on a node that is behind, the
+		// The other partitions of a group commit are about to send too, and can share this write. But on a node that is behind, the
 		// write would wait for all other work, and a heartbeat with it.
 		if began := time.Now(); began.After(hurryUntil) {
 			if runtime.Gosched(); time.Since(began) > overload.OnTime {

@@ -44,33 +44,33 @@ const maxMoments = 16
 // maxPerCut is how many versions a cut makes from the whole text.
 const maxPerCut = 1000
 
-// KeepMoments stores a version from just before each large deletion and each fallback in a manuscript's archive, unless
+// KeepMoments stores a version from just before each large deletion and each fallback in a manuscript's stored log, unless
 // that has been done. Whoever lists the versions calls it, so that a writer who has just lost a chapter need not wait for
-// the cut. If there are very many, it leaves the smallest to the next call. It keeps the archive's bases too.
-func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
+// the cut. If there are very many, it leaves the smallest to the next call. It keeps the stored log's bases too.
+func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.StoredLog, now time.Time, lifetime time.Duration) error {
 	return keeper{l, a, now, lifetime, maxMoments, workOfACut, func() (context.Context, context.CancelFunc) { return ctx, func() {} }}.keep()
 }
 
 // KeepAllMoments is KeepMoments for a cut, which discards the log afterwards and so may leave nothing for later. Each of
 // its steps has a timeout of its own. Once it has done about as much work as the cut affords, it reads the whole text only for
 // the most needed. See gather.go for the rest.
-func (l Log) KeepAllMoments(timeout func() (context.Context, context.CancelFunc), affords work, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
+func (l Log) KeepAllMoments(timeout func() (context.Context, context.CancelFunc), affords work, a manuscriptlog.StoredLog, now time.Time, lifetime time.Duration) error {
 	return keeper{l, a, now, lifetime, maxPerCut, min(affords, workOfACut), timeout}.keep()
 }
 
-// A keeper makes the versions that an archive calls for.
+// A keeper makes the versions that a stored log calls for.
 type keeper struct {
-	log      Log
-	archive  manuscriptlog.Archive
-	now      time.Time
-	lifetime time.Duration
-	most     int // versions
-	affords  work
-	timeout  func() (context.Context, context.CancelFunc)
+	log       Log
+	storedLog manuscriptlog.StoredLog
+	now       time.Time
+	lifetime  time.Duration
+	most      int // versions
+	affords   work
+	timeout   func() (context.Context, context.CancelFunc)
 }
 
 func (k keeper) keep() error {
-	err := k.timed(func(ctx context.Context) error { return k.log.keepBasesIn(ctx, k.archive, k.now, k.lifetime) })
+	err := k.timed(func(ctx context.Context) error { return k.log.keepBasesIn(ctx, k.storedLog, k.now, k.lifetime) })
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (k keeper) keepMoments() error {
 	if err != nil {
 		return err
 	}
-	replay := replayer{archive: k.archive}
+	replay := replayer{storedLog: k.storedLog}
 	defer replay.close()
 	var recent knownReading
 	kept := map[uint64]bool{}
@@ -111,7 +111,7 @@ func (k keeper) keepMoments() error {
 		var made int
 		var spent work
 		err := k.update(func(s *Set) error {
-			if erasures, err := s.erasuresIn(k.archive); err != nil || !maps.Equal(erasures, found.erasures) {
+			if erasures, err := s.erasuresIn(k.storedLog); err != nil || !maps.Equal(erasures, found.erasures) {
 				return cmp.Or(err, ErrErasedMeanwhile)
 			}
 			s.recent, recent = recent, knownReading{} // it may take hundreds of megabytes, so only the latest is held
@@ -152,12 +152,12 @@ func (k keeper) keepMoments() error {
 	})
 }
 
-// search returns what the archive holds, and the moments that are to get a version now, in order.
+// search returns what the stored log holds, and the moments that are to get a version now, in order.
 func (k keeper) search() (found *search, due []moment, err error) {
 	// The first search saves many cuts from reading the versions.
 	known := new(Set)
 	searchOnce := func() (err error) {
-		found, err = searchArchive(k.archive, known)
+		found, err = searchStoredLog(k.storedLog, known)
 		return err
 	}
 	if err := k.log.compute(searchOnce); err != nil || len(found.moments) == 0 && !found.crossesCut {
@@ -174,7 +174,7 @@ func (k keeper) search() (found *search, due []moment, err error) {
 		err = k.log.compute(searchOnce)
 	}
 	if err == nil && len(found.moments) > maxMoments {
-		err = k.log.compute(func() error { return found.start.makeExact(k.archive) })
+		err = k.log.compute(func() error { return found.start.makeExact(k.storedLog) })
 	}
 	if err != nil {
 		return nil, nil, err
@@ -267,7 +267,7 @@ func (s *Set) addMoment(replay *replayer, m moment, v Version) error {
 	return err
 }
 
-// A search is what an archive's entries hold.
+// A search is what a stored log's entries hold.
 type search struct {
 	moments    []moment
 	open       []openRun          // at its cuts and erasures, and not yet large
@@ -282,9 +282,9 @@ type search struct {
 	ends  map[*run]text.Stamp // for those that are open at the end of a window: their writer's last edit
 }
 
-// searchArchive takes into account what a set has noted of erasures and of earlier windows. It usually has no need to load
+// searchStoredLog takes into account what a set has noted of erasures and of earlier windows. It usually has no need to load
 // the text.
-func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
+func searchStoredLog(a manuscriptlog.StoredLog, known *Set) (s *search, err error) {
 	s = &search{known: known, start: &startLength{exact: true}, ends: map[*run]text.Stamp{}}
 	if s.erasures, err = known.erasuresIn(a); err != nil {
 		return nil, err
@@ -378,7 +378,7 @@ func (s *search) endWindow(f *finder, ledger *manuscriptlog.Ledger) {
 }
 
 // judgeRuns makes a moment of each run that is large.
-func (s *search) judgeRuns(a manuscriptlog.Archive) error {
+func (s *search) judgeRuns(a manuscriptlog.StoredLog) error {
 	for _, r := range s.runs {
 		last, isOpen := s.ends[r]
 		if r.follows != (text.Stamp{}) {
@@ -423,7 +423,7 @@ func momentID(parts ...uint64) uint64 {
 	return h.Sum64()
 }
 
-// A startLength is what is known of the length of the text at the start of an archive. Loading a book's snapshot to
+// A startLength is what is known of the length of the text at the start of a stored log. Loading a book's snapshot to
 // find out would slow every cut. But the snapshot counts its bytes, which is enough to tell that deleting a sentence did not take
 // half of it.
 type startLength struct {
@@ -431,7 +431,7 @@ type startLength struct {
 	exact  bool
 }
 
-func (s *startLength) makeExact(a manuscriptlog.Archive) error {
+func (s *startLength) makeExact(a manuscriptlog.StoredLog) error {
 	if s.exact {
 		return nil
 	}
@@ -443,8 +443,8 @@ func (s *startLength) makeExact(a manuscriptlog.Archive) error {
 	return err
 }
 
-// eachEntry calls f on an archive's entries after an index, until it fails.
-func eachEntry(a manuscriptlog.Archive, after uint64, f func(index uint64, e *manuscriptlog.Entry) error) error {
+// eachEntry calls f on a stored log's entries after an index, until it fails.
+func eachEntry(a manuscriptlog.StoredLog, after uint64, f func(index uint64, e *manuscriptlog.Entry) error) error {
 	for _, segment := range a.Segments {
 		if err := segment.Each(after, f); err != nil {
 			return err

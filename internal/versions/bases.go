@@ -47,7 +47,7 @@ func (l Log) Bases(ctx context.Context, now time.Time) (bases []manuscriptlog.Ba
 	return bases, nil
 }
 
-func (l Log) keepBasesIn(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
+func (l Log) keepBasesIn(ctx context.Context, a manuscriptlog.StoredLog, now time.Time, lifetime time.Duration) error {
 	var bases []manuscriptlog.Base
 	err := l.compute(func() (err error) {
 		if bases, err = a.Bases(); err != nil || len(bases) == 0 {
@@ -112,7 +112,7 @@ func (s *Set) appendBase(v Version, reading delta.Delta) error {
 }
 
 // eraseBases erases the bases, and keeps the manuscript's ledger in their place. A state that has not grown from that one may have
-// the erased text, so none is stored later, whether the archive has it already or a laptop has yet to offer it.
+// the erased text, so none is stored later, whether the stored log has it already or a laptop has yet to offer it.
 func (l Log) eraseBases(ctx context.Context, ledger *manuscriptlog.Ledger) error {
 	ledger.Details = nil // no cut would erase them here
 	return l.bases().clear(ctx, func(s *Set) error { return s.appendBase(Version{Reason: Named, Name: string(ledger.Encode())}, nil) })

@@ -21,10 +21,10 @@ func (k keeper) gather(found *search, moments []moment) error {
 	for len(moments) > 0 {
 		n := sort.Search(len(moments), func(i int) bool { return windowOf(moments[i]) > windowOf(moments[0]) })
 		err := k.update(func(s *Set) error {
-			if erasures, err := s.erasuresIn(k.archive); err != nil || !maps.Equal(erasures, found.erasures) {
+			if erasures, err := s.erasuresIn(k.storedLog); err != nil || !maps.Equal(erasures, found.erasures) {
 				return cmp.Or(err, ErrErasedMeanwhile)
 			}
-			replay := replayer{archive: k.archive}
+			replay := replayer{storedLog: k.storedLog}
 			rest, err := s.addSteps(&replay, moments[:n], k.version(Deletion), k.affords)
 			if replay.close(); err == nil && len(rest) > 0 {
 				err = k.addGathered(s, rest)
@@ -50,7 +50,7 @@ func (k keeper) addGathered(s *Set, moments []moment) error {
 	for _, own := range runs {
 		slices.SortFunc(own, func(a, b *run) int { return a.first.compare(b.first) })
 	}
-	replay := replayer{archive: k.archive, spares: func(member int, deletion point) bool {
+	replay := replayer{storedLog: k.storedLog, spares: func(member int, deletion point) bool {
 		own := runs[member]
 		i := sort.Search(len(own), func(i int) bool { return own[i].last.compare(deletion) >= 0 })
 		return i < len(own) && own[i].first.compare(deletion) <= 0

@@ -32,10 +32,10 @@ func hourEnds(dates manuscriptlog.Dates, origin uint64) (ends []hourEnd) {
 	return ends
 }
 
-// KeepHours stores the versions that an archive's dates call for, unless that has been done. The ledger is the one at its end. Each write
+// KeepHours stores the versions that a stored log's dates call for, unless that has been done. The ledger is the one at its end. Each write
 // has a timeout of its own. Once it has done as much work as it can afford, it keeps only the last that is left.
-func (l Log) KeepHours(timeout func() (context.Context, context.CancelFunc), affords work, a manuscriptlog.Archive, ledger *manuscriptlog.Ledger, dates manuscriptlog.Dates, lifetime time.Duration) error {
-	replay := replayer{archive: a}
+func (l Log) KeepHours(timeout func() (context.Context, context.CancelFunc), affords work, a manuscriptlog.StoredLog, ledger *manuscriptlog.Ledger, dates manuscriptlog.Dates, lifetime time.Duration) error {
+	replay := replayer{storedLog: a}
 	defer replay.close()
 	k := keeper{log: l, timeout: timeout}
 	for due := hourEnds(dates, ledger.Origin); len(due) > 0; {
@@ -64,11 +64,11 @@ func (l Log) KeepHours(timeout func() (context.Context, context.CancelFunc), aff
 }
 
 func (s *Set) addHour(replay *replayer, end hourEnd, lifetime time.Duration) error {
-	if slices.Contains(s.handled, end.id()) || end.Index < replay.archive.Base {
+	if slices.Contains(s.handled, end.id()) || end.Index < replay.storedLog.Base {
 		return nil
 	}
 	s.markHandled(end.id())
-	erasures, err := s.erasuresIn(replay.archive)
+	erasures, err := s.erasuresIn(replay.storedLog)
 	if err != nil {
 		return err
 	}

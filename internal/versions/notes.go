@@ -94,8 +94,8 @@ const (
 	ofAll                     // and no version is read from before it
 )
 
-// erasuresIn returns the erasures that follow an archive's entries, by their indexes.
-func (s *Set) erasuresIn(a manuscriptlog.Archive) (map[uint64]erasure, error) {
+// erasuresIn returns the erasures that follow a stored log's entries, by their indexes.
+func (s *Set) erasuresIn(a manuscriptlog.StoredLog) (map[uint64]erasure, error) {
 	if len(s.handled) == 0 {
 		return nil, nil
 	}
@@ -131,7 +131,7 @@ func (s *Set) erasuresIn(a manuscriptlog.Archive) (map[uint64]erasure, error) {
 	if err != nil || at.Index >= erased.Index {
 		return erasures, err
 	}
-	// An archive that was read before the erasure may lack the edits that it has noted.
+	// A stored log that was read before the erasure may lack the edits that it has noted.
 	if ledger, err = a.LedgerAt(at.Index); err == nil && ledger.Branch == erased.Branch {
 		for _, index := range append(beforeAdoptions, at.Index) {
 			erasures[index] = ofAll
@@ -179,7 +179,7 @@ func (s *Set) Erasures() (n int) {
 // EraseAll erases every version, given the manuscript as it is stored and where its log ends. No later version is read from
 // a text that lacks any of those edits. It notes each writer's last and the end, for searches, and counts itself, for readings under way.
 // It notes a call's key, if that is not 0, in the same write, and does nothing for its repeat.
-func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscriptlog.Place, key uint64) error {
+func (l Log) EraseAll(ctx context.Context, a manuscriptlog.StoredLog, end manuscriptlog.Place, key uint64) error {
 	if s, err := l.Load(ctx); err != nil && !errors.Is(err, ErrDamaged) {
 		return err
 	} else if err == nil && s.hasCall(key) {

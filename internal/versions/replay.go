@@ -8,14 +8,14 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// A replayer reads an archive at many points. If they come in order, it takes one replay for them all.
+// A replayer reads a stored log at many points. If they come in order, it takes one replay for them all.
 type replayer struct {
-	archive manuscriptlog.Archive
-	state   manuscriptlog.State
-	at      point
-	entry   *manuscriptlog.Entry // that the point is in, if it has been read
-	next    func() (*manuscriptlog.Entry, error, bool)
-	stop    func() // nil until the replay has begun
+	storedLog manuscriptlog.StoredLog
+	state     manuscriptlog.State
+	at        point
+	entry     *manuscriptlog.Entry // that the point is in, if it has been read
+	next      func() (*manuscriptlog.Entry, error, bool)
+	stop      func() // nil until the replay has begun
 
 	spares func(member int, deletion point) bool // if it is set, it says which deletions to leave undone
 }
@@ -30,12 +30,12 @@ func (r *replayer) close() {
 
 func (r *replayer) restart() error {
 	r.close()
-	a := r.archive
+	a := r.storedLog
 	state, err := a.At(a.Base)
 	if err != nil {
 		return err
 	}
-	*r = replayer{archive: a, spares: r.spares, state: state, at: point{state.Ledger.Index + 1, 0}}
+	*r = replayer{storedLog: a, spares: r.spares, state: state, at: point{state.Ledger.Index + 1, 0}}
 	r.next, r.stop = iter.Pull2(func(yield func(*manuscriptlog.Entry, error) bool) {
 		err := a.Each(state.Ledger.Index, a.Last(), func(e *manuscriptlog.Entry) error {
 			if !yield(e, nil) {

@@ -56,8 +56,8 @@ func (l *draftedLog) draft(writer int, words string) (digest string) {
 	return digest
 }
 
-func (l *draftedLog) archive() manuscriptlog.Archive {
-	return manuscriptlog.Archive{Segments: []manuscriptlog.Segment{l.entries}}
+func (l *draftedLog) archive() manuscriptlog.StoredLog {
+	return manuscriptlog.StoredLog{Segments: []manuscriptlog.Segment{l.entries}}
 }
 
 func pageNumbered(n int) string { return fmt.Sprint(n, strings.Repeat(" page", 500)) }
@@ -94,7 +94,7 @@ func TestOneReplayReadsAtEachPointAsTheTextDid(t *testing.T) {
 				writer = random.IntN(2)
 			}
 		}
-		replay, set := replayer{archive: l.archive()}, new(Set)
+		replay, set := replayer{storedLog: l.archive()}, new(Set)
 		defer replay.close()
 		for i, p := range points {
 			must(0, set.addMoment(&replay, moment{id: uint64(i), state: state{point: p}, reason: Deletion}, madeAt(Deletion, 0)))

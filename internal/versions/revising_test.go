@@ -16,7 +16,7 @@ import (
 type revisedBook struct {
 	*draftedLog
 	random *rand.Rand
-	stored manuscriptlog.Archive // as of the last cut
+	stored manuscriptlog.StoredLog // as of the last cut
 }
 
 func newRevisedBook(marks int) *revisedBook {
@@ -36,8 +36,8 @@ func newRevisedBook(marks int) *revisedBook {
 	return b
 }
 
-// cut returns the archive that the cut is given.
-func (b *revisedBook) cut() manuscriptlog.Archive {
+// cut returns the stored log that the cut is given.
+func (b *revisedBook) cut() manuscriptlog.StoredLog {
 	b.entries.Add(&manuscriptlog.Entry{Kind: manuscriptlog.Cut})
 	before, index := b.stored.With(b.entries), b.entries.Last
 	after, _, _, err := before.Compact(index)
@@ -47,7 +47,7 @@ func (b *revisedBook) cut() manuscriptlog.Archive {
 }
 
 // revise replaces 800 words three times, with some typing in between.
-func (b *revisedBook) revise() manuscriptlog.Archive {
+func (b *revisedBook) revise() manuscriptlog.StoredLog {
 	author := authorOf(0)
 	author.Hides = true
 	for round := range 3 {

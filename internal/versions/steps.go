@@ -14,9 +14,9 @@ import (
 // It has no digest, and so cannot stand in for an import's version. That is why a cut makes steps only once it has spent its work.
 
 const (
-	maxSteps     = keptHandled - 2*maxPerCut // in one write
-	workOfSteps  = 5 * workOfAWrite
-	workOfATrail = 300 * time.Millisecond // which bounds the memory of the patches between two
+	maxSteps      = keptHandled - 2*maxPerCut // in one write
+	workOfSteps   = 5 * workOfAWrite
+	workOfPatches = 300 * time.Millisecond // which bounds the memory of the patches between two
 
 	// stepDigest starts what a step has for a Digest. No file's stamp can name that.
 	stepDigest = "."
@@ -33,15 +33,15 @@ func (s *Set) addSteps(replay *replayer, moments []moment, like Version, affords
 	if rest = moments[1:]; !made || len(Unpack(s.recent.reading).Long) > 0 {
 		return rest, nil
 	}
-	var trail []delta.Delta
-	var trailWork work
+	var patches []delta.Delta
+	var patchWork work
 	doc := replay.state.Doc
 	doc.LimitMarksIfCrowded()
 	doc.Watch(func(patch delta.Delta) {
-		if trailWork += workToCopy(patch); trailWork > workOfATrail {
+		if patchWork += workToCopy(patch); patchWork > workOfPatches {
 			doc.Watch(nil)
 		}
-		trail = append(trail, withoutType(patch, blocks.Dropped))
+		patches = append(patches, withoutType(patch, blocks.Dropped))
 	})
 	_, taken := s.measure(false)
 	free, until := s.automaticRoom()-taken, s.work+min(max(affords, workOfAWrite), workOfSteps)
@@ -51,10 +51,10 @@ func (s *Set) addSteps(replay *replayer, moments []moment, like Version, affords
 			continue
 		}
 		state, err := replay.stateAt(m.point)
-		if err != nil || trailWork > workOfATrail || doc.MarksHidden() {
+		if err != nil || patchWork > workOfPatches || doc.MarksHidden() {
 			return rest, err
 		}
-		from, patch := replay.source(), delta.ComposeAll(trail)
+		from, patch := replay.source(), delta.ComposeAll(patches)
 		v := like
 		v.ID, v.Author, v.Length, v.Digest = s.lastID+1, m.author(state.Ledger), doc.Len(), fmt.Sprint(stepDigest, m.id)
 		v.parent, v.patch = parent.ID, encodePatch(patch)
@@ -67,8 +67,8 @@ func (s *Set) addSteps(replay *replayer, moments []moment, like Version, affords
 		s.lastID, s.versions = v.ID, append(s.versions, v)
 		s.markMoment(m)
 		s.setPlace(from.Ledger.Place(), factVersion, v.ID)
-		s.work += trailWork + workToPack(v.patch)
-		parent, trail, trailWork = v, nil, 0
+		s.work += patchWork + workToPack(v.patch)
+		parent, patches, patchWork = v, nil, 0
 	}
 	return rest, nil
 }

@@ -19,8 +19,8 @@ const factThread = "thread" // of an id
 // maxHandled is when no more threads are noted, so that a commenter cannot fill the log.
 const maxHandled = 1 << 18
 
-// NoteThreads notes those that an archive of comments has deleted.
-func (l Log) NoteThreads(ctx context.Context, comments manuscriptlog.Archive) error {
+// NoteThreads notes those that a stored log of comments has deleted.
+func (l Log) NoteThreads(ctx context.Context, comments manuscriptlog.StoredLog) error {
 	var gone map[uint64]bool
 	err := l.compute(func() (err error) {
 		gone, err = deletedThreads(comments)
@@ -46,7 +46,7 @@ func (l Log) NoteThreads(ctx context.Context, comments manuscriptlog.Archive) er
 }
 
 // DeletedThreads returns a test of whether some comments have ever lost a thread with an id.
-func (l Log) DeletedThreads(ctx context.Context, comments manuscriptlog.Archive) (func(id string) bool, error) {
+func (l Log) DeletedThreads(ctx context.Context, comments manuscriptlog.StoredLog) (func(id string) bool, error) {
 	gone, err := deletedThreads(comments)
 	if err != nil {
 		return nil, err
@@ -62,8 +62,8 @@ func (l Log) DeletedThreads(ctx context.Context, comments manuscriptlog.Archive)
 	return func(id string) bool { return gone[hashOfFact([]any{factThread, id})] }, nil
 }
 
-// deletedThreads returns the hashes of their facts. It loads no text unless the archive deletes some, nor one that is erased.
-func deletedThreads(a manuscriptlog.Archive) (map[uint64]bool, error) {
+// deletedThreads returns the hashes of their facts. It loads no text unless the stored log deletes some, nor one that is erased.
+func deletedThreads(a manuscriptlog.StoredLog) (map[uint64]bool, error) {
 	var added strings.Builder
 	gone, deletes, erases := map[uint64]bool{}, false, false
 	err := eachEntry(a, a.Base, func(_ uint64, e *manuscriptlog.Entry) error {

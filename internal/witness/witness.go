@@ -40,8 +40,8 @@ type Witness struct {
 	OnRefusal func(error)
 
 	// Only hearings use these.
-	place      archive.Config // the last one's; see archive.Choose
-	hasKnocked bool           // and nobody else has answered
+	place         archive.Config // the last one's; see archive.Choose
+	hasChallenged bool           // and nobody else has answered
 
 	mu       sync.Mutex
 	answered bool   // the archive has, since the start
@@ -138,14 +138,14 @@ func (w *Witness) hear() (store.History, error) {
 func (w *Witness) hearPlace() (store.History, error) {
 	generation, history, err := w.compare()
 	if err == nil && generation == (archive.Generation{}) {
-		if err = archive.KnockToTakeOver(w.Host.Env, blamedStore{w.Host.Store}, w.place, w.call); err == nil {
+		if err = archive.ChallengeToTakeOver(w.Host.Env, blamedStore{w.Host.Store}, w.place, w.call); err == nil {
 			generation, history, err = w.compare()
 		}
 	}
-	if err == nil && !w.hasKnocked && generation != (archive.Generation{}) {
+	if err == nil && !w.hasChallenged && generation != (archive.Generation{}) {
 		var patience time.Duration
 		err = w.call(func(ctx context.Context) (err error) {
-			patience, err = archive.Knock(ctx, w.place, generation)
+			patience, err = archive.Challenge(ctx, w.place, generation)
 			return err
 		})
 		if err != nil {
@@ -155,7 +155,7 @@ func (w *Witness) hearPlace() (store.History, error) {
 		_, history, err = w.compare()
 	}
 	if err == nil {
-		w.hasKnocked = true
+		w.hasChallenged = true
 		w.Archive.Peers.Trust(w.place.Location)
 	}
 	return history, err

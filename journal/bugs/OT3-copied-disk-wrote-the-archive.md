@@ -10,7 +10,7 @@
 
 **Cost.** A start of `stet serve`, or of most nodes at once, takes 4 s more with an archive, and must be able to write there.
 
-**Test.** `TestACopyOfARunningServicesDiskIsKeptOutOfItsArchive`, `TestAnIdleClusterAnswersEachKnock`, `TestAnotherWriterIsReported`.
+**Test.** `TestACopyOfARunningServicesDiskIsKeptOutOfItsArchive`, `TestAnIdleClusterAnswersEachChallenge`, `TestAnotherWriterIsReported`.
 
 **A second fix.** Only a pass could answer, so a cluster was silent during its first upload, or while its passes failed. It now answers beside them:
 it appends a record to its store, and puts that record's position in the archive. That costs one request a second while it is behind. `TestAClusterAnswersDuringItsFirstUpload`.

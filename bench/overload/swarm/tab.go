@@ -323,8 +323,8 @@ func (t *tab) receivePart(msg []byte) {
 		failed.Store(err.Error(), true)
 		return
 	}
-	if t.last = answer.Archive.Last(); !t.had && t.last > 0 && t.Writers > 0 && t.book.place.CompareAndSwap(nil, new(manuscriptlog.NewLedger().Place())) {
-		if ledger, err := answer.Archive.LedgerAt(t.last); err == nil {
+	if t.last = answer.StoredLog.Last(); !t.had && t.last > 0 && t.Writers > 0 && t.book.place.CompareAndSwap(nil, new(manuscriptlog.NewLedger().Place())) {
+		if ledger, err := answer.StoredLog.LedgerAt(t.last); err == nil {
 			t.book.place.Store(new(ledger.Place()))
 		}
 	}

@@ -123,7 +123,7 @@ func (g *game) timed(total *time.Duration, f func() error) error {
 }
 
 func (g *game) begin() (err error) {
-	if g.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1); err != nil {
+	if g.service, err = service.New(text.Pinned, manuscriptlog.StoredLog{}, 1); err != nil {
 		return err
 	}
 	options := replica.Options{Random: g.random.Uint64}

@@ -23,7 +23,7 @@ type witness struct {
 	checked, broughtBack, onShelves int
 }
 
-func (w *witness) beforeCompacting(a manuscriptlog.Archive, checkpoint uint64) {
+func (w *witness) beforeCompacting(a manuscriptlog.StoredLog, checkpoint uint64) {
 	check(a.Each(w.ledger.Index, a.Last(), func(e *manuscriptlog.Entry) error {
 		err := w.ledger.Apply(e)
 		w.dates = append(w.dates, manuscriptlog.Date{Index: w.ledger.Index, Time: 3600 * w.ledger.Index})

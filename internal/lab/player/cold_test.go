@@ -39,7 +39,7 @@ func (w *world) cutAndArchive(cut func() error) error {
 // noteShelving is told each entry that is logged.
 func (w *world) noteShelving(e *manuscriptlog.Entry) {
 	l := w.service.Ledger()
-	isThin := e.Kind == manuscriptlog.Adopt && manuscriptlog.Archive{Snapshot: e.Snapshot}.HoldsShelf()
+	isThin := e.Kind == manuscriptlog.Adopt && manuscriptlog.StoredLog{Snapshot: e.Snapshot}.HoldsShelf()
 	w.seen.note(coldCuts, e.Shelving.HotFrom > 0)
 	w.seen.note(coldEdits, l.IsCold(e))
 	if w.seen.note(sharedGrafts, e.Kind == manuscriptlog.Graft && len(w.returners) > 1); l.IsCold(e) {

@@ -33,11 +33,11 @@ type manuscript struct {
 
 func newManuscript(name string, policy text.Policy, random func() uint64) (*manuscript, error) {
 	m := &manuscript{name: name, random: random, laptops: map[string]*laptop{}, members: map[uint64]*laptop{}}
-	return m, m.serve(policy, manuscriptlog.Archive{})
+	return m, m.serve(policy, manuscriptlog.StoredLog{})
 }
 
 // serve starts the service from what it has stored.
-func (m *manuscript) serve(policy text.Policy, stored manuscriptlog.Archive) (err error) {
+func (m *manuscript) serve(policy text.Policy, stored manuscriptlog.StoredLog) (err error) {
 	if m.service, err = service.New(policy, stored, m.random()|1); err == nil {
 		m.service.OnEntry = func(index uint64, e *manuscriptlog.Entry) {
 			m.logged(index, e)
@@ -72,20 +72,20 @@ func (m *manuscript) logged(index uint64, e *manuscriptlog.Entry) {
 
 // state returns what the service's stored bytes amount to.
 func (m *manuscript) state() (manuscriptlog.State, error) {
-	archive, err := m.service.Archive()
+	storedLog, err := m.service.StoredLog()
 	if err != nil {
 		return manuscriptlog.State{}, err
 	}
-	return archive.At(archive.Last())
+	return storedLog.At(storedLog.Last())
 }
 
 // stats counts what that holds, cold pins included.
 func (m *manuscript) stats() (text.Stats, error) {
-	archive, err := m.service.Archive()
+	storedLog, err := m.service.StoredLog()
 	if err != nil {
 		return text.Stats{}, err
 	}
-	return archive.Stats()
+	return storedLog.Stats()
 }
 
 // has counts the edits of each laptop that a reader holds.

@@ -34,7 +34,7 @@ func TestWhatThePastCosts(t *testing.T) {
 		*into = append(*into, time.Since(began))
 	}
 	service := must(p.manuscript(script.DefaultDoc)).service
-	service.BeforeCompacting = func(a manuscriptlog.Archive, checkpoint uint64) {
+	service.BeforeCompacting = func(a manuscriptlog.StoredLog, checkpoint uint64) {
 		now := func() uint64 { return 3600 * (firstHour + typed/perHour) }
 		dates, index := manuscriptlog.Dates{{Index: a.Base, Time: now()}}, a.Base
 		check(a.Each(a.Base, checkpoint, func(e *manuscriptlog.Entry) error {
@@ -61,7 +61,7 @@ func TestWhatThePastCosts(t *testing.T) {
 		check(p.Do(step))
 	}
 
-	a := must(service.Archive())
+	a := must(service.StoredLog())
 	floor, sum, set := book.Floor(must(a.At(a.Last())).Doc.Delta()), must(log.Summary(ctx)), must(log.Load(ctx))
 	var reads []time.Duration
 	timed(&reads, func() { must(set.Read(sum.Count)) })

@@ -138,9 +138,9 @@ func (p *Player) Snapshot(doc string) ([]byte, error) {
 	if m == nil {
 		return nil, fmt.Errorf("the script has no manuscript called %q", doc)
 	}
-	archive, err := m.service.Archive()
-	if err != nil || len(archive.Snapshot) > 0 {
-		return archive.Snapshot, err
+	storedLog, err := m.service.StoredLog()
+	if err != nil || len(storedLog.Snapshot) > 0 {
+		return storedLog.Snapshot, err
 	}
 	state, err := m.state()
 	if err != nil {

@@ -12,14 +12,14 @@ type workshop struct{ service *Service }
 
 func (w workshop) ReadFile() (owner.File, error) {
 	s := w.service
-	return owner.File{Archive: s.archive, End: s.Ledger().PositionAt(s.archive.Last())}, nil
+	return owner.File{StoredLog: s.storedLog, End: s.Ledger().PositionAt(s.storedLog.Last())}, nil
 }
 
-func (w workshop) ReadSaved(itsComments bool) (*manuscriptlog.Ledger, manuscriptlog.Archive, error) {
+func (w workshop) ReadSaved(itsComments bool) (*manuscriptlog.Ledger, manuscriptlog.StoredLog, error) {
 	if itsComments {
-		return manuscriptlog.NewLedger(), manuscriptlog.Archive{}, nil
+		return manuscriptlog.NewLedger(), manuscriptlog.StoredLog{}, nil
 	}
-	a, err := w.service.Archive()
+	a, err := w.service.StoredLog()
 	return w.service.Ledger(), a, err
 }
 
@@ -30,14 +30,14 @@ func (workshop) KeepUnmerged(manuscriptlog.Base, string) error { return nil }
 func (workshop) Try(work func() error) error                      { return work() }
 func (workshop) Compute(work func() error) (time.Duration, error) { return 0, work() }
 
-func (w workshop) WithText(_ manuscriptlog.Archive, work func() error) (time.Duration, error) {
+func (w workshop) WithText(_ manuscriptlog.StoredLog, work func() error) (time.Duration, error) {
 	return w.Compute(work)
 }
 
-func (w workshop) WithShelf(_ manuscriptlog.Archive, _ manuscriptlog.Load, spare int64, work func(manuscriptlog.Memory) error) (time.Duration, error) {
+func (w workshop) WithShelf(_ manuscriptlog.StoredLog, _ manuscriptlog.Load, spare int64, work func(manuscriptlog.Memory) error) (time.Duration, error) {
 	return 0, work(manuscriptlog.Memory{Spare: spare})
 }
 
-func (workshop) ReserveForOffer(func() int64, manuscriptlog.Archive) (release func(), _ error) {
+func (workshop) ReserveForOffer(func() int64, manuscriptlog.StoredLog) (release func(), _ error) {
 	return func() {}, nil
 }

@@ -34,7 +34,7 @@ func newStuckTown(t *testing.T) *town {
 
 	st := new(store.Memory)
 	restore := apitest.Must(catalog.BeginRestore(old.Ctx, st, 1, "copy"))
-	old.ok(restore.Put(old.Ctx, catalog.Copy{Name: book, Ledger: ledger, Archive: manuscriptlog.Archive{Base: ledger.Index, Snapshot: snapshot.Sum()}}))
+	old.ok(restore.Put(old.Ctx, catalog.Copy{Name: book, Ledger: ledger, StoredLog: manuscriptlog.StoredLog{Base: ledger.Index, Snapshot: snapshot.Sum()}}))
 	old.ok(restore.PutLog(old.Ctx, versions, records))
 	old.ok(restore.Finish(old.Ctx))
 

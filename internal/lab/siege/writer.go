@@ -145,7 +145,7 @@ func (c *connection) readAnswer() (*manuscriptlog.Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	return answer.Archive.LedgerAt(answer.Archive.Last())
+	return answer.StoredLog.LedgerAt(answer.StoredLog.Last())
 }
 
 func (w *writer) push(e manuscriptlog.Entry) error {

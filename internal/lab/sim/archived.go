@@ -79,7 +79,7 @@ func (h *history) checkCopy(c catalog.Copy, readText bool) {
 	if !readText {
 		return
 	}
-	if s, err := c.Archive.At(c.Ledger.Index); err != nil {
+	if s, err := c.StoredLog.At(c.Ledger.Index); err != nil {
 		w.fail("the archive's %s cannot be loaded: %v", h.name, err)
 	} else if got, want := s.Doc.Delta(), h.read(h.entryOf(c), nil); !got.Equal(want) {
 		w.fail("the archive's %s reads\n%.1000s\nbut the replay reads\n%.1000s", h.name, got, want)

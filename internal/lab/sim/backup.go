@@ -21,14 +21,14 @@ type backup struct{ logs logs }
 // retryEvery is how often an operator's program repeats a request that may have been lost.
 const retryEvery = 300 * time.Millisecond
 
-// backUp does as stet backup does: it marks, pins again what has been cut since, reads, and then releases the mark of the
+// backUp does as stet backup does: it logs a point, pins again what has been cut since, reads, and then releases the backup point of the
 // backup before. It calls done once all that is over. Only one is made at a time.
 func (w *world) backUp(done func()) {
 	if w.backingUp || w.disaster == Restore && w.recovery.ID != 0 {
 		return
 	}
 	w.backingUp = true
-	mark := w.noteBackup()
+	point := w.noteBackup()
 	marked := map[*history]bool{}
 	var try func()
 	try = func() {
@@ -36,15 +36,15 @@ func (w *world) backUp(done func()) {
 		case w.healed:
 		case len(marked) < len(w.histories):
 			for _, h := range w.histories {
-				w.operate(h.name, link.ReadMarks, 0, func(link.Report) { marked[h] = true })
+				w.operate(h.name, link.ReadBackupPoints, 0, func(link.Report) { marked[h] = true })
 			}
 			w.after(oneOf(w, retryEvery, 10*retryEvery), nil, try) // a slow backup meets cuts
-		case !w.pinAll(mark):
+		case !w.pinAll(point):
 			w.after(retryEvery, nil, try)
 		default:
 			w.count(nil, "a backup is made")
 			w.backups = append(w.backups, backup{maps.Clone(w.store.logs)})
-			w.setBackupMarks(mark)
+			w.setBackupPoints(point)
 			w.backingUp = false
 			done()
 		}
@@ -52,32 +52,32 @@ func (w *world) backUp(done func()) {
 	try()
 }
 
-// noteBackup adds a new backup's mark to the cluster's record.
-func (w *world) noteBackup() manuscriptlog.Mark {
-	mark := manuscriptlog.Mark{ID: manuscriptlog.MarkID(w.Uint64())}
-	w.setBackupMarks(append(w.backupMarks(), mark)...)
-	w.hasMarked = true
-	return mark
+// noteBackup adds a new backup's point to the cluster's record.
+func (w *world) noteBackup() manuscriptlog.BackupPoint {
+	point := manuscriptlog.BackupPoint{ID: manuscriptlog.BackupPointID(w.Uint64())}
+	w.setBackupPoints(append(w.backupPoints(), point)...)
+	w.hasBackedUp = true
+	return point
 }
 
-func (w *world) backupMarks() manuscriptlog.Marks {
-	marks, _ := catalog.BackupMarksIn(w.store.logs.last(catalog.BackupsLog).Data) // none, if there is no record
-	return marks
+func (w *world) backupPoints() manuscriptlog.BackupPoints {
+	points, _ := catalog.BackupPointsIn(w.store.logs.last(catalog.BackupsLog).Data) // none, if there is no record
+	return points
 }
 
-// setBackupMarks changes the record. Owners that are not told find that out within a round.
-func (w *world) setBackupMarks(marks ...manuscriptlog.Mark) {
-	record, _ := json.Marshal(map[string]any{"marks": append(manuscriptlog.Marks{}, marks...)})
+// setBackupPoints changes the record. Owners that are not told find that out within a round.
+func (w *world) setBackupPoints(points ...manuscriptlog.BackupPoint) {
+	record, _ := json.Marshal(map[string]any{"marks": append(manuscriptlog.BackupPoints{}, points...)})
 	w.store.put(catalog.BackupsLog, record)
 }
 
 // pinAll asks for the pins that a backup lacks, and reports whether there were none.
-func (w *world) pinAll(mark manuscriptlog.Mark) bool {
+func (w *world) pinAll(point manuscriptlog.BackupPoint) bool {
 	pinned := true
 	for _, h := range w.histories {
-		if !h.ledger.IsPinnedBy(mark.ID) {
+		if !h.ledger.IsPinnedBy(point.ID) {
 			w.count(nil, "a backup pins a manuscript again")
-			w.operate(h.name, link.PinAgain, h.ledger.PinRequest(mark.ID), func(link.Report) {})
+			w.operate(h.name, link.PinAgain, h.ledger.PinRequest(point.ID), func(link.Report) {})
 			pinned = false
 		}
 	}

@@ -91,8 +91,8 @@ func (c *cluster) zoneOf(node int) string {
 	return c.zones[node%len(c.zones)]
 }
 
-// followSteward has the operator learn of the layouts that the store has made by itself.
-func (c *cluster) followSteward() {
+// followController has the operator learn of the layouts that the store has made by itself.
+func (c *cluster) followController() {
 	for _, h := range c.nodes {
 		if h.process == nil || c.changing || c.healAfter == 0 {
 			continue
@@ -172,7 +172,7 @@ func (c *cluster) compare(h *host, group int, index uint64, log store.Log, r sto
 
 // unsettled says why some replica is not yet where it should be, or not current.
 func (c *cluster) unsettled() error {
-	c.followSteward()
+	c.followController()
 	for _, h := range c.nodes {
 		if h.data.id == 0 || h.retired {
 			continue

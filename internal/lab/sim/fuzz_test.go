@@ -113,7 +113,7 @@ func readAsCatalog(t *testing.T, log store.Log, first, second []byte) {
 	c, err := catalog.Open(t.Context(), s)
 	for i := 0; err == nil && i < len(c.Names); i++ {
 		if found, err := c.Read(t.Context(), c.Names[i]); err == nil {
-			_, _ = found.Archive.At(found.Archive.Last())
+			_, _ = found.StoredLog.At(found.StoredLog.Last())
 		}
 	}
 }

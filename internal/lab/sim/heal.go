@@ -113,12 +113,12 @@ func (w *world) within(limit time.Duration, wrong func() error) {
 	}
 }
 
-// letLeaversGo has an operator release the backups' marks sooner than strayPin would, if a laptop waits for the next backup.
+// letLeaversGo has an operator release the backups' points sooner than strayPin would, if a laptop waits for the next backup.
 func (w *world) letLeaversGo() {
 	for _, h := range w.histories {
 		for _, c := range w.books(h) {
-			if why := c.Status().Refusal; w.healed && why != nil && why.Reason == owner.NotBackedUp && len(w.backupMarks()) > 0 {
-				w.setBackupMarks()
+			if why := c.Status().Refusal; w.healed && why != nil && why.Reason == owner.NotBackedUp && len(w.backupPoints()) > 0 {
+				w.setBackupPoints()
 			}
 		}
 	}
@@ -165,11 +165,11 @@ func (w *world) timeToRepeatLeaveRecords() time.Duration {
 	return time.Duration(w.paths["a laptop has left"]) * (replica.RepeatPause + settleWithin)
 }
 
-// strayPin says who holds a pin without being a laptop. An operator releases the backups' marks, and retires the keys that were lost with a
+// strayPin says who holds a pin without being a laptop. An operator releases the backups' points, and retires the keys that were lost with a
 // laptop's disk, which are to any service as a laptop that stays away.
 func (w *world) strayPin() error {
-	if len(w.backupMarks()) > 0 {
-		w.setBackupMarks()
+	if len(w.backupPoints()) > 0 {
+		w.setBackupPoints()
 	}
 	for _, h := range w.histories {
 		for _, m := range h.ledger.Members {

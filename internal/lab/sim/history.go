@@ -310,7 +310,7 @@ func (w *world) trimmed(log store.Log) {
 }
 
 // stored returns the manuscript as far as it could be recovered from the store.
-func (h *history) stored() manuscriptlog.Archive {
+func (h *history) stored() manuscriptlog.StoredLog {
 	logs := h.w.store.logs
 	a, err := catalog.ReadFile(logs[h.file])
 	if err == nil {

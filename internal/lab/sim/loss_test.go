@@ -31,11 +31,11 @@ type scribe struct {
 	logs      []store.Log
 	confirmed map[store.Log][]string
 	stopped   bool
-	trail     *store.Trail
+	reads     *store.ReadSet
 }
 
 func (w *world) startScribe() *scribe {
-	s := &scribe{w: w, confirmed: map[store.Log][]string{}, trail: new(store.Trail)}
+	s := &scribe{w: w, confirmed: map[store.Log][]string{}, reads: new(store.ReadSet)}
 	s.logs = []store.Log{{Kind: store.Partition, Name: "0"}, {Kind: store.Partition, Name: "1"}, {Kind: store.Manuscript, Name: "a"}}
 	e := w.newClientMachine("scribe")
 	client := raftstore.NewClient(e, w.cluster.addrs(), "")
@@ -44,7 +44,7 @@ func (w *world) startScribe() *scribe {
 		e.Go(func() {
 			for ; !s.stopped; e.Sleep(w.between(0, 200*time.Millisecond)) {
 				ctx, _ := e.Timeout(3 * time.Second)
-				ctx = s.trail.Follow(ctx)
+				ctx = s.reads.Follow(ctx)
 				name := fmt.Sprint("record ", w.Uint64())
 				data := append([]byte(name+";"), make([]byte, oneOf(w, 0, 0, 0, 0, 20_000))...)
 				last, err := client.Last(ctx, log)
@@ -283,7 +283,7 @@ func runCalamity(seed uint64, o Options, event calamity) Result {
 		c.settle()
 		s.stopped = true
 		w.pass(10 * time.Second)
-		switch lost, reported, included := s.lost(), w.paths[lossReported] > 0, c.history().Includes(s.trail.Seen()); {
+		switch lost, reported, included := s.lost(), w.paths[lossReported] > 0, c.history().Includes(s.reads.Seen()); {
 		case lost && included:
 			w.fail("%s: a confirmed record is gone, and the history includes its answer", event.name)
 		case !included && !reported:

@@ -47,7 +47,7 @@ func (c *cluster) carryOn(last *scribe) *scribe {
 		c.w.fail("a sound replica was given up in an upgrade")
 	}
 	s := c.w.startScribe()
-	s.confirmed, s.trail = last.confirmed, last.trail
+	s.confirmed, s.reads = last.confirmed, last.reads
 	return s
 }
 

@@ -103,19 +103,19 @@ type world struct {
 	hash  *xxhash.Digest
 	paths map[string]int
 
-	disaster  Disaster
-	config    server.Config
-	latency   time.Duration // the usual most for one hop
-	luck      luck
-	words     bool          // edits keep to whole words, each of which is typed only once
-	typed     int           // words so far
-	lastFault time.Duration // when the last of those drawn so far is over
-	healed    bool
-	backups   []backup // those that are complete, the newest last
-	backingUp bool
-	hasMarked bool // some backup has begun, so a leaver may have to wait for the next
-	forgot    bool // the store has gone back, and nobody has said so
-	forgotKey bool // and so far that it has not even the cluster's key
+	disaster    Disaster
+	config      server.Config
+	latency     time.Duration // the usual most for one hop
+	luck        luck
+	words       bool          // edits keep to whole words, each of which is typed only once
+	typed       int           // words so far
+	lastFault   time.Duration // when the last of those drawn so far is over
+	healed      bool
+	backups     []backup // those that are complete, the newest last
+	backingUp   bool
+	hasBackedUp bool // some backup has begun, so a leaver may have to wait for the next
+	forgot      bool // the store has gone back, and nobody has said so
+	forgotKey   bool // and so far that it has not even the cluster's key
 
 	bucket     *bucket // nil if there is no archive
 	buckets    int     // so far

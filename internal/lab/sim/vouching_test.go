@@ -18,7 +18,7 @@ var vouchingSeeds = flag.Uint64("vouching-seeds", 40, "how many seeds to run of 
 
 type idealWitness struct {
 	*cluster
-	trail   store.Trail
+	reads   store.ReadSet
 	away    bool
 	answers int
 }
@@ -41,7 +41,7 @@ func (v *idealWitness) testify() {
 	e.Go(func() {
 		for ; ; e.Sleep(200 * time.Millisecond) {
 			ctx, _ := e.Timeout(time.Second)
-			known := v.trail.Seen()
+			known := v.reads.Seen()
 			history, err := client.History(store.Unwitnessed(ctx))
 			for _, h := range v.nodes {
 				if err == nil && !v.away && history.Includes(known) && h.process != nil {
@@ -58,7 +58,7 @@ func (v *idealWitness) keepWriting(log store.Log) {
 	e.Go(func() {
 		for end := (store.Pos{}); ; e.Sleep(50 * time.Millisecond) {
 			ctx, _ := e.Timeout(time.Second)
-			last, err := client.Last(v.trail.Follow(ctx), log)
+			last, err := client.Last(v.reads.Follow(ctx), log)
 			if err != nil {
 				continue
 			}

@@ -264,7 +264,7 @@ func loseNodesForGood(victims ...int) func(*site) {
 			h := s.nodes[i]
 			s.exit(h)
 			h.retired = true
-			s.w.pass(healAfter * 3 / 2) // the steward's clock may be slow
+			s.w.pass(healAfter * 3 / 2) // the placement controller's clock may be slow
 			if s.settle(); slices.Contains(slices.Concat(s.layout.Homes...), h.data.id) {
 				s.w.fail("%s has not been replaced", h.name)
 			}
@@ -381,7 +381,7 @@ func TestAFlappingNodeIsNotHandedItsPartitionsBack(t *testing.T) {
 	})
 }
 
-// These are the seeds of TestStoreSeeds, with zones, and a steward that gives up on a node within seconds.
+// These are the seeds of TestStoreSeeds, with zones, and a placement controller that gives up on a node within seconds.
 func TestStoreSeedsWithZonesAndHealing(t *testing.T) {
 	t.Parallel()
 	for seed := range 10 * *zoneSeeds {

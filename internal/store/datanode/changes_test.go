@@ -19,13 +19,13 @@ import (
 // A feed follows the bulk group of a store with one partition.
 type feed struct {
 	upto  uint64
-	trail store.Trail
+	reads store.ReadSet
 }
 
 func (f *feed) next(t *testing.T, s store.Store) (all []store.Change) {
 	t.Helper()
 	for since, more := f.upto, true; more; {
-		page := must(s.Changes(f.trail.Follow(patient(t)), store.ChangeQuery{Group: 1, Partitions: 1, Since: since, After: f.upto, Seen: f.trail.Seen()}))
+		page := must(s.Changes(f.reads.Follow(patient(t)), store.ChangeQuery{Group: 1, Partitions: 1, Since: since, After: f.upto, Seen: f.reads.Seen()}))
 		all, f.upto, more = append(all, page.Logs...), page.Upto, page.More
 	}
 	return all
@@ -59,7 +59,7 @@ func testChanges(t *testing.T, s store.Store, upset func(trimmed []byte) store.S
 	if page := must(s.ReadPage(patient(t), b.log, 2, 11)); !sameRecords(page, b.records[1:3]) {
 		t.Errorf("a page of 11 bytes has %d records of 10", len(page))
 	}
-	ahead := f.trail.Seen()
+	ahead := f.reads.Seen()
 	for epoch := range ahead {
 		ahead[epoch] += 1000
 	}

@@ -25,7 +25,8 @@
 //	layout.go, balance.go     where replicas should be, and how they get there
 //	leaders.go                when a leader hands a group over
 //	growth.go                 from one replica to three or five
-//	steward.go, health.go     zones; dead and flapping nodes; what each measures of itself
+//	placement_controller.go   zones; dead and flapping nodes
+//	health.go                 what each node measures of itself
 //	copy.go                   filling a replica that the Raft log cannot
 //
 // Nothing here does I/O or starts a goroutine, except through an Env and a Disk. So the same code runs in package

@@ -46,7 +46,7 @@ func (l *Layout) grown(replicas int, add []string) (*Layout, error) {
 		return nil, errors.New("a store with one replica can grow only if it has never had a second node; back up and restore")
 	}
 	next := l.copied()
-	if l.Replicas() == 1 { // the steward gives all the nodes their zones together
+	if l.Replicas() == 1 { // the placement controller gives all the nodes their zones together
 		next.Nodes[0].Zone, next.LeaderZone = "", ""
 	}
 	next.add(add)

@@ -50,7 +50,7 @@ func TestWhatChangesDuringASleepIsReported(t *testing.T) {
 		"a sleep that stops steady clocks": {0, time.Minute, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, err := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+			s, err := service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -74,7 +74,7 @@ func TestWhatChangesDuringASleepIsReported(t *testing.T) {
 }
 
 func TestAnEditFollowsAMoveWhoseAnswerWasLost(t *testing.T) {
-	s, err := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s, err := service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

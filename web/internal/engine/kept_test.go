@@ -28,7 +28,7 @@ type keptDisk struct {
 }
 
 func newKeptDisk(t *testing.T) (*keptDisk, *service.Service) {
-	s, err := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+	s, err := service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -77,7 +77,7 @@ func TestAPreviewLastsJustAsLongAsItsWords(t *testing.T) {
 	)
 	for edit, want := range map[string]string{atStart: "", bold: "", furtherOn: "First"} {
 		for _, by := range []string{"the page", "a co-editor", "a co-editor, when closed", "a co-editor, after a restart"} {
-			s, err := service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+			s, err := service.New(text.Pinned, manuscriptlog.StoredLog{}, 1)
 			if err != nil {
 				t.Fatal(err)
 			}

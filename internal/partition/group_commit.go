@@ -15,26 +15,26 @@ const (
 	fullLoadInAll = 18_000
 )
 
-// A beat has a node's partitions start their commits together, so that they share messages, syncs and writes to laptops.
+// A groupCommit has a node's partitions start their commits together, so that they share messages, syncs and writes to laptops.
 //
-// Under a light load, the next beat comes as soon as the commits of the last have ended, so nothing waits for a clock, and
+// Under a light load, the next group commit comes as soon as the commits of the last have ended, so nothing waits for a clock, and
 // batches grow by themselves when the cores are busy. Under a heavier one it lingers, by the rule of batching.Load.
-type beat struct {
+type groupCommit struct {
 	env     host.Env
 	longest time.Duration
 	load    batching.Load
 
 	mu       sync.Mutex
-	waiting  []func(*store.Seat)
-	number   int           // of the last beat
+	waiting  []func(*store.BatchEntry)
+	number   int           // of the last group commit
 	at       time.Duration // when that was
 	underWay int           // of its commits
 	timerAt  time.Duration // or 0 if none is set
 	cancel   func()
 }
 
-// join has a commit run at the next beat. It must use its seat, or give it up.
-func (b *beat) join(commit func(*store.Seat)) {
+// join has a commit run at the next group commit. It must use its entry, or give it up.
+func (b *groupCommit) join(commit func(*store.BatchEntry)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.waiting = append(b.waiting, commit); len(b.waiting) == 1 {
@@ -42,8 +42,8 @@ func (b *beat) join(commit func(*store.Seat)) {
 	}
 }
 
-// schedule sets the timer for the next beat, or brings it forward.
-func (b *beat) schedule() {
+// schedule sets the timer for the next group commit, or brings it forward.
+func (b *groupCommit) schedule() {
 	now := b.env.Now()
 	wait := b.load.Wait(now, b.longest)
 	if b.underWay > 0 {
@@ -56,15 +56,15 @@ func (b *beat) schedule() {
 		b.cancel()
 	}
 	next := b.number + 1
-	strike := func() { b.strike(next) }
+	start := func() { b.start(next) }
 	if b.timerAt = due; due > now {
-		b.cancel = b.env.After(due-now, strike)
+		b.cancel = b.env.After(due-now, start)
 	} else {
-		b.env.Go(strike) // the rest of a relay's message may yet bring other partitions
+		b.env.Go(start) // the rest of a relay's message may yet bring other partitions
 	}
 }
 
-func (b *beat) strike(number int) {
+func (b *groupCommit) start(number int) {
 	b.mu.Lock()
 	if number <= b.number { // its timer was cancelled too late
 		b.mu.Unlock()
@@ -74,20 +74,20 @@ func (b *beat) strike(number int) {
 	b.waiting, b.number, b.at, b.underWay, b.timerAt = nil, number, b.env.Now(), len(commits), 0
 	b.mu.Unlock()
 
-	convoy := &store.Convoy{After: b.env.After}
-	seats := make([]*store.Seat, len(commits))
-	for i := range seats {
-		seats[i] = convoy.Reserve()
+	batch := &store.Batch{After: b.env.After}
+	entries := make([]*store.BatchEntry, len(commits))
+	for i := range entries {
+		entries[i] = batch.Reserve()
 	}
 	for i, commit := range commits {
 		b.env.Go(func() {
-			commit(seats[i])
+			commit(entries[i])
 			b.ended(number)
 		})
 	}
 }
 
-func (b *beat) ended(number int) {
+func (b *groupCommit) ended(number int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if number != b.number {

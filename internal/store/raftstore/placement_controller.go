@@ -4,25 +4,25 @@ import (
 	"slices"
 )
 
-// The node that leads the layouts' own group is the steward. It logs the changes that need no operator: the zones that the nodes
+// The node that leads the layouts' own group is the placement controller. It logs the changes that need no operator: the zones that the nodes
 // say they are in, and which nodes are absent. As with an operator's, the conditional append keeps them in one line.
 //
 // A node is absent once no other has heard it for Config.HealAfter. Its replicas are then made again elsewhere. That is much
-// copying, so the steward leaves things as they are:
+// copying, so it leaves things as they are:
 //
 //   - if many nodes are silent at once, which is more likely the network, and will end by itself;
 //   - if the rest have no room in the right zones, since a zone that has gone may return, and another may fail.
 //
 // An absent node that returns gets a share again only after it has stayed for a while, so a flapping one starts no more copies.
 const (
-	stewardEvery = 5 // ticks
+	controlEvery = 5 // ticks
 	silentOneIn  = 4 // of the nodes, or else just one, may be silent for them to be replaced
 	returnOneIn  = 5 // of HealAfter, a node must have stayed
 )
 
-func (g *replica) steward() {
+func (g *replica) controlPlacement() {
 	n := g.n
-	if n.ticks%stewardEvery != 0 || g.group != n.layout.groupOf(layoutLog) {
+	if n.ticks%controlEvery != 0 || g.group != n.layout.groupOf(layoutLog) {
 		return
 	}
 	next := *n.layout

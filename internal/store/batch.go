@@ -7,16 +7,16 @@ import (
 	"time"
 )
 
-// A Convoy has calls that start at the same moment, on different goroutines, reach the store in one message. A node then sends them to
+// A Batch has calls that start at the same moment, on different goroutines, reach the store in one message. A node then sends them to
 // each peer in one write, and every replica syncs them once, however many groups they are for. Otherwise the first would get
 // a message and a sync of its own, and the rest would straggle after it.
 //
-// It leaves as soon as every seat has been taken or given up. Each call is still answered by itself.
-type Convoy struct {
+// It leaves as soon as every entry has been taken or given up. Each call is still answered by itself.
+type Batch struct {
 	After func(time.Duration, func()) (cancel func()) // the caller's clock
 
 	mu      sync.Mutex
-	awaited int // seats
+	awaited int // entries
 	loads   []load
 	cancel  func() // the timer, which starts with the first load
 	left    bool
@@ -33,37 +33,39 @@ type load struct {
 	messages [][]byte
 }
 
-// A Seat is one call's place in a convoy.
-type Seat struct {
-	convoy *Convoy
-	used   bool
+// A BatchEntry is one call's place in a batch.
+type BatchEntry struct {
+	batch *Batch
+	used  bool
 }
 
-type seatKey struct{}
+type entryKey struct{}
 
-// Reserve returns a seat. If the convoy has left, its call goes alone.
-func (c *Convoy) Reserve() *Seat {
+// Reserve returns an entry. If the batch has left, its call goes alone.
+func (c *Batch) Reserve() *BatchEntry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.awaited++
-	return &Seat{convoy: c}
+	return &BatchEntry{batch: c}
 }
 
-// Use returns a context whose first call of a store takes the seat.
-func (s *Seat) Use(ctx context.Context) context.Context { return context.WithValue(ctx, seatKey{}, s) }
+// Use returns a context whose first call of a store takes the entry.
+func (s *BatchEntry) Use(ctx context.Context) context.Context {
+	return context.WithValue(ctx, entryKey{}, s)
+}
 
-// GiveUp lets the convoy leave without the seat, unless that has been taken.
-func (s *Seat) GiveUp() { s.take(nil, nil) }
+// GiveUp lets the batch leave without the entry, unless that has been taken.
+func (s *BatchEntry) GiveUp() { s.take(nil, nil) }
 
 // Dispatch is for a store to call with each request that it sends. The message must not be changed afterwards.
 func Dispatch(ctx context.Context, to Carrier, msg []byte) {
-	if s, ok := ctx.Value(seatKey{}).(*Seat); !ok || !s.take(to, msg) {
+	if s, ok := ctx.Value(entryKey{}).(*BatchEntry); !ok || !s.take(to, msg) {
 		to.Send(msg)
 	}
 }
 
-func (s *Seat) take(to Carrier, msg []byte) (taken bool) {
-	c := s.convoy
+func (s *BatchEntry) take(to Carrier, msg []byte) (taken bool) {
+	c := s.batch
 	c.mu.Lock()
 	if taken = !s.used && !c.left; taken {
 		s.used = true
@@ -80,7 +82,7 @@ func (s *Seat) take(to Carrier, msg []byte) (taken bool) {
 	return taken
 }
 
-func (c *Convoy) add(to Carrier, msg []byte) {
+func (c *Batch) add(to Carrier, msg []byte) {
 	i := slices.IndexFunc(c.loads, func(l load) bool { return l.to == to })
 	if i < 0 {
 		i, c.loads = len(c.loads), append(c.loads, load{to: to})
@@ -91,7 +93,7 @@ func (c *Convoy) add(to Carrier, msg []byte) {
 	}
 }
 
-func (c *Convoy) leave() {
+func (c *Batch) leave() {
 	c.mu.Lock()
 	loads, cancel := c.loads, c.cancel
 	c.loads, c.cancel, c.left = nil, nil, true

@@ -17,8 +17,8 @@ func (l *lorry) expect(t *testing.T, want ...string) {
 	}
 }
 
-func TestAConvoyLeavesOnceNobodyIsAwaited(t *testing.T) {
-	c := &Convoy{After: func(time.Duration, func()) func() { return func() {} }}
+func TestABatchLeavesOnceNobodyIsAwaited(t *testing.T) {
+	c := &Batch{After: func(time.Duration, func()) func() { return func() {} }}
 	near, far := new(lorry), new(lorry)
 	first, second, third, absent := c.Reserve().Use(t.Context()), c.Reserve(), c.Reserve(), c.Reserve()
 	Dispatch(first, near, []byte("a"))
@@ -33,9 +33,9 @@ func TestAConvoyLeavesOnceNobodyIsAwaited(t *testing.T) {
 	far.expect(t, "b", "late")
 }
 
-func TestAConvoyLeavesAStragglerBehind(t *testing.T) {
+func TestABatchLeavesAStragglerBehind(t *testing.T) {
 	var timeUp func()
-	c := &Convoy{After: func(_ time.Duration, f func()) func() { timeUp = f; return func() {} }}
+	c := &Batch{After: func(_ time.Duration, f func()) func() { timeUp = f; return func() {} }}
 	to, prompt, straggler := new(lorry), c.Reserve(), c.Reserve()
 	Dispatch(prompt.Use(t.Context()), to, []byte("a"))
 	timeUp()

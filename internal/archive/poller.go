@@ -8,10 +8,10 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
-// A scout spares a server's shippers most of their questions. A partition's files may be in any group, so each shipper would ask
+// A poller spares a server's shippers most of their questions. A partition's files may be in any group, so each shipper would ask
 // every group in each pass. Instead one of them asks each group about all partitions, and the others share that round.
-// A shipper still asks a group itself, unless the scout is sure that it has no news for it.
-type scout struct {
+// A shipper still asks a group itself, unless the poller is sure that it has no news for it.
+type poller struct {
 	mu           sync.Mutex
 	begun, ended int // rounds
 	isBusy       bool
@@ -20,7 +20,7 @@ type scout struct {
 	slowUntil    map[int]time.Duration // see callGroup
 }
 
-// watched is what the scout has seen of one group, without a break.
+// watched is what the poller has seen of one group, without a break.
 type watched struct {
 	from, upto uint64 // indexes
 	seen       store.History
@@ -31,7 +31,7 @@ type watched struct {
 const gatherShare = 100
 
 // refresh returns after a round that began after the call.
-func (sc *scout) refresh(s *shipper) {
+func (sc *poller) refresh(s *shipper) {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	for wanted, pause := sc.begun+1, s.newPause(); sc.ended < wanted; {
@@ -57,14 +57,14 @@ func (sc *scout) refresh(s *shipper) {
 }
 
 // without releases the lock for some work.
-func (sc *scout) without(work func()) {
+func (sc *poller) without(work func()) {
 	sc.mu.Unlock()
 	defer sc.mu.Lock()
 	work()
 }
 
-// poll asks a group what has changed since the last round. If that fails or is much, the scout forgets the group.
-func (sc *scout) poll(s *shipper, group int) {
+// poll asks a group what has changed since the last round. If that fails or is much, the poller forgets the group.
+func (sc *poller) poll(s *shipper, group int) {
 	const beyondAll = 1 << 62
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
@@ -73,10 +73,10 @@ func (sc *scout) poll(s *shipper, group int) {
 		w = &watched{from: beyondAll, upto: beyondAll, changed: map[int]uint64{}}
 	}
 	query := store.ChangeQuery{Group: group, OfAll: true, Partitions: s.host.Partitions, Since: w.upto, After: w.upto, Seen: w.seen}
-	if isProbed, isDown := sc.down[group]; isDown {
+	if isAskedAgain, isDown := sc.down[group]; isDown {
 		delete(sc.groups, group)
-		if !isProbed {
-			sc.probe(s, query)
+		if !isAskedAgain {
+			sc.askAgain(s, query)
 		}
 		return
 	}
@@ -95,8 +95,8 @@ func (sc *scout) poll(s *shipper, group int) {
 	sc.groups[group] = w
 }
 
-// skip returns how far a cursor can move without missing a change of its partition, if the scout knows.
-func (sc *scout) skip(group, partition int, c cursor) (upto uint64, seen store.History, isKnown bool) {
+// skip returns how far a cursor can move without missing a change of its partition, if the poller knows.
+func (sc *poller) skip(group, partition int, c cursor) (upto uint64, seen store.History, isKnown bool) {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	w := sc.groups[group]
@@ -108,10 +108,10 @@ func (sc *scout) skip(group, partition int, c cursor) (upto uint64, seen store.H
 
 // changes returns a page of a group's changes, and where the group stood.
 func (s *shipper) changes(query store.ChangeQuery) (page store.Changes, _ store.History, err error) {
-	var trail store.Trail
+	var reads store.ReadSet
 	err = s.callGroup(query.Group, func(ctx context.Context) error {
-		page, err = s.host.Store.Changes(trail.Follow(ctx), query)
+		page, err = s.host.Store.Changes(reads.Follow(ctx), query)
 		return err
 	})
-	return page, trail.Seen(), err
+	return page, reads.Seen(), err
 }

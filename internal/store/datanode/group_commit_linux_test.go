@@ -18,9 +18,9 @@ func processorTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkBeat has each of three nodes in turn append 3 kB, divided among the partitions that it leads. It reports
-// the processor time that all three spend on one such beat, and how long the beat takes.
-func BenchmarkBeat(b *testing.B) {
+// BenchmarkGroupCommit has each of three nodes in turn append 3 kB, divided among the partitions that it leads. It reports
+// the processor time that all three spend on one such group commit, and how long the group commit takes.
+func BenchmarkGroupCommit(b *testing.B) {
 	for _, partitions := range []int{3, 12, 24, 48} {
 		b.Run(fmt.Sprint(partitions), func(b *testing.B) {
 			cfg := Config{Peers: []string{freeAddr(b), freeAddr(b), freeAddr(b)}, Secret: auth.NewSecret(), Partitions: partitions}
@@ -51,16 +51,16 @@ func BenchmarkBeat(b *testing.B) {
 }
 
 func appendTogether(b *testing.B, n *Node, partitions []int, ends []store.Pos) {
-	convoy := &store.Convoy{After: new(env).After}
-	var seats []*store.Seat
+	batch := &store.Batch{After: new(env).After}
+	var entries []*store.BatchEntry
 	for range partitions {
-		seats = append(seats, convoy.Reserve())
+		entries = append(entries, batch.Reserve())
 	}
 	var appends sync.WaitGroup
 	for i, partition := range partitions {
 		appends.Go(func() {
 			log := store.Log{Kind: store.Partition, Name: strconv.Itoa(partition)}
-			ends[partition] = must(n.Client().Append(seats[i].Use(b.Context()), log, ends[partition], make([]byte, 3000/len(partitions))))
+			ends[partition] = must(n.Client().Append(entries[i].Use(b.Context()), log, ends[partition], make([]byte, 3000/len(partitions))))
 		})
 	}
 	appends.Wait()

@@ -14,49 +14,49 @@ import (
 )
 
 // A copy of a disk looks like that disk, and an idle cluster leaves its archive as still as a stopped one does. So a store that
-// starts knocks. A cluster that is running answers with a manifest, and the copy is then behind the archive.
-// A restored store knocks too. Silence does not let it in, since it needs the operator's word; but an answer takes that word back.
+// starts sends a challenge. A cluster that is running answers with a manifest, and the copy is then behind the archive.
+// A restored store does too. Silence does not let it in, since it needs the operator's word; but an answer takes that word back.
 
-// knockPatience is how many times Config.Every a running cluster has to answer.
-const knockPatience = 4
+// challengePatience is how many times Config.Every a running cluster has to answer.
+const challengePatience = 4
 
-// knockName is among the manifests, so that it is deleted with its generation.
-func knockName(g Generation) string { return place{g, 0}.manifests() + "knock" }
+// challengeName is among the manifests, so that it is deleted with its generation.
+func challengeName(g Generation) string { return place{g, 0}.manifests() + "knock" }
 
-// answerName holds the history of a store that was knocked at while it could publish no manifest.
+// answerName holds the history of a store that was challenged while it could publish no manifest.
 func answerName(g Generation) string { return place{g, 0}.manifests() + "answer" }
 
-// Knock asks whoever is writing a generation for a new manifest, and returns how long that may take.
-func Knock(ctx context.Context, cfg Config, g Generation) (time.Duration, error) {
-	return knockPatience * cfg.every(), cfg.Objects.Put(ctx, knockName(g), magic)
+// Challenge asks whoever is writing a generation for a new manifest, and returns how long that may take.
+func Challenge(ctx context.Context, cfg Config, g Generation) (time.Duration, error) {
+	return challengePatience * cfg.every(), cfg.Objects.Put(ctx, challengeName(g), magic)
 }
 
-var errMustKnock = errors.New("the store has yet to find out whether another cluster is still writing the archive")
+var errMustChallenge = errors.New("the store has yet to find out whether another cluster is still writing the archive")
 
-// mustKnock reports whether the store has the operator's word to follow another's generation, and has yet to try that word.
-func (s *standing) mustKnock() bool {
+// mustChallenge reports whether the store has the operator's word to follow another's generation, and has yet to try that word.
+func (s *standing) mustChallenge() bool {
 	return (s.Supersedes || s.Restored != nil) && !s.Unanswered && len(s.all) > 0 && s.find(s.newest()) == nil
 }
 
-// KnockToTakeOver does nothing unless a store is about to take another's archive over. It then takes some seconds, and if a
+// ChallengeToTakeOver does nothing unless a store is about to take another's archive over. It then takes some seconds, and if a
 // cluster answers, the store is told ErrForeign from then on. Call gives each step its context.
-func KnockToTakeOver(env host.Env, st store.Store, cfg Config, call caller) error {
+func ChallengeToTakeOver(env host.Env, st store.Store, cfg Config, call caller) error {
 	var s standing
 	var before reply
 	var patience time.Duration
 	err := call(func(ctx context.Context) (err error) {
-		if s, err = readStanding(ctx, cfg.Objects, st, cfg.Location); err != nil || !s.mustKnock() {
+		if s, err = readStanding(ctx, cfg.Objects, st, cfg.Location); err != nil || !s.mustChallenge() {
 			return err
 		}
 		before, err = readReply(ctx, cfg.Objects, s.inUse())
 		for _, g := range s.inUse() {
 			if err == nil {
-				patience, err = Knock(ctx, cfg, g)
+				patience, err = Challenge(ctx, cfg, g)
 			}
 		}
 		return err
 	})
-	if err != nil || !s.mustKnock() {
+	if err != nil || !s.mustChallenge() {
 		return err
 	}
 	env.Sleep(patience)
@@ -83,7 +83,7 @@ func (l listing) inUse() []Generation {
 	return l.all
 }
 
-// A reply is all that changes when a knock at any of some generations is answered.
+// A reply is all that changes when a challenge to any of some generations is answered.
 type reply struct {
 	passes uint64
 	answer store.History
@@ -101,7 +101,7 @@ func readReply(ctx context.Context, objects Objects, generations []Generation) (
 	return r, nil
 }
 
-// readAnswer takes one that has rotted for none, since the next knock replaces it.
+// readAnswer takes one that has rotted for none, since the next challenge replaces it.
 func readAnswer(ctx context.Context, objects Objects, g Generation) (store.History, error) {
 	data, err := objects.Get(ctx, answerName(g))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -114,51 +114,51 @@ func readAnswer(ctx context.Context, objects Objects, g Generation) (store.Histo
 	return nil, nil
 }
 
-// answerMeanwhile answers a knock while the passes do not get as far as listen, as in a first upload.
+// answerMeanwhile answers a challenge while the passes do not get as far as listen, as in a first upload.
 func (s *shipper) answerMeanwhile() error {
 	s.mu.Lock()
 	g, isPassing := s.writing, s.env.Now()-s.current < 3*s.cfg.Every/2
 	if s.mu.Unlock(); isPassing || g == (Generation{}) {
 		return nil
 	}
-	if _, err := s.get(knockName(g)); err != nil {
+	if _, err := s.get(challengeName(g)); err != nil {
 		return err
 	}
 	if err := s.putAnswer(g); err != nil {
 		return err
 	}
-	return cmp.Or(s.delete(knockName(g)), s.putAnswer(g)) // again, for anybody who has knocked since the first
+	return cmp.Or(s.delete(challengeName(g)), s.putAnswer(g)) // again, for anybody who has sent a challenge since the first
 }
 
 func (s *shipper) putAnswer(g Generation) error {
-	var trail store.Trail
+	var reads store.ReadSet
 	err := s.call(func(ctx context.Context) error {
-		return changeSetting(trail.Follow(ctx), s.host.Store, func(*setting) {}) // no copy has this record
+		return changeSetting(reads.Follow(ctx), s.host.Store, func(*setting) {}) // no copy has this record
 	})
 	if err != nil {
 		return err
 	}
 	var w wire.Writer
-	trail.Seen().Write(&w)
+	reads.Seen().Write(&w)
 	return s.put(answerName(g), w.Sum())
 }
 
-// listen has the first partition publish a manifest if anybody has knocked. A busy one need not look.
+// listen has the first partition publish a manifest if anybody has sent a challenge. A busy one need not look.
 func (m *mirror) listen() error {
 	if m.partition != 0 || m.isDirty {
 		return nil
 	}
-	if m.wasKnockedAt { // and has answered, or it would be dirty
-		if err := m.s.delete(knockName(m.generation)); err != nil {
+	if m.wasChallenged { // and has answered, or it would be dirty
+		if err := m.s.delete(challengeName(m.generation)); err != nil {
 			return err
 		}
-		m.wasKnockedAt, m.isDirty = false, true // for anybody who has knocked since that answer
+		m.wasChallenged, m.isDirty = false, true // for anybody who has sent a challenge since that answer
 		return nil
 	}
-	_, err := m.s.get(knockName(m.generation))
+	_, err := m.s.get(challengeName(m.generation))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	m.wasKnockedAt, m.isDirty = err == nil, err == nil
+	m.wasChallenged, m.isDirty = err == nil, err == nil
 	return err
 }

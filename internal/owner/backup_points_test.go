@@ -10,38 +10,38 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// A markedBook plays what experiments/archivepins leaves out, on the real ledger: backup files beside the archive, requests
+// A backedUpBook plays what experiments/archivepins leaves out, on the real ledger: backup files beside the archive, requests
 // that come late, several laptops, and a name that is deleted and made again. It knows by itself what each restore would need.
-type markedBook struct {
+type backedUpBook struct {
 	*Owner
-	restores map[uint64]uint32 // for each live mark, the newest cut of what would be restored
-	reading  uint64            // the mark of a file that has yet to read the book, or 0
+	restores map[uint64]uint32 // for each live point, the newest cut of what would be restored
+	reading  uint64            // the point of a file that has yet to read the book, or 0
 	requests []uint64          // to pin again; each may arrive at any time, and often
 	offers   []uint32          // the newest cuts of the states of laptops that have left
 }
 
-func (b *markedBook) newest() uint32 { return b.ledger.Newest().Cut }
+func (b *backedUpBook) newest() uint32 { return b.ledger.Newest().Cut }
 
-func (b *markedBook) step(r *rand.Rand) string {
+func (b *backedUpBook) step(r *rand.Rand) string {
 	l, laptop := b.ledger, 1<<40+r.Uint64N(3)
 	switch n := r.IntN(20); {
 	case n < 5:
 		b.Cut(text.Pinned, 0)
 		b.append(&manuscriptlog.Entry{Kind: manuscriptlog.Seal, Number: l.Checkpoint})
 		return "cut"
-	case n < 8 && len(*b.host.Marks) < 5:
-		mark := manuscriptlog.Mark{ID: manuscriptlog.MarkID(r.Uint64()), Archive: b.reading != 0 || r.IntN(2) == 0}
-		*b.host.Marks, b.restores[mark.ID] = append(*b.host.Marks, mark), b.newest()
-		if !mark.Archive {
-			b.reading = mark.ID
+	case n < 8 && len(*b.host.BackupPoints) < 5:
+		point := manuscriptlog.BackupPoint{ID: manuscriptlog.BackupPointID(r.Uint64()), Archive: b.reading != 0 || r.IntN(2) == 0}
+		*b.host.BackupPoints, b.restores[point.ID] = append(*b.host.BackupPoints, point), b.newest()
+		if !point.Archive {
+			b.reading = point.ID
 		}
 		return "mark"
-	case n < 10 && len(*b.host.Marks) > 0:
-		i := r.IntN(len(*b.host.Marks))
-		if delete(b.restores, (*b.host.Marks)[i].ID); b.reading == (*b.host.Marks)[i].ID {
+	case n < 10 && len(*b.host.BackupPoints) > 0:
+		i := r.IntN(len(*b.host.BackupPoints))
+		if delete(b.restores, (*b.host.BackupPoints)[i].ID); b.reading == (*b.host.BackupPoints)[i].ID {
 			b.reading = 0
 		}
-		*b.host.Marks = slices.Delete(*b.host.Marks, i, i+1)
+		*b.host.BackupPoints = slices.Delete(*b.host.BackupPoints, i, i+1)
 		return "release"
 	case n < 13 && b.reading != 0 && l.IsPinnedBy(b.reading):
 		b.restores[b.reading], b.reading = b.newest(), 0
@@ -59,8 +59,8 @@ func (b *markedBook) step(r *rand.Rand) string {
 		b.Erase(false)
 		b.Create()
 		b.append(&manuscriptlog.Entry{Kind: manuscriptlog.Seal, Number: l.Checkpoint})
-		for mark := range b.restores {
-			b.restores[mark] = 0
+		for point := range b.restores {
+			b.restores[point] = 0
 		}
 		b.offers = nil
 		return "make again"
@@ -75,7 +75,7 @@ func (b *markedBook) step(r *rand.Rand) string {
 }
 
 // needed returns the cuts that must be kept.
-func (b *markedBook) needed() []uint32 {
+func (b *backedUpBook) needed() []uint32 {
 	cuts := slices.AppendSeq([]uint32{b.newest()}, maps.Values(b.restores))
 	oldest := slices.Min(cuts)
 	cuts = append(cuts, slices.DeleteFunc(slices.Clone(b.offers), func(cut uint32) bool { return cut <= oldest })...)
@@ -93,7 +93,7 @@ func TestACutKeepsAllThatSomeRestoreNeedsAndNoMore(t *testing.T) {
 	taken := map[string]bool{}
 	for seed := range uint64(2000) {
 		o, _ := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, newHost())
-		b, r, story := &markedBook{Owner: o, restores: map[uint64]uint32{}}, rand.New(rand.NewPCG(seed, 0)), []string{}
+		b, r, story := &backedUpBook{Owner: o, restores: map[uint64]uint32{}}, rand.New(rand.NewPCG(seed, 0)), []string{}
 		for range 60 {
 			what := b.step(r)
 			story, taken[what] = append(story, what), true

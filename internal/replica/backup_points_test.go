@@ -7,12 +7,12 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
-// The archive that was restored stays the one to restore until a pass is complete, and the lost log knows nothing of its new mark.
-func TestAnAdoptionKeepsTheRestoredCutForTheMarks(t *testing.T) {
+// The archive that was restored stays the one to restore until a pass is complete, and the lost log knows nothing of its new point.
+func TestAnAdoptionKeepsTheRestoredCutForThePoints(t *testing.T) {
 	t.Parallel()
 	s := newRestored(t)
 	host, restored := &s.service.Host, s.service.Ledger().Newest().Cut
-	*host.Marks = manuscriptlog.Marks{{ID: manuscriptlog.MarkID(1 << 20), Archive: true, Complete: true}}
+	*host.BackupPoints = manuscriptlog.BackupPoints{{ID: manuscriptlog.BackupPointID(1 << 20), Archive: true, Complete: true}}
 	s.ok(s.sync(s.bob))
 	s.ok(s.sync(s.ann))
 	host.LastRestore.Recovering = false

@@ -11,7 +11,7 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
-func TestBeat(t *testing.T) {
+func TestGroupCommit(t *testing.T) {
 	const us = time.Microsecond
 	type commit struct{ joins, takes, starts time.Duration }
 	for name, c := range map[string]struct {
@@ -25,7 +25,7 @@ func TestBeat(t *testing.T) {
 		"no load waits longer than the longest":    {9 * fullLoad, []commit{{0, 500, 0}, {100, 500, 12_000}, {9000, 500, 12_000}}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			b := &beat{env: host.Real(nil), longest: 12 * time.Millisecond, load: batching.Load{Full: fullLoad}}
+			b := &groupCommit{env: host.Real(nil), longest: 12 * time.Millisecond, load: batching.Load{Full: fullLoad}}
 			b.load.Share(b.env.Now())
 			b.load.Count(c.rate)
 			time.Sleep(time.Second)
@@ -34,9 +34,9 @@ func TestBeat(t *testing.T) {
 			for i, commit := range c.commits {
 				time.Sleep(time.Until(start.Add(commit.joins * us)))
 				all.Add(1)
-				b.join(func(seat *store.Seat) {
+				b.join(func(entry *store.BatchEntry) {
 					defer all.Done()
-					if seat.GiveUp(); time.Since(start) != commit.starts*us {
+					if entry.GiveUp(); time.Since(start) != commit.starts*us {
 						t.Errorf("%s: commit %d starts at %v", name, i, time.Since(start))
 					}
 					time.Sleep(commit.takes * us)

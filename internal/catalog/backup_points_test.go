@@ -7,13 +7,13 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
-func FuzzMarksAndDeferrals(f *testing.F) {
-	f.Add(Marks{Live: manuscriptlog.Marks{{ID: 1 << 51, Time: 2}, {ID: 3, Archive: true, Complete: true}}, Sealed: []byte("manifest")}.encode())
+func FuzzPointsAndDeferrals(f *testing.F) {
+	f.Add(BackupPoints{Live: manuscriptlog.BackupPoints{{ID: 1 << 51, Time: 2}, {ID: 3, Archive: true, Complete: true}}, Sealed: []byte("manifest")}.encode())
 	f.Add(Deferral{AfterRecovery, []string{"novel", "notes"}}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if marks, err := decodeMarks(b); err == nil {
-			if again, err := decodeMarks(marks.encode()); err != nil || !reflect.DeepEqual(again, marks) {
-				t.Errorf("%+v reads back as %+v: %v", marks, again, err)
+		if points, err := decodePoints(b); err == nil {
+			if again, err := decodePoints(points.encode()); err != nil || !reflect.DeepEqual(again, points) {
+				t.Errorf("%+v reads back as %+v: %v", points, again, err)
 			}
 		}
 		if d, err := decodeDeferral(b); err == nil {

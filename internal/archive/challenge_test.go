@@ -7,14 +7,14 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
-func TestAnIdleClusterAnswersEachKnock(t *testing.T) {
+func TestAnIdleClusterAnswersEachChallenge(t *testing.T) {
 	r := newRig(t)
 	r.fill(20)
 	r.ok(r.tidy())
 	s := r.shippers[0]
-	for range 3 { // the second knocks before the first knock has been deleted
+	for range 3 { // the second comes before the first challenge has been deleted
 		copied, err := r.store.History(t.Context())
-		r.ok(errors.Join(err, second(Knock(t.Context(), s.cfg, s.mirror.generation)), r.pass()))
+		r.ok(errors.Join(err, second(Challenge(t.Context(), s.cfg, s.mirror.generation)), r.pass()))
 		head, err := ReadHead(t.Context(), r.objects, s.mirror.generation, 0)
 		if r.ok(err); copied.Includes(head.History) {
 			t.Fatal("a copy of the disk still has all that the archive has")

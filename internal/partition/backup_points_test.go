@@ -66,32 +66,32 @@ func TestTheArchiveKeepsAtMostTwoCutsAndForgetsNone(t *testing.T) {
 	}
 	g.do("book", link.Create)
 	g.cutKeeps(1)
-	must(g.Marker().Mark(ctx))
-	g.OK(g.Marker().Seal(ctx, []byte("first")))
-	g.OK(g.Marker().Release(ctx))
+	must(g.PointLogger().LogPoint(ctx))
+	g.OK(g.PointLogger().Seal(ctx, []byte("first")))
+	g.OK(g.PointLogger().Release(ctx))
 	trimAndTakeOver()
 	g.cutKeeps(1, 2)
 
 	for cut := uint32(2); cut < 5; cut++ { // an outage: each pass fails before its seal
-		must(g.Marker().Mark(ctx))
+		must(g.PointLogger().LogPoint(ctx))
 		g.cutKeeps(1, cut, cut+1)
 	}
 
 	manifest := bytes.Repeat([]byte("long "), store.MaxRecord/4) // so that it takes two records
-	g.OK(g.Marker().Seal(ctx, manifest))
-	deposed := g.Marker()
+	g.OK(g.PointLogger().Seal(ctx, manifest))
+	deposed := g.PointLogger()
 	trimAndTakeOver()
-	if _, err := g.Marker().Mark(ctx); err == nil || g.Marker().Seal(ctx, []byte("other")) == nil || !bytes.Equal(g.Marker().Sealed(), manifest) {
+	if _, err := g.PointLogger().LogPoint(ctx); err == nil || g.PointLogger().Seal(ctx, []byte("other")) == nil || !bytes.Equal(g.PointLogger().Sealed(), manifest) {
 		t.Fatal("the next owner need not finish the sealed pass")
 	}
 	if deposed.Release(ctx) == nil {
 		t.Fatal("a deposed owner has released a mark")
 	}
 	g.cutKeeps(1, 4, 6)
-	g.OK(g.Marker().Release(ctx))
-	g.OK(g.Marker().Release(ctx))
+	g.OK(g.PointLogger().Release(ctx))
+	g.OK(g.PointLogger().Release(ctx))
 	g.cutKeeps(4, 7)
-	if g.Marker().Seal(ctx, manifest) == nil || g.Marker().Sealed() != nil {
+	if g.PointLogger().Seal(ctx, manifest) == nil || g.PointLogger().Sealed() != nil {
 		t.Error("a pass is sealed that has no mark")
 	}
 
@@ -99,19 +99,19 @@ func TestTheArchiveKeepsAtMostTwoCutsAndForgetsNone(t *testing.T) {
 	g.cutKeeps(8)
 }
 
-func TestAMarkKeepsTheEmptyCutOfANameThatIsMadeAgain(t *testing.T) {
+func TestAPointKeepsTheEmptyCutOfANameThatIsMadeAgain(t *testing.T) {
 	g := newMarked(t, time.Hour)
 	g.do("book", link.Create)
 	g.cutKeeps(1)
-	must(g.Marker().Mark(t.Context()))
+	must(g.PointLogger().LogPoint(t.Context()))
 	g.cutKeeps(1, 2)
 	g.do("book", link.Discard)
 	g.cutKeeps(0, 1)
 	g.cutKeeps(0, 2)
 }
 
-// The archive ships the log up to a mark and no further, so the mark must keep just the cuts that are the newest there.
-func TestAMarkKeepsTheCutsAtItsRecordHoweverTheyRace(t *testing.T) {
+// The archive ships the log up to a point and no further, so the point must keep just the cuts that are the newest there.
+func TestAPointKeepsTheCutsAtItsRecordHoweverTheyRace(t *testing.T) {
 	g := newMarked(t, time.Hour)
 	var names []string
 	for i := range 8 {
@@ -123,15 +123,15 @@ func TestAMarkKeepsTheCutsAtItsRecordHoweverTheyRace(t *testing.T) {
 		for _, name := range names {
 			cutters.Go(func() { g.do(name, link.Cut); g.do(name, link.Cut) })
 		}
-		end := must(g.Marker().Mark(t.Context()))
-		upToMark := slices.DeleteFunc(g.log(), func(r store.Record) bool { return r.Number > end.Number })
+		end := must(g.PointLogger().LogPoint(t.Context()))
+		upToPoint := slices.DeleteFunc(g.log(), func(r store.Record) bool { return r.Number > end.Number })
 		cutters.Wait()
-		mark := must(catalog.LastMarks(upToMark)).Live[0]
-		for _, then := range must(catalog.FoldLog(upToMark)) {
+		point := must(catalog.LastBackupPoints(upToPoint)).Live[0]
+		for _, then := range must(catalog.FoldLog(upToPoint)) {
 			if then.Ledger == nil {
 				continue // a trim has taken its ledger
 			}
-			if kept := g.do(then.Name, link.Cut).Ledger.CutOf(mark.ID); kept != then.Ledger.Newest().Cut || kept == manuscriptlog.NoCut {
+			if kept := g.do(then.Name, link.Cut).Ledger.CutOf(point.ID); kept != then.Ledger.Newest().Cut || kept == manuscriptlog.NoCut {
 				t.Fatalf("%s was at cut %d at the mark, which keeps cut %d", then.Name, then.Ledger.Newest().Cut, kept)
 			}
 		}
