@@ -76,7 +76,7 @@ No number has risen. 1.0 ignores each addition, unless this says otherwise. [The
 
 **In a recovery**
 
-- A laptop that opens a manuscript which it had edited and left [waits for its own edits](../docs/protocol.md#leaving-again) while a co-editor of that time is away, at worst until the
+- A laptop that opens a manuscript which it had edited and left [waits for its own edits](../internal/protocol/README.md#leaving-again) while a co-editor of that time is away, at worst until the
   recovery ends. Meanwhile it shows only what is typed since, saves none of that, and fetches the manuscript every 30 s. Its status has `awaitsOwnEdits` (`AwaitsOwnEdits` in Go).
 - A commenter whose comments are on text that the service lacks cannot sync that manuscript until the text is back, or the recovery ends. Nor can a
   reader who has become a writer, if it has read past the service's newest cut. If that alone holds some text, it is merged by paragraphs afterwards.

@@ -70,7 +70,7 @@ words stay with them, as do changes to the style of a block that is moved whole.
 
 | on the client | |
 | --- | --- |
-| `open(name)` | from the disk; one that is not there is fetched first if the server can be reached, and otherwise has `status.missing`: say so, rather than show a blank page. So has one that [waits for this laptop's own edits](../docs/protocol.md#leaving-again) after a restore, which also has `status.awaitsOwnEdits` |
+| `open(name)` | from the disk; one that is not there is fetched first if the server can be reached, and otherwise has `status.missing`: say so, rather than show a blank page. So has one that [waits for this laptop's own edits](../internal/protocol/README.md#leaving-again) after a restore, which also has `status.awaitsOwnEdits` |
 | `unsent`, `on("unsent", f)` | every manuscript with unsent edits, open or not; say "Saved" only while it is empty |
 | `writing` | whether some work, in any manuscript, is not on the disk yet; ask before the page is closed while it is true |
 | `setToken(token)` | for the same subject, whatever it grants; edits wait while there is no good one |

@@ -3,7 +3,7 @@
 This is the design, as a replay measured it. [Turning it on](thin-laptops-on-a-cluster.md) changed the trail and the turns, and explains the real cluster's figures below.
 
 **The problem.** With 30 laptops away, the hard book took 51 times its floor, and each co-editor held 1.1 GB. [The shelf](cold-layers.md) stores the pins
-well. This page is about who else has to hold them. [The protocol](../docs/protocol.md#cold-pins) has the rules.
+well. This page is about who else has to hold them. [The protocol](../internal/protocol/README.md#cold-pins) has the rules.
 
 ## Two cheap gains
 
