@@ -31,6 +31,13 @@ func ballast() (paragraphs string) {
 	return paragraphs
 }
 
+// redraft writes and deletes enough to age the pins of others.
+func redraft(t *testing.T, m *client.Manuscript) {
+	draft := strings.Repeat("A draft. ", 12_000)
+	check(t, m.Insert(m.Len(), draft), m.WaitSaved(patient(t)))
+	check(t, m.Delete(m.Len()-len(draft), len(draft)), m.WaitSynced(patient(t)))
+}
+
 func (s *installation) archiveTo(dir string) {
 	s.Servers[0].Command = append(s.Servers[0].Command, "--archive", dir, "--keep-versions", "876000h")
 }
@@ -62,18 +69,13 @@ func (s *installation) playArchived(files string) {
 
 	check(t, ann.Delete(positionOf(ann, "red "), len("red ")))
 	check(t, ann.Move(positionOf(ann, "\nThe dog"), len("\nThe dog slept."), positionOf(ann, "\nRain")))
-	redraft := func() {
-		draft := strings.Repeat("A draft. ", 12_000)
-		check(t, ann.Insert(ann.Len(), draft), ann.WaitSaved(patient(t)))
-		check(t, ann.Delete(ann.Len()-len(draft), len(draft)), ann.WaitSynced(patient(t)))
-	}
 	eventually(t, "Ann is thin", func() bool {
-		redraft()
+		redraft(t, ann)
 		s.stet("cut", sampleName)
 		return isThin(t, ann)
 	})
 	eventually(t, "the service has cut loosely", func() bool {
-		redraft()
+		redraft(t, ann)
 		return ledgerIn(t, ann).Loose
 	})
 	check(t, ann.Delete(positionOf(ann, " ran"), len(" ran")), ann.WaitSaved(patient(t)))
@@ -122,7 +124,7 @@ func (s *installation) checkArchivedSample(files string) {
 		begins("a new laptop", m.Text(), opening)
 		return m
 	}
-	begins("the named version", s.firstVersion().Text(), firstOpening)
+	begins("the named version", s.version("1").Text(), firstOpening)
 	newcomerReads(archivedOpening)
 
 	bensLaptop, ben := s.open(filepath.Join(files, "ben"), "ben", client.Options{Offline: true})

@@ -32,7 +32,7 @@ func addPicture(t *testing.T, m *client.Manuscript, data []byte) {
 	check(t, m.Edit(delta.Delta{{Retain: m.Len()}, picture(data)}))
 }
 
-// TestMakeSamples plays one story on a lone node and on a cluster, another through a restore, and a third with an archive.
+// TestMakeSamples plays one story on a lone node and on a cluster, another through a restore, a third with an archive, and a fourth with a past.
 // It keeps what the nodes and laptops have stored.
 func TestMakeSamples(t *testing.T) {
 	if *samplesDir == "" {
@@ -58,6 +58,11 @@ func TestMakeSamples(t *testing.T) {
 		s, files := install(t, "lone"), t.TempDir()
 		s.playArchived(files)
 		s.keepSample(files, "archived")
+	})
+	t.Run("past", func(t *testing.T) {
+		s, files := install(t, "lone"), t.TempDir()
+		s.playPast(files)
+		s.keepSample(files, "past")
 	})
 }
 

@@ -74,7 +74,7 @@ func (s *installation) checkSample(files string, expected expectation) {
 	t := s.t
 	check(t, os.Rename(filepath.Join(files, "secret"), s.secretFile()))
 	s.start()
-	assertReads(t, "the named version", s.firstVersion(), expected.Version)
+	assertReads(t, "the named version", s.version("1"), expected.Version)
 	s.checkFreshLaptop(expected.Service)
 
 	laptop, ann := s.open(filepath.Join(files, "laptop"), "ann", client.Options{Offline: true})
@@ -94,8 +94,8 @@ func (s *installation) checkSample(files string, expected expectation) {
 	s.checkFreshLaptop(expected.Merged)
 }
 
-func (s *installation) firstVersion() (version delta.Delta) {
-	check(s.t, json.Unmarshal([]byte(s.stet("versions", "export", sampleName, "1", "--format", "delta")), &version))
+func (s *installation) version(id string) (version delta.Delta) {
+	check(s.t, json.Unmarshal([]byte(s.stet("versions", "export", sampleName, id, "--format", "delta")), &version))
 	return version
 }
 
@@ -200,12 +200,17 @@ func (s *installation) open(dir, subject string, o client.Options) (*client.Lapt
 		o.Servers = append(o.Servers, server.HTTP)
 	}
 	o.Token = s.token(subject)
-	o.Hooks = func(string) client.Hooks {
-		return client.Hooks{Notice: func(n client.Notice) {
+	given := o.Hooks
+	o.Hooks = func(name string) (hooks client.Hooks) {
+		if given != nil {
+			hooks = given(name)
+		}
+		hooks.Notice = func(n client.Notice) {
 			if n.Kind == client.FellBack || n.Kind == client.Alarm {
 				s.t.Errorf("%s's laptop: %s: %s", subject, n.Kind, n.Reason)
 			}
-		}}
+		}
+		return hooks
 	}
 	laptop, err := client.Open(dir, o)
 	check(s.t, err)

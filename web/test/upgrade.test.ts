@@ -10,9 +10,10 @@ import { imagesIn } from "../src/images/source.js";
 import type * as Package from "../src/node.js";
 import { bin, eventually, Laptop, Network, newDir, Server } from "./harness.js";
 import { acknowledged, shows, textOf } from "./page.js";
-import { unpackClient, type Expected, type Storage } from "./samples.js";
+import { restoreBrowser, unpackClient, type Expected } from "./samples.js";
 
 const releases = join(import.meta.dirname, "../../testdata/releases");
+/** The sync protocol of each release that this build refuses. */
 const spoken: Record<string, number> = { "1.0.0": 3, "1.1.0": 3, "1.2.0": 4, "1.3.0": 5 };
 const current: typeof Package = await import(join(import.meta.dirname, "../lib/node.js"));
 
@@ -80,6 +81,33 @@ for (const release of readdirSync(releases).filter((name) => /^\d/.test(name))) 
   test(`the package opens a Node database of ${release}, and sends its edits`, async (t) =>
     returnUnderNode(t, await startServer(t, "node"), join(copyOf(join(dir, "node")), "laptop")));
 
+  test(`the editor opens an IndexedDB of ${release}, and sends its edits`, async (t) => {
+    const server = await startServer(t, "browser");
+    const ann = await Laptop.start(server, server.token("Ann"));
+    t.after(() => ann.kill());
+    await restoreBrowser(ann, dir);
+
+    const page = await ann.open("browser");
+    await eventually(async () =>
+      assert.deepEqual(await page.evaluate(() => [doc.status.state, doc.delta()]), ["saved", expected.merged]),
+    );
+    await checkService(t, server, "browser", expected.merged);
+    assert.deepEqual([await page.evaluate(() => doc.copies()), ann.errors], [[], []]);
+  });
+
+  if (!(release in spoken)) {
+    test(`the real client of ${release} sends its edits`, async (t) => {
+      const server = await startServer(t, "node");
+      const database = join(copyOf(join(dir, "node")), "laptop");
+      const { connect } = await unpackClient(join(dir, "client"));
+      const stet = connect({ url: server.url, token: server.token("Nora"), database });
+      t.after(() => stet.close());
+      await (await stet.open("node")).saved();
+      await checkService(t, server, "node", expected.merged);
+    });
+    continue;
+  }
+
   test(`the real client of ${release} is told to update, and its edits are sent once it has been`, async (t) => {
     const server = await startServer(t, "node");
     const database = join(copyOf(join(dir, "node")), "laptop");
@@ -113,23 +141,6 @@ for (const release of readdirSync(releases).filter((name) => /^\d/.test(name))) 
     t.after(() => again.close());
     await (await again.open("new")).saved();
     await checkService(t, server, "new", [{ insert: "Unsent." }]);
-  });
-
-  test(`the editor opens an IndexedDB of ${release}, and sends its edits`, async (t) => {
-    const server = await startServer(t, "browser");
-    const ann = await Laptop.start(server, server.token("Ann"));
-    t.after(() => ann.kill());
-    // The databases are named after the server's address.
-    const stored = readFileSync(join(dir, "browser.json"), "utf8");
-    const oldHost = new URL((JSON.parse(stored) as Storage).origins[0].origin).host;
-    await ann.context.setStorageState(JSON.parse(stored.replaceAll(oldHost, new URL(ann.network.url).host)));
-
-    const page = await ann.open("browser");
-    await eventually(async () =>
-      assert.deepEqual(await page.evaluate(() => [doc.status.state, doc.delta()]), ["saved", expected.merged]),
-    );
-    await checkService(t, server, "browser", expected.merged);
-    assert.deepEqual([await page.evaluate(() => doc.copies()), ann.errors], [[], []]);
   });
 }
 
