@@ -83,7 +83,7 @@ func TestAnErasedPastLeavesTheDisksAndTheArchive(t *testing.T) {
 	check(t, os.Mkdir(archive, 0o700))
 	c := startCluster(t, "--servers", "2", "--partitions", "2", "--erase-within", "8s", "--sweep", "2s", "--archive", archive, "--", "--keep-authors", "--keep-history=48h")
 	call := func(method, path, body string) string {
-		resp := must(http.DefaultClient.Do(must(apicall.NewRequest(patient(t), method, c.info().Servers[0]+"/v1/", "manuscripts/doc"+path, c.info().Token, []byte(body)))))
+		resp := must(http.DefaultClient.Do(must(apicall.NewRequest(patient(t), method, "http://"+c.info().Servers[0]+"/v1/", "manuscripts/doc"+path, c.info().Token, []byte(body)))))
 		defer resp.Body.Close()
 		answer := string(must(io.ReadAll(resp.Body)))
 		if resp.StatusCode >= 300 {
