@@ -374,7 +374,7 @@ paths:
       summary: Change words by quoting them, stream a suggestion, or settle some
       description: |
         All edits are found in one reading of the present text, and saved together. One that does not fit is skipped. No version is kept.
-        A verdict, or a replacement without `suggest`, needs `write`. The body may have 1 MiB and add 1,000 paragraphs. Its key lasts an hour or 1,000 such calls.
+        A verdict, or a replacement without `suggest`, needs `write`. The body may have 1 MiB and add 1,000 paragraphs, and no U+FFFD. Its key lasts an hour or 1,000 such calls.
       x-level: suggest
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
@@ -420,7 +420,7 @@ paths:
                           enum: [applied, not_found, ambiguous, overlaps, unsupported]
                           description: |
                             `overlaps`: an earlier edit of the call is in the way, or it would strike words that are struck already.
-                            `unsupported`: no quote can be that, or only an editor can give the verdict, as on a move, a table's cells, a note or a block's style.
+                            `unsupported`: no quote can be that, the words have U+FFFC or would follow the end of a cell, or only an editor can give the verdict, as on a move, a table's cells, a note or a block's style.
                         suggestion: { type: string, description: The id of one that it has made. }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1530,7 +1530,7 @@ components:
             type: object
             properties:
               error: { type: string, description: What went wrong and what to do next. }
-              code: { enum: [conflict, repeat, deleted, no_version, too_much, which_file, in_trash, not_kept, busy, not_archived], description: "Why an import was refused; or, with `not_archived`, that the call has taken effect." }
+              code: { enum: [conflict, repeat, deleted, no_version, too_much, which_file, in_trash, not_kept, no_section, busy, not_archived], description: "Why an import was refused; or, with `not_archived`, that the call has taken effect." }
               reason: { type: string, description: "With a `code`: what went wrong, without the advice." }
               base: { type: string, description: An If-Match that lets the import through. }
               earlier:

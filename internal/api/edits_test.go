@@ -64,7 +64,8 @@ func TestBadEditsAndPartsAreRefusedAndChangeNothing(t *testing.T) {
 	s.Do(200, s.Admin, "PUT", content+"markdown", "# A\n\nword\n\n# A")
 	const good = `{"quote":"word","replace":"x"},`
 	for _, bad := range []string{`{}`, `{"quote":"A"}`, `{"replace":"A"}`, `{"quote":"A","replace":"","bold":true}`, `{"suggestion":"a"}`, `{"suggestion":"a","append":"x"}`,
-		`{"suggestion":"a","verdict":"maybe"}`, `{"suggestion":"a","offset":-1,"append":"x"}`, `{"suggestion":"a","verdict":"accept","quote":"A","replace":""}`} {
+		`{"quote":"A","replace":"\ud83d"}`, "{\"quote\":\"A\",\"replace\":\"\xe9\"}", `{"suggestion":"a","offset":1,"append":"\ude00"}`,
+		`{"quote":"A","replace":""}]} {"edits":[`, `{"suggestion":"a","verdict":"maybe"}`, `{"suggestion":"a","offset":-1,"append":"x"}`, `{"suggestion":"a","verdict":"accept","quote":"A","replace":""}`} {
 		s.Do(400, s.Admin, "POST", editsPath, `{"edits":[`+good+bad+`]}`)
 	}
 	s.Do(413, s.Admin, "POST", editsPath, `{"edits":[`+strings.Repeat(good, 64)+`{}]}`)

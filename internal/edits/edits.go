@@ -233,11 +233,13 @@ func (c Call) Unpack(numbers [4]uint64) []Result {
 	return results
 }
 
-// Check returns an error for the first edit that has no shape.
+// Check returns an error for the first edit that has no shape, or whose words an encoder or a decoder of JSON has had to mend.
 func (c Call) Check() error {
 	for i, e := range c.Edits {
 		if err := e.Check(); err != nil {
 			return fmt.Errorf("edit %d has no shape: %w", i, err)
+		} else if strings.ContainsRune(*cmp.Or(e.Replace, &e.Append), utf8.RuneError) && !strings.ContainsRune(e.Quote, utf8.RuneError) {
+			return fmt.Errorf("edit %d would add U+FFFD, which stands for a broken character; send UTF-8, and cut text only between code points", i)
 		}
 	}
 	return nil

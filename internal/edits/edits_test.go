@@ -44,11 +44,14 @@ func (c Call) makeIn(doc *text.Doc) []Result {
 
 func TestEdits(t *testing.T) {
 	const plain = `[{"insert":"\nA cat sat. A cat ran. Zoë ba\ufffcd."}]`
+	const cell = `[{"insert":"\n","attributes":{"in":"table:t/tableRow:r/tableCell:c"}},{"insert":"a"},{"insert":"\n","attributes":{"end":true,"in":"table:t/tableRow:r/tableCell:c"}}]`
 	for _, c := range []struct{ name, text, edits, statuses, want string }{
 		{"context", plain, `[{"quote":"cat","suffix":" ran","replace":"dog"},{"prefix":"Zoë","replace":"y"}]`, "[applied applied]",
 			`[{"insert":"\nA cat sat. A dog ran. Zoëy ba\ufffcd."}]`},
 		{"skipped", plain, `[{"quote":"cat","replace":""},{"quote":"cow","replace":""},{"quote":"\nA","replace":""},{"quote":"a\ufffc","replace":""}]`,
 			"[ambiguous not_found unsupported unsupported]", plain},
+		{"an inline node", plain, `[{"quote":"sat","replace":"\ufffc"}]`, "[unsupported]", plain},
+		{"a cell's end", cell, `[{"prefix":"a\n","replace":"x"},{"prefix":"a\n","replace":"\nx"}]`, "[unsupported unsupported]", cell},
 		{"a quote that overlaps itself", `[{"insert":"aaa"}]`, `[{"quote":"aa","replace":"b"}]`, "[ambiguous]", `[{"insert":"aaa"}]`},
 		{"one reading", `[{"insert":"abc"}]`,
 			`[{"quote":"b","replace":"X"},{"quote":"bc","replace":""},{"quote":"X","replace":""},{"prefix":"a","replace":"<"},{"suffix":"b","replace":"!"},{"prefix":"b","replace":">"}]`,

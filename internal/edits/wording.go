@@ -19,16 +19,19 @@ func write(patch *delta.Builder, doc *text.Doc, from, to int, words, signature s
 		}
 		patch.Insert(s, marks)
 	}
-	format, lines := formatFor(doc, from, to), strings.Split(words, blocks.Marker)
-	insert(lines[0], format)
-	if len(lines) == 1 {
-		return true
+	if strings.ContainsRune(words, '\ufffc') { // it would be an inline node of no type
+		return false
 	}
 	var style delta.Attributes
 	start, end := doc.LineAround(to)
 	if start < to && doc.TextAt(start, 1) == blocks.Marker {
 		style = keep(suggest.Untracked(marksAt(doc, start)), func(a delta.Attribute) bool { return textdiff.IsStructure(a.Type) })
 	}
+	format, lines := formatFor(doc, from, to), strings.Split(words, blocks.Marker)
+	if style.Get("end", "") != "" && (len(lines) > 1 || end == start+1) { // words after a cell's end would make a new cell
+		return false
+	}
+	insert(lines[0], format)
 	plain := keep(style, func(a delta.Attribute) bool { return textdiff.Family(a.Type) == "in" }) // in the same list or cell
 	for i, line := range lines[1:] {
 		if i+2 == len(lines) && to < end { // the rest of the block stays what it is
@@ -38,7 +41,7 @@ func write(patch *delta.Builder, doc *text.Doc, from, to int, words, signature s
 		}
 		insert(line, format)
 	}
-	return style.Get("end", "") == ""
+	return true
 }
 
 // formatFor returns that of a range's first character. An empty range takes what typing there would.
