@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/stetsync/stet/internal/api"
 )
@@ -46,7 +48,7 @@ func edit(r *remote, name, file string, suggest bool) error {
 		return err
 	}
 	defer in.Close()
-	body, list := api.Editing{Suggest: suggest}, json.NewDecoder(in)
+	body, list := api.Editing{Suggest: suggest}, json.NewDecoder(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
 	if list.DisallowUnknownFields(); list.Decode(&body.Edits) != nil || list.More() {
 		return fmt.Errorf("%s is not a JSON list of edits; `stet edit --help` has their shapes", file)
 	}

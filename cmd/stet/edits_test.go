@@ -14,7 +14,7 @@ func TestAWordIsSuggestedInOneSectionAndAccepted(t *testing.T) {
 	write := func(edits string) { apitest.Must(0, os.WriteFile("edits.json", []byte(edits), 0o600)) }
 	write(`[{"quote":"teh","replace":"the","bold":true}]`)
 	d.expect("edit book edits.json", "error: not a JSON list of edits")
-	write(`[{"quote":"teh","replace":"the"}]`)
+	write("\ufeff" + `[{"quote":"teh","replace":"the"}]`) // as Windows saves it
 	id := strings.TrimSpace(strings.TrimPrefix(operate("edit book edits.json --suggest"), "applied"))
 	d.expect("suggestions book", id)
 	write(`[{"suggestion":"` + id + `","verdict":"accept"}]`)
