@@ -157,7 +157,7 @@ func (a *API) authors(r *request) error {
 		if err != nil {
 			return nil, err
 		} else if !exists(c.Ledger) {
-			return nil, r.missing()
+			return nil, missingIn(c.Ledger, r.name)
 		}
 		answer, err := authorsOf(c, a.importer.Now(), int(from), int(to))
 		if err != nil {

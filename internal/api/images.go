@@ -11,7 +11,6 @@ import (
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/images"
 	"github.com/stetsync/stet/internal/link"
-	"github.com/stetsync/stet/internal/problem"
 )
 
 // imageTransfers is how many images a server holds in memory at once, on their way in or out.
@@ -74,7 +73,7 @@ func (a *API) putImage(r *request, src string) error {
 func (a *API) mustExist(ctx context.Context, name string) error {
 	report, err := a.server.Call(ctx, name, link.Stat, 0)
 	if err == nil && !exists(report.Ledger) {
-		return problem.NoManuscript(name)
+		return missingIn(report.Ledger, name)
 	}
 	return err
 }

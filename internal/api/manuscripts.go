@@ -192,7 +192,7 @@ func (a *API) describe(r *request, status int, report link.Report, err error) er
 	}
 	l := report.Ledger
 	if !exists(l) {
-		return r.missing()
+		return missingIn(l, r.name)
 	}
 	versions, err := a.server.Versions(r.name).Summary(r.ctx)
 	if err != nil {
@@ -256,7 +256,7 @@ func (a *API) ensure(ctx context.Context, name string) (link.Report, error) {
 func (a *API) ensureWith(ctx context.Context, name string, opening []byte) (link.Report, error) {
 	report, err := a.server.Call(ctx, name, link.Stat, 0)
 	if err == nil && report.Ledger.InTrash() {
-		err = inTrash(http.StatusConflict, name)
+		err = problem.Trashed(http.StatusConflict, name)
 	}
 	if err != nil || report.Ledger.Exists() {
 		return link.Report{Ledger: report.Ledger}, err
@@ -531,7 +531,7 @@ func (a *API) retire(r *request) error {
 	err = a.unlessNoted(r, func() error {
 		report, err := a.server.CallWith(r.ctx, r.name, link.Retire, id, a.importer.Retirement(id, r.key))
 		if err == nil && !exists(report.Ledger) {
-			return r.missing()
+			return missingIn(report.Ledger, r.name)
 		} else if err == nil && report.Ledger.Find(id) < 0 {
 			return fail(http.StatusNotFound, "%q knows no laptop %x; `stet stat` shows those that hold pins", r.name, id)
 		}

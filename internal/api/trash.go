@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -71,18 +70,21 @@ func (a *API) awaitListing(ctx context.Context, name string, l *manuscriptlog.Le
 	}
 }
 
-func inTrash(status int, name string) error {
-	book := strings.TrimSuffix(name, comments)
-	return &Error{Status: status, Code: problem.InTrash, Message: fmt.Sprintf("%q is in the trash; `stet untrash` brings it back, and `stet delete` erases it and frees its name", book)}
+// missingIn is the answer for a ledger whose manuscript is not in use. A later look would miss the trash after an untrash.
+func missingIn(l *manuscriptlog.Ledger, name string) error {
+	if l.TrashedUntil > manuscriptlog.Doomed {
+		return problem.Trashed(http.StatusNotFound, name)
+	}
+	return problem.NoManuscript(name)
 }
 
-// explainMissing says so if a call has found no manuscript because that is in the trash. So no call that succeeds pays for the look.
+// explainMissing says so if a call has missed a part of a manuscript because that is in the trash. So no call that succeeds pays for the look.
 func (a *API) explainMissing(r *request, err error) error {
-	if e, ok := errors.AsType[*Error](err); !ok || e.Status != http.StatusNotFound || r.name == "" {
+	if e, ok := errors.AsType[*Error](err); !ok || e.Status != http.StatusNotFound || e.Code == problem.InTrash || r.name == "" {
 		return err
 	}
 	if report, failed := a.server.Call(r.ctx, r.name, link.Glance, 0); failed == nil && report.Ledger.TrashedUntil > manuscriptlog.Doomed {
-		return inTrash(http.StatusNotFound, r.name)
+		return problem.Trashed(http.StatusNotFound, r.name)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -239,4 +240,27 @@ func TestTrashingsThatCrossLeaveABookAndItsCommentsAlike(t *testing.T) {
 			t.Fatalf("the book has %d, and its comments %d", book.TrashedUntil, notes.TrashedUntil)
 		}
 	}
+}
+
+func TestACallThatMeetsTheTrashSaysSoThoughTheBookIsBackAtOnce(t *testing.T) {
+	t.Parallel()
+	s := startMortal(t, 2)
+	var readers sync.WaitGroup
+	var done atomic.Bool
+	for _, call := range []string{"GET", "GET /content", "GET /outline", "GET /versions", "GET /threads", `POST /edits {"edits":[{"quote":"?","replace":""}]}`} {
+		readers.Go(func() {
+			for ; !done.Load(); time.Sleep(time.Millisecond) {
+				if got := s.send(1, "", call); got[:3] == "404" && !strings.Contains(got, `"in_trash"`) {
+					t.Errorf("%s gets %s", call, got)
+					return
+				}
+			}
+		})
+	}
+	for range 30 {
+		s.send(0, "", "POST /trash")
+		s.send(0, "", "POST /untrash")
+	}
+	done.Store(true)
+	readers.Wait()
 }

@@ -91,7 +91,7 @@ func (a *API) history(r *request) (h history, err error) {
 		return h, err
 	}
 	if !exists(h.stored.Ledger) {
-		return h, r.missing()
+		return h, missingIn(h.stored.Ledger, r.name)
 	}
 	h.set, err = a.loadVersions(r.ctx, h.stored)
 	return h, err
@@ -168,7 +168,7 @@ func (a *API) storedHistory(ctx context.Context, r *request) (h history, err err
 		return h, err
 	}
 	if !exists(h.stored.Ledger) {
-		return h, r.missing()
+		return h, missingIn(h.stored.Ledger, r.name)
 	}
 	h.set, err = a.loadVersions(ctx, h.stored)
 	return h, err
@@ -476,7 +476,7 @@ func (a *API) eraseVersions(r *request) error {
 			err = a.server.VersionsOf(name, c.Ledger).EraseAll(r.ctx, c.StoredLog, c.Ledger.Place(), r.key)
 		case name == r.name:
 			if made, err := a.isNoted(r); err != nil || !made {
-				return cmp.Or(err, r.missing())
+				return cmp.Or(err, missingIn(c.Ledger, name))
 			}
 		}
 		if err != nil {

@@ -6,7 +6,7 @@ import (
 )
 
 func refuseTrashed() *protocol.Refusal {
-	return protocol.Refuse(protocol.Deleted, "the manuscript is in the trash")
+	return protocol.Refuse(protocol.Deleted, protocol.InTrash)
 }
 
 // Trash puts the manuscript in the trash until a time, or with 0 takes it out. One that is there already keeps its time, and one

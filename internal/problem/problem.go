@@ -4,6 +4,7 @@ package problem
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -66,4 +67,10 @@ func New(status int, format string, args ...any) error {
 // NoManuscript is the answer for a name that has none.
 func NoManuscript(name string) error {
 	return New(http.StatusNotFound, "there is no manuscript %q; `stet list` shows those there are", name)
+}
+
+// Trashed is the answer for a book that is in the trash, or for its comments.
+func Trashed(status int, name string) error {
+	book := strings.TrimSuffix(name, "/comments")
+	return &Error{Status: status, Code: InTrash, Message: fmt.Sprintf("%q is in the trash; `stet untrash` brings it back, and `stet delete` erases it and frees its name", book)}
 }

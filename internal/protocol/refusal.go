@@ -55,6 +55,9 @@ type Refusal struct {
 	Later string
 }
 
+// InTrash is the reason of a Deleted, if the manuscript can come back.
+const InTrash = "the manuscript is in the trash"
+
 // Unattested ends the reason of a NotAdopted, if the offer's attestation is not this service's.
 const Unattested = "the service has not attested it"
 
