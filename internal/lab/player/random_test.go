@@ -310,6 +310,9 @@ func underEveryPolicy(steps []step, first *world) error {
 	if first.err != nil || first.seen[coldCuts] > 0 { // no other policy has thin laptops, which stop reading at other entries
 		return first.err
 	}
+	if first.service.Slow { // nor has any a shelf, whose slow thaws put edits off; so all are compared with prompt ones
+		return underEveryPolicy(slices.DeleteFunc(slices.Clone(steps), func(s step) bool { return s.op == "slow" }), nil)
+	}
 	for _, policy := range policies[1:] {
 		w := newWorld(policy)
 		if err := w.take(steps...); err != nil {
