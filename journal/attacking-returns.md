@@ -25,3 +25,44 @@ A move that Ben had seen is not of that side, so his paragraph still goes back t
 Ann and Ben both delete a letter. Ben undoes, and then redoes. Neither changes his screen, since Ann's deletion stands. When she undoes, the letter stays away, as his redo has asked.
 The player learnt what an undo or a redo means to remove from what that writer's steps had brought *to the screen,* so it missed this one. It now also counts the letters of a deletion that the writer has taken back.
 That is as strict: such a letter must now be gone, where before it had to be there. Nothing was lost.
+
+## What else was tried
+
+- **Joined keys.** The player had typed up to three letters as one edit, so its histories seldom gave the service keys to join. A new family types key by key, through returns and restores.
+- **A busy book,** once, at the real threshold: 8.5 million characters on a real server with an archive, authors and hourly versions. It was shelved at its fifth cut. It then read rightly through the API and at a past hour,
+  took an edit by quote, came back from the trash, and its archive passed a deep check. Three cuts in an outage of the archive, a restore and a laptop's return gave the exact text, with no fallback.
+  Erasure was tried only by deleting the book. No backup file was made of it.
+- **Busy books everywhere.** With the thresholds set to 1, any book is shelved from its second busy cut. The archive's tests passed so, and the simulator's seeds below.
+- **Jobs weighed from the ledger** were only read. We found nothing wrong.
+
+**One thing is worse.** A newcomer to a busy book now needs a thaw. If `--cut-memory-mib` has become too small for that book, it is refused, where it used to be sent the snapshot. We saw both, with the threshold at 1 MiB.
+That is EG25 for more books. Nothing is lost, the refusal names the option, and such a book can take no cut either, so the change stays.
+
+**Two histories differed between policies,** though every reading was the replay's.
+
+- A slow thaw puts a laptop's edits off, and the other policies have no shelf to thaw. The comparison had assumed that this takes a cold pin. It now compares such histories with prompt thaws.
+- In seed 9100194 of `TestRandomHistoriesThatAreTypedKeyByKey`, two writers give a letter the same comment, and the log is restored. With a shelf the later one notes the other's as a rival, and without one it does not.
+  That unseen mark matters only to a later undo. It was not traced, and that seed still fails.
+
+## A Monday has not been run
+
+The aim is a load in which a tenth of all laptops return within a minute, with days of work, while the rest keep a p99 under 100 ms. No tool makes that load, and it has no table of where the time goes.
+
+| | what it has | what it lacks |
+| --- | --- | --- |
+| `bench/away.sh … -backlog 20000 -within 1m others` | Cold pins, days of work, and when half, 90% and the last are saved and up to date | It is one book, run at a tenth of its size, with one typist. Nothing shows what its owner's other books suffer. |
+| `stetlab load books` | A library, and the table | Under 1% of its laptops travel, with a few hundred edits each, and they return at random, after 15 minutes on average. When all reconnect, they bring no backlog. |
+| `stetlab load --returners N` | A tenth can return at once, with a backlog each | Only the few full-size books change much while they are away. Its results at scale are from before grafts, and it was not run now. |
+
+On the one book the aim is **missed,** with a p99 of 221 to 467 ms on quiet cores. To find out why, we logged each batch and each slow key, in one run on four cores of a crowded machine. The 29 set out within 30 s,
+and their 581,000 edits came in 14 batches. Of 379 keys, 22 took over 100 ms, and the p99 was 205.
+
+| by the clock | ms for a batch, on average | µs for an edit |
+| --- | --: | --: |
+| the owner gathers it, under the partition's lock | 36 | 0.9 |
+| and logs it, likewise | 20 | 0.5 |
+| a co-editor takes it | 29 | 0.7 |
+
+From the start of logging until both co-editors had it, a batch took 37 to 192 ms, and 129 in the middle. The owner gathers the next batch before it has sent the last, so a key can wait for all three steps.
+That confirms the 2 µs which the profiles had suggested. **But only 8 of the 22 slow keys met a batch.** The others came late in the run, when most returners were loading on the same cores.
+On quiet cores that cause is absent, and yet the p99 was higher, so those runs are still not explained. We changed nothing.

@@ -148,5 +148,5 @@ Any exact test of an old position needs each term's end and some bits to tell it
 | a Monday: the others' keys, p99 | 100 ms | 221 to 467 on quiet cores, from 870 | **missed.** It had one book, and no library around it |
 | a book of steady length, with one away | 10% | 10.7% | **missed,** narrowly; see [dropping moves](dropping-moves.md#while-pins-are-cold). With nobody away it was not run again at full size |
 | takeovers' terms level off | | 7 bytes each | **missed** |
-| random histories read as the replay | a million | 28,047, with cold pins | **far fewer.** No reading differed, but three seeds lose a letter after undos (RT2), as they did before this work. The simulator ran its usual seeds, and no audit was run |
+| random histories read as the replay | a million | 28,047, with cold pins | **far fewer.** No reading differed, but three seeds seemed to lose a letter after undos (RT2), which was [the checker's fault](attacking-returns.md#rt2-the-checker-was-wrong). The simulator ran its usual seeds, and no audit was run |
 | sizes, and `stetlab replay` | no worse | sizes within 0.1% or smaller; 3 to 10% more processor time | three scripts, three times each, against c815019e. **The time is missed,** or else noise: the start of this work was within 5% of either |
