@@ -113,3 +113,24 @@ passed, apart from 1120 as above, and the copy edit ended at 1.004 times the flo
 **Not read:** most of `convert` and `versions`, the binding's reader and codec, the Yjs import, and most of `cmd/stet`. The
 Go among these only had its assignments put on lines of their own. `Manuscript.saved()` still never settles if the
 manuscript is closed first; its comment now says to wait for it.
+
+## The renames of 1.4
+
+A review of the design listed the words that still meant two things, or had to be learnt. [Tidying for 1.4](tidying-1.4.md) has the method, and what was left.
+
+| package | was | is |
+| --- | --- | --- |
+| `manuscriptlog` and its users | `Archive`, and fields of that type; archive.go | `StoredLog`; stored_log.go |
+| | a backup's `Mark`, `Marks`, `MarkID`, `InheritedMark`; marks.go | `BackupPoint`, `BackupPoints`, `BackupPointID`, `InheritedBackupPoint`; backup_points.go |
+| | `MarkEntry`, `CostlyMarks`, `EarlierMarks` | `PointEntry`, `CostlyBackupPoints`, `EarlierPoints` |
+| `owner` | `needArchive` | `needStoredLog` |
+| `partition` | `Marker.Mark` | `PointLogger.LogPoint` |
+| | `beat`, `strike` | `groupCommit`, `start` |
+| `store` | `Convoy`, `Seat` | `Batch`, `BatchEntry` |
+| | `Trail` | `ReadSet` |
+| `raftstore` | the steward | the placement controller, `controlPlacement` |
+| `archive` | knock, `scout`, `scout.probe` | challenge, `poller`, `poller.askAgain` |
+| `manuscript` | `doze`, `dozes` | `skipTicks`, `skipsTicks` |
+| `text` | `trails`, `followTrail` | `recentStamps`, `noteRecent` |
+| `versions` | `trail` | `patches` |
+| | package `backup/repository` | package `repository` |
