@@ -11,96 +11,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/stetsync/stet/internal/archive"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/host"
-	"github.com/stetsync/stet/internal/recovery"
-	"github.com/stetsync/stet/internal/repository"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
-
-// A backupSource is a backup or an archive that a command reads.
-type backupSource struct {
-	location, keyFile, kind string
-	skipDamaged             bool
-	archive                 *archive.Snapshot // nil for a backup
-}
-
-func (s *backupSource) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&s.keyFile, "key-file", "", "the private key, for an encrypted backup or archive")
-	cmd.Flags().StringVar(&s.kind, "from", "", "archive or backup: which to read in a place that has both")
-}
-
-// find takes a file, an S3 object or -, or else the archive or the newest backup in a directory or under an S3 prefix.
-func (s *backupSource) find(cmd *cobra.Command, given string) (err error) {
-	s.location = given
-	if s.kind != "" && s.kind != "archive" && s.kind != "backup" {
-		return fmt.Errorf("--from must be archive or backup, not %q", s.kind)
-	}
-	if s.kind != "backup" {
-		if s.archive, err = openArchive(cmd, given, s.keyFile, s.skipDamaged); err != nil {
-			return err
-		}
-	}
-	switch {
-	case s.archive == nil && s.kind == "archive":
-		return errors.New("there is no archive in " + given)
-	case s.archive == nil:
-		s.location, err = repository.Resolve(cmd.Context(), given)
-	case s.kind == "":
-		err = s.checkHasNoBackup(cmd.Context())
-	}
-	return err
-}
-
-// checkHasNoBackup fails if an archive's place has backups too. Either may have been given up long ago.
-func (s *backupSource) checkHasNoBackup(ctx context.Context) error {
-	series, err := repository.At(s.location)
-	if err != nil {
-		return err
-	}
-	entries, err := series.List(ctx)
-	if len(entries) == 0 {
-		return err
-	}
-	return fmt.Errorf("%s has both an archive, last written at %s, and backups, the newest of %s; choose with --from archive or --from backup",
-		s.location, s.archive.Latest.Local().Format(time.DateTime), entries[len(entries)-1].Time.Local().Format(time.DateTime))
-}
-
-// readOnce reports whether the backup comes through a pipe.
-func (s *backupSource) readOnce() bool {
-	info, err := os.Stat(s.location)
-	return s.location == "-" || err == nil && !info.Mode().IsRegular() && s.archive == nil
-}
-
-func (s *backupSource) read(cmd *cobra.Command, doing string, f func(io.Reader, backup.Progress) (backup.Summary, error)) (backup.Summary, error) {
-	in := cmd.InOrStdin()
-	if s.archive != nil {
-		stream := asBackup(cmd.Context(), s.archive)
-		defer stream.Close()
-		in = stream
-	} else if s.location != "-" {
-		file, err := repository.Open(cmd.Context(), s.location)
-		if err != nil {
-			return backup.Summary{}, err
-		}
-		defer file.Close()
-		in = file
-	}
-	in, err := repository.Decrypt(in, s.keyFile)
-	if err != nil {
-		return backup.Summary{}, err
-	}
-	update, stop := showProgress(cmd, doing)
-	defer stop()
-	summary, err := f(in, update)
-	summary.Pinned = summary.Pinned || s.archive != nil // by marks of its own, of which its stream says nothing
-	return summary, err
-}
 
 type restoreOptions struct {
 	source      backupSource
@@ -265,12 +183,6 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	return printSummary(cmd.OutOrStdout(), o.json, "Restored", o.source.location, s)
 }
 
-// hasTakenOver reports whether a store is in the recovery of a restore, and has written an archive since.
-func hasTakenOver(ctx context.Context, st store.Store, a *archive.Snapshot) bool {
-	r, _, err := recovery.Read(ctx, st)
-	return err == nil && r.ID != 0 && !r.Loss && time.Now().Before(r.Until) && a.IsOf(ctx, st)
-}
-
 // startNode starts the store in --data. An unfinished restore of an archive begins afresh, since that may have changed meanwhile.
 // No server has ever used what it wrote.
 func (o *restoreOptions) startNode(ctx context.Context, cmd *cobra.Command) (*datanode.Node, error) {
@@ -308,39 +220,6 @@ func (o *restoreOptions) checkConsent() error {
 	case o.replaceArchive && !o.takeOver:
 		return errors.New("--replace-archive would stop any cluster that is writing the archive. If that is stopped for good, add --take-over. " +
 			"For a drill, give the nodes a new, empty --archive instead")
-	}
-	return nil
-}
-
-// checkArchiveIsFree fails if the stores' nodes have an archive that they would be refused after the restore.
-func (o *restoreOptions) checkArchiveIsFree(ctx context.Context, st store.Store) error {
-	if o.dir != "" || o.replaceArchive || o.takeOver && o.source.archive != nil || catalog.CheckUsed(ctx, st) == nil {
-		return nil
-	}
-	const drill = "For a drill, give the nodes a new, empty --archive"
-	switch location := askForArchive(ctx, st); {
-	case location == "":
-		return nil
-	case o.source.archive != nil:
-		return fmt.Errorf("these stores would write to the archive at %s. If its cluster is stopped for good, add --take-over. %s", location, drill)
-	default:
-		return fmt.Errorf("these stores have an archive, which may be newer than this backup. %s. If its cluster is stopped for good, "+
-			"restore %s instead; or, to go back to the backup and have that deleted, add --take-over and --replace-archive", drill, location)
-	}
-}
-
-// settleArchive tells a store that has been filled what it may do with an archive.
-func (o *restoreOptions) settleArchive(ctx context.Context, st store.Store) error {
-	if o.dir != "" && o.source.archive != nil { // so that it does not go on without one unnoticed
-		if err := noteArchive(filepath.Join(o.dir, "store"), o.source.location); err != nil {
-			return err
-		}
-	}
-	switch {
-	case o.replaceArchive:
-		return archive.Supersede(ctx, st)
-	case o.takeOver && o.source.archive != nil:
-		return o.source.archive.AllowNext(ctx, st)
 	}
 	return nil
 }
