@@ -40,6 +40,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Four hazards of a shelf](hazards-of-a-shelf.md) | Can erased addresses, long labels or forged states harm a shelf? | |
 | [Loose cuts](loose-cuts.md) | How does a cut of a whole book get down to tens of milliseconds? | |
 | [Readable code](readable-code.md) | What are the names in older entries called now? | |
+| [Tidying for 1.4](tidying-1.4.md) | Which of the review's renames, deletions and splits were made, and what stands in the way of the rest? | |
 | [A package for each job](a-package-for-each-job.md) | How was the server split, and what were its names? | |
 | [A manuscript and its partition](a-manuscript-and-its-partition.md) | Where is the line between them, how does an owner ask for slow work, and what shows that nothing changed? | |
 | [An audience at the owner](an-audience-at-the-owner.md) | What does a reader cost the node that owns its manuscript? | |
