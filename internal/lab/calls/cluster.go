@@ -79,6 +79,7 @@ var web = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 type answer struct {
 	event
 	body, etag string
+	header     http.Header
 	reached    bool // false if no connection was made, so that the call certainly had no effect
 }
 
@@ -95,7 +96,7 @@ func call(server *proc, token, method, path, body string, patience time.Duration
 	if err == nil {
 		var data []byte
 		if data, err = io.ReadAll(resp.Body); err == nil {
-			a.Status, a.body, a.etag = resp.StatusCode, string(data), resp.Header.Get("ETag")
+			a.Status, a.body, a.etag, a.header = resp.StatusCode, string(data), resp.Header.Get("ETag"), resp.Header
 		}
 		resp.Body.Close()
 	}

@@ -125,6 +125,9 @@ func (s *trial) inject(f fault) {
 
 // troubleLaptop kills, pauses or cuts off one laptop. A pause or a cut lasts until the nodes' fault is over.
 func (s *trial) troubleLaptop() {
+	if len(s.storm.Laptops) == 0 { // the run of fields has them within this process
+		return
+	}
 	p, kind := s.storm.OneOf(s.storm.Laptops[2:]), s.storm.IntN(6)
 	s.write(event{Kind: "fault", Who: p[0].Name, Key: []string{"kill", "kill", "pause", "cut off", "deafen", "mute"}[kind] + " laptop"})
 	[]storm.Blow{storm.Kill, storm.Kill, storm.Pause, storm.CutOff, storm.Deafen, storm.Mute}[kind](s.storm, p)

@@ -606,7 +606,13 @@ func judge(r *run, docs ...string) *verdict {
 // judgeRun prints a verdict, and returns the exit status.
 func judgeRun(dir string) int {
 	r := loadRun(dir)
-	v := judge(r, "doc0", "doc1", "doc2", "doc3", "words0", "words1")
+	hasFields := slices.ContainsFunc(r.api, func(e event) bool { return e.Kind == "fields" })
+	var v *verdict
+	if hasFields {
+		v = judgeFields(r, fieldBooks...)
+	} else {
+		v = judge(r, "doc0", "doc1", "doc2", "doc3", "words0", "words1")
+	}
 	for _, key := range slices.Sorted(maps.Keys(v.counts)) {
 		fmt.Printf("%8d %s\n", v.counts[key], key)
 	}
@@ -617,7 +623,7 @@ func judgeRun(dir string) int {
 		}
 	}
 	missed := 0
-	if v.disaster.Start == 0 && os.Getenv("NO_PLANTS") == "" {
+	if !hasFields && v.disaster.Start == 0 && os.Getenv("NO_PLANTS") == "" {
 		missed = plant(r)
 	}
 	log.Printf("%s: %d kinds of violation; %d planted errors missed", dir, len(v.wrong), missed)

@@ -15,15 +15,17 @@ import (
 
 // profiles are the standard runs. audit/calls.md says what each may show.
 var profiles = []struct{ name, flags string }{
-	{"faults", "-for 330s -leavers -race"},
-	{"members", "-for 240s -members"},
-	{"restore", "-for 120s -disaster backup"},
-	{"restore-leavers", "-for 30s -disaster backup -leavers"},
-	{"retire", "-for 90s -retire"},
-	{"two-empty", "-for 30s -disaster two-empty"},
-	{"trust-disk", "-for 30s -disaster trust-disk"},
-	{"two-old", "-for 30s -disaster two-old"},
-	{"cold", "-for 150s -cold -leavers"},
+	{"faults", "run -for 330s -leavers -race"},
+	{"members", "run -for 240s -members"},
+	{"restore", "run -for 120s -disaster backup"},
+	{"restore-leavers", "run -for 30s -disaster backup -leavers"},
+	{"retire", "run -for 90s -retire"},
+	{"two-empty", "run -for 30s -disaster two-empty"},
+	{"trust-disk", "run -for 30s -disaster trust-disk"},
+	{"two-old", "run -for 30s -disaster two-old"},
+	{"cold", "run -for 150s -cold -leavers"},
+	{"fields", "fields -for 180s"},
+	{"fields-cold", "fields -for 180s -cold"},
 }
 
 // runStandard runs the profiles that are named, or all, and fails if any has a violation or could not finish.
@@ -46,7 +48,7 @@ func runStandard(args []string) {
 		ran++
 		slots <- struct{}{}
 		all.Go(func() {
-			args := append([]string{"calls", "run", "-dir", *dir + "/" + p.name, "-seed", fmt.Sprint(*seed*100 + i)}, strings.Fields(p.flags)...)
+			args := append(strings.Fields("calls "+p.flags), "-dir", *dir+"/"+p.name, "-seed", fmt.Sprint(*seed*100+i))
 			out, err := exec.Command(must(os.Executable()), args...).CombinedOutput()
 			check(os.WriteFile(*dir+"/"+p.name+".out", out, 0o600))
 			<-slots
