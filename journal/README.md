@@ -175,6 +175,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The audit of moves](audit-of-moves.md) | Do moves, receipts and history ids keep the promises on real processes? | |
 | [The audit of the archive](audit-of-the-archive.md) | Does a lost cluster really cost five seconds? Why did some tabs match no replay? | |
 | [The audit of cold pins](audit-of-cold-pins.md) | Do thin laptops, suggestions and the faster commit path keep the promises? | |
+| [The audit of 1.4](audit-of-1.4.md) | Do small edits, the trash, grafts and an overloaded API keep the promises? | |
 | [The leads without a case](leads.md) | What became of the suspicions that nobody had tried? | |
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
 | [The peak with real books](books.md) | What breaks on the way to 300,000 laptops? | |
