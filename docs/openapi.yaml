@@ -623,7 +623,7 @@ paths:
       operationId: revertVersion
       summary: Take back the import or restore that followed a version, and keep all later work
       description: |
-        A change to words that have been worked on since is skipped. The answer is 409 if the version precedes neither, or if the text that was left is not
+        A change to words that have been worked on since is skipped whole, however long it is. The answer is 409 if the version precedes neither, or if the text that was left is not
         the present one and no version has it. That is kept for a whole restore, and for an import that names its version or has `with_version`, unless it only suggests.
       x-level: write
       parameters: [$ref: "#/components/parameters/Key"]

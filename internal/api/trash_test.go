@@ -16,6 +16,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/catalog"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -263,4 +264,33 @@ func TestACallThatMeetsTheTrashSaysSoThoughTheBookIsBackAtOnce(t *testing.T) {
 	}
 	done.Store(true)
 	readers.Wait()
+}
+
+// leaveInTheTrash has a laptop write in a book, and leave it while it is in the trash. The book then comes back.
+func leaveInTheTrash(t *testing.T) (*apitest.Site, *client.Laptop) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "One.")
+	l := s.Laptop(client.Options{})
+	m := s.Synced(l, "book")
+	check(t, m.Insert(m.Len(), " Two."), m.WaitSynced(s.Ctx), l.Trash(s.Ctx, "book"))
+	s.Eventually("the laptop is told", func() bool { return isRefusedAsDeleted(m) })
+	check(t, m.Leave(s.Ctx), l.Untrash(s.Ctx, "book"))
+	return s, l
+}
+
+func TestALaptopThatLeftABookInTheTrashCanWriteInItAgain(t *testing.T) {
+	s, l := leaveInTheTrash(t)
+	m := s.Synced(l, "book")
+	check(t, m.Insert(m.Len(), " Three."), m.WaitSynced(s.Ctx))
+	if got := readBook(s).Text(); got != "\nOne. Two. Three." {
+		t.Errorf("it reads %q", got)
+	}
+}
+
+func TestALaptopThatLeftABookInTheTrashHoldsNoPin(t *testing.T) {
+	knownbug.Open(t, "TH1", "its pin is left")
+	s, _ := leaveInTheTrash(t)
+	if pins := apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/book", "")).Pins; len(pins) > 0 {
+		t.Errorf("its pin is left: %+v", pins)
+	}
 }
