@@ -193,6 +193,7 @@ func TestUpgradingFromEarlierReleases(t *testing.T) {
 			t.Run("by the changelog's steps", old.followTheSteps)
 			t.Run("by restoring its backup", old.restoreItsBackup)
 			t.Run("on one machine", old.serveItsDirectory)
+			t.Run("with the files that it exported", old.importItsFiles)
 		})
 	}
 }
@@ -273,4 +274,29 @@ func (r earlierRelease) serveItsDirectory(t *testing.T) {
 	}
 	s.start()
 	s.upgradeLaptops(withBold("Rain ", "fell", "."), map[string]*oldLaptop{"ann": ann})
+}
+
+// A file that is changed after the upgrade is merged with newer work, and one that is unchanged undoes none.
+func (r earlierRelease) importItsFiles(t *testing.T) {
+	s := install(t, "lone")
+	s.useRelease(r)
+	s.start()
+	check(t, os.WriteFile(s.Path("first.md"), []byte("Rain **fell**.\n\nShe left.\n\nThe dog slept.\n"), 0o644))
+	s.stet("import", sampleName, s.Path("first.md"))
+	for _, file := range []string{"novel.md", "novel.html", "novel.docx"} {
+		s.stet("export", sampleName, s.Path(file))
+	}
+	rig.Kill(s.Nodes()...)
+	s.use(stet)
+	s.start()
+	_, ben := s.open(t.TempDir(), "ben", client.Options{})
+	check(t, ben.WaitSynced(patient(t)), ben.Insert(ben.Len(), " The end."), ben.WaitSaved(patient(t)))
+
+	s.stet("import", sampleName, s.Path("novel.docx"))
+	for _, c := range []struct{ file, old, new string }{{"novel.md", "Rain", "Snow"}, {"novel.html", "She left", "She stayed"}} {
+		edited := strings.Replace(string(must(os.ReadFile(s.Path(c.file)))), c.old, c.new, 1)
+		check(t, os.WriteFile(s.Path(c.file), []byte(edited), 0o644))
+		s.stet("import", sampleName, s.Path(c.file))
+	}
+	s.checkFreshLaptop(withBold("\nSnow ", "fell", ".\nShe stayed.\nThe dog slept. The end."))
 }
