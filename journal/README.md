@@ -196,6 +196,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [A fresh reader](fresh-reader.md) | Can a stranger use and explain Stet from its documents alone? | |
 | [Small decisions in the clients](small-decisions-in-the-clients.md) | What do the editor and the package do in each corner case? | |
 | [What the fixes of 1.1 changed](release-1.1.md) | What did they cost in formats, availability, bytes and time? | in part, [the changelog](../CHANGELOG.md) |
+| [Release 1.4](release-1.4.md) | Do earlier releases' data and programs still work, and what do the new samples hold? | |
 | [One rig](one-rig.md), [one runner](one-runner.md), [ports](ports.md) | How do tests start and break processes? | |
 | [A second reading](a-second-reading.md) | Did any changed test become weaker? | |
 | [Attacking the fixes of 1.4](attacking-the-fixes-of-1.4.md) | What did the fixes of proxies, restores and moves break, and are their tests as strict? | |
