@@ -49,8 +49,11 @@ func edit(r *remote, name, file string, suggest bool) error {
 	}
 	defer in.Close()
 	body, list := api.Editing{Suggest: suggest}, json.NewDecoder(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
-	if list.DisallowUnknownFields(); list.Decode(&body.Edits) != nil || list.More() {
-		return fmt.Errorf("%s is not a JSON list of edits; `stet edit --help` has their shapes", file)
+	list.DisallowUnknownFields()
+	if err := list.Decode(&body.Edits); err != nil {
+		return fmt.Errorf("%s is not a JSON list of edits (%v); `stet edit --help` has their shapes", file, err)
+	} else if list.More() {
+		return fmt.Errorf("%s goes on after its list of edits; give one list", file)
 	}
 	var answer api.Edited
 	if err := r.callOnce(http.MethodPost, manuscriptPath(name)+"/edits", body, &answer); err != nil {

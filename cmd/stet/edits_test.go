@@ -13,7 +13,7 @@ func TestAWordIsSuggestedInOneSectionAndAccepted(t *testing.T) {
 	d.Do(200, d.Admin, "PUT", "manuscripts/book/content?force=true", "# One\n\nteh cat\n\n# Two\n\nA dog")
 	write := func(edits string) { apitest.Must(0, os.WriteFile("edits.json", []byte(edits), 0o600)) }
 	write(`[{"quote":"teh","replace":"the","bold":true}]`)
-	d.expect("edit book edits.json", "error: not a JSON list of edits")
+	d.expect("edit book edits.json", `error: not a JSON list of edits (json: unknown field "bold")`)
 	write("\ufeff" + `[{"quote":"teh","replace":"the"}]`) // as Windows saves it
 	id := strings.TrimSpace(strings.TrimPrefix(operate("edit book edits.json --suggest"), "applied"))
 	d.expect("suggestions book", id)
