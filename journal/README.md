@@ -180,6 +180,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
 | [The peak with real books](books.md) | What breaks on the way to 300,000 laptops? | |
 | [Where the time goes](where-the-time-goes.md) | How far is the peak at full size from the limit, and why? | |
+| [The last run at full size](the-last-run-at-full-size.md) | Why did it never start, and where does the time go at a quarter of the size? | |
 | [Sessions outlive their owner](sessions-outlive-their-owner.md) | What must a laptop do when its partition changes hands? | |
 | [Dialling after a zone](dialling-after-a-zone.md) | Whom does a laptop dial, and for how long, after a zone's loss or in a crowd? | |
 | [A deaf leader](a-deaf-leader.md) | Why did one trial stall, and how is a stuck node told from a busy one? | |
