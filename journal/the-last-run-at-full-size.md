@@ -20,10 +20,10 @@ and 28 of 60 had begun again, each because a cut had been answered with 503 for 
 | stolen from the store nodes | 38 to 46% of four, 13 to 27% of five, and 3 to 9% of three |
 | idle | 21 to 56% |
 | takeovers | 302, for 48 partitions. One was for relief |
-| groups copied whole to a follower that had fallen 8 MiB behind | 176, all on the five most robbed nodes and one more |
+| groups copied whole to a follower that had fallen too far behind | 176, all on the five most robbed nodes and one more |
 | writes of a manuscript's file that timed out | 1,420 |
 
-The stores were waiting, and not computing. One partition changed hands five times in 30 s. No line of the logs said why, so one was added, for the only silent reason:
+The stores were waiting, and not computing. One partition changed hands seven times in 32 s. No line of the logs said why, so one was added, for the only silent reason:
 a node hands over all that it leads if one write to its disk takes 2 s. In the next run that line came 39 times, in ten bursts, all while the library was written.
 **A node whose disk has stalled does not rest,** as a slow one does. Two seconds after the write ends, it takes its partitions back, and stalls again (SD1).
 The cure is probably to count it as relieved. That was found too late to be tried on separate machines, so it is not in the release.
