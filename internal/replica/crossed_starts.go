@@ -220,10 +220,12 @@ func findLeftBlock(base *text.Doc, at int, s writersSide) (b leftBlock, ok bool)
 	_, b.end = view.BlockAround(s.Doc, start)
 	b.first = b.end
 	opening, _ := s.Shows(base.Anchor(at + 2))
+	lives := s.merged.StartsClipboard(base.Anchor(at + 2))
 	for pos := at + 1; !isEdge(base, pos); pos++ {
 		letter := base.Anchor(pos + 1)
 		now, shows := s.Shows(letter)
-		if b.isInLine(s.merged.Shows(letter)) {
+		merged, isKept := s.merged.Shows(letter)
+		if lives = lives || isKept; b.isInLine(merged, isKept) {
 			if b.isRearranged = shows && now < opening && s.merged.StartsClipboard(base.Anchor(at+2)); !b.isRearranged {
 				return b, false
 			}
@@ -232,7 +234,7 @@ func findLeftBlock(base *text.Doc, at int, s writersSide) (b leftBlock, ok bool)
 			b.first = min(b.first, now)
 		}
 	}
-	return b, b.first < b.end
+	return b, b.first < b.end && (lives || !isNew) // a new block has nothing to follow if the old words are only deleted
 }
 
 func (b leftBlock) isInLine(pos int, shows bool) bool {

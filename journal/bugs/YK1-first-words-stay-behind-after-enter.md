@@ -14,4 +14,6 @@ there first, or had cut and pasted the paragraph himself. "Oh " was then left as
 - The new marker's style followed too, as an old one's does. Undoing the Enter then left that style on the pasted line, and 620 of 1,500 histories broke the new law. Only the words follow now.
 - "New" was first "unknown to the common text". But that knows no name from a later cut, so an old marker looked new, and its style stayed behind. What has arrived is now told by its ID.
 
+**A third was kept, for an hour.** Words behind a new marker also followed when the old ones were only deleted, if a later new word had gone elsewhere. In the simulator that [tore a word](../attacking-the-cluster-of-1.4.md#a-torn-word). They now stay.
+
 **Tests.** `TestLawsOfLinesPastANewBreak`, and two stories in `left_starts_test.go`.

@@ -37,6 +37,13 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
+// A new block's words followed old ones that were only deleted, and a tie's mend then took a letter of their new neighbour's back with them.
+func TestNewWordsFollowNoDeletedParagraph(t *testing.T) {
+	if r := Run(9402083, Options{Archive: true, Imports: true}); r.Err != nil {
+		t.Error(r.Err)
+	}
+}
+
 // idle runs f once every laptop has caught up and the owners have nothing to do. Then it heals.
 func idle(t *testing.T, f func(w *world, h *history)) {
 	w := newWorld(0, Options{})
