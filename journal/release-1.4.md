@@ -61,12 +61,13 @@ The commands of sign-in and hooks need a provider and a backend, and were only c
 
 ## Installing
 
-`make installs` passed its six cases. In a fresh clone, `make run` printed a link that opened the editor signed in, and the tutorial above was run on it.
+`make installs` passed its six cases, and `make release` built its six binaries and the package. In a fresh clone, `make run` printed a link that opened the editor signed in, and the tutorial above was run on it.
 It had a network of its own, for the default port, so `make web` had fetched the npm packages first. `make test` was not run in that clone.
 
 ## The manual
 
-Apart from the results, `docs/` went from 22,374 words to about 21,450, though the glossary gained 320 and the sizing 100. No fact was dropped.
+Apart from the results, `docs/` went from 22,374 words to about 21,470, though the glossary gained 320 and the sizing 100. No fact was dropped.
 Cold pins, leave records and unasked offers went to [package `protocol`](../internal/protocol/README.md), the repairs of a tree to [`blocks`](../blocks/README.md), and selections and plugins to [the binding](../web/src/prosemirror/README.md).
 
-The sizing is in proportion to one run at a quarter of the full size, since the full size was not reached.
+The sizing is an estimate from [one run at a quarter of the full size](the-last-run-at-full-size.md), which was not reached. Its servers had 4.8 cores for each 10,000 laptops, and were 61% busy.
+Its store nodes had 3.2, and were 84% busy, so the manual asks for 5. That figure has not been run.
