@@ -42,7 +42,31 @@ That is EG25 for more books. Nothing is lost, the refusal names the option, and 
 
 - A slow thaw puts a laptop's edits off, and the other policies have no shelf to thaw. The comparison had assumed that this takes a cold pin. It now compares such histories with prompt thaws.
 - In seed 9100194 of `TestRandomHistoriesThatAreTypedKeyByKey`, two writers give a letter the same comment, and the log is restored. With a shelf the later one notes the other's as a rival, and without one it does not.
-  That unseen mark matters only to a later undo. It was not traced, and that seed still fails.
+  That unseen mark matters only to a later undo. One answer starts after the adopted state and the other before it. We traced it no further, and that seed still fails.
+
+## What was run
+
+These are the batches that passed whole, far short of a million. All but the drops had new seeds. Five more batches failed, at the seeds that this page tells of.
+
+| | histories |
+| --- | --: |
+| drops while pins are cold, with no exception; 27,792 were by a thin laptop, of which about 15 would have differed before | 15,000 |
+| cold pins; restores with them | 4,500; 4,000 |
+| many laptops return; restores meanwhile | 4,000; 4,000 |
+| key by key | 4,000 |
+| busy books | 4,500 |
+| restores after drops | 4,500 |
+| the simulator's cold seeds, a third with returns together | 1,050 |
+| the simulator with an archive, imports, and every busy book shelved | 1,800 |
+
+The laws of editing ran 3,000 new histories each, with the old mend and the new. The same seven of those 39,000 broke a law with both, which is within EG29's rate.
+
+**A long paste changed other text's format.** The simulator's cold seed 9104001 had a laptop refuse its own paste, which had nothing to do with pins. An insert of over 32 kB is made in parts, and each chose its own place.
+After moved words, a part that began a paragraph went outside them, as a new paragraph should, and so was stored far away. The one mark that sets the paste's format then ran backwards,
+or else over all the text between. Each part now follows the one before, as a short paste's letters do. The fault was older than this work.
+
+**Seed 9107374 of `TestRandomRestoresWithColdPinsAreExact` still fails,** with either mend, in a history that shrinks to no cut and no restore. A mend hides a letter again for Ann's deletion, just as she takes that back.
+The player's `unhide` step makes a Keep with no size, which such a Hide outlasts. Every client's undo has the weakest size, and with that the letter comes back. So the step is at fault, but we left it, as every history with it would change.
 
 ## A Monday has not been run
 
