@@ -12,14 +12,14 @@ import { startSite } from "./site.js";
 const site = await startSite();
 
 /** Starts a writer, and resolves once she has checked her disk. */
-async function startWriter(laptop: Laptop, promises: Promises): Promise<Page> {
+async function startWriter(laptop: Laptop, promises: Promises, opensEarly = promises.least > 0): Promise<Page> {
   const page = await laptop.newPage();
   await page.goto(site);
   const script = promises.script({
     url: laptop.network.url,
     token: "",
     database: "laptop",
-    opensEarly: promises.least > 0,
+    opensEarly,
   });
   await new Promise<void>((resolve, reject) => {
     page.on("console", (message) => {
@@ -85,5 +85,7 @@ for (const seed of seeds(1))
     }
     await laptop.kill();
     await startWriter(await laptop.boot(), promises);
+    await laptop.kill();
+    await startWriter(await laptop.boot(), promises, false); // so the log is judged too, and not only the kept reading
     t.diagnostic(JSON.stringify(promises.counts));
   });
