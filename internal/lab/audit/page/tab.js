@@ -163,8 +163,9 @@ async function write() {
       const on = draw(3) > 0;
       if (type === "link" && on) [e.Text, e.Linked] = [value, chosen];
       call = () => view.format(at, n, type, value, on);
-    } else if (n > 0 && roll >= 95 && view.move) {
-      to = draw(end - n + 1); // among the rest
+    } else if (n > 0 && roll >= 95 && view.move && n < end) {
+      to = draw(end - n); // among the rest
+      if (to >= at) to++; // a move to its own place is no edit, and resolves before earlier ones are on the disk
       [e.Moved, call] = [chosen, () => view.move(at, n, to > at ? to + n : to)];
     } else if (n > 0 && roll < 25 + Math.min(before.length / 15, 50)) {
       [e.Deleted, call] = [chosen, () => view.delete(at, n)];
