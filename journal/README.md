@@ -202,6 +202,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [A second reading](a-second-reading.md) | Did any changed test become weaker? | |
 | [Attacking the fixes of 1.4](attacking-the-fixes-of-1.4.md) | What did the fixes of proxies, restores and moves break, and are their tests as strict? | |
 | [Attacking the service of 1.4](attacking-the-service.md) | What did the redesigns get wrong, and is each changed test as strict? | |
+| [Attacking early opening](attacking-early-opening.md) | Are keys before the engine exact with any tab's engine, and what did the browser's audit mean? | |
 | [Attacking the past](attacking-the-past.md) | What did small edits, revert, the trash and history get wrong, and does an erased past leave the disks? | |
 | [Flaky tests](flaky-tests.md) | Why did tests fail only now and then? | |
 | [Checks side by side](checks-side-by-side.md) | How do the tests survive a redesign? | |

@@ -60,8 +60,8 @@ undos included, through `resume`. Nothing new merges.
 
 - *Rejected: storing the packed text in each commit,* which is 5.5 MB. *Or only when idle:* a writer who types and closes the tab would never gain.
 - *Built and replaced: one composed patch within the checkpoint.* It wrote up to 16 kB again for each key, and signing out could not erase it without editing the engine's record.
-- *Rejected: a waiting session for every open tab.* A frozen tab would keep each long book loaded, and make `leave` refuse. Only the engine's own tab, and those that have asked, get one.
-  That leaves the one inexact case which the README names.
+- *Rejected: a waiting session for every open tab.* A frozen tab would keep each long book loaded, and make `leave` refuse. At first only the engine's own tab, and those that had asked, got one.
+  That left one inexact case, which [a lock has since closed](attacking-early-opening.md).
 - *Rejected: `resume` with the page's whole text.* The study measured 27 s and 1 GB for that, with one key pending on a stale page.
 - **A test that passed for nothing.** The new crash test counted no early opening at first: its token was empty, and the page took that for a reader's. It now prints the count, which was 48 of 48.
 - To try the rare paths, a build with every threshold at 0 ran 24 files of the browser tests. All passed.
@@ -100,6 +100,21 @@ in the same run. **The machine's load was about 120 on 32 cores.** Each cell is 
 The first key's three openings were 779, 996 and 1,322 for the marked book (Yjs: 2,991 to 5,745), and 658, 722 and 860 for the ordinary one (Yjs: 574 to 957).
 `editTree`'s figures include a separate run of both builds.
 
+**On 32 quiet cores** (virtual EPYC, at 7662b129) one run of the same command and seed gave these. That was before the kept reading had its checksum.
+
+| | marked | ordinary | the aim | |
+| --- | --: | --: | --: | --- |
+| first text, over the best peer's | 0.04 (153 / 3,832) | 0.13 (94 / 701) | 0.25 | holds |
+| the editor, over the best peer's | 0.22 (827 / 3,832) | 0.81 (567 / 701) | | |
+| first key, over the best peer's | 0.24 (925 / 3,923) | 0.88 (658 / 747) | 0.2 / 0.9 | **missed** / holds |
+| that key on the disk, over the best peer's paint | 0.42 (1,661 / 3,923) | 1.21 (904 / 747) | | |
+| a key to a co-editor's paint, over the best peer's | 0.29 (46 / 160) | 0.63 (32 / 51) | 0.35 / 0.5 | holds / **missed** |
+| a key's own paint at the median, over no sync | 1.35 (23 / 17) | 1.58 (14 / 9) | | |
+| the same at p99 | 1.69 (49 / 29) | 1.31 (28 / 22) | 1.2 | **missed** |
+| memory, MiB, and the best peer's | 264, 503 | 235, 131 | 330 / 178 | holds / **missed** |
+
+`editTree` took 602, 571 and 529, where the aim is 400.
+
 | a miss, or a step that is not built | the attempt, and what stands in the way |
 | --- | --- |
 | the first key | What is left is the page's own work, and is nearly the same for both books. In a profile of 1,020, Chromium took 280, the editor and its view 320, the toolbar, focus and other effects 110, and reading the text 35. The worker compiles and loads beside that, and the peers have no toolbar. |
@@ -108,4 +123,4 @@ The first key's three openings were 779, 996 and 1,322 for the marked book (Yjs:
 | `editTree` | Reading the whole tree takes 350 to 540, since the text goes to Go as JSON and the tree comes back. The callback may look at any node at once, so it cannot be read on demand. |
 | catching up costs what changed | It is cheaper, but still in proportion to the book. The report reads all formats twice. After a cut the laptop loads the service's whole snapshot, which is about half of the cost. |
 | a laptop with 10,000 manuscripts | **Not built, and not attempted.** A browser already keeps at most 256 closed ones loaded, and visits the rest in turn. A Go laptop past 4,096 channels rests each for 39 s. One stream of changes needs a new message through the relay and every partition. |
-| the crash tests and the browser's audit | The browser's and Node's crash tests pass at a small scale, with eight seeds of kills while opening early. The full `make crashes` was not run. **The browser's audit failed,** in one run at `--rate 40` on three busy cores. Five of its waits ran out, probably for lack of processor time, and a Go laptop reported that an undo took away a co-editor's letter. That was not traced. No other rule was broken, in 419,354 acknowledged edits. Its pages do not open early. |
+| the crash tests and the browser's audit | The crash tests pass at a small scale. The full `make crashes` was not run. **The browser's audit failed** here, in one run at `--rate 40` on three busy cores: five waits ran out, and a Go laptop reported that an undo took away a co-editor's letter. [That was traced, and the audit run again](attacking-early-opening.md). Its pages do not open early. |

@@ -1,4 +1,4 @@
-# YK7: a verdict hid words elsewhere
+# YK7: a verdict hid words elsewhere (in part open)
 
 **Found by** an audit, once.
 
@@ -12,5 +12,8 @@ mended as the text was just before the first of those, and here the undo or the 
 **Fix.** Such a laptop looks again once it has the whole answer. Doing so only for its own moves and undos left 7 of the 12. Doing so also when its mend has just recorded a rescue left none.
 
 **Cost.** One pass over the text for such an answer, if the book has a rescue on record.
+
+**Still open.** A laptop that has the undo, but not yet the mend, hides those words with its next verdict. An audit saw that once, with one space, four seconds after another laptop had written the mend.
+The text ends the same, but the audit reports it as an edit that does not show as it was made. The cure is for a verdict to end only the rescues that its own suggestion made. It has no test.
 
 **Test.** `TestLawsOfVerdictsAfterRescues`, with the seeds that failed.

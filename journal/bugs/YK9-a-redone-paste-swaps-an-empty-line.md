@@ -4,5 +4,5 @@
 
 **How it shows.** A paste in a table within a table is undone and redone. An empty paragraph that stood above the words of a cell is then below them. It is not traced, and no fix has been tried.
 
-**To see it,** run `web/test/moves-random.test.ts` with `STET_SCALE=3`: seed 51. Its other two tests then time out.
+**Test.** The last in `web/test/moves-random.test.ts` plays seed 51, and is expected to fail. `STET_SCALE=3` reaches that seed too, and the other tests then time out.
 With `STET_SCALE=6`, `web/test/laws.test.ts` also fails at seeds 63, 78 and 108, with or without those fixes. In the one that was read, a note stands elsewhere after its move is accepted, as in EZ2.
