@@ -201,6 +201,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [One rig](one-rig.md), [one runner](one-runner.md), [ports](ports.md) | How do tests start and break processes? | |
 | [A second reading](a-second-reading.md) | Did any changed test become weaker? | |
 | [Attacking the fixes of 1.4](attacking-the-fixes-of-1.4.md) | What did the fixes of proxies, restores and moves break, and are their tests as strict? | |
+| [Attacking the cluster of 1.4](attacking-the-cluster-of-1.4.md) | What do resumed sessions, rosters, the door and blob files get wrong? | |
 | [Attacking the service of 1.4](attacking-the-service.md) | What did the redesigns get wrong, and is each changed test as strict? | |
 | [Attacking early opening](attacking-early-opening.md) | Are keys before the engine exact with any tab's engine, and what did the browser's audit mean? | |
 | [Attacking the past](attacking-the-past.md) | What did small edits, revert, the trash and history get wrong, and does an erased past leave the disks? | |

@@ -31,3 +31,20 @@ Each was where a new feature met an old way of removing things. Each has a test.
 
 A 304 was never wrong in five formats after a comment. No export has the title, and a tag is a digest of the text, so a restore or a deletion cannot make one stale.
 Reading found nothing in proofs, presence, subjects or held receipts.
+
+## The cluster of 1.4
+
+A model that wrote none of it read the tests and safety changes of overload, presence and the store since 476850d3. [Its attack](attacking-the-cluster-of-1.4.md) has the faults.
+
+| change | verdict |
+| --- | --- |
+| Damage in a long record is put in the largest file, not the first table | **Looser, and restored.** The record had moved to a blob file, so nothing tested a long block of a table, where earlier releases and a copying node keep them. It now runs both ways. |
+| The store's helpers take blob files for tables | As strict, and the metered bytes now include those. |
+| KN130's archive takes 1 s for a put, not 500 ms | Sound for an open bug: its row says so, and the limit is the same. Nothing guards the case that now passes. |
+| The load's repeats of presence are no longer tested | They are gone from the editor too. The visitor's test asserts the same position, and the visitor says nothing first. |
+| A watcher's last news is a co-editor's, not its own receipt | The same bounds. One who types alone and stops notices a dead server in 11 s, where it was under 3 for a minute. That is the guarantees' idle watcher, and its next key saves within their 2 s. |
+| A second silent dial waits 5 s, with no connection | No promised time is longer. A laptop whose server is silent holds a connection, and a killed server refuses at once. After a laptop's own outage, 5 s was already the wait from the fourth dial. |
+| Only restarts make a node doubt its peers' disks | As strict for the promise, which is about starts, and stricter for quick ones. One case is lost: running machines go back to snapshots, and are not heard until their clocks have passed where they were last heard. Those machines never noticed that themselves. |
+| Laptops stay connected while the revocations are unknown | Sound. Nothing passes either way, a new token ends the connection, and the list is acted on before it is trusted. |
+| A session resumes without an ask | It ignored the trash, and lost announcements. Both are fixed. |
+| The player and the audit count a redo as removing what its undo could not show | Sound. Only the writer's own edit excuses a letter. |
