@@ -56,7 +56,7 @@ That was left. It takes a full line, and such a turn shortens it sixteen times a
 
 ## Real processes
 
-All of this ran on six cores of a busy machine, with one busy disk. Nothing was lost, doubled or wrong in the trials. **Neither target passed,** so both need a quiet machine.
+All of this ran on six cores of a busy machine, with one busy disk. Nothing was lost, doubled or wrong in the trials. **None of the three passed,** so all need a quiet machine.
 
 `make trials SEED=41` ran twice, and each time one of 21 trials was over its limit.
 
@@ -69,4 +69,6 @@ A node that has just started holds some writers back for 2 s from its *first tak
 The hold is older than 1.4, and is what lets a loss be proved. It could be spared when a majority has run all along, which heartbeats can now show. That was too late to try, so it is in KN149's row.
 
 In `make sites`, six losses of a zone stalled saving for at most 1.6 s, and two slow nodes for 0.8, against 3. But p99 afterwards was 79 to 711 ms, against 50, so the tests failed. The rest of that run was cut short.
-`bench/failover.py` gave no figures: its load ended before it had begun, and why was not traced.
+
+`bench/failover.py --rate 8000 --servers 3` lost nothing, and had no needless takeover. A silent server stalled saving for 1.98 s and a killed one for 0.68; a store node for 0.94 and 0.18.
+The load was 32 ms late at p99, so that run is invalid. An earlier one, while the disk was busiest, ended before its load had begun, and why was not traced.
