@@ -52,4 +52,8 @@ That is the documented rule, its code had not changed, and the checker was older
 - A tab's reading fitted no edits that it could have held. The checker was wrong. The tab had moved a passage to its own place, which is no edit and resolves at once, so the two edits before it were taken for acknowledged. Tabs make no such move now.
 - A verdict hid one space elsewhere, which was due to go. That is the product, and is what is left of [YK7](bugs/YK7-a-verdict-hid-words-elsewhere.md).
 
+**The same seed again,** with that checker, had 415,263 acknowledged edits and 421 faults, on cores that others shared (the machine's load was 270). It **failed** too, but only because three waits ran out:
+two for more entries, and one for the tabs to settle, whose last came 3 s late. Every other rule held. Lack of processor time is the likely cause, but why three tabs took 90 s was not traced.
+**So the browser's audit has no passing run with these changes.** It needs one on quiet cores.
+
 **Not done.** The audit's pages still do not open early, and only Chromium was tried. The fixes of YK1, YK3, YK4 and YK5 were not attacked here.
