@@ -4,18 +4,15 @@ package datanode
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"log/slog"
 	"math"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
@@ -23,15 +20,9 @@ import (
 
 func TestDamageInALongRecordIsFoundWithoutPebblesSearch(t *testing.T) {
 	t.Parallel()
-	t.Run("in a blob file", func(t *testing.T) { damageALongRecord(t, blobsAtOnce, blobSuffix) })
-	t.Run("in a table", func(t *testing.T) { damageALongRecord(t, 0, tableSuffix) })
-}
-
-func damageALongRecord(t *testing.T, blobs int, suffix string) {
 	var reported atomic.Bool
 	d := must(openDisk(vfs.Default, t.TempDir()+"/db", slog.New(slog.DiscardHandler), func(error) { reported.Store(true) }))
 	defer d.close()
-	d.large.allowance = rate.NewLimiter(0, blobs)
 	record := bytes.Repeat([]byte("x"), store.MaxRecord)
 	for range 2 { // so that a compaction reads long blocks too
 		d.writeNow(raftstore.Change{Key: []byte("a"), Value: record}, raftstore.Change{Key: []byte("b"), Value: record[:longBlock]})
@@ -41,10 +32,7 @@ func damageALongRecord(t *testing.T, blobs int, suffix string) {
 		t.Fatalf("sound tables are taken for damaged: %v", err)
 	}
 
-	path := slices.MaxFunc(d.dataFiles(), func(a, b dataFile) int { return cmp.Compare(a.size, b.size) }).path
-	if !strings.HasSuffix(path, suffix) {
-		t.Fatalf("the record is in %s", path)
-	}
+	path := d.pathOf(d.tables()[0])
 	table := must(os.ReadFile(path))
 	table[len(table)/2] ^= 1
 	must(0, os.WriteFile(path, table, 0o600))

@@ -37,9 +37,7 @@ func walk(dir string, f func(path string, size int64)) {
 }
 
 // locate returns a file under dir that holds data, and where.
-func locate(dir string, data []byte) (path string, at int) {
-	return locateIn(dir, func(string) bool { return true }, data)
-}
+func locate(dir string, data []byte) (path string, at int) { return locateIn(dir, "", data) }
 
 // awaitErased waits until no file under dir holds any of some data.
 func awaitErased(t testing.TB, dir string, gone ...[]byte) {
@@ -53,16 +51,16 @@ func awaitErased(t testing.TB, dir string, gone ...[]byte) {
 }
 
 // Pebble's files, by the ends of their names.
-var (
-	table         = isDataFile // or a blob file, in which a table keeps a large value
-	writeAheadLog = func(path string) bool { return strings.HasSuffix(path, ".log") }
+const (
+	table         = ".sst"
+	writeAheadLog = ".log"
 )
 
-func locateIn(dir string, isOfKind func(path string) bool, data []byte) (path string, at int) {
+func locateIn(dir, suffix string, data []byte) (path string, at int) {
 	atRest(dir, func() {
 		path, at = "", 0
 		walk(dir, func(p string, _ int64) {
-			if b, _ := os.ReadFile(p); isOfKind(p) && bytes.Contains(b, data) {
+			if b, _ := os.ReadFile(p); strings.HasSuffix(p, suffix) && bytes.Contains(b, data) {
 				path, at = p, bytes.Index(b, data)
 			}
 		})
@@ -332,7 +330,7 @@ func (c *cluster) harmTables(node int, data []byte, harm func(path string, at in
 	}
 	harmed := false
 	walk(filepath.Join(c.dir(node), liveDir), func(path string, _ int64) {
-		if b, _ := os.ReadFile(path); table(path) && bytes.Contains(b, data) {
+		if b, _ := os.ReadFile(path); strings.HasSuffix(path, table) && bytes.Contains(b, data) {
 			harm(path, bytes.Index(b, data))
 			harmed = true
 		}

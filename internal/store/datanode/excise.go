@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +19,7 @@ import (
 // Only the damaged table's range is cut out, and filled again with what can be read of it. Other damage is found after the restart,
 // and if that is before this repair has ended, all the files are read.
 
-// A tableError is an error in reading one of Pebble's tables, or a blob file that one points to.
+// A tableError is an error in reading one of Pebble's tables.
 type tableError struct {
 	error
 	path string
@@ -39,12 +40,11 @@ func (n *Node) confirmInOneTable(sign error) (salvage func() ([]int, error), dam
 		return nil, nil
 	}
 	for lane, d := range r.disks {
-		blobs := d.blobFiles()
 		for _, table := range d.tables() {
-			if !slices.ContainsFunc(d.filesOf(table, blobs), func(f dataFile) bool { return f.path == named.path }) {
+			if d.pathOf(table) != named.path {
 				continue
 			}
-			if err := classify(d.checkFile(context.Background(), named.path)); errors.Is(err, store.ErrDamaged) {
+			if err := classify(d.checkTable(context.Background(), table)); errors.Is(err, store.ErrDamaged) {
 				return func() ([]int, error) { return n.salvageAround(lane, table) }, err
 			}
 		}
@@ -81,7 +81,7 @@ func (n *Node) salvageAround(lane int, damaged pebble.SSTableInfo) (left []int, 
 	return raftstore.SalvageRange(r.views, lane, hole.Start, hole.End, func(changes []raftstore.Change) { fresh.writeNow(changes...) })
 }
 
-// linkDatabase copies a database that is not open for writing. Tables and blob files never change, so the two can share them.
+// linkDatabase copies a database that is not open for writing. Tables never change, so the two can share them.
 func linkDatabase(files vfs.FS, from, to string) error {
 	names, err := files.List(from)
 	if err := cmp.Or(err, makeDir(files, to)); err != nil {
@@ -89,7 +89,7 @@ func linkDatabase(files vfs.FS, from, to string) error {
 	}
 	for _, name := range names {
 		duplicate := vfs.Copy
-		if isDataFile(name) {
+		if strings.HasSuffix(name, ".sst") {
 			duplicate = vfs.LinkOrCopy
 		}
 		if err := duplicate(files, files.PathJoin(from, name), files.PathJoin(to, name)); err != nil {

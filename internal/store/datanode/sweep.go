@@ -38,17 +38,13 @@ type span struct {
 type spans []*span
 
 func spansOf(d *disk) (all spans) {
-	levels, blobs := d.levels(), d.blobFiles()
+	levels := d.levels()
 	for _, table := range levels[len(levels)-1] {
-		size := uint64(0) // as Pebble counts it when it ends a table
-		for _, f := range d.filesOf(table, blobs) {
-			size += f.size
-		}
-		if len(all) == 0 || all[len(all)-1].size+size > tableBytes/2 {
+		if len(all) == 0 || all[len(all)-1].size+table.Size > tableBytes/2 {
 			all = append(all, &span{start: table.Smallest.UserKey})
 		}
 		s := all[len(all)-1]
-		s.last, s.tables, s.size = table.Largest.UserKey, s.tables+1, s.size+size
+		s.last, s.tables, s.size = table.Largest.UserKey, s.tables+1, s.size+table.Size
 	}
 	return all
 }
@@ -87,12 +83,9 @@ func (d *disk) followChanges() {
 	o := d.options
 	d.spans.Store(new(spans))
 	o.Experimental.SpanPolicyFunc = func(first []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, d.large.endOfFile(first, d.spans.Load().endOfFile(first)), nil
+		return pebble.SpanPolicy{}, d.spans.Load().endOfFile(first), nil
 	}
-	o.EventListener.FlushEnd = func(pebble.FlushInfo) {
-		d.large.endFlush()
-		d.flushed.Store(true)
-	}
+	o.EventListener.FlushEnd = func(pebble.FlushInfo) { d.flushed.Store(true) }
 	for level := range o.TargetFileSizes {
 		o.TargetFileSizes[level] = tableBytes
 	}
@@ -106,7 +99,7 @@ func (d *disk) followChanges() {
 func (d *disk) updateSpans() { d.spans.Store(new(spansOf(d))) }
 
 // sweep removes the bytes of all that has been deleted from the files. They can be in a write-ahead log, even one that
-// only waits to be reused, or in a table that has not yet met the deletion, or a blob file that such a table points to.
+// only waits to be reused, or in a table that has not yet met the deletion.
 func (d *disk) sweep(ctx context.Context) error {
 	if !d.dirty.Swap(false) {
 		return nil
