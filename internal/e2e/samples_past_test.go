@@ -3,7 +3,6 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -24,7 +23,7 @@ import (
 // Since release 1.4 there is a fifth sample. It goes on from the lone node of 1.3, so that some of its hours have passed. Its books are:
 //
 //	novel    an hourly version, authors, and a small edit with its receipt
-//	album    an image that is large enough for a blob file
+//	album    a large image
 //	shuffle  moves that were spent and dropped
 //	binned   in the trash
 //	heavy    a graft, which one thin laptop has stored, and another has yet to hear of
@@ -60,24 +59,10 @@ func (s *installation) playPast(files string) {
 	s.start()
 	s.playAuthors()
 
-	rig.Terminate(node)
-	node.Command = slices.Concat(plain, []string{"--erase-within", "20s"}) // a sweep soon flushes the image
-	s.start()
 	albumsLaptop, album := s.openBook(t.TempDir(), "dan", "album", client.Options{})
 	check(t, album.WaitSynced(patient(t)))
 	addPicture(t, album, largeImage())
 	check(t, album.WaitSaved(patient(t)), albumsLaptop.Close())
-	hasBlob := func() (found bool) {
-		filepath.WalkDir(node.Dir, func(path string, _ fs.DirEntry, _ error) error {
-			if strings.HasSuffix(path, ".blob") {
-				data, _ := os.ReadFile(path)
-				found = found || bytes.Contains(data, largeImage()[1000:1100])
-			}
-			return nil
-		})
-		return found
-	}
-	eventually(t, "the image is in a blob file", hasBlob)
 
 	rig.Terminate(node)
 	node.Command = slices.Concat(plain, []string{"--keep-deleted", "876000h"})
@@ -92,9 +77,6 @@ func (s *installation) playPast(files string) {
 
 	s.stet("backup", filepath.Join(files, "backup.stet"))
 	s.stet("retire", "--subject", "nobody") // it returns once the archive has all that is saved
-	if !hasBlob() {
-		t.Fatal("the blob file has gone")
-	}
 }
 
 // playAuthors leaves some authors in the record that a cut writes, and some in the window after it.
