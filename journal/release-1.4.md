@@ -4,7 +4,7 @@
 
 ## The numbers
 
-Since c815019e, the format has gone from 5 to 6, the sync protocol from 5 to 6, and the node protocol from 3 to 4. One commit, e48a4c07, raised all three. Pebble's own format was raised once, for blob files.
+Since c815019e, the format has gone from 5 to 6, the sync protocol from 5 to 6, and the node protocol from 3 to 4. One commit, e48a4c07, raised all three.
 
 ## The new samples
 
@@ -14,7 +14,6 @@ The four Go samples of 1.3 would have held nothing that is new in 1.4. So `past.
 | --- | --- | --- |
 | a graft | a thin laptop has been sent one | open that laptop offline, and bring up to date another that missed it, with no fallback |
 | a dropped move | there are fewer slots than moves | read the text |
-| a record in a blob file | such a file has the image's bytes | give the image |
 | a book in the trash | | refuse it, and bring it back |
 | authors, before and after a cut, and the setting | | name them, though it is started with no flag |
 | an hourly version | | list and read it |
