@@ -48,3 +48,13 @@ A model that wrote none of it read the tests and safety changes of overload, pre
 | Laptops stay connected while the revocations are unknown | Sound. Nothing passes either way, a new token ends the connection, and the list is acted on before it is trusted. |
 | A session resumes without an ask | It ignored the trash, and lost announcements. Both are fixed. |
 | The player and the audit count a redo as removing what its undo could not show | Sound. Only the writer's own edit excuses a letter. |
+
+## The last changes to checkers and tests
+
+| change | verdict |
+| --- | --- |
+| The audit's typist lets an undo hide a letter that the same run had moved. | As strict for losses: the letter is not noted as deleted, so it counts as lost unless somebody else deleted it. It has no test of its own. |
+| The audit's tabs make no move to a passage's own place. | A slightly smaller workload. Such a move writes no edit. |
+| A history with slow thaws and no cold pin is compared across policies with prompt thaws. | The history is still played and judged with its slow thaws. Only the comparison between policies changed. |
+| Only the clients of 1.0 to 1.3 must be refused, and 1.4's must sync. | As strict. |
+| The tests of blob files went with them. | The store's tests are again those from before. |

@@ -1,7 +1,7 @@
 # Bytes written
 
 **The problem.** [At full size](where-the-time-goes.md) the stores reported 332 MB/s, where three copies of the data are 39. The aim was 80, or half at a tenth of the size.
-**Neither has been shown.** Pebble's compactions now write a quarter of what they did, and much of the 332 was never written.
+**Both are missed.** Much of the 332 was never written. Blob files cut Pebble's compactions to a quarter, but stalled commits, and [were taken out](#the-blob-files-were-taken-out).
 
 ## The figure was wrong
 
@@ -47,6 +47,21 @@ So do those of earlier releases, until they are replaced.
 
 Pebble also panics if a blob file is missing or its footer is damaged, and does not look for them as it opens. So each read is checked before Pebble sees it, and a start checks that all exist.
 The existing tests of damage found that. The list of blob files comes from a call that is meant for debugging; a later Pebble without it would not compile.
+
+## The blob files were taken out
+
+They had been measured only in bytes, on four crowded cores. On 32 quiet ones, `make bench-books SCALE=0.1` for 40 s, three runs each:
+
+| | the baseline | with blob files | without |
+| --- | --: | --: | --: |
+| a key to a co-editor at p99, ms | 40, 56, 39 | 31, **248, 258** | 40, 40, 36 |
+| the longest, ms | | 148, 621, 713 | 138, 146, 147 |
+| written by the whole command, GB | 34.5 | 26.5 | 32.1 |
+
+The first two columns took turns, and the third ran afterwards on another host, so the host is not ruled out. In the slow runs the stores' disks shrank by 2 GB within the 40 s.
+So the likely cause is that making and deleting thousands of files holds up the log's syncs, on the same ext4 disk. That was not isolated.
+On separate machines, [writes stalled for over 2 s](the-last-run-at-full-size.md) in one run with blob files and probably in the other, and there was no budget to run those again without.
+A fifth of the bytes is not worth that, so the release has Pebble's tables as before. [The patch](../experiments/blob-files) is kept. Pacing the deletions was not tried.
 
 ## What stands in the way
 

@@ -13,7 +13,7 @@ read everything twice: 6.5 s at that size. A repair rewrote everything too.
 | Remember the deleted keys, and compact around each | Not built. The list would have to survive a crash. And it does not help: one flush has keys from end to end, and a compaction takes in all that lies below its input. |
 | Compact only the tables above the bottom level, with tables of 1 MB | Erasing three scattered values of 100 kB, out of 20 MB, wrote **10.9 MB**. |
 | **The same, with each flush cut where an untouched table begins** | **2.1 MB** |
-| Pebble's blob files | Not built. In 2.1.7 a blob file holds many values, and is rewritten by a ratio of garbage and an age. No call says "now", so there could be no deadline. [They came later](bytes-written.md), with one value in each. |
+| Pebble's blob files | Not built. In 2.1.7 a blob file holds many values, and is rewritten by a ratio of garbage and an age. No call says "now", so there could be no deadline. [They were tried later](bytes-written.md), with one value in each, and stalled commits. |
 | A file of our own for each large record | Not built, since the third option was enough. It would add a second sync to a commit, orphans after a power cut, and a second kind of file to copy, scrub and salvage. |
 
 To measure the second option again, have `endOfFile` return nil.

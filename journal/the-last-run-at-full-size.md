@@ -28,6 +28,8 @@ a node hands over all that it leads if one write to its disk takes 2 s. In the n
 **A node whose disk has stalled does not rest,** as a slow one does. Two seconds after the write ends, it takes its partitions back, and stalls again (SD1).
 The cure is probably to count it as relieved. That was found too late to be tried on separate machines, so it is not in the release.
 
+Both runs had [blob files](bytes-written.md#the-blob-files-were-taken-out), which probably caused the stalls, and were then taken out. No run on separate machines has shown whether that cures them.
+
 We guessed wrongly that the library would take 400 s, as at a quarter of the size. That figure was from before the blob files, and from quieter hosts.
 
 ## At a quarter of the size
@@ -56,7 +58,7 @@ In proportion that is 60 cores for the whole, where the aim is 30.
 ### Power cuts
 
 After the third run, all six store nodes lost their power at once, five times in 150 s, and started again 2 s later. Four of `bench/confirmed.py` wrote meanwhile.
-None of 1,191 imports, 1,190 images and 1,168 versions was lost, and `stet status` passed. No laptops typed then; in the run itself, two nodes lost their power under typing.
+None of 1,191 imports, 1,190 images and 1,168 versions was lost, and `stet status` passed. That was with the blob files; without them the storage is as in [the earlier cuts](power-cuts.md). No laptops typed then; in the run itself, two nodes lost their power under typing.
 
 ## The third run's table
 

@@ -16,6 +16,8 @@ On one machine of 32 cores it wrote about seven books a second, with the cores 7
 | The load has four short manuscripts under way in place of a book | 4 shared cores, which were full; scale 0.005 | 21, 26 | 24, 23 |
 | Cuts that only tidy up wait for the others | the same, with `--settle 4s` so that they fall within the stage | 30, 29 | 25, 26 |
 
+The blob files are not in the release. With them a later run on 31 machines took 552 s, and [one at full size failed](the-last-run-at-full-size.md).
+
 **Borrowing.** Five times a second the pool takes what it has used and what was idle, less half a core, up to three quarters of all. A piece of work cannot be interrupted, so a core returns when its piece ends,
 and the slow pool borrows none. Threads of a low priority were not tried: one that is off its core would hold up the Go collector's pauses, and so every keystroke.
 A cut now keeps its place in the line for all of its pieces, and a book lets lighter ones pass for up to 2 s.
