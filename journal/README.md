@@ -213,6 +213,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 
 ## Measurements
 
+[Measuring release 1.4](measuring-1.4.md) has the latest runs, and [release 1.3's results](results/release-1.3.md) what was not measured again.
 [Release 1.0's results](results/release-1.0.md) are the last for the standard load on a cluster, and for a fleet.
 The others are from before 1.0. [The current results](../docs/results.md) replace them.
 

@@ -4,7 +4,7 @@
 
 At 4,000 edits/s a keystroke took 15 ms to reach a co-editor, and most of that was deliberate: commits lingered *longer* while they were
 small, up to 18 ms. At 32,000/s an edit cost three times its floor. The aims were 3 ms at the median and 10 at p99, 0.6 of the cost, and five
-times Hocuspocus's edits for each core. [The results](../docs/results.md#a-keystroke) say how far each was reached.
+times Hocuspocus's edits for each core. [The results](results/release-1.3.md#a-keystroke) say how far each was reached.
 
 Unless stated, runs here are of `bench/keystroke.py` on virtual EPYCs, one run of 6 to 20 s each, and none lost or misread an edit. "Quiet" is a machine
 that ran nothing else, though its host had other tenants. "Shared" had eight cores to itself but not the disk, and there p99 means little.

@@ -3,7 +3,7 @@
 A book with any deletion is cut every ten minutes, so that the deleted text leaves the disks. At 0.35 to 2.1 s each, 10,000 open books needed 6 to 36 cores for that alone.
 Nearly all of it was block sorting, which the next cut undid. So a busy book is now stored with quick codecs, and packed tightly by the cut that finds it at rest.
 
-The aims were 40 ms for the typical book, and 200 ms with all 250,000 marks visible. `bench/cut` times the compactor's whole job. [The results](../docs/results.md#a-whole-cut) have
+The aims were 40 ms for the typical book, and 200 ms with all 250,000 marks visible. `bench/cut` times the compactor's whole job. [The results](results/release-1.3.md#a-whole-cut) have
 the final figures. Those here are from a busy machine, where runs differ by a fifth.
 
 | ms of processor; plain / shelved | typical | all marks visible |

@@ -1,7 +1,7 @@
 # Thin laptops on a real cluster
 
 [Thin laptops](thin-laptops.md) met their aims in a replay, but were left off on servers. A real cluster had stored 9, 14 and 19 times the floor, where the replay stored 2.1, 3.9 and 7.3.
-One chaos run had stalled for 71 s, and no browser had tried them. This page is about turning them on. `bench/away.sh` is the tool, and [the results](../docs/results.md#size) have today's figures.
+One chaos run had stalled for 71 s, and no browser had tried them. This page is about turning them on. `bench/away.sh` is the tool, and [the results](results/release-1.3.md#size) have today's figures.
 
 ## Why the cluster stored so much
 

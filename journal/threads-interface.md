@@ -38,7 +38,7 @@ Laptops parse and verify each line once. A server keeps nothing between calls. U
 
 ## Every call's time
 
-These are milliseconds for a page / a book. [The results](../docs/results.md#a-backends-calls) have the inputs and the commands.
+These are milliseconds for a page / a book. [The results](results/release-1.3.md#a-backends-calls) have the inputs and the commands.
 
 | | list | start | reply | resolve | reword | delete | add anchors | find | drop |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -84,7 +84,7 @@ That was 1.54 times the time, with no one cause. These are the shares of its pro
 | The maps of IDs are sorted by radix, and only if they are out of order. | 6% |
 | A cut checks its block sort once and not twice, and counts while it encodes. | 5% |
 
-It then took 1.16 times the processor time. Giving the collector more room, and remembering fates' shapes, gained less than the noise. [The results](../docs/results.md#the-engine) have the present ratios.
+It then took 1.16 times the processor time. Giving the collector more room, and remembering fates' shapes, gained less than the noise. [The results](results/release-1.3.md#the-engine) have the present ratios.
 What is left is flat. With a laptop away, every cut passes over more pieces, since Hides do not join as tombstones did. And each visitor to a shelved book costs a thaw and a block sort:
 the copy edit with 100 away plays in 80 s, where 1.1 took 48, and that with 10 in 13 s against 7. Those are single runs on a busy machine.
 

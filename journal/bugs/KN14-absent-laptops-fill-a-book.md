@@ -23,6 +23,6 @@ each cut lets only 1 MiB of them through.
 edit becomes a late one at the next cut, so a book that really shows 64 MiB creeps on to 96.
 
 **Tests.** `TestTwoAbsentLaptopsDoNotFillATypicalManuscript` and `TestACutThatDoesNotFitInMemoryWaitsAndIsReported` in `internal/api`,
-`TestAFullManuscriptTakesLateEditsAndRemovalsOfMarks` in `internal/replica`, and `make story`, whose figures are in [the results](../../docs/results.md#size).
+`TestAFullManuscriptTakesLateEditsAndRemovalsOfMarks` in `internal/replica`, and `make story`, whose figures are in [the results](../results/release-1.3.md#size).
 
 **Attacked.** Through the API, which loaded heavy books outside the guard: see [BJ2](BJ2-the-api-loads-a-heavy-book.md).

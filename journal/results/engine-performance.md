@@ -1,6 +1,6 @@
 # The engine's size and speed
 
-> These runs were of code from before 1.0. [The current results](../../docs/results.md#the-engine) replace them.
+> These runs were of code from before 1.0. [The current results](../../docs/results.md) replace them.
 
 The workload is `stetlab book` at scale 1: 2.5 million steps, 9 million characters typed, 600,000 left, 250,000 mark
 steps and 200 cuts. With **history** marks come and go with the text. With **visible** all 250,000 are there at the end.

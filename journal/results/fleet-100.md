@@ -1,6 +1,6 @@
 # A fleet of 100 machines
 
-> These runs were of code from before 1.0. [The current results](../../docs/results.md#the-fleet) replace them.
+> These runs were of code from before 1.0. [The current results](../../docs/results.md) replace them.
 
 **In three runs with faults, nothing was lost, wrong, doubled or refused.** Each is one run of [`stetlab fleet`](../../bench/fleet.md), at ccfd791, with
 120 servers; [the result lines](fleet-100/results.jsonl) are in the order below. The machines were virtual, 2 ms apart, with 128 cores in all: 3 stores

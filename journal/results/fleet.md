@@ -1,6 +1,6 @@
 # A fleet of 250 machines
 
-> These runs were of code from before 1.0. [The current results](../../docs/results.md#the-fleet) replace them.
+> These runs were of code from before 1.0. [The current results](../../docs/results.md) replace them.
 
 **In ten minutes at 80,000 edits a second, through 24 faults, nothing was lost, wrong, doubled or refused.** The aim was 1,000 machines.
 Requests for 1,000 and for 500 [were refused](../fleet.md#1000-machines-refused), so this is 250, with the same servers, laptops and load.

@@ -1,6 +1,6 @@
 # On one machine
 
-> These runs were of code from before 1.0. [The current results](../../docs/results.md#the-cluster) replace them.
+> These runs were of code from before 1.0. [The current results](../../docs/results.md) replace them.
 
 Stores, servers and laptops share one virtual machine of 32 AMD EPYC cores and one disk. Its host has other tenants, and
 "stolen" is the time that the cores waited for it over a whole run. Waits are `seen`, in ms. No `make bench` run here had

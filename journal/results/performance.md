@@ -1,6 +1,6 @@
 # Performance
 
-> These runs were of code from before 1.0. [The current results](../../docs/results.md#the-cluster) replace them.
+> These runs were of code from before 1.0. [The current results](../../docs/results.md) replace them.
 
 At 80,000 edits a second for ten minutes nothing was lost or wrong, in four runs of four, on 7.6 to 10 cores.
 **No run met the gates of 50 and 150 ms** from a keystroke to a co-editor:
