@@ -36,8 +36,7 @@ Chromium opens the last in 4 s (`browse`). With no archive, release 1.1 stored *
 With 30 away that book weighs 54 MiB, and each laptop takes gigabytes.
 
 The oldest of the 30 brings 100,000 keystrokes (`first`, on eight cores). In release 1.3, all saw them after 5.0 to 6.4 s. Co-editors' keystrokes meanwhile took at most 95 ms, and the node 692 MiB.
-If the other 29 return at once (`others`), their [graft](../grafts.md#measured) has 3 kB, and takes the engine 6.4 s on four cores. A cluster has run that only at a tenth of the size, with the laptops on the
-same four cores. The last was saved after 3.5 to 6.1 s, and a co-editor was sent 23 kB, but a quarter of keystrokes meanwhile took over 100 ms.
+If the other 29 return at once (`others`), on a busy machine, the last is saved after **284 s,** and one keystroke in twenty takes over 100 ms.
 
 An ordinary copy edit rewrites a third of a book (`stetlab book --copy-edit N`). With 10, 100 and 1,000 laptops away it takes **1.51, 1.54 and 1.72** times the 144 kB that it does with none; the aims are 1.25, 1.4 and 1.6.
 With 1,000 away, a newcomer downloads 15% more and holds 22% more (`bench/away.sh DIR -book copy-edit -paced=false -away 1000 write visit`).
