@@ -13,6 +13,9 @@ Unless a row says otherwise, its figures are from one run on five cores of a mac
 | 5. A store node with half of its cores is relieved within 15 s | in the simulator only | |
 | 6. The trials pass, and no guarantee is lengthened | holds | [All 21](a-deaf-leader.md). A first dial [still has 1.2 s](dialling-after-a-zone.md#the-first-dial-still-has-12-s). `make sites` and `bench/failover.py` were not run again. |
 
+Later runs changed three of those rows. [At a quarter of the size](the-last-run-at-full-size.md) the zone's loss took 6 s, with a relapse, and the reconnection 8; the full size never started, and showed SD1.
+The trials [missed one limit of 21 in each of two runs](attacking-the-cluster-of-1.4.md) on busy cores.
+
 ## The scripts that had failed
 
 | script | | the attempt, and what stands in the way |
