@@ -39,7 +39,10 @@ The *second audit* is an older relative of `stetlab calls` with more clients, wh
 | `calls standard cold` | 1422 | a163603a | **Failed** for want of a place to plant four errors. No rule was broken |
 | `calls standard fields-cold`: 22 faults, 8,159 texts | 1422 | a163603a | Passed |
 | the second audit: `faults`, with the mended judge | 1421 | a163603a | Passed |
+| `audit --web`: 331 faults, 695,692 edits | 7701 | 650e4685, the release | No wait ran out, and no rule was broken. Time ran out while the judge tested itself with planted errors, so there is **no final verdict** |
+| `audit --operate` | 7702 | 650e4685 | **Not judged:** stopped after 13 minutes. One wait had run out, for a laptop's disk to work again |
 
+Those last two had eight and six cores each, of which the host had just been taking a quarter. A second try at judging the recovery's record ran out of time too.
 The other eight runs of `make audit-calls` were not made. The browsers' runs and `--operate` still need a pass on a quiet machine: that load alone made their waits run out is likely, but not shown.
 `git log a163603a..` has the changes that no run has seen.
 

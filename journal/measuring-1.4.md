@@ -48,7 +48,7 @@ The cores are those of 1.1, where the aim is 0.8 of them, and the p99 is worse i
 | `bench/failover.py` | Until saved / seen, ms: a server paused 1,047 / 2,720, and killed 464 / 397; a store node paused 868 / 789, and killed 250 / 258. No needless takeover. |
 | `crowd.py 100 30000 4` | p50 / p99 in ms, of the crowd and then its neighbours. Silent: the neighbours 6 / 53. Typing: 98 / 180 and 11 / 82. A server dies: **11,584 / 17,866 and 139 / 12,633.** From 8 to 16 s later: **4,466 / 10,623 and 10,623 / 19,483.** There were 20 takeovers, and the script's bound for the neighbours is missed. Its three store nodes share one core. Not traced. |
 | `bench/cut` | Dearer than [in 1.3](results/release-1.3.md#a-whole-cut): 51 against 35 ms, and 404 against 333. But this was one run, of four processes at once, and not in turn with 1.3. The first cut after a rest took 110 / 230 and 626 / 889 ms, and the last 167 / 196 and 818 / 1,296. |
-| `bench/engine visitors` | 2.01, 2.56 and 4.07 times the floor for 10, 100 and 1,000. That is **more** than the 1.86, 2.19 and 3.58 that the results gave before. Not traced. |
+| `bench/engine visitors` | 2.01, 2.56 and 4.07 times the floor for 10, 100 and 1,000. That is more than the 1.86, 2.19 and 3.58 that the results gave before, but those were stale: c815019e gives 1.98, 2.53 and 4.04. |
 | `make bench-peer` | **No result.** SQLite's binding for the peer was missing, probably since we had given its build only 100 s, and no time was left for another try. The aim of three times Hocuspocus is not shown. |
 
 The editor's run, and the small edits over 100 books, are of 7662b129.

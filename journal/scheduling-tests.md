@@ -116,4 +116,12 @@ One more had come to skip itself under the race detector, and no longer does.
 A virtual machine's host can take a third or a half of its cores' time, for many minutes. The costs are averages on a quiet machine, so the timed tests
 then claimed more than there was. One such run [was refused](code-that-was-not-kept.md). The scheduler now reads the stolen time every 10 s,
 and counts on fewer cores: all of them up to 5% stolen, and half of them from 30%. It never goes below half, so that a run on the worst host still ends within an hour.
-No test's limit has changed. A busy host cannot be had on demand, so only the rule is tested, and not its effect.
+No test's limit has changed. A busy host cannot be had on demand, so no run shows what would have failed without the rule.
+
+| whole runs, in fresh clones | the machine | time | result |
+| --- | --- | --: | --- |
+| 476850d3 | other work, at a load of up to 240 | 17 min | All 4,915 passed. |
+| b36e64a2 | nearly quiet | 11 min | A new test had a wrong reference, and failed every time. |
+| 650e4685, the release | nothing else, but the host took 27% | 22 min | All 5,173 passed. |
+
+So three passes in a row, each within 15 minutes, are still not shown. On a busy host we chose the pass over the time.
