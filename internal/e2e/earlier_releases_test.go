@@ -21,11 +21,12 @@ import (
 )
 
 // These tests run the real programs of earlier releases, which they build from the repository's history.
-var releaseCommits = map[string]string{"1.0.0": "29e7528", "1.1.0": "e42997f6", "1.2.0": "52faf358", "1.3.0": "c815019e"}
+var releaseCommits = map[string]string{"1.0.0": "29e7528", "1.1.0": "e42997f6", "1.2.0": "52faf358", "1.3.0": "c815019e", "1.4.0": "66ec569b"}
 
 type earlierRelease struct {
 	stet, laptop     string
 	asksAboutArchive bool // it founds no cluster without that flag
+	stillSyncs       bool // its laptops speak this build's sync protocol
 }
 
 var buildReleases = flag.Bool("build-releases", false, "run no test, but build the earlier releases below $STET_BIN")
@@ -47,7 +48,7 @@ func buildRelease(t *testing.T, commit string) earlierRelease {
 		check(t, compileRelease(commit, dir))
 	}
 	before := []string{releaseCommits["1.0.0"], releaseCommits["1.1.0"], releaseCommits["1.2.0"]}
-	return earlierRelease{filepath.Join(dir, "stet"), filepath.Join(dir, "oldlaptop"), !slices.Contains(before, commit)}
+	return earlierRelease{filepath.Join(dir, "stet"), filepath.Join(dir, "oldlaptop"), !slices.Contains(before, commit), commit == releaseCommits["1.4.0"]}
 }
 
 func builtRelease(commit string) string {
@@ -220,7 +221,9 @@ func (r earlierRelease) followTheSteps(t *testing.T) {
 		s.stet("cut", sampleName)
 	}
 	check(t, cleosLaptop.Close())
-	if said := ben.try("sync"); !strings.Contains(said, "update the application") {
+	if r.stillSyncs {
+		ben.awaitText("Then cold Rain and sleet fell. The very end.")
+	} else if said := ben.try("sync"); !strings.Contains(said, "update the application") {
 		t.Errorf("an old laptop says %s", said)
 	}
 	ben.do("after|end|, at last")

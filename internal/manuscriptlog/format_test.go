@@ -126,7 +126,7 @@ func TestALargeLedgerTakesLittleMoreThanItsIDs(t *testing.T) {
 
 func TestASnapshotOfAnotherVersionIsRefused(t *testing.T) {
 	snapshot := NewState().Snapshot()
-	snapshot[len(snapshotMagic)]++
+	snapshot[len(snapshotMagic)] = wire.Version + 1
 	if _, _, err := SplitSnapshot(wire.Writer(snapshot[:len(snapshot)-4]).Sum()); !errors.Is(err, wire.ErrVersion) {
 		t.Error(err)
 	}

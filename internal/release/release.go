@@ -22,11 +22,11 @@ import (
 // These are strings, so that the tests of upgrading can link a later release with go build -ldflags=-X.
 var (
 	// Version is the release's number, with "-dev" until it is made. The npm package and the chart have the same.
-	Version = "1.4.0"
+	Version = "1.5.0-dev"
 
 	// The changelog has the versions that each earlier release speaks.
 	syncVersions = "6-6"
-	nodeVersions = "4-4"
+	nodeVersions = "5-5"
 )
 
 var (

@@ -15,7 +15,7 @@ var ErrMalformed = errors.New("malformed or damaged bytes")
 // Version is the format in which all is stored. There is only one, because entries and ledgers are inside nearly everything.
 // Every format since OldestVersion, which is that of releases 1.0 and 1.1, is still read.
 const (
-	Version       = 6
+	Version       = 7
 	OldestVersion = 3
 )
 

@@ -95,6 +95,24 @@ for (const release of readdirSync(releases).filter((name) => /^\d/.test(name))) 
     assert.deepEqual([await page.evaluate(() => doc.copies()), ann.errors], [[], []]);
   });
 
+  test(`the real client of ${release} refuses a database that this build has written, and leaves its edits`, async (t) => {
+    const server = await startServer(t, "node");
+    const options = { url: "http://127.0.0.1:1", token: server.token("Nora"), database: newDir() };
+    const first = current.connect(options);
+    await (await first.open("new")).insert(0, "Unsent.");
+    await first.close();
+
+    const old = (await unpackClient(join(dir, "client"))).connect(options);
+    t.after(() => old.close());
+    await assert.rejects(old.open("new"), /written by another version of Stet/);
+    await old.close();
+
+    const again = current.connect({ ...options, url: server.url });
+    t.after(() => again.close());
+    await (await again.open("new")).saved();
+    await checkService(t, server, "new", [{ insert: "Unsent." }]);
+  });
+
   if (!(release in spoken)) {
     test(`the real client of ${release} sends its edits`, async (t) => {
       const server = await startServer(t, "node");
@@ -123,24 +141,6 @@ for (const release of readdirSync(releases).filter((name) => /^\d/.test(name))) 
     await old.close();
     await checkService(t, server, "node", expected.service);
     await returnUnderNode(t, server, database);
-  });
-
-  test(`the real client of ${release} refuses a database that this build has written, and leaves its edits`, async (t) => {
-    const server = await startServer(t, "node");
-    const options = { url: "http://127.0.0.1:1", token: server.token("Nora"), database: newDir() };
-    const first = current.connect(options);
-    await (await first.open("new")).insert(0, "Unsent.");
-    await first.close();
-
-    const old = (await unpackClient(join(dir, "client"))).connect(options);
-    t.after(() => old.close());
-    await assert.rejects(old.open("new"), /written by another version of Stet/);
-    await old.close();
-
-    const again = current.connect({ ...options, url: server.url });
-    t.after(() => again.close());
-    await (await again.open("new")).saved();
-    await checkService(t, server, "new", [{ insert: "Unsent." }]);
   });
 }
 
