@@ -14,7 +14,7 @@ import (
 
 func TestFormatOfAPartition(t *testing.T) {
 	var sections wire.Writer
-	Section{Name: "a", Entries: manuscriptlog.Segment{After: 1, Last: 4, Data: []byte("rows")}, Ledger: []byte("ledger"), EraseIn: 5}.Write(&sections)
+	Section{Name: "a", Entries: manuscriptlog.Segment{After: 1, Last: 4, Data: []byte("rows")}, Ledger: []byte("ledger"), Erase: Deadline{In: 5}}.Write(&sections)
 	Section{Name: "b", Entries: manuscriptlog.Segment{After: 6, Last: 6}}.Write(&sections)
 	golden.Same(t, "record", Record{Addr: "host:1", Epoch: 7, Nonce: 8, more: true, data: sections}.Encode())
 

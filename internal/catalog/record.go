@@ -59,11 +59,17 @@ func CheckVersion(data []byte) error {
 type Section struct {
 	Name    string
 	Entries manuscriptlog.Segment
-	Ledger  []byte        // after the entries
-	EraseIn time.Duration // with a ledger: how long its deleted text may still stay; or 0
-	Repeats bool          // with a ledger: the same owner wrote the one before, so it is certainly the same history
+	Ledger  []byte   // after the entries
+	Erase   Deadline // with a ledger: when its deleted text must be cut, if it has any
+	Repeats bool     // with a ledger: the same owner wrote the one before, so it is certainly the same history
 
 	Editors manuscriptlog.Editors // of the entries; only noted if there are webhooks
+}
+
+// A Deadline is noted twice: as a date, which no takeover moves, and as the time that was left, which no wrong clock does.
+type Deadline struct {
+	In time.Duration // or 0 if there is no deadline
+	At int64         // in Unix milliseconds; formats up to 6 have none
 }
 
 // Write appends the note to a commit.
@@ -76,8 +82,10 @@ func (n Section) Write(w *wire.Writer) {
 	*w = n.Entries.Append(*w)
 	w.Bytes(n.Ledger)
 	if len(n.Ledger) > 0 {
-		w.Uint(uint64(n.EraseIn))
-		w.Bool(n.Repeats)
+		w.Uint(uint64(n.Erase.In))
+		if w.Flags(n.Repeats, n.Erase.At > 0); n.Erase.At > 0 {
+			w.Uint(uint64(n.Erase.At))
+		}
 	}
 }
 
@@ -89,20 +97,24 @@ func ReadSection(r *wire.Reader) Section {
 	}
 	n.Entries, n.Ledger = manuscriptlog.ReadSegment(r), r.Bytes()
 	if len(n.Ledger) > 0 {
-		n.EraseIn, n.Repeats = time.Duration(r.Upto(1<<62)), r.Bool()
+		var isDated bool
+		n.Erase.In = time.Duration(r.Upto(1 << 62))
+		if r.Flags(&n.Repeats, &isDated); isDated {
+			n.Erase.At = int64(r.Upto(1 << 62))
+		}
 	}
 	return n
 }
 
 // A Recent manuscript is one that a partition's log tells of.
 type Recent struct {
-	Name    string
-	Ledger  *manuscriptlog.Ledger // nil if its first section has been trimmed; then its file has all of it
-	Tail    manuscriptlog.Segment
-	Starts  []int // where each entry begins in the tail
-	EraseIn time.Duration
-	Damage  error  // why its sections cannot be folded; its ledger is then nil
-	Last    uint64 // the entry at which they end
+	Name   string
+	Ledger *manuscriptlog.Ledger // nil if its first section has been trimmed; then its file has all of it
+	Tail   manuscriptlog.Segment
+	Starts []int // where each entry begins in the tail
+	Erase  Deadline
+	Damage error  // why its sections cannot be folded; its ledger is then nil
+	Last   uint64 // the entry at which they end
 
 	pieces     [][]byte // entries that have yet to be joined to the tail; one copy at the end is far quicker than many
 	tailBytes  int      // with those
@@ -216,7 +228,7 @@ func (m *Recent) add(n Section) error {
 	m.pieces = append(m.pieces, n.Entries.Data)
 	m.tailBytes += len(n.Entries.Data)
 	if len(n.Ledger) > 0 {
-		m.noted, m.notedUpTo, m.notedBytes, m.EraseIn = n.Ledger, m.Tail.Last, m.tailBytes, n.EraseIn
+		m.noted, m.notedUpTo, m.notedBytes, m.Erase = n.Ledger, m.Tail.Last, m.tailBytes, n.Erase
 	}
 	return nil
 }
