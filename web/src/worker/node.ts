@@ -27,6 +27,8 @@ async function runEngine(setup: Setup) {
     disk,
     wasm,
     WebSocket: ws.default as unknown as typeof WebSocket,
+    // With this, the tests have a mistake of the collector's show at once. See ../../test/collector.test.ts.
+    env: process.env.STET_STRESS_COLLECTOR ? { GOGC: "5", GODEBUG: "clobberfree=1" } : {},
     maySend: () => maySend,
     post: (_, message) => port.postMessage(message),
     fail(error) {
