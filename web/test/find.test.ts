@@ -137,3 +137,15 @@ test("offline, everything is replaced in a book that is far longer than the scre
   await engineReads(book);
   ann.network.online = true;
 });
+
+test("a match never parts a letter from its accent, however the two are stored", async () => {
+  const words = "Zoe Zoë ハト ハドソン 하 한 ẹ ẹ́";
+  const [a] = await begin("accents", `${words}\n${words.normalize("NFD")}`, ann);
+  for (const sought of ["Zoe", "ハト", "하", "ẹ"]) {
+    await find(a, sought, "-");
+    await shows(a, ".find output", /\b2( found)?$/);
+    await a.getByRole("button", { name: "Replace all" }).click();
+  }
+  const left = "- Zoë - ハドソン - 한 - ẹ́";
+  await reads(a, `${left}\n${left.normalize("NFD")}`);
+});

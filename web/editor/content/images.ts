@@ -6,6 +6,7 @@ import type { Node } from "prosemirror-model";
 import { Plugin, Selection } from "prosemirror-state";
 import type { EditorView, NodeView } from "prosemirror-view";
 import { isStoredImage, type Manuscript } from "../../src/browser.js";
+import { arrivalsPlugin, arrive } from "./arrivals.js";
 
 export const StoredImage = Image.extend<{ manuscript?: Manuscript; inline: boolean }>({
   addAttributes() {
@@ -18,6 +19,7 @@ export const StoredImage = Image.extend<{ manuscript?: Manuscript; inline: boole
   addProseMirrorPlugins() {
     const manuscript = this.options.manuscript!;
     return [
+      arrivalsPlugin(),
       new Plugin({
         props: {
           handleDOMEvents: { paste: (view, event) => takeImages(view, manuscript, event, event.clipboardData) },
@@ -57,17 +59,21 @@ function drawImage({ attrs }: Node, manuscript: Manuscript): NodeView {
 /** Asks for files, and inserts them at the cursor. */
 export function chooseImages(editor: Editor, manuscript: Manuscript) {
   const input = Object.assign(document.createElement("input"), { type: "file", accept: "image/*", multiple: true });
-  input.onchange = () => insertFiles(editor.view, manuscript, [...input.files!]);
+  input.onchange = () => {
+    editor.view.focus();
+    insertFiles(editor.view, manuscript, [...input.files!]);
+  };
   input.click();
 }
 
-async function insertFiles(view: EditorView, manuscript: Manuscript, files: File[]) {
-  for (const file of files) {
-    const src = await store(manuscript, file, file.name);
-    if (!src || view.isDestroyed) continue;
-    view.dispatch(view.state.tr.replaceSelectionWith(view.state.schema.node("image", { src })).scrollIntoView());
-    view.focus();
-  }
+function insertFiles(view: EditorView, manuscript: Manuscript, files: File[] | Promise<File[]>) {
+  arrive(view, manuscript, async (put) => {
+    for (const file of await files) {
+      const src = await store(manuscript, file, file.name);
+      const image = src && view.state.schema.node("image", { src });
+      if (image) await put(() => view.dispatch(view.state.tr.replaceSelectionWith(image).scrollIntoView()));
+    }
+  });
 }
 
 async function store(manuscript: Manuscript, picture: Blob, name: string): Promise<string | undefined> {
@@ -91,8 +97,12 @@ function takeImages(view: EditorView, manuscript: Manuscript, event: Event, data
 
   event.preventDefault();
   if (event instanceof DragEvent) moveCursorTo(view, event);
-  if (onlyFiles) void insertFiles(view, manuscript, files);
-  else void storeEmbedded(manuscript, foreign).then(() => view.isDestroyed || view.pasteHTML(body.innerHTML));
+  if (onlyFiles) insertFiles(view, manuscript, files);
+  else
+    arrive(view, manuscript, async (put) => {
+      await storeEmbedded(manuscript, foreign);
+      await put(() => view.pasteHTML(body.innerHTML));
+    });
   return true;
 }
 
@@ -106,11 +116,10 @@ function withoutBlobs(view: EditorView, manuscript: Manuscript | undefined, html
   if (images.length === 0) return html;
   for (const img of images) img.remove();
   const addresses = [...images].map((img) => img.getAttribute("src")!);
-  if (manuscript)
-    void Promise.all(addresses.map(redraw)).then(
-      (files) => insertFiles(view, manuscript, files),
-      () => manuscript.report(notOnClipboard),
-    );
+  if (manuscript) {
+    const files = Promise.all(addresses.map(redraw)).catch(() => (manuscript.report(notOnClipboard), []));
+    queueMicrotask(() => insertFiles(view, manuscript, files)); // after the rest of the paste
+  }
   return body.innerHTML;
 }
 
@@ -127,6 +136,7 @@ function moveCursorTo(view: EditorView, { clientX, clientY }: DragEvent) {
   const { doc, tr } = view.state;
   const at = view.posAtCoords({ left: clientX, top: clientY });
   if (at) view.dispatch(tr.setSelection(Selection.near(doc.resolve(at.pos))));
+  view.focus();
 }
 
 /** Stores the pictures that some HTML has within it, and tells the writer of those that it only points to. */
