@@ -9,10 +9,12 @@ info:
     Each operation's `x-level` is what the token must
     grant on the manuscript; `operator` means admin on `*`. A manuscript's name is one path segment, so escape it whole
     (`novel/ch 1` is `novel%2Fch%201`). The comment threads of NAME live in the manuscript NAME/comments, which is
-    shared and deleted with it and left out of lists.
+    shared and deleted with it and left out of lists. Such a name takes no title, and no import but a Delta.
+    A shared link to read or comment gets 403 for every call on versions.
 
     Some proxies decode `%2F`, which turns one call into another. So repeat the path in the header `Stet-Path`, from after `/v1/`, escaped as
-    you send it and without its query. Without that, a deletion or a version's export gets 409 if it could have been meant for another manuscript that exists, or did.
+    you send it and without its query. Without that, and unless the name has a slash, a `DELETE` of versions, anchors or a manuscript's recovery gets 409.
+    So does any other deletion, or a version's export, that could have been meant for another manuscript that exists, or did.
 
     Nothing is ignored. A parameter, a field, a body or a write's condition that the operation does not take gets 400, and so does a boolean other than `true` or `false`.
     Any operation may answer 429 if the token's subject has met a limit (see operating.md), 408 if its body stands still for

@@ -165,7 +165,7 @@ func TestALargeImportSurvivesCutsAndANewOwner(t *testing.T) {
 func TestDeletingTakesTheCommentsButNoUnsentEdit(t *testing.T) {
 	s := start(t, 1)
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "saved")
-	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "a thread")
+	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content?format=delta", `[{"insert":"a thread"}]`)
 	l := s.Laptop(client.Options{})
 	m := s.Synced(l, "book")
 	l.SetOffline(true)

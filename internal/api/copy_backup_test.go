@@ -7,6 +7,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/versions"
 )
 
 func TestADeletedBookIsCopiedOutOfABackup(t *testing.T) {
@@ -41,5 +42,26 @@ func TestADeletedBookIsCopiedOutOfABackup(t *testing.T) {
 	s.Do(200, s.Admin, "GET", "manuscripts/novel"+copiedImagePath, "")
 	if recovery := s.Do(200, s.Admin, "GET", "recovery", ""); strings.Contains(recovery, `"open":true`) {
 		t.Errorf("the recovery is %s", recovery)
+	}
+}
+
+func TestACopyOutOfABackupHasTheVersionsThatWereDue(t *testing.T) {
+	s := startDated(t, keepingAll)
+	chapter := strings.Repeat("The lost chapter. ", 200)
+	m := s.Synced(s.Laptop(client.Options{}), "book")
+	check(t, m.Insert(0, "It rained. "+chapter), m.WaitSaved(s.Ctx))
+	s.pass(2)
+	check(t, m.Delete(len("It rained. "), len(chapter)), m.WaitSaved(s.Ctx))
+	s.pass(0)
+	stream := s.Do(200, s.Admin, "GET", "backup", "")
+	s.ahead.Store(0) // a copy mints itself a token by the real clock
+	s.Do(201, s.Admin, "POST", "backup/copy?from=book&to=copy", stream)
+
+	has := map[versions.Reason]bool{}
+	for _, v := range apitest.JSON[api.Versions](s.Do(200, s.Admin, "GET", "manuscripts/copy/versions?hourly=true", "")).Versions {
+		has[v.Reason] = has[v.Reason] || strings.Contains(s.Do(200, s.Admin, "GET", "manuscripts/copy/versions/"+marshal(v.ID)+"/content", ""), "lost chapter")
+	}
+	if !has[versions.Deletion] || !has[versions.Hour] {
+		t.Errorf("the copy's versions with the chapter are %v", has)
 	}
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"strings"
 
 	"github.com/stetsync/stet/internal/importer"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -25,6 +26,8 @@ func (a *API) setDetails(r *request) error {
 	var change DetailsChange
 	if err := r.decode(&change); err != nil {
 		return err
+	} else if change.Title != nil && *change.Title != "" && strings.HasSuffix(r.name, comments) {
+		return notABook(r.name)
 	}
 	return r.done(a.annotate(r, r.name, func(_ context.Context, v *importer.Laptop) error {
 		if v.Once("") != nil {

@@ -34,6 +34,8 @@ func (a *API) importText(r *request) error {
 		return err
 	} else if r.flag("suggest") && strings.HasSuffix(r.name, comments) { // whose lines would count at once
 		return fail(http.StatusForbidden, "%q holds comments, which cannot be suggested", r.name)
+	} else if format != convert.Delta && strings.HasSuffix(r.name, comments) {
+		return notABook(r.name)
 	}
 	limit := int64(MaxImport)
 	if format.HoldsImages {
@@ -57,6 +59,12 @@ func (a *API) importText(r *request) error {
 		}
 		return a.importBody(r, format, whole.Bytes())
 	})
+}
+
+// notABook refuses to treat comments as a book, whether or not they have one yet. Its commenters and its links would get in.
+func notABook(name string) error {
+	return fail(http.StatusBadRequest, "%q is the name for the comments on %q, so it takes no title, and no file but a Delta; choose a name that does not end in %q",
+		name, strings.TrimSuffix(name, comments), comments)
 }
 
 // mayImport checks the level that this import needs, which is more than its route's unless it only suggests.

@@ -53,7 +53,7 @@ func TestTheNextManuscriptOfANameCanHaveComments(t *testing.T) {
 func TestCommentsCanBeMadeAgainAfterTheirManuscript(t *testing.T) {
 	s, _, _ := twoIncarnations(t)
 	s.Do(201, s.Admin, "PUT", "manuscripts/book%2Fcomments", "")
-	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Source?")
+	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content?format=delta", `[{"insert":"Source?"}]`)
 	s.Do(409, s.Admin, "PUT", "manuscripts/book%2Fcomments", "")
 }
 
@@ -490,7 +490,7 @@ func (s *rewindingStore) Trim(ctx context.Context, log store.Log, keep uint64, e
 func leaveComments(t *testing.T) *apitest.Site {
 	s, _, _ := watchedSite(t)
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The first.")
-	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Confidential.")
+	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content?format=delta", `[{"insert":"Confidential."}]`)
 	apitest.Must(s.Servers[0].Call(s.Ctx, "book", link.Erase, 0))
 	return s
 }
@@ -517,7 +517,7 @@ func TestCommentsCanBeStoredAheadOfTheNextManuscript(t *testing.T) {
 	s, _, _ := watchedSite(t)
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The first.")
 	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
-	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Source?")
+	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content?format=delta", `[{"insert":"Source?"}]`)
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The second.")
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); strings.TrimSpace(got) != "Source?" {
 		t.Errorf("the comments are %q", got)
@@ -528,7 +528,7 @@ func TestCommentsCanBeStoredAheadOfTheNextManuscript(t *testing.T) {
 func TestADeletionThatFindsNoManuscriptErasesNoComments(t *testing.T) {
 	t.Parallel()
 	s := apitest.New(t, 1).Start(server.Config{})
-	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Source?")
+	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content?format=delta", `[{"insert":"Source?"}]`)
 	s.Do(404, s.Admin, "DELETE", "manuscripts/book", "")
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); strings.TrimSpace(got) != "Source?" {
 		t.Errorf("the comments are %q", got)
@@ -541,7 +541,7 @@ func TestARestoredClusterDeletesTheCommentsOfAManuscriptThatItLacks(t *testing.T
 	t.Parallel()
 	cfg := server.Config{Store: new(store.Memory), Partitions: 1}
 	s := apitest.New(t, 1).Start(cfg)
-	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Source?")
+	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content?format=delta", `[{"insert":"Source?"}]`)
 	s.Stop()
 	apitest.Must(recovery.Change(s.Ctx, cfg.Store, func(r *recovery.Setting) { r.ID = 1 }))
 	s.Start(cfg)

@@ -29,11 +29,11 @@ func TestARestoreByPositionsSparesWordsThatItsProgramNeverSaw(t *testing.T) {
 	}
 }
 
-func TestACommenterCannotTypeInAChapterThatIsCalledComments(t *testing.T) {
+func TestACommenterCannotTypeInAChapterThatALaptopHasCalledComments(t *testing.T) {
 	knownbug.Open(t, "GR6", "the commenter has typed in it")
 	s := startWith(t, "A handbook.")
 	const chapter = "manuscripts/book%2Fcomments/content"
-	s.Do(200, s.Admin, "PUT", chapter, "How to comment.")
+	typeAs(s, s.Admin, "book/comments", "How to comment.")
 	typeAs(s, s.Token("cy", grants{"book*": auth.Comment}), "book/comments", "Mine.\n")
 	if strings.Contains(s.Do(200, s.Admin, "GET", chapter, ""), "Mine.") {
 		t.Error("the commenter has typed in it")

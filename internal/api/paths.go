@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/stetsync/stet/internal/apicall"
@@ -61,6 +62,13 @@ func canonical(path string) (string, error) {
 	return strings.Join(segments, "/"), nil
 }
 
+// namelessDeletions are the routes that destroy something in any manuscript, under a path that could well be a chapter's name. The other
+// deletions within a manuscript do nothing unless the path has one of its own ids.
+var namelessDeletions = []string{
+	"DELETE /v1/manuscripts/{name}/versions", "DELETE /v1/manuscripts/{name}/versions/{id}",
+	"DELETE /v1/manuscripts/{name}/anchors", "DELETE /v1/manuscripts/{name}/recovery",
+}
+
 // refuseIfAmbiguous is for a caller that has not repeated its path. It refuses a call that a proxy may have made out of the
 // deletion or the export of another manuscript. Any other call would lack its body, or get an answer of another shape.
 func (a *API) refuseIfAmbiguous(route route, r *request) error {
@@ -77,8 +85,10 @@ func (a *API) refuseIfAmbiguous(route route, r *request) error {
 	if other == r.name || protocol.CheckName(other) != nil {
 		return nil
 	}
-	if ledger, err := a.ledger(r.ctx, other); err != nil || !ledger.Exists() && !ledger.Erased { // a deletion is often repeated
-		return err
+	if !slices.Contains(namelessDeletions, route.pattern) {
+		if ledger, err := a.ledger(r.ctx, other); err != nil || !ledger.Exists() && !ledger.Erased { // a deletion is often repeated
+			return err
+		}
 	}
 	return fail(http.StatusConflict, "nothing was done, since this is a call on %q, or one on %q whose %%2F a proxy has decoded; "+
 		"repeat the path from after /v1/, as you sent it, in the header %s", r.name, other, apicall.PathHeader)

@@ -15,7 +15,6 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/apicall"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/protocol"
 )
 
@@ -90,8 +89,15 @@ func TestDeletingAChapterAgainErasesNoVersions(t *testing.T) {
 }
 
 func TestDeletingAChapterThatNeverExistedErasesNoVersions(t *testing.T) {
-	knownbug.Open(t, "PU5", "has erased the book's versions")
-	checkBareDeletion(t, startWithAVersion(t, "The whole book."))
+	s := startWithAVersion(t, "The whole book.")
+	checkBareDeletion(t, s)
+	for _, chapter := range []string{"book%2Fversions%2F1", "book%2Fanchors", "book%2Frecovery"} {
+		req := apitest.Must(apicall.NewRequest(s.Ctx, "DELETE", decodingProxy(t, s)+"/v1/", "manuscripts/"+chapter, s.Admin, nil))
+		if req.Header.Del(apicall.PathHeader); statusOf(req) != 409 {
+			t.Errorf("deleting %s is taken for a call on the book", chapter)
+		}
+	}
+	s.Do(200, s.Admin, "GET", "manuscripts/book/versions/1/content", "")
 }
 
 func TestACarelessPathInTheHeaderChangesNoCall(t *testing.T) {

@@ -86,6 +86,7 @@ func (s *mortalSite) keepVersions() {
 func (s *mortalSite) send(server int, key, call string) string {
 	req, w := requestOf(s.fill(call)), httptest.NewRecorder()
 	req.Header = http.Header{"Authorization": {"Bearer " + s.Admin}, api.KeyHeader: {key}, "If-Match": {"*"}}
+	apitest.RepeatPath(req)
 	s.Handler(server).ServeHTTP(w, req)
 	return fmt.Sprint(w.Code, " ", strings.Replace(w.Body.String(), `,"repeated":true`, "", 1))
 }

@@ -47,13 +47,52 @@ func TestACommenterMakesNoBookButJoinsItOnceItIsMade(t *testing.T) {
 
 func TestACommenterTypesIntoCommentsOnlyIfTheyHaveABook(t *testing.T) {
 	s := start(t, 1)
-	s.Do(200, s.Admin, "PUT", "manuscripts/handbook%2Fcomments/content", "Be kind.")
+	s.Do(200, s.Admin, "PUT", "manuscripts/handbook%2Fcomments/content?format=delta", `[{"insert":"Be kind."}]`)
 	cys := s.Synced(s.Laptop(client.Options{Token: s.Token("cy", grants{"handbook*": auth.Comment})}), "handbook/comments")
 	if err := cys.Insert(1, "Do not "); !errors.Is(err, client.ErrCommentOnly) {
 		t.Fatalf("typing into a chapter: %v", err)
 	}
 	s.Do(201, s.Admin, "PUT", "manuscripts/handbook", "")
 	s.Eventually("they are that book's comments", func() bool { return !cys.Status().CommentOnly })
+}
+
+func TestNoCallMakesAChapterUnderTheNameOfComments(t *testing.T) {
+	s := startWith(t, "A handbook.")
+	for _, name := range []string{"manuscripts/book%2Fcomments", "manuscripts/unmade%2Fcomments"} {
+		for _, format := range []string{"markdown", "html", "text"} {
+			s.Do(400, s.Admin, "PUT", name+"/content?format="+format, "How to comment.")
+		}
+		s.Do(404, s.Admin, "GET", name, "")
+		s.Do(201, s.Admin, "PUT", name, "")
+		s.Do(400, s.Admin, "PATCH", name, `{"title":"How to comment"}`)
+	}
+}
+
+func TestALinkToReadOrCommentGivesNoDeletedText(t *testing.T) {
+	s := startWithAVersion(t, "It rained. The secret.")
+	removeWords(s, " The secret.")
+	typeAs(s, s.Admin, "book/comments", "A remark.\n")
+	s.Do(201, s.Admin, "POST", "manuscripts/book%2Fcomments/versions", `{"name":"First"}`)
+	check := func(token string, want int) {
+		t.Helper()
+		for _, name := range []string{"manuscripts/book", "manuscripts/book%2Fcomments"} {
+			for _, call := range []string{"", "?stored_only=true", "/1/content", "/1/changes", "/present/changes?with=1"} {
+				s.Do(want, token, "GET", name+"/versions"+call, "")
+			}
+		}
+		s.Do(200, token, "GET", "manuscripts/book/content?with_version=true", "")
+	}
+	for level, want := range map[string]int{"read": 403, "comment": 403, "suggest": 200, "write": 200} {
+		link := shareLink(s, s.Admin, "book", level).Token
+		check(link, want)
+		check(apitest.JSON[api.Link](s.Do(200, link, "POST", "guest", `{"name":"Maria"}`)).Token, want)
+		check(shareLink(s, link, "book", "read").Token, 403)
+	}
+	check(s.Token("rex", grants{"book*": auth.Read}), 200)
+
+	old := apitest.Must(s.Secret.Verify(shareLink(s, s.Admin, "book", "comment").Token, time.Now()))
+	old.Book, old.Grants["book/comments"] = auth.Book{}, auth.Write // as in release 1.0
+	check(s.Secret.Mint(old), 403)
 }
 
 func TestALinkOpensNoLaterBookOfItsName(t *testing.T) {

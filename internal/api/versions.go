@@ -82,18 +82,26 @@ func (h history) shows(v versions.Version) bool {
 	return !v.Expired(time.Now()) && (h.level == auth.Admin || !v.IsOfAnotherBook(h.stored.Ledger)) && (h.level >= auth.Write || v.Reason != versions.Hour)
 }
 
-func (a *API) history(r *request) (h history, err error) {
+func (a *API) history(r *request) (history, error) {
 	if r.job.Slot.TooHeavy != nil {
 		return a.storedHistory(r.ctx, r)
 	}
-	h.level = r.claims.Level(r.name)
-	if h.stored, err = a.importer.CatchUp(r.ctx, r.name); err != nil {
+	return a.historyFrom(r.ctx, r, a.importer.CatchUp)
+}
+
+// historyFrom is the only way from a request to the text of a version.
+func (a *API) historyFrom(ctx context.Context, r *request, read func(context.Context, string) (catalog.Copy, error)) (h history, err error) {
+	if !r.claims.SeesVersions(r.name) {
+		return h, fail(http.StatusForbidden, "a link to read or comment shows %q as it is now, and none of its versions; ask for a link to suggest or write", r.name)
+	}
+	h.tooHeavy, h.level = r.job.Slot.TooHeavy, r.claims.Level(r.name)
+	if h.stored, err = read(ctx, r.name); err != nil {
 		return h, err
 	}
 	if !exists(h.stored.Ledger) {
 		return h, missingIn(h.stored.Ledger, r.name)
 	}
-	h.set, err = a.loadVersions(r.ctx, h.stored)
+	h.set, err = a.loadVersions(ctx, h.stored)
 	return h, err
 }
 
@@ -162,16 +170,8 @@ func (h history) reading(c conversion.Converter, id string, p conversion.Purpose
 }
 
 // storedHistory is history without the versions that the next cut would keep. It never loads the text.
-func (a *API) storedHistory(ctx context.Context, r *request) (h history, err error) {
-	h.tooHeavy, h.level = r.job.Slot.TooHeavy, r.claims.Level(r.name)
-	if h.stored, err = a.server.Read(ctx, r.name); err != nil {
-		return h, err
-	}
-	if !exists(h.stored.Ledger) {
-		return h, missingIn(h.stored.Ledger, r.name)
-	}
-	h.set, err = a.loadVersions(ctx, h.stored)
-	return h, err
+func (a *API) storedHistory(ctx context.Context, r *request) (history, error) {
+	return a.historyFrom(ctx, r, a.server.Read)
 }
 
 func (a *API) listVersions(r *request) (err error) {

@@ -16,6 +16,12 @@ const maxGuestName = 60
 // IsGuest reports whether the token is a shared link.
 func (c Claims) IsGuest() bool { return len(c.Origins) > 0 }
 
+// SeesVersions reports whether a token that may read a manuscript may read its versions too, and so its deleted text. A link to read
+// or comment may not. The book's level counts for its comments, since release 1.0 let a commenter's link write those.
+func (c Claims) SeesVersions(doc string) bool {
+	return !c.IsGuest() || min(c.Level(doc), c.LevelGiven(c.Book.Name, Admin)) >= Suggest
+}
+
 // GuestName returns the name for a link that is shared from this token, or for this token if it is a link itself.
 func (c Claims) GuestName(chosen string) (string, error) {
 	chosen = strings.Join(strings.Fields(chosen), " ")

@@ -1,7 +1,6 @@
 package versions
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,8 +8,6 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/lab/knownbug"
-	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/store"
 )
 
 func TestEachLargeDeletionGetsAVersionHoweverManyThereAre(t *testing.T) {
@@ -42,24 +39,6 @@ func TestRestoringOneEndOfAMoveBackFromAnOldVersionRestoresBoth(t *testing.T) {
 	d.order = nil // as before release 1.3
 	if times := strings.Count(must(d.restore(Choice{Changes: []string{d.changes()[0].ID}})), "owls"); times != 1 {
 		t.Errorf("the owls are there %d times", times)
-	}
-}
-
-func TestUnmergedTextIsKeptThoughTheNamedVersionsAreFull(t *testing.T) {
-	knownbug.Open(t, "WC5", "no version has the lost text")
-	ctx, log, lost := t.Context(), Of(new(store.Memory), "book"), delta.Delta{{Insert: "A saved chapter."}}
-	err := log.Update(ctx, func(s *Set) error {
-		for i := range maxNamed {
-			must(s.Add(Version{Reason: Named, Name: fmt.Sprint(i), Time: noon}, delta.Delta{{Insert: fmt.Sprint("Draft ", i)}}))
-		}
-		return nil
-	})
-	state := manuscriptlog.Base{Ledger: manuscriptlog.NewLedger(), Text: func() (delta.Delta, error) { return lost, nil }}
-	if err := errors.Join(err, log.KeepUnmerged(ctx, state, "ann", noon)); err != nil {
-		t.Fatal(err)
-	}
-	if _, isKept := must(log.Load(ctx)).Find(lost.Digest()); !isKept {
-		t.Error("no version has the lost text")
 	}
 }
 

@@ -12,6 +12,9 @@ import (
 // unmergedName is that of each version that KeepUnmerged makes.
 const unmergedName = "Saved before a restore, and not merged"
 
+// Those may exceed the limits on named versions by so much. Nothing else may, so people cannot use this room up.
+const reservedNamed, reservedBytes = maxNamed, 2 * maxNamedBytes
+
 // KeepUnmerged keeps the text of a lost state that the manuscript may not take: it is of a later book of the name, or from after a
 // lost discard. The version is named, since it is the service's only copy. Nothing is kept twice, nor from before an erasure.
 func (l Log) KeepUnmerged(ctx context.Context, state manuscriptlog.Base, author string, now time.Time) error {
@@ -28,7 +31,7 @@ func (l Log) KeepUnmerged(ctx context.Context, state manuscriptlog.Base, author 
 			return err
 		}
 		s.markHandled(baseID(state))
-		v := Version{Reason: Named, Name: unmergedName, Author: author, Time: now, Origin: ^uint64(0), book: state.Ledger.Book()}
+		v := Version{Reason: Named, Name: unmergedName, Author: author, Time: now, Origin: ^uint64(0), book: state.Ledger.Book(), usesReserve: true}
 		if same, _ := s.Find(reading.Digest()); same.Reason == Named || len(reading) == 0 {
 			return nil
 		}

@@ -22,4 +22,8 @@ At first that was also so for a chapter that had been deleted, which a repeated 
 did the same. So did a raw `é` in the address, in earlier releases too. Each segment is now escaped anew, and the header can never take an escape away.
 
 **Tests.** `TestAProxyThatDecodesPathsChangesNoCall`, `TestACarelessPathInTheHeaderChangesNoCall`, `TestDeletingAChapterAgainErasesNoVersions`, `web/test/gateways.test.ts`.
-`TestDeletingAChapterThatNeverExistedErasesNoVersions` is expected to fail.
+
+**The second fix** gives up the bare call. With no `Stet-Path`, and no `%2F` to show that the path came as it was sent, a `DELETE` of `a/versions`, `a/versions/1`, `a/anchors` or `a/recovery`
+gets 409, whatever exists. The last three had the same fault. A program that sends these must add the header; `stet` and both clients always have.
+The deletions of a thread, a remark, an image or a laptop stay as they were. They do nothing unless the path has an id that `a` holds, and refusing them would stop far more programs.
+A parameter that names the book would have been a second way to say what the header says. `TestDeletingAChapterThatNeverExistedErasesNoVersions`.

@@ -39,4 +39,6 @@ can read the other.
 though nobody has deleted it, is kept as a named version of its own book (`Ledger.ShutsOut`). An admin can export it under any name. Nothing is kept of a book that was deleted, nor after
 `stet versions erase --all`, nor beyond the limits of named versions; its laptops still keep copies. It costs a version for each different text that laptops bring.
 `TestTheLaterBookOfANameIsKeptForAdminsIfTheEarlierIsWrittenIn`.
-`TestUnmergedTextIsKeptThoughTheNamedVersionsAreFull` is expected to fail.
+
+**The fourth fix,** which is also [QC2](QC2-text-since-a-lost-discard.md)'s. A book whose named versions were full got none. Such a text may now exceed that limit, by 500 versions and 128 MiB.
+Only `KeepUnmerged` can use that room. It goes by a flag in memory, since any writer can give a version the same name. `TestUnmergedTextIsKeptThoughTheNamedVersionsAreFull`.

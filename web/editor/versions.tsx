@@ -145,7 +145,7 @@ export function Versions(props: Props) {
           <p class="hint">
             {list.versions.length > 0 ? `They take ${bytes(list.stored_bytes)} on the server.` : "There are none yet."}{" "}
             A named version is kept until it is erased. The server also keeps one for a time from just before each large
-            deletion, import or restore. Everybody who can read the manuscript can read its versions.
+            deletion, import or restore. Links to read or comment do not show them.
           </p>
         )}
       </Panel>

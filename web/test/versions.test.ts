@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { eventually } from "./harness.js";
+import { eventually, Laptop } from "./harness.js";
 import { agree, select, shows } from "./page.js";
 import { ann, begin, ben, go, server, typeAfter } from "./stage.js";
 
@@ -71,4 +71,16 @@ test("versions are named, compared, restored a passage at a time, and erased", a
   await a.getByLabel("Storage").click();
   await shows(a, ".panel", /3 versions take \d+ B/);
   await agree(go, a);
+});
+
+test("a link to read or comment is offered no versions, and one to suggest is", async (t) => {
+  await begin("shared", "A poem.");
+  for (const [level, count] of Object.entries({ read: 0, comment: 0, suggest: 1 })) {
+    const { token } = JSON.parse(await server.api("POST", "shared", "/share", JSON.stringify({ level })));
+    const guest = await Laptop.start(server, token);
+    t.after(() => guest.kill());
+    const page = await guest.open("shared");
+    await page.getByLabel("Export and import").waitFor();
+    assert.equal(await page.getByLabel("Versions").count(), count, level);
+  }
 });

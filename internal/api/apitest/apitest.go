@@ -17,6 +17,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/apicall"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/server"
@@ -138,11 +139,19 @@ func (s *Site) Synced(l *client.Laptop, name string) *client.Manuscript {
 	return m
 }
 
+// RepeatPath gives a deletion the header without which some are refused. Other calls stay as a bare program would send them.
+func RepeatPath(req *http.Request) {
+	if req.Method == http.MethodDelete {
+		req.Header.Set(apicall.PathHeader, strings.TrimPrefix(req.URL.EscapedPath(), "/v1/"))
+	}
+}
+
 // Do calls the API of the last server, and fails the test unless the status is as wanted.
 func (s *Site) Do(want int, token, method, path, body string) string {
 	s.t.Helper()
 	req := Must(http.NewRequestWithContext(s.Ctx, method, s.URLs[len(s.URLs)-1]+"/v1/"+path, strings.NewReader(body)))
 	req.Header.Set("Authorization", "Bearer "+token)
+	RepeatPath(req)
 	resp := Must(http.DefaultClient.Do(req))
 	defer resp.Body.Close()
 	answer := string(Must(io.ReadAll(resp.Body)))

@@ -88,6 +88,7 @@ func call(server *proc, token, method, path, body string, patience time.Duration
 	defer cancel()
 	req := must(http.NewRequestWithContext(ctx, method, "http://"+server.HTTP+path, strings.NewReader(body)))
 	req.Header.Set("Authorization", "Bearer "+token)
+	req.Header.Set("Stet-Path", strings.TrimPrefix(req.URL.EscapedPath(), "/v1/"))
 	for i := 0; i < len(header); i += 2 {
 		req.Header.Set(header[i], header[i+1])
 	}

@@ -5,6 +5,7 @@ import { fetchApi } from "../../src/api.js";
 import { fetchOnce } from "../../src/keys.js";
 import {
   callWith,
+  levelWith,
   limitTokens,
   hasExpired,
   higher,
@@ -72,6 +73,10 @@ function accountOf(subject: string, tokens: string[], doc: string): Account {
     },
   };
 }
+
+/** A link to read or comment shows a manuscript as it is, and the service refuses it the versions. */
+export const seesVersions = ({ token }: Account, doc: string) =>
+  !readToken(token)?.isGuest || !["read", "comment"].includes(levelWith(token, doc));
 
 export const linkTo = (account: Pick<Account, "subject">, doc?: string) =>
   `#${new URLSearchParams({ as: account.subject, ...(doc && { doc }) })}`;

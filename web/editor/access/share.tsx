@@ -7,8 +7,8 @@ import { Confirm, Dialog, Tool } from "../ui.js";
 const allowed: Record<string, string> = {
   read: "read the manuscript and its comments",
   comment: "comment on the manuscript but not edit it",
-  suggest: "comment and import files as suggestions",
-  write: "edit and comment",
+  suggest: "comment, import files as suggestions, and read earlier versions",
+  write: "edit, comment, and read earlier versions",
 };
 
 /** What the server answered when it was asked for a link at some level, for somebody. */

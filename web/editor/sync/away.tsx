@@ -93,7 +93,7 @@ export function AwayPanel({ report, ...props }: Props & { report?: AwayReport })
           {changes.map(({ parts }, i) => (
             <Quote class="card change" parts={parts} onClick={() => showChange(i)} />
           ))}
-          {report.moreChanges && <p class="hint">There were more, further on. Versions can compare the whole text.</p>}
+          {report.moreChanges && <p class="hint">There were more, further on.</p>}
         </>
       )}
       <footer>
