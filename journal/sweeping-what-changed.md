@@ -16,7 +16,7 @@ read everything twice: 6.5 s at that size. A repair rewrote everything too.
 | Pebble's blob files | Not built. In 2.1.7 a blob file holds many values, and is rewritten by a ratio of garbage and an age. No call says "now", so there could be no deadline. [They were tried later](bytes-written.md), with one value in each, and stalled commits. |
 | A file of our own for each large record | Not built, since the third option was enough. It would add a second sync to a commit, orphans after a power cut, and a second kind of file to copy, scrub and salvage. |
 
-To measure the second option again, have `endOfFile` return nil.
+The third option stalled large libraries, and has given way to [a middle level](a-middle-level.md).
 
 The cuts use Pebble's `SpanPolicyFunc`, which is marked experimental. They are only advice: if a later Pebble ignored them, erasure would hold
 and `TestASweepRewritesOnlyWhereSomethingWasDeleted` would fail. The rule that erases is just "take every table to the bottom", which has no state.

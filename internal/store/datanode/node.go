@@ -352,14 +352,7 @@ func (n *Node) supervise(ctx context.Context, r *run) {
 		work.Go(func() { n.rememberIdentity(working, r) })
 		work.Go(func() { n.scrub(working, r) })
 		for _, d := range r.disks {
-			work.Go(func() {
-				// The first is early, since the last run may have ended just before one.
-				for wait := n.cfg.Sweep / 30; sleep(working, wait); wait = n.cfg.Sweep / 3 {
-					if err := d.sweepGently(working, n.cfg.Sweep/30); err != nil && working.Err() == nil {
-						n.cfg.Logger.Warn("a sweep failed", "error", err)
-					}
-				}
-			})
+			work.Go(func() { n.keepSwept(working, d) })
 		}
 		var err error
 		select {
