@@ -62,7 +62,7 @@ func (s *Spread) Surplus(now time.Duration, own Standing, others []Standing) int
 		}
 	}
 	share := all / takers
-	hasTooMany := now-s.joined <= spreadFor && own.Laptops > share+share/10+10
+	hasTooMany := now-s.joined <= spreadFor && own.Laptops > share+share/20+10
 	oneIn := 100
 	if !slow {
 		if oneIn = 300; !hasTooMany || emptiest.Delay > max(OnTime, own.Delay) {

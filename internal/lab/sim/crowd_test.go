@@ -325,7 +325,7 @@ func TestLaptopsLeaveAStarvedServerAndReturnOnlyAfterItsRest(t *testing.T) {
 			w.fail("it had %d and has %d, and one waited %v", left, c.on(starved), c.longest)
 		}
 		starved.processor.cores = 0.5
-		if w.pass(25 * time.Second); c.on(starved) < 140 { // each of the others may keep a tenth and ten over its share
+		if w.pass(25 * time.Second); c.on(starved) < 140 { // each of the others may keep a twentieth and ten over its share
 			w.fail("it has only %d back", c.on(starved))
 		}
 	})

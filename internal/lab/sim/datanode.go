@@ -48,6 +48,9 @@ type dataNode struct {
 	zone      string
 	writing   int
 	sync      time.Duration // the usual most that one takes
+	perByte   time.Duration // that a write takes besides, if a story says so
+	hangs     time.Duration // no write that begins before then ends before then
+	written   int           // bytes, so far
 	repairing bool
 	trusted   bool // it is started with TrustDisk
 	node      *raftstore.Node
@@ -469,8 +472,13 @@ func (d disk) Write(changes []raftstore.Change, done func()) {
 	if w.chance(w.luck.delay) {
 		takes = w.while()
 	}
-	node.writing++
-	w.after(w.between(takes/2, takes), d.process, func() {
+	size := 0
+	for _, change := range changes {
+		size += len(change.Value)
+	}
+	node.writing, node.written = node.writing+1, node.written+size
+	besides := max(0, node.hangs-w.now) + time.Duration(size)*node.perByte
+	w.after(besides+w.between(takes/2, takes), d.process, func() {
 		*d.contents = d.contents.changed(changes)
 		w.after(takes/4, d.process, func() {
 			node.writing--

@@ -120,6 +120,7 @@ const (
 	frameReceiving    // in place of the answers that a long message holds up; see long.go
 	frameIntroduction // to a client; see misdial.go
 	frameBusy         // in place of a tick that is late; see busy.go
+	frameCopying      // to a group's leader; see retention.go
 )
 
 func frame(kind byte, parts ...[]byte) []byte {

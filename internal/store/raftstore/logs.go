@@ -95,6 +95,12 @@ func (h *heldLog) from(number uint64) (first uint64, records []record) {
 	return first, h.records[first-h.first:]
 }
 
+// holds reports whether an append has been made, and its record is still there. The sum covers the place in the log.
+func (s *logs) holds(c command, sum uint64) bool {
+	_, next := s.byName[c.log].from(c.pos.Number + 1)
+	return len(next) > 0 && next[0].sum == sum
+}
+
 // An effect is what applying an entry did.
 type effect struct {
 	live    summary  // the entry's own, unless it has changed nothing
@@ -111,8 +117,7 @@ func (s *logs) apply(index uint64, c command, sum uint64) (e effect, ok bool) {
 		h = nil
 	case opAppend:
 		if h.end() != c.pos {
-			_, next := h.from(c.pos.Number + 1)
-			return noEffect(index), len(next) > 0 && next[0].sum == sum
+			return noEffect(index), s.holds(c, sum)
 		}
 	case opTrim:
 		first, rest := h.from(c.pos.Number)

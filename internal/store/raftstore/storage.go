@@ -204,7 +204,7 @@ func (g *replica) end() position {
 
 // startAt empties the Raft log, and makes a snapshot the replica's state.
 func (g *replica) startAt(b snapshotMeta, c contents) {
-	g.snapshotMeta, g.applied, g.members, g.steps = b, b.position, b.members, nil
+	g.snapshotMeta, g.applied, g.members, g.steps, g.stepBytes = b, b.position, b.members, nil, 0
 	g.logs, g.directory = c.logs, c.directory
 	g.log.MemoryStorage = raft.NewMemoryStorage()
 	if b.index > 0 {
@@ -252,6 +252,7 @@ func (g *replica) truncate(index uint64) {
 	}
 	passed := g.steps[:index-g.snapshotMeta.index]
 	for _, s := range passed {
+		g.stepBytes -= s.size
 		for _, needless := range s.garbage {
 			g.queue.put(Change{Key: entryKey(g.group, g.snapshotMeta.generation, needless)})
 		}
