@@ -16,7 +16,7 @@ import (
 const (
 	maxShown      = 128
 	maxOnlookers  = 64       // those who have not edited are let in only while fewer than this are shown
-	maxShownBytes = 64 << 10 // as for a short answer, which is not paced either
+	maxShownBytes = 64 << 10 // as for a short answer
 	shownIdleFor  = 60       // seconds without an edit, after which one gives way to a writer
 )
 
@@ -59,7 +59,7 @@ func (o *Owner) announce(s *Session, data []byte) {
 	}
 	r := &o.roster
 	old := r.byLaptop[s.id]
-	if len(data) > protocol.MaxPresence || old != s && (!s.following || old != nil && old.ask.Number > s.ask.Number) {
+	if len(data) > protocol.MaxPresence || old != s && (!s.following && !s.turn.isLevel || old != nil && old.ask.Number > s.ask.Number) {
 		return
 	}
 	msg := protocol.Presence{Laptop: s.id, Subject: s.Subject, Name: s.Person, Data: data}.Encode()

@@ -20,7 +20,6 @@ const (
 	maxBacklog = 64 << 20    // queued in a partition; beyond it, large pushes may be told to come again; see isFullFor
 	checkEvery = time.Second // an idle partition looks at its log
 	stuckAfter = 500 * time.Millisecond
-	bulkQueue  = 128 << 10
 )
 
 var errDeposed = errors.New("another server has taken the partition")
@@ -51,7 +50,6 @@ type partition struct {
 	links     []*downlink
 	unsent    []*downlink // those with frames to send
 	audiences uint64      // so far
-	scratch   wire.Writer // for pace
 
 	points      pointState
 	savedSeal   []byte // points.Sealed, as of the last commit that succeeded
