@@ -85,7 +85,7 @@ func TestASlowBackendIsAskedNoFasterThanItAnswers(t *testing.T) {
 			time.Sleep(2 * askWithin)
 			access.turns.mu.Lock()
 			defer access.turns.mu.Unlock()
-			if access.turns.underWay+len(access.turns.askers)+access.turns.waiting.Len() > 0 {
+			if held := access.turns; held.underWay+len(held.firsts.askers)+held.firsts.waiting.Len()+len(held.renewals.askers)+held.renewals.waiting.Len() > 0 {
 				t.Errorf("%+v: some turns are still held", c)
 			}
 		})
@@ -121,5 +121,37 @@ func TestOneSubjectThatHangsTheBackendKeepsNobodyWaiting(t *testing.T) {
 			t.Errorf("after %v, %d have no answer", time.Since(began), left)
 		}
 		odd.Wait()
+	})
+}
+
+// SS5. Her renewals need a tenth of the backend, and the newcomers twice the whole.
+func TestAWriterWithManyChaptersIsRenewedAmidNewcomers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chapters, lasts = 100, 4 * DefaultTTL
+		access := (&slowBackend{takes: 100 * time.Millisecond, freeAt: make([]time.Time, 1)}).access(DefaultTTL)
+		if left := openAll(access, "writer", 1, chapters, time.Minute); left > 0 {
+			t.Fatal("there are no first answers")
+		}
+		var all sync.WaitGroup
+		var lapsed atomic.Int64
+		end := time.Now().Add(lasts)
+		for i := range chapters {
+			all.Go(func() {
+				for ; time.Now().Before(end); time.Sleep(time.Second) {
+					if _, _, err := access.Level("writer0", fmt.Sprint("book", i)); err != nil {
+						lapsed.Add(1)
+						return
+					}
+				}
+			})
+		}
+		for i := 0; time.Now().Before(end); i++ {
+			all.Go(func() { _, _, _ = access.Level(fmt.Sprint("visitor", i), "book0") })
+			time.Sleep(time.Second / 20)
+		}
+		if all.Wait(); lapsed.Load() > 0 {
+			t.Errorf("%d of her answers have lapsed", lapsed.Load())
+		}
+		time.Sleep(2 * askWithin)
 	})
 }
