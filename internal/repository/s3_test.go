@@ -6,12 +6,14 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -163,5 +165,44 @@ func TestCredentialsAreThoseOfAWSsTools(t *testing.T) {
 	isRefused.Store(false)
 	if check(t, list()); !strings.Contains(fmt.Sprint(signedBy.Load()), "Credential=ROLE/") {
 		t.Errorf("the request is signed %q", signedBy.Load())
+	}
+}
+
+// AS1. The server answers only once all the requests of a pass have come, so each pass needs as many connections.
+func TestPartitionsThatPassTogetherKeepTheirConnections(t *testing.T) {
+	const partitions, passes = 48, 8
+	isolateAWS(t)
+	var arrived sync.WaitGroup
+	var opened atomic.Int64
+	s3 := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		arrived.Done()
+		arrived.Wait()
+		w.WriteHeader(http.StatusNoContent)
+	}))
+	s3.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			opened.Add(1)
+		}
+	}
+	s3.Start()
+	defer s3.Close()
+	t.Setenv("AWS_ENDPOINT_URL", s3.URL)
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	b := must(dialBucket("s3://books"))
+	for range passes {
+		var pass sync.WaitGroup
+		arrived.Add(partitions)
+		for range partitions {
+			pass.Go(func() {
+				if err := b.client.RemoveObject(t.Context(), b.name, "manifest", minio.RemoveObjectOptions{}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		pass.Wait()
+	}
+	if opened.Load() > partitions*passes/2 { // net/http drops a connection whose writer reports late, as on a busy machine
+		t.Errorf("%d passes of %d partitions opened %d connections", passes, partitions, opened.Load())
 	}
 }
