@@ -3,6 +3,7 @@ package replica
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/protocol"
@@ -129,5 +130,28 @@ func TestALingeringSessionDoesNotTakeItsLaptopAway(t *testing.T) {
 	s.ann.link.Close()
 	if s.syncAll(s.bob); len(s.bob.coEditors) > 0 {
 		t.Error("Ann is still shown")
+	}
+}
+
+// SS1.
+func TestCoEditorsAreReportedGoneWhileTheConnectionIsLost(t *testing.T) {
+	h, shown := newHost(t, 2, 1), ""
+	h.laptop.options.OnPresence = func(p protocol.Presence) { shown = string(p.Data) }
+	h.save()
+	hear := func(f protocol.Frame) {
+		h.Receive(f.Append(nil), h.now)
+		h.Poll(h.now)
+	}
+	if hear(protocol.Frame{Channel: h.channel, Data: protocol.Presence{Laptop: 7, Data: []byte("bob")}.Encode()}); shown != "bob" {
+		t.Fatal("Bob is not shown")
+	}
+	for ; h.laptop.Status().Following && h.now < time.Minute; h.now += 10 * time.Millisecond {
+		h.Poll(h.now)
+	}
+	if shown != "" || !h.Online() {
+		t.Fatalf("the silent connection is kept: %v, and Bob is shown as %q", h.Online(), shown)
+	}
+	if hear(protocol.Frame{Kind: protocol.FramePong}); shown != "bob" {
+		t.Error("the session has gone on, and Bob is not shown again")
 	}
 }
