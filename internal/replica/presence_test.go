@@ -148,8 +148,8 @@ func TestCoEditorsAreReportedGoneWhileTheConnectionIsLost(t *testing.T) {
 	for ; h.laptop.Status().Following && h.now < time.Minute; h.now += 10 * time.Millisecond {
 		h.Poll(h.now)
 	}
-	if shown != "" || !h.Online() {
-		t.Fatalf("the silent connection is kept: %v, and Bob is shown as %q", h.Online(), shown)
+	if shown != "" || !h.conn.Online() {
+		t.Fatalf("the silent connection is kept: %v, and Bob is shown as %q", h.conn.Online(), shown)
 	}
 	if hear(protocol.Frame{Kind: protocol.FramePong}); shown != "bob" {
 		t.Error("the session has gone on, and Bob is not shown again")
