@@ -53,13 +53,18 @@ func TestAnySplitOrJoinIsRestoredWholeBesideARewordedLine(t *testing.T) {
 				}
 				for _, reworded := range rewordings(lines[his], typed) {
 					bens := slices.Replace(slices.Clone(lines), his, his+1, reworded)
+					right := []string{letters(written(lines)), letters(written(bens))}
+					if slices.Equal(reworded, typed) { // Nothing ties his line to the old one, so each is a change of its own.
+						right = append(right, letters(written(slices.Insert(slices.Clone(lines), his+1, typed))),
+							letters(written(slices.Delete(slices.Clone(lines), his, his+1))))
+					}
 					for at := 1; at < len(line); at++ {
 						split := func(all [][]string) [][]string {
 							return slices.Replace(slices.Clone(all), hers, hers+1, line[:at], line[at:])
 						}
 						for _, texts := range [][2]string{{written(lines), written(split(bens))}, {written(split(lines)), written(bens)}} {
 							for _, got := range restoresOf(sketch(texts[0]), sketch(texts[1])) {
-								if letters(got) != letters(texts[0]) && letters(got) != letters(texts[1]) {
+								if !slices.Contains(right, letters(got)) {
 									t.Errorf("a change from %q\nto %q\nis restored as %q", texts[0], texts[1], got)
 								}
 							}

@@ -90,7 +90,8 @@ func (d *divider) pairRest(to [2]int) {
 }
 
 // pairUnseated pairs the next blocks, which neither words nor ids pair. Equal ones at either end stay, such as blank ones. A row, a cell
-// and what has moved are each a pair of their own. Other paragraphs are paired from the top, and any that remain are a pair of their own.
+// and what has moved are each a pair of their own. Other paragraphs are paired from the top, if mayReplace allows it, and any that remain
+// are a pair of their own.
 func (d *divider) pairUnseated(end [2]int) {
 	areEqual := func(at [2]int) bool { return d.texts[0].blocks[at[0]].Equal(d.texts[1].blocks[at[1]]) }
 	areLeft := func(to [2]int) bool { return d.next[0] < to[0] && d.next[1] < to[1] }
@@ -113,8 +114,7 @@ func (d *divider) pairUnseated(end [2]int) {
 			}
 		}
 		both, side := d.next, 0
-		for heads[0].isPlain() && heads[1].isPlain() && both[0] < heads[0].end && both[1] < heads[1].end &&
-			d.texts[0].seating.seats[both[0]].last() == d.texts[1].seating.seats[both[1]].last() {
+		for heads[0].isPlain() && heads[1].isPlain() && both[0] < heads[0].end && both[1] < heads[1].end && d.mayReplace(both) {
 			both = step(both, 1)
 		}
 		if both == d.next {
@@ -126,6 +126,17 @@ func (d *divider) pairUnseated(end [2]int) {
 		d.emit(both)
 	}
 	d.emit(end)
+}
+
+// mayReplace reports whether two blocks can be one change. Restoring that takes the second one's words away, so they must share a cell
+// or a word, unless one is blank. Otherwise the second may be a co-editor's new paragraph, in the place of a deleted one.
+func (d *divider) mayReplace(at [2]int) bool {
+	a, b := d.texts[0], d.texts[1]
+	if x, y := a.seating.seats[at[0]].last(), b.seating.seats[at[1]].last(); x != "" || y != "" {
+		return x == y
+	}
+	had, has := bagOf([]rune(a.blocks[at[0]].Text())), wordsOf([]rune(b.blocks[at[1]].Text()))
+	return had.size == 0 || len(has) == 0 || slices.ContainsFunc(has, func(word string) bool { return had.counts[word] > 0 })
 }
 
 // A rest is some neighbouring blocks that only one reading has there, for one reason.

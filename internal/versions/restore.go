@@ -70,6 +70,9 @@ func (c Choice) pick(version, present delta.Delta, orders Orders) (delta.Delta, 
 		} else if whole[i] {
 			text = p.first
 		}
+		if isAlone := len(p.first) == 0 || len(p.second) == 0; isAlone && len(all) > 0 && len(text) > 0 && text[0].Insert[0] != '\n' {
+			all = append(all, delta.Op{Insert: "\n"}) // a first line needs no marker until it follows another
+		}
 		all = append(all, text...)
 	}
 	if all = joined([]delta.Delta{all}); all.Equal(version) {

@@ -60,7 +60,7 @@ func TestAComparisonShowsSuggestionsCommentsAndNewParagraphsAsSuch(t *testing.T)
 		{"¶The old cat.", "¶The [c old] [b cat].", "same(The ) commented(old) same( ) formatted(cat) same(.)"},
 		{"¶He left.¶End.", "¶He left early.¶Chapter two¶It rained.¶End.", "same(He left) added( early) same(.) | added(¶Chapter two¶It rained.)"},
 		{"¶He left.", "¶Preface¶So he left.", "added(¶Preface) | removed(He) added(So he) same( left.)"},
-		{"¶Yes¶End.", "¶No¶Chapter two¶End.", "removed(Yes) added(No) | added(¶Chapter two)"},
+		{"¶Yes¶End.", "¶No¶Chapter two¶End.", "removed(¶Yes) | added(¶No¶Chapter two)"},
 		{"¶One.¶Two.¶End.", "¶One!¶End.", "same(One) removed(.) added(!) | removed(¶Two.)"},
 	} {
 		if got := describe(Compare(sketch(c.first), sketch(c.second), Orders{})); got != c.want {

@@ -238,6 +238,9 @@ func TestAComparisonAccountsForBothReadingsAndEachChangeCanBeRestored(t *testing
 			want, at := "", 0
 			for _, other := range changes {
 				if _, stays := sides(other); other.ID != change.ID {
+					if other.From == other.To && stays[0] != '\n' && change.From == 0 && change.To == other.From {
+						stays = "\n" + stays // the present's first line now follows the version's
+					}
 					want, at = want+string(letters[at:other.From])+stays, other.To
 				}
 			}
