@@ -197,7 +197,11 @@ function Comparison(props: ComparisonProps) {
 
   const shown = Array.isArray(changes) ? changes : undefined;
   const hasParts = (test: (part: Change["parts"][number]) => boolean) => shown?.some(({ parts }) => parts.some(test));
-  const isSelected = ({ from, to }: Change) => from <= selected!.to && selected!.from <= to;
+  /** A change that only touches the selection is not in it, unless all that is selected is added text, which has no length. */
+  const isSelected = ({ from, to }: Change) =>
+    selected!.from === selected!.to
+      ? from <= selected!.to && selected!.from <= to
+      : from < selected!.to && selected!.from < to;
   /** It names the changes as they were shown, so that what co-editors have written since is left alone. */
   const restore = async (chosen: Change[] | undefined, passage: Passage | undefined, isWhole: boolean) => {
     setBusy(true);

@@ -80,6 +80,17 @@ test("a late picture replaces the words that were selected, unless somebody has 
   await b.reads("▣ called./The ▣mills stood idle./Plates: end.");
 });
 
+test("pictures arrive in a book that she has left meanwhile", async () => {
+  const [a, b] = await desksWith(book);
+  const open = await slowDisk(a);
+  await a.after("Plates:");
+  await pasteFiles(a, 2);
+  await a.page.evaluate(() => void (location.hash = location.hash.replace(/doc=[^&]*/, "doc=another")));
+  await shows(a.page, "main", /another/);
+  await open();
+  await b.reads("Owls called./The mill stood idle./Plates:▣▣ end.");
+});
+
 test("a dragged picture that a co-editor's change has displaced moves none of her selected words", async () => {
   const [a, b] = await desksWith(book);
   await a.after("Plates:");

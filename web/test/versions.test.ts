@@ -84,3 +84,23 @@ test("a link to read or comment is offered no versions, and one to suggest is", 
     assert.equal(await page.getByLabel("Versions").count(), count, level);
   }
 });
+
+test("restoring a selected paragraph leaves what a co-editor has typed just before it and in its place", async () => {
+  const [a, b] = await begin("in its place", "Marta counted.\nStorms came.\nThe end.", ann, ben);
+  await a.getByLabel("Versions").click();
+  await a.getByLabel("Name for the present text").fill("Draft");
+  await a.keyboard.press("Enter");
+  await shows(a, ".versions", /Draft/);
+  await a.evaluate(() => doc.delete(doc.text().indexOf("\nStorms"), "\nStorms came.".length));
+  await agree(go, a, b);
+  await typeAfter(b, "counted.", " Twice.\nNobody knew.");
+  await agree(go, a, b);
+  await a.getByRole("button", { name: /Draft/ }).click();
+  await a.locator(".changes .removed", { hasText: "Storms" }).evaluate(({ firstChild: words }) => {
+    getSelection()!.setBaseAndExtent(words!, 0, words!, words!.textContent!.length);
+  });
+  await a.getByRole("button", { name: "Restore the selection" }).click();
+  await eventually(async () =>
+    assert.equal(await b.evaluate(() => doc.text()), "Marta counted. Twice.\nStorms came.\nNobody knew.\nThe end."),
+  );
+});
