@@ -63,6 +63,8 @@ func (s *backupSource) checkHasNoBackup(ctx context.Context) error {
 		s.location, s.archive.Latest.Local().Format(time.DateTime), entries[len(entries)-1].Time.Local().Format(time.DateTime))
 }
 
+func (s *backupSource) isSecondCopy() bool { return s.archive != nil && isSecondCopy(s.location) }
+
 // readOnce reports whether the backup comes through a pipe.
 func (s *backupSource) readOnce() bool {
 	info, err := os.Stat(s.location)

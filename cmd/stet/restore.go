@@ -129,7 +129,7 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 		return err
 	}
 	to := backup.Target{Store: client, Partitions: len(layout.Homes), Recovery: o.recovery, Revoke: revocations}
-	to.Archived, to.BeforeFinish = o.source.archive != nil, o.settleArchive
+	to.Archived, to.BeforeFinish = o.source.archive != nil && !o.source.isSecondCopy(), o.settleArchive
 	if err := o.checkArchiveIsFree(ctx, client); err != nil {
 		return err
 	}

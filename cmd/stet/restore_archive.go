@@ -39,6 +39,12 @@ func (o *restoreOptions) checkArchiveIsFree(ctx context.Context, st store.Store)
 
 // settleArchive tells a store that has been filled what it may do with an archive.
 func (o *restoreOptions) settleArchive(ctx context.Context, st store.Store) error {
+	if o.dir != "" && o.source.isSecondCopy() {
+		if !isSameFile(o.source.location, secondCopy(o.dir).dir()) {
+			return nil // it will make one of its own
+		}
+		return o.source.archive.AllowNext(ctx, st)
+	}
 	if o.dir != "" && o.source.archive != nil { // so that it does not go on without one unnoticed
 		if err := noteArchive(filepath.Join(o.dir, "store"), o.source.location); err != nil {
 			return err

@@ -24,21 +24,24 @@ func init() {
 		Use:   "serve",
 		Short: "Run everything in one process",
 		Long: "Run a store and an editing server in one process, with no configuration. It makes its secret on the first\n" +
-			"start, and prints a link that opens the editor, signed in. The same token is left in DATA/token.",
+			"start, and prints a link that opens the editor, signed in. The same token is left in DATA/token.\n\n" +
+			"Without --archive, it keeps a second copy in DATA/archive, from which a damaged store can be restored.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if o.secret, err = auth.LoadOrCreateSecret(filepath.Join(dir, "secret")); err != nil {
 				return err
 			}
 			o.Logger = nodeLogger(cmd, slog.LevelInfo)
+			second := secondCopy(dir)
+			defer func() { err = second.explain(err) }()
 			if err := o.prepareOwner(); err != nil {
 				return err
 			}
-			if err := o.rememberArchive(filepath.Join(dir, "store")); err != nil {
+			if err := o.rememberArchive(second.store()); err != nil {
 				return err
 			}
 			node, err := datanode.Start(cmd.Context(), datanode.Config{
-				Dir: filepath.Join(dir, "store"), Partitions: o.Partitions, Sweep: o.sweep(), Logger: o.Logger, Witnessed: o.Archive != nil,
+				Dir: second.store(), Partitions: o.Partitions, Sweep: o.sweep(), Logger: o.Logger, Witnessed: o.Archive != nil,
 			})
 			if err != nil {
 				return err
@@ -62,6 +65,15 @@ func init() {
 				return err
 			}
 			if err := o.checkArchiveNotForgotten(ctx); err != nil {
+				return err
+			}
+			if o.archive.location == "" {
+				err = o.keepSecondCopy(ctx, second)
+			} else {
+				o.awaitWitness(ctx)
+				err = o.dropSecondCopy(ctx, second)
+			}
+			if err != nil && ctx.Err() == nil {
 				return err
 			}
 			o.Addr, o.Alone = "local", true

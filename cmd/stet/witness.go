@@ -126,7 +126,7 @@ func (o *serverOptions) checkArchiveNotForgotten(ctx context.Context) error {
 		return nil
 	}
 	location, err := archive.LastLocation(ctx, o.Store)
-	if location != "" {
+	if location != "" && location != archive.SecondCopy {
 		return forgottenArchive(location)
 	}
 	return err

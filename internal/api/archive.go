@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stetsync/stet/internal/archive"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/link"
@@ -157,9 +158,9 @@ type Archive struct {
 // recentBackup leaves a daily backup time to fail once and be repeated.
 const recentBackup = 36 * time.Hour
 
-// Unprotected reports whether the cluster has neither an archive nor a recent backup.
+// Unprotected reports whether the cluster has neither an archive on another disk nor a recent backup.
 func (c Cluster) Unprotected() bool {
-	return c.Archive == nil && time.Since(c.NewestBackup) > recentBackup
+	return (c.Archive == nil || c.Archive.Location == archive.SecondCopy) && time.Since(c.NewestBackup) > recentBackup
 }
 
 func archiveOf(heard map[string]presence) (all *Archive) {

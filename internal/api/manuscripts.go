@@ -208,7 +208,9 @@ func (a *API) describe(r *request, status int, report link.Report, err error) er
 		Edits: l.Window.Edits, Connected: report.Connected, Pins: []Pin{}, Samples: []Sample{},
 	}
 	for _, member := range l.MembersUnder(report.BackupPoints) {
-		m.Pins = append(m.Pins, pinOf(l, &member, report.Present))
+		if !member.IsArchive() || !a.server.KeepsSecondCopy() { // whose pin nobody has asked for, or can retire
+			m.Pins = append(m.Pins, pinOf(l, &member, report.Present))
+		}
 	}
 	for _, s := range l.Samples {
 		m.Samples = append(m.Samples, Sample{unix(s.Time), s.Stored, s.Uncompacted})

@@ -107,6 +107,8 @@ type setting struct {
 	Move    *move             `json:"move,omitempty"`
 	Behind  map[int]time.Time `json:"behind,omitempty"` // by partition; see lag.go
 
+	HadSecondCopy bool `json:"had_second_copy,omitempty"` // see second_copy.go
+
 	// Either of these lets the store begin one generation in an archive that is not its own.
 	Supersedes bool      `json:"supersedes,omitempty"`
 	Restored   *restored `json:"restored,omitempty"`
@@ -347,7 +349,7 @@ func (s *shipper) begin(ctx context.Context, now standing) error {
 
 // addGeneration adds the next one to a setting, which it does not save.
 func (s *shipper) addGeneration(ctx context.Context, now *standing) (*begun, error) {
-	if now.mustChallenge() {
+	if now.mustChallenge() && !s.cfg.IsSecondCopy() {
 		return nil, errMustChallenge
 	}
 	if err := s.checkStaysLocked(ctx, now.listing); err != nil {

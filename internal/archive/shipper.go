@@ -103,6 +103,14 @@ type waiter struct {
 // hurriedShare is how many times as often a partition passes while somebody waits.
 const hurriedShare = 10
 
+// hurried returns the least time between two such passes. A second copy's cost no requests.
+func (c Config) hurried() time.Duration {
+	if c.IsSecondCopy() {
+		return c.Every / hurriedShare / hurriedShare
+	}
+	return c.Every / hurriedShare
+}
+
 // schedule sets the time of the next pass. The caller holds the lock.
 func (s *shipper) schedule(at time.Duration) {
 	s.next = at
@@ -122,7 +130,7 @@ func (s *shipper) schedule(at time.Duration) {
 // nextPass returns when the next pass is due. The caller holds the lock.
 func (s *shipper) nextPass() time.Duration {
 	if len(s.waiting) > 0 && s.failure == nil {
-		soonest := s.began + s.cfg.Every/hurriedShare
+		soonest := s.began + s.cfg.hurried()
 		if len(s.waiting) < s.writers { // those just answered may be about to write again, and would wait out a whole pass
 			return max(soonest, min(s.ended+(s.ended-s.began)/2, s.began+s.cfg.Every))
 		}

@@ -28,6 +28,9 @@ func TestServeGrowsIntoAClusterInPlace(t *testing.T) {
 	s.Servers = []*rig.Process{s.server}
 	s.up(a, s.server)
 	w := s.writer("essay")
+	if _, err := os.Stat(filepath.Join(serve.Dir, "archive")); err == nil {
+		t.Error("the second copy is still there, and no erasure reaches it")
+	}
 	w.add("Two.\n")
 
 	join := func() *rig.Process {

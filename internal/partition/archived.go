@@ -19,12 +19,12 @@ func (p *partition) AfterArchived(then func(archived bool, err error)) {
 		}
 	}
 	stopTimer = p.set.Env.After(link.ArchivePatience, func() { finish(false, nil) })
-	stopWaiting = p.set.cfg.AfterArchived(p.number, func(err error) { finish(err == nil, err) })
+	stopWaiting = p.set.cfg.AfterCopied(p.number, func(err error) { finish(err == nil, err) })
 }
 
 func (p *partition) awaitArchive(c caller, unlessFailing bool) {
 	switch {
-	case p.set.cfg.AfterArchived == nil:
+	case p.set.cfg.AfterCopied == nil:
 		c.answerForPartition(true, nil)
 	case unlessFailing && p.set.cfg.ArchiveFails(p.number):
 		c.answerForPartition(false, nil)

@@ -18,6 +18,9 @@ type ArchiveState struct {
 	archive.Totals
 }
 
+// KeepsSecondCopy reports whether the server's archive is only that.
+func (s *Server) KeepsSecondCopy() bool { return s.archiveAt == archive.SecondCopy }
+
 // archiveState returns nil if the server has no archive.
 func (s *Server) archiveState() *ArchiveState {
 	if s.Archiver == nil {
@@ -26,6 +29,9 @@ func (s *Server) archiveState() *ArchiveState {
 	state := &ArchiveState{Location: s.archiveAt, Totals: s.Archiver.Totals()}
 	for _, p := range s.Archiver.Status() {
 		state.Location, state.Lag = p.Location, max(state.Lag, p.Lag)
+		if s.KeepsSecondCopy() { // no start must seem to have failed; the lag tells if it takes long
+			p.Unfinished = nil
+		}
 		if err := cmp.Or(p.Err, p.Unfinished); err != nil {
 			state.Error = err.Error()
 		}
@@ -48,7 +54,12 @@ func registerArchiveMetrics(s *Server, registry *prometheus.Registry) {
 	counter := func(name, help string, value func(*ArchiveState) float64) {
 		promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{Name: "stet_archive_" + name + "_total", Help: help}, read(value))
 	}
-	gauge("enabled", "1 if this node has an --archive.", func(*ArchiveState) float64 { return 1 })
+	gauge("enabled", "1 if this node has an --archive.", func(*ArchiveState) float64 {
+		if s.KeepsSecondCopy() {
+			return 0
+		}
+		return 1
+	})
 	gauge("lag_seconds", "A restore would have all that this node's partitions had saved so long ago.", func(a *ArchiveState) float64 { return a.Lag.Seconds() })
 	counter("written_bytes", "Bytes uploaded to the archive.", func(a *ArchiveState) float64 { return float64(a.Bytes) })
 	counter("requests", "Requests to the archive.", func(a *ArchiveState) float64 { return float64(a.Requests) })

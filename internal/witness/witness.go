@@ -161,6 +161,16 @@ func (w *Witness) hearPlace() (store.History, error) {
 	return history, err
 }
 
+// Compare holds one hearing, for an archive that no other store can be writing. It needs no Node, and writes nothing.
+func Compare(ctx context.Context, h *host.Host, cfg archive.Config) error {
+	for ; ctx.Err() == nil; h.Env.Sleep(askEvery) {
+		if _, _, err := (&Witness{Host: h, Archive: cfg}).compare(); !errors.Is(err, errStore) {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
 func (w *Witness) compare() (archive.Generation, store.History, error) {
 	generation, err := w.generation()
 	if err != nil {

@@ -21,7 +21,7 @@ That can take a day, so a laptop can now take its leaving back at any stage. It 
 **Tests.** `client/last_copy_test.go`. Tests that need a leaver without a copy now make a backup first, and restore the one before.
 The simulator makes no backup once its faults have stopped, so its operator now releases the marks as soon as a leaver waits.
 
-**What stays.** What no laptop ever held has no second copy. `TestAVersionOutlastsTheRestoreOfABackup` is expected to fail.
+**What stays.** What no laptop ever held goes with the only disk, if there is no archive. Mere damage no longer costs it: [`stet serve` keeps a second copy](../second-copy.md). `TestAVersionOutlastsTheRestoreOfABackup` is expected to fail.
 
 **A second fix.** A reader of the first saw that any connected writer counted as a second copy, even one that had fallen asleep before the edits came. The owner now sends
 the followers an empty Prepare, which laptops of 1.2 send back too, and holds the Leave until one does, for up to 15 s. So such a leaving takes one more round trip.
