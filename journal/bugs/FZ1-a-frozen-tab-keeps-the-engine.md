@@ -9,4 +9,6 @@ and nothing would keep its late writes from the database.
 
 **What is not shown.** The test sends the two events itself, since DevTools did not reliably freeze a tab that it was driving. A browser that suspends a tab with no event is not covered.
 
-**Test.** `web/test/kept-pages.test.ts`.
+**Since then** that fix has caused EO2 to EO5, and [a fence in the database](../fencing-tabs.md) has replaced it.
+
+**Test.** `web/test/frozen-tabs.test.ts`, which freezes tabs for real.

@@ -10,4 +10,4 @@
 
 **Cost.** Back starts the engine again.
 
-**Test.** `web/test/kept-pages.test.ts` sends those events in Chromium. The tester's cases run WebKit.
+**Test.** `web/test/frozen-tabs.test.ts` presses Back in Chromium. The tester's cases run WebKit.

@@ -10,7 +10,7 @@ import type { Line } from "./lines.js";
 import type { Move } from "./moves.js";
 
 /** Numbers these messages. A page and an engine that differ in it refuse each other, as they may during an upgrade. */
-export const protocol = 2;
+export const protocol = 3;
 
 export type Request =
   | ({ op: "open"; session: string; page: string; name: string; protocol: number } & Opening & Partial<Resumption>)
@@ -104,6 +104,8 @@ export interface Resumption {
   shown: Delta;
   base?: Delta;
   pending: Delta[];
+  /** The laptop that had some of that text yet to send, if any. One with another id has lost those edits. */
+  unsentOn?: string;
 }
 
 export type Event =
@@ -133,6 +135,8 @@ export interface SessionStatus extends EngineStatus {
   savedCall?: number;
   /** Whether the page has put off a change that it still lacks. */
   behind?: boolean;
+  /** The id of the laptop that has edits to send, if the page's text has any. */
+  unsentOn?: string;
 }
 
 export interface EngineStatus {

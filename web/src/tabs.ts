@@ -1,20 +1,55 @@
-// Every tab starts a worker, but only the one that holds a Web Lock runs the engine and touches the database. All tabs
-// reach it over broadcast channels. When its tab closes the next worker takes over, under a new engine id.
+// Every tab starts a worker, but only one runs the engine. All tabs reach that over broadcast channels. The database lets
+// just one engine write, so it is always safe to start another. Web Locks only say whose turn that is, and which tabs are open.
+// ../internal/engine/README.md has the rules.
 
-/** `to` is "engine", "engine queue", "tabs" or one tab's id. */
+/** `to` is "engine", "tabs" or one tab's id. A tab's lock has the name of its channel. */
 export const channelName = (database: string, to: string) => `stet ${database} ${to}`;
 
 /** A `to` for the lock of a tab that may have opened manuscripts early. An engine that finds it held keeps sessions for those. */
 export const earlyLock = (tab: string) => `${tab} early`;
 
-/** Starts the id of each engine. A page ignores an earlier release's, which its own worker is about to replace. */
-export const enginePrefix = "v4 ";
+/**
+ * The version of the database. Raise it in a release whose pages cannot use the engine of the one before, as when the service
+ * refuses that. A new tab then takes the engine from any old ones, and they ask to be reloaded.
+ */
+export const generation = 5;
+
+/** The page that holds this lock has its worker run the engine. */
+export const turnLock = (database: string) => channelName(database, `turn ${generation}`);
+
+/** Pages of 1.3 and 1.4 hear only an engine whose id starts with "v4 ", and must hear that it refuses them. */
+const enginePrefix = `v4 ${generation} `;
+
+/** An engine's term is higher than that of each engine before it. */
+export const engineId = (term: number, tab: string) => `${enginePrefix}${term} ${tab}`;
+
+/** The term is 0 for an engine of another generation, or for none. */
+export function readEngineId(id = ""): { term: number; tab: string } {
+  const [term, tab] = id.startsWith(enginePrefix) ? id.slice(enginePrefix.length).split(" ") : ["0", ""];
+  return { term: Number(term), tab };
+}
+
+/**
+ * The tabs whose locks are in sight. Every tab holds one, even while it is frozen. But once a site's data has been cleared,
+ * Chromium gives new pages a new set of locks, so they and the older ones are out of each other's sight.
+ */
+export async function tabsInSight(database: string): Promise<{ tabs: string[]; earlyTabs: string[] }> {
+  const [{ held = [] }, prefix] = [await navigator.locks.query(), channelName(database, "")];
+  const ids = held.flatMap(({ name, mode }) =>
+    mode === "exclusive" && name?.startsWith(prefix) ? name.slice(prefix.length) : [],
+  );
+  const tabs = ids.filter((id) => /^[\da-f-]{36}$/.test(id));
+  return { tabs, earlyTabs: tabs.filter((tab) => ids.includes(earlyLock(tab))) };
+}
 
 /** Without a message, it asks which engine is running. */
 export interface FromTab {
   tab: string;
+  /** The newest that the tab has heard of. */
   engine?: string;
   message?: string;
+  /** The tab is going, which an engine that cannot see its lock would never learn. */
+  isLeaving?: true;
 }
 
 /** Without a message, it says that this engine is running. */
@@ -25,9 +60,14 @@ export interface ToTabs {
   count?: number;
 }
 
-/** A worker tells its own tab only of failures. */
+/** After the Setup: it is this tab's turn. Its worker starts an engine, unless it has one of this term or a later. */
+export interface ToWorker {
+  newestTerm: number;
+}
+
+/** Without an error, it says that the worker is able to lead. */
 export interface FromWorker {
-  error: string;
+  error?: string;
   /** Set if it is the download of the engine that failed. The worker goes on trying that. */
   goesOn?: boolean;
 }

@@ -36,6 +36,7 @@ async function startWriter(laptop: Laptop, promises: Promises, opensEarly = prom
 
 /** Aborts about one in so many transactions, part of the way through, or none for 0. */
 const abortOneIn = (n: number) => `{
+  IDBTransaction.prototype.commit = () => {}; // after that it would be too late
   globalThis.put ??= IDBObjectStore.prototype.put;
   IDBObjectStore.prototype.put = function (...args) {
     const request = put.apply(this, args);

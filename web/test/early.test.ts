@@ -17,7 +17,7 @@ async function reopen(book = name, isDeaf = false): Promise<Page> {
   const page = await (await ann.boot()).newPage();
   await page.addInitScript(`{
     const { postMessage } = Worker.prototype;
-    Worker.prototype.postMessage = function (setup) { globalThis.startEngine = () => postMessage.call(this, setup); };
+    Worker.prototype.postMessage = function (setup) { Worker.prototype.postMessage = postMessage; globalThis.startEngine = () => postMessage.call(this, setup); };
     let isDeaf = ${isDeaf};
     globalThis.hear = () => (isDeaf = false);
     globalThis.BroadcastChannel = class extends BroadcastChannel {

@@ -50,7 +50,7 @@ test("a preview shows until the editor does, and never lacks an acknowledged edi
           () => new Promise((release) => (Object.assign(globalThis, { release }), held())),
         );
       }),
-    `stet ${databaseOf("Ann")} engine queue`,
+    `stet ${databaseOf("Ann")} turn 5`,
   );
   const page = await visit(ann.link(name));
   await eventually(async () => assert.match(await previewIn(page), /The ferry left at noon/));

@@ -1,4 +1,4 @@
-// An application's own site, which serves the package as it is built and as 1.0 had it. It has no service worker.
+// An application's own site, which serves the package as it is built and as earlier releases had it. It has no service worker.
 
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -10,15 +10,16 @@ import { brotliDecompressSync } from "node:zlib";
 const root = join(import.meta.dirname, "../..");
 
 function read(path: string): Buffer {
-  if (!path.startsWith("/1.0.0/")) return readFileSync(join(root, "web/lib", path));
-  const dir = path.endsWith(".wasm") ? "testdata/releases/1.0.0/web/client" : "testdata/tabs/1.0.0";
+  const [, release] = path.match(/^\/(\d\.\d\.\d)\//) ?? [];
+  if (!release) return readFileSync(join(root, "web/lib", path));
+  const dir = path.endsWith(".wasm") ? `testdata/releases/${release}/web/client` : `testdata/tabs/${release}`;
   return brotliDecompressSync(readFileSync(join(root, dir, `${basename(path)}.br`)));
 }
 
 /** Answers a request in the site's place. */
 export type Fault = (response: http.ServerResponse) => void;
 
-/** Resolves with the address of an empty page, which can import `/browser.js` or `/1.0.0/browser.js`. */
+/** Resolves with the address of an empty page, which can import `/browser.js` or, say, `/1.0.0/browser.js`. */
 export async function startSite(faultFor?: (url: string) => Fault | undefined): Promise<string> {
   const site = http.createServer(({ url = "/" }, response) => {
     response.setHeader("Connection", "close");

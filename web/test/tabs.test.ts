@@ -55,6 +55,28 @@ test("a new engine takes over other tabs' edits exactly, whether or not the old 
   assert.match(Delta.map((op) => op.insert).join(""), /^O the (Cdis|disC)oloring of it\n$/);
 });
 
+test("an engine that has heard nothing of its successor stores nothing", async () => {
+  const [first] = await begin("stale", "It rained.\n", ann);
+  ann.network.online = false;
+  await first.evaluate(() => doc.insert(3, "never "));
+  const [worker] = first.workers();
+  for (const each of [first, worker] as Pick<Page, "evaluate">[])
+    await each.evaluate(`{
+      const { get } = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data");
+      Object.defineProperty(MessageEvent.prototype, "data", { get() { return globalThis.hears ? get.call(this) : {}; } });
+    }`);
+  await first.evaluate(() => document.dispatchEvent(new Event("freeze"))); // it gives up its turn, but runs on
+  const second = await ann.open("stale");
+  await second.evaluate(() => doc.insert(9, "really "));
+  await second.close();
+  await worker.evaluate("globalThis.hears = true");
+  await first.evaluate(`globalThis.hears = true; void doc.insert(3, "almost ")`);
+  await first.evaluate(() => document.dispatchEvent(new Event("resume")));
+  ann.network.online = true;
+  assert.deepEqual((await agree(go, first)).Delta, [{ insert: "It almost never really rained.\n" }]);
+  assert.deepEqual(await first.evaluate(() => doc.copies()), []);
+});
+
 test("saved() waits for the passage at the caret, if an update has left that out", async () => {
   const [first] = await begin("spared", "One. Two. Three.\n", ann);
   const second = await ann.open("spared");
@@ -130,6 +152,7 @@ test("a new tab is shown nothing until the next engine could go on with it", asy
   const [first] = await begin("stalled", "text\n", ann);
   await first.workers()[0].evaluate(`{
     const { put } = IDBObjectStore.prototype;
+    IDBTransaction.prototype.commit = () => {};
     IDBObjectStore.prototype.put = function (...args) {
       const stall = () => (this.count().onsuccess = stall);
       stall();

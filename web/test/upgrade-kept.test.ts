@@ -26,7 +26,7 @@ for (const release of readdirSync(releases).filter((name) => existsSync(join(rel
     const page = await ann.newPage();
     await page.addInitScript(`{
       const { postMessage } = Worker.prototype;
-      Worker.prototype.postMessage = function (setup) { globalThis.startEngine = () => postMessage.call(this, setup); };
+      Worker.prototype.postMessage = function (setup) { Worker.prototype.postMessage = postMessage; globalThis.startEngine = () => postMessage.call(this, setup); };
     }`);
     await page.goto(ann.link("long"));
     await page.waitForSelector(".ProseMirror");

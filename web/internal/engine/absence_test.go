@@ -29,7 +29,7 @@ func servedHost(t *testing.T, s *service.Service, seed uint64) *stalledHost {
 			link.Inbox = nil
 		}
 	}
-	h.ask(`{"op":"open","protocol":2,"session":"1","name":"book"}`)
+	h.ask(`{"op":"open","protocol":3,"session":"1","name":"book"}`)
 	return h
 }
 

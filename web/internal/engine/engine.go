@@ -35,7 +35,7 @@ type Host interface {
 // Config is what an engine starts with.
 type Config struct {
 	Token, Name, URL string
-	Tab              string     // the one that ends with this engine
+	Tab              string     // in a browser, the one that runs this engine
 	Awaited          []string   // the tabs that are open now, and may have had sessions with the engine before
 	Early            []string   // those of them that may have opened from kept readings
 	Types            text.Types // those that do not behave as an undeclared type would
@@ -93,6 +93,7 @@ type request struct {
 	Answer       *request
 	Pending      []delta.Delta
 	Shown, Base  *delta.Delta
+	UnsentOn     string // see status
 	Discard      bool
 	Early        bool // it has opened from the kept reading that Page names, and so does not send its text
 	KeepFrom     *int // the length from which it wants a reading kept

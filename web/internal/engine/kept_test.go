@@ -35,7 +35,7 @@ func newKeptDisk(t *testing.T) (*keptDisk, *service.Service) {
 	d := &keptDisk{stalledHost: servedHost(t, s, 1)}
 	d.host = d
 	d.ask(`{"op":"edit","session":"1","patch":[{"insert":"One.\nTwo."}]}`)
-	d.ask(`{"op":"open","protocol":2,"session":"2","page":"2","name":"book","keepFrom":0}`)
+	d.ask(`{"op":"open","protocol":3,"session":"2","page":"2","name":"book","keepFrom":0}`)
 	d.ask(`{"op":"close","session":"1"}`)
 	return d, s
 }
@@ -116,7 +116,7 @@ func TestAKeptReadingIsTheLogsTextInEveryCommit(t *testing.T) {
 	session := 2
 	edit := func(h *stalledHost) {
 		session++
-		h.ask(fmt.Sprintf(`{"op":"open","protocol":2,"session":"%d","page":"%[1]d","name":"book"}`, session))
+		h.ask(fmt.Sprintf(`{"op":"open","protocol":3,"session":"%d","page":"%[1]d","name":"book"}`, session))
 		n := h.docs["book"].laptop.Doc().Len()
 		op := []string{`{"insert":"é😀\n"}`, `{"insert":"word "}`, `{"delete":1}`, `{"retain":1,"attributes":{"bold":true}}`,
 			`{"retain":1,"attributes":{"bold":null,"comment":{"c":true}}}`}[r.IntN(5)]
@@ -150,7 +150,7 @@ func TestAKeptReadingIsTheLogsTextInEveryCommit(t *testing.T) {
 
 func TestEditsMadeBeforeTheEngineAreMergedExactly(t *testing.T) {
 	const (
-		open = `{"op":"open","protocol":2,"session":"3","page":%q,"name":"book",%s,"again":[
+		open = `{"op":"open","protocol":3,"session":"3","page":%q,"name":"book",%s,"again":[
 			{"op":"edit","patch":[{"retain":8},{"insert":" too"}]},{"op":"edit","patch":[{"insert":"No! "}]},{"op":"undo"}]}`
 		withText = `"shown":[{"insert":"No! One.\nTwo too."}],"base":[{"insert":"One.\nTwo."}],
 			"pending":[[{"retain":8},{"insert":" too"}],[{"insert":"No! "}],[]]`
@@ -203,7 +203,7 @@ func TestEditsMadeBeforeTheEngineAreMergedExactly(t *testing.T) {
 func TestAnEarlyTabIsWarnedOffALaterReading(t *testing.T) {
 	ann, _ := newKeptDisk(t)
 	ann.restart("other")
-	ann.request("own", `{"op":"open","protocol":2,"session":"1","name":"book"}`)
+	ann.request("own", `{"op":"open","protocol":3,"session":"1","name":"book"}`)
 	ann.request("own", `{"op":"edit","session":"1","patch":[{"retain":5},{"insert":"And "}]}`)
 	ann.run(10 * time.Second)
 	if _, reading := ann.reading(); reading.Text() != "One.\nAnd Two." || !strings.Contains(string(ann.checkpoint), `"TooNewFor":["other"]`) {

@@ -96,7 +96,7 @@ func (h *stalledHost) run(d time.Duration) {
 
 // use opens a manuscript, types if there is anything to, and closes it.
 func (h *stalledHost) use(name, typed string) {
-	requests := []string{fmt.Sprintf(`{"op":"open","protocol":2,"session":%q,"name":%[1]q}`, name)}
+	requests := []string{fmt.Sprintf(`{"op":"open","protocol":3,"session":%q,"name":%[1]q}`, name)}
 	if typed != "" {
 		requests = append(requests, fmt.Sprintf(`{"op":"edit","session":%q,"patch":[{"insert":%q}]}`, name, typed))
 	}

@@ -1,5 +1,6 @@
-import { openDB, type DBSchema, type IDBPDatabase } from "idb";
+import { openDB, type DBSchema, type IDBPDatabase, type IDBPObjectStore } from "idb";
 import { keysUnder } from "../kept.js";
+import { generation } from "../tabs.js";
 import type { Disk } from "./disk.js";
 
 // Writes and copies are keyed by a manuscript's name and then a number that rises.
@@ -10,9 +11,17 @@ interface Schema extends DBSchema {
   sessions: { key: string | [string, string, number]; value: string | Uint8Array };
   /** Pages read these too: see ../device.ts. */
   summaries: { key: string; value: string };
+  /**
+   * The fence: one record, under the term of the engine that may write. Every commit puts its own engine's, which the unique
+   * index refuses while another's is there. So an engine can write to a database that has been cleared, but not to one that
+   * has been taken from it.
+   */
+  engine: { key: number; value: typeof sole; indexes: { sole: number } };
 }
 
-const stores = ["writes", "copies", "sessions", "summaries"] as const;
+const sole = { sole: 1 };
+
+const stores = ["writes", "copies", "sessions", "summaries", "engine"] as const;
 
 const allOf = (name: string) => IDBKeyRange.bound([name, 0], [name, Infinity]);
 
@@ -26,34 +35,71 @@ function mayAbort<T extends { done: Promise<void> }>(tx: T): T {
   return tx;
 }
 
-export async function openIndexedDB(database: string): Promise<Disk> {
+/**
+ * Takes the database for a new engine, whose term is later than the one given. `ending` is aborted once a later engine is found
+ * to have it, and nothing is stored from then on.
+ *
+ * Each transaction makes all of its requests at once, and is committed without a wait for their answers. Otherwise a tab that
+ * was frozen in between would hold up the next engine.
+ */
+export async function openIndexedDB(
+  database: string,
+  newestTerm: number,
+  ending: AbortController,
+): Promise<Disk & { term: number }> {
   /** Set once a commit has failed, or the browser has closed the connection, as it does when a site's data is cleared. */
   let unchecked = false;
   let closed = () => {};
-  const open = (): Promise<IDBPDatabase<Schema>> =>
-    openDB<Schema>(database, 4, {
+  async function open(): Promise<IDBPDatabase<Schema>> {
+    const opened = await openDB<Schema>(database, generation, {
       upgrade(db, _from, _to, tx) {
         mayAbort(tx);
         for (const store of stores) if (!db.objectStoreNames.contains(store)) db.createObjectStore(store);
+        const fence = tx.objectStore("engine");
+        if (!fence.indexNames.contains("sole")) fence.createIndex("sole", "sole", { unique: true });
       },
+      blocking: (_, version) => version !== null && ending.abort(),
       terminated() {
         unchecked = true;
         closed();
       },
+    }).catch((error) => {
+      if (error?.name !== "VersionError") throw error;
+      throw new Error("a later version of the application has used this browser; reload this tab");
     });
+    if (ending.signal.aborted) opened.close();
+    return opened;
+  }
   let db = await open();
-  const reading = <Name extends (typeof stores)[number]>(store: Name) => mayAbort(db.transaction(store)).store;
+  ending.signal.addEventListener("abort", () => db.close());
+  function reading<Name extends (typeof stores)[number]>(store: Name) {
+    const tx = mayAbort(db.transaction(store));
+    queueMicrotask(() => tx.commit());
+    return tx.store;
+  }
+
+  /** It is unset once this engine has replaced that record, which a full disk puts off. */
+  let [predecessor]: (number | undefined)[] = await reading("engine").getAllKeys();
+  const term = Math.max(1 + (predecessor ?? 0), 1 + newestTerm, Date.now()); // only the clock outlasts a clearing
+  function fence(store: IDBPObjectStore<Schema, typeof stores, "engine", "readwrite">): Promise<unknown> {
+    if (predecessor !== undefined) store.delete(predecessor).catch(() => {});
+    return store.put(sole, term).catch((error) => {
+      if (error?.name === "ConstraintError") ending.abort();
+      throw error;
+    });
+  }
 
   /** The number of each log's last write, as it was last read, or written with success. */
   const ends = new Map<string, number>();
   const endOf = async (name: string) => (await reading("writes").openKeyCursor(allOf(name), "prev"))?.key[1] ?? 0;
   let lastCopyTime = 0;
-  return {
+  const disk: Disk = {
     onClose(listener) {
       closed = () => listener([...ends.keys()]);
     },
     async check() {
       const changed = new Map<string, number>();
+      ending.signal.throwIfAborted();
       if (!unchecked) return [];
       unchecked = false; // the new connection may be closed too
       try {
@@ -67,6 +113,7 @@ export async function openIndexedDB(database: string): Promise<Disk> {
         unchecked = true;
         throw error;
       }
+      if (predecessor !== undefined && [...changed.values()].some(Boolean)) ending.abort(); // that engine has written since
       for (const [name, end] of changed) ends.set(name, end);
       return [...changed.keys()];
     },
@@ -89,6 +136,7 @@ export async function openIndexedDB(database: string): Promise<Disk> {
         const tx = db.transaction(stores, "readwrite", { durability: "strict" });
         const requests: Promise<unknown>[] = [tx.done];
         try {
+          requests.push(fence(tx.objectStore("engine")));
           for (const { name, data, replace, copy, dropCopies, sessions, summary, kept } of writes) {
             if (replace)
               requests.push(tx.objectStore("writes").delete(allOf(name)), tx.objectStore("sessions").delete(name));
@@ -112,6 +160,7 @@ export async function openIndexedDB(database: string): Promise<Disk> {
               requests.push(tx.objectStore("copies").put(copy, [name, lastCopyTime]));
             }
           }
+          tx.commit();
         } catch (error) {
           requests.push(Promise.reject(error));
           tx.abort();
@@ -121,7 +170,10 @@ export async function openIndexedDB(database: string): Promise<Disk> {
         unchecked = true;
         throw error;
       }
+      predecessor = undefined;
       for (const [name, end] of after) ends.set(name, end);
     },
   };
+  await disk.commit([]).catch(() => {}); // a full disk can still be read
+  return { ...disk, term };
 }
