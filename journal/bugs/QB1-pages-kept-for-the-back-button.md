@@ -8,6 +8,6 @@
 
 **Fix.** A page ends its worker when it is kept, and joins as a new tab when it is shown.
 
-**Cost.** Back starts the engine again.
+**Since then** [the page holds all the locks](../fencing-tabs.md), and its worker stays. That was not tried in WebKit.
 
 **Test.** `web/test/frozen-tabs.test.ts` presses Back in Chromium. The tester's cases run WebKit.

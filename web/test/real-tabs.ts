@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { WebSocket } from "ws";
 import type { Manuscript, Notice, Stet } from "../src/browser.js";
-import { eventually, kill, newDir, startChromium } from "./harness.js";
+import { eventually, kill, newDir, sleep, startChromium } from "./harness.js";
 
 // What `RealTab.open` gives a page's scripts.
 declare global {
@@ -60,6 +60,8 @@ export class RealBrowser {
   send<T>(method: string, params: object = {}, sessionId?: string): Promise<T> {
     return new Promise((resolve, reject) => {
       const id = ++this.#serial;
+      const giveUp = () => reject(new Error(`no answer to ${method} ${JSON.stringify(params)}`));
+      setTimeout(giveUp, 90_000).unref();
       this.#calls.set(id, ({ result, error }) => (error ? reject(new Error(error.message)) : resolve(result)));
       this.socket.send(JSON.stringify({ id, method, params, sessionId }));
     });
@@ -111,7 +113,8 @@ export class RealTab {
   }
 
   #arrive(address: string) {
-    const where = () => this.run(() => [location.href, document.readyState]);
+    // A question that comes as the page changes may get no answer.
+    const where = () => Promise.race([this.run(() => [location.href, document.readyState]), sleep(2000)]);
     return eventually(async () => assert.deepEqual(await where(), [address, "complete"]));
   }
 
@@ -174,7 +177,7 @@ export class RealTab {
     await this.send("Page.bringToFront");
     await this.run(() => void setTimeout(() => history.back()));
     // Chromium may never finish going back to a page that it is dropping just then.
-    const stuck = setTimeout(() => void this.send("Page.navigate", { url: this.what.site }), 15_000);
+    const stuck = setTimeout(() => void this.send("Page.navigate", { url: this.what.site }).catch(() => {}), 15_000);
     await this.#arrive(this.what.site).finally(() => clearTimeout(stuck));
     const wasKept = await this.connect();
     this.state = "awake";
