@@ -71,7 +71,7 @@ func TestTheFallbackMakesOrListsEachChangeOfAnAnchor(t *testing.T) {
 	}
 }
 
-func TestOnlyTypedWordsGoIntoTheNextBookOfAName(t *testing.T) {
+func TestNothingGoesIntoTheNextBookOfAName(t *testing.T) {
 	s, ann := writtenNovel(t)
 	ann.goOffline()
 	check(t, ann.Mark(0, ann.Len(), delta.Attribute{Type: "italic", Value: "true"}))
@@ -87,7 +87,7 @@ func TestOnlyTypedWordsGoIntoTheNextBookOfAName(t *testing.T) {
 	ben.sync()
 
 	ann.sync()
-	s.expectText("\nA cookery book.\nripe ")
+	s.expectText("\nA cookery book.")
 	ann.expectOnlyInACopy("Three ripe plums")
 	if ann.Title() != "Soups" {
 		t.Errorf("the title is %q", ann.Title())

@@ -36,7 +36,7 @@ func init() {
 		Use:   "delete NAME",
 		Short: "Delete a manuscript and its comments",
 		Long: "Delete a manuscript, its comments and its versions, for good. Laptops stop syncing it and keep their\n" +
-			"copies. If it is created again, the words that they had not yet sent come back in it.\n" +
+			"copies, with any words that they had not yet sent. None of those pass into a new manuscript of that name.\n" +
 			"On a terminal it asks first, and offers \"stet trash\".",
 		Args: cobra.ExactArgs(1),
 	}, func(r *remote, args []string) error {

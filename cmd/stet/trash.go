@@ -17,7 +17,8 @@ func init() {
 		Use:   "trash NAME",
 		Short: "Put a manuscript in the trash",
 		Long: "Put a manuscript and its comments in the trash. Nobody can open it, and its name stays taken. It is erased after\n" +
-			"the server's --keep-deleted, unless \"stet untrash\" brings it back. \"stet list --trashed\" shows what is there.",
+			"the server's --keep-deleted, unless \"stet untrash\" brings it back. \"stet list --trashed\" shows what is there.\n" +
+			"If that date passes while the whole store is stopped, or the store is restored, it stays at least 14 more days.",
 		Args: cobra.ExactArgs(1),
 	}, func(r *remote, args []string) error { return trash(r, args[0]) })
 

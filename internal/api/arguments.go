@@ -18,6 +18,7 @@ import (
 var parameters = map[string][]string{
 	"GET /v1/manuscripts":                              {"after", "limit", "prefix", "trashed"},
 	"GET /v1/manuscripts/{name}/content":               {"at", "force", "format", "from", "section", "suggest", "to", "with_version"}, // so that one address serves an import too
+	"DELETE /v1/manuscripts/{name}":                    {"trashed"},
 	importRoute:                                        {"ask", "file_name", "force", "format", "suggest", "with_version"},
 	"GET /v1/manuscripts/{name}/versions":              {"hourly", "stored_only"},
 	"GET /v1/manuscripts/{name}/authors":               {"from", "to"},

@@ -85,7 +85,7 @@ func (a *API) copy(r, to *request, from copySource) error {
 		if err != nil {
 			return err
 		}
-		job := &importer.Request{Name: to.name, Token: a.writersToken(to, to.name+comments), Claims: to.claims, Slot: r.job.Slot, Key: r.job.Key}
+		job := &importer.Request{Name: to.name, Token: a.writersToken(to, to.name+comments), Claims: to.claims, Slot: r.job.Slot, Key: r.job.Key, HasSaved: r.hasSaved}
 		if finished {
 			result.MissingImages, err = a.claim(ctx, to.name, blocks.Images(original.Text))
 			return imageError(err)

@@ -89,8 +89,12 @@ func (a *API) list(r *request) (err error) {
 		return fail(http.StatusBadRequest, "limit must be from 1 to %d", maxPage)
 	}
 	trashed, least := r.flag("trashed"), auth.Read
+	var restore recovery.Setting
 	if trashed {
 		least = auth.Admin
+		if restore, _, err = recovery.Read(r.ctx, a.store); err != nil {
+			return err
+		}
 	}
 	claims, err := a.listing(r)
 	if err != nil {
@@ -123,7 +127,7 @@ func (a *API) list(r *request) (err error) {
 			if err != nil || !head.Ledger.Exists() || head.Ledger.InTrash() != trashed || head.Ledger.TrashedUntil == manuscriptlog.Doomed {
 				return err
 			} else if trashed {
-				batch[i].EraseTime = unix(head.Ledger.TrashedUntil)
+				batch[i].EraseTime = unix(head.Ledger.KeptUntil(restore.ID, uint64(restore.Began.Unix())))
 			}
 			exists[i], batch[i].Stored, batch[i].Details = true, head.Stored, detailsOf(head.Ledger)
 			if changed := head.LastChange(); changed > 0 {
@@ -427,6 +431,11 @@ func (a *API) delete(r *request) error {
 		return err
 	} else if done, err := a.hasDeletedAnother(r); err != nil || done {
 		return r.done(err)
+	}
+	if r.flag("trashed") {
+		if err := a.doom(r, book); err != nil {
+			return err
+		}
 	}
 	if len(targets) > 1 && manuscriptlog.IncarnationExists(book.incarnation) && !strings.HasSuffix(r.name, comments) {
 		a.noteDeletion(r.ctx, book)

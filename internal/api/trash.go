@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -22,43 +23,37 @@ func (a *API) trash(r *request) error {
 
 func (a *API) untrash(r *request) error { return r.done(a.setTrash(r, 0)) }
 
-// setTrash changes the book, whose entry has the receipt, and then makes the comments follow it. So a repeat finishes the job.
+// setTrash changes the book, whose owner makes the comments follow.
 func (a *API) setTrash(r *request, until uint64) error {
 	if strings.HasSuffix(r.name, comments) {
 		return fail(http.StatusBadRequest, "comments go to the trash, and come back, with their manuscript; name that")
 	}
-	targets, err := a.targetsOf(r.ctx, r.name)
+	book, err := a.ledger(r.ctx, r.name)
 	if err != nil {
 		return err
 	}
-	report, err := a.server.CallWith(r.ctx, r.name, link.Trash, targets[len(targets)-1].incarnation, a.importer.Trashing(until, r.key))
-	book := report.Ledger
-	switch {
+	meant := book.Incarnation()
+	report, err := a.server.CallWith(r.ctx, r.name, link.Trash, meant, a.importer.Trashing(until, r.key))
+	switch book = report.Ledger; {
 	case err != nil:
 		return err
-	case book.ReceiptOf(r.key) != nil:
-	case !book.Exists() || until == 0 && book.TrashedUntil == manuscriptlog.Doomed:
-		return r.missing()
-	case !report.Done:
+	case report.Done || book.ReceiptOf(r.key) != nil:
+		a.awaitListing(r.ctx, r.name, book)
+		return nil
+	case book.Exists() && book.Incarnation() != meant:
 		return fail(http.StatusServiceUnavailable, "%q has been made anew since this request began, and is left as it is; look at it before you try again", r.name)
 	}
-	// Whoever writes to the comments last looks at the book afterwards, so calls that cross leave the two alike.
-	for isAlike := len(targets) == 1; !isAlike; {
-		if _, err := a.server.CallWith(r.ctx, targets[0].name, link.Trash, targets[0].incarnation, a.importer.Trashing(min(book.TrashedUntil, 1)*forever, 0)); err != nil {
-			return err
-		}
-		followed := book.InTrash()
-		if book, err = a.ledger(r.ctx, r.name); err != nil {
-			return err
-		}
-		isAlike = book.InTrash() == followed
-	}
-	a.awaitListing(r.ctx, r.name, book)
-	return nil
+	return r.missing()
 }
 
-// forever is the time of comments in the trash, which go when their book does.
-const forever = 1 << 40
+// doom begins the erasure of a book, on condition that it is in the trash. Nothing can then take it out.
+func (a *API) doom(r *request, book target) error {
+	report, err := a.server.CallWith(r.ctx, r.name, link.Trash, book.incarnation, a.importer.Trashing(manuscriptlog.Doomed, 0))
+	if err == nil && !report.Done && report.Ledger.Exists() {
+		return &Error{Status: http.StatusConflict, Code: problem.NotInTrash, Message: fmt.Sprintf("%q is not in the trash, so it is left as it is", r.name)}
+	}
+	return err
+}
 
 // awaitListing waits a little until a manuscript's file has a ledger's news, since lists go by the files.
 func (a *API) awaitListing(ctx context.Context, name string, l *manuscriptlog.Ledger) {
@@ -79,12 +74,20 @@ func missingIn(l *manuscriptlog.Ledger, name string) error {
 }
 
 // explainMissing says so if a call has missed a part of a manuscript because that is in the trash. So no call that succeeds pays for the look.
+// A refusal means that nothing has changed, so a call that had saved something by then is told to come again.
 func (a *API) explainMissing(r *request, err error) error {
-	if e, ok := errors.AsType[*Error](err); !ok || e.Status != http.StatusNotFound || e.Code == problem.InTrash || r.name == "" {
+	e, ok := errors.AsType[*Error](err)
+	if !ok || e.Code != problem.InTrash && (e.Status != http.StatusNotFound || r.name == "") {
 		return err
 	}
-	if report, failed := a.server.Call(r.ctx, r.name, link.Glance, 0); failed == nil && report.Ledger.TrashedUntil > manuscriptlog.Doomed {
-		return problem.Trashed(http.StatusNotFound, r.name)
+	if e.Code != problem.InTrash {
+		if report, failed := a.server.Call(r.ctx, r.name, link.Glance, 0); failed != nil || report.Ledger.TrashedUntil <= manuscriptlog.Doomed {
+			return err
+		}
+		err = problem.Trashed(http.StatusNotFound, r.name)
+	}
+	if r.hasSaved.Load() {
+		return fail(http.StatusServiceUnavailable, "the manuscript has gone to the trash with some or all of this change; once it is back, repeat the call with its %s", KeyHeader)
 	}
 	return err
 }

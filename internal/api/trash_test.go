@@ -14,9 +14,6 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/backup"
-	"github.com/stetsync/stet/internal/catalog"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -200,38 +197,6 @@ func TestTheTrashErasesABookWhollyOrNotAtAll(t *testing.T) {
 	}
 }
 
-// Nothing asks for the book after its time is up, so its owner has only its partition's list to go by.
-func TestABookThatNobodyOpensLeavesTheTrashOnTime(t *testing.T) {
-	for _, isRestored := range []bool{false, true} {
-		t.Run(fmt.Sprint(isRestored), func(t *testing.T) {
-			t.Parallel()
-			var ahead atomic.Int64
-			cfg := server.Config{
-				Store: new(store.Memory), Partitions: 1, EraseWithin: 4 * time.Second, Settle: 10 * time.Millisecond, KeepDeleted: 40 * time.Minute,
-				Wall: func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) },
-			}
-			s := apitest.New(t, 1).Start(cfg)
-			s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
-			s.Do(204, s.Admin, "POST", "manuscripts/book/trash", "")
-			s.Eventually("the partition's log has forgotten it", func() bool {
-				recent := apitest.Must(catalog.FoldLog(apitest.Must(cfg.Store.Read(s.Ctx, catalog.PartitionLog(0), 0))))
-				return !slices.ContainsFunc(recent, func(r *catalog.Recent) bool { return r.Name == "book" })
-			})
-			file := s.Do(200, s.Admin, "GET", "backup", "")
-			s.Stop()
-			if isRestored {
-				cfg.Store = new(store.Memory)
-				apitest.Must(backup.Restore(s.Ctx, strings.NewReader(file), backup.Target{Store: cfg.Store, Partitions: 1, Recovery: time.Minute}, func(int, int) {}))
-			}
-			ahead.Store(int64(41 * time.Minute))
-			s.Start(cfg)
-			for _, name := range []string{"book", "book/comments"} {
-				s.Eventually(name+" is erased", func() bool { return apitest.Must(catalog.FileOf(cfg.Store, name).Head(s.Ctx)).Ledger.Erased })
-			}
-		})
-	}
-}
-
 func TestTrashingsThatCrossLeaveABookAndItsCommentsAlike(t *testing.T) {
 	t.Parallel()
 	s := startMortal(t, 2)
@@ -288,9 +253,8 @@ func TestALaptopThatLeftABookInTheTrashCanWriteInItAgain(t *testing.T) {
 }
 
 func TestALaptopThatLeftABookInTheTrashHoldsNoPin(t *testing.T) {
-	knownbug.Open(t, "TH1", "its pin is left")
 	s, _ := leaveInTheTrash(t)
-	if pins := apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/book", "")).Pins; len(pins) > 0 {
-		t.Errorf("its pin is left: %+v", pins)
-	}
+	s.Eventually("its pin has gone", func() bool {
+		return len(apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/book", "")).Pins) == 0
+	})
 }

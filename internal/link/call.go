@@ -39,8 +39,11 @@ const (
 	Glance
 	// IsCutting is Done while a cut is under way or waits for its turn, unless the last try has failed.
 	IsCutting
-	// Trash logs the entry of the Opening that follows, unless its receipt is there. The id is an incarnation, and it is Done if that is the present one.
+	// Trash logs the entry of the Opening that follows, unless its receipt is there. The id is an incarnation, and it is Done if
+	// that is the present one, and could be put in that state. The book's comments have followed by then.
 	Trash
+	// FollowBook puts NAME/comments in the trash, or takes them out, as NAME is now.
+	FollowBook
 
 	// The rest are for the manuscript's partition, and load nothing. Their reports have an empty ledger.
 

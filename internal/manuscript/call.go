@@ -33,6 +33,7 @@ type call struct {
 	Request
 	done        bool
 	seal        uint64 // it waits until a cut at this index or later is sealed
+	look        int    // and until so many looks have succeeded; see trash.go
 	early       bool   // it has not been carried out, and will be after that wait
 	ledger      []byte // for its Report; see takeCalls
 	knowsLosses bool   // see endAfterChecking
@@ -54,7 +55,7 @@ func (m *manuscript) call(c call) {
 		return
 	}
 	l := m.owner.Ledger()
-	if m.owner.Incomplete() && !l.Exists() && (c.Op == link.Stat || c.Op == link.Glance || c.Op == link.Create) { // the lost entries may have made it
+	if m.owner.Incomplete() && !l.Exists() && (c.Op == link.Stat || c.Op == link.Glance || c.Op == link.Create || c.Op == link.FollowBook) { // the lost entries may have made it
 		c.Caller.Refuse(protocol.Refuse(protocol.AskAgain, "%v", catalog.ErrIncomplete))
 		return
 	}
@@ -79,6 +80,9 @@ func (m *manuscript) call(c call) {
 			m.owner.NoteLeaver(c.ID, c.Ask, c.LeftAt)
 		}
 		c.done = m.owner.Recovering()
+	case c.Op == link.FollowBook, c.Op == link.Stat && m.isTrashedComments():
+		c.done = true
+		m.awaitLook(&c)
 	case !l.Exists():
 	case c.Op == link.Trash:
 		m.trash(&c)
@@ -135,7 +139,7 @@ func (m *manuscript) takeCalls() {
 	var waiting []call
 	var ledger []byte
 	for _, c := range m.calls {
-		if l.Sealed < c.seal {
+		if l.Sealed < c.seal || m.trashed.looks < c.look {
 			waiting = append(waiting, c)
 			continue
 		}

@@ -11,7 +11,7 @@
 //	charges.go       what each subject owes
 //	call.go          operators' calls
 //	incarnations.go  making and deleting one
-//	trash.go         putting it in the trash, and erasing it from there
+//	trash.go         putting it in the trash, and erasing it from there; watch.go says which dates are believed
 //	maintain.go      writing its file, and the steps of a cut
 //	cuts.go          when a cut is due; loose.go, holds.go and pools.go say how tight, how soon and in whose turn
 //	shelves.go       what a cut waits for, if old pins are on a shelf
@@ -77,10 +77,13 @@ type Node struct {
 
 	startedAt     time.Duration
 	firstTakeover atomic.Int64 // when it ended
+	watchingSince atomic.Int64 // by its own wall clock, in Unix nanoseconds; see watch.go
 	shortcutting  atomic.Bool  // a snapshot is being made for a crowd of new laptops
 }
 
 // NewNode is called as the server starts.
 func NewNode(h *host.Host, cfg Config, c *compactor.Compactor, metrics Metrics) *Node {
-	return &Node{Host: h, cfg: cfg, metrics: metrics, compactor: c, startedAt: h.Env.Now()}
+	n := &Node{Host: h, cfg: cfg, metrics: metrics, compactor: c, startedAt: h.Env.Now()}
+	n.RestartWatch()
+	return n
 }

@@ -19,3 +19,20 @@ func (l *Ledger) InTrash() bool { return l.TrashedUntil != 0 }
 
 // InUse reports whether the manuscript exists, and is not in the trash.
 func (l *Ledger) InUse() bool { return l.Exists() && !l.InTrash() }
+
+// Reprieve is how many more seconds a manuscript stays in the trash, if the store may have lost the entry that took it out.
+const Reprieve = 14 * 24 * 60 * 60
+
+// KeptUntil returns the earliest time at which a manuscript in the trash may be erased, given the id and the time of the
+// cluster's last restore or loss.
+func (l *Ledger) KeptUntil(restore uint32, began uint64) uint64 {
+	if restore == 0 || l.HasBranch(restore) && l.lastChange().Branch == l.Branch {
+		return l.TrashedUntil
+	}
+	return max(l.TrashedUntil, began+Reprieve)
+}
+
+// Postpones reports whether the log's next entry only puts the erasure off.
+func (l *Ledger) Postpones(e *Entry) bool {
+	return e.Kind == Trash && Doomed < l.TrashedUntil && l.TrashedUntil < e.Number
+}

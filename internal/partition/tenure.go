@@ -53,5 +53,6 @@ func (p *partition) renewTenure() { p.tenure.renew(p.set.Env.Random(), p.set.Env
 func (p *partition) watchClock() {
 	if p.tenure.jumps(p.set.Env.Wall()) {
 		p.renewTenure()
+		p.set.node.RestartWatch()
 	}
 }

@@ -38,6 +38,9 @@ const NotArchived Code = "not_archived"
 // InTrash is the refusal of a call on a manuscript that is in the trash, or of a new one with its name.
 const InTrash Code = "in_trash"
 
+// NotInTrash is the refusal to delete a manuscript from the trash, since it is in use.
+const NotInTrash Code = "not_in_trash"
+
 // NotKept is the refusal of a call for a past that the cluster does not keep.
 const NotKept Code = "not_kept"
 

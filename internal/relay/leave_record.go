@@ -64,14 +64,10 @@ func (l *Laptop) handleLeaveRecord(data []byte) {
 	})
 }
 
-// passOnLeaveRecord tells the owner of a departure, if it may not know, and answers with the sealed record.
+// passOnLeaveRecord tells the owner of a departure, and answers with the sealed record. A laptop that leaves a book in the trash
+// sends nothing else.
 func (rl *Relay) passOnLeaveRecord(setting recovery.Setting, now time.Time, f protocol.LeaveRecord, d protocol.Departure, answer func(protocol.LeaveRecord)) {
-	isFirst := slices.Equal(f.Body, d.Encode()) // it follows the Leave itself
 	f.Body = d.Seal(setting.Key)
-	if isFirst && setting.ID == 0 {
-		answer(f)
-		return
-	}
 	request := callOf(d.Manuscript, link.RepeatLeave, d.Key.ID())
 	request.Uint(d.Ask)
 	request.Bool(d.Vouched)

@@ -11,4 +11,6 @@ A first version did that after a discard too, and so left deletions unmade. `Led
 
 **Cost.** If the same text is imported again after a deletion, unsent words no longer land in their paragraphs. The laptop's copy shows where they were.
 
-**Test.** `TestOnlyTypedWordsGoIntoTheNextBookOfAName`.
+Since [AP13](AP13.md) it adds no words either.
+
+**Test.** `TestNothingGoesIntoTheNextBookOfAName`.

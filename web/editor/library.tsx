@@ -3,14 +3,17 @@
 import { useEffect, useState } from "preact/hooks";
 import type { Listed, Stet, Summary } from "../src/browser.js";
 import { levelOn, tokenFor } from "../src/token.js";
-import { api, isNew, linkTo, listOnServer, pathOf, setNew, type Account } from "./access/account.js";
+import { api, ApiError, isNew, linkTo, listOnServer, pathOf, setNew, type Account } from "./access/account.js";
 import { forgetFallbacks } from "./sync/fallbacks.js";
 import { commentsOf, isComments } from "../src/threads.js";
-import { Confirm, Dialog, listen, Prompt } from "./ui.js";
+import { Confirm, Dialog, listen, plural, Prompt } from "./ui.js";
 
 /** The manuscripts that an account's tokens grant by name. */
 export const grantedByName = ({ grants }: Account) =>
   Object.keys(grants).filter((name) => !name.endsWith("*") && !isComments(name));
+
+/** The server is asked every few seconds whether so many of this laptop's manuscripts have left the trash. */
+const watchedInTrash = 5;
 
 export type Library = ReturnType<typeof useLibrary>;
 
@@ -22,13 +25,17 @@ export function useLibrary(
   closeCurrent: () => Promise<void>,
 ) {
   const [held, setHeld] = useState<Summary[]>([]);
-  const [server, setServer] = useState({ listed: [] as Listed[], trashed: [] as Listed[], absent: [] as string[] });
+  const [server, setServer] = useState({ listed: [] as Listed[], trashed: [] as Listed[], absent: new Map<string, Absence>() });
   const [changes, setChanges] = useState(0);
   useEffect(() => {
     let isLatest = true;
     const refresh = () => void stet.list().then(setHeld, () => {});
     let askAgainAt = Infinity;
+    let inTrash: string[] = [];
     const timer = setInterval(() => (refresh(), performance.now() > askAgainAt && ask()), 2000);
+    const trashTimer = setInterval(async () => {
+      for (const name of inTrash) if ((await absenceOf(account, name)) !== "trashed") return ask();
+    }, 5000);
     refresh();
     const look = async () => {
       askAgainAt = Infinity;
@@ -43,13 +50,16 @@ export function useLibrary(
       const unlisted = (isPartial ? [] : fetched)
         .map(({ name }) => name)
         .filter((name) => !listed.some((one) => one.name === name));
-      const answers = await Promise.all(unlisted.map((name) => statusOf(account, name)));
-      if (isLatest) setServer({ listed, trashed, absent: unlisted.filter((_, i) => answers[i] === 404) });
+      const answers = await Promise.all(unlisted.map((name) => absenceOf(account, name)));
+      const absent = new Map(unlisted.flatMap((name, i) => (answers[i] ? [[name, answers[i]] as const] : [])));
+      if (!isLatest) return;
+      inTrash = unlisted.filter((name) => absent.get(name) === "trashed").slice(0, watchedInTrash);
+      setServer({ listed, trashed, absent });
     };
     const ask = () => void look().catch(() => {});
     const stop = listen(window, "focus", ask); // the writer may be back from importing one
     ask();
-    return () => ((isLatest = false), clearInterval(timer), stop());
+    return () => ((isLatest = false), clearInterval(timer), clearInterval(trashTimer), stop());
   }, [current, account.tokens[0], changes]);
 
   const known = [
@@ -70,25 +80,42 @@ export function useLibrary(
     account,
     current,
     closeCurrent,
-    names: names.filter((name) => !server.absent.includes(name)),
+    names: names.filter((name) => !server.absent.has(name)),
     /** Those that the server has deleted. A laptop keeps its copy until its writer removes that. */
-    deleted: names.filter((name) => server.absent.includes(name)),
+    deleted: names.filter((name) => server.absent.get(name) === "deleted"),
+    /** This laptop's copies of those in the trash that this account may not bring back. */
+    heldInTrash: names.filter((name) => server.absent.get(name) === "trashed"),
     /** Those in the trash that this account may bring back. */
     trashed: server.trashed,
     isTrashed,
     titleOf,
     isHeld: (name: string) => held.some((summary) => summary.name === name && !summary.missing),
+    /** How many edits of a manuscript and its comments only this laptop has. */
+    unsentOf: (name: string) =>
+      held.filter((one) => [name, commentsOf(name)].includes(one.name)).reduce((sum, one) => sum + one.waiting, 0),
     refresh: () => setChanges((n) => n + 1),
   };
 }
 
 const accountFor = ({ tokens }: Account, name: string) => ({ token: tokenFor(tokens, name) });
 
-const statusOf = (account: Account, name: string): Promise<unknown> =>
-  api(accountFor(account, name), "GET", pathOf(name, "")).then(
-    ({ status }) => status,
-    (error) => error.cause,
-  );
+type Absence = "deleted" | "trashed";
+
+/** Asks why a name has no manuscript in use. It is undefined if it has one, or the server does not soon say. */
+const absenceOf = (account: Account, name: string): Promise<Absence | undefined> =>
+  new Promise((resolve) => {
+    const timer = setTimeout(resolve, 10_000, undefined);
+    api(accountFor(account, name), "GET", pathOf(name, ""))
+      .then(
+        () => undefined,
+        (error): Absence | undefined => {
+          if (!(error instanceof ApiError) || error.cause !== 404) return undefined;
+          return "code" in error.answer && error.answer.code === "in_trash" ? "trashed" : "deleted";
+        },
+      )
+      .then(resolve)
+      .finally(() => clearTimeout(timer));
+  });
 
 /** What a name must start with, if the account may make manuscripts at all. */
 export const prefixFor = ({ grants }: Account) =>
@@ -98,6 +125,9 @@ export const prefixFor = ({ grants }: Account) =>
 
 /** The service takes 200 bytes, and the name of a manuscript's comments must fit too. */
 const longestName = 200 - commentsOf("").length;
+
+const nameInTrash =
+  "The trash has a manuscript of that name. Choose another, or have that one brought back or deleted for good.";
 
 export function NewManuscript({
   library: { account, names, deleted, isTrashed },
@@ -113,10 +143,14 @@ export function NewManuscript({
     if (isComments(name)) return "Give it a name that does not end in “/comments”.";
     if (!["write", "admin"].includes(levelOn(account, name)))
       return `Your link lets you make only names that start with “${prefixFor(account)}”.`;
-    if (isTrashed(name)) return "The trash has a manuscript of that name. Bring that back, or delete it for good.";
+    if (isTrashed(name)) return nameInTrash;
     if (deleted.includes(name)) return "This laptop has a deleted manuscript of that name. Remove that first.";
-    if (!names.includes(name)) setNew(account, name, true);
-    location.hash = linkTo(account, name);
+    // What is typed under that name would end up in the other manuscript, once that is back.
+    return absenceOf(account, name).then((absence) => {
+      if (absence === "trashed") throw new Error(nameInTrash);
+      if (!names.includes(name)) setNew(account, name, true);
+      location.hash = linkTo(account, name);
+    });
   };
   return (
     <Prompt
@@ -144,8 +178,10 @@ interface Removal {
 export function RemoveManuscript({ library, name, onProblem, onClose }: Removal) {
   const { stet, account, current, closeCurrent } = library;
   const isDeleted = library.deleted.includes(name);
+  const isOnlyCopy = isDeleted || library.heldInTrash.includes(name);
+  const [fromTrash] = useState(library.isTrashed(name)); // somebody may have brought it back since it was listed
   const remove = async () => {
-    if (!isDeleted) await api(accountFor(account, name), "DELETE", pathOf(name, ""));
+    if (!isOnlyCopy) await api(accountFor(account, name), "DELETE", pathOf(name, fromTrash ? "?trashed=true" : ""));
     if (name === current) await closeCurrent();
     for (const each of [name, commentsOf(name)]) await stet.discard(each);
     await forgetFallbacks(stet, account.subject, name);
@@ -159,7 +195,7 @@ export function RemoveManuscript({ library, name, onProblem, onClose }: Removal)
     void action()
       .catch((error) => onProblem(error.message))
       .finally(library.refresh);
-  if (!isDeleted && !library.isTrashed(name))
+  if (!isOnlyCopy && !fromTrash)
     return (
       <Dialog title={`Delete “${name}”?`} onClose={onClose}>
         <p>
@@ -175,16 +211,20 @@ export function RemoveManuscript({ library, name, onProblem, onClose }: Removal)
         </footer>
       </Dialog>
     );
+  const unsent = library.unsentOf(name);
   return (
     <Confirm
-      title={`${isDeleted ? "Remove" : "Delete"} “${name}”?`}
-      action={isDeleted ? "Remove for good" : "Delete for good"}
+      title={`${isOnlyCopy ? "Remove" : "Delete"} “${name}”?`}
+      action={isOnlyCopy ? "Remove for good" : "Delete for good"}
       onConfirm={() => run(remove)}
       onClose={onClose}
     >
       {isDeleted
         ? "The server no longer has it, so this laptop’s copy may be the last. To keep the text, open it and download it first."
-        : "Its text, comments, versions and images will be erased from the server and this laptop. This cannot be undone."}
+        : isOnlyCopy
+          ? "It is in the server’s trash, from which an admin can bring it back."
+          : "Its text, comments, versions and images will be erased from the server and this laptop. This cannot be undone."}
+      {unsent > 0 && ` This laptop has ${plural(unsent, "edit")} that the server lacks, which would be lost.`}
     </Confirm>
   );
 }

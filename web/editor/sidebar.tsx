@@ -39,7 +39,7 @@ export function Sidebar({ library, unsent = [], onChoose }: { library: Library; 
   };
 
   const entry = (name: string) => {
-    const isDeleted = library.deleted.includes(name);
+    const isOnlyCopy = library.deleted.includes(name) || library.heldInTrash.includes(name);
     return (
       <li key={name}>
         <a href={linkTo(account, name)} aria-current={name === current} onClick={onChoose}>
@@ -51,10 +51,10 @@ export function Sidebar({ library, unsent = [], onChoose }: { library: Library; 
           )}
           {name !== current && badge(account.subject, name)}
         </a>
-        {(isDeleted || levelOn(account, name) === "admin") && (
+        {(isOnlyCopy || levelOn(account, name) === "admin") && (
           <Tool
             icon={Trash2}
-            label={isDeleted ? "Remove this copy" : "Delete this manuscript"}
+            label={isOnlyCopy ? "Remove this copy" : "Delete this manuscript"}
             onClick={() => (setProblem(""), setDoomed(name))}
           />
         )}
@@ -93,6 +93,12 @@ export function Sidebar({ library, unsent = [], onChoose }: { library: Library; 
               </li>
             ))}
           </ul>
+        </details>
+      )}
+      {library.heldInTrash.length > 0 && (
+        <details>
+          <summary>In the trash, but on this laptop</summary>
+          <ul>{library.heldInTrash.map(entry)}</ul>
         </details>
       )}
       {library.deleted.length > 0 && (

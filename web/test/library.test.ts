@@ -108,3 +108,50 @@ test("a manuscript goes to the trash and comes back, with what another laptop ha
   await b.reload(); // or it would ask again only within half a minute
   await eventually(async () => assert.match(await server.api("GET", "binned", "/content"), /Words\. More\./));
 });
+
+test("a writer who is no admin is told that a manuscript is in the trash, and cannot start another under its name", async (t) => {
+  await begin("shelved", "Words.");
+  await server.api("PUT", "unseen", "/content?format=markdown", "Other words.");
+  const laptop = await Laptop.start(server, server.token("Dan", "write"));
+  t.after(laptop.kill);
+  const page = await laptop.open("shelved");
+  await shows(page, ".ProseMirror", /Words/);
+  for (const name of ["shelved", "unseen"]) await server.api("POST", name, "/trash");
+  await shows(page, ".notices", /in the trash/);
+  await select(page, "Words.", true);
+  await page.keyboard.type("!");
+  await eventually(async () => {
+    await page.evaluate(() => dispatchEvent(new Event("focus")));
+    await page.getByText("In the trash, but on this laptop").click({ timeout: 5000 });
+  });
+  await press(page, "Remove this copy");
+  await shows(page, "dialog", /in the server’s trash.*1 edit that the server lacks/);
+  await page.keyboard.press("Escape");
+
+  await press(page, "New manuscript");
+  await page.locator("dialog input").fill("unseen");
+  await page.keyboard.press("Enter");
+  await shows(page, "dialog .problem", /The trash has a manuscript of that name/);
+  await page.keyboard.press("Escape");
+
+  for (const name of ["shelved", "unseen"]) await server.api("POST", name, "/untrash");
+  await shows(page, ".sidebar > ul", /shelved/);
+  assert.deepEqual(laptop.errors, []);
+});
+
+test("a list of the trash that is out of date erases no manuscript that is in use again", async () => {
+  const [a] = await begin("stays", "Words.", ann);
+  await server.api("PUT", "revived", "/content?format=markdown", "In use.");
+  await server.api("POST", "revived", "/trash");
+  await eventually(async () => {
+    await a.evaluate(() => dispatchEvent(new Event("focus")));
+    await a.locator(".trash li", { hasText: "revived" }).waitFor({ state: "attached", timeout: 5000 });
+  });
+  await a.locator(".trash summary").click();
+  await a.locator(".trash li", { hasText: "revived" }).getByLabel("Delete it for good").press("Enter");
+  await shows(a, "dialog", /will be erased/);
+  await server.api("POST", "revived", "/untrash");
+  await press(a, "Delete for good");
+  await shows(a, ".sidebar .problem", /not in the trash/);
+  assert.match(await server.api("GET", "revived", "/content"), /In use\./);
+});

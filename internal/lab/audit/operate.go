@@ -240,7 +240,7 @@ func (g *auditor) deletion() {
 	g.probe("a laptop keeps a deleted manuscript", m.Text(), "unsent "+saved)
 	l.SetOffline(false)
 	sure(errors.Join(m.WaitSynced(ctx), l.Close()))
-	g.probe("a deleted manuscript, made again, has only the word that its laptop typed", strings.Fields(textOf(g.export("doomed"))), `\[anew unsent\]`)
+	g.probe("a deleted manuscript, made again, has no word that its laptop typed", strings.Fields(textOf(g.export("doomed"))), `\[anew\]`)
 	g.probe("its laptop tells of a fallback", told.Load(), "true")
 	l = must(client.Open(g.Dir+"/dora", o))
 	copies := must(l.Copies())
