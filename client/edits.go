@@ -56,6 +56,8 @@ type EditResult struct {
 type Edited struct {
 	Revision uint64 // has the edits
 	Results  []EditResult
+
+	Written
 }
 
 // Edit makes up to 64 edits together. One that does not fit the present text is skipped. Repeating this is safe for an hour.
@@ -66,6 +68,7 @@ func (l *Laptop) Edit(ctx context.Context, name string, list []Edit, o EditOptio
 	}
 	header, err := l.callJSON(ctx, http.MethodPost, pathOf(name, "/edits"), map[string]any{"suggest": o.Suggest, "edits": all}, &answer)
 	answer.Revision, _ = strconv.ParseUint(header.Get("Stet-Revision"), 10, 64)
+	answer.Written = writtenBy(header)
 	return answer, err
 }
 
@@ -133,11 +136,14 @@ type Reverted struct {
 
 	Before  int                     // a version from just before
 	Skipped []struct{ Near string } // the places that were left, since they have been worked on
+
+	Written
 }
 
 // Revert takes back the import or restore that followed a version, and keeps all later work. Repeating this is safe.
 func (l *Laptop) Revert(ctx context.Context, name string, version int, o RevertOptions) (answer Reverted, _ error) {
-	_, err := l.callJSON(ctx, http.MethodPost, pathOf(name, "/versions/"+strconv.Itoa(version)+"/revert"), o, &answer)
+	header, err := l.callJSON(ctx, http.MethodPost, pathOf(name, "/versions/"+strconv.Itoa(version)+"/revert"), o, &answer)
+	answer.Written = writtenBy(header)
 	return answer, err
 }
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/apicall"
+	"github.com/stetsync/stet/internal/problem"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/unanswered"
 )
@@ -49,6 +50,8 @@ type Imported struct {
 	Merged  bool     // others had changed the manuscript since the file's version
 	Version string   // the File's, for importing it after further changes
 	Lost    []string // what could not be kept or suggested; show it to somebody
+
+	Written
 }
 
 // A FileError is the service's refusal of an import, an export, a copy or a list.
@@ -86,8 +89,8 @@ func (l *Laptop) fetch(ctx context.Context, name string, known File, query url.V
 // Import has the service make a file's changes in a manuscript, or suggest them. It need not be open. Repeating this is safe.
 func (l *Laptop) Import(ctx context.Context, name string, file File, o ImportOptions) (result Imported, err error) {
 	query := url.Values{"with_version": {"true"}, "suggest": {strconv.FormatBool(o.Suggest)}, "force": {strconv.FormatBool(o.Force)}}
-	answer, _, err := l.callContent(ctx, http.MethodPut, name, file, query)
-	if err == nil {
+	answer, header, err := l.callContent(ctx, http.MethodPut, name, file, query)
+	if result.Written = writtenBy(header); err == nil {
 		err = json.Unmarshal(answer, &result)
 	}
 	return result, err
@@ -106,24 +109,46 @@ func (l *Laptop) callContent(ctx context.Context, method, name string, file File
 	return l.callAPI(ctx, method, "manuscripts/"+protocol.NameInPath(name)+"/content?"+query.Encode(), file.Data, header)
 }
 
-// callAPI gives a change the key that it had before, if it has been tried and has not succeeded.
+// callAPI gives a change the key that it had before, if it has been tried and has not succeeded, and no other write to
+// that manuscript has followed.
 func (l *Laptop) callAPI(ctx context.Context, method, path string, body []byte, header http.Header) ([]byte, http.Header, error) {
 	if method == http.MethodGet {
 		return l.callAnyServer(ctx, method, path, body, header)
 	}
 	try := unanswered.New(time.Now(), method, path, header, sha256.Sum256(body))
 	l.mu.Lock()
+	fresh := try.Key
 	try = try.Among(l.unanswered)
-	l.unanswered = append(slices.DeleteFunc(l.unanswered, func(old unanswered.Try) bool { return old.Asked == try.Asked }), try)
+	try.IsUnderWay = true
+	isSame := func(old unanswered.Try) bool { return old.Asked == try.Asked }
+	l.unanswered = append(slices.DeleteFunc(l.unanswered, isSame), try)
 	l.mu.Unlock()
 	header.Set("Idempotency-Key", try.Key)
 	answer, header, err := l.callAnyServer(ctx, method, path, body, header)
-	if err == nil {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.unanswered = slices.DeleteFunc(l.unanswered, try.Settles)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	refusal, isAnswered := errors.AsType[*FileError](err)
+	if i := slices.IndexFunc(l.unanswered, isSame); i >= 0 {
+		l.unanswered[i].IsUnderWay, l.unanswered[i].Last = false, time.Now()
+	}
+	if changedNothing := err == ErrOffline || isAnswered && refusal.Status < http.StatusInternalServerError; !changedNothing {
+		l.unanswered = slices.DeleteFunc(l.unanswered, try.Supersedes)
+	}
+	if err == nil || isAnswered && refusal.Code == string(problem.NotArchived) || err == ErrOffline && try.Key == fresh {
+		l.unanswered = slices.DeleteFunc(l.unanswered, isSame)
 	}
 	return answer, header, err
+}
+
+// Written is what the answer to any write says of it.
+type Written struct {
+	Repeated    bool // an earlier try, which got no answer, had made it, and the rest of the answer is that one's
+	NotArchived bool // it is saved, but the service's archive is not known to have it, so losing the cluster now could undo it
+}
+
+func writtenBy(header http.Header) Written {
+	return Written{header.Get("Stet-Repeated") == "true", header.Get("Stet-Archived") == "false"}
 }
 
 // callAnyServer tries each until one answers, starting with the one that the laptop syncs with.

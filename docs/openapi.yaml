@@ -73,7 +73,7 @@ paths:
                           description: The last edit's time, or up to 40 s later. After a restore or an upgrade it is the last cut's, if any.
                         stored_bytes: { type: integer, description: In its file; the last moments' edits are not counted. }
                         version_bytes: { type: integer, description: What its versions take besides. }
-                        erase_time: { type: string, format: date-time, description: When it leaves the trash for good. }
+                        erase_time: { type: string, format: date-time, description: "When it leaves the trash for good, at the earliest." }
                   next: { type: string, description: Absent on the last page. }
         default: { $ref: "#/components/responses/Error" }
 
@@ -119,7 +119,9 @@ paths:
         of that name than the one that it found; it answers 503 if it cannot tell. If the cluster has ever been restored, a name that
         does not exist is deleted too, so that no laptop brings it back; the answer then has the header `Stet-Absent`. Otherwise that gets 404, and nothing is erased, not even NAME/comments.
       x-level: admin
-      parameters: [$ref: "#/components/parameters/Key"]
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - { name: trashed, in: query, description: "Only if it is in the trash. One that is in use gets 409 with the code `not_in_trash`.", schema: { type: boolean } }
       responses:
         "204": { description: It is deleted, or was already. Its text leaves the disks within the erase time. }
         default: { $ref: "#/components/responses/Error" }
@@ -132,6 +134,8 @@ paths:
       description: |
         It is erased after the server's `--keep-deleted`, or by a DELETE. Until then laptops are refused as if it were deleted, and keep
         their pins. Calls on it get 404 with the code `in_trash`, and those that would make a manuscript of its name get 409.
+        A write that it interrupts gets 503 if any of that was saved. If its date passes while the whole store is stopped, or the store
+        is restored, it stays at least 14 more days.
       x-level: admin
       parameters: [$ref: "#/components/parameters/Key"]
       responses:
@@ -376,7 +380,7 @@ paths:
       summary: Change words by quoting them, stream a suggestion, or settle some
       description: |
         All edits are found in one reading of the present text, and saved together. One that does not fit is skipped. No version is kept.
-        A verdict, or a replacement without `suggest`, needs `write`. The body may have 1 MiB and add 1,000 paragraphs, and no U+FFFD. Its key lasts an hour or 1,000 such calls.
+        A verdict, or a replacement without `suggest`, needs `write`. The body may have 1 MiB and add 1,000 paragraphs, and no U+FFFD, carriage return or null. Its key lasts an hour or 1,000 keys.
       x-level: suggest
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
@@ -413,6 +417,7 @@ paths:
               schema:
                 type: object
                 properties:
+                  repeated: { type: boolean, description: An earlier call with the same key had made them. The results are that one's. }
                   results:
                     type: array
                     items:
@@ -1476,7 +1481,7 @@ components:
       in: header
       description: |
         A random string, new for each call, and the same when you repeat one that got no answer. The call is then made once, and
-        its repeat gets the same status, ids and counts. Without it, repeating a restore or an import that replaces the text undoes what others have written in between.
+        its repeat gets the same status, ids and counts, and the header `Stet-Repeated: true` unless it is about an image. Without it, repeating a restore or an import that replaces the text undoes what others have written in between.
         A key counts only for the same subject and request. A manuscript remembers at least its last 1,000, for at least 31 days.
       schema: { type: string }
     Name:
@@ -1486,7 +1491,7 @@ components:
       description: Up to 200 bytes of UTF-8. The names `.` and `..` may be followed by `%09`, so that a browser does not take them for steps in the path. The name `/` must be.
       schema: { type: string }
   headers:
-    Revision: { description: "The number of the text's last change, as in /v1/changes.", schema: { type: integer } }
+    Revision: { description: "A number that rises with each change, as in /v1/changes.", schema: { type: integer } }
   responses:
     Recovery:
       description: The state of recovery, in the cluster or in one manuscript.
@@ -1532,7 +1537,7 @@ components:
             type: object
             properties:
               error: { type: string, description: What went wrong and what to do next. }
-              code: { enum: [conflict, repeat, deleted, no_version, too_much, which_file, in_trash, not_kept, no_section, busy, not_archived], description: "Why an import was refused; or, with `not_archived`, that the call has taken effect." }
+              code: { enum: [conflict, repeat, deleted, no_version, too_much, which_file, in_trash, not_in_trash, not_kept, no_section, busy, not_archived], description: "Why an import was refused; or, with `not_archived`, that the call has taken effect." }
               reason: { type: string, description: "With a `code`: what went wrong, without the advice." }
               base: { type: string, description: An If-Match that lets the import through. }
               earlier:

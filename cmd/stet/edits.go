@@ -63,6 +63,9 @@ func edit(r *remote, name, file string, suggest bool) error {
 		for _, result := range answer.Results {
 			fmt.Fprintln(w, strings.TrimSpace(string(result.Status)+" "+result.Suggestion))
 		}
+		if answer.Repeated {
+			fmt.Fprintln(r.ErrOrStderr(), wasRepeated)
+		}
 	})
 }
 

@@ -23,17 +23,16 @@ const wasRepeated = "An earlier try, which got no answer, had done this, so noth
 // callOnce is call for a change that must not be made twice. Its key stays in a file until it has succeeded, so that
 // running the same command again is a repeat.
 func (r *remote) callOnce(method, path string, body, answer any) error {
-	_, err := r.callAs(unanswered.New(time.Now(), method, path, r.header, body), false, method, path, body, answer)
-	return err
+	return r.callAs(unanswered.New(time.Now(), method, path, r.header, body), false, method, path, body, answer)
 }
 
-// change is callOnce for a call whose answer does not say whether it was a repeat. These are short, and the same on any service, so
+// change is callOnce for a call whose command does not itself say that it was a repeat. These are short, and the same on any service, so
 // only one with the same token is taken for a repeat.
 func (r *remote) change(method, path string, body, answer any) error {
 	token, _ := r.tokenFor("localhost")
-	repeated, err := r.callAs(unanswered.New(time.Now(), method, path, token, body), true, method, path, body, answer)
-	if tookEffect(err) && repeated && !r.json {
-		fmt.Fprintln(r.ErrOrStderr(), "This repeats a try that got no answer. If that had done it, nothing was changed now. Run it again to do it a second time.")
+	err := r.callAs(unanswered.New(time.Now(), method, path, token, body), true, method, path, body, answer)
+	if err == nil && r.answered.Get(api.RepeatedHeader) == "true" {
+		fmt.Fprintln(r.ErrOrStderr(), wasRepeated)
 	}
 	return err
 }
@@ -45,10 +44,11 @@ func tookEffect(err error) bool {
 }
 
 // callAs forgets a first try that is refused, if that means that it has changed nothing. An import may have saved its text and not its comments.
-func (r *remote) callAs(fresh unanswered.Try, isRefusedWhole bool, method, path string, body, answer any) (repeated bool, _ error) {
+func (r *remote) callAs(fresh unanswered.Try, isRefusedWhole bool, method, path string, body, answer any) error {
 	kept, unkept := keptTries()
 	try := fresh.Among(slices.Collect(maps.Values(kept)))
-	if repeated = try.Key != fresh.Key; unkept == nil {
+	repeated := try.Key != fresh.Key
+	if unkept == nil {
 		unkept = keepTry(kept, try)
 	}
 	keyed := *r
@@ -60,14 +60,17 @@ func (r *remote) callAs(fresh unanswered.Try, isRefusedWhole bool, method, path 
 	changedNothing := isRefusedWhole && answered && refusal.Status/100 == 4 && !repeated
 	done := err == nil || isRefusedWhole && tookEffect(err)
 	for file, other := range kept {
-		if done && try.Settles(other) || changedNothing && other.Key == try.Key {
+		if other.Key == try.Key || !changedNothing && try.Supersedes(other) {
 			os.Remove(file)
 		}
+	}
+	if try.Last = time.Now(); !done && !changedNothing && unkept == nil {
+		unkept = keepTry(kept, try) // again, since a command that has begun meanwhile is none that has gone on from it
 	}
 	if !done && unkept != nil && !changedNothing {
 		err = fmt.Errorf("%w; see whether it was done before you repeat it, since its key could not be kept (%v)", err, unkept)
 	}
-	return repeated, err
+	return err
 }
 
 func triesDirectory() (string, error) {

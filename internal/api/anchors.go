@@ -51,7 +51,7 @@ func (a *API) addAnchors(r *request) error {
 			names[i] = random()
 			made.Anchors = append(made.Anchors, v.AnchorFor(names[i], words.Text))
 		}
-		if v.Ledger().ReceiptOf(r.key) != nil {
+		if r.effects.Earlier(v.Ledger(), r.key) != nil {
 			return nil
 		} else if writes {
 			v.Once("")

@@ -179,9 +179,11 @@ func TestDeletingTakesTheCommentsButNoUnsentEdit(t *testing.T) {
 	}
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "new")
 	l.SetToken(s.Admin) // it tries again at once
-	s.Eventually("the edit comes back", func() bool {
-		return strings.Contains(s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""), "unsent")
+	s.Eventually("it has the new book, and a copy of the old", func() bool {
+		copies := apitest.Must(l.Copies())
+		return m.Text() == "\nnew" && m.Status().Unsaved == 0 && len(copies) == 1 && copies[0].Delta.Text() == "\nsaved unsent"
 	})
+	expectBook(t, s, "new")
 }
 
 func TestRetiring(t *testing.T) {

@@ -87,9 +87,17 @@ func (r *request) checkArguments(route route) error {
 // flag reports whether the query sets one of the flags.
 func (r *request) flag(name string) bool { return r.URL.Query().Get(name) == "true" }
 
-// decodeWithoutNull is decode for a body in which a field that is left out means "all of it".
-func (r *request) decodeWithoutNull(body any) error {
+// peekBody returns the body, and leaves it to be read again. The request's key then counts it.
+func (r *request) peekBody() ([]byte, error) {
 	data, err := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(data))
+	r.identify(data)
+	return data, err
+}
+
+// decodeWithoutNull is decode for a body in which leaving a field out asks for more, such as "all of it", or "outright".
+func (r *request) decodeWithoutNull(body any) error {
+	data, err := r.peekBody()
 	if err != nil {
 		return err
 	}
@@ -98,10 +106,19 @@ func (r *request) decodeWithoutNull(body any) error {
 		return fail(http.StatusBadRequest, "the body is not the JSON object that openapi.yaml describes")
 	}
 	for name, value := range fields {
-		if value == nil {
-			return fail(http.StatusBadRequest, "%.40q is null; give it a value, or leave it out", name)
+		if hasNull(value) {
+			return fail(http.StatusBadRequest, "%.40q is null, or has a null; give that a value, or leave it out", name)
 		}
 	}
-	r.Body = io.NopCloser(bytes.NewReader(data))
 	return r.decode(body)
+}
+
+func hasNull(value any) bool {
+	switch value := value.(type) {
+	case []any:
+		return slices.ContainsFunc(value, hasNull)
+	case map[string]any:
+		return slices.ContainsFunc(slices.Collect(maps.Values(value)), hasNull)
+	}
+	return value == nil
 }

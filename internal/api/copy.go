@@ -57,7 +57,7 @@ func (a *API) copy(r, to *request, from copySource) error {
 	if err != nil {
 		return err
 	}
-	first, finished := before.ReceiptOf(r.key), false
+	first, finished := r.effects.Earlier(before, r.key), false
 	if first != nil {
 		notes, err := a.ledger(r.ctx, to.name+comments)
 		if err != nil {
@@ -85,7 +85,7 @@ func (a *API) copy(r, to *request, from copySource) error {
 		if err != nil {
 			return err
 		}
-		job := &importer.Request{Name: to.name, Token: a.writersToken(to, to.name+comments), Claims: to.claims, Slot: r.job.Slot, Key: r.job.Key, HasSaved: r.hasSaved}
+		job := &importer.Request{Name: to.name, Token: a.writersToken(to, to.name+comments), Claims: to.claims, Slot: r.job.Slot, Key: r.job.Key, Effects: r.effects}
 		if finished {
 			result.MissingImages, err = a.claim(ctx, to.name, blocks.Images(original.Text))
 			return imageError(err)

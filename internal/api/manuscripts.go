@@ -232,7 +232,7 @@ func (a *API) stat(r *request) error {
 func (a *API) create(r *request) error {
 	if made, err := a.isNoted(r); err != nil {
 		return err
-	} else if report, err := a.server.Call(r.ctx, r.name, link.Stat, 0); made || err != nil || report.Ledger.ReceiptOf(r.key) != nil {
+	} else if report, err := a.server.Call(r.ctx, r.name, link.Stat, 0); made || err != nil || r.effects.Earlier(report.Ledger, r.key) != nil {
 		return a.describe(r, http.StatusCreated, report, err)
 	}
 	claimed, err := a.claimComments(r.ctx, r.name)
@@ -458,8 +458,7 @@ func (a *API) delete(r *request) error {
 	if book.incarnation == manuscriptlog.UnusedIncarnation {
 		r.w.Header().Set(AbsentHeader, "true")
 	}
-	r.w.WriteHeader(http.StatusNoContent)
-	return nil
+	return r.done(nil)
 }
 
 // hasDeletedAnother reports whether the request repeats the deletion of an earlier manuscript of its name.

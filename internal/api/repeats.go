@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 
 	"github.com/stetsync/stet/internal/catalog"
 	"github.com/stetsync/stet/internal/store"
@@ -20,6 +21,15 @@ import (
 
 // KeyHeader has the sender's own name for a call, by which its repeat is known.
 const KeyHeader = "Idempotency-Key"
+
+// RepeatedHeader is "true" on the answer to a call that has done nothing, since an earlier one with its key had.
+const RepeatedHeader = "Stet-Repeated"
+
+func (r *request) sayIfRepeated(status int) {
+	if status < http.StatusMultipleChoices && r.effects.IsRepeat() {
+		r.w.Header().Set(RepeatedHeader, "true")
+	}
+}
 
 // identify sets the request's key, given as much of its body as has been read.
 func (r *request) identify(body []byte) {
@@ -54,7 +64,7 @@ func (a *API) noteCall(ctx context.Context, r *request, number uint64) (first ui
 	}
 	err := a.server.Versions(r.name).Update(ctx, func(s *versions.Set) error {
 		noted := false
-		if first, noted = s.Call(r.key); !noted {
+		if first, noted = s.Call(r.key); !r.effects.NoteRepeat(noted) {
 			first = number
 			s.NoteCall(r.key, number)
 		}
@@ -100,7 +110,7 @@ func (a *API) isNoted(r *request) (bool, error) {
 		return false, err
 	}
 	_, noted := set.Call(r.key)
-	return noted, nil
+	return r.effects.NoteRepeat(noted), nil
 }
 
 // unlessNoted makes a change that has no room for a receipt, and notes the request afterwards.

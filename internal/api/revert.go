@@ -29,7 +29,7 @@ func (a *API) revertVersion(r *request) error {
 		h, err := a.history(r)
 		if err != nil {
 			return err
-		} else if first := h.stored.Ledger.ReceiptOf(r.key); first != nil { // first, since its version may have gone
+		} else if first := r.effects.Earlier(h.stored.Ledger, r.key); first != nil { // first, since its version may have gone
 			result.Restored = importer.RestoredBefore(first.Outcome)
 			return nil
 		}

@@ -67,7 +67,10 @@ func annotating(handle handler) handler {
 		threads.ErrConflict: http.StatusConflict, text.ErrMisquoted: http.StatusConflict,
 	}
 	return func(a *API, r *request) error {
-		err := a.mustExist(r.ctx, r.name)
+		_, err := r.peekBody() // so that a repeat is known even in the trash
+		if err == nil {
+			err = a.mustExist(r.ctx, r.name)
+		}
 		if err == nil {
 			err = handle(a, r)
 		}
@@ -289,6 +292,7 @@ func (r *request) posted(id string, err error) error {
 
 func (r *request) done(err error) error {
 	if err == nil {
+		r.sayIfRepeated(http.StatusNoContent)
 		r.w.WriteHeader(http.StatusNoContent)
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/problem"
+	"github.com/stetsync/stet/internal/protocol"
 )
 
 // DefaultKeepDeleted is how long a manuscript stays in the trash.
@@ -33,6 +34,7 @@ func (a *API) setTrash(r *request, until uint64) error {
 		return err
 	}
 	meant := book.Incarnation()
+	r.effects.Earlier(book, r.key)
 	report, err := a.server.CallWith(r.ctx, r.name, link.Trash, meant, a.importer.Trashing(until, r.key))
 	switch book = report.Ledger; {
 	case err != nil:
@@ -74,10 +76,10 @@ func missingIn(l *manuscriptlog.Ledger, name string) error {
 }
 
 // explainMissing says so if a call has missed a part of a manuscript because that is in the trash. So no call that succeeds pays for the look.
-// A refusal means that nothing has changed, so a call that had saved something by then is told to come again.
+// A refusal means that nothing has changed, so a call that has saved something, in this try or an earlier one, is told to come again.
 func (a *API) explainMissing(r *request, err error) error {
 	e, ok := errors.AsType[*Error](err)
-	if !ok || e.Code != problem.InTrash && (e.Status != http.StatusNotFound || r.name == "") {
+	if !ok || r.name == "" || e.Code != problem.InTrash && e.Status != http.StatusNotFound {
 		return err
 	}
 	if e.Code != problem.InTrash {
@@ -86,10 +88,21 @@ func (a *API) explainMissing(r *request, err error) error {
 		}
 		err = problem.Trashed(http.StatusNotFound, r.name)
 	}
-	if r.hasSaved.Load() {
+	if r.effects.HasSaved() || a.hasReceipt(r, r.name) || a.hasReceipt(r, r.name+comments) {
 		return fail(http.StatusServiceUnavailable, "the manuscript has gone to the trash with some or all of this change; once it is back, repeat the call with its %s", KeyHeader)
 	}
 	return err
+}
+
+// hasReceipt reports whether a manuscript has one with the request's key, or may have.
+func (a *API) hasReceipt(r *request, name string) bool {
+	if r.key == 0 || protocol.CheckName(name) != nil {
+		return false
+	}
+	ctx, cancel := r.outlasting(stepTimeout)
+	defer cancel()
+	report, err := a.server.Call(ctx, name, link.Glance, 0)
+	return err != nil || report.Ledger.ReceiptOf(r.key) != nil
 }
 
 // outsideTrash wraps a handler that otherwise needs no owner, and works whether or not the manuscript exists.

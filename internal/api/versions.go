@@ -232,7 +232,7 @@ func (a *API) changeVersions(r *request, h history, name string, status int, cha
 	err := a.server.VersionsOf(r.name, h.stored.Ledger).Update(r.ctx, func(s *versions.Set) (err error) {
 		set = s
 		id, made := s.Call(r.key)
-		if !made {
+		if !r.effects.NoteRepeat(made) {
 			v, err = change(s)
 			s.NoteCall(r.key, uint64(v.ID))
 		} else if v, made = s.Get(int(id)); !made {
@@ -381,7 +381,7 @@ func (a *API) restoreAs(r *request, body Restoring) error {
 			ledger, err := a.ledger(ctx, r.name)
 			if err != nil {
 				return err
-			} else if first := ledger.ReceiptOf(r.key); first != nil {
+			} else if first := r.effects.Earlier(ledger, r.key); first != nil {
 				result = importer.RestoredBefore(first.Outcome)
 				return nil
 			}
@@ -440,7 +440,7 @@ func (a *API) eraseVersion(r *request) error {
 	if err != nil {
 		return err
 	}
-	if _, made := h.set.Call(r.key); made {
+	if _, made := h.set.Call(r.key); r.effects.NoteRepeat(made) {
 		return r.done(nil)
 	}
 	gone, err := h.version(r.PathValue("id"))
@@ -460,6 +460,7 @@ func (a *API) eraseVersion(r *request) error {
 
 // eraseVersions erases those of the manuscript's comments too.
 func (a *API) eraseVersions(r *request) error {
+	a.isNoted(r) // only so that the answer says if it is a repeat
 	for _, name := range []string{r.name, r.name + comments} {
 		if protocol.CheckName(name) != nil {
 			continue

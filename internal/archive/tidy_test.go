@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -74,5 +75,20 @@ func TestANodeThatHasHeardNoClockLeavesAnOldGenerationItsTime(t *testing.T) {
 	r.takeOver()
 	if r.ok(r.tidy()); !r.holds(words) {
 		t.Error("the old generation went before its time")
+	}
+}
+
+func TestAnOldGenerationGoesWithTheCopiesOfRelease13(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.pass())
+	names := noise(50)
+	r.ok(r.objects.Put(t.Context(), fmt.Sprintf("%v/1/copy", r.shippers[0].mirror.generation), names))
+	r.supersede()
+	env := &skipping{Env: r.shippers[0].env}
+	r.shippers[0].env = env
+	r.ok(r.tidy())
+	env.skipped.Store(int64(r.shippers[0].eraseWithin))
+	if r.ok(r.tidy()); r.holds(names) {
+		t.Error("it is still there")
 	}
 }

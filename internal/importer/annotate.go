@@ -31,6 +31,7 @@ func (im *Importer) tryAnnotate(ctx context.Context, r *Request, edit func(*Lapt
 		return err
 	}
 	v.call.Minor = v.call.Topic != 0
+	v.receipt.Harmless = v.call.Minor
 	return im.commit(ctx, v)
 }
 

@@ -18,7 +18,7 @@ import (
 // Discard puts a version in the place of the text that has the given ledger, which it never loads. An erased text is always the
 // same, so the edits are written beforehand, and the owner logs them in the commit that erases.
 func (im *Importer) Discard(ctx context.Context, r *Request, l *manuscriptlog.Ledger, version versions.Reading) (Restored, error) {
-	if first := l.ReceiptOf(r.Key); first != nil {
+	if first := r.Effects.Earlier(l, r.Key); first != nil {
 		return RestoredBefore(first.Outcome), nil
 	}
 	member := newMember()
@@ -53,7 +53,7 @@ func (im *Importer) Discard(ctx context.Context, r *Request, l *manuscriptlog.Le
 	case report.Ledger.HasReceipt(receipt.Laptop):
 		limits.AccountOf(ctx).Store(len(body))
 		return result, nil
-	case report.Ledger.ReceiptOf(r.Key) != nil:
+	case r.Effects.Earlier(report.Ledger, r.Key) != nil:
 		return RestoredBefore(report.Ledger.ReceiptOf(r.Key).Outcome), nil
 	case !report.Ledger.Exists():
 		return Restored{}, problem.NoManuscript(r.Name)

@@ -112,7 +112,7 @@ func (im *Importer) Import(ctx context.Context, r *Request, u Upload, parsed *do
 	l, err := im.ledger(ctx, r.Name)
 	if err != nil {
 		return result, err
-	} else if first := l.ReceiptOf(r.Key); first != nil && first.Incarnation != l.Incarnation() { // that text has been deleted since
+	} else if first := r.Effects.Earlier(l, r.Key); first != nil && first.Incarnation != l.Incarnation() { // that text has been deleted since
 		result.repeat(first.Outcome)
 		result.Version, result.Lost = parsed.Version, parsed.Lost.Lines()
 		return result, nil
@@ -146,7 +146,7 @@ func (im *Importer) Import(ctx context.Context, r *Request, u Upload, parsed *do
 			result.Deleted = suggest.Struck(p.patch)
 			result.Formatted -= result.Deleted
 		}
-		if first := a.ledger.ReceiptOf(r.Key); first != nil {
+		if first := r.Effects.Earlier(a.ledger, r.Key); first != nil {
 			result.repeat(first.Outcome)
 		} else if v.logsAnyway {
 			v.call.Key = r.Key

@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"sync/atomic"
+
 	"github.com/stetsync/stet/internal/link"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -9,11 +11,35 @@ import (
 // Only its sender can tell the repeat of a call from a second call. It does that with a key. The call's receipt has a hash of
 // that, and what was answered.
 
+// Effects say what has come of a request so far, in all of its steps.
+type Effects struct{ saved, repeats atomic.Bool }
+
+// HasSaved reports whether any of its edits are known to be saved.
+func (e *Effects) HasSaved() bool { return e.saved.Load() }
+
+// IsRepeat reports whether an earlier call with its key has left it nothing to do.
+func (e *Effects) IsRepeat() bool { return e != nil && e.repeats.Load() && !e.saved.Load() }
+
+// NoteRepeat says that such a call has been found, if it has. It returns the same.
+func (e *Effects) NoteRepeat(isFound bool) bool {
+	if isFound && e != nil {
+		e.repeats.Store(true)
+	}
+	return isFound
+}
+
+// Earlier returns the receipt that a ledger has of such a call, or nil.
+func (e *Effects) Earlier(l *manuscriptlog.Ledger, key uint64) *manuscriptlog.Receipt {
+	first := l.ReceiptOf(key)
+	e.NoteRepeat(first != nil)
+	return first
+}
+
 // Once makes the laptop's edits those of its request's call. If that has been made, it returns what was answered, and nothing may be
 // edited. Of two calls on one topic, which may be "", the later is planned again once the earlier is saved.
 func (v *Laptop) Once(topic string) (first *manuscriptlog.Outcome) {
 	key := v.request.Key
-	if made := v.Ledger().ReceiptOf(key); made != nil {
+	if made := v.request.Effects.Earlier(v.Ledger(), key); made != nil {
 		return &made.Outcome
 	}
 	v.call, v.logsAnyway = manuscriptlog.Call{Key: key, Topic: key}, key != 0

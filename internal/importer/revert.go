@@ -72,7 +72,7 @@ func (im *Importer) Revert(ctx context.Context, r *Request, asked Reverting) (re
 		result = Reverted{Skipped: []Skipped{}}
 		if v.Ledger().Incarnation() != asked.Incarnation {
 			return catalog.ErrErased
-		} else if first := v.Ledger().ReceiptOf(r.Key); first != nil {
+		} else if first := r.Effects.Earlier(v.Ledger(), r.Key); first != nil {
 			result.Restored = RestoredBefore(first.Outcome)
 			return nil
 		}

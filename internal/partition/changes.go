@@ -12,7 +12,7 @@ import (
 // An Outbox passes on which of a partition's manuscripts have changed. It adds only subjects to a commit: the partition's log
 // is the record of a change until that is trimmed, and by then the outbox has delivered the change or saved it.
 type Outbox interface {
-	// Changed is called for saved entries. The revision is the index of the last one. It must not block.
+	// Changed is called for saved entries. The revision is the index of the last that has changed the manuscript. It must not block.
 	Changed(name string, revision uint64, deleted bool, by manuscriptlog.Editors)
 	// Start follows the changes that were in the log at the takeover. It may block.
 	Start()
@@ -49,19 +49,22 @@ func (p *partition) reportCommit(sections []byte) {
 
 // reportChange tells the outbox of a section if that changes a manuscript. Grants, confirmations and cuts do not.
 func (p *partition) reportChange(n catalog.Section) {
-	changed, deleted, by := false, false, n.Editors
-	err := n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {
+	revision, deleted, by := uint64(0), false, n.Editors
+	err := n.Entries.Each(0, func(index uint64, e *manuscriptlog.Entry) error {
 		switch e.Kind {
 		case manuscriptlog.Trash:
-			changed, deleted = true, e.Number != 0
+			revision, deleted = index, e.Number != 0
 		case manuscriptlog.Edits, manuscriptlog.Erase, manuscriptlog.Revive, manuscriptlog.Adopt:
-			changed, deleted = true, e.Kind == manuscriptlog.Erase
+			revision, deleted = index, e.Kind == manuscriptlog.Erase
 			by.Others = by.Others || e.Kind == manuscriptlog.Adopt || e.Kind == manuscriptlog.Edits && by.IsEmpty()
 		}
 		return nil
 	})
-	if changed || err != nil {
-		p.outbox.Changed(n.Name, n.Entries.Last, deleted, by)
+	if err != nil {
+		revision = n.Entries.Last
+	}
+	if revision > 0 {
+		p.outbox.Changed(n.Name, revision, deleted, by)
 	}
 }
 

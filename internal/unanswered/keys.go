@@ -1,4 +1,5 @@
 // Package unanswered keeps the Idempotency-Key of each call that has not succeeded, so that asking the same again is its repeat.
+// Any later write to the same manuscript ends that.
 // web/src/keys.ts has the same rules.
 package unanswered
 
@@ -19,18 +20,28 @@ const Lifetime = 24 * time.Hour
 type Try struct {
 	Key    string
 	Asked  string
-	Target string // calls with the same one undo each other
+	Target string // the manuscript that it writes to; or else its path, or all that it asks
 	First  time.Time
-	Last   time.Time
+	Last   time.Time // when its last try began, or ended if it has
+
+	IsUnderWay bool `json:"-"`
 }
 
-var changesText = regexp.MustCompile(`/(content\?.*|versions/\d+/(restore|revert))$`)
+var (
+	ofManuscript  = regexp.MustCompile(`^manuscripts/[^/?]+`)
+	writesNothing = regexp.MustCompile(`/(share|cut|anchors/find)$`)
+)
 
 // New returns the first try of a call, given all else that it says.
 func New(now time.Time, method, path string, says ...any) Try {
 	t := Try{Key: rand.Text(), Asked: hash(method, path, says), First: now, Last: now}
-	if t.Target = t.Asked; method != "POST" || changesText.MatchString(path) {
-		t.Target = hash(changesText.ReplaceAllString(path, "/content"))
+	switch book := ofManuscript.FindString(path); {
+	case book != "" && !writesNothing.MatchString(path[len(book):]):
+		t.Target = hash(book)
+	case method != "POST":
+		t.Target = hash(path)
+	default:
+		t.Target = t.Asked
 	}
 	return t
 }
@@ -49,8 +60,9 @@ func (t Try) Among(kept []Try) Try {
 	return t
 }
 
-// Settles reports whether another is to be forgotten, now that this has succeeded. The caller has gone on from its earlier calls, so
-// to ask for one of those again is to go back to it.
-func (t Try) Settles(other Try) bool {
-	return other.Target == t.Target && !other.First.After(t.First) || t.Last.Sub(other.Last) > Lifetime
+// Supersedes reports whether another call is to be forgotten, now that this one has been made, or may have been. If the caller
+// has gone on from a failure, then to ask for that again is to go back to it. Calls that were under way together stay apart.
+func (t Try) Supersedes(other Try) bool {
+	hasGoneOn := other.Target == t.Target && !other.IsUnderWay && !other.Last.After(t.First)
+	return other.Key != t.Key && hasGoneOn || t.Last.Sub(other.Last) > Lifetime
 }

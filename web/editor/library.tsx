@@ -25,7 +25,11 @@ export function useLibrary(
   closeCurrent: () => Promise<void>,
 ) {
   const [held, setHeld] = useState<Summary[]>([]);
-  const [server, setServer] = useState({ listed: [] as Listed[], trashed: [] as Listed[], absent: new Map<string, Absence>() });
+  const [server, setServer] = useState({
+    listed: [] as Listed[],
+    trashed: [] as Listed[],
+    absent: new Map<string, Absence>(),
+  });
   const [changes, setChanges] = useState(0);
   useEffect(() => {
     let isLatest = true;
@@ -105,7 +109,7 @@ type Absence = "deleted" | "trashed";
 const absenceOf = (account: Account, name: string): Promise<Absence | undefined> =>
   new Promise((resolve) => {
     const timer = setTimeout(resolve, 10_000, undefined);
-    api(accountFor(account, name), "GET", pathOf(name, ""))
+    void api(accountFor(account, name), "GET", pathOf(name, ""))
       .then(
         () => undefined,
         (error): Absence | undefined => {

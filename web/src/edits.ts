@@ -1,7 +1,7 @@
 // Small edits, sections and the feed. These calls are the service's: they need a connection but no open manuscript, and
 // their positions count the code points of what the service has saved.
 
-import { callApi, callOn, type Service } from "./files.js";
+import { callApi, callOn, writtenBy, type Service, type Written } from "./files.js";
 
 export type SmallEdit =
   /** Changes a quote that occurs exactly once with the words around it. Give 32 characters of each. With no quote it inserts. */
@@ -24,7 +24,7 @@ export interface SmallEditResult {
   suggestion?: string;
 }
 
-export interface Edited {
+export interface Edited extends Written {
   revision: number;
   results: SmallEditResult[];
 }
@@ -55,7 +55,7 @@ export interface Feed {
 }
 
 /** What a revert did. The numbers are characters. */
-export interface Reverted {
+export interface Reverted extends Written {
   inserted: number;
   deleted: number;
   formatted: number;
@@ -68,7 +68,8 @@ export interface Reverted {
 /** @internal */
 export async function revert(service: Service, name: string, version: number, dryRun: boolean): Promise<Reverted> {
   const body = JSON.stringify({ dry_run: dryRun });
-  return (await callOn(service, name, `/versions/${version}/revert`, { method: "POST", body })).json();
+  const response = await callOn(service, name, `/versions/${version}/revert`, { method: "POST", body });
+  return { ...(await response.json()), ...writtenBy(response) };
 }
 
 /** @internal */
@@ -79,7 +80,8 @@ export async function edit(
   { suggest }: SmallEditOptions,
 ): Promise<Edited> {
   const response = await callOn(service, name, "/edits", { method: "POST", body: JSON.stringify({ suggest, edits }) });
-  return { revision: Number(response.headers.get("Stet-Revision")), results: (await response.json()).results };
+  const { results } = await response.json();
+  return { revision: Number(response.headers.get("Stet-Revision")), results, ...writtenBy(response) };
 }
 
 /** @internal */

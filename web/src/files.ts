@@ -40,15 +40,27 @@ export interface ImportOptions {
   force?: boolean;
 }
 
+/** What the answer to any write may say of it. */
+export interface Written {
+  /** An earlier try, which got no answer, had done it. The rest of the answer is that one's. */
+  repeated?: boolean;
+  /** It is `false` if the service's archive is not known to have the write, so that losing the cluster now could undo it. */
+  archived?: boolean;
+}
+
+/** @internal */
+export const writtenBy = ({ headers }: Response): Written => ({
+  ...(headers.get("Stet-Repeated") === "true" && { repeated: true }),
+  ...(headers.get("Stet-Archived") === "false" && { archived: false }),
+});
+
 /** What an import did, or suggested. The numbers are characters. */
-export interface ImportResult {
+export interface ImportResult extends Written {
   inserted: number;
   deleted: number;
   formatted: number;
   /** Others had changed the manuscript since the file's version. */
   merged: boolean;
-  /** An earlier try, which got no answer, had done it. The numbers are that one's. */
-  repeated?: boolean;
   /** The `base` for importing the same file after further changes. */
   version: string;
   /** What could not be kept or suggested. Show it to somebody. */
@@ -124,5 +136,6 @@ export async function importFile(service: Service, name: string, body: BodyInit,
   const { format, base, suggest, force } = options;
   const query = { format, suggest: String(!!suggest), force: String(!!force) };
   const headers: Record<string, string> = base ? { "If-Match": base === "*" ? base : `"${base}"` } : {};
-  return (await (await call(service, name, query, { method: "PUT", body, headers })).json()) as ImportResult;
+  const response = await call(service, name, query, { method: "PUT", body, headers });
+  return { ...(await response.json()), ...writtenBy(response) } as ImportResult;
 }

@@ -1,38 +1,71 @@
 // The service makes a call only once for each key, so a call that is repeated must have the key that it had before.
+// Any later write to the same manuscript ends that. The Go twin is internal/unanswered.
 
 import { fetchApi, type Call } from "./api.js";
 
 interface Try {
   key: string;
-  /** Calls with the same one undo each other. */
+  /** The manuscript that it writes to, or else its path. */
   target: string;
+  /** When it was last tried, by the clock. */
   time: number;
+  /** When its first try began, and when its last failed, in `ticks`. The latter is Infinity while one is under way. */
+  began: number;
+  failed: number;
 }
 
-/** Each change that has not succeeded yet, by what it asks, the oldest first. It may have been made all the same. */
+let ticks = 0;
+
+/** Each change that has not succeeded yet, by what it asks. It may have been made all the same. */
 const unanswered = new Map<string, Try>();
 
 /** After so long without a try, asking the same is a new call. */
 const keyLifetime = 24 * 60 * 60 * 1000;
 
-const targetOf = (url: string) => url.replace(/\/(content\?.*|versions\/\d+\/(restore|revert))$/, "/content");
+function targetOf(method: string | undefined, path: string, asked: string): string {
+  const [, book, rest] = /^(manuscripts\/[^/?]+)(.*)/.exec(path) ?? [];
+  if (book && !/\/(share|cut|anchors\/find)$/.test(rest)) return book;
+  return method === "POST" ? asked : path;
+}
+
+const archiveWatchers = new Set<() => void>();
+
+/** @internal Calls back whenever a change is saved that the service's archive is not known to have, until it is stopped. */
+export function onNotArchived(watcher: () => void): () => void {
+  archiveWatchers.add(watcher);
+  return () => void archiveWatchers.delete(watcher);
+}
 
 /** @internal `fetchApi`, with the header `Idempotency-Key` on a change. */
 export async function fetchOnce(service: string, path: string, init: Call): Promise<Response> {
   if ((init.method ?? "GET") === "GET") return fetchApi(service, path, init);
-  const url = `${service} ${path}`;
   for (const [asked, { time }] of unanswered) if (Date.now() - time > keyLifetime) unanswered.delete(asked);
   // The service tells files apart by itself.
-  const asked = JSON.stringify([init.method, url, typeof init.body === "string" && init.body]);
-  const [earlier, target] = [unanswered.get(asked), targetOf(url)];
+  const asked = JSON.stringify([init.method, service, path, typeof init.body === "string" && init.body]);
+  const [earlier, target] = [unanswered.get(asked), `${service} ${targetOf(init.method, path, asked)}`];
   const key = earlier?.key ?? crypto.getRandomValues(new BigUint64Array(2)).join("-");
-  unanswered.set(asked, { key, target, time: Date.now() });
-  const response = await fetchApi(service, path, { ...init, headers: { ...init.headers, "Idempotency-Key": key } });
-  // The caller has gone on from its earlier calls, so to ask for one of those again is to go back to it.
-  for (const [other, tried] of response.ok && unanswered.has(asked) ? unanswered : []) {
-    if (other === asked) break;
-    if (tried.target === target && (init.method !== "POST" || target.endsWith("/content"))) unanswered.delete(other);
+  const mine: Try = { key, target, time: Date.now(), began: earlier?.began ?? ++ticks, failed: Infinity };
+  unanswered.set(asked, mine);
+  let isRefused = false;
+  try {
+    const response = await fetchApi(service, path, { ...init, headers: { ...init.headers, "Idempotency-Key": key } });
+    if (response.headers.get("Stet-Archived") === "false") for (const watcher of archiveWatchers) watcher();
+    isRefused = !response.ok && response.status < 500;
+    if (response.ok || (isRefused && !earlier) || (await onlyLacksArchive(response))) unanswered.delete(asked);
+    return response;
+  } finally {
+    mine.failed = ++ticks;
+    // The caller has gone on from those that had failed, so to ask for one of them again is to go back to it.
+    for (const [other, tried] of isRefused ? [] : unanswered)
+      if (tried.target === target && tried.failed < mine.began) unanswered.delete(other);
   }
-  if (response.ok || (response.status < 500 && !earlier)) unanswered.delete(asked);
-  return response;
+}
+
+async function onlyLacksArchive(response: Response): Promise<boolean> {
+  if (response.status !== 503) return false;
+  const answer = await response
+    .clone()
+    .json()
+    .catch(() => undefined);
+  return answer?.code === "not_archived";
 }

@@ -1,6 +1,6 @@
 // The service's manuscripts, as against a laptop's. These calls need a connection.
 
-import { callApi, callOn, type Service } from "./files.js";
+import { callApi, callOn, writtenBy, type Service, type Written } from "./files.js";
 import type { Details } from "./messages.js";
 
 /** A manuscript on the service. */
@@ -24,8 +24,8 @@ export async function* library(service: Service, prefix: string, trashed = false
 }
 
 /** @internal */
-export async function copy(service: Service, from: string, to: string): Promise<{ missingImages: string[] }> {
+export async function copy(service: Service, from: string, to: string): Promise<{ missingImages: string[] } & Written> {
   const writer = { ...service, tokenFor: () => service.tokenFor(to) };
   const response = await callOn(writer, from, "/copy", { method: "POST", body: JSON.stringify({ to }) });
-  return { missingImages: (await response.json()).missing_images };
+  return { missingImages: (await response.json()).missing_images, ...writtenBy(response) };
 }

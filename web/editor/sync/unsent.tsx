@@ -4,6 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 import { connect, laptopsOnDevice, type Stet, type StoredLaptop, type Summary } from "../../src/browser.js";
 import { hasExpired, levelWith, readToken, tokenFor } from "../../src/token.js";
 import { accounts, linkTo, serviceUrl, type Account, pinExpiryDays, markLimit } from "../access/account.js";
+import { ArchiveBanner } from "./archive.js";
 import { forgetFallbacks } from "./fallbacks.js";
 import { renewerFor, SessionBanner } from "../access/sign-in.js";
 import { commentsOf, isComments } from "../../src/threads.js";
@@ -146,6 +147,7 @@ export function UnsentBanners({ account, unsent = [] }: { account: Account; unse
   return (
     <>
       <SessionBanner account={account} />
+      <ArchiveBanner />
       {unsent.filter(({ obstacle }) => obstacle).map(banner)}
       {doomed && (
         <Dialog title={`Discard ${plural(doomed.waiting, "edit")}?`} onClose={() => setDoomed(undefined)}>
