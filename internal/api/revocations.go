@@ -263,7 +263,7 @@ func (a *Access) record(ctx context.Context, r auth.Revocation, by *auth.Claims)
 		end, err := a.refresh(ctx)
 		if err == nil && by != nil && a.isRevoked(*by) {
 			return unauthorized(auth.ErrRevoked)
-		} else if _, made := a.firstOf(r); err == nil && !made {
+		} else if err == nil && (by == nil || !a.hasCall(r)) {
 			_, err = a.store.Append(ctx, backup.Revocations, end, data)
 		}
 		if err == nil {
@@ -306,18 +306,24 @@ func (a *API) revoke(r *request) error {
 		// Tokens are dated in whole seconds, so only one from the next second can be told from those that are revoked.
 		time.Sleep(time.Until(thisSecond.Add(time.Second)))
 	}
-	body, _ = a.access.firstOf(body)
-	return r.reply(http.StatusCreated, body)
+	return r.reply(http.StatusCreated, a.access.firstOf(body))
+}
+
+// hasCall reports whether the log has a revocation of the same call. This server may remember one that the log has lost.
+func (a *Access) hasCall(r auth.Revocation) bool {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return r.Call != 0 && slices.ContainsFunc(a.revoked.All, func(first auth.Revocation) bool { return first.Call == r.Call && !a.lost[repeatOf(first)] })
 }
 
 // firstOf returns the revocation that another repeats, or else that one.
-func (a *Access) firstOf(r auth.Revocation) (_ auth.Revocation, isRepeat bool) {
+func (a *Access) firstOf(r auth.Revocation) auth.Revocation {
 	for _, first := range a.all() {
 		if r.Call != 0 && first.Call == r.Call {
-			return first, true
+			return first
 		}
 	}
-	return r, false
+	return r
 }
 
 // Revocations lists what has been revoked.

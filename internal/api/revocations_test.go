@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -272,6 +273,31 @@ func TestARunningServerGivesBackTheRevocationsThatTheStoreHasLost(t *testing.T) 
 	s.Do(401, stolen, "GET", "manuscripts", "")
 	s.Do(401, former, "GET", "manuscripts", "")
 	s.Do(200, renewed, "GET", "manuscripts", "")
+}
+
+func TestARunningServerGivesBackARevocationThatHadAKey(t *testing.T) {
+	forgetful := &forgetfulStore{Store: new(store.Memory)}
+	forgetful.revocations.Store(new(store.Memory))
+	cfg := server.Config{Store: forgetful, Partitions: 1}
+	s := apitest.New(t, 1).Start(cfg)
+	stolen := s.Secret.Mint(auth.Claims{Subject: "ann", ID: "stolen", IssuedAt: time.Now(), Expires: time.Now().Add(time.Hour), Grants: grants{"novel": auth.Write}})
+	revoke := func() {
+		call, answer := httptest.NewRequest("POST", "/v1/revocations", strings.NewReader(`{"id":"stolen"}`)), httptest.NewRecorder()
+		call.Header = http.Header{"Authorization": {"Bearer " + s.Admin}, "Idempotency-Key": {"once"}}
+		if s.Handler(0).ServeHTTP(answer, call); answer.Code != 201 {
+			t.Fatal(answer.Code, answer.Body)
+		}
+	}
+	stored := func() int { return len(apitest.Must(forgetful.Read(s.Ctx, backup.Revocations, 0))) }
+	revoke()
+	forgetful.revocations.Store(new(store.Memory))
+	s.Eventually("the store has it again", func() bool { return stored() == 1 })
+	if revoke(); stored() != 1 {
+		t.Errorf("its repeat leaves %d in the store", stored())
+	}
+	s.Stop()
+	s.Start(cfg)
+	s.Do(401, stolen, "GET", "manuscripts", "")
 }
 
 // The store is emptied under a server that was left running, and a restore then brings its records back as they were.
