@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +28,7 @@ const (
 	certifyEvery    = 5 * time.Minute
 	certifyRetry    = 5 * time.Second
 	certifyPatience = 10 * time.Second
+	signPatience    = 3 * time.Second // for a remark that is written just then
 )
 
 // credentials are what a laptop signs its comments with, and checks others' by. They are on its disk, so both work offline.
@@ -45,27 +45,43 @@ func (c *credentials) verifier() *auth.Verifier {
 
 // A keyring keeps a laptop's credentials current, from when they are first needed.
 type keyring struct {
-	start   sync.Once
-	tried   chan struct{} // closed once it has asked the service, or failed to
 	current atomic.Pointer[credentials]
+
+	// These are under the laptop's lock.
+	tried chan struct{}      // closed once it has asked the service with the present token, or failed to
+	due   chan chan struct{} // has that until the attempt begins
 }
 
-// awaitCredentials waits for the first attempt to have the laptop's key certified.
+// askAgain is for a new token. The last may have been revoked, and the key with it.
+func (k *keyring) askAgain() {
+	if k.due != nil && len(k.due) == 0 {
+		k.tried = make(chan struct{})
+		k.due <- k.tried
+	}
+}
+
+// awaitCredentials waits for the first attempt to have the laptop's key certified with its present token.
 func (l *Laptop) awaitCredentials(ctx context.Context) error {
 	k := &l.keyring
-	k.start.Do(func() {
-		k.tried = make(chan struct{})
-		go l.keepCertified(sync.OnceFunc(func() { close(k.tried) }))
-	})
+	l.mu.Lock()
+	if k.due == nil {
+		k.due = make(chan chan struct{}, 1)
+		k.askAgain()
+		go l.keepCertified(k.due)
+	}
+	tried := k.tried
+	l.mu.Unlock()
 	select {
-	case <-k.tried:
+	case <-tried:
 		return nil
+	case <-l.ctx.Done():
+		return ErrClosed
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-func (l *Laptop) keepCertified(tried func()) {
+func (l *Laptop) keepCertified(due <-chan chan struct{}) {
 	var stored []byte
 	_ = l.disk.use(func(d *db) error { // the table is made with the first key
 		return d.query(func(s *sqlite3.Stmt) { stored = s.ColumnBlob(0, nil) }, `SELECT data FROM credentials WHERE laptop = ?`, l.prefix)
@@ -73,7 +89,7 @@ func (l *Laptop) keepCertified(tried func()) {
 	if c := new(credentials); json.Unmarshal(stored, c) == nil && len(c.Private) == ed25519.PrivateKeySize {
 		l.keyring.current.Store(c)
 	}
-	for {
+	for tried := <-due; ; {
 		fresh, err := l.certify(l.keyring.current.Load())
 		if data, _ := json.Marshal(fresh); err == nil && !bytes.Equal(data, stored) {
 			l.keyring.current.Store(fresh)
@@ -81,13 +97,15 @@ func (l *Laptop) keepCertified(tried func()) {
 				stored = data
 			}
 		}
-		tried()
+		close(tried)
 		pause := certifyEvery
 		if err != nil {
 			pause = certifyRetry
 		}
 		select {
+		case tried = <-due:
 		case <-time.After(pause):
+			tried = make(chan struct{})
 		case <-l.ctx.Done():
 			return
 		}

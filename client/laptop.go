@@ -352,6 +352,9 @@ func (l *Laptop) useToken(token string) {
 	for _, m := range l.manuscripts {
 		m.staleRefusal = m.refusal
 	}
+	if token != l.options.Token {
+		l.keyring.askAgain()
+	}
 	l.options.Token = token
 	l.replica.SetToken(token)
 }

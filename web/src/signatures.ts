@@ -54,7 +54,8 @@ export const storageKeyFor = (url: string, subject?: string) => `stet.signatures
 export class Signatures {
   readonly #options: SignatureOptions;
   readonly #storageKey: string;
-  /** With the present token. */
+  /** The last token that it has asked with, and the first attempt with that. */
+  #token?: string;
   #firstAttempt!: Promise<unknown>;
   #lastAttempt?: Promise<void>;
   readonly #listeners = new Set<() => void>();
@@ -69,9 +70,9 @@ export class Signatures {
     this.#startTrying();
   }
 
-  /** @internal A laptop that its last token could not certify tries the new one at once. */
+  /** @internal A new token is tried at once. The last may not have certified the laptop, or may have been revoked with its key. */
   tokenChanged(): void {
-    if (!this.#closed && !this.#stored()) this.#startTrying();
+    if (!this.#closed && this.#options.token() !== this.#token) this.#startTrying();
   }
 
   /** @internal Resolves once the laptop is certified, or its first attempt has failed. */
@@ -84,7 +85,9 @@ export class Signatures {
    * from elsewhere. The result is undefined if this laptop has never been certified.
    */
   async sign(message: (signer: Signer) => string): Promise<{ signer: Signer; signature: string } | undefined> {
-    const credentials = await this.#credentials();
+    this.tokenChanged();
+    await this.#firstAttempt;
+    const credentials = this.#stored();
     if (!credentials) return undefined;
     const signer = signerOf(credentials.certificate);
     const key = await crypto.subtle.importKey("jwk", credentials.key, algorithm, false, ["sign"]);
@@ -147,6 +150,7 @@ export class Signatures {
   }
 
   #startTrying() {
+    this.#token = this.#options.token();
     this.#lastAttempt = this.#lastAttempt?.then(() => this.#keepTrying()) ?? this.#keepTrying();
     this.#firstAttempt = Promise.race([this.#lastAttempt, new Promise((resolve) => setTimeout(resolve, patience))]);
   }

@@ -130,3 +130,17 @@ test("a thread with its own id is on its words at once, and after their deletion
   await doc.undo();
   assert.deepEqual((await threads.list())[0].ranges, [{ at: 5, length: 3 }]);
 });
+
+test("a remark that follows a revocation and a new token is signed with a new key", async (t) => {
+  await server.api("PUT", "renewed", "/content?format=markdown", "It rained.");
+  const first = server.token("Rae");
+  const { stet, threads } = await open(t, "renewed", first);
+  await threads.start(1, 2, "Before.");
+  await threads.saved();
+  await server.revoke(first);
+  stet.setToken(server.token("Rae"));
+  await threads.start(4, 6, "After.");
+  await eventually(async () =>
+    assert.ok(said(JSON.parse(await server.api("GET", "renewed", "/threads")).threads).includes("Rae: After.")),
+  );
+});
