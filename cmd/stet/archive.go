@@ -117,6 +117,9 @@ func costOf(d archive.Damage) string {
 	const revocations = "some revoked tokens may work again: before you start a server, repeat the restore with --revocations, or use a new secret"
 	manuscript, _, _ := strings.Cut(d.Log.Name, "\x00")
 	switch {
+	case !d.AsOf.IsZero():
+		return fmt.Sprintf("partition %d is as of %s. Manuscripts that were made later are left out, and these may lack their last edits or their deletion: %q. Also, %s",
+			d.Partition, d.AsOf.Local().Format(time.DateTime), d.Affected, revocations)
 	case d.Log == store.Log{}:
 		return fmt.Sprintf("every manuscript of partition %d is left out, and their names are not known. Also, %s", d.Partition, revocations)
 	case d.Log == backup.Revocations:

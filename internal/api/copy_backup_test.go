@@ -65,3 +65,20 @@ func TestACopyOutOfABackupHasTheVersionsThatWereDue(t *testing.T) {
 		t.Errorf("the copy's versions with the chapter are %v", has)
 	}
 }
+
+func TestACopyThatFollowsAnEmptyOneBringsItsOwnVersions(t *testing.T) {
+	s := start(t, 1)
+	m := s.Synced(s.Laptop(client.Options{}), "book")
+	check(t, m.Insert(0, "Words."), m.WaitSaved(s.Ctx))
+	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name":"Monday"}`)
+	monday := s.Do(200, s.Admin, "GET", "backup", "")
+	check(t, m.Delete(0, m.Len()), m.WaitSaved(s.Ctx))
+	s.Do(200, s.Admin, "PATCH", "manuscripts/book/versions/1", `{"name":"Tuesday"}`)
+	tuesday := s.Do(200, s.Admin, "GET", "backup", "")
+	for _, stream := range []string{tuesday, tuesday, monday} {
+		s.Do(201, s.Admin, "POST", "backup/copy?from=book&to=rescued", stream)
+	}
+	if all := s.Do(200, s.Admin, "GET", "manuscripts/rescued/versions", ""); strings.Count(all, "Monday") != 1 || strings.Count(all, "Tuesday") != 1 {
+		t.Errorf("it has %s", all)
+	}
+}

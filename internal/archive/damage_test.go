@@ -126,3 +126,26 @@ func TestALostOrRottenManifestCostsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestALostManifestOfRelease13IsMadeUpForByItsCopy(t *testing.T) {
+	r := newRig(t)
+	r.append(store.Log{Kind: store.Manuscript, Name: "novel"}, []byte("a file"))
+	r.ok(r.pass())
+	r.ok(r.tidy())
+	m := r.shippers[store.PartitionOf("novel", rigPartitions)].mirror
+	r.ok(r.objects.Put(t.Context(), m.oldCopyName(), m.published))
+	for _, name := range m.twins(m.pass - 1) {
+		r.ok(r.objects.Delete(t.Context(), name))
+	}
+	if _, err := r.archived(); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("without its manifest, the archive says %v", err)
+	}
+	var told Damage
+	snapshot, err := OpenDamaged(t.Context(), r.objects, nil, func(d Damage) { told = d })
+	r.ok(err)
+	parts := 0
+	r.ok(snapshot.eachPart(t.Context(), func(*part) error { parts++; return nil }))
+	if parts != rigPartitions || told.AsOf.IsZero() || !slices.Contains(told.Affected, "novel") {
+		t.Errorf("it reads %d partitions, and tells of %+v", parts, told)
+	}
+}

@@ -9,13 +9,17 @@ import (
 const factCopied = "copied" // of an incarnation: it has been given its original's versions
 
 // CopyFrom adds the versions of one manuscript to those of its copy, once. No file can be merged from them, since the copy's log
-// has never had their text.
-func (l Log) CopyFrom(ctx context.Context, from *Set, original, copied *manuscriptlog.Ledger) error {
+// has never had their text. An original with no text does not take the name, so another may follow it.
+func (l Log) CopyFrom(ctx context.Context, from *Set, original, copied *manuscriptlog.Ledger, hasText bool) error {
+	fact := []any{factCopied, copied.Incarnation()}
+	if !hasText {
+		fact = append(fact, original.Position())
+	}
 	return l.Update(ctx, func(s *Set) error {
-		if s.Noted(factCopied, copied.Incarnation()) || len(from.versions) == 0 {
+		if s.Noted(fact...) || len(from.versions) == 0 {
 			return nil
 		}
-		s.Note(factCopied, copied.Incarnation())
+		s.Note(fact...)
 		own := Set{versions: from.List()}
 		if err := own.Remove(func(v Version) bool { return v.IsOfAnotherBook(original) || v.Reason == Export }); err != nil {
 			return err
