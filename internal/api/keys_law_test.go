@@ -15,6 +15,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/flaw"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
 // answerTo is send, with the whole answer.
@@ -223,4 +224,20 @@ func TestAnEditWithANullOrACarriageReturnIsRefused(t *testing.T) {
 		s.Do(400, s.Admin, "POST", "manuscripts/book/edits", body)
 	}
 	expectBook(t, s, "It rained.")
+}
+
+func TestCallsWithoutKeysPushNoKeyOut(t *testing.T) {
+	t.Parallel()
+	s := startMortal(t, 1)
+	s.send(0, "ann", `PATCH  {"title":"Draft"}`)
+	s.send(0, "", `PATCH  {"title":"Proofs"}`)
+	for i := range manuscriptlog.MaxReceipts + 1 {
+		words := [2]string{"rained", "snowed"}
+		if got := s.send(0, "", fmt.Sprintf(`POST /edits {"edits":[{"quote":%q,"replace":%q}]}`, words[i%2], words[1-i%2])); !strings.Contains(got, "applied") {
+			t.Fatal(got)
+		}
+	}
+	if s.send(0, "ann", `PATCH  {"title":"Draft"}`); ledgerOf(s.Site, "book").Details.Title() != "Proofs" {
+		t.Error("the repeat has set the title again")
+	}
 }

@@ -36,15 +36,6 @@ func (l *Ledger) ReceiptOf(key uint64) *Receipt {
 	return nil
 }
 
-// Overtakes reports whether the log may have a minor call on a topic, beyond the first so many.
-func (l *Ledger) Overtakes(topic, seen uint64) bool {
-	if topic == 0 {
-		return false
-	}
-	unseen, kept := l.MinorCalls-seen, uint64(len(l.minor))
-	return unseen > kept || slices.ContainsFunc(l.minor[kept-unseen:], func(r Receipt) bool { return r.Topic == topic })
-}
-
 func (l *Ledger) addMinor(r Receipt) {
 	l.MinorCalls++
 	l.minor = lastOf(append(l.minor, Receipt{Expires: r.Expires, Call: r.Call}), MaxReceipts)

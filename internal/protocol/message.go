@@ -178,8 +178,8 @@ type Push struct {
 	Whole bool
 	// Imports is sent if the entry has a receipt. The push is refused as Overtaken unless Ledger.Imports is still that.
 	Imports uint64
-	// MinorCalls is sent if that has a Topic. It is likewise refused if a later one has the same.
-	MinorCalls uint64
+	// Read is sent if that has a Topic. It is likewise refused if a call after that index has the same.
+	Read uint64
 }
 
 // Encode returns the message.
@@ -199,7 +199,7 @@ func (p *Push) Encode() []byte {
 	p.Entry.Write(&w)
 	if len(p.Entry.Receipts) > 0 {
 		if w.Uint(p.Imports); p.Entry.Receipts[0].Topic != 0 {
-			w.Uint(p.MinorCalls)
+			w.Uint(p.Read)
 		}
 	}
 	return w
@@ -230,9 +230,9 @@ func EditsIn(msg []byte) int {
 func (p *Push) Decode(msg []byte) error {
 	r := p.decodeHead(msg)
 	p.Entry.Read(&r)
-	if p.Imports, p.MinorCalls = 0, 0; len(p.Entry.Receipts) > 0 {
+	if p.Imports, p.Read = 0, 0; len(p.Entry.Receipts) > 0 {
 		if p.Imports = r.Uint(); p.Entry.Receipts[0].Topic != 0 {
-			p.MinorCalls = r.Uint()
+			p.Read = r.Uint()
 		}
 	}
 	r.Require(p.Entry.Items() > 0 && p.Number > 0 && p.Entry.Replica != 0)

@@ -285,7 +285,7 @@ func (m *Manuscript) nextPush(end int) protocol.Push {
 	case run != nil:
 		p.Entry, p.Whole = wholeEntry(run), true
 		if r := run[len(run)-1].receipt; r != nil {
-			p.Imports, p.MinorCalls = r.imports, r.minorCalls
+			p.Imports, p.Read = r.imports, r.read
 		}
 	case first.kind == manuscriptlog.Leave:
 		p.Entry.Number = m.asks // one that is still on its way would take a pin that nobody releases

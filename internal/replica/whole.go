@@ -37,7 +37,7 @@ const pushHeader = 1 << 10
 // An importReceipt goes with the last item of an import.
 type importReceipt struct {
 	manuscriptlog.Receipt
-	imports, minorCalls uint64 // see protocol.Push
+	imports, read uint64 // see protocol.Push
 }
 
 // ErrImportTooLarge means that an import's edits do not fit in one entry.
@@ -58,7 +58,7 @@ func (m *Manuscript) EndImport(r manuscriptlog.Receipt) error {
 	}
 	r.Laptop = m.id
 	m.isImport = true
-	items[len(items)-1].receipt = &importReceipt{r, m.state.Ledger.Imports, m.state.Ledger.MinorCalls}
+	items[len(items)-1].receipt = &importReceipt{r, m.state.Ledger.Imports, m.state.Ledger.Index}
 	if len(items) > manuscriptlog.MaxImportEdits {
 		return ErrImportTooLarge
 	}
