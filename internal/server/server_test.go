@@ -147,8 +147,14 @@ func TestAnErasedManuscriptLeavesTheStoreButNotTheLaptop(t *testing.T) {
 	must(f.servers[0].Call(f.ctx, "book", link.Create, 0))
 	l.SetOffline(true)
 	l.SetOffline(false)
+	f.eventually("only its copy has the words", func() bool {
+		copies := must(l.Copies())
+		return m.Text() == "" && m.Status().Unsaved == 0 && len(copies) == 1 && copies[0].Delta.Text() == "saved\nunsent"
+	})
 	other := must(f.laptop().Manuscript("book"))
-	f.eventually("only the paragraph that it changed comes back", func() bool { return other.Text() == "\nunsent" })
+	if err := other.WaitSynced(f.ctx); err != nil || other.Text() != "" {
+		t.Errorf("the next book reads %q, with %v", other.Text(), err)
+	}
 }
 
 // A mute is a laptop's connection that only counts the invitations to move.
