@@ -349,7 +349,9 @@ paths:
     get:
       operationId: listSuggestions
       summary: List the tracked changes
-      description: A suggestion is what one call of `edits` has made in one place, or else all of an author's that touches. Over 16 MiB of them get 409.
+      description: |
+        A suggestion is what one call of `edits` has made in one place, or else all of an author's that touches. Over 16 MiB of them get 409.
+        Its `id` changes with its words, so a verdict settles only what was listed.
       x-level: read
       responses:
         "200":
@@ -426,9 +428,9 @@ paths:
                         status:
                           enum: [applied, not_found, ambiguous, overlaps, unsupported]
                           description: |
-                            `overlaps`: an earlier edit of the call is in the way, or it would strike words that are struck already.
+                            `overlaps`: an earlier edit of the call is in the way, or its quote has words that are struck already.
                             `unsupported`: no quote can be that, the words have U+FFFC or would follow the end of a cell, or only an editor can give the verdict, as on a move, a table's cells, a note or a block's style.
-                        suggestion: { type: string, description: The id of one that it has made. }
+                        suggestion: { type: string, description: "Names one that it has made, whatever is added to that. Its listed `id` starts with this." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/changes:

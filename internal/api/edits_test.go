@@ -40,7 +40,7 @@ func TestACopyEditorReadsAChapterAndSuggestsAndAWriterSettles(t *testing.T) {
 		t.Errorf("going on gets %v", got)
 	}
 	open := apitest.Must(ann.Suggestions(s.Ctx, "book"))
-	if len(open) != 2 || open[0].ID != made[0].Suggestion || open[0].Author != "ai" || open[0].Deleted != "recieve" || open[1].Inserted != " Then he\ncame." {
+	if len(open) != 2 || !strings.HasPrefix(open[0].ID, made[0].Suggestion) || open[0].Author != "ai" || open[0].Deleted != "recieve" || open[1].Inserted != " Then he\ncame." {
 		t.Fatalf("the suggestions are %+v", open)
 	}
 	verdicts := []client.Edit{client.Accept(open[0].ID), client.Reject(open[1].ID)}

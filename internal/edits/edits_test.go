@@ -87,7 +87,7 @@ func TestAStream(t *testing.T) {
 			t.Errorf("chunk %d: %v", i, got)
 		}
 	}
-	if open := must(suggest.Find(doc)); len(open) != 1 || open[0].ID != id || open[0].Inserted != " Thén\nLater." {
+	if open := must(suggest.Find(doc)); len(open) != 1 || suggest.HandleOf(open[0].ID) != id || open[0].Inserted != " Thén\nLater." {
 		t.Fatalf("the text is %v", doc.Delta())
 	}
 	Call{Edits: []Edit{{Suggestion: id, Verdict: "reject"}}}.makeIn(doc)

@@ -11,8 +11,8 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// write inserts the words that take the place of a range. They are suggested if there is a signature. It reports whether they can stand there.
-func write(patch *delta.Builder, doc *text.Doc, from, to int, words, signature string) bool {
+// write inserts some words at a position. They are suggested if there is a signature. It reports whether they can stand there.
+func write(patch *delta.Builder, doc *text.Doc, to int, words string, format delta.Attributes, signature string) bool {
 	insert := func(s string, marks delta.Attributes) {
 		if signature != "" {
 			marks = marks.Apply(delta.Attributes{suggest.Insertion(signature, s == blocks.Marker)})
@@ -25,14 +25,14 @@ func write(patch *delta.Builder, doc *text.Doc, from, to int, words, signature s
 	var style delta.Attributes
 	start, end := doc.LineAround(to)
 	if start < to && doc.TextAt(start, 1) == blocks.Marker {
-		style = keep(suggest.Untracked(marksAt(doc, start)), func(a delta.Attribute) bool { return textdiff.IsStructure(a.Type) })
+		style = styleAt(doc, start)
 	}
-	format, lines := formatFor(doc, from, to), strings.Split(words, blocks.Marker)
+	lines := strings.Split(words, blocks.Marker)
 	if style.Get("end", "") != "" && (len(lines) > 1 || end == start+1) { // words after a cell's end would make a new cell
 		return false
 	}
 	insert(lines[0], format)
-	plain := keep(style, func(a delta.Attribute) bool { return textdiff.Family(a.Type) == "in" }) // in the same list or cell
+	plain := plainly(style)
 	for i, line := range lines[1:] {
 		if i+2 == len(lines) && to < end { // the rest of the block stays what it is
 			insert(blocks.Marker, style)
@@ -42,6 +42,15 @@ func write(patch *delta.Builder, doc *text.Doc, from, to int, words, signature s
 		insert(line, format)
 	}
 	return true
+}
+
+func styleAt(doc *text.Doc, marker int) delta.Attributes {
+	return keep(suggest.Untracked(marksAt(doc, marker)), func(a delta.Attribute) bool { return textdiff.IsStructure(a.Type) })
+}
+
+// plainly returns the style of a paragraph in the same list or cell.
+func plainly(style delta.Attributes) delta.Attributes {
+	return keep(style, func(a delta.Attribute) bool { return textdiff.Family(a.Type) == "in" })
 }
 
 // formatFor returns that of a range's first character. An empty range takes what typing there would.

@@ -46,6 +46,8 @@ const (
 	maxSuggested = 16 << 20 // bytes under suggestions, counted once for each
 	idContext    = 16       // characters on each side
 
+	sumBytes = 8 // of a hash, in a handle or an ID
+
 	// idBytes is what an id takes of a mark's name.
 	idBytes = len(`,"id":"0123456789ab"`)
 )
@@ -53,20 +55,20 @@ const (
 // ErrTooMany is the error of Find.
 var ErrTooMany = errors.New("the suggestions cover over 16 MiB of text; settle some in an editor")
 
-// Signature returns the mark's name for a suggestion that is known by a number, and the ID that it is listed under.
-func (by Author) Signature(number uint64) (name, id string) {
+// Signature returns the mark's name for a suggestion that is known by a number, and its handle.
+func (by Author) Signature(number uint64) (name, handle string) {
 	c := claim{Author: by.nameBesideID(), Time: by.Time.UTC().Truncate(time.Minute).Format(time.RFC3339), ID: fmt.Sprintf("%012x", number>>16)}
-	return strings.TrimSuffix(origin{Author: c.Author, Time: c.Time}.spell(), "}") + `,"id":"` + c.ID + `"}`, c.listedID()
+	return strings.TrimSuffix(origin{Author: c.Author, Time: c.Time}.spell(), "}") + `,"id":"` + c.ID + `"}`, c.handle()
 }
 
 func (by Author) nameBesideID() string { return fit(cmp.Or(by.Name, "Unknown"), maxAuthor-idBytes) }
 
-// listedID has the author in it, so that nobody's mark passes for a part of another's suggestion.
-func (c claim) listedID() string { return idOf(c.Author, c.ID) }
+// handle names a suggestion with a Signature, whatever its words, and starts its ID. It has the author in it, so that nobody's mark passes for a part of another's.
+func (c claim) handle() string { return idOf(c.Author, c.ID) }
 
 func idOf(parts ...string) string {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q", parts))
-	return fmt.Sprintf("%x", sum[:8])
+	return fmt.Sprintf("%x", sum[:sumBytes])
 }
 
 // Insertion returns the mark that suggests inserting some text, or one marker, under a Signature.
@@ -90,13 +92,35 @@ func Untracked(marks delta.Attributes) delta.Attributes {
 	return only(marks, func(a delta.Attribute) bool { return !isTracking(a) })
 }
 
-// Stream returns the Signature under which an author may add to the suggestion, and where. That is "" unless the author has made it with one.
-func (o *Open) Stream(by Author) (name string, at int) {
-	first := o.spans[0]
-	if first.ID == "" || first.Author != by.nameBesideID() {
-		return "", 0
+// HandleOf returns the start of an ID, which does not depend on the words.
+func HandleOf(id string) string { return id[:min(len(id), 2*sumBytes)] }
+
+// IsNamed reports whether the suggestion has an ID, or a handle.
+func (o *Open) IsNamed(id string) bool {
+	return id == o.ID || id == HandleOf(o.ID)
+}
+
+// A Stream says how a suggestion goes on.
+type Stream struct {
+	Signature string
+	At        int
+	Like      int // the character whose format its words have, or -1 if it has none yet
+	Break     int // its last new marker, or -1
+}
+
+// Stream returns false unless the author has made the suggestion with a Signature.
+func (o *Open) Stream(by Author) (Stream, bool) {
+	stream := Stream{Signature: o.spans[0].written(nil), At: o.end, Like: -1, Break: -1}
+	for _, s := range o.spans {
+		if s.text == blocks.Marker && s.kind == insertion {
+			stream.Break = s.from
+		} else if s.text != blocks.Marker && s.kind == insertion {
+			stream.Like = s.to - 1
+		} else if s.text != blocks.Marker && stream.Like < 0 {
+			stream.Like = s.from
+		}
 	}
-	return first.written(nil), o.end
+	return stream, o.spans[0].ID != "" && o.spans[0].Author == by.nameBesideID()
 }
 
 // written returns the JSON of a span's mark, given the marks that hold long names.
@@ -110,8 +134,8 @@ func (s span) written(holders map[string]string) string {
 	return strings.TrimPrefix(written, asJSON)
 }
 
-// Find returns a text's suggestions, in order. One without a Signature has an ID that follows from its words and those around
-// them, so a verdict settles only what was listed.
+// Find returns a text's suggestions, in order. An ID follows from the words, so a verdict settles only what was listed.
+// Without a Signature it follows from those around them too.
 func Find(doc *text.Doc) ([]*Open, error) {
 	spans, err := spansIn(doc)
 	if err != nil {
@@ -133,7 +157,7 @@ func Find(doc *text.Doc) ([]*Open, error) {
 	twins := map[string][]*Open{}
 	for _, o := range all {
 		o.Inserted, o.Deleted = o.wording(insertion), o.wording(deletion)
-		if o.ID = o.spans[0].listedID(); o.spans[0].ID == "" {
+		if o.ID = o.spans[0].handle() + idOf(o.Inserted, o.Deleted); o.spans[0].ID == "" {
 			before := min(o.At, idContext)
 			o.ID = idOf(o.Author, o.Time, o.Inserted, o.Deleted, doc.TextAt(o.At-before, before), doc.TextAt(o.end, idContext))
 			twins[o.ID] = append(twins[o.ID], o)
