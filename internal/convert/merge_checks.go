@@ -133,7 +133,7 @@ func (m merger) checkDoubts(myDoubts, theirDoubts []textdiff.Span, mine, theirs 
 			c, cause := firstAfter(others, b.Start), firstAfter(own, b.End-1)
 			// New blocks after the last of some that are deleted have one place, whichever those were.
 			endsDeletion := cause != nil && cause.Whole && cause.From < b.End && cause.To == b.End
-			if c != nil && (c.From < b.End || c.To == b.End && !(c.Whole && endsDeletion)) {
+			if c != nil && (c.From < b.End || c.To == b.End && !(c.Whole && (endsDeletion || m.isRevert))) {
 				return m.conflict(b.Start)
 			}
 		}

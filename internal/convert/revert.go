@@ -14,16 +14,22 @@ const maxReverts = 40
 
 // Revert returns the patch that takes one change out of the current text, given the texts from before and after that change. It sets
 // the file's Moves. It gives up the parts that conflict with later work until MergeFile takes the rest, and returns the text near each.
-// So it does nothing that a merge would not. See journal/revert.md.
+// So it does nothing that a merge would not, but for putting blocks back beside new ones. See journal/revert.md.
 func Revert(before, after, current delta.Delta, file *document.Document) (patch delta.Delta, skipped []string, err error) {
 	wanted := before
 	for range maxReverts {
-		patch, err = MergeFile(after, wanted, current, file)
+		s := compareSides(after, wanted, current, file, nil)
+		if s == nil {
+			return nil, slices.Compact(skipped), nil
+		}
+		s.isRevert = true
+		patch, err = s.merge(file)
 		conflict, ok := errors.AsType[*Conflict](err)
 		if !ok {
 			break
 		}
-		s := compareSides(after, wanted, current, new(document.Document), nil)
+		s = compareSides(after, wanted, current, new(document.Document), nil)
+		s.isRevert = true
 		left := s.conflicting(conflict.at)
 		s.addOtherHalves(left)
 		var kept []textdiff.Step

@@ -99,3 +99,37 @@ func TestARevertKeepsAllLaterTypingAndDeletions(t *testing.T) {
 		t.Error("that is too few")
 	}
 }
+
+// An import deletes paragraphs, and a writer then starts new ones, also just where those were.
+func TestARevertBringsBackParagraphsBesideNewOnes(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		w := &wordsmith{Rand: rand.New(rand.NewPCG(seed, 2))}
+		var before, after, current, want []string
+		for i := range 6 {
+			old := "\n" + strings.Join(w.words(8), " ")
+			if before, want = append(before, old), append(want, old); i == 0 || w.IntN(2) == 0 {
+				after, current = append(after, old), append(current, old)
+			}
+			if typed := "\n" + strings.Join(w.words(5), " "); w.IntN(2) == 0 {
+				current, want = append(current, typed), append(want, typed)
+			}
+		}
+		text := func(lines []string) delta.Delta { return delta.Delta{{Insert: strings.Join(lines, "")}} }
+		sorted := func(text delta.Delta) []string { return slices.Sorted(strings.SplitSeq(text.Text(), "\n")) }
+		patch, skipped, err := Revert(text(before), text(after), text(current), new(document.Document))
+		if got := delta.Compose(text(current), patch); err != nil || len(skipped) > 0 || !slices.Equal(sorted(got), sorted(text(want))) {
+			t.Fatalf("seed %d: %q, not %q; it skips %q (%v)", seed, got.Text(), want, skipped, err)
+		}
+	}
+}
+
+func TestTheWrongFileIsTakenBackBesideANewParagraph(t *testing.T) {
+	const book = "\nThe ferry came back.\nMarta kept the accounts.\nThe storm is still spoken of. Roofs were found in the next parish.\nThe gulls returned.\nSo ends the first part."
+	const wrong, typed = "\nShopping\nMilk and eggs.\nBread, butter and jam.\nCall the plumber about the sink.", "\nBen typed this later."
+	current := delta.Delta{{Insert: wrong + typed}}
+	patch, skipped, err := Revert(delta.Delta{{Insert: book}}, delta.Delta{{Insert: wrong}}, current, new(document.Document))
+	if got := delta.Compose(current, patch).Text(); err != nil || len(skipped) > 0 || strings.Replace(got, typed, "", 1) != book || got == book {
+		t.Errorf("%q; it skips %q (%v)", got, skipped, err)
+	}
+}
