@@ -69,5 +69,6 @@ func (l *Laptop) startAgain() {
 	}
 	l.unopened = nil
 	l.withheld.Store(false)
+	l.hearPong() // any that came meanwhile was dropped
 	l.answerPing(protocol.Frame{})
 }

@@ -103,7 +103,7 @@ func (l *Laptop) use(p *permit, goodFor time.Duration) {
 	}
 	c := l.channels[p.number]
 	for _, msg := range p.early {
-		c.route.forward(c, msg)
+		c.pass(msg)
 	}
 	p.early = nil
 }

@@ -46,6 +46,7 @@ type Relay struct {
 	routes   []*route
 	recovery recoveryCache
 
+	ticks        int          // so far
 	turn         int          // the route that may look for its owner next
 	newOwner     atomic.Int64 // when one last found another
 	trustedUntil atomic.Int64 // see TrustTokensUntil; 0 for ever
@@ -78,6 +79,7 @@ func (rl *Relay) Start() {
 	rl.Every(host.Tick, func() {
 		rl.tickRoutes()
 		rl.readmit()
+		rl.lookForSilence()
 		rl.accounts.Tick()
 	})
 }

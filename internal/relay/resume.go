@@ -36,6 +36,7 @@ func (r *route) moveOn() {
 	var frame []byte
 	for _, c := range kept {
 		frame = protocol.Frame{Channel: c.number, Data: sendAgain}.Append(frame[:0])
+		c.releasePresence()
 		c.laptop.deliver(frame)
 	}
 	r.mu.Lock()
