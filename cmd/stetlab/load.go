@@ -140,6 +140,7 @@ func (o *loadFlags) clusterFlags(f *pflag.FlagSet) {
 	f.StringVar(&o.caFile, "tls-ca", "", "use TLS, and trust the certificates in this file")
 	f.StringVar(&o.Dir, "data", "", "where the laptops' disks go, until the run ends (default: the temporary directory)")
 	f.DurationVar(&o.Patience, "patience", 2*time.Minute, "how long to wait for a laptop that makes no progress")
+	f.DurationVar(&o.EndWithin, "end-within", 10*time.Second, "fail if the laptops take longer to sync at the end; 0 for any time")
 	f.BoolVar(&o.quiet, "quiet", false, "show no progress")
 }
 

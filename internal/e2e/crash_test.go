@@ -116,7 +116,7 @@ func timedScript(seconds int) (steps []script.Step) {
 func (c *testCluster) load(args ...string) (result func() map[string]any) {
 	var last []byte
 	p := &rig.Process{Name: "load", MayExit: true, OnLine: func(line []byte) { last = line },
-		Command: append([]string{stetlab, "load", "--cluster", c.file(), "--data", c.Dir}, args...)}
+		Command: append([]string{stetlab, "load", "--cluster", c.file(), "--data", c.Dir, "--end-within", "0"}, args...)}
 	c.Start(p)
 	awaitLog(c.t, c.Rig, p, " saved ")
 	return func() (result map[string]any) {

@@ -28,7 +28,7 @@ func (o *options) startLoad(c *cluster) (*load, error) {
 	p := &node{Name: "load", MayExit: true}
 	l := &load{process: p, log: c.Log(p), reads: c.Path("load-reads.jsonl"), manuscripts: max(4, o.loadRate/20)}
 	p.Command = append([]string{c.self, "load", "--data", c.Dir, "--secret-file", o.secretFile, "--reads", l.reads}, strings.Fields(fmt.Sprintf(
-		"--quiet --piped --servers %s --token %s --seed %d --rate %d --docs %d --laptops %d --duration 24h --patience %v "+
+		"--quiet --piped --servers %s --token %s --seed %d --rate %d --docs %d --laptops %d --duration 24h --patience %v --end-within 0 "+
 			"--full 0 --away 0 --absent 0.1 --open-rate 0 --laptops-per-disk 50",
 		strings.Join(o.servers, ","), token, o.seed, o.loadRate, l.manuscripts, 3*l.manuscripts, patience))...)
 	typing := make(chan struct{})

@@ -14,6 +14,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/inside"
+	"github.com/stetsync/stet/internal/lab/light"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
@@ -33,9 +34,40 @@ type recorded struct {
 	logged bool // its author knows so
 	remade bool // its author gave it up, and made another
 	mortal bool // its process died before it was acknowledged
+	seenAt int  // where the records first say that it is in the log
 }
 
 func (e *recorded) inLog() bool { return e.logged || e.index != 0 }
+
+// A backlog is what a manuscript's laptops were still sending when the check asked the cluster for it.
+type backlog struct {
+	senders map[*seat]bool
+	records int // bytes of them, by then
+}
+
+func (d *doc) backlog() backlog {
+	d.mu.Lock()
+	b := backlog{map[*seat]bool{}, len(d.tape)}
+	for _, c := range d.chunks {
+		b.records += int(c.size)
+	}
+	syncs := slices.DeleteFunc(slices.Clone(d.seats), func(s *seat) bool { return s.state != syncing })
+	d.mu.Unlock()
+	for _, s := range syncs {
+		if s.light != nil {
+			s.light.Do(func(m *light.Manuscript) { b.senders[s] = !m.Status().Settled })
+		} else if s.m != nil {
+			v, err := look(s.m)
+			b.senders[s] = err == nil && !v.settled
+		}
+	}
+	return b
+}
+
+// has reports whether an edit was in it. One that anybody had seen in the log was not, and so is lost if the cluster lacks it.
+func (b backlog) has(e *recorded) bool {
+	return b.senders[e.by] && (!e.inLog() || e.seenAt > b.records)
+}
 
 // A view is what one laptop has of a manuscript.
 type view struct {
@@ -76,6 +108,7 @@ func (r *run) check() {
 	defer giveUp()
 	replaying := make(chan struct{}, min(runtime.GOMAXPROCS(0), 4)) // a long history takes much memory
 	parallel(r.ctx, r.workers(32), r.docs, func(d *doc) {
+		unsaved := d.backlog()
 		stored, err := r.readAfresh(reachable, checker, d.name)
 		if err != nil {
 			r.problem("unsynced", 1, "a new laptop cannot read %s: %v", d.name, err)
@@ -84,7 +117,7 @@ func (r *run) check() {
 		replaying <- struct{}{}
 		defer func() { <-replaying }()
 		var history, reads bytes.Buffer
-		if err := d.check(stored, &history, &reads); err != nil {
+		if err := d.check(stored, unsaved, &history, &reads); err != nil {
 			r.fail(fmt.Errorf("checking %s: %w", d.name, err))
 		}
 		output.Lock()
@@ -123,7 +156,7 @@ func releasePin(ctx context.Context, m *client.Manuscript) error {
 }
 
 // check compares the records with what the cluster has stored, if that could be read, and with every seat.
-func (d *doc) check(stored *view, history, reads io.Writer) error {
+func (d *doc) check(stored *view, unsaved backlog, history, reads io.Writer) error {
 	r := d.run
 	edits, cuts, err := d.recall()
 	if err != nil {
@@ -133,21 +166,25 @@ func (d *doc) check(stored *view, history, reads io.Writer) error {
 		cuts = max(cuts, stored.cut)
 	}
 	logged := sortByLog(edits, cuts)
-	has, lost, late := map[string]int{}, 0, 0
+	has, lost, late, merged := map[string]int{}, 0, 0, 0
 	for i := range edits {
 		e := &edits[i]
 		if i < logged {
 			has[e.by.name]++
 		}
 		if i < logged && e.window > e.Stamp.Cut {
-			late++
+			merged++
 		}
-		if i >= logged && e.mortal {
+		switch isMissing := i >= logged && !e.remade || i < logged && stored.lacks(e); {
+		case i >= logged && e.mortal:
 			r.count("died_unacknowledged", 1)
-		} else if i >= logged && !e.remade || i < logged && stored.lacks(e) {
+		case isMissing && unsaved.has(e):
+			late++
+		case isMissing:
 			lost++
 		}
 	}
+	r.problem("late", late, "%d edits of %s were still waiting to be saved", late, d.name)
 	r.problem("lost", lost, "%d edits of %s are not in its log", lost, d.name)
 	want, err := d.replay(edits, logged, cuts, history)
 	if err != nil {
@@ -182,7 +219,7 @@ func (d *doc) check(stored *view, history, reads io.Writer) error {
 		}
 	}
 	r.report(func(s *Summary) {
-		for name, n := range map[string]int{"manuscripts": 1, "logged": logged, "late_merges": late, "cuts": int(cuts - d.begun), "stage_cuts": int(d.begun)} {
+		for name, n := range map[string]int{"manuscripts": 1, "logged": logged, "late_merges": merged, "cuts": int(cuts - d.begun), "stage_cuts": int(d.begun)} {
 			s.Counts[name] += float64(n)
 		}
 		if d.seen != nil {
@@ -236,7 +273,8 @@ func (d *doc) recall() (edits []recorded, cuts uint32, err error) {
 	}
 	places, doubled := map[text.Stamp]int{}, 0
 	living, acknowledged := make([][]int, len(d.seats)), make([]int, len(d.seats)) // each seat's edits in one process
-	r := wire.Reader{Rest: append(data, tail...)}
+	data = append(data, tail...)
+	r := wire.Reader{Rest: data}
 	for r.More() {
 		kind, n := r.Byte(), r.Uint()
 		switch kind {
@@ -275,6 +313,9 @@ func (d *doc) recall() (edits []recorded, cuts uint32, err error) {
 			continue
 		}
 		i, made := places[text.Stamp{Replica: d.replicas[r.Int()].id, Cut: r.Uint32(), Era: r.Uint32(), Tick: r.Uint32()}]
+		if made && !edits[i].inLog() {
+			edits[i].seenAt = len(data) - len(r.Rest)
+		}
 		switch {
 		case !made:
 			d.run.problem("wrong", 1, "the log of %s has an edit that nobody made", d.name)

@@ -107,6 +107,30 @@ func TestTheCheckCatchesEachBrokenPromise(t *testing.T) {
 	}
 }
 
+func TestTheCheckTellsLateFromLostAndFailsOnEither(t *testing.T) {
+	t.Parallel()
+	expect := func(r *run, late, lost float64) {
+		if t.Helper(); r.summary.Counts["late"] != late || r.summary.Counts["lost"] != lost || r.summary.Verdict() == nil {
+			t.Errorf("%v are late and %v lost: %v", r.summary.Counts["late"], r.summary.Counts["lost"], r.summary.Problems)
+		}
+	}
+	r := played(t, newSite(t), `{"op":"insert","by":"a","t":1,"at":0,"text":"stage"}`)
+	r.EndWithin = time.Nanosecond
+	r.settleInTime("at the end")
+	expect(r, 1, 0)
+
+	// Its laptop is still sending a second edit, and the cluster has lost the first, which was saved.
+	r = played(t, newSite(t), `{"op":"insert","by":"a","t":1,"at":0,"text":"stage"}`)
+	d := r.docs[0]
+	d.made(d.seats[0], []text.Edit{{Stamp: text.Stamp{Era: 1, Tick: 50, Replica: d.replicas[0].id}, Text: "unsent"}}, 0, unmeasured)
+	unsaved := d.backlog()
+	unsaved.senders[d.seats[0]] = true
+	if err := d.check(&view{}, unsaved, io.Discard, io.Discard); err != nil {
+		t.Fatal(err)
+	}
+	expect(r, 1, 1)
+}
+
 func TestPercentilesAreNeverTooLow(t *testing.T) {
 	var halves [2]meter
 	var all []float64

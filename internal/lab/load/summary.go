@@ -169,7 +169,7 @@ func (s *Summary) Save(file string) error {
 }
 
 // failures are the counts that must be 0.
-var failures = []string{"lost", "wrong", "doubled", "refused", "unsynced", "alarms"}
+var failures = []string{"lost", "late", "wrong", "doubled", "refused", "unsynced", "alarms"}
 
 // Verdict returns an error if a promise was broken.
 func (s *Summary) Verdict() (err error) {
