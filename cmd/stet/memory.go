@@ -1,13 +1,12 @@
 package main
 
 import (
-	"os"
-	"path"
-	"regexp"
+	"cmp"
 	"runtime/debug"
-	"strconv"
 	"sync"
 	"time"
+
+	"github.com/stetsync/stet/internal/host"
 )
 
 // collectBeforeTheLimit keeps garbage from getting the process killed. Go does not look at its control group's memory, and
@@ -32,32 +31,5 @@ func returnMemoryAtRest() {
 // allowedMemory returns the bytes that the machine, the control group and GOMEMLIMIT allow.
 var allowedMemory = sync.OnceValue(func() int64 {
 	const unknownMachine = 12 << 30
-	memory := int64(unknownMachine)
-	if kB, ok := numberIn("/proc/meminfo", `MemTotal:\s*(\d+)`); ok {
-		memory = kB << 10
-	}
-	limits := []string{"/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"}
-	for group := matchIn("/proc/self/cgroup", `(?m)^0::(/.*)$`); len(group) > 1; group = path.Dir(group) {
-		limits = append(limits, path.Join("/sys/fs/cgroup", group, "memory.max"))
-	}
-	for _, file := range limits {
-		if limit, ok := numberIn(file, `^(\d+)`); ok {
-			memory = min(memory, limit)
-		}
-	}
-	return min(memory, debug.SetMemoryLimit(-1))
+	return min(cmp.Or(host.MemoryLimit(), unknownMachine), debug.SetMemoryLimit(-1))
 })
-
-// matchIn returns what a pattern's group matches in a file, or "".
-func matchIn(file, pattern string) string {
-	content, _ := os.ReadFile(file)
-	if match := regexp.MustCompile(pattern).FindSubmatch(content); match != nil {
-		return string(match[1])
-	}
-	return ""
-}
-
-func numberIn(file, pattern string) (int64, bool) {
-	n, err := strconv.ParseInt(matchIn(file, pattern), 10, 64)
-	return n, err == nil
-}

@@ -31,7 +31,7 @@ type Limits struct {
 	Memory int64         // bytes
 	Result int64         // bytes of what it returns, as gob; 0 for any
 
-	// Together is the bytes that the child and this process may have resident, or 0 for any. Beyond it the call gets ErrBusy.
+	// Together is the bytes that the child and this process may have resident, or 0 for all that the machine allows. Beyond it the call gets ErrBusy.
 	// Only Linux tells.
 	Together int64
 }
@@ -91,6 +91,9 @@ func (f Func[In, Out]) Call(ctx context.Context, limits Limits, in In) (Out, err
 	if detectsRaces() {
 		limits.Time *= 20
 	}
+	if most := mostInAll(); most > 0 {
+		limits.Together = min(cmp.Or(limits.Together, most), most)
+	}
 	var none Out
 	if c := takeKept(); c != nil {
 		out, err := f.callIn(ctx, c, limits, in)
@@ -110,11 +113,7 @@ var errGone = errors.New("the converter's process has ended")
 func (f Func[In, Out]) callIn(ctx context.Context, c *child, limits Limits, in In) (out Out, _ error) {
 	spare := context.AfterFunc(ctx, func() { c.cmd.Process.Kill() })
 	c.results.N = cmp.Or(limits.Result, math.MaxInt64)
-	if limits.Together > 0 {
-		watching, stop := context.WithCancel(ctx)
-		defer stop()
-		go c.watch(watching, limits)
-	}
+	defer c.watch(limits)()
 	var small bool
 	err := errors.Join(c.to.Encode(call{f.name, limits}), send(c.to, in))
 	if err == nil {
@@ -322,27 +321,4 @@ func memory() (held, free int64) {
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
 	metrics.Read(samples)
 	return int64(samples[0].Value.Uint64() - samples[1].Value.Uint64()), int64(samples[2].Value.Uint64())
-}
-
-// crowded reports whether this process and another hold more than they may together.
-func (l Limits) crowded(other int) bool {
-	return l.Together > 0 && resident(os.Getpid())+resident(other) > l.Together
-}
-
-// watch kills the child if it is crowded. The child looks too, since one long copy can stop all of a process's goroutines.
-func (c *child) watch(ctx context.Context, limits Limits) {
-	for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-		if limits.crowded(c.cmd.Process.Pid) {
-			c.cmd.Process.Kill()
-			return
-		}
-	}
-}
-
-// resident returns the bytes of a process that are in memory, or 0 if that cannot be known.
-func resident(pid int) int64 {
-	var size, pages int64
-	statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
-	fmt.Sscan(string(statm), &size, &pages)
-	return pages * int64(os.Getpagesize())
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -136,5 +137,41 @@ func TestAChildIsEndedIfItAndItsParentHoldTooMuch(t *testing.T) {
 	defer cancel()
 	if _, err := behave.Call(ctx, limits, "hang"); !errors.Is(err, ErrBusy) {
 		t.Error(err)
+	}
+}
+
+var hold = Define("hold", func(bytes int) bool {
+	held := make([]byte, bytes)
+	for i := 0; i < bytes; i += 1 << 10 {
+		held[i] = 1
+	}
+	time.Sleep(time.Hour)
+	return held[0] > 0
+})
+
+// AS4. Each child is within its own limit, and would fit beside this process.
+func TestAChildIsEndedBeforeAllOfThemFillTheMachine(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells")
+	}
+	const each, children = 64 << 20, 8
+	debug.FreeOSMemory()
+	usual, most := mostInAll, resident(os.Getpid())+each*children*3/4
+	mostInAll = func() int64 { return most }
+	defer func() { mostInAll = usual }()
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	ended := make(chan error)
+	for range children {
+		go func() {
+			_, err := hold.Call(ctx, Limits{Time: 10 * time.Minute, Memory: 1 << 30}, each)
+			ended <- err
+		}()
+	}
+	if err := <-ended; !errors.Is(err, ErrBusy) {
+		t.Error(err)
+	}
+	cancel()
+	for range children - 1 {
+		<-ended
 	}
 }
