@@ -29,6 +29,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damage on its disk. It copies from its peers, but check the hardware."
 
+      - alert: StetErasureLate
+        expr: stet_store_erasure_late_seconds > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps deleted text for longer than --erase-within. Its disk cannot keep up, so add store nodes."
+
       - alert: StetStoreElections
         expr: sum(increase(stet_store_elections_won_total[15m])) > 200
         labels: { severity: warning }

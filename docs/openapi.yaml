@@ -1350,6 +1350,7 @@ paths:
                             bytes: { type: integer }
                             error: { type: string }
                             warning: { type: string, description: "Why it leads nothing, though it may be ready." }
+                            erasure_late_seconds: { type: number, description: By how much its sweeps are behind. }
                             zone: { type: string }
                       leader_zone: { type: string }
                       zone_error: { type: string, description: The store could not do without some zone. }

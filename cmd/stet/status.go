@@ -24,6 +24,7 @@ func init() {
 		Long: "Show the servers that answer a roll call, who owns each partition, and how the stores answer. It fails unless\n" +
 			"every partition has an owner that every server reaches, every store node is ready and no manuscript is stuck or\n" +
 			"waits after a loss, so a rolling restart can wait on it.\n" +
+			"It also fails while a store node is late in erasing deleted text.\n" +
 			"With zones, it also fails unless the store could do without any one of them.\n" +
 			"With an archive, it also fails while that is failing, incomplete, or over 30 s behind.\n\n" +
 			"It also lists the subjects that have lately met a limit, and the release that each node runs.",

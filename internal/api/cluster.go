@@ -163,6 +163,8 @@ type Node struct {
 	Error    string `json:"error,omitempty"`
 	Warning  string `json:"warning,omitempty"`
 	Zone     string `json:"zone,omitempty"`
+
+	ErasureLate float64 `json:"erasure_late_seconds,omitempty"`
 }
 
 func (a *API) cluster(r *request) error {
@@ -239,7 +241,7 @@ func probe(ctx context.Context, s store.Store) Store {
 			for _, n := range nodes {
 				state.Nodes = append(state.Nodes, Node{
 					Address: n.Addr, Removed: n.Removed, Replicas: n.Replicas, Share: n.Share, Leads: n.Leads,
-					Behind: n.Behind, Bytes: n.Bytes, Error: n.Problem, Warning: n.Warning, Zone: n.Zone,
+					Behind: n.Behind, Bytes: n.Bytes, Error: n.Problem, Warning: n.Warning, Zone: n.Zone, ErasureLate: n.ErasureLate,
 				})
 			}
 			state.LeaderZone, state.ZoneError = layout.LeaderZone, raftstore.ZoneProblem(layout, nodes)

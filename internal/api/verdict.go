@@ -33,6 +33,9 @@ func (c *Cluster) Judge() {
 	note(c.Store.ZoneError != "", "cluster", "The zones are unsafe: %s", c.Store.ZoneError)
 	c.Healthy = len(c.Problems) == 0
 
+	for _, n := range c.Store.Nodes {
+		note(n.ErasureLate > 0, "cluster", "Erasure is %.0f s late on %s, whose disk cannot keep up: add store nodes", n.ErasureLate, n.Address)
+	}
 	note(c.Loss != nil && len(c.Loss.Waiting) > 0, "recovery", "Edits wait for the laptops that hold what the store has lost")
 	if a := c.Archive; a != nil {
 		note(a.Error != "", "archive", "The archive is failing")

@@ -14,6 +14,7 @@ func TestTheVerdictNamesItsCause(t *testing.T) {
 		"The store cannot be read":               {Store: Store{Error: "timeout"}},
 		"1 server cannot reach every owner":      {Servers: []Server{{}, {Error: "no route"}}},
 		"Edits wait for the laptops":             {Loss: &Loss{Waiting: []manuscript.Wait{{Name: "novel"}}}},
+		"Erasure is 30 s late on a:7400":         {Store: Store{Nodes: []Node{{}, {Address: "a:7400", ErasureLate: 30}}}},
 		"The archive is 120 s behind":            {Archive: &Archive{Lag: 120}},
 	} {
 		if c.Judge(); len(c.Problems) != 1 || !strings.HasPrefix(c.Problems[0].Text, want) {

@@ -40,6 +40,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	status := n.running.Load().Status()
 	gauge("ready", "Whether the node is a full, current member of all of its groups.", nil, one[status.Problem == ""])
 	gauge("damaged", "Whether the disk has had damage that is not yet repaired.", nil, one[n.damage.Load() != nil])
+	gauge("erasure_late_seconds", "By how much the sweeps are behind their deadline.", nil, int(status.ErasureLate.Seconds()))
 	gauge("replicas", "Raft groups that the node holds.", nil, status.Replicas)
 	gauge("disk_bytes", "Size of all of the node's files.", nil, int(n.DiskBytes()))
 	for lane, kind := range [raftstore.Lanes]store.Kind{store.Partition, store.Manuscript} {

@@ -266,6 +266,7 @@ func (n *Node) open() (_ *run, err error) {
 	if n.cfg.OnLoss != nil {
 		cfg.OnLoss = func() { r.loss <- struct{}{} }
 	}
+	cfg.ErasureLate = func() time.Duration { return r.erasureLate(n.cfg.Sweep) }
 	cfg.KeepFiles = func() error { return n.keepFiles(r) }
 	if err := n.inspect(cfg, n.exists(suspectFile)); err != nil {
 		return nil, err

@@ -27,6 +27,8 @@ type NodeState struct {
 	Problem  string `json:"problem,omitempty"`
 	Warning  string `json:"warning,omitempty"` // why it leads nothing, though it may be ready
 
+	ErasureLate float64 `json:"erasure_late_seconds,omitempty"` // see Status
+
 	id       uint64
 	groups   []GroupStatus
 	flapping []uint64
@@ -75,6 +77,7 @@ func (c *Client) Survey(ctx context.Context, l *Layout) []NodeState {
 			}
 			nodes[i].Replicas, nodes[i].Leads, nodes[i].Problem = s.Replicas, s.Leads[Urgent], s.Problem
 			nodes[i].groups, nodes[i].flapping = s.Groups, s.Flapping
+			nodes[i].ErasureLate = s.ErasureLate.Seconds()
 			nodes[i].Zone = cmp.Or(s.Zone, m.Zone)
 			if s.Slow {
 				nodes[i].Warning = "it is slow, so others lead for it"
