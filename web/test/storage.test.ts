@@ -181,6 +181,15 @@ test("a comment that is added after a fallback does not make itself and the one 
   const his = await ben.threads(await ben.open("again"));
   const remarks = async () => (await his.list()).flatMap(({ remarks }) => remarks.map(({ text }) => text));
   network.online = true;
+  // No remark passes into another book. So hers is put there as a fallback adds a paragraph: after a line break, and with none at its end.
+  const notes = await ann.open("again/comments");
+  await eventually(async () => assert.equal((await notes.copies()).length, 1), 45_000);
+  await notes.saved();
+  assert.equal(notes.text(), "");
+  const [{ delta }] = await notes.copies();
+  const lines = delta.map(({ insert }) => insert).join("");
+  const insert = `\n${lines.split("\n").find((line) => line.includes("offline"))}`;
+  await notes.edit([{ insert, attributes: { recovered: true } }]);
   await eventually(async () => assert.deepEqual(await remarks(), ["offline"]), 45_000);
   await his.start(0, 0, "later", { id: "c" });
   await his.saved();
