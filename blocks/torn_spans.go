@@ -73,7 +73,9 @@ func (g storedGrid) reach(first int, id string, sides []storedGrid) int {
 				continue
 			}
 			if other, ok := cellOver(side.cells[row], own.Column); ok {
-				if _, stays := cellNamed(g.cells[row], other.id); stays {
+				// On a side whose own count has yet to be mended, a neighbouring column's cell has slid into that place.
+				_, hasSlid := cellNamed(slices.Concat(side.cells[top], side.tall[top]), other.id)
+				if _, stays := cellNamed(g.cells[row], other.id); stays && (!hasSlid || other.id == id) {
 					return n
 				}
 			}

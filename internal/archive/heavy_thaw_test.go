@@ -13,9 +13,15 @@ import (
 
 // returnToAHeavyBook brings Ben back, whose pin is cold, once the book has outgrown the memory for cuts.
 func returnToAHeavyBook(t *testing.T) (p *press, ann, ben *client.Manuscript) {
+	p, _, bens, ann, ben := leaveAHeavyBook(t)
+	bens.SetOffline(false)
+	return p, ann, ben
+}
+
+func leaveAHeavyBook(t *testing.T) (p *press, anns, bens *client.Laptop, ann, ben *client.Manuscript) {
 	p = startPress(t, server.Config{Partitions: 1, ShelveFrom: 1, CutMemory: 64 << 20})
-	ann, bens := p.Synced(p.Laptop(client.Options{}), "book"), p.Laptop(client.Options{})
-	ben = p.Synced(bens, "book")
+	anns, bens = p.Laptop(client.Options{}), p.Laptop(client.Options{})
+	ann, ben = p.Synced(anns, "book"), p.Synced(bens, "book")
 	bens.SetOffline(true)
 	p.ok(ben.Insert(0, "Ben"))
 	p.Eventually("Ben's pin is cold", func() bool {
@@ -32,9 +38,7 @@ func returnToAHeavyBook(t *testing.T) (p *press, ann, ben *client.Manuscript) {
 	p.cfg.CutMemory = 4 << 20
 	p.Start(p.cfg)
 	annIsHere()
-
-	bens.SetOffline(false)
-	return p, ann, ben
+	return p, anns, bens, ann, ben
 }
 
 func TestALaptopSyncsThoughColdPinsAreTooHeavyToThaw(t *testing.T) {
@@ -63,4 +67,17 @@ func TestALaptopIsToldIfColdPinsAreTooHeavyToThaw(t *testing.T) {
 	p.cfg.CutMemory = 64 << 20
 	p.Start(p.cfg)
 	p.Eventually("his edit reaches Ann", func() bool { return strings.Contains(ann.Text(), "Ben") })
+}
+
+func TestALoneReturnToAHeavyBookShutsNobodyOut(t *testing.T) {
+	p, anns, bens, ann, ben := leaveAHeavyBook(t)
+	anns.SetOffline(true)
+	p.Eventually("Ann has gone", func() bool { return !ann.Status().Following })
+	bens.SetOffline(false)
+	p.Eventually("Ben is told", func() bool { return ben.Status().Refusal != nil })
+	if ben.Status().Unsaved == 0 {
+		t.Fatal("his edit is saved, and Ann lacks its pin")
+	}
+	anns.SetOffline(false)
+	p.ok(ann.Insert(0, "Ann goes on"), ann.WaitSynced(p.Ctx))
 }

@@ -87,15 +87,21 @@ func (m *manuscript) afterRead(j *owner.Job, err error) {
 
 func (m *manuscript) afterThaw(j *owner.Job, err error) {
 	if err != nil {
-		if m.fileFailed("thaw", err); errors.Is(err, owner.ErrTooHeavy) {
-			m.cuts.trouble = "laptops cannot open it: " + firstLine(err) // and a cut needs as much
-		}
+		m.fileFailed("thaw", err)
+		m.noteIfTooHeavy(err)
 		return
 	}
 	now := m.table.node.Env.Now()
 	m.catchUp.thawedEnds = now + thawedFor
 	m.restAfterReading(j)
 	m.maintain(now) // a cut that is due goes before the next thaw
+}
+
+// noteIfTooHeavy is given the outcome of a thaw or a graft. Whichever has refused a laptop, the operator is told.
+func (m *manuscript) noteIfTooHeavy(err error) {
+	if errors.Is(err, owner.ErrTooHeavy) {
+		m.cuts.trouble = "laptops cannot open it: " + firstLine(err) // and a cut needs as much
+	}
 }
 
 func (m *manuscript) afterShortcut(j *owner.Job, err error) {

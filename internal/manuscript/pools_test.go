@@ -40,3 +40,37 @@ func TestACutThatOnlyTidiesLetsOthersGoFirstForAWhile(t *testing.T) {
 		}
 	}
 }
+
+// overdueQueue has so many manuscripts that wait for a slot, each with deleted text that is due.
+func overdueQueue(t *testing.T, n int, now time.Duration) *poolShare {
+	table := &Table{node: &Node{cfg: Config{Settle: DefaultSettle, EraseWithin: DefaultEraseWithin}}}
+	for range n {
+		o, err := owner.New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, nil, 1, &owner.Host{BackupPoints: new(manuscriptlog.BackupPoints)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		table.quick.queue = append(table.quick.queue, &manuscript{table: table, owner: o, cuts: cutState{queuedAt: now - time.Second, eraseBy: now}})
+	}
+	return &table.quick
+}
+
+func TestAGraftWaitsForItsOwnOverdueCutButNotForThoseOfOthers(t *testing.T) {
+	const now = time.Hour
+	for i, m := range overdueQueue(t, 3, now).queue {
+		if waits := m.cutGoesFirst(now); waits != (i == 0) {
+			t.Errorf("behind %d others, whether it waits is %v", i, waits)
+		}
+	}
+}
+
+func TestEveryOtherSlotIsForACutThatSomebodyWaitsFor(t *testing.T) {
+	const now = time.Hour
+	share := overdueQueue(t, 3, now)
+	share.queue[2].cuts.requested = true
+	if next := share.next(now); next != 2 {
+		t.Errorf("the next is %d", next)
+	}
+	if share.wasAwaited = true; share.next(now) != 0 {
+		t.Error("requests can keep deleted text from being cut")
+	}
+}

@@ -19,6 +19,8 @@ type ThawOrder struct {
 	End uint64   // the index at which their answers end. No checkpoint may follow it
 	Own []uint32 // the cold pins that laptops hold, each one. With none, it is for those that hold none
 
+	Together bool // one laptop needs them all, whatever they weigh
+
 	// Grafts says that such laptops can take the stored log's grafts, so that the snapshot may come before their batches. That is far less work.
 	Grafts bool
 }
@@ -31,6 +33,9 @@ func (a StoredLog) Thaw(order ThawOrder, memory Memory) ([]Thawed, error) {
 		return nil, err
 	}
 	keeps, index := a.share(order.Own, ledger), max(a.Base, ledger.Checkpoint)
+	if order.Together {
+		keeps = [][]uint32{slices.Compact(slices.Sorted(slices.Values(slices.Concat(keeps...))))}
+	}
 	var shared Thawed // all but the snapshot
 	for _, c := range cold {
 		switch isKept := len(keeps) == 1 && slices.Contains(keeps[0], c.cut); {

@@ -68,9 +68,12 @@ func (o *Owner) seeksKeeper(s *Session, msg []byte, now uint64) bool {
 	return true
 }
 
-// noteKeeper takes a follower's answer to the oldest Vouch that it owes a leaver.
+// noteKeeper takes a follower's answer to the oldest Vouch that it owes.
 func (o *Owner) noteKeeper(s *Session) {
-	if len(s.probes) > 0 {
+	if len(s.probes) > 0 && s.probes[0] == nil {
+		s.reader.vouched, s.probes = s.reader.asked, s.probes[1:]
+		o.stopReading(s)
+	} else if len(s.probes) > 0 {
 		s.probes[0].found, s.probes = append(s.probes[0].found, s), s.probes[1:]
 		o.admitLeavers(o.now)
 	}

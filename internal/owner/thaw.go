@@ -14,8 +14,8 @@ import (
 // A laptop that holds no cold pin gets the checkpoint's thin snapshot, and the log since with its grafts. One thaw serves them all.
 //
 // One that returns needs its own pin, and cannot take a graft while it has edits under that. So it gets the state as it was when it asked,
-// however long that takes to thaw, and catches up from there. Meanwhile it pushes its backlog. One pass over the shelf serves all
-// that asked between the same two batches.
+// however long that takes to thaw, and catches up from there. One pass over the shelf serves all that asked between the same two batches.
+// It pushes only once it has read that, unless it owes a confirmation; see unread.go.
 
 // spareForThaws is the memory that such a pass would like, beyond what one snapshot takes. With less, it takes several passes.
 const spareForThaws = 4 << 30
@@ -26,6 +26,10 @@ type view struct {
 	mac      protocol.MAC
 	lastCold uint64   // as in coldEdits
 	pins     []uint32 // the cold one that the laptop then held, if any
+
+	// One that precedesOwn is from just before edits that the laptop has pushed unread, and has their pin too. Its answer goes on from there to where it asked.
+	precedesOwn bool
+	asked       *view
 }
 
 // A thawed is what laptops get in place of a stored log that holds a shelf.
@@ -46,7 +50,7 @@ func (o *Owner) noteCold(e *manuscriptlog.Entry) bool {
 	c := &o.cold
 	if e.Kind == manuscriptlog.Cut || e.Kind == manuscriptlog.Adopt || e.Kind == manuscriptlog.Erase {
 		o.returns.folds = c.last > 0
-		*c, o.thawed = coldEdits{}, nil
+		*c, o.thawed, o.unread = coldEdits{}, nil, nil
 	}
 	if !o.ledger.IsCold(e) {
 		return false
@@ -78,23 +82,20 @@ func (o *Owner) takesGrafts(s *Session) bool {
 	return !s.ask.Reload && len(o.coldPinsOf(s))+len(s.view.pins) == 0
 }
 
-// noteView is told that a session's answer has to wait. It notes where the log is, and has a returning laptop push meanwhile.
+// noteView is told that a session's answer has to wait. It notes where the log is.
 func (o *Owner) noteView(s *Session) {
 	l := o.ledger
 	if l.Shelving.HotFrom == 0 {
 		s.view = view{}
 		return
-	} else if l.Checkpoint > o.saved || s.view.index >= l.Checkpoint {
+	} else if s.view.precedesOwn && s.view.asked == nil {
+		s.view.asked = new(o.viewNow())
+	}
+	if l.Checkpoint > o.saved || s.view.index >= l.Checkpoint {
 		return
 	}
-	isFirst := s.view.index == 0
 	s.view = o.viewNow()
 	s.view.pins = o.coldPinsOf(s)
-	isPlain := s.ask.Write && !s.CommentOnly && !s.AddsOnly && !o.Recovering() && l.Includes(s.ask.At)
-	if isFirst && isPlain && o.bringsColdEdits(s) && s.ask.Holds == s.view.pins[0] {
-		s.promised = s.ask.Backlog
-		o.sendTo(s, protocol.PushFirst{Ask: s.ask.Number}.Encode())
-	}
 }
 
 func (o *Owner) viewNow() view {
@@ -105,7 +106,7 @@ func (o *Owner) viewNow() view {
 func (o *Owner) thawedAtView(s *Session) *thawed {
 	for i := range o.thawed {
 		t := &o.thawed[i]
-		isCurrent := max(1, o.ledger.Checkpoint) <= s.view.index && s.view.index <= t.Last()
+		isCurrent := max(1, o.ledger.Checkpoint) <= s.view.index && s.view.index <= t.Last() && (!s.view.precedesOwn || t.Base <= s.view.index)
 		if isCurrent && manuscriptlog.HasAll(t.Pins, s.view.pins) && (!t.HasGrafts || o.takesGrafts(s)) {
 			return t
 		}
@@ -141,8 +142,11 @@ func (o *Owner) nextThaw() (order manuscriptlog.ThawOrder, end view) {
 			oldest = s.view
 		}
 	}
+	if len(oldest.pins) > 1 {
+		return manuscriptlog.ThawOrder{End: oldest.index, Own: oldest.pins, Together: true}, oldest
+	}
 	for _, s := range o.needStoredLog {
-		if s.view.lastCold == oldest.lastCold {
+		if s.view.lastCold == oldest.lastCold && len(s.view.pins) < 2 {
 			if order.Own = append(order.Own, s.view.pins...); s.view.index >= end.index {
 				end = s.view
 			}
@@ -160,7 +164,7 @@ func (o *Owner) startThaw(stored manuscriptlog.StoredLog) *Job {
 	}
 	order, end := o.nextThaw()
 	a, checkpoint, spare := stored.With(o.Tail(stored.Last())), o.ledger.Checkpoint, int64(0)
-	if len(order.Own) > 1 {
+	if len(order.Own) > 1 && !order.Together {
 		spare = spareForThaws
 	}
 	var all []manuscriptlog.Thawed
@@ -221,6 +225,11 @@ func (o *Owner) takeThawed(all []manuscriptlog.Thawed, mac protocol.MAC) {
 
 // thawedFor returns what a session can be answered from, or nil, and whether the answer must end where that does.
 func (o *Owner) thawedFor(s *Session) (_ *thawed, asItIs bool) {
+	if s.view.precedesOwn && s.view.index >= max(o.base, o.ledger.Checkpoint) {
+		return o.thawedAtView(s), false
+	} else if s.view.precedesOwn {
+		s.view = view{}
+	}
 	present := o.thawedForPresent(s)
 	if atView := o.thawedAtView(s); atView != nil && (present == nil || len(s.view.pins) > 0) {
 		return atView, true

@@ -34,7 +34,7 @@ const (
 	MsgOffer                // from a laptop
 	MsgPushPart             // from a laptop
 	MsgVouch                // from either
-	MsgPushFirst            // from the owner
+	MsgPushFirst            // from the owner of release 1.4; laptops ignore it
 	MsgCursor               // from either
 	MsgSpent                // from either
 	MsgRoster               // from the owner

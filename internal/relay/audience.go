@@ -125,7 +125,9 @@ func (u *uplink) sort(kind byte, number uint64, data []byte) {
 	default:
 		if c := r.channels[number]; c != nil {
 			u.batch = append(u.batch, delivery{to: c, kind: kind, data: data})
-			c.hasVouched = c.hasVouched || kind == link.FrameData && protocol.IsVouch(data)
+			if kind == link.FrameData && protocol.IsVouch(data) {
+				c.vouches++
+			}
 			if kind == link.FrameClose || c.reply != nil {
 				r.forget(c)
 			}

@@ -17,7 +17,7 @@ var sendAgain = protocol.Refuse(protocol.Moved, "the owner has changed").Encode(
 func (r *route) moveOn() {
 	var kept, ended []*channel
 	for _, c := range r.dropLink() {
-		if c.follows.audience == nil || c.hasVouched {
+		if c.follows.audience == nil || c.vouches > 0 {
 			delete(r.channels, c.session)
 			ended = append(ended, c)
 			continue

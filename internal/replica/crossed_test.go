@@ -26,6 +26,7 @@ func crossingIn(t *testing.T, orders []bool, start delta.Delta, ann, bob deed, r
 			t.Run(fmt.Sprintf("%d cuts, Ann first %v", cuts, isAnnFirst), func(t *testing.T) {
 				meeting{cuts: cuts, isAnnFirst: isAnnFirst}.play(t, start, ann, bob, read, want)
 				meeting{cuts: cuts, isAnnFirst: isAnnFirst, isOffline: true}.play(t, start, ann, bob, read, want)
+				meeting{cuts: cuts, isAnnFirst: isAnnFirst, isUnheard: true}.play(t, start, ann, bob, read, want)
 			})
 		}
 	}

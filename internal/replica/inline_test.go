@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/service"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
@@ -91,7 +90,7 @@ func TestAnInlineNodeKeepsWordsThatARepeatedValueOutranks(t *testing.T) {
 }
 
 func TestAnInlineNodeKeepsWordsThatAnUnheardEditHidesInASnapshot(t *testing.T) {
-	knownbug.Open(t, "X27", "letters are lost")
+	t.Parallel()
 	playInInlineNode(t, "1A>||||||")
 }
 

@@ -169,15 +169,16 @@ func (m *Manuscript) queueEdits(edits []text.Edit, action uint64) {
 
 // noteIfNeverPushed is called before edits are queued.
 func (m *Manuscript) noteIfNeverPushed() {
-	if m.outbox.edits == 0 && m.phase != following && m.phase != confirming && !m.pushesFirst {
+	if m.outbox.edits == 0 && m.phase != following && m.phase != confirming {
 		m.neverPushed, m.disk.identityChanged = true, true
 	}
 }
 
-// startPushing enters a phase in which the laptop pushes.
-func (m *Manuscript) startPushing(next phase) {
+// startConfirming has the laptop push before it reads.
+func (m *Manuscript) startConfirming() {
 	m.beginPushing()
-	m.enter(next)
+	m.enter(confirming)
+	m.pushedUnread, m.lacksColdPins = true, false // the owner has another answer for it then
 }
 
 // beginPushing starts from the first item of the outbox. The disk must first cease to say that the laptop has never pushed.

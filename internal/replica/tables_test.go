@@ -85,7 +85,7 @@ func TestACellSpansTheRowsThatBothWritersLeaveBesideIt(t *testing.T) {
 }
 
 func TestANewParagraphStaysInItsCellIfItWasSavedUnheard(t *testing.T) {
-	knownbug.Open(t, "QQ5", "it reads (((¶A)(¶B)))")
+	t.Parallel()
 	table := append(rowOf("1", "A"), tableMarker("", true))
 	add := patching(delta.Delta{{Retain: 2}, table[0], {Insert: "B"}})
 	meeting{cuts: 6, isAnnFirst: true, isUnheard: true}.play(t, table, repathing("tableCell", "tableHeader"), add, outlined, "(((¶A¶B)))")

@@ -14,7 +14,7 @@ const (
 	graftsOnUnsent = "grafts taken under unsent edits"
 	sharedGrafts   = "grafts of several laptops' edits"
 	ownGrafts      = "batches taken by a laptop that had edits in them, as others had"
-	pushesFirst    = "pushes sent while the laptop's pin was being thawed"
+	sentBack       = "pushes under a cold pin that were sent back"
 	failedGrafts   = "grafts that could not be made"
 	graftsCutShort = "owners lost while they made a graft"
 	coldCuts       = "cuts with cold pins"

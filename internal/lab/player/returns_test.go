@@ -86,7 +86,7 @@ func (a *author) returnOneStep(turn int) {
 
 func TestRandomReturnsOfManyLaptopsReadAsTheReplay(t *testing.T) {
 	history := func(seed int) (*world, []step) { return mondays(newColdAuthor(seed, false), false) }
-	playRandom(t, 100, history, graftsTaken, graftsOnUnsent, sharedGrafts, ownGrafts, pushesFirst, failedGrafts, graftsCutShort)
+	playRandom(t, 100, history, graftsTaken, graftsOnUnsent, sharedGrafts, ownGrafts, sentBack, failedGrafts, graftsCutShort)
 }
 
 func TestRandomRestoresDuringReturnsAreExact(t *testing.T) {

@@ -24,7 +24,7 @@ func TestSeedsInWhichColdLaptopsReturnTogether(t *testing.T) {
 			t.Error("this never happened:", sharedGraft)
 		}
 	})
-	paths = runColdSeeds(t, *coldSeeds/2, true)
+	paths = runColdSeeds(t, *coldSeeds*3/4, true)
 }
 
 // runColdSeeds returns the paths that will have been taken once its subtests have ended.
@@ -41,6 +41,7 @@ func runColdSeeds(t *testing.T, n uint64, mondays bool) map[string]int {
 			t.Parallel()
 			o := flagged(nil)
 			o.Cold, o.Archive, o.Mondays, o.Moves = true, true, mondays, nth%3 == 0 && !o.Imports
+			o.Typists = mondays && nth%24 >= 16 // in so short a text, nearly all others cross, and so share no graft
 			if *seed != 0 {
 				o.Trace = os.Stdout
 			}

@@ -81,6 +81,7 @@ type Options struct {
 	Archive  bool     // the cluster has one; total_loss.go says what that makes of the disasters
 	Imports  bool     // servers also import
 	Cold     bool     // every manuscript is shelved as soon as a laptop is away; with Archive, its pin then goes cold
+	Typists  bool     // laptops only type, so that their edits never cross
 	Mondays  bool     // with Cold: most laptops stay away until their pins are cold, and return together
 	Moves    bool     // writers also move, hide and keep text; TestSeedsWithMoves sets it
 }

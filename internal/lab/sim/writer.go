@@ -74,7 +74,7 @@ func (c *book) edit() {
 	var err error
 	var deleted []string
 	switch what := w.IntN(10); {
-	case n == 0 || what < 5:
+	case n == 0 || what < 5 || w.Typists:
 		edits, err = c.Insert(at+oneOf(w, 0, n), w.pickText())
 	case what < 8:
 		if w.words {
