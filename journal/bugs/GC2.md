@@ -12,9 +12,16 @@ His page put the note back as it had last seen it, with those words, which were 
 
 **Test.** "a note comes back without the words that outlived it", in `web/test/revived-notes.test.ts`. It needs no race.
 
-## The lost letter: not seen again
+## The lost letter: the referee was wrong
 
-With GC1's fix, 242 more runs of seed 0 lost none, and nor did 548 histories with other seeds. Freed memory is the likely cause, but that is not proven.
+GC1 was the first guess, since 663 runs with its fix lost none. But 5 of the next 813 runs of seed 0 did, and 1 of 549 histories with other seeds. All six are one story:
 
-One other seed, 2094, ended without a letter, and the referee was wrong. Ann had erased it outright in the new place of a suggested move, and a rejected move goes back with its edits.
-The referee misses such an erasure while the struck original still shows. The test's seeds and checks are as they were.
+1. A writer suggests a move, so its words show twice, once struck.
+2. With *Suggest* off, the same writer types over a letter at the new place, or erases it.
+3. One writer accepts the move, and another rejects it.
+
+The letter is gone, as [the documents](../../docs/features.md) say: a rejected move goes back with its edits, and keeping does not cancel a deletion that was made by hand.
+The referee took a letter for erased only once no copy of it showed, and the struck one still did. So it wanted the rejection to keep it. The test of one writer has had that rule all along.
+
+**Change.** The referee now also counts as erased a letter that is struck in one place, and that a writer with *Suggest* off deletes in the only place where it stands.
+The seeds, the workload and the assertions are as they were. A new test without a race pins what the product does there, for both verdicts.

@@ -197,6 +197,21 @@ test("a verdict leaves no mark on a paragraph break that was typed into its sugg
   await team.close();
 });
 
+test("a letter that is erased by hand at a suggested move's new place stays erased, whatever the verdict", async () => {
+  for (const [verdict, expected] of [
+    [accept, "Then night fell. Owls hooted. "],
+    [reject, "Owls hooted. Then night fell. "],
+  ] as const) {
+    const team = await Team.open(`erased in a move ${verdict.name}`, 1, "Owls hooted!. Then night fell. ");
+    const [ann] = team.docs;
+    await suggest(ann, [{ delete: 14 }, { retain: 17 }, { insert: "Owls hooted!. " }], "Ann");
+    await ann.delete(ann.text().lastIndexOf("!"), 1);
+    await verdict(ann, all(ann));
+    assert.equal(await team.reading(), expected);
+    await team.close();
+  }
+});
+
 test("a program reads a settled suggestion as the editor does", async () => {
   const team = await Team.open("read by a program", 2, "colour");
   const [ann, ben] = team.docs;
@@ -603,6 +618,17 @@ function unstruckLetters(node: Node): string[] {
   return node.isText ? lettersOf(node.text!) : node.children.flatMap(unstruckLetters);
 }
 
+function struckLetters(node: Node): string[] {
+  if (!node.isText) return node.children.flatMap(struckLetters);
+  return node.marks.some(({ type }) => type.name === "deletion") ? lettersOf(node.text!) : [];
+}
+
+/** The letters that are struck in one place, and stand in another. */
+function movedLetters(doc: Node): string[] {
+  const struck = struckLetters(doc);
+  return unstruckLetters(doc).filter((letter) => struck.includes(letter));
+}
+
 /** It makes documents for Stet's own editor, with no suggestions in them. */
 function generatorFor({ schema }: Editor, random: Random, word: () => string): Generator {
   const generator = new Generator(schema, random, word, true);
@@ -819,6 +845,15 @@ class Referee {
         if (suggestingAs(editor.state) === undefined || own.has(letter)) this.erased.add(letter);
         else this.#timesSuggested.set(suggestion, (this.#timesSuggested.get(suggestion) ?? 0) + 1);
       }
+    });
+    // A suggested move shows a letter twice. To erase it by hand at the new place is to erase it, since the move goes back with its edits.
+    editor.on("beforeTransaction", ({ transaction, nextState }) => {
+      if (isRemote(transaction) || !transaction.docChanged || suggestingAs(editor.state) !== undefined) return;
+      const [moved, left] = [movedLetters(transaction.before), unstruckLetters(nextState.doc)];
+      const copies = ({ textContent }: Node, letter: string) => textContent.split(letter).length - 1;
+      for (const letter of moved)
+        if (!left.includes(letter) && copies(nextState.doc, letter) < copies(transaction.before, letter))
+          this.erased.add(letter);
     });
   }
 
