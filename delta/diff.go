@@ -2,9 +2,9 @@ package delta
 
 import (
 	"slices"
-	"unicode"
 
 	"github.com/stetsync/stet/internal/align"
+	"github.com/stetsync/stet/internal/wordbreak"
 )
 
 type (
@@ -70,15 +70,10 @@ func (f runeDoc) insert(out *Builder) {
 	}
 }
 
-// inWord reports whether r joins its neighbours into a word. In scripts without spaces each character stands alone.
-func inWord(r rune) bool {
-	return isLetter(r) && (r < 0x2e80 || !unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana))
-}
-
-func isLetter(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) || unicode.IsMark(r) }
-
 // splitsWord reports whether position i is inside a word.
-func splitsWord(s []rune, i int) bool { return i > 0 && i < len(s) && inWord(s[i-1]) && inWord(s[i]) }
+func splitsWord(s []rune, i int) bool {
+	return i > 0 && i < len(s) && wordbreak.Joins(s[i-1]) && wordbreak.Joins(s[i])
+}
 
 // matchWords returns the matches of a and b that are made of whole words and the characters between them.
 func matchWords(a, b []rune) []match {

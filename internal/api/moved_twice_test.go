@@ -9,7 +9,6 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // moving returns words with one kind of mark for each of some moves.
@@ -45,11 +44,51 @@ func TestWordRejectsTwoMovesOfTheSameWords(t *testing.T) {
 }
 
 func TestWordRejectsTwoMovesOfWordsThatWereEditedSince(t *testing.T) {
-	knownbug.Open(t, "QU9", "they are there 2 times")
+	for _, lastWord := range []string{" sit", " sat down", " "} {
+		t.Run(lastWord, func(t *testing.T) { expectMoveLeftToTheEditor(t, startMovedTwice(t, lastWord), "owls") })
+	}
+}
+
+func TestAnEditOutlastsTheMoveThatWordHasRejected(t *testing.T) {
+	const words = " Two blue owls sat."
+	s := startWith(t, "Alpha."+words+"\n\nBeta.\n\nGamma."+words+" End.")
+	write(s, func(m *client.Manuscript) {
+		to := strings.LastIndex(m.Text(), words)
+		for kind, at := range map[string]int{"deletion": strings.Index(m.Text(), words), "insertion": to} {
+			check(t, m.Mark(at, len(words), delta.Attribute{Type: kind, Name: `{"author":"Ann","time":"2027-01-01T00:00:00Z","move":"1.a"}`, Value: "true"}))
+		}
+		check(t, m.Insert(to+len(" Two "), "old "))
+	})
+	expectMoveLeftToTheEditor(t, s, "Two old blue owls")
+}
+
+func TestWordAcceptsAMoveOfWordsThatWereEditedSince(t *testing.T) {
 	s := startMovedTwice(t, " sit")
-	rejectAllInWord(t, s)
-	if times := strings.Count(readBook(s).Text(), "owls"); times != 1 {
-		t.Errorf("they are there %d times", times)
+	file := exportAs(s, "docx")
+	body := wordPart(file, "document")
+	accepted := regexp.MustCompile(`<w:del .*?</w:del>|<w:ins [^>]*>|</w:ins>`).ReplaceAllString(body, "")
+	if mustImport(t, s, "format=docx", editWordPart(t, file, "document", body, accepted), ""); readBook(s).Text() != "\nAlpha.\nBeta. Two\nGamma. owls sit" {
+		t.Errorf("the book reads %q", readBook(s).Text())
+	}
+}
+
+func rejectedInWord(t *testing.T, s *apitest.Site) string {
+	file := exportAs(s, "docx")
+	body := wordPart(file, "document")
+	rejected := regexp.MustCompile(`<w:ins .*?</w:ins>|<w:del [^>]*>|</w:del>`).ReplaceAllString(body, "")
+	return editWordPart(t, file, "document", body, strings.ReplaceAll(rejected, "w:delText", "w:t"))
+}
+
+func rejectAllInWord(t *testing.T, s *apitest.Site) {
+	mustImport(t, s, "format=docx", rejectedInWord(t, s), "")
+}
+
+func expectMoveLeftToTheEditor(t *testing.T, s *apitest.Site, words string) {
+	t.Helper()
+	before := marshal(readBook(s))
+	status, answer := s.Import(0, "book", "format=docx", rejectedInWord(t, s), "")
+	if status != 412 || !strings.Contains(answer, words) || !strings.Contains(answer, "in the editor") || marshal(readBook(s)) != before {
+		t.Errorf("rejecting all gets %d %s, and leaves %q", status, answer, readBook(s).Text())
 	}
 }
 

@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -148,30 +147,6 @@ func TestAnOfflineEditFollowsWordsThatMarkdownMoves(t *testing.T) {
 	if got := readBook(s).Text(); !strings.Contains(got, "fire all that day") {
 		t.Errorf("the edit has stayed behind: %q", got)
 	}
-}
-
-func TestAnEditOutlastsTheMoveThatWordHasRejected(t *testing.T) {
-	knownbug.Open(t, "KN112", "the edit has gone with the move")
-	const words = " Two blue owls sat."
-	s := startWith(t, "Alpha."+words+"\n\nBeta.\n\nGamma."+words+" End.")
-	write(s, func(m *client.Manuscript) {
-		to := strings.LastIndex(m.Text(), words)
-		for kind, at := range map[string]int{"deletion": strings.Index(m.Text(), words), "insertion": to} {
-			check(t, m.Mark(at, len(words), delta.Attribute{Type: kind, Name: `{"author":"Ann","time":"2027-01-01T00:00:00Z","move":"1.a"}`, Value: "true"}))
-		}
-		check(t, m.Insert(to+len(" Two "), "old "))
-	})
-	rejectAllInWord(t, s)
-	if got := readBook(s).Text(); !strings.Contains(got, "Alpha. Two old blue") {
-		t.Errorf("the edit has gone with the move: %q", got)
-	}
-}
-
-func rejectAllInWord(t *testing.T, s *apitest.Site) {
-	file := exportAs(s, "docx")
-	body := wordPart(file, "document")
-	rejected := regexp.MustCompile(`<w:ins .*?</w:ins>|<w:del [^>]*>|</w:del>`).ReplaceAllString(body, "")
-	mustImport(t, s, "format=docx", editWordPart(t, file, "document", body, strings.ReplaceAll(rejected, "w:delText", "w:t")), "")
 }
 
 func TestAnUnsentRemarkOfRelease12StaysVerifiedUnderAnotherSubjectsToken(t *testing.T) {

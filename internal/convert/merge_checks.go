@@ -9,6 +9,7 @@ import (
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/textdiff"
+	"github.com/stetsync/stet/internal/wordbreak"
 )
 
 // These are the conflicts between changes that need not touch each other.
@@ -54,7 +55,7 @@ func onlyComments(format delta.Attributes) bool {
 // sparesWords reports whether a format covers some word that a replacement does not bear on.
 func (m merger) sparesWords(replacement, format *change) bool {
 	from, to := m.reach(replacement)
-	return slices.ContainsFunc(m.base[min(format.From, from):from], inWord) || slices.ContainsFunc(m.base[to:max(format.To, to)], inWord)
+	return slices.ContainsFunc(m.base[min(format.From, from):from], wordbreak.IsLetter) || slices.ContainsFunc(m.base[to:max(format.To, to)], wordbreak.IsLetter)
 }
 
 func onlyStrikes(format delta.Attributes) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/wordbreak"
 )
 
 // restOfWords returns the patch to their text that puts my new comments on what they have typed in place of a part of a word.
@@ -23,7 +24,7 @@ func (m merger) restOfWords(mine, theirs []*change) delta.Delta {
 			for len(mine) > 0 && mine[0].To <= edge {
 				mine = mine[1:]
 			}
-			if isInline && len(mine) > 0 && mine[0].From < edge && inWord(m.base[edge-1]) && inWord(m.base[edge]) {
+			if isInline && len(mine) > 0 && mine[0].From < edge && wordbreak.IsLetter(m.base[edge-1]) && wordbreak.IsLetter(m.base[edge]) {
 				isOther := func(a delta.Attribute) bool {
 					return a.Type != "comment" || a.Value == "" || slices.Contains(their.Insert[0].Attributes, a)
 				}

@@ -32,12 +32,13 @@ type movedWords struct {
 	places          []int              // of each struck one
 	isInserted      []bool             // of each struck one, whether it is an insertion already
 	earlier         []*delta.Attribute // of each that has arrived, the earlier move that had brought it
+	arrivedAt       []int              // and its place
 }
 
 // withCopiesInserted returns a text in which those copies have the earlier move's insertion. It leaves out a move whose halves read differently.
 func withCopiesInserted(text delta.Delta) delta.Delta {
 	inserted := map[int]*delta.Attribute{}
-	for _, m := range movedWordsIn(text) {
+	for _, m := range movedWordsIn(text, 2) {
 		if !slices.Equal(m.struck, m.arrived) {
 			continue
 		}
@@ -61,12 +62,12 @@ func withCopiesInserted(text delta.Delta) delta.Delta {
 // withSecondMovesSettled completes a patch that deletes the struck copy of a second move, which is to accept that. Word shows only the
 // first move on its words, so nobody could take the second off them there, and to reject that alone would drop them.
 func withSecondMovesSettled(current, patch delta.Delta) delta.Delta {
-	moves := movedWordsIn(current)
+	moves := movedWordsIn(current, 2)
 	if len(moves) == 0 {
 		return patch
 	}
 	after := delta.Compose(current, patch)
-	left := movedWordsIn(after)
+	left := movedWordsIn(after, 2)
 	isAccepted := func(id string) bool {
 		m := moves[id]
 		return m != nil && len(m.struck) > 0 && left[id] != nil && len(left[id].struck) == 0 && deletesAll(patch, m.places)
@@ -98,8 +99,8 @@ func deletesAll(patch delta.Delta, places []int) bool {
 	return len(places) == 0
 }
 
-// movedWordsIn returns the moves that follow another, by their ids.
-func movedWordsIn(text delta.Delta) map[string]*movedWords {
+// movedWordsIn returns the moves of at least some rank, by their ids. From 2, those are the ones that follow another.
+func movedWordsIn(text delta.Delta, least int) map[string]*movedWords {
 	moves, at := map[string]*movedWords{}, 0
 	for _, op := range text {
 		first, firstRank := firstInsertion(op.Attributes)
@@ -108,7 +109,7 @@ func movedWordsIn(text delta.Delta) map[string]*movedWords {
 				continue
 			}
 			id, rank := suggestedMove(a)
-			if rank < 2 {
+			if rank < least {
 				continue
 			} else if moves[id] == nil {
 				moves[id] = new(movedWords)
@@ -120,9 +121,9 @@ func movedWordsIn(text delta.Delta) map[string]*movedWords {
 					m.struck, m.places, m.isInserted = append(m.struck, letter), append(m.places, at+i), append(m.isInserted, first != nil)
 				case firstRank == onlySuggested: // it has no copy
 				case firstRank < rank:
-					m.arrived, m.earlier = append(m.arrived, letter), append(m.earlier, first)
+					m.arrived, m.earlier, m.arrivedAt = append(m.arrived, letter), append(m.earlier, first), append(m.arrivedAt, at+i)
 				default:
-					m.arrived, m.earlier = append(m.arrived, letter), append(m.earlier, nil)
+					m.arrived, m.earlier, m.arrivedAt = append(m.arrived, letter), append(m.earlier, nil), append(m.arrivedAt, at+i)
 				}
 			}
 		}

@@ -57,7 +57,7 @@ func readTree(root *html.Node, space *regexp.Regexp, d *document.Document) error
 		if target := noteTarget(element); target != "" {
 			r.noteTargets[target] = true
 		}
-		if element.Type == html.TextNode && element.Parent.Data == "style" {
+		if element.Type == html.TextNode && element.Parent.Data == "style" && isForScreen(attribute(element.Parent, "media")) {
 			r.sheet.read(element.Data)
 		}
 		if element.Data == "link" && strings.EqualFold(attribute(element, "rel"), "stylesheet") {

@@ -60,6 +60,7 @@ const (
 	fontKey     = "font"
 	lineKey     = "line"
 	apartKey    = "apart"
+	inlineKey   = "inline"
 	lossKey     = "lost "
 	relativeKey = "relative"
 	offsetKey   = "offset " // with a key of offsets
@@ -71,24 +72,39 @@ type setting struct {
 	font string // if it is one of symbols
 }
 
-// A rule's rank is its place in the page, plus one of these if it applies.
+// A declaration's rank is its rule's place in the page, plus each of these that applies.
 const (
 	namesElement = 1 << 28
 	isOwnStyle   = 1 << 29
+	isImportant  = 1 << 30
 )
+
+var cssImportant = regexp.MustCompile(`!\s*important\s*$`)
 
 // maxLook bounds the unknown properties that one look lists.
 const maxLook = 32
 
 func lookOf(css string, rank int) look {
+	var plain, important []string
+	for declaration := range strings.SplitSeq(strings.ToLower(css), ";") {
+		if flag := cssImportant.FindStringIndex(declaration); flag != nil {
+			important = append(important, declaration[:flag[0]])
+		} else {
+			plain = append(plain, declaration)
+		}
+	}
+	return lookOfRank(plain, rank).and(lookOfRank(important, rank+isImportant))
+}
+
+func lookOfRank(declarations []string, rank int) look {
 	found := look{}
 declarations:
-	for declaration := range strings.SplitSeq(strings.ToLower(css), ";") {
+	for _, declaration := range declarations {
 		name, value, ok := strings.Cut(declaration, ":")
 		if !ok {
 			continue
 		}
-		name, value = strings.TrimSpace(name), strings.TrimSpace(strings.TrimSuffix(strings.TrimSpace(value), "!important"))
+		name, value = strings.TrimSpace(name), strings.TrimSpace(value)
 		declaration = name + ":" + value
 		for _, m := range marksOfStyle {
 			if on := m.on.MatchString(declaration); on || m.off != nil && m.off.MatchString(declaration) {
@@ -99,6 +115,9 @@ declarations:
 			if pattern.MatchString(declaration) {
 				found[offsetKey+key] = setting{rank: rank}
 			}
+		}
+		if name == "display" {
+			found[inlineKey] = setting{on: strings.HasPrefix(value, "inline"), rank: rank}
 		}
 		if setsApart.MatchString(declaration) {
 			found[apartKey] = setting{on: true, rank: rank}
@@ -141,10 +160,20 @@ func (l look) turnsOff(typ string) bool {
 	return said && !s.on
 }
 
+// isInline reports whether an element with this look stands within a line.
+func (l look) isInline(n *html.Node) bool {
+	if display, said := l[inlineKey]; said {
+		return display.on
+	}
+	return !divisions[n.Data] && !headings[n.Data] && containerTypes[n.Data] == "" && !otherBlocks[n.Data]
+}
+
+var otherBlocks = setOf("html body p pre ul ol thead tbody tfoot caption")
+
 // changesWords reports whether a look may bear on more than colours, fonts and layout.
 func (l look) changesWords() bool {
 	for key, s := range l {
-		if s.font != "" || s.on && key != lossKey+document.LostLooks && key != spacesKey && key != lineKey && key != apartKey {
+		if s.font != "" || s.on && key != lossKey+document.LostLooks && key != spacesKey && key != lineKey && key != apartKey && key != inlineKey {
 			return true
 		}
 	}
@@ -176,14 +205,25 @@ type styleSheet struct {
 
 var (
 	cssComment  = regexp.MustCompile(`(?s)/\*.*?\*/|<!--|-->`)
-	cssOfPaper  = regexp.MustCompile(`@media\s+(only\s+)?print\s*\{([^{}]*\{[^{}]*\})*`)
+	cssOfMedia  = regexp.MustCompile(`(?i)@media\s([^{};]*)\{([^{}]*\{[^{}]*\})*`)
+	otherMedium = regexp.MustCompile(`(?i)^\s*((only\s+)?(print|speech|aural|braille|embossed|amzn-[\w-]+)|not\s+(screen|all)\s*$)`)
 	cssRule     = regexp.MustCompile(`([^{};]*)\{([^{}]*)\}`)
 	cssClass    = regexp.MustCompile(`^\w*\.[\w-]+$`)
 	cssLastName = regexp.MustCompile(`([.#]?[\w-]+|\*)(\[[^\]]*\]|::?[\w-]+(\([^)]*\))?)*$`)
 )
 
+// isForScreen reports whether a list of media queries may hold on one.
+func isForScreen(media string) bool {
+	return slices.ContainsFunc(strings.Split(media, ","), func(query string) bool { return !otherMedium.MatchString(query) })
+}
+
 func (s *styleSheet) read(css string) {
-	css = cssOfPaper.ReplaceAllString(cssComment.ReplaceAllString(css, ""), "")
+	css = cssOfMedia.ReplaceAllStringFunc(cssComment.ReplaceAllString(css, ""), func(rules string) string {
+		if isForScreen(cssOfMedia.FindStringSubmatch(rules)[1]) {
+			return rules
+		}
+		return ""
+	})
 	for _, rule := range cssRule.FindAllStringSubmatch(css, -1) {
 		s.rules++
 		ofClass, ofElement := lookOf(rule[2], s.rules), lookOf(rule[2], s.rules+namesElement)
@@ -242,6 +282,9 @@ func (r *htmlReader) styled(n *html.Node, in scope) (_ scope, ownLines bool) {
 		in.font = symbolFontIn(face)
 	}
 	for _, m := range marksOfStyle {
+		if _, raises := offsets[m.typ]; raises && !all.isInline(n) {
+			continue // a browser aligns only what stands within a line
+		}
 		isOffset := n.Data == "span" && all[offsetKey+relativeKey].rank > 0 && all[offsetKey+m.typ].rank > 0
 		if all[m.typ].on || isOffset {
 			in = r.with(in, blocks.Mark{Type: m.typ})

@@ -25,6 +25,28 @@ func TestWhatAPageShowsIsReadOrListed(t *testing.T) {
 	}
 }
 
+func TestOnlyTheStylesThatAScreenShowsAreRead(t *testing.T) {
+	const struck, span = `.a{text-decoration:line-through}`, `<p>x <span class="a b">y</span></p>`
+	for page, want := range map[string]string{
+		`<style media="print">` + struck + `</style>` + span:                                           "x y",
+		`<style media="print, screen">` + struck + `</style>` + span:                                   "x ~~y~~",
+		`<style>@media print and (color){` + struck + `}</style>` + span:                               "x y",
+		`<style>@media speech{.b{color:red}` + struck + `} .b{font-weight:bold}</style>` + span:        "x **y**",
+		`<style>@media not print{` + struck + `}</style>` + span:                                       "x ~~y~~",
+		`<style>.a{font-style:italic !important}.b{font-style:normal}</style>` + span:                  "x *y*",
+		`<style>.a{font-style:italic ! important;font-style:normal}</style>` + span:                    "x *y*",
+		`<style>.a{font-style:normal!important}</style><p class="a" style="font-style:italic">x</p>`:   "x",
+		`<ul><li style="vertical-align:super"><span style="vertical-align:super">14</span>C</li></ul>`: "- <sup>14</sup>C",
+		`<p style="vertical-align:sub">x</p>`:                                                          "x",
+		`<div style="display:inline;vertical-align:sub">x</div>`:                                       "<sub>x</sub>",
+	} {
+		file := must(HTML.Parse([]byte(page)))
+		if got := strings.TrimSpace(render(Markdown, file.Text)); got != want || len(file.Lost) > 0 {
+			t.Errorf("%s gives %q, and lists %v", page, got, file.Lost)
+		}
+	}
+}
+
 func TestWhatStandsAroundWordsRunsIsReadOrListed(t *testing.T) {
 	const cells = `<w:tc><w:p><w:r><w:t>Bob</w:t></w:r></w:p></w:tc><w:tc><w:p><w:r><w:t>200</w:t></w:r></w:p></w:tc>`
 	for body, want := range map[string]string{

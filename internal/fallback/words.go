@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sort"
 	"unicode"
+
+	"github.com/stetsync/stet/internal/wordbreak"
 )
 
 // Where nothing is known of a character's age, words are compared. Three in a row that each version has just once are the same
@@ -42,12 +44,9 @@ const spokenFor = -2
 
 // tokenize divides a text. Characters that differ in their class are never in one token.
 func (n *interner) tokenize(letters []rune, class func(at int) int) (s side) {
-	inWord := func(r rune) bool {
-		return unicode.In(r, unicode.L, unicode.N, unicode.M) && !unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana)
-	}
 	for at := 0; at < len(letters); {
 		end := at + 1
-		for inWord(letters[at]) && end < len(letters) && inWord(letters[end]) && class(end) == class(at) {
+		for wordbreak.Joins(letters[at]) && end < len(letters) && wordbreak.Joins(letters[end]) && class(end) == class(at) {
 			end++
 		}
 		t := token{at, end - at, n.number([]byte(string(letters[at:end]))), word}

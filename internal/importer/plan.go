@@ -66,7 +66,14 @@ func (a *attempt) plan(ctx context.Context) (plan, error) {
 		return p, refuse(http.StatusUnprocessableEntity, problem.TooMuch, "", "if it should, "+withForce,
 			"the import would delete %d of the manuscript's %d characters", deleted, a.current.Len())
 	}
-	return p, nil
+	if a.Format.HoldsThreads && !a.Suggest && !p.replaces {
+		if words := convert.RejectsChangedMove(a.current, p.patch); words != "" {
+			return p, refuse(http.StatusPreconditionFailed, problem.Conflict, anyVersion,
+				"nothing was changed: settle that move in the editor, and import the file again; or use --suggest (suggest=true)",
+				"the file rejects the suggested move of %.60q, whose two halves no longer read the same, so that could drop or double words", words)
+		}
+	}
+	return p, a.noteBareHighlights(ctx, p.patch)
 }
 
 // replaceNothing is the plan for the repeat of an import that has replaced the text. Only its comments may still be due.

@@ -261,3 +261,26 @@ func (a *attempt) keepAnswered(ctx context.Context, patch delta.Delta) (delta.De
 	}
 	return patch, nil
 }
+
+// noteBareHighlights lists it if a patch brings the highlight of a comment whose remarks neither the file nor the manuscript has.
+func (a *attempt) noteBareHighlights(ctx context.Context, patch delta.Delta) error {
+	r := a.request
+	if a.Format.HoldsThreads || len(document.CommentsIn(patch)) == 0 || !r.MayUseThreads(auth.Read) || r.Slot.ThreadsTooHeavy != nil {
+		return nil
+	}
+	bare := document.CommentsIn(delta.Compose(a.current, patch))
+	for id := range document.CommentsIn(a.current) {
+		delete(bare, id)
+	}
+	if len(bare) == 0 {
+		return nil
+	}
+	threads, err := a.ReadThreads(ctx, r)
+	for _, thread := range threads {
+		delete(bare, thread.ID)
+	}
+	for range bare {
+		a.file.Lost.Add("comments came as highlights only, since the file does not have what they say; a Word file or a copy brings that too")
+	}
+	return err
+}

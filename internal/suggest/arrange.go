@@ -3,10 +3,10 @@ package suggest
 import (
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/wordbreak"
 )
 
 func isKept(p piece) bool    { return p.fate == kept }
@@ -106,8 +106,8 @@ func byWords(pieces []piece) (out []piece) {
 			parts = append(parts, p)
 			continue
 		}
-		from := len(p.text) - len(strings.TrimLeftFunc(p.text, inWord))
-		to := max(from, len(strings.TrimRightFunc(p.text, inWord)))
+		from := len(p.text) - len(strings.TrimLeftFunc(p.text, wordbreak.IsSpaced))
+		to := max(from, len(strings.TrimRightFunc(p.text, wordbreak.IsSpaced)))
 		for _, text := range []string{p.text[:from], p.text[from:to], p.text[to:]} {
 			if text != "" {
 				parts = append(parts, piece{text, kept, p.was, p.now})
@@ -128,11 +128,11 @@ func byWords(pieces []piece) (out []piece) {
 			if p.fate == absent {
 				continue
 			}
-			if first, _ := utf8.DecodeRuneInString(p.text); !inWord(first) {
+			if first, _ := utf8.DecodeRuneInString(p.text); !wordbreak.IsSpaced(first) {
 				end()
 			}
 			word = append(word, i)
-			if last, _ := utf8.DecodeLastRuneInString(p.text); !inWord(last) {
+			if last, _ := utf8.DecodeLastRuneInString(p.text); !wordbreak.IsSpaced(last) {
 				end()
 			}
 		}
@@ -146,11 +146,4 @@ func byWords(pieces []piece) (out []piece) {
 		}
 	}
 	return out
-}
-
-// unspaced are the scripts that do not show where their words end.
-var unspaced = []*unicode.RangeTable{unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar}
-
-func inWord(r rune) bool {
-	return (unicode.IsLetter(r) || unicode.IsDigit(r) || unicode.IsMark(r)) && !unicode.In(r, unspaced...)
 }

@@ -3,7 +3,8 @@ package textdiff
 import (
 	"slices"
 	"strings"
-	"unicode"
+
+	"github.com/stetsync/stet/internal/wordbreak"
 )
 
 // An Item is one of a list that is compared with another: a block, a table's row or column, or a footnote.
@@ -262,7 +263,7 @@ func (p *pairing) connect(links [][2]int) (found []*Match) {
 }
 
 func wordsIn(text string) []string {
-	return strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !unicode.IsMark(r) })
+	return strings.FieldsFunc(text, func(r rune) bool { return !wordbreak.IsLetter(r) })
 }
 
 // passagesOf returns each four words in a row of some prose. In a script without spaces, a clause counts as a passage.

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/wordbreak"
 )
 
 // A Change is some neighbouring paragraphs in which two readings differ. Paragraphs that only one has are a Change of their own.
@@ -231,10 +231,6 @@ func join(list []difference, d difference) []difference {
 	return append(list, d)
 }
 
-func inWord(r rune) bool {
-	return unicode.In(r, unicode.Latin, unicode.Greek, unicode.Cyrillic, unicode.Digit)
-}
-
 // wholeWords widens replacements that start or end inside a word, so that people see "cat" replaced by "cot", and not
 // "a" by "o".
 func wholeWords(letters []rune, list []difference) (widened []difference) {
@@ -245,12 +241,12 @@ func wholeWords(letters []rune, list []difference) (widened []difference) {
 			limit = list[i+1].from
 		}
 		from, to, removed := d.from, d.to, letters[d.from:d.to]
-		startsInWord := len(removed) > 0 && inWord(removed[0]) || len(d.added) > 0 && inWord(d.added[0])
-		endsInWord := len(removed) > 0 && inWord(removed[len(removed)-1]) || len(d.added) > 0 && inWord(d.added[len(d.added)-1])
-		for startsInWord && from > done && inWord(letters[from-1]) {
+		startsInWord := len(removed) > 0 && wordbreak.IsSpaced(removed[0]) || len(d.added) > 0 && wordbreak.IsSpaced(d.added[0])
+		endsInWord := len(removed) > 0 && wordbreak.IsSpaced(removed[len(removed)-1]) || len(d.added) > 0 && wordbreak.IsSpaced(d.added[len(d.added)-1])
+		for startsInWord && from > done && wordbreak.IsSpaced(letters[from-1]) {
 			from--
 		}
-		for endsInWord && to < limit && inWord(letters[to]) {
+		for endsInWord && to < limit && wordbreak.IsSpaced(letters[to]) {
 			to++
 		}
 		d.added = slices.Concat(letters[from:d.from], d.added, letters[d.to:to])

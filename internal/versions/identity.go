@@ -9,6 +9,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/align"
+	"github.com/stetsync/stet/internal/wordbreak"
 )
 
 // A version has no ids of characters, so a comparison must work out which letters are which. All else follows from that: which
@@ -196,9 +197,7 @@ func bagOf(text []rune) bag {
 
 // wordsOf takes each letter for a word in the scripts that have no spaces.
 func wordsOf(text []rune) (words []string) {
-	isAlone := func(r rune) bool {
-		return r >= utf8.RuneSelf && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar, unicode.So)
-	}
+	isAlone := func(r rune) bool { return r >= utf8.RuneSelf && (wordbreak.IsUnspaced(r) || unicode.Is(unicode.So, r)) }
 	for from, to := 0, 1; from < len(text); from, to = to, to+1 {
 		if !isOfAWord(text[from]) {
 			continue

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/align"
+	"github.com/stetsync/stet/internal/wordbreak"
 )
 
 // An overlay is the two sides of a pair laid over each other, so that any of their differences can be undone.
@@ -141,7 +142,9 @@ func (o overlay) withDeletedWords(s span) span {
 			gone[step[0]] = letters[step[0]] != '\n'
 		}
 	}
-	isBetweenWords := func(i int) bool { return i == 0 || i == len(letters) || !inWord(letters[i-1]) || !inWord(letters[i]) }
+	isBetweenWords := func(i int) bool {
+		return i == 0 || i == len(letters) || !wordbreak.IsSpaced(letters[i-1]) || !wordbreak.IsSpaced(letters[i])
+	}
 	for i := s.from - 1; i >= 0 && gone[i]; i-- {
 		if isBetweenWords(i) {
 			s.from = i

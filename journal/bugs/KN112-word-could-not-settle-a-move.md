@@ -14,4 +14,7 @@
 
 **Halves that differ: an attempt, undone (QU1, QU8).** Word shows a correction as part of the insertion, so rejecting that takes it too. The struck copy was given the same changes first, and corrections then survived.
 But a verdict on a part of one half also makes the two differ. A tester rejected a move in two sittings, and lost a sentence that the file had. Nothing records which difference is a correction.
-`TestAnEditOutlastsTheMoveThatWordHasRejected` is expected to fail.
+
+**Halves that differ: the fix guesses nothing.** A Word file that rejects such a move is refused with a conflict. That quotes the move, and says to settle it in the editor, which moves the words themselves back.
+Accepting it in Word is exact, and still works. So does `--suggest`, and replacing the text. The cost is a refusal where a part of the move was settled in an earlier sitting.
+An offline edit that has not arrived by the import does not make the halves differ, and follows its words. `TestAnEditOutlastsTheMoveThatWordHasRejected`.

@@ -11,7 +11,8 @@ Marking the whole copy of any second move would be simpler, but Reject all would
 
 **Cost.** One more pass over the text in a Word export.
 
-**Still open.** The halves are matched letter by letter, so they must read the same. Matching them loosely could mark a plain letter, and lose it, which is worse than doubling.
+**Halves that differ.** They are matched letter by letter, so they must read the same. Matching them loosely could mark a plain letter, and lose it, which is worse than doubling.
+So a file that rejects such a move is refused, as in [KN112](KN112-word-could-not-settle-a-move.md).
 
 **Tests.** `TestWordRejectsTwoMovesOfTheSameWords`, whose moved words lacked the first move's mark, which the editor leaves on them; and `TestTwoMovesOfTheSameWordsComeBackFromWordAsTheyWere`.
-`TestWordRejectsTwoMovesOfWordsThatWereEditedSince` is expected to fail.
+`TestWordRejectsTwoMovesOfWordsThatWereEditedSince` has the refusal.
