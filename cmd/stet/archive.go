@@ -140,7 +140,8 @@ func asBackup(ctx context.Context, snapshot *archive.Snapshot) io.ReadCloser {
 }
 
 // A store that was filled from a backup file may not use an archive that holds something else. So that an operator learns this
-// before the restore and not after it, nodes say whether they have such an archive.
+// before the restore and not after it, nodes say whether they have such an archive. For a store that is to take one over, the
+// question names the generation that it is filled from.
 const (
 	archiveQuestion, archiveAnswer = "archive?", "archive"
 	archivePatience                = 30 * time.Second
@@ -148,13 +149,14 @@ const (
 
 // tellOfArchive answers askForArchive until stop is called.
 func tellOfArchive(ctx context.Context, st store.Store, cfg *archive.Config) (stop func()) {
-	return st.Listen(archiveQuestion, func([]byte) {
+	return st.Listen(archiveQuestion, func(question []byte) {
+		from := string(question)
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, archivePatience/2)
 			defer cancel()
 			var location string
 			if cfg != nil {
-				if exists, _ := archive.Exists(ctx, cfg.Objects); exists {
+				if isTaken, _ := archive.IsAnothers(ctx, cfg.Objects, from); isTaken {
 					location = cfg.Location
 				}
 			}
@@ -163,8 +165,8 @@ func tellOfArchive(ctx context.Context, st store.Store, cfg *archive.Config) (st
 	})
 }
 
-// askForArchive returns where the store's nodes have an archive with something in it; or "" if they have none, or do not say.
-func askForArchive(ctx context.Context, st store.Store) string {
+// askForArchive returns where the store's nodes have an archive that archive.IsAnothers; or "" if they have none, or do not say.
+func askForArchive(ctx context.Context, st store.Store, from string) string {
 	answers := make(chan string, 1)
 	defer st.Listen(archiveAnswer, func(location []byte) {
 		select {
@@ -173,7 +175,7 @@ func askForArchive(ctx context.Context, st store.Store) string {
 		}
 	})()
 	for began := time.Now(); time.Since(began) < archivePatience && ctx.Err() == nil; {
-		st.Announce(archiveQuestion, nil)
+		st.Announce(archiveQuestion, []byte(from))
 		select {
 		case location := <-answers:
 			return location

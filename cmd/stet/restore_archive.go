@@ -22,13 +22,20 @@ func hasTakenOver(ctx context.Context, st store.Store, a *archive.Snapshot) bool
 
 // checkArchiveIsFree fails if the stores' nodes have an archive that they would be refused after the restore.
 func (o *restoreOptions) checkArchiveIsFree(ctx context.Context, st store.Store) error {
-	if o.dir != "" || o.replaceArchive || o.takeOver && o.source.archive != nil || catalog.CheckUsed(ctx, st) == nil {
+	if o.dir != "" || o.replaceArchive || catalog.CheckUsed(ctx, st) == nil {
 		return nil
 	}
 	const drill = "For a drill, give the nodes a new, empty --archive"
-	switch location := askForArchive(ctx, st); {
+	var from string
+	if o.takeOver && o.source.archive != nil {
+		from = o.source.archive.Generation.String()
+	}
+	switch location := askForArchive(ctx, st, from); {
 	case location == "":
 		return nil
+	case from != "":
+		return fmt.Errorf("these stores would serve nothing, since their archive at %s has other work than this one, which may be newer. "+
+			"Give the nodes --archive %s, or a new, empty place; or, to have that work deleted, add --replace-archive", location, o.source.location)
 	case o.source.archive != nil:
 		return fmt.Errorf("these stores would write to the archive at %s. If its cluster is stopped for good, add --take-over. %s", location, drill)
 	default:

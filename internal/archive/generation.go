@@ -100,6 +100,20 @@ func Exists(ctx context.Context, objects Objects) (bool, error) {
 	return len(l.all) > 0, err
 }
 
+// IsAnothers reports whether a store that is filled from the generation of some name, or from a backup for "", would find the objects
+// to be another's archive. One that still has that generation is not, though its cluster may yet object.
+func IsAnothers(ctx context.Context, objects Objects, generation string) (bool, error) {
+	l, err := listGenerations(ctx, objects)
+	from, isNamed := parseGeneration(generation)
+	if err != nil || !isNamed || slices.Contains(l.all, from) {
+		return !isNamed && len(l.all) > 0, err
+	}
+	if err := l.checkOnlyDrafts(ctx, objects, from); !errors.Is(err, ErrForeign) {
+		return false, err
+	}
+	return true, nil
+}
+
 // A setting is what a store knows of its archives. It is the last record of catalog.ArchiveLog, and no restore carries it over.
 type setting struct {
 	Begun   []begun           `json:"begun,omitempty"` // oldest first

@@ -170,18 +170,22 @@ func TestOnlyTheMovingClustersHeirTakesOverItsDrafts(t *testing.T) {
 	}
 }
 
-// It would also do if the restore were refused. As it is, that succeeds, and the store then serves nothing.
-func TestARestoredStoreTakesOverAPlaceWhoseFirstUploadIsHalfDone(t *testing.T) {
-	knownbug.Open(t, "QZ7", ErrForeign.Error())
+func TestARestoreCanTellThatAPlaceWhoseFirstUploadIsHalfDoneWouldRefuseIt(t *testing.T) {
 	r := newRig(t)
 	stall(r.objects, "")
 	if r.fill(20); r.pass() == nil {
 		t.Fatal("the upload was not to end")
 	}
-	elsewhere := &Snapshot{Generation: r.shippers[0].writing}
-	elsewhere.Generation.ID++
-	restored := new(store.Memory)
-	r.ok(elsewhere.AllowNext(t.Context(), restored))
-	_, err := Check(t.Context(), r.objects, restored, "here")
-	r.ok(err)
+	own := r.shippers[0].writing
+	elsewhere := own
+	elsewhere.ID++
+	for from, want := range map[Generation]bool{own: false, elsewhere: true} {
+		restored := new(store.Memory)
+		r.ok((&Snapshot{Generation: from, newest: from}).AllowNext(t.Context(), restored))
+		_, refusal := Check(t.Context(), r.objects, restored, "here")
+		foretold, err := IsAnothers(t.Context(), r.objects, from.String())
+		if r.ok(err); foretold != want || errors.Is(refusal, ErrForeign) != want {
+			t.Errorf("restored from %v, a store is told %v; the restore had been told %v", from, refusal, foretold)
+		}
+	}
 }

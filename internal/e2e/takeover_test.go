@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -25,6 +26,21 @@ func TestAMistakenTakeOverIsRefusedWhileTheClusterAnswers(t *testing.T) {
 		}
 	}
 	s.run("delete", "notes")
+}
+
+func TestARestoreIsRefusedIfTheStoresArchiveHasOtherWork(t *testing.T) {
+	s := startWitnessed(t, 3)
+	s.writer("novel").add(firstDraft)
+	s.awaitArchive()
+	other := s.NewLone("other", "")
+	s.up(other)
+	expectStatus(t, 200, other, string(must(os.ReadFile(filepath.Join(other.Dir, "token")))), "PUT", "manuscripts/essay/content", "Words.")
+	rig.Kill(append(s.Nodes(), other)...)
+	s.wipe(s.Stores...)
+	s.Start(s.Stores...)
+	s.wantRefusal("would serve nothing", s.Direct(rig.List(s.Stores), "restore", filepath.Join(other.Dir, "archive"), "--take-over")...)
+	s.restore()
+	s.expect("novel", firstDraft)
 }
 
 func TestOneNodeWithANewArchiveDoesNotVouchForOldDisks(t *testing.T) {

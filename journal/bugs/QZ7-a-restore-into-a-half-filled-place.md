@@ -1,4 +1,4 @@
-# QZ7: a restore during a first upload to a new place serves nothing (open)
+# QZ7: a restore during a first upload to a new place serves nothing
 
 **Found by** the tester of the operator's tools.
 
@@ -6,6 +6,9 @@
 
 **Cause.** [QS2's fix](QS2-a-restore-during-a-move.md) takes over only a place that has no manifest. That may be right, as the new place has newer work, but the restore should say so.
 
-**Fix.** None has been tried.
+**Fix.** The restore asked the nodes about their archive only without `--take-over`. It now always does, and names the generation that it reads. A node answers by the same rule that would refuse it later.
+The restore then stops before it fills anything, and gives the three ways on: the old place, an empty one, or `--replace-archive`. Taking the place over unasked would delete the newer work.
 
-**Test.** `TestARestoredStoreTakesOverAPlaceWhoseFirstUploadIsHalfDone` is expected to fail.
+**Cost.** One listing of the archive by each node.
+
+**Tests.** `TestARestoreCanTellThatAPlaceWhoseFirstUploadIsHalfDoneWouldRefuseIt`, `TestARestoreIsRefusedIfTheStoresArchiveHasOtherWork`.
