@@ -1,4 +1,4 @@
-# EZ7: restructured notes are copied (open)
+# EZ7: restructured notes are copied
 
 **Found by** `make suggestions`.
 
@@ -9,4 +9,7 @@ The referee now excuses a letter in a revived note only if that writer had seen 
 
 **What failed.** See [EZ2](EZ2-a-moved-struck-break-stays.md).
 
-**Test.** `web/test/suggestions.test.ts`, marked as expected to fail.
+**Two causes, and their fixes.** A note that is struck whole while its reference stays is suggested anew. That copy was made of all that had no survivor, which included struck letters; it now leaves those out.
+And lifting a paragraph out of a note changes only marks, which no suggestion records. With *Suggest* on, the editor now refuses that, and says why.
+
+**Test.** "no command takes a note apart …" in `web/test/suggestions.test.ts`.

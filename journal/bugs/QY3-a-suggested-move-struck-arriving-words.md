@@ -9,7 +9,8 @@
 **Fix.** What goes along with a move loses the suggestions that the page takes off the rest, and gains that move's; see [EZ6](EZ6-typing-at-a-moves-edge-strays.md).
 A break goes along if the cut has struck it and all around it.
 
-**Still so.** A verdict or a format that moves nothing changes only the letters that its page had. Words that are just arriving then stay suggested, or bold. None is lost. That has a marked test, and was not tried.
+**The rest.** A verdict or a format that moved nothing changed only the letters that its page had, so words that were just arriving stayed suggested, or bold. The engine now takes the removed marks off
+whatever has arrived between two parts of the passage (`clearArrived`). A mark that is set is not carried over, since that would strike words which nobody had seen. The test is "a rejected deletion leaves no strike …".
 
 **Cost.** A mark or two for each stretch that crosses a move.
 

@@ -409,7 +409,7 @@ for (const typed of ["X", "\nX"])
       await play("prose", typingBeforeThePaste(typed, isShown, reject, `abcdefgh/${words}/opqrst/uvwxyz`), [0]);
     });
 
-knownBug("QY3", "ijk[-X-]lmn", "a rejected deletion leaves no strike on words that are just arriving", () =>
+test("a rejected deletion leaves no strike on words that are just arriving", () =>
   play(
     "prose",
     async (history) => {
@@ -426,8 +426,7 @@ knownBug("QY3", "ijk[-X-]lmn", "a rejected deletion leaves no strike on words th
       assert.equal(shown(editor), "abcdefgh/ijkXlmn/opqrst/uvwxyz");
     },
     [0],
-  ),
-);
+  ));
 
 test("typing at the edge of a suggested move follows its letter", () =>
   play("mixed", typingUnaware("the move"), [20075, 20386]));

@@ -1,4 +1,4 @@
-// Footnotes and columns that are left behind, in real browsers.
+// Footnotes that are left behind, in real browsers.
 
 import assert from "node:assert/strict";
 import { desksWith, meet, type Desk } from "./desk.js";
@@ -64,26 +64,5 @@ knownBug(
     for (let i = 0; i < 2; i++) await b.page.evaluate(() => doc.undo());
     await a.waitsFor(/The end/);
     await hasNoNote(a, b);
-  },
-);
-
-knownBug(
-  "QI7",
-  "the column is still there",
-  "a column goes from a later row, in a table with a merged cell",
-  async () => {
-    const [a, b] = await desksWith("<table><tr><td>a1<td>a2<td rowspan=2>a3<tr><td>b1<td>b2</table><p>End.</p>");
-    await a.press("Suggest");
-    await a.after("a2");
-    await a.press("Delete column");
-    await meet(a, b);
-    await b.after("a1");
-    await b.press("Row above");
-    await meet(a, b);
-    await a.review();
-    await a.press(/^Accept all/);
-    await b.waitsFor(/^(?!.*a2)/);
-    await meet(a, b);
-    assert.equal(await b.shown(), "[|][a1|a3][b1]/End.", "the column is still there");
   },
 );

@@ -67,6 +67,35 @@ test("a suggested merge of cells shifts no others, and is made when it is accept
   await settles([a, b], "Accept", "[||][a1|a2/b2|a3][b1|b3]");
 });
 
+for (const [span, table, result] of [
+  ["rowspan", "<tr><td>a1<td>a2<td rowspan=2>a3<tr><td>b1<td>b2", "[|][a1|a3][b1]"],
+  ["colspan", "<tr><td>a1<td>a2<td>a3<td>a4<tr><td>b1<td>b2<td colspan=2>b3", "[||][a1|a3|a4][b1|b3]"],
+])
+  test(`a column goes from a later row, in a table with a ${span}`, async () => {
+    const [a, b] = await desksWith(`<p>Top.</p><table>${table}</table><p>End.</p>`);
+    await a.press("Suggest");
+    await pressIn(a, "a2", "Delete column");
+    await meet(a, b);
+    await pressIn(b, "a1", "Row above");
+    await settles([a, b], "Accept", result);
+  });
+
+for (const [way, other, result] of [
+  ["down", 3, "[a1|][b1][|]"],
+  ["across", 0, "[a1][b1|][|]"],
+] as const)
+  test(`accepting a merge of cells ${way} drops no blank column`, async () => {
+    const [a, b] = await desksWith("<p>Top.</p><table><tr><td>a1<td><tr><td>b1<td><tr><td><td></table><p>End.</p>");
+    await a.press("Suggest");
+    await a.page.evaluate((other) => {
+      const cells: number[] = [];
+      editor.state.doc.descendants(({ type }, pos) => void (type.name === "tableCell" && cells.push(pos)));
+      editor.commands.setCellSelection({ anchorCell: cells[1], headCell: cells[other] });
+    }, other);
+    await a.press("Merge or split");
+    await settles([a, b], "Accept", result);
+  });
+
 for (const button of ["Move column left", "Move row up"])
   test(`rejecting ${button}, and a move out of one of its cells that was made apart, gives the original`, async () => {
     const [a, b] = await suggesting();

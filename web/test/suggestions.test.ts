@@ -20,7 +20,6 @@ import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index
 import { splitAtMarkers, suggestionsOn } from "../src/suggestions/marks.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { piecesTiedTo } from "./one-action.js";
 import { editAtRandom, Generator, isRegular, pick, seeds, type Random } from "./random.js";
 import { installDOM } from "./schemas.js";
@@ -703,7 +702,7 @@ async function suggestAlone(chosen: number[]) {
 
 test("whatever is suggested, rejecting gives the old text and accepting the new", () => suggestAlone(seeds(10)));
 
-knownBug.sometimes("EZ7", "seed 375", "a note that is put back revives no struck letter", () => suggestAlone([375]));
+test("no command takes a note apart, and so revives a struck letter", () => suggestAlone([375]));
 
 /** All of a document but how a line break is spelled: its blocks, their attributes, and its text with its marks. */
 function whole(node: Node): string {

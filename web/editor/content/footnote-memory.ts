@@ -39,6 +39,16 @@ function withoutSurvivors({ node: note, pos }: Part, transactions: readonly Tran
   return survivors.reduceRight((tr, [from, to]) => tr.delete(from, to), new Transform(note)).doc;
 }
 
+/** For a note that is suggested anew. Its struck words stay where they are, and a copy would propose them again. */
+export function withoutStruck(note: DocNode): DocNode {
+  const struck: [number, number][] = [];
+  note.descendants(({ isInline, marks, nodeSize }, at) => {
+    if (isInline && marks.some(({ type }) => type.name === "deletion")) struck.push([at, at + nodeSize]);
+    return !isInline;
+  });
+  return struck.reduceRight((tr, [from, to]) => tr.delete(from, to), new Transform(note)).doc;
+}
+
 function hasUnstruck(doc: DocNode, from: number, to: number): boolean {
   let found = false;
   doc.nodesBetween(from, to, ({ isInline, marks }) => {

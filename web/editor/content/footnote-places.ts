@@ -3,13 +3,13 @@
 
 import type { Node as DocNode } from "prosemirror-model";
 import { Plugin, type EditorState, type Transaction } from "prosemirror-state";
-import { Mapping, ReplaceStep } from "prosemirror-transform";
+import { Mapping, ReplaceAroundStep, ReplaceStep } from "prosemirror-transform";
 import type { EditorView } from "prosemirror-view";
 import type { Manuscript } from "../../src/browser.js";
 import { isRemote, suggestingAs } from "../../src/prosemirror/index.js";
 import { isCut, isDrop, isPaste } from "../../src/prosemirror/paste.js";
 import { remember } from "../../src/remember.js";
-import { isLive, rememberNotes } from "./footnote-memory.js";
+import { isLive, rememberNotes, withoutStruck } from "./footnote-memory.js";
 import { endsAround, idsOf, isNote, isReference, liveReferences, partsOf, type Part } from "./footnote-parts.js";
 import { isStruck } from "./footnote-pastes.js";
 
@@ -21,10 +21,10 @@ export function notesStayWithReferences(manuscript?: Manuscript): Plugin {
   let view: EditorView;
   return new Plugin({
     view: (made) => ((view = made), {}),
-    filterTransaction(tr) {
-      if (isRemote(tr) || !dropsNodeForCode(tr)) return true;
-      manuscript?.report("code cannot hold a footnote, an image or a mention, so the paragraph was left as it was");
-      return false;
+    filterTransaction(tr, state) {
+      const refusal = isRemote(tr) ? undefined : refusalOf(tr, state);
+      if (refusal) manuscript?.report(refusal);
+      return !refusal;
     },
     appendTransaction(transactions, old, state) {
       if (transactions.every(isTyping)) return null;
@@ -39,7 +39,8 @@ export function notesStayWithReferences(manuscript?: Manuscript): Plugin {
           manuscript?.report("you have cut a footnote but not its reference; paste it, or undo, to keep the note");
         return null;
       }
-      if (!transactions.some(isDrop)) for (const id of bare) tr.insert(homeOf(tr.doc, id), seen.get(id)!);
+      const copyOf = (note: DocNode) => (suggestingAs(state) === undefined ? note : withoutStruck(note));
+      if (!transactions.some(isDrop)) for (const id of bare) tr.insert(homeOf(tr.doc, id), copyOf(seen.get(id)!));
 
       const parted = partedBy(transactions, old.doc, state.doc);
       if (!transactions.some(isPaste)) bringHome(tr, parted, suggestingAs(state) !== undefined);
@@ -66,6 +67,24 @@ function isTyping({ steps, docs }: Transaction): boolean {
       [step.slice, docs[i].slice(step.from, step.to)].every(({ content }) =>
         content.content.every((node) => node.isText),
       ),
+  );
+}
+
+function refusalOf(tr: Transaction, state: EditorState): string | undefined {
+  if (dropsNodeForCode(tr))
+    return "code cannot hold a footnote, an image or a mention, so the paragraph was left as it was";
+  if (suggestingAs(state) !== undefined && liftsOutOfNote(tr))
+    return "taking a paragraph out of its footnote cannot be suggested; cut and paste its words, or turn Suggest off";
+  return undefined;
+}
+
+/** Only the blocks' marks change then. No suggestion records that, so no verdict could put the note together again. */
+function liftsOutOfNote({ steps, docs, doc }: Transaction): boolean {
+  const notesIn = (doc: DocNode) =>
+    String(partsOf(doc).flatMap((part) => (isNote(part) ? part.node.textContent.length : [])));
+  return steps.some(
+    (step, i) =>
+      step instanceof ReplaceAroundStep && step.toJSON().structure && notesIn(docs[i]) !== notesIn(docs[i + 1] ?? doc),
   );
 }
 

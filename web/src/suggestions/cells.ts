@@ -46,23 +46,32 @@ export function withBlankCells(lines: Lines, pieces: Piece[], kind: Kind): Piece
   );
 }
 
-/** Each column's cells, row by row. Merging and splitting also drop cells, so tables with spans are left out. */
+/**
+ * Each column's cells, row by row. Merging and splitting also drop cells: below one with a span, and straight after it.
+ * Those columns are left out.
+ */
 function columnsIn(lines: Lines, dropped: Piece[]): Cell[][][] {
   const ends = new Map(dropped.map(({ from, to }) => [from, to]));
   const allGoes = (from: number, to: number): boolean => from >= to || (ends.has(from) && allGoes(ends.get(from)!, to));
   const columns = new Map<string, Map<string, Cell[]>>();
   const withSpans = new Set<string>();
+  /** By table and row, a cell with a colspan, while all that have followed it are dropped. */
+  const spanning = new Map<string, string>();
   let [at, previous] = [0, [] as Block[]];
   for (const block of blocksOf(lines.all)) {
     const [table, row, cell] = block.path.slice(block.path.findLastIndex(({ type }) => type === "table"));
-    if (cell && /(col|row)span/.test(JSON.stringify(block.marker))) withSpans.add(table.id);
+    const [inColumn, inRow] = cell ? [`${table.id} ${cell.id}`, `${table.id} ${row.id}`] : [];
+    if (cell && /(col|row)span/.test(JSON.stringify(block.marker))) withSpans.add(inColumn!);
+    if (cell && /colspan/.test(JSON.stringify(block.marker))) spanning.set(inRow!, cell.id);
     if (cell && isEndMarker(block) && block.path.at(-1) === cell) {
+      if (spanning.has(inRow!) && ends.has(at)) withSpans.add(inColumn!);
+      else if (spanning.get(inRow!) !== cell.id) spanning.delete(inRow!);
       const own = previous.filter(
         ({ path }) => path.some(({ id }) => id === row.id) && path.some(({ id }) => id === cell.id),
       );
       const isBlank =
         own.length === 1 && own[0] === previous[0] && allGoes(at - own[0].textLength, at) && !own[0].marker!.block;
-      const rows = remember(columns, `${table.id} ${cell.id}`, () => new Map<string, Cell[]>());
+      const rows = remember(columns, inColumn!, () => new Map<string, Cell[]>());
       remember(rows, JSON.stringify([row.id, block.marker![`in.${row.id}.insertion`]]), () => []).push({
         end: at,
         blank: isBlank ? [own[0], block] : undefined,
@@ -70,5 +79,5 @@ function columnsIn(lines: Lines, dropped: Piece[]): Cell[][][] {
     }
     [at, previous] = [at + lengthOf(block), [block, ...previous.slice(0, 1)]];
   }
-  return [...columns].flatMap(([name, rows]) => (withSpans.has(name.split(" ")[0]) ? [] : [[...rows.values()]]));
+  return [...columns].flatMap(([name, rows]) => (withSpans.has(name) ? [] : [[...rows.values()]]));
 }
