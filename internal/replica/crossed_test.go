@@ -21,6 +21,19 @@ func crossing(t *testing.T, start delta.Delta, ann, bob deed, read func(delta.De
 }
 
 func crossingIn(t *testing.T, orders []bool, start delta.Delta, ann, bob deed, read func(delta.Delta) string, want string) {
+	for _, isAnnFirst := range orders {
+		t.Run(fmt.Sprintf("both cold, Ann first %v", isAnnFirst), func(t *testing.T) {
+			s := leaveUntilCold(t, start, ann, bob)
+			if !isAnnFirst {
+				slices.Reverse(s.away)
+			}
+			s.returnTogether()
+			s.catchUp()
+			if s.settle(); read(s.ann.Doc().Delta()) != want {
+				t.Errorf("it reads %.200s, not %.200s", read(s.ann.Doc().Delta()), want)
+			}
+		})
+	}
 	for _, cuts := range []int{0, 1, 6} {
 		for _, isAnnFirst := range orders {
 			t.Run(fmt.Sprintf("%d cuts, Ann first %v", cuts, isAnnFirst), func(t *testing.T) {
