@@ -128,15 +128,31 @@ func (d *divider) pairUnseated(end [2]int) {
 	d.emit(end)
 }
 
-// mayReplace reports whether two blocks can be one change. Restoring that takes the second one's words away, so they must share a cell
-// or a word, unless one is blank. Otherwise the second may be a co-editor's new paragraph, in the place of a deleted one.
+// mayReplace reports whether two blocks can be one change. Restoring that takes the second one's words away, so they must share a cell,
+// a list's item or a word, unless one is blank. Otherwise the second may be a co-editor's new paragraph, in the place of a deleted one.
 func (d *divider) mayReplace(at [2]int) bool {
-	a, b := d.texts[0], d.texts[1]
-	if x, y := a.seating.seats[at[0]].last(), b.seating.seats[at[1]].last(); x != "" || y != "" {
+	if x, y := d.texts[0].seating.seats[at[0]].last(), d.texts[1].seating.seats[at[1]].last(); x != "" || y != "" {
 		return x == y
 	}
-	had, has := bagOf([]rune(a.blocks[at[0]].Text())), wordsOf([]rune(b.blocks[at[1]].Text()))
-	return had.size == 0 || len(has) == 0 || slices.ContainsFunc(has, func(word string) bool { return had.counts[word] > 0 })
+	a, b := d.texts[0].blocks[at[0]], d.texts[1].blocks[at[1]]
+	had := bagOf([]rune(a.Text()))
+	return isBlank(a) || isBlank(b) || itemOf(a) != "" && itemOf(a) == itemOf(b) ||
+		slices.ContainsFunc(wordsOf([]rune(b.Text())), func(word string) bool { return had.counts[word] > 0 })
+}
+
+// isBlank reports whether a block is a line with nothing on it. A rule is not.
+func isBlank(block delta.Delta) bool {
+	holdsText := slices.Contains([]string{"", `"heading"`, `"codeBlock"`}, block[0].Attributes.Get("block", ""))
+	return holdsText && !isEnd(block) && strings.TrimSpace(block.Text()) == ""
+}
+
+// itemOf returns the type and id of the list's item that a block is directly in, or "".
+func itemOf(block delta.Delta) string {
+	path := pathOf(block[0].Attributes)
+	if last := path[len(path)-1]; strings.HasPrefix(last, "listItem:") || strings.HasPrefix(last, "taskItem:") {
+		return last
+	}
+	return ""
 }
 
 // A rest is some neighbouring blocks that only one reading has there, for one reason.

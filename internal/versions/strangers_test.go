@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stetsync/stet/delta"
 )
 
 // Ann deletes some paragraphs, and Ben types new ones, also in their place. Each has words of its own.
@@ -55,6 +57,27 @@ func TestRestoringAParagraphSparesANewOneInItsPlace(t *testing.T) {
 		d := newDraft(t, "\nMarta kept the accounts."+hers+"\nThe end.").drop(hers).add(his, "\nThe end")
 		if got := must(d.restore(groupWith(d.changes(), Removed, "winter"))); got != "\nMarta kept the accounts."+hers+his+"\nThe end." {
 			t.Errorf("%q, by %s", got, describe(d.changes()))
+		}
+	}
+}
+
+func TestWhichBlocksWithNoWordInCommonAreOneChange(t *testing.T) {
+	block := func(text string, marks ...delta.Attribute) delta.Delta {
+		return new(delta.Builder).Insert("\nFirst.", nil).Insert("\n", marks).Insert(text+"\nLast.", nil).Delta()
+	}
+	rule, item := delta.Attribute{Type: "block", Value: `"horizontalRule"`}, delta.Attribute{Type: "in", Value: `"bulletList:l/listItem:i"`}
+	for _, c := range []struct {
+		first, second delta.Delta
+		changes       int
+	}{
+		{block("* * *"), block("His."), 2},
+		{block("Hers."), block("* * *"), 2},
+		{block("", rule), block("His."), 2},
+		{block(""), block("His."), 1},
+		{block("apples", item), block("pears", item), 1},
+	} {
+		if changes := Compare(c.first, c.second, Orders{}); len(changes) != c.changes {
+			t.Errorf("%q and %q differ by %s", c.first.Text(), c.second.Text(), describe(changes))
 		}
 	}
 }
